@@ -19,10 +19,8 @@ type Member struct {
 	Hops               int     `json:"hops"`
 	BehindEdits        int64   `json:"behind_edits"`
 	HoldingBackSeconds float64 `json:"holding_back_seconds"`
-	// These are zero until the member has reported them. See [Format].
-	Version      string `json:"version,omitempty"`
-	ReadsFormat  int    `json:"reads_format,omitempty"`
-	PinnedFormat int    `json:"pinned_format,omitempty"`
+	// Version is empty until the member has reported it.
+	Version string `json:"version,omitempty"`
 }
 
 // Members lists the cluster.
@@ -73,14 +71,6 @@ func (c *Client) Revocations(ctx context.Context) ([]string, error) {
 	}
 	err := c.get(ctx, "/v1/revocations", &answer)
 	return answer.IDs, err
-}
-
-// Finalize ends an upgrade, for good: the newest format that the replica reads comes into use once
-// every member has heard. It fails with [ErrConflict] unless all read that. It needs admin rights.
-func (c *Client) Finalize(ctx context.Context) (Format, error) {
-	var format Format
-	err := c.do(ctx, call{method: http.MethodPost, path: "/v1/finalize"}, &format)
-	return format, err
 }
 
 // Backup writes a consistent copy of the replica to w, as a tar stream, in one

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 )
 
@@ -30,7 +29,6 @@ type KeyRange struct {
 
 type keyRanges struct {
 	Ranges []KeyRange `json:"ranges"`
-	Lost   []KeyRange `json:"lost"`
 }
 
 // StartScrub makes the replica read all that it has stored. Its status says
@@ -43,25 +41,5 @@ func (c *Client) StartScrub(ctx context.Context) error {
 func (c *Client) Damaged(ctx context.Context) ([]KeyRange, error) {
 	var answer keyRanges
 	err := c.get(ctx, "/v1/damage", &answer)
-	return answer.Ranges, err
-}
-
-// Lost lists the keys whose loss has ever been accepted, at any member. It needs admin rights.
-func (c *Client) Lost(ctx context.Context) ([]KeyRange, error) {
-	var answer keyRanges
-	err := c.get(ctx, "/v1/damage", &answer)
-	return answer.Lost, err
-}
-
-// AcceptLoss serves again the damaged ranges of which no member has a good copy, with what is
-// left of them, and returns what is then Lost. It asks every member, in one attempt. It needs admin rights.
-func (c *Client) AcceptLoss(ctx context.Context) ([]KeyRange, error) {
-	resp, err := c.send(ctx, call{method: http.MethodPost, path: "/v1/damage/accept"})
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	var answer keyRanges
-	err = json.NewDecoder(resp.Body).Decode(&answer)
 	return answer.Ranges, err
 }

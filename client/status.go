@@ -59,11 +59,9 @@ type Status struct {
 	Document json.RawMessage `json:"-"`
 }
 
-// Format says how far an upgrade has come at one replica.
+// Format gives the format of all that a replica sends and stores.
 type Format struct {
-	InUse  int `json:"in_use"` // by the cluster, as far as the replica knows
-	Pinned int `json:"pinned"` // a release must read this one to open the replica's data
-	Reads  int `json:"reads"`  // the newest that its release reads
+	InUse int `json:"in_use"`
 }
 
 // Repair counts the work done to fill gaps, for this replica and for its peers.

@@ -21,9 +21,8 @@ import (
 const foundingWorkers = 32
 
 type clusterCmd struct {
-	Init     clusterInitCmd     `cmd:"" help:"Found a cluster: its authority, and a folder for each member."`
-	Rotate   clusterRotateCmd   `cmd:"" help:"Replace the authority, the token key and every member's key."`
-	Finalize clusterFinalizeCmd `cmd:"" help:"End an upgrade, and let the cluster use the new format."`
+	Init   clusterInitCmd   `cmd:"" help:"Found a cluster: its authority, and a folder for each member."`
+	Rotate clusterRotateCmd `cmd:"" help:"Replace the authority, the token key and every member's key."`
 }
 
 type clusterInitCmd struct {

@@ -19,7 +19,6 @@ import (
 	"depotledger.example/depot/internal/budget/heaplimit"
 	"depotledger.example/depot/internal/console"
 	"depotledger.example/depot/internal/node"
-	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
@@ -54,10 +53,6 @@ type serveCmd struct {
 	// then show deleted records and take revoked tokens. Turn it on for one start, when every disk is old or the runbook calls it reasonable. See
 	// journal/bug-p13-refill-without-its-write.md.
 	AcceptStaleData bool `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old, empty or refused replica without waiting for peers: clients may see records go back in time."`
-	// ResumedFrom ends the wait of a member whose own edits nobody can compare; the time gained was not measured. It is off since only the
-	// operator knows the answer, and a wrong one loses or repeats writes. Set it for one start, when the status says edits_in_doubt. See
-	// journal/bug-forks1-trail-out-of-reach.md.
-	ResumedFrom replica.Resume `env:"DEPOT_RESUMED_FROM" placeholder:"TIME" help:"Answers the condition edits_in_doubt, for one start: when the snapshot of its memory was taken, or never if only the disk went back."`
 	// Pprof shows where time and memory go. It is off since it asks for no token. Turn it on while tracing a slow member. Its cost and gain were
 	// not measured; journal/timer-slack.md says what it misses.
 	Pprof    string     `env:"DEPOT_PPROF" placeholder:"HOST:PORT" help:"Serve Go's profiler, on loopback only."`
@@ -98,7 +93,6 @@ func (c *serveCmd) nodeOptions() node.Options {
 		KeepChanges:     c.KeepChanges,
 		MaxSiblings:     c.MaxSiblings,
 		AcceptStaleData: c.AcceptStaleData,
-		ResumedFrom:     c.ResumedFrom,
 		Version:         version(),
 	}
 }

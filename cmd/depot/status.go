@@ -42,7 +42,7 @@ func printFigures(t *terminal, s client.Status) error {
 		fmt.Fprintf(table, "%s\t%s\n", name, fmt.Sprintf(format, args...))
 	}
 	row("members", "%d, linked to %d", s.Members, s.Neighbours)
-	row("format", "%s", formats(s.Format))
+	row("format", "%d", s.Format.InUse)
 	row("edits", "%s in all; since starting, %s written here and %s received", n(s.EditsTotal), n(s.EditsWritten), n(s.EditsDelivered))
 	if unshared := max(s.UnsharedEdits, s.UnsentEdits); unshared > 0 { // release 1.0 gives only the second
 		row("unsent", "%s edits may be on this disk alone: no member in reach is known to hold them", n(unshared))
@@ -71,14 +71,4 @@ func printFigures(t *terminal, s client.Status) error {
 		row("catching up", "%s from %s, about %.0f%% done", strings.ReplaceAll(up.Kind, "_", " "), up.Peer, 100*min(up.Done/max(up.Total, 1), 1))
 	}
 	return table.Flush()
-}
-
-func formats(f client.Format) string {
-	switch {
-	case f.InUse < f.Pinned:
-		return fmt.Sprintf("%d, and moving to %d", f.InUse, f.Pinned)
-	case f.InUse < f.Reads:
-		return fmt.Sprintf("%d; this release also reads %d, and the upgrade can still be undone", f.InUse, f.Reads)
-	}
-	return fmt.Sprint(f.InUse)
 }

@@ -23,7 +23,7 @@ func version() string {
 	if buildSetting("vcs.modified") == "true" {
 		v += ".modified"
 	}
-	return v + format.ReleaseSuffix
+	return v
 }
 
 func buildSetting(key string) string {
@@ -47,7 +47,7 @@ func (c *versionCmd) Run(t *terminal) error {
 	if c.JSON {
 		return t.json(map[string]any{
 			"version": version(), "go": runtime.Version(), "platform": platform,
-			"oldest_format": format.Supported.Oldest, "newest_format": format.Supported.Newest,
+			"oldest_format": format.Current, "newest_format": format.Current,
 		})
 	}
 	t.printf("depot %s (%s, %s)\n", version(), runtime.Version(), platform)

@@ -100,16 +100,6 @@ func (c adminCall) revoke() error {
 	return nil
 }
 
-func (c adminCall) finalize() error {
-	status, err := c.node.Finalize()
-	if err != nil {
-		return err
-	}
-	c.audit("finalized an upgrade", "format", status.Pinned)
-	c.sendJSON(http.StatusOK, jsonType, status)
-	return nil
-}
-
 func (c adminCall) backup() error {
 	if !c.backups.Take(1) {
 		return overloaded.with("another backup is in progress")

@@ -56,10 +56,8 @@ type Node interface {
 	RemoveMember(ctx context.Context, name string, force bool) (removed bool, err error)
 	Revoke(ctx context.Context, tokenID string) error
 	Backup(context.Context, io.Writer) error
-	Finalize() (node.FormatStatus, error)
 	Scrub()
 	Damaged() []store.Range
-	AcceptLoss(ctx context.Context) ([]store.Range, error)
 }
 
 // Options configure New and Serve. Give both the same.

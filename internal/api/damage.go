@@ -5,7 +5,6 @@ import (
 	"sort"
 	"unicode/utf8"
 
-	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -17,23 +16,8 @@ func (c adminCall) scrub() error {
 }
 
 func (c adminCall) listDamage() error {
-	lost := c.node.Replica().Damage().Losses().Ranges()
-	c.sendJSON(http.StatusOK, jsonType, map[string]any{"ranges": keyRanges(c.node.Damaged()), "lost": keyRanges(lost)})
+	c.sendJSON(http.StatusOK, jsonType, map[string]any{"ranges": keyRanges(c.node.Damaged())})
 	return nil
-}
-
-// acceptLoss asks every member, so it takes as long as it needs.
-func (c adminCall) acceptLoss() error {
-	ctx, cancel := admission.UntilStop(c.r)
-	defer cancel()
-	lost, err := c.node.AcceptLoss(ctx)
-	if len(lost) > 0 {
-		c.audit("accepted the loss of damaged records", "ranges", len(lost))
-	}
-	if err == nil {
-		c.sendJSON(http.StatusOK, jsonType, map[string]any{"ranges": keyRanges(lost)})
-	}
-	return err
 }
 
 type keyRange struct {

@@ -31,9 +31,6 @@ const (
 	backupOf = "cluster/"
 	// backupIn is the folder of the second, whose name is the format in use.
 	backupIn = "format/"
-	// barredFirst is that name for the first format with a partial table of retired origins (R17).
-	// Release 1.0, which would take the table for a whole one, reads it as the second format, and so refuses.
-	barredFirst = "02"
 	// backupEnd names the format, and shows that the archive was not cut short
 	// between two files.
 	backupEnd = "depot-backup-v2"
@@ -52,7 +49,6 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	partial := r.Origins().Rebuilt() // before the snapshot, since it may be completed at any time
 	name := "backup-" + rand.Text()
 	if err := r.Transfers().TakeSnapshot(ctx, name); err != nil {
 		return err
@@ -67,7 +63,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 	begin := sync.OnceValue(func() error { // late, so that damage which is known already is a plain refusal
 		return errors.Join(
 			archive.WriteHeader(&tar.Header{Name: backupOf + n.opts.Identity.Cluster(), Mode: 0o600}),
-			archive.WriteHeader(&tar.Header{Name: backupIn + formatName(n.format.InUse(), partial), Mode: 0o600}))
+			archive.WriteHeader(&tar.Header{Name: backupIn + strconv.Itoa(format.Current), Mode: 0o600}))
 	})
 	err = snapshot.Export(func(file string, size int64) (io.Writer, error) {
 		return archive, errors.Join(begin(), archive.WriteHeader(&tar.Header{Name: path.Join(replica.StoreDir, file), Size: size, Mode: 0o600, ModTime: time.Now()}))
@@ -79,13 +75,6 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 		return err
 	}
 	return archive.Close()
-}
-
-func formatName(inUse int, partial bool) string {
-	if partial && inUse == format.First {
-		return barredFirst
-	}
-	return strconv.Itoa(inUse)
 }
 
 // Restore fills a member's empty data folder from a backup of any member of its
@@ -100,8 +89,7 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 	if err := checkCluster(archive, id.Cluster()); err != nil {
 		return err
 	}
-	inUse, barred, err := readFormat(archive)
-	if err != nil {
+	if err := checkFormat(archive); err != nil {
 		return fmt.Errorf("read the backup: %w", err)
 	}
 	lock, err := lockFolder(files, dataDir)
@@ -118,14 +106,6 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 	}
 	if err := nameOwner(files, dataDir, id); err != nil {
 		return err
-	}
-	if err := markFormat(files, dataDir, inUse); err != nil {
-		return err
-	}
-	if barred {
-		if err := format.Bar(files, dataDir); err != nil {
-			return err
-		}
 	}
 	// Until the end, a start would find only an empty disk.
 	file := nodestate.New(files, dataDir, nodestate.State{Stale: nodestate.Empty, Refill: true, Clear: replicaFolders(true)})
@@ -170,21 +150,18 @@ func checkCluster(archive *tar.Reader, ours string) error {
 	return nil
 }
 
-// readFormat returns a backup's format, if this program reads it, and whether release 1.0 must be kept from it all the same.
-func readFormat(archive *tar.Reader) (inUse int, barred bool, err error) {
+// checkFormat reads a backup's second entry, and refuses another format than this release's.
+func checkFormat(archive *tar.Reader) error {
 	header, err := archive.Next()
 	if err != nil {
-		return 0, false, errors.Join(errNoBackup, err)
+		return errors.Join(errNoBackup, err)
 	}
 	digits, named := strings.CutPrefix(header.Name, backupIn)
-	inUse, err = strconv.Atoi(digits)
+	found, err := strconv.Atoi(digits)
 	if !named || err != nil {
-		return 0, false, errors.New("it names no format, so it is from before release 1.0")
+		return errBeforeFirstRelease
 	}
-	if barred = digits == barredFirst; barred {
-		inUse = format.First
-	}
-	return inUse, barred, format.Supported.Check(inUse)
+	return format.Check(found)
 }
 
 func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
@@ -219,6 +196,6 @@ func readThrough(files vfs.FS, dir string) (causal.Cover, error) {
 		return causal.Cover{}, err
 	}
 	retired, _, err := s.Retired().Left()
-	had := causal.Cover{Clock: s.Progress().Clock, Copies: s.Copies(), Retired: retired}
+	had := causal.Cover{Clock: s.Progress().Clock, Retired: retired}
 	return had, errors.Join(err, s.Check(), s.Close())
 }

@@ -5,20 +5,12 @@ import (
 	"sync"
 
 	"depotledger.example/depot/internal/node/scrub"
-	"depotledger.example/depot/internal/replication/ranges"
 	"depotledger.example/depot/internal/storage/store"
 )
-
-// ErrUnasked says that a loss cannot be accepted until every member has answered.
-var ErrUnasked = ranges.ErrUnasked
-
-// ErrRival says that another member is accepting the same loss.
-var ErrRival = ranges.ErrRival
 
 // upkeep is the search for damage and its repair, during one incarnation.
 type upkeep struct {
 	scrubber *scrub.Scrubber
-	repairer *ranges.Repairer
 	ctx      context.Context
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
@@ -27,13 +19,8 @@ type upkeep struct {
 func (n *Node) startUpkeep(current *incarnation) {
 	u, o := &current.upkeep, n.opts
 	u.scrubber = scrub.New(scrub.Options{Replica: current.replica, Interval: o.ScrubInterval, Budget: &n.budget, Logger: o.Logger})
-	u.repairer = ranges.New(ranges.Options{
-		Replica: current.replica, Peers: current.gossip.RangePeers(), Counters: &n.repairs, Logger: o.Logger, Round: o.GossipInterval, Rate: o.RepairRate,
-	})
 	u.ctx, u.stop = context.WithCancel(context.Background())
 	u.workers.Go(func() { u.scrubber.Run(u.ctx) })
-	u.workers.Go(func() { u.repairer.Run(u.ctx) })
-	u.workers.Go(func() { u.repairer.RepairTrails(u.ctx) })
 }
 
 func (u *upkeep) close() {
@@ -51,7 +38,7 @@ type DamageStatus struct {
 
 func (n *Node) damageStatus(current *incarnation) DamageStatus {
 	d := current.replica.Damage()
-	return DamageStatus{Found: d.Found() + current.replica.Log().DamageFound(), Ranges: len(d.Ranges()), RepairedParts: n.repairs.Parts.Load(), RepairBytes: n.repairs.Bytes.Load()}
+	return DamageStatus{Found: d.Found() + current.replica.Log().DamageFound(), Ranges: len(d.Ranges())}
 }
 
 // Scrub starts a pass over all that is stored. Status shows when it has ended.
@@ -59,12 +46,3 @@ func (n *Node) Scrub() { n.incarnation.Load().upkeep.scrubber.Start() }
 
 // Damaged returns the ranges of keys that are waiting for a good copy.
 func (n *Node) Damaged() []store.Range { return n.incarnation.Load().replica.Damage().Ranges() }
-
-// AcceptLoss serves again the ranges of which no member has a good copy, with all that is left of them, and returns all that have ever been given up.
-func (n *Node) AcceptLoss(ctx context.Context) ([]store.Range, error) {
-	u := &n.incarnation.Load().upkeep
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(u.ctx, cancel)()
-	return u.repairer.AcceptLoss(ctx)
-}

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -28,14 +27,14 @@ const (
 
 // Found makes the data folder of a founder, whose first start is ready at once. A copy of it
 // may be a first start too, or a machine that has been rebuilt, so that waits for the other founders (R16).
-func Found(dataDir string) error { return FoundOn(vfs.Default, dataDir, format.Supported.Newest) }
+func Found(dataDir string) error { return FoundOn(vfs.Default, dataDir) }
 
-// FoundOn is Found on any file system, and in any format.
-func FoundOn(files vfs.FS, dataDir string, inUse int) error {
+// FoundOn is Found on any file system.
+func FoundOn(files vfs.FS, dataDir string) error {
 	if err := disk.MakeDir(files, dataDir); err != nil {
 		return err
 	}
-	if err := markFormat(files, dataDir, inUse); err != nil {
+	if err := format.Mark(files, dataDir); err != nil {
 		return err
 	}
 	marker, err := newMarker(files, dataDir)
@@ -68,23 +67,11 @@ func NoteGrowth(dataDir string) error {
 	return file.Save()
 }
 
-// openFormat comes before anything judges or changes a folder, since a later format would look like damage.
-func openFormat(files vfs.FS, dir string, reads format.Range) (*format.Markers, error) {
-	was, err := nodestate.Load(files, dir)
-	unfilled := err == nil && was.Get().Stale == nodestate.Empty
-	return format.Open(files, dir, reads, !unfilled && disk.Exists(files, files.PathJoin(dir, replica.StoreDir)))
-}
-
-// markFormat sets the format of a folder that has no replica yet.
-func markFormat(files vfs.FS, dir string, inUse int) error {
-	markers, err := format.Open(files, dir, format.Supported, false)
-	if err != nil {
-		return err
-	}
-	return markers.Use(inUse, func() {})
-}
-
+// lockFolder takes a data folder for this process, unless it is of another format.
 func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
+	if err := checkFolderFormat(files, dir); err != nil {
+		return nil, err
+	}
 	if err := disk.MakeDir(files, dir); err != nil && !(disk.Exists(files, dir) && disk.Unwritable(files, dir, err)) {
 		return nil, err
 	}
@@ -99,8 +86,7 @@ func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
 type folder struct {
 	opts      *Options
 	nodeState *nodestate.File
-	readOnly  bool             // as was found at the start, or on opening the replica again
-	hearsay   *replica.Hearsay // is set only in a shadow
+	readOnly  bool // as was found at the start, or on opening the replica again
 	// originsLost says that the retired origins must be rebuilt before the replica is opened.
 	originsLost bool
 }
@@ -208,7 +194,6 @@ func (f *folder) quarantine(damage error) error {
 		if s.Stale == "" && !s.Refill && !refill {
 			why = nodestate.DamagedLog
 		}
-		s.DamagedCopy = s.DamagedCopy || s.Stale == nodestate.Copied
 		s.Stale, s.LogHeld, s.Used, s.Refill = why, nil, false, s.Refill || refill
 		s.Clear = replicaFolders(s.Refill)
 	})
@@ -286,76 +271,7 @@ func (f *folder) setAside(name, prefix string) error {
 	return disk.SyncDir(files, f.opts.Dir)
 }
 
-// noteProvenance remembers how own edits came to be on the disk, for when it is no longer stale, or some of its old logs have gone (R15).
-func (f *folder) noteProvenance(r *replica.Replica) {
-	f.nodeState.Change(func(s *nodestate.State) {
-		if s.RecoveredUnrecorded() {
-			s.Recovered = r.Quarantined().Own
-		} else if !s.Used {
-			s.Stored = storedOfOneLife(*s, r.Clock().OfMember(r.Origin().Member()))
-		}
-		if s.LogsOwn = r.Quarantined().Own; s.Replaced() {
-			s.Inherited = r.Clock().OfMember(r.Origin().Member())
-		}
-		if s.Stale == nodestate.Copied || s.DamagedCopy {
-			s.InCopy, s.DamagedCopy = s.Inherited.Clone(), false
-			s.InCopy.Join(s.LogsOwn)
-		}
-		if word := f.opts.ResumedFrom.String(); word != "" && word != s.CommonBy { // it may correct the last
-			s.Common, s.CommonBy = nil, word
-		}
-	})
-	f.spare(r)
-}
-
-// noteCommon keeps later passes from judging edits again, since their proof may be trimmed, or the operator's word taken out (R15).
-func (f *folder) noteCommon(r *replica.Replica, common causal.Clock) {
-	if len(common) == 0 {
-		return
-	}
-	f.nodeState.Change(func(s *nodestate.State) {
-		common.Join(s.Common)
-		s.Common = common
-	})
-	f.spare(r)
-}
-
-// spare tells the replica which own edits no edit recovery doubts.
-func (f *folder) spare(r *replica.Replica) {
-	state := f.nodeState.Get()
-	spared := state.Recovered.Clone()
-	spared.Join(state.Common)
-	spared.Join(state.Stored)
-	spared.Join(state.InCopy)
-	r.Branches().Doubts().Spare(spared)
-}
-
-// storedOfOneLife returns the own edits of a store that has outlived its log, which a meeting will compare. One that has been lost has none.
-// It leaves out what has come since an earlier log was set aside, unless that has been recovered, since it may be of another life.
-func storedOfOneLife(s nodestate.State, own causal.Clock) causal.Clock {
-	stored := causal.Clock{}
-	for o, n := range own {
-		if s.LogsOwn[o] > s.Recovered[o] {
-			n = min(n, s.Stored[o])
-		}
-		stored.Raise(causal.Dot{Origin: o, Counter: n})
-	}
-	return stored
-}
-
-// provenance is what the replica needs of that.
-func (f *folder) provenance() replica.Provenance {
-	s := f.nodeState.Get()
-	p := replica.Provenance{Replaced: s.Replaced(), Inherited: s.Inherited}
-	if f.opts.ResumedFrom.String() != s.SpentResume {
-		p.Resume = f.opts.ResumedFrom
-	}
-	return p
-}
-
-// spendResume keeps a setting that has been left in place from answering a later doubt (R15). A start without it lets it be given again.
-func (f *folder) spendResume(whole bool) {
-	if word := f.opts.ResumedFrom.String(); word != f.nodeState.Get().SpentResume && (whole || word == "") {
-		f.nodeState.Change(func(s *nodestate.State) { s.SpentResume = word })
-	}
+// noteLogsOwn remembers the own edits of the logs that are set aside, for when some of their files have gone.
+func (f *folder) noteLogsOwn(r *replica.Replica) {
+	f.nodeState.Change(func(s *nodestate.State) { s.LogsOwn = r.Quarantined().Own })
 }

@@ -1,13 +1,11 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
@@ -26,13 +24,12 @@ type incarnation struct {
 	trainer      *replica.Trainer // while this member is the one to train dictionaries
 	stopped      causal.Dot       // the edit by which this member has said that it is leaving, if it has
 	readOnly     bool
-	shadow       *shadow // if it is not on the disk
 	closed       atomic.Bool
 }
 
 var errListen = errors.New("listen for peers (--peer-listen says where)")
 
-// open starts an incarnation: on the disk, or in a shadow if that would take a write which the disk refuses.
+// open starts an incarnation.
 // Only the first of a process accepts stale data: the operator has not been asked about what comes later.
 func (n *Node) open(acceptStale bool) error {
 	err := openOnDisk(n, acceptStale)
@@ -41,9 +38,6 @@ func (n *Node) open(acceptStale bool) error {
 		if err = openOnDisk(n, acceptStale); errors.Is(err, disk.ErrReadsFail) { // it is out altogether, which may pass
 			n.folder.readOnly = false
 		}
-	}
-	if unwritable := n.folder.unwritable(err); (unwritable || disk.NoSpace(err)) && n.folder.hasServed() {
-		return (&shadow{n: n, full: !unwritable, acceptStale: acceptStale}).begin()
 	}
 	return err
 }
@@ -59,7 +53,7 @@ func openOnDisk(n *Node, acceptStale bool) error {
 	if err := n.folder.noteLogHeld(r); err != nil {
 		return errors.Join(fmt.Errorf("read the log that was set aside: %w", err), r.Close())
 	}
-	n.folder.noteProvenance(r)
+	n.folder.noteLogsOwn(r)
 	if acceptStale {
 		n.folder.acceptStaleData()
 	}
@@ -83,7 +77,7 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.nodeState, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale,
 		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock, RecoveringEdits: current.editRecovery.unfinished.Load,
-		SetAside: current.editRecovery.setAside, InMemory: current.shadow != nil, Partial: current.shadow != nil && current.shadow.sent != nil,
+		SetAside: current.editRecovery.setAside,
 	}, ln)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
@@ -139,11 +133,9 @@ func (n *Node) replicaOptions(f *folder) replica.Options {
 	return replica.Options{
 		FS: f.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: f.nodeState.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: f.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Provenance: f.provenance(), Simulated: simulated, ReadOnly: f.readOnly, InMemory: f.hearsay != nil, Hearsay: f.hearsay, RenameRoom: n.shadowing.renameRoom, Began: f.nodeState.Get().Began, Budget: &n.budget, Format: n.format.InUse, WallClock: n.opts.WallClock,
+		Simulated: simulated, ReadOnly: f.readOnly, Began: f.nodeState.Get().Began, Budget: &n.budget, WallClock: n.opts.WallClock,
 		OnFailure: func(err error) {
-			if _, forked := errors.AsType[replica.Forked](err); !forked { // of which the renaming tells
-				n.opts.Logger.Error("the replica has stopped taking edits", "error", err)
-			}
+			n.opts.Logger.Error("the replica has stopped taking edits", "error", err)
 			n.failure.Send()
 		},
 		OnDamage: func(err error) {
@@ -172,21 +164,15 @@ func (in *incarnation) ready() bool {
 
 // whyUnready is what a client is told once ready has been false. A disk that fails is not catching up.
 func (in *incarnation) whyUnready() error {
-	if in.awaitsRoom() {
-		return replica.ErrDiskFull
-	} else if failure := in.replica.Failure(); in.readOnly || errors.Is(failure, disk.ErrReadsFail) {
+	if failure := in.replica.Failure(); in.readOnly || errors.Is(failure, disk.ErrReadsFail) {
 		return failure
 	}
 	return ErrSyncing
 }
 
-// awaitsRoom reports whether it is in a shadow only because its disk is full.
-func (in *incarnation) awaitsRoom() bool { return in.shadow != nil && in.shadow.full }
-
 // reopens reports whether a replica that has failed in this way is about to be opened again.
 func reopens(failure error) bool {
-	_, forked := errors.AsType[replica.Forked](failure)
-	return forked || errors.Is(failure, disk.ErrDamaged) || errors.Is(failure, disk.ErrReadsFail)
+	return errors.Is(failure, disk.ErrDamaged) || errors.Is(failure, disk.ErrReadsFail)
 }
 
 // hasOwnEdits reports whether it has them all: none is still to come back, from a peer or from edit recovery.
@@ -199,52 +185,4 @@ func (n *Node) reopen(damaged *incarnation, why error) error {
 		return err
 	}
 	return n.open(false)
-}
-
-// A renaming is when a branch was renamed here, and whose it was. It is a condition for renamingShown.
-type renaming struct {
-	at     time.Time
-	member string
-}
-
-const renamingShown = 24 * time.Hour
-
-// rename ends an incarnation whose replica holds a branch that must be renamed, and begins another (R15).
-// If the rename fails, the next link finds the fork again.
-func (n *Node) rename(old *incarnation, forked replica.Forked) error {
-	noteRenaming(n, old, forked)
-	_ = old.close() // it has failed already
-	err := replica.Rename(n.replicaOptions(&n.folder), forked)
-	if n.shadowing.renameRoom = 0; errors.Is(err, replica.ErrDiskFull) { // so it is not tried again in the same room
-		_ = disk.RemoveAll(n.opts.FS, n.folder.path(replica.IncomingDir)) // which the next start would do
-		n.shadowing.renameRoom = 2 * disk.NewVolume(context.Background(), n.opts.FS, n.opts.Dir).Room()
-	}
-	if err != nil {
-		n.opts.Logger.Error("cannot rename the branch", "error", err)
-	}
-	return n.open(false)
-}
-
-func noteRenaming(n *Node, old *incarnation, forked replica.Forked) {
-	member := old.replica.Roster().Name(forked.Origin.Member())
-	n.renamed.Store(&renaming{time.Now(), member})
-	if forked.Presumed {
-		n.tellDoubt(&replica.Doubt{After: causal.Dot{Origin: forked.Origin, Counter: forked.Common}, Kept: true})
-	} else {
-		n.opts.Logger.Error("a member was resumed from a snapshot of its memory, or has a clone; the writes of both are kept",
-			"of", member, "detail", forked.Error(), "action", "stop any clone")
-	}
-}
-
-// tellDoubt says so when nothing could compare some own edits with those that the others hold under their dots (R15). doubt may be nil.
-func (n *Node) tellDoubt(doubt *replica.Doubt) {
-	switch {
-	case doubt == nil:
-	case doubt.Kept:
-		n.opts.Logger.Error("this member has gone back in time, and its last edits are too old to compare with the others', so they are kept", "after", doubt.After.String(),
-			"action", "if they had spread before, values that have since been replaced show again, and increments count twice; check what was last written here")
-	default:
-		n.opts.Logger.Warn("this disk's last edits are too old to compare with the other members', and are taken to be the same", "after", doubt.After.String(),
-			"action", "if this machine was resumed from a snapshot of its memory, enter again what was written to it since")
-	}
 }

@@ -89,9 +89,6 @@ func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Req
 		// those, and refuses the rest.
 		err = r.StopWrites(ctx)
 	}
-	if err == nil {
-		err = followContexts(n, req.Ops)
-	}
 	if err != nil {
 		return nil, replica.Session{}, err
 	}

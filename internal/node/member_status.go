@@ -16,10 +16,8 @@ type MemberStatus struct {
 	Hops               int             `json:"hops"`
 	BehindEdits        uint64          `json:"behind_edits"`
 	HoldingBackSeconds float64         `json:"holding_back_seconds"`
-	// These are absent until the member has reported them.
-	Version      string `json:"version,omitempty"`
-	ReadsFormat  int    `json:"reads_format,omitzero"`
-	PinnedFormat int    `json:"pinned_format,omitzero"`
+	// Version is absent until the member has reported it.
+	Version string `json:"version,omitempty"`
 }
 
 // Members returns every member, past ones too, in the order of their IDs.
@@ -34,8 +32,8 @@ func (n *Node) Members() []MemberStatus {
 	for _, m := range members.All() {
 		p, isPeer := peers[m.ID]
 		s := MemberStatus{Name: m.Name, ID: m.ID, Address: m.Address, Self: m.ID == n.Self().ID, Neighbour: p.Linked, Hops: p.Hops, BehindEdits: p.Behind}
-		if s.Version, s.ReadsFormat, s.PinnedFormat = p.Software.Release, p.Software.Reads, p.Software.Pinned; s.Self {
-			s.Version, s.ReadsFormat, s.PinnedFormat = n.opts.Version, n.format.Reads.Newest, n.format.Pinned()
+		if s.Version = p.Release; s.Self {
+			s.Version = n.opts.Version
 		}
 		if isPeer && holdsBack(p) {
 			s.HoldingBackSeconds = p.Held.Seconds()

@@ -15,10 +15,8 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
-	"depotledger.example/depot/internal/replication/ranges"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
@@ -41,21 +39,17 @@ type Node struct {
 	started  time.Time
 	lock     io.Closer
 	folder   folder
-	format   *format.Markers
 	endpoint *transport.Endpoint
 	counters replication.Counters
 	budget   budget.Budget
-	repairs  ranges.Counters
 	written  atomic.Uint64
-	renamed  atomic.Pointer[renaming] // the last
 	// exporting says that it was removed before its start, and the operator has accepted that.
 	exporting bool
 
-	// incarnation is replaced if the replica is found damaged, or forked. A closed one stays until
+	// incarnation is replaced if the replica is found damaged. A closed one stays until
 	// then, and answers only with errors.
 	incarnation atomic.Pointer[incarnation]
 	failure     signal.Nudge
-	shadowing   shadowing
 	stop        context.CancelFunc
 	keeper      sync.WaitGroup
 }
@@ -81,11 +75,7 @@ func Start(opts Options) (*Node, error) {
 	if n.lock, err = lockFolder(opts.FS, opts.Dir); err != nil {
 		return nil, err
 	}
-	if n.format, err = openFormat(opts.FS, opts.Dir, opts.Formats); err == nil {
-		n.endpoint.Format = n.format
-		err = n.folder.inspect()
-	}
-	if err == nil {
+	if err = n.folder.inspect(); err == nil {
 		err = n.open(opts.AcceptStaleData)
 	}
 	if err != nil {
@@ -113,11 +103,7 @@ func (n *Node) keep(ctx context.Context) {
 	var log conditionLog
 	for round := 1; ; round++ {
 		began, current := time.Now(), n.incarnation.Load()
-		if failure := current.replica.Failure(); current.shadow != nil {
-			if err := current.shadow.tend(ctx, current); err != nil {
-				n.opts.Logger.Error("cannot go on sending from a disk that takes no writes, and will try again", "error", err)
-			}
-		} else if errors.Is(failure, disk.ErrDamaged) {
+		if failure := current.replica.Failure(); errors.Is(failure, disk.ErrDamaged) {
 			if err := n.reopen(current, failure); err != nil {
 				n.opts.Logger.Error("cannot start afresh after damage", "error", err)
 			}
@@ -126,31 +112,21 @@ func (n *Node) keep(ctx context.Context) {
 			if err := n.open(false); err != nil {
 				n.opts.Logger.Error("cannot start again after a read has failed, and will go on trying", "error", err)
 			}
-		} else if forked, ok := errors.AsType[replica.Forked](failure); ok {
-			if err := n.rename(current, forked); err != nil {
-				n.opts.Logger.Error("cannot start again after renaming a branch", "error", err)
-			}
-		} else if current.closed.Load() { // on the way into a shadow
+		} else if current.closed.Load() { // and the next has failed to open
 			if err := n.open(false); err != nil {
 				n.opts.Logger.Error("cannot start again, and will go on trying", "error", err)
 			}
-		} else if n.recoverOwnEdits(ctx, current); n.shadowing.needed(n, current) {
-			if err := enterShadow(n, current); err != nil {
-				n.opts.Logger.Error("cannot send from a disk that takes no writes, and will try again", "error", err)
-			}
-		} else if current.gossip.Ready() {
+		} else if n.recoverOwnEdits(ctx, current); current.gossip.Ready() {
 			listUndeclared(ctx, n, current)
 			recordBans(ctx, n, current)
 			drain(ctx, n, current)
 			n.train(ctx, current)
 			n.retireOrigins(ctx, current)
 		}
-		n.folder.spendResume(current.gossip.Ready() && current.gossip.LevelOnOwnEdits() && !current.editRecovery.unfinished.Load())
 		if round%markerRounds == 0 || n.folder.markerSpent() {
 			n.folder.renewMarks()
 		}
 		log.update(n)
-		n.tellDoubt(current.replica.Branches().Doubts().Take())
 		if !n.failure.Await(ctx, n.opts.GossipInterval-time.Since(began)) {
 			return
 		}

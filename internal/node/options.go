@@ -9,7 +9,6 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/storage/envelope"
@@ -47,11 +46,8 @@ type Options struct {
 	// It is off since such answers may be wrong. The flag in cmd/depot/serve.go says what it gains and when to use it; see
 	// journal/bug-p13-refill-without-its-write.md.
 	AcceptStaleData bool
-	// ResumedFrom is the operator's word on own edits that no other member can compare with its own.
-	ResumedFrom replica.Resume
 
 	Version string
-	Formats format.Range // format.Supported, unless it is set
 	Logger  *slog.Logger
 
 	replica.Simulated
@@ -90,7 +86,6 @@ func (o Options) withDefaults() Options {
 	o.RepairRate, o.ScrubInterval = cmp.Or(o.RepairRate, DefaultRepairRate), cmp.Or(o.ScrubInterval, DefaultScrubInterval)
 	o.SampleBytes = cmp.Or(o.SampleBytes, envelope.SampleBytes)
 	o.RetireAfter = cmp.Or(o.RetireAfter, defaultRetireAfter)
-	o.Formats = cmp.Or(o.Formats, format.Supported)
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}

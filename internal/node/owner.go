@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
@@ -39,9 +40,12 @@ func findOwner(files vfs.FS, dir string, id *identity.Identity) (named bool, err
 	return named, err
 }
 
-// nameOwner makes a folder this member's for good, unless it is another's.
+// nameOwner makes a folder this member's for good, and marks its format, unless it is another's.
 func nameOwner(files vfs.FS, dir string, id *identity.Identity) error {
 	if named, err := findOwner(files, dir, id); named || err != nil {
+		return err
+	}
+	if err := format.Mark(files, dir); err != nil {
 		return err
 	}
 	return disk.WriteFile(files, files.PathJoin(dir, ownerName(id)), nil)

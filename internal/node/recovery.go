@@ -12,18 +12,16 @@ import (
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-// recoveryRounds is how long the originals have to come from peers before copies are made, and the pause before a pass is made again.
+// recoveryRounds is the pause before a pass is made again.
 const recoveryRounds = 10
 
 // An editRecovery is the putting back of own edits from logs that were set aside.
 type editRecovery struct {
 	unfinished atomic.Bool
 	urgent     atomic.Bool  // the node does not answer yet
-	inDoubt    atomic.Bool  // the last pass needed the operator's word
 	kept       atomic.Int64 // files that have been read, and may hold or have held the only copy of something
 	held       causal.Clock // the last own edits that the logs are known to have held; it never changes
 	// others is the last edits of other members that can be read in the logs. It is nil until a pass has read them to their ends.
@@ -37,10 +35,8 @@ type editRecovery struct {
 	logs        []wal.Quarantined // until no pass is left to make
 	acceptStale bool
 	begun       bool // a pass has ended
-	levelRounds int  // in which no neighbour had own edits to bring
 	pause       int  // rounds until the next pass, unless the node has caught up since the last
 	caughtUp    bool // as of the last pass
-	doubts      bool // the last pass could not go on without the neighbours' trails
 	remains     []*wal.Remains
 	noted       bool // the node state says which of their edits are back
 }
@@ -79,54 +75,46 @@ func (f *folder) noteLogHeld(r *replica.Replica) error {
 	return err
 }
 
-// recoverOwnEdits restores the own edits that no peer had, in up to three passes. The first delivers those that
-// fit as they are. Copies are made of the rest once the neighbours have no original to bring, so that they leave
-// though the node still waits for others (R16). The last is made when it has caught up, and only then does it answer.
-// Another is made whenever it would put back more of other members' edits, since those may be waiting for them.
+// recoverOwnEdits delivers the edits of the logs that were set aside, each as itself or not at all. The node answers only
+// after a pass that it has made when caught up. Another is made whenever an edit has come that the last one lacked.
 func (n *Node) recoverOwnEdits(ctx context.Context, current *incarnation) {
 	s := &current.editRecovery
 	defer s.notePutBack(ctx, &n.folder, current.replica)
 	defer s.discard(ctx, current.replica)
-	if len(s.logs) == 0 || n.folder.nodeState.Get().Refill || s.doubts && current.replica.Trails().Unsettled() {
+	if len(s.logs) == 0 || n.folder.nodeState.Get().Refill {
 		return
 	}
-	if s.pause--; current.gossip.LevelOnOwnEdits() {
-		s.levelRounds++
-	}
+	s.pause--
 	caughtUp := current.gossip.Ready()
-	pass := recoveryPass{ctx: ctx, replica: current.replica, logs: s.logs, self: n.Self().ID, remake: caughtUp || s.levelRounds > recoveryRounds}
-	wanted := !s.begun || caughtUp || pass.remake && s.unfinished.Load() || s.unblocked(current.replica)
+	pass := recoveryPass{ctx: ctx, replica: current.replica, logs: s.logs, self: n.Self().ID}
+	wanted := !s.begun || caughtUp || s.unblocked(current.replica)
 	if !wanted || s.pause > 0 && caughtUp == s.caughtUp {
 		return
 	}
-	pass.salvage = current.replica.NewSalvage(pass.eachOwn, !s.acceptStale && (len(current.replica.Roster().Members()) > 1 || n.RosterLost()))
 	remains, err := pass.run()
 	_, before := s.setAside()
 	pass.delivered.Join(before)
 	pass.delivered.Meet(current.replica.Clock())
 	s.putBack.Store(new(pass.delivered))
-	if s.doubts = errors.Is(err, replica.ErrAwaitsTrails); s.doubts || passing(err) || ctx.Err() != nil {
+	if passing(err) || ctx.Err() != nil {
 		return // next round
 	}
 	if remains != nil {
 		s.others.Store(new(pass.others))
-		s.undelivered.Store(pass.undelivered())
-		n.folder.noteCommon(current.replica, pass.salvage.Common())
+		s.undelivered.Store(&stability.Undelivered{Edits: pass.left, Awaits: pass.awaits})
 	}
-	s.inDoubt.Store(errors.Is(err, replica.ErrInDoubt))
-	if err = errors.Join(err, pass.refused); err != nil && !s.inDoubt.Load() { // which is a condition
+	if err = errors.Join(err, pass.refused); err != nil {
 		n.opts.Logger.Error("some recovered edits are not put back, and will be tried again", "error", err)
 	}
 	s.begun, s.caughtUp, s.pause = true, caughtUp, recoveryRounds
 	s.unfinished.Store(err != nil || pass.blocked)
-	// What even a copy cannot bring back is as good as unreadable, and is not waited for.
+	// What cannot be delivered is as good as unreadable, and is not waited for.
 	s.urgent.Store(s.urgent.Load() && !(caughtUp && (remains != nil || s.acceptStale)))
 	if !s.urgent.Load() { // it answers without the rest, and so may the others
 		s.undelivered.Store(&stability.Undelivered{})
 	}
 	if caughtUp && !s.unfinished.Load() {
 		s.logs, s.remains = nil, remains
-		n.folder.nodeState.Change(func(disk *nodestate.State) { disk.Recovered = s.held })
 	}
 }
 
@@ -198,9 +186,6 @@ type recoveryPass struct {
 	replica *replica.Replica
 	logs    []wal.Quarantined
 	self    causal.MemberID
-	salvage *replica.Salvage
-	remake  bool
-	sent    causal.Clock // as in a shadow
 	blocked bool         // it has left some own edit for a later pass
 	refused error        // why the replica would not take one
 	others  causal.Clock // the last edits of other members that it has read
@@ -208,9 +193,6 @@ type recoveryPass struct {
 	left, awaits causal.Clock
 	delivered    causal.Clock // the last edits of any member that it has handed to the replica
 
-	// The stretch of copies being made.
-	nextCopy, nextOriginal causal.Dot
-	nextLink               causal.Link
 }
 
 // run returns what is left of the logs, unless it could not read them to their ends.
@@ -226,55 +208,21 @@ func (s *recoveryPass) run() (all []*wal.Remains, _ error) {
 	return all, nil
 }
 
-// eachOwn visits the batches that putBack will place.
-func (s *recoveryPass) eachOwn(visit func(causal.Batch) error) error {
-	for _, log := range s.logs {
-		_, err := log.Recover(func(_ wal.Entry, b causal.Batch) error {
-			if b.Retires() || b.First.Origin.Member() != s.self {
-				return nil
-			}
-			return visit(b)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *recoveryPass) covers(d causal.Dot) (covered bool) {
-	s.replica.Inspect(func(clock causal.Clock) { covered = s.replica.Origins().With(clock).Delivered(d) })
-	return covered
-}
-
-func (s *recoveryPass) readiness(b causal.Batch) (readiness causal.Readiness) {
-	s.replica.Inspect(func(clock causal.Clock) { readiness = s.replica.Origins().With(clock).Readiness(b) })
-	return readiness
-}
-
-// putBack delivers a batch as itself if it can. One that follows a lost edit
-// never can be (R2), so a copy is delivered in its place (R12).
-// Another member's is delivered only as itself, in case its own disk has gone too.
-func (s *recoveryPass) putBack(entry wal.Entry, b causal.Batch) error {
+// putBack delivers a batch if it can. One that follows a lost edit never can be.
+func (s *recoveryPass) putBack(_ wal.Entry, b causal.Batch) error {
 	if b.Retires() { // if it has not spread, it is simply made again (R17)
 		return nil
 	}
 	if b.First.Origin.Member() != s.self {
-		s.others.Raise(b.Dot(len(b.Edits) - 1))
-		if !s.fits(b) {
-			return nil
-		}
-		return s.deliver(b)
+		s.others.Raise(b.Last())
 	}
-	s.salvage.NameAncestors(b, entry.Note)
-	placed, err := s.salvage.Place(s.ctx, b)
-	if placed.Had || err != nil || s.sent.Covers(placed.Original(len(b.Edits)-1)) {
-		return err
+	if !s.fits(b) {
+		return nil
 	}
-	return s.putBackOwn(placed)
+	return s.deliver(b)
 }
 
-// fits reports whether another member's batch is to be put back now. If it is left for later, it notes what that lacks.
+// fits reports whether a batch is to be put back now. If it is left for later, it notes what that lacks.
 func (s *recoveryPass) fits(b causal.Batch) bool {
 	var readiness causal.Readiness
 	lacked := causal.Dot{Origin: b.First.Origin, Counter: b.First.Counter - 1}
@@ -284,73 +232,24 @@ func (s *recoveryPass) fits(b causal.Batch) bool {
 			lacked, _ = has.Dependency(b)
 		}
 	})
-	if readiness == causal.Duplicate || readiness == causal.Ready && s.sent == nil {
+	if readiness == causal.Duplicate || readiness == causal.Ready {
 		return readiness == causal.Ready
 	}
 	s.left.Raise(b.Last())
+	s.blocked = s.blocked || b.First.Origin.Member() == s.self
 	s.awaits[lacked.Origin] = min(lacked.Counter, cmp.Or(s.awaits[lacked.Origin], lacked.Counter))
 	return false
-}
-
-// undelivered describes what a pass that has read the logs to their ends has left.
-func (s *recoveryPass) undelivered() *stability.Undelivered {
-	if copiesToCome := s.blocked && !s.remake; copiesToCome {
-		s.left.Join(s.replica.Quarantined().Own)
-	} else if s.sent == nil {
-		return &stability.Undelivered{Edits: s.left, Awaits: s.awaits}
-	}
-	return &stability.Undelivered{Edits: s.left}
-}
-
-func (s *recoveryPass) putBackOwn(placed replica.Salvaged) error {
-	b := placed.Batch
-	remake := s.remake && !placed.Nameless
-	if remake && !s.covers(b.Needs) { // the dictionary's edit may be lost for good (R18)
-		var err error
-		if b.Needs, err = s.replica.Dictionaries().Supply(s.ctx, b); errors.Is(err, envelope.ErrUndecodable) {
-			remake = false
-		} else if err != nil {
-			return err
-		}
-	}
-	switch readiness := s.readiness(b); {
-	case (readiness != causal.Ready || placed.Renamed || s.sent != nil) && !remake:
-		s.blocked = true
-		return nil
-	case readiness == causal.Early || placed.Renamed || s.sent != nil:
-		if err := s.salvage.Correct(s.ctx, placed); err != nil {
-			return err
-		}
-		b = s.copyOf(b)
-	}
-	for _, e := range b.Edits {
-		for i, p := range e.Replaces {
-			e.Replaces[i].Unseen = p.Unseen || !s.covers(p.Dot) // it may be lost for good, so nobody may wait for it (R4)
-		}
-	}
-	return s.deliver(b)
 }
 
 // deliver goes on past a batch that the replica refuses, so that it holds back no other.
 func (s *recoveryPass) deliver(b causal.Batch) error {
 	s.delivered.Raise(b.Last())
-	_, err := s.replica.Deliver(s.ctx, [][]byte{b.Append(nil)})
+	_, err := s.replica.DeliverLocal(s.ctx, [][]byte{b.Append(nil)})
 	if err == nil || passing(err) || s.ctx.Err() != nil || s.replica.Failure() != nil {
 		return err
 	}
 	if b.First.Origin.Member() == s.self {
-		s.refused, s.nextOriginal = err, causal.Dot{}
+		s.refused = err
 	}
 	return nil
-}
-
-// copyOf returns the copy of a batch, which may itself be one. Each unbroken
-// stretch of copies has an origin of its own, which no other pass takes up (R1).
-func (s *recoveryPass) copyOf(b causal.Batch) causal.Batch {
-	if b.Original(0) != s.nextOriginal || b.Follows != 0 && b.Follows != s.nextLink {
-		s.nextCopy = causal.Dot{Origin: replica.DrawOrigin(b.First.Origin.Member()), Counter: 1}
-	}
-	b.First, b.Of = s.nextCopy, b.Original(0)
-	s.nextCopy, s.nextOriginal, s.nextLink = b.Dot(len(b.Edits)), b.Original(len(b.Edits)), b.Link()
-	return b
 }

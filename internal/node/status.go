@@ -3,10 +3,10 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/node/scrub"
 	"depotledger.example/depot/internal/replica"
@@ -102,7 +102,7 @@ func (n *Node) Status() Status {
 	flushed, unflushed := r.StoreBytes()
 	usage, _ := n.opts.FS.GetDiskUsage(n.opts.Dir)
 	return Status{
-		Name: n.Self().Name, State: state, Version: n.opts.Version, Format: n.formatStatus(), UptimeSeconds: time.Since(n.started).Seconds(),
+		Name: n.Self().Name, State: state, Version: n.opts.Version, Format: FormatStatus{format.Current}, UptimeSeconds: time.Since(n.started).Seconds(),
 		Members: len(n.roster().Members()), Neighbours: view.Links,
 
 		ClockDigest: r.Origins().Digest(clock), GossipRounds: c.Rounds.Load(), EditsTotal: r.Origins().Total(clock),
@@ -118,7 +118,7 @@ func (n *Node) Status() Status {
 		ConflictsLagSeconds: r.Conflicts().Lag().Seconds(), Conflicts: r.Conflicts().Count(), // in this order, since no lag vouches for the count
 		SiblingLimits: SiblingLimits{n.opts.MaxSiblings, replica.SiblingBytesMax(n.opts.Memory)},
 
-		FullResyncs: c.FullResyncs.Load(), Forks: len(r.Branches().Forks()), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
+		FullResyncs: c.FullResyncs.Load(), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
 		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),
 		Repair: Repair{
 			Replays: c.Replays.Load(), ReplayEdits: c.ReplayEdits.Load(), ReplayBytes: c.ReplayBytes.Load(),
@@ -164,30 +164,20 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	members, self, disk := current.replica.Roster(), n.Self().ID, n.folder.nodeState.Get()
 	f := health.Facts{
 		Now: time.Now(), Retention: view.Retention, RetentionSetting: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
-		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full() || current.awaitsRoom(),
+		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
 		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unsent: current.editRecovery.unsent(current.replica, view.Unsent), Stranded: view.Unsent.Stranded,
 		Isolated: view.Links == 0 && len(view.Peers) > 0,
 		Leaving:  members.Leaving(self), NoneStays: members.NoneStays(), Removed: members.Removed(self) || disk.Removed,
 		Forced: disk.Forced || members.Forced(self),
 		Owes:   disk.Owes || (!disk.Removed || view.Links > 0) && !disk.Forced && !members.Forced(self), // only a refusal says what the others hold, and a link may bring more
 		Owing:  members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
-		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol, Unpinned: n.unpinned(view),
+		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
 	}
-	f.DamagedRanges, f.NoGoodCopy, f.SetAside = len(n.Damaged()), current.upkeep.repairer.Stuck(), n.folder.quarantined(quarantinedStorePrefix)
+	f.DamagedRanges, f.SetAside = len(n.Damaged()), n.folder.quarantined(quarantinedStorePrefix)
 	f.Wait = waitOf(view, members, disk.Stale)
-	f.EditsInDoubt = current.editRecovery.inDoubt.Load() || len(current.replica.Branches().Doubts().Waiting()) > 0
-	for _, author := range current.replica.Branches().Doubts().Holding() {
-		f.DoubtsOf = append(f.DoubtsOf, members.Name(author))
-	}
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
 	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.unfinished.Load(), current.replica.RetriesInDoubt()
 	f.LogDamaged, f.QuarantinedFiles = current.replica.Log().Damaged(), int(current.editRecovery.kept.Load())
-	if last := n.renamed.Load(); last != nil && time.Since(last.at) < renamingShown {
-		f.Forked = last.member
-	}
-	if _, forked := errors.AsType[replica.Forked](f.Failure); forked {
-		f.Failure = nil // it has stopped to rename a branch
-	}
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()
 	}

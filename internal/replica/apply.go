@@ -18,7 +18,6 @@ import (
 type group struct {
 	r       *Replica
 	writes  *store.Batch
-	holes   store.Holes
 	entries []wal.Entry
 	slots   []*atomic.Uint64
 	bytes   int
@@ -31,66 +30,43 @@ type group struct {
 func (r *Replica) newGroup() *group {
 	g := &r.group
 	clear(g.entries)
-	*g = group{r: r, writes: r.store.NewBatch(), holes: r.store.Holes(), entries: g.entries[:0], slots: g.slots[:0], effect: g.effect}
+	*g = group{r: r, writes: r.store.NewBatch(), entries: g.entries[:0], slots: g.slots[:0], effect: g.effect}
 	return g
 }
 
 // add delivers a Ready batch. Only this replica's own writes have an idempotency record.
 func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyRecord) {
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
-	head, hash := causal.Head{Dot: b.Last()}, hashOf(b)
-	entry.Prior, head.Digest = g.r.branches.extend(b, hash)
-	g.writes.Stamp(hash)
 	if idempotency != nil {
 		entry.Note = idempotency.note
 		if len(idempotency.id) > 0 {
 			g.writes.SaveIdempotencyRecord(g.r.store.Idempotency.Era(), idempotency.id, entry.Note)
 			g.slots = append(g.slots, g.r.touched.slot(string(idempotency.id)))
 		}
-	} else if g.r.writer.forgot(b.Original(len(b.Edits)-1)) && !roster.Reserved(b.Edits[0].Key) { // a member makes those unasked
+	} else if g.r.writer.forgot(b.Last()) && !roster.Reserved(b.Edits[0].Key) { // a member makes those unasked
 		g.writes.DoubtIdempotency()
 	}
-	g.r.marks.note(b.First, len(b.Edits), b.Mark())
-	var mistaken []store.Waiting // they meant other edits, made under the same dots (R15)
 	for i := range b.Edits {
-		elsewhere := g.r.marks.aim(&b.Edits[i], b.Of.Origin)
-		for _, p := range elsewhere {
-			g.r.pending.add(g.writes, p)
-		}
 		effect := &g.effect
 		g.r.history.DeliverInto(effect, &b, i)
 		if adds := effect.Change.Adds; len(adds) > 0 && idempotency != nil && !document.IsKey(b.Edits[i].Key) {
 			// The accepting replica knows more of the line than the edit carries. That of a patch's context may name what no reader here has seen.
 			adds[0].Ancestors, adds[0].Truncated = idempotency.results[i].Context[0].LineWith(b.Edits[i].Replaces)
-		} else if len(adds) > 0 && len(elsewhere) > 0 { // its line has no name for those
-			adds[0].Truncated = true
 		}
 		g.r.documents.narrow(&b.Edits[i], &effect.Change)
-		mistaken = append(mistaken, g.r.pending.meet(g.writes, b.Edits[i].Key, &effect.Change)...)
-		if b.IsCopy() {
-			mistaken = append(mistaken, g.r.pending.underFormerNames(b.Original(i))...)
-		}
+		g.r.pending.meet(g.writes, b.Edits[i].Key, &effect.Change)
 		g.record(b.Dot(i), &b.Edits[i], effect)
 		g.r.conflicts.suspects.notice(&b.Edits[i], b.Time)
 	}
-	if b.IsCopy() && b.First.Counter == 1 {
-		g.writes.NoteCopies(g.r.history.Copies)
-	}
-	g.writes.RaiseClock(head, len(b.Edits), g.r.branches.noteSums(b))
+	g.writes.RaiseClock(g.r.heads.extend(b))
 	g.entries = append(g.entries, entry)
-	g.r.pending.settle(g.writes, mistaken)
 	g.bytes += len(encoded)
 }
 
 func (g *group) record(dot causal.Dot, e *causal.Edit, effect *causal.Effect) {
-	g.r.damage.observe(e.Key, effect)
-	if g.holes.Hold(e.Key) && !effect.Change.Empty() {
-		keepRemovals(g.writes, e)
-	}
 	effect.Change.Removes = g.r.removals.sift(e.Key, effect.Change.Removes)
 	g.writes.Change(e.Key, effect.Change)
 	g.r.documents.notice(dot, e)
-	g.r.documents.noticeSeal(dot, e)
 	for _, p := range effect.Pends {
 		g.r.pending.add(g.writes, p)
 	}
@@ -99,7 +75,7 @@ func (g *group) record(dot causal.Dot, e *causal.Edit, effect *causal.Effect) {
 		g.retires = append(g.retires, effect.Retires...)
 	}
 	if e.Tombstone && len(effect.Change.Adds) > 0 {
-		g.writes.Enqueue(dot, e.Key) // a copy will be stable, though its original may never be
+		g.writes.Enqueue(dot, e.Key)
 		g.r.tombstones.stale.Store(true)
 	}
 	for _, p := range e.Replaces {
@@ -111,7 +87,6 @@ func (g *group) record(dot causal.Dot, e *causal.Edit, effect *causal.Effect) {
 	g.slots = append(g.slots, g.r.touched.slot(e.Key))
 	if roster.Reserved(e.Key) {
 		g.roster = true
-		g.r.damage.heedLoss(g.writes, dot, e.Key, effect.Change.Adds)
 	}
 }
 

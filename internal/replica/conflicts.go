@@ -138,7 +138,7 @@ func (c *Conflicts) shortlist(keys store.Range) (*shortlist, error) {
 	found, current := c.suspects.unchecked(candidatesMax) // before the table, to which they move
 	current = current && !c.behind()
 	c.mu.Unlock()
-	if !current && s.Entries() <= pageRecordsMax || len(overlapping(s.Holes(), keys)) > 0 || s.Holes().InQueue() {
+	if !current && s.Entries() <= pageRecordsMax || s.Holes().Overlap(keys) || s.Holes().InQueue() {
 		return nil, nil
 	}
 	found = slices.DeleteFunc(found, func(key string) bool { return !keys.Holds(key) })

@@ -18,8 +18,8 @@ import (
 // ErrDamaged says that a request has come to records that are waiting to be repaired.
 var ErrDamaged = errors.New("this member's copy of that key is damaged, and is being repaired; ask another member, or try again")
 
-// Damage is a replica's part in finding and repairing damage to its store. Holes among the
-// records are repaired from a peer (R13), and all others from what this disk still has.
+// Damage is a replica's part in finding and repairing damage to its store. The keys
+// of a hole among the records are refused, and all other holes are repaired from what this disk still has.
 type Damage struct {
 	r     *Replica
 	found atomic.Uint64
@@ -29,13 +29,6 @@ type Damage struct {
 	changed signal.Broadcast
 	// suspect says that a snapshot, whose tables are the store's own, has met damage.
 	suspect atomic.Bool
-
-	repair    *Repair // the one in progress; it needs the write lock
-	replay    logReplay
-	surveying signal.Mutex
-	withheld  withholding
-	reapplied uint64                     // edits that replay has put back; it needs the write lock
-	mended    atomic.Pointer[causal.Dot] // this origin's last edit before the latest repair
 }
 
 // Damage returns the replica's part in repairing its store.
@@ -45,21 +38,16 @@ func (r *Replica) Damage() *Damage { return &r.damage }
 func (d *Damage) Ranges() []store.Range { return d.r.store.Holes().Ranges() }
 
 // Any reports whether the records may have lost some edit that the clock covers.
-func (d *Damage) Any() bool { return len(d.r.store.Holes().Damage().Records()) > 0 }
+func (d *Damage) Any() bool { return len(d.r.store.Holes().Records()) > 0 }
 
 // Doubted is Any, and also returns the counter of the last edit of an origin that they may have lost.
 func (d *Damage) Doubted(origin causal.Origin) (last uint64, damaged bool) {
-	holes := d.r.store.Holes().Damage().Records()
-	for _, h := range holes {
-		if h.Survey != nil {
-			last = max(last, h.Survey.Lost[origin])
-		} else if clock := d.foundBy.Load(); clock != nil {
-			last = max(last, (*clock)[origin])
-		} else {
-			last = math.MaxUint64
-		}
+	if !d.Any() {
+		return 0, false
+	} else if clock := d.foundBy.Load(); clock != nil {
+		return (*clock)[origin], true
 	}
-	return last, len(holes) > 0
+	return math.MaxUint64, true
 }
 
 // Found counts the damaged files, blocks and records that this incarnation has come to.
@@ -112,28 +100,19 @@ func (d *Damage) Save(ctx context.Context) error {
 
 // tend does the repairs that need no peer, until the replica stops.
 func (d *Damage) tend() {
-	swept := -1 // how many holes there were when their notes were last swept
 	for r := d.r; r.ctx.Err() == nil; {
 		changed := d.Changed()
 		if d.foundBy.Load() == nil {
 			d.foundBy.Store(new(r.Clock()))
 		}
 		err := errors.Join(d.recheck(), d.reread(), d.mendTables())
-		if holes := r.store.Holes().Records(); err == nil && len(holes) != swept {
-			if err = d.sweepNotes(false); err == nil {
-				swept = len(holes)
-			}
-		}
 		var again <-chan time.Time
 		if err != nil || len(d.Ranges()) > 0 {
 			again = time.After(r.opts.Round)
-		} else {
-			d.withheld.extend(true)
 		}
 		select {
 		case <-changed:
 		case <-again:
-			_ = d.survey() // most holes have ended by now, and the next round tries again
 		case <-r.ctx.Done():
 		}
 	}
@@ -161,10 +140,9 @@ func (d *Damage) reread() error {
 	ctx, cancel := context.WithTimeout(r.ctx, r.opts.Round) // it may wait for a compaction, and the other repairs must not
 	defer cancel()
 	ended, err := r.store.Reread(ctx)
-	finished, unfinished := d.finishDeltas()
-	if err = errors.Join(err, unfinished); ended || finished {
+	if ended {
 		r.membership.rosterEdits.Add(1)
-		err = errors.Join(err, d.requeue(), r.pending.reviewKept())
+		err = errors.Join(err, d.requeue())
 		d.requeued()
 		d.changed.Send()
 	}
@@ -176,10 +154,7 @@ func (d *Damage) mendTables() error {
 	s := d.r.store
 	mended, err := s.MendTables()
 	for known := s.Holes(); err == nil && known.InQueue(); known, mended = s.Holes(), true {
-		if known.InTrails() {
-			err = d.r.trails.mend()
-		}
-		if err = errors.Join(err, d.requeue()); err == nil {
+		if err = d.requeue(); err == nil {
 			err = s.MendQueue(known)
 			d.requeued()
 		}
@@ -217,7 +192,7 @@ func (d *Damage) requeue() error {
 		if err = r.lock.Lock(r.ctx); err == nil {
 			b := r.store.NewBatch()
 			for _, q := range found {
-				d.queueTombstone(b, q.Dot, q.Key)
+				b.Enqueue(q.Dot, q.Key)
 			}
 			b.Commit(0)
 			r.lock.Unlock()
@@ -235,12 +210,6 @@ func (d *Damage) requeue() error {
 		r.lock.Unlock()
 	}
 	return err
-}
-
-// queueTombstone queues one that has come by no edit. It needs the write lock.
-func (d *Damage) queueTombstone(b *store.Batch, dot causal.Dot, key string) {
-	carrier, _ := d.r.history.Carrier(dot)
-	b.Enqueue(carrier, key)
 }
 
 // requeued says that a repair has changed the trimming queue, in places that trimming may have passed.

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 )
 
 // ErrStaging says that edits are not being delivered, because a state delta is
@@ -24,7 +23,6 @@ const groupBytesMax = 64 << 10
 type arrival struct {
 	causal.Batch
 	encoded []byte
-	from    *Source
 }
 
 // sharedBytesMax is the largest frame that a few of its batches may keep alive. The
@@ -54,7 +52,7 @@ func (f *parsedFrame) parse(batches [][]byte) (size int, err error) {
 func (f *parsedFrame) recycle() {
 	for i := range f.arrivals {
 		f.arrivals[i].Reset()
-		f.arrivals[i].encoded, f.arrivals[i].from = nil, nil
+		f.arrivals[i].encoded = nil
 	}
 	parsedFrames.Put(f)
 }
@@ -67,31 +65,20 @@ type Tally struct {
 	Oldest int64
 }
 
-// A Source is where batches come from: one link, or one spool.
-type Source struct {
-	r *Replica
-	// common has the dots by which it is known to mean the same edits as this replica (R15). It needs the write lock.
-	common causal.Clock
-	agreed []causal.Head // yet to be added to that
-}
-
-// Agrees is told of heads that the source and this replica have both been through.
-// It is for the goroutine that delivers, and keeps only the latest few.
-func (s *Source) Agrees(heads []causal.Head) {
-	const keptMax = 256
-	s.agreed = append(s.agreed[max(0, len(s.agreed)-keptMax):], heads...)
-}
-
-// Deliver is Source.Deliver for batches that this member has made or recovered.
-func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
-	return r.branches.local.Deliver(ctx, batches)
-}
-
 // Deliver applies encoded batches, in order, and keeps their bytes.
 // It never waits for a dependency, since two links could then deadlock: such a
 // batch is parked, or dropped for a later replay to bring again (R3).
-func (s *Source) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
-	r, parsed := s.r, parsedFrames.Get().(*parsedFrame)
+func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
+	return r.deliver(ctx, batches, false)
+}
+
+// DeliverLocal is Deliver for batches that this member has just made, or has read from a log that it set aside.
+func (r *Replica) DeliverLocal(ctx context.Context, batches [][]byte) (Tally, error) {
+	return r.deliver(ctx, batches, true)
+}
+
+func (r *Replica) deliver(ctx context.Context, batches [][]byte, local bool) (Tally, error) {
+	parsed := parsedFrames.Get().(*parsedFrame)
 	defer parsed.recycle()
 	size, err := parsed.parse(batches)
 	if err != nil {
@@ -117,18 +104,11 @@ func (s *Source) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
 		r.writer.uncheckedBytes = 0
 	}
 
-	if len(s.agreed) > 0 {
-		for _, h := range s.agreed {
-			s.common.Raise(h.Dot)
-		}
-		s.agreed = nil
-	}
-	d := delivery{r: r, ctx: ctx}
+	d := delivery{r: r, ctx: ctx, local: local}
 	for i, a := range parsed.arrivals {
 		if i%prefetchBatches == 0 {
-			d.prefetch(parsed.arrivals[i:min(i+prefetchBatches, len(parsed.arrivals))], s)
+			d.prefetch(parsed.arrivals[i:min(i+prefetchBatches, len(parsed.arrivals))])
 		}
-		a.from = s
 		switch readiness := r.history.Readiness(a.Batch); {
 		case readiness == causal.Duplicate || a.First.Origin == r.Origin():
 			d.Duplicates += len(a.Edits)
@@ -163,21 +143,18 @@ type delivery struct {
 	r       *Replica
 	ctx     context.Context
 	group   *group
+	local   bool // the batches are this member's own, or from its logs
 	room    int
 	err     error
 	refused error // a batch that was dropped, which stops no other
 }
 
 func (d *delivery) deliver(a arrival) bool {
-	if !d.r.history.Copies.Admits(a.Batch) {
-		d.refused = fmt.Errorf("%s does not keep to its origin's stretch of copies: %w", a.First, codec.ErrMalformed)
+	if !d.r.heads.follows(a.Batch) {
+		d.refused = fmt.Errorf("%s does not follow the batch that is held here", a.First)
 		return true // so that it leaves the parking
 	}
-	if !d.r.branches.admits(a.Batch) || d.r.marks.astray(a.Batch, a.from) || d.r.marks.eclipsed(a.Batch) || d.r.marks.doubled(a.Batch) { // the next comparison of digests finds the fork (R15)
-		d.refused = fmt.Errorf("%s was made over another branch than is held here", a.First)
-		return true
-	}
-	if a.from != d.r.branches.local && d.r.origins.mayHaveForgotten(a.Batch) {
+	if !d.local && d.r.origins.mayHaveForgotten(a.Batch) {
 		d.refused = fmt.Errorf("%s must wait until the retired origins are whole", a.First)
 		return true
 	}

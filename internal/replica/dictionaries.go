@@ -107,7 +107,7 @@ func (d *Dictionaries) stored(prefix string) (map[envelope.ID]causal.Version, er
 	return versions, records.Close()
 }
 
-// declared returns the stored versions, each under a dot of the clock's that brought it, which an edit can depend on (R12).
+// declared returns the stored versions.
 func (d *Dictionaries) declared(ctx context.Context) (versions map[envelope.ID]causal.Version, err error) {
 	if err := d.r.lock.Barrier(ctx); err != nil {
 		return nil, err
@@ -115,13 +115,6 @@ func (d *Dictionaries) declared(ctx context.Context) (versions map[envelope.ID]c
 	_, err = d.r.reader.view(ctx, func() (_ uint64, err error) {
 		versions, err = d.stored(dictionaryPrefix)
 		return 0, err
-	})
-	copies := d.r.store.Copies()
-	d.r.Inspect(func(clock causal.Clock) {
-		for id, v := range versions {
-			v.Dot, _ = causal.Cover{Clock: clock, Copies: copies, Retired: &d.r.origins}.Carrier(v.Dot)
-			versions[id] = v
-		}
 	})
 	return versions, err
 }
@@ -191,21 +184,6 @@ func (d *Dictionaries) save(id envelope.ID, record []byte) error {
 // so that whoever depends on it need wait for no other.
 func (d *Dictionaries) declare(ctx context.Context, dictionary *envelope.Dictionary) (causal.Dot, error) {
 	return announce(ctx, d.r, causal.Edit{Key: DictionaryKey(dictionary.ID), Value: dictionary.Record})
-}
-
-// Supply returns what a recovered batch can depend on in place of its Needs, which may
-// have been lost. If the store lacks the dictionary, that is declared again from its file.
-// After an error it returns the batch's own Needs.
-func (d *Dictionaries) Supply(ctx context.Context, b causal.Batch) (needs causal.Dot, err error) {
-	for _, e := range b.Edits {
-		if id, needed := envelope.DictionaryOf(e.Value); needed { // a batch has only one
-			if needs, err = d.supply(ctx, id); err != nil {
-				return b.Needs, err
-			}
-			break
-		}
-	}
-	return needs, nil
 }
 
 // Restore declares again the dictionaries that the store has lost, so that other members can still get them.

@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
@@ -34,12 +32,10 @@ type documents struct {
 	large signal.Mutex // held while a large one is merged, after its key's lock and never with the write lock
 	small turns        // for reads that merge a small one
 	read  *mergedDocuments
-	// seals counts the edits that may have sealed or folded a counter while a patch of it was being drafted (R27).
-	seals *atomic.Uint64
 }
 
 func newDocuments(r *Replica) documents {
-	return documents{r, signal.NewMutex(), newTurns(), &mergedDocuments{r: r}, new(atomic.Uint64)}
+	return documents{r, signal.NewMutex(), newTurns(), &mergedDocuments{r: r}}
 }
 
 // documentBytes returns the length of a record's patches, which for a wide one is only known to be large.
@@ -158,19 +154,6 @@ func (d documents) notice(dot causal.Dot, e *causal.Edit) {
 	}
 }
 
-// noticeSeal is told of every edit too. A member of release 1.0 seals and folds counters, and takes no lock of ours to do so.
-func (d documents) noticeSeal(dot causal.Dot, e *causal.Edit) {
-	if !document.IsKey(e.Key) || e.Tombstone || dot.Origin == d.r.Origin() || !d.r.wideKeys.busy(e.Key) {
-		return
-	}
-	if value, err := d.r.values.Decode(e.Value); err != nil || document.IsFolding(dot, value) {
-		d.seals.Add(1)
-	}
-}
-
-// sealings rises whenever a counter that is being drafted may have been sealed, by an edit or by a transfer.
-func (d documents) sealings() uint64 { return d.seals.Load() + d.r.installs.Load() }
-
 // collapse returns a document's record in less room, and whether that is worth storing.
 func (d documents) collapse(record causal.Record) (_ causal.Record, worthwhile bool) {
 	bytes := patchBytes(record)
@@ -189,27 +172,24 @@ func (d documents) collapse(record causal.Record) (_ causal.Record, worthwhile b
 // A preparedPatch is the draft of a write to a document, or why that is refused.
 type preparedPatch struct {
 	document.Drafted
-	origin   causal.Origin // that it must be made under
-	sealings uint64        // when its record was read, unless that was with the write lock
-	refusal  error
+	origin  causal.Origin // that it must be made under
+	refusal error
 }
 
 // prepare does all the work of a write that does not need its counter. doc is of no further use.
-func (d documents) prepare(op Op, doc *document.Document, origin causal.Origin, cover causal.Cover, foreign func(causal.Marked) bool) *preparedPatch {
+func (d documents) prepare(op Op, doc *document.Document, origin causal.Origin, cover causal.Cover) *preparedPatch {
 	p := &preparedPatch{origin: origin}
-	second := d.r.opts.Format == nil || d.r.opts.Format() >= format.Second
 	p.Drafted, p.refusal = doc.Prepare(document.Write{
-		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, Wraps: second, Repeats: second, Stable: d.r.Watermark(), Others: op.others,
+		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, Wraps: true, Repeats: true, Stable: d.r.Watermark(), Others: op.others,
 		Dot:   causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
-		Cover: cover, Forks: d.r.branches.Forks(), Foreign: foreign, ValuesMax: d.r.opts.MaxSiblings, Loss: d.r.damage.lossOver(op.Key),
+		Cover: cover, ValuesMax: d.r.opts.MaxSiblings,
 	})
 	return p
 }
 
 // prepareSmall is prepare for a document that is small enough to merge with the write lock. The record may be nil.
 func (d documents) prepareSmall(op Op, record *store.Record, origin causal.Origin) (p *preparedPatch, err error) {
-	foreign := func(seen causal.Marked) bool { return d.r.marks.foreign(seen, 0) }
-	prepare := func(doc *document.Document) { p = d.prepare(op, doc, origin, d.r.history.Cover, foreign) }
+	prepare := func(doc *document.Document) { p = d.prepare(op, doc, origin, d.r.history.Cover) }
 	if doc := d.read.take(op.Key); doc != nil {
 		prepare(doc)
 		return p, nil
@@ -240,8 +220,6 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, time int64, held
 			return nil, nil, err
 		}
 		cost.lockedWork += p.Work
-	} else if p.Counts() && p.sealings != d.sealings() { // its series may have ended
-		return nil, nil, errRecordChanged
 	}
 	if err = p.refusal; errors.Is(err, document.ErrTooManyValues) {
 		err = fmt.Errorf("%w: %w", ErrTooManySiblings, err)
@@ -258,8 +236,8 @@ func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, time int64, held
 	if len(drafted.Value) > document.BytesMax { // its sums are a little longer than they were drafted
 		return nil, nil, document.ErrTooLarge
 	}
-	e.Contested, e.Sums = drafted.Contested, drafted.Sums
-	if e.Tombstone, e.Replaces = drafted.Tombstone, d.r.marks.vet(drafted.Replaces); len(drafted.Value) != len(op.Value) {
+	e.Contested = drafted.Contested
+	if e.Tombstone, e.Replaces = drafted.Tombstone, drafted.Replaces; len(drafted.Value) != len(op.Value) {
 		e.Value = enc.Append(nil, drafted.Value)
 	}
 	for _, value := range p.Sequels {

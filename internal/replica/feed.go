@@ -170,7 +170,7 @@ func (p *pager) add(e *wal.Entry) error {
 			return err
 		}
 		value = bytes.Clone(value) // or a small edit would keep all that was read with it
-		version := causal.Version{Dot: b.Original(i), Time: b.Time, Author: bytes.Clone(b.Author), Tombstone: b.Edits[i].Tombstone, Value: value}
+		version := causal.Version{Dot: b.Dot(i), Time: b.Time, Author: bytes.Clone(b.Author), Tombstone: b.Edits[i].Tombstone, Value: value}
 		if document.IsKey(key) && err == nil && !version.Tombstone {
 			if version.Value, err = document.PatchOf(value); version.Value == nil && document.IsFolding(version.Dot, value) {
 				continue

@@ -32,9 +32,8 @@ var ErrNoRoom = errors.New("the transfer would not fit on this disk")
 // One goroutine at a time may use it.
 type IncomingDelta struct {
 	IncomingState
-	r        *Replica
-	origins  []causal.Origin // of the Offer's clock, in order
-	outdated []store.Range   // where its removals must be spread
+	r       *Replica
+	origins []causal.Origin // of the Offer's clock, in order
 
 	// The chunk being written. All of it is lost in a crash, and sent again.
 	table      *store.Table
@@ -43,8 +42,6 @@ type IncomingDelta struct {
 	joining    bool         // versions is set
 	queue      []byte       // encoded dots and keys, for the trimming queue
 	pending    []causal.Pending
-	spread     [][]byte    // keys
-	noted      store.Holes // that SentRanges has
 	chunkBytes int
 }
 
@@ -76,16 +73,9 @@ type IncomingProgress struct {
 	Bytes         int64        // received, which Offer.Bytes only estimates
 	Complete      bool
 	Chunks        int
-	PendingChunks []int // those that have some of the sender's pending removals, or of Sent
-	SpreadChunks  []int // those that have removals to spread
-	// Holes are the sender's and any accepted losses, and Unread this replica's own. The incoming delta removes nothing in the first, and
-	// too little in the second, so all are holes here once it has been installed (R14).
-	Holes, Unread []store.Hole
-	// Conceded are those of Holes that the sender has not named. There it has lost no edit, so the incoming delta removes as usual.
-	Conceded []store.Hole
-	// Sent lists what has been sent of SentRanges, which are those of Unread from where each was met. It has no ID if it may lack some.
-	Sent       store.SentList
-	SentRanges store.Ranges
+	PendingChunks []int // those that have some of the sender's pending removals
+	// Unread are this replica's holes. The incoming delta cannot remove what they hide, so they stay holes once it has been installed.
+	Unread store.Ranges
 }
 
 // Transfers is a replica's part in state deltas: the snapshots that it sends them from, and the one on its way in.
@@ -125,9 +115,6 @@ func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, f
 // Accept takes the sender's offer, and lists the keys that the sender must then be told of. If they
 // are too many, it makes the offer Full. From here on the incoming delta outlives a restart.
 func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
-	if !offer.Copies.Fit(offer.Clock) {
-		return codec.ErrMalformed
-	}
 	if err := s.r.origins.vet(offer); err != nil {
 		return err
 	}
@@ -190,17 +177,10 @@ func (s *IncomingDelta) Add(part Part) error {
 	if err := s.openChunk(); err != nil {
 		return err
 	}
-	if !s.Ask.Clock.CoversAll(s.Offer.Clock) { // a repair may be waiting for these edits
-		s.r.damage.withheld.extend(false)
-	}
-	for _, keys := range part.Holes {
-		s.Holes = withHole(s.Holes, store.Hole{Range: keys})
-		s.Conceded = slices.DeleteFunc(s.Conceded, func(h store.Hole) bool { return h.Range == keys })
-	}
 	for _, p := range part.Pending {
 		s.pending, s.chunkBytes = append(s.pending, p), s.chunkBytes+p.Size()
 	}
-	own := causal.Cover{Clock: s.r.Clock(), Copies: s.r.store.Copies(), Retired: s.Ask.Clock}
+	own := causal.Cover{Clock: s.r.Clock(), Retired: s.Ask.Clock}
 	err := part.Deltas.Each(s.origins, func(d causal.Delta) error {
 		if d.Key <= s.Through || s.Split.Key != "" && d.Key != s.Split.Key {
 			return codec.ErrMalformed
@@ -208,7 +188,7 @@ func (s *IncomingDelta) Add(part Part) error {
 		if err := s.passOver(func(key string) bool { return key < d.Key }, own); err != nil {
 			return err
 		}
-		return s.join(d, own, true)
+		return s.join(d, own)
 	})
 	if err != nil {
 		return err
@@ -219,11 +199,8 @@ func (s *IncomingDelta) Add(part Part) error {
 	if err := s.passOver(func(key string) bool { return part.Last || key <= part.Through }, own); err != nil {
 		return err
 	}
-	s.noteUnread()
-	s.Passed = max(s.Passed, part.Through) // release 1.0 has sent no pending removal of a later key
-	if s.Through, s.Complete = max(s.Through, part.Through), part.Last; s.Complete {
-		s.vetSent()
-	}
+	s.Passed = max(s.Passed, part.Through)
+	s.Through, s.Complete = max(s.Through, part.Through), part.Last
 	s.Read, s.Bytes = s.Read+uint64(part.Read), s.Bytes+int64(part.Deltas.Size())
 	s.chunkBytes += part.Deltas.Size()
 	if s.SplitBytes += part.Deltas.Size(); s.Split.Key == "" {
@@ -242,7 +219,7 @@ func (s *IncomingDelta) Add(part Part) error {
 // One that has appeared since is an own write, or a tombstone whose trimming a restart undid, and may stay.
 func (s *IncomingDelta) passOver(skipped func(key string) bool, own causal.Cover) error {
 	for s.Offer.Full && s.Split.Key == "" && s.held.Valid() && skipped(s.held.Key()) {
-		if err := s.join(causal.Delta{Key: s.held.Key()}, own, false); err != nil {
+		if err := s.join(causal.Delta{Key: s.held.Key()}, own); err != nil {
 			return err
 		}
 	}
@@ -250,7 +227,7 @@ func (s *IncomingDelta) passOver(skipped func(key string) bool, own causal.Cover
 }
 
 // join stages what one key's delta does to the record held here (R7), a page of that at a time.
-func (s *IncomingDelta) join(d causal.Delta, own causal.Cover, sent bool) error {
+func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 	s.held.SkipTo(d.Key)
 	found := s.held.Valid() && s.held.Key() == d.Key
 	if !s.joining {
@@ -276,9 +253,6 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover, sent bool) error 
 			break
 		}
 	}
-	if s.noteUnread(); sent {
-		s.noteSent(d, s.Split.Dot)
-	}
 	if s.Split, s.joining = (store.Queued{Key: d.Key, Dot: d.Through}), split; split {
 		return nil
 	}
@@ -292,27 +266,15 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover, sent bool) error 
 func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cover, more bool) error {
 	offered := s.Offer.cover()
 	change := d.Join(held, own, offered)
-	if slices.ContainsFunc(s.Holes, func(h store.Hole) bool { return h.Holds(d.Key) && !hasHole(s.Conceded, h.Range) }) {
-		change.Removes = nil
-	}
-	s.noteSpread(d.Key, held, change)
 	// The sender has trimmed a retired origin's tombstones, though damage may have uncovered one. No watermark would come for it.
 	change.Adds = slices.DeleteFunc(change.Adds, func(v causal.Version) bool {
-		carrier, _ := offered.Carrier(v.Dot)
-		return v.Tombstone && s.Offer.Clock[carrier.Origin] == 0 && s.Offer.Retired.Covers(carrier)
+		return v.Tombstone && s.Offer.Clock[v.Dot.Origin] == 0 && s.Offer.Retired.Covers(v.Dot)
 	})
 	for _, v := range change.Adds {
-		carrier, _ := offered.Carrier(v.Dot)
 		if v.Tombstone {
-			s.enqueue(carrier, d.Key)
-		}
-		// No clock will say when a retired origin's version came, so a backdated repair of an older table must
-		// be able to find its removal. That would cancel out with the add, unless the add comes with one of its own.
-		if s.Offer.Clock[carrier.Origin] == 0 && len(own.Clock) > 0 {
-			change.Removes = append(change.Removes, v.Dot)
+			s.enqueue(v.Dot, d.Key)
 		}
 	}
-	slices.SortFunc(change.Removes, causal.Dot.Compare)
 	return s.table.ChangeSome(d.Key, change, more)
 }
 
@@ -329,16 +291,6 @@ func (s *IncomingDelta) openChunk() (err error) {
 	if s.table != nil {
 		return nil
 	}
-	if s.Chunks == 0 && len(s.Ask.Clock) > 0 { // an empty replica has nothing from before any loss
-		for _, loss := range s.Offer.Losses.Without(s.r.store.Losses()) {
-			if h := (store.Hole{Range: loss.Keys}); !hasHole(s.Holes, h.Range) {
-				s.Holes, s.Conceded = append(s.Holes, h), append(s.Conceded, h)
-			}
-		}
-	}
-	if s.findOutdated(); s.Chunks == 0 {
-		s.Sent = store.SentList{ID: uint64(DrawOrigin(s.r.opts.Member))}
-	}
 	s.held, s.joining, s.origins = s.r.store.Remnants(keyAfter(s.Through)), false, s.Offer.Clock.Origins()
 	// The chunk removes only what these records hold, so a crash must not undo a write in them.
 	if err := s.r.log.Sync(s.r.ctx, s.r.log.Head()); err != nil {
@@ -348,27 +300,12 @@ func (s *IncomingDelta) openChunk() (err error) {
 	return err
 }
 
-func hasHole(holes []store.Hole, keys store.Range) bool {
-	return slices.ContainsFunc(holes, func(h store.Hole) bool { return h.Range == keys })
-}
-
-func withHole(holes []store.Hole, h store.Hole) []store.Hole {
-	if hasHole(holes, h.Range) {
-		return holes
-	}
-	return append(holes, h)
-}
-
 func (s *IncomingDelta) closeChunk() error {
-	for _, h := range s.held.Holes().Records() {
-		if len(h.Exact) == 0 { // the others were made durable by an earlier install
-			s.Unread = withHole(s.Unread, store.Hole{Range: h.Range})
-		}
-	}
-	err := errors.Join(s.table.Close(), s.held.Close(), disk.Save(s.r.volume, s.chunkPath(s.Chunks, "queue"), s.queue), s.saveSpread())
+	s.Unread = store.Union(append(s.Unread, s.held.Holes().Records()...))
+	err := errors.Join(s.table.Close(), s.held.Close(), disk.Save(s.r.volume, s.chunkPath(s.Chunks, "queue"), s.queue))
 	pending := s.pending
-	if s.table, s.held, s.queue, s.pending, s.chunkBytes = nil, nil, s.queue[:0], nil, 0; err == nil && (len(pending) > 0 || s.Sent.Unstaged()) {
-		if err = s.r.store.Pending().Stage(s.chunkPath(s.Chunks, "pending"), pending, &s.Sent); err == nil {
+	if s.table, s.held, s.queue, s.pending, s.chunkBytes = nil, nil, s.queue[:0], nil, 0; err == nil && len(pending) > 0 {
+		if err = s.r.store.Pending().Stage(s.chunkPath(s.Chunks, "pending"), pending); err == nil {
 			s.PendingChunks = append(s.PendingChunks, s.Chunks)
 		}
 	}

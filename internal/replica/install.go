@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -47,10 +44,6 @@ func (s *IncomingDelta) queueAndInstall(ctx context.Context) error {
 			return err
 		}
 	}
-	spread, err := s.stageSpread(ctx)
-	if err != nil {
-		return err
-	}
 	// Most of the flush that the ingest needs is done before anyone has to wait.
 	if err := r.reader.flushIncarnation(); err != nil {
 		return err
@@ -59,7 +52,7 @@ func (s *IncomingDelta) queueAndInstall(ctx context.Context) error {
 		return err
 	}
 	defer r.lock.Unlock()
-	return r.transfers.install(s.tables(), s.IncomingState, spread)
+	return r.transfers.install(s.tables(), s.IncomingState)
 }
 
 func (s *IncomingDelta) fillQueue(ctx context.Context, chunk int) error {
@@ -88,7 +81,7 @@ func (s *IncomingDelta) queueAll(ctx context.Context, queue []byte) error {
 
 // dequeueUninstalled drops what an install queued before it failed. Those edits may
 // be lost with their author's disk, and no watermark would then reach them. Each
-// start does it too, for an install that a crash, a stop or a backup cut in two. Release 1.0 could also leave entries of retired origins.
+// start does it too, for an install that a crash, a stop or a backup cut in two.
 func (t *Transfers) dequeueUninstalled() error {
 	r := t.r
 	if r.ctx.Err() != nil {
@@ -99,47 +92,20 @@ func (t *Transfers) dequeueUninstalled() error {
 
 // install needs the write lock. Readers go on while its files are written, which may wait for room. From then they wait, and for good if it fails
 // midway, since the records could then show a value that has been replaced.
-func (t *Transfers) install(tables []string, s IncomingState, spread causal.Head) error {
+func (t *Transfers) install(tables []string, s IncomingState) error {
 	r := t.r
-	if err := r.branches.agree(s.Offer); err != nil {
+	if err := r.heads.Compare(s.Offer.heads()); err != nil {
 		return err
 	}
 	if err := r.origins.vet(s.Offer); err != nil { // again, since the table may have been lost meanwhile
 		return err
 	}
-	if len(s.Holes) > 0 {
-		if err := r.membership.inherit(s.Offer.Roster); err != nil {
-			return err
-		}
-	}
 	r.conflicts.expect(false)
-	r.trails.oweFor(s.Offer)
-	progress, exact := r.origins.installing(s.Offer), s.Ask.Clock.Clone()
-	progress.Branches, progress.Trails, progress.Losses = s.Offer.Branches, s.Offer.Trails, s.Offer.Losses
-	progress.Stamp = uint32(xxhash.Sum64String(s.Offer.Clock.Digest()))
-	if spread.Counter > 0 {
-		tables, progress = append(tables, r.path(IncomingDir, spreadFile)), withSpread(progress, spread)
-	}
-	exact.Join(r.history.Clock)
-	var holes []store.Hole
+	progress := r.origins.installing(s.Offer)
 	offered := s.Offer.Clock.Clone()
 	offered.Join(s.Offer.Retired)
 	r.writer.doubtForgotten(offered) // which the ingest flushes first
-	for _, h := range s.Holes {
-		holes = append(holes, store.Hole{Range: h.Range, Exact: exact, Conceded: hasHole(s.Conceded, h.Range), Survey: &store.Survey{Lost: offered}})
-	}
-	for _, h := range ownHoles(r.store) { // one that has been found since may have been surveyed, without the delta's removals
-		s.Unread = withHole(s.Unread, store.Hole{Range: h.Range})
-	}
-	s.endSent(r.store)
-	for _, h := range s.Unread {
-		holes = append(holes, store.Hole{Range: h.Range, Missed: s.Offer.Clock, Survey: &store.Survey{Before: exact, ID: s.Sent.ID}})
-	}
-	unnamed := slices.DeleteFunc(takenHoles(r.store), func(h store.Hole) bool { return hasHole(s.Holes, h.Range) })
-	for _, keys := range store.Union(unnamed) { // there too it has removed only what was held
-		holes = append(holes, store.Hole{Range: keys, Exact: exact, Missed: offered, Survey: new(store.Survey)})
-	}
-	err := r.store.Ingest(r.ctx, tables, r.path(IncomingDir, "retired"), progress, holes...)
+	err := r.store.Ingest(r.ctx, tables, r.path(IncomingDir, "retired"), progress, s.Unread...)
 	r.reader.stop()
 	if errors.Is(err, disk.ErrReadsFail) { // which has changed nothing
 		err = fmt.Errorf("%w: %w", store.ErrUnwritten, err)
@@ -163,8 +129,7 @@ func (t *Transfers) install(tables []string, s IncomingState, spread causal.Head
 func (t *Transfers) takeInstalled(offer store.Progress) error {
 	r := t.r
 	r.history.Clock.Join(offer.Clock)
-	r.history.Copies = r.history.Copies.With(offer.Copies...)
-	r.branches.take(r.store.Progress().Branches)
+	r.heads.hashes = r.store.Progress().Hashes
 	r.membership.rosterEdits.Add(1)
 	r.mu.Lock()
 	r.clock.join(offer.Clock)

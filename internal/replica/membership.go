@@ -50,11 +50,11 @@ func (r *Replica) Roster() *roster.Roster { return r.membership.roster.Load().Ro
 
 // Admissions returns the edit that brought each member's admission, apart from the members that the identity lists too.
 func (m *Membership) Admissions() map[causal.MemberID]causal.Dot {
-	known, cover, admissions := m.roster.Load(), m.r.origins.committed(), map[causal.MemberID]causal.Dot{}
+	known, admissions := m.roster.Load(), map[causal.MemberID]causal.Dot{}
 	for _, member := range known.Members() {
 		key, _ := roster.Fact{Admitted: &member}.Record()
 		if d, recorded := known.dots[key]; recorded {
-			admissions[member.ID], _ = cover.Carrier(d)
+			admissions[member.ID] = d
 		}
 	}
 	for _, founder := range m.r.opts.Founders {
@@ -244,7 +244,7 @@ func (m *Membership) RecordBans(ctx context.Context) error {
 	if m.RosterChanged() { // they may just have come
 		return nil
 	}
-	return m.announce(ctx, m.roster.Load().unrecorded, store.Range{})
+	return m.announce(ctx, m.roster.Load().unrecorded)
 }
 
 // readFile returns the rosterCopy in rosterFile, unless that is lost too.
@@ -278,41 +278,21 @@ func (m *Membership) read(dots map[string]causal.Dot) (values [][]byte, kept []b
 			values, dots[records.Key()] = append(values, bytes.Clone(v.Value)), v.Dot
 		}
 	}
-	damaged = len(overlapping(records.Holes(), store.Range{From: roster.Prefix, To: dictionaryPrefix})) > 0
+	damaged = records.Holes().Overlap(store.Range{From: roster.Prefix, To: dictionaryPrefix})
 	kept, err = m.r.store.Roster()
 	return values, kept, damaged, errors.Join(err, records.Close())
 }
 
-// restate writes again the facts of the copy that some damaged records have lost. The copy stands
-// in only while they are damaged, so accepting their loss would otherwise undo a removal or a revocation.
-func (m *Membership) restate(ctx context.Context, keys store.Range) error {
-	values, kept, damaged, err := m.read(map[string]causal.Dot{})
-	if err != nil || !damaged {
-		return err
-	}
-	return m.announce(ctx, withCopy(values, kept)[len(values):], keys)
-}
-
-// announce writes those of some facts whose records are in a range.
-func (m *Membership) announce(ctx context.Context, facts [][]byte, keys store.Range) (err error) {
+// announce writes some facts, and replaces nothing.
+func (m *Membership) announce(ctx context.Context, facts [][]byte) (err error) {
 	var edits []causal.Edit
 	for _, value := range facts {
-		if key, known := roster.KeyOf(value); known && keys.Holds(key) {
+		if key, known := roster.KeyOf(value); known {
 			edits = append(edits, causal.Edit{Key: key, Value: value})
 		}
 	}
 	if len(edits) > 0 {
 		_, err = announce(ctx, m.r, edits...)
-	}
-	return err
-}
-
-// inherit adds a sender's copy of the roster's values to this replica's, before that sender's holes are installed.
-// A new member would otherwise not know of a removal or a revoked token whose record is in one. It needs the write lock.
-func (m *Membership) inherit(sent []byte) error {
-	kept, err := m.r.store.Roster()
-	if err == nil {
-		m.saveCopy(withCopy(withCopy(nil, kept), sent), false)
 	}
 	return err
 }
@@ -350,7 +330,7 @@ func (m *Membership) Declare(ctx context.Context, fact roster.Fact) error {
 		item.Close()
 		_, _, err = m.r.Write(ctx, Request{Ops: []Op{{Key: key, Value: value, Context: item.Context}}})
 	} else if errors.Is(err, ErrDamaged) && fact.Bans() { // which replaces nothing, and may be what the end of the damage waits for
-		if err = m.announce(ctx, [][]byte{value}, store.Range{}); err == nil {
+		if err = m.announce(ctx, [][]byte{value}); err == nil {
 			_, err = m.r.DurableClock(ctx)
 		}
 	}

@@ -39,19 +39,16 @@ func Open(opts Options) (*Replica, error) {
 	r.writer.r, r.reader.r, r.touched.r, r.shapes.r, r.transfers.r, r.membership.r, r.trimmer.r = r, r, r, r, r, r, r
 	r.writer.retryLookups, r.reader.watching = newTurns(), newTurns()
 	r.trimmer.init()
-	r.trails.r, r.eras.r = r, r
-	r.doubts.r, r.branches.r, r.branches.local = r, r, &Source{r: r, common: causal.Clock{}}
+	r.heads.r, r.eras.r = r, r
 	r.documents = newDocuments(r)
-	r.feed.r, r.marks = r, newMarks(r)
+	r.feed.r = r
 	r.conflicts.init(r)
-	r.damage.r, r.damage.replay.running, r.damage.surveying = r, signal.NewMutex(), signal.NewMutex()
+	r.damage.r = r
 	r.dictionaries.r, r.unsent.r = r, r
 	r.values.init(&r.dictionaries)
 	r.writer.jumps = jumpWatch{began: time.Now(), offset: r.writer.unseen()}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
-	if r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir); opts.InMemory {
-		r.volume.NeverWait()
-	}
+	r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir)
 	if r.volume.Spent() {
 		r.volume.DropBallast()
 	}
@@ -62,17 +59,12 @@ func Open(opts Options) (*Replica, error) {
 		_ = r.Close() // the first error is the one that explains
 		return nil, err
 	}
-	if opts.ReadOnly && opts.AwaitsRoom {
-		r.stop(ErrDiskFull)
-		return r, nil
-	} else if opts.ReadOnly {
+	if opts.ReadOnly {
 		r.fail(syscall.EROFS)
 		return r, nil
 	}
 	r.dictionaries.review()
-	if !opts.InMemory {
-		r.users.Go(r.keepHouse)
-	}
+	r.users.Go(r.keepHouse)
 	return r, nil
 }
 
@@ -102,18 +94,14 @@ func (rc *recovery) recover() error {
 		return blameStore(err)
 	}
 	r.conflicts.load()
-	if err := errors.Join(r.trails.load(), r.eras.load()); err != nil {
+	if err := r.eras.load(); err != nil {
 		return blameStore(err)
 	}
-	if err := rc.openLog(progress.Position, progress.Renamed); err != nil {
+	if err := rc.openLog(progress.Position); err != nil {
 		return err
 	}
 	if r.opts.rebuild {
 		if err := rc.rebuildOrigins(); err != nil {
-			return err
-		}
-	} else if r.opts.InMemory { // which is then only read, so what is lost must be found now
-		if _, err := r.origins.Whole(nil); err != nil {
 			return err
 		}
 	}
@@ -132,7 +120,6 @@ func (rc *recovery) recover() error {
 	if err := rc.inherit(); err != nil { // before the flush below
 		return fmt.Errorf("read the log that was set aside: %w", err)
 	}
-	r.doubts.load()
 	if err := rc.drawIncarnation(); err != nil {
 		return err
 	}
@@ -196,13 +183,9 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 		RetiredFile:      r.path(retiredFile),
 		Memory:           r.opts.Memory * storeMemoryPercent / 100,
 		Phase:            r.opts.Member.Phase(),
-		TrailEra:         r.opts.TrailEra,
-		LongTrailEra:     r.opts.LongTrailEra,
 		BeforeCompaction: r.opts.BeforeCompaction,
-		Surveyed:         true,
 		MustExist:        r.opts.Used,
 		ReadOnly:         r.opts.ReadOnly,
-		NoCompaction:     r.opts.InMemory,
 		BeforeFlushed:    rc.syncLogFirst,
 		BeforeIngested:   r.reader.stop,
 		Budget:           r.opts.Budget,
@@ -216,9 +199,8 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 	progress = r.store.Progress()
 	r.origins.r = r
 	r.origins.retiring.Store(&progress.Retiring)
-	r.history.Cover = causal.Cover{Clock: progress.Clock, Copies: progress.Copies, Retired: &r.origins}
-	r.branches.take(progress.Branches)
-	r.branches.renamed = progress.Renamed > 0 && progress.Renamed == progress.Position
+	r.history.Cover = causal.Cover{Clock: progress.Clock, Retired: &r.origins}
+	r.heads.hashes = progress.Hashes
 	r.clock.reset(r.history.Clock)
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)
@@ -248,14 +230,10 @@ func changesRoster(e wal.Entry) bool {
 	return err == nil && roster.Reserved(b.Edits[0].Key)
 }
 
-func (rc *recovery) openLog(stored, renamed uint64) (err error) {
+func (rc *recovery) openLog(stored uint64) (err error) {
 	r := rc.r
 	if r.opts.Used && !wal.Exists(r.volume, r.path(LogDir)) {
 		return fmt.Errorf("the log is missing: %w", disk.ErrDamaged)
-	}
-	var holdFor time.Duration
-	if r.writer.hashes() { // a report of format 1 could not tell a poll of what is held (R16)
-		holdFor = idempotencyLife // after which no retry is owed the record that a power cut could take
 	}
 	r.log, err = wal.Open(wal.Options{
 		FS:        r.volume,
@@ -264,11 +242,9 @@ func (rc *recovery) openLog(stored, renamed uint64) (err error) {
 		Limit:     r.opts.LogLimit,
 		Memory:    min(r.opts.Memory*logMemoryPercent/100, r.opts.LogLimit),
 		First:     stored + 1,
-		VoidAt:    renamed,
 		ReadOnly:  r.opts.ReadOnly,
-		HoldFor:   holdFor,
+		HoldFor:   idempotencyLife, // after which no retry is owed the record that a power cut could take
 		Binding:   changesRoster,
-		Unproven:  r.opts.ReadOnly && r.opts.InMemory,
 		Budget:    r.opts.Budget,
 		Stored:    rc.stored,
 		Spare:     r.unsent.spare,
@@ -333,7 +309,7 @@ func (rc *recovery) replayEntries(g *group, entries []wal.Entry) error {
 			return fmt.Errorf("entry %d is malformed: %w", e.Position, disk.ErrDamaged)
 		}
 	}
-	(&delivery{r: rc.r}).prefetch(arrivals, &Source{})
+	(&delivery{r: rc.r}).prefetch(arrivals)
 	for _, e := range entries {
 		if !e.Hole() {
 			if err := g.replay(e, arrivals[0].Batch); err != nil {
@@ -341,7 +317,6 @@ func (rc *recovery) replayEntries(g *group, entries []wal.Entry) error {
 			}
 			arrivals = arrivals[1:]
 		}
-		g.writes.KeepStamp(e.Position)
 	}
 	return nil
 }

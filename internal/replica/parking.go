@@ -18,14 +18,9 @@ type parking struct {
 
 // A queue is one origin's parked batches, of which there is at least one.
 type queue struct {
-	batches     []parkedBatch
+	batches     [][]byte
 	first, last uint64     // the counters of its edits
 	awaited     causal.Dot // what the first batch lacked when it was last looked at
-}
-
-type parkedBatch struct {
-	encoded []byte
-	from    *Source
 }
 
 // A Wait says that an origin's edits are parked until a dot arrives (R3).
@@ -68,7 +63,7 @@ func (p *parking) park(a arrival, readiness causal.Readiness) {
 		q = &queue{first: a.First.Counter}
 	}
 	if size := parkedSize(a.encoded); p.bytes+size <= p.room {
-		q.batches, q.last = append(q.batches, parkedBatch{a.encoded, a.from}), a.Last().Counter
+		q.batches, q.last = append(q.batches, a.encoded), a.Last().Counter
 		p.queues[origin], p.bytes = q, p.bytes+size
 	}
 }
@@ -91,7 +86,7 @@ func (p *parking) releaseFrom(origin causal.Origin, cover causal.Cover, deliver 
 	var awaited causal.Dot
 	for ; n < len(q.batches); n++ {
 		a.Reset()
-		a.encoded, a.from = q.batches[n].encoded, q.batches[n].from
+		a.encoded = q.batches[n]
 		_ = a.Parse(a.encoded) // it has been parsed once
 		readiness := cover.Readiness(a.Batch)
 		if readiness == causal.Dependent {
@@ -104,7 +99,7 @@ func (p *parking) releaseFrom(origin causal.Origin, cover causal.Cover, deliver 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	q.first, q.awaited = a.First.Counter, awaited
-	a.encoded, a.from = nil, nil
+	a.encoded = nil
 	a.Reset()
 	p.drop(origin, n)
 	return n > 0
@@ -114,7 +109,7 @@ func (p *parking) releaseFrom(origin causal.Origin, cover causal.Cover, deliver 
 func (p *parking) drop(origin causal.Origin, n int) {
 	q := p.queues[origin]
 	for _, b := range q.batches[:n] {
-		p.bytes -= parkedSize(b.encoded)
+		p.bytes -= parkedSize(b)
 	}
 	clear(q.batches[:n])
 	if q.batches = q.batches[n:]; len(q.batches) == 0 {

@@ -12,11 +12,15 @@ import (
 // Send passes once over the keys after the given one, and calls send with each part of the state
 // delta (R6). A part's bytes last until send returns. It skips what is only in blocks older than the gap.
 func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error) error {
-	records := s.store.Remnants(keyAfter(after))
+	records := s.store.Records(keyAfter(after))
 	if !full {
 		records.Ignore(ask.Clock)
 	}
-	return s.pass(records, ask, full, after, send)
+	err := s.pass(records, ask, full, after, send)
+	if store.IsHole(err) {
+		return errors.Join(ErrDamaged, err)
+	}
+	return err
 }
 
 // A pass is a state delta on its way out.
@@ -25,15 +29,10 @@ type pass struct {
 	asked   causal.Cover
 	split   store.Queued
 	send    func(Part) error
-	// withheld reports whether the holes that have been met must not be sent.
-	withheld func() bool
-	// whole says that the asker goes by these records alone, and not by what has changed in them.
-	whole bool
 
 	part   Part
 	deltas causal.ColumnWriter
 	saved  int // by the envelopes in the part
-	told   map[store.Range]bool
 	// pendingFrom is the first key whose pending removals have not been sent.
 	pendingFrom string
 	// begun is the last key that has been sent in pieces. With its first the asker is done with all earlier keys, and may resume after any.
@@ -49,10 +48,8 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	named = slices.Compact(named)
 
 	p := pass{
-		records: records, pendingFrom: keyAfter(after), split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()}, told: map[store.Range]bool{},
-		asked:    causal.Cover{Clock: ask.Clock, Copies: s.Copies}, // the asker may know of more copies, and then ignores some values
-		whole:    full || len(ask.Clock) == 0,
-		withheld: func() bool { return s.damage.withholds(records.Holes(), ask) },
+		records: records, pendingFrom: keyAfter(after), split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()},
+		asked: causal.Cover{Clock: ask.Clock},
 	}
 	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
 	for skip(); err == nil && records.Err() == nil && (records.Valid() || len(named) > 0); skip() {
@@ -129,19 +126,10 @@ func (p *pass) add(key string, record store.Record) error {
 
 func (p *pass) full() bool { return p.deltas.Size()+p.saved >= partBytesMax }
 
-// flush sends the part, with the holes that have been met since the last.
+// flush sends the part.
 func (p *pass) flush() error {
 	if err := p.records.Err(); err != nil {
 		return err
-	}
-	if p.withheld() {
-		return ErrDamaged
-	}
-	for _, h := range p.records.Holes().Records() {
-		// An asker that has only the changes hears of a loss from the Offer, or has its result already.
-		if !p.told[h.Range] && (p.whole || !h.Conceded) {
-			p.told[h.Range], p.part.Holes = true, append(p.part.Holes, h.Range)
-		}
 	}
 	if err := p.addPending(); err != nil {
 		return err
@@ -164,9 +152,7 @@ func (p *pass) addPending() error {
 	p.pendingFrom = keys.To
 	for after := ""; ; {
 		page, more, err := p.records.Pending().Page(keys, after, partBytesMax)
-		if store.IsHole(err) {
-			return errors.Join(ErrDamaged, err)
-		} else if err != nil || !more {
+		if err != nil || !more {
 			p.part.Pending = page
 			return err
 		}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -104,85 +103,39 @@ func (p *pendingRemovals) committed() {
 	p.shown.Store(int64(p.dots))
 }
 
-// restore takes a peer's pending removals. This replica has their edits, and so has them too unless it has lost them.
-// With kept, it also takes those whose dots have come.
-func (p *pendingRemovals) restore(removals []causal.Pending, kept bool) {
-	b := p.r.store.NewBatch()
-	for _, removal := range removals {
-		if !p.r.history.Covers(removal.Dot) {
-			p.add(b, removal)
-		} else if kept {
-			b.Pend(removal)
-		}
-	}
-	b.Commit(0)
-	p.committed()
-}
-
 // meet carries out, in the change that adds a version, the removals that have waited for it.
-// It returns those that meant another edit, made under the same dot, which must be settled (R15).
-func (p *pendingRemovals) meet(b *store.Batch, key string, change *causal.Change) (mistaken []store.Waiting) {
+func (p *pendingRemovals) meet(b *store.Batch, key string, change *causal.Change) {
 	if len(change.Adds) == 0 || !p.mayAwait(change.Adds[0].Dot) {
-		return nil
+		return
 	}
 	v, met := change.Adds[0], 0
 	sum := causal.RemovalSum{Dot: v.Dot, Fits: p.r.documents.fitting(v)}
 	p.each(v.Dot, func(w store.Waiting) bool {
-		if met++; w.Mark.Differs(v.Mark()) {
-			mistaken = append(mistaken, w)
-			return true
-		}
-		if w.Key == key {
+		if met++; w.Key == key {
 			p.addCut(&sum, w)
 		}
-		if met <= settleMax && !p.r.store.Holes().Hold(key) { // the next review drops the rest
+		if met <= settleMax { // the next review drops the rest
 			b.Unpend(w)
 		}
 		return true
 	})
 	p.dots -= min(met, 1)
 	*change = change.Then(sum.Change())
-	return mistaken
 }
 
-// underFormerNames returns the removals that may mean a copy which edit recovery has renamed (R15). They must be settled.
-// The filter is no help, since it forgets the dots that have come.
-func (p *pendingRemovals) underFormerNames(d causal.Dot) (waiting []store.Waiting) {
-	for _, former := range p.r.branches.forks.Former(d) {
-		before := len(waiting)
-		waiting = slices.AppendSeq(waiting, maps.Keys(p.unsaved[former]))
-		p.check(p.r.store.Pending().Each(store.Waiting{Marked: causal.Marked{Dot: former}}, func(w store.Waiting) bool {
-			if w.Dot == former {
-				waiting = append(waiting, w)
-			}
-			return w.Dot == former
-		}))
-		p.dots = max(0, p.dots-min(len(waiting)-before, 1))
-	}
-	return waiting
-}
-
-// settle carries out pending removals whose dots are covered under some name, and drops them, unless they await another branch or are kept in a hole.
+// settle carries out pending removals whose dots are covered, and drops them.
 func (p *pendingRemovals) settle(b *store.Batch, due []store.Waiting) {
 	slices.SortFunc(due, func(a, b store.Waiting) int {
 		return cmp.Or(a.Dot.Compare(b.Dot), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Mark, b.Mark))
 	})
-	for counted := (causal.Dot{}); len(due) > 0; {
+	for len(due) > 0 {
 		first, n := due[0], 1
 		for n < len(due) && due[n].Marked == first.Marked && due[n].Key == first.Key {
 			n++
 		}
-		meant, waits := p.r.marks.find(first.Key, first.Marked)
-		if meant != (causal.Dot{}) {
-			p.carryOut(b, due[:n], meant)
-		}
-		if !waits && !p.r.store.Holes().Hold(first.Key) {
-			for _, w := range due[:n] {
-				b.Unpend(w)
-			}
-		} else if waits && first.Dot != counted {
-			p.await(first.Dot)
-			p.dots, counted = p.dots+1, first.Dot
+		p.carryOut(b, due[:n], first.Dot)
+		for _, w := range due[:n] {
+			b.Unpend(w)
 		}
 		due = due[n:]
 	}
@@ -206,7 +159,7 @@ func (p *pendingRemovals) review() error {
 	for last, more := (store.Waiting{}), true; more; {
 		var due []store.Waiting
 		p.check(p.r.store.Pending().Each(last, func(w store.Waiting) bool {
-			if p.r.branches.forks.CoveredBy(p.r.history.Cover, w.Dot) {
+			if p.r.history.Delivered(w.Dot) {
 				due = append(due, w)
 			} else if w.Dot != last.Dot {
 				p.await(w.Dot)
@@ -229,11 +182,10 @@ const listedBytesMax = 16 << 20
 // keysToList returns the keys whose pending removals wait for what a state delta will bring (R6), unless they are too many.
 // Those of a dot that is lost are never among them. It needs no lock.
 func (p *pendingRemovals) keysToList(offer Offer) (keys []string, fit bool, err error) {
-	own, offered, bytes := p.r.origins.committed(), offer.cover(), 0
+	offered, bytes := offer.cover(), 0
 	listed := map[string]bool{}
 	err = p.r.store.Pending().Each(store.Waiting{}, func(w store.Waiting) bool {
-		// One whose dot is covered here awaits another branch, which may come under any name (R15).
-		if !listed[w.Key] && (offer.Branches.Forks.CoveredBy(offered, w.Dot) || own.Covers(w.Dot)) {
+		if !listed[w.Key] && offered.Delivered(w.Dot) {
 			listed[w.Key], keys, bytes = true, append(keys, w.Key), bytes+len(w.Key)+keyOverheadBytes
 		}
 		return bytes <= listedBytesMax

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/prefetch"
 )
 
@@ -14,7 +13,7 @@ const prefetchBatches = 64
 // A map can be fetched only by reading it. The sum keeps the compiler from dropping those reads.
 //
 //go:noinline
-func (d *delivery) prefetch(arrivals []arrival, from *Source) (sum uint64) {
+func (d *delivery) prefetch(arrivals []arrival) (sum uint64) {
 	r := d.r
 	for i := range arrivals {
 		a := &arrivals[i]
@@ -27,9 +26,9 @@ func (d *delivery) prefetch(arrivals []arrival, from *Source) (sum uint64) {
 	}
 	for i := range arrivals {
 		o := arrivals[i].First.Origin
-		sum += r.history.Clock[o] + r.clock.all[o] + uint64(r.branches.digests[o]) + uint64(r.marks.cached(causal.Dot{Origin: o, Counter: arrivals[i].First.Counter - 1}))
+		sum += r.history.Clock[o] + r.clock.all[o] + uint64(r.heads.hashes[o])
 		for _, p := range arrivals[i].Edits[0].Replaces {
-			sum += r.history.Clock[p.Dot.Origin] + from.common[p.Dot.Origin]
+			sum += r.history.Clock[p.Dot.Origin]
 		}
 	}
 	return sum

@@ -7,7 +7,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/store"
 )
 
 // A Session is a moment in one replica's history. The zero Session is none.
@@ -16,7 +15,6 @@ type Session struct {
 	Position uint64
 	// Began orders a member's incarnations, even those that were lost with a disk.
 	Began uint64
-	// Stamp is a store.Stamp, of Position.
 	Stamp uint64
 }
 
@@ -97,12 +95,9 @@ func (rd *reader) awaitIncarnation(ctx context.Context) error {
 	return r.explain(err)
 }
 
-// moved returns s at another position. A session must never have one position and another's stamp.
+// moved returns s at another position.
 func (rd *reader) moved(s Session, position uint64) Session {
-	if s.Position, s.Stamp = position, 0; rd.r.enter() == nil {
-		defer rd.r.leave()
-		s.Stamp = uint64(rd.r.store.Trails.Stamp(position))
-	}
+	s.Position = position
 	return s
 }
 
@@ -115,7 +110,7 @@ func (r *Replica) Holds(s Session) (bool, error) {
 	}
 	defer r.leave()
 	if s.Origin == r.incarnation {
-		return s.Position <= r.reader.durable() && !r.reader.ofOtherLife(s), nil
+		return s.Position <= r.reader.durable(), nil
 	}
 	end, ran, err := r.store.IncarnationEnd(s.Origin)
 	var forgotten uint64
@@ -127,12 +122,7 @@ func (r *Replica) Holds(s Session) (bool, error) {
 	} else if forgotten > 0 && s.Position <= forgotten {
 		return false, ErrSessionLost
 	}
-	return ran && s.Position <= end && !r.reader.ofOtherLife(s), nil
-}
-
-// ofOtherLife reports whether s was given out after a snapshot of this machine's memory, to which it has since gone back.
-func (rd *reader) ofOtherLife(s Session) bool {
-	return rd.r.store.Trails.Contradicts(s.Position, store.Stamp(s.Stamp))
+	return ran && s.Position <= end, nil
 }
 
 // stop makes readers wait until installs is even again.

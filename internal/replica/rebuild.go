@@ -9,8 +9,6 @@ import (
 	"syscall"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/format"
-	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -47,19 +45,10 @@ func RebuildOrigins(opts Options) error {
 // Rebuilt reports whether the table has been rebuilt, and no peer has completed it yet. That takes a full resync.
 func (o *Origins) Rebuilt() bool { return o.r.store.Retired().Partial() != nil }
 
-// mayHaveForgotten reports whether a batch that seems new may be one that was delivered, and removed, long ago:
-// as its original, or as any copy of that. It needs the write lock.
+// mayHaveForgotten reports whether a batch that seems new may be one that was delivered, and removed, long ago. It needs the write lock.
 func (o *Origins) mayHaveForgotten(b causal.Batch) bool {
-	partial, h := o.r.store.Retired().Partial(), &o.r.history
-	if partial == nil {
-		return false
-	}
-	last := b.Original(len(b.Edits) - 1)
-	forgotten := func(origin causal.Origin) bool { return partial.Lost.Include(origin) && h.Clock[origin] == 0 }
-	carried := func(s causal.Stretch) bool {
-		return s.Of.Origin == last.Origin && s.Of.Counter <= last.Counter && forgotten(s.Origin)
-	}
-	return forgotten(last.Origin) || slices.ContainsFunc(h.Copies, carried)
+	partial, origin := o.r.store.Retired().Partial(), b.First.Origin
+	return partial != nil && partial.Lost.Include(origin) && o.r.history.Clock[origin] == 0
 }
 
 // vet passes an offer whose sender has carried out every removal that this replica may have forgotten.
@@ -102,31 +91,13 @@ func (o *Origins) mend(offer *Offer) error {
 	return nil
 }
 
-// overguessed returns a sender's entries for the copies of which a partial table claims more. A rebuilding cannot tell
-// whether an edit came as a copy or as itself, but the sender has all that this replica had retired. It needs the write lock.
-func (o *Origins) overguessed(offer Offer) causal.Clock {
-	lower, h, sender, partial := causal.Clock{}, &o.r.history, offer.cover(), o.r.store.Retired().Partial()
-	for _, s := range h.Copies {
-		if partial == nil || !partial.Lost.Include(s.Origin) || h.Clock[s.Origin] > 0 {
-			continue
-		}
-		guess, n := causal.Dot{Origin: s.Origin, Counter: o.Last(s.Origin)}, sender.Last(s.Origin)
-		if 0 < n && n < guess.Counter && sender.Covers(h.Copies.Original(guess)) {
-			lower[s.Origin] = n
-		}
-	}
-	return lower
-}
-
 // Carriers returns the dots by which a store has had some of the edits of logs that were set aside.
 func Carriers(logs []wal.Quarantined, had causal.Cover) (causal.Clock, error) {
 	carriers := causal.Clock{}
 	for _, log := range logs {
 		_, err := log.Recover(func(_ wal.Entry, b causal.Batch) error {
-			for _, d := range []causal.Dot{b.Last(), b.Original(len(b.Edits) - 1)} {
-				if carrier, covered := had.Carrier(d); covered {
-					carriers.Raise(carrier)
-				}
+			if had.Delivered(b.Last()) {
+				carriers.Raise(b.Last())
 			}
 			return nil
 		})
@@ -142,15 +113,10 @@ func (o *Origins) PutBack() (causal.Clock, error) {
 	return Carriers(o.r.quarantined.Logs, o.committed())
 }
 
-// bar keeps out release 1.0, which would take a partial table for a whole one.
-func (o *Origins) bar() error { return format.Bar(disk.Impatient(o.r.volume), o.r.opts.Dir) }
-
-// loadPartial is part of a start. A backup may have brought a partial table, and a crash may have left the bar.
+// loadPartial is part of a start. A backup may have brought a partial table.
 func (o *Origins) loadPartial() {
-	if o.completeIfAlone(); o.Rebuilt() {
-		_ = o.bar() // a full disk must still start
-	}
-	o.storedPartial = o.Rebuilt() || format.Barred(o.r.volume, o.r.opts.Dir)
+	o.storedPartial = o.Rebuilt()
+	o.completeIfAlone()
 }
 
 // tendPartial is part of each round of housekeeping. It saves a table that has been completed, so that a restart costs no second resync.
@@ -158,7 +124,7 @@ func (o *Origins) tendPartial() {
 	if o.completeIfAlone(); o.storedPartial && !o.Rebuilt() {
 		ctx, cancel := context.WithTimeout(o.r.ctx, o.r.opts.Round) // housekeeping must go on while the disk is full
 		defer cancel()
-		o.storedPartial = o.r.store.Flush(ctx) != nil || format.Unbar(o.r.volume, o.r.opts.Dir) != nil
+		o.storedPartial = o.r.store.Flush(ctx) != nil
 	}
 }
 
@@ -185,11 +151,8 @@ func (rc *recovery) rebuildOrigins() error {
 	if err != nil || len(lost) == 0 {
 		return blameStore(err)
 	}
-	if err := r.origins.bar(); err != nil {
-		return err
-	}
-	b := rebuilding{r, causal.Cover{Clock: r.history.Clock.Clone(), Copies: r.history.Copies, Retired: entries}, entries, lost, newLoggedEdits()}
-	b.readSurveys()
+	b := rebuilding{r, causal.Cover{Clock: r.history.Clock.Clone(), Retired: entries}, entries, lost, newLoggedEdits()}
+	store.StopRereading(r.store)                            // a block that came back could have dots that are not covered
 	for _, d := range r.opts.Quarantine.PutBack.Entries() { // or they would be put back again
 		b.delivered(d)
 	}
@@ -203,25 +166,11 @@ func (rc *recovery) rebuildOrigins() error {
 // forgotten reports whether an origin may have been in a lost page.
 func (b *rebuilding) forgotten(o causal.Origin) bool { return b.had.Clock[o] == 0 && b.lost.Include(o) }
 
-// delivered notes a dot that came as itself.
+// delivered notes a dot that has come.
 func (b *rebuilding) delivered(d causal.Dot) {
 	if d.Counter > 0 && b.forgotten(d.Origin) {
 		b.entries.Raise(d)
 	}
-}
-
-// covered notes a dot that came as itself or as a copy. It prefers the copy, since the edits before the original may never have come.
-func (b *rebuilding) covered(d causal.Dot) {
-	if b.had.Covers(d) {
-		return
-	}
-	carrier := d
-	for _, s := range b.had.Copies {
-		if n := d.Counter - s.Of.Counter + 1; s.Of.Origin == d.Origin && s.Of.Counter <= d.Counter && n <= carrier.Counter && b.forgotten(s.Origin) {
-			carrier = causal.Dot{Origin: s.Origin, Counter: n}
-		}
-	}
-	b.delivered(carrier)
 }
 
 // readLog visits the entries that the store has, and then those that it lacks.
@@ -257,7 +206,9 @@ func (b *rebuilding) readLog() error {
 func (b *rebuilding) keepRemovals(writes *store.Batch, batch causal.Batch) {
 	for i := range batch.Edits {
 		if e := &batch.Edits[i]; slices.ContainsFunc(e.Replaces, func(p causal.Replaced) bool { return b.forgotten(p.Dot.Origin) }) {
-			keepRemovals(writes, e)
+			for _, p := range e.Replaces {
+				writes.Pend(causal.Pending{Key: e.Key, Removal: causal.Removal{Dot: p.Dot, Cut: p.Cut, Mark: p.Mark}})
+			}
 		}
 	}
 }
@@ -276,27 +227,11 @@ func (b *rebuilding) waitedFor(batch causal.Batch) {
 	b.had.Clock.Raise(batch.Last())
 }
 
-// readSurveys notes all that the blocks which may yet be read can have, and gives up those that have no survey: they would come back with dots that are not covered.
-func (b *rebuilding) readSurveys() {
-	var surveyed store.Holes
-	for _, stored := range b.r.store.Holes().Awaiting() {
-		for _, h := range (store.Holes{stored}).Records() {
-			if h.Survey != nil {
-				surveyed = append(surveyed, stored)
-				for _, d := range h.Survey.Lost.Dots() {
-					b.delivered(d)
-				}
-			}
-		}
-	}
-	store.StopRereading(b.r.store, surveyed...)
-}
-
 func (b *rebuilding) readRecords() error {
 	records := b.r.store.Remnants("")
 	for ; records.Valid(); records.Next() {
 		for c := records.Peek().Cursor(); c.Valid(); c.Next() {
-			b.covered(c.Head().Dot)
+			b.delivered(c.Head().Dot)
 		}
 	}
 	return records.Close()

@@ -189,8 +189,7 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
 	if err := r.lock.Lock(ctx); err != nil {
 		return shape{}, err
 	}
-	cover, origin, sealings := r.origins.With(r.history.Clock.Clone()), r.Origin(), r.documents.sealings()
-	cover.Copies = r.history.Copies
+	cover, origin := r.origins.With(r.history.Clock.Clone()), r.Origin()
 	record, err := r.store.Read(op.Key)
 	if r.lock.Unlock(); err != nil {
 		return shape{}, err
@@ -199,8 +198,7 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
 	if document.IsKey(op.Key) {
 		var s shape
 		err := r.documents.merge(ctx, op, record, func(doc *document.Document) {
-			s.patch = r.documents.prepare(op, doc, origin, cover, func(seen causal.Marked) bool { return r.marks.foreignByTrails(seen, cover) })
-			s.patch.sealings = sealings
+			s.patch = r.documents.prepare(op, doc, origin, cover)
 		})
 		return s, err
 	}

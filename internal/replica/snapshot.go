@@ -14,8 +14,6 @@ const (
 	// A part of a state delta ends at whichever of these comes first. Its values count as they were written.
 	partBytesMax   = 128 << 10
 	partRecordsMax = 4096
-	// An Offer's trails may take a sixteenth of the transfer, within these bounds.
-	trailBytesMin, trailBytesMax = 1 << 20, 16 << 20
 )
 
 // An Ask is what the asker of a state delta has, from one moment (R6).
@@ -23,29 +21,20 @@ type Ask struct {
 	Clock  causal.Clock // with the retired origins too
 	Listed []string     // keys with pending removals of dots that the Offer covers, and so empty until that has come
 	Full   bool         // a full resync: every key counts as sent
-	// TakesHoles says that the asker has no other way to the sender's edits than with its holes (R14).
-	TakesHoles bool
 	// Split is how far a transfer that is resumed had come within the next record, if it had begun one.
 	Split store.Queued `json:"-"`
 }
 
 // An Offer describes the snapshot from which a state delta is sent.
 type Offer struct {
-	Snapshot string
-	Clock    causal.Clock
-	Copies   causal.Copies
-	Branches causal.Branches
-	Losses   store.Losses
-	// Conceded are the ranges in which the sender has yet to copy the result of a loss (R14). Only format 2 sends them.
-	Conceded  store.Ranges
-	Trails    []causal.Trail // of the edits that the asker lacks (R15)
+	Snapshot  string
+	Clock     causal.Clock
+	Hashes    store.Hashes
 	Watermark causal.Clock
 	// Retired has the origins that the sender has retired, which the other two clocks may leave out (R17).
 	Retired causal.Clock
-	// Partial is set if Retired has been rebuilt. Only format 2 sends it.
+	// Partial is set if Retired has been rebuilt.
 	Partial *store.Partial `json:"-"`
-	// Roster is the sender's copy of the roster's values, for an asker that takes holes: one may hide their records (R14).
-	Roster  []byte
 	Full    bool
 	Records uint64 // about how many the pass reads
 	Bytes   int64  // about how much disk the asker needs
@@ -58,7 +47,14 @@ func (o *Offer) SameMoment(other Offer) bool {
 }
 
 func (o *Offer) cover() causal.Cover {
-	return causal.Cover{Clock: o.Clock, Copies: o.Copies, Retired: o.Retired}
+	return causal.Cover{Clock: o.Clock, Retired: o.Retired}
+}
+
+func (o *Offer) heads() (heads []causal.Head) {
+	for _, d := range o.Clock.Entries() {
+		heads = append(heads, causal.Head{Dot: d, Digest: o.Hashes[d.Origin]})
+	}
+	return heads
 }
 
 // A Part is the state delta for the keys after the previous part's, up to and
@@ -67,8 +63,6 @@ type Part struct {
 	Deltas causal.Columns // which name origins by the Offer's clock
 	// Pending has some of the sender's pending removals. Each comes no later than its key, or the first piece of any later one.
 	Pending []causal.Pending
-	// Holes are where the sender could not read (R14). Each comes no later than the first key in it.
-	Holes   []store.Range
 	Through string
 	Last    bool
 	Read    int // records that the sender read for it
@@ -81,7 +75,6 @@ type Snapshot struct {
 	store.Progress
 	name    string
 	store   *store.Store
-	damage  *Damage
 	retired causal.Clock
 }
 
@@ -143,13 +136,13 @@ func (t *Transfers) OpenSnapshot(name string) (*Snapshot, error) {
 		dir = r.path(StoreDir)
 	}
 	db, err := store.Open(store.Options{
-		FS: r.volume, Dir: dir, Memory: r.opts.Memory / 64, MustExist: true, ReadOnly: true, TrailEra: r.opts.TrailEra, LongTrailEra: r.opts.LongTrailEra,
+		FS: r.volume, Dir: dir, Memory: r.opts.Memory / 64, MustExist: true, ReadOnly: true,
 		OnDamage: r.damage.noteInSnapshot,
 	})
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{Progress: db.Progress(), name: name, store: db, damage: &r.damage}
+	s := &Snapshot{Progress: db.Progress(), name: name, store: db}
 	if s.retired, err = db.Retired().All(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -167,6 +160,9 @@ func (s *Snapshot) Export(next func(name string, size int64) (io.Writer, error))
 	return err
 }
 
+// Damaged reports whether the snapshot is known to have a hole among its records.
+func (s *Snapshot) Damaged() bool { return len(s.store.Holes().Records()) > 0 }
+
 // Close releases the snapshot, but leaves it on the disk.
 func (s *Snapshot) Close() error { return s.store.Close() }
 
@@ -175,29 +171,16 @@ func (s *Snapshot) Close() error { return s.store.Close() }
 func (s *Snapshot) Offer(ask Ask) Offer {
 	records := s.store.Entries()
 	changed := min(1, float64(ask.Clock.Lacks(s.Clock)+ask.Clock.Lacks(s.retired.Beyond(s.Clock)))/float64(max(records, 1)))
-	whole, size := s.retired.Clone(), int64(changed*float64(max(0, s.store.Size()-s.store.Trails.Size())))
-	whole.Join(s.Clock)
-	// An error costs only some evidence here, and the pass will meet it too.
-	trails, _ := s.store.Trails.Between(ask.Clock, whole, int(min(max(size/16, trailBytesMin), trailBytesMax)))
-	var roster []byte
-	if ask.TakesHoles {
-		roster, _ = s.store.Roster() // if that is lost too, there is nothing to send
-	}
 	return Offer{
-		Roster:    roster,
-		Trails:    trails,
 		Snapshot:  s.name,
 		Clock:     s.Clock,
-		Copies:    s.Copies,
-		Branches:  s.Branches,
-		Losses:    s.Losses,
-		Conceded:  s.store.Holes().Conceded().Ranges(),
+		Hashes:    s.Hashes,
 		Watermark: s.Watermark,
 		Retired:   s.retired,
 		Partial:   s.Partial,
 		Full:      ask.Full || !ask.Clock.CoversAll(s.Watermark) || !ask.Clock.CoversAll(s.retired),
 		Records:   records,
-		Bytes:     size,
+		Bytes:     int64(changed * float64(s.store.Size())),
 	}
 }
 

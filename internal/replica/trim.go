@@ -34,7 +34,6 @@ type trimmer struct {
 	toTrim     signal.Nudge  // sent when there may be more to trim
 	toCollapse chan string   // keys
 	removed    atomic.Uint64 // queue entries dealt with in this incarnation
-	putOff     atomic.Bool   // dequeueUncovered is due again once no state delta is incoming
 
 	// The queue holds nothing that done covers, unless a transfer has been installed since, or a repair.
 	done     causal.Clock
@@ -132,12 +131,6 @@ func (t *trimmer) trim() {
 // trimSome drops a batch of tombstones, and says how long to rest before the next.
 func (t *trimmer) trimSome() (rest time.Duration, err error) {
 	r := t.r
-	if r.transfers.incoming.Load() == nil && t.putOff.Swap(false) {
-		if err := t.dequeueUncovered(); err != nil && r.ctx.Err() == nil {
-			t.putOff.Store(true)
-			return 0, err
-		}
-	}
 	if installs := r.installs.Load(); t.repaired.Swap(false) || installs != t.installs {
 		t.done, t.installs = causal.Clock{}, installs
 	}
@@ -180,17 +173,9 @@ func (t *trimmer) dropTombstones(queued []store.Queued) (done bool, err error) {
 	if r.transfers.incoming.Load() != nil {
 		return false, nil
 	}
-	spared := make([]bool, len(queued))
-	for i, q := range queued {
-		if spared[i], err = t.mayNameAValue(q); err != nil {
-			return false, err
-		}
-	}
 	b := r.store.NewBatch()
-	for i, q := range queued {
-		if !spared[i] {
-			b.Change(q.Key, causal.Change{Removes: []causal.Dot{r.history.Copies.Original(q.Dot)}})
-		}
+	for _, q := range queued {
+		b.Change(q.Key, causal.Change{Removes: []causal.Dot{q.Dot}})
 		b.Dequeue(q.Dot)
 	}
 	t.removed.Add(uint64(len(queued)))
@@ -199,41 +184,8 @@ func (t *trimmer) dropTombstones(queued []store.Queued) (done bool, err error) {
 	return true, nil
 }
 
-// mayNameAValue reports whether an entry may be one that damage has uncovered under a renamed branch's old name, which the other
-// branch has given to a value (R15). It cannot tell in a hole, whose end queues its tombstones again. It needs the write lock.
-func (t *trimmer) mayNameAValue(q store.Queued) (bool, error) {
-	r := t.r
-	dot := r.history.Copies.Original(q.Dot)
-	if !r.branches.forks.Doubles(q.Dot) && !r.branches.forks.Doubles(dot) {
-		return false, nil
-	}
-	record, err := r.store.Read(q.Key)
-	if err == nil {
-		defer record.Close()
-		c := record.Cursor()
-		c.SkipThrough(causal.Dot{Origin: dot.Origin, Counter: dot.Counter - 1})
-		if err = c.Err(); err == nil {
-			return c.Before(dot) && !c.Head().Tombstone, nil
-		}
-	}
-	if store.IsHole(err) {
-		return true, nil
-	}
-	return false, err
-}
-
-// dequeueUncovered drops the entries that damage may have uncovered, which were trimmed or renamed long ago.
-func (t *trimmer) dequeueUncovered() error {
-	r := t.r
-	return t.dequeueBeyondClock(func(d causal.Dot) bool {
-		old := r.branches.isOldName(d)
-		if old && r.transfers.incoming.Load() != nil { // an install queues its tombstones first
-			t.putOff.Store(true)
-			old = false
-		}
-		return old || r.origins.hasSwept(d)
-	})
-}
+// dequeueUncovered drops the entries that damage may have uncovered, which were trimmed long ago.
+func (t *trimmer) dequeueUncovered() error { return t.dequeueBeyondClock(t.r.origins.hasSwept) }
 
 // dequeueBeyondClock drops those of the queue's entries that the clock does not cover and that
 // no watermark will ever reach, which stranded says with the write lock held.

@@ -30,8 +30,8 @@ func (u *Unsent) Among(last causal.Clock) bool {
 	return !safe.CoversAll(here)
 }
 
-// spare reports whether the log should keep the own edits that end at last. Those that another disk holds may have gone there with a hole.
+// spare reports whether the log should keep the own edits that end at last. While the store has a hole, the log may have their only good copy.
 func (u *Unsent) spare(last causal.Clock) bool {
 	sent := u.sent.Load()
-	return !u.r.opts.DropUnsent && (sent == nil || !sent.CoversAll(last) || u.r.damage.needsLog())
+	return sent == nil || !sent.CoversAll(last) || u.r.damage.Any()
 }

@@ -18,7 +18,6 @@ type values struct {
 
 func (v *values) init(d *Dictionaries) {
 	v.codec = envelope.NewCodec(d.find)
-	v.codec.Format = d.r.opts.Format
 	v.current.Store(&encoder{codec: v.codec})
 }
 

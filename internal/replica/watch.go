@@ -55,7 +55,7 @@ type Watcher struct {
 
 // Watch follows changes after from, or from now if that is zero.
 func (r *Replica) Watch(ctx context.Context, prefix string, from Session) (*Watcher, Session, error) {
-	if keys := (store.Range{From: firstKey(prefix), To: prefix + "\xff"}); len(overlapping(r.store.Holes(), keys)) > 0 {
+	if keys := (store.Range{From: firstKey(prefix), To: prefix + "\xff"}); r.store.Holes().Overlap(keys) {
 		return nil, Session{}, ErrDamaged
 	}
 	w := &Watcher{r: r, prefix: prefix}

@@ -157,11 +157,6 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 			return wire.RefusedStale.Send(conn)
 		}
 		return g.acceptLink(conn, request)
-	case wire.KindRange:
-		if !g.AcceptStale && g.Replica.Membership().BansLost() && !slices.Contains(rangePeers{g}.Linked(), conn.Peer) {
-			return wire.RefusedStale.Send(conn)
-		}
-		return rangePeers{g}.serve(conn, request)
 	case wire.KindTransfer, wire.KindResync:
 		// The asker may have been removed, or would take what is left of the roster or of the retired origins for all there is.
 		if g.RosterUnknown() || g.Replica.Origins().Rebuilt() && !g.AcceptStale {
@@ -262,13 +257,12 @@ func (g *Gossip) locate(id causal.MemberID) (roster.Member, bool) {
 	return roster.Member{}, false
 }
 
-// track is Conn.CloseWith, and also closes conn if its peer is removed, or its format goes out of use.
+// track is Conn.CloseWith, and also closes conn if its peer is removed.
 func (g *Gossip) track(ctx context.Context, conn *transport.Conn) (hangUp func()) {
-	g.followPeer(conn)
 	hangUpIfBanned(g, conn)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.conns[conn] = true; g.roster.Removed(conn.Peer) || conn.Format < g.formatMin { // since the call began
+	if g.conns[conn] = true; g.roster.Removed(conn.Peer) { // since the call began
 		conn.Close()
 	}
 	closeConn := conn.CloseWith(ctx)

@@ -8,7 +8,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/wire"
@@ -35,7 +34,7 @@ type acks struct {
 // An ack names the last edit of an origin that is on a disk.
 type ack struct {
 	causal.Dot
-	// A damaged disk may have lost the edits up to the counter doubted (R14). Only format 2 says so.
+	// A damaged disk may have lost the edits up to the counter doubted (R14).
 	damaged bool
 	doubted uint64
 }
@@ -175,9 +174,7 @@ func (l *link) answerHeld(origin causal.Origin) {
 	if held.Counter == 0 || log.Sync(l.g.ctx, log.Head()) != nil {
 		return
 	}
-	if l.conn.Format >= format.Second {
-		held.doubted, held.damaged = l.g.Replica.Damage().Doubted(origin)
-	}
+	held.doubted, held.damaged = l.g.Replica.Damage().Doubted(origin)
 	l.acks.mu.Lock()
 	defer l.acks.mu.Unlock()
 	l.acks.answer = held

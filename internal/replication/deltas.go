@@ -17,8 +17,8 @@ type deltaHost struct{ g *Gossip }
 
 func (h deltaHost) Step(e protocol.Event) { h.g.step(e) }
 
-func (h deltaHost) Deliver(from *replica.Source, batches [][]byte) (replica.Tally, error) {
-	return h.g.deliver(from, batches)
+func (h deltaHost) Deliver(batches [][]byte) (replica.Tally, error) {
+	return h.g.deliver(batches)
 }
 
 func (h deltaHost) Call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (*transport.Conn, func(), error) {
@@ -35,8 +35,6 @@ func (h deltaHost) HasLinkOtherThan(id causal.MemberID) bool {
 	}
 	return false
 }
-
-func (h deltaHost) Whole() bool { return h.g.NodeState.Get().Whole() }
 
 // Installed tells the neighbours at once, since they may need the same.
 func (h deltaHost) Installed(full bool) {

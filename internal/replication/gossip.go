@@ -52,9 +52,6 @@ type Options struct {
 	SetAside func() (_ stability.Undelivered, putBack causal.Clock)
 	// AcceptStale says that no sign of an old disk stops this incarnation from answering, until it finds that it was resumed.
 	AcceptStale bool
-	// InMemory says that the replica is not what the disk holds. The member then waits, and vouches for nobody, whatever comes (R16).
-	// Partial says that it also lacks much that the disk has, so that no peer can show the disk to be old.
-	InMemory, Partial bool
 	// WallClock may jump. It stamps reports, and never measures a wait.
 	WallClock func() time.Time
 }
@@ -98,7 +95,6 @@ type Gossip struct {
 	roster    *roster.Roster
 	conns     map[*transport.Conn]bool // links and all other calls
 	links     map[causal.MemberID]*link
-	formatMin int // of a connection that may stay open
 	dialer    dialer
 	trust     trust
 	rounds    lastRound
@@ -114,7 +110,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate), turns: stream.NewTurns(opts.Round),
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
 		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},
-		trust:  trust{blank: len(opts.Replica.Clock()) == 0 && !opts.Partial},
+		trust:  trust{blank: len(opts.Replica.Clock()) == 0},
 		rounds: lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts)},
 	}
 	g.ctx, g.stop = context.WithCancel(context.Background())
@@ -142,7 +138,6 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.workers.Go(func() { g.connector.Serve(g.ctx, ln, g.answer) })
 	g.workers.Go(g.keepRounds)
 	g.workers.Go(g.keepTicking)
-	g.workers.Go(func() { ageTrails(g) })
 	return g
 }
 
@@ -204,8 +199,8 @@ func (g *Gossip) carryOut(r protocol.Ready) {
 }
 
 // deliver hands a frame's batches to the replica.
-func (g *Gossip) deliver(from *replica.Source, batches [][]byte) (replica.Tally, error) {
-	tally, err := from.Deliver(g.ctx, batches)
+func (g *Gossip) deliver(batches [][]byte) (replica.Tally, error) {
+	tally, err := g.Replica.Deliver(g.ctx, batches)
 	g.Counters.Delivered.Add(uint64(tally.Delivered))
 	g.Counters.Duplicates.Add(uint64(tally.Duplicates))
 	return tally, err

@@ -10,7 +10,6 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/frame"
-	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
@@ -30,7 +29,6 @@ type link struct {
 	acks    acks
 
 	// The reader's.
-	source        *replica.Source
 	clocks        causal.Abridger
 	live, catchUp frame.Decoder
 	catchUpID     uint64
@@ -38,25 +36,14 @@ type link struct {
 
 // runLink carries a link until it fails. It calls opened once the link is up.
 func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, opened func()) error {
-	g.mu.Lock()
-	links := len(g.links)
-	g.mu.Unlock()
-	common, err := fork.Meet(g.ctx, conn, g.Replica, dialed, links)
-	if errors.Is(err, replica.ErrInDoubt) {
-		g.change(func() {
-			g.markStale(nodestate.PeerAhead) // no link will say so
-			for _, l := range g.links {      // so that each peer hears of the doubt
-				l.conn.Close()
-			}
-		})
-	}
+	common, err := fork.Meet(conn, g.Replica, dialed)
 	if err != nil {
 		return err
 	} else if m := g.Replica.Membership(); !g.AcceptStale && m.BansLost() && !m.KnownTo(common) { // it may lack its own removal
 		return wire.RefusedStale.Send(conn)
 	}
 	clock := g.Replica.SyncedClock(g.ctx, false)
-	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), address: address, source: g.Replica.Branches().NewSource(common)}
+	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), address: address}
 	if !l.open(dialed, clock) {
 		return wire.RefusedBusy
 	}
@@ -112,7 +99,7 @@ func (l *link) read() error {
 		case kind == wire.KindMessage:
 			err = l.hearMessage(payload)
 		case kind == wire.KindHeads:
-			err = fork.Hear(l.g.Replica, l.source, payload)
+			err = fork.Hear(l.g.Replica, payload)
 		case kind == wire.KindEdits:
 			err = l.hearLive(payload)
 		case kind == wire.KindCatchUp || kind == wire.KindSpool || kind == wire.KindEnd:
@@ -209,7 +196,7 @@ func (l *link) deliver(batches [][]byte) (replica.Tally, error) {
 	if g.mu.Unlock(); refused {
 		return replica.Tally{}, nil
 	}
-	tally, err := g.deliver(l.source, batches)
+	tally, err := g.deliver(batches)
 	if errors.Is(err, codec.ErrMalformed) {
 		return tally, err
 	} else if errors.Is(err, replica.ErrDiskFull) {

@@ -7,7 +7,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
@@ -38,12 +37,7 @@ func (g removal) turnAway(conn *transport.Conn) {
 	}
 	payload, err := wire.Expect(conn, wire.KindOwed, owedBytesMax)
 	r := codec.NewReader(payload)
-	var held causal.Clock
-	if conn.Format >= format.Second {
-		held = causal.ReadClock(r)
-	} else if d := causal.ReadDot(r); g.Replica.Roster().Removed(d.Origin.Member()) {
-		held = causal.Clock{d.Origin: d.Counter}
-	}
+	held := causal.ReadClock(r)
 	if err != nil || r.Done() != nil {
 		return
 	}
@@ -55,7 +49,7 @@ func (g removal) turnAway(conn *transport.Conn) {
 		g.noteOwed(ctx, conn.Peer, owed)
 	}
 	// With no answer, it goes on saying that it owes. So it should, if it may have the only good copy of some records.
-	if conn.Format >= format.Second && !g.Replica.Damage().Any() {
+	if !g.Replica.Damage().Any() {
 		_ = conn.Send(wire.KindOwed, owed.Append(nil))
 	}
 }
@@ -86,19 +80,19 @@ func (g removal) noteOwed(ctx context.Context, peer causal.MemberID, edits causa
 	}
 }
 
-// refuseRemoved also tells a member that was drained which edits of removed members are here.
+// refuseRemoved also tells a member that was drained that its removal was not forced.
 func (g removal) refuseRemoved(conn *transport.Conn) error {
 	members := g.Replica.Roster()
 	if members.Forced(conn.Peer) {
 		return wire.RefusedRemoved.Send(conn)
 	}
-	return wire.RefusedRemoved.SendWith(conn, g.Replica.ClockOf(members.Removed).Append(nil))
+	return wire.RefusedRemoved.SendWith(conn, []byte("drained"))
 }
 
 // hearRemoved stops this member's writes for good, and finds out whether the peer lacks any edit that it holds.
 func (g removal) hearRemoved(conn *transport.Conn, detail []byte) {
 	forced := len(detail) == 0
-	owes := !forced && (g.Replica.StopWrites(g.ctx) != nil || g.owes(conn, causal.ReadClock(codec.NewReader(detail))))
+	owes := !forced && (g.Replica.StopWrites(g.ctx) != nil || g.owes(conn))
 	disk := g.NodeState.Get()
 	if !disk.Removed || disk.Owes != owes || forced && !disk.Forced {
 		g.NodeState.Change(func(s *nodestate.State) {
@@ -118,24 +112,14 @@ func (g removal) hearStale() {
 }
 
 // owes tells a peer that has refused this member what it holds, and reports whether the peer lacks any of that.
-// The refusal said what the peer has of removed members' edits, and in format 1 nothing more can be asked.
-func (g removal) owes(conn *transport.Conn, peerHas causal.Clock) bool {
-	recoveringEdits, members, asks := g.RecoveringEdits(), g.Replica.Roster(), conn.Format >= format.Second
-	held := g.Replica.ClockOf(func(m causal.MemberID) bool { return asks || m == g.self || members.Removed(m) })
+func (g removal) owes(conn *transport.Conn) bool {
+	recoveringEdits, held := g.RecoveringEdits(), g.Replica.Clock()
 	if recoveringEdits { // the clock does not show those, so it names its next edit, which no peer has
 		held[g.Replica.Origin()]++
 	}
-	if asks {
-		err := conn.Send(wire.KindOwed, held.Append(nil))
-		lacking, answerErr := wire.Expect(conn, wire.KindOwed, owedBytesMax)
-		return err != nil || answerErr != nil || len(causal.ReadClock(codec.NewReader(lacking))) > 0
-	}
-	owed := g.Replica.Origins().With(peerHas).Lacking(held)
-	if len(owed) > 0 {
-		// The peer ignores an edit of a member that it does not know to be removed, so each call picks afresh.
-		_ = conn.Send(wire.KindOwed, anyOf(owed).Append(nil))
-	}
-	return len(owed) > 0
+	err := conn.Send(wire.KindOwed, held.Append(nil))
+	lacking, answerErr := wire.Expect(conn, wire.KindOwed, owedBytesMax)
+	return err != nil || answerErr != nil || len(causal.ReadClock(codec.NewReader(lacking))) > 0
 }
 
 // anyOf returns one entry of a clock that has some.

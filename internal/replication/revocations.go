@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/wire"
 )
@@ -19,7 +18,7 @@ const revokedPerFrame = 1024
 
 // queueRevoked tells the peer of revocations that its records may lack, at most once in a round. It needs the writer's turn.
 func (w *writer) queueRevoked(now time.Time) {
-	if w.conn.Format < format.Second || now.Sub(w.revokedAt) < w.g.Round {
+	if now.Sub(w.revokedAt) < w.g.Round {
 		return
 	}
 	w.revokedAt = now

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
@@ -59,7 +58,6 @@ func (g *Gossip) keepRounds() {
 		}
 		noteRevoked(g, nil)
 		g.saveNodeState()
-		g.followFormats()
 		if !g.toTell.Await(g.ctx, time.Until(due)) {
 			return
 		}
@@ -106,20 +104,16 @@ func (g *Gossip) round(spare float64) error {
 	claim.Meet(proven)
 	round := stability.Round{
 		Wall: g.WallClock(), Clock: clock, Rostered: rostered, Claim: g.sender.Limit(claim), Watermark: g.Replica.Watermark(),
-		Software: g.software(), TellsWithheld: g.Endpoint.Format.InUse() >= format.Second, Unproven: !proven.CoversAll(clock),
+		Release: g.Release, Echoes: echoes, NewNonce: newNonce, Unproven: !proven.CoversAll(clock),
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(), Undelivered: undelivered,
-		Waiting: !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil || g.InMemory,
-		Damaged: g.Endpoint.Format.InUse() >= format.Second && g.Replica.Damage().Any(), // after the clock, which may have come with a hole
+		Waiting: !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.Failure() != nil,
+		Damaged: g.Replica.Damage().Any(), // after the clock, whose edits it may have lost
 	}
 	if g.Replica.Log().HoldsBack() {
 		round.Held = g.Replica.Clock()
 	}
 	g.change(func() {
 		g.setRoster(roster)
-		if g.Endpoint.Format.InUse() >= format.Second { // read under mu, so that no report has come by a later format
-			round.Echoes, round.NewNonce = echoes, newNonce
-		}
-		round.BelowFloor = len(g.Replica.Origins().With(rostered).Lacking(g.NodeState.Get().Floor)) > 0
 		g.core.Step(time.Now(), protocol.Round{Round: round, Spare: spare, Sending: sending})
 		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {
 			g.logExpiries(g.NodeState.Get().Stability)

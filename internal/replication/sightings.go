@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/wire"
 )
@@ -12,9 +11,6 @@ import (
 // queueSightings tells the peer what is new to this link of the members that there is no route to.
 // It comes before the round's reports, which could let the peer expire them. It needs the writer's turn.
 func (w *writer) queueSightings() {
-	if w.conn.Format < format.Second {
-		return
-	}
 	var payload []byte
 	g := w.g
 	g.mu.Lock()

@@ -36,7 +36,7 @@ func (g *Gossip) RosterUnknown() bool { return g.Replica.Membership().RosterLost
 // reviewNodeState follows every change. It reports whether the core must be told of one.
 func (g *Gossip) reviewNodeState() (changed bool) {
 	disk, before := g.NodeState.Get(), g.nodeState
-	g.ready.Store(disk.Whole() && !g.InMemory)
+	g.ready.Store(disk.Whole())
 	g.Greeting.Review(disk)
 	// An empty disk would take a removed member's copy for a current one.
 	g.nodeState = protocol.NodeState{Ready: g.Ready() && !g.removed(), Refused: disk.NeedsResync()}
@@ -52,7 +52,7 @@ func (g *Gossip) saveNodeState() {
 // noteResumed is for proof that this very process has made more than it remembers.
 func (g *Gossip) noteResumed(witness string) {
 	g.trust.resumed = true
-	g.Replica.Branches().Renew()
+	g.Replica.Renew()
 	g.Logger.Error("this process was resumed from a snapshot of its memory, or has a clone",
 		"witness", witness, "action", "stop any clone")
 }
@@ -77,7 +77,7 @@ func (g *Gossip) Distrust(seen replica.Session) {
 
 // markStale stops the node answering until it has caught up, unless the operator has accepted stale data.
 func (g *Gossip) markStale(why string) {
-	if disk := g.NodeState.Get(); g.AcceptStale && !g.trust.resumed || g.Partial || disk.Stale != "" && len(disk.LogHeld) == 0 {
+	if disk := g.NodeState.Get(); g.AcceptStale && !g.trust.resumed || disk.Stale != "" && len(disk.LogHeld) == 0 {
 		return
 	}
 	g.NodeState.Change(func(disk *nodestate.State) { disk.Stale, disk.LogHeld = why, nil })
@@ -87,7 +87,7 @@ func (g *Gossip) markStale(why string) {
 
 // refuse notes that this member needs a full resync, and what it lacks of a watermark (R11).
 func (g *Gossip) refuse(lacking causal.Clock) {
-	if disk := g.NodeState.Get(); !g.Partial && (!disk.Refused || !disk.Floor.CoversAll(lacking)) {
+	if disk := g.NodeState.Get(); !disk.Refused || !disk.Floor.CoversAll(lacking) {
 		g.NodeState.Change(func(disk *nodestate.State) { disk.Refuse(lacking) })
 		g.toTell.Send()
 	}
@@ -109,7 +109,7 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 		return
 	}
 	had := g.Replica.Clock()
-	if had.Join(logHeld); reported > g.Replica.Origins().TotalAtMost(had) && !g.Replica.Branches().JustRenamed() {
+	if had.Join(logHeld); reported > g.Replica.Origins().TotalAtMost(had) {
 		g.markStale(nodestate.PeerHeard)
 	}
 	if g.trust.blank && !g.AcceptStale && !g.Greeting.Over() && len(p.Ahead) > 0 {
@@ -138,7 +138,7 @@ func newNonce() uint64 {
 // judgeDisk ends a wait once the durable clock has caught up. The roster must reflect that clock, or a member that it admits would not be asked.
 func (g *Gossip) judgeDisk(clock causal.Clock) {
 	before := g.NodeState.Get()
-	if g.trust.poll = (stability.Poll{}); before.Whole() || g.InMemory {
+	if g.trust.poll = (stability.Poll{}); before.Whole() {
 		return
 	}
 	e := nodestate.Evidence{Cover: g.Replica.Origins().With(clock), Poll: g.tracker.Poll(clock)}

@@ -83,16 +83,3 @@ func (g *Gossip) View() View {
 	}
 	return v
 }
-
-// LevelOnOwnEdits reports whether some neighbour has given its clock, and none holds edits of this member that it lacks.
-func (g *Gossip) LevelOnOwnEdits() (has bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for p := range g.core.Peers {
-		if !g.rounds.clock.CoversAll(p.Ahead.OfMember(g.self)) {
-			return false
-		}
-		has = has || p.Ahead != nil
-	}
-	return has
-}

@@ -18,7 +18,6 @@ func (s snapshot) Collect(out chan<- prometheus.Metric) {
 	gauge(out, "ready", "1 when the member answers about keys, 0 while it is syncing.", one(status.State == "ready"))
 	gauge(out, "build_info", "Always 1; the label gives the version.", 1, "version", status.Version)
 	gauge(out, "format_in_use", "The cluster's format, as far as this member knows.", status.Format.InUse)
-	gauge(out, "format_pinned", "The format that a release must read to open this member's data.", status.Format.Pinned)
 	gauge(out, "certificate_expiry_timestamp_seconds", "When the member's certificate runs out.", s.CertificateExpiry().Unix())
 	gauge(out, "api_held_bytes", "Bytes held for large requests and answers.", s.Bytes.Used())
 	gauge(out, "api_held_limit_bytes", "The most that may be so held.", s.Bytes.Size())

@@ -64,8 +64,6 @@ type Facts struct {
 	Forked string
 	// EditsInDoubt says that no member in reach can tell whether it has had this disk's last own edits.
 	EditsInDoubt bool
-	// DoubtsOf names the members for whose edits in doubt this one refuses links.
-	DoubtsOf []string
 
 	// DamagedRanges of keys wait for a good copy, and NoGoodCopy says that no peer in reach has one.
 	DamagedRanges int
@@ -81,8 +79,6 @@ type Facts struct {
 	Expired   []string
 	// OtherProtocol names the members that refused this one's protocol.
 	OtherProtocol []string
-	// Unpinned names the members that a finalized upgrade is waiting for.
-	Unpinned []string
 }
 
 // Certificates warn early enough for a slow procedure across 600 depots.
@@ -91,7 +87,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, editsInDoubt, holdsDoubted, syncing, recoveringEdits, retriesInDoubt, logDamage, forked, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, forked, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -157,15 +153,6 @@ func editsInDoubt(f Facts) *Condition {
 		"they stay on its disk, and it answers 503 about keys until it meets a member that can compare them, or is told what has happened",
 		"start it once with --resumed-from=TIME if the machine was resumed from a snapshot of its memory that was taken then, or --resumed-from=never if only its disk went back; " +
 			"if it has that very setting from an earlier time, first start it without"}
-}
-
-func holdsDoubted(f Facts) *Condition {
-	if len(f.DoubtsOf) == 0 {
-		return nil
-	}
-	return &Condition{"holds_doubted_edits", Critical, "this member holds edits that " + List(f.DoubtsOf) + " had in doubt, and its peers cannot compare them",
-		"it refuses the links of those that have later ones, so its own writes may not spread",
-		"settle edits_in_doubt there, and this member follows; if that disk is gone, restart this member, and compare it with a third"}
 }
 
 func syncing(f Facts) *Condition {
@@ -311,15 +298,6 @@ func otherProtocol(f Facts) *Condition {
 	return &Condition{"protocol_mismatch", Warning, "this member has no format in common with " + List(f.OtherProtocol),
 		"no edits pass between this member and them; both sides go on taking writes, as in a partition",
 		"install the release that the rest of the cluster runs, wherever depot version shows another"}
-}
-
-func upgradeWaits(f Facts) *Condition {
-	if len(f.Unpinned) == 0 {
-		return nil
-	}
-	return &Condition{"upgrade_waits", Info, "an upgrade has been finalized, and is waiting for " + List(f.Unpinned),
-		"the earlier format stays in use, and all members go on replicating",
-		"see that they are in reach and run the new release, or remove them"}
 }
 
 func retention(f Facts) *Condition {

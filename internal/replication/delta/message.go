@@ -12,37 +12,28 @@ const termsBytesMax = 256 << 20
 
 func appendAsk(b []byte, ask replica.Ask, after string) []byte {
 	b = ask.Split.Dot.AppendOptional(codec.AppendBytes(ask.Clock.Append(b), ask.Split.Key))
-	return codec.AppendBytes(codec.AppendBool(codec.AppendBool(b, ask.Full), ask.TakesHoles), after)
+	return codec.AppendBytes(codec.AppendBool(b, ask.Full), after)
 }
 
 func parseAsk(payload []byte) (ask replica.Ask, after string, err error) {
 	r := codec.NewReader(payload)
 	ask.Clock = causal.ReadClock(r)
 	ask.Split.Key, ask.Split.Dot = string(r.Bytes()), causal.ReadOptionalDot(r)
-	ask.Full, ask.TakesHoles, after = r.Bool(), r.Bool(), string(r.Bytes())
+	ask.Full, after = r.Bool(), string(r.Bytes())
 	return ask, after, r.Done()
 }
 
 func appendOffer(b []byte, o replica.Offer) []byte {
-	b = o.Watermark.Append(o.Copies.Append(o.Clock.Append(codec.AppendBytes(b, o.Snapshot))))
-	b = codec.AppendBytes(codec.AppendList(o.Losses.Append(b), o.Trails, causal.Trail.Append), o.Roster)
-	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(o.Branches.Append(o.Retired.Append(b), o.Clock), o.Full), o.Records), o.Bytes)
-	if len(o.Conceded) > 0 || o.Partial != nil {
-		b = o.Partial.Append(codec.AppendList(b, o.Conceded, store.Range.Append))
-	}
-	return b
+	b = o.Retired.Append(o.Watermark.Append(o.Clock.Append(codec.AppendBytes(b, o.Snapshot))))
+	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(o.Hashes.Append(b, o.Clock), o.Full), o.Records), o.Bytes)
+	return o.Partial.Append(b)
 }
 
 func parseOffer(payload []byte) (replica.Offer, error) {
 	r := codec.NewReader(payload)
-	o := replica.Offer{
-		Snapshot: string(r.Bytes()), Clock: causal.ReadClock(r), Copies: causal.ReadCopies(r), Watermark: causal.ReadClock(r),
-		Losses: store.ReadLosses(r), Trails: codec.ReadList(r, 16, causal.ReadTrail), Roster: append([]byte(nil), r.Bytes()...), Retired: causal.ReadClock(r),
-	}
-	o.Branches, o.Full, o.Records, o.Bytes = causal.ReadBranches(r, o.Clock), r.Bool(), r.Uint(), int64(r.Uint()&(1<<63-1))
-	if r.More() {
-		o.Conceded, o.Partial = codec.ReadList(r, 2, store.ReadRange), store.ReadPartial(r)
-	}
+	o := replica.Offer{Snapshot: string(r.Bytes()), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r), Retired: causal.ReadClock(r)}
+	o.Hashes, o.Full, o.Records, o.Bytes = store.ReadHashes(r, o.Clock), r.Bool(), r.Uint(), int64(r.Uint()&(1<<63-1))
+	o.Partial = store.ReadPartial(r)
 	if o.Snapshot == "" || !o.Clock.CoversAll(o.Watermark) {
 		r.Fail()
 	}
@@ -62,14 +53,14 @@ func parseAcceptance(payload []byte) (listed []string, full bool, err error) {
 
 // appendPart leaves out the values, which go ahead in a frame of their own.
 func appendPart(b []byte, p replica.Part) []byte {
-	b = codec.AppendList(codec.AppendBool(codec.AppendBytes(b, p.Through), p.Last), p.Holes, store.Range.Append)
+	b = codec.AppendBool(codec.AppendBytes(b, p.Through), p.Last)
 	b = codec.AppendList(codec.AppendUint(codec.AppendUint(b, p.Read), p.Sent), p.Pending, causal.Pending.Append)
 	return codec.AppendBytes(codec.AppendBytes(b, p.Deltas.Shapes), p.Deltas.Numbers)
 }
 
 func parsePart(payload []byte) (replica.Part, error) {
 	r := codec.NewReader(payload)
-	p := replica.Part{Through: string(r.Bytes()), Last: r.Bool(), Holes: codec.ReadList(r, 2, store.ReadRange), Read: int(uint32(r.Uint())), Sent: int(uint32(r.Uint()))}
+	p := replica.Part{Through: string(r.Bytes()), Last: r.Bool(), Read: int(uint32(r.Uint())), Sent: int(uint32(r.Uint()))}
 	p.Pending = causal.ReadPendings(r)
 	p.Deltas = causal.Columns{Shapes: r.Bytes(), Numbers: r.Bytes()}
 	return p, r.Done()

@@ -3,11 +3,9 @@ package delta
 import (
 	"context"
 	"errors"
-	"os"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/transport"
@@ -30,10 +28,10 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	defer func() { s.end(l, lasts, keep) }()
 	s.dropSnapshot(replaced)
 
-	ask, after, err := s.hearAsk(ctx, conn, resumed == "")
+	ask, after, err := s.hearAsk(conn, resumed == "")
 	if err != nil {
 		return err
-	} else if resumed == "" && s.Replica.Damage().Withholds(ask) {
+	} else if resumed == "" && s.Replica.Damage().Any() {
 		return wire.RefusedDamaged.Send(conn)
 	}
 	// From here on the asker judges this member by its progress, so no wait for the disk may look like a dead line.
@@ -45,10 +43,14 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 		return errors.Join(err, wire.RefusedGone.Send(conn))
 	}
 	defer snapshot.Close()
+	if snapshot.Damaged() {
+		lasts, keep = 0, false
+		return wire.RefusedGone.Send(conn)
+	}
 	if resumed == "" {
 		ask.Full = ask.Full || describe(conn.Peer).Expired
 	}
-	if ask.Listed, ask.Full, err = s.makeOffer(conn, snapshot, ask, resumed == ""); err != nil {
+	if ask.Listed, ask.Full, err = s.makeOffer(conn, snapshot, ask); err != nil {
 		return err
 	}
 	lasts, keep = s.leaseTime(), true
@@ -72,25 +74,19 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 func (s *Sender) listen(conn *transport.Conn) (awaitDone func() error) {
 	conn.BearStalls()
 	heard := make(chan error, 1)
-	hear := func() error {
+	s.Go(func() {
 		_, err := wire.Expect(conn, wire.KindDone, wire.FrameBytesMax)
-		return err
-	}
-	s.Go(func() { heard <- hear() })
-	return func() error {
-		if err := <-heard; !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
-		}
-		return hear() // an asker of release 1.0 is silent until then
-	}
+		heard <- err
+	})
+	return func() error { return <-heard }
 }
 
-func (s *Sender) hearAsk(ctx context.Context, conn *transport.Conn, fresh bool) (ask replica.Ask, after string, err error) {
+func (s *Sender) hearAsk(conn *transport.Conn, fresh bool) (ask replica.Ask, after string, err error) {
 	if err := conn.Send(wire.KindProceed, nil); err != nil {
 		return ask, "", err
 	}
 	if fresh {
-		if _, err := fork.Meet(ctx, conn, s.Replica, false, 1); err != nil { // so the asker gives way
+		if _, err := fork.Meet(conn, s.Replica, false); err != nil {
 			return ask, "", err
 		}
 	}
@@ -112,14 +108,8 @@ func (s *Sender) openLeased(ctx context.Context, l *lease, fresh bool) (*replica
 }
 
 // makeOffer returns the asker's acceptance.
-func (s *Sender) makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask, fresh bool) (listed []string, full bool, err error) {
+func (s *Sender) makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (listed []string, full bool, err error) {
 	offer := snapshot.Offer(ask)
-	if !fresh {
-		offer.Trails = nil // the asker has them, and they could take all of each connection that a bad line allows
-	}
-	if conn.Format < format.Second {
-		offer.Conceded, offer.Partial = nil, nil
-	}
 	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer)); err != nil {
 		return nil, false, err
 	}

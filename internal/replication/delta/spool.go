@@ -92,7 +92,6 @@ func (r *Receiver) drain(ctx context.Context, s *spool, sender causal.MemberID) 
 	if s.log == nil {
 		return nil
 	}
-	source := r.Replica.Branches().NewSource(causal.Clock{})
 	for cursor := s.log.From(1); ; {
 		began := time.Now()
 		entries, err := cursor.Next()
@@ -103,7 +102,7 @@ func (r *Receiver) drain(ctx context.Context, s *spool, sender causal.MemberID) 
 		for i, e := range entries {
 			batches[i] = e.Batch
 		}
-		tally, err := r.host.Deliver(source, batches)
+		tally, err := r.host.Deliver(batches)
 		if err != nil {
 			return err
 		}

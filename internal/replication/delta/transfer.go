@@ -43,9 +43,7 @@ type Host interface {
 	// Call connects to a member, and sends it a request. hangUp must be called.
 	Call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (conn *transport.Conn, hangUp func(), err error)
 	HasLinkOtherThan(causal.MemberID) bool
-	// Whole reports whether the member may answer clients (R16).
-	Whole() bool
-	Deliver(from *replica.Source, batches [][]byte) (replica.Tally, error)
+	Deliver(batches [][]byte) (replica.Tally, error)
 	Step(protocol.Event)
 	// Installed is told that the incoming delta has become part of the replica.
 	Installed(full bool)
@@ -146,7 +144,7 @@ func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta)
 		return nil, nil, err
 	}
 	// Either may have gained another branch since their link began, and a state delta would hide that (R15).
-	if _, err := fork.Meet(ctx, in.Conn, r.Replica, true, 0); err != nil {
+	if _, err := fork.Meet(in.Conn, r.Replica, true); err != nil {
 		in.hangUp()
 		return nil, nil, err
 	}
@@ -155,7 +153,6 @@ func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta)
 		in.hangUp()
 		return nil, nil, err
 	}
-	incoming.Ask.TakesHoles = start.TakesHoles || !r.host.Whole() // one that is not whole answers about no key as it is
 	r.host.Step(protocol.DeltaBegan{})
 	r.follow(in.Conn, 0)
 	offer, err := in.ask(incoming.Ask, "")

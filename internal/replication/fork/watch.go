@@ -1,8 +1,6 @@
 package fork
 
 import (
-	"fmt"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
@@ -40,20 +38,15 @@ func (w *Watch) Tell(r *replica.Replica, raised []causal.Dot) []byte {
 	if len(told) == 0 {
 		return nil
 	}
-	return appendHeads(nil, r.Branches().Heads(told))
+	return appendHeads(nil, r.Heads().Of(told))
 }
 
 // Hear returns an error if the peer holds another branch. The link must then end, so that the two Meet again.
-func Hear(r *replica.Replica, peer *replica.Source, frame []byte) error {
+func Hear(r *replica.Replica, frame []byte) error {
 	reader := codec.NewReader(frame)
 	heads := causal.ReadHeads(reader)
 	if reader.Done() != nil || len(heads) > headsPerRound {
 		return codec.ErrMalformed
 	}
-	same, other, err := r.Branches().Compare(heads, true)
-	peer.Agrees(same)
-	if len(other) > 0 {
-		return fmt.Errorf("it holds another branch of %s", other[0].Origin)
-	}
-	return err
+	return r.Heads().Compare(heads)
 }

@@ -46,23 +46,8 @@ type State struct {
 	NewLogFrom uint64 `json:"new_log_from,omitempty"`
 	// LogsOwn is the last own edits that the logs which are set aside have held.
 	LogsOwn causal.Clock `json:"logs_own,omitempty"`
-	// Recovered is what LogsOwn was when an edit recovery last finished.
-	Recovered causal.Clock `json:"recovered,omitempty"`
-	// Common is the edits of those logs that a pass has found, or been told, to be the cluster's too. CommonBy is the operator's last word by then.
-	Common   causal.Clock `json:"common,omitempty"`
-	CommonBy string       `json:"common_by,omitempty"`
-	// Stored is the own edits that the store had when a log was last set aside, for as long as that store is in use.
-	Stored causal.Clock `json:"stored,omitempty"`
 	// LogsPutBack are the dots by which the store has had edits of those logs.
 	LogsPutBack causal.Clock `json:"carriers_put_back,omitempty"`
-	// Inherited is the own edits that the disk had when it was last Replaced.
-	Inherited causal.Clock `json:"inherited,omitempty"`
-	// SpentResume is the operator's word on a resume, once the member has been whole with it, and level with a neighbour. It answers no later doubt.
-	SpentResume string `json:"spent_resume,omitempty"`
-	// InCopy is the own edits that the folder had, in its store or its logs, when it was last found to be Copied.
-	InCopy causal.Clock `json:"in_copy,omitempty"`
-	// DamagedCopy says that damage has taken that reason's place before InCopy could be noted.
-	DamagedCopy bool `json:"damaged_copy,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).
@@ -78,7 +63,7 @@ type State struct {
 	LevelAt int64 `json:"level_at,omitempty"`
 	// Revoked lists, in order, the tokens that peers have said are revoked, until the records of that have come.
 	Revoked []string `json:"revoked,omitempty"`
-	// FoundedAt is when a founder's folder was made, in Unix seconds. Release 1.0 did not say.
+	// FoundedAt is when a founder's folder was made, in Unix seconds.
 	FoundedAt int64 `json:"founded_at,omitempty"`
 	// Grown says that a member was added while this founder's folder lay unused.
 	Grown bool `json:"grown,omitempty"`

@@ -1,7 +1,6 @@
 package nodestate
 
 import (
-	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -14,14 +13,6 @@ import (
 
 // Whole reports whether the member may answer clients, and vouch for others.
 func (s State) Whole() bool { return s.Stale == "" && !s.NeedsResync() && len(s.Floor) == 0 }
-
-// Replaced reports whether the disk is stale because its records were copied or lost, which explains any edit that it lacks (R15).
-func (s State) Replaced() bool {
-	return !slices.Contains([]string{"", DamagedLog, PeerAhead, PeerHeard, ClientSeen}, s.Stale)
-}
-
-// RecoveredUnrecorded reports whether any log that is set aside is one that release 1.0 has finished with, which kept no record of that.
-func (s State) RecoveredUnrecorded() bool { return s.Used && s.Stale == "" && len(s.LogsOwn) == 0 }
 
 // NeedsResync reports whether the member must exchange no edits until a full resync is installed.
 func (s State) NeedsResync() bool { return s.Refill || s.Refused }

@@ -102,7 +102,7 @@ type (
 		Speed       float64
 		Failed      bool
 		Busy        bool // the sender said so
-		Withheld    bool // the sender has holes, which it will not send yet (R14)
+		Withheld    bool // the sender has holes, and so sends no state delta
 		HasIncoming bool // an incoming delta is left, and must be taken up again
 	}
 )
@@ -150,8 +150,6 @@ type Ready struct {
 type StartDelta struct {
 	Peer causal.MemberID
 	Full bool
-	// TakesHoles says that every other way to the sender's edits has been tried (R14).
-	TakesHoles bool
 }
 
 // Outbound is what one link's writer must do.

@@ -88,7 +88,7 @@ func (r *repair) plan() {
 	case r.running():
 		r.feedSpool()
 	case r.delta.staged:
-		r.startDelta(0, false)
+		r.startDelta(0)
 	case c.halted:
 		r.wide = false
 	case c.nodeState.Refused || r.wide || len(r.overdue) > 0:
@@ -120,8 +120,7 @@ func (r *repair) start(clock causal.Clock) {
 	// A halted peer's state delta ends at its last flush, and only its log has the rest.
 	long := best.edits > max(c.Replica.Records(), c.DeltaEdits) && best.record.withheld == 0 && best.status.Phase != Halted
 	if c.nodeState.Refused || len(logs) == 0 || r.shortLogs >= c.ShortLogs || long {
-		untried := slices.ContainsFunc(all, func(s source) bool { return s.record.failedAt.IsZero() })
-		r.startDelta(best.peer, best.record.withheld > 0 && !untried)
+		r.startDelta(best.peer)
 		return
 	}
 	gap, shares := r.deal(clock, logs, r.mostSources(logs[0]))
@@ -243,9 +242,9 @@ func (r *repair) shareEnded(l *link, in *intake, failed bool) {
 	}
 }
 
-func (r *repair) startDelta(sender causal.MemberID, takesHoles bool) {
+func (r *repair) startDelta(sender causal.MemberID) {
 	r.delta.running = true
-	r.c.ready.StartDelta = &StartDelta{Peer: sender, Full: r.c.nodeState.Refused, TakesHoles: takesHoles}
+	r.c.ready.StartDelta = &StartDelta{Peer: sender, Full: r.c.nodeState.Refused}
 }
 
 func (r *repair) stepDelta(event Event) {

@@ -95,7 +95,7 @@ type View struct {
 	Uncounted bool
 	// Delivered and Behind count the edits it had and lacked at its last report.
 	Delivered, Behind uint64
-	Software          Software
+	Release           string
 }
 
 // View returns how a member looks from here.
@@ -107,6 +107,6 @@ func (t *Tracker) View(id causal.MemberID) View {
 	return View{
 		Expired: m.Expired, Waiting: m.claims.waiting, Stranded: m.claims.stranded, Stalled: m.Held > t.patience(), Held: m.Held,
 		Uncounted: m.oldest != nil && t.reviewedAt.Sub(m.countedAt) > t.patience(),
-		Delivered: m.claims.delivered, Behind: m.behind, Software: m.claims.software,
+		Delivered: m.claims.delivered, Behind: m.behind, Release: m.claims.release,
 	}
 }

@@ -71,11 +71,10 @@ func (t *target) met(covers func(statement) bool) bool {
 //
 // A report leaves out what is stable. The link that brought it has shown that, unless a relay has yet to take it up, so its author's
 // count is tested too. Only edits that are known to be stable may make that up, since a copy of an expired member has others
-// in their place. In format 1 a report may leave out what a lease withholds too.
-// So there any edit counts, unless this member is known to have been trimmed past, or the author has expired somebody.
+// in their place.
 func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
 	stable := t.origins.stablePart(clock, t.untaken)
-	total, stableTotal := clock.Total()+t.retiredEdits, stable.Total()+t.retiredEdits
+	stableTotal := stable.Total() + t.retiredEdits
 	return func(s statement) bool {
 		if !t.origins.stableOrIn(clock, s.leftOut) {
 			return false
@@ -87,14 +86,13 @@ func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
 			}
 			known += d.Counter - min(d.Counter, stable[d.Origin])
 		}
-		return known >= s.claims.delivered || !t.tellsWithheld && !t.belowFloor && len(s.claims.verdicts) == 0 && total >= s.claims.delivered
+		return known >= s.claims.delivered
 	}
 }
 
 // noteWaiting opens a poll when this member begins to wait, and tells the others when that changes.
-// An empty disk learns of format 2 only from a peer, and then begins again.
 func (t *Tracker) noteWaiting(r Round) {
-	if t.newNonce = r.NewNonce; r.Waiting != t.waiting || r.Waiting && t.newNonce != nil && t.nonce == 0 {
+	if t.newNonce = r.NewNonce; r.Waiting != t.waiting {
 		t.waiting, t.urgent = r.Waiting, true
 		t.OpenPoll()
 	}

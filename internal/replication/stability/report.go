@@ -16,6 +16,9 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
+// releaseBytesMax bounds the name of a release in a report.
+const releaseBytesMax = 64
+
 // A Stamp names one report of a member.
 type Stamp struct {
 	// Beat rises with every report, across restarts too (beats.go).
@@ -64,23 +67,23 @@ type summary struct {
 	resynced  uint64 // rises with each full resync
 	waiting   bool   // the author does not answer clients, and vouches for nobody (R16)
 	stranded  bool   // its own edits have stopped leaving
-	damaged   bool   // it may have lost some of the edits in its clock (R14); since format 2
+	damaged   bool   // it may have lost some of the edits in its clock (R14)
 	retention time.Duration
-	software  Software
+	release   string // of the author's program
 	verdicts  []verdict
 	// withheld is what the author has beyond the clock that it claims, as during a lease. It raises no watermark, but a poll needs it.
 	withheld causal.Clock
 	// unproven says that some of those may not be on its disk.
 	unproven bool
-	// nonce names the author's poll, if it waits, and echoes the polls that it has heard of; since format 2.
+	// nonce names the author's poll, if it waits, and echoes the polls that it has heard of.
 	// In Claims, echoes has only those that differ from the last in the Series, since hundreds may wait at once.
 	nonce  uint64
 	echoes []Echo
-	// undelivered is what its disk has besides; since format 2.
+	// undelivered is what its disk has besides.
 	undelivered Undelivered
 }
 
-// A summary's flags. Format 1 has only the first.
+// A summary's flags.
 const (
 	flagStranded = 1 << iota
 	flagWithheld
@@ -137,7 +140,7 @@ func ReadReport(r *codec.Reader, clocks *causal.Abridger) Report {
 func (s summary) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.delivered), s.foreign), s.resynced)
 	b = codec.AppendUint(s.appendFlags(codec.AppendBool(b, s.waiting)), s.retention.Milliseconds())
-	return codec.AppendList(s.software.append(b), s.verdicts, func(v verdict, b []byte) []byte {
+	return codec.AppendList(codec.AppendBytes(b, s.release[:min(len(s.release), releaseBytesMax)]), s.verdicts, func(v verdict, b []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(b, v.member), v.resynced)
 	})
 }
@@ -180,7 +183,9 @@ func readSummary(r *codec.Reader) summary {
 		s.undelivered = Undelivered{causal.ReadClock(r), causal.ReadClock(r)}
 	}
 	s.retention = time.Duration(min(r.Uint(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
-	s.software = readSoftware(r)
+	if s.release = string(r.Bytes()); len(s.release) > releaseBytesMax {
+		r.Fail()
+	}
 	s.verdicts = codec.ReadList(r, 2, func(r *codec.Reader) verdict { return verdict{causal.ReadMember(r), r.Uint()} })
 	return s
 }

@@ -42,13 +42,10 @@ type Tracker struct {
 	sending      sending
 	admissions   map[causal.MemberID]causal.Dot // of the members that the identity does not list
 	arrivals     arrivals
-	software     Software // this member's own
-	allPinned    int      // the lowest pin, at the last review
 
 	// These are as in the last Round.
-	untaken                   causal.Clock
-	undelivered               Undelivered
-	tellsWithheld, belowFloor bool
+	untaken     causal.Clock
+	undelivered Undelivered
 
 	quorumAt    time.Time // when a majority was last known to be heard
 	quorumSince time.Time // when it was first heard, after the last spell without one
@@ -73,12 +70,11 @@ type statement struct {
 // A member is what a Tracker knows of another: its latest report, and what has been made of that.
 type member struct {
 	statement
-	counted    packed     // the clock of the last report that could be counted
-	countedPin int        // and its pinned format
-	uncounted  bool       // the latest report is yet to be counted
-	oldest     *statement // an earlier one that is yet to be counted, since under load the latest may never be
-	countedAt  time.Time  // when it last had none to be counted, or one was
-	heardAt    time.Time
+	counted   packed     // the clock of the last report that could be counted
+	uncounted bool       // the latest report is yet to be counted
+	oldest    *statement // an earlier one that is yet to be counted, since under load the latest may never be
+	countedAt time.Time  // when it last had none to be counted, or one was
+	heardAt   time.Time
 	// clearedAt is when Held was last forgiven.
 	clearedAt time.Time
 	behind    uint64
@@ -255,32 +251,28 @@ type Round struct {
 	Watermark causal.Clock
 	// Untaken is stable too, though the replica has yet to take it into Watermark, as while it has a hole.
 	Untaken causal.Clock
-	// BelowFloor says that Clock lacks edits that a peer has shown this member to need (R16).
-	BelowFloor bool
 	// Retired, unless it is nil, has the origins that both may leave out, which made RetiredEdits (R17).
 	Retired      causal.Retired
 	RetiredEdits uint64
 	// Claim is what this member may report: Clock, or less while it holds a
 	// snapshot for a peer.
 	Claim causal.Clock
-	// TellsWithheld says that the format in use lets a report name the rest of Clock too.
-	TellsWithheld bool
 	// Unproven says that some of that rest may not be on the disk after all.
 	Unproven bool
 	// Held, unless it is nil, is Clock with the edits that a read-only start holds back. They are reported as unproven.
 	Held causal.Clock
-	// Undelivered was read before Clock, so that no edit is in neither. It too is reported only if TellsWithheld.
+	// Undelivered was read before Clock, so that no edit is in neither.
 	Undelivered Undelivered
 	// Waiting says that this member may be wrong, and does not answer clients (R16).
 	// Stopped says that its disk takes no edits.
 	Waiting, Stopped bool
-	// NewNonce returns a number that is not zero, and that no poll has had. It is nil in format 1.
+	// NewNonce returns a number that is not zero, and that no poll has had.
 	NewNonce func() uint64
 	// Echoes is what Tracker.Echoes returned before Clock was read.
 	Echoes []Echo
-	// Damaged says that it may have lost some of the edits in Clock (R14). It needs format 2.
-	Damaged  bool
-	Software Software
+	// Damaged says that it may have lost some of the edits in Clock (R14).
+	Damaged bool
+	Release string
 	// StableAt has the watermark of each neighbour, if this member cannot take that up until its disk is mended.
 	StableAt map[causal.MemberID]causal.Clock
 }
@@ -295,9 +287,8 @@ func (o *origins) unstable(r Round) packed {
 func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	t.origins.setWatermark(r.Watermark)
 	t.origins.retired, t.retiredEdits = r.Retired, r.RetiredEdits
-	t.untaken, t.undelivered, t.tellsWithheld, t.belowFloor = r.Untaken, r.Undelivered, r.TellsWithheld, r.BelowFloor
+	t.untaken, t.undelivered = r.Untaken, r.Undelivered
 	t.noteWaiting(r)
-	t.urgent, t.software = t.urgent || t.software.Pinned > 0 && t.software != r.Software, r.Software
 	t.urgent = t.urgent || r.Damaged != t.own.claims.damaged
 	t.Copies().reviewNewcomers()
 	t.reviewUnsent(r)
@@ -321,7 +312,6 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 		r.Clock = r.Rostered
 	}
 	raised = t.minimum(r)
-	t.allPinned = t.lowestPin()
 	return raised, reported
 }
 
@@ -353,12 +343,12 @@ func (t *Tracker) report(r Round) {
 		stranded:  t.sending.stranded,
 		damaged:   r.Damaged,
 		retention: t.setting,
-		software:  t.software,
+		release:   r.Release,
 	}
-	if withheld := r.Clock.Beyond(r.Claim); r.TellsWithheld && len(withheld) > 0 {
+	if withheld := r.Clock.Beyond(r.Claim); len(withheld) > 0 {
 		c.withheld, c.unproven = withheld, r.Unproven
 	}
-	if edits := (causal.Cover{Clock: r.Clock, Retired: r.Retired}).Lacking(r.Undelivered.Edits); r.TellsWithheld && len(edits) > 0 {
+	if edits := (causal.Cover{Clock: r.Clock, Retired: r.Retired}).Lacking(r.Undelivered.Edits); len(edits) > 0 {
 		c.undelivered = Undelivered{edits, r.Undelivered.Awaits}
 	}
 	for _, id := range t.Expired() {

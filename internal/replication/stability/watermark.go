@@ -39,7 +39,7 @@ func (t *Tracker) minimum(r Round) causal.Clock {
 // Those may always come later than its next report, so the oldest is kept until it can be counted.
 func (t *Tracker) count(id causal.MemberID, m *member, r Round) {
 	accept := func(s *statement) {
-		m.counted, m.countedPin, m.oldest, m.countedAt = s.clock, s.claims.software.Pinned, nil, r.Now
+		m.counted, m.oldest, m.countedAt = s.clock, nil, r.Now
 	}
 	if !m.uncounted || t.authorDelivered(id, m.clock, r.Clock) {
 		accept(&m.statement)

@@ -24,8 +24,6 @@ import (
 type Conn struct {
 	Peer     causal.MemberID
 	PeerName string // as its certificate says
-	// Format is that of all that is sent on it, as the handshake agreed.
-	Format int
 
 	wire   *wire
 	out    sharedWriter

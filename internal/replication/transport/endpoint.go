@@ -34,7 +34,6 @@ type Network interface {
 type Endpoint struct {
 	Identity *identity.Identity
 	Network  Network
-	Format   *format.Markers
 	// ConnectTimeout bounds reaching a peer, and AnswerTimeout the handshake that
 	// follows: a proxy may take a call and pass nothing on. Timeout bounds a
 	// caller's handshake, and the silence on a connection. All give way to a slow line.
@@ -99,9 +98,7 @@ func (e *Endpoint) awaitCaller(ctx context.Context, w *wire) {
 }
 
 func (e *Endpoint) newWire(socket net.Conn, r *ration) *wire {
-	if e.Format.InUse() >= format.Second {
-		r = nil
-	}
+	r = nil
 	return &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, uplink: &e.uplink, ration: r, timeout: e.Timeout, opened: time.Now(), opening: opening{on: true}}
 }
 
@@ -124,17 +121,14 @@ func (e *Endpoint) secure(ctx context.Context, w *wire, side func(net.Conn, *tls
 		}
 	})
 	config = config.Clone()
-	config.NextProtos, config.DynamicRecordSizingDisabled = protocols(e.Format), true
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{Protocol(format.Current)}, true
 	secured := side(w, config)
 	var peer causal.MemberID
 	err := secured.HandshakeContext(ctx)
 	if err == nil {
 		peer, err = identity.PeerID(secured.ConnectionState())
 	}
-	var agreed int
-	if err == nil {
-		agreed, err = agreedFormat(e.Format, secured.ConnectionState())
-	} else if refusedProtocol(err) {
+	if err == nil && secured.ConnectionState().NegotiatedProtocol != Protocol(format.Current) || refusedProtocol(err) {
 		err = ErrOtherProtocol
 	}
 	if err != nil {
@@ -142,8 +136,8 @@ func (e *Endpoint) secure(ctx context.Context, w *wire, side func(net.Conn, *tls
 		return nil, err
 	}
 	w.secure(peer)
-	conn := newConn(peer, w, &e.room, inFormat(agreed, secured))
+	conn := newConn(peer, w, &e.room, secured)
 	conn.newSpill = e.NewSpill
-	conn.Format, conn.PeerName = agreed, secured.ConnectionState().PeerCertificates[0].Subject.CommonName
+	conn.PeerName = secured.ConnectionState().PeerCertificates[0].Subject.CommonName
 	return conn, nil
 }

@@ -33,7 +33,7 @@ const (
 	KindSpool   // the same, for an endless subscription
 	KindEnd     // its ID, and whether it was refused
 	KindHolds   // an edit of the sender's own: is it on the peer's disk?
-	KindHeld    // the last edit of that origin which is; and since format 2, the last that its damage may have lost
+	KindHeld    // the last edit of that origin which is; and the last that its damage may have lost
 	KindAsk
 	KindOffer
 	KindPart
@@ -42,13 +42,12 @@ const (
 	KindValues
 	KindResync      // a transfer that will ask for every record
 	KindRemovedLink // a link whose caller has been told that it is removed
-	KindOwed        // its answer to being refused: edits that it holds and the peer may lack; and since format 2, those that it does lack
+	KindOwed        // its answer to being refused: edits that it holds and the peer may lack; and those that it does lack
 	KindHeads       // each origin's digest, in full at a link's start and a few each round (R15)
-	KindSteps       // some of an origin's history, and what the peer finds of it
-	KindTurn        // the end of one end's questions
+	KindVerdict     // what one end has found of the other's heads
 	KindRange       // a request for damaged records, and its reply
-	KindRevoked     // the IDs of revoked tokens; since format 2
-	KindSightings   // the last that is known of members out of reach; since format 2
+	KindRevoked     // the IDs of revoked tokens
+	KindSightings   // the last that is known of members out of reach
 )
 
 // FrameBytesMax holds the largest batch, with its contexts.
@@ -63,7 +62,7 @@ const (
 	RefusedSelfRemoved Refusal = "I have been removed from the cluster"
 	RefusedBusy        Refusal = "busy; ask another"
 	RefusedStale       Refusal = "I must catch up with a current member first"
-	RefusedDamaged     Refusal = "my store has holes, which you should not take"
+	RefusedDamaged     Refusal = "my store has holes, so I send no state delta"
 	RefusedGone        Refusal = "that snapshot is gone"
 )
 

@@ -146,9 +146,6 @@ func (d *depot) checkFailure() {
 		return
 	}
 	err := d.Node().Replica().Failure()
-	if _, forked := errors.AsType[replica.Forked](err); forked && d.play.reverts != nil {
-		return
-	}
 	if err != nil && (!d.mayHaveFailed(err, time.Now()) || errors.Is(err, disk.ErrDamaged)) {
 		d.play.fail("%s has failed for no reason: %v", d, err)
 	}

@@ -52,7 +52,6 @@ func (s *Schedule) Play(t *testing.T) Tally {
 	if s.reverts {
 		p.reverts = &reverts{play: p, sightings: map[string][]sighting{}}
 	}
-	s.Config.SpareUnsent = s.Config.SpareUnsent || s.Seed%3 == 0 // in the rest, own edits must often leave by a state delta
 	sim.Run(t, s.Config, func(c *sim.Cluster) {
 		p.Cluster = c
 		defer p.calls.Wait()
@@ -180,7 +179,6 @@ func (p *play) settle() {
 	if p.reverts != nil {
 		for range sim.ConvergeRounds { // equal clocks say nothing until every fork has been found
 			p.Rounds(1)
-			p.reverts.answerDoubts()
 		}
 	}
 	began, repaired := time.Now(), p.repairBytes()

@@ -6,18 +6,15 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"path"
 	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/oracle"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
@@ -147,7 +144,6 @@ type reverts struct {
 	machine  *depot
 	reverted bool          // at least once
 	spoiled  bool          // some bit has been flipped
-	lost     []store.Range // whose loss has been accepted, so that the ledger cannot say what they hold
 	counted  *replica.Item // a read of the counter
 }
 
@@ -192,8 +188,8 @@ func (r *reverts) destroy(lost func(causal.Dot) bool) {
 		clock, _ := peer.DurableClock(ctx)
 		clock, _ = peer.Origins().Whole(clock)
 		for w, heads := range since {
-			same, _, _ := peer.Branches().Compare(heads, false) // after a first revert, the peer's edit under that dot may be another
-			elsewhere[w] = elsewhere[w] || clock.Covers(w.Dot) && (!r.reverted || len(same) > 0)
+			same := peer.Heads().Compare(heads) == nil // after a first revert, the peer's edit under that dot may be another
+			elsewhere[w] = elsewhere[w] || clock.Covers(w.Dot) && (!r.reverted || same)
 		}
 		cancel()
 	}
@@ -204,22 +200,6 @@ func (r *reverts) destroy(lost func(causal.Dot) bool) {
 	}
 }
 
-// droppedFromLog returns the edits that a machine which is off has only in its store. A real member keeps those in its log until they have left.
-func (r *reverts) droppedFromLog(d *depot) causal.Clock {
-	dropped, origin := causal.Clock{}, r.taken.Origin()
-	if r.Config.SpareUnsent || r.Config.LogLimit > wal.LimitMin {
-		return dropped
-	}
-	_, err := wal.RecoverBatches(d.Disk.FS(), path.Join(sim.DataDir, replica.LogDir), d.ID, func(b causal.Batch) error {
-		if _, found := dropped[origin]; !found && b.First.Origin == origin {
-			dropped[origin] = b.First.Counter - 1
-		}
-		return nil
-	})
-	r.Must(err)
-	return dropped
-}
-
 // restart cuts the machine's power. Its store is lost only while it is reverted and alone, when it has the only copy of nobody else's edits.
 func (r *reverts) restart(loseStore bool) {
 	d := r.machine
@@ -228,20 +208,11 @@ func (r *reverts) restart(loseStore bool) {
 	}
 	if d.cutPower(0, 0); loseStore {
 		r.count(LifeRecovered)
-		r.destroy(r.droppedFromLog(d).Covers)
 		for _, f := range d.Disk.Files(replica.StoreDir + "/MANIFEST") {
 			d.Disk.Flip(f.Path, f.Size/2)
 		}
 	}
 	d.mustStart(true)
-}
-
-// answerDoubts is the operator, whom only damage to the trails may call for.
-func (r *reverts) answerDoubts() {
-	d := r.machine
-	if r.spoiled && d != nil && d.Up() && slices.ContainsFunc(d.Status().Conditions, func(c health.Condition) bool { return c.Code == "edits_in_doubt" }) {
-		d.Explain()
-	}
 }
 
 func (r *reverts) spoil(d *depot) {
@@ -341,7 +312,7 @@ func (r *reverts) write(v visit, w *oracle.Write, op replica.Op) {
 		r.ledger.Writes = slices.DeleteFunc(r.ledger.Writes, func(other *oracle.Write) bool { return other == w })
 	default:
 		if w.Sure, w.Dot = true, results[0].Dot; v.depot == r.machine {
-			r.since[w] = v.node.Replica().Branches().Heads(causal.Clock{w.Dot.Origin: 1})
+			r.since[w] = v.node.Replica().Heads().Of(causal.Clock{w.Dot.Origin: 1})
 		}
 	}
 }
@@ -350,16 +321,14 @@ func (r *reverts) write(v visit, w *oracle.Write, op replica.Op) {
 func (r *reverts) audit(members []*sim.Member) {
 	r.Converge(members...)
 	m := members[0]
-	forks := m.Node().Replica().Branches().Forks()
-	r.reached[Fork] = min(len(forks), 1)
 	for i := range r.schedule.Load.Keys {
-		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i))); err != nil && !holds(r.lost, keyName(i)) {
-			r.fail("%v, after the forks %v", err, forks)
+		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i))); err != nil {
+			r.fail("%v", err)
 		}
 	}
 	var counter struct{ N int64 }
 	_ = json.Unmarshal(m.Get(counterKey).Document.JSON, &counter) // it may never have been written
-	if err := r.ledger.CheckTotal(counter.N); err != nil && !holds(r.lost, counterKey) {
-		r.fail("%v, after the forks %v", err, forks)
+	if err := r.ledger.CheckTotal(counter.N); err != nil {
+		r.fail("%v", err)
 	}
 }

@@ -1,13 +1,11 @@
 package schedule
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -183,9 +181,7 @@ func (p *play) mend(members []*sim.Member) {
 	if p.Await("all that has a good copy to be repaired", mendRounds, alike); len(first.Damaged()) == 0 {
 		return
 	}
-	p.acceptLoss(members[0], members)
-	p.Await("the others to copy the result", mendRounds, alike)
-	p.Converge(members...)
+	p.fail("no member has a good copy of %q", first.Damaged())
 }
 
 func (p *play) scrub(members []*sim.Member) {
@@ -195,24 +191,4 @@ func (p *play) scrub(members []*sim.Member) {
 	p.Await("the scrubs to end", mendRounds, func() bool {
 		return !slices.ContainsFunc(members, func(m *sim.Member) bool { return m.Status().Scrub.Running })
 	})
-}
-
-func (p *play) acceptLoss(at *sim.Member, members []*sim.Member) {
-	p.count(LossAccepted)
-	lost, err := at.Node().AcceptLoss(context.Background())
-	if p.Must(err); p.reverts != nil {
-		p.reverts.lost = append(p.reverts.lost, lost...)
-		return
-	}
-	for i := range p.schedule.Load.Keys {
-		var good []causal.Clock
-		for _, m := range members {
-			if d := p.depots[m.ID-1]; d.rots == 0 {
-				good = append(good, d.goodCopy[p.keyName(i)])
-			}
-		}
-		if holds(lost, p.keyName(i)) {
-			p.oracle.AcceptLoss(p.keyName(i), good)
-		}
-	}
 }

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -98,13 +97,6 @@ func Interrupting(seed uint64) *Schedule {
 func Dictionaries(seed uint64) *Schedule {
 	s := [...]func(uint64) *Schedule{SlowTransfers, Random, Rotting}[seed%3](seed)
 	s.Config.SampleBytes, s.Load.Words, s.Load.Noise, s.Load.Padding = 4<<10, 60, s.Load.Noise/4, 0
-	return s
-}
-
-// Unfinalized returns a schedule of one of four other kinds, in a cluster that still uses format 1.
-func Unfinalized(seed uint64) *Schedule {
-	s := [...]func(uint64) *Schedule{Random, Documents, Rotting, Aging}[seed%4](seed)
-	s.Config.Formats = format.Range{Oldest: format.First, Newest: format.First}
 	return s
 }
 

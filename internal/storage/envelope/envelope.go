@@ -42,9 +42,6 @@ var ErrUndecodable = errors.New("the value cannot be decoded")
 
 // A Codec makes and opens envelopes. It is safe for concurrent use.
 type Codec struct {
-	// Format, if it is set, returns the format in use.
-	Format func() int
-
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
 	find    func(ID) (*Dictionary, error)
@@ -81,7 +78,7 @@ func (c *Codec) Append(b, value []byte, d *Dictionary) []byte {
 	if suited := len(b)-start < len(value)/2; len(value) >= longBytes || len(value) >= zstdBytesMin && !suited {
 		offer(c.encoder.EncodeAll(value, codec.AppendUint(append(b, tagZstd), len(value))))
 	}
-	return c.inFormat(b, start)
+	return b
 }
 
 // An opened envelope has been read as far as its payload.
@@ -93,7 +90,6 @@ type opened struct {
 }
 
 func open(stored []byte) (opened, error) {
-	stored = fromFormat(stored)
 	o := opened{tag: tagEscaped, length: len(stored), payload: stored}
 	if len(stored) > 0 && stored[0] >= tagMin {
 		r := codec.NewReader(stored[1:])

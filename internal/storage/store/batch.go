@@ -13,22 +13,11 @@ type Batch struct {
 	entries   []sstable.Entry
 	bytes     []byte // of the records' keys and values
 	watermark []causal.Dot
-	heads     []batchEnd
-	added     uint32 // to the sum that stamps are made of
-	stamps    []stampAt
-	copies    causal.Copies
+	heads     []causal.Head
 	retiring  []causal.Dot
-	losses    Losses
 	swept     causal.Clock
 	retired   *retiredChange
 	store     *Store
-}
-
-// A batchEnd is what the clock and the trails need of one batch of edits.
-type batchEnd struct {
-	causal.Head
-	edits int
-	note  []byte
 }
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
@@ -85,13 +74,8 @@ func (b *Batch) SaveIdempotencyRecord(era uint64, id, idempotency []byte) {
 	b.set(idempotencyKey(era, id), idempotency)
 }
 
-// RaiseClock makes the stored clock cover a head, which ends a batch of so many edits. The note is for its trail.
-func (b *Batch) RaiseClock(h causal.Head, edits int, note []byte) {
-	b.heads = append(b.heads, batchEnd{h, edits, note})
-}
-
-// NoteCopies makes the stored copies include c.
-func (b *Batch) NoteCopies(c causal.Copies) { b.copies = c }
+// RaiseClock makes the stored clock cover a batch of edits, whose head it keeps.
+func (b *Batch) RaiseClock(h causal.Head) { b.heads = append(b.heads, h) }
 
 // RaiseWatermark makes the stored watermark cover w.
 func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermark, w.Dots()...) }
@@ -105,7 +89,7 @@ func (b *Batch) Commit(position uint64) {
 	s.mu.Unlock()
 	if cap(b.bytes) <= reusedBytesMax {
 		clear(b.entries)
-		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], heads: b.heads[:0], stamps: b.stamps[:0]}
+		*b = Batch{entries: b.entries[:0], bytes: b.bytes[:0], heads: b.heads[:0]}
 		batches.Put(b)
 	}
 }
@@ -118,11 +102,8 @@ func (b *Batch) applied(position uint64, memtableBytes int64) {
 		s.retired.take(b.retired)
 		s.progress.sweep(b.swept, b.retired)
 	}
-	s.progress.Losses = s.progress.Losses.with(b.losses)
 	s.heads.add(b.heads)
-	b.keepStamps(position)
-	s.position.Store(max(position, s.progress.Position))
-	if s.progress.raise(position, b.watermark, b.retiring, b.copies); memtableBytes >= s.flushAt {
+	if s.progress.raise(position, b.watermark, b.retiring); memtableBytes >= s.flushAt {
 		s.tree.Freeze(s.heads.checkpoint())
 		s.flushAt = s.memtableBytes
 	}

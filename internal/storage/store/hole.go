@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/lsm"
 )
@@ -56,72 +55,11 @@ func (all *Ranges) UnmarshalText(text []byte) error {
 	return errors.Join(err, r.Done())
 }
 
-// A Hole is a range whose records may have lost versions, or regained replaced ones.
-type Hole struct {
-	Range
-	// Exact is the clock up to which nothing has been lost. It is empty unless the damage was a sender's (R14).
-	Exact causal.Clock
-	// Missed is the clock of a state delta that has been installed on a hole, and could not tell what to remove.
-	Missed causal.Clock
-	// Conceded says that an accepted loss has made the hole. Its records have lost no edit here, and only wait for the result.
-	Conceded bool
-	// Survey, unless it is nil, bounds what the hole has lost.
-	Survey *Survey
-}
-
-func (h Hole) note() []byte {
-	return codec.AppendBool(h.Missed.Append(h.Exact.Append(nil)), h.Conceded)
-}
-
-// annotation has the survey. That must not outlast a run of release 1.0, which keeps no removals.
-func (h Hole) annotation() []byte {
-	if h.Survey == nil {
-		return nil
-	}
-	return h.Survey.append(nil)
-}
-
-// holeOf reads a note, which may end early, and an annotation. Either may be empty.
-func holeOf(keys Range, note, annotation []byte) Hole {
-	r := codec.NewReader(note)
-	h := Hole{Range: keys, Exact: causal.ReadClock(r), Missed: causal.ReadClock(r), Conceded: r.More() && r.Bool()}
-	if r = codec.NewReader(annotation); r.More() {
-		if survey := readSurvey(r); r.Done() == nil {
-			h.Survey = &survey
-		}
-	}
-	return h
-}
-
-// AppendHole appends all that is known of a hole to b.
-func AppendHole(h Hole, b []byte) []byte {
-	return codec.AppendBytes(codec.AppendBytes(h.Append(b), h.note()), h.annotation())
-}
-
-// ReadHole reads what AppendHole wrote.
-func ReadHole(r *codec.Reader) Hole { return holeOf(ReadRange(r), r.Bytes(), r.Bytes()) }
-
-// MarshalText is for files of JSON, which would spoil a bound that ends inside a character.
-func (h Hole) MarshalText() ([]byte, error) {
-	return hex.AppendEncode(nil, h.Missed.Append(h.Exact.Append(h.Append(nil)))), nil
-}
-
-// UnmarshalText reads what MarshalText wrote.
-func (h *Hole) UnmarshalText(text []byte) error {
-	encoded, err := hex.AppendDecode(nil, text)
-	r := codec.NewReader(encoded)
-	*h = Hole{Range: ReadRange(r), Exact: causal.ReadClock(r), Missed: causal.ReadClock(r)}
-	return errors.Join(err, r.Done())
-}
-
-// inTree returns h in the tree's keys, with its clocks as the note.
-func (h Hole) inTree() lsm.Hole {
-	hole := lsm.Hole{From: appendRecordKey(nil, h.From), To: afterRecords}
-	if h.To != "" {
-		hole.To = appendRecordKey(nil, h.To)
-	}
-	if hole.Note, hole.Annotation = h.note(), h.annotation(); len(h.Missed) > 0 {
-		hole.Layer = 1 // it has lost nothing itself
+// inTree returns a hole over r, in the tree's keys.
+func (r Range) inTree() lsm.Hole {
+	hole := lsm.Hole{From: appendRecordKey(nil, r.From), To: afterRecords}
+	if r.To != "" {
+		hole.To = appendRecordKey(nil, r.To)
 	}
 	return hole
 }
@@ -133,10 +71,10 @@ type Holes []lsm.Hole
 func (s *Store) Holes() Holes { return s.tree.Holes() }
 
 // Records returns those among the records, oldest first. They may overlap.
-func (holes Holes) Records() (found []Hole) {
+func (holes Holes) Records() (found []Range) {
 	for _, h := range holes {
 		if from, to := within(h, tableRecords); from != nil {
-			found = append(found, holeOf(Range{string(from[1:]), string(to[1:])}, h.Note, h.Annotation))
+			found = append(found, Range{string(from[1:]), string(to[1:])})
 		}
 	}
 	return found
@@ -151,49 +89,21 @@ func (holes Holes) Hold(key string) bool {
 	return overlap(holes, from, append(slices.Clip(from), 0))
 }
 
-// Unsurveyed returns those among the records that this disk's damage has made, and that have no Survey.
-func (holes Holes) Unsurveyed() Holes {
-	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool { return !unsurveyed(h) })
-}
-
-// Listing returns the holes whose lists of whole records may name one that has since been lost in others.
-func (holes Holes) Listing(others Holes) Holes {
-	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool {
-		return len(h.Note) > 0 || len(Holes{h}.lists()) == 0 || !overlap(others, h.From, h.To)
-	})
-}
-
-// Awaiting returns those that will end if the disk reads their blocks after all.
-func (holes Holes) Awaiting() Holes {
-	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool { return h.Awaits == nil })
-}
-
-// Survey gives a survey to one of the Unsurveyed holes, at once. The next flush makes it durable.
-func (b *Batch) Survey(h lsm.Hole, survey Survey) {
-	h.Annotate(b.store.tree, survey.append(nil))
-}
-
-// Damage returns those that are not Conceded.
-func (holes Holes) Damage() Holes { return holes.without(func(h Hole) bool { return h.Conceded }) }
-
-// Conceded returns those among the records that an accepted loss has made.
-func (holes Holes) Conceded() Holes {
-	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool { return len(Holes{h}.Damage()) > 0 })
-}
-
-func (holes Holes) without(chosen func(Hole) bool) Holes {
-	return slices.DeleteFunc(slices.Clone(holes), func(h lsm.Hole) bool { return slices.ContainsFunc(Holes{h}.Records(), chosen) })
+// Overlap reports whether any of a range's records is in one.
+func (holes Holes) Overlap(keys Range) bool {
+	h := keys.inTree()
+	return overlap(holes, h.From, h.To)
 }
 
 // Ranges returns the Union of Records.
 func (holes Holes) Ranges() []Range { return Union(holes.Records()) }
 
 // Union returns the keys of some holes, which it sorts, as ranges that do not touch, in order.
-func Union(records []Hole) (ranges []Range) {
-	slices.SortFunc(records, func(a, b Hole) int { return strings.Compare(a.From, b.From) })
+func Union(records []Range) (ranges []Range) {
+	slices.SortFunc(records, func(a, b Range) int { return strings.Compare(a.From, b.From) })
 	for _, h := range records {
 		if last := len(ranges) - 1; last < 0 || ranges[last].To != "" && ranges[last].To < h.From {
-			ranges = append(ranges, h.Range)
+			ranges = append(ranges, h)
 		} else if h.To == "" || !ranges[last].Holds(h.To) {
 			ranges[last].To = h.To
 		}
@@ -201,22 +111,8 @@ func Union(records []Hole) (ranges []Range) {
 	return ranges
 }
 
-// Join returns the Union of some lists of ranges.
-func Join(lists ...[]Range) []Range {
-	var holes []Hole
-	for _, keys := range slices.Concat(lists...) {
-		holes = append(holes, Hole{Range: keys})
-	}
-	return Union(holes)
-}
-
 // InQueue reports whether the trimming queue has one, or the table of conflicts beside it. Both are read without them.
 func (holes Holes) InQueue() bool { return overlap(holes, afterRecords, sides[1:]) }
-
-// InTrails reports whether the trails have one. It ends with those InQueue, and leaves a gap.
-func (holes Holes) InTrails() bool {
-	return overlap(holes, []byte{tableTrails}, []byte{tableTrails + 1})
-}
 
 // within returns the part of a hole whose keys begin with one byte, or nil.
 func within(h lsm.Hole, first byte) (from, to []byte) {
@@ -240,7 +136,7 @@ func IsHole(err error) bool { return errors.As(err, new(*lsm.HoleError)) }
 func HoleMet(err error) (Range, bool) {
 	if e, met := errors.AsType[*lsm.HoleError](err); met {
 		for _, h := range (Holes{e.Hole}).Records() {
-			return h.Range, true
+			return h, true
 		}
 	}
 	return Range{}, false
@@ -250,19 +146,6 @@ func lenientWalk(tree *lsm.Tree) *lsm.Walk {
 	w := tree.Walk()
 	w.Lenient = true
 	return w
-}
-
-// Mend commits a batch that makes every record of a range what it should be, and ends the holes there.
-// It does neither if the range has a hole that is not among those known.
-func (b *Batch) Mend(r Range, known Holes) error {
-	h, s := Hole{Range: r}.inTree(), b.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	held, err := s.tree.Mend(h.From, h.To, b.entries, known)
-	if err == nil {
-		b.applied(0, held)
-	}
-	return err
 }
 
 // MendQueue ends the known holes in the trimming queue, once every tombstone has been queued again.
@@ -275,7 +158,7 @@ func (s *Store) MendQueue(known Holes) error {
 func (s *Store) Reread(ctx context.Context) (ended bool, err error) { return s.tree.Reread(ctx) }
 
 // StopRereading is lsm.StopRereading.
-func StopRereading(s *Store, spared ...lsm.Hole) { lsm.StopRereading(s.tree, spared...) }
+func StopRereading(s *Store) { lsm.StopRereading(s.tree) }
 
 // A Scrub is how far a pass that checks the whole store has come.
 type Scrub = lsm.Scrub

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
 	"depotledger.example/depot/internal/storage/wide"
@@ -70,7 +69,7 @@ var ErrUnwritten = lsm.ErrUnwritten
 // and adds holes, all in one durable step (R9). The tables are in the order of
 // their keys, and scratch begins the names of free paths beside them. No batch may be committed
 // meanwhile. Origins that are in p.Retiring, and in neither clock, go straight to the table of retired ones, which is then whole.
-func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, holes ...Hole) error {
+func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, holes ...Range) error {
 	own, retiring, ended := s.Progress().Clock, causal.Clock{}, causal.Clock{}
 	for o, n := range p.Retiring {
 		if own[o] > 0 || p.Clock[o] > 0 {
@@ -80,33 +79,25 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 		}
 	}
 	retired, err := s.retired.change(ended)
-	if err == nil {
-		err = s.retired.complete(retired, p.Lower)
-	}
 	if err != nil {
 		return err
 	}
+	retired.partial = nil
 	if err := s.mirrored.stage(scratch, retired.entries()); err != nil {
 		return err
 	}
 	tables = slices.Concat(tables, Sides(scratch))
-	if trails := s.Trails.taken(p.Trails, own, ended); len(trails) > 0 {
-		tables = append(tables, scratch+"-trails"+disk.TableSuffix)
-		if err := s.Trails.stage(tables[len(tables)-1], trails); err != nil {
-			return err
-		}
-	}
 	var added []lsm.Hole
 	for _, h := range holes {
 		added = append(added, h.inTree())
 	}
 	link := func(metadata []byte) error { return s.tree.Ingest(tables, metadata, added...) }
 	return s.ingest(ctx, link, retired, func(raised *Progress) {
-		raised.Stamp += p.Stamp
-		raised.Losses = raised.Losses.with(p.Losses)
-		raised.Branches.Join(raised.Clock, p.Branches, p.Clock)
+		for o := range p.Clock.Beyond(raised.Clock) {
+			raised.Hashes[o] = p.Hashes[o]
+		}
 		raised.Clock.Join(p.Clock)
-		raised.raise(p.Position, p.Watermark.Entries(), retiring.Entries(), p.Copies)
+		raised.raise(p.Position, p.Watermark.Entries(), retiring.Entries())
 	})
 }
 

@@ -21,7 +21,7 @@ type mergeOperator struct{ Progress }
 
 // stable also knows that an origin which has a version here, and has left the clock, is retired (R17).
 func (f mergeOperator) stable(d causal.Dot) bool {
-	return f.Watermark.Covers(d) || f.retired.Edits > 0 && f.Clock[d.Origin] == 0 && !f.Copies.Carry(d.Origin)
+	return f.Watermark.Covers(d) || f.retired.Edits > 0 && f.Clock[d.Origin] == 0
 }
 
 // operatorUnder goes by the watermark in a flush's metadata, since a crash may lose any later one (R10).

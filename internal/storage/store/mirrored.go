@@ -175,8 +175,8 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 			entries = append(entries, sstable.Entry{Key: []byte{side, tableRosterLost}, Value: codec.AppendUint(nil, uint64(1)), Whole: true})
 		}
 	}
-	if lostTwice(tablePending) || lostTwice(tablePendingDots) || lostTwice(tableWhole) && len(Holes(known).lists()) > 0 { // which tell of removals too
-		s.tree.AddHole(Hole{}.inTree(), errors.New("both copies of some pending removals may be lost"))
+	if lostTwice(tablePending) || lostTwice(tablePendingDots) {
+		s.tree.AddHole(Range{}.inTree(), errors.New("both copies of some pending removals may be lost"))
 	}
 	_, err = s.tree.Mend(from, to, entries, known)
 	return err

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -103,34 +102,4 @@ func (t *Retired) Completed() {
 	b := t.store.NewBatch()
 	b.retired = &retiredChange{sum: t.currentSum()}
 	b.Commit(0)
-}
-
-// complete makes a change end the table's being partial, and lower some entries that were guessed too high.
-func (t *Retired) complete(c *retiredChange, lower causal.Clock) error {
-	for o, n := range lower {
-		p, changed := c.pages[pageOf(o)]
-		if !changed {
-			var err error
-			if p, err = t.page(pageOf(o)); err != nil {
-				return err
-			}
-		}
-		entries := causal.Clock{}
-		p.addTo(entries)
-		c.sum.Remove(causal.Dot{Origin: o, Counter: entries[o]})
-		c.sum.Raise(causal.Dot{Origin: o, Counter: n}, 0)
-		entries[o] = n
-		c.pages[pageOf(o)] = page{}.with(entries)
-	}
-	c.partial = nil
-	return nil
-}
-
-// refuseOldPartial keeps a table from passing for whole that an unreleased build left partial. That kept too little to complete it by.
-func (t *Retired) refuseOldPartial() error {
-	value, err := t.store.mirrored.get([]byte{tableOldPartial})
-	if len(value) > 0 {
-		return errors.New("a build before release 1.1 has rebuilt its retired origins; let it finish its resync among members of that build, or give this member an empty disk")
-	}
-	return err
 }

@@ -16,7 +16,7 @@ const (
 	// The past is written with every flush and compaction. Beyond pastBytesMax, which holds
 	// some thirty steps in which a thousand members wrote, the oldest are forgotten.
 	pastBytesMax = 128 << 10
-	// Up to pastBytesWhole it keeps every flush, since a repair can be backdated only to one that it has (R13).
+	// Up to pastBytesWhole it keeps every flush, since thinning it would save little.
 	pastBytesWhole = 8 << 10
 )
 

@@ -134,10 +134,9 @@ func (t PendingTable) Page(keys Range, after string, bytesMax int) (page []causa
 	return page, more, err
 }
 
-// Stage writes pending removals, and what a list has gained, to a table for each side, for Ingest, at Sides(path).
-func (t PendingTable) Stage(path string, removals []causal.Pending, list *SentList) error {
-	entries := list.unstaged
-	list.unstaged = nil
+// Stage writes pending removals to a table for each side, for Ingest, at Sides(path).
+func (t PendingTable) Stage(path string, removals []causal.Pending) error {
+	var entries []sstable.Entry
 	for _, p := range removals {
 		pendingEntries(p, func(key, value []byte) { entries = append(entries, sstable.Entry{Key: key, Value: value}) })
 	}
@@ -147,19 +146,4 @@ func (t PendingTable) Stage(path string, removals []causal.Pending, list *SentLi
 func inOrder(entries []sstable.Entry) []sstable.Entry {
 	slices.SortFunc(entries, func(a, b sstable.Entry) int { return bytes.Compare(a.Key, b.Key) })
 	return slices.CompactFunc(entries, func(a, b sstable.Entry) bool { return bytes.Equal(a.Key, b.Key) })
-}
-
-// renamed returns the entries that rename a branch in the removals that have no marks. They would otherwise take the other branch's versions (R15).
-func (t PendingTable) renamed(f causal.Fork) (entries []sstable.Entry, err error) {
-	err = t.s.mirrored.between(t.walk, []byte{tablePending}, []byte{tablePending + 1}, func(_, value []byte) bool {
-		for _, p := range causal.ReadPendings(codec.NewReader(value)) {
-			if p.Mark == 0 && f.Doubles(p.Dot) {
-				pendingEntries(p, func(key, _ []byte) { entries = append(entries, sstable.Entry{Key: key}) })
-				p.Dot = f.Dot(p.Dot)
-				pendingEntries(p, func(key, value []byte) { entries = append(entries, sstable.Entry{Key: key, Value: value}) })
-			}
-		}
-		return true
-	})
-	return entries, err
 }

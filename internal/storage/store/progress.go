@@ -1,7 +1,7 @@
 package store
 
 import (
-	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -9,29 +9,22 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
-// Progress says how far a store has come. Each part only rises, but for a Rename, and the origins that move to the table of retired ones.
+// Progress says how far a store has come. Each part only rises, but for the origins that move to the table of retired ones.
 type Progress struct {
 	Position  uint64 // in the edit log
 	Clock     causal.Clock
 	Watermark causal.Clock
-	Copies    causal.Copies
 	// Retiring has the origins that have been retired, and have yet to leave the clock (R17).
 	Retiring causal.Clock
-	Branches causal.Branches
-	Losses   Losses
+	Hashes   Hashes
 	Partial  *Partial // of the table of retired origins
-	// Trails and Lower are set only for an Ingest. The second has the true value of entries that a partial table has too high.
-	Trails  []causal.Trail
-	Lower   causal.Clock
-	Renamed uint64 // the position at which a branch was last renamed (R15)
-	Stamp   uint32 // the sum that stamps are made of; an Ingest adds to it
 
 	retired causal.Sum // of the table
 	swept   uint64     // edits that have left the clock
 }
 
-func (p *Progress) raise(position uint64, watermark, retiring []causal.Dot, copies causal.Copies) {
-	p.Position, p.Copies = max(p.Position, position), p.Copies.With(copies...)
+func (p *Progress) raise(position uint64, watermark, retiring []causal.Dot) {
+	p.Position = max(p.Position, position)
 	for _, d := range watermark {
 		p.Watermark.Raise(d)
 	}
@@ -43,23 +36,22 @@ func (p *Progress) raise(position uint64, watermark, retiring []causal.Dot, copi
 // append appends the checkpoint metadata that the tree keeps with a flush.
 func (p *Progress) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, format), p.Position)
-	b = p.Retiring.Append(p.Copies.Append(p.Watermark.Append(p.Clock.Append(b))))
-	b = p.Losses.Append(binary.BigEndian.AppendUint32(codec.AppendUint(p.Branches.Append(b, p.Clock), p.Renamed), p.Stamp))
+	b = p.Hashes.Append(p.Retiring.Append(p.Watermark.Append(p.Clock.Append(b))), p.Clock)
 	return p.Partial.Append(appendSum(codec.AppendUint(b, p.swept), p.retired))
 }
 
 func parseProgress(metadata []byte) (Progress, error) {
 	if len(metadata) == 0 {
-		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}, Retiring: causal.Clock{}, Branches: causal.Branches{}.Clone()}, nil
+		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}, Retiring: causal.Clock{}, Hashes: Hashes{}}, nil
 	}
 	r := codec.NewReader(metadata)
 	found := r.Uint()
 	if found != format {
 		return Progress{}, wrongFormat(found)
 	}
-	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r), Copies: causal.ReadCopies(r)}
-	p.Retiring, p.Branches, p.Renamed, p.Stamp = causal.ReadClock(r), causal.ReadBranches(r, p.Clock), r.Uint(), uint32(r.Narrow(4))
-	p.Losses, p.swept, p.retired, p.Partial = ReadLosses(r), r.Uint(), readSum(r), ReadPartial(r)
+	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}
+	p.Retiring, p.Hashes = causal.ReadClock(r), ReadHashes(r, p.Clock)
+	p.swept, p.retired, p.Partial = r.Uint(), readSum(r), ReadPartial(r)
 	return p, damaged("clock", r.Done())
 }
 
@@ -68,29 +60,28 @@ func progressOf(metadata []byte) Progress {
 	return p
 }
 
-// A headQueue holds the ends of the batches that have been committed, and that the clock, the digests and the trails
+// A headQueue holds the ends of the batches that have been committed, and that the clock and its hashes
 // have yet to take in. Those are seldom read, and a frame's few edits would find them all gone from the processor's cache.
 // It needs the store's mu.
 type headQueue struct {
 	s       *Store
-	waiting []batchEnd
+	waiting []causal.Head
 }
 
 // headsMax is some edits for each origin of a large cluster, and takes a third of a millisecond.
 const headsMax = 2048
 
-func (q *headQueue) add(heads []batchEnd) {
+func (q *headQueue) add(heads []causal.Head) {
 	if q.waiting = append(q.waiting, heads...); len(q.waiting) >= headsMax {
 		q.drain()
 	}
 }
 
-// drain must come before any use of the clock, the digests or the open trails.
+// drain must come before any use of the clock or its hashes.
 func (q *headQueue) drain() {
 	for _, h := range q.waiting {
 		q.s.progress.Clock.Raise(h.Dot)
-		q.s.progress.Branches.Digests[h.Origin] = h.Digest
-		q.s.Trails.extend(h)
+		q.s.progress.Hashes[h.Origin] = h.Digest
 	}
 	clear(q.waiting)
 	q.waiting = q.waiting[:0]
@@ -99,7 +90,6 @@ func (q *headQueue) drain() {
 // checkpoint readies the memtable for a flush, and returns that flush's metadata.
 func (q *headQueue) checkpoint() []byte {
 	q.drain()
-	q.s.Trails.writeOut()
 	return q.s.progress.append(nil)
 }
 
@@ -110,22 +100,8 @@ func (s *Store) Progress() Progress {
 	s.heads.drain()
 	p := s.progress
 	p.Clock, p.Watermark, p.Retiring = p.Clock.Clone(), p.Watermark.Clone(), p.Retiring.Clone()
-	p.Branches = p.Branches.Clone()
+	p.Hashes = maps.Clone(p.Hashes)
 	return p
-}
-
-// Losses returns that part of the progress.
-func (s *Store) Losses() Losses {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.progress.Losses
-}
-
-// Copies returns that part of the progress.
-func (s *Store) Copies() causal.Copies {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.progress.Copies
 }
 
 // Stored returns the log position up to which the store would survive a crash.
@@ -172,7 +148,6 @@ func (s *Store) BeginIncarnation(origin causal.Origin, position uint64) (previou
 	}
 	b.set([]byte{tableOrigin}, codec.AppendUint(nil, origin))
 	b.Commit(position)
-	s.Trails.recallStamp(position)
 	return previous, nil
 }
 
@@ -203,7 +178,7 @@ func (s *Store) RosterLost() (bool, error) {
 // Roster returns what SaveRoster last kept.
 func (s *Store) Roster() ([]byte, error) { return s.mirrored.get([]byte{tableRoster}) }
 
-// expired lets compactions drop the idempotency records and trails that have been forgotten.
+// expired lets compactions drop the idempotency records that have been forgotten.
 func (s *Store) expired(key []byte) bool {
-	return s.Trails.expired(key) || len(key) > 1 && key[1] == tableIdempotency && slices.Contains(sides[:], key[0]) && codec.NewReader(key[2:]).Fixed()+1 < s.Idempotency.Era()
+	return len(key) > 1 && key[1] == tableIdempotency && slices.Contains(sides[:], key[0]) && codec.NewReader(key[2:]).Fixed()+1 < s.Idempotency.Era()
 }

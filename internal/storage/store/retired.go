@@ -58,7 +58,7 @@ func (p page) with(entries causal.Clock) (longer page) {
 	return longer
 }
 
-// Retired is the permanent table of the origins that have left the clock (R17). Its entries only rise, but for a Rename, a Rebuild, and the Ingest that follows that.
+// Retired is the permanent table of the origins that have left the clock (R17). Its entries only rise, but for a Rebuild.
 type Retired struct {
 	store *Store
 	// mu keeps pages and sum in step. A lookup does without it.
@@ -66,8 +66,6 @@ type Retired struct {
 	pages atomic.Pointer[[retiredPages]atomic.Pointer[page]] // nil while the table is empty
 	sum   causal.Sum
 	filed causal.Sum // of the file, as far as KeepFile knows
-	// steps has the latest changes, by the sums that they lead to. It needs mu.
-	steps map[causal.Sum]retiredStep
 	// partial is nil unless the table has been rebuilt.
 	partial atomic.Pointer[Partial]
 	// Unlike the rest of the store, the table may be asked about while that closes.
@@ -268,7 +266,6 @@ type retiredChange struct {
 // change works out what some entries do to the table. One change at a time may be under way.
 func (t *Retired) change(entries causal.Clock) (*retiredChange, error) {
 	c, added := &retiredChange{pages: map[uint64]page{}, sum: t.sum, partial: t.Partial()}, map[uint64]causal.Clock{}
-	was := causal.Clock{}
 	for o, n := range entries {
 		last, err := t.Last(o)
 		if err != nil {
@@ -278,7 +275,7 @@ func (t *Retired) change(entries causal.Clock) (*retiredChange, error) {
 			if added[number] == nil {
 				added[number] = causal.Clock{}
 			}
-			added[number][o], was[o] = n, last
+			added[number][o] = n
 			c.sum.Raise(causal.Dot{Origin: o, Counter: n}, last)
 		}
 	}
@@ -286,24 +283,7 @@ func (t *Retired) change(entries causal.Clock) (*retiredChange, error) {
 		p, _ := t.page(number) // it has just been read
 		c.pages[number] = p.with(entries)
 	}
-	t.noteStep(c, was)
 	return c, nil
-}
-
-// recall works out the change that takes a fork's origin out of the table, if some of the branch is there, and returns that entry.
-func (t *Retired) recall(f causal.Fork) (_ *retiredChange, last causal.Dot, _ error) {
-	c := &retiredChange{pages: map[uint64]page{}, sum: t.sum, partial: t.Partial()}
-	p, err := t.page(pageOf(f.Origin))
-	if last = (causal.Dot{Origin: f.Origin, Counter: p.last(f.Origin)}); err != nil || !f.Doubles(last) {
-		return c, causal.Dot{}, err
-	}
-	others := causal.Clock{}
-	p.addTo(others)
-	delete(others, f.Origin)
-	c.pages[pageOf(f.Origin)] = page{}.with(others)
-	c.sum.Remove(last)
-	t.noteStep(c, causal.Clock{last.Origin: last.Counter})
-	return c, last, nil
 }
 
 func (c *retiredChange) entries() (entries []sstable.Entry) {
@@ -354,17 +334,8 @@ func (p *Progress) sweep(entries causal.Clock, c *retiredChange) {
 			p.swept += n
 			delete(p.Clock, o)
 			delete(p.Watermark, o)
-			delete(p.Branches.Digests, o)
+			delete(p.Hashes, o)
 		}
 	}
 	p.retired, p.Partial = c.sum, c.partial
-}
-
-// unsweep makes an origin that has left the table retiring again.
-func (p *Progress) unsweep(last causal.Head) {
-	if p.Clock[last.Origin] == 0 {
-		p.Clock[last.Origin], p.Branches.Digests[last.Origin] = last.Counter, last.Digest
-	}
-	p.Watermark.Raise(last.Dot)
-	p.Retiring.Raise(last.Dot)
 }

@@ -8,15 +8,12 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -34,11 +31,6 @@ type Options struct {
 	// MustExist makes a missing store an error that wraps disk.ErrDamaged.
 	MustExist bool
 	ReadOnly  bool
-	// Surveyed says that the owner will survey each hole, and has compactions wait for that.
-	Surveyed bool
-	// TrailEra, unless it is zero, shortens the eras of Trails to so many positions, for tests.
-	// No era then waits, and there are no long trails, unless LongTrailEra gives the bytes in an era of those.
-	TrailEra, LongTrailEra uint64
 	// BeforeFlushed is called before a flush becomes durable. It must sync the
 	// edit log, so that the store is never durable ahead of it.
 	BeforeFlushed func() error
@@ -62,7 +54,6 @@ type Options struct {
 
 // A Store is safe for concurrent use.
 type Store struct {
-	Trails      Trails
 	Idempotency Idempotency
 
 	tree          *lsm.Tree
@@ -70,11 +61,9 @@ type Store struct {
 	opts          Options
 	memtableBytes int64
 	lastFlush     chan lsm.Flush // holds one, unless a flush is being begun or tables ingested
-	renaming      causal.Forks   // has one during a Rename's ingest, and needs ingesting
 	ingesting     signal.Mutex   // held while the memtables must stay empty
 	retired       Retired
 	mirrored      mirrored
-	position      atomic.Uint64 // the progress's
 
 	mu       sync.Mutex // keeps progress in step with the memtable
 	progress Progress
@@ -89,7 +78,7 @@ const memtableBytesMin, memtableBytesFair, memtableBytesMax = 256 << 10, 64 << 2
 // Open opens or makes the store in opts.Dir.
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1), ingesting: signal.NewMutex()}
-	s.mirrored.s, s.heads.s, s.Trails = s, s, Trails{s: s, open: map[causal.Origin]*causal.Trail{}}
+	s.mirrored.s, s.heads.s = s, s
 	s.Idempotency.s = s
 	s.lastFlush <- 0
 	s.memtableBytes = min(max(min(opts.Memory/4, memtableBytesFair), opts.Memory/8, memtableBytesMin), memtableBytesMax)
@@ -106,15 +95,13 @@ func (s *Store) open() (err error) {
 	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }) {
 		return wrongFormat(1)
 	}
-	s.retired.steps = map[causal.Sum]retiredStep{}
 	s.tree, err = lsm.Open(lsm.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly, NoCompaction: o.NoCompaction,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: mergeOperator{}.fold, Long: longForm, OperatorUnder: operatorUnder, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, BeforeIngested: o.BeforeIngested, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
-		SeqNum: seqNum, Remember: remember, Chronicle: s.chronicle, Unsurveyed: func(h lsm.Hole) bool { return o.Surveyed && unsurveyed(h) },
+		SeqNum: seqNum, Remember: remember,
 		Check: func(metadata []byte) (err error) {
 			s.progress, err = parseProgress(metadata)
-			s.position.Store(s.progress.Position)
 			return err
 		},
 	})
@@ -123,7 +110,7 @@ func (s *Store) open() (err error) {
 	}
 	s.retired.store = s
 	s.retired.take(&retiredChange{sum: s.progress.retired, partial: s.progress.Partial})
-	if err = errors.Join(s.Idempotency.load(), s.Trails.loadAges(), s.retired.refuseOldPartial()); err != nil {
+	if err = s.Idempotency.load(); err != nil {
 		s.tree.Close()
 	}
 	return err
