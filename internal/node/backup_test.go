@@ -12,7 +12,6 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -72,7 +71,7 @@ func sampleBackup(t testing.TB) (*identity.Identity, []byte) {
 	dir, files := t.TempDir(), vfstest.NewMem()
 	must(t, identity.Found(dir, []roster.Member{{ID: 1, Name: "a", Address: "a:1"}, {ID: 2, Name: "b", Address: "b:1"}}))
 	id, err := identity.Load(filepath.Join(dir, "a", identity.MemberDir))
-	must(t, errors.Join(err, node.FoundOn(files, "data", format.Supported.Newest)))
+	must(t, errors.Join(err, node.FoundOn(files, "data")))
 	n, err := node.Start(node.Options{
 		Dir: "data", Identity: id, FS: files, Network: &deadProxy{}, Logger: slog.New(slog.DiscardHandler),
 		GossipInterval: time.Second, Retention: time.Hour, LogLimit: 1 << 20, Memory: 1 << 20, MaxSiblings: 1,

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -118,18 +117,6 @@ func TestAFolderIsRefusedToAllButItsOwner(t *testing.T) {
 	}
 }
 
-func TestAFolderOfRelease1StillServesItsOwner(t *testing.T) {
-	owner, neighbour := founders(t)
-	m := newMachine(t)
-	must(t, node.Found(m.data))
-	m.wantStale(owner, false)
-	m.asRelease1LeftIt()
-	if err := m.serve(neighbour, func(*node.Node) {}); !errors.Is(err, node.ErrForeignFolder) {
-		t.Errorf("another member got %v", err)
-	}
-	m.wantStale(owner, false)
-}
-
 func TestAFounderTakesAStoreThatNoMemberHasServed(t *testing.T) {
 	owner, _ := founders(t)
 	m := newMachine(t)
@@ -189,14 +176,6 @@ func TestWhatAnEarlierClusterLeftBesideTheFolderMakesNoFounderWait(t *testing.T)
 	m.wantStale(owner, false)
 }
 
-// It has no marker, so nothing says that it is not a copy.
-func TestAFoundingFolderOfRelease1IsNotTrusted(t *testing.T) {
-	owner, _ := founders(t)
-	m := newMachine(t)
-	must(t, errors.Join(os.Mkdir(m.data, 0o700), nodestate.New(vfs.Default, m.data, nodestate.State{}).Save()))
-	m.wantStale(owner, true)
-}
-
 // The operator's own folder has never been served, but a copy of it may have been.
 func TestAFoundingFolderBeginsNoClusterThatHasGrown(t *testing.T) {
 	owner, _ := founders(t)
@@ -212,22 +191,22 @@ func TestAFoundingFolderBeginsNoClusterThatHasGrown(t *testing.T) {
 	}
 }
 
-// Release 1.0 leaves the served note as it is. So does a run in another place, which stands for it here.
-func TestAFolderThatRelease1PutInPlaceAndServedLastIsNotTakenForAnOldOne(t *testing.T) {
-	bugtest.ExpectFailure(t, "Upgrade2", "the latest folder is doubted", func(t *testing.T) {
-		id, _ := founders(t)
-		here, unnoted := newMachine(t), newMachine(t)
-		for _, m := range []machine{here, unnoted} {
-			must(t, node.Found(m.data))
-			m.wantStale(id, false)
-		}
-		if t.Failed() {
-			return
-		}
-		must(t, os.RemoveAll(here.data))
-		must(t, os.Rename(unnoted.data, here.data))
-		if here.wantStale(id, false); t.Failed() {
-			t.Log("the latest folder is doubted")
-		}
-	})
+func TestAFolderOfRelease1StillServesItsOwner(t *testing.T) {
+	owner, neighbour := founders(t)
+	m := newMachine(t)
+	must(t, node.Found(m.data))
+	m.wantStale(owner, false)
+	m.asRelease1LeftIt()
+	if err := m.serve(neighbour, func(*node.Node) {}); !errors.Is(err, node.ErrForeignFolder) {
+		t.Errorf("another member got %v", err)
+	}
+	m.wantStale(owner, false)
+}
+
+// It has no marker, so nothing says that it is not a copy.
+func TestAFoundingFolderOfRelease1IsNotTrusted(t *testing.T) {
+	owner, _ := founders(t)
+	m := newMachine(t)
+	must(t, errors.Join(os.Mkdir(m.data, 0o700), nodestate.New(vfs.Default, m.data, nodestate.State{}).Save()))
+	m.wantStale(owner, true)
 }

@@ -9,11 +9,9 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
-	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // Its certificate still passes the handshake, and each call that it kept open could hold a whole frame.
@@ -38,11 +36,7 @@ func TestARemovedMemberCannotKeepACallOpenByNeverSayingWhatItWants(t *testing.T)
 	defer n.Close()
 
 	const patience = 20 * time.Second
-	markers, err := format.Open(vfs.Default, t.TempDir(), format.Supported, false)
-	if err != nil {
-		t.Fatal(err)
-	}
-	thief := &transport.Endpoint{Format: markers, Identity: stolen, Network: &transport.TCP{}, ConnectTimeout: patience, AnswerTimeout: patience, Timeout: patience}
+	thief := &transport.Endpoint{Identity: stolen, Network: &transport.TCP{}, ConnectTimeout: patience, AnswerTimeout: patience, Timeout: patience}
 	before, err := thief.Dial(t.Context(), york, nil)
 	must(t, err)
 	defer before.Close()

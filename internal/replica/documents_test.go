@@ -14,7 +14,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/format"
 )
 
 func (d *depot) patch(patch string, ctx causal.Context) causal.Context {
@@ -157,17 +156,14 @@ func TestAPatchIsAnsweredThoughItsRecordBecameWideAfterARead(t *testing.T) {
 }
 
 // The offsets spell out whole paths, and so take more than one value may.
-// Release 1.0 would read only the low 64 bits of a running sum.
-func TestARunningSumThatWouldPass64BitsEndsOnlyInFormat1(t *testing.T) {
-	for inUse, sums := range map[int]int{format.First: 3, format.Second: 1} {
-		d := newDepot(t, 1, func(o *Options) { o.Format = func() int { return inUse } })
-		for range 3 {
-			d.write(Op{Key: worldDocument, Value: []byte(`{"n":{"$inc":9223372036854775807}}`), WriteOnly: true})
-		}
-		d = d.crash()
-		if d.wantDocument(`{"n":27670116110564327421}`); len(d.get(worldDocument).Context) != sums {
-			t.Errorf("in format %d it has %d sums", inUse, len(d.get(worldDocument).Context))
-		}
+func TestARunningSumGoesOnPast64Bits(t *testing.T) {
+	d := newDepot(t, 1)
+	for range 3 {
+		d.write(Op{Key: worldDocument, Value: []byte(`{"n":{"$inc":9223372036854775807}}`), WriteOnly: true})
+	}
+	d = d.crash()
+	if d.wantDocument(`{"n":27670116110564327421}`); len(d.get(worldDocument).Context) != 1 {
+		t.Errorf("it has %d sums", len(d.get(worldDocument).Context))
 	}
 }
 

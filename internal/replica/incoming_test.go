@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -12,7 +10,6 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
-	"depotledger.example/depot/internal/storage/store"
 )
 
 // putPieces gives a key some siblings, each of which fills a part.
@@ -91,19 +88,6 @@ func asRelease1(p Part) Part {
 	return p
 }
 
-func TestAResyncFromRelease1IsResumedAfterTheLastKeyThatItHadFinished(t *testing.T) {
-	asker, sender := removalBeforePieces(t)
-	asker.resyncWith(sender, 1, asRelease1)
-	if asker = asker.on(asker.files.Crash(0, 0)); asker.Transfers().Incoming().Through != wagon {
-		t.Fatal("the asker has not passed over its key")
-	}
-	for !asker.resyncFor(sender, 1) {
-	}
-	if asker.want(wagon); len(asker.get(wagon+"/photos").Siblings) != 3 {
-		t.Error("the split record is not whole")
-	}
-}
-
 func TestAKeyThatAppearsBeforeASplitRecordCostsItNoSibling(t *testing.T) {
 	asker, sender := newDepot(t, 1), newDepot(t, 2)
 	sender.put("m", "nobody replaced this", nil)
@@ -164,36 +148,6 @@ func TestAnIncomingDeltaIsResumedOnlyOnTheStoreThatAskedForIt(t *testing.T) {
 		for !d.resyncFor(sender, 10) {
 		}
 		d.want("deleted")
-	}
-}
-
-// Each version is a few kilobytes, and its cut describes a hundred times as much.
-func TestLargeCutsMakeNoLargePartOfAStateDeltaOrARepair(t *testing.T) {
-	const versions, fields, bytesMax = 8, 200, 4 * partBytesMax
-	writer, sender := newDepot(t, 1), newDepot(t, 2)
-	var carried []causal.Context
-	for i := range versions {
-		patch := sprawl(i*fields, fields, "1")
-		carried = append(carried, writer.patch(fmt.Sprintf(`{"kept%d":1,%s`, i, patch[1:]), nil))
-	}
-	for i, seen := range carried {
-		sender.patch(string(sprawl(i*fields, fields, "null")), seen)
-	}
-	sender.replay(writer)
-
-	asker, all := newDepot(t, 3), 0
-	_, parts := asker.ask(sender)
-	for _, p := range parts {
-		if all += p.Deltas.Size(); p.Deltas.Size() > bytesMax {
-			t.Errorf("a part of %d bytes", p.Deltas.Size())
-		}
-	}
-	if asker.finish(parts); all < 2*bytesMax || !bytes.Equal(asker.get(worldDocument).Document.JSON, sender.get(worldDocument).Document.JSON) {
-		t.Errorf("%d bytes were sent, and the document is %.100s", all, asker.get(worldDocument).Document.JSON)
-	}
-	copied, err := sender.damage.Copy(sender.ctx, RangeAsk{Range: store.Range{From: worldDocument}, BytesMax: partBytesMax})
-	if must(t, err); copied.Records.Size() > bytesMax {
-		t.Errorf("a repair's part of %d bytes", copied.Records.Size())
 	}
 }
 

@@ -167,11 +167,7 @@ func (d *depot) borrow(incoming *IncomingDelta, sender *depot) (parts []Part) {
 			return nil
 		})
 	}
-	// A round of the sender's that had found no damage yet may have ended late, and so begun the wait again.
-	if err = send(); errors.Is(err, ErrDamaged) && incoming.Ask.TakesHoles && sender.endWithholding() {
-		err = send()
-	}
-	must(d.t, errors.Join(err, snapshot.Close(), sender.Transfers().DropSnapshot("lent")))
+	must(d.t, errors.Join(send(), snapshot.Close(), sender.Transfers().DropSnapshot("lent")))
 	return parts
 }
 

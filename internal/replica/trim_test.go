@@ -223,9 +223,8 @@ func TestAnUnstableRecordsMetadataFollowsItsLastEditsAndNotTheMembers(t *testing
 // A context that does not name the first value leaves that at Crewe. In format 1 Leeds may then name it
 // as an ancestor of Crewe's write, so Crewe cannot take the ancestors of a version that it has delivered to have gone.
 func TestAWriteRemovesEveryAncestorThatItsContextNames(t *testing.T) {
-	for i := range 4 {
-		readsBetween, inUse := i%2 == 1, func(o *Options) { o.Format = func() int { return 1 + i/2 } }
-		york, leeds, crewe := newDepot(t, 1, inUse), newDepot(t, 2, inUse), newDepot(t, 3, inUse)
+	for _, readsBetween := range []bool{false, true} {
+		york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
 		seen := york.put(wagon, "first", nil)
 		crewe.replay(york)
 		seen = york.put(wagon, "second", seen)

@@ -24,7 +24,6 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/storage/envelope"
-	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -76,7 +75,7 @@ func (d *depot) open(key string) Item {
 
 // onRealDisk starts a depot whose files are not in the heap.
 func onRealDisk(t *testing.T, member causal.MemberID) *depot {
-	r, err := Open(Options{FS: vfs.Default, Dir: t.TempDir(), Member: member, LogLimit: 8 << 20, Memory: 16 << 20, MaxSiblings: 1024, Round: time.Hour, Simulated: Simulated{TrailEra: 1}, OnFailure: func(error) {}})
+	r, err := Open(Options{FS: vfs.Default, Dir: t.TempDir(), Member: member, LogLimit: 8 << 20, Memory: 16 << 20, MaxSiblings: 1024, Round: time.Hour, OnFailure: func(error) {}})
 	must(t, err)
 	d := &depot{Replica: r, t: t}
 	t.Cleanup(d.stop)
@@ -119,23 +118,6 @@ func (d *depot) resync(sender *depot, after func(*Snapshot)) {
 	must(d.t, snapshot.Send(incoming.Ask, true, "", incoming.Add))
 	after(snapshot)
 	must(d.t, errors.Join(snapshot.Close(), sender.Transfers().DropSnapshot("lent"), incoming.Install(d.ctx)))
-}
-
-// repair takes the whole range of records from a peer.
-func (d *depot) repair(peer *depot) {
-	d.t.Helper()
-	for rest, more := (store.Range{}), true; more; {
-		p, err := d.Damage().BeginRepair(d.ctx, rest, false)
-		for must(d.t, err); ; must(d.t, p.Continue(d.ctx)) {
-			p.Ask.BytesMax = 1 << 20
-			c, err := peer.Damage().Copy(d.ctx, p.Ask)
-			if must(d.t, errors.Join(err, p.Add(c), p.Install(d.ctx))); !p.Unfinished() {
-				break
-			}
-		}
-		p.End()
-		rest.From, more = p.Ask.To, p.Ask.To != ""
-	}
 }
 
 // heapIsExact runs the test in a process whose collections stop the world, unless this is that process.
@@ -348,31 +330,6 @@ func wantSame(t *testing.T, got, want *depot) {
 	if a, b := got.get(wagon).Siblings, want.get(wagon).Siblings; !slices.EqualFunc(a, b, func(v, w causal.Version) bool { return v.Dot == w.Dot && bytes.Equal(v.Value, w.Value) }) {
 		t.Fatalf("the %d siblings are not the other's %d", len(a), len(b))
 	}
-}
-
-func TestARepairPatchesAWideRecordInPieces(t *testing.T) {
-	d, peer := newDepot(t, 1), newDepot(t, 2)
-	peer.crowd(60, 40, 1500)
-	d.transfer(peer)
-	replaced := peer.open(wagon)
-	replaced.Close()
-	peer.put(wagon, "some", replaced.First(1000).Context)
-	d.transfer(peer)
-
-	// Damage has lost some versions, and the removal of others.
-	b := d.store.NewBatch()
-	for _, seen := range replaced.Context[:1000] {
-		b.Change(wagon, causal.Change{Adds: []causal.Version{{Dot: seen.Dot, Value: []byte("undead")}}})
-	}
-	for i := 1000; i < len(replaced.Context); i += 7 {
-		b.Change(wagon, causal.Change{Removes: []causal.Dot{replaced.Context[i].Dot}})
-	}
-	b.Commit(0)
-	d.repair(peer)
-	wantSame(t, d, peer)
-	d.put(wagon, "merged", d.get(wagon).Context)
-	must(t, d.store.Compact(d.ctx))
-	d.want(wagon, "merged")
 }
 
 func TestALargeDocumentIsDraftedWhileOtherKeysAreWritten(t *testing.T) {

@@ -23,7 +23,7 @@ import (
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-func smallLog(o *Options) { o.LogLimit, o.DropUnsent = wal.LimitMin, true }
+func smallLog(o *Options) { o.LogLimit = wal.LimitMin }
 
 func noise(bytes int) []byte {
 	b := make([]byte, bytes)

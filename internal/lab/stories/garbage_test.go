@@ -63,7 +63,7 @@ func (s *stage) dialAs(caller, to depot) net.Conn {
 	callee, err := identity.Load(filepath.Join(to.Dir, "identity"))
 	s.must(err)
 	config := own.PeerClientTLS(callee.Self().ID)
-	config.NextProtos = []string{transport.Protocol(format.Supported.Newest)}
+	config.NextProtos = []string{transport.Protocol(format.Current)}
 	conn := tls.Client(s.dial(to), config)
 	s.must(conn.HandshakeContext(s.ctx))
 	return conn

@@ -41,9 +41,9 @@ func samples() map[byte][]byte {
 	}
 	return map[byte][]byte{
 		wire.KindMessage: n.Append(nil, new(causal.Abridger)),
-		wire.KindAsk:     appendAsk(nil, replica.Ask{Clock: clock, Full: true, TakesHoles: true}, "after"),
+		wire.KindAsk:     appendAsk(nil, replica.Ask{Clock: clock, Full: true}, "after"),
 		wire.KindProceed: appendAcceptance(nil, []string{"k"}, true),
-		wire.KindOffer:   appendOffer(nil, replica.Offer{Snapshot: "s", Clock: clock, Copies: causal.Copies{{Origin: 7, Of: causal.Dot{Origin: 8, Counter: 9}}}, Watermark: lower, Losses: store.Losses{{Keys: store.Range{From: "a", To: "b"}, Declared: causal.Dot{Origin: 8, Counter: 1}}}, Full: true, Records: 1, Bytes: 2}),
+		wire.KindOffer:   appendOffer(nil, replica.Offer{Snapshot: "s", Clock: clock, Hashes: store.Hashes{1: 1 << 40, 2: 1 << 50}, Watermark: lower, Full: true, Records: 1, Bytes: 2}),
 		wire.KindPart:    appendPart(nil, replica.Part{Deltas: causal.Columns{Shapes: []byte("shapes"), Numbers: []byte("numbers")}, Through: "k", Last: true, Read: 2, Sent: 1, Pending: []causal.Pending{{Key: "k", Removal: causal.Removal{Dot: lower.Dots()[0], Cut: "\x02", Mark: 3}}}}),
 	}
 }

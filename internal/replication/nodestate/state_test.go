@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 )
 
@@ -27,15 +26,5 @@ func TestAChangeThatCouldNotBeSavedIsSavedNextTime(t *testing.T) {
 	loaded, err := Load(files.Crash(0, 0), "/")
 	if s := loaded.Get(); err != nil || !s.Refused || s.Floor[1] != 7 {
 		t.Errorf("loaded %+v, %v", s, err)
-	}
-}
-
-func TestAnUnreleasedBuildsListOfLogsIsNotTakenForDamage(t *testing.T) {
-	files := disktest.New()
-	if err := disk.Save(files, "/"+FileName, map[string]any{"logs_put_back": []string{"salvage-1"}, "began": 7}); err != nil {
-		t.Fatal(err)
-	}
-	if f, err := Load(files, "/"); err != nil || f.Get().Began != 7 {
-		t.Errorf("it has %+v: %v", f.Get(), err)
 	}
 }

@@ -205,33 +205,6 @@ func TestAPeerThatWithholdsItsStateDeltaIsAskedForItsLogAndEverLessOften(t *test
 	}
 }
 
-func TestHolesAreTakenOnlyOnceEveryOtherWayHasBeenTried(t *testing.T) {
-	r := newRig(t)
-	r.records = 1000
-	r.connect(2, Status{}, outage(100_000))
-	r.connect(3, Status{}, outage(100_000))
-	withheld, replayed := map[causal.MemberID]bool{}, map[causal.MemberID]bool{}
-	for answered := 0; r.at.Before(time.Unix(1e9, 0).Add(4 * r.Round)); r.pass(r.Round / looksPerRound) {
-		for _, peer := range r.sources() {
-			replayed[peer] = true
-			r.end(peer, false)
-		}
-		if answered == len(r.deltas) {
-			continue
-		}
-		ask := r.deltas[answered]
-		if ask.TakesHoles {
-			if len(withheld) < 2 || !replayed[ask.Peer] {
-				t.Errorf("it would take the holes of %d, having asked %v for a state delta and %v for a replay", ask.Peer, withheld, replayed)
-			}
-			return
-		}
-		answered, withheld[ask.Peer] = answered+1, true
-		r.step(DeltaEnded{Sender: ask.Peer, Failed: true, Withheld: true, Speed: math.Inf(1)})
-	}
-	t.Errorf("it never would: %v", r.deltas)
-}
-
 func TestTheSpoolIsFedByAnotherPeerThanTheSender(t *testing.T) {
 	r, gap := newRig(t), outage(100_000)
 	r.records = 1000
@@ -413,7 +386,7 @@ func TestAWatermarkThatCannotBeTakenUpIsStillCountedAndToldToLaterLinks(t *testi
 	var there, back [2]stability.Series
 	for range 4 {
 		r.at = r.at.Add(r.Round)
-		r.step(Round{Round: stability.Round{Clock: r.clock.Clone(), Waiting: true, TellsWithheld: true}, Spare: 1})
+		r.step(Round{Round: stability.Round{Clock: r.clock.Clone(), Waiting: true}, Spare: 1})
 		report, _ := r.Tracker.Report(1, author.Stamp(1), &there[0])
 		author.Hear(report, &there[1], r.at)
 		author.Step(stability.Round{Now: r.at, Clock: r.clock, Claim: r.clock, Watermark: r.clock})

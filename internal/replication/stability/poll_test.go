@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 )
 
@@ -169,23 +168,15 @@ type retiring causal.Clock
 func (r retiring) Last(o causal.Origin) uint64 { return r[o] }
 
 func TestOtherEditsDoNotMakeUpForTheStableOnes(t *testing.T) {
-	if vouches := vouchesBesideOtherEdits; vouches(1, Round{TellsWithheld: true}, false) || vouches(1, Round{BelowFloor: true}, false) || vouches(1, Round{}, true) {
+	if vouches := vouchesBesideOtherEdits; vouches(1, Round{}, false) || vouches(1, Round{}, true) {
 		t.Error("a member vouches for one that lacks a stable edit")
 	}
 	stable := causal.Clock{causal.NewOrigin(2, 0): 2}
 	for name, r := range map[string]Round{"under the watermark": {Watermark: stable}, "yet to be taken up": {Untaken: stable}, "retiring": {Retired: retiring(stable)}} {
-		if r.TellsWithheld = true; !vouchesBesideOtherEdits(2, r, true) {
+		if !vouchesBesideOtherEdits(2, r, true) {
 			t.Errorf("edits that are %s do not count", name)
 		}
 	}
-}
-
-func TestOtherEditsDoNotMakeUpForTheStableOnesBeforeTheUpgradeIsFinalized(t *testing.T) {
-	bugtest.ExpectFailure(t, "Upgrade1", "lacks a stable edit", func(t *testing.T) {
-		if vouchesBesideOtherEdits(1, Round{}, false) {
-			t.Error("a member vouches for one that lacks a stable edit")
-		}
-	})
 }
 
 func TestUndeliveredEditsAreWaitedForUnlessNothingCanDeliverThem(t *testing.T) {
@@ -197,10 +188,10 @@ func TestUndeliveredEditsAreWaitedForUnlessNothingCanDeliverThem(t *testing.T) {
 		t.Helper()
 		for range 4 {
 			c.now = c.now.Add(time.Second)
-			a.Step(Round{Now: c.now, Clock: a.clock, Claim: a.clock, Waiting: true, TellsWithheld: true, Undelivered: own})
+			a.Step(Round{Now: c.now, Clock: a.clock, Claim: a.clock, Waiting: true, Undelivered: own})
 			b.hear(a, c.now)
 			b.clock[b.origin()]++ // so that its latest report is never covered
-			b.Step(Round{Now: c.now, Clock: b.clock, Claim: b.clock, TellsWithheld: true, Undelivered: theirs})
+			b.Step(Round{Now: c.now, Clock: b.clock, Claim: b.clock, Undelivered: theirs})
 			a.hear(b, c.now)
 		}
 		a.clock[b.origin()] = b.clock[b.origin()] - 1
@@ -300,10 +291,6 @@ func wantTheHeirAskedAgain(t *testing.T, c *cluster, disk Memory) {
 func TestAHolderThatWaitedAlreadyAndLosesItsDiskReopensAPoll(t *testing.T) {
 	t.Run("in format 2", func(t *testing.T) { wantTheHeirAskedAgain(t, newClusterWithWholeNonces(3), Memory{}) })
 	t.Run("refilled in format 1", func(t *testing.T) { wantTheHeirAskedAgain(t, newCluster(3), Memory{Resynced: 1}) })
-}
-
-func TestAHolderThatWaitedAlreadyAndIsRestoredReopensAPollBeforeTheUpgradeIsFinalized(t *testing.T) {
-	bugtest.ExpectFailure(t, "Upgrade1", "the heir is not asked again", func(t *testing.T) { wantTheHeirAskedAgain(t, newCluster(3), Memory{}) })
 }
 
 func TestMembersThatWaitForEachOthersEditsDoNotReopenEachOthersPollsForEver(t *testing.T) {

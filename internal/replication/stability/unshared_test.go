@@ -14,7 +14,7 @@ func reportOf(round Round) (author *Tracker, own causal.Clock) {
 	author, holder := c.depots[0].Tracker, c.depots[1].Tracker
 	own = causal.Clock{causal.NewOrigin(1, 1): 3}
 	author.Step(Round{Now: c.now, Wall: c.now, Clock: own, Claim: own, Watermark: causal.Clock{}})
-	round.Now, round.Wall, round.Clock, round.Watermark, round.TellsWithheld = c.now, c.now, own, causal.Clock{}, true
+	round.Now, round.Wall, round.Clock, round.Watermark = c.now, c.now, own, causal.Clock{}
 	holder.Hurry()
 	holder.Step(round)
 	report, _ := holder.Report(2, Stamp{}, new(Series))

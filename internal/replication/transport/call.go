@@ -54,7 +54,7 @@ func (e *Endpoint) Dial(ctx context.Context, to roster.Member, caller *Caller) (
 }
 
 func (c *call) newWire(socket net.Conn) *wire {
-	w := c.Endpoint.newWire(socket, &c.calling.ration)
+	w := c.Endpoint.newWire(socket)
 	w.overtaken, w.hurriesFirstByte = c.overtaken, c.overdue.within(strainTimeouts*c.Timeout)
 	return w
 }

@@ -72,7 +72,7 @@ func (e *Endpoint) Serve(ctx context.Context, ln net.Listener, handle func(*Conn
 		e.answering.begin(dropped, answeringMax)
 		handlers.Go(func() {
 			defer cancel()
-			w := e.newWire(socket, &e.answering.ration)
+			w := e.newWire(socket)
 			conn, err := e.secure(ctx, w, tls.Server, e.Identity.PeerServerTLS(), e.Timeout, func(ctx context.Context) { e.awaitCaller(ctx, w) })
 			if e.answering.end(dropped); err == nil {
 				handle(conn)
@@ -97,9 +97,8 @@ func (e *Endpoint) awaitCaller(ctx context.Context, w *wire) {
 	}
 }
 
-func (e *Endpoint) newWire(socket net.Conn, r *ration) *wire {
-	r = nil
-	return &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, uplink: &e.uplink, ration: r, timeout: e.Timeout, opened: time.Now(), opening: opening{on: true}}
+func (e *Endpoint) newWire(socket net.Conn) *wire {
+	return &wire{Conn: socket, total: &e.Traffic, strain: &e.strain, uplink: &e.uplink, timeout: e.Timeout, opened: time.Now(), opening: opening{on: true}}
 }
 
 // secure makes a handshake. One that takes longer than limit goes on for as long as overtime takes.
@@ -108,15 +107,10 @@ func (e *Endpoint) secure(ctx context.Context, w *wire, side func(net.Conn, *tls
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel()
-	inTime, stop := context.WithTimeout(ctx, limit)
-	defer stop()
-	if w.answerTimeout = limit; w.ration != nil {
-		w.ended = inTime.Done()
-	}
+	w.answerTimeout = limit
 	watcher.Go(func() {
 		defer cancel()
 		if signal.Sleep(ctx, limit) {
-			w.judgeHandshake()
 			overtime(ctx)
 		}
 	})

@@ -8,8 +8,6 @@ import (
 
 // handshakes are the sockets that are not yet secure, oldest first.
 type handshakes struct {
-	ration ration
-
 	mu      sync.Mutex
 	sockets []net.Conn
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
-	"depotledger.example/depot/internal/format"
 )
 
 type closeSpy struct {
@@ -74,11 +73,10 @@ func (l *floodListener) Close() error {
 	return nil
 }
 
-func TestAHandshakeThatIsDroppedNoLongerWaitsForItsTurn(t *testing.T) {
+func TestAFloodOfStrangersHoldsFewHandshakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const strangers = answeringMax + 10
-		e := Endpoint{Identity: new(identity.Identity), Format: new(format.Markers), Timeout: timeout}
-		e.answering.ration.strain.feel(timeout) // with no place
+		e := Endpoint{Identity: new(identity.Identity), Timeout: timeout}
 		ln := &floodListener{left: strangers, closed: make(chan struct{})}
 		go e.Serve(t.Context(), ln, nil)
 		time.Sleep(timeout / 100)
@@ -125,7 +123,7 @@ func TestFewCallersAreWaitedForAndOnlyWhileOwnCallsFail(t *testing.T) {
 		"overdue":                           {func(e *Endpoint) { e.overdue.note() }, nil, overtimeMax},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			e := Endpoint{Identity: new(identity.Identity), Format: new(format.Markers), Timeout: timeout}
+			e := Endpoint{Identity: new(identity.Identity), Timeout: timeout}
 			ln := &strangersListener{floodListener: floodListener{left: answeringMax, closed: make(chan struct{})}, say: c.say}
 			go e.Serve(t.Context(), ln, nil)
 			for i := range patienceMax {
@@ -144,7 +142,7 @@ func TestFewCallersAreWaitedForAndOnlyWhileOwnCallsFail(t *testing.T) {
 
 func TestAMemberWhoseCallsAreOverdueSendsItsFirstByteAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e := Endpoint{Format: new(format.Markers), Timeout: timeout}
+		e := Endpoint{Timeout: timeout}
 		socket, far := net.Pipe()
 		defer far.Close()
 		e.overdue.note()

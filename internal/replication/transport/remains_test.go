@@ -8,8 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"depotledger.example/depot/internal/format"
 )
 
 // A halfCloser is a socket whose remains can be read.
@@ -22,7 +20,7 @@ func TestCloseEndsEveryReadThoughOneHadTimedOut(t *testing.T) {
 	for name, closeAfter := range map[string]time.Duration{"before the next": 0, "during the next": time.Second} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				e := &Endpoint{Format: new(format.Markers), Timeout: 5 * time.Second}
+				e := &Endpoint{Timeout: 5 * time.Second}
 				e.uplink.serving.Store(new(t.Context()))
 				socket, silent := net.Pipe()
 				defer silent.Close()

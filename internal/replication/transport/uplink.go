@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -72,18 +71,6 @@ func (u *uplink) anySlow() bool {
 	defer u.mu.Unlock()
 	for _, p := range u.patience {
 		if p.slow() {
-			return true
-		}
-	}
-	return false
-}
-
-// passedSince reports whether bytes that were written after some time have arrived. If earlier ones have not, the line is not to blame.
-func (u *uplink) passedSince(t time.Time) bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for w := range u.open {
-		if w.wroteAt().After(t) && unacknowledged(w.Conn) == 0 {
 			return true
 		}
 	}

@@ -39,7 +39,7 @@ func (s *slowSocket) Close() error                     { return nil }
 // slowWire returns a wire whose handshake has yet to begin.
 func (e *Endpoint) slowWire(rate int) (*wire, *slowSocket) {
 	s := &slowSocket{rate: rate}
-	return &wire{Conn: s, total: &e.Traffic, uplink: &e.uplink, ration: &e.calling.ration, timeout: timeout, opened: time.Now()}, s
+	return &wire{Conn: s, total: &e.Traffic, uplink: &e.uplink, timeout: timeout, opened: time.Now()}, s
 }
 
 // send writes some bytes on a new connection to one peer, and returns the longest queue that they made.
@@ -132,61 +132,6 @@ func TestAWriteThatNobodyAcknowledgesIsStuckUnlessAReadWaitsBesideIt(t *testing.
 			if died != scene.dead {
 				t.Errorf("%s: taken for dead after %v, and not %v", name, died, scene.dead)
 			}
-		})
-	}
-}
-
-// A path that drops large packets fails every handshake with one peer.
-func TestAHandshakeThatOthersOvertakeRationsNone(t *testing.T) {
-	for _, overtaken := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			var e Endpoint
-			link, _ := e.slowWire(1 << 20)
-			link.secure(1)
-			stuck, _ := e.slowWire(1)
-			_, _ = stuck.Write(make([]byte, 1500))
-			if time.Sleep(timeout / 2); overtaken {
-				_, _ = link.Write([]byte("ping"))
-			}
-			time.Sleep(timeout / 2)
-			if _ = stuck.Close(); e.calling.ration.strain.felt() == overtaken {
-				t.Errorf("overtaken: %t, and rationed: %[1]t", overtaken)
-			}
-		})
-	}
-}
-
-// Those that take no answer have the one place, and wait for it in numbers. On a line that is really slow, none may pass them.
-func TestStrangersWhoTakeNoAnswerKeepNoMemberFromItsHandshake(t *testing.T) {
-	const strangers, answerBytes = 20, 2 << 10
-	for _, rate := range []int{1 << 20, answerBytes / 3} {
-		synctest.Test(t, func(t *testing.T) {
-			var e Endpoint
-			e.calling.ration.shrink(timeout)
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			defer cancel()
-			answer := func(socket net.Conn) error {
-				w, _ := e.slowWire(1)
-				w.Conn, w.ended = socket, ctx.Done()
-				_, err := w.Write(make([]byte, answerBytes))
-				return err
-			}
-			var others sync.WaitGroup
-			defer others.Wait()
-			line := &slowSocket{rate: rate}
-			for range strangers {
-				if rate > answerBytes {
-					others.Go(func() { _ = answer(deafSocket{&slowSocket{rate: rate}, ctx}) })
-				} else {
-					others.Go(func() { _ = answer(line) })
-				}
-			}
-			synctest.Wait()
-			if err := answer(line); (err == nil) != (rate > answerBytes) {
-				t.Errorf("at %d bytes a second, the member's handshake gave: %v", rate, err)
-			}
-			<-ctx.Done()
-			time.Sleep(2 * timeout)
 		})
 	}
 }

@@ -66,8 +66,6 @@ type wire struct {
 	// hurriesFirstByte gives that a packet of its own, since a caller that has sent nothing is not waited for, and a full packet can take longer.
 	hurriesFirstByte bool
 
-	ration  *ration         // nil unless its handshake may have to take turns
-	ended   <-chan struct{} // is closed once the handshake is overdue or over, and nil once its first bytes have gone
 	secured atomic.Bool
 	uplink  *uplink
 	wrote   atomic.Int64 // after opened
@@ -168,12 +166,6 @@ func (w *wire) secure(peer causal.MemberID) {
 }
 
 func (w *wire) Write(p []byte) (int, error) {
-	if ended := w.ended; ended != nil {
-		if w.ended = nil; w.ration.strain.felt() {
-			w.hurriesFirstByte = false
-			return w.writeRationed(p, ended)
-		}
-	}
 	if w.hurriesFirstByte {
 		w.hurriesFirstByte = false
 		if _, err := w.write(p[:1]); err != nil {
@@ -200,24 +192,11 @@ func (w *wire) write(p []byte) (int, error) {
 
 func (w *wire) wroteAt() time.Time { return w.opened.Add(time.Duration(w.wrote.Load())) }
 
-// clogged reports whether the line is to blame for a handshake whose bytes have not arrived.
-func (w *wire) clogged() bool {
-	return time.Since(w.opened) >= w.timeout/2 && !w.uplink.passedSince(w.wroteAt())
-}
-
-// judgeHandshake is told when the handshake is overdue, or has failed.
-func (w *wire) judgeHandshake() {
-	if w.ration != nil && !w.secured.Load() && unacknowledged(w.Conn) > 0 && w.clogged() {
-		w.ration.shrink(w.timeout)
-	}
-}
-
-// Close first notes what is left on the line.
+// Close may leave the socket open until what is on the line has arrived.
 func (w *wire) Close() error {
 	if w.closed.Swap(true) {
 		return net.ErrClosed
 	}
-	w.judgeHandshake()
 	if w.uplink.remove(w); w.leaveRemains() {
 		return nil
 	}

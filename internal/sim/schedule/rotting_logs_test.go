@@ -102,7 +102,7 @@ func (l *losses) excuseUnreadable(m *sim.Member) {
 	}
 	s, err := store.Open(store.Options{FS: m.Disk.FS(), Dir: sim.DataDir + "/" + replica.StoreDir, ReadOnly: true})
 	l.Must(err)
-	flushed, logged := causal.Cover{Clock: s.Progress().Clock, Copies: s.Copies()}, map[causal.Dot]bool{}
+	flushed, logged := causal.Cover{Clock: s.Progress().Clock}, map[causal.Dot]bool{}
 	l.Must(s.Close())
 	names, _ := m.Disk.FS().List(sim.DataDir)
 	for _, name := range names {

@@ -40,10 +40,6 @@ func TestSchedulesOfDictionaries(t *testing.T) {
 	playMany(t, schedule.Dictionaries, (*schedules+2)/3, schedule.NewDictionary, schedule.RangeRepair, schedule.StateDelta, schedule.FullResync)
 }
 
-func TestSchedulesOfUnfinalizedClusters(t *testing.T) {
-	playMany(t, schedule.Unfinalized, (*schedules+4)/5, schedule.Replay, schedule.StateDelta, schedule.FullResync, schedule.ExactDocument)
-}
-
 func TestSchedulesOfRottingDisks(t *testing.T) {
 	playMany(t, schedule.Rotting, (*schedules+1)/2, schedule.Damaged, schedule.RangeRepair)
 }
@@ -106,13 +102,9 @@ func TestTroubledRevertsInWhichAHolderHasLostASharedSum(t *testing.T) {
 	}
 }
 
-// The second life outgrows its log, and then loses its store. A real member's log has kept all its writes, and the simulation's may not.
+// The second life outgrows its log, and then loses its store.
 func TestACounterIsExactThoughItIsSetAfterAnotherLifeHasBeenRecovered(t *testing.T) {
-	for _, spare := range []bool{true, false} {
-		s := schedule.TroubledReverts(4484)
-		s.Config.SpareUnsent = spare
-		t.Run(fmt.Sprint("the log keeps unsent edits: ", spare), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", s) })
-	}
+	play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(4484))
 }
 
 // In the first no log was left to show the fork. In the second a branch came between a meeting and its state delta.

@@ -514,7 +514,7 @@ func TestARecoveredPatchHidesTheValueBeforeALostOneOfAnotherOrigin(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			patches := map[string]string{"pad worn": `{"by":"Ann","status":"pad worn"}`, "pad ordered": step.lost, "pad replaced": step.last}
 			loseTheWriteBetween(t, func(m *sim.Member, value string) {
-				m.Node().Replica().Branches().Renew() // as a restart does
+				m.Node().Replica().Renew() // as a restart does
 				m.Patch(wagon, patches[value], m.Doc(wagon).Context)
 			}, func(m *sim.Member) {
 				if m.Doc(wagon).Conflicted() {
@@ -606,7 +606,7 @@ func TestARecoveredSetHidesTheIncrementsOfVeryManySumsBeforeOneThatWasLost(t *te
 // Each patch replaces all of the one before, which is then gone, and can be cut again only by its paths.
 func loseAWholePatchOfAnotherOrigin(t *testing.T, field string) {
 	loseTheWriteBetween(t, func(m *sim.Member, value string) {
-		m.Node().Replica().Branches().Renew() // as a restart does
+		m.Node().Replica().Renew() // as a restart does
 		m.Write(replica.Op{Key: document.Prefix + wagon, Value: fmt.Appendf(nil, `{%q:%q}`, field, value), Context: m.Doc(wagon).Context})
 	}, func(m *sim.Member) {
 		if m.Doc(wagon).Conflicted() {

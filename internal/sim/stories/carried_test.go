@@ -63,7 +63,7 @@ func TestAContextFromAResumedMachineIsTakenOnceTheForkIsMended(t *testing.T) {
 func TestAContextFromAResumedMachineIsTakenThoughTheTrailsHaveExpired(t *testing.T) {
 	t.Parallel()
 	bugtest.ExpectFailure(t, "Ancestors5", "has every edit, and refuses the context", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 			var seen causal.Context
 			liveTwice(c, func(a *sim.Member) { a.Put(wagon, "common", nil) }, func(a *sim.Member) { fill(a, 0, 10) }, func(a *sim.Member) {
 				for _, value := range []string{"pad worn", "pad ordered", "pad replaced"} {

@@ -305,64 +305,6 @@ func flushAroundPads(c *sim.Cluster, m *sim.Member, documents int) sim.File {
 	return slices.MaxFunc(tables, func(a, b sim.File) int { return cmp.Compare(a.Size, b.Size) })
 }
 
-// loseTable damages a table of the only member, and accepts the loss.
-func loseTable(c *sim.Cluster, m *sim.Member, table sim.File) {
-	for at := int64(0); at < table.Size*9/10; at += sim.SectorBytes {
-		m.Disk.Flip(table.Path, at)
-	}
-	m.Node().Scrub()
-	c.Rounds(30)
-	check(c, !sound(m), "no damage was found")
-	_, err := m.Node().AcceptLoss(c.T.Context())
-	c.Must(err)
-}
-
-func TestALostIncrementIsNotTakenOffAStocktakeThatSawIt(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		addFromAhead(c, a, 4)
-		flushAroundPads(c, a, 2000)
-		addFromAhead(c, a, 10)
-		stocktake := a.Doc(padStock).Context
-		loseTable(c, a, flushAroundPads(c, a, 200))
-		a.WantDoc(padStock, `{"pads":4}`)
-		addFromAhead(c, a, 30, 30, 40)
-		idle(c)
-		a.Patch(padStock, `{"pads":5000}`, stocktake)
-		a.WantDoc(padStock, `{"pads":5100}`)
-	})
-}
-
-func TestALossThatTookNoIncrementLeavesTheTotal(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		addFromAhead(c, a, 1, 2, 4, 8)
-		flushAroundPads(c, a, 2000)
-		idle(c)
-		table := flushAroundPads(c, a, 200)
-		addFromAhead(c, a, 16, 32, 64, 128)
-		idle(c)
-		loseTable(c, a, table)
-		a.WantDoc(padStock, `{"pads":255}`)
-	})
-}
-
-func TestACounterThatIsMadeAfterALossCanBeSet(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		flushAroundPads(c, a, 2000)
-		loseTable(c, a, flushAroundPads(c, a, 200))
-		addInRuns(c, a, 1, 1, 1, 1, 1)
-		stocktake := a.Doc(padStock).Context
-		idle(c)
-		a.Patch(padStock, `{"pads":40}`, stocktake)
-		a.WantDoc(padStock, `{"pads":40}`)
-	})
-}
-
 // The second patch overtakes the first, and so can only describe what it replaces. The first stays in the record until it is collapsed.
 func TestATagOutlastsTheCollapseOfAPatchThatHasNothingLeft(t *testing.T) {
 	t.Parallel()

@@ -30,7 +30,7 @@ func writeBesideNewcomers(c *sim.Cluster) (newcomers []*sim.Member, written caus
 
 func TestANewMemberIsNoCopyUntilAnOlderOneHoldsItsAdmission(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, witness, unaware := abc(c)
 		newcomers, written := writeBesideNewcomers(c)
 		copies := awaitCopies(a, written, 2, 5*c.Config.Round)
@@ -68,7 +68,7 @@ func wantCopies(c *sim.Cluster, author, holder *sim.Member, when string, want in
 
 func TestAStartRemembersWhoHoldsAnAdmission(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, witness, away := abc(c)
 		settle(c)
 		away.PowerCut()
@@ -90,7 +90,7 @@ func TestAStartRemembersWhoHoldsAnAdmission(t *testing.T) {
 
 func TestANewMemberIsNoCopyThoughTheOlderOnesHaveExpired(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
 		a, older := c.Members[0], c.Members[1]
 		a.Put(wagon, "x", nil)
 		settle(c)
@@ -110,7 +110,7 @@ func TestANewMemberIsNoCopyThoughTheOlderOnesHaveExpired(t *testing.T) {
 
 func TestASoleFounderCountsNoMemberThatAnotherHasNotHeardOf(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 		a := c.Members[0]
 		first, late := c.Recruit(), c.Recruit()
 		c.Must(a.Node().AddMember(c.T.Context(), first.Member))
@@ -131,7 +131,7 @@ func TestASoleFounderCountsNoMemberThatAnotherHasNotHeardOf(t *testing.T) {
 
 func TestASoleFounderWaitsForAnEarlierMemberThatItRemembersNoReportOf(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 1, Retention: shortRetention}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention}, func(c *sim.Cluster) {
 		a, earlier := c.Members[0], c.Recruit()
 		c.Must(a.Node().AddMember(c.T.Context(), earlier.Member)) // after a kill, one that was filled looks no different
 		added := c.Join(a)
@@ -147,7 +147,7 @@ func TestASoleFounderWaitsForAnEarlierMemberThatItRemembersNoReportOf(t *testing
 
 func TestAMemberThatAllKnewOfOutlastsItsWitness(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
 		a, witness := c.Members[0], c.Members[1]
 		settle(c)
 		added, newest := c.Join(a), c.Join(a)
@@ -196,19 +196,6 @@ func upgradeBesideExpired(c *sim.Cluster) (founder, added, expired *sim.Member) 
 	witness.Wipe()
 	c.Rounds(sim.ConvergeRounds)
 	return founder, added, expired
-}
-
-func TestAnExpiredMemberHoldsUpNeitherCopiesNorADrainAfterAnUpgrade(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Trust23", "(?s)it counts 1 copies.*rounds for the founder's removal", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
-			founder, added, _ := upgradeBesideExpired(c)
-			if copies := awaitCopies(founder, founder.Put("last", "x", nil), 2, 5*c.Config.Round); copies != 2 {
-				c.T.Errorf("it counts %d copies", copies)
-			}
-			c.Await("the founder's removal", sim.ConvergeRounds, remove(c, added, founder, false))
-		})
-	})
 }
 
 func TestADrainThatAnExpiredMemberHoldsUpEndsWhenThatReturnsOrIsRemoved(t *testing.T) {
@@ -284,7 +271,7 @@ func mayGo(m *sim.Member) bool { return m.Status().UnsharedEdits == 0 }
 
 func TestADiskThatHasTheLastCopyOfAnothersEditsMayNotGo(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
 		author, holder, far := abc(c)
 		far.Put(wagon, "x", nil)
 		settle(c)
@@ -329,7 +316,7 @@ func TestEditsThatNoMemberInReachHasReportedAreCountedWhoeverMadeThem(t *testing
 
 func TestADiskMayNotGoWhileALogThatWasSetAsideHasAnothersLastCopy(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		author, holder, far := abc(c)
 		far.Put(wagon, "x", nil)
 		settle(c)
@@ -383,7 +370,7 @@ func TestEditsThatALeaseHolderHasAreNotUnsent(t *testing.T) {
 
 func TestARemovedMemberThatAnEmptyDiskTurnsAwayMayNotGo(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		staying, gone := c.Members[0], c.Members[1]
 		gone.Put(wagon, "x", nil)
 		settle(c)

@@ -11,9 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -177,35 +175,6 @@ func TestLosingEveryCopyOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
 	})
 }
 
-// In a small store the same blocks have the pending removals and the roster, so every record is in doubt.
-func TestAMemberThatIsAloneAndHasLostAllItsSmallTablesGivesUpNoRecord(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		a.Put(wagon, "x", nil)
-		retire(c, a)
-		a.Backup() // which flushes
-		records := len(a.Items())
-		c.Must(a.Stop())
-		for _, f := range storeFiles(a) {
-			if table, err := sstable.Open(a.Disk.FS(), f.Path); err == nil {
-				if from, _ := table.Bounds(); from[0] != 'r' {
-					a.Disk.Flip(f.Path, 3)
-				}
-				c.Must(table.Close())
-			}
-		}
-		a.Disk.Flip(a.Disk.Files("retired.json")[0].Path, 40)
-		a.Options.AcceptStaleData = true
-		startWithoutOrigins(c, a)
-		_, err := a.Node().AcceptLoss(c.T.Context())
-		c.Must(err)
-		a.Put(wagon, "y", a.Get(wagon).Context)
-		a.Want(wagon, "y")
-		check(c, len(a.Items()) == records, "it has %d records of %d", len(a.Items()), records)
-	})
-}
-
 // forgetDeletedVersions has a member lose the only sign that it has had some versions which have been deleted.
 // Their author is away, and the peer in reach still holds them.
 func forgetDeletedVersions(c *sim.Cluster, logged, recordsToo bool) {
@@ -269,7 +238,7 @@ func TestAMemberThatHasLostItsRetiredOriginsTakesNoDeletedVersionAgain(t *testin
 
 func TestAMemberThatHasLostItsRetiredOriginsWaitsForAPeerWithTheDeletesThatItsLogLacks(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
 		a, _, author := abc(c)
 		forgetDeletedVersions(c, false, false)
 		c.Rounds(15)
@@ -472,27 +441,6 @@ func TestWritesLeaveADiskThatTakesNoMoreThoughItsRetiredOriginsAreLost(t *testin
 	}
 }
 
-func TestAMemberCannotGoBackToTheOlderReleaseWhileItsRetiredOriginsAreRebuilt(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2, Formats: older}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		install(c, newer, c.Members...)
-		retireMany(c, a)
-		c.Partition(a)
-		a.Backup() // which flushes
-		c.Must(a.Stop())
-		rotRetiredOrigins(c, a)
-		startWithoutOrigins(c, a)
-		wantError(c, "the older release", tryInstall(a, older), format.ErrUnreadable)
-		install(c, newer, a)
-		c.Heal()
-		awaitWholeTable(c, a)
-		c.Rounds(5)
-		install(c, older, c.Members...)
-		c.Converge()
-	})
-}
-
 // backupFormat returns the format that release 1.0 finds in a backup.
 func backupFormat(c *sim.Cluster, backup []byte) int {
 	archive := tar.NewReader(bytes.NewReader(backup))
@@ -503,33 +451,6 @@ func backupFormat(c *sim.Cluster, backup []byte) int {
 	n, err := strconv.Atoi(strings.TrimPrefix(header.Name, "format/"))
 	c.Must(err)
 	return n
-}
-
-func TestTheOlderReleaseRefusesABackupOfRetiredOriginsThatWereRebuilt(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2, Formats: older}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		install(c, newer, c.Members...)
-		retireMany(c, a)
-		c.Partition(a)
-		c.Must(older.Check(backupFormat(c, a.Backup()))) // which flushes
-		c.Must(a.Stop())
-		rotRetiredOrigins(c, a)
-		startWithoutOrigins(c, a)
-		c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
-		backup := a.Backup()
-		wantError(c, "a restore by the older release", older.Check(backupFormat(c, backup)), format.ErrUnreadable)
-		a.Restore(backup)
-		wantError(c, "a start of the older release", tryInstall(a, older), format.ErrUnreadable)
-		install(c, newer, a)
-		c.Heal()
-		awaitWholeTable(c, a)
-		c.Await("it to catch up", 3*sim.ConvergeRounds, a.Node().Ready)
-		c.Rounds(5)
-		c.Must(older.Check(backupFormat(c, a.Backup())))
-		install(c, older, c.Members...)
-		c.Converge()
-	})
 }
 
 // acceptARebuiltTable overrides a member's wait for a peer that has its deletes.
@@ -549,7 +470,7 @@ func TestAcceptingARebuiltTableBringsNoDeletedVersionBack(t *testing.T) {
 	t.Parallel()
 	for name, keeps := range map[string]time.Duration{"the peer has swept the origins": 0, "the peer's log still has them": time.Hour} {
 		t.Run(name, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
+			sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
 				b := c.Members[1]
 				if keeps > 0 {
 					b.Options.KeepChanges, b.Options.LogLimit = keeps, 1<<20
@@ -699,32 +620,9 @@ func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainThatCameAsACopy(t *t
 				startWithoutOrigins(c, a)
 				check(c, a.Node().Replica().Origins().Rebuilt(), "its table is whole")
 				for i, b := range copies {
-					_, _ = a.Node().Replica().Branches().NewSource(causal.Clock{}).Deliver(c.T.Context(), [][]byte{again(a, b).Append(nil)}) // which refuses many
+					_, _ = a.Node().Replica().Deliver(c.T.Context(), [][]byte{again(a, b).Append(nil)}) // which refuses many
 					check(c, len(a.Values(lastOfRun(i))) == 0, "a deleted value has come back")
 				}
-			})
-		})
-	}
-}
-
-func TestAcceptingARebuiltTableBringsNothingBackThoughNoPeerCanCompleteIt(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		config sim.Config
-		forget func(*sim.Cluster)
-	}{
-		"the peer has expired": {sim.Config{Members: 3, Retention: shortRetention}, forgetWhatAnExpiredPeerHolds},
-		"format 1": {sim.Config{Members: 3, LogLimit: tinyLog, SpareUnsent: true, Formats: older}, func(c *sim.Cluster) {
-			install(c, newer, c.Members...)
-			forgetDeletedVersions(c, false, false)
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			bugtest.ExpectFailure(t, "Disks41", "a deleted value has come back", func(t *testing.T) {
-				sim.Run(t, c.config, func(cluster *sim.Cluster) {
-					c.forget(cluster)
-					acceptARebuiltTable(cluster)
-				})
 			})
 		})
 	}

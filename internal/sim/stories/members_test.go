@@ -110,7 +110,7 @@ func TestRemovalWaitsForEditsThatOnlyTheLeavingMemberHas(t *testing.T) {
 // The second holds the only copy of what the first handed over, and its own edits travel faster.
 func TestTwoRemovalsInARowLoseNothingThatTheFirstHandedOver(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 3, RepairRate: 8 << 10}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3, RepairRate: 8 << 10}, func(c *sim.Cluster) {
 		staying, second, first := abc(c)
 		c.Converge()
 		c.Partition(staying)
@@ -361,7 +361,7 @@ func TestARemovedMemberThatStillHoldsWritesIsDrainedWhenTheOperatorSays(t *testi
 		for _, force := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "/force=", force), func(t *testing.T) {
 				t.Parallel()
-				inBothFormats(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 					a, b, leaving := abc(c)
 					seen := a.Put("deleted", "x", nil)
 					c.Converge()
@@ -408,7 +408,7 @@ func stores(c *sim.Cluster, m *sim.Member, key string) bool {
 // The edit replaces another member's, so it cannot be put back until the store has been refilled.
 func TestARemovedMemberSaysThatItHoldsWritesInALogSetAside(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, leaving := abc(c)
 		fill(b, 0, 1000)
 		seen := b.Put(wagon, "replaced", nil)
@@ -439,7 +439,7 @@ func TestARemovedMemberSaysThatItHoldsWritesInALogSetAside(t *testing.T) {
 // Its drain is from before it lost its disk, so it names nothing of the first leaver's.
 func TestARemovedMemberSaysThatItHoldsAnEarlierLeaversWrites(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 3, RepairRate: 8 << 10}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3, RepairRate: 8 << 10}, func(c *sim.Cluster) {
 		staying, second, first := abc(c)
 		c.Converge()
 		c.Partition(first)

@@ -4,11 +4,8 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/bugtest"
-	"depotledger.example/depot/internal/format"
-	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/sim"
-	"depotledger.example/depot/internal/storage/store"
 )
 
 // resyncPastTheLastWrites has a go on from an image, and some members take all that by state deltas, which have
@@ -33,94 +30,12 @@ func resyncPastTheLastWrites(c *sim.Cluster, late ...*sim.Member) {
 	c.Rounds(10)
 }
 
-func hasGaps(c *sim.Cluster, m *sim.Member) bool {
-	gaps, err := m.Node().Replica().Trails().Gaps(c.T.Context())
-	c.Must(err)
-	return len(gaps) > 0
-}
-
-// forgetOwedTrails leaves a store as release 1.0 does, which keeps no note of gaps.
-func forgetOwedTrails(c *sim.Cluster, m *sim.Member) {
-	c.Must(m.Stop())
-	s, err := store.Open(store.Options{FS: m.Disk.FS(), Dir: sim.DataDir + "/" + replica.StoreDir, Memory: 1 << 20})
-	c.Must(err)
-	b := s.NewBatch()
-	b.OweTrails(false)
-	b.Commit(0)
-	c.Must(s.Flush(c.T.Context()))
-	c.Must(s.Close())
-}
-
-func TestAnImageIsComparedByAMemberThatHadAStateDeltaInFormatOne(t *testing.T) {
-	t.Parallel()
-	for name, upgradedFirst := range map[string]bool{"after its upgrade": true, "under release 1.0": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, RetireAfter: 10_000, Formats: older}, func(c *sim.Cluster) {
-				a, b, late := abc(c)
-				if upgradedFirst {
-					install(c, newer, c.Members...)
-				}
-				if resyncPastTheLastWrites(c, late); !upgradedFirst {
-					check(c, hasGaps(c, late), "it has asked release 1.0 for trails")
-					forgetOwedTrails(c, late)
-					install(c, newer, late, b)
-				}
-				c.Partition(b)
-				c.Net.Mend(a, late)
-				a.Start()
-				c.Rounds(2 * sim.ConvergeRounds)
-				wantNoDoubt(c)
-				wantNothingBack(c, `{"km":20}`)
-			})
-		})
-	}
-}
-
-// Its search in format 1 ends while the only other upgraded member has the same gaps.
-func TestTrailsThatOnlyReleaseOneHadAreFetchedOnceTheUpgradeIsFinalized(t *testing.T) {
-	t.Parallel()
-	for name, restarts := range map[string]bool{"it stays up": false, "it stops just as the format changes": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			sim.Run(t, sim.Config{Members: 4, LogLimit: tinyLog, RetireAfter: 10_000, Formats: older}, func(c *sim.Cluster) {
-				a, b, late := abc(c)
-				resyncPastTheLastWrites(c, late, c.Members[3])
-				install(c, newer, late, c.Members[3])
-				c.Await("the search to end", 300, func() bool { _, owed := late.Node().Replica().Trails().Owed(); return !owed })
-				c.Heal()
-				install(c, newer, b)
-				isolate(c, late, c.Members[3])
-				install(c, newer, a)
-				mend(c)
-				check(c, hasGaps(c, late), "the story needs gaps")
-				if restarts {
-					late.Backup() // which flushes
-					c.Must(late.Stop())
-					c.Must(markersOf(c, late).Use(format.Second, func() {}))
-					late.Start()
-				} else {
-					c.Must(finalize(b))
-				}
-				c.Await("format 2", 60, using(format.Second, c.Members...))
-				c.Await("the gaps to be filled", 60, func() bool { return !hasGaps(c, late) })
-			})
-		})
-	}
-}
-
-func markersOf(c *sim.Cluster, m *sim.Member) *format.Markers {
-	markers, err := format.Open(m.Disk.FS(), sim.DataDir, newer, true)
-	c.Must(err)
-	return markers
-}
-
 func TestAnImageWhoseMarkerIsDeletedKeepsNothingInDoubtThoughItsStoreIsLost(t *testing.T) {
 	t.Parallel()
 	for name, startsFirst := range map[string]bool{"before its first start": false, "after that": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sim.Run(t, sim.Config{Members: 3, TrailEra: 1}, func(c *sim.Cluster) {
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a := c.Members[0]
 				var image sim.Image
 				outliveALastWrite(c, true, func() { image = a.Disk.Image() })
@@ -145,7 +60,7 @@ func TestAnImageWhoseMarkerIsDeletedKeepsNothingInDoubtThoughItsStoreIsLost(t *t
 // Nobody is left to say what the edits were, so the holder must ask for the operator itself.
 func TestAHolderOfEditsInDoubtSaysSoThoughTheirAuthorHasBeenWiped(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 4, LogLimit: tinyLog}, func(c *sim.Cluster) {
 		_, b, holder := abc(c)
 		wipeAnAuthorInDoubt(c)
 		check(c, has(holder, "holds_doubted_edits") && !has(b, "holds_doubted_edits"), "the holder does not say why it has no link")
@@ -167,7 +82,7 @@ func TestAHolderOfEditsInDoubtSaysSoThoughTheirAuthorHasBeenWiped(t *testing.T) 
 func TestAHolderOfEditsInDoubtNeedsNoRestartOnceTheirAuthorHasBeenWiped(t *testing.T) {
 	t.Parallel()
 	bugtest.ExpectFailure(t, "Forks19", `"meanwhile" at b is \[\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 4, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		sim.Run(t, sim.Config{Members: 4, LogLimit: tinyLog}, func(c *sim.Cluster) {
 			_, b, holder := abc(c)
 			wipeAnAuthorInDoubt(c)
 			holder.Put("meanwhile", "x", nil)
@@ -191,31 +106,4 @@ func wipeAnAuthorInDoubt(c *sim.Cluster) {
 	c.Rounds(sim.ConvergeRounds)
 	c.Heal()
 	c.Rounds(2 * sim.ConvergeRounds)
-}
-
-// The image's last writes have reached a member that is behind.
-func TestAHolderOfEditsInDoubtGoesOnOnceTheirAuthorHasBeenTold(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, TrailEra: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
-		a, b, holder := abc(c)
-		settle(c)
-		isolate(c, holder)
-		deleted := lastWrites(a)
-		image := a.Disk.Image()
-		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
-		c.Converge(a, b)
-		outrunTheTrails(c, b, deleted)
-		c.Partition(a)
-		a.RollBack(image)
-		c.Net.Mend(a, holder)
-		a.Start()
-		c.Await("their link", sim.ConvergeRounds, func() bool { return holder.Clock().CoversAll(a.Clock()) })
-		c.Net.Mend(a, b)
-		c.Rounds(sim.ConvergeRounds)
-		c.Heal()
-		c.Await("the holder to say so", sim.ConvergeRounds, func() bool { return has(holder, "holds_doubted_edits") })
-		tell(c, a)
-		wantNothingBack(c, `{"km":120}`)
-		check(c, !has(holder, "holds_doubted_edits"), "it still says so")
-	})
 }

@@ -239,7 +239,7 @@ func TestADiskThatWasFullWhileItWaitedIsTrustedOnceItHasCaughtUp(t *testing.T) {
 // installCopy gives a member a copy of a founder's folder, as on a machine that is new or has been rebuilt.
 func installCopy(c *sim.Cluster, m *sim.Member) {
 	m.Wipe()
-	c.Must(node.FoundOn(m.Disk.FS(), sim.DataDir, c.Config.Formats.Newest))
+	c.Must(node.FoundOn(m.Disk.FS(), sim.DataDir))
 	m.RollBack(m.Disk.Image().Copied())
 }
 
@@ -387,7 +387,7 @@ func TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff(t *testing.T) {
 			a.Put(wagon, "x", nil)
 			settle(c)
 			a.Wipe() // its disk stands for the copy, and the folder that follows for the original
-			c.Must(node.FoundOn(a.Disk.FS(), sim.DataDir, c.Config.Formats.Newest))
+			c.Must(node.FoundOn(a.Disk.FS(), sim.DataDir))
 			c.Partition(a)
 			a.Start()
 			showsOnly(c, a, "x")

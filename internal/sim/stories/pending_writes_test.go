@@ -235,21 +235,3 @@ func startWithAnOldNote(c *sim.Cluster, a, b *sim.Member) {
 	a.Disk.SetReadOnly(true)
 	a.Start()
 }
-
-// A report of format 1 has only a count of what is held back, which another member's edits would make up.
-func TestARefilledMemberGetsWhatAReadOnlyStartCallsPendingBeforeTheUpgradeIsFinalized(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, Formats: older}, func(c *sim.Cluster) {
-		a, b, busy := abc(c)
-		a.Put("earlier", "x", nil)
-		settle(c)
-		c.Must(busy.Stop())
-		startWithAnOldNote(c, a, b)
-		busy.Start()
-		c.Await("the third member to answer", sim.ConvergeRounds, busy.Node().Ready)
-		fill(busy, 0, 50)
-		b.Start()
-		c.Await("b to answer", 2*sim.ConvergeRounds, b.Node().Ready)
-		check(c, len(b.Values(wagon)) > 0, "b answers without a write that it has shown")
-	})
-}

@@ -41,7 +41,7 @@ func resyncFromAnExpiredMember(c *sim.Cluster, m *sim.Member, home ...*sim.Membe
 
 func TestARefilledDiskDoesNotCountAnExpiredMembersEditsForTheStableOnesThatItLacks(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
 		a, home, away := abc(c)
 		outwrite(c, home, away)
 		a.Wipe()
@@ -55,7 +55,7 @@ func TestARefilledDiskDoesNotCountAnExpiredMembersEditsForTheStableOnesThatItLac
 // The edits that stand in for the missing ones then become stable.
 func TestARefilledDiskWaitsThoughTheMemberThatItCopiedExpiresTheHolder(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
 		a, home, away := abc(c)
 		outwrite(c, home, away)
 		a.Wipe()
@@ -81,7 +81,7 @@ func TestARefilledDiskWaitsThoughTheMemberThatItCopiedExpiresTheHolder(t *testin
 // The member that it copied does not hear of that resync, so the watermark goes on past one that is no longer expired.
 func TestARefilledDiskWaitsThoughTheHolderThatItsWatermarkPassesHasBeenResynced(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
 		a, home, away := abc(c)
 		deleteBehindTheirBacks(c, away)
 		fill(home, 0, 5000)
@@ -109,7 +109,7 @@ func TestARefilledDiskWaitsThoughTheHolderThatItsWatermarkPassesHasBeenResynced(
 
 func TestAnExpiredMemberThatResyncsFromAnotherKeepsItsFloor(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 5, Retention: shortRetention}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 5, Retention: shortRetention}, func(c *sim.Cluster) {
 		home, m, other := c.Members[:3], c.Members[3], c.Members[4]
 		outwrite(c, home[0], other, m)
 		c.Converge(m, other)
@@ -382,7 +382,7 @@ func TestARefilledDiskWaitsForTheCopyOfAWriteThatItHadShown(t *testing.T) {
 // The last member's stamp of the lost disk is still on its way back along the line when the wait ends.
 func TestAStampThatIsOnItsWayBackReachesAMemberWhoseWaitHasEnded(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 8, Formats: older}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 8}, func(c *sim.Cluster) {
 		a, between, last := c.Members[0], c.Members[1:7], c.Members[7]
 		a.Put(wagon, "fit", nil)
 		settle(c)

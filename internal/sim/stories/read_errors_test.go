@@ -17,7 +17,6 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -160,23 +159,6 @@ func TestATableWhoseEndCouldNotBeReadAtAStartComesBack(t *testing.T) {
 	}
 }
 
-func TestASectorThatRecoversLateEndsItsHole(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		c.Partition(a) // so that the edits stay in the log
-		fill(a, 0, stocked)
-		a.Backup() // which flushes
-		table := storeFiles(a)[0]
-		end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at > table.Size/3 && at < table.Size/2 })
-		scrub(c, a)
-		c.Must(a.Node().Replica().Damage().ReplayLog()) // as it does after 60 rounds without a good copy
-		end()
-		c.Rounds(5)
-		check(c, sound(a), "%d keys are still refused", len(refusedKeys(c, a)))
-	})
-}
-
 // failSectors makes a stretch of a member's largest table unreadable for a time, and has it find that.
 func failSectors(c *sim.Cluster, m *sim.Member) (end func()) {
 	m.Backup() // which flushes
@@ -185,43 +167,6 @@ func failSectors(c *sim.Cluster, m *sim.Member) (end func()) {
 	scrub(c, m)
 	check(c, !sound(m), "no key is refused")
 	return end
-}
-
-// Enough has been written for a compaction at rest.
-func TestASectorThatRecoversEndsItsHoleThoughItsMemberHasComeToRest(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		stock(c)
-		fill(a, stocked, stocked)
-		c.Await("them to be stable", 3, func() bool { return a.Watermark().CoversAll(a.Clock()) })
-		end := failSectors(c, a)
-		c.Must(a.Node().Replica().Damage().ReplayLog()) // which surveys the hole
-		c.Rounds(10)
-		end()
-		c.Await("the holes to end", 3, func() bool { return sound(a) })
-		check(c, len(a.Items()) == 2*stocked, "%d records are left", len(a.Items()))
-	})
-}
-
-// The sector never recovers. Its edits were set aside while it might, and have since left the log.
-func TestAnAcceptedLossKeepsTheEditsThatTheLogHadOfAnUnreadableSector(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2, LogLimit: 2 << 20}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		c.Partition(a) // so that the edits stay in the log
-		fill(a, 0, stocked)
-		failSectors(c, a)
-		c.Must(a.Node().Replica().Damage().ReplayLog())
-		fill(a, stocked, 5*stocked)
-		restart(c, a)
-		c.Heal()
-		c.Await("the edits to leave", 3*sim.ConvergeRounds, func() bool { return c.Level() })
-		check(c, !sound(c.Members[1]), "the story needs a hole that has spread")
-		_, err := c.Members[1].Node().AcceptLoss(c.T.Context())
-		c.Must(err)
-		wantRepaired(c, 6*stocked)
-	})
 }
 
 // The other member takes the hole, and sends it back with edits of its own. Neither log has what the other lacks.
@@ -346,31 +291,6 @@ func TestWritesGoOnOnceAMomentOfTroubleHasPassed(t *testing.T) {
 	}
 }
 
-// The rename could not read the version, so it would come back under a dot that now stands for another.
-func TestASectorThatRecoversAfterARenameBringsBackNoVersionUnderItsOldDot(t *testing.T) {
-	t.Parallel()
-	recoverASectorAfterARename(t, func(c *sim.Cluster, b *sim.Member) {
-		for range 2 {
-			c.Rounds(5)
-			item, _, _ := b.Node().Replica().Get(c.T.Context(), wagon)
-			for _, v := range item.Siblings {
-				check(c, b.Clock().Covers(v.Dot), "%q has come back as %v, which is another version's dot", v.Value, v.Dot)
-			}
-			restart(c, b)
-		}
-	})
-}
-
-func TestASectorThatRecoversAfterARenameEndsItsHole(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Disks4", "keys are still refused", func(t *testing.T) {
-		recoverASectorAfterARename(t, func(c *sim.Cluster, b *sim.Member) {
-			c.Rounds(5)
-			check(c, sound(b), "some keys are still refused: %q", b.Node().Damaged())
-		})
-	})
-}
-
 func TestASectorThatRecoversAfterTheRetiredOriginsWereRebuiltEndsItsHole(t *testing.T) {
 	t.Parallel()
 	recoverASectorAfterARebuilding(t, true)
@@ -420,38 +340,6 @@ func recoverASectorAfterARebuilding(t *testing.T, known bool) {
 	})
 }
 
-func recoverASectorAfterARename(t *testing.T, then func(*sim.Cluster, *sim.Member)) {
-	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
-		a, b, other := abc(c)
-		a.Put("common", "x", nil)
-		settle(c)
-		snapshot := a.Snapshot()
-		isolate(c, other)
-		a.Put(wagon, "before", nil)
-		c.Converge(a, b)
-		b.Backup() // which flushes
-		table := tableWith(c, b, []byte("before"))
-		fill(a, 0, 1000) // so that it leaves the log
-		c.Converge(a, b)
-		isolate(c, b)
-		a.Revert(snapshot)
-		a.Put(wagon, "after", nil)
-		c.Net.Mend(a, other)
-		c.Rounds(sim.ConvergeRounds)
-		c.Converge(a, other)
-
-		end := b.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at == 0 })
-		scrub(c, b)
-		c.Net.Mend(b, other)
-		for began := time.Now(); !b.Node().Replica().Branches().JustRenamed(); time.Sleep(time.Millisecond) {
-			check(c, time.Since(began) < sim.ConvergeRounds*c.Config.Round, "it has not renamed its branch")
-		}
-		c.Partition(b)
-		end()
-		then(c, b)
-	})
-}
-
 func tableWith(c *sim.Cluster, m *sim.Member, text []byte) sim.File {
 	c.T.Helper()
 	files := storeFiles(m)
@@ -461,26 +349,6 @@ func tableWith(c *sim.Cluster, m *sim.Member, text []byte) sim.File {
 	})
 	check(c, i >= 0, "no table of %s has that text", m)
 	return files[i]
-}
-
-func TestARetiredOriginThatCannotBeReadIsNotTakenForLostEdits(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		a, b := c.Members[0], c.Members[1]
-		holding, err := b.Node().Replica().Damage().BeginRepair(c.T.Context(), store.Range{From: "x", To: "y"}, false) // so b goes on naming the origin
-		c.Must(err)
-		defer holding.End()
-		retire(c, a, a)
-		c.Partition(a)
-		a.Backup() // which flushes
-		restart(c, a)
-		turnReadOnly(c, a) // so it is not opened again
-		end := a.Disk.FailReads(sim.EveryRead)
-		c.Heal()
-		c.Rounds(10)
-		check(c, a.Node().Ready(), "it takes its disk for an old one")
-		end()
-	})
 }
 
 // A member compares this count with what its peer has heard it report.

@@ -13,7 +13,7 @@ import (
 // The author stays a member, and its disk is lost. So the leaver has the only copy, which crosses the link slowly.
 func TestADrainHandsOverTheWritesOfAMemberWhoseDiskWasLost(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 4, RepairRate: 8 << 10}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 4, RepairRate: 8 << 10}, func(c *sim.Cluster) {
 		staying, leaving, author := abc(c)
 		c.Converge()
 		c.Partition(leaving, author)
@@ -79,7 +79,7 @@ func TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain(t *testing.T)
 // It has no edit of its own to owe, which would raise the condition anyway.
 func TestARemovedMemberSaysThatItHoldsOnlyAnotherRemovedMembersWrite(t *testing.T) {
 	t.Parallel()
-	inBothFormats(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
 		staying, leaving, author := abc(c)
 		witness := c.Members[3]
 		c.Converge()

@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -34,29 +33,5 @@ func TestManySmallRangesAreRepairedWithinTheBound(t *testing.T) {
 			scatterDamage(c, c.Members[0])
 			c.Await("the damage to be repaired", sim.ConvergeRounds, every(c.Members, sound))
 		})
-	})
-}
-
-func TestALossOfManySmallRangesIsAcceptedForACallerThatWaits(t *testing.T) {
-	t.Parallel()
-	acceptScattered(t, time.Hour, 1)
-}
-
-func TestAnAcceptanceThatIsCutShortGoesOnWhereItWas(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Holes21", "no call has ended", func(t *testing.T) { acceptScattered(t, 20*time.Second, 15) })
-}
-
-func acceptScattered(t *testing.T, patience time.Duration, calls int) {
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		scatterDamage(c, c.Members...)
-		for range calls {
-			ctx, cancel := context.WithTimeout(c.T.Context(), patience)
-			_, err := c.Members[0].Node().AcceptLoss(ctx)
-			if cancel(); err == nil {
-				return
-			}
-		}
-		check(c, false, "no call has ended, and %d ranges are left", len(c.Members[0].Node().Damaged()))
 	})
 }

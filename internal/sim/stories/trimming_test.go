@@ -150,7 +150,7 @@ func TestAnExpiredMemberWithNoRoomToResyncStillSendsItsEdits(t *testing.T) {
 	for name, free := range map[string]int64{"its disk is full": 0, "it has room, but not for a second store": stocked * valueBytes * 3 / 4} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sim.Run(t, sim.Config{Members: 3, Retention: shortRetention, LogLimit: tinyLog, SpareUnsent: true}, func(c *sim.Cluster) {
+			sim.Run(t, sim.Config{Members: 3, Retention: shortRetention, LogLimit: tinyLog}, func(c *sim.Cluster) {
 				a, b, _ := abc(c)
 				fill(b, 0, stocked)
 				settle(c)

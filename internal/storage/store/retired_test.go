@@ -119,16 +119,3 @@ func TestAPageOfRetiredOriginsThatIsLostTwiceIsTrustedOnlyIfItIsKnownToBeWhole(t
 		})
 	}
 }
-
-func TestATableThatAnUnreleasedBuildLeftPartialIsRefused(t *testing.T) {
-	opts := Options{FS: disktest.New(), Dir: "/store", Memory: 8 << 20}
-	s, err := Open(opts)
-	must(t, err)
-	b := s.NewBatch()
-	b.set([]byte{tableOldPartial}, causal.Clock{}.Append(nil))
-	b.Commit(0)
-	must(t, errors.Join(s.Flush(t.Context()), s.Close()))
-	if _, err := Open(opts); err == nil || errors.Is(err, disk.ErrDamaged) {
-		t.Errorf("opening it, which must not have it refilled: %v", err)
-	}
-}

@@ -50,7 +50,7 @@ func change(added uint64, removed ...uint64) causal.Change {
 func apply(s *Store, key string, position uint64, removed ...uint64) {
 	b := s.NewBatch()
 	b.Change(key, change(position, removed...))
-	b.RaiseClock(causal.Head{Dot: dot(position)}, 1, nil)
+	b.RaiseClock(causal.Head{Dot: dot(position)})
 	b.Commit(position)
 }
 
@@ -140,7 +140,7 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 		table, err := s.NewTable("/staged.sst")
 		must(t, err)
 		must(t, errors.Join(table.Change("k", change(2)), table.Close()))
-		must(t, s.Pending().Stage("/pending", []causal.Pending{{Key: "k", Removal: causal.Removal{Dot: dot(9)}}}, new(SentList)))
+		must(t, s.Pending().Stage("/pending", []causal.Pending{{Key: "k", Removal: causal.Removal{Dot: dot(9)}}}))
 		b := s.NewBatch()
 		b.Change(unflushed, change(1))
 		b.Commit(0)

@@ -1,3 +1,5 @@
+//go:build unported
+
 package replica
 
 import (
@@ -7,20 +9,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 )
-
-// The fitter's patch is lost for good, so the peer never learns that it had replaced the brake. The copy must not say so either.
-func TestARecoveredPatchShowsAsItsOriginalThoughAnotherMembersPatchIsLost(t *testing.T) {
-	t.Run("it repeats the fitter's cut", func(t *testing.T) {
-		recoverWithoutTheFittersPatch(t, `{"brake":{"right":"new"},"status":"fit"}`)
-	})
-	t.Run("it has too many fields to repeat that", func(t *testing.T) {
-		text := `{"brake":{"right":"new"},"status":"fit"`
-		for i := range 100 {
-			text += fmt.Sprintf(`,"bolt %d":"tight"`, i)
-		}
-		recoverWithoutTheFittersPatch(t, text+"}")
-	})
-}
 
 func recoverWithoutTheFittersPatch(t *testing.T, recovered string) {
 	writer, recovering, peer, fitter := newDepot(t, 1), newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
@@ -54,4 +42,18 @@ func recoverWithoutTheFittersPatch(t *testing.T, recovered string) {
 	if string(here.JSON) != string(there.JSON) || len(here.Conflicts) != len(there.Conflicts) || !reflect.DeepEqual(recovering.Clock(), peer.Clock()) {
 		t.Fatalf("the copy leaves %s with %d conflicts at %v, and the original %s with %d at %v", here.JSON, len(here.Conflicts), recovering.Clock(), there.JSON, len(there.Conflicts), peer.Clock())
 	}
+}
+
+// The fitter's patch is lost for good, so the peer never learns that it had replaced the brake. The copy must not say so either.
+func TestARecoveredPatchShowsAsItsOriginalThoughAnotherMembersPatchIsLost(t *testing.T) {
+	t.Run("it repeats the fitter's cut", func(t *testing.T) {
+		recoverWithoutTheFittersPatch(t, `{"brake":{"right":"new"},"status":"fit"}`)
+	})
+	t.Run("it has too many fields to repeat that", func(t *testing.T) {
+		text := `{"brake":{"right":"new"},"status":"fit"`
+		for i := range 100 {
+			text += fmt.Sprintf(`,"bolt %d":"tight"`, i)
+		}
+		recoverWithoutTheFittersPatch(t, text+"}")
+	})
 }

@@ -1,3 +1,5 @@
+//go:build unported
+
 package schedule_test
 
 import (
@@ -99,14 +101,16 @@ type mix struct {
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
-func (x *mix) has(f family) bool   { return x.families&f != 0 }
+func (x *mix) has(f family) bool { return x.families&f != 0 }
+
 func (x *mix) anyone() *sim.Member { return pick(x.Rand, x.Members...) }
-func (x *mix) keep() int           { return pick(x.Rand, 0, 50, 100) }
+
+func (x *mix) keep() int { return pick(x.Rand, 0, 50, 100) }
 
 func (x *mix) config() sim.Config {
 	config := sim.Config{
 		Members: 3 + x.IntN(3), Retention: pick(x.Rand, 8*time.Second, 15*time.Second, 168*time.Hour),
-		LogLimit: pick[int64](x.Rand, wal.LimitMin, 64<<10, 64<<20), Memory: 1 << 20, SpareUnsent: x.IntN(2) == 0,
+		LogLimit: pick[int64](x.Rand, wal.LimitMin, 64<<10, 64<<20), Memory: 1 << 20,
 		ScrubInterval: pick(x.Rand, 3*time.Second, time.Hour), RepairRate: pick[int64](x.Rand, 64<<10, 0),
 	}
 	if x.has(aging) {
@@ -396,7 +400,8 @@ func (x *mix) send(m *sim.Member, ops ...replica.Op) (results []replica.Result, 
 // recent returns one of the last n views.
 func (x *mix) recent(views []view, n int) view { return pick(x.Rand, views[max(0, len(views)-n):]...) }
 
-func mixedKey(i int) string      { return fmt.Sprintf("k%03d", i) }
+func mixedKey(i int) string { return fmt.Sprintf("k%03d", i) }
+
 func mixedDocument(i int) string { return fmt.Sprintf("d%02d", i) }
 
 func (x *mix) patch(m *sim.Member) {
