@@ -24,7 +24,7 @@ func TestCloseEndsEveryReadThoughOneHadTimedOut(t *testing.T) {
 				e.uplink.serving.Store(new(t.Context()))
 				socket, silent := net.Pipe()
 				defer silent.Close()
-				w := e.newWire(halfCloser{socket}, nil)
+				w := e.newWire(halfCloser{socket})
 				w.secure(2)
 				if _, err := w.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 					t.Fatalf("the first read ended with %v", err)
