@@ -105,9 +105,9 @@ func (d *Damage) tend() {
 		if d.foundBy.Load() == nil {
 			d.foundBy.Store(new(r.Clock()))
 		}
-		err := errors.Join(d.recheck(), d.reread(), d.mendTables())
+		err := errors.Join(d.recheck(), d.mendTables())
 		var again <-chan time.Time
-		if err != nil || len(d.Ranges()) > 0 {
+		if err != nil {
 			again = time.After(r.opts.Round)
 		}
 		select {
@@ -134,20 +134,7 @@ func (d *Damage) recheck() error {
 	return err
 }
 
-// reread ends the holes whose blocks can be read after all. The conflicts among their records were passed over meanwhile.
-func (d *Damage) reread() error {
-	r := d.r
-	ctx, cancel := context.WithTimeout(r.ctx, r.opts.Round) // it may wait for a compaction, and the other repairs must not
-	defer cancel()
-	ended, err := r.store.Reread(ctx)
-	if ended {
-		r.membership.rosterEdits.Add(1)
-		err = errors.Join(err, d.requeue())
-		d.requeued()
-		d.changed.Send()
-	}
-	return err
-}
+
 
 // mendTables repairs the tables that are kept twice, and the trimming queue.
 func (d *Damage) mendTables() error {

@@ -152,7 +152,6 @@ func (rc *recovery) rebuildOrigins() error {
 		return blameStore(err)
 	}
 	b := rebuilding{r, causal.Cover{Clock: r.history.Clock.Clone(), Retired: entries}, entries, lost, newLoggedEdits()}
-	store.StopRereading(r.store)                            // a block that came back could have dots that are not covered
 	for _, d := range r.opts.Quarantine.PutBack.Entries() { // or they would be put back again
 		b.delivered(d)
 	}

@@ -51,8 +51,9 @@ type compactor struct {
 	tree *Tree
 	// compacting is held to take virtual tables away or change partitions' bounds.
 	compacting signal.Mutex
-	// replacing is held to install a compaction's tables, and to note new damage in those that they replace. So such a block
-	// is lost either before that, which drops the compaction, or once its table is gone. It is taken after the tree's installing.
+	// replacing is held to install a compaction's tables, and to note new damage in those that they replace.
+	// So such a block is lost either before that, which drops the compaction, or once its table is gone.
+	// It is taken after the tree's installing.
 	replacing signal.Mutex
 	replaced  []virtualTable // by that install; it needs the tree's mu
 	intake    intake
@@ -81,29 +82,14 @@ func (c *compactor) excess(v *version, percent int64) int64 {
 // A job is a compaction that is due.
 type job struct {
 	*partition
-	first int           // of the virtual tables to merge
-	lasts time.Duration // if there is no hurry
-	asked bool          // for, whether or not its partition is spared
-	alone bool          // the first is only written again, in its place
+	first    int           // of the virtual tables to merge
+	lasts    time.Duration // if there is no hurry
+	metadata []byte        // of the version that the partition is from
 }
 
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
 func (c *compactor) pick(v *version) job {
 	share := func(p *partition) float64 { return float64(p.l0Bytes) / float64(p.baseBytes+1) }
-	var candidates []*partition
-	for i := range v.partitions {
-		p := &v.partitions[i]
-		if layer := c.sparedLayer(p); layer == 0 {
-			candidates = append(candidates, p)
-		} else if i := c.toRenew(p); i >= 0 {
-			return job{partition: p, first: i, asked: true, alone: true}
-		} else if top := p.topJob(layer, c.tree.opts.MemtableBytes); top.partition != nil {
-			return top
-		}
-	}
-	if len(candidates) == 0 {
-		return job{}
-	}
 	c.tree.mu.Lock()
 	defer c.tree.mu.Unlock()
 	in, large := &c.intake, v.baseBytes >= largeMemtables*c.tree.opts.MemtableBytes
@@ -113,14 +99,15 @@ func (c *compactor) pick(v *version) job {
 		}
 		return job{partition: p, lasts: time.Duration(float64(in.took) * v.flushesFor(p) * pace)}
 	}
-	fullest := candidates[0]
-	for _, p := range candidates {
+	fullest := &v.partitions[0]
+	for i := range v.partitions {
+		p := &v.partitions[i]
 		switch {
 		case len(p.tables) > depthMax && len(p.tables) == v.depth:
 			return paced(p, p.newestTier(), urgentPace)
 		case v.depth <= depthMax && p.churns() && !p.isBulkOf(v):
 			return paced(p, 0, urgentPace)
-		case c.worn(p) || c.mostlyExpired(p): // nothing may ever be written there again
+		case c.worn(v, p) || c.mostlyExpired(p): // nothing may ever be written there again
 			return paced(p, 0, urgentPace)
 		case share(p) > share(fullest):
 			fullest = p
@@ -129,8 +116,6 @@ func (c *compactor) pick(v *version) job {
 	gathers := fullest.baseBytes * gatherPercent / 100
 	in.credit = min(in.credit, gathers/4+in.bytes) // saved up, it would come out as a burst
 	switch deepest, pace := v.paceForDepth(); {
-	case len(candidates) < len(v.partitions) && fullest.l0Bytes == 0: // all that is due is spared
-		return job{}
 	case c.excess(v, l0Percent) > 0:
 		if fullest.isBulkOf(v) {
 			c.fellDue.Store(true)
@@ -221,12 +206,13 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 	var due job
 	if !reshaped {
 		due = c.pick(v)
+		due.metadata = v.metadata
 	}
 	v.release() // only a compaction takes virtual tables away
 	switch {
 	case reshaped:
 		return true, c.tree.install(change{partitions: func(current []partition) []partition { return c.reshape(current, bytesMax) }})
-	case due.partition != nil && (due.asked || !c.spares(due.partition)):
+	case due.partition != nil:
 		return true, c.compact(c.tree.ctx, due, bytesMax)
 	}
 	return false, nil
@@ -245,7 +231,9 @@ func (t *Tree) Compact(ctx context.Context) error {
 		v.release()
 		var err error
 		if len(p.tables) > 0 {
-			_, err = retried(func() (bool, error) { return true, t.compactor.compact(ctx, job{partition: p, asked: true}, bytesMax) })
+			_, err = retried(func() (bool, error) {
+				return true, t.compactor.compact(ctx, job{partition: p, metadata: v.metadata}, bytesMax)
+			})
 		}
 		if t.compactor.compacting.Unlock(); err != nil {
 			return err
@@ -258,74 +246,75 @@ func (t *Tree) Compact(ctx context.Context) error {
 // compact needs c.compacting.
 func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
-	if j.alone {
-		return c.renew(ctx, p, first)
-	}
 	out := &output{tree: c.tree, ctx: ctx, style: l0Style, rest: c.compactionRest(p.tables[first:], j.lasts)}
-	out.operator, out.seqNum, out.merged = c.tree.opts.operatorUnder(c.tree.Metadata()), newestSeqNum(p.tables[first:]), true
-	out.plain = !slices.ContainsFunc(p.tables[first:], func(table virtualTable) bool { return !table.file.plain })
-	for _, table := range p.tables[first:] {
-		if first > 0 { // or nothing is left under it
-			out.mended = union(out.mended, table.file.mended...)
-		}
-	}
+	out.foldUnder(j.metadata)
+	out.seqNum, out.bottom = newestSeqNum(p.tables[first:]), first == 0
 	if first == 0 {
 		out.style, out.bytesMax = BaseStyle, max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))
-	} else {
-		out.spans = out.seqNum - seqNumUnder(p.tables[first:])
 	}
-	known := c.tree.Holes()
-	m := &merge{tree: c.tree, lost: c.known().lost}
-	err := c.writeMerged(m, p.tables[first:], first == 0, out)
-	if err != nil || c.overtaken(j, known) {
+	c.tree.mu.RLock()
+	m := c.tree.newMerge()
+	c.tree.mu.RUnlock()
+	began := m
+	if err := c.writeMerged(&m, p.tables[first:], first == 0, out); err != nil {
 		out.discard()
 		return err
 	}
-	return c.replace(p, first, len(p.tables), out, nil, func() bool { return m.hasRead(c.known().lost, p.tables[first:]) })
-}
-
-// renew writes one virtual table again, and leaves the others as they are. Its lost blocks stay in their place, as parts of the old table.
-// It needs c.compacting.
-func (c *compactor) renew(ctx context.Context, p *partition, i int) error {
-	tables, f := p.tables[i:i+1], p.tables[i].file
-	out := &output{tree: c.tree, ctx: ctx, style: BaseStyle, rest: c.compactionRest(tables, 0), operator: c.tree.opts.operatorUnder(c.tree.Metadata())}
-	if out.seqNum, out.merged, out.spans, out.plain, out.mended = f.seqNum, f.merged, f.spans, f.plain, f.mended; f.Filtered() {
-		out.style = l0Style
-	}
-	known := c.known()
-	if err := c.writeMerged(&merge{tree: c.tree, lost: known.lost}, tables, false, out); err != nil {
-		out.discard()
-		return err
-	}
-	return c.replace(p, i, i+1, out, tables[0].less(known.readable(tables[0])), func() bool {
-		return !slices.Equal(c.known().lost[f.id], known.lost[f.id]) // a block must be in just one of the two
-	})
-}
-
-// replace installs an output, and some virtual tables that are kept, in the place of those of p's from one up to another.
-// It drops the output instead, if damage has outdated that.
-func (c *compactor) replace(p *partition, first, end int, out *output, kept []virtualTable, outdated func() bool) error {
 	c.tree.installing.Lock()
 	defer c.tree.installing.Unlock()
 	c.replacing.Lock()
 	defer c.replacing.Unlock()
-	c.setReplaced(p.tables[first:end])
-	defer c.setReplaced(nil)
-	if outdated() {
+	if !c.beginReplacing(p.tables[first:], &began, m.unread) {
 		out.discard()
+		c.tree.toCompact.Send()
 		return nil
 	}
-	return installLocked(c.tree, change{partitions: func(current []partition) []partition {
+	defer c.endReplacing()
+	return c.tree.installLocked(change{partitions: func(current []partition) []partition {
 		now := &current[slices.IndexFunc(current, func(q partition) bool { return bytes.Equal(q.from, p.from) })]
-		*now = partition{span: p.span}.with(slices.Concat(p.tables[:first], out.tables, kept, now.tables[end:])...)
+		*now = partition{span: p.span}.with(slices.Concat(p.tables[:first], out.tables, now.tables[len(p.tables):])...)
 		return current
 	}})
 }
 
-func (c *compactor) setReplaced(tables []virtualTable) {
+// beginReplacing reports whether a merge of some tables may take their place. It may not if it could bring back
+// entries that a repair has not seen, or has deleted:
+//   - a block of theirs has been lost since it began, and it has read that block; or
+//   - keys have been cut from them, which were in no hole when it began.
+//
+// From then until endReplacing, no more of their blocks are lost.
+func (c *compactor) beginReplacing(tables []virtualTable, began *merge, unread []unreadBlock) bool {
 	c.tree.mu.Lock()
 	defer c.tree.mu.Unlock()
+	for _, table := range tables {
+		id := table.file.id
+		for _, offset := range c.tree.damage.lost[id][len(began.lost[id]):] {
+			if offset != summaryOffset && !slices.Contains(unread, unreadBlock{id, offset, string(table.to)}) {
+				return false
+			}
+		}
+		skipped := append(cutFrom(id, began.cuts), began.holes.spans()...)
+		for _, s := range cutFrom(id, c.tree.current.cuts) {
+			if table.overlaps(s) && len(s.without(skipped)) > 0 {
+				return false
+			}
+		}
+	}
 	c.replaced = tables
+	return true
+}
+
+func (c *compactor) endReplacing() {
+	c.tree.mu.Lock()
+	defer c.tree.mu.Unlock()
+	c.replaced = nil
+}
+
+// worn reports whether p has a damaged table, or keys that are cut and no more to come. It needs mu.
+func (c *compactor) worn(v *version, p *partition) bool {
+	known := c.tree.damage
+	return slices.ContainsFunc(v.cuts, p.isCutBy) && len(known.holes.overlapping(p.span)) == 0 ||
+		slices.ContainsFunc(p.tables, func(table virtualTable) bool { return len(known.lost[table.file.id]) > 0 })
 }
 
 // replaces reports whether a compaction is being installed in the place of some of a table. It needs mu.
@@ -333,20 +322,9 @@ func (c *compactor) replaces(f *file) bool {
 	return slices.ContainsFunc(c.replaced, func(table virtualTable) bool { return table.file == f })
 }
 
-// overtaken reports whether a job must be dropped for the sake of a hole, which it may just have found. It began with some that were known.
-func (c *compactor) overtaken(j job, known []Hole) bool {
-	switch layer := c.sparedLayer(j.partition); {
-	case layer == 0:
-		return false
-	case j.first > 0:
-		return !j.above(j.first, layer)
-	}
-	return !j.asked || c.awaitsSurvey(j.partition) || j.awaitsBlock(c.tree.Holes()) && !j.awaitsBlock(known)
-}
-
 func (c *compactor) writeMerged(m *merge, tables []virtualTable, alone bool, out *output) (err error) {
 	for m.start(nil, nil, tables); m.next(nil); {
-		if alone && c.tree.opts.Expired != nil && c.tree.opts.Expired(m.key) {
+		if m.hasLeft() || alone && c.tree.opts.Expired != nil && c.tree.opts.Expired(m.key) {
 			err = out.pace(m, nil)
 		} else {
 			err = c.tree.writeFolded(m, false, alone, out)

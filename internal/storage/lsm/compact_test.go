@@ -29,12 +29,14 @@ var faults = map[string]func(*marginal, *file){
 var moments = map[string]string{"during the merge": disk.TableSuffix, "during the install": manifestNames[0]}
 
 // amidACompaction runs a story for each fault and moment. The compaction stays there until the story has ended, or waits for it.
-func amidACompaction(t *testing.T, story func(m *marginal, fault func())) {
+func amidACompaction(t *testing.T, local bool, story func(m *marginal, fault func())) {
 	for how, fault := range faults {
 		for when, synced := range moments {
 			t.Run(how+" "+when, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					m := newMarginal(t, 1)
+					m.local = local
+					m.restart()
 					f := m.fill()
 					m.pause.Store(new(func(op errorfs.Op) {
 						if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.Contains(op.Path, synced) {
@@ -69,17 +71,17 @@ func (m *marginal) removals(end int) (entries []sstable.Entry, err error) {
 
 // doubtAll makes a hole of the caller's over the keys that fill has changed.
 func (m *marginal) doubtAll() {
-	m.AddHole(Hole{From: key(0), To: key(900), Note: []byte("doubted")}, nil)
+	m.AddHole(Range{key(0), key(900)}, nil)
 }
 
 func TestAMendIsNotUndoneByACompactionThatReadABlockBeforeItWasLost(t *testing.T) {
-	amidACompaction(t, func(m *marginal, fault func()) {
+	amidACompaction(t, true, func(m *marginal, fault func()) {
 		m.doubtAll()
 		fault()
 		for known := m.Holes(); len(known) > 0; known = m.Holes() {
 			entries, err := m.removals(900)
 			if err == nil {
-				_, err = m.Mend(key(0), key(900), entries, known)
+				err = m.Mend(Range{key(0), key(900)}, entries, known)
 			}
 			if !errors.Is(err, ErrMoreDamage) {
 				must(m.t, err)
@@ -90,7 +92,7 @@ func TestAMendIsNotUndoneByACompactionThatReadABlockBeforeItWasLost(t *testing.T
 }
 
 func TestDamageThatAScrubHasMetIsAHoleOrGone(t *testing.T) {
-	amidACompaction(t, func(m *marginal, fault func()) {
+	amidACompaction(t, false, func(m *marginal, fault func()) {
 		fault()
 		_, err := m.Scrub(&Scrub{LastTable: m.lastID.Load()}, 1<<30)
 		must(m.t, err)
@@ -115,25 +117,6 @@ func TestALenientWalkFailsAtABlockThatHasBeenCompactedAway(t *testing.T) {
 			t.Errorf("it has ended with %v, and the holes are %v", err, m.Holes())
 		}
 		m.wantAllBack()
-	})
-}
-
-func TestAMendIsRefusedIfABlockThatItsWalkCouldNotReadHasComeBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := newMarginal(t, 1)
-		f := m.fill()
-		m.doubtAll()
-		known := m.Holes()
-		m.failBlock(f, 0)
-		entries, err := m.removals(900)
-		must(t, err)
-		m.fail(nil)
-		if ended, err := m.Reread(t.Context()); !ended || err != nil {
-			t.Fatalf("the block has not come back: %v", err)
-		}
-		if _, err := m.Mend(key(0), key(900), entries, known); !errors.Is(err, ErrMoreDamage) {
-			t.Errorf("a Mend that lacks its keys has ended with %v", err)
-		}
 	})
 }
 

@@ -53,9 +53,14 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	}
 	view, v, known := t.frozen[0].view(&t.mu), t.use(), t.damage
 	t.mu.Unlock()
-	out := &output{tree: t, ctx: t.ctx, style: l0Style, rest: t.flushRest(view.memtable), plain: true, mended: view.memtable.mended}
-	out.operator, out.seqNum = t.opts.operatorUnder(view.memtable.metadata), t.opts.seqNum(view.memtable.metadata)
-	err = t.writeMemtable(view, v, known, out)
+	out := &output{tree: t, ctx: t.ctx, style: l0Style, rest: t.flushRest(view.memtable)}
+	out.foldUnder(view.memtable.metadata)
+	out.seqNum = t.opts.seqNum(view.memtable.metadata)
+	flush := &flushResult{missed: map[int]bool{}}
+	for _, h := range known.holes {
+		flush.missed[h.serial] = true
+	}
+	err = t.writeMemtable(view, v, known, out, flush.missed)
 	if v.release(); err == nil && t.opts.BeforeFlushed != nil {
 		err = t.opts.BeforeFlushed()
 	}
@@ -64,10 +69,18 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 		return false, err
 	}
 	t.compactor.tookIn(out.tables, view.memtable.filledIn)
-	return true, t.install(change{partitions: over(out.tables), metadata: view.memtable.metadata, flushed: true})
+	flush.tables = out.tables
+	return true, t.install(change{partitions: over(out.tables), metadata: view.memtable.metadata, flush: flush})
 }
 
-func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *output) error {
+// A flushResult is what the asides of holes need to know of a flush.
+type flushResult struct {
+	tables []virtualTable
+	missed map[int]bool // the serials of the holes in which it is known to have no entry
+}
+
+// writeMemtable deletes from missed each hole in which it writes an entry.
+func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *output, missed map[int]bool) error {
 	var m merge
 	var cursor sstable.Cursor
 	holes := known.asOf(0) // one that has been mended is still in the older tables, and a crash may leave it so
@@ -75,7 +88,11 @@ func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *
 	for _, p := range older.partitions {
 		for m.next(p.to) {
 			own := len(m.stack.values)
-			sound := len(holes) == 0 || firstHole(holes, only(m.key)) == nil // or it must stay a change
+			hole := holes.holding(m.key)
+			sound := hole == nil // or it must stay a change
+			if !sound {
+				delete(missed, hole.serial)
+			}
 			hot := sound && (own >= hotEntries || m.stack.summarized) && !t.opts.Long.tooLong(&m.stack)
 			if whole := m.stack.whole; hot {
 				// A long value is not worth rewriting at every flush.

@@ -2,14 +2,10 @@ package lsm
 
 import (
 	"bytes"
-	"context"
 	"errors"
-	"fmt"
 	"io"
 	"runtime"
 	"slices"
-	"strconv"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -89,18 +85,37 @@ func (s *subject) scrub() {
 	must(s.t, err)
 }
 
+// mend ends every hole, with what its keys should hold.
 func (s *subject) mend() {
 	for known := s.Holes(); len(known) > 0; known = s.Holes() {
-		var entries []sstable.Entry
-		for n := range damagedKeys {
-			if known[0].span().holds(key(n)) {
-				entries = append(entries, sstable.Entry{Key: key(n), Value: []byte(s.want[string(key(n))]), Whole: true})
-			}
-		}
-		if _, err := s.Mend(known[0].From, known[0].To, entries, known); !errors.Is(err, ErrMoreDamage) {
-			must(s.t, err)
+		s.mendRange(known[0].Range)
+	}
+}
+
+// mendRange ends the holes in a range, which is all in holes if it has left the tree.
+func (s *subject) mendRange(keys Range) {
+	known, left := s.Holes(), s.opts.replicated(keys.From)
+	var entries []sstable.Entry
+	for n := range damagedKeys {
+		if value := s.want[string(key(n))]; keys.span().holds(key(n)) && (value != "" || !left) {
+			entries = append(entries, sstable.Entry{Key: key(n), Value: []byte(value), Whole: true})
 		}
 	}
+	if left {
+		s.replace(keys, entries)
+	} else if err := s.Mend(keys, entries, known); !errors.Is(err, ErrMoreDamage) {
+		must(s.t, err)
+	}
+}
+
+func (s *subject) replace(keys Range, entries []sstable.Entry) {
+	must(s.t, disk.MakeDir(s.opts.FS, "/draft"))
+	draft := s.NewDraft("/draft")
+	must(s.t, errors.Join(draft.Apply(entries), draft.Spill()))
+	s.flush()
+	must(s.t, s.Replace([]Range{keys}, draft.Paths(), s.metadata()))
+	draft.Close()
+	must(s.t, disk.RemoveAll(s.opts.FS, "/draft"))
 }
 
 func TestDamageCostsItsKeysThroughFlushesCompactionsAndCrashes(t *testing.T) {
@@ -127,7 +142,7 @@ func TestDamageCostsItsKeysThroughFlushesCompactionsAndCrashes(t *testing.T) {
 			}
 			refused += s.wantRightOrRefused()
 			s.scrub()
-			s.mend() // which the crash undoes
+			s.mend() // of which the crash undoes some
 			reopen(func() {})
 			s.wantRightOrRefused()
 			s.scrub()
@@ -209,7 +224,7 @@ func TestAValueThatWillNotFoldCostsOnlyItsKey(t *testing.T) {
 }
 
 // A table whose end is damaged stops every checkpoint until it is rewritten.
-func TestAPartitionThatIsSparedHoldsUpNoOthersCompaction(t *testing.T) {
+func TestAHoleHoldsUpNoCompaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := disktest.New()
 		opts := options(files)
@@ -241,208 +256,6 @@ func TestAPartitionThatIsSparedHoldsUpNoOthersCompaction(t *testing.T) {
 	})
 }
 
-// A whole entry above a hole says that the key owes nothing to what was lost, and a backdated repair believes it.
-func TestAFlushFromBeforeAMendLeavesTheChangesToItsKeysAsChanges(t *testing.T) {
-	files, release := disktest.New(), make(chan struct{})
-	opts := options(files)
-	opts.SeqNum = func(metadata []byte) uint64 { return uint64(len(metadata)) }
-	opts.BeforeCompaction = func(context.Context) { <-release }
-	s := newSubject(t, opts, 1)
-	for n := range 900 {
-		s.Apply([]sstable.Entry{{Key: key(n), Value: []byte("the first value;")}})
-	}
-	must(t, s.Await(t.Context(), s.Freeze([]byte("."))))
-	f, err := files.OpenReadWrite(s.tables()[0])
-	must(t, err)
-	_, err = f.WriteAt([]byte("spoilt"), 100)
-	must(t, errors.Join(err, f.Close()))
-	s.scrub()
-
-	s.installing.Lock() // one flush is slow, and the next waits for it
-	s.Freeze([]byte(".."))
-	for range hotEntries {
-		s.Apply([]sstable.Entry{{Key: key(0), Value: []byte("a change;")}})
-	}
-	waiting := s.Freeze([]byte("..."))
-	s.mend()
-	s.installing.Unlock()
-	must(t, s.Await(t.Context(), waiting))
-	opts.FS, opts.ReadOnly = files.Crash(0, 1), true
-	close(release)
-
-	s.open(opts)
-	w := s.Walk()
-	defer w.Close()
-	doubt, layered := Doubt(w.Holes(), key(0), key(1))
-	if w.Above(doubt); !layered || len(w.Holes()) != 1 || !w.Seek(key(0), key(1)) || w.Whole() {
-		t.Errorf("above the holes %v, the key is %q, and whole: %v", w.Holes(), w.Value(), w.Whole())
-	}
-}
-
-// A block comes back only for the keys that have not been mended, and one that a compaction has left out is in no table.
-func TestABlockThatCanBeReadAgainEndsItsHoleOnlyIfNothingHasTakenItsPlace(t *testing.T) {
-	for name, story := range map[string]struct {
-		meanwhile func(*subject, Hole)
-		ends      bool
-	}{
-		"a flush":      {func(s *subject, _ Hole) { s.edit(300, 900); s.flush() }, true},
-		"a compaction": {func(s *subject, _ Hole) { must(s.t, s.Compact(context.Background())) }, false},
-		"a mend of one key": {func(s *subject, h Hole) {
-			s.want[string(key(0))] = "mended"
-			_, err := s.Mend(key(0), key(1), []sstable.Entry{{Key: key(0), Value: []byte("mended"), Whole: true}}, s.Holes())
-			must(s.t, err)
-		}, true},
-		"a mend that leaves some keys no value": {func(s *subject, _ Hole) { s.mendAway(5, 25) }, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			files := disktest.New()
-			s := newSubject(t, options(files), 1)
-			for n := range 900 {
-				s.Apply([]sstable.Entry{s.entry(n)})
-			}
-			s.flush()
-			must(t, s.Compact(t.Context()))
-			first := s.tables()[0]
-			files.Before(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == first {
-					return syscall.EIO
-				}
-				return nil
-			})
-			s.scrub()
-			files.Before(nil)
-			known := s.Holes()
-			story.meanwhile(s, known[0])
-			if ended, err := s.Reread(t.Context()); err != nil || ended != story.ends || (s.wantRightOrRefused() == 0) != story.ends {
-				t.Fatalf("Reread gave %v (%v), and left %v", ended, err, s.Holes())
-			}
-			if _, err := s.Mend(known[0].From, known[0].To, nil, known); story.ends && !errors.Is(err, ErrMoreDamage) {
-				t.Errorf("a Mend that was worked out without the block gave %v", err)
-			}
-		})
-	}
-}
-
-func TestABlockKeepsItsPlaceInBoundedSpaceHoweverMuchIsWrittenOverIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		files := disktest.New()
-		opts := options(files)
-		opts.SeqNum = func(metadata []byte) uint64 { n, _ := strconv.Atoi(string(metadata)); return uint64(n) }
-		s := newSubject(t, opts, 1)
-		rewrite := func() {
-			for n := range 900 {
-				s.want[string(key(n))] = fmt.Sprintf("%x%x;", s.random.Uint64(), s.random.Uint64())
-				s.Apply([]sstable.Entry{{Key: key(n), Value: []byte(s.want[string(key(n))]), Whole: true}})
-			}
-			s.flush()
-			time.Sleep(time.Minute) // for any compaction
-		}
-		rewrite()
-		must(t, s.Compact(t.Context()))
-		first := s.tables()[0]
-		files.Before(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == first {
-				return syscall.EIO
-			}
-			return nil
-		})
-		s.scrub()
-		for range 40 {
-			if rewrite(); len(s.tables()) > 20 {
-				t.Fatalf("it has %d tables", len(s.tables()))
-			}
-		}
-		files.Before(nil)
-		if ended, err := s.Reread(t.Context()); err != nil || !ended || s.wantRightOrRefused() > 0 {
-			t.Fatalf("Reread gave %v (%v), and left %v", ended, err, s.Holes())
-		}
-	})
-}
-
-// The flushes are too small to be merged for their size.
-func TestTheTablesOverAHoleAreKeptApartFromItHoweverManyTheyAre(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		files := disktest.New()
-		opts := options(files)
-		opts.MemtableBytes = 1 << 20
-		opts.SeqNum = func(metadata []byte) uint64 { n, _ := strconv.Atoi(string(metadata)); return uint64(n) }
-		s := newSubject(t, opts, 1)
-		flush := func() {
-			s.Apply([]sstable.Entry{{Key: key(1), Value: []byte("x")}})
-			s.flush()
-			time.Sleep(time.Minute) // for any compaction
-		}
-		flush()
-		hole := s.AddHole(Hole{From: key(0), To: key(2), Layer: uint64(noted(s.Tree)) + 1}, nil)
-		for range 2 * sparedDepthMax {
-			flush()
-		}
-		w := s.Walk()
-		defer w.Close()
-		if w.FoldedAcross(hole.From, hole.To, hole.Layer-1) {
-			t.Error("they have been folded into it")
-		}
-	})
-}
-
-// A table whose end is damaged, or that has lost its name, must be rewritten before a restart loses all of it.
-func TestABlockKeepsItsPlaceThoughAnotherTableCouldNotBeOpenedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		files := disktest.New()
-		opts := options(files)
-		opts.MemtableBytes = 1 << 20 // so that only damage brings a compaction
-		opts.SeqNum = func(metadata []byte) uint64 { n, _ := strconv.Atoi(string(metadata)); return uint64(n) }
-		s := newSubject(t, opts, 1)
-		for range 2 {
-			for n := range 900 {
-				s.Apply([]sstable.Entry{s.entry(n)})
-			}
-			s.flush()
-		}
-		synctest.Wait() // or a compaction could be choosing among the tables from before the last flush
-		older, awaited := s.tables()[0], s.tables()[1]
-		files.Before(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == awaited {
-				return syscall.EIO
-			}
-			return nil
-		})
-		s.scrub()
-		must(t, files.Remove(older)) // it is still open
-		s.scrub()
-		time.Sleep(time.Minute) // for any compaction
-		files.Before(nil)
-		if ended, err := s.Reread(t.Context()); err != nil || !ended || s.wantRightOrRefused() > 0 {
-			t.Fatalf("the block has lost its place: Reread gave %v (%v), and left %v", ended, err, s.Holes())
-		}
-	})
-}
-
-func TestAHoleThatAwaitsABlockCanBeMendedThoughItsTableIsThenLost(t *testing.T) {
-	files := disktest.New()
-	s := newSubject(t, options(files), 1)
-	s.edit(300, 900)
-	s.flush()
-	first := s.tables()[0]
-	files.Before(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == first {
-			return syscall.EIO
-		}
-		return nil
-	})
-	s.scrub()
-	files.Before(nil)
-	s.edit(1, 1)
-	s.flush()
-	s.Close()
-	must(t, files.Remove(first))
-	s.open(options(files))
-	known := s.Holes()
-	if _, err := s.Mend(known[0].From, known[0].To, nil, known); known[0].Awaits == nil || err != nil {
-		t.Errorf("mending %v gave %v", known[0], err)
-	}
-}
-
 func TestOneCorruptInodeCostsItsTableAndNotEveryStart(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reports one in this way")
@@ -465,84 +278,5 @@ func TestOneCorruptInodeCostsItsTableAndNotEveryStart(t *testing.T) {
 	})
 	if s.open(options(files)); s.wantRightOrRefused() == 0 {
 		t.Error("no key is refused")
-	}
-}
-
-// Whatever happens while some tables cannot be opened, each key is right or refused, and they come back unless they have been replaced.
-func TestTablesThatCanBeOpenedAgainTakeTheirOldPlaces(t *testing.T) {
-	regained := 0
-	for seed := range uint64(12) {
-		files := disktest.New()
-		s := newSubject(t, options(files), seed)
-		var unreadable atomic.Pointer[[]string]
-		unreadable.Store(new([]string))
-		reopen := func() {
-			s.Close()
-			files = files.Crash(0, seed)
-			files.Before(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileReadAt && op.Offset > 0 && slices.Contains(*unreadable.Load(), op.Path) {
-					return syscall.EIO
-				}
-				return nil
-			})
-			s.open(options(files))
-		}
-		for range 30 {
-			switch s.random.IntN(7) {
-			case 0, 1:
-				s.edit(300, damagedKeys)
-				s.flush()
-			case 2:
-				if tables := s.tables(); len(tables) > 0 {
-					unreadable.Store(new(append(slices.Clip(*unreadable.Load()), tables[s.random.IntN(len(tables))])))
-				}
-				reopen()
-			case 3:
-				if unreadable.Store(new([]string)); s.random.IntN(2) == 0 {
-					reopen()
-				}
-			case 4:
-				s.mendSome()
-				s.flush()
-			case 5:
-				if s.random.IntN(4) == 0 {
-					must(t, s.Compact(t.Context()))
-				}
-			}
-			ended, err := s.Reread(t.Context())
-			if must(t, err); ended {
-				regained++
-			}
-			s.wantRightOrRefused()
-		}
-	}
-	if regained < 5 {
-		t.Errorf("only %d tables came back", regained)
-	}
-}
-
-func (s *subject) mendSome() {
-	first := s.random.IntN(damagedKeys - 50)
-	s.mendAway(first, first+50)
-}
-
-// mendAway deletes some keys, if any lies in a hole. As a repair does, it writes only those that it can see.
-func (s *subject) mendAway(first, end int) {
-	known := s.Holes()
-	if firstHole(known, span{key(first), key(end)}) == nil {
-		return
-	}
-	var entries []sstable.Entry
-	w := s.Walk()
-	w.Lenient = true
-	for w.Seek(key(first), key(end)); w.Valid(); w.Next() {
-		entries = append(entries, sstable.Entry{Key: bytes.Clone(w.Key()), Whole: true})
-	}
-	must(s.t, w.Close())
-	if _, err := s.Mend(key(first), key(end), entries, known); !errors.Is(err, ErrMoreDamage) {
-		must(s.t, err)
-		for n := first; n < end; n++ {
-			delete(s.want, string(key(n)))
-		}
 	}
 }

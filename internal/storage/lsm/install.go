@@ -3,7 +3,9 @@ package lsm
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/storage/disk"
@@ -14,10 +16,11 @@ import (
 type change struct {
 	partitions func(current []partition) []partition // is given a copy
 	metadata   []byte                                // nil keeps the current one
-	holes      []Hole                                // that come with it
-	revise     func(Hole) Hole                       // if not nil, gives the others new notes
 	durable    func()                                // if not nil, is called before readers see it
-	flushed    bool                                  // the oldest frozen memtable is in the new version
+	flush      *flushResult                          // of the oldest frozen memtable, if that is in the new version
+	ingested   bool                                  // it changes keys by no flush
+	replaced   []span                                // are cut from the tables up to lastTable, and their holes end
+	lastTable  uint64
 }
 
 // install makes a change durable, and then shows it to readers. After an error
@@ -25,22 +28,25 @@ type change struct {
 func (t *Tree) install(c change) error {
 	t.installing.Lock()
 	defer t.installing.Unlock()
-	return installLocked(t, c)
+	return t.installLocked(c)
 }
 
 // installLocked is install for a caller that holds installing.
-func installLocked(t *Tree, c change) error {
+func (t *Tree) installLocked(c change) error {
 	old := t.current
-	partitions := c.partitions(slices.Clone(old.partitions))
-	next := t.newVersion(partitions, historyAfter(t, old.flushHistory, c.metadata, partitions))
+	cuts := slices.Clip(old.cuts)
+	for _, s := range c.replaced {
+		cuts = append(cuts, cut{s.exported(), c.lastTable})
+	}
+	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), cuts, old.after(c.metadata, &t.opts))
 	t.mu.RLock()
 	known, flushed := t.damage, t.flushed
-	if t.mu.RUnlock(); c.flushed {
+	if t.mu.RUnlock(); c.flush != nil {
 		flushed++
 	}
 	err := context.Cause(t.ctx)
 	if next.sequence = old.sequence + 1; err == nil {
-		err = next.manifest(known.revised(c.revise), flushed, c.holes).save(t.opts.FS, t.opts.Dir)
+		err = next.manifest(known.after(c, old, next, flushed), flushed).save(t.opts.FS, t.opts.Dir)
 	}
 	if err != nil {
 		next.release()
@@ -51,18 +57,18 @@ func installLocked(t *Tree, c change) error {
 	}
 	t.mu.Lock()
 	t.epoch++
-	if t.current = next; c.flushed {
-		t.frozen, t.flushed = slices.Delete(t.frozen, 0, 1), t.flushed+1
+	if t.current = next; c.flush != nil {
+		t.frozen, t.flushed = slices.Delete(t.frozen, 0, 1), flushed
 	}
-	t.damage = t.damage.revised(c.revise)
-	unused := t.settleDamage(c.holes)
-	for id := range old.files {
-		if _, kept := t.damage.lost[id]; next.files[id] == nil && !kept && !slices.Contains(unused, id) {
-			unused = append(unused, id)
-		}
-	}
+	before := t.damage // more may have been found meanwhile
+	t.damage = before.after(c, old, next, flushed)
+	kept := t.damage.tablesKept(next)
+	unneeded := t.keepOpen(old, kept)
 	t.mu.Unlock()
-	err = t.remove(unused)
+	releaseFiles(unneeded)
+	unused := before.tablesKept(old)
+	maps.DeleteFunc(unused, func(id uint64, _ bool) bool { return kept[id] })
+	err = t.remove(slices.Sorted(maps.Keys(unused)))
 	t.installed.Send()
 	t.toCompact.Send()
 	old.release()
@@ -95,20 +101,33 @@ func over(tables []virtualTable) func([]partition) []partition {
 	}
 }
 
-// Ingest lays tables over what has been flushed, adds holes and replaces the metadata, in one
+// Ingest lays tables over what has been flushed, and replaces the metadata, in one
 // durable step. The tables are linked, and so must be on the tree's file system.
 // The memtables must be empty, and stay so meanwhile.
-func (t *Tree) Ingest(paths []string, metadata []byte, holes ...Hole) error {
-	return ingest(t, paths, change{metadata: metadata, holes: holes})
+func (t *Tree) Ingest(paths []string, metadata []byte) error {
+	return t.ingest(paths, change{metadata: metadata, ingested: true, durable: t.opts.BeforeIngested})
 }
 
-// Rewrite is Ingest for tables that give older entries a new form. The holes are revised in the same step.
-func Rewrite(t *Tree, paths []string, metadata []byte, revise func(Hole) Hole) error {
-	return ingest(t, paths, change{metadata: metadata, revise: revise})
+// Replace is Ingest for tables that are all that some ranges should now hold, and have no key outside them.
+// It ends the holes there. Every key of the ranges must be in a hole that has left the tree.
+func (t *Tree) Replace(ranges []Range, paths []string, metadata []byte) error {
+	c := change{metadata: metadata}
+	holes := holeList(t.Holes())
+	for _, keys := range ranges {
+		s := keys.span()
+		if !t.opts.replicated(s.from) || len(s.without(holes.overlapping(s).spans())) > 0 {
+			return fmt.Errorf("replace the keys from %q to %q, which are not all in holes", s.from, s.to)
+		}
+		c.replaced = append(c.replaced, s)
+	}
+	return t.ingest(paths, c)
 }
 
-func ingest(t *Tree, paths []string, c change) error {
-	out := output{tree: t, seqNum: t.opts.seqNum(c.metadata), plain: true}
+func (t *Tree) ingest(paths []string, c change) error {
+	t.installing.Lock() // so that every table of the version that it changes is numbered below its own
+	defer t.installing.Unlock()
+	c.lastTable = t.lastID.Load()
+	out := output{tree: t, seqNum: t.opts.seqNum(c.metadata)}
 	for _, path := range paths {
 		id := out.newID()
 		err := vfs.LinkOrCopy(t.opts.FS, path, t.opts.path(tableName(id)))
@@ -120,13 +139,13 @@ func ingest(t *Tree, paths []string, c change) error {
 			return err
 		}
 	}
-	c.partitions, c.durable = over(out.tables), t.opts.BeforeIngested
-	return t.install(c)
+	c.partitions = over(out.tables)
+	return t.installLocked(c)
 }
 
 // Checkpoint makes dir a tree that holds what has been flushed. Its tables are
 // links, so it is quick, and it outlives a restart. It is written through files,
-// which must be a view of the tree's own file system.
+// which must be a view of the tree's own file system. It has the tree's holes, but not their asides' tables.
 func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 	if err := t.checkTails(); err != nil {
 		return err
@@ -139,33 +158,22 @@ func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 		return err
 	}
 	t.mu.RLock()
-	known, flushed := t.damage.finalized(nil), t.flushed
+	known, flushed := t.damage, t.flushed
 	t.mu.RUnlock()
-	for id := range t.current.named(known) {
+	for id := range t.current.files {
 		if err := vfs.LinkOrCopy(files, t.opts.path(tableName(id)), files.PathJoin(dir, tableName(id))); err != nil {
 			return err
 		}
 	}
-	return t.current.manifest(known, flushed, nil).save(files, dir)
-}
-
-// named returns the tables that v's manifest would name.
-func (v *version) named(known *damage) map[uint64]*file {
-	files := map[uint64]*file{}
-	for _, p := range v.partitions {
-		for _, table := range known.remaining(&p) {
-			files[table.file.id] = table.file
-		}
-	}
-	return files
+	return t.current.manifest(known, flushed).save(files, dir)
 }
 
 // checkTails keeps a checkpoint from losing the whole of a table that the tree can still read.
 func (t *Tree) checkTails() (err error) {
-	v, known := t.useKnown()
+	v := t.useCurrent()
 	defer v.release()
 	var buf []byte
-	for _, f := range v.named(known.finalized(nil)) {
+	for _, f := range v.files {
 		if buf, err = t.readTail(f, buf); err != nil {
 			break
 		}

@@ -16,9 +16,12 @@ type LongForm struct {
 	ShortBytesMax int
 	// Lengthen returns the long form of a change.
 	Lengthen func(short []byte) ([]byte, error)
-	// MergeOperator is as the tree's own, but writes a long result to out and returns only a short one.
-	MergeOperator func(out io.Writer, operands []Operand, whole bool) (short []byte, err error)
+	// OperatorUnder is as the tree's own.
+	OperatorUnder func(metadata []byte) LongOperator
 }
+
+// A LongOperator is a MergeOperator that writes a long result to out, and returns only a short one.
+type LongOperator func(out io.Writer, operands []Operand, whole bool) (short []byte, err error)
 
 // An Operand is one of a key's changes.
 type Operand struct {
@@ -111,17 +114,13 @@ func (s *stack) long() *Long {
 
 // Close lets go of the tables.
 func (l *Long) Close() {
-	for _, f := range l.files {
-		if f.versions.Add(-1) == 0 {
-			_ = f.Close() // it was only read
-		}
-	}
+	releaseFiles(l.files)
 	l.files = nil
 }
 
 // foldLong folds the merge's current key into e, whose long value it writes as it goes.
 func (o *output) foldLong(m *merge, e sstable.Entry) (_ sstable.Entry, err error) {
-	e.Value, err = o.tree.opts.Long.MergeOperator(writerFunc(func(p []byte) error {
+	e.Value, err = o.longOperator(writerFunc(func(p []byte) error {
 		if err := o.create(); err != nil {
 			return err
 		}
@@ -134,6 +133,9 @@ func (o *output) foldLong(m *merge, e sstable.Entry) (_ sstable.Entry, err error
 
 // foldShort folds the merge's current key into e, which becomes long if it has outgrown the usual form.
 func (o *output) foldShort(m *merge, e *sstable.Entry) (err error) {
+	if values := m.stack.values; o.bottom && len(values) == 1 && len(values[0]) > 0 {
+		m.stack.whole = false // so that the operator is called
+	}
 	e.Value, err = m.stack.fold(o.operator, e.Whole)
 	if form := o.tree.opts.Long; form != nil && len(m.stack.values) > 1 && len(e.Value) > form.ShortBytesMax && err == nil {
 		e.Value, err = form.Lengthen(e.Value)

@@ -16,7 +16,7 @@ import (
 )
 
 // manifestFormat must rise with that of the tables, or an older binary takes them for damage.
-const manifestFormat = 5
+const manifestFormat = 6
 
 // The manifest is kept twice, since no table can be used without it.
 var manifestNames = []string{"MANIFEST", "MANIFEST.copy"}
@@ -28,9 +28,10 @@ type manifest struct {
 	Metadata []byte `json:"Note"`
 	// Past and the virtual tables' ages only save reading: without them every entry seems new.
 	Past       []byte `json:",omitempty"`
-	Timeline   []byte `json:",omitempty"`
 	Partitions []savedPartition
-	Holes      []Hole             `json:",omitempty"`
+	Cuts       []cut              `json:",omitempty"`
+	Holes      []savedHole        `json:",omitempty"`
+	Earlier    [][]byte           `json:",omitempty"` // the metadata of asides
 	Lost       map[uint64][]int64 `json:",omitempty"`
 }
 
@@ -44,65 +45,32 @@ type savedTable struct {
 	Table    uint64
 	Stamp    sstable.Stamp
 	Age      uint64 `json:",omitempty"` // the metadata's sequence number, less the table's
-	From, To []byte
-	Merged   bool `json:",omitempty"`
-	// Spans, Plain and Mended are as in a file.
-	Spans  uint64      `json:",omitempty"`
-	Plain  bool        `json:",omitempty"`
-	Mended [][2][]byte `json:",omitempty"`
+	From, To []byte `json:",omitempty"`
 }
 
-func (table virtualTable) saved(seqNum uint64) savedTable {
-	f := table.file
-	s := savedTable{f.id, f.Stamp(), less(seqNum, f.seqNum), table.from, table.to, f.merged, f.spans, f.plain, nil}
-	for _, keys := range f.mended {
-		s.Mended = append(s.Mended, [2][]byte{keys.from, keys.to})
-	}
-	return s
-}
+func (s savedTable) span() span { return span{s.From, s.To} }
 
-// describe gives a file what a manifest with some sequence number says of it.
-func (s savedTable) describe(f *file, seqNum uint64) *file {
-	f.seqNum, f.merged, f.spans, f.plain, f.mended = less(seqNum, s.Age), s.Merged, s.Spans, s.Plain, nil
-	for _, keys := range s.Mended {
-		f.mended = append(f.mended, span{keys[0], keys[1]})
+// saved returns p's tables as a manifest with some sequence number lists them.
+func (p *partition) saved(seqNum uint64) (tables []savedTable) {
+	for _, table := range p.tables {
+		f := table.file
+		tables = append(tables, savedTable{f.id, f.Stamp(), less(seqNum, f.seqNum), table.from, table.to})
 	}
-	return f
+	return tables
 }
 
 func tableName(id uint64) string { return fmt.Sprintf("%06d%s", id, disk.TableSuffix) }
 
 func (o *Options) path(name string) string { return o.FS.PathJoin(o.Dir, name) }
 
-// manifest describes v as it is once a flush is durable, with some more holes.
-func (v *version) manifest(known *damage, flushed Flush, holes []Hole) manifest {
-	m := manifest{Sequence: v.sequence, Metadata: v.metadata, Past: v.past, Timeline: v.timeline, Holes: append(known.asOf(flushed), holes...), Lost: known.lost}
+// manifest describes v as it is once a flush is durable.
+func (v *version) manifest(known *damage, flushed Flush) manifest {
+	m := manifest{Sequence: v.sequence, Metadata: v.metadata, Past: v.past, Cuts: v.cuts, Lost: known.lost}
 	for _, p := range v.partitions {
-		saved := savedPartition{From: p.from}
-		for _, table := range known.remaining(&p) {
-			for _, part := range table.less(known.mendedKeys(table.file, m.Holes)) {
-				saved.Tables = append(saved.Tables, part.saved(v.seqNum))
-			}
-		}
-		m.Partitions = append(m.Partitions, saved)
+		m.Partitions = append(m.Partitions, savedPartition{p.from, p.saved(v.seqNum)})
 	}
+	m.saveHoles(known.asOf(flushed))
 	return m
-}
-
-// mendedKeys returns the keys of f's lost blocks that are no longer in the holes that those left. A manifest must not count on Lost
-// to hide them: release 1.0 forgets that if it fails to open one part of a table, and may then open the next.
-// The other keys stay, since tablesOver finds the damaged table by them.
-func (d *damage) mendedKeys(f *file, holes []Hole) (keys []span) {
-	for offset, block := range f.blocksAt(d.lost[f.id]) {
-		var left []span
-		for _, h := range holes {
-			if (h.Layer == f.seqNum+1 || h.awaits(Place{f.id, offset})) && h.span().overlaps(block) {
-				left = append(left, h.span())
-			}
-		}
-		keys = append(keys, block.without(left)...)
-	}
-	return keys
 }
 
 // save makes m what dir holds. Its tables must be there, and synced.
@@ -154,10 +122,10 @@ func (t *Tree) load() (_ *version, err error) {
 		return nil, fmt.Errorf("the manifest in %s lists no partitions in rising order: %w", t.opts.Dir, disk.ErrDamaged)
 	}
 	t.oneManifest = !both
-	t.damage.add(m.Holes...)
+	t.damage.loadHoles(m)
 	maps.Copy(t.damage.lost, m.Lost)
-	files, history := map[uint64]*file{}, flushHistory{m.Metadata, m.Past, m.Timeline, t.opts.seqNum(m.Metadata)}
-	failed := map[uint64]error{} // a table must not be open in one of its parts and unopened in another
+	files, history := map[uint64]*file{}, flushHistory{m.Metadata, m.Past, t.opts.seqNum(m.Metadata)}
+	failed := map[uint64]error{}
 	partitions := make([]partition, len(m.Partitions))
 	for i, saved := range m.Partitions {
 		p := &partitions[i]
@@ -173,40 +141,25 @@ func (t *Tree) load() (_ *version, err error) {
 			if errors.Is(err, disk.ErrDamaged) {
 				failed[s.Table] = err
 				t.opts.tell(err)
-				if f, err = t.damage.loseTable(s, history.seqNum, m.Holes, err), nil; f == nil {
-					continue
+				t.damage.lost[s.Table] = nil // so that it stays on the disk for as long as a manifest names it
+				for _, keys := range s.span().without(cutFrom(s.Table, m.Cuts)) {
+					t.damage.open(keys, &t.opts, saved.Tables, m.Cuts)
 				}
+				continue
 			} else if err != nil {
 				for _, f := range files {
 					_ = f.Close()
 				}
 				return nil, err
-			} else {
-				files[s.Table] = f
 			}
-			s.describe(f, history.seqNum)
-			tables = append(tables, newVirtualTable(f, f.span().within(span{s.From, s.To})))
+			files[s.Table], f.seqNum = f, less(history.seqNum, s.Age)
+			tables = append(tables, newVirtualTable(f, f.span().within(s.span())))
 		}
 		*p = p.with(tables...)
 	}
-	v := t.newVersion(partitions, history)
+	v := t.newVersion(partitions, m.Cuts, history)
 	v.sequence = m.Sequence
 	return v, nil
-}
-
-// loseTable makes a hole of a table that cannot be opened, but for the keys of the earlier ones that await it.
-// If the disk may yet read the table, it returns a file that keeps its place.
-func (d *damage) loseTable(s savedTable, seqNum uint64, earlier []Hole, cause error) (f *file) {
-	at := Place{s.Table, summaryOffset}
-	var awaits *Place
-	d.lost[s.Table] = slices.DeleteFunc(d.lost[s.Table], func(offset int64) bool { return offset == summaryOffset })
-	if disk.Unreadable(cause) {
-		awaits, f = &at, &file{Table: sstable.Unopened(s.From, s.To, s.Stamp), id: s.Table, unopened: true}
-	}
-	for _, keys := range (span{s.From, s.To}).without(awaiting(earlier, at)) {
-		d.add(s.describe(new(file), seqNum).holes(keys, awaits)...)
-	}
-	return f
 }
 
 func (t *Tree) create(missing error) (*version, error) {
@@ -221,8 +174,8 @@ func (t *Tree) create(missing error) (*version, error) {
 	for i, fence := range t.opts.Fences {
 		partitions[i].to, partitions[i+1].from = fence, fence
 	}
-	v := t.newVersion(partitions, flushHistory{})
-	return v, v.manifest(t.damage, 0, nil).save(t.opts.FS, t.opts.Dir)
+	v := t.newVersion(partitions, nil, flushHistory{})
+	return v, v.manifest(t.damage, 0).save(t.opts.FS, t.opts.Dir)
 }
 
 func isTable(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) }
@@ -245,13 +198,16 @@ func (t *Tree) sweep() error {
 	// The manifest that was read may not yet be the one that a power cut would leave.
 	err := disk.SyncDir(t.opts.FS, t.opts.Dir)
 	if err == nil && t.oneManifest {
-		err = t.current.manifest(t.damage, 0, nil).save(disk.Impatient(t.opts.FS), t.opts.Dir)
+		err = t.current.manifest(t.damage, 0).save(disk.Impatient(t.opts.FS), t.opts.Dir)
 	}
 	if err != nil && !disk.NoSpace(err) { // or the next flush writes both
 		return err
 	}
 	used := map[string]bool{}
-	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(t.current.files)), maps.Keys(t.damage.lost)) {
+	for _, c := range t.current.cuts {
+		t.lastID.Store(max(t.lastID.Load(), c.LastTable))
+	}
+	for id := range t.damage.tablesKept(t.current) {
 		used[tableName(id)] = true
 		t.lastID.Store(max(t.lastID.Load(), id))
 	}

@@ -40,9 +40,7 @@ type memtable struct {
 	orders []order // of the keys between each two fences
 	bytes  int64
 
-	began  time.Time
-	mended []span  // as in a file
-	damage *damage // as of the last entries
+	began time.Time
 
 	// These are set when it is frozen.
 	metadata []byte

@@ -58,48 +58,71 @@ type source interface {
 // A tableSource reads one virtual table.
 type tableSource struct {
 	cursor sstable.Cursor
-	to     []byte
-	seqNum uint64
-	file   *file
+	table  virtualTable
+	cut    []span // the keys ahead that are cut from it
 	merge  *merge
 }
 
-func (m *merge) newTableSource(p virtualTable, skipAge uint64) *tableSource {
-	s := &tableSource{cursor: sstable.Cursor{SkipAge: skipAge, Lost: m.lost[p.file.id]}, to: p.to, seqNum: p.file.seqNum, file: p.file, merge: m}
-	s.cursor.Reset(p.file.Table)
+func (m *merge) newTableSource(table virtualTable, skipAge uint64) *tableSource {
+	id := table.file.id
+	s := &tableSource{table: table, cut: cutFrom(id, m.cuts), merge: m}
+	s.cursor = sstable.Cursor{SkipAge: skipAge, Lost: m.lost[id]}
+	s.cursor.Reset(table.file.Table)
 	return s
 }
 
+// key moves on past what is cut or damaged, and returns the key at which p then stands.
 func (p *tableSource) key(found bool) ([]byte, error) {
-	if key := p.cursor.Entry().Key; found && bytes.Compare(key, p.to) < 0 {
-		return key, nil
+	for {
+		key := p.cursor.Entry().Key
+		if !found {
+			next, err := p.passDamage()
+			if next == nil {
+				return nil, err
+			}
+			p.cursor.Reset(p.table.file.Table)
+			found = p.cursor.Seek(next)
+			continue
+		} else if bytes.Compare(key, p.table.to) >= 0 {
+			return nil, nil
+		}
+		for len(p.cut) > 0 && !isBelow(key, p.cut[0].to) {
+			p.cut = p.cut[1:]
+		}
+		if len(p.cut) == 0 || !p.cut[0].holds(key) {
+			return key, nil
+		}
+		found = p.cursor.Seek(p.cut[0].to)
 	}
-	err := p.cursor.Err()
-	if err == nil {
-		return nil, nil
-	}
+}
+
+// passDamage notes the damaged block at which the cursor has stopped, if it has, and returns the key to go on from.
+func (p *tableSource) passDamage() (next []byte, _ error) {
+	m, err := p.merge, p.cursor.Err()
 	block, isBlock := errors.AsType[*sstable.BlockError](err)
 	if !isBlock {
 		return nil, err
 	}
-	m := p.merge
-	hole, noted := m.tree.lose(p.file, err)
-	if bytes.Compare(hole.From, p.to) >= 0 { // it is another virtual table's
-		return nil, nil
-	} else if m.lenient && !noted {
-		return nil, errCompactedAway
+	noted := m.tree.lose(p.table.file, err)
+	m.unread = append(m.unread, unreadBlock{p.table.file.id, block.Offset, string(p.table.to)})
+	for _, s := range p.table.live(span{block.From, block.To}, m.cuts) {
+		if m.lenient && !noted {
+			return nil, errCompactedAway
+		}
+		m.holes = m.holes.with(Hole{Range: s.exported()})
 	}
-	m.holes, m.unread = append(slices.Clip(m.holes), hole), append(m.unread, unreadBlock{Place{p.file.id, block.Offset}, string(p.to)})
-	p.cursor.Reset(p.file.Table)
-	return p.seek(hole.To)
+	if bytes.Compare(block.To, p.table.to) >= 0 {
+		return nil, nil
+	}
+	return block.To, nil
 }
 
 func (p *tableSource) seek(key []byte) ([]byte, error) { return p.key(p.cursor.Seek(key)) }
 
 func (p *tableSource) take(s *stack) ([]byte, error) {
 	if e := p.cursor.Entry(); !s.whole {
-		s.pushStored(p.merge.tree, p.file, &p.cursor)
-		s.seqNum = max(s.seqNum, less(p.seqNum, e.Age))
+		s.pushStored(p.merge.tree, p.table.file, &p.cursor)
+		s.seqNum = max(s.seqNum, less(p.table.file.seqNum, e.Age))
 	}
 	return p.key(p.cursor.Next())
 }
@@ -214,7 +237,8 @@ func (s *sortedRunSource) take(*stack) ([]byte, error) {
 type merge struct {
 	tree  *Tree
 	lost  map[uint64][]int64
-	holes []Hole
+	holes holeList
+	cuts  []cut
 	since *uint64 // if not nil, blocks of that sequence number or less are left out
 	// lenient says that the caller goes on through holes, and so counts on the tree to have them.
 	lenient bool
@@ -229,22 +253,19 @@ type merge struct {
 
 // An unreadBlock is one that a merge has found damaged, in the virtual table that ends at some key.
 type unreadBlock struct {
-	Place
-	to string
+	table  uint64
+	offset int64
+	to     string
 }
 
-// hasRead reports whether a merge of all of some virtual tables has read a block that is lost now. A Mend
-// could not see its entries, and would be undone by them. Or its hole would await a table that is gone.
-func (m *merge) hasRead(lost map[uint64][]int64, tables []virtualTable) bool {
-	for _, table := range tables {
-		id := table.file.id
-		for offset, keys := range table.file.blocksAt(lost[id]) {
-			if table.overlaps(keys) && !slices.Contains(m.lost[id], offset) && !slices.Contains(m.unread, unreadBlock{Place{id, offset}, string(table.to)}) {
-				return true
-			}
-		}
-	}
-	return false
+// newMerge returns one that knows of the damage and the cuts that there are now. It needs mu.
+func (t *Tree) newMerge() merge {
+	return merge{tree: t, lost: t.damage.lost, holes: t.damage.holes, cuts: t.current.cuts}
+}
+
+// hasLeft reports whether the current key is in a hole that has left the tree.
+func (m *merge) hasLeft() bool {
+	return len(m.holes) > 0 && m.holes.holding(m.key) != nil && m.tree.opts.replicated(m.key)
 }
 
 // A head is a source in a merge's heap. Until it is placed, its key is only a lower bound.

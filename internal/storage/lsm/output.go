@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
@@ -21,23 +20,32 @@ const (
 
 // An output is the new tables of one flush, compaction or ingest.
 type output struct {
-	tree     *Tree
-	ctx      context.Context
-	style    sstable.Style
-	operator MergeOperator
-	seqNum   uint64                        // of the newest that it may hold
-	merged   bool                          // it is a compaction's
-	spans    uint64                        // as in a file
-	plain    bool                          // likewise
-	mended   []span                        // likewise
-	bytesMax int64                         // of a table, if not zero
-	rest     func(taken int) time.Duration // after a slice of work
+	tree         *Tree
+	ctx          context.Context
+	style        sstable.Style
+	operator     MergeOperator
+	longOperator LongOperator
+	bottom       bool                          // it replaces a partition's oldest tables
+	seqNum       uint64                        // of the newest that it may hold
+	bytesMax     int64                         // of a table, if not zero
+	rest         func(taken int) time.Duration // after a slice of work
 
 	writer *sstable.Writer
 	ids    []uint64
 	tables []virtualTable
 	work   int
 	task   budget.Task
+}
+
+// foldUnder chooses the operators, by the metadata of the entries that are to be written.
+func (o *output) foldUnder(metadata []byte) {
+	opts := &o.tree.opts
+	if o.operator = opts.MergeOperator; opts.OperatorUnder != nil {
+		o.operator = opts.OperatorUnder(metadata)
+	}
+	if opts.Long != nil {
+		o.longOperator = opts.Long.OperatorUnder(metadata)
+	}
 }
 
 func (o *output) newID() uint64 {
@@ -103,8 +111,7 @@ func (o *output) open(id uint64) error {
 		_ = f.Close()
 		return o.tree.opts.FS.Remove(o.tree.opts.path(tableName(id)))
 	}
-	f.seqNum, f.merged, f.spans, f.plain = o.seqNum, o.merged, o.spans, o.plain
-	f.mended = slices.DeleteFunc(slices.Clone(o.mended), func(s span) bool { return !s.overlaps(f.span()) })
+	f.seqNum = o.seqNum
 	o.tables = append(o.tables, newVirtualTable(f, f.span()))
 	return nil
 }

@@ -53,11 +53,9 @@ func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 	}()
 	t.mu.RLock()
 	known := t.damage
-	if len(known.open) > 0 {
-		if err := firstHole(known.open, only(key)); err != nil {
-			t.mu.RUnlock()
-			return Reading{}, err
-		}
+	if h := known.holes.holding(key); h != nil {
+		t.mu.RUnlock()
+		return Reading{}, &HoleError{*h}
 	}
 	r.At = Mark{t.epoch, t.active.values.last}
 	if since.epoch == t.epoch {
@@ -95,12 +93,10 @@ func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 // A Walk goes forward through the keys that have a value, as they were when it
 // was made. It ends with a HoleError when it comes to a hole. It must be closed.
 type Walk struct {
-	// Lenient makes it go on through holes, with what is left of their keys.
+	// Lenient makes it go on through holes. It skips the keys of those that
+	// have left the tree, and gives what is left of the keys of the others.
 	Lenient bool
 
-	above       *uint64 // see Above
-	over        *Hole   // and Unfolded
-	unfolded    bool
 	operator    MergeOperator
 	version     *version
 	memtables   []*memView
@@ -116,7 +112,7 @@ type Walk struct {
 func (t *Tree) Walk() *Walk {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	w := &Walk{operator: t.opts.MergeOperator, version: t.use(), merge: merge{tree: t, lost: t.damage.lost, holes: t.damage.open}}
+	w := &Walk{operator: t.opts.MergeOperator, version: t.use(), merge: t.newMerge()}
 	for _, m := range t.frozen {
 		w.memtables = append(w.memtables, m.view(&t.mu))
 	}
@@ -137,7 +133,7 @@ func (w *Walk) Seek(from, to []byte) bool {
 
 func (w *Walk) enter(from []byte) {
 	w.partition, w.merge.lenient = w.version.partitionOf(from), w.Lenient
-	w.merge.start(from, w.memtables, w.tables())
+	w.merge.start(from, w.memtables, w.partition.tables)
 }
 
 // Next moves to the next key, and reports whether there is one.
@@ -146,16 +142,19 @@ func (w *Walk) Next() bool {
 		end := w.partition.to
 		switch last := end == nil || !isBelow(end, w.to); {
 		case last && w.merge.next(w.to), !last && w.merge.next(end):
-			if w.long = w.unfolded || w.merge.tree.opts.Long.tooLong(&w.merge.stack); w.long {
+			if w.Lenient && w.merge.hasLeft() {
+				w.merge.seek(w.merge.holes.holding(w.merge.key).To)
+				continue
+			} else if w.long = w.merge.tree.opts.Long.tooLong(&w.merge.stack); w.long {
 				w.value, w.valid = nil, true
 				continue
 			}
-			w.value, w.err = w.merge.stack.fold(w.operator, w.above == nil)
+			w.value, w.err = w.merge.stack.fold(w.operator, true)
 			spoilt := errors.Is(w.err, disk.ErrDamaged)
 			if spoilt {
 				w.Spoil(w.err)
 			}
-			w.valid = (len(w.value) > 0 || spoilt || w.above != nil) && w.err == nil
+			w.valid = (len(w.value) > 0 || spoilt) && w.err == nil && !(w.Lenient && w.merge.hasLeft())
 		case last:
 			w.checkHoles(w.to)
 			return false
@@ -172,7 +171,7 @@ func (w *Walk) Next() bool {
 // checkHoles ends the walk if it has met a hole on its way to a key.
 func (w *Walk) checkHoles(to []byte) {
 	if !w.Lenient && w.Err() == nil {
-		w.err = firstHole(w.merge.holes, span{w.passed, to})
+		w.err = w.merge.holes.refuse(span{w.passed, to})
 		w.valid = w.valid && w.err == nil
 	}
 }
@@ -180,12 +179,12 @@ func (w *Walk) checkHoles(to []byte) {
 // Spoil is Tree.Spoil for the current key. It ends the walk, unless that is lenient.
 func (w *Walk) Spoil(cause error) {
 	hole := w.merge.tree.Spoil(w.merge.key, cause)
-	if w.merge.holes, w.err = append(slices.Clip(w.merge.holes), hole.Hole), nil; !w.Lenient {
+	if w.merge.holes, w.err = w.merge.holes.with(hole.Hole), nil; !w.Lenient {
 		w.valid, w.err = false, hole
 	}
 }
 
-// Holes returns those that the tree had when the walk was made, and then those that it has found.
+// Holes returns those that the tree had when the walk was made, and those that it has found, in key order.
 func (w *Walk) Holes() []Hole { return w.merge.holes }
 
 // Valid reports whether the walk stands at a key.

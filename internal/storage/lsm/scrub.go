@@ -87,7 +87,7 @@ func (t *Tree) readTail(f *file, buf []byte) ([]byte, error) {
 func (t *Tree) Export(next func(name string, size int64) (io.Writer, error)) error {
 	v, d := t.useKnown()
 	defer v.release()
-	if err := firstHole(d.open, span{}); err != nil {
+	if err := d.holes.refuse(span{}); err != nil {
 		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.files)) {
@@ -99,7 +99,7 @@ func (t *Tree) Export(next func(name string, size int64) (io.Writer, error)) err
 			return err
 		}
 	}
-	data, err := disk.Encode(manifestFormat, v.manifest(d, 0, nil))
+	data, err := disk.Encode(manifestFormat, v.manifest(d, 0))
 	for _, name := range manifestNames {
 		var w io.Writer
 		if err == nil {
@@ -132,9 +132,9 @@ func (t *Tree) exportTable(w io.Writer, f *file, lost []int64) (err error) {
 
 // holeFrom turns the error of a read of f into a HoleError, if it is one block's.
 func (t *Tree) holeFrom(f *file, err error) error {
-	if errors.As(err, new(*sstable.BlockError)) {
-		hole, _ := t.lose(f, err)
-		return &HoleError{hole}
+	if block, isBlock := errors.AsType[*sstable.BlockError](err); isBlock {
+		t.lose(f, err)
+		return &HoleError{Hole{Range: Range{block.From, block.To}}}
 	}
 	return err
 }

@@ -7,27 +7,18 @@ package lsm
 // flushHistory is a version's checkpoint metadata, its sequence number, and the caller's summary of
 // earlier flushes. With it a state delta can skip the blocks that the asker already has.
 type flushHistory struct {
-	metadata, past, timeline []byte
-	seqNum                   uint64
+	metadata, past []byte
+	seqNum         uint64
 }
 
-// A History is the durable metadata, and what Remember and Chronicle have kept with it. Either may have been lost.
-type History struct{ Metadata, Past, Timeline []byte }
-
-func (h flushHistory) exported() History { return History{h.metadata, h.past, h.timeline} }
-
-// historyAfter is for the version that has some partitions.
-func historyAfter(t *Tree, earlier flushHistory, metadata []byte, partitions []partition) flushHistory {
+// after returns the history once metadata has replaced h's. Nil metadata changes nothing.
+func (h flushHistory) after(metadata []byte, o *Options) flushHistory {
 	if metadata == nil {
-		return earlier
+		return h
 	}
-	o := &t.opts
 	next := flushHistory{metadata: metadata, seqNum: o.seqNum(metadata)}
 	if o.Remember != nil {
-		next.past = o.Remember(earlier.past, earlier.metadata, metadata)
-	}
-	if o.Chronicle != nil {
-		next.timeline = o.Chronicle(earlier.exported(), metadata, append(possibleHoles(partitions), t.Holes()...))
+		next.past = o.Remember(h.past, h.metadata, metadata)
 	}
 	return next
 }
@@ -54,13 +45,6 @@ func (t *Tree) Past() (metadata, past []byte) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.current.metadata, t.current.past
-}
-
-// HistoryOf is Past, with the timeline.
-func HistoryOf(t *Tree) History {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.current.exported()
 }
 
 // WalkSince returns a walk of the entries above a sequence number, and of their neighbours in a block.

@@ -18,6 +18,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,12 +53,16 @@ type Options struct {
 	NoCompaction bool
 	// Fences, in order, part keys that are used so differently that they should
 	// never share a table.
-	Fences        [][]byte
+	Fences [][]byte
+	// Replicated, whose ends must be fences, is the keys that the caller can get again from elsewhere.
+	// A hole among them leaves the tree, and its tables are set aside.
+	Replicated    Range
 	MergeOperator MergeOperator
 	// Long, if not nil, lets a value outgrow memory.
 	Long *LongForm
-	// OperatorUnder gives the MergeOperator for a flush or a compaction, whose tables will never
-	// be durable with earlier metadata than this.
+	// OperatorUnder gives the MergeOperator for a flush or a compaction. Its tables will never be durable with earlier
+	// metadata than this, and a key that it folds whole has every entry that was applied before this metadata.
+	// A compaction of a partition's oldest tables gives it every key, even one that has a single whole entry.
 	OperatorUnder func(metadata []byte) MergeOperator
 	// SeqNum returns the sequence number of a flush with this metadata, for WalkSince. It must never fall.
 	SeqNum func(metadata []byte) uint64
@@ -64,10 +70,6 @@ type Options struct {
 	Remember func(past, earlier, metadata []byte) []byte
 	// Expired says that a compaction may drop a key. A table that begins and ends with such keys is taken to hold little else.
 	Expired func(key []byte) bool
-	// Chronicle returns the Timeline that goes with new metadata. It is given the holes that there are, and those that the loss of each table would leave.
-	Chronicle func(earlier History, metadata []byte, tables []Hole) []byte
-	// Unsurveyed chooses the holes whose tables no compaction may fold, until they are annotated.
-	Unsurveyed func(Hole) bool
 	// Check, if not nil, may refuse the tree by its metadata, before any file is changed.
 	Check func(metadata []byte) error
 	// BeforeFlushed is called before a flush becomes durable.
@@ -100,13 +102,14 @@ type Tree struct {
 	// installing is held to change current.
 	installing signal.Mutex
 
-	mu      sync.RWMutex
-	active  *memtable
-	frozen  []*memtable // oldest first
-	flushed Flush
-	current *version
-	damage  *damage
-	epoch   uint64 // from 1, and raised whenever active or current is replaced
+	mu       sync.RWMutex
+	active   *memtable
+	frozen   []*memtable // oldest first
+	flushed  Flush
+	current  *version
+	damage   *damage
+	setAside map[uint64]*file // open, and in asides alone
+	epoch    uint64           // from 1, and raised whenever active or current is replaced
 
 	lastID             atomic.Uint64
 	awaited            atomic.Int32 // calls to Await
@@ -121,7 +124,7 @@ type Tree struct {
 // Open opens or makes the tree in opts.Dir.
 func Open(opts Options) (_ *Tree, err error) {
 	t := &Tree{
-		opts: opts, epoch: 1, damage: new(damage).clone(), installing: signal.NewMutex(),
+		opts: opts, epoch: 1, damage: new(damage).clone(), setAside: map[uint64]*file{}, installing: signal.NewMutex(),
 		active: newMemtable(&opts, 0), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
 	}
 	t.compactor = compactor{tree: t, compacting: signal.NewMutex(), replacing: signal.NewMutex()}
@@ -201,15 +204,9 @@ func (t *Tree) Close() {
 		t.stop(errClosed)
 		t.workers.Wait()
 		t.current.release()
+		releaseFiles(slices.Collect(maps.Values(t.setAside)))
 		t.closers.Wait()
 	})
-}
-
-func (o *Options) operatorUnder(metadata []byte) MergeOperator {
-	if o.OperatorUnder == nil {
-		return o.MergeOperator
-	}
-	return o.OperatorUnder(metadata)
 }
 
 // use returns the current version, which must be released. It needs mu.
@@ -237,9 +234,6 @@ func (t *Tree) Apply(entries []sstable.Entry) (memtableBytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.active.addAll(entries)
-	if t.active.damage != t.damage {
-		t.active.noteUnlayered(t.damage)
-	}
 	return t.active.bytes
 }
 

@@ -39,7 +39,10 @@ func concatenate(b []byte, changes [][]byte, _ bool) ([]byte, error) {
 }
 
 func options(files vfs.FS) Options {
-	return Options{FS: files, Dir: dir, MemtableBytes: 32 << 10, Fences: [][]byte{key(1000)}, MergeOperator: concatenate}
+	return Options{
+		FS: files, Dir: dir, MemtableBytes: 32 << 10, Fences: [][]byte{key(1000)}, MergeOperator: concatenate,
+		Replicated: Range{[]byte{}, key(1000)},
+	}
 }
 
 func key(n int) []byte { return fmt.Appendf(nil, "%06d", n) }

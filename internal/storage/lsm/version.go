@@ -11,57 +11,12 @@ import (
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
-// A span is the keys from one up to but not including another. A nil to has no end.
-type span struct{ from, to []byte }
-
-func isBelow(key, to []byte) bool { return to == nil || bytes.Compare(key, to) < 0 }
-
-func (s span) holds(key []byte) bool { return bytes.Compare(key, s.from) >= 0 && isBelow(key, s.to) }
-
-func (s span) overlaps(other span) bool {
-	return isBelow(s.from, other.to) && isBelow(other.from, s.to)
-}
-
-func (s span) within(other span) span {
-	if bytes.Compare(other.from, s.from) > 0 {
-		s.from = other.from
-	}
-	if other.to != nil && isBelow(other.to, s.to) {
-		s.to = other.to
-	}
-	return s
-}
-
-// without returns the keys of s that are in none of some others, in order. All have an end.
-func (s span) without(others []span) (rest []span) {
-	for _, other := range union(others) {
-		if !other.overlaps(s) {
-			continue
-		} else if bytes.Compare(s.from, other.from) < 0 {
-			rest = append(rest, span{s.from, other.from})
-		}
-		if s.from = other.to; !isBelow(s.from, s.to) {
-			return rest
-		}
-	}
-	return append(rest, s)
-}
-
 // A file is a table of the tree's. It is closed when no version has it, and no Long.
 type file struct {
 	*sstable.Table
-	id     uint64
-	seqNum uint64 // its blocks' ages count back from this
-	merged bool   // by a compaction
-	spans  uint64 // if it is merged, and this is not zero: every flush in it is less than so far below its sequence number
-	// plain says that it has nothing that was put back, as in a hole, but among the keys that were mended.
-	// Without it, the older tables show all that they did before it.
-	plain    bool
-	mended   []span
+	id       uint64
+	seqNum   uint64 // its blocks' ages count back from this
 	versions atomic.Int32
-	// unopened says that the disk would not read its summary. It is empty, and in no version's files. It only keeps
-	// the table's place among the others, which says whose changes are the later, for as long as a hole awaits it.
-	unopened bool
 }
 
 func (f *file) span() span {
@@ -69,22 +24,8 @@ func (f *file) span() span {
 	return span{from, to}
 }
 
-// blocksAt returns the keys of f's blocks at some offsets.
-func (f *file) blocksAt(offsets []int64) map[int64]span {
-	if len(offsets) == 0 || f.unopened {
-		return nil
-	}
-	blocks := map[int64]span{}
-	for b := range f.Blocks(0) {
-		if b.Offset == b.Owner && slices.Contains(offsets, b.Offset) {
-			blocks[b.Offset] = span{bytes.Clone(b.From), bytes.Clone(b.To)}
-		}
-	}
-	return blocks
-}
-
 // A virtualTable is a part of an SSTable that one partition uses. It is the whole table
-// unless the partition's bounds have changed since that was begun, or damage has cut it.
+// unless the partition's bounds have changed since that was begun.
 type virtualTable struct {
 	file *file
 	span
@@ -93,17 +34,6 @@ type virtualTable struct {
 
 func newVirtualTable(f *file, s span) virtualTable {
 	return virtualTable{f, s, max(1, f.BytesBefore(s.to)-f.BytesBefore(s.from))}
-}
-
-// less returns the parts of a virtual table that lie outside some spans.
-func (table virtualTable) less(gone []span) (parts []virtualTable) {
-	if len(gone) == 0 {
-		return []virtualTable{table}
-	}
-	for _, s := range table.without(gone) {
-		parts = append(parts, newVirtualTable(table.file, s))
-	}
-	return parts
 }
 
 // A partition is a span of keys that is compacted on its own. It never changes.
@@ -142,6 +72,7 @@ func (p *partition) bytes() int64 { return p.baseBytes + p.l0Bytes }
 type version struct {
 	tree       *Tree
 	partitions []partition // in order, and spanning every key
+	cuts       []cut
 	flushHistory
 	sequence uint64 // of its manifest
 	files    map[uint64]*file
@@ -152,13 +83,14 @@ type version struct {
 }
 
 // newVersion returns a version with one user.
-func (t *Tree) newVersion(partitions []partition, history flushHistory) *version {
+func (t *Tree) newVersion(partitions []partition, cuts []cut, history flushHistory) *version {
 	v := &version{tree: t, partitions: partitions, flushHistory: history, files: map[uint64]*file{}}
+	v.cuts = cutsInUse(cuts, partitions)
 	v.users.Store(1)
 	for _, p := range partitions {
 		v.baseBytes, v.l0Bytes, v.depth = v.baseBytes+p.baseBytes, v.l0Bytes+p.l0Bytes, max(v.depth, len(p.tables))
 		for _, table := range p.tables {
-			if f := table.file; v.files[f.id] == nil && !f.unopened {
+			if f := table.file; v.files[f.id] == nil {
 				v.files[f.id], v.fileBytes = f, v.fileBytes+f.Size()
 				f.versions.Add(1)
 			}
@@ -184,6 +116,15 @@ func (v *version) release() {
 	}
 }
 
+// releaseFiles ends one use of each of some files.
+func releaseFiles(files []*file) {
+	for _, f := range files {
+		if f.versions.Add(-1) == 0 {
+			_ = f.Close() // it was only read
+		}
+	}
+}
+
 func closeAll(ctx context.Context, files []*file) {
 	var task budget.Task
 	for _, f := range files {
@@ -201,8 +142,9 @@ func (v *version) partitionOf(key []byte) *partition {
 // find adds key's entries to s.
 func (v *version) find(key []byte, s *stack, cursor *sstable.Cursor, known *damage) error {
 	hash, tables := sstable.HashOf(key), v.partitionOf(key).tables
+	lastCut := lastCutAt(key, v.cuts)
 	for i := len(tables) - 1; i >= 0 && !s.whole; i-- {
-		if p := &tables[i]; p.file.MayHold(hash) && p.holds(key) {
+		if p := &tables[i]; p.file.MayHold(hash) && p.holds(key) && p.file.id > lastCut {
 			cursor.Lost = known.lost[p.file.id]
 			e, err := cursor.Find(p.file.Table, key)
 			if err != nil {

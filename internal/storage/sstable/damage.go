@@ -74,20 +74,6 @@ func (t *Table) ReadBlock(buf []byte, b Block) ([]byte, error) {
 	return buf, t.blame(b.Owner, err)
 }
 
-// Sound reports whether the block at an offset can be read, with the pages of its long value.
-func (t *Table) Sound(offset int64) bool {
-	for b := range t.Blocks(0) {
-		if b.Owner > offset {
-			break
-		} else if b.Owner == offset {
-			if _, err := t.ReadBlock(nil, b); err != nil {
-				return false
-			}
-		}
-	}
-	return true
-}
-
 // ReadTail returns all that follows the blocks, if that is still what Open found there.
 func (t *Table) ReadTail(buf []byte) ([]byte, error) {
 	buf, err := t.read(buf, extent{t.dataBytes, t.size - t.dataBytes})

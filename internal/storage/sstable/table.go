@@ -46,11 +46,6 @@ func Open(files vfs.FS, path string) (*Table, error) {
 	return t, nil
 }
 
-// Unopened returns a table with no file and no entries, which stands in for one that could not be opened. It need not be closed.
-func Unopened(from, to []byte, stamp Stamp) *Table {
-	return &Table{first: from, index: index{end: to}, stamp: stamp}
-}
-
 func (t *Table) readSummary() error {
 	info, err := t.file.Stat()
 	if err != nil {

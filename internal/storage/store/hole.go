@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"encoding/hex"
 	"errors"
 	"io"
@@ -55,13 +54,13 @@ func (all *Ranges) UnmarshalText(text []byte) error {
 	return errors.Join(err, r.Done())
 }
 
-// inTree returns a hole over r, in the tree's keys.
-func (r Range) inTree() lsm.Hole {
-	hole := lsm.Hole{From: appendRecordKey(nil, r.From), To: afterRecords}
+// inTree returns r in the tree's keys.
+func (r Range) inTree() lsm.Range {
+	keys := lsm.Range{From: appendRecordKey(nil, r.From), To: afterRecords}
 	if r.To != "" {
-		hole.To = appendRecordKey(nil, r.To)
+		keys.To = appendRecordKey(nil, r.To)
 	}
-	return hole
+	return keys
 }
 
 // Holes are a store's holes at one moment, in any of its tables.
@@ -70,7 +69,7 @@ type Holes []lsm.Hole
 // Holes returns the holes that the store has now.
 func (s *Store) Holes() Holes { return s.tree.Holes() }
 
-// Records returns those among the records, oldest first. They may overlap.
+// Records returns those among the records, in key order.
 func (holes Holes) Records() (found []Range) {
 	for _, h := range holes {
 		if from, to := within(h, tableRecords); from != nil {
@@ -150,15 +149,8 @@ func lenientWalk(tree *lsm.Tree) *lsm.Walk {
 
 // MendQueue ends the known holes in the trimming queue, once every tombstone has been queued again.
 func (s *Store) MendQueue(known Holes) error {
-	_, err := s.tree.Mend(afterRecords, sides[1:], nil, known)
-	return err
+	return s.tree.Mend(lsm.Range{From: afterRecords, To: sides[1:]}, nil, known)
 }
-
-// Reread ends the holes whose blocks can be read after all, and reports whether there were any.
-func (s *Store) Reread(ctx context.Context) (ended bool, err error) { return s.tree.Reread(ctx) }
-
-// StopRereading is lsm.StopRereading.
-func StopRereading(s *Store) { lsm.StopRereading(s.tree) }
 
 // A Scrub is how far a pass that checks the whole store has come.
 type Scrub = lsm.Scrub

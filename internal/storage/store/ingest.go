@@ -87,11 +87,10 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 		return err
 	}
 	tables = slices.Concat(tables, Sides(scratch))
-	var added []lsm.Hole
 	for _, h := range holes {
-		added = append(added, h.inTree())
+		s.tree.AddHole(h.inTree(), errors.New("a state delta was staged while its keys could not be read"))
 	}
-	link := func(metadata []byte) error { return s.tree.Ingest(tables, metadata, added...) }
+	link := func(metadata []byte) error { return s.tree.Ingest(tables, metadata) }
 	return s.ingest(ctx, link, retired, func(raised *Progress) {
 		for o := range p.Clock.Beyond(raised.Clock) {
 			raised.Hashes[o] = p.Hashes[o]

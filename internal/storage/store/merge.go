@@ -70,7 +70,7 @@ func (f mergeOperator) fold(b []byte, changes [][]byte, whole bool) (_ []byte, u
 }
 
 // longForm is how the tree keeps wide records.
-var longForm = &lsm.LongForm{ShortBytesMax: wide.NarrowBytesMax, Lengthen: lengthen, MergeOperator: foldWide}
+var longForm = &lsm.LongForm{ShortBytesMax: wide.NarrowBytesMax, Lengthen: lengthen, OperatorUnder: func([]byte) lsm.LongOperator { return foldWide }}
 
 func lengthen(narrow []byte) ([]byte, error) {
 	c, err := new(causal.Parser).Change(narrow)

@@ -178,8 +178,7 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 	if lostTwice(tablePending) || lostTwice(tablePendingDots) {
 		s.tree.AddHole(Range{}.inTree(), errors.New("both copies of some pending removals may be lost"))
 	}
-	_, err = s.tree.Mend(from, to, entries, known)
-	return err
+	return s.tree.Mend(lsm.Range{From: from, To: to}, entries, known)
 }
 
 // leftOf returns what can be read of the keys between two, without their side, and the tree's holes.

@@ -77,7 +77,7 @@ type Records struct {
 // must be closed, and only then says whether it met an error.
 func (s *Store) Records(from string) *Records { return s.walk(s.tree.Walk(), from) }
 
-// Remnants is Records, but goes on through holes with what is left of their records.
+// Remnants is Records, but skips the holes.
 func (s *Store) Remnants(from string) *Records { return s.walk(lenientWalk(s.tree), from) }
 
 func (s *Store) walk(it *lsm.Walk, from string) *Records {

@@ -99,7 +99,7 @@ func (s *Store) open() (err error) {
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly, NoCompaction: o.NoCompaction,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: mergeOperator{}.fold, Long: longForm, OperatorUnder: operatorUnder, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, BeforeIngested: o.BeforeIngested, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
-		SeqNum: seqNum, Remember: remember,
+		SeqNum: seqNum, Remember: remember, Replicated: Range{}.inTree(),
 		Check: func(metadata []byte) (err error) {
 			s.progress, err = parseProgress(metadata)
 			return err

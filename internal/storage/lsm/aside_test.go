@@ -1,6 +1,11 @@
 package lsm
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -19,6 +24,7 @@ import (
 type marginal struct {
 	*subject
 	files *disktest.Disk
+	local bool // from the next start, no hole leaves the tree
 
 	mu    sync.Mutex
 	fails func(path string, offset int64) bool
@@ -46,6 +52,9 @@ func (m *marginal) options() Options {
 	opts := options(m.files)
 	opts.MemtableBytes = 1 << 20 // so that only damage brings a compaction
 	opts.SeqNum = func(metadata []byte) uint64 { n, _ := strconv.Atoi(string(metadata)); return uint64(n) }
+	if m.local {
+		opts.Replicated = Range{}
+	}
 	return opts
 }
 
@@ -82,20 +91,60 @@ func (m *marginal) restart() {
 	m.open(m.options())
 }
 
-// wantAllBack has the disk recover. A block can be read again only once its table is open.
+// takeBack ends each hole whose aside can be read, after checking that it has what the keys held at its metadata.
+// What has been applied to them since is in the subject's notes, as it would be in a log.
+func (m *marginal) takeBack() (ended int) {
+	m.t.Helper()
+	r := m.ReadAside()
+	defer r.Close()
+	for _, h := range r.Holes() {
+		w, err := r.Walk([]Hole{h}, false)
+		must(m.t, err)
+		got := map[string]string{}
+		for w.Seek(h.From, h.To); w.Valid(); w.Next() {
+			got[string(w.Key())] = string(w.Value())
+		}
+		if errors.As(w.Close(), new(*HoleError)) {
+			continue
+		}
+		must(m.t, w.Err())
+		n, _ := strconv.Atoi(string(r.Metadata(h)))
+		want := maps.Clone(m.notes[n])
+		maps.DeleteFunc(want, func(k, _ string) bool { return !h.span().holds([]byte(k)) })
+		if !maps.Equal(got, want) {
+			m.t.Fatalf("the aside of %q has %d keys and flush %d had %d, or their values differ", h.Range, len(got), n, len(want))
+		}
+		m.mendRange(h.Range)
+		ended++
+	}
+	return ended
+}
+
+// mendAway deletes those of some keys that are in holes, as a peer's copy might.
+func (m *marginal) mendAway(first, end int) {
+	keys := span{key(first), key(end)}
+	for _, h := range holeList(m.Holes()).overlapping(keys) {
+		m.flush()
+		part := h.span().within(keys)
+		maps.DeleteFunc(m.want, func(k, _ string) bool { return part.holds([]byte(k)) })
+		m.replace(part.exported(), nil)
+	}
+}
+
+// wantAllBack has the disk recover.
 func (m *marginal) wantAllBack() {
 	m.t.Helper()
 	m.fail(nil)
-	for range 2 {
-		_, err := m.Reread(m.t.Context())
-		must(m.t, err)
-	}
+	m.takeBack()
 	for range 2 {
 		if refused := m.wantRightOrRefused(); refused > 0 {
 			m.t.Fatalf("%d keys are still refused, in %v", refused, m.Holes())
 		}
 		m.flush()
 		m.restart()
+	}
+	if synctest.Wait(); len(m.tables()) != len(m.current.files) {
+		m.t.Errorf("the tables %s are left, and %d are in use", m.tables(), len(m.current.files))
 	}
 }
 
@@ -108,6 +157,20 @@ func TestTheKeysThatAMendLeavesComeBackWithTheirBlockOrTable(t *testing.T) {
 			m.scrub()
 			m.mendAway(5, 25)
 			m.flush()
+			m.restart()
+		},
+		"a block, after a flush": func(m *marginal, f *file) { m.failBlock(f, 0); m.scrub(); m.edit(300, 900); m.flush() },
+		"a block, after a compaction": func(m *marginal, f *file) {
+			m.failBlock(f, 0)
+			m.scrub()
+			must(m.t, m.Compact(context.Background()))
+		},
+		"a block, after an ingest": func(m *marginal, f *file) { m.failBlock(f, 0); m.scrub(); m.ingest(10) },
+		"a table that is mended in more places than a partition may have tables": func(m *marginal, f *file) {
+			atAStart(m, f)
+			for i := range 2 * depthMax {
+				m.mendAway(4*i+1, 4*i+3)
+			}
 			m.restart()
 		},
 		"a table": func(m *marginal, f *file) { atAStart(m, f); m.mendAway(0, 300); m.mendAway(400, 600) },
@@ -131,8 +194,7 @@ func TestTheKeysThatAMendLeavesComeBackWithTheirBlockOrTable(t *testing.T) {
 			m.flush()
 			m.fail(nil)
 			m.restart()
-			_, err := m.Mend(key(400), key(600), nil, m.Holes()) // they are all as they should be
-			must(m.t, err)
+			m.mendRange(Range{key(400), key(600)})
 			m.flush()
 			atAStart(m, f)
 			m.wantRightOrRefused()
@@ -182,8 +244,7 @@ func TestATableWhoseLastSectorFailsCostsOneBlockAndOnlyUntilThatRecovers(t *test
 	}
 }
 
-// The change of a block that is in the old table and in the new would be made twice, and one that is in neither would be lost.
-func TestABlockThatFailsWhileItsTableIsRenewedKeepsItsPlace(t *testing.T) {
+func TestABlockThatFailsWhileItsTableIsRewrittenComesBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMarginal(t, 1)
 		f := m.fill()
@@ -210,8 +271,8 @@ func TestSectorsThatFailAndRecoverAmongMendsAndStartsLoseNothing(t *testing.T) {
 				case 1:
 					m.flush()
 				case 2, 3:
-					if f := tables[m.random.IntN(len(tables))].file; !f.unopened {
-						m.failBlock(f, m.random.IntN(5)-1)
+					if len(tables) > 0 {
+						m.failBlock(tables[m.random.IntN(len(tables))].file, m.random.IntN(5)-1)
 					}
 					m.scrub()
 				case 4, 5:
@@ -221,8 +282,7 @@ func TestSectorsThatFailAndRecoverAmongMendsAndStartsLoseNothing(t *testing.T) {
 					m.flush()
 					m.restart()
 				case 7:
-					_, err := m.Reread(t.Context())
-					must(t, err)
+					m.takeBack()
 				}
 				m.wantRightOrRefused()
 				time.Sleep(time.Minute) // for any compaction
@@ -232,25 +292,137 @@ func TestSectorsThatFailAndRecoverAmongMendsAndStartsLoseNothing(t *testing.T) {
 	}
 }
 
-// Release 1.0 forgets a table's lost blocks if it fails to open one of the table's parts, though it may then open the next.
-func TestAManifestNamesNoMendedKeysOfALostBlock(t *testing.T) {
+// Whatever happens while some tables cannot be opened, each key is right or refused, and they all come back.
+func TestTablesThatCanBeOpenedAgainComeBack(t *testing.T) {
+	regained := 0
+	for seed := range uint64(12) {
+		synctest.Test(t, func(t *testing.T) {
+			m := newMarginal(t, seed)
+			var unreadable []string
+			for range 30 {
+				switch m.random.IntN(7) {
+				case 0, 1:
+					m.edit(300, 900)
+					m.flush()
+				case 2:
+					if tables := m.tables(); len(tables) > 0 {
+						unreadable = append(slices.Clip(unreadable), tables[m.random.IntN(len(tables))])
+					}
+					failing := unreadable
+					m.fail(func(path string, at int64) bool { return at > 0 && slices.Contains(failing, path) })
+					m.restart()
+				case 3:
+					m.fail(nil)
+					if unreadable = nil; m.random.IntN(2) == 0 {
+						m.restart()
+					}
+				case 4:
+					first := m.random.IntN(900)
+					m.mendAway(first, first+50)
+				case 5:
+					must(t, m.Compact(t.Context()))
+				}
+				regained += m.takeBack()
+				m.wantRightOrRefused()
+			}
+			m.wantAllBack()
+		})
+	}
+	if regained < 5 {
+		t.Errorf("only %d tables came back", regained)
+	}
+}
+
+func TestAnAsideTakesBoundedSpaceHoweverMuchIsWrittenOverIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarginal(t, 1)
+		m.failBlock(m.fill(), 0)
+		m.scrub()
+		for range 60 {
+			for n := range 900 {
+				m.want[string(key(n))] = fmt.Sprintf("%x;", m.random.Uint64())
+				m.Apply([]sstable.Entry{{Key: key(n), Value: []byte(m.want[string(key(n))]), Whole: true}})
+			}
+			m.flush()
+			if must(t, m.Compact(t.Context())); len(m.tables()) > 20 {
+				t.Fatalf("it has %d tables", len(m.tables()))
+			}
+		}
+		m.wantAllBack()
+	})
+}
+
+// A log need not hold the edits since the damage was found, unless they were to the hole's keys.
+func TestAnAsideStaysUpToDateWhileOnlyOtherKeysChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMarginal(t, 1)
 		f := m.fill()
-		for _, block := range []int{0, 2} {
-			m.failBlock(f, block)
-			m.scrub()
+		m.Apply([]sstable.Entry{m.entry(0)})
+		m.failBlock(f, 0)
+		m.scrub()
+		for range 3 * asideFlushesMax {
+			m.Apply([]sstable.Entry{m.entry(800)})
+			m.flush()
 		}
-		m.mendAway(25, 900) // some of one block, and all of the other
+		m.restart()
+		r := m.ReadAside()
+		if at := r.Metadata(r.Holes()[0]); string(at) != string(m.Metadata()) {
+			t.Errorf("the aside is as of flush %s, and the tree of %s", at, m.Metadata())
+		}
+		r.Close()
+		m.wantAllBack()
+	})
+}
+
+func TestABlockComesBackThoughAnotherTableHasLostItsName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarginal(t, 1)
+		older := m.fill()
+		m.failBlock(m.fill(), 0)
+		must(t, m.files.Remove(m.opts.path(tableName(older.id)))) // it is still open
+		m.scrub()
+		time.Sleep(time.Minute) // for any compaction
+		m.wantAllBack()
+	})
+}
+
+func TestAHoleCanBeEndedThoughItsAsideIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarginal(t, 1)
+		f := m.fill()
+		m.failBlock(f, 0)
+		m.scrub()
 		m.flush()
-		saved, _, err := m.readManifest()
-		must(t, err)
 		m.Close()
-		delete(saved.Lost, f.id)
-		must(t, saved.save(m.files, m.opts.Dir))
-		m.fail(nil)
+		must(t, m.files.Remove(m.opts.path(tableName(f.id))))
 		m.open(m.options())
-		m.wantRightOrRefused()
+		if m.takeBack() > 0 {
+			t.Error("a table that is gone has been read")
+		}
+		m.mend()
+		m.wantAllBack()
+	})
+}
+
+// The compaction has read the keys before their hole was opened.
+func TestARepairThatEndsDuringACompactionIsNotUndoneByIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarginal(t, 1)
+		m.fill()
+		m.fill()
+		goOn, compacted := make(chan struct{}), make(chan error)
+		m.pause.Store(new(func(op errorfs.Op) {
+			if op.Kind == errorfs.OpCreate && m.pause.Swap(nil) != nil {
+				<-goOn
+			}
+		}))
+		go func() { compacted <- m.Compact(context.Background()) }()
+		synctest.Wait()
+		m.AddHole(Range{key(0), key(100)}, nil)
+		m.mendAway(0, 100)
+		close(goOn)
+		must(t, <-compacted)
+		m.wantAllBack()
 	})
 }
 
