@@ -63,6 +63,7 @@ func TestARemovedMemberLosesItsTransferToo(t *testing.T) {
 					rand.Read(value)
 					sender.Put(fmt.Sprint("wagon/", i), string(value), nil)
 				}
+				sender.ShedOwnEdits()
 				c.Heal()
 				c.Await("a state delta", 40, func() bool { return asker.Status().Repair.DeltaRecordsReceived > 0 })
 

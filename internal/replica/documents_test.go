@@ -3,9 +3,7 @@ package replica
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -184,50 +182,5 @@ func TestADeleteReplacesThousandsOfCountersUnderALongPath(t *testing.T) {
 	peer.replay(d)
 	if got := string(peer.get(worldDocument).Document.JSON); strings.Count(got, ":1") != 4000 {
 		t.Errorf("beside an increment of each, it ends %s", got[len(got)-40:])
-	}
-}
-
-// A large document is drafted without the write lock, from a copy of what the replica covers.
-func TestALargeDocumentThatCameAsCopiesTakesThePatchOfItsOwnReader(t *testing.T) {
-	york, leeds, key := newDepot(t, 1), newDepot(t, 2), document.Prefix+wagon
-	var reads []causal.Context
-	for i := range uint64(4) {
-		york.put(key, fmt.Sprintf(`{"photo":"%x"}`, wideValue()), york.get(key).Context)
-		b, err := causal.ParseBatch(york.lastBatch())
-		must(t, err)
-		b.First, b.Of = causal.Dot{Origin: causal.NewOrigin(1, 7), Counter: i + 1}, b.First
-		for j := range b.Edits[0].Replaces {
-			b.Edits[0].Replaces[j].Unseen = true
-		}
-		leeds.deliver(b.Append(nil))
-		reads = append(reads, leeds.get(key).Context)
-	}
-	leeds.put(key, `{"photo":"none"}`, reads[2]) // which saw a patch that has gone
-	leeds.put(key, `{"photo":null}`, leeds.get(key).Context)
-}
-
-// The sum has gone from the record, so only the trail of its copy shows whose it was.
-func TestASetIsRefusedIfItsSumCameAsACopyOfAnotherLifes(t *testing.T) {
-	for _, photo := range []string{"", wideValue()} {
-		york, leeds, key := newDepot(t, 1), newDepot(t, 2), document.Prefix+wagon
-		var reads []causal.Context
-		for i := range uint64(2) {
-			york.put(key, `{"km":{"$inc":1}}`, nil)
-			b, err := causal.ParseBatch(york.lastBatch())
-			must(t, err)
-			b.First, b.Of = causal.Dot{Origin: causal.NewOrigin(1, 7), Counter: i + 1}, b.First
-			for j := range b.Edits[0].Replaces {
-				b.Edits[0].Replaces[j].Unseen = true
-			}
-			leeds.deliver(b.Append(nil))
-			reads = append(reads, leeds.get(key).Context)
-		}
-		leeds.put(key, fmt.Sprintf(`{"photo":"%x"}`, photo), nil)
-		other := slices.Clone(reads[0])
-		other[0].Mark ^= 1
-		if _, _, err := leeds.Write(leeds.ctx, Request{Ops: []Op{{Key: key, Value: []byte(`{"km":5}`), Context: other}}}); !errors.Is(err, document.ErrReadAgain) {
-			t.Errorf("beside %d bytes: %v", len(photo), err)
-		}
-		leeds.put(key, `{"km":5}`, reads[0])
 	}
 }

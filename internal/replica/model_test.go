@@ -71,8 +71,6 @@ func (w *world) Deliver(t *rapid.T) {
 	}
 }
 
-func (w *world) Copy(t *rapid.T) { w.model = w.model.WithCopies(t) }
-
 // Transfer either begins a state delta or installs it, so that much can come between.
 func (w *world) Transfer(t *rapid.T) {
 	i := w.draw(t)
@@ -139,14 +137,6 @@ func (w *documentWorld) Write(t *rapid.T) {
 	})
 }
 
-func (w *documentWorld) Copy(t *rapid.T) {
-	if w.Increments {
-		t.Skip() // see documenttest.History
-	}
-	w.Recovered = true
-	w.world.Copy(t)
-}
-
 func (w *documentWorld) Collapse(t *rapid.T) {
 	must(t, w.depots[w.draw(t)].trimmer.collapse(worldDocument))
 }
@@ -168,7 +158,7 @@ func TestRealReplicasShowTheDocumentsThatTheSlowModelDoes(t *testing.T) {
 			w.depots = append(w.depots, newDepot(t, member+1))
 		}
 		t.Repeat(map[string]func(*rapid.T){
-			"": w.Check, "write": w.Write, "write more": w.Write, "deliver": w.Deliver, "copy": w.Copy,
+			"": w.Check, "write": w.Write, "write more": w.Write, "deliver": w.Deliver,
 			"transfer": w.Transfer, "trim": w.Trim, "collapse": w.Collapse, "crash": w.Crash,
 		})
 	})

@@ -19,12 +19,12 @@ import (
 var smallSizes = map[string]map[string]int{
 	".": {
 		"smallCutBytes": 8, "chunkBytesMin": 1, "chunkBytesFair": 200, "chunkBytesMax": 900, "settleMax": 3, "listedBytesMax": 300,
-		"partBytesMax": 400, "partRecordsMax": 4, "trailBytesMin": 60, "trailBytesMax": 200, "trimBatch": 3,
+		"partBytesMax": 400, "partRecordsMax": 4, "trimBatch": 3,
 	},
 	"../storage/lsm":     {"depthMax": 12, "tableBytesMin": 512, "blockBytes": 96, "sortedRunKeys": 8},
 	"../storage/sstable": {"readAheadMax": 512, "stride": 2, "pageBytes": 64},
 	"../storage/store": {
-		"chainMax": 4, "pastBytesMax": 200, "pastBytesWhole": 60, "recentShare": 1, "gapShare": 1, "trailBytesMax": 16,
+		"chainMax": 4, "pastBytesMax": 200, "pastBytesWhole": 60, "recentShare": 1, "gapShare": 1,
 		"memtableBytesMin": 6 << 10, "memtableBytesFair": 6 << 10, "memtableBytesMax": 6 << 10,
 	},
 	"../storage/wide": {"windowBytes": 48, "NarrowBytesMax": 250},

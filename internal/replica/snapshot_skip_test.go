@@ -192,7 +192,7 @@ func (w *stockedWorld) Check(t *rapid.T) {
 	w.world.Check(t)
 }
 
-func TestSkippingOldBlocksHidesNoEditThatWasDeliveredInstalledOrCopied(t *testing.T) {
+func TestSkippingOldBlocksHidesNoEditThatWasDeliveredOrInstalled(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w := &stockedWorld{world: &world{contexts: map[string][]causal.Context{}, sending: map[int][]Part{}}}

@@ -42,7 +42,7 @@ type transferWorld struct {
 	rash     int // in how many trims of 100 nobody is waited for
 	blind    int // how many writes of 100 carry no context
 	// These say what else may happen.
-	copies, retires, wipes bool
+	retires, wipes bool
 
 	moments map[int][]feedPlace
 	still   bool // clients are writing, so the model is behind
@@ -153,7 +153,7 @@ func (w *transferWorld) deliver(i int) {
 	}
 	left, only, has := 1+w.IntN(20), causal.MemberID(w.IntN(2)*(1+w.any())), d.whole()
 	for _, b := range w.model {
-		if (from.Covers(b.First) || b.IsCopy()) && !has.Covers(b.First) && (only == 0 || b.First.Origin.Member() == only) && left > 0 {
+		if from.Covers(b.First) && !has.Covers(b.First) && (only == 0 || b.First.Origin.Member() == only) && left > 0 {
 			d.deliver(b.Append(nil))
 			left--
 		}
@@ -592,13 +592,13 @@ func newTransferWorld(t *rapid.T, reached map[string]int) *transferWorld {
 		moments: map[int][]feedPlace{}, contexts: map[string][]causal.Context{}, docs: map[string]*documenttest.History{},
 	}
 	w.rash, w.blind = []int{0, 0, 10, 50}[w.IntN(4)], []int{5, 30, 70}[w.IntN(3)]
-	w.copies, w.retires, w.wipes = w.IntN(4) == 0, w.IntN(2) == 0, w.IntN(3) == 0
+	w.retires, w.wipes = w.IntN(2) == 0, w.IntN(3) == 0
 	for n := range []int{3, 8, 30}[w.IntN(3)] {
 		w.keys = append(w.keys, fmt.Sprint("k", n*7%31))
 	}
 	for n := range w.IntN(2) * 3 {
 		key := fmt.Sprint(document.Prefix, n)
-		w.docKeys, w.docs[key] = append(w.docKeys, key), &documenttest.History{Increments: !w.copies && w.IntN(2) == 0, Recovered: w.copies}
+		w.docKeys, w.docs[key] = append(w.docKeys, key), &documenttest.History{Increments: w.IntN(2) == 0}
 	}
 	for member := range causal.MemberID(3 + w.IntN(2)) {
 		w.depots = append(w.depots, newDepot(t, member+1, quick))
@@ -618,8 +618,6 @@ func (w *transferWorld) step() {
 		w.restart(i)
 	case n < 67 && w.retires:
 		w.retire(i)
-	case n == 67 && w.copies && len(w.model) > 0:
-		w.model = w.model.WithCopies(w.t)
 	case n == 68 && w.wipes:
 		w.wipe(i)
 	case n < 73:

@@ -108,3 +108,63 @@ func TestASectorThatRecoversAfterARenameOfOtherRecordsEndsItsHole(t *testing.T) 
 		}
 	}
 }
+
+func TestAStateDeltaIsFinishedWhenTheBlockThatItCouldNotReadComesBack(t *testing.T) {
+	for name, story := range map[string]func(d, sender *depot, table string) *depot{
+		"it was known": func(d, sender *depot, table string) *depot {
+			d.failSector(table)
+			d.transfer(sender)
+			must(d.t, d.Damage().reread()) // which is too early
+			return d
+		},
+		"the delta finds it": func(d, sender *depot, table string) *depot {
+			d.failSectorUnseen(table)
+			d.transfer(sender)
+			return d
+		},
+		"it fails after the delta was staged": func(d, sender *depot, table string) *depot {
+			incoming, parts := d.ask(sender)
+			for _, part := range parts {
+				must(d.t, incoming.Add(part))
+			}
+			d.failSector(table)
+			must(d.t, incoming.Install(d.ctx))
+			return d
+		},
+		"there are two, and a restart": func(d, sender *depot, table string) *depot {
+			d.failSector(table)
+			d.transfer(sender)
+			sender.put("wagon/8", "again", sender.get("wagon/8").Context)
+			d.transfer(sender)
+			return d.crash()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, sender, table := shareUnreadable(t)
+			sender.overwrite("new")
+			d = story(d, sender, table)
+			d.wantSound()
+			d.want(wagon, "new", "own")
+			d.want("wagon/6", "around")
+			if len(d.get("wagon/8").Siblings) != 1 {
+				t.Error("a replaced value is back")
+			}
+		})
+	}
+}
+
+// The record comes in pieces, each of which names only some of the versions that stay.
+func TestAStateDeltaIsFinishedThoughItsRecordWasSplit(t *testing.T) {
+	d, sender, table := shareUnreadable(t)
+	const wide = 2 * partBytesMax / (80 << 10)
+	for range wide + 2 {
+		sender.put(wagon, wideValue(), nil)
+	}
+	d.failSector(table)
+	d.transfer(sender)
+	d.wantSound()
+	record, err := d.store.Get(wagon)
+	if must(t, err); len(record.Versions) != wide+4 {
+		t.Errorf("it has %d versions, and should have %d", len(record.Versions), wide+4)
+	}
+}

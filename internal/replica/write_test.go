@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"strings"
@@ -325,6 +326,7 @@ func TestAHungSyncHoldsUpNoReadOfAnotherKeyThatHashesAlike(t *testing.T) {
 func TestTheLogLimitCountsIdempotencyRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1, smallLog)
+		d.Unsent().Sent(causal.Clock{d.Origin(): math.MaxUint64}) // unsent edits may pass the limit
 		var peak atomic.Int64
 		d.files.Before(func(op errorfs.Op) error {
 			if isLogSync(op) {

@@ -48,6 +48,7 @@ func TestTheFeedNeverStepsOverAStateDeltaOrARollback(t *testing.T) {
 		c.Must(err)
 		c.Partition(b)
 		fill(a, 0, 2000)
+		a.ShedOwnEdits()
 		c.Heal()
 		settle(c)
 		check(c, b.Status().Repair.StateDeltas > 0, "the gap was replayed")
@@ -63,32 +64,5 @@ func TestTheFeedNeverStepsOverAStateDeltaOrARollback(t *testing.T) {
 		fill(b, 0, 10)
 		_, err = changes(b, replica.FeedQuery{After: after.Next})
 		wantError(c, "a position that the disk has not been through", err, replica.ErrPositionGone)
-	})
-}
-
-func TestTheFeedWaitsForADictionaryThatIsBeingRepaired(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, learning(sim.Config{Members: 3, KeepChanges: time.Hour}), func(c *sim.Cluster) {
-		a, _, _ := abc(c)
-		teach(c, a, 1)
-		start, err := changes(a, replica.FeedQuery{Now: true})
-		c.Must(err)
-		speak(a, 1, 300)
-		settle(c)
-		c.Rounds(10)
-		c.Partition(a)
-		a.Disk.Flip(dictionaryFiles(a)[0].Path, 0)
-		spoilDictionaryRecord(c, a)
-		restart(c, a)
-		_, err = changes(a, replica.FeedQuery{After: start.Next})
-		wantError(c, "the feed, with no dictionary", err, replica.ErrDamaged)
-
-		c.Heal()
-		c.Rounds(sim.ConvergeRounds)
-		page, err := changes(a, replica.FeedQuery{After: start.Next})
-		check(c, err == nil && len(page.Edits) == 300, "after the repair it has %d edits: %v", len(page.Edits), err)
-		for i, e := range page.Edits {
-			check(c, string(e.Value) == prose(1, i), "%s has the value %q", e.Key, e.Value)
-		}
 	})
 }

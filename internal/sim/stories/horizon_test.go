@@ -57,24 +57,6 @@ func retireTheFirstLife(c *sim.Cluster, edits int) {
 	a.PowerCut()
 }
 
-func TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) {
-		retireTheFirstLife(c, 5)
-		wantTheSecondLifeRecovered(c)
-	})
-}
-
-// The peers have kept no end to compare, so only its length shows that it is another life.
-func TestRecoveryKeepsASecondLifeThatIsLongerThanARetiredFirstWhoseEndIsLost(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) {
-		retireTheFirstLife(c, 10)
-		rotAllTrails(c, c.Members[1:]...)
-		wantTheSecondLifeRecovered(c)
-	})
-}
-
 func wantTheSecondLifeRecovered(c *sim.Cluster) {
 	a, b, _ := abc(c)
 	damageStore(c, a)
@@ -304,20 +286,6 @@ func imageInDoubt(c *sim.Cluster) {
 	a.RollBack(image)
 	a.Start()
 	c.Await("it to ask the operator", 4*sim.ConvergeRounds, func() bool { return has(a, "edits_in_doubt") })
-}
-
-// Edit recovery asks nobody once it has proof of another life.
-func TestRecoveryPutsAProvenForkInItsPlacePastTheTrails(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks1", `"deleted" at b is \["x"\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			forkThatNobodyCanPlace(c, true)
-			damageStore(c, c.Members[0])
-			c.Members[0].Start()
-			c.Heal()
-			wantTheForkInItsPlace(c)
-		})
-	})
 }
 
 func TestAForkPastTheTrailsIsFoundWithoutItsAuthor(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -212,30 +211,6 @@ func awaitWholeTable(c *sim.Cluster, m *sim.Member) {
 	c.Await("the table to be whole", 3*sim.ConvergeRounds, func() bool { return !m.Node().Replica().Origins().Rebuilt() && sound(m) })
 }
 
-func TestAMemberThatHasLostItsRetiredOriginsTakesNoDeletedVersionAgain(t *testing.T) {
-	t.Parallel()
-	for name, story := range map[string]struct{ damaged, unswept bool }{
-		"with sound records": {}, "with damaged records": {damaged: true}, "beside a peer whose log still has them": {unswept: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-				a, b, author := abc(c)
-				if story.unswept {
-					b.Options.KeepChanges = time.Hour
-					restart(c, b)
-				}
-				forgetDeletedVersions(c, true, story.damaged)
-				awaitWholeTable(c, a)
-				author.Start()
-				c.Converge()
-				for _, m := range c.Members {
-					wantOnly(c, m, firstOfRun, 2)
-				}
-			})
-		})
-	}
-}
-
 func TestAMemberThatHasLostItsRetiredOriginsWaitsForAPeerWithTheDeletesThatItsLogLacks(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
@@ -252,30 +227,6 @@ func TestAMemberThatHasLostItsRetiredOriginsWaitsForAPeerWithTheDeletesThatItsLo
 				m.Want(lastOfRun(i))
 			}
 		}
-	})
-}
-
-// The versions in the hole were the last of their origins, so the rebuilt table does not cover them.
-func TestAMemberThatHasLostItsRetiredOriginsHoldsNoVersionThatItDoesNotCover(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a, b, away := abc(c)
-		retireMany(c, b)
-		a.Backup() // which flushes
-		c.Partition(a)
-		c.Must(errors.Join(a.Stop(), away.Stop()))
-		b.Restore(b.Backup()) // so that it is not whole, and no resync is asked of it
-		b.Start()
-		rotRetiredOrigins(c, a)
-		rotRecord(c, a, lastOfRun(400))
-		startWithoutOrigins(c, a)
-		c.Heal()
-		c.Rounds(10)
-		check(c, a.Node().Replica().Origins().Rebuilt() && !sound(a), "it has taken a peer's copy before its resync")
-		away.Start()
-		awaitWholeTable(c, a)
-		c.Converge()
-		wantOnly(c, a, lastOfRun, manyRuns+1)
 	})
 }
 
@@ -339,41 +290,6 @@ func loseAWriteAfterSomeRuns(c *sim.Cluster, m *sim.Member) {
 	flipEntryWith(c, m, []byte(lost)[:32])
 }
 
-// Whether the start or the recovery comes to a lost page first is up to the origin that is drawn.
-func TestEditsComeBackFromLogsThatWereSetAsideThoughTheRetiredOriginsAreLost(t *testing.T) {
-	t.Parallel()
-	for name, twice := range map[string]bool{"one log": false, "two logs": true} {
-		t.Run(name, func(t *testing.T) {
-			for range 4 {
-				sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
-					a := c.Members[0]
-					retireMany(c, a)
-					c.Partition(a)
-					a.Backup() // which flushes
-					if loseAWriteAfterSomeRuns(c, a); twice {
-						a.Start()
-						c.Rounds(3)
-						a.PowerCut()
-						damageLog(c, a)
-					}
-					rotRetiredOrigins(c, a)
-					startWithoutOrigins(c, a)
-					c.Heal()
-					awaitWholeTable(c, a)
-					c.Await("it to answer", 3*sim.ConvergeRounds, a.Node().Ready)
-					c.Converge()
-					for _, m := range c.Members {
-						m.Want("after", "x")
-						for i := range someRuns {
-							m.Want(key(i), "x")
-						}
-					}
-				})
-			}
-		})
-	}
-}
-
 // putBackAndDelete leaves a member that is alone with a log that was set aside, whose edits have been put back, deleted and retired.
 func putBackAndDelete(c *sim.Cluster, a *sim.Member) {
 	loseAWriteAfterSomeRuns(c, a)
@@ -394,50 +310,6 @@ func wantStillDeleted(c *sim.Cluster, a *sim.Member) {
 	a.Want("after", "x")
 	for i := range someRuns {
 		a.Want(key(i))
-	}
-}
-
-func TestEditsThatWerePutBackLongAgoStayDeletedThoughTheRetiredOriginsAreLost(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention, Memory: unflushed}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		putBackAndDelete(c, a)
-		c.Must(a.Stop())
-		wantStillDeleted(c, a)
-	})
-}
-
-func TestWritesLeaveADiskThatTakesNoMoreThoughItsRetiredOriginsAreLost(t *testing.T) {
-	t.Parallel()
-	const whileRunning = "read-only while it runs"
-	disks := unwritableDisks()
-	disks[whileRunning] = func(c *sim.Cluster, m *sim.Member) {
-		m.Start()
-		turnReadOnly(c, m)
-	}
-	for name, spoil := range disks {
-		t.Run(name, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-				a, b := c.Members[0], c.Members[1]
-				retireMany(c, a)
-				c.Partition(a)
-				a.Backup() // which flushes
-				a.Put("only here", "x", nil)
-				writeInSomeRuns(c, b) // whose origins a link must look up
-				a.PowerCut()
-				spoil(c, a)
-				if rotRetiredOrigins(c, a); name != whileRunning {
-					a.Start()
-				}
-				c.Heal()
-				c.Await("the write", 3*sim.ConvergeRounds, func() bool { return len(b.Values("only here")) > 0 })
-				a.Disk.Mend()
-				a.PowerCut()
-				startWithoutOrigins(c, a)
-				awaitWholeTable(c, a)
-				c.Converge()
-			})
-		})
 	}
 }
 
@@ -520,20 +392,6 @@ func transfer(c *sim.Cluster, asker, sender *sim.Member) {
 	c.Must(errors.Join(snapshot.Send(incoming.Ask, true, "", incoming.Add), incoming.Install(ctx)))
 }
 
-// A restore begins the node state afresh, and leaves the logs that were set aside.
-func TestEditsThatABackupHadStayDeletedThoughTheRetiredOriginsAreLost(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention, Memory: unflushed}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		putBackAndDelete(c, a)
-		backup := a.Backup()
-		c.Must(errors.Join(a.Stop(), disk.RemoveAll(a.Disk.FS(), sim.DataDir+"/store"), disk.RemoveAll(a.Disk.FS(), sim.DataDir+"/log")))
-		c.Must(node.RestoreOn(a.Disk.FS(), sim.DataDir, a.Options.Identity, bytes.NewReader(backup)))
-		a.Options.AcceptStaleData = true
-		wantStillDeleted(c, a)
-	})
-}
-
 // forgetWhatAnExpiredPeerHolds is forgetDeletedVersions for a peer that was cut off before the versions were stable, and has expired.
 func forgetWhatAnExpiredPeerHolds(c *sim.Cluster) {
 	a, b, author := abc(c)
@@ -590,44 +448,6 @@ func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainFromAnOldDisk(t *tes
 	})
 }
 
-func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainThatCameAsACopy(t *testing.T) {
-	t.Parallel()
-	for name, again := range map[string]func(m *sim.Member, copied causal.Batch) causal.Batch{
-		"that copy":    func(_ *sim.Member, b causal.Batch) causal.Batch { return b },
-		"its original": func(_ *sim.Member, b causal.Batch) causal.Batch { return causal.Batch{First: b.Of, Edits: b.Edits} },
-		"another copy": func(m *sim.Member, b causal.Batch) causal.Batch {
-			return causal.Batch{First: endedRun(m).First, Of: b.Of, Edits: b.Edits}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-				a := c.Members[0]
-				var copies []causal.Batch
-				for i := range manyRuns {
-					copies = append(copies, endedRun(a, lastOfRun(i)))
-					copies[i].Of = endedRun(a).First
-				}
-				deliverRuns(c, a, wagon, copies)
-				c.Converge()
-				deleteAll(a, lastOfRun)
-				awaitShortClocks(c, c.Members...)
-				settle(c)
-				c.Await("the log to drop the deletes", 100, func() bool { return len(a.Node().Replica().Log().Clock().OfMember(a.ID)) == 0 })
-				c.Partition(a)
-				a.Backup() // which flushes
-				c.Must(a.Stop())
-				rotRetiredOrigins(c, a)
-				startWithoutOrigins(c, a)
-				check(c, a.Node().Replica().Origins().Rebuilt(), "its table is whole")
-				for i, b := range copies {
-					_, _ = a.Node().Replica().Deliver(c.T.Context(), [][]byte{again(a, b).Append(nil)}) // which refuses many
-					check(c, len(a.Values(lastOfRun(i))) == 0, "a deleted value has come back")
-				}
-			})
-		})
-	}
-}
-
 // In each run the second edit came as a copy, and then all three came as themselves.
 func TestARebuiltTableClaimsNoCopyThatWasNeverMade(t *testing.T) {
 	t.Parallel()
@@ -651,29 +471,6 @@ func TestARebuiltTableClaimsNoCopyThatWasNeverMade(t *testing.T) {
 		awaitWholeTable(c, a)
 		for origin, n := range had {
 			check(c, a.Node().Replica().Origins().Last(origin) <= n, "it claims edits that were never made")
-		}
-	})
-}
-
-// The replica's failure is then the disk's, and says nothing of the table.
-func TestAMemberKeepsALinkThoughItFindsItsRetiredOriginsLostAfterItsDiskHasFailed(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		a, b := c.Members[0], c.Members[1]
-		retireMany(c, a)
-		c.Partition(a)
-		a.Backup() // which flushes
-		restart(c, a)
-		a.Put("only here", "x", nil)
-		writeInSomeRuns(c, b) // whose origins a link must look up
-		turnReadOnly(c, a)
-		rotRetiredOrigins(c, a)
-		c.Heal()
-		c.Await("it to hear that its write has left", 3*sim.ConvergeRounds, func() bool { return a.Status().UnsentEdits == 0 && len(b.Values("only here")) > 0 })
-		c.Rounds(10)
-		for range 10 {
-			c.Rounds(1)
-			check(c, a.Status().Neighbours == 1, "it has lost its link")
 		}
 	})
 }

@@ -3,7 +3,6 @@ package stories
 import (
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/sim"
 )
@@ -55,41 +54,6 @@ func TestAnImageWhoseMarkerIsDeletedKeepsNothingInDoubtThoughItsStoreIsLost(t *t
 			})
 		})
 	}
-}
-
-// Nobody is left to say what the edits were, so the holder must ask for the operator itself.
-func TestAHolderOfEditsInDoubtSaysSoThoughTheirAuthorHasBeenWiped(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 4, LogLimit: tinyLog}, func(c *sim.Cluster) {
-		_, b, holder := abc(c)
-		wipeAnAuthorInDoubt(c)
-		check(c, has(holder, "holds_doubted_edits") && !has(b, "holds_doubted_edits"), "the holder does not say why it has no link")
-		holder.Want("second life", "acknowledged")
-		holder.Put("meanwhile", "x", nil)
-
-		c.Must(holder.Stop()) // as the runbook says
-		holder.Start()
-		c.Rounds(2 * sim.ConvergeRounds)
-		b.Want("meanwhile", "x")
-		b.Put("second life", holder.Values("second life")[0], nil)
-		holder.Wipe()
-		holder.Start()
-		mend(c)
-		holder.Want("second life", "acknowledged")
-	})
-}
-
-func TestAHolderOfEditsInDoubtNeedsNoRestartOnceTheirAuthorHasBeenWiped(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Forks19", `"meanwhile" at b is \[\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 4, LogLimit: tinyLog}, func(c *sim.Cluster) {
-			_, b, holder := abc(c)
-			wipeAnAuthorInDoubt(c)
-			holder.Put("meanwhile", "x", nil)
-			c.Rounds(4 * sim.ConvergeRounds)
-			b.Want("meanwhile", "x")
-		})
-	})
 }
 
 func wipeAnAuthorInDoubt(c *sim.Cluster) {

@@ -22,6 +22,7 @@ func longOutage(c *sim.Cluster) (away *sim.Member) {
 	fill(c.Members[0], 0, changed)
 	others := c.Members[:len(c.Members)-1]
 	c.Await("the others to be level", 200, func() bool { return c.Level(others...) })
+	c.Members[0].ShedOwnEdits()
 	return away
 }
 
@@ -70,6 +71,7 @@ func TestAStateDeltaSendsEachChangedRecordOnceAndNoOther(t *testing.T) {
 		away := longOutage(c)
 		fill(c.Members[0], 0, changed) // a second time
 		c.Converge(c.Members[:2]...)
+		c.Members[0].ShedOwnEdits()
 		before := away.Status()
 		c.Heal()
 		c.Converge()

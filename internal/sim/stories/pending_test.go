@@ -29,6 +29,8 @@ func TestPendingRemovalsOfALostDepotCostNoResyncAndStillHoldWhenItReturns(t *tes
 
 		c.Must(b.Stop())
 		fill(a, 5000, 2000)
+		c.Converge(a, c.Members[3])
+		a.ShedOwnEdits()
 		b.Start()
 		c.Converge(home...)
 		status := b.Status()

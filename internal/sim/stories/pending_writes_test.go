@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -85,33 +84,6 @@ func TestARemovalThatAReadOnlyStartActsOnLeavesIt(t *testing.T) {
 		a.Start()
 		c.Heal()
 		c.Await("the removal to leave", sim.ConvergeRounds, func() bool { return other.Clock().CoversAll(a.Clock()) && len(a.Clock()) > 0 })
-	})
-}
-
-// The holder has the second life, which is the branch that must be renamed.
-func TestARetryIsMadeOnceThoughAShadowSentWhatAPowerCutThenTook(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Disks52", "the write was made 2 times", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			a, b, holder := abc(c)
-			a.Put("common", "x", nil)
-			settle(c)
-			snapshot := a.Snapshot()
-			isolate(c, holder)
-			a.Put("first life", "x", nil)
-			c.Converge(a, b)
-			isolate(c, b)
-			a.Revert(snapshot)
-			a.Put("second life", "x", nil)
-			c.Net.Mend(a, holder)
-			c.Rounds(sim.ConvergeRounds)
-			isolate(c, holder)
-			holder.Put(wagon, "x", nil)
-			failToSync(c, holder)
-			c.Net.Mend(b, holder)
-			c.Await("the acknowledged write to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
-			retryAfterAPowerCut(c, holder)
-		})
 	})
 }
 

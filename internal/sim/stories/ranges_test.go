@@ -2,7 +2,6 @@ package stories
 
 import (
 	"bytes"
-	"testing"
 
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -15,24 +14,6 @@ func rotBetween(c *sim.Cluster, m *sim.Member, from, to int64) {
 		m.Disk.Flip(table.Path, at)
 	}
 	scrub(c, m)
-}
-
-// Each copy takes some ten rounds of the repair rate. It is of no use to anyone while it waits, and a state delta could overtake it.
-func TestAGoodCopyIsUsedAtOnceAndOnlyTheNextWaitsForTheRate(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2, RepairRate: 4 << 10}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		stock(c)
-		c.Partition(a)
-		rotBetween(c, a, 20, 28)
-		rotBetween(c, a, 60, 68)
-		c.Heal()
-		c.Await("the first range to be repaired", 2, func() bool { return a.Status().Damage.RepairedParts > 0 })
-		c.Rounds(2)
-		check(c, !sound(a), "the second has not waited")
-		c.Rounds(10)
-		wantRepaired(c, stocked)
-	})
 }
 
 // loseEverywhere damages much the same keys on every disk.

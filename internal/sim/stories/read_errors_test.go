@@ -169,29 +169,6 @@ func failSectors(c *sim.Cluster, m *sim.Member) (end func()) {
 	return end
 }
 
-// The other member takes the hole, and sends it back with edits of its own. Neither log has what the other lacks.
-func TestASectorThatRecoversAfterItsHoleHasSpreadEndsItEverywhere(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
-		a, b := c.Members[0], c.Members[1]
-		b.Put(wagon, "x", nil)
-		settle(c)
-		c.Partition(a)
-		fill(a, 0, stocked)
-		end := failSectors(c, a)
-		c.Heal()
-		c.Await("the edits to leave", sim.ConvergeRounds, func() bool { return c.Level() })
-		c.Partition(a)
-		fill(b, stocked, stocked)
-		c.Heal()
-		c.Await("the others to come", 2*sim.ConvergeRounds, func() bool { return c.Level() })
-		check(c, !sound(a) && !sound(b) && a.Status().Repair.StateDeltas > 0, "the story needs a state delta on the hole")
-		end()
-		c.Await("the holes to end", 2*sim.ConvergeRounds, every(c.Members, sound))
-		wantRepaired(c, 2*stocked+1)
-	})
-}
-
 // The state delta could not tell what to remove in the hole, and no other member has its edits.
 func TestASectorThatRecoversAfterAStateDeltaWhoseSenderIsGoneEndsItsHole(t *testing.T) {
 	t.Parallel()
@@ -211,54 +188,12 @@ func TestASectorThatRecoversAfterAStateDeltaWhoseSenderIsGoneEndsItsHole(t *test
 	})
 }
 
-// Only a table that can be read shows that another's sector is bad, and not the whole disk.
-func TestAMemberStartsThoughEachOfItsFewSmallTablesHasABadSector(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		a.Put(wagon, "x", nil)
-		settle(c)
-		a.Backup() // which flushes
-		c.Must(a.Stop())
-		failBothEndsOfEveryTable(a)
-		c.Must(a.TryStart())
-		wantRepaired(c, 1)
-	})
-}
-
 func failBothEndsOfEveryTable(m *sim.Member) {
 	for _, f := range storeFiles(m) {
 		if strings.HasSuffix(f.Path, disk.TableSuffix) {
 			m.Disk.Unreadable(f.Path, 0)
 			m.Disk.Unreadable(f.Path, f.Size-1)
 		}
-	}
-}
-
-// It cannot write a table to compare them with.
-func TestAWriteLeavesADiskThatTakesNoMoreThoughEachOfItsTablesHasABadSector(t *testing.T) {
-	t.Parallel()
-	for name, fault := range map[string]func(*sim.Disk){
-		"read-only": func(d *sim.Disk) { d.SetReadOnly(true) },
-		"full":      func(d *sim.Disk) { d.SetCapacity(d.Used()) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-				a, b := c.Members[0], c.Members[1]
-				a.Put(wagon, "x", nil)
-				settle(c)
-				isolate(c, a)
-				a.Put("unsent", "x", nil)
-				a.Backup() // which flushes, so the trail of the peer's head is lost too
-				c.Must(a.Stop())
-				failBothEndsOfEveryTable(a)
-				fault(a.Disk)
-				c.Heal()
-				c.Must(a.TryStart())
-				c.Await("the write to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Values("unsent")) > 0 })
-				b.Want(wagon, "x")
-			})
-		})
 	}
 }
 
@@ -289,11 +224,6 @@ func TestWritesGoOnOnceAMomentOfTroubleHasPassed(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestASectorThatRecoversAfterTheRetiredOriginsWereRebuiltEndsItsHole(t *testing.T) {
-	t.Parallel()
-	recoverASectorAfterARebuilding(t, true)
 }
 
 // The rebuilding is the first to meet the sector, so nothing says which origins its block has.

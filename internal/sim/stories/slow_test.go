@@ -21,6 +21,7 @@ func TestADepotWithASlowDiskFinishesItsStateDelta(t *testing.T) {
 		c.Partition(away)
 		fill(a, 0, 1000)
 		c.Converge(a, b)
+		a.ShedOwnEdits()
 		away.Disk.SlowSyncs("/"+replica.IncomingDir, 4*c.Config.Round)
 		c.Heal()
 		c.Await("its state delta", 120, func() bool { return away.Status().Repair.StateDeltas > 0 })
@@ -87,31 +88,6 @@ func TestADepotFinishesItsResyncThoughOneSyncOutlastsALease(t *testing.T) {
 	})
 }
 
-func TestALargeValueIsRepairedOverASlowLine(t *testing.T) {
-	t.Parallel()
-	const photoBytes, rate = 512 << 10, 8 << 10
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		a, damaged := c.Members[0], c.Members[1]
-		photo := randomValue(photoBytes)
-		a.Put(wagon, photo, nil)
-		stock(c)
-		flipText(c, damaged, []byte(photo[photoBytes/2:][:32]))
-		c.Net.Shape(a, damaged, sim.Delay, rate)
-		scrub(c, damaged)
-		check(c, !sound(damaged), "it has found no damage")
-		c.Await("the repair", 6*photoBytes/rate, func() bool { return sound(damaged) })
-		check(c, damaged.Values(wagon)[0] == photo, "it has another value")
-	})
-}
-
-// The peer always has some write that it must sync before it answers.
-func TestDamageIsRepairedFromABusyPeerWithASlowDisk(t *testing.T) {
-	t.Parallel()
-	for _, round := range []time.Duration{time.Second, 100 * time.Millisecond} {
-		t.Run(fmt.Sprint("rounds of ", round), func(t *testing.T) { repairFromASlowDisk(t, round) })
-	}
-}
-
 func repairFromASlowDisk(t *testing.T, round time.Duration) {
 	const syncRounds = 7
 	sim.Run(t, sim.Config{Members: 2, Round: round}, func(c *sim.Cluster) {
@@ -131,7 +107,6 @@ func repairFromASlowDisk(t *testing.T, round time.Duration) {
 	})
 }
 
-// The offer has the trails of many edits, and its end is still in the sender's socket when the sender begins to wait.
 func TestADepotOnASlowLineFinishesItsStateDelta(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
@@ -141,6 +116,7 @@ func TestADepotOnASlowLineFinishesItsStateDelta(t *testing.T) {
 		for range 15_000 {
 			seen = a.Put(wagon, "x", seen)
 		}
+		a.ShedOwnEdits()
 		c.Net.Shape(a, away, 20*time.Millisecond, 8000)
 		c.Heal()
 		c.Await("it to be level", 60, func() bool { return c.Level() })
@@ -202,29 +178,6 @@ func TestAnOldDiskWithManyOwnEditsGetsALinkOnASlowLine(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Its question is more than a socket holds, and nothing tells it that the connection is gone. Nor can its peer call it.
-func TestACallThatIsCutDuringItsMeetingIsMadeAgainInTime(t *testing.T) {
-	t.Parallel()
-	const edits, socketBytes, rate = 2000, 64 << 10, 8 << 10
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		old, peer := c.Members[0], c.Members[1]
-		c.Net.SetUncallable(old, true)
-		rollBackManyOwnEdits(c, old, edits)
-		c.Net.Shape(old, peer, sim.Delay, rate)
-		before := c.Net.Sent(old, peer)
-		old.Start()
-		c.Await("its question", sim.ConvergeRounds, func() bool { return c.Net.Sent(old, peer)-before >= socketBytes })
-		c.Partition(old)
-		peer.PowerCut()
-		peer.Start()
-		c.Net.Shape(old, peer, sim.Delay, 0)
-		c.Rounds(1)
-		c.Heal()
-		c.Await("it to catch up", sim.ConvergeRounds, func() bool { return c.Level() })
-		old.Want(wagon, "x")
-	})
 }
 
 // rollBackManyOwnEdits leaves a member down, with a disk that has some edits which it had yet to send, and lacks its next.
@@ -377,6 +330,7 @@ func TestAStateDeltaThatOutgrowsItsOfferDoesNotFillTheDiskOverAndOver(t *testing
 			rand.Read(photo)
 			a.Put(key(10_000+i), string(photo), nil)
 		}
+		a.ShedOwnEdits()
 		away.Disk.SetCapacity(away.Disk.Used() + photos*photoBytes/2)
 		c.Heal()
 		c.Rounds(60)

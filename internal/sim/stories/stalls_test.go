@@ -197,6 +197,7 @@ func TestACallBackThatIsLostIsAskedForAgainThoughItsPeerHasBeenSlow(t *testing.T
 			c.Net.Shape(asker, sender, sim.Delay, 0)
 			fill(sender, 0, 1000)
 			c.Rounds(silenceRounds)
+			sender.ShedOwnEdits()
 			c.Must(sender.Stop())
 			c.Heal()
 			sender.Start()

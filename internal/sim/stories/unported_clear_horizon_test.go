@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/sim"
@@ -652,4 +653,36 @@ func TestAFalseSyncOfALinkedMemberBringsNothingBackPastTheTrails(t *testing.T) {
 func TestAFalseSyncBringsNothingBackPastTheTrailsThoughTheLinksEndedFirst(t *testing.T) {
 	t.Parallel()
 	syncFalsely(t, func(c *sim.Cluster, a *sim.Member) { isolate(c, a) })
+}
+
+func TestRecoveryKeepsASecondLifeThatIsJustAsLongAsARetiredFirst(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) {
+		retireTheFirstLife(c, 5)
+		wantTheSecondLifeRecovered(c)
+	})
+}
+
+// The peers have kept no end to compare, so only its length shows that it is another life.
+func TestRecoveryKeepsASecondLifeThatIsLongerThanARetiredFirstWhoseEndIsLost(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, RetireAfter: 2}, func(c *sim.Cluster) {
+		retireTheFirstLife(c, 10)
+		rotAllTrails(c, c.Members[1:]...)
+		wantTheSecondLifeRecovered(c)
+	})
+}
+
+// Edit recovery asks nobody once it has proof of another life.
+func TestRecoveryPutsAProvenForkInItsPlacePastTheTrails(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Forks1", `"deleted" at b is \["x"\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			forkThatNobodyCanPlace(c, true)
+			damageStore(c, c.Members[0])
+			c.Members[0].Start()
+			c.Heal()
+			wantTheForkInItsPlace(c)
+		})
+	})
 }

@@ -59,3 +59,46 @@ func TestAForkIsFoundWithoutItsAuthorWhileItsHolderHoldsTrimmingBack(t *testing.
 		b.Want("deleted")
 	})
 }
+
+// Nobody had confirmed its last writes, and the cluster has long since trimmed their deletes.
+func TestANeighboursLongTrailsTellAnImageFromAResumedMachine(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){"nothing else": func(*sim.Cluster, *sim.Member) {}, "its store is lost": damageStore} {
+		for _, resumed := range []bool{false, true} {
+			t.Run(map[bool]string{false: "an image, and ", true: "a resumed machine, and "}[resumed]+name, func(t *testing.T) {
+				t.Parallel()
+				sim.Run(t, withLongTrails(3), func(c *sim.Cluster) {
+					a, b, other := abc(c)
+					passEras(c, b, 6)
+					settle(c)
+					isolate(c, a)
+					deleted := lastWrites(a)
+					snapshot, image := a.Snapshot(), a.Disk.Image()
+					c.Heal()
+					a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+					a.Put("first life", "acknowledged", nil)
+					settle(c)
+					outlastShortTrails(c, b, deleted)
+					forgetLogs(c, b, other)
+					isolate(c, a)
+					var second []string
+					if a.RollBack(image); resumed {
+						a.Revert(snapshot)
+						second = append(second, "acknowledged")
+						a.Put("second life", second[0], nil)
+						a.PowerCut()
+					}
+					befall(c, a)
+					a.Start()
+					c.Heal()
+					c.Rounds(3 * sim.ConvergeRounds)
+					mend(c)
+					b.Want("deleted")
+					b.WantDoc(wagon, `{"km":120}`)
+					b.Want("second life", second...)
+					wantNoDoubt(c)
+				})
+			})
+		}
+	}
+}

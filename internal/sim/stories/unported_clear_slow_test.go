@@ -41,3 +41,26 @@ func TestTrailsAreFetchedOverASlowLine(t *testing.T) {
 		check(c, len(gaps) == 0, "its trails have %d gaps", len(gaps))
 	})
 }
+
+// Its question is more than a socket holds, and nothing tells it that the connection is gone. Nor can its peer call it.
+func TestACallThatIsCutDuringItsMeetingIsMadeAgainInTime(t *testing.T) {
+	t.Parallel()
+	const edits, socketBytes, rate = 2000, 64 << 10, 8 << 10
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		old, peer := c.Members[0], c.Members[1]
+		c.Net.SetUncallable(old, true)
+		rollBackManyOwnEdits(c, old, edits)
+		c.Net.Shape(old, peer, sim.Delay, rate)
+		before := c.Net.Sent(old, peer)
+		old.Start()
+		c.Await("its question", sim.ConvergeRounds, func() bool { return c.Net.Sent(old, peer)-before >= socketBytes })
+		c.Partition(old)
+		peer.PowerCut()
+		peer.Start()
+		c.Net.Shape(old, peer, sim.Delay, 0)
+		c.Rounds(1)
+		c.Heal()
+		c.Await("it to catch up", sim.ConvergeRounds, func() bool { return c.Level() })
+		old.Want(wagon, "x")
+	})
+}

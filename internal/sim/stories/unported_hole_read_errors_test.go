@@ -88,3 +88,46 @@ func TestASectorThatRecoversAfterARenameEndsItsHole(t *testing.T) {
 		})
 	})
 }
+
+// The other member takes the hole, and sends it back with edits of its own. Neither log has what the other lacks.
+func TestASectorThatRecoversAfterItsHoleHasSpreadEndsItEverywhere(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		b.Put(wagon, "x", nil)
+		settle(c)
+		c.Partition(a)
+		fill(a, 0, stocked)
+		end := failSectors(c, a)
+		c.Heal()
+		c.Await("the edits to leave", sim.ConvergeRounds, func() bool { return c.Level() })
+		c.Partition(a)
+		fill(b, stocked, stocked)
+		c.Heal()
+		c.Await("the others to come", 2*sim.ConvergeRounds, func() bool { return c.Level() })
+		check(c, !sound(a) && !sound(b) && a.Status().Repair.StateDeltas > 0, "the story needs a state delta on the hole")
+		end()
+		c.Await("the holes to end", 2*sim.ConvergeRounds, every(c.Members, sound))
+		wantRepaired(c, 2*stocked+1)
+	})
+}
+
+// Only a table that can be read shows that another's sector is bad, and not the whole disk.
+func TestAMemberStartsThoughEachOfItsFewSmallTablesHasABadSector(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put(wagon, "x", nil)
+		settle(c)
+		a.Backup() // which flushes
+		c.Must(a.Stop())
+		failBothEndsOfEveryTable(a)
+		c.Must(a.TryStart())
+		wantRepaired(c, 1)
+	})
+}
+
+func TestASectorThatRecoversAfterTheRetiredOriginsWereRebuiltEndsItsHole(t *testing.T) {
+	t.Parallel()
+	recoverASectorAfterARebuilding(t, true)
+}

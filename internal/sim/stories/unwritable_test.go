@@ -72,6 +72,7 @@ func TestAcknowledgedWritesLeaveADiskThatTakesNoMore(t *testing.T) {
 					settle(c)
 					c.Partition(a)
 					fill(a, 0, written)
+					a.ShedOwnEdits()
 					fault(c, a)
 					c.Rounds(10)
 					check(c, a.Status().UnsentEdits >= written, "it counts %d unsent edits", a.Status().UnsentEdits)
@@ -444,66 +445,6 @@ func TestAScanGoesOnThoughAWriteToAnotherKeyWaitsForRoom(t *testing.T) {
 		_, _, err := a.Node().Scan(ctx, replica.Session{}, replica.Query{Prefix: "record/", Limit: 10})
 		a.Disk.Mend()
 		c.Must(err)
-	})
-}
-
-func TestAcknowledgedWritesLeaveADiskThatFailsItsWritesWhoseLogIsDamagedElsewhere(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		a, b := c.Members[0], c.Members[1]
-		settle(c)
-		c.Partition(a)
-		strandTwo(c, a, func() {})
-		a.Disk.FailWrites()
-		a.Start()
-		c.Heal()
-		c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values("kept")) > 0 })
-		mendDisk(c, a, readOnly)
-		c.Converge()
-		a.Want("kept", "x")
-	})
-}
-
-func TestAcknowledgedWritesLeaveAReadOnlyDiskWhoseLogIsDamagedElsewhere(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		a, b := c.Members[0], c.Members[1]
-		settle(c)
-		c.Partition(a)
-		a.Put(key(0), "x", nil)
-		fill(a, 1, 100)
-		a.PowerCut()
-		damageLog(c, a)
-		a.Disk.SetReadOnly(true)
-		a.Start()
-		c.Heal()
-		c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(0))) > 0 })
-	})
-}
-
-// The holder has the second life, which is the branch that must be renamed, and a write of its own.
-func TestAcknowledgedWritesLeaveAReadOnlyDiskThatHoldsABranchToBeRenamed(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a, b, holder := abc(c)
-		a.Put("common", "x", nil)
-		settle(c)
-		snapshot := a.Snapshot()
-		isolate(c, holder)
-		a.Put("first life", "x", nil)
-		c.Converge(a, b)
-		isolate(c, b)
-		a.Revert(snapshot)
-		a.Put("second life", "x", nil)
-		c.Net.Mend(a, holder)
-		c.Rounds(sim.ConvergeRounds)
-		isolate(c, holder)
-		holder.Put(wagon, "x", nil)
-		c.Must(holder.Stop())
-		holder.Disk.SetReadOnly(true)
-		holder.Start()
-		c.Net.Mend(b, holder)
-		c.Await("the write to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
 	})
 }
 

@@ -252,8 +252,8 @@ func TestACompactionDropsEmptyRecordsAndExpiredIdempotencyRecords(t *testing.T) 
 	b.Commit(0)
 	s.Idempotency.BeginEra(2)
 	must(t, s.Compact(t.Context()))
-	if kept, _ := s.Idempotency.Record(1, []byte{1}); kept == nil || s.Entries() != 1+2*3 {
-		t.Errorf("%d entries are left, want a trail of stamps, and two copies of the era and of two idempotency records", s.Entries())
+	if kept, _ := s.Idempotency.Record(1, []byte{1}); kept == nil || s.Entries() != 2*3 {
+		t.Errorf("%d entries are left, want  two copies of the era and of two idempotency records", s.Entries())
 	}
 }
 
