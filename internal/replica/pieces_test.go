@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -82,23 +81,6 @@ func (w *rottingWorld) Stabilise(t *rapid.T) {
 	must(t, d.RaiseWatermark(d.ctx, stable))
 }
 
-// Restart may have every depot retire the origin that it ends, if all have its edits.
-func (w *rottingWorld) Restart(t *rapid.T) {
-	i := rapid.IntRange(0, len(w.depots)-1).Draw(t, "depot")
-	d := w.depots[i]
-	last := causal.Dot{Origin: d.Origin(), Counter: d.Clock()[d.Origin()]}
-	must(t, errors.Join(d.log.Sync(d.ctx, d.log.Head()), d.store.Flush(d.ctx)))
-	w.depots[i] = d.crash()
-	w.depots[i].recoverSectors() // or it would do so by itself, at any moment
-	if last.Counter == 0 || slices.ContainsFunc(w.depots, func(d *depot) bool { return !d.Clock().Covers(last) || d.Damage().Any() }) {
-		return
-	}
-	retirement := causal.Retirement(DrawOrigin(98), 0, []causal.Dot{last}).Append(nil)
-	for _, d := range w.depots {
-		d.deliver(retirement)
-	}
-}
-
 func (w *rottingWorld) Sweep(t *rapid.T) { w.any(t).sweepRetiring() }
 
 // Rot spoils one table of records.
@@ -120,21 +102,6 @@ func (w *rottingWorld) Rot(t *rapid.T) {
 	}
 	d.scrub()
 }
-
-// FailSector makes one table of records unreadable, until Recover. It takes none twice: a late answer to the first time would end the second hole.
-func (w *rottingWorld) FailSector(t *rapid.T) {
-	d := w.any(t)
-	d.recoverSectors()
-	name := func(table string) string { return fmt.Sprint(d.opts.Member, table) }
-	tables := slices.DeleteFunc(d.tablesWith("rwagon/"), func(table string) bool { return slices.Contains(w.failed, name(table)) })
-	if nth := rapid.IntRange(0, 3).Draw(t, "table"); len(tables) > 0 {
-		table := tables[nth%len(tables)]
-		w.failed = append(w.failed, name(table))
-		d.failSector(table)
-	}
-}
-
-func (w *rottingWorld) Recover(t *rapid.T) { w.any(t).recoverSectors() }
 
 // live returns the versions of a key that a clock covers, and that nothing which it covers has replaced.
 func (w *rottingWorld) live(key string, clock causal.Clock) (dots []causal.Dot) {

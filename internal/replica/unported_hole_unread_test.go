@@ -168,3 +168,20 @@ func TestAStateDeltaIsFinishedThoughItsRecordWasSplit(t *testing.T) {
 		t.Errorf("it has %d versions, and should have %d", len(record.Versions), wide+4)
 	}
 }
+
+// recoverSectors ends the holes that can end. A try gives way if the replica has just ended one by itself.
+func (d *depot) recoverSectors() {
+	d.t.Helper()
+	d.files.Before(nil)
+	for range len(d.store.Holes()) + 1 {
+		must(d.t, d.Damage().reread())
+	}
+}
+
+func (d *depot) wantSound() {
+	d.t.Helper()
+	d.recoverSectors()
+	if ranges := d.Damage().Ranges(); len(ranges) > 0 {
+		d.t.Fatalf("keys are still refused: %q", ranges)
+	}
+}

@@ -53,23 +53,6 @@ func (d *depot) failSectorUnseen(table string) {
 	})
 }
 
-// recoverSectors ends the holes that can end. A try gives way if the replica has just ended one by itself.
-func (d *depot) recoverSectors() {
-	d.t.Helper()
-	d.files.Before(nil)
-	for range len(d.store.Holes()) + 1 {
-		must(d.t, d.Damage().reread())
-	}
-}
-
-func (d *depot) wantSound() {
-	d.t.Helper()
-	d.recoverSectors()
-	if ranges := d.Damage().Ranges(); len(ranges) > 0 {
-		d.t.Fatalf("keys are still refused: %q", ranges)
-	}
-}
-
 // shareUnreadable returns a depot with a table that has a value of its own, and two of the sender's.
 func shareUnreadable(t *testing.T) (d, sender *depot, table string) {
 	d, sender = newDepot(t, 1, restful), newDepot(t, 2, restful)
