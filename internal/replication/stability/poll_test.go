@@ -59,7 +59,7 @@ func TestAWaitingMemberVouchesForNobodyAndMovesNoWatermark(t *testing.T) {
 	}
 }
 
-func newClusterOfFormatTwo(members causal.MemberID) *cluster {
+func newClusterWithNonces(members causal.MemberID) *cluster {
 	c, last := newCluster(members), uint64(0)
 	for _, d := range c.depots {
 		d.newNonce = func() uint64 { last++; return last }
@@ -72,14 +72,9 @@ func TestOnlyAReportThatEchoesThisPollIsFresh(t *testing.T) {
 		"after a lost disk": func(c *cluster, a *depot) { a.Tracker = c.tracker(1, Memory{}) },
 		"in a second wait":  func(c *cluster, a *depot) { a.waits = false; a.step(c.now); a.waits = true },
 		"for heirs":         func(c *cluster, a *depot) { a.SetMembers(c.ids[:2]) },
-		"begun in format 1": func(c *cluster, a *depot) {
-			a.Tracker, a.newNonce = c.tracker(1, Memory{}), nil
-			a.step(c.now)
-			a.newNonce = c.depots[1].newNonce
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newClusterOfFormatTwo(3)
+			c := newClusterWithNonces(3)
 			a, b := c.depots[0], c.depots[1]
 			a.waits = true
 			c.run(3*time.Second, c.depots[:2])
@@ -100,7 +95,7 @@ func TestOnlyAReportThatEchoesThisPollIsFresh(t *testing.T) {
 }
 
 func TestMembersThatAllWaitHearEachOtherAndALinkCarriesTheirEchoesOnce(t *testing.T) {
-	c := newClusterOfFormatTwo(40)
+	c := newClusterWithNonces(40)
 	for _, d := range c.depots {
 		d.waits = true
 	}
@@ -126,7 +121,7 @@ func TestMembersThatAllWaitHearEachOtherAndALinkCarriesTheirEchoesOnce(t *testin
 
 // Nobody has the joiner's admission, and only the last of the others hears its reports.
 func TestAStrangersPollIsEchoedByAllUntilItEnds(t *testing.T) {
-	c := newClusterOfFormatTwo(4)
+	c := newClusterWithNonces(4)
 	founders, joiner := c.depots[:3], c.depots[3]
 	for _, d := range founders {
 		d.SetMembers(c.ids[:3])
