@@ -133,7 +133,7 @@ func (o *output) foldLong(m *merge, e sstable.Entry) (_ sstable.Entry, err error
 
 // foldShort folds the merge's current key into e, which becomes long if it has outgrown the usual form.
 func (o *output) foldShort(m *merge, e *sstable.Entry) (err error) {
-	if values := m.stack.values; o.bottom && len(values) == 1 && len(values[0]) > 0 {
+	if values := m.stack.values; o.bottom && len(values) == 1 && len(values[0]) > 0 && o.tree.opts.replicated(m.key) {
 		m.stack.whole = false // so that the operator is called
 	}
 	e.Value, err = m.stack.fold(o.operator, e.Whole)

@@ -62,7 +62,7 @@ type Options struct {
 	Long *LongForm
 	// OperatorUnder gives the MergeOperator for a flush or a compaction. Its tables will never be durable with earlier
 	// metadata than this, and a key that it folds whole has every entry that was applied before this metadata.
-	// A compaction of a partition's oldest tables gives it every key, even one that has a single whole entry.
+	// A compaction of a partition's oldest tables gives it every Replicated key, even one with a single whole entry.
 	OperatorUnder func(metadata []byte) MergeOperator
 	// SeqNum returns the sequence number of a flush with this metadata, for WalkSince. It must never fall.
 	SeqNum func(metadata []byte) uint64
