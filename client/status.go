@@ -25,7 +25,6 @@ type Status struct {
 	Tombstones          int64    `json:"tombstones"`
 	UnsentEdits         int64    `json:"unsent_edits"`
 	UnsharedEdits       int64    `json:"unshared_edits"`
-	PendingRemovals     int64    `json:"pending_removals"`
 	WatermarkAgeSeconds float64  `json:"watermark_age_seconds"`
 
 	// Conflicts counts the records that have one. It is exact if ConflictsLagSeconds is zero, and was so that long ago.

@@ -45,7 +45,7 @@ func BenchmarkHandler(b *testing.B) {
 	value := strings.Repeat(`{"part":"brake pad 1234"}`, 10)
 	dot := causal.Dot{Origin: causal.NewOrigin(1, 1), Counter: 1000}
 	n := instant{at: replica.Session{Origin: dot.Origin, Position: 1}}
-	n.item = replica.Item{Key: key, Siblings: []causal.Version{{Dot: dot, Value: []byte(value)}}, Context: causal.Context{{Dot: dot}}}
+	n.item = replica.Item{Key: key, Siblings: []causal.Version{{Dot: dot, Value: []byte(value)}}, Context: causal.Context{Seen: causal.DotSet{causal.UpTo(dot)}}}
 	var ops []op
 	for i := range batchOpsMax {
 		ops = append(ops, putOp(fmt.Sprint(key, i), value))

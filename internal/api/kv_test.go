@@ -79,7 +79,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		d.get(key).refused(400, badKey)
 		d.do("PUT", keyPath+key, "v").refused(400, badKey)
 	}
-	for _, context := range []string{"nonsense", own[:len(own)-2], other, string(foreign.AppendContext(nil, "k", nil))} {
+	for _, context := range []string{"nonsense", own[:len(own)-2], other, string(foreign.AppendContext(nil, "k", causal.Context{}))} {
 		d.do("PUT", "/v1/kv/k", "v", contextHeader, context).refused(400, badContext)
 		d.do("DELETE", "/v1/kv/k", "", contextHeader, context).refused(400, badContext)
 	}
@@ -196,22 +196,6 @@ func TestOneWriteResolvesAFullSetOfSiblings(t *testing.T) {
 	d.do("PUT", "/v1/kv/hot", "one more").refused(409, tooManySiblings)
 	d.put("hot", "merged", contextHeader, d.get("hot").Context)
 	d.get("hot").holds("merged")
-}
-
-func TestAContextOfThousandsOfSiblingsFitsInAHeader(t *testing.T) {
-	d := running(t)
-	dot := func(i int) causal.Dot {
-		return causal.Dot{Origin: causal.NewOrigin(2, uint64(i%600)), Counter: 1<<32 + uint64(i)}
-	}
-	seen := make(causal.Context, 3000)
-	for i := range seen {
-		seen[i].Dot = dot(i)
-		for j := range causal.AncestorsMax {
-			seen[i].Ancestors = append(seen[i].Ancestors, causal.Ancestor{Marked: causal.Marked{Dot: dot(len(seen)*(j+1) + i)}})
-		}
-	}
-	slices.SortFunc(seen, func(a, b causal.Seen) int { return a.Dot.Compare(b.Dot) })
-	d.put("hot", "merged", contextHeader, string(d.id.Signer().AppendContext(nil, "hot", seen)))
 }
 
 func TestScansPageThroughKeysWithValues(t *testing.T) {

@@ -74,7 +74,7 @@ var problems = []struct {
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
 	{tooLarge, 413, []error{document.ErrTooLarge}},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
-	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, causal.ErrTooFarAhead}},
+	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, causal.ErrLacksStable}},
 	{syncing, 503, []error{node.ErrSyncing}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
 	{damaged, 503, []error{replica.ErrDamaged}},

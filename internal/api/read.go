@@ -26,7 +26,7 @@ func (c *call) get() error {
 		return err
 	}
 	if c.space == values {
-		c.metrics.Siblings.Observe(float64(item.Context.Values()))
+		c.metrics.Siblings.Observe(float64(item.Values()))
 	}
 	c.setSession(at)
 	if most > 0 {

@@ -14,6 +14,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
@@ -192,7 +193,7 @@ func TestAWatchReportsThoughEachReadTakesOverASecond(t *testing.T) {
 	d := found(t)
 	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 		a := c.Member("a")
-		a.Put("before", "x", nil)
+		a.Put("before", "x", causal.Context{})
 		a.Disk.Slow(3 * time.Second)
 		ctx, hangUp := context.WithTimeout(c.T.Context(), time.Minute)
 		defer hangUp()

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"depotledger.example/depot/internal/auth/token"
@@ -152,11 +151,7 @@ func fingerprint(request replica.Request) [16]byte {
 			kind = 'b'
 		}
 		head = binary.AppendUvarint(append(head[:0], kind), uint64(len(op.Key)))
-		seen := slices.Clone(op.Context)
-		for i := range seen {
-			seen[i].Truncated = false // which release 1.0 drops
-		}
-		head = seen.Append(append(head, op.Key...))
+		head = op.Context.Append(append(head, op.Key...))
 		hash.Write(binary.AppendUvarint(head, uint64(len(op.Value))))
 		hash.Write(op.Value)
 	}

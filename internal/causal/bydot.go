@@ -2,11 +2,14 @@ package causal
 
 import "iter"
 
-// What a change does to one dot never depends on another. So a record that is too
-// large for memory can be folded, sent and joined a few dots at a time (R19).
+// What a change does to one dot depends only on the header, and never on another dot. So a record
+// that is too large for memory can be folded, sent and joined a few dots at a time, after its header.
 
-// First returns the least dot that c names. It must not be empty.
+// First returns the least dot that c names, or the zero dot if it has a header. It must not be empty.
 func (c Change) First() Dot {
+	if !c.Header.Empty() {
+		return Dot{}
+	}
 	first := LastDot
 	if len(c.Adds) > 0 {
 		first = c.Adds[0].Dot
@@ -23,15 +26,15 @@ func (c Change) First() Dot {
 // LastDot is no lower than any dot.
 var LastDot = Dot{^Origin(0), counterMax}
 
-// ByDot yields the part of c that concerns each dot, in order. The parts share c's memory.
+// ByDot yields c's header, and then the part of c that concerns each dot, in order. The parts share c's memory.
 func (c Change) ByDot() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		for !c.Empty() {
-			var part Change
-			dot := c.First()
+			part, dot := Change{Header: c.Header}, c.First()
+			c.Header = Header{}
 			part.Adds, c.Adds = splitAfter(c.Adds, dot, Version.dot)
 			part.Removes, c.Removes = splitAfter(c.Removes, dot, Dot.dot)
-			part.Cuts, c.Cuts = splitAfter(c.Cuts, dot, Removal.dot)
+			part.Cuts, c.Cuts = splitAfter(c.Cuts, dot, VersionCut.dot)
 			if part.Empty() || !yield(part) {
 				return
 			}
@@ -48,16 +51,17 @@ func splitAfter[T any](items []T, last Dot, dotOf func(T) Dot) (upTo, rest []T) 
 	return items[:n:n], items[n:]
 }
 
-func (d Dot) dot() Dot     { return d }
-func (v Version) dot() Dot { return v.Dot }
-func (r Removal) dot() Dot { return r.Dot }
+func (d Dot) dot() Dot        { return d }
+func (v Version) dot() Dot    { return v.Dot }
+func (c VersionCut) dot() Dot { return c.Dot }
 
 // SplitAfter parts d into what it says of the dots up to last, and the rest.
 func (d Delta) SplitAfter(last Dot) (upTo, rest Delta) {
-	upTo, rest = Delta{Key: d.Key, Through: last}, d
+	upTo, rest = Delta{Key: d.Key, Header: d.Header, Through: last}, d
+	rest.Header = d.Header.ForLaterPiece()
 	upTo.Lacked, rest.Lacked = splitAfter(d.Lacked, last, Version.dot)
 	upTo.Shared, rest.Shared = splitAfter(d.Shared, last, Dot.dot)
-	upTo.Cuts, rest.Cuts = splitAfter(d.Cuts, last, Removal.dot)
+	upTo.Cuts, rest.Cuts = splitAfter(d.Cuts, last, VersionCut.dot)
 	return upTo, rest
 }
 
@@ -79,11 +83,9 @@ func inOrder[T any](items []T, last Dot, dotOf func(T) Dot) bool {
 	return len(items) == 0 || !last.before(dotOf(items[len(items)-1]))
 }
 
-// SplitAfter parts r into the versions up to last, and the rest.
-func (r Record) SplitAfter(last Dot) (upTo, rest Record) {
-	upTo.Versions, rest.Versions = splitAfter(r.Versions, last, Version.dot)
-	return upTo, rest
-}
+// ForLaterPiece returns what each piece of a record after the first must repeat of its header.
+// A piece may be stored as a change of its own, and a merge ignores the Gone of one that is settled.
+func (h Header) ForLaterPiece() Header { return Header{Gone: h.Gone, Floor: h.Floor} }
 
 // Last returns the dot of the last version. There must be one.
 func (r Record) Last() Dot { return r.Versions[len(r.Versions)-1].Dot }

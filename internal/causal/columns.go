@@ -10,7 +10,7 @@ import (
 // See journal/state-deltas-in-columns.md.
 type Columns struct {
 	Shapes  []byte // keys, counts, origins and authors
-	Numbers []byte // counters, times, lengths, marks and hashes
+	Numbers []byte // counters, times, lengths and the rarer parts of headers
 	Values  []byte
 }
 
@@ -45,44 +45,43 @@ func (w *ColumnWriter) Reset() {
 
 // Add appends a Delta.
 func (w *ColumnWriter) Add(d Delta) {
-	shared := 0
-	for shared < min(len(w.key), len(d.Key)) && w.key[shared] == d.Key[shared] {
-		shared++
-	}
+	shared := sharedPrefix(w.key, d.Key)
 	w.Shapes, w.key = codec.AppendBytes(codec.AppendUint(w.Shapes, shared), d.Key[shared:]), d.Key
-	if d.Through == (Dot{}) {
-		w.Shapes = codec.AppendUint(w.Shapes, len(d.Lacked)<<1)
-	} else {
-		w.Shapes = codec.AppendUint(w.Shapes, len(d.Lacked)<<1|1)
+	flags := d.flags() | flag(d.Through != Dot{}, deltaSplit)
+	if w.Shapes = codec.AppendUint(w.Shapes, uint64(len(d.Lacked))<<deltaFlagBits|flags); flags&deltaSplit != 0 {
 		w.dot(d.Through)
 	}
 	for _, v := range d.Lacked {
 		w.dot(v.Dot)
-		w.Shapes = codec.AppendUint(w.Shapes, len(v.Ancestors))
-		for _, a := range v.Ancestors {
-			w.marked(a.Marked)
-			w.Shapes = a.appendPlace(w.Shapes)
-		}
 		w.Numbers, w.time = codec.AppendInt(w.Numbers, v.Time-w.time), v.Time
 		w.Numbers = codec.AppendUint(w.Numbers, len(v.Value))
-		w.Numbers = v.Hash.append(w.Numbers)
 		w.Shapes, w.Values = codec.AppendBytes(v.appendState(w.Shapes), v.Author), append(w.Values, v.Value...)
 	}
 	w.dots(d.Shared)
-	w.removals(d.Cuts)
-}
-
-func (w *ColumnWriter) removals(removals []Removal) {
-	w.Shapes = codec.AppendUint(w.Shapes, len(removals))
-	for _, r := range removals {
-		w.dot(r.Dot)
-		w.Shapes = codec.AppendBytes(w.Shapes, r.Cut)
+	w.Shapes = codec.AppendUint(w.Shapes, len(d.Cuts))
+	for _, c := range d.Cuts {
+		w.dot(c.Dot)
+		w.Shapes = codec.AppendBytes(w.Shapes, c.Cut)
 	}
+	w.header(d.Header)
 }
 
-func (w *ColumnWriter) marked(m Marked) {
-	w.origin(m.Origin)
-	w.Numbers = m.AppendCounter(w.Numbers)
+const (
+	deltaSplit    = 1 << headerFlagBits
+	deltaFlagBits = headerFlagBits + 1
+)
+
+// header puts Gone in the columns, since most records have one while a member is away. The rest is as it is stored.
+func (w *ColumnWriter) header(h Header) {
+	if len(h.Gone) > 0 {
+		w.Shapes = codec.AppendUint(w.Shapes, len(h.Gone))
+	}
+	for _, d := range h.Gone {
+		w.dot(d.Dot)
+		w.Numbers = codec.AppendInt(w.Numbers, w.time-d.Stamp)
+	}
+	h.Gone = nil
+	w.Numbers = h.append(w.Numbers, w.time)
 }
 
 func (w *ColumnWriter) dot(d Dot) {
@@ -139,15 +138,17 @@ func (r *columnReader) delta() (d Delta) {
 		d.Key = r.key[:shared] + string(rest)
 	}
 	r.key = d.Key
-	shape := r.shapes.Uint()
-	if shape&1 != 0 {
+	flags := r.shapes.Uint()
+	if flags&deltaSplit != 0 {
 		d.Through = r.dot()
 	}
-	for n := shape >> 1; n > 0 && r.sound(); n-- {
+	for n := flags >> deltaFlagBits; n > 0 && r.sound(); n-- {
 		d.Lacked = append(d.Lacked, r.version())
 	}
-	d.Shared, d.Cuts = r.dots(), r.removals()
-	if d.Key == "" || !inOrder(d.Lacked, d.Last(), Version.dot) || !inOrder(d.Shared, d.Last(), Dot.dot) || !inOrder(d.Cuts, d.Last(), Removal.dot) {
+	d.Shared, d.Cuts, d.Header = r.dots(), r.cuts(), r.header(flags)
+	ordered := inOrder(d.Lacked, d.Last(), Version.dot) && inOrder(d.Shared, d.Last(), Dot.dot) &&
+		inOrder(d.Cuts, d.Last(), VersionCut.dot) && rising(d.Gone, Dropped.compare)
+	if d.Key == "" || !ordered {
 		r.shapes.Fail()
 	}
 	return d
@@ -155,17 +156,21 @@ func (r *columnReader) delta() (d Delta) {
 
 func (r *columnReader) sound() bool { return !r.shapes.Failed() && !r.numbers.Failed() }
 
+func (r *columnReader) header(flags uint64) (h Header) {
+	if flags&headerGone != 0 {
+		for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
+			h.Gone = append(h.Gone, Dropped{r.dot(), r.time - r.numbers.Int()})
+		}
+	}
+	h.read(r.numbers, flags&^headerGone, r.time, nil)
+	return h
+}
+
 func (r *columnReader) version() Version {
 	v := Version{Dot: r.dot()}
-	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
-		v.Ancestors = append(v.Ancestors, readPlace(r.shapes, ReadCounter(r.numbers, r.origin()), int(min(n-1, LineMax))))
-	}
-	hashed := v.readState(r.shapes)
+	v.readState(r.shapes)
 	v.Author = readAuthor(r.shapes)
 	step, length := r.numbers.Int(), r.numbers.Uint()
-	if hashed {
-		v.Hash = readHash(r.numbers)
-	}
 	if r.time += step; length > uint64(len(r.values)) {
 		r.shapes.Fail()
 		return v
@@ -193,11 +198,11 @@ func (r *columnReader) dot() Dot {
 	return d
 }
 
-func (r *columnReader) removals() (removals []Removal) {
+func (r *columnReader) cuts() (cuts []VersionCut) {
 	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
-		removals = append(removals, Removal{Dot: r.dot(), Cut: Cut(r.shapes.Bytes())})
+		cuts = append(cuts, VersionCut{Dot: r.dot(), Cut: Cut(r.shapes.Bytes())})
 	}
-	return removals
+	return cuts
 }
 
 func (r *columnReader) dots() (dots []Dot) {

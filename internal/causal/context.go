@@ -1,85 +1,159 @@
 package causal
 
 import (
+	"cmp"
 	"slices"
 
 	"depotledger.example/depot/internal/codec"
 )
 
-// A Context is exactly the versions of one key that a read saw, tombstones
-// included. Its size follows the siblings, never the members.
-type Context []Seen
-
-// Seen is one version in a context.
-type Seen struct {
-	Dot       Dot
-	Tombstone bool
-	Mark      Mark
-	// Ancestors are versions that this one replaced. A replica that has not
-	// heard of Dot yet needs them to know that they are overwritten too.
-	Ancestors []Ancestor
-	// Truncated says that Ancestors may lack some of its parents.
-	Truncated bool
-	// Note is what else a document's reader saw in it. The kernel only carries it.
-	Note string
-	// Own says that a document's client wrote this version, and has not read since. The kernel only carries that too.
-	Own bool
+// A Context is what a client has seen of one key: the versions that it was shown or wrote, and all that those had replaced.
+// It names them by ranges of dots, which also span the origins' edits of other keys. Its lists are never changed in place.
+type Context struct {
+	Seen DotSet
+	// Horizon covers more, if the record had a floor.
+	Horizon Horizon
+	// Except has the versions that a partial read left out. Neither Seen nor Horizon covers those.
+	Except DotSet
+	// Needs is the stable part of Seen, in the order of the origins. Stable versions may have been trimmed, and nothing then
+	// names what they replaced, so a replica that lacks these refuses the context. A sound one never does.
+	Needs []Dot
+	// Bans are those of the record whose versions had yet to arrive.
+	Bans Bans
+	Tally
+	// Mark is the last batch of the origin that issued the context, which shows if that origin has forked.
+	Mark Head
 }
 
-// Values counts the versions that are not tombstones.
-func (c Context) Values() (n int) {
-	for _, s := range c {
-		if !s.Tombstone {
-			n++
+// A Tally is what a context has seen of a document's counters. Package document gives it its meaning.
+type Tally struct {
+	// Counts has how much of each running sum was seen.
+	Counts Counts
+	// Mixed has the client's own increments that went into one sum with others which it had not seen. They have no amounts.
+	Mixed Counts
+	// Markers has the client's own empty objects that stand for others which it had not seen. They have no amounts either.
+	Markers Counts
+	// Summary stands for the counts that the context has no room for.
+	Summary string
+}
+
+// Empty reports whether c has seen nothing.
+func (c Context) Empty() bool {
+	return len(c.Seen)+len(c.Bans)+len(c.Counts)+len(c.Mixed) == 0 && c.Horizon.Floor == 0 && c.Summary == ""
+}
+
+// A Reading gathers a read's context, from the versions of its record in dot order.
+type Reading struct {
+	shown  DotSet
+	except DotSet
+}
+
+// exceptRangesMax keeps the context of a partial read within some tens of kilobytes. Past it, one range spans all that
+// an origin has left out. The context then misses what has gone from between those, which may show until its removal arrives.
+const exceptRangesMax = 4096
+
+// Show notes a version that the reader is given, or a tombstone.
+func (r *Reading) Show(d Dot) { r.shown = r.shown.extend(UpTo(d)) }
+
+// LeaveOut notes a version that the reader is not given.
+func (r *Reading) LeaveOut(d Dot) {
+	if last := len(r.except) - 1; last >= exceptRangesMax && r.except[last].Origin == d.Origin {
+		r.except[last].Through = d.Counter
+	} else {
+		r.except = r.except.extend(Only(d))
+	}
+}
+
+// LeaveOutRest notes all that another reading, of later versions, has left out.
+func (r *Reading) LeaveOutRest(rest Reading) { r.except = r.except.Union(rest.except) }
+
+// NeedsFrontier reports whether a context of a record with this header depends on the replica's clock.
+func (h *Header) NeedsFrontier() bool { return h.Floor != 0 || len(h.Bans) > 0 }
+
+// Context returns what the reader has seen, apart from counters. If the header needs a frontier, f must be of the
+// record's own moment: a later one would cover versions that were never shown. Otherwise only its watermark is used.
+func (r *Reading) Context(h *Header, f *Frontier) Context {
+	tops := append(make([]Range, 0, len(r.shown)+len(h.Gone)), r.shown...)
+	for _, d := range h.Gone {
+		tops = append(tops, UpTo(d.Dot))
+	}
+	c := Context{Seen: NewDotSet(tops...), Except: r.except, Bans: h.Bans.toCome(f, noOrigin)}
+	for _, seen := range c.Seen {
+		if stable := min(seen.Through, f.stableUpTo(seen.Origin)); stable > 0 {
+			c.Needs = append(c.Needs, Dot{seen.Origin, stable})
 		}
 	}
-	return n
-}
-
-// HasHash reports whether c names a version by a hash, which only format 2 makes.
-func (c Context) HasHash() bool {
-	return slices.ContainsFunc(c, func(s Seen) bool {
-		return s.Mark.IsHash() || slices.ContainsFunc(s.Ancestors, func(a Ancestor) bool { return a.Mark.IsHash() })
-	})
-}
-
-// Memory estimates what c holds. A document's notes can be many times the size of the document.
-func (c Context) Memory() (bytes int) {
-	const seenBytes, ancestorBytes = 80, 48
-	for _, s := range c {
-		bytes += seenBytes + ancestorBytes*len(s.Ancestors) + len(s.Note)
-	}
-	return bytes
-}
-
-// Without returns c less the versions and ancestors that are chosen, and leaves c as it is.
-func (c Context) Without(chosen func(Marked) bool) Context {
-	itself := func(s Seen) bool { return chosen(Marked{s.Dot, s.Mark}) }
-	c = slices.DeleteFunc(slices.Clone(c), itself)
-	for i := range c {
-		c[i].forget(chosen)
+	if h.Floor != 0 {
+		var listed []Range
+		c.Horizon, listed = f.horizon(h.Floor, r.except)
+		c.Seen = NewDotSet(append(listed, c.Seen...)...)
+	} else {
+		c.Except = filter(c.Except, func(left Range) bool { return left.After < c.Seen.Last(left.Origin) })
 	}
 	return c
 }
 
-// Append appends c's encoding to b.
-func (c Context) Append(b []byte) []byte {
-	const usualDotBytes = dotBytes + hashBytes + 5
-	dots := len(c)
-	for _, s := range c {
-		dots += len(s.Ancestors)
+// Context returns what a reader of all of r has seen, apart from counters.
+func (r Record) Context(f *Frontier) Context {
+	var reading Reading
+	for i := range r.Versions {
+		reading.Show(r.Versions[i].Dot)
 	}
-	b = slices.Grow(b, dots*usualDotBytes) // a hot record's has hundreds
-	b = codec.AppendUint(b, len(c))
-	for _, s := range c {
-		flags := tombstoneFlag(s.Tombstone)
-		if s.Own {
-			flags |= flagOwn
-		}
-		if s.Truncated {
-			flags |= flagTruncated
-		}
-		b = appendLine(appendFlags(Marked{s.Dot, s.Mark}.Append(b), flags, s.Note), s.Ancestors)
+	return reading.Context(&r.Header, f)
+}
+
+// With returns c and all that more has seen, with the latter's mark. more must have no horizon, and leave nothing out.
+func (c Context) With(more Context) Context {
+	c.Seen, c.Bans, c.Mark = c.Seen.Union(more.Seen), c.Bans.Union(more.Bans), more.Mark
+	c.Except = c.Except.Without(more.Seen)
+	c.Needs = mergeSorted(c.Needs, more.Needs, byOrigin, func(a, b Dot) Dot { return Dot{a.Origin, max(a.Counter, b.Counter)} })
+	c.Counts, c.Markers = c.Counts.Join(more.Counts), c.Markers.Join(more.Markers)
+	c.Mixed = c.Mixed.Join(more.Mixed).Keep(func(m Count) bool { return !c.Counts.Covers(m) })
+	return c
+}
+
+// Memory estimates what c holds.
+func (c Context) Memory() int {
+	const rangeBytes = 24
+	return rangeBytes*(len(c.Seen)+len(c.Except)+len(c.Needs)) + c.Bans.Size() +
+		c.Counts.Memory() + c.Mixed.Memory() + c.Markers.Memory() + len(c.Summary)
+}
+
+// A context's flags say which of its rarer parts follow.
+const (
+	contextMark = 1 << iota
+	contextHorizon
+	contextExcept
+	contextBans
+	contextTally
+	contextFlagsEnd
+)
+
+// Append appends c's encoding to b. Its length does not depend on the amounts, which its holder may have no right to read.
+func (c Context) Append(b []byte) []byte {
+	tally := len(c.Counts)+len(c.Mixed)+len(c.Markers)+len(c.Summary) > 0
+	flags := flag(c.Mark.Counter > 0, contextMark) | flag(c.Horizon.Floor != 0, contextHorizon) |
+		flag(len(c.Except) > 0, contextExcept) | flag(len(c.Bans) > 0, contextBans) | flag(tally, contextTally)
+	b = codec.AppendUint(c.Seen.Append(codec.AppendUint(b, flags)), len(c.Needs))
+	for _, need := range c.Needs { // each is at or a little below the end of a range
+		i := c.Seen.lastRange(need.Origin)
+		b = codec.AppendUint(codec.AppendUint(b, i), c.Seen[i].Through-need.Counter)
+	}
+	if flags&contextMark != 0 {
+		b = c.Mark.Append(b)
+	}
+	if flags&contextHorizon != 0 {
+		b = codec.AppendInt(c.Horizon.Baseline.AppendOptional(b), c.Horizon.Floor)
+		b = codec.AppendList(b, c.Horizon.Exceptions, func(o Origin, b []byte) []byte { return codec.AppendUint(b, c.Seen.lastRange(o)) })
+	}
+	if flags&contextExcept != 0 {
+		b = c.Except.Append(b)
+	}
+	if flags&contextBans != 0 {
+		b = c.Bans.Append(b)
+	}
+	if tally {
+		b = codec.AppendBytes(c.Markers.Append(c.Mixed.Append(c.Counts.append(b, true))), c.Summary)
 	}
 	return b
 }
@@ -93,17 +167,40 @@ func ParseContext(b []byte) (Context, error) {
 
 // ReadContext is ParseContext for one that is followed by more.
 func ReadContext(r *codec.Reader) (c Context) {
-	const seenBytes = dotBytes + 2
-	count := r.Count(seenBytes)
-	var p Parser
-	c = slices.Grow(c, count)
-	for range count {
-		m := readMarked(r)
-		flags, note := readFlags(r)
-		c = append(c, Seen{
-			Dot: m.Dot, Mark: m.Mark, Tombstone: flags&flagTombstone != 0, Note: string(note), Own: flags&flagOwn != 0,
-			Ancestors: p.readLine(r), Truncated: flags&flagTruncated != 0,
-		})
+	flags := r.Uint()
+	c.Seen = readDotSet(r)
+	seenRange := func(r *codec.Reader) Range {
+		if i := r.Uint(); i < uint64(len(c.Seen)) {
+			return c.Seen[i]
+		}
+		r.Fail()
+		return Range{}
+	}
+	c.Needs = codec.ReadList(r, 2, func(r *codec.Reader) Dot {
+		need, below := seenRange(r).Last(), r.Uint()
+		if below >= need.Counter {
+			r.Fail()
+		}
+		return Dot{need.Origin, need.Counter - below}
+	})
+	if flags&contextMark != 0 {
+		c.Mark = ReadHead(r)
+	}
+	if flags&contextHorizon != 0 {
+		c.Horizon = Horizon{Baseline: ReadOptionalDot(r), Floor: r.Int()}
+		c.Horizon.Exceptions = codec.ReadList(r, 1, func(r *codec.Reader) Origin { return seenRange(r).Origin })
+	}
+	if flags&contextExcept != 0 {
+		c.Except = readDotSet(r)
+	}
+	if flags&contextBans != 0 {
+		c.Bans = ReadBans(r)
+	}
+	if flags&contextTally != 0 {
+		c.Tally = Tally{ReadCounts(r), ReadCounts(r), ReadCounts(r), string(r.Bytes())}
+	}
+	if flags >= contextFlagsEnd || !rising(c.Needs, byOrigin) || !slices.IsSortedFunc(c.Horizon.Exceptions, cmp.Compare) {
+		r.Fail()
 	}
 	return c
 }

@@ -1,15 +1,13 @@
-// Package causal is the kernel: dots, clocks, contexts, edits and sibling
-// sets. It does no I/O and reads no time.
+// Package causal is the kernel: dots, clocks, edits, records and contexts. It does no I/O and reads no time.
 //
-// It is a dotted version vector whose vector is factored out of each record
-// and into the replica's one clock. A record keeps a dot for each sibling and
-// nothing for each member. Everything here serves one invariant:
+// It is a dotted version vector whose vector is factored out of each record and into the replica's one clock.
+// Everything here serves one invariant:
 //
-//	A replica shows exactly the puts that its clock covers
-//	and that no covered edit replaced.
+//	A replica shows exactly the parts that its clock covers and that no covered edit replaced.
 //
-// So equal clocks mean equal sibling sets. The rules that comments cite as
-// R1, R2 and so on are stated in docs/protocol.md.
+// So equal clocks mean equal data. A read gives a [Context] (context.go), a write turns that into an [Edit] (draft.go),
+// each replica turns the edit into a [Change] without reading anything (edit.go), and a [Record] is the merge
+// of its key's changes (record.go). docs/protocol.md has the rules.
 package causal
 
 import (

@@ -1,79 +1,58 @@
 package causal
 
-import "depotledger.example/depot/internal/codec"
+import (
+	"github.com/cespare/xxhash/v2"
 
-// A Hash stands for a batch, and for all that its origin wrote before it (R15). It serves as the Mark of the batch's versions,
-// as the origin's Digest after it, and as the next batch's Link. Time cannot tell two lives of a machine apart, since both run
-// through the same milliseconds, and random bits may repeat after a resume. Only what they wrote can.
-//
-// An origin of format 1 has none. Its marks, digests and links are narrower, and are all below hashMin.
-type Hash uint64
-
-const (
-	hashBytes = 7
-	hashMin   = 1 << 32
+	"depotledger.example/depot/internal/codec"
 )
 
-// FirstLink returns what the first batch of an origin of format 2 follows.
-func FirstLink(o Origin) Link { return Link(hasher(o).add(0).sum()) }
+// A Hash stands for a batch, and for all that its origin wrote before it, since each batch names the hash of the one before.
+// Time cannot tell two lives of a resumed machine apart, since both run through the same milliseconds. Only what they wrote can.
+// Zero is no hash.
+type Hash uint64
 
-// Seal gives a finished batch its Hash, if it follows one. That leaves out what an edit recovery or a rename may
-// change: the flags, the dictionary's dot, the origins, and the ancestors beyond an edit's parents. So a copy has the hash of its original.
-func (b *Batch) Seal() {
-	if b.Hash = 0; b.Follows < hashMin {
-		return
-	}
-	h := addBytes(hasher(b.Follows).add(0).add(uint64(b.Time)), b.Author)
-	for i := range b.Edits {
-		e := &b.Edits[i]
-		h = addBytes(addBytes(h, e.Key), e.Value)
-		var parents uint64
-		for _, p := range e.Replaces {
-			if !p.Inherited {
-				h, parents = addBytes(h.add(p.Dot.Counter).add(uint64(p.Mark)), p.Cut), parents+1
-			}
-		}
-		h = h.add(parents<<8 | uint64(tombstoneFlag(e.Tombstone)))
-	}
-	b.Hash = h.sum()
-}
+// Digest and Link are a Hash, as that of a head and that of a predecessor.
+type (
+	Digest = Hash
+	Link   = Hash
+)
 
-// A hasher takes in numbers, each by the last step of SplitMix64.
-type hasher uint64
+const hashBytes = 7
 
-func (h hasher) add(n uint64) hasher {
-	h = h ^ hasher(n) + 0x9e3779b97f4a7c15
-	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
-	h = (h ^ h>>27) * 0x94d049bb133111eb
-	return h ^ h>>31
-}
+// HashOf returns the hash of an encoded batch.
+func HashOf(encoded []byte) Hash { return max(Hash(xxhash.Sum64(encoded)>>(64-8*hashBytes)), 1) }
 
-// addBytes takes in s, eight bytes at a time, and then its length.
-func addBytes[S ~string | ~[]byte](h hasher, s S) hasher {
-	length, last := len(s), uint64(0)
-	for ; len(s) >= 8; s = s[8:] {
-		h = h.add(uint64(s[0]) | uint64(s[1])<<8 | uint64(s[2])<<16 | uint64(s[3])<<24 | uint64(s[4])<<32 | uint64(s[5])<<40 | uint64(s[6])<<48 | uint64(s[7])<<56)
-	}
-	for i := range len(s) {
-		last = last<<8 | uint64(s[i])
-	}
-	return h.add(last).add(uint64(length))
-}
+// FirstLink returns what an origin's first batch follows.
+func FirstLink(o Origin) Hash { return HashOf(codec.AppendFixed(nil, uint64(o))) }
 
-func (h hasher) sum() Hash { return max(Hash(h>>(64-8*hashBytes)), hashMin) }
+// Seal gives a finished batch its Hash.
+func (b *Batch) Seal() { b.Hash = HashOf(b.Append(nil)) }
 
-// append appends nothing for zero.
-func (h Hash) append(b []byte) []byte {
-	if h == 0 {
-		return b
-	}
+// Differs reports whether both are known, and are not the same.
+func (h Hash) Differs(other Hash) bool { return h != 0 && other != 0 && h != other }
+
+// Admits reports whether b may come next.
+func (h Hash) Admits(b Batch) bool { return !h.Differs(b.Follows) }
+
+// Append appends h's encoding to b.
+func (h Hash) Append(b []byte) []byte {
 	return append(b, byte(h>>48), byte(h>>40), byte(h>>32), byte(h>>24), byte(h>>16), byte(h>>8), byte(h))
 }
 
-func readHash(r *codec.Reader) Hash {
-	h := Hash(r.Narrow(hashBytes))
-	if h < hashMin {
-		r.Fail()
-	}
-	return h
+// ReadHash reads what Hash.Append wrote.
+func ReadHash(r *codec.Reader) Hash { return Hash(r.Narrow(hashBytes)) }
+
+// A Head is the last dot of a batch, and its hash.
+type Head struct {
+	Dot
+	Digest Hash
 }
+
+// Append appends h's encoding to b.
+func (h Head) Append(b []byte) []byte { return h.Digest.Append(h.Dot.Append(b)) }
+
+// ReadHead reads what Head.Append wrote.
+func ReadHead(r *codec.Reader) Head { return Head{ReadDot(r), ReadHash(r)} }
+
+// ReadHeads reads a list of them.
+func ReadHeads(r *codec.Reader) []Head { return codec.ReadList(r, dotBytes+hashBytes, ReadHead) }

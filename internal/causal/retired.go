@@ -16,50 +16,25 @@ type Retired interface{ Last(Origin) uint64 }
 // Last lets a Clock serve as Retired.
 func (c Clock) Last(o Origin) uint64 { return c[o] }
 
-// Last returns the counter up to which an origin's edits have been delivered, whether or not it has left the clock.
-func (c Cover) Last(o Origin) uint64 {
-	if n := c.Clock[o]; n > 0 || c.Retired == nil {
-		return n
-	}
-	return c.Retired.Last(o)
-}
-
-// Delivered reports whether d has come as itself, and not merely as a copy.
-func (c Cover) Delivered(d Dot) bool { return d.Counter == 0 || d.Counter <= c.Last(d.Origin) }
-
-// Lacking returns the entries of other that have not been delivered.
-func (c Cover) Lacking(other Clock) Clock {
-	lacking := Clock{}
-	for o, n := range other {
-		if n > c.Last(o) {
-			lacking[o] = n
-		}
-	}
-	return lacking
-}
-
 // Retirement returns the edit that retires some stable origins, each at its last dot. It
-// replaces those dots, so it waits for them (R3): whoever covers it covers them, and need not
+// waits for those dots: whoever covers it covers them, and need not
 // list them. It has an origin of its own, which a later retirement retires in turn.
 func Retirement(fresh Origin, time int64, last []Dot) Batch {
-	e := Edit{Key: RetireKey, Tombstone: true, Replaces: make([]Replaced, len(last))}
+	e := Edit{Key: RetireKey, Versionless: true, Awaits: make([]Awaited, len(last))}
 	for i, d := range last {
-		e.Replaces[i].Dot = d
+		e.Awaits[i].Dot = d
 	}
 	return Batch{First: Dot{fresh, 1}, Time: time, Edits: []Edit{e}}
 }
 
-// Retires reports whether b is a Retirement. That must never be copied or altered, or it would not wait for all that it names.
-func (b Batch) Retires() bool { return b.Edits[0].Key == RetireKey }
-
-// retires returns the origins in the clock that an edit retires.
-func (h *History) retires(e *Edit) (last []Dot) {
+// Retires returns the origins in the clock that an edit retires.
+func (c Cover) Retires(e *Edit) (last []Dot) {
 	if e.Key != RetireKey {
 		return nil
 	}
-	for _, p := range e.Replaces {
-		if h.Clock.Covers(p.Dot) {
-			last = append(last, p.Dot)
+	for _, a := range e.Awaits {
+		if c.Clock.Covers(a.Dot) {
+			last = append(last, a.Dot)
 		}
 	}
 	return last
@@ -104,3 +79,6 @@ func entryHash(d Dot) [2]uint64 {
 func (s Sum) Digest() string {
 	return hex.EncodeToString(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.Hash[0]), s.Hash[1]))
 }
+
+// Retires reports whether b is a Retirement.
+func (b Batch) Retires() bool { return b.Edits[0].Key == RetireKey }

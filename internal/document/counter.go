@@ -1,217 +1,50 @@
 package document
 
 import (
-	"cmp"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
 )
 
-// A sum is the total of one origin's increments of one field, from a first to a last (R22).
-// Sums with the same first are one series, and the later includes the earlier.
-type sum struct {
-	first, last causal.Dot
-	amount      amount
-	generation  uint64 // of the counter, when the series began (R27)
-	began       uint32 // that moment, in Unix seconds at the origin; it can only show that a fold lacks the series (R28)
+// A counter is what the increments of one field come to, apart from those that writes have replaced.
+type counter struct {
+	total big.Int
+	// newest stands for the latest increment, which has no version of its own.
+	newest part
 }
 
-// An amount is low, plus 2^64 for each time that adding to it has wrapped. Only format 2 has any wraps.
-type amount struct{ low, wraps int64 }
-
-func (a amount) plus(n int64) amount {
-	if low := a.low + n; (low < a.low) != (n < 0) {
-		return amount{low, a.wraps + int64(cmp.Compare(n, 0))}
+// count gives a counter to each field that has a live increment. A running sum is live if it is later than
+// its offset. The offset may be the later for a while, since a write never waits for the sums that it replaces.
+func (d *Document) count(sums, offsets causal.Counts) {
+	var n *node
+	var latest *causal.Count
+	var scratch big.Int
+	for i := range sums {
+		sum := &sums[i]
+		offset := offsets.Find(sum.Path, sum.Dot.Origin)
+		if sum.Dot.Counter <= offset.Dot.Counter {
+			continue
+		}
+		if n == nil || n.path != sum.Path {
+			n, latest = d.node(sum.Path), nil
+			n.counter = &counter{newest: part{of: &version{}}}
+		}
+		total := &n.counter.total
+		total.Sub(total.Add(total, bigOf(sum.Amount, &scratch)), bigOf(offset.Amount, &scratch))
+		if latest == nil || sum.Time >= latest.Time {
+			latest = sum
+			n.counter.newest.of.Version = causal.Version{Dot: sum.Dot, Time: sum.Time, Author: []byte(sum.Author)}
+		}
 	}
-	return amount{a.low + n, a.wraps}
 }
 
-func (a amount) big() *big.Int {
-	n := big.NewInt(a.low)
-	if a.wraps != 0 {
-		n.Add(n, new(big.Int).Lsh(big.NewInt(a.wraps), 64))
+// bigOf returns n, set to an amount.
+func bigOf(a causal.Amount, n *big.Int) *big.Int {
+	if n.SetInt64(a.Low); a.Wraps != 0 {
+		n.Add(n, new(big.Int).Lsh(big.NewInt(a.Wraps), 64))
 	}
 	return n
-}
-
-func second(milliseconds int64) uint32 { return uint32(milliseconds / 1000) }
-
-// steps is above zero, and grows with each increment of the series, whatever the amounts.
-func (s sum) steps() uint64 { return s.last.Counter - s.first.Counter + 1 }
-
-// A series is a field's path, and the first dot of some of its sums.
-type series struct {
-	path  string
-	first causal.Dot
-}
-
-// latest holds the last sum of each of some series.
-type latest map[series]sum
-
-func (l latest) raise(path string, s sum) {
-	if !l.covers(path, s) {
-		l[series{path, s.first}] = s
-	}
-}
-
-// covers reports whether l has s, or a later sum of its series.
-func (l latest) covers(path string, s sum) bool {
-	return l[series{path, s.first}].last.Counter >= s.last.Counter
-}
-
-// A counter is all that increments, and the writes that replace them, have left at one path.
-type counter struct {
-	entries            []entry // in the order of their first dots
-	seals              []*part
-	folds, foldOffsets []*part
-	// open is the generation that new series join. Those before horizon are in a fold, here or elsewhere.
-	open, horizon uint64
-	// folded is the latest fold, and replaced the latest that a write has replaced. Either may be zero.
-	folded, replaced fold
-
-	// What they come to.
-	total    big.Int
-	newest   *part // nil if every increment has been replaced
-	cleared  bool  // all those before the horizon have been, but for late ones
-	doubtful bool  // the total cannot be known (R28)
-}
-
-// An entry is what a counter has of one series.
-type entry struct {
-	parts       []*part
-	sum, offset *part // the latest of each; one may be nil
-	// An entry of a folded generation that came after the fold may be known to be missing from
-	// it, and so be late. Or it may be known to be in it, and have come only with a correction (R28).
-	late, corrected bool
-}
-
-// whole returns the series as far as it is known here.
-func (e entry) whole() sum {
-	if e.live() || e.offset == nil {
-		return e.sum.sum
-	}
-	return e.offset.sum
-}
-
-func (e entry) generation() uint64 { return e.parts[0].sum.generation }
-
-// live reports whether some of the series has not been replaced.
-func (e entry) live() bool {
-	return !e.corrected && (e.offset == nil || e.sum != nil && e.sum.sum.last.Counter > e.offset.sum.last.Counter)
-}
-
-// counterOf returns the counter among a node's parts, or nil. It marks as dead each sum that has nothing left to add.
-func counterOf(parts []*part) (c *counter) {
-	var summed []*part
-	for _, p := range parts {
-		if p.cut || p.seenByDot() {
-			continue
-		} else if c == nil {
-			c = &counter{}
-		}
-		switch c.open = max(c.open, p.generation()); p.kind {
-		case kindSeal:
-			c.seals = append(c.seals, p)
-		case kindFold:
-			c.folds, c.folded = append(c.folds, p), later(c.folded, *p.fold)
-		case kindFoldOffset:
-			c.foldOffsets, c.replaced = append(c.foldOffsets, p), later(c.replaced, *p.fold)
-		default:
-			summed = append(summed, p)
-		}
-	}
-	if c != nil {
-		c.entries, c.horizon = entriesOf(summed), max(c.folded.before, c.replaced.before)
-		c.settle()
-	}
-	return c
-}
-
-func entriesOf(parts []*part) (entries []entry) {
-	slices.SortStableFunc(parts, func(a, b *part) int {
-		return cmp.Or(a.sum.first.Compare(b.sum.first), cmp.Compare(a.sum.last.Counter, b.sum.last.Counter))
-	})
-	var e entry
-	from := 0
-	for i, p := range parts {
-		if p.kind == kindOffset {
-			e.offset = greater(e.offset, p)
-		} else {
-			e.sum = p // a lost edit can leave two of one series, and several replicas may have restored one (R15)
-		}
-		if i+1 == len(parts) || parts[i+1].sum.first != p.sum.first {
-			e.parts, from = parts[from:i+1], i+1
-			entries, e = append(entries, e), entry{}
-		}
-	}
-	return entries
-}
-
-// greater returns the next offset of a series, unless that only repeats the last, which may be nil, or is interim.
-func greater(last, next *part) *part {
-	if last != nil && (next.interim || next.repeated && next.sum.last == last.sum.last && !last.interim) {
-		return last
-	}
-	return next
-}
-
-func (c *counter) settle() {
-	c.placeLate()
-	c.cleared = c.allFoldedIsReplaced()
-	for _, e := range c.entries {
-		live := e.live() && (e.late || !c.cleared || e.generation() >= c.horizon)
-		for _, p := range e.parts {
-			p.dead = p.kind == kindSum && !(live && p == e.sum)
-		}
-		if !live {
-			continue
-		}
-		c.total.Add(&c.total, e.sum.sum.amount.big())
-		if c.newest = newer(c.newest, e.sum); e.offset != nil {
-			c.total.Sub(&c.total, e.offset.sum.amount.big())
-		}
-	}
-	if !c.cleared {
-		c.addFolded()
-	}
-}
-
-// entry returns what c has of a series, which may be nothing. c may be nil.
-func (c *counter) entry(first causal.Dot) *entry {
-	if c != nil {
-		if i, found := slices.BinarySearchFunc(c.entries, first, func(e entry, first causal.Dot) int { return e.parts[0].sum.first.Compare(first) }); found {
-			return &c.entries[i]
-		}
-	}
-	return &entry{}
-}
-
-// counts reports whether a sum or a fold that a context has seen may still count here. c may be nil.
-func (c *counter) counts(seen part) bool {
-	if c == nil {
-		return false
-	} else if seen.kind == kindFold {
-		return !holds(c.foldOffsets, *seen.fold) && seen.fold.before >= c.replaced.before
-	} else if e := c.entry(seen.sum.first); e.sum != nil && e.live() {
-		return true
-	}
-	return !c.replaced.spans(seen.sum) && seen.sum.generation < c.folded.before
-}
-
-// hasReplaced reports whether a write has replaced all of a sum. c may be nil.
-func (c *counter) hasReplaced(s sum) bool {
-	offset := c.entry(s.first).offset
-	return offset != nil && offset.sum.last.Counter >= s.last.Counter
-}
-
-// counterAt returns the counter at a path, or nil.
-func (d *Document) counterAt(path string) *counter {
-	if n := d.nodes[path]; n != nil {
-		return n.counter
-	}
-	return nil
 }
 
 // checkIncrement passes an increment that leaves each of a field's values within 64 bits,
@@ -239,56 +72,50 @@ func (n *node) checkIncrement(f field, writeOnly bool) error {
 	return nil
 }
 
-// increment makes p, a part of the edit being drafted, take up its origin's series in the open generation, or begin one (R22).
-func (d *draft) increment(p *part) {
-	p.kind, p.sum = kindSum, sum{first: d.Dot, last: d.Dot, amount: amount{low: p.amount}}
-	c := d.doc.counterAt(p.path)
-	if c == nil {
-		return
-	}
-	p.sum.generation, d.inherited[p.path] = c.open, false
-	for _, e := range slices.Backward(c.entries) {
-		own := e.whole()
-		if own.first.Origin != d.Dot.Origin || own.generation != c.open {
-			continue
-		} else if d.doc.partial && !e.live() { // its last sum, or a later offset, may have been left out
-			return
-		}
-		if total := own.amount.plus(p.amount); (total.wraps == 0 || d.Wraps) && !d.Loss.ends(own) {
-			p.sum.first, p.sum.amount, p.sum.began = own.first, total, own.began
-			d.inherited[p.path] = !d.seen.sums.covers(p.path, own) && (e.live() || e.offset != nil && !d.seen.dots[e.offset.of.Dot])
-			if d.continued = appendContinued(d.continued, p.path, own); d.WriteOnly {
-				d.padding.value += sumBytesMax - p.sum.bytes()
-				d.padding.sums += sumBytesMax - own.bytes()
-			}
-			for _, held := range e.parts {
-				d.spent[held] = held.kind == kindSum
-				d.needed[held.of] = true
-			}
-		}
-		return
+// increment adds to the origin's running sum of a field. The sum takes in every client's increments at that origin,
+// so the writer's context can name it only if it had seen the sum before. Otherwise the context notes it as mixed.
+func (d *draft) increment(f field) {
+	before := d.doc.record.Sums.Find(f.path, d.Origin)
+	sum := causal.Count{Path: f.path, Amount: before.Amount.Plus(f.amount)}
+	d.edit.Sums = append(d.edit.Sums, sum)
+	if d.counts.Covers(before) {
+		d.own.Counts = append(d.own.Counts, sum)
+	} else {
+		d.own.Mixed = append(d.own.Mixed, causal.Count{Path: f.path})
 	}
 }
 
-// offsets returns the parts that record which sums the edit replaces (R23). An origin may be
-// adding to its sum at this moment, or long since, so a cut alone would bring the amount back.
-func (d *draft) offsets() (offsets []part) {
-	for _, key := range d.seen.series() {
-		if !d.scope.covers(key.path) {
-			continue
+// offsets returns how much of each running sum the write replaces: just what its context had seen. An origin may be adding
+// to its sum at this moment, or long since. An offset that the record has already is left out: the edit waits for its writer.
+func (d *draft) offsets() causal.Counts {
+	return d.counts.Keep(func(c causal.Count) bool { return d.scope.covers(c.Path) && !d.doc.record.Offsets.Covers(c) })
+}
+
+// checkExact refuses a write that would replace something of which its context cannot say how much it saw.
+func (d *draft) checkExact(summarized bool) error {
+	for _, m := range d.Context.Markers {
+		if d.scope.coversInside(m.Path) {
+			return fmt.Errorf("the context's empty object at %q stands for others that it has not seen: %w", m.Path, ErrReadAgain)
 		}
-		c := d.doc.counterAt(key.path)
-		seen, known := d.surviving(c, d.seen.sums[key])
-		if seen == (sum{}) {
-			continue
-		}
-		// A sealed generation may be being folded, and the record must go on showing which of its sums the fold has missed (R28).
-		sealed := c != nil && seen.generation < c.open
-		for _, held := range c.entry(key.first).parts {
-			d.spent[held] = d.seen.sums.covers(key.path, held.sum) && (!sealed || held.kind == kindOffset && !held.loose)
-			d.needed[held.of] = true
-		}
-		offsets = append(offsets, part{field: field{path: key.path, kind: kindOffset}, sum: seen, loose: !sealed || !known || !d.Cover.Covers(seen.last)})
 	}
-	return append(offsets, d.foldOffsets()...)
+	for _, m := range d.Context.Mixed {
+		if d.scope.covers(m.Path) && !d.doc.record.Offsets.Covers(m) {
+			return fmt.Errorf("the context's increment of %q went into one sum with others that it has not seen: %w", m.Path, ErrReadAgain)
+		}
+	}
+	if summarized && d.scope.replaces() {
+		return fmt.Errorf("the context had no room for all the running sums that it saw, and this replica does not hold just those; "+
+			"if that keeps happening, pause the document's other writers: %w", ErrReadAgain)
+	}
+	return nil
+}
+
+// sawCounters reports whether the context has seen every live running sum.
+func (d *draft) sawCounters() bool {
+	for _, sum := range d.doc.record.Sums {
+		if !d.counts.Covers(sum) && !d.doc.record.Offsets.Covers(sum) {
+			return false
+		}
+	}
+	return true
 }

@@ -2,17 +2,18 @@
 //
 // A document is an ordinary record. Each of its versions is one JSON merge patch
 // (RFC 7396), kept as it was written, and each field that the patch wrote is a part of
-// that version. A later patch cuts the parts that it overwrites (causal.Cut), and the
-// kernel drops a version that has none left. So rules R1 to R12 hold for each field as
-// they do for a key, and nothing that stores or sends a document looks inside it.
+// that version. A later patch cuts the parts that it overwrites (causal.Cut), and drops
+// a version that has none left. So each field behaves as a key does, and nothing that stores
+// or sends a document looks inside it. Increments are no parts: they go to the record's counter table.
 //
 // [Merge] reads a record as a document, and [Document.Prepare] turns a patch into an edit.
-// The rules R20 to R23 are stated in docs/protocol.md.
 package document
 
 import (
 	"errors"
 	"strings"
+
+	"depotledger.example/depot/internal/causal"
 )
 
 // Prefix starts the key of every document's record. No client's key has a control character.
@@ -27,7 +28,7 @@ const (
 	// DepthMax counts objects and arrays. It is within what any language's parser takes.
 	DepthMax = 32
 	// PathBytesMax is the longest JSON Pointer of a field.
-	PathBytesMax = 1024
+	PathBytesMax = causal.PathBytesMax
 	// FieldsMax counts the members of all objects that are not in an array.
 	FieldsMax = 4096
 	// BytesMax is as for a plain value.

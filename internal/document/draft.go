@@ -1,16 +1,11 @@
 package document
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
 )
-
-// describedBytesMax bounds the descriptions in one edit. Each version that a
-// context names and the replica lacks takes all the patch's paths.
-const describedBytesMax = 1 << 20
 
 // A Write is a client's patch or delete, and what its replica knows as it accepts that.
 type Write struct {
@@ -20,67 +15,63 @@ type Write struct {
 	Blind bool
 	// WriteOnly says that the writer has no right to read, so that no refusal may depend on a count.
 	WriteOnly bool
-	// Wraps says that a running sum may pass 64 bits, which format 1 cannot store. There it ends, and another begins.
-	Wraps bool
-	// Repeats says that a write repeats some of those before it, which it does not in format 1.
-	Repeats bool
-	Stable  causal.Clock // the watermark
-	// Others is how many other writes are in its batch, which share the room for such repeats.
-	Others int
+	ValuesMax int // that a field may have before another is refused
 
-	Dot   causal.Dot // that the edit will have
-	Cover causal.Cover
-	Forks causal.Forks
-	// Foreign, unless it is nil, reports whether a delivered dot that has gone from the record came as another edit's (R15).
-	Foreign   func(causal.Marked) bool
-	ValuesMax int   // that a field may have before another is refused
-	Loss      *Loss // nil unless one has been accepted over its key
+	Origin   causal.Origin    // that the edit will have
+	Frontier *causal.Frontier // at the record's moment
+}
+
+// A Drafted write lacks only its counter, so a large document can be drafted while its origin goes on with other keys.
+type Drafted struct {
+	// Edit has no key, and no value: that is the patch.
+	Edit causal.Edit
+	// Work is about how much memory drafting it went through.
+	Work int
+
+	answer causal.Answer
+	own    causal.Tally
+}
+
+// Answer returns what makes the writer's context, once the edit has its dot.
+func (d Drafted) Answer(dot causal.Dot) causal.Answer {
+	return d.answer.At(dot, !d.Edit.Versionless, d.own)
+}
+
+// Size returns about how many bytes the edit takes beside its patch. Its bans and counts spell out whole paths,
+// and so can be a hundred times as long as that. It does not depend on any amount.
+func (d Drafted) Size() int {
+	const entryBytes = 16
+	size := entryBytes * len(d.Edit.Awaits)
+	for _, b := range d.Edit.Bans {
+		size += len(b.Path)
+	}
+	if len(d.Edit.Bans) > 0 {
+		size += len(d.Edit.Bans.Append(nil))
+	}
+	for _, c := range slices.Concat(d.Edit.Sums, d.Edit.Offsets) {
+		size += countBytes + len(c.Path)
+	}
+	return size
 }
 
 // A draft is a write on its way to being an edit.
 type draft struct {
 	Write
-	doc   *Document
-	scope scope
-	seen  sight
-	// spent has the parts to cut for other reasons than that the patch overwrites them.
-	spent map[*part]bool
-	// needed has the versions that the edit must wait for (R3), even if it cuts nothing from them.
-	needed map[*version]bool
-	// reliedOn has the versions whose offsets it repeats, or leaves to stand for those that it cuts.
-	reliedOn []causal.Dot
-	// cutBefore has the cuts that it need not make, since the context has seen an edit that made them.
-	cutBefore map[causal.Dot]causal.Cut
-	// repeatedBytes is what it takes to say again what edits that may be lost have said.
-	repeatedBytes int
-	// continued is the edit's Sums: where each series that it goes on with had stood.
-	continued []byte
-	// inherited says of each counter that the edit adds to whether its sum includes increments that the context had not seen. It has each [standIn] too.
-	inherited map[string]bool
-	// padding is what the edit's running sums lack of their longest. It counts towards the limits of a writer who may not know how long they are.
-	padding struct{ value, sums int }
-	// sequels are those of [Drafted].
-	sequels [][]byte
-	// foreign has the versions that the context saw of another branch than is held here. Context leaves them out.
-	foreign causal.Context
-	// behind and foreignBehind have the ancestors of those, which are of the branch that is held and of the other.
-	behind, foreignBehind []causal.Ancestor
+	doc    *Document
+	scope  scope
+	counts causal.Counts // all that the context has seen
+	kernel *causal.Draft // nil if the write only increments
+	// thinned has the markers to cut, though the context has not seen them.
+	thinned map[*part]bool
+	// cutMemory is that of the live parts which the edit takes.
+	cutMemory int
+
+	edit causal.Edit
+	own  causal.Tally // what the edit adds to its writer's context
 }
 
-func newDraft(d *Document, w Write, fields []field) *draft {
-	return &draft{
-		Write: w, doc: d, scope: scopeOf(fields), seen: sightOf(w.Context),
-		spent: map[*part]bool{}, needed: map[*version]bool{}, inherited: map[string]bool{}, cutBefore: map[causal.Dot]causal.Cut{},
-	}
-}
-
-// Prepare drafts the edit that a write makes, without its key and with its value not yet encoded.
-// Its dot may yet become a later one of the same origin, so a large document can be drafted
-// while that origin goes on with other keys. Afterwards d is of no further use.
-func (d *Document) Prepare(w Write) (Drafted, error) { return d.prepare(w, (*draft).checkArrived) }
-
-// prepare takes the check that release 1.0 lacks, so that tests can make the edits which that still sends.
-func (d *Document) prepare(w Write, checkArrived func(*draft) error) (Drafted, error) {
+// Prepare drafts the edit that a write makes. Afterwards d is of no further use.
+func (d *Document) Prepare(w Write) (Drafted, error) {
 	text := w.Patch
 	if text == nil {
 		text = []byte("null")
@@ -89,368 +80,189 @@ func (d *Document) prepare(w Write, checkArrived func(*draft) error) (Drafted, e
 	if err != nil {
 		return Drafted{}, err
 	}
-	seen := d.spellOut(w.Context)
-	foreign := d.setForeignApart(&w, seen)
-	dr := newDraft(d, w, fields)
-	dr.seeBehind(foreign)
-	if err := cmp.Or(dr.checkExact(seen, fields), dr.seeReplaced(seen), dr.placeSums(), checkArrived(dr), dr.checkTraces(seen)); err != nil {
-		return Drafted{}, err
-	}
-	drafted := Drafted{Work: d.memory + len(text), textBytes: len(text), inherited: dr.inherited}
-	for _, f := range fields {
-		if err := dr.check(f); err != nil {
+	counts, whole := d.expand(w.Context.Tally)
+	dr := &draft{Write: w, doc: d, scope: scopeOf(fields), counts: counts, thinned: map[*part]bool{}}
+	if dr.edit.Versionless = dr.onlyIncrements(fields); !dr.edit.Versionless {
+		if dr.kernel, err = causal.NewDraft(w.Context, &d.record.Header, w.Frontier, w.Origin); err != nil {
 			return Drafted{}, err
 		}
-		drafted.Work += partBytes + len(f.path)
 	}
-	mine := dr.version(text, fields)
-	drafted.edit, drafted.written, err = dr.edit(mine)
-	drafted.Sequels, drafted.repeatedBytes = dr.sequels, dr.repeatedBytes
-	drafted.padding = dr.padding.value + dr.padding.sums
-	drafted.keepCounters(mine)
-	return drafted, err
+	if err := dr.checkExact(!whole); err != nil {
+		return Drafted{}, err
+	}
+	work := d.Memory() + len(text)
+	for _, f := range fields {
+		if err := dr.add(f); err != nil {
+			return Drafted{}, err
+		}
+		work += partBytes + len(f.path)
+	}
+	answer, err := dr.finish(versionOf(causal.Version{Value: text}, fields))
+	return Drafted{Edit: dr.edit, Work: work, answer: answer, own: dr.own}, err
 }
 
-// checkTraces refuses a write that could leave a value which is older than one that it replaces (R29).
-func (d *draft) checkTraces(ctx causal.Context) error {
-	if d.scope.replaces() && !ctx.Traces(d.lacks) {
-		return causal.ErrTooFarAhead
-	}
-	return nil
+// onlyIncrements reports whether the write can replace nothing, and leaves no part. The objects around
+// an increment replace a value that the context has seen there, so those count unless it has seen none.
+func (d *draft) onlyIncrements(fields []field) bool {
+	return !slices.ContainsFunc(fields, func(f field) bool { return f.kind != kindIncrement && f.kind != kindObject }) &&
+		(!d.scope.replaces() || d.Context.Empty())
 }
 
-// lacks reports whether a version has not come, though another edit may have under its dot (R15).
-func (d *draft) lacks(m causal.Marked) bool {
-	if d.doc.record.Holds(m.Dot) {
-		return d.doc.record.Mistaken(m)
-	}
-	return !d.Cover.Covers(m.Dot) || d.Foreign != nil && d.Foreign(m)
-}
-
-// check passes a field that may be written to the document as it is here.
-func (d *draft) check(f field) error {
+// add takes in one field of the patch, unless that may not be written to the document as it is here.
+func (d *draft) add(f field) error {
 	n := d.doc.nodes[f.path]
 	switch {
 	case f.kind == kindIncrement:
+		d.increment(f)
 		return n.checkIncrement(f, d.WriteOnly)
 	case !n.present():
 	case d.Blind && (d.scope[f.path] || len(n.values) > 0):
 		return fmt.Errorf("%q exists, and %w: read the document, and send the context that you get", f.path, ErrContextRequired)
-	case f.kind == kindValue:
-		unseen := 0
-		for _, p := range n.parts {
-			if !p.dead && p.kind == kindValue {
-				if unseen++; d.seen.dots[p.of.Dot] {
-					return nil
-				}
-			}
-		}
-		if unseen >= d.ValuesMax {
-			return fmt.Errorf("%q: %w", f.path, ErrTooManyValues)
-		}
+	case f.kind == kindMarker:
+		d.thinMarkers(n)
+	case f.kind == kindValue && d.crowded(n):
+		return fmt.Errorf("%q: %w", f.path, ErrTooManyValues)
 	}
 	return nil
 }
 
-// version returns the version that the edit adds.
-func (d *draft) version(text []byte, fields []field) *version {
-	v := &version{Version: causal.Version{Dot: d.Dot}}
-	for _, f := range fields {
-		p := part{field: f}
-		switch f.kind {
-		case kindIncrement:
-			d.increment(&p)
-		case kindMarker:
-			d.thinMarkers(f.path)
-		}
-		if f.isPart() {
-			v.parts = append(v.parts, p)
-		}
-	}
-	offsets := d.offsets()
-	offsets = append(offsets, d.repeatOffsets(len(text), offsets)...)
-	if d.Patch == nil {
-		offsets, d.sequels = splitOffsets(offsets)
-	}
-	v.parts = append(v.parts, offsets...)
-	for i := range v.parts {
-		v.parts[i].of = v
-	}
-	if v.Tombstone = len(v.parts) == 0; !v.Tombstone {
-		v.Value = appendCounters(slices.Clip(text), v.parts)
-	}
-	return v
+// sees reports whether the context has seen a part, or has a ban of it.
+func (d *draft) sees(p *part) bool {
+	return d.kernel.Sees(&p.of.Version) || p.bannedBy(d.Context.Bans)
 }
 
-// splitOffsets returns as many of a delete's offsets as one value has room for, and values that hold the rest.
-func splitOffsets(offsets []part) (first []part, sequels [][]byte) {
-	const room = BytesMax - len("null\x00")
-	var spelling []byte
-	size, to := 0, len(offsets)
-	for i := range slices.Backward(offsets) {
-		if spelling = offsets[i].append(spelling[:0]); size+len(spelling) > room {
-			sequels, size, to = append(sequels, appendCounters([]byte("null"), offsets[i+1:to])), 0, i+1
+// crowded reports whether a value would only add to too many.
+func (d *draft) crowded(n *node) bool {
+	unseen := 0
+	for _, p := range n.parts {
+		if !p.dead && p.kind == kindValue {
+			if unseen++; d.sees(p) {
+				return false
+			}
 		}
-		size += len(spelling)
 	}
-	return offsets[:to], sequels
+	return unseen >= d.ValuesMax
 }
 
-// thinMarkers spends all but a few of the markers at a path that the context has not seen.
-// They all say the same, and patches without a context would otherwise pile them up. The write's own then stands for those.
-func (d *draft) thinMarkers(path string) {
+// thinMarkers cuts all but a few of the markers at a path that the context has not seen. They all say the same, and patches
+// without a context would otherwise pile them up. The write's own then stands for those, so its context may not remove the object.
+func (d *draft) thinMarkers(n *node) {
 	const markersMax = 16
 	unseen := 0
-	for _, p := range d.doc.nodes[path].allParts() {
-		if p.kind == kindMarker && !p.dead && !d.seen.dots[p.of.Dot] {
+	for _, p := range n.parts {
+		if p.kind == kindMarker && !p.dead && !d.sees(p) {
 			unseen++
-			d.spent[p] = unseen > markersMax
+			d.thinned[p] = unseen > markersMax
 		}
 	}
 	if unseen > markersMax {
-		d.inherited[path+standIn] = true
+		d.own.Markers = append(d.own.Markers, causal.Count{Path: n.path})
 	}
 }
 
-func (d *draft) edit(mine *version) (causal.Edit, causal.Context, error) {
+// finish completes the edit, whose version is mine, and applies it to the document to check the limits.
+func (d *draft) finish(mine *version) (answer causal.Answer, _ error) {
+	for _, counts := range []causal.Counts{d.edit.Sums, d.own.Counts, d.own.Mixed, d.own.Markers} {
+		slices.SortFunc(counts, causal.Count.Compare)
+	}
 	before, memory, contested := d.doc.size(d.WriteOnly), d.doc.memory, d.doc.Conflicted()
-	kept := map[causal.Dot]bool{}
-	replaces, err := d.cutAbsent(d.cutHeld(kept), kept)
-	if err != nil {
-		return causal.Edit{}, nil, err
+	if !d.edit.Versionless {
+		d.replace()
+		d.edit.Tombstone = len(mine.parts) == 0
+		answer = d.kernel.Answer(d.sawCounters())
+		d.doc.add(mine)
 	}
-	replaces = slices.Concat(replaces, d.repeatCuts(kept), d.carriers())
-	slices.SortFunc(replaces, byDot)
-	all := append(d.waits(replaces), replaces...)
-	slices.SortFunc(all, byDot)
-	d.doc.add(mine)
-	d.doc.nodes[""].settle()
-	switch after, length := d.doc.size(d.WriteOnly), len(mine.Value)+d.padding.value; {
+	d.recount()
+	d.edit.Contested = contested || d.doc.Conflicted()
+
+	switch after := d.doc.size(d.WriteOnly); {
 	case after.fields > max(before.fields, FieldsMax):
-		err = fmt.Errorf("%w: a document may have at most %d fields", ErrTooLarge, FieldsMax)
-	case length > BytesMax && len(d.seen.sums) > 0 && len(d.Patch) < BytesMax/2:
-		err = fmt.Errorf("%w: the patch replaces too many running sums; set fewer counters at once, or %s", ErrTooLarge, moveIt)
-	case after.bytes > max(before.bytes, BytesMax) || length > BytesMax:
-		err = fmt.Errorf("%w: a document may have at most %d bytes", ErrTooLarge, BytesMax)
-	case d.Patch != nil && d.doc.memory > max(memory, ownMemoryMax) && after.fields+after.bytes >= before.fields+before.bytes:
-		err = fmt.Errorf("%w: the document is kept as too many patches; %s", ErrTooLarge, d.doc.cure())
+		return answer, fmt.Errorf("%w: a document may have at most %d fields", ErrTooLarge, FieldsMax)
+	case after.bytes > max(before.bytes, BytesMax) || len(d.Patch) > BytesMax:
+		return answer, fmt.Errorf("%w: a document may have at most %d bytes", ErrTooLarge, BytesMax)
+	case d.Patch != nil && d.doc.memory > max(memory, ownMemoryMax) &&
+		after.fields+after.bytes >= before.fields+before.bytes && liveMemory(mine.parts) > d.cutMemory:
+		return answer, fmt.Errorf("%w: the document is kept as too many patches; write all its fields again in one", ErrTooLarge)
 	}
-	return causal.Edit{Value: mine.Value, Tombstone: mine.Tombstone, Replaces: all, Sums: d.continued, Contested: contested || d.doc.Conflicted()}, d.written(mine, kept, replaces), err
+	return answer, nil
 }
 
-func byDot(a, b causal.Replaced) int { return a.Dot.Compare(b.Dot) }
-
-// waits makes an edit wait for the versions here that its context has seen, though it cuts nothing from them (R21). Any of them may have removed a
-// value at its paths. The last of each origin is enough, and takes less room than its name did in the request, so these count towards no limit.
-func (d *draft) waits(replaces []causal.Replaced) (waits []causal.Replaced) {
-	awaited := causal.Clock{}
-	for _, p := range replaces {
-		if !p.Unseen {
-			awaited.Raise(p.Dot)
+// replace has the edit take what the context has seen within its scope: by number from the versions here, and by a ban from any other.
+func (d *draft) replace() {
+	d.doc.each(func(head *causal.Version, v *version) {
+		switch {
+		case v != nil:
+			d.cut(v)
+		case head.Tombstone:
+			d.kernel.Replace(head)
+		default:
+			d.kernel.Ban(head)
 		}
+	})
+	d.edit.Awaits, d.edit.Offsets = d.kernel.Awaits(), d.offsets()
+	if !d.kernel.MayBan() {
+		return
 	}
-	for _, v := range slices.Backward(d.seenHere()) {
-		last := v
-		if carrier, _ := d.Cover.Carrier(v.Dot); carrier != v.Dot { // the original may never come (R12)
-			last = causal.Marked{Dot: carrier}
-		}
-		_, named := slices.BinarySearchFunc(replaces, causal.Replaced{Dot: last.Dot}, byDot)
-		if !named && last.Dot.Origin != d.Dot.Origin && d.unstable(v.Dot) && !awaited.Covers(last.Dot) {
-			awaited.Raise(last.Dot)
-			wait := causal.Wait(last)
-			waits, d.repeatedBytes = append(waits, wait), d.repeatedBytes+seenBytes+len(wait.Cut)
-		}
+	sorted := d.scope.sorted()
+	d.edit.Bans = d.kernel.Bans(sorted, func(s causal.Scope) []causal.Scope { return d.scope.meet(s, sorted) })
+	for i := range d.edit.Bans {
+		d.spareStandIns(&d.edit.Bans[i])
 	}
-	return waits
 }
 
-// seenHere returns, in order, the versions that the context has seen and that have come here. An ancestor that has gone
-// is among them, since a write that was made before it came may have replaced it, and then does not wait for it.
-func (d *draft) seenHere() (seen []causal.Marked) {
-	for _, v := range d.doc.versions {
-		if d.seen.dots[v.Dot] {
-			seen = append(seen, causal.Marked{Dot: v.Dot, Mark: v.Mark()})
+// cut takes from v the parts that the write replaces, and drops v if none is left.
+func (d *draft) cut(v *version) {
+	seen, took, left := d.kernel.Sees(&v.Version), false, false
+	cut := causal.CutParts(len(v.parts), func(i int) bool {
+		p := &v.parts[i]
+		chosen := d.thinned[p] || (seen || p.bannedBy(d.Context.Bans)) && d.scope.covers(p.path)
+		if chosen && !p.dead {
+			p.dead, took, d.cutMemory = true, true, d.cutMemory+p.memory()
 		}
+		left = left || !p.dead
+		return chosen
+	})
+	switch {
+	case !left:
+		d.kernel.Drop(&v.Version)
+		d.doc.memory -= v.memory()
+	case took:
+		d.kernel.Cut(&v.Version, cut)
+	default:
+		d.kernel.Leave(&v.Version)
 	}
-	for _, a := range nearestFirst(d.Context) {
-		if !d.doc.record.Holds(a.Dot) && !d.Forks.Doubles(a.Dot) && !d.lacks(a.Marked) {
-			seen = append(seen, a.Marked)
-		}
-	}
-	slices.SortFunc(seen, func(a, b causal.Marked) int { return a.Dot.Compare(b.Dot) })
-	return seen
 }
 
-const moveIt = "write its fields to a new document, and delete this one"
-
-// cure says what to do with a document that takes too much memory. No write gives back what its counters take (R23).
-func (d *Document) cure() string {
-	memory := 0
-	for _, n := range d.nodes {
-		for _, p := range n.parts {
-			if !p.seenByDot() {
-				memory += partBytes + len(p.path)
-			}
+// spareStandIns keeps a ban from taking a marker that stands for others, and that has yet to arrive.
+// A reader here would not have seen those others, and could then remove the object.
+func (d *draft) spareStandIns(b *causal.Ban) {
+	for _, m := range d.Context.Markers {
+		if m.Path == b.Path {
+			b.Dots = b.Dots.Without(causal.DotSet{causal.Only(m.Dot)})
 		}
 	}
-	if memory > BytesMax/2 {
-		return moveIt
-	}
-	return "write all its fields again in one"
 }
 
-// current reports whether the context is from a read that has seen all there is here, and so also whatever has cut what it saw.
-// One from a patch is never current. The writer's earlier patches may have removed a value that this edit overwrites, and left nothing in its
-// place to cut. Waiting for those would not do, since they may be lost and this edit recovered (R12). So it cuts that value again (R21).
-func (d *draft) current() bool {
-	return !slices.ContainsFunc(d.Context, func(s causal.Seen) bool { return s.Own }) &&
-		!slices.ContainsFunc(d.doc.record.Versions, func(v causal.Version) bool { return !d.seen.dots[v.Dot] })
+// recount works the document's values out again, with the edit's sums and offsets.
+func (d *draft) recount() {
+	if len(d.edit.Sums)+len(d.edit.Offsets) > 0 {
+		sums := slices.Clone(d.edit.Sums)
+		for i := range sums {
+			sums[i].Dot = causal.Dot{Origin: d.Origin, Counter: d.Frontier.Last(d.Origin) + 1}
+		}
+		for _, n := range d.doc.nodes {
+			n.counter = nil
+		}
+		d.doc.count(d.doc.record.Sums.Join(sums), d.doc.record.Offsets.Join(d.edit.Offsets))
+	}
+	d.doc.nodes[""].settle()
 }
 
-// takenFrom returns the paths at which the write replaces the parts of a version.
-func (d *draft) takenFrom(dot causal.Dot) scope {
-	if d.seen.dots[dot] {
-		return d.scope
-	}
-	return d.scope.within(describedScope(d.seen.partly[dot].Descriptions()))
-}
+func (p *part) memory() int { return partBytes + len(p.path) + len(p.text) }
 
-// cutHeld cuts by number from the versions that were read, and notes those that are kept (R21).
-func (d *draft) cutHeld(kept map[causal.Dot]bool) (replaces []causal.Replaced) {
-	current := d.current()
-	for _, v := range d.doc.versions {
-		wanted, taken := d.needed[v], d.takenFrom(v.Dot)
-		if v.idle {
-			kept[v.Dot] = true
-		}
-		chose := false
-		cut, _ := causal.CutParts(len(v.parts)+v.dropped, func(i int) bool {
-			if v.idle || i >= len(v.parts) { // elsewhere, the edit that cut it may be still to come
-				return false
-			}
-			p := &v.parts[i]
-			chosen := d.spent[p] || p.seenByDot() && taken.covers(p.path)
-			if chosen {
-				chose = true
-				wanted = wanted || !p.cut || !current
-				p.cut, p.dead = true, true
-			}
-			kept[v.Dot] = kept[v.Dot] || !p.cut
-			return chosen
-		})
-		if wanted {
-			replaces = append(replaces, causal.Replaced{Dot: v.Dot, Mark: v.Mark(), Cut: cut, Unseen: !d.Cover.Delivered(v.Dot)})
-		} else if chose {
-			d.cutBefore[v.Dot] = cut
-		}
-		if !kept[v.Dot] {
-			d.doc.memory -= v.memory()
-		}
+func liveMemory(parts []part) (bytes int) {
+	for i := range parts {
+		bytes += parts[i].memory()
 	}
-	for _, v := range d.doc.record.Versions {
-		if v.Tombstone {
-			replaces, kept[v.Dot] = append(replaces, causal.Replaced{Dot: v.Dot, Mark: v.Mark(), Tombstone: true, Unseen: !d.Cover.Delivered(v.Dot)}), false
-		}
-	}
-	return replaces
-}
-
-// cutAbsent cuts by description from the other versions that the context has seen (R21).
-// Some have yet to arrive. The rest have gone from here, but perhaps not from everywhere.
-func (d *draft) cutAbsent(replaces []causal.Replaced, kept map[causal.Dot]bool) ([]causal.Replaced, error) {
-	var described causal.Cut
-	room := describedBytesMax
-	removal := func(s causal.Seen) causal.Replaced {
-		p := causal.Replaced{Dot: s.Dot, Mark: s.Mark, Tombstone: s.Tombstone, Unseen: !d.Cover.Delivered(s.Dot)}
-		if !s.Tombstone && (d.Patch != nil || s.Note != "") {
-			if described == "" {
-				described = causal.CutDescribed(d.scope.descriptions()...)
-			}
-			p.Cut = described
-		}
-		return p
-	}
-	cut := func(s causal.Seen, inherited bool) {
-		if _, done := kept[s.Dot]; done {
-			return
-		}
-		p := removal(s)
-		if p.Inherited = inherited; !d.seen.dots[s.Dot] {
-			if p.Cut = causal.CutDescribed(d.takenFrom(s.Dot).descriptions()...); p.Cut == "" { // which would take it all
-				return
-			}
-		}
-		if kept[s.Dot] = p.Cut != "" && d.awaits(s.Dot); kept[s.Dot] || room > describedBytesMax/2 {
-			replaces, room = append(replaces, p), room-len(p.Cut)
-		}
-	}
-	for _, s := range d.Context {
-		cut(s, false)
-	}
-	for _, s := range d.foreign {
-		p := removal(s)
-		p.Unseen = true
-		replaces, room = append(replaces, p), room-len(p.Cut)
-	}
-	for _, a := range d.behind {
-		cut(causal.Seen{Dot: a.Dot, Mark: a.Mark, Note: "unknown"}, true)
-	}
-	for _, a := range d.foreignBehind {
-		taken := d.scope
-		if a.Cut != "" {
-			taken = taken.within(describedScope(a.Cut.Descriptions()))
-		}
-		if cut := causal.CutDescribed(taken.descriptions()...); cut != "" {
-			replaces, room = append(replaces, causal.Replaced{Dot: a.Dot, Mark: a.Mark, Cut: cut, Unseen: true, Inherited: true}), room-len(cut)
-		}
-	}
-	// A replica that gets this edit may hold an ancestor that has gone from here: until s arrives,
-	// or if an edit that the context has not seen removed it.
-	doubted := 0
-	if !d.current() {
-		doubted = causal.AncestorsMax
-	}
-	for _, a := range nearestFirst(d.Context) {
-		if _, done := kept[a.Dot]; done {
-			continue
-		}
-		if ahead := !d.Cover.Delivered(a.Dot) || !d.Cover.Delivered(a.of); ahead || doubted > 0 {
-			cut(causal.Seen{Dot: a.Dot, Mark: a.Mark, Note: "unknown"}, true)
-			if !ahead {
-				doubted--
-			}
-		}
-	}
-	if room < 0 {
-		return nil, fmt.Errorf("%w: the context has seen too much that this replica lacks, for a patch of so many fields; read the document here", ErrTooLarge)
-	}
-	return replaces, nil
-}
-
-// An ancestor is one that a context names, so many generations before a version.
-type ancestor struct {
-	causal.Marked
-	of   causal.Dot
-	back int
-}
-
-// nearestFirst returns those of the writer's last patch, and then the others a generation
-// at a time, so that one field's long past does not crowd out another's last value.
-func nearestFirst(ctx causal.Context) (all []ancestor) {
-	for i, s := range ctx {
-		for _, a := range s.Ancestors {
-			back := int(a.Back)
-			if i == 0 && s.Own {
-				back = 0
-			}
-			all = append(all, ancestor{a.Marked, s.Dot, back})
-		}
-	}
-	slices.SortStableFunc(all, func(a, b ancestor) int { return cmp.Compare(a.back, b.back) })
-	return all
-}
-
-// awaits reports whether a version that was not read may still be shown here.
-func (d *draft) awaits(dot causal.Dot) bool {
-	return d.doc.record.Holds(dot) || !d.Cover.Delivered(dot)
+	return bytes
 }

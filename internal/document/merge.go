@@ -2,6 +2,7 @@ package document
 
 import (
 	"bytes"
+	"iter"
 	"math/big"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ type Document struct {
 	spare    []node // are allocated together
 	memory   int
 	partial  bool
-	more     bool // the record had more versions than were given
+	rest     iter.Seq[*causal.Version] // the record's other versions, if Merge was not given all
 }
 
 // A node is all that the versions have at one path.
@@ -41,7 +42,7 @@ type node struct {
 	// What the live parts come to.
 	values  []Value  // which differ
 	object  *part    // the newest that shows the field to be an object, if any does
-	counter *counter // nil unless the field has ever been incremented
+	counter *counter // nil unless the field has a live increment
 
 	// Most nodes need no more room than this for their parts and values.
 	onePart  [1]*part
@@ -60,12 +61,9 @@ type Value struct {
 func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_ *Document, err error) {
 	d := &Document{record: record, versions: make([]*version, 0, len(record.Versions))}
 	fields := 0
-	var idle idleOffsets
 	for _, v := range record.Versions {
 		if v.Tombstone {
 			continue
-		} else if d.memory > MemoryMax {
-			idle.shed(d)
 		}
 		if d.partial = d.memory > MemoryMax; d.partial {
 			break
@@ -73,28 +71,45 @@ func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_
 		if v.Value, err = decode(v); err != nil {
 			return nil, err
 		}
-		parsed, err := parseVersion(v)
+		parsed, err := parseVersion(v, record.Bans)
 		if err != nil {
 			return nil, err
 		}
 		d.versions, d.memory, fields = append(d.versions, parsed), d.memory+parsed.memory(), max(fields, len(parsed.parts))
 	}
-	idle.restore(d)
 	fields++ // the longest patch is the best guess, and a later one may add another
 	d.nodes, d.spare = make(map[string]*node, fields+1), make([]node, fields)
 	d.nodes[""] = &node{children: make([]*node, 0, fields)}
 	for _, v := range d.versions {
 		d.place(v)
 	}
+	d.count(record.Sums, record.Offsets)
 	d.nodes[""].settle()
 	return d, nil
 }
 
 // Memory returns about how much d holds.
-func (d *Document) Memory() int { return d.memory }
+func (d *Document) Memory() int { return d.memory + d.record.Header.Memory() }
 
-// LeaveOutRest notes that the record had more versions than Merge was given.
-func (d *Document) LeaveOutRest() { d.partial, d.more = true, true }
+// LeaveOut notes the versions that follow those which Merge was given. They are gone through once, by Context or Prepare.
+func (d *Document) LeaveOut(rest iter.Seq[*causal.Version]) { d.partial, d.rest = true, rest }
+
+// each visits all the record's versions in order, with the parsed form of each that has been read.
+func (d *Document) each(visit func(*causal.Version, *version)) {
+	read := d.versions
+	for head := range d.record.All() {
+		var parsed *version
+		if len(read) > 0 && read[0].Dot == head.Dot {
+			parsed, read = read[0], read[1:]
+		}
+		visit(head, parsed)
+	}
+	if d.rest != nil {
+		for head := range d.rest {
+			visit(head, nil)
+		}
+	}
+}
 
 func (d *Document) add(v *version) {
 	d.versions, d.memory = append(d.versions, v), d.memory+v.memory()
@@ -104,27 +119,11 @@ func (d *Document) add(v *version) {
 // place gives each of a version's parts to its node.
 func (d *Document) place(v *version) {
 	for i := range v.parts {
-		if p := &v.parts[i]; !p.cut {
+		if p := &v.parts[i]; !p.dead {
 			n := d.node(p.path)
 			n.parts = append(n.parts, p)
 		}
 	}
-}
-
-func (v *version) source() causal.Version {
-	return causal.Version{Dot: v.Dot, Time: v.Time, Hash: v.Hash, Author: v.Author}
-}
-
-// memory leaves the stored form of running sums to partBytes, so that it does not depend on their amounts.
-func (v *version) memory() int {
-	memory := len(v.Value)
-	for i := range v.parts {
-		p := &v.parts[i]
-		if memory += partBytes + len(p.path); p.sum.steps() > 1 {
-			memory -= p.sum.bytes()
-		}
-	}
-	return memory
 }
 
 // node returns the node at a path, which it makes if need be.
@@ -142,14 +141,6 @@ func (d *Document) node(path string) *node {
 	return n
 }
 
-// allParts is n.parts, for a node that may be nil.
-func (n *node) allParts() []*part {
-	if n == nil {
-		return nil
-	}
-	return n.parts
-}
-
 // settle works out the values of n and all inside it. It returns the newest live part among them, or nil.
 func (n *node) settle() (newest *part) {
 	n.values, n.object = nil, nil
@@ -158,8 +149,8 @@ func (n *node) settle() (newest *part) {
 		n.object = newer(n.object, child.settle())
 	}
 	var lastIncrement *part
-	if n.counter = counterOf(n.parts); n.counter != nil {
-		lastIncrement = n.counter.newest
+	if n.counter != nil {
+		lastIncrement = &n.counter.newest
 	}
 	distinct := distinctValues{values: n.oneValue[:0]}
 	counted := false
@@ -181,9 +172,6 @@ func (n *node) settle() (newest *part) {
 	}
 	if lastIncrement != nil && !counted {
 		distinct.add(Value{JSON: n.counter.total.Append(nil, 10), From: lastIncrement.of.source(), counted: true})
-	}
-	if lastIncrement != nil && n.counter.doubtful { // no patch can write a null, so this is always a conflict (R28)
-		distinct.add(Value{JSON: []byte("null"), From: lastIncrement.of.source(), counted: true})
 	}
 	n.values = distinct.values
 	return newer(newer(newest, lastIncrement), n.object)
@@ -233,8 +221,8 @@ func (n *node) conflicted() bool { return len(n.values) > 1 || len(n.values) > 0
 // A size is what the limits of a document count.
 type size struct{ fields, bytes int }
 
-// countBytes is the length of the longest 64-bit count.
-const countBytes = len("-9223372036854775808")
+// digitsMax is the length of the longest 64-bit count.
+const digitsMax = len("-9223372036854775808")
 
 // size takes every count to be of one length if hidden is set, so that no refusal shows how many digits it has.
 func (d *Document) size(hidden bool) (s size) {
@@ -243,7 +231,7 @@ func (d *Document) size(hidden bool) (s size) {
 			s.fields, s.bytes = s.fields+1, s.bytes+len(n.path)-len(parent(n.path))
 			for _, v := range n.values {
 				if hidden && v.counted {
-					s.bytes += countBytes
+					s.bytes += digitsMax
 				} else {
 					s.bytes += len(v.JSON)
 				}

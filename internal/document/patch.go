@@ -15,18 +15,11 @@ import (
 type kind uint8
 
 const (
-	kindValue     kind = iota // anything but an object or null
-	kindMarker                // an object with no part inside, which shows that the object exists
-	kindIncrement             // {"$inc": n}, which leaves a sum
-
-	// These make up a counter.
-	kindSum        // an increment that its origin's next may take up (R22)
-	kindOffset     // how much of a sum has been replaced (R23)
-	kindSeal       // the end of a generation (R27)
-	kindFold       // the total of the earlier generations
-	kindFoldOffset // a fold that has been replaced
+	kindValue  kind = iota // anything but an object or null
+	kindMarker             // an object with no part or increment inside, which shows that the object exists
 
 	// These leave no part.
+	kindIncrement // {"$inc": n}
 	kindObject
 	kindNull
 )
@@ -40,7 +33,7 @@ type field struct {
 	amount int64  // of an increment
 }
 
-func (f field) isPart() bool { return f.kind < kindObject }
+func (f field) isPart() bool { return f.kind < kindIncrement }
 
 // CheckPatch returns a merge patch without its white space, or says what is wrong with it.
 func CheckPatch(body []byte) ([]byte, error) {
@@ -51,7 +44,7 @@ func CheckPatch(body []byte) ([]byte, error) {
 	case fields[len(fields)-1].kind == kindNull:
 		return nil, errNotAnObject
 	case len(bytes.Trim(rest, " \t\r\n")) > 0:
-		return nil, fmt.Errorf("%w: something follows the object", ErrBadPatch)
+		return nil, errTrailing
 	}
 	text := jsontext.Value(bytes.Clone(body))
 	err = text.Compact() // which spells numbers and strings as they were
@@ -75,19 +68,10 @@ func Fits[T ~[]byte](patches []T) bool {
 	return len(paths) <= FieldsMax && size <= BytesMax
 }
 
-// PatchOf returns the patch in an edit's decoded value, or nil if the edit is a delete.
-func PatchOf(value []byte) ([]byte, error) {
-	text, err := jsontext.NewDecoder(bytes.NewBuffer(value)).ReadValue()
-	switch {
-	case err != nil || text.Kind() == 'n':
-		return nil, err
-	case text.Kind() != '{':
-		return nil, errNotAnObject
-	}
-	return bytes.Clone(text), nil
-}
-
-var errNotAnObject = fmt.Errorf("%w: it must be a JSON object", ErrBadPatch)
+var (
+	errNotAnObject = fmt.Errorf("%w: it must be a JSON object", ErrBadPatch)
+	errTrailing    = fmt.Errorf("%w: something follows the object", ErrBadPatch)
+)
 
 // parsePatch returns the fields of the patch that text starts with, each object
 // after those inside it. A null in place of the patch removes every field.

@@ -1,14 +1,14 @@
 package document
 
 import (
-	"maps"
 	"slices"
+	"sort"
 	"strings"
 
 	"depotledger.example/depot/internal/causal"
 )
 
-// A scope is the paths at which a patch replaces what its context had seen (R21). An object
+// A scope is the paths at which a patch replaces what its context had seen. An object
 // replaces only what is at its own path. A value or a null replaces all that is inside it too.
 type scope map[string]bool // true if what is inside goes too
 
@@ -22,16 +22,12 @@ func scopeOf(fields []field) scope {
 	return s
 }
 
-// replaces reports whether s can hold any value. That of a patch which only increments has just the root, which is always an object.
+// replaces reports whether s can hold any value. The root is always an object, so it holds none itself.
 func (s scope) replaces() bool { return len(s) > 1 || s[""] }
 
 func (s scope) covers(path string) bool {
-	_, covered := s[path]
-	for !covered && path != "" && len(s) > 0 {
-		path = parent(path)
-		covered = s[path]
-	}
-	return covered
+	_, at := s[path]
+	return at || s.coversInside(path)
 }
 
 // coversInside reports whether s covers a path and all that is inside it.
@@ -39,76 +35,32 @@ func (s scope) coversInside(path string) bool {
 	return s[path] || path != "" && s.coversInside(parent(path))
 }
 
-// within returns the scope that covers only what both do.
-func (s scope) within(other scope) (both scope) {
-	if len(other) == 0 {
-		return nil
-	}
-	both = scope{}
-	for _, paths := range []scope{s, other} {
-		for path := range paths {
-			if s.covers(path) && other.covers(path) {
-				both[path] = s.coversInside(path) && other.coversInside(path)
-			}
-		}
-	}
-	return both
-}
-
 func parent(path string) string { return path[:max(0, strings.LastIndexByte(path, '/'))] }
 
-// A description is a path after one of these.
-const describesAt, describesInside = "=", "<"
-
-// descriptions spells a scope for a cut of a version that the patch's replica does not hold.
-func (s scope) descriptions() (descriptions []string) {
-	for _, path := range slices.Sorted(maps.Keys(s)) {
-		if s[path] {
-			descriptions = append(descriptions, describesInside+path)
-		} else {
-			descriptions = append(descriptions, describesAt+path)
-		}
+// sorted returns s as the kernel's bans name it.
+func (s scope) sorted() []causal.Scope {
+	scopes := make([]causal.Scope, 0, len(s))
+	for path, inside := range s {
+		scopes = append(scopes, causal.Scope{Path: path, Inside: inside})
 	}
-	return descriptions
+	slices.SortFunc(scopes, causal.Scope.Compare)
+	return scopes
 }
 
-// describedScope returns the union of the scopes that descriptions came from.
-func describedScope(descriptions []string) (s scope) {
-	for _, d := range descriptions {
-		if s == nil {
-			s = scope{}
-		}
-		if d != "" {
-			s[d[1:]] = s[d[1:]] || d[:1] == describesInside
-		}
+// meet returns the places that both s and other cover. sorted is s, sorted.
+func (s scope) meet(other causal.Scope, sorted []causal.Scope) (both []causal.Scope) {
+	if s.coversInside(other.Path) {
+		return []causal.Scope{other}
+	} else if s.covers(other.Path) {
+		both = append(both, causal.Scope{Path: other.Path})
 	}
-	return s
-}
-
-// Parts are the paths at which a description can take something from one version.
-type Parts map[string]bool // false if its parts are only inside
-
-// PartsOf returns those of a version whose value has been decoded.
-func PartsOf(v causal.Version) (Parts, error) {
-	parsed, err := parseVersion(causal.Version{Dot: v.Dot, Value: v.Value})
-	if err != nil {
-		return nil, err
+	if !other.Inside {
+		return both
 	}
-	parts := Parts{"": false}
-	for _, p := range parsed.parts {
-		parts[p.path] = true
-		for path := parent(p.path); path != ""; path = parent(path) {
-			if _, known := parts[path]; known {
-				break
-			}
-			parts[path] = false
-		}
+	below := other.Path + "/"
+	i := sort.Search(len(sorted), func(i int) bool { return sorted[i].Path >= below })
+	for ; i < len(sorted) && strings.HasPrefix(sorted[i].Path, below); i++ {
+		both = append(both, sorted[i])
 	}
-	return parts, nil
-}
-
-// Fit reports whether a description may cover any of the parts. One that does not can be forgotten.
-func (p Parts) Fit(description string) bool {
-	at, found := p[description[min(1, len(description)):]]
-	return at || found && strings.HasPrefix(description, describesInside)
+	return both
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // A Source says which patch last wrote a field that has one value, or that is an empty object.
-// Equal values are put down to one of their writers, and a counter to its latest increment, or to its fold if that has them all.
+// Equal values are put down to one of their writers, and a counter to its latest increment.
 type Source struct {
 	Path    string // a JSON Pointer
 	From    causal.Version
@@ -21,7 +21,7 @@ func (d *Document) Sources() []Source {
 
 func (n *node) appendContestedCounters(sources []Source, contested bool) []Source {
 	contested = contested || n.conflicted()
-	if contested && n.counter != nil && n.counter.newest != nil {
+	if contested && n.counter != nil {
 		sources = append(sources, Source{n.path, n.counter.newest.of.source(), true})
 	}
 	for _, child := range n.children {

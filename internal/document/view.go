@@ -15,8 +15,8 @@ type View struct {
 	// their paths. It is nil if there is no document.
 	JSON      []byte
 	Conflicts []Conflict // in the same order, an object's before those inside it
-	// Patches are those that still have a value or a marker, in dot order. No fold or collapse changes them.
-	Patches []causal.Marked
+	// Patches are those that still have a value or a marker, in dot order. No collapse changes them.
+	Patches []causal.Dot
 	// Sources is nil unless the reader asked for it.
 	Sources []Source
 	// Partial says that the document is too large to read at once, and that some patches are left out.
@@ -37,8 +37,8 @@ func (d *Document) View() View {
 		v.Conflicts = root.appendConflicts(nil)
 	}
 	for _, patch := range d.versions {
-		if slices.ContainsFunc(patch.parts, func(p part) bool { return p.seenByDot() && !p.dead }) {
-			v.Patches = append(v.Patches, causal.Marked{Dot: patch.Dot, Mark: patch.Mark()})
+		if slices.ContainsFunc(patch.parts, func(p part) bool { return !p.dead }) {
+			v.Patches = append(v.Patches, patch.Dot)
 		}
 	}
 	return v
@@ -53,7 +53,8 @@ func (n *node) holdsConflict() bool {
 
 // Size returns about how much memory v holds.
 func (v View) Size() int {
-	size := len(v.JSON) + seenBytes*len(v.Patches)
+	const dotBytes = 16
+	size := len(v.JSON) + dotBytes*len(v.Patches)
 	for _, source := range v.Sources {
 		size += partBytes + len(source.Path)
 	}

@@ -59,10 +59,9 @@ func restored(t testing.TB, id *identity.Identity, backup []byte) (contents stri
 	for ; records.Valid(); records.Next() {
 		contents += fmt.Sprintln(records.Key(), records.Peek())
 	}
-	pending, _, pendingErr := s.Pending().Page(store.Range{}, "", 1<<20)
 	tombstones, queueErr := s.QueueLength()
-	contents += fmt.Sprintln(s.Progress().Clock, pending, tombstones)
-	must(t, errors.Join(records.Close(), pendingErr, queueErr, s.Close()))
+	contents += fmt.Sprintln(s.Progress().Clock, tombstones)
+	must(t, errors.Join(records.Close(), queueErr, s.Close()))
 	return contents, nil
 }
 
@@ -80,7 +79,7 @@ func sampleBackup(t testing.TB) (*identity.Identity, []byte) {
 	defer n.Close()
 	for i := range uint64(30) {
 		unseen := causal.Dot{Origin: causal.NewOrigin(2, 1), Counter: i + 1}
-		op := replica.Op{Key: fmt.Sprint("wagon/", i), Value: []byte("inspected"), Delete: i%3 == 0, Context: causal.Context{{Dot: unseen}}}
+		op := replica.Op{Key: fmt.Sprint("wagon/", i), Value: []byte("inspected"), Delete: i%3 == 0, Context: causal.Context{Seen: causal.DotSet{causal.Only(unseen)}}}
 		_, _, err := n.Write(t.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{op}, IdempotencyKey: op.Key})
 		must(t, err)
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -30,7 +31,7 @@ func TestASessionLostLongAgoDoesNotStopACutOffDepot(t *testing.T) {
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a, ctx := c.Member("a"), c.T.Context()
 				lose := prepare(a)
-				a.Put("wagon/7", "x", nil)
+				a.Put("wagon/7", "x", causal.Context{})
 				_, session, err := a.Node().Get(ctx, replica.Session{}, "wagon/7")
 				c.Must(err)
 				c.Converge()
@@ -61,7 +62,7 @@ func TestARemovedMemberLosesItsTransferToo(t *testing.T) {
 				for i := range 1000 {
 					value := make([]byte, 500)
 					rand.Read(value)
-					sender.Put(fmt.Sprint("wagon/", i), string(value), nil)
+					sender.Put(fmt.Sprint("wagon/", i), string(value), causal.Context{})
 				}
 				sender.ShedOwnEdits()
 				c.Heal()
@@ -158,7 +159,7 @@ func TestALinkWithALongLingerEndsWhenItsConnectionDoes(t *testing.T) {
 		c.Must(a.Stop())
 		a.Options.Linger = 100 * time.Millisecond
 		a.Start()
-		b.Put("wagon/7", "x", nil)
+		b.Put("wagon/7", "x", causal.Context{})
 		c.Converge()
 		c.Rounds(3)
 		c.Must(b.Stop())
@@ -192,7 +193,7 @@ func TestTheSizeOfTheRecordsIsTrueBeforeAFlush(t *testing.T) {
 		a, value := c.Member("a"), make([]byte, valueBytes)
 		for i := range records {
 			rand.Read(value)
-			a.Put(fmt.Sprint("wagon/", i), string(value), nil)
+			a.Put(fmt.Sprint("wagon/", i), string(value), causal.Context{})
 		}
 		for _, flushed := range []bool{false, true} {
 			if flushed {

@@ -49,7 +49,6 @@ type Status struct {
 	Expired             []string `json:"expired"`
 	WatermarkAgeSeconds float64  `json:"watermark_age_seconds"`
 	Tombstones          int      `json:"tombstones"`
-	PendingRemovals     int      `json:"pending_removals"`
 	LogBytes            int64    `json:"log_bytes"`
 	StoreBytes          int64    `json:"store_bytes"`
 	UnflushedBytes      int64    `json:"unflushed_bytes"`
@@ -112,8 +111,8 @@ func (n *Node) Status() Status {
 		PeerBytesSent: n.endpoint.Traffic.Sent.Load(), PeerBytesReceived: n.endpoint.Traffic.Received.Load(),
 
 		WaitingFor: append(facts.Holding, facts.Resyncing...), Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
-		Tombstones: r.Tombstones(), PendingRemovals: r.PendingRemovals(),
-		LogBytes: r.Log().Size(), StoreBytes: flushed, UnflushedBytes: unflushed, DiskFreeBytes: usage.AvailBytes,
+		Tombstones: r.Tombstones(),
+		LogBytes:   r.Log().Size(), StoreBytes: flushed, UnflushedBytes: unflushed, DiskFreeBytes: usage.AvailBytes,
 
 		ConflictsLagSeconds: r.Conflicts().Lag().Seconds(), Conflicts: r.Conflicts().Count(), // in this order, since no lag vouches for the count
 		SiblingLimits: SiblingLimits{n.opts.MaxSiblings, replica.SiblingBytesMax(n.opts.Memory)},

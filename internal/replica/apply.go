@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -23,14 +22,14 @@ type group struct {
 	bytes   int
 	roster  bool
 	retires []causal.Dot
-	effect  causal.Effect // of the edit in hand
+	change  causal.Change // of the edit in hand
 }
 
 // newGroup needs the write lock, and lasts until the next.
 func (r *Replica) newGroup() *group {
 	g := &r.group
 	clear(g.entries)
-	*g = group{r: r, writes: r.store.NewBatch(), entries: g.entries[:0], slots: g.slots[:0], effect: g.effect}
+	*g = group{r: r, writes: r.store.NewBatch(), entries: g.entries[:0], slots: g.slots[:0], change: g.change}
 	return g
 }
 
@@ -47,40 +46,34 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 		g.writes.DoubtIdempotency()
 	}
 	for i := range b.Edits {
-		effect := &g.effect
-		g.r.history.DeliverInto(effect, &b, i)
-		if adds := effect.Change.Adds; len(adds) > 0 && idempotency != nil && !document.IsKey(b.Edits[i].Key) {
-			// The accepting replica knows more of the line than the edit carries. That of a patch's context may name what no reader here has seen.
-			adds[0].Ancestors, adds[0].Truncated = idempotency.results[i].Context[0].LineWith(b.Edits[i].Replaces)
-		}
-		g.r.documents.narrow(&b.Edits[i], &effect.Change)
-		g.r.pending.meet(g.writes, b.Edits[i].Key, &effect.Change)
-		g.record(b.Dot(i), &b.Edits[i], effect)
+		g.record(&b, i)
 		g.r.conflicts.suspects.notice(&b.Edits[i], b.Time)
 	}
+	g.r.history.Clock[b.First.Origin] = b.Last().Counter
 	g.writes.RaiseClock(g.r.heads.extend(b))
 	g.entries = append(g.entries, entry)
 	g.bytes += len(encoded)
 }
 
-func (g *group) record(dot causal.Dot, e *causal.Edit, effect *causal.Effect) {
-	effect.Change.Removes = g.r.removals.sift(e.Key, effect.Change.Removes)
-	g.writes.Change(e.Key, effect.Change)
+// record appends the merge operand of a batch's i-th edit. It reads nothing.
+func (g *group) record(b *causal.Batch, i int) {
+	e, dot := &b.Edits[i], b.Dot(i)
+	b.ChangeInto(&g.change, i)
+	if g.change.Removes = g.r.removals.sift(e.Key, g.change.Removes); !g.change.Empty() {
+		g.writes.Change(e.Key, g.change)
+	}
 	g.r.documents.notice(dot, e)
-	for _, p := range effect.Pends {
-		g.r.pending.add(g.writes, p)
+	if retired := g.r.history.Retires(e); len(retired) > 0 {
+		g.writes.Retiring(retired)
+		g.retires = append(g.retires, retired...)
 	}
-	if len(effect.Retires) > 0 {
-		g.writes.Retiring(effect.Retires)
-		g.retires = append(g.retires, effect.Retires...)
-	}
-	if e.Tombstone && len(effect.Change.Adds) > 0 {
+	if e.Tombstone {
 		g.writes.Enqueue(dot, e.Key)
 		g.r.tombstones.stale.Store(true)
 	}
-	for _, p := range e.Replaces {
-		if p.Tombstone && !p.Unseen {
-			g.writes.Dequeue(p.Dot)
+	for _, a := range e.Awaits {
+		if a.Effect == causal.DropsTombstone {
+			g.writes.Dequeue(a.Dot)
 			g.r.tombstones.stale.Store(true)
 		}
 	}
@@ -96,7 +89,7 @@ func (g *group) replay(e wal.Entry, b causal.Batch) (err error) {
 	if len(e.Note) > 0 {
 		note, err = parseIdempotencyRecord(e.Note)
 	}
-	if err != nil || note != nil && len(note.results) != len(b.Edits) || g.r.history.Readiness(b) != causal.Ready {
+	if err != nil || g.r.history.Readiness(b) != causal.Ready {
 		return fmt.Errorf("entry %d does not follow from the store: %w", e.Position, disk.ErrDamaged)
 	}
 	if err := g.r.origins.fetch(b); err != nil {
@@ -150,6 +143,5 @@ func (g *group) apply(position uint64) {
 		r.origins.note(g.retires)
 	}
 	r.applied.Store(position)
-	r.pending.committed()
 	r.progressed.Send()
 }

@@ -395,7 +395,7 @@ func (c *Conflicts) step(kind *sweeps) (more bool) {
 }
 
 // search returns the next keys that have a conflict, and where it stopped unless that is the end.
-// Only a new version makes a conflict, so it passes over the records that have none.
+// Only a new version or increment makes a conflict, so it passes over the records that have none.
 func (c *Conflicts) search(from string, checked causal.Clock) (keys map[string]bool, next string, err error) {
 	keys = map[string]bool{}
 	records, worked := c.r.store.Remnants(from), c.work()
@@ -407,7 +407,8 @@ func (c *Conflicts) search(from string, checked causal.Clock) (keys map[string]b
 		}
 		record := records.Peek()
 		whole, narrow := record.Narrow()
-		suspect := !narrow || len(whole.Versions) > 1 && slices.ContainsFunc(whole.Versions, isNew)
+		suspect := !narrow || len(whole.Versions)+len(whole.Sums) > 1 &&
+			(slices.ContainsFunc(whole.Versions, isNew) || whole.HasSumBeyond(checked.Covers))
 		if suspect {
 			var has bool
 			if has, err = c.conflicted(records.Key(), record); has {

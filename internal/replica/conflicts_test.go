@@ -44,7 +44,7 @@ func (d *depot) rounds(n, edits int) {
 // justChecked has the index make a pass, after which it rests for a round. An idle one would see the next edit at once.
 func (d *depot) justChecked() {
 	d.rounds(2, 0)
-	d.put(fmt.Sprint("other/", d.log.Head()), "v", nil)
+	d.put(fmt.Sprint("other/", d.log.Head()), "v", causal.Context{})
 	synctest.Wait()
 }
 
@@ -77,7 +77,7 @@ func TestTheFirstPageHasEveryConflictOfALargeStore(t *testing.T) {
 		d.wantConflicts("", 0)
 
 		d.justChecked()
-		d.put(last, "another", nil)
+		d.put(last, "another", causal.Context{})
 		d.wantConflicts("", 0, last) // listed before it is counted
 		d.rounds(2, 0)
 		d.wantConflicts("w/05", 1, last)
@@ -121,61 +121,6 @@ func TestALongListOfConflictsIsPagedWhole(t *testing.T) {
 	})
 }
 
-// A busy replica reads few of the records that change, and its next sweep is minutes away.
-func TestABusyReplicaFindsTheUsualConflictsWithoutASweep(t *testing.T) {
-	for name, key := range map[string]string{"value": wagon, "document": worldDocument} {
-		set := func(d *depot, value int, seen causal.Context) {
-			d.write(Op{Key: key, Value: fmt.Appendf(nil, `{"a":%d}`, value), Context: append(causal.Context{}, seen...)})
-		}
-		for cause, edit := range map[string]func(york, leeds *depot, send func(*depot), wait func(int)){
-			"two at once": func(york, leeds *depot, send func(*depot), wait func(int)) {
-				set(york, 1, nil)
-				set(leeds, 2, nil)
-			},
-			"an old context": func(york, leeds *depot, send func(*depot), wait func(int)) {
-				set(york, 1, nil)
-				send(york)
-				wait(10)
-				set(york, 2, nil)
-			},
-			"a returning depot's edit, still spreading": func(york, leeds *depot, send func(*depot), wait func(int)) {
-				set(york, 1, nil)
-				wait(10)
-				send(york)
-				wait(20)
-				set(leeds, 2, nil)
-			},
-			"a returning depot": func(york, leeds *depot, send func(*depot), wait func(int)) {
-				set(york, 1, nil)
-				wait(10)
-				set(leeds, 2, nil)
-				send(leeds)
-				wait(10)
-			},
-		} {
-			t.Run(name+"/"+cause, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
-					d, york, leeds := newDepot(t, 1, roomy), newDepot(t, 2), newDepot(t, 3)
-					wait := func(rounds int) { d.rounds(rounds, 100) }
-					wait(5)
-					edit(york, leeds, func(from *depot) { d.replay(from) }, wait)
-					d.replay(york)
-					d.replay(leeds)
-					wait(10)
-					prefix := key[:len(document.Prefix)]
-					d.wantConflicts(prefix, 1, key)
-
-					york.replay(leeds)
-					set(york, 3, york.get(key).Context)
-					d.replay(york)
-					wait(2)
-					d.wantConflicts(prefix, 0)
-				})
-			})
-		}
-	}
-}
-
 func TestADocumentWhosePatchesAgreeIsNotListedWhileItIsSuspected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1)
@@ -191,13 +136,13 @@ func TestADepotThatLagsFlagsItsEdits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, york, leeds, hull := newDepot(t, 1, roomy), newDepot(t, 2), newDepot(t, 3), newDepot(t, 4)
 		d.rounds(5, 100)
-		york.put(wagon, "v", nil)
+		york.put(wagon, "v", causal.Context{})
 		hull.putRange(0, 100)
 		d.replay(york)
 		d.rounds(10, 100)
 		leeds.replay(hull)
 		synctest.Wait()
-		leeds.put(wagon, "v", nil)
+		leeds.put(wagon, "v", causal.Context{})
 		d.replay(leeds)
 		d.rounds(2, 100)
 		d.wantConflicts("", 1, wagon)
@@ -212,7 +157,7 @@ func TestAFloodOfLateEditsIsSweptUpAtOnceAndAlone(t *testing.T) {
 		york.putRange(flood-1, flood)
 		for _, peer := range []*depot{leeds, newDepot(t, 4)} { // a conflict that is left to a routine sweep
 			d.rounds(10, 10)
-			peer.put(wagon, "v", nil)
+			peer.put(wagon, "v", causal.Context{})
 			d.replay(peer)
 		}
 		d.rounds(2, 10)
@@ -265,7 +210,7 @@ func TestASweepFindsTheConflictThatNothingSuggests(t *testing.T) {
 				d, york, leeds := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
 				for _, peer := range []*depot{york, leeds} {
 					d.rounds(10, 10)
-					peer.put(wagon, "v", nil)
+					peer.put(wagon, "v", causal.Context{})
 					d.replay(peer)
 				}
 				d.rounds(checkpointRounds+1, 10)
@@ -321,8 +266,8 @@ func BenchmarkNotice(b *testing.B) {
 func TestAPageLeavesOutADocumentWhoseConflictHasJustBeenResolved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, other := newDepot(t, 1), newDepot(t, 2)
-		d.patch(`{"a":1,"b":1}`, nil)
-		other.patch(`{"a":2,"c":1}`, nil)
+		d.patch(`{"a":1,"b":1}`, causal.Context{})
+		other.patch(`{"a":2,"c":1}`, causal.Context{})
 		d.replay(other)
 		d.justChecked()
 		d.wantConflicts(document.Prefix, 1, worldDocument)

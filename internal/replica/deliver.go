@@ -123,7 +123,7 @@ func (r *Replica) deliver(ctx context.Context, batches [][]byte, local bool) (Ta
 			r.parked.park(a, readiness)
 		}
 	}
-	r.parked.release(r.history.Cover, d.deliver)
+	r.parked.release(r.history, d.deliver)
 	if size > sharedBytesMax && d.group != nil && d.group.bytes < size/2 {
 		d.group.detach()
 	}

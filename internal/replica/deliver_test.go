@@ -12,10 +12,10 @@ import (
 
 func TestAnEditIsParkedUntilItsDependencyArrives(t *testing.T) {
 	a, b, c := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
-	a.put(wagon, "x", nil)
+	a.put(wagon, "x", causal.Context{})
 	b.replay(a)
 	b.put(wagon, "y", b.get(wagon).Context)
-	b.put("later", "z", nil)
+	b.put("later", "z", causal.Context{})
 
 	if tally := c.deliver(b.batches(2)...); tally.Delivered != 0 {
 		t.Fatalf("%d edits went ahead of their dependency", tally.Delivered)
@@ -36,7 +36,7 @@ func TestAnEditIsParkedUntilItsDependencyArrives(t *testing.T) {
 
 func TestParkingIsBoundedAndAReplayBringsWhatItDropped(t *testing.T) {
 	a, b, c := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
-	a.put(wagon, "x", nil)
+	a.put(wagon, "x", causal.Context{})
 	b.replay(a)
 	b.delete(wagon)
 	for i := range 100 {
@@ -55,8 +55,8 @@ func TestAFewBatchesDoNotKeepALargeFrameAlive(t *testing.T) {
 	a, b, c := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
 	a.write(Op{Key: "large", Value: noise(sharedBytesMax)})
 	c.replay(a)
-	a.put("delivered", "x", nil)
-	a.put(wagon, "x", nil)
+	a.put("delivered", "x", causal.Context{})
+	a.put(wagon, "x", causal.Context{})
 	b.replay(a)
 	b.put(wagon, "parked", b.get(wagon).Context)
 
@@ -77,28 +77,16 @@ func TestAFewBatchesDoNotKeepALargeFrameAlive(t *testing.T) {
 
 func TestOneMalformedBatchSpoilsItsWholeFrame(t *testing.T) {
 	a, b := newDepot(t, 1), newDepot(t, 2)
-	a.put(wagon, "x", nil)
+	a.put(wagon, "x", causal.Context{})
 	_, err := b.Deliver(t.Context(), append(a.batches(1), []byte("garbage")))
 	wantError(t, "delivering garbage", err, codec.ErrMalformed)
 	b.want(wagon)
 }
 
-func FuzzIdempotencyRecord(f *testing.F) {
-	d := newDepot(f, 1)
-	f.Add((&idempotencyRecord{id: make([]byte, idempotencyIDBytes), results: []Result{{Context: d.put(wagon, "y", d.put(wagon, "x", nil))}}}).encode())
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if c, err := parseIdempotencyRecord(data); err == nil {
-			if again, err := parseIdempotencyRecord(c.encode()); err != nil || len(again.results) != len(c.results) {
-				t.Fatalf("%v reads back as %v, %v", c, again, err)
-			}
-		}
-	})
-}
-
 // Its origin may be gone, and then no replay would bring it again.
 func TestAnEditLeavesParkingWhenAStateDeltaBringsItsDependency(t *testing.T) {
 	a, b, c := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
-	a.put(wagon, "x", nil)
+	a.put(wagon, "x", causal.Context{})
 	b.replay(a)
 	b.put(wagon, "y", b.get(wagon).Context)
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -21,6 +20,8 @@ const (
 	smallDocumentBytes = 32 << 10
 	// tinyDocumentBytes is the most that any number of reads may merge at once.
 	tinyDocumentBytes = 1 << 10
+	// headerMemoryPerByte says how much of a header costs a merge as much as one byte of a patch.
+	headerMemoryPerByte = 16
 	// documentVersionsMax is as many as a merge has memory for.
 	documentVersionsMax = 1 << 17
 )
@@ -44,7 +45,7 @@ func documentBytes(record store.Record) int {
 	if !narrow {
 		return math.MaxInt
 	}
-	return patchBytes(whole)
+	return patchBytes(whole) + whole.Header.Memory()/headerMemoryPerByte
 }
 
 func patchBytes(record causal.Record) (bytes int) {
@@ -90,8 +91,8 @@ func (d documents) merge(ctx context.Context, op Op, record store.Record, use fu
 			return nil, err
 		}
 		patch, err := d.r.values.of(op.Key, v)
-		if last = v; op.Delete && slices.ContainsFunc(op.Context, func(s causal.Seen) bool { return s.Dot == v.Dot }) {
-			if errors.Is(err, envelope.ErrUndecodable) || err == nil && !document.Parses(v.Dot, patch) {
+		if last = v; op.Delete && op.Context.Seen.Has(v.Dot) {
+			if errors.Is(err, envelope.ErrUndecodable) || err == nil && !document.Parses(patch) {
 				return []byte("{}"), nil
 			}
 		}
@@ -104,14 +105,14 @@ func (d documents) merge(ctx context.Context, op Op, record store.Record, use fu
 		return err
 	}
 	if heads.Valid() {
-		doc.LeaveOutRest()
+		doc.LeaveOut(heads.All())
 	}
 	use(doc)
-	return nil
+	return heads.Err()
 }
 
 // item returns a document as a client reads it.
-func (d documents) item(ctx context.Context, key string, record store.Record, stable causal.Clock, how reading) (item Item, err error) {
+func (d documents) item(ctx context.Context, key string, record store.Record, how reading) (item Item, err error) {
 	bytes := documentBytes(record)
 	small := bytes <= smallDocumentBytes
 	if !small {
@@ -127,12 +128,12 @@ func (d documents) item(ctx context.Context, key string, record store.Record, st
 	}
 	err = d.merge(ctx, Op{Key: key}, record, func(doc *document.Document) {
 		if item = (Item{Key: key, Document: doc.View()}); !how.stored {
-			item.Context = doc.Context(stable)
+			item.Context = doc.Context(how.frontier)
 		}
 		if document.WantsSources(ctx) {
 			item.Document.Sources = doc.Sources()
 		}
-		if doc.Collapsible(stable) {
+		if doc.Collapsible() || !how.stored && doc.HasBans() && len(item.Context.Bans) == 0 {
 			d.r.trimmer.collapseSoon(key)
 		}
 		if small && how.at != nil {
@@ -149,47 +150,42 @@ const collapseEveryBytes = 256 << 10
 // never read a given document, so they choose patches by lot, the large ones more often.
 func (d documents) notice(dot causal.Dot, e *causal.Edit) {
 	const spread = 0x9e3779b97f4a7c15
-	if lot := (uint64(dot.Origin) + dot.Counter) * spread >> 32 % collapseEveryBytes; document.IsKey(e.Key) && len(e.Replaces) > 0 && lot < uint64(len(e.Value)) {
+	if lot := (uint64(dot.Origin) + dot.Counter) * spread >> 32 % collapseEveryBytes; document.IsKey(e.Key) && len(e.Awaits)+len(e.Bans) > 0 && lot < uint64(len(e.Value)) {
 		d.r.trimmer.collapseSoon(e.Key)
 	}
 }
 
-// collapse returns a document's record in less room, and whether that is worth storing.
-func (d documents) collapse(record causal.Record) (_ causal.Record, worthwhile bool) {
+// collapse returns a document's record in less room, and whether that is worth storing. f is of the record's moment.
+func (d documents) collapse(record causal.Record, f *causal.Frontier) (_ causal.Record, worthwhile bool) {
 	bytes := patchBytes(record)
 	if d.admit(d.r.ctx, bytes) != nil {
 		return record, false
 	}
 	defer d.dismiss(bytes)
 	doc, err := document.Merge(record, func(v causal.Version) ([]byte, error) { return d.r.values.Decode(v.Value) })
-	stable := d.r.Watermark()
-	if err != nil || !doc.Collapsible(stable) { // a read reports the error
+	if err != nil || !doc.Collapsible() && !doc.HasBans() { // a read reports the error
 		return record, bytes <= itemBytesMax
 	}
-	return doc.Collapse(stable, func(value []byte) []byte { return d.r.values.codec.Append(nil, value, nil) }), true
-}
-
-// A preparedPatch is the draft of a write to a document, or why that is refused.
-type preparedPatch struct {
-	document.Drafted
-	origin  causal.Origin // that it must be made under
-	refusal error
+	collapsed := doc.Collapse(f, func(value []byte) []byte { return d.r.values.codec.Append(nil, value, nil) })
+	return collapsed, doc.Collapsible() || len(collapsed.Bans) < len(record.Bans) || bytes <= itemBytesMax
 }
 
 // prepare does all the work of a write that does not need its counter. doc is of no further use.
-func (d documents) prepare(op Op, doc *document.Document, origin causal.Origin, cover causal.Cover) *preparedPatch {
-	p := &preparedPatch{origin: origin}
-	p.Drafted, p.refusal = doc.Prepare(document.Write{
-		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, Wraps: true, Repeats: true, Stable: d.r.Watermark(), Others: op.others,
-		Dot:   causal.Dot{Origin: origin, Counter: cover.Last(origin) + 1},
-		Cover: cover, ValuesMax: d.r.opts.MaxSiblings,
+func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, origin causal.Origin) *prepared {
+	drafted, err := doc.Prepare(document.Write{
+		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly,
+		ValuesMax: d.r.opts.MaxSiblings, Origin: origin, Frontier: f,
 	})
-	return p
+	if errors.Is(err, document.ErrTooManyValues) {
+		err = fmt.Errorf("%w: %w", ErrTooManySiblings, err)
+	}
+	cost := draftCost{len(op.Value) + drafted.Size(), drafted.Work}
+	return &prepared{edit: drafted.Edit, answer: drafted.Answer, origin: origin, cost: cost, refusal: err}
 }
 
 // prepareSmall is prepare for a document that is small enough to merge with the write lock. The record may be nil.
-func (d documents) prepareSmall(op Op, record *store.Record, origin causal.Origin) (p *preparedPatch, err error) {
-	prepare := func(doc *document.Document) { p = d.prepare(op, doc, origin, d.r.history.Cover) }
+func (d documents) prepareSmall(op Op, record *store.Record, f *causal.Frontier, origin causal.Origin) (p *prepared, err error) {
+	prepare := func(doc *document.Document) { p = d.prepare(op, doc, f, origin) }
 	if doc := d.read.take(op.Key); doc != nil {
 		prepare(doc)
 		return p, nil
@@ -207,41 +203,4 @@ func (d documents) prepareSmall(op Op, record *store.Record, origin causal.Origi
 		return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
 	}
 	return p, nil
-}
-
-// draft makes e the edit of a patch or a delete, and returns the writer's context, and any more edits that it takes. It needs the write lock.
-// e comes with the patch's envelope, which serves unless a counter adds to the patch.
-func (d documents) draft(e *causal.Edit, op Op, dot causal.Dot, time int64, held shape, enc *encoder, cost *draftCost) (written causal.Context, sequels []causal.Edit, err error) {
-	p := held.patch
-	if p == nil {
-		if cost.lockedWork > lockedWorkMax {
-			return nil, nil, errLongDraft
-		} else if p, err = d.prepareSmall(op, held.document, dot.Origin); err != nil {
-			return nil, nil, err
-		}
-		cost.lockedWork += p.Work
-	}
-	if err = p.refusal; errors.Is(err, document.ErrTooManyValues) {
-		err = fmt.Errorf("%w: %w", ErrTooManySiblings, err)
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
-	} else if p.origin != dot.Origin {
-		return nil, nil, errRecordChanged
-	}
-	drafted, written := p.As(dot, time)
-	if err := cost.add(p.Drafted); err != nil {
-		return nil, nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
-	}
-	if len(drafted.Value) > document.BytesMax { // its sums are a little longer than they were drafted
-		return nil, nil, document.ErrTooLarge
-	}
-	e.Contested = drafted.Contested
-	if e.Tombstone, e.Replaces = drafted.Tombstone, drafted.Replaces; len(drafted.Value) != len(op.Value) {
-		e.Value = enc.Append(nil, drafted.Value)
-	}
-	for _, value := range p.Sequels {
-		sequels = append(sequels, causal.Edit{Key: op.Key, Value: enc.Append(nil, value), Contested: e.Contested})
-	}
-	return written, sequels, nil
 }

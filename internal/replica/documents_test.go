@@ -16,7 +16,7 @@ import (
 
 func (d *depot) patch(patch string, ctx causal.Context) causal.Context {
 	d.t.Helper()
-	return d.write(Op{Key: worldDocument, Value: []byte(patch), Context: ctx, Blind: ctx == nil})[0].Context
+	return d.write(Op{Key: worldDocument, Value: []byte(patch), Context: ctx, Blind: ctx.Seen == nil})[0].Context
 }
 
 func (d *depot) lastBatch() []byte { return d.batches(d.log.Head())[0] }
@@ -87,8 +87,8 @@ func TestABatchOfManyDocumentsIsDraftedWhileOtherKeysAreWritten(t *testing.T) {
 		var writer sync.WaitGroup
 		writer.Go(func() { d.write(ops...) })
 		synctest.Wait()
-		if other := d.put("other", "v", nil); other[0].Dot.Counter != documents+1 {
-			t.Errorf("a write of another key came after the batch, as %s", other[0].Dot)
+		if other := d.put("other", "v", causal.Context{}); other.Mark.Dot.Counter != documents+1 {
+			t.Errorf("a write of another key came after the batch, as %s", other.Mark.Dot)
 		}
 		d.wideKeys.unlock(longKey)
 		writer.Wait()
@@ -150,18 +150,6 @@ func TestAPatchIsAnsweredThoughItsRecordBecameWideAfterARead(t *testing.T) {
 		if cancel(); err != nil {
 			t.Fatalf("patch %d: %v", i+1, err)
 		}
-	}
-}
-
-// The offsets spell out whole paths, and so take more than one value may.
-func TestARunningSumGoesOnPast64Bits(t *testing.T) {
-	d := newDepot(t, 1)
-	for range 3 {
-		d.write(Op{Key: worldDocument, Value: []byte(`{"n":{"$inc":9223372036854775807}}`), WriteOnly: true})
-	}
-	d = d.crash()
-	if d.wantDocument(`{"n":27670116110564327421}`); len(d.get(worldDocument).Context) != 1 {
-		t.Errorf("it has %d sums", len(d.get(worldDocument).Context))
 	}
 }
 

@@ -171,12 +171,7 @@ func (p *pager) add(e *wal.Entry) error {
 		}
 		value = bytes.Clone(value) // or a small edit would keep all that was read with it
 		version := causal.Version{Dot: b.Dot(i), Time: b.Time, Author: bytes.Clone(b.Author), Tombstone: b.Edits[i].Tombstone, Value: value}
-		if document.IsKey(key) && err == nil && !version.Tombstone {
-			if version.Value, err = document.PatchOf(value); version.Value == nil && document.IsFolding(version.Dot, value) {
-				continue
-			}
-			version.Tombstone = err == nil && version.Value == nil // a delete that offsets a counter is kept as a value (R23)
-		}
+		version.Tombstone = version.Tombstone && len(b.Edits[i].Value) == 0 // a patch that only removes is still a patch
 		p.Edits, p.Memory = append(p.Edits, FeedEdit{key, version, err != nil}), p.Memory+siblingBytes+len(key)+len(value)
 	}
 	return nil

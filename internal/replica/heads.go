@@ -56,10 +56,8 @@ func (r *Replica) Renew() { r.origin.Store(uint64(DrawOrigin(r.opts.Member))) }
 // heed ends the present origin if a write's contexts have a dot of it that it has yet to make. It needs the write lock.
 func (h *Heads) heed(ops []Op) {
 	for _, op := range ops {
-		for _, s := range op.Context {
-			if s.Dot.Origin == h.r.Origin() && !h.r.history.Delivered(s.Dot) {
-				h.r.Renew()
-			}
+		if origin := h.r.Origin(); op.Context.Seen.Last(origin) > h.r.history.Last(origin) {
+			h.r.Renew()
 		}
 	}
 }

@@ -52,8 +52,10 @@ func (w *writer) doubtForgotten(offered causal.Clock) {
 type idempotencyRecord struct {
 	id          []byte // a hash of the idempotency key, if there was one
 	fingerprint []byte
-	results     []Result // one for each op, whose context starts with its edit
-	note        []byte   // all of that, encoded
+	head        causal.Head // of the write's batch
+	answers     []answer    // one for each op
+	ops         int         // in the request
+	note        []byte      // all of that, encoded
 }
 
 func newIdempotencyRecord(req Request) *idempotencyRecord {
@@ -62,28 +64,46 @@ func newIdempotencyRecord(req Request) *idempotencyRecord {
 	}
 	both := sha256.Sum256([]byte(req.IdempotencyKey))
 	copy(both[idempotencyIDBytes:], req.Fingerprint[:])
-	return &idempotencyRecord{id: both[:idempotencyIDBytes], fingerprint: both[idempotencyIDBytes:]}
+	return &idempotencyRecord{id: both[:idempotencyIDBytes], fingerprint: both[idempotencyIDBytes:], ops: len(req.Ops)}
 }
 
+// An answer is an op's Result, less what a retry brings again and what the batch's head says.
+type answer struct {
+	causal.Answer
+	siblings int
+}
+
+// resultsFor returns the results of the write, or of a retry of it.
+func (c *idempotencyRecord) resultsFor(ops []Op) []Result {
+	results := make([]Result, len(c.answers))
+	for i, a := range c.answers {
+		dot := causal.Dot{Origin: c.head.Origin, Counter: c.head.Counter - uint64(len(c.answers)-1-i)}
+		results[i] = Result{Dot: dot, Context: a.To(ops[i].Context), Siblings: a.siblings}
+		results[i].Context.Mark = c.head
+	}
+	return results
+}
+
+// encode leaves out the answers of a write that has no key, and so can have no retry.
 func (c *idempotencyRecord) encode() []byte {
-	b := codec.AppendBytes(codec.AppendBytes(make([]byte, 0, 128), c.id), c.fingerprint)
-	return codec.AppendList(b, c.results, func(r Result, b []byte) []byte { return codec.AppendUint(r.Context.Append(b), r.Siblings) })
+	b := codec.AppendBytes(make([]byte, 0, 128), c.id)
+	if len(c.id) == 0 {
+		return b
+	}
+	b = c.head.Append(codec.AppendBytes(b, c.fingerprint))
+	return codec.AppendList(b, c.answers, func(a answer, b []byte) []byte { return codec.AppendUint(a.Append(b), a.siblings) })
 }
 
 func parseIdempotencyRecord(data []byte) (*idempotencyRecord, error) {
 	r := codec.NewReader(data)
-	c := &idempotencyRecord{id: r.Bytes(), fingerprint: r.Bytes(), note: data}
-	if len(c.id) != 0 && len(c.id) != idempotencyIDBytes {
+	c := &idempotencyRecord{id: r.Bytes(), note: data}
+	if len(c.id) == 0 {
+		return c, r.Done()
+	} else if len(c.id) != idempotencyIDBytes {
 		r.Fail()
 	}
-	c.results = codec.ReadList(r, 2, func(r *codec.Reader) Result {
-		written, siblings := causal.ReadContext(r), r.Uint()
-		if len(written) == 0 {
-			r.Fail()
-			return Result{}
-		}
-		return Result{Dot: written[0].Dot, Context: written, Siblings: int(siblings)}
-	})
+	c.fingerprint, c.head = r.Bytes(), causal.ReadHead(r)
+	c.answers = codec.ReadList(r, 2, func(r *codec.Reader) answer { return answer{causal.ReadAnswer(r), int(r.Uint())} })
 	return c, r.Done()
 }
 
@@ -92,7 +112,7 @@ func (c *idempotencyRecord) first(found []*idempotencyRecord) (*idempotencyRecor
 	if len(found) == 0 || found[0] == nil {
 		return nil, nil
 	}
-	if !bytes.Equal(found[0].fingerprint, c.fingerprint) {
+	if !bytes.Equal(found[0].fingerprint, c.fingerprint) || len(found[0].answers) != c.ops {
 		return nil, ErrIdempotencyMismatch
 	}
 	return found[0], nil

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -41,7 +40,6 @@ type IncomingDelta struct {
 	versions   store.Cursor // in the record that held stands at, while that is split
 	joining    bool         // versions is set
 	queue      []byte       // encoded dots and keys, for the trimming queue
-	pending    []causal.Pending
 	chunkBytes int
 }
 
@@ -64,16 +62,15 @@ type IncomingTerms struct {
 
 // IncomingProgress is how much has been staged.
 type IncomingProgress struct {
-	StagedAt      Session      // no earlier than any record that the chunks were worked out against
-	Through       string       // the last key staged
-	Passed        string       // the last key that the sender has finished, after which it resumes; Through may be a later one that it lacks
-	Split         store.Queued // the next key and its last dot staged, if only some have been (R19)
-	SplitBytes    int          // of that key so far
-	Read          uint64       // of Offer.Records
-	Bytes         int64        // received, which Offer.Bytes only estimates
-	Complete      bool
-	Chunks        int
-	PendingChunks []int // those that have some of the sender's pending removals
+	StagedAt   Session      // no earlier than any record that the chunks were worked out against
+	Through    string       // the last key staged
+	Passed     string       // the last key that the sender has finished, after which it resumes; Through may be a later one that it lacks
+	Split      store.Queued // the next key and its last dot staged, if only some have been (R19)
+	SplitBytes int          // of that key so far
+	Read       uint64       // of Offer.Records
+	Bytes      int64        // received, which Offer.Bytes only estimates
+	Complete   bool
+	Chunks     int
 	// Unread are this replica's holes. The incoming delta cannot remove what they hide, so they stay holes once it has been installed.
 	Unread store.Ranges
 }
@@ -112,8 +109,7 @@ func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, f
 	return s, nil
 }
 
-// Accept takes the sender's offer, and lists the keys that the sender must then be told of. If they
-// are too many, it makes the offer Full. From here on the incoming delta outlives a restart.
+// Accept takes the sender's offer. From here on the incoming delta outlives a restart.
 func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 	if err := s.r.origins.vet(offer); err != nil {
 		return err
@@ -130,14 +126,6 @@ func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 		return err
 	}
 	s.Offer, s.AcceptedAt = offer, s.r.reader.session()
-	if !offer.Full {
-		listed, fit, err := s.r.pending.keysToList(offer)
-		if err != nil {
-			return err
-		} else if s.Offer.Full = !fit; fit {
-			s.Ask.Listed = listed
-		}
-	}
 	if err := disk.MakeDir(s.r.volume, s.r.path(IncomingDir)); err != nil {
 		return err
 	}
@@ -152,9 +140,6 @@ func (s *IncomingDelta) chunkPath(chunk int, suffix string) string {
 func (s *IncomingDelta) tables() (paths []string) {
 	for chunk := range s.Chunks {
 		paths = append(paths, s.chunkPath(chunk, "sst"))
-	}
-	for _, chunk := range s.PendingChunks {
-		paths = append(paths, store.Sides(s.chunkPath(chunk, "pending"))...)
 	}
 	return paths
 }
@@ -176,9 +161,6 @@ func (s *IncomingDelta) Add(part Part) error {
 	}
 	if err := s.openChunk(); err != nil {
 		return err
-	}
-	for _, p := range part.Pending {
-		s.pending, s.chunkBytes = append(s.pending, p), s.chunkBytes+p.Size()
 	}
 	own := causal.Cover{Clock: s.r.Clock(), Retired: s.Ask.Clock}
 	err := part.Deltas.Each(s.origins, func(d causal.Delta) error {
@@ -240,7 +222,9 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 	if split && d.Through.Compare(s.Split.Dot) <= 0 {
 		return nil // it is being sent again
 	}
-	_, d = d.SplitAfter(s.Split.Dot)
+	if s.Split.Key != "" {
+		_, d = d.SplitAfter(s.Split.Dot)
+	}
 	for d := d; ; {
 		held, piece := s.versions.Page(store.Limit{Through: d.Through, Bytes: partBytesMax}), d
 		more := s.versions.Before(d.Last())
@@ -266,12 +250,9 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cover, more bool) error {
 	offered := s.Offer.cover()
 	change := d.Join(held, own, offered)
-	// The sender has trimmed a retired origin's tombstones, though damage may have uncovered one. No watermark would come for it.
-	change.Adds = slices.DeleteFunc(change.Adds, func(v causal.Version) bool {
-		return v.Tombstone && s.Offer.Clock[v.Dot.Origin] == 0 && s.Offer.Retired.Covers(v.Dot)
-	})
 	for _, v := range change.Adds {
-		if v.Tombstone {
+		// No watermark would come for a retired origin's tombstone, which is stable already.
+		if v.Tombstone && (s.Offer.Clock[v.Dot.Origin] > 0 || !s.Offer.Retired.Covers(v.Dot)) {
 			s.enqueue(v.Dot, d.Key)
 		}
 	}
@@ -303,13 +284,7 @@ func (s *IncomingDelta) openChunk() (err error) {
 func (s *IncomingDelta) closeChunk() error {
 	s.Unread = store.Union(append(s.Unread, s.held.Holes().Records()...))
 	err := errors.Join(s.table.Close(), s.held.Close(), disk.Save(s.r.volume, s.chunkPath(s.Chunks, "queue"), s.queue))
-	pending := s.pending
-	if s.table, s.held, s.queue, s.pending, s.chunkBytes = nil, nil, s.queue[:0], nil, 0; err == nil && len(pending) > 0 {
-		if err = s.r.store.Pending().Stage(s.chunkPath(s.Chunks, "pending"), pending); err == nil {
-			s.PendingChunks = append(s.PendingChunks, s.Chunks)
-		}
-	}
-	if err != nil {
+	if s.table, s.held, s.queue, s.chunkBytes = nil, nil, s.queue[:0], 0; err != nil {
 		return err
 	}
 	s.Chunks, s.StagedAt = s.Chunks+1, s.r.reader.session()

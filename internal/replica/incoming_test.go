@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -17,7 +16,7 @@ func (d *depot) putPieces(key string, siblings int) {
 	photo := make([]byte, partBytesMax)
 	for range siblings {
 		_, _ = rand.NewChaCha8([32]byte{}).Read(photo)
-		d.put(key, string(photo), nil)
+		d.put(key, string(photo), causal.Context{})
 	}
 }
 
@@ -64,7 +63,7 @@ func (d *depot) resyncWith(sender *depot, parts int, sent func(Part) Part) bool 
 // removalBeforePieces leaves the sender with only a pending removal of the asker's value, just before a record that is sent in pieces.
 func removalBeforePieces(t *testing.T) (asker, sender *depot) {
 	asker, sender = newDepot(t, 1), newDepot(t, 2)
-	sender.write(Op{Key: wagon, Delete: true, Context: asker.put(wagon, "deleted", nil)})
+	sender.write(Op{Key: wagon, Delete: true, Context: asker.put(wagon, "deleted", causal.Context{})})
 	sender.stabilise()
 	queued, err := sender.store.Queue(nil, sender.Watermark(), 1)
 	must(t, err)
@@ -82,21 +81,15 @@ func TestAResyncThatIsCutWithinARecordBringsThePendingRemovalsBeforeIt(t *testin
 	asker.want(wagon)
 }
 
-// asRelease1 leaves out the pending removals that a sender of release 1.0 keeps for the end of a split record.
-func asRelease1(p Part) Part {
-	p.Pending = slices.DeleteFunc(p.Pending, func(r causal.Pending) bool { return !p.Last && r.Key > p.Through })
-	return p
-}
-
 func TestAKeyThatAppearsBeforeASplitRecordCostsItNoSibling(t *testing.T) {
 	asker, sender := newDepot(t, 1), newDepot(t, 2)
-	sender.put("m", "nobody replaced this", nil)
+	sender.put("m", "nobody replaced this", causal.Context{})
 	asker.replay(sender)
 	sender.putPieces("m", 3)
 	if asker.resyncFor(sender, 1); asker.Transfers().Incoming().Split.Key != "m" {
 		t.Fatal("the record is not split")
 	}
-	asker.put("l", "made meanwhile", nil)
+	asker.put("l", "made meanwhile", causal.Context{})
 	for !asker.resyncFor(sender, 1) {
 	}
 	if asker.want("l", "made meanwhile"); len(asker.get("m").Siblings) != 4 {
@@ -118,16 +111,16 @@ func (d *depot) stageOn(files *disktest.Disk) {
 
 func TestAnIncomingDeltaIsResumedOnlyOnTheStoreThatAskedForIt(t *testing.T) {
 	asker, sender, other := newDepot(t, 1), newDepot(t, 2), newDepot(t, 1)
-	sender.put("deleted", "old", nil)
+	sender.put("deleted", "old", causal.Context{})
 	other.replay(sender)
-	other.put("own", "x", nil)
+	other.put("own", "x", causal.Context{})
 	stores := map[string]*disktest.Disk{"another": other.files.Crash(0, 0), "an earlier": asker.files.Crash(0, 0)}
 	sender.delete("deleted")
 	sender.putPieces("photos", 6)
-	asker.put("own", "x", nil)
+	asker.put("own", "x", causal.Context{})
 	asker.resyncFor(sender, 1)
 	stores["a slightly earlier"] = asker.files.Crash(0, 0)
-	asker.put("own", "y", nil)
+	asker.put("own", "y", causal.Context{})
 	asker.resyncFor(sender, 2)
 
 	later := asker.on(asker.files.Crash(0, 0))
@@ -161,7 +154,7 @@ func TestAStoreThatHasBeenTrimmedSinceAnOfferIsNotTheSameMoment(t *testing.T) {
 		defer snapshot.Close()
 		return snapshot.Offer(Ask{Full: true})
 	}
-	d.put(wagon, "x", nil)
+	d.put(wagon, "x", causal.Context{})
 	d.delete(wagon)
 	first := offer()
 	if !first.SameMoment(offer()) {

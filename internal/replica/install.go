@@ -87,7 +87,7 @@ func (t *Transfers) dequeueUninstalled() error {
 	if r.ctx.Err() != nil {
 		return nil // the records may have been installed, and only a start can tell
 	}
-	return r.trimmer.dequeueBeyondClock(func(d causal.Dot) bool { return !r.history.Delivered(d) || r.origins.hasSwept(d) }) // a client may just have made it
+	return r.trimmer.dequeueBeyondClock(func(d causal.Dot) bool { return !r.history.Covers(d) || r.origins.hasSwept(d) }) // a client may just have made it
 }
 
 // install needs the write lock. Readers go on while its files are written, which may wait for room. From then they wait, and for good if it fails
@@ -136,9 +136,6 @@ func (t *Transfers) takeInstalled(offer store.Progress) error {
 	r.mu.Unlock()
 	r.publishWatermark(offer.Watermark)
 	r.origins.note(r.store.Progress().Retiring.Entries())
-	if err := r.pending.review(); err != nil {
-		return err
-	}
 	return t.markInstall()
 }
 

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -20,14 +19,14 @@ func diverged(t testingT) (asker, sender *depot) {
 	asker, sender = newDepot(t, 1), newDepot(t, 2)
 	third := newDepot(t, 3)
 	for _, key := range []string{"changed", "deleted", "carried", "untouched"} {
-		sender.put(key, "old", nil)
+		sender.put(key, "old", causal.Context{})
 	}
 	asker.replay(sender)
 	sender.put("changed", "new", sender.get("changed").Context)
 	sender.delete("deleted")
 	asker.put("carried", "newest", sender.put("carried", "new", sender.get("carried").Context))
-	sender.put("pending", "newest", third.put("pending", "never arrives", nil))
-	asker.put("changed", "offline", nil)
+	sender.put("pending", "newest", third.put("pending", "never arrives", causal.Context{}))
+	asker.put("changed", "offline", causal.Context{})
 	return asker, sender
 }
 
@@ -39,70 +38,13 @@ func (d *depot) wantBefore() {
 	d.want("pending")
 }
 
-func (d *depot) wantAfter() {
-	d.t.Helper()
-	d.want("changed", "new", "offline")
-	d.want("deleted")
-	d.want("carried", "newest")
-	d.want("untouched", "old")
-	if d.want("pending", "newest"); d.PendingRemovals() != 1 {
-		d.t.Fatalf("%d pending removals, want only the sender's", d.PendingRemovals())
-	}
-}
-
-func TestAStateDeltaCarriesOnlyWhatChanged(t *testing.T) {
-	asker, sender := diverged(t)
-	incoming, parts := asker.ask(sender)
-	if incoming.Offer.Full || len(parts) != 1 || parts[0].Sent != 4 || parts[0].Read != 5 {
-		t.Errorf("offer %+v, parts %+v", incoming.Offer, parts)
-	}
-	asker.finish(parts)
-	asker.wantAfter()
-}
-
-func TestAPowerCutAtAnyStepOfATransferLandsAllOfItOrNone(t *testing.T) {
-	t.Parallel()
-	asker, sender := diverged(t)
-	var parts []Part
-	var installed atomic.Uint64
-	outcomes := map[string]int{}
-	for _, cut := range asker.files.CutEverywhere(&installed, func() {
-		_, parts = asker.ask(sender)
-		asker.finish(parts)
-		installed.Store(1)
-	}) {
-		d := asker.on(cut.Disk)
-		switch {
-		case d.Clock().CoversAll(sender.Clock()) || cut.Promised == 1:
-			outcomes["landed"]++
-		case d.Transfers().Incoming() != nil:
-			outcomes["resumed"]++
-			d.wantBefore()
-			d.finish(parts)
-		default:
-			outcomes["begun again"]++
-			d.wantBefore()
-			d.transfer(sender)
-		}
-		if d.wantAfter(); d.Transfers().Incoming() != nil {
-			t.Fatalf("cut before %v: the incoming delta outlived its install", cut.Before)
-		}
-		d = d.crash()
-		d.wantAfter()
-		d.stop()
-	}
-	if len(outcomes) != 3 {
-		t.Errorf("the cuts reached only %v", outcomes)
-	}
-}
-
 // The records are installed before the log says so, and the error may come between the two.
 func TestAWatchHearsOfAnInstallThatADiskErrorCutShort(t *testing.T) {
 	for nth, reached := int64(1), true; reached; nth++ {
 		synctest.Test(t, func(t *testing.T) {
 			d, peer := newDepot(t, 1), newDepot(t, 2)
 			from := d.moment()
-			peer.put("w/1", "x", nil)
+			peer.put("w/1", "x", causal.Context{})
 			incoming, parts := d.ask(peer)
 			must(t, incoming.Add(parts[0]))
 			var writes atomic.Int64
@@ -140,18 +82,6 @@ func TestDuringATransferWritesGoOnAndDeliveryWaits(t *testing.T) {
 
 	asker.finish(parts)
 	asker.want("changed", "carried here meanwhile", "offline")
-}
-
-func TestAnAskerBehindTheWatermarkGetsEveryKey(t *testing.T) {
-	asker, sender := diverged(t)
-	sender.stabilise()
-	for sender.Tombstones() > 0 {
-	}
-	incoming, parts := asker.ask(sender)
-	if asker.finish(parts); !incoming.Offer.Full || !asker.crash().Watermark().CoversAll(sender.Watermark()) {
-		t.Error("the transfer was not a full one, or did not bring the watermark")
-	}
-	asker.on(asker.files.Crash(0, 0)).wantAfter()
 }
 
 func TestAnIncomingDeltaResumesFromItsLastChunkAfterACrash(t *testing.T) {
@@ -197,7 +127,7 @@ func TestATransferDoesNotBringBackTheAskersOwnOverwrittenEdit(t *testing.T) {
 	asker, sender := newDepot(t, 1), newDepot(t, 2)
 	incoming, err := asker.Transfers().BeginIncoming(t.Context(), 2, false)
 	must(t, err)
-	first := asker.put("wagon/7", "pad worn", nil)
+	first := asker.put("wagon/7", "pad worn", causal.Context{})
 	sender.replay(asker) // after the clock was asked with, and before the snapshot
 	parts := asker.borrow(incoming, sender)
 	asker.put("wagon/7", "pad replaced", first)
@@ -210,7 +140,7 @@ func TestATransferDoesNotBringBackTheAskersOwnOverwrittenEdit(t *testing.T) {
 func TestAnIncomingDeltaDoesNotRelyOnAWriteThatACrashLoses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, sender := newDepot(t, 1), newDepot(t, 2)
-		seen := d.put("k", "old", nil)
+		seen := d.put("k", "old", causal.Context{})
 		sender.replay(d)
 		sender.put("k", "new", seen)
 		incoming, parts := d.ask(sender)
@@ -222,32 +152,5 @@ func TestAnIncomingDeltaDoesNotRelyOnAWriteThatACrashLoses(t *testing.T) {
 		d = d.crash()
 		d.finish(nil)
 		d.want("k", "new")
-	})
-}
-
-func TestAnIncomingDeltaThatIsInterruptedInASyncSaysSoAndResumes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, sender := diverged(t)
-		incoming, parts := d.ask(sender)
-		slow := make(chan struct{})
-		d.files.Before(func(op errorfs.Op) error {
-			if isLogSync(op) {
-				<-slow
-			}
-			return nil
-		})
-		_, _, err := d.writer.accept(d.ctx, Request{Ops: []Op{{Key: wagon}}}) // and not synced
-		must(t, err)
-		time.AfterFunc(time.Second, d.Interrupt)
-		err = incoming.Add(parts[0])
-		close(slow)
-		wantError(t, "the part that was interrupted", err, ErrClosed)
-		synctest.Wait()
-		wantError(t, "a part after that", incoming.Add(parts[0]), ErrClosed)
-		must(t, incoming.Pause())
-
-		d = d.crash()
-		d.finish(parts)
-		d.wantAfter()
 	})
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"iter"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -13,13 +12,11 @@ import (
 )
 
 const (
-	// collapseAncestors is how many ancestors a stable value may keep unnoticed.
-	collapseAncestors = 2
 	// itemBytesMax is where an item stops holding siblings, and leaves the rest on the disk.
 	itemBytesMax = 256 << 10
 	// siblingBytes is about what a sibling takes in memory, apart from its value.
 	siblingBytes = 160
-	// ContextVersionsMax keeps a context within some 200 kB, so that it fits in a header.
+	// ContextVersionsMax bounds the versions that one read covers, and so that one write drops.
 	ContextVersionsMax = 8192
 	// Reading a record that is folded from over heavyBytes may take milliseconds.
 	heavyBytes = 2 << 20
@@ -35,7 +32,16 @@ type Item struct {
 	Context  causal.Context
 	// Partial says that the context names only the first siblings, so a write with it leaves the others (R19).
 	Partial bool
+
+	// shown has the versions that a plain value's context covers, perhaps without their values.
+	shown causal.Record
+	// leftOut has the rest, and frontier is that of the record's moment.
+	leftOut  causal.Reading
+	frontier *causal.Frontier
 }
+
+// Values counts the siblings that the item's context covers.
+func (i Item) Values() int { return len(i.shown.Siblings()) }
 
 // Exists reports whether the key has a value, or a document.
 func (i Item) Exists() bool { return len(i.Siblings) > 0 || i.Document.JSON != nil }
@@ -76,13 +82,22 @@ func (i Item) All() iter.Seq2[causal.Version, error] {
 
 // First returns the item with the context of only its first n siblings.
 func (i Item) First(n int) Item {
-	for at, seen := range i.Context {
-		if !seen.Tombstone && n == 0 {
-			i.Context, i.Partial = i.Context[:at], true
-			break
-		} else if !seen.Tombstone {
-			n--
+	var reading causal.Reading
+	for v := range i.shown.All() {
+		if v.Tombstone {
+			reading.Show(v.Dot)
+		} else if n--; n >= 0 {
+			reading.Show(v.Dot)
+		} else {
+			reading.LeaveOut(v.Dot)
+			i.Partial = true
 		}
+	}
+	if i.frontier != nil {
+		reading.LeaveOutRest(i.leftOut)
+		mark := i.Context.Mark
+		i.Context = reading.Context(&i.shown.Header, i.frontier)
+		i.Context.Mark = mark
 	}
 	return i
 }
@@ -110,7 +125,7 @@ func (i Item) Close() {
 
 // Memory estimates what an item holds until it has been sent.
 func (i Item) Memory() int {
-	size := len(i.Key) + i.Document.Size() + i.Context.Memory() + siblingBytes*len(i.Siblings)/2
+	size := len(i.Key) + i.Document.Size() + i.Context.Memory() + siblingBytes*max(len(i.Siblings), len(i.shown.Versions))/2
 	for _, v := range i.Siblings {
 		size += len(v.Value)
 	}
@@ -143,9 +158,10 @@ func (s *Rest) next() (v causal.Version, err error) {
 
 // A reading says what an item is wanted for.
 type reading struct {
-	siblingsMin int     // a record that has fewer may come without them
-	stored      bool    // as in a Query
-	at          *moment // before the record was read, if a write may follow
+	siblingsMin int              // a record that has fewer may come without them
+	stored      bool             // as in a Query
+	frontier    *causal.Frontier // as frontierFor gives it, unless stored is set
+	at          *moment          // before the record was read, if a write may follow
 }
 
 // item makes an item of a record, which it takes over.
@@ -156,12 +172,8 @@ func (rd *reader) item(ctx context.Context, key string, record store.Record, how
 			record.Close()
 		}
 	}()
-	stable := r.Watermark()
-	if whole, _ := record.Narrow(); slices.ContainsFunc(whole.Versions, func(v causal.Version) bool { return len(v.Ancestors) > collapseAncestors && stable.Covers(v.Dot) }) {
-		r.trimmer.collapseSoon(key)
-	}
 	if document.IsKey(key) {
-		return r.documents.item(ctx, key, record, stable, how)
+		return r.documents.item(ctx, key, record, how)
 	}
 	stored, _ := record.Size()
 	if stored > heavyBytes {
@@ -171,12 +183,18 @@ func (rd *reader) item(ctx context.Context, key string, record store.Record, how
 		defer r.wideKeys.unlock(key)
 	}
 	heads := record.Cursor()
-	seen := heads.Page(store.Limit{Versions: ContextVersionsMax})
+	item = Item{Key: key, shown: heads.Page(store.Limit{Versions: ContextVersionsMax}), frontier: how.frontier}
+	item.Partial = heads.Valid()
+	for v := range heads.All() {
+		if !v.Tombstone {
+			item.leftOut.LeaveOut(v.Dot)
+		}
+	}
 	if err := heads.Err(); err != nil {
 		return Item{}, err
 	}
-	item = Item{Key: key, Context: seen.Context(stable), Partial: heads.Valid()}
-	siblings := len(seen.Siblings())
+	item = item.First(ContextVersionsMax)
+	siblings := item.Values()
 	if siblings < how.siblingsMin && !item.Partial {
 		return item, nil
 	}

@@ -111,9 +111,6 @@ func (rc *recovery) recover() error {
 	if err := rc.surveyQuarantined(); err != nil { // first, since removals may be waiting for its edits
 		return fmt.Errorf("read the log that was set aside: %w", err)
 	}
-	if err := r.pending.review(); err != nil {
-		return err
-	}
 	if err := rc.replayLog(); err != nil {
 		return fmt.Errorf("replay the log: %w", err)
 	}
@@ -199,12 +196,11 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 	progress = r.store.Progress()
 	r.origins.r = r
 	r.origins.retiring.Store(&progress.Retiring)
-	r.history.Cover = causal.Cover{Clock: progress.Clock, Retired: &r.origins}
+	r.history = causal.Cover{Clock: progress.Clock, Retired: &r.origins}
 	r.heads.hashes = progress.Hashes
 	r.clock.reset(r.history.Clock)
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)
-	r.pending.r = r
 	return progress, nil
 }
 

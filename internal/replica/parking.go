@@ -41,7 +41,7 @@ func (p *parking) waits(cover causal.Cover) (waits []Wait) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for origin, q := range p.queues {
-		if !cover.Delivered(q.awaited) && !p.holds(q.awaited) {
+		if !cover.Covers(q.awaited) && !p.holds(q.awaited) {
 			waits = append(waits, Wait{origin, q.awaited})
 		}
 	}
@@ -73,7 +73,7 @@ func (p *parking) release(cover causal.Cover, deliver func(arrival) bool) {
 	for progress := true; progress; {
 		progress = false
 		for origin, q := range p.queues {
-			if cover.Delivered(q.awaited) {
+			if cover.Covers(q.awaited) {
 				progress = p.releaseFrom(origin, cover, deliver) || progress
 			}
 		}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/store"
@@ -33,22 +32,18 @@ type pass struct {
 	part   Part
 	deltas causal.ColumnWriter
 	saved  int // by the envelopes in the part
-	// pendingFrom is the first key whose pending removals have not been sent.
-	pendingFrom string
-	// begun is the last key that has been sent in pieces. With its first the asker is done with all earlier keys, and may resume after any.
-	begun string
 }
 
 // pass closes records.
 func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string, send func(Part) error) (err error) {
-	// These keys are sent whatever their records hold, even if they have none.
-	named := append(slices.Clone(ask.Listed), ask.Split.Key)
-	named = slices.DeleteFunc(named, func(key string) bool { return key <= after })
-	slices.Sort(named)
-	named = slices.Compact(named)
+	// A key that has been sent in part is finished whatever the rest of its record holds.
+	var named []string
+	if ask.Split.Key > after {
+		named = append(named, ask.Split.Key)
+	}
 
 	p := pass{
-		records: records, pendingFrom: keyAfter(after), split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()},
+		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()},
 		asked: causal.Cover{Clock: ask.Clock},
 	}
 	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
@@ -91,7 +86,7 @@ func (p *pass) lacksAny(record store.Record) bool {
 	for c.Valid() && !p.lacks(c.Head().Dot) {
 		c.Next()
 	}
-	return c.Valid()
+	return c.Valid() || c.Header.HasSumBeyond(p.asked.Covers)
 }
 
 // add adds a record's delta. One that is larger than a part goes in several, each of some of its dots (R19).
@@ -99,6 +94,7 @@ func (p *pass) add(key string, record store.Record) error {
 	c := record.Cursor()
 	if key == p.split.Key {
 		c.SkipThrough(p.split.Dot)
+		c.Header = c.Header.ForLaterPiece()
 	}
 	for {
 		page := c.Page(store.Limit{Bytes: partBytesMax, Values: p.lacks})
@@ -117,7 +113,7 @@ func (p *pass) add(key string, record store.Record) error {
 			p.part.Sent++
 			return nil
 		}
-		p.begun = key
+		c.Header = c.Header.ForLaterPiece()
 		if err := p.flush(); err != nil {
 			return err
 		}
@@ -131,33 +127,9 @@ func (p *pass) flush() error {
 	if err := p.records.Err(); err != nil {
 		return err
 	}
-	if err := p.addPending(); err != nil {
-		return err
-	}
 	p.part.Deltas = p.deltas.Columns
 	err := p.send(p.part)
 	p.part, p.saved = Part{}, 0
 	p.deltas.Reset()
 	return err
-}
-
-// addPending gives the part the pending removals of the keys that it ends or passes. If they are many, the first go ahead in parts of their own.
-func (p *pass) addPending() error {
-	keys := store.Range{From: p.pendingFrom}
-	if !p.part.Last {
-		if keys.To = max(keyAfter(p.part.Through), p.begun); keys.To <= keys.From {
-			return nil
-		}
-	}
-	p.pendingFrom = keys.To
-	for after := ""; ; {
-		page, more, err := p.records.Pending().Page(keys, after, partBytesMax)
-		if err != nil || !more {
-			p.part.Pending = page
-			return err
-		}
-		if after, err = store.WaitingOf(page[len(page)-1]).Place(), p.send(Part{Pending: page}); err != nil {
-			return err
-		}
-	}
 }

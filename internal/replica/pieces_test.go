@@ -53,9 +53,6 @@ func (w *rottingWorld) Write(t *rapid.T) {
 			return
 		}
 		seen := reader.get(key).Context
-		for i := range seen {
-			seen[i].Ancestors = nil
-		}
 		dot := d.write(Op{Key: key, Value: []byte("x"), Context: seen})[0].Dot
 		w.writes, reader = append(w.writes, worldWrite{key, dot, seen}), d
 	}
@@ -107,7 +104,7 @@ func (w *rottingWorld) Rot(t *rapid.T) {
 func (w *rottingWorld) live(key string, clock causal.Clock) (dots []causal.Dot) {
 	for _, write := range w.writes {
 		if write.key == key && clock.Covers(write.dot) && !slices.ContainsFunc(w.writes, func(later worldWrite) bool {
-			return clock.Covers(later.dot) && slices.ContainsFunc(later.replaced, func(s causal.Seen) bool { return s.Dot == write.dot })
+			return clock.Covers(later.dot) && later.replaced.Seen.Has(write.dot)
 		}) {
 			dots = append(dots, write.dot)
 		}

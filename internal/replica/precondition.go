@@ -6,15 +6,15 @@ import (
 	"errors"
 	"slices"
 
-	"depotledger.example/depot/internal/causal"
+	"github.com/cespare/xxhash/v2"
+
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/document"
 )
 
 // ErrPreconditionFailed says that a conditional write was not made.
 var ErrPreconditionFailed = errors.New("this replica holds something else than the write expects")
 
-// A Tag names what an item shows. It changes with any edit that a reader could notice, and not with trimming, folding or collapsing.
+// A Tag names what an item shows. It changes with any edit that a reader could notice, and not with trimming or collapsing.
 type Tag [16]byte
 
 // Tag returns the item's tag. An item that is absent has none, nor has one that was read only in part.
@@ -29,16 +29,14 @@ func (i Item) Tag() (_ Tag, ok bool) {
 			shown = codec.AppendBytes(shown, v.JSON)
 		}
 	}
-	versions := i.Document.Patches // a document's context also names patches that show nothing
-	if !document.IsKey(i.Key) {
-		for _, seen := range i.Context {
-			if !seen.Tombstone {
-				versions = append(versions, causal.Marked{Dot: seen.Dot, Mark: seen.Mark})
-			}
-		}
+	for _, patch := range i.Document.Patches {
+		shown = patch.Append(shown)
 	}
-	for _, seen := range versions {
-		shown = causal.Marked{Dot: seen.Dot, Mark: seen.Mark}.Append(shown) // a dot may have been used twice (R15)
+	for _, v := range i.shown.Siblings() {
+		shown = v.Dot.Append(shown)
+	}
+	for _, v := range i.Siblings { // a resumed machine may have used a dot twice
+		shown = codec.AppendFixed(shown, xxhash.Sum64(v.Value))
 	}
 	sum := sha256.Sum256(shown)
 	return Tag(sum[:len(Tag{})]), true
@@ -69,8 +67,8 @@ func (w *writer) checkPrecondition(ctx context.Context, req Request) (Request, e
 	if item.Exists() != req.If.Exists || req.If.Tags != nil && !(tagged && slices.Contains(req.If.Tags, tag)) {
 		return req, ErrPreconditionFailed
 	}
-	if req.If.Tags != nil && len(op.Context) == 0 {
-		op.Context, op.Blind = item.Context, false
+	if req.If.Tags != nil && op.Context.Empty() {
+		op.Context, op.Blind, op.implied = item.Context, false, true
 		req.Ops = []Op{op}
 	}
 	return req, nil

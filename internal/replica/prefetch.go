@@ -27,7 +27,7 @@ func (d *delivery) prefetch(arrivals []arrival) (sum uint64) {
 	for i := range arrivals {
 		o := arrivals[i].First.Origin
 		sum += r.history.Clock[o] + r.clock.all[o] + uint64(r.heads.hashes[o])
-		for _, p := range arrivals[i].Edits[0].Replaces {
+		for _, p := range arrivals[i].Edits[0].Awaits {
 			sum += r.history.Clock[p.Dot.Origin]
 		}
 	}

@@ -179,7 +179,11 @@ func (rd *reader) readItem(ctx context.Context, key string) (item Item, position
 	if err != nil {
 		return Item{}, 0, err
 	}
+	record, frontier, err := rd.r.frontierFor(key, record, at)
+	if err != nil {
+		return Item{}, 0, err
+	}
 	position = rd.narrowed(rd.r.touched.slot(key).Load(), func(edited string) bool { return edited == key })
-	item, err = rd.item(ctx, key, record, reading{at: &at})
+	item, err = rd.item(ctx, key, record, reading{at: &at, frontier: frontier})
 	return item, position, err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
@@ -35,9 +36,9 @@ func (d *depot) moment() Session {
 
 func TestACrashLosesNoSessionAndAnOldDiskHoldsNoLaterOne(t *testing.T) {
 	d, peer := newDepot(t, 1), newDepot(t, 2)
-	d.put(wagon, "x", nil)
+	d.put(wagon, "x", causal.Context{})
 	early, old := d.moment(), d.files.Crash(0, 0)
-	peer.put(wagon, "y", nil)
+	peer.put(wagon, "y", causal.Context{})
 	d.transfer(peer) // which is in no log, and must still count
 	late := d.moment()
 	d = d.crash()
@@ -48,7 +49,7 @@ func TestACrashLosesNoSessionAndAnOldDiskHoldsNoLaterOne(t *testing.T) {
 	}
 	rolledBack := d.on(old)
 	for range 10 { // so that its log passes the positions that it lost
-		rolledBack.put("other", "z", nil)
+		rolledBack.put("other", "z", causal.Context{})
 	}
 	if !rolledBack.holds(early) || rolledBack.holds(late) || rolledBack.holds(nextRun) {
 		t.Error("an old disk misjudged a session")
@@ -72,7 +73,7 @@ func (d *depot) scanAll(q Query) (keys []string, pages int) {
 func TestAScanPagesThroughKeysThatHaveAValue(t *testing.T) {
 	d := newDepot(t, 1)
 	for _, key := range []string{"a", "w/1", "w/1 ", "w/2", "w/2", "w/3", "w/4", "w0"} {
-		d.put(key, "x", nil)
+		d.put(key, "x", causal.Context{})
 	}
 	d.delete("w/3")
 	must(t, d.Membership().Declare(t.Context(), roster.Fact{Revoked: "a token"}))
@@ -163,7 +164,7 @@ func (d *depot) wantWatch(from Session, want ...string) []Session {
 func TestAWatchResumesAcrossACrashAndMissesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, peer := newDepot(t, 1), newDepot(t, 2)
-		d.put("w/before", "x", nil)
+		d.put("w/before", "x", causal.Context{})
 		from := d.moment()
 		d.write(Op{Key: "w/1"}, Op{Key: "other", Value: []byte("w/")}, Op{Key: "w/2"})
 		at := d.wantWatch(from, "w/1=1", "w/2=1")
@@ -171,7 +172,7 @@ func TestAWatchResumesAcrossACrashAndMissesNothing(t *testing.T) {
 
 		d.delete("w/1")
 		d = d.crash()
-		peer.put("w/3", "x", nil)
+		peer.put("w/3", "x", causal.Context{})
 		d.replay(peer)
 		d.wantWatch(at[1], "w/1=0", "w/3=1")
 		d.wantWatch(Session{})
@@ -188,7 +189,7 @@ func TestAWatchIsResetWhenChangesWereSkipped(t *testing.T) {
 		},
 		"a transfer is installed": func(d *depot) *depot {
 			peer := newDepot(d.t, 2)
-			peer.put("w/1", "x", nil)
+			peer.put("w/1", "x", causal.Context{})
 			d.transfer(peer)
 			return d
 		},
@@ -200,7 +201,7 @@ func TestAWatchIsResetWhenChangesWereSkipped(t *testing.T) {
 				from := d.moment()
 				d = skip(d)
 				at := d.wantWatch(from, "reset")
-				d.put("w/after", "x", nil)
+				d.put("w/after", "x", causal.Context{})
 				d.wantWatch(at[0], "w/after=1")
 			})
 		})
@@ -210,10 +211,10 @@ func TestAWatchIsResetWhenChangesWereSkipped(t *testing.T) {
 func TestAWatchShowsWhatIsDurableWithoutWaitingForWhatIsNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, peer := newDepot(t, 1), newDepot(t, 2)
-		peer.put("late", "v", nil)
+		peer.put("late", "v", causal.Context{})
 		w, _, err := d.Watch(t.Context(), "", Session{})
 		must(t, err)
-		d.put("early", "v", nil)
+		d.put("early", "v", causal.Context{})
 		d.deliver(peer.batches(1)...)
 		for _, want := range []struct {
 			key    string
@@ -237,7 +238,7 @@ func TestAWatchThatIsBehindCatchesUpInFewCallsAndSkipsNothing(t *testing.T) {
 			var said, want []string
 			for i := range edits { // each in a block of its own, and most no longer in memory
 				key := fmt.Sprintf("w/%d/%d", i%10, i)
-				if d.put(key, "v", nil); strings.HasPrefix(key, prefix) {
+				if d.put(key, "v", causal.Context{}); strings.HasPrefix(key, prefix) {
 					want = append(want, key)
 				}
 			}

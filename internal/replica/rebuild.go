@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"syscall"
 
 	"depotledger.example/depot/internal/causal"
@@ -96,7 +95,7 @@ func Carriers(logs []wal.Quarantined, had causal.Cover) (causal.Clock, error) {
 	carriers := causal.Clock{}
 	for _, log := range logs {
 		_, err := log.Recover(func(_ wal.Entry, b causal.Batch) error {
-			if had.Delivered(b.Last()) {
+			if had.Covers(b.Last()) {
 				carriers.Raise(b.Last())
 			}
 			return nil
@@ -185,29 +184,14 @@ func (b *rebuilding) readLog() error {
 		} else if !r.lock.awaitRoom(r.ctx) {
 			return context.Cause(r.ctx)
 		}
-		writes := r.store.NewBatch()
 		for _, entry := range entries {
 			batch, malformed := causal.ParseBatch(entry.Batch)
 			if malformed != nil { // it is a hole
 				continue
 			} else if entry.Position > r.applied.Load() {
 				b.waitedFor(batch)
-			} else if !r.Watermark().Covers(batch.Last()) {
-				b.keepRemovals(writes, batch)
 			}
 			b.logged.add(batch)
-		}
-		writes.Commit(0)
-	}
-}
-
-// keepRemovals makes pending again those of a batch whose versions may have been forgotten. They then meet those, wherever they come from (R4).
-func (b *rebuilding) keepRemovals(writes *store.Batch, batch causal.Batch) {
-	for i := range batch.Edits {
-		if e := &batch.Edits[i]; slices.ContainsFunc(e.Replaces, func(p causal.Replaced) bool { return b.forgotten(p.Dot.Origin) }) {
-			for _, p := range e.Replaces {
-				writes.Pend(causal.Pending{Key: e.Key, Removal: causal.Removal{Dot: p.Dot, Cut: p.Cut, Mark: p.Mark}})
-			}
 		}
 	}
 }
@@ -217,10 +201,8 @@ func (b *rebuilding) waitedFor(batch causal.Batch) {
 	b.delivered(causal.Dot{Origin: batch.First.Origin, Counter: batch.First.Counter - 1})
 	b.delivered(batch.Needs)
 	for _, e := range batch.Edits {
-		for _, p := range e.Replaces {
-			if !p.Unseen {
-				b.delivered(p.Dot)
-			}
+		for _, a := range e.Awaits {
+			b.delivered(a.Dot)
 		}
 	}
 	b.had.Clock.Raise(batch.Last())

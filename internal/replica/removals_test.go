@@ -11,11 +11,11 @@ import (
 func TestConcurrentEditsEachRemoveWhatOnlyTheyHadSeen(t *testing.T) {
 	a, b, c := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
 	for i := range 2 * contendedFrom {
-		a.put(wagon, fmt.Sprint(i), nil)
+		a.put(wagon, fmt.Sprint(i), causal.Context{})
 	}
 	b.replay(a)
 	b.put(wagon, "b", b.get(wagon).Context)
-	a.put(wagon, "late", nil)
+	a.put(wagon, "late", causal.Context{})
 	a.put(wagon, "a", a.get(wagon).Context)
 
 	c.deliver(a.batches(1)[:2*contendedFrom]...)

@@ -98,6 +98,8 @@ type pageMaker struct {
 	q      Query
 	page   Page
 	copies storedItems
+	// frontier fits the record in hand.
+	frontier *causal.Frontier
 
 	last          string // the last key that it has been through
 	bytes, passed int
@@ -105,7 +107,10 @@ type pageMaker struct {
 
 // walk goes through the records from a key on. It returns how far the log must be synced to show them.
 func (p *pageMaker) walk(ctx context.Context, from string) (position uint64, err error) {
-	records := p.rd.r.store.Records(from)
+	records, frontier := p.rd.r.store.RecordsAtFrontier(from)
+	if !p.q.Stored {
+		p.frontier = p.rd.r.completed(frontier)
+	}
 	position = p.rd.r.log.Head()
 	if p.q.Stored {
 		p.page.Items = make([]Item, 0, min(p.q.Limit, pageRecordsMax))
@@ -128,7 +133,11 @@ func (p *pageMaker) lookUp(ctx context.Context, listed *shortlist) (position uin
 		if p.ends() {
 			return r.log.Head(), nil
 		}
+		at := r.touched.moment()
 		record, err := r.store.Read(key)
+		if err == nil {
+			record, p.frontier, err = r.frontierFor(key, record, at)
+		}
 		if err == nil {
 			err = p.add(ctx, key, record, func() store.Record { return record })
 		}
@@ -151,18 +160,18 @@ func (p *pageMaker) ends() bool {
 
 // add puts a record on the page if it belongs there. It calls take if it needs one that lasts, as it always does of a wide one.
 func (p *pageMaker) add(ctx context.Context, key string, record store.Record, take func() store.Record) (err error) {
-	how := reading{siblingsMin: 1, stored: p.q.Stored}
+	how := reading{siblingsMin: 1, stored: p.q.Stored, frontier: p.frontier}
 	whole, narrow := record.Narrow()
 	if p.q.ConflictsOnly { // a record that many depots are editing takes long to merge, and may show little
 		wideBytes, _ := record.Size()
 		how.siblingsMin, p.bytes = 2, p.bytes+int(wideBytes)
-		if len(whole.Versions) > 1 {
+		if len(whole.Versions)+len(whole.Sums) > 1 {
 			p.bytes += patchBytes(whole)
 		}
 	}
 	var item Item
 	switch {
-	case narrow && len(whole.Siblings()) < how.siblingsMin:
+	case narrow && len(whole.Siblings())+len(whole.Sums) < how.siblingsMin:
 	case narrow && p.q.Stored && !document.IsKey(key):
 		item, err = p.copies.item(key, whole)
 	default:

@@ -9,104 +9,68 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wide"
 )
 
 // A shape is all that a write needs of a record. With the values, a small batch
 // could hold a thousand large records in memory.
 type shape struct {
-	siblings   []siblingSize
-	unlisted   share // of a wide record, the siblings that the write cannot replace
-	tombstones causal.Record
+	heads   causal.Record // of a plain value, without the values
+	lengths []int         // of those
 
-	document *store.Record  // a patch needs the whole of it; nil unless that is tiny
-	patch    *preparedPatch // in place of a large one
-
+	document *store.Record // a patch needs the whole of it; nil unless that is tiny
+	prepared *prepared     // in place of a large record
 	// unmeasured says that the record is too large to go through with the write lock, and that nothing else is known.
 	unmeasured bool
 	// dropped says that its request had no room for it, so the record must be read again with the write lock.
 	dropped bool
 }
 
-// memory estimates what a shape holds, apart from its patch.
+// memory estimates what a shape holds, apart from its prepared write.
 func (s shape) memory() int {
-	const siblingSizeBytes = 32
-	bytes := siblingSizeBytes*len(s.siblings) + versionsMemory(s.tombstones)
+	bytes := recordMemory(s.heads)
 	if s.document != nil {
 		whole, _ := s.document.Narrow()
-		bytes += versionsMemory(whole)
+		bytes += recordMemory(whole)
 	}
 	return bytes
 }
 
-func versionsMemory(record causal.Record) (bytes int) {
-	const ancestorBytes = 48
+func recordMemory(record causal.Record) int {
+	bytes := record.Header.Memory()
 	for _, v := range record.Versions {
-		bytes += siblingBytes + len(v.Value) + len(v.Cut) + ancestorBytes*len(v.Ancestors)
+		bytes += siblingBytes + len(v.Value) + len(v.Cut)
 	}
 	return bytes
-}
-
-type siblingSize struct {
-	dot   causal.Dot
-	bytes int64
-	mark  causal.Mark
-}
-
-// markOf returns the mark of the version that the record holds under a dot, or zero.
-func (s shape) markOf(d causal.Dot) causal.Mark {
-	if i, held := slices.BinarySearchFunc(s.siblings, d, func(v siblingSize, d causal.Dot) int { return v.dot.Compare(d) }); held {
-		return s.siblings[i].mark
-	}
-	return s.tombstones.MarkOf(d)
-}
-
-// heads returns the tombstones and the listed siblings, with no values.
-func (s shape) heads() causal.Record {
-	heads := append(make([]causal.Version, 0, len(s.tombstones.Versions)+len(s.siblings)), s.tombstones.Versions...)
-	for _, v := range s.siblings {
-		heads = append(heads, causal.Version{Dot: v.dot})
-	}
-	if len(s.tombstones.Versions) > 0 {
-		slices.SortFunc(heads, func(a, b causal.Version) int { return a.Dot.Compare(b.Dot) })
-	}
-	return causal.Record{Versions: heads}
 }
 
 // quickShape returns a record's shape, unless that would be slow. It reads no file.
-func (c *shapeCache) quickShape(key string, record store.Record) shape {
+func quickShape(key string, record store.Record) shape {
+	whole, narrow := record.Narrow()
 	if document.IsKey(key) {
 		bytes := documentBytes(record)
-		if whole, _ := record.Narrow(); bytes <= shapeBytesMax && versionsMemory(whole) <= shapeMemoryMax {
+		if bytes <= shapeBytesMax && recordMemory(whole) <= shapeMemoryMax {
 			return shape{document: new(record)}
 		}
 		return shape{unmeasured: bytes > smallDocumentBytes}
-	}
-	if _, narrow := record.Narrow(); !narrow {
+	} else if !narrow {
 		return shape{unmeasured: true}
 	}
-	s, _ := shapeOf(record, c.r.opts.Member, func(causal.Dot) bool { return true })
+	s := shape{heads: causal.Record{Header: whole.Header, Versions: slices.Clone(whole.Versions)}, lengths: make([]int, len(whole.Versions))}
+	for i := range s.heads.Versions {
+		v := &s.heads.Versions[i]
+		s.lengths[i], v.Value, v.Author = wide.Length(v.Value), nil, nil
+	}
 	return s
 }
 
-// shapeOf lists some siblings, and only counts the rest.
-func shapeOf(record store.Record, self causal.MemberID, listed func(causal.Dot) bool) (s shape, _ error) {
-	c := record.Cursor()
-	for ; c.Valid(); c.Next() {
-		switch v := c.Head(); {
-		case v.Tombstone && len(s.tombstones.Versions) < ContextVersionsMax:
-			s.tombstones.Versions = append(s.tombstones.Versions, causal.Version{Dot: v.Dot, Time: v.Time, Hash: v.Hash, Tombstone: true})
-		case v.Tombstone:
-		case listed(v.Dot):
-			s.siblings = append(s.siblings, siblingSize{v.Dot, int64(c.Length()), v.Mark()})
-		default:
-			s.unlisted.add(siblingSize{dot: v.Dot, bytes: int64(c.Length())}, self)
+// versions yields those of a plain value, each with its length.
+func (s shape) versions(yield func(*causal.Version, int) bool) {
+	for i := range s.heads.Versions {
+		if !yield(&s.heads.Versions[i], s.lengths[i]) {
+			return
 		}
 	}
-	return s, c.Err()
-}
-
-func findReplaced(replaced []causal.Replaced, d causal.Dot) (int, bool) {
-	return slices.BinarySearchFunc(replaced, d, func(p causal.Replaced, d causal.Dot) int { return p.Dot.Compare(d) })
 }
 
 // errRecordChanged says that a write must begin again, because what it found before it took the write lock no longer holds.
@@ -171,10 +135,10 @@ func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err e
 		if refusal == nil || !document.IsKey(ops[i].Key) {
 			held[i], err = w.measureOne(ctx, ops[i])
 		} else {
-			held[i] = shape{patch: &preparedPatch{refusal: refusal}}
+			held[i] = shape{prepared: &prepared{refusal: refusal}}
 		}
-		if p := held[i].patch; p != nil && refusal == nil {
-			refusal = cost.add(p.Drafted)
+		if p := held[i].prepared; p != nil && refusal == nil {
+			refusal = cost.add(p.cost.bytes)
 		}
 		if w.shapes[ops[i].Key] = held[i]; err != nil {
 			return err
@@ -184,26 +148,29 @@ func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err e
 }
 
 // measureOne takes the write lock only to see the record and the clock at one moment.
-func (w *wideShapes) measureOne(ctx context.Context, op Op) (shape, error) {
+func (w *wideShapes) measureOne(ctx context.Context, op Op) (s shape, _ error) {
 	r := w.r
 	if err := r.lock.Lock(ctx); err != nil {
-		return shape{}, err
+		return s, err
 	}
-	cover, origin := r.origins.With(r.history.Clock.Clone()), r.Origin()
+	frontier, origin := r.completed(r.store.Frontier()), r.Origin()
 	record, err := r.store.Read(op.Key)
 	if r.lock.Unlock(); err != nil {
-		return shape{}, err
+		return s, err
 	}
 	defer record.Close()
 	if document.IsKey(op.Key) {
-		var s shape
-		err := r.documents.merge(ctx, op, record, func(doc *document.Document) {
-			s.patch = r.documents.prepare(op, doc, origin, cover)
-		})
+		err := r.documents.merge(ctx, op, record, func(doc *document.Document) { s.prepared = r.documents.prepare(op, doc, frontier, origin) })
 		return s, err
 	}
-	named := causal.Replacing(op.Context, causal.Record{}, causal.Cover{}, nil)
-	return shapeOf(record, r.opts.Member, func(d causal.Dot) bool { _, found := findReplaced(named, d); return found })
+	c := record.Cursor()
+	versions := func(yield func(*causal.Version, int) bool) {
+		for c.Valid() && yield(c.Head(), c.Length()) {
+			c.Next()
+		}
+	}
+	s.prepared = r.writer.prepareValue(op, &c.Header, versions, frontier, origin)
+	return s, c.Err()
 }
 
 // read returns a record's shape as far as that is quick.

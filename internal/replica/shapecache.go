@@ -39,7 +39,7 @@ func (c *shapeCache) recentSlot(key string) *atomic.Pointer[recentRead] {
 func (c *shapeCache) readAndRemember(key string, at moment) (store.Record, error) {
 	record, err := c.r.store.Read(key)
 	if whole, narrow := record.Narrow(); err == nil && narrow && (len(whole.Versions) <= recentVersionsMax || document.IsKey(key)) {
-		c.recentSlot(key).Store(&recentRead{key, c.quickShape(key, record), at})
+		c.recentSlot(key).Store(&recentRead{key, quickShape(key, record), at})
 	}
 	return record, err
 }
@@ -52,7 +52,7 @@ func (c *shapeCache) readShape(key string) (shape, error) {
 	}
 	record, err := c.r.store.Read(key)
 	record.Close()
-	return c.quickShape(key, record), err
+	return quickShape(key, record), err
 }
 
 // These bound the documents that are kept merged to 8 MiB.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"depotledger.example/depot/internal/causal"
 )
 
 func liveHeap() int64 {
@@ -23,7 +25,7 @@ func TestABatchDoesNotHoldItsRecordsOldValues(t *testing.T) {
 		var ops []Op
 		for i := range records {
 			key := fmt.Sprint("wagon/", i)
-			ops = append(ops, Op{Key: key, Value: []byte("small"), Context: d.put(key, strings.Repeat("v", valueBytes), nil)})
+			ops = append(ops, Op{Key: key, Value: []byte("small"), Context: d.put(key, strings.Repeat("v", valueBytes), causal.Context{})})
 		}
 		must(t, d.store.Flush(d.ctx))
 		must(t, d.lock.Lock(d.ctx)) // so the batch stops once it has read its records

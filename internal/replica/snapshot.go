@@ -18,9 +18,8 @@ const (
 
 // An Ask is what the asker of a state delta has, from one moment (R6).
 type Ask struct {
-	Clock  causal.Clock // with the retired origins too
-	Listed []string     // keys with pending removals of dots that the Offer covers, and so empty until that has come
-	Full   bool         // a full resync: every key counts as sent
+	Clock causal.Clock // with the retired origins too
+	Full  bool         // a full resync: every key counts as sent
 	// Split is how far a transfer that is resumed had come within the next record, if it had begun one.
 	Split store.Queued `json:"-"`
 }
@@ -60,9 +59,7 @@ func (o *Offer) heads() (heads []causal.Head) {
 // A Part is the state delta for the keys after the previous part's, up to and
 // including Through, and perhaps the start of the next. The last part covers all the rest.
 type Part struct {
-	Deltas causal.Columns // which name origins by the Offer's clock
-	// Pending has some of the sender's pending removals. Each comes no later than its key, or the first piece of any later one.
-	Pending []causal.Pending
+	Deltas  causal.Columns // which name origins by the Offer's clock
 	Through string
 	Last    bool
 	Read    int // records that the sender read for it

@@ -9,14 +9,14 @@ import (
 // surround writes on either side of the wagon, so that damage to those writes makes a hole over it.
 func (d *depot) surround(value string) {
 	d.t.Helper()
-	d.put("wagon/6", value, nil)
-	d.put("wagon/8", "beside it", nil)
+	d.put("wagon/6", value, causal.Context{})
+	d.put("wagon/8", "beside it", causal.Context{})
 }
 
-// overwrite replaces the wagon's value so often that no later version has room to name the last as an ancestor.
+// overwrite replaces the wagon's value many times.
 func (d *depot) overwrite(value string) {
 	d.t.Helper()
-	for range causal.LineMax + 2 {
+	for range 130 {
 		d.put(wagon, value, d.get(wagon).Context)
 	}
 }

@@ -159,8 +159,8 @@ func (t *trimmer) trimSome() (rest time.Duration, err error) {
 	return min(rest, r.opts.Round), nil
 }
 
-// dropTombstones removes each from its record, as a rule without reading that, and from the
-// queue. It waits out a transfer, whose entries are queued before its records are installed.
+// dropTombstones takes stable tombstones off the queue. A read ignores those of a settled record, and a compaction drops them. Each
+// gets an empty change, to bring that compaction on. It waits out a transfer, whose entries are queued before its records are installed.
 func (t *trimmer) dropTombstones(queued []store.Queued) (done bool, err error) {
 	r := t.r
 	if len(queued) == 0 {
@@ -175,7 +175,7 @@ func (t *trimmer) dropTombstones(queued []store.Queued) (done bool, err error) {
 	}
 	b := r.store.NewBatch()
 	for _, q := range queued {
-		b.Change(q.Key, causal.Change{Removes: []causal.Dot{q.Dot}})
+		b.Change(q.Key, causal.Change{})
 		b.Dequeue(q.Dot)
 	}
 	t.removed.Add(uint64(len(queued)))
@@ -213,7 +213,7 @@ func (t *trimmer) collapse(key string) error {
 	if r.lock.Barrier(r.ctx) != nil { // the edit that asked for this may not be in the store yet, and would spoil it
 		return nil // the replica has stopped
 	}
-	at := r.touched.moment()
+	at, frontier := r.touched.moment(), r.completed(r.store.Frontier()) // an earlier frontier only keeps more bans
 	record, err := r.store.Read(key)
 	if err != nil {
 		return err
@@ -228,7 +228,7 @@ func (t *trimmer) collapse(key string) error {
 	}
 	if document.IsKey(key) {
 		var worthwhile bool
-		if whole, worthwhile = r.documents.collapse(whole); !worthwhile {
+		if whole, worthwhile = r.documents.collapse(whole, frontier); !worthwhile {
 			return nil
 		}
 	}
@@ -245,7 +245,9 @@ func (t *trimmer) collapse(key string) error {
 		}
 	}
 	b := r.store.NewBatch()
-	b.Put(key, whole.Trim(r.Watermark()))
+	trimmed := whole.Change().Clone()
+	trimmed.Trim(frontier, frontier.Stable)
+	b.Put(key, trimmed.Record())
 	b.Commit(0)
 	return nil
 }

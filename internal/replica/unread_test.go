@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -59,6 +60,6 @@ func shareUnreadable(t *testing.T) (d, sender *depot, table string) {
 	sender.overwrite("old")
 	sender.surround("around")
 	d.replay(sender)
-	d.put(wagon, "own", nil)
+	d.put(wagon, "own", causal.Context{})
 	return d, sender, d.tablesWith("own")[0]
 }

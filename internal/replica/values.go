@@ -45,7 +45,7 @@ type Undecodable struct {
 }
 
 func undecodable(key string, v causal.Version) error {
-	return Undecodable{key, causal.Context{{Dot: v.Dot, Mark: v.Mark()}}}
+	return Undecodable{key, causal.Context{Seen: causal.DotSet{causal.Only(v.Dot)}}}
 }
 
 func (u Undecodable) Error() string { return fmt.Sprintf("%q: %v", u.Key, envelope.ErrUndecodable) }

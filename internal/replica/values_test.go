@@ -43,7 +43,7 @@ func TestAStoredScanHasEveryValueAsItsOriginEncodedIt(t *testing.T) {
 				value += rand.Text()
 			}
 		}
-		york.put(numbered(min(i/2, 350)), value, nil)
+		york.put(numbered(min(i/2, 350)), value, causal.Context{})
 		want = append(want, value)
 	}
 	leeds.replay(york)
@@ -136,7 +136,7 @@ func TestAValueThatCannotBeDecodedCostsOnlyItsKeyUntilItIsDeleted(t *testing.T) 
 
 func TestAPatchThatCannotBeParsedCostsOnlyItsDocumentUntilItIsDeleted(t *testing.T) {
 	d, ctx := newDepot(t, 1), t.Context()
-	d.patch(`{"sound":1}`, nil)
+	d.patch(`{"sound":1}`, causal.Context{})
 	d.deliver(causal.Batch{First: causal.Dot{Origin: causal.NewOrigin(2, 1), Counter: 1}, Edits: []causal.Edit{{Key: worldDocument, Value: []byte(`{"cut short`)}}}.Append(nil))
 	page, _, err := d.Feed().Read(ctx, FeedQuery{Limit: 10})
 	if must(t, err); !page.Edits[1].Unreadable {

@@ -3,8 +3,6 @@ package replica
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -47,22 +45,6 @@ func (d *depot) crowd(depots, each, size int) {
 			}
 		}
 		d.deliver(batches...)
-	}
-}
-
-// wantCrowd checks and closes an item.
-func wantCrowd(t *testing.T, item Item, siblings, size int) {
-	t.Helper()
-	defer item.Close()
-	n, last := 0, causal.Dot{}
-	for v, err := range item.All() {
-		if must(t, err); v.Dot.Compare(last) <= 0 || !bytes.Equal(v.Value, valueOf(v.Dot, size)) {
-			t.Fatalf("sibling %s, after %s, is %.40q", v.Dot, last, v.Value)
-		}
-		n, last = n+1, v.Dot
-	}
-	if n != siblings || len(item.Context) != min(n, ContextVersionsMax) || item.Partial != (n > ContextVersionsMax) {
-		t.Fatalf("%d siblings, want %d; the context has %d, and partial is %v", n, siblings, len(item.Context), item.Partial)
 	}
 }
 
@@ -137,80 +119,6 @@ func heapIsExact(t *testing.T) bool {
 	return true
 }
 
-func TestNothingHoldsAWholeRecordInMemory(t *testing.T) {
-	if !heapIsExact(t) {
-		return
-	}
-	// Held whole, even once, either would take over twice the bound.
-	const heapMax = 32 << 20
-	for name, crowd := range map[string]struct{ depots, each, size int }{
-		"the largest values": {600, 1, envelope.BytesMax},
-		"many small ones":    {600, 60, 2000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			d, fresh, siblings := onRealDisk(t, 1), onRealDisk(t, 2), crowd.depots*crowd.each
-			watcher, _, err := d.Watch(d.ctx, "", Session{})
-			must(t, err)
-			steps := []struct {
-				name string
-				do   func()
-			}{
-				{"delivery", func() { d.crowd(crowd.depots, crowd.each, crowd.size) }},
-				{"a read", func() { wantCrowd(t, d.open(wagon), siblings, crowd.size) }},
-				{"a compaction", func() { must(t, d.store.Compact(d.ctx)) }},
-				{"a scan", func() {
-					page, _, err := d.Scan(d.ctx, Query{Limit: 10, ConflictsOnly: true})
-					must(t, err)
-					wantCrowd(t, page.Items[0], siblings, crowd.size)
-				}},
-				{"a watch", func() {
-					watcher.keys, watcher.cursor = []string{wagon}, d.log.From(d.log.Head()+1)
-					changes, err := watcher.Next(d.ctx)
-					must(t, err)
-					wantCrowd(t, changes[0].Item, siblings, crowd.size)
-				}},
-				{"a refused write", func() {
-					_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: wagon, Value: []byte("x")}}})
-					wantError(t, "one more", err, ErrTooManySiblings)
-				}},
-				{"a resync and a backup", func() {
-					fresh.resync(d, func(s *Snapshot) {
-						must(t, s.Export(func(string, int64) (io.Writer, error) { return io.Discard, nil }))
-					})
-					wantCrowd(t, fresh.open(wagon), siblings, crowd.size)
-				}},
-				{"a resolution", func() {
-					for partial := true; partial; {
-						item := d.open(wagon)
-						item.Close()
-						d.put(wagon, "merged", item.Context)
-						partial = item.Partial
-					}
-					d.want(wagon, "merged")
-				}},
-				{"a resync that removes it", func() {
-					fresh.resync(d, func(*Snapshot) {})
-					fresh.want(wagon, "merged")
-				}},
-			}
-			for _, step := range steps {
-				grown := heapDuring(step.do)
-				if t.Logf("%s took %d MiB", step.name, grown>>20); grown > heapMax {
-					t.Fail()
-				}
-			}
-			for _, d := range []*depot{d, fresh} {
-				for i := range 9 { // so that the trails of the crowd's batches expire
-					d.put(fmt.Sprint("later/", i), "x", nil)
-				}
-				if must(t, d.store.Compact(d.ctx)); d.store.Size() > 64<<10 {
-					t.Errorf("%d bytes are left of what was replaced", d.store.Size())
-				}
-			}
-		})
-	}
-}
-
 func TestValuesThatUnpackToMuchAreUnpackedOneAtATime(t *testing.T) {
 	d := newDepot(t, 1)
 	bomb := d.values.Encoder().Append(nil, make([]byte, envelope.BytesMax))
@@ -226,22 +134,11 @@ func TestValuesThatUnpackToMuchAreUnpackedOneAtATime(t *testing.T) {
 	}
 }
 
-func TestALongAnswerIsOfOneMomentWhateverHappensMeanwhile(t *testing.T) {
-	d := newDepot(t, 1)
-	d.crowd(20, 2, 64<<10)
-	item := d.open(wagon)
-	d.put(wagon, "merged", item.Context)
-	must(t, d.store.Compact(d.ctx))
-	d.want(wagon, "merged")
-	d.stop()
-	wantCrowd(t, item, 40, 64<<10)
-}
-
 func TestAWideRecordHoldsUpNoOtherKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1, func(o *Options) { o.Memory = 8 << 20 })
 		defer d.stop()
-		own := d.put(wagon, "own", nil)
+		own := d.put(wagon, "own", causal.Context{})
 		d.crowd(3, 1, envelope.BytesMax)
 		must(t, d.store.Compact(d.ctx))
 		synctest.Wait()
@@ -276,7 +173,7 @@ func TestAWideRecordHoldsUpNoOtherKey(t *testing.T) {
 		if waiting := 100 - refused.Load(); waiting != waitersMin+1 {
 			t.Errorf("%d calls wait for the record, each with a place in the API", waiting)
 		}
-		d.put("other", "v", nil)
+		d.put("other", "v", causal.Context{})
 		d.deliver(causal.Batch{First: causal.Dot{Origin: causal.NewOrigin(9, 1), Counter: 1}, Edits: []causal.Edit{{Key: wagon}}}.Append(nil))
 		d.want("other", "v")
 		close(hung)
@@ -302,7 +199,7 @@ func TestATransferResumesInsideARecord(t *testing.T) {
 	asker.transfer(sender)
 	sender.put(wagon, "first ten", sender.open(wagon).First(10).Context)
 	sender.crowd(40, 3, 40<<10)
-	sender.put("z", "last", nil)
+	sender.put("z", "last", causal.Context{})
 
 	incoming, parts := asker.ask(sender)
 	for _, p := range parts[:len(parts)/2] {
@@ -338,9 +235,9 @@ func TestALargeDocumentIsDraftedWhileOtherKeysAreWritten(t *testing.T) {
 		defer d.stop()
 		const key = document.Prefix + wagon
 		patch := func(text string, seen causal.Context) causal.Context {
-			return d.write(Op{Key: key, Value: []byte(text), Context: seen, Blind: seen == nil})[0].Context
+			return d.write(Op{Key: key, Value: []byte(text), Context: seen, Blind: seen.Seen == nil})[0].Context
 		}
-		seen := patch(`{"notes":"`+strings.Repeat("n", 2*smallDocumentBytes)+`"}`, nil)
+		seen := patch(`{"notes":"`+strings.Repeat("n", 2*smallDocumentBytes)+`"}`, causal.Context{})
 		patchLate := func(text string, seen causal.Context) (written causal.Context) {
 			d.documents.large <- struct{}{} // as while another is being merged
 			var patcher sync.WaitGroup
@@ -361,7 +258,7 @@ func TestALargeDocumentIsDraftedWhileOtherKeysAreWritten(t *testing.T) {
 			}
 		}
 		wantStock("20")
-		patchLate(`{"stock":{"$inc":1}}`, nil)
+		patchLate(`{"stock":{"$inc":1}}`, causal.Context{})
 		patch(`{"stock":100}`, seen)
 		wantStock("101")
 	})

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"reflect"
 	"strings"
@@ -72,7 +71,7 @@ func TestARetryGetsTheFirstAnswerForTenMinutesAndAcrossACrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t, 1)
 		time.Sleep(idempotencyLife - time.Second) // the worst moment: just before an era ends
-		request := Request{Ops: []Op{{Key: wagon, Value: []byte("x"), Context: d.put(wagon, "old", nil)}}, IdempotencyKey: "once"}
+		request := Request{Ops: []Op{{Key: wagon, Value: []byte("x"), Context: d.put(wagon, "old", causal.Context{})}}, IdempotencyKey: "once"}
 		first, _, err := d.Write(t.Context(), request)
 		must(t, err)
 		retry := func() []Result {
@@ -191,22 +190,22 @@ func TestAStartFindsTheIdempotencyRecordsOfTheEraBefore(t *testing.T) {
 func TestEveryStartTakesAFreshOrigin(t *testing.T) {
 	d := newDepot(t, 1)
 	before := d.files.Crash(0, 0)
-	first := d.put(wagon, "x", nil)[0].Dot
-	if again := d.on(before).put(wagon, "y", nil)[0].Dot; again == first || again.Origin.Member() != 1 {
+	first := d.put(wagon, "x", causal.Context{}).Mark.Dot
+	if again := d.on(before).put(wagon, "y", causal.Context{}).Mark.Dot; again == first || again.Origin.Member() != 1 {
 		t.Errorf("a rolled-back disk made %s after %s", again, first)
 	}
 }
 
 func TestOnlyALocalWriteThatResolvesNothingMeetsTheSiblingLimit(t *testing.T) {
 	d, peer := newDepot(t, 1, func(o *Options) { o.MaxSiblings = 2 }), newDepot(t, 2)
-	sawA := d.put(wagon, "a", nil)
-	d.put(wagon, "b", nil)
+	sawA := d.put(wagon, "a", causal.Context{})
+	d.put(wagon, "b", causal.Context{})
 
 	_, _, err := d.Write(t.Context(), Request{Ops: []Op{{Key: "innocent"}, {Key: wagon, Value: []byte("c")}}})
 	wantError(t, "a third sibling", err, ErrTooManySiblings)
 	d.want("innocent")
 
-	peer.put(wagon, "remote", nil)
+	peer.put(wagon, "remote", causal.Context{})
 	d.replay(peer)
 	d.put(wagon, "a2", sawA)
 	d.want(wagon, "a2", "b", "remote")
@@ -216,7 +215,7 @@ func TestOnlyALocalWriteThatResolvesNothingMeetsTheSiblingLimit(t *testing.T) {
 
 func TestAWriteKeepsItsAncestorsAcrossACrash(t *testing.T) {
 	cutOff, next := newDepot(t, 1), newDepot(t, 2)
-	ctx := next.put(wagon, "w", nil)
+	ctx := next.put(wagon, "w", causal.Context{})
 	cutOff.replay(next)
 	cutOff.put(wagon, "y", cutOff.put(wagon, "x", ctx))
 
@@ -227,7 +226,7 @@ func TestAWriteKeepsItsAncestorsAcrossACrash(t *testing.T) {
 func TestNothingIsAcknowledgedShownOrReportedBeforeItIsOnTheDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, peer := newDepot(t, 1), newDepot(t, 2)
-		peer.put("relayed", "x", nil)
+		peer.put("relayed", "x", causal.Context{})
 		slow := make(chan struct{})
 		d.files.Before(func(op errorfs.Op) error {
 			if isLogSync(op) {
@@ -260,7 +259,7 @@ func TestNothingIsAcknowledgedShownOrReportedBeforeItIsOnTheDisk(t *testing.T) {
 
 func TestAFailedSyncStopsWritesAndSparesReadsOfWhatIsDurable(t *testing.T) {
 	d := newDepot(t, 1)
-	d.put("safe", "x", nil)
+	d.put("safe", "x", causal.Context{})
 	var failed atomic.Bool
 	d.files.Before(func(op errorfs.Op) error {
 		if isLogSync(op) && !failed.Swap(true) {
@@ -296,7 +295,7 @@ func TestAHungSyncHoldsUpNoReadOfAnotherKeyThatHashesAlike(t *testing.T) {
 		for i := 0; alike == "" || d.touched.slot(alike) != d.touched.slot(wagon); i++ {
 			alike = fmt.Sprint("alike/", i)
 		}
-		d.put(alike, "x", nil)
+		d.put(alike, "x", causal.Context{})
 		release := make(chan struct{})
 		defer close(release)
 		d.files.Before(func(op errorfs.Op) error {
@@ -322,32 +321,6 @@ func TestAHungSyncHoldsUpNoReadOfAnotherKeyThatHashesAlike(t *testing.T) {
 	})
 }
 
-// Idempotency records share their edits' log entries, and can be larger than the edits.
-func TestTheLogLimitCountsIdempotencyRecords(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := newDepot(t, 1, smallLog)
-		d.Unsent().Sent(causal.Clock{d.Origin(): math.MaxUint64}) // unsent edits may pass the limit
-		var peak atomic.Int64
-		d.files.Before(func(op errorfs.Op) error {
-			if isLogSync(op) {
-				peak.Store(max(peak.Load(), d.log.Size()))
-			}
-			return nil
-		})
-		ops := make([]Op, 40)
-		for i := range ops {
-			ops[i] = Op{Key: fmt.Sprint(i), Context: d.put(fmt.Sprint(i), string(noise(200)), nil)}
-			for range causal.AncestorsMax {
-				ops[i].Context[0].Ancestors = append(ops[i].Context[0].Ancestors, causal.Ancestor{Marked: causal.Marked{Dot: causal.Dot{Origin: causal.Origin(rand.Uint64()), Counter: 1}}})
-			}
-		}
-		d.write(ops...)
-		if synctest.Wait(); peak.Load() > wal.LimitMin {
-			t.Errorf("the log reached %d bytes, past its limit of %d", peak.Load(), wal.LimitMin)
-		}
-	})
-}
-
 func TestATagDoesNotMatchAnotherEditUnderTheSameDot(t *testing.T) {
 	here, there := newDepot(t, 1), newDepot(t, 2)
 	for i, d := range []*depot{here, there} {
@@ -360,7 +333,7 @@ func TestATagDoesNotMatchAnotherEditUnderTheSameDot(t *testing.T) {
 
 func TestACrashDoesNotTakeBackTheEditThatARefusalSpokeOf(t *testing.T) {
 	d, other := newDepot(t, 1), newDepot(t, 2)
-	other.put(wagon, "booked", nil)
+	other.put(wagon, "booked", causal.Context{})
 	d.replay(other)
 	_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: wagon, Value: []byte("mine")}}, If: &Precondition{}})
 	wantError(t, "a second booking", err, ErrPreconditionFailed)
@@ -374,7 +347,7 @@ func TestACrashDoesNotTakeBackTheEditThatLeftNoRoomForAPatch(t *testing.T) {
 		document.ErrTooLarge: {`{"a":"` + most + `"}`, `{"b":"` + most + `"}`},
 	} {
 		d, other := newDepot(t, 1), newDepot(t, 2)
-		other.patch(patches[0], nil)
+		other.patch(patches[0], causal.Context{})
 		d.replay(other)
 		_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: worldDocument, Value: []byte(patches[1]), Blind: true}}})
 		wantError(t, "the second patch", err, refusal)

@@ -23,7 +23,7 @@ func TestAFailedReadMakesNoDiskOldButOneThatIs(t *testing.T) {
 				a.Start()
 			}
 			for range 4 {
-				a.Put("wagon", "x", nil)
+				a.Put("wagon", "x", causal.Context{})
 				restart()
 			}
 			c.Await("an origin to leave the clock", 60, func() bool { return a.Node().Replica().Clock()[first] == 0 })

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -11,7 +12,7 @@ func TestAWriteMadeWhileCutOffSurvivesAPowerCutAndSpreads(t *testing.T) {
 		a, b := c.Member("a"), c.Member("b")
 		c.Rounds(2)
 		c.Partition(a)
-		a.Put("wagon/7", "pad replaced", nil)
+		a.Put("wagon/7", "pad replaced", causal.Context{})
 		c.Rounds(3)
 		b.Want("wagon/7")
 		a.PowerCut()
@@ -25,7 +26,7 @@ func TestAWriteMadeWhileCutOffSurvivesAPowerCutAndSpreads(t *testing.T) {
 func TestAnEmptyDiskIsRefilled(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Member("a"), c.Member("b")
-		a.Put("wagon/7", "pad replaced", nil)
+		a.Put("wagon/7", "pad replaced", causal.Context{})
 		c.Converge()
 		b.Wipe()
 		b.Start()

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/wal"
@@ -63,7 +64,7 @@ func TestSnapshotsThatWaitForASlowDiskDoNotStallTheStore(t *testing.T) {
 func TestAPowerCutWhileTheStoreChangesManifestDamagesNothing(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 		a := c.Member("a")
-		a.Put("wagon/7", "pad replaced", nil)
+		a.Put("wagon/7", "pad replaced", causal.Context{})
 		for range 50 {
 			a.PowerCut()
 			renamed := false // the cut comes before the folder is synced
@@ -121,7 +122,7 @@ func TestAnAuthorThatCannotFinishItsResyncHoldsUpNobodyElse(t *testing.T) {
 		a, author, other := c.Member("a"), c.Member("b"), c.Member("c")
 		c.Partition(a)
 		for i := range 2000 { // more than a log holds, on disk or in memory
-			author.Put(fmt.Sprint("wagon/", i), rand.Text(), nil)
+			author.Put(fmt.Sprint("wagon/", i), rand.Text(), causal.Context{})
 		}
 		c.Converge(author, other)
 		c.Partition(author)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -17,7 +18,7 @@ func TestAMemberIsNotTrimmedPastWhileItResyncs(t *testing.T) {
 		a, b, away := c.Member("a"), c.Member("b"), c.Member("c")
 		c.Partition(away)
 		for i := range 2000 {
-			a.Put(fmt.Sprint("wagon/", i), strings.Repeat(rand.Text(), 10), nil)
+			a.Put(fmt.Sprint("wagon/", i), strings.Repeat(rand.Text(), 10), causal.Context{})
 		}
 		c.Await("c to expire", 30, func() bool { return len(a.Status().Expired) > 0 })
 		c.Heal()
@@ -32,7 +33,7 @@ func TestAMemberIsNotTrimmedPastWhileItResyncs(t *testing.T) {
 				}
 			}
 			writes++
-			b.Put(fmt.Sprint("brake/", writes), "checked", nil)
+			b.Put(fmt.Sprint("brake/", writes), "checked", causal.Context{})
 		}
 		c.Converge()
 		if resyncs := away.Status().FullResyncs; resyncs != 1 || writes < 5 {
@@ -50,7 +51,7 @@ func TestASenderLetsGoOfAnAskerThatRebootedBehindACut(t *testing.T) {
 			for range 40 {
 				value.WriteString(rand.Text())
 			}
-			a.Put(fmt.Sprint("wagon/", i), value.String(), nil)
+			a.Put(fmt.Sprint("wagon/", i), value.String(), causal.Context{})
 		}
 		c.Converge()
 		asker.Wipe()
@@ -61,7 +62,7 @@ func TestASenderLetsGoOfAnAskerThatRebootedBehindACut(t *testing.T) {
 		asker.Start()
 		c.Converge() // from the other, since a second call would end the first
 		c.Heal()
-		a.Put("brake/7", "checked", nil)
+		a.Put("brake/7", "checked", causal.Context{})
 		c.Await("the lease to end", 30, func() bool { return a.Watermark().CoversAll(a.Clock()) })
 	})
 }

@@ -50,7 +50,6 @@ func storage(out sink, s node.Status) {
 	gauge(out, "tombstones", "Tombstones still kept here.", s.Tombstones)
 	gauge(out, "unsent_edits", "Edits made here that no other member is known to hold.", s.UnsentEdits)
 	gauge(out, "unsent_seconds", "How long those have waited with none of them leaving.", s.UnsentSeconds)
-	gauge(out, "pending_removals", "Versions that were replaced before they arrived.", s.PendingRemovals)
 	gauge(out, "log_bytes", "Disk used by the log of recent edits.", s.LogBytes)
 	gauge(out, "store_bytes", "Disk used by the records that have been flushed.", s.StoreBytes)
 	gauge(out, "unflushed_bytes", "Changes that are safe in the log, and not yet flushed to the store's files.", s.UnflushedBytes)

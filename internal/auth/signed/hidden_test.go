@@ -10,8 +10,8 @@ import (
 
 // From the hashes of two of its own writes, a client could work out what was written between them.
 func TestAContextShowsNoHash(t *testing.T) {
-	signer, version := New([]byte("secret")), causal.Marked{Dot: causal.Dot{Origin: 1, Counter: 2}, Mark: 1<<50 | 12345}
-	seen := causal.Context{{Dot: version.Dot, Mark: version.Mark}}
+	signer, version := New([]byte("secret")), causal.Head{Dot: causal.Dot{Origin: 1, Counter: 2}, Digest: 1<<50 | 12345}
+	seen := causal.Context{Mark: version}
 	text := string(signer.AppendContext(nil, "k", seen))
 	raw, _ := encoding.DecodeString(text)
 	if bytes.Contains(raw, version.Append(nil)) {

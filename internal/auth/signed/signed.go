@@ -4,7 +4,7 @@
 // A signed string is base64url of a format byte, a payload and a MAC under the
 // cluster's secret. So what opens was made by a member of this cluster, and a
 // context was made for the key that it is used with. Nothing expires. A context
-// that has hashes is encrypted too, since those would give away what was written.
+// is encrypted too, since its amounts and its hash would give away what was written.
 package signed
 
 import (
@@ -17,7 +17,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
-	"slices"
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
@@ -33,9 +32,8 @@ var (
 // The format byte gives the kind in its high half and the version in its low
 // half. The MAC covers it, so one kind never opens as the other.
 const (
-	formatContext          = 0x11
-	formatEncryptedContext = 0x12
-	formatSession          = 0x21
+	formatContext = 0x13
+	formatSession = 0x21
 )
 
 const (
@@ -71,18 +69,10 @@ func New(secret []byte) *Signer {
 func (s *Signer) AppendContext(dst []byte, key string, c causal.Context) []byte {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
-	if !slices.ContainsFunc(c, hasHash) { // so release 1.0 can open it
-		m.message = c.Append(append(m.message[:0], formatContext))
-		return m.appendSigned(dst, key)
-	}
-	m.message = c.Append(append(m.message[:0], formatEncryptedContext))
+	m.message = c.Append(append(m.message[:0], formatContext))
 	m.message = append(m.message, m.tag(key, m.message)...)
 	s.crypt(m.message)
 	return encoding.AppendEncode(dst, m.message)
-}
-
-func hasHash(s causal.Seen) bool {
-	return s.Mark.IsHash() || slices.ContainsFunc(s.Ancestors, func(a causal.Ancestor) bool { return a.Mark.IsHash() })
 }
 
 // crypt encrypts or decrypts the payload of a signed string. Its MAC is the nonce, so a retry gets the same text.
@@ -95,18 +85,17 @@ func (s *Signer) crypt(raw []byte) {
 func (s *Signer) OpenContext(key, text string) (causal.Context, error) {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
-	raw, format := m.decode(text), byte(formatContext)
-	if raw != nil && raw[0] == formatEncryptedContext {
+	raw := m.decode(text)
+	if raw != nil {
 		s.crypt(raw)
-		format = formatEncryptedContext
 	}
-	payload, ok := m.open(format, key, raw)
+	payload, ok := m.open(formatContext, key, raw)
 	if !ok {
-		return nil, ErrBadContext
+		return causal.Context{}, ErrBadContext
 	}
-	c, err := causal.ParseContext(payload)
+	c, err := causal.ParseContext(payload) // which copies what it keeps
 	if err != nil {
-		return nil, ErrBadContext
+		return causal.Context{}, ErrBadContext
 	}
 	return c, nil
 }

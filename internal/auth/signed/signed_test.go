@@ -10,10 +10,7 @@ import (
 
 var (
 	origin = causal.NewOrigin(7, 12345)
-	seen   = causal.Context{
-		{Dot: causal.Dot{Origin: origin, Counter: 3}, Ancestors: []causal.Ancestor{{Marked: causal.Marked{Dot: causal.Dot{Origin: origin, Counter: 1}}}}},
-		{Dot: causal.Dot{Origin: origin, Counter: 9}, Tombstone: true},
-	}
+	seen   = causal.Context{Seen: causal.DotSet{{Origin: origin, Through: 3}, {Origin: origin, After: 8, Through: 9}}}
 )
 
 func signer() *Signer { return New([]byte("the secret of the cluster")) }
@@ -23,7 +20,7 @@ func TestWhatOneMemberSignsAnotherOpens(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(got.Append(nil), seen.Append(nil)) {
 		t.Errorf("context = %v, %v; want %v", got, err, seen)
 	}
-	if got, err := signer().OpenContext("k", string(signer().AppendContext(nil, "k", nil))); err != nil || len(got) != 0 {
+	if got, err := signer().OpenContext("k", string(signer().AppendContext(nil, "k", causal.Context{}))); err != nil || !got.Empty() {
 		t.Errorf("empty context = %v, %v", got, err)
 	}
 	if at, err := signer().OpenSession(signer().Session(Session{origin, 42, 7, 513})); err != nil || at != (Session{origin, 42, 7, 513}) {

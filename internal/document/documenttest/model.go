@@ -1,6 +1,6 @@
 // Package documenttest is the slow model that tests hold documents to. It keeps every
 // write for ever, with all that its client had seen, and works each answer out from the
-// rules in docs/documents.md. It knows nothing of cuts, running sums, offsets or folds.
+// rules in docs/documents.md. It knows nothing of cuts, bans, running sums or offsets.
 package documenttest
 
 import (
@@ -20,9 +20,15 @@ type Sight map[causal.Dot]bool
 
 // With returns the sight of the context that a write returns.
 func (s Sight) With(written causal.Dot) Sight {
-	with := Sight{written: true}
-	maps.Copy(with, s)
-	return with
+	return s.Union(Sight{written: true})
+}
+
+// Union returns the writes that are in either.
+func (s Sight) Union(other Sight) Sight {
+	both := Sight{}
+	maps.Copy(both, s)
+	maps.Copy(both, other)
+	return both
 }
 
 // A Write is an accepted patch or delete.
@@ -32,6 +38,9 @@ type Write struct {
 	Saw   Sight
 	// Read is the part of Saw that came from a read. The rest is the client's own writes since.
 	Read Sight
+	// Beside has the other writes that the replicas had which answered the client since its read.
+	// An answer's context may cover what those had removed, and nothing that was still shown.
+	Beside Sight
 }
 
 // A Model is every write of one document.
@@ -178,33 +187,6 @@ func Facts(v document.View) (facts []string) {
 	return facts
 }
 
-// Doubted returns the paths of the counters whose totals are shown as unknown, by a conflict with null.
-func Doubted(facts []string) (paths []string) {
-	for _, fact := range facts {
-		if path, value, _ := strings.Cut(fact, " "); value == "" {
-			paths = append(paths, path)
-		}
-	}
-	return paths
-}
-
-// agreesButForDoubts reports whether what is shown is what is wanted, apart from counters that are [Doubted] and the objects around those.
-func (m Model) agreesButForDoubts(shown, want []string) bool {
-	counters := map[string]bool{}
-	for _, w := range m {
-		for _, l := range w.leaves() {
-			counters[l.path] = counters[l.path] || l.increment != ""
-		}
-	}
-	doubted := slices.DeleteFunc(Doubted(shown), func(path string) bool { return !counters[path] })
-	excused := func(fact string) bool {
-		path, value, _ := strings.Cut(fact, " ")
-		_, number := new(big.Int).SetString(value, 10)
-		return slices.ContainsFunc(doubted, func(d string) bool { return d == path && (number || value == "") || within(d, path) && value == "{}" })
-	}
-	return slices.Equal(slices.DeleteFunc(slices.Clone(shown), excused), slices.DeleteFunc(slices.Clone(want), excused))
-}
-
 // Missing returns the values that facts lack, of those that the given writes made, unless they or any that they saw replaced them.
 // A replica that lacks an edit on which another built may show more for a while, but never less.
 func (m Model) Missing(has func(causal.Dot) bool, facts []string) (missing []string) {
@@ -212,6 +194,7 @@ func (m Model) Missing(has func(causal.Dot) bool, facts []string) (missing []str
 	for _, w := range slices.Backward(m) {
 		if known[w.Dot] {
 			maps.Copy(known, w.Saw)
+			maps.Copy(known, w.Beside)
 		}
 	}
 	for _, l := range m.live(func(d causal.Dot) bool { return known[d] }) {
@@ -228,16 +211,10 @@ func (m Model) Missing(has func(causal.Dot) bool, facts []string) (missing []str
 }
 
 // Lingering returns the strings that facts have, though one of the given writes replaced them and its client had been
-// shown them or had written them, or values that had replaced them in turn. No missing edit excuses that (R29).
-// A recovered patch does not wait for its parents, so if there are any it goes back one generation, and only while a context has room.
-func (m Model) Lingering(has func(causal.Dot) bool, facts []string, recovered bool) (lingering []string) {
+// shown them or had written them, or values that had replaced them in turn. No missing edit excuses that.
+func (m Model) Lingering(has func(causal.Dot) bool, facts []string) (lingering []string) {
 	older, replaced := map[leaf][]leaf{}, map[leaf]bool{}
-	for i, w := range m {
-		if recovered && i > causal.AncestorsMax {
-			break
-		} else if recovered {
-			clear(older)
-		}
+	for _, w := range m {
 		known := m.live(func(d causal.Dot) bool { return w.Read[d] })
 		for _, own := range m {
 			if w.Saw[own.Dot] && !w.Read[own.Dot] {

@@ -40,28 +40,25 @@ func parseOffer(payload []byte) (replica.Offer, error) {
 	return o, r.Done()
 }
 
-// appendAcceptance answers an offer: with the keys that are listed, and whether every key is wanted after all.
-func appendAcceptance(b []byte, listed []string, full bool) []byte {
-	return codec.AppendBool(codec.AppendList(b, listed, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) }), full)
-}
+// appendAcceptance answers an offer, and says whether every key is wanted.
+func appendAcceptance(b []byte, full bool) []byte { return codec.AppendBool(b, full) }
 
-func parseAcceptance(payload []byte) (listed []string, full bool, err error) {
+func parseAcceptance(payload []byte) (full bool, err error) {
 	r := codec.NewReader(payload)
-	listed, full = codec.ReadList(r, 2, func(r *codec.Reader) string { return string(r.Bytes()) }), r.Bool()
-	return listed, full, r.Done()
+	full = r.Bool()
+	return full, r.Done()
 }
 
 // appendPart leaves out the values, which go ahead in a frame of their own.
 func appendPart(b []byte, p replica.Part) []byte {
 	b = codec.AppendBool(codec.AppendBytes(b, p.Through), p.Last)
-	b = codec.AppendList(codec.AppendUint(codec.AppendUint(b, p.Read), p.Sent), p.Pending, causal.Pending.Append)
+	b = codec.AppendUint(codec.AppendUint(b, p.Read), p.Sent)
 	return codec.AppendBytes(codec.AppendBytes(b, p.Deltas.Shapes), p.Deltas.Numbers)
 }
 
 func parsePart(payload []byte) (replica.Part, error) {
 	r := codec.NewReader(payload)
 	p := replica.Part{Through: string(r.Bytes()), Last: r.Bool(), Read: int(uint32(r.Uint())), Sent: int(uint32(r.Uint()))}
-	p.Pending = causal.ReadPendings(r)
 	p.Deltas = causal.Columns{Shapes: r.Bytes(), Numbers: r.Bytes()}
 	return p, r.Done()
 }

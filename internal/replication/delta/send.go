@@ -50,7 +50,7 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	if resumed == "" {
 		ask.Full = ask.Full || describe(conn.Peer).Expired
 	}
-	if ask.Listed, ask.Full, err = s.makeOffer(conn, snapshot, ask); err != nil {
+	if ask.Full, err = s.makeOffer(conn, snapshot, ask); err != nil {
 		return err
 	}
 	lasts, keep = s.leaseTime(), true
@@ -107,18 +107,18 @@ func (s *Sender) openLeased(ctx context.Context, l *lease, fresh bool) (*replica
 	return s.Replica.Transfers().OpenSnapshot(l.snapshot)
 }
 
-// makeOffer returns the asker's acceptance.
-func (s *Sender) makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (listed []string, full bool, err error) {
+// makeOffer reports whether the asker, in accepting, wants every key.
+func (s *Sender) makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (full bool, err error) {
 	offer := snapshot.Offer(ask)
 	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer)); err != nil {
-		return nil, false, err
+		return false, err
 	}
 	payload, err := wire.Expect(conn, wire.KindProceed, wire.FrameBytesMax)
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
-	listed, full, err = parseAcceptance(payload)
-	return listed, full || offer.Full, err
+	full, err = parseAcceptance(payload)
+	return full || offer.Full, err
 }
 
 func (s *Sender) sendParts(ctx context.Context, conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask, after string) error {

@@ -311,7 +311,7 @@ func (r *Receiver) receiveParts(ctx context.Context, incoming *replica.IncomingD
 	if incoming.Offer.Full {
 		kind = "full_resync"
 	}
-	if err := in.Send(wire.KindProceed, appendAcceptance(nil, incoming.Ask.Listed, incoming.Offer.Full)); err != nil {
+	if err := in.Send(wire.KindProceed, appendAcceptance(nil, incoming.Offer.Full)); err != nil {
 		return connError{err}
 	}
 	for counted := uint64(0); !incoming.Complete; {

@@ -37,7 +37,7 @@ func (d *Decoder) Batches(frame []byte) ([][]byte, error) {
 		if d.readBatch(r); r.Failed() {
 			return nil, codec.ErrMalformed
 		}
-		if d.plain = d.batch.Append(d.plain); len(d.plain) > BytesMax {
+		if len(d.plain) > BytesMax {
 			return nil, codec.ErrMalformed
 		}
 		d.ends = append(d.ends, len(d.plain))
@@ -55,6 +55,7 @@ func (d *Decoder) Batches(frame []byte) ([][]byte, error) {
 	return batches, nil
 }
 
+// readBatch appends the next batch to d.plain.
 func (d *Decoder) readBatch(r *codec.Reader) {
 	flags := r.Uint()
 	number := d.readOrigin(r, r.Uint())
@@ -65,13 +66,10 @@ func (d *Decoder) readBatch(r *codec.Reader) {
 	if flags&batchJumps != 0 {
 		s.next = r.Uint()
 	}
-	b.Follows = s.link()
+	b.Follows = s.hash
 	s.time += r.Int()
 	if flags&batchLink != 0 {
-		b.Follows = causal.Link(r.Uint())
-	}
-	if flags&batchCopies != 0 {
-		b.Of = d.readDot(r, r.Uint())
+		b.Follows = causal.ReadHash(r)
 	}
 	if flags&batchNeeds != 0 {
 		s.needs = d.readDot(r, r.Uint())
@@ -88,8 +86,9 @@ func (d *Decoder) readBatch(r *codec.Reader) {
 	for i := 0; i < edits && !r.Failed(); i++ {
 		d.readEdit(r, b.AddEdit())
 	}
-	b.Seal()
-	s.next, s.hash = s.next+uint64(edits), b.Hash
+	start := len(d.plain)
+	d.plain = b.Append(d.plain)
+	s.next, s.hash = s.next+uint64(edits), causal.HashOf(d.plain[start:])
 	d.sources[number-1] = s
 }
 
@@ -124,18 +123,15 @@ func (d *Decoder) readAuthor(r *codec.Reader) int {
 
 func (d *Decoder) readEdit(r *codec.Reader, e *causal.Edit) {
 	flags := r.Uint()
-	e.Tombstone, e.Contested, e.Key = flags&editTombstone != 0, flags&editContested != 0, d.readKey(r)
+	e.Key = d.readKey(r)
 	for n := flags >> editFlagBits; n > 0 && !r.Failed(); n-- {
 		flags := r.Uint()
-		p := causal.Replaced{Unseen: flags&replacedUnseen != 0, Tombstone: flags&replacedTombstone != 0, Inherited: flags&replacedInherited != 0}
-		m := causal.ReadCounter(r, d.origins[d.readOrigin(r, flags>>replacedFlagBits)-1])
-		if p.Dot, p.Mark = m.Dot, m.Mark; flags&replacedCut != 0 {
-			p.Cut = causal.Cut(r.Bytes())
-		}
-		e.Replaces = append(e.Replaces, p)
+		a := causal.Awaited{Dot: d.readDot(r, flags>>causal.EffectBits), Effect: causal.Effect(flags & (1<<causal.EffectBits - 1))}
+		a.ReadDetail(r, d.batch.Time)
+		e.Awaits = append(e.Awaits, a)
 	}
-	if flags&editSums != 0 {
-		e.Sums = r.Bytes()
+	if flags&editExtras != 0 {
+		e.ReadExtras(r)
 	}
 	if flags&editValue != 0 {
 		e.Value = r.Bytes()

@@ -64,7 +64,7 @@ func (e *Encoder) append(frame, encoded []byte, lend bool) []byte {
 	}
 	frame = e.appendHeader(frame, b)
 	for i := range b.Edits {
-		frame = e.appendEdit(frame, &b.Edits[i], lend)
+		frame = e.appendEdit(frame, &b.Edits[i], b.Time, lend)
 	}
 	b.Reset()
 	return frame
@@ -80,13 +80,9 @@ func (e *Encoder) appendHeader(frame []byte, b *causal.Batch) []byte {
 		frame = codec.AppendUint(frame, b.First.Counter)
 	}
 	frame = codec.AppendInt(frame, b.Time-last.time)
-	if b.Follows != last.link() {
+	if b.Follows != last.hash {
 		frame[at] |= batchLink
-		frame = codec.AppendUint(frame, uint64(b.Follows))
-	}
-	if b.IsCopy() {
-		frame[at] |= batchCopies
-		frame = e.appendDot(frame, b.Of, 0, 0)
+		frame = b.Follows.Append(frame)
 	}
 	if b.Needs != last.needs {
 		frame[at] |= batchNeeds
@@ -147,7 +143,7 @@ func (e *Encoder) appendAuthor(frame, author []byte) (_ []byte, number int) {
 	return codec.AppendBytes(frame, author), len(e.authors)
 }
 
-func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit, lend bool) []byte {
+func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit, time int64, lend bool) []byte {
 	value, sameHead := edit.Value, false
 	if len(value) >= headBytes {
 		if head := [headBytes]byte(value); head == e.head {
@@ -156,17 +152,13 @@ func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit, lend bool) []byte 
 			e.head = head
 		}
 	}
-	flags := flag(edit.Tombstone, editTombstone) | flag(len(value) > 0, editValue) | flag(sameHead, editSameHead) | flag(edit.Contested, editContested) | flag(len(edit.Sums) > 0, editSums)
-	frame = e.appendKey(codec.AppendUint(frame, uint64(len(edit.Replaces))<<editFlagBits|flags), edit.Key)
-	for _, p := range edit.Replaces {
-		flags := flag(p.Unseen, replacedUnseen) | flag(p.Tombstone, replacedTombstone) | flag(p.Inherited, replacedInherited) | flag(p.Cut != "", replacedCut)
-		frame, _ = e.appendOrigin(frame, p.Dot.Origin, flags, replacedFlagBits)
-		if frame = (causal.Marked{Dot: p.Dot, Mark: p.Mark}).AppendCounter(frame); p.Cut != "" {
-			frame = codec.AppendBytes(frame, p.Cut)
-		}
+	flags := flag(len(value) > 0, editValue) | flag(sameHead, editSameHead) | flag(edit.HasExtras(), editExtras)
+	frame = e.appendKey(codec.AppendUint(frame, uint64(len(edit.Awaits))<<editFlagBits|flags), edit.Key)
+	for _, a := range edit.Awaits {
+		frame = a.AppendDetail(e.appendDot(frame, a.Dot, uint64(a.Effect), causal.EffectBits), time)
 	}
-	if len(edit.Sums) > 0 {
-		frame = codec.AppendBytes(frame, edit.Sums)
+	if flags&editExtras != 0 {
+		frame = edit.AppendExtras(frame)
 	}
 	if lend && len(value) >= loanBytesMin {
 		frame = codec.AppendUint(frame, len(value))

@@ -5,9 +5,9 @@
 // A frame is batches, end to end. An Encoder and its Decoder must see the same
 // frames in the same order, and neither is of use after an error.
 //
-//	batch     flags, origin, [counter], time step, [link], [of], [needs], [author], [number of edits], edits
-//	edit      flags and number replaced, key, replaced dots, [sums], [value]
-//	replaced  origin and flags, counter, mark, [cut]
+//	batch     flags, origin, [counter], time step, [link], [needs], [author], [number of edits], edits
+//	edit      flags and number awaited, key, awaited versions, [extras], [value]
+//	awaited   origin and effect, counter, [cut or stamp]
 //
 // An origin or an author is spelt out once, and is a number from then on.
 package frame
@@ -17,7 +17,6 @@ import "depotledger.example/depot/internal/causal"
 // A batch's flags say in what it differs from the last one of its origin, or from a single edit.
 const (
 	batchJumps = 1 << iota // its counter is not the next
-	batchCopies
 	batchNeeds
 	batchAuthor
 	batchSeveral
@@ -25,20 +24,10 @@ const (
 )
 
 const (
-	editTombstone = 1 << iota
-	editValue
+	editValue = 1 << iota
 	editSameHead
-	editContested
-	editSums
+	editExtras
 	editFlagBits = iota
-)
-
-const (
-	replacedUnseen = 1 << iota
-	replacedTombstone
-	replacedInherited
-	replacedCut
-	replacedFlagBits = iota
 )
 
 const (
@@ -58,9 +47,6 @@ type source struct {
 	needs  causal.Dot
 	author int // from 1, or 0 for none
 }
-
-// link returns what the next batch is expected to follow.
-func (s source) link() causal.Link { return (&causal.Batch{Time: s.time, Hash: s.hash}).Link() }
 
 // A past is what both ends remember.
 type past struct {

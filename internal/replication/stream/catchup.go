@@ -131,7 +131,7 @@ func (c *CatchUp) seek() bool {
 // deliverable reports whether the subscriber wants an entry, and will not have to park it.
 func (c *CatchUp) deliverable(e *wal.Entry) bool {
 	origin := e.First.Origin
-	if !c.endless && c.until[origin] == 0 || c.had().Delivered(e.First) {
+	if !c.endless && c.until[origin] == 0 || c.had().Covers(e.First) {
 		return false
 	}
 	// An origin that comes to a hole, or depends on one, can go no further.

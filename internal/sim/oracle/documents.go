@@ -5,25 +5,26 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/document/documenttest"
 	"depotledger.example/depot/internal/replica"
 )
 
-// A sighting is a document's key and one of its contexts, encoded.
+// A sighting is a key and one of its contexts, encoded.
 type sighting struct{ key, context string }
 
-// A sight is all that a context has seen, and the part of that which came from a read.
-type sight struct{ saw, read documenttest.Sight }
+// A sight is all that a context has seen, and for a document the part of that which came from a read. beside has the plain
+// values that it may cover too, since they had been removed; for a document it is as in [documenttest.Write].
+type sight struct{ saw, read, beside documenttest.Sight }
 
 func sightingOf(key string, ctx causal.Context) sighting {
+	ctx.Mark = causal.Head{}
 	return sighting{key, string(ctx.Append(nil))}
 }
 
 // Knows reports whether the oracle can judge a write that is made with a context. It cannot tell what that
 // of a document has seen if edits arrived during the read, or if it came from a write that increments.
 func (o *Oracle) Knows(key string, ctx causal.Context) bool {
-	return !document.IsKey(key) || o.sights[sightingOf(key, ctx)].saw != nil
+	return o.sights[sightingOf(key, ctx)].saw != nil
 }
 
 func (o *Oracle) noteSight(key string, ctx causal.Context, seen sight) {
@@ -33,17 +34,22 @@ func (o *Oracle) noteSight(key string, ctx causal.Context, seen sight) {
 }
 
 func (e *edit) write() documenttest.Write {
-	return documenttest.Write{Dot: e.dot, Patch: string(e.Value), Saw: e.saw, Read: e.read}
+	return documenttest.Write{Dot: e.dot, Patch: string(e.Value), Saw: e.saw, Read: e.read, Beside: e.beside}
+}
+
+func (o *Oracle) model(key string) (model documenttest.Model) {
+	for _, e := range o.byKey[key] {
+		model = append(model, e.write())
+	}
+	return model
 }
 
 // checkDocument holds a document to the slow model. The check is exact if the replica has every
 // edit on which those that it has were built. Until then it may show more, but never less,
 // and nothing that was replaced by a client who knew of it.
 func (o *Oracle) checkDocument(key string, item replica.Item, m Moment) error {
-	var model documenttest.Model
-	exact := true
+	model, exact := o.model(key), true
 	for _, e := range o.byKey[key] {
-		model = append(model, e.write())
 		exact = exact && (!m.After.Covers(e.dot) || o.lacksNoCause(e, m.After))
 	}
 	had := model.Sight(m.Before.Covers)
@@ -51,14 +57,14 @@ func (o *Oracle) checkDocument(key string, item replica.Item, m Moment) error {
 		return nil
 	}
 	if item.Key != "" {
-		o.noteSight(key, item.Context, sight{had, had})
+		o.noteSight(key, item.Context, sight{saw: had, read: had})
 	}
 	got := documenttest.Facts(item.Document)
 	if missing := model.Missing(m.After.Covers, got); missing != nil {
 		return fmt.Errorf("it has lost %.40q, which it delivered and nothing replaced", missing)
 	}
 	if !exact {
-		if lingering := model.Lingering(m.After.Covers, got, false); lingering != nil {
+		if lingering := model.Lingering(m.After.Covers, got); lingering != nil {
 			return fmt.Errorf("it shows %.40q, though it has delivered a write that replaced that", lingering)
 		}
 	} else if want := model.Facts(m.After.Covers); !slices.Equal(got, want) {
@@ -73,6 +79,6 @@ func (o *Oracle) checkDocument(key string, item replica.Item, m Moment) error {
 func (o *Oracle) lacksNoCause(e *edit, clock causal.Clock) bool {
 	under := e.batch.MadeUnder
 	return under != nil && !slices.ContainsFunc(o.byKey[e.Key], func(cause *edit) bool {
-		return (e.saw[cause.dot] || under.Covers(cause.dot)) && !clock.Covers(cause.dot)
+		return (e.saw[cause.dot] || e.beside[cause.dot] || under.Covers(cause.dot)) && !clock.Covers(cause.dot)
 	})
 }

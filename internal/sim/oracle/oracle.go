@@ -15,6 +15,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/document/documenttest"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -24,7 +25,7 @@ type Oracle struct {
 	byKey map[string][]*edit
 	// good holds, for each key whose loss has been accepted, how far each good copy went.
 	good map[string][]causal.Clock
-	// sights holds what each context of a document has seen.
+	// sights holds what each context has seen.
 	sights map[sighting]sight
 	// ExactDocuments counts the reads of patched documents that were held to one answer.
 	ExactDocuments int
@@ -34,9 +35,7 @@ type edit struct {
 	replica.Op
 	dot   causal.Dot
 	batch *Batch
-	// replaces is all that its context names: versions, and their ancestors.
-	replaces []causal.Dot
-	sight    // if it is of a document
+	sight // of its context
 }
 
 // A Batch is the edits of one request.
@@ -62,11 +61,8 @@ func (o *Oracle) Expect(first causal.Dot, ops []replica.Op) (*Batch, error) {
 			return nil, fmt.Errorf("dot %s is given to a second edit", b.Last)
 		}
 		e := &edit{Op: op, dot: b.Last, batch: b}
-		if len(op.Context) > 0 {
+		if !op.Context.Empty() {
 			e.sight = o.sights[sightingOf(op.Key, op.Context)]
-		}
-		for _, seen := range op.Context {
-			e.replaces = append(append(e.replaces, seen.Dot), dotsOf(seen.Ancestors)...)
 		}
 		o.edits[e.dot], o.byKey[op.Key], b.edits = e, append(o.byKey[op.Key], e), append(b.edits, e)
 	}
@@ -165,28 +161,21 @@ func (o *Oracle) CheckGet(item replica.Item, m Moment) error {
 	return nil
 }
 
-// replacer returns an edit that clock covers and that replaced e, or nil.
+// replacer returns an edit that clock covers and that must have replaced e, or nil.
 func (o *Oracle) replacer(e *edit, clock causal.Clock) *edit {
 	for _, later := range o.byKey[e.Key] {
-		if slices.Contains(later.replaces, e.dot) && clock.Covers(later.dot) {
+		if later.saw[e.dot] && clock.Covers(later.dot) {
 			return later
 		}
 	}
 	return nil
 }
 
-// descendant returns an edit that clock covers and that replaced e, by way of any number that it may not cover, or nil (R29).
-// A context cannot say what lies behind a version of format 1.
-func (o *Oracle) descendant(e *edit, clock causal.Clock) *edit {
-	line := map[causal.Dot]bool{e.dot: true}
-	for _, later := range o.byKey[e.Key] { // each was asked for after those that it saw
-		if slices.ContainsFunc(later.Context, func(s causal.Seen) bool { return line[s.Dot] && s.Mark.IsHash() }) {
-			if line[later.dot] = true; clock.Covers(later.dot) {
-				return later
-			}
-		}
-	}
-	return nil
+// mayBeReplaced reports whether an edit that clock covers had the right to replace e.
+func (o *Oracle) mayBeReplaced(e *edit, clock causal.Clock) bool {
+	return slices.ContainsFunc(o.byKey[e.Key], func(later *edit) bool {
+		return clock.Covers(later.dot) && (later.saw[e.dot] || later.beside[e.dot])
+	})
 }
 
 func (o *Oracle) checkSiblings(key string, siblings []causal.Version, m Moment) error {
@@ -212,153 +201,83 @@ func (o *Oracle) checkVersions(key string, siblings []causal.Version, m Moment, 
 			return fmt.Errorf("it shows %s twice, or out of order", v.Dot)
 		case !m.After.Covers(v.Dot):
 			return fmt.Errorf("it shows %s, which its clock does not cover", v.Dot)
-		case !lost && o.descendant(e, m.Before) != nil:
-			return fmt.Errorf("it shows %s, though it has delivered %s, which descends from that", v.Dot, o.descendant(e, m.Before).dot)
 		case o.replacer(e, m.Before) != nil && (!lost || m.Before.Covers(v.Dot)):
-			return fmt.Errorf("it shows %s, though it has delivered %s, which replaced that", v.Dot, o.replacer(e, m.Before).dot)
+			return fmt.Errorf("it shows %s, though it has delivered %s, which descends from that", v.Dot, o.replacer(e, m.Before).dot)
 		}
 	}
 	for _, e := range o.byKey[key] {
 		shown := slices.ContainsFunc(siblings, func(v causal.Version) bool { return v.Dot == e.dot })
-		if !shown && !e.Delete && m.Before.Covers(e.dot) && o.replacer(e, m.After) == nil {
+		if !shown && !e.Delete && m.Before.Covers(e.dot) && !o.mayBeReplaced(e, m.After) {
 			return fmt.Errorf("it has lost %s, which it delivered and nothing replaced", e.dot)
 		}
 	}
 	return nil
 }
 
-// checkContext holds a context to naming the siblings, and every tombstone that
-// the watermark does not yet allow to be trimmed (R10).
+// checkContext holds a context to covering the siblings, and every edit that is not yet stable: a tombstone may not be
+// trimmed before that, nor a replaced version forgotten. It then notes what a write with that context must and may replace.
 func (o *Oracle) checkContext(item replica.Item, m Moment) error {
-	values, named := 0, 0
-	for _, seen := range item.Context {
-		named += len(seen.Ancestors)
+	seen := sight{saw: documenttest.Sight{}, beside: o.removed(item.Key, m.After)}
+	for _, v := range item.Siblings {
+		if !item.Context.Seen.Has(v.Dot) || item.Context.Except.Has(v.Dot) {
+			return fmt.Errorf("its context leaves out %s", v.Dot)
+		}
+		seen.saw = seen.saw.Union(o.edits[v.Dot].saw).With(v.Dot)
 	}
 	if _, lost := o.good[item.Key]; lost {
 		m.Before = nil // so no tombstone is owed
 	}
-	for _, seen := range item.Context {
-		e := o.edits[seen.Dot]
-		if e == nil || e.Key != item.Key || e.Delete != seen.Tombstone {
-			return fmt.Errorf("its context names %s, which is no such version", seen.Dot)
-		}
-		if !e.Delete {
-			if values++; values > len(item.Siblings) || item.Siblings[values-1].Dot != e.dot {
-				return fmt.Errorf("its context names %s, which it does not show", e.dot)
-			}
-		}
-		if err := o.checkAncestors(e, seen, named >= causal.ContextAncestorsMax); err != nil {
-			return err
-		}
-	}
-	if values < len(item.Siblings) {
-		return fmt.Errorf("its context leaves out %s", item.Siblings[values].Dot)
-	}
 	for _, e := range o.byKey[item.Key] {
-		kept := slices.ContainsFunc(item.Context, func(s causal.Seen) bool { return s.Dot == e.dot })
-		if e.Delete && !kept && m.Before.Covers(e.dot) && !m.Watermark.Covers(e.dot) && !o.mayBeReplaced(e, m.After) {
-			return fmt.Errorf("tombstone %s is gone, though the watermark does not cover it", e.dot)
-		}
-	}
-	return nil
-}
-
-func (o *Oracle) mayBeReplaced(tombstone *edit, clock causal.Clock) bool {
-	return o.replacer(tombstone, clock) != nil || slices.ContainsFunc(o.byKey[tombstone.Key], func(e *edit) bool {
-		under := e.batch.MadeUnder
-		return e != tombstone && clock.Covers(e.dot) && (under == nil || under.Covers(tombstone.dot))
-	})
-}
-
-// checkAncestors holds a version's ancestors to being true, since a later write
-// will remove them. They must have all the parents of each that does not say otherwise (R29).
-func (o *Oracle) checkAncestors(e *edit, seen causal.Seen, crowded bool) error {
-	var line map[causal.Dot]bool
-	ancestors := dotsOf(seen.Ancestors)
-	for _, a := range ancestors {
-		old := o.edits[a]
-		if old != nil && (old.Delete || slices.Contains(e.replaces, a)) {
+		if !m.Before.Covers(e.dot) || m.Watermark.Covers(e.dot) {
 			continue
-		} else if line == nil {
-			line = o.lineOf(e)
+		} else if !item.Context.Seen.Has(e.dot) && item.Context.Horizon.Floor == 0 {
+			return fmt.Errorf("its context has forgotten %s, though the watermark does not cover that", e.dot)
 		}
-		if !line[a] {
-			return fmt.Errorf("%s claims to have replaced %s, which its writer never saw", e.dot, a)
-		}
-	}
-	traced := []*edit{e}
-	if full := crowded || len(ancestors) >= causal.AncestorsMax; seen.Truncated || full && !seen.Mark.IsHash() { // format 1 cannot say
-		traced = nil
-	}
-	for _, a := range seen.Ancestors {
-		if old := o.edits[a.Dot]; old != nil && a.Mark.IsHash() && a.Reach != causal.Untraced {
-			traced = append(traced, old)
-		}
-	}
-	for _, child := range traced {
-		for _, parent := range child.Context {
-			if !slices.Contains(ancestors, parent.Dot) {
-				return fmt.Errorf("the line of %s has forgotten that %s replaced %s, and does not say so", e.dot, child.dot, parent.Dot)
+		// What a stable edit has removed is gone at every sound member, so a context need not cover it.
+		seen.saw[e.dot] = true
+		for dot := range e.saw {
+			if !o.mayBeReplaced(o.edits[dot], m.Watermark) {
+				seen.saw[dot] = true
 			}
 		}
 	}
+	o.noteSight(item.Key, item.Context, seen)
 	return nil
 }
 
-// lineOf returns what an edit replaced, and what those did, however far back. Each also replaced any tombstone that its replica held.
-func (o *Oracle) lineOf(e *edit) map[causal.Dot]bool {
-	line, due := map[causal.Dot]bool{}, []*edit{e}
-	reach := func(old *edit) {
-		if old != nil && !line[old.dot] {
-			line[old.dot], due = true, append(due, old)
-		}
-	}
-	for ; len(due) > 0; due = due[1:] {
-		heir := due[0]
-		for _, dot := range heir.replaces {
-			reach(o.edits[dot])
-		}
-		for _, old := range o.byKey[e.Key] {
-			if under := heir.batch.MadeUnder; old.Delete && old != heir && (under == nil || under.Covers(old.dot)) {
-				reach(old)
+// removed returns the deletes of key that clock covers, and all that its edits may have replaced. A context may cover
+// those without having shown them. A nil clock covers every edit.
+func (o *Oracle) removed(key string, clock causal.Clock) documenttest.Sight {
+	removed := documenttest.Sight{}
+	for _, e := range o.byKey[key] {
+		if clock == nil || clock.Covers(e.dot) {
+			maps.Copy(removed, e.saw)
+			if maps.Copy(removed, e.beside); e.Delete {
+				removed[e.dot] = true
 			}
 		}
 	}
-	return line
+	return removed
 }
 
-// CheckResults judges the answer to the request that made b. Each context must
-// have seen its own write, and nothing concurrent.
+// CheckResults judges the answer to the request that made b, and notes what its contexts have seen:
+// their own writes and all that the request's had, and no concurrent value.
 func (o *Oracle) CheckResults(b *Batch, results []replica.Result) error {
 	if len(results) != len(b.edits) {
 		return fmt.Errorf("%d ops got %d results", len(b.edits), len(results))
 	}
 	for i, e := range b.edits {
-		r := results[i]
-		if document.IsKey(e.Key) && r.Dot == e.dot {
-			if !e.write().Increments() {
-				o.noteSight(e.Key, r.Context, sight{e.saw.With(e.dot), e.read})
-			}
-			continue
-		}
-		if r.Dot != e.dot || len(r.Context) != 1 || r.Context[0].Dot != e.dot {
+		r, increments := results[i], document.IsKey(e.Key) && e.write().Increments()
+		if r.Dot != e.dot || !increments && !r.Context.Seen.Has(e.dot) {
 			return fmt.Errorf("the write of %s was answered with %v", e.dot, r)
 		}
-		for _, a := range dotsOf(r.Context[0].Ancestors) { // only a store adds to a line, so an answer has no more than its request had
-			if !slices.Contains(e.replaces, a) {
-				return fmt.Errorf("the answer to %s claims that it replaced %s, which its context did not name", e.dot, a)
-			}
+		seen := sight{e.saw.With(e.dot), e.read, e.beside.Union(o.removed(e.Key, b.MadeUnder))}
+		if document.IsKey(e.Key) {
+			seen.beside = e.beside.Union(o.model(e.Key).Sight(func(d causal.Dot) bool { return b.MadeUnder == nil || b.MadeUnder.Covers(d) }))
 		}
-		if err := o.checkAncestors(e, r.Context[0], false); err != nil {
-			return err
+		if !increments {
+			o.noteSight(e.Key, r.Context, seen)
 		}
 	}
 	return nil
-}
-
-func dotsOf(versions []causal.Ancestor) (dots []causal.Dot) {
-	for _, v := range versions {
-		dots = append(dots, v.Dot)
-	}
-	return dots
 }

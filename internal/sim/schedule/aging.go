@@ -81,7 +81,7 @@ func (p *play) noteAging(v visit) {
 func (p *play) noteOldContexts(v visit, w *write) {
 	clock := v.node.Replica().Clock()
 	for _, op := range w.Ops {
-		if slices.ContainsFunc(op.Context, func(s causal.Seen) bool { return v.before.Covers(s.Dot) && clock[s.Dot.Origin] == 0 }) {
+		if slices.ContainsFunc(op.Context.Seen, func(r causal.Range) bool { return v.before.Covers(r.Last()) && clock[r.Origin] == 0 }) {
 			p.reached[SweptContext]++
 		}
 	}

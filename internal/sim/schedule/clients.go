@@ -115,8 +115,8 @@ func (p *play) get(v visit, key string) {
 		p.reached[LongRead]++
 	}
 	p.noteAging(v)
-	if v.node.Replica().PendingRemovals() > 0 {
-		p.reached[PendingRemoval]++
+	if len(item.Context.Bans) > 0 {
+		p.reached[Ban]++
 	}
 }
 
@@ -169,8 +169,8 @@ func (p *play) answered(v visit, err error) bool {
 		p.reached[DiskFull]++
 	case is(replica.ErrDiskFailed) && v.mayHaveFailed(err, v.began), is(node.ErrRemoved) && v.dismissed:
 	case is(replica.ErrOverloaded, replica.ErrTooManySiblings, replica.ErrOutcomeUnknown):
-	case is(causal.ErrTooFarAhead): // which [play.write] has judged
-		p.reached[TooFarAhead]++
+	case is(causal.ErrLacksStable): // which [play.write] has judged
+		p.reached[LackedStable]++
 	case is(document.ErrContextRequired, document.ErrNotACounter) && p.schedule.Load.Documents:
 	default:
 		p.fail("%s answered: %v", v, err)

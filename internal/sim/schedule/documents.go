@@ -34,7 +34,7 @@ func (p *play) keyName(i int) string {
 
 // asPatch turns the put of a value into a patch, whose strings are as hard to compress.
 func (p *play) asPatch(op *replica.Op) {
-	if op.Blind = op.Context == nil; !op.Delete {
+	if op.Blind = op.Context.Seen == nil; !op.Delete {
 		noise := op.Value[:min(len(op.Value), 8+p.schedule.Load.Noise/2)]
 		op.Value = []byte(documenttest.Patch(p.rand.IntN, fmt.Sprintf("%x", noise), true))
 		if p.schedule.Load.Counters {
@@ -50,7 +50,11 @@ func (p *play) offer(key string, ctx causal.Context) {
 	}
 }
 
+// hasTombstone reports whether a settled item's context still covers a version that it does not show.
 func hasTombstone(item replica.Item) bool {
-	return slices.ContainsFunc(item.Context, func(s causal.Seen) bool { return s.Tombstone }) ||
-		!document.IsKey(item.Key) && len(item.Context) != len(item.Siblings)
+	shown := []causal.Dot{}
+	for _, v := range item.Siblings {
+		shown = append(shown, v.Dot)
+	}
+	return !document.IsKey(item.Key) && slices.ContainsFunc(item.Context.Seen, func(r causal.Range) bool { return !slices.Contains(shown, r.Last()) })
 }

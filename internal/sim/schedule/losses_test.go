@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -130,9 +129,9 @@ func (l *losses) request(m *sim.Member) {
 	w.request, w.wipes = replica.Request{Ops: []replica.Op{op}, IdempotencyKey: fmt.Sprint(len(l.writes))}, l.wipes
 	first := w.request
 	first.FirstAttempt = true
-	ahead := causaltest.MayRefuse(v.context, m.Clock().Covers)
+	ahead := slices.ContainsFunc(v.context.Needs, func(need causal.Dot) bool { return !m.Clock().Covers(need) })
 	results, _, err := m.Node().Write(ctx, replica.Session{}, first)
-	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] || ahead && errors.Is(err, causal.ErrTooFarAhead) {
+	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] || ahead && errors.Is(err, causal.ErrLacksStable) {
 		return
 	}
 	l.Must(err)

@@ -229,7 +229,7 @@ func (r *reverts) readCounter(d *depot) {
 	}
 	ctx, cancel := r.patience()
 	defer cancel()
-	if item, _, err := d.Node().Get(ctx, replica.Session{}, counterKey); err == nil && len(item.Context) > 0 {
+	if item, _, err := d.Node().Get(ctx, replica.Session{}, counterKey); err == nil && !item.Context.Empty() {
 		r.counted = &item
 	}
 }
@@ -268,7 +268,7 @@ func (r *reverts) request(d *depot) {
 			seen = oneOf(dice, oneOf(dice, past...), oneOf(dice, past[max(0, len(past)-3):]...), sighting{})
 		}
 		r.mu.Unlock()
-		op := replica.Op{Key: key, Context: seen.context, Delete: len(seen.context) > 0 && dice.IntN(5) == 0}
+		op := replica.Op{Key: key, Context: seen.context, Delete: !seen.context.Empty() && dice.IntN(5) == 0}
 		if !op.Delete {
 			op.Value = sim.AppendProse(fmt.Appendf(nil, "%016x", dice.Uint64()), dice, 0, r.schedule.Load.Words)
 		}

@@ -107,7 +107,7 @@ func (l *losses) excuseUnreadable(m *sim.Member) {
 	names, _ := m.Disk.FS().List(sim.DataDir)
 	for _, name := range names {
 		if dir := sim.DataDir + "/" + name; wal.Exists(m.Disk.FS(), dir) { // the log, or one that was set aside
-			_, err := wal.RecoverBatches(disk.NewVolume(l.T.Context(), m.Disk.Faulty(), sim.DataDir), dir, m.ID, func(b causal.Batch) error { logged[b.Original(0)] = true; return nil })
+			_, err := wal.RecoverBatches(disk.NewVolume(l.T.Context(), m.Disk.Faulty(), sim.DataDir), dir, m.ID, func(b causal.Batch) error { logged[b.Dot(0)] = true; return nil })
 			l.Must(err)
 		}
 	}

@@ -146,7 +146,7 @@ func TestSchedulesOfCounters(t *testing.T) {
 }
 
 func TestSchedulesOfDocuments(t *testing.T) {
-	playMany(t, schedule.Documents, (*schedules+1)/2, schedule.ExactDocument, schedule.PendingRemoval, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
+	playMany(t, schedule.Documents, (*schedules+1)/2, schedule.ExactDocument, schedule.Ban, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
 }
 
 func playMany(t *testing.T, plan func(seed uint64) *schedule.Schedule, count uint64, paths ...schedule.Path) {

@@ -20,7 +20,7 @@ const (
 	IncomingAcrossRestart Path = "incoming deltas that outlived a restart"
 	Spool                 Path = "edits spooled during a transfer"
 	Expiry                Path = "schedules with an expiry"
-	PendingRemoval        Path = "reads beside a pending removal"
+	Ban        Path = "reads beside a ban"
 	LongRead              Path = "reads that left siblings on the disk"
 	SessionLost           Path = "sessions lost with a disk"
 	OutcomeUnknown        Path = "writes of unknown outcome"
@@ -32,7 +32,7 @@ const (
 	ForcedRemoval         Path = "members removed by force"
 
 	// Any schedule may reach this, and those of documents and of wide records often do.
-	TooFarAhead Path = "writes refused for a context from too far ahead"
+	LackedStable Path = "writes refused by a member that lacked stable edits"
 
 	// Only the schedules of SplitRecords reach this.
 	SplitAmbush Path = "transfers struck with a record split across chunks"
@@ -63,7 +63,7 @@ const (
 
 // Paths are taken by Random schedules.
 var Paths = []Path{
-	Replay, StateDelta, FullResync, Resume, IncomingAcrossRestart, Spool, Expiry, PendingRemoval, SessionLost,
+	Replay, StateDelta, FullResync, Resume, IncomingAcrossRestart, Spool, Expiry, Ban, SessionLost,
 	OutcomeUnknown, Retry, DiskFull, DiskFailure, Join, DrainedRemoval, ForcedRemoval,
 }
 
@@ -83,7 +83,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Fork, LifeRecovered, ExactDocument, TooFarAhead, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Fork, LifeRecovered, ExactDocument, LackedStable, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()

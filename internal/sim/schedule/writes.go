@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/document/documenttest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
@@ -87,7 +85,7 @@ func (p *play) anOp(key string) replica.Op {
 	if past := p.contexts[key]; len(past) > 0 && p.rand.IntN(10) > 0 && (load.Wide == 0 || p.rand.IntN(2) == 0) {
 		op.Context = past[len(past)-1-p.rand.IntN(min(len(past), oneOf(p.rand, 1, 1, 3, len(past))))]
 	}
-	if op.Delete = len(op.Context) > 0 && p.rand.IntN(4) == 0; !op.Delete {
+	if op.Delete = !op.Context.Empty() && p.rand.IntN(4) == 0; !op.Delete {
 		op.Value = make([]byte, 8+load.Noise+load.Padding)
 		for i := range 8 + load.Noise {
 			op.Value[i] = byte(p.rand.Uint32())
@@ -113,8 +111,8 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	if v.disks == 0 && v.rots == 0 && !v.mayFail && v.node.Replica().RetriesInDoubt() {
 		p.fail("%s has its retries in doubt, though its disk has lost nothing", v)
 	}
-	if errors.Is(err, causal.ErrTooFarAhead) && !slices.ContainsFunc(w.Ops, func(op replica.Op) bool { return mayRefuse(op, v.before) }) {
-		p.fail("%s has every version at which the lines of a write's contexts end, and every sum that it replaces, and answered: %v", v, err)
+	if errors.Is(err, causal.ErrLacksStable) && !p.lacksStable(v, w) {
+		p.fail("%s has every stable edit that a write's contexts have seen, and answered: %v", v, err)
 	}
 	if !p.answered(v, err) {
 		return
@@ -133,10 +131,18 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	p.shown(v, causal.Clock{w.made.Last.Origin: w.made.Last.Counter}, session)
 }
 
-// mayRefuse reports whether a member with a clock may say that an op's context is too far ahead (R23, R29).
-func mayRefuse(op replica.Op, clock causal.Clock) bool {
-	return causaltest.MayRefuse(op.Context, clock.Covers) ||
-		document.IsKey(op.Key) && documenttest.Write{Patch: string(op.Value)}.ReplacesMissingSum(op.Context, clock.Covers)
+// lacksStable reports whether a member lacked an edit that a write's contexts need, and that some watermark covers.
+func (p *play) lacksStable(v visit, w *write) bool {
+	stable := p.stable.Clone()
+	for _, d := range p.depots {
+		if d.Up() {
+			stable.Join(d.Watermark())
+		}
+	}
+	return slices.ContainsFunc(w.Ops, func(op replica.Op) bool {
+		needs := append(slices.Clip(op.Context.Needs), op.Context.Horizon.Baseline)
+		return slices.ContainsFunc(needs, func(need causal.Dot) bool { return !v.before.Covers(need) && stable.Covers(need) })
+	})
 }
 
 // noteOutcome looks whether an attempt made its edits. A refusal must not have,

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
@@ -80,7 +81,7 @@ func TestABusyLinkHardlyWaitsForAReturningMembersEdits(t *testing.T) {
 		writeUntil := func(done func() bool) time.Duration {
 			began := time.Now()
 			for ; !done() && time.Since(began) < 10*time.Second; made++ {
-				fast.Put("live/"+key(made), "v", nil)
+				fast.Put("live/"+key(made), "v", causal.Context{})
 				c.Sleep(2 * time.Millisecond)
 			}
 			return time.Since(began)
@@ -159,7 +160,7 @@ func TestAGapIsRepairedWhileABacklogIsStillComing(t *testing.T) {
 		// With its author gone, no push will bring this edit.
 		c.Net.Cut(a, neighbour)
 		c.Net.Cut(b, neighbour)
-		a.Put(wagon, "missed", nil)
+		a.Put(wagon, "missed", causal.Context{})
 		c.Rounds(1)
 		a.PowerCut()
 		c.Rounds(8)
@@ -247,7 +248,7 @@ func TestEditsGoRoundABusyLinkThatStallsBeforeRoutesChange(t *testing.T) {
 		made := 0
 		writeFor := func(d time.Duration) {
 			for began := time.Now(); time.Since(began) < d; made++ {
-				writer.Put(key(made), "v", nil)
+				writer.Put(key(made), "v", causal.Context{})
 				c.Sleep(time.Millisecond)
 			}
 		}

@@ -1,10 +1,8 @@
 package stories
 
 import (
-	"fmt"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/sim"
@@ -44,62 +42,14 @@ func TestAResumedMachineHidesTheFieldsBeforeAPatchOfItsLostLife(t *testing.T) {
 	})
 }
 
-func firstStatus(a *sim.Member) { a.Patch(wagon, `{"status":"pad worn"}`, nil) }
-
-// The depot lacks every edit but the first, and the context names them all.
-func TestADepotThatIsCutOffTakesAContextThatSaysAllThatItReplaces(t *testing.T) {
-	for name, p := range map[string]past{
-		"a counter that has been set":       longPasts["a counter that has been set"],
-		"a counter that the tablet has set": longPasts["a counter that the tablet has set"],
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			takenWhileCutOff(t, p)
-		})
-	}
-}
-
-// Longer lines would name all of these pasts, but had good batches refused (Ancestors10).
-func TestADepotThatIsCutOffTakesAContextWithABroadPast(t *testing.T) {
-	const doc = document.Prefix + wagon
-	for name, p := range map[string]past{
-		"many conflicts": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
-			for range 6 {
-				seen := a.Get(wagon).Context
-				for i := range 18 {
-					a.Put(wagon, key(i), seen)
-				}
-				overwrite(a, 1, key)
-			}
-			return readAt(c, a, b, wagon)
-		}},
-		"many fields": {doc, firstStatus, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
-			for i := range 400 {
-				a.Patch(wagon, fmt.Sprintf(`{"status%.*s":%d}`, i%8, "abcdefg", i), a.Doc(wagon).Context)
-			}
-			return readAt(c, a, b, doc)
-		}},
-		"a field whose writer never reads": {doc, firstStatus, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
-			seen := a.Doc(wagon).Context
-			for i := range 100 {
-				seen = a.Patch(wagon, fmt.Sprintf(`{"status":%d}`, i), seen)
-			}
-			return seen
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			bugtest.ExpectFailure(t, "Ancestors5", "the context is refused", func(t *testing.T) { takenWhileCutOff(t, p) })
-		})
-	}
-}
+func firstStatus(a *sim.Member) { a.Patch(wagon, `{"status":"pad worn"}`, causal.Context{}) }
 
 // patchAhead has a tablet carry a context to a depot that is cut off from all others, and patch one of the two fields that it saw.
 // It returns what another tablet then reads there, which is only that patch.
 func patchAhead(c *sim.Cluster, from, cutOff *sim.Member) causal.Context {
 	settle(c)
 	isolate(c, cutOff)
-	from.Patch(wagon, `{"by":"Ann","status":"pad worn"}`, nil)
+	from.Patch(wagon, `{"by":"Ann","status":"pad worn"}`, causal.Context{})
 	cutOff.Patch(wagon, `{"status":"pad ordered"}`, from.Doc(wagon).Context)
 	return cutOff.Doc(wagon).Context
 }
@@ -124,17 +74,6 @@ func TestAContextOfAPatchThatWasMadeAheadReplacesOnlyWhatThatCut(t *testing.T) {
 	}
 }
 
-// The third depot has neither the patch nor what that cut.
-func TestAContextOfAPatchThatWasMadeAheadIsTakenAtAThirdDepot(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Ancestors5", "the context is refused", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			a, b, cutOff := abc(c)
-			check(c, deleteOrBeRefused(c, b, document.Prefix+wagon, patchAhead(c, a, cutOff)), "the context is refused")
-		})
-	})
-}
-
 // The depot has the increments that the first set replaced, and not that set. Another field can be written meanwhile, and more is added.
 func TestASetOverOneThatHasNotComeIsExact(t *testing.T) {
 	t.Parallel()
@@ -144,7 +83,7 @@ func TestASetOverOneThatHasNotComeIsExact(t *testing.T) {
 		settle(c)
 		isolate(c, cutOff)
 		a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
-		cutOff.Patch(wagon, `{"pads":{"$inc":1}}`, nil)
+		cutOff.Patch(wagon, `{"pads":{"$inc":1}}`, causal.Context{})
 		seen := cutOff.Patch(wagon, `{"status":"fit"}`, a.Doc(wagon).Context)
 		cutOff.WantDoc(wagon, `{"pads":22,"status":"fit"}`)
 		cutOff.Patch(wagon, `{"pads":5}`, seen)
@@ -152,57 +91,5 @@ func TestASetOverOneThatHasNotComeIsExact(t *testing.T) {
 		c.Heal()
 		c.Converge()
 		b.WantDoc(wagon, `{"pads":6,"status":"fit"}`)
-	})
-}
-
-// The first life's set replaced a sum whose dot the second has given to another increment.
-func TestASetOverOneOfALostLifeSparesTheIncrementsOfTheOther(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a, b, _ := abc(c)
-		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
-		settle(c)
-		snapshot := a.Snapshot()
-		isolate(c, a)
-		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
-		a.Patch(wagon, `{"km":7}`, a.Doc(wagon).Context)
-		seen := a.Doc(wagon).Context
-		a.Revert(snapshot)
-		a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
-		mend(c)
-		refusesSet(c, b, seen, causal.ErrTooFarAhead)
-	})
-}
-
-// The tablet's set has gone from the record, so its next answer has that only as an ancestor, without its offset.
-func TestAPatchsContextDoesNotLoseTheSetBeforeIt(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a, _, cutOff := abc(c)
-		countPads(a)
-		settle(c)
-		isolate(c, cutOff)
-		seen := a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
-		countPads(a)
-		a.Patch(wagon, `{"pads":200}`, a.Doc(wagon).Context)
-		seen = a.Patch(wagon, `{"status":"fit"}`, seen)
-		made := deleteOrBeRefused(c, cutOff, document.Prefix+wagon, seen)
-		check(c, !made || !cutOff.Get(document.Prefix+wagon).Exists(), "the tablet has deleted the document, and is shown increments that it had replaced")
-	})
-}
-
-// The first patch at b was made ahead, so its line ends there. Format 1 cannot say that of an ancestor, which passes for a first value.
-func TestADeleteLeavesNoValueFromBeforeAnAncestorThatWasMadeAhead(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a, b, third := abc(c)
-		settle(c)
-		isolate(c, b)
-		firstStatus(a)
-		c.Converge(a, third)
-		b.Patch(wagon, `{"status":"pad ordered"}`, a.Doc(wagon).Context)
-		b.Patch(wagon, `{"status":"pad replaced"}`, b.Doc(wagon).Context)
-		made := deleteOrBeRefused(c, third, document.Prefix+wagon, b.Doc(wagon).Context)
-		check(c, !made || !third.Get(document.Prefix+wagon).Exists(), "the tablet has deleted the document, and is shown an older value")
 	})
 }

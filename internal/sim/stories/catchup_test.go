@@ -83,14 +83,14 @@ func TestALogThatCanGiveLittleOfAGapIsNotSearchedToItsEnd(t *testing.T) {
 		const edits, batchEdits = 120_000, 200
 		a, b, other := abc(c)
 		c.Members[3].PowerCut() // so that nothing is trimmed
-		other.Put(wagon, "x", nil)
+		other.Put(wagon, "x", causal.Context{})
 		c.Converge()
 		a.Put(wagon, "y", a.Get(wagon).Context)
 		for i := range edits / batchEdits {
 			writeEmpty(a, fmt.Sprint(i), batchEdits)
 		}
 		c.Converge()
-		b.Put(wagon, "z", nil)
+		b.Put(wagon, "z", causal.Context{})
 
 		source := b.Node().Replica()
 		until := source.Clock()

@@ -3,6 +3,7 @@ package stories
 import (
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -15,7 +16,7 @@ func TestABusyMemberCountsTheConflictOfADepotThatWroteWhileItWasBehind(t *testin
 		busy := func() {
 			for range 10 {
 				written++
-				a.Put(key(written), "v", nil)
+				a.Put(key(written), "v", causal.Context{})
 			}
 			c.Rounds(1)
 		}
@@ -23,10 +24,10 @@ func TestABusyMemberCountsTheConflictOfADepotThatWroteWhileItWasBehind(t *testin
 		c.Partition(b)
 		for round := range 30 {
 			if busy(); round == 10 {
-				a.Put("wagon", "brakes", nil)
+				a.Put("wagon", "brakes", causal.Context{})
 			}
 		}
-		b.Put("wagon", "wheels", nil)
+		b.Put("wagon", "wheels", causal.Context{})
 		for c.Heal(); len(a.Values("wagon")) < 2; {
 			busy()
 		}

@@ -16,7 +16,7 @@ import (
 func awaitCopies(m *sim.Member, written causal.Context, wanted int, limit time.Duration) int {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	return m.Node().AwaitCopies(ctx, written[0].Dot, wanted)
+	return m.Node().AwaitCopies(ctx, written.Mark.Dot, wanted)
 }
 
 func TestAWriteWithASecondCopySurvivesItsDiskAndAPowerCutEverywhere(t *testing.T) {
@@ -25,7 +25,7 @@ func TestAWriteWithASecondCopySurvivesItsDiskAndAPowerCutEverywhere(t *testing.T
 		a, b := c.Members[0], c.Members[1]
 		settle(c)
 		b.Disk.Slow(50 * time.Millisecond)
-		copies := awaitCopies(a, a.Put(wagon, "x", nil), 2, c.Config.Round/3)
+		copies := awaitCopies(a, a.Put(wagon, "x", causal.Context{}), 2, c.Config.Round/3)
 		check(c, copies == 2, "it knows of %d copies, and must not have to wait for a round", copies)
 		b.PowerCut()
 		a.PowerCut()
@@ -42,7 +42,7 @@ func TestOnlyDisksThatHoldAWriteAreCountedNeighboursOrNot(t *testing.T) {
 		check(c, a.Status().Neighbours < 17, "all are its neighbours")
 		c.Partition(c.Members[18:]...)
 		c.Rounds(10)
-		copies := awaitCopies(a, a.Put(wagon, "x", nil), 20, 10*c.Config.Round)
+		copies := awaitCopies(a, a.Put(wagon, "x", causal.Context{}), 20, 10*c.Config.Round)
 		check(c, copies == 18, "it knows of %d copies, with 18 in reach", copies)
 	})
 }
@@ -51,7 +51,7 @@ func TestAStableWriteIsCountedOnlyOnTheDisksThatHaveIt(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 20}, func(c *sim.Cluster) {
 		a, wiped := c.Members[0], c.Members[19]
-		written := a.Put(wagon, "x", nil)
+		written := a.Put(wagon, "x", causal.Context{})
 		settle(c)
 		c.Rounds(5)
 		wantCopies := func(when string, want int) {
@@ -88,7 +88,7 @@ func TestAWriteThatIsStableOnOneDiskIsUnsent(t *testing.T) {
 		c.Await("the expiry", 100, func() bool { return len(a.Status().Expired) == 1 })
 		c.Await("the removal", sim.ConvergeRounds, remove(c, a, b, false))
 		b.PowerCut()
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		settle(c, a)
 		c.Rounds(3)
 		wantUnsent(c, a, "with only an expired peer", 1, 100)
@@ -154,7 +154,7 @@ func TestTheStatusOfAFailedDiskLeavesItsOwnErrorToTheLog(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		a.Disk.FailAt(sim.On("sync", ".log"))
 		_, err := tryWrite(c, a, wagon)
 		check(c, err != nil, "the write was acknowledged")

@@ -141,7 +141,7 @@ func TestMembersWithNoOverlayLinkBetweenThemStillConverge(t *testing.T) {
 			for _, neighbour := range neighbours(m.ID, ids) {
 				c.Net.Cut(m, c.Members[neighbour-1])
 			}
-			m.Put(wagon, m.Name, nil)
+			m.Put(wagon, m.Name, causal.Context{})
 		}
 		t.Logf("converged in %.1f rounds", c.Converge())
 		check(c, len(c.Members[0].Values(wagon)) == 20, "edits are missing")
@@ -156,7 +156,7 @@ func TestMembersThatCanOnlyFormALineStillConverge(t *testing.T) {
 			for _, far := range c.Members[min(i+2, 20):] {
 				c.Net.Cut(m, far)
 			}
-			m.Put(wagon, m.Name, nil)
+			m.Put(wagon, m.Name, causal.Context{})
 		}
 		// Each must find its one or two peers among 19, and no route is 19 hops long.
 		found := c.Await("the line to form", 200, func() bool {

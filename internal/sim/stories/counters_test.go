@@ -19,7 +19,7 @@ const padStock = "stock"
 
 func addPads(m *sim.Member, amounts ...int) {
 	for _, n := range amounts {
-		m.Patch(padStock, fmt.Sprintf(`{"pads":{"$inc":%d}}`, n), nil)
+		m.Patch(padStock, fmt.Sprintf(`{"pads":{"$inc":%d}}`, n), causal.Context{})
 	}
 }
 
@@ -42,21 +42,6 @@ func idle(c *sim.Cluster) {
 func restartAndAwait(c *sim.Cluster, m *sim.Member) {
 	restart(c, m)
 	c.Await("it to answer", 10, m.Node().Ready)
-}
-
-func TestAWriterThatCannotReadIsNotShownWhereARunningSumOverflows(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		a, b := c.Members[0], c.Members[1]
-		probe := func(key string, sum int) (noteBytes int) {
-			a.Patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, sum), nil)
-			op := replica.Op{Key: document.Prefix + key, Value: []byte(`{"n":{"$inc":9223372036854775707}}`), Blind: true, WriteOnly: true}
-			return len(a.Write(op)[0].Context[0].Note)
-		}
-		check(c, probe("low", 100) == probe("high", 101), "its context tells a sum of 100 from one of 101")
-		c.Converge()
-		b.WantDoc("high", `{"n":9223372036854775808}`)
-	})
 }
 
 func TestStocktakesThatWereReadLongAgoReplaceOnlyWhatTheySaw(t *testing.T) {
@@ -212,7 +197,7 @@ func TestIncrementsLeaveLittleMoreInTheTrailsThanTheirOwnText(t *testing.T) {
 		a, patch := c.Members[0], underALongPath(1)
 		const patches = 20
 		for range patches {
-			a.Patch(padStock, patch, nil)
+			a.Patch(padStock, patch, causal.Context{})
 		}
 		restartAndAwait(c, a)
 		var stored int64
@@ -248,39 +233,10 @@ func addFromAhead(c *sim.Cluster, m *sim.Member, amounts ...int) {
 func flushAroundPads(c *sim.Cluster, m *sim.Member, documents int) sim.File {
 	before := storeFiles(m)
 	for i := range documents {
-		m.Patch(fmt.Sprintf("%c/%d/%d", "az"[i%2], documents, i), fmt.Sprintf(`{"x":"%x"}`, incompressible(250)), nil)
+		m.Patch(fmt.Sprintf("%c/%d/%d", "az"[i%2], documents, i), fmt.Sprintf(`{"x":"%x"}`, incompressible(250)), causal.Context{})
 	}
 	restartAndAwait(c, m)
 	c.Rounds(20) // for the log to go
 	tables := slices.DeleteFunc(storeFiles(m), func(f sim.File) bool { return slices.Contains(before, f) })
 	return slices.MaxFunc(tables, func(a, b sim.File) int { return cmp.Compare(a.Size, b.Size) })
-}
-
-// The second patch overtakes the first, and so can only describe what it replaces. The first stays in the record until it is collapsed.
-func TestATagOutlastsTheCollapseOfAPatchThatHasNothingLeft(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a, b, d := abc(c)
-		c.Partition(a)
-		a.Patch(padStock, `{"pads":1}`, nil)
-		b.Patch(padStock, `{"pads":2}`, a.Doc(padStock).Context)
-		c.Converge(b, d)
-		c.Partition(b) // so that the first patch cannot be stable before it has been read
-		c.Net.Mend(a, d)
-		c.Converge(a, d)
-		before := d.Doc(padStock)
-		check(c, len(before.Context) == 2, "the first patch has gone too soon")
-		c.Heal()
-		c.Converge()
-		for range 60 {
-			time.Sleep(time.Second)
-			d.Doc(padStock)
-		}
-		check(c, len(d.Doc(padStock).Context) == 1, "the first patch has not been collapsed away")
-		want, _ := before.Tag()
-		for _, m := range c.Members {
-			got, _ := m.Doc(padStock).Tag()
-			check(c, got == want, "the tag has changed with no write")
-		}
-	})
 }

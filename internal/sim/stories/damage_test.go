@@ -1,14 +1,12 @@
 package stories
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/wal"
@@ -66,39 +64,6 @@ func wantRepaired(c *sim.Cluster, records int) {
 	check(c, len(c.Members[0].Items()) == records, "%d of %d records are left", len(c.Members[0].Items()), records)
 }
 
-func loseAFile(c *sim.Cluster, spoil func([]sim.File)) {
-	a, b, away := abc(c)
-	ctx := c.T.Context()
-	fill(a, 0, 50)
-	c.Must(a.Node().Replica().Membership().Declare(ctx, roster.Fact{Revoked: "stolen"}))
-	c.Converge()
-	c.Partition(away)
-	erase(a, 0, 5)
-	request := replica.Request{IdempotencyKey: "once", Ops: []replica.Op{{Key: wagon, Value: []byte("new"), Context: away.Put(wagon, "replaced", nil)}}}
-	first, session, err := a.Node().Write(ctx, replica.Session{}, request)
-	c.Must(err)
-	c.Converge(a, b)
-	c.Must(a.Stop())
-	a.Start() // which flushes
-	c.Must(a.Stop())
-	files := storeFiles(a)
-	slices.SortFunc(files, func(f, g sim.File) int { return bytes.Compare([]byte(f.Path), []byte(g.Path)) })
-	spoil(files)
-
-	c.Partition(a)
-	a.Start()
-	check(c, a.Node().Revoked("stolen") && a.Status().PendingRemovals == 1, "it has forgotten something")
-	c.Net.Mend(a, b)
-	scrub(c, a)
-	c.Await("the damage to be repaired", sim.ConvergeRounds, func() bool { return sound(a) && a.Node().Ready() })
-	again, _, err := a.Node().Write(ctx, session, request)
-	check(c, err == nil && again[0].Dot == first[0].Dot, "a retry gave %v: %v", again, err)
-	c.Heal()
-	settle(c)
-	a.Want(wagon, "new")
-	check(c, len(a.Get(key(0)).Context) == 0 && a.Status().FullResyncs == 0, "a tombstone is left, or it took a full resync")
-}
-
 func TestATableThatIsSpoiltOnItsWayToTheDiskStopsNothing(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2, Memory: tinyMemory, LogLimit: wal.LimitMin * 64}, func(c *sim.Cluster) {
@@ -114,7 +79,7 @@ func TestAMemberThatHasLostBothCopiesOfItsRunsGoesOnAnswering(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		a.Put("first", "x", nil)
+		a.Put("first", "x", causal.Context{})
 		session, err := tryRead(c, a, replica.Session{})
 		c.Must(errors.Join(err, a.Stop()))
 		for _, f := range a.Disk.Files(disk.TableSuffix) { // as yet it has no records there
@@ -125,7 +90,7 @@ func TestAMemberThatHasLostBothCopiesOfItsRunsGoesOnAnswering(t *testing.T) {
 		c.Partition(a)
 		_, err = tryRead(c, a, session)
 		wantError(c, "a session of the forgotten run", err, replica.ErrSessionLost)
-		a.Put(wagon, "still taken", nil)
+		a.Put(wagon, "still taken", causal.Context{})
 	})
 }
 

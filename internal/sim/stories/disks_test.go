@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -19,7 +20,7 @@ func TestANormalRestartServesAtOnceWithNoLink(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a := c.Members[0]
 		c.Partition(a)
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		session, err := tryRead(c, a, replica.Session{})
 		c.Must(err)
 		a.PowerCut()
@@ -41,10 +42,10 @@ func TestAnEmptyOrOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a, b, _ := abc(c)
-				a.Put("deleted", "old", nil)
+				a.Put("deleted", "old", causal.Context{})
 				lose := prepare(a)
 				a.Delete("deleted", a.Get("deleted").Context)
-				first := a.Put(wagon, "first", nil)
+				first := a.Put(wagon, "first", causal.Context{})
 				session, _ := tryRead(c, a, replica.Session{})
 				settle(c)
 
@@ -65,10 +66,10 @@ func TestAnEmptyOrOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 				_, err := tryRead(c, a, session)
 				wantError(c, "a read with the old session", err, replica.ErrSessionLost)
 
-				second := a.Put(wagon, "second", nil)
+				second := a.Put(wagon, "second", causal.Context{})
 				c.Converge()
 				b.Want(wagon, "first", "second")
-				check(c, second[0].Dot.Origin != first[0].Dot.Origin, "it went on with its old origin")
+				check(c, second.Mark.Dot.Origin != first.Mark.Dot.Origin, "it went on with its old origin")
 			})
 		})
 	}
@@ -78,7 +79,7 @@ func TestAnEmptyOrOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 // from before its last write. Nothing on the disk shows that.
 func rolledBack(c *sim.Cluster, m *sim.Member) (lost replica.Session) {
 	old := m.Disk.Image()
-	m.Put(wagon, "before the rollback", nil)
+	m.Put(wagon, "before the rollback", causal.Context{})
 	lost, _ = tryRead(c, m, replica.Session{})
 	c.Converge()
 	m.RollBack(old)
@@ -110,7 +111,7 @@ func TestAnUnnoticedRollbackReusesNoDotAndLosesNoNewWrite(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
 		rolledBack(c, a)
-		a.Put(wagon, "after the rollback", nil)
+		a.Put(wagon, "after the rollback", causal.Context{})
 		c.Heal()
 		c.Converge()
 		b.Want(wagon, "before the rollback", "after the rollback")
@@ -134,7 +135,7 @@ func TestABackupOfALiveNodeBringsBackAClusterThatLostEveryDisk(t *testing.T) {
 		l.runFor(3)
 		c.Converge()
 		backup := a.Backup()
-		a.Put(wagon, "after the backup", nil)
+		a.Put(wagon, "after the backup", causal.Context{})
 
 		for _, m := range c.Members {
 			m.Wipe()
@@ -204,7 +205,7 @@ func TestADamagedStoreIsRefilledAndKeepsItsOwnEdits(t *testing.T) {
 		settle(c)
 		c.Rounds(10)
 		c.Partition(a)
-		a.Put(wagon, "only here", nil)
+		a.Put(wagon, "only here", causal.Context{})
 		a.Delete(key(999), a.Get(key(999)).Context)
 		a.PowerCut()
 		damageStore(c, a)
@@ -243,7 +244,7 @@ func TestAFullDiskRefusesWritesServesReadsAndRecoversByItself(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a, b, _ := abc(c)
-				a.Put(wagon, "x", nil)
+				a.Put(wagon, "x", causal.Context{})
 				c.Converge()
 				a.Disk.SetCapacity(a.Disk.Used() + room)
 				wantError(c, "the first write to fail", fillUntilRefused(c, a), replica.ErrDiskFull)
@@ -252,7 +253,7 @@ func TestAFullDiskRefusesWritesServesReadsAndRecoversByItself(t *testing.T) {
 				check(c, has(a, "disk_full"), "it does not say so")
 				a.Disk.SetCapacity(a.Disk.Used())
 
-				b.Put("made elsewhere", "y", nil)
+				b.Put("made elsewhere", "y", causal.Context{})
 				c.Rounds(30)
 				a.Want(wagon, "x")
 				ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
@@ -262,7 +263,7 @@ func TestAFullDiskRefusesWritesServesReadsAndRecoversByItself(t *testing.T) {
 
 				a.Disk.Mend()
 				c.Await("it to find the room", 1, func() bool { return !has(a, "disk_full") })
-				a.Put("taken", "z", nil)
+				a.Put("taken", "z", causal.Context{})
 				c.Converge()
 				a.Want("made elsewhere", "y")
 				b.Want("refused")
@@ -338,7 +339,7 @@ func TestACopiedDiskBecomesReadyThoughItsOnlyPeerIsFull(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		moved, full := c.Members[0], c.Members[1]
-		moved.Put(wagon, "x", nil)
+		moved.Put(wagon, "x", causal.Context{})
 		c.Converge()
 		full.Disk.SetCapacity(full.Disk.Used())
 		wantError(c, "the first write to fail", fillUntilRefused(c, full), replica.ErrDiskFull)

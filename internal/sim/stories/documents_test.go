@@ -1,8 +1,6 @@
 package stories
 
 import (
-	"fmt"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -48,7 +46,7 @@ func wantEverywhere(c *sim.Cluster, key, want string) {
 func TestYorkAndLeedsBothKeepTheirEdits(t *testing.T) {
 	eachRepair(t, func(c *sim.Cluster, outlast func(*sim.Member)) {
 		york, _, leeds := abc(c)
-		york.Patch(wagon, `{"pads":"worn","status":"running","note":"","owner":"Hollin"}`, nil)
+		york.Patch(wagon, `{"pads":"worn","status":"running","note":"","owner":"Hollin"}`, causal.Context{})
 		c.Converge()
 		c.Partition(leeds)
 		york.Patch(wagon, `{"pads":"new","note":"pads done"}`, york.Doc(wagon).Context)
@@ -63,8 +61,8 @@ func TestYorkAndLeedsBothKeepTheirEdits(t *testing.T) {
 func TestARemovedPartDoesNotComeBack(t *testing.T) {
 	eachRepair(t, func(c *sim.Cluster, outlast func(*sim.Member)) {
 		york, _, leeds := abc(c)
-		york.Patch(wagon, `{"parts":{"axle":true,"door":true,"pad":true}}`, nil)
-		york.Patch("wagon/8", `{"parts":{"axle":true}}`, nil)
+		york.Patch(wagon, `{"parts":{"axle":true,"door":true,"pad":true}}`, causal.Context{})
+		york.Patch("wagon/8", `{"parts":{"axle":true}}`, causal.Context{})
 		c.Converge()
 		c.Partition(leeds)
 		york.Patch(wagon, `{"parts":{"door":null}}`, york.Doc(wagon).Context)
@@ -85,14 +83,14 @@ func TestAStocktakeReplacesOnlyTheIncrementsThatItSaw(t *testing.T) {
 	eachRepair(t, func(c *sim.Cluster, outlast func(*sim.Member)) {
 		york, _, leeds := abc(c)
 		for range 5 {
-			leeds.Patch("stock", `{"pads":{"$inc":1},"hoses":{"$inc":1}}`, nil)
+			leeds.Patch("stock", `{"pads":{"$inc":1},"hoses":{"$inc":1}}`, causal.Context{})
 		}
 		settle(c)
 		c.Partition(leeds)
 		york.Patch("stock", `{"pads":100}`, york.Doc("stock").Context)
-		leeds.Patch("stock", `{"pads":{"$inc":1},"hoses":{"$inc":1}}`, nil)
+		leeds.Patch("stock", `{"pads":{"$inc":1},"hoses":{"$inc":1}}`, causal.Context{})
 		outlast(leeds)
-		york.Patch("stock", `{"hoses":{"$inc":10}}`, nil)
+		york.Patch("stock", `{"hoses":{"$inc":10}}`, causal.Context{})
 		c.Heal()
 		settle(c)
 		wantEverywhere(c, "stock", `{"hoses":16,"pads":101}`)
@@ -103,7 +101,7 @@ func TestTwoHundredDecrementsOfAThousandLeaveEightHundred(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
-		a.Patch("stock", `{"pads":1000}`, nil)
+		a.Patch("stock", `{"pads":1000}`, causal.Context{})
 		c.Converge()
 		take := replica.Request{Ops: []replica.Op{{Key: document.Prefix + "stock", Value: []byte(`{"pads":{"$inc":-1}}`), Blind: true}}}
 		for _, n := range []int{120, 80} {
@@ -130,7 +128,7 @@ func TestATabletCarriesItsContextToADepotThatLacksTheDocument(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		york, _, leeds := abc(c)
 		c.Partition(york)
-		seen := york.Patch(wagon, `{"status":"running","brakes":{"pads":"worn"},"owner":"Hollin"}`, nil)
+		seen := york.Patch(wagon, `{"status":"running","brakes":{"pads":"worn"},"owner":"Hollin"}`, causal.Context{})
 		leeds.Patch(wagon, `{"status":"stopped","brakes":null}`, seen)
 		leeds.PowerCut()
 		leeds.Start()
@@ -145,7 +143,7 @@ func TestAPatchsContextKeepsWhatItsReplicaNeverHad(t *testing.T) {
 		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 			york, crewe, leeds := abc(c)
 			c.Partition(crewe)
-			york.Patch(wagon, `{"status":"old"}`, nil)
+			york.Patch(wagon, `{"status":"old"}`, causal.Context{})
 			c.Sleep(time.Minute)
 			leeds.WantDoc(wagon, `{"status":"old"}`)
 			c.Partition(york)
@@ -164,54 +162,11 @@ func TestAPatchsContextKeepsWhatItsReplicaNeverHad(t *testing.T) {
 	}
 }
 
-// The tablet's own patches would crowd the old value out of its line.
-func TestAPatchsContextKeepsWhatItsReplicaNeverHadHoweverOftenItIsUsed(t *testing.T) {
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		york, crewe, leeds := abc(c)
-		settle(c)
-		isolate(c, crewe)
-		york.Patch(wagon, `{"status":"old"}`, nil)
-		c.Converge(york, leeds)
-		isolate(c, york)
-		york.Delete(document.Prefix+wagon, york.Doc(wagon).Context)
-		seen := york.Doc(wagon).Context
-		for range 2 * causal.AncestorsMax {
-			seen = crewe.Patch(wagon, `{"pads":"new"}`, seen)
-		}
-		c.Net.Mend(crewe, leeds)
-		c.Converge(crewe, leeds)
-		leeds.Patch(wagon, `{"status":"new"}`, seen)
-		leeds.WantDoc(wagon, `{"pads":"new","status":"new"}`)
-	})
-}
-
-// The delete has as many parents as a line has room for, so no line of the tablet's own has them all.
-func TestAPatchsContextRemembersAValueWhoseDeleteHasNotComeHoweverOftenItIsUsed(t *testing.T) {
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		york, crewe, _ := abc(c)
-		var renewed []string
-		for i := range causal.AncestorsMax {
-			york.Patch(wagon, fmt.Sprintf(`{"axle%02d":"old"}`, i), nil)
-			renewed = append(renewed, fmt.Sprintf(`"axle%02d":"new"`, i))
-		}
-		settle(c)
-		isolate(c, crewe)
-		york.Delete(document.Prefix+wagon, york.Doc(wagon).Context)
-		seen := york.Doc(wagon).Context
-		for range 2 * causal.AncestorsMax {
-			seen = crewe.Patch(wagon, `{"pads":"new"}`, seen)
-		}
-		check(c, len(seen) <= 2, "the context has grown to %d versions", len(seen))
-		crewe.Patch(wagon, "{"+strings.Join(renewed, ",")+"}", seen)
-		crewe.WantDoc(wagon, "{"+strings.Join(renewed, ",")+`,"pads":"new"}`)
-	})
-}
-
 func TestAStocktakeReplacesASumThatWasGoneWhereItsContextPassed(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		york, crewe, leeds := abc(c)
-		york.Patch(wagon, `{"stock":{"$inc":1}}`, nil)
-		york.Patch(wagon, `{"stock":{"$inc":2}}`, nil)
+		york.Patch(wagon, `{"stock":{"$inc":1}}`, causal.Context{})
+		york.Patch(wagon, `{"stock":{"$inc":2}}`, causal.Context{})
 		c.Converge()
 		seen := leeds.Doc(wagon).Context
 		c.Partition(crewe)

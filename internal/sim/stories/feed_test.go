@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
@@ -43,7 +44,7 @@ func TestTheFeedNeverStepsOverAStateDeltaOrARollback(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 2, LogLimit: 64 << 10, KeepChanges: time.Hour}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
 		old := b.Disk.Image()
-		b.Put(wagon, "x", nil)
+		b.Put(wagon, "x", causal.Context{})
 		before, err := changes(b, replica.FeedQuery{Now: true})
 		c.Must(err)
 		c.Partition(b)

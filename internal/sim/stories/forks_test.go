@@ -39,7 +39,7 @@ func forgetLogs(c *sim.Cluster, members ...*sim.Member) {
 func forgetTrails(c *sim.Cluster, members ...*sim.Member) {
 	forgetLogs(c, members...)
 	for range 5 {
-		members[0].Delete("passing", members[0].Put("passing", "x", nil))
+		members[0].Delete("passing", members[0].Put("passing", "x", causal.Context{}))
 	}
 	forgetLogs(c, members...)
 }
@@ -47,7 +47,7 @@ func forgetTrails(c *sim.Cluster, members ...*sim.Member) {
 // cloneInTwoHalves has one branch of a's reach b and its friend, and another reach the other two members. a is then off.
 func cloneInTwoHalves(c *sim.Cluster) (left, right causal.Context) {
 	a, sides := c.Members[0], [][]*sim.Member{c.Members[1:3], c.Members[3:5]}
-	a.Put("common", "x", nil)
+	a.Put("common", "x", causal.Context{})
 	settle(c)
 	snapshot := a.Snapshot()
 	var seen []causal.Context
@@ -58,8 +58,8 @@ func cloneInTwoHalves(c *sim.Cluster) (left, right causal.Context) {
 		for _, m := range side {
 			c.Net.Mend(a, m)
 		}
-		seen = append(seen, a.Put(wagon, side[0].Name, nil))
-		a.Put("overwritten", "x", nil)
+		seen = append(seen, a.Put(wagon, side[0].Name, causal.Context{}))
+		a.Put("overwritten", "x", causal.Context{})
 		fill(a, 100*i, 10+10*i)
 		c.Converge(append(slices.Clip(side), a)...)
 	}
@@ -80,18 +80,18 @@ func TestAWriteWithTheContextOfAnotherBranchSpreadsAsAnyOther(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a, b, other := abc(c)
-				a.Put("common", "x", nil)
+				a.Put("common", "x", causal.Context{})
 				settle(c)
 				snapshot := a.Snapshot()
 				isolate(c, a)
-				seen, seenDoc := a.Put(wagon, "lost", nil), a.Patch(wagon, `{"by":"lost"}`, nil)
+				seen, seenDoc := a.Put(wagon, "lost", causal.Context{}), a.Patch(wagon, `{"by":"lost"}`, causal.Context{})
 				a.Revert(snapshot)
 				fill(a, 0, 2)
 				if c.Heal(); restarted {
 					forgetLogs(c, b)
 					settle(c)
 				}
-				for !b.Clock().Covers(seenDoc[0].Dot) { // and not so long that the links compare these digests
+				for !b.Clock().Covers(seenDoc.Seen[0].Last()) { // and not so long that the links compare these digests
 					c.Sleep(time.Millisecond)
 				}
 				for _, by := range []string{"tablet", "tablet again"} { // the second context has the lost version as an ancestor

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -39,7 +40,7 @@ func TestAStartOnAFullDiskServesReadsAndKeepsSessions(t *testing.T) {
 				a, b, _ := abc(c)
 				c.Partition(a) // so that its log is kept
 				fill(a, 0, 8000)
-				a.Put(wagon, "x", nil)
+				a.Put(wagon, "x", causal.Context{})
 				session, err := tryRead(c, a, replica.Session{})
 				c.Must(err)
 				a.Options.LogLimit, a.Options.Memory = 1<<20, memory
@@ -58,7 +59,7 @@ func TestAStartOnAFullDiskServesReadsAndKeepsSessions(t *testing.T) {
 
 				a.Disk.Mend()
 				c.Await("it to find the room", 2, func() bool { return !has(a, "disk_full") })
-				a.Put("taken", "x", nil)
+				a.Put("taken", "x", causal.Context{})
 				_, err = tryRead(c, a, session)
 				c.Must(err)
 				c.Heal()
@@ -76,7 +77,7 @@ func TestAfterAStartOnAFullDiskNoEditIsShownUnderAnOldSession(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a := c.Members[0]
-				a.Put("before", "x", nil)
+				a.Put("before", "x", causal.Context{})
 				c.Converge()
 				a.PowerCut()
 				a.Disk.SetCapacity(1)

@@ -20,19 +20,19 @@ func wantNoDoubt(c *sim.Cluster) {
 // to a counter, neither of which any record can speak for, and loses power with no sign of its resume.
 func pastTheTrails(c *sim.Cluster) {
 	a, b, other := abc(c)
-	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":1000}}`, causal.Context{})
 	settle(c)
-	a.Put("common", "x", nil) // which is not stable in the snapshot
+	a.Put("common", "x", causal.Context{}) // which is not stable in the snapshot
 	snapshot := a.Snapshot()
-	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
-	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
-	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
+	a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
+	a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
 	fill(a, 0, 30)
 	forgetTrails(c, b, other)
 	c.Partition(a)
 	a.Revert(snapshot)
-	a.Put("second life", "acknowledged", nil)
-	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+	a.Put("second life", "acknowledged", causal.Context{})
+	a.Patch(wagon, `{"km":{"$inc":20}}`, causal.Context{})
 	a.PowerCut()
 }
 
@@ -40,7 +40,7 @@ func pastTheTrails(c *sim.Cluster) {
 // The first had made five edits under it. The second makes some, and loses power.
 func retireTheFirstLife(c *sim.Cluster, edits int) {
 	a, b, other := abc(c)
-	origin := a.Put("common", "x", nil)[0].Dot.Origin
+	origin := a.Put("common", "x", causal.Context{}).Mark.Dot.Origin
 	settle(c)
 	snapshot := a.Snapshot()
 	for i := range 3 {
@@ -52,7 +52,7 @@ func retireTheFirstLife(c *sim.Cluster, edits int) {
 	c.Partition(a)
 	a.Revert(snapshot)
 	for i := range edits {
-		a.Put(key(1000+i), "x", nil)
+		a.Put(key(1000+i), "x", causal.Context{})
 	}
 	a.PowerCut()
 }
@@ -95,7 +95,7 @@ func outliveALastWrite(c *sim.Cluster, cutOff bool, copyDisk func()) {
 	if cutOff {
 		isolate(c, a)
 	}
-	seen := a.Put("deleted", "x", nil)
+	seen := a.Put("deleted", "x", causal.Context{})
 	copyDisk()
 	c.Heal()
 	a.Delete("deleted", seen)
@@ -106,8 +106,8 @@ func outliveALastWrite(c *sim.Cluster, cutOff bool, copyDisk func()) {
 
 // lastWrites makes two that no record will speak for, once the first has been deleted and the counter has gone on.
 func lastWrites(a *sim.Member) (deleted causal.Context) {
-	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
-	return a.Put("deleted", "x", nil)
+	a.Patch(wagon, `{"km":{"$inc":20}}`, causal.Context{})
+	return a.Put("deleted", "x", causal.Context{})
 }
 
 // outliveLastWrites has another member replace them, until nobody has their digests.
@@ -143,7 +143,7 @@ func TestADamagedLogThatIsBehindItsStoreBringsNothingBackPastTheTrails(t *testin
 		isolate(c, other)
 		isolate(c, a)
 		deleted := lastWrites(a)
-		a.Put("in the damage", "x", nil)
+		a.Put("in the damage", "x", causal.Context{})
 		a.Backup() // which flushes the store
 		c.Rounds(3)
 		a.PowerCut()
@@ -153,7 +153,7 @@ func TestADamagedLogThatIsBehindItsStoreBringsNothingBackPastTheTrails(t *testin
 		c.Await("its writes to leave", 2*sim.ConvergeRounds, func() bool { return b.Clock().CoversAll(a.Clock()) })
 		b.Delete("deleted", deleted)
 		for i := range 20 {
-			b.Put(key(i), "x", nil)
+			b.Put(key(i), "x", causal.Context{})
 			c.Rounds(1)
 		}
 		c.Await("it to pass the trails", sim.ConvergeRounds, func() bool { return a.Clock().CoversAll(b.Clock()) })
@@ -175,7 +175,7 @@ func imageAfterARetirement(c *sim.Cluster, goesOn bool, retired func()) {
 	a, b, other := abc(c)
 	settle(c)
 	isolate(c, a)
-	origin := a.Put("early", "x", nil)[0].Dot.Origin
+	origin := a.Put("early", "x", causal.Context{}).Mark.Dot.Origin
 	short := a.Disk.Image()
 	deleted := lastWrites(a)
 	a.PowerCut()
@@ -210,11 +210,11 @@ func imageAfterARetirement(c *sim.Cluster, goesOn bool, retired func()) {
 // It leaves that member cut off, and so too the machine, which has just been resumed.
 func firstLifeUnknownToOne(c *sim.Cluster) {
 	a, b, friend := abc(c)
-	a.Put("common", "x", nil)
+	a.Put("common", "x", causal.Context{})
 	settle(c)
 	snapshot := a.Snapshot()
 	isolate(c, friend)
-	a.Delete("first life", a.Put("first life", "x", nil))
+	a.Delete("first life", a.Put("first life", "x", causal.Context{}))
 	fill(a, 0, 400)
 	for range 20 {
 		b.Put("passing", "x", b.Get("passing").Context)
@@ -233,7 +233,7 @@ func secondLifeOnAnIsland(c *sim.Cluster) {
 	a, _, friend := abc(c)
 	firstLifeUnknownToOne(c)
 	c.Net.Mend(a, friend)
-	a.Put("second life", "acknowledged", nil)
+	a.Put("second life", "acknowledged", causal.Context{})
 	c.Converge(a, friend)
 	c.Rounds(70)
 	a.PowerCut()
@@ -251,15 +251,15 @@ func forkThatNobodyCanPlace(c *sim.Cluster, proven bool) {
 	if c.Heal(); !proven {
 		fill(a, 200, 5)
 	}
-	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
 	fill(a, 100, 5)
 	settle(c)
 	outliveLastWrites(c, deleted, b, other)
 	isolate(c, a)
 	a.Revert(snapshot)
-	a.Patch(wagon, `{"km":{"$inc":3}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":3}}`, causal.Context{})
 	a.SetWallClock(-time.Hour)
-	a.Put("second life", "acknowledged", nil)
+	a.Put("second life", "acknowledged", causal.Context{})
 	a.PowerCut()
 }
 
@@ -277,7 +277,7 @@ func imageInDoubt(c *sim.Cluster) {
 	a, b, other := abc(c)
 	settle(c)
 	isolate(c, a)
-	deleted := a.Put("deleted", "x", nil)
+	deleted := a.Put("deleted", "x", causal.Context{})
 	image := a.Disk.Image()
 	c.Heal()
 	fill(a, 100, 5)
@@ -311,7 +311,7 @@ func TestReplicasAgreeThoughTwoHoldersOfABranchPlaceItsForkDifferently(t *testin
 			holder := c.Members[3]
 			settle(c)
 			isolate(c, c.Members[4]) // so that nothing is stable
-			seen := a.Put("deleted", "x", nil)
+			seen := a.Put("deleted", "x", causal.Context{})
 			c.Converge(a, b, other, holder)
 			snapshot := a.Snapshot()
 			isolate(c, holder)
@@ -320,7 +320,7 @@ func TestReplicasAgreeThoughTwoHoldersOfABranchPlaceItsForkDifferently(t *testin
 			isolate(c, a)
 			a.Revert(snapshot)
 			c.Net.Mend(a, holder)
-			a.Put("second life", "acknowledged", nil)
+			a.Put("second life", "acknowledged", causal.Context{})
 			c.Converge(a, holder)
 			holder.Delete("deleted", seen)
 			c.Converge(a, holder)

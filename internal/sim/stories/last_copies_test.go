@@ -14,7 +14,7 @@ import (
 // writeBesideNewcomers has a member admit two others while the rest are out of reach, and overwrite a value that only those get.
 func writeBesideNewcomers(c *sim.Cluster) (newcomers []*sim.Member, written causal.Context) {
 	a, b, third := abc(c)
-	seen := a.Put(wagon, "fit", nil)
+	seen := a.Put(wagon, "fit", causal.Context{})
 	settle(c)
 	newcomers = []*sim.Member{c.Recruit(), c.Recruit()}
 	c.Partition(b, third)
@@ -23,7 +23,7 @@ func writeBesideNewcomers(c *sim.Cluster) (newcomers []*sim.Member, written caus
 		m.Start()
 	}
 	written = a.Put(wagon, "cracked wheel", seen)
-	c.Await("the newcomers to have the write", 2*sim.ConvergeRounds, every(newcomers, func(m *sim.Member) bool { return m.Clock().Covers(written[0].Dot) }))
+	c.Await("the newcomers to have the write", 2*sim.ConvergeRounds, every(newcomers, func(m *sim.Member) bool { return m.Clock().Covers(written.Mark.Dot) }))
 	c.Rounds(5)
 	return newcomers, written
 }
@@ -60,8 +60,8 @@ func TestANewMemberIsNoCopyUntilAnOlderOneHoldsItsAdmission(t *testing.T) {
 // wantCopies has a member write, gives that time to reach another, and checks how many copies it counts.
 func wantCopies(c *sim.Cluster, author, holder *sim.Member, when string, want int) {
 	c.T.Helper()
-	written := author.Put(when, "x", nil)
-	c.Await("the write to arrive", 2*sim.ConvergeRounds, func() bool { return holder.Clock().Covers(written[0].Dot) })
+	written := author.Put(when, "x", causal.Context{})
+	c.Await("the write to arrive", 2*sim.ConvergeRounds, func() bool { return holder.Clock().Covers(written.Mark.Dot) })
 	copies := awaitCopies(author, written, 2, 5*c.Config.Round)
 	check(c, copies == want, "%s it counts %d copies, want %d", when, copies, want)
 }
@@ -92,7 +92,7 @@ func TestANewMemberIsNoCopyThoughTheOlderOnesHaveExpired(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
 		a, older := c.Members[0], c.Members[1]
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		settle(c)
 		added := c.Recruit()
 		c.Partition(older)
@@ -154,7 +154,7 @@ func TestAMemberThatAllKnewOfOutlastsItsWitness(t *testing.T) {
 		settle(c)
 		c.Rounds(sim.ConvergeRounds)
 		newest.PowerCut()
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		c.Await("the newest to expire", 200, func() bool { return a.Watermark().CoversAll(a.Clock()) })
 		c.Must(a.Stop())
 		a.Start()
@@ -174,7 +174,7 @@ func upgradeBesideExpired(c *sim.Cluster) (founder, added, expired *sim.Member) 
 	expired, added = c.Join(founder), c.Join(founder)
 	settle(c)
 	expired.PowerCut()
-	founder.Put(wagon, "x", nil)
+	founder.Put(wagon, "x", causal.Context{})
 	expire(c, expired, founder, witness, added)
 	settle(c, founder, witness, added)
 
@@ -208,7 +208,7 @@ func TestADrainThatAnExpiredMemberHoldsUpEndsWhenThatReturnsOrIsRemoved(t *testi
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
 				founder, added, expired := upgradeBesideExpired(c)
-				founder.Put("last", "x", nil)
+				founder.Put("last", "x", causal.Context{})
 				remove(c, added, founder, false)()
 				c.Rounds(sim.ConvergeRounds)
 				then(c, added, expired)
@@ -273,7 +273,7 @@ func TestADiskThatHasTheLastCopyOfAnothersEditsMayNotGo(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
 		author, holder, far := abc(c)
-		far.Put(wagon, "x", nil)
+		far.Put(wagon, "x", causal.Context{})
 		settle(c)
 		c.Partition(author, holder)
 		fill(author, 0, 50)
@@ -299,7 +299,7 @@ func TestEditsThatNoMemberInReachHasReportedAreCountedWhoeverMadeThem(t *testing
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		author, holder, full := abc(c)
-		author.Put(wagon, "x", nil)
+		author.Put(wagon, "x", causal.Context{})
 		settle(c)
 		full.Disk.SetCapacity(1)
 		c.Rounds(5)
@@ -318,7 +318,7 @@ func TestADiskMayNotGoWhileALogThatWasSetAsideHasAnothersLastCopy(t *testing.T) 
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		author, holder, far := abc(c)
-		far.Put(wagon, "x", nil)
+		far.Put(wagon, "x", causal.Context{})
 		settle(c)
 		c.Partition(far)
 		fill(author, 0, 50)
@@ -359,7 +359,7 @@ func TestEditsThatALeaseHolderHasAreNotUnsent(t *testing.T) {
 		c.Net.Cut(a, slow)
 		slow.Start()
 		c.Rounds(5)
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		c.Rounds(sim.ConvergeRounds)
 		check(c, slow.Status().CatchUp != nil, "the transfer is over")
 		sender.Want(wagon, "x")
@@ -372,7 +372,7 @@ func TestARemovedMemberThatAnEmptyDiskTurnsAwayMayNotGo(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		staying, gone := c.Members[0], c.Members[1]
-		gone.Put(wagon, "x", nil)
+		gone.Put(wagon, "x", causal.Context{})
 		settle(c)
 		c.Await("the removal", sim.ConvergeRounds, remove(c, staying, gone, false))
 		c.Await("its disk to be free to go", sim.ConvergeRounds, func() bool { return handedOver(gone) && mayGo(gone) })

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/sim"
 )
@@ -113,7 +114,7 @@ func returnByOneLink(c *sim.Cluster, away, first, healthy *sim.Member) float64 {
 	c.Net.Mend(away, first)
 	c.Rounds(10)
 	c.Heal()
-	healthy.Put(wagon, "after the heal", nil)
+	healthy.Put(wagon, "after the heal", causal.Context{})
 	return c.Await("it to be level", 100, func() bool { return c.Level(away, healthy) })
 }
 
@@ -126,7 +127,7 @@ func TestAHungSenderIsLeftForAnother(t *testing.T) {
 		c.Partition(away)
 		fill(healthy, 0, 1000)
 		c.Converge(c.Members[1:]...)
-		healthy.Put("last", "x", nil)
+		healthy.Put("last", "x", causal.Context{})
 		c.Rounds(3)
 		defer hung.Disk.HangSyncs(".sst")()
 		rounds := returnByOneLink(c, away, hung, healthy)
@@ -198,7 +199,7 @@ func TestEveryDepotThatCanReachOnlyTheHubGetsALink(t *testing.T) {
 				c.Await("every write to spread", 2*sim.ConvergeRounds, func() bool { return c.Level() })
 				c.Rounds(70) // when spare bridges are closed
 				for i, m := range depots {
-					m.Put(key(i), "later", nil)
+					m.Put(key(i), "later", causal.Context{})
 				}
 				c.Converge()
 			})

@@ -17,20 +17,20 @@ func livesResumedFromRecoveredOnes(t *testing.T, lastSets bool) {
 	const lives = 3
 	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
-		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, causal.Context{})
 		settle(c)
 		snapshot, want := a.Snapshot(), `{"km":1133}`
-		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
 		fill(a, 100, 10)
 		for life := range lives {
 			settle(c)
 			isolate(c, a)
 			a.Revert(snapshot)
 			a.Put("replaced", key(life), a.Get("replaced").Context)
-			a.Put(key(life), "x", nil)
-			a.Patch(wagon, `{"km":{"$inc":10}}`, nil)
+			a.Put(key(life), "x", causal.Context{})
+			a.Patch(wagon, `{"km":{"$inc":10}}`, causal.Context{})
 			snapshot = a.Snapshot()
-			if a.Patch(wagon, `{"km":{"$inc":1}}`, nil); lastSets && life == lives-1 {
+			if a.Patch(wagon, `{"km":{"$inc":1}}`, causal.Context{}); lastSets && life == lives-1 {
 				a.Patch(wagon, `{"km":0}`, a.Doc(wagon).Context)
 				want = `{"km":102}`
 			}
@@ -61,20 +61,20 @@ func putBackWithoutAStore(c *sim.Cluster, m *sim.Member, image sim.Image) {
 // The machine's last edit is one that the others have gone past, or else the first of a second life.
 func recoverWhileOneIsAway(c *sim.Cluster, resumed bool, meanwhile func(a *sim.Member, early time.Time)) {
 	a, b, away := abc(c)
-	a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":1}}`, causal.Context{})
 	settle(c)
 	early := time.Now()
 	c.Rounds(2)
 	isolate(c, away)
 	isolate(c, a)
-	a.Patch(wagon, `{"km":{"$inc":10}}`, nil)
-	proof := a.Put("proof", "x", nil)
+	a.Patch(wagon, `{"km":{"$inc":10}}`, causal.Context{})
+	proof := a.Put("proof", "x", causal.Context{})
 	snapshot := a.Snapshot()
-	seen := a.Put("replaced", "old", nil)
+	seen := a.Put("replaced", "old", causal.Context{})
 	image := a.Disk.Image()
 	a.Put("replaced", "new", seen)
-	a.Put("first life", "x", nil)
-	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	a.Put("first life", "x", causal.Context{})
+	a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
 	c.Net.Mend(a, b)
 	c.Converge(a, b)
 	c.Net.Cut(a, b)
@@ -116,7 +116,7 @@ func livesThatDoNotOverlap(t *testing.T, order ...int) {
 func distantSnapshots(c *sim.Cluster, count int) (snapshots []sim.Snapshot) {
 	a := c.Members[0]
 	for range count {
-		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, causal.Context{})
 		settle(c)
 		snapshots = append(snapshots, a.Snapshot())
 		fill(a, 100, 10)
@@ -130,7 +130,7 @@ func resumeAndAdd(c *sim.Cluster, snapshot sim.Snapshot) {
 	settle(c)
 	isolate(c, a)
 	a.Revert(snapshot)
-	a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":1}}`, causal.Context{})
 	loseTheStoreAndMend(c, a)
 }
 
@@ -146,20 +146,20 @@ func loseTheStoreAndMend(c *sim.Cluster, m *sim.Member) {
 func livesThatLoseTheirStores(t *testing.T, lives int) {
 	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
-		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, causal.Context{})
 		settle(c)
 		snapshot := a.Snapshot()
-		a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+		a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
 		fill(a, 100, 10)
 		for life := range lives {
 			settle(c)
 			isolate(c, a)
 			a.Revert(snapshot)
-			a.Delete("deleted", a.Put("deleted", "x", nil))
-			seen := a.Put("replaced", "x", nil)
+			a.Delete("deleted", a.Put("deleted", "x", causal.Context{}))
+			seen := a.Put("replaced", "x", causal.Context{})
 			a.Put("replaced", key(life), seen)
 			for range lives - life%2 {
-				a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
+				a.Patch(wagon, `{"km":{"$inc":1}}`, causal.Context{})
 			}
 			loseTheStoreAndMend(c, a)
 		}
@@ -173,17 +173,17 @@ func livesThatLoseTheirStores(t *testing.T, lives int) {
 // It leaves a cut off, and returns what was read in the first life.
 func forkedCounter(c *sim.Cluster) causal.Context {
 	a := c.Members[0]
-	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":1000}}`, causal.Context{})
 	settle(c)
 	snapshot := a.Snapshot()
-	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
-	a.Patch(wagon, `{"by":"first life"}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
+	a.Patch(wagon, `{"by":"first life"}`, causal.Context{})
 	c.Converge()
 	seen := a.Doc(wagon).Context
 	c.Partition(a)
 	a.Revert(snapshot)
-	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
-	a.Patch(wagon, `{"at":"second life"}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":20}}`, causal.Context{})
+	a.Patch(wagon, `{"at":"second life"}`, causal.Context{})
 	return seen
 }
 
@@ -200,19 +200,19 @@ func refusesSet(c *sim.Cluster, m *sim.Member, seen causal.Context, why error) {
 // for a set that away refuses, and then adds 1. It leaves a and away cut off, and returns what was read.
 func setBetweenLives(c *sim.Cluster) causal.Context {
 	a, b, away := abc(c)
-	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":1000}}`, causal.Context{})
 	settle(c)
 	snapshot := a.Snapshot()
 	isolate(c, away)
-	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
-	a.Patch(wagon, `{"km":{"$inc":200}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
+	a.Patch(wagon, `{"km":{"$inc":200}}`, causal.Context{})
 	c.Converge(slices.Concat([]*sim.Member{a, b}, c.Members[3:])...)
 	isolate(c, a)
 	a.Revert(snapshot)
-	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":20}}`, causal.Context{})
 	seen := a.Doc(wagon).Context
-	refusesSet(c, away, seen, causal.ErrTooFarAhead)
-	a.Patch(wagon, `{"km":{"$inc":1}}`, nil)
+	refusesSet(c, away, seen, causal.ErrLacksStable)
+	a.Patch(wagon, `{"km":{"$inc":1}}`, causal.Context{})
 	return seen
 }
 
@@ -222,22 +222,22 @@ func setBetweenLives(c *sim.Cluster) causal.Context {
 func setOverACopy(c *sim.Cluster, early bool) (last *sim.Member) {
 	a, b, near := abc(c)
 	last, lost := c.Members[4], noise()
-	a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":1000}}`, causal.Context{})
 	settle(c)
 	snapshot := a.Snapshot()
 	if isolate(c, near); !early {
 		isolate(c, last)
 	}
-	if a.Put("first life", "x", nil); early {
+	if a.Put("first life", "x", causal.Context{}); early {
 		c.Converge(a, last)
 		isolate(c, last)
 	}
-	a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
 	c.Converge(a, b, c.Members[3])
 	isolate(c, b, c.Members[3])
 	a.Revert(snapshot)
 	a.Write(replica.Op{Key: "lost", Value: lost})
-	a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+	a.Patch(wagon, `{"km":{"$inc":20}}`, causal.Context{})
 	a.PowerCut()
 	flipEntryWith(c, a, lost[:32])
 	a.Options.AcceptStaleData = true
@@ -256,20 +256,20 @@ func TestASetThatSawALongerLostLifeSparesTheIncrementsOfTheOther(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
-		a.Patch(wagon, `{"km":{"$inc":1000}}`, nil)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, causal.Context{})
 		settle(c)
 		snapshot := a.Snapshot()
 		isolate(c, a)
 		for range 3 {
-			a.Patch(wagon, `{"km":{"$inc":100}}`, nil)
+			a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
 		}
 		seen := a.Doc(wagon).Context
-		refusesSet(c, b, seen, causal.ErrTooFarAhead)
+		refusesSet(c, b, seen, causal.ErrLacksStable)
 		b.Patch(wagon, `{"km":5}`, b.Doc(wagon).Context)
 		a.Revert(snapshot)
-		a.Patch(wagon, `{"km":{"$inc":20}}`, nil)
+		a.Patch(wagon, `{"km":{"$inc":20}}`, causal.Context{})
 		mend(c)
-		refusesSet(c, b, seen, causal.ErrTooFarAhead)
+		refusesSet(c, b, seen, causal.ErrLacksStable)
 		b.WantDoc(wagon, `{"km":25}`)
 	})
 }

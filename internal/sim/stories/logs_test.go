@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
@@ -35,7 +36,7 @@ func TestADamagedLogGivesBackEditsWhoseAuthorHasLostThem(t *testing.T) {
 		a, b, other := abc(c)
 		c.Partition(other)
 		fill(a, 0, 100)
-		b.Put(wagon, "x", nil)
+		b.Put(wagon, "x", causal.Context{})
 		c.Converge(a, b)
 		c.Must(a.Stop())
 		b.Wipe()
@@ -83,7 +84,7 @@ func TestAHungLogSyncCostsOnlyTime(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, other := abc(c)
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		c.Converge()
 		release := a.Disk.HangSyncs("/" + replica.LogDir + "/")
 		ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)

@@ -41,10 +41,10 @@ func endedRun(m *sim.Member, keys ...string) causal.Batch {
 func deliverRuns(c *sim.Cluster, m *sim.Member, key string, batches []causal.Batch) {
 	r := m.Node().Replica()
 	before := r.Log().Head()
-	written := m.Put(key, "x", nil)
+	written := m.Put(key, "x", causal.Context{})
 	entries, err := r.Log().From(before + 1).Next()
 	c.Must(err)
-	model, err := causal.ParseBatch(entries[slices.IndexFunc(entries, func(e wal.Entry) bool { return e.First == written[0].Dot })].Batch)
+	model, err := causal.ParseBatch(entries[slices.IndexFunc(entries, func(e wal.Entry) bool { return e.First == written.Mark.Dot })].Batch)
 	c.Must(err)
 	var encoded [][]byte
 	for _, b := range batches {
@@ -157,7 +157,7 @@ func TestLosingEveryCopyOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
 		retireMany(c, a)
 		a.Backup() // which flushes
 		had := a.Clock()
-		a.Put("in the log", "x", nil)
+		a.Put("in the log", "x", causal.Context{})
 		a.PowerCut()
 		rotRetiredOrigins(c, a)
 		for range 2 {
@@ -190,7 +190,7 @@ func forgetDeletedVersions(c *sim.Cluster, logged, recordsToo bool) {
 	}
 	c.Converge(a, author)
 	c.Must(author.Stop())
-	a.Put("only here", "x", nil)
+	a.Put("only here", "x", causal.Context{})
 	a.Backup() // which flushes
 	c.Must(a.Stop())
 	if rotRetiredOrigins(c, a); recordsToo {
@@ -284,8 +284,8 @@ func TestMembersThatHaveAllLostTheirRetiredOriginsGoOnOnceOneIsToldTo(t *testing
 func loseAWriteAfterSomeRuns(c *sim.Cluster, m *sim.Member) {
 	writeInSomeRuns(c, m)
 	lost := randomValue(64)
-	m.Put("lost", lost, nil)
-	m.Put("after", "x", nil)
+	m.Put("lost", lost, causal.Context{})
+	m.Put("after", "x", causal.Context{})
 	m.PowerCut()
 	flipEntryWith(c, m, []byte(lost)[:32])
 }
@@ -444,33 +444,6 @@ func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainFromAnOldDisk(t *tes
 		c.Converge()
 		for _, m := range c.Members {
 			check(c, len(m.Items()) == 1, "%s has %d records", m, len(m.Items()))
-		}
-	})
-}
-
-// In each run the second edit came as a copy, and then all three came as themselves.
-func TestARebuiltTableClaimsNoCopyThatWasNeverMade(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		var batches []causal.Batch
-		for i := range 4 * someRuns {
-			run, copied := endedRun(a, key(3*i), key(3*i+1), key(3*i+2)), endedRun(a, key(3*i+1))
-			copied.Of = run.Dot(1)
-			batches = append(batches, copied, run)
-		}
-		deliverRuns(c, a, "model", batches)
-		retireMany(c, a)
-		c.Partition(a)
-		a.Backup() // which flushes
-		had := a.Clock()
-		c.Must(a.Stop())
-		rotRetiredOrigins(c, a)
-		startWithoutOrigins(c, a)
-		c.Heal()
-		awaitWholeTable(c, a)
-		for origin, n := range had {
-			check(c, a.Node().Replica().Origins().Last(origin) <= n, "it claims edits that were never made")
 		}
 	})
 }

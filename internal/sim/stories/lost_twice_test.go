@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
 )
@@ -26,7 +27,7 @@ func TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		retire(c, a)
 		had := a.Clock()
 		a.Backup() // which flushes
@@ -144,7 +145,7 @@ func forgetRemovals(c *sim.Cluster, force, oldFile bool, gone ...*sim.Member) {
 			c.Must(m.Stop())
 		}
 	}
-	a.Put(wagon, "secret", nil)
+	a.Put(wagon, "secret", causal.Context{})
 	retire(c, a, a, b)
 	if loseRoster(c, a, true); oldFile {
 		c.Must(errors.Join(a.Stop(), disk.WriteFile(a.Disk.FS(), path, old)))
@@ -168,7 +169,7 @@ func TestAMemberThatHasLostItsRosterFindsARemovalAmongItsOwnOlderEdits(t *testin
 		settle(c)
 		c.Must(errors.Join(b.Stop(), gone.Stop())) // so the removal is not stable
 		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, true))
-		a.Put(wagon, randomValue(2*tinyLog), nil)
+		a.Put(wagon, randomValue(2*tinyLog), causal.Context{})
 		log := a.Node().Replica().Log()
 		c.Await("the window to be empty", 10, func() bool { return log.Oldest().Position() > log.Head() })
 		c.Must(a.Stop())
@@ -250,7 +251,7 @@ func TestAMemberThatHasLostItsRosterSendsNoRangeToOneThatWasRemovedByForce(t *te
 		a, gone := c.Members[0], c.Members[2:]
 		const values, valueBytes = 500, 2000
 		for i := range values {
-			a.Put(key(i), randomValue(valueBytes), nil)
+			a.Put(key(i), randomValue(valueBytes), causal.Context{})
 		}
 		settle(c)
 		c.Rounds(10)
@@ -281,7 +282,7 @@ func leaveBehind(c *sim.Cluster, alsoItsFile bool) {
 	loseRoster(c, a, alsoItsFile)
 	c.Must(b.Stop())
 	behind.Start()
-	behind.Put("its own", "x", nil)
+	behind.Put("its own", "x", causal.Context{})
 	c.Heal()
 }
 

@@ -36,7 +36,7 @@ func TestANewMemberIsNeverTrimmedPast(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
-		b.Put(wagon, "x", nil)
+		b.Put(wagon, "x", causal.Context{})
 		settle(c)
 		joiner := c.Recruit()
 		c.Must(a.Node().AddMember(c.T.Context(), joiner.Member))
@@ -94,7 +94,7 @@ func TestRemovalWaitsForEditsThatOnlyTheLeavingMemberHas(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, leaving := abc(c)
 		c.Partition(leaving)
-		leaving.Put(wagon, "made offline", nil)
+		leaving.Put(wagon, "made offline", causal.Context{})
 		for range 30 {
 			check(c, !remove(c, a, leaving, false)(), "it was removed with an edit that nobody else has")
 			c.Rounds(1)
@@ -134,7 +134,7 @@ func TestADrainThatNamesEditsWhichWereThenLostIsMadeAgain(t *testing.T) {
 		a, _, leaving := abc(c)
 		c.Converge()
 		c.Partition(leaving)
-		leaving.Put(wagon, "lost with its disk", nil)
+		leaving.Put(wagon, "lost with its disk", causal.Context{})
 		remove(c, a, leaving, false)()
 		c.Must(a.Node().Replica().Membership().Declare(c.T.Context(), roster.Fact{Drained: leaving.ID, Edits: leaving.Clock().Append(nil)}))
 		check(c, !remove(c, a, leaving, false)(), "it was not waited for")
@@ -151,11 +151,11 @@ func TestAForcedRemovalFreesTrimmingAndStrandsOnlyWhatNobodyHeld(t *testing.T) {
 		a, b, late := abc(c)
 		gone := c.Members[3]
 		c.Partition(late)
-		gone.Put("held by others", "x", nil)
+		gone.Put("held by others", "x", causal.Context{})
 		c.Converge(a, b, gone)
 		c.Partition(gone)
-		gone.Put("stranded", "x", nil)
-		a.Delete(wagon, a.Put(wagon, "x", nil))
+		gone.Put("stranded", "x", causal.Context{})
+		a.Delete(wagon, a.Put(wagon, "x", causal.Context{}))
 
 		check(c, remove(c, a, gone, true)(), "force did not remove it at once")
 		c.Net.Mend(late, a)
@@ -179,7 +179,7 @@ func TestAnEmptyDiskIsNotRefilledByARemovedMemberThatWasLeftRunning(t *testing.T
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, gone := abc(c)
-		seen := b.Put(wagon, "old", nil)
+		seen := b.Put(wagon, "old", causal.Context{})
 		c.Converge()
 		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, false))
 		c.Await("it to learn that it was removed", sim.ConvergeRounds, func() bool { return has(gone, "member_removed") })
@@ -242,7 +242,7 @@ func TestEveryFounderCanBeReplaced(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 		founder := c.Members[0]
-		founder.Put(wagon, "x", nil)
+		founder.Put(wagon, "x", causal.Context{})
 		second := c.Join(founder)
 		c.Converge()
 		third := c.Join(second)
@@ -261,7 +261,7 @@ func TestALostDiskFindsAPeerWhenThoseItWasIssuedWithAreGone(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, gone := c.Members[0], c.Members[1]
 		joiner := c.Join(a)
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		c.Converge()
 		c.Await("the removal", sim.ConvergeRounds, remove(c, joiner, gone, false))
 		gone.Wipe()
@@ -292,7 +292,7 @@ func refilledInIgnorance(c *sim.Cluster, removedFirst bool) (a, unaware, leaving
 	check(c, !unaware.Node().Leaving(leaving.Name), "the news has reached %s", unaware)
 	c.Partition(leaving)
 	c.Rounds(5)
-	leaving.Put(wagon, "taken after the drain", nil)
+	leaving.Put(wagon, "taken after the drain", causal.Context{})
 	c.Await("the removal", 3, remove(c, a, leaving, false))
 	return a, unaware, leaving
 }
@@ -346,7 +346,7 @@ func TestARemovedMemberThatStillHoldsWritesIsDrainedWhenTheOperatorSays(t *testi
 				leaving.RollBack(beforeTheDrain)
 			}
 			leaving.Start()
-			leaving.Put(wagon, "taken after the drain", nil)
+			leaving.Put(wagon, "taken after the drain", causal.Context{})
 		}
 	}
 	for name, strand := range map[string]func(*sim.Cluster){
@@ -363,12 +363,12 @@ func TestARemovedMemberThatStillHoldsWritesIsDrainedWhenTheOperatorSays(t *testi
 				t.Parallel()
 				sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 					a, b, leaving := abc(c)
-					seen := a.Put("deleted", "x", nil)
+					seen := a.Put("deleted", "x", causal.Context{})
 					c.Converge()
 					strand(c)
 					c.Net.Mend(a, b)
 					a.Delete("deleted", seen)
-					a.Put("secret", "x", nil)
+					a.Put("secret", "x", causal.Context{})
 					settle(c, a, b)
 					c.Heal()
 					c.Await("the operator to be told", sim.ConvergeRounds, func() bool { return has(a, "removal_incomplete") && has(b, "removal_incomplete") })
@@ -411,7 +411,7 @@ func TestARemovedMemberSaysThatItHoldsWritesInALogSetAside(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, leaving := abc(c)
 		fill(b, 0, 1000)
-		seen := b.Put(wagon, "replaced", nil)
+		seen := b.Put(wagon, "replaced", causal.Context{})
 		settle(c)
 		c.Rounds(10)
 		leaving.PowerCut()
@@ -506,7 +506,7 @@ func TestARemovalThatWasLostWithItsDiskCanBeRepeatedWithoutForce(t *testing.T) {
 		a, asked, leaving := abc(c)
 		c.Converge()
 		c.Partition(a)
-		leaving.Put(wagon, "x", nil)
+		leaving.Put(wagon, "x", causal.Context{})
 		c.Await("the removal", sim.ConvergeRounds, remove(c, asked, leaving, false))
 		c.Rounds(sim.ConvergeRounds)
 		check(c, has(leaving, "member_removed"), "it has not been told")
@@ -538,7 +538,7 @@ func TestAnEmptyDiskIsNotMadeReadyByARemovedMemberWithStrandedEdits(t *testing.T
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, gone := abc(c)
-		seen := b.Put(wagon, "deleted", nil)
+		seen := b.Put(wagon, "deleted", causal.Context{})
 		c.Converge()
 		gone.PowerCut()
 		beforeTheDrain := gone.Disk.Image()
@@ -547,7 +547,7 @@ func TestAnEmptyDiskIsNotMadeReadyByARemovedMemberWithStrandedEdits(t *testing.T
 		c.Partition(gone)
 		gone.RollBack(beforeTheDrain)
 		gone.Start()
-		gone.Put("stranded", "x", nil)
+		gone.Put("stranded", "x", causal.Context{})
 		b.Delete(wagon, seen)
 		settle(c, a, b)
 		c.Heal()
@@ -626,7 +626,7 @@ func TestALeaverThatLosesItsDiskTakesNoWriteThatItsRemovalWouldStrand(t *testing
 		c.Partition(a)
 		refillAndOverride(c, leaving, unaware[0])
 		c.Partition(leaving)
-		leaving.Put(wagon, "taken in ignorance", nil)
+		leaving.Put(wagon, "taken in ignorance", causal.Context{})
 		check(c, !remove(c, a, leaving, false)(), "it has been removed, with a write that only it holds")
 
 		c.Heal()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -13,18 +14,18 @@ func renameBesideAnotherLife(c *sim.Cluster, key string, bytes int) (first, seco
 	a := c.Members[0]
 	resume = holdCompactions(c, a)
 	for range 8 { // so that the later tables are not worth a compaction
-		a.Put("a/"+rand.Text(), noiseOf(bytes*4+16<<10), nil)
+		a.Put("a/"+rand.Text(), noiseOf(bytes*4+16<<10), causal.Context{})
 	}
 	settle(c)
 	a.Backup() // which flushes
 	c.Rounds(20)
 	snapshot, first, second := a.Snapshot(), noiseOf(bytes), noiseOf(bytes)
-	a.Put(key, first, nil)
-	a.Put("z", "x", nil) // so that the block which has it at a peer might have the wagon
+	a.Put(key, first, causal.Context{})
+	a.Put("z", "x", causal.Context{}) // so that the block which has it at a peer might have the wagon
 	c.Converge()
 	c.Partition(a)
 	a.Revert(snapshot)
-	a.Put(wagon, second, nil)
+	a.Put(wagon, second, causal.Context{})
 	a.Backup()
 	mend(c)
 	a.Backup()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -30,7 +31,7 @@ func saysOfItsWait(m *sim.Member, text string) bool {
 
 // loseAllButOneCopy has a member overwrite a value that only one other hears of, and then refills it while that one is cut off.
 func loseAllButOneCopy(c *sim.Cluster, m, holder *sim.Member) {
-	seen := m.Put(wagon, "fit", nil)
+	seen := m.Put(wagon, "fit", causal.Context{})
 	settle(c)
 	c.Partition(m, holder)
 	m.Put(wagon, "cracked wheel", seen)
@@ -104,7 +105,7 @@ func TestARestoredDiskWaitsForWhatAnotherWaitingMemberHolds(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3, RepairRate: 16 << 10}, func(c *sim.Cluster) {
 				a, holder, behind := abc(c)
-				seen := holder.Put(wagon, "deleted", nil)
+				seen := holder.Put(wagon, "deleted", causal.Context{})
 				settle(c)
 				backup := a.Backup()
 				c.Partition(behind)
@@ -149,7 +150,7 @@ func TestAnOldDiskWaitsForAMemberThatItRemembersAsExpired(t *testing.T) {
 		c.Await("the expiry to be lifted", sim.ConvergeRounds, nobodyIsExpired(c))
 		c.Rounds(2)
 		c.Partition(other)
-		a.Put(wagon, "on two disks", nil)
+		a.Put(wagon, "on two disks", causal.Context{})
 		c.Converge(a, holder)
 
 		a.RollBack(old.Copied())
@@ -247,7 +248,7 @@ func TestACopyOfAFoundingFolderCatchesUpBeforeItAnswers(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		a.Put(wagon, "cracked wheel", nil)
+		a.Put(wagon, "cracked wheel", causal.Context{})
 		c.Converge()
 		installCopy(c, a)
 		c.Partition(a)
@@ -304,7 +305,7 @@ func TestACopyOfAFoundingFolderDoesNotBeginAClusterThatHasRecords(t *testing.T) 
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
-		b.Put(wagon, "x", nil)
+		b.Put(wagon, "x", causal.Context{})
 		backup := b.Backup()
 		c.Join(a)
 		c.Converge()
@@ -320,7 +321,7 @@ func TestACopyOfAFoundingFolderDoesNotBeginAClusterThatHasRecords(t *testing.T) 
 // rebuildSoleFounder grows a cluster of one, and then starts its founder on a copy of its founding folder.
 func rebuildSoleFounder(c *sim.Cluster, cutOff bool) *sim.Member {
 	a := c.Members[0]
-	a.Put(wagon, "x", nil)
+	a.Put(wagon, "x", causal.Context{})
 	c.Join(a)
 	c.Converge()
 	if installCopy(c, a); cutOff {
@@ -362,7 +363,7 @@ func TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff(t *testing.T) {
 			a := c.Members[0]
 			settle(c)
 			pretendToSync(a)
-			a.Put(wagon, "x", nil)
+			a.Put(wagon, "x", causal.Context{})
 			c.Converge()
 			a.PowerCut()
 			c.Partition(a)
@@ -384,7 +385,7 @@ func TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff(t *testing.T) {
 		}},
 		"the founding folder itself, after a copy has served": {3, func(c *sim.Cluster) {
 			a := c.Members[0]
-			a.Put(wagon, "x", nil)
+			a.Put(wagon, "x", causal.Context{})
 			settle(c)
 			a.Wipe() // its disk stands for the copy, and the folder that follows for the original
 			c.Must(node.FoundOn(a.Disk.FS(), sim.DataDir))
@@ -395,7 +396,7 @@ func TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff(t *testing.T) {
 		"every founder is rebuilt": {1, func(c *sim.Cluster) { showsOnly(c, rebuildSoleFounder(c, true), "x") }},
 		"every founder is rebuilt from a folder of release 1.0, days later": {1, func(c *sim.Cluster) {
 			a := c.Members[0]
-			a.Put(wagon, "x", nil)
+			a.Put(wagon, "x", causal.Context{})
 			c.Join(a)
 			c.Converge()
 			a.Wipe()
@@ -417,7 +418,7 @@ func TestAStartWaitsForNeighboursWhoseCallsHaveConnected(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		seen := a.Put(wagon, "fit", nil)
+		seen := a.Put(wagon, "fit", causal.Context{})
 		settle(c)
 		old := a.Disk.Image()
 		a.Put(wagon, "cracked wheel", seen)
@@ -473,7 +474,7 @@ func TestARefillUnderAClockThatIsBehindForgivesTheLostDisksSessionsAndNoLaterOne
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		inADrawer, _ := tryRead(c, a, replica.Session{})
 		settle(c)
 		a.Wipe()
@@ -482,7 +483,7 @@ func TestARefillUnderAClockThatIsBehindForgivesTheLostDisksSessionsAndNoLaterOne
 		settle(c)
 		c.Rounds(1)
 		refilled := a.Disk.Image()
-		a.Put("later", "x", nil)
+		a.Put("later", "x", causal.Context{})
 		later, _ := tryRead(c, a, replica.Session{})
 
 		c.Partition(a)
@@ -532,7 +533,7 @@ func TestARefilledDiskWaitsForTheHeirOfAMemberThatItNeverKnew(t *testing.T) {
 		a, heir, other := abc(c)
 		holder := c.Join(heir)
 		for i := range 20 {
-			heir.Put(fmt.Sprint("photo/", i), incompressible(80_000), nil)
+			heir.Put(fmt.Sprint("photo/", i), incompressible(80_000), causal.Context{})
 		}
 		loseAllButOneCopy(c, a, holder)
 		c.Net.Cut(a, other)
@@ -559,7 +560,7 @@ func TestASoleFounderThatIsRebuiltGivesSlowCallsTimeToBringAClock(t *testing.T) 
 	for wait := time.Duration(0); wait < 2*time.Second; wait += 400 * time.Millisecond {
 		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 			a := c.Members[0]
-			a.Put(wagon, "x", nil)
+			a.Put(wagon, "x", causal.Context{})
 			later := c.Join(a)
 			c.Converge()
 			c.Net.Shape(a, later, 800*time.Millisecond, 0) // nearly the slowest on which a call connects
@@ -600,7 +601,7 @@ func restoreBehindALease(c *sim.Cluster) (a, holder *sim.Member) {
 	slow.Start()
 	c.Rounds(5)
 	fill(holder, 3000, 2000)
-	holder.Put(wagon, "cracked wheel", nil)
+	holder.Put(wagon, "cracked wheel", causal.Context{})
 	fill(other, 5000, 5000)
 	c.Converge(a, holder)
 	a.Want(wagon, "cracked wheel")
@@ -709,7 +710,7 @@ func TestTheOverrideExcusesNothingThatHappensAfterItsStart(t *testing.T) {
 				retire(c, a)
 				a.Backup() // which flushes
 				override(c, a)
-				b.Put(wagon, "x", nil)
+				b.Put(wagon, "x", causal.Context{})
 				settle(c)
 				story(c, a, b)
 			})
@@ -721,7 +722,7 @@ func TestAnEmptyDiskIsNotLevelWithTheRestForBeingAsEmptyAsAnother(t *testing.T) 
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, whole := abc(c)
-		whole.Put(wagon, "x", nil)
+		whole.Put(wagon, "x", causal.Context{})
 		settle(c)
 		c.Partition(whole)
 		a.Wipe()
@@ -737,7 +738,7 @@ func TestAFoundingFolderIsNotLevelWithTheRestForBeingAsEmptyAsAnother(t *testing
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, whole := abc(c)
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		settle(c)
 		c.Partition(whole)
 		installCopy(c, a)
@@ -754,7 +755,7 @@ func TestARefilledDiskTakesNoQueuedReportForAFreshOne(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, holder, relay := abc(c)
-		seen := a.Put(wagon, "fit", nil)
+		seen := a.Put(wagon, "fit", causal.Context{})
 		settle(c)
 		c.Net.Cut(a, relay)
 		c.Net.SetProxied(holder, true)
@@ -780,7 +781,7 @@ func TestAMemberJoinsWhileAnothersDiskIsFull(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, full := c.Members[0], c.Members[1]
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		settle(c)
 		full.Disk.SetCapacity(full.Disk.Used())
 		wantError(c, "the first write to fail", fillUntilRefused(c, full), replica.ErrDiskFull)

@@ -14,7 +14,7 @@ import (
 // age restarts a member many times, and has each run write a record of its own.
 func age(c *sim.Cluster, m *sim.Member, runs int) {
 	for i := range runs {
-		m.Put(fmt.Sprint(m.Name, "/run/", i), "x", nil)
+		m.Put(fmt.Sprint(m.Name, "/run/", i), "x", causal.Context{})
 		restart(c, m)
 	}
 }
@@ -55,31 +55,15 @@ func TestAClusterThatIsRestartedOverAndOverKeepsItsClocksShort(t *testing.T) {
 	})
 }
 
-func TestAContextOfARetiredOriginStillRemovesWhatItSaw(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a, b, away := abc(c)
-		seen := a.Put(wagon, "old", nil)
-		retire(c, a)
-		c.Partition(away) // so that it gets the edit by a replay
-		c.Rounds(10)
-		b.Put(wagon, "new", seen)
-		c.Heal()
-		c.Converge()
-		away.Want(wagon, "new")
-		check(c, away.Status().PendingRemovals+b.Status().PendingRemovals == 0 && away.Status().Repair.StateDeltas == 0, "the origin was taken for an unknown one")
-	})
-}
-
 func TestAnEditOfARetiredOriginIsNotDeliveredAgain(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
-		seen := a.Put(wagon, "deleted", nil)
+		seen := a.Put(wagon, "deleted", causal.Context{})
 		a.Delete(wagon, seen)
 		retire(c, a)
 		restart(c, b)
-		again := causal.Batch{First: seen[0].Dot, Edits: []causal.Edit{{Key: wagon, Value: []byte("deleted")}}}
+		again := causal.Batch{First: seen.Seen[0].Last(), Edits: []causal.Edit{{Key: wagon, Value: []byte("deleted")}}}
 		_, err := b.Node().Replica().Deliver(c.T.Context(), [][]byte{again.Append(nil)})
 		c.Must(err)
 		b.Want(wagon)
@@ -92,10 +76,10 @@ func TestAnExpiredMemberReopensARetiredOriginAndResurrectsNothing(t *testing.T) 
 	sim.Run(t, sim.Config{Members: 4, Retention: shortRetention}, func(c *sim.Cluster) {
 		a, b, away := abc(c)
 		home := []*sim.Member{a, b, c.Members[3]}
-		deleted := a.Put("deleted", "x", nil)
+		deleted := a.Put("deleted", "x", causal.Context{})
 		settle(c)
 		c.Partition(a, away)
-		a.Put(wagon, "late", nil)
+		a.Put(wagon, "late", causal.Context{})
 		c.Converge(a, away)
 		a.Wipe()
 		c.Heal()
@@ -106,7 +90,7 @@ func TestAnExpiredMemberReopensARetiredOriginAndResurrectsNothing(t *testing.T) 
 		c.Converge(home...)
 		a.Delete("deleted", deleted)
 		retire(c, a, home...)
-		awaitSweep(c, deleted[0].Dot.Origin, home...)
+		awaitSweep(c, deleted.Mark.Dot.Origin, home...)
 
 		c.Heal()
 		c.Await("the expiry to be lifted", sim.ConvergeRounds, nobodyIsExpired(c))
@@ -130,12 +114,12 @@ func TestAMemberThatIsFilledFromAnAgedOneIsAsYoung(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a, b, _ := abc(c)
-				seen := a.Put(wagon, "old", nil)
+				seen := a.Put(wagon, "old", causal.Context{})
 				retire(c, a)
 				prepare(b)()
 				b.Start()
 				settle(c)
-				check(c, b.Node().Replica().Clock()[seen[0].Dot.Origin] == 0 && fullResyncs(b) <= 1, "it has the origin in its clock, or was resynced twice")
+				check(c, b.Node().Replica().Clock()[seen.Seen[0].Last().Origin] == 0 && fullResyncs(b) <= 1, "it has the origin in its clock, or was resynced twice")
 				b.Delete(wagon, seen)
 				settle(c)
 				a.Want(wagon)
@@ -150,7 +134,7 @@ func TestAMemberThatMissedARetirementCatchesUpByAReplay(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, away := abc(c)
 		a.Options.RetireAfter = 100
-		seen := a.Put(wagon, "old", nil)
+		seen := a.Put(wagon, "old", causal.Context{})
 		age(c, a, 5)
 		settle(c)
 		c.Partition(away)
@@ -158,10 +142,10 @@ func TestAMemberThatMissedARetirementCatchesUpByAReplay(t *testing.T) {
 		restart(c, a)
 		away.Put(wagon, "made offline", seen)
 		c.Rounds(30)
-		check(c, b.Clock().Total() == 7 && b.Node().Replica().Clock()[seen[0].Dot.Origin] > 0, "it was not retired, or was swept before all knew")
+		check(c, b.Clock().Total() == 7 && b.Node().Replica().Clock()[seen.Seen[0].Last().Origin] > 0, "it was not retired, or was swept before all knew")
 		c.Heal()
 		c.Converge()
-		awaitSweep(c, seen[0].Dot.Origin)
+		awaitSweep(c, seen.Seen[0].Last().Origin)
 		b.Want(wagon, "made offline")
 		check(c, total(c.Members, func(m *sim.Member) uint64 { return m.Status().Repair.StateDeltas }) == 0, "it took a state delta")
 	})

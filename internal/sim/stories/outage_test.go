@@ -169,7 +169,7 @@ func TestAReturningDepotsOwnEditsGoOutFirst(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, slowRepair(3), func(c *sim.Cluster) {
 		away := longOutage(c)
-		away.Put(wagon, "made offline", nil)
+		away.Put(wagon, "made offline", causal.Context{})
 		c.Heal()
 		c.Await("the offline edit to spread", 5, every(c.Members, func(m *sim.Member) bool { return len(m.Values(wagon)) == 1 }))
 		check(c, !c.Level(), "the transfer ended too soon to tell")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -39,8 +40,8 @@ func TestWritesCrossALineWhateverMakesItSlow(t *testing.T) {
 					c.Net.Shape(remote, m, line.delay, line.rate)
 				}
 				c.Net.ShareUplink(remote, others, line.rate)
-				remote.Put(wagon, randomValue(line.bytes), nil)
-				others[0].Put(key(0), randomValue(line.bytes/2), nil)
+				remote.Put(wagon, randomValue(line.bytes), causal.Context{})
+				others[0].Put(key(0), randomValue(line.bytes/2), causal.Context{})
 				c.Heal()
 				c.Await("them to spread", line.rounds, func() bool { return c.Level() })
 			})
@@ -67,7 +68,7 @@ func TestALineThatIsOftenCutIsNotTakenForASlowOne(t *testing.T) {
 		c.Rounds(silenceRounds) // in which the first calls have ended
 		c.Net.Shape(a, b, 100*time.Millisecond, 0)
 		for i := range 5 {
-			a.Put(key(i), "x", nil)
+			a.Put(key(i), "x", causal.Context{})
 			c.Converge()
 			c.Partition(a)
 			c.Await("the cut to be noticed", silenceRounds, func() bool { return a.Status().Neighbours+b.Status().Neighbours == 0 })
@@ -91,7 +92,7 @@ func TestACallThatAProxyHasSwallowedIsMadeAgainOnceTheLineIsBack(t *testing.T) {
 			settle(c)
 			c.Net.SetMute(b, true)
 			c.Net.Reset(a, b)
-			a.Put(key(i), "x", nil)
+			a.Put(key(i), "x", causal.Context{})
 			c.Rounds(30 + i)
 			c.Net.SetMute(b, false)
 			c.Await("the write to spread", silenceRounds, func() bool { return c.Level() })
@@ -108,13 +109,13 @@ func TestASlowLinkThatHasDiedIsReplacedWithinTheBound(t *testing.T) {
 		settle(c)
 		c.Net.Shape(remote, other, 8*time.Second, 0)
 		c.Net.Reset(remote, other)
-		remote.Put(key(0), "x", nil)
+		remote.Put(key(0), "x", causal.Context{})
 		c.Await("a slow link", 300, func() bool { return c.Level() })
 		c.Partition(remote)
 		other.PowerCut()
 		other.Start()
 		c.Net.Shape(remote, other, sim.Delay, 0)
-		remote.Put(key(1), "x", nil)
+		remote.Put(key(1), "x", causal.Context{})
 		c.Rounds(silenceRounds)
 		check(c, remote.Status().Neighbours == 1, "it bears no more silence than usual")
 		c.Heal()
@@ -144,7 +145,7 @@ func TestAnOldDiskWaitsForANeighbourThatIsSilentAtFirst(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, peer := c.Members[0], c.Members[1]
-		seen := a.Put(wagon, "fit", nil)
+		seen := a.Put(wagon, "fit", causal.Context{})
 		settle(c)
 		old := a.Disk.Image()
 		a.Put(wagon, "cracked wheel", seen)

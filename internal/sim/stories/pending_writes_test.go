@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -134,7 +135,7 @@ func TestAnAcknowledgedWriteLeavesAReadOnlyDiskThatCallsItPending(t *testing.T) 
 		held        time.Duration
 	}{
 		"its sync was only slow":    {false, func(*sim.Member) {}, 0},
-		"another write follows":     {true, func(m *sim.Member) { m.Put(key(0), "x", nil) }, 0},
+		"another write follows":     {true, func(m *sim.Member) { m.Put(key(0), "x", causal.Context{}) }, 0},
 		"the store has it":          {true, func(m *sim.Member) { m.Backup() }, 0},
 		"nothing shows it to be so": {true, func(*sim.Member) {}, 10 * time.Minute},
 	} {
@@ -176,7 +177,7 @@ func TestARefilledMemberWaitsForWhatAReadOnlyStartHoldsBack(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
-		a.Put("earlier", "x", nil)
+		a.Put("earlier", "x", causal.Context{})
 		settle(c)
 		startWithAnOldNote(c, a, b)
 		b.Start()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/sim"
 )
@@ -90,7 +91,7 @@ func TestARefilledDiskWaitsThoughTheHolderThatItsWatermarkPassesHasBeenResynced(
 		c.Repartition(home)
 		a.Start()
 		c.Await("it to copy the expired member", sim.ConvergeRounds, func() bool { return a.Status().FullResyncs > 0 })
-		away.Put("note", "x", nil)
+		away.Put("note", "x", causal.Context{})
 		staysSilent(c, 100, a)
 		check(c, hasExpired(home, a), "the holder has not expired")
 		c.Net.Shape(a, home, 0, 40<<10)
@@ -122,7 +123,7 @@ func TestARefilledDiskWhoseWallClockIsBehindIsHeardByAFarMember(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, near, far := abc(c)
-		a.Put(wagon, "fit", nil)
+		a.Put(wagon, "fit", causal.Context{})
 		settle(c)
 		isolate(c, near)
 		c.Rounds(100)
@@ -139,7 +140,7 @@ func TestARefilledDiskWhoseWallClockIsBehindIsHeardByAFarMember(t *testing.T) {
 
 // loseTheAuthorsCopy leaves some writes of a on the disk of holder alone, which is down. The last is a cracked wheel.
 func loseTheAuthorsCopy(c *sim.Cluster, a, holder *sim.Member, earlier func()) {
-	seen := a.Put(wagon, "fit", nil)
+	seen := a.Put(wagon, "fit", causal.Context{})
 	settle(c)
 	c.Rounds(10)
 	earlier()
@@ -213,7 +214,7 @@ func TestARefilledDiskWaitsForAWriteThatFollowsTheDamageInALog(t *testing.T) {
 		a, holder, _ := abc(c)
 		before := noise()
 		loseTheAuthorsCopy(c, a, holder, func() {
-			a.Put("before", string(before), nil)
+			a.Put("before", string(before), causal.Context{})
 			c.Converge()
 		})
 		flipEntryWith(c, holder, before[:32])
@@ -231,11 +232,11 @@ func TestTwoLogsThatWereSetAsideCompleteEachOther(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4, Memory: unflushed}, func(c *sim.Cluster) {
 		a, holder, other := abc(c)
-		seen, edits := a.Put(wagon, "fit", nil), [][]byte{noise(), noise()}
+		seen, edits := a.Put(wagon, "fit", causal.Context{}), [][]byte{noise(), noise()}
 		settle(c)
 		isolate(c, c.Members[3])
 		for _, value := range edits {
-			a.Put("before", string(value), nil)
+			a.Put("before", string(value), causal.Context{})
 			c.Converge(a, holder, other)
 			c.Rounds(2)
 		}
@@ -261,7 +262,7 @@ func TestARefilledDiskWaitsForAWriteInAStateDeltaThatIsBeingInstalled(t *testing
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
 		a, holder, whole := abc(c)
-		seen := a.Put(wagon, "fit", nil)
+		seen := a.Put(wagon, "fit", causal.Context{})
 		settle(c)
 		isolate(c, holder)
 		fill(a, 0, 3000)
@@ -286,7 +287,7 @@ func TestARefilledDiskWaitsForASpooledWriteThatHasNotBeenSynced(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
 		a, holder, whole := abc(c)
-		seen := a.Put(wagon, "fit", nil)
+		seen := a.Put(wagon, "fit", causal.Context{})
 		settle(c)
 		isolate(c, holder)
 		fill(a, 0, 3000)
@@ -314,7 +315,7 @@ func TestAStampThatIsOnItsWayBackReachesAMemberWhoseWaitHasEnded(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 8}, func(c *sim.Cluster) {
 		a, between, last := c.Members[0], c.Members[1:7], c.Members[7]
-		a.Put(wagon, "fit", nil)
+		a.Put(wagon, "fit", causal.Context{})
 		settle(c)
 		c.Partition(a, last)
 		c.Rounds(150)

@@ -92,7 +92,7 @@ func TestReadsThatFailForAMomentSetNoStoreAside(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 				a := c.Members[0]
-				a.Put(wagon, "x", nil)
+				a.Put(wagon, "x", causal.Context{})
 				retire(c, a)
 				a.Backup() // which flushes
 				restart(c, a)
@@ -218,7 +218,7 @@ func TestWritesGoOnOnceAMomentOfTroubleHasPassed(t *testing.T) {
 				check(c, a.Node().Replica().Failure() == nil, "it has failed: %v", a.Node().Replica().Failure())
 				c.Heal()
 				c.Converge()
-				a.Put(wagon, "x", nil)
+				a.Put(wagon, "x", causal.Context{})
 				settle(c)
 				wantNothingGivenUp(c, a, 3001)
 			})
@@ -334,7 +334,7 @@ func TestReadsThatBeginToFailDuringAStartCostTheLogNothing(t *testing.T) {
 				a.Disk.Slow(10 * time.Millisecond)
 				var writers sync.WaitGroup
 				for i := range writes {
-					writers.Go(func() { a.Put(key(i), incompressible(70<<10), nil) })
+					writers.Go(func() { a.Put(key(i), incompressible(70<<10), causal.Context{}) })
 					c.Sleep(time.Millisecond)
 				}
 				writers.Wait()
@@ -372,7 +372,7 @@ func TestASectorOfTheLogThatFailsOnlyDuringAStartIsNotWrittenOver(t *testing.T) 
 			a.Disk.Slow(10 * time.Millisecond)
 			var writers sync.WaitGroup
 			for i := range writes {
-				writers.Go(func() { a.Put(key(i), incompressible(70<<10), nil) })
+				writers.Go(func() { a.Put(key(i), incompressible(70<<10), causal.Context{}) })
 				c.Sleep(time.Millisecond)
 			}
 			writers.Wait()
@@ -405,7 +405,7 @@ func TestALostWriteIsNotTakenForATornOneWhenItsWitnessIsDamaged(t *testing.T) {
 				settle(c)
 				c.Partition(a)
 				a.Disk.LoseWriteAt(sim.On("write", "/window/"))
-				a.Put(wagon, "x", nil)
+				a.Put(wagon, "x", causal.Context{})
 				c.Rounds(5)
 				a.PowerCut()
 				spoil(a.Disk, a.Disk.Files("/synced")[0].Path, 3)
@@ -429,7 +429,7 @@ func TestAWitnessThatCannotBeReadForAMomentStillTellsOfALostWrite(t *testing.T) 
 			settle(c)
 			c.Partition(a)
 			a.Disk.LoseWriteAt(sim.On("write", "/window/"))
-			a.Put(wagon, "x", nil)
+			a.Put(wagon, "x", causal.Context{})
 			c.Rounds(5)
 			a.PowerCut()
 
@@ -451,12 +451,12 @@ func TestAWitnessThatCannotBeReadForAMomentStillTellsOfALostWrite(t *testing.T) 
 func loseTheEndOfTheLog(c *sim.Cluster, a *sim.Member) string {
 	settle(c)
 	c.Partition(a)
-	a.Put("kept", "x", nil)
+	a.Put("kept", "x", causal.Context{})
 	c.Rounds(3)
 	segment := largestSegment(a)
 	short, err := disk.ReadFile(a.Disk.FS(), segment.Path)
 	c.Must(err)
-	a.Put(wagon, "x", nil)
+	a.Put(wagon, "x", causal.Context{})
 	c.Rounds(5)
 	a.PowerCut()
 	c.Must(disk.WriteFile(a.Disk.FS(), segment.Path, short))

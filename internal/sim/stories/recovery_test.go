@@ -20,7 +20,7 @@ func damageAfterADelete(c *sim.Cluster, a, b *sim.Member, emptied ...*sim.Member
 	erase(b, 0, 1)
 	c.Converge()
 	c.Partition(append(emptied, a)...)
-	a.Put(wagon, "only here", nil)
+	a.Put(wagon, "only here", causal.Context{})
 	a.PowerCut()
 	damageStore(c, a)
 	for _, m := range emptied {
@@ -99,8 +99,8 @@ func TestStaleDataIsAcceptedByTheStartThatFindsTheDamage(t *testing.T) {
 // strandTwo has a, which is cut off, write two keys after some edits that are then damaged.
 func strandTwo(c *sim.Cluster, a *sim.Member, spread func()) (deleted, overwritten causal.Context) {
 	fill(a, 0, 50)
-	deleted, overwritten = a.Put(wagon, "x", nil), a.Put("overwritten", "x", nil)
-	a.Put("kept", "x", nil)
+	deleted, overwritten = a.Put(wagon, "x", causal.Context{}), a.Put("overwritten", "x", causal.Context{})
+	a.Put("kept", "x", causal.Context{})
 	spread()
 	a.PowerCut()
 	damageLog(c, a)
@@ -137,7 +137,7 @@ func always(c *sim.Cluster, rounds int, look func(*sim.Member)) {
 func neverAfter(c *sim.Cluster, replacers map[string]causal.Context) {
 	always(c, sim.ConvergeRounds, func(m *sim.Member) {
 		for key, replacer := range replacers {
-			check(c, !m.Clock().Covers(replacer[0].Dot) || !slices.Contains(m.Values(key), "x"), "%s shows %s as it was before it was replaced", m, key)
+			check(c, !m.Clock().Covers(replacer.Mark.Dot) || !slices.Contains(m.Values(key), "x"), "%s shows %s as it was before it was replaced", m, key)
 		}
 	})
 	settle(c)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -43,7 +44,7 @@ func TestARemovedMemberSaysThatItHoldsWritesWhichCameAfterItsDrain(t *testing.T)
 		c.Converge()
 		c.Partition(staying)
 		c.Await("its links to close", sim.ConvergeRounds, func() bool { return has(staying, "no_peers") })
-		author.Put(wagon, "on two disks", nil)
+		author.Put(wagon, "on two disks", causal.Context{})
 		c.Converge(leaving, author)
 		author.Wipe()
 		c.Await("the removal", 3, remove(c, staying, leaving, false))
@@ -71,7 +72,7 @@ func TestARemovedMemberSaysThatItHoldsOnlyAnotherRemovedMembersWrite(t *testing.
 		c.Converge()
 		c.Partition(staying)
 		c.Await("its links to close", sim.ConvergeRounds, func() bool { return has(staying, "no_peers") })
-		author.Put(wagon, "x", nil)
+		author.Put(wagon, "x", causal.Context{})
 		c.Converge(leaving, author, witness)
 		author.Wipe()
 		remove(c, witness, author, true)()
@@ -92,7 +93,7 @@ func TestARemovedMemberOwesNothingOfOriginsThatHaveSinceBeenRetired(t *testing.T
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, gone := abc(c)
-		first := b.Put(wagon, "x", nil)[0].Dot.Origin
+		first := b.Put(wagon, "x", causal.Context{}).Mark.Dot.Origin
 		c.Converge()
 		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, false))
 		for i := 0; a.Node().Replica().Clock()[first] > 0; i++ {
@@ -112,7 +113,7 @@ func TestARemovedMemberServesNoRecordsUnlessTheOperatorAcceptsStaleOnes(t *testi
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, _, gone := abc(c)
-		seen := a.Put(wagon, "fit to run", nil)
+		seen := a.Put(wagon, "fit to run", causal.Context{})
 		settle(c)
 		c.Await("the removal", sim.ConvergeRounds, remove(c, a, gone, false))
 		c.Await("it to know", sim.ConvergeRounds, func() bool { return handedOver(gone) })
@@ -153,7 +154,7 @@ func TestARestartForgetsNoRevocationThatCameWithoutItsRecord(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, full, behind := abc(c)
 		c.Net.Cut(a, behind)
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		settle(c)
 		full.Disk.SetCapacity(full.Disk.Used() + 1<<20)
 		fill(a, 0, 10_000)
@@ -175,7 +176,7 @@ func TestAnIdentityThatWasNeverDeclaredIsListedAndCanBeRemoved(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, founders := c.Members[0], c.Members[:3]
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		settle(c)
 		stranger := c.Recruit()
 		stranger.Start()
@@ -186,7 +187,7 @@ func TestAnIdentityThatWasNeverDeclaredIsListedAndCanBeRemoved(t *testing.T) {
 		}))
 		check(c, remove(c, a, stranger, true)(), "force did not remove it")
 		c.Converge(founders...)
-		a.Put("secret", "x", nil)
+		a.Put("secret", "x", causal.Context{})
 		c.Heal()
 		c.Rounds(sim.ConvergeRounds)
 		check(c, !stores(c, stranger, "secret"), "it has been sent a later write")
@@ -200,7 +201,7 @@ func TestAnAdmissionCanSpreadThroughTheNewMemberItself(t *testing.T) {
 		c.Converge()
 		c.Net.Cut(a, b)
 		c.Join(a)
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		c.Converge()
 		b.Want(wagon, "x")
 	})
@@ -210,7 +211,7 @@ func TestAMemberIsAddedToAClusterInWhichAllAreLeaving(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		c.Converge()
 		c.Partition(a)
 		remove(c, a, b, false)()
@@ -223,7 +224,7 @@ func TestAMemberIsAddedToAClusterInWhichAllAreLeaving(t *testing.T) {
 
 		heir := c.Join(a)
 		c.Await("the new member", sim.ConvergeRounds, heir.Node().Ready)
-		heir.Put("later", "x", nil)
+		heir.Put("later", "x", causal.Context{})
 		for _, leaver := range []*sim.Member{a, b} {
 			c.Await("the removal", sim.ConvergeRounds, remove(c, heir, leaver, false))
 		}

@@ -14,7 +14,7 @@ import (
 // which reaches only the rest. It returns the context of the first life's last write.
 func unevenLives(c *sim.Cluster, holders, rest []*sim.Member) causal.Context {
 	a := c.Members[0]
-	a.Put("common", "x", nil)
+	a.Put("common", "x", causal.Context{})
 	settle(c)
 	snapshot := a.Snapshot()
 	for _, m := range c.Members {
@@ -29,16 +29,16 @@ func unevenLives(c *sim.Cluster, holders, rest []*sim.Member) causal.Context {
 		}
 	}
 	link(append(slices.Clip(holders), a))
-	a.Put("one", "x", nil)
-	a.Put("two", "x", nil)
-	seen := a.Put(wagon, "deleted", nil)
+	a.Put("one", "x", causal.Context{})
+	a.Put("two", "x", causal.Context{})
+	seen := a.Put(wagon, "deleted", causal.Context{})
 	c.Converge(append(slices.Clip(holders), a)...)
 	for _, m := range holders {
 		c.Partition(m)
 	}
 	a.Revert(snapshot)
 	c.Rounds(7)
-	a.Put("second life", "x", nil)
+	a.Put("second life", "x", causal.Context{})
 	link(append(slices.Clip(rest), a))
 	c.Converge(append(slices.Clip(rest), a)...)
 	return seen

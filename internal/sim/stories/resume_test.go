@@ -13,7 +13,7 @@ import (
 // resumed leaves a cut off, as if its memory and disk had gone back to before its last
 // write. Memory cannot go back here, so that write is made up, and given to b.
 func resumed(c *sim.Cluster, a, b *sim.Member) (lost replica.Session) {
-	next := a.Put("first", "x", nil)[0].Dot
+	next := a.Put("first", "x", causal.Context{}).Mark.Dot
 	next.Counter++
 	c.Converge()
 	c.Partition(a)
@@ -46,7 +46,7 @@ func TestAResumedMemberThatIsGivenAnySignReusesNoDot(t *testing.T) {
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a, b, _ := abc(c)
 				sign(c, a, resumed(c, a, b))
-				a.Put(wagon, "after", nil)
+				a.Put(wagon, "after", causal.Context{})
 				c.Heal()
 				c.Converge()
 				a.Want(wagon, "before", "after")

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -192,7 +193,7 @@ func TestARetryOfAWriteThatHasComeBackFromAPeerWritesNothing(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", and the peers have trimmed it: ", trimmed), func(t *testing.T) {
 				sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
 					a, b, away := abc(c)
-					a.Put(wagon, "x", nil)
+					a.Put(wagon, "x", causal.Context{})
 					if settle(c); !trimmed {
 						c.Partition(away)
 					}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
@@ -68,11 +69,11 @@ func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
 	sim.Run(t, sim.Config{Members: 4, Memory: unflushed}, func(c *sim.Cluster) {
 		a, b, holder := abc(c)
 		other := c.Members[3]
-		a.Patch(stock, increment, nil)
+		a.Patch(stock, increment, causal.Context{})
 		settle(c)
 		snapshot := a.Snapshot()
 		isolate(c, holder)
-		a.Patch(stock, increment, nil)
+		a.Patch(stock, increment, causal.Context{})
 		fill(a, scene.shorter, 5-scene.shorter)
 		c.Converge(a, b, other)
 		isolate(c, b, other) // which keep a link, so that they do not give way
@@ -84,8 +85,8 @@ func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
 			a.Write(replica.Op{Key: fmt.Sprint("lost ", len(lost)), Value: lost[len(lost)-1]})
 		}
 		writeKept := func() {
-			a.Patch(stock, increment, nil)
-			a.Put("second life", "x", nil)
+			a.Patch(stock, increment, causal.Context{})
+			a.Put("second life", "x", causal.Context{})
 		}
 		if writeLost(); scene.endsLost {
 			writeLost()
@@ -108,7 +109,7 @@ func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
 		} else if scene.endsLost {
 			writeLost()
 		}
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		a.PowerCut()
 		c.Net.Mend(holder, b)
 		c.Rounds(sim.ConvergeRounds)
@@ -141,7 +142,7 @@ func recoverBesideOneMember(t *testing.T, hasTheFirstLife bool) {
 	sim.Run(t, sim.Config{Members: 5, Memory: unflushed}, func(c *sim.Cluster) {
 		a, first, second := abc(c)
 		near, other, lost := c.Members[3], c.Members[4], noise()
-		a.Put("common", "x", nil)
+		a.Put("common", "x", causal.Context{})
 		settle(c)
 		snapshot := a.Snapshot()
 		if isolate(c, second); !hasTheFirstLife {
@@ -155,11 +156,11 @@ func recoverBesideOneMember(t *testing.T, hasTheFirstLife bool) {
 		isolate(c, first, other) // which keep a link, so that they do not give way
 		a.Revert(snapshot)
 		a.Write(replica.Op{Key: "lost", Value: lost})
-		a.Put("second life", "x", nil)
+		a.Put("second life", "x", causal.Context{})
 		c.Net.Mend(a, second)
 		c.Converge(a, second)
 		isolate(c, a)
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		a.PowerCut()
 		c.Net.Mend(first, second)
 		c.Rounds(sim.ConvergeRounds)

@@ -95,13 +95,13 @@ func repairFromASlowDisk(t *testing.T, round time.Duration) {
 		stock(c)
 		slow.Disk.Slow(syncRounds * c.Config.Round)
 		for range 6 * syncRounds {
-			damaged.Put(wagon, "x", nil)
+			damaged.Put(wagon, "x", causal.Context{})
 			c.Sleep(c.Config.Round / 2)
 		}
 		rotAt(damaged, 30)
 		check(c, len(refusedKeys(c, damaged)) > 0, "it has found no damage")
 		c.Await("the repair", 10*syncRounds, func() bool {
-			damaged.Put(wagon, "x", nil)
+			damaged.Put(wagon, "x", causal.Context{})
 			return sound(damaged)
 		})
 	})
@@ -154,7 +154,7 @@ func TestAnAskerThatOnlyPingsDoesNotHoldItsSenderForEver(t *testing.T) {
 		defer away.Disk.HangSyncs("/" + replica.IncomingDir)()
 		c.Heal()
 		c.Rounds(10)
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		c.Rounds(600)
 		settle(c, a, b)
 	})
@@ -185,10 +185,10 @@ func rollBackManyOwnEdits(c *sim.Cluster, old *sim.Member, edits int) {
 	settle(c)
 	c.Partition(old)
 	for i := range edits {
-		old.Put(key(i), "x", nil)
+		old.Put(key(i), "x", causal.Context{})
 	}
 	image := old.Disk.Image()
-	old.Put(wagon, "x", nil)
+	old.Put(wagon, "x", causal.Context{})
 	c.Heal()
 	settle(c)
 	old.PowerCut()
@@ -216,8 +216,8 @@ func sendLargeWrite(t *testing.T, proxied bool) {
 		c.Net.ShareUplink(remote, others, rate)
 		photo := make([]byte, photoBytes)
 		rand.Read(photo)
-		remote.Put(wagon+"/photo", string(photo), nil)
-		remote.Put(wagon, "pad replaced", nil)
+		remote.Put(wagon+"/photo", string(photo), causal.Context{})
+		remote.Put(wagon, "pad replaced", causal.Context{})
 		c.Await("both writes to spread", sim.ConvergeRounds+len(others)*photoBytes/rate, every(others, func(m *sim.Member) bool { return len(m.Values(wagon)) > 0 }))
 	})
 }
@@ -236,7 +236,7 @@ func sendBacklog(t *testing.T, proxied bool, rate int) {
 		c.Net.ShareUplink(remote, others, rate)
 		photo := make([]byte, photoBytes)
 		rand.Read(photo)
-		remote.Put(wagon, string(photo), nil)
+		remote.Put(wagon, string(photo), causal.Context{})
 		c.Await("the photo to spread", sim.ConvergeRounds+len(others)*photoBytes/rate, func() bool { return c.Level() })
 	})
 }
@@ -257,7 +257,7 @@ func writeOverASlowLine(t *testing.T, rate, rounds int) {
 		settle(c)
 		c.Partition(remote)
 		c.Rounds(10)
-		remote.Put(wagon, "x", nil)
+		remote.Put(wagon, "x", causal.Context{})
 		c.Net.Shape(remote, other, sim.Delay, rate)
 		c.Heal()
 		c.Await("it to spread", rounds, func() bool { return c.Level() })
@@ -273,7 +273,7 @@ func TestSmallWritesLeaveADepotOnAVerySlowLine(t *testing.T) {
 		settle(c)
 		c.Net.ShareUplink(remote, others, rate)
 		for i := range writes {
-			remote.Put(key(i), randomValue(writeBytes), nil)
+			remote.Put(key(i), randomValue(writeBytes), causal.Context{})
 		}
 		c.Await("them to spread", 8*len(others)*writes*writeBytes/rate, func() bool { return c.Level() })
 	})
@@ -297,7 +297,7 @@ func TestALargeWriteThatEveryLinkHasLostGoesAgainToFewAtOnce(t *testing.T) {
 		}
 		photo := make([]byte, photoBytes)
 		rand.Read(photo)
-		remote.Put(wagon, string(photo), nil)
+		remote.Put(wagon, string(photo), causal.Context{})
 		c.Rounds(2)
 		before := map[*sim.Member]int64{}
 		for _, m := range others {
@@ -328,7 +328,7 @@ func TestAStateDeltaThatOutgrowsItsOfferDoesNotFillTheDiskOverAndOver(t *testing
 		photo := make([]byte, photoBytes)
 		for i := range photos {
 			rand.Read(photo)
-			a.Put(key(10_000+i), string(photo), nil)
+			a.Put(key(10_000+i), string(photo), causal.Context{})
 		}
 		a.ShedOwnEdits()
 		away.Disk.SetCapacity(away.Disk.Used() + photos*photoBytes/2)
@@ -350,7 +350,7 @@ func TestAResyncDoesNotResumeFromAStoreThatHasBeenTrimmedMeanwhile(t *testing.T)
 		sender, b, asker := abc(c)
 		c.Partition(asker)
 		fill(sender, 0, records)
-		seen := sender.Put(wagon, "x", nil)
+		seen := sender.Put(wagon, "x", causal.Context{})
 		c.Rounds(90)
 		settle(c, sender, b)
 		c.Net.Cut(sender, b) // which holds the watermark

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -28,10 +29,10 @@ func TestASlowDiskFollowsTheRosterWhileEditsKeepComing(t *testing.T) {
 				c.Rounds(5)
 				step := sim.ConvergeRounds + int(6*rounds)
 				c.Must(b.Node().Revoke(c.T.Context(), "stolen"))
-				written := b.Put(wagon, "after", nil)
+				written := b.Put(wagon, "after", causal.Context{})
 				c.Await("the later write", step, func() bool { return len(slow.Values(wagon)) > 0 })
 				check(c, slow.Node().Revoked("stolen") && !slow.Node().Revoked("another"), "it does not go by the revocation")
-				c.Await("trimming to go on", step, func() bool { return b.Watermark().Covers(written[0].Dot) })
+				c.Await("trimming to go on", step, func() bool { return b.Watermark().Covers(written.Mark.Dot) })
 				joiner := c.Join(b)
 				c.Await("it to list a new member", step, func() bool { return lists(slow, joiner) })
 				c.Await("its drain", 3*step, remove(c, b, slow, false))
@@ -106,7 +107,7 @@ func TestAnOldDiskThatIsSlowWaitsForAMemberWhoseAdmissionItHasYetToRead(t *testi
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a, b, sponsor := abc(c)
-				seen := a.Put(wagon, "fit", nil)
+				seen := a.Put(wagon, "fit", causal.Context{})
 				settle(c)
 				backup := a.Backup()
 				c.Partition(b)
@@ -146,10 +147,10 @@ func TestASlowDiskTakesNoEditForStableWithoutAMemberWhoseAdmissionItHasYetToRead
 		c.Await("its copy", sim.ConvergeRounds, func() bool { return joiner.Clock().CoversAll(sponsor.Clock()) })
 		c.Rounds(10) // the sponsor's reports are held back until it knows that the copy has come
 		c.Partition(joiner)
-		written := a.Put(wagon, "x", nil)
+		written := a.Put(wagon, "x", causal.Context{})
 		c.Converge(a, b)
 		c.Rounds(5)
-		unstable := func() { check(c, !a.Watermark().Covers(written[0].Dot), "an edit is stable that the joiner lacks") }
+		unstable := func() { check(c, !a.Watermark().Covers(written.Mark.Dot), "an edit is stable that the joiner lacks") }
 		admitDuringALoad(c, joiner, unstable)
 		c.Rounds(2 * slowSyncRounds)
 		unstable()
@@ -163,7 +164,7 @@ func TestAnOldDiskThatIsSlowEndsItsWaitThoughTheRosterKeepsChanging(t *testing.T
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		settle(c)
 		backup := a.Backup()
 		a.Wipe()

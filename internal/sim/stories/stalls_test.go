@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -45,7 +46,7 @@ func awaitHello(c *sim.Cluster, caller, called *sim.Member) {
 // outrunLog writes so much that a member which is cut off will need a state delta.
 func outrunLog(c *sim.Cluster, writer *sim.Member) {
 	for i := range 300 {
-		writer.Put(key(i), randomValue(2<<10), nil)
+		writer.Put(key(i), randomValue(2<<10), causal.Context{})
 	}
 	c.Rounds(3)
 }
@@ -67,7 +68,7 @@ func TestAStalledLinkIsReplacedThoughOnlyItsAnsweringEndCanCall(t *testing.T) {
 		c.Net.SetUncallable(a, false)
 		c.Net.SetUncallable(b, true)
 		a.Start()
-		b.Put(wagon, "x", nil)
+		b.Put(wagon, "x", causal.Context{})
 		c.Heal()
 		c.Converge()
 	})
@@ -190,7 +191,7 @@ func TestACallBackThatIsLostIsAskedForAgainThoughItsPeerHasBeenSlow(t *testing.T
 			settle(c)
 			c.Net.Shape(asker, sender, 2*time.Second, 0)
 			c.Net.Reset(asker, sender)
-			sender.Put(wagon, "x", nil)
+			sender.Put(wagon, "x", causal.Context{})
 			c.Await("a slow link", 300, func() bool { return c.Level() })
 			c.Partition(asker)
 			c.Net.Reset(asker, sender)
@@ -237,7 +238,7 @@ func cutALongLine(t *testing.T, delay time.Duration) {
 				c.Rounds(40)
 			}
 		}
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		c.Converge()
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -31,7 +32,7 @@ func TestTrimmingWaitsForAMemberThatIsAwayAndEveryNodeNamesIt(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 14}, func(c *sim.Cluster) { // not all are its neighbours
 		a, away, others := c.Members[0], c.Members[13], c.Members[:13]
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		settle(c)
 		c.Partition(away)
 		a.Delete(wagon, a.Get(wagon).Context)
@@ -84,7 +85,7 @@ func TestAnExpiredMemberResurrectsNothingAndLosesNothingOfItsOwn(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
 		a, b, away := abc(c)
 		for _, key := range []string{"deleted at home", "deleted offline", "edited on both sides", "deleted and edited"} {
-			a.Put(key, "old", nil)
+			a.Put(key, "old", causal.Context{})
 		}
 		settle(c)
 		c.Partition(away)
@@ -121,14 +122,14 @@ func TestAnExpiredMemberIsRefusedUntilItsResyncLands(t *testing.T) {
 	sim.Run(t, config, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
 		away := longOutage(c)
-		away.Put(wagon, "made offline", nil)
+		away.Put(wagon, "made offline", causal.Context{})
 		expire(c, away, a, b)
 		c.Heal()
 		midTransfer(c, away)
 
 		_, err := tryRead(c, away, replica.Session{})
 		wantError(c, "a read during the resync", err, node.ErrSyncing)
-		a.Put("made meanwhile", "x", nil)
+		a.Put("made meanwhile", "x", causal.Context{})
 		c.Rounds(3)
 		a.Want(wagon, "made offline")
 		check(c, has(away, "resync_needed") && !away.Clock().CoversAll(a.Clock().OfMember(a.ID)), "it has taken edits before its resync")
@@ -158,7 +159,7 @@ func TestAnExpiredMemberWithNoRoomToResyncStillSendsItsEdits(t *testing.T) {
 				for i := range stocked {
 					a.Put(key(i), "seen", a.Get(key(i)).Context)
 				}
-				a.Put(wagon, "cracked axle", nil)
+				a.Put(wagon, "cracked axle", causal.Context{})
 				retired := b.Node().Replica().Origin()
 				for range 5 {
 					restart(c, b)
@@ -182,7 +183,7 @@ func TestALoneDepotNeverExpiresTheRest(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 5, Retention: shortRetention}, func(c *sim.Cluster) {
 		lone, rest := c.Members[0], c.Members[1:]
-		lone.Put(wagon, "x", nil)
+		lone.Put(wagon, "x", causal.Context{})
 		settle(c)
 		c.Partition(lone)
 		lone.Delete(wagon, lone.Get(wagon).Context)
@@ -220,14 +221,14 @@ func TestTwoSidesThatExpiredEachOtherMergeWithNothingLost(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
 		east, west, middle := abc(c)
-		east.Put("deleted in the east", "old", nil)
-		east.Put("deleted in the west", "old", nil)
+		east.Put("deleted in the east", "old", causal.Context{})
+		east.Put("deleted in the west", "old", causal.Context{})
 		settle(c)
 		before := middle.Disk.Image()
 		goItAlone := func(side, other *sim.Member, name string) {
 			c.Partition(other)
 			side.Delete("deleted in the "+name, side.Get("deleted in the "+name).Context)
-			side.Put(wagon, name, nil)
+			side.Put(wagon, name, causal.Context{})
 			expire(c, other, side)
 			settle(c, side)
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -51,7 +52,7 @@ func staysSilent(c *sim.Cluster, rounds int, members ...*sim.Member) {
 // deleteBehindTheirBacks cuts some members off until they have expired, and a delete has been trimmed.
 func deleteBehindTheirBacks(c *sim.Cluster, away ...*sim.Member) {
 	home := slices.DeleteFunc(slices.Clone(c.Members), func(m *sim.Member) bool { return slices.Contains(away, m) })
-	home[0].Put(wagon, "deleted", nil)
+	home[0].Put(wagon, "deleted", causal.Context{})
 	settle(c)
 	c.Partition(away...)
 	home[0].Delete(wagon, home[0].Get(wagon).Context)
@@ -98,7 +99,7 @@ func TestTheOverrideLetsARefusedMemberAnswerUntilItIsRefusedAgain(t *testing.T) 
 		away.Disk.Mend()
 		override(c, away)
 		away.Want(wagon, "deleted")
-		away.Put("made offline", "x", nil)
+		away.Put("made offline", "x", causal.Context{})
 
 		c.Heal()
 		c.Converge()
@@ -176,7 +177,7 @@ func TestAStartLearnsFromItsPeersThatItsDiskIsOldBeforeItAnswers(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
 		a, b, away := abc(c)
-		passed := a.Put(wagon, "passed", nil)
+		passed := a.Put(wagon, "passed", causal.Context{})
 		settle(c)
 		c.Must(away.Stop()) // so that nothing is trimmed
 		old := b.Disk.Image()
@@ -234,7 +235,7 @@ func TestOnlyASessionFromAfterTheLastRefillStopsACutOffDepot(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a := c.Members[0]
 		a.Suspend(2 * time.Second) // so that its edits and its sessions name different origins
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		inADrawer, _ := tryRead(c, a, replica.Session{})
 		settle(c)
 		a.Wipe()
@@ -297,7 +298,7 @@ func TestAnOldDiskDoesNotBelieveThatItsMemberIsAlone(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 				a := c.Members[0]
-				seen := a.Put(wagon, "deleted", nil)
+				seen := a.Put(wagon, "deleted", causal.Context{})
 				lose := prepare(a)
 				for range 2 {
 					c.Join(a)
@@ -345,7 +346,7 @@ func TestASoleFounderThatForgotTheOthersDoesNotSendThemIntoAResync(t *testing.T)
 				c.Partition(a)
 				a.Start()
 				c.Await("it to answer", 3, a.Node().Ready)
-				a.Put(wagon, "x", nil)
+				a.Put(wagon, "x", causal.Context{})
 				c.Rounds(10)
 				restart(c, a)
 				c.Rounds(10)
@@ -364,7 +365,7 @@ func TestAClusterOfOneThatWasRestoredAnswersWhenToldToAndTrimsAfterTheRetention(
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		seen := a.Put(wagon, "x", nil)
+		seen := a.Put(wagon, "x", causal.Context{})
 		a.Restore(a.Backup())
 		a.Start()
 		staysSilent(c, 5, a)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
@@ -103,11 +104,11 @@ func TestAFailedDiskKnowsThatItsEditsHaveLeft(t *testing.T) {
 		settle(c)
 		isolate(c, a)
 		fill(a, 1, 10)
-		written := a.Put(key(0), "x", nil)
+		written := a.Put(key(0), "x", causal.Context{})
 		turnReadOnly(c, a)
 		c.Heal()
-		c.Await("the write to be stable", sim.ConvergeRounds, func() bool { return b.Watermark().Covers(written[0].Dot) })
-		b.Put(key(0), "y", nil) // so that it has a new report to make
+		c.Await("the write to be stable", sim.ConvergeRounds, func() bool { return b.Watermark().Covers(written.Mark.Dot) })
+		b.Put(key(0), "y", causal.Context{}) // so that it has a new report to make
 		c.Rounds(5)
 		a.PowerCut()
 		a.Start()
@@ -130,7 +131,7 @@ func TestAStartOnAFullDiskNeedsToWriteNothing(t *testing.T) {
 			sim.Run(t, sim.Config{Members: 2, Memory: tinyMemory}, func(c *sim.Cluster) {
 				a, b := c.Members[0], c.Members[1]
 				c.Partition(a)
-				a.Put(wagon, "x", nil)
+				a.Put(wagon, "x", causal.Context{})
 				before(c, a)
 				a.Disk.SetCapacity(1)
 				room := time.AfterFunc(time.Hour, a.Disk.Mend)
@@ -149,7 +150,7 @@ func TestAStartOnAFullDiskNeedsToWriteNothing(t *testing.T) {
 
 				a.Disk.Mend()
 				c.Rounds(2)
-				a.Put(key(0), "y", nil)
+				a.Put(key(0), "y", causal.Context{})
 				a.PowerCut()
 				a.Start()
 				a.Want(key(0), "y")
@@ -165,7 +166,7 @@ type installScene struct{ atItsEnd, cutBefore, cutAfter bool }
 func readDuringAnInstall(t *testing.T, scene installScene) {
 	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
 		a, b, _ := abc(c)
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		settle(c)
 		c.Partition(a)
 		c.Rounds(5)
@@ -211,7 +212,7 @@ func readDuringAnInstall(t *testing.T, scene installScene) {
 		c.Heal()
 		c.Converge()
 		c.Await("what was staged to go", 5, func() bool { return len(a.Disk.Files("/"+replica.IncomingDir+"/")) == 0 })
-		a.Put(key(0), "y", nil)
+		a.Put(key(0), "y", causal.Context{})
 	})
 }
 
@@ -238,7 +239,7 @@ func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
 		a, b := c.Members[0], c.Members[1]
 		settle(c)
 		release := a.Disk.HangSyncs(".log")
-		written := b.Put(wagon, "x", nil)
+		written := b.Put(wagon, "x", causal.Context{})
 		c.Rounds(2)
 		a.Disk.SetReadOnly(true)
 		release()
@@ -249,7 +250,7 @@ func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
 		check(c, b.Status().UnsentEdits == 1 && !b.Watermark().CoversAll(b.Clock()), "the edit is taken to be on two disks")
 		check(c, awaitCopies(b, written, 2, 3*c.Config.Round) == 1, "a writer is told of a second copy")
 		durable, err := a.Node().Replica().DurableClock(c.T.Context())
-		check(c, err == nil && !durable.Covers(written[0].Dot), "a leaver would be told that its disk may go (%v)", err)
+		check(c, err == nil && !durable.Covers(written.Mark.Dot), "a leaver would be told that its disk may go (%v)", err)
 	})
 }
 
@@ -269,12 +270,12 @@ func TestADiskThatLosesAnUnprovenEditWhichItHasShownIsTakenForAnOldOne(t *testin
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
-		old := b.Put(wagon, "old", nil)
+		old := b.Put(wagon, "old", causal.Context{})
 		settle(c)
 		c.Sleep(10*c.Config.Round + c.Config.Round/3)
 		image := a.Disk.Image()
 		shown := b.Put(wagon, "new", old)
-		for !a.Clock().Covers(shown[0].Dot) {
+		for !a.Clock().Covers(shown.Seen[0].Last()) {
 			c.Sleep(sim.Delay)
 		}
 		c.Partition(a)
@@ -285,7 +286,7 @@ func TestADiskThatLosesAnUnprovenEditWhichItHasShownIsTakenForAnOldOne(t *testin
 		c.Heal()
 		c.Rounds(sim.ConvergeRounds)
 		proven, err := a.Node().Replica().DurableClock(c.T.Context())
-		check(c, err == nil && !proven.Covers(shown[0].Dot), "the edit is proven (%v)", err)
+		check(c, err == nil && !proven.Covers(shown.Seen[0].Last()), "the edit is proven (%v)", err)
 
 		a.PowerCut()
 		a.Disk.Mend()
@@ -306,11 +307,11 @@ func loseAnUnprovenEdit(t *testing.T, rolledBack bool) {
 		a, b := c.Members[0], c.Members[1]
 		settle(c)
 		image := a.Disk.Image()
-		b.Put(key(0), "synced", nil)
+		b.Put(key(0), "synced", causal.Context{})
 		c.Converge()
 		c.Rounds(3)
 		release := a.Disk.HangSyncs(".log")
-		b.Put(wagon, "x", nil)
+		b.Put(wagon, "x", causal.Context{})
 		c.Rounds(2)
 		a.Disk.SetReadOnly(true)
 		release()
@@ -344,7 +345,7 @@ func TestAcknowledgedWritesLeaveAFailedDiskWhileItsOriginsAreBeingRetired(t *tes
 		age(c, a, 4)
 		c.Await("the retirement", sim.ConvergeRounds, func() bool { return b.Node().Replica().Origins().Last(origin) > 0 })
 		c.Partition(a)
-		a.Put(key(0), "x", nil)
+		a.Put(key(0), "x", causal.Context{})
 		turnReadOnly(c, a)
 		c.Rounds(10)
 		check(c, a.Node().Replica().Clock()[origin] > 0, "the origin has left the clock")
@@ -362,7 +363,7 @@ func TestAcknowledgedWritesLeaveADiskThatFailsItsReadsAndThenTurnsReadOnly(t *te
 		c.Partition(a)
 		a.Backup() // which flushes
 		restart(c, a)
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		end := a.Disk.FailReads(sim.EveryRead)
 		_, err := a.Node().Replica().Origins().Whole(nil)
 		wantError(c, "a lookup of a retired origin", err, disk.ErrReadsFail)
@@ -390,7 +391,7 @@ func refuseWritesDuringAStart(t *testing.T, refusal error) {
 			a, b := c.Members[0], c.Members[1]
 			settle(c)
 			c.Partition(a)
-			a.Put(wagon, "x", nil)
+			a.Put(wagon, "x", causal.Context{})
 			a.PowerCut()
 			var ops atomic.Int64
 			a.Disk.RefuseFrom(func(sim.Op) bool { return ops.Add(1) == int64(n) }, refusal)
@@ -452,7 +453,7 @@ func TestAKeyCanBeReadThoughAWriteToItWaitsForRoom(t *testing.T) {
 	bugtest.ExpectFailure(t, "Disks10", "the disk is full", func(t *testing.T) {
 		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 			a := c.Members[0]
-			a.Put(wagon, "old", nil)
+			a.Put(wagon, "old", causal.Context{})
 			waitForRoom(c, a)
 			ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
 			defer cancel()
@@ -527,7 +528,7 @@ func TestAMemberAtItsQuotaAnswersSendsAndHearsRevocations(t *testing.T) {
 				c.Await("the revocation to come", sim.ConvergeRounds, func() bool { return a.Node().Revoked("stolen") })
 				a.Disk.Mend()
 				c.Await("the condition to end", sim.ConvergeRounds, func() bool { return !has(a, "disk_full") })
-				a.Put("another", "after", nil)
+				a.Put("another", "after", causal.Context{})
 				c.Converge()
 			})
 		})

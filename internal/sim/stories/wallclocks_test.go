@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -14,10 +15,10 @@ func TestWallClocksDecideNothingAboutOrder(t *testing.T) {
 		fast, reset, right := abc(c)
 		fast.SetWallClock(400 * 24 * time.Hour)
 		for _, name := range []string{"replaced", "deleted", "contested"} {
-			fast.Put(name, "next year's", nil)
+			fast.Put(name, "next year's", causal.Context{})
 		}
-		fast.Patch("wagon", `{"pads":"next year's","stock":{"$inc":5}}`, nil)
-		reset.Put("its own", "before the power cut", nil)
+		fast.Patch("wagon", `{"pads":"next year's","stock":{"$inc":5}}`, causal.Context{})
+		reset.Put("its own", "before the power cut", causal.Context{})
 		c.Converge()
 
 		reset.PowerCut()
@@ -29,9 +30,9 @@ func TestWallClocksDecideNothingAboutOrder(t *testing.T) {
 			reset.Put(name, "1970's", reset.Get(name).Context)
 		}
 		reset.Delete("deleted", reset.Get("deleted").Context)
-		reset.Put("contested", "1970's", nil)
+		reset.Put("contested", "1970's", causal.Context{})
 		reset.Patch("wagon", `{"pads":"1970's","stock":100}`, reset.Doc("wagon").Context)
-		right.Patch("wagon", `{"stock":{"$inc":1}}`, nil)
+		right.Patch("wagon", `{"stock":{"$inc":1}}`, causal.Context{})
 		c.Heal()
 		c.Converge()
 

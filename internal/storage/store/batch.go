@@ -43,7 +43,7 @@ func (b *Batch) record(key string, c causal.Change, whole bool) {
 	start := len(b.bytes)
 	b.bytes = appendRecordKey(b.bytes, key)
 	middle := len(b.bytes)
-	if len(c.Adds) > 0 || !whole {
+	if !c.Empty() || !whole {
 		b.bytes = c.Append(b.bytes)
 	}
 	long := len(b.bytes)-middle > wide.NarrowBytesMax
@@ -59,7 +59,7 @@ func (b *Batch) Change(key string, c causal.Change) { b.record(key, c, false) }
 // Put replaces a record whole. No change may come between the read that r is
 // from and the commit.
 func (b *Batch) Put(key string, r causal.Record) {
-	b.record(key, causal.Change{Adds: r.Versions}, true)
+	b.record(key, r.Change(), true)
 }
 
 // Enqueue notes that d is a tombstone of key's, to be trimmed once it is stable.
@@ -106,5 +106,8 @@ func (b *Batch) applied(position uint64, memtableBytes int64) {
 	if s.progress.raise(position, b.watermark, b.retiring); memtableBytes >= s.flushAt {
 		s.tree.Freeze(s.heads.checkpoint())
 		s.flushAt = s.memtableBytes
+	}
+	if len(b.watermark) > 0 {
+		s.publishWatermark()
 	}
 }

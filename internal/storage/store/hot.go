@@ -29,7 +29,7 @@ type result struct {
 }
 
 // then returns the result that a reading since r's mark brings it to.
-func (r result) then(reading lsm.Reading) (result, error) {
+func (r result) then(reading lsm.Reading, m mergeOperator) (result, error) {
 	if reading.Whole {
 		r = result{}
 	}
@@ -38,12 +38,13 @@ func (r result) then(reading lsm.Reading) (result, error) {
 		return r, nil
 	}
 	change, err := new(causal.Parser).Change(reading.Value)
-	if held := r.record.Versions; len(held) > 0 {
-		room := make([]causal.Version, 0, len(held)+len(change.Adds)) // readers may still have the old ones
-		change.Inherit(held)
-		change = causal.Change{Adds: append(room, held...)}.Then(change)
+	if held := r.record.Change(); !held.Empty() {
+		held = m.then(causal.Change{}, held.Clone(), true) // readers may still have the old one
+		change = m.then(held, change, false)
+		change.CapGone(m.goneMax)
 	}
-	r.record.Versions = slices.Clip(change.Adds)
+	r.record = change.Record()
+	r.record.Versions, r.record.Gone = slices.Clip(r.record.Versions), slices.Clip(r.record.Gone)
 	return r, damaged("record", err)
 }
 

@@ -41,6 +41,8 @@ func (t *Table) ChangeSome(key string, c causal.Change, more bool) error {
 			return t.writer.Add(sstable.Entry{Key: t.key, Value: t.value})
 		}
 		t.wide = &wide.Writer{Out: t.writer.Long(t.key)}
+	} else {
+		c.Header = causal.Header{} // a later piece only repeats some of the first's
 	}
 	if err := t.wide.Add(c); err != nil || more {
 		return err
@@ -120,6 +122,7 @@ func (s *Store) ingest(ctx context.Context, link func(metadata []byte) error, re
 		defer s.mu.Unlock()
 		s.heads.drain()
 		s.progress = raised
+		s.publishWatermark()
 		s.retired.take(retired)
 		return nil
 	})

@@ -24,9 +24,7 @@ const (
 	tableIdempotency  = 'i' // era, idempotency key -> idempotency record
 	tableRosterLost   = 'l' // -> 1 if both copies of the roster's values may have lost some
 	tableRoster       = 'm' // -> the values of the roster's records, as last read
-	tablePendingDots  = 'n' // dot, hash -> mark and key of a pending removal
 	tableOrigin       = 'o' // -> the origin of the latest incarnation
-	tablePending      = 'p' // key, dot, hash -> pending removal
 	tableRetired      = 'q' // page number -> retired origins and their last counters
 	tableIncarnations = 's' // origin -> the position at which that incarnation ended
 )

@@ -117,7 +117,7 @@ func (m *mirrored) mend() (mended bool, err error) {
 }
 
 // mendSide rewrites the keys between two on one side. Where the other side has a hole too,
-// it keeps what is left of both. Pending removals may then be missing, so no record can be trusted.
+// it keeps what is left of both.
 func (m *mirrored) mendSide(side byte, from, to []byte) error {
 	s := m.s
 	s.ingesting.Lock() // what is written here would otherwise lie above a newer value that is being ingested
@@ -174,9 +174,6 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 		for _, side := range sides {
 			entries = append(entries, sstable.Entry{Key: []byte{side, tableRosterLost}, Value: codec.AppendUint(nil, uint64(1)), Whole: true})
 		}
-	}
-	if lostTwice(tablePending) || lostTwice(tablePendingDots) {
-		s.tree.AddHole(Range{}.inTree(), errors.New("both copies of some pending removals may be lost"))
 	}
 	return s.tree.Mend(lsm.Range{From: from, To: to}, entries, known)
 }

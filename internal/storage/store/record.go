@@ -1,6 +1,8 @@
 package store
 
 import (
+	"iter"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/wide"
@@ -16,6 +18,12 @@ type Record struct {
 
 // Narrow returns all of a record that is not wide. It must not be changed.
 func (r Record) Narrow() (_ causal.Record, narrow bool) { return r.narrow, r.long == nil }
+
+// Header returns the record's header, which must not be changed.
+func (r Record) Header() (causal.Header, error) {
+	c := r.Cursor()
+	return c.Header, c.Err()
+}
 
 // Size returns the bytes that a wide record is folded from, and the memory that it
 // and one cursor keep for as long as they are open. Both are zero for a narrow one.
@@ -41,6 +49,9 @@ func (r Record) Whole() (causal.Record, error) {
 
 // A Cursor moves through a record's versions in dot order, and loads only the values that it is asked for.
 type Cursor struct {
+	// Header is the record's, and must not be changed.
+	Header causal.Header
+
 	rest   []causal.Version // of a narrow record; of a wide one, only the current
 	reader *wide.Reader
 	fail   func(error) error
@@ -49,10 +60,11 @@ type Cursor struct {
 
 // Cursor returns one that stands at the first version.
 func (r Record) Cursor() Cursor {
-	c := Cursor{rest: r.narrow.Versions, fail: r.fail}
+	c := Cursor{Header: r.narrow.Header, rest: r.narrow.Versions, fail: r.fail}
 	if r.long != nil {
 		c.reader = wide.NewReader(operands(r.long.Operands))
 		c.Next()
+		c.Header = c.reader.Header()
 	}
 	return c
 }
@@ -74,6 +86,15 @@ func (c *Cursor) Next() {
 	}
 	if err := c.reader.Err(); err != nil {
 		c.rest, c.err = nil, c.fail(readError(err))
+	}
+}
+
+// All yields the remaining versions, perhaps without their values, and moves on. Each lasts until the next.
+func (c *Cursor) All() iter.Seq[*causal.Version] {
+	return func(yield func(*causal.Version) bool) {
+		for c.Valid() && yield(c.Head()) {
+			c.Next()
+		}
 	}
 }
 
@@ -128,12 +149,13 @@ func AllValues(causal.Dot) bool { return true }
 // headBytes is about what a version takes in memory, apart from its value and its cut.
 const headBytes = 160
 
-// Page takes versions up to a limit.
+// Page takes versions up to a limit. Every page has the header.
 func (c *Cursor) Page(l Limit) (page causal.Record) {
 	if l.Through == (causal.Dot{}) {
 		l.Through = causal.LastDot
 	}
 	narrow, n := c.rest, 0
+	page.Header = c.Header
 	for size := 0; c.Before(l.Through) && (l.Versions == 0 || n < l.Versions) && (l.Bytes == 0 || size < l.Bytes); n++ {
 		v, ok := c.Take(l.Values != nil && l.Values(c.Head().Dot))
 		if size += headBytes + len(v.Value) + len(v.Cut); ok && c.reader != nil {

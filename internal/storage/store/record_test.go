@@ -25,8 +25,8 @@ func (c *crowd) change() (change causal.Change) {
 			change.Removes = append(change.Removes, d)
 		} else if c.IntN(800) == 0 {
 			part := c.IntN(3)
-			cut, _ := causal.CutParts(3, func(i int) bool { return i == part })
-			change.Cuts = append(change.Cuts, causal.Removal{Dot: d, Cut: cut})
+			cut := causal.CutParts(3, func(i int) bool { return i == part })
+			change.Cuts = append(change.Cuts, causal.VersionCut{Dot: d, Cut: cut})
 		}
 	}
 	if c.IntN(300) == 0 {
@@ -36,7 +36,7 @@ func (c *crowd) change() (change causal.Change) {
 	size := []int{0, 300, 3000, c.IntN(3 * wide.NarrowBytesMax)}[min(c.IntN(16)/5, 3)]
 	change.Adds = []causal.Version{{Dot: causal.Dot{Origin: causal.Origin(1 + c.IntN(50)), Counter: c.made}, Value: bytes.Repeat([]byte{'a' + byte(c.made%26)}, size)}}
 
-	after := c.record().After(change)
+	after := c.record().Change().Clone().Then(change).Record()
 	clear(c.versions)
 	for _, v := range after.Versions {
 		c.versions[v.Dot] = v

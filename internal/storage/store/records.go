@@ -14,7 +14,7 @@ import (
 
 func parseRecord(parser *causal.Parser, value []byte) (causal.Record, error) {
 	change, err := parser.Change(value)
-	return causal.Record{Versions: change.Adds}, damaged("record", err)
+	return change.Record(), damaged("record", err)
 }
 
 // Get is Read and Whole.
@@ -38,7 +38,7 @@ func (s *Store) Read(key string) (Record, error) {
 	} else if reading.Long != nil {
 		return Record{long: reading.Long, fail: s.spoiler(key)}, nil
 	}
-	now, err := last.then(reading)
+	now, err := last.then(reading, s.readOperator())
 	if err != nil {
 		return Record{}, s.tree.Spoil(stored, err)
 	}
@@ -48,7 +48,7 @@ func (s *Store) Read(key string) (Record, error) {
 	if now.entries/chainMax > (now.entries-reading.Entries)/chainMax && s.opts.OnLongChain != nil {
 		s.opts.OnLongChain(key)
 	}
-	return Record{narrow: now.record}, nil
+	return Record{narrow: now.record.Settle(s.stable)}, nil
 }
 
 // spoiler makes a hole of a wide record that is malformed.
@@ -127,7 +127,7 @@ func (w *Records) Peek() Record {
 		long.Close() // the walk has its files
 		return Record{long: long, fail: w.fail}
 	}
-	return Record{narrow: parseAt(w.it, &w.parser, w.it.Value())}
+	return Record{narrow: parseAt(w.it, &w.parser, w.it.Value()).Settle(w.store.stable)}
 }
 
 func (w *Records) fail(err error) error {
@@ -144,7 +144,7 @@ func (w *Records) Record() Record {
 	if long := w.it.Long(); long != nil {
 		return Record{long: long, fail: w.store.spoiler(w.Key())}
 	}
-	return Record{narrow: parseAt(w.it, new(causal.Parser), bytes.Clone(w.it.Value()))}
+	return Record{narrow: parseAt(w.it, new(causal.Parser), bytes.Clone(w.it.Value())).Settle(w.store.stable)}
 }
 
 // parseAt parses the value at which a walk stands.

@@ -11,7 +11,7 @@ import (
 // bytes, and the gap over 1/gapShare of its entries: nearly every block is then read twice.
 const recentShare, gapShare = 4, 64
 
-// Ignore lets SkipOld pass records that hold no version which known lacks. The store must be read-only.
+// Ignore lets SkipOld pass records that hold no version and no running sum which known lacks. The store must be read-only.
 func (w *Records) Ignore(known causal.Clock) {
 	t := w.store.tree
 	metadata, past := t.Past()
@@ -46,9 +46,11 @@ func (w *Records) SkipOld(stops []string, readMax int) (read int) {
 	if w.recent.Valid() && bytes.Compare(w.recent.Key(), w.it.Key()) < 0 {
 		w.recent.Seek(w.it.Key(), afterRecords)
 	}
-	lacked := func(v causal.Version) bool { return !w.known.Covers(v.Dot) }
+	lacked := func(r causal.Record) bool {
+		return r.HasSumBeyond(w.known.Covers) || slices.ContainsFunc(r.Versions, func(v causal.Version) bool { return !w.known.Covers(v.Dot) })
+	}
 	for ; w.err == nil && w.recent.Valid() && bytes.Compare(w.recent.Key(), next) < 0; w.recent.Next() {
-		if long := w.recent.Value() == nil; long || read >= readMax || slices.ContainsFunc(parseAt(w.recent, &w.parser, w.recent.Value()).Versions, lacked) {
+		if long := w.recent.Value() == nil; long || read >= readMax || lacked(parseAt(w.recent, &w.parser, w.recent.Value())) {
 			next = w.recent.Key()
 			break
 		}

@@ -12,8 +12,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -64,6 +66,7 @@ type Store struct {
 	ingesting     signal.Mutex   // held while the memtables must stay empty
 	retired       Retired
 	mirrored      mirrored
+	watermark     atomic.Pointer[causal.Clock] // the progress's, and never changed in place
 
 	mu       sync.Mutex // keeps progress in step with the memtable
 	progress Progress
@@ -97,11 +100,14 @@ func (s *Store) open() (err error) {
 	}
 	s.tree, err = lsm.Open(lsm.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly, NoCompaction: o.NoCompaction,
-		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: mergeOperator{}.fold, Long: longForm, OperatorUnder: operatorUnder, Expired: s.expired,
+		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: s.readOperator().fold,
+		Long:          longForm,
+		OperatorUnder: func(metadata []byte) lsm.MergeOperator { return operatorUnder(metadata).fold }, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, BeforeIngested: o.BeforeIngested, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
 		SeqNum: seqNum, Remember: remember, Replicated: Range{}.inTree(),
 		Check: func(metadata []byte) (err error) {
 			s.progress, err = parseProgress(metadata)
+			s.publishWatermark()
 			return err
 		},
 	})

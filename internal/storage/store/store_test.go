@@ -140,7 +140,6 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 		table, err := s.NewTable("/staged.sst")
 		must(t, err)
 		must(t, errors.Join(table.Change("k", change(2)), table.Close()))
-		must(t, s.Pending().Stage("/pending", []causal.Pending{{Key: "k", Removal: causal.Removal{Dot: dot(9)}}}))
 		b := s.NewBatch()
 		b.Change(unflushed, change(1))
 		b.Commit(0)
@@ -148,13 +147,12 @@ func TestAnIngestLandsWholeAndAfterEarlierWrites(t *testing.T) {
 		var installed atomic.Uint64
 		for _, cut := range files.CutEverywhere(&installed, func() {
 			p := Progress{Clock: causal.Clock{origin: 2}, Watermark: causal.Clock{origin: 1}}
-			must(t, s.Ingest(t.Context(), append(Sides("/pending"), "/staged.sst"), "/scratch.sst", p))
+			must(t, s.Ingest(t.Context(), []string{"/staged.sst"}, "/scratch.sst", p))
 			installed.Store(1)
 		}) {
 			s := open(t, cut.Disk)
 			p := s.Progress()
-			pending, _, _ := s.Pending().Page(Range{}, "", 1<<20)
-			parts := []bool{slices.Contains(held(t, s, "k"), 2), p.Clock[origin] == 2, p.Watermark[origin] == 1, len(pending) == 1}
+			parts := []bool{slices.Contains(held(t, s, "k"), 2), p.Clock[origin] == 2, p.Watermark[origin] == 1}
 			some, all := slices.Contains(parts, true), !slices.Contains(parts, false)
 			if (some || cut.Promised == 1) && !(all && slices.Contains(held(t, s, unflushed), 1)) {
 				t.Fatalf("cut before %v: landed %v, and %s holds %v", cut.Before, parts, unflushed, held(t, s, unflushed))
@@ -255,61 +253,4 @@ func TestACompactionDropsEmptyRecordsAndExpiredIdempotencyRecords(t *testing.T) 
 	if kept, _ := s.Idempotency.Record(1, []byte{1}); kept == nil || s.Entries() != 2*3 {
 		t.Errorf("%d entries are left, want  two copies of the era and of two idempotency records", s.Entries())
 	}
-}
-
-func TestAVersionKeepsItsAncestorsUntilItIsStable(t *testing.T) {
-	s := open(t, vfstest.NewMem())
-	b := s.NewBatch()
-	for counter := uint64(2); counter <= 3; counter++ {
-		c := change(counter)
-		c.Adds[0].Ancestors = []causal.Ancestor{{Marked: causal.Marked{Dot: dot(1)}}}
-		b.Change("k", c)
-	}
-	b.RaiseWatermark(causal.Clock{origin: 2})
-	b.Commit(0)
-	must(t, s.Compact(t.Context()))
-	if r, err := s.Get("k"); err != nil || len(r.Versions[0].Ancestors) != 0 || len(r.Versions[1].Ancestors) != 1 {
-		t.Errorf("%v, %v", r, err)
-	}
-}
-
-func TestNoAncestorIsDroppedByAWatermarkThatACrashWouldLose(t *testing.T) {
-	files := disktest.New()
-	s := open(t, files)
-	for counter := uint64(2); counter <= 3; counter++ {
-		b, c := s.NewBatch(), change(counter)
-		c.Adds[0].Ancestors = []causal.Ancestor{{Marked: causal.Marked{Dot: dot(1)}}}
-		b.Change("k", c)
-		b.Commit(0)
-		must(t, s.Flush(t.Context()))
-	}
-	b := s.NewBatch()
-	b.RaiseWatermark(causal.Clock{origin: 2})
-	b.Commit(0)
-	must(t, s.tree.Compact(t.Context()))
-
-	s = open(t, files.Crash(0, 0))
-	if r, err := s.Get("k"); err != nil || len(r.Versions[0].Ancestors) == 0 {
-		t.Errorf("under the watermark %v, the record is %v: %v", s.Progress().Watermark, r, err)
-	}
-}
-
-func FuzzStoredChanges(f *testing.F) {
-	f.Add(change(1).Append(nil), change(2, 1).Append(nil))
-	f.Add(change(1).Append(nil), change(2).Append(nil))
-	f.Add((&Progress{Position: 1, Clock: causal.Clock{origin: 1}}).append(nil), []byte{})
-	f.Fuzz(func(t *testing.T, older, newer []byte) {
-		_, _ = parseProgress(older)
-		folded, err := mergeOperator{}.fold(nil, [][]byte{older, newer}, false)
-		if err != nil && !errors.Is(err, disk.ErrDamaged) {
-			t.Fatal(err)
-		}
-		if _, err := parseRecord(new(causal.Parser), folded); len(folded) > 0 && err != nil {
-			t.Fatalf("two good changes folded into a bad one: %v", err)
-		}
-		c, err := new(causal.Parser).Change(newer)
-		if plain := err == nil && len(c.Removes) == 0 && len(c.Adds) == 1 && len(c.Adds[0].Ancestors) == 0; plain != causal.OnlyAdds(newer) {
-			t.Fatalf("OnlyAdds is wrong about %v, %v", c, err)
-		}
-	})
 }

@@ -37,6 +37,7 @@ func Size(operands []Operand) (bytes, memory int64) {
 type Reader struct {
 	waiting streams
 	taken   []*stream // which stand at the current dot
+	header  causal.Header
 	change  causal.Change
 	adder   *stream // which has the current value
 	steps   int
@@ -80,7 +81,7 @@ func (r *Reader) Next() bool {
 	r.taken, r.change, r.adder = r.taken[:0], causal.Change{}, nil
 	for r.err == nil && len(r.waiting) > 0 && (len(r.taken) == 0 || r.waiting[0].dot == r.taken[0].dot) {
 		s := heap.Pop(&r.waiting).(*stream)
-		if len(r.change.Adds) == 0 || len(s.head.Removes) > 0 || len(s.head.Adds) > 0 && s.head.Adds[0].Mark() != r.change.Adds[0].Mark() {
+		if len(r.change.Adds) == 0 || len(s.head.Removes) > 0 {
 			r.adder = s // as Then will take its version, if it has one
 		}
 		if r.taken = append(r.taken, s); len(r.taken) == 1 {
@@ -89,8 +90,16 @@ func (r *Reader) Next() bool {
 			r.change = r.change.Then(s.head)
 		}
 	}
+	if len(r.taken) > 0 && r.Dot() == (causal.Dot{}) {
+		r.header = r.change.Header.Clone()
+		return r.Next()
+	}
+	r.change.ApplyBans(r.header.Bans)
 	return len(r.taken) > 0
 }
+
+// Header returns that of all the operands together, once Next has been called.
+func (r *Reader) Header() causal.Header { return r.header }
 
 // Dot returns the current dot.
 func (r *Reader) Dot() causal.Dot { return r.taken[0].dot }
@@ -100,13 +109,18 @@ func (r *Reader) Dot() causal.Dot { return r.taken[0].dot }
 func (r *Reader) Change() causal.Change { return r.change }
 
 // Length returns how long the current version's value is once it is decoded.
-func (r *Reader) Length() int { return r.adder.length }
+func (r *Reader) Length() int {
+	if r.change.Adds[0].Tombstone {
+		return 0
+	}
+	return r.adder.length
+}
 
 // Head returns a copy of Change.
 func (r *Reader) Head() causal.Change {
-	c := causal.Change{Adds: slices.Clone(r.change.Adds), Removes: slices.Clone(r.change.Removes), Cuts: slices.Clone(r.change.Cuts)}
+	c := r.change.Clone()
 	for i := range c.Adds {
-		c.Adds[i].Author, c.Adds[i].Ancestors, c.Adds[i].Value = slices.Clone(c.Adds[i].Author), slices.Clone(c.Adds[i].Ancestors), nil
+		c.Adds[i].Author, c.Adds[i].Value = slices.Clone(c.Adds[i].Author), nil
 	}
 	return c
 }
@@ -114,7 +128,7 @@ func (r *Reader) Head() causal.Change {
 // Load is Head with the value. If that cannot be read it returns nothing, and the reader ends.
 func (r *Reader) Load() causal.Change {
 	c := r.Head()
-	if len(c.Adds) > 0 && r.err == nil {
+	if len(c.Adds) > 0 && !c.Adds[0].Tombstone && r.err == nil {
 		c.Adds[0].Value, r.err = r.adder.value()
 	}
 	if r.err != nil {

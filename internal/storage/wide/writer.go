@@ -4,7 +4,7 @@
 //
 // A narrow change is what causal.Change.Append writes, and is parsed whole. A wide one
 // is a stream of elements in dot order, each the part of the change that concerns one
-// dot. So any number of changes can be folded as they are read, a dot at a time, and a
+// dot. Its header, which is always held whole, is the element of the zero dot. So any number of changes can be folded as they are read, a dot at a time, and a
 // removal meets its version without either having been looked for. An element is
 //
 //	the lengths of its head, of its stored value, and of that value once decoded
@@ -82,7 +82,7 @@ func (w *Writer) Close() (narrow []byte, err error) {
 		c := r.Load()
 		all.Adds, all.Removes, all.Cuts = append(all.Adds, c.Adds...), append(all.Removes, c.Removes...), append(all.Cuts, c.Cuts...)
 	}
-	if all.Empty() {
+	if all.Header = r.Header(); all.Empty() {
 		return nil, r.Err()
 	}
 	return all.Append(nil), r.Err()

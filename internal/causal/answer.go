@@ -1,0 +1,94 @@
+package causal
+
+import (
+	"depotledger.example/depot/internal/codec"
+)
+
+// An Answer makes the context that a write returns, from the one that it was sent with. That context has seen the write, all
+// that the request had, and no live part that the request had not. A retry's record keeps the Answer, which is small.
+type Answer struct {
+	// Context is what the write has added to the request's, unless Whole says that it takes the place of that.
+	Context
+	Whole bool
+
+	// after is where the range that ends at the write's dot begins. It spans no other edit of the key, unless that has been
+	// removed. If the record's floor may hide one, alone is set, and the range is the dot alone.
+	after uint64
+	alone bool
+}
+
+// fragmentsMax is how many ranges a context may have beyond one for each origin, before an answer joins them.
+const fragmentsMax = 64
+
+// Answer returns the write's. sawCounters says that the context has seen every live running sum.
+//
+// A request that has seen all that lives gets the context of a read, so a client that
+// writes without reading keeps a small one, and also covers the tombstones that its write drops.
+func (d *Draft) Answer(sawCounters bool) Answer {
+	request := &d.context
+	switch {
+	case len(d.unseen.except) > 0 || !sawCounters:
+		a := Answer{after: d.ownTop.Dot.Counter, alone: d.header.Floor != 0 && d.ownTop.Stamp <= d.header.Floor}
+		if joined := d.joinFragments(); joined != nil {
+			a.Context, a.Whole = *request, true
+			a.Seen = joined
+		}
+		return a
+	case d.header.Floor != 0 && request.Horizon.Floor != 0: // a second horizon would only fill the retry's record
+		header := Header{Gone: d.header.Gone, Bans: d.header.Bans}
+		return Answer{Context: d.reading.Context(&header, d.at)}
+	}
+	// What the request has seen and this replica lacks is in no read here.
+	read := d.reading.Context(d.header, d.at)
+	read.Seen = read.Seen.Union(request.Seen.Without(request.Except).Of(func(last Dot) bool { return !d.at.Covers(last) }))
+	read.Bans, read.Tally = read.Bans.Union(request.Bans.toCome(d.at, noOrigin)), request.Tally
+	if until := d.Lacked().Until; len(until) > 0 {
+		read.Bans = read.Bans.Union(Bans{{Everything, Selection{Until: until}}})
+	}
+	return Answer{Context: read, Whole: true}
+}
+
+// joinFragments returns the context's ranges with the gaps between them closed, or nil if they are still few. Two clients that
+// patch one document by turns, and never read, gain a range with each patch. The gaps hold each other's patches,
+// and all but the live ones have been replaced, so covering those takes nothing from anyone.
+func (d *Draft) joinFragments() DotSet {
+	seen, gaps := d.context.Seen, []Range(nil)
+	for i := 1; i < len(seen); i++ {
+		gap := Range{seen[i].Origin, seen[i-1].Through, seen[i].After}
+		if gap.Origin == seen[i-1].Origin && d.at.Covers(gap.Last()) {
+			gaps = append(gaps, gap)
+		}
+	}
+	if len(gaps) <= fragmentsMax+len(d.unseen.except) {
+		return nil
+	}
+	return seen.Union(DotSet(gaps).Without(d.unseen.except))
+}
+
+// At returns the answer to an edit that was made as dot, with its own counts. Those have no dots yet.
+func (a Answer) At(dot Dot, versioned bool, own Tally) Answer {
+	more := Context{Tally: Tally{Counts: own.Counts.at(dot, 0, nil), Mixed: own.Mixed.at(dot, 0, nil), Markers: own.Markers.at(dot, 0, nil)}}
+	if versioned && a.alone {
+		more.Seen = DotSet{Only(dot)}
+	} else if versioned {
+		more.Seen = DotSet{{dot.Origin, a.after, dot.Counter}}
+	}
+	return Answer{Context: a.Context.With(more), Whole: a.Whole}
+}
+
+// To returns the context for the client that sent request.
+func (a Answer) To(request Context) Context {
+	if a.Whole {
+		return a.Context
+	}
+	return request.With(a.Context)
+}
+
+// Append appends the encoding of an Answer that At has returned.
+func (a Answer) Append(b []byte) []byte { return a.Context.Append(codec.AppendBool(b, a.Whole)) }
+
+// ReadAnswer reads what Answer.Append wrote.
+func ReadAnswer(r *codec.Reader) Answer {
+	whole := r.Bool()
+	return Answer{Context: ReadContext(r), Whole: whole}
+}

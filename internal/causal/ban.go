@@ -1,0 +1,227 @@
+package causal
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"depotledger.example/depot/internal/codec"
+)
+
+// A Scope is a place in a document at which a write replaces what its context has seen.
+type Scope struct {
+	Path string // a JSON Pointer
+	// Inside says that all below Path is replaced too.
+	Inside bool
+}
+
+// Everything is the scope of a put or a delete. It is the only one that the kernel applies itself,
+// since any other needs a look inside the version.
+var Everything = Scope{Inside: true}
+
+// Compare orders scopes by their paths.
+func (s Scope) Compare(other Scope) int {
+	if s.Path != other.Path || s.Inside == other.Inside {
+		return strings.Compare(s.Path, other.Path)
+	} else if s.Inside {
+		return -1
+	}
+	return 1
+}
+
+// A Deadline stands for an origin's versions up to a stamp.
+type Deadline struct {
+	Origin Origin
+	Stamp  int64
+}
+
+func (d Deadline) compare(other Deadline) int { return cmp.Compare(d.Origin, other.Origin) }
+
+func (d Deadline) later(other Deadline) Deadline {
+	return Deadline{d.Origin, max(d.Stamp, other.Stamp)}
+}
+
+// A Selection is versions that are chosen by their dots or by their stamps. Its lists are never changed in place.
+type Selection struct {
+	Dots  DotSet
+	Until []Deadline // in the order of their origins
+}
+
+// Has reports whether s chooses v.
+func (s Selection) Has(v *Version) bool {
+	if s.Dots.Has(v.Dot) {
+		return true
+	}
+	i, found := slices.BinarySearchFunc(s.Until, Deadline{Origin: v.Dot.Origin}, Deadline.compare)
+	return found && v.Time <= s.Until[i].Stamp
+}
+
+func (s Selection) empty() bool { return len(s.Dots)+len(s.Until) == 0 }
+
+func (s Selection) equal(other Selection) bool {
+	return slices.Equal(s.Dots, other.Dots) && slices.Equal(s.Until, other.Until)
+}
+
+func (s Selection) union(other Selection) Selection {
+	if s.equal(other) {
+		return s
+	}
+	return Selection{s.Dots.Union(other.Dots), mergeSorted(s.Until, other.Until, Deadline.compare, Deadline.later)}
+}
+
+// toCome returns the part of s that concerns origins of which it may choose a version that f lacks, or that are kept.
+// An origin's ranges stay whole, so that those of many bans merge into few.
+func (s Selection) toCome(f *Frontier, kept func(Origin) bool) Selection {
+	return Selection{
+		Dots:  s.Dots.Of(func(last Dot) bool { return !f.Covers(last) || kept(last.Origin) }),
+		Until: filter(s.Until, func(d Deadline) bool { return !f.passed(d.Origin, d.Stamp) || kept(d.Origin) }),
+	}
+}
+
+func noOrigin(Origin) bool { return false }
+
+// A Ban takes a scope from some versions, whenever they arrive. A write leaves one where its context has seen
+// edits that its replica lacks, so it never has to wait for them or be refused.
+type Ban struct {
+	Scope
+	Selection
+}
+
+// Bans are in the order of their scopes, with at most one for each. They are never changed in place.
+// The bans of one patch choose the same versions, and then share their memory and their encoding.
+type Bans []Ban
+
+func (b Ban) compare(other Ban) int { return b.Scope.Compare(other.Scope) }
+
+// At returns the versions that lose exactly that scope.
+func (bans Bans) At(scope Scope) Selection {
+	if i, found := slices.BinarySearchFunc(bans, Ban{Scope: scope}, Ban.compare); found {
+		return bans[i].Selection
+	}
+	return Selection{}
+}
+
+// Union returns the bans of both lists.
+func (bans Bans) Union(other Bans) Bans {
+	var a, b, both Selection
+	return mergeSorted(bans, other, Ban.compare, func(x, y Ban) Ban {
+		if !x.equal(a) || !y.equal(b) {
+			a, b, both = x.Selection, y.Selection, x.union(y.Selection)
+		}
+		return Ban{x.Scope, both}
+	})
+}
+
+// toCome drops what f has made needless. Whoever reads a document applies the bans of its paths,
+// so those also stay for each origin that has a live version.
+func (bans Bans) toCome(f *Frontier, live func(Origin) bool) (left Bans) {
+	var given, needed Selection
+	for _, b := range bans {
+		if b.Scope == Everything {
+			b.Selection = b.Selection.toCome(f, noOrigin)
+		} else {
+			if !b.equal(given) {
+				given, needed = b.Selection, b.Selection.toCome(f, live)
+			}
+			b.Selection = needed
+		}
+		if !b.empty() {
+			left = append(left, b)
+		}
+	}
+	return left
+}
+
+// Size returns about how many bytes the bans take, in memory or encoded.
+func (bans Bans) Size() (bytes int) {
+	const entryBytes = 24
+	for i, b := range bans {
+		if bytes += entryBytes + len(b.Path); i == 0 || !b.equal(bans[i-1].Selection) {
+			bytes += entryBytes * (len(b.Dots) + len(b.Until))
+		}
+	}
+	return bytes
+}
+
+const (
+	banInside   = 1 << iota
+	banRepeats  // it chooses the same versions as the ban before
+	banFlagBits = iota
+)
+
+// Append appends the bans' encoding to b.
+func (bans Bans) Append(b []byte) []byte {
+	b = codec.AppendUint(b, len(bans))
+	var last Ban
+	for _, ban := range bans {
+		repeats, shared := ban.equal(last.Selection), sharedPrefix(last.Path, ban.Path)
+		b = codec.AppendUint(b, uint64(shared)<<banFlagBits|flag(ban.Inside, banInside)|flag(repeats, banRepeats))
+		if b, last = codec.AppendBytes(b, ban.Path[shared:]), ban; repeats {
+			continue
+		}
+		b = codec.AppendUint(ban.Dots.Append(b), len(ban.Until))
+		stamp := int64(0) // which is nearly always the same for all
+		for _, d := range ban.Until {
+			b, stamp = codec.AppendInt(codec.AppendFixed(b, uint64(d.Origin)), d.Stamp-stamp), d.Stamp
+		}
+	}
+	return b
+}
+
+// ReadBans reads what Bans.Append wrote.
+func ReadBans(r *codec.Reader) Bans {
+	var ban Ban
+	bans := codec.ReadList(r, 2, func(r *codec.Reader) Ban {
+		flags := r.Uint()
+		ban.Scope = Scope{readPath(r, ban.Path, flags>>banFlagBits), flags&banInside != 0}
+		if flags&banRepeats == 0 {
+			ban.Selection = readSelection(r)
+		}
+		return ban
+	})
+	if !rising(bans, Ban.compare) {
+		r.Fail()
+	}
+	return bans
+}
+
+func readSelection(r *codec.Reader) Selection {
+	stamp := int64(0)
+	s := Selection{Dots: readDotSet(r)}
+	s.Until = codec.ReadList(r, 9, func(r *codec.Reader) Deadline {
+		origin := Origin(r.Fixed())
+		stamp += r.Int()
+		return Deadline{origin, stamp}
+	})
+	if !rising(s.Until, Deadline.compare) {
+		r.Fail()
+	}
+	return s
+}
+
+// PathBytesMax is the longest JSON Pointer of a field.
+const PathBytesMax = 1024
+
+// readPath reads the rest of a path that begins with some bytes of the one before.
+func readPath(r *codec.Reader, before string, shared uint64) string {
+	rest := r.Bytes()
+	if shared > uint64(len(before)) || int(shared)+len(rest) > PathBytesMax {
+		r.Fail()
+		return ""
+	}
+	return before[:shared] + string(rest)
+}
+
+func sharedPrefix(a, b string) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func flag(set bool, bit uint64) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}

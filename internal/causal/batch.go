@@ -1,0 +1,109 @@
+package causal
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/codec"
+)
+
+// A Batch is consecutive edits of one origin that travel and apply as one.
+type Batch struct {
+	First Dot
+	// Time is the batch's stamp: Unix milliseconds at the origin, raised so that they never fall within that origin.
+	Time  int64
+	Edits []Edit
+	// Needs, unless it is zero, is the edit that declared the dictionary of these values. The batch waits for it.
+	Needs  Dot
+	Author []byte // who made the edits; decides nothing
+	// Follows is the hash of its origin's batch before.
+	Follows Hash
+	// Hash is not encoded: Parse and Seal work it out.
+	Hash Hash
+}
+
+// AuthorBytesMax bounds an author's name, which is stored with every version.
+const AuthorBytesMax = 64
+
+// Dot returns the dot of the i-th edit.
+func (b Batch) Dot(i int) Dot { return Dot{b.First.Origin, b.First.Counter + uint64(i)} }
+
+// Last returns the dot of the last edit.
+func (b Batch) Last() Dot { return b.Dot(len(b.Edits) - 1) }
+
+// Append appends the batch's encoding to buf.
+func (b Batch) Append(buf []byte) []byte {
+	buf = b.Follows.Append(codec.AppendUint(b.First.Append(buf), b.Time))
+	buf = codec.AppendUint(codec.AppendBytes(b.Needs.AppendOptional(buf), b.Author), len(b.Edits))
+	for i := range b.Edits {
+		buf = b.Edits[i].append(buf, b.Time)
+	}
+	return buf
+}
+
+// readHeader reads all of a batch that comes before its number of edits.
+func readHeader(r *codec.Reader) Batch {
+	return Batch{First: ReadDot(r), Time: int64(r.Uint()), Follows: ReadHash(r), Needs: ReadOptionalDot(r), Author: readAuthor(r)}
+}
+
+func readAuthor(r *codec.Reader) []byte {
+	author := r.Bytes()
+	if len(author) > AuthorBytesMax {
+		r.Fail()
+	}
+	if len(author) == 0 {
+		return nil
+	}
+	return author
+}
+
+// ParseBatch reads what Batch.Append wrote. The values alias data.
+func ParseBatch(data []byte) (b Batch, err error) {
+	err = b.Parse(data)
+	return b, err
+}
+
+// Parse is ParseBatch into a batch that is zero, or has been Reset.
+func (b *Batch) Parse(data []byte) error {
+	r, edits := codec.NewReader(data), b.Edits
+	*b = readHeader(r)
+	n := r.Count(editBytes)
+	b.Edits = slices.Grow(edits, n)
+	for range n {
+		b.AddEdit().read(r, b.Time)
+	}
+	if n == 0 || !b.Last().valid() { // no record could hold that dot
+		r.Fail()
+	}
+	b.Hash = HashOf(data)
+	return r.Done()
+}
+
+// Reset empties b. It keeps the memory of a few edits for Parse and AddEdit, and none that it only aliased.
+func (b *Batch) Reset() {
+	const keptMax = 64
+	for i := range b.Edits {
+		e := &b.Edits[i]
+		if *e = (Edit{Awaits: e.Awaits[:0]}); cap(e.Awaits) > keptMax {
+			e.Awaits = nil
+		}
+	}
+	if *b = (Batch{Edits: b.Edits[:0]}); cap(b.Edits) > keptMax {
+		b.Edits = nil
+	}
+}
+
+// AddEdit adds an empty edit to a batch that is being filled, and returns it.
+func (b *Batch) AddEdit() *Edit {
+	b.Edits = slices.Grow(b.Edits, 1)[:len(b.Edits)+1]
+	return &b.Edits[len(b.Edits)-1]
+}
+
+// BatchSpan reads only the first dot and the number of edits of an encoded batch.
+func BatchSpan(data []byte) (first Dot, edits int, err error) {
+	r := codec.NewReader(data)
+	first = readHeader(r).First
+	if edits = r.Count(1); edits == 0 {
+		return Dot{}, 0, codec.ErrMalformed
+	}
+	return first, edits, nil
+}

@@ -1,0 +1,198 @@
+package causal
+
+import (
+	"errors"
+	"slices"
+)
+
+// ErrLacksStable refuses a context at a replica that lacks stable edits which the context has seen.
+// Only a member that has expired, or whose disk has gone back in time, can.
+var ErrLacksStable = errors.New("this member has been away, and lacks edits that the context has seen and that " +
+	"all other members have: read here and send the context that you get, or try again once it has caught up")
+
+// A Draft works out what a write does to its record. The writer shows it every version, in dot order,
+// with Drop, Cut or Leave. It then gives the causal part of the edit, and the context of the answer.
+type Draft struct {
+	context  Context
+	at       *Frontier
+	header   *Header
+	origin   Origin // of the edit
+	baseline *Baseline
+
+	awaits     []Awaited
+	tombstones int
+	reading    Reading // of the record's versions
+	ownTop     Dropped // the origin's highest dot in the record, alive or gone
+	// unseen has the versions that keep a part which the context has not seen.
+	unseen Reading
+	// opaque says that the writer could not look inside some versions, and uncut has those that the context covers.
+	opaque bool
+	uncut  DotSet
+}
+
+// NewDraft begins a write that an origin makes with a context, to a record with that header.
+// f is the replica's frontier at the record's moment.
+func NewDraft(c Context, h *Header, f *Frontier, origin Origin) (*Draft, error) {
+	d := &Draft{context: c, at: f, header: h, origin: origin}
+	if !f.Covers(c.Horizon.Baseline) || slices.ContainsFunc(c.Needs, func(need Dot) bool { return !f.Covers(need) }) {
+		return nil, ErrLacksStable
+	}
+	if i, found := slices.BinarySearchFunc(h.Gone, Dropped{Dot: Dot{Origin: origin}}, Dropped.compare); found {
+		d.ownTop = h.Gone[i]
+	}
+	var err error
+	if c.Horizon.Baseline.Counter > 0 {
+		d.baseline, err = f.Baselines(c.Horizon.Baseline)
+	}
+	return d, err
+}
+
+// Sees reports whether the context covers v, so that the write replaces all of v's parts within its scope.
+func (d *Draft) Sees(v *Version) bool {
+	switch c := &d.context; {
+	case c.Except.Has(v.Dot):
+		return false
+	case c.Seen.Has(v.Dot) || c.Bans.At(Everything).Has(v):
+		return true
+	case d.baseline == nil:
+		return false
+	}
+	return d.baseline.Covers(v.Dot) || d.coversByStamp(v.Dot.Origin) && v.Time <= d.context.Horizon.Floor
+}
+
+func (d *Draft) coversByStamp(o Origin) bool {
+	_, exception := slices.BinarySearch(d.context.Horizon.Exceptions, o)
+	return !exception && d.baseline.isOpen(o)
+}
+
+// Drop has the edit remove v, which has no part left.
+func (d *Draft) Drop(v *Version) {
+	effect := Drops
+	if v.Tombstone {
+		effect = DropsTombstone
+	}
+	d.await(v, Awaited{Dot: v.Dot, Effect: effect, Stamp: v.Time})
+}
+
+// Cut has the edit take some of v's parts, and leave others.
+func (d *Draft) Cut(v *Version, cut Cut) {
+	d.await(v, Awaited{Dot: v.Dot, Effect: Cuts, Cut: cut})
+	d.keep(v)
+}
+
+// Leave has the edit take nothing from v. It still waits for v, unless v is stable or of its own origin.
+func (d *Draft) Leave(v *Version) {
+	if v.Dot.Origin == d.origin || d.at.Stable(v.Dot) {
+		d.note(v)
+	} else {
+		d.await(v, Awaited{Dot: v.Dot})
+	}
+	d.keep(v)
+}
+
+// Ban is Leave for a version that the writer has no memory to look inside. If the context covers it, the edit bans it.
+func (d *Draft) Ban(v *Version) {
+	if d.opaque = true; d.Sees(v) {
+		d.uncut = d.uncut.extend(Only(v.Dot))
+	}
+	d.Leave(v)
+}
+
+func (d *Draft) await(v *Version, a Awaited) {
+	if last := len(d.awaits) - 1; last >= 0 && d.awaits[last].Effect == Leaves && d.awaits[last].Dot.Origin == v.Dot.Origin {
+		d.awaits = d.awaits[:last] // an origin's edits are delivered in order
+	}
+	d.awaits = append(d.awaits, a)
+	d.note(v)
+}
+
+func (d *Draft) note(v *Version) {
+	if d.reading.Show(v.Dot); v.Dot.Origin == d.origin && v.Dot.Counter > d.ownTop.Dot.Counter {
+		d.ownTop = Dropped{v.Dot, v.Time}
+	}
+}
+
+func (d *Draft) keep(v *Version) {
+	if !v.Tombstone && !d.Sees(v) {
+		d.unseen.LeaveOut(v.Dot)
+	}
+}
+
+// Lacked returns the versions that the context covers and that the replica may lack, which the edit must ban within its scope.
+func (d *Draft) Lacked() Selection {
+	c := &d.context
+	lacked := Selection{Dots: c.Seen.Without(c.Except)}
+	if d.baseline != nil {
+		for _, o := range d.baseline.Open {
+			if d.coversByStamp(o) {
+				lacked.Until = append(lacked.Until, Deadline{o, c.Horizon.Floor})
+			}
+		}
+	}
+	lacked = lacked.toCome(d.at, noOrigin)
+	return Selection{lacked.Dots.Union(d.uncut), lacked.Until}
+}
+
+// MayBan reports whether Bans could return any, which it seldom does.
+func (d *Draft) MayBan() bool { return len(d.context.Bans) > 0 || !d.Lacked().empty() }
+
+// Bans returns those that the edit makes within its scopes, which are in order. A ban in the context counts only
+// where it meets a scope, which meet says: it returns the place that both have, if there is one.
+func (d *Draft) Bans(scopes []Scope, meet func(Scope) []Scope) (bans Bans) {
+	if lacked := d.Lacked(); !lacked.empty() {
+		for _, scope := range scopes {
+			bans = append(bans, Ban{scope, lacked})
+		}
+	}
+	inherited := d.context.Bans.toCome(d.at, noOrigin)
+	if d.opaque { // such a version may have arrived under one
+		inherited = d.context.Bans
+	}
+	var met Bans
+	for _, b := range inherited {
+		for _, scope := range meet(b.Scope) {
+			met = append(met, Ban{scope, b.Selection})
+		}
+	}
+	slices.SortStableFunc(met, Ban.compare)
+	merged := met[:0]
+	for _, b := range met {
+		if last := len(merged) - 1; last >= 0 && merged[last].Scope == b.Scope {
+			merged[last].Selection = merged[last].union(b.Selection)
+		} else {
+			merged = append(merged, b)
+		}
+	}
+	return bans.Union(merged)
+}
+
+// Awaits returns what the edit waits for.
+func (d *Draft) Awaits() []Awaited { return d.awaits }
+
+// Replace is Drop or Leave, as a put or a delete of a plain value needs. It reports whether v is dropped.
+// Any write clears its record's tombstones, since they have nothing left to lose.
+func (d *Draft) Replace(v *Version) (dropped bool) {
+	if v.Tombstone {
+		d.tombstones++
+		dropped = d.tombstones <= tombstonesDroppedMax
+	} else {
+		dropped = d.Sees(v)
+	}
+	if dropped {
+		d.Drop(v)
+	} else {
+		d.Leave(v)
+	}
+	return dropped
+}
+
+// FinishValue fills in the causal part of a plain value's edit, and returns its answer.
+func (d *Draft) FinishValue(e *Edit) Answer {
+	if e.Awaits = d.awaits; d.MayBan() {
+		e.Bans = d.Bans([]Scope{Everything}, func(s Scope) []Scope { return []Scope{s} })
+	}
+	return d.Answer(true)
+}
+
+// tombstonesDroppedMax bounds the tombstones that one edit clears from its record unasked.
+const tombstonesDroppedMax = 8192
