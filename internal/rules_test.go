@@ -99,7 +99,7 @@ func TestImportsPointOneWay(t *testing.T) {
 				t.Errorf("%s imports %s, which is only for tests", name, imported)
 			case name == "client":
 				t.Errorf("the client imports %s, and must stand alone", imported)
-			case (strings.HasPrefix(name, "internal/lab/check") || strings.HasPrefix(name, "internal/lab/recorder")) && layer(imported) >= 0:
+			case strings.HasPrefix(name, "internal/lab/recorder") && layer(imported) >= 0:
 				t.Errorf("%s imports %s, and must judge the server from outside", name, imported)
 			}
 		}

@@ -2,7 +2,7 @@
 
 2027-01-05. In force.
 
-Someone who wrote none of the code listed the promises again from the guides, compared the list with what [`depot-lab check`](../docs/check.md) judged, and ran it on new seeds.
+Someone who wrote none of the code listed the promises again from the guides, compared the list with what `depot-lab check` judged, and ran it on new seeds.
 Conditional writes, copies, the feed and authors had no checker, and no client of the check used them. Each now has one, with doctored histories that make it fail.
 They have clients of their own, so the older clients and each seed's faults are as they were. The first run that read the feed found a bug.
 

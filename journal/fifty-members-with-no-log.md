@@ -2,7 +2,7 @@
 
 2027-01-04. In force.
 
-The long [outside check](../docs/check.md) is 50 members, rounds of 250 ms, a retention of 5 s, and a log of 16 KiB,
+The long outside check is 50 members, rounds of 250 ms, a retention of 5 s, and a log of 16 KiB,
 which holds less than a second of edits. Every gap then needs a state delta. No shorter run and no simulated schedule,
 which has 11 members at most, had met all that at once. It found five faults: two are below, and the others were in [beats](beats-survive-restarts.md), [ancestors](parents-before-ancestors.md) and [parking](unpark-after-a-state-delta.md). The command was the same each time:
 

@@ -2,7 +2,7 @@
 
 2027-01-04. In force.
 
-The [outside check](../docs/check.md) was run at `d40eea9` in six other shapes than the standing one, with 6 to 28 members, for 16 minutes each: 8,970,034 operations and no wrong answer.
+The outside check was run at `d40eea9` in six other shapes than the standing one, with 6 to 28 members, for 16 minutes each: 8,970,034 operations and no wrong answer.
 One shape missed the bound of promise 4, in one healing of 96:
 
     depot-lab check --seed 8102 --duration 16m --members 12 --phase 10s --link-mbit 4

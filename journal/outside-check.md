@@ -1,11 +1,11 @@
 # Check the promises from outside, on real processes
 
-2027-01-04. In force.
+2027-01-04. Replaced by [one outside checker](one-outside-checker.md).
 
 ## The problem
 
 The simulator shares its authors' reading of the promises. We wanted a second opinion on real processes, from
-someone who had read only the promises and the public API. [docs/check.md](../docs/check.md) says what it does.
+someone who had read only the promises and the public API. `docs/check.md` at `884e4637` says what it did.
 
 ## How to judge a history with opaque contexts
 

@@ -16,7 +16,6 @@ import (
 
 type commands struct {
 	Bench    benchCmd    `cmd:"" help:"Run a standard benchmark on this machine."`
-	Check    checkCmd    `cmd:"" help:"Put real members under load and faults, and check each promise."`
 	Record   recordCmd   `cmd:"" help:"Record real members under faults of disks and operators too, and judge them by the list of promises."`
 	Field    fieldCmd    `cmd:"" help:"Run several members on each of many machines."`
 	Report   reportCmd   `cmd:"" help:"Check the results of a run across machines, and print its figures."`

@@ -1,25 +1,43 @@
 package main
 
 import (
+	"io"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
-// A brief run, with the faults that need no root. Its rounds are too short for cores that are shared, so agreement
-// that takes over 20 is reported, and fails it at 100. Nothing else is excused but a known issue. The recorder starts
-// its own program again, so it is built and not called.
+// A brief run, with the faults that need no root.
 func TestARecordedRunKeepsTheListedPromises(t *testing.T) {
+	recordBriefly(t, "--seed=1", "--faults=plain,killall", "--members=4", "--rate=200", "--duration=15s")
+}
+
+func TestARecordedRunKeepsThemThroughLostDisksAndExpiry(t *testing.T) {
+	recordBriefly(t, "--seed=1", "--faults=plain,oneway,wipe,copy,expire", "--members=5", "--rate=300", "--duration=30s")
+}
+
+// recordBriefly makes a run. Its rounds are too short for cores that are shared, so agreement that takes over 20 is
+// reported, and fails it at 100. Nothing else is excused but a known issue. The recorder starts its own program again,
+// so it is built and not called.
+func recordBriefly(t *testing.T, flags ...string) {
 	if testing.Short() {
 		t.Skip("starts a cluster of real processes")
 	}
+	t.Parallel()
 	lab := filepath.Join(t.TempDir(), "depot-lab")
 	if said, err := exec.CommandContext(t.Context(), "go", "build", "-o", lab, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
-	run := exec.CommandContext(t.Context(), lab, "record", "--seed=1", "--faults=plain,killall", "--members=4", "--rate=200", "--duration=15s", "--excuse=W15,Ancestors5")
-	run.Stdout, run.Stderr = t.Output(), t.Output()
+	var report strings.Builder
+	run := exec.CommandContext(t.Context(), lab, append([]string{"record", "--excuse=W15,Ancestors5"}, flags...)...)
+	run.Stdout, run.Stderr = io.MultiWriter(&report, t.Output()), t.Output()
 	if err := run.Run(); err != nil {
 		t.Fatal(err)
+	}
+	for _, count := range []string{"records judged", "conditions met", "precondition_failed", "events of watches", "edits listed by a feed"} {
+		if !strings.Contains(report.String(), count+"=") {
+			t.Errorf("the run counted no %s", count)
+		}
 	}
 }

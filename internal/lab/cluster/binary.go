@@ -18,11 +18,6 @@ func BuildStandIn(ctx context.Context, dir string) (string, error) {
 	return build(ctx, filepath.Join(dir, "depot-stand-in"), "standin")
 }
 
-// BuildNext is Build for the variant that stands in for the next release: it also has a format that this one cannot read.
-func BuildNext(ctx context.Context, dir string) (string, error) {
-	return build(ctx, filepath.Join(dir, "depot-next"), "nextformat")
-}
-
 func build(ctx context.Context, path, tags string) (string, error) {
 	out, err := exec.CommandContext(ctx, "go", "build", "-tags", tags, "-o", path, "depotledger.example/depot/cmd/depot").CombinedOutput()
 	if err != nil {

@@ -68,12 +68,6 @@ func newMember(config Config, b *Block, index int) (*Member, error) {
 	return m, nil
 }
 
-// Program returns the path of the depot program that the member runs.
-func (m *Member) Program() string { return m.binary }
-
-// Install changes that, from its next start.
-func (m *Member) Install(program string) { m.binary = program }
-
 // StandIn makes the member write as that many origins from its next start. The program must come from BuildStandIn.
 func (m *Member) StandIn(program string, origins int) {
 	m.binary, m.Env = program, append(m.Env, fmt.Sprint("STAND_IN_ORIGINS=", origins))

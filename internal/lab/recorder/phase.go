@@ -22,6 +22,7 @@ func (r *run) quiet() {
 }
 
 // phase runs the clients and the hands. Each member has three pinned clients, and there are two roaming ones for each.
+// One more for each member makes conditional writes, on top of the run's rate.
 func (r *run) phase(ph *fault.Phase) {
 	var active []*workload.Client
 	for _, m := range r.c.Members() {
@@ -42,10 +43,21 @@ func (r *run) phase(ph *fault.Phase) {
 		r.faults.Inflict(ph, r.opt.Seed, r.opt.Hands, time.Now().Add(r.opt.Phase))
 	}()
 	gap := float64(time.Second) * float64(len(active)) / float64(r.opt.Rate)
+	plain := len(active)
+	for _, m := range r.c.Members() {
+		name := "guarded-" + m.Name
+		if r.clients[name] == nil {
+			r.clients[name] = r.load.NewClient(name, r.opt.Seed, nil)
+		}
+		active = append(active, r.clients[name])
+	}
 	rig.Each(len(active), func(i int) {
-		cl := active[i]
+		cl, step := active[i], active[i].Step
+		if i >= plain {
+			step = cl.GuardedStep
+		}
 		for cl.Stopped = healed.Load; !healed.Load(); time.Sleep(time.Duration(cl.Rng.ExpFloat64() * gap)) {
-			cl.Step()
+			step()
 		}
 	})
 }

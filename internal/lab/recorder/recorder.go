@@ -4,7 +4,6 @@ package recorder
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -152,10 +151,8 @@ func (r *run) end(keep bool) {
 }
 
 func (r *run) revoke() {
-	var made struct{ Token, ID string }
-	out := rig.MustCommand(r.opt.Binary, "token", "create", "--name", "stolen", "--rights", "read", "--json", "--cluster", r.c.Admin())
-	rig.Must(json.NewDecoder(strings.NewReader(out)).Decode(&made))
-	_, err := r.c.CLI(r.c.Members()[0].Process.Load(), "token", "revoke", made.ID)
+	token, id := r.c.NewToken("stolen", "read")
+	_, err := r.c.CLI(r.c.Members()[0].Process.Load(), "token", "revoke", id)
 	rig.Must(err)
-	r.revoked = made.Token
+	r.revoked = token
 }

@@ -29,7 +29,7 @@ func flipAt(path string, offset int64) bool {
 func (h *hand) flipAny(pattern string) string {
 	files, _ := filepath.Glob(pattern)
 	for _, i := range h.rng.Perm(len(files)) {
-		if info, err := os.Stat(files[i]); err == nil && info.Size() > 0 && flipAt(files[i], h.rng.Int64N(info.Size())) {
+		if info, err := os.Stat(files[i]); err == nil && !info.IsDir() && info.Size() > 0 && flipAt(files[i], h.rng.Int64N(info.Size())) {
 			return filepath.Base(files[i])
 		}
 	}
@@ -85,6 +85,19 @@ func flip(h *hand, m *rig.Member) {
 	if h.oneIn(2) {
 		h.c.Call(m.Process.Load(), "POST", "/v1/scrub", nil, nil)
 	}
+}
+
+// fileFlip may make a disk count as an old one, so it begins a life. That life owes all that the last one had.
+func fileFlip(h *hand, m *rig.Member) {
+	if !h.mayDestroy(m) {
+		return
+	}
+	defer h.note("fileflip", m, "")()
+	h.c.Kill(m)
+	had := h.c.Record.Add(&record.Entry{Kind: record.KindBackup, What: "fileflip", Member: m.Name, Life: int(m.Life.Load())})
+	h.damaged("fileflip", m, 0, h.flipAny(filepath.Join(m.Data(), "*")))
+	h.c.NewLife(m, "fileflip", had)
+	h.c.Start(m)
 }
 
 func logFlip(h *hand, m *rig.Member) {

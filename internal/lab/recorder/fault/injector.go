@@ -84,7 +84,7 @@ func (h *hand) strike(f Kind, m *rig.Member, until time.Time) {
 	}
 	switch {
 	case !time.Now().Before(until):
-	case f.everyone, f.name == "cut", f.name == "slowline": // a link's fault may overlap any other fault at its member
+	case f.everyone, f.name == "cut", f.name == "oneway", f.name == "slowline": // a link's fault may overlap any other fault at its member
 		f.do(h, m)
 	case m.Held.CompareAndSwap(false, true):
 		defer m.Held.Store(false)

@@ -61,6 +61,20 @@ func cut(h *hand, m *rig.Member) {
 	h.sleep(200, 3000)
 }
 
+// oneWay holds what one member sends, or what all the others send to it.
+func oneWay(h *hand, m *rig.Member) {
+	var muted []string
+	deaf := h.oneIn(2)
+	for _, o := range h.c.Members() {
+		if (o != m) == deaf {
+			muted = append(muted, o.Name)
+		}
+	}
+	defer h.note("oneway", m, fmt.Sprint(muted, " are not heard"))()
+	defer h.c.Net.Mute(muted...)()
+	h.sleep(200, 3000)
+}
+
 func slowLine(h *hand, m *rig.Member) {
 	rate := 2 << 10 << h.rng.IntN(6)
 	defer h.note("slowline", m, fmt.Sprint(rate, " bytes a second"))()

@@ -43,6 +43,10 @@ func (j *Judge) decode(key string, it record.Item, read *record.Entry) showing {
 			if v != nil {
 				s.versions[v] = true
 			}
+			if by, named := it.Writers[name]; named && v != nil && read != nil && !v.write.mayBeBy(by) {
+				text := fmt.Sprintf("%s is put down to %q at %q", v, by.Author, by.Member)
+				j.fail("D5", "wrong-writer", "", name, text, v.write.first, v.write.acked, read)
+			}
 		}
 	}
 	return s

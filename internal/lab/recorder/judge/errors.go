@@ -50,6 +50,10 @@ func (j *Judge) checkError(e *record.Entry) {
 	case "context_required":
 		ahead := strings.Contains(e.Text, tooFarAhead) && slices.ContainsFunc(e.Ops, func(op record.Op) bool { return j.mayLack(e, op) })
 		promise, excuse = "B13 D3 D30", excuseIf(ahead, "Ancestors5")
+	case "precondition_failed":
+		promise, fine = "D14", e.Condition != nil && j.mayHaveChanged(e)
+	case "idempotency_mismatch":
+		promise, fine = "D11", e.Reuses != 0
 	case "bad_context":
 		promise = "D3"
 	}

@@ -68,15 +68,16 @@ func (j *Judge) indexWrite(e *record.Entry) {
 			}
 		}
 	}
-	if w.first == nil && e.Status/100 != 4 && e.Status != 503 {
-		w.first = e
+	if e.Status/100 != 4 && e.Status != 503 {
+		j.indexAttempt(w, e)
 	}
 	if e.Code != "" {
 		return
 	}
+	j.checkAnswer(e)
 	if w.acked != nil {
 		j.Counts["check retries of an answered write"]++
-		if !slices.Equal(w.acked.Dots, e.Dots) {
+		if !slices.Equal(w.acked.Dots, e.Dots) || w.acked.ContextsHash != e.ContextsHash {
 			j.fail("D11", "retry-wrote-again", excuseIf(j.happened(e, "", 0, record.KindDamage), "W19"), strconv.Itoa(e.Write), "a retry got another answer", w.acked, e)
 		}
 		return
@@ -87,6 +88,33 @@ func (j *Judge) indexWrite(e *record.Entry) {
 		if op := e.Ops[i]; !op.Docs && op.Set != nil {
 			j.versions[op.Key+"\x00\x00"+op.Set[""]].dot = dot
 		}
+	}
+}
+
+// indexAttempt notes an attempt that was not refused. One that repeats an earlier answer has made nothing.
+func (j *Judge) indexAttempt(w *write, e *record.Entry) {
+	if w.first == nil {
+		w.first = e
+		for _, op := range w.ops {
+			key := record.StoreKey(op.Docs, op.Key)
+			j.touching[key] = append(j.touching[key], w)
+		}
+	}
+	if w.acked == nil || e.Code == "" && !slices.Equal(w.acked.Dots, e.Dots) {
+		w.makers = append(w.makers, e)
+	}
+}
+
+// checkAnswer judges what an accepted write's answer shows by itself.
+func (j *Judge) checkAnswer(e *record.Entry) {
+	subject := strconv.Itoa(e.Write)
+	if e.CopiesWanted > 0 && (e.Status == 200) != (e.Copies >= e.CopiesWanted) {
+		text := fmt.Sprintf("the status is %d, with %d copies of %d", e.Status, e.Copies, e.CopiesWanted)
+		j.fail("D15", "status-against-copies", "", subject, text, e)
+	}
+	if e.Reuses != 0 {
+		excuse := excuseIf(j.happened(e, "", 0, record.KindDamage), "W19")
+		j.fail("D11", "key-reused", excuse, subject, "another request was accepted under an answered write's key", j.writes[e.Reuses].acked, e)
 	}
 }
 

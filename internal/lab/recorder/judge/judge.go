@@ -31,6 +31,8 @@ type Judge struct {
 	cluster  *knowledge
 	sessions map[int]*knowledge // only those that had answers from two disks
 	backups  map[int]*knowledge
+	streams  map[int]*knowledge  // what each watch has reported since its last reset
+	touching map[string][]*write // by key, those that may have been made
 	dots     map[string]string
 	claims   map[string][]*copiesClaim // since the last survey, by key
 	events   []*record.Entry           // faults, damage and new disks
@@ -44,11 +46,13 @@ type Judge struct {
 func Check(entries []*record.Entry) *Judge {
 	j := &Judge{entries: entries, writes: map[int]*write{}, versions: map[string]*version{}, fields: map[string][]*version{},
 		lives: map[int]*diskLife{}, cluster: newScope(), sessions: map[int]*knowledge{}, backups: map[int]*knowledge{}, dots: map[string]string{},
+		streams: map[int]*knowledge{}, touching: map[string][]*write{},
 		claims: map[string][]*copiesClaim{}, Counts: map[string]int{}, reported: map[string]bool{}}
 	j.index()
 	j.link()
 	j.replay()
 	j.compare()
+	j.checkRaces()
 	for _, e := range entries {
 		if e.Kind == record.KindProblem {
 			calls := []*record.Entry{}

@@ -258,15 +258,129 @@ var stories = map[string]func(s *story){
 	},
 	"feed-missed": func(s *story) {
 		since := s.clock
-		s.write("a", put("l/1", "x", nil))
+		w := s.write("a", put("l/1", "x", nil))
 		s.survey("l/1=x")
-		s.log(&record.Entry{Kind: record.KindFeed, Member: "b", Survey: s.surveys, Listed: or(s, []string{"x"}, nil)}).Start = since
+		s.log(&record.Entry{Kind: record.KindFeed, Member: "b", Survey: s.surveys, Changes: or(s, []record.Change{change(w)}, nil)}).Start = since
 	},
 	"feed-without-value": func(s *story) {
 		since := s.clock
-		s.write("a", put("l/1", "x", nil))
+		c := change(s.write("a", put("l/1", "x", nil)))
+		c.Name = or(s, "x", "")
 		s.survey("l/1=x")
-		s.log(&record.Entry{Kind: record.KindFeed, Member: "b", Survey: s.surveys, Listed: []string{or(s, "x", "l/1")}}).Start = since
+		s.log(&record.Entry{Kind: record.KindFeed, Member: "b", Survey: s.surveys, Changes: []record.Change{c}}).Start = since
+	},
+	"feed-missed/an overwritten edit": func(s *story) {
+		since := s.clock
+		first := s.write("a", put("k", "x", nil))
+		second := s.write("a", put("k", "y", first))
+		s.survey("k=y")
+		e := s.feed(or(s, []record.Change{change(first), change(second)}, []record.Change{change(second)})...)
+		e.Survey, e.Start = s.surveys, since
+	},
+	"feed-invented":        misreported(func(c *record.Change) { c.Op = "delete" }),
+	"feed-invented/dot":    misreported(func(c *record.Change) { c.Dot = "another" }),
+	"feed-invented/key":    misreported(func(c *record.Change) { c.Key = "another" }),
+	"feed-invented/value":  misreported(func(c *record.Change) { c.Name = "another" }),
+	"feed-invented/member": misreported(func(c *record.Change) { c.Member = "c" }),
+	"feed-invented/author": misreported(func(c *record.Change) { c.Author = "another" }),
+	"feed-invented/refused": func(s *story) {
+		w := s.write("a", put("k", "x", nil))
+		s.feed(change(w))
+		w.Status, w.Code, w.Dots = or(s, 0, 503), or(s, "no_answer", "overloaded"), nil
+	},
+	"feed-twice": func(s *story) {
+		x, y := s.write("a", put("k", "x", nil)), s.write("a", put("k", "y", nil))
+		s.feed(change(x), change(or(s, y, x)))
+	},
+	"feed-out-of-order": func(s *story) {
+		x := s.write("c", put("k", "x", nil))
+		seen := s.get(or(s, "c", "a"), "k=x") // a context from elsewhere may be ahead of its write's member
+		s.feed(change(s.write("a", put("k", "y", seen))), change(x))
+	},
+	"lost-acked-by-condition": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		seen := s.get("a", "k=x")
+		s.write(or(s, "b", "a"), put("k", "y", nil))
+		s.write("a", put("k", "z", seen)).Condition = &record.Condition{Read: seen.ID}
+	},
+	"lost-shown-by-condition": func(s *story) {
+		s.write("b", put("k", "x", nil))
+		seen := s.get("a", or(s, "k=", "k=x"))
+		s.write("a", put("k", "y", nil)).Condition = &record.Condition{Read: seen.ID, Absent: true}
+	},
+	"overwritten-shown-by-condition": func(s *story) {
+		s.write("a", set("f", "x", nil))
+		seen := s.field("a", "f", "x")
+		s.write(or(s, "b", "a"), record.Op{Docs: true, Key: "c", Remove: []string{"f"}, Context: seen.ID})
+		s.write("a", set("g", "y", seen)).Condition = &record.Condition{Read: seen.ID}
+	},
+	"both-conditions-met": func(s *story) {
+		seen := s.get("a", "k=")
+		one, other := s.write("a", put("k", "x", nil)), s.write(or(s, "b", "a"), put("k", "y", nil))
+		one.Condition = &record.Condition{Read: seen.ID, Absent: true}
+		one.End, other.Condition = other.End, one.Condition
+	},
+	"both-conditions-met/deletes": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		seen := s.get("a", "k=x")
+		one, other := s.write("a", del("k", seen)), s.write("a", del("k", seen))
+		one.Condition = &record.Condition{Read: seen.ID}
+		one.End, other.Condition = other.End, one.Condition
+		other.Status, other.Code = or(s, 412, 200), or(s, "precondition_failed", "")
+	},
+	"error-precondition_failed": func(s *story) {
+		s.write("b", put("k", "x", nil))
+		seen := s.get("a", "k=x")
+		s.write("b", put(or(s, "k", "another"), "y", nil))
+		e := s.write("a", put("k", "z", seen))
+		e.Status, e.Code, e.Condition = 412, "precondition_failed", &record.Condition{Read: seen.ID}
+	},
+	"wrong-writer": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.get("b", "k=x").Items[0].Writers = map[string]record.Writer{"x": {Member: or(s, "a", "b")}}
+	},
+	"wrong-writer/the author of a retry after the answer": func(s *story) {
+		first := s.write("a", put("k", "x", nil))
+		retry := *first
+		first.Author, s.log(&retry).Author = "fitter", "shunter"
+		s.get("b", "k=x").Items[0].Writers = map[string]record.Writer{"x": {Member: "a", Author: or(s, "fitter", "shunter")}}
+	},
+	"retry-wrote-again/another context": func(s *story) {
+		retry := *s.write("a", put("k", "x", nil))
+		s.log(&retry).ContextsHash = or[uint32](s, 0, 1)
+	},
+	"key-reused": func(s *story) {
+		first, e := s.write("a", put("k", "x", nil)), s.write("a", put("k", "y", nil))
+		e.Reuses, e.Status, e.Code = first.Write, or(s, 422, 200), or(s, "idempotency_mismatch", "")
+	},
+	"error-idempotency_mismatch": func(s *story) {
+		first, e := s.write("a", put("k", "x", nil)), s.write("a", put("k", "y", nil))
+		e.Reuses, e.Status, e.Code = or(s, first.Write, 0), 422, "idempotency_mismatch"
+	},
+	"status-against-copies": func(s *story) {
+		e := s.write("a", put("k", "x", nil))
+		e.CopiesWanted, e.Copies, e.Status = 2, 1, or(s, 202, 200)
+	},
+	"page-too-long": func(s *story) {
+		s.write("a", put("k", "x", nil), put("l", "y", nil))
+		s.scan("a", "k=x", "l=y").Limit = or(s, 2, 1)
+	},
+	"lost-shown-in-watch": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		s.write("b", put("k", "y", nil))
+		s.watched(1, "k=x,y")
+		s.watched(or(s, 2, 1), "k=x")
+	},
+	"overwritten-shown-in-watch": func(s *story) {
+		s.write("a", put("k", "y", s.write("a", put("k", "x", nil))))
+		s.watched(1, "k=y")
+		s.watched(1, or(s, "k=y", "k=x,y"))
+	},
+	"came-back-in-watch": func(s *story) {
+		s.write("a", del("k", s.write("a", put("k", "x", nil))))
+		s.watched(1, "k=x")
+		s.watched(1, "k=")
+		s.watched(1, or(s, "k=", "k=x"))
 	},
 	"error-syncing": func(s *story) {
 		s.disk(or(s, "a", "b"), "wipe", 0)

@@ -38,6 +38,9 @@ func (j *Judge) checkRead(e *record.Entry) func() {
 		}
 		shown[key], last = j.decode(key, it, e), it.Key
 	}
+	if e.Limit > 0 && len(e.Items) > e.Limit {
+		j.fail("D9", "page-too-long", "", e.Member, fmt.Sprintf("a page of at most %d has %d records", e.Limit, len(e.Items)), e)
+	}
 	life := j.lives[e.Life]
 	// What this very answer implies: the rest of each batch that it shows, and that their removals are done.
 	own := newScope()
@@ -116,6 +119,10 @@ func (j *Judge) blame(promise, rule string, v *version, f fact, e *record.Entry)
 	from, _ := j.phaseOf(e.Start)
 	born := j.lives[e.Life].born
 	switch {
+	case e.Kind == record.KindEvent:
+		promise, rule = "D17", rule+"-in-watch"
+	case e.Condition != nil && !(f.route == "survey" && born.End > from):
+		promise, rule = "D14", rule+"-by-condition"
 	case e.Session != 0 && e.Session == f.evidence.Session:
 		promise += map[bool]string{true: " B6", false: " B7"}[f.why == "acked"]
 		if f.evidence.Life != e.Life {

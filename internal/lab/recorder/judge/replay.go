@@ -16,7 +16,7 @@ func (j *Judge) replay() {
 		e   *record.Entry
 	}
 	var steps []step
-	for _, e := range j.entries {
+	for _, e := range slices.Concat(j.conditionsMet(), j.entries) {
 		if e.Code == "" {
 			steps = append(steps, step{e.Start, false, e}, step{e.End, true, e})
 		}
@@ -30,6 +30,8 @@ func (j *Judge) replay() {
 		case e.Kind == record.KindRead:
 			learned[e]()
 			delete(learned, e)
+		case e.Kind == record.KindEvent && s.end:
+			j.checkEvent(e)
 		case e.Kind == record.KindWrite && s.end:
 			for _, scope := range j.scopes(e) {
 				j.apply(scope, j.writes[e.Write], "acked", e)

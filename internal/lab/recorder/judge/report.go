@@ -16,7 +16,7 @@ import (
 // spell describes a call, leaving out the records that a text does not mention.
 func spell(e *record.Entry, about string) string {
 	brief := *e
-	brief.ID, brief.Kind, brief.Start, brief.End, brief.Member, brief.Listed = 0, "", 0, 0, "", nil
+	brief.ID, brief.Kind, brief.Start, brief.End, brief.Member, brief.Changes = 0, "", 0, 0, "", nil
 	mentioned := func(key string) bool { return strings.Contains(about, strconv.Quote(key)) }
 	brief.Items = slices.DeleteFunc(slices.Clone(e.Items), func(it record.Item) bool { return !mentioned(it.Key) })
 	if some := slices.DeleteFunc(slices.Clone(e.Ops), func(op record.Op) bool { return !mentioned(op.Key) }); len(some) > 0 {

@@ -154,3 +154,31 @@ func explained(code string, kind, what string) func(*story) {
 		}
 	}
 }
+
+// watched is an event of a watch at c.
+func (s *story) watched(stream int, text string) {
+	e := s.get("c", text)
+	e.Kind, e.Stream = record.KindEvent, stream
+}
+
+// feed is what b's feed listed.
+func (s *story) feed(changes ...record.Change) *record.Entry {
+	return s.log(&record.Entry{Kind: record.KindFeed, Member: "b", Changes: changes})
+}
+
+// change is a write of one op, as an honest feed lists it.
+func change(w *record.Entry) record.Change {
+	op := w.Ops[0]
+	return record.Change{Key: op.Key, Dot: w.Dots[0], Op: op.Verb(), Name: op.Set[""], Writer: record.Writer{Member: w.Member}}
+}
+
+// misreported tells of a feed that lists a put, rightly or with one detail changed.
+func misreported(doctor func(*record.Change)) func(*story) {
+	return func(s *story) {
+		c := change(s.write("a", put("k", "x", nil)))
+		if s.bad {
+			doctor(&c)
+		}
+		s.feed(c)
+	}
+}

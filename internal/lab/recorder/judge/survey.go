@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
 )
@@ -117,29 +116,5 @@ func (j *Judge) checkBound(s *record.Entry) {
 	}
 	if s.Rounds > soundRounds && beyondTransfer(s.Wait) > boundRounds {
 		j.fail("B9 D35 D40", "slow-agreement", "", strconv.Itoa(s.ID), fmt.Sprintf("the members took %d rounds to be level and sound, with %d bytes owed", s.Rounds, s.Bytes), s)
-	}
-}
-
-// checkFeed demands that a feed listed each entry in a survey that was written after its position was taken.
-func (j *Judge) checkFeed(e *record.Entry, survey []*record.Entry) {
-	listed := map[string]bool{}
-	for _, name := range e.Listed {
-		listed[name] = true
-	}
-	for _, page := range survey {
-		for _, it := range page.Items {
-			if page.Docs || !strings.HasPrefix(it.Key, "l/") {
-				continue
-			}
-			for v := range j.decode(it.Key, it, nil).versions {
-				if v.write.any.Start > e.Start {
-					if j.Counts["check edits owed by a feed"]++; !listed[v.name] && listed[it.Key] {
-						j.fail("D18 D39", "feed-without-value", excuseIf(j.happened(e, "", 0, "dictionary"), "W7"), e.Member, fmt.Sprintf("%s's feed gave the put of %s with no value, and went on", e.Member, v), e, v.write.first, page)
-					} else if !listed[v.name] {
-						j.fail("D18", "feed-missed", "", e.Member, fmt.Sprintf("%s's feed left out %s, and did not say position_gone", e.Member, v), e, v.write.first, page)
-					}
-				}
-			}
-		}
 	}
 }

@@ -15,8 +15,14 @@ type write struct {
 	first    *record.Entry // the first attempt that may have made it; nil if all were refused
 	acked    *record.Entry
 	any      *record.Entry
+	makers   []*record.Entry // every attempt that may have made it
 	versions []*version
 	removes  []sight
+}
+
+// mayBeBy says whether an attempt that may have made the write went to that member with that author's token.
+func (w *write) mayBeBy(by record.Writer) bool {
+	return slices.ContainsFunc(w.makers, func(e *record.Entry) bool { return e.Member == by.Member && e.Author == by.Author })
 }
 
 // A version is one value of a key or of a field, or one write to a counter.

@@ -25,7 +25,8 @@ const (
 	KindAccept  = "accept"  // an attempt to accept a loss, and the ranges that it listed
 	KindSurvey  = "survey"  // every key at every member, once all was healed and quiet
 	KindMirror  = "mirror"  // what a watcher held at a survey
-	KindFeed    = "feed"    // what a feed listed, from a position taken at Start until a survey
+	KindEvent   = "event"   // a change that a watch reported
+	KindFeed    = "feed"    // what a feed listed, from a position taken at Start until a survey or position_gone
 	KindProblem = "problem" // a broken promise that is seen directly, such as a crash
 )
 
@@ -52,7 +53,9 @@ type Entry struct {
 	Scan   bool   `json:"scan,omitempty"`
 	After  string `json:"after,omitempty"`
 	Until  string `json:"until,omitempty"`
+	Limit  int    `json:"limit,omitempty"`
 	Items  []Item `json:"items,omitempty"`
+	Stream int    `json:"stream,omitempty"` // the events of one watch at one disk, between two resets
 	Survey int    `json:"survey,omitempty"`
 
 	// Writes. Attempts at one write share its number.
@@ -62,15 +65,42 @@ type Entry struct {
 	Copies int      `json:"copies,omitempty"`
 	First  bool     `json:"first,omitempty"` // it said that no earlier attempt can have been made
 
+	Author       string     `json:"author,omitempty"` // the name in this attempt's token
+	CopiesWanted int        `json:"copies_wanted,omitempty"`
+	ContextsHash uint32     `json:"contexts_hash,omitempty"` // of the contexts in the answer
+	Reuses       int        `json:"reuses,omitempty"`        // the answered write whose idempotency key it took
+	Condition    *Condition `json:"condition,omitempty"`
+
 	From    int      `json:"from,omitempty"` // the backup that a life starts from
 	Ranges  []Range  `json:"ranges,omitempty"`
 	Lives   []int    `json:"lives,omitempty"` // those that a survey read
 	Level   Wait     `json:"level,omitzero"`  // from the healing until all were ready, with one clock, by the fastest member, so that one whose rounds hang cannot hide that
 	Wait             // and until every scrub and repair had ended too, by the slowest
-	Listed  []string `json:"listed,omitempty"` // values in a feed, or the key of an entry that had none
+	Changes []Change `json:"changes,omitempty"`
 	Promise string   `json:"promise,omitempty"`
 	Excuse  string   `json:"excuse,omitempty"`
 	Calls   []int    `json:"calls,omitempty"`
+}
+
+// A Condition is what a write expects its member to hold: what a read showed, or nothing.
+type Condition struct {
+	Read   int  `json:"read"`             // the entry of the read that came before
+	Absent bool `json:"absent,omitempty"` // If-None-Match: *, in place of If-Match with the read's tag
+}
+
+// A Writer is whom an answer names as having made a write.
+type Writer struct {
+	Member string `json:"member"`
+	Author string `json:"author"`
+}
+
+// A Change is one edit in a feed.
+type Change struct {
+	Key  string `json:"key"`
+	Dot  string `json:"dot"`
+	Op   string `json:"op"`
+	Name string `json:"name,omitempty"` // of a put's value, if the feed gave one
+	Writer
 }
 
 // A Wait is what passed while the members came to agree.
@@ -82,9 +112,10 @@ type Wait struct {
 // An Item is a record as a read showed it. A plain value has the one field "".
 // A value is the name of the write that made it, a counter's total, or "null".
 type Item struct {
-	Key    string              `json:"key"`
-	Fields map[string][]string `json:"fields,omitempty"`
-	Dots   []string            `json:"dots,omitempty"`
+	Key     string              `json:"key"`
+	Fields  map[string][]string `json:"fields,omitempty"`
+	Dots    []string            `json:"dots,omitempty"`
+	Writers map[string]Writer   `json:"writers,omitempty"` // by value, for siblings and conflicts
 }
 
 // An Op is a write to one record. A delete is Remove of the path "".
@@ -95,6 +126,19 @@ type Op struct {
 	Inc     map[string]string `json:"inc,omitempty"`
 	Remove  []string          `json:"remove,omitempty"`
 	Context int               `json:"context,omitempty"` // the entry whose answer gave the context
+}
+
+// Verb is the op's name in a batch and in a feed.
+func (op Op) Verb() string {
+	switch deletes := len(op.Remove) == 1 && op.Remove[0] == ""; {
+	case deletes && op.Docs:
+		return "delete_doc"
+	case deletes:
+		return "delete"
+	case op.Docs:
+		return "patch"
+	}
+	return "put"
 }
 
 // A Range is of keys as the damage calls spell them. An empty To has no end.

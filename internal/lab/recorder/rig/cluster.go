@@ -2,6 +2,7 @@
 package rig
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -50,6 +51,14 @@ func (c *Cluster) Admin() string { return filepath.Join(c.Work, "cluster") }
 // CLI runs a command of the program against a member.
 func (c *Cluster) CLI(p *Process, args ...string) (string, error) {
 	return Command(c.Binary, append(args, "--cluster", c.Admin(), "--url", p.url, "--retry-for", "0")...)
+}
+
+// NewToken issues a named token with some rights, and returns it with its ID.
+func (c *Cluster) NewToken(name, rights string) (token, id string) {
+	var made struct{ Token, ID string }
+	out := MustCommand(c.Binary, "token", "create", "--name", name, "--rights", rights, "--json", "--cluster", c.Admin())
+	Must(json.NewDecoder(strings.NewReader(out)).Decode(&made))
+	return made.Token, made.ID
 }
 
 // Members gives the members that have not gone.

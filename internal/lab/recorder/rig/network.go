@@ -22,11 +22,21 @@ func newNetwork() *Network {
 type cut struct {
 	side   map[string]bool
 	silent bool
+	oneWay bool // only what the side sends is held
 }
 
 // Cut parts some members from the rest.
 func (n *Network) Cut(silent bool, names ...string) (heal func()) {
-	c := &cut{side: map[string]bool{}, silent: silent}
+	return n.impose(&cut{silent: silent}, names)
+}
+
+// Mute holds what some members send to the rest, and lets them go on hearing.
+func (n *Network) Mute(names ...string) (heal func()) {
+	return n.impose(&cut{silent: true, oneWay: true}, names)
+}
+
+func (n *Network) impose(c *cut, names []string) (heal func()) {
+	c.side = map[string]bool{}
 	for _, name := range names {
 		c.side[name] = true
 	}
@@ -44,14 +54,14 @@ func (n *Network) between(a, b string) (held, reset bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for c := range n.cuts {
-		if c.side[a] != c.side[b] {
+		if c.side[a] != c.side[b] && (c.side[a] || !c.oneWay) {
 			held, reset = held || c.silent, reset || !c.silent
 		}
 	}
 	return
 }
 
-// wait returns true once bytes may pass, and false if the link is to be reset.
+// wait returns true once bytes may pass from a to b, and false if the link is to be reset.
 func (n *Network) wait(a, b string) bool {
 	for {
 		held, reset := n.between(a, b)
@@ -98,14 +108,14 @@ func (n *Network) carry(in net.Conn, callee, inner string, delay time.Duration) 
 	}
 	defer out.Close()
 	done := make(chan bool, 2)
-	pump := func(to, from net.Conn) {
+	pump := func(to, from net.Conn, sender, receiver string) {
 		defer func() { done <- true }()
 		buf := make([]byte, 64<<10)
 		for {
 			size, err := from.Read(buf[:n.burst(caller, callee, len(buf))])
 			time.Sleep(delay)
 			n.queue(caller, callee, size)
-			if !n.wait(caller, callee) {
+			if !n.wait(sender, receiver) {
 				return
 			}
 			if _, werr := to.Write(buf[:size]); err != nil || werr != nil {
@@ -113,8 +123,8 @@ func (n *Network) carry(in net.Conn, callee, inner string, delay time.Duration) 
 			}
 		}
 	}
-	go pump(in, out)
-	go pump(out, in)
+	go pump(in, out, callee, caller)
+	go pump(out, in, caller, callee)
 	<-done
 }
 

@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"net/url"
 	"strconv"
@@ -79,7 +80,10 @@ func (cl *Client) Get(m *rig.Member, docs bool, key string) Context {
 		return Context{}
 	}
 	e.Items = []record.Item{w.item()}
-	c := Context{w.Context, cl.c.Record.Add(e), e.Items[0]}
+	c := Context{text: w.Context, Entry: cl.c.Record.Add(e), Item: e.Items[0]}
+	if a.Status == 200 {
+		c.tag = a.Header.Get("ETag")
+	}
 	if key[0] != 'l' {
 		cl.remember(cl.Rng, docs, key, c)
 	}
@@ -88,7 +92,7 @@ func (cl *Client) Get(m *rig.Member, docs bool, key string) Context {
 
 // Page reads one page, and leaves it to the caller to record. Until is where to go on.
 func (cl *Client) Page(p *rig.Process, docs bool, prefix, after string, limit int) *record.Entry {
-	e := &record.Entry{Kind: record.KindRead, Docs: docs, Scan: true, Key: prefix, After: after}
+	e := &record.Entry{Kind: record.KindRead, Docs: docs, Scan: true, Key: prefix, After: after, Limit: limit}
 	query := url.Values{"limit": {strconv.Itoa(limit)}}
 	if prefix != "" {
 		query.Set("prefix", prefix)
@@ -120,17 +124,14 @@ func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
 	if p == nil || p.Life != r.life {
 		return nil, Context{}
 	}
-	header := map[string]string{"Idempotency-Key": fmt.Sprintf("write-%d", r.Number)}
-	if r.marked {
-		header["Idempotency-First-Attempt"] = "true"
+	// A retry has another token than the attempt before it, so that an author shows which one made the write.
+	author, header := cl.authors[(r.Number+r.attempts)%len(cl.authors)], r.header()
+	header["Authorization"] = "Bearer " + author.token
+	r.attempts++
+	e := &record.Entry{
+		Kind: record.KindWrite, Write: r.Number, Ops: r.ops, First: r.marked,
+		Author: author.name, CopiesWanted: r.Copies, Reuses: r.reuses, Condition: r.condition,
 	}
-	if len(r.ops) == 1 && r.contexts[0] != "" {
-		header["Depot-Context"] = r.contexts[0]
-	}
-	if r.Copies > 0 {
-		header["Depot-Copies"] = strconv.Itoa(r.Copies)
-	}
-	e := &record.Entry{Kind: record.KindWrite, Write: r.Number, Ops: r.ops, First: r.marked}
 	a := cl.send(p, e, r.method, r.path, r.body, header)
 	r.marked = r.marked && a.Status == 503
 	type result struct{ Dot, Context string }
@@ -144,6 +145,7 @@ func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
 		}
 		for _, result := range answer.Results {
 			e.Dots = append(e.Dots, result.Dot)
+			e.ContextsHash = crc32.Update(e.ContextsHash, crc32.IEEETable, []byte(result.Context))
 		}
 		e.Copies, _ = strconv.Atoi(a.Header.Get("Depot-Copies"))
 	}

@@ -21,12 +21,13 @@ type Follower struct {
 	m    *rig.Member
 
 	mu      sync.Mutex
-	mirrors [2]map[string]record.Item // values and documents; nil while a scan is owed
+	mirrors [2]map[string]record.Item     // values and documents; nil while a scan is owed
+	streams [2]struct{ number, life int } // each is used only by its own watch
 
 	feedMu   sync.Mutex
 	position string
 	since    int64
-	listed   []string
+	changes  []record.Change
 }
 
 // Follow returns a member's follower, which the first call starts.
@@ -75,15 +76,13 @@ func (f *Follower) stream(p *rig.Process, kind int, id string) string {
 			continue
 		}
 		if event["event"] == "reset" || event["event"] == "ready" && id == "" {
-			if !f.scan(p, kind) {
+			if f.streams[kind].life = 0; !f.scan(p, kind) {
 				return ""
 			}
 		} else if event["event"] == "change" {
 			var w Listed
 			rig.Must(Decode([]byte(event["data"]), &w))
-			f.mu.Lock()
-			f.mirrors[kind][w.Key] = w.item()
-			f.mu.Unlock()
+			f.change(p, kind, w.item())
 		}
 		if event["id"] != "" {
 			id = event["id"]
@@ -91,6 +90,21 @@ func (f *Follower) stream(p *rig.Process, kind int, id string) string {
 		clear(event)
 	}
 	return id
+}
+
+// change records a watch's event, and applies it to the mirror.
+func (f *Follower) change(p *rig.Process, kind int, it record.Item) {
+	stream := &f.streams[kind]
+	if stream.life != p.Life {
+		stream.number, stream.life = int(f.load.streams.Add(1)), p.Life
+	}
+	f.c.Record.Add(&record.Entry{
+		Kind: record.KindEvent, Member: f.m.Name, Life: p.Life, Stream: stream.number,
+		Docs: kind == 1, Key: it.Key, Items: []record.Item{it},
+	})
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.mirrors[kind][it.Key] = it
 }
 
 func (f *Follower) scan(p *rig.Process, kind int) bool {
@@ -121,30 +135,30 @@ func (f *Follower) drain() bool {
 		if after == "" {
 			after = "now"
 		}
-		a := f.c.Call(f.m.Process.Load(), "GET", "/v1/changes?prefix=l/&limit=1000&after="+url.QueryEscape(after), nil, nil)
+		a := f.c.Call(f.m.Process.Load(), "GET", "/v1/changes?limit=1000&after="+url.QueryEscape(after), nil, nil)
 		var page struct {
 			Changes []struct {
-				Key   string
-				Value *string
+				record.Change
+				Value any
 			}
 			Next string
 			More bool
 		}
 		if a.Status == 410 {
 			f.position = ""
+			f.recordFeed(0)
 		}
 		if a.Status != 200 || json.Unmarshal(a.Body, &page) != nil {
 			return false
 		}
 		if f.position == "" {
-			f.since, f.listed = f.c.Record.Now(), nil
+			f.since = f.c.Record.Now()
 		}
 		for _, change := range page.Changes {
-			if change.Value != nil {
-				f.listed = append(f.listed, nameOf(*change.Value))
-			} else {
-				f.listed = append(f.listed, change.Key)
+			if value, ok := change.Value.(string); ok {
+				change.Name = nameOf(value)
 			}
+			f.changes = append(f.changes, change.Change)
 		}
 		if f.position = page.Next; !page.More {
 			return true
@@ -179,7 +193,15 @@ func (f *Follower) Report(survey int, pages []*record.Entry) {
 	f.feedMu.Lock()
 	defer f.feedMu.Unlock()
 	if f.drain() {
-		f.c.Record.Add(&record.Entry{Kind: record.KindFeed, Member: f.m.Name, Life: int(f.m.Life.Load()), Survey: survey, Start: f.since, Listed: f.listed})
-		f.since, f.listed = f.c.Record.Now(), nil
+		f.recordFeed(survey)
 	}
+}
+
+// recordFeed records what the feed has listed since the last call. With a survey, the list claims to be whole.
+func (f *Follower) recordFeed(survey int) {
+	f.c.Record.Add(&record.Entry{
+		Kind: record.KindFeed, Member: f.m.Name, Life: int(f.m.Life.Load()),
+		Survey: survey, Start: f.since, Changes: f.changes,
+	})
+	f.since, f.changes = f.c.Record.Now(), nil
 }

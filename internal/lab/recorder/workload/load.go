@@ -16,6 +16,7 @@ import (
 // A Context is one that a client has been given.
 type Context struct {
 	text  string
+	tag   string // the ETag of a read that found the record
 	Entry int
 	Item  record.Item
 }
@@ -23,6 +24,8 @@ type Context struct {
 // Load is what the clients share.
 type Load struct {
 	c         *rig.Cluster
+	authors   []author
+	streams   atomic.Int64
 	writes    atomic.Int64
 	sessions  atomic.Int64
 	forgetful sync.Map // the lives that have answered a write with outcome_unknown again and again
@@ -33,9 +36,17 @@ type Load struct {
 	followers map[*rig.Member]*Follower
 }
 
+// An author is a named token that may read and write.
+type author struct{ name, token string }
+
 // NewLoad returns a load with no clients yet.
 func NewLoad(c *rig.Cluster) *Load {
-	return &Load{c: c, contexts: map[string][]Context{}, used: map[string]int{}, followers: map[*rig.Member]*Follower{}}
+	l := &Load{c: c, contexts: map[string][]Context{}, used: map[string]int{}, followers: map[*rig.Member]*Follower{}}
+	for _, name := range []string{"fitter", "shunter", "storekeeper"} {
+		token, _ := c.NewToken(name, "read,write")
+		l.authors = append(l.authors, author{name, token})
+	}
+	return l
 }
 
 func (l *Load) remember(rng *rand.Rand, docs bool, key string, c Context) {

@@ -1,11 +1,13 @@
 package workload
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,6 +27,10 @@ type Request struct {
 	life         int
 	marked       bool // the next attempt says that it is the first
 	first        time.Time
+	attempts     int
+	reuses       int // the write whose idempotency key it takes, if not its own
+	condition    *record.Condition
+	tag          string // for If-Match
 }
 
 // NewClient makes a client, which roams if it has no home.
@@ -77,17 +83,15 @@ func patchOf(op record.Op) map[string]any {
 func (r *Request) encode() {
 	var batch []map[string]any
 	for i, op := range r.ops {
-		wire := map[string]any{"key": op.Key}
-		switch deletes := len(op.Remove) == 1 && op.Remove[0] == ""; {
-		case deletes && op.Docs:
-			wire["op"], r.method = "delete_doc", "DELETE"
-		case deletes:
-			wire["op"], r.method = "delete", "DELETE"
-		case op.Docs:
-			wire["op"], wire["patch"], r.method = "patch", patchOf(op), "PATCH"
+		wire := map[string]any{"key": op.Key, "op": op.Verb()}
+		switch op.Verb() {
+		case "delete", "delete_doc":
+			r.method = "DELETE"
+		case "patch":
+			wire["patch"], r.method = patchOf(op), "PATCH"
 			r.body, _ = json.Marshal(wire["patch"])
 		default:
-			wire["op"], wire["value"], r.method = "put", valueOf(op.Set[""]), "PUT"
+			wire["value"], r.method = valueOf(op.Set[""]), "PUT"
 			r.body = []byte(valueOf(op.Set[""]))
 		}
 		if r.contexts[i] != "" {
@@ -100,6 +104,26 @@ func (r *Request) encode() {
 		r.method, r.path = "POST", "/v1/batch"
 		r.body, _ = json.Marshal(map[string]any{"ops": batch})
 	}
+}
+
+// header gives the headers of the next attempt, but for its token and session.
+func (r *Request) header() map[string]string {
+	header := map[string]string{"Idempotency-Key": fmt.Sprintf("write-%d", cmp.Or(r.reuses, r.Number))}
+	if r.marked {
+		header["Idempotency-First-Attempt"] = "true"
+	}
+	if len(r.ops) == 1 && r.contexts[0] != "" {
+		header["Depot-Context"] = r.contexts[0]
+	}
+	if r.Copies > 0 {
+		header["Depot-Copies"] = strconv.Itoa(r.Copies)
+	}
+	if r.condition != nil && r.condition.Absent {
+		header["If-None-Match"] = "*"
+	} else if r.condition != nil {
+		header["If-Match"] = r.tag
+	}
+	return header
 }
 
 // Put adds a new value for a key, with no context.

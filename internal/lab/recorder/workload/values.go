@@ -57,11 +57,14 @@ func nameOf(value string) string {
 // Listed is a record as the API gives it.
 type Listed struct {
 	Key, Context string
-	Siblings     []struct{ Dot, Value string }
+	Siblings     []struct{ Dot, Value, Member, Author string }
 	Doc          map[string]any
 	Conflicts    []struct {
 		Path   string
-		Values []struct{ Value any }
+		Values []struct {
+			Value any
+			record.Writer
+		}
 	}
 }
 
@@ -73,10 +76,11 @@ func Decode(data []byte, into any) error {
 }
 
 func (w *Listed) item() record.Item {
-	it := record.Item{Key: w.Key, Fields: map[string][]string{}}
+	it := record.Item{Key: w.Key, Fields: map[string][]string{}, Writers: map[string]record.Writer{}}
 	for _, s := range w.Siblings {
 		it.Fields[""] = append(it.Fields[""], nameOf(s.Value))
 		it.Dots = append(it.Dots, s.Dot)
+		it.Writers[nameOf(s.Value)] = record.Writer{Member: s.Member, Author: s.Author}
 	}
 	var add func(path string, value any)
 	add = func(path string, value any) {
@@ -95,6 +99,9 @@ func (w *Listed) item() record.Item {
 	for _, c := range w.Conflicts {
 		for _, v := range c.Values {
 			add(c.Path[1:], v.Value)
+			if name, ok := v.Value.(string); ok {
+				it.Writers[name] = v.Writer
+			}
 		}
 	}
 	return it
