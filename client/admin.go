@@ -91,7 +91,7 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err er
 		return 0, err
 	}
 	defer resp.Body.Close()
-	return io.Copy(w, resp.Body)
+	return copyBackup(w, resp.Body)
 }
 
 func (c *Client) sendJSON(ctx context.Context, method, path string, body any) error {

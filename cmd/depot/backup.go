@@ -22,11 +22,11 @@ func (*backupCmd) Help() string {
 }
 
 func (c *backupCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	if c.File == standardStream && isTerminal(t.out) {
-		return fail(exitUsage, "depot backup FILE", "a backup is not for a terminal")
-	}
 	var written int64
 	err := t.save(c.File, func(w io.Writer) (err error) {
+		if isTerminal(w) {
+			return fail(exitUsage, "depot backup FILE", "a backup is not for a terminal")
+		}
 		bar := t.progress("backing up", -1, inBytes)
 		defer bar.Finish()
 		written, err = depot.Backup(ctx, io.MultiWriter(w, bar))
@@ -34,11 +34,11 @@ func (c *backupCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 	})
 	switch {
 	case errors.Is(err, io.ErrUnexpectedEOF):
-		return fail(exitUnavailable, "again in a moment: a member that meets damage breaks off its backup, and repairs that first. Its log says why",
+		return fail(exitUnavailable, "again in a moment: a member breaks off a backup when it stops, or meets damage. Its log says why",
 			"back up %s: %w", c.URL, err)
 	case err != nil:
 		return fmt.Errorf("back up %s: %w", c.URL, err)
-	case c.File == standardStream:
+	case t.isOutput(c.File):
 		return nil
 	case c.JSON:
 		return t.json(map[string]any{"file": c.File, "bytes": written})

@@ -34,7 +34,7 @@ func (c *exportCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 		return err
 	})
 	switch {
-	case c.File == standardStream:
+	case t.isOutput(c.File):
 		return err
 	case err != nil:
 		return fmt.Errorf("%s was not written: %w", c.File, err)

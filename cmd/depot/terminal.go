@@ -10,7 +10,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 )
@@ -59,12 +58,18 @@ func (t *terminal) json(v any) error {
 // table aligns tab-separated rows when it is flushed.
 func (t *terminal) table() *tabwriter.Writer { return tabwriter.NewWriter(t.out, 0, 0, 2, ' ', 0) }
 
-func isTerminal(stream any) bool {
+// fileOf returns the file behind a stream, or nil, whose methods all fail.
+func fileOf(stream any) *os.File {
 	if o, ok := stream.(*output); ok {
 		stream = o.to
 	}
-	f, ok := stream.(*os.File)
-	return ok && term.IsTerminal(int(f.Fd()))
+	f, _ := stream.(*os.File)
+	return f
+}
+
+func isTerminal(stream any) bool {
+	f := fileOf(stream)
+	return f != nil && term.IsTerminal(int(f.Fd()))
 }
 
 // input is standard input, made to give up when ctx ends, so that Ctrl-C works at a prompt.
@@ -91,26 +96,6 @@ func (t *terminal) open(ctx context.Context, path string) (r io.ReadCloser, size
 		return f, info.Size(), nil
 	}
 	return f, -1, nil
-}
-
-// save lets write fill standard output, or a private file that appears only
-// once it is whole and on disk.
-func (t *terminal) save(path string, write func(io.Writer) error) error {
-	if path == standardStream {
-		return write(t.out)
-	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fail(exitUsage, "- as the file, for standard output", "%s is not a regular file", path)
-	}
-	f, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer f.Cleanup()
-	if err := write(f); err != nil {
-		return err
-	}
-	return f.CloseAtomicallyReplace()
 }
 
 // A unit is what a progress bar counts.

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+// linksMax is how many symbolic links Linux follows in one path.
+const linksMax = 40
+
+// save lets write fill what path leads to, and returns once that is on disk.
+//
+// A regular file is private, and appears or is replaced only once it is whole. Standard output,
+// a pipe, a device and a descriptor such as /dev/fd/3 cannot be replaced, so they are written in place.
+func (t *terminal) save(path string, write func(io.Writer) error) error {
+	if t.isOutput(path) {
+		if err := write(t.out); err != nil {
+			return err
+		}
+		return syncStream(fileOf(t.out))
+	}
+	target, err := followLinks(path)
+	if err != nil {
+		return err
+	}
+	switch info, err := os.Stat(path); {
+	case err == nil && info.IsDir():
+		return fail(exitUsage, "the name of a file in it", "%s is a folder", path)
+	case err == nil && !info.Mode().IsRegular():
+		return writeInPlace(path, 0, write)
+	case isDescriptor(target):
+		return writeInPlace(path, os.O_APPEND, write) // whoever opened it has emptied it, if that was wanted
+	}
+	return replaceFile(target, write)
+}
+
+// isOutput reports whether path is standard output, by any name. A summary must not be printed into it.
+func (t *terminal) isOutput(path string) bool { return path == standardStream || isFile(t.out, path) }
+
+// isFile reports whether path leads to the file that a stream reads or writes.
+func isFile(stream any, path string) bool {
+	open, openErr := fileOf(stream).Stat()
+	named, namedErr := os.Stat(path)
+	return openErr == nil && namedErr == nil && os.SameFile(open, named)
+}
+
+// followLinks returns the name that path leads to, which need not exist yet. It stops at a descriptor.
+func followLinks(path string) (string, error) {
+	for range linksMax {
+		dir, name := filepath.Split(path) // not cleaned: ".." after a link is the parent of the link's target
+		dir, err := filepath.EvalSymlinks(dir + ".")
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(dir, name)
+		if info, err := os.Lstat(path); err != nil || info.Mode()&fs.ModeSymlink == 0 || isDescriptor(path) {
+			return path, nil
+		}
+		if path, err = os.Readlink(path); err != nil {
+			return "", err
+		} else if !filepath.IsAbs(path) {
+			path = dir + string(filepath.Separator) + path
+		}
+	}
+	return "", fmt.Errorf("%s: %w", path, syscall.ELOOP)
+}
+
+func isDescriptor(path string) bool {
+	return strings.HasPrefix(path, "/proc/") || strings.HasPrefix(path, "/dev/fd/")
+}
+
+func replaceFile(path string, write func(io.Writer) error) error {
+	dir := filepath.Dir(path)
+	f, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithTempDir(dir))
+	if err != nil {
+		return err
+	}
+	defer f.Cleanup()
+	if err := write(f.File); err != nil {
+		return err
+	}
+	if err := f.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return disk.SyncDir(vfs.Default, dir) // or a power cut could undo the rename
+}
+
+func writeInPlace(path string, flag int, write func(io.Writer) error) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|flag, 0)
+	if err != nil {
+		return err
+	}
+	if err = write(f); err == nil {
+		err = syncStream(f)
+	}
+	return errors.Join(err, f.Close())
+}
+
+// syncStream syncs a regular file or a block device. Pipes and terminals have nothing to sync.
+func syncStream(f *os.File) error {
+	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() && info.Mode().Type() != fs.ModeDevice {
+		return nil
+	}
+	return f.Sync()
+}
