@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -40,6 +41,7 @@ type call struct {
 	grant      *token.Grant // nil outside /v1
 	held       int64        // taken from the server's bytes
 	bodyRead   bool
+	endless    bool // it is a watch, which no token lets run past its expiry
 
 	// These are here to be used again, so that a usual call makes no garbage.
 	answer  answer
@@ -88,6 +90,9 @@ func (c *call) verify() (*token.Grant, error) {
 		return nil, unauthenticated.with("send the header Authorization: Bearer TOKEN")
 	}
 	grant, err := c.tokens.Verify(text, time.Now())
+	if errors.Is(err, token.ErrExpired) && c.grant != nil && c.grant.LetsFinish && !c.endless {
+		grant, err = c.grant, nil // it was good when the call began
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -68,6 +68,7 @@ type stream struct{ *answer }
 func (s *stream) follow(watcher *replica.Watcher) {
 	ctx, cancel := admission.UntilStop(s.r)
 	defer cancel()
+	s.endless = true
 	s.flush()
 	for sent := time.Now(); s.err == nil; {
 		changes, err := nextChanges(ctx, watcher)

@@ -39,13 +39,13 @@ func (a *Authority) Token(g token.Grant) (string, error) {
 }
 
 // BriefToken returns a token with every right that soon expires, and is not listed.
-// It spares an operator showing a depot a token that is worth stealing.
+// It spares an operator showing a depot a token that is worth stealing. A call that it has begun may outlast it.
 func (a *Authority) BriefToken(name string) (string, error) {
 	if a.previous != nil {
 		a = a.previous // which every member accepts, whether or not it has its new identity
 	}
 	g := a.NewGrant(token.Admin)
-	g.Name, g.Expires = name, time.Now().Add(briefLife)
+	g.Name, g.Expires, g.LetsFinish = name, time.Now().Add(briefLife), true
 	return token.Sign(a.tokenKey, g)
 }
 

@@ -42,6 +42,8 @@ type Grant struct {
 	Rights  []Right   `json:"rights"`
 	Prefix  string    `json:"prefix,omitempty"` // only keys that start with this; empty for all
 	Expires time.Time `json:"expires,omitzero"` // zero for never
+	// LetsFinish says that a call which began before Expires may run to its end, unless that is a watch, which has none.
+	LetsFinish bool `json:"-"`
 }
 
 // NewGrant returns a grant of the given rights, under a fresh id of the cluster that has that token key.
@@ -87,12 +89,13 @@ func (g *Grant) validate() error {
 // whose clock is slow must still accept a token made a moment ago.
 type claims struct {
 	jwt.RegisteredClaims
-	Rights []Right `json:"rights"`
-	Prefix string  `json:"prefix,omitempty"`
+	Rights     []Right `json:"rights"`
+	Prefix     string  `json:"prefix,omitempty"`
+	LetsFinish bool    `json:"lets_finish,omitempty"`
 }
 
 func (c *claims) grant() *Grant {
-	g := &Grant{ID: c.ID, Name: c.Subject, Rights: c.Rights, Prefix: c.Prefix}
+	g := &Grant{ID: c.ID, Name: c.Subject, Rights: c.Rights, Prefix: c.Prefix, LetsFinish: c.LetsFinish}
 	if c.ExpiresAt != nil {
 		g.Expires = c.ExpiresAt.Time
 	}
@@ -105,6 +108,7 @@ func Sign(key ed25519.PrivateKey, g Grant) (string, error) {
 		return "", err
 	}
 	c := claims{RegisteredClaims: jwt.RegisteredClaims{ID: g.ID, Subject: g.Name}, Rights: g.Rights, Prefix: g.Prefix}
+	c.LetsFinish = g.LetsFinish
 	if !g.Expires.IsZero() {
 		c.ExpiresAt = jwt.NewNumericDate(g.Expires)
 	}
