@@ -66,6 +66,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 110}),
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
 		kong.KindMapper(reflect.Int, kong.MapperFunc(decodeInt)),
+		kong.KindMapper(reflect.Uint, kong.MapperFunc(decodeInt)),
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
@@ -78,6 +79,9 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return report(stderr, usageFailure(err))
 	}
 	if err := checkSettings(parser.Model); err != nil {
+		return report(stderr, err)
+	}
+	if err := checkRepeats(command); err != nil {
 		return report(stderr, err)
 	}
 	out := &output{to: stdout}

@@ -92,7 +92,7 @@ func (m *Member) Launch(more ...string) error {
 	}
 	defer log.Close()
 	args := []string{"serve", "--dir", m.Dir, "--listen", m.listen.String(), "--peer-listen", m.PeerListen.String()}
-	cmd := exec.Command(m.binary, slices.Concat(args, m.Flags, more)...)
+	cmd := exec.Command(m.binary, lastOfEach(slices.Concat(args, m.Flags, more))...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), m.Env...), log, log
 	run, err := process.Start(cmd, m.Cores)
 	if err != nil {
