@@ -13,7 +13,7 @@ import uuid
 
 
 def call(method, key, body=None, headers=None):
-    url = os.environ["DEPOT_URL"] + "/v1/kv/" + urllib.parse.quote(key, safe="")
+    url = os.environ["DEPOT_URL"] + "/v1/kv/?key=" + urllib.parse.quote(key, safe="")
     headers = {"Authorization": "Bearer " + os.environ["DEPOT_TOKEN"], **(headers or {})}
     try:
         with urllib.request.urlopen(urllib.request.Request(url, body, headers, method=method), timeout=30) as answer:

@@ -117,7 +117,9 @@ func (c adminCall) backup() error {
 	defer c.backups.Give(1)
 	ctx, cancel := admission.UntilStop(c.r)
 	defer cancel()
-	c.setType(tarType)
+	if c.setType(tarType); c.r.Method == http.MethodHead {
+		return nil
+	}
 	out := &backupWriter{call: c.call}
 	err := c.node.Backup(ctx, out)
 	if err != nil && out.bytes > 0 {

@@ -37,6 +37,7 @@ type Node interface {
 	Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error)
 	Watch(ctx context.Context, after replica.Session, prefix string, from replica.Session) (*replica.Watcher, replica.Session, error)
 	Changes(ctx context.Context, after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error)
+	CheckSession(replica.Session) error
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 	Replica() *replica.Replica

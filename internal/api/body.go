@@ -19,6 +19,9 @@ const discardBytesMax = 4 * batchBytesMax
 // readBody returns the request's body, which lasts until the answer begins. The buffer, and
 // the call's hold on the budget, grow only as bytes arrive: a promised length reserves nothing.
 func (c *call) readBody(most int) ([]byte, error) {
+	if err := c.checkEncoding(); err != nil {
+		return nil, err
+	}
 	if c.r.ContentLength > int64(most) {
 		return nil, bodyTooLarge(most)
 	}
@@ -54,6 +57,19 @@ func (c *call) readBody(most int) ([]byte, error) {
 			return nil, errCutShort
 		}
 	}
+}
+
+// checkEncoding refuses a body that would have to be decoded before it could be stored.
+func (c *call) checkEncoding() error {
+	for _, header := range [...]string{"Content-Encoding", "Content-Transfer-Encoding"} {
+		for _, coding := range c.r.Header[header] {
+			if !slices.Contains([]string{"", "identity", "binary", "8bit", "7bit"}, strings.ToLower(coding)) {
+				c.w.Header().Set("Accept-Encoding", "identity")
+				return unsupportedEncoding.with("the body has the %s %.100q; send it unencoded", header, coding)
+			}
+		}
+	}
+	return nil
 }
 
 var errCutShort = badRequest.with("the body was cut short, or came too slowly")

@@ -175,9 +175,21 @@ func (c *call) narrow(prefix string) (string, error) {
 	return prefix, c.checkCovered(prefix)
 }
 
-// session returns the moment that the client has seen, or zero.
-func (c *call) session() (replica.Session, error) {
-	return c.openSession(c.r.Header.Get(sessionHeader))
+// session returns the moment that the client has seen, or zero. A client whose overlapping calls were answered
+// by several incarnations sends a moment of each, and this member's history must hold them all.
+// The last is returned for the node to check with the call, and the others are checked here.
+func (c *call) session() (last replica.Session, err error) {
+	for text := range strings.SplitSeq(strings.Join(c.r.Header[sessionHeader], ","), ",") {
+		if last != (replica.Session{}) {
+			if err := c.node.CheckSession(last); err != nil {
+				return replica.Session{}, err
+			}
+		}
+		if last, err = c.openSession(strings.TrimSpace(text)); err != nil {
+			return replica.Session{}, err
+		}
+	}
+	return last, nil
 }
 
 func (c *call) openSession(text string) (replica.Session, error) {

@@ -41,14 +41,19 @@ func (c writeCall) precondition() (*replica.Precondition, error) {
 	case !c.grant.Allows(token.Read): // it could try the tags of guesses
 		return nil, forbidden.with("%s with a tag needs the %s right", ifMatchHeader, token.Read)
 	}
-	// A tag that is weak, or not of our making, is understood, and matches nothing.
+	// A proxy that compresses an answer marks its tag as weak, or appends a suffix such as -gzip. The hash
+	// inside still names exactly what was read. A tag that is not of our making matches nothing.
 	p := &replica.Precondition{Exists: true, Tags: []replica.Tag{}}
 	for given := range strings.SplitSeq(strings.Join(match, ","), ",") {
-		opaque, weak := strings.CutPrefix(strings.TrimSpace(given), "W/")
+		opaque := strings.TrimPrefix(strings.TrimSpace(given), "W/")
 		if len(opaque) < 2 || opaque[0] != '"' || opaque[len(opaque)-1] != '"' {
 			return nil, badRequest.with("%s takes the ETag of a read, with its quotes, or *", ifMatchHeader)
 		}
-		if tag, err := hex.DecodeString(opaque[1 : len(opaque)-1]); err == nil && len(tag) == len(replica.Tag{}) && !weak {
+		hash := opaque[1 : len(opaque)-1]
+		if suffix := strings.IndexAny(hash, "-;:"); suffix >= 0 {
+			hash = hash[:suffix]
+		}
+		if tag, err := hex.DecodeString(hash); err == nil && len(tag) == len(replica.Tag{}) {
 			p.Tags = append(p.Tags, replica.Tag(tag))
 		}
 	}

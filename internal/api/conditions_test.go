@@ -15,7 +15,6 @@ func TestAConditionalWriteIsMadeOnlyOverWhatItExpects(t *testing.T) {
 	put("first", ifNoneMatchHeader, "*").is(200)
 	put("no", ifNoneMatchHeader, "*").refused(412, preconditionFailed)
 	read := d.get("k").holds("first")
-	put("no", ifMatchHeader, "W/"+read.etag()).refused(412, preconditionFailed)
 	put("second", ifMatchHeader, `"other", `+read.etag()).is(200)
 	put("no", ifMatchHeader, read.etag(), contextHeader, read.Context).refused(412, preconditionFailed)
 	d.do("DELETE", keyPath+"k", "", ifMatchHeader, read.etag()).refused(412, preconditionFailed)

@@ -99,7 +99,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 	}
 	d.do("GET", "/v1/kv?prefix=%00", "").refused(400, badKey)
 	d.do("GET", "/v1/nothing", "").refused(404, notFound)
-	if allow := d.do("POST", "/v1/kv/k", "v").refused(405, methodNotAllowed).resp.Header["Allow"]; !slices.Equal(allow, []string{"GET", "PUT", "DELETE"}) {
+	if allow := d.do("POST", "/v1/kv/k", "v").refused(405, methodNotAllowed).resp.Header["Allow"]; !slices.Equal(allow, []string{"GET", "HEAD", "PUT", "DELETE"}) {
 		t.Errorf("Allow: %v", allow)
 	}
 	if d.node.Status().ClockDigest != before {

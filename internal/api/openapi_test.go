@@ -54,6 +54,9 @@ func conform(t testing.TB, resp *http.Response, body []byte) {
 	t.Helper()
 	r := resp.Request
 	item := specification().Paths.Value(documentedPath(r.URL.Path))
+	if r.URL.Query().Has(keyParameter) {
+		item = specification().Paths.Value(documentedPath(r.URL.Path + "/"))
+	}
 	if item == nil || item.GetOperation(r.Method) == nil {
 		return
 	}

@@ -38,6 +38,7 @@ const (
 	positionGone        code = "position_gone"
 	preconditionFailed  code = "precondition_failed"
 	tooLarge            code = "too_large"
+	unsupportedEncoding code = "unsupported_encoding"
 	idempotencyMismatch code = "idempotency_mismatch"
 	contextRequired     code = "context_required"
 	outcomeUnknown      code = "outcome_unknown"
@@ -73,6 +74,7 @@ var problems = []struct {
 	{positionGone, 410, []error{replica.ErrPositionGone}},
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
 	{tooLarge, 413, []error{document.ErrTooLarge}},
+	{unsupportedEncoding, 415, nil},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
 	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, causal.ErrTooFarAhead}},
 	{syncing, 503, []error{node.ErrSyncing}},
@@ -155,7 +157,7 @@ func (c *call) explain(err error) problem {
 	if !errors.Is(err, context.Canceled) {
 		c.logFailure(err)
 	}
-	if c.r.Method == http.MethodGet {
+	if c.r.Method == http.MethodGet || c.r.Method == http.MethodHead {
 		p, _ = problemOf(internalError.with("the read failed; the member's log says why"))
 	} else {
 		p, _ = problemOf(outcomeUnknown.with("the write may have been made; retry with the same Idempotency-Key"))

@@ -30,6 +30,9 @@ const (
 	memberPath = "/v1/members/"
 
 	revocationsPath = "/v1/revocations"
+
+	// keyParameter names a key in place of the path, which a proxy may tidy: /v1/kv/?key=a%2F%2Fb.
+	keyParameter = "key"
 )
 
 var writeTerms = terms{contextHeader, copiesHeader, ifMatchHeader, ifNoneMatchHeader}
@@ -112,6 +115,9 @@ func (c *call) dispatch() error {
 			c.w.Header().Set(behindHeader, strconv.Itoa(int(math.Ceil(since.Seconds()))))
 		}
 	}
+	if err := c.parseQuery(); err != nil {
+		return err
+	}
 	rt, err := c.match(path)
 	if err != nil {
 		return err
@@ -141,17 +147,31 @@ func (c *call) match(path string) (*route, error) {
 			path, c.subject = parent, strings.Clone(rest) // a cache that keeps the key must not keep the whole request line
 		}
 	}
+	if named := strings.TrimSuffix(path, "/") + "/"; c.parameters.Has(keyParameter) && (named == keyPath || named == docPath) {
+		if c.subject != "" || len(c.parameters[keyParameter]) > 1 {
+			return nil, badRequest.with("name the key once: in the path, or in the parameter %s", keyParameter)
+		}
+		path, c.subject = named, strings.Clone(c.parameters.Get(keyParameter))
+		c.parameters.Del(keyParameter)
+	}
 	candidates := c.routes[path]
 	if candidates == nil {
 		return nil, notFound.with("no such path; /openapi.json lists them")
 	}
+	method := c.r.Method
+	if method == http.MethodHead { // net/http drops the body
+		method = http.MethodGet
+	}
 	for i := range candidates {
-		if candidates[i].method == c.r.Method {
+		if candidates[i].method == method {
 			return &candidates[i], nil
 		}
 	}
 	for _, rt := range candidates {
 		c.w.Header().Add("Allow", rt.method)
+		if rt.method == http.MethodGet {
+			c.w.Header().Add("Allow", http.MethodHead)
+		}
 	}
 	return nil, methodNotAllowed.with("the Allow header lists the methods of this path")
 }

@@ -18,19 +18,24 @@ func isTerm(header string) bool {
 		strings.HasPrefix(header, "Depot-") && header != sessionHeader
 }
 
-// checkTerms refuses a request that has terms beyond the route's, and parses its query.
-func (c *call) checkTerms(rt *route) (err error) {
+// parseQuery refuses a damaged query. [url.URL.Query] would drop a damaged prefix,
+// and so turn a narrow scan into a scan of everything.
+func (c *call) parseQuery() (err error) {
+	if c.r.URL.RawQuery == "" {
+		return nil
+	}
+	if c.parameters, err = url.ParseQuery(c.r.URL.RawQuery); err != nil {
+		return badRequest.with("bad query: %.300s", err.Error())
+	}
+	return nil
+}
+
+// checkTerms refuses a request that has terms beyond the route's.
+func (c *call) checkTerms(rt *route) error {
 	for name := range c.r.Header {
 		if isTerm(name) && !slices.Contains(rt.headers, name) {
 			return badRequest.with("this call does not understand the header %.100s", name)
 		}
-	}
-	if c.r.URL.RawQuery == "" {
-		return nil
-	}
-	// [url.URL.Query] would drop a damaged prefix, and so turn a narrow scan into a scan of everything.
-	if c.parameters, err = url.ParseQuery(c.r.URL.RawQuery); err != nil {
-		return badRequest.with("bad query: %.300s", err.Error())
 	}
 	for name, values := range c.parameters {
 		if !slices.Contains(rt.query, name) {

@@ -43,6 +43,9 @@ func (c *call) watch() error {
 	c.w.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
 	s := stream{c.begin(http.StatusOK, eventStreamType)}
 	defer s.end()
+	if c.r.Method == http.MethodHead {
+		return nil
+	}
 	from = cmp.Or(from, at) // a client cut off before any reset must ask from the same place again
 	s.event("ready", from).raw("{}\n\n")
 	if garbled != nil { // nobody can tell what this client has missed

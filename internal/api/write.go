@@ -105,6 +105,7 @@ func (c writeCall) firstAttempt() (first bool, drawnAfter replica.Session) {
 	if said == "true" {
 		return !c.proxied(), drawnAfter
 	}
+	said = said[strings.LastIndexByte(said, ',')+1:]     // of several sessions, the last to arrive
 	if session, err := c.openSession(said); err == nil { // anything else says nothing
 		drawnAfter = session
 	}

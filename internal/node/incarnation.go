@@ -75,7 +75,7 @@ func openOnDisk(n *Node, acceptStale bool) error {
 // startIncarnation gives one that has a replica its gossip, and makes it the node's.
 func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 	r := current.replica
-	ln, err := n.listen(r.Roster())
+	ln, err := listen(n, r.Roster())
 	if err != nil {
 		return errors.Join(fmt.Errorf("%w: %w", errListen, err), r.Close())
 	}
@@ -91,7 +91,7 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 }
 
 // listen takes peers' calls: unless told where, at the member's latest declared address.
-func (n *Node) listen(members *roster.Roster) (net.Listener, error) {
+func listen(n *Node, members *roster.Roster) (net.Listener, error) {
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok && n.opts.PeerListen == "" {
 		self, _ := members.Member(n.Self().ID)
 		tcp.Address = self.Address

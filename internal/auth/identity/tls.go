@@ -14,6 +14,7 @@ import (
 // that has since been replaced.
 func (id *Identity) PeerServerTLS() *tls.Config {
 	config := id.APITLS()
+	config.MinVersion = tls.VersionTLS13
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.ClientCAs = id.roots
 	config.SessionTicketsDisabled = true
