@@ -179,6 +179,11 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 	if !c.opts.NoSession {
 		set("Depot-Session", began)
 	}
+	for name := range r.Header { // net/http's own error would not say that nothing was sent
+		if strings.ContainsFunc(r.Header.Get(name), func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f }) {
+			return nil, &Error{Code: ErrBadRequest, Detail: "the header " + name + " would hold a control character"}
+		}
+	}
 	if req.method != http.MethodGet {
 		// With a body that it can rewind, or none, net/http resends a write that
 		// has an idempotency key, and hides the attempt that is in doubt.
@@ -221,7 +226,7 @@ func mayHaveLanded(err error) bool {
 		refused := problem.Status == http.StatusServiceUnavailable && problem.Code != ""
 		return problem.InDoubt || problem.Status >= 500 && !refused
 	}
-	if op, ok := asType[*net.OpError](err); ok && op.Op == "dial" {
+	if op, ok := asType[*net.OpError](err); ok && (op.Op == "dial" || op.Op == "proxyconnect") {
 		return false
 	}
 	return !badHandshake(err)

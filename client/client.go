@@ -15,11 +15,8 @@
 package client
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -69,7 +66,7 @@ type Options struct {
 	NoSession bool
 }
 
-// A Client is safe for concurrent use. When calls overlap it keeps the later of their sessions.
+// A Client is safe for concurrent use. Its session covers every answer, though calls overlap.
 type Client struct {
 	base    string
 	opts    Options
@@ -152,25 +149,3 @@ func (c *Client) Behind() (time.Duration, bool) {
 
 // Close drops idle connections, those of its forks too.
 func (c *Client) Close() { c.opts.HTTPClient.CloseIdleConnections() }
-
-// keepSession takes the session of an answer, unless another call has brought one that outranks it since its request began.
-func keepSession(session *atomic.Value, began, given string) {
-	for {
-		stored := session.Load()
-		if held, _ := stored.(string); held != began && outranks(held, given) || session.CompareAndSwap(stored, given) {
-			return
-		}
-	}
-}
-
-// outranks reports whether a session must be kept in place of another: it is later in the same incarnation, or is of an
-// earlier incarnation, which a restore may have undone.
-func outranks(session, other string) bool {
-	const position, incarnation, end = 9, 17, 25
-	a, _ := base64.RawURLEncoding.DecodeString(session)
-	b, _ := base64.RawURLEncoding.DecodeString(other)
-	if len(a) < end || len(b) < end {
-		return false
-	}
-	return cmp.Or(bytes.Compare(b[incarnation:end], a[incarnation:end]), bytes.Compare(a[position:incarnation], b[position:incarnation])) > 0
-}

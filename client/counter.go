@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/json"
+	"fmt"
 	"reflect"
 )
 
@@ -11,23 +12,18 @@ import (
 // An array is one value, so adding to a Counter inside one is refused with [ErrBadRequest].
 type Counter struct {
 	read, added int64
-	source      source
+	// field names the field that it was read from, and is empty if the caller made it. Its count cannot
+	// show that it has moved: that of a field in conflict reads as zero, like a new one's.
+	field string
+	// shownAsNew is set only in a copy that asRead has made.
+	shownAsNew bool
 }
 
-// A source says where a Counter came from. Its count cannot: that of a field in conflict reads as zero, like a new one's.
-type source uint8
-
-const (
-	fromCaller source = iota
-	fromDocument
-	shownAsNew // only in a copy that asRead has made
-)
-
-// newCount is how asRead spells a Counter that the caller has made.
+// newCount is how asRead spells a Counter that counts from zero, and was not read from its field.
 const newCount = "-0"
 
 // IsZero reports whether its count and what has been added are both zero, for omitzero.
-func (c Counter) IsZero() bool { return c.read == 0 && c.added == 0 && c.source != shownAsNew }
+func (c Counter) IsZero() bool { return c.read == 0 && c.added == 0 && !c.shownAsNew }
 
 // Value returns the count that was read, and what has been added since.
 func (c Counter) Value() int64 { return c.read + c.added }
@@ -37,7 +33,7 @@ func (c *Counter) Add(n int64) { c.added += n }
 
 // UnmarshalJSON reads an integer.
 func (c *Counter) UnmarshalJSON(data []byte) error {
-	*c = Counter{source: fromDocument}
+	*c = Counter{}
 	return json.Unmarshal(data, &c.read)
 }
 
@@ -45,25 +41,15 @@ func (c *Counter) UnmarshalJSON(data []byte) error {
 func (c Counter) MarshalJSON() ([]byte, error) {
 	if c.added != 0 {
 		return json.Marshal(Inc(c.added))
-	} else if c.source == shownAsNew {
+	} else if c.shownAsNew {
 		return []byte(newCount), nil
 	}
 	return json.Marshal(c.read)
 }
 
-// markRead notes that the Counters in v's fields are the document's, though decoding has passed over those that are absent or in conflict.
+// markRead tells each Counter in v its field, even one that decoding has passed over because it is absent or in conflict.
 func markRead(v reflect.Value) {
-	switch {
-	case v.Kind() == reflect.Pointer && !v.IsNil():
-		markRead(v.Elem())
-	case v.Kind() != reflect.Struct:
-	case v.Type() == reflect.TypeFor[Counter]() && v.CanSet():
-		v.Addr().Interface().(*Counter).source = fromDocument
-	default:
-		for _, f := range encodedFields(v) {
-			markRead(f)
-		}
-	}
+	editCounters(v, "/", func(c *Counter, field string) { c.field = field })
 }
 
 // encodedFields returns those of a struct that JSON may have.
@@ -78,34 +64,38 @@ func encodedFields(v reflect.Value) (fields []reflect.Value) {
 
 // asRead returns a copy of v in which nothing has been added to any Counter outside an array.
 func asRead(v reflect.Value) reflect.Value {
+	return editedCopy(v, "/", func(c *Counter, field string) {
+		c.shownAsNew = c.field != field && c.read == 0 && c.added != 0
+		c.added = 0
+	})
+}
+
+func editedCopy(v reflect.Value, field string, edit func(*Counter, string)) reflect.Value {
 	c := reflect.New(v.Type()).Elem()
 	c.Set(v)
-	forgetAdded(c)
+	editCounters(c, field, edit)
 	return c
 }
 
-// forgetAdded is asRead in place. It copies whatever v shares before it changes that.
-func forgetAdded(v reflect.Value) {
+// editCounters calls edit with each Counter outside an array, and a name for its field that no other field has.
+// It copies whatever v shares before it changes that.
+func editCounters(v reflect.Value, field string, edit func(*Counter, string)) {
 	switch kind := v.Kind(); {
-	case kind == reflect.Struct && (v.Type() != reflect.TypeFor[Counter]() || !v.CanSet()):
-		for _, f := range encodedFields(v) {
-			forgetAdded(f)
+	case kind == reflect.Struct && v.Type() == reflect.TypeFor[Counter]() && v.CanSet():
+		edit(v.Addr().Interface().(*Counter), field)
+	case kind == reflect.Struct:
+		for i, f := range encodedFields(v) {
+			editCounters(f, fmt.Sprint(field, "/", i), edit)
 		}
 	case !v.CanSet() || v.IsZero():
-	case kind == reflect.Struct:
-		c := v.Addr().Interface().(*Counter)
-		if c.source == fromCaller && c.added != 0 {
-			c.source = shownAsNew
-		}
-		c.added = 0
 	case kind == reflect.Pointer:
-		v.Set(asRead(v.Elem()).Addr())
+		v.Set(editedCopy(v.Elem(), field, edit).Addr())
 	case kind == reflect.Interface:
-		v.Set(asRead(v.Elem()))
+		v.Set(editedCopy(v.Elem(), field, edit))
 	case kind == reflect.Map:
 		c := reflect.MakeMapWithSize(v.Type(), v.Len())
 		for entries := v.MapRange(); entries.Next(); {
-			c.SetMapIndex(entries.Key(), asRead(entries.Value()))
+			c.SetMapIndex(entries.Key(), editedCopy(entries.Value(), fmt.Sprintf("%s/%#v", field, entries.Key()), edit))
 		}
 		v.Set(c)
 	}

@@ -169,6 +169,7 @@ func (d differ) moved(path string, stored, before json.RawMessage) bool {
 
 // displaced reports whether an object that has changed may really have moved, and left what the type does not show of it to another
 // in its place: if some other has come to be just as it was, or a new one has all its old values, or any while it keeps none and is not the root.
+// Or if another has gained one of its values, and either keeps none of its own or is now more like the old object than this one is.
 func (d differ) displaced(f field, is map[string]json.RawMessage) bool {
 	had := members(f.before)
 	if len(had) == 0 || !hides(f.stored, f.before) {
@@ -180,8 +181,35 @@ func (d differ) displaced(f field, is map[string]json.RawMessage) bool {
 		if n == len(had) && n == len(c.is) {
 			return c.path != f.path
 		}
+		if f.path != "" && c.path != f.path && c.gainsFrom(had) && (n > kept || c.keepsNothing()) {
+			return true
+		}
 		return c.was == nil && (n == len(had) && kept < n || n > 0 && kept == 0 && f.path != "")
 	})
+}
+
+// gainsFrom reports whether an object has gained a value that another had. A zero value is no sign of where it came from.
+func (c change) gainsFrom(other map[string]json.RawMessage) bool {
+	for name, value := range c.is {
+		if !isZero(value) && bytes.Equal(other[name], value) && !bytes.Equal(c.was[name], value) {
+			return true
+		}
+	}
+	return false
+}
+
+// keepsNothing reports whether an object is new, or has had every value replaced that was not zero.
+func (c change) keepsNothing() bool {
+	for name, value := range c.was {
+		if !isZero(value) && bytes.Equal(c.is[name], value) {
+			return false
+		}
+	}
+	return true
+}
+
+func isZero(value json.RawMessage) bool {
+	return slices.Contains([]string{`false`, `0`, `""`, `[]`, `{}`, `"0001-01-01T00:00:00Z"`}, string(value))
 }
 
 // shared counts the members that two objects have alike.

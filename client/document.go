@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"iter"
@@ -64,18 +65,25 @@ func Inc(n int64) any { return map[string]int64{"$inc": n} }
 func (c *Client) GetDoc(ctx context.Context, key string) (Document, error) {
 	var doc Document
 	err := c.do(ctx, call{method: http.MethodGet, path: docPath(key), absentOK: true, etag: &doc.ETag}, &doc)
-	return doc, err
+	if err = cmp.Or(err, checkAnswered(key, doc.Key)); err != nil {
+		return Document{}, err
+	}
+	return doc, nil
 }
 
 // Counters returns the paths of the fields of a document whose values include increments, as JSON Pointers.
 func (c *Client) Counters(ctx context.Context, key string) (paths []string, err error) {
 	var doc struct {
+		Key     string `json:"key"`
 		Sources []struct {
 			Path    string `json:"path"`
 			Counter bool   `json:"counter"`
 		} `json:"sources"`
 	}
-	err = c.do(ctx, call{method: http.MethodGet, path: docPath(key) + "?sources=true", absentOK: true}, &doc)
+	err = c.do(ctx, call{method: http.MethodGet, path: recordPath("docs", key, "sources=true"), absentOK: true}, &doc)
+	if err = cmp.Or(err, checkAnswered(key, doc.Key)); err != nil {
+		return nil, err
+	}
 	for _, s := range doc.Sources {
 		if s.Counter {
 			paths = append(paths, s.Path)
@@ -125,4 +133,4 @@ func (c *Client) DigestDocs(ctx context.Context, after, until string, limit int)
 	return c.digest(ctx, url.Values{"after": {after}, "until": {until}, "docs": {"true"}}, limit)
 }
 
-func docPath(key string) string { return "/v1/docs/" + url.PathEscape(key) }
+func docPath(key string) string { return recordPath("docs", key, "") }

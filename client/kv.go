@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
-	"net/url"
 	"unicode/utf8"
 )
 
@@ -32,12 +32,16 @@ func (c *Client) Get(ctx context.Context, key string) (Item, error) { return c.G
 // so many, up to 1,000, or all of them for 0. Its context has seen only those.
 func (c *Client) GetFirst(ctx context.Context, key string, siblings int) (Item, error) {
 	var item Item
-	path := keyPath(key)
+	var limit string
 	if siblings != 0 {
-		path += fmt.Sprint("?limit=", siblings)
+		limit = fmt.Sprint("limit=", siblings)
 	}
-	err := c.do(ctx, call{method: http.MethodGet, path: path, absentOK: true, etag: &item.ETag}, &item)
-	return item, err
+	req := call{method: http.MethodGet, path: recordPath("kv", key, limit), absentOK: true, etag: &item.ETag}
+	err := c.do(ctx, req, &item)
+	if err = cmp.Or(err, checkAnswered(key, item.Key)); err != nil {
+		return Item{}, err
+	}
+	return item, nil
 }
 
 // Put stores value in place of exactly the versions that seen had seen. With an
@@ -103,4 +107,4 @@ func (c *Client) Batch(ctx context.Context, ops []Op, opts ...WriteOption) ([]Re
 	return answer.Results, err
 }
 
-func keyPath(key string) string { return "/v1/kv/" + url.PathEscape(key) }
+func keyPath(key string) string { return recordPath("kv", key, "") }

@@ -28,6 +28,7 @@ var (
 // An array is sent whole, with its unchanged elements as they are stored. Editing an element that has
 // fields which T does not declare, or moving such a value to another field, is refused with [ErrUnseenField].
 // So is removing one in an update that adds an object, or changes one with like fields, since that may be a move.
+// So is editing one in an update that gives another object some of its values. Make such changes in two updates.
 //
 // A field that is in conflict is left at its zero value, and changing it is refused with
 // [ErrUnseenConflict]. For a quantity that several writers add to, declare a [Counter].
@@ -47,7 +48,7 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 	if err := json.Unmarshal(doc.Doc, &value); err != nil {
 		return Result{}, fmt.Errorf("decode the document %s: %w", key, err)
 	}
-	markRead(reflect.ValueOf(&value))
+	markRead(reflect.ValueOf(&value).Elem())
 	whole := field{stored: doc.Doc}
 	if whole.before, err = marshal(&value); err != nil {
 		return Result{}, err

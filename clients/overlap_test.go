@@ -10,10 +10,10 @@ import (
 	"net/http/httptest"
 	"path"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/bugtest"
 )
 
 func TestASlowAnswerDoesNotSetASessionBack(t *testing.T) {
@@ -22,22 +22,15 @@ func TestASlowAnswerDoesNotSetASessionBack(t *testing.T) {
 }
 
 // If the member was restored between two answers, only the earlier incarnation's session can show what is lost.
-func TestOfTwoIncarnationsThatAnswerOverlappingCallsTheEarlierIsRemembered(t *testing.T) {
+// If it only restarted, and is restored before the next call, only the later can.
+func TestBothIncarnationsThatAnswerOverlappingCallsAreRemembered(t *testing.T) {
 	t.Parallel()
-	t.Run("it answers last", func(t *testing.T) { overlap(t, sessionAt(1, 255), sessionAt(2, 256), "slow") })
-	t.Run("it answers first", func(t *testing.T) { overlap(t, sessionAt(2, 256), sessionAt(1, 255), "quick") })
-}
-
-// But if it only restarted, and is restored before the next call, it is the later that would.
-func TestOfTwoIncarnationsThatAnswerOverlappingCallsTheLaterIsRememberedToo(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Clients15", "and not the session of the quick answer", func(t *testing.T) {
-		overlap(t, sessionAt(1, 255), sessionAt(2, 256), "quick")
-	})
+	t.Run("the earlier answers last", func(t *testing.T) { overlap(t, sessionAt(1, 255), sessionAt(2, 256), "quick", "slow") })
+	t.Run("the earlier answers first", func(t *testing.T) { overlap(t, sessionAt(2, 256), sessionAt(1, 255), "quick", "slow") })
 }
 
 // In overlap, each client reads "slow" and, meanwhile, "quick" and then "release". Once all are answered it reads "last", and then "afresh".
-func overlap(t *testing.T, slow, quick, kept string) {
+func overlap(t *testing.T, slow, quick string, kept ...string) {
 	for name, play := range map[string]func(t *testing.T, url string){
 		"go": func(t *testing.T, url string) {
 			depot, err := client.New(url, client.Options{})
@@ -90,14 +83,18 @@ func overlap(t *testing.T, slow, quick, kept string) {
 				if session := sessions[key]; session != "" {
 					w.Header().Set("Depot-Session", session)
 				}
-				io.WriteString(w, `{"key":"k","context":"c","siblings":[]}`)
+				io.WriteString(w, `{"key":"`+key+`","context":"c","siblings":[]}`)
 			}))
 			defer member.Close()
 			play(t, member.URL)
+			var want []string
+			for _, answer := range kept {
+				want = append(want, sessions[answer])
+			}
 			if len(sent) != cap(sent) {
 				t.Fatal("it did not make all its calls")
-			} else if got := <-sent; got != sessions[kept] {
-				t.Errorf("it sent %s, and not the session of the %s answer", got, kept)
+			} else if got := <-sent; got != strings.Join(want, ",") {
+				t.Errorf("it sent %s, and not the sessions of the answers %q", got, kept)
 			} else if got := <-sent; got != sessions["last"] { // as another member's would be
 				t.Errorf("it sent %s, and not the session of an answer that nothing overlapped", got)
 			}

@@ -65,6 +65,8 @@ func newStage(t *testing.T) *stage {
 type proxy struct {
 	*httptest.Server
 	member http.Handler
+	// rewrite, unless it is nil, changes the path of every call.
+	rewrite func(path string) string
 
 	mu      sync.Mutex
 	faults  []fault  // for the next writes
@@ -96,6 +98,9 @@ func newProxy(t *testing.T, member string) *proxy {
 func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	answer := fault(http.Handler.ServeHTTP)
 	p.mu.Lock()
+	if p.rewrite != nil {
+		r.URL.Path, r.URL.RawPath = p.rewrite(r.URL.Path), ""
+	}
 	if r.URL.Path == "/v1/watch" && r.Method == http.MethodGet {
 		ctx, cancel := context.WithCancel(p.streams)
 		defer context.AfterFunc(r.Context(), cancel)()

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -30,7 +31,7 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 				tell func(*user)
 			}{
 				{"values", values}, {"documents", documents}, {"conflicts", conflicts}, {"pages", pages}, {"conditions", conditions},
-				{"claims", claims}, {"gateways", gateways},
+				{"claims", claims}, {"gateways", gateways}, {"tidied paths", tidiedPaths},
 				{"arrays", arrays}, {"large counts", largeCounts}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
 				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
 			} {
@@ -95,7 +96,7 @@ func TestAPythonProcessLeavesItsParentsConnectionAlone(t *testing.T) {
 	callers := make(chan string, 3)
 	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		callers <- r.RemoteAddr
-		io.WriteString(w, `{"key":"k","context":"c","siblings":[]}`)
+		io.WriteString(w, `{"key":"`+path.Base(r.URL.Path)+`","context":"c","siblings":[]}`)
 	}))
 	defer member.Close()
 	run(t, ".", "env", "PYTHONPATH=python/src", "python3", "-B", "testdata/fork.py", member.URL)

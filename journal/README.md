@@ -494,14 +494,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust13: The override went on excusing faults that came after its start](bug-trust13-override-outlasts-its-start.md) | 2027-01-06 | Fixed |
 | [Trust14: An empty disk said that it was level with all the rest](bug-trust14-level-with-an-empty-disk.md) | 2027-01-06 | Fixed |
 | [Clients10: UpdateDoc lost the count of a counter that was moved and added to](bug-clients10-moved-counter.md) | 2027-01-06 | Fixed |
-| [Clients11: UpdateDoc erased undeclared fields of a value that was moved and edited](bug-clients11-moved-and-edited.md) | 2027-01-06 | Open |
+| [Clients11: UpdateDoc erased undeclared fields of a value that was moved and edited](bug-clients11-moved-and-edited.md) | 2027-01-06 | Fixed |
 | [Clients12: Update stored `{}` for a field that marshals by a pointer](bug-clients12-marshal-by-pointer.md) | 2027-01-06 | Fixed |
 | [Clients13: The command line changed arguments that are not UTF-8](bug-clients13-arguments-not-utf8.md) | 2027-01-06 | Fixed |
 | [Clients14: Forked Python processes read each other's answers](bug-clients14-python-fork.md) | 2027-01-06 | Fixed |
 | [Disks46: a rebuilt table took forgotten edits again from an old disk](bug-disks46-forgotten-edits-delivered-again.md) | 2027-01-06 | Fixed |
 | [Disks47: a rebuilt table could pass for a whole one](bug-disks47-partial-table-passes-for-whole.md) | 2027-01-06 | Fixed |
 | [Upgrade3: A resumed resync that release 1.0 had begun to send brought a deleted record back](bug-upgrade3-resync-that-release-1-began.md) | 2027-01-06 | Fixed |
-| [Clients15: A slow answer set a client's session back](bug-clients15-slow-answer-sets-session-back.md) | 2027-01-06 | Open |
+| [Clients15: A slow answer set a client's session back](bug-clients15-slow-answer-sets-session-back.md) | 2027-01-06 | Fixed |
 | [Clients16: A token that cannot read found a count by its tag](bug-clients16-count-by-its-tag.md) | 2027-01-06 | Fixed |
 | [Clients17: Import stopped on a valid file, and did not save the lines before a bad patch](bug-clients17-import-stops.md) | 2027-01-06 | Open |
 | [Clients18: An update that was sent again said that it had not been made](bug-clients18-update-sent-again.md) | 2027-01-06 | Fixed |

@@ -3,7 +3,8 @@ import { parseSpellings } from "./numbers.js";
 import { diff, touches } from "./patch.js";
 import type { Changes, Document, Item, JsonObject, Op, WatchEvent, Written } from "./records.js";
 import { backoff, type ClientOptions, sleep, Transport, worthRetrying } from "./transport.js";
-import { bytesOf, encode, encodeOp, keyPath, parseChanges, parseDocument, parseEvents, parseItem, query } from "./wire.js";
+import { bytesOf, wellFormed } from "./values.js";
+import { encode, encodeOp, keyPath, parseChanges, parseDocument, parseEvents, parseItem, query } from "./wire.js";
 
 export interface ReadOptions {
   signal?: AbortSignal;
@@ -67,7 +68,7 @@ export class Client {
 
   /** Reads a document. One that does not exist is not an error: its `doc` is null. */
   async getDoc(key: string, options?: ReadOptions): Promise<Document> {
-    return this.#read(keyPath("docs", key), parseDocument, options);
+    return this.#read("docs", key, parseDocument, options);
   }
 
   /** Applies a JSON merge patch. With no context it may only add fields, or increment. */
@@ -88,7 +89,7 @@ export class Client {
    * {@link OutcomeUnknown} whose cause is "idempotency_mismatch", which says that the first write with that key was made.
    */
   async update<T = JsonObject>(key: string, change: (doc: T) => unknown, options?: WriteOptions): Promise<Written | undefined> {
-    const { data, text, headers } = await this.#transport.call({ method: "GET", path: keyPath("docs", key), signal: options?.signal });
+    const { data, text, headers } = await this.#getRecord("docs", key, options);
     const read = parseDocument(data);
     if (read.partial) throw new DepotError("partial", `${key} is too large to read whole`);
     const after = structuredClone(read.doc ?? {});
@@ -124,12 +125,13 @@ export class Client {
 
   /** Reads a key. One with no value is not an error: it has no siblings. */
   async get(key: string, options?: ReadOptions): Promise<Item> {
-    return this.#read(keyPath("kv", key), parseItem, options);
+    return this.#read("kv", key, parseItem, options);
   }
 
   /** Stores a value in place of exactly those that the context had seen. */
   async put(key: string, value: string | Uint8Array, context?: string, options?: WriteOptions): Promise<Written> {
-    return this.#write("PUT", keyPath("kv", key), typeof value === "string" ? value : bytesOf(value), context, options);
+    const body = typeof value === "string" ? wellFormed(value, "the value") : bytesOf(value);
+    return this.#write("PUT", keyPath("kv", key), body, context, options);
   }
 
   /** Removes exactly the values that the context had seen. */
@@ -167,8 +169,17 @@ export class Client {
     return (await this.#transport.call({ method: "GET", path, signal: options?.signal })).data;
   }
 
-  async #read<T>(path: string, parse: (data: unknown) => T, options?: ReadOptions): Promise<T> {
-    const { data, headers } = await this.#transport.call({ method: "GET", path, signal: options?.signal });
+  async #getRecord(space: string, key: string, options?: ReadOptions) {
+    const answer = await this.#transport.call({ method: "GET", path: keyPath(space, key), signal: options?.signal });
+    const answered = answer.data.key;
+    if (answered !== undefined && answered !== String(key)) {
+      throw new DepotError("bad_key", `asked for "${key}", and a proxy answered for "${answered}"`);
+    }
+    return answer;
+  }
+
+  async #read<T>(space: string, key: string, parse: (data: unknown) => T, options?: ReadOptions): Promise<T> {
+    const { data, headers } = await this.#getRecord(space, key, options);
     return { ...parse(data), etag: headers.get("ETag") ?? undefined };
   }
 

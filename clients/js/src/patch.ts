@@ -2,6 +2,7 @@
 import { DepotError } from "./errors.js";
 import { Numbers, write } from "./numbers.js";
 import type { Json, JsonObject } from "./records.js";
+import { toJson } from "./values.js";
 
 /** Returns a field's value in a patch that adds to it. Increments never conflict. An array cannot hold one. */
 export function inc(amount: number): JsonObject {
@@ -17,20 +18,9 @@ function field(object: JsonObject, name: string): Json {
   return (Object.hasOwn(object, name) ? object[name] : null) ?? null;
 }
 
-/** Returns a value as JSON will have it, so that what is compared is what is sent. */
-function plain(value: any): any {
-  if (typeof value?.toJSON === "function") value = value.toJSON();
-  if (typeof value === "function" || typeof value === "symbol") return undefined;
-  if (typeof value !== "object" || value === null) return value;
-  if (Array.isArray(value)) return Array.from(value, (element) => plain(element) ?? null);
-  if ([Number, String, Boolean].some((box) => value instanceof box)) return value.valueOf();
-  const members = Object.entries(value).map(([name, member]) => [name, plain(member)]);
-  return Object.fromEntries(members.filter(([, member]) => member !== undefined));
-}
-
 /** Returns the JSON of the patch that names only the fields that differ. `spellings` is `before` with its numbers as they are stored. */
 export function diff(before: JsonObject, spellings: unknown, after: unknown): string {
-  return diffObject(before, spellings, plain(after), new Numbers(before, spellings));
+  return diffObject(before, spellings, toJson(after) as JsonObject, new Numbers(before, spellings));
 }
 
 function diffObject(before: JsonObject, spellings: any, after: JsonObject, numbers: Numbers): string {

@@ -1,5 +1,6 @@
 // HTTP to one replica: its session, and retries that never write twice.
 import { DepotError, OutcomeUnknown } from "./errors.js";
+import { mergeSessions } from "./session.js";
 
 export interface ClientOptions {
   /** The bearer token sent with every call. */
@@ -101,6 +102,32 @@ async function problem(response: Response): Promise<DepotError> {
   return error;
 }
 
+type SystemError = Error & { code?: string };
+
+/** Returns an error and its causes. Node's fetch says only "fetch failed", and keeps the reason in those. */
+function causes(thrown: unknown): SystemError[] {
+  const chain: SystemError[] = [];
+  for (let error = thrown; error instanceof Error && !chain.includes(error); error = error.cause) chain.push(error);
+  return chain;
+}
+
+/** The failure of a host with several addresses has no message of its own. */
+function describe(error: Error): string {
+  return error instanceof AggregateError ? error.errors.map(describe).join(", ") : error.message;
+}
+
+// Node's codes for a certificate that fails its check, which comes before any request is sent.
+const certificateCode = /CERT|UNABLE_TO_VERIFY_LEAF_SIGNATURE|INVALID_CA|INVALID_PURPOSE|HOSTNAME_MISMATCH/;
+
+/** Refuses what fetch cannot send, with an error that says that nothing was. It never shows a token. */
+function checkHeaders(headers: Record<string, string>): void {
+  for (const [name, value] of Object.entries(headers)) {
+    if (/[^\t\x20-\x7e\x80-\xff]/.test(value ?? "")) {
+      throw new DepotError("bad_request", `the header ${name} cannot hold a control character, or one beyond Latin-1`);
+    }
+  }
+}
+
 export class Transport {
   session = "";
   behind?: number;
@@ -182,12 +209,19 @@ export class Transport {
   }
 
   #explain(thrown: unknown): DepotError {
-    return thrown instanceof DepotError ? thrown : new DepotError("unreachable", `no answer from ${this.#url}: ${thrown}`);
+    if (thrown instanceof DepotError) return thrown;
+    const chain = causes(thrown);
+    const untrusted = chain.find((error) => certificateCode.test(error.code ?? ""));
+    const error = untrusted
+      ? new DepotError("untrusted", `the certificate of ${this.#url} is not trusted: ${untrusted.message}`)
+      : new DepotError("unreachable", `no answer from ${this.#url}: ${chain.map(describe).join(": ") || thrown}`);
+    return Object.assign(error, { cause: thrown });
   }
 
   async #send(call: Call, limit: AbortSignal): Promise<Response> {
     const began = this.session;
     const headers = { Authorization: `Bearer ${this.#options.token.trim()}`, "Depot-Session": began, ...call.headers };
+    checkHeaders(headers);
     const response = await (this.#options.fetch ?? fetch)(this.#url + call.path, {
       method: call.method,
       body: call.body as BodyInit | undefined,
@@ -197,21 +231,10 @@ export class Transport {
     });
     const absent = call.method === "GET" && response.status === 404 && response.headers.get("Content-Type")?.startsWith("application/json");
     const [session, behind] = [response.headers.get("Depot-Session"), response.headers.get("Depot-Behind")];
-    // A replica that has lost some keys gives one with a refusal too, so that it can take the next write. A slow answer must not set it back.
-    if (session && (this.session === began || !outranks(this.session, session))) this.session = session;
+    // A replica that has lost some keys gives one with a refusal too, so that it can take the next write.
+    if (session) this.session = mergeSessions(this.session, began, session);
     if (!response.ok && !(absent && session)) throw await problem(response); // a gateway's 404 has no session
     if (session) this.behind = behind === null ? undefined : Number(behind);
     return response;
-  }
-}
-
-/** Reports whether a session is later in the same incarnation, or is of an earlier one, which a restore may have undone. */
-function outranks(session: string, other: string): boolean {
-  try {
-    const [a, b] = [session, other].map((s) => atob(s.slice(12, 36).replaceAll("-", "+").replaceAll("_", "/")));
-    const [incarnation, its] = [a.slice(8, 16), b.slice(8, 16)];
-    return incarnation.length + its.length === 16 && (incarnation === its ? a.slice(0, 8) > b.slice(0, 8) : incarnation < its);
-  } catch {
-    return false;
   }
 }

@@ -1,40 +1,36 @@
+import { decodeBase64, encodeBase64 } from "./base64.js";
 import { DepotError } from "./errors.js";
 import type { Changes, Document, Item, Op } from "./records.js";
+import { bytesOf, toJson, wellFormed } from "./values.js";
 
+// The keys that have nothing for fetch or a proxy to tidy: no slashes to merge or strip, no dots to resolve,
+// no case to fold and no escapes to decode.
+const plainKey = /^[a-z0-9_-]+(\/[a-z0-9_-]+)*$/;
+
+/** Puts any key that is not plain in the query, which proxies pass on as it is. */
 export function keyPath(space: string, key: string): string {
-  // fetch tidies these two out of a path however they are escaped, and would call another one.
-  if (key === "." || key === "..") throw new DepotError("bad_key", `fetch cannot name the key "${key}": use batch and scan`);
-  try {
-    return `/v1/${space}/${encodeURIComponent(key)}`;
-  } catch {
-    throw new DepotError("bad_key", "the key is not valid Unicode");
-  }
+  if (typeof key !== "string" && !Number.isSafeInteger(key)) throw new DepotError("bad_key", "the key is not a string");
+  if (plainKey.test(key)) return `/v1/${space}/${key}`;
+  return `/v1/${space}/?key=${encodeURIComponent(wellFormed(key, "the key", "bad_key"))}`;
 }
 
 export function query(parameters: Record<string, string | number | boolean | undefined>): string {
   const given = Object.entries(parameters).filter(([, value]) => value);
-  return "?" + new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
+  return `?${new URLSearchParams(given.map(([name, value]) => [name, wellFormed(String(value), name, "bad_key")]))}`;
 }
 
 /** JSON.stringify would turn NaN into null, which in a patch removes the field. */
 export function encode(value: unknown): string {
-  return JSON.stringify(value, (name, v) => {
+  return JSON.stringify(toJson(value), (name, v) => {
     if (typeof v === "number" && !Number.isFinite(v)) throw new DepotError("bad_request", `${name} is ${v}, which JSON cannot hold`);
     return v;
   });
 }
 
-/** Refuses what would be stored as an empty value, as "[object Object]" or as the wrong bytes. */
-export function bytesOf(value: Uint8Array | ArrayBuffer): Uint8Array {
-  if (value instanceof ArrayBuffer) return new Uint8Array(value);
-  if (!ArrayBuffer.isView(value) || value.BYTES_PER_ELEMENT !== 1) throw new TypeError("a value must be a string or a Uint8Array");
-  return value;
-}
-
 export function encodeOp(op: Op): object {
   if (op.op !== "put" || typeof op.value === "string") return op;
   const { value, ...rest } = op;
-  return { ...rest, value_base64: btoa(Array.from(bytesOf(value), (byte) => String.fromCharCode(byte)).join("")) };
+  return { ...rest, value_base64: encodeBase64(bytesOf(value)) };
 }
 
 export function parseItem({ key, context, siblings, partial = false }: any): Item {
@@ -45,7 +41,7 @@ export function parseItem({ key, context, siblings, partial = false }: any): Ite
     siblings: siblings.map(({ value, value_base64, ...rest }: any) =>
       value_base64 === undefined
         ? { ...rest, bytes: new TextEncoder().encode(value), text: value }
-        : { ...rest, bytes: Uint8Array.from(atob(value_base64), (c) => c.charCodeAt(0)) },
+        : { ...rest, bytes: decodeBase64(value_base64) },
     ),
   };
 }

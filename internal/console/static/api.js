@@ -1,6 +1,7 @@
 // The console's client of /v1: one token, pinned to the replica that served the page.
 import { readDocument } from "./fields.js";
 import { compact, elements, fields } from "./json.js";
+import { mergeSessions } from "./session.js";
 
 // answerPatienceMs outlasts the node's own deadline, so its verdict comes first.
 const answerPatienceMs = 30_000;
@@ -65,17 +66,6 @@ class Write {
   }
 }
 
-// outranks reports whether a session is later in the same incarnation, or is of an earlier one, which a restore may have undone.
-function outranks(session, other) {
-  try {
-    const [a, b] = [session, other].map((s) => atob(s.slice(12, 36).replaceAll("-", "+").replaceAll("_", "/")));
-    const [incarnation, its] = [a.slice(8, 16), b.slice(8, 16)];
-    return incarnation.length + its.length === 16 && (incarnation === its ? a.slice(0, 8) > b.slice(0, 8) : incarnation < its);
-  } catch {
-    return false;
-  }
-}
-
 export class Client {
   behindSeconds = null; // as the last answer gave them, if it said that the replica is behind
   unsettled = new Set(); // the writes that are on their way, or in doubt
@@ -95,7 +85,7 @@ export class Client {
       throw new Refusal("unreachable", "This depot is not answering.");
     });
     const session = response.headers.get("Depot-Session");
-    if (session && (this.#session === began || !outranks(this.#session, session))) this.#session = session; // a slow answer must not set it back
+    if (session) this.#session = mergeSessions(this.#session, began, session);
     this.behindSeconds = response.headers.get("Depot-Behind");
     const absent = response.status === 404 && !options.method && response.headers.get("Content-Type") === "application/json";
     if (response.ok || absent) return response;

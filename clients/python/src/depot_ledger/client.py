@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import re
 import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -17,6 +18,10 @@ from .transport import Transport, backoff, worth_retrying
 
 # A quiet watch carries a comment every 15 seconds, so a longer silence is a dead connection.
 WATCH_SILENCE_SECONDS = 45
+
+# The keys that have nothing for a proxy to tidy: no slashes to merge or strip, no dots to resolve,
+# no case to fold and no escapes to decode.
+PLAIN_KEY = re.compile(r"[a-z0-9_-]+(/[a-z0-9_-]+)*")
 
 
 class Client:
@@ -64,8 +69,7 @@ class Client:
 
     def get_doc(self, key: str) -> Document:
         """Reads a document. One that does not exist is not an error: its ``doc`` is None."""
-        data, headers = self._transport.call("GET", _path("docs", key))
-        return records.parse_document(data, headers.get("ETag", ""))
+        return records.parse_document(*self._read("docs", key))
 
     def patch(self, key: str, patch: Json, context: str = "", **options: Any) -> Written:
         """Applies a JSON merge patch. With no context it may only add fields, or increment."""
@@ -117,8 +121,7 @@ class Client:
 
     def get(self, key: str) -> Item:
         """Reads a key. One with no value is not an error: it has no siblings."""
-        data, headers = self._transport.call("GET", _path("kv", key))
-        return records.parse_item(data, headers.get("ETag", ""))
+        return records.parse_item(*self._read("kv", key))
 
     def put(self, key: str, value: bytes | str, context: str = "", **options: Any) -> Written:
         """Stores a value in place of exactly those that the context had seen."""
@@ -172,6 +175,13 @@ class Client:
         status: Json = self._transport.call("GET", "/v1/status")[0]
         return status
 
+    def _read(self, space: str, key: str) -> tuple[Json, str]:
+        """Returns a record and its ETag."""
+        data, headers = self._transport.call("GET", _path(space, key))
+        if data.get("key", key) != key:
+            raise DepotError("bad_key", f"asked for {key!r}, and a proxy answered for {data['key']!r}")
+        return data, headers.get("ETag", "")
+
     # conflicts finds them by an index: reading all took 12 s for 40 million values. It is off so that nothing is left out unasked.
     # Turn it on to list what needs resolving. See journal/conflict-index.md.
     def _scan(self, space: str, prefix: str, after: str, conflicts: bool, limit: int) -> Iterator[Json]:
@@ -203,7 +213,8 @@ class Client:
 
 
 def _path(space: str, key: str) -> str:
-    return f"/v1/{space}/" + quote(key, safe="")
+    """Puts any key that is not plain in the query, which proxies pass on as it is."""
+    return f"/v1/{space}/" + (key if PLAIN_KEY.fullmatch(key) else "?key=" + quote(key, safe=""))
 
 
 def _query(**parameters: str | int | bool) -> str:

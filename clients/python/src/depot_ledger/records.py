@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from datetime import datetime
 from typing import Any
 
+from .spelling import dumps, loads
+
 Json = dict[str, Any]
 
 
@@ -124,7 +126,7 @@ class Op:
 
     @classmethod
     def patch(cls, key: str, patch: Json, context: str = "") -> Op:
-        return cls._make("patch", key, context, patch=patch)
+        return cls._make("patch", key, context, patch=loads(dumps(patch)))  # a copy, which the caller cannot change
 
     @classmethod
     def delete_doc(cls, key: str, context: str) -> Op:
@@ -136,8 +138,13 @@ class Op:
 
 
 def as_bytes(value: bytes | str) -> bytes:
-    """Raises TypeError for a file or an iterator, which a second attempt would find spent."""
-    return value.encode() if isinstance(value, str) else bytes(memoryview(value))
+    """Raises TypeError for a file or an iterator, which a second attempt would find spent, or an array of numbers."""
+    if isinstance(value, str):
+        return value.encode()
+    view = memoryview(value)
+    if view.itemsize != 1:
+        raise TypeError("a value must be a str or bytes")
+    return bytes(view)
 
 
 def _value(data: Json) -> bytes:

@@ -61,7 +61,10 @@ def dumps(value: Any) -> str:
     if isinstance(value, (list, tuple)):
         return "[" + ",".join(map(dumps, value)) + "]"
     if isinstance(value, dict):
-        return "{" + ",".join(f"{_name(name)}:{dumps(member)}" for name, member in value.items()) + "}"
+        members = {_name(name): dumps(member) for name, member in value.items()}
+        if len(members) < len(value):
+            raise ValueError('a dict has two keys that are one name in JSON, as 1 and "1" are')
+        return "{" + ",".join(f"{name}:{member}" for name, member in members.items()) + "}"
     return json.dumps(value, ensure_ascii=False, allow_nan=False)
 
 

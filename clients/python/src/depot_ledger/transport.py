@@ -2,21 +2,23 @@
 
 from __future__ import annotations
 
-import base64
 import http.client
 import json
 import os
 import random
+import re
+import selectors
+import socket
 import ssl
-import struct
 import threading
 import time
 import uuid
 from collections.abc import Callable, Iterator
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 from .errors import DepotError, OutcomeUnknown, SessionLost
+from .session import merge_sessions
 from .spelling import loads
 
 # A replica remembers an idempotency key for ten minutes. Retrying for half of
@@ -28,7 +30,7 @@ BROKEN = (OSError, http.client.HTTPException, ValueError)
 
 
 class NotSent(DepotError):
-    """No connection could be made, so the request never left."""
+    """The request never left."""
 
 
 class InDoubt(DepotError):
@@ -75,15 +77,18 @@ if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_keeping.acquire, after_in_parent=_keeping.release, after_in_child=_keeping.release)
 
 
-def _outranks(session: str, other: str) -> bool:
-    """Says whether a session is later in the same incarnation, or is of an earlier one, which a restore may have undone."""
-    try:
-        (position, incarnation), (its_position, its_incarnation) = (
-            struct.unpack_from(">QQ", base64.urlsafe_b64decode(s[12:36])) for s in (session, other)
-        )
-    except (ValueError, struct.error):
-        return False
-    return (-incarnation, position) > (-its_incarnation, its_position)
+def _check_headers(headers: dict[str, str]) -> None:
+    """Refuses what http.client cannot send, with an error that says that nothing was. It never shows a token."""
+    for name, value in headers.items():
+        if bad := re.search(r"[^\t\x20-\x7e\x80-\xff]", value):
+            raise NotSent("bad_request", f"the header {name} cannot hold the character U+{ord(bad[0]):04X}")
+
+
+def _closed_by_peer(idle: socket.socket) -> bool:
+    """A replica sends nothing between answers, so an idle connection that can be read has ended."""
+    with selectors.DefaultSelector() as selector:
+        selector.register(idle, selectors.EVENT_READ)
+        return bool(selector.select(0))
 
 
 class Transport:
@@ -93,6 +98,7 @@ class Transport:
         self.url = urlsplit(url)
         if self.url.scheme not in ("http", "https") or not self.url.netloc:
             raise ValueError(f"{url!r} is not a URL like http://127.0.0.1:7400")
+        self.base_path = quote(self.url.path.rstrip("/"), safe="/%:@!$&'()*+,;=")
         self.token = token
         self.tls = ssl.create_default_context(cafile=ca) if self.url.scheme == "https" else None
         self.retry_for = min(retry_for, RETRY_SECONDS_MAX)
@@ -177,18 +183,21 @@ class Transport:
 
     def _connect(self, connection: http.client.HTTPConnection) -> None:
         try:
+            if connection.sock is not None and _closed_by_peer(connection.sock):
+                connection.close()
             if connection.sock is None:
                 connection.connect()
         except ssl.SSLCertVerificationError as error:
             raise NotSent("untrusted", f"the certificate of {self.url.netloc} is not trusted: {error}") from error
-        except OSError as error:
+        except BROKEN as error:
             raise NotSent("unreachable", f"cannot connect to {self.url.netloc}: {error}") from error
 
     def _send(
         self, connection: http.client.HTTPConnection, method: str, path: str, body: bytes | None, headers: dict[str, str]
     ) -> http.client.HTTPResponse:
-        headers = {"Authorization": f"Bearer {self.token}", **headers}
-        connection.request(method, self.url.path.rstrip("/") + path, body, {k: v for k, v in headers.items() if v})
+        headers = {"Authorization": f"Bearer {self.token}", **{k: v for k, v in headers.items() if v}}
+        _check_headers(headers)
+        connection.request(method, self.base_path + path, body, headers)
         response = connection.getresponse()
         absent = method == "GET" and response.status == 404 and response.headers.get_content_type() == "application/json"
         if response.status // 100 != 2 and not (absent and "Depot-Session" in response.headers):  # a gateway's 404 has none
@@ -201,5 +210,4 @@ class Transport:
             behind = response.headers.get("Depot-Behind")
             self.behind = None if behind is None else float(behind)
             with _keeping:
-                if self.session == began or not _outranks(self.session, session):  # or a slow answer would set it back
-                    self.session = session
+                self.session = merge_sessions(self.session, began, session)

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"fmt"
+	"net/url"
+	"regexp"
+	"strings"
+)
+
+// plainKey matches the keys that have nothing for a proxy to tidy: no slashes to merge or strip,
+// no dots to resolve, no case to fold and no escapes to decode.
+var plainKey = regexp.MustCompile(`^[a-z0-9_-]+(/[a-z0-9_-]+)*$`)
+
+// recordPath returns the path and query of a key in the space "kv" or "docs", with an optional further parameter.
+// Any key that is not plain goes in the query, which proxies pass on as it is.
+func recordPath(space, key, parameter string) string {
+	path, separator := "/v1/"+space+"/"+key, "?"
+	if !plainKey.MatchString(key) {
+		path, separator = "/v1/"+space+"/?key="+strings.ReplaceAll(url.QueryEscape(key), "+", "%20"), "&"
+	}
+	if parameter == "" {
+		return path
+	}
+	return path + separator + parameter
+}
+
+// checkAnswered refuses an answer that names another key than the one that was asked for.
+func checkAnswered(asked, answered string) error {
+	if answered != "" && answered != asked {
+		return &Error{Code: ErrBadKey, Detail: fmt.Sprintf("asked for %q, and a proxy answered for %q", asked, answered)}
+	}
+	return nil
+}
