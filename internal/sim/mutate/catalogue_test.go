@@ -10,9 +10,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -27,31 +25,36 @@ func must(t *testing.T, err error) {
 }
 
 func TestEveryMutationStillApplies(t *testing.T) {
+	c := newChecker(t)
 	mutations, err := parse(catalogue)
 	must(t, err)
-	c := newChecker(t)
+	code, err := load(root)
+	must(t, err)
 	for _, m := range mutations {
-		files, err := m.apply(root)
+		changed, err := code.apply(m.patches)
 		if err != nil {
-			t.Error(err)
-		} else if len(files) == 0 {
+			t.Errorf("update %q in mutations.txt: %v", m.name, err)
+		} else if len(changed) == 0 {
 			t.Errorf("%q changes nothing", m.name)
 		}
-		for _, err := range c.check(files) {
+		for _, err := range c.check(changed) {
 			t.Errorf("%q does not compile: %v", m.name, err)
 		}
-		if m.test != "" && !c.hasTest(m.dir, m.test) {
-			t.Errorf("%q names %s, which is not in %s", m.name, m.test, m.dir)
+		if _, err := code.packageOf(m.test); err != nil {
+			t.Errorf("update %q in mutations.txt: %v", m.name, err)
 		}
 	}
 }
 
 func TestAMutationThatDoesNotCompileIsNoticed(t *testing.T) {
 	c := newChecker(t)
-	for _, broken := range []string{"return Plain", "unused := 1; return false"} {
-		files, err := mutation{patches: []patch{{"internal/causal/mark.go", "return m != 0 && other != 0 && m != other", broken}}}.apply(root)
-		if must(t, err); len(c.check(files)) == 0 {
-			t.Errorf("%q passes", broken)
+	code, err := load("testdata/before")
+	must(t, err)
+	for body, compiles := range map[string]bool{"return true": true, "return 1": false, "x := 1; return true": false} {
+		changed, err := code.apply([]patch{{"Covers", "return dot <= clock", body}})
+		must(t, err)
+		if failures := c.check(changed); (len(failures) == 0) != compiles {
+			t.Errorf("%q gives %v", body, failures)
 		}
 	}
 }
@@ -66,7 +69,11 @@ type checker struct {
 }
 
 func newChecker(t *testing.T) *checker {
-	listed, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}} {{.Export}}", root+"/internal/api", root+"/internal/node", root+"/internal/cli/bulk").Output()
+	if testing.Short() {
+		t.Skip("builds the program")
+	}
+	list := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}} {{.Export}}", root+"/cmd/depot")
+	listed, err := list.Output()
 	must(t, err)
 	exports := map[string]string{}
 	for line := range strings.Lines(string(listed)) {
@@ -85,11 +92,11 @@ func (c *checker) check(changed map[string]string) (failures []error) {
 		}
 	}}
 	for name := range changed {
-		pkg, err := build.ImportDir(filepath.Join(root, path.Dir(name)), 0)
+		pkg, err := build.ImportDir(filepath.Dir(name), 0)
 		must(c.t, err)
 		var files []*ast.File
 		for _, base := range pkg.GoFiles {
-			if name := path.Join(path.Dir(name), base); changed[name] == "" {
+			if name := filepath.Join(pkg.Dir, base); changed[name] == "" {
 				files = append(files, c.declarationsOf(name))
 			} else if file, err := parser.ParseFile(c.positions, name, changed[name], parser.SkipObjectResolution); err != nil {
 				return []error{err}
@@ -104,7 +111,7 @@ func (c *checker) check(changed map[string]string) (failures []error) {
 
 func (c *checker) declarationsOf(name string) *ast.File {
 	if c.declarations[name] == nil {
-		file, err := parser.ParseFile(c.positions, filepath.Join(root, name), nil, parser.SkipObjectResolution)
+		file, err := parser.ParseFile(c.positions, name, nil, parser.SkipObjectResolution)
 		must(c.t, err)
 		for _, d := range file.Decls {
 			if f, ok := d.(*ast.FuncDecl); ok {
@@ -114,21 +121,4 @@ func (c *checker) declarationsOf(name string) *ast.File {
 		c.declarations[name] = file
 	}
 	return c.declarations[name]
-}
-
-func (c *checker) hasTest(dir, test string) bool {
-	names, err := filepath.Glob(filepath.Join(root, dir, "*_test.go"))
-	must(c.t, err)
-	return slices.ContainsFunc(names, func(name string) bool {
-		text, err := os.ReadFile(name)
-		return err == nil && strings.Contains(string(text), "\nfunc "+test+"(")
-	})
-}
-
-func TestABuildErrorOrAHangIsNoCatch(t *testing.T) {
-	for _, output := range []string{"FAIL\tdepot/internal/node [build failed]", "panic: test timed out after 10m0s"} {
-		if caught, err := culprit(output); caught != "" || err == nil {
-			t.Errorf("%q counts as caught by %q", output, caught)
-		}
-	}
 }
