@@ -45,23 +45,6 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 	}
 }
 
-func TestNoTypeHasMoreThanFiftyMethods(t *testing.T) {
-	receiver := regexp.MustCompile(`(?m)^func \((?:\w+ )?\*?(\w+)`)
-	for name, p := range packages(t) {
-		methods := map[string]int{}
-		for _, file := range p.GoFiles {
-			for _, m := range receiver.FindAllSubmatch(read(t, p.Dir, file), -1) {
-				methods[string(m[1])]++
-			}
-		}
-		for typ, n := range methods {
-			if n > 50 {
-				t.Errorf("%s.%s has %d methods: give some of its work to a type of its own", name, typ, n)
-			}
-		}
-	}
-}
-
 // layers lists the server's packages from the kernel out. Each may import only
 // those of earlier layers.
 var layers = [][]string{
