@@ -43,6 +43,9 @@ func readmeBlock(t *testing.T, text string) string {
 // shell runs a script at the top of the module, in a process group of its own,
 // as a terminal would.
 func shell(t *testing.T, script string) *exec.Cmd {
+	if testing.Short() {
+		t.Skip("builds the program, and needs bash")
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // it may have to compile everything
 	cmd := exec.CommandContext(ctx, "bash", "-e", "-c", script)
 	cmd.Dir, cmd.Stderr = "../..", t.Output()

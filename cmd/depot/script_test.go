@@ -29,6 +29,9 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"depot": main
 
 // TestScripts runs the stories in testdata on real processes.
 func TestScripts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts clusters of real processes")
+	}
 	root, err := filepath.Abs("../..")
 	if err != nil {
 		t.Fatal(err)

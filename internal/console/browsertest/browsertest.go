@@ -15,8 +15,11 @@ import (
 const startLimit = 90 * time.Second
 
 // NewTab returns the context of a headless browser's one tab, which lasts as long as the test.
-// It skips the test on a machine that has no browser, unless that is CI's.
+// It skips the test under -short, and on a machine that has no browser, unless that is CI's.
 func NewTab(t *testing.T) context.Context {
+	if testing.Short() {
+		t.Skip("needs a browser")
+	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser(t)), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(startLimit))
 	if os.Geteuid() == 0 {

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,6 +21,9 @@ const patience = 2 * time.Minute
 var depotBinary string
 
 func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		return // every story starts real processes
+	}
 	dir, err := os.MkdirTemp("", "depot-stories-")
 	if err == nil {
 		defer os.RemoveAll(dir)

@@ -1,0 +1,25 @@
+package document_test
+
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/tiertest"
+)
+
+// These tests take too long for go test -short.
+func TestMain(m *testing.M) {
+	tiertest.ShortSkips(m,
+		"TestAContextWithNoRoomForItsDotsIsRefusedWhereThoseHaveChanged",
+		"TestAContextWithNoRoomForItsDotsServesWhileOthersGoOnWriting",
+		"TestACounterThatSixHundredDepotsHaveChangedIsFoldedSmall",
+		"TestADocumentIsDeletedThoughMoreSumsChangeThanAContextHasRoomFor",
+		"TestADocumentThatIsPatchedForEverStaysSmall",
+		"TestADocumentThatManyDepotsOverfilledIsReadAndDeletedInPieces",
+		"TestADocumentThatManyDepotsOverfilledWithCountersIsDeletedInPieces",
+		"TestAPatchAtADepotThatIsJustBehindFitsAFullBatch",
+		"TestAPatchWaitsOnlyForTheLastThatItSawOfEachOriginAndIsNoLargerToItsBatch",
+		"TestEveryDepotShowsWhatTheSlowModelDoes",
+		"TestFoldedCountersShowWhatTheSlowModelDoes",
+		"TestPatchesByTurnsStaySmallWhileNothingIsStable",
+	)
+}

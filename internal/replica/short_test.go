@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/tiertest"
+)
+
+// These tests take too long for go test -short.
+func TestMain(m *testing.M) {
+	tiertest.ShortSkips(m,
+		"TestAPatchIsAnsweredThoughItsRecordBecameWideAfterARead",
+		"TestAPowerCutAtAnyPointKeepsBatchesWholeAndRetriesHarmless",
+		"TestAPowerCutAtAnyStepOfATransferLandsAllOfItOrNone",
+		"TestASectorThatRecoversAfterAVeryLargeStateDeltaEndsItsHole",
+		"TestAVersionMeetsMorePendingRemovalsThanLeaveTheStoreAtOnce",
+		"TestAWatchGetsThroughKeysThatNeverStopChanging",
+		"TestAnAcceptedLossUndoesNoRemovalThatADiskKnowsOf",
+		"TestAnAskerBehindTheWatermarkGetsEveryKey",
+		"TestAnAskerWithTooManyKeysToListTakesEveryKey",
+		"TestApplyingTheLogAgainBringsBackNoVersionThatOnlyItsRemovalNames",
+		"TestManyDepotsThatPatchAVersionThatHasNotArrivedCostOnlyDisk",
+		"TestNothingHoldsAWholeRecordInMemory",
+		"TestReadsDoNotKeepTheManyVersionsOfTinyDocuments",
+		// This one is quick, but demands a rare step that the fewer and shorter cases of -short may not reach.
+		"TestRealReplicasThatRetireOriginsShowWhatTheSlowModelDoes",
+		"TestSkippingOldBlocksHidesNoEditThatWasDeliveredInstalledOrCopied",
+		"TestSmallBatchesDoNotEachHoldTheManyVersionsOfTheirKeys",
+		"TestTransfersThatAreCutAnywhereShowWhatTheSlowModelDoes",
+	)
+}

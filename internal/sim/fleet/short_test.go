@@ -1,0 +1,18 @@
+package fleet
+
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/tiertest"
+)
+
+// These tests take too long for go test -short.
+func TestMain(m *testing.M) {
+	tiertest.ShortSkips(m,
+		"TestAHeavierLoadMakesFullerFramesAndNotMore",
+		"TestALostPacketHoldsUpItsLinkForOverARoundTrip",
+		"TestASeedReplaysExactly",
+		"TestHedgesGoRoundPathsThatFallSilent",
+		"TestReturningMembersGetLevelAndNoFasterThanTheirLinks",
+	)
+}

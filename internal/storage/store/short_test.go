@@ -1,0 +1,18 @@
+package store
+
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/tiertest"
+)
+
+// These tests take too long for go test -short.
+func TestMain(m *testing.M) {
+	tiertest.ShortSkips(m,
+		"TestAWideRecordReadsTheSameHoweverItIsFolded",
+		"TestThePastHoldsTrueClocksAndAtMostDoublesAGap",
+		"TestThePastStaysSmallAmongAThousandMembers",
+		"TestTrailsAreBoundedAndYieldToADiskThatIsShortOfRoom",
+		"TestTrailsOutlastTheirErasIfTheyAreLongOrNotStable",
+	)
+}
