@@ -1,18 +1,13 @@
 package main
 
 import (
-	"bufio"
 	"context"
-	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/auth/identity"
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/roster"
 )
@@ -76,29 +71,4 @@ func (c *clusterInitCmd) found(members []roster.Member) error {
 		group.Go(func() error { return node.Found(memberDir(folder).data()) })
 	}
 	return group.Wait()
-}
-
-// readMembers numbers the founders from 1, skipping blank lines and # comments.
-func readMembers(r io.Reader) ([]roster.Member, error) {
-	var members []roster.Member
-	lines := bufio.NewScanner(r)
-	for n := 1; lines.Scan(); n++ {
-		text, _, _ := strings.Cut(lines.Text(), "#")
-		fields := strings.Fields(text)
-		if len(fields) == 0 {
-			continue
-		}
-		if len(fields) != 2 {
-			return nil, fmt.Errorf("line %d: %q is not a name and an address", n, text)
-		}
-		m := roster.Member{ID: causal.MemberID(len(members) + 1), Name: fields[0], Address: fields[1]}
-		if err := identity.CheckMember(m); err != nil {
-			return nil, fmt.Errorf("line %d: %w", n, err)
-		}
-		if err := roster.CheckAddress(m, members); err != nil {
-			return nil, fmt.Errorf("line %d: %w", n, err)
-		}
-		members = append(members, m)
-	}
-	return members, lines.Err()
 }

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/bulk"
@@ -14,7 +18,12 @@ import (
 const importPatience = 2 * time.Minute
 
 type importCmd struct {
-	File string `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
+	File      string            `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
+	Key       *bulk.KeyTemplate `placeholder:"TEMPLATE" help:"Make a document of each row or object, under a key such as 'part/{serial}'."`
+	Number    []string          `placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
+	Delimiter delimiter         `placeholder:"CHAR" help:"What separates a CSV's cells, if not a comma: ';', '|' or tab."`
+	Rejects   string            `placeholder:"FILE" predictor:"file" help:"Go on past bad records, and write each here, with its line and the cause."`
+	DryRun    bool              `help:"Check the whole file, and say what would be imported. Write nothing."`
 	// SkipExisting keeps an old file from bringing back, as siblings, values that crews have since replaced; that gain was not measured. It is off
 	// since it leaves lines out. Turn it on to repeat an import into a cluster that is in use. See journal/import.md.
 	SkipExisting bool `help:"Leave alone any key that has a value which is not in the file, or only part of a line."`
@@ -22,16 +31,36 @@ type importCmd struct {
 	remote
 }
 
+// A delimiter is a flag of one character, or the word tab.
+type delimiter rune
+
+func (d *delimiter) UnmarshalText(text []byte) error {
+	if s := string(text); s == "tab" || s == `\t` {
+		text = []byte("\t")
+	}
+	r, n := utf8.DecodeRune(text)
+	if n != len(text) || strings.ContainsRune("\x00\"\r\n\ufffd", r) {
+		return fmt.Errorf("%q is not one character such as ';', or tab", text)
+	}
+	*d = delimiter(r)
+	return nil
+}
+
 func (*importCmd) Help() string {
-	return help(`Reads one {"key", "value"} or {"key", "doc"} a line. It replaces nothing: a value that its key already has is skipped, `+
+	return help(`Reads {"key", "value"} and {"key", "doc"} objects, or with --key a CSV or any JSON objects. `+
+		"It replaces nothing: a value that its key already has is skipped, "+
 		"and a different one becomes a sibling, or a conflict. So after an interruption, however long, run it again.",
-		"depot import records.jsonl",
+		"depot import records.jsonl.gz",
+		"depot import parts.csv --key 'part/{serial}' --number km --dry-run",
+		"depot import parts.json --key 'part/{serial}' --rejects bad.jsonl",
 		"zstdcat records.jsonl.zst | depot import --parallel 8")
 }
 
 func (c *importCmd) Validate() error {
 	if c.Parallel < 1 || c.Parallel > 64 {
 		return errors.New("--parallel must be from 1 to 64")
+	} else if c.Key == nil && (len(c.Number) > 0 || c.Delimiter != 0) {
+		return errors.New("--number and --delimiter are for a CSV, which needs --key")
 	}
 	return nil
 }
@@ -50,22 +79,76 @@ func (c *importCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 		return err
 	}
 	defer in.Close()
-	bar := t.progress("importing", total, inBytes)
-	tally, err := bulk.Import(ctx, depot, io.TeeReader(in, bar), bulk.Options{Parallel: c.Parallel, SkipExisting: c.SkipExisting})
-	bar.Finish()
-	if err != nil {
+	if isFile(in, c.Rejects) || c.File == standardStream && isFile(t.in, c.Rejects) {
+		return fail(exitUsage, "another name for --rejects", "%s is the file that is being imported", c.Rejects)
+	}
+	var tally bulk.Tally
+	err = c.withRejects(t, func(rejects io.Writer) (err error) {
+		bar := t.progress("importing", total, inBytes)
+		defer bar.Finish()
+		tally, err = bulk.Import(ctx, depot, io.TeeReader(in, bar), bulk.Options{
+			Parallel: c.Parallel, SkipExisting: c.SkipExisting, DryRun: c.DryRun, Rejects: rejects,
+			Key: c.Key, Delimiter: rune(c.Delimiter), Numbers: c.Number,
+		})
+		return err
+	})
+	c.noteOmissions(t, tally)
+	switch {
+	case errors.Is(err, bulk.ErrNumbersInJSON):
+		return &failure{err: err, code: exitUsage}
+	case err != nil && c.DryRun:
+		return fmt.Errorf("nothing was written. The trial passed %s, and found faults: %w", count(tally.Imported, "value"), err)
+	case err != nil:
 		const try = "running it again once that is put right: what is already in will be skipped"
 		return fail(explain(err).code, try, "import stopped after saving %s: %w", count(tally.Imported, "value"), err)
+	case tally.Rejected > 0 && tally.Imported+tally.Skipped == 0:
+		return fail(exitFailed, "the causes in "+c.Rejects, "every record was rejected")
+	}
+	if c.Rejects != "" && t.isOutput(c.Rejects) {
+		t = &terminal{out: t.err, err: t.err}
+	}
+	return c.print(t, tally)
+}
+
+// withRejects keeps the file of rejects even if the import stops, since that has gone past those records.
+func (c *importCmd) withRejects(t *terminal, run func(rejects io.Writer) error) error {
+	if c.Rejects == "" {
+		return run(nil)
+	}
+	var runErr error
+	saveErr := t.save(c.Rejects, func(w io.Writer) error {
+		buffered := bufio.NewWriter(w)
+		runErr = run(buffered)
+		return buffered.Flush()
+	})
+	return errors.Join(runErr, saveErr)
+}
+
+// noteOmissions says what the file has that the replica was not given, whether or not the import ended well.
+func (c *importCmd) noteOmissions(t *terminal, tally bulk.Tally) {
+	if tally.Rejected > 0 {
+		t.notef("rejected %s: see %s", count(tally.Rejected, "record"), c.Rejects)
+	}
+	if tally.Nulls > 0 {
+		t.notef("left out %s, since a document holds no null and no empty number. The first is %s",
+			count(tally.Nulls, "null field"), tally.FirstNull)
+	}
+	if tally.Counters > 0 {
+		t.notef("left %s unchanged, though the file has another count: set a counter with depot patch", count(tally.Counters, "counter"))
+	}
+}
+
+func (c *importCmd) print(t *terminal, tally bulk.Tally) error {
+	summary, conflicts := "imported %s, skipped %s\n", "%s already had another value, which was kept: see depot conflicts"
+	if c.DryRun {
+		summary, conflicts = "would import %s, and skip %s; nothing was written\n", "%s would be in conflict with the member's value"
 	}
 	if c.JSON {
 		return t.json(tally)
 	}
-	t.printf("imported %s, skipped %s\n", count(tally.Imported, "value"), count(tally.Skipped, "value"))
+	t.printf(summary, count(tally.Imported, "value"), count(tally.Skipped, "value"))
 	if tally.Conflicts > 0 {
-		t.notef("%s already had another value, which was kept: see depot conflicts", count(tally.Conflicts, "key"))
-	}
-	if tally.Counters > 0 {
-		t.notef("left %s unchanged, though the file has another count: set a counter with depot patch", count(tally.Counters, "counter"))
+		t.notef(conflicts, count(tally.Conflicts, "key"))
 	}
 	return nil
 }

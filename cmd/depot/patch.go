@@ -1,13 +1,18 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/datafile"
 )
 
 type patchCmd struct {
@@ -26,11 +31,9 @@ func (*patchCmd) Help() string {
 }
 
 func (c *patchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	patch, err := readValue(ctx, t, c.Patch)
+	patch, err := c.read(ctx, t)
 	if err != nil {
 		return err
-	} else if members(patch) == nil {
-		return fail(exitUsage, `depot patch KEY '{"field": "value"}'`, "the patch is not a JSON object")
 	}
 	done, seen := receipt{Key: c.Key}, client.Context(c.Context)
 	if seen == "" {
@@ -54,6 +57,52 @@ func (c *patchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 		return done.failed(t, err)
 	}
 	return done.print(t, "saved", c.JSON)
+}
+
+// read returns the one object in the argument or on standard input, without its white space.
+func (c *patchCmd) read(ctx context.Context, t *terminal) (patch []byte, err error) {
+	var in io.Reader = strings.NewReader(c.Patch)
+	if c.Patch == standardStream {
+		typed := t.typedValue(ctx)
+		defer typed.Close()
+		in = typed
+	}
+	if patch, err = onlyObject(in); err != nil && ctx.Err() == nil {
+		return nil, fail(exitUsage, `depot patch KEY '{"field": "value"}'`, "cannot read the patch: %w", err)
+	}
+	return patch, ctx.Err()
+}
+
+// patchTextBytesMax leaves room for the indentation of the largest patch.
+const patchTextBytesMax = 8 * client.MaxValueBytes
+
+// onlyObject also takes an array of one object, as jq and PowerShell write for a selection of one.
+func onlyObject(file io.Reader) (object []byte, _ error) {
+	text, err := datafile.Text(file)
+	if err != nil {
+		return nil, err
+	}
+	for record, err := range datafile.JSON(text, patchTextBytesMax) {
+		switch fields := members(record.Object); {
+		case err != nil:
+			return nil, err
+		case record.Err != nil:
+			return nil, fmt.Errorf("%v: %w", record.Place, record.Err)
+		case record.InArray && fields["op"] != nil && fields["path"] != nil:
+			return nil, fmt.Errorf("%v: this is an array of JSON Patch operations, and not a merge patch", record.Place)
+		case object != nil:
+			return nil, fmt.Errorf("%v: a second object begins, and only depot import takes several", record.Place)
+		}
+		var compact bytes.Buffer
+		_ = json.Compact(&compact, record.Object) // it has been parsed
+		if object = compact.Bytes(); len(object) > client.MaxValueBytes {
+			return nil, fmt.Errorf("it is over the limit of %s", size(client.MaxValueBytes))
+		}
+	}
+	if object == nil {
+		return nil, errors.New("it is empty")
+	}
+	return object, nil
 }
 
 // members returns those of an object, or nil for any other value.

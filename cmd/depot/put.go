@@ -63,10 +63,7 @@ func readValue(ctx context.Context, t *terminal, arg string) ([]byte, error) {
 	if arg != standardStream {
 		return []byte(arg), nil
 	}
-	if isTerminal(t.in) {
-		t.notef("Type the value, then Ctrl-D.")
-	}
-	in := t.input(ctx)
+	in := t.typedValue(ctx)
 	defer in.Close()
 	value, err := io.ReadAll(io.LimitReader(in, client.MaxValueBytes+1))
 	if len(value) > client.MaxValueBytes {

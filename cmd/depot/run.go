@@ -28,7 +28,7 @@ type commands struct {
 	Changes   changesCmd   `cmd:"" group:"Records" help:"Print every edit, with who made it."`
 	Conflicts conflictsCmd `cmd:"" group:"Records" help:"List keys that have siblings or conflicting fields."`
 	Resolve   resolveCmd   `cmd:"" group:"Records" help:"Settle a key's siblings, or a document's conflicts."`
-	Import    importCmd    `cmd:"" group:"Records" help:"Load records from JSON lines."`
+	Import    importCmd    `cmd:"" group:"Records" help:"Load records from JSON or CSV."`
 	Export    exportCmd    `cmd:"" group:"Records" help:"Write records as JSON lines."`
 
 	Status  statusCmd  `cmd:"" group:"Operating" help:"Show how a member is doing."`

@@ -83,6 +83,14 @@ func (t *terminal) input(ctx context.Context) io.ReadCloser {
 	return r
 }
 
+// typedValue is standard input, with a prompt if a person is there.
+func (t *terminal) typedValue(ctx context.Context) io.ReadCloser {
+	if isTerminal(t.in) {
+		t.notef("Type the value, then Ctrl-D.")
+	}
+	return t.input(ctx)
+}
+
 // open opens a file or standard input. The size is -1 when it is not known.
 func (t *terminal) open(ctx context.Context, path string) (r io.ReadCloser, size int64, err error) {
 	if path == standardStream {

@@ -279,7 +279,8 @@ func TestABadLineIsNamed(t *testing.T) {
 		`{"key":"k","value":"` + strings.Repeat("v", client.MaxValueBytes+1) + `"}`, strings.Repeat(" ", maxLineBytes+1),
 	} {
 		var good []line
-		err := readChunks(file([]string{`{"key":"a","value":{"km": 1}}`, "", bad, `{"key":"b","value":"v"}`}), func(chunk []line) bool {
+		input := source{reject: (&importer{}).rejectBad}
+		err := input.readChunks(file([]string{`{"key":"a","value":{"km": 1}}`, "", bad, `{"key":"b","value":"v"}`}), func(chunk []line) bool {
 			good = append(good, chunk...)
 			return true
 		})

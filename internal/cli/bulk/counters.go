@@ -28,8 +28,7 @@ func (im *importer) spareCounters(ctx context.Context, lines []line, held map[st
 			if l.value, count = cutField(l.value, slices.Collect(jsontext.Pointer(path).Tokens())); count == nil {
 				continue
 			}
-			l.fields = facts{}
-			_ = l.fields.add("", l.value) // it has been parsed
+			l.fields = factsIn(l.value)
 			if !held[l.key].has(factsAt(path, count)) {
 				im.add(Tally{Counters: 1})
 			}
@@ -62,9 +61,7 @@ func cutField(object json.RawMessage, steps []string) (rest, count json.RawMessa
 
 // factsAt returns the facts of a document that has one field.
 func factsAt(path string, value json.RawMessage) facts {
-	f := facts{}
-	_ = f.add("", spell(client.Conflict{Path: path}.Patch(value)))
-	return f
+	return factsIn(spell(client.Conflict{Path: path}.Patch(value)))
 }
 
 // spell encodes JSON that has been parsed, and keeps its strings as they were written.

@@ -9,7 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
+	"strconv"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/document"
@@ -22,11 +22,7 @@ func exportDocument(encoder *json.Encoder, doc client.Document, lines *int64) er
 		return unfit{err}
 	}
 	for _, patch := range patches {
-		err := encoder.Encode(struct {
-			Key string `json:"key"`
-			Doc any    `json:"doc"`
-		}{doc.Key, patch})
-		if err != nil {
+		if err := encoder.Encode(documentLine{doc.Key, patch}); err != nil {
 			return err
 		}
 		*lines++
@@ -64,33 +60,26 @@ type facts map[fingerprint][]fingerprint
 // root is the field that is the document itself.
 var root fingerprint = sha256.Sum256(nil)
 
-func (f facts) addDocument(doc json.RawMessage) error {
-	if !bytes.HasPrefix(doc, []byte("{")) {
-		return errors.New(`"doc" must be an object`)
-	} else if _, err := document.CheckPatch(doc); errors.Is(err, document.ErrBadPatch) { // or the member would refuse the good lines beside it
-		return err
-	}
-	return f.add("", doc)
+// factsIn returns those of a patch that has been checked.
+func factsIn(patch json.RawMessage) facts {
+	f := facts{}
+	f.add("", patch)
+	return f
 }
 
-func (f facts) add(path string, value json.RawMessage) error {
+func (f facts) add(path string, value json.RawMessage) {
 	var members map[string]json.RawMessage
 	var text bytes.Buffer
 	if string(value) == "null" {
-		return nil
-	} else if json.Unmarshal(value, &members) != nil {
+		return
+	} else if !bytes.HasPrefix(value, []byte("{")) || json.Unmarshal(value, &members) != nil {
 		_ = json.Compact(&text, value) // it has been parsed
 	}
 	field := sha256.Sum256([]byte(path))
 	f[field] = append(f[field], sha256.Sum256(text.Bytes()))
 	for name, member := range members {
-		if strings.HasPrefix(name, "$") { // an increment would count again each time that the file is imported
-			return fmt.Errorf("the name %q begins with $", name)
-		} else if err := f.add(fmt.Sprintf("%s%q", path, name), member); err != nil {
-			return err
-		}
+		f.add(path+strconv.Quote(name), member)
 	}
-	return nil
 }
 
 func (f facts) merge(other facts) {
@@ -124,6 +113,9 @@ func (f facts) contradicts(other facts) bool {
 // importDocuments writes each line of which the replica lacks a value. Equal values
 // are no conflict, so it does no harm if an interrupted run writes a line as well.
 func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
+	if im.wasEmpty && im.opts.Key != nil && len(chunk) > 0 { // and no other line has any of these keys
+		return im.writeDocuments(ctx, chunk, nil, map[string]bool{})
+	}
 	return im.mergeDocuments(ctx, chunk, map[string]bool{})
 }
 
@@ -131,6 +123,9 @@ func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
 func (im *importer) mergeDocuments(ctx context.Context, chunk []line, contested map[string]bool) error {
 	if len(chunk) == 0 {
 		return nil
+	}
+	for i, l := range chunk {
+		chunk[i].fields = factsIn(l.value)
 	}
 	held := map[string]facts{}
 	err := lookUp(ctx, chunk, im.depot.ScanDocsPage, im.depot.GetDoc, func(doc client.Document) {
@@ -178,12 +173,20 @@ func (im *importer) mergeDocuments(ctx context.Context, chunk []line, contested 
 	var empty []line
 	for _, l := range lacking {
 		if lines[l.key] > 1 || lines[l.key] == 1 && held[l.key] != nil {
-			empty, lines[l.key] = append(empty, line{key: l.key, value: []byte("{}"), fields: facts{}}), 0
+			empty, lines[l.key] = append(empty, line{key: l.key, value: []byte("{}"), isDoc: true}), 0
 		}
 		if held[l.key].contradicts(l.fields) && !given[l.key].has(held[l.key]) && !contested[l.key] {
 			contested[l.key] = true
 			im.add(Tally{Conflicts: 1})
 		}
+	}
+	return im.writeDocuments(ctx, lacking, empty, contested)
+}
+
+// writeDocuments writes the empty patches, and then each lacking line, with the context of its key's empty patch if it has one.
+func (im *importer) writeDocuments(ctx context.Context, lacking, empty []line, contested map[string]bool) error {
+	if im.opts.DryRun {
+		empty = nil
 	}
 	contexts := map[string]client.Context{}
 	for _, batch := range batches(empty) {
@@ -210,11 +213,10 @@ func (im *importer) mergeDocuments(ctx context.Context, chunk []line, contested 
 }
 
 func factsOf(doc client.Document) facts {
-	f := facts{}
-	_ = f.add("", doc.Doc) // a replica shows no name that begins with $
+	f := factsIn(doc.Doc)
 	for _, c := range doc.Conflicts {
 		for _, v := range c.Values {
-			_ = f.add("", spell(c.Patch(v.Value)))
+			f.add("", spell(c.Patch(v.Value)))
 		}
 	}
 	return f

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/datafile"
 )
 
 // Options tunes an import.
@@ -23,23 +24,39 @@ type Options struct {
 	// Without it, the input's value joins that one as a sibling.
 	// The flag in cmd/depot/import.go says why it is off, and when to use it; see journal/import.md.
 	SkipExisting bool
+
+	// Key makes a document of each row of a CSV, or of each JSON object. If it is nil, the input has the form of an export.
+	Key       *KeyTemplate
+	Delimiter rune     // between a CSV's cells. If it is set, the input is a CSV however it begins
+	Numbers   []string // the CSV's columns that hold numbers
+
+	// Rejects, unless nil, receives each record that cannot be imported, and that is then no error.
+	Rejects io.Writer
+	// DryRun writes nothing to the replica, and goes on past bad records. The tally says what a real run would do.
+	DryRun bool
 }
 
 // A Tally says what an import did.
 type Tally struct {
-	Imported  int64 `json:"imported"`  // values written
-	Skipped   int64 `json:"skipped"`   // values that were not
-	Conflicts int64 `json:"conflicts"` // keys that were given a sibling of a value they already had
-	Counters  int64 `json:"counters"`  // counters that were left alone, though the input has another count
+	Imported  int64  `json:"imported"`  // values written
+	Skipped   int64  `json:"skipped"`   // values that were not
+	Conflicts int64  `json:"conflicts"` // keys that were given a sibling of a value they already had
+	Counters  int64  `json:"counters"`  // counters that were left alone, though the input has another count
+	Rejected  int64  `json:"rejected"`  // records that went to Options.Rejects
+	Nulls     int64  `json:"nulls"`     // fields that were left out for being null, which a document cannot hold
+	FirstNull string `json:"-"`         // the path and place of the first of them
 }
 
 // An importer is one import in progress. Several chunks use it at once.
 type importer struct {
 	depot *client.Client
+	opts  Options
 	// waiting is nil unless keys with other values are to be left alone.
 	waiting *waitingList
 	refused omissions
+	rejects *rejectsFile // if not nil, it takes the place of refused
 	// wasEmpty spares a first load from looking up every key, unless crews' values are to be left alone.
+	// With a template it speaks of the documents under that, and otherwise of values.
 	wasEmpty bool
 	// inDoubt says that a batch went unanswered, though something else may be why the import stops.
 	inDoubt atomic.Bool
@@ -52,11 +69,14 @@ type importer struct {
 // bad line, having written all those before it. It goes on past a line that the
 // replica has no room for, and names it at the end. The tally is good even then.
 func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options) (Tally, error) {
-	first, err := depot.ScanPage(ctx, client.Query{PageSize: 1})
+	wasEmpty, err := isEmpty(ctx, depot, opts.Key)
 	if err != nil {
 		return Tally{}, err
 	}
-	im := &importer{depot: depot, wasEmpty: !opts.SkipExisting && len(first.Items) == 0 && first.Next == ""}
+	im := &importer{depot: depot, opts: opts, wasEmpty: wasEmpty && !opts.SkipExisting}
+	if opts.Rejects != nil {
+		im.rejects = newRejectsFile(opts.Rejects)
+	}
 	if opts.SkipExisting {
 		if im.waiting, err = newWaitingList(); err != nil {
 			return Tally{}, err
@@ -65,10 +85,11 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(opts.Parallel)
-	readErr := readChunks(r, func(chunk []line) bool {
+	input := source{opts: opts, reject: im.rejectBad}
+	readErr := input.readChunks(r, func(chunk []line) bool {
 		group.Go(func() error {
 			if err := im.importChunk(groupCtx, chunk); err != nil {
-				return fmt.Errorf("lines %d to %d: %w", chunk[0].number, chunk[len(chunk)-1].number, err)
+				return fmt.Errorf("lines %d to %d: %w", chunk[0].place.Line, chunk[len(chunk)-1].place.Line, err)
 			}
 			return nil
 		})
@@ -84,7 +105,17 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 	if im.inDoubt.Load() && !errors.Is(err, client.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w, and a batch that was under way may have been saved (%w)", err, client.ErrOutcomeUnknown)
 	}
+	im.tally.Nulls, im.tally.FirstNull = input.nulls, input.firstNull
 	return im.tally, err
+}
+
+func isEmpty(ctx context.Context, depot *client.Client, template *KeyTemplate) (bool, error) {
+	if template != nil {
+		first, err := depot.ScanDocsPage(ctx, client.Query{Prefix: template.prefix(), PageSize: 1})
+		return len(first.Items) == 0 && first.Next == "", err
+	}
+	first, err := depot.ScanPage(ctx, client.Query{PageSize: 1})
+	return len(first.Items) == 0 && first.Next == "", err
 }
 
 // importWaiting imports the lines that waited, if their keys' other values have all turned up in the input.
@@ -104,7 +135,7 @@ func (im *importer) importWaiting(ctx context.Context) error {
 func (im *importer) importChunk(ctx context.Context, chunk []line) error {
 	var values, documents []line
 	for _, l := range chunk {
-		if l.fields == nil {
+		if !l.isDoc {
 			values = append(values, l)
 		} else {
 			documents = append(documents, l)
@@ -158,7 +189,10 @@ var errCounted = errors.New("the batch has been counted")
 // writeAll writes batches. It halves one that is refused for want of room, until it has found the lines that are.
 func (im *importer) writeAll(batches [][]line, write func([]line) error) error {
 	for _, batch := range batches {
-		err := write(batch)
+		var err error
+		if !im.opts.DryRun {
+			err = write(batch)
+		}
 		noRoom := errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrTooManySiblings)
 		switch half := len(batch) / 2; {
 		case err == nil:
@@ -167,7 +201,9 @@ func (im *importer) writeAll(batches [][]line, write func([]line) error) error {
 		case !noRoom || errors.Is(err, client.ErrOutcomeUnknown):
 			return err
 		case half == 0:
-			im.refused.add(fmt.Errorf("line %d, of %s: %w", batch[0].number, batch[0].key, err))
+			if err := im.rejectRefused(batch[0], err); err != nil {
+				return err
+			}
 		default:
 			if err := im.writeAll([][]line{batch[:half], batch[half:]}, write); err != nil {
 				return err
@@ -192,11 +228,11 @@ func (im *importer) write(ctx context.Context, chunk, batch []line, turn int) er
 	if err != nil {
 		return err
 	}
-	numbers := map[int64]bool{}
+	places := map[datafile.Place]bool{}
 	for _, l := range batch {
-		numbers[l.number] = true
+		places[l.place] = true
 	}
-	elsewhere := func(l line) bool { return !numbers[l.number] }
+	elsewhere := func(l line) bool { return !places[l.place] }
 	p.lacking, p.waiting, p.conflicts = slices.DeleteFunc(p.lacking, elsewhere), slices.DeleteFunc(p.waiting, elsewhere), 0
 	return cmp.Or(im.carryOut(ctx, p, chunk, len(batch), turn+1), errCounted)
 }
@@ -204,7 +240,10 @@ func (im *importer) write(ctx context.Context, chunk, batch []line, turn int) er
 func nameOf(batch []line, turn int) client.WriteOption {
 	hash := sha256.New()
 	for _, l := range batch {
-		fmt.Fprintf(hash, "%d %s\n%d %s", l.number, l.key, len(l.value), l.value)
+		fmt.Fprintf(hash, "%d %s\n%d %s", l.place.Line, l.key, len(l.value), l.value)
+		if l.place.Before > 0 {
+			fmt.Fprintf(hash, "\nafter %d", l.place.Before)
+		}
 	}
 	if turn > 0 { // the first name is the one that release 1.0 gives
 		fmt.Fprintf(hash, "\nturn %d", turn)
@@ -232,12 +271,13 @@ func (im *importer) add(t Tally) {
 	im.tally.Skipped += t.Skipped
 	im.tally.Conflicts += t.Conflicts
 	im.tally.Counters += t.Counters
+	im.tally.Rejected += t.Rejected
 }
 
 func puts(batch []line) []client.Op {
 	ops := make([]client.Op, len(batch))
 	for i, l := range batch {
-		ops[i] = client.Op{Key: l.key, Value: l.value, Doc: l.fields != nil}
+		ops[i] = client.Op{Key: l.key, Value: l.value, Doc: l.isDoc}
 	}
 	return ops
 }

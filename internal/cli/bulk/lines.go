@@ -1,128 +1,168 @@
 package bulk
 
 import (
-	"bufio"
 	"bytes"
-	"encoding/json"
+	"cmp"
+	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
+	"maps"
+	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/datafile"
+	"depotledger.example/depot/internal/document"
 )
 
-const (
-	// escapeFactor is how much JSON can swell a byte: "\u0000".
-	escapeFactor = 6
-	maxLineBytes = escapeFactor*(client.MaxKeyBytes+client.MaxValueBytes) + 4096
-
-	// A chunk ends where the key changes, so that one worker sees all of a key's
-	// siblings. Only a key with more than maxChunkBytes of them is split.
-	chunkBytes    = 1 << 20
-	maxChunkBytes = 32 << 20
-	// lineOverhead is counted for every line, so that empty values fill a chunk too.
-	lineOverhead = 64
-)
+// lineOverhead is counted for every line, so that empty values fill a chunk too.
+const lineOverhead = 64
 
 // A line is one value to import, or some fields of a document.
 type line struct {
-	number int64
-	key    string
-	value  []byte
-	fields facts // if it is a document's
+	place datafile.Place
+	key   string
+	value []byte
+	isDoc bool
+	// fields are a document's. They are found only if it must be compared with the replica's.
+	fields facts
 }
 
 func (l line) bytes() int { return len(l.key) + len(l.value) + lineOverhead }
 
-// readChunks parses r and emits its lines in chunks, all those before a bad one
-// included, until emit returns false.
-func readChunks(r io.Reader, emit func([]line) bool) (err error) {
-	scanner := bufio.NewScanner(r)
-	scanner.Buffer(make([]byte, bufferBytes), maxLineBytes)
-	var chunk []line
-	var held int
-	number := int64(1)
-	for ; scanner.Scan(); number++ {
-		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
-			continue
-		}
-		l := line{number: number}
-		if err = l.parse(scanner.Bytes()); err != nil {
-			break
-		}
-		full := len(chunk) >= client.MaxBatchOps || held >= chunkBytes
-		if full && l.key != chunk[len(chunk)-1].key || held >= maxChunkBytes {
-			if !emit(chunk) {
-				return nil
-			}
-			chunk, held = nil, 0
-		}
-		chunk, held = append(chunk, l), held+l.bytes()
+// parseWhole makes a document of a whole object.
+func (l *line) parseWhole(object []byte, template *KeyTemplate) error {
+	key, err := template.keyOf(object)
+	if err != nil {
+		return err
 	}
-	if len(chunk) > 0 {
-		emit(chunk)
+	return cmp.Or(l.setKey(key), l.setDocument(object))
+}
+
+// exportedNames are those that a line of an export may have.
+var exportedNames = []string{"key", "value", "value_base64", "doc"}
+
+// parseExported reads an object of the form that Export writes. It takes
+// a string "value" as its text, and any other JSON as it is spelled.
+func (l *line) parseExported(object []byte) error {
+	fields, err := exportedFields(object)
+	if err != nil {
+		return err
 	}
-	if scanner.Err() != nil { // A failed read also leaves a cut line, which is not the cause.
-		err = scanner.Err()
+	key, err := unquote(fields, "key")
+	if err != nil {
+		return err
+	} else if err := l.setKey(string(key)); err != nil {
+		return err
 	}
-	if errors.Is(err, bufio.ErrTooLong) {
-		err = errors.New("too long: a value may have 1 MiB")
+	switch value := fields["value"]; {
+	case len(fields) != 2:
+		return errors.New(`needs one of "value" and "value_base64", or else "doc"`)
+	case fields["doc"] != nil:
+		return l.setDocument(fields["doc"])
+	case value == nil:
+		if l.value, err = unquote(fields, "value_base64"); err == nil {
+			l.value, err = base64.StdEncoding.AppendDecode(nil, l.value)
+		}
+	case value.Kind() == '"':
+		l.value, err = unquote(fields, "value")
+	default:
+		l.value = bytes.Clone(value)
 	}
 	if err != nil {
-		return fmt.Errorf("line %d: %w", number, err)
+		return err
+	}
+	return l.checkSize()
+}
+
+// exportedFields returns an object's fields by their names in lower case, less those that
+// are null. It refuses one that would be dropped: under another name, or under one name twice.
+func exportedFields(object []byte) (map[string]jsontext.Value, error) {
+	spelled, err := datafile.Fields(object)
+	if err != nil {
+		return nil, err
+	}
+	fields := map[string]jsontext.Value{}
+	for _, name := range slices.Sorted(maps.Keys(spelled)) {
+		lower := strings.ToLower(name)
+		if !slices.Contains(exportedNames, lower) {
+			return nil, fmt.Errorf(`the field %.100q would be dropped: put it in "doc", or give --key to keep whole objects`, name)
+		} else if fields[lower] != nil {
+			return nil, fmt.Errorf("the name %q is there twice, in different cases", lower)
+		}
+		fields[lower] = spelled[name]
+	}
+	maps.DeleteFunc(fields, func(_ string, value jsontext.Value) bool { return value.Kind() == 'n' })
+	return fields, nil
+}
+
+// unquote refuses half of a surrogate pair, which other decoders quietly turn into another character.
+func unquote(fields map[string]jsontext.Value, name string) ([]byte, error) {
+	if fields[name].Kind() != '"' {
+		return nil, fmt.Errorf("%q must be a string", name)
+	}
+	text, err := jsontext.AppendUnquote(nil, fields[name])
+	if err != nil {
+		return nil, fmt.Errorf("%q has half of a character: %w", name, err)
+	}
+	return text, nil
+}
+
+func (l *line) setKey(key string) error {
+	if key == "" || len(key) > client.MaxKeyBytes || strings.ContainsFunc(key, unicode.IsControl) {
+		return fmt.Errorf("the key must be 1 to 1,024 bytes with no control characters, and is %.100q", key)
+	}
+	l.key = key
+	return nil
+}
+
+// setDocument refuses a bad patch, or the member would refuse the good lines beside it.
+// One with too many fields is left for the member to refuse, so that the import goes on past it.
+func (l *line) setDocument(doc []byte) (err error) {
+	if !bytes.HasPrefix(doc, []byte("{")) {
+		return errors.New(`"doc" must be an object`)
+	}
+	l.isDoc = true
+	if l.value, err = document.CheckPatch(doc); errors.Is(err, document.ErrBadPatch) {
+		return err
+	} else if err != nil {
+		l.value = bytes.Clone(doc)
+	}
+	return l.checkSize()
+}
+
+func (l *line) checkSize() error {
+	if len(l.value) > client.MaxValueBytes {
+		return fmt.Errorf("the value has %d bytes, and may have 1 MiB", len(l.value))
 	}
 	return nil
 }
 
-// An exactString refuses half of a surrogate pair, which a string would quietly turn into another character.
-type exactString string
-
-func (s *exactString) UnmarshalJSON(quoted []byte) error {
-	text, err := jsontext.AppendUnquote(nil, quoted)
-	*s = exactString(text)
-	return err
-}
-
-// parse takes a string "value" as its text, and any other JSON as it is spelled.
-func (l *line) parse(text []byte) (err error) {
-	var fields struct {
-		Key    exactString     `json:"key"`
-		Value  json.RawMessage `json:"value"`
-		Binary *[]byte         `json:"value_base64"`
-		Doc    json.RawMessage `json:"doc"`
+// inspect returns the paths of a document's null fields, which a replica does not keep.
+// It refuses an increment, which would count again each time that the file is imported.
+func inspect(doc []byte) (nulls []jsontext.Pointer, _ error) {
+	if !bytes.ContainsAny(doc, `$\`) && !bytes.Contains(doc, []byte("null")) {
+		return nil, nil
 	}
-	if !utf8.Valid(text) {
-		return errors.New(`not UTF-8: put binary values in "value_base64"`)
+	for decoder := jsontext.NewDecoder(bytes.NewBuffer(doc)); ; {
+		if decoder.PeekKind() == '[' { // an array is one value, kept as it is
+			if err := decoder.SkipValue(); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		token, err := decoder.ReadToken()
+		if err != nil || decoder.StackDepth() == 0 {
+			return nulls, err
+		}
+		_, read := decoder.StackIndex(decoder.StackDepth())
+		if token.Kind() == 'n' {
+			nulls = append(nulls, decoder.StackPointer())
+		} else if isName := read%2 == 1; isName && strings.HasPrefix(token.String(), "$") {
+			return nil, fmt.Errorf("the name %.100q begins with $", token.String())
+		}
 	}
-	if err := json.Unmarshal(text, &fields); err != nil {
-		return fmt.Errorf(`not a {"key", "value"} object: %w`, err)
-	}
-	hasValue := len(fields.Value) > 0 && string(fields.Value) != "null"
-	switch {
-	case fields.Key == "" || len(fields.Key) > client.MaxKeyBytes || strings.ContainsFunc(string(fields.Key), unicode.IsControl):
-		return errors.New(`"key" must be 1 to 1,024 bytes with no control characters`)
-	case fields.Doc != nil && !hasValue && fields.Binary == nil:
-		l.value, l.fields = fields.Doc, facts{}
-		err = l.fields.addDocument(fields.Doc)
-	case hasValue == (fields.Binary != nil) || fields.Doc != nil:
-		return errors.New(`needs one of "value" and "value_base64", or else "doc"`)
-	case !hasValue:
-		l.value = *fields.Binary
-	case fields.Value[0] == '"':
-		var s exactString
-		err = json.Unmarshal(fields.Value, &s)
-		l.value = []byte(s)
-	default:
-		l.value = fields.Value
-	}
-	if len(l.value) > client.MaxValueBytes {
-		return fmt.Errorf("the value has %d bytes, and may have 1 MiB", len(l.value))
-	}
-	l.key = string(fields.Key)
-	return err
 }

@@ -10,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+
+	"depotledger.example/depot/internal/cli/datafile"
 )
 
 // A waitingList holds the lines whose keys have a value that their chunk lacks. Whether the input lacks it
@@ -26,7 +28,7 @@ type waitingList struct {
 type waiter struct {
 	Key      string
 	Document bool
-	Numbers  []int64
+	Places   []datafile.Place
 	Values   [][]byte
 	Others   []fingerprint
 }
@@ -50,7 +52,7 @@ func (f facts) marks(key string) (marks []fingerprint) {
 }
 
 func (l line) marks() []fingerprint {
-	if l.fields != nil {
+	if l.isDoc {
 		return l.fields.marks(l.key)
 	}
 	return []fingerprint{mark(l.key, fingerprint{}, sha256.Sum256(l.value))}
@@ -59,11 +61,10 @@ func (l line) marks() []fingerprint {
 func newWaitingList() (w *waitingList, err error) {
 	w = &waitingList{}
 	for _, f := range []**os.File{&w.given, &w.waiting} {
-		if *f, err = os.CreateTemp("", "depot-import-"); err != nil {
+		if *f, err = scratchFile(); err != nil {
 			w.close()
 			return nil, err
 		}
-		_ = os.Remove((*f).Name()) // so that not even a run that is killed leaves it behind
 	}
 	w.givenBuffer, w.encoder = bufio.NewWriterSize(w.given, bufferBytes), gob.NewEncoder(w.waiting)
 	return w, nil
@@ -90,11 +91,11 @@ func (w *waitingList) add(lines []line, others func(key string) []fingerprint) e
 	byKey := map[string]*waiter{}
 	for _, l := range lines {
 		if byKey[l.key] == nil {
-			byKey[l.key] = &waiter{Key: l.key, Document: l.fields != nil, Others: others(l.key)}
+			byKey[l.key] = &waiter{Key: l.key, Document: l.isDoc, Others: others(l.key)}
 			waiters = append(waiters, byKey[l.key])
 		}
 		entry := byKey[l.key]
-		entry.Numbers, entry.Values = append(entry.Numbers, l.number), append(entry.Values, l.value)
+		entry.Places, entry.Values = append(entry.Places, l.place), append(entry.Values, l.value)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -170,12 +171,7 @@ func (w *waitingList) foreign(waiters []waiter) (map[fingerprint]bool, error) {
 
 func (entry waiter) lines() (lines []line) {
 	for i, value := range entry.Values {
-		l := line{number: entry.Numbers[i], key: entry.Key, value: value}
-		if entry.Document {
-			l.fields = facts{}
-			_ = l.fields.add("", value) // it has been parsed
-		}
-		lines = append(lines, l)
+		lines = append(lines, line{place: entry.Places[i], key: entry.Key, value: value, isDoc: entry.Document})
 	}
 	return lines
 }

@@ -1,0 +1,140 @@
+package bulk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/datafile"
+)
+
+const (
+	// escapeFactor is how much JSON can swell a byte: "\u0000".
+	escapeFactor = 6
+	maxLineBytes = escapeFactor*(client.MaxKeyBytes+client.MaxValueBytes) + 4096
+
+	// A chunk ends where the key changes, so that one worker sees all of a key's
+	// siblings. Only a key with more than maxChunkBytes of them is split.
+	chunkBytes    = 1 << 20
+	maxChunkBytes = 32 << 20
+)
+
+// A source turns a file into lines.
+type source struct {
+	opts Options
+	// reject is told of each bad record. If it returns an error, reading stops there.
+	reject func(place datafile.Place, text []byte, why error) error
+
+	seen      *seenKeys // only with a template, where a key may come once
+	nulls     int64
+	firstNull string
+}
+
+// readChunks emits a file's lines in chunks, all those before an error included, until emit returns false.
+func (s *source) readChunks(file io.Reader, emit func([]line) bool) error {
+	var chunk []line
+	var held int
+	err := s.readLines(file, func(l line) bool {
+		full := len(chunk) >= client.MaxBatchOps || held >= chunkBytes
+		if full && l.key != chunk[len(chunk)-1].key || held >= maxChunkBytes {
+			wanted := emit(chunk)
+			if chunk, held = nil, 0; !wanted {
+				return false
+			}
+		}
+		chunk, held = append(chunk, l), held+l.bytes()
+		return true
+	})
+	if len(chunk) > 0 {
+		emit(chunk)
+	}
+	return err
+}
+
+func (s *source) readLines(file io.Reader, emit func(line) bool) error {
+	records, err := s.records(file)
+	if err != nil {
+		return err
+	}
+	if s.opts.Key != nil {
+		if s.seen, err = newSeenKeys(); err != nil {
+			return err
+		}
+		defer s.seen.close()
+	}
+	for record, err := range records {
+		if err != nil {
+			return err
+		}
+		l, err := s.parse(record)
+		if _, failed := errors.AsType[scratchError](err); failed {
+			return err
+		} else if err != nil {
+			if err := s.reject(record.Place, record.Text, err); err != nil {
+				return err
+			}
+		} else if !emit(l) {
+			break
+		}
+	}
+	return nil
+}
+
+// ErrNumbersInJSON refuses an option that would have no effect.
+var ErrNumbersInJSON = errors.New("--number is for a CSV, and this file is JSON, whose values keep their types")
+
+func (s *source) records(file io.Reader) (iter.Seq2[datafile.Record, error], error) {
+	text, err := datafile.Text(file)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.opts.Key != nil && (s.opts.Delimiter != 0 || !datafile.StartsAsJSON(text)):
+		csv := datafile.CSVOptions{Delimiter: s.opts.Delimiter, Required: s.opts.Key.fields, Numbers: s.opts.Numbers}
+		return datafile.CSV(text, maxLineBytes, csv), nil
+	case len(s.opts.Numbers) > 0:
+		return nil, ErrNumbersInJSON
+	}
+	return datafile.JSON(text, maxLineBytes), nil
+}
+
+// A scratchError is a failure of a temporary file, and no fault of the record that met it.
+type scratchError struct{ error }
+
+func (s *source) parse(record datafile.Record) (l line, err error) {
+	l.place = record.Place
+	switch {
+	case s.opts.Key == nil && record.Line == 1 && errors.Is(record.Err, datafile.ErrNotAnObject):
+		err = fmt.Errorf("%w. For a CSV, give --key, as in --key 'part/{serial}'", record.Err)
+	case record.Err != nil:
+		err = record.Err
+	case s.opts.Key == nil:
+		err = l.parseExported(record.Object)
+	default:
+		err = l.parseWhole(record.Object, s.opts.Key)
+	}
+	if err != nil || !l.isDoc {
+		return l, err
+	}
+	nulls, err := inspect(l.value)
+	if err == nil && s.seen != nil {
+		err = s.checkUnique(l)
+	}
+	if err == nil && len(nulls) > 0 {
+		if s.nulls == 0 {
+			s.firstNull = fmt.Sprintf("%.100q on %v", nulls[0], l.place)
+		}
+		s.nulls += int64(len(nulls))
+	}
+	return l, err
+}
+
+func (s *source) checkUnique(l line) error {
+	if earlier, err := s.seen.add(l.key, l.place.Line); err != nil {
+		return scratchError{fmt.Errorf("look for duplicate keys: %w", err)}
+	} else if earlier != 0 {
+		return fmt.Errorf("the key %q is a duplicate: line %d has it too", l.key, earlier)
+	}
+	return nil
+}

@@ -1,0 +1,209 @@
+package datafile
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// CSVOptions say how to read a CSV.
+type CSVOptions struct {
+	Delimiter rune     // a comma, if zero
+	Required  []string // columns that the header must have
+	Numbers   []string // columns whose cells are numbers. An empty one is null
+}
+
+// CSV yields each row as an object, whose names are in the first row. Cells are strings, as they are written.
+// Rows with nothing in them are skipped, and none may be longer than bytesMax.
+func CSV(text io.Reader, bytesMax int, opts CSVOptions) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		r := csvReader{tape: newTape(text, bytesMax)}
+		r.rows = csv.NewReader(r.tape)
+		r.rows.Comma, r.rows.FieldsPerRecord, r.rows.ReuseRecord = cmp.Or(opts.Delimiter, ','), -1, true
+		err := r.readHeader(opts)
+		for err == nil {
+			var record Record
+			if record, err = r.next(); err == nil && !yield(record, nil) {
+				return
+			}
+		}
+		if err != io.EOF {
+			yield(Record{}, err)
+		}
+	}
+}
+
+type csvReader struct {
+	tape    *tape
+	rows    *csv.Reader
+	columns []column
+	object  []byte
+}
+
+type column struct {
+	name     string // empty for one that a spreadsheet has added, which must stay empty
+	quoted   []byte // the name in JSON
+	isNumber bool
+}
+
+// row returns the next row that is not blank.
+func (r *csvReader) row() (Record, []string, error) {
+	for {
+		cells, err := r.rows.Read()
+		malformed, isMalformed := errors.AsType[*csv.ParseError](err)
+		if err == io.EOF {
+			return Record{}, nil, err
+		} else if err != nil && !isMalformed {
+			r.tape.skip("\r\n")
+			return Record{}, nil, atLine(r.tape.line, explainRead(err))
+		}
+		text := bytes.TrimLeft(r.tape.takeUpTo(r.rows.InputOffset()), "\r\n")
+		start := Place{Line: r.tape.line - int64(bytes.Count(text, []byte("\n")))}
+		record := Record{Place: start, Text: bytes.TrimRight(text, "\r\n")}
+		if record.Err = CheckText(record.Text); record.Err == nil && isMalformed {
+			record.Err = fmt.Errorf(`%w: a cell that has a quote must be in quotes, with that one doubled, as in "5"" pipe"`, malformed.Err)
+		}
+		if isMalformed && malformed.Line > malformed.StartLine { // it has swallowed the rows that follow
+			return Record{}, nil, atLine(record.Line, errUnclosedQuote)
+		}
+		if record.Err != nil || slices.ContainsFunc(cells, isFilled) {
+			return record, cells, nil
+		}
+	}
+}
+
+var errUnclosedQuote = errors.New("a quote is opened in this row, and is not closed at the end of a cell")
+
+func explainRead(err error) error {
+	if err == errTooLong {
+		return fmt.Errorf("%w: is a quote left open, or do lines end in a bare CR?", err)
+	}
+	return err
+}
+
+func isFilled(cell string) bool { return strings.TrimSpace(cell) != "" }
+
+func (r *csvReader) readHeader(opts CSVOptions) error {
+	header, names, err := r.row()
+	if err != nil {
+		return err
+	}
+	if err = header.Err; err == nil {
+		err = r.nameColumns(names, opts)
+	}
+	switch other := r.otherDelimiter(header.Text); {
+	case errors.Is(err, errNUL), errors.Is(err, errNotUTF8):
+	case bytes.Contains(bytes.ReplaceAll(header.Text, []byte("\r\n"), nil), []byte("\r")):
+		err = errors.New("its lines end in a bare CR, as old Macs wrote them: save it as CSV UTF-8")
+	case err != nil && other != "":
+		err = errors.New("the header's cells are separated by " + other)
+	}
+	if err != nil {
+		return atLine(header.Line, err)
+	}
+	return nil
+}
+
+// otherDelimiter names the likely cause of a header that could not be used, if that is its delimiter.
+func (r *csvReader) otherDelimiter(header []byte) string {
+	advice, most := "", bytes.Count(header, []byte(string(r.rows.Comma)))
+	for _, other := range []struct{ delimiter, advice string }{
+		{",", "commas: leave out --delimiter"},
+		{";", "semicolons: give --delimiter ';'"},
+		{"\t", "tabs: give --delimiter tab"},
+		{"|", "bars: give --delimiter '|'"},
+	} {
+		if n := bytes.Count(header, []byte(other.delimiter)); n > most {
+			advice, most = other.advice, n
+		}
+	}
+	return advice
+}
+
+func (r *csvReader) nameColumns(names []string, opts CSVOptions) error {
+	// In a file that is typed as "id, kind", the space belongs to the delimiter. The parser would take a tab for one too.
+	isTight := func(name string) bool { return !strings.HasPrefix(name, " ") }
+	r.rows.TrimLeadingSpace = len(names) > 1 && !slices.ContainsFunc(names[1:], isTight) && !unicode.IsSpace(r.rows.Comma)
+	numbered := map[string]int{}
+	for i := range names {
+		name := strings.TrimSpace(names[i])
+		if numbered[name] != 0 && name != "" {
+			return fmt.Errorf("the header has a duplicate: columns %d and %d are both called %.100q", numbered[name], i+1, name)
+		}
+		quoted, _ := jsontext.AppendQuote(nil, name) // it is UTF-8
+		r.columns = append(r.columns, column{name, quoted, slices.Contains(opts.Numbers, name)})
+		numbered[name] = i + 1
+	}
+	for _, name := range slices.Concat(opts.Required, opts.Numbers) {
+		if numbered[name] == 0 {
+			return fmt.Errorf("the header has no column %q. The first row must name the columns, and is %.300q",
+				name, strings.Join(names, string(r.rows.Comma)))
+		}
+	}
+	return nil
+}
+
+func (r *csvReader) next() (Record, error) {
+	record, cells, err := r.row()
+	if err == nil && record.Err == nil {
+		record.Object, record.Err = r.objectOf(cells)
+	}
+	return record, err
+}
+
+func (r *csvReader) objectOf(cells []string) (_ []byte, err error) {
+	if len(cells) != len(r.columns) {
+		return nil, fmt.Errorf("the header has %d columns, and this row has %d", len(r.columns), len(cells))
+	} else if len(cells) > 1 && slices.EqualFunc(cells, r.columns, isNameOf) {
+		return nil, errors.New("the row repeats the header, as when files are joined")
+	}
+	object := append(r.object[:0], '{')
+	for i, c := range r.columns {
+		if c.name == "" && isFilled(cells[i]) {
+			return nil, fmt.Errorf("column %d has %.100q, and no name in the header", i+1, cells[i])
+		} else if c.name == "" {
+			continue
+		}
+		if len(object) > 1 {
+			object = append(object, ',')
+		}
+		object = append(append(object, c.quoted...), ':')
+		if !c.isNumber {
+			object, _ = jsontext.AppendQuote(object, cells[i]) // it is UTF-8
+		} else if object, err = r.appendNumber(object, strings.TrimSpace(cells[i])); err != nil {
+			return nil, fmt.Errorf("the column %q has %.100q, %w", c.name, cells[i], err)
+		}
+	}
+	r.object = append(object, '}')
+	return r.object, nil
+}
+
+func isNameOf(cell string, c column) bool { return strings.Trim(cell, "\ufeff \t") == c.name }
+
+var (
+	plainNumber = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d+)?$`)
+	// Spreadsheets put semicolons between cells where the comma marks decimals, and there a point marks thousands.
+	pointOfThousands = regexp.MustCompile(`^-?[1-9]\d{0,2}\.\d{3}$`)
+)
+
+func (r *csvReader) appendNumber(object []byte, cell string) ([]byte, error) {
+	switch {
+	case cell == "":
+		return append(object, "null"...), nil
+	case !plainNumber.MatchString(cell):
+		return nil, errors.New("which is not a number such as -1234.5, with no comma, unit or leading zero")
+	case r.rows.Comma == ';' && pointOfThousands.MatchString(cell):
+		return nil, errors.New("whose point may mark thousands: leave it out if so, or else add a 0 at the end")
+	}
+	return append(object, cell...), nil
+}
