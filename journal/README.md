@@ -173,6 +173,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Run a quarter of a million schedules, and every mutation, on the final code](schedules-for-version-1.md) | 2027-01-05 | In force |
 | [Check the promises from outside, on real processes](outside-check.md) | 2027-01-04 | Replaced by [one outside checker](one-outside-checker.md) |
 | [Keep one outside checker](one-outside-checker.md) | 2027-01-08 | In force |
+| [Test migration on folders that the real programs wrote](migration-fixtures.md) | 2027-01-08 | In force |
 | [Check release 1.1 against the list of promises](check-of-release-1-1.md) | 2027-01-05 | In force |
 | [Check release 1.1 again, with cores to spare](second-check-of-release-1-1.md) | 2027-01-05 | In force |
 | [Have independent testers attack release 1.1, and each fix](third-check-of-release-1-1.md) | 2027-01-06 | In force |

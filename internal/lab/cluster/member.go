@@ -68,6 +68,9 @@ func newMember(config Config, b *Block, index int) (*Member, error) {
 	return m, nil
 }
 
+// Install changes the program that the member runs, from its next start.
+func (m *Member) Install(program string) { m.binary = program }
+
 // StandIn makes the member write as that many origins from its next start. The program must come from BuildStandIn.
 func (m *Member) StandIn(program string, origins int) {
 	m.binary, m.Env = program, append(m.Env, fmt.Sprint("STAND_IN_ORIGINS=", origins))
