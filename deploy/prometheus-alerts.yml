@@ -79,15 +79,18 @@ groups:
           action: Find the client that is flooding it, check its disk's latency, or raise --memory.
 
       - alert: DepotSlowSaves
-        expr: histogram_quantile(0.99, rate(depot_request_duration_seconds_bucket{call="put"}[10m])) > 0.25
+        expr: histogram_quantile(0.99, rate(depot_request_duration_seconds_bucket{call=~"put|delete|patch|delete_doc|batch"}[10m])) > 0.25
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "Saves at {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99"
+          summary: "Saves ({{ $labels.call }}) at {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99"
           action: A save waits for one sync. Check the disk.
 
+      # Writes are refused with 256 MiB left. A fall that has ended is no trend, unless it has left little room.
       - alert: DepotDiskFilling
-        expr: predict_linear(depot_disk_free_bytes[6h], 2 * 86400) < 0 and depot_disk_free_bytes < depot_store_bytes
+        expr: >-
+          predict_linear(depot_disk_free_bytes[6h], 2 * 86400) < 256 * 2^20
+          and (predict_linear(depot_disk_free_bytes[1h], 2 * 86400) < 256 * 2^20 or depot_disk_free_bytes < depot_store_bytes)
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -105,7 +108,7 @@ groups:
   - name: depot-cluster
     rules:
       - alert: DepotManyMembersUnreachable
-        expr: avg(up{job="depot"}) < 0.8
+        expr: avg(up{job="depot"}) < 0.8 and (count(up{job="depot"} == 0) > 1 or max(up{job="depot"}) == 0)
         for: 15m
         labels: {severity: critical}
         annotations:

@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"net/url"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,9 +29,9 @@ import (
 type serveCmd struct {
 	Dir    memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The member's folder, which holds identity/ and data/."`
 	Listen string    `env:"DEPOT_LISTEN" default:"127.0.0.1:7400" help:"The client API and the console: plain HTTP on loopback, TLS elsewhere."`
-	// PeerListen lets a member listen though its machine lacks its declared address. It is off since that address is normally the one to bind. Set
-	// it behind NAT or a proxy, or while the address changes. The gain was not measured, and there is no journal entry.
-	PeerListen     string        `env:"DEPOT_PEER_LISTEN" placeholder:"HOST:PORT" help:"Where to bind for peers, if the declared address is a NAT's or a proxy's."`
+	// PeerListen replaces the address that follows from the declared one. It is off since that is right unless a port is
+	// translated. Set it then, or to keep peers to one interface. See journal/start-whatever-the-network-does.md.
+	PeerListen     string        `env:"DEPOT_PEER_LISTEN" placeholder:"HOST:PORT" help:"Where to bind for peers, if not at the declared port: as behind a proxy."`
 	GossipInterval time.Duration `env:"DEPOT_GOSSIP_INTERVAL" default:"1s" help:"One gossip round."`
 	Retention      time.Duration `env:"DEPOT_RETENTION" default:"7d" help:"How long a silent member may hold back trimming."`
 	LogLimit       byteSize      `env:"DEPOT_LOG_LIMIT" default:"8GiB" help:"Disk for recent edits kept in order."`
@@ -73,8 +76,13 @@ func (*serveCmd) Help() string {
 // Validate makes a bad setting a usage error, on which a service is not restarted.
 func (c *serveCmd) Validate() error {
 	for _, origin := range c.CORSOrigin {
-		if u, err := url.Parse(origin); origin != "*" && (err != nil || u.Host == "" || origin != u.Scheme+"://"+u.Host) {
-			return fmt.Errorf("--cors-origin: %q is not an origin such as https://tablet.example, with no path", origin)
+		if err := checkOrigin(origin); err != nil {
+			return fmt.Errorf("--cors-origin: %w", err)
+		}
+	}
+	for flag, address := range map[string]string{"listen": c.Listen, "peer-listen": c.PeerListen, "pprof": c.Pprof} {
+		if err := checkListenAddress(address); err != nil && (address != "" || flag == "listen") {
+			return fmt.Errorf("--%s: %w", flag, err)
 		}
 	}
 	if c.InsecureHTTP && c.TLSCert != "" {
@@ -104,11 +112,18 @@ func (c *serveCmd) nodeOptions() node.Options {
 }
 
 func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
+	signal.Ignore(syscall.SIGPIPE) // or Go would end the program when the log's reader goes
 	id, err := c.Dir.load()
 	if err != nil {
-		return err
+		return &failure{err: err, code: settingExit(err), try: explain(err).try}
 	}
-	log := slog.New(slog.NewTextHandler(t.err, &slog.HandlerOptions{Level: c.LogLevel})).With("member", id.Self().Name)
+	var custom *tls.Config
+	if c.TLSCert != "" {
+		if custom, err = identity.CustomTLS(c.TLSCert, c.TLSKey); err != nil {
+			return fail(settingExit(err), "", "read --tls-cert and --tls-key: %w", err)
+		}
+	}
+	log := slog.New(slog.NewTextHandler(&logWriter{to: t.err}, &slog.HandlerOptions{Level: c.LogLevel})).With("member", id.Self().Name)
 	ctx, stop := context.WithCancel(ctx)
 	var background errgroup.Group
 	defer background.Wait()
@@ -123,11 +138,13 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	if err != nil && ctx.Err() != nil {
 		return nil // a signal is a clean stop, however early it comes
 	}
-	if err != nil {
+	if errors.Is(err, node.ErrForeignFolder) {
+		return fail(exitUsage, "", "start %s: %w", id.Self().Name, err)
+	} else if err != nil {
 		return fmt.Errorf("start %s: %w", id.Self().Name, err)
 	}
 	n.AwaitGreeting()
-	err = c.serveClients(ctx, n, id, log)
+	err = c.serveClients(ctx, n, id, custom, log)
 	return errors.Join(err, n.Close())
 }
 
@@ -173,17 +190,18 @@ func startNode(ctx context.Context, opts node.Options) (*node.Node, error) {
 	}
 }
 
-func (c *serveCmd) serveClients(ctx context.Context, n *node.Node, id *identity.Identity, log *slog.Logger) error {
-	listener, err := net.Listen("tcp", c.Listen)
-	if err != nil {
-		return fail(exitFailed, "another --listen", "listen for clients: %w", err)
+func (c *serveCmd) serveClients(ctx context.Context, n *node.Node, id *identity.Identity, custom *tls.Config, log *slog.Logger) error {
+	listener, err := listenWhenUp(ctx, c.Listen, c.Dir, log)
+	if err != nil && ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		own := []string{cmp.Or(c.PeerListen, id.Self().Address), c.Pprof}
+		return fail(listenExit(err, c.Listen, own...), "another --listen", "listen for clients: %w", err)
 	}
 	opts, scheme := api.Options{Memory: int64(c.Memory), Logger: log, Console: console.Handler(), CORSOrigins: c.CORSOrigin}, "https://"
 	switch {
-	case c.TLSCert != "":
-		if opts.TLS, err = identity.CustomTLS(c.TLSCert, c.TLSKey); err != nil {
-			return errors.Join(fmt.Errorf("read --tls-cert and --tls-key: %w", err), listener.Close())
-		}
+	case custom != nil:
+		opts.TLS = custom
 	case onLoopback(listener) || c.InsecureHTTP:
 		scheme = "http://"
 	default:
@@ -200,7 +218,7 @@ func (c *serveCmd) servePprof(ctx context.Context, background *errgroup.Group) e
 	}
 	listener, err := net.Listen("tcp", c.Pprof)
 	if err != nil {
-		return fail(exitFailed, "another --pprof", "listen for the profiler: %w", err)
+		return fail(listenExit(err, c.Pprof), "another --pprof", "listen for the profiler: %w", err)
 	}
 	if !onLoopback(listener) {
 		listener.Close()
@@ -215,5 +233,3 @@ func (c *serveCmd) servePprof(ctx context.Context, background *errgroup.Group) e
 	background.Go(func() error { return server.Serve(listener) })
 	return nil
 }
-
-func onLoopback(listener net.Listener) bool { return listener.Addr().(*net.TCPAddr).IP.IsLoopback() }

@@ -85,7 +85,9 @@ func (c writeCall) awaitCopies(last causal.Dot, wanted int) (status int) {
 	} else {
 		cancel()
 	}
+	began := time.Now()
 	copies := c.node.AwaitCopies(ctx, last, wanted)
+	c.awaited = time.Since(began)
 	if c.w.Header().Set(copiesHeader, strconv.Itoa(copies)); copies < wanted {
 		return http.StatusAccepted
 	}

@@ -131,7 +131,7 @@ func (c *call) dispatch() error {
 	c.space = rt.space
 	start := time.Now()
 	if err = rt.handle(c); err == nil && rt.latency != nil {
-		rt.latency.Observe(time.Since(start).Seconds())
+		rt.latency.Observe((time.Since(start) - c.awaited).Seconds())
 	}
 	return err
 }

@@ -92,9 +92,9 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 
 // listen takes peers' calls: unless told where, at the member's latest declared address.
 func listen(n *Node, members *roster.Roster) (net.Listener, error) {
-	if tcp, ok := n.opts.Network.(*transport.TCP); ok && n.opts.PeerListen == "" {
+	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		self, _ := members.Member(n.Self().ID)
-		tcp.Address = self.Address
+		tcp.Declared = self.Address
 	}
 	return n.opts.Network.Listen()
 }

@@ -27,7 +27,7 @@ const DefaultScrubInterval = 24 * time.Hour
 type Options struct {
 	Dir        string // the data folder
 	Identity   *identity.Identity
-	PeerListen string // by default, the member's declared address
+	PeerListen string // by default, it follows from the member's declared address
 
 	GossipInterval, Retention time.Duration
 	Linger                    time.Duration // zero chooses by the rate of edits
@@ -95,7 +95,7 @@ func (o Options) withDefaults() Options {
 		o.FS = vfs.Default
 	}
 	if o.Network == nil {
-		o.Network = &transport.TCP{Address: o.PeerListen, Source: o.PeerListen}
+		o.Network = &transport.TCP{Address: o.PeerListen}
 	}
 	if o.WallClock == nil {
 		o.WallClock = time.Now

@@ -190,7 +190,9 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	}
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()
+		f.Network.Listening, f.Network.ListenError = tcp.Listening()
 	}
+	f.Network.CallFailure = n.endpoint.LastFailure()
 	var holding []replication.Peer
 	for _, p := range view.Peers {
 		if p.Expired {

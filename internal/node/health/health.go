@@ -54,6 +54,7 @@ type Facts struct {
 	Owes            bool
 	Owing, Reopened []string
 	WithoutBBR      bool
+	Network         Network
 	// RecoveringEdits says that own edits are yet to be put back, and RetriesInDoubt that idempotency records may be lost.
 	RecoveringEdits, RetriesInDoubt bool
 	// LogDamaged says that the log in use has unreadable entries. QuarantinedFiles counts the files
@@ -91,7 +92,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, editsInDoubt, holdsDoubted, syncing, recoveringEdits, retriesInDoubt, logDamage, forked, noRoom, departing, owing, reopened, isolated, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, editsInDoubt, holdsDoubted, syncing, recoveringEdits, retriesInDoubt, logDamage, forked, noRoom, departing, owing, reopened, isolated, notListening, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -275,9 +276,9 @@ func isolated(f Facts) *Condition {
 	if !f.Isolated || f.Removed {
 		return nil
 	}
-	return &Condition{"no_peers", Warning, "no other member can be reached",
+	return &Condition{"no_peers", Warning, "no other member can be reached" + f.Network.causes(),
 		"edits made here are safe on this disk, but reach nobody until a link is back",
-		"check the link, the peer port and this member's certificate"}
+		"check the link, the peer port, --peer-listen, and this member's clock and certificate"}
 }
 
 func stranded(f Facts) *Condition {

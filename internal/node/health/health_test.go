@@ -48,6 +48,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"log_damaged warning":           func(f *Facts) { f.LogDamaged = true },
 		"retries_in_doubt warning":      func(f *Facts) { f.RetriesInDoubt = true },
 		"salvage_waits warning":         func(f *Facts) { f.RecoveringEdits = true },
+		"not_listening warning":         func(f *Facts) { f.Network.ListenError = errors.New("the port is taken") },
 		"bbr_missing info":              func(f *Facts) { f.WithoutBBR = true },
 	} {
 		var got string

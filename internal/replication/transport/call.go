@@ -50,7 +50,13 @@ func (e *Endpoint) Dial(ctx context.Context, to roster.Member, caller *Caller) (
 	}
 	e.calling.begin(socket, callingMax)
 	defer e.calling.end(socket)
-	return e.secure(ctx, c.newWire(socket), tls.Client, e.Identity.PeerClientTLS(to.ID), e.AnswerTimeout, c.overtime)
+	conn, err := e.secure(ctx, c.newWire(socket), tls.Client, e.Identity.PeerClientTLS(to.ID), e.AnswerTimeout, c.overtime)
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil { // the handshake was overdue
+		c.note(os.ErrDeadlineExceeded)
+	} else {
+		c.note(err)
+	}
+	return conn, err
 }
 
 func (c *call) newWire(socket net.Conn) *wire {
@@ -103,6 +109,9 @@ func (c *call) try(ctx context.Context, limit time.Duration, ends chan<- dialed)
 	trying, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	socket, err := c.Network.Dial(trying, c.to.Address)
+	if err != nil {
+		c.note(err)
+	}
 	if timedOut(err) {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
@@ -48,6 +49,7 @@ type Endpoint struct {
 	answering, overtime, calling handshakes
 	// These are of its own calls.
 	missed, overdue lately
+	lastFailure     atomic.Pointer[string]
 	strain          strain
 	uplink          uplink
 	room            room

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -10,28 +11,58 @@ import (
 
 // TCP is the real Network.
 type TCP struct {
-	// Address is where to listen.
+	// Address is where to listen, if the operator has said. If it names one IP, calls leave from there when they can.
 	Address string
-	// Source, if it names one IP, is where calls leave from.
-	Source string
+	// Declared is where peers call this member. With no Address, it decides where to listen.
+	Declared string
 
+	listener   atomic.Pointer[listener] // the latest
 	withoutBBR atomic.Bool
 }
 
-// Listen implements Network. Accepted sockets inherit the listener's tuning.
+// Listen implements Network, and never fails: a member must serve its clients whatever its network does.
+// The listener goes on trying to bind, and Listening says how that stands.
 func (t *TCP) Listen() (net.Listener, error) {
-	config := net.ListenConfig{Control: t.control, KeepAlive: -1}
+	config := net.ListenConfig{Control: t.control, KeepAlive: -1} // accepted sockets inherit the tuning
 	config.SetMultipathTCP(false)
-	return config.Listen(context.Background(), "tcp", t.Address)
+	addresses := []string{t.Address}
+	if t.Address == "" {
+		addresses = bindAddresses(t.Declared)
+	}
+	l := newListener(addresses, func(ctx context.Context, address string) (net.Listener, error) {
+		return config.Listen(ctx, "tcp", address)
+	})
+	t.listener.Store(l)
+	return l, nil
+}
+
+// Listening returns the address that is bound, or else why none is. Both are empty before the first try has ended.
+func (t *TCP) Listening() (address string, err error) {
+	if l := t.listener.Load(); l != nil {
+		return l.state()
+	}
+	return "", nil
 }
 
 // Dial implements Network.
 func (t *TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Control: t.control, KeepAlive: -1}
-	if source, err := netip.ParseAddrPort(t.Source); err == nil && !source.Addr().IsUnspecified() {
-		dialer.LocalAddr = &net.TCPAddr{IP: source.Addr().AsSlice()}
+	if source, err := netip.ParseAddrPort(t.Address); err == nil && !source.Addr().IsUnspecified() {
+		from := dialer
+		from.LocalAddr = &net.TCPAddr{IP: source.Addr().AsSlice()}
+		if conn, err := from.DialContext(ctx, "tcp", address); !unusableSource(err) {
+			return conn, err
+		}
 	}
 	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// unusableSource reports whether a call could not leave from the address that it was given.
+// That may be of another family than the peer's, absent, or without a route to the peer.
+func unusableSource(err error) bool {
+	_, otherFamily := errors.AsType[*net.AddrError](err)
+	return otherFamily || errors.Is(err, syscall.EADDRNOTAVAIL) || errors.Is(err, syscall.EINVAL) ||
+		errors.Is(err, syscall.ENETUNREACH)
 }
 
 // WithoutBBR reports whether the kernel has refused BBR congestion control.

@@ -1,0 +1,90 @@
+# Scenes for promtool test rules.
+rule_files: [../../../deploy/prometheus-alerts.yml]
+tests:
+  - name: every kind of save can be slow
+    interval: 1m
+    input_series:
+      - {series: 'depot_request_duration_seconds_bucket{call="put",le="0.25"}', values: '0x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="put",le="5"}', values: '0+60x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="put",le="+Inf"}', values: '0+60x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="delete",le="0.25"}', values: '0x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="delete",le="5"}', values: '0+60x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="delete",le="+Inf"}', values: '0+60x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="patch",le="0.25"}', values: '0x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="patch",le="5"}', values: '0+60x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="patch",le="+Inf"}', values: '0+60x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="delete_doc",le="0.25"}', values: '0x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="delete_doc",le="5"}', values: '0+60x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="delete_doc",le="+Inf"}', values: '0+60x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="batch",le="0.25"}', values: '0x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="batch",le="5"}', values: '0+60x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="batch",le="+Inf"}', values: '0+60x60'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="DepotSlowSaves",alertstate="firing"}) or vector(0)
+        eval_time: 50m
+        exp_samples: [{labels: '{}', value: 5}]
+  - name: a slow scan is no slow save
+    interval: 1m
+    input_series:
+      - {series: 'depot_request_duration_seconds_bucket{call="scan",le="0.25"}', values: '0x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="scan",le="5"}', values: '0+60x60'}
+      - {series: 'depot_request_duration_seconds_bucket{call="scan",le="+Inf"}', values: '0+60x60'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="DepotSlowSaves",alertstate="firing"}) or vector(0)
+        eval_time: 50m
+        exp_samples: [{labels: '{}', value: 0}]
+  - name: a disk fills beside a small store
+    interval: 1m
+    input_series:
+      - {series: 'depot_disk_free_bytes{instance="york"}', values: '6268435456-10000000x600'}
+      - {series: 'depot_store_bytes{instance="york"}', values: '200000000+0x600'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="DepotDiskFilling",alertstate="firing"}) or vector(0)
+        eval_time: 600m
+        exp_samples: [{labels: '{}', value: 1}]
+  - name: a large disk is warned of a day ahead
+    interval: 1m
+    input_series:
+      - {series: 'depot_disk_free_bytes{instance="york"}', values: '200000000000-100000000x600'}
+      - {series: 'depot_store_bytes{instance="york"}', values: '200000000+0x600'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="DepotDiskFilling",alertstate="firing"}) or vector(0)
+        eval_time: 600m
+        exp_samples: [{labels: '{}', value: 1}]
+  - name: a log that has reached its limit fills nothing
+    interval: 1m
+    input_series:
+      - {series: 'depot_disk_free_bytes{instance="york"}', values: '50000000000-200000000x40 42000000000+0x560'}
+      - {series: 'depot_store_bytes{instance="york"}', values: '200000000+0x600'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="DepotDiskFilling",alertstate="firing"}) or vector(0)
+        eval_time: 240m
+        exp_samples: [{labels: '{}', value: 0}]
+  - name: one of three away wakes nobody
+    interval: 1m
+    input_series:
+      - {series: 'up{job="depot",instance="d0"}', values: '0+0x30'}
+      - {series: 'up{job="depot",instance="d1"}', values: '1+0x30'}
+      - {series: 'up{job="depot",instance="d2"}', values: '1+0x30'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="DepotManyMembersUnreachable",alertstate="firing"}) or vector(0)
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 0}]
+  - name: two of three away do
+    interval: 1m
+    input_series:
+      - {series: 'up{job="depot",instance="d0"}', values: '0+0x30'}
+      - {series: 'up{job="depot",instance="d1"}', values: '0+0x30'}
+      - {series: 'up{job="depot",instance="d2"}', values: '1+0x30'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="DepotManyMembersUnreachable",alertstate="firing"}) or vector(0)
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 1}]
+  - name: so does the only member
+    interval: 1m
+    input_series:
+      - {series: 'up{job="depot",instance="d0"}', values: '0+0x30'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="DepotManyMembersUnreachable",alertstate="firing"}) or vector(0)
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 1}]
