@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/url"
 )
 
 // A Member is a declared member, as the replica that was asked sees it.
@@ -42,14 +41,21 @@ func (c *Client) AddMember(ctx context.Context, name string, id uint32, address 
 
 // SetAddress changes the host:port at which peers call a member. It needs admin rights.
 func (c *Client) SetAddress(ctx context.Context, name, address string) error {
-	return c.sendJSON(ctx, http.MethodPatch, "/v1/members/"+url.PathEscape(name), map[string]any{"address": address})
+	path, err := memberPath(name)
+	if err != nil {
+		return err
+	}
+	return c.sendJSON(ctx, http.MethodPatch, path, map[string]any{"address": address})
 }
 
 // RemoveMember starts or continues a member's removal: call it until removed is
 // true. The member first hands over its edits, unless force is set, which
 // strands those that it alone holds. It needs admin rights.
 func (c *Client) RemoveMember(ctx context.Context, name string, force bool) (removed bool, err error) {
-	path := "/v1/members/" + url.PathEscape(name)
+	path, err := memberPath(name)
+	if err != nil {
+		return false, err
+	}
 	if force {
 		path += "?force=true"
 	}

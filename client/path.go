@@ -24,6 +24,14 @@ func recordPath(space, key, parameter string) string {
 	return path + separator + parameter
 }
 
+// memberPath refuses a name that no member can have, and that a proxy could tidy into one that some member has.
+func memberPath(name string) (string, error) {
+	if strings.ContainsAny(name, `/\;%`) {
+		return "", &Error{Code: ErrNotFound, Detail: fmt.Sprintf("there is no such member: %q", name)}
+	}
+	return "/v1/members/" + url.PathEscape(name), nil
+}
+
 // checkAnswered refuses an answer that names another key than the one that was asked for.
 func checkAnswered(asked, answered string) error {
 	if answered != "" && answered != asked {

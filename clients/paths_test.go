@@ -3,9 +3,15 @@
 package clients_test
 
 import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
 	"path"
 	"strconv"
 	"strings"
+	"testing"
+
+	"depotledger.example/depot/client"
 )
 
 // tidy does to a path all that proxies are known to.
@@ -36,4 +42,17 @@ func tidiedPaths(u *user) {
 	rewrite(func(p string) string { return p + "/index" })
 	u.refused("bad_key", request{Call: "get", Key: "tidy/7"})
 	u.refused("bad_key", request{Call: "get_doc", Key: "tidy/7"})
+}
+
+func TestNoNameIsSentThatAProxyCouldTidyIntoAnotherMembers(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("it sent %s", r.URL) }))
+	defer proxy.Close()
+	depot, err := client.New(proxy.URL, client.Options{NoRetry: true})
+	must(t, err)
+	_, err = depot.RemoveMember(t.Context(), "york/../leeds", true)
+	for _, err := range []error{err, depot.SetAddress(t.Context(), "/leeds", "leeds.example:7401")} {
+		if !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("it returned %v", err)
+		}
+	}
 }

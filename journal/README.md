@@ -151,6 +151,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [The console samples changes, and only on request](console.md) | 2027-01-04 | In force |
 | [The console merges JSON as text](console-merges-text.md) | 2027-01-04 | In force |
 | [The console moves the focus in the same step as the page](console-moves-focus-at-once.md) | 2027-01-04 | In force |
+| [Send a key in the query unless it is plain](keys-in-the-query.md) | 2027-01-08 | In force |
+| [Start and serve whatever the network does](start-whatever-the-network-does.md) | 2027-01-08 | In force |
 | [Use identities and tokens that can be checked with no link](identity.md) | 2027-01-04 | In force |
 | [Keys are rotated by copying files, in two steps](key-rotation.md) | 2027-01-05 | In force |
 | [One cluster format, pinned everywhere before it is used anywhere](upgrades.md) | 2027-01-05 | In force |
