@@ -18,6 +18,8 @@ type Member struct {
 	Hops               int     `json:"hops"`
 	BehindEdits        int64   `json:"behind_edits"`
 	HoldingBackSeconds float64 `json:"holding_back_seconds"`
+	// UnreachableSeconds is how long there has been no route to it, or 0.
+	UnreachableSeconds float64 `json:"unreachable_seconds,omitempty"`
 	// These are zero until the member has reported them. See [Format].
 	Version      string `json:"version,omitempty"`
 	ReadsFormat  int    `json:"reads_format,omitempty"`

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication"
 )
@@ -16,6 +18,8 @@ type MemberStatus struct {
 	Hops               int             `json:"hops"`
 	BehindEdits        uint64          `json:"behind_edits"`
 	HoldingBackSeconds float64         `json:"holding_back_seconds"`
+	// UnreachableSeconds is how long there has been no route to it, or 0.
+	UnreachableSeconds float64 `json:"unreachable_seconds,omitzero"`
 	// These are absent until the member has reported them.
 	Version      string `json:"version,omitempty"`
 	ReadsFormat  int    `json:"reads_format,omitzero"`
@@ -29,6 +33,10 @@ func (n *Node) Members() []MemberStatus {
 	for _, p := range view.Peers {
 		peers[p.ID] = p
 	}
+	unreachable, now := map[string]time.Duration{}, time.Now()
+	for _, absence := range n.absences.observe(now, view.Peers) {
+		unreachable[absence.Name] = now.Sub(absence.Since)
+	}
 	total := n.Replica().Origins().Total(view.Clock)
 	var all []MemberStatus
 	for _, m := range members.All() {
@@ -36,6 +44,9 @@ func (n *Node) Members() []MemberStatus {
 		s := MemberStatus{Name: m.Name, ID: m.ID, Address: m.Address, Self: m.ID == n.Self().ID, Neighbour: p.Linked, Hops: p.Hops, BehindEdits: p.Behind}
 		if s.Version, s.ReadsFormat, s.PinnedFormat = p.Software.Release, p.Software.Reads, p.Software.Pinned; s.Self {
 			s.Version, s.ReadsFormat, s.PinnedFormat = n.opts.Version, n.format.Reads.Newest, n.format.Pinned()
+		}
+		if isPeer {
+			s.UnreachableSeconds = unreachable[m.Name].Seconds()
 		}
 		if isPeer && holdsBack(p) {
 			s.HoldingBackSeconds = p.Held.Seconds()

@@ -44,6 +44,7 @@ type Node struct {
 	format   *format.Markers
 	endpoint *transport.Endpoint
 	counters replication.Counters
+	absences absences
 	budget   budget.Budget
 	repairs  ranges.Counters
 	written  atomic.Uint64

@@ -193,6 +193,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		f.Network.Listening, f.Network.ListenError = tcp.Listening()
 	}
 	f.Network.CallFailure = n.endpoint.LastFailure()
+	f.Absent = n.absences.observe(f.Now, view.Peers)
 	var holding []replication.Peer
 	for _, p := range view.Peers {
 		if p.Expired {

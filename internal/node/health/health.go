@@ -82,6 +82,8 @@ type Facts struct {
 	Expired   []string
 	// OtherProtocol names the members that refused this one's protocol.
 	OtherProtocol []string
+	// Absent is the members that there is no route to, the longest absent first.
+	Absent []Absence
 	// Unpinned names the members that a finalized upgrade is waiting for.
 	Unpinned []string
 }
@@ -92,7 +94,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, editsInDoubt, holdsDoubted, syncing, recoveringEdits, retriesInDoubt, logDamage, forked, noRoom, departing, owing, reopened, isolated, notListening, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, editsInDoubt, holdsDoubted, syncing, recoveringEdits, retriesInDoubt, logDamage, forked, noRoom, departing, owing, reopened, isolated, notListening, unreachable, stranded, certificate, otherProtocol, upgradeWaits, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
