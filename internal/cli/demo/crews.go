@@ -34,7 +34,7 @@ func (c crews) stock(ctx context.Context) error {
 	for start := 0; start < c.fleet; start += client.MaxBatchOps {
 		var ops []client.Op
 		for i := start; i < min(start+client.MaxBatchOps, c.fleet); i++ {
-			wagon := fmt.Appendf(nil, `{"status":"in service","brake_pads":"good","inspections":%d,"last_seen":%q,"parts":{"axle-%04d":true,"buffer-%04d":true}}`,
+			wagon := fmt.Appendf(nil, `{"status":"in service","brake_pads":"good","inspections":%d,"home_depot":%q,"parts":{"axle-%04d":true,"buffer-%04d":true}}`,
 				rand.N(40), Names[rand.N(len(c.depots))], rand.N(10_000), rand.N(10_000))
 			ops = append(ops, client.Op{Doc: true, Key: fleetKey(i), Value: wagon})
 		}
@@ -77,26 +77,19 @@ func (c crews) awaitStock(ctx context.Context) error {
 	return nil
 }
 
-// work inspects random wagons at random depots until ctx ends.
+// work inspects random wagons at random depots until ctx ends. It only increments, which never
+// conflicts, so the only conflicts are the sample one and those that the user makes.
 func (c crews) work(ctx context.Context, editsPerSecond int) {
-	type wagon struct {
-		LastSeen    string         `json:"last_seen"`
-		Inspections client.Counter `json:"inspections"`
-	}
+	inspection := []byte(`{"inspections":{"$inc":1}}`)
 	for ticks := time.Tick(time.Second / time.Duration(editsPerSecond)); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		at := rand.N(len(c.depots))
-		// An edit may fail because the user is breaking things, as they are meant to, or has a conflict to resolve.
+		// An edit may fail because the user is breaking things, as they are meant to.
 		edit, cancel := context.WithTimeout(ctx, time.Second)
-		_, _ = client.UpdateDoc(edit, c.depots[at], fleetKey(rand.N(c.fleet)), func(w *wagon) error {
-			w.LastSeen = Names[at]
-			w.Inspections.Add(1)
-			return nil
-		})
+		_, _ = c.depots[rand.N(len(c.depots))].Batch(edit, []client.Op{{Doc: true, Key: fleetKey(rand.N(c.fleet)), Value: inspection}})
 		cancel()
 	}
 }

@@ -4,7 +4,6 @@ package demo
 
 import (
 	"context"
-	"crypto/subtle"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -43,19 +42,46 @@ func (d *Demo) serveFront(ctx context.Context, m *cluster.Member, firstPort int)
 		ReadHeaderTimeout: 10 * time.Second,
 		// Not a ServeMux, which would redirect a key such as a//b to another.
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			switch {
-			case !strings.HasPrefix(r.URL.Path, "/demo/"):
+			if !strings.HasPrefix(r.URL.Path, "/demo/") {
 				proxy.ServeHTTP(w, r)
-			case subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+d.Token())) == 1:
+			} else if authorize(w, r, m.URL) {
 				controls.ServeHTTP(w, r)
-			default:
-				refuse(w, http.StatusUnauthorized, client.ErrUnauthenticated, "this needs the token that depot demo printed")
 			}
 		}),
 	}
 	context.AfterFunc(ctx, func() { server.Close() })
 	d.workers.Go(func() { server.Serve(listener) })
 	return nil
+}
+
+// authorize lets the depot judge a request's token, and passes on its refusal if it has one.
+// Any token may list the depots, as it may read the status. Cutting or healing a link needs the
+// write right, which is tried with an empty batch: that is a bad request only once the token has passed.
+func authorize(w http.ResponseWriter, r *http.Request, depotURL string) bool {
+	method, path, passed := http.MethodPost, "/v1/batch", http.StatusBadRequest
+	if r.Method == http.MethodGet {
+		method, path, passed = http.MethodGet, "/v1/status", http.StatusOK
+	}
+	probe, err := http.NewRequestWithContext(r.Context(), method, depotURL+path, nil)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return false
+	}
+	probe.Header.Set("Authorization", r.Header.Get("Authorization"))
+	answer, err := http.DefaultClient.Do(probe)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return false
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode == passed {
+		io.Copy(io.Discard, answer.Body) // so that the connection is used again
+		return true
+	}
+	w.Header().Set("Content-Type", answer.Header.Get("Content-Type"))
+	w.WriteHeader(answer.StatusCode)
+	io.Copy(w, answer.Body)
+	return false
 }
 
 func listenNear(firstPort, index int) (net.Listener, error) {
