@@ -34,6 +34,7 @@ var types = map[string]string{
 }
 
 // Handler serves the page at / and its files under /console/.
+// The page uses only relative addresses, so a proxy may serve it under any path.
 func Handler() http.Handler { return http.HandlerFunc(serve) }
 
 func serve(w http.ResponseWriter, r *http.Request) {
@@ -47,8 +48,14 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	name := strings.TrimPrefix(r.URL.Path, "/console")
-	if name == "" || name == "/" {
+	switch r.URL.Path {
+	case "/", "/console":
 		name = "/index.html"
+	case "/console/", "/console/index.html":
+		// The page names its files relative to the root. [http.Redirect] would make this absolute, and lose a proxy's path.
+		header.Set("Location", "../")
+		w.WriteHeader(http.StatusFound)
+		return
 	}
 	content, err := static.ReadFile("static" + name)
 	if err != nil {

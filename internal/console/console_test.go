@@ -37,6 +37,7 @@ func TestServesOnlyItsFilesAndAlwaysUnderThePolicy(t *testing.T) {
 	}{
 		{"GET", "/", 200, "text/html"},
 		{"GET", "/console", 200, "text/html"},
+		{"GET", "/console/", 302, ""},
 		{"HEAD", "/console/app.js", 200, "text/javascript"},
 		{"GET", "/console/lib/preact.mjs", 200, "text/javascript"},
 		{"GET", "/console/lib/LICENSE.preact", 200, "text/plain"},

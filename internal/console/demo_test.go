@@ -3,6 +3,8 @@
 package console_test
 
 import (
+	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -10,8 +12,7 @@ import (
 	"depotledger.example/depot/internal/cli/demo"
 )
 
-// startTour follows the tour until both crews have saved, with leeds still cut off.
-func startTour(t *testing.T, config demo.Config) (*tab, *demo.Demo) {
+func startDemo(t *testing.T, config demo.Config) (*tab, *demo.Demo) {
 	t.Parallel()
 	b := newTab(t)
 	var err error
@@ -20,7 +21,12 @@ func startTour(t *testing.T, config demo.Config) (*tab, *demo.Demo) {
 	d, err := demo.Start(t.Context(), config)
 	must(t, err)
 	t.Cleanup(func() { d.Close() })
+	return b, d
+}
 
+// startTour follows the tour until both crews have saved, with leeds still cut off.
+func startTour(t *testing.T, config demo.Config) (*tab, *demo.Demo) {
+	b, d := startDemo(t, config)
 	b.open(d.Depots()[0].URL + "/#token=" + d.Token())
 	b.see(".figures", "4 of 4")
 	if config.EditsPerSecond > 0 {
@@ -28,6 +34,9 @@ func startTour(t *testing.T, config demo.Config) (*tab, *demo.Demo) {
 	}
 	b.press("Cut leeds's link")
 	b.want(".tiles .away", "leeds")
+	b.see(".conditions", "leeds has been unreachable since")
+	b.see(".members", "none for")
+	b.want(".state.good", "ready")
 	b.see(".conditions", "Trimming is waiting for leeds")
 	b.screenshot("demo-network")
 
@@ -38,6 +47,7 @@ func startTour(t *testing.T, config demo.Config) (*tab, *demo.Demo) {
 	b.screenshot("demo-edit")
 	b.press("Save 3 fields")
 	b.press("Open wagon/7 at leeds")
+	b.want(".state.warning", "cut off")
 	b.see(".caveat", "leeds is cut off or catching up")
 	b.replace(field("/status"), "in service", "stopped")
 	b.replace(field("/note"), "none", "hot axle box")
@@ -48,7 +58,7 @@ func startTour(t *testing.T, config demo.Config) (*tab, *demo.Demo) {
 }
 
 func TestTheTourKeepsBothCrewsEdits(t *testing.T) {
-	b, d := startTour(t, demo.Config{Depots: 4, Records: 10_000, EditsPerSecond: 20})
+	b, d := startTour(t, demo.Config{Depots: 4, Records: 5, EditsPerSecond: 50})
 	b.press("Heal leeds's link")
 	b.want(".outcome .good",
 		`brake_pads: york's change is kept: it is "replaced".`,
@@ -64,14 +74,18 @@ func TestTheTourKeepsBothCrewsEdits(t *testing.T) {
 
 	b.press("Conflicts")
 	b.see(".tally", "with a conflict") // the last view listed the key too
+	b.want(".keys b", demo.ConflictKey, demo.SampleKey)
 	b.focus(".keys a", demo.SampleKey)
 	b.do("open it", chromedp.KeyEvent("\r"))
 	b.choose("hot axle box")
 	b.screenshot("demo-conflict")
 	b.press("Save 1 field")
-	b.want(".outcome .warning", `note: it is "hot axle box", and not york's value as it was saved.`)
-	b.want(`.keys a:not([href*="wagon%2F8"]) b`, demo.ConflictKey) // the crews make conflicts of their own, in the fleet
-	b.want(".keys a:not(:has(.badge))")                            // and those too must have a conflict
+	b.see(".outcome .good", `note: the crews disagreed, and "hot axle box" was then chosen at leeds.`)
+	b.want(".outcome .warning")
+	b.see(".tour", "That is the end of the tour")
+	b.want(".keys b", demo.ConflictKey)
+	b.want("nav .badge", "1")
+	b.screenshot("demo-end")
 	for _, depot := range d.Depots() {
 		connect(t, depot.URL, d.Token()).holdsDocument(demo.SampleKey, `{"brake_pads":"replaced","inspections":14,"note":"hot axle box","status":"stopped"}`)
 	}
@@ -91,6 +105,32 @@ func TestTheTourDoesNotSayThatADiscardedEditWasKept(t *testing.T) {
 	b.replace(field("/note"), "", "none")
 	b.press("Save 4 fields")
 	connect(t, d.Depots()[0].URL, d.Token()).holdsDocument(demo.SampleKey, `{"brake_pads":"worn","inspections":12,"note":"none","status":"in service"}`)
-	b.await(`document.querySelectorAll(".outcome .warning").length === 4`)
+	b.want(".outcome li",
+		`brake_pads: it was changed again afterwards, at leeds, and is "worn".`,
+		`note: it was changed again afterwards, at leeds, and is "none".`,
+		"inspections: it was changed again afterwards, at leeds, and is 12.",
+		`status: it was changed again afterwards, at leeds, and is "in service".`)
 	b.await(`!/kept|lost/.test(document.querySelector(".demo").textContent)`)
+}
+
+func TestTheDemoTakesAnyTokenThatItsDepotsDo(t *testing.T) {
+	b, d := startDemo(t, demo.Config{Depots: 2, Records: 1})
+	program, err := binary()
+	must(t, err)
+	signIn := func(rights string) {
+		token, err := exec.Command(program, "token", "create", "--cluster", d.Dir(), "--rights", rights).Output()
+		must(t, err)
+		b.replace("#token", "", strings.TrimSpace(string(token))+"\r")
+	}
+	b.open(d.Depots()[0].URL)
+	signIn("read")
+	b.press("Cut leeds's link")
+	b.see(".demo [role=alert]", "lacks the write right")
+	if d.Depots()[1].Cut {
+		t.Error("a token that may only read has cut a link")
+	}
+	b.press("Sign out")
+	signIn("read,write")
+	b.press("Cut leeds's link")
+	b.see(".tour", "step 2")
 }

@@ -99,7 +99,7 @@ func TestBrowseCreateEditAndDeleteDocuments(t *testing.T) {
 	b.press("Delete…")
 	b.press("Delete this record")
 	b.see(".record", "There is no such document")
-	b.want(".keys code", "(deleted)")
+	b.want(".keys code", "(deleted)", `{"status":"fit"}`)
 	d.holdsDocument(key, "null")
 }
 
@@ -159,7 +159,7 @@ func TestConflictsAreResolvedAFieldAtATime(t *testing.T) {
 	b.press("Save 2 fields")
 	d.holdsDocument("k", `{"brakes":{"type":"disc"},"serial":9007199254740993,"status":"awaiting test"}`, "/brakes/pads 1 2")
 
-	b.want(".keys .badge", "1 conflict", "2 siblings") // a save draws the list anew, and a link of the old one would lose the focus
+	b.want(".keys .badge", "1 conflict", "2 siblings")
 	b.press("2 siblings")
 	b.see(".siblings", "other")
 	b.press("Keep d000's")
@@ -234,6 +234,8 @@ func TestASaveInDoubtIsSentAgainOnlyAsItWasAndOnlyInTime(t *testing.T) {
 	b.open(d.console("view=documents&key=k"))
 	takeFour("100", "428 context_required")
 	b.press("Read it again")
+	b.typed(field("/count"), "-4") // a write that was refused keeps its typing
+	b.press("Undo count")
 
 	takeFour("100", "500 outcome_unknown")
 	fails("Save again", "403 forbidden")

@@ -68,3 +68,25 @@ func TestTroubledMembersAreListedMostUrgentFirst(t *testing.T) {
 	b.press("2 away")
 	b.want(".members tbody th", "d204", "d333")
 }
+
+func TestHealthSaysWhoIsUnreachableAndTheHeaderIsGreenOnlyWhenAllIsWell(t *testing.T) {
+	b, d, c := start(t, 2)
+	peer := c.Members()[1]
+	must(t, peer.Start(t.Context()))
+	b.open(d.console(""))
+	b.want(".state.good", "ready")
+	peer.Kill()
+	b.want(".state.warning", "cut off")
+	b.see(".conditions", "d001 has been unreachable since")
+	b.see(".members", "none for")
+	b.screenshot("cut-off")
+	b.fitsAPhone("cut-off-phone")
+	must(t, peer.Start(t.Context()))
+	b.want(".state.good", "ready")
+	b.await(`!/unreachable/.test(document.querySelector(".conditions").textContent)`)
+
+	c.Members()[0].Kill()
+	b.want(".state.critical", "unreachable")
+	b.see(".conditions .critical", "d000 has given no status since")
+	b.await(`!/Nothing is wrong/.test(document.querySelector(".conditions").textContent)`)
+}

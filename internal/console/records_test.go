@@ -335,6 +335,6 @@ func TestAWatchIsOpenOnlyWhileWantedVisibleAndWithinBudget(t *testing.T) {
 		return closed.Load() >= 2
 	})
 	b.see(".notice", "Showing a sample")
-	b.await(`document.querySelectorAll(".keys li").length === 50`)
+	b.await(`document.querySelectorAll(".keys .changed").length === 50`)
 	b.screenshot("watch")
 }

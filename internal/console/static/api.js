@@ -2,6 +2,7 @@
 import { readDocument } from "./fields.js";
 import { compact, elements, fields } from "./json.js";
 import { mergeSessions } from "./session.js";
+import { root } from "./storage.js";
 
 // answerPatienceMs outlasts the node's own deadline, so its verdict comes first.
 const answerPatienceMs = 30_000;
@@ -11,9 +12,6 @@ const resendForMs = 300_000;
 
 // An attempt looks at the clock this often, which is sooner than a network comes back after a sleep.
 const clockCheckMs = 50;
-
-// A browser resolves these two keys in a path, however they are escaped.
-const isPathless = (key) => key === "." || key === "..";
 
 export class Refusal extends Error {
   constructor(code, detail, status, inDoubt) {
@@ -54,7 +52,7 @@ class Write {
     const clock = setInterval(() => this.forgotten && late.abort(), clockCheckMs);
     this.client.unsettled.add(this);
     try {
-      await this.client.call("/v1/batch", { method: "POST", body: this.body, headers, signal: late.signal });
+      await this.client.call("v1/batch", { method: "POST", body: this.body, headers, signal: late.signal });
       this.settle();
     } catch (error) {
       this.inDoubt ||= Boolean(error.inDoubt) || !(error.status < 500);
@@ -66,8 +64,14 @@ class Write {
   }
 }
 
+// ofKey refuses a read of another key than was asked for, since a save would then go to that one.
+function ofKey(key, item) {
+  if (item.key !== key) throw new Refusal("bad_key", `The console asked for ${key}, and a proxy answered for ${item.key}.`);
+  return item;
+}
+
 export class Client {
-  behindSeconds = null; // as the last answer gave them, if it said that the replica is behind
+  behindSeconds = null; // as the last status gave them, if it said that the replica is behind
   unsettled = new Set(); // the writes that are on their way, or in doubt
   onSessionLost = () => {};
   #session = "";
@@ -81,12 +85,12 @@ export class Client {
     const headers = { Authorization: `Bearer ${this.token}`, ...options.headers };
     const began = this.#session;
     if (began) headers["Depot-Session"] = began;
-    const response = await fetch(path, { ...options, headers, cache: "no-store" }).catch(() => {
+    const response = await fetch(new URL(path, root), { ...options, headers, cache: "no-store" }).catch(() => {
       throw new Refusal("unreachable", "This depot is not answering.");
     });
     const session = response.headers.get("Depot-Session");
     if (session) this.#session = mergeSessions(this.#session, began, session);
-    this.behindSeconds = response.headers.get("Depot-Behind");
+    if (path === "v1/status") this.behindSeconds = response.headers.get("Depot-Behind");
     const absent = response.status === 404 && !options.method && response.headers.get("Content-Type") === "application/json";
     if (response.ok || absent) return response;
     const problem = await response.json().catch(() => ({}));
@@ -118,23 +122,18 @@ export class Client {
 
   // scan lists values, or documents if docs is set.
   async scan({ docs, ...query }, signal) {
-    if (!docs) return this.call("/v1/kv?" + new URLSearchParams(query), { signal });
-    const page = fields(compact(await this.#text("/v1/docs?" + new URLSearchParams(query), { signal })));
+    if (!docs) return this.call("v1/kv?" + new URLSearchParams(query), { signal });
+    const page = fields(compact(await this.#text("v1/docs?" + new URLSearchParams(query), { signal })));
     return { items: elements(page.get("items")).map(readDocument), next: page.has("next") ? JSON.parse(page.get("next")) : undefined };
   }
 
+  // A key goes in the query, since a browser or a proxy may tidy a path: wagon//7 would become wagon/7.
   async get(key, signal) {
-    if (isPathless(key)) return (await this.#find({ prefix: key }, signal)) ?? { key, siblings: [] };
-    return this.call("/v1/kv/" + encodeURIComponent(key), { signal });
+    return ofKey(key, await this.call(`v1/kv/?key=${encodeURIComponent(key)}`, { signal }));
   }
 
   async getDocument(key, signal) {
-    if (isPathless(key)) return (await this.#find({ prefix: key, docs: true }, signal)) ?? { key, doc: null, conflicts: [] };
-    return readDocument(await this.#text(`/v1/docs/${encodeURIComponent(key)}?sources=true`, { signal }));
-  }
-
-  async #find(query, signal) {
-    return (await this.scan({ ...query, limit: 1 }, signal)).items.find((item) => item.key === query.prefix);
+    return ofKey(key, readDocument(await this.#text(`v1/docs/?key=${encodeURIComponent(key)}&sources=true`, { signal })));
   }
 
   // newWrite returns the Write that replaces what item had seen, with value or with nothing. That has a sibling's shape, and for a document holds a patch.
@@ -145,7 +144,7 @@ export class Client {
 
   // watch yields {name, data} for each event. EventSource will not do: it cannot send a token.
   async *watch(prefix, docs, signal) {
-    const response = await this.#send("/v1/watch?" + new URLSearchParams({ prefix, docs }), { signal });
+    const response = await this.#send("v1/watch?" + new URLSearchParams({ prefix, docs }), { signal });
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     try {
       for (let rest = "", chunk; !(chunk = await reader.read()).done; ) {

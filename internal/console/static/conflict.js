@@ -1,26 +1,26 @@
 // Siblings side by side: keep one whole, or merge them field by field.
-import { html, useMemo, useState } from "./ui.js";
+import { html, useMemo } from "./ui.js";
 import { count, excerpt, moment } from "./format.js";
-import { Editor, useDraft } from "./editor.js";
+import { Editor, useText } from "./editor.js";
 import { compare, leaves, merge } from "./json.js";
 
 // Past this many cells the siblings are shown whole, which a browser can still draw.
 const cellsMax = 20_000;
 
-export function Conflict({ siblings, write, children }) {
+export function Conflict({ siblings, form = {}, setForm, write, children }) {
   const tree = useMemo(() => {
     const tree = compare(siblings.map((s) => s.value));
     return tree && leaves(tree).length * siblings.length <= cellsMax ? tree : null;
   }, []);
   const rows = tree ? leaves(tree) : [], differing = rows.filter((row) => row.differs);
   // No field is chosen in advance: a default would discard a crew's edit unnoticed.
-  const [choices, setChoices] = useState(new Map());
-  const open = differing.length - choices.size;
-  const draft = useDraft(tree ? merge(tree, (row) => (row.differs ? choices.get(row) : 0)) : "");
-  const choose = (row, i) => {
-    draft.type(null);
-    setChoices(new Map(choices).set(row, i));
-  };
+  const { choices = {} } = form; // from a row's number to a sibling's
+  const open = differing.length - Object.keys(choices).length;
+  const numbers = new Map(rows.map((row, n) => [row, n]));
+  const merged = tree ? merge(tree, (row) => (row.differs ? choices[numbers.get(row)] : 0)) : "";
+  const type = (typed) => setForm(typed !== undefined || form.choices ? { choices: form.choices, typed } : null);
+  const box = useText(merged, form.typed, type);
+  const choose = (row, i) => setForm({ choices: { ...choices, [numbers.get(row)]: i } });
   return html`
     <p class="quiet">${siblings.length} siblings, saved without seeing each other.${" "}
       ${differing.length > 0 ? `Keep one, or choose a value for the ${count(differing.length, "marked field")}.` : "Keep one, or write what replaces them."}</p>
@@ -29,14 +29,14 @@ export function Conflict({ siblings, write, children }) {
         <thead><tr><td></td>${siblings.map((s) => html`<th scope="col">${s.member}${s.author && html`<span class="quiet"> by ${s.author}</span>`}<time class="quiet" datetime=${s.time}>${moment(s.time)}</time></th>`)}</tr></thead>
         <tbody>
           ${tree
-            ? rows.map((row, n) => html`<${Field} row=${row} group="field-${n}" siblings=${siblings} chosen=${choices.get(row)} locked=${draft.edited} choose=${choose} />`)
+            ? rows.map((row, n) => html`<${Field} row=${row} group="field-${n}" siblings=${siblings} chosen=${choices[n]} locked=${box.edited} choose=${choose} />`)
             : html`<tr><th scope="row">value</th>${siblings.map((s) => html`<td data-member=${s.member}><pre>${excerpt(s, Infinity)}</pre></td>`)}</tr>`}
         </tbody>
         <tfoot><tr><td></td>${siblings.map((s) => html`<td><button onClick=${() => write(s)}>Keep ${s.member}'s</button></td>`)}</tr></tfoot>
       </table>
     </div>
-    <${Editor} label=${open > 0 && !draft.edited ? `Merged value (${count(open, "field")} still to choose)` : "Merged value"}
-      draft=${draft} action="Save merged" ready=${draft.edited || (tree && open === 0)} write=${write}>${children}<//>`;
+    <${Editor} label=${open > 0 && !box.edited ? `Merged value (${count(open, "field")} still to choose)` : "Merged value"}
+      box=${box} action="Save merged" ready=${box.edited || (tree && open === 0)} write=${write}>${children}<//>`;
 }
 
 function Field({ row, group, siblings, chosen, locked, choose }) {

@@ -1,6 +1,7 @@
 // What only `depot demo` has: a switch for each depot's link, and a guided tour.
 import { go, html, link, Problem, sleep, takeFromRoute, useEffect, useRef, useState, useTask } from "./ui.js";
-import { editsOf, Outcome, tourKey } from "./tour.js";
+import { recall, remember } from "./storage.js";
+import { editsOf, Outcome, tourKey, useOutcome } from "./tour.js";
 
 const [cutLink, editNear, editFar, healLink, outcome] = [0, 1, 2, 3, 4];
 const start = { step: cutLink, edits: [] };
@@ -19,12 +20,12 @@ export function useDemo(api, here) {
   const [depots, setDepots] = useState(null);
   const [error, setError] = useState(null);
   // The tour's place, and the last edit that the user made to each field at each depot.
-  const [progress, setProgress] = useState(() => readProgress(takeFromRoute("tour") ?? sessionStorage.getItem("tour")));
-  useEffect(() => sessionStorage.setItem("tour", JSON.stringify(progress)), [progress]);
+  const [progress, setProgress] = useState(() => readProgress(takeFromRoute("tour") ?? recall("tour")));
+  useEffect(() => void (depots && remember("tour", JSON.stringify(progress))), [progress, !depots]);
   const absent = useRef(false);
   useTask(async (signal) => {
     while (!signal.aborted && !absent.current) {
-      await api.call("/demo/depots", { signal }).then((answer) => setDepots(answer.depots), (error) => (absent.current = error.code === "not_found"));
+      await api.call("demo/depots", { signal }).then((answer) => setDepots(answer.depots), (error) => (absent.current = error.status === 404));
       await sleep(depotsEveryMs);
     }
   }, []);
@@ -34,7 +35,7 @@ export function useDemo(api, here) {
   const pass = (done) => setProgress((now) => (now.step === done ? { ...now, step: done + 1 } : now));
   const setCut = async (depot, cut) => {
     try {
-      setDepots((await api.call(`/demo/depots/${depot.name}/${cut ? "cut" : "heal"}`, { method: "POST" })).depots);
+      setDepots((await api.call(`demo/depots/${depot.name}/${cut ? "cut" : "heal"}`, { method: "POST" })).depots);
     } catch (error) {
       return setError(error);
     }
@@ -57,14 +58,15 @@ export function useDemo(api, here) {
 
 export function Demo({ api, demo, route }) {
   const { depots, here, error, step, edits, setCut, visit } = demo;
-  const steps = tour(demo, route), { text, action, run } = steps[step] ?? steps[cutLink];
+  const result = useOutcome(api, edits, step === outcome);
+  const steps = tour(demo, route, result), { text, action, run } = steps[step] ?? steps[cutLink];
   return html`<section class="card demo" aria-label="Demo">
     <div class="bar tour">
-      <span class="badge">Demo, step ${step + 1} of ${steps.length}</span>
+      <span class="badge">${result.ended ? "Demo, finished" : `Demo, step ${step + 1} of ${steps.length}`}</span>
       <span role="status">${text}</span>
       ${action && html`<button class="primary" onClick=${run}>${action}</button>`}
     </div>
-    ${step === outcome && html`<${Outcome} api=${api} edits=${edits} />`}
+    ${step === outcome && html`<${Outcome} ...${result} />`}
     <ul class="depots">${depots.map((depot) => html`<li key=${depot.name} class=${depot.cut ? "cut" : ""}>
       <button class="plain" aria-current=${depot.name === here ? "true" : null} aria-label="Go to ${depot.name}" onClick=${() => visit(depot, route)}>${depot.name}</button>
       <button class="plain" aria-label="${depot.cut ? "Heal" : "Cut"} ${depot.name}" onClick=${() => setCut(depot, !depot.cut)}>${depot.cut ? "link cut: heal" : "cut link"}</button>
@@ -73,9 +75,10 @@ export function Demo({ api, demo, route }) {
   </section>`;
 }
 
-function tour({ near, far, here, setCut, restart, visit }, route) {
+function tour({ near, far, here, setCut, restart, visit }, route, result) {
   const record = { view: "documents", key: tourKey };
-  const elsewhere = route.view !== record.view || route.key !== tourKey;
+  const elsewhere = !(route.view === record.view || route.docs) || route.key !== tourKey;
+  const offersRecord = elsewhere && !result.ended;
   const open = (depot) => (depot.name !== here || elsewhere) && `Open ${tourKey} at ${depot.name}`;
   return [
     { text: `See two crews edit one wagon at once, in a minute. First, cut ${far.name} off from the others.`,
@@ -86,7 +89,13 @@ function tour({ near, far, here, setCut, restart, visit }, route) {
       action: open(far), run: () => visit(far, record) },
     { text: "Now bring the two sides together.",
       action: `Heal ${far.name}'s link`, run: () => setCut(far, false) },
-    { text: `This is what ${here} holds of your edits. The other side's take a moment to arrive.`,
-      action: elsewhere ? `Open ${tourKey}` : "Start again", run: elsewhere ? () => go(record) : restart },
+    { text: lastWords(here, result),
+      action: offersRecord ? `Open ${tourKey}` : "Start again", run: offersRecord ? () => go(record) : restart },
   ];
+}
+
+function lastWords(here, { ended, contested }) {
+  if (ended) return `That is the end of the tour: ${here} has both crews' edits, and no conflict is left in ${tourKey}. The demo is yours to explore.`;
+  if (contested) return "The sides have merged. The tour ends when you have chosen a value where the crews disagree, and saved.";
+  return `The link is back. The other side's edits take a moment to reach ${here}.`;
 }

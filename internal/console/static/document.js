@@ -1,27 +1,23 @@
 // A document, field by field. A save sends only the fields that were changed.
-import { html, submitted, useMemo, useState } from "./ui.js";
+import { html, saveOnEnter, submitted, useLayoutEffect, useMemo, useRef } from "./ui.js";
 import { count, moment } from "./format.js";
-import { guess, inside, isInteger, isPlain, label, patchOf, rowsOf } from "./fields.js";
-import { compact, isJSON } from "./json.js";
+import { changeOf, editOfAdded, emptyForm, formOrNull, nameProblem } from "./edits.js";
+import { inside, isInteger, isPlain, label, patchOf, rowsOf } from "./fields.js";
+import { looksLikeJSON } from "./json.js";
 
-export function Document({ item, write, onEdit, children }) {
+export function Document({ item, form = emptyForm, setForm, write, children }) {
   const rows = useMemo(() => rowsOf(item), []);
-  // An edit is {path, value} or {path, amount}, with what was typed, and its problem if it has one.
-  const [edits, setEdits] = useState(new Map());
-  const [added, setAdded] = useState([]); // {name, typed} for each new field
+  const edits = new Map(form.edits.map((edit) => [edit.path, edit])), { added } = form;
+  const update = (part) => setForm(formOrNull({ ...form, ...part }));
   const editor = (path) => (edit) => {
-    onEdit();
-    const others = [...edits].filter(([other]) => other !== path);
-    setEdits(new Map(edit ? [...others, [path, { path, ...edit }]] : others));
+    const others = form.edits.filter((other) => other.path !== path);
+    update({ edits: edit ? [...others, { path, overtaken: edits.get(path)?.overtaken, ...edit }] : others });
   };
-  const additions = added.map(({ name, typed }) => ({ path: "/" + name, value: guess(typed) }));
-  const changes = [...edits.values(), ...additions];
-  const problem = [...edits.values()].find((edit) => edit.problem)?.problem ?? clash(additions, rows, item.conflicts, edits);
-  const add = () => {
-    onEdit();
-    setAdded([...added, { name: "", typed: "" }]);
-  };
-  const changeAdded = (i) => (field) => setAdded(field ? added.with(i, field) : added.toSpliced(i, 1));
+  const changeAdded = (i) => (field) => update({ added: field ? added.with(i, field) : added.toSpliced(i, 1) });
+  const additions = added.map(editOfAdded).map(changeOf).map((change, _, all) =>
+    ({ ...change, problem: change.problem ?? nameProblem(change, all, rows, item.conflicts, edits) }));
+  const changes = [...form.edits.map(changeOf), ...additions];
+  const faulty = changes.filter((change) => change.problem).map(({ path }) => label(path) || "the new field");
   return html`<form class="editor" onSubmit=${submitted(() => write({ value: patchOf(changes), changes }))}>
     ${item.doc === null && html`<p class="quiet">There is no such document. Add a field and save to make it.</p>`}
     ${item.partial && html`<p class="notice warning">This document is too large to read at once, and some changes are left out. Remove fields to see more.</p>`}
@@ -29,27 +25,15 @@ export function Document({ item, write, onEdit, children }) {
       ${item.conflicts.map((conflict, i) => html`<${Contested} key=${conflict.path} id="conflict-${i}" conflict=${conflict} edit=${edits.get(conflict.path)}
         outer=${item.conflicts.find(({ path }) => inside(conflict.path, path))} setEdit=${editor(conflict.path)} />`)}
       ${rows.map((row, i) => html`<${Field} key=${row.path} id="field-${i}" row=${row} edit=${edits.get(row.path)} setEdit=${editor(row.path)} />`)}
-      ${added.map((field, i) => html`<${NewField} key=${i} field=${field} setField=${changeAdded(i)} />`)}
+      ${added.map((field, i) => html`<${NewField} key=${i} field=${field} change=${additions[i]} setField=${changeAdded(i)} />`)}
     </ul>
-    ${problem && html`<p class="notice warning" role="status">${problem}</p>`}
+    ${faulty.length > 0 && html`<p class="quiet">To save, first correct ${faulty.join(", ")}.</p>`}
     <div class="bar">
-      <button class="primary" disabled=${problem || changes.length === 0}>${changes.length > 0 ? `Save ${count(changes.length, "field")}` : "Save"}</button>
-      <button type="button" onClick=${add}>Add a field</button>
+      <button class="primary" disabled=${faulty.length > 0 || changes.length === 0}>${changes.length > 0 ? `Save ${count(changes.length, "field")}` : "Save"}</button>
+      <button type="button" onClick=${() => update({ added: [...added, { name: "", typed: "" }] })}>Add a field</button>
       ${children}
     </div>
   </form>`;
-}
-
-// clash says why the new fields cannot be saved: one would replace a value without saying so.
-function clash(additions, rows, conflicts, edits) {
-  const taken = [...rows, ...conflicts, ...additions];
-  for (const addition of additions) {
-    if (addition.path === "/") return "Give the new field a name.";
-    const isOpen = (other) => rows.includes(other) && other.value === "{}" && !edits.has(other.path);
-    const other = taken.find((other) => other !== addition &&
-      (other.path === addition.path || inside(other.path, addition.path) || inside(addition.path, other.path) && !isOpen(other)));
-    if (other) return `There is already a field ${label(other.path)}.`;
-  }
 }
 
 const Source = ({ source: { author, member, time } }) =>
@@ -57,60 +41,91 @@ const Source = ({ source: { author, member, time } }) =>
 
 // Text is a box as tall as its text, up to a screenful.
 const Text = ({ value, onType, ...attributes }) => html`<textarea rows=${Math.min(Math.ceil(value.length / 30) + value.split("\n").length - 1 || 1, 20)}
-  spellcheck=${false} value=${value} onInput=${(e) => onType(e.target.value)} ...${attributes}></textarea>`;
+  spellcheck=${false} value=${value} onInput=${(e) => onType(e.target.value)} onKeyPress=${saveOnEnter} ...${attributes}></textarea>`;
+
+const typeNames = { '"': "text", "{": "an object", "[": "an array", t: "true or false", f: "true or false" };
+
+// Reading says, under what was typed, how it is understood or why it cannot be saved.
+function Reading({ edit, change = changeOf(edit), onType }) {
+  const { as, typed } = edit, { problem, value } = change;
+  const notice = useRef();
+  useLayoutEffect(() => {
+    if (notice.current?.closest("li").contains(document.activeElement)) notice.current.scrollIntoView({ block: "nearest" });
+  }, [problem]);
+  if (problem) {
+    const couldBeText = as !== "amount" && changeOf(edit).problem;
+    return html`<p class="notice warning bar reading" role="status" ref=${notice}>
+      <span>${problem}</span>
+      ${couldBeText && html`<button type="button" onClick=${() => onType(JSON.stringify(typed))}>Make it text</button>`}
+    </p>`;
+  }
+  if (as === "text" && (looksLikeJSON(typed) || typed.trim() === "null")) {
+    return html`<p class="notice info reading" role="status">This field holds text, so this is text too, and not JSON.</p>`;
+  }
+  return ["text", "json", "either"].includes(as) && html`<p class="quiet reading">Type: ${typeNames[value[0]] ?? "a number"}</p>`;
+}
 
 // Field edits a string as its text, and any other value as JSON.
 function Field({ id, row: { path, value, source }, edit, setEdit }) {
   const name = label(path), plain = isPlain(value), stored = plain ? JSON.parse(value) : value;
-  const type = (typed) => {
-    if (typed === stored) setEdit(null);
-    else if (plain || isJSON(typed)) setEdit({ typed, value: plain ? JSON.stringify(typed) : compact(typed) });
-    else setEdit({ typed, problem: `${name} must be JSON. Text goes in "quotes".` });
-  };
-  const addTo = (typed) => setEdit(/^\s*[-+]?\d+\s*$/.test(typed)
-    ? { typed, amount: String(BigInt(typed)) }
-    : { typed, amount: "", problem: `Add a whole number to ${name}, such as 1 or -4.` });
-  const adding = edit?.amount !== undefined, removed = edit && edit.typed === undefined;
+  const own = plain ? "text" : "json", as = edit?.as ?? own;
+  const type = (typed) => setEdit(typed === stored && as === own ? null : { as, typed });
+  const adding = as === "amount", removed = as === "removal";
   return html`<li class=${edit ? "edited" : ""} data-path=${path}>
     <label for=${id}>${name}</label>
     ${removed && html`<del><code>${stored}</code></del>`}
-    ${adding && html`<span class="bar"><code>${value} +</code><input id=${id} value=${edit.typed} onInput=${(e) => addTo(e.target.value)} /></span>`}
+    ${adding && html`<span class="bar"><code>${value} +</code><input id=${id} value=${edit.typed} onInput=${(e) => type(e.target.value)} /></span>`}
     ${!removed && !adding && html`<${Text} id=${id} value=${edit?.typed ?? stored} onType=${type} />`}
+    ${edit?.overtaken && !removed && !adding && html`<p class="notice warning reading overtaken">Saving replaces the latest value: <code>${stored}</code></p>`}
+    ${edit && html`<${Reading} edit=${edit} onType=${type} />`}
     <span class="bar about">
       ${source && html`<${Source} source=${source} />`}
-      ${isInteger(value) && !edit && html`<button type="button" class="plain" onClick=${() => addTo("1")}>Add to<span class="spoken"> ${name}</span>…</button>`}
-      <button key="undo" type="button" class="plain" onClick=${() => setEdit(edit ? null : { value: "null" })}>${edit ? "Undo" : "Remove"}<span class="spoken"> ${name}</span></button>
+      ${isInteger(value) && !edit && html`<button type="button" class="plain" onClick=${() => setEdit({ as: "amount", typed: "1" })}>Add to<span class="spoken"> ${name}</span>…</button>`}
+      <button key="undo" type="button" class="plain" onClick=${() => setEdit(edit ? null : { as: "removal" })}>${edit ? "Undo" : "Remove"}<span class="spoken"> ${name}</span></button>
     </span>
   </li>`;
 }
 
 // Contested shows every value of a field that is in conflict. None is chosen in advance: a default would discard a crew's edit unnoticed.
 function Contested({ id, conflict: { path, values }, outer, edit, setEdit }) {
-  const name = label(path);
-  // An empty object replaces the field's other values, and leaves alone the fields that are inside it.
-  const choose = (choice, { value }) => setEdit({ choice, value: value.startsWith("{") ? "{}" : value, chosen: value });
+  const name = label(path), chosen = edit?.as === "choice" ? edit.typed : undefined, removed = edit?.as === "removal";
+  const isTyped = edit && !chosen && !removed;
+  const type = (typed) => setEdit(typed ? { as: isTyped ? edit.as : "either", typed } : null);
   return html`<li class="contested" data-path=${path} role="group" aria-labelledby=${id}>
     <span id=${id}><b>${name}</b> <span class="badge">${values.length} values</span></span>
     <div class="choices">
-      ${values.map((v, i) => html`<label>
-        <input type="radio" name=${id} checked=${edit?.choice === i} disabled=${Boolean(outer)} onChange=${() => choose(i, v)} />
+      ${values.map((v) => html`<label>
+        <input type="radio" name=${id} checked=${chosen === v.value} disabled=${Boolean(outer)} onChange=${() => setEdit({ as: "choice", typed: v.value })} />
         <span><code>${v.value}</code><${Source} source=${v} /></span>
       </label>`)}
       ${outer
         ? html`<p class="quiet">Resolve ${label(outer.path)} first.</p>`
-        : html`<${Text} aria-label="Another value for ${name}" placeholder="Or type another value" value=${edit?.typed ?? ""} onType=${(typed) => setEdit(typed ? { typed, value: guess(typed) } : null)} />`}
+        : html`<${Text} aria-label="Another value for ${name}" placeholder="Or type another value" value=${isTyped ? edit.typed : ""} onType=${type} />`}
     </div>
-    ${edit && html`<span class="bar about"><button type="button" class="plain" onClick=${() => setEdit(null)}>Undo<span class="spoken"> ${name}</span></button></span>`}
+    ${isTyped && html`<${Reading} edit=${edit} onType=${type} />`}
+    ${(removed || chosen === "null") && html`<p class="notice info reading">Saving removes this field, with all its values.</p>`}
+    ${!outer && html`<span class="bar about">
+      <button type="button" class="plain" onClick=${() => setEdit(edit ? null : { as: "removal" })}>${edit ? "Undo" : "Remove"}<span class="spoken"> ${name}</span></button>
+    </span>`}
   </li>`;
 }
 
-const focus = (element) => element?.focus();
-
-const NewField = ({ field, setField }) => html`<li class="edited new">
-  <input aria-label="Name of the new field" placeholder="name, or brakes/pads" spellcheck=${false} ref=${focus} value=${field.name} onInput=${(e) => setField({ ...field, name: e.target.value })} />
-  <${Text} aria-label="Value of the new field" placeholder="Text, or JSON" value=${field.typed} onType=${(typed) => setField({ ...field, typed })} />
-  <span class="bar about">
-    <span class="quiet source">${isJSON(field.typed) ? "Saved as JSON" : "Saved as text"}</span>
-    <button type="button" class="plain" onClick=${() => setField(null)}>Undo<span class="spoken"> the new field</span></button>
-  </span>
-</li>`;
+function NewField({ field, change, setField }) {
+  const name = useRef(), type = (typed) => setField({ ...field, typed });
+  useLayoutEffect(() => void (field.name + field.typed === "" && name.current.focus()), []);
+  // Enter in the name would otherwise save the field before it has a value.
+  const moveOn = (event) => {
+    if (event.key !== "Enter") return;
+    event.preventDefault();
+    name.current.nextElementSibling.focus();
+  };
+  return html`<li class="edited new">
+    <input aria-label="Name of the new field" placeholder="name, or brakes/pads" spellcheck=${false} ref=${name} value=${field.name}
+      onInput=${(e) => setField({ ...field, name: e.target.value })} onKeyPress=${moveOn} />
+    <${Text} aria-label="Value of the new field" placeholder="Text, or JSON" value=${field.typed} onType=${type} />
+    <${Reading} edit=${editOfAdded(field)} change=${change} onType=${type} />
+    <span class="bar about">
+      <button type="button" class="plain" onClick=${() => setField(null)}>Undo<span class="spoken"> the new field</span></button>
+    </span>
+  </li>`;
+}

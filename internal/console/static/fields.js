@@ -1,5 +1,5 @@
 // A document as a list of fields, and the patch that changes some of them. Values stay JSON text throughout.
-import { compact, elements, fields, isJSON } from "./json.js";
+import { compact, elements, fields } from "./json.js";
 
 const pointer = (names) => names.map((name) => "/" + name.replaceAll("~", "~0").replaceAll("/", "~1")).join("");
 const namesOf = (path) => path.split("/").slice(1).map((name) => name.replaceAll("~1", "/").replaceAll("~0", "~"));
@@ -30,9 +30,6 @@ export function rowsOf({ doc, sources = [] }) {
 // isPlain reports whether a value is a string that a text box can hold without changing it.
 export const isPlain = (value) => value.startsWith('"') && !/[\0-\x08\x0b-\x1f]/.test(JSON.parse(value));
 export const isInteger = (value) => /^-?\d+$/.test(value);
-
-// guess takes what was typed as JSON if it can be, and otherwise as a string.
-export const guess = (typed) => (isJSON(typed) ? compact(typed) : JSON.stringify(typed));
 
 // patchOf writes the merge patch that has the value or the amount of each edit at its path.
 export function patchOf(edits) {

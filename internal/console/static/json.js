@@ -9,14 +9,19 @@ const nestingMax = 4;
 const token = /"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]:,]|[^\s{}[\]:,"]+/g;
 const step = (t) => (t === "{" || t === "[") - (t === "}" || t === "]");
 
-export function isJSON(text) {
+// syntaxError returns the browser's account of what is wrong with a text as JSON, if anything is.
+export function syntaxError(text) {
   try {
     JSON.parse(text);
-    return true;
-  } catch {
-    return false;
+  } catch (error) {
+    return error.message;
   }
 }
+
+export const isJSON = (text) => syntaxError(text) === undefined;
+
+// looksLikeJSON reports whether a text begins as an object, an array or a quoted string does.
+export const looksLikeJSON = (text) => /^\s*[{["]/.test(text);
 
 export const compact = (json) => json.match(token).join("");
 

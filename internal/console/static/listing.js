@@ -1,5 +1,5 @@
 // Scans and watches, each bounded so that a console costs a busy node little.
-import { sleep, useRef, useState, useTask } from "./ui.js";
+import { sleep, useMemo, useRef, useState, useTask } from "./ui.js";
 import { readDocument } from "./fields.js";
 
 const pageItems = 50;
@@ -16,42 +16,59 @@ const drawEveryMs = 500;
 export const isConflicted = (item) => item.siblings?.length > 1 || item.conflicts?.length > 0;
 
 // usePage gathers one page of keys, from as many of the node's answers as that takes.
-export function usePage(api, query) {
-  const [page, setPage] = useState({ items: [], answers: 0 });
+// It gathers the page again when `asked` changes, and when `tick` does unless the search was a long one.
+// The old page is shown meanwhile. A gathering is never cut short by the next, so a slow depot's list still ends.
+export function usePage(api, query, asked, tick) {
+  const blank = { items: [], answers: 0, asked, tick };
+  const [page, setPage] = useState(blank);
   const [persistent, setPersistent] = useState(false);
-  const done = page.error || (page.answers > 0 && (!page.next || page.items.length >= pageItems || !query.conflicts && page.items.length > 0));
-  const looking = !done && (persistent || page.answers < answersUnasked);
-  useTask(async (signal) => {
-    if (!looking) return;
-    if (page.answers > 0) await sleep(scanRestMs);
-    const rest = { ...query, after: page.next ?? query.after, limit: pageItems - page.items.length };
+  const isDone = ({ error, answers, next, items }) =>
+    Boolean(error) || (answers > 0 && (!next || items.length >= pageItems || (!query.conflicts && items.length > 0)));
+  const done = isDone(page), looking = !done && (persistent || page.answers < answersUnasked);
+  const stale = !looking && (page.asked !== asked || (done && page.answers <= answersUnasked && page.tick !== tick));
+  const extend = async (from, signal) => {
+    if (from.answers > 0) await sleep(scanRestMs);
+    const rest = { ...query, after: from.next ?? query.after, limit: pageItems - from.items.length };
     const { items = [], next, error } = await api.scan(rest, signal).catch((error) => ({ error }));
-    if (!signal.aborted) setPage({ items: [...page.items, ...items], next, error, answers: page.answers + 1 });
-  }, [page, looking]);
+    return { ...from, items: [...from.items, ...items], next, error, answers: from.answers + 1 };
+  };
+  useTask(async (signal) => {
+    if (!looking && !stale) return;
+    let fresh = await extend(stale ? blank : page, signal);
+    while (stale && !isDone(fresh) && fresh.answers < answersUnasked) fresh = await extend(fresh, signal);
+    if (!signal.aborted) setPage(stale && fresh.error ? { ...fresh, items: page.items, next: page.next } : fresh);
+  }, [page, looking, stale]);
   return { ...page, looking, unfinished: !done && !looking, setPersistent };
 }
 
-// useChanges returns the keys that changed last, the newest first.
-export function useChanges(api, { prefix, docs, conflicts }) {
-  const latest = useRef(new Map()).current;
-  const [shown, setShown] = useState({ items: [] });
-  const keep = (data) => {
-    const item = docs ? readDocument(data) : JSON.parse(data);
-    latest.delete(item.key);
-    if (!conflicts || isConflicted(item)) latest.set(item.key, item);
-    if (latest.size > pageItems) latest.delete(latest.keys().next().value);
-  };
+// useChanges returns the keys that changed last, the newest first, while `live` is set.
+// `conflictEvents` counts the changes that have brought a conflict, or may have ended one that isListed.
+export function useChanges(api, { prefix, docs }, live, isListed) {
+  const [shown, setShown] = useState(unwatched);
+  const listed = useRef();
+  listed.current = isListed;
+  const latest = useMemo(() => new Map(), [live]);
   useTask(async (signal) => {
-    const state = {};
+    if (!live) return setShown(unwatched);
+    const state = { conflictEvents: shown.conflictEvents };
+    const keep = (data) => {
+      const item = docs ? readDocument(data) : JSON.parse(data);
+      if (isConflicted(item) || listed.current(item.key)) state.conflictEvents++;
+      latest.delete(item.key);
+      latest.set(item.key, item);
+      if (latest.size > pageItems) latest.delete(latest.keys().next().value);
+    };
     const drawing = setInterval(() => setShown({ ...state, items: [...latest.values()].reverse() }), drawEveryMs);
     signal.addEventListener("abort", () => clearInterval(drawing));
     while (!signal.aborted) {
       await follow(api.watch(prefix, docs, signal), state, keep).catch((error) => (state.error = error));
       await sleep(watchRestMs);
     }
-  }, []);
+  }, [live]);
   return shown;
 }
+
+const unwatched = { items: [], conflictEvents: 0 };
 
 // follow reads one watch until it ends or goes over budget.
 async function follow(events, state, keep) {

@@ -44,7 +44,8 @@ const Mark = ({ state }) => html`<span class="tile ${state}" aria-hidden="true">
 function route(m) {
   if (m.self) return "this depot";
   if (m.neighbour) return "neighbour";
-  return m.hops ? count(m.hops, "hop") : "none";
+  if (m.hops) return count(m.hops, "hop");
+  return m.unreachable_seconds >= 1 ? `none for ${duration(m.unreachable_seconds)}` : "none";
 }
 
 const Table = ({ members }) => html`<div class="members" tabindex="0" role="region" aria-label="Members, the most urgent first">

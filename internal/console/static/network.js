@@ -6,9 +6,9 @@ import { RateChart } from "./rate.js";
 
 const catchUpKinds = { replay: "Replaying missed edits", state_delta: "Fetching changed records", full_resync: "Full resync" };
 
-export function Network({ api, status, rates }) {
+export function Network({ api, status, silence, rates }) {
   // The list grows with the cluster, so a large one is asked for less often.
-  const { value, error } = usePoll((signal) => api.call("/v1/members", { signal }), status.members > 100 ? 5000 : 1000);
+  const { value, error } = usePoll((signal) => api.call("v1/members", { signal }), status.members > 100 ? 5000 : 1000);
   const members = value?.members, rate = rates.at(-1) ?? {};
   const measured = rate.all != null;
   return html`
@@ -26,7 +26,7 @@ export function Network({ api, status, rates }) {
         ${members && html`<${Members} members=${members} />`}
       </div>
       <div>
-        <${Conditions} conditions=${status.conditions} />
+        <${Conditions} conditions=${status.conditions} silence=${silence} />
         <section class="card">
           <header><h2>Edits a second</h2><span class="quiet key"><i></i>all <i class="dashed"></i>saved here</span></header>
           <${RateChart} rates=${rates} />
@@ -51,9 +51,10 @@ const CatchUp = ({ kind, peer, done, total }) => html`<label class="card catch-u
   <span class="quiet">about ${Math.floor((100 * done) / (total || 1))}%</span>
 </label>`;
 
-const Conditions = ({ conditions }) => html`<section class="card conditions">
+const Conditions = ({ conditions, silence }) => html`<section class="card conditions">
   <header><h2>Health</h2></header>
-  ${conditions.length === 0 && html`<p class="quiet">Nothing is wrong.</p>`}
+  ${silence && html`<p class="notice critical">${silence}</p>`}
+  ${conditions.length === 0 && !silence && html`<p class="quiet">Nothing is wrong.</p>`}
   ${conditions.map((c) => html`<details key=${c.code} class="notice ${c.severity}" open=${c.severity !== "info"}>
     <summary><span class="spoken">${c.severity}: </span>${sentence(c.problem)}</summary>
     <p>${sentence(c.consequence)}</p>

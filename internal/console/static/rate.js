@@ -45,7 +45,7 @@ function options() {
     cursor: { show: false },
     padding: [8, 24, 0, 0],
     scales: {
-      x: { range: (_, first, last) => (last ? [Math.min(first, last - 30), last] : [null, null]) },
+      x: { range: ({ data: [times] }) => (times.length > 0 ? [Math.min(times[0], times.at(-1) - 30), times.at(-1)] : [null, null]) },
       y: { range: (_, __, most) => [0, Math.max(most * 1.2, 5)] },
     },
     axes: [

@@ -4,8 +4,11 @@ import { html, link, Problem, useEffect, useLayoutEffect, usePoll, useRef, useSt
 import { count, excerpt, moment } from "./format.js";
 import { Conflict } from "./conflict.js";
 import { Document } from "./document.js";
+import { draftOf, draftsSurviveReload, setDraft, useDrafts } from "./drafts.js";
+import { rebaseDocument } from "./edits.js";
 import { isConflicted } from "./listing.js";
-import { Editor, useDraft } from "./editor.js";
+import { Editor, rebaseValue, useText } from "./editor.js";
+import { exists, verdict } from "./verdict.js";
 
 // Reading one key again is cheaper for the node than a watch, which follows its whole log.
 const rereadEveryMs = 2000;
@@ -14,71 +17,95 @@ const rereadEveryMs = 2000;
 const state = (item) => item.siblings?.map((s) => s.dot).join(" ") ?? JSON.stringify([item.doc, item.conflicts, item.sources]);
 
 export function Record({ api, route, docs, onRead, onWritten }) {
-  const [writes, setWrites] = useState(0);
-  const { value: read, error } = usePoll(async (signal) => ({ item: await (docs ? api.getDocument(route.key, signal) : api.get(route.key, signal)), writes }), rereadEveryMs, [writes]);
+  const { key } = route;
+  useDrafts();
+  const draft = draftOf(docs, key), { write, reload } = draft ?? {};
+  const load = async (signal) => ({ item: await (docs ? api.getDocument(key, signal) : api.get(key, signal)), reload });
+  const { value: read, error } = usePoll(load, rereadEveryMs, [reload]);
   useEffect(() => onRead(read?.item), [read]);
-  const [outcome, setOutcome] = useState({});
-  useEffect(() => void (error?.code === "session_lost" && outcome.done && setOutcome({})), [error]);
-  // held is the read that the user is working from. Until they start, the screen follows the replica.
+
+  // held is the read that the user is working from, before they have a draft. Until then, the screen follows the replica.
   const [held, setHeld] = useState(null);
-  const shown = held?.writes === read?.writes ? held ?? read : read, item = shown?.item;
-  const hold = () => setHeld(shown);
-  useEffect(() => void (item && isConflicted(item) && hold()), [shown]);
+  const mayRead = read || (error && error.status !== 403); // the draft may be from before another token signed in
+  const item = mayRead ? draft?.base ?? held ?? read?.item : undefined;
+  useLayoutEffect(() => void (item && isConflicted(item) && setHeld(item)), [item]);
+
+  // A reload ends with the first read that began after it. The draft is then done with, or moves onto that read.
+  const [reloaded, setReloaded] = useState({ times: 0 });
+  useLayoutEffect(() => {
+    if (!reload || read?.reload !== reload) return;
+    const rebase = docs ? rebaseDocument : rebaseValue;
+    const { form, notes } = draft.form && !reload.made ? rebase(draft.form, draft.base, read.item, Boolean(write)) : {};
+    setDraft(docs, key, form && { base: read.item, form });
+    setHeld(null);
+    setReloaded({ times: reloaded.times + 1, made: reload.made, notes });
+  }, [read]);
+  const dropRemarks = () => setReloaded(({ times }) => ({ times }));
+  useEffect(() => void (error?.code === "session_lost" && dropRemarks()), [error]);
 
   // A save takes away the control that had the focus, so the title gets it, unless the user has moved on.
   // An ordinary effect would run after the paint, when they may have.
   const title = useRef();
+  useLayoutEffect(() => title.current.focus(), []);
   useLayoutEffect(() => {
-    if (writes === 0 || document.activeElement.matches("body, .record fieldset *")) title.current.focus({ preventScroll: writes > 0 });
-  }, [writes]);
+    if (reload && document.activeElement.matches("body, .record fieldset *")) title.current.focus({ preventScroll: true });
+  }, [reload]);
 
-  // While a write is in doubt the form is locked: another, with the same increments in it, would count them twice.
+  // send may end after the record has been closed, so all that it learns goes into the draft.
   const send = async (attempt, value) => {
-    hold();
-    setOutcome({ busy: true });
+    const work = { base: item, form: draft?.form };
+    const conclude = (outcome) => draftOf(docs, key)?.write?.attempt === attempt && setDraft(docs, key, { ...work, ...outcome });
+    dropRemarks();
+    setDraft(docs, key, { ...work, write: { attempt, value, busy: true } });
     try {
       await attempt.send();
     } catch (error) {
-      return setOutcome({ error, doubt: attempt.inDoubt && { attempt, value } });
+      return conclude(attempt.inDoubt ? { error, write: { attempt, value } } : { error, refused: value ? "saved" : "deleted" });
     }
-    setOutcome({ done: value ? "Saved on this depot's disk." : "Deleted." });
-    setWrites(writes + 1);
+    conclude({ reload: { made: { value } } });
     onWritten(item, value);
   };
-  const write = (value) => send(api.newWrite(item, value), value);
-  const startAfresh = () => {
-    if (outcome.doubt) outcome.doubt.attempt.settle();
-    setOutcome({});
-    setWrites(writes + 1);
+  const save = (value) => send(api.newWrite(item, value), value);
+  const loadLatest = () => {
+    write?.attempt?.settle();
+    setDraft(docs, key, { base: item, form: draft?.form, write, reload: {} });
   };
-  const { doubt } = outcome;
-  const edit = () => {
-    hold();
-    if (outcome.done) setOutcome({});
+  const setForm = (form) => {
+    setHeld(item);
+    if (reloaded.made) dropRemarks();
+    setDraft(docs, key, form && { base: item, form });
   };
-  const exists = docs ? item?.doc : item?.siblings.length > 0;
+
+  const made = reload?.made ?? reloaded.made, outcome = made && verdict(made.value, reload ? undefined : read.item);
+  const doubt = write && !write.busy && !reload;
+  const mayResend = doubt && write.attempt?.client === api && !write.attempt.forgotten;
+  const isOvertaken = item && read && !reload && !write?.busy && state(item) !== state(read.item);
+  const failure = draft?.refused ? { message: `Not ${draft.refused}. ${draft.error.message}` } : draft?.error;
   return html`
     <header>
       <h2 tabindex="-1" ref=${title}><${Path} route=${route} /></h2>
       <a href=${link({ ...route, key: "" })}>Close</a>
     </header>
-    <${Problem} error=${outcome.error ?? error} />
-    <div role="status">
-      ${outcome.done && html`<p class="notice good">${outcome.done}</p>`}
+    <div class="remarks" role="status">
+      <${Problem} error=${failure ?? error} />
+      ${outcome && html`<p class="notice ${outcome.tone}">${outcome.text}</p>`}
+      ${reloaded.notes?.map((note) => html`<p class="notice warning">${note}</p>`)}
       ${doubt && html`<p class="notice warning bar">
-        <span>This may have been ${doubt.value ? "saved" : "deleted"}. ${doubt.attempt.forgotten ? "Load the record to see." : "Sending it again cannot make it twice."}</span>
-        ${!doubt.attempt.forgotten && html`<button onClick=${() => send(doubt.attempt, doubt.value)}>${doubt.value ? "Save" : "Delete"} again</button>`}
-        <button onClick=${startAfresh}>Load the latest</button>
+        <span>This may have been ${write.value ? "saved" : "deleted"}. ${mayResend ? "Sending it again cannot make it twice." : "Load the record to see."}</span>
+        ${mayResend && html`<button onClick=${() => send(write.attempt, write.value)}>${write.value ? "Save" : "Delete"} again</button>`}
+        <button onClick=${loadLatest}>Load the latest</button>
       </p>`}
-      ${!doubt && outcome.error?.code === "context_required" && html`<p class="bar"><button onClick=${startAfresh}>Read it again</button></p>`}
-      ${item && state(item) !== state(read.item) && html`<p class="notice warning bar">
-        <span>This record has changed since you opened it. If you save now, ${docs ? "only the fields that you changed are written, and a newer value of one stays beside yours." : "any newer value stays beside yours, as a sibling."}</span>
-        ${!doubt && html`<button onClick=${() => setHeld(null)}>Load the latest</button>`}
+      ${!doubt && draft?.error?.code === "context_required" && html`<p class="bar"><button onClick=${loadLatest}>Read it again</button></p>`}
+      ${isOvertaken && html`<p class="notice warning bar">
+        <span>This record has changed since you opened it. If you save now, ${docs ? "only the fields that you changed are written, and a newer value of one stays beside yours." : "any newer value stays beside yours, as a sibling."}
+          ${draft?.form && " Loading the latest keeps your typing."}</span>
+        ${!doubt && html`<button onClick=${loadLatest}>Load the latest</button>`}
       </p>`}
+      ${draft && !draftsSurviveReload() && html`<p class="notice warning">The browser has no room to keep this typing through a reload.</p>`}
     </div>
-    ${item && html`<fieldset key=${state(item) + shown.writes} disabled=${outcome.busy || Boolean(doubt) || shown.writes !== writes} onInput=${edit}>
-      <${docs ? Document : isConflicted(item) ? Conflict : Single} item=${item} siblings=${item.siblings} write=${write} onEdit=${edit}>
-        ${exists && html`<${Delete} siblings=${item.siblings?.length} onAsk=${hold} onDelete=${() => write(null)} />`}
+    ${item && html`<fieldset key=${state(item) + reloaded.times} disabled=${Boolean(write || reload)}>
+      <${docs ? Document : isConflicted(item) ? Conflict : Single} item=${item} siblings=${item.siblings} form=${draft?.form} setForm=${setForm} write=${save}>
+        ${exists(item) && html`<${Delete} siblings=${item.siblings?.length} onAsk=${() => setHeld(item)} onDelete=${() => save(null)} />`}
       <//>
     </fieldset>`}`;
 }
@@ -91,13 +118,14 @@ function Path({ route }) {
     : html`<a href=${link({ ...route, after: "", afterDocument: "", prefix: parts.slice(0, i + 1).join("") })}>${part}</a>`);
 }
 
-function Single({ siblings: [sibling], write, children }) {
-  const draft = useDraft(sibling?.value ?? "");
+function Single({ siblings: [sibling], form, setForm, write, children }) {
+  const box = useText(sibling?.value ?? "", form?.typed, (typed) => setForm(typed === undefined ? null : { ...form, typed }));
   const binary = sibling && sibling.value === undefined;
   return html`
     <p class="quiet">${sibling ? html`Saved at <b>${sibling.member}</b>${sibling.author && ` by ${sibling.author}`}, ${moment(sibling.time)}` : "This key has no value. Saving makes the record."}</p>
     ${binary && html`<p class="notice info">The value is not text ${excerpt(sibling)}. Saving here replaces it.</p>`}
-    <${Editor} label="Value" draft=${draft} action="Save" ready=${draft.edited || !sibling} write=${write}>${children}<//>`;
+    ${form?.overtaken && sibling && !binary && html`<div class="notice warning overtaken">Saving replaces the latest value:<pre>${excerpt(sibling, Infinity)}</pre></div>`}
+    <${Editor} label="Value" box=${box} action="Save" ready=${box.edited || !sibling} write=${write}>${children}<//>`;
 }
 
 function Delete({ siblings, onAsk, onDelete }) {

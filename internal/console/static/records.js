@@ -1,6 +1,6 @@
 // Documents, values and conflicts: a list of keys, beside the record that is open.
-import { go, html, link, Problem, submitted, useState } from "./ui.js";
-import { count, duration, excerpt } from "./format.js";
+import { go, html, link, Problem, submitted, useLayoutEffect, useState } from "./ui.js";
+import { count, duration, excerpt, number } from "./format.js";
 import { label } from "./fields.js";
 import { isConflicted, useChanges, usePage } from "./listing.js";
 import { Record } from "./record.js";
@@ -9,12 +9,13 @@ import { Record } from "./record.js";
 const documents = { docs: true, title: "Documents", after: "afterDocument" }, values = { docs: false, title: "Values", after: "after" };
 const spaces = { documents: [documents], records: [values], conflicts: [documents, values] };
 
-export function Records({ api, route, status, onWritten }) {
+export function Records({ api, route, status, onWritten, onCounted }) {
   const { view, prefix = "", key } = route, conflicts = view === "conflicts";
   const docs = conflicts ? Boolean(route.docs) : view === "documents";
   const [live, setLive] = useState(false);
   const [listing, setListing] = useState(0); // counts the reasons to list again
   const [latest, setLatest] = useState(); // read of the open record, which is newer than a page
+  const [listed, setListed] = useState({}); // what each space's list of conflicts holds
   const relist = () => setListing((n) => n + 1);
   const written = (item, value) => {
     relist();
@@ -23,10 +24,10 @@ export function Records({ api, route, status, onWritten }) {
   const list = (space) => {
     const query = { prefix, after: route[space.after] ?? "", conflicts, docs: space.docs };
     const place = { route, space, ...(space.docs === docs && { open: key, latest }) };
+    const onListed = (list) => setListed((all) => ({ ...all, [space.title]: list }));
     return html`${conflicts && html`<h2>${space.title}</h2>`}
-      ${live
-        ? html`<${Changes} key=${[space.title, prefix].join("\n")} api=${api} place=${place} query=${query} />`
-        : html`<${Page} key=${[space.title, prefix, query.after, listing].join("\n")} api=${api} place=${place} query=${query} />`}`;
+      <${Page} key=${[space.title, prefix, query.after].join("\n")} api=${api} place=${place} query=${query}
+        live=${live} listing=${listing} status=${status} onListed=${onListed} />`;
   };
   return html`<div class="records">
     <section class="card" aria-label="Keys">
@@ -35,7 +36,7 @@ export function Records({ api, route, status, onWritten }) {
         <button>List</button>
         <button type="button" aria-pressed=${live} onClick=${() => setLive(!live)}>Watch live</button>
       </form>
-      ${conflicts && status && html`<${Tally} status=${status} />`}
+      ${conflicts && status && html`<${Tally} status=${status} prefix=${prefix} onCounted=${onCounted} lists=${spaces[view].map(({ title }) => listed[title])} />`}
       ${spaces[view].map(list)}
     </section>
     <section class="card record" aria-label="Record">
@@ -47,8 +48,20 @@ export function Records({ api, route, status, onWritten }) {
 // A member lists conflicts a little after it has them. A short lag is not worth a remark.
 const lagUnremarkedSeconds = 5;
 
-const Tally = ({ status: { conflicts, conflicts_lag_seconds: lag } }) => html`<p class="quiet tally">
-  This depot counts ${count(conflicts, "record")} with a conflict.${lag > lagUnremarkedSeconds && ` Any from the last ${duration(lag)} may not be listed yet.`}</p>`;
+// Tally counts what is listed, if that is all. The depot's own count lags by a moment, and takes no notice of a prefix.
+function Tally({ status, prefix, lists, onCounted }) {
+  const lag = status.conflicts_lag_seconds;
+  const listed = lists.reduce((sum, list) => sum + (list?.length ?? 0), 0), whole = lists.every((list) => list?.whole);
+  const exact = whole && !prefix ? listed : undefined;
+  useLayoutEffect(() => {
+    onCounted(exact);
+    return () => onCounted(undefined);
+  }, [exact]);
+  const total = `This depot counts ${count(status.conflicts, "record")} with a conflict in all`;
+  let text = `${total}. This page has ${number(listed)}.`;
+  if (whole) text = prefix ? `${total}, and ${number(listed)} under ${prefix}.` : `${count(listed, "record")} with a conflict.`;
+  return html`<p class="quiet tally">${text}${lag > lagUnremarkedSeconds && ` Any from the last ${duration(lag)} may not be listed yet.`}</p>`;
+}
 
 const Opener = ({ route, conflicts }) => conflicts
   ? html`<div class="empty"><h2>Choose a conflict</h2>
@@ -60,14 +73,27 @@ const Opener = ({ route, conflicts }) => conflicts
       <div class="bar"><input name="key" aria-label="Key" placeholder="Key" required spellcheck=${false} autocomplete="off" /><button>Open</button></div>
     </form>`;
 
-function Page({ api, place, query }) {
+// Conflicts are listed again with every status, so that they keep step with its count. Other lists are larger, and wait longer.
+const relistEverySeconds = 6;
+
+function Page({ api, place, query, live, listing, status, onListed }) {
   const { route, space, open, latest } = place;
-  const isOpen = ({ key }) => key === open && key === latest?.key && space.docs === !latest.siblings;
-  const { items, next, error, looking, unfinished, setPersistent } = usePage(api, query);
+  const changes = useChanges(api, query, live, (key) => page.items.some((item) => item.key === key));
+  const tick = query.conflicts ? status : Math.floor((status?.uptime_seconds ?? 0) / relistEverySeconds);
+  const page = usePage(api, query, query.conflicts ? `${listing} ${changes.conflictEvents}` : listing, tick);
+  const { next, error, looking, unfinished, setPersistent } = page;
+  const whole = !query.after && !next && !looking && !error;
+  useLayoutEffect(() => void (query.conflicts && onListed({ length: page.items.length, whole })), [page.items, whole]);
+
+  // Only the depot's list can say what is in conflict: a watch may have missed the change that ended one.
+  const changed = new Map(query.conflicts ? [] : changes.items.map((item) => [item.key, item]));
+  const isOpen = ({ key }) => !query.conflicts && key === open && key === latest?.key && space.docs === !latest.siblings;
+  const items = [...changed.values(), ...page.items.filter(({ key }) => !changed.has(key)).map((item) => (isOpen(item) ? latest : item))];
   const nothing = query.conflicts ? "No conflicts." : "No records.";
   return html`
+    ${live && html`<${Watching} ...${changes} conflicts=${query.conflicts} />`}
     <${Problem} error=${error} />
-    <${Keys} items=${items.map((item) => (isOpen(item) ? latest : item))} place=${place} />
+    <${Keys} items=${items} changed=${changed} place=${place} />
     <footer class="bar">
       <span class="quiet" role="status">
         ${looking || unfinished ? (next ? `Looked as far as ${next}` : "Looking…") : !error && items.length === 0 && nothing}
@@ -79,16 +105,15 @@ function Page({ api, place, query }) {
     </footer>`;
 }
 
-function Changes({ api, place, query }) {
-  const { items, ready, sampled, error } = useChanges(api, query);
-  const state = sampled ? "Showing a sample: there were too many changes to follow. Try a longer prefix." : "Watching while this page is visible. The newest change is first.";
-  return html`
-    ${error ? html`<${Problem} error=${error} />` : html`<p class="notice ${sampled ? "warning" : "info"}" role="status">${ready ? state : "Connecting…"}</p>`}
-    <${Keys} items=${items} place=${place} />`;
+function Watching({ ready, sampled, error, conflicts }) {
+  if (error) return html`<${Problem} error=${error} />`;
+  if (!ready) return html`<p class="notice info" role="status">Connecting…</p>`;
+  if (sampled && !conflicts) return html`<p class="notice warning" role="status">Showing a sample: there were too many changes to follow. Try a longer prefix.</p>`;
+  return html`<p class="notice info" role="status">Watching while this page is visible.${!conflicts && " Changes are marked, and the newest is first."}</p>`;
 }
 
-const Keys = ({ items, place: { route, space, open } }) => html`<ul class="keys">
-  ${items.map((item) => html`<li key=${item.key}>
+const Keys = ({ items, changed, place: { route, space, open } }) => html`<ul class="keys">
+  ${items.map((item) => html`<li key=${item.key} class=${changed.has(item.key) ? "changed" : null}>
     <a href=${link({ ...route, key: item.key, docs: route.view === "conflicts" && space.docs })} aria-current=${item.key === open ? "true" : null}>
       <b>${item.key}</b>
       ${isConflicted(item) && html`<span class="badge">${space.docs ? count(item.conflicts.length, "conflict") : `${item.siblings.length} siblings`}</span>`}

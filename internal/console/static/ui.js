@@ -68,3 +68,15 @@ export const submitted = (handle) => (event) => {
   event.preventDefault();
   handle(Object.fromEntries(new FormData(event.currentTarget)));
 };
+
+// saveOnEnter makes Enter in a text box press its form's main button, as in a one-line box.
+// It handles keypress, which an input method does not send when Enter only confirms a word.
+// Shift+Enter starts a new line, and so does Enter in a text that has several lines already.
+export function saveOnEnter(event) {
+  const box = event.currentTarget;
+  if (event.key !== "Enter" || event.shiftKey || box.value.includes("\n")) return;
+  event.preventDefault();
+  const save = box.form.querySelector("button.primary");
+  if (save.disabled) box.form.querySelector(".warning[role=status]")?.scrollIntoView({ block: "nearest" });
+  else save.click();
+}
