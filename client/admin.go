@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/url"
 )
 
 // A Member is a declared member, as the replica that was asked sees it.
@@ -19,6 +18,8 @@ type Member struct {
 	Hops               int     `json:"hops"`
 	BehindEdits        int64   `json:"behind_edits"`
 	HoldingBackSeconds float64 `json:"holding_back_seconds"`
+	// UnreachableSeconds is how long there has been no route to it, or 0.
+	UnreachableSeconds float64 `json:"unreachable_seconds,omitempty"`
 	// Version is empty until the member has reported it.
 	Version string `json:"version,omitempty"`
 }
@@ -40,14 +41,21 @@ func (c *Client) AddMember(ctx context.Context, name string, id uint32, address 
 
 // SetAddress changes the host:port at which peers call a member. It needs admin rights.
 func (c *Client) SetAddress(ctx context.Context, name, address string) error {
-	return c.sendJSON(ctx, http.MethodPatch, "/v1/members/"+url.PathEscape(name), map[string]any{"address": address})
+	path, err := memberPath(name)
+	if err != nil {
+		return err
+	}
+	return c.sendJSON(ctx, http.MethodPatch, path, map[string]any{"address": address})
 }
 
 // RemoveMember starts or continues a member's removal: call it until removed is
 // true. The member first hands over its edits, unless force is set, which
 // strands those that it alone holds. It needs admin rights.
 func (c *Client) RemoveMember(ctx context.Context, name string, force bool) (removed bool, err error) {
-	path := "/v1/members/" + url.PathEscape(name)
+	path, err := memberPath(name)
+	if err != nil {
+		return false, err
+	}
 	if force {
 		path += "?force=true"
 	}
@@ -81,7 +89,7 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) (written int64, err er
 		return 0, err
 	}
 	defer resp.Body.Close()
-	return io.Copy(w, resp.Body)
+	return copyBackup(w, resp.Body)
 }
 
 func (c *Client) sendJSON(ctx context.Context, method, path string, body any) error {

@@ -151,6 +151,9 @@ To add an entry, name its file and its title for the decision. After the title p
 | [The console samples changes, and only on request](console.md) | 2027-01-04 | In force |
 | [The console merges JSON as text](console-merges-text.md) | 2027-01-04 | In force |
 | [The console moves the focus in the same step as the page](console-moves-focus-at-once.md) | 2027-01-04 | In force |
+| [The console keeps a draft with the read that it was typed against](console-keeps-drafts.md) | 2027-01-08 | In force |
+| [Send a key in the query unless it is plain](keys-in-the-query.md) | 2027-01-08 | In force |
+| [Start and serve whatever the network does](start-whatever-the-network-does.md) | 2027-01-08 | In force |
 | [Use identities and tokens that can be checked with no link](identity.md) | 2027-01-04 | In force |
 | [Keys are rotated by copying files, in two steps](key-rotation.md) | 2027-01-05 | In force |
 | [One cluster format, pinned everywhere before it is used anywhere](upgrades.md) | 2027-01-05 | In force |
@@ -171,7 +174,9 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Follow the guides as a newcomer, and mend what trips them](following-the-guides.md) | 2027-01-05 | In force |
 | [Break each rule on purpose, and see which test notices](mutation-run.md) | 2027-01-04 | In force |
 | [Run a quarter of a million schedules, and every mutation, on the final code](schedules-for-version-1.md) | 2027-01-05 | In force |
-| [Check the promises from outside, on real processes](outside-check.md) | 2027-01-04 | In force |
+| [Check the promises from outside, on real processes](outside-check.md) | 2027-01-04 | Replaced by [one outside checker](one-outside-checker.md) |
+| [Keep one outside checker](one-outside-checker.md) | 2027-01-08 | In force |
+| [Test migration on folders that the real programs wrote](migration-fixtures.md) | 2027-01-08 | In force |
 | [Check release 1.1 against the list of promises](check-of-release-1-1.md) | 2027-01-05 | In force |
 | [Check release 1.1 again, with cores to spare](second-check-of-release-1-1.md) | 2027-01-05 | In force |
 | [Have independent testers attack release 1.1, and each fix](third-check-of-release-1-1.md) | 2027-01-06 | In force |
@@ -493,14 +498,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust13: The override went on excusing faults that came after its start](bug-trust13-override-outlasts-its-start.md) | 2027-01-06 | Fixed |
 | [Trust14: An empty disk said that it was level with all the rest](bug-trust14-level-with-an-empty-disk.md) | 2027-01-06 | Fixed |
 | [Clients10: UpdateDoc lost the count of a counter that was moved and added to](bug-clients10-moved-counter.md) | 2027-01-06 | Fixed |
-| [Clients11: UpdateDoc erased undeclared fields of a value that was moved and edited](bug-clients11-moved-and-edited.md) | 2027-01-06 | Open |
+| [Clients11: UpdateDoc erased undeclared fields of a value that was moved and edited](bug-clients11-moved-and-edited.md) | 2027-01-06 | Fixed |
 | [Clients12: Update stored `{}` for a field that marshals by a pointer](bug-clients12-marshal-by-pointer.md) | 2027-01-06 | Fixed |
 | [Clients13: The command line changed arguments that are not UTF-8](bug-clients13-arguments-not-utf8.md) | 2027-01-06 | Fixed |
 | [Clients14: Forked Python processes read each other's answers](bug-clients14-python-fork.md) | 2027-01-06 | Fixed |
 | [Disks46: a rebuilt table took forgotten edits again from an old disk](bug-disks46-forgotten-edits-delivered-again.md) | 2027-01-06 | Fixed |
 | [Disks47: a rebuilt table could pass for a whole one](bug-disks47-partial-table-passes-for-whole.md) | 2027-01-06 | Fixed |
 | [Upgrade3: A resumed resync that release 1.0 had begun to send brought a deleted record back](bug-upgrade3-resync-that-release-1-began.md) | 2027-01-06 | Fixed |
-| [Clients15: A slow answer set a client's session back](bug-clients15-slow-answer-sets-session-back.md) | 2027-01-06 | Open |
+| [Clients15: A slow answer set a client's session back](bug-clients15-slow-answer-sets-session-back.md) | 2027-01-06 | Fixed |
 | [Clients16: A token that cannot read found a count by its tag](bug-clients16-count-by-its-tag.md) | 2027-01-06 | Fixed |
 | [Clients17: Import stopped on a valid file, and did not save the lines before a bad patch](bug-clients17-import-stops.md) | 2027-01-06 | Open |
 | [Clients18: An update that was sent again said that it had not been made](bug-clients18-update-sent-again.md) | 2027-01-06 | Fixed |

@@ -16,12 +16,12 @@ import (
 
 type commands struct {
 	Bench    benchCmd    `cmd:"" help:"Run a standard benchmark on this machine."`
-	Check    checkCmd    `cmd:"" help:"Put real members under load and faults, and check each promise."`
 	Record   recordCmd   `cmd:"" help:"Record real members under faults of disks and operators too, and judge them by the list of promises."`
 	Field    fieldCmd    `cmd:"" help:"Run several members on each of many machines."`
 	Report   reportCmd   `cmd:"" help:"Check the results of a run across machines, and print its figures."`
 	Simulate simulateCmd `cmd:"" help:"Predict how fast edits spread, with real protocol cores on modelled machines."`
 	Versus   versusCmd   `cmd:"" help:"Put the same work on running members or on Apache CouchDB."`
+	Fixtures fixturesCmd `cmd:"" help:"Have the programs of earlier releases write the folders that test migration."`
 	Seed     seedCmd     `cmd:"" help:"Fill a founder with the workload's records, before its first start."`
 	Load     loadCmd     `cmd:"" help:"Be one depot's crews and observer, in a run across machines."`
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -40,6 +41,8 @@ type call struct {
 	grant      *token.Grant // nil outside /v1
 	held       int64        // taken from the server's bytes
 	bodyRead   bool
+	awaited    time.Duration // for copies, which says nothing of this member's speed
+	endless    bool          // it is a watch, which no token lets run past its expiry
 
 	// These are here to be used again, so that a usual call makes no garbage.
 	answer  answer
@@ -88,6 +91,9 @@ func (c *call) verify() (*token.Grant, error) {
 		return nil, unauthenticated.with("send the header Authorization: Bearer TOKEN")
 	}
 	grant, err := c.tokens.Verify(text, time.Now())
+	if errors.Is(err, token.ErrExpired) && c.grant != nil && c.grant.LetsFinish && !c.endless {
+		grant, err = c.grant, nil // it was good when the call began
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -170,9 +176,21 @@ func (c *call) narrow(prefix string) (string, error) {
 	return prefix, c.checkCovered(prefix)
 }
 
-// session returns the moment that the client has seen, or zero.
-func (c *call) session() (replica.Session, error) {
-	return c.openSession(c.r.Header.Get(sessionHeader))
+// session returns the moment that the client has seen, or zero. A client whose overlapping calls were answered
+// by several incarnations sends a moment of each, and this member's history must hold them all.
+// The last is returned for the node to check with the call, and the others are checked here.
+func (c *call) session() (last replica.Session, err error) {
+	for text := range strings.SplitSeq(strings.Join(c.r.Header[sessionHeader], ","), ",") {
+		if last != (replica.Session{}) {
+			if err := c.node.CheckSession(last); err != nil {
+				return replica.Session{}, err
+			}
+		}
+		if last, err = c.openSession(strings.TrimSpace(text)); err != nil {
+			return replica.Session{}, err
+		}
+	}
+	return last, nil
 }
 
 func (c *call) openSession(text string) (replica.Session, error) {

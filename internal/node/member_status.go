@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication"
 )
@@ -16,6 +18,8 @@ type MemberStatus struct {
 	Hops               int             `json:"hops"`
 	BehindEdits        uint64          `json:"behind_edits"`
 	HoldingBackSeconds float64         `json:"holding_back_seconds"`
+	// UnreachableSeconds is how long there has been no route to it, or 0.
+	UnreachableSeconds float64 `json:"unreachable_seconds,omitzero"`
 	// Version is absent until the member has reported it.
 	Version string `json:"version,omitempty"`
 }
@@ -27,6 +31,10 @@ func (n *Node) Members() []MemberStatus {
 	for _, p := range view.Peers {
 		peers[p.ID] = p
 	}
+	unreachable, now := map[string]time.Duration{}, time.Now()
+	for _, absence := range n.absences.observe(now, view.Peers) {
+		unreachable[absence.Name] = now.Sub(absence.Since)
+	}
 	total := n.Replica().Origins().Total(view.Clock)
 	var all []MemberStatus
 	for _, m := range members.All() {
@@ -34,6 +42,9 @@ func (n *Node) Members() []MemberStatus {
 		s := MemberStatus{Name: m.Name, ID: m.ID, Address: m.Address, Self: m.ID == n.Self().ID, Neighbour: p.Linked, Hops: p.Hops, BehindEdits: p.Behind}
 		if s.Version = p.Release; s.Self {
 			s.Version = n.opts.Version
+		}
+		if isPeer {
+			s.UnreachableSeconds = unreachable[m.Name].Seconds()
 		}
 		if isPeer && holdsBack(p) {
 			s.HoldingBackSeconds = p.Held.Seconds()

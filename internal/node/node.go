@@ -41,6 +41,7 @@ type Node struct {
 	folder   folder
 	endpoint *transport.Endpoint
 	counters replication.Counters
+	absences absences
 	budget   budget.Budget
 	written  atomic.Uint64
 	// exporting says that it was removed before its start, and the operator has accepted that.

@@ -179,7 +179,10 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	f.LogDamaged, f.QuarantinedFiles = current.replica.Log().Damaged(), int(current.editRecovery.kept.Load())
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()
+		f.Network.Listening, f.Network.ListenError = tcp.Listening()
 	}
+	f.Network.CallFailure = n.endpoint.LastFailure()
+	f.Absent = n.absences.observe(f.Now, view.Peers)
 	var holding []replication.Peer
 	for _, p := range view.Peers {
 		if p.Expired {

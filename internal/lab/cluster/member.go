@@ -68,10 +68,7 @@ func newMember(config Config, b *Block, index int) (*Member, error) {
 	return m, nil
 }
 
-// Program returns the path of the depot program that the member runs.
-func (m *Member) Program() string { return m.binary }
-
-// Install changes that, from its next start.
+// Install changes the program that the member runs, from its next start.
 func (m *Member) Install(program string) { m.binary = program }
 
 // StandIn makes the member write as that many origins from its next start. The program must come from BuildStandIn.
@@ -98,7 +95,7 @@ func (m *Member) Launch(more ...string) error {
 	}
 	defer log.Close()
 	args := []string{"serve", "--dir", m.Dir, "--listen", m.listen.String(), "--peer-listen", m.PeerListen.String()}
-	cmd := exec.Command(m.binary, slices.Concat(args, m.Flags, more)...)
+	cmd := exec.Command(m.binary, lastOfEach(slices.Concat(args, m.Flags, more))...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), m.Env...), log, log
 	run, err := process.Start(cmd, m.Cores)
 	if err != nil {

@@ -37,6 +37,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"trimming_waits info":           func(f *Facts) { f.Holding, f.HeldFor = []string{"d204"}, 3*day },
 		"trimming_waits warning":        func(f *Facts) { f.Holding, f.HeldFor = []string{"d204"}, 4*day },
 		"members_expired warning":       func(f *Facts) { f.Expired = []string{"d204"} },
+		"members_unreachable info":      func(f *Facts) { f.Absent = []Absence{{"d204", f.Now}} },
 		"protocol_mismatch warning":     func(f *Facts) { f.OtherProtocol = []string{"d204"} },
 		"removal_incomplete warning":    func(f *Facts) { f.Owing = []string{"d204"} },
 		"removal_reopened warning":      func(f *Facts) { f.Reopened = []string{"d204"} },
@@ -46,6 +47,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"log_damaged warning":           func(f *Facts) { f.LogDamaged = true },
 		"retries_in_doubt warning":      func(f *Facts) { f.RetriesInDoubt = true },
 		"salvage_waits warning":         func(f *Facts) { f.RecoveringEdits = true },
+		"not_listening warning":         func(f *Facts) { f.Network.ListenError = errors.New("the port is taken") },
 		"bbr_missing info":              func(f *Facts) { f.WithoutBBR = true },
 	} {
 		var got string
