@@ -112,10 +112,10 @@ func forTests(name string) bool {
 }
 
 func TestTheKernelAndTheWatermarkDoNoIOAndReadNoClock(t *testing.T) {
-	pure := []string{"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "slices", "strconv", "strings"}
+	pure := []string{"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "slices", "sort", "strconv", "strings"}
 	all := packages(t)
 	for name, also := range map[string][]string{
-		"internal/codec": nil, "internal/causal": nil, "internal/replication/stability": {"time"}, "internal/replication/progress": {"time"},
+		"internal/codec": nil, "internal/causal": {"sync", "github.com/cespare/xxhash/v2"}, "internal/replication/stability": {"time"}, "internal/replication/progress": {"time"},
 		"internal/replication/protocol": {"time", "math/rand/v2", "github.com/cespare/xxhash/v2", module + "internal/replication/stability"},
 	} {
 		for _, imported := range all[name].Imports {

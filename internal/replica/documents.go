@@ -20,8 +20,8 @@ const (
 	smallDocumentBytes = 32 << 10
 	// tinyDocumentBytes is the most that any number of reads may merge at once.
 	tinyDocumentBytes = 1 << 10
-	// headerMemoryPerByte says how much of a header costs a merge as much as one byte of a patch.
-	headerMemoryPerByte = 16
+	// headerEntryBytes is how much of a patch costs a merge as much as one count or ban does.
+	headerEntryBytes = 16
 	// documentVersionsMax is as many as a merge has memory for.
 	documentVersionsMax = 1 << 17
 )
@@ -45,7 +45,7 @@ func documentBytes(record store.Record) int {
 	if !narrow {
 		return math.MaxInt
 	}
-	return patchBytes(whole) + whole.Header.Memory()/headerMemoryPerByte
+	return patchBytes(whole) + headerEntryBytes*(len(whole.Sums)+len(whole.Offsets)+len(whole.Bans))
 }
 
 func patchBytes(record causal.Record) (bytes int) {

@@ -172,7 +172,11 @@ func (p *pager) add(e *wal.Entry) error {
 		value = bytes.Clone(value) // or a small edit would keep all that was read with it
 		version := causal.Version{Dot: b.Dot(i), Time: b.Time, Author: bytes.Clone(b.Author), Tombstone: b.Edits[i].Tombstone, Value: value}
 		version.Tombstone = version.Tombstone && len(b.Edits[i].Value) == 0 // a patch that only removes is still a patch
-		p.Edits, p.Memory = append(p.Edits, FeedEdit{key, version, err != nil}), p.Memory+siblingBytes+len(key)+len(value)
+		unreadable := err != nil || document.IsKey(key) && !version.Tombstone && !document.Parses(value)
+		if unreadable {
+			version.Value = nil
+		}
+		p.Edits, p.Memory = append(p.Edits, FeedEdit{key, version, unreadable}), p.Memory+siblingBytes+len(key)+len(value)
 	}
 	return nil
 }

@@ -12,10 +12,11 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// records counts the records, once background work has rested.
+// records counts the records, once background work has rested and the store has been compacted.
 func (d *depot) records() (n int) {
 	d.t.Helper()
 	time.Sleep(time.Second)
+	must(d.t, d.store.Compact(d.ctx))
 	records := d.store.Records("")
 	for ; records.Valid(); records.Next() {
 		n++

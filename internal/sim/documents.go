@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -19,7 +20,7 @@ func (m *Member) Patch(key, patch string, seen causal.Context) causal.Context {
 	m.cluster.T.Helper()
 	text, err := document.CheckPatch([]byte(patch))
 	m.cluster.Must(err)
-	return m.Write(replica.Op{Key: document.Prefix + key, Value: text, Context: seen, Blind: seen.Seen == nil})[0].Context
+	return m.Write(replica.Op{Key: document.Prefix + key, Value: text, Context: seen, Blind: reflect.ValueOf(seen).IsZero()})[0].Context
 }
 
 // WantDoc checks a document's text, and then each conflict as its path and its values in the order of their members.

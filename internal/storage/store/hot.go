@@ -65,7 +65,9 @@ func newHotRecords(memory int64) *hotRecords {
 	return h
 }
 
-func sizeOf(key string, r result) int64 { return int64(keptBytes + len(key) + parsedFactor*r.bytes) }
+func sizeOf(key string, r result) int64 {
+	return int64(keptBytes + len(key) + parsedFactor*r.bytes + r.record.Header.Memory())
+}
 
 func (h *hotRecords) get(key string) result {
 	h.mu.Lock()
