@@ -5,12 +5,15 @@ import (
 	"sync"
 
 	"depotledger.example/depot/internal/node/scrub"
+	"depotledger.example/depot/internal/repair"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/store"
 )
 
 // upkeep is the search for damage and its repair, during one incarnation.
 type upkeep struct {
 	scrubber *scrub.Scrubber
+	repairer *repair.Repairer
 	ctx      context.Context
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
@@ -19,8 +22,15 @@ type upkeep struct {
 func (n *Node) startUpkeep(current *incarnation) {
 	u, o := &current.upkeep, n.opts
 	u.scrubber = scrub.New(scrub.Options{Replica: current.replica, Interval: o.ScrubInterval, Budget: &n.budget, Logger: o.Logger})
+	volume := current.replica.Volume()
+	u.repairer = &repair.Repairer{Options: repair.Options{
+		Replica: current.replica.Damage(), Peers: current.gossip.RangePeers(),
+		FS: volume, Dir: volume.PathJoin(volume.Dir(), replica.RepairDir),
+		Counters: &n.repairs, Logger: o.Logger, Round: o.GossipInterval, Rate: o.RepairRate,
+	}}
 	u.ctx, u.stop = context.WithCancel(context.Background())
 	u.workers.Go(func() { u.scrubber.Run(u.ctx) })
+	u.workers.Go(func() { u.repairer.Run(u.ctx) })
 }
 
 func (u *upkeep) close() {
@@ -38,7 +48,10 @@ type DamageStatus struct {
 
 func (n *Node) damageStatus(current *incarnation) DamageStatus {
 	d := current.replica.Damage()
-	return DamageStatus{Found: d.Found() + current.replica.Log().DamageFound(), Ranges: len(d.Ranges())}
+	return DamageStatus{
+		Found: d.Found() + current.replica.Log().DamageFound(), Ranges: len(d.Ranges()),
+		RepairedParts: n.repairs.Parts.Load(), RepairBytes: n.repairs.Bytes.Load(),
+	}
 }
 
 // Scrub starts a pass over all that is stored. Status shows when it has ended.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/repair"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/transport"
@@ -44,6 +45,7 @@ type Node struct {
 	absences absences
 	budget   budget.Budget
 	written  atomic.Uint64
+	repairs  repair.Counters
 	// exporting says that it was removed before its start, and the operator has accepted that.
 	exporting bool
 

@@ -398,7 +398,7 @@ func (c *Conflicts) step(kind *sweeps) (more bool) {
 // Only a new version or increment makes a conflict, so it passes over the records that have none.
 func (c *Conflicts) search(from string, checked causal.Clock) (keys map[string]bool, next string, err error) {
 	keys = map[string]bool{}
-	records, worked := c.r.store.Remnants(from), c.work()
+	records, worked := c.r.store.SoundRecords(from), c.work()
 	isNew := func(v causal.Version) bool { return !checked.Covers(v.Dot) }
 	for read, tired := 1, false; records.Valid() && err == nil; records.Next() {
 		if tired {

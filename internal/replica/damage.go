@@ -134,14 +134,12 @@ func (d *Damage) recheck() error {
 	return err
 }
 
-
-
 // mendTables repairs the tables that are kept twice, and the trimming queue.
 func (d *Damage) mendTables() error {
 	s := d.r.store
 	mended, err := s.MendTables()
 	for known := s.Holes(); err == nil && known.InQueue(); known, mended = s.Holes(), true {
-		if err = d.requeue(); err == nil {
+		if err = d.requeue([]store.Range{{}}); err == nil {
 			err = s.MendQueue(known)
 			d.requeued()
 		}
@@ -159,16 +157,22 @@ func (d *Damage) mendTables() error {
 	return s.Flush(d.r.ctx)
 }
 
-// requeue puts every tombstone in the trimming queue, and has the table of conflicts made again.
+// requeue puts every tombstone of some ranges in the trimming queue, and has the table of conflicts made again.
 // It takes a pass over the records, of which nothing else knows.
-func (d *Damage) requeue() error {
+func (d *Damage) requeue(ranges []store.Range) error {
 	r := d.r
 	task := budget.Task{Budget: r.opts.Budget, Priority: budget.Scrubbing}
-	records := r.store.Remnants("")
+	records := r.store.SoundRecords(ranges[0].From)
 	var err error
-	for records.Valid() && err == nil {
+	for records.Valid() && len(ranges) > 0 && err == nil {
 		var found []store.Queued
-		for read := 0; records.Valid() && read < trimBatch; read++ {
+		for read := 0; records.Valid() && len(ranges) > 0 && read < trimBatch; read++ {
+			if !ranges[0].Holds(records.Key()) {
+				if ranges = ranges[1:]; len(ranges) > 0 {
+					records.SkipTo(ranges[0].From)
+				}
+				continue
+			}
 			for c := records.Peek().Cursor(); c.Valid(); c.Next() {
 				if v := c.Head(); v.Tombstone {
 					found = append(found, store.Queued{Dot: v.Dot, Key: records.Key()})

@@ -95,7 +95,7 @@ func (d *Dictionaries) readFile(id envelope.ID) (record []byte, err error) {
 // stored returns a version of each dictionary whose key has that prefix. What damage
 // has left of a record will do, since a dictionary is known by its hash.
 func (d *Dictionaries) stored(prefix string) (map[envelope.ID]causal.Version, error) {
-	versions, records := map[envelope.ID]causal.Version{}, d.r.store.Remnants(prefix)
+	versions, records := map[envelope.ID]causal.Version{}, d.r.store.SoundRecords(prefix)
 	for ; records.Valid() && strings.HasPrefix(records.Key(), prefix); records.Next() {
 		record := records.Record()
 		whole, _ := record.Whole() // damage becomes a hole

@@ -272,7 +272,7 @@ func (s *IncomingDelta) openChunk() (err error) {
 	if s.table != nil {
 		return nil
 	}
-	s.held, s.joining, s.origins = s.r.store.Remnants(keyAfter(s.Through)), false, s.Offer.Clock.Origins()
+	s.held, s.joining, s.origins = s.r.store.SoundRecords(keyAfter(s.Through)), false, s.Offer.Clock.Origins()
 	// The chunk removes only what these records hold, so a crash must not undo a write in them.
 	if err := s.r.log.Sync(s.r.ctx, s.r.log.Head()); err != nil {
 		return s.r.explain(err)

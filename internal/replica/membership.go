@@ -271,7 +271,7 @@ func (m *Membership) keepFile() {
 
 // read returns the values that are left in the roster's records, and the copy. It notes a dot of each record.
 func (m *Membership) read(dots map[string]causal.Dot) (values [][]byte, kept []byte, damaged bool, err error) {
-	records := m.r.store.Remnants(roster.Prefix)
+	records := m.r.store.SoundRecords(roster.Prefix)
 	for ; records.Valid() && records.Key() < dictionaryPrefix; records.Next() {
 		whole, _ := records.Peek().Whole() // the walk has any error
 		for _, v := range whole.Siblings() {

@@ -115,7 +115,7 @@ func (w *rottingWorld) live(key string, clock causal.Clock) (dots []causal.Dot) 
 
 // left returns the versions that a depot can read, in a hole too.
 func (d *depot) left(key string) (dots []causal.Dot) {
-	records := d.store.Remnants(key)
+	records := d.store.SoundRecords(key)
 	defer records.Close()
 	if records.Valid() && records.Key() == key {
 		whole, _ := records.Peek().Narrow()

@@ -209,7 +209,7 @@ func (b *rebuilding) waitedFor(batch causal.Batch) {
 }
 
 func (b *rebuilding) readRecords() error {
-	records := b.r.store.Remnants("")
+	records := b.r.store.SoundRecords("")
 	for ; records.Valid(); records.Next() {
 		for c := records.Peek().Cursor(); c.Valid(); c.Next() {
 			b.delivered(c.Head().Dot)

@@ -16,7 +16,7 @@ func damaged(f Facts) *Condition {
 	case f.NoGoodCopy:
 		return &Condition{"no_good_copy", Critical, problem + ", and no member in reach has a good copy of all of them",
 			"those keys answer 503 damaged, and some of their writes may be lost; all other keys are served",
-			"depot damage list names them; bring back the members that are away, and only then run depot damage accept --data-loss"}
+			"depot damage list names them; bring back the members that are away, and only then use depot salvage: see the runbook"}
 	}
 	return &Condition{"records_damaged", Warning, problem,
 		"those keys answer 503 damaged until they have been copied from a peer; all other keys are served",

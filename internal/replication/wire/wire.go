@@ -45,7 +45,7 @@ const (
 	KindOwed        // its answer to being refused: edits that it holds and the peer may lack; and those that it does lack
 	KindHeads       // each origin's digest, in full at a link's start and a few each round (R15)
 	KindVerdict     // what one end has found of the other's heads
-	KindRange       // a request for damaged records, and its reply
+	KindRange       // a request for damaged records: see package ranges
 	KindRevoked     // the IDs of revoked tokens
 	KindSightings   // the last that is known of members out of reach
 )
@@ -63,6 +63,7 @@ const (
 	RefusedBusy        Refusal = "busy; ask another"
 	RefusedStale       Refusal = "I must catch up with a current member first"
 	RefusedDamaged     Refusal = "my store has holes, so I send no state delta"
+	RefusedUnreadable  Refusal = "I cannot read my store now"
 	RefusedGone        Refusal = "that snapshot is gone"
 )
 

@@ -97,6 +97,10 @@ func (q *headQueue) checkpoint() []byte {
 func (s *Store) Progress() Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.progressLocked()
+}
+
+func (s *Store) progressLocked() Progress {
 	s.heads.drain()
 	p := s.progress
 	p.Clock, p.Watermark, p.Retiring = p.Clock.Clone(), p.Watermark.Clone(), p.Retiring.Clone()

@@ -77,8 +77,8 @@ type Records struct {
 // must be closed, and only then says whether it met an error.
 func (s *Store) Records(from string) *Records { return s.walk(s.tree.Walk(), from) }
 
-// Remnants is Records, but skips the holes.
-func (s *Store) Remnants(from string) *Records { return s.walk(lenientWalk(s.tree), from) }
+// SoundRecords is Records, but skips the holes.
+func (s *Store) SoundRecords(from string) *Records { return s.walk(lenientWalk(s.tree), from) }
 
 func (s *Store) walk(it *lsm.Walk, from string) *Records {
 	w := &Records{store: s, it: it}

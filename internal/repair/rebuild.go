@@ -1,0 +1,143 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+// errOtherEdits says that a copy and this replica mean different edits by some dot, as after a fork.
+var errOtherEdits = errors.New("a copy has other edits under the same dots")
+
+// A gapError names edits that the clock covers, and that are neither in the copies nor in the log.
+type gapError struct{ missing causal.Clock }
+
+func (e *gapError) Error() string {
+	return fmt.Sprintf("the copies and the log lack edits of %d origins", len(e.missing))
+}
+
+// A replay brings a draft from the clock of its copies up to the replica's.
+//
+// It need not ask what each edit waits for. The log is in delivery order, so that came either earlier in the log or
+// by a state delta; and in the second case the replay fails unless the copies, which lie under it, have that edit.
+type replay struct {
+	log   *wal.Log
+	draft *store.Draft
+	have  causal.Clock
+	heads map[causal.Origin]causal.Head
+}
+
+// rebuild joins some copies, replays the log over them and installs the result.
+func (r *Repairer) rebuild(ctx context.Context, job *rebuild, clock causal.Clock) (err error) {
+	p := replay{log: r.Replica.Log(), have: job.clock(), heads: map[causal.Origin]causal.Head{}}
+	if _, missing := p.log.Seek(p.next(clock).Entries(), 0); len(missing) > 0 {
+		return &gapError{clockOf(missing)}
+	}
+	dir := r.FS.PathJoin(r.Dir, "draft")
+	if err := errors.Join(disk.RemoveAll(r.FS, dir), r.makeDir(dir)); err != nil {
+		return err
+	}
+	p.draft = r.Replica.NewDraft(dir, job.ranges)
+	defer func() {
+		p.draft.Close()
+		_ = disk.RemoveAll(r.FS, dir) // or the next rebuild does
+	}()
+	joined, watermark := causal.Clock{}, causal.Clock{}
+	var heads []causal.Head
+	for _, c := range job.copies {
+		if err := p.draft.Join(joined, c.path, c.Clock); err != nil {
+			return err
+		}
+		joined.Join(c.Clock)
+		watermark.Join(c.Watermark)
+		heads = append(heads, c.Heads...)
+		for _, head := range c.Heads {
+			if head.Counter == p.have[head.Origin] {
+				p.heads[head.Origin] = head
+			}
+		}
+	}
+	// Most of the replay is done while edits go on, so that they wait only for the last few.
+	if clock, err = r.Replica.Clock(); err == nil {
+		err = p.upTo(ctx, clock)
+	}
+	if err != nil {
+		return err
+	}
+	return r.Replica.Install(ctx, p.draft, watermark, func(clock causal.Clock) ([]causal.Head, error) {
+		err := p.upTo(ctx, clock)
+		return slices.AppendSeq(heads, maps.Values(p.heads)), err
+	})
+}
+
+func clockOf(dots []causal.Dot) causal.Clock {
+	clock := causal.Clock{}
+	for _, d := range dots {
+		clock.Raise(d)
+	}
+	return clock
+}
+
+// next returns the first edit of each origin that a clock covers and the draft lacks.
+func (p *replay) next(clock causal.Clock) causal.Clock {
+	next := clock.Beyond(p.have)
+	for o := range next {
+		next[o] = p.have[o] + 1
+	}
+	return next
+}
+
+// upTo replays the log to its present end, and fails unless the draft then covers a clock.
+func (p *replay) upTo(ctx context.Context, clock causal.Clock) error {
+	begin := func() *wal.Cursor {
+		cursor, _ := p.log.Seek(p.next(clock).Entries(), 0)
+		return cursor
+	}
+	for entries, err := range p.log.Pass(begin) {
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = p.apply(&entries[i])
+		}
+		if err := errors.Join(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+	}
+	if missing := p.next(clock); len(missing) > 0 {
+		return &gapError{missing}
+	}
+	return nil
+}
+
+// apply applies an entry if it is the next of its origin.
+func (p *replay) apply(e *wal.Entry) error {
+	origin := e.First.Origin
+	if e.Hole() || e.First.Counter != p.have[origin]+1 {
+		return nil
+	}
+	b, err := causal.ParseBatch(e.Batch)
+	if err != nil {
+		return err
+	} else if !p.heads[origin].Digest.Admits(b) {
+		return fmt.Errorf("%w, before %s", errOtherEdits, b.First)
+	}
+	ranges := p.draft.Ranges()
+	for i := range b.Edits {
+		key := b.Edits[i].Key
+		at := sort.Search(len(ranges), func(i int) bool { return ranges[i].From > key })
+		if at > 0 && ranges[at-1].Holds(key) {
+			if err := p.draft.Change(key, b.Change(i)); err != nil {
+				return err
+			}
+		}
+	}
+	p.have.Raise(b.Last())
+	p.heads[origin] = causal.Head{Dot: b.Last(), Digest: b.Hash}
+	return nil
+}
