@@ -45,34 +45,33 @@ func TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
 }
 
 // The records' own tables are sound, and no byte changes.
-func TestSectorsThatRecoverInBothCopiesOfThePendingRemovalsEndTheHoleOverAllRecords(t *testing.T) {
+func TestSectorsThatRecoverInBothCopiesOfTheSmallTablesCostNoRecord(t *testing.T) {
 	t.Parallel()
 	for name, running := range map[string]bool{"found while it runs": true, "found at a start": false} {
 		t.Run(name, func(t *testing.T) {
-			bugtest.ExpectFailure(t, "Holes16", "keys are still refused", func(t *testing.T) {
-				sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-					a := c.Members[0]
-					stock(c)
+			sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				stock(c)
+				restart(c, a)
+				a.Backup() // which flushes
+				var small []string
+				for _, f := range storeFiles(a) {
+					if strings.HasSuffix(f.Path, disk.TableSuffix) && f.Size < sim.SectorBytes {
+						small = append(small, f.Path)
+					}
+				}
+				end := a.Disk.FailReads(func(path string, at int64) bool { return at == 0 && slices.Contains(small, path) })
+				if !running {
 					restart(c, a)
-					a.Backup() // which flushes
-					var small []string
-					for _, f := range storeFiles(a) {
-						if strings.HasSuffix(f.Path, disk.TableSuffix) && f.Size < sim.SectorBytes {
-							small = append(small, f.Path)
-						}
-					}
-					end := a.Disk.FailReads(func(path string, at int64) bool { return at == 0 && slices.Contains(small, path) })
-					if !running {
-						restart(c, a)
-					}
-					scrub(c, a)
-					c.Rounds(2)
-					check(c, a.Node().Replica().Damage().Found() >= 2, "the story needs damage to both copies")
-					end()
-					c.Rounds(10)
-					check(c, sound(a), "some keys are still refused: %q", a.Node().Damaged())
-					wantNothingGivenUp(c, a, stocked)
-				})
+				}
+				scrub(c, a)
+				c.Rounds(2)
+				check(c, a.Node().Replica().Damage().Found() >= 2, "the story needs damage to both copies")
+				end()
+				c.Rounds(10)
+				check(c, sound(a), "some keys are still refused: %q", a.Node().Damaged())
+				restart(c, a)
+				wantNothingGivenUp(c, a, stocked)
 			})
 		})
 	}

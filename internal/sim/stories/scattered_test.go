@@ -4,11 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/sim"
 )
 
-// These stories are about damage in many separate places, each of which takes a call of its own.
+// These stories are about damage in many separate places.
 
 // scatterDamage parts a pair, and spoils every third block or so of some of them. It heals the line with a round trip of 0.3 rounds.
 func scatterDamage(c *sim.Cluster, members ...*sim.Member) {
@@ -28,10 +27,8 @@ func scatterDamage(c *sim.Cluster, members ...*sim.Member) {
 
 func TestManySmallRangesAreRepairedWithinTheBound(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Holes21", "rounds for the damage to be repaired", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			scatterDamage(c, c.Members[0])
-			c.Await("the damage to be repaired", sim.ConvergeRounds, every(c.Members, sound))
-		})
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		scatterDamage(c, c.Members[0])
+		c.Await("the damage to be repaired", sim.ConvergeRounds, every(c.Members, sound))
 	})
 }

@@ -1,13 +1,11 @@
-//go:build unported
-
 package stories
 
 import (
 	"testing"
+	"time"
 
-	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
-	"depotledger.example/depot/internal/storage/store"
 )
 
 func TestASectorThatRecoversLateEndsItsHole(t *testing.T) {
@@ -20,7 +18,7 @@ func TestASectorThatRecoversLateEndsItsHole(t *testing.T) {
 		table := storeFiles(a)[0]
 		end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at > table.Size/3 && at < table.Size/2 })
 		scrub(c, a)
-		c.Must(a.Node().Replica().Damage().ReplayLog()) // as it does after 60 rounds without a good copy
+		c.Rounds(60)
 		end()
 		c.Rounds(5)
 		check(c, sound(a), "%d keys are still refused", len(refusedKeys(c, a)))
@@ -36,7 +34,6 @@ func TestASectorThatRecoversEndsItsHoleThoughItsMemberHasComeToRest(t *testing.T
 		fill(a, stocked, stocked)
 		c.Await("them to be stable", 3, func() bool { return a.Watermark().CoversAll(a.Clock()) })
 		end := failSectors(c, a)
-		c.Must(a.Node().Replica().Damage().ReplayLog()) // which surveys the hole
 		c.Rounds(10)
 		end()
 		c.Await("the holes to end", 3, func() bool { return sound(a) })
@@ -48,9 +45,8 @@ func TestARetiredOriginThatCannotBeReadIsNotTakenForLostEdits(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
-		holding, err := b.Node().Replica().Damage().BeginRepair(c.T.Context(), store.Range{From: "x", To: "y"}, false) // so b goes on naming the origin
-		c.Must(err)
-		defer holding.End()
+		b.Options.KeepChanges = time.Hour // so that b goes on naming the origin
+		restart(c, b)
 		retire(c, a, a)
 		c.Partition(a)
 		a.Backup() // which flushes
@@ -64,50 +60,63 @@ func TestARetiredOriginThatCannotBeReadIsNotTakenForLostEdits(t *testing.T) {
 	})
 }
 
-// The rename could not read the version, so it would come back under a dot that now stands for another.
-func TestASectorThatRecoversAfterARenameBringsBackNoVersionUnderItsOldDot(t *testing.T) {
+// The only peer in reach has the other life's edit under the dot of the version in the hole.
+func TestASectorThatRecoversBesideAForkEndsItsHole(t *testing.T) {
 	t.Parallel()
-	recoverASectorAfterARename(t, func(c *sim.Cluster, b *sim.Member) {
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		a.Put("common", "x", causal.Context{})
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, other)
+		a.Put(wagon, "before", causal.Context{})
+		c.Converge(a, b)
+		b.Backup() // which flushes
+		table := tableWith(c, b, []byte("before"))
+		fill(a, 0, 1000) // so that it leaves the log
+		c.Converge(a, b)
+		isolate(c, b)
+		a.Revert(snapshot)
+		a.Put(wagon, "after", causal.Context{})
+		c.Net.Mend(a, other)
+		c.Rounds(sim.ConvergeRounds)
+		c.Converge(a, other)
+
+		end := b.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at == 0 })
+		scrub(c, b)
+		c.Net.Mend(b, other)
+		c.Rounds(sim.ConvergeRounds)
+		check(c, !sound(b), "it has been repaired from the other life")
+		c.Partition(b)
+		end()
 		for range 2 {
 			c.Rounds(5)
-			item, _, _ := b.Node().Replica().Get(c.T.Context(), wagon)
-			for _, v := range item.Siblings {
-				check(c, b.Clock().Covers(v.Dot), "%q has come back as %v, which is another version's dot", v.Value, v.Dot)
-			}
+			item, _, err := b.Node().Replica().Get(c.T.Context(), wagon)
+			check(c, err == nil && len(item.Siblings) == 1 && string(item.Siblings[0].Value) == "before", "it has %v: %v", item.Siblings, err)
 			restart(c, b)
 		}
 	})
 }
 
-func TestASectorThatRecoversAfterARenameEndsItsHole(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Disks4", "keys are still refused", func(t *testing.T) {
-		recoverASectorAfterARename(t, func(c *sim.Cluster, b *sim.Member) {
-			c.Rounds(5)
-			check(c, sound(b), "some keys are still refused: %q", b.Node().Damaged())
-		})
-	})
-}
-
-// The other member takes the hole, and sends it back with edits of its own. Neither log has what the other lacks.
-func TestASectorThatRecoversAfterItsHoleHasSpreadEndsItEverywhere(t *testing.T) {
+// Each has edits that the other can get only by a state delta. The damaged member takes one, and sends none.
+func TestASectorThatRecoversAfterAStateDeltaIsJoinedWithTheSendersCopy(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
-		b.Put(wagon, "x", nil)
+		b.Put(wagon, "x", causal.Context{})
 		settle(c)
 		c.Partition(a)
 		fill(a, 0, stocked)
+		a.ShedOwnEdits()
 		end := failSectors(c, a)
-		c.Heal()
-		c.Await("the edits to leave", sim.ConvergeRounds, func() bool { return c.Level() })
-		c.Partition(a)
 		fill(b, stocked, stocked)
+		b.ShedOwnEdits()
 		c.Heal()
-		c.Await("the others to come", 2*sim.ConvergeRounds, func() bool { return c.Level() })
-		check(c, !sound(a) && !sound(b) && a.Status().Repair.StateDeltas > 0, "the story needs a state delta on the hole")
+		c.Await("the other's edits to come", 2*sim.ConvergeRounds, func() bool { return a.Clock().CoversAll(b.Clock()) })
+		awaitNoGoodCopy(c, a, b)
+		check(c, a.Status().Repair.StateDeltas > 0, "the story needs a state delta on the hole")
 		end()
-		c.Await("the holes to end", 2*sim.ConvergeRounds, every(c.Members, sound))
+		c.Await("the holes to end", 3, every(c.Members, sound))
 		wantRepaired(c, 2*stocked+1)
 	})
 }
@@ -117,7 +126,7 @@ func TestAMemberStartsThoughEachOfItsFewSmallTablesHasABadSector(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		a.Put(wagon, "x", nil)
+		a.Put(wagon, "x", causal.Context{})
 		settle(c)
 		a.Backup() // which flushes
 		c.Must(a.Stop())
