@@ -168,10 +168,17 @@ func (r *Repairer) drop(copies []*heldCopy) {
 	}
 }
 
-// makeDir fails on a full disk, whose last room is for edits that have been accepted.
-func (r *Repairer) makeDir(dir string) error {
-	if r.FS.Full() {
+// checkRoom lets a repair draw on a full disk's reserve, as a compaction does: the log is not trimmed until it ends.
+func (r *Repairer) checkRoom() error {
+	if r.FS.Waiting() || r.FS.Spent() {
 		return errDiskFull
+	}
+	return nil
+}
+
+func (r *Repairer) makeDir(dir string) error {
+	if err := r.checkRoom(); err != nil {
+		return err
 	}
 	return r.FS.MkdirAll(dir, 0o700)
 }
@@ -180,6 +187,9 @@ func (r *Repairer) makeDir(dir string) error {
 func (r *Repairer) fetch(ctx context.Context, f *fetch) (_ *heldCopy, bytes int64, err error) {
 	r.copies++
 	s := spool{repairer: r, path: r.FS.PathJoin(r.Dir, fmt.Sprint("copy-", r.copies, disk.TableSuffix))}
+	if r.FS.Full() {
+		f.ask.BytesMax = copyBytesMin
+	}
 	var label Label
 	if f.from == Aside {
 		err = r.Replica.ViewAsides(func(v *store.View) (done bool, err error) {
@@ -201,9 +211,10 @@ func (r *Repairer) fetch(ctx context.Context, f *fetch) (_ *heldCopy, bytes int6
 
 // A spool writes a copy to a table. It makes no file until there is something to write.
 type spool struct {
-	repairer *Repairer
-	path     string
-	table    *store.Table
+	repairer  *Repairer
+	path      string
+	table     *store.Table
+	unchecked int64 // bytes since the room was checked
 }
 
 func (s *spool) open() (err error) {
@@ -219,8 +230,12 @@ func (s *spool) open() (err error) {
 func (s *spool) put(p store.Piece) error {
 	if err := s.open(); err != nil {
 		return err
-	} else if s.repairer.FS.Full() {
-		return errDiskFull
+	}
+	if s.unchecked += sizeOf(p); s.unchecked > copyBytesMin {
+		s.unchecked = 0
+		if err := s.repairer.checkRoom(); err != nil {
+			return err
+		}
 	}
 	return s.table.ChangeSome(p.Key, p.Change, p.More)
 }

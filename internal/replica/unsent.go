@@ -30,8 +30,9 @@ func (u *Unsent) Among(last causal.Clock) bool {
 	return !safe.CoversAll(here)
 }
 
-// spare reports whether the log should keep the own edits that end at last. While the store has a hole, the log may have their only good copy.
+// spare reports whether the log should keep the own edits that end at last. A member with a hole sends no state
+// delta, so it keeps even those that one other disk holds, unless they take the room that its repair needs.
 func (u *Unsent) spare(last causal.Clock) bool {
 	sent := u.sent.Load()
-	return sent == nil || !sent.CoversAll(last) || u.r.damage.Any()
+	return sent == nil || !sent.CoversAll(last) || u.r.damage.Any() && !u.r.volume.Full()
 }

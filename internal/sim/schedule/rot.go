@@ -151,17 +151,11 @@ func (p *play) watchGoodCopies() {
 	}
 }
 
-// watchLocality checks R14: a member that has kept a sound disk takes no hole until its sender has had time to repair it.
-// One that has never been syncing takes none until it has asked for the edits without, and been refused.
+// watchLocality checks that holes never spread: a member whose disk has kept its word refuses no key.
 func (p *play) watchLocality() {
-	const withheldRounds = 6
 	for _, d := range p.depots {
-		if p.rotted && d.rots == 0 && d.Up() && time.Since(p.rottedAt) < withheldRounds*p.Config.Round && len(d.Node().Damaged()) > 0 {
-			p.fail("%s refuses %q for damage that its sender has had no time to repair", d, d.Node().Damaged())
-		}
-		sound := d.founder() && d.disks == 0 && d.rots == 0 && !d.mayFail && !d.dismissed && !d.startedBlank && !d.EverExpired()
-		if p.rotted && sound && d.Up() && d.Node().Replica().Damage().Any() && !d.EverRefusedForHoles() {
-			p.fail("%s refuses %q for another member's damage, and has tried no other way", d, d.Node().Damaged())
+		if p.rotted && d.rots == 0 && d.Up() && len(d.Node().Damaged()) > 0 {
+			p.fail("%s refuses %q for another member's damage", d, d.Node().Damaged())
 		}
 	}
 }

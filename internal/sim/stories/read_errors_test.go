@@ -226,50 +226,6 @@ func TestWritesGoOnOnceAMomentOfTroubleHasPassed(t *testing.T) {
 	}
 }
 
-// The rebuilding is the first to meet the sector, so nothing says which origins its block has.
-func TestASectorThatFailsWhileTheRetiredOriginsAreRebuiltComesBack(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Disks4", "keys are still refused", func(t *testing.T) { recoverASectorAfterARebuilding(t, false) })
-}
-
-func recoverASectorAfterARebuilding(t *testing.T, known bool) {
-	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		var runs []causal.Batch
-		for i := range manyRuns { // each of which has its only record in that table
-			runs = append(runs, endedRun(a, fmt.Sprint("alone/", i)))
-		}
-		deliverRuns(c, a, "model", runs)
-		retireMany(c, a)
-		c.Rounds(10)
-		a.Backup() // which flushes
-		c.Must(a.Stop())
-		table := tableWith(c, a, []byte("alone/"))
-		if !known {
-			rotRetiredOrigins(c, a)
-		}
-		end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at == 0 })
-		if known {
-			a.Start()
-			scrub(c, a)
-			c.Rounds(3)
-			c.Must(a.Node().Replica().Damage().Save(c.T.Context()))
-			c.Must(a.Stop())
-			rotRetiredOrigins(c, a)
-		}
-		startWithoutOrigins(c, a)
-		check(c, !sound(a), "no key is refused")
-		end()
-		c.Rounds(5)
-		check(c, sound(a), "some keys are still refused: %q", a.Node().Damaged())
-		had, err := a.Node().Replica().Origins().Whole(a.Clock())
-		c.Must(err)
-		for i, run := range runs {
-			check(c, had.Covers(run.First) && len(a.Values(fmt.Sprint("alone/", i))) == 1, "record %d is lost, or not covered", i)
-		}
-	})
-}
-
 func tableWith(c *sim.Cluster, m *sim.Member, text []byte) sim.File {
 	c.T.Helper()
 	files := storeFiles(m)

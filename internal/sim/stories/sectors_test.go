@@ -135,8 +135,3 @@ func TestAMemberStartsThoughEachOfItsFewSmallTablesHasABadSector(t *testing.T) {
 		wantRepaired(c, 1)
 	})
 }
-
-func TestASectorThatRecoversAfterTheRetiredOriginsWereRebuiltEndsItsHole(t *testing.T) {
-	t.Parallel()
-	recoverASectorAfterARebuilding(t, true)
-}

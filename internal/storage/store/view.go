@@ -29,7 +29,7 @@ var errUndated = errors.New("the origins that were retired at that moment are no
 // newView closes it if it fails.
 func (s *Store) newView(ranges []Range, p Progress, it *lsm.Walk) (*View, error) {
 	clock, err := s.retired.All()
-	if err == nil && s.Progress().retired != p.retired {
+	if now := s.Progress(); err == nil && (now.retired != p.retired || now.Partial != nil) {
 		err = errUndated
 	}
 	if err != nil {
@@ -53,9 +53,6 @@ func (s *Store) View(ctx context.Context, use func(*View) error) error {
 	p, it := s.progressLocked(), s.tree.Walk()
 	s.mu.Unlock()
 	s.ingesting.Unlock()
-	if p.Partial != nil {
-		return errors.Join(errUndated, it.Close())
-	}
 	v, err := s.newView([]Range{{}}, p, it)
 	if err != nil {
 		return err
