@@ -325,7 +325,8 @@ func (c *Conflicts) list(changed map[string]bool) error {
 
 // conflicted is [Item.Conflicted] for a record. One that no client can read has no conflict.
 func (c *Conflicts) conflicted(key string, record store.Record) (has bool, err error) {
-	values, versions := 0, record.Cursor()
+	versions := record.Cursor()
+	values := len(versions.Header.Sums) // an increment may conflict with a value, or with another inside its field
 	for ; versions.Valid() && values < 2; versions.Next() {
 		if !versions.Head().Tombstone {
 			values++

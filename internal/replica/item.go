@@ -184,7 +184,9 @@ func (rd *reader) item(ctx context.Context, key string, record store.Record, how
 	}
 	heads := record.Cursor()
 	item = Item{Key: key, shown: heads.Page(store.Limit{Versions: ContextVersionsMax}), frontier: how.frontier}
-	item.Partial = heads.Valid()
+	if item.Partial = heads.Valid(); !item.Partial && how.frontier != nil {
+		item.shown = item.shown.Settle(how.frontier.Stable) // the store leaves a wide record's tombstones to its compaction
+	}
 	for v := range heads.All() {
 		if !v.Tombstone {
 			item.leftOut.LeaveOut(v.Dot)

@@ -222,27 +222,41 @@ func (o *Oracle) checkContext(item replica.Item, m Moment) error {
 		if !item.Context.Seen.Has(v.Dot) || item.Context.Except.Has(v.Dot) {
 			return fmt.Errorf("its context leaves out %s", v.Dot)
 		}
-		seen.saw = seen.saw.Union(o.edits[v.Dot].saw).With(v.Dot)
+		o.inherit(seen.saw, o.edits[v.Dot], m.Watermark)
 	}
 	if _, lost := o.good[item.Key]; lost {
 		m.Before = nil // so no tombstone is owed
 	}
 	for _, e := range o.byKey[item.Key] {
-		if !m.Before.Covers(e.dot) || m.Watermark.Covers(e.dot) {
+		if !m.Before.Covers(e.dot) || o.stable(e, m.Watermark) {
 			continue
 		} else if !item.Context.Seen.Has(e.dot) && item.Context.Horizon.Floor == 0 {
 			return fmt.Errorf("its context has forgotten %s, though the watermark does not cover that", e.dot)
 		}
-		// What a stable edit has removed is gone at every sound member, so a context need not cover it.
-		seen.saw[e.dot] = true
-		for dot := range e.saw {
-			if !o.mayBeReplaced(o.edits[dot], m.Watermark) {
-				seen.saw[dot] = true
-			}
-		}
+		o.inherit(seen.saw, e, m.Watermark)
 	}
 	o.noteSight(item.Key, item.Context, seen)
 	return nil
+}
+
+// inherit adds e to what a context has seen, and all that e had, apart from what another edit that is stable has replaced.
+// Every sound member has that edit, and is held to it. An expired one may show the value until its resync.
+func (o *Oracle) inherit(saw documenttest.Sight, e *edit, watermark causal.Clock) {
+	saw[e.dot] = true
+	for dot := range e.saw {
+		removes := func(other *edit) bool { return other != e && other.saw[dot] && o.stable(other, watermark) }
+		if !saw[dot] && !slices.ContainsFunc(o.byKey[e.Key], removes) {
+			saw[dot] = true
+		}
+	}
+}
+
+// stable reports whether the watermark covers e, or an edit of its key that was made where e had come, and so waited for it.
+// A watermark rises an origin at a time, so it may cover the later of the two first.
+func (o *Oracle) stable(e *edit, watermark causal.Clock) bool {
+	return watermark.Covers(e.dot) || slices.ContainsFunc(o.byKey[e.Key], func(later *edit) bool {
+		return watermark.Covers(later.dot) && later.batch.MadeUnder.Covers(e.dot)
+	})
 }
 
 // removed returns the deletes of key that clock covers, and all that its edits may have replaced. A context may cover
