@@ -1,6 +1,6 @@
 # The journal
 
-Each entry is one decision: the problem and how we knew of it, the options with their figures, what failed, and our wrong guesses. An entry describes the code of its date.
+Each entry is one decision: the problem and how we knew of it, the options with their figures, what failed, and our wrong guesses. An entry describes the code of its date, and a test that it names may now be only in the history.
 [The guides](../docs) say what is true of this version.
 
 An entry is **in force**, or was **replaced** by another, or was **withdrawn** with the target that it served. Most of the last kind were built for two benchmarks
@@ -15,13 +15,14 @@ To add an entry, name its file and its title for the decision. After the title p
 | decision | date | status |
 | --- | --- | --- |
 | [Keep a dot for each sibling, and one clock for the replica](causal-model.md) | 2027-01-04 | In force |
-| [A version remembers its parents before older ancestors](parents-before-ancestors.md) | 2027-01-04 | In force |
+| [Give each record a header in place of lines of ancestors](headers-and-ranges.md) | 2027-01-08 | In force |
+| [A version remembers its parents before older ancestors](parents-before-ancestors.md) | 2027-01-04 | Replaced by [headers](headers-and-ranges.md) |
 | [Tell the store of each removal only once](store-each-removal-once.md) | 2027-01-04 | In force |
 | [Take a fresh origin at any sign of a resumed memory snapshot](memory-snapshots.md) | 2027-01-04 | In force |
 | [Sync other members' edits only when something waits for them](lazy-sync.md) | 2027-01-04 | In force |
 | [Conditions, copies and "behind" are answered by one member alone](conditional-writes-and-copies.md) | 2027-01-05 | In force |
 | [Limit the bytes in a key's siblings](limit-sibling-bytes.md) | 2027-01-04 | In force |
-| [Keep pending removals on the disk, an entry for each](pending-removals-on-disk.md) | 2027-01-05 | In force |
+| [Keep pending removals on the disk, an entry for each](pending-removals-on-disk.md) | 2027-01-05 | Replaced by [headers](headers-and-ranges.md) |
 | [Stream the records that do not fit in memory](wide-records.md) | 2027-01-05 | In force |
 | [Store a document as its patches](document-layout.md) | 2027-01-05 | In force |
 | [Keep a counter as a running sum for each origin, and fold those by generations](counters.md) | 2027-01-05 | Replaced by [making no more folds](undo-folding.md) |

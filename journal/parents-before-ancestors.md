@@ -1,6 +1,6 @@
 # A version remembers its parents before older ancestors
 
-2027-01-04. In force.
+2027-01-04. Replaced by [headers](headers-and-ranges.md).
 
 **The problem.** [The check of 50 members](fifty-members-with-no-log.md) saw a value shown beside its own grandchild.
 

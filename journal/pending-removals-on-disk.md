@@ -1,6 +1,6 @@
 # Keep pending removals on the disk, an entry for each
 
-2027-01-05. In force.
+2027-01-05. Replaced by [headers](headers-and-ranges.md).
 
 **The problem.** A replica held every pending removal in a map, one for each dot, and rewrote a dot's whole cut whenever an edit added to it. That had four faults, and each failed a new test.
 
