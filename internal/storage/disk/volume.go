@@ -164,6 +164,14 @@ func (v *Volume) patiently(change func() error) error {
 	return err
 }
 
+// Patiently repeats a change that has failed for lack of space, if files is a Volume, which then counts as Waiting.
+func Patiently(files vfs.FS, change func() error) error {
+	if v, ok := files.(*Volume); ok {
+		return v.patiently(change)
+	}
+	return change()
+}
+
 // NoSpace reports whether err says that the disk, or a quota, is full.
 func NoSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 

@@ -23,7 +23,7 @@ import (
 //
 // A sealed segment ends with an index block, then that block's size in 4 bytes.
 const (
-	magic       = "DLG\x02"
+	magic       = "DLG\x03"
 	headerBytes = 32
 	// endMark is not zero, so that a block whose end was never written can be told from a whole one.
 	endMark = 0xff
@@ -98,16 +98,14 @@ func (h header) payload(block []byte) ([]byte, bool) {
 }
 
 func appendEntry(b []byte, e Entry) []byte {
-	return codec.AppendBytes(codec.AppendBytes(binary.BigEndian.AppendUint32(b, uint32(e.Prior)), e.Batch), e.Note)
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendUint(b, e.twin), e.Batch), e.Note)
 }
 
 // parseEntries returns a block's entries, which alias its payload.
 func parseEntries(h header, payload []byte) (entries []Entry, ok bool) {
-	const priorBytes = 4
 	entries = make([]Entry, 0, min(h.entries, len(payload)))
-	for len(payload) > priorBytes {
-		r := codec.NewReader(payload[priorBytes:])
-		e := Entry{Position: h.first + uint64(len(entries)), Prior: causal.Digest(binary.BigEndian.Uint32(payload)), Batch: r.Bytes(), Note: r.Bytes()}
+	for r := codec.NewReader(payload); r.More(); {
+		e := Entry{Position: h.first + uint64(len(entries)), twin: r.Uint(), Batch: r.Bytes(), Note: r.Bytes()}
 		var err error
 		if len(e.Batch) > 0 {
 			e.First, e.Edits, err = causal.BatchSpan(e.Batch)
@@ -115,7 +113,21 @@ func parseEntries(h header, payload []byte) (entries []Entry, ok bool) {
 		if err != nil || r.Failed() {
 			return nil, false
 		}
-		entries, payload = append(entries, e), r.Rest()
+		entries = append(entries, e)
 	}
-	return entries, len(payload) == 0 && len(entries) == h.entries
+	return entries, len(entries) == h.entries
+}
+
+// appendEntries appends one block, with as many of the entries as fill limit bytes, and returns how many that was.
+func appendEntries(b []byte, at place, h header, entries []Entry, limit int64) (_ []byte, taken int) {
+	for ; taken < len(entries) && limit > 0; taken++ {
+		limit -= int64(len(entries[taken].Batch) + len(entries[taken].Note))
+	}
+	h.entries = taken
+	return appendBlock(b, at, h, func(b []byte) []byte {
+		for _, e := range entries[:taken] {
+			b = appendEntry(b, e)
+		}
+		return b
+	}), taken
 }

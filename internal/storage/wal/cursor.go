@@ -20,8 +20,8 @@ type Cursor struct {
 	log      *Log
 	position uint64
 	window   reader
-	// kept reads own edits that have left the window, before position is reached.
-	kept *reader
+	// own reads own edits that have left the window, before position is reached.
+	own *reader
 }
 
 // From returns a cursor whose first entry is the one at position.
@@ -36,14 +36,10 @@ func (c *Cursor) Position() uint64 { return c.position }
 // shared, and must not be changed. Own edits that have left the window have
 // no position. An entry that cannot be read comes as a Lost hole.
 func (c *Cursor) Next() ([]Entry, error) {
-	if c.kept != nil {
-		if entries, err := c.nextKept(); len(entries) > 0 || err != nil {
+	if c.own != nil {
+		if entries, err := c.nextOwn(); len(entries) > 0 || err != nil {
 			return entries, err
 		}
-		// A segment that leaves the window just now is missed. The caller sees
-		// the gap in the counters, and asks again.
-		oldest, _ := c.log.window.oldest()
-		c.kept, c.position = nil, oldest.first
 	}
 	entries, inMemory := c.log.recent(c.position)
 	if !inMemory {
@@ -56,12 +52,24 @@ func (c *Cursor) Next() ([]Entry, error) {
 	return entries, nil
 }
 
-func (c *Cursor) nextKept() ([]Entry, error) {
-	entries, err := c.kept.read(c.kept.position)
+// nextOwn returns the next own edits that have left the window. After the last, it moves c to the window's start.
+func (c *Cursor) nextOwn() ([]Entry, error) {
+	window := c.log.window.first()
+	entries, err := c.own.read(c.own.position)
+	if err != nil {
+		return nil, err
+	}
+	inWindow := slices.IndexFunc(entries, func(e Entry) bool { return e.twin >= window })
+	if inWindow >= 0 {
+		entries = entries[:inWindow]
+	}
+	if inWindow >= 0 || len(entries) == 0 {
+		c.own, c.position = nil, window
+	}
 	for i := range entries {
 		entries[i].Position = 0
 	}
-	return entries, err
+	return entries, nil
 }
 
 // Seek returns a cursor at or before the entries that hold the wanted dots,
@@ -73,18 +81,18 @@ func (l *Log) Seek(wanted []causal.Dot, reach uint64) (c *Cursor, missing []caus
 	if head := l.Head(); reach != 0 && head > reach {
 		floor = head - reach
 	}
-	var kept *reader
+	var own *reader
 	for _, d := range wanted {
 		if at, found := l.window.locate(d, floor); found {
 			position = min(position, at)
-		} else if at, found := l.kept.locate(d, 0); !found || reach != 0 {
+		} else if at, found := l.own.locate(d, 0); !found || reach != 0 {
 			missing = append(missing, d)
-		} else if kept == nil || at < kept.position {
-			kept = &reader{stream: l.kept, position: at}
+		} else if own == nil || at < own.position {
+			own = &reader{stream: l.own, position: at}
 		}
 	}
 	c = l.From(position)
-	c.kept = kept
+	c.own = own
 	return c, missing
 }
 
@@ -118,19 +126,8 @@ func (l *Log) seekRecent(wanted []causal.Dot) (position uint64, rest []causal.Do
 
 // Oldest returns a cursor over all that the log holds, beginning with the own edits that have left the window.
 func (l *Log) Oldest() *Cursor {
-	window, _ := l.window.oldest()
-	kept, _ := l.kept.oldest()
-	c := l.From(window.first)
-	c.kept = &reader{stream: l.kept, position: kept.first}
-	return c
-}
-
-// Of returns a cursor at or before the first entry of an origin.
-func (l *Log) Of(origin causal.Origin) *Cursor {
-	c := l.Oldest()
-	if _, held := l.kept.clock()[origin]; !held {
-		c.kept, c.position = nil, l.window.firstWith(origin)
-	}
+	c := l.From(l.window.first())
+	c.own = &reader{stream: l.own, position: l.own.first()}
 	return c
 }
 
@@ -149,15 +146,7 @@ func (l *Log) Pass(begin func() *Cursor) iter.Seq2[[]Entry, error] {
 }
 
 func (c *Cursor) pass(head uint64, yield func([]Entry, error) bool) error {
-	for c.kept != nil {
-		entries, err := c.nextKept()
-		if err != nil || !yield(entries, nil) {
-			return err
-		} else if len(entries) == 0 {
-			c.kept = nil // the position stays, so that a segment which has left the window meanwhile is missed by nobody
-		}
-	}
-	for c.position <= head {
+	for c.own != nil || c.position <= head {
 		if entries, err := c.Next(); err != nil || !yield(entries, nil) {
 			return err
 		}

@@ -1,8 +1,6 @@
 package wal
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,32 +10,6 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 )
-
-// Reserve waits until entries of the given size can be appended within the
-// log's bounds on memory and disk. What is larger than the whole limit is let
-// into an empty log.
-func (l *Log) Reserve(ctx context.Context, size int) error {
-	return l.progressed.Until(ctx, func() (bool, error) { return l.TryReserve(size) })
-}
-
-// TryReserve is Reserve without the wait.
-func (l *Log) TryReserve(size int) (bool, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	used := l.limited() + l.unwritten
-	// Two segments are left for own edits on their way out of the window.
-	fits := used == 0 || used+int64(size) <= l.opts.Limit-2*l.window.segmentBytes
-	if fits && l.unwritten < unwrittenBytesMax {
-		l.roomWanted = 0
-		return true, l.err
-	}
-	l.roomWanted = int64(size)
-	l.toShed.Send()
-	if l.unwritten > 0 { // an idle write would only wake this again
-		l.toWrite.Send()
-	}
-	return false, l.err
-}
 
 // limited returns the bytes that count against the limit.
 func (l *Log) limited() int64 {
@@ -65,13 +37,16 @@ func (l *Log) Trim(stable causal.Clock, flush bool) {
 // KeepAfter makes the log keep the entries after position, though they are stable, while it has room.
 func (l *Log) KeepAfter(position uint64) { l.keepAfter.Store(position) }
 
-// shed drops the segments that are stable, or that the limit has no room for.
+// shed repairs damaged segments, and drops those that are stable, or that the limit has no room for.
 func (l *Log) shed() error {
 	l.witness.settle()
 	if l.flushWanted.Swap(false) { // the store's memory may have all that is left of some entries
 		if _, err := l.opts.Stored(true); err != nil {
 			return fmt.Errorf("flush the store after damage to the log: %w", err)
 		}
+	}
+	if err := l.repair(); err != nil && !disk.NoSpace(err) && !errors.Is(err, disk.ErrReadsFail) { // or the next round does
+		return fmt.Errorf("repair the log: %w", err)
 	}
 	for task := new(budget.Task); ; task.Yield(context.Background()) {
 		dropped, err := l.shedSegment()
@@ -88,12 +63,10 @@ func (l *Log) shed() error {
 	}
 }
 
-func anyMember(causal.MemberID) bool { return true }
-
 // shedSegment drops the one segment that is least needed, if any should go.
 func (l *Log) shedSegment() (dropped bool, err error) {
-	kept, _ := l.kept.oldest()
-	if l.sparing.Load() && !l.spares(kept) {
+	own, ownSealed := l.own.oldest()
+	if l.sparing.Load() && !l.spares(own) {
 		l.sparing.Store(false)
 	}
 	l.mu.Lock()
@@ -102,123 +75,95 @@ func (l *Log) shedSegment() (dropped bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if !own.empty() && own.coveredBy(stable) && !l.spares(own) {
+		if dropped, err := l.drop(l.own, own, ownSealed, overLimit); dropped || err != nil {
+			return dropped, err
+		}
+	}
 	oldest, sealed := l.window.oldest()
 	switch {
-	case !kept.empty() && !kept.beyond(stable, anyMember):
-		return true, l.dropKept(kept)
-	case !oldest.empty() && !oldest.beyond(stable, anyMember) && (overLimit || (sealed || flush) && oldest.next-1 <= l.keepAfter.Load()):
-		return l.dropFromWindow(stable, flush || overLimit)
+	case !oldest.empty() && oldest.coveredBy(stable) && (overLimit || (sealed || flush) && oldest.next-1 <= l.keepAfter.Load()):
+		return l.drop(l.window, oldest, sealed, flush || overLimit)
 	case !overLimit:
 		return false, nil
-	case !kept.empty() && !l.sparing.Load() && (l.window.size() <= l.opts.Limit/8 || l.kept.size() > l.opts.Limit):
+	case !own.empty() && !l.sparing.Load() && (l.window.size() <= l.opts.Limit/8 || l.own.size() > l.opts.Limit):
 		// Own edits go last, but a smaller window would flush the store too often.
-		if l.spares(kept) {
+		if l.spares(own) {
 			l.sparing.Store(true)
 			return true, nil
 		}
-		return true, l.dropKept(kept)
+		return l.drop(l.own, own, ownSealed, true)
 	case !oldest.empty():
-		return l.dropFromWindow(stable, true)
+		return l.drop(l.window, oldest, sealed, true)
 	}
 	return false, nil
 }
 
-// spares reports whether the caller wants a segment of own edits kept past the limit.
+// spares reports whether the caller wants a segment of own edits kept.
 func (l *Log) spares(own segment) bool {
-	return !own.empty() && l.opts.Spare != nil && l.opts.Spare(own.clock(anyMember))
+	return !own.empty() && l.opts.Spare != nil && l.opts.Spare(own.clock())
 }
 
 // Relieve drops the own edits that are past the limit and no longer spared. The log does that by itself too,
 // but on a full disk it may be waiting for the very room that this makes. This writes nothing.
 func (l *Log) Relieve() error {
 	for {
-		oldest, sealed := l.kept.oldest()
-		if !sealed || l.Size() <= l.opts.Limit || l.spares(oldest) {
+		oldest, _ := l.own.oldest()
+		if l.own.hasOneFile() || l.Size() <= l.opts.Limit || l.spares(oldest) {
 			return nil
 		}
-		if err := l.dropKept(oldest); err != nil {
+		if stored, err := l.opts.Stored(false); err != nil || stored < oldest.lastTwin {
+			return err
+		}
+		if err := l.dropIfOldest(l.own, oldest); err != nil {
 			return fmt.Errorf("drop old log entries: %w", err)
 		}
 		l.progressed.Send() // Reserve may be waiting for an empty log
 	}
 }
 
-// dropKept drops a segment of own edits, unless it has just gone. Only shed may give it one that is not sealed.
-func (l *Log) dropKept(seg segment) error {
-	if oldest, sealed := l.kept.oldest(); !sealed && oldest.first == seg.first {
-		if err := l.kept.roll(); err != nil {
-			return err
-		}
+// drop drops a stream's oldest segment, if the store durably holds its edits. With flush, it has the store do so.
+// A segment that is still being written is only sealed: it may have grown, so the caller must look at it again.
+func (l *Log) drop(s *stream, oldest segment, sealed, flush bool) (changed bool, err error) {
+	last := oldest.next - 1
+	if s == l.own {
+		last = oldest.lastTwin
 	}
-	l.droppingKept.Lock()
-	defer l.droppingKept.Unlock()
-	if oldest, _ := l.kept.oldest(); oldest.first != seg.first {
-		return nil
-	}
-	return l.kept.dropOldest()
-}
-
-func (l *Log) dropFromWindow(stable causal.Clock, flush bool) (dropped bool, err error) {
-	if l.window.hasOneFile() {
-		return true, l.rollWindow() // and look again: it may have grown meanwhile
-	}
-	oldest, _ := l.window.oldest()
 	stored, err := l.opts.Stored(false)
-	if err == nil && flush && stored < oldest.next-1 {
+	if err == nil && flush && stored < last {
 		stored, err = l.opts.Stored(true)
 	}
-	if err != nil || stored < oldest.next-1 {
+	if err != nil || stored < last {
 		return false, err
 	}
-	if oldest.beyond(stable, func(m causal.MemberID) bool { return m == l.opts.Member }) {
-		if err := l.keepOwn(oldest, stable); err != nil {
-			return false, err
-		}
+	if !sealed || s.hasOneFile() {
+		return true, disk.Patiently(l.opts.FS, func() error { return l.roll(s) })
 	}
-	return true, l.window.dropOldest()
+	return true, l.dropIfOldest(s, oldest)
 }
 
-func (l *Log) rollWindow() error {
+// dropIfOldest drops a sealed segment, unless it has just gone.
+func (l *Log) dropIfOldest(s *stream, seg segment) error {
+	l.reshaping.Lock()
+	defer l.reshaping.Unlock()
+	if s.first() != seg.first {
+		return nil
+	}
+	return s.dropOldest()
+}
+
+// roll is stream.roll for a goroutine that is not the writer.
+func (l *Log) roll(s *stream) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	l.mu.Lock()
 	err := l.err
 	l.mu.Unlock()
 	if err == nil {
-		err = l.window.roll()
+		err = s.roll()
 	}
-	if err != nil && l.halt(err) { // before the writer can touch the file again
+	if err != nil && !errors.Is(err, errNoRoomToRoll) && l.halt(err) { // before the writer can touch the file again
 		l.opts.OnFailure(err)
 	}
 	return err
-}
-
-// keepOwn copies this member's unstable edits out of a segment of the window.
-func (l *Log) keepOwn(seg segment, stable causal.Clock) error {
-	var own []Entry
-	var ownBytes int64
-	r := reader{stream: l.window}
-	var task budget.Task
-	for position := seg.first; position < seg.next; task.Yield(context.Background()) {
-		entries, err := r.read(position)
-		if err != nil {
-			return cmp.Or(l.kept.append(own), err) // keptClock has them
-		}
-		position += uint64(len(entries))
-		for _, e := range entries {
-			// keptClock skips what was copied just before a crash.
-			if !e.Hole() && e.First.Origin.Member() == l.opts.Member && !stable.Covers(e.Last()) && !l.keptClock.Covers(e.Last()) {
-				own = append(own, Entry{First: e.First, Edits: e.Edits, Prior: e.Prior, Batch: bytes.Clone(e.Batch)})
-				ownBytes += e.size()
-				l.keptClock.Raise(e.Last())
-			}
-		}
-		if ownBytes >= chunkBytes || position >= seg.next {
-			if err := l.kept.append(own); err != nil {
-				return err
-			}
-			own, ownBytes = own[:0], 0
-		}
-	}
-	return l.kept.sync()
 }

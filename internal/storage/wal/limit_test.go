@@ -17,7 +17,7 @@ import (
 )
 
 func bytesOnDisk(t *testing.T, files *disktest.Disk) (bytes int64) {
-	for _, stream := range []string{windowDir, keptDir} {
+	for _, stream := range []string{windowDir, ownDir} {
 		names, err := files.List(files.PathJoin(logDir, stream))
 		must(t, err)
 		for _, name := range names {
@@ -69,7 +69,7 @@ func TestTheLimitHoldsAndOwnEditsYieldToItLast(t *testing.T) {
 func TestStableEntriesGoOnceTheStoreHoldsThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := disktest.New()
-		opts := options(files, 64<<10)
+		opts := options(files, 128<<10)
 		var stored atomic.Uint64
 		opts.Stored = func(flush bool) (uint64, error) {
 			if flush {
@@ -93,7 +93,7 @@ func TestStableEntriesGoOnceTheStoreHoldsThem(t *testing.T) {
 		if trim(100, true); l.Size() != 0 || bytesOnDisk(t, files) != 0 {
 			t.Fatalf("a log that is all stable takes %d bytes", bytesOnDisk(t, files))
 		}
-		if head := open(t, options(files.Crash(0, 0), 64<<10)).Head(); head != 100 {
+		if head := open(t, options(files.Crash(0, 0), 128<<10)).Head(); head != 100 {
 			t.Errorf("an emptied log restarts at position %d", head)
 		}
 	})
@@ -150,32 +150,33 @@ func TestRelievingTheLogWakesWhoeverWaitsForRoom(t *testing.T) {
 	})
 }
 
-func TestAWriterThatWaitsForRoomGoesOnOnceTheDiskReadsAgain(t *testing.T) {
+func TestAWriterNeedsNoReadInOrderToGetRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := disktest.New()
 		l := open(t, options(files, LimitMin))
-		files.Before(func(op errorfs.Op) error { // own edits must be read in order to leave the window
+		files.Before(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileRead {
 				return syscall.EIO
 			}
 			return nil
 		})
-		var done atomic.Bool
-		go func() {
-			for counter := uint64(1); counter <= LimitMin/100; counter++ {
-				e := entry(own, counter)
-				if l.Reserve(t.Context(), len(e.Batch)) != nil || l.Sync(t.Context(), l.Append(e)) != nil {
-					return
-				}
+		add(t, l, own, 1, LimitMin/100)
+	})
+}
+
+func TestOwnEditsThatAreSparedStayThoughTheyAreStable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sent atomic.Bool
+		opts := options(disktest.New(), 64<<10)
+		opts.Spare = func(causal.Clock) bool { return !sent.Load() }
+		l := open(t, opts)
+		add(t, l, own, 1, 50)
+		for _, elsewhere := range []bool{false, true} {
+			sent.Store(elsewhere)
+			l.Trim(causal.Clock{own: 50}, true)
+			if synctest.Wait(); holds(l, own, 1) == elsewhere || l.window.size() > 0 {
+				t.Errorf("another disk has them: %t, and the log takes %d bytes", elsewhere, l.Size())
 			}
-			done.Store(true)
-		}()
-		if time.Sleep(time.Minute); done.Load() {
-			t.Fatal("the writer has not waited")
-		}
-		files.Before(nil)
-		if time.Sleep(time.Minute); !done.Load() {
-			t.Error("the writer still waits")
 		}
 	})
 }

@@ -2,11 +2,13 @@
 // it delivered them. It is the store's write-ahead log, the source of every
 // push and replay, and the feed behind every watch.
 //
-// Recent edits of every member are in a window that rolls. When a segment
-// leaves the window, this member's own unstable edits in it move to a second
-// stream, where they are kept until they are stable. So unstable history is
-// held once in the network, at its origin. Both streams share one size limit,
-// which only the own edits that the caller spares may pass.
+// It has two streams of files. The window has every member's recent edits, and rolls. The own
+// stream has this member's edits a second time, and keeps them until they are stable, so unstable
+// history is held once in the network, at its origin. An own edit is acknowledged only when both
+// streams have synced it, and leaves either only when the store holds it durably. So it is always
+// in two places on the disk, and what one stream has lost is read and rewritten from the other.
+//
+// Both streams share one size limit, which only the own edits that the caller spares may pass.
 package wal
 
 import (
@@ -32,10 +34,10 @@ const (
 	segmentBytesMax = 8 << 20
 	// unwrittenBytesMax bounds the entries that wait for the disk.
 	unwrittenBytesMax = 4 << 20
-	// entryBytes is roughly what an Entry takes in memory beside its bytes.
+	// entryBytes is roughly what an Entry takes in memory beside its bytes, and more than it does on the disk.
 	entryBytes = 96
 
-	windowDir, keptDir = "window", "own"
+	windowDir, ownDir = "window", "own"
 )
 
 // ErrClosed is returned once the log has been closed.
@@ -46,11 +48,21 @@ type Entry struct {
 	Position uint64
 	First    causal.Dot
 	Edits    int
-	Prior    causal.Digest // of its origin's edits before it, unless that is a hash, which the batch has (R15)
-	Batch    []byte        // an encoded causal.Batch
-	Note     []byte        // for this replica alone; never sent
-	// Lost marks a hole that stands for an entry which the disk has damaged.
+	Batch    []byte // an encoded causal.Batch
+	Note     []byte // for this replica alone; never sent
+	// Lost marks a hole that stands for an entry which the disk has damaged, in both streams if it was in both.
 	Lost bool
+	// Binding is set for Append, on an own entry that the replica acts on even before it is synced, as it does on a
+	// ban. A read-only start must not hold that back, so it is synced alone, and is never noted as pending.
+	Binding bool
+
+	twin uint64 // its position in the other stream, or zero
+}
+
+// mirrored returns e as the other stream has it.
+func (e Entry) mirrored() Entry {
+	e.Position, e.twin = e.twin, e.Position
+	return e
 }
 
 // Hole reports whether e marks edits that the log lacks: a transfer installed them, or they are Lost.
@@ -72,24 +84,20 @@ type Options struct {
 	Memory int64 // bytes of recent entries
 	// First is the first position that the store lacks, and so the first of a new log.
 	First uint64
-	// VoidAt makes Open drop every entry but those of StageOwn, if the log ends there. The store must hold them all.
-	VoidAt uint64
 	// ReadOnly makes a log that can only be read, and writes nothing to open.
 	ReadOnly bool
 	// HoldFor is how long such a log counts as not synced the entries that were being written when it stopped.
 	HoldFor time.Duration
-	// Binding, unless it is nil, reports whether the owner acts on an entry of this member's though it is held. None is held then.
-	Binding func(Entry) bool
 	// Scratch says that the log will never be opened again, and so needs no witness.
 	Scratch bool
-	// Unproven says that no entry is known to be on a disk.
-	Unproven bool
 	// Stored returns the position up to which the store is durable without the
 	// log. If flush is set it first makes that as high as it can.
 	Stored func(flush bool) (uint64, error)
-	// Spare, if set, is asked before the limit forces out own edits. It is given the last
-	// of them. While it says yes they stay, and the limit bounds only the window.
+	// Spare, if set, is asked before own edits are dropped, and is given the last of them.
+	// While it says yes they stay, stable or not, and the limit bounds only the window.
 	Spare func(last causal.Clock) bool
+	// BeforeWrite, if set, is shown entries that are about to be written. Its error stops the log without them.
+	BeforeWrite func([]Entry) error
 	// Budget, if set, spaces syncs out while the processor is short.
 	Budget *budget.Budget
 	// OnFailure is told when the log stops taking entries.
@@ -98,34 +106,36 @@ type Options struct {
 
 // A Log is safe for concurrent use, but Reserve and Append need one caller at a time.
 type Log struct {
-	opts         Options
-	window, kept *stream // everyone's recent edits, and this member's older ones
-	witness      *witnessFile
-	damageFound  atomic.Uint64
-	flushWanted  atomic.Bool
-	sparing      atomic.Bool  // kept is outside the limit
-	keptClock    causal.Clock // owned by shed
-	writing      signal.Mutex // held to write to the window
-	droppingKept signal.Mutex
+	opts        Options
+	window, own *stream
+	witness     *witnessFile
+	damageFound atomic.Uint64
+	flushWanted atomic.Bool
+	sparing     atomic.Bool  // the own stream is outside the limit
+	writing     signal.Mutex // held to write to either stream
+	lastOwn     causal.Dot   // the last own edit that was written; it needs writing
+	reshaping   signal.Mutex // held to drop or rewrite a segment
 
-	toWrite, toShed      signal.Nudge
-	appended, progressed signal.Broadcast
-	stop                 context.CancelFunc
-	workers              sync.WaitGroup
+	toWrite, toShed, toAllocate signal.Nudge
+	appended, progressed        signal.Broadcast
+	stop                        context.CancelFunc
+	workers                     sync.WaitGroup
 
 	keepAfter     atomic.Uint64
 	firstUnproven map[causal.Origin]uint64 // see LeaveOutUnproven; it never changes
 
 	mu                    sync.Mutex
-	tail                  tail // ends at head, and has every unwritten entry
-	unwritten             int64
+	tail                  tail   // ends at head, and has every unwritten entry
+	unwritten             int64  // counts an own entry twice
+	ownHead               uint64 // the own stream's last position, written or not
 	head, written, synced uint64
 	firstUnsynced         map[causal.Origin]uint64 // among the entries that are written and not synced
 	syncing, syncWanted   uint64                   // how far the last sync to begin goes, and the next must
 	thisSync, nextSync    *signal.Broadcast        // of the ends of those two
 	syncBegan             time.Time                // the last
 	syncCallers           int                      // since the last sync began
-	roomWanted            int64
+	roomWanted            int64                    // within the limit
+	blocksWanted          int64                    // of the file system, beyond what is written
 	stable                causal.Clock
 	flushToTrim           bool
 	err                   error
@@ -137,47 +147,60 @@ func Exists(files vfs.FS, dir string) bool {
 	return len(segments) > 0 || disk.Unreadable(err)
 }
 
-// Open recovers the log in opts.Dir, or makes one. It needs no free space. A torn tail is
-// dropped. Damage at the end that the store does not make good is an error that wraps
-// disk.ErrDamaged, and other damage is found as Lost entries.
+// Open recovers the log in opts.Dir, or makes one. It needs no free space. A torn tail is dropped.
+// If it finds that entries which the store lacks are in neither stream, its error wraps disk.ErrDamaged.
+// Other such damage is found as Lost entries.
 func Open(opts Options) (*Log, error) {
-	l := &Log{
-		opts: opts, writing: signal.NewMutex(), droppingKept: signal.NewMutex(), toWrite: signal.NewNudge(), toShed: signal.NewNudge(),
-		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast), firstUnsynced: map[causal.Origin]uint64{},
-	}
-	newStream := func(name string) *stream {
-		onDamage := func() { l.damageFound.Add(1); l.flushWanted.Store(true); l.toShed.Send() }
-		return &stream{files: opts.FS, dir: opts.FS.PathJoin(opts.Dir, name), segmentBytes: min(opts.Limit/16, segmentBytesMax), readOnly: opts.ReadOnly, onDamage: onDamage}
-	}
-	l.window, l.kept = newStream(windowDir), newStream(keptDir)
-	w, err := readWitness(opts.FS, opts.Dir)
+	l := newLog(opts)
+	found, err := l.load()
 	if err == nil {
-		err = l.window.open(opts.First, w, opts.First-1) // the store has every edit that has left the window
+		err = l.checkStoreMakesGood(found)
 	}
-	if err == nil {
-		err = l.openKept()
+	if err == nil && !opts.ReadOnly {
+		err = l.resume(found)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.closeFiles())
 	}
-	l.witness = openWitness(opts, w)
-	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))
-	l.keepAfter.Store(math.MaxUint64)
-	l.keptClock = l.kept.clock()
-	l.head = l.window.last().next - 1
-	l.written, l.synced = l.head, l.head
-
+	l.witness = openWitness(opts, found.witness)
 	ctx, stop := context.WithCancel(context.Background())
 	if l.stop = stop; opts.ReadOnly {
 		l.halt(ErrClosed)
-		if err := l.findUnproven(ctx, w); err != nil {
+		if err := l.findUnproven(ctx, found.witness); err != nil {
 			return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.Close())
 		}
 		return l, nil
 	}
 	l.workers.Go(func() { l.work(ctx, l.toWrite, l.writeAndGather) })
 	l.workers.Go(func() { l.work(ctx, l.toShed, l.shed) })
+	l.workers.Go(func() { l.work(ctx, l.toAllocate, l.allocate) })
 	return l, nil
+}
+
+func newLog(opts Options) *Log {
+	l := &Log{
+		opts: opts, writing: signal.NewMutex(), reshaping: signal.NewMutex(),
+		toWrite: signal.NewNudge(), toShed: signal.NewNudge(), toAllocate: signal.NewNudge(),
+		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast), firstUnsynced: map[causal.Origin]uint64{},
+	}
+	newStream := func(name string) *stream {
+		return &stream{
+			files: opts.FS, dir: opts.FS.PathJoin(opts.Dir, name), segmentBytes: min(opts.Limit/16, segmentBytesMax),
+			growing: signal.NewMutex(), onDamage: l.noteDamage,
+		}
+	}
+	l.window, l.own = newStream(windowDir), newStream(ownDir)
+	l.window.other, l.own.other = l.own, l.window
+	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))
+	l.keepAfter.Store(math.MaxUint64)
+	return l
+}
+
+func (l *Log) noteDamage(lost bool) {
+	if l.damageFound.Add(1); lost {
+		l.flushWanted.Store(true)
+	}
+	l.toShed.Send()
 }
 
 // work runs step after each nudge. An error stops the log for good: a failed
@@ -219,7 +242,7 @@ func (l *Log) Close() error {
 	return l.closeFiles()
 }
 
-func (l *Log) closeFiles() error { return errors.Join(l.window.close(), l.kept.close()) }
+func (l *Log) closeFiles() error { return errors.Join(l.window.close(), l.own.close()) }
 
 // Append adds entries and returns the last one's position. They can be read at
 // once, and are durable after Sync. The log keeps their bytes.
@@ -227,7 +250,10 @@ func (l *Log) Append(entries ...Entry) uint64 {
 	l.mu.Lock()
 	for _, e := range entries {
 		l.head++
-		e.Position = l.head
+		if e.Position, e.twin = l.head, 0; l.isOwn(e) {
+			l.ownHead++
+			e.twin, l.unwritten = l.ownHead, l.unwritten+e.size()
+		}
 		l.tail.add(e)
 		l.unwritten += e.size()
 	}
@@ -239,6 +265,8 @@ func (l *Log) Append(entries ...Entry) uint64 {
 	l.appended.Send()
 	return head
 }
+
+func (l *Log) isOwn(e Entry) bool { return !e.Hole() && e.First.Origin.Member() == l.opts.Member }
 
 // recent returns entries from position on, if they are still in memory.
 func (l *Log) recent(position uint64) (entries []Entry, inMemory bool) {
@@ -272,17 +300,17 @@ func (l *Log) Synced() uint64 {
 }
 
 // Size returns the bytes that the log takes on disk.
-func (l *Log) Size() int64 { return l.window.size() + l.kept.size() }
+func (l *Log) Size() int64 { return l.window.size() + l.own.size() }
 
 // Clock returns each origin's last edit that the log still holds.
 func (l *Log) Clock() causal.Clock {
-	c := l.window.clock() // first, since own edits move from there to the other
-	c.Join(l.kept.clock())
+	c := l.window.clock()
+	c.Join(l.own.clock())
 	return c
 }
 
 // DamageFound counts the files in which reading has come to damage since the log was opened.
 func (l *Log) DamageFound() uint64 { return l.damageFound.Load() }
 
-// Damaged reports whether the log holds entries that have been found unreadable.
-func (l *Log) Damaged() bool { return l.window.damaged() || l.kept.damaged() }
+// Damaged reports whether the log holds entries that have been found unreadable, and have no good copy in it.
+func (l *Log) Damaged() bool { return l.window.damaged() || l.own.damaged() }

@@ -25,6 +25,8 @@ import (
 
 const logDir = "/log"
 
+var streams = [...]string{windowDir, ownDir}
+
 var own, other = causal.NewOrigin(1, 1), causal.NewOrigin(2, 1)
 
 func options(files vfs.FS, limit int64) Options {
@@ -165,13 +167,19 @@ func TestWritersWhoWaitTogetherShareASync(t *testing.T) {
 			t.Errorf("position %d counts as synced while the disk is still busy", l.Synced())
 		}
 		close(slow)
-		if writers.Wait(); syncs.Load() != 2 || l.Synced() != 50 {
-			t.Errorf("%d syncs made %d entries durable, want 2 and 50", syncs.Load(), l.Synced())
+		if writers.Wait(); syncs.Load() != int32(2*len(streams)) || l.Synced() != 50 {
+			t.Errorf("%d syncs made %d entries durable, want 2 of each stream and 50", syncs.Load(), l.Synced())
 		}
 	})
 }
 
 func TestAFailedSyncIsNeverTriedAgain(t *testing.T) {
+	for _, stream := range streams {
+		failASync(t, stream)
+	}
+}
+
+func failASync(t *testing.T, failing string) {
 	synctest.Test(t, func(t *testing.T) {
 		files := disktest.New()
 		opts := options(files, 1<<20)
@@ -180,7 +188,7 @@ func TestAFailedSyncIsNeverTriedAgain(t *testing.T) {
 		l := open(t, opts)
 		add(t, l, own, 1, 3)
 		files.Before(func(op errorfs.Op) error {
-			if disktest.IsSync(op) && strings.HasSuffix(op.Path, segmentSuffix) && syncs.Add(1) == 1 {
+			if disktest.IsSync(op) && strings.Contains(op.Path, failing) && syncs.Add(1) == 1 {
 				return syscall.EIO // and the next would claim success
 			}
 			return nil

@@ -1,169 +1,147 @@
 package wal
 
 import (
-	"errors"
-	"io/fs"
+	"bytes"
+	"iter"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// A Quarantined log is one that has been set aside. It is closed, and may be damaged.
+// A Quarantined log is one that is only read, however damaged it is. It holds no file open, and is safe for concurrent use.
 type Quarantined struct {
-	FS     vfs.FS
-	Dir    string
-	Member causal.MemberID
+	Dir string
+	// Last has the last edits that it is known to have held, readable or not. It must not be changed.
+	Last causal.Clock
+	// EndUnknown says that it may have held own edits beyond those, since both streams have lost their ends.
+	EndUnknown bool
+
+	log   *Log
+	found foundLog
 }
 
-// A keptFile is one segment of a quarantined log, as its index or a survey describes it.
-type keptFile struct {
-	*segment
-	path    string
-	scanner *scanner
-	// lost is as in a survey.
-	lost uint64
-	// held has the last edits that were written to it. It is nil if nothing says what damage has taken.
-	held causal.Clock
-}
-
-// files visits those of one stream, in order.
-func (q Quarantined) files(name string, visit func(keptFile) error) error {
-	w, err := readWitness(q.FS, q.Dir)
+// OpenQuarantined describes the log in dir, which may be missing. It reads little but indexes, and writes nothing.
+func OpenQuarantined(files vfs.FS, dir string, member causal.MemberID) (*Quarantined, error) {
+	l := newLog(Options{FS: files, Dir: dir, Member: member, First: 1, ReadOnly: true})
+	found, err := l.load()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	s := stream{files: q.FS, dir: q.FS.PathJoin(q.Dir, name)}
-	segments, err := listSegments(q.FS, s.dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	q := &Quarantined{Dir: dir, Last: l.Clock(), log: l, found: found}
+	if last := found.witness.lastOwn; last.Counter > 0 {
+		q.Last.Raise(last)
 	}
-	for _, seg := range segments {
-		f := keptFile{segment: seg, path: s.path(seg), scanner: s.scan(seg)}
-		if !seg.readIndex(f.scanner, unknown-1) { // its neighbours may have been discarded
-			f.lost = seg.survey(f.scanner, unknown, w).lost
+	q.EndUnknown = (found.endUnknown() || found.window.last == nil) && (found.own.lost == unknown || found.own.last == nil)
+	for e, err := range l.own.entries(max(l.ownHead, found.witness.ownNext, l.own.first()), l.ownHead+1) {
+		if q.EndUnknown = q.EndUnknown || e.Lost; err != nil {
+			return nil, err
 		}
-		if f.lost == 0 {
-			f.held = seg.clock(anyMember)
-		} else if w.salt == seg.salt && f.lost < w.next && !w.abridged {
-			f.held = seg.clock(anyMember)
-			f.held.Join(w.own)
+	}
+	return q, nil
+}
+
+// Entries yields once, in the order of delivery, each batch that can be read in either stream. It goes on past gaps.
+func (q *Quarantined) Entries() iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for entries, err := range q.log.Pass(q.log.Oldest) {
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for _, e := range entries {
+				if !e.Hole() && !yield(e, nil) {
+					return
+				}
+			}
 		}
-		if err := errors.Join(visit(f), f.scanner.close()); err != nil {
+	}
+}
+
+// Pending reports whether an entry was being written when the log stopped, and so may be in the system's memory alone.
+func (q *Quarantined) Pending(e Entry) bool {
+	first := q.found.witness.pendingAt(q.log.head)
+	return first > 0 && e.Position >= first
+}
+
+// Notes calls keep with the note of each own edit beyond a store's clock, up to the first that is lost.
+// It reports whether that was surely all of them.
+func (q *Quarantined) Notes(stored causal.Clock, keep func(note []byte) error) (all bool, err error) {
+	own, read, gap := q.log.own, stored.Clone(), false
+	for e, err := range own.entries(own.first(), q.log.ownHead+1) {
+		switch {
+		case err != nil:
+			return false, err
+		case e.Lost:
+			gap = true
+		case stored.Covers(e.Last()): // and so it does all that were delivered earlier
+			gap = false
+		case !gap:
+			if read.Raise(e.Last()); len(e.Note) > 0 {
+				if err := keep(e.Note); err != nil {
+					return false, err
+				}
+			}
+		}
+	}
+	return !gap && !q.EndUnknown && read.CoversAll(q.Last.OfMember(q.log.opts.Member)), nil
+}
+
+// Held returns the last edits that the log held after a position, if damaged blocks are all that is wrong with
+// it, and an index says what each of them held. Otherwise it returns nil.
+func (q *Quarantined) Held(position uint64) (causal.Clock, error) {
+	window := q.log.window
+	if q.found.endUnknown() || window.first() > position+1 {
+		return nil, nil
+	}
+	held, damaged := causal.Clock{}, false
+	for _, seg := range window.segments {
+		for e, err := range window.entries(max(seg.first, position+1), seg.next) {
+			if damaged = damaged || e.Lost; err != nil || e.Lost && !seg.indexed {
+				return nil, err
+			}
+		}
+		if seg.next > position+1 {
+			held.Join(seg.clock())
+		}
+	}
+	if !damaged {
+		return nil, nil
+	}
+	return held, nil
+}
+
+// Inherit copies in, from the log that this one replaces, the own edits that stored covers and stable does not.
+// A replay can then still carry them, whatever happens to the store. It stops once it has used some room,
+// and must come before anything is appended or trimmed.
+func (l *Log) Inherit(old *Quarantined, stored, stable causal.Clock, room int64) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	had := l.own.clock() // from a start that a crash cut short
+	had.Join(stable)
+	var run []Entry
+	var runBytes int64
+	for e, err := range old.Entries() {
+		if err != nil {
 			return err
+		} else if !l.isOwn(e) || !stored.Covers(e.Last()) || had.Covers(e.Last()) {
+			continue
+		}
+		if l.Size()+runBytes+e.size() > room || l.opts.Spare == nil || !l.opts.Spare(causal.Clock{e.First.Origin: e.Last().Counter}) {
+			break
+		}
+		run, runBytes = append(run, Entry{First: e.First, Edits: e.Edits, Batch: bytes.Clone(e.Batch)}), runBytes+e.size()
+		if runBytes >= chunkBytes {
+			if err := l.own.append(run); err != nil {
+				return err
+			}
+			run, runBytes = run[:0], 0
 		}
 	}
-	return nil
-}
-
-// allFiles visits the files of both streams, the older edits first.
-func (q Quarantined) allFiles(visit func(keptFile) error) error {
-	if err := q.files(keptDir, visit); err != nil {
+	if err := l.own.append(run); err != nil {
 		return err
 	}
-	return q.files(windowDir, visit)
-}
-
-// read calls keep with each entry that is intact, and reports whether all were.
-func (f keptFile) read(keep func(Entry) error) (whole bool, err error) {
-	f.scanner.offset = 0
-	read := f.first
-	for b, found := f.scanner.next(0); found && b.first < f.next; b, found = f.scanner.next(0) {
-		for _, e := range b.entries {
-			if read++; e.Hole() {
-				continue
-			}
-			if err := keep(e); err != nil {
-				return false, err
-			}
-		}
-	}
-	return read == f.next && f.lost == 0, nil
-}
-
-// Last returns the last edits that the log is known to have held, readable or not. It reads little but indexes.
-func (q Quarantined) Last() (causal.Clock, error) {
-	missing, err := q.missing()
-	if err != nil {
-		return nil, err
-	}
-	last := causal.Clock{}
-	for _, held := range missing {
-		last.Join(held)
-	}
-	return last, q.allFiles(func(f keptFile) error {
-		last.Join(f.clock(anyMember))
-		last.Join(f.held)
-		return nil
-	})
-}
-
-func (q Quarantined) isOwn(m causal.MemberID) bool { return m == q.Member }
-
-// Remains are the files of a log whose batches have been recovered, and what each may still be needed for.
-type Remains struct {
-	files vfs.FS
-	dir   string
-	// needs holds, by path, the edits that must be elsewhere before a file may go: other members',
-	// and own ones too if it is damaged or missing. It is nil if nothing says what has been lost.
-	needs map[string]causal.Clock
-}
-
-// RecoverBatches calls keep, in order, with every batch that can still be read from the closed
-// and possibly damaged log in dir. keep must see to it that member's own are not lost.
-func RecoverBatches(files vfs.FS, dir string, member causal.MemberID, keep func(causal.Batch) error) (*Remains, error) {
-	return Quarantined{files, dir, member}.Recover(func(_ Entry, b causal.Batch) error { return keep(b) })
-}
-
-// Recover is RecoverBatches for a caller that needs each batch's entry too.
-func (q Quarantined) Recover(keep func(Entry, causal.Batch) error) (*Remains, error) {
-	missing, err := q.missing()
-	if err != nil {
-		return nil, err
-	}
-	r := &Remains{q.FS, q.Dir, missing}
-	return r, q.allFiles(func(f keptFile) error {
-		whole, err := f.read(func(e Entry) error {
-			if b, malformed := causal.ParseBatch(e.Batch); malformed == nil {
-				return keep(e, b)
-			}
-			return nil
-		})
-		if r.needs[f.path] = f.held; whole {
-			r.needs[f.path] = f.clock(func(m causal.MemberID) bool { return !q.isOwn(m) })
-		}
-		return err
-	})
-}
-
-// Needed counts the files that may hold, or have held, edits beyond elsewhere.
-func (r *Remains) Needed(elsewhere causal.Cover) (files int) {
-	for path := range r.needs {
-		if r.needed(path, elsewhere) {
-			files++
-		}
-	}
-	return files
-}
-
-func (r *Remains) needed(path string, elsewhere causal.Cover) bool {
-	needs := r.needs[path]
-	return (needs == nil || len(elsewhere.Lacking(needs)) > 0) && disk.Exists(r.files, path)
-}
-
-// Discard removes each file that holds nothing beyond elsewhere, and returns how many are left.
-// All that keep did must be durable.
-func (r *Remains) Discard(elsewhere causal.Cover) (left int, err error) {
-	for path := range r.needs {
-		if !r.needed(path, elsewhere) {
-			if err := disk.RemoveAll(r.files, path); err != nil {
-				return len(r.needs), err
-			}
-			delete(r.needs, path)
-		}
-	}
-	if len(r.needs) == 0 {
-		err = disk.RemoveAll(r.files, r.dir)
-	}
-	return len(r.needs), err
+	l.mu.Lock()
+	l.ownHead = l.own.last().next - 1
+	l.mu.Unlock()
+	return l.own.sync()
 }

@@ -1,6 +1,9 @@
 package wal
 
-import "context"
+import (
+	"context"
+	"iter"
+)
 
 // A reader walks one stream's files, remembering where the next block starts.
 type reader struct {
@@ -9,54 +12,85 @@ type reader struct {
 	at       place
 }
 
-// read returns some entries from position on. Those that are damaged come as Lost holes.
-func (r *reader) read(position uint64) (entries []Entry, err error) {
-	seg, err := r.stream.containing(position)
-	if err != nil || position >= seg.next {
-		return nil, err
+// read returns some entries from position on. Those that are damaged come from the other stream, or else as Lost holes.
+func (r *reader) read(position uint64) ([]Entry, error) {
+	s := r.stream
+	for {
+		rewrites := s.rewrites.Load() + s.other.rewrites.Load()
+		seg, err := s.containing(position)
+		if err != nil || position >= seg.next {
+			return nil, err
+		}
+		entries, resumes, err := r.readFile(&seg, position)
+		if err != nil || len(entries) > 0 {
+			return entries, err
+		}
+		if entries, err = s.other.twinsOf(position, min(resumes, position+readEntriesMax)); err != nil {
+			return nil, err
+		}
+		if _, err := s.containing(position); err != nil {
+			return nil, err // the file has just been dropped
+		}
+		if rewrites == s.rewrites.Load()+s.other.rewrites.Load() { // or a file has just been replaced
+			s.noteDamage(seg.first, entries)
+			r.position += uint64(len(entries))
+			return entries, nil
+		}
 	}
+}
+
+// readFile returns some entries from position on, or else the position at which a segment's file goes on.
+func (r *reader) readFile(seg *segment, position uint64) (entries []Entry, resumes uint64, err error) {
 	if r.at.salt != seg.salt || r.position > position {
 		r.at = place{salt: seg.salt}
 	}
-	file := scan(r.stream.files, r.stream.path(&seg), r.at)
-	resumes := seg.next // where the entries go on, if the first is damaged
+	file := scan(r.stream.files, r.stream.path(seg), r.at)
+	resumes = seg.next
 	for r.position = position; r.position < seg.next; {
 		b, found := file.next(r.position)
 		if !found || b.first > r.position || len(b.entries) == 0 {
-			if found {
-				resumes = min(resumes, max(b.first, position+1))
+			if found && len(b.entries) > 0 {
+				resumes = min(resumes, b.first)
 			}
 			break
 		}
-		entries = append(entries, b.entries[r.position-b.first:]...)
-		if r.position, r.at = b.next(), file.place; file.offset+blockBytes > file.chunkAt+chunkBytes {
+		next := min(b.next(), seg.next) // a start may have cut the block short
+		entries = append(entries, b.entries[r.position-b.first:next-b.first]...)
+		if r.position, r.at = next, file.place; file.offset+blockBytes > file.chunkAt+chunkBytes {
 			break
 		}
 	}
-	if err := file.close(); err != nil || len(entries) > 0 {
-		return entries, err
-	}
-	if _, err := r.stream.containing(position); err != nil {
-		return nil, err // the file has just been dropped
-	}
-	if r.stream.noteDamage(seg.first) {
-		r.stream.onDamage()
-	}
-	for ; r.position < resumes && len(entries) < readEntriesMax; r.position++ {
-		entries = append(entries, Entry{Position: r.position, Lost: true})
-	}
-	return entries, nil
+	return entries, resumes, file.close()
 }
 
-// Scrub reads and checks all that is on the disk, so that Damaged knows of any damage. It
+// entries yields those from position first up to but not including next.
+func (s *stream) entries(first, next uint64) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for r := (reader{stream: s, position: first}); r.position < next; {
+			entries, err := r.read(r.position)
+			if err != nil {
+				yield(Entry{}, err)
+			}
+			if len(entries) == 0 {
+				return
+			}
+			for _, e := range entries {
+				if e.Position >= next || !yield(e, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Scrub reads and checks all that is on the disk, so that any damage is repaired or known of. It
 // calls rest after each part, with about how many bytes that was.
 func (l *Log) Scrub(ctx context.Context, rest func(bytes int)) error {
-	for _, s := range []*stream{l.kept, l.window} {
+	for _, s := range []*stream{l.own, l.window} {
 		r := reader{stream: s}
 		last, _ := s.containing(unknown)
 		for r.position < last.next && ctx.Err() == nil {
-			oldest, _ := s.oldest()
-			r.position = max(r.position, oldest.first)
+			r.position = max(r.position, s.first())
 			if _, err := r.read(r.position); err != nil && err != ErrDropped {
 				return err
 			}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/storage/disk"
 )
@@ -17,6 +19,8 @@ const unknown = math.MaxUint64
 // A survey is what reading an unsealed segment shows.
 type survey struct {
 	synced, end int64 // offsets: up to which it is known to be synced, and where its last good block ends
+	// proven is the position before which the entries are known to have been synced.
+	proven uint64
 	// lost is its last position that was written and cannot be read, or unknown, or zero if there is none.
 	lost uint64
 }
@@ -50,109 +54,239 @@ func (s *segment) survey(file *scanner, follows uint64, w witness) (v survey) {
 			return v
 		}
 		skip(b.offset+int64(b.size()), b.first)
-		for _, e := range b.entries {
+		for _, e := range b.entries[:min(b.next(), follows)-b.first] {
 			s.add(e)
+		}
+		if b.offset < v.synced {
+			v.proven = s.next
 		}
 	}
 	if follows != unknown {
 		skip(0, follows)
-	} else if !tail(max(file.size, v.synced)) && v.end < file.size && !file.indexAt(v.end) {
+		return v
+	} else if tail(max(file.size, v.synced)) || v.end >= file.size {
+		return v
+	}
+	switch h, ok := parseHeader(file.bytes(v.end, headerBytes), place{s.salt, v.end}); {
+	case ok && h.entries == 0: // an index holds no entry, whatever has become of it
+	case ok && v.end+int64(h.size()) == file.size: // only the last block's payload is damaged
+		skip(file.size, h.next())
+	default:
 		v.lost = unknown
 	}
 	return v
 }
 
-// indexAt reports whether an index begins at offset. It holds no entry, whatever has become of it.
-func (s *scanner) indexAt(offset int64) bool {
-	h, ok := parseHeader(s.bytes(offset, headerBytes), place{s.salt, offset})
-	return ok && h.entries == 0
+// A streamEnd is the end of a stream, as a start has found it.
+type streamEnd struct {
+	survey          // of its last file
+	last   *segment // that file, or nil if there is none
 }
 
-// open loads the stream and starts a new segment, at position first if there were none. It
-// fails if the end of the stream has lost entries after position stored.
-func (s *stream) open(first uint64, w witness, stored uint64) error {
-	if err := disk.MakeDir(s.files, s.dir); err != nil && !s.readOnly {
-		return err
+// load reads what a stream's files hold before position until, and changes none of them.
+// A stream that has no file begins at first. Segments that lack entries are marked as repairable.
+func (s *stream) load(first, until uint64, w witness) (end streamEnd, err error) {
+	found, err := listSegments(s.files, s.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return end, err
 	}
-	segments, err := listSegments(s.files, s.dir)
-	if err != nil {
-		return err
+	s.segments, s.cutOff = nil, nil
+	for ; len(found) > 0 && found[len(found)-1].first >= until; found = found[:len(found)-1] {
+		s.cutOff = append(s.cutOff, found[len(found)-1])
 	}
-	for i, seg := range segments {
-		if err := s.load(seg, firstOf(segments[i+1:]), w, stored); err != nil {
-			return err
+	for i, seg := range found {
+		follows := until
+		if i+1 < len(found) {
+			follows = found[i+1].first
 		}
-		if first = seg.next; seg.empty() {
+		file := s.scan(seg)
+		if end = (streamEnd{last: seg}); !seg.readIndex(file, follows) {
+			end.survey = seg.survey(file, follows, w)
+			seg.repairable = end.lost > 0
+		} else if seg.indexed = seg.next == follows; !seg.indexed { // a file is missing
+			seg.next, seg.repairable = follows, true
+		}
+		if err := file.close(); err != nil {
+			return end, err
+		}
+		if seg.repairable {
+			s.onDamage(false)
+		}
+	}
+	if s.segments = found; len(found) == 0 {
+		s.segments = []*segment{{first: first, next: first}}
+	}
+	return end, nil
+}
+
+// extend makes a loaded stream reach a position, with entries that its last file lacks.
+func (s *stream) extend(next uint64) {
+	if last := s.last(); last.next < next {
+		last.next, last.repairable = next, true
+	}
+}
+
+// begin ends the loading of a stream. It adds the segment that the next entry goes to, which has no file yet.
+func (s *stream) begin() {
+	loaded, next := s.segments, s.last().next
+	s.segments = nil
+	for _, seg := range loaded {
+		if seg.empty() {
 			s.empties = append(s.empties, seg)
 		} else {
 			s.segments, s.bytes = append(s.segments, seg), s.bytes+seg.bytes
 		}
 	}
-	if s.begin(first); s.readOnly {
-		return nil
+	s.segments, s.unmade = append(s.segments, newSegment(next)), true
+}
+
+// A foundLog is what a start has learned of a log's end.
+type foundLog struct {
+	witness     witness
+	window, own streamEnd
+}
+
+// endUnknown reports whether the window may have had synced entries after the last that is known of.
+func (f foundLog) endUnknown() bool { return f.witness.illegible || f.window.lost == unknown }
+
+// load reads both streams, and brings their ends level in memory. It changes no file.
+//
+// The streams are synced at the same time, so a crash may leave either ahead, with entries that were never
+// acknowledged. Damage to the other's end looks much the same, so what is ahead is kept whenever it can be.
+// It cannot if the own stream is ahead, and the window has lost others' edits before it, on which it may depend.
+func (l *Log) load() (found foundLog, err error) {
+	w, err := readWitness(l.opts.FS, l.opts.Dir)
+	if found.witness = w; err != nil {
+		return found, err
+	}
+	if found.window, err = l.window.load(l.opts.First, unknown, w); err != nil {
+		return found, err
+	}
+	ownNext := max(w.ownNext, l.window.lastTwin()+1)
+	if found.own, err = l.own.load(ownNext, unknown, witness{illegible: w.illegible}); err != nil {
+		return found, err
+	}
+	if found.window.last == nil { // so every own edit counts as one that has left the window
+		first := max(l.opts.First, w.next, l.own.lastTwin()+1)
+		l.window.segments[0] = &segment{first: first, next: first}
+	}
+	if l.window.last().next < w.next { // its last file is missing
+		l.window.extend(w.next)
+		l.noteDamage(false)
+	}
+	for e, err := range l.own.twinsFrom(l.window.last().next) {
+		if err != nil {
+			return found, err
+		}
+		if e.Position == l.window.last().next || e.twin < found.own.proven || found.endUnknown() {
+			l.window.extend(e.Position + 1)
+		} else if _, err := l.own.load(e.twin, e.twin, witness{}); err != nil {
+			return found, err
+		} else {
+			break
+		}
+	}
+	l.own.extend(ownNext)
+	for _, s := range []*stream{l.window, l.own} {
+		if err := s.takeStock(); err != nil {
+			return found, err
+		}
+	}
+	l.window.begin()
+	l.own.begin()
+	l.head, l.ownHead, l.lastOwn = l.window.last().next-1, l.own.last().next-1, w.lastOwn
+	l.written, l.synced = l.head, l.head
+	return found, nil
+}
+
+// takeStock describes afresh each segment that lacks entries, now with those that the other stream has.
+func (s *stream) takeStock() error {
+	for _, seg := range s.segments {
+		if !seg.repairable {
+			continue
+		}
+		whole := segment{}
+		for e, err := range s.entries(seg.first, seg.next) {
+			if err != nil {
+				return err
+			}
+			whole.add(e)
+		}
+		seg.spans, seg.lastTwin = whole.spans, whole.lastTwin
+	}
+	return nil
+}
+
+// checkStoreMakesGood fails if the log is known to have lost entries that the store lacks.
+func (l *Log) checkStoreMakesGood(found foundLog) error {
+	if found.endUnknown() {
+		return fmt.Errorf("%s may have lost entries that were synced: %w", l.window.dir, disk.ErrDamaged)
+	}
+	for _, seg := range l.window.segments {
+		if !seg.lost {
+			continue
+		}
+		for e, err := range l.window.entries(max(seg.first, l.opts.First), seg.next) {
+			if err != nil {
+				return err
+			} else if e.Lost {
+				return fmt.Errorf("%s has lost entries that were synced: %w", l.window.path(seg), disk.ErrDamaged)
+			}
+		}
+	}
+	return nil
+}
+
+// resume makes a loaded log ready for writing. Both ends are made durable first, since each new file vouches for them.
+func (l *Log) resume(found foundLog) error {
+	if err := errors.Join(l.window.finish(found.window), l.own.finish(found.own)); err != nil {
+		return err
+	}
+	if err := l.window.resume(found.window); err != nil {
+		return err
+	}
+	return l.own.resume(found.own)
+}
+
+func (s *stream) resume(end streamEnd) error {
+	if err := disk.MakeDir(s.files, s.dir); err != nil {
+		return err
+	}
+	names, _ := s.files.List(s.dir) // what a crash has left of a rewrite only takes room
+	for _, name := range names {
+		if strings.HasSuffix(name, disk.TempSuffix) {
+			_ = s.files.Remove(s.files.PathJoin(s.dir, name))
+		}
 	}
 	// Some file systems cannot make even an empty file when they are full. The first write then makes it.
-	if err := s.make(disk.Impatient(s.files)); !disk.NoSpace(err) || len(segments) == 0 {
+	if err := s.make(); !disk.NoSpace(err) || end.last == nil {
 		return err
 	}
 	return nil
 }
 
-func firstOf(segments []*segment) uint64 {
-	if len(segments) == 0 {
-		return unknown
-	}
-	return segments[0].first
-}
-
-// load fills seg in.
-func (s *stream) load(seg *segment, follows uint64, w witness, stored uint64) (err error) {
-	file := s.scan(seg)
-	defer func() { err = errors.Join(err, file.close()) }()
-	var v survey
-	if !seg.readIndex(file, follows) {
-		v = seg.survey(file, follows, w)
-	}
-	if file.err != nil { // which is returned, and says nothing of what the file holds
-		return nil
-	}
-	if follows != unknown { // which is beyond its index, if a file is missing
-		seg.next, seg.damaged = follows, v.lost > 0 || seg.next != follows
-		return nil
-	}
-	if w.next > seg.next { // the last file is missing
-		seg.next, v.lost = w.next, max(v.lost, w.next-1)
-	}
-	if w.illegible { // so anything may have followed
-		v.lost = unknown
-	}
-	if seg.damaged = v.lost > 0; v.lost > stored {
-		return fmt.Errorf("%s has lost entries that were synced: %w", s.path(seg), disk.ErrDamaged)
-	}
-	if seg.empty() || s.readOnly {
-		return nil
-	}
-	unsynced := file.bytes(v.synced, int(v.end-v.synced))
-	if file.err != nil { // so these are not its bytes, and must not be written over them
-		return nil
-	}
-	return s.finish(seg, unsynced, file.unreadable, v)
-}
-
 // finish makes the segment that was being written durable. It writes what may not have been synced
 // again, because after a failed sync the page cache can show bytes that the disk does not have.
-func (s *stream) finish(seg *segment, unsynced []byte, unreadable []int64, v survey) error {
+func (s *stream) finish(end streamEnd) error {
+	if end.end == 0 {
+		return nil
+	}
+	seg, file := end.last, s.scan(end.last)
+	unsynced := file.bytes(end.synced, int(end.end-end.synced))
+	if err := file.close(); err != nil { // so these are not its bytes, and must not be written over them
+		return err
+	}
 	f, err := disk.Impatient(s.files).OpenReadWrite(s.path(seg))
 	if err != nil {
 		return err
 	}
 	if len(unsynced) > 0 {
-		err = errors.Join(writeAround(f, bytes.Clone(unsynced), v.synced, unreadable), f.SyncData())
+		err = errors.Join(writeAround(f, bytes.Clone(unsynced), end.synced, file.unreadable), f.SyncData())
 	}
-	if err == nil && v.end == seg.bytes && !seg.damaged {
+	if err == nil && end.end == seg.bytes && !seg.repairable && slices.Contains(s.segments, seg) { // or it has been cut
 		// The index only saves the next start a survey, so a full disk can do without.
-		n, _ := f.WriteAt(seg.appendIndex(nil, v.end), v.end)
-		seg.bytes += int64(n)
+		n, _ := f.WriteAt(seg.appendIndex(nil, end.end), end.end)
+		seg.bytes, s.bytes = seg.bytes+int64(n), s.bytes+int64(n)
 	}
 	return errors.Join(err, f.Close())
 }

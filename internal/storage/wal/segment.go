@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -16,10 +17,17 @@ import (
 type segment struct {
 	first, next uint64
 	// salt is random. It is in the file's name, where no bad sector of the file can take it.
-	salt    uint32
-	bytes   int64
-	spans   []span // in origin order
-	damaged bool   // some of its entries have been found unreadable
+	salt     uint32
+	bytes    int64
+	spans    []span // in origin order
+	lastTwin uint64 // the highest twin among its entries
+
+	// indexed says that its spans came from an index, and so include the entries that damage has taken.
+	indexed bool
+	// repairable says that its file lacks entries which the other stream has.
+	repairable bool
+	// lost says that some of its entries have been found in neither stream.
+	lost bool
 }
 
 // A span bounds one origin's counters in a segment. It lets a replay seek to
@@ -33,6 +41,10 @@ const (
 	segmentSuffix = ".log"
 	segmentName   = "%016x-%08x" + segmentSuffix
 )
+
+func newSegment(first uint64) *segment {
+	return &segment{first: first, next: first, salt: rand.Uint32()}
+}
 
 func (s *segment) name() string { return fmt.Sprintf(segmentName, s.first, s.salt) }
 
@@ -56,7 +68,7 @@ func (s *segment) find(o causal.Origin) (int, bool) {
 }
 
 func (s *segment) add(e Entry) {
-	s.next = e.Position + 1
+	s.next, s.lastTwin = e.Position+1, max(s.lastTwin, e.twin)
 	if e.Hole() {
 		return
 	}
@@ -72,27 +84,16 @@ func (s *segment) holds(d causal.Dot) bool {
 	return found && s.spans[i].low <= d.Counter && d.Counter <= s.spans[i].high
 }
 
-// beyond reports whether s has an edit of a chosen member that c does not cover.
-func (s *segment) beyond(c causal.Clock, chosen func(causal.MemberID) bool) bool {
-	return slices.ContainsFunc(s.spans, func(s span) bool { return s.high > c[s.origin] && chosen(s.origin.Member()) })
+// coveredBy reports whether c covers every edit in s.
+func (s *segment) coveredBy(c causal.Clock) bool {
+	return !slices.ContainsFunc(s.spans, func(s span) bool { return s.high > c[s.origin] })
 }
 
-// clock returns the last edit in s of each origin of the chosen members.
-func (s *segment) clock(chosen func(causal.MemberID) bool) causal.Clock {
-	c := causal.Clock{}
+// clock returns each origin's last edit in s.
+func (s *segment) clock() causal.Clock {
+	c := make(causal.Clock, len(s.spans))
 	for _, span := range s.spans {
-		if chosen(span.origin.Member()) {
-			c[span.origin] = span.high
-		}
-	}
-	return c
-}
-
-// clockOf is clock for one member, and visits no other's origins.
-func (s *segment) clockOf(member causal.MemberID) causal.Clock {
-	c := causal.Clock{}
-	for i, _ := s.find(causal.NewOrigin(member, 0)); i < len(s.spans) && s.spans[i].origin.Member() == member; i++ {
-		c[s.spans[i].origin] = s.spans[i].high
+		c[span.origin] = span.high
 	}
 	return c
 }
@@ -101,7 +102,7 @@ func (s *segment) clockOf(member causal.MemberID) causal.Clock {
 func (s *segment) appendIndex(b []byte, synced int64) []byte {
 	start := len(b)
 	b = appendBlock(b, place{s.salt, s.bytes}, header{first: s.next, synced: synced}, func(b []byte) []byte {
-		return codec.AppendList(b, s.spans, func(s span, b []byte) []byte {
+		return codec.AppendList(codec.AppendUint(b, s.lastTwin), s.spans, func(s span, b []byte) []byte {
 			return codec.AppendUint(causal.Dot{Origin: s.origin, Counter: s.low}.Append(b), s.high)
 		})
 	})
@@ -123,6 +124,7 @@ func (s *segment) readIndex(file *scanner, follows uint64) (sealed bool) {
 	}
 	payload, ok := h.payload(file.bytes(at, h.size()))
 	r := codec.NewReader(payload)
+	lastTwin := r.Uint()
 	spans := codec.ReadList(r, 10, func(r *codec.Reader) span {
 		low := causal.ReadDot(r)
 		return span{low.Origin, low.Counter, r.Uint()}
@@ -130,6 +132,6 @@ func (s *segment) readIndex(file *scanner, follows uint64) (sealed bool) {
 	if !ok || r.Done() != nil {
 		return false
 	}
-	s.next, s.bytes, s.spans = h.first, file.size, spans
+	s.next, s.bytes, s.spans, s.lastTwin = h.first, file.size, spans, lastTwin
 	return true
 }

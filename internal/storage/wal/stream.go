@@ -1,18 +1,19 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
-	"math/rand/v2"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
-
-// aheadBytes bounds the disk that a stream holds beyond its size.
-const aheadBytes = 1 << 20
 
 // A stream is a folder of segments with consecutive positions. One goroutine
 // at a time writes to it, and any number read.
@@ -20,21 +21,26 @@ type stream struct {
 	files        vfs.FS
 	dir          string
 	segmentBytes int64
-	readOnly     bool
-	onDamage     func()
+	other        *stream // which has the twins of its own entries
+	onDamage     func(lost bool)
 	// shortBy brings the first roll forward, and so all later ones. Every member
 	// logs the same edits, so all would otherwise make and drop files at the same moments.
 	shortBy int64
 
-	file              vfs.File   // the last segment
-	synced, allocated int64      // of file
-	blocks            []byte     // reused between appends
-	empties           []*segment // that were found at the start, and go once the last is made
+	growing  signal.Mutex  // held to make, replace or allocate the last segment's file
+	file     vfs.File      // the last segment
+	synced   int64         // of file
+	blocks   []byte        // reused between appends
+	cutOff   []*segment    // that were found beyond the stream's end, newest first, and go before the last is made
+	empties  []*segment    // that were found at the start, and go once the last is made
+	rewrites atomic.Uint64 // rises before a rewritten segment's old file goes
 
-	mu       sync.Mutex
-	segments []*segment // never empty; all but the last are sealed
-	bytes    int64
-	unmade   bool // the last segment has no file yet
+	mu        sync.Mutex
+	segments  []*segment // never empty; all but the last are sealed
+	bytes     int64
+	unmade    bool  // the last segment has no file yet
+	allocated int64 // the offset up to which the file system has set blocks aside for that file
+	reserved  int64 // how much of that is promised to entries that are yet to be written
 }
 
 func (s *stream) path(seg *segment) string { return s.files.PathJoin(s.dir, seg.name()) }
@@ -43,39 +49,65 @@ func (s *stream) scan(seg *segment) *scanner {
 	return scan(s.files, s.path(seg), place{salt: seg.salt})
 }
 
-// begin adds a segment, which has no file until make.
-func (s *stream) begin(first uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.segments, s.unmade = append(s.segments, &segment{first: first, next: first, salt: rand.Uint32()}), true
-}
+// awaitFile is make for a caller that can wait for room.
+func (s *stream) awaitFile() error { return disk.Patiently(s.files, s.make) }
 
-// make makes the last segment's file in files, unless it has one.
-func (s *stream) make(files vfs.FS) (err error) {
-	if s.file != nil {
+// make makes the last segment's file, unless it has one. It does not wait for room.
+func (s *stream) make() error {
+	if !s.isUnmade() {
 		return nil
 	}
-	path := s.path(s.last())
-	empty, err := files.Create(path)
+	s.growing.Lock()
+	defer s.growing.Unlock()
+	if !s.isUnmade() {
+		return nil
+	}
+	if err := s.remove(s.cutOff); err != nil {
+		return err
+	}
+	file, allocated, err := s.create(s.last(), 0)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(empty.Sync(), empty.Close(), disk.SyncDir(files, s.dir)); err != nil {
-		return err
-	}
 	// Until now an empty segment may have been all that said where the log goes on.
-	for ; len(s.empties) > 0; s.empties = s.empties[1:] {
-		if err := disk.RemoveAll(s.files, s.path(s.empties[0])); err != nil {
-			return err
-		}
-	}
-	if s.file, err = s.files.OpenReadWrite(path); err != nil {
-		return err
+	if err := s.remove(s.empties); err != nil {
+		return errors.Join(err, file.Close())
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.synced, s.allocated, s.unmade = 0, 0, false
+	s.file, s.allocated, s.unmade, s.cutOff, s.empties = file, allocated, false, nil, nil
 	return nil
+}
+
+func (s *stream) isUnmade() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unmade
+}
+
+// remove syncs each removal, so that no crash leaves a gap between segments.
+func (s *stream) remove(segments []*segment) error {
+	for _, seg := range segments {
+		if err := disk.RemoveAll(s.files, s.path(seg)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// create durably makes an empty segment's file, with blocks for some bytes at least. It does not wait for room.
+func (s *stream) create(seg *segment, need int64) (file vfs.File, allocated int64, err error) {
+	impatient := disk.Impatient(s.files)
+	empty, err := impatient.Create(s.path(seg))
+	if err != nil {
+		return nil, 0, err
+	}
+	allocated, err = s.preallocate(empty, 0, need)
+	if err := errors.Join(err, empty.Sync(), empty.Close(), disk.SyncDir(impatient, s.dir)); err != nil {
+		return nil, 0, err
+	}
+	file, err = s.files.OpenReadWrite(s.path(seg))
+	return file, allocated, err
 }
 
 // last returns the segment being written. Only the writer may look inside it
@@ -88,28 +120,25 @@ func (s *stream) last() *segment {
 
 // append writes entries at the stream's next positions.
 func (s *stream) append(entries []Entry) error {
-	for len(entries) > 0 {
+	for mayRoll := true; len(entries) > 0; {
 		last, n := s.last(), 0
 		full := max(s.segmentBytes, min(s.size()/16, segmentBytesMax)) - s.shortBy // so that one which is spared has few files
 		room := min(chunkBytes, full-last.bytes)
 		for s.blocks = s.blocks[:0]; n == 0 || n < len(entries) && int64(len(s.blocks)) < room; {
-			taken := entries[n:][:blockEntries(entries[n:], min(blockBytes, s.segmentBytes))]
-			at, h := place{last.salt, last.bytes + int64(len(s.blocks))}, header{entries: len(taken), first: last.next + uint64(n), synced: s.synced}
-			s.blocks, n = appendBlock(s.blocks, at, h, func(b []byte) []byte {
-				for _, e := range taken {
-					b = appendEntry(b, e)
-				}
-				return b
-			}), n+len(taken)
+			at, h := place{last.salt, last.bytes + int64(len(s.blocks))}, header{first: last.next + uint64(n), synced: s.synced}
+			blocks, taken := appendEntries(s.blocks, at, h, entries[n:], s.blockBytes())
+			s.blocks, n = blocks, n+taken
 		}
 		if err := s.write(s.blocks, entries[:n]); err != nil {
 			return err
 		}
-		if entries = entries[n:]; last.bytes >= full {
-			s.shortBy = 0
-			if err := s.roll(); err != nil {
-				return err
-			}
+		if entries = entries[n:]; last.bytes < full || !mayRoll {
+			continue
+		}
+		if err := s.roll(); errors.Is(err, errNoRoomToRoll) { // the rest was promised room in this file
+			mayRoll = false
+		} else if err != nil {
+			return err
 		}
 	}
 	if cap(s.blocks) > 4*chunkBytes {
@@ -118,27 +147,19 @@ func (s *stream) append(entries []Entry) error {
 	return nil
 }
 
-// blockEntries returns how many of the entries fill a block of some size.
-func blockEntries(entries []Entry, size int64) (n int) {
-	for ; n < len(entries) && size > 0; n++ {
-		size -= int64(len(entries[n].Batch) + len(entries[n].Note))
-	}
-	return n
-}
+func (s *stream) blockBytes() int64 { return min(blockBytes, s.segmentBytes) }
 
-func (s *stream) write(block []byte, entries []Entry) error {
-	if err := s.make(s.files); err != nil {
+func (s *stream) write(blocks []byte, entries []Entry) error {
+	if err := s.awaitFile(); err != nil {
 		return err
 	}
-	last := s.last()
-	s.allocate(last.bytes + int64(len(block)))
-	if _, err := s.file.Write(block); err != nil {
+	if _, err := s.file.Write(blocks); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	last.bytes += int64(len(block))
-	s.bytes += int64(len(block))
+	last, bytes := s.segments[len(s.segments)-1], int64(len(blocks))
+	last.bytes, s.bytes, s.reserved = last.bytes+bytes, s.bytes+bytes, max(0, s.reserved-bytes)
 	for _, e := range entries {
 		e.Position = last.next
 		last.add(e)
@@ -146,20 +167,14 @@ func (s *stream) write(block []byte, entries []Entry) error {
 	return nil
 }
 
-// allocate has the file system set blocks aside ahead of the writes, so that a
-// sync need not write its maps of free space too. The file's size does not change.
-func (s *stream) allocate(upTo int64) {
-	if end := min(upTo+aheadBytes, s.segmentBytes); upTo > s.allocated && end > upTo {
-		_ = s.file.Preallocate(s.allocated, end-s.allocated) // the write does without, or says why not
-		s.allocated = end
-	}
-}
+// dirty reports whether something has been written and not synced.
+func (s *stream) dirty() bool { return s.last().bytes != s.synced }
 
 func (s *stream) sync() error {
-	written := s.last().bytes
-	if written == s.synced {
+	if !s.dirty() {
 		return nil
 	}
+	written := s.last().bytes
 	if err := s.file.SyncData(); err != nil {
 		return err
 	}
@@ -167,20 +182,51 @@ func (s *stream) sync() error {
 	return nil
 }
 
-// roll seals the last segment, unless it is empty, and starts another.
+// errNoRoomToRoll says that the stream goes on in the file that it has.
+var errNoRoomToRoll = fmt.Errorf("begin the log's next file: %w", syscall.ENOSPC)
+
+// roll seals the last segment, unless it is empty, and starts another. The room that was promised moves to the new file.
 func (s *stream) roll() error {
 	last := s.last()
 	if last.empty() {
-		return s.make(s.files)
+		if err := s.make(); !disk.NoSpace(err) {
+			return err
+		}
+		return errNoRoomToRoll
 	}
-	if err := s.write(last.appendIndex(nil, s.synced), nil); err != nil {
+	// The next file's name vouches for all of this one. s.synced stays, since it vouches for the other stream too.
+	if s.dirty() {
+		if err := s.file.SyncData(); err != nil {
+			return err
+		}
+	}
+	s.growing.Lock()
+	defer s.growing.Unlock()
+	next := newSegment(last.next)
+	file, allocated, err := s.create(next, s.promised())
+	if disk.NoSpace(err) {
+		return cmp.Or(s.remove([]*segment{next}), errNoRoomToRoll)
+	} else if err != nil {
 		return err
 	}
-	if err := errors.Join(s.sync(), s.close()); err != nil {
+	err = errors.Join(s.seal(last, s.file), s.close())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.segments, s.file, s.allocated = append(s.segments, next), file, allocated
+	s.synced, s.shortBy = 0, 0
+	return err
+}
+
+// seal appends a segment's index. That only saves a start a survey, so a full disk can do without.
+func (s *stream) seal(seg *segment, file vfs.File) error {
+	n, err := file.WriteAt(seg.appendIndex(nil, seg.bytes), seg.bytes)
+	if err != nil && !disk.NoSpace(err) {
 		return err
 	}
-	s.begin(last.next)
-	return s.make(s.files)
+	s.mu.Lock()
+	seg.bytes, s.bytes = seg.bytes+int64(n), s.bytes+int64(n)
+	s.mu.Unlock()
+	return file.SyncData()
 }
 
 func (s *stream) close() error {
@@ -214,8 +260,7 @@ func (s *stream) dropOldest() error {
 	dropped := s.segments[0]
 	s.segments = s.segments[1:]
 	s.mu.Unlock()
-	// Synced one at a time, so that no crash leaves a gap between segments.
-	if err := disk.RemoveAll(s.files, s.path(dropped)); err != nil {
+	if err := s.remove([]*segment{dropped}); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -224,13 +269,11 @@ func (s *stream) dropOldest() error {
 	return nil
 }
 
-func (s *stream) dropSealed() (err error) {
-	for _, sealed := s.oldest(); sealed && err == nil; _, sealed = s.oldest() {
-		if err = s.make(disk.Impatient(s.files)); err == nil {
-			err = s.dropOldest()
-		}
-	}
-	return err
+// first returns the stream's first position.
+func (s *stream) first() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.segments[0].first
 }
 
 func (s *stream) size() int64 {
@@ -251,22 +294,10 @@ func (s *stream) containing(position uint64) (segment, error) {
 	return segment{}, ErrDropped
 }
 
-// noteDamage marks the segment that begins at first, and reports whether that is news.
-func (s *stream) noteDamage(first uint64) (news bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, seg := range s.segments {
-		if seg.first == first {
-			news, seg.damaged = !seg.damaged, true
-		}
-	}
-	return news
-}
-
 func (s *stream) damaged() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.ContainsFunc(s.segments, func(seg *segment) bool { return seg.damaged })
+	return slices.ContainsFunc(s.segments, func(seg *segment) bool { return seg.lost })
 }
 
 // locate returns the first position of the segment that holds d, looking no
@@ -291,20 +322,7 @@ func (s *stream) clock() causal.Clock {
 	defer s.mu.Unlock()
 	c := causal.Clock{}
 	for _, seg := range s.segments {
-		c.Join(seg.clock(anyMember))
+		c.Join(seg.clock())
 	}
 	return c
-}
-
-// firstWith returns the first position of the oldest segment that has an origin's edits, or else of the last.
-func (s *stream) firstWith(origin causal.Origin) (first uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, seg := range s.segments {
-		first = seg.first
-		if _, held := seg.find(origin); held {
-			break
-		}
-	}
-	return first
 }

@@ -100,14 +100,14 @@ func (l *Log) writeAndGather() error {
 	return nil
 }
 
-// write puts the unwritten entries in the window, and syncs it if anyone waits.
+// write puts the unwritten entries in the streams, and syncs those if anyone waits.
 func (l *Log) write() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 
 	l.mu.Lock()
 	head, bytes, sync, err := l.head, l.unwritten, l.syncWanted > l.synced, l.err
-	entries, unsynced := l.tail.allFrom(l.written+1), positions{l.synced + 1, head}
+	entries, unsynced := l.tail.allFrom(l.written+1), l.synced+1
 	if sync {
 		l.syncing, l.syncBegan = head, time.Now()
 		l.thisSync, l.nextSync = l.nextSync, l.thisSync
@@ -116,19 +116,23 @@ func (l *Log) write() error {
 	if err != nil {
 		return err
 	}
-	if l.witness.pending.Load() || slices.ContainsFunc(entries, l.isOwn) {
-		l.witness.announce(unsynced)
-	}
-	if err := l.window.append(entries); err != nil {
-		return fmt.Errorf("write the log: %w", err)
-	}
-	if sync {
-		if err := l.window.sync(); err != nil {
-			return fmt.Errorf("sync the log: %w", err)
+	if l.opts.BeforeWrite != nil {
+		if err := l.opts.BeforeWrite(entries); err != nil {
+			return err
 		}
-		if err := l.witness.note(l.window.last(), l.opts.Member); err != nil { // before anything is acknowledged
-			return fmt.Errorf("note that the log is synced: %w", err)
+	}
+	rest := entries
+	for i := slices.IndexFunc(rest, isBinding); i >= 0; i = slices.IndexFunc(rest, isBinding) {
+		if err := l.writeGroup(rest[:i], unsynced, true); err != nil {
+			return err
 		}
+		if err := l.writeGroup(rest[i:i+1], rest[i].Position, true); err != nil {
+			return err
+		}
+		rest, unsynced = rest[i+1:], rest[i].Position+1
+	}
+	if err := l.writeGroup(rest, unsynced, sync); err != nil {
+		return err
 	}
 
 	l.mu.Lock()
@@ -150,7 +154,56 @@ func (l *Log) write() error {
 	return nil
 }
 
-func (l *Log) isOwn(e Entry) bool { return !e.Hole() && e.First.Origin.Member() == l.opts.Member }
+func isBinding(e Entry) bool { return e.Binding }
+
+// writeGroup writes entries to the window, and the own ones among them to the own stream too.
+// unsynced is the first position that has yet to be synced.
+func (l *Log) writeGroup(entries []Entry, unsynced uint64, sync bool) error {
+	var own []Entry
+	for i := range entries {
+		if entries[i].twin != 0 {
+			own = append(own, entries[i].mirrored())
+		}
+	}
+	if len(entries) > 0 {
+		// The own stream's new file cuts off what a crash left beyond the window, whose positions are about to be used again.
+		if err := l.own.awaitFile(); err != nil {
+			return fmt.Errorf("write the log: %w", err)
+		}
+		if len(own) > 0 && !entries[0].Binding || l.witness.pending.Load() {
+			l.witness.announce(positions{max(unsynced, l.witness.last.next), entries[len(entries)-1].Position})
+		}
+	}
+	if len(own) > 0 {
+		l.lastOwn = own[len(own)-1].Last()
+	}
+	err := l.window.append(entries)
+	if err == nil {
+		err = l.own.append(own)
+	}
+	if err != nil {
+		return fmt.Errorf("write the log: %w", err)
+	} else if !sync {
+		return nil
+	}
+	if err := l.syncStreams(); err != nil {
+		return fmt.Errorf("sync the log: %w", err)
+	}
+	if err := l.witness.note(l.window.last(), l.own.last().next, l.lastOwn); err != nil { // before anything is acknowledged
+		return fmt.Errorf("note that the log is synced: %w", err)
+	}
+	return nil
+}
+
+// syncStreams syncs both at once, so that the file system can commit them together.
+func (l *Log) syncStreams() error {
+	if !l.own.dirty() {
+		return l.window.sync()
+	}
+	own := make(chan error, 1)
+	go func() { own <- l.own.sync() }()
+	return errors.Join(l.window.sync(), <-own)
+}
 
 // LeaveOutUnsynced lowers a clock, which covers every entry, to what is on the disk.
 func (l *Log) LeaveOutUnsynced(c causal.Clock) {
@@ -163,32 +216,20 @@ func (l *Log) LeaveOutUnsynced(c causal.Clock) {
 
 // LeaveOutUnproven lowers a clock, if the log was opened read-only, by the entries that nothing shows to have been synced.
 // They may be in the system's memory alone, and such a log cannot make sure of them.
-func (l *Log) LeaveOutUnproven(c causal.Clock) {
-	if leaveOut(c, l.firstUnproven); l.opts.Unproven {
-		clear(c)
-	}
-}
+func (l *Log) LeaveOutUnproven(c causal.Clock) { leaveOut(c, l.firstUnproven) }
 
 // findUnproven is for a log that is opened read-only. Entries that the witness calls pending count as not synced, so that the own ones do not leave (R5).
 // That ends after HoldFor, since the system may have written that word to the disk, and a power cut taken the next.
 func (l *Log) findUnproven(ctx context.Context, w witness) (err error) {
-	if l.firstUnproven, err = l.firstFrom(max(l.opts.First, w.next)); err != nil || l.opts.HoldFor == 0 || l.opts.Unproven { // whose witness is of no disk
+	if l.firstUnproven, err = l.firstFrom(max(l.opts.First, w.next)); err != nil || l.opts.HoldFor == 0 {
 		return err
 	}
-	p := w.pending
-	if p.first < l.opts.First || l.head < p.first || p.last < l.head { // a word that is out of date, or none
+	pending := w.pendingAt(l.head)
+	if pending < l.opts.First { // none, or the store shows that the witness is out of date
 		return nil
 	}
-	for c := l.From(p.first); l.opts.Binding != nil; {
-		entries, _ := c.Next() // they have just been read
-		if len(entries) == 0 {
-			break
-		} else if slices.ContainsFunc(entries, func(e Entry) bool { return l.isOwn(e) && l.opts.Binding(e) }) {
-			return nil
-		}
-	}
-	l.synced = p.first - 1
-	if l.firstUnsynced, err = l.firstFrom(p.first); err != nil {
+	l.synced = pending - 1
+	if l.firstUnsynced, err = l.firstFrom(pending); err != nil {
 		return err
 	}
 	l.workers.Go(func() {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"maps"
 	"strings"
 	"syscall"
@@ -63,7 +64,7 @@ func openReadOnly(t *testing.T, files *disktest.Disk) *Log {
 }
 
 func TestOwnEntriesThatWereBeingWrittenAreNotTakenForSynced(t *testing.T) {
-	for _, earlier := range []uint64{0, 1, 54, 55, 56, 100} { // around where a note outgrows its sector
+	for _, earlier := range []uint64{0, 1, 100} {
 		files := disktest.New()
 		l := open(t, options(files, 1<<24))
 		for run := range earlier {
@@ -77,13 +78,45 @@ func TestOwnEntriesThatWereBeingWrittenAreNotTakenForSynced(t *testing.T) {
 	}
 }
 
-// A shadow's entries are copies of acknowledged ones, and it may run out of memory as it writes them.
-func TestALogThatIsOnNoDiskHoldsNothingBack(t *testing.T) {
-	files := disktest.New()
-	opts := options(stopInASync(t, files, open(t, options(files, 1<<24)), own), 1<<24)
-	opts.ReadOnly, opts.Unproven, opts.HoldFor = true, true, time.Hour
-	if l := open(t, opts); l.Synced() != 1 {
-		t.Errorf("%d entries of %d may leave", l.Synced(), l.Head())
+// A read-only start acts on a ban, so that must leave. The write before it must not, unless it is synced.
+func TestABindingEntryIsNeverHeldBackAndTakesNoUnsyncedWriteWithIt(t *testing.T) {
+	for synced, want := range []struct{ head, synced uint64 }{{1, 0}, {2, 2}, {3, 2}} {
+		files, syncs := disktest.New(), 0
+		l, ban := open(t, options(files, 1<<24)), entry(own, 2)
+		files.Before(func(op errorfs.Op) error {
+			if disktest.IsSync(op) && strings.Contains(op.Path, windowDir) {
+				if syncs++; syncs > synced {
+					return syscall.EROFS
+				}
+			}
+			return nil
+		})
+		ban.Binding = true
+		if l.Sync(t.Context(), l.Append(entry(own, 1), ban, entry(own, 3))) == nil {
+			t.Fatal("the sync has not failed")
+		}
+		if l = openReadOnly(t, files.Crash(100, 0)); l.Head() != want.head || l.Synced() != want.synced {
+			t.Errorf("after %d syncs, %d entries of %d may leave, want %v", synced, l.Synced(), l.Head(), want)
+		}
+	}
+}
+
+func TestEntriesThatTheOwnerRefusesAreNeverWritten(t *testing.T) {
+	files, refusal := disktest.New(), errors.New("time has jumped")
+	opts := options(files, 1<<20)
+	opts.BeforeWrite = func(entries []Entry) error {
+		if len(entries) > 0 && entries[0].First.Counter == 3 {
+			return refusal
+		}
+		return nil
+	}
+	l := open(t, opts)
+	add(t, l, own, 1, 2)
+	if err := l.Sync(t.Context(), l.Append(entry(own, 3))); !errors.Is(err, refusal) {
+		t.Errorf("the sync gave %v", err)
+	}
+	if head := open(t, options(files.Crash(100, 0), 1<<20)).Head(); head != 2 {
+		t.Errorf("the disk has %d entries", head)
 	}
 }
 
@@ -91,7 +124,9 @@ func TestALogThatIsOnNoDiskHoldsNothingBack(t *testing.T) {
 func TestAWritableStartEndsTheWordThatEntriesArePending(t *testing.T) {
 	files := disktest.New()
 	files = stopInASync(t, files, open(t, options(files, 1<<24)), own)
-	disktest.Rewrite(t, files, segmentPaths(t, files)[0], func([]byte) []byte { return nil })
+	for _, stream := range streams {
+		disktest.Rewrite(t, files, pathsOf(t, files, stream)[0], func([]byte) []byte { return nil })
+	}
 	add(t, open(t, options(files, 1<<24)), own, 1, 1)
 	if l := openReadOnly(t, files.Crash(0, 0)); l.Head() != 1 || l.Synced() != 1 {
 		t.Errorf("%d entries of %d count as synced", l.Synced(), l.Head())

@@ -1,13 +1,10 @@
 package wal
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io/fs"
-	"math"
-	"slices"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -18,24 +15,23 @@ import (
 
 const (
 	witnessName = "synced"
-	// witnessedName is an empty file, which says that the witness has been synced with a whole sector. No power cut can then leave it without a note.
-	// Release 1.0 makes none, and nor can a full disk.
+	// witnessedName is an empty file, which says that the witness has been synced with a whole sector.
+	// No power cut can then leave it without a note. A full disk may keep it from being made.
 	witnessedName = "witnessed"
-	// noteBytes is the size of a note's body, which fills a sector with its length and checksum.
-	noteBytes = sectorBytes - 2 - crc32.Size
+	// noteBytes is the size of a note's body, which fills a sector with its checksum, so that no write can tear it.
+	noteBytes = sectorBytes - crc32.Size
 )
 
 // A witness says how far the log had been synced. Each block says that of those before it, but
 // nothing follows the last, which damage could then make look like a write that a crash tore.
 // It never says too much, and the zero witness says nothing.
 type witness struct {
-	place              // where the synced part of a segment ends
-	next  uint64       // the position after it
-	own   causal.Clock // this member's last edits in it
+	place              // where the synced part of the window ends
+	next    uint64     // the position after it
+	ownNext uint64     // likewise in the own stream
+	lastOwn causal.Dot // the edit before that
 	// pending has the entries that were being written and had yet to be synced, if some were this member's.
 	pending positions
-	// abridged says that own is not known.
-	abridged bool
 	// illegible says that it may have vouched for anything, but that damage has taken its word.
 	illegible bool
 }
@@ -43,14 +39,16 @@ type witness struct {
 // positions are those from first to last. The zero value has none.
 type positions struct{ first, last uint64 }
 
-func (p positions) append(b []byte) []byte {
-	if p == (positions{}) { // which is what a note's padding reads as
-		return b
+// pendingAt returns the first pending position of a log that ends at head, or zero if it does not end among those.
+func (w witness) pendingAt(head uint64) uint64 {
+	if head < w.pending.first || w.pending.last < head {
+		return 0
 	}
-	return codec.AppendUint(codec.AppendUint(b, p.first), p.last)
+	return w.pending.first
 }
 
-// readWitness fails if it cannot tell what the file holds. Until the log is witnessed, one that is missing, torn or has never been written says nothing.
+// readWitness fails if it cannot tell what the file holds.
+// Until the log is witnessed, one that is missing, torn or has never been written says nothing.
 func readWitness(files vfs.FS, dir string) (witness, error) {
 	var data []byte
 	path := files.PathJoin(dir, witnessName)
@@ -61,67 +59,26 @@ func readWitness(files vfs.FS, dir string) (witness, error) {
 	if err != nil && !disk.Unreadable(err) && !errors.Is(err, fs.ErrNotExist) {
 		return witness{}, err
 	}
-	if w, legible := parseWitness(data); legible {
-		return w, nil
+	if len(data) != sectorBytes || binary.BigEndian.Uint32(data[noteBytes:]) != crc32.Checksum(data[:noteBytes], castagnoli) {
+		return witness{illegible: disk.Unreadable(err) || disk.Exists(files, files.PathJoin(dir, witnessedName))}, nil
 	}
-	witnessed := disk.Exists(files, files.PathJoin(dir, witnessedName))
-	return witness{illegible: witnessed || disk.Unreadable(err) || len(bytes.TrimLeft(data, "\x00")) > 0 && !tornWitness(data)}, nil
-}
-
-// append appends a note, of one sector, so that no write can tear it. If the own edits do not fit, that one is abridged, and
-// another follows, which has them. The checksum of an abridged one is inverted, or release 1.0 would take it that there were none.
-func (w witness) append(b []byte) []byte {
-	head := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, w.salt), w.offset), w.next)
-	seal := func(b, body []byte, mask uint32) []byte {
-		body = append(body, make([]byte, max(0, noteBytes-len(body)))...)
-		return binary.BigEndian.AppendUint32(codec.AppendBytes(b, body), crc32.Checksum(body, castagnoli)^mask)
-	}
-	body := w.pending.append(w.own.Append(slices.Clone(head)))
-	if len(body) > noteBytes || w.abridged {
-		b = seal(b, w.pending.append(causal.Clock{}.Append(head)), math.MaxUint32)
-	}
-	if w.abridged {
-		return b
-	}
-	return seal(b, body, 0)
-}
-
-func parseWitness(data []byte) (w witness, legible bool) {
 	r := codec.NewReader(data)
-	body, crc := r.Bytes(), r.Rest()
-	abridged := len(body) == noteBytes && len(crc) >= crc32.Size && ^binary.BigEndian.Uint32(crc) == crc32.Checksum(body, castagnoli)
-	if !abridged && !intact(body, crc) {
-		return witness{}, false
-	}
-	r = codec.NewReader(body)
-	w = witness{place: place{uint32(r.Uint()), int64(r.Uint())}, next: r.Uint(), own: causal.ReadClock(r), abridged: abridged}
-	if w.pending = (positions{r.Uint(), r.Uint()}); abridged {
-		if whole, legible := parseWitness(crc[crc32.Size:]); legible && whole.place == w.place { // unless it is torn, or of another sync
-			w.own, w.abridged = whole.own, false
-		}
-	}
-	return w, true
+	return witness{
+		place: place{uint32(r.Uint()), int64(r.Uint())}, next: r.Uint(), ownNext: r.Uint(),
+		lastOwn: causal.Dot{Origin: causal.Origin(r.Uint()), Counter: r.Uint()}, pending: positions{r.Uint(), r.Uint()},
+	}, nil
 }
 
-func intact(body, crc []byte) bool {
-	return len(body) > 0 && len(crc) >= crc32.Size && binary.BigEndian.Uint32(crc) == crc32.Checksum(body, castagnoli)
-}
-
-// tornWitness reports whether a power cut can have left data, which is not intact, in a log that is not witnessed. That takes a note that had outgrown
-// the file, whose new length may reach the disk later than its bytes, or one of several sectors. Either begins as a note does.
-func tornWitness(data []byte) bool {
-	const dotBytesMin, dotBytesMax = 8 + 1, 8 + binary.MaxVarintLen64
-	size, n := binary.Uvarint(data)
-	last := len(data) - crc32.Size
-	if size == noteBytes {
-		return len(data) < sectorBytes
-	} else if n <= 0 || n > last || size <= uint64(min(last, sectorBytes-crc32.Size)-n) || intact(data[n:last], data[last:]) {
-		return false // in the last case only its size is wrong
+func (w witness) encode() []byte {
+	b := make([]byte, 0, sectorBytes)
+	for _, n := range []uint64{
+		uint64(w.salt), uint64(w.offset), w.next, w.ownNext,
+		uint64(w.lastOwn.Origin), w.lastOwn.Counter, w.pending.first, w.pending.last,
+	} {
+		b = codec.AppendUint(b, n)
 	}
-	r := codec.NewReader(data[n:])
-	_, _, _, dots := r.Uint(), r.Uint(), r.Uint(), r.Uint()
-	size -= uint64(len(data) - n - len(r.Rest()))
-	return r.Failed() || dots <= size/dotBytesMin && size <= dots*dotBytesMax
+	b = b[:noteBytes]
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }
 
 // A witnessFile is written over after every sync, and before own entries are written. It is itself synced only
@@ -161,10 +118,10 @@ func (w *witnessFile) announce(unsynced positions) {
 	}
 }
 
-// note records that all of seg is synced. If it fails they must not be acknowledged, since a read-only start would hold them back.
+// note records that both streams are synced. If it fails their entries must not be acknowledged, since a read-only start would hold them back.
 // That is risked for want of room, which is no failure of the disk.
-func (w *witnessFile) note(seg *segment, member causal.MemberID) error {
-	w.last = witness{place: place{seg.salt, seg.bytes}, next: seg.next, own: seg.clockOf(member)}
+func (w *witnessFile) note(window *segment, ownNext uint64, lastOwn causal.Dot) error {
+	w.last = witness{place: place{window.salt, window.bytes}, next: window.next, ownNext: ownNext, lastOwn: lastOwn}
 	if err := w.write(w.last); err == nil {
 		w.pending.Store(false)
 	} else if w.pending.Load() && !disk.NoSpace(err) {
@@ -177,7 +134,7 @@ func (w *witnessFile) write(note witness) error {
 	if w.file == nil {
 		return fs.ErrClosed
 	}
-	_, err := w.file.WriteAt(note.append(make([]byte, 0, sectorBytes)), 0)
+	_, err := w.file.WriteAt(note.encode(), 0)
 	if err == nil {
 		w.notes.Add(1)
 	}

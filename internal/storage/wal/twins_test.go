@@ -1,0 +1,223 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/disk/disktest"
+)
+
+// flipEntry damages one stream's copy of an edit.
+func flipEntry(t *testing.T, files *disktest.Disk, stream string, origin causal.Origin, counter uint64) {
+	t.Helper()
+	for _, path := range pathsOf(t, files, stream) {
+		data, err := disk.ReadFile(files, path)
+		must(t, err)
+		if at := bytes.Index(data, entry(origin, counter).Batch); at >= 0 {
+			f, err := files.OpenReadWrite(path) // in place, since the log may have it open
+			must(t, err)
+			_, err = f.WriteAt([]byte{^data[at+50]}, int64(at+50))
+			must(t, errors.Join(err, f.Sync(), f.Close()))
+			return
+		}
+	}
+	t.Fatalf("%s has no edit %d", stream, counter)
+}
+
+// inFiles returns the own edits that one stream's files hold intact, with no help from the other.
+func inFiles(t *testing.T, s *stream) (counters []uint64) {
+	t.Helper()
+	for e, err := range s.twinsFrom(1) {
+		if must(t, err); !bytes.Equal(e.Batch, entry(own, e.First.Counter).Batch) {
+			t.Fatalf("%s reads back changed", e.First)
+		}
+		counters = append(counters, e.First.Counter)
+	}
+	return counters
+}
+
+// wantBothCopies scrubs a log, and checks that each stream then has every own edit by itself. It needs a bubble.
+func wantBothCopies(t *testing.T, l *Log, what string, edits uint64) {
+	t.Helper()
+	must(t, l.Scrub(t.Context(), func(int) {}))
+	l.Trim(nil, false)
+	synctest.Wait()
+	for _, s := range []*stream{l.window, l.own} {
+		if got := inFiles(t, s); !slices.Equal(got, span1(edits)) || l.Damaged() {
+			t.Fatalf("%s: %s has %v of %d edits, and is damaged: %t", what, s.dir, got, edits, l.Damaged())
+		}
+	}
+}
+
+// smallSegments has about four edits to a file, and the limit drops none of a test's.
+const smallSegments = LimitMin
+
+func TestDamageToAnyByteOfOneCopyIsReadAndRewrittenFromTheOther(t *testing.T) {
+	const edits = 7
+	synctest.Test(t, func(t *testing.T) {
+		whole := killed(t, own, smallSegments, edits)
+		for _, path := range slices.Concat(segmentPaths(t, whole), pathsOf(t, whole, ownDir)) {
+			info, err := whole.Stat(path)
+			must(t, err)
+			for offset := 0; offset < int(info.Size()); offset += 3 {
+				files, what := whole.Crash(0, 0), fmt.Sprint("byte ", offset, " of ", path)
+				disktest.Flip(t, files, path, offset)
+				opts := options(files, 1<<20)
+				opts.ReadOnly = true
+				if read, err := readAll(opts); read != edits || err != nil {
+					t.Fatalf("%s: a read-only start has %d entries: %v", what, read, err)
+				}
+				l := open(t, options(files, 1<<20))
+				wantBothCopies(t, l, what, edits)
+				must(t, l.Close())
+			}
+		}
+	})
+}
+
+func TestAMissingFileIsRewrittenFromTheOtherStream(t *testing.T) {
+	const edits = 15
+	synctest.Test(t, func(t *testing.T) {
+		whole := killed(t, own, smallSegments, edits)
+		for _, path := range slices.Concat(segmentPaths(t, whole)[1:], pathsOf(t, whole, ownDir)[1:]) {
+			files := whole.Crash(0, 0)
+			must(t, disk.RemoveAll(files, path))
+			wantBothCopies(t, open(t, options(files, 1<<20)), "without "+path, edits)
+		}
+	})
+}
+
+func TestBothCopiesAreRewrittenIfTheyAreDamagedInDifferentPlaces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := disktest.New()
+		l := open(t, options(files, 1<<20))
+		for n := range uint64(9) {
+			add(t, l, other, n+1, n+1)
+			add(t, l, own, n+1, n+1)
+		}
+		flipEntry(t, files, windowDir, own, 1)
+		flipEntry(t, files, ownDir, own, 3)
+		wantBothCopies(t, l, "in the files that are being written", 9)
+		flipEntry(t, files, ownDir, own, 3)
+		wantBothCopies(t, l, "in a rewritten file", 9)
+		add(t, l, own, 10, 10)
+		wantBothCopies(t, open(t, options(files.Crash(0, 0), 1<<20)), "after a power cut", 10)
+	})
+}
+
+// The witness is not synced while the log is busy, so after a power cut only the own stream shows that there was more.
+func TestWritesThatTheWindowLostComeBackThoughNoWitnessNamesThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := written(t, own, 1<<20, 3)
+		disktest.Rewrite(t, files, segmentPaths(t, files)[0], func(b []byte) []byte { return make([]byte, len(b)) })
+		wantBothCopies(t, open(t, options(files, 1<<20)), "after a lost write", 3)
+	})
+}
+
+func TestOwnWritesBeyondOthersLostEditsShowThatTheWindowIsDamaged(t *testing.T) {
+	files := disktest.New()
+	l := open(t, options(files, 1<<20))
+	add(t, l, other, 1, 1)
+	add(t, l, own, 1, 2)
+	files = files.Crash(0, 0)
+	disktest.Rewrite(t, files, segmentPaths(t, files)[0], func([]byte) []byte { return nil })
+	if _, err := Open(options(files, 1<<20)); !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("it opens: %v", err)
+	}
+	if got, _ := quarantined(t, files); !slices.Equal(got, span1(2)) {
+		t.Errorf("it still has %v", got)
+	}
+}
+
+// Each sync has own edits between another member's, and some have a roll too.
+func TestAPowerCutBetweenTheStreamsLeavesThemAlikeHoweverOftenItComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := disktest.New()
+		var acknowledged atomic.Uint64
+		cuts := files.CutEverywhere(&acknowledged, func() {
+			l := open(t, options(files, 2*smallSegments))
+			for n := uint64(1); n <= 12; n += 3 {
+				must(t, l.Sync(t.Context(), l.Append(entry(own, n), entry(other, n/3+1), entry(own, n+1), entry(own, n+2))))
+				acknowledged.Store(n + 2)
+			}
+		})
+		for i, cut := range cuts {
+			again := []disktest.Cut{cut}
+			if i%7 == 0 {
+				acknowledged.Store(cut.Promised)
+				again = cut.Disk.CutEverywhere(&acknowledged, func() { goOn(t, cut, 0) })
+			}
+			for _, cut := range again {
+				goOn(t, cut, 2)
+			}
+		}
+	})
+}
+
+// goOn restarts a log after a power cut, uses its next positions for other edits, and checks both streams.
+func goOn(t *testing.T, cut disktest.Cut, more uint64) {
+	t.Helper()
+	what := fmt.Sprint("a cut before ", cut.Before)
+	l, err := Open(options(cut.Disk, 1<<20))
+	if err != nil {
+		t.Fatalf("%s: %v", what, err)
+	}
+	defer l.Close()
+	read := counters(t, l.Oldest())
+	edits := uint64(len(read[own]))
+	if edits < cut.Promised || len(read[0]) > 0 || uint64(len(read[other])) < (edits+1)/3 {
+		t.Fatalf("%s: the log holds %v, and %d own edits were acknowledged", what, read, cut.Promised)
+	}
+	add(t, l, causal.NewOrigin(3, 1), 1, more)
+	add(t, l, own, edits+1, edits+more)
+	wantBothCopies(t, l, what, edits+more)
+}
+
+func TestAPowerCutDuringARewriteLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := killed(t, own, smallSegments, 9)
+		flipEntry(t, files, windowDir, own, 4)
+		flipEntry(t, files, ownDir, own, 9)
+		cuts := files.CutEverywhere(new(atomic.Uint64), func() { wantBothCopies(t, open(t, options(files, 1<<20)), "with no cut", 9) })
+		for _, cut := range cuts {
+			wantBothCopies(t, open(t, options(cut.Disk, 1<<20)), fmt.Sprint("a cut before ", cut.Before), 9)
+		}
+	})
+}
+
+func TestAReservedWriteNeedsNoMoreRoomAndOneThatHasNoneIsNotLetIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := disktest.New()
+		volume := disk.NewVolume(t.Context(), files, "/")
+		l := open(t, options(volume, smallSegments))
+		must(t, l.Reserve(t.Context(), 3000)) // which is more than a segment
+		files.Before(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFilePreallocate || op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, segmentSuffix) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		for counter := range uint64(12) {
+			l.Append(entry(own, counter+1))
+		}
+		fits, err := l.TryReserve(2000)
+		if synctest.Wait(); fits || err != nil || !volume.Waiting() {
+			t.Errorf("with no room it lets in more: %t, %v", fits, err)
+		}
+		must(t, l.Sync(t.Context(), l.Head()))
+		files.Before(nil)
+		add(t, l, own, 13, 14)
+		wantBothCopies(t, open(t, options(files.Crash(0, 0), 1<<20)), "after a full disk", 14)
+	})
+}
