@@ -49,7 +49,7 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 // those of earlier layers.
 var layers = [][]string{
 	{"codec", "signal", "prefetch", "node/health", "auth/token", "storage/vfs"},
-	{"budget"},
+	{"budget", "timegap", "lifecycle"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"format"},
 	{"replication/frame", "storage/sstable", "document", "storage/envelope"},
@@ -115,7 +115,8 @@ func TestTheKernelAndTheWatermarkDoNoIOAndReadNoClock(t *testing.T) {
 	pure := []string{"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "slices", "sort", "strconv", "strings"}
 	all := packages(t)
 	for name, also := range map[string][]string{
-		"internal/codec": nil, "internal/causal": {"sync", "github.com/cespare/xxhash/v2"}, "internal/replication/stability": {"time"}, "internal/replication/progress": {"time"},
+		"internal/codec": nil, "internal/lifecycle": nil,
+		"internal/causal": {"sync", "github.com/cespare/xxhash/v2"}, "internal/replication/stability": {"time"}, "internal/replication/progress": {"time"},
 		"internal/replication/protocol": {"time", "math/rand/v2", "github.com/cespare/xxhash/v2", module + "internal/replication/stability"},
 	} {
 		for _, imported := range all[name].Imports {

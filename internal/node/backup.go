@@ -124,11 +124,13 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 	if err != nil {
 		return errors.Join(fmt.Errorf("read the backup: %w", err), disk.RemoveAll(files, storeDir))
 	}
-	var logs []wal.Quarantined
+	var logs []*wal.Quarantined
 	for _, name := range withPrefix(names, quarantinedLogPrefix) {
-		logs = append(logs, wal.Quarantined{FS: files, Dir: files.PathJoin(dataDir, name), Member: id.Self().ID})
+		if log, err := wal.OpenQuarantined(files, files.PathJoin(dataDir, name), id.Self().ID); err == nil { // or the start meets it
+			logs = append(logs, log)
+		}
 	}
-	putBack, _ := replica.Carriers(logs, had) // their edit recovery meets any error too
+	putBack := replica.Carriers(logs, had)
 	file.Change(func(s *nodestate.State) { *s = nodestate.State{Stale: nodestate.Restored, LogsPutBack: putBack} })
 	return file.Save()
 }

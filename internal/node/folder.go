@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -87,6 +88,10 @@ type folder struct {
 	opts      *Options
 	nodeState *nodestate.File
 	readOnly  bool // as was found at the start, or on opening the replica again
+	// full says that it is readOnly only for want of room, and acceptLater that stale data is to be accepted once there is some.
+	full, acceptLater bool
+	// roomPause is the rounds from one try at a full disk to the next, and roomWait those that are left.
+	roomPause, roomWait int
 	// originsLost says that the retired origins must be rebuilt before the replica is opened.
 	originsLost bool
 }
@@ -149,11 +154,45 @@ func (f *folder) saveNodeStateAtStart() error {
 	return nil
 }
 
-// markUsed notes that a replica has been opened.
-func (f *folder) markUsed(r *replica.Replica) {
+// noteOpened records that a replica has been opened for writing.
+func (f *folder) noteOpened(r *replica.Replica, acceptStale bool) error {
+	if err := f.noteLogHeld(r); err != nil {
+		return fmt.Errorf("read the log that was set aside: %w", err)
+	}
+	if acceptStale {
+		f.acceptStaleData()
+	}
 	if !f.nodeState.Get().Used {
 		f.nodeState.Change(func(s *nodestate.State) { s.Used, s.NewLogFrom = true, r.Quarantined().NewLogFrom })
 	}
+	f.roomPause = 0
+	return f.saveNodeStateAtStart()
+}
+
+// hasRoom reports whether to try a full disk again. It may have bytes to spare, and no inode or quota.
+// Each try drops the links, so the pauses between those that fail double.
+func (f *folder) hasRoom() bool {
+	const pauseMax = 256
+	if f.roomWait--; f.roomWait > 0 || disk.NewVolume(context.Background(), f.opts.FS, f.opts.Dir).Full() {
+		return false
+	}
+	f.nodeState.Change(func(*nodestate.State) {})
+	if f.nodeState.Save() != nil {
+		return false
+	}
+	f.roomPause = min(2*f.roomPause+1, pauseMax)
+	f.roomWait = f.roomPause
+	return true
+}
+
+// without returns the folders that a read-only replica must do without, since they are damaged and cannot be set aside.
+func (f *folder) without() []string {
+	if !f.readOnly {
+		return nil
+	} else if f.originsLost {
+		return replicaFolders(true)
+	}
+	return f.nodeState.Get().Clear
 }
 
 // acceptStaleData ends a wait for a peer before it has begun.
@@ -178,13 +217,12 @@ func replicaFolders(withStore bool) []string {
 func (f *folder) quarantine(damage error) error {
 	if errors.Is(damage, replica.ErrOriginsLost) { // for which nothing need be set aside
 		f.opts.Logger.Error("some retired origins are lost, so the node rebuilds them from its records, and will resync from a peer", "error", damage)
-		f.originsLost = true
+		if f.originsLost = true; f.readOnly { // it goes on without its store, so it must vouch for nobody
+			f.nodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = nodestate.Damaged, nil })
+		}
 		return nil
 	}
 	f.opts.Logger.Error("stored data is damaged, so the node will sync from a peer and keep its own edits that it can still read", "error", damage)
-	if err := disk.MakeDir(f.opts.FS, f.path(replica.LogDir)); err != nil { // so that a log which is missing is named too
-		return err
-	}
 	refill := errors.As(damage, new(replica.StoreDamage))
 	f.nodeState.Change(func(s *nodestate.State) {
 		if refill {
@@ -197,13 +235,17 @@ func (f *folder) quarantine(damage error) error {
 		s.Stale, s.LogHeld, s.Used, s.Refill = why, nil, false, s.Refill || refill
 		s.Clear = replicaFolders(s.Refill)
 	})
-	return f.nodeState.Save()
+	if f.readOnly { // a later start finds the same damage
+		return nil
+	}
+	// A log that is missing must be set aside too, so that its loss is named.
+	return errors.Join(disk.MakeDir(f.opts.FS, f.path(replica.LogDir)), f.nodeState.Save())
 }
 
 // clear carries out quarantine's decision. The log is kept for edit recovery, and the store for the operator.
 func (f *folder) clear() error {
 	folders := f.nodeState.Get().Clear
-	if len(folders) == 0 {
+	if len(folders) == 0 || f.readOnly {
 		return nil
 	} else if err := f.nodeState.Save(); err != nil { // the disk may have had no room for the decision
 		return err
@@ -246,9 +288,12 @@ func withPrefix(names []string, prefix string) []string {
 func (f *folder) quarantinedLogs() (replica.Quarantine, error) {
 	names, err := f.opts.FS.List(f.opts.Dir)
 	state := f.nodeState.Get()
-	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill, NewLogFrom: state.NewLogFrom, Own: state.LogsOwn, PutBack: state.LogsPutBack}
+	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill, NewLogFrom: state.NewLogFrom, PutBack: state.LogsPutBack}
 	for _, name := range withPrefix(names, quarantinedLogPrefix) {
 		q.Logs = append(q.Logs, f.path(name))
+	}
+	if slices.Contains(f.without(), replica.LogDir) {
+		q.Logs = append(q.Logs, f.path(replica.LogDir))
 	}
 	return q, err
 }
@@ -269,9 +314,4 @@ func (f *folder) setAside(name, prefix string) error {
 		return err
 	}
 	return disk.SyncDir(files, f.opts.Dir)
-}
-
-// noteLogsOwn remembers the own edits of the logs that are set aside, for when some of their files have gone.
-func (f *folder) noteLogsOwn(r *replica.Replica) {
-	f.nodeState.Change(func(s *nodestate.State) { s.LogsOwn = r.Quarantined().Own })
 }

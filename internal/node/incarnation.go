@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
-	"syscall"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
+	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
@@ -24,44 +26,46 @@ type incarnation struct {
 	trainer      *replica.Trainer // while this member is the one to train dictionaries
 	stopped      causal.Dot       // the edit by which this member has said that it is leaving, if it has
 	readOnly     bool
+	withoutStore bool // it is read-only, and its store is too damaged to use
 	closed       atomic.Bool
 }
 
 var errListen = errors.New("listen for peers (--peer-listen says where)")
 
-// open starts an incarnation.
+// open starts an incarnation. If the disk refuses a write that this takes, it starts one that only sends.
 // Only the first of a process accepts stale data: the operator has not been asked about what comes later.
 func (n *Node) open(acceptStale bool) error {
+	f := &n.folder
+	acceptStale, f.acceptLater = acceptStale || f.acceptLater, false
+	if f.full {
+		f.readOnly, f.full = false, false
+	}
 	err := openOnDisk(n, acceptStale)
-	if !n.folder.readOnly && n.folder.nodeState.Get().Used && n.folder.unwritable(err) { // it has only now turned so
-		n.folder.readOnly = true
-		if err = openOnDisk(n, acceptStale); errors.Is(err, disk.ErrReadsFail) { // it is out altogether, which may pass
-			n.folder.readOnly = false
-		}
+	if f.readOnly || !f.refusesWrites(err) || !f.hasServed() {
+		return err
+	}
+	f.readOnly, f.full = true, disk.NoSpace(err)
+	f.opts.Logger.Error("the disk takes no writes, so this member starts only to send its edits to the others", "error", err)
+	if err = openOnDisk(n, acceptStale); errors.Is(err, disk.ErrReadsFail) { // it is out altogether, which may pass
+		f.readOnly = false
 	}
 	return err
 }
 
 func openOnDisk(n *Node, acceptStale bool) error {
-	if f := &n.folder; f.readOnly && (!f.nodeState.Get().Used || len(f.quarantined(quarantinedLogPrefix)) > 0) {
-		return syscall.EROFS // there may be edits to recover
+	if n.folder.full { // the word is for the incarnation that can answer
+		n.folder.acceptLater, acceptStale = acceptStale, false
 	}
 	r, err := n.openReplica(&n.folder)
 	if err != nil {
 		return err
 	}
-	if err := n.folder.noteLogHeld(r); err != nil {
-		return errors.Join(fmt.Errorf("read the log that was set aside: %w", err), r.Close())
+	if !n.folder.readOnly {
+		if err := n.folder.noteOpened(r, acceptStale); err != nil {
+			return errors.Join(err, r.Close())
+		}
 	}
-	n.folder.noteLogsOwn(r)
-	if acceptStale {
-		n.folder.acceptStaleData()
-	}
-	n.folder.markUsed(r)
-	if err := n.folder.saveNodeStateAtStart(); err != nil {
-		return errors.Join(err, r.Close())
-	}
-	current := &incarnation{replica: r, readOnly: n.folder.readOnly}
+	current := &incarnation{replica: r, readOnly: n.folder.readOnly, withoutStore: slices.Contains(n.folder.without(), replica.StoreDir)}
 	current.editRecovery.begin(r, acceptStale)
 	return startIncarnation(n, current, acceptStale)
 }
@@ -76,8 +80,9 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 	current.gossip = replication.Start(replication.Options{
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.nodeState, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale,
-		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock, RecoveringEdits: current.editRecovery.unfinished.Load,
-		SetAside: current.editRecovery.setAside,
+		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock,
+		RecoveringEdits: func() bool { return current.editRecovery.unfinished(r) },
+		SetAside:        func() (stability.Undelivered, causal.Clock) { return current.editRecovery.undelivered(r) },
 	}, ln)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
@@ -116,7 +121,7 @@ func (n *Node) openReplica(f *folder) (*replica.Replica, error) {
 
 // openRebuilt is replica.Open, after rebuilding the retired origins if they have been found lost.
 func (f *folder) openRebuilt(opts replica.Options) (*replica.Replica, error) {
-	if f.originsLost {
+	if f.originsLost && !f.readOnly {
 		if err := replica.RebuildOrigins(opts); err != nil {
 			return nil, err
 		}
@@ -133,9 +138,14 @@ func (n *Node) replicaOptions(f *folder) replica.Options {
 	return replica.Options{
 		FS: f.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: f.nodeState.Get().Used,
 		LogLimit: n.opts.LogLimit, Memory: f.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
-		Simulated: simulated, ReadOnly: f.readOnly, Began: f.nodeState.Get().Began, Budget: &n.budget, WallClock: n.opts.WallClock,
+		Simulated: simulated, ReadOnly: f.readOnly, AwaitsRoom: f.full, Without: f.without(),
+		Gaps: n.gaps, Began: f.nodeState.Get().Began, Budget: &n.budget, WallClock: n.opts.WallClock,
 		OnFailure: func(err error) {
-			n.opts.Logger.Error("the replica has stopped taking edits", "error", err)
+			if errors.Is(err, replica.ErrTimeGap) {
+				n.opts.Logger.Warn("the writes in progress are discarded, and the replica is opened again", "because", err)
+			} else {
+				n.opts.Logger.Error("the replica has stopped taking edits", "error", err)
+			}
 			n.failure.Send()
 		},
 		OnDamage: func(err error) {
@@ -156,11 +166,40 @@ func (in *incarnation) close() error {
 	return in.replica.Close()
 }
 
-// ready reports whether it may answer about keys. One that was opened read-only may not: its disk
-// could not record that it is old, nor make sure of the end of its log.
-func (in *incarnation) ready() bool {
-	return in.gossip.Ready() && !in.editRecovery.urgent.Load() && !reopens(in.replica.Failure()) && !in.readOnly
+func (in *incarnation) observe() lifecycle.Observed {
+	return lifecycle.Observed{
+		Failure: classify(in.replica.Failure()), Closed: in.closed.Load(), ReadOnly: in.readOnly,
+		CannotLink: in.replica.Origins().Unusable() && !in.withoutStore,
+		CaughtUp:   in.gossip.Ready(), Recovering: in.editRecovery.urgent.Load(),
+	}
 }
+
+func classify(failure error) lifecycle.Failure {
+	switch {
+	case failure == nil:
+		return lifecycle.None
+	case errors.Is(failure, disk.ErrDamaged):
+		return lifecycle.Damaged
+	case errors.Is(failure, disk.ErrReadsFail):
+		return lifecycle.ReadsFail
+	case errors.Is(failure, replica.ErrTimeGap):
+		return lifecycle.TimeGap
+	case errors.Is(failure, replica.ErrDiskFull):
+		return lifecycle.NoRoom
+	}
+	return lifecycle.NoWrites
+}
+
+// damage returns what is to be quarantined. A replica that has failed already does not name later damage as its failure.
+func (in *incarnation) damage() error {
+	if failure := in.replica.Failure(); errors.Is(failure, disk.ErrDamaged) {
+		return failure
+	}
+	return replica.ErrOriginsLost
+}
+
+// ready reports whether it may answer about keys.
+func (in *incarnation) ready() bool { return lifecycle.CanServe(in.observe()) }
 
 // whyUnready is what a client is told once ready has been false. A disk that fails is not catching up.
 func (in *incarnation) whyUnready() error {
@@ -170,19 +209,18 @@ func (in *incarnation) whyUnready() error {
 	return ErrSyncing
 }
 
-// reopens reports whether a replica that has failed in this way is about to be opened again.
-func reopens(failure error) bool {
-	return errors.Is(failure, disk.ErrDamaged) || errors.Is(failure, disk.ErrReadsFail)
+// hasOwnEdits reports whether it has them all: none is still to come back, from a peer or from a log that was set aside.
+func (in *incarnation) hasOwnEdits() bool {
+	return in.ready() && !in.editRecovery.unfinished(in.replica)
 }
 
-// hasOwnEdits reports whether it has them all: none is still to come back, from a peer or from edit recovery.
-func (in *incarnation) hasOwnEdits() bool { return in.ready() && !in.editRecovery.unfinished.Load() }
-
-// reopen quarantines what is damaged, and begins another incarnation.
-func (n *Node) reopen(damaged *incarnation, why error) error {
-	_ = damaged.close() // its files are about to go
-	if err := n.folder.quarantine(why); err != nil && !n.folder.refusesWrites(err) {
-		return err
+// reopen ends an incarnation and begins another. Unless damage is nil, it quarantines that in between.
+func (n *Node) reopen(old *incarnation, damage error) error {
+	_ = old.close() // it has failed already
+	if damage != nil {
+		if err := n.folder.quarantine(damage); err != nil && !n.folder.refusesWrites(err) {
+			return err
+		}
 	}
 	return n.open(false)
 }

@@ -2,12 +2,11 @@ package node
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/storage/disk"
 )
 
 // admit returns the replica, if it may answer a client whose last answer came
@@ -41,7 +40,7 @@ func admitRead(n *Node, after replica.Session) (*replica.Replica, error) {
 
 // syncingIfDamaged hides a failure that the node is about to mend by opening the replica again.
 func syncingIfDamaged(err error) error {
-	if reopens(err) && !errors.Is(err, disk.ErrReadsFail) { // which seldom stops the replica
+	if failure := classify(err); failure == lifecycle.Damaged || failure == lifecycle.TimeGap {
 		return ErrSyncing
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/repair"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
@@ -22,6 +23,7 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/timegap"
 )
 
 // What a client can be told, beside the replica's errors.
@@ -44,6 +46,7 @@ type Node struct {
 	counters replication.Counters
 	absences absences
 	budget   budget.Budget
+	gaps     *timegap.Watch
 	written  atomic.Uint64
 	repairs  repair.Counters
 	// exporting says that it was removed before its start, and the operator has accepted that.
@@ -62,6 +65,10 @@ func Start(opts Options) (*Node, error) {
 	if err := opts.Check(); err != nil {
 		return nil, err
 	}
+	var hardware *timegap.Hardware
+	if opts.WallClock == nil { // or the machine is simulated
+		hardware = timegap.OpenHardware()
+	}
 	opts = opts.withDefaults()
 	n := &Node{budget: budget.Budget{Cores: opts.Cores, Used: opts.Used}, opts: opts, started: time.Now(), failure: signal.NewNudge()}
 	n.folder.opts = &n.opts
@@ -74,21 +81,33 @@ func Start(opts Options) (*Node, error) {
 		AnswerTimeout:  max(5*opts.GossipInterval, time.Second),
 		Timeout:        max(5*opts.GossipInterval, 3*time.Second),
 	}
-	var err error
-	if n.lock, err = lockFolder(opts.FS, opts.Dir); err != nil {
+	ctx, stop := context.WithCancel(context.Background())
+	n.stop, n.gaps = stop, timegap.New(opts.WallClock, hardware)
+	n.keeper.Go(func() {
+		defer hardware.Close()
+		n.gaps.Run(ctx)
+	})
+	if err := n.start(); err != nil {
+		stop()
+		n.keeper.Wait()
 		return nil, err
 	}
-	if err = n.folder.inspect(); err == nil {
-		err = n.open(opts.AcceptStaleData)
-	}
-	if err != nil {
-		return nil, errors.Join(err, n.lock.Close())
-	}
-	n.exporting = opts.AcceptStaleData && n.removed()
-	ctx, stop := context.WithCancel(context.Background())
-	n.stop = stop
 	n.keeper.Go(func() { n.keep(ctx) })
 	return n, nil
+}
+
+func (n *Node) start() (err error) {
+	if n.lock, err = lockFolder(n.opts.FS, n.opts.Dir); err != nil {
+		return err
+	}
+	if err = n.folder.inspect(); err == nil {
+		err = n.open(n.opts.AcceptStaleData)
+	}
+	if err != nil {
+		return errors.Join(err, n.lock.Close())
+	}
+	n.exporting = n.opts.AcceptStaleData && n.removed()
+	return nil
 }
 
 // Close stops the node. Calls in progress return errors.
@@ -106,25 +125,25 @@ func (n *Node) keep(ctx context.Context) {
 	var log conditionLog
 	for round := 1; ; round++ {
 		began, current := time.Now(), n.incarnation.Load()
-		if failure := current.replica.Failure(); errors.Is(failure, disk.ErrDamaged) {
-			if err := n.reopen(current, failure); err != nil {
-				n.opts.Logger.Error("cannot start afresh after damage", "error", err)
-			}
-		} else if errors.Is(failure, disk.ErrReadsFail) {
-			_ = current.close() // it has failed already, and nothing need be set aside
-			if err := n.open(false); err != nil {
-				n.opts.Logger.Error("cannot start again after a read has failed, and will go on trying", "error", err)
-			}
-		} else if current.closed.Load() { // and the next has failed to open
-			if err := n.open(false); err != nil {
-				n.opts.Logger.Error("cannot start again, and will go on trying", "error", err)
-			}
-		} else if n.recoverOwnEdits(ctx, current); current.gossip.Ready() {
+		var err error
+		switch lifecycle.Next(n.observe(current)) {
+		case lifecycle.Quarantine:
+			err = n.reopen(current, current.damage())
+		case lifecycle.Reopen:
+			err = n.reopen(current, nil)
+		case lifecycle.SendOnly: // which the gossip does by itself
+		case lifecycle.CatchUp:
+			n.recoverEdits(ctx, current)
+		case lifecycle.Serve:
+			n.recoverEdits(ctx, current)
 			listUndeclared(ctx, n, current)
 			recordBans(ctx, n, current)
 			drain(ctx, n, current)
 			n.train(ctx, current)
 			n.retireOrigins(ctx, current)
+		}
+		if err != nil {
+			n.opts.Logger.Error("cannot open the replica again, and will go on trying", "error", err)
 		}
 		if round%markerRounds == 0 || n.folder.markerSpent() {
 			n.folder.renewMarks()
@@ -134,6 +153,13 @@ func (n *Node) keep(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// observe is incarnation.observe, with what takes a look at the disk.
+func (n *Node) observe(current *incarnation) lifecycle.Observed {
+	o := current.observe()
+	o.HasRoom = o.Failure == lifecycle.NoRoom && n.folder.hasRoom()
+	return o
 }
 
 // Self returns the member that this node runs.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/node/scrub"
 	"depotledger.example/depot/internal/replica"
@@ -176,8 +177,12 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	f.NoGoodCopy = current.upkeep.repairer.Stuck()
 	f.Wait = waitOf(view, members, disk.Stale)
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
-	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.unfinished.Load(), current.replica.RetriesInDoubt()
-	f.LogDamaged, f.QuarantinedFiles = current.replica.Log().Damaged(), int(current.editRecovery.kept.Load())
+	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.urgent.Load(), current.replica.RetriesInDoubt()
+	f.LogDamaged = current.replica.Log().Damaged()
+	f.StrandedLogs, f.StrandedEdits = current.editRecovery.stranded(current.replica)
+	if failure := classify(f.Failure); failure == lifecycle.NoRoom || failure == lifecycle.TimeGap { // the disk has not failed
+		f.Failure, f.DiskFull = nil, f.DiskFull || failure == lifecycle.NoRoom
+	}
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()
 		f.Network.Listening, f.Network.ListenError = tcp.Listening()

@@ -36,8 +36,9 @@ func (r *Replica) newGroup() *group {
 // add delivers a Ready batch. Only this replica's own writes have an idempotency record.
 func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyRecord) {
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
+	entry.Binding = b.First.Origin.Member() == g.r.opts.Member && roster.Reserved(b.Edits[0].Key)
 	if idempotency != nil {
-		entry.Note = idempotency.note
+		entry.Note, entry.Sealed = idempotency.note, g.r.writer.sealed()
 		if len(idempotency.id) > 0 {
 			g.writes.SaveIdempotencyRecord(g.r.store.Idempotency.Era(), idempotency.id, entry.Note)
 			g.slots = append(g.slots, g.r.touched.slot(string(idempotency.id)))

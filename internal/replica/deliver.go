@@ -16,6 +16,9 @@ import (
 // on its way in (R8).
 var ErrStaging = errors.New("a state delta is being staged")
 
+// errRefused says that a batch was dropped, and would be again.
+var errRefused = errors.New("a batch is refused")
+
 // groupBytesMax bounds the edits applied between two checks of the log's room.
 const groupBytesMax = 64 << 10
 
@@ -151,7 +154,7 @@ type delivery struct {
 
 func (d *delivery) deliver(a arrival) bool {
 	if !d.r.heads.follows(a.Batch) {
-		d.refused = fmt.Errorf("%s does not follow the batch that is held here", a.First)
+		d.refused = fmt.Errorf("%w: %s does not follow the batch that is held here", errRefused, a.First)
 		return true // so that it leaves the parking
 	}
 	if !d.local && d.r.origins.mayHaveForgotten(a.Batch) {

@@ -41,7 +41,7 @@ type eras struct {
 // load must come before the incarnation begins.
 func (e *eras) load() error {
 	r := e.r
-	if q := r.opts.Quarantine; q.Fresh && len(q.Logs) > 0 { // it was written before the damage
+	if q := r.opts.Quarantine; q.Fresh && len(q.Logs) > 0 && !r.opts.ReadOnly { // it was written before the damage
 		return disk.RemoveAll(r.volume, r.path(eraFile))
 	}
 	last, err := store.Incarnation(r.store)

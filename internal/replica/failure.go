@@ -29,7 +29,7 @@ func (r *Replica) explain(err error) error {
 		return context.Cause(r.ctx)
 	case store.IsHole(err) || errors.Is(err, ErrDamaged):
 		return ErrDamaged // which must not name the range: a token may not see those keys
-	case errors.Is(err, ErrOverloaded) || errors.Is(err, ErrDiskFull) || errors.Is(err, envelope.ErrUndecodable):
+	case errors.Is(err, ErrOverloaded) || errors.Is(err, ErrTimeGap) || errors.Is(err, ErrDiskFull) || errors.Is(err, envelope.ErrUndecodable):
 		return err
 	case errors.Is(err, context.DeadlineExceeded) && r.volume.Full():
 		return ErrDiskFull
@@ -40,7 +40,12 @@ func (r *Replica) explain(err error) error {
 }
 
 // fail stops all further edits. What is already durable can still be read.
-func (r *Replica) fail(err error) { r.halt(fmt.Errorf("%w: %w", ErrDiskFailed, err)) }
+func (r *Replica) fail(err error) {
+	if !errors.Is(err, ErrTimeGap) {
+		err = fmt.Errorf("%w: %w", ErrDiskFailed, err)
+	}
+	r.halt(err)
+}
 
 // halt stops the replica, and tells the owner of the first cause.
 func (r *Replica) halt(err error) {

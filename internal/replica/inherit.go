@@ -3,6 +3,8 @@ package replica
 import (
 	"bytes"
 	"context"
+	"errors"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/wal"
@@ -18,14 +20,12 @@ type Quarantine struct {
 	PutBack causal.Clock
 	// NewLogFrom is what Quarantined gave in the start that was fresh.
 	NewLogFrom uint64
-	// Own is what it last gave, since some of the files may have been discarded.
-	Own causal.Clock
 }
 
 // Quarantined is what a replica knows of the logs that had been set aside when it was opened. None of it may be changed.
 type Quarantined struct {
 	// Logs has the oldest first.
-	Logs []wal.Quarantined
+	Logs []*wal.Quarantined
 	// Own is the last own edits that they are known to have held, readable or not. All has those of every member.
 	Own, All causal.Clock
 	// NewLogFrom is the first position of the log that took the place of the last, if this start took over from that.
@@ -39,19 +39,48 @@ func (r *Replica) Quarantined() Quarantined { return r.quarantined }
 func (rc *recovery) surveyQuarantined() error {
 	r := rc.r
 	q := &r.quarantined
-	q.Logs, q.Own, q.All = nil, causal.Clock{}, causal.Clock{}
+	q.All = causal.Clock{}
 	for _, dir := range r.opts.Quarantine.Logs {
-		log := wal.Quarantined{FS: r.volume, Dir: dir, Member: r.opts.Member}
-		last, err := log.Last()
+		log, err := wal.OpenQuarantined(r.volume, dir, r.opts.Member)
 		if err != nil {
 			return err
 		}
 		q.Logs = append(q.Logs, log)
-		q.All.Join(last)
-		q.Own.Join(last.OfMember(r.opts.Member))
-		q.Own.Join(r.opts.Quarantine.Own)
+		q.All.Join(log.Last)
 	}
+	q.Own = q.All.OfMember(r.opts.Member)
 	return nil
+}
+
+// PutBack delivers a batch of a log that was set aside, as itself or not at all, and reports whether the replica
+// then has it. If the batch must wait, lacks is an edit that it waits for. Otherwise it can never be delivered.
+func (r *Replica) PutBack(ctx context.Context, encoded []byte) (lacks causal.Dot, has bool, err error) {
+	b, err := causal.ParseBatch(encoded)
+	if err != nil {
+		return lacks, false, nil
+	}
+	var readiness causal.Readiness
+	r.Inspect(func(clock causal.Clock) {
+		cover := r.origins.With(clock)
+		if readiness = cover.Readiness(b); readiness == causal.Dependent {
+			lacks, _ = cover.Dependency(b)
+		} else if readiness == causal.Early {
+			lacks = causal.Dot{Origin: b.First.Origin, Counter: b.First.Counter - 1}
+		}
+	})
+	if readiness != causal.Ready {
+		return lacks, readiness == causal.Duplicate, nil
+	}
+	if _, err = r.DeliverLocal(ctx, [][]byte{bytes.Clone(encoded)}); errors.Is(err, errRefused) {
+		return lacks, false, nil
+	}
+	return lacks, err == nil, err
+}
+
+// HoldsBack reports whether an entry of a log that was set aside may not leave yet. It was being written when the disk
+// stopped taking writes, so a power cut could still take its idempotency record, until no retry is owed that any longer.
+func (r *Replica) HoldsBack(log *wal.Quarantined, e wal.Entry) bool {
+	return r.opts.ReadOnly && log.Pending(e) && time.Since(r.openedAt) < idempotencyLife
 }
 
 // inherit takes over from a log that has just been set aside all that edit recovery will not bring back: its
@@ -60,16 +89,12 @@ func (rc *recovery) surveyQuarantined() error {
 func (rc *recovery) inherit() error {
 	r, logs, q := rc.r, rc.r.quarantined.Logs, rc.r.opts.Quarantine
 	position := r.applied.Load()
-	if len(logs) == 0 || !q.Fresh && (q.NewLogFrom != position+1 || r.eras.found.Incarnation != 0) {
+	if len(logs) == 0 || r.opts.ReadOnly || !q.Fresh && (q.NewLogFrom != position+1 || r.eras.found.Incarnation != 0) {
 		return nil
 	}
 	old := logs[len(logs)-1]
-	if r.quarantined.NewLogFrom = position + 1; q.Fresh && !q.StoreLost {
-		if err := old.NoteMissing(position); err != nil {
-			return err
-		}
-	}
-	all, err := old.Notes(position, r.history.Clock, rc.saveIdempotencyRecord)
+	r.quarantined.NewLogFrom = position + 1
+	all, err := old.Notes(r.history.Clock, rc.saveIdempotencyRecord)
 	if err != nil {
 		return err
 	}
@@ -78,9 +103,6 @@ func (rc *recovery) inherit() error {
 	}
 	if !q.Fresh {
 		return nil
-	}
-	if err := rc.surveyQuarantined(); err != nil { // again, for the files that are missing
-		return err
 	}
 	return r.log.Inherit(old, r.history.Clock, r.Watermark(), r.volume.Room()/2)
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -46,7 +45,7 @@ func Open(opts Options) (*Replica, error) {
 	r.damage.r = r
 	r.dictionaries.r, r.unsent.r = r, r
 	r.values.init(&r.dictionaries)
-	r.writer.jumps = jumpWatch{began: time.Now(), offset: r.writer.unseen()}
+	r.writer.gaps, r.openedAt = opts.Gaps.Look(), time.Now() // before the origin is drawn
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir)
 	if r.volume.Spent() {
@@ -59,7 +58,10 @@ func Open(opts Options) (*Replica, error) {
 		_ = r.Close() // the first error is the one that explains
 		return nil, err
 	}
-	if opts.ReadOnly {
+	if opts.AwaitsRoom {
+		r.halt(ErrDiskFull)
+		return r, nil
+	} else if opts.ReadOnly {
 		r.fail(syscall.EROFS)
 		return r, nil
 	}
@@ -169,19 +171,24 @@ func (rc *recovery) beginIncarnation() error {
 	return nil
 }
 
+// dir returns where the log or the store is. For one that the replica does without, that is a name which no folder has.
+func (rc *recovery) dir(name string) string {
+	if slices.Contains(rc.r.opts.Without, name) {
+		name = "no-" + name
+	}
+	return rc.r.path(name)
+}
+
 func (rc *recovery) openStore() (progress store.Progress, err error) {
 	r := rc.r
-	if err := disk.MakeDir(r.volume, r.path(StoreDir)); err != nil && !r.opts.ReadOnly {
-		return progress, err
-	}
 	r.store, err = store.Open(store.Options{
 		FS:               r.volume,
-		Dir:              r.path(StoreDir),
+		Dir:              rc.dir(StoreDir),
 		RetiredFile:      r.path(retiredFile),
 		Memory:           r.opts.Memory * storeMemoryPercent / 100,
 		Phase:            r.opts.Member.Phase(),
 		BeforeCompaction: r.opts.BeforeCompaction,
-		MustExist:        r.opts.Used,
+		MustExist:        r.opts.Used && !slices.Contains(r.opts.Without, StoreDir),
 		ReadOnly:         r.opts.ReadOnly,
 		BeforeFlushed:    rc.syncLogFirst,
 		BeforeIngested:   r.reader.stop,
@@ -220,31 +227,25 @@ func (rc *recovery) syncLogFirst() error {
 	}
 }
 
-// changesRoster reports whether an entry has a fact about the members. Peers are refused by those, so they must be able to leave.
-func changesRoster(e wal.Entry) bool {
-	b, err := causal.ParseBatch(e.Batch)
-	return err == nil && roster.Reserved(b.Edits[0].Key)
-}
-
 func (rc *recovery) openLog(stored uint64) (err error) {
 	r := rc.r
-	if r.opts.Used && !wal.Exists(r.volume, r.path(LogDir)) {
+	if r.opts.Used && !slices.Contains(r.opts.Without, LogDir) && !wal.Exists(r.volume, r.path(LogDir)) {
 		return fmt.Errorf("the log is missing: %w", disk.ErrDamaged)
 	}
 	r.log, err = wal.Open(wal.Options{
-		FS:        r.volume,
-		Dir:       r.path(LogDir),
-		Member:    r.opts.Member,
-		Limit:     r.opts.LogLimit,
-		Memory:    min(r.opts.Memory*logMemoryPercent/100, r.opts.LogLimit),
-		First:     stored + 1,
-		ReadOnly:  r.opts.ReadOnly,
-		HoldFor:   idempotencyLife, // after which no retry is owed the record that a power cut could take
-		Binding:   changesRoster,
-		Budget:    r.opts.Budget,
-		Stored:    rc.stored,
-		Spare:     r.unsent.spare,
-		OnFailure: r.fail,
+		FS:          r.volume,
+		Dir:         rc.dir(LogDir),
+		Member:      r.opts.Member,
+		Limit:       r.opts.LogLimit,
+		Memory:      min(r.opts.Memory*logMemoryPercent/100, r.opts.LogLimit),
+		First:       stored + 1,
+		ReadOnly:    r.opts.ReadOnly,
+		HoldFor:     idempotencyLife, // after which no retry is owed the record that a power cut could take
+		BeforeWrite: r.writer.checkUnwritten,
+		Budget:      r.opts.Budget,
+		Stored:      rc.stored,
+		Spare:       r.unsent.spare,
+		OnFailure:   r.fail,
 	})
 	if err != nil {
 		return err

@@ -90,27 +90,19 @@ func (o *Origins) mend(offer *Offer) error {
 	return nil
 }
 
-// Carriers returns the dots by which a store has had some of the edits of logs that were set aside.
-func Carriers(logs []wal.Quarantined, had causal.Cover) (causal.Clock, error) {
+// Carriers returns the last edits that a store has had, among those of the logs that were set aside.
+func Carriers(logs []*wal.Quarantined, had causal.Cover) causal.Clock {
 	carriers := causal.Clock{}
 	for _, log := range logs {
-		_, err := log.Recover(func(_ wal.Entry, b causal.Batch) error {
-			if had.Covers(b.Last()) {
-				carriers.Raise(b.Last())
-			}
-			return nil
-		})
-		if err != nil {
-			return carriers, err
+		for origin, last := range log.Last {
+			carriers.Raise(causal.Dot{Origin: origin, Counter: min(last, had.Last(origin))})
 		}
 	}
-	return carriers, nil
+	return carriers
 }
 
 // PutBack is Carriers for this replica. Its store may have yet to flush them.
-func (o *Origins) PutBack() (causal.Clock, error) {
-	return Carriers(o.r.quarantined.Logs, o.committed())
-}
+func (o *Origins) PutBack() causal.Clock { return Carriers(o.r.quarantined.Logs, o.committed()) }
 
 // loadPartial is part of a start. A backup may have brought a partial table.
 func (o *Origins) loadPartial() {

@@ -159,6 +159,8 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 		return g.acceptLink(conn, request)
 	case wire.KindRange:
 		return rangePeers{g}.serve(conn, request)
+	case wire.KindHandOver:
+		return g.takeHandOver(g.ctx, conn, request)
 	case wire.KindTransfer, wire.KindResync:
 		// The asker may have been removed, or would take what is left of the roster or of the retired origins for all there is.
 		if g.RosterUnknown() || g.Replica.Origins().Rebuilt() && !g.AcceptStale {

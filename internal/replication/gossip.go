@@ -138,6 +138,9 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.workers.Go(func() { g.connector.Serve(g.ctx, ln, g.answer) })
 	g.workers.Go(g.keepRounds)
 	g.workers.Go(g.keepTicking)
+	if len(g.Replica.Quarantined().Logs) > 0 {
+		g.workers.Go(g.keepHandingOver)
+	}
 	return g
 }
 

@@ -39,6 +39,9 @@ type Disk struct {
 	hangs    []*hang
 	unhung   signal.Broadcast
 
+	allocated     map[string]int64 // how far each file has had blocks set aside
+	copiesOnWrite bool
+
 	refusal     error // of every change and every sync
 	refuseFrom  func(Op) bool
 	nextRefusal error
@@ -81,7 +84,7 @@ type trap struct {
 }
 
 func newDisk() *Disk {
-	return &Disk{files: vfstest.NewCrashableMem(), serial: rand.Text(), capacity: Roomy, syncTime: SyncTime, slowed: map[string]time.Duration{}}
+	return &Disk{files: vfstest.NewCrashableMem(), serial: rand.Text(), capacity: Roomy, syncTime: SyncTime, slowed: map[string]time.Duration{}, allocated: map[string]int64{}}
 }
 
 // FS returns the files as they are now, beneath any fault.
@@ -161,6 +164,13 @@ func (d *Disk) SetQuota(bytes int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.capacity, d.quota = bytes, true
+}
+
+// CopyOnWrite makes every write need free space, whatever has been set aside for it, as on ZFS.
+func (d *Disk) CopyOnWrite() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.copiesOnWrite = true
 }
 
 // SetReadOnly makes every change and every sync fail, as when a file system has met an error, or ends that.

@@ -73,9 +73,37 @@ type file struct {
 	read  int64 // where Read goes on
 }
 
+// Preallocate needs room for the blocks that it adds. Writes within them then need none, unless the disk copies on write.
+// Until they are written, they do not count as used.
+func (f *file) Preallocate(offset, length int64) error {
+	d := f.mount.disk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.copiesOnWrite || d.files != f.mount.MemFS {
+		return nil
+	} else if offset+length-max(offset, d.allocated[f.path]) > f.mount.free() {
+		return syscall.ENOSPC
+	}
+	d.allocated[f.path] = max(d.allocated[f.path], offset+length)
+	return nil
+}
+
+// needs returns how much room it takes to append some bytes.
+func (f *file) needs(bytes int) int {
+	d := f.mount.disk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if allocated := d.allocated[f.path]; allocated > 0 && !d.copiesOnWrite {
+		if info, err := f.Stat(); err == nil {
+			return int(min(int64(bytes), max(0, info.Size()+int64(bytes)-allocated)))
+		}
+	}
+	return bytes
+}
+
 func (f *file) Write(p []byte) (n int, err error) {
 	op := Op{"write", f.path}
-	err = f.mount.do(op, len(p), func() error {
+	err = f.mount.do(op, f.needs(len(p)), func() error {
 		left, _ := f.mount.divert(op, p)
 		n, err = f.File.Write(left)
 		return err

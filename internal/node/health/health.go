@@ -57,10 +57,12 @@ type Facts struct {
 	Network         Network
 	// RecoveringEdits says that own edits are yet to be put back, and RetriesInDoubt that idempotency records may be lost.
 	RecoveringEdits, RetriesInDoubt bool
-	// LogDamaged says that the log in use has unreadable entries. QuarantinedFiles counts the files
-	// of logs that were set aside, which may hold edits that are nowhere else.
-	LogDamaged       bool
-	QuarantinedFiles int
+	// LogDamaged says that the log in use has unreadable entries.
+	LogDamaged bool
+	// StrandedLogs are the folders of logs that were set aside, and may hold edits that are nowhere else.
+	// StrandedEdits counts the own ones that they are known to have held.
+	StrandedLogs  []string
+	StrandedEdits uint64
 	// Forked names a member whose edits have lately been renamed here, because it used their dots twice.
 	Forked string
 	// EditsInDoubt says that no member in reach can tell whether it has had this disk's last own edits.
@@ -194,10 +196,15 @@ func retriesInDoubt(f Facts) *Condition {
 
 func logDamage(f Facts) *Condition {
 	switch {
-	case f.QuarantinedFiles > 0:
-		return &Condition{"log_unreadable", Critical, fmt.Sprintf("%d damaged or missing log files may have held edits that cannot be read here, and have not come from any peer", f.QuarantinedFiles),
-			"acknowledged writes may be missing; the files are kept until those edits turn up",
-			"bring every member within reach; if they are, have the lost writes made again, remove the salvage folder and replace the disk"}
+	case len(f.StrandedLogs) > 0:
+		problem := "a damaged log, kept as " + List(f.StrandedLogs) + ", may have held edits that have not come from any peer"
+		if f.StrandedEdits > 0 {
+			problem = fmt.Sprintf("%d edits made here are lost with a damaged log, or follow one that is; the log is kept as %s",
+				f.StrandedEdits, List(f.StrandedLogs))
+		}
+		return &Condition{"log_unreadable", Critical, problem,
+			"acknowledged writes may be missing; those that can still be read are delivered if the lost ones turn up",
+			"bring every member within reach; if they are, run depot salvage on that folder, have the lost writes made again, and replace the disk"}
 	case f.LogDamaged:
 		return &Condition{"log_damaged", Warning, "some entries of the log cannot be read",
 			"nothing is lost, since the store holds them; a peer that lacks them gets a state delta, and a watch that comes to them is reset",

@@ -41,7 +41,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"protocol_mismatch warning":     func(f *Facts) { f.OtherProtocol = []string{"d204"} },
 		"removal_incomplete warning":    func(f *Facts) { f.Owing = []string{"d204"} },
 		"removal_reopened warning":      func(f *Facts) { f.Reopened = []string{"d204"} },
-		"log_unreadable critical":       func(f *Facts) { f.QuarantinedFiles = 1 },
+		"log_unreadable critical":       func(f *Facts) { f.StrandedLogs = []string{"salvage-0000"} },
 		"dots_used_twice warning":       func(f *Facts) { f.Forked = "d204" },
 		"edits_in_doubt critical":       func(f *Facts) { f.EditsInDoubt = true },
 		"log_damaged warning":           func(f *Facts) { f.LogDamaged = true },

@@ -44,8 +44,6 @@ type State struct {
 	LogHeld causal.Clock `json:"log_held,omitempty"`
 	// NewLogFrom is the first position of the log that replaced one which was set aside.
 	NewLogFrom uint64 `json:"new_log_from,omitempty"`
-	// LogsOwn is the last own edits that the logs which are set aside have held.
-	LogsOwn causal.Clock `json:"logs_own,omitempty"`
 	// LogsPutBack are the dots by which the store has had edits of those logs.
 	LogsPutBack causal.Clock `json:"carriers_put_back,omitempty"`
 	// Refill says that the records are gone, and need a full resync.

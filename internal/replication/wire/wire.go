@@ -47,6 +47,7 @@ const (
 	KindVerdict     // what one end has found of the other's heads
 	KindRange       // a request for damaged records: see package ranges
 	KindRevoked     // the IDs of revoked tokens
+	KindHandOver    // the edits of a log that was set aside, and how many of them the peer has
 	KindSightings   // the last that is known of members out of reach
 )
 

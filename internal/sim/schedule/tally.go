@@ -20,7 +20,7 @@ const (
 	IncomingAcrossRestart Path = "incoming deltas that outlived a restart"
 	Spool                 Path = "edits spooled during a transfer"
 	Expiry                Path = "schedules with an expiry"
-	Ban        Path = "reads beside a ban"
+	Ban                   Path = "reads beside a ban"
 	LongRead              Path = "reads that left siblings on the disk"
 	SessionLost           Path = "sessions lost with a disk"
 	OutcomeUnknown        Path = "writes of unknown outcome"

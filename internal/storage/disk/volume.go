@@ -35,23 +35,19 @@ const (
 // An open that finds no descriptor waits likewise.
 type Volume struct {
 	vfs.FS
-	ctx        context.Context
-	dir        string
-	waiting    atomic.Int32
-	ballasted  atomic.Bool
-	wasFull    atomic.Bool
-	neverWaits bool
-	slowSyncs  atomic.Uint64
-	slowTime   atomic.Int64 // of the last of those
+	ctx       context.Context
+	dir       string
+	waiting   atomic.Int32
+	ballasted atomic.Bool
+	wasFull   atomic.Bool
+	slowSyncs atomic.Uint64
+	slowTime  atomic.Int64 // of the last of those
 }
 
 // NewVolume guards the disk that holds dir. Waiting writes fail when ctx ends.
 func NewVolume(ctx context.Context, files vfs.FS, dir string) *Volume {
 	return &Volume{FS: files, ctx: ctx, dir: dir}
 }
-
-// NeverWait is for a file system in which nobody will make room. It must come before any other call.
-func (v *Volume) NeverWait() { v.neverWaits = true }
 
 // Dir returns the folder that the volume was made for.
 func (v *Volume) Dir() string { return v.dir }
@@ -152,7 +148,7 @@ func (v *Volume) withDescriptor(op func() error) error {
 func (v *Volume) patiently(change func() error) error {
 	op := func() error { return v.withDescriptor(change) }
 	err := op()
-	if !NoSpace(err) || v.neverWaits {
+	if !NoSpace(err) {
 		return err
 	}
 	v.waiting.Add(1)

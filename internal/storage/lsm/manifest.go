@@ -164,17 +164,19 @@ func (t *Tree) load() (_ *version, err error) {
 
 func (t *Tree) create(missing error) (*version, error) {
 	names, _ := t.opts.FS.List(t.opts.Dir) // there may be no such folder yet
-	if t.opts.MustExist || t.opts.ReadOnly || slices.ContainsFunc(names, isTable) {
+	if t.opts.MustExist || slices.ContainsFunc(names, isTable) {
 		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, missing)
-	}
-	if err := disk.MakeDir(t.opts.FS, t.opts.Dir); err != nil {
-		return nil, err
 	}
 	partitions := make([]partition, len(t.opts.Fences)+1)
 	for i, fence := range t.opts.Fences {
 		partitions[i].to, partitions[i+1].from = fence, fence
 	}
 	v := t.newVersion(partitions, nil, flushHistory{})
+	if t.opts.ReadOnly {
+		return v, nil
+	} else if err := disk.MakeDir(t.opts.FS, t.opts.Dir); err != nil {
+		return nil, err
+	}
 	return v, v.manifest(t.damage, 0).save(t.opts.FS, t.opts.Dir)
 }
 

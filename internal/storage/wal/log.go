@@ -55,6 +55,8 @@ type Entry struct {
 	// Binding is set for Append, on an own entry that the replica acts on even before it is synced, as it does on a
 	// ban. A read-only start must not hold that back, so it is synced alone, and is never noted as pending.
 	Binding bool
+	// Sealed is the caller's note of when it made the entry, for Options.BeforeWrite. It is not stored.
+	Sealed uint64
 
 	twin uint64 // its position in the other stream, or zero
 }

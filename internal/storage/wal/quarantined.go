@@ -41,16 +41,30 @@ func OpenQuarantined(files vfs.FS, dir string, member causal.MemberID) (*Quarant
 }
 
 // Entries yields once, in the order of delivery, each batch that can be read in either stream. It goes on past gaps.
-func (q *Quarantined) Entries() iter.Seq2[Entry, error] {
+func (q *Quarantined) Entries() iter.Seq2[Entry, error] { return q.EntriesBeyond(causal.Cover{}) }
+
+// EntriesBeyond is Entries without the batches that had covers. It does not read the files that have no others.
+func (q *Quarantined) EntriesBeyond(had causal.Cover) iter.Seq2[Entry, error] {
+	own, window := q.log.own, q.log.window
 	return func(yield func(Entry, error) bool) {
-		for entries, err := range q.log.Pass(q.log.Oldest) {
-			if err != nil {
-				yield(Entry{}, err)
-				return
-			}
-			for _, e := range entries {
-				if !e.Hole() && !yield(e, nil) {
-					return
+		for _, s := range []*stream{own, window} {
+			for _, seg := range s.segments {
+				if len(had.Lacking(seg.clock())) == 0 {
+					continue
+				}
+				for e, err := range s.entries(seg.first, seg.next) {
+					if err != nil {
+						yield(Entry{}, err)
+						return
+					}
+					if s == own && e.twin >= window.first() { // it comes in its turn
+						break
+					} else if s == own {
+						e.Position = e.twin
+					}
+					if !e.Hole() && e.Last().Counter > had.Last(e.First.Origin) && !yield(e, nil) {
+						return
+					}
 				}
 			}
 		}
