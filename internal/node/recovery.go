@@ -16,8 +16,12 @@ import (
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-// recoveryRounds is the pause before a pass that has failed is made again.
-const recoveryRounds = 10
+const (
+	// recoveryRounds is the pause before a pass is made again though nothing has come, since a sector may recover.
+	recoveryRounds = 10
+	// recoveryRoundsMax bounds that pause as it doubles.
+	recoveryRoundsMax = 4000
+)
 
 // An editRecovery puts back the edits of the logs that were set aside, each as itself or not at all.
 //
@@ -35,7 +39,8 @@ type editRecovery struct {
 
 	// The rest belongs to the goroutine of Node.keep.
 	acceptStale bool
-	pause       int  // rounds until a pass that has failed is made again
+	pause, wait int  // the rounds between such passes, and those that are left
+	failed      bool // the last pass did
 	noted       bool // the node state says which of their edits are back
 }
 
@@ -129,14 +134,16 @@ func (n *Node) recoverEdits(ctx context.Context, current *incarnation) {
 	}
 	caughtUp, left := current.gossip.Ready(), s.left.Load()
 	unblocked := left != nil && len(delivered(r).Lacking(left.Awaits)) < len(left.Awaits)
-	if s.pause--; s.pause <= 0 && (left == nil || unblocked || caughtUp && s.urgent.Load()) {
+	wanted := left == nil || unblocked || caughtUp && s.urgent.Load()
+	if s.wait--; wanted && !s.failed || s.wait <= 0 {
 		err := s.pass(ctx, r)
 		if passing(err) || ctx.Err() != nil {
 			return // next round
-		} else if err != nil {
+		} else if s.failed = err != nil; s.failed {
 			n.opts.Logger.Error("cannot read a log that was set aside, and will try again", "error", err)
-			s.pause = recoveryRounds
 		}
+		s.pause = min(max(2*s.pause, recoveryRounds), recoveryRoundsMax)
+		s.wait = s.pause
 		if caughtUp && (err == nil || s.acceptStale) {
 			s.urgent.Store(false)
 		}
@@ -151,7 +158,14 @@ func (n *Node) recoverEdits(ctx context.Context, current *incarnation) {
 func (s *editRecovery) pass(ctx context.Context, r *replica.Replica) error {
 	left, putBack := stability.Undelivered{Edits: causal.Clock{}, Awaits: causal.Clock{}}, s.putBack.Load().Clone()
 	defer func() { s.putBack.Store(&putBack) }()
-	for _, log := range *s.kept.Load() {
+	logs := slices.Clone(*s.kept.Load())
+	for i, old := range logs {
+		log, err := wal.OpenQuarantined(r.Volume(), old.Dir, r.Origin().Member()) // afresh, in case more can be read
+		if err != nil {
+			return err
+		}
+		log.Last.Join(old.Last)
+		logs[i] = log
 		for e, err := range log.EntriesBeyond(delivered(r)) {
 			if err != nil {
 				return err
@@ -170,6 +184,7 @@ func (s *editRecovery) pass(ctx context.Context, r *replica.Replica) error {
 		}
 	}
 	s.noted = false
+	s.kept.Store(&logs)
 	s.putBack.Store(&putBack)
 	s.left.Store(&left)
 	return nil

@@ -17,10 +17,11 @@ import (
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-// The oracle expects to be told of every edit, and edit recovery makes copies unasked. So these schedules
+// The oracle expects that no edit is lost, and these schedules lose some. So they
 // know a write by its value. They judge what each read shows, and what is left once all is stable.
 func TestSchedulesOfEditRecoveryAndRemovals(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+(*schedules+4)/5; seed++ {
@@ -176,7 +177,7 @@ func (l *losses) judge(m *sim.Member, clock causal.Clock, shown causal.Version) 
 	}
 }
 
-// damage flips a byte among some fresh edits, which have seldom spread far. Only that block's may be lost.
+// damage flips a byte among some fresh edits, which have seldom spread far. One time in three it flips the second copy too.
 func (l *losses) damage(m *sim.Member) {
 	for range 2 * len(l.Members) {
 		if other := l.anyone(); other != m {
@@ -193,21 +194,45 @@ func (l *losses) damage(m *sim.Member) {
 	if last != path || to-from < 100 {
 		return
 	}
-	readable := func() (batches []causal.Batch) {
-		_, err := wal.RecoverBatches(m.Disk.FS(), logDir, m.ID, func(b causal.Batch) error { batches = append(batches, b); return nil })
-		l.Must(err)
-		return slices.DeleteFunc(batches, func(b causal.Batch) bool { return b.First.Origin.Member() != m.ID })
-	}
-	before := readable()
 	l.Note("damage the log of %s", m)
 	disktest.Flip(l.T, m.Disk.FS(), path, from+l.IntN((to-from)/2))
-	after := readable()
-	for _, b := range before {
-		if !slices.ContainsFunc(after, func(kept causal.Batch) bool { return kept.First == b.First }) {
-			// It may be a copy, so it is known by its key.
-			l.excuse(func(w *written) bool { return w.at == m && w.key == b.Edits[0].Key })
+	if own := m.Disk.Files(logDir + "/own/"); len(own) > 0 && l.IntN(3) == 0 {
+		newest := slices.MaxFunc(own, func(f, g sim.File) int { return strings.Compare(f.Path, g.Path) })
+		m.Disk.Flip(newest.Path, max(0, newest.Size-int64(to-from)/2-l.Int64N(int64(to-from)/2)))
+	}
+	l.excuseUndeliverable(m)
+}
+
+// excuseUndeliverable allows a member to answer without those of its writes that its disk cannot give as themselves:
+// they have no good copy in its store or its logs, or wait for an edit that has none. The rest must never be hidden.
+func (l *losses) excuseUndeliverable(m *sim.Member) {
+	if m == l.Members[0] {
+		return
+	}
+	s, err := store.Open(store.Options{FS: m.Disk.FS(), Dir: sim.DataDir + "/" + replica.StoreDir, ReadOnly: true})
+	l.Must(err)
+	had := causal.Cover{Clock: s.Progress().Clock}
+	had.Clock.Join(l.Members[0].Watermark()) // which has the retired origins
+	l.Must(s.Close())
+	names, _ := m.Disk.FS().List(sim.DataDir)
+	files := disk.NewVolume(l.T.Context(), m.Disk.Faulty(), sim.DataDir)
+	for before := ^uint64(0); before != had.Clock.Total(); {
+		before = had.Clock.Total()
+		for _, name := range names {
+			if name != replica.LogDir && !strings.HasPrefix(name, "salvage-") {
+				continue
+			}
+			log, err := wal.OpenQuarantined(files, sim.DataDir+"/"+name, m.ID)
+			l.Must(err)
+			for e, err := range log.Entries() {
+				l.Must(err)
+				if b, _ := causal.ParseBatch(e.Batch); had.Readiness(b) == causal.Ready {
+					had.Clock.Raise(b.Last())
+				}
+			}
 		}
 	}
+	l.excuse(func(w *written) bool { return w.at == m && !had.Covers(w.dot) })
 }
 
 const logDir = sim.DataDir + "/" + replica.LogDir

@@ -6,15 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
-	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-// Damage to a log leads to copies, so it too is judged by values. It strikes any file of the log, at any time.
+// Damage to a log may lose writes, so it too is judged by values. It strikes any file of the log, at any time.
 func TestSchedulesOfRottingLogs(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+(*schedules+4)/5; seed++ {
 		t.Run(fmt.Sprint("seed/", seed), func(t *testing.T) {
@@ -90,26 +86,7 @@ func nextLogWrite() func(sim.Op) bool {
 // restart cuts a member's power. The start may set off a misdirected write, so what is left is looked at twice.
 func (l *losses) restart(m *sim.Member) {
 	m.PowerCut()
-	l.excuseUnreadable(m)
+	l.excuseUndeliverable(m)
 	m.Start()
-	l.excuseUnreadable(m)
-}
-
-// excuseUnreadable allows the loss of a member's writes that neither its store nor its log has a good copy of.
-func (l *losses) excuseUnreadable(m *sim.Member) {
-	if m == l.Members[0] {
-		return
-	}
-	s, err := store.Open(store.Options{FS: m.Disk.FS(), Dir: sim.DataDir + "/" + replica.StoreDir, ReadOnly: true})
-	l.Must(err)
-	flushed, logged := causal.Cover{Clock: s.Progress().Clock}, map[causal.Dot]bool{}
-	l.Must(s.Close())
-	names, _ := m.Disk.FS().List(sim.DataDir)
-	for _, name := range names {
-		if dir := sim.DataDir + "/" + name; wal.Exists(m.Disk.FS(), dir) { // the log, or one that was set aside
-			_, err := wal.RecoverBatches(disk.NewVolume(l.T.Context(), m.Disk.Faulty(), sim.DataDir), dir, m.ID, func(b causal.Batch) error { logged[b.Dot(0)] = true; return nil })
-			l.Must(err)
-		}
-	}
-	l.excuse(func(w *written) bool { return w.at == m && !flushed.Covers(w.dot) && !logged[w.dot] })
+	l.excuseUndeliverable(m)
 }

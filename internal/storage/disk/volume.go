@@ -138,7 +138,7 @@ func (v *Volume) Patience(ctx context.Context, round time.Duration) (context.Con
 // withDescriptor repeats op for as long as the process or the system has no descriptor for it.
 func (v *Volume) withDescriptor(op func() error) error {
 	for {
-		if err := op(); !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) || !signal.Sleep(v.ctx, roomRetry) {
+		if err := op(); !NoDescriptor(err) || !signal.Sleep(v.ctx, roomRetry) {
 			return err
 		}
 	}
@@ -170,6 +170,11 @@ func Patiently(files vfs.FS, change func() error) error {
 
 // NoSpace reports whether err says that the disk, or a quota, is full.
 func NoSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// NoDescriptor reports whether err says that the process, or the system, has too many files open.
+func NoDescriptor(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
 
 // ReadOnly reports whether err says that the file system takes no more writes.
 func ReadOnly(err error) bool { return errors.Is(err, syscall.EROFS) }

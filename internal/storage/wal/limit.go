@@ -45,7 +45,7 @@ func (l *Log) shed() error {
 			return fmt.Errorf("flush the store after damage to the log: %w", err)
 		}
 	}
-	if err := l.repair(); err != nil && !disk.NoSpace(err) && !errors.Is(err, disk.ErrReadsFail) { // or the next round does
+	if err := l.repair(); err != nil && !wanting(err) && !errors.Is(err, disk.ErrReadsFail) { // or the next round does
 		return fmt.Errorf("repair the log: %w", err)
 	}
 	for task := new(budget.Task); ; task.Yield(context.Background()) {
@@ -162,7 +162,7 @@ func (l *Log) roll(s *stream) error {
 	if err == nil {
 		err = s.roll()
 	}
-	if err != nil && !errors.Is(err, errNoRoomToRoll) && l.halt(err) { // before the writer can touch the file again
+	if err != nil && !errors.Is(err, errRollPutOff) && l.halt(err) { // before the writer can touch the file again
 		l.opts.OnFailure(err)
 	}
 	return err

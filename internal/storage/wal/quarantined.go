@@ -28,13 +28,15 @@ func OpenQuarantined(files vfs.FS, dir string, member causal.MemberID) (*Quarant
 		return nil, err
 	}
 	q := &Quarantined{Dir: dir, Last: l.Clock(), log: l, found: found}
-	if last := found.witness.lastOwn; last.Counter > 0 {
-		q.Last.Raise(last)
-	}
 	q.EndUnknown = (found.endUnknown() || found.window.last == nil) && (found.own.lost == unknown || found.own.last == nil)
-	for e, err := range l.own.entries(max(l.ownHead, found.witness.ownNext, l.own.first()), l.ownHead+1) {
-		if q.EndUnknown = q.EndUnknown || e.Lost; err != nil {
+	for e, err := range l.own.entries(max(l.ownHead, l.own.first()), l.ownHead+1) {
+		switch w := found.witness; {
+		case err != nil:
 			return nil, err
+		case e.Lost && w.ownNext == l.ownHead+1: // only the witness names the last own edit
+			q.Last.Raise(w.lastOwn)
+		case e.Lost:
+			q.EndUnknown = true
 		}
 	}
 	return q, nil

@@ -187,6 +187,7 @@ func (l *Log) load() (found foundLog, err error) {
 		}
 	}
 	l.own.extend(ownNext)
+	defer l.damageFound.Store(l.damageFound.Load()) // what a crash has left short is no damage
 	for _, s := range []*stream{l.window, l.own} {
 		if err := s.takeStock(); err != nil {
 			return found, err
@@ -205,7 +206,8 @@ func (s *stream) takeStock() error {
 		if !seg.repairable {
 			continue
 		}
-		whole := segment{}
+		var whole segment
+		seg.repairable = false // until the reading finds a twin
 		for e, err := range s.entries(seg.first, seg.next) {
 			if err != nil {
 				return err
@@ -283,7 +285,7 @@ func (s *stream) finish(end streamEnd) error {
 	if len(unsynced) > 0 {
 		err = errors.Join(writeAround(f, bytes.Clone(unsynced), end.synced, file.unreadable), f.SyncData())
 	}
-	if err == nil && end.end == seg.bytes && !seg.repairable && slices.Contains(s.segments, seg) { // or it has been cut
+	if err == nil && end.end == seg.bytes && !seg.repairable && !seg.lost && slices.Contains(s.segments, seg) { // or it has been cut
 		// The index only saves the next start a survey, so a full disk can do without.
 		n, _ := f.WriteAt(seg.appendIndex(nil, end.end), end.end)
 		seg.bytes, s.bytes = seg.bytes+int64(n), s.bytes+int64(n)

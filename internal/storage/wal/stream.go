@@ -3,11 +3,9 @@ package wal
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
@@ -135,7 +133,7 @@ func (s *stream) append(entries []Entry) error {
 		if entries = entries[n:]; last.bytes < full || !mayRoll {
 			continue
 		}
-		if err := s.roll(); errors.Is(err, errNoRoomToRoll) { // the rest was promised room in this file
+		if err := s.roll(); errors.Is(err, errRollPutOff) { // the rest was promised room in this file
 			mayRoll = false
 		} else if err != nil {
 			return err
@@ -182,17 +180,21 @@ func (s *stream) sync() error {
 	return nil
 }
 
-// errNoRoomToRoll says that the stream goes on in the file that it has.
-var errNoRoomToRoll = fmt.Errorf("begin the log's next file: %w", syscall.ENOSPC)
+// errRollPutOff says that the stream goes on in the file that it has.
+var errRollPutOff = errors.New("the log's next file cannot be made yet")
+
+// wanting reports whether err came of a lack of room or of descriptors, which may pass.
+func wanting(err error) bool { return disk.NoSpace(err) || disk.NoDescriptor(err) }
 
 // roll seals the last segment, unless it is empty, and starts another. The room that was promised moves to the new file.
 func (s *stream) roll() error {
 	last := s.last()
 	if last.empty() {
-		if err := s.make(); !disk.NoSpace(err) {
-			return err
+		err := s.make()
+		if wanting(err) {
+			return errors.Join(errRollPutOff, err)
 		}
-		return errNoRoomToRoll
+		return err
 	}
 	// The next file's name vouches for all of this one. s.synced stays, since it vouches for the other stream too.
 	if s.dirty() {
@@ -204,8 +206,8 @@ func (s *stream) roll() error {
 	defer s.growing.Unlock()
 	next := newSegment(last.next)
 	file, allocated, err := s.create(next, s.promised())
-	if disk.NoSpace(err) {
-		return cmp.Or(s.remove([]*segment{next}), errNoRoomToRoll)
+	if wanting(err) {
+		return cmp.Or(s.remove([]*segment{next}), errors.Join(errRollPutOff, err))
 	} else if err != nil {
 		return err
 	}
