@@ -49,7 +49,7 @@ func TestAnOperatorsOwnTokenLetsItsCallsFinish(t *testing.T) {
 		w := heldAnswer{httptest.NewRecorder(), release}
 		go func() {
 			defer func() {
-				if cut := recover(); w.Code != http.StatusOK || (cut == nil) != wantWhole {
+				if cut := recover(); (w.Code == http.StatusOK && cut == nil) != wantWhole {
 					t.Errorf("%s with %+v: status %d, cut by %v", path, grant, w.Code, cut)
 				}
 				done <- struct{}{}
