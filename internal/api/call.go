@@ -178,19 +178,21 @@ func (c *call) narrow(prefix string) (string, error) {
 
 // session returns the moment that the client has seen, or zero. A client whose overlapping calls were answered
 // by several incarnations sends a moment of each, and this member's history must hold them all.
-// The last is returned for the node to check with the call, and the others are checked here.
-func (c *call) session() (last replica.Session, err error) {
+// The one with the greatest position is returned for the node to check with the call, and the others are checked here.
+func (c *call) session() (latest replica.Session, err error) {
 	for text := range strings.SplitSeq(strings.Join(c.r.Header[sessionHeader], ","), ",") {
-		if last != (replica.Session{}) {
-			if err := c.node.CheckSession(last); err != nil {
-				return replica.Session{}, err
-			}
+		other, err := c.openSession(strings.TrimSpace(text))
+		if other.Position >= latest.Position {
+			latest, other = other, latest
 		}
-		if last, err = c.openSession(strings.TrimSpace(text)); err != nil {
+		if err == nil && other != (replica.Session{}) {
+			err = c.node.CheckSession(other)
+		}
+		if err != nil {
 			return replica.Session{}, err
 		}
 	}
-	return last, nil
+	return latest, nil
 }
 
 func (c *call) openSession(text string) (replica.Session, error) {

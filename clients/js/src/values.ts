@@ -22,7 +22,8 @@ export function bytesOf(value: Uint8Array | ArrayBuffer): Uint8Array {
  * Numbers are left for the writer to check, since a stored 1e400 reads as Infinity and may be sent back as it was.
  */
 export function toJson(value: unknown, path = ""): Json {
-  const refuse = (what: string) => new DepotError("bad_request", `${path || "the value"} is ${what}, which JSON cannot hold`);
+  const refuse = (what: string) =>
+    new DepotError("bad_request", `${path || "the value"} is ${what}, which JSON cannot hold`);
   if (ArrayBuffer.isView(value)) throw refuse("binary data"); // a Buffer's toJSON would make an object of it
   if (hasToJson(value)) {
     const converted = value.toJSON();
