@@ -3,6 +3,7 @@
 package clients_test
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"io"
@@ -68,7 +69,7 @@ func overlap(t *testing.T, slow, quick string, kept ...string) {
 			sessions := map[string]string{"slow": slow, "quick": quick, "last": sessionAt(3, 1)}
 			asked, released, sent := make(chan struct{}), make(chan struct{}), make(chan string, 2)
 			member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				key := path.Base(r.URL.Path)
+				key := cmp.Or(r.URL.Query().Get("key"), path.Base(r.URL.Path))
 				switch key {
 				case "slow":
 					close(asked)
