@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/merge"
 )
 
 const (
@@ -29,7 +30,7 @@ type result struct {
 }
 
 // then returns the result that a reading since r's mark brings it to.
-func (r result) then(reading lsm.Reading, m mergeOperator) (result, error) {
+func (r result) then(reading lsm.Reading, m merge.Operator) (result, error) {
 	if reading.Whole {
 		r = result{}
 	}
@@ -39,9 +40,9 @@ func (r result) then(reading lsm.Reading, m mergeOperator) (result, error) {
 	}
 	change, err := new(causal.Parser).Change(reading.Value)
 	if held := r.record.Change(); !held.Empty() {
-		held = m.then(causal.Change{}, held.Clone(), true) // readers may still have the old one
-		change = m.then(held, change, false)
-		change.CapGone(m.goneMax)
+		held = m.Then(causal.Change{}, held.Clone(), true) // readers may still have the old one
+		change = m.Then(held, change, false)
+		change.CapGone(m.GoneMax)
 	}
 	r.record = change.Record()
 	r.record.Versions, r.record.Gone = slices.Clip(r.record.Versions), slices.Clip(r.record.Gone)

@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/merge"
 )
 
 func parseRecord(parser *causal.Parser, value []byte) (causal.Record, error) {
@@ -38,7 +39,7 @@ func (s *Store) Read(key string) (Record, error) {
 	} else if reading.Long != nil {
 		return Record{long: reading.Long, fail: s.spoiler(key)}, nil
 	}
-	now, err := last.then(reading, s.readOperator())
+	now, err := last.then(reading, merge.Operator(s.readOperator()))
 	if err != nil {
 		return Record{}, s.tree.Spoil(stored, err)
 	}

@@ -1,0 +1,111 @@
+// Package merge is the store's merge operator. It folds any run of a record's changes into one, in either stored
+// form, and drops what the watermark has made needless. It does no I/O of its own, so the slow model runs it too.
+package merge
+
+import (
+	"errors"
+	"io"
+	"sync"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/wide"
+)
+
+// An Operator folds a record's changes.
+type Operator struct {
+	// Stable must be as durable as the result will be.
+	Stable func(causal.Dot) bool
+	// GoneMax is how many entries of Gone a result keeps.
+	GoneMax int
+	// Flushed, unless it is nil, covers only edits that are among the changes of any whole record.
+	// The operator then trims such a record.
+	Flushed *causal.Frontier
+}
+
+var parsers = sync.Pool{New: func() any { return new(causal.Parser) }}
+
+// Fold appends the merge of some encoded changes, which are oldest first, to b. whole says that they are all of their
+// record's. If one is malformed, it returns the merge of the others and the error.
+func (m Operator) Fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread error) {
+	if len(changes) == 1 && causal.OneValue(changes[0]) { // as most of a transfer and a compaction are
+		return append(b, changes[0]...), nil
+	}
+	parser := parsers.Get().(*causal.Parser)
+	defer parsers.Put(parser)
+	defer parser.Reset()
+	var folded causal.Change
+	for i, encoded := range changes {
+		change, err := parser.Change(encoded)
+		if err != nil {
+			unread = err
+			continue
+		}
+		if folded = m.Then(folded, change, i == 0); whole {
+			// Concurrent edits remove the same dot, and only one of them finds it.
+			folded.Removes, folded.Cuts = folded.Removes[:0], folded.Cuts[:0]
+		}
+	}
+	if whole && m.Flushed != nil {
+		folded.Trim(m.Flushed, m.Stable)
+	}
+	if folded.CapGone(m.GoneMax); folded.Empty() {
+		return b, unread
+	}
+	return folded.Append(b), unread
+}
+
+// Then folds in the next change, without its Gone if it is settled. A record that is never
+// settled as a whole so remembers only what has gone since the watermark.
+func (m Operator) Then(folded, next causal.Change, first bool) causal.Change {
+	if (len(next.Gone) > 0 || next.Floor != 0) && next.Settled(m.Stable) {
+		next.ForgetGone()
+	}
+	if first {
+		return next
+	}
+	return folded.Then(next)
+}
+
+// FoldWide is Fold for a wide record. It returns a result that is small, and writes any other to out.
+// The header is written first, so a record that is to be trimmed is read twice.
+func (m Operator) FoldWide(out io.Writer, changes []wide.Operand, whole bool) ([]byte, error) {
+	r, w := wide.NewReader(changes), wide.Writer{Out: out}
+	more, settled := r.Next(), false
+	header := r.Header()
+	if whole && m.Flushed != nil {
+		var err error
+		if settled, err = m.trimWide(&header, changes); err != nil {
+			return nil, err
+		}
+	}
+	header.CapGone(m.GoneMax)
+	err := w.Add(causal.Change{Header: header})
+	for ; more && err == nil; more = r.Next() {
+		c := r.Load()
+		if whole {
+			c.Removes, c.Cuts = nil, nil
+		}
+		if !settled || len(c.Adds) > 0 && !c.Adds[0].Tombstone {
+			err = w.Add(c)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	narrow, err := w.Close()
+	return narrow, errors.Join(err, r.Err())
+}
+
+// trimWide does to a wide record's header what causal.Change.Trim would, and reports whether the record is settled.
+func (m Operator) trimWide(header *causal.Header, changes []wide.Operand) (settled bool, _ error) {
+	r, live := wide.NewReader(changes), map[causal.Origin]bool{}
+	for settled = true; (settled || len(header.Bans) > 0) && r.Next(); {
+		for _, v := range r.Change().Adds {
+			settled, live[v.Dot.Origin] = settled && m.Stable(v.Dot), live[v.Dot.Origin] || !v.Tombstone
+		}
+	}
+	if header.TrimBans(m.Flushed, func(o causal.Origin) bool { return live[o] }); settled {
+		header.ForgetGone()
+	}
+	return settled, r.Err()
+}
