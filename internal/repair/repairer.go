@@ -170,7 +170,7 @@ func (r *Repairer) drop(copies []*heldCopy) {
 
 // checkRoom lets a repair draw on a full disk's reserve, as a compaction does: the log is not trimmed until it ends.
 func (r *Repairer) checkRoom() error {
-	if r.FS.Waiting() || r.FS.Spent() {
+	if r.FS.Waiting() || r.FS.Full() && r.FS.Spent() {
 		return errDiskFull
 	}
 	return nil

@@ -5,18 +5,17 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
-	"testing"
 
-	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/storage/disk"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // tables flushes, and returns the paths of the store's tables, the oldest first. It leaves out any that a compaction is still writing, which no scrub would read.
 func (d *depot) tables() (paths []string) {
 	d.t.Helper()
 	must(d.t, d.store.Flush(d.ctx))
-	const format = 5
+	const format = 6
 	var m struct {
 		Partitions []struct{ Pieces []struct{ Table uint64 } }
 	}
@@ -52,14 +51,4 @@ func (d *depot) failSectorUnseen(table string) {
 		}
 		return nil
 	})
-}
-
-// shareUnreadable returns a depot with a table that has a value of its own, and two of the sender's.
-func shareUnreadable(t *testing.T) (d, sender *depot, table string) {
-	d, sender = newDepot(t, 1, restful), newDepot(t, 2, restful)
-	sender.overwrite("old")
-	sender.surround("around")
-	d.replay(sender)
-	d.put(wagon, "own", causal.Context{})
-	return d, sender, d.tablesWith("own")[0]
 }

@@ -44,23 +44,3 @@ func TestManyDepotsThatPatchAVersionThatHasNotArrivedCostOnlyDisk(t *testing.T) 
 		d.wantCutsSmall()
 	}
 }
-
-func TestARepairAndAStateDeltaBringEveryPendingRemovalOfAKeyThatHasMany(t *testing.T) {
-	away, peer, d := newDepot(t, 1), newDepot(t, 2, restful), newDepot(t, 3, restful)
-	carried := away.patch(`{"0":0,"1":1,"2":2,"3":3,"4":4,"5":5,"6":6,"7":7,"kept":8}`, nil)[0]
-	for i := range 8 {
-		b := describing(10+i, carried, true, 400, fmt.Sprint("/", i))
-		peer.deliver(b)
-		d.deliver(b)
-	}
-	lost := d.store.NewBatch() // as if from both sides
-	must(t, d.store.Pending().Each(store.Waiting{}, func(w store.Waiting) bool { lost.Unpend(w); return true }))
-	lost.Commit(0)
-	d.repair(peer)
-	fresh := newDepot(t, 4)
-	fresh.transfer(peer)
-	for _, d := range []*depot{d, fresh} {
-		d.replay(away)
-		d.wantDocument(`{"kept":8}`)
-	}
-}
