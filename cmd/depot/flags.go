@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 
+	"depotledger.example/depot/internal/causal"
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"github.com/xhit/go-str2duration/v2"
@@ -122,4 +123,13 @@ func checkRepeats(command *kong.Context) error {
 		given[flag] = true
 	}
 	return nil
+}
+
+// A dotFlag is a dot as the API and the conditions spell it.
+type dotFlag causal.Dot
+
+func (f *dotFlag) UnmarshalText(text []byte) error {
+	d, err := causal.ParseDot(string(text))
+	*f = dotFlag(d)
+	return err
 }

@@ -20,6 +20,7 @@ import (
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/budget/heaplimit"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/console"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/storage/disk"
@@ -56,6 +57,9 @@ type serveCmd struct {
 	// then show deleted records and take revoked tokens. Turn it on for one start, when every disk is old or the runbook calls it reasonable. See
 	// journal/bug-p13-refill-without-its-write.md.
 	AcceptStaleData bool `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old, empty or refused replica without waiting for peers: clients may see records go back in time."`
+	// NotResumed ends the wait of a disk image whose last edits no peer can compare. It is off since only the operator knows
+	// that, and a wrong word loses writes. It names the very edits, so it answers no later doubt. See journal/forks.md.
+	NotResumed []dotFlag `env:"DEPOT_NOT_RESUMED" placeholder:"DOT" help:"Answers the condition edits_in_doubt, which gives the dots: only the disk went back, and the machine was not resumed from a snapshot of its memory."`
 	// Pprof shows where time and memory go. It is off since it asks for no token. Turn it on while tracing a slow member. Its cost and gain were
 	// not measured; journal/timer-slack.md says what it misses.
 	Pprof    string     `env:"DEPOT_PPROF" placeholder:"HOST:PORT" help:"Serve Go's profiler, on loopback only."`
@@ -87,6 +91,10 @@ func (c *serveCmd) Validate() error {
 }
 
 func (c *serveCmd) nodeOptions() node.Options {
+	var notResumed []causal.Dot
+	for _, d := range c.NotResumed {
+		notResumed = append(notResumed, causal.Dot(d))
+	}
 	return node.Options{
 		Dir:             c.Dir.data(),
 		PeerListen:      c.PeerListen,
@@ -101,6 +109,7 @@ func (c *serveCmd) nodeOptions() node.Options {
 		KeepChanges:     c.KeepChanges,
 		MaxSiblings:     c.MaxSiblings,
 		AcceptStaleData: c.AcceptStaleData,
+		NotResumed:      notResumed,
 		Version:         version(),
 	}
 }

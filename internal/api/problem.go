@@ -76,7 +76,7 @@ var problems = []struct {
 	{tooLarge, 413, []error{document.ErrTooLarge}},
 	{unsupportedEncoding, 415, nil},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
-	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, causal.ErrLacksStable}},
+	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, replica.ErrOtherLife, causal.ErrLacksStable}},
 	{syncing, 503, []error{node.ErrSyncing}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
 	{damaged, 503, []error{replica.ErrDamaged}},

@@ -59,7 +59,7 @@ func (c *call) watch() error {
 // session back. A member's positions rise through all of its incarnations.
 func later(at, after replica.Session) replica.Session {
 	if after.Origin.Member() == at.Origin.Member() && after.Position > at.Position {
-		at.Position, at.Stamp = after.Position, after.Stamp
+		at.Position = after.Position
 	}
 	return at
 }

@@ -12,8 +12,10 @@ package causal
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"depotledger.example/depot/internal/codec"
 )
@@ -57,6 +59,17 @@ const dotBytes = 9
 const counterMax = 1 << 62
 
 func (d Dot) String() string { return string(d.AppendString(nil)) }
+
+// ParseDot reads what Dot.String wrote.
+func ParseDot(text string) (Dot, error) {
+	origin, counter, _ := strings.Cut(text, "-")
+	o, originErr := strconv.ParseUint(origin, 16, 64)
+	n, counterErr := strconv.ParseUint(counter, 10, 64)
+	if d := (Dot{Origin(o), n}); originErr == nil && counterErr == nil && d.valid() {
+		return d, nil
+	}
+	return Dot{}, fmt.Errorf("%q is not a dot, such as 1a2b3c4d5e6-42", text)
+}
 
 // AppendString appends what String returns.
 func (d Dot) AppendString(b []byte) []byte {

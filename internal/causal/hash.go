@@ -11,12 +11,6 @@ import (
 // Zero is no hash.
 type Hash uint64
 
-// Digest and Link are a Hash, as that of a head and that of a predecessor.
-type (
-	Digest = Hash
-	Link   = Hash
-)
-
 const hashBytes = 7
 
 // HashOf returns the hash of an encoded batch.
@@ -30,9 +24,6 @@ func (b *Batch) Seal() { b.Hash = HashOf(b.Append(nil)) }
 
 // Differs reports whether both are known, and are not the same.
 func (h Hash) Differs(other Hash) bool { return h != 0 && other != 0 && h != other }
-
-// Admits reports whether b may come next.
-func (h Hash) Admits(b Batch) bool { return !h.Differs(b.Follows) }
 
 // Append appends h's encoding to b.
 func (h Hash) Append(b []byte) []byte {
@@ -54,5 +45,36 @@ func (h Head) Append(b []byte) []byte { return h.Digest.Append(h.Dot.Append(b)) 
 // ReadHead reads what Head.Append wrote.
 func ReadHead(r *codec.Reader) Head { return Head{ReadDot(r), ReadHash(r)} }
 
+// AppendOptional is Append for a head that may be zero.
+func (h Head) AppendOptional(b []byte) []byte { return h.Digest.Append(h.Dot.AppendOptional(b)) }
+
+// ReadOptionalHead reads what Head.AppendOptional wrote.
+func ReadOptionalHead(r *codec.Reader) Head { return Head{ReadOptionalDot(r), ReadHash(r)} }
+
 // ReadHeads reads a list of them.
 func ReadHeads(r *codec.Reader) []Head { return codec.ReadList(r, dotBytes+hashBytes, ReadHead) }
+
+// A Finding is what a replica can say of another's head.
+type Finding uint8
+
+const (
+	// Lacked says that the replica has yet to deliver the head's dot.
+	Lacked Finding = iota
+	// Unknown says that it has passed the dot, and no longer knows the hash there.
+	Unknown
+	// Same says that it has that very batch, and so all the origin's earlier ones too.
+	Same
+	// Forked says that it has another edit under the dot: the origin has used its dots twice.
+	Forked
+)
+
+// Judge compares two hashes at one dot.
+func (h Hash) Judge(other Hash) Finding {
+	switch {
+	case h == 0 || other == 0:
+		return Unknown
+	case h == other:
+		return Same
+	}
+	return Forked
+}

@@ -60,6 +60,9 @@ func openOnDisk(n *Node, acceptStale bool) error {
 	if err != nil {
 		return err
 	}
+	if err := n.folder.noteLogHeads(r); err != nil {
+		return errors.Join(fmt.Errorf("read a log that was set aside: %w", err), r.Close())
+	}
 	if !n.folder.readOnly {
 		if err := n.folder.noteOpened(r, acceptStale); err != nil {
 			return errors.Join(err, r.Close())
@@ -79,7 +82,7 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 	}
 	current.gossip = replication.Start(replication.Options{
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.nodeState, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
-		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale,
+		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale, NotResumed: n.opts.NotResumed,
 		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock,
 		RecoveringEdits: func() bool { return current.editRecovery.unfinished(r) },
 		SetAside:        func() (stability.Undelivered, causal.Clock) { return current.editRecovery.undelivered(r) },
@@ -137,7 +140,7 @@ func (n *Node) replicaOptions(f *folder) replica.Options {
 	}
 	return replica.Options{
 		FS: f.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: f.nodeState.Get().Used,
-		LogLimit: n.opts.LogLimit, Memory: f.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Round: n.opts.GossipInterval,
+		LogLimit: n.opts.LogLimit, Memory: f.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Retention: n.opts.Retention, Round: n.opts.GossipInterval,
 		Simulated: simulated, ReadOnly: f.readOnly, AwaitsRoom: f.full, Without: f.without(),
 		Gaps: n.gaps, Began: f.nodeState.Get().Began, Budget: &n.budget, WallClock: n.opts.WallClock,
 		OnFailure: func(err error) {

@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/storage/envelope"
@@ -46,6 +47,9 @@ type Options struct {
 	// It is off since such answers may be wrong. The flag in cmd/depot/serve.go says what it gains and when to use it; see
 	// journal/bug-p13-refill-without-its-write.md.
 	AcceptStaleData bool
+
+	// NotResumed is the operator's word that these own heads, which no peer can judge, are those of a disk image.
+	NotResumed []causal.Dot
 
 	Version string
 	Logger  *slog.Logger

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -126,6 +127,27 @@ func (f *folder) noteLogHeld(r *replica.Replica) error {
 	return err
 }
 
+// noteLogHeads has peers judge the own edits that only the logs have. If those are of a second life, the replica
+// would otherwise be refilled with the first life's under the same dots, and the logs be taken for delivered.
+func (f *folder) noteLogHeads(r *replica.Replica) error {
+	self, last := f.opts.Identity.Self().ID, map[causal.Origin]causal.Head{}
+	skipped := r.Quarantined().All.Of(func(m causal.MemberID) bool { return m != self })
+	skipped.Join(r.Clock())
+	for _, log := range r.Quarantined().Logs {
+		for e, err := range log.EntriesBeyond(r.Origins().With(skipped)) {
+			if err != nil {
+				return err
+			} else if origin := e.First.Origin; origin.Member() == self && e.Last().Counter > last[origin].Counter {
+				last[origin] = causal.Head{Dot: e.Last(), Digest: causal.HashOf(e.Batch)}
+			}
+		}
+	}
+	if len(last) > 0 {
+		f.nodeState.Change(func(s *nodestate.State) { s.NoteUnchecked(slices.Collect(maps.Values(last))) })
+	}
+	return nil
+}
+
 // recoverEdits is a round's work on the logs that were set aside.
 func (n *Node) recoverEdits(ctx context.Context, current *incarnation) {
 	s, r := &current.editRecovery, current.replica
@@ -139,6 +161,9 @@ func (n *Node) recoverEdits(ctx context.Context, current *incarnation) {
 		err := s.pass(ctx, r)
 		if passing(err) || ctx.Err() != nil {
 			return // next round
+		} else if forked, ok := errors.AsType[replica.ForkError](err); ok {
+			s.failed = true
+			current.gossip.NoteForkInLog(forked.Origin)
 		} else if s.failed = err != nil; s.failed {
 			n.opts.Logger.Error("cannot read a log that was set aside, and will try again", "error", err)
 		}

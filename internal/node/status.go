@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/node/health"
@@ -60,7 +61,7 @@ type Status struct {
 	SiblingLimits       SiblingLimits `json:"sibling_limits"`
 
 	FullResyncs uint64               `json:"full_resyncs"`
-	Forks       int                  `json:"forks"` // ever mended in the cluster (R15)
+	Forks       int                  `json:"forks"` // found here, one for each peer that holds another branch
 	Repair      Repair               `json:"repair"`
 	Damage      DamageStatus         `json:"damage"`
 	Scrub       scrub.Status         `json:"scrub"`
@@ -118,7 +119,7 @@ func (n *Node) Status() Status {
 		ConflictsLagSeconds: r.Conflicts().Lag().Seconds(), Conflicts: r.Conflicts().Count(), // in this order, since no lag vouches for the count
 		SiblingLimits: SiblingLimits{n.opts.MaxSiblings, replica.SiblingBytesMax(n.opts.Memory)},
 
-		FullResyncs: c.FullResyncs.Load(), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
+		FullResyncs: c.FullResyncs.Load(), Forks: int(c.Forks.Load()), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
 		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),
 		Repair: Repair{
 			Replays: c.Replays.Load(), ReplayEdits: c.ReplayEdits.Load(), ReplayBytes: c.ReplayBytes.Load(),
@@ -159,6 +160,21 @@ func waitOf(view replication.View, members *roster.Roster, why string) health.Wa
 	return w
 }
 
+// forkOf describes the first origin that has lately refused a link.
+func forkOf(view replication.View, members *roster.Roster, self causal.MemberID) (f health.Fork) {
+	for _, found := range view.Forks {
+		if author := found.Origin.Member(); found.Origin == view.Forks[0].Origin {
+			f.Author, f.Origin, f.Own = members.Name(author), found.Origin, author == self
+			if found.Peer == self {
+				f.Peers = append(f.Peers, "a log that was set aside here")
+			} else {
+				f.Peers = append(f.Peers, members.Name(found.Peer))
+			}
+		}
+	}
+	return f
+}
+
 // facts gathers what the conditions are judged from.
 func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	members, self, disk := current.replica.Roster(), n.Self().ID, n.folder.nodeState.Get()
@@ -183,6 +199,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	if failure := classify(f.Failure); failure == lifecycle.NoRoom || failure == lifecycle.TimeGap { // the disk has not failed
 		f.Failure, f.DiskFull = nil, f.DiskFull || failure == lifecycle.NoRoom
 	}
+	f.Fork, f.Doubts = forkOf(view, members, self), view.Doubts
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()
 		f.Network.Listening, f.Network.ListenError = tcp.Listening()

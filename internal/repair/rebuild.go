@@ -124,7 +124,7 @@ func (p *replay) apply(e *wal.Entry) error {
 	b, err := causal.ParseBatch(e.Batch)
 	if err != nil {
 		return err
-	} else if !p.heads[origin].Digest.Admits(b) {
+	} else if p.heads[origin].Digest.Differs(b.Follows) {
 		return fmt.Errorf("%w, before %s", errOtherEdits, b.First)
 	}
 	ranges := p.draft.Ranges()

@@ -22,6 +22,7 @@ type group struct {
 	bytes   int
 	roster  bool
 	retires []causal.Dot
+	mark    causal.Head   // of its last batch that a client has written here
 	change  causal.Change // of the edit in hand
 }
 
@@ -51,7 +52,12 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 		g.r.conflicts.suspects.notice(&b.Edits[i], b.Time)
 	}
 	g.r.history.Clock[b.First.Origin] = b.Last().Counter
-	g.writes.RaiseClock(g.r.heads.extend(b))
+	head := g.r.heads.extend(b)
+	g.writes.RaiseClock(head, len(b.Edits))
+	if idempotency != nil {
+		g.mark = head
+		g.writes.SetMark(head)
+	}
 	g.entries = append(g.entries, entry)
 	g.bytes += len(encoded)
 }
@@ -140,6 +146,9 @@ func (g *group) apply(position uint64) {
 		slot.Store(position) // before a reader can see the change
 	}
 	g.writes.Commit(position)
+	if g.mark.Counter > 0 {
+		r.marks.add(g.mark, position) // after the store can judge it
+	}
 	if len(g.retires) > 0 {
 		r.origins.note(g.retires)
 	}

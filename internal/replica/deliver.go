@@ -115,6 +115,7 @@ func (r *Replica) deliver(ctx context.Context, batches [][]byte, local bool) (Ta
 		switch readiness := r.history.Readiness(a.Batch); {
 		case readiness == causal.Duplicate || a.First.Origin == r.Origin():
 			d.Duplicates += len(a.Edits)
+			d.refused = cmp.Or(r.heads.check(a.Batch), d.refused)
 		case readiness == causal.Ready:
 			d.deliver(a)
 		case r.parked.holds(a.First):
@@ -153,8 +154,8 @@ type delivery struct {
 }
 
 func (d *delivery) deliver(a arrival) bool {
-	if !d.r.heads.follows(a.Batch) {
-		d.refused = fmt.Errorf("%w: %s does not follow the batch that is held here", errRefused, a.First)
+	if err := d.r.heads.check(a.Batch); err != nil {
+		d.refused = err
 		return true // so that it leaves the parking
 	}
 	if !d.local && d.r.origins.mayHaveForgotten(a.Batch) {

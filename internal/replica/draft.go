@@ -46,7 +46,7 @@ func (c *draftCost) add(bytes int) error {
 // draft makes a request's encoded batch this origin's next edits, and returns their answers. It needs the write lock.
 func (w *writer) draft(b *causal.Batch, req Request, held []shape) ([]answer, error) {
 	r := w.r
-	r.heads.heed(req.Ops)
+	r.marks.heed(req.Ops)
 	w.stamp(b)
 	answers, frontier := make([]answer, len(req.Ops)), r.lockedFrontier()
 	var cost draftCost

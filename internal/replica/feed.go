@@ -100,7 +100,9 @@ func (f *Feed) Read(ctx context.Context, q FeedQuery) (page FeedPage, session Se
 	if gone {
 		return FeedPage{}, Session{}, ErrPositionGone
 	}
-	page.Next.Session = f.r.reader.moved(session, page.Next.Position)
+	next := page.Next.Position
+	page.Next.Session = session
+	page.Next.Position = next
 	page.More = page.Next.Unread > 0 || page.Next.Position < end
 	return page, session, err
 }

@@ -1,17 +1,44 @@
 package replica
 
 import (
+	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+// A ForkError refuses a batch or a head that proves its origin to have used some dots twice.
+type ForkError struct{ causal.Dot }
+
+func (e ForkError) Error() string {
+	return fmt.Sprintf("%s is of another branch than is held here", e.Dot)
+}
+
+const (
+	// hashLifeMin is how long hashes are kept if the retention is shorter. A member that has
+	// expired is the likeliest to hold a forgotten branch, and the table's size has its own bound.
+	hashLifeMin = 7 * 24 * time.Hour
+	// pruneEvery spaces out the passes over that table, unless it grows fast.
+	pruneEvery = time.Hour
+	// RecentEntries is a reach for JudgeByLog that takes some milliseconds.
+	RecentEntries = 1 << 16
 )
 
 // Heads tells whether a peer means the same edits by its dots as this replica does. It may not,
 // if a member was resumed from a snapshot of its memory, or has a clone.
+//
+// Each batch names the hash of its origin's batch before, so one hash vouches for all that came before it.
+// The replica knows the hash at each origin's head, those in its log, and those of the members that it keeps a history of.
 type Heads struct {
-	r      *Replica
-	hashes store.Hashes // at the history's clock; needs the write lock
+	r        *Replica
+	hashes   store.Hashes // at the history's clock; needs the write lock
+	prunedAt time.Time    // housekeeping's
 }
 
 // Heads returns what the replica knows of which edits its dots stand for.
@@ -20,44 +47,135 @@ func (r *Replica) Heads() *Heads { return &r.heads }
 // Of returns the replica's heads in the origins of a clock.
 func (h *Heads) Of(origins causal.Clock) []causal.Head { return h.r.store.Heads(origins) }
 
+// KeepHistoryOf says whose hashes to keep beside this member's own.
+func (h *Heads) KeepHistoryOf(others []causal.MemberID) {
+	h.r.store.HashHistory.Keep(append(slices.Clone(others), h.r.opts.Member))
+}
+
 // extend takes in a batch that is being delivered, and returns its head. It needs the write lock.
 func (h *Heads) extend(b causal.Batch) causal.Head {
-	h.hashes[b.First.Origin] = causal.Digest(b.Hash)
-	return causal.Head{Dot: b.Last(), Digest: causal.Digest(b.Hash)}
+	h.hashes[b.First.Origin] = b.Hash
+	return causal.Head{Dot: b.Last(), Digest: b.Hash}
 }
 
 // link returns what the batch that begins at a dot must follow. It needs the write lock.
-func (h *Heads) link(first causal.Dot) causal.Link {
+func (h *Heads) link(first causal.Dot) causal.Hash {
 	if first.Counter == 1 {
 		return causal.FirstLink(first.Origin)
 	}
-	return causal.Link(h.hashes[first.Origin])
+	return h.hashes[first.Origin]
 }
 
-// follows reports whether a Ready batch goes on from its origin's head. It needs the write lock.
-func (h *Heads) follows(b causal.Batch) bool { return h.hashes[b.First.Origin].Admits(b) }
+// check returns a ForkError if a batch and its origin's head here cannot be of one chain. It needs the write lock.
+func (h *Heads) check(b causal.Batch) error {
+	origin := b.First.Origin
+	last, hash := h.r.history.Clock[origin], h.hashes[origin]
+	if b.First.Counter == last+1 && hash.Differs(b.Follows) ||
+		b.Last().Counter == last && hash.Differs(b.Hash) ||
+		b.First.Counter <= last && last < b.Last().Counter {
+		return ForkError{b.First}
+	}
+	return nil
+}
 
-// Compare returns an error if a peer has another batch than this replica at one of its heads.
-func (h *Heads) Compare(theirs []causal.Head) error {
-	for _, head := range theirs {
-		for _, own := range h.Of(causal.Clock{head.Origin: 1}) {
-			if own.Dot == head.Dot && own.Digest.Differs(head.Digest) {
-				return fmt.Errorf("the peer has another edit under the dot %s", head.Dot)
+// Judge says what the replica knows of a head, without reading the log.
+func (h *Heads) Judge(head causal.Head) causal.Finding {
+	if h.r.enter() != nil {
+		return causal.Lacked
+	}
+	defer h.r.leave()
+	finding := h.r.store.HashHistory.Judge(head)
+	if finding == causal.Lacked && head.Counter <= h.r.origins.Last(head.Origin) {
+		return causal.Unknown
+	}
+	return finding
+}
+
+// JudgeByLog looks in the log for the batch that follows each head, which must be of distinct origins. It leaves out
+// the heads that it cannot judge. If reach is not zero, it looks back only about that many entries.
+func (h *Heads) JudgeByLog(heads []causal.Head, reach uint64) map[causal.Head]causal.Finding {
+	findings, sought := map[causal.Head]causal.Finding{}, map[causal.Origin]causal.Head{}
+	if len(heads) == 0 || h.r.enter() != nil {
+		return findings
+	}
+	defer h.r.leave()
+	var next []causal.Dot
+	for _, head := range heads {
+		sought[head.Origin], next = head, append(next, causal.Dot{Origin: head.Origin, Counter: head.Counter + 1})
+	}
+	cursor, missing := h.r.log.Seek(next, reach)
+	for _, d := range missing {
+		delete(sought, d.Origin)
+	}
+	var task budget.Task
+	for end := h.r.log.Head(); len(sought) > 0 && h.r.ctx.Err() == nil; task.Yield(h.r.ctx) {
+		entries, err := cursor.Next()
+		for i := range entries {
+			e := &entries[i]
+			if head, wanted := sought[e.First.Origin]; wanted && !e.Hole() && e.Last().Counter > head.Counter {
+				findings[head] = judgeByEntry(head, e)
+				delete(sought, head.Origin)
 			}
 		}
+		if err != nil || len(entries) == 0 || entries[len(entries)-1].Position >= end { // the rest stay unknown
+			break
+		}
 	}
+	return findings
+}
+
+// compare returns a ForkError if any of some heads is known to be of another branch. It searches only the recent part of the log.
+func (h *Heads) compare(heads []causal.Head) error {
+	passed := map[causal.Origin]causal.Head{}
+	for _, head := range heads {
+		switch h.Judge(head) {
+		case causal.Forked:
+			return ForkError{head.Dot}
+		case causal.Unknown:
+			passed[head.Origin] = head
+		}
+	}
+	for head, finding := range h.JudgeByLog(slices.Collect(maps.Values(passed)), RecentEntries) {
+		if finding == causal.Forked {
+			return ForkError{head.Dot}
+		}
+	}
+	return nil
+}
+
+// judgeByEntry is given the log's first entry of the head's origin that ends after the head.
+func judgeByEntry(head causal.Head, e *wal.Entry) causal.Finding {
+	if e.First.Counter <= head.Counter {
+		return causal.Forked // no batch of this branch ends there
+	} else if b, err := causal.ParseBatch(e.Batch); err == nil && b.First.Counter == head.Counter+1 {
+		return b.Follows.Judge(head.Digest)
+	}
+	return causal.Unknown
+}
+
+// tend is part of each round of housekeeping.
+func (h *Heads) tend() {
+	r := h.r
+	if h.prunedAt.IsZero() {
+		h.prunedAt = time.Now()
+	} else if time.Since(h.prunedAt) >= pruneEvery || r.store.HashHistory.Overgrown() {
+		h.prunedAt = time.Now()
+		before := time.Now().Add(-max(r.opts.Retention, hashLifeMin))
+		_ = r.store.HashHistory.Prune(r.ctx, before, h.commit) // the next pass tries again
+	}
+}
+
+func (h *Heads) commit(b *store.Batch) error {
+	ctx, cancel := context.WithTimeout(h.r.ctx, h.r.opts.Round) // housekeeping must go on while the disk is full
+	defer cancel()
+	if err := h.r.lock.Lock(ctx); err != nil {
+		return err
+	}
+	defer h.r.lock.Unlock()
+	b.Commit(0)
 	return nil
 }
 
 // Renew ends the present origin. It is for any sign that the process was resumed from a snapshot of its memory,
 // and so may have used its next dots already. A false alarm costs an entry in the clock.
 func (r *Replica) Renew() { r.origin.Store(uint64(DrawOrigin(r.opts.Member))) }
-
-// heed ends the present origin if a write's contexts have a dot of it that it has yet to make. It needs the write lock.
-func (h *Heads) heed(ops []Op) {
-	for _, op := range ops {
-		if origin := h.r.Origin(); op.Context.Seen.Last(origin) > h.r.history.Last(origin) {
-			h.r.Renew()
-		}
-	}
-}

@@ -68,8 +68,8 @@ func (r *Replica) PutBack(ctx context.Context, encoded []byte) (lacks causal.Dot
 			lacks = causal.Dot{Origin: b.First.Origin, Counter: b.First.Counter - 1}
 		}
 	})
-	if readiness != causal.Ready {
-		return lacks, readiness == causal.Duplicate, nil
+	if readiness != causal.Ready && readiness != causal.Duplicate { // which may prove a fork
+		return lacks, false, nil
 	}
 	if _, err = r.DeliverLocal(ctx, [][]byte{bytes.Clone(encoded)}); errors.Is(err, errRefused) {
 		return lacks, false, nil

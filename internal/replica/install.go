@@ -94,9 +94,6 @@ func (t *Transfers) dequeueUninstalled() error {
 // midway, since the records could then show a value that has been replaced.
 func (t *Transfers) install(tables []string, s IncomingState) error {
 	r := t.r
-	if err := r.heads.Compare(s.Offer.heads()); err != nil {
-		return err
-	}
 	if err := r.origins.vet(s.Offer); err != nil { // again, since the table may have been lost meanwhile
 		return err
 	}

@@ -38,7 +38,7 @@ func Open(opts Options) (*Replica, error) {
 	r.writer.r, r.reader.r, r.touched.r, r.shapes.r, r.transfers.r, r.membership.r, r.trimmer.r = r, r, r, r, r, r, r
 	r.writer.retryLookups, r.reader.watching = newTurns(), newTurns()
 	r.trimmer.init()
-	r.heads.r, r.eras.r = r, r
+	r.heads.r, r.marks.r, r.eras.r = r, r, r
 	r.documents = newDocuments(r)
 	r.feed.r = r
 	r.conflicts.init(r)
@@ -205,6 +205,9 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 	r.origins.retiring.Store(&progress.Retiring)
 	r.history = causal.Cover{Clock: progress.Clock, Retired: &r.origins}
 	r.heads.hashes = progress.Hashes
+	if progress.Mark.Origin.Member() == r.opts.Member { // or the store is from another member's backup
+		r.marks.durable = progress.Mark
+	}
 	r.clock.reset(r.history.Clock)
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)
@@ -332,5 +335,6 @@ func (r *Replica) keepHouse() {
 		r.origins.tendPartial()
 		_ = r.store.Retired().KeepFile() // the next round tries again
 		r.membership.keepFile()
+		r.heads.tend()
 	}
 }

@@ -15,7 +15,8 @@ type Session struct {
 	Position uint64
 	// Began orders a member's incarnations, even those that were lost with a disk.
 	Began uint64
-	Stamp uint64
+	// Mark tells the moment from one at the same position in another life of a resumed machine. See marks.
+	Mark causal.Head
 }
 
 // A reader turns records into items for clients, and shows nothing that is not yet on the disk.
@@ -61,10 +62,13 @@ func (rd *reader) narrowed(position uint64, shown func(key string) bool) (last u
 func (rd *reader) session() Session { return rd.sessionAt(rd.durable()) }
 
 func (rd *reader) sessionAt(position uint64) Session {
+	s := Session{Origin: rd.r.incarnation, Position: position, Began: rd.r.opts.Began}
 	if end := rd.earlierIncarnation.Load(); end != nil {
-		return rd.moved(*end, min(position, end.Position))
+		s = *end
+		s.Position = min(position, end.Position)
 	}
-	return rd.moved(Session{Origin: rd.r.incarnation, Began: rd.r.opts.Began}, position)
+	s.Mark = rd.r.marks.current()
+	return s
 }
 
 // frozen reports whether sessions cannot move on, because the store has yet to record this incarnation. They never freeze again.
@@ -95,12 +99,6 @@ func (rd *reader) awaitIncarnation(ctx context.Context) error {
 	return r.explain(err)
 }
 
-// moved returns s at another position.
-func (rd *reader) moved(s Session, position uint64) Session {
-	s.Position = position
-	return s
-}
-
 // Holds reports whether this disk has been through the moment s. A crash loses
 // no such moment, since only synced positions are given out. If damage has left it
 // unable to tell, it returns ErrSessionLost: that is no sign that the disk is old.
@@ -109,7 +107,9 @@ func (r *Replica) Holds(s Session) (bool, error) {
 		return false, err
 	}
 	defer r.leave()
-	if s.Origin == r.incarnation {
+	if r.marks.ofOtherLife(s.Mark) {
+		return false, r.Failure()
+	} else if s.Origin == r.incarnation {
 		return s.Position <= r.reader.durable(), nil
 	}
 	end, ran, err := r.store.IncarnationEnd(s.Origin)
@@ -169,6 +169,7 @@ func (r *Replica) Get(ctx context.Context, key string) (item Item, session Sessi
 		item.Close()
 		return Item{}, Session{}, err
 	}
+	item.Context.Mark = session.Mark
 	return item, session, nil
 }
 

@@ -64,6 +64,9 @@ func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session
 		page.Close()
 		return Page{}, Session{}, err
 	}
+	for i := range page.Items {
+		page.Items[i].Context.Mark = session.Mark
+	}
 	return page, session, err
 }
 

@@ -49,13 +49,6 @@ func (o *Offer) cover() causal.Cover {
 	return causal.Cover{Clock: o.Clock, Retired: o.Retired}
 }
 
-func (o *Offer) heads() (heads []causal.Head) {
-	for _, d := range o.Clock.Entries() {
-		heads = append(heads, causal.Head{Dot: d, Digest: o.Hashes[d.Origin]})
-	}
-	return heads
-}
-
 // A Part is the state delta for the keys after the previous part's, up to and
 // including Through, and perhaps the start of the next. The last part covers all the rest.
 type Part struct {

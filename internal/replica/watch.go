@@ -187,7 +187,7 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 		return []Change{{Reset: true, At: w.r.reader.sessionAt(end)}}, nil
 	}
 	// They share one sync. Keys that keep changing would otherwise each wait for their own.
-	_, err = w.r.reader.view(ctx, func() (position uint64, err error) {
+	shown, err := w.r.reader.view(ctx, func() (position uint64, err error) {
 		CloseAll(changes)
 		changes, position, err = w.read(ctx)
 		return position, err
@@ -196,9 +196,12 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 		CloseAll(changes)
 		return nil, err
 	}
+	for i := range changes {
+		changes[i].Item.Context.Mark, changes[i].At.Mark = shown.Mark, shown.Mark
+	}
 	if w.keys = w.keys[len(changes):]; len(w.keys) == 0 {
 		last := &changes[len(changes)-1]
-		last.At = w.r.reader.moved(last.At, end)
+		last.At.Position = end
 	}
 	return changes, nil
 }

@@ -17,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/delta"
+	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
@@ -52,13 +53,15 @@ type Options struct {
 	SetAside func() (_ stability.Undelivered, putBack causal.Clock)
 	// AcceptStale says that no sign of an old disk stops this incarnation from answering, until it finds that it was resumed.
 	AcceptStale bool
+	// NotResumed are own heads that the operator has vouched for.
+	NotResumed []causal.Dot
 	// WallClock may jump. It stamps reports, and never measures a wait.
 	WallClock func() time.Time
 }
 
 // Counters count what gossip has done. They only rise.
 type Counters struct {
-	Rounds, Delivered, Duplicates                   atomic.Uint64
+	Rounds, Delivered, Duplicates, Forks            atomic.Uint64
 	Replays, ReplayEdits, ReplayBytes, LogEditsRead atomic.Uint64
 	delta.Counters
 }
@@ -77,6 +80,7 @@ type Gossip struct {
 	workers sync.WaitGroup
 
 	connector *transport.Connector
+	guard     *fork.Guard
 	toTell    signal.Nudge // starts a round early
 	bandwidth *budget.Bandwidth
 	turns     *stream.Turns
@@ -100,7 +104,7 @@ type Gossip struct {
 	rounds    lastRound
 }
 
-// linkSteps are what a call goes through before it brings a clock: the handshake, the request, and the comparing of digests.
+// linkSteps are what a call goes through before it brings a clock: the handshake, the request, and the comparing of heads.
 const linkSteps = 3
 
 // Start begins replicating, and takes peers' calls on ln until Close.
@@ -114,9 +118,9 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		rounds: lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts)},
 	}
 	g.ctx, g.stop = context.WithCancel(context.Background())
-	g.connector = transport.NewConnector(g.Endpoint, g.locate)
+	g.connector, g.guard = transport.NewConnector(g.Endpoint, g.locate), g.newGuard()
 	deltas := delta.Options{
-		Replica: g.Replica, Counters: &g.Counters.Counters, Logger: g.Logger, Budget: g.Budget, Bandwidth: g.bandwidth,
+		Replica: g.Replica, Guard: g.guard, Counters: &g.Counters.Counters, Logger: g.Logger, Budget: g.Budget, Bandwidth: g.bandwidth,
 		Round: g.Round, Retention: g.Retention, Timeout: g.Endpoint.Timeout, Rate: g.RepairRate, Go: g.workers.Go,
 	}
 	g.sender, g.receiver = delta.NewSender(deltas), delta.NewReceiver(deltas, deltaHost{g})

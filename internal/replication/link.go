@@ -36,7 +36,11 @@ type link struct {
 
 // runLink carries a link until it fails. It calls opened once the link is up.
 func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, opened func()) error {
-	common, err := fork.Meet(conn, g.Replica, dialed)
+	role := fork.Called
+	if dialed {
+		role = fork.Caller
+	}
+	common, err := g.guard.Meet(g.ctx, conn, role)
 	if err != nil {
 		return err
 	} else if m := g.Replica.Membership(); !g.AcceptStale && m.BansLost() && !m.KnownTo(common) { // it may lack its own removal
@@ -66,7 +70,8 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, open
 func (l *link) open(dialed bool, clock causal.Clock) (admitted bool) {
 	g, peer := l.g, l.conn.Peer
 	g.change(func() {
-		if admitted = g.core.Admits(l.conn.Began(), peer, dialed); admitted {
+		// Another meeting may have isolated this member since this one ended.
+		if admitted = g.core.Admits(l.conn.Began(), peer, dialed) && g.guard.Isolation() == nil; admitted {
 			if old := g.links[peer]; old != nil {
 				old.conn.Close()
 			}
@@ -99,7 +104,7 @@ func (l *link) read() error {
 		case kind == wire.KindMessage:
 			err = l.hearMessage(payload)
 		case kind == wire.KindHeads:
-			err = fork.Hear(l.g.Replica, payload)
+			err = l.g.guard.Hear(l.conn.Peer, payload)
 		case kind == wire.KindEdits:
 			err = l.hearLive(payload)
 		case kind == wire.KindCatchUp || kind == wire.KindSpool || kind == wire.KindEnd:
@@ -188,7 +193,7 @@ func (l *link) hearCatchUp(kind byte, payload []byte) error {
 	return err
 }
 
-// deliver fails only for a malformed batch. On any other error the edits are dropped, and a repair brings them again.
+// deliver fails only for a malformed batch, or one of another branch. On any other error the edits are dropped, and a repair brings them again.
 func (l *link) deliver(batches [][]byte) (replica.Tally, error) {
 	g := l.g
 	g.mu.Lock()
@@ -199,6 +204,8 @@ func (l *link) deliver(batches [][]byte) (replica.Tally, error) {
 	tally, err := g.deliver(batches)
 	if errors.Is(err, codec.ErrMalformed) {
 		return tally, err
+	} else if forked, ok := errors.AsType[replica.ForkError](err); ok {
+		return tally, g.guard.Found(fork.Fork{Origin: forked.Origin, Peer: l.conn.Peer})
 	} else if errors.Is(err, replica.ErrDiskFull) {
 		g.step(protocol.Halt{})
 	}

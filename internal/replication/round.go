@@ -188,6 +188,7 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 	}
 	g.roster = r
 	g.core.Step(time.Now(), ids)
+	g.keepHashes(ids)
 	g.tracker.Copies().SetAdmissions(g.Replica.Membership().Admissions())
 	for conn := range g.conns {
 		if r.Removed(conn.Peer) {

@@ -143,6 +143,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 	}
 	e := nodestate.Evidence{Cover: g.Replica.Origins().With(clock), Poll: g.tracker.Poll(clock)}
 	e.Listened, e.Beat = time.Since(g.began) >= listeningTimeouts*g.Endpoint.ConnectTimeout, g.tracker.Stamp(g.self).Beat
+	e.LacksOwn = g.guard.Isolation() != nil
 	for p := range g.core.Peers {
 		e.LacksOwn = e.LacksOwn || !clock.CoversAll(p.Ahead.OfMember(g.self))
 	}

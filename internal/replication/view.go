@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/roster"
 )
@@ -19,6 +20,9 @@ type View struct {
 	// Poll says whom this member has yet to catch up with, while it waits (R16).
 	Poll   stability.Poll
 	Unsent stability.Unsent
+	// Forks have lately refused links, and Doubts are own heads that no peer has confirmed.
+	Forks  []fork.Fork
+	Doubts []causal.Dot
 	// Retention is the one in force, which most members have been given.
 	Retention time.Duration
 	CatchUp   *CatchUp
@@ -67,7 +71,7 @@ func (g *Gossip) View() View {
 	v := View{
 		Links: len(g.links), Refused: g.nodeState.Refused, CatchUp: g.catchUp(), NoRoom: g.receiver.NoRoom(),
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
-		Unsent: g.unsent(), Poll: g.trust.poll,
+		Forks: g.guard.Forks(), Doubts: g.guard.Doubts(), Unsent: g.unsent(), Poll: g.trust.poll,
 	}
 	v.WatermarkStalled = g.tracker.Stalled(v.WatermarkAge)
 	members := g.Replica.Roster().Members()

@@ -37,8 +37,9 @@ const (
 )
 
 const (
-	macBytes     = 16
-	sessionBytes = 32
+	macBytes = 16
+	// A session's mark follows its first three numbers.
+	markAt, sessionBytes = 24, 48
 )
 
 var encoding = base64.RawURLEncoding.Strict()
@@ -53,7 +54,7 @@ type Signer struct {
 type Session struct {
 	Origin          causal.Origin
 	Position, Began uint64
-	Stamp           uint64
+	Mark            causal.Head
 }
 
 // New returns a signer for the cluster that has this secret.
@@ -108,21 +109,30 @@ func (s *Signer) Session(at Session) string {
 	m.message = binary.BigEndian.AppendUint64(m.message, uint64(at.Origin))
 	m.message = binary.BigEndian.AppendUint64(m.message, at.Position) // clients order sessions by these bytes, and the next
 	m.message = binary.BigEndian.AppendUint64(m.message, at.Began)
-	m.message = binary.BigEndian.AppendUint64(m.message, at.Stamp)
-	var buf [64]byte
-	return string(m.appendSigned(buf[:0], ""))
+	for _, n := range []uint64{uint64(at.Mark.Origin), at.Mark.Counter, uint64(at.Mark.Digest)} {
+		m.message = binary.BigEndian.AppendUint64(m.message, n)
+	}
+	m.message = append(m.message, m.tag("", m.message)...)
+	s.crypt(m.message[markAt:]) // its hash would give away what was written
+	return encoding.EncodeToString(m.message)
 }
 
 // OpenSession returns the moment in text.
 func (s *Signer) OpenSession(text string) (Session, error) {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
-	payload, ok := m.open(formatSession, "", m.decode(text))
-	if !ok || len(payload) != sessionBytes {
+	raw := m.decode(text)
+	if len(raw) != 1+sessionBytes+macBytes {
+		return Session{}, ErrBadSession
+	}
+	s.crypt(raw[markAt:])
+	payload, ok := m.open(formatSession, "", raw)
+	if !ok {
 		return Session{}, ErrBadSession
 	}
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(payload[8*i:]) }
-	return Session{causal.Origin(number(0)), number(1), number(2), number(3)}, nil
+	mark := causal.Head{Dot: causal.Dot{Origin: causal.Origin(number(3)), Counter: number(4)}, Digest: causal.Hash(number(5))}
+	return Session{causal.Origin(number(0)), number(1), number(2), mark}, nil
 }
 
 // A mac is a keyed hash with buffers to reuse.
@@ -141,11 +151,6 @@ func (m *mac) tag(key string, message []byte) []byte {
 	m.hash.Write(message)
 	m.scratch = m.hash.Sum(m.scratch[:0])
 	return m.scratch[:macBytes]
-}
-
-func (m *mac) appendSigned(dst []byte, key string) []byte {
-	m.message = append(m.message, m.tag(key, m.message)...)
-	return encoding.AppendEncode(dst, m.message)
 }
 
 // decode returns the bytes of a signed string, which are valid until m is used again, or nil.

@@ -15,6 +15,8 @@ var (
 
 func signer() *Signer { return New([]byte("the secret of the cluster")) }
 
+var mark = causal.Head{Dot: causal.Dot{Origin: 7, Counter: 513}, Digest: 1 << 50}
+
 func TestWhatOneMemberSignsAnotherOpens(t *testing.T) {
 	got, err := signer().OpenContext("wagon/7", string(signer().AppendContext(nil, "wagon/7", seen)))
 	if err != nil || !reflect.DeepEqual(got.Append(nil), seen.Append(nil)) {
@@ -23,7 +25,7 @@ func TestWhatOneMemberSignsAnotherOpens(t *testing.T) {
 	if got, err := signer().OpenContext("k", string(signer().AppendContext(nil, "k", causal.Context{}))); err != nil || !got.Empty() {
 		t.Errorf("empty context = %v, %v", got, err)
 	}
-	if at, err := signer().OpenSession(signer().Session(Session{origin, 42, 7, 513})); err != nil || at != (Session{origin, 42, 7, 513}) {
+	if at, err := signer().OpenSession(signer().Session(Session{origin, 42, 7, mark})); err != nil || at != (Session{origin, 42, 7, mark}) {
 		t.Errorf("session = %v, %v", at, err)
 	}
 }
@@ -33,14 +35,14 @@ func TestASignatureIsBoundToItsKeyClusterAndKind(t *testing.T) {
 	for name, text := range map[string]string{
 		"another key's":     string(s.AppendContext(nil, "wagon/8", seen)),
 		"another cluster's": string(foreign.AppendContext(nil, "wagon/7", seen)),
-		"a session":         s.Session(Session{origin, 1, 1, 1}),
+		"a session":         s.Session(Session{origin, 1, 1, mark}),
 	} {
 		if _, err := s.OpenContext("wagon/7", text); !errors.Is(err, ErrBadContext) {
 			t.Errorf("%s as a context: %v", name, err)
 		}
 	}
 	for name, text := range map[string]string{
-		"another cluster's": foreign.Session(Session{origin, 1, 1, 1}),
+		"another cluster's": foreign.Session(Session{origin, 1, 1, mark}),
 		"a context":         string(s.AppendContext(nil, "", seen)),
 	} {
 		if _, err := s.OpenSession(text); !errors.Is(err, ErrBadSession) {
@@ -73,7 +75,7 @@ func FuzzOpenContext(f *testing.F) {
 
 func FuzzOpenSession(f *testing.F) {
 	s := signer()
-	genuine := s.Session(Session{origin, 42, 1, 1})
+	genuine := s.Session(Session{origin, 42, 1, mark})
 	damage(f, genuine)
 	f.Fuzz(func(t *testing.T, text string) {
 		if _, err := s.OpenSession(text); (err == nil) != (text == genuine) {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"depotledger.example/depot/internal/causal"
 )
 
 // A Severity says how soon someone should look.
@@ -63,10 +65,9 @@ type Facts struct {
 	// StrandedEdits counts the own ones that they are known to have held.
 	StrandedLogs  []string
 	StrandedEdits uint64
-	// Forked names a member whose edits have lately been renamed here, because it used their dots twice.
-	Forked string
-	// EditsInDoubt says that no member in reach can tell whether it has had this disk's last own edits.
-	EditsInDoubt bool
+	// Fork is zero unless a link has lately been refused for one. Doubts are own heads that no peer has confirmed.
+	Fork   Fork
+	Doubts []causal.Dot
 
 	// DamagedRanges of keys wait for a good copy, and NoGoodCopy says that no peer in reach has one.
 	DamagedRanges int
@@ -92,7 +93,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, forked, noRoom, departing, owing, reopened, isolated, notListening, unreachable, stranded, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, forked, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, departing, owing, reopened, isolated, notListening, unreachable, stranded, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -150,16 +151,6 @@ func staleDisk(why string, w Wait) *Condition {
 	return c
 }
 
-func editsInDoubt(f Facts) *Condition {
-	if !f.EditsInDoubt {
-		return nil
-	}
-	return &Condition{"edits_in_doubt", Critical, "this member has gone back in time, and its last edits are too old to compare with the others'",
-		"they stay on its disk, and it answers 503 about keys until it meets a member that can compare them, or is told what has happened",
-		"start it once with --resumed-from=TIME if the machine was resumed from a snapshot of its memory that was taken then, or --resumed-from=never if only its disk went back; " +
-			"if it has that very setting from an earlier time, first start it without"}
-}
-
 func syncing(f Facts) *Condition {
 	switch {
 	case f.Stale != "":
@@ -211,15 +202,6 @@ func logDamage(f Facts) *Condition {
 			"check the disk; the condition ends when those entries leave the log"}
 	}
 	return nil
-}
-
-func forked(f Facts) *Condition {
-	if f.Forked == "" {
-		return nil
-	}
-	return &Condition{"dots_used_twice", Warning, f.Forked + " was resumed from a snapshot of its memory, or has a clone, and gave the same dots to different writes",
-		"the writes of both are kept; this member renamed those that it held, and every other needs a state delta to get them",
-		"stop any clone; start a reverted machine from its disk, and never from its memory"}
 }
 
 func noRoom(f Facts) *Condition {

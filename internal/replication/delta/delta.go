@@ -11,11 +11,13 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/fork"
 )
 
 // Options is what both ends work with.
 type Options struct {
 	Replica   *replica.Replica
+	Guard     *fork.Guard
 	Counters  *Counters
 	Logger    *slog.Logger
 	Budget    *budget.Budget

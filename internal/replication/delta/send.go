@@ -28,7 +28,7 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	defer func() { s.end(l, lasts, keep) }()
 	s.dropSnapshot(replaced)
 
-	ask, after, err := s.hearAsk(conn, resumed == "")
+	ask, after, err := s.hearAsk(conn)
 	if err != nil {
 		return err
 	} else if resumed == "" && s.Replica.Damage().Any() {
@@ -49,6 +49,9 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	}
 	if resumed == "" {
 		ask.Full = ask.Full || describe(conn.Peer).Expired
+		if _, err := s.Guard.Meet(ctx, conn, fork.Sender); err != nil {
+			return err
+		}
 	}
 	if ask.Full, err = s.makeOffer(conn, snapshot, ask); err != nil {
 		return err
@@ -81,14 +84,9 @@ func (s *Sender) listen(conn *transport.Conn) (awaitDone func() error) {
 	return func() error { return <-heard }
 }
 
-func (s *Sender) hearAsk(conn *transport.Conn, fresh bool) (ask replica.Ask, after string, err error) {
+func (s *Sender) hearAsk(conn *transport.Conn) (ask replica.Ask, after string, err error) {
 	if err := conn.Send(wire.KindProceed, nil); err != nil {
 		return ask, "", err
-	}
-	if fresh {
-		if _, err := fork.Meet(conn, s.Replica, false); err != nil {
-			return ask, "", err
-		}
 	}
 	payload, err := wire.Expect(conn, wire.KindAsk, termsBytesMax)
 	if err != nil {

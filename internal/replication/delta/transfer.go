@@ -143,11 +143,6 @@ func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta)
 	if err != nil {
 		return nil, nil, err
 	}
-	// Either may have gained another branch since their link began, and a state delta would hide that (R15).
-	if _, err := fork.Meet(in.Conn, r.Replica, true); err != nil {
-		in.hangUp()
-		return nil, nil, err
-	}
 	incoming, err := r.Replica.Transfers().BeginIncoming(ctx, peer, start.Full)
 	if err != nil {
 		in.hangUp()
@@ -155,7 +150,14 @@ func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta)
 	}
 	r.host.Step(protocol.DeltaBegan{})
 	r.follow(in.Conn, 0)
-	offer, err := in.ask(incoming.Ask, "")
+	var offer replica.Offer
+	if err = in.ask(incoming.Ask, ""); err == nil {
+		// Either may have gained another branch since their link began, and a state delta would hide that.
+		_, err = r.Guard.Meet(ctx, in.Conn, fork.Asker)
+	}
+	if err == nil {
+		offer, err = in.hearOffer()
+	}
 	if err == nil {
 		err = incoming.Accept(ctx, offer)
 	}
@@ -200,10 +202,11 @@ func (r *Receiver) hangUpIfHung(ctx context.Context, conn *transport.Conn) {
 	}
 }
 
-func (in *inbound) ask(ask replica.Ask, after string) (replica.Offer, error) {
-	if err := in.Send(wire.KindAsk, appendAsk(nil, ask, after)); err != nil {
-		return replica.Offer{}, err
-	}
+func (in *inbound) ask(ask replica.Ask, after string) error {
+	return in.Send(wire.KindAsk, appendAsk(nil, ask, after))
+}
+
+func (in *inbound) hearOffer() (replica.Offer, error) {
 	payload, err := wire.Expect(in.Conn, wire.KindOffer, termsBytesMax)
 	if err != nil {
 		return replica.Offer{}, err
@@ -292,7 +295,10 @@ func (r *Receiver) resumeTransfer(ctx context.Context, incoming *replica.Incomin
 	r.follow(in.Conn, incoming.Read)
 	ask := incoming.Ask
 	ask.Full, ask.Split = incoming.Offer.Full, incoming.Split
-	offer, err := in.ask(ask, incoming.Passed)
+	var offer replica.Offer
+	if err = in.ask(ask, incoming.Passed); err == nil {
+		offer, err = in.hearOffer()
+	}
 	if err != nil {
 		err = connError{err}
 	} else if offer.Full != ask.Full || !offer.SameMoment(incoming.Offer) {

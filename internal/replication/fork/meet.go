@@ -1,84 +1,179 @@
-// Package fork finds a dot that has been used twice, before any edit or watermark crosses a link.
-//
-// A member that is resumed from a snapshot of its memory, or cloned, may go on with an origin that has gone on without it.
-// The two ends of a new link or transfer therefore compare their heads.
 package fork
 
 import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 )
 
-func appendHeads(b []byte, heads []causal.Head) []byte {
-	return codec.AppendList(b, heads, causal.Head.Append)
-}
+// A Role is one end's part in a meeting.
+type Role int
+
+// The roles at the start of a link, and at the start of a state delta.
+const (
+	Caller Role = iota
+	Called
+	Asker
+	Sender
+)
+
+// pingEvery keeps the peer waiting while the log is searched.
+const pingEvery = time.Second / 2
 
 // A meeting is one end of the exchange that opens a link or a transfer:
 //
-//	called      caller
-//	heads   →
-//	        ←   heads, verdict
-//	verdict →
-//
-// A verdict says how much the sender has retired of the other's origins.
+//	called or sender     caller or asker
+//	hello            →
+//	                 ←   hello, verdict
+//	verdict          →
 type meeting struct {
-	conn      *transport.Conn
-	replica   *replica.Replica
-	own, peer []causal.Head
-	theirs    causal.Clock // with the retired origins that this end has in its clock
+	*Guard
+	ctx  context.Context
+	conn *transport.Conn
+	role Role
+
+	own, peer     hello
+	given, gotten verdict
 }
 
-// Meet is for both ends of a new link or transfer. If that may go on, it returns the clock that both ends have.
-func Meet(conn *transport.Conn, r *replica.Replica, caller bool) (common causal.Clock, _ error) {
-	m := &meeting{conn: conn, replica: r, own: r.Heads().Of(r.Clock()), theirs: causal.Clock{}}
-	steps := []func() error{m.sendHeads, m.hearHeads, m.hearVerdict, m.sendVerdict}
-	if caller {
-		steps = []func() error{m.hearHeads, m.sendHeads, m.sendVerdict, m.hearVerdict}
+// Meet compares heads with the peer on a new connection. If that may go on, it returns the clock that both ends have.
+// An asker must have stopped delivery, and a sender have taken its snapshot, so that neither can gain a branch afterwards.
+func (g *Guard) Meet(ctx context.Context, conn *transport.Conn, role Role) (common causal.Clock, _ error) {
+	m := &meeting{Guard: g, ctx: ctx, conn: conn, role: role}
+	m.own = hello{g.Replica.Heads().Of(g.Replica.Clock()), g.questions(conn.Peer)}
+	steps := []func() error{m.sendHello, m.hearHello, m.hearVerdict, m.sendVerdict, m.conclude}
+	if role == Caller || role == Asker {
+		steps = []func() error{m.hearHello, m.sendHello, m.sendVerdict, m.hearVerdict, m.conclude}
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, err
 		}
 	}
-	common = causal.Clock{}
-	for _, h := range m.own {
-		common.Raise(causal.Dot{Origin: h.Origin, Counter: min(h.Counter, m.theirs[h.Origin])})
-	}
-	return common, r.Heads().Compare(m.peer)
+	common = clockOf(m.peer.heads)
+	common.Join(m.gotten.has)
+	common.Meet(clockOf(m.own.heads))
+	return common, nil
 }
 
-func (m *meeting) sendHeads() error { return m.conn.Send(wire.KindHeads, appendHeads(nil, m.own)) }
+func clockOf(heads []causal.Head) causal.Clock {
+	clock := make(causal.Clock, len(heads))
+	for _, h := range heads {
+		clock.Raise(h.Dot)
+	}
+	return clock
+}
 
-func (m *meeting) hearHeads() error {
+func (m *meeting) sendHello() error { return m.conn.Send(wire.KindHeads, m.own.append(nil)) }
+
+func (m *meeting) hearHello() error {
 	payload, err := wire.Expect(m.conn, wire.KindHeads, wire.FrameBytesMax)
-	if err != nil {
-		return err
+	if err == nil {
+		m.peer, err = parseHello(payload)
 	}
-	r := codec.NewReader(payload)
-	m.peer = causal.ReadHeads(r)
-	for _, h := range m.peer {
-		m.theirs.Raise(h.Dot)
-	}
-	return r.Done()
+	return err
 }
 
 func (m *meeting) sendVerdict() error {
-	retired := causal.Clock{}
-	for _, h := range m.peer {
-		retired.Raise(causal.Dot{Origin: h.Origin, Counter: m.replica.Origins().Last(h.Origin)})
+	stopPings := wire.KeepOpen(m.ctx, m.conn, pingEvery)
+	m.given = verdict{m.judge(), causal.Clock{}}
+	stopPings()
+	clock, told := m.Replica.Origins().With(m.Replica.Clock()), clockOf(m.own.heads)
+	for _, h := range m.peer.heads {
+		if h.Origin.Member() == m.conn.Peer || told[h.Origin] == 0 {
+			m.given.has.Raise(causal.Dot{Origin: h.Origin, Counter: clock.Last(h.Origin)})
+		}
 	}
-	return m.conn.Send(wire.KindVerdict, retired.Append(nil))
+	if err := m.ctx.Err(); err != nil { // a search that was cut short says nothing
+		return err
+	}
+	return m.conn.Send(wire.KindVerdict, m.given.append(nil))
+}
+
+// judge returns a finding for each of the peer's heads.
+func (m *meeting) judge() []causal.Finding {
+	judge, heads := m.Replica.Heads(), m.peer.all()
+	findings := make([]causal.Finding, len(heads))
+	var passed []causal.Head
+	for i, h := range heads {
+		switch findings[i] = judge.Judge(h); {
+		case findings[i] != causal.Unknown:
+		case i >= len(m.peer.heads) || h.Origin.Member() == m.conn.Peer:
+			findings[i] = max(causal.Unknown, judge.JudgeByLog(heads[i:i+1], 0)[h])
+		default:
+			passed = append(passed, h)
+		}
+	}
+	// On a link, a branch that parts further back shows as soon as a replay brings its next batch. A state delta has no such check.
+	var reach uint64
+	if m.role == Caller || m.role == Called {
+		reach = replica.RecentEntries
+	}
+	logged := judge.JudgeByLog(passed, reach)
+	for i, h := range heads {
+		findings[i] = max(findings[i], logged[h])
+	}
+	return findings
 }
 
 func (m *meeting) hearVerdict() error {
 	payload, err := wire.Expect(m.conn, wire.KindVerdict, wire.FrameBytesMax)
+	if err == nil {
+		m.gotten, err = parseVerdict(payload, len(m.own.heads)+len(m.own.questions))
+	}
+	return err
+}
+
+// conclude acts on both verdicts. Both ends find the same forks, and an end that is isolated tells the other.
+func (m *meeting) conclude() (err error) {
+	peer := m.conn.Peer
+	forked := slices.Concat(forkedAmong(m.peer.all(), m.given), forkedAmong(m.own.all(), m.gotten))
+	m.forget(peer, forked)
+	for _, origin := range forked {
+		err = m.Found(Fork{origin, peer})
+	}
 	if err != nil {
 		return err
 	}
-	r := codec.NewReader(payload)
-	m.theirs.Join(causal.ReadClock(r))
-	return r.Done()
+	if present := m.Replica.Origin(); clockOf(m.peer.heads)[present] > 0 && m.Replica.Clock()[present] == 0 {
+		m.OnOvertaken(peer) // it has no head here to be weighed
+	}
+	var unjudged []causal.Head
+	for i, h := range m.own.heads {
+		if h.Origin.Member() == m.self {
+			m.weighOwn(h, m.gotten.findings[i], peer, m.gotten.has[h.Origin])
+		}
+		if m.gotten.findings[i] == causal.Unknown && h.Digest != 0 {
+			unjudged = append(unjudged, h)
+		}
+	}
+	for i, h := range m.own.questions {
+		// An author that no longer knows the hash is the last who could have.
+		if finding := m.gotten.findings[len(m.own.heads)+i]; finding == causal.Same || finding == causal.Unknown && h.Origin.Member() == peer {
+			m.dropUnchecked(h)
+		}
+	}
+	if err := m.Isolation(); err != nil {
+		m.OnWentBack()
+		return errors.Join(err, wire.RefusedWentBack.Send(m.conn))
+	}
+	if m.role == Asker {
+		m.noteUnchecked(unjudged)
+	}
+	return nil
+}
+
+func forkedAmong(heads []causal.Head, v verdict) (origins []causal.Origin) {
+	for i, h := range heads {
+		if v.findings[i] == causal.Forked {
+			origins = append(origins, h.Origin)
+		}
+	}
+	return origins
 }

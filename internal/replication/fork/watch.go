@@ -9,7 +9,7 @@ import (
 // headsPerRound keeps a watch to a thousandth of a busy link's bytes.
 const headsPerRound = 32
 
-// A Watch goes on comparing digests over an open link, since two branches can
+// A Watch goes on comparing heads over an open link, since two branches can
 // reach a cluster at the same moment by different ways. The zero value is ready.
 type Watch struct {
 	due causal.Clock // the origins that have moved since they were last told
@@ -41,12 +41,17 @@ func (w *Watch) Tell(r *replica.Replica, raised []causal.Dot) []byte {
 	return appendHeads(nil, r.Heads().Of(told))
 }
 
-// Hear returns an error if the peer holds another branch. The link must then end, so that the two Meet again.
-func Hear(r *replica.Replica, frame []byte) error {
+// Hear takes a frame from a peer's Watch. It returns an error if the peer holds another branch, and the link must then end.
+func (g *Guard) Hear(peer causal.MemberID, frame []byte) error {
 	reader := codec.NewReader(frame)
 	heads := causal.ReadHeads(reader)
 	if reader.Done() != nil || len(heads) > headsPerRound {
 		return codec.ErrMalformed
 	}
-	return r.Heads().Compare(heads)
+	for _, h := range heads {
+		if g.Replica.Heads().Judge(h) == causal.Forked {
+			return g.Found(Fork{h.Origin, peer})
+		}
+	}
+	return nil
 }

@@ -46,6 +46,11 @@ type State struct {
 	NewLogFrom uint64 `json:"new_log_from,omitempty"`
 	// LogsPutBack are the dots by which the store has had edits of those logs.
 	LogsPutBack causal.Clock `json:"carriers_put_back,omitempty"`
+	// Unchecked are heads that the replica may go past with nobody having judged them: those that a state delta has passed,
+	// and own ones in a log that was set aside. They are shown to their authors, and own ones to every peer.
+	Unchecked []causal.Head `json:"unchecked,omitempty"`
+	// Forked are the origins that have been found forked here, and own ones that are in doubt, for a salvage of this folder.
+	Forked []causal.Origin `json:"forked,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).

@@ -1,6 +1,7 @@
 package nodestate
 
 import (
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -13,6 +14,26 @@ import (
 
 // Whole reports whether the member may answer clients, and vouch for others.
 func (s State) Whole() bool { return s.Stale == "" && !s.NeedsResync() && len(s.Floor) == 0 }
+
+// Replaced reports whether the disk is stale for a reason that explains the own edits which it lacks, as a restore
+// or damage does. A disk that only a peer or a client has shown to be old may be that of a resumed machine.
+func (s State) Replaced() bool {
+	return !slices.Contains([]string{"", PeerAhead, PeerHeard, ClientSeen}, s.Stale)
+}
+
+// uncheckedMax bounds the heads that wait to be shown to their authors. The oldest are forgotten.
+const uncheckedMax = 2048
+
+// NoteUnchecked adds to Unchecked those of some heads whose origins have none there yet.
+func (s *State) NoteUnchecked(heads []causal.Head) {
+	kept := slices.Clone(s.Unchecked)
+	for _, head := range heads {
+		if !slices.ContainsFunc(s.Unchecked, func(h causal.Head) bool { return h.Origin == head.Origin }) {
+			kept = append(kept, head)
+		}
+	}
+	s.Unchecked = kept[max(0, len(kept)-uncheckedMax):]
+}
 
 // NeedsResync reports whether the member must exchange no edits until a full resync is installed.
 func (s State) NeedsResync() bool { return s.Refill || s.Refused }

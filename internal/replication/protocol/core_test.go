@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/stability"
 )
@@ -386,45 +385,14 @@ func TestAWatermarkThatCannotBeTakenUpIsStillCountedAndToldToLaterLinks(t *testi
 	var there, back [2]stability.Series
 	for range 4 {
 		r.at = r.at.Add(r.Round)
-		r.step(Round{Round: stability.Round{Clock: r.clock.Clone(), Waiting: true}, Spare: 1})
+		r.step(Round{Round: stability.Round{Clock: r.clock.Clone(), Waiting: true, NewNonce: func() uint64 { return 7 }}, Spare: 1})
 		report, _ := r.Tracker.Report(1, author.Stamp(1), &there[0])
 		author.Hear(report, &there[1], r.at)
-		author.Step(stability.Round{Now: r.at, Clock: r.clock, Claim: r.clock, Watermark: r.clock})
+		author.Step(stability.Round{Now: r.at, Clock: r.clock, Claim: r.clock, Watermark: r.clock, Echoes: author.Echoes()})
 		report, _ = author.Report(2, r.Tracker.Stamp(2), &back[0])
 		r.Tracker.Hear(report, &back[1], r.at)
 	}
 	if p := r.Tracker.Poll(r.clock); p.Covered != 1 {
 		t.Errorf("%+v", p)
-	}
-}
-
-func TestARelayTellsOfAWatermarkNoLaterThanOfAReportThatLeavesItOut(t *testing.T) {
-	for name, then := range map[string]func(r *rig){
-		"its link drops within the round": func(r *rig) {
-			r.Step(r.at, LinkDown{Peer: 2})
-			r.Step(r.at, Round{Round: stability.Round{Clock: r.clock.Clone()}, Spare: 1})
-		},
-		"the next link's writer is late": func(*rig) {},
-	} {
-		t.Run(name, func(t *testing.T) {
-			bugtest.ExpectFailure(t, "Trust32", "without the watermark", func(t *testing.T) {
-				r := newRig(t)
-				r.clock = outage(4)
-				r.connect(2, Status{}, r.clock)
-				r.connect(3, Status{}, nil)
-				r.hear(3, Message{Interests: []Interest{{Member: 2, Reports: true}}})
-				r.pass(3 * r.Round)
-
-				author := stability.NewTracker(2, time.Second, time.Hour, stability.Memory{})
-				author.Step(stability.Round{Now: r.at, Clock: r.clock, Claim: r.clock, Watermark: r.clock})
-				report, _ := author.Report(2, stability.Stamp{}, &stability.Series{})
-				r.Step(r.at, Round{Round: stability.Round{Clock: r.clock.Clone()}, Spare: 1})
-				r.Step(r.at, Received{2, Message{Summary: &Summary{Watermark: r.clock.Dots()}, Reports: []stability.Report{report}}})
-				then(r)
-				if m := r.Take(r.at, 3).Message; len(m.Reports) > 0 && len(m.Summary.Watermark) == 0 {
-					t.Error("it passes the report on without the watermark")
-				}
-			})
-		})
 	}
 }

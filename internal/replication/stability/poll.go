@@ -22,21 +22,16 @@ type Poll struct {
 	Unheard, Ahead []causal.MemberID
 }
 
-// freshFrom is the first of a member's reports that counts in a poll of format 1, which has no echoes.
-// The one before may have lain at a neighbour for any time. So may more, on a slow line (Upgrade1).
-const freshFrom = 2
-
 // A ballot is one member's part in a poll.
 type ballot struct {
-	heard int  // reports since the poll opened
-	fresh bool // one of them was made since
+	fresh bool // some report was made since the poll opened
 	// holds is met by any fresh report, and vouches only by one whose author was not waiting.
 	holds, vouches target
 	expired        bool // the member was, when they came
 }
 
 func (b *ballot) hear(s statement, nonce uint64) {
-	if b.heard++; nonce == 0 && b.heard >= freshFrom || slices.ContainsFunc(s.claims.echoes, func(e Echo) bool { return e.nonce == nonce }) {
+	if slices.ContainsFunc(s.claims.echoes, func(e Echo) bool { return e.nonce == nonce }) {
 		b.fresh = true
 		b.holds.hear(s)
 		if !s.claims.waiting {
@@ -69,14 +64,14 @@ func (t *target) met(covers func(statement) bool) bool {
 
 // coverer returns the test of whether clock has all that a report claims.
 //
-// A report leaves out what is stable. The link that brought it has shown that, unless a relay has yet to take it up, so its author's
-// count is tested too. Only edits that are known to be stable may make that up, since a copy of an expired member has others
-// in their place.
+// A report that echoes a poll has its author's whole clock, but for the retired origins. So the author's count of edits is
+// tested too. Only edits that are known to be stable may make that up, since a copy of an expired member has others in their place.
 func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
 	stable := t.origins.stablePart(clock, t.untaken)
 	stableTotal := stable.Total() + t.retiredEdits
 	return func(s statement) bool {
-		if !t.origins.stableOrIn(clock, s.leftOut) {
+		lacks := func(d causal.Dot) bool { return !clock.Covers(d) && !t.origins.isStable(d) }
+		if !t.origins.stableOrIn(clock, s.leftOut) || slices.ContainsFunc(s.claims.whole, lacks) {
 			return false
 		}
 		known := stableTotal
@@ -105,7 +100,7 @@ const waitBits = 0xffffffff << 32
 // OpenPoll makes all report afresh, if this member is waiting.
 func (t *Tracker) OpenPoll() {
 	switch {
-	case !t.waiting || t.newNonce == nil:
+	case !t.waiting:
 		t.nonce = 0
 	case t.nonce == 0:
 		t.nonce = t.newNonce()
@@ -126,9 +121,8 @@ func (t *Tracker) pollReport(m *member, before summary) {
 }
 
 // beganToWait reports whether the author waits, and did not before or has begun again, perhaps on another disk.
-// With no nonce, as in format 1, only the resync of an empty disk shows that.
 func (s summary) beganToWait(before summary) bool {
-	again := s.nonce&waitBits != before.nonce&waitBits || s.nonce == 0 && s.resynced != before.resynced
+	again := s.nonce&waitBits != before.nonce&waitBits
 	return s.waiting && (!before.waiting || again)
 }
 

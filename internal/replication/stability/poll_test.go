@@ -3,7 +3,10 @@ package stability
 import (
 	"slices"
 	"testing"
+
 	"time"
+
+	"pgregory.net/rapid"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -29,6 +32,7 @@ func TestOnlyAReportMadeDuringTheWaitVouches(t *testing.T) {
 	}
 	c.tell(b, a) // this one may have been lying at a neighbour
 	want(0, 2)
+	b.hear(a, c.now)
 	for b.clock[b.origin()] < 3 {
 		b.clock[b.origin()]++
 		c.tell(b, a)
@@ -59,14 +63,6 @@ func TestAWaitingMemberVouchesForNobodyAndMovesNoWatermark(t *testing.T) {
 	}
 }
 
-func newClusterWithNonces(members causal.MemberID) *cluster {
-	c, last := newCluster(members), uint64(0)
-	for _, d := range c.depots {
-		d.newNonce = func() uint64 { last++; return last }
-	}
-	return c
-}
-
 func TestOnlyAReportThatEchoesThisPollIsFresh(t *testing.T) {
 	for name, begin := range map[string]func(c *cluster, a *depot){
 		"after a lost disk": func(c *cluster, a *depot) { a.Tracker = c.tracker(1, Memory{}) },
@@ -74,7 +70,7 @@ func TestOnlyAReportThatEchoesThisPollIsFresh(t *testing.T) {
 		"for heirs":         func(c *cluster, a *depot) { a.SetMembers(c.ids[:2]) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newClusterWithNonces(3)
+			c := newCluster(3)
 			a, b := c.depots[0], c.depots[1]
 			a.waits = true
 			c.run(3*time.Second, c.depots[:2])
@@ -95,7 +91,7 @@ func TestOnlyAReportThatEchoesThisPollIsFresh(t *testing.T) {
 }
 
 func TestMembersThatAllWaitHearEachOtherAndALinkCarriesTheirEchoesOnce(t *testing.T) {
-	c := newClusterWithNonces(40)
+	c := newCluster(40)
 	for _, d := range c.depots {
 		d.waits = true
 	}
@@ -121,7 +117,7 @@ func TestMembersThatAllWaitHearEachOtherAndALinkCarriesTheirEchoesOnce(t *testin
 
 // Nobody has the joiner's admission, and only the last of the others hears its reports.
 func TestAStrangersPollIsEchoedByAllUntilItEnds(t *testing.T) {
-	c := newClusterWithNonces(4)
+	c := newCluster(4)
 	founders, joiner := c.depots[:3], c.depots[3]
 	for _, d := range founders {
 		d.SetMembers(c.ids[:3])
@@ -148,7 +144,7 @@ func vouchesBesideOtherEdits(has uint64, r Round, oneHasExpired bool) bool {
 	c := newCluster(3)
 	a, b := c.depots[0], c.depots[1]
 	b.clock[b.origin()], b.watermark[b.origin()], b.members[3].Expired = 2, 2, oneHasExpired
-	r.Waiting, r.Clock = true, causal.Clock{b.origin(): has, c.depots[2].origin(): 5}
+	r.Waiting, r.NewNonce, r.Clock = true, a.newNonce, causal.Clock{b.origin(): has, c.depots[2].origin(): 5}
 	for range 4 {
 		r.Now, r.Claim = c.now, r.Clock
 		a.Step(r)
@@ -183,10 +179,10 @@ func TestUndeliveredEditsAreWaitedForUnlessNothingCanDeliverThem(t *testing.T) {
 		t.Helper()
 		for range 4 {
 			c.now = c.now.Add(time.Second)
-			a.Step(Round{Now: c.now, Clock: a.clock, Claim: a.clock, Waiting: true, Undelivered: own})
+			a.Step(Round{Now: c.now, Clock: a.clock, Claim: a.clock, Waiting: true, NewNonce: a.newNonce, Undelivered: own})
 			b.hear(a, c.now)
 			b.clock[b.origin()]++ // so that its latest report is never covered
-			b.Step(Round{Now: c.now, Clock: b.clock, Claim: b.clock, Undelivered: theirs})
+			b.Step(Round{Now: c.now, Clock: b.clock, Claim: b.clock, Echoes: b.Echoes(), Undelivered: theirs})
 			a.hear(b, c.now)
 		}
 		a.clock[b.origin()] = b.clock[b.origin()] - 1
@@ -242,7 +238,8 @@ func TestAReportIsNeitherCoveredNorPassedOnWithoutWhatItLeavesOut(t *testing.T) 
 		}
 	}
 	want("below the link's watermark", b.watermark.Clone(), false)
-	want("when a later link shows that it is lost for good", nil, true)
+	b.clock, b.watermark = causal.Clock{}, causal.Clock{}
+	want("when a later report shows that it is lost for good", nil, true)
 }
 
 func TestAWaitingMembersClaimsAreSentThoughItsLostDiskUsedTheSameBeat(t *testing.T) {
@@ -254,15 +251,6 @@ func TestAWaitingMembersClaimsAreSentThoughItsLostDiskUsedTheSameBeat(t *testing
 	if report, news := a.Report(1, Stamp{Beat: since, Since: since}, &Series{}); !news || report.Claims == nil {
 		t.Errorf("it sends %+v", report)
 	}
-}
-
-// newClusterWithWholeNonces has nonces that differ in both halves, as random ones do.
-func newClusterWithWholeNonces(members causal.MemberID) *cluster {
-	c, last := newCluster(members), uint64(0)
-	for _, d := range c.depots {
-		d.newNonce = func() uint64 { last += 1<<32 + 1; return last }
-	}
-	return c
 }
 
 // wantTheHeirAskedAgain has a holder that waits already hand an edit on, and come back with more edits on another disk.
@@ -284,13 +272,12 @@ func wantTheHeirAskedAgain(t *testing.T, c *cluster, disk Memory) {
 }
 
 func TestAHolderThatWaitedAlreadyAndLosesItsDiskReopensAPoll(t *testing.T) {
-	t.Run("in format 2", func(t *testing.T) { wantTheHeirAskedAgain(t, newClusterWithWholeNonces(3), Memory{}) })
-	t.Run("refilled in format 1", func(t *testing.T) { wantTheHeirAskedAgain(t, newCluster(3), Memory{Resynced: 1}) })
+	wantTheHeirAskedAgain(t, newCluster(3), Memory{})
 }
 
 func TestMembersThatWaitForEachOthersEditsDoNotReopenEachOthersPollsForEver(t *testing.T) {
 	for _, members := range []causal.MemberID{2, 3, 5} {
-		c := newClusterWithWholeNonces(members)
+		c := newCluster(members)
 		for _, d := range c.depots {
 			d.waits, d.clock[d.origin()] = true, 1
 		}
@@ -305,4 +292,43 @@ func TestMembersThatWaitForEachOthersEditsDoNotReopenEachOthersPollsForEver(t *t
 			}
 		}
 	}
+}
+
+// The relay has the edits, and has yet to take up their watermark, so no link tells the waiting member what the
+// report leaves out as stable. That member has as many other stable edits, so no count tells it either.
+func TestAReportThatEchoesAPollNeedsNoWatermarkToBeRead(t *testing.T) {
+	c := newCluster(3)
+	waiting, relay, author := c.depots[0], c.depots[1], c.depots[2]
+	author.clock[author.origin()], author.watermark[author.origin()], relay.clock[author.origin()] = 2, 2, 2
+	waiting.clock[waiting.origin()], waiting.watermark[waiting.origin()], waiting.waits = 5, 5, true
+	var toRelay, toWaiting link
+	poll := func() Poll {
+		for range 3 {
+			c.tell(waiting, author)
+			author.step(c.now)
+			toRelay.carry(author.Tracker, relay.Tracker, author.self, c.now)
+			toWaiting.carry(relay.Tracker, waiting.Tracker, author.self, c.now)
+		}
+		return waiting.Poll(waiting.clock)
+	}
+	if p := poll(); p.Covered > 0 || !slices.Equal(p.Ahead, c.ids[2:]) {
+		t.Fatalf("without the author's stable edits: %+v", p)
+	}
+	waiting.clock[author.origin()] = 2
+	if p := poll(); p.Covered != 1 || len(p.Ahead) > 0 {
+		t.Fatalf("with them: %+v", p)
+	}
+}
+
+func TestAWholeClockCrossesALinkAsItsDifference(t *testing.T) {
+	clock := rapid.Custom(func(t *rapid.T) []causal.Dot {
+		entries := rapid.MapOf(rapid.Map(rapid.IntRange(1, 6), func(n int) causal.Origin { return causal.Origin(n) }), rapid.Uint64Range(1, 3))
+		return causal.Clock(entries.Draw(t, "entries")).Dots()
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		from, to := clock.Draw(t, "from"), clock.Draw(t, "to")
+		if d := differenceOf(from, to); !slices.Equal(d.applyTo(from), to) || (d.entries() == 0) != slices.Equal(from, to) {
+			t.Fatalf("%v with %v gives %v", from, d, d.applyTo(from))
+		}
+	})
 }

@@ -41,12 +41,51 @@ type Claims struct {
 	// Clock gives the author's durable clock, by the last one in the link's Series.
 	// An absent entry claims nothing.
 	Clock Difference
+	// Whole gives the summary's whole clock, by the last such in the Series. Only a report that echoes a poll has it.
+	Whole Difference
 }
 
 // A Difference turns one clock into another. Its lists are in order.
 type Difference struct{ Gone, Changed []causal.Dot }
 
 func (d Difference) entries() int { return len(d.Gone) + len(d.Changed) }
+
+// differenceOf returns how one ordered list of a clock's entries differs from another.
+func differenceOf(from, to []causal.Dot) (d Difference) {
+	for len(from) > 0 || len(to) > 0 {
+		switch {
+		case len(to) == 0 || len(from) > 0 && from[0].Origin < to[0].Origin:
+			d.Gone, from = append(d.Gone, from[0]), from[1:]
+		case len(from) == 0 || to[0].Origin < from[0].Origin:
+			d.Changed, to = append(d.Changed, to[0]), to[1:]
+		default:
+			if from[0] != to[0] {
+				d.Changed = append(d.Changed, to[0])
+			}
+			from, to = from[1:], to[1:]
+		}
+	}
+	return d
+}
+
+// applyTo undoes differenceOf. It returns from itself if nothing differs.
+func (d Difference) applyTo(from []causal.Dot) []causal.Dot {
+	if d.entries() == 0 {
+		return from
+	}
+	to := make([]causal.Dot, 0, len(from)+len(d.Changed))
+	for _, entry := range from {
+		for len(d.Changed) > 0 && d.Changed[0].Origin <= entry.Origin {
+			to, d.Changed = append(to, d.Changed[0]), d.Changed[1:]
+		}
+		if len(d.Gone) > 0 && d.Gone[0].Origin == entry.Origin {
+			d.Gone = d.Gone[1:]
+		} else if len(to) == 0 || to[len(to)-1].Origin != entry.Origin {
+			to = append(to, entry)
+		}
+	}
+	return append(to, d.Changed...)
+}
 
 // A Series is the reports that go one way over one link. Each end has one, and the zero
 // value is ready to use. Once edits stop all members claim the same clock, which then costs nothing.
@@ -58,6 +97,7 @@ type Series struct {
 	LeftOut causal.Clock
 	last    packed
 	echoes  []Echo
+	whole   []causal.Dot
 }
 
 // A summary is all that a report claims, apart from the clock.
@@ -79,6 +119,9 @@ type summary struct {
 	// In Claims, echoes has only those that differ from the last in the Series, since hundreds may wait at once.
 	nonce  uint64
 	echoes []Echo
+	// whole is all of the author's clock, in order, if it echoes a poll. The rest of a report leaves out what is stable, and a
+	// relay may pass that on before the watermark. In Claims, Whole stands for it. It is shared, and is never changed.
+	whole []causal.Dot
 	// undelivered is what its disk has besides.
 	undelivered Undelivered
 }
@@ -105,7 +148,7 @@ func (r Report) Entries() int {
 		return 0
 	}
 	u := r.Claims.undelivered
-	return r.Claims.Clock.entries() + len(r.Claims.withheld) + len(r.Claims.echoes) + len(u.Edits) + len(u.Awaits)
+	return r.Claims.Clock.entries() + r.Claims.Whole.entries() + len(r.Claims.withheld) + len(r.Claims.echoes) + len(u.Edits) + len(u.Awaits)
 }
 
 // Append appends s's encoding to b.
@@ -125,14 +168,21 @@ func (r Report) Append(b []byte, clocks *causal.Abridger) []byte {
 	if r.Claims == nil {
 		return b
 	}
-	return clocks.Append(clocks.Append(r.Claims.summary.append(b), r.Claims.Clock.Gone), r.Claims.Clock.Changed)
+	b = clocks.Append(clocks.Append(r.Claims.summary.append(b), r.Claims.Clock.Gone), r.Claims.Clock.Changed)
+	if b = codec.AppendBool(b, r.Claims.Whole.entries() > 0); r.Claims.Whole.entries() > 0 {
+		b = clocks.Append(clocks.Append(b, r.Claims.Whole.Gone), r.Claims.Whole.Changed)
+	}
+	return b
 }
 
 // ReadReport reads what Report.Append wrote.
 func ReadReport(r *codec.Reader, clocks *causal.Abridger) Report {
 	report := Report{Member: causal.ReadMember(r), Stamp: ReadStamp(r)}
 	if r.Bool() {
-		report.Claims = &Claims{readSummary(r), Difference{clocks.Read(r), clocks.Read(r)}}
+		report.Claims = &Claims{summary: readSummary(r), Clock: Difference{clocks.Read(r), clocks.Read(r)}}
+		if r.Bool() {
+			report.Claims.Whole = Difference{clocks.Read(r), clocks.Read(r)}
+		}
 	}
 	return report
 }

@@ -158,8 +158,11 @@ func (t *Tracker) Report(id causal.MemberID, has Stamp, sent *Series) (r Report,
 	r = Report{Member: id, Stamp: s.stamp}
 	news = r.Beat > has.Beat && r.Since > 0 && t.origins.stableOrIn(t.untaken, s.leftOut)
 	if news && (r.Since != has.Since || s.claims.waiting) { // one that waits may be using the beats of a lost disk again
-		r.Claims, sent.last = &Claims{s.claims, t.origins.difference(sent.last, s.clock)}, s.clock
+		r.Claims, sent.last = &Claims{summary: s.claims, Clock: t.origins.difference(sent.last, s.clock)}, s.clock
 		r.Claims.echoes, sent.echoes = toggle(sent.echoes, s.claims.echoes), s.claims.echoes
+		if r.Claims.whole = nil; len(sent.echoes) > 0 {
+			r.Claims.Whole, sent.whole = differenceOf(sent.whole, s.claims.whole), s.claims.whole
+		}
 	}
 	return r, news
 }
@@ -169,6 +172,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	if r.Claims != nil {
 		heard.last = t.origins.apply(heard.last, r.Claims.Clock)
 		heard.echoes = toggle(heard.echoes, r.Claims.echoes)
+		heard.whole = r.Claims.Whole.applyTo(heard.whole)
 	}
 	m := t.members[r.Member]
 	if m == nil && r.Claims != nil {
@@ -180,7 +184,9 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	before := m.statement
 	if r.Claims != nil {
 		m.claims, m.clock, m.uncounted = r.Claims.summary, heard.last, true
-		m.claims.echoes = heard.echoes
+		if m.claims.echoes = heard.echoes; len(heard.echoes) > 0 {
+			m.claims.whole = heard.whole
+		}
 	} else if r.Since != m.stamp.Since {
 		return false
 	}
@@ -344,6 +350,9 @@ func (t *Tracker) report(r Round) {
 		damaged:   r.Damaged,
 		retention: t.setting,
 		release:   r.Release,
+	}
+	if len(r.Echoes) > 0 {
+		c.whole = r.Clock.Dots()
 	}
 	if withheld := r.Clock.Beyond(r.Claim); len(withheld) > 0 {
 		c.withheld, c.unproven = withheld, r.Unproven

@@ -29,12 +29,13 @@ type cluster struct {
 }
 
 func newCluster(members causal.MemberID) *cluster {
-	c := &cluster{now: time.Unix(1e9, 0)}
+	c, nonces := &cluster{now: time.Unix(1e9, 0)}, uint64(0)
+	newNonce := func() uint64 { nonces++; return nonces<<32 | nonces }
 	for id := range members {
 		c.ids = append(c.ids, id+1)
 	}
 	for _, id := range c.ids {
-		c.depots = append(c.depots, &depot{Tracker: c.tracker(id, Memory{}), clock: causal.Clock{}, watermark: causal.Clock{}})
+		c.depots = append(c.depots, &depot{Tracker: c.tracker(id, Memory{}), clock: causal.Clock{}, watermark: causal.Clock{}, newNonce: newNonce})
 	}
 	return c
 }

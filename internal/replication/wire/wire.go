@@ -19,7 +19,7 @@ import (
 // The kinds of frame. A connection's first frame says what it is for:
 //
 //	link      link (the caller's address) → proceed, the exchange of package fork, then messages and both lanes' edits, both ways
-//	transfer  transfer → proceed, that exchange unless it is resumed, ask → offer, proceed → (values, part)... , done
+//	transfer  transfer → proceed, ask → that exchange unless it is resumed, offer, proceed → (values, part)... , done
 //
 // Any request may get a refusal instead, and a ping may come at any time.
 const (
@@ -43,7 +43,7 @@ const (
 	KindResync      // a transfer that will ask for every record
 	KindRemovedLink // a link whose caller has been told that it is removed
 	KindOwed        // its answer to being refused: edits that it holds and the peer may lack; and those that it does lack
-	KindHeads       // each origin's digest, in full at a link's start and a few each round (R15)
+	KindHeads       // each origin's head, in full at a link's start and a few each round
 	KindVerdict     // what one end has found of the other's heads
 	KindRange       // a request for damaged records: see package ranges
 	KindRevoked     // the IDs of revoked tokens
@@ -65,6 +65,7 @@ const (
 	RefusedStale       Refusal = "I must catch up with a current member first"
 	RefusedDamaged     Refusal = "my store has holes, so I send no state delta"
 	RefusedUnreadable  Refusal = "I cannot read my store now"
+	RefusedWentBack    Refusal = "I have gone back in time, and my last edits are in doubt"
 	RefusedGone        Refusal = "that snapshot is gone"
 )
 

@@ -188,7 +188,7 @@ func (r *reverts) destroy(lost func(causal.Dot) bool) {
 		clock, _ := peer.DurableClock(ctx)
 		clock, _ = peer.Origins().Whole(clock)
 		for w, heads := range since {
-			same := peer.Heads().Compare(heads) == nil // after a first revert, the peer's edit under that dot may be another
+			same := len(heads) > 0 && peer.Heads().Judge(heads[0]) == causal.Same // after a first revert, the peer's edit under that dot may be another
 			elsewhere[w] = elsewhere[w] || clock.Covers(w.Dot) && (!r.reverted || same)
 		}
 		cancel()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
@@ -13,11 +14,18 @@ type Batch struct {
 	entries   []sstable.Entry
 	bytes     []byte // of the records' keys and values
 	watermark []causal.Dot
-	heads     []causal.Head
+	heads     []batchEnd
+	mark      causal.Head
 	retiring  []causal.Dot
 	swept     causal.Clock
 	retired   *retiredChange
 	store     *Store
+}
+
+// A batchEnd is what the clock and the hashes need of one batch of edits.
+type batchEnd struct {
+	causal.Head
+	edits int
 }
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
@@ -74,8 +82,11 @@ func (b *Batch) SaveIdempotencyRecord(era uint64, id, idempotency []byte) {
 	b.set(idempotencyKey(era, id), idempotency)
 }
 
-// RaiseClock makes the stored clock cover a batch of edits, whose head it keeps.
-func (b *Batch) RaiseClock(h causal.Head) { b.heads = append(b.heads, h) }
+// RaiseClock makes the stored clock cover a batch of so many edits, which ends at a head.
+func (b *Batch) RaiseClock(h causal.Head, edits int) { b.heads = append(b.heads, batchEnd{h, edits}) }
+
+// SetMark notes the head of the latest batch that a client has written here.
+func (b *Batch) SetMark(h causal.Head) { b.mark = h }
 
 // RaiseWatermark makes the stored watermark cover w.
 func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermark, w.Dots()...) }
@@ -103,6 +114,7 @@ func (b *Batch) applied(position uint64, memtableBytes int64) {
 		s.progress.sweep(b.swept, b.retired)
 	}
 	s.heads.add(b.heads)
+	s.progress.Mark = cmp.Or(b.mark, s.progress.Mark)
 	if s.progress.raise(position, b.watermark, b.retiring); memtableBytes >= s.flushAt {
 		s.tree.Freeze(s.heads.checkpoint())
 		s.flushAt = s.memtableBytes

@@ -6,7 +6,7 @@ import (
 )
 
 // Hashes has, for each entry of a clock, the hash of the batch that ends there. An entry and its hash make a head.
-type Hashes map[causal.Origin]causal.Digest
+type Hashes map[causal.Origin]causal.Hash
 
 // Append appends the hashes of a clock, which the reader must have.
 func (h Hashes) Append(b []byte, of causal.Clock) []byte {
@@ -20,7 +20,7 @@ func (h Hashes) Append(b []byte, of causal.Clock) []byte {
 func ReadHashes(r *codec.Reader, of causal.Clock) Hashes {
 	h := make(Hashes, len(of))
 	for _, o := range of.Origins() {
-		h[o] = causal.Digest(r.Fixed())
+		h[o] = causal.Hash(r.Fixed())
 	}
 	return h
 }

@@ -14,6 +14,7 @@ const (
 	tableRecords   = 'r' // key -> causal.Change, folded
 	tableQueue     = 't' // dot -> key of a tombstone, to trim once it is stable
 	tableConflicts = 'u' // key of a record that has a conflict -> 1
+	tableHashes    = 'v' // first dot -> a hashRun
 )
 
 // These tables are kept twice, so in the tree their keys follow a side.

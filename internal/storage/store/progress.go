@@ -17,7 +17,8 @@ type Progress struct {
 	// Retiring has the origins that have been retired, and have yet to leave the clock (R17).
 	Retiring causal.Clock
 	Hashes   Hashes
-	Partial  *Partial // of the table of retired origins
+	Mark     causal.Head // as in Batch.SetMark, or zero
+	Partial  *Partial    // of the table of retired origins
 
 	retired causal.Sum // of the table
 	swept   uint64     // edits that have left the clock
@@ -37,6 +38,7 @@ func (p *Progress) raise(position uint64, watermark, retiring []causal.Dot) {
 func (p *Progress) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(b, format), p.Position)
 	b = p.Hashes.Append(p.Retiring.Append(p.Watermark.Append(p.Clock.Append(b))), p.Clock)
+	b = p.Mark.AppendOptional(b)
 	return p.Partial.Append(appendSum(codec.AppendUint(b, p.swept), p.retired))
 }
 
@@ -51,6 +53,7 @@ func parseProgress(metadata []byte) (Progress, error) {
 	}
 	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}
 	p.Retiring, p.Hashes = causal.ReadClock(r), ReadHashes(r, p.Clock)
+	p.Mark = causal.ReadOptionalHead(r)
 	p.swept, p.retired, p.Partial = r.Uint(), readSum(r), ReadPartial(r)
 	return p, damaged("clock", r.Done())
 }
@@ -65,13 +68,13 @@ func progressOf(metadata []byte) Progress {
 // It needs the store's mu.
 type headQueue struct {
 	s       *Store
-	waiting []causal.Head
+	waiting []batchEnd
 }
 
 // headsMax is some edits for each origin of a large cluster, and takes a third of a millisecond.
 const headsMax = 2048
 
-func (q *headQueue) add(heads []causal.Head) {
+func (q *headQueue) add(heads []batchEnd) {
 	if q.waiting = append(q.waiting, heads...); len(q.waiting) >= headsMax {
 		q.drain()
 	}
@@ -82,6 +85,7 @@ func (q *headQueue) drain() {
 	for _, h := range q.waiting {
 		q.s.progress.Clock.Raise(h.Dot)
 		q.s.progress.Hashes[h.Origin] = h.Digest
+		q.s.HashHistory.add(h)
 	}
 	clear(q.waiting)
 	q.waiting = q.waiting[:0]
@@ -90,6 +94,7 @@ func (q *headQueue) drain() {
 // checkpoint readies the memtable for a flush, and returns that flush's metadata.
 func (q *headQueue) checkpoint() []byte {
 	q.drain()
+	q.s.HashHistory.saveAll()
 	return q.s.progress.append(nil)
 }
 

@@ -57,6 +57,7 @@ type Options struct {
 // A Store is safe for concurrent use.
 type Store struct {
 	Idempotency Idempotency
+	HashHistory HashHistory
 
 	tree          *lsm.Tree
 	hot           *hotRecords
@@ -83,6 +84,7 @@ func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1), ingesting: signal.NewMutex()}
 	s.mirrored.s, s.heads.s = s, s
 	s.Idempotency.s = s
+	s.HashHistory = HashHistory{s: s, cached: map[causal.Dot]*hashRun{}}
 	s.lastFlush <- 0
 	s.memtableBytes = min(max(min(opts.Memory/4, memtableBytesFair), opts.Memory/8, memtableBytesMin), memtableBytesMax)
 	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))

@@ -50,7 +50,7 @@ func change(added uint64, removed ...uint64) causal.Change {
 func apply(s *Store, key string, position uint64, removed ...uint64) {
 	b := s.NewBatch()
 	b.Change(key, change(position, removed...))
-	b.RaiseClock(causal.Head{Dot: dot(position)})
+	b.RaiseClock(causal.Head{Dot: dot(position)}, 1)
 	b.Commit(position)
 }
 
@@ -250,7 +250,7 @@ func TestACompactionDropsEmptyRecordsAndExpiredIdempotencyRecords(t *testing.T) 
 	b.Commit(0)
 	s.Idempotency.BeginEra(2)
 	must(t, s.Compact(t.Context()))
-	if kept, _ := s.Idempotency.Record(1, []byte{1}); kept == nil || s.Entries() != 2*3 {
-		t.Errorf("%d entries are left, want  two copies of the era and of two idempotency records", s.Entries())
+	if kept, _ := s.Idempotency.Record(1, []byte{1}); kept == nil || s.Entries() != 1+2*3 {
+		t.Errorf("%d entries are left, want a run of hashes, and two copies of the era and of two idempotency records", s.Entries())
 	}
 }

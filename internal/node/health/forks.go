@@ -1,0 +1,44 @@
+package health
+
+import (
+	"fmt"
+	"strings"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A Fork is an origin whose dots stand for other edits at some peers than here.
+type Fork struct {
+	Author string
+	Origin causal.Origin
+	Own    bool // the author is this member
+	Peers  []string
+}
+
+func forked(f Facts) *Condition {
+	if len(f.Fork.Peers) == 0 {
+		return nil
+	}
+	problem := fmt.Sprintf("%s was resumed from a snapshot of its memory, or has a clone, and the dots of its origin %s stand for other writes here than at %s",
+		f.Fork.Author, f.Fork.Origin, List(f.Fork.Peers))
+	consequence := "no edits pass between this member and them; the writes of both lives stay on the disks that hold them"
+	if f.Fork.Own {
+		consequence = "this member links with nobody, and answers 503 about keys; the writes of both lives stay on the disks that hold them"
+	}
+	return &Condition{"dots_used_twice", Critical, problem, consequence,
+		"stop any clone; set aside the data folders of the side with fewer members, let those refill, and run depot salvage on the folders"}
+}
+
+func editsInDoubt(f Facts) *Condition {
+	if len(f.Doubts) == 0 || f.Fork.Own {
+		return nil
+	}
+	var heads []string
+	for _, d := range f.Doubts {
+		heads = append(heads, d.String())
+	}
+	return &Condition{"edits_in_doubt", Critical, "this member has gone back in time, and no peer in reach can compare its last edits with those that the others hold",
+		"it links with nobody, and answers 503 about keys, until it meets a neighbour that can, or is told what has happened",
+		"bring its neighbours within reach; failing that, if only its disk went back, start it with --not-resumed=" + strings.Join(heads, ",") +
+			"; if it was resumed from a snapshot of its memory, set its data folder aside, let it refill, and run depot salvage on the folder"}
+}

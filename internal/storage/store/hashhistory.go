@@ -1,0 +1,226 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/sstable"
+)
+
+const (
+	// A hashRun never crosses a multiple of pageEdits, so a lookup knows where to seek.
+	pageEdits = 256
+	slotBytes = 4
+	// cachedPagesMax keeps the hashes that nearly all contexts name in memory, in about 1 MiB.
+	cachedPagesMax = 1024
+	// The table may take a share of the store, or this much. At 25,000 edits a second
+	// among 600 members, a week of three members' hashes is 380 MB of a store of some 9 GB.
+	hashBytesMin, hashStoreShare = 4 << 20, 16
+)
+
+// A HashHistory keeps four bytes of the hash of each batch of a few members, for long after the log has dropped it.
+// It is only evidence: what damage or a state delta has left out of it is Unknown, and is never repaired.
+type HashHistory struct {
+	s *Store
+	// These need the store's mu.
+	members  []causal.MemberID       // whose hashes are kept; nil means all
+	cached   map[causal.Dot]*hashRun // the latest run of some pages, by pageStart
+	order    []causal.Dot            // cached's keys, the oldest first
+	unpruned int64                   // bytes added since the last Prune
+}
+
+// A hashRun has a slot for each of some consecutive edits of one origin. The slot
+// is the short hash of the batch that ends with that edit, or zero if none does.
+type hashRun struct {
+	first   causal.Dot
+	slots   []byte
+	unsaved bool
+}
+
+func pageStart(d causal.Dot) causal.Dot {
+	return causal.Dot{Origin: d.Origin, Counter: d.Counter - d.Counter%pageEdits}
+}
+
+func shortHash(h causal.Hash) uint32 { return max(uint32(h), 1) }
+
+func (r *hashRun) next() uint64 { return r.first.Counter + uint64(len(r.slots)/slotBytes) }
+
+func (r *hashRun) judge(h causal.Head) causal.Finding {
+	if h.Counter < r.first.Counter || h.Counter >= r.next() {
+		return causal.Unknown
+	} else if binary.BigEndian.Uint32(r.slots[(h.Counter-r.first.Counter)*slotBytes:]) == shortHash(h.Digest) {
+		return causal.Same
+	}
+	return causal.Forked
+}
+
+// entry has the time of saving ahead of the slots, for Prune.
+func (r *hashRun) entry() sstable.Entry {
+	value := append(codec.AppendFixed(nil, uint64(time.Now().Unix())), r.slots...)
+	return sstable.Entry{Key: dotKey(tableHashes, r.first), Value: value, Whole: true}
+}
+
+func parseHashRun(key, value []byte) (run hashRun, saved time.Time) {
+	r := codec.NewReader(value)
+	saved = time.Unix(int64(r.Fixed()), 0)
+	return hashRun{first: parseDotKey(key), slots: r.Rest()}, saved
+}
+
+// Keep says whose hashes to keep from now on. Until it is called all are kept, so that a replay of the log misses none.
+func (t *HashHistory) Keep(members []causal.MemberID) {
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	t.s.heads.drain()
+	t.members = members
+}
+
+func (t *HashHistory) keeps(o causal.Origin) bool {
+	return t.members == nil || slices.Contains(t.members, o.Member())
+}
+
+// add takes in a batch that has been committed. It needs the store's mu.
+func (t *HashHistory) add(b batchEnd) {
+	if !t.keeps(b.Origin) {
+		return
+	}
+	var run *hashRun
+	for d := (causal.Dot{Origin: b.Origin, Counter: b.Counter - uint64(b.edits) + 1}); d.Counter <= b.Counter; d.Counter++ {
+		if run == nil || d.Counter%pageEdits == 0 {
+			run = t.runEndingBefore(d)
+		}
+		var slot uint32
+		if d.Counter == b.Counter {
+			slot = shortHash(b.Digest)
+		}
+		run.slots, run.unsaved = binary.BigEndian.AppendUint32(run.slots, slot), true
+	}
+	t.unpruned += int64(b.edits) * slotBytes
+}
+
+// runEndingBefore returns the cached run whose next slot is d's, and begins one if there is none.
+func (t *HashHistory) runEndingBefore(d causal.Dot) *hashRun {
+	page := pageStart(d)
+	if run := t.cached[page]; run == nil {
+		t.order = append(t.order, page)
+	} else if run.next() == d.Counter {
+		return run
+	} else {
+		t.save(run)
+	}
+	if len(t.order) > cachedPagesMax {
+		t.save(t.cached[t.order[0]])
+		delete(t.cached, t.order[0])
+		t.order = t.order[1:]
+	}
+	t.cached[page] = &hashRun{first: d}
+	return t.cached[page]
+}
+
+func (t *HashHistory) save(run *hashRun) {
+	if run.unsaved {
+		t.s.tree.Apply([]sstable.Entry{run.entry()})
+		run.unsaved = false
+	}
+}
+
+// saveAll comes before each flush, so that the table is as durable as the clock. It needs the store's mu.
+func (t *HashHistory) saveAll() {
+	for _, page := range t.order {
+		t.save(t.cached[page])
+	}
+}
+
+// Judge compares a head with the store's own, or else with the table. It says Lacked of an origin
+// that is not in the clock, unless the table knows better: the caller must look among the retired ones.
+func (t *HashHistory) Judge(h causal.Head) causal.Finding {
+	finding, mayBeStored := t.judgeInMemory(h)
+	if !mayBeStored {
+		return finding
+	}
+	w := lenientWalk(t.s.tree)
+	defer w.Close() // an error leaves the finding as it is
+	end := causal.Dot{Origin: h.Origin, Counter: h.Counter + 1}
+	for w.Seek(dotKey(tableHashes, pageStart(h.Dot)), dotKey(tableHashes, end)); w.Valid(); w.Next() {
+		if run, _ := parseHashRun(w.Key(), w.Value()); h.Counter < run.next() {
+			return run.judge(h)
+		}
+	}
+	return finding
+}
+
+func (t *HashHistory) judgeInMemory(h causal.Head) (_ causal.Finding, mayBeStored bool) {
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	t.s.heads.drain()
+	last, finding := t.s.progress.Clock[h.Origin], causal.Unknown
+	switch {
+	case last == h.Counter:
+		return t.s.progress.Hashes[h.Origin].Judge(h.Digest), false
+	case last == 0:
+		finding = causal.Lacked
+	case last < h.Counter:
+		return causal.Lacked, false
+	}
+	if h.Digest == 0 {
+		return finding, false
+	} else if run := t.cached[pageStart(h.Dot)]; run != nil && run.judge(h) != causal.Unknown {
+		return run.judge(h), false
+	}
+	return finding, t.keeps(h.Origin)
+}
+
+func (t *HashHistory) bytesMax() int64 { return max(hashBytesMin, t.s.Size()/hashStoreShare) }
+
+// Overgrown reports whether so much has been added that a Prune is due.
+func (t *HashHistory) Overgrown() bool {
+	limit := t.bytesMax() / 8
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	return t.unpruned > limit
+}
+
+// Prune drops the hashes that were saved before some time, and the oldest of the rest while the table is over its size.
+// It reads the whole table, and commits its batch with commit, which is not called if there is nothing to drop.
+func (t *HashHistory) Prune(ctx context.Context, before time.Time, commit func(*Batch) error) error {
+	t.s.mu.Lock()
+	t.unpruned = 0
+	t.s.mu.Unlock()
+
+	type stored struct {
+		first causal.Dot
+		saved time.Time
+		bytes int64
+	}
+	var runs []stored
+	var total int64
+	var task budget.Task
+	w := lenientWalk(t.s.tree)
+	for w.Seek([]byte{tableHashes}, []byte{tableHashes + 1}); w.Valid() && ctx.Err() == nil; w.Next() {
+		run, saved := parseHashRun(w.Key(), w.Value())
+		bytes := int64(len(w.Key()) + len(w.Value()))
+		runs, total = append(runs, stored{run.first, saved, bytes}), total+bytes
+		task.Yield(ctx)
+	}
+	if err := errors.Join(w.Close(), ctx.Err()); err != nil {
+		return err
+	}
+	slices.SortStableFunc(runs, func(a, b stored) int { return a.saved.Compare(b.saved) })
+	b, limit := t.s.NewBatch(), t.bytesMax()
+	for _, run := range runs {
+		if total <= limit && !run.saved.Before(before) {
+			break
+		}
+		b.setOnce(dotKey(tableHashes, run.first), nil)
+		total -= run.bytes
+	}
+	if len(b.entries) == 0 {
+		return nil
+	}
+	return commit(b)
+}
