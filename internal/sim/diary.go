@@ -45,12 +45,6 @@ func (m *Member) EverExpired() bool {
 	return expired
 }
 
-// EverRefusedForHoles reports whether some damaged member has ever refused m a state delta.
-func (m *Member) EverRefusedForHoles() bool {
-	_, refused := m.cluster.diary.refused.Load(m.Name)
-	return refused
-}
-
 // A diarist is the slog.Handler of one run.
 type diarist struct{ run *run }
 

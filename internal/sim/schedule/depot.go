@@ -36,15 +36,14 @@ type depot struct {
 	// faltersUntil is when its reads stop failing and it has descriptors again, or nil if neither has ever been amiss.
 	faltersUntil atomic.Pointer[time.Time]
 
-	disks    int             // how many times its disk has been replaced
-	origins  []causal.Origin // of its runs on this disk
-	kept     causal.Clock    // what it has acknowledged or shown, on this disk
-	acked    causal.Clock
-	goodCopy map[string]causal.Clock // kept, as of when each key was last sound here
-	pinned   pinned
-	writing  bool
-	awaited  *expected // the write in flight
-	retries  []*write
+	disks   int             // how many times its disk has been replaced
+	origins []causal.Origin // of its runs on this disk
+	kept    causal.Clock    // what it has acknowledged or shown, on this disk
+	acked   causal.Clock
+	pinned  pinned
+	writing bool
+	awaited *expected // the write in flight
+	retries []*write
 }
 
 // pinned is a client that always sends its latest session.
@@ -57,7 +56,7 @@ type pinned struct {
 func (p *play) adopt(m *sim.Member) *depot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	d := &depot{Member: m, play: p, kept: causal.Clock{}, acked: causal.Clock{}, goodCopy: map[string]causal.Clock{}, saved: map[time.Duration]saved{}}
+	d := &depot{Member: m, play: p, kept: causal.Clock{}, acked: causal.Clock{}, saved: map[time.Duration]saved{}}
 	p.depots = append(p.depots, d)
 	return d
 }
@@ -245,7 +244,6 @@ func (d *depot) replaceDisk(s saved) {
 	d.play.mu.Lock()
 	defer d.play.mu.Unlock()
 	d.disks, d.kept, d.origins, d.retries = d.disks+1, s.kept.Clone(), d.origins[:0], nil
-	clear(d.goodCopy)
 }
 
 // raise sets a flag of a depot's, which the calls in flight read when they end.

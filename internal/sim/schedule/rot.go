@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -66,9 +68,6 @@ func (d *depot) aPlace(text string) (path string, offset int64) {
 func (d *depot) noteRot(ofNodeState bool) {
 	d.play.mu.Lock()
 	defer d.play.mu.Unlock()
-	if !d.play.rotted {
-		d.play.rottedAt = time.Now()
-	}
 	d.rots, d.play.rotted = d.rots+1, true
 	d.doubtful = d.doubtful || ofNodeState
 }
@@ -133,24 +132,6 @@ func (p *planner) startFull(at time.Duration, w who) {
 	}, "start %s again on a disk that stays full for %v", w, lasting)
 }
 
-// watchGoodCopies notes, for each key, what a member whose disk has kept its word has shown while its copy was sound.
-func (p *play) watchGoodCopies() {
-	for _, d := range p.depots {
-		if !p.rotted || !d.Up() || d.rots > 0 {
-			continue
-		}
-		p.mu.Lock()
-		kept := d.kept.Clone()
-		p.mu.Unlock()
-		damaged := d.Node().Damaged()
-		for i := range p.schedule.Load.Keys {
-			if key := p.keyName(i); !holds(damaged, key) {
-				d.goodCopy[key] = kept
-			}
-		}
-	}
-}
-
 // watchLocality checks that holes never spread: a member whose disk has kept its word refuses no key.
 func (p *play) watchLocality() {
 	for _, d := range p.depots {
@@ -164,18 +145,53 @@ func holds(ranges []store.Range, key string) bool {
 	return slices.ContainsFunc(ranges, func(r store.Range) bool { return r.Holds(key) })
 }
 
-// mend has every member look for damage, and demands that all of it is repaired. The operator accepts
-// a loss only where every member has a hole. Even there, all that had a good copy must survive.
-func (p *play) mend(members []*sim.Member) {
+// mend has every member look for damage, and reports whether all of it is repaired. A member that
+// still has some must say that there is no good copy, and be right. All that can be read is then audited.
+func (p *play) mend(members []*sim.Member) bool {
 	p.scrub(members)
-	first := members[0].Node()
-	alike := func() bool {
-		return !slices.ContainsFunc(members, func(m *sim.Member) bool { return !slices.Equal(m.Node().Damaged(), first.Damaged()) })
+	damaged := func(m *sim.Member) bool { return len(m.Node().Damaged()) > 0 }
+	for began := time.Now(); slices.ContainsFunc(members, damaged); p.step(p.Config.Round / 4) {
+		if time.Since(began) < mendRounds*p.Config.Round {
+			continue
+		}
+		for _, m := range members {
+			for _, keys := range m.Node().Damaged() {
+				if !hasNoGoodCopy(m) || p.couldRebuild(m, keys.From, members) {
+					p.fail("%s has not repaired %q, and has a good copy in reach or does not say so\n%s", m, keys, p.Cluster)
+				}
+			}
+		}
+		p.count(NoGoodCopy)
+		p.audit(slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return !m.Node().Ready() }))
+		return false
 	}
-	if p.Await("all that has a good copy to be repaired", mendRounds, alike); len(first.Damaged()) == 0 {
-		return
+	return true
+}
+
+func hasNoGoodCopy(m *sim.Member) bool {
+	return slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool { return c.Code == "no_good_copy" })
+}
+
+// couldRebuild reports whether m's log has all of its edits that the members which can read a key lack.
+// A member counts only if m has its edits, or could get them from it by a state delta.
+func (p *play) couldRebuild(m *sim.Member, key string, members []*sim.Member) bool {
+	have := causal.Clock{}
+	for _, other := range members {
+		damaged := other.Node().Damaged()
+		if !holds(damaged, key) && (len(damaged) == 0 && other.Node().Ready() || m.Clock().CoversAll(other.Clock())) {
+			have.Join(other.Clock())
+		}
 	}
-	p.fail("no member has a good copy of %q", first.Damaged())
+	log := m.Node().Replica().Log()
+	for entries, err := range log.Pass(log.Oldest) {
+		p.Must(err)
+		for _, e := range entries {
+			if !e.Hole() && e.First.Counter == have[e.First.Origin]+1 {
+				have.Raise(e.Last())
+			}
+		}
+	}
+	return len(have) > 0 && have.CoversAll(m.Clock())
 }
 
 func (p *play) scrub(members []*sim.Member) {

@@ -44,9 +44,9 @@ const (
 	ExactDocument Path = "reads of patched documents that had one right answer"
 
 	// Only Rotting schedules reach these.
-	Damaged      Path = "requests refused as damaged"
-	RangeRepair  Path = "parts of damaged ranges repaired"
-	LossAccepted Path = "schedules that ended with no good copy of some keys"
+	Damaged     Path = "requests refused as damaged"
+	RangeRepair Path = "parts of damaged ranges repaired"
+	NoGoodCopy  Path = "schedules that ended with no good copy of some keys"
 
 	// Aging schedules reach these, and the last if they are Reopening.
 	Swept        Path = "reads where origins have left the clock"
@@ -83,7 +83,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, LossAccepted, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Fork, LifeRecovered, ExactDocument, LackedStable, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Fork, LifeRecovered, ExactDocument, LackedStable, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()
