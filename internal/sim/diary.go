@@ -2,14 +2,11 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
 	"time"
-
-	"depotledger.example/depot/internal/replication/wire"
 )
 
 // diaryLinesMax bounds what a long story keeps, and a failure prints.
@@ -22,8 +19,6 @@ type diary struct {
 	lines []string
 	// expired has the names of the members that some member has ever expired.
 	expired sync.Map
-	// refused has those of the members that have ever been refused a state delta for its sender's holes.
-	refused sync.Map
 }
 
 func (d *diary) add(line string) {
@@ -57,9 +52,6 @@ func (d diarist) Handle(_ context.Context, r slog.Record) error {
 	r.Attrs(func(a slog.Attr) bool {
 		if a.Key == "expired" {
 			d.run.member.cluster.diary.expired.Store(a.Value.String(), true)
-		}
-		if err, ok := a.Value.Any().(error); ok && r.Message == "no state delta" && errors.Is(err, wire.RefusedDamaged) {
-			d.run.member.cluster.diary.refused.Store(d.run.member.Name, true)
 		}
 		if a.Key != "consequence" && a.Key != "action" {
 			line += " " + a.String()
