@@ -99,7 +99,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Check an edit's dependencies against what its link has proved](check-dependencies-by-link.md) | 2027-01-05 | In force |
 | [Stamp a session with a hash of the log, and keep that in the trails](durable-stamps.md) | 2027-01-05 | In force |
 | [A member that knows it may be wrong does not answer](who-may-answer.md) | 2027-01-05 | In force |
-| [Repair a damaged range, and not the whole store](range-repair.md) | 2027-01-05 | In force |
+| [Repair a damaged range, and not the whole store](range-repair.md) | 2027-01-05 | Replaced by [copies and the log](copies-and-the-log.md) |
+| [Rebuild a damaged range from copies and the log](copies-and-the-log.md) | 2027-01-08 | In force |
 | [Keep unsent edits in the log, past its limit](spare-unsent-edits.md) | 2027-01-05 | In force |
 | [Declare an accepted loss in a record](accepted-losses.md) | 2027-01-05 | In force |
 | [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force |
@@ -307,7 +308,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [O16: Peers that had restarted did not expose a rolled-back disk](bug-o16-restarted-peers-forget-reports.md) | 2027-01-05 | Fixed |
 | [P2: A backup from before an accepted loss kept its edits until a second one](bug-p2-backup-after-a-loss.md) | 2027-01-05 | Fixed |
 | [P3: A sound member took another's holes after an acceptance had ended](bug-p3-invitation-outlasts-acceptance.md) | 2027-01-05 | Fixed |
-| [P4: An accepted loss undid removals that were in no damaged block](bug-p4-acceptance-undoes-removals.md) | 2027-01-05 | Open |
+| [P4: An accepted loss undid removals that were in no damaged block](bug-p4-acceptance-undoes-removals.md) | 2027-01-05 | Fixed |
 | [P5: The feed listed puts with no value, and moved on](bug-p5-feed-drops-values.md) | 2027-01-05 | Fixed |
 | [P6: No edit was called unsent while the only peers had expired](bug-p6-unsent-from-the-watermark.md) | 2027-01-05 | Fixed |
 | [P12: A counter that was made after a loss conflicted with null](bug-p12-new-counter-after-a-loss.md) | 2027-01-05 | Fixed |
@@ -354,7 +355,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks1: losing a page of retired origins set the store aside](bug-disks1-retired-origins-lost-twice.md) | 2027-01-05 | Fixed |
 | [Disks2: a backdated repair passes over changes that it cannot read](bug-disks2-later-changes-passed-over.md) | 2027-01-05 | Fixed |
 | [Disks3: one corrupt inode stops every start](bug-disks3-corrupt-inode.md) | 2027-01-05 | Fixed |
-| [Disks4: a sector that recovers too late is not taken back](bug-disks4-sector-that-recovers-too-late.md) | 2027-01-05 | Open |
+| [Disks4: a sector that recovers too late is not taken back](bug-disks4-sector-that-recovers-too-late.md) | 2027-01-05 | Fixed |
 | [Disks5: a member that has lost its roster accepts a loss without asking the others](bug-disks5-loss-accepted-without-a-roster.md) | 2027-01-05 | Fixed |
 | [Disks6: a block that recovers after a rename brings back old dots](bug-disks6-block-that-comes-back-after-a-rename.md) | 2027-01-05 | Fixed |
 | [Disks7: a failed disk opens no link while one of its origins is being retired](bug-disks7-failed-disk-cannot-link.md) | 2027-01-05 | Fixed |
@@ -416,7 +417,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes13: a survey stood though a block had come back, and a repair undid its removals](bug-holes13-survey-without-a-block.md) | 2027-01-06 | Fixed |
 | [Holes14: a repair of some of a block's keys gave up the only good copy of the rest](bug-holes14-repair-of-part-of-a-block.md) | 2027-01-06 | Fixed |
 | [Holes15: a bad sector at a table's end gave up every block that its partition awaited](bug-holes15-last-sector-of-a-table.md) | 2027-01-06 | Fixed |
-| [Holes16: two sectors that fail for a moment make a member refuse every key, until a loss is accepted](bug-holes16-both-copies-for-a-moment.md) | 2027-01-06 | Open |
+| [Holes16: two sectors that fail for a moment make a member refuse every key, until a loss is accepted](bug-holes16-both-copies-for-a-moment.md) | 2027-01-06 | Fixed |
 | [Holes17: release 1.0 forgot the lost blocks of a table in parts, and deleted values came back](bug-holes17-table-in-parts-at-release-1-0.md) | 2027-01-06 | Fixed |
 | [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
 | [Logs1: A retry wrote again after its first attempt had come back from a peer](bug-logs1-retry-after-a-lost-disk.md) | 2027-01-05 | Fixed |
@@ -570,8 +571,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Reads1: A hung sync held up a read of a key that was on the disk](bug-reads1-hung-sync-of-another-key.md) | 2027-01-06 | Fixed |
 | [Forks25: A recovered overwrite took the original at a member that lagged, and left the copy](bug-forks25-lagging-member-holds-the-original.md) | 2027-01-06 | Fixed |
 | [Forks28: Edit recovery judged a log again after its proof had gone](bug-forks28-log-judged-again.md) | 2027-01-06 | Fixed |
-| [Holes21: Damage in many places takes a call for each, so its repair misses the bound](bug-holes21-a-call-for-each-range.md) | 2027-01-06 | Open |
-| [Holes22: A table that is repaired in very many places is given up, though the disk can read it again](bug-holes22-too-many-parts.md) | 2027-01-06 | Open |
+| [Holes21: Damage in many places takes a call for each, so its repair misses the bound](bug-holes21-a-call-for-each-range.md) | 2027-01-06 | Fixed |
+| [Holes22: A table that is repaired in very many places is given up, though the disk can read it again](bug-holes22-too-many-parts.md) | 2027-01-06 | Fixed |
 | [Ancestors11: A batch is refused as too large at a depot that lacks what its reads saw](bug-ancestors11-long-line-from-a-read.md) | 2027-01-06 | Open |
 | [Transfers22: A call back that is lost is awaited for 30 rounds, if its peer has been slow](bug-transfers22-lost-call-back.md) | 2027-01-06 | Open |
 | [Clients29: An update that changed nothing dropped its precondition](bug-clients29-precondition-of-an-empty-update.md) | 2027-01-06 | Fixed |

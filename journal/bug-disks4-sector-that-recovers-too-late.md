@@ -1,6 +1,6 @@
 # Disks4: a sector that recovers too late is not taken back
 
-2027-01-05. Open. It is fixed but for a rename of its own records, and two rarer cases. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
+2027-01-05. Fixed, by [copies and the log](copies-and-the-log.md), which says what is left as a limit. The rest of this entry is from before that. It is fixed but for a rename of its own records, and two rarer cases. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it shows.** One sector stays unreadable while the rest of the disk works, and later recovers. Its hole did not end by itself if by then its table had been compacted, a branch had been renamed, a state delta had been installed on it,
 or the log had been replayed into it, which a member does after 60 rounds in which no peer has a good copy. A peer repairs it as usual. Where no peer can, the loss must be accepted.

@@ -1,6 +1,6 @@
 # Holes16: two sectors that fail for a moment make a member refuse every key, until a loss is accepted
 
-2027-01-06. Open.
+2027-01-06. Fixed, with the table of pending removals, which has gone: see [copies and the log](copies-and-the-log.md).
 
 **How it shows.** Found by an independent tester of the fix of [Disks4](bug-disks4-sector-that-recovers-too-late.md), on real processes. One sector in each copy of the store's small tables was unreadable for two seconds, and no peer had a good copy of the records.
 Every key stayed refused, across a restart. Accepting the loss brought them all back, but listed the whole key space as lost. No write was lost. A peer with good records repairs it by itself.

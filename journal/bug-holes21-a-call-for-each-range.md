@@ -1,6 +1,6 @@
 # Holes21: Damage in many places takes a call for each, so its repair misses the bound
 
-2027-01-06. Open. Found by the promise check, in two recorded runs, and traced in the simulator by a developer.
+2027-01-06. Fixed, by [copies and the log](copies-and-the-log.md): one call asks for every range, and no loss is accepted by asking peers. Found by the promise check, in two recorded runs, and traced in the simulator by a developer.
 
 **How it showed.** At seed 965433309 of `depot-lab record --faults all`, members took 152 rounds of 100 ms to copy 44 MB after an accepted loss. At seed 162973856 three calls to accept the loss of 64 ranges each outlasted the recorder's minute, and a fourth ended.
 Nothing was lost, and no answer was wrong.

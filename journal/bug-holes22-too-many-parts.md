@@ -1,6 +1,6 @@
 # Holes22: A table that is repaired in very many places is given up, though the disk can read it again
 
-2027-01-06. Open. Suspected on reading the fixes of [Holes14](bug-holes14-repair-of-part-of-a-block.md) and [Holes17](bug-holes17-table-in-parts-at-release-1-0.md), and reproduced by a developer in a test of the tree.
+2027-01-06. Fixed, by [copies and the log](copies-and-the-log.md): a table that is set aside is in no partition. Suspected on reading the fixes of [Holes14](bug-holes14-repair-of-part-of-a-block.md) and [Holes17](bug-holes17-table-in-parts-at-release-1-0.md), and reproduced by a developer in a test of the tree.
 
 **How it shows.** A start cannot read the end of a table, and peers repair 168 separate stretches of its keys. After another start the sector recovers, and the other keys stay refused. No answer is wrong, but if no peer has them their loss must be accepted.
 

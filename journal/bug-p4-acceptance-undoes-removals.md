@@ -1,6 +1,6 @@
 # P4: An accepted loss undid removals that were in no damaged block
 
-2027-01-05. Open. It is fixed but for a damaged table that cannot be dated. Found by the promise check of release 1.0.
+2027-01-05. Fixed, by [copies and the log](copies-and-the-log.md): nothing that is left in a hole is served again. The rest of this entry is from before that. It is fixed but for a damaged table that cannot be dated. Found by the promise check of release 1.0.
 
 **How it showed.** A delete was on two disks, in sound tables. An older block over the same keys was lost, and the loss was accepted. The deleted value was then back at every member.
 

@@ -1,6 +1,6 @@
 # Repair a damaged range, and not the whole store
 
-2027-01-05. In force.
+2027-01-05. Replaced by [copies and the log](copies-and-the-log.md).
 
 **The problem.** A member that met any damage deleted its store and asked for a full resync. That made its peer read every block, find its own bad one, and do the same.
 On three real members, one flipped bit on each disk, in different records, left 0 of 50,000 records. The same run now ends with all 50,000 at each member, and no resync.

@@ -1,0 +1,60 @@
+# Rebuild a damaged range from copies and the log
+
+2027-01-08. In force.
+
+**The problem.** In release 1.1 (`884e4637`) a hole [stayed in the tree](range-repair.md), and a repair reasoned about what was left in it. That took layers, backdating, surveys, timelines, awaited blocks,
+pieced copies and holes that travelled in state deltas. Each fix brought the next bug: 23 were named for holes, and five were still open.
+
+**The decision.** Nothing that is left in a hole is ever shown or reasoned about. A range is made again from whole *copies*, each at some clock, and from the log. It is installed only if those make up the member's clock.
+The member's own old tables are just one more copy, if the disk reads them again. Holes do not travel. Rules R13 and R14 of [the protocol](../docs/protocol.md#damage-to-the-store) have the detail.
+
+| lines, without tests | 1.1 | now |
+| --- | --- | --- |
+| `storage/lsm` | 3,831 | 3,729 |
+| `replication/ranges` | 853 | 129 |
+| `repair` | none | 800 |
+
+The tree is hardly smaller: asides, cuts and drafts took the place of layers, surveys and rereading. But it no longer knows what a repair may conclude. The replica has lost nine files about repair, and has one of 110 lines.
+
+## The choices
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| How does a range leave the tree? | A mask while the hole lasts, and then a *cut*, which hides the range in all tables up to some number. | Splitting every table around the hole. By arithmetic, 40 holes under 100 tables make 4,100 parts, and writes stall at 224. That is how Holes22 came about. |
+| Where are the old tables kept? | In the tree's own folder, named by the hole in the manifest. | Hard links in a folder for each hole. That needs a second manifest, which a crash can part from the first. |
+| As of which clock? | The aside follows the tree: a flush with no entry in the range leaves it current, and the first 16 that have some are added. | The moment of the damage. A member that is alone, and writes other keys past its log's limit, could then never use a sector that recovers. |
+| What does the member ask for? | Every range in one call, with the first edit of each origin that is still lacking. | A copy from each peer in every search. A member that is stuck would fetch the whole hole from 18 neighbours every four rounds. |
+| How does it learn what the log lacks? | It tries the rebuild, whose first step is a seek. A failure names the missing edits. | A pass over the log, which may be gigabytes, before the first call. |
+| How is a wide record copied? | One stream from one view of the store, spooled to a table and joined a page at a time. | A call for each piece, as in 1.1. Each piece is then at another clock. |
+| Does the peer sync its log first? | No. The asker uses a copy only once it has those edits itself. | 1.1 did, and a slow disk then [stopped repairs](bug-transfers9-slow-repairs.md). |
+
+The small tables that are kept twice, and the trimming queue, are mended in place as before. They are set whole, so what is left of them is of use, and a mend must work with no room on the disk.
+
+## What failed
+
+- **A full disk never healed.** The first repairer waited for room, and the log, which is not trimmed while there is a hole, kept that room. A repair now takes 32 KiB copies out of the reserve, and on a full disk the log gives up own edits that another disk holds.
+- **Every small table became a hole,** when base compactions began to pass single entries to the records' merge operator. Only the records are passed now.
+- We meant to drop the lock that makes new damage wait for a compaction's install. A mend of a small table would then have spun for as long as that install lacked room, so the lock stays.
+
+## What it costs
+
+A member with a hole sends no state delta, so edits that have left its log, and that nobody else has, wait for salvage. 1.1 sent them with the hole, and then waited for the operator at every member.
+
+A state delta that is installed on a hole leaves nothing there. If the sender's disk is then lost before it has given a copy, and no other member has its edits, the range stays refused even if the sector recovers.
+1.1 kept a list of up to 16 MiB for that. The member now asks for the copy while the delta is still arriving, and the rest is a stated limit.
+
+## The old tests
+
+| old tests | successor, or why there is none |
+| --- | --- |
+| stories of damage, sectors, hubs, slow lines, the rate, the feed, conflicts, removals and retries | the same stories; those named for backdating are renamed |
+| a hole that is taken from a sender, or has spread (five stories) | the same scenes, in which the other member must now stay sound |
+| a sector that recovers after a rename (two stories) | `TestASectorThatRecoversBesideAForkEndsItsHole` |
+| repairs that are backdated, pooled or pieced together; removals under a hole; retiring origins; another branch | `TestARepairBringsBackNothingThatWasReplaced`, `TestARepairKeepsAllThatTheClockCoversAndNoMore` |
+| the random histories of pieced copies | `TestARepairedDepotShowsWhatItWouldHaveWithoutTheDamage`, which passed 1,500 histories with 4,305 repairs |
+| state deltas that are finished later | `TestASectorThatRecoversAfterAStateDeltaEndsItsHole`. The sender now stays in reach, but for one story in which it is wiped as soon as its edits have come |
+| a wide record in pieces; large cuts; many pending removals | `TestARepairJoinsWideRecordsAPieceAtATime`, `TestManyCutsAndBansMakeNoLargePartOfAStateDeltaOrARepair` |
+| the tree's blocks and tables that keep their place | `storage/lsm/aside_test.go`, where a block now comes back after a compaction too |
+| surveys, notes, layers, lists of what was sent, copied edits, renamed branches in a hole, a tombstone that a hole uncovers | none: they tested the inside of what is gone, and no remnant is shown |
+| going back to release 1.0 (three tests) | none: no older release opens this format |
+| scenes that ended in an accepted loss | salvage's tests |
