@@ -2,9 +2,11 @@ package sim
 
 import (
 	"io/fs"
+	"strings"
 	"syscall"
 	"time"
 
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -79,12 +81,13 @@ func (f *file) Preallocate(offset, length int64) error {
 	d := f.mount.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	path := strings.TrimSuffix(f.path, disk.TempSuffix)
 	if d.copiesOnWrite || d.files != f.mount.MemFS {
 		return nil
-	} else if offset+length-max(offset, d.allocated[f.path]) > f.mount.free() {
+	} else if offset+length-max(offset, d.allocated[path]) > f.mount.free() {
 		return syscall.ENOSPC
 	}
-	d.allocated[f.path] = max(d.allocated[f.path], offset+length)
+	d.allocated[path] = max(d.allocated[path], offset+length)
 	return nil
 }
 

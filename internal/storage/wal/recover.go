@@ -254,7 +254,7 @@ func (s *stream) resume(end streamEnd) error {
 	if err := disk.MakeDir(s.files, s.dir); err != nil {
 		return err
 	}
-	names, _ := s.files.List(s.dir) // what a crash has left of a rewrite only takes room
+	names, _ := s.files.List(s.dir) // what a crash has left of a new file only takes room
 	for _, name := range names {
 		if strings.HasSuffix(name, disk.TempSuffix) {
 			_ = s.files.Remove(s.files.PathJoin(s.dir, name))

@@ -96,6 +96,9 @@ func (s *stream) allocate(need int64) error {
 	}
 	s.growing.Lock()
 	defer s.growing.Unlock()
+	if s.file == nil { // a roll has failed, and has stopped the log
+		return nil
+	}
 	s.mu.Lock()
 	written, before := s.segments[len(s.segments)-1].bytes, s.allocated
 	s.mu.Unlock()

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -63,7 +62,11 @@ func (s *stream) make() error {
 	if err := s.remove(s.cutOff); err != nil {
 		return err
 	}
-	file, allocated, err := s.create(s.last(), 0)
+	allocated, err := s.prepare(s.last(), 0)
+	if err != nil {
+		return err
+	}
+	file, err := s.install(disk.Impatient(s.files), s.last())
 	if err != nil {
 		return err
 	}
@@ -93,19 +96,30 @@ func (s *stream) remove(segments []*segment) error {
 	return nil
 }
 
-// create durably makes an empty segment's file, with blocks for some bytes at least. It does not wait for room.
-func (s *stream) create(seg *segment, need int64) (file vfs.File, allocated int64, err error) {
-	impatient := disk.Impatient(s.files)
-	empty, err := impatient.Create(s.path(seg))
+// prepare makes a segment's empty file under a temporary name, with blocks for some bytes at least. It waits for nothing.
+func (s *stream) prepare(seg *segment, need int64) (allocated int64, err error) {
+	empty, err := disk.Impatient(s.files).Create(s.path(seg) + disk.TempSuffix)
 	if err != nil {
-		return nil, 0, err
+		return 0, err
 	}
 	allocated, err = s.preallocate(empty, 0, need)
-	if err := errors.Join(err, empty.Sync(), empty.Close(), disk.SyncDir(impatient, s.dir)); err != nil {
-		return nil, 0, err
+	return allocated, errors.Join(err, empty.Close())
+}
+
+// install durably gives a prepared file its name, which vouches that the segments before it are synced and whole.
+func (s *stream) install(files vfs.FS, seg *segment) (vfs.File, error) {
+	path := s.path(seg)
+	if err := disk.Patiently(files, func() error { return files.Rename(path+disk.TempSuffix, path) }); err != nil {
+		return nil, err
 	}
-	file, err = s.files.OpenReadWrite(s.path(seg))
-	return file, allocated, err
+	file, err := s.files.OpenReadWrite(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(file.Sync(), disk.SyncDir(s.files, s.dir)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // last returns the segment being written. Only the writer may look inside it
@@ -196,39 +210,40 @@ func (s *stream) roll() error {
 		}
 		return err
 	}
-	// The next file's name vouches for all of this one. s.synced stays, since it vouches for the other stream too.
-	if s.dirty() {
-		if err := s.file.SyncData(); err != nil {
-			return err
-		}
-	}
 	s.growing.Lock()
 	defer s.growing.Unlock()
 	next := newSegment(last.next)
-	file, allocated, err := s.create(next, s.promised())
+	allocated, err := s.prepare(next, s.promised())
 	if wanting(err) {
-		return cmp.Or(s.remove([]*segment{next}), errors.Join(errRollPutOff, err))
+		_ = disk.Impatient(s.files).Remove(s.path(next) + disk.TempSuffix) // or the next start does
+		return errors.Join(errRollPutOff, err)
 	} else if err != nil {
 		return err
 	}
-	err = errors.Join(s.seal(last, s.file), s.close())
+	if err := errors.Join(s.seal(last), s.close()); err != nil {
+		return err
+	}
+	file, err := s.install(s.files, next)
+	if err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.segments, s.file, s.allocated = append(s.segments, next), file, allocated
 	s.synced, s.shortBy = 0, 0
-	return err
+	return nil
 }
 
-// seal appends a segment's index. That only saves a start a survey, so a full disk can do without.
-func (s *stream) seal(seg *segment, file vfs.File) error {
-	n, err := file.WriteAt(seg.appendIndex(nil, seg.bytes), seg.bytes)
+// seal appends the last segment's index, and syncs it all. An index only saves a start a survey, so a full disk can do without.
+func (s *stream) seal(seg *segment) error {
+	n, err := s.file.WriteAt(seg.appendIndex(nil, s.synced), seg.bytes)
 	if err != nil && !disk.NoSpace(err) {
 		return err
 	}
 	s.mu.Lock()
 	seg.bytes, s.bytes = seg.bytes+int64(n), s.bytes+int64(n)
 	s.mu.Unlock()
-	return file.SyncData()
+	return s.file.SyncData()
 }
 
 func (s *stream) close() error {

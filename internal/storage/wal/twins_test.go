@@ -203,7 +203,7 @@ func TestAReservedWriteNeedsNoMoreRoomAndOneThatHasNoneIsNotLetIn(t *testing.T) 
 		l := open(t, options(volume, smallSegments))
 		must(t, l.Reserve(t.Context(), 3000)) // which is more than a segment
 		files.Before(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFilePreallocate || op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, segmentSuffix) {
+			if op.Kind == errorfs.OpFilePreallocate || op.Kind == errorfs.OpCreate && strings.Contains(op.Path, segmentSuffix) {
 				return syscall.ENOSPC
 			}
 			return nil
