@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/roster"
@@ -17,14 +19,16 @@ import (
 
 // Membership reads and writes the roster, which is kept in records under reserved keys.
 type Membership struct {
-	r           *Replica
-	rosterEdits atomic.Uint64 // rises before the clock covers a change to the roster
-	roster      atomic.Pointer[rosterAt]
-	loading     atomic.Pointer[rosterLoad] // nil unless one is running
-	filed       *rosterAt                  // the last that rosterFile is known to hold; it is housekeeping's
+	r            *Replica
+	rosterEdits  atomic.Uint64 // rises before the clock covers a change to the roster
+	roster       atomic.Pointer[rosterAt]
+	loading      atomic.Pointer[rosterLoad] // nil unless one is running
+	filed        *rosterAt                  // the last that rosterFile is known to hold; it is housekeeping's
+	storedDigest uint64                     // of the roster as the start found it in the store, before the log was replayed
 }
 
-// rosterFile has the roster's values once more, outside the store. It may lag, so it never shows that a roster is whole.
+// rosterFile has the roster's values once more, outside the store. It may lag, so it is believed only if it has the digest
+// in the store's manifest. Even then it never shows that a roster is whole.
 const rosterFile = "roster.json"
 
 // Membership returns the keeper of the replica's roster.
@@ -41,7 +45,7 @@ type rosterAt struct {
 	unrecorded [][]byte
 	// lost says that it may lack facts, since its records and both copies of them are damaged.
 	lost bool
-	// unlogged is nil unless rosterFile is lost too. It then has the edits that may have brought those facts.
+	// unlogged is nil unless rosterFile is lost or out of date too. It then has the edits that may have brought those facts.
 	unlogged causal.Clock
 }
 
@@ -164,7 +168,7 @@ func (m *Membership) refresh() error {
 // records: a member that had forgotten a removal or a revoked token would let a thief in.
 // If the copy is lost too, the roster that was last read stands in for both.
 func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err error) {
-	r := m.r
+	r, edits := m.r, m.rosterEdits.Load()
 	if err := r.lock.Barrier(ctx); err != nil {
 		return nil, err
 	}
@@ -197,10 +201,20 @@ func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err
 	unrecorded := roster.BansBeyond(last.values, values)
 	values = append(values, unrecorded...)
 	restored := copyLost && !lost
-	if (restored || !bytes.Equal(rosterCopy(values), kept)) && r.lock.Lock(ctx) == nil {
+	var digest uint64
+	if !lost {
+		digest = xxhash.Sum64(rosterCopy(values))
+	}
+	undigested := !lost && digest != r.store.Progress().RosterDigest
+	if (restored || undigested || !bytes.Equal(rosterCopy(values), kept)) && r.lock.Lock(ctx) == nil {
 		defer r.lock.Unlock()
 		if r.installs.Load() == installs { // or the copy may have inherited more since
 			m.saveCopy(values, restored)
+		}
+		if undigested && m.rosterEdits.Load() == edits {
+			b := r.store.NewBatch()
+			b.SetRosterDigest(digest)
+			b.Commit(0)
 		}
 	}
 	return &rosterAt{values: values, dots: dots, unrecorded: unrecorded, lost: lost, unlogged: last.unlogged}, nil
@@ -233,7 +247,7 @@ func (m *Membership) recall(lost bool) (*rosterAt, error) {
 			}
 		}
 	}
-	if !found {
+	if !found || xxhash.Sum64(filed) != m.storedDigest {
 		last.unlogged = logged.lacking(m.r.Clock(), m.r.Watermark())
 	}
 	return last, nil

@@ -211,6 +211,7 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 	r.clock.reset(r.history.Clock)
 	r.watermark.Store(&progress.Watermark)
 	r.applied.Store(progress.Position)
+	r.membership.storedDigest = progress.RosterDigest
 	return progress, nil
 }
 

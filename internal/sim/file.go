@@ -91,17 +91,19 @@ func (f *file) Preallocate(offset, length int64) error {
 	return nil
 }
 
-// needs returns how much room it takes to append some bytes.
+// needs returns how much room it takes to append some bytes. Blocks that were set aside are extra to a capacity that is set later.
 func (f *file) needs(bytes int) int {
 	d := f.mount.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if allocated := d.allocated[f.path]; allocated > 0 && !d.copiesOnWrite {
-		if info, err := f.Stat(); err == nil {
-			return int(min(int64(bytes), max(0, info.Size()+int64(bytes)-allocated)))
-		}
+	info, err := f.Stat()
+	if err != nil || d.copiesOnWrite || d.capacity == Roomy || info.Size()+int64(bytes) > d.allocated[f.path] {
+		return bytes
 	}
-	return bytes
+	if f.mount.free() < int64(bytes) && d.files == f.mount.MemFS {
+		d.capacity += int64(bytes)
+	}
+	return 0
 }
 
 func (f *file) Write(p []byte) (n int, err error) {

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -240,7 +239,7 @@ func TestAMemberThatHasLostItsRosterDoesNotLinkWithOneThatWasRemovedByForce(t *t
 }
 
 func TestAMemberWhoseRosterFileIsOldDoesNotLinkWithOneThatWasRemovedByForce(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks43", "it links with a removed member", func(t *testing.T) { wantNoLinkWithOneThatWasRemoved(t, true, true) })
+	wantNoLinkWithOneThatWasRemoved(t, true, true)
 }
 
 // A member asks strangers for a range only once it has a link, so there are two thieves, which have lost the same.

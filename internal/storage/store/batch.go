@@ -20,6 +20,8 @@ type Batch struct {
 	swept     causal.Clock
 	retired   *retiredChange
 	store     *Store
+
+	rosterDigest *uint64 // unless it stays as it is
 }
 
 // A batchEnd is what the clock and the hashes need of one batch of edits.
@@ -112,6 +114,9 @@ func (b *Batch) applied(position uint64, memtableBytes int64) {
 		s.heads.drain()
 		s.retired.take(b.retired)
 		s.progress.sweep(b.swept, b.retired)
+	}
+	if b.rosterDigest != nil {
+		s.progress.RosterDigest = *b.rosterDigest
 	}
 	s.heads.add(b.heads)
 	s.progress.Mark = cmp.Or(b.mark, s.progress.Mark)

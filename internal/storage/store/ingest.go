@@ -113,6 +113,7 @@ func (s *Store) ingest(ctx context.Context, link func(metadata []byte) error, re
 			return err
 		}
 		raised := s.Progress()
+		raised.RosterDigest = 0 // the tables may change the roster
 		change(&raised)
 		raised.retired, raised.Partial = retired.sum, retired.partial
 		if err := link(raised.append(nil)); err != nil {

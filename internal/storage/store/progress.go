@@ -19,6 +19,8 @@ type Progress struct {
 	Hashes   Hashes
 	Mark     causal.Head // as in Batch.SetMark, or zero
 	Partial  *Partial    // of the table of retired origins
+	// RosterDigest tells a file that has the whole roster from an old one, even if every table is lost. Zero matches none.
+	RosterDigest uint64
 
 	retired causal.Sum // of the table
 	swept   uint64     // edits that have left the clock
@@ -36,7 +38,7 @@ func (p *Progress) raise(position uint64, watermark, retiring []causal.Dot) {
 
 // append appends the checkpoint metadata that the tree keeps with a flush.
 func (p *Progress) append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(b, format), p.Position)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, format), p.Position), p.RosterDigest)
 	b = p.Hashes.Append(p.Retiring.Append(p.Watermark.Append(p.Clock.Append(b))), p.Clock)
 	b = p.Mark.AppendOptional(b)
 	return p.Partial.Append(appendSum(codec.AppendUint(b, p.swept), p.retired))
@@ -51,7 +53,7 @@ func parseProgress(metadata []byte) (Progress, error) {
 	if found != format {
 		return Progress{}, wrongFormat(found)
 	}
-	p := Progress{Position: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}
+	p := Progress{Position: r.Uint(), RosterDigest: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}
 	p.Retiring, p.Hashes = causal.ReadClock(r), ReadHashes(r, p.Clock)
 	p.Mark = causal.ReadOptionalHead(r)
 	p.swept, p.retired, p.Partial = r.Uint(), readSum(r), ReadPartial(r)
@@ -174,6 +176,9 @@ func (s *Store) IncarnationEnd(origin causal.Origin) (position uint64, found boo
 
 // SaveRoster keeps a copy of the roster's values, for when their records are damaged.
 func (b *Batch) SaveRoster(values []byte) { b.set([]byte{tableRoster}, values) }
+
+// SetRosterDigest sets Progress.RosterDigest. A batch that may change the roster must set it to zero.
+func (b *Batch) SetRosterDigest(digest uint64) { b.rosterDigest = &digest }
 
 // RosterRestored says that what SaveRoster keeps is whole again.
 func (b *Batch) RosterRestored() { b.set([]byte{tableRosterLost}, nil) }
