@@ -8,7 +8,6 @@ import (
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -198,55 +197,4 @@ func TestAnAnswerRemembersADeleteThoughTheKeyWasMadeAgainWithNoContext(t *testin
 			bugtest.ExpectFailure(t, "Ancestors13", `"deleted"`, func(t *testing.T) { makeAgain(t, carried) })
 		})
 	}
-}
-
-// loseTheWriteBetween has a cut-off depot overwrite a value twice, and lose the first of those writes with a block of its log.
-func loseTheWriteBetween(t *testing.T, write func(m *sim.Member, value string), want func(m *sim.Member)) {
-	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		write(a, "pad worn")
-		settle(c)
-		isolate(c, a)
-		write(a, "pad ordered")
-		fill(a, 0, 500)
-		write(a, "pad replaced")
-		a.PowerCut()
-		flipEntryWith(c, a, []byte("pad ordered"))
-		c.Heal()
-		a.Start()
-		c.Await("it to answer", 100, a.Node().Ready)
-		c.Converge()
-		for _, m := range c.Members {
-			want(m)
-		}
-	})
-}
-
-// loseThePatchBetween is loseTheWriteBetween for three given patches. An empty one is a delete.
-func loseThePatchBetween(t *testing.T, first, lost, last, want string) {
-	patches := map[string]string{"pad worn": first, "pad ordered": lost, "pad replaced": last}
-	loseTheWriteBetween(t, func(m *sim.Member, step string) {
-		if seen := m.Doc(wagon).Context; patches[step] == "" {
-			m.Delete(document.Prefix+wagon, seen)
-		} else {
-			m.Patch(wagon, patches[step], seen)
-		}
-	}, func(m *sim.Member) { m.WantDoc(wagon, want) })
-}
-
-// Each patch replaces all of the one before, which is then gone, and can be cut again only by its paths.
-func loseAWholePatchOfAnotherOrigin(t *testing.T, field string) {
-	loseTheWriteBetween(t, func(m *sim.Member, value string) {
-		m.Node().Replica().Renew() // as a restart does
-		m.Write(replica.Op{Key: document.Prefix + wagon, Value: fmt.Appendf(nil, `{%q:%q}`, field, value), Context: m.Doc(wagon).Context})
-	}, func(m *sim.Member) {
-		if m.Doc(wagon).Conflicted() {
-			t.Errorf("at %s the field is in conflict with the value from two patches before", m)
-		}
-	})
-}
-
-func TestARecoveredPatchHidesAWholePatchBeforeALostOneOfAnotherOrigin(t *testing.T) {
-	t.Parallel()
-	loseAWholePatchOfAnotherOrigin(t, "status")
 }

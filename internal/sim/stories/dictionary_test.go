@@ -195,3 +195,37 @@ func loseDictionary(c *sim.Cluster, m *sim.Member, fileToo bool) {
 	}
 	m.PowerCut()
 }
+
+// The trainer's disk is gone, and the only other copy of the dictionary's edit is in a damaged log.
+func TestEditsWhoseDictionaryIsLostAreKeptAsideAndNamed(t *testing.T) {
+	t.Parallel()
+	for _, fileToo := range []bool{false, true} {
+		sim.Run(t, learning(sim.Config{Members: 4}), func(c *sim.Cluster) {
+			trainer, b, other := abc(c)
+			c.Partition(trainer, b)
+			c.Rounds(10)
+			teach(c, b, 1)
+			trainer.Wipe()
+			trainer.Options.SampleBytes = 0 // or the same values would teach it the same dictionary
+			speak(b, 1, 40)
+			record, file := inUse(b).Record, dictionaryFiles(b)[0]
+			b.PowerCut()
+			for _, f := range b.Disk.Files(replica.LogDir + "/") {
+				data, err := disk.ReadFile(b.Disk.FS(), f.Path)
+				if c.Must(err); bytes.Contains(data, record) {
+					b.Disk.Flip(f.Path, int64(bytes.Index(data, record)))
+				}
+			}
+			if damageStore(c, b); fileToo {
+				b.Disk.Flip(file.Path, 0)
+			}
+			c.Heal()
+			trainer.Start()
+			b.Start()
+			c.Rounds(2 * sim.ConvergeRounds)
+			other.Items() // nothing that it shows is unreadable
+			check(c, has(b, "log_unreadable") && len(b.Disk.Files("salvage-")) > 0, "the edits that cannot be delivered are gone")
+			check(c, disk.Exists(b.Disk.FS(), file.Path), "the dictionary's file is gone, which a salvage needs")
+		})
+	}
+}

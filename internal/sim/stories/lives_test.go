@@ -239,7 +239,7 @@ func setOverACopy(c *sim.Cluster, early bool) (last *sim.Member) {
 	a.Write(replica.Op{Key: "lost", Value: lost})
 	a.Patch(wagon, `{"km":{"$inc":20}}`, causal.Context{})
 	a.PowerCut()
-	flipEntryWith(c, a, lost[:32])
+	loseEntryWith(c, a, lost[:32])
 	a.Options.AcceptStaleData = true
 	a.Start()
 	c.Net.Mend(a, near)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -287,7 +288,7 @@ func loseAWriteAfterSomeRuns(c *sim.Cluster, m *sim.Member) {
 	m.Put("lost", lost, causal.Context{})
 	m.Put("after", "x", causal.Context{})
 	m.PowerCut()
-	flipEntryWith(c, m, []byte(lost)[:32])
+	loseEntryWith(c, m, []byte(lost)[:32])
 }
 
 // putBackAndDelete leaves a member that is alone with a log that was set aside, whose edits have been put back, deleted and retired.
@@ -307,7 +308,7 @@ func putBackAndDelete(c *sim.Cluster, a *sim.Member) {
 func wantStillDeleted(c *sim.Cluster, a *sim.Member) {
 	rotRetiredOrigins(c, a)
 	startWithoutOrigins(c, a)
-	a.Want("after", "x")
+	a.Want("after") // it follows the lost write
 	for i := range someRuns {
 		a.Want(key(i))
 	}
@@ -445,5 +446,64 @@ func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainFromAnOldDisk(t *tes
 		for _, m := range c.Members {
 			check(c, len(m.Items()) == 1, "%s has %d records", m, len(m.Items()))
 		}
+	})
+}
+
+// Whether the start or the recovery comes to a lost page first is up to the origin that is drawn.
+func TestEditsComeBackFromLogsThatWereSetAsideThoughTheRetiredOriginsAreLost(t *testing.T) {
+	t.Parallel()
+	for name, twice := range map[string]bool{"one log": false, "two logs": true} {
+		t.Run(name, func(t *testing.T) {
+			for range 4 {
+				sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+					a := c.Members[0]
+					retireMany(c, a)
+					c.Partition(a)
+					a.Backup() // which flushes
+					if loseAWriteAfterSomeRuns(c, a); twice {
+						a.Start()
+						c.Rounds(3)
+						a.PowerCut()
+						damageLogAndWitness(c, a)
+					}
+					rotRetiredOrigins(c, a)
+					startWithoutOrigins(c, a)
+					c.Heal()
+					awaitWholeTable(c, a)
+					c.Await("it to answer", 3*sim.ConvergeRounds, a.Node().Ready)
+					c.Converge()
+					for _, m := range c.Members {
+						m.Want("after") // it follows the lost write
+						for i := range someRuns {
+							m.Want(key(i), "x")
+						}
+					}
+				})
+			}
+		})
+	}
+}
+
+func TestEditsThatWerePutBackLongAgoStayDeletedThoughTheRetiredOriginsAreLost(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention, Memory: unflushed}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		putBackAndDelete(c, a)
+		c.Must(a.Stop())
+		wantStillDeleted(c, a)
+	})
+}
+
+// A restore begins the node state afresh, and leaves the logs that were set aside.
+func TestEditsThatABackupHadStayDeletedThoughTheRetiredOriginsAreLost(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention, Memory: unflushed}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		putBackAndDelete(c, a)
+		backup := a.Backup()
+		c.Must(errors.Join(a.Stop(), disk.RemoveAll(a.Disk.FS(), sim.DataDir+"/store"), disk.RemoveAll(a.Disk.FS(), sim.DataDir+"/log")))
+		c.Must(node.RestoreOn(a.Disk.FS(), sim.DataDir, a.Options.Identity, bytes.NewReader(backup)))
+		a.Options.AcceptStaleData = true
+		wantStillDeleted(c, a)
 	})
 }

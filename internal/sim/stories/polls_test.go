@@ -338,3 +338,76 @@ func TestAStampThatIsOnItsWayBackReachesAMemberWhoseWaitHasEnded(t *testing.T) {
 		}
 	})
 }
+
+// Each of two logs has writes that follow one which is lost for good.
+func TestWritesThatCanNeverBePutBackKeepNobodyWaiting(t *testing.T) {
+	t.Parallel()
+	for name, readOnly := range map[string]bool{"on the disks": false, "on read-only disks": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 4, Memory: unflushed}, func(c *sim.Cluster) {
+				a, holders := c.Members[0], c.Members[1:3]
+				settle(c)
+				isolate(c, c.Members[3])
+				lost := noise()
+				a.Put("lost", string(lost), causal.Context{})
+				c.Converge(c.Members[:3]...)
+				c.Rounds(2)
+				a.Put(wagon, "x", causal.Context{})
+				c.Converge(c.Members[:3]...)
+				a.Wipe()
+				for _, m := range holders {
+					m.PowerCut()
+				}
+				c.Heal()
+				for _, m := range holders {
+					flipEntryWith(c, m, lost[:32])
+					m.Disk.SetReadOnly(readOnly)
+					m.Start()
+				}
+				a.Start()
+				c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+				a.Want(wagon)
+				c.Await("the holders to be ready", sim.ConvergeRounds, every(holders, func(m *sim.Member) bool { return readOnly || m.Node().Ready() }))
+			})
+		})
+	}
+}
+
+func TestARefilledDiskWaitsForAWriteInTheLogOfADiskThatTakesNoWrites(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, holder, _ := abc(c)
+		loseTheAuthorsCopy(c, a, holder, func() {})
+		damageStore(c, holder)
+		holder.Disk.SetReadOnly(true)
+		a.Start()
+		holder.Start()
+		always(c, sim.ConvergeRounds, func(m *sim.Member) {
+			check(c, m != a || slices.Equal(a.Values(wagon), []string{"cracked wheel"}), "it answered without the write")
+		})
+		mendDisk(c, holder, readOnly)
+		neverHides(c, a, sim.ConvergeRounds)
+	})
+}
+
+// The write is the holder's own, and only a log that was set aside has it. The refilled member had shown it.
+func TestARefilledDiskWaitsForARecoveredWriteThatItHadShown(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		a, holder, _ := abc(c)
+		seen, lost := a.Put(wagon, "fit", causal.Context{}), noise()
+		settle(c)
+		isolate(c, a, holder)
+		holder.Put("lost", string(lost), causal.Context{})
+		holder.Put(wagon, "cracked wheel", seen)
+		c.Converge(a, holder)
+		a.Wipe()
+		holder.PowerCut()
+		flipEntryWith(c, holder, lost[:32])
+		damageLogAndWitness(c, holder)
+		c.Heal()
+		holder.Start()
+		a.Start()
+		neverHides(c, a, 2*sim.ConvergeRounds)
+	})
+}

@@ -360,7 +360,7 @@ func TestALostWriteIsNotTakenForATornOneWhenItsWitnessIsDamaged(t *testing.T) {
 				a := c.Members[0]
 				settle(c)
 				c.Partition(a)
-				a.Disk.LoseWriteAt(sim.On("write", "/window/"))
+				loseNextWrite(a)
 				a.Put(wagon, "x", causal.Context{})
 				c.Rounds(5)
 				a.PowerCut()
@@ -384,7 +384,7 @@ func TestAWitnessThatCannotBeReadForAMomentStillTellsOfALostWrite(t *testing.T) 
 			a := c.Members[0]
 			settle(c)
 			c.Partition(a)
-			a.Disk.LoseWriteAt(sim.On("write", "/window/"))
+			loseNextWrite(a)
 			a.Put(wagon, "x", causal.Context{})
 			c.Rounds(5)
 			a.PowerCut()
@@ -403,19 +403,25 @@ func TestAWitnessThatCannotBeReadForAMomentStillTellsOfALostWrite(t *testing.T) 
 	}
 }
 
-// loseTheEndOfTheLog stops a member that is cut off, takes its last write from its log, and returns the path of the witness.
+// loseTheEndOfTheLog stops a member that is cut off, takes its last write from both streams of its log, and returns the path of the witness.
 func loseTheEndOfTheLog(c *sim.Cluster, a *sim.Member) string {
 	settle(c)
 	c.Partition(a)
 	a.Put("kept", "x", causal.Context{})
 	c.Rounds(3)
-	segment := largestSegment(a)
-	short, err := disk.ReadFile(a.Disk.FS(), segment.Path)
-	c.Must(err)
+	short := map[string][]byte{}
+	for _, stream := range logStreams {
+		path := a.Disk.Files(stream)[0].Path
+		data, err := disk.ReadFile(a.Disk.FS(), path)
+		c.Must(err)
+		short[path] = data
+	}
 	a.Put(wagon, "x", causal.Context{})
 	c.Rounds(5)
 	a.PowerCut()
-	c.Must(disk.WriteFile(a.Disk.FS(), segment.Path, short))
+	for path, data := range short {
+		c.Must(disk.WriteFile(a.Disk.FS(), path, data))
+	}
 	return a.Disk.Files("/synced")[0].Path
 }
 
@@ -466,4 +472,31 @@ func TestALogThatHasLostItsEndAndEverySignOfItsWitnessIsNotTrusted(t *testing.T)
 			return errors.Join(disk.RemoveAll(files, path), disk.RemoveAll(files, sim.DataDir+"/log/witnessed"))
 		})
 	})
+}
+
+// It cannot write a table to compare them with.
+func TestAWriteLeavesADiskThatTakesNoMoreThoughEachOfItsTablesHasABadSector(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*sim.Disk){
+		"read-only": func(d *sim.Disk) { d.SetReadOnly(true) },
+		"full":      func(d *sim.Disk) { d.SetCapacity(d.Used()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a, b := c.Members[0], c.Members[1]
+				a.Put(wagon, "x", causal.Context{})
+				settle(c)
+				isolate(c, a)
+				a.Put("unsent", "x", causal.Context{})
+				a.Backup() // which flushes
+				c.Must(a.Stop())
+				failBothEndsOfEveryTable(a)
+				fault(a.Disk)
+				c.Heal()
+				c.Must(a.TryStart())
+				c.Await("the write to leave", 3*sim.ConvergeRounds, func() bool { return len(b.Values("unsent")) > 0 })
+				b.Want(wagon, "x")
+			})
+		})
+	}
 }

@@ -117,7 +117,7 @@ func TestARetryWhoseRecordMayBeLostWritesNothing(t *testing.T) {
 	losses := map[string]func(*sim.Cluster, *sim.Member){
 		"with its block of the log": func(c *sim.Cluster, m *sim.Member) {
 			m.PowerCut()
-			flipEntryWith(c, m, value[:32])
+			loseEntryWith(c, m, value[:32])
 			m.Start()
 		},
 		"with both of its tables": func(c *sim.Cluster, m *sim.Member) {

@@ -8,6 +8,7 @@ import (
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/timegap"
 )
 
 // resumed leaves a cut off, as if its memory and disk had gone back to before its last
@@ -55,7 +56,7 @@ func TestAResumedMemberThatIsGivenAnySignReusesNoDot(t *testing.T) {
 	}
 }
 
-func TestAClockThatKeepsJumpingStopsNothingAndAddsFewOrigins(t *testing.T) {
+func TestAClockThatKeepsJumpingStopsNothingAndLeavesFewOrigins(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
@@ -75,7 +76,7 @@ func TestAClockThatKeepsJumpingStopsNothingAndAddsFewOrigins(t *testing.T) {
 		c.Must(err)
 		c.Converge()
 		b.Want(wagon, "x")
-		check(c, len(b.Clock()) <= 20, "every clock now has %d entries", len(b.Clock()))
+		c.Await("its origins to be retired", sim.ConvergeRounds, func() bool { return len(b.Node().Replica().Clock()) <= 20 })
 	})
 }
 
@@ -92,5 +93,55 @@ func TestATwinLeftRunningAddsNoOriginButItsOwn(t *testing.T) {
 			c.Converge()
 		}
 		check(c, len(b.Clock()) == 1, "every clock now has %d entries", len(b.Clock()))
+	})
+}
+
+func TestAGapInTimeEndsTheOriginAndKeepsWatchesAndLinks(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		before := a.Put(wagon, "before", causal.Context{})
+		settle(c)
+		r := a.Node().Replica()
+		watch, _, err := a.Node().Watch(c.T.Context(), replica.Session{}, wagon, replica.Session{})
+		c.Must(err)
+		for range 50 { // which cost nothing while nobody writes
+			a.Suspend(timegap.Min)
+			c.Rounds(1)
+		}
+		after := a.Put(wagon, "after", before)
+		check(c, after.Mark.Origin != before.Mark.Origin && len(a.Clock().OfMember(a.ID)) == 2, "it wrote %s after %s", after.Mark.Dot, before.Mark.Dot)
+		changes, err := watch.Next(c.T.Context())
+		check(c, len(changes) == 1 && a.Node().Replica() == r && a.Status().Neighbours == 1, "it has started again: %v", err)
+		a.Suspend(timegap.Min / 2)
+		check(c, a.Put(wagon, "later", after).Mark.Origin == after.Mark.Origin, "a small step has ended the origin")
+	})
+}
+
+// The snapshot held these requests, so each of its lives could make them.
+func TestAGapInTimeFailsTheWritesInFlightAndLetsNoUnwrittenOneReachTheDisk(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		release := a.Disk.HangSyncs(".log")
+		answers := map[string]chan error{}
+		for _, key := range []string{"written", "unwritten"} {
+			answer := make(chan error, 1)
+			answers[key] = answer
+			go func() { _, err := keyedWrite(c, a, key, []byte("x")); answer <- err }()
+			c.Sleep(10 * sim.SyncTime)
+		}
+		a.Suspend(time.Hour)
+		release()
+		c.Must(<-answers["written"]) // every life has that very batch
+		wantError(c, "the write that was only applied", <-answers["unwritten"], replica.ErrOutcomeUnknown)
+		c.Converge()
+		b.Want("job/written", "x")
+		b.Want("job/unwritten")
+		check(c, len(a.Status().Conditions) == 0, "it says %v", a.Status().Conditions)
+		_, err := keyedWrite(c, a, "unwritten", []byte("x"))
+		c.Must(err)
+		a.Want("job/unwritten", "x")
 	})
 }

@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -9,24 +8,10 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
-	"depotledger.example/depot/internal/storage/disk"
 )
 
 // unflushed is enough memory that only the log has a story's edits.
 const unflushed = 64 << 20
-
-// flipEntryWith flips a bit of the log, in the entry that holds some text.
-func flipEntryWith(c *sim.Cluster, m *sim.Member, text []byte) {
-	c.T.Helper()
-	for _, f := range m.Disk.Files("/" + replica.LogDir + "/window/") {
-		data, _ := disk.ReadFile(m.Disk.FS(), f.Path)
-		if at := bytes.Index(data, text); at >= 0 {
-			m.Disk.Flip(f.Path, int64(at))
-			return
-		}
-	}
-	c.T.Fatal("the log does not have that entry")
-}
 
 func TestADamagedLogWaitsForAnAbsentMemberOnlyIfThatMayHoldWhatItLost(t *testing.T) {
 	t.Parallel()
@@ -57,7 +42,7 @@ func TestADamagedLogWaitsForAnAbsentMemberOnlyIfThatMayHoldWhatItLost(t *testing
 					a.PowerCut()
 					a.RollBack(image)
 				}
-				flipEntryWith(c, a, value[:32])
+				loseEntryWith(c, a, value[:32])
 				c.Net.Reset(a, b) // or the edits that the cut has held up could still arrive
 				c.Heal()
 				a.Start()
@@ -152,7 +137,7 @@ func TestTheDoubtAfterADamagedLogLastsItsTimeHoweverOftenTheMemberRestarts(t *te
 		_, err = keyedWrite(c, a, "17", lost)
 		c.Must(err)
 		a.PowerCut()
-		flipEntryWith(c, a, lost[:32])
+		loseEntryWith(c, a, lost[:32])
 		for minutes := 0; minutes <= 21; minutes += 3 {
 			a.Start()
 			doubts := has(a, "retries_in_doubt")
@@ -163,9 +148,9 @@ func TestTheDoubtAfterADamagedLogLastsItsTimeHoweverOftenTheMemberRestarts(t *te
 	})
 }
 
-// pretendToSync makes a disk drop the log's next block, and the notes that it was pending and that it was synced.
+// pretendToSync makes a disk drop the log's next block in both streams, and the notes that it was pending and that it was synced.
 func pretendToSync(m *sim.Member) {
-	m.Disk.LoseWriteAt(sim.On("write", "/window/"))
+	loseNextWrite(m)
 	m.Disk.LoseWriteAt(sim.On("write", "/synced"))
 	m.Disk.LoseWriteAt(sim.On("write", "/synced"))
 }
@@ -257,7 +242,7 @@ func TestARetryWritesNothingAtADamagedMemberThatIsToldToAnswerWhileCutOff(t *tes
 		c.Converge()
 		c.Partition(a)
 		a.PowerCut()
-		flipEntryWith(c, a, value[:32])
+		loseEntryWith(c, a, value[:32])
 		a.Start()
 		override(c, a)
 		c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)

@@ -117,7 +117,7 @@ func sendFromAResumedMachine(t *testing.T, scene resumedScene) {
 		c.Converge(b, holder, other)
 
 		for _, value := range lost {
-			flipEntryWith(c, a, value[:32])
+			loseEntryWith(c, a, value[:32])
 		}
 		if scene.storeLost {
 			damageStore(c, a)
@@ -166,7 +166,7 @@ func recoverBesideOneMember(t *testing.T, hasTheFirstLife bool) {
 		c.Rounds(sim.ConvergeRounds)
 		c.Converge(first, second, other)
 
-		flipEntryWith(c, a, lost[:32])
+		loseEntryWith(c, a, lost[:32])
 		a.Start()
 		c.Net.Mend(a, near)
 		c.Await("the write to leave", 3*sim.ConvergeRounds, func() bool { return len(near.Values(wagon)) > 0 })

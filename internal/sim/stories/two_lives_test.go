@@ -157,7 +157,7 @@ func (s livesScene) play(t *testing.T) {
 		l.live(s)
 		for _, d := range l.deeds {
 			if d.lost {
-				flipEntryWith(c, a, []byte("<"+d.name+">"))
+				loseEntryWith(c, a, []byte("<"+d.name+">"))
 			}
 		}
 		if s.storeLost {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -176,6 +175,7 @@ func readDuringAnInstall(t *testing.T, scene installScene) {
 		c.Heal()
 		c.Await("the install to begin", sim.ConvergeRounds, func() bool { return len(a.Disk.Files(replica.IncomingDir+"/retired")) > 0 })
 		if scene.atItsEnd {
+			a.Disk.CopyOnWrite() // so that the install's entry in the log waits
 			a.Disk.SlowSyncs("MANIFEST.copy", time.Millisecond)
 			linked := false
 			a.Disk.FailAt(func(op sim.Op) bool { // which only watches
@@ -254,10 +254,10 @@ func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
 	})
 }
 
-// It has shown that edit to no client.
-func TestADiskThatLosesOnlyAnUnprovenEditIsNotTakenForAnOldOne(t *testing.T) {
+// It has shown that edit to no client. But nothing tells its disk from that of the next story but one, which has.
+func TestADiskThatLosesOnlyAnUnprovenEditWaitsAsAnOldOneAndThenAnswers(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Disks51", "stale: true", func(t *testing.T) { loseAnUnprovenEdit(t, false) })
+	loseAnUnprovenEdit(t, false)
 }
 
 func TestADiskThatLosesASyncedEditBesideAnUnprovenOneIsTakenForAnOldOne(t *testing.T) {
@@ -332,7 +332,7 @@ func loseAnUnprovenEdit(t *testing.T, rolledBack bool) {
 			c.Sleep(sim.Delay)
 			stale = stale || has(a, "stale_disk")
 		}
-		check(c, stale == rolledBack, "rolled back: %t, and stale: %t", rolledBack, stale)
+		check(c, stale, "it does not wait")
 		c.Converge()
 	})
 }
@@ -426,8 +426,9 @@ func TestTheLogOfAHaltedMemberIsTriedBeforeItsStateDelta(t *testing.T) {
 	})
 }
 
-// waitForRoom leaves a write to the log waiting, on a disk that has not a byte to spare.
+// waitForRoom leaves a write to the log waiting, on a disk that has not a byte to spare and sets none aside.
 func waitForRoom(c *sim.Cluster, m *sim.Member) {
+	m.Disk.CopyOnWrite()
 	go func() { _, _ = tryWrite(c, m, "another") }()
 	time.Sleep(sim.SyncTime / 2)
 	m.Disk.SetCapacity(1)
@@ -449,19 +450,32 @@ func TestAScanGoesOnThoughAWriteToAnotherKeyWaitsForRoom(t *testing.T) {
 	})
 }
 
-func TestAKeyCanBeReadThoughAWriteToItWaitsForRoom(t *testing.T) {
-	bugtest.ExpectFailure(t, "Disks10", "the disk is full", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
-			a := c.Members[0]
-			a.Put(wagon, "old", causal.Context{})
-			waitForRoom(c, a)
-			ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
-			defer cancel()
-			_, _, err := a.Node().Get(ctx, replica.Session{}, wagon)
-			a.Disk.Mend()
-			c.Must(err)
+func TestAKeyCanBeReadThoughTheDiskFillsDuringAWriteToIt(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"it has its room": 1, "it needs more": 8 << 20} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 1, Memory: unflushed}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				seen, value, written := a.Put(wagon, "old", causal.Context{}), incompressible(size), make(chan error, 1)
+				go func() { _, _ = tryWrite(c, a, "another") }()
+				time.Sleep(sim.SyncTime / 2)
+				a.Disk.SetCapacity(1)
+				go func() { // it shares a sync, so nobody asks whether the disk is full
+					_, _, err := a.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{{Key: wagon, Value: []byte(value), Context: seen}}})
+					written <- err
+				}()
+				c.Rounds(2)
+				defer a.Disk.Mend()
+				if err := <-written; size == 1 {
+					c.Must(err)
+					a.Want(wagon, value)
+				} else {
+					wantError(c, "the write", err, replica.ErrDiskFull)
+					a.Want(wagon, "old")
+				}
+			})
 		})
-	})
+	}
 }
 
 func TestNothingIsShownOfAWriteThatWaitsForRoom(t *testing.T) {
@@ -533,4 +547,58 @@ func TestAMemberAtItsQuotaAnswersSendsAndHearsRevocations(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAcknowledgedWritesLeaveADiskThatFailsItsWritesWhoseLogIsDamagedElsewhere(t *testing.T) {
+	t.Parallel()
+	underEachLogFault(t, sim.Config{Members: 2}, func(c *sim.Cluster, damage logFault) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		c.Partition(a)
+		strandTwo(c, a, damage, func() {})
+		a.Disk.FailWrites()
+		a.Start()
+		c.Heal()
+		c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values("kept")) > 0 })
+		mendDisk(c, a, readOnly)
+		c.Converge()
+		a.Want("kept", "x")
+	})
+}
+
+func TestAcknowledgedWritesLeaveAReadOnlyDiskWhoseLogIsDamagedElsewhere(t *testing.T) {
+	t.Parallel()
+	underEachLogFault(t, sim.Config{Members: 2}, func(c *sim.Cluster, damage logFault) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		c.Partition(a)
+		a.Put(key(0), "x", causal.Context{})
+		fill(a, 1, 100)
+		a.PowerCut()
+		damage(c, a)
+		a.Disk.SetReadOnly(true)
+		a.Start()
+		c.Heal()
+		c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(0))) > 0 })
+	})
+}
+
+func TestAcknowledgedWritesLeaveADiskWhoseLogIsDamagedAndThatHasNoRoomAtAll(t *testing.T) {
+	t.Parallel()
+	underEachLogFault(t, sim.Config{Members: 2}, func(c *sim.Cluster, damage logFault) {
+		a, b := c.Members[0], c.Members[1]
+		settle(c)
+		c.Partition(a)
+		a.Put(key(0), "x", causal.Context{})
+		fill(a, 1, 100)
+		a.PowerCut()
+		damage(c, a)
+		for _, f := range a.Disk.Files("ballast") {
+			c.Must(a.Disk.FS().Remove(f.Path))
+		}
+		a.Disk.SetCapacity(a.Disk.Used())
+		a.Start()
+		c.Heal()
+		c.Await("the write to leave", sim.ConvergeRounds, func() bool { return len(b.Values(key(0))) > 0 })
+	})
 }

@@ -1,0 +1,79 @@
+package stories
+
+import (
+	"bytes"
+	"testing"
+
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
+)
+
+// logStreams are the folders of the two copies of an own edit. Only the first has other members' edits.
+var logStreams = []string{"/" + replica.LogDir + "/window/", "/" + replica.LogDir + "/own/"}
+
+// flipIn flips a bit of one stream, in the entry that holds some text, and reports whether there is one.
+func flipIn(m *sim.Member, stream string, text []byte) bool {
+	for _, f := range m.Disk.Files(stream) {
+		data, _ := disk.ReadFile(m.Disk.FS(), f.Path)
+		if at := bytes.Index(data, text); at >= 0 {
+			m.Disk.Flip(f.Path, int64(at))
+			return true
+		}
+	}
+	return false
+}
+
+// flipEntryWith flips a bit of the window, in the entry that holds some text. That loses only another member's edit.
+func flipEntryWith(c *sim.Cluster, m *sim.Member, text []byte) {
+	c.T.Helper()
+	if !flipIn(m, logStreams[0], text) {
+		c.T.Fatal("the log does not have that entry")
+	}
+}
+
+// loseEntryWith damages every copy that the log has of the entry that holds some text.
+func loseEntryWith(c *sim.Cluster, m *sim.Member, text []byte) {
+	c.T.Helper()
+	flipEntryWith(c, m, text)
+	flipIn(m, logStreams[1], text)
+}
+
+// loseMidLog damages every copy of an entry in the middle of the log.
+func loseMidLog(c *sim.Cluster, m *sim.Member) {
+	c.T.Helper()
+	const pastAHeader = 100
+	f := largestSegment(m)
+	data, err := disk.ReadFile(m.Disk.FS(), f.Path)
+	c.Must(err)
+	block := bytes.LastIndex(data[:len(data)/2+4], data[:4])
+	loseEntryWith(c, m, data[block+pastAHeader:][:32])
+}
+
+// A logFault damages the log of a member that is down, and leaves a good copy of each own edit.
+type logFault func(*sim.Cluster, *sim.Member)
+
+// damageLogAndWitness has the next start set the log aside, since anything may have followed its end.
+func damageLogAndWitness(c *sim.Cluster, m *sim.Member) {
+	damageLog(c, m)
+	m.Disk.Flip(sim.DataDir+"/"+replica.LogDir+"/synced", 3)
+}
+
+var logFaults = map[string]logFault{
+	"a bit of the window":        damageLog,
+	"a bit of the own stream":    func(c *sim.Cluster, m *sim.Member) { damage(c, m, replica.LogDir+"/own", ".log") },
+	"the window and the witness": damageLogAndWitness,
+}
+
+func underEachLogFault(t *testing.T, config sim.Config, story func(*sim.Cluster, logFault)) {
+	for name, fault := range logFaults {
+		t.Run(name, func(t *testing.T) { sim.Run(t, config, func(c *sim.Cluster) { story(c, fault) }) })
+	}
+}
+
+// loseNextWrite makes the disk drop both copies of the log's next block.
+func loseNextWrite(m *sim.Member) {
+	for _, stream := range logStreams {
+		m.Disk.LoseWriteAt(sim.On("write", stream))
+	}
+}
