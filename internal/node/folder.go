@@ -90,6 +90,8 @@ type folder struct {
 	readOnly  bool // as was found at the start, or on opening the replica again
 	// full says that it is readOnly only for want of room, and acceptLater that stale data is to be accepted once there is some.
 	full, acceptLater bool
+	// storeUnusable says that a read-only replica cannot be opened with the store, which it would first have to mend.
+	storeUnusable bool
 	// roomPause is the rounds from one try at a full disk to the next, and roomWait those that are left.
 	roomPause, roomWait int
 	// originsLost says that the retired origins must be rebuilt before the replica is opened.
@@ -185,11 +187,17 @@ func (f *folder) hasRoom() bool {
 	return true
 }
 
+// doWithoutStore is for a read-only folder. Its replica then has less than the disk, so it must vouch for nobody.
+func (f *folder) doWithoutStore() {
+	f.storeUnusable = true
+	f.nodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = nodestate.Damaged, nil })
+}
+
 // without returns the folders that a read-only replica must do without, since they are damaged and cannot be set aside.
 func (f *folder) without() []string {
 	if !f.readOnly {
 		return nil
-	} else if f.originsLost {
+	} else if f.storeUnusable {
 		return replicaFolders(true)
 	}
 	return f.nodeState.Get().Clear
@@ -217,8 +225,8 @@ func replicaFolders(withStore bool) []string {
 func (f *folder) quarantine(damage error) error {
 	if errors.Is(damage, replica.ErrOriginsLost) { // for which nothing need be set aside
 		f.opts.Logger.Error("some retired origins are lost, so the node rebuilds them from its records, and will resync from a peer", "error", damage)
-		if f.originsLost = true; f.readOnly { // it goes on without its store, so it must vouch for nobody
-			f.nodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = nodestate.Damaged, nil })
+		if f.originsLost = true; f.readOnly {
+			f.doWithoutStore()
 		}
 		return nil
 	}

@@ -15,6 +15,7 @@ import (
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // An incarnation is a replica and its gossip, from opening to closing.
@@ -38,7 +39,7 @@ func (n *Node) open(acceptStale bool) error {
 	f := &n.folder
 	acceptStale, f.acceptLater = acceptStale || f.acceptLater, false
 	if f.full {
-		f.readOnly, f.full = false, false
+		f.readOnly, f.full, f.storeUnusable = false, false, false
 	}
 	err := openOnDisk(n, acceptStale)
 	if f.readOnly || !f.refusesWrites(err) || !f.hasServed() {
@@ -114,7 +115,9 @@ func (n *Node) openReplica(f *folder) (*replica.Replica, error) {
 			return nil, err
 		}
 		r, err := f.openRebuilt(opts)
-		if !errors.Is(err, disk.ErrDamaged) || attempt == attempts {
+		if f.readOnly && store.IsHole(err) && !f.storeUnusable {
+			f.doWithoutStore()
+		} else if !errors.Is(err, disk.ErrDamaged) || attempt == attempts {
 			return r, err
 		} else if err := f.quarantine(err); err != nil {
 			return nil, err

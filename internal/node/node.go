@@ -131,7 +131,8 @@ func (n *Node) keep(ctx context.Context) {
 			err = n.reopen(current, current.damage())
 		case lifecycle.Reopen:
 			err = n.reopen(current, nil)
-		case lifecycle.SendOnly: // which the gossip does by itself
+		case lifecycle.SendOnly: // the gossip does the sending
+			current.editRecovery.survey(ctx, current)
 		case lifecycle.CatchUp:
 			n.recoverEdits(ctx, current)
 		case lifecycle.Serve:

@@ -179,6 +179,14 @@ func (n *Node) recoverEdits(ctx context.Context, current *incarnation) {
 	}
 }
 
+// survey is the one pass of a replica that takes no edits. It ends at the first batch that could be delivered. If there is
+// none it learns what the rest wait for, and members that lack that too then need not wait for this disk to be mended.
+func (s *editRecovery) survey(ctx context.Context, current *incarnation) {
+	if s.left.Load() == nil && !s.failed && !current.withoutStore {
+		s.failed = s.pass(ctx, current.replica) != nil
+	}
+}
+
 // pass delivers every batch in the logs that can be.
 func (s *editRecovery) pass(ctx context.Context, r *replica.Replica) error {
 	left, putBack := stability.Undelivered{Edits: causal.Clock{}, Awaits: causal.Clock{}}, s.putBack.Load().Clone()

@@ -179,7 +179,7 @@ func TestUnsentEditsAreCountedAtTheMomentOfAsking(t *testing.T) {
 		wantUnsent(c, a, "at once", 300, 300)
 
 		a.PowerCutKeeping(100)
-		damageLogAndWitness(c, a)
+		loseTheWindow(c, a)
 		a.Start()
 		wantUnsent(c, a, "with its log just set aside", 300, 300)
 		c.Rounds(sim.ConvergeRounds)

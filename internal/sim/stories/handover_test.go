@@ -14,14 +14,12 @@ import (
 func TestEveryWriteLeavesADamagedDiskThatTakesNoMore(t *testing.T) {
 	t.Parallel()
 	const written = 100
-	lose := func(c *sim.Cluster, m *sim.Member, value []byte) {
-		flipEntryWith(c, m, value[:32])
-		m.Disk.Flip(sim.DataDir+"/"+replica.LogDir+"/synced", 3) // or nothing would be set aside
-	}
+	lose := func(c *sim.Cluster, m *sim.Member, _ []byte) { loseTheWindow(c, m) }
 	for name, fault := range map[string]func(c *sim.Cluster, m *sim.Member, lost []byte){
-		"the log": lose,
-		"the log and both manifests": func(c *sim.Cluster, m *sim.Member, lost []byte) {
-			lose(c, m, lost)
+		"one bit":    func(c *sim.Cluster, m *sim.Member, value []byte) { flipEntryWith(c, m, value[:32]) },
+		"the window": lose,
+		"one bit and both manifests": func(c *sim.Cluster, m *sim.Member, lost []byte) {
+			flipEntryWith(c, m, lost[:32])
 			damageStore(c, m)
 		},
 		"a log that has been set aside already": func(c *sim.Cluster, m *sim.Member, lost []byte) {
@@ -72,7 +70,10 @@ func TestEveryWriteLeavesADamagedDiskThatTakesNoMore(t *testing.T) {
 						c.Rounds(10)
 						whole(b)
 						_, err := tryRead(c, a, replica.Session{})
-						check(c, err != nil && has(a, "disk_failed") == (kind == readOnly), "a read gets %v, with the conditions %v", err, a.Status().Conditions)
+						if err == nil { // it has found that it has everything
+							whole(a)
+						}
+						check(c, (err != nil || kind != readOnly) && has(a, "disk_failed") == (kind == readOnly), "a read gets %v, with the conditions %v", err, a.Status().Conditions)
 						a.PowerCut()
 						a.Start()
 					}
@@ -112,7 +113,7 @@ func TestAMemberThatOnlyHandsOverItsEditsVouchesForNothing(t *testing.T) {
 		a, b := c.Members[0], c.Members[1]
 		settle(c)
 		isolate(c, a)
-		strandTwo(c, a, damageLogAndWitness, func() {})
+		strandTwo(c, a, loseTheWindow, func() {})
 		leaveFree(c, a, 0)
 		a.Start()
 		c.Heal()

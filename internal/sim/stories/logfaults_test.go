@@ -53,16 +53,16 @@ func loseMidLog(c *sim.Cluster, m *sim.Member) {
 // A logFault damages the log of a member that is down, and leaves a good copy of each own edit.
 type logFault func(*sim.Cluster, *sim.Member)
 
-// damageLogAndWitness has the next start set the log aside, since anything may have followed its end.
-func damageLogAndWitness(c *sim.Cluster, m *sim.Member) {
-	damageLog(c, m)
-	m.Disk.Flip(sim.DataDir+"/"+replica.LogDir+"/synced", 3)
+// loseTheWindow has the next start set the log aside, and put back the edits of its own stream.
+func loseTheWindow(c *sim.Cluster, m *sim.Member) {
+	c.Must(disk.RemoveAll(m.Disk.FS(), sim.DataDir+"/"+replica.LogDir+"/window"))
 }
 
 var logFaults = map[string]logFault{
-	"a bit of the window":        damageLog,
-	"a bit of the own stream":    func(c *sim.Cluster, m *sim.Member) { damage(c, m, replica.LogDir+"/own", ".log") },
-	"the window and the witness": damageLogAndWitness,
+	"a bit of the window":     damageLog,
+	"a bit of the own stream": func(c *sim.Cluster, m *sim.Member) { damage(c, m, replica.LogDir+"/own", ".log") },
+	"a bit of the witness":    func(_ *sim.Cluster, m *sim.Member) { m.Disk.Flip(m.Disk.Files("/synced")[0].Path, 3) },
+	"the whole window":        loseTheWindow,
 }
 
 func underEachLogFault(t *testing.T, config sim.Config, story func(*sim.Cluster, logFault)) {

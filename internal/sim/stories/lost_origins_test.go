@@ -464,7 +464,7 @@ func TestEditsComeBackFromLogsThatWereSetAsideThoughTheRetiredOriginsAreLost(t *
 						a.Start()
 						c.Rounds(3)
 						a.PowerCut()
-						damageLogAndWitness(c, a)
+						loseTheWindow(c, a)
 					}
 					rotRetiredOrigins(c, a)
 					startWithoutOrigins(c, a)

@@ -81,7 +81,7 @@ func TestDamageToAWriteBetweenTwoOthersBringsBackNothingThatItReplaced(t *testin
 			m.Write(replica.Op{Key: wagon, Value: []byte("pad ordered")}, replica.Op{Key: document.Prefix + wagon, Value: []byte(`{"pads":{"$inc":-100}}`)})
 		}, patching(`{"pads":{"$inc":-1}}`)},
 	} {
-		for _, fault := range []string{"one copy", "one copy and the witness", "both copies"} {
+		for _, fault := range []string{"one copy", "the whole window", "both copies"} {
 			t.Run(name+", "+fault, func(t *testing.T) {
 				t.Parallel()
 				sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
@@ -96,8 +96,8 @@ func TestDamageToAWriteBetweenTwoOthersBringsBackNothingThatItReplaced(t *testin
 					want := shown(a)
 					a.PowerCut()
 					switch flipEntryWith(c, a, []byte("pad ordered")); fault {
-					case "one copy and the witness":
-						damageLogAndWitness(c, a)
+					case "the whole window":
+						loseTheWindow(c, a)
 					case "both copies":
 						flipIn(a, logStreams[1], []byte("pad ordered"))
 						want = before

@@ -404,7 +404,7 @@ func TestARefilledDiskWaitsForARecoveredWriteThatItHadShown(t *testing.T) {
 		a.Wipe()
 		holder.PowerCut()
 		flipEntryWith(c, holder, lost[:32])
-		damageLogAndWitness(c, holder)
+		loseTheWindow(c, holder)
 		c.Heal()
 		holder.Start()
 		a.Start()

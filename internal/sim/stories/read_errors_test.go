@@ -429,7 +429,9 @@ func TestALogThatEndsCleanlyIsNotTrustedBesideADamagedWitness(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		a.Disk.Flip(loseTheEndOfTheLog(c, a), 3)
+		witness := loseTheEndOfTheLog(c, a)
+		a.Disk.Flip(witness, 3)
+		a.Disk.Flip(witness, a.Disk.Files(witness)[0].Size-3)
 		a.Start()
 		c.Rounds(10)
 		check(c, !a.Node().Ready(), "it answers without an acknowledged write")

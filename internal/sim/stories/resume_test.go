@@ -139,7 +139,7 @@ func TestAGapInTimeFailsTheWritesInFlightAndLetsNoUnwrittenOneReachTheDisk(t *te
 		c.Converge()
 		b.Want("job/written", "x")
 		b.Want("job/unwritten")
-		check(c, len(a.Status().Conditions) == 0, "it says %v", a.Status().Conditions)
+		check(c, !has(a, "disk_failed") && !c.Said("disk has failed"), "it says %v", a.Status().Conditions)
 		_, err := keyedWrite(c, a, "unwritten", []byte("x"))
 		c.Must(err)
 		a.Want("job/unwritten", "x")

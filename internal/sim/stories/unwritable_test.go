@@ -452,7 +452,7 @@ func TestAScanGoesOnThoughAWriteToAnotherKeyWaitsForRoom(t *testing.T) {
 
 func TestAKeyCanBeReadThoughTheDiskFillsDuringAWriteToIt(t *testing.T) {
 	t.Parallel()
-	for name, size := range map[string]int{"it has its room": 1, "it needs more": 8 << 20} {
+	for name, size := range map[string]int{"it has its room": 1, "it needs more": 1 << 20} {
 		t.Run(name, func(t *testing.T) {
 			sim.Run(t, sim.Config{Members: 1, Memory: unflushed}, func(c *sim.Cluster) {
 				a := c.Members[0]

@@ -13,7 +13,7 @@ type Quarantined struct {
 	Dir string
 	// Last has the last edits that it is known to have held, readable or not. It must not be changed.
 	Last causal.Clock
-	// EndUnknown says that it may have held own edits beyond those, since both streams have lost their ends.
+	// EndUnknown says that it may have held own edits beyond those, since both streams, or the witness, have lost their ends.
 	EndUnknown bool
 
 	log   *Log
@@ -28,7 +28,11 @@ func OpenQuarantined(files vfs.FS, dir string, member causal.MemberID) (*Quarant
 		return nil, err
 	}
 	q := &Quarantined{Dir: dir, Last: l.Clock(), log: l, found: found}
-	q.EndUnknown = (found.endUnknown() || found.window.last == nil) && (found.own.lost == unknown || found.own.last == nil)
+	ownEndLost := found.own.lost == unknown || found.own.last == nil
+	if w := found.witness; ownEndLost && w.lastOwn.Counter > 0 {
+		q.Last.Raise(w.lastOwn)
+	}
+	q.EndUnknown = found.witness.illegible || ownEndLost && (found.endUnknown() || found.window.last == nil && found.witness.next == 0)
 	for e, err := range l.own.entries(max(l.ownHead, l.own.first()), l.ownHead+1) {
 		switch w := found.witness; {
 		case err != nil:

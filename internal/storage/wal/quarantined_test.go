@@ -38,7 +38,7 @@ func TestAQuarantinedLogGivesAllThatCanBeReadAndNamesTheRest(t *testing.T) {
 		}
 	}
 	tearBoth := func(t *testing.T, files *disktest.Disk) {
-		disktest.Flip(t, files, logDir+"/"+witnessName, 3)
+		must(t, disk.RemoveAll(files, logDir+"/"+witnessName))
 		for _, stream := range streams {
 			disktest.Rewrite(t, files, pathsOf(t, files, stream)[0], func(whole []byte) []byte { return whole[:len(whole)-1] })
 		}

@@ -195,7 +195,7 @@ func TestNoDamageToAWitnessPassesForATornWrite(t *testing.T) {
 	files, random := killed(t, other, 1<<20, 3), rand.New(rand.NewPCG(1, 1))
 	whole, err := disk.ReadFile(files, path)
 	must(t, err)
-	for at := range whole {
+	for at := range sectorBytes {
 		garbage := slices.Clone(whole)
 		for i := range garbage {
 			garbage[i] = byte(random.Uint32())
@@ -209,17 +209,21 @@ func TestNoDamageToAWitnessPassesForATornWrite(t *testing.T) {
 	}
 }
 
-func TestNoFlippedBitOfAWitnessPassesForATornWrite(t *testing.T) {
+func TestNoFlippedBitOfAWitnessTakesItsWord(t *testing.T) {
 	const path = logDir + "/" + witnessName
 	files := killed(t, other, 1<<20, 3)
 	whole, err := disk.ReadFile(files, path)
 	must(t, err)
-	for bit := range 8 * len(whole) {
-		flipped := slices.Clone(whole)
-		flipped[bit/8] ^= 1 << (bit % 8)
-		disktest.Rewrite(t, files, path, func([]byte) []byte { return flipped })
-		if w, err := readWitness(files, logDir); err != nil || !w.illegible {
-			t.Errorf("bit %d passes: %v", bit, err)
+	for bit := range 8 * sectorBytes {
+		for _, notes := range [][]int{{0}, {secondNoteAt}, {0, secondNoteAt}} {
+			flipped := slices.Clone(whole)
+			for _, at := range notes {
+				flipped[at+bit/8] ^= 1 << (bit % 8)
+			}
+			must(t, disk.WriteFile(files, path, flipped))
+			if w, err := readWitness(files, logDir); err != nil || w.illegible != (len(notes) == 2) || !w.illegible && w.next != 4 {
+				t.Fatalf("with bit %d of the notes at %v flipped, it says %+v: %v", bit, notes, w, err)
+			}
 		}
 	}
 }

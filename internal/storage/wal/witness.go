@@ -2,7 +2,6 @@ package wal
 
 import (
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 	"io/fs"
 	"sync/atomic"
@@ -20,6 +19,8 @@ const (
 	witnessedName = "witnessed"
 	// noteBytes is the size of a note's body, which fills a sector with its checksum, so that no write can tear it.
 	noteBytes = sectorBytes - crc32.Size
+	// secondNoteAt is where the file has the note again, which no one bad sector takes with the first.
+	secondNoteAt = 4096
 )
 
 // A witness says how far the log had been synced. Each block says that of those before it, but
@@ -50,17 +51,15 @@ func (w witness) pendingAt(head uint64) uint64 {
 // readWitness fails if it cannot tell what the file holds.
 // Until the log is witnessed, one that is missing, torn or has never been written says nothing.
 func readWitness(files vfs.FS, dir string) (witness, error) {
-	var data []byte
-	path := files.PathJoin(dir, witnessName)
-	err := disk.Insist(files, path, func() (err error) {
-		data, err = disk.ReadFile(files, path)
-		return err
-	})
-	if err != nil && !disk.Unreadable(err) && !errors.Is(err, fs.ErrNotExist) {
-		return witness{}, err
+	file := scan(files, files.PathJoin(dir, witnessName), place{})
+	data := file.bytes(0, sectorBytes)
+	if !intact(data) {
+		data = file.bytes(secondNoteAt, sectorBytes)
 	}
-	if len(data) != sectorBytes || binary.BigEndian.Uint32(data[noteBytes:]) != crc32.Checksum(data[:noteBytes], castagnoli) {
-		return witness{illegible: disk.Unreadable(err) || disk.Exists(files, files.PathJoin(dir, witnessedName))}, nil
+	if err := file.close(); err != nil {
+		return witness{}, err
+	} else if !intact(data) {
+		return witness{illegible: len(file.unreadable) > 0 || disk.Exists(files, files.PathJoin(dir, witnessedName))}, nil
 	}
 	r := codec.NewReader(data)
 	return witness{
@@ -69,8 +68,14 @@ func readWitness(files vfs.FS, dir string) (witness, error) {
 	}, nil
 }
 
-func (w witness) encode() []byte {
-	b := make([]byte, 0, sectorBytes)
+func intact(note []byte) bool {
+	return len(note) == sectorBytes && binary.BigEndian.Uint32(note[noteBytes:]) == crc32.Checksum(note[:noteBytes], castagnoli)
+}
+
+// encode returns the whole file, in the memory that it is given.
+func (w witness) encode(file *[secondNoteAt + sectorBytes]byte) []byte {
+	clear(file[:sectorBytes])
+	b := file[:0]
 	for _, n := range []uint64{
 		uint64(w.salt), uint64(w.offset), w.next, w.ownNext,
 		uint64(w.lastOwn.Origin), w.lastOwn.Counter, w.pending.first, w.pending.last,
@@ -78,7 +83,8 @@ func (w witness) encode() []byte {
 		b = codec.AppendUint(b, n)
 	}
 	b = b[:noteBytes]
-	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	copy(file[secondNoteAt:], binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)))
+	return file[:]
 }
 
 // A witnessFile is written over after every sync, and before own entries are written. It is itself synced only
@@ -93,6 +99,7 @@ type witnessFile struct {
 	notes         atomic.Uint64
 	seen, settled uint64 // notes, as of the last settle and the last sync
 	witnessed     bool
+	buffer        [secondNoteAt + sectorBytes]byte
 }
 
 // openWitness makes the log witnessed if it can, with what its witness has said so far.
@@ -134,7 +141,7 @@ func (w *witnessFile) write(note witness) error {
 	if w.file == nil {
 		return fs.ErrClosed
 	}
-	_, err := w.file.WriteAt(note.encode(), 0)
+	_, err := w.file.WriteAt(note.encode(&w.buffer), 0)
 	if err == nil {
 		w.notes.Add(1)
 	}
