@@ -395,8 +395,8 @@ func TestAStoreThatIsSetAsideTakesNoEditWithItThatNoOtherDiskHas(t *testing.T) {
 				a.Put(wagon, "new", a.Get(wagon).Context)
 				for i := range 4 {
 					fill(a, 250*i, 250)
-					c.Rounds(70)
 					restart(c, a)
+					c.Rounds(70)
 				}
 				check(c, a.Watermark().Covers(a.Get(key(0)).Siblings[0].Dot) == (retention > 0), "the story has not come about")
 				a.PowerCut()
