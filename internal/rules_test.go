@@ -54,6 +54,7 @@ var layers = [][]string{
 	{"format"},
 	{"replication/frame", "storage/sstable", "document", "storage/envelope"},
 	{"storage/lsm", "storage/wide"},
+	{"storage/merge"},
 	{"roster", "replication/stability", "replication/progress", "storage/wal", "storage/store", "auth/signed"},
 	{"replica", "repair", "replication/nodestate", "auth/identity"},
 	{"replication/transport", "replication/protocol", "node/scrub"},

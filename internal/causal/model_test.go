@@ -1,23 +1,13 @@
 package causal_test
 
 import (
-	"slices"
+	"testing"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/causaltest"
 )
 
-// A depot is one whose keys hold plain values.
-type depot struct{ *causaltest.Depot }
-
-func newDepot(member causal.MemberID) *depot { return &depot{causaltest.NewDepot(member)} }
-
-func (d *depot) values(key string) (values []string) {
-	for _, v := range d.Records[key].Siblings() {
-		values = append(values, string(v.Value))
-	}
-	slices.Sort(values)
-	return values
+func TestEveryDepotShowsTheValuesThatTheSlowModelDoes(t *testing.T) {
+	causaltest.Run(t, causaltest.Values{}, 1500,
+		"writes that ban", "writes that ban by stamp", "writes with bans in their contexts", "writes with a baseline",
+		"writes with a partial context", "writes at a depot that lacks stable edits", "refusals for want of stable edits")
 }
-
-var keys = []string{"axle", "brake"}

@@ -41,3 +41,5 @@ func fieldsOf(fields int, value any) string {
 	}
 	return "{" + strings.Join(each, ",") + "}"
 }
+
+type fataler interface{ Fatalf(string, ...any) }

@@ -144,10 +144,12 @@ func (d *draft) crowded(n *node) bool {
 	return unseen >= d.ValuesMax
 }
 
+// markersMax is how many unseen markers a write leaves at one path. Only the slow model changes it.
+var markersMax = 16
+
 // thinMarkers cuts all but a few of the markers at a path that the context has not seen. They all say the same, and patches
 // without a context would otherwise pile them up. The write's own then stands for those, so its context may not remove the object.
 func (d *draft) thinMarkers(n *node) {
-	const markersMax = 16
 	unseen := 0
 	for _, p := range n.parts {
 		if p.kind == kindMarker && !p.dead && !d.sees(p) {

@@ -11,12 +11,12 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
-const (
-	// tallyBytesMax keeps a context within an HTTP header. It leaves room for the summary of a thousand members.
-	tallyBytesMax = 496 << 10
-	// countBytes is about what a count takes in a context, apart from its path.
-	countBytes = 22
-)
+// tallyBytesMax keeps a context within an HTTP header. It leaves room for the summary of a thousand members.
+// Only the slow model changes it.
+var tallyBytesMax = 496 << 10
+
+// countBytes is about what a count takes in a context, apart from its path.
+const countBytes = 22
 
 // A summary stands for the counts that a read saw, and its context has no room to name. They are the least likely to change,
 // so a write can find them in the record again. Wall clocks only help it to: the digest says whether it has.

@@ -1,19 +1,48 @@
-// Package causaltest puts the kernel together in the simplest way, for tests.
+// Package causaltest is the slow model of records. A [Depot] puts the real kernel and merge operator together
+// with no disk. A [History] is the oracle, which forgets nothing. A [World] plays random histories of both.
 package causaltest
 
-import "depotledger.example/depot/internal/causal"
+import (
+	"maps"
+	"math"
+	"slices"
 
-// A Depot is a replica with maps for a disk.
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// A Depot is a replica with maps for a disk. All that it sends or stores goes through the real encodings.
 type Depot struct {
 	causal.Cover
 	Origin    causal.Origin
-	Records   map[string]causal.Record
 	Watermark causal.Clock
+	// Wall is its wall clock, in milliseconds.
+	Wall int64
+	// GoneMax is its cap on Gone.
+	GoneMax int
+
+	lives     map[causal.Origin]causal.Life
+	baselines []*causal.Baseline
+	stacks    map[string][]operand
 }
 
-// NewDepot returns an empty one.
+// NewDepot returns an empty one, with no cap on Gone.
 func NewDepot(member causal.MemberID) *Depot {
-	return &Depot{causal.Cover{Clock: causal.Clock{}}, causal.NewOrigin(member, 0), map[string]causal.Record{}, causal.Clock{}}
+	return &Depot{
+		Cover: causal.Cover{Clock: causal.Clock{}}, Origin: causal.NewOrigin(member, 0), Watermark: causal.Clock{},
+		GoneMax: math.MaxInt, lives: map[causal.Origin]causal.Life{}, stacks: map[string][]operand{},
+	}
+}
+
+// Clone returns a backup of d.
+func (d *Depot) Clone() *Depot {
+	c := *d
+	c.Clock, c.Watermark, c.lives = d.Clock.Clone(), d.Watermark.Clone(), maps.Clone(d.lives)
+	c.baselines, c.stacks = slices.Clone(d.baselines), map[string][]operand{}
+	for key, stack := range d.stacks {
+		c.stacks[key] = slices.Clone(stack)
+	}
+	return &c
 }
 
 // NextDot returns the dot of the depot's next edit.
@@ -21,20 +50,144 @@ func (d *Depot) NextDot() causal.Dot {
 	return causal.Dot{Origin: d.Origin, Counter: d.Last(d.Origin) + 1}
 }
 
-// Frontier returns how far the depot has come. It lasts until the depot changes.
+// Place returns what the oracle may know of the depot.
+func (d *Depot) Place() Place { return Place{d.Covers, d.Watermark.Covers} }
+
+// Frontier returns how far the depot has come.
 func (d *Depot) Frontier() *causal.Frontier {
-	return &causal.Frontier{Cover: d.Cover, Watermark: d.Watermark}
+	f := &causal.Frontier{
+		Cover: causal.Cover{Clock: d.Clock.Clone()}, Watermark: d.Watermark.Clone(),
+		Lives: maps.Clone(d.lives), Baselines: d.baseline,
+	}
+	for _, b := range d.baselines {
+		if d.Watermark.Covers(b.Dot) {
+			f.Baseline = b
+		}
+	}
+	return f
 }
 
-// Change applies c to a record.
-func (d *Depot) Change(key string, c causal.Change) {
-	d.Records[key] = d.Records[key].Change().Clone().Then(c).Record()
+// Make gives some edits the depot's next dots, and applies them.
+func (d *Depot) Make(edits ...causal.Edit) causal.Batch {
+	b := causal.Batch{First: d.NextDot(), Time: max(d.Wall, d.lives[d.Origin].Last), Edits: edits}
+	b = must(causal.ParseBatch(b.Append(nil)))
+	d.Apply(b)
+	return b
 }
 
 // Apply delivers a Ready batch.
 func (d *Depot) Apply(b causal.Batch) {
+	if readiness := d.Readiness(b); readiness != causal.Ready {
+		panic("a batch is applied that is not ready")
+	}
+	before := d.Frontier()
 	for i, e := range b.Edits {
-		d.Change(e.Key, b.Change(i))
+		if e.Key == baselineKey {
+			d.baselines = append(d.baselines, parseBaseline(b.Dot(i), e))
+		} else if c := b.Change(i); !c.Empty() {
+			d.push(e.Key, c, before)
+		}
 	}
 	d.Clock.Raise(b.Last())
+	d.noteLife(b.First.Origin, causal.Life{First: b.Time, Last: b.Time})
+}
+
+func (d *Depot) noteLife(o causal.Origin, life causal.Life) {
+	if known, ok := d.lives[o]; ok {
+		life = causal.Life{First: known.First, Last: max(known.Last, life.Last)}
+	}
+	d.lives[o] = life
+}
+
+const baselineKey = "\x00baseline"
+
+// MakeBaseline makes one of the depot's clock, in which the chosen origins are open.
+func (d *Depot) MakeBaseline(open func(causal.Origin) bool) causal.Batch {
+	e := causal.Edit{Key: baselineKey, Versionless: true}
+	for _, last := range d.Clock.Dots() {
+		e.Awaits, e.Value = append(e.Awaits, causal.Awaited{Dot: last}), codec.AppendBool(e.Value, open(last.Origin))
+	}
+	return d.Make(e)
+}
+
+func parseBaseline(dot causal.Dot, e causal.Edit) *causal.Baseline {
+	b, open := &causal.Baseline{Dot: dot, Cover: causal.Cover{Clock: causal.Clock{}}}, codec.NewReader(e.Value)
+	for _, a := range e.Awaits {
+		if b.Clock.Raise(a.Dot); open.Bool() {
+			b.Open = append(b.Open, a.Dot.Origin)
+		}
+	}
+	return b
+}
+
+func (d *Depot) baseline(dot causal.Dot) (*causal.Baseline, error) {
+	if i := slices.IndexFunc(d.baselines, func(b *causal.Baseline) bool { return b.Dot == dot }); i >= 0 {
+		return d.baselines[i], nil
+	}
+	return nil, codec.ErrMalformed
+}
+
+// Join takes a state delta from sender.
+func (d *Depot) Join(sender *Depot) { d.JoinInPieces(sender, math.MaxInt) }
+
+// JoinInPieces is Join with each record sent so many versions at a time, and each piece stored as a change of its own.
+func (d *Depot) JoinInPieces(sender *Depot, versions int) {
+	before, full := d.Frontier(), !d.Clock.CoversAll(sender.Watermark)
+	lacked := func(v causal.Version) bool { return !d.Covers(v.Dot) }
+	keys := slices.Concat(slices.Collect(maps.Keys(d.stacks)), slices.Collect(maps.Keys(sender.stacks)))
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		record := sender.Record(key)
+		if !full && !slices.ContainsFunc(record.Versions, lacked) && !record.HasSumBeyond(d.Covers) {
+			continue
+		}
+		delta, held := causal.NewDelta(key, record, d.Cover), d.Record(key).Versions
+		for rest := record.Versions; len(rest) > versions; rest = rest[versions:] {
+			piece, last, n := causal.Delta{}, rest[versions-1].Dot, 0
+			for n < len(held) && held[n].Dot.Compare(last) <= 0 {
+				n++
+			}
+			piece, delta = delta.SplitAfter(last)
+			d.push(key, sent(piece, sender).Join(causal.Record{Versions: held[:n]}, d.Cover, sender.Cover), before)
+			held = held[n:]
+		}
+		d.push(key, sent(delta, sender).Join(causal.Record{Versions: held}, d.Cover, sender.Cover), before)
+	}
+	for _, b := range sender.baselines {
+		if !d.Covers(b.Dot) {
+			d.baselines = append(d.baselines, b)
+		}
+	}
+	for o, life := range sender.lives {
+		d.noteLife(o, life)
+	}
+	d.Clock.Join(sender.Clock)
+	d.Watermark.Join(sender.Watermark)
+}
+
+// sent returns a delta as it arrives.
+func sent(d causal.Delta, sender *Depot) (arrived causal.Delta) {
+	w := causal.ColumnWriter{Origins: sender.Clock.Origins()}
+	w.Add(d)
+	if err := w.Each(w.Origins, func(d causal.Delta) error { arrived = d; return nil }); err != nil {
+		panic(err)
+	}
+	return arrived
+}
+
+// Carried returns a context as it comes back from a client.
+func Carried(c causal.Context) causal.Context { return must(causal.ParseContext(c.Append(nil))) }
+
+// Answered returns the context that a retry of a write would get.
+func Answered(a causal.Answer, request causal.Context) causal.Context {
+	r := codec.NewReader(a.Append(nil))
+	stored := causal.ReadAnswer(r)
+	return Carried(must(stored, r.Done()).To(request))
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

@@ -46,3 +46,11 @@ func CounterPatch(draw func(int) int) string {
 	}
 	return fmt.Sprintf(`{"n":{"$inc":%d}}`, 1<<draw(8)-2)
 }
+
+// MarkerPatch makes up a patch that leaves an object empty, or now and then fills or removes it.
+func MarkerPatch(draw func(int) int, mark string) string {
+	if draw(3) > 0 {
+		return `{"a":{}}`
+	}
+	return []string{`{}`, `{"a":null}`, `{"a":{"b":null}}`, `{"a":{"b":"` + mark + `"}}`, `{"a":{"n":{"$inc":1}}}`, `{"b":1}`}[draw(6)]
+}
