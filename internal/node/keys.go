@@ -78,6 +78,7 @@ func (n *Node) Changes(ctx context.Context, after replica.Session, q replica.Fee
 
 // Write makes a request's edits, whose keys and sizes the caller has checked.
 func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Request) ([]replica.Result, replica.Session, error) {
+	req.Begin(n.gaps)
 	departing := n.departing()
 	if departing && (req.IdempotencyKey == "" || !n.incarnation.Load().hasOwnEdits()) {
 		return nil, replica.Session{}, ErrRemoved

@@ -39,7 +39,7 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
 	entry.Binding = b.First.Origin.Member() == g.r.opts.Member && roster.Reserved(b.Edits[0].Key)
 	if idempotency != nil {
-		entry.Note, entry.Sealed = idempotency.note, g.r.writer.sealed()
+		entry.Note, entry.Sealed = idempotency.note, g.r.writer.epoch
 		if len(idempotency.id) > 0 {
 			g.writes.SaveIdempotencyRecord(g.r.store.Idempotency.Era(), idempotency.id, entry.Note)
 			g.slots = append(g.slots, g.r.touched.slot(string(idempotency.id)))

@@ -43,7 +43,7 @@ func (p *play) startWrite(v visit) {
 	}
 	w := p.compose(v.depot)
 	p.noteOldContexts(v, w)
-	origin := v.node.Replica().Origin()
+	origin := v.node.Replica().NextOrigin()
 	batch, err := p.oracle.Expect(causal.Dot{Origin: origin, Counter: v.before[origin] + 1}, w.Ops)
 	if err != nil {
 		p.fail("write at %s: %v", v, err)

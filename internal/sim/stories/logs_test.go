@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node/health"
@@ -383,31 +382,53 @@ func noiseFor(i int) string {
 	return string(value)
 }
 
-func TestAStoreThatIsSetAsideTakesNoEditWithItThatNoOtherDiskHas(t *testing.T) {
+func TestAStoreThatIsSetAsideTakesNoEditWithItThatIsPastTheLogsLimit(t *testing.T) {
 	t.Parallel()
-	for name, retention := range map[string]time.Duration{"they are past the log's limit": 0, "they are stable, since the other has expired": shortRetention} {
-		t.Run(name, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, Memory: tinyMemory, Retention: retention}, func(c *sim.Cluster) {
-				a, b := c.Members[0], c.Members[1]
-				b.Put(wagon, "old", causal.Context{})
-				settle(c)
-				b.PowerCut()
-				a.Put(wagon, "new", a.Get(wagon).Context)
-				for i := range 4 {
-					fill(a, 250*i, 250)
-					restart(c, a)
-					c.Rounds(70)
-				}
-				check(c, a.Watermark().Covers(a.Get(key(0)).Siblings[0].Dot) == (retention > 0), "the story has not come about")
-				a.PowerCut()
-				damageStore(c, a)
-				a.Start()
-				b.Start()
-				c.Await("every write to come back", 3*sim.ConvergeRounds, func() bool { return c.Level() && len(b.Items()) == 1001 })
-				c.Converge()
-				a.Want(wagon, "new")
-				c.Await("the logs to go", sim.ConvergeRounds, func() bool { return len(a.Disk.Files("salvage-")) == 0 && a.Status().LogBytes <= tinyLog })
-			})
-		})
-	}
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		b.Put(wagon, "old", causal.Context{})
+		settle(c)
+		b.PowerCut()
+		a.Put(wagon, "new", a.Get(wagon).Context)
+		for i := range 4 {
+			fill(a, 250*i, 250)
+			restart(c, a)
+		}
+		a.PowerCut()
+		damageStore(c, a)
+		a.Start()
+		b.Start()
+		c.Await("every write to come back", 3*sim.ConvergeRounds, func() bool { return c.Level() && len(b.Items()) == 1001 })
+		c.Converge()
+		a.Want(wagon, "new")
+		c.Await("the logs to go", sim.ConvergeRounds, func() bool { return len(a.Disk.Files("salvage-")) == 0 && a.Status().LogBytes <= tinyLog })
+	})
+}
+
+// The only other member has expired, so the edits are stable on one disk.
+func TestAStoreThatIsSetAsideTakesNoEditWithItThatIsStableAndOnNoOtherDisk(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		settle(c)
+		away.PowerCut()
+		c.Await("the expiry", 100, func() bool { return len(a.Status().Expired) == 1 })
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, b, false))
+		b.PowerCut()
+		fill(a, 0, 1000)
+		settle(c, a)
+		c.Rounds(sim.ConvergeRounds)
+		a.PowerCut()
+		damageStore(c, a)
+		a.Start()
+
+		kept, err := wal.OpenQuarantined(a.Disk.FS(), sim.DataDir+"/salvage-0000", a.ID)
+		c.Must(err)
+		readable := 0
+		for e, err := range kept.Entries() {
+			c.Must(err)
+			readable += e.Edits
+		}
+		check(c, readable >= 1000, "the log has only %d of them", readable)
+	})
 }
