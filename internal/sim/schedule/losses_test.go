@@ -135,6 +135,9 @@ func (l *losses) request(m *sim.Member) {
 	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] || ahead && errors.Is(err, causal.ErrLacksStable) {
 		return
 	}
+	if mark := v.context.Mark.Dot; errors.Is(err, replica.ErrOtherLife) && mark.Origin.Member() == m.ID && !m.Clock().Covers(mark) {
+		return // the context is from a write that this member has lost
+	}
 	l.Must(err)
 	w.dot = results[0].Dot
 	l.Note("%s writes %s=%q as %s, over %v", m, w.key, w.value, w.dot, w.saw)
