@@ -43,6 +43,17 @@ A member with a hole sends no state delta, so edits that have left its log, and 
 A state delta that is installed on a hole leaves nothing there. If the sender's disk is then lost before it has given a copy, and no other member has its edits, the range stays refused even if the sector recovers.
 1.1 kept a list of up to 16 MiB for that. The member now asks for the copy while the delta is still arriving, and the rest is a stated limit.
 
+## On real processes
+
+Three members on loopback shared four cores, with a million records of 160 bytes. Two took about 5,600 edits a second between them, and the third was damaged. These are from one run, on a busy machine.
+
+| damage | fetched | time |
+| --- | --- | --- |
+| 479 blocks in ten tables, found by a scrub | 2.1 MB | 1.0 s, with the scrub of 163 MiB |
+| eight tables deleted, 32 MiB in all, and a SIGKILL part way through the repair | 35 MB | about 2 s, with two starts |
+
+The member that repaired the second peaked at 52 MB of memory, and `depot verify` then found it equal to a peer.
+
 ## The old tests
 
 | old tests | successor, or why there is none |

@@ -267,8 +267,8 @@ func (p *planner) fetched(from causal.MemberID, began, now time.Time, how outcom
 		rest = max(rest, 4*now.Sub(began)) // a bad sector may take seconds to fail
 	case how == uncallable:
 		rest = p.rounds(uncallableRestRounds)
-	case p.stuck:
-		rest = p.rounds(stuckRestRounds)
+	default:
+		rest = p.restAfterAnswer()
 	}
 	if p.sources[from] = (source{now.Add(rest), how}); from != Aside {
 		p.paid = began.Add(time.Duration(float64(bytes) / float64(p.rate) * float64(time.Second)))
@@ -285,12 +285,19 @@ func (p *planner) rebuilt(r *rebuild, now time.Time, missing causal.Clock, err e
 		p.copies = slices.DeleteFunc(p.copies, func(c *heldCopy) bool { return slices.Contains(r.copies, c) })
 		p.retry, dropped = now.Add(p.round), r.copies
 		for _, c := range r.copies {
-			p.sources[c.from] = source{now.Add(p.round), answered}
+			p.sources[c.from] = source{now.Add(p.restAfterAnswer()), answered}
 		}
 	default:
 		p.progress(now)
 	}
 	return dropped
+}
+
+func (p *planner) restAfterAnswer() time.Duration {
+	if p.stuck {
+		return p.rounds(stuckRestRounds)
+	}
+	return p.rounds(restRounds)
 }
 
 func (p *planner) progress(now time.Time) { p.progressed, p.stuck = now, false }

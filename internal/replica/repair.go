@@ -13,9 +13,12 @@ import (
 // RepairDir is the folder, inside a replica's own, in which a repair keeps its copies.
 const RepairDir = "repair"
 
-// Clock returns the current clock, with the retired origins.
+// Clock returns the current clock, with the retired origins. It fails once the replica has stopped,
+// so that no copy is fetched which could never be installed.
 func (d *Damage) Clock() (causal.Clock, error) {
-	if err := d.r.enter(); err != nil {
+	if err := context.Cause(d.r.ctx); err != nil {
+		return nil, err
+	} else if err := d.r.enter(); err != nil {
 		return nil, err
 	}
 	defer d.r.leave()

@@ -56,12 +56,7 @@ func wideValue() string {
 	return string(value)
 }
 
-// twin returns a sound depot that has had all of this one's log.
-func (d *depot) twin() *depot {
-	twin := newDepot(d.t, d.opts.Member+1)
-	twin.replay(d)
-	return twin
-}
+
 
 // retire has an origin leave a depot's clock.
 func (d *depot) retire(o causal.Origin) {

@@ -47,10 +47,6 @@ type Options struct {
 	// MustExist makes a missing tree an error that wraps disk.ErrDamaged.
 	MustExist bool
 	ReadOnly  bool
-	// NoCompaction is for a tree that takes only a few flushes, and has no room to be rewritten.
-	// It is off since any other tree would grow ever deeper, and only a store that is mended in memory turns it on. The gain was not measured, and
-	// there is no journal entry.
-	NoCompaction bool
 	// Fences, in order, part keys that are used so differently that they should
 	// never share a table.
 	Fences [][]byte
@@ -148,9 +144,7 @@ func Open(opts Options) (_ *Tree, err error) {
 	}
 	t.toCompact.Send()
 	t.workers.Go(func() { t.work(t.toFlush, t.flushOldest) })
-	if !opts.NoCompaction {
-		t.workers.Go(func() { t.work(t.toCompact, t.compactor.compactOnce) })
-	}
+	t.workers.Go(func() { t.work(t.toCompact, t.compactor.compactOnce) })
 	return t, nil
 }
 
@@ -246,7 +240,7 @@ func (t *Tree) WriteStall() (eased <-chan struct{}, stalled bool) {
 	if t.opts.ReadOnly { // nothing would end it
 		return eased, false
 	}
-	return eased, len(t.frozen) > 0 && t.memtablesBytes() > t.opts.MemtableBytes*5/2 || t.current.depth > 2*depthMax && !t.opts.NoCompaction
+	return eased, len(t.frozen) > 0 && t.memtablesBytes() > t.opts.MemtableBytes*5/2 || t.current.depth > 2*depthMax
 }
 
 // memtablesBytes needs mu.

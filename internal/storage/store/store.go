@@ -42,8 +42,6 @@ type Options struct {
 	BeforeIngested func()
 	// OnLongChain is told of a record that is worth rewriting whole.
 	OnLongChain func(key string)
-	// NoCompaction is lsm.Options.NoCompaction.
-	NoCompaction bool
 	// BeforeCompaction is lsm.Options.BeforeCompaction.
 	BeforeCompaction func(context.Context)
 	// Budget, if not nil, gives compaction its time while it is not behind.
@@ -101,7 +99,7 @@ func (s *Store) open() (err error) {
 		return wrongFormat(1)
 	}
 	s.tree, err = lsm.Open(lsm.Options{
-		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly, NoCompaction: o.NoCompaction,
+		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: s.readOperator().fold,
 		Long:          longForm,
 		OperatorUnder: func(metadata []byte) lsm.MergeOperator { return operatorUnder(metadata).fold }, Expired: s.expired,

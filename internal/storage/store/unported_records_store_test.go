@@ -58,4 +58,3 @@ func FuzzStoredChanges(f *testing.F) {
 		}
 	})
 }
-
