@@ -143,7 +143,7 @@ func (c Context) Append(b []byte) []byte {
 		b = c.Mark.Append(b)
 	}
 	if flags&contextHorizon != 0 {
-		b = codec.AppendInt(c.Horizon.Baseline.AppendOptional(b), c.Horizon.Floor)
+		b = codec.AppendInt(c.Horizon.Baseline.append(b), c.Horizon.Floor)
 		b = codec.AppendList(b, c.Horizon.Exceptions, func(o Origin, b []byte) []byte { return codec.AppendUint(b, c.Seen.lastRange(o)) })
 	}
 	if flags&contextExcept != 0 {
@@ -187,7 +187,7 @@ func ReadContext(r *codec.Reader) (c Context) {
 		c.Mark = ReadHead(r)
 	}
 	if flags&contextHorizon != 0 {
-		c.Horizon = Horizon{Baseline: ReadOptionalDot(r), Floor: r.Int()}
+		c.Horizon = Horizon{Baseline: readBaselineName(r), Floor: r.Int()}
 		c.Horizon.Exceptions = codec.ReadList(r, 1, func(r *codec.Reader) Origin { return seenRange(r).Origin })
 	}
 	if flags&contextExcept != 0 {

@@ -18,6 +18,8 @@ type Draft struct {
 	header   *Header
 	origin   Origin // of the edit
 	baseline *Baseline
+	// unpassed has the open origins that the context covers by a stamp which the replica has yet to pass.
+	unpassed []Deadline
 
 	awaits     []Awaited
 	tombstones int
@@ -34,17 +36,25 @@ type Draft struct {
 // f is the replica's frontier at the record's moment.
 func NewDraft(c Context, h *Header, f *Frontier, origin Origin) (*Draft, error) {
 	d := &Draft{context: c, at: f, header: h, origin: origin}
-	if !f.Covers(c.Horizon.Baseline) || slices.ContainsFunc(c.Needs, func(need Dot) bool { return !f.Covers(need) }) {
+	if !f.Covers(c.Horizon.Baseline.Dot) || slices.ContainsFunc(c.Needs, func(need Dot) bool { return !f.Covers(need) }) {
 		return nil, ErrLacksStable
 	}
 	if i, found := slices.BinarySearchFunc(h.Gone, Dropped{Dot: Dot{Origin: origin}}, Dropped.compare); found {
 		d.ownTop = h.Gone[i]
 	}
-	var err error
-	if c.Horizon.Baseline.Counter > 0 {
-		d.baseline, err = f.Baselines(c.Horizon.Baseline)
+	if c.Horizon.Baseline.Counter == 0 {
+		return d, nil
 	}
-	return d, err
+	var err error
+	if d.baseline, err = f.Baselines(c.Horizon.Baseline); err != nil {
+		return nil, err
+	}
+	for _, o := range d.baseline.Open {
+		if !f.passed(o, c.Horizon.Floor) && d.coversByStamp(o) {
+			d.unpassed = append(d.unpassed, Deadline{o, c.Horizon.Floor})
+		}
+	}
+	return d, nil
 }
 
 // Sees reports whether the context covers v, so that the write replaces all of v's parts within its scope.
@@ -57,12 +67,12 @@ func (d *Draft) Sees(v *Version) bool {
 	case d.baseline == nil:
 		return false
 	}
-	return d.baseline.Covers(v.Dot) || d.coversByStamp(v.Dot.Origin) && v.Time <= d.context.Horizon.Floor
+	return d.coversByStamp(v.Dot.Origin) && v.Time <= d.context.Horizon.Floor || d.at.Retirements.Implies(d.baseline.Clock, v.Dot)
 }
 
 func (d *Draft) coversByStamp(o Origin) bool {
 	_, exception := slices.BinarySearch(d.context.Horizon.Exceptions, o)
-	return !exception && d.baseline.isOpen(o)
+	return !exception && d.baseline.IsOpen(o)
 }
 
 // Drop has the edit remove v, which has no part left.
@@ -121,16 +131,8 @@ func (d *Draft) keep(v *Version) {
 // Lacked returns the versions that the context covers and that the replica may lack, which the edit must ban within its scope.
 func (d *Draft) Lacked() Selection {
 	c := &d.context
-	lacked := Selection{Dots: c.Seen.Without(c.Except)}
-	if d.baseline != nil {
-		for _, o := range d.baseline.Open {
-			if d.coversByStamp(o) {
-				lacked.Until = append(lacked.Until, Deadline{o, c.Horizon.Floor})
-			}
-		}
-	}
-	lacked = lacked.toCome(d.at, noOrigin)
-	return Selection{lacked.Dots.Union(d.uncut), lacked.Until}
+	lacked := Selection{Dots: c.Seen.Without(c.Except)}.toCome(d.at, noOrigin)
+	return Selection{lacked.Dots.Union(d.uncut), d.unpassed}
 }
 
 // MayBan reports whether Bans could return any, which it seldom does.

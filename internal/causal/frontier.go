@@ -4,38 +4,81 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+
+	"depotledger.example/depot/internal/codec"
 )
 
 // A Frontier is how far a replica has come at one moment. It must not change while it is in use.
 type Frontier struct {
 	Cover
 	Watermark Clock
-	// Lives has each origin of the clock, and each retired one that Baseline does not cover or has as open.
-	Lives map[Origin]Life
+	// Retirements are all that the clock covers. They are also the Cover's Retired.
+	Retirements *Retirements
+	Lives       Lives
 	// Baseline is the newest stable one, or nil.
 	Baseline *Baseline
 	// Baselines returns any baseline that the clock covers. It may be nil if there is none.
-	Baselines func(Dot) (*Baseline, error)
+	Baselines func(BaselineName) (*Baseline, error)
 
-	sortOnce sync.Once
+	same     *Frontier // has the same clock, and works out the listables for both
+	listOnce sync.Once
 	listable []listable
 }
 
-// A Life is the stamps of an origin's first batch, and of the last that a replica has.
-type Life struct{ First, Last int64 }
-
-// A Baseline is a permanent edit that holds its author's clock, and waits for that. It lets a context name a whole clock
-// by one dot: the baseline's clock, and its open origins up to a stamp. Any author, and any choice of open origins, is exact.
-type Baseline struct {
-	Dot Dot
-	// Cover is its clock, with all that the retirements in that had retired.
-	Cover
-	Open []Origin // in order
+// Under returns f with a later watermark.
+func (f *Frontier) Under(watermark Clock) *Frontier {
+	return &Frontier{
+		Cover: f.Cover, Watermark: watermark, Retirements: f.Retirements, Lives: f.Lives,
+		Baseline: f.Baseline, Baselines: f.Baselines, same: cmp.Or(f.same, f),
+	}
 }
 
-func (b *Baseline) isOpen(o Origin) bool {
-	_, open := slices.BinarySearch(b.Open, o)
-	return open
+// A Life is the stamps of an origin's first batch, and of the last that a replica has. Zero is always safe for either,
+// and is what an origin has whose stamps are not known, or may have fallen.
+type Life struct{ First, Last int64 }
+
+// Ended is the last stamp of an origin that has promised to make no more edits.
+const Ended = 1 << 62
+
+// Life returns the part of its origin's life that b shows. It lacks the beginning, unless b is that.
+func (b *Batch) Life() Life {
+	life := Life{Last: min(b.Time, Ended-1)}
+	if b.First.Counter == 1 {
+		life.First = life.Last
+	}
+	if b.Edits[len(b.Edits)-1].Key == EndKey {
+		life.Last = Ended
+	}
+	return life
+}
+
+// Lives has the life of each origin in a clock.
+type Lives map[Origin]Life
+
+// Extend adds to what is known of an origin's life.
+func (l Lives) Extend(o Origin, more Life) {
+	known := l[o]
+	l[o] = Life{max(known.First, more.First), max(known.Last, more.Last)}
+}
+
+// Append appends the lives of a clock, which the reader must have.
+func (l Lives) Append(b []byte, of Clock) []byte {
+	first := int64(0)
+	for _, o := range of.Origins() {
+		life := l[o]
+		b, first = codec.AppendInt(codec.AppendInt(b, life.First-first), life.Last-life.First), life.First
+	}
+	return b
+}
+
+// ReadLives reads what Lives.Append wrote.
+func ReadLives(r *codec.Reader, of Clock) Lives {
+	lives, first := make(Lives, len(of)), int64(0)
+	for _, o := range of.Origins() {
+		first += r.Int()
+		lives[o] = Life{first, first + r.Int()}
+	}
+	return lives
 }
 
 // Stable reports whether every sound member has d. A retired origin has left the watermark, and is stable as far as it was retired.
@@ -45,15 +88,23 @@ func (f *Frontier) stableUpTo(o Origin) uint64 {
 	return Cover{Clock: f.Watermark, Retired: f.Retired}.Last(o)
 }
 
+// LastStamp returns that of the last batch which the replica has of an origin, whether or not that has left the clock.
+func (f *Frontier) LastStamp(o Origin) int64 {
+	if life, inClock := f.Lives[o]; inClock {
+		return life.Last
+	}
+	return f.Retirements.End(o).Stamp
+}
+
 // passed reports whether the replica has all of an origin's batches up to a stamp.
 // Several batches may share a stamp, so it must have a later one.
-func (f *Frontier) passed(o Origin, stamp int64) bool { return f.Lives[o].Last > stamp }
+func (f *Frontier) passed(o Origin, stamp int64) bool { return f.LastStamp(o) > stamp }
 
 // A Horizon makes a context cover all that its replica had up to a record's floor, in a few bytes. It covers a baseline's clock,
 // and each open origin's versions up to the floor. The context lists any other origin that may have a version so old.
 type Horizon struct {
-	Baseline Dot   // zero if the replica had none
-	Floor    int64 // zero if there is no horizon
+	Baseline BaselineName // zero if the replica had none
+	Floor    int64        // zero if there is no horizon
 	// Exceptions are the open origins that are not covered by stamp, in order. The context has their exact counters.
 	Exceptions []Origin
 }
@@ -65,19 +116,27 @@ type listable struct {
 	open bool
 }
 
-// listables returns them in the order in which a rising floor reaches them. A page of records works that out once.
+// listables is worked out once for all the records that share a frontier.
 func (f *Frontier) listables() []listable {
-	f.sortOnce.Do(func() {
+	if f.same != nil {
+		return f.same.listables()
+	}
+	f.listOnce.Do(func() {
 		base := cmp.Or(f.Baseline, &Baseline{})
-		for o, life := range f.Lives {
-			last := Dot{o, f.Last(o)}
-			if base.isOpen(o) { // its stamps stand for its counters only below the last that has come
-				f.listable = append(f.listable, listable{last, life.Last, true})
-			} else if !base.Covers(last) {
-				f.listable = append(f.listable, listable{last, life.First, false})
+		f.listable = make([]listable, 0, len(base.Open))
+		for _, o := range base.Open { // its stamps stand for its counters only below the last that has come
+			f.listable = append(f.listable, listable{Dot{o, f.Last(o)}, f.LastStamp(o), true})
+		}
+		for o, n := range f.Clock {
+			if last := (Dot{o, n}); !base.Clock.Covers(last) && !base.IsOpen(o) && !f.Retirements.Implies(base.Clock, last) {
+				f.listable = append(f.listable, listable{last, f.Lives[o].First, false})
 			}
 		}
-		slices.SortFunc(f.listable, func(a, b listable) int { return cmp.Compare(a.from, b.from) })
+		for _, end := range base.retiredOutside(f.Retirements) {
+			if o := end.Dot.Origin; f.Clock[o] == 0 && !base.IsOpen(o) {
+				f.listable = append(f.listable, listable{last: end.Dot})
+			}
+		}
 	})
 	return f.listable
 }
@@ -86,8 +145,8 @@ func (f *Frontier) listables() []listable {
 func (f *Frontier) horizon(floor int64, except DotSet) (h Horizon, listed []Range) {
 	h.Floor = floor
 	for _, l := range f.listables() {
-		if l.from > floor {
-			break
+		if l.from > floor || l.last.Counter == 0 {
+			continue
 		}
 		if listed = append(listed, UpTo(l.last)); l.open {
 			h.Exceptions = append(h.Exceptions, l.last.Origin)
@@ -96,9 +155,9 @@ func (f *Frontier) horizon(floor int64, except DotSet) (h Horizon, listed []Rang
 	if f.Baseline == nil {
 		return h, listed
 	}
-	h.Baseline = f.Baseline.Dot
+	h.Baseline = f.Baseline.Name
 	for _, r := range except { // a ban by stamp could not spare them
-		if f.Baseline.isOpen(r.Origin) {
+		if f.Baseline.IsOpen(r.Origin) {
 			listed, h.Exceptions = append(listed, UpTo(Dot{r.Origin, f.Last(r.Origin)})), append(h.Exceptions, r.Origin)
 		}
 	}

@@ -21,8 +21,6 @@ type Observed struct {
 	Closed bool
 	// HasRoom says that a disk which had NoRoom takes writes again.
 	HasRoom bool
-	// CannotLink says that the replica has found damage, after it had failed, that keeps it from making links.
-	CannotLink bool
 	// CaughtUp says that the disk is not known to be old, or has caught up since.
 	CaughtUp bool
 	// Recovering says that a log which was set aside may have edits that clients must see, and the replica lacks.
@@ -52,7 +50,7 @@ func Next(o Observed) Action {
 	switch {
 	case o.Closed:
 		return Reopen
-	case o.Failure == Damaged, o.Failure != None && o.CannotLink:
+	case o.Failure == Damaged:
 		return Quarantine
 	case o.Failure == ReadsFail, o.Failure == TimeGap, o.Failure == NoRoom && o.HasRoom:
 		return Reopen

@@ -17,7 +17,6 @@ func TestWhatANodeDoesNextAndWhetherItAnswers(t *testing.T) {
 		"time jumps over an unwritten edit":   {Observed{Failure: TimeGap, CaughtUp: true}, Reopen, false},
 		"a write fails":                       {Observed{Failure: NoWrites, CaughtUp: true}, SendOnly, true},
 		"a write fails on an old disk":        {Observed{Failure: NoWrites}, SendOnly, false},
-		"a failed disk cannot make links":     {Observed{Failure: NoWrites, CannotLink: true}, Quarantine, false},
 		"it starts on a read-only disk":       {Observed{Failure: NoWrites, CaughtUp: true, ReadOnly: true}, SendOnly, false},
 		"a read-only disk has room":           {Observed{Failure: NoWrites, ReadOnly: true, HasRoom: true}, SendOnly, false},
 		"it has no room to set its log aside": {Observed{Failure: NoRoom, ReadOnly: true}, SendOnly, false},

@@ -15,14 +15,12 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
-	"depotledger.example/depot/internal/storage/wal"
 )
 
 // A backup is the store's files between empty entries.
@@ -117,21 +115,13 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 			return err
 		}
 	}
-	var had causal.Cover
 	if err = unpack(files, storeDir, archive); err == nil {
-		had, err = readThrough(files, storeDir)
+		err = readThrough(files, storeDir)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("read the backup: %w", err), disk.RemoveAll(files, storeDir))
 	}
-	var logs []*wal.Quarantined
-	for _, name := range withPrefix(names, quarantinedLogPrefix) {
-		if log, err := wal.OpenQuarantined(files, files.PathJoin(dataDir, name), id.Self().ID); err == nil { // or the start meets it
-			logs = append(logs, log)
-		}
-	}
-	putBack := replica.Carriers(logs, had)
-	file.Change(func(s *nodestate.State) { *s = nodestate.State{Stale: nodestate.Restored, LogsPutBack: putBack} })
+	file.Change(func(s *nodestate.State) { *s = nodestate.State{Stale: nodestate.Restored} })
 	return file.Save()
 }
 
@@ -191,13 +181,11 @@ func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
 	}
 }
 
-// readThrough checks every byte of a store that has been unpacked, and returns what it covers.
-func readThrough(files vfs.FS, dir string) (causal.Cover, error) {
+// readThrough checks every byte of a store that has been unpacked.
+func readThrough(files vfs.FS, dir string) error {
 	s, err := store.Open(store.Options{FS: files, Dir: dir, Memory: 8 << 20, MustExist: true, ReadOnly: true})
 	if err != nil {
-		return causal.Cover{}, err
+		return err
 	}
-	retired, _, err := s.Retired().Left()
-	had := causal.Cover{Clock: s.Progress().Clock, Retired: retired}
-	return had, errors.Join(err, s.Check(), s.Close())
+	return errors.Join(s.Check(), s.Close())
 }

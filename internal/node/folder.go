@@ -94,8 +94,6 @@ type folder struct {
 	storeUnusable bool
 	// roomPause is the rounds from one try at a full disk to the next, and roomWait those that are left.
 	roomPause, roomWait int
-	// originsLost says that the retired origins must be rebuilt before the replica is opened.
-	originsLost bool
 }
 
 func (f *folder) path(names ...string) string {
@@ -223,19 +221,9 @@ func replicaFolders(withStore bool) []string {
 // quarantine durably decides to set damaged folders aside. A store whose log is
 // damaged is only an old disk. A store that cannot be opened at all must be refilled from a peer.
 func (f *folder) quarantine(damage error) error {
-	if errors.Is(damage, replica.ErrOriginsLost) { // for which nothing need be set aside
-		f.opts.Logger.Error("some retired origins are lost, so the node rebuilds them from its records, and will resync from a peer", "error", damage)
-		if f.originsLost = true; f.readOnly {
-			f.doWithoutStore()
-		}
-		return nil
-	}
 	f.opts.Logger.Error("stored data is damaged, so the node will sync from a peer and keep its own edits that it can still read", "error", damage)
 	refill := errors.As(damage, new(replica.StoreDamage))
 	f.nodeState.Change(func(s *nodestate.State) {
-		if refill {
-			s.LogsPutBack = nil
-		}
 		why := nodestate.Damaged
 		if s.Stale == "" && !s.Refill && !refill {
 			why = nodestate.DamagedLog
@@ -296,7 +284,7 @@ func withPrefix(names []string, prefix string) []string {
 func (f *folder) quarantinedLogs() (replica.Quarantine, error) {
 	names, err := f.opts.FS.List(f.opts.Dir)
 	state := f.nodeState.Get()
-	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill, NewLogFrom: state.NewLogFrom, PutBack: state.LogsPutBack}
+	q := replica.Quarantine{Fresh: !state.Used && state.Stale != nodestate.Restored, StoreLost: state.Refill, NewLogFrom: state.NewLogFrom}
 	for _, name := range withPrefix(names, quarantinedLogPrefix) {
 		q.Logs = append(q.Logs, f.path(name))
 	}

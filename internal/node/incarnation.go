@@ -104,7 +104,7 @@ func listen(n *Node, members *roster.Roster) (net.Listener, error) {
 
 // openReplica sets aside whatever it finds damaged.
 func (n *Node) openReplica(f *folder) (*replica.Replica, error) {
-	const attempts = 4 // the log may be found damaged, then the retired origins, and then the store
+	const attempts = 4 // the log may be found damaged, then the store unusable, and then the store damaged
 	for attempt := 1; ; attempt++ {
 		err := f.clear()
 		opts := n.replicaOptions(f)
@@ -114,7 +114,7 @@ func (n *Node) openReplica(f *folder) (*replica.Replica, error) {
 		if err != nil {
 			return nil, err
 		}
-		r, err := f.openRebuilt(opts)
+		r, err := replica.Open(opts)
 		if f.readOnly && store.IsHole(err) && !f.storeUnusable {
 			f.doWithoutStore()
 		} else if !errors.Is(err, disk.ErrDamaged) || attempt == attempts {
@@ -123,17 +123,6 @@ func (n *Node) openReplica(f *folder) (*replica.Replica, error) {
 			return nil, err
 		}
 	}
-}
-
-// openRebuilt is replica.Open, after rebuilding the retired origins if they have been found lost.
-func (f *folder) openRebuilt(opts replica.Options) (*replica.Replica, error) {
-	if f.originsLost && !f.readOnly {
-		if err := replica.RebuildOrigins(opts); err != nil {
-			return nil, err
-		}
-		f.originsLost = false
-	}
-	return replica.Open(opts)
 }
 
 func (n *Node) replicaOptions(f *folder) replica.Options {
@@ -175,8 +164,7 @@ func (in *incarnation) close() error {
 func (in *incarnation) observe() lifecycle.Observed {
 	return lifecycle.Observed{
 		Failure: classify(in.replica.Failure()), Closed: in.closed.Load(), ReadOnly: in.readOnly,
-		CannotLink: in.replica.Origins().Unusable() && !in.withoutStore,
-		CaughtUp:   in.gossip.Ready(), Recovering: in.editRecovery.urgent.Load(),
+		CaughtUp: in.gossip.Ready(), Recovering: in.editRecovery.urgent.Load(),
 	}
 }
 
@@ -194,14 +182,6 @@ func classify(failure error) lifecycle.Failure {
 		return lifecycle.NoRoom
 	}
 	return lifecycle.NoWrites
-}
-
-// damage returns what is to be quarantined. A replica that has failed already does not name later damage as its failure.
-func (in *incarnation) damage() error {
-	if failure := in.replica.Failure(); errors.Is(failure, disk.ErrDamaged) {
-		return failure
-	}
-	return replica.ErrOriginsLost
 }
 
 // ready reports whether it may answer about keys.

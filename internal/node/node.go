@@ -112,6 +112,7 @@ func (n *Node) start() (err error) {
 
 // Close stops the node. Calls in progress return errors.
 func (n *Node) Close() error {
+	n.endOrigin(n.incarnation.Load())
 	n.stop()
 	n.incarnation.Load().replica.Interrupt()
 	n.keeper.Wait()
@@ -128,7 +129,7 @@ func (n *Node) keep(ctx context.Context) {
 		var err error
 		switch lifecycle.Next(n.observe(current)) {
 		case lifecycle.Quarantine:
-			err = n.reopen(current, current.damage())
+			err = n.reopen(current, current.replica.Failure())
 		case lifecycle.Reopen:
 			err = n.reopen(current, nil)
 		case lifecycle.SendOnly: // the gossip does the sending
@@ -141,7 +142,7 @@ func (n *Node) keep(ctx context.Context) {
 			recordBans(ctx, n, current)
 			drain(ctx, n, current)
 			n.train(ctx, current)
-			n.retireOrigins(ctx, current)
+			n.tendOrigins(ctx, current)
 		}
 		if err != nil {
 			n.opts.Logger.Error("cannot open the replica again, and will go on trying", "error", err)

@@ -40,8 +40,7 @@ type Options struct {
 	MaxSiblings int
 	// SampleBytes of values are gathered to train a dictionary. Zero means envelope.SampleBytes.
 	SampleBytes int
-	// RetireAfter is how many of this member's origins must have ended before they are retired. It
-	// is at least two, since retiring them takes a new one, or zero for the default.
+	// RetireAfter is how many of this member's origins must have ended before they are retired. Zero is the default.
 	RetireAfter int
 	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
 	// It is off since such answers may be wrong. The flag in cmd/depot/serve.go says what it gains and when to use it; see

@@ -2,19 +2,35 @@ package node
 
 import (
 	"context"
+	"errors"
+	"time"
 )
 
 // defaultRetireAfter keeps a member to a few entries in every clock, for one small edit in every few starts.
 const defaultRetireAfter = 4
 
-// retireOrigins takes this member's ended origins out of every clock, once they are stable (R17).
-func (n *Node) retireOrigins(ctx context.Context, current *incarnation) {
+// tendOrigins makes the edits that keep clocks and contexts short: retirements, ticks and baselines.
+func (n *Node) tendOrigins(ctx context.Context, current *incarnation) {
 	if n.departing() { // it has named its last edits
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.opts.GossipInterval)
 	defer cancel()
-	if err := current.replica.Origins().Retire(ctx, n.opts.RetireAfter); err != nil {
-		n.opts.Logger.Debug("cannot retire ended origins yet", "error", err) // each round tries again
+	r, leads := current.replica, func() bool { return n.trains(current) }
+	if err := errors.Join(r.Origins().Retire(ctx, n.opts.RetireAfter), r.Baselines().Tend(ctx, leads)); err != nil {
+		n.opts.Logger.Debug("cannot make an edit about origins yet", "error", err) // a later round tries again
+	}
+}
+
+// endOrigin is part of a clean stop. It only saves bytes in contexts, so it waits little for the disk.
+func (n *Node) endOrigin(current *incarnation) {
+	const patience = time.Second
+	if !current.ready() || n.departing() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	if err := current.replica.Baselines().End(ctx); err != nil {
+		n.opts.Logger.Debug("cannot end the origin", "error", err)
 	}
 }

@@ -42,7 +42,6 @@ type editRecovery struct {
 	acceptStale bool
 	pause, wait int  // the rounds between such passes, and those that are left
 	failed      bool // the last pass did
-	noted       bool // the node state says which of their edits are back
 }
 
 func (s *editRecovery) begin(r *replica.Replica, acceptStale bool) {
@@ -175,7 +174,6 @@ func (n *Node) recoverEdits(ctx context.Context, current *incarnation) {
 	}
 	if !s.urgent.Load() {
 		s.discard(ctx, r)
-		s.notePutBack(ctx, &n.folder, r)
 	}
 }
 
@@ -216,7 +214,6 @@ func (s *editRecovery) pass(ctx context.Context, r *replica.Replica) error {
 			}
 		}
 	}
-	s.noted = false
 	s.kept.Store(&logs)
 	s.putBack.Store(&putBack)
 	s.left.Store(&left)
@@ -242,19 +239,4 @@ func (s *editRecovery) discard(ctx context.Context, r *replica.Replica) {
 		return !disk.Exists(files, log.Dir) || !needed && disk.RemoveAll(files, log.Dir) == nil
 	})
 	s.kept.Store(&kept)
-}
-
-// notePutBack remembers which edits are back from the logs that stay, for a rebuilding of the retired origins.
-// The store must have those first, since the log in use may be set aside too.
-func (s *editRecovery) notePutBack(ctx context.Context, f *folder, r *replica.Replica) {
-	if len(*s.kept.Load()) == 0 || s.noted {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, f.opts.GossipInterval) // each round tries again
-	defer cancel()
-	putBack := r.Origins().PutBack()
-	if s.noted = f.nodeState.Get().LogsPutBack.CoversAll(putBack) || r.Damage().Save(ctx) == nil; s.noted {
-		putBack.Join(f.nodeState.Get().LogsPutBack)
-		f.nodeState.Change(func(s *nodestate.State) { s.LogsPutBack = putBack })
-	}
 }

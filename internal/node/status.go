@@ -190,7 +190,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
 	}
 	f.DamagedRanges, f.SetAside = len(n.Damaged()), n.folder.quarantined(quarantinedStorePrefix)
-	f.NoGoodCopy = current.upkeep.repairer.Stuck()
+	f.NoGoodCopy, f.RetirementsLost = current.upkeep.repairer.Stuck(), current.replica.Origins().Lost()
 	f.Wait = waitOf(view, members, disk.Stale)
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
 	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.urgent.Load(), current.replica.RetriesInDoubt()

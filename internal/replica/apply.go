@@ -15,15 +15,16 @@ import (
 // A group is batches that are applied together, under one hold of the write lock. Local writes,
 // other members' edits and recovery all go through it.
 type group struct {
-	r       *Replica
-	writes  *store.Batch
-	entries []wal.Entry
-	slots   []*atomic.Uint64
-	bytes   int
-	roster  bool
-	retires []causal.Dot
-	mark    causal.Head   // of its last batch that a client has written here
-	change  causal.Change // of the edit in hand
+	r           *Replica
+	writes      *store.Batch
+	entries     []wal.Entry
+	slots       []*atomic.Uint64
+	bytes       int
+	roster      bool
+	othersWrote bool
+	retires     []causal.Retirement
+	mark        causal.Head   // of its last batch that a client has written here
+	change      causal.Change // of the edit in hand
 }
 
 // newGroup needs the write lock, and lasts until the next.
@@ -37,23 +38,32 @@ func (r *Replica) newGroup() *group {
 // add delivers a Ready batch. Only this replica's own writes have an idempotency record.
 func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyRecord) {
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
-	entry.Binding = b.First.Origin.Member() == g.r.opts.Member && roster.Reserved(b.Edits[0].Key)
+	own, reserved := b.First.Origin.Member() == g.r.opts.Member, roster.Reserved(b.Edits[0].Key)
+	entry.Binding = own && reserved && !b.Edits[0].LeavesNoRecord()
+	if !own && !reserved {
+		g.othersWrote = true
+	}
 	if idempotency != nil {
 		entry.Note, entry.Sealed = idempotency.note, g.r.writer.epoch
 		if len(idempotency.id) > 0 {
 			g.writes.SaveIdempotencyRecord(g.r.store.Idempotency.Era(), idempotency.id, entry.Note)
 			g.slots = append(g.slots, g.r.touched.slot(string(idempotency.id)))
 		}
-	} else if g.r.writer.forgot(b.Last()) && !roster.Reserved(b.Edits[0].Key) { // a member makes those unasked
+	} else if g.r.writer.forgot(b.Last()) && !reserved { // a member makes those unasked
 		g.writes.DoubtIdempotency()
 	}
 	for i := range b.Edits {
-		g.record(&b, i)
-		g.r.conflicts.suspects.notice(&b.Edits[i], b.Time)
+		if !reserved || !b.Edits[i].LeavesNoRecord() {
+			g.record(&b, i)
+			g.r.conflicts.suspects.notice(&b.Edits[i], b.Time)
+		} else if retirement, retires := b.Retirement(i); retires {
+			g.writes.Retire(retirement)
+			g.retires = append(g.retires, retirement)
+		}
 	}
 	g.r.history.Clock[b.First.Origin] = b.Last().Counter
 	head := g.r.heads.extend(b)
-	g.writes.RaiseClock(head, len(b.Edits))
+	g.writes.RaiseClock(head, len(b.Edits), b.Life())
 	if idempotency != nil {
 		g.mark = head
 		g.writes.SetMark(head)
@@ -70,10 +80,6 @@ func (g *group) record(b *causal.Batch, i int) {
 		g.writes.Change(e.Key, g.change)
 	}
 	g.r.documents.notice(dot, e)
-	if retired := g.r.history.Retires(e); len(retired) > 0 {
-		g.writes.Retiring(retired)
-		g.retires = append(g.retires, retired...)
-	}
 	if e.Tombstone {
 		g.writes.Enqueue(dot, e.Key)
 		g.r.tombstones.stale.Store(true)
@@ -97,11 +103,12 @@ func (g *group) replay(e wal.Entry, b causal.Batch) (err error) {
 	if len(e.Note) > 0 {
 		note, err = parseIdempotencyRecord(e.Note)
 	}
-	if err != nil || g.r.history.Readiness(b) != causal.Ready {
-		return fmt.Errorf("entry %d does not follow from the store: %w", e.Position, disk.ErrDamaged)
+	readiness := g.r.history.Readiness(b)
+	if readiness != causal.Duplicate && g.r.origins.Lost() { // it may follow edits that the store has, and cannot name
+		readiness = causal.Ready
 	}
-	if err := g.r.origins.fetch(b); err != nil {
-		return err
+	if err != nil || readiness != causal.Ready {
+		return fmt.Errorf("entry %d does not follow from the store: %w", e.Position, disk.ErrDamaged)
 	}
 	g.add(b, e.Batch, note)
 	return nil
@@ -151,7 +158,10 @@ func (g *group) apply(position uint64) {
 		r.marks.add(g.mark, position) // after the store can judge it
 	}
 	if len(g.retires) > 0 {
-		r.origins.note(g.retires)
+		r.origins.noteStable(g.retires)
+	}
+	if g.othersWrote {
+		r.baselines.othersWrote.Store(true)
 	}
 	r.applied.Store(position)
 	r.progressed.Send()

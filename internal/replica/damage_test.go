@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
@@ -57,7 +58,7 @@ func retiredPut(value string) [][]byte {
 	only := causal.Dot{Origin: causal.NewOrigin(3, 1), Counter: 1}
 	return [][]byte{
 		causal.Batch{First: only, Edits: []causal.Edit{{Key: wagon, Value: []byte(value)}}}.Append(nil),
-		causal.Retirement(causal.NewOrigin(3, 2), 0, []causal.Dot{only}).Append(nil),
+		causaltest.Retirement(causal.NewOrigin(3, 2), only).Append(nil),
 	}
 }
 
@@ -67,11 +68,11 @@ func TestDamageLeavesNoTombstoneOfARetiredOriginInTheQueue(t *testing.T) {
 		only := causal.Dot{Origin: causal.NewOrigin(3, 1), Counter: 1}
 		d.deliver(causal.Batch{First: only, Edits: []causal.Edit{{Key: wagon, Tombstone: true}}}.Append(nil))
 		must(t, d.store.Flush(d.ctx))
-		d.deliver(causal.Retirement(causal.NewOrigin(3, 2), 0, []causal.Dot{only}).Append(nil))
+		d.deliver(causaltest.Retirement(causal.NewOrigin(3, 2), only).Append(nil))
 		d.stabilise()
 		time.Sleep(time.Minute) // in which it is trimmed
 		must(t, d.lock.Lock(d.ctx))
-		must(t, d.origins.move(*d.origins.retiring.Load()))
+		d.origins.move(d.store.Retiring())
 		d.lock.Unlock()
 		d.delete("beside the trimming")
 		d.rot("beside the trimming") // in the records

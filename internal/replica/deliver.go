@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -72,6 +71,9 @@ type Tally struct {
 // It never waits for a dependency, since two links could then deadlock: such a
 // batch is parked, or dropped for a later replay to bring again (R3).
 func (r *Replica) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
+	if err := r.origins.check(); err != nil {
+		return Tally{}, err
+	}
 	return r.deliver(ctx, batches, false)
 }
 
@@ -158,15 +160,8 @@ func (d *delivery) deliver(a arrival) bool {
 		d.refused = err
 		return true // so that it leaves the parking
 	}
-	if !d.local && d.r.origins.mayHaveForgotten(a.Batch) {
-		d.refused = fmt.Errorf("%s must wait until the retired origins are whole", a.First)
-		return true
-	}
 	if d.group != nil && d.group.bytes+len(a.encoded) > d.room {
 		d.commit()
-	}
-	if d.err == nil {
-		d.err = d.r.origins.fetch(a.Batch)
 	}
 	if d.group == nil && d.err == nil {
 		d.room = max(len(a.encoded), int(min(groupBytesMax, d.r.opts.LogLimit/16)))

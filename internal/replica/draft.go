@@ -47,8 +47,8 @@ func (c *draftCost) add(bytes int) error {
 func (w *writer) draft(b *causal.Batch, req Request, held []shape) ([]answer, error) {
 	r := w.r
 	r.marks.heed(req.Ops)
-	w.stamp(b)
 	answers, frontier := make([]answer, len(req.Ops)), r.lockedFrontier()
+	w.stamp(b, frontier)
 	var cost draftCost
 	for i, op := range req.Ops {
 		p, err := w.prepare(op, held[i], frontier, b.First.Origin, &cost)

@@ -33,6 +33,7 @@ type IncomingDelta struct {
 	IncomingState
 	r       *Replica
 	origins []causal.Origin // of the Offer's clock, in order
+	sender  causal.Clock    // that clock with its retired origins, once offered has worked it out
 
 	// The chunk being written. All of it is lost in a crash, and sent again.
 	table      *store.Table
@@ -96,11 +97,10 @@ func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, f
 		return nil, err
 	}
 	defer r.lock.Unlock()
-	whole, err := r.origins.Whole(r.history.Clock)
-	if err != nil {
+	if err := r.origins.check(); err != nil {
 		return nil, err
 	}
-	ask := Ask{Clock: whole, Full: full}
+	ask := Ask{Clock: r.history.Clock.Clone(), Full: full}
 	s := &IncomingDelta{r: r}
 	s.Sender, s.Ask = sender, ask
 	if !t.incoming.CompareAndSwap(nil, s) {
@@ -111,12 +111,6 @@ func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, f
 
 // Accept takes the sender's offer. From here on the incoming delta outlives a restart.
 func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
-	if err := s.r.origins.vet(offer); err != nil {
-		return err
-	}
-	if err := s.r.origins.mend(&offer); err != nil {
-		return err
-	}
 	offer.Bytes = max(offer.Bytes, s.r.transfers.bytesAtLeast())
 	if room := s.r.volume.Room(); offer.Bytes >= room {
 		return fmt.Errorf("%w: it needs %d bytes, and %d are free", ErrNoRoom, offer.Bytes, room)
@@ -152,7 +146,7 @@ func (s *IncomingDelta) Add(part Part) error {
 	}
 	defer s.r.leave()
 	// An interrupted call may have lost its chunk, and no later one may be saved.
-	if err := context.Cause(s.r.ctx); err != nil {
+	if err := cmp.Or(context.Cause(s.r.ctx), s.r.origins.check()); err != nil {
 		return err
 	}
 	if s.r.volume.Full() {
@@ -162,7 +156,7 @@ func (s *IncomingDelta) Add(part Part) error {
 	if err := s.openChunk(); err != nil {
 		return err
 	}
-	own := causal.Cover{Clock: s.r.Clock(), Retired: s.Ask.Clock}
+	own := s.r.origins.With(s.r.Clock())
 	err := part.Deltas.Each(s.origins, func(d causal.Delta) error {
 		if d.Key <= s.Through || s.Split.Key != "" && d.Key != s.Split.Key {
 			return codec.ErrMalformed
@@ -248,15 +242,22 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 
 // stage joins a delta with the versions held here that it speaks of.
 func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cover, more bool) error {
-	offered := s.Offer.cover()
-	change := d.Join(held, own, offered)
+	change := d.Join(held, own, causal.Cover{Clock: s.offered()})
 	for _, v := range change.Adds {
 		// No watermark would come for a retired origin's tombstone, which is stable already.
-		if v.Tombstone && (s.Offer.Clock[v.Dot.Origin] > 0 || !s.Offer.Retired.Covers(v.Dot)) {
+		if v.Tombstone && s.Offer.Clock[v.Dot.Origin] > 0 {
 			s.enqueue(v.Dot, d.Key)
 		}
 	}
 	return s.table.ChangeSome(d.Key, change, more)
+}
+
+// offered returns all that the sender covers. This replica has the retirements that the offer leaves out.
+func (s *IncomingDelta) offered() causal.Clock {
+	if s.sender == nil {
+		s.sender = s.r.store.Retirements().With(s.Offer.Retirements...).Expand(s.Offer.Clock)
+	}
+	return s.sender
 }
 
 func (s *IncomingDelta) enqueue(d causal.Dot, key string) {
@@ -382,7 +383,7 @@ func (rc *recovery) discardForeign() error {
 	}
 	ours := holds(s.AcceptedAt) && (s.Chunks == 0 || holds(s.StagedAt))
 	for origin, counter := range r.history.Clock {
-		ours = ours && (origin.Member() == r.opts.Member || counter <= s.Ask.Clock[origin]) // R8
+		ours = ours && (origin.Member() == r.opts.Member || counter <= r.origins.With(s.Ask.Clock).Last(origin)) // R8
 	}
 	if ours {
 		return nil

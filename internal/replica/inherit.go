@@ -16,8 +16,6 @@ type Quarantine struct {
 	Logs []string
 	// Fresh says that no replica has run since the last was set aside, and StoreLost that its store went too.
 	Fresh, StoreLost bool
-	// PutBack are the Carriers that the store is known to have.
-	PutBack causal.Clock
 	// NewLogFrom is what Quarantined gave in the start that was fresh.
 	NewLogFrom uint64
 }
@@ -61,6 +59,9 @@ func (r *Replica) PutBack(ctx context.Context, encoded []byte) (lacks causal.Dot
 	}
 	var readiness causal.Readiness
 	r.Inspect(func(clock causal.Clock) {
+		if clock[b.First.Origin] == 0 { // it may have been delivered, removed and retired
+			err = r.origins.check()
+		}
 		cover := r.origins.With(clock)
 		if readiness = cover.Readiness(b); readiness == causal.Dependent {
 			lacks, _ = cover.Dependency(b)
@@ -68,7 +69,9 @@ func (r *Replica) PutBack(ctx context.Context, encoded []byte) (lacks causal.Dot
 			lacks = causal.Dot{Origin: b.First.Origin, Counter: b.First.Counter - 1}
 		}
 	})
-	if readiness != causal.Ready && readiness != causal.Duplicate { // which may prove a fork
+	if err != nil && readiness != causal.Duplicate {
+		return lacks, false, err
+	} else if readiness != causal.Ready && readiness != causal.Duplicate { // which may prove a fork
 		return lacks, false, nil
 	}
 	if _, err = r.DeliverLocal(ctx, [][]byte{bytes.Clone(encoded)}); errors.Is(err, errRefused) {

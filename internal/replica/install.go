@@ -52,7 +52,7 @@ func (s *IncomingDelta) queueAndInstall(ctx context.Context) error {
 		return err
 	}
 	defer r.lock.Unlock()
-	return r.transfers.install(s.tables(), s.IncomingState)
+	return r.transfers.install(s)
 }
 
 func (s *IncomingDelta) fillQueue(ctx context.Context, chunk int) error {
@@ -92,17 +92,15 @@ func (t *Transfers) dequeueUninstalled() error {
 
 // install needs the write lock. Readers go on while its files are written, which may wait for room. From then they wait, and for good if it fails
 // midway, since the records could then show a value that has been replaced.
-func (t *Transfers) install(tables []string, s IncomingState) error {
+func (t *Transfers) install(s *IncomingDelta) error {
 	r := t.r
-	if err := r.origins.vet(s.Offer); err != nil { // again, since the table may have been lost meanwhile
+	if err := r.origins.check(); err != nil { // a restart may have found some lost
 		return err
 	}
 	r.conflicts.expect(false)
 	progress := r.origins.installing(s.Offer)
-	offered := s.Offer.Clock.Clone()
-	offered.Join(s.Offer.Retired)
-	r.writer.doubtForgotten(offered) // which the ingest flushes first
-	err := r.store.Ingest(r.ctx, tables, r.path(IncomingDir, "retired"), progress, s.Unread...)
+	r.writer.doubtForgotten(s.offered()) // which the ingest flushes first
+	err := r.store.Ingest(r.ctx, s.tables(), r.path(IncomingDir, "retired"), progress, s.Unread...)
 	r.reader.stop()
 	if errors.Is(err, disk.ErrReadsFail) { // which has changed nothing
 		err = fmt.Errorf("%w: %w", store.ErrUnwritten, err)
@@ -132,7 +130,8 @@ func (t *Transfers) takeInstalled(offer store.Progress) error {
 	r.clock.join(offer.Clock)
 	r.mu.Unlock()
 	r.publishWatermark(offer.Watermark)
-	r.origins.note(r.store.Progress().Retiring.Entries())
+	r.origins.noteStable(offer.Retiring)
+	r.baselines.othersWrote.Store(true)
 	return t.markInstall()
 }
 

@@ -42,6 +42,7 @@ func Open(opts Options) (*Replica, error) {
 	r.documents = newDocuments(r)
 	r.feed.r = r
 	r.conflicts.init(r)
+	r.baselines.init(r)
 	r.damage.r = r
 	r.dictionaries.r, r.unsent.r = r, r
 	r.values.init(&r.dictionaries)
@@ -66,6 +67,7 @@ func Open(opts Options) (*Replica, error) {
 		return r, nil
 	}
 	r.dictionaries.review()
+	_ = r.baselines.load() // as a review does
 	r.users.Go(r.keepHouse)
 	return r, nil
 }
@@ -102,11 +104,6 @@ func (rc *recovery) recover() error {
 	if err := rc.openLog(progress.Position); err != nil {
 		return err
 	}
-	if r.opts.rebuild {
-		if err := rc.rebuildOrigins(); err != nil {
-			return err
-		}
-	}
 	if err := rc.recoverIncoming(); err != nil {
 		return err
 	}
@@ -125,7 +122,6 @@ func (rc *recovery) recover() error {
 	if _, err := r.membership.CurrentRoster(r.ctx); err != nil || r.opts.ReadOnly { // before the flush, which then holds its copy
 		return err
 	}
-	r.origins.loadPartial()
 	if err := rc.discardInstalled(); err != nil { // first, since an install's position must be one that sessions can name
 		return err
 	}
@@ -184,7 +180,7 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 	r.store, err = store.Open(store.Options{
 		FS:               r.volume,
 		Dir:              rc.dir(StoreDir),
-		RetiredFile:      r.path(retiredFile),
+		GoneMax:          r.opts.GoneMax,
 		Memory:           r.opts.Memory * storeMemoryPercent / 100,
 		Phase:            r.opts.Member.Phase(),
 		BeforeCompaction: r.opts.BeforeCompaction,
@@ -202,7 +198,6 @@ func (rc *recovery) openStore() (progress store.Progress, err error) {
 	}
 	progress = r.store.Progress()
 	r.origins.r = r
-	r.origins.retiring.Store(&progress.Retiring)
 	r.history = causal.Cover{Clock: progress.Clock, Retired: &r.origins}
 	r.heads.hashes = progress.Hashes
 	if progress.Mark.Origin.Member() == r.opts.Member { // or the store is from another member's backup
@@ -333,8 +328,7 @@ func (r *Replica) keepHouse() {
 		r.dictionaries.review()
 		r.trimmer.reclaim(&rest)
 		r.origins.tend()
-		r.origins.tendPartial()
-		_ = r.store.Retired().KeepFile() // the next round tries again
+		r.baselines.review()
 		r.membership.keepFile()
 		r.heads.tend()
 	}

@@ -11,6 +11,7 @@ import (
 // Send passes once over the keys after the given one, and calls send with each part of the state
 // delta (R6). A part's bytes last until send returns. It skips what is only in blocks older than the gap.
 func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error) error {
+	ask.Clock = s.store.Retirements().Expand(ask.Clock)
 	records := s.store.Records(keyAfter(after))
 	if !full {
 		records.Ignore(ask.Clock)

@@ -24,7 +24,8 @@ type reader struct {
 	r                  *Replica
 	earlierIncarnation atomic.Pointer[Session] // the end of the incarnation before, until the store durably knows of this one
 	installed          atomic.Uint64           // the position of the last install whose entry has had to wait for room
-	watching           turns                   // at reading the log, where one entry can be many MiB
+	frontier           atomic.Pointer[sharedFrontier]
+	watching           turns // at reading the log, where one entry can be many MiB
 }
 
 // durable returns the last position that no crash can take back. A start gives an install its entry again, if that was lost.
@@ -180,11 +181,11 @@ func (rd *reader) readItem(ctx context.Context, key string) (item Item, position
 	if err != nil {
 		return Item{}, 0, err
 	}
-	record, frontier, err := rd.r.frontierFor(key, record, at)
+	record, frontier, position, err := rd.r.frontierFor(key, record, at)
 	if err != nil {
 		return Item{}, 0, err
 	}
-	position = rd.narrowed(rd.r.touched.slot(key).Load(), func(edited string) bool { return edited == key })
+	position = rd.narrowed(max(position, rd.r.touched.slot(key).Load()), func(edited string) bool { return edited == key })
 	item, err = rd.item(ctx, key, record, reading{at: &at, frontier: frontier})
 	return item, position, err
 }

@@ -35,7 +35,7 @@ func (t *trimmer) reclaim(rest *restState) {
 	sound := len(r.damage.Ranges()) == 0 // or the log may have the only good copy of a write, and a block may yet be read
 	if sound {
 		// A retiring origin cannot leave the clock while the log has its edits, however few.
-		worthFlush := logBytes >= r.store.Size()/256 || len(*r.origins.retiring.Load()) > 0
+		worthFlush := logBytes >= r.store.Size()/256 || len(r.store.Retiring()) > 0
 		r.log.Trim(stable, resting && allStable && logBytes > 0 && worthFlush)
 	}
 

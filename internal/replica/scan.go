@@ -139,7 +139,7 @@ func (p *pageMaker) lookUp(ctx context.Context, listed *shortlist) (position uin
 		at := r.touched.moment()
 		record, err := r.store.Read(key)
 		if err == nil {
-			record, p.frontier, err = r.frontierFor(key, record, at)
+			record, p.frontier, _, err = r.frontierFor(key, record, at)
 		}
 		if err == nil {
 			err = p.add(ctx, key, record, func() store.Record { return record })

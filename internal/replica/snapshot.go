@@ -18,7 +18,7 @@ const (
 
 // An Ask is what the asker of a state delta has, from one moment (R6).
 type Ask struct {
-	Clock causal.Clock // with the retired origins too
+	Clock causal.Clock // which stands for all that its retirements imply
 	Full  bool         // a full resync: every key counts as sent
 	// Split is how far a transfer that is resumed had come within the next record, if it had begun one.
 	Split store.Queued `json:"-"`
@@ -30,23 +30,18 @@ type Offer struct {
 	Clock     causal.Clock
 	Hashes    store.Hashes
 	Watermark causal.Clock
-	// Retired has the origins that the sender has retired, which the other two clocks may leave out (R17).
-	Retired causal.Clock
-	// Partial is set if Retired has been rebuilt.
-	Partial *store.Partial `json:"-"`
-	Full    bool
-	Records uint64 // about how many the pass reads
-	Bytes   int64  // about how much disk the asker needs
+	Lives     causal.Lives
+	// Retirements are the sender's that the asker is not known to have. The clocks may leave out the origins of any.
+	Retirements []causal.Retirement
+	Full        bool
+	Records     uint64 // about how many the pass reads
+	Bytes       int64  // about how much disk the asker needs
 }
 
 // SameMoment reports whether two offers are of the same records. A sender with a full disk has no snapshot but
 // its store, which may have been trimmed between two connections, and no tombstone may go without its watermark (R10).
 func (o *Offer) SameMoment(other Offer) bool {
 	return o.Clock.Digest() == other.Clock.Digest() && o.Watermark.Digest() == other.Watermark.Digest()
-}
-
-func (o *Offer) cover() causal.Cover {
-	return causal.Cover{Clock: o.Clock, Retired: o.Retired}
 }
 
 // A Part is the state delta for the keys after the previous part's, up to and
@@ -63,9 +58,8 @@ type Part struct {
 // too, until it is dropped.
 type Snapshot struct {
 	store.Progress
-	name    string
-	store   *store.Store
-	retired causal.Clock
+	name  string
+	store *store.Store
 }
 
 // TakeSnapshot makes a snapshot that covers the current clock.
@@ -127,17 +121,18 @@ func (t *Transfers) OpenSnapshot(name string) (*Snapshot, error) {
 	}
 	db, err := store.Open(store.Options{
 		FS: r.volume, Dir: dir, Memory: r.opts.Memory / 64, MustExist: true, ReadOnly: true,
-		OnDamage: r.damage.noteInSnapshot,
+		GoneMax: r.opts.GoneMax, OnDamage: r.damage.noteInSnapshot,
 	})
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{Progress: db.Progress(), name: name, store: db}
-	if s.retired, err = db.Retired().All(); err != nil {
-		return nil, errors.Join(err, db.Close())
+	if db.RetirementsLost() {
+		db.SupplyRetirements(r.origins.All())
 	}
-	s.retired.Join(s.Retiring)
-	return s, nil
+	if db.RetirementsLost() {
+		return nil, errors.Join(ErrDamaged, ErrRetirementsLost, db.Close())
+	}
+	return &Snapshot{Progress: db.Progress(), name: name, store: db}, nil
 }
 
 // Export writes the snapshot's files, each to the writer that next gives. It checks every
@@ -159,18 +154,30 @@ func (s *Snapshot) Close() error { return s.store.Close() }
 // Offer answers an Ask. An asker that lacks part of the snapshot's watermark
 // may hold what a trimmed tombstone deleted, so it gets every key (R11).
 func (s *Snapshot) Offer(ask Ask) Offer {
-	records := s.store.Entries()
-	changed := min(1, float64(ask.Clock.Lacks(s.Clock)+ask.Clock.Lacks(s.retired.Beyond(s.Clock)))/float64(max(records, 1)))
+	records, retirements := s.store.Entries(), s.store.Retirements()
+	asked := retirements.Expand(ask.Clock)
+	lacked := retirements.Select(func(by causal.Dot) bool { return !asked.Covers(by) })
+	full, edits := ask.Full || !asked.CoversAll(s.Watermark), asked.Lacks(s.Clock)
+	for _, r := range lacked {
+		for _, end := range r.Ends { // which is stable, and may have left the watermark
+			if origin := end.Dot.Origin; !asked.Covers(end.Dot) {
+				if full = true; s.Clock[origin] == 0 {
+					edits += end.Dot.Counter - asked[origin]
+				}
+			}
+		}
+	}
+	changed := min(1, float64(edits)/float64(max(records, 1)))
 	return Offer{
-		Snapshot:  s.name,
-		Clock:     s.Clock,
-		Hashes:    s.Hashes,
-		Watermark: s.Watermark,
-		Retired:   s.retired,
-		Partial:   s.Partial,
-		Full:      ask.Full || !ask.Clock.CoversAll(s.Watermark) || !ask.Clock.CoversAll(s.retired),
-		Records:   records,
-		Bytes:     int64(changed * float64(s.store.Size())),
+		Snapshot:    s.name,
+		Clock:       s.Clock,
+		Hashes:      s.Hashes,
+		Watermark:   s.Watermark,
+		Lives:       s.Lives,
+		Retirements: lacked,
+		Full:        full,
+		Records:     records,
+		Bytes:       int64(changed * float64(s.store.Size())),
 	}
 }
 

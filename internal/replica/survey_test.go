@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/causaltest"
 )
 
 // surround writes on either side of the wagon, so that damage to those writes makes a hole over it.
@@ -56,12 +57,10 @@ func wideValue() string {
 	return string(value)
 }
 
-
-
 // retire has an origin leave a depot's clock.
 func (d *depot) retire(o causal.Origin) {
 	d.t.Helper()
-	d.deliver(causal.Retirement(DrawOrigin(98), 0, []causal.Dot{{Origin: o, Counter: d.Clock()[o]}}).Append(nil))
+	d.deliver(causaltest.Retirement(DrawOrigin(98), causal.Dot{Origin: o, Counter: d.Clock()[o]}).Append(nil))
 	d.sweepRetiring()
 }
 
@@ -69,5 +68,5 @@ func (d *depot) sweepRetiring() {
 	d.t.Helper()
 	must(d.t, d.lock.Lock(d.ctx))
 	defer d.lock.Unlock()
-	must(d.t, d.origins.move(*d.origins.retiring.Load()))
+	d.origins.move(d.store.Retiring())
 }

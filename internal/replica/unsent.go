@@ -20,9 +20,9 @@ func (r *Replica) Unsent() *Unsent { return &r.unsent }
 // Sent says which of this member's edits some other disk is known to hold. It keeps the clock.
 func (u *Unsent) Sent(held causal.Clock) {
 	r := u.r
-	stable, retired := r.Watermark().OfMember(r.opts.Member), r.origins.retiring.Load().OfMember(r.opts.Member)
+	stable := r.Watermark().OfMember(r.opts.Member)
 	// A member that is alone has no disk to wait for. And reports leave out retired origins, but a retirement implies them.
-	if len(r.Roster().Members()) == 1 || held.CoversAll(stable.Beyond(retired)) {
+	if len(r.Roster().Members()) == 1 || held.CoversAll(r.origins.With(nil).Lacking(stable)) {
 		held.Join(stable)
 	}
 	u.sent.Store(&held)

@@ -162,8 +162,8 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 	case wire.KindHandOver:
 		return g.takeHandOver(g.ctx, conn, request)
 	case wire.KindTransfer, wire.KindResync:
-		// The asker may have been removed, or would take what is left of the roster or of the retired origins for all there is.
-		if g.RosterUnknown() || g.Replica.Origins().Rebuilt() && !g.AcceptStale {
+		// The asker may have been removed, or would take what is left of the roster for all there is.
+		if g.RosterUnknown() || g.Replica.Origins().Lost() {
 			return wire.RefusedDamaged.Send(conn)
 		}
 		return g.sender.Serve(g.ctx, conn, string(request), kind == wire.KindResync, deltaHost{g}.asker)

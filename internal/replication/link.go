@@ -40,7 +40,11 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, open
 	if dialed {
 		role = fork.Caller
 	}
-	common, err := g.guard.Meet(g.ctx, conn, role)
+	var common causal.Clock
+	err := g.beginLink(conn, dialed, func() (err error) {
+		common, err = g.guard.Meet(g.ctx, conn, role)
+		return err
+	})
 	if err != nil {
 		return err
 	} else if m := g.Replica.Membership(); !g.AcceptStale && m.BansLost() && !m.KnownTo(common) { // it may lack its own removal
@@ -131,12 +135,7 @@ func (l *link) hearMessage(payload []byte) error {
 	}
 	g, peer := l.g, l.conn.Peer
 	if s, origins := m.Summary, g.Replica.Origins(); s != nil {
-		if s.Clock, err = origins.Unretired(s.Clock); err == nil {
-			s.Watermark, err = origins.Unretired(s.Watermark)
-		}
-	}
-	if err != nil {
-		return err
+		s.Clock, s.Watermark = origins.Unretired(s.Clock), origins.Unretired(s.Watermark)
 	}
 	return l.do(func() {
 		first := g.core.Peer(peer).Ahead == nil

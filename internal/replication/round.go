@@ -126,7 +126,6 @@ func (g *Gossip) round(spare float64) error {
 			r.watermarkMoved = time.Now()
 		}
 		r.clock, r.stable, r.lag = clock, round.Watermark.Total()+round.RetiredEdits, time.Duration(g.lag.Swap(0))*time.Millisecond
-		g.judgeOrigins()
 		g.judgeDisk(rostered)
 		g.judgeLevel()
 	})

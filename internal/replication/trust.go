@@ -109,22 +109,13 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 		return
 	}
 	had := g.Replica.Clock()
-	if had.Join(logHeld); reported > g.Replica.Origins().TotalAtMost(had) {
+	if had.Join(logHeld); reported > g.Replica.Origins().Total(had) {
 		g.markStale(nodestate.PeerHeard)
 	}
 	if g.trust.blank && !g.AcceptStale && !g.Greeting.Over() && len(p.Ahead) > 0 {
 		g.NodeState.Change(func(disk *nodestate.State) { disk.Await(p.Ahead) })
 	}
 	g.Greeting.Heard(p.ID)
-}
-
-// judgeOrigins asks for the full resync that completes a partial table of retired origins, once a peer could send it (R17).
-func (g *Gossip) judgeOrigins() {
-	for p := range g.core.Peers {
-		if p.Ready && !p.Quiet && g.Replica.Origins().Rebuilt() {
-			g.refuse(nil)
-		}
-	}
 }
 
 // newNonce names a poll. It is random, since a lost disk takes every counter with it, and the wall clock may have gone back.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -60,7 +61,7 @@ func (d *Depot) Frontier() *causal.Frontier {
 		Lives: maps.Clone(d.lives), Baselines: d.baseline,
 	}
 	for _, b := range d.baselines {
-		if d.Watermark.Covers(b.Dot) {
+		if d.Watermark.Covers(b.Name.Dot) {
 			f.Baseline = b
 		}
 	}
@@ -82,8 +83,8 @@ func (d *Depot) Apply(b causal.Batch) {
 	}
 	before := d.Frontier()
 	for i, e := range b.Edits {
-		if e.Key == baselineKey {
-			d.baselines = append(d.baselines, parseBaseline(b.Dot(i), e))
+		if strings.HasPrefix(e.Key, causal.BaselinePrefix) {
+			d.baselines = append(d.baselines, must(causal.ParseBaseline(&causal.Version{Dot: b.Dot(i), Value: e.Value})))
 		} else if c := b.Change(i); !c.Empty() {
 			d.push(e.Key, c, before)
 		}
@@ -99,29 +100,15 @@ func (d *Depot) noteLife(o causal.Origin, life causal.Life) {
 	d.lives[o] = life
 }
 
-const baselineKey = "\x00baseline"
-
 // MakeBaseline makes one of the depot's clock, in which the chosen origins are open.
 func (d *Depot) MakeBaseline(open func(causal.Origin) bool) causal.Batch {
-	e := causal.Edit{Key: baselineKey, Versionless: true}
-	for _, last := range d.Clock.Dots() {
-		e.Awaits, e.Value = append(e.Awaits, causal.Awaited{Dot: last}), codec.AppendBool(e.Value, open(last.Origin))
-	}
-	return d.Make(e)
+	b := &causal.Baseline{Name: causal.BaselineName{Dot: d.NextDot(), Number: uint32(len(d.baselines))}, Clock: d.Clock}
+	b.Open = slices.DeleteFunc(d.Clock.Origins(), func(o causal.Origin) bool { return !open(o) })
+	return d.Make(b.Edit())
 }
 
-func parseBaseline(dot causal.Dot, e causal.Edit) *causal.Baseline {
-	b, open := &causal.Baseline{Dot: dot, Cover: causal.Cover{Clock: causal.Clock{}}}, codec.NewReader(e.Value)
-	for _, a := range e.Awaits {
-		if b.Clock.Raise(a.Dot); open.Bool() {
-			b.Open = append(b.Open, a.Dot.Origin)
-		}
-	}
-	return b
-}
-
-func (d *Depot) baseline(dot causal.Dot) (*causal.Baseline, error) {
-	if i := slices.IndexFunc(d.baselines, func(b *causal.Baseline) bool { return b.Dot == dot }); i >= 0 {
+func (d *Depot) baseline(name causal.BaselineName) (*causal.Baseline, error) {
+	if i := slices.IndexFunc(d.baselines, func(b *causal.Baseline) bool { return b.Name == name }); i >= 0 {
 		return d.baselines[i], nil
 	}
 	return nil, codec.ErrMalformed
@@ -154,7 +141,7 @@ func (d *Depot) JoinInPieces(sender *Depot, versions int) {
 		d.push(key, sent(delta, sender).Join(causal.Record{Versions: held}, d.Cover, sender.Cover), before)
 	}
 	for _, b := range sender.baselines {
-		if !d.Covers(b.Dot) {
+		if !d.Covers(b.Name.Dot) {
 			d.baselines = append(d.baselines, b)
 		}
 	}

@@ -36,13 +36,19 @@ const (
 // edit, which has been replaced since, and has been retired, as it would be in a running cluster.
 type Past struct{ Runs, Members int }
 
-// clock returns the entries that the past runs left, the same for every founder.
-func (p Past) clock(seed uint64) causal.Clock {
-	clock, random := causal.Clock{}, rand.New(rand.NewPCG(seed, 0))
+// retirements returns those of the past runs, the same for every founder. They are the edits of one origin.
+func (p Past) retirements(seed uint64) (list []causal.Retirement) {
+	const runsEach = 4
+	random, by := rand.New(rand.NewPCG(seed, 0)), causal.NewOrigin(1, seed+1)
 	for i := range p.Runs {
-		clock[causal.NewOrigin(causal.MemberID(1+i%p.Members), random.Uint64())] = 1
+		if i%runsEach == 0 {
+			list = append(list, causal.Retirement{By: causal.Dot{Origin: by, Counter: uint64(len(list) + 1)}})
+		}
+		last := causal.Dot{Origin: causal.NewOrigin(causal.MemberID(1+i%p.Members), random.Uint64()), Counter: 1}
+		r := &list[len(list)-1]
+		r.Ends = append(r.Ends, causal.Dropped{Dot: last, Stamp: writtenAt})
 	}
-	return clock
+	return list
 }
 
 // Write fills the data folder of a founder that has never run.
@@ -83,7 +89,11 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Pa
 	if err := errors.Join(writers.Wait(), ctx.Err()); err != nil {
 		return fmt.Errorf("seed %s: %w", dataDir, err)
 	}
-	return s.Ingest(ctx, tables, filepath.Join(scratch, "progress.sst"), store.Progress{Clock: all, Watermark: all, Retiring: past.clock(catalog.Seed)})
+	retirements := past.retirements(catalog.Seed)
+	for _, r := range retirements {
+		all.Raise(r.By)
+	}
+	return s.Ingest(ctx, tables, filepath.Join(scratch, "progress.sst"), store.Progress{Clock: all, Watermark: all, Retiring: retirements})
 }
 
 // train returns the dictionary that a cluster would have learned from the catalog, if any.

@@ -23,6 +23,15 @@ func damaged(f Facts) *Condition {
 		"make sure that it can reach a peer; replace the disk if this keeps happening"}
 }
 
+func retirementsLost(f Facts) *Condition {
+	if !f.RetirementsLost {
+		return nil
+	}
+	return &Condition{"retirements_lost", Critical, "damage has taken some of this member's records of ended runs, and no member in reach has them all",
+		"it answers clients as if it were cut off, and exchanges no edits until it has fetched them",
+		"bring back a member that is up to date; if there is none, use depot salvage: see the runbook"}
+}
+
 func setAside(f Facts) *Condition {
 	if len(f.SetAside) == 0 {
 		return nil

@@ -72,8 +72,10 @@ type Facts struct {
 	// DamagedRanges of keys wait for a good copy, and NoGoodCopy says that no peer in reach has one.
 	DamagedRanges int
 	NoGoodCopy    bool
-	SetAside      []string // folders
-	ScrubAge      time.Duration
+	// RetirementsLost says that damage has taken both copies of some, and no peer has supplied them yet.
+	RetirementsLost bool
+	SetAside        []string // folders
+	ScrubAge        time.Duration
 
 	// Holding names the members that trimming waits for, the longest first.
 	Holding []string
@@ -93,7 +95,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, setAside, scrubbing, forked, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, departing, owing, reopened, isolated, notListening, unreachable, stranded, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, departing, owing, reopened, isolated, notListening, unreachable, stranded, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}

@@ -7,7 +7,7 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// termsBytesMax bounds an ask and an offer, which name every retired origin: some twenty million.
+// termsBytesMax bounds an ask and an offer. One for an empty disk has every retirement, of some ten million origins.
 const termsBytesMax = 256 << 20
 
 func appendAsk(b []byte, ask replica.Ask, after string) []byte {
@@ -24,16 +24,16 @@ func parseAsk(payload []byte) (ask replica.Ask, after string, err error) {
 }
 
 func appendOffer(b []byte, o replica.Offer) []byte {
-	b = o.Retired.Append(o.Watermark.Append(o.Clock.Append(codec.AppendBytes(b, o.Snapshot))))
+	b = o.Watermark.Append(o.Clock.Append(codec.AppendBytes(b, o.Snapshot)))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(o.Hashes.Append(b, o.Clock), o.Full), o.Records), o.Bytes)
-	return o.Partial.Append(b)
+	return causal.AppendRetirements(o.Lives.Append(b, o.Clock), o.Retirements)
 }
 
 func parseOffer(payload []byte) (replica.Offer, error) {
 	r := codec.NewReader(payload)
-	o := replica.Offer{Snapshot: string(r.Bytes()), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r), Retired: causal.ReadClock(r)}
+	o := replica.Offer{Snapshot: string(r.Bytes()), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}
 	o.Hashes, o.Full, o.Records, o.Bytes = store.ReadHashes(r, o.Clock), r.Bool(), r.Uint(), int64(r.Uint()&(1<<63-1))
-	o.Partial = store.ReadPartial(r)
+	o.Lives, o.Retirements = causal.ReadLives(r, o.Clock), causal.ReadRetirements(r)
 	if o.Snapshot == "" || !o.Clock.CoversAll(o.Watermark) {
 		r.Fail()
 	}

@@ -49,8 +49,14 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	}
 	if resumed == "" {
 		ask.Full = ask.Full || describe(conn.Peer).Expired
-		if _, err := s.Guard.Meet(ctx, conn, fork.Sender); err != nil {
+		common, err := s.Guard.Meet(ctx, conn, fork.Sender)
+		if err != nil {
 			return err
+		}
+		for origin, n := range common {
+			if ask.Clock[origin] == 0 { // the asker has swept it, perhaps by a retirement that this member lacks
+				ask.Clock[origin] = n
+			}
 		}
 	}
 	if ask.Full, err = s.makeOffer(conn, snapshot, ask); err != nil {

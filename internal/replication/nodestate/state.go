@@ -44,8 +44,6 @@ type State struct {
 	LogHeld causal.Clock `json:"log_held,omitempty"`
 	// NewLogFrom is the first position of the log that replaced one which was set aside.
 	NewLogFrom uint64 `json:"new_log_from,omitempty"`
-	// LogsPutBack are the dots by which the store has had edits of those logs.
-	LogsPutBack causal.Clock `json:"carriers_put_back,omitempty"`
 	// Unchecked are heads that the replica may go past with nobody having judged them: those that a state delta has passed,
 	// and own ones in a log that was set aside. They are shown to their authors, and own ones to every peer.
 	Unchecked []causal.Head `json:"unchecked,omitempty"`

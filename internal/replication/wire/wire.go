@@ -49,6 +49,7 @@ const (
 	KindRevoked     // the IDs of revoked tokens
 	KindHandOver    // the edits of a log that was set aside, and how many of them the peer has
 	KindSightings   // the last that is known of members out of reach
+	KindRetirements // all of them, for a peer that has lost some
 )
 
 // FrameBytesMax holds the largest batch, with its contexts.
@@ -67,6 +68,8 @@ const (
 	RefusedUnreadable  Refusal = "I cannot read my store now"
 	RefusedWentBack    Refusal = "I have gone back in time, and my last edits are in doubt"
 	RefusedGone        Refusal = "that snapshot is gone"
+
+	RefusedRetirementsLost Refusal = "I have lost some retirements, and must have yours first"
 )
 
 func (r Refusal) Error() string { return "refused: " + string(r) }

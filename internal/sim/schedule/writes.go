@@ -140,7 +140,7 @@ func (p *play) lacksStable(v visit, w *write) bool {
 		}
 	}
 	return slices.ContainsFunc(w.Ops, func(op replica.Op) bool {
-		needs := append(slices.Clip(op.Context.Needs), op.Context.Horizon.Baseline)
+		needs := append(slices.Clip(op.Context.Needs), op.Context.Horizon.Baseline.Dot)
 		return slices.ContainsFunc(needs, func(need causal.Dot) bool { return !v.before.Covers(need) && stable.Covers(need) })
 	})
 }
@@ -150,7 +150,7 @@ func (p *play) lacksStable(v visit, w *write) bool {
 func (p *play) noteOutcome(v visit, w *write, batch *oracle.Batch, err error) {
 	after, unknown := v.node.Replica().Clock(), errors.Is(err, replica.ErrOutcomeUnknown)
 	next := batch.First
-	for v.dismissed && after.Covers(next) && ofRoster(v.node.Replica(), next) {
+	for after.Covers(next) && (p.WasUnasked(next) || v.dismissed && ofRoster(v.node.Replica(), next)) {
 		next.Counter++
 	}
 	made := after.Covers(next)
@@ -191,9 +191,10 @@ func (p *play) noteDisplaced() {
 	}
 }
 
-// postpone moves a write in flight past the records that a removed member is owed, which any member may write at any time.
+// postpone moves a write in flight past the edits that any member may make at any time: those about
+// origins, and the records that a removed member is owed.
 func (p *play) postpone(e *expected) {
-	for strings.HasPrefix(keyOf(e.at, e.First), roster.Prefix+"owing/") {
+	for p.WasUnasked(e.First) || strings.HasPrefix(keyOf(e.at, e.First), roster.Prefix+"owing/") {
 		p.oracle.Postpone(e.Batch)
 	}
 }

@@ -189,40 +189,6 @@ func TestAnExpiredMemberWhoseDiskTakesNoMoreKnowsThatItsEditsHaveLeft(t *testing
 	}
 }
 
-func TestWritesLeaveADiskThatTakesNoMoreThoughItsRetiredOriginsAreLost(t *testing.T) {
-	t.Parallel()
-	const whileRunning = "read-only while it runs"
-	disks := unwritableDisks()
-	disks[whileRunning] = func(c *sim.Cluster, m *sim.Member) {
-		m.Start()
-		turnReadOnly(c, m)
-	}
-	for name, spoil := range disks {
-		t.Run(name, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-				a, b := c.Members[0], c.Members[1]
-				retireMany(c, a)
-				c.Partition(a)
-				a.Backup() // which flushes
-				a.Put("only here", "x", causal.Context{})
-				writeInSomeRuns(c, b) // whose origins a link must look up
-				a.PowerCut()
-				spoil(c, a)
-				if rotRetiredOrigins(c, a); name != whileRunning {
-					a.Start()
-				}
-				c.Heal()
-				c.Await("the write", 3*sim.ConvergeRounds, func() bool { return len(b.Values("only here")) > 0 })
-				a.Disk.Mend()
-				a.PowerCut()
-				startWithoutOrigins(c, a)
-				awaitWholeTable(c, a)
-				c.Converge()
-			})
-		})
-	}
-}
-
 func TestARetryIsMadeOnceThoughAPowerCutTookWhatWasBesideTheWritesThatLeft(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {

@@ -1,12 +1,10 @@
 package stories
 
 import (
-	"archive/tar"
 	"bytes"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -20,9 +18,9 @@ import (
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-// These stories are about damage to every copy of some retired origins.
+// These stories are about damage to both copies of some retirements.
 
-// manyRuns retire enough origins to fill several blocks of their own.
+// manyRuns retire more origins than the manifest keeps, and enough to fill blocks of their own.
 const manyRuns = 800
 
 func firstOfRun(i int) string { return fmt.Sprint("first/", i) }
@@ -61,7 +59,7 @@ func deliverRuns(c *sim.Cluster, m *sim.Member, key string, batches []causal.Bat
 	c.Must(err)
 }
 
-// someRuns are enough that one of their origins is in a lost page.
+// someRuns are fewer.
 const someRuns = 60
 
 // writeInSomeRuns writes that many keys, each under an origin of its own.
@@ -105,11 +103,11 @@ func deleteAll(m *sim.Member, key func(int) string) {
 	m.Write(ops...)
 }
 
-// rotRetiredOrigins damages their file, and each block that has nothing else, on both sides of the store.
-func rotRetiredOrigins(c *sim.Cluster, m *sim.Member) {
-	retired := func(key []byte) bool { return len(key) > 1 && key[0] != 'r' && key[1] == 'q' }
-	rotBlocks(c, m, func(from, to []byte) bool { return retired(from) && retired(to) })
-	m.Disk.Flip(m.Disk.Files("retired.json")[0].Path, 40)
+// rotRetirements damages each block that has one, on both sides of the store.
+func rotRetirements(c *sim.Cluster, m *sim.Member) {
+	rotBlocks(c, m, func(from, to []byte) bool {
+		return from[0] != 'r' && string(from) < string(from[:1])+"r" && string(to) > string(from[:1])+"q\x00"
+	})
 }
 
 // rotRecord damages the blocks that may have a key's record.
@@ -135,12 +133,22 @@ func rotBlocks(c *sim.Cluster, m *sim.Member, chosen func(from, to []byte) bool)
 	}
 }
 
-// startWithoutOrigins returns once the member has come to that damage, and has opened its replica again.
-func startWithoutOrigins(c *sim.Cluster, m *sim.Member) {
+func hasLostRetirements(m *sim.Member) bool { return m.Node().Replica().Origins().Lost() }
+
+// startWithoutRetirements damages a member's retirements, and starts it.
+func startWithoutRetirements(c *sim.Cluster, m *sim.Member) {
+	c.T.Helper()
+	rotRetirements(c, m)
 	m.Start()
-	_, _ = m.Node().Replica().Origins().Whole(nil)
+	check(c, hasLostRetirements(m), "the story needs retirements that are lost")
 	c.Rounds(5)
 	check(c, !has(m, "store_set_aside") && m.Node().Replica().Failure() == nil, "it has given up its store: %v", m.Node().Replica().Failure())
+}
+
+func awaitRetirements(c *sim.Cluster, m *sim.Member) {
+	c.T.Helper()
+	c.Await("the retirements to be fetched", sim.ConvergeRounds, func() bool { return !hasLostRetirements(m) })
+	c.Await("it to be sound", 3*sim.ConvergeRounds, func() bool { return sound(m) && m.Node().Ready() })
 }
 
 func wantOnly(c *sim.Cluster, m *sim.Member, key func(int) string, others int) {
@@ -151,27 +159,56 @@ func wantOnly(c *sim.Cluster, m *sim.Member, key func(int) string, others int) {
 	check(c, len(m.Items()) == manyRuns+others, "%s has %d records", m, len(m.Items()))
 }
 
-func TestLosingEveryCopyOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
+func TestLosingBothCopiesOfSomeRetirementsCostsNoRecord(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		retireMany(c, a)
+		c.Partition(a)
+		a.Backup() // which flushes
+		had, seen := a.Clock(), a.Get(lastOfRun(0)).Context
+		a.Put("in the log", "x", causal.Context{})
+		a.PowerCut()
+		for range 2 {
+			startWithoutRetirements(c, a)
+			check(c, len(a.Items()) == 2*manyRuns+2 && has(a, "retirements_lost"), "it has %d records", len(a.Items()))
+			c.Must(a.Stop())
+		}
+		a.Start()
+		deleteAll(a, lastOfRun)
+		c.Heal()
+		awaitRetirements(c, a)
+		a.Delete(lastOfRun(0), seen)
+		c.Converge()
+		check(c, a.Clock().CoversAll(had) && !has(a, "retirements_lost"), "it has forgotten %v", had.Beyond(a.Clock()))
+		check(c, a.Status().ClockDigest == b.Status().ClockDigest, "their digests differ")
+		check(c, a.Status().Repair.StateDeltas == 0, "it took a state delta")
+		wantOnly(c, b, firstOfRun, 2)
+
+		a.Backup() // which flushes
+		c.Partition(a)
+		restart(c, a)
+		check(c, !hasLostRetirements(a), "it has not kept what it fetched")
+		c.Heal()
+		later := c.Join(a)
+		c.Converge()
+		wantOnly(c, later, firstOfRun, 2)
+	})
+}
+
+func TestRetirementsThatAreDamagedWhileAMemberRunsAreMendedFromMemory(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 		a := c.Members[0]
 		retireMany(c, a)
 		a.Backup() // which flushes
 		had := a.Clock()
-		a.Put("in the log", "x", causal.Context{})
-		a.PowerCut()
-		rotRetiredOrigins(c, a)
-		for range 2 {
-			startWithoutOrigins(c, a)
-			check(c, a.Clock().CoversAll(had), "it has forgotten %v", had.Beyond(a.Clock()))
-			check(c, len(a.Items()) == 2*manyRuns+2, "it has %d records", len(a.Items()))
-			c.Must(a.Stop())
-		}
-		a.Start()
-		deleteAll(a, lastOfRun)
-		later := c.Join(a)
-		c.Converge()
-		wantOnly(c, later, firstOfRun, 2)
+		rotRetirements(c, a)
+		scrub(c, a)
+		c.Rounds(3)
+		check(c, a.Node().Replica().Damage().Found() >= 2, "the story needs damage to both copies")
+		restart(c, a)
+		check(c, !hasLostRetirements(a) && a.Clock().CoversAll(had), "it has forgotten %v", had.Beyond(a.Clock()))
 	})
 }
 
@@ -194,12 +231,10 @@ func forgetDeletedVersions(c *sim.Cluster, logged, recordsToo bool) {
 	a.Put("only here", "x", causal.Context{})
 	a.Backup() // which flushes
 	c.Must(a.Stop())
-	if rotRetiredOrigins(c, a); recordsToo {
+	if recordsToo {
 		rotRecord(c, a, lastOfRun(200))
 	}
-	startWithoutOrigins(c, a)
-	check(c, a.Node().Replica().Origins().Rebuilt(), "the story needs a table that has been rebuilt")
-	check(c, sound(a) != recordsToo, "its damaged ranges are %v", a.Node().Damaged())
+	startWithoutRetirements(c, a)
 	if !recordsToo {
 		a.Want(firstOfRun(0), "x")
 		a.Want("only here", "x")
@@ -207,32 +242,64 @@ func forgetDeletedVersions(c *sim.Cluster, logged, recordsToo bool) {
 	c.Heal()
 }
 
-func awaitWholeTable(c *sim.Cluster, m *sim.Member) {
+// wantOnlyTheFirstOfEachRun checks that no deleted value has come back, and that no other has gone.
+func wantOnlyTheFirstOfEachRun(c *sim.Cluster, members ...*sim.Member) {
 	c.T.Helper()
-	c.Await("the table to be whole", 3*sim.ConvergeRounds, func() bool { return !m.Node().Replica().Origins().Rebuilt() && sound(m) })
+	for _, m := range members {
+		for i := range manyRuns {
+			m.Want(firstOfRun(i), "x")
+			m.Want(lastOfRun(i))
+		}
+	}
 }
 
-func TestAMemberThatHasLostItsRetiredOriginsWaitsForAPeerWithTheDeletesThatItsLogLacks(t *testing.T) {
+// The peer lacks the deletes, and needs neither them nor the operator to supply the retirements.
+func TestAMemberThatHasLostItsRetirementsTakesNoDeletedVersionAgain(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
-		a, _, author := abc(c)
-		forgetDeletedVersions(c, false, false)
-		c.Rounds(15)
-		check(c, a.Node().Replica().Origins().Rebuilt(), "it has resynced from a peer that lacks the deletes")
-		author.Start()
-		awaitWholeTable(c, a)
-		c.Converge()
-		for _, m := range c.Members {
-			for i := range manyRuns {
-				m.Want(firstOfRun(i), "x")
-				m.Want(lastOfRun(i))
+	for name, story := range map[string]struct{ logged, damaged, unswept, overridden bool }{
+		"with sound records":                            {logged: true},
+		"with damaged records":                          {logged: true, damaged: true},
+		"beside a peer whose log still has the origins": {logged: true, unswept: true},
+		"though its log lacks the deletes":              {},
+		"though it is told to accept stale data":        {overridden: true},
+		"both, beside a peer that has not swept them":   {overridden: true, unswept: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := sim.Config{Members: 3}
+			if !story.logged {
+				config.LogLimit = tinyLog
 			}
-		}
-	})
+			sim.Run(t, config, func(c *sim.Cluster) {
+				a, b, author := abc(c)
+				if story.unswept {
+					b.Options.KeepChanges, b.Options.LogLimit = time.Hour, 64<<20
+					restart(c, b)
+				}
+				forgetDeletedVersions(c, story.logged, story.damaged)
+				var runs []causal.Batch
+				for i := range someRuns {
+					runs = append(runs, endedRun(b, fmt.Sprint("the peer's/", i)))
+				}
+				if deliverRuns(c, b, "model", runs); story.overridden {
+					override(c, a)
+				}
+				awaitRetirements(c, a)
+				c.Converge(a, b)
+				wantOnlyTheFirstOfEachRun(c, a, b)
+				author.Start()
+				c.Converge()
+				wantOnlyTheFirstOfEachRun(c, c.Members...)
+				for _, run := range runs {
+					a.Want(run.Edits[0].Key, "x")
+				}
+			})
+		})
+	}
 }
 
 // Its log has edits that waited for versions which have gone from the records.
-func TestALogIsReplayedThoughTheRetiredOriginsThatItNeedsAreLost(t *testing.T) {
+func TestALogIsReplayedThoughTheRetirementsThatItNeedsAreLost(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
@@ -246,176 +313,102 @@ func TestALogIsReplayedThoughTheRetiredOriginsThatItNeedsAreLost(t *testing.T) {
 		_, err := a.Node().Replica().DurableClock(c.T.Context())
 		c.Must(errors.Join(err, b.Stop()))
 		a.PowerCut()
-		rotRetiredOrigins(c, a)
-		startWithoutOrigins(c, a)
+		startWithoutRetirements(c, a)
 		check(c, len(a.Disk.Files("/salvage-")) == 0, "its log has been set aside")
 		wantOnly(c, a, firstOfRun, 1)
 	})
 }
 
-func TestMembersThatHaveAllLostTheirRetiredOriginsGoOnOnceOneIsToldTo(t *testing.T) {
+func TestMembersThatHaveLostTheSameRetirementsAnswerAndSaySoUntilAThirdComes(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		a := c.Members[0]
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, third := abc(c)
 		retireMany(c, a)
 		deleteAll(a, lastOfRun)
 		c.Converge()
+		c.Must(third.Stop())
 		c.Partition(a)
-		for _, m := range c.Members {
+		for _, m := range []*sim.Member{a, b} {
 			m.Backup() // which flushes
 			c.Must(m.Stop())
-			rotRetiredOrigins(c, m)
-			startWithoutOrigins(c, m)
+			startWithoutRetirements(c, m)
 		}
 		c.Heal()
-		c.Rounds(10)
-		a.Options.AcceptStaleData = true
-		restart(c, a)
-		c.Await("both to answer", 3*sim.ConvergeRounds, every(c.Members, func(m *sim.Member) bool {
-			return m.Node().Ready() && !m.Node().Replica().Origins().Rebuilt()
-		}))
+		c.Rounds(sim.ConvergeRounds)
+		for _, m := range []*sim.Member{a, b} {
+			m.Put(m.Name, "x", causal.Context{})
+			wantOnly(c, m, firstOfRun, 2)
+			check(c, has(m, "retirements_lost") && m.Status().Neighbours == 0, "%s has a link, or does not say why not", m)
+		}
+		third.Start()
 		c.Converge()
 		for _, m := range c.Members {
-			wantOnly(c, m, firstOfRun, 1)
+			wantOnly(c, m, firstOfRun, 3)
 		}
 	})
 }
 
-// loseAWriteAfterSomeRuns stops a member whose log is damaged, and has edits on both sides of that which its store lacks.
-func loseAWriteAfterSomeRuns(c *sim.Cluster, m *sim.Member) {
-	writeInSomeRuns(c, m)
-	lost := randomValue(64)
-	m.Put("lost", lost, causal.Context{})
-	m.Put("after", "x", causal.Context{})
-	m.PowerCut()
-	loseEntryWith(c, m, []byte(lost)[:32])
-}
-
-// putBackAndDelete leaves a member that is alone with a log that was set aside, whose edits have been put back, deleted and retired.
-func putBackAndDelete(c *sim.Cluster, a *sim.Member) {
-	loseAWriteAfterSomeRuns(c, a)
-	a.Start()
-	override(c, a)
-	c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
-	erase(a, 0, someRuns)
-	restart(c, a)
-	c.Await("it to answer again", sim.ConvergeRounds, a.Node().Ready)
-	retireMany(c, a)
-	a.Backup() // which flushes
-	check(c, has(a, "log_unreadable"), "the story needs a log that is still there")
-}
-
-func wantStillDeleted(c *sim.Cluster, a *sim.Member) {
-	rotRetiredOrigins(c, a)
-	startWithoutOrigins(c, a)
-	a.Want("after") // it follows the lost write
-	for i := range someRuns {
-		a.Want(key(i))
-	}
-}
-
-// backupFormat returns the format that release 1.0 finds in a backup.
-func backupFormat(c *sim.Cluster, backup []byte) int {
-	archive := tar.NewReader(bytes.NewReader(backup))
-	_, err := archive.Next()
-	c.Must(err)
-	header, err := archive.Next()
-	c.Must(err)
-	n, err := strconv.Atoi(strings.TrimPrefix(header.Name, "format/"))
-	c.Must(err)
-	return n
-}
-
-// acceptARebuiltTable overrides a member's wait for a peer that has its deletes.
-func acceptARebuiltTable(c *sim.Cluster) {
-	a, b, _ := abc(c)
-	c.Rounds(15)
-	override(c, a)
-	awaitWholeTable(c, a)
-	c.Converge(a, b)
-	for i := range manyRuns {
-		check(c, len(a.Values(lastOfRun(i))) == 0, "a deleted value has come back")
-		b.Want(firstOfRun(i), "x")
-	}
-}
-
-func TestAcceptingARebuiltTableBringsNoDeletedVersionBack(t *testing.T) {
-	t.Parallel()
-	for name, keeps := range map[string]time.Duration{"the peer has swept the origins": 0, "the peer's log still has them": time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
-				b := c.Members[1]
-				if keeps > 0 {
-					b.Options.KeepChanges, b.Options.LogLimit = keeps, 1<<20
-					restart(c, b)
-				}
-				forgetDeletedVersions(c, false, false)
-				writeInSomeRuns(c, b) // whose origins are in the lost pages too
-				acceptARebuiltTable(c)
-				for i := range someRuns {
-					check(c, slices.Contains(c.Members[0].Values(key(i)), "x"), "a write of the peer's is lost")
-				}
-			})
-		})
-	}
-}
-
-// The member was left behind, so its peer has retired origins that it never had.
-func TestAcceptingARebuiltTableLosesNothingThatItsMemberNeverHad(t *testing.T) {
+// The member was left behind, so its peer has retirements that it never had. To keep those would be to claim their edits.
+func TestAMemberThatFetchesItsRetirementsTakesNoneThatItNeverHad(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
 		a, b, other := abc(c)
 		retireMany(c, a)
 		a.Backup() // which flushes
+		had := a.Clock()
 		c.Must(a.Stop())
 		writeInSomeRuns(c, b)
 		expire(c, a, b, other)
 		awaitShortClocks(c, b, other)
-		rotRetiredOrigins(c, a)
 		c.Partition(a)
-		startWithoutOrigins(c, a)
-		transfer(c, b, a)
+		startWithoutRetirements(c, a)
+		c.Must(a.Node().Replica().Origins().Supply(c.T.Context(), b.Node().Replica().Origins().All()))
+		check(c, a.Clock().Digest() == had.Digest(), "it claims %v", a.Clock().Beyond(had))
+		c.Heal()
+		awaitRetirements(c, a)
+		c.Converge()
 		for i := range someRuns {
+			a.Want(key(i), "x")
 			b.Want(key(i), "x")
 		}
 	})
 }
 
-// transfer takes a full resync by hand.
-func transfer(c *sim.Cluster, asker, sender *sim.Member) {
-	ctx, from := c.T.Context(), sender.Node().Replica().Transfers()
-	incoming, err := asker.Node().Replica().Transfers().BeginIncoming(ctx, sender.ID, true)
-	c.Must(errors.Join(err, from.TakeSnapshot(ctx, "by-hand")))
-	snapshot, err := from.OpenSnapshot("by-hand")
-	c.Must(err)
-	defer snapshot.Close()
-	c.Must(incoming.Accept(ctx, snapshot.Offer(incoming.Ask)))
-	c.Must(errors.Join(snapshot.Send(incoming.Ask, true, "", incoming.Add), incoming.Install(ctx)))
+// The peer was cut off before the versions were stable, and has expired. It holds them, and has no retirement of their origins.
+func TestAnExpiredPeerBringsNothingBackToAMemberThatHasLostItsRetirements(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, author := abc(c)
+		settle(c)
+		c.Must(a.Stop())
+		deliverManyRuns(c, author)
+		c.Converge(b, author)
+		c.Partition(b)
+		a.Start()
+		c.Converge(a, author)
+		deleteAll(author, lastOfRun)
+		expire(c, b, a, author)
+		awaitShortClocks(c, a)
+		c.Must(author.Stop())
+		a.Backup() // which flushes
+		c.Must(a.Stop())
+		startWithoutRetirements(c, a)
+		c.Heal()
+		c.Rounds(15)
+		override(c, a)
+		c.Rounds(3 * sim.ConvergeRounds)
+		wantOnlyTheFirstOfEachRun(c, a)
+		check(c, has(a, "retirements_lost"), "it does not say what it waits for")
+		author.Start()
+		awaitRetirements(c, a)
+		c.Await("the expiry to be lifted", 3*sim.ConvergeRounds, nobodyIsExpired(c))
+		c.Converge()
+		wantOnlyTheFirstOfEachRun(c, c.Members...)
+	})
 }
 
-// forgetWhatAnExpiredPeerHolds is forgetDeletedVersions for a peer that was cut off before the versions were stable, and has expired.
-func forgetWhatAnExpiredPeerHolds(c *sim.Cluster) {
-	a, b, author := abc(c)
-	settle(c)
-	c.Must(a.Stop())
-	deliverManyRuns(c, author)
-	c.Converge(b, author)
-	c.Partition(b)
-	a.Start()
-	c.Converge(a, author)
-	deleteAll(author, lastOfRun)
-	expire(c, b, a, author)
-	awaitShortClocks(c, a)
-	c.Must(author.Stop())
-	a.Backup() // which flushes
-	c.Must(a.Stop())
-	rotRetiredOrigins(c, a)
-	startWithoutOrigins(c, a)
-	c.Heal()
-}
-
-// The author's image offers its own edits as unsent. It is not whole, so no resync is asked of it.
-func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainFromAnOldDisk(t *testing.T) {
+// The author's image offers its own edits as unsent, and has no retirement of their origins.
+func TestAMemberThatHasLostItsRetirementsTakesNoEditAgainFromAnOldDisk(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, author := abc(c)
@@ -433,15 +426,14 @@ func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainFromAnOldDisk(t *tes
 		a.Backup() // which flushes
 		c.Must(errors.Join(a.Stop(), b.Stop()))
 		author.RollBack(old)
-		rotRetiredOrigins(c, a)
-		startWithoutOrigins(c, a)
+		startWithoutRetirements(c, a)
 		author.Start()
 		c.Rounds(sim.ConvergeRounds)
 		for i := range manyRuns {
 			check(c, len(a.Values(lastOfRun(i))) == 0, "a deleted value has come back")
 		}
 		b.Start()
-		awaitWholeTable(c, a)
+		awaitRetirements(c, a)
 		c.Converge()
 		for _, m := range c.Members {
 			check(c, len(m.Items()) == 1, "%s has %d records", m, len(m.Items()))
@@ -449,61 +441,163 @@ func TestAMemberThatHasLostItsRetiredOriginsTakesNoEditAgainFromAnOldDisk(t *tes
 	})
 }
 
-// Whether the start or the recovery comes to a lost page first is up to the origin that is drawn.
-func TestEditsComeBackFromLogsThatWereSetAsideThoughTheRetiredOriginsAreLost(t *testing.T) {
+// The peer has been restored, and is not known to be up to date, but it has every retirement that the member had.
+func TestAHoleIsRepairedOnceTheRetirementsHaveBeenFetched(t *testing.T) {
 	t.Parallel()
-	for name, twice := range map[string]bool{"one log": false, "two logs": true} {
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		retireMany(c, b)
+		a.Backup() // which flushes
+		c.Partition(a)
+		c.Must(errors.Join(a.Stop(), away.Stop()))
+		b.Restore(b.Backup())
+		b.Start()
+		rotRecord(c, a, lastOfRun(400))
+		startWithoutRetirements(c, a)
+		scrub(c, a)
+		check(c, !sound(a), "the story needs a hole")
+		c.Heal()
+		c.Rounds(10)
+		away.Start()
+		awaitRetirements(c, a)
+		c.Converge()
+		wantOnly(c, a, lastOfRun, manyRuns+1)
+	})
+}
+
+func TestASectorThatRecoversEndsItsHoleOnceTheRetirementsHaveBeenFetched(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		retireMany(c, a)
+		c.Partition(a)
+		a.Put(firstOfRun(0), "only here", a.Get(firstOfRun(0)).Context)
+		a.Backup() // which flushes
+		c.Must(a.Stop())
+		table := tableWith(c, a, []byte("first/"))
+		end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at == 0 })
+		startWithoutRetirements(c, a)
+		scrub(c, a)
+		check(c, !sound(a), "no key is refused")
+		end()
+		c.Heal()
+		awaitRetirements(c, a)
+		c.Converge()
+		b.Want(firstOfRun(0), "only here")
+		wantOnly(c, a, lastOfRun, manyRuns+1)
+	})
+}
+
+func TestWritesLeaveADiskThatTakesNoMoreThoughItsRetirementsAreLost(t *testing.T) {
+	t.Parallel()
+	const whileRunning = "read-only while it runs"
+	disks := unwritableDisks()
+	disks[whileRunning] = func(c *sim.Cluster, m *sim.Member) {
+		m.Start()
+		turnReadOnly(c, m)
+	}
+	for name, spoil := range disks {
 		t.Run(name, func(t *testing.T) {
-			for range 4 {
-				sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
-					a := c.Members[0]
-					retireMany(c, a)
-					c.Partition(a)
-					a.Backup() // which flushes
-					if loseAWriteAfterSomeRuns(c, a); twice {
-						a.Start()
-						c.Rounds(3)
-						a.PowerCut()
-						loseTheWindow(c, a)
-					}
-					rotRetiredOrigins(c, a)
-					startWithoutOrigins(c, a)
-					c.Heal()
-					awaitWholeTable(c, a)
-					c.Await("it to answer", 3*sim.ConvergeRounds, a.Node().Ready)
-					c.Converge()
-					for _, m := range c.Members {
-						m.Want("after") // it follows the lost write
-						for i := range someRuns {
-							m.Want(key(i), "x")
-						}
-					}
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a, b := c.Members[0], c.Members[1]
+				retireMany(c, a)
+				c.Partition(a)
+				a.Backup() // which flushes
+				a.Put("only here", "x", causal.Context{})
+				writeInSomeRuns(c, b) // whose origins a link must look up
+				a.PowerCut()
+				spoil(c, a)
+				if rotRetirements(c, a); name != whileRunning {
+					a.Start()
+				}
+				c.Heal()
+				c.Await("it to hear that its write has left", 3*sim.ConvergeRounds, func() bool {
+					return a.Status().UnsentEdits == 0 && len(b.Values("only here")) > 0
 				})
-			}
+				for range 10 {
+					c.Rounds(1)
+					check(c, a.Status().Neighbours == 1, "it has lost its link")
+				}
+				a.Disk.Mend()
+				a.PowerCut()
+				a.Start()
+				awaitRetirements(c, a)
+				c.Converge()
+			})
 		})
 	}
 }
 
-func TestEditsThatWerePutBackLongAgoStayDeletedThoughTheRetiredOriginsAreLost(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention, Memory: unflushed}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		putBackAndDelete(c, a)
-		c.Must(a.Stop())
-		wantStillDeleted(c, a)
-	})
+// loseAWriteAfterSomeRuns stops a member whose log has lost a write, and has edits on both sides of that which its store lacks.
+func loseAWriteAfterSomeRuns(c *sim.Cluster, m *sim.Member) {
+	writeInSomeRuns(c, m)
+	lost := randomValue(64)
+	m.Put("lost", lost, causal.Context{})
+	m.Put("after", "x", causal.Context{})
+	m.PowerCut()
+	loseEntryWith(c, m, []byte(lost)[:32])
 }
 
-// A restore begins the node state afresh, and leaves the logs that were set aside.
-func TestEditsThatABackupHadStayDeletedThoughTheRetiredOriginsAreLost(t *testing.T) {
+func TestEditsComeBackFromLogsThatWereSetAsideThoughTheRetirementsAreLost(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 1, Retention: shortRetention, Memory: unflushed}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		putBackAndDelete(c, a)
-		backup := a.Backup()
-		c.Must(errors.Join(a.Stop(), disk.RemoveAll(a.Disk.FS(), sim.DataDir+"/store"), disk.RemoveAll(a.Disk.FS(), sim.DataDir+"/log")))
-		c.Must(node.RestoreOn(a.Disk.FS(), sim.DataDir, a.Options.Identity, bytes.NewReader(backup)))
-		a.Options.AcceptStaleData = true
-		wantStillDeleted(c, a)
-	})
+	for name, twice := range map[string]bool{"one log": false, "two logs": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				retireMany(c, a)
+				c.Partition(a)
+				a.Backup() // which flushes
+				if loseAWriteAfterSomeRuns(c, a); twice {
+					a.Start()
+					c.Rounds(3)
+					a.PowerCut()
+					loseTheWindow(c, a)
+				}
+				startWithoutRetirements(c, a)
+				c.Heal()
+				awaitRetirements(c, a)
+				c.Converge()
+				for _, m := range c.Members {
+					m.Want("after") // it follows the lost write
+					for i := range someRuns {
+						m.Want(key(i), "x")
+					}
+				}
+			})
+		})
+	}
+}
+
+// The log stays for the sake of the write after the lost one. Its other edits have been put back, deleted and retired.
+func TestEditsThatWerePutBackLongAgoStayDeletedThoughTheRetirementsAreLost(t *testing.T) {
+	t.Parallel()
+	for name, restored := range map[string]bool{"in place": false, "after a restore, which leaves the log": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 1, Retention: shortRetention, Memory: unflushed}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				loseAWriteAfterSomeRuns(c, a)
+				a.Start()
+				override(c, a)
+				c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
+				erase(a, 0, someRuns)
+				restart(c, a)
+				c.Await("it to answer again", sim.ConvergeRounds, a.Node().Ready)
+				retireMany(c, a)
+				backup := a.Backup() // which flushes
+				check(c, has(a, "log_unreadable"), "the story needs a log that is still there")
+				if c.Must(a.Stop()); restored {
+					files := a.Disk.FS()
+					c.Must(errors.Join(disk.RemoveAll(files, sim.DataDir+"/store"), disk.RemoveAll(files, sim.DataDir+"/log")))
+					c.Must(node.RestoreOn(files, sim.DataDir, a.Options.Identity, bytes.NewReader(backup)))
+				}
+				a.Options.AcceptStaleData = true
+				startWithoutRetirements(c, a)
+				a.Want("after") // it follows the lost write
+				for i := range someRuns {
+					a.Want(key(i))
+				}
+			})
+		})
+	}
 }

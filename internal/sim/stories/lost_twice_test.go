@@ -34,7 +34,6 @@ func TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord(t *testing.T) {
 		rotEveryTable(a)
 		for range 2 {
 			a.Start()
-			_, _ = a.Node().Replica().Origins().Whole(nil)
 			c.Rounds(5)
 			check(c, !has(a, "store_set_aside"), "its store has been set aside")
 			check(c, a.Clock().CoversAll(had), "it has forgotten %v", had.Beyond(a.Clock()))
@@ -76,8 +75,8 @@ func TestSectorsThatRecoverInBothCopiesOfTheSmallTablesCostNoRecord(t *testing.T
 	}
 }
 
-// A sweep is on the disk only after the next flush, so a start finds the file ahead of the table.
-func TestTheFileOfRetiredOriginsStandsInThoughAStartHasUndoneASweep(t *testing.T) {
+// A sweep is on the disk only after the next flush.
+func TestTheManifestStandsInForRecentRetirementsThoughAStartHasUndoneASweep(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
 		a := c.Members[0]
@@ -91,7 +90,6 @@ func TestTheFileOfRetiredOriginsStandsInThoughAStartHasUndoneASweep(t *testing.T
 		rotEveryTable(a)
 		a.Start()
 		check(c, a.Node().Replica().Clock()[origin] > 0, "the story needs a sweep that is undone")
-		_, _ = a.Node().Replica().Origins().Whole(nil)
 		c.Rounds(5)
 		check(c, !has(a, "store_set_aside"), "its store has been set aside")
 		check(c, a.Clock().CoversAll(had), "it has forgotten %v", had.Beyond(a.Clock()))

@@ -695,11 +695,10 @@ func TestTheOverrideExcusesNothingThatHappensAfterItsStart(t *testing.T) {
 			}
 			c.Partition(a)
 			c.Rounds(2)
-			before := a.Node().Replica()
 			end := a.Disk.FailReads(sim.EveryRead)
-			_, _ = before.Origins().Whole(nil)
+			a.Node().Scrub()
+			c.Rounds(2)
 			end()
-			c.Await("another incarnation", sim.ConvergeRounds, func() bool { return a.Node().Replica() != before })
 			staysSilent(c, sim.ConvergeRounds, a)
 		},
 	} {

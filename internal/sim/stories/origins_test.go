@@ -9,7 +9,7 @@ import (
 	"depotledger.example/depot/internal/sim"
 )
 
-// These stories are about R17: ended origins retire.
+// These stories are about ended origins, which retire.
 
 // age restarts a member many times, and has each run write a record of its own.
 func age(c *sim.Cluster, m *sim.Member, runs int) {
@@ -52,6 +52,23 @@ func TestAClusterThatIsRestartedOverAndOverKeepsItsClocksShort(t *testing.T) {
 			check(c, len(m.Node().Replica().Clock()) <= 4*len(c.Members), "a restart has brought the origins back")
 		}
 		check(c, total(c.Members, func(m *sim.Member) uint64 { return m.Status().Repair.StateDeltas }) == 0, "it took a state delta")
+	})
+}
+
+func TestAContextOfARetiredOriginStillRemovesWhatItSaw(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		seen := a.Put(wagon, "old", causal.Context{})
+		retire(c, a)
+		c.Partition(away) // so that it gets the edit by a replay
+		c.Rounds(10)
+		b.Put(wagon, "new", seen)
+		check(c, len(b.Get(wagon).Context.Bans) == 0, "the origin was taken for an unknown one")
+		c.Heal()
+		c.Converge()
+		away.Want(wagon, "new")
+		check(c, away.Status().Repair.StateDeltas == 0, "it took a state delta")
 	})
 }
 

@@ -80,9 +80,7 @@ func TestReadsThatFailForAMomentSetNoStoreAside(t *testing.T) {
 		"a scrub": func(c *sim.Cluster, m *sim.Member) { m.Node().Scrub() },
 		"a lookup of a retired origin": func(c *sim.Cluster, m *sim.Member) {
 			_, err := m.Node().Replica().Origins().Whole(nil)
-			wantError(c, "the lookup", err, disk.ErrReadsFail)
-			_, err = tryRead(c, m, replica.Session{})
-			wantError(c, "a read", err, replica.ErrDiskFailed)
+			c.Must(errors.Join(err, m.Node().Replica().Failure())) // it needs no read
 		},
 		"a start": func(c *sim.Cluster, m *sim.Member) {
 			c.Must(m.Stop())
@@ -238,7 +236,7 @@ func tableWith(c *sim.Cluster, m *sim.Member, text []byte) sim.File {
 }
 
 // A member compares this count with what its peer has heard it report.
-func TestEditsThatCannotBeCountedAreNotTakenForLost(t *testing.T) {
+func TestEditsAreCountedThoughReadsFail(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		const newEdits = 10
@@ -250,13 +248,12 @@ func TestEditsThatCannotBeCountedAreNotTakenForLost(t *testing.T) {
 		r := a.Node().Replica()
 		clock := r.Clock()
 		want := r.Origins().Total(clock)
-		for random := range uint64(newEdits) { // origins whose pages are not in memory
+		for random := range uint64(newEdits) {
 			clock[causal.NewOrigin(2, 400*random)] = 1
 		}
 		defer a.Disk.FailReads(sim.EveryRead)()
-		got := r.Origins().TotalAtMost(clock)
-		wantError(c, "the replica", r.Failure(), disk.ErrReadsFail)
-		check(c, got >= want+newEdits && got <= want+clock.Total(), "it counts %d edits of %d", got, want+newEdits)
+		got := r.Origins().Total(clock)
+		check(c, got == want+newEdits && r.Failure() == nil, "it counts %d edits of %d (%v)", got, want+newEdits, r.Failure())
 	})
 }
 
@@ -264,7 +261,7 @@ func TestARequestThatWaitsOutAStartIsToldOfAReadThatFailsMeanwhile(t *testing.T)
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a := c.Members[0]
-		retire(c, a)
+		a.Put(wagon, "x", causal.Context{})
 		c.Partition(a)
 		a.Backup() // which flushes
 		restart(c, a)
@@ -273,7 +270,6 @@ func TestARequestThatWaitsOutAStartIsToldOfAReadThatFailsMeanwhile(t *testing.T)
 		go func() { _, err := tryRead(c, a, replica.Session{}); answer <- err }()
 		time.Sleep(time.Millisecond)
 		defer a.Disk.FailReads(sim.EveryRead)()
-		_, _ = a.Node().Replica().Origins().Whole(nil)
 		wantError(c, "the read", <-answer, disk.ErrReadsFail)
 	})
 }

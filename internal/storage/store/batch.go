@@ -11,15 +11,14 @@ import (
 
 // A Batch is a set of writes that readers see all at once.
 type Batch struct {
-	entries   []sstable.Entry
-	bytes     []byte // of the records' keys and values
-	watermark []causal.Dot
-	heads     []batchEnd
-	mark      causal.Head
-	retiring  []causal.Dot
-	swept     causal.Clock
-	retired   *retiredChange
-	store     *Store
+	entries     []sstable.Entry
+	bytes       []byte // of the records' keys and values
+	watermark   []causal.Dot
+	heads       []batchEnd
+	mark        causal.Head
+	retirements []causal.Retirement
+	swept       causal.Clock
+	store       *Store
 
 	rosterDigest *uint64 // unless it stays as it is
 }
@@ -28,6 +27,7 @@ type Batch struct {
 type batchEnd struct {
 	causal.Head
 	edits int
+	life  causal.Life
 }
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
@@ -84,8 +84,10 @@ func (b *Batch) SaveIdempotencyRecord(era uint64, id, idempotency []byte) {
 	b.set(idempotencyKey(era, id), idempotency)
 }
 
-// RaiseClock makes the stored clock cover a batch of so many edits, which ends at a head.
-func (b *Batch) RaiseClock(h causal.Head, edits int) { b.heads = append(b.heads, batchEnd{h, edits}) }
+// RaiseClock makes the stored clock cover a batch of so many edits, which ends at a head and shows some of its origin's life.
+func (b *Batch) RaiseClock(h causal.Head, edits int, life causal.Life) {
+	b.heads = append(b.heads, batchEnd{h, edits, life})
+}
 
 // SetMark notes the head of the latest batch that a client has written here.
 func (b *Batch) SetMark(h causal.Head) { b.mark = h }
@@ -110,21 +112,23 @@ func (b *Batch) Commit(position uint64) {
 // applied follows the batch's entries into the memtable. It needs the store's mu.
 func (b *Batch) applied(position uint64, memtableBytes int64) {
 	s := b.store
-	if b.retired != nil {
-		s.heads.drain()
-		s.retired.take(b.retired)
-		s.progress.sweep(b.swept, b.retired)
-	}
 	if b.rosterDigest != nil {
 		s.progress.RosterDigest = *b.rosterDigest
 	}
 	s.heads.add(b.heads)
 	s.progress.Mark = cmp.Or(b.mark, s.progress.Mark)
-	if s.progress.raise(position, b.watermark, b.retiring); memtableBytes >= s.flushAt {
+	retires := len(b.retirements)+len(b.swept) > 0
+	if retires {
+		s.heads.drain()
+		s.retirements.Store(s.Retirements().With(b.retirements...))
+		s.progress.retire(b.retirements)
+		s.progress.sweep(b.swept)
+	}
+	if s.progress.raise(position, b.watermark); memtableBytes >= s.flushAt {
 		s.tree.Freeze(s.heads.checkpoint())
 		s.flushAt = s.memtableBytes
 	}
-	if len(b.watermark) > 0 {
+	if len(b.watermark) > 0 || retires {
 		s.publishWatermark()
 	}
 }

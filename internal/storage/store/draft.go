@@ -130,12 +130,8 @@ func (d *Draft) Replace(ctx context.Context, watermark causal.Clock) error {
 		ranges = append(ranges, r.inTree())
 	}
 	s := d.store
-	unchanged, err := s.retired.change(nil)
-	if err != nil {
-		return err
-	}
 	link := func(metadata []byte) error { return s.tree.Replace(ranges, d.tables.Paths(), metadata) }
-	return s.ingest(ctx, link, unchanged, func(p *Progress) { p.raise(0, watermark.Entries(), nil) })
+	return s.ingest(ctx, link, nil, func(p *Progress) { p.raise(0, watermark.Entries()) })
 }
 
 // Ranges returns the keys that the draft is of.

@@ -1,13 +1,19 @@
 package store
 
-import "depotledger.example/depot/internal/causal"
+import (
+	"maps"
 
-// frontier shares p's memory, and knows nothing of retired origins.
-func (p *Progress) frontier() *causal.Frontier {
-	return &causal.Frontier{Cover: causal.Cover{Clock: p.Clock}, Watermark: p.Watermark}
+	"depotledger.example/depot/internal/causal"
+)
+
+// frontier shares p's memory. The retirements must all be covered by p's clock.
+func (p *Progress) frontier(retirements *causal.Retirements) *causal.Frontier {
+	return &causal.Frontier{
+		Cover: causal.Cover{Clock: p.Clock, Retired: retirements}, Watermark: p.Watermark, Retirements: retirements, Lives: p.Lives,
+	}
 }
 
-// Frontier returns how far the store has come. It knows nothing of retired origins.
+// Frontier returns how far the store has come. It knows nothing of baselines.
 func (s *Store) Frontier() *causal.Frontier {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -17,8 +23,16 @@ func (s *Store) Frontier() *causal.Frontier {
 // frontier needs the store's mu.
 func (s *Store) frontier() *causal.Frontier {
 	s.heads.drain()
-	p := Progress{Clock: s.progress.Clock.Clone(), Watermark: *s.watermark.Load()}
-	return p.frontier()
+	p := Progress{Clock: s.progress.Clock.Clone(), Watermark: s.Watermark(), Lives: maps.Clone(s.progress.Lives)}
+	return p.frontier(s.Retirements())
+}
+
+// BorrowFrontier is Frontier without the copying, for the one caller that may commit. It lasts until the next commit or ingest.
+func (s *Store) BorrowFrontier() *causal.Frontier {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heads.drain()
+	return s.progress.frontier(s.Retirements())
 }
 
 // ReadAtFrontier is Read and Frontier at one moment. Commits wait for it, so it is for a record that has just been read.
@@ -36,6 +50,9 @@ func (s *Store) RecordsAtFrontier(from string) (*Records, *causal.Frontier) {
 	s.mu.Unlock()
 	return s.walk(walk, from), frontier
 }
+
+// Watermark returns the one by which reads settle records. It must not be changed.
+func (s *Store) Watermark() causal.Clock { return *s.watermark.Load() }
 
 // publishWatermark lets reads go by the progress's watermark. It needs the store's mu.
 func (s *Store) publishWatermark() { s.watermark.Store(new(s.progress.Watermark.Clone())) }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -70,22 +71,15 @@ var ErrUnwritten = lsm.ErrUnwritten
 // Ingest links tables into the store, raises its progress to p,
 // and adds holes, all in one durable step (R9). The tables are in the order of
 // their keys, and scratch begins the names of free paths beside them. No batch may be committed
-// meanwhile. Origins that are in p.Retiring, and in neither clock, go straight to the table of retired ones, which is then whole.
+// meanwhile. p.Retiring has the retirements that the store comes to cover.
+// Their origins stay out of the clock, unless they are in one of the two clocks.
 func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p Progress, holes ...Range) error {
-	own, retiring, ended := s.Progress().Clock, causal.Clock{}, causal.Clock{}
-	for o, n := range p.Retiring {
-		if own[o] > 0 || p.Clock[o] > 0 {
-			retiring[o] = n
-		} else {
-			ended[o] = n
-		}
+	var entries []sstable.Entry
+	for _, r := range p.Retiring {
+		entries = append(entries, retirementEntry(r))
 	}
-	retired, err := s.retired.change(ended)
-	if err != nil {
-		return err
-	}
-	retired.partial = nil
-	if err := s.mirrored.stage(scratch, retired.entries()); err != nil {
+	slices.SortFunc(entries, func(a, b sstable.Entry) int { return bytes.Compare(a.Key, b.Key) })
+	if err := s.mirrored.stage(scratch, entries); err != nil {
 		return err
 	}
 	tables = slices.Concat(tables, Sides(scratch))
@@ -93,17 +87,18 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 		s.tree.AddHole(h.inTree(), errors.New("a state delta was staged while its keys could not be read"))
 	}
 	link := func(metadata []byte) error { return s.tree.Ingest(tables, metadata) }
-	return s.ingest(ctx, link, retired, func(raised *Progress) {
+	return s.ingest(ctx, link, p.Retiring, func(raised *Progress) {
 		for o := range p.Clock.Beyond(raised.Clock) {
 			raised.Hashes[o] = p.Hashes[o]
+			raised.Lives.Extend(o, p.Lives[o])
 		}
 		raised.Clock.Join(p.Clock)
-		raised.raise(p.Position, p.Watermark.Entries(), retiring.Entries())
+		raised.raise(p.Position, p.Watermark.Entries())
 	})
 }
 
 // ingest changes the progress in the one durable step that link makes.
-func (s *Store) ingest(ctx context.Context, link func(metadata []byte) error, retired *retiredChange, change func(*Progress)) error {
+func (s *Store) ingest(ctx context.Context, link func(metadata []byte) error, retirements []causal.Retirement, change func(*Progress)) error {
 	s.ingesting.Lock()
 	defer s.ingesting.Unlock()
 	// A flush that began meanwhile would be installed later, with the clock as it was before.
@@ -115,7 +110,7 @@ func (s *Store) ingest(ctx context.Context, link func(metadata []byte) error, re
 		raised := s.Progress()
 		raised.RosterDigest = 0 // the tables may change the roster
 		change(&raised)
-		raised.retired, raised.Partial = retired.sum, retired.partial
+		raised.retire(retirements)
 		if err := link(raised.append(nil)); err != nil {
 			return err
 		}
@@ -124,7 +119,7 @@ func (s *Store) ingest(ctx context.Context, link func(metadata []byte) error, re
 		s.heads.drain()
 		s.progress = raised
 		s.publishWatermark()
-		s.retired.take(retired)
+		s.retirements.Store(s.Retirements().With(retirements...))
 		return nil
 	})
 	return err

@@ -26,7 +26,7 @@ const (
 	tableRosterLost   = 'l' // -> 1 if both copies of the roster's values may have lost some
 	tableRoster       = 'm' // -> the values of the roster's records, as last read
 	tableOrigin       = 'o' // -> the origin of the latest incarnation
-	tableRetired      = 'q' // page number -> retired origins and their last counters
+	tableRetired      = 'q' // dot -> the causal.Retirement that it made
 	tableIncarnations = 's' // origin -> the position at which that incarnation ended
 )
 

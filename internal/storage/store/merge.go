@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -24,18 +25,26 @@ type mergeOperator merge.Operator
 
 // readOperator goes by the latest watermark. The memtable may keep its results, and is flushed with that watermark or a later one.
 func (s *Store) readOperator() mergeOperator {
-	return mergeOperator{Stable: s.stable, GoneMax: goneReadMax}
+	return mergeOperator{Stable: s.stable, GoneMax: cmp.Or(s.opts.GoneMax, goneReadMax)}
 }
 
-// stable reports whether the latest watermark covers d. It does not know of retired origins.
-func (s *Store) stable(d causal.Dot) bool { return s.watermark.Load().Covers(d) }
+// stable reports whether the latest watermark covers d, or its origin was retired with it.
+func (s *Store) stable(d causal.Dot) bool {
+	return s.Watermark().Covers(d) || d.Counter <= s.Retirements().Last(d.Origin)
+}
 
 // operatorUnder goes by the progress in a flush's metadata, since a crash may lose any later watermark.
-func operatorUnder(metadata []byte) mergeOperator {
+func (s *Store) operatorUnder(metadata []byte) mergeOperator {
 	p := progressOf(metadata)
 	// An origin that has a version here, and has left the clock, is retired.
-	stable := func(d causal.Dot) bool { return p.Watermark.Covers(d) || p.retired.Edits > 0 && p.Clock[d.Origin] == 0 }
-	return mergeOperator{Stable: stable, GoneMax: goneStoredMax, Flushed: p.frontier()}
+	stable := func(d causal.Dot) bool {
+		return p.Watermark.Covers(d) || p.retirements.Edits > 0 && p.Clock[d.Origin] == 0
+	}
+	retirements := s.Retirements()
+	if retirements.Checksum() != p.retirements { // a later one may cover edits that these tables lack
+		retirements = nil
+	}
+	return mergeOperator{Stable: stable, GoneMax: cmp.Or(s.opts.GoneMax, goneStoredMax), Flushed: p.frontier(retirements)}
 }
 
 // fold is an lsm.MergeOperator. Only records have changes: all else is set whole.
@@ -51,10 +60,12 @@ func (m mergeOperator) foldWide(out io.Writer, changes []lsm.Operand, whole bool
 }
 
 // longForm is how the tree keeps wide records.
-var longForm = &lsm.LongForm{
-	ShortBytesMax: wide.NarrowBytesMax,
-	Lengthen:      lengthen,
-	OperatorUnder: func(metadata []byte) lsm.LongOperator { return operatorUnder(metadata).foldWide },
+func (s *Store) longForm() *lsm.LongForm {
+	return &lsm.LongForm{
+		ShortBytesMax: wide.NarrowBytesMax,
+		Lengthen:      lengthen,
+		OperatorUnder: func(metadata []byte) lsm.LongOperator { return s.operatorUnder(metadata).foldWide },
+	}
 }
 
 func lengthen(narrow []byte) ([]byte, error) {

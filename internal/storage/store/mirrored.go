@@ -140,16 +140,8 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 		}
 	}
 	maps.Copy(left, copies)
-	var doubtful []uint64
-	for number := range uint64(retiredPages) {
-		key := numberKey(tableRetired, number)
-		if here := onSide(side, key); !s.retired.Empty() && bytes.Compare(from, here) <= 0 && bytes.Compare(here, to) < 0 &&
-			overlap(holes, onSide(other, key), onSide(other, append(key, 0))) {
-			doubtful = append(doubtful, number)
-		}
-	}
-	if err := s.retired.salvage(doubtful, left); err != nil {
-		return err
+	for _, e := range s.retirementsBetween(side, from, to) {
+		left[string(e.Key)] = e.Value
 	}
 	var entries []sstable.Entry
 	for key, value := range left {

@@ -9,44 +9,43 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
-// Progress says how far a store has come. Each part only rises, but for the origins that move to the table of retired ones.
+// Progress says how far a store has come. Each part only rises, but for the retired origins that are swept out.
 type Progress struct {
 	Position  uint64 // in the edit log
 	Clock     causal.Clock
 	Watermark causal.Clock
-	// Retiring has the origins that have been retired, and have yet to leave the clock (R17).
-	Retiring causal.Clock
+	// Retiring has the retirements that are recent, are not known to be stable, or whose origins have yet to leave the clock.
+	// It is never changed in place.
+	Retiring []causal.Retirement
+	Lives    causal.Lives
 	Hashes   Hashes
 	Mark     causal.Head // as in Batch.SetMark, or zero
-	Partial  *Partial    // of the table of retired origins
 	// RosterDigest tells a file that has the whole roster from an old one, even if every table is lost. Zero matches none.
 	RosterDigest uint64
 
-	retired causal.Sum // of the table
-	swept   uint64     // edits that have left the clock
+	retirements causal.Sum // the checksum of all that the clock covers
+	swept       uint64     // edits that have left the clock
 }
 
-func (p *Progress) raise(position uint64, watermark, retiring []causal.Dot) {
+func (p *Progress) raise(position uint64, watermark []causal.Dot) {
 	p.Position = max(p.Position, position)
 	for _, d := range watermark {
 		p.Watermark.Raise(d)
-	}
-	for _, d := range retiring {
-		p.Retiring.Raise(d)
 	}
 }
 
 // append appends the checkpoint metadata that the tree keeps with a flush.
 func (p *Progress) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, format), p.Position), p.RosterDigest)
-	b = p.Hashes.Append(p.Retiring.Append(p.Watermark.Append(p.Clock.Append(b))), p.Clock)
+	b = p.Hashes.Append(p.Watermark.Append(p.Clock.Append(b)), p.Clock)
+	b = causal.AppendRetirements(p.Lives.Append(b, p.Clock), p.Retiring)
 	b = p.Mark.AppendOptional(b)
-	return p.Partial.Append(appendSum(codec.AppendUint(b, p.swept), p.retired))
+	return p.retirements.Append(codec.AppendUint(b, p.swept))
 }
 
 func parseProgress(metadata []byte) (Progress, error) {
 	if len(metadata) == 0 {
-		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}, Retiring: causal.Clock{}, Hashes: Hashes{}}, nil
+		return Progress{Clock: causal.Clock{}, Watermark: causal.Clock{}, Lives: causal.Lives{}, Hashes: Hashes{}}, nil
 	}
 	r := codec.NewReader(metadata)
 	found := r.Uint()
@@ -54,9 +53,9 @@ func parseProgress(metadata []byte) (Progress, error) {
 		return Progress{}, wrongFormat(found)
 	}
 	p := Progress{Position: r.Uint(), RosterDigest: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}
-	p.Retiring, p.Hashes = causal.ReadClock(r), ReadHashes(r, p.Clock)
-	p.Mark = causal.ReadOptionalHead(r)
-	p.swept, p.retired, p.Partial = r.Uint(), readSum(r), ReadPartial(r)
+	p.Hashes, p.Lives = ReadHashes(r, p.Clock), causal.ReadLives(r, p.Clock)
+	p.Retiring, p.Mark = causal.ReadRetirements(r), causal.ReadOptionalHead(r)
+	p.swept, p.retirements = r.Uint(), causal.ReadSum(r)
 	return p, damaged("clock", r.Done())
 }
 
@@ -65,7 +64,7 @@ func progressOf(metadata []byte) Progress {
 	return p
 }
 
-// A headQueue holds the ends of the batches that have been committed, and that the clock and its hashes
+// A headQueue holds the ends of the batches that have been committed, and that the clock, its hashes and its lives
 // have yet to take in. Those are seldom read, and a frame's few edits would find them all gone from the processor's cache.
 // It needs the store's mu.
 type headQueue struct {
@@ -86,6 +85,7 @@ func (q *headQueue) add(heads []batchEnd) {
 func (q *headQueue) drain() {
 	for _, h := range q.waiting {
 		q.s.progress.Clock.Raise(h.Dot)
+		q.s.progress.Lives.Extend(h.Origin, h.life)
 		q.s.progress.Hashes[h.Origin] = h.Digest
 		q.s.HashHistory.add(h)
 	}
@@ -110,7 +110,7 @@ func (s *Store) Progress() Progress {
 func (s *Store) progressLocked() Progress {
 	s.heads.drain()
 	p := s.progress
-	p.Clock, p.Watermark, p.Retiring = p.Clock.Clone(), p.Watermark.Clone(), p.Retiring.Clone()
+	p.Clock, p.Watermark, p.Lives = p.Clock.Clone(), p.Watermark.Clone(), maps.Clone(p.Lives)
 	p.Hashes = maps.Clone(p.Hashes)
 	return p
 }

@@ -36,9 +36,24 @@ func spoilFirstBlock(opts Options, path string) error {
 	return errors.Join(err, f.Close())
 }
 
-func sweep(t *testing.T, s *Store, entries causal.Clock) {
+// retirement returns the n-th edit of some origin, which retires more origins than the progress keeps.
+func retirement(n uint64) causal.Retirement {
+	r := causal.Retirement{By: causal.Dot{Origin: causal.NewOrigin(1, 1), Counter: n}}
+	for i := range uint64(recentEnds + 1) {
+		r.Ends = append(r.Ends, causal.Dropped{Dot: causal.Dot{Origin: causal.NewOrigin(2, n<<16+i), Counter: 9}, Stamp: 5})
+	}
+	return r
+}
+
+// retire delivers a stable retirement, and flushes it.
+func retire(t *testing.T, s *Store, r causal.Retirement) {
 	b := s.NewBatch()
-	must(t, b.Sweep(entries))
+	b.Retire(r)
+	b.RaiseClock(causal.Head{Dot: r.By}, 1, causal.Life{})
+	b.RaiseWatermark(causal.Clock{r.By.Origin: r.By.Counter})
+	b.Commit(0)
+	b = s.NewBatch()
+	b.Sweep(causal.Clock{r.Ends[0].Dot.Origin: r.Ends[0].Dot.Counter})
 	b.Commit(0)
 	must(t, s.Flush(t.Context()))
 }
@@ -49,8 +64,8 @@ func TestAMendDuringAnIngestForgetsNoRetiredOrigin(t *testing.T) {
 		opts := Options{FS: disktest.New(), Dir: "/store", Memory: 8 << 20, BeforeFlushed: func() error { duringFlush(); return nil }}
 		s, err := Open(opts)
 		must(t, err)
-		earlier, later := causal.NewOrigin(1, 7), causal.NewOrigin(2, 7) // which share a page
-		sweep(t, s, causal.Clock{earlier: 5})
+		earlier, later := retirement(1), retirement(2)
+		retire(t, s, earlier)
 
 		var mending sync.WaitGroup
 		table := tablesOf(t, opts)[0]
@@ -64,58 +79,65 @@ func TestAMendDuringAnIngestForgetsNoRetiredOrigin(t *testing.T) {
 			})
 			time.Sleep(time.Second)
 		})
-		must(t, s.Ingest(t.Context(), nil, "/retired", Progress{Clock: causal.Clock{causal.NewOrigin(3, 1): 1}, Retiring: causal.Clock{later: 9}}))
+		clock := causal.Clock{later.By.Origin: later.By.Counter}
+		must(t, s.Ingest(t.Context(), nil, "/retired", Progress{Clock: clock, Watermark: clock, Retiring: []causal.Retirement{later}}))
 		mending.Wait()
 		must(t, errors.Join(s.Flush(t.Context()), s.Close()))
 
 		s, err = Open(opts)
 		must(t, err)
 		defer s.Close()
-		if last, err := s.Retired().Last(later); last != 9 || err != nil {
-			t.Errorf("the store has %d of a retired origin's 9 edits (%v)", last, err)
+		if s.RetirementsLost() || !s.Retirements().Has(earlier) || !s.Retirements().Has(later) {
+			t.Error("the store has lost a retirement")
 		}
 	})
 }
 
-func TestAPageOfRetiredOriginsThatIsLostTwiceIsTrustedOnlyIfItIsKnownToBeWhole(t *testing.T) {
-	earlier, later := causal.NewOrigin(1, 7), causal.NewOrigin(2, 7) // which share a page
+func TestRetirementsThatAreLostTwiceAreMendedFromMemoryOrKnownToBeLost(t *testing.T) {
+	earlier, later, unknown := retirement(1), retirement(2), retirement(3)
 	for name, story := range map[string]struct {
-		restarted bool
-		lost      causal.Clock
-		known     bool
+		sides           int
+		restarted, lost bool
 	}{
-		"it is in memory":              {false, causal.Clock{later: 9}, true},
-		"an older one lies beneath":    {true, causal.Clock{later: 9}, false},
-		"the blocks had nothing of it": {true, nil, true},
+		"they are in memory":    {sides: 2},
+		"one side is sound":     {sides: 1, restarted: true},
+		"a start finds nothing": {sides: 2, restarted: true, lost: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			opts := Options{FS: disktest.New(), Dir: "/store", Memory: 8 << 20}
 			s, err := Open(opts)
 			must(t, err)
-			sweep(t, s, causal.Clock{earlier: 5})
-			before := len(tablesOf(t, opts))
-			b := s.NewBatch()
-			b.set([]byte{tableRetired}, nil) // so that the blocks span all the pages
-			b.set([]byte{tableRetired + 1}, []byte("x"))
-			b.Commit(0)
-			if sweep(t, s, story.lost); story.restarted {
+			reopen := func() {
 				must(t, s.Close())
 				s, err = Open(opts)
 				must(t, err)
 			}
-			defer s.Close()
-			for _, table := range tablesOf(t, opts)[before:] {
+			retire(t, s, earlier)
+			before := len(tablesOf(t, opts))
+			retire(t, s, later)
+			for _, table := range tablesOf(t, opts)[before:][:story.sides] {
 				must(t, spoilFirstBlock(opts, table))
 			}
-			last, err := s.Retired().Last(later)
-			if _, mendErr := s.MendTables(); mendErr != nil || story.known != (err == nil) || err == nil && last != story.lost[later] {
-				t.Fatalf("the origin was retired at %d (%v, %v)", last, err, mendErr)
+			if story.restarted {
+				reopen()
 			}
 			_, err = s.Scrub(&Scrub{LastTable: 1 << 30}, 1<<30)
-			must(t, err)
-			if _, err := s.Retired().All(); story.known != (err == nil) {
-				t.Errorf("reading the whole table gave %v", err)
+			if mended, mendErr := s.MendTables(); !mended || errors.Join(err, mendErr) != nil {
+				t.Fatal("nothing was mended:", err, mendErr)
 			}
+			must(t, s.Flush(t.Context()))
+			if reopen(); s.RetirementsLost() != story.lost || s.Retirements().Has(later) == story.lost {
+				t.Fatalf("it says lost: %t, and has the retirement: %t", s.RetirementsLost(), s.Retirements().Has(later))
+			}
+			if s.SupplyRetirements([]causal.Retirement{earlier}); s.RetirementsLost() != story.lost {
+				t.Error("a peer that is behind has ended the loss")
+			}
+			s.SupplyRetirements([]causal.Retirement{earlier, later, unknown})
+			must(t, s.Flush(t.Context()))
+			if reopen(); s.RetirementsLost() || !s.Retirements().Has(later) || s.Retirements().Has(unknown) {
+				t.Error("a peer that is ahead has not left it with just what it had")
+			}
+			must(t, s.Close())
 		})
 	}
 }

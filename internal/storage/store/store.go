@@ -36,8 +36,8 @@ type Options struct {
 	// BeforeFlushed is called before a flush becomes durable. It must sync the
 	// edit log, so that the store is never durable ahead of it.
 	BeforeFlushed func() error
-	// RetiredFile, if it is not empty, is where Retired.KeepFile keeps one more copy of that table.
-	RetiredFile string
+	// GoneMax, unless it is zero, takes the place of both caps on the entries of a record's Gone.
+	GoneMax int
 	// BeforeIngested is lsm.Options.BeforeIngested.
 	BeforeIngested func()
 	// OnLongChain is told of a record that is worth rewriting whole.
@@ -63,9 +63,11 @@ type Store struct {
 	memtableBytes int64
 	lastFlush     chan lsm.Flush // holds one, unless a flush is being begun or tables ingested
 	ingesting     signal.Mutex   // held while the memtables must stay empty
-	retired       Retired
 	mirrored      mirrored
 	watermark     atomic.Pointer[causal.Clock] // the progress's, and never changed in place
+
+	retirements     atomic.Pointer[causal.Retirements] // replaced only with mu
+	retirementsLost atomic.Bool
 
 	mu       sync.Mutex // keeps progress in step with the memtable
 	progress Progress
@@ -101,8 +103,8 @@ func (s *Store) open() (err error) {
 	s.tree, err = lsm.Open(lsm.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: s.readOperator().fold,
-		Long:          longForm,
-		OperatorUnder: func(metadata []byte) lsm.MergeOperator { return operatorUnder(metadata).fold }, Expired: s.expired,
+		Long:          s.longForm(),
+		OperatorUnder: func(metadata []byte) lsm.MergeOperator { return s.operatorUnder(metadata).fold }, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, BeforeIngested: o.BeforeIngested, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
 		SeqNum: seqNum, Remember: remember, Replicated: Range{}.inTree(),
 		Check: func(metadata []byte) (err error) {
@@ -114,9 +116,10 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	s.retired.store = s
-	s.retired.take(&retiredChange{sum: s.progress.retired, partial: s.progress.Partial})
-	if err = s.Idempotency.load(); err != nil {
+	if err = s.loadRetirements(); err == nil {
+		err = s.Idempotency.load()
+	}
+	if err != nil {
 		s.tree.Close()
 	}
 	return err
@@ -124,7 +127,6 @@ func (s *Store) open() (err error) {
 
 // Close releases the store. What was not flushed is left to the edit log.
 func (s *Store) Close() error {
-	s.retired.close()
 	s.tree.Close()
 	return nil
 }

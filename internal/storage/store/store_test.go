@@ -50,7 +50,7 @@ func change(added uint64, removed ...uint64) causal.Change {
 func apply(s *Store, key string, position uint64, removed ...uint64) {
 	b := s.NewBatch()
 	b.Change(key, change(position, removed...))
-	b.RaiseClock(causal.Head{Dot: dot(position)}, 1)
+	b.RaiseClock(causal.Head{Dot: dot(position)}, 1, causal.Life{})
 	b.Commit(position)
 }
 

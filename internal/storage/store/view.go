@@ -23,23 +23,15 @@ type View struct {
 	records *Records
 }
 
-// errUndated says that the retired origins are not, or not all, those that a clock left out.
-var errUndated = errors.New("the origins that were retired at that moment are not known")
-
 // newView closes it if it fails.
 func (s *Store) newView(ranges []Range, p Progress, it *lsm.Walk) (*View, error) {
-	clock, err := s.retired.All()
-	if now := s.Progress(); err == nil && (now.retired != p.retired || now.Partial != nil) {
-		err = errUndated
+	if s.RetirementsLost() {
+		return nil, errors.Join(ErrRetirementsLost, it.Close())
 	}
-	if err != nil {
-		return nil, errors.Join(err, it.Close())
-	}
-	v := &View{Ranges: ranges, Clock: p.Clock.Clone(), records: &Records{store: s, it: it}}
+	v := &View{Ranges: ranges, Clock: s.Retirements().Expand(p.Clock), records: &Records{store: s, it: it}}
 	for _, d := range p.Clock.Entries() {
 		v.Heads = append(v.Heads, causal.Head{Dot: d, Digest: p.Hashes[d.Origin]})
 	}
-	v.Clock.Join(clock)
 	it.Lenient = true
 	return v, nil
 }
@@ -75,9 +67,7 @@ func (s *Store) ViewAsides(use func(*View) (done bool, err error)) error {
 			return err
 		}
 		v, err := s.newView(Holes(holes).Ranges(), progressOf(metadata), it)
-		if errors.Is(err, errUndated) {
-			continue
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		done, err := use(v)
