@@ -175,10 +175,13 @@ func TestASectorThatRecoversAfterAStateDeltaWhoseSenderIsGoneEndsItsHole(t *test
 		settle(c)
 		c.Partition(a)
 		fill(a, 0, stocked)
+		a.ShedOwnEdits() // or its log would repair the hole at once
 		fill(b, stocked, stocked)
+		b.ShedOwnEdits()
 		end := failSectors(c, a)
 		c.Heal()
 		c.Await("the other's edits to come", 2*sim.ConvergeRounds, func() bool { return a.Clock().CoversAll(b.Clock()) })
+		check(c, a.Status().Repair.StateDeltas > 0 && !sound(a), "the story needs a state delta on the hole")
 		b.Wipe()
 		end()
 		c.Rounds(2 * sim.ConvergeRounds)

@@ -8,17 +8,22 @@ import (
 	"depotledger.example/depot/internal/sim"
 )
 
+// The log has long since dropped the edits that came after the damage.
 func TestASectorThatRecoversLateEndsItsHole(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		c.Partition(a) // so that the edits stay in the log
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		c.Partition(a)
 		fill(a, 0, stocked)
-		a.Backup() // which flushes
-		table := storeFiles(a)[0]
-		end := a.Disk.FailReads(func(path string, at int64) bool { return path == table.Path && at > table.Size/3 && at < table.Size/2 })
-		scrub(c, a)
-		c.Rounds(60)
+		a.ShedOwnEdits()
+		end := failSectors(c, a)
+		c.Heal()
+		for i := range 60 {
+			fill(b, stocked+50*i, 50)
+			c.Rounds(1)
+		}
+		c.Partition(a)
+		check(c, !sound(a) && a.Clock().CoversAll(b.Clock()), "the story needs a hole, and later edits")
 		end()
 		c.Rounds(5)
 		check(c, sound(a), "%d keys are still refused", len(refusedKeys(c, a)))
