@@ -22,7 +22,7 @@ The tree is hardly smaller: asides, cuts and drafts took the place of layers, su
 | --- | --- | --- |
 | How does a range leave the tree? | A mask while the hole lasts, and then a *cut*, which hides the range in all tables up to some number. | Splitting every table around the hole. By arithmetic, 40 holes under 100 tables make 4,100 parts, and writes stall at 224. That is how Holes22 came about. |
 | Where are the old tables kept? | In the tree's own folder, named by the hole in the manifest. | Hard links in a folder for each hole. That needs a second manifest, which a crash can part from the first. |
-| As of which clock? | The aside follows the tree: a flush with no entry in the range leaves it current, and the first 16 that have some are added. | The moment of the damage. A member that is alone, and writes other keys past its log's limit, could then never use a sector that recovers. |
+| As of which clock? | The aside follows the tree: a flush or a state delta with no entry in the range leaves it current, and the first 16 flushes that have some are added. | The moment of the damage. A member that is alone, and writes other keys past its log's limit, could then never use a sector that recovers. |
 | What does the member ask for? | Every range in one call, with the first edit of each origin that is still lacking. | A copy from each peer in every search. A member that is stuck would fetch the whole hole from 18 neighbours every four rounds. |
 | How does it learn what the log lacks? | It tries the rebuild, whose first step is a seek. A failure names the missing edits. | A pass over the log, which may be gigabytes, before the first call. |
 | How is a wide record copied? | One stream from one view of the store, spooled to a table and joined a page at a time. | A call for each piece, as in 1.1. Each piece is then at another clock. |
@@ -34,13 +34,14 @@ The small tables that are kept twice, and the trimming queue, are mended in plac
 
 - **A full disk never healed.** The first repairer waited for room, and the log, which is not trimmed while there is a hole, kept that room. A repair now takes 32 KiB copies out of the reserve, and on a full disk the log gives up own edits that another disk holds.
 - **Every small table became a hole,** when base compactions began to pass single entries to the records' merge operator. Only the records are passed now.
+- **Any state delta at first ended the aside's following,** and we counted on fetching the sender's copy meanwhile. In 2 runs of 20 the story's sender was wiped first. Now only a delta that may have changed the range does.
 - We meant to drop the lock that makes new damage wait for a compaction's install. A mend of a small table would then have spun for as long as that install lacked room, so the lock stays.
 
 ## What it costs
 
 A member with a hole sends no state delta, so edits that have left its log, and that nobody else has, wait for salvage. 1.1 sent them with the hole, and then waited for the operator at every member.
 
-A state delta that is installed on a hole leaves nothing there. If the sender's disk is then lost before it has given a copy, and no other member has its edits, the range stays refused even if the sector recovers.
+A state delta that names a key in a hole, or is a full resync, leaves nothing there. If the sender's disk is then lost before it has given a copy, and no other member has its edits, the range stays refused even if the sector recovers.
 1.1 kept a list of up to 16 MiB for that. The member now asks for the copy while the delta is still arriving, and the rest is a stated limit.
 
 ## On real processes

@@ -152,6 +152,9 @@ func (p *planner) next(o Observed) action {
 
 // watchAhead returns the copies that the clock does not cover yet, and that it still may.
 func (p *planner) watchAhead(o Observed) (ahead []*heldCopy) {
+	if o.CatchingUp {
+		p.progress(o.Now)
+	}
 	for _, c := range p.copies {
 		lacked := o.Clock.Lacks(c.Clock)
 		if c.came.Before(o.Now) && lacked < c.lacked || o.CatchingUp {

@@ -348,6 +348,36 @@ func TestASectorThatRecoversAfterAStateDeltaEndsItsHole(t *testing.T) {
 	}
 }
 
+// A full resync removes a record by not naming it, so its silence about a hole says nothing.
+func TestAnAsideOutlastsAStateDeltaOnlyIfThatCannotHaveChangedItsKeys(t *testing.T) {
+	scene := func(change func(writer *depot), outlasts bool) func(d, writer, _ *depot) {
+		return func(d, writer, _ *depot) {
+			writer.put("z", "elsewhere", causal.Context{})
+			change(writer)
+			d.failSector(d.tablesWith("spoilt")[0])
+			d.transfer(writer)
+			if d.files.Before(nil); d.repairAmong(&neighbourhood{}) != outlasts {
+				d.t.Fatalf("with no peer, its holes are %q", d.Damage().Ranges())
+			}
+			d.repair(writer)
+			if got, want := d.shown(wagon), writer.shown(wagon); got != want {
+				d.t.Fatalf("it shows %q, and the writer %q", got, want)
+			}
+		}
+	}
+	playRepairs(t, map[string]func(d, writer, holder *depot){
+		"it names none of them": scene(func(*depot) {}, true),
+		"it names one":          scene(func(writer *depot) { writer.replace("new") }, false),
+		"it is a full resync, and names none": scene(func(writer *depot) {
+			for _, key := range []string{"wagon/6", wagon, "wagon/8"} {
+				writer.delete(key)
+			}
+			writer.stabilise()
+			writer.compact()
+		}, false),
+	})
+}
+
 // shown describes all that a read of a key shows.
 func (d *depot) shown(key string) string {
 	item := d.get(key)

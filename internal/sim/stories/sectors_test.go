@@ -13,6 +13,7 @@ func TestASectorThatRecoversLateEndsItsHole(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
+		settle(c)
 		c.Partition(a)
 		fill(a, 0, stocked)
 		a.ShedOwnEdits()
@@ -115,6 +116,9 @@ func TestASectorThatRecoversAfterAStateDeltaIsJoinedWithTheSendersCopy(t *testin
 		a.ShedOwnEdits()
 		end := failSectors(c, a)
 		fill(b, stocked, stocked)
+		for i := 0; i < stocked; i += 10 { // some of which are in the hole
+			b.Put(key(i)+"+", "x", causal.Context{})
+		}
 		b.ShedOwnEdits()
 		c.Heal()
 		c.Await("the other's edits to come", 2*sim.ConvergeRounds, func() bool { return a.Clock().CoversAll(b.Clock()) })
@@ -122,7 +126,7 @@ func TestASectorThatRecoversAfterAStateDeltaIsJoinedWithTheSendersCopy(t *testin
 		check(c, a.Status().Repair.StateDeltas > 0, "the story needs a state delta on the hole")
 		end()
 		c.Await("the holes to end", 3, every(c.Members, sound))
-		wantRepaired(c, 2*stocked+1)
+		wantRepaired(c, 2*stocked+stocked/10+1)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/sstable"
 )
 
 // asideFlushesMax bounds the tables that are added to a hole's aside. It is well above the memtables that
@@ -16,8 +17,8 @@ const asideFlushesMax = 16
 // An aside is the tables that a range had when it left the tree. They stay on the disk until its hole ends, since a
 // disk may read a sector again that it once could not. They then hold the range as of some checkpoint metadata.
 //
-// An aside follows the tree for as long as that is cheap. A flush that has no entry in the range leaves it up to
-// date, and the first few that have some are added to it. It is replaced, and never changed.
+// An aside follows the tree for as long as that is cheap. A flush or an ingest that has no entry in the range leaves it
+// up to date, and the first few flushes that have some are added to it. It is replaced, and never changed.
 type aside struct {
 	tables  []savedTable // oldest first
 	flushes int          // among those, that were added later
@@ -42,7 +43,7 @@ func newAside(keys span, tables []savedTable, cuts []cut) *aside {
 
 // after returns h's aside once a change has been made to a tree that had some metadata.
 func (a *aside) after(c change, h Hole, metadata []byte) *aside {
-	if a.stopped || !c.ingested && (c.flush == nil || c.flush.missed[h.serial]) {
+	if a.stopped || !c.ingested && !c.flushed || c.missed[h.serial] {
 		return a
 	}
 	next := *a
@@ -50,9 +51,44 @@ func (a *aside) after(c change, h Hole, metadata []byte) *aside {
 		next.stopped, next.metadata = true, metadata
 		return &next
 	}
-	flushed := partition{tables: c.flush.tables}
+	flushed := partition{tables: c.added}
 	next.tables, next.flushes = slices.Concat(a.tables, newAside(h.span(), flushed.saved(0), nil).tables), a.flushes+1
 	return &next
+}
+
+// StopAsides makes the asides of the holes that overlap a range stop following the tree. It is for a caller whose
+// next ingest should have had entries there. The next flush makes it durable.
+func (t *Tree) StopAsides(keys Range) {
+	t.installing.Lock() // so that no flush is made durable with an aside that still follows
+	defer t.installing.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.damage = t.damage.clone()
+	t.damage.holes = slices.Clone(t.damage.holes)
+	met := t.damage.holes.overlapping(keys.span())
+	for i, h := range met {
+		if h.aside != nil {
+			met[i].aside = h.aside.after(change{ingested: true}, h, t.current.metadata)
+		}
+	}
+}
+
+// missedBy returns the serials of the holes in which some tables have no entry. A table that cannot be read may have any.
+func (holes holeList) missedBy(tables []virtualTable) map[int]bool {
+	missed := map[int]bool{}
+	for _, h := range holes {
+		missed[h.serial] = true
+	}
+	var cursor sstable.Cursor
+	for _, table := range tables {
+		for _, h := range holes.overlapping(table.span) {
+			cursor.Reset(table.file.Table)
+			if cursor.Seek(h.From) && isBelow(cursor.Entry().Key, h.To) || cursor.Err() != nil {
+				delete(missed, h.serial)
+			}
+		}
+	}
+	return missed
 }
 
 // An AsideReader reads the tables that were set aside for the holes that a tree had when it was made.

@@ -56,11 +56,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	out := &output{tree: t, ctx: t.ctx, style: l0Style, rest: t.flushRest(view.memtable)}
 	out.foldUnder(view.memtable.metadata)
 	out.seqNum = t.opts.seqNum(view.memtable.metadata)
-	flush := &flushResult{missed: map[int]bool{}}
-	for _, h := range known.holes {
-		flush.missed[h.serial] = true
-	}
-	err = t.writeMemtable(view, v, known, out, flush.missed)
+	err = t.writeMemtable(view, v, known, out)
 	if v.release(); err == nil && t.opts.BeforeFlushed != nil {
 		err = t.opts.BeforeFlushed()
 	}
@@ -69,18 +65,13 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 		return false, err
 	}
 	t.compactor.tookIn(out.tables, view.memtable.filledIn)
-	flush.tables = out.tables
-	return true, t.install(change{partitions: over(out.tables), metadata: view.memtable.metadata, flush: flush})
+	return true, t.install(change{
+		partitions: over(out.tables), metadata: view.memtable.metadata, flushed: true,
+		added: out.tables, missed: holeList(t.Holes()).missedBy(out.tables),
+	})
 }
 
-// A flushResult is what the asides of holes need to know of a flush.
-type flushResult struct {
-	tables []virtualTable
-	missed map[int]bool // the serials of the holes in which it is known to have no entry
-}
-
-// writeMemtable deletes from missed each hole in which it writes an entry.
-func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *output, missed map[int]bool) error {
+func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *output) error {
 	var m merge
 	var cursor sstable.Cursor
 	holes := known.asOf(0) // one that has been mended is still in the older tables, and a crash may leave it so
@@ -88,11 +79,7 @@ func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *
 	for _, p := range older.partitions {
 		for m.next(p.to) {
 			own := len(m.stack.values)
-			hole := holes.holding(m.key)
-			sound := hole == nil // or it must stay a change
-			if !sound {
-				delete(missed, hole.serial)
-			}
+			sound := holes.holding(m.key) == nil // or it must stay a change
 			hot := sound && (own >= hotEntries || m.stack.summarized) && !t.opts.Long.tooLong(&m.stack)
 			if whole := m.stack.whole; hot {
 				// A long value is not worth rewriting at every flush.

@@ -17,7 +17,9 @@ type change struct {
 	partitions func(current []partition) []partition // is given a copy
 	metadata   []byte                                // nil keeps the current one
 	durable    func()                                // if not nil, is called before readers see it
-	flush      *flushResult                          // of the oldest frozen memtable, if that is in the new version
+	flushed    bool                                  // the oldest frozen memtable is in the new version
+	added      []virtualTable                        // by that flush
+	missed     map[int]bool                          // the serials of the holes in which the new tables are known to have no entry
 	ingested   bool                                  // it changes keys by no flush
 	replaced   []span                                // are cut from the tables up to lastTable, and their holes end
 	lastTable  uint64
@@ -41,7 +43,7 @@ func (t *Tree) installLocked(c change) error {
 	next := t.newVersion(c.partitions(slices.Clone(old.partitions)), cuts, old.after(c.metadata, &t.opts))
 	t.mu.RLock()
 	known, flushed := t.damage, t.flushed
-	if t.mu.RUnlock(); c.flush != nil {
+	if t.mu.RUnlock(); c.flushed {
 		flushed++
 	}
 	err := context.Cause(t.ctx)
@@ -57,7 +59,7 @@ func (t *Tree) installLocked(c change) error {
 	}
 	t.mu.Lock()
 	t.epoch++
-	if t.current = next; c.flush != nil {
+	if t.current = next; c.flushed {
 		t.frozen, t.flushed = slices.Delete(t.frozen, 0, 1), flushed
 	}
 	before := t.damage // more may have been found meanwhile
@@ -139,7 +141,7 @@ func (t *Tree) ingest(paths []string, c change) error {
 			return err
 		}
 	}
-	c.partitions = over(out.tables)
+	c.partitions, c.missed = over(out.tables), holeList(t.Holes()).missedBy(out.tables)
 	return t.installLocked(c)
 }
 

@@ -85,6 +85,17 @@ func (s *Store) MendQueue(known Holes) error {
 	return s.tree.Mend(lsm.Range{From: afterRecords, To: sides[1:]}, nil, known)
 }
 
+// Outdate says that the next Ingest may remove any record of some ranges without naming it. They become holes if they
+// are not, and what is set aside for them counts as a copy only of the time before.
+func (s *Store) Outdate(ranges []Range) {
+	for _, r := range ranges {
+		s.tree.AddHole(r.inTree(), errStagedUnread)
+		s.tree.StopAsides(r.inTree())
+	}
+}
+
+var errStagedUnread = errors.New("a state delta was staged while its keys could not be read")
+
 // A Scrub is how far a pass that checks the whole store has come.
 type Scrub = lsm.Scrub
 

@@ -84,7 +84,7 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 	}
 	tables = slices.Concat(tables, Sides(scratch))
 	for _, h := range holes {
-		s.tree.AddHole(h.inTree(), errors.New("a state delta was staged while its keys could not be read"))
+		s.tree.AddHole(h.inTree(), errStagedUnread)
 	}
 	link := func(metadata []byte) error { return s.tree.Ingest(tables, metadata) }
 	return s.ingest(ctx, link, p.Retiring, func(raised *Progress) {
