@@ -9,7 +9,7 @@ const (
 	None      Failure = iota
 	Damaged           // the log, the store as a whole, or the retired origins cannot be trusted
 	ReadsFail         // the disk is failing its reads, which may pass
-	TimeGap           // time has jumped while an own edit was applied and not yet written
+	TimeGap           // the hardware clock has jumped while an own edit was applied and not yet written
 	NoRoom            // the disk was too full for the folder to be opened for writing
 	NoWrites          // the disk is read-only, or has failed a write or a sync
 )

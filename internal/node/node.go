@@ -65,9 +65,10 @@ func Start(opts Options) (*Node, error) {
 	if err := opts.Check(); err != nil {
 		return nil, err
 	}
-	var hardware *timegap.Hardware
-	if opts.WallClock == nil { // or the machine is simulated
-		hardware = timegap.OpenHardware()
+	var devices timegap.Devices
+	if opts.Hardware == nil {
+		devices = timegap.OpenDevices()
+		opts.Hardware = devices
 	}
 	opts = opts.withDefaults()
 	n := &Node{budget: budget.Budget{Cores: opts.Cores, Used: opts.Used}, opts: opts, started: time.Now(), failure: signal.NewNudge()}
@@ -82,9 +83,9 @@ func Start(opts Options) (*Node, error) {
 		Timeout:        max(5*opts.GossipInterval, 3*time.Second),
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	n.stop, n.gaps = stop, timegap.New(opts.WallClock, hardware)
+	n.stop, n.gaps = stop, timegap.New(opts.WallClock, opts.Hardware)
 	n.keeper.Go(func() {
-		defer hardware.Close()
+		defer devices.Close()
 		n.gaps.Run(ctx)
 	})
 	if err := n.start(); err != nil {

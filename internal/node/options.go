@@ -15,6 +15,7 @@ import (
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/storage/wal"
+	"depotledger.example/depot/internal/timegap"
 )
 
 // DefaultRepairRate leaves room for live edits on a 100 Mbit/s link.
@@ -55,8 +56,9 @@ type Options struct {
 
 	replica.Simulated
 
-	// FS, Network and WallClock are the real ones unless set.
+	// FS, Network, WallClock and Hardware are the real ones unless set.
 	WallClock func() time.Time
+	Hardware  timegap.Hardware
 	FS        vfs.FS
 	Network   transport.Network
 }

@@ -44,7 +44,7 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 		g.othersWrote = true
 	}
 	if idempotency != nil {
-		entry.Note, entry.Sealed = idempotency.note, g.r.writer.epoch
+		entry.Note, entry.Sealed = idempotency.note, g.r.writer.sealed()
 		if len(idempotency.id) > 0 {
 			g.writes.SaveIdempotencyRecord(g.r.store.Idempotency.Era(), idempotency.id, entry.Note)
 			g.slots = append(g.slots, g.r.touched.slot(string(idempotency.id)))

@@ -46,7 +46,7 @@ func Open(opts Options) (*Replica, error) {
 	r.damage.r = r
 	r.dictionaries.r, r.unsent.r = r, r
 	r.values.init(&r.dictionaries)
-	r.epoch.number, r.openedAt = epochAfter(opts.Gaps.Look()), time.Now() // before the origin is drawn
+	r.drawnAfter.Gaps, r.openedAt = opts.Gaps.Look(), time.Now() // before the origin is drawn
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.volume = disk.NewVolume(r.ctx, opts.FS, opts.Dir)
 	if r.volume.Spent() {

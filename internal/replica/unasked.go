@@ -20,7 +20,7 @@ func (w *writer) makeUnasked(ctx context.Context, draft func(causal.Dot, *causal
 		return err
 	} else if err := w.refusal(""); err != nil { // as for a client's key
 		return err
-	} else if err := w.checkEpoch(req); err != nil {
+	} else if err := w.checkGaps(req); err != nil {
 		return err
 	}
 	var b causal.Batch

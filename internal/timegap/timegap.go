@@ -23,33 +23,43 @@ const (
 	lookEvery = 250 * time.Millisecond
 )
 
+// Gaps counts those that there have been.
+type Gaps struct {
+	All uint64
+	// Hidden are those that only the hardware showed, so that a Glance may have come after one and missed it.
+	Hidden uint64
+}
+
+// Hardware is the clocks that a hypervisor keeps outside the snapshot.
+type Hardware interface {
+	// Read returns last, with whatever can be read brought up to date.
+	Read(last Reading) Reading
+}
+
+// A Reading is the hardware at one moment. What the machine lacks stays at zero.
+type Reading struct {
+	Clock  time.Duration
+	Marker uint64 // which changes when the hypervisor disrupts the machine's time
+}
+
 // A Watch counts gaps. It is safe for concurrent use, and a nil Watch sees none.
 type Watch struct {
-	wall     func() time.Time
-	hardware *Hardware
-	began    time.Time
+	wallClock func() time.Time
+	hardware  Hardware
+	began     time.Time
 
-	mu   sync.Mutex
-	last reading
-	gaps uint64
+	mu              sync.Mutex
+	monotonic, wall time.Duration // at the last look
+	reading         Reading
+	readAt          time.Duration // on the monotonic clock
+	gaps            Gaps
 }
 
-// A reading is the clocks at one moment. Those that the machine lacks stay at zero.
-type reading struct {
-	monotonic, wall, hardware time.Duration
-	marker                    uint64
-}
-
-func (r reading) gapSince(last reading) bool {
-	return (r.monotonic-last.monotonic).Abs() >= Min || (r.wall-last.wall).Abs() >= Min ||
-		(r.hardware-last.hardware).Abs() >= Min || r.marker != last.marker
-}
-
-// New begins to watch the monotonic clock, a wall clock, and the hardware unless that is nil.
-func New(wall func() time.Time, hardware *Hardware) *Watch {
-	w := &Watch{wall: wall, hardware: hardware, began: time.Now()}
+// New begins to watch the monotonic clock, a wall clock, and the hardware.
+func New(wall func() time.Time, hardware Hardware) *Watch {
+	w := &Watch{wallClock: wall, hardware: hardware, began: time.Now()}
 	w.Look()
-	w.gaps = 0
+	w.gaps = Gaps{}
 	return w
 }
 
@@ -60,44 +70,51 @@ func (w *Watch) Run(ctx context.Context) {
 	}
 }
 
-// Look reads every clock, and returns how many gaps there have been. Reading the hardware takes a system call or two.
-func (w *Watch) Look() (gaps uint64) { return w.look(true) }
+// Look reads every clock. Reading the hardware takes a system call or two.
+func (w *Watch) Look() Gaps { return w.look(true) }
 
 // Glance is Look without the hardware, and takes about 100 ns.
-func (w *Watch) Glance() (gaps uint64) { return w.look(false) }
+func (w *Watch) Glance() Gaps { return w.look(false) }
 
-func (w *Watch) look(atHardware bool) uint64 {
+func (w *Watch) look(atHardware bool) Gaps {
 	if w == nil {
-		return 0
+		return Gaps{}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now := w.last
-	now.monotonic, now.wall = time.Since(w.began), time.Duration(w.wall().UnixNano())
-	if atHardware || now.gapSince(w.last) { // or the next look would count the same gap again
-		w.hardware.read(&now)
+	monotonic, wall := time.Since(w.began), time.Duration(w.wallClock().UnixNano())
+	shown, hidden := monotonic-w.monotonic >= Min || (wall-w.wall).Abs() >= Min, false
+	if atHardware || shown { // or the next look would count the same gap again
+		now := w.hardware.Read(w.reading)
+		step := now.Clock - w.reading.Clock
+		if shown && step != 0 { // in a pause it keeps pace
+			step -= monotonic - w.readAt
+		}
+		hidden = step.Abs() >= Min || now.Marker != w.reading.Marker
+		w.reading, w.readAt = now, monotonic
 	}
-	if now.gapSince(w.last) {
-		w.gaps++
+	if w.monotonic, w.wall = monotonic, wall; shown || hidden {
+		w.gaps.All++
 	}
-	w.last = now
+	if hidden {
+		w.gaps.Hidden++
+	}
 	return w.gaps
 }
 
 // Draw returns a random number that differs between the lives of one snapshot. The kernel's random
 // bytes may not, since its generator is in the snapshot too, so the clocks are mixed in to the nanosecond.
 func Draw() uint64 {
-	now, hardware := reading{monotonic: time.Since(loaded), wall: time.Duration(time.Now().UnixNano())}, OpenHardware()
-	hardware.read(&now)
-	hardware.Close()
-	return now.mixedWith(rand.Text())
+	devices := OpenDevices()
+	defer devices.Close()
+	return mix(rand.Text(), time.Since(loaded), time.Duration(time.Now().UnixNano()), devices.Read(Reading{}))
 }
 
 var loaded = time.Now()
 
-func (r reading) mixedWith(random string) uint64 {
+func mix(random string, monotonic, wall time.Duration, hardware Reading) uint64 {
 	seed := []byte(random)
-	for _, n := range []uint64{uint64(r.monotonic), uint64(r.wall), uint64(r.hardware), r.marker} {
+	for _, n := range []uint64{uint64(monotonic), uint64(wall), uint64(hardware.Clock), hardware.Marker} {
 		seed = binary.BigEndian.AppendUint64(seed, n)
 	}
 	sum := sha256.Sum256(seed)

@@ -118,12 +118,34 @@ func TestAGapInTimeEndsTheOriginAndKeepsWatchesAndLinks(t *testing.T) {
 	})
 }
 
-// The snapshot held these requests, so each of its lives could make them.
-func TestAGapInTimeFailsTheWritesInFlightAndLetsNoUnwrittenOneReachTheDisk(t *testing.T) {
+// A batch that was sealed before a gap is the same in every life. But if only the hardware clock shows the gap, it may have come first.
+func TestAGapInTimeDiscardsAnUnwrittenEditOnlyIfThatMayHaveComeAfterIt(t *testing.T) {
 	t.Parallel()
+	t.Run("a pause", func(t *testing.T) { suspendBeforeAWrite(t, false) })
+	t.Run("a resume that only the hardware clock shows", func(t *testing.T) { suspendBeforeAWrite(t, true) })
+}
+
+// The snapshot held the request, so each of its lives could make it, under an origin of its own.
+func TestAGapInTimeFailsARequestThatIsInFlight(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		c.Partition(a)
+		restart(c, a) // so that the request waits for the neighbour's clock
+		answer := make(chan error, 1)
+		go func() { _, err := tryWrite(c, a, wagon); answer <- err }()
+		c.Sleep(sim.Delay)
+		a.Suspend(time.Hour)
+		wantError(c, "the write", <-answer, replica.ErrOutcomeUnknown)
+		a.Want(wagon)
+	})
+}
+
+func suspendBeforeAWrite(t *testing.T, unseen bool) {
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
 		settle(c)
+		r := a.Node().Replica()
 		release := a.Disk.HangSyncs(".log")
 		answers := map[string]chan error{}
 		for _, key := range []string{"written", "unwritten"} {
@@ -132,13 +154,22 @@ func TestAGapInTimeFailsTheWritesInFlightAndLetsNoUnwrittenOneReachTheDisk(t *te
 			go func() { _, err := keyedWrite(c, a, key, []byte("x")); answer <- err }()
 			c.Sleep(10 * sim.SyncTime)
 		}
-		a.Suspend(time.Hour)
+		if unseen {
+			a.SuspendUnseen(time.Hour)
+		} else {
+			a.Suspend(time.Hour)
+		}
 		release()
-		c.Must(<-answers["written"]) // every life has that very batch
-		wantError(c, "the write that was only applied", <-answers["unwritten"], replica.ErrOutcomeUnknown)
+		c.Must(<-answers["written"])
+		answer := <-answers["unwritten"]
 		c.Converge()
 		b.Want("job/written", "x")
-		b.Want("job/unwritten")
+		if unseen {
+			wantError(c, "the write that was only applied", answer, replica.ErrOutcomeUnknown)
+			b.Want("job/unwritten")
+		} else {
+			check(c, answer == nil && a.Node().Replica() == r, "a pause has cost a write, or a start: %v", answer)
+		}
 		check(c, !has(a, "disk_failed") && !c.Said("disk has failed"), "it says %v", a.Status().Conditions)
 		_, err := keyedWrite(c, a, "unwritten", []byte("x"))
 		c.Must(err)
