@@ -56,7 +56,7 @@ var layers = [][]string{
 	{"storage/lsm", "storage/wide"},
 	{"storage/merge"},
 	{"roster", "replication/stability", "replication/progress", "storage/wal", "storage/store", "auth/signed"},
-	{"replica", "repair", "replication/nodestate", "auth/identity"},
+	{"replica", "repair", "salvage", "replication/nodestate", "auth/identity"},
 	{"replication/transport", "replication/protocol", "node/scrub"},
 	{"replication/wire"},
 	{"replication/fork"},

@@ -8,7 +8,8 @@ import (
 )
 
 type damageCmd struct {
-	List damageListCmd `cmd:"" help:"List the key ranges that are waiting for a good copy."`
+	List   damageListCmd   `cmd:"" help:"List the key ranges that are waiting for a good copy."`
+	GiveUp damageGiveUpCmd `cmd:"" help:"Empty the ranges of which no member has a good copy."`
 }
 
 type damageListCmd struct{ remote }

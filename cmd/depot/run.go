@@ -34,7 +34,8 @@ type commands struct {
 	Status  statusCmd  `cmd:"" group:"Operating" help:"Show how a member is doing."`
 	Verify  verifyCmd  `cmd:"" group:"Operating" help:"Compare the contents of two replicas."`
 	Scrub   scrubCmd   `cmd:"" group:"Operating" help:"Have a member check all that it has stored."`
-	Damage  damageCmd  `cmd:"" group:"Operating" help:"List damaged keys, or accept their loss."`
+	Damage  damageCmd  `cmd:"" group:"Operating" help:"List damaged keys, or give them up."`
+	Salvage salvageCmd `cmd:"" group:"Operating" help:"Enter what a data folder that was set aside has, and the cluster lacks."`
 	Member  memberCmd  `cmd:"" group:"Operating" help:"List, add, move, remove and renew members."`
 	Token   tokenCmd   `cmd:"" group:"Operating" help:"Create, list and revoke tokens."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Copy a running member's replica to a file."`

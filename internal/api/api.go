@@ -27,6 +27,7 @@ import (
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -57,6 +58,7 @@ type Node interface {
 	RemoveMember(ctx context.Context, name string, force bool) (removed bool, err error)
 	Revoke(ctx context.Context, tokenID string) error
 	Backup(context.Context, io.Writer) error
+	Salvage(context.Context, node.SalvageRequest, salvage.Observer) (salvage.Report, error)
 	Scrub()
 	Damaged() []store.Range
 }

@@ -16,6 +16,7 @@ import (
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/storage/envelope"
 )
 
@@ -67,7 +68,7 @@ var problems = []struct {
 	{memberRemoved, 403, []error{node.ErrRemoved}},
 	{notFound, 404, []error{node.ErrNoSuchMember}},
 	{methodNotAllowed, 405, nil},
-	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken}},
+	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
 	{notACounter, 409, []error{document.ErrNotACounter}},
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
@@ -76,7 +77,7 @@ var problems = []struct {
 	{tooLarge, 413, []error{document.ErrTooLarge}},
 	{unsupportedEncoding, 415, nil},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
-	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, replica.ErrOtherLife, causal.ErrLacksStable}},
+	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, replica.ErrOtherLife, replica.ErrRevoked, causal.ErrLacksStable}},
 	{syncing, 503, []error{node.ErrSyncing}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
 	{damaged, 503, []error{replica.ErrDamaged}},
@@ -149,6 +150,7 @@ func (c *call) explain(err error) problem {
 	}
 	p, known := problemOf(err)
 	if u, ok := errors.AsType[replica.Undecodable](err); ok {
+		u.Context.Epoch = c.node.Replica().Roster().Epoch()
 		p.Key, p.Context = clientKey(u.Key), string(c.signer.AppendContext(nil, u.Key, u.Context))
 	}
 	if known {

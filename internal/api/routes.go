@@ -59,6 +59,7 @@ var routes = []route{
 	{method: "POST", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revoke)},
 	{method: "GET", path: "/v1/backup", right: token.Admin, handle: admin(adminCall.backup)},
 	{method: "POST", path: "/v1/scrub", right: token.Admin, handle: admin(adminCall.scrub)},
+	{method: "POST", path: "/v1/salvage", right: token.Admin, handle: admin(adminCall.salvage)},
 	{method: "GET", path: "/v1/damage", right: token.Admin, handle: admin(adminCall.listDamage)},
 	{method: "GET", path: "/healthz", handle: (*call).healthz},
 	{method: "GET", path: "/readyz", handle: (*call).readyz},

@@ -23,6 +23,8 @@ type Context struct {
 	Tally
 	// Mark is the last batch of the origin that issued the context, which shows if that origin has forked.
 	Mark Head
+	// Epoch shows whether a salvage has revoked it.
+	Epoch Epoch
 }
 
 // A Tally is what a context has seen of a document's counters. Package document gives it its meaning.
@@ -102,10 +104,10 @@ func (r Record) Context(f *Frontier) Context {
 	return reading.Context(&r.Header, f)
 }
 
-// With returns c and all that more has seen, with the latter's mark. more must have no horizon, and leave nothing out.
+// With returns c and all that more has seen, with the latter's mark and epoch. more must have no horizon, and leave nothing out.
 func (c Context) With(more Context) Context {
 	c.Seen, c.Bans, c.Mark = c.Seen.Union(more.Seen), c.Bans.Union(more.Bans), more.Mark
-	c.Except = c.Except.Without(more.Seen)
+	c.Except, c.Epoch = c.Except.Without(more.Seen), more.Epoch
 	c.Needs = mergeSorted(c.Needs, more.Needs, byOrigin, func(a, b Dot) Dot { return Dot{a.Origin, max(a.Counter, b.Counter)} })
 	c.Counts, c.Markers = c.Counts.Join(more.Counts), c.Markers.Join(more.Markers)
 	c.Mixed = c.Mixed.Join(more.Mixed).Keep(func(m Count) bool { return !c.Counts.Covers(m) })
@@ -126,6 +128,7 @@ const (
 	contextExcept
 	contextBans
 	contextTally
+	contextEpoch
 	contextFlagsEnd
 )
 
@@ -133,7 +136,8 @@ const (
 func (c Context) Append(b []byte) []byte {
 	tally := len(c.Counts)+len(c.Mixed)+len(c.Markers)+len(c.Summary) > 0
 	flags := flag(c.Mark.Counter > 0, contextMark) | flag(c.Horizon.Floor != 0, contextHorizon) |
-		flag(len(c.Except) > 0, contextExcept) | flag(len(c.Bans) > 0, contextBans) | flag(tally, contextTally)
+		flag(len(c.Except) > 0, contextExcept) | flag(len(c.Bans) > 0, contextBans) | flag(tally, contextTally) |
+		flag(c.Epoch != Epoch{}, contextEpoch)
 	b = codec.AppendUint(c.Seen.Append(codec.AppendUint(b, flags)), len(c.Needs))
 	for _, need := range c.Needs { // each is at or a little below the end of a range
 		i := c.Seen.lastRange(need.Origin)
@@ -154,6 +158,9 @@ func (c Context) Append(b []byte) []byte {
 	}
 	if tally {
 		b = codec.AppendBytes(c.Markers.Append(c.Mixed.Append(c.Counts.append(b, true))), c.Summary)
+	}
+	if flags&contextEpoch != 0 {
+		b = codec.AppendUint(codec.AppendUint(b, c.Epoch.Generation), c.Epoch.Salvage)
 	}
 	return b
 }
@@ -198,6 +205,9 @@ func ReadContext(r *codec.Reader) (c Context) {
 	}
 	if flags&contextTally != 0 {
 		c.Tally = Tally{ReadCounts(r), ReadCounts(r), ReadCounts(r), string(r.Bytes())}
+	}
+	if flags&contextEpoch != 0 {
+		c.Epoch = Epoch{r.Uint(), r.Uint()}
 	}
 	if flags >= contextFlagsEnd || !rising(c.Needs, byOrigin) || !slices.IsSortedFunc(c.Horizon.Exceptions, cmp.Compare) {
 		r.Fail()

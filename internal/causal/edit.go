@@ -23,6 +23,8 @@ type Edit struct {
 	Bans   Bans
 	// Sums are its origin's new running sums, without their dots. Offsets are the counts that it replaces.
 	Sums, Offsets Counts
+	// Carried are running sums of other edits, with their dots, which a salvage has found in a folder.
+	Carried Counts
 }
 
 // An Effect is what an edit does to a version that it waits for.
@@ -80,13 +82,15 @@ const (
 	editVersionless
 	editOffsets
 	editBans
+	editCarried
 	editFlagsEnd
 )
 
 // AppendExtras appends e's flags and the parts that most edits lack. It is one byte for those.
 func (e *Edit) AppendExtras(b []byte) []byte {
 	b = codec.AppendUint(b, flag(e.Tombstone, editTombstone)|flag(e.Contested, editContested)|flag(e.Versionless, editVersionless)|
-		flag(len(e.Sums) > 0, editSums)|flag(len(e.Offsets) > 0, editOffsets)|flag(len(e.Bans) > 0, editBans))
+		flag(len(e.Sums) > 0, editSums)|flag(len(e.Offsets) > 0, editOffsets)|flag(len(e.Bans) > 0, editBans)|
+		flag(len(e.Carried) > 0, editCarried))
 	if len(e.Sums) > 0 {
 		b = e.Sums.Append(b)
 	}
@@ -96,12 +100,15 @@ func (e *Edit) AppendExtras(b []byte) []byte {
 	if len(e.Bans) > 0 {
 		b = e.Bans.Append(b)
 	}
+	if len(e.Carried) > 0 {
+		b = e.Carried.Append(b)
+	}
 	return b
 }
 
 // HasExtras reports whether AppendExtras has anything to say.
 func (e *Edit) HasExtras() bool {
-	return e.Tombstone || e.Contested || e.Versionless || len(e.Sums)+len(e.Offsets)+len(e.Bans) > 0
+	return e.Tombstone || e.Contested || e.Versionless || len(e.Sums)+len(e.Offsets)+len(e.Bans)+len(e.Carried) > 0
 }
 
 // ReadExtras reads what AppendExtras wrote.
@@ -116,6 +123,9 @@ func (e *Edit) ReadExtras(r *codec.Reader) {
 	}
 	if flags&editBans != 0 {
 		e.Bans = ReadBans(r)
+	}
+	if flags&editCarried != 0 {
+		e.Carried = ReadCounts(r)
 	}
 	// The sums all get the edit's dot, so two of one path would leave the stored table out of order.
 	if flags >= editFlagsEnd || slices.ContainsFunc(e.Sums, func(c Count) bool { return c.Dot != Dot{} }) {
@@ -160,7 +170,7 @@ func (b *Batch) Change(i int) (c Change) {
 func (b *Batch) ChangeInto(c *Change, i int) {
 	e, dot := &b.Edits[i], b.Dot(i)
 	*c = Change{
-		Header: Header{Gone: c.Gone[:0], Bans: e.Bans, Sums: e.Sums.at(dot, b.Time, b.Author), Offsets: e.Offsets},
+		Header: Header{Gone: c.Gone[:0], Bans: e.Bans, Sums: e.Sums.at(dot, b.Time, b.Author).Join(e.Carried), Offsets: e.Offsets},
 		Adds:   c.Adds[:0], Removes: c.Removes[:0], Cuts: c.Cuts[:0],
 	}
 	for _, a := range e.Awaits {

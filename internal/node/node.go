@@ -38,17 +38,18 @@ var (
 
 // A Node is safe for concurrent use.
 type Node struct {
-	opts     Options
-	started  time.Time
-	lock     io.Closer
-	folder   folder
-	endpoint *transport.Endpoint
-	counters replication.Counters
-	absences absences
-	budget   budget.Budget
-	gaps     *timegap.Watch
-	written  atomic.Uint64
-	repairs  repair.Counters
+	opts      Options
+	started   time.Time
+	lock      io.Closer
+	folder    folder
+	endpoint  *transport.Endpoint
+	counters  replication.Counters
+	absences  absences
+	budget    budget.Budget
+	gaps      *timegap.Watch
+	salvaging atomic.Bool
+	written   atomic.Uint64
+	repairs   repair.Counters
 	// exporting says that it was removed before its start, and the operator has accepted that.
 	exporting bool
 

@@ -23,8 +23,10 @@ const ownerPrefix = "owner-"
 // ErrForeignFolder refuses a folder whose records, or whose standing in its cluster, are not this member's.
 var ErrForeignFolder = errors.New("it is not this member's data folder, and has not been changed; move it away, and keep it while it may hold the only copy of an edit")
 
-func ownerName(id *identity.Identity) string {
-	return fmt.Sprintf("%s%d-of-%s", ownerPrefix, id.Self().ID, url.QueryEscape(id.Cluster()))
+func ownerName(id *identity.Identity) string { return ownerFile(id.Self().ID, id.Cluster()) }
+
+func ownerFile(member causal.MemberID, cluster string) string {
+	return fmt.Sprintf("%s%d-of-%s", ownerPrefix, member, url.QueryEscape(cluster))
 }
 
 // findOwner reports whether a folder names this member as its owner, and fails if it names another.

@@ -191,7 +191,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	}
 	f.DamagedRanges, f.SetAside = len(n.Damaged()), n.folder.quarantined(quarantinedStorePrefix)
 	f.NoGoodCopy, f.RetirementsLost = current.upkeep.repairer.Stuck(), current.replica.Origins().Lost()
-	f.Wait = waitOf(view, members, disk.Stale)
+	f.Wait, f.Superseded = waitOf(view, members, disk.Stale), disk.Stale == nodestate.Superseded
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
 	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.urgent.Load(), current.replica.RetriesInDoubt()
 	f.LogDamaged = current.replica.Log().Damaged()

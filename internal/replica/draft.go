@@ -46,6 +46,10 @@ func (c *draftCost) add(bytes int) error {
 // draft makes a request's encoded batch this origin's next edits, and returns their answers. It needs the write lock.
 func (w *writer) draft(b *causal.Batch, req Request, held []shape) ([]answer, error) {
 	r := w.r
+	members := r.Roster()
+	if err := checkRevoked(members, req.Ops); err != nil {
+		return nil, err
+	}
 	r.marks.heed(req.Ops)
 	answers, frontier := make([]answer, len(req.Ops)), r.lockedFrontier()
 	w.stamp(b, frontier)
@@ -65,6 +69,7 @@ func (w *writer) draft(b *causal.Batch, req Request, held []shape) ([]answer, er
 		if op.implied { // a retry will not have that context
 			answers[i].Answer = causal.Answer{Context: answers[i].To(op.Context), Whole: true}
 		}
+		answers[i].Epoch = members.Epoch()
 	}
 	return answers, nil
 }

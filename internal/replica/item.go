@@ -95,9 +95,9 @@ func (i Item) First(n int) Item {
 	}
 	if i.frontier != nil {
 		reading.LeaveOutRest(i.leftOut)
-		mark := i.Context.Mark
+		issued := i.Context
 		i.Context = reading.Context(&i.shown.Header, i.frontier)
-		i.Context.Mark = mark
+		i.Context.Mark, i.Context.Epoch = issued.Mark, issued.Epoch
 	}
 	return i
 }

@@ -170,7 +170,7 @@ func (r *Replica) Get(ctx context.Context, key string) (item Item, session Sessi
 		item.Close()
 		return Item{}, Session{}, err
 	}
-	item.Context.Mark = session.Mark
+	item.Context.Mark, item.Context.Epoch = session.Mark, r.Roster().Epoch()
 	return item, session, nil
 }
 

@@ -65,7 +65,7 @@ func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session
 		return Page{}, Session{}, err
 	}
 	for i := range page.Items {
-		page.Items[i].Context.Mark = session.Mark
+		page.Items[i].Context.Mark, page.Items[i].Context.Epoch = session.Mark, r.Roster().Epoch()
 	}
 	return page, session, err
 }

@@ -198,6 +198,7 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 	}
 	for i := range changes {
 		changes[i].Item.Context.Mark, changes[i].At.Mark = shown.Mark, shown.Mark
+		changes[i].Item.Context.Epoch = w.r.Roster().Epoch()
 	}
 	if w.keys = w.keys[len(changes):]; len(w.keys) == 0 {
 		last := &changes[len(changes)-1]

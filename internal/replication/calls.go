@@ -69,6 +69,8 @@ func (g *Gossip) dial(to causal.MemberID) {
 		} else if errors.Is(err, wire.RefusedRemoved) {
 			dialed()
 			removal{g}.hearRemoved(conn, detail)
+		} else if errors.Is(err, wire.RefusedGeneration) {
+			g.hearRefusedGeneration(to, detail)
 		} else if errors.Is(err, wire.RefusedStale) && kind == wire.KindRemovedLink {
 			removal{g}.hearStale()
 		}
@@ -134,11 +136,13 @@ func (g *Gossip) answer(conn *transport.Conn) {
 		return
 	}
 	defer g.track(g.ctx, conn)()
-	kind, payload, err := wire.Receive(conn, wire.FrameBytesMax)
+	kind, payload, generation, err := receiveRequest(conn)
 	switch {
 	case err != nil:
 	case g.Replica.Roster().Removed(conn.Peer):
 		err = removal{g}.refuseRemoved(conn)
+	case generation != g.generation():
+		err = g.refuseGeneration(conn, generation)
 	case g.removed() && !g.servesWhenRemoved(conn.Peer, kind):
 		err = wire.RefusedSelfRemoved.Send(conn)
 	default:
@@ -240,7 +244,10 @@ func (c *repairCall) hasRival() bool {
 // request sends a new connection's first frame. Unless that fails, hangUp must be called.
 func (g *Gossip) request(ctx context.Context, conn *transport.Conn, kind byte, request []byte) (hangUp func(), err error) {
 	hangUp = g.track(ctx, conn)
-	if err := conn.Send(kind, request); err != nil {
+	if err = g.sendGeneration(conn); err == nil {
+		err = conn.Send(kind, request)
+	}
+	if err != nil {
 		hangUp()
 		return nil, err
 	}

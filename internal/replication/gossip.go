@@ -88,7 +88,8 @@ type Gossip struct {
 	receiver  *delta.Receiver
 	lag       atomic.Int64 // the worst in this round, in milliseconds
 	ready     atomic.Bool
-	level     atomic.Bool // as of the last look: see Behind
+	level     atomic.Bool   // as of the last look: see Behind
+	adopted   atomic.Uint64 // the generation of its peers, while it is being refilled
 	acked     signal.Broadcast
 
 	// mu guards the rest. Nothing waits for the network or a sync under it.
@@ -115,7 +116,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
 		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},
 		trust:  trust{blank: len(opts.Replica.Clock()) == 0},
-		rounds: lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts)},
+		rounds: lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts), generation: opts.Replica.Roster().Epoch().Generation},
 	}
 	g.ctx, g.stop = context.WithCancel(context.Background())
 	g.connector, g.guard = transport.NewConnector(g.Endpoint, g.locate), g.newGuard()

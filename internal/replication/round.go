@@ -23,6 +23,7 @@ type lastRound struct {
 	watermarkMoved time.Time
 	levelAt        time.Time // when this member was last seen to be neither cut off nor catching up
 	lag            time.Duration
+	generation     uint64 // of every call that is open
 }
 
 // keepTicking gives the core its ticks, until Close.
@@ -114,6 +115,7 @@ func (g *Gossip) round(spare float64) error {
 	}
 	g.change(func() {
 		g.setRoster(roster)
+		g.reviewGeneration()
 		g.core.Step(time.Now(), protocol.Round{Round: round, Spare: spare, Sending: sending})
 		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {
 			g.logExpiries(g.NodeState.Get().Stability)

@@ -39,6 +39,7 @@ type Fact struct {
 	Drained  causal.MemberID `json:"drained,omitempty"`
 	Removed  causal.MemberID `json:"removed,omitempty"`
 	Revoked  string          `json:"revoked,omitempty"`
+	Salvaged *Salvage        `json:"salvaged,omitempty"`
 	// Stopped is a leaving member's own word that it takes no more writes. It says no more than Leaving, but reports tell the member who holds it.
 	Stopped causal.MemberID `json:"stopped,omitempty"`
 	// Owing is a member that was drained and removed, and has since said that it holds more Edits.
@@ -60,6 +61,8 @@ func (f Fact) Record() (key string, value []byte) {
 		key = fmt.Sprint("admitted/", f.Admitted.ID)
 	case f.Moved != nil:
 		key = fmt.Sprint("moved/", f.Moved.ID, "/", f.Moved.Number)
+	case f.Salvaged != nil:
+		key = "salvaged/" + f.Salvaged.name()
 	case f.Leaving != 0:
 		key = fmt.Sprint("leaving/", f.Leaving)
 	case f.Stopped != 0:
@@ -120,6 +123,8 @@ type Roster struct {
 	revoked    map[string]bool
 	moves      map[causal.MemberID]Move // the latest of each member
 	members    []Member
+	salvages   []*Salvage
+	epoch      causal.Epoch
 }
 
 // A departure is how far a member's removal has come, in its latest attempt.
@@ -160,6 +165,8 @@ func (r *Roster) learn(f Fact) {
 		}
 	case f.Moved != nil:
 		r.learnMove(*f.Moved)
+	case f.Salvaged != nil:
+		r.salvages, r.epoch = append(r.salvages, f.Salvaged), r.epoch.Join(f.Salvaged.Epoch)
 	case id != 0:
 		r.departures[id] = r.departures[id].after(f)
 	case f.Revoked != "":

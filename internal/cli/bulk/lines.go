@@ -42,8 +42,11 @@ func (l *line) parseWhole(object []byte, template *KeyTemplate) error {
 	return cmp.Or(l.setKey(key), l.setDocument(object))
 }
 
+// errOnlyANote says that a line has nothing to import, and is not wrong.
+var errOnlyANote = errors.New("it has only a note")
+
 // exportedNames are those that a line of an export may have.
-var exportedNames = []string{"key", "value", "value_base64", "doc"}
+var exportedNames = []string{"key", "value", "value_base64", "doc", "note"}
 
 // parseExported reads an object of the form that Export writes. It takes
 // a string "value" as its text, and any other JSON as it is spelled.
@@ -58,7 +61,11 @@ func (l *line) parseExported(object []byte) error {
 	} else if err := l.setKey(string(key)); err != nil {
 		return err
 	}
+	noted := fields["note"] != nil // which is for whoever reads the list that a salvage makes
+	delete(fields, "note")
 	switch value := fields["value"]; {
+	case noted && len(fields) == 1:
+		return errOnlyANote
 	case len(fields) != 2:
 		return errors.New(`needs one of "value" and "value_base64", or else "doc"`)
 	case fields["doc"] != nil:

@@ -71,6 +71,8 @@ func (s *source) readLines(file io.Reader, emit func(line) bool) error {
 		l, err := s.parse(record)
 		if _, failed := errors.AsType[scratchError](err); failed {
 			return err
+		} else if errors.Is(err, errOnlyANote) {
+			continue
 		} else if err != nil {
 			if err := s.reject(record.Place, record.Text, err); err != nil {
 				return err

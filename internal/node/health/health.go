@@ -40,6 +40,7 @@ type Facts struct {
 	Failure, NoRoom   error
 	DiskFull          bool
 	Stale             string // why the disk is not trusted
+	Superseded        bool   // that is a later generation
 	Refused, Isolated bool
 	Wait              Wait
 	// Incomplete says that it must deliver some edits before it answers.
@@ -155,6 +156,10 @@ func staleDisk(why string, w Wait) *Condition {
 
 func syncing(f Facts) *Condition {
 	switch {
+	case f.Superseded:
+		return &Condition{"old_generation", Critical, "this data folder is from before the cluster gave up some damaged records",
+			"this member links with no member of the new generation, and answers 503 about keys; its edits stay on its disk",
+			"stop it, rename its data folder to data.old, start it, and run depot salvage data.old once it is ready"}
 	case f.Stale != "":
 		return staleDisk(f.Stale, f.Wait)
 	case f.Refused:

@@ -32,6 +32,7 @@ const (
 	DamagedLog = "its log was damaged"
 	PeerAhead  = "a peer holds edits made here that this disk lacks"
 	PeerHeard  = "a peer has heard this member report more than this disk holds"
+	Superseded = "the cluster has begun a new generation"
 	ClientSeen = "a client has seen more here than this disk holds"
 )
 

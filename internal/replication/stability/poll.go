@@ -87,7 +87,7 @@ func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
 
 // noteWaiting opens a poll when this member begins to wait, and tells the others when that changes.
 func (t *Tracker) noteWaiting(r Round) {
-	if t.newNonce = r.NewNonce; r.Waiting != t.waiting {
+	if t.newNonce = r.NewNonce; r.Waiting != t.waiting || t.nonce == 0 && (t.waiting || t.canvassing) {
 		t.waiting, t.urgent = r.Waiting, true
 		t.OpenPoll()
 	}
@@ -97,11 +97,20 @@ func (t *Tracker) noteWaiting(r Round) {
 // If all changed with each poll, two members that wait would take each other for new disks for ever.
 const waitBits = 0xffffffff << 32
 
-// OpenPoll makes all report afresh, if this member is waiting.
+// Canvass opens a poll though this member answers clients, or ends that. No earlier report counts in it.
+func (t *Tracker) Canvass(on bool) {
+	t.canvassing, t.urgent, t.nonce = on, true, 0 // the next round draws one, if it is needed
+	for _, m := range t.members {
+		m.ballot = ballot{}
+	}
+}
+
+// OpenPoll makes all report afresh, if this member is waiting or canvassing.
 func (t *Tracker) OpenPoll() {
 	switch {
-	case !t.waiting:
+	case !t.waiting && !t.canvassing:
 		t.nonce = 0
+	case t.newNonce == nil: // no round has run yet
 	case t.nonce == 0:
 		t.nonce = t.newNonce()
 	default:

@@ -22,6 +22,7 @@ type Tracker struct {
 	retention, setting time.Duration
 	wary               time.Duration // as in Memory
 	waiting            bool          // as in Round
+	canvassing         bool          // it has a poll open, whether or not it is waiting
 	newNonce           func() uint64 // as in Round
 	nonce              uint64        // of this member's poll, or zero (echo.go)
 
@@ -194,7 +195,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	if t.origins.watermark != nil { // from the first round on, and of a stamp alone too, since the watermark may have risen
 		m.holds = t.holdingOf(m.statement)
 	}
-	if t.waiting {
+	if t.waiting || t.canvassing {
 		t.pollReport(m, before.claims)
 	}
 	if len(t.totals) > 0 {

@@ -48,6 +48,7 @@ const (
 	KindRange       // a request for damaged records: see package ranges
 	KindRevoked     // the IDs of revoked tokens
 	KindHandOver    // the edits of a log that was set aside, and how many of them the peer has
+	KindGeneration  // the caller's, before its request, unless that is zero
 	KindSightings   // the last that is known of members out of reach
 	KindRetirements // all of them, for a peer that has lost some
 )
@@ -67,6 +68,7 @@ const (
 	RefusedDamaged     Refusal = "my store has holes, so I send no state delta"
 	RefusedUnreadable  Refusal = "I cannot read my store now"
 	RefusedWentBack    Refusal = "I have gone back in time, and my last edits are in doubt"
+	RefusedGeneration  Refusal = "I am of another generation"
 	RefusedGone        Refusal = "that snapshot is gone"
 
 	RefusedRetirementsLost Refusal = "I have lost some retirements, and must have yours first"

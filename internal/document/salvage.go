@@ -1,0 +1,54 @@
+package document
+
+import (
+	"maps"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// Remainder returns what is left of a version, whose value is decoded, under some bans. The patch writes just the live
+// parts, and is nil if there are none. The cut takes all the others, and is empty if there are none of those.
+func Remainder(v causal.Version, bans causal.Bans) (patch []byte, taken causal.Cut, _ error) {
+	d, err := Merge(causal.Record{Header: causal.Header{Bans: bans}, Versions: []causal.Version{v}},
+		func(v causal.Version) ([]byte, error) { return v.Value, nil })
+	if err != nil || !d.nodes[""].present() {
+		return nil, causal.CutAll, err
+	}
+	parts := d.versions[0].parts
+	if slices.ContainsFunc(parts, func(p part) bool { return p.dead }) {
+		taken = causal.CutParts(len(parts), func(i int) bool { return parts[i].dead })
+	}
+	return d.View().JSON, taken, nil
+}
+
+// Patches returns patches that write some of d's values, with a counter's total in place of its increments. They
+// remove nothing. chosen is given a value's path, and the edit that wrote it or last added to it.
+func (d *Document) Patches(chosen func(path string, from causal.Dot) bool) (patches [][]byte) {
+	byEdit := map[causal.Dot]*Document{}
+	add := func(from causal.Dot, f field) {
+		if !chosen(f.path, from) {
+			return
+		}
+		if byEdit[from] == nil {
+			byEdit[from] = &Document{nodes: map[string]*node{"": {}}}
+		}
+		byEdit[from].add(versionOf(causal.Version{}, []field{f}))
+	}
+	for path, n := range d.nodes {
+		for _, v := range n.values {
+			add(v.From.Dot, field{path: path, kind: kindValue, text: v.JSON})
+		}
+		for _, p := range n.parts {
+			if !p.dead && p.kind == kindMarker {
+				add(p.of.Dot, p.field)
+			}
+		}
+	}
+	for _, dot := range slices.SortedFunc(maps.Keys(byEdit), causal.Dot.Compare) {
+		root := byEdit[dot].nodes[""]
+		root.settle()
+		patches = append(patches, root.appendObject(nil))
+	}
+	return patches
+}

@@ -1,0 +1,46 @@
+package replication
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+)
+
+// AwaitOthers returns once every other member has all that this one has now, and this one has all that they had by then.
+// Meanwhile it calls waiting with those that it lacks. With inReach, it does without those that there is no route to.
+// One call at a time may be made.
+func (g *Gossip) AwaitOthers(ctx context.Context, inReach bool, waiting func([]causal.MemberID) error) error {
+	defer g.change(func() { g.tracker.Canvass(false) })
+	sent := g.Replica.Clock()
+	// The second poll opens only once all have those edits, so its reports have all that their authors did before then.
+	for _, last := range []bool{false, true} {
+		g.change(func() { g.tracker.Canvass(true) })
+		for g.toTell.Send(); ; {
+			lacking := g.unheard(inReach)
+			if len(lacking) == 0 && (last || inReach || len(g.Replica.Origins().With(g.Replica.Watermark()).Lacking(sent)) == 0) {
+				break
+			} else if err := waiting(lacking); err != nil {
+				return err
+			}
+			select {
+			case <-time.After(g.Round / 2):
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			case <-g.ctx.Done():
+				return replica.ErrClosed
+			}
+		}
+	}
+	return nil
+}
+
+// unheard returns the members that have not answered the poll, or have edits that this one lacks.
+func (g *Gossip) unheard(inReach bool) []causal.MemberID {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	poll, reachable := g.tracker.Poll(g.rounds.clock), reach(g.core)
+	return slices.DeleteFunc(append(poll.Unheard, poll.Ahead...), func(id causal.MemberID) bool { return inReach && !reachable(id) })
+}

@@ -1,0 +1,86 @@
+package replication
+
+import (
+	"encoding/binary"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replication/nodestate"
+	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/replication/wire"
+)
+
+// Members of two generations may have different records under equal clocks, so no call passes between them.
+// A caller names its generation before its request, unless that is zero. A member that has no records yet takes up
+// the latest that it hears of. Any other that hears of a later one stops answering, until its folder has been set aside.
+
+// generation returns this member's.
+func (g *Gossip) generation() uint64 {
+	unsettled := g.NodeState.Get().Refill || g.Replica.Membership().RosterChanged() // first, since the roster may be about to change
+	own := g.Replica.Roster().Epoch().Generation
+	if unsettled {
+		return max(own, g.adopted.Load())
+	}
+	g.adopted.Store(0) // it may have been filled by a member of an earlier one all the same
+	return own
+}
+
+// sendGeneration begins a call.
+func (g *Gossip) sendGeneration(conn *transport.Conn) error {
+	if own := g.generation(); own != 0 {
+		return conn.Send(wire.KindGeneration, binary.BigEndian.AppendUint64(nil, own))
+	}
+	return nil
+}
+
+// receiveRequest returns a call's request, and the generation of its caller.
+func receiveRequest(conn *transport.Conn) (kind byte, request []byte, generation uint64, err error) {
+	if kind, request, err = wire.Receive(conn, wire.FrameBytesMax); err != nil || kind != wire.KindGeneration {
+		return kind, request, 0, err
+	} else if len(request) != 8 {
+		return 0, nil, 0, codec.ErrMalformed
+	}
+	generation = binary.BigEndian.Uint64(request)
+	kind, request, err = wire.Receive(conn, wire.FrameBytesMax)
+	return kind, request, generation, err
+}
+
+// refuseGeneration tells a caller of another generation this member's.
+func (g *Gossip) refuseGeneration(conn *transport.Conn, theirs uint64) error {
+	err := wire.RefusedGeneration.SendWith(conn, binary.BigEndian.AppendUint64(nil, g.generation()))
+	g.hearGeneration(conn.Peer, theirs)
+	return err
+}
+
+// hearRefusedGeneration takes in the detail of such a refusal.
+func (g *Gossip) hearRefusedGeneration(peer causal.MemberID, detail []byte) {
+	if len(detail) == 8 {
+		g.hearGeneration(peer, binary.BigEndian.Uint64(detail))
+	}
+}
+
+func (g *Gossip) hearGeneration(peer causal.MemberID, theirs uint64) {
+	if theirs <= g.generation() {
+		return
+	}
+	g.change(func() {
+		if disk := g.NodeState.Get(); disk.Refill {
+			g.adopted.Store(theirs)
+			g.reviewGeneration()
+		} else if disk.Stale != nodestate.Superseded && !g.AcceptStale {
+			g.NodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = nodestate.Superseded, nil })
+			g.toTell.Send() // the round saves it
+			g.Logger.Error("the cluster has begun a new generation, so this data folder must be salvaged", "witness", g.roster.Name(peer))
+		}
+	})
+}
+
+// reviewGeneration ends every call once this member's generation has changed. It needs mu.
+func (g *Gossip) reviewGeneration() {
+	if own := g.generation(); own != g.rounds.generation {
+		g.rounds.generation = own
+		for conn := range g.conns {
+			conn.Close()
+		}
+	}
+}

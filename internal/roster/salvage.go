@@ -1,0 +1,81 @@
+package roster
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A Salvage revokes the contexts that the set-aside folders may have issued, or begins a generation.
+// Its epoch is later than any that those folders knew of.
+type Salvage struct {
+	causal.Epoch
+	// Void has the dots that may mean other edits to such a context than they do to the cluster.
+	Void causal.DotSet `json:"void,omitempty"`
+	// Forked is those among them that may have been used twice.
+	Forked causal.DotSet `json:"forked,omitempty"`
+	// Members are those whose folders were salvaged.
+	Members []causal.MemberID `json:"members,omitempty"`
+	// Emptied has the encoded ranges of keys that were given up, if this begins a generation.
+	Emptied string `json:"emptied,omitempty"`
+	// Forgot says that some retirements were given up too.
+	Forgot bool `json:"forgot,omitempty"`
+}
+
+// name is the same only for equal salvages, since concurrent ones may have one epoch.
+func (s *Salvage) name() string {
+	hash := fnv.New64a()
+	_ = json.NewEncoder(hash).Encode(s) // it always has a JSON form
+	return fmt.Sprintf("%d/%016x", s.Salvage, hash.Sum64())
+}
+
+// revokes reports whether a context that is older than s may cover a void dot. A horizon
+// does not say which dots it covers, so one is revoked unless its mark shows that another member issued it.
+func (s *Salvage) revokes(c causal.Context) bool {
+	issuer := c.Mark.Origin.Member()
+	return c.Names(s.Void) || c.Horizon.Floor != 0 && (issuer == 0 || slices.Contains(s.Members, issuer))
+}
+
+// Epoch returns the one that this replica's contexts have.
+func (r *Roster) Epoch() causal.Epoch { return r.epoch }
+
+// Salvages returns all that the cluster has had. The caller must not change them.
+func (r *Roster) Salvages() []*Salvage { return r.salvages }
+
+// Revokes reports whether a write with a context could replace what its client has never seen, or miss what it has.
+func (r *Roster) Revokes(c causal.Context) bool {
+	if c.Epoch == r.epoch || c.Empty() {
+		return false
+	}
+	return c.Epoch.Generation != r.epoch.Generation ||
+		slices.ContainsFunc(r.salvages, func(s *Salvage) bool { return s.Salvage > c.Epoch.Salvage && s.revokes(c) })
+}
+
+// Lacking returns the facts of another roster that r lacks, and that hold whatever else was lost with them: admissions,
+// later addresses, forced removals and revoked tokens. A drain relies on the disk that took its edits, so it must be run again.
+func (r *Roster) Lacking(other *Roster) (facts []Fact) {
+	for _, m := range other.All() {
+		if _, known := r.all[m.ID]; !known {
+			facts = append(facts, Fact{Admitted: &m})
+		}
+	}
+	for id, move := range other.moves {
+		if own, moved := r.moves[id]; !moved || own.Number < move.Number {
+			facts = append(facts, Fact{Moved: &move})
+		}
+	}
+	for id := range other.departures {
+		if other.Forced(id) && !r.Forced(id) {
+			facts = append(facts, Fact{Removed: id})
+		}
+	}
+	for id := range other.revoked {
+		if !r.revoked[id] {
+			facts = append(facts, Fact{Revoked: id})
+		}
+	}
+	return facts
+}

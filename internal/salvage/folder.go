@@ -1,0 +1,224 @@
+package salvage
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/envelope"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+// A Source is a log, and the store that goes with it if there is one. Nothing writes to either.
+type Source struct {
+	Name   string // for the operator
+	Member causal.MemberID
+	// These are paths. Store is empty for a log that was set aside alone.
+	Store, Log, Dictionaries string
+	// Forked are the origins that its member had found forked, or had doubted.
+	Forked []causal.Origin
+}
+
+// storeMemory is for the indexes of one folder's store, which is read once, in order.
+const storeMemory = 16 << 20
+
+// A folder is an open Source.
+type folder struct {
+	Source
+	store *store.Store // nil if there is none
+	log   *wal.Quarantined
+	codec *envelope.Codec
+	// dictionaries has those that are in its log, or have been read.
+	dictionaries map[envelope.ID]*envelope.Dictionary
+	roster       *roster.Roster
+
+	// clock and watermark are the store's, with the retired origins. last is all that it is known to have held.
+	clock, watermark, last causal.Clock
+	// tips has each origin's last batch that can be read, and certain the counters up to which no fork can concern it.
+	tips    map[causal.Origin]causal.Head
+	certain causal.Clock
+
+	// unreadable are the keys whose records do not reflect the clock: its holes, and those that it has given up and the cluster has not.
+	unreadable []store.Range
+	// emptied are those that the cluster has given up and it has not.
+	emptied []store.Range
+	// forgotten says that the cluster has since given up some retirements, and so has had stable edits that it does not cover.
+	forgotten bool
+
+	sorted *sortedLog
+	// replayed are the edits that have been sorted, and had is those with all that the clock covers.
+	replayed, had causal.DotSet
+	// hasTrimmed says that it may have trimmed the tombstone of an edit that the cluster lacks.
+	hasTrimmed bool
+}
+
+func (r *run) openFolders() error {
+	members, err := r.Replica.Roster(r.ctx)
+	if err != nil {
+		return err
+	}
+	for _, source := range r.Sources {
+		f := &folder{
+			Source: source, clock: causal.Clock{}, watermark: causal.Clock{},
+			tips: map[causal.Origin]causal.Head{}, dictionaries: map[envelope.ID]*envelope.Dictionary{},
+		}
+		f.codec = envelope.NewCodec(func(id envelope.ID) (*envelope.Dictionary, error) { return r.dictionary(f, id) })
+		r.folders = append(r.folders, f)
+		if err := r.open(f); err != nil {
+			return fmt.Errorf("read %s: %w", f.Name, err)
+		} else if f.roster.Epoch().Generation > members.Epoch().Generation {
+			return fmt.Errorf("%w: %s is of a later generation than this member: put that folder back, and set this member's aside", ErrRefused, f.Name)
+		}
+		f.emptied, f.forgotten = givenUp(members, f.roster)
+		rival, _ := givenUp(f.roster, members)
+		f.unreadable = store.Union(append(f.unreadable, rival...))
+	}
+	return nil
+}
+
+func (r *run) open(f *folder) (err error) {
+	var facts [][]byte
+	if f.Store != "" {
+		f.store, err = store.Open(store.Options{FS: r.FS, Dir: f.Store, Memory: storeMemory, MustExist: true, ReadOnly: true})
+		if errors.Is(err, disk.ErrDamaged) {
+			r.warn("the store of %s cannot be opened, so only its log was salvaged", f.Name)
+		} else if err != nil {
+			return err
+		} else if facts, err = r.readStore(f); err != nil {
+			return err
+		}
+	}
+	if f.log, err = wal.OpenQuarantined(r.FS, f.Log, f.Member); err != nil {
+		return err
+	} else if f.log.EndUnknown {
+		r.warn("the end of the log of %s is lost, and nothing says what it held", f.Name)
+	}
+	f.last, f.certain = f.clock.Clone(), f.watermark.Clone()
+	f.last.Join(f.log.Last)
+	for b, err := range r.batches(f, causal.Cover{Clock: f.clock}) {
+		if err != nil {
+			return err
+		}
+		if _, seen := f.tips[b.First.Origin]; !seen && f.store == nil {
+			f.certain[b.First.Origin] = b.First.Counter - 1
+		}
+		f.tips[b.First.Origin] = causal.Head{Dot: b.Last(), Digest: b.Hash}
+		for _, e := range b.Edits {
+			if roster.Reserved(e.Key) {
+				facts = f.noteReserved(facts, e.Key, e.Value)
+			}
+		}
+	}
+	f.roster = roster.New(nil, facts)
+	return nil
+}
+
+// readStore goes through all the records, so that every hole is known before a key is judged. It returns the roster's values.
+func (r *run) readStore(f *folder) (facts [][]byte, err error) {
+	progress, retirements := f.store.Progress(), f.store.Retirements()
+	f.clock, f.watermark = retirements.Expand(progress.Clock), progress.Watermark
+	for origin := range f.clock {
+		f.watermark.Raise(retirements.End(origin).Dot) // only stable origins are retired
+	}
+	for _, d := range f.clock.Entries() {
+		f.tips[d.Origin] = causal.Head{Dot: d, Digest: progress.Hashes[d.Origin]}
+	}
+	kept, err := f.store.Roster() // which stands in for damaged records
+	for copied := codec.NewReader(kept); copied.More(); {
+		facts = append(facts, copied.Bytes())
+	}
+	records := f.store.SoundRecords("")
+	for ; err == nil && records.Valid(); records.Next() {
+		key := records.Key()
+		for c := records.Peek().Cursor(); c.Valid(); {
+			if v, _ := c.Take(true); roster.Reserved(key) {
+				facts = f.noteReserved(facts, key, v.Value)
+			}
+		}
+		err = r.pause()
+	}
+	f.unreadable = slices.Concat(records.Holes(), f.store.Holes()).Ranges()
+	return facts, errors.Join(err, records.Close())
+}
+
+// noteReserved takes in the value of a reserved key, which may be a fact of the roster or a dictionary.
+func (f *folder) noteReserved(facts [][]byte, key string, value []byte) [][]byte {
+	if of, isFact := roster.KeyOf(value); isFact && of == key {
+		return append(facts, slices.Clone(value))
+	} else if d, err := envelope.ParseDictionary(slices.Clone(value)); err == nil {
+		f.dictionaries[d.ID] = d
+	}
+	return facts
+}
+
+// dictionary finds one in a folder's records, or else in its file.
+func (r *run) dictionary(f *folder, id envelope.ID) (*envelope.Dictionary, error) {
+	if d := f.dictionaries[id]; d != nil {
+		return d, nil
+	}
+	record, err := disk.ReadFile(r.FS, r.FS.PathJoin(f.Dictionaries, id.String()))
+	if err != nil || envelope.IDOf(record) != id {
+		return nil, fmt.Errorf("%w without dictionary %s", envelope.ErrUndecodable, id)
+	}
+	f.dictionaries[id], err = envelope.ParseDictionary(record)
+	return f.dictionaries[id], err
+}
+
+// batches yields those in a folder's log that can be read, and that skip does not cover. Each lasts until the next.
+func (r *run) batches(f *folder, skip causal.Cover) iter.Seq2[*causal.Batch, error] {
+	return func(yield func(*causal.Batch, error) bool) {
+		var b causal.Batch
+		for e, err := range f.log.EntriesBeyond(skip) {
+			if err == nil {
+				err = r.pause()
+			}
+			if b.Reset(); err != nil {
+				yield(nil, err)
+				return
+			} else if b.Parse(e.Batch) == nil && !yield(&b, nil) {
+				return
+			}
+		}
+	}
+}
+
+// givenUp returns the keys that one roster has emptied, in generations that another knows nothing of,
+// and whether it has given up retirements in those.
+func givenUp(by, unknownTo *roster.Roster) (keys []store.Range, retirements bool) {
+	for _, s := range by.Salvages() {
+		var emptied store.Ranges
+		known := slices.ContainsFunc(unknownTo.Salvages(), func(other *roster.Salvage) bool { return other.Generation == s.Generation })
+		if !known && s.Emptied != "" && emptied.UnmarshalText([]byte(s.Emptied)) == nil {
+			keys, retirements = append(keys, emptied...), retirements || s.Forgot
+		}
+	}
+	return store.Union(keys), retirements
+}
+
+// within reports whether a key is in any of some ranges, which are in order.
+func within(ranges []store.Range, key string) bool {
+	_, found := slices.BinarySearchFunc(ranges, key, func(r store.Range, key string) int {
+		if r.Holds(key) {
+			return 0
+		} else if r.From > key {
+			return 1
+		}
+		return -1
+	})
+	return found
+}
+
+func (f *folder) close() {
+	if f.sorted != nil {
+		f.sorted.tree.Close()
+	}
+	if f.store != nil {
+		_ = f.store.Close() // nothing was written
+	}
+}

@@ -1,0 +1,193 @@
+package salvage
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+)
+
+// A Line of the list is a value that a folder has of a key in doubt, or some fields of its document.
+type Line struct {
+	Key      string // as clients know it
+	Document bool
+	// Value is nil if the folder has nothing to import, as when it has deleted the key.
+	Value []byte
+	// Note names the folder, and says why the key is in doubt.
+	Note string
+}
+
+// Why a key is only listed.
+const (
+	whyEmptied     = "the cluster has given up this key's range"
+	whyForked      = "a resumed machine may have written it"
+	whyDamaged     = "damage has hidden whether it was replaced"
+	whyUndecodable = "a value cannot be decoded"
+)
+
+// doubt returns why the key can only be listed, or "" if the folders' edits of it can be entered.
+func (k *record) doubt(mine *held) (why string, _ error) {
+	for _, c := range k.copies {
+		emptied := within(c.folder.emptied, k.key)
+		if len(k.unsureCounts(c, mine, false)) > 0 {
+			return doubtOf(emptied), nil
+		}
+		for _, v := range c.Versions {
+			if mine.at.Covers(v.Dot) && !emptied && !k.suspects.Has(v.Dot) {
+				continue
+			}
+			left, err := k.left(c, v, mine)
+			switch {
+			case undecodable(err):
+				return whyUndecodable, nil
+			case err != nil:
+				return "", err
+			case !emptied && !k.suspects.Has(v.Dot):
+				// It is a remnant, or is of an origin whose retirement the folder or the cluster has lost.
+				if left.live() && (!c.seen.Has(v.Dot) || c.folder.forgotten && c.folder.watermark.Covers(v.Dot)) {
+					return whyDamaged, nil
+				}
+			case left.live() || k.suspects.Has(v.Dot) && len(mine.Siblings())+len(mine.Sums) > 0: // a delete may have removed those
+				if alike, err := k.holdsAlike(mine, v, left); err != nil || !alike {
+					return doubtOf(emptied), err
+				}
+			}
+		}
+	}
+	return "", nil
+}
+
+func doubtOf(emptied bool) string {
+	if emptied {
+		return whyEmptied
+	}
+	return whyForked
+}
+
+// holdsAlike reports whether the replica has the same edit under a version's dot, with the same parts left.
+func (k *record) holdsAlike(mine *held, v causal.Version, left remainder) (bool, error) {
+	own := find(&mine.Record, v.Dot)
+	if own == nil || own.Time != v.Time {
+		return false, nil
+	}
+	kept, err := k.remainder(*own, mine.stored, k.Replica.Decode, "", mine.Bans)
+	if undecodable(err) {
+		return false, nil
+	}
+	return kept.taken == left.taken && bytes.Equal(kept.value, left.value), err
+}
+
+// unsureCounts returns the paths at which a folder has a count that the replica does not hold alike, and that cannot be merged:
+// its dot is suspect, or the rest of its table has been given up. With orLater, it adds those that are only later than the replica's.
+func (k *record) unsureCounts(c *copyOf, mine *held, orLater bool) (paths []string) {
+	emptied := len(c.Sums)+len(c.Offsets) > 0 && within(c.folder.emptied, k.key)
+	for _, column := range [][2]causal.Counts{{c.Sums, mine.Sums}, {c.Offsets, mine.Offsets}} {
+		for _, count := range column[0] {
+			own := column[1].Find(count.Path, count.Dot.Origin)
+			if own != count && (emptied || k.suspects.Has(count.Dot) || orLater && own.Dot.Counter < count.Dot.Counter) {
+				paths = append(paths, count.Path)
+			}
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+// list gives the observer each folder's values that the replica may lack. It leaves out those that are known to have been replaced.
+func (k *record) list(mine *held, why string) error {
+	listed := false
+	line := Line{Key: strings.TrimPrefix(k.key, document.Prefix), Document: document.IsKey(k.key)}
+	for _, c := range k.copies {
+		line.Note = c.folder.Name + ": " + why
+		emit := func(value []byte) error {
+			line.Value, listed = append([]byte{}, value...), true
+			return k.Observer.List(line)
+		}
+		list := k.listValues
+		if line.Document {
+			list = k.listFields
+		}
+		if err := list(c, mine, emit); err != nil {
+			return err
+		}
+	}
+	if listed {
+		return nil
+	}
+	if line.Note = why + "; the folders have nothing of it to import, and may have deleted it"; line.Document {
+		line.Note += ", or some of its fields"
+	}
+	return k.Observer.List(line)
+}
+
+// unsure returns what is left of a version, and whether the replica may lack that.
+func (k *record) unsure(c *copyOf, v causal.Version, mine *held) (left remainder, unsure bool, err error) {
+	if left, err = k.left(c, v, mine); undecodable(err) {
+		return remainder{taken: causal.CutAll}, false, nil
+	} else if err != nil || !left.live() {
+		return left, false, err
+	} else if !k.suspects.Has(v.Dot) && !within(c.folder.emptied, k.key) {
+		return left, !mine.at.Covers(v.Dot), nil
+	}
+	alike, err := k.holdsAlike(mine, v, left)
+	return left, !alike, err
+}
+
+// listedEarlier reports whether a folder before c has a version too.
+func (k *record) listedEarlier(c *copyOf, d causal.Dot) bool {
+	has := func(earlier *copyOf) bool { return find(&earlier.Record, d) != nil }
+	return !k.suspects.Has(d) && slices.ContainsFunc(k.copies[:slices.Index(k.copies, c)], has)
+}
+
+func (k *record) listValues(c *copyOf, mine *held, emit func([]byte) error) error {
+	for _, v := range c.Versions {
+		left, unsure, err := k.unsure(c, v, mine)
+		if err == nil && unsure && !k.listedEarlier(c, v.Dot) {
+			err = emit(left.value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listFields lists a counter with the total that the folder has, as far as the other folders' tables are no later.
+func (k *record) listFields(c *copyOf, mine *held, emit func([]byte) error) error {
+	whole, unsureVersions := causal.Record{}, map[causal.Dot]bool{}
+	whole.Sums, whole.Offsets = c.Sums, c.Offsets
+	if !slices.ContainsFunc(slices.Concat(k.Sums, k.Offsets), func(count causal.Count) bool { return k.suspects.Has(count.Dot) }) {
+		whole.Sums, whole.Offsets = k.Sums, k.Offsets
+	}
+	memory := 0
+	for _, v := range c.Versions {
+		left, unsure, err := k.unsure(c, v, mine)
+		if err != nil {
+			return err
+		} else if memory += len(left.value); memory > document.MemoryMax/8 && unsure { // as it is, without any increments
+			err = emit(left.value)
+		} else if left.live() && memory <= document.MemoryMax/8 {
+			unsureVersions[v.Dot] = unsure && !k.listedEarlier(c, v.Dot)
+			whole.Versions = append(whole.Versions, causal.Version{Dot: v.Dot, Value: left.value})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	doc, err := document.Merge(whole, func(v causal.Version) ([]byte, error) { return v.Value, nil })
+	if err != nil {
+		return err
+	}
+	counters := k.unsureCounts(c, mine, true)
+	for _, patch := range doc.Patches(func(path string, from causal.Dot) bool {
+		_, counted := slices.BinarySearch(counters, path)
+		return counted || unsureVersions[from]
+	}) {
+		if err := emit(patch); err != nil {
+			return err
+		}
+	}
+	return nil
+}

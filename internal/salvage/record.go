@@ -1,0 +1,153 @@
+package salvage
+
+import (
+	"errors"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/storage/envelope"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// A record is what the folders have of one key. Its header is the join of theirs.
+type record struct {
+	*run
+	causal.Header
+	key    string
+	copies []*copyOf
+}
+
+// A copyOf a record is one folder's. The versions of a wide one come without their values.
+type copyOf struct {
+	causal.Record
+	folder *folder
+	stored store.Record
+	// seen are the edits that it reflects: a version among those is gone if it is not here.
+	seen causal.DotSet
+	// taken is what its log has cut from other versions, which lie in a gap or a hole.
+	taken map[causal.Dot]causal.Cut
+}
+
+// A held record is the replica's, at a frontier.
+type held struct {
+	causal.Record
+	stored store.Record
+	at     *causal.Frontier
+}
+
+func (k *record) add(c *copyOf) {
+	k.copies = append(k.copies, c)
+	k.Bans, k.Sums, k.Offsets = k.Bans.Union(c.Bans), k.Sums.Join(c.Sums), k.Offsets.Join(c.Offsets)
+}
+
+func (k *record) held(stored store.Record, at *causal.Frontier) (*held, error) {
+	heads := stored.Cursor()
+	return &held{heads.Page(store.Limit{}), stored, at}, heads.Err()
+}
+
+func (c *copyOf) noteRemovals(change causal.Change) {
+	note := func(d causal.Dot, cut causal.Cut) {
+		if c.seen.Has(d) {
+			return
+		} else if c.taken == nil {
+			c.taken = map[causal.Dot]causal.Cut{}
+		}
+		c.taken[d] = c.taken[d].With(cut)
+	}
+	for _, d := range change.Removes {
+		note(d, causal.CutAll)
+	}
+	for _, cut := range change.Cuts {
+		note(cut.Dot, cut.Cut)
+	}
+}
+
+func find(r *causal.Record, d causal.Dot) *causal.Version {
+	if i, found := slices.BinarySearchFunc(r.Versions, d, func(v causal.Version, d causal.Dot) int { return v.Dot.Compare(d) }); found {
+		return &r.Versions[i]
+	}
+	return nil
+}
+
+// took returns what the folder has cut from a version.
+func (c *copyOf) took(d causal.Dot) causal.Cut {
+	switch v := find(&c.Record, d); {
+	case v == nil && c.seen.Has(d), v != nil && v.Tombstone:
+		return causal.CutAll
+	case v != nil:
+		return v.Cut.With(c.taken[d])
+	}
+	return c.taken[d]
+}
+
+// took returns what any folder has cut from a version whose dot is not suspect.
+func (k *record) took(d causal.Dot) (cut causal.Cut) {
+	for _, c := range k.copies {
+		cut = cut.With(c.took(d))
+	}
+	return cut
+}
+
+// A remainder is what is left of a version, under some further cut and some bans.
+type remainder struct {
+	value []byte // decoded; of a document, a patch of just its live parts
+	taken causal.Cut
+}
+
+func (r remainder) live() bool { return r.taken != causal.CutAll }
+
+// remainder loads a version of a stored record, or of a log. decode is that of the record's owner.
+func (k *record) remainder(v causal.Version, from store.Record, decode decoder, cut causal.Cut, bans causal.Bans) (r remainder, err error) {
+	if v.Apply(cut); v.Tombstone || bans.At(causal.Everything).Has(&v) {
+		return remainder{taken: causal.CutAll}, nil
+	}
+	if v.Value, err = load(v, from, decode); err != nil || !document.IsKey(k.key) {
+		return remainder{value: v.Value}, err
+	}
+	r.value, r.taken, err = document.Remainder(v, bans)
+	return r, err
+}
+
+type decoder func(stored []byte) ([]byte, error)
+
+// load returns a version's value as it was written.
+func load(v causal.Version, from store.Record, decode decoder) ([]byte, error) {
+	if _, narrow := from.Narrow(); !narrow {
+		c := from.Cursor()
+		for c.Valid() && c.Head().Dot.Compare(v.Dot) < 0 {
+			c.Next()
+		}
+		if c.Valid() && c.Head().Dot == v.Dot {
+			v, _ = c.Take(true)
+		}
+		if err := c.Err(); err != nil {
+			return nil, err
+		}
+	}
+	return decode(v.Value)
+}
+
+// decoder falls back on the cluster's dictionaries.
+func (k *record) decoder(c *copyOf) decoder {
+	return func(stored []byte) ([]byte, error) {
+		if c.folder.codec.Ready(stored) {
+			return c.folder.codec.Decode(stored)
+		}
+		return k.Replica.Decode(stored)
+	}
+}
+
+// left returns what neither the folders nor the replica have removed of one of a folder's versions.
+// No removal by another party counts against a suspect dot, since that may have meant another edit.
+func (k *record) left(c *copyOf, v causal.Version, mine *held) (remainder, error) {
+	if k.suspects.Has(v.Dot) {
+		return k.remainder(v, c.stored, k.decoder(c), "", c.Bans)
+	}
+	return k.remainder(v, c.stored, k.decoder(c), k.took(v.Dot), k.Bans.Union(mine.Bans))
+}
+
+// undecodable reports whether an error says that a value can never be read.
+func undecodable(err error) bool {
+	return errors.Is(err, envelope.ErrUndecodable) || errors.Is(err, document.ErrUnparsable)
+}

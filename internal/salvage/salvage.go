@@ -1,0 +1,203 @@
+// Package salvage enters into a cluster what data folders that were set aside have, and the cluster lacks.
+// It is the one way out of a fork, of the loss of both copies of an own edit, and of a hole that no peer can repair.
+//
+// It compares records, and keeps no receipts. A version is written again under a new dot, by an edit that also bans
+// its old one. So a second run writes nothing, a run that was cut short can be finished, and an original
+// that turns up later does not show twice. What it cannot be sure of it only lists. It never changes a folder.
+//
+// Its memory grows with the siblings of one key, and not with the store. docs/protocol.md has the rules.
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+// ErrRefused is wrapped by the errors that the operator can put right. Nothing has been written.
+var ErrRefused = errors.New("cannot salvage")
+
+// A Replica is what a salvage needs of the member at which it runs.
+type Replica interface {
+	// Cover returns the edits that it has.
+	Cover() causal.Cover
+	// Head returns its last batch of an origin, and Judge compares heads of distinct origins with what it knows.
+	Head(causal.Origin) causal.Head
+	Judge(heads []causal.Head) map[causal.Head]causal.Finding
+	Roster(ctx context.Context) (*roster.Roster, error)
+	Declare(ctx context.Context, fact roster.Fact) error
+	// Records calls use with a walk from a key on, and a frontier that is no later than the walk.
+	Records(from string, use func(*store.Records, *causal.Frontier) error) error
+	// Amend makes the edit that draft returns, unless that is nil. The record cannot change in between.
+	Amend(ctx context.Context, key string, draft func(store.Record, *causal.Frontier, causal.Origin) (*causal.Batch, error)) error
+	// Sync returns once those edits are on the disk.
+	Sync(ctx context.Context) error
+	// Decode returns the value in an envelope.
+	Decode(stored []byte) ([]byte, error)
+}
+
+// An Observer follows a salvage. An error from it ends the run.
+type Observer interface {
+	// Progress is called often.
+	Progress(Progress) error
+	// List is given each line of the list, in key order.
+	List(Line) error
+}
+
+// Progress is what a salvage is doing.
+type Progress struct {
+	Step       string   `json:"step"`
+	WaitingFor []string `json:"waiting_for,omitempty"`
+	Keys       int64    `json:"keys"` // that have been compared
+}
+
+// The steps of a salvage, in order.
+const (
+	StepReading   = "reading"
+	StepWaiting   = "waiting"
+	StepComparing = "comparing"
+)
+
+// A Report is what a salvage has done, or in a dry run what it would do.
+type Report struct {
+	Compared int64 `json:"compared"`
+	Written  int64 `json:"written"`
+	Listed   int64 `json:"listed"`
+	// Lost counts the edits that the logs are known to have held, and that neither they nor the cluster can give.
+	Lost uint64 `json:"lost"`
+	// Forked names the members whose edits were in doubt.
+	Forked []string `json:"forked,omitempty"`
+	// Warnings name what could not be read.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// Options is what a salvage works with.
+type Options struct {
+	Replica Replica
+	FS      vfs.FS
+	Sources []Source
+	// Scratch is an empty folder, in which the logs are sorted by key. The caller removes it.
+	Scratch string
+	// Forked are members that the operator knows to have used dots twice.
+	Forked []causal.MemberID
+	// DryRun writes nothing, and waits for nobody.
+	DryRun bool
+	// AwaitOthers returns once every other member has all that the replica has now, and the replica
+	// has all that they had by then. Meanwhile it calls waiting with those that it lacks.
+	AwaitOthers func(ctx context.Context, waiting func(names []string) error) error
+	Observer    Observer
+	Budget      *budget.Budget
+}
+
+// A run is one salvage.
+type run struct {
+	Options
+	ctx     context.Context
+	task    budget.Task
+	step    string
+	folders []*folder
+	// suspects are the dots that may mean one edit in a folder, and another elsewhere.
+	suspects causal.DotSet
+	report   Report
+}
+
+// Run salvages the sources. It may be ended at any point, and run again.
+func Run(ctx context.Context, opts Options) (_ Report, err error) {
+	r := &run{Options: opts, ctx: ctx, task: budget.Task{Budget: opts.Budget}, step: StepReading}
+	defer func() {
+		for _, f := range r.folders {
+			f.close()
+		}
+	}()
+	for _, step := range []func() error{r.openFolders, r.findSuspects, r.sortLogs, r.fence, r.compare} {
+		if err := step(); err != nil {
+			return r.report, err
+		}
+	}
+	had, last := r.Replica.Cover(), causal.Clock{}
+	var readable causal.DotSet
+	for _, f := range r.folders {
+		last.Join(f.last)
+		readable = readable.Union(f.had)
+	}
+	for _, gap := range beyond(had, last).Without(readable).Without(r.suspects) {
+		r.report.Lost += gap.Through - gap.After
+	}
+	return r.report, r.Replica.Sync(ctx)
+}
+
+// pause is called between the steps of any long loop.
+func (r *run) pause() error {
+	if r.task.Yield(r.ctx); r.ctx.Err() != nil {
+		return context.Cause(r.ctx)
+	}
+	return r.Observer.Progress(Progress{Step: r.step, Keys: r.report.Compared})
+}
+
+func (r *run) warn(format string, args ...any) {
+	r.report.Warnings = append(r.report.Warnings, fmt.Sprintf(format, args...))
+}
+
+// fence revokes the folders' contexts, and waits until no member can still take a write with one, or holds such a write
+// that the replica lacks. That write would name a version by its old dot, and so miss the one that is about to be written.
+func (r *run) fence() error {
+	if r.DryRun {
+		return nil
+	}
+	members, err := r.Replica.Roster(r.ctx)
+	if err != nil {
+		return err
+	}
+	for _, fact := range r.facts(members) {
+		if err := r.Replica.Declare(r.ctx, fact); err != nil {
+			return fmt.Errorf("change the roster: %w", err)
+		}
+	}
+	r.step = StepWaiting
+	return r.AwaitOthers(r.ctx, func(names []string) error {
+		return r.Observer.Progress(Progress{Step: StepWaiting, WaitingFor: names})
+	})
+}
+
+// facts returns what the roster lacks: the folders' own facts that still hold, and the revocation of their contexts.
+func (r *run) facts(members *roster.Roster) (facts []roster.Fact) {
+	had, s := r.Replica.Cover(), &roster.Salvage{Forked: r.suspects, Void: r.suspects}
+	var theirs causal.Epoch
+	for _, f := range r.folders {
+		facts = append(facts, members.Lacking(f.roster)...)
+		theirs = theirs.Join(f.roster.Epoch())
+		for origin := range had.Lacking(f.last) {
+			s.Void = s.Void.Union(causal.DotSet{causal.After(origin, had.Last(origin))})
+		}
+		s.Members = append(s.Members, f.Member)
+	}
+	unrevoked, unrecorded := s.Void, s.Forked
+	for _, earlier := range members.Salvages() {
+		if unrecorded = unrecorded.Without(earlier.Forked); earlier.Salvage > theirs.Salvage {
+			unrevoked = unrevoked.Without(earlier.Void)
+		}
+	}
+	if len(unrevoked)+len(unrecorded) == 0 {
+		return facts
+	}
+	slices.Sort(s.Members)
+	s.Members, s.Epoch = slices.Compact(s.Members), members.Epoch().Join(theirs)
+	s.Salvage++
+	return append(facts, roster.Fact{Salvaged: s})
+}
+
+// beyond returns the dots that a clock covers and had does not.
+func beyond(had causal.Cover, clock causal.Clock) causal.DotSet {
+	var ranges []causal.Range
+	for origin, last := range clock {
+		ranges = append(ranges, causal.Range{Origin: origin, After: had.Last(origin), Through: last})
+	}
+	return causal.NewDotSet(ranges...)
+}

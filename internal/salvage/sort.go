@@ -1,0 +1,126 @@
+package salvage
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+const (
+	// sortMemory is how much of a log is held before it goes to the disk.
+	sortMemory = 4 << 20
+	// sortSuffixBytes follow a record's key in the tree: a zero, which no client's key has, and the change's number.
+	sortSuffixBytes = 9
+)
+
+// A sortedLog has the changes that a folder's store lacks, by key and then in the order in which they were made.
+// They stay apart, since a store would forget each removal that finds no version.
+type sortedLog struct {
+	tree    *lsm.Tree
+	changes uint64
+}
+
+// sortLogs sorts what is left in each folder's holes, and then its log, past any gap.
+func (r *run) sortLogs() (err error) {
+	for i, f := range r.folders {
+		opts := lsm.Options{FS: r.FS, Dir: r.FS.PathJoin(r.Scratch, strconv.Itoa(i)), MemtableBytes: sortMemory, MergeOperator: keepLast}
+		sorted := new(sortedLog)
+		if err = disk.MakeDir(r.FS, opts.Dir); err == nil {
+			sorted.tree, err = lsm.Open(opts)
+		}
+		if err == nil {
+			f.sorted = sorted
+			err = errors.Join(r.sortRemnants(f), r.sortLog(f))
+		}
+		if err != nil {
+			return fmt.Errorf("sort the log of %s: %w", f.Name, err)
+		}
+	}
+	return nil
+}
+
+func keepLast(b []byte, changes [][]byte, _ bool) ([]byte, error) {
+	return append(b, changes[len(changes)-1]...), nil
+}
+
+func (r *run) sortRemnants(f *folder) error {
+	if f.store == nil || len(f.unreadable) == 0 {
+		return nil
+	}
+	return f.store.Remnants(func(records *store.Records) error {
+		for ; records.Valid(); records.Next() {
+			c := records.Peek().Cursor()
+			for more := !roster.Reserved(records.Key()); more; more = c.Valid() {
+				page := c.Page(store.Limit{Bytes: sortMemory / 16, Values: store.AllValues})
+				if err := errors.Join(f.sorted.add(r.ctx, records.Key(), page.Change()), r.pause()); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (r *run) sortLog(f *folder) error {
+	had, skip := r.Replica.Cover(), causal.Cover{Clock: f.clock}
+	if len(f.unreadable) > 0 {
+		skip = causal.Cover{}
+	}
+	runs := map[causal.Origin][]causal.Range{}
+	for b, err := range r.batches(f, skip) {
+		if err != nil {
+			return err
+		} else if had.Covers(b.Last()) && !r.suspects.Has(b.Last()) && len(f.emptied) == 0 {
+			continue // the cluster's records have all that it did
+		}
+		origin, dots := b.First.Origin, causal.Range{Origin: b.First.Origin, After: b.First.Counter - 1, Through: b.Last().Counter}
+		if last := len(runs[origin]) - 1; last >= 0 && runs[origin][last].Through == dots.After {
+			runs[origin][last].Through = dots.Through
+		} else {
+			runs[origin] = append(runs[origin], dots)
+		}
+		for i, e := range b.Edits {
+			if roster.Reserved(e.Key) || f.clock.Covers(b.Last()) && !within(f.unreadable, e.Key) {
+				continue
+			} else if err := f.sorted.add(r.ctx, e.Key, b.Change(i)); err != nil {
+				return err
+			}
+		}
+	}
+	var replayed []causal.Range
+	for _, ranges := range runs {
+		replayed = append(replayed, ranges...)
+	}
+	f.replayed = causal.NewDotSet(replayed...)
+	f.had = f.replayed.Union(beyond(causal.Cover{}, f.clock))
+	f.hasTrimmed = len(beyond(had, f.watermark).Without(r.suspects)) > 0
+	return nil
+}
+
+func (s *sortedLog) add(ctx context.Context, key string, c causal.Change) error {
+	s.changes++
+	entry := sstable.Entry{Key: binary.BigEndian.AppendUint64(append([]byte(key), 0), s.changes), Value: c.Append(nil), Whole: true}
+	if s.tree.Apply([]sstable.Entry{entry}) < sortMemory {
+		return nil
+	}
+	for eased, stalled := s.tree.WriteStall(); stalled; eased, stalled = s.tree.WriteStall() {
+		select {
+		case <-eased:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return s.tree.Await(ctx, s.tree.Freeze(nil))
+}
+
+// sortedKey returns the key of the record whose change a walk of a sortedLog stands at.
+func sortedKey(w *lsm.Walk) string { return string(w.Key()[:len(w.Key())-sortSuffixBytes]) }

@@ -1,0 +1,165 @@
+package salvage
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// findSuspects works out which dots may have been used twice.
+//
+// An origin has forked if two parties have different batches under one of its dots. Often nobody has kept the hash that
+// would show it, so an origin that cannot be compared counts too, if it is a folder's own or its member has doubted it.
+// Its suspect dots are those that are not stable in some folder. Those of an earlier salvage stay suspect, since
+// a member that took parts of both lives may be found only afterwards.
+func (r *run) findSuspects() error {
+	members, err := r.Replica.Roster(r.ctx)
+	if err != nil {
+		return err
+	}
+	origins, err := r.compareTips()
+	if err != nil {
+		return err
+	}
+	var suspects []causal.Range
+	for origin, parties := range origins {
+		switch finding := verdict(parties); {
+		case slices.Contains(r.Forked, origin.Member()):
+			suspects = append(suspects, causal.After(origin, 0))
+		case finding == causal.Forked, finding == causal.Unknown && r.mayHaveForked(origin):
+			suspects = append(suspects, causal.After(origin, r.certain(origin)))
+		default:
+			continue
+		}
+		r.report.Forked = append(r.report.Forked, members.Name(origin.Member()))
+	}
+	slices.Sort(r.report.Forked)
+	r.suspects, r.report.Forked = causal.NewDotSet(suspects...), slices.Compact(r.report.Forked)
+	for _, earlier := range members.Salvages() {
+		r.suspects = r.suspects.Union(earlier.Forked)
+	}
+	return nil
+}
+
+func (r *run) mayHaveForked(origin causal.Origin) bool {
+	return slices.ContainsFunc(r.folders, func(f *folder) bool {
+		return f.Member == origin.Member() || slices.Contains(f.Forked, origin)
+	})
+}
+
+// certain returns the counter up to which every folder that has an origin's edits is certain of them.
+func (r *run) certain(origin causal.Origin) uint64 {
+	least := causal.After(origin, 0).Through
+	for _, f := range r.folders {
+		if _, has := f.tips[origin]; has {
+			least = min(least, f.certain[origin])
+		}
+	}
+	return least
+}
+
+// A party is a folder, or the cluster, that has dots of an origin which are not certain.
+type party struct {
+	tip causal.Head
+	// findings has what it says of each tip that is no further than its own.
+	findings map[causal.Head]causal.Finding
+}
+
+// verdict returns Same if each party's tip is known to lead to the furthest one, by way of any others.
+func verdict(parties []party) causal.Finding {
+	slices.SortFunc(parties, func(a, b party) int { return cmp.Compare(b.tip.Counter, a.tip.Counter) })
+	var linked []party
+	for i, p := range parties {
+		says := func(finding causal.Finding) func(party) bool {
+			return func(other party) bool {
+				return other.findings[p.tip] == finding || other.tip.Counter == p.tip.Counter && p.findings[other.tip] == finding
+			}
+		}
+		if slices.ContainsFunc(parties[:i], says(causal.Forked)) {
+			return causal.Forked
+		} else if i == 0 || slices.ContainsFunc(linked, says(causal.Same)) {
+			linked = append(linked, p)
+		}
+	}
+	if len(linked) < len(parties) {
+		return causal.Unknown
+	}
+	return causal.Same
+}
+
+// compareTips returns the parties to each origin that a folder has.
+func (r *run) compareTips() (map[causal.Origin][]party, error) {
+	had, origins := r.Replica.Cover(), map[causal.Origin][]party{}
+	cluster := map[causal.Head]causal.Finding{}
+	for _, f := range r.folders {
+		var passed []causal.Head
+		for origin, tip := range f.tips {
+			if origins[origin] = nil; tip.Counter > r.certain(origin) && had.Covers(tip.Dot) {
+				passed = append(passed, tip)
+			}
+		}
+		maps.Copy(cluster, r.Replica.Judge(passed))
+	}
+	var tips []causal.Head
+	for origin := range origins {
+		if head := r.Replica.Head(origin); head.Counter > r.certain(origin) {
+			origins[origin], tips = []party{{head, cluster}}, append(tips, head)
+		}
+		for _, f := range r.folders {
+			if tip := f.tips[origin]; tip.Counter > r.certain(origin) {
+				tips = append(tips, tip)
+			}
+		}
+	}
+	for _, f := range r.folders {
+		reached := slices.DeleteFunc(slices.Clone(tips), func(h causal.Head) bool { return h.Counter > f.tips[h.Origin].Counter })
+		findings, err := r.judge(f, reached)
+		if err != nil {
+			return nil, err
+		}
+		for origin, tip := range f.tips {
+			if tip.Counter > r.certain(origin) {
+				origins[origin] = append(origins[origin], party{tip, findings})
+			}
+		}
+	}
+	return origins, nil
+}
+
+// judge compares heads that a folder has reached with the hashes that it has: in its store, and in its log.
+func (r *run) judge(f *folder, heads []causal.Head) (map[causal.Head]causal.Finding, error) {
+	findings, sought := map[causal.Head]causal.Finding{}, map[causal.Origin][]causal.Head{}
+	for _, head := range heads {
+		if findings[head] = causal.Unknown; f.tips[head.Origin].Dot == head.Dot {
+			findings[head] = f.tips[head.Origin].Digest.Judge(head.Digest)
+		} else if f.store != nil && f.clock.Covers(head.Dot) {
+			findings[head] = max(f.store.HashHistory.Judge(head), causal.Unknown)
+		}
+		if findings[head] == causal.Unknown {
+			sought[head.Origin] = append(sought[head.Origin], head)
+		}
+	}
+	if len(sought) == 0 {
+		return findings, nil
+	}
+	skip := f.last.Clone()
+	maps.DeleteFunc(skip, func(origin causal.Origin, _ uint64) bool { return sought[origin] != nil })
+	for b, err := range r.batches(f, causal.Cover{Clock: skip}) {
+		if err != nil {
+			return nil, err
+		}
+		for _, head := range sought[b.First.Origin] {
+			switch {
+			case head.Counter == b.Last().Counter:
+				findings[head] = b.Hash.Judge(head.Digest)
+			case head.Counter == b.First.Counter-1:
+				findings[head] = b.Follows.Judge(head.Digest)
+			case head.Counter >= b.First.Counter && head.Counter < b.Last().Counter && head.Digest != 0:
+				findings[head] = causal.Forked // no batch of this life ends there
+			}
+		}
+	}
+	return findings, nil
+}
