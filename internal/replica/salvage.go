@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,14 +94,15 @@ func (s Salvager) Amend(
 	ctx context.Context, key string, draft func(store.Record, *causal.Frontier, causal.Origin) (*causal.Batch, error),
 ) error {
 	r, w := s.r, &s.r.writer
+	var req Request
+	req.Begin(r.opts.Gaps)
 	if err := r.lock.Lock(ctx); err != nil {
 		return err
 	}
 	defer r.lock.Unlock()
-	if err := w.refusal(key); err != nil {
+	if err := cmp.Or(w.refusal(key), w.checkGaps(req)); err != nil {
 		return err
 	}
-	w.epoch = r.endOriginAfterGap()
 	record, err := r.store.Read(key)
 	if err != nil {
 		return r.explain(err)
