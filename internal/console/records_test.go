@@ -101,6 +101,30 @@ func TestALostSessionIsSaidUntilItIsDismissed(t *testing.T) {
 	b.await(`!document.body.textContent.includes("Check your latest changes")`)
 }
 
+func TestASaveIsNotConfirmedIfTheReadThatFollowsItLosesTheSession(t *testing.T) {
+	b, d, _ := start(t, 1)
+	var written atomic.Bool
+	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
+		reads := r.Method == http.MethodGet
+		if reads && strings.HasPrefix(r.URL.Path, "/v1/kv/") && written.CompareAndSwap(true, false) {
+			w.WriteHeader(http.StatusConflict)
+			io.WriteString(w, `{"code":"session_lost"}`)
+			return
+		}
+		if depot.ServeHTTP(w, r); !reads {
+			written.Store(true)
+		}
+	})
+	d.add("k", "first")
+	b.open(d.console("view=records&key=k"))
+	b.replace("textarea", "first", "typed")
+	b.press("Save")
+	b.see("main", "Check your latest changes")
+	d.add("k", "later")
+	b.see(".record", "later")
+	b.await(`!document.body.textContent.includes("Saved on this")`)
+}
+
 // loseFirstAnswer lets the browser's first write be made, and tells the browser that it failed.
 func (d *depot) loseFirstAnswer() {
 	var writes atomic.Int32

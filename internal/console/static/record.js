@@ -41,7 +41,12 @@ export function Record({ api, route, docs, onRead, onWritten }) {
     setReloaded({ times: reloaded.times + 1, made: reload.made, notes });
   }, [read]);
   const dropRemarks = () => setReloaded(({ times }) => ({ times }));
-  useEffect(() => void (error?.code === "session_lost" && dropRemarks()), [error]);
+  // A disk that has gone back may have lost the write, so it is no longer called saved, even if its reload is under way.
+  useEffect(() => {
+    if (error?.code !== "session_lost") return;
+    dropRemarks();
+    if (draftOf(docs, key)?.reload?.made) setDraft(docs, key, { base: item, reload: {} });
+  }, [error]);
 
   // A save takes away the control that had the focus, so the title gets it, unless the user has moved on.
   // An ordinary effect would run after the paint, when they may have.
