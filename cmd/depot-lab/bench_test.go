@@ -71,7 +71,7 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		t.Fatal(err)
 	}
 	const small = " --members 4 --records 500 --rate 100 --sample 100 --warmup 0s --duration 3s --round 200ms --round-trip 10ms" +
-		" --memory 32MiB --no-pin --patience 2m"
+		" --memory 32MiB --no-pin --patience 2m --seed 1"
 	const cast = small + " --own-rate 20"
 	// The runs mostly wait, so more go at once than there may be cores.
 	var runs errgroup.Group
