@@ -23,7 +23,7 @@ func packages(t *testing.T) map[string]*build.Package {
 	err := filepath.WalkDir("..", func(dir string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.IsDir() || dir == ".." {
 			return err
-		} else if entry.Name() == "testdata" || strings.HasPrefix(entry.Name(), ".") {
+		} else if entry.Name() == "testdata" || entry.Name() == "vendor" || strings.HasPrefix(entry.Name(), ".") {
 			return fs.SkipDir
 		}
 		if p, _ := build.ImportDir(dir, 0); len(p.GoFiles) > 0 {
