@@ -175,6 +175,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Test what the documents promise to operators](test-operators-promises.md) | 2027-01-04 | In force |
 | [Follow the guides as a newcomer, and mend what trips them](following-the-guides.md) | 2027-01-05 | In force |
 | [Break each rule on purpose, and see which test notices](mutation-run.md) | 2027-01-04 | In force |
+| [Give the tests tiers, and keep 38 mutations](test-tiers.md) | 2027-01-08 | In force |
 | [Run a quarter of a million schedules, and every mutation, on the final code](schedules-for-version-1.md) | 2027-01-05 | In force |
 | [Check the promises from outside, on real processes](outside-check.md) | 2027-01-04 | Replaced by [one outside checker](one-outside-checker.md) |
 | [Keep one outside checker](one-outside-checker.md) | 2027-01-08 | In force |
