@@ -107,12 +107,12 @@ func (b *Baseline) Gain(earlier *Baseline, f *Frontier) (entries int) {
 	return entries
 }
 
-// baselineTag begins a baseline's value, so that it is text to whatever looks for an envelope.
-const baselineTag = 'b'
+// plainTag begins the value of a baseline or a retirement, so that it is text to whatever looks for an envelope.
+const plainTag = 'b'
 
 // Edit returns the edit that declares b, which must be made as the dot in its name.
 func (b *Baseline) Edit() Edit {
-	e := Edit{Key: b.Name.Key(), Value: codec.AppendUint(codec.AppendUint([]byte{baselineTag}, uint64(b.Name.Number)), len(b.Clock))}
+	e := Edit{Key: b.Name.Key(), Value: codec.AppendUint(codec.AppendUint([]byte{plainTag}, uint64(b.Name.Number)), len(b.Clock))}
 	for _, d := range b.Clock.Dots() {
 		e.Value = codec.AppendBool(d.Append(e.Value), b.IsOpen(d.Origin))
 		e.Awaits = append(e.Awaits, Awaited{Dot: d})
@@ -131,7 +131,7 @@ func ParseBaseline(v *Version) (*Baseline, error) {
 			b.Open = append(b.Open, d.Origin)
 		}
 	}
-	if tag != baselineTag || !slices.IsSorted(b.Open) {
+	if tag != plainTag || !slices.IsSorted(b.Open) {
 		r.Fail()
 	}
 	return b, r.Done()

@@ -23,13 +23,25 @@ type Retirement struct {
 	By Dot
 	// Ends has each origin's last dot and stamp, in order. It is never empty.
 	Ends []Dropped
+	// Hashes has the hash of the batch at each end, where that is known. Whatever goes on with the origin must follow it.
+	Hashes map[Origin]Hash
+}
+
+func (r *Retirement) add(end Dropped, hash Hash) {
+	if r.Ends = append(r.Ends, end); hash == 0 {
+		return
+	} else if r.Hashes == nil {
+		r.Hashes = map[Origin]Hash{}
+	}
+	r.Hashes[end.Dot.Origin] = hash
 }
 
 // RetireEdit returns the edit that retires some origins, whose ends are in order.
-func RetireEdit(ends []Dropped) Edit {
-	e := Edit{Key: RetireKey, Versionless: true, Awaits: make([]Awaited, len(ends))}
+func RetireEdit(ends []Dropped, hashes map[Origin]Hash) Edit {
+	e := Edit{Key: RetireKey, Versionless: true, Value: []byte{plainTag}, Awaits: make([]Awaited, len(ends))}
 	for i, end := range ends {
 		e.Awaits[i] = Awaited{Dot: end.Dot, Effect: Drops, Stamp: end.Stamp}
+		e.Value = hashes[end.Dot.Origin].Append(e.Value)
 	}
 	return e
 }
@@ -37,8 +49,10 @@ func RetireEdit(ends []Dropped) Edit {
 // Retirement returns what the batch's i-th edit retires, if it is a RetireEdit.
 func (b *Batch) Retirement(i int) (r Retirement, retires bool) {
 	if b.Edits[i].Key == RetireKey {
+		hashes := codec.NewReader(b.Edits[i].Value)
+		hashes.Narrow(1) // the tag
 		for _, a := range b.Edits[i].Awaits {
-			r.Ends = append(r.Ends, Dropped{a.Dot, a.Stamp})
+			r.add(Dropped{a.Dot, a.Stamp}, ReadHash(hashes))
 		}
 	}
 	r.By = b.Dot(i)
@@ -48,18 +62,24 @@ func (b *Batch) Retirement(i int) (r Retirement, retires bool) {
 // Append appends r's encoding to b.
 func (r Retirement) Append(b []byte) []byte {
 	return codec.AppendList(r.By.Append(b), r.Ends, func(end Dropped, b []byte) []byte {
-		return codec.AppendInt(end.Dot.Append(b), end.Stamp)
+		return r.Hashes[end.Dot.Origin].Append(codec.AppendInt(end.Dot.Append(b), end.Stamp))
 	})
 }
 
 // ReadRetirement reads what Retirement.Append wrote.
 func ReadRetirement(r *codec.Reader) Retirement {
-	by := ReadDot(r)
-	ends := codec.ReadList(r, dotBytes+1, func(r *codec.Reader) Dropped { return Dropped{ReadDot(r), r.Int()} })
-	if len(ends) == 0 {
+	read := Retirement{By: ReadDot(r)}
+	for _, end := range codec.ReadList(r, dotBytes+1+hashBytes, readRetiree) {
+		read.add(end.Dropped, end.hash)
+	}
+	if len(read.Ends) == 0 {
 		r.Fail()
 	}
-	return Retirement{by, ends}
+	return read
+}
+
+func readRetiree(r *codec.Reader) retiree {
+	return retiree{Dropped: Dropped{ReadDot(r), r.Int()}, hash: ReadHash(r)}
 }
 
 // AppendRetirements appends a list of them.
@@ -72,7 +92,7 @@ func ReadRetirements(r *codec.Reader) []Retirement {
 	return codec.ReadList(r, 2*dotBytes, ReadRetirement)
 }
 
-// Retirements is a set of them, indexed by the retired origins. It takes 40 bytes for each, and never changes: With
+// Retirements is a set of them, indexed by the retired origins. It takes 48 bytes for each, and never changes: With
 // returns another that shares most of its memory. The nil set is empty.
 type Retirements struct {
 	pages   [retiredPages][]retiree // by the origins' random bits, and each in the order of its dots
@@ -86,7 +106,8 @@ const retiredPages = 256
 // A retiree is one end of a retirement. An origin has several if it went on after it was retired, or if an old disk retired it again.
 type retiree struct {
 	Dropped
-	by Dot
+	hash Hash
+	by   Dot
 }
 
 func (r retiree) compare(other retiree) int {
@@ -113,6 +134,15 @@ func (t *Retirements) End(o Origin) Dropped {
 		return retirees[len(retirees)-1].Dropped
 	}
 	return Dropped{}
+}
+
+// Head returns the dot of End, and the hash there.
+func (t *Retirements) Head(o Origin) Head {
+	if retirees := t.of(o); len(retirees) > 0 {
+		last := retirees[len(retirees)-1]
+		return Head{last.Dot, last.hash}
+	}
+	return Head{}
 }
 
 // Last implements Retired.
@@ -147,7 +177,7 @@ func (t *Retirements) With(more ...Retirement) *Retirements {
 		with.names.Raise(r.By, 0)
 		for _, end := range r.Ends {
 			page := &added[end.Dot.Origin%retiredPages]
-			*page = append(*page, retiree{end, r.By})
+			*page = append(*page, retiree{end, r.Hashes[end.Dot.Origin], r.By})
 		}
 	}
 	if len(seen) == 0 {
@@ -192,15 +222,18 @@ func (t *Retirements) all() iter.Seq[retiree] {
 
 // Select returns the retirements whose own dots are chosen, in the order of those.
 func (t *Retirements) Select(chosen func(by Dot) bool) (list []Retirement) {
-	ends := map[Dot][]Dropped{}
+	ends := map[Dot][]retiree{}
 	for r := range t.all() {
 		if chosen(r.by) {
-			ends[r.by] = append(ends[r.by], r.Dropped)
+			ends[r.by] = append(ends[r.by], r)
 		}
 	}
 	for _, by := range slices.SortedFunc(maps.Keys(ends), Dot.Compare) {
-		slices.SortFunc(ends[by], Dropped.compare)
-		list = append(list, Retirement{by, ends[by]})
+		r := Retirement{By: by}
+		for _, end := range slices.SortedFunc(slices.Values(ends[by]), retiree.compare) {
+			r.add(end.Dropped, end.hash)
+		}
+		list = append(list, r)
 	}
 	return list
 }

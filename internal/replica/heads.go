@@ -34,7 +34,8 @@ const (
 // if a member was resumed from a snapshot of its memory, or has a clone.
 //
 // Each batch names the hash of its origin's batch before, so one hash vouches for all that came before it.
-// The replica knows the hash at each origin's head, those in its log, and those of the members that it keeps a history of.
+// The replica knows the hash at each origin's head, retired or not, those in its log, and those of the members that it
+// keeps a history of.
 type Heads struct {
 	r        *Replica
 	hashes   store.Hashes // at the history's clock; needs the write lock
@@ -47,6 +48,9 @@ func (r *Replica) Heads() *Heads { return &r.heads }
 // Of returns the replica's heads in the origins of a clock.
 func (h *Heads) Of(origins causal.Clock) []causal.Head { return h.r.store.Heads(origins) }
 
+// Retired returns the head at which an origin was retired, or zero.
+func (h *Heads) Retired(origin causal.Origin) causal.Head { return h.r.origins.table().Head(origin) }
+
 // KeepHistoryOf says whose hashes to keep beside this member's own.
 func (h *Heads) KeepHistoryOf(others []causal.MemberID) {
 	h.r.store.HashHistory.Keep(append(slices.Clone(others), h.r.opts.Member))
@@ -58,18 +62,26 @@ func (h *Heads) extend(b causal.Batch) causal.Head {
 	return causal.Head{Dot: b.Last(), Digest: b.Hash}
 }
 
+// head returns the replica's head in an origin, which may have left the clock. It needs the write lock.
+func (h *Heads) head(origin causal.Origin) causal.Head {
+	if last := h.r.history.Clock[origin]; last > 0 {
+		return causal.Head{Dot: causal.Dot{Origin: origin, Counter: last}, Digest: h.hashes[origin]}
+	}
+	return h.Retired(origin)
+}
+
 // link returns what the batch that begins at a dot must follow. It needs the write lock.
 func (h *Heads) link(first causal.Dot) causal.Hash {
 	if first.Counter == 1 {
 		return causal.FirstLink(first.Origin)
 	}
-	return h.hashes[first.Origin]
+	return h.head(first.Origin).Digest
 }
 
 // check returns a ForkError if a batch and its origin's head here cannot be of one chain. It needs the write lock.
 func (h *Heads) check(b causal.Batch) error {
-	origin := b.First.Origin
-	last, hash := h.r.history.Clock[origin], h.hashes[origin]
+	head := h.head(b.First.Origin)
+	last, hash := head.Counter, head.Digest
 	if b.First.Counter == last+1 && hash.Differs(b.Follows) ||
 		b.Last().Counter == last && hash.Differs(b.Hash) ||
 		b.First.Counter <= last && last < b.Last().Counter {
@@ -85,7 +97,9 @@ func (h *Heads) Judge(head causal.Head) causal.Finding {
 	}
 	defer h.r.leave()
 	finding := h.r.store.HashHistory.Judge(head)
-	if finding == causal.Lacked && head.Counter <= h.r.origins.Last(head.Origin) {
+	if end := h.Retired(head.Origin); finding <= causal.Unknown && head.Dot == end.Dot {
+		return end.Digest.Judge(head.Digest)
+	} else if finding == causal.Lacked && head.Counter < end.Counter {
 		return causal.Unknown
 	}
 	return finding
@@ -124,8 +138,8 @@ func (h *Heads) JudgeByLog(heads []causal.Head, reach uint64) map[causal.Head]ca
 	return findings
 }
 
-// compare returns a ForkError if any of some heads is known to be of another branch. It searches only the recent part of the log.
-func (h *Heads) compare(heads []causal.Head) error {
+// Compare returns a ForkError if any of some heads is known to be of another branch. It searches only the recent part of the log.
+func (h *Heads) Compare(heads []causal.Head) error {
 	passed := map[causal.Origin]causal.Head{}
 	for _, head := range heads {
 		switch h.Judge(head) {

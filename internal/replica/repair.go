@@ -99,7 +99,7 @@ func (d *Damage) install(
 	heads, err := finish(clock)
 	if err != nil {
 		return err
-	} else if err := r.heads.compare(heads); err != nil {
+	} else if err := r.heads.Compare(heads); err != nil {
 		return err
 	}
 	watermark = watermark.Clone() // by which a peer may have trimmed its copy

@@ -38,12 +38,14 @@ func (r *Replica) Salvager() Salvager { return Salvager{r} }
 // Cover returns the edits that the replica has.
 func (s Salvager) Cover() causal.Cover { return s.r.origins.With(s.r.Clock()) }
 
-// Head returns its last batch of an origin. That of a retired one has no hash.
+// Head returns its last batch of an origin. It may have been retired.
 func (s Salvager) Head(origin causal.Origin) causal.Head {
 	for _, head := range s.r.heads.Of(causal.Clock{origin: 1}) {
 		return head
 	}
-	return causal.Head{Dot: causal.Dot{Origin: origin, Counter: s.r.origins.Last(origin)}}
+	head := s.r.heads.Retired(origin)
+	head.Origin = origin
+	return head
 }
 
 // Judge says what it knows of some heads of distinct origins, and reads the whole log if need be.

@@ -36,8 +36,16 @@ func (g *Gossip) NoteForkInLog(origin causal.Origin) {
 	_ = g.guard.Found(fork.Fork{Origin: origin, Peer: g.self}) // no connection is to be ended
 }
 
-// keepHashes has the replica keep the hashes of its two neighbours on the first ring. Those two then keep this member's, and
-// can confirm a disk image of it that is older than every log. They are its neighbours however many rings there are.
+// smallCluster is the most members of which each keeps the hashes of all, so that any two can compare any heads.
+const smallCluster = 8
+
+// keepHashes has the replica keep the hashes at least of its two neighbours on the first ring. Those two then keep
+// this member's, and can confirm a disk image of it that is older than every log. They are its neighbours however
+// many rings there are.
 func (g *Gossip) keepHashes(members protocol.Members) {
-	g.Replica.Heads().KeepHistoryOf(protocol.Neighbours(g.self, members, 1))
+	kept := members
+	if len(kept) > smallCluster {
+		kept = protocol.Neighbours(g.self, members, 1)
+	}
+	g.Replica.Heads().KeepHistoryOf(kept)
 }

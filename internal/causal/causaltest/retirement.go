@@ -12,5 +12,5 @@ func Retirement(by causal.Origin, last ...causal.Dot) causal.Batch {
 	for _, d := range slices.SortedFunc(slices.Values(last), causal.Dot.Compare) {
 		ends = append(ends, causal.Dropped{Dot: d})
 	}
-	return causal.Batch{First: causal.Dot{Origin: by, Counter: 1}, Edits: []causal.Edit{causal.RetireEdit(ends)}}
+	return causal.Batch{First: causal.Dot{Origin: by, Counter: 1}, Edits: []causal.Edit{causal.RetireEdit(ends, nil)}}
 }

@@ -82,12 +82,15 @@ func (m *meeting) hearHello() error {
 
 func (m *meeting) sendVerdict() error {
 	stopPings := wire.KeepOpen(m.ctx, m.conn, pingEvery)
-	m.given = verdict{m.judge(), causal.Clock{}}
+	m.given = verdict{findings: m.judge(), has: causal.Clock{}}
 	stopPings()
 	clock, told := m.Replica.Origins().With(m.Replica.Clock()), clockOf(m.own.heads)
 	for _, h := range m.peer.heads {
 		if h.Origin.Member() == m.conn.Peer || told[h.Origin] == 0 {
 			m.given.has.Raise(causal.Dot{Origin: h.Origin, Counter: clock.Last(h.Origin)})
+		}
+		if end := m.Replica.Heads().Retired(h.Origin); told[h.Origin] == 0 && 0 < end.Counter && end.Counter < h.Counter {
+			m.given.ends = append(m.given.ends, end)
 		}
 	}
 	if err := m.ctx.Err(); err != nil { // a search that was cut short says nothing
@@ -130,10 +133,14 @@ func (m *meeting) hearVerdict() error {
 	return err
 }
 
-// conclude acts on both verdicts. Both ends find the same forks, and an end that is isolated tells the other.
+// conclude acts on both verdicts. Both ends find the same forks, except in an origin that one has retired.
+// An end that is isolated tells the other.
 func (m *meeting) conclude() (err error) {
 	peer := m.conn.Peer
 	forked := slices.Concat(forkedAmong(m.peer.all(), m.given), forkedAmong(m.own.all(), m.gotten))
+	if end, ok := errors.AsType[replica.ForkError](m.Replica.Heads().Compare(m.gotten.ends)); ok {
+		forked = append(forked, end.Origin)
+	}
 	m.forget(peer, forked)
 	for _, origin := range forked {
 		err = m.Found(Fork{origin, peer})

@@ -38,10 +38,13 @@ type verdict struct {
 	findings []causal.Finding // one for each of hello.all
 	// has is what the judge had, once it had judged, of the asker's own origins and of those that have left its clock.
 	has causal.Clock
+	// ends has the heads of the retired origins that the asker has more of. No hello had those.
+	ends []causal.Head
 }
 
 func (v verdict) append(b []byte) []byte {
-	return v.has.Append(codec.AppendList(b, v.findings, func(f causal.Finding, b []byte) []byte { return append(b, byte(f)) }))
+	b = codec.AppendList(b, v.findings, func(f causal.Finding, b []byte) []byte { return append(b, byte(f)) })
+	return appendHeads(v.has.Append(b), v.ends)
 }
 
 func parseVerdict(payload []byte, asked int) (verdict, error) {
@@ -50,5 +53,5 @@ func parseVerdict(payload []byte, asked int) (verdict, error) {
 	if len(findings) != asked || slices.ContainsFunc(findings, func(f causal.Finding) bool { return f > causal.Forked }) {
 		r.Fail()
 	}
-	return verdict{findings, causal.ReadClock(r)}, r.Done()
+	return verdict{findings, causal.ReadClock(r), causal.ReadHeads(r)}, r.Done()
 }

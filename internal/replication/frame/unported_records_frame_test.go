@@ -2,6 +2,13 @@
 
 package frame
 
+import (
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
 // The batches are made by reflection, so that a field which a frame leaves out is noticed.
 func TestAnyBatchesComeOutAsTheyWentIn(t *testing.T) {
 	dot := rapid.Custom(func(t *rapid.T) causal.Dot {
@@ -103,4 +110,3 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
-

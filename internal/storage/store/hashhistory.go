@@ -51,13 +51,12 @@ func shortHash(h causal.Hash) uint32 { return max(uint32(h), 1) }
 
 func (r *hashRun) next() uint64 { return r.first.Counter + uint64(len(r.slots)/slotBytes) }
 
-func (r *hashRun) judge(h causal.Head) causal.Finding {
-	if h.Counter < r.first.Counter || h.Counter >= r.next() {
-		return causal.Unknown
-	} else if binary.BigEndian.Uint32(r.slots[(h.Counter-r.first.Counter)*slotBytes:]) == shortHash(h.Digest) {
-		return causal.Same
-	}
-	return causal.Forked
+func (r *hashRun) has(d causal.Dot) bool {
+	return r != nil && r.first.Counter <= d.Counter && d.Counter < r.next()
+}
+
+func (r *hashRun) slot(d causal.Dot) uint32 {
+	return binary.BigEndian.Uint32(r.slots[(d.Counter-r.first.Counter)*slotBytes:])
 }
 
 // entry has the time of saving ahead of the slots, for Prune.
@@ -139,40 +138,48 @@ func (t *HashHistory) saveAll() {
 // Judge compares a head with the store's own, or else with the table. It says Lacked of an origin
 // that is not in the clock, unless the table knows better: the caller must look among the retired ones.
 func (t *HashHistory) Judge(h causal.Head) causal.Finding {
-	finding, mayBeStored := t.judgeInMemory(h)
-	if !mayBeStored {
-		return finding
-	}
-	w := lenientWalk(t.s.tree)
-	defer w.Close() // an error leaves the finding as it is
-	end := causal.Dot{Origin: h.Origin, Counter: h.Counter + 1}
-	for w.Seek(dotKey(tableHashes, pageStart(h.Dot)), dotKey(tableHashes, end)); w.Valid(); w.Next() {
-		if run, _ := parseHashRun(w.Key(), w.Value()); h.Counter < run.next() {
-			return run.judge(h)
-		}
-	}
-	return finding
-}
-
-func (t *HashHistory) judgeInMemory(h causal.Head) (_ causal.Finding, mayBeStored bool) {
 	t.s.mu.Lock()
-	defer t.s.mu.Unlock()
 	t.s.heads.drain()
-	last, finding := t.s.progress.Clock[h.Origin], causal.Unknown
+	last, hash := t.s.progress.Clock[h.Origin], t.s.progress.Hashes[h.Origin]
+	t.s.mu.Unlock()
 	switch {
 	case last == h.Counter:
-		return t.s.progress.Hashes[h.Origin].Judge(h.Digest), false
+		return hash.Judge(h.Digest)
+	case last > 0 && last < h.Counter:
+		return causal.Lacked
+	}
+	switch slot, kept := t.slot(h.Dot); {
+	case kept && h.Digest != 0 && slot == shortHash(h.Digest):
+		return causal.Same
+	case kept && h.Digest != 0:
+		return causal.Forked
 	case last == 0:
-		finding = causal.Lacked
-	case last < h.Counter:
-		return causal.Lacked, false
+		return causal.Lacked
 	}
-	if h.Digest == 0 {
-		return finding, false
-	} else if run := t.cached[pageStart(h.Dot)]; run != nil && run.judge(h) != causal.Unknown {
-		return run.judge(h), false
+	return causal.Unknown
+}
+
+func (t *HashHistory) slot(d causal.Dot) (_ uint32, kept bool) {
+	t.s.mu.Lock()
+	t.s.heads.drain()
+	if run := t.cached[pageStart(d)]; run.has(d) {
+		defer t.s.mu.Unlock()
+		return run.slot(d), true
 	}
-	return finding, t.keeps(h.Origin)
+	mayBeStored := t.keeps(d.Origin)
+	t.s.mu.Unlock()
+	if !mayBeStored {
+		return 0, false
+	}
+	w := lenientWalk(t.s.tree)
+	defer w.Close() // what cannot be read is not kept
+	end := causal.Dot{Origin: d.Origin, Counter: d.Counter + 1}
+	for w.Seek(dotKey(tableHashes, pageStart(d)), dotKey(tableHashes, end)); w.Valid(); w.Next() {
+		if run, _ := parseHashRun(w.Key(), w.Value()); run.has(d) {
+			return run.slot(d), true
+		}
+	}
+	return 0, false
 }
 
 func (t *HashHistory) bytesMax() int64 { return max(hashBytesMin, t.s.Size()/hashStoreShare) }
