@@ -8,7 +8,7 @@ import (
 )
 
 // A Ledger knows writes by their values, which must all differ. It is for histories in which a
-// dot may name two edits, and may be renamed (R15), so that a clock does not say what must be shown.
+// dot may name two edits (R15), so that a clock does not say what must be shown.
 type Ledger struct{ Writes []*Write }
 
 // A Write is a put, a delete or an increment that was not refused.
@@ -19,6 +19,9 @@ type Write struct {
 	Dot        causal.Dot
 	// Sure says that it was acknowledged, and that some disk still has it.
 	Sure bool
+	// Listed says that it was made on a side of a fork that has been salvaged, and that its key was only listed.
+	// The cluster may then lack its effects, but its value must be shown or be in the list.
+	Listed bool
 }
 
 // CheckWritten judges a read at any time: it shows only what was written to its key.
@@ -31,16 +34,16 @@ func (l *Ledger) CheckWritten(key string, shown []string) error {
 	return nil
 }
 
-// CheckFinal judges a read once the replicas have converged.
-func (l *Ledger) CheckFinal(key string, shown []string) error {
+// CheckFinal judges a read once the replicas have converged, and the values that a salvage has listed for its key.
+func (l *Ledger) CheckFinal(key string, shown, listed []string) error {
 	for _, w := range l.Writes {
 		if w.Key != key || w.Value == "" {
 			continue
 		}
 		saw := func(later *Write) bool { return slices.Contains(later.Saw, w.Value) }
-		replaced := func(later *Write) bool { return later.Sure && saw(later) }
+		replaced := func(later *Write) bool { return later.Sure && !later.Listed && saw(later) }
 		switch at := slices.Index(shown, w.Value); {
-		case at < 0 && w.Sure && !slices.ContainsFunc(l.Writes, saw):
+		case at < 0 && w.Sure && !(w.Listed && slices.Contains(listed, w.Value)) && !slices.ContainsFunc(l.Writes, saw):
 			return fmt.Errorf("%s has lost %.12q, made as %s, which no writer had seen", key, w.Value, w.Dot)
 		case at < 0:
 		case slices.Contains(shown[at+1:], w.Value):
@@ -49,14 +52,14 @@ func (l *Ledger) CheckFinal(key string, shown []string) error {
 			return fmt.Errorf("%s shows %.12q, made as %s, which was replaced", key, w.Value, w.Dot)
 		}
 	}
-	return l.CheckWritten(key, shown)
+	return l.CheckWritten(key, slices.Concat(shown, listed))
 }
 
 // CheckTotal is CheckFinal for the counter.
 func (l *Ledger) CheckTotal(total int64) error {
 	var least, most int64
 	for _, w := range l.Writes {
-		if w.Sure {
+		if w.Sure && !w.Listed {
 			least, most = least+w.Amount, most+w.Amount
 		} else {
 			least, most = least+min(w.Amount, 0), most+max(w.Amount, 0)

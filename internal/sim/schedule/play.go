@@ -49,7 +49,7 @@ func (s *Schedule) Play(t *testing.T) Tally {
 		contexts: map[string][]causal.Context{}, stable: causal.Clock{}, reached: Tally{},
 	}
 	if s.reverts {
-		p.reverts = &reverts{play: p, sightings: map[string][]sighting{}}
+		p.reverts = &reverts{play: p, sightings: map[string][]sighting{}, madeAt: map[*oracle.Write]*sim.Member{}}
 	}
 	sim.Run(t, s.Config, func(c *sim.Cluster) {
 		p.Cluster = c
@@ -175,9 +175,7 @@ func (p *play) settle() {
 	p.calls.Wait()
 	members := p.revive()
 	if p.reverts != nil {
-		for range sim.ConvergeRounds { // equal clocks say nothing until every fork has been found
-			p.Rounds(1)
-		}
+		p.reverts.salvage(members)
 	}
 	began, repaired := time.Now(), p.repairBytes()
 	for !p.converged(members) {

@@ -7,10 +7,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/oracle"
@@ -138,6 +140,8 @@ type reverts struct {
 	*play
 	ledger    oracle.Ledger
 	sightings map[string][]sighting
+	madeAt    map[*oracle.Write]*sim.Member
+	salvaged  sim.Salvaged
 	taken     *sim.Snapshot
 	// since has the writes at the machine that will be reverted, each with its origin's head just after it.
 	since    map[*oracle.Write][]causal.Head
@@ -299,7 +303,7 @@ func (r *reverts) read(v visit, key string) (seen sighting, ok bool) {
 
 func (r *reverts) write(v visit, w *oracle.Write, op replica.Op) {
 	r.mu.Lock()
-	r.ledger.Writes = append(r.ledger.Writes, w)
+	r.ledger.Writes, r.madeAt[w] = append(r.ledger.Writes, w), v.Member
 	r.mu.Unlock()
 	ctx, cancel := r.patience()
 	defer cancel()
@@ -317,12 +321,50 @@ func (r *reverts) write(v visit, w *oracle.Write, op replica.Op) {
 	}
 }
 
-// audit demands that the members show the same, and that this includes the writes of both lives.
+// salvage is the operator, once the faults have ended. If any member says that dots were used twice,
+// it keeps the largest side that serves, and salvages the others there.
+func (r *reverts) salvage(members []*sim.Member) {
+	r.Rounds(sim.ConvergeRounds) // equal clocks say nothing until every fork has been found
+	if !slices.ContainsFunc(members, func(m *sim.Member) bool { return says(m, "dots_used_twice", "edits_in_doubt") }) {
+		return
+	}
+	var kept []*sim.Member
+	for _, m := range members {
+		side := slices.DeleteFunc(slices.Clone(members), func(other *sim.Member) bool { return !other.Node().Ready() || !sameHeads(m, other) })
+		if len(side) > len(kept) {
+			kept = side
+		}
+	}
+	if len(kept) == 0 {
+		r.T.Fatalf("no member serves:\n%s", r.Cluster)
+	}
+	r.count(Fork)
+	others := slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return slices.Contains(kept, m) })
+	r.salvaged = *r.Salvage(kept[0], others...)
+	for w, at := range r.madeAt {
+		w.Listed = !slices.Contains(kept, at) && r.salvaged.Lists(strings.TrimPrefix(w.Key, document.Prefix))
+	}
+}
+
+func says(m *sim.Member, codes ...string) bool {
+	return slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool { return slices.Contains(codes, c.Code) })
+}
+
+func sameHeads(a, b *sim.Member) bool {
+	has := func(m, other *sim.Member) bool {
+		return !slices.ContainsFunc(other.Node().Replica().Heads().Of(other.Clock()), func(h causal.Head) bool {
+			return m.Node().Replica().Heads().Judge(h) != causal.Same
+		})
+	}
+	return has(a, b) && has(b, a)
+}
+
+// audit demands that the members show the same, and that the writes of both lives are in that or in the salvage's list.
 func (r *reverts) audit(members []*sim.Member) {
 	r.Converge(members...)
 	m := members[0]
 	for i := range r.schedule.Load.Keys {
-		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i))); err != nil {
+		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i)), r.salvaged.Values(keyName(i))); err != nil {
 			r.fail("%v", err)
 		}
 	}

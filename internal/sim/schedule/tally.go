@@ -54,7 +54,7 @@ const (
 	Reopened     Path = "schedules in which a retired origin went on"
 
 	// Only Reverting schedules reach this.
-	Fork Path = "schedules in which a branch was renamed"
+	Fork Path = "schedules in which a fork was salvaged"
 	// LifeRecovered is reached only by TroubledReverts.
 	LifeRecovered Path = "second lives whose log was set aside"
 

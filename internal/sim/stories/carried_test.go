@@ -8,40 +8,6 @@ import (
 	"depotledger.example/depot/internal/sim"
 )
 
-// liveTwice has a resumed machine use its dots twice. Its first life reaches the others, and its second is left cut off.
-func liveTwice(c *sim.Cluster, common, first, second func(a *sim.Member)) {
-	a := c.Members[0]
-	common(a)
-	settle(c)
-	snapshot := a.Snapshot()
-	first(a)
-	c.Converge()
-	isolate(c, a)
-	a.Revert(snapshot)
-	second(a)
-}
-
-// The machine's next life has given the dot that the tablet saw to another record, and still shows the value from before.
-func TestAResumedMachineHidesTheFieldsBeforeAPatchOfItsLostLife(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-		a := c.Members[0]
-		firstStatus(a)
-		settle(c)
-		snapshot := a.Snapshot()
-		isolate(c, a)
-		for _, patch := range []string{`{"status":"pad ordered"}`, `{"status":"pad replaced"}`} {
-			a.Patch(wagon, patch, a.Doc(wagon).Context)
-		}
-		seen := a.Doc(wagon).Context
-		a.Revert(snapshot)
-		fill(a, 0, 10)
-		a.Patch(wagon, `{"status":"fit"}`, seen)
-		check(c, !a.Doc(wagon).Conflicted(), "the field is in conflict with the value from three patches before")
-		a.WantDoc(wagon, `{"status":"fit"}`)
-	})
-}
-
 func firstStatus(a *sim.Member) { a.Patch(wagon, `{"status":"pad worn"}`, causal.Context{}) }
 
 // patchAhead has a tablet carry a context to a depot that is cut off from all others, and patch one of the two fields that it saw.

@@ -240,3 +240,31 @@ func flushAroundPads(c *sim.Cluster, m *sim.Member, documents int) sim.File {
 	tables := slices.DeleteFunc(storeFiles(m), func(f sim.File) bool { return slices.Contains(before, f) })
 	return slices.MaxFunc(tables, func(a, b sim.File) int { return cmp.Compare(a.Size, b.Size) })
 }
+
+func TestIncrementsAtAMachineThatHasGoneBackCountOnce(t *testing.T) {
+	for name, goBack := range map[string]func(*sim.Member, sim.Snapshot, sim.Image){
+		"its disk":   func(m *sim.Member, _ sim.Snapshot, disk sim.Image) { m.RollBack(disk); m.Start() },
+		"its memory": func(m *sim.Member, memory sim.Snapshot, _ sim.Image) { m.Revert(memory) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				addPads(a, 100, 200)
+				settle(c)
+				memory, disk := a.Snapshot(), a.Disk.Image()
+				crowd(c)
+				idle(c)
+				c.Partition(a)
+				goBack(a, memory, disk)
+				c.Await("it to answer", 10, a.Node().Ready)
+				addPads(a, 1000, 2000)
+				mend(c)
+				wantEverywhere(c, padStock, `{"pads":3312}`)
+				crowd(c)
+				idle(c)
+				wantEverywhere(c, padStock, `{"pads":3324}`)
+			})
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"context"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -37,4 +38,16 @@ func TestTheKeysBeforeNewDamageAreListedWhileACompactionWaitsForRoom(t *testing.
 		c.Must(<-ended)
 		check(c, !sound(a), "it has met no damage")
 	})
+}
+
+// holdCompactions puts off a member's compactions, from its next start until resume.
+func holdCompactions(c *sim.Cluster, m *sim.Member) (resume func()) {
+	held, resume := context.WithCancel(c.T.Context())
+	m.Options.BeforeCompaction = func(open context.Context) {
+		select {
+		case <-held.Done():
+		case <-open.Done():
+		}
+	}
+	return resume
 }

@@ -1,0 +1,194 @@
+package stories
+
+import (
+	"fmt"
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+)
+
+// These stories bring a context or a session from one life of a resumed machine to where its dots stand for another's writes.
+
+// wantContextsRefused demands that a member refuses a put, a delete and a counter's set with contexts of another life, and changes nothing.
+func wantContextsRefused(c *sim.Cluster, m *sim.Member, value, doc causal.Context) {
+	c.T.Helper()
+	values, shown := m.Values(wagon), string(m.Doc(wagon).Document.JSON)
+	for _, op := range []replica.Op{
+		{Key: wagon, Value: []byte("tablet"), Context: value},
+		{Key: wagon, Delete: true, Context: value},
+		{Key: document.Prefix + wagon, Value: []byte(`{"km":5}`), Context: doc},
+		{Key: document.Prefix + wagon, Delete: true, Context: doc},
+	} {
+		_, _, err := m.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{op}})
+		wantError(c, fmt.Sprint("a write at ", m), err, replica.ErrOtherLife)
+	}
+	m.Want(wagon, values...)
+	m.WantDoc(wagon, shown)
+}
+
+// The first life never leaves the machine, so no fork is ever found, and only the marks stand between its contexts and the second life's writes.
+func TestAContextOfALostLifeRemovesNothingThatTheNextWrote(t *testing.T) {
+	t.Parallel()
+	for source, take := range map[string]func(c *sim.Cluster, a *sim.Member) (value, doc causal.Context){
+		"a read": func(_ *sim.Cluster, a *sim.Member) (_, _ causal.Context) {
+			return a.Get(wagon).Context, a.Doc(wagon).Context
+		},
+		"a page": func(_ *sim.Cluster, a *sim.Member) (_, _ causal.Context) {
+			items := a.Items()
+			return items[len(items)-1].Context, a.Doc(wagon).Context
+		},
+		"an answer": func(_ *sim.Cluster, a *sim.Member) (_, _ causal.Context) {
+			return a.Put(wagon, "again", a.Get(wagon).Context), a.Patch(wagon, `{"by":"Ann"}`, a.Doc(wagon).Context)
+		},
+		"a read after a restart": func(c *sim.Cluster, a *sim.Member) (_, _ causal.Context) {
+			a.Backup() // which flushes, so that the log is not replayed
+			restart(c, a)
+			return a.Get(wagon).Context, a.Doc(wagon).Context
+		},
+	} {
+		for name, more := range map[string]int{"a little longer": 3, "far longer": 600} {
+			t.Run(source+", and the second life is "+name, func(t *testing.T) {
+				t.Parallel()
+				sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+					a := c.Members[0]
+					snapshot := commonPast(c)
+					isolate(c, a)
+					life{"first", 0, 100}.play(a)
+					value, doc := take(c, a)
+					a.Revert(snapshot)
+					life{"second", more, 20}.play(a)
+					wantContextsRefused(c, a, value, doc)
+					mend(c)
+					for _, m := range c.Members {
+						wantContextsRefused(c, m, value, doc)
+					}
+					forgetLogs(c, c.Members...)
+					for _, m := range c.Members {
+						wantContextsRefused(c, m, value, doc)
+					}
+
+					a.Put(wagon, "tablet", a.Get(wagon).Context)
+					a.Patch(wagon, `{"km":5}`, a.Doc(wagon).Context)
+					c.Converge()
+					c.Members[1].Want(wagon, "tablet")
+					c.Members[1].WantDoc(wagon, `{"km":5}`)
+				})
+			})
+		}
+	}
+}
+
+// The machine has yet to use the context's dots again, and now never will.
+func TestAContextOfALostLifeEndsTheOriginOfAMachineThatIsShorter(t *testing.T) {
+	t.Parallel()
+	for name, carried := range map[string]bool{"it was issued there": false, "it was issued at a peer": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, away := abc(c)
+				snapshot := commonPast(c)
+				isolate(c, away) // so that nothing is stable
+				life{"first", 0, 100}.play(a)
+				c.Converge(a, b)
+				value, doc, atPeer := a.Get(wagon).Context, a.Doc(wagon).Context, b.Get(wagon).Context
+				c.Partition(a)
+				a.Revert(snapshot)
+				want := []string{"first", "second"}
+				if carried {
+					a.Put(wagon, "tablet", atPeer)
+					want = []string{"tablet", "second"}
+				} else {
+					wantContextsRefused(c, a, value, doc)
+				}
+				check(c, a.Put(wagon, "second", causal.Context{}).Mark.Origin != snapshot.Origin(), "it has kept its origin")
+				mend(c)
+				away.Want(wagon, want...)
+			})
+		})
+	}
+}
+
+func TestAContextOfOneBranchIsRefusedByAHolderOfTheOther(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		snapshot := commonPast(c)
+		c.Converge()
+		isolate(c, other)
+		life{"first", 0, 100}.play(a)
+		value, doc := a.Get(wagon).Context, a.Doc(wagon).Context
+		c.Converge(a, b)
+		c.Partition(b)
+		a.Revert(snapshot)
+		c.Net.Mend(a, other)
+		life{"second", 5, 20}.play(a)
+		c.Converge(a, other)
+		wantContextsRefused(c, other, value, doc)
+		restart(c, other)
+		wantContextsRefused(c, other, value, doc)
+		b.Put(wagon, "tablet", value)
+		b.Want(wagon, "tablet")
+	})
+}
+
+// A write of another key is on its way to the disk when the context is issued, and the power is then cut.
+func TestAMarkNamesNoWriteThatACrashCanTakeBack(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put(wagon, "old", causal.Context{})
+		release := a.Disk.HangSyncs("/" + replica.LogDir + "/")
+		go func() { _, _ = tryWrite(c, a, "never synced") }()
+		c.Sleep(c.Config.Round / 10)
+		item, session, err := a.Node().Get(c.T.Context(), replica.Session{}, wagon)
+		c.Must(err)
+		a.PowerCut()
+		release()
+		a.Start()
+		a.Want("never synced")
+		_, err = tryRead(c, a, session)
+		c.Must(err)
+		a.Put(wagon, "new", item.Context)
+		a.Want(wagon, "new")
+	})
+}
+
+func TestAResumedMemberRefusesASessionOfItsOtherLifeThoughItsLogIsAsLong(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*sim.Cluster, *sim.Member){
+		"at once":           func(*sim.Cluster, *sim.Member) {},
+		"as it runs":        func(_ *sim.Cluster, a *sim.Member) { fill(a, 10, 300) },
+		"after a restart":   func(c *sim.Cluster, a *sim.Member) { restart(c, a); fill(a, 10, 300) },
+		"after a power cut": func(_ *sim.Cluster, a *sim.Member) { a.PowerCut(); a.Start(); fill(a, 10, 300) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				snapshot := commonPast(c)
+				isolate(c, a)
+				a.Put(wagon, "first", causal.Context{})
+				lost, err := tryRead(c, a, replica.Session{})
+				c.Must(err)
+				a.Revert(snapshot)
+				for i := range 3 {
+					a.Put(key(i), "x", causal.Context{})
+				}
+				own, err := tryRead(c, a, replica.Session{})
+				c.Must(err)
+				check(c, own.Position > lost.Position, "its log is not as long")
+				lost.Origin, lost.Began = own.Origin, own.Began // a real resume keeps its incarnation, and Revert cannot
+
+				befall(c, a)
+				_, err = tryRead(c, a, own)
+				c.Must(err)
+				_, err = tryRead(c, a, lost)
+				wantError(c, "a read that would miss the client's own write", err, node.ErrSyncing)
+			})
+		})
+	}
+}
