@@ -18,7 +18,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Give each record a header in place of lines of ancestors](headers-and-ranges.md) | 2027-01-08 | In force |
 | [A version remembers its parents before older ancestors](parents-before-ancestors.md) | 2027-01-04 | Replaced by [headers](headers-and-ranges.md) |
 | [Tell the store of each removal only once](store-each-removal-once.md) | 2027-01-04 | In force |
-| [Take a fresh origin at any sign of a resumed memory snapshot](memory-snapshots.md) | 2027-01-04 | In force |
+| [Take a fresh origin at any sign of a resumed memory snapshot](memory-snapshots.md) | 2027-01-04 | Replaced by [gaps](gaps-in-time.md) |
+| [End the origin at any gap in time](gaps-in-time.md) | 2027-01-08 | In force |
 | [Sync other members' edits only when something waits for them](lazy-sync.md) | 2027-01-04 | In force |
 | [Conditions, copies and "behind" are answered by one member alone](conditional-writes-and-copies.md) | 2027-01-05 | In force |
 | [Limit the bytes in a key's siblings](limit-sibling-bytes.md) | 2027-01-04 | In force |
@@ -106,7 +107,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force |
 | [Scrub everything once a day](scrubber.md) | 2027-01-05 | In force |
 | [Stamp each table, so that one cannot pass for another](table-stamps.md) | 2027-01-04 | In force |
-| [A salvaged edit's copy only carries it, under its own dot](salvaged-copies.md) | 2027-01-04 | In force |
+| [A salvaged edit's copy only carries it, under its own dot](salvaged-copies.md) | 2027-01-04 | Replaced by [two copies](two-copies-of-own-edits.md) |
+| [Write each own edit twice, and deliver it as itself or not at all](two-copies-of-own-edits.md) | 2027-01-08 | In force |
 | [Salvage makes an edit again only once every member has reported](salvage-waits-for-every-member.md) | 2027-01-04 | Replaced by [making the copies before the member answers](bug-k3-recovered-edits-hidden.md) |
 
 ## Storage
@@ -338,7 +340,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ancestors1: A full line of ancestors forgot the latest values](bug-ancestors1-full-lines.md) | 2027-01-05 | Fixed |
 | [Ancestors2: A write left a value that its context had named](bug-ancestors2-inherited-too-much.md) | 2027-01-05 | Fixed |
 | [Ancestors3: A write that resolved a conflict forgot the values before it](bug-ancestors3-resolved-conflicts.md) | 2027-01-05 | Fixed |
-| [Ancestors4: A recovered write shows beside the value before a lost one](bug-ancestors4-recovered-over-a-lost-write.md) | 2027-01-05 | Open |
+| [Ancestors4: A recovered write shows beside the value before a lost one](bug-ancestors4-recovered-over-a-lost-write.md) | 2027-01-05 | Fixed |
 | [Behind1: A member whose clock was reset said that it had just been level](bug-behind1-clock-reset.md) | 2027-01-05 | Fixed |
 | [Check1: a member exits if its disk turns read-only while it starts](bug-check1-read-only-during-a-start.md) | 2027-01-05 | Fixed |
 | [Clients1: `depot verify` misjudged some documents](bug-clients1-verify-of-documents.md) | 2027-01-05 | Fixed |
@@ -362,7 +364,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks7: a failed disk opens no link while one of its origins is being retired](bug-disks7-failed-disk-cannot-link.md) | 2027-01-05 | Fixed |
 | [Disks8: a disk that both fails its reads and turns read-only](bug-disks8-reads-fail-and-read-only.md) | 2027-01-05 | Fixed |
 | [Disks9: a member that had lost its roster acted as if it knew it](bug-disks9-every-copy-of-the-roster.md) | 2027-01-05 | Fixed |
-| [Disks10: some reads wait for a write to the log that has no room](bug-disks10-reads-wait-for-the-log.md) | 2027-01-05 | Open |
+| [Disks10: some reads wait for a write to the log that has no room](bug-disks10-reads-wait-for-the-log.md) | 2027-01-05 | Fixed |
 | [Disks11: a member cannot start on a read-only disk whose log is damaged](bug-disks11-read-only-and-damaged.md) | 2027-01-05 | Fixed |
 | [Disks12: a member says that it is syncing when its disk fails a read](bug-disks12-syncing-for-a-failed-read.md) | 2027-01-05 | Fixed |
 | [Disks13: a read-only start counts as a copy of an edit that it may never have synced](bug-disks13-unproven-copy.md) | 2027-01-05 | Fixed |
@@ -483,8 +485,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stranded15: replicas differ if a stretch of copies lies inside a batch of the other life](bug-stranded15-copy-inside-a-batch.md) | 2027-01-06 | Fixed |
 | [Upgrade2: An upgrade takes a sound folder for an old one](bug-upgrade2-needless-wait.md) | 2027-01-05 | Open |
 | [Disks50: A failed read made a sound disk count as an old one](bug-disks50-edits-that-cannot-be-counted.md) | 2027-01-06 | Fixed |
-| [Disks51: A disk that lost only unproven edits counted as an old one](bug-disks51-unproven-edits-remembered.md) | 2027-01-06 | Open |
-| [Disks52: A read-only start sends a write that a power cut can still take, and its retry is made again](bug-disks52-sent-from-memory-alone.md) | 2027-01-06 | Open |
+| [Disks51: A disk that lost only unproven edits counted as an old one](bug-disks51-unproven-edits-remembered.md) | 2027-01-06 | Withdrawn: a stated limit |
+| [Disks52: A read-only start sends a write that a power cut can still take, and its retry is made again](bug-disks52-sent-from-memory-alone.md) | 2027-01-06 | Fixed |
 | [Disks35: a member with a damaged roster could not remove one that was gone](bug-disks35-removal-beside-a-damaged-roster.md) | 2027-01-05 | Fixed |
 | [Disks36: damage that edit recovery met left a writable disk for a shadow](bug-disks36-shadow-on-a-sound-disk.md) | 2027-01-05 | Fixed |
 | [Disks37: a rebuilt table covered edits that were still to be put back](bug-disks37-rebuilt-table-covers-a-log.md) | 2027-01-05 | Fixed |
@@ -493,7 +495,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks40: a log that ended cleanly was trusted beside a damaged witness](bug-disks40-short-log-and-a-damaged-witness.md) | 2027-01-05 | Fixed |
 | [Disks41: an accepted, rebuilt table can bring a deleted value back](bug-disks41-accepted-rebuilt-table.md) | 2027-01-05 | Open |
 | [Disks42: a rebuilt table can claim copies that were never made](bug-disks42-rebuilt-table-claims-copies.md) | 2027-01-05 | Fixed |
-| [Disks43: a member that has lost its roster links with a removed certificate](bug-disks43-lost-roster-links-with-a-thief.md) | 2027-01-05 | Open |
+| [Disks43: a member that has lost its roster links with a removed certificate](bug-disks43-lost-roster-links-with-a-thief.md) | 2027-01-05 | Fixed |
 | [Disks44: a witness that a power cut tore was taken for a damaged one](bug-disks44-torn-witness.md) | 2027-01-05 | Fixed |
 | [Disks45: release 1.0 would restore a backup of a rebuilt table](bug-disks45-backup-of-a-rebuilt-table.md) | 2027-01-05 | Fixed |
 | [Memory2: A small batch held every version of its keys](bug-memory2-batches-hold-their-keys-versions.md) | 2027-01-06 | Fixed |
@@ -594,5 +596,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Markers1: An empty object was removed by writes that never saw it](bug-markers1-empty-object-removed-unseen.md) | 2027-01-06 | Fixed |
 | [Holes23: a read that met damage waited for a compaction that lacked room](bug-holes23-damage-waits-for-a-compaction.md) | 2027-01-06 | Fixed |
 | [Disks53: a refilled member answered without a write that a read-only start held back](bug-disks53-poll-misses-what-is-held-back.md) | 2027-01-06 | Fixed |
-| [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Open |
+| [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Fixed |
 | [Transfers23: A resync never ends on a disk whose every sync takes 150 rounds](bug-transfers23-syncs-of-minutes.md) | 2027-01-06 | Open |

@@ -1,6 +1,6 @@
 # Ancestors4: A recovered write shows beside the value before a lost one
 
-2027-01-05. Open. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
+2027-01-05. Fixed, with [two copies](two-copies-of-own-edits.md). The rest of this entry is from before that. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A cut-off depot overwrote a value twice, and the first of those writes was lost with a block of its log. The second was recovered, and every member then showed the original value beside it, for good.
 A field did the same, and a recovered delete of a document left its old fields. A counter of 21 that was set to 100 and then to 5 showed 26.

@@ -1,6 +1,6 @@
 # Batches1: A batch that a damaged log has lost still counts its increment
 
-2027-01-06. Open.
+2027-01-06. Fixed, with [two copies](two-copies-of-own-edits.md). The rest of this entry is from before that.
 
 **How it shows.** Found by the promise check (`depot-lab record --faults all`, seed 214765406), and repeated on real processes, in release 1.0 too. A cut-off depot makes a batch of a put and an increment of -100, and later adds -1 to that counter.
 A flipped bit takes the batch from its log. The later increment is recovered, and every member then lacks the put and shows both increments, though a batch is promised to be made whole or not at all. The depot says `log_unreadable`.

@@ -1,6 +1,6 @@
 # Disks10: some reads wait for a write to the log that has no room
 
-2027-01-05. Open. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
+2027-01-05. Fixed, with [two copies](two-copies-of-own-edits.md). The rest of this entry is from before that. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it shows.** Something else fills the disk in the middle of a write to the log, and takes the ballast's room too. Until there is room, reads of that write's keys get `disk_full`, and so do scans that pass them.
 No answer is wrong.

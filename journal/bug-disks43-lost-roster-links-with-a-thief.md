@@ -1,6 +1,6 @@
 # Disks43: a member that has lost its roster links with a removed certificate
 
-2027-01-05. Open. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
+2027-01-05. Fixed, on 2027-01-08: the store's manifest has the roster's digest, and a `roster.json` that differs counts as missing. The rest of this entry is from before that. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** A member had [lost its roster](bug-disks9-every-copy-of-the-roster.md), `roster.json` was damaged too, and its log had dropped a forced removal. The removed machine called, and did not know that it was removed.
 It got a link, on which logged edits could go both ways, and it could ask for ranges of records, until a true member had repaired the roster.

@@ -1,6 +1,6 @@
 # Disks51: A disk that lost only unproven edits counted as an old one
 
-2027-01-06. Open. Found by the random schedules.
+2027-01-06. Withdrawn: it [cannot be cured](two-copies-of-own-edits.md#what-cannot-be-cured-disks51), and is a stated limit. Found by the random schedules.
 
 **How it showed.** In `TestSchedulesOfFalteringDisks` at seed 722042, a member was syncing though it had lost nothing that it had acknowledged or shown. It refused clients until it had heard from all the others.
 

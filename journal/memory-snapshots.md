@@ -1,6 +1,6 @@
 # Take a fresh origin at any sign of a resumed memory snapshot
 
-2027-01-04. In force.
+2027-01-04. Replaced by [gaps](gaps-in-time.md).
 
 In this entry, *news* is a control message.
 

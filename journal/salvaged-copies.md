@@ -1,6 +1,6 @@
 # A salvaged edit's copy only carries it, under its own dot
 
-2027-01-04. In force.
+2027-01-04. Replaced by [two copies](two-copies-of-own-edits.md).
 
 In this entry, the *turn* is the replica's write lock.
 

@@ -202,7 +202,7 @@ func logDamage(f Facts) *Condition {
 		}
 		return &Condition{"log_unreadable", Critical, problem,
 			"acknowledged writes may be missing; those that can still be read are delivered if the lost ones turn up",
-			"bring every member within reach; if they are, run depot salvage on that folder, have the lost writes made again, and replace the disk"}
+			"bring every member within reach; if they are, run depot salvage here, have the lost writes made again, remove that folder and replace the disk"}
 	case f.LogDamaged:
 		return &Condition{"log_damaged", Warning, "some entries of the log cannot be read",
 			"nothing is lost, since the store holds them; a peer that lacks them gets a state delta, and a watch that comes to them is reset",
