@@ -131,7 +131,7 @@ func (p *replay) apply(e *wal.Entry) error {
 	for i := range b.Edits {
 		key := b.Edits[i].Key
 		at := sort.Search(len(ranges), func(i int) bool { return ranges[i].From > key })
-		if at > 0 && ranges[at-1].Holds(key) {
+		if at > 0 && ranges[at-1].Holds(key) && !b.Edits[i].LeavesNoRecord() {
 			if err := p.draft.Change(key, b.Change(i)); err != nil {
 				return err
 			}

@@ -348,6 +348,21 @@ func TestASectorThatRecoversAfterAStateDeltaEndsItsHole(t *testing.T) {
 	}
 }
 
+func TestARepairFromTheLogAloneMakesNoRecordOfARetirement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1, restful)
+		d.deliver(retiredPut("the only record")...)
+		d.store.Outdate([]store.Range{{}})
+		d.repair()
+		d.want(wagon, "the only record")
+		records := d.store.Records("")
+		defer records.Close()
+		if records.Key() != wagon {
+			t.Errorf("it has a record of %q", records.Key())
+		}
+	})
+}
+
 // A full resync removes a record by not naming it, so its silence about a hole says nothing.
 func TestAnAsideOutlastsAStateDeltaOnlyIfThatCannotHaveChangedItsKeys(t *testing.T) {
 	scene := func(change func(writer *depot), outlasts bool) func(d, writer, _ *depot) {
