@@ -1,13 +1,15 @@
 package causal
 
 import (
+	"cmp"
+
 	"depotledger.example/depot/internal/codec"
 )
 
 // An Answer makes the context that a write returns, from the one that it was sent with. That context has seen the write, all
 // that the request had, and no live part that the request had not. A retry's record keeps the Answer, which is small.
 type Answer struct {
-	// Context is what the write has added to the request's, unless Whole says that it takes the place of that.
+	// Context is what the write has added to the request's, unless Whole says that it takes the place of all but its Tally.
 	Context
 	Whole bool
 
@@ -31,17 +33,21 @@ func (d *Draft) Answer(sawCounters bool) Answer {
 		a := Answer{after: d.ownTop.Dot.Counter, alone: d.header.Floor != 0 && d.ownTop.Stamp <= d.header.Floor}
 		if joined := d.joinFragments(); joined != nil {
 			a.Context, a.Whole = *request, true
-			a.Seen = joined
+			a.Seen, a.Tally = joined, Tally{}
 		}
 		return a
 	case d.header.Floor != 0 && request.Horizon.Floor != 0: // a second horizon would only fill the retry's record
 		header := Header{Gone: d.header.Gone, Bans: d.header.Bans}
-		return Answer{Context: d.reading.Context(&header, d.at)}
+		read := d.reading.Context(&header, d.at)
+		if read.Bans = read.Bans.beyond(request.Bans); request.Bans.Size() > contextBanBytesMax {
+			read.Bans = nil
+		}
+		return Answer{Context: read}
 	}
 	// What the request has seen and this replica lacks is in no read here.
 	read := d.reading.Context(d.header, d.at)
 	read.Seen = read.Seen.Union(request.Seen.Without(request.Except).Of(func(last Dot) bool { return !d.at.Covers(last) }))
-	read.Bans, read.Tally = read.Bans.Union(request.Bans.toCome(d.at, noOrigin)), request.Tally
+	read.Bans = read.Bans.Union(request.Bans.toCome(d.at, noOrigin)).within(contextBanBytesMax)
 	if until := d.Lacked().Until; len(until) > 0 {
 		read.Bans = read.Bans.Union(Bans{{Everything, Selection{Until: until}}})
 	}
@@ -79,6 +85,9 @@ func (a Answer) At(dot Dot, versioned bool, own Tally) Answer {
 // To returns the context for the client that sent request.
 func (a Answer) To(request Context) Context {
 	if a.Whole {
+		tally := Context{Tally: request.Tally}.With(Context{Tally: a.Tally}).Tally
+		tally.Summary = cmp.Or(a.Summary, request.Summary)
+		a.Tally = tally
 		return a.Context
 	}
 	return request.With(a.Context)

@@ -62,6 +62,8 @@ func (s Selection) equal(other Selection) bool {
 	return slices.Equal(s.Dots, other.Dots) && slices.Equal(s.Until, other.Until)
 }
 
+func (s Selection) includes(other Selection) bool { return !s.empty() && s.union(other).equal(s) }
+
 func (s Selection) union(other Selection) Selection {
 	if s.equal(other) {
 		return s
@@ -99,6 +101,32 @@ func (bans Bans) At(scope Scope) Selection {
 		return bans[i].Selection
 	}
 	return Selection{}
+}
+
+// beyond returns the bans that take something which others, at the same scope or at Everything, do not.
+func (bans Bans) beyond(others Bans) Bans {
+	if len(others) == 0 {
+		return bans
+	}
+	everywhere := others.At(Everything)
+	return filter(bans, func(b Ban) bool {
+		return !everywhere.includes(b.Selection) && !others.At(b.Scope).includes(b.Selection)
+	})
+}
+
+// within returns the first bans whose encoding takes no more than about so many bytes.
+func (bans Bans) within(bytes int) Bans {
+	const banBytes, entryBytes = 4, 16
+	var last Ban
+	for i, b := range bans {
+		if bytes -= banBytes + len(b.Path) - sharedPrefix(last.Path, b.Path); !b.equal(last.Selection) {
+			bytes -= entryBytes * (len(b.Dots) + len(b.Until))
+		}
+		if last = b; bytes < 0 {
+			return bans[:i:i]
+		}
+	}
+	return bans
 }
 
 // Union returns the bans of both lists.

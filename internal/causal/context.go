@@ -54,6 +54,10 @@ type Reading struct {
 // an origin has left out. The context then misses what has gone from between those, which may show until its removal arrives.
 const exceptRangesMax = 4096
 
+// contextBanBytesMax keeps a context within an HTTP header, whatever has been banned. A write with one that lacks a ban loses nothing.
+// If it is carried to a replica that lacks the ban too, the banned version may show there until the ban arrives.
+const contextBanBytesMax = 128 << 10
+
 // Show notes a version that the reader is given, or a tombstone.
 func (r *Reading) Show(d Dot) { r.shown = r.shown.extend(UpTo(d)) }
 
@@ -79,7 +83,7 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 	for _, d := range h.Gone {
 		tops = append(tops, UpTo(d.Dot))
 	}
-	c := Context{Seen: NewDotSet(tops...), Except: r.except, Bans: h.Bans.toCome(f, noOrigin)}
+	c := Context{Seen: NewDotSet(tops...), Except: r.except, Bans: h.Bans.toCome(f, noOrigin).within(contextBanBytesMax)}
 	for _, seen := range c.Seen {
 		if stable := min(seen.Through, f.stableUpTo(seen.Origin)); stable > 0 {
 			c.Needs = append(c.Needs, Dot{seen.Origin, stable})

@@ -21,12 +21,13 @@ type Draft struct {
 	// unpassed has the open origins that the context covers by a stamp which the replica has yet to pass.
 	unpassed []Deadline
 
-	awaits     []Awaited
-	tombstones int
-	reading    Reading // of the record's versions
-	ownTop     Dropped // the origin's highest dot in the record, alive or gone
+	awaits             []Awaited
+	values, tombstones int     // that Replace has been given to drop
+	reading            Reading // of the record's versions
+	ownTop             Dropped // the origin's highest dot in the record, alive or gone
 	// unseen has the versions that keep a part which the context has not seen.
-	unseen Reading
+	unseen     Reading
+	lastUnseen Dot
 	// opaque says that the writer could not look inside some versions, and uncut has those that the context covers.
 	opaque bool
 	uncut  DotSet
@@ -102,10 +103,16 @@ func (d *Draft) Leave(v *Version) {
 
 // Ban is Leave for a version that the writer has no memory to look inside. If the context covers it, the edit bans it.
 func (d *Draft) Ban(v *Version) {
-	if d.opaque = true; d.Sees(v) {
+	d.opaque = true
+	if d.Leave(v); !d.Sees(v) {
+		return
+	}
+	// One range spans a run of them. Whatever else lay between has been removed, by an edit that this one waits for.
+	if last := len(d.uncut) - 1; last >= 0 && d.uncut[last].Origin == v.Dot.Origin && d.lastUnseen.before(d.uncut[last].Last()) {
+		d.uncut[last].Through = v.Dot.Counter
+	} else {
 		d.uncut = d.uncut.extend(Only(v.Dot))
 	}
-	d.Leave(v)
 }
 
 func (d *Draft) await(v *Version, a Awaited) {
@@ -125,6 +132,7 @@ func (d *Draft) note(v *Version) {
 func (d *Draft) keep(v *Version) {
 	if !v.Tombstone && !d.Sees(v) {
 		d.unseen.LeaveOut(v.Dot)
+		d.lastUnseen = v.Dot
 	}
 }
 
@@ -140,6 +148,7 @@ func (d *Draft) MayBan() bool { return len(d.context.Bans) > 0 || !d.Lacked().em
 
 // Bans returns those that the edit makes within its scopes, which are in order. A ban in the context counts only
 // where it meets a scope, which meet says: it returns the place that both have, if there is one.
+// A ban that the record has already is left out, since the edit waits for its writer.
 func (d *Draft) Bans(scopes []Scope, meet func(Scope) []Scope) (bans Bans) {
 	if lacked := d.Lacked(); !lacked.empty() {
 		for _, scope := range scopes {
@@ -151,7 +160,7 @@ func (d *Draft) Bans(scopes []Scope, meet func(Scope) []Scope) (bans Bans) {
 		inherited = d.context.Bans
 	}
 	var met Bans
-	for _, b := range inherited {
+	for _, b := range inherited.beyond(d.header.Bans) {
 		for _, scope := range meet(b.Scope) {
 			met = append(met, Ban{scope, b.Selection})
 		}
@@ -165,27 +174,28 @@ func (d *Draft) Bans(scopes []Scope, meet func(Scope) []Scope) (bans Bans) {
 			merged = append(merged, b)
 		}
 	}
-	return bans.Union(merged)
+	return bans.Union(merged).beyond(d.header.Bans)
 }
 
 // Awaits returns what the edit waits for.
 func (d *Draft) Awaits() []Awaited { return d.awaits }
 
-// Replace is Drop or Leave, as a put or a delete of a plain value needs. It reports whether v is dropped.
+// Replace is Drop, Ban or Leave, as a put or a delete of a plain value needs. It reports whether v is left with no value.
 // Any write clears its record's tombstones, since they have nothing left to lose.
-func (d *Draft) Replace(v *Version) (dropped bool) {
-	if v.Tombstone {
+func (d *Draft) Replace(v *Version) (replaced bool) {
+	switch replaced = v.Tombstone || d.Sees(v); {
+	case v.Tombstone && d.tombstones < DropsMax:
 		d.tombstones++
-		dropped = d.tombstones <= tombstonesDroppedMax
-	} else {
-		dropped = d.Sees(v)
-	}
-	if dropped {
 		d.Drop(v)
-	} else {
+	case v.Tombstone || !replaced:
 		d.Leave(v)
+	case d.values < DropsMax:
+		d.values++
+		d.Drop(v)
+	default:
+		d.Ban(v)
 	}
-	return dropped
+	return replaced
 }
 
 // FinishValue fills in the causal part of a plain value's edit, and returns its answer.
@@ -196,5 +206,6 @@ func (d *Draft) FinishValue(e *Edit) Answer {
 	return d.Answer(true)
 }
 
-// tombstonesDroppedMax bounds the tombstones that one edit clears from its record unasked.
-const tombstonesDroppedMax = 8192
+// DropsMax bounds the values that one edit drops by their dots, and likewise the tombstones. A context of a
+// few bytes may cover any number, and an edit that no link could carry would block its origin for good.
+const DropsMax = 8192

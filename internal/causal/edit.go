@@ -52,6 +52,9 @@ type Awaited struct {
 	Stamp  int64 // the version's, if it is dropped
 }
 
+// AwaitedBytes is about what an Awaited takes in a batch, apart from its cut.
+const AwaitedBytes = 20
+
 // Dropped reports whether the edit removes the version whole.
 func (a Awaited) Dropped() bool { return a.Effect >= Drops }
 

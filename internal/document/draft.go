@@ -40,16 +40,21 @@ func (d Drafted) Answer(dot causal.Dot) causal.Answer {
 // Size returns about how many bytes the edit takes beside its patch. Its bans and counts spell out whole paths,
 // and so can be a hundred times as long as that. It does not depend on any amount.
 func (d Drafted) Size() int {
-	const entryBytes = 16
-	size := entryBytes * len(d.Edit.Awaits)
+	size := 0
+	for _, a := range d.Edit.Awaits {
+		size += causal.AwaitedBytes + len(a.Cut)
+	}
 	for _, b := range d.Edit.Bans {
 		size += len(b.Path)
 	}
 	if len(d.Edit.Bans) > 0 {
 		size += len(d.Edit.Bans.Append(nil))
 	}
+	path := ""
 	for _, c := range slices.Concat(d.Edit.Sums, d.Edit.Offsets) {
-		size += countBytes + len(c.Path)
+		if size += countBytes; c.Path != path {
+			size, path = size+len(c.Path), c.Path
+		}
 	}
 	return size
 }
@@ -186,7 +191,22 @@ func (d *draft) finish(mine *version) (answer causal.Answer, _ error) {
 		after.fields+after.bytes >= before.fields+before.bytes && liveMemory(mine.parts) > d.cutMemory:
 		return answer, fmt.Errorf("%w: the document is kept as too many patches; write all its fields again in one", ErrTooLarge)
 	}
-	return answer, nil
+	return answer, d.checkHeader()
+}
+
+// checkHeader refuses a patch that adds entries to a header which is too large already. The limits on fields do not
+// bound a header, which is always held whole: removing a counter frees no sum, and a ban may be of any path.
+func (d *draft) checkHeader() error {
+	h := &d.doc.record.Header
+	if d.Patch == nil || len(d.edit.Sums)+len(d.edit.Bans) == 0 || h.Memory() <= ownMemoryMax {
+		return nil
+	} else if slices.ContainsFunc(d.edit.Sums, func(c causal.Count) bool { return h.Sums.Find(c.Path, d.Origin).Dot.Counter == 0 }) {
+		return fmt.Errorf("%w: the document has too many running sums; move its fields to a new document, and delete this one", ErrTooLarge)
+	} else if len(d.edit.Bans) > 0 {
+		return fmt.Errorf("%w: the document has no room to note what this context has seen elsewhere; "+
+			"read it here, and send the context that you get", ErrTooLarge)
+	}
+	return nil
 }
 
 // replace has the edit take what the context has seen within its scope: by number from the versions here, and by a ban from any other.

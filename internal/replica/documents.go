@@ -79,6 +79,9 @@ func (d documents) merge(ctx context.Context, op Op, record store.Record, use fu
 	defer d.dismiss(bytes)
 	heads, patches := record.Cursor(), record.Cursor()
 	first := heads.Page(store.Limit{Versions: documentVersionsMax})
+	if !heads.Valid() { // the store leaves a wide record's tombstones to its compaction
+		first = first.Settle(d.r.stableFrontier().Stable)
+	}
 	var last causal.Version
 	doc, err := document.Merge(first, func(v causal.Version) ([]byte, error) {
 		for patches.Valid() && patches.Head().Dot != v.Dot {

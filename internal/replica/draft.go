@@ -34,11 +34,10 @@ type prepared struct {
 // A draftCost is about how many bytes some edits take, and how much memory drafting them went through.
 type draftCost struct{ bytes, work int }
 
-// add passes any one write, which has limits of its own.
 func (c *draftCost) add(bytes int) error {
-	first := c.bytes == 0
-	if c.bytes += bytes; !first && c.bytes > draftedBytesMax {
-		return fmt.Errorf("%w: with their whole paths and their contexts these writes are over %d bytes; send fewer at once", document.ErrTooLarge, draftedBytesMax)
+	if c.bytes += bytes; c.bytes > draftedBytesMax {
+		return fmt.Errorf("%w: with their whole paths, and all that they replace, these writes are over %d bytes; "+
+			"send fewer at once, or remove a document's counters a few at a time", document.ErrTooLarge, draftedBytesMax)
 	}
 	return nil
 }
@@ -113,8 +112,8 @@ func (w *writer) prepareValue(op Op, h *causal.Header, versions iter.Seq2[*causa
 	written := draft.FinishValue(&p.edit)
 	p.answer = func(dot causal.Dot) causal.Answer { return written.At(dot, true, causal.Tally{}) }
 	p.edit.Contested = kept.all.siblings > 0 || replaced.all.siblings > 1
-	if len(p.edit.Bans) > 0 {
-		p.cost.bytes = len(p.edit.Bans.Append(nil))
+	if p.cost.bytes = causal.AwaitedBytes * len(p.edit.Awaits); len(p.edit.Bans) > 0 {
+		p.cost.bytes += len(p.edit.Bans.Append(nil))
 	}
 	if !op.Delete {
 		if p.siblings = int(kept.all.siblings) + 1; w.overfills(len(op.Value), kept, replaced) {

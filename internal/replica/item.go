@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -16,8 +17,8 @@ const (
 	itemBytesMax = 256 << 10
 	// siblingBytes is about what a sibling takes in memory, apart from its value.
 	siblingBytes = 160
-	// ContextVersionsMax bounds the versions that one read covers, and so that one write drops.
-	ContextVersionsMax = 8192
+	// ContextVersionsMax bounds the values that one read covers.
+	ContextVersionsMax = causal.DropsMax
 	// Reading a record that is folded from over heavyBytes may take milliseconds.
 	heavyBytes = 2 << 20
 )
@@ -164,6 +165,32 @@ type reading struct {
 	at          *moment          // before the record was read, if a write may follow
 }
 
+// readHeads notes the versions that the item's context covers, and those that it leaves out. Tombstones
+// crowd out no value: past the first page, only the last of each run of one origin's is kept.
+func (i *Item) readHeads(record store.Record) error {
+	heads := record.Cursor()
+	if i.shown = heads.Page(store.Limit{Versions: ContextVersionsMax}); !heads.Valid() {
+		return heads.Err()
+	}
+	shown, values := slices.Clone(i.shown.Versions), i.Values()
+	for v := range heads.All() {
+		head := causal.Version{Dot: v.Dot, Time: v.Time, Tombstone: v.Tombstone}
+		switch last := &shown[len(shown)-1]; {
+		case v.Tombstone && last.Tombstone && last.Dot.Origin == v.Dot.Origin:
+			*last = head
+		case v.Tombstone:
+			shown = append(shown, head)
+		case values < ContextVersionsMax:
+			shown, values = append(shown, head), values+1
+		default:
+			i.leftOut.LeaveOut(v.Dot)
+			i.Partial = true
+		}
+	}
+	i.shown.Versions = shown
+	return heads.Err()
+}
+
 // item makes an item of a record, which it takes over.
 func (rd *reader) item(ctx context.Context, key string, record store.Record, how reading) (item Item, err error) {
 	r := rd.r
@@ -182,18 +209,12 @@ func (rd *reader) item(ctx context.Context, key string, record store.Record, how
 		}
 		defer r.wideKeys.unlock(key)
 	}
-	heads := record.Cursor()
-	item = Item{Key: key, shown: heads.Page(store.Limit{Versions: ContextVersionsMax}), frontier: how.frontier}
-	if item.Partial = heads.Valid(); !item.Partial && how.frontier != nil {
-		item.shown = item.shown.Settle(how.frontier.Stable) // the store leaves a wide record's tombstones to its compaction
-	}
-	for v := range heads.All() {
-		if !v.Tombstone {
-			item.leftOut.LeaveOut(v.Dot)
-		}
-	}
-	if err := heads.Err(); err != nil {
+	item = Item{Key: key, frontier: how.frontier}
+	if err := item.readHeads(record); err != nil {
 		return Item{}, err
+	}
+	if !item.Partial && how.frontier != nil {
+		item.shown = item.shown.Settle(how.frontier.Stable) // the store leaves a wide record's tombstones to its compaction
 	}
 	item = item.First(ContextVersionsMax)
 	siblings := item.Values()
