@@ -206,24 +206,34 @@ func TestAWriteOnlyTokenCannotFindARunningSumByItsContexts(t *testing.T) {
 		key := fmt.Sprint(sum)
 		d.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, sum)).is(200)
 		context := d.spelling(key, scanner.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, probe)))
-		return bytes.Contains(context, binary.AppendVarint(nil, probe))
+		return bytes.Contains(context, binary.BigEndian.AppendUint64(nil, probe))
 	}
 	if spellsProbe(100) != spellsProbe(101) {
 		t.Error("its context tells a sum of 100 from one of 101")
 	}
 }
 
-// A set leaves an offset of each running sum, which a reader's context spells out. The token has been handed the context that it sets with.
+
+// The token has been handed a reader's context, which spells out the sums that were read. Its answer must tell it of no other.
 func TestAWriteOnlyTokenCannotFindACountByTheContextOfItsSet(t *testing.T) {
 	d := running(t)
 	scanner := d.as(d.sign(d.authority.NewGrant(token.Write)))
 	const count = 7340512986341
-	spellsCount := func(setter *depot, key string) bool {
-		d.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, count)).is(200)
-		return bytes.Contains(d.spelling(key, setter.patch(key, `{"n":0}`, contextHeader, d.doc(key).Context)), binary.AppendVarint(nil, count))
+	spellsCount := func(key string, r *reply) bool {
+		return bytes.Contains(d.spelling(key, r), binary.BigEndian.AppendUint64(nil, count))
 	}
-	if reader, writer := spellsCount(d, "read"), spellsCount(scanner, "written"); !reader || writer {
-		t.Errorf("the count is in a reader's context: %t, and in that of a token which may only write: %t", reader, writer)
+	for _, key := range []string{"live", "replaced"} {
+		d.patch(key, `{"n":{"$inc":1}}`).is(200)
+		handed := d.doc(key).Context
+		if d.patch(key, fmt.Sprintf(`{"n":{"$inc":%d}}`, count-1)).is(200); key == "replaced" {
+			d.patch(key, `{"n":null,"by":"reader"}`, contextHeader, d.doc(key).Context).is(200)
+			handed = scanner.patch(key, `{"other":1}`).Context
+		}
+		for _, headers := range [][]string{{contextHeader, handed}, {contextHeader, handed, ifMatchHeader, "*"}} {
+			if writer, reader := spellsCount(key, scanner.patch(key, `{"n":0}`, headers...)), spellsCount(key, d.doc(key)); !reader || writer {
+				t.Errorf("%s: the count is in a reader's context: %t, and in that of a token which may only write: %t", key, reader, writer)
+			}
+		}
 	}
 }
 
@@ -296,7 +306,7 @@ func TestTheContextOfAnIncrementShowsNoOtherClientsSumToATokenThatCannotRead(t *
 	d.patch("replaced", fmt.Sprintf(`{"n":{"$inc":%d}}`, sum-1)).is(200)
 	d.patch("replaced", `{"n":0}`, contextHeader, d.doc("replaced").Context).is(200)
 	spells := func(key string, r *reply) bool {
-		return bytes.Contains(d.spelling(key, r), binary.AppendVarint(nil, sum))
+		return bytes.Contains(d.spelling(key, r), binary.BigEndian.AppendUint64(nil, sum))
 	}
 	for _, key := range []string{"live", "replaced"} {
 		if written, read := spells(key, writer.patch(key, `{"n":{"$inc":1}}`)), spells(key, d.doc(key)); written || !read {

@@ -241,3 +241,12 @@ func TestADigestCoversExactlyItsRange(t *testing.T) {
 		t.Error("an edit must change the digests that cover it, and no others")
 	}
 }
+
+func TestAContextOfThousandsOfSiblingsFitsInAHeader(t *testing.T) {
+	d := running(t)
+	var siblings []causal.Range
+	for i := range uint64(replica.ContextVersionsMax) {
+		siblings = append(siblings, causal.UpTo(causal.Dot{Origin: causal.NewOrigin(2, i), Counter: 1<<32 + i}))
+	}
+	d.put("hot", "merged", contextHeader, string(d.id.Signer().AppendContext(nil, "hot", causal.Context{Seen: siblings}))).is(200)
+}

@@ -9,17 +9,15 @@ import (
 // These tests take too long for go test -short.
 func TestMain(m *testing.M) {
 	tiertest.ShortSkips(m,
-		"TestAContextWithNoRoomForItsDotsIsRefusedWhereThoseHaveChanged",
-		"TestAContextWithNoRoomForItsDotsServesWhileOthersGoOnWriting",
-		"TestACounterThatSixHundredDepotsHaveChangedIsFoldedSmall",
-		"TestADocumentIsDeletedThoughMoreSumsChangeThanAContextHasRoomFor",
+		"TestADocumentInWhichMoreSumsChangeThanAContextHasRoomForIsDeletedOnceItsWritersPause",
+		"TestADocumentThatOthersHaveOverfilledTakesAPatchOfTheSameSize",
+		"TestAPartialReadHasNotSeenTheRestOfAPatchThatItsOwnHadCut",
+		"TestAnIncrementOfADocumentThatIsReadInPartKeepsTheEarlierOnes",
+		"TestBansOfHundredsOfDepotsLeaveAContextThatFitsAHeader",
+		"TestOneClientCannotGrowAHeaderForEver",
 		"TestADocumentThatIsPatchedForEverStaysSmall",
 		"TestADocumentThatManyDepotsOverfilledIsReadAndDeletedInPieces",
-		"TestADocumentThatManyDepotsOverfilledWithCountersIsDeletedInPieces",
 		"TestAPatchAtADepotThatIsJustBehindFitsAFullBatch",
-		"TestAPatchWaitsOnlyForTheLastThatItSawOfEachOriginAndIsNoLargerToItsBatch",
-		"TestEveryDepotShowsWhatTheSlowModelDoes",
-		"TestFoldedCountersShowWhatTheSlowModelDoes",
 		"TestPatchesByTurnsStaySmallWhileNothingIsStable",
 	)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -54,23 +55,6 @@ func sprawl(first, fields int, value string) []byte {
 		patch = fmt.Appendf(patch, `"%d":%s,`, first+i, value)
 	}
 	return append(patch[:len(patch)-1], "}}"...)
-}
-
-func TestASmallRequestCannotMakeABatchThatNoLinkCarries(t *testing.T) {
-	d := newDepot(t, 1)
-	var ops []Op
-	for i := range 70 {
-		key := fmt.Sprint(document.Prefix, i)
-		old := d.write(Op{Key: key, Value: []byte(`{"a":1}`)})[0].Context
-		d.write(Op{Key: key, Value: []byte(`{"a":2}`), Context: old})
-		ops = append(ops, Op{Key: key, Value: sprawl(0, 500, "null"), Context: old})
-	}
-	_, _, err := d.Write(d.ctx, Request{Ops: ops})
-	if err == nil {
-		t.Fatalf("patches of %d bytes made a batch of %d", len(ops)*len(ops[0].Value), len(d.lastBatch()))
-	}
-	wantError(t, "the batch", err, document.ErrTooLarge)
-	d.write(ops[:5]...)
 }
 
 func TestABatchOfManyDocumentsIsDraftedWhileOtherKeysAreWritten(t *testing.T) {
@@ -170,5 +154,52 @@ func TestADeleteReplacesThousandsOfCountersUnderALongPath(t *testing.T) {
 	peer.replay(d)
 	if got := string(peer.get(worldDocument).Document.JSON); strings.Count(got, ":1") != 4000 {
 		t.Errorf("beside an increment of each, it ends %s", got[len(got)-40:])
+	}
+}
+
+func TestARunningSumGoesOnPast64Bits(t *testing.T) {
+	d := newDepot(t, 1)
+	for range 3 {
+		d.write(Op{Key: worldDocument, Value: []byte(`{"n":{"$inc":9223372036854775807}}`), WriteOnly: true})
+	}
+	d = d.crash()
+	if d.wantDocument(`{"n":27670116110564327421}`); len(d.get(worldDocument).Context.Counts) != 1 {
+		t.Errorf("it has %d sums", len(d.get(worldDocument).Context.Counts))
+	}
+}
+
+// A context of a few bytes stands for a ban at every path, or for thousands of siblings.
+func TestASmallRequestCannotMakeABatchThatNoLinkCarries(t *testing.T) {
+	away := newDepot(t, 2)
+	for name, op := range map[string]func(d *depot, i int) Op{
+		"patches that ban": func(_ *depot, i int) Op {
+			key := fmt.Sprint(document.Prefix, i)
+			return Op{Key: key, Value: sprawl(0, 500, "null"), Context: away.put(key, `{"a":1}`, causal.Context{})}
+		},
+		"puts over siblings": func(d *depot, i int) Op {
+			key, origin := fmt.Sprint(i), causal.NewOrigin(3, uint64(i))
+			crowd := causal.Batch{First: causal.Dot{Origin: origin, Counter: 1}, Edits: slices.Repeat([]causal.Edit{{Key: key}}, causal.DropsMax)}
+			d.deliver(crowd.Append(nil))
+			return Op{Key: key, Context: causal.Context{Seen: causal.DotSet{causal.UpTo(crowd.Last())}}}
+		},
+	} {
+		d := newDepot(t, 1, roomy)
+		var ops []Op
+		for i := range 110 {
+			ops = append(ops, op(d, i))
+		}
+		_, _, err := d.Write(d.ctx, Request{Ops: ops})
+		if err == nil {
+			t.Fatalf("%s made a batch of %d bytes", name, len(d.lastBatch()))
+		}
+		wantError(t, name, err, document.ErrTooLarge)
+		d.write(ops[:5]...)
+	}
+}
+
+func (d *depot) wantDocument(want string) {
+	d.t.Helper()
+	if got := string(d.get(worldDocument).Document.JSON); got != want {
+		d.t.Fatalf("the document is %.200s, want %s", got, want)
 	}
 }

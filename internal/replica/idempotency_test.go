@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
@@ -75,5 +76,20 @@ func TestARetryThatOverlapsItsFirstAttemptMakesNoSecondVersion(t *testing.T) {
 			t.Errorf("one attempt got %v, and the other %v", answers[0], answers[1])
 		}
 		d.want(wagon, "x")
+	})
+}
+
+func FuzzIdempotencyRecord(f *testing.F) {
+	d := newDepot(f, 1)
+	seen := d.put(wagon, "y", d.put(wagon, "x", causal.Context{}))
+	seed := &idempotencyRecord{id: make([]byte, idempotencyIDBytes), head: seen.Mark, answers: []answer{{causal.Answer{Context: seen}, 1}}, ops: 1}
+	f.Add(seed.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if c, err := parseIdempotencyRecord(data); err == nil {
+			if again, err := parseIdempotencyRecord(c.encode()); err != nil || len(again.answers) != len(c.answers) {
+				t.Fatalf("%v reads back as %v, %v", c, again, err)
+			}
+			c.resultsFor(make([]Op, len(c.answers)))
+		}
 	})
 }

@@ -18,7 +18,7 @@ import (
 // smallSizes shrinks the constants of some packages, so that a few short values fill parts, chunks, pages, blocks and memtables.
 var smallSizes = map[string]map[string]int{
 	".": {
-		"smallCutBytes": 8, "chunkBytesMin": 1, "chunkBytesFair": 200, "chunkBytesMax": 900, "settleMax": 3, "listedBytesMax": 300,
+		"chunkBytesMin": 1, "chunkBytesFair": 200, "chunkBytesMax": 900,
 		"partBytesMax": 400, "partRecordsMax": 4, "trimBatch": 3,
 	},
 	"../storage/lsm":     {"depthMax": 12, "tableBytesMin": 512, "blockBytes": 96, "sortedRunKeys": 8},

@@ -12,17 +12,28 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// records counts the records, once background work has rested and the store has been compacted.
-func (d *depot) records() (n int) {
+// records counts the records, once background work has rested. A compaction must then leave just those that a read still finds.
+func (d *depot) records() int {
 	d.t.Helper()
-	time.Sleep(time.Second)
-	must(d.t, d.store.Compact(d.ctx))
-	records := d.store.Records("")
-	for ; records.Valid(); records.Next() {
-		n++
+	count := func() (stored, found int) {
+		records := d.store.Records("")
+		for ; records.Valid(); records.Next() {
+			whole, narrow := records.Peek().Narrow()
+			if stored++; !narrow || !whole.Empty() {
+				found++
+			}
+		}
+		must(d.t, records.Close())
+		return stored, found
 	}
-	must(d.t, records.Close())
-	return n
+	time.Sleep(time.Second)
+	_, found := count()
+	must(d.t, d.store.Compact(d.ctx))
+	stored, _ := count()
+	if stored != found {
+		d.t.Fatalf("reads found %d records, and a compaction left %d", found, stored)
+	}
+	return stored
 }
 
 func TestTombstonesGoOnceStableAndNoSooner(t *testing.T) {
@@ -180,5 +191,64 @@ func TestAHotKeysChainOfChangesIsCut(t *testing.T) {
 func (d *depot) metadataBytes() int {
 	record, err := d.store.Get(wagon)
 	must(d.t, err)
-	return len(causal.Change{Adds: record.Versions}.Append(nil))
+	return len(record.Change().Append(nil))
+}
+
+// editInTurn gives d so many edits of a record, each over the one before, which the members make in turn.
+func (d *depot) editInTurn(members, edits causal.MemberID) {
+	var replaces []causal.Awaited
+	for turn := range edits {
+		dot := causal.Dot{Origin: causal.NewOrigin(turn%members+1, 1), Counter: 1 + uint64(turn/members)}
+		stamp := 1<<40 + int64(turn)
+		d.deliver(causal.Batch{First: dot, Time: stamp, Edits: []causal.Edit{{Key: wagon, Awaits: replaces}}}.Append(nil))
+		replaces = []causal.Awaited{{Dot: dot, Effect: causal.Drops, Stamp: stamp}}
+	}
+}
+
+// Every member edits the record in turn, each from a run of its own, and the edits become stable.
+func TestARecordStoresTheSameMetadataWithSixMembersAndSixHundred(t *testing.T) {
+	metadata := func(members causal.MemberID) int {
+		d := newDepot(t, causal.MaxMemberID)
+		d.editInTurn(members, members)
+		d.stabilise()
+		must(t, d.store.Compact(d.ctx))
+		return d.metadataBytes()
+	}
+	few, many := metadata(6), metadata(600)
+	if t.Logf("%d bytes with 6 members, and %d with 600", few, many); few != many || many > 21 {
+		t.Fail()
+	}
+}
+
+func TestAnUnstableRecordsMetadataFollowsItsLastEditsAndNotTheMembers(t *testing.T) {
+	metadata := func(members causal.MemberID) int {
+		d := newDepot(t, causal.MaxMemberID, func(o *Options) { o.GoneMax = 4 })
+		d.editInTurn(members, 600)
+		must(t, d.store.Compact(d.ctx))
+		return d.metadataBytes()
+	}
+	if few, many := metadata(6), metadata(600); few != many || many > 22+11*4 {
+		t.Errorf("%d bytes with 6 members, and %d with 600", few, many)
+	}
+}
+
+// Crewe has only the first value, and Leeds has had them all, with or without reads between them.
+func TestAWriteRemovesEveryAncestorOfWhatItsContextSaw(t *testing.T) {
+	for _, readsBetween := range []bool{false, true} {
+		york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+		seen := york.put(wagon, "first", causal.Context{})
+		crewe.replay(york)
+		seen = york.put(wagon, "second", seen)
+		leeds.replay(york)
+		derby := newDepot(t, 4)
+		for _, value := range []string{"third", "fourth"} {
+			seen = derby.put(wagon, value, seen)
+			if leeds.deliver(derby.lastBatch()); readsBetween {
+				leeds.get(wagon)
+			}
+		}
+		must(t, leeds.store.Flush(leeds.ctx))
+		crewe.put(wagon, "fifth", leeds.get(wagon).Context)
+		crewe.want(wagon, "fifth")
+	}
 }

@@ -22,16 +22,19 @@ type Depot struct {
 	// GoneMax is its cap on Gone.
 	GoneMax int
 
-	lives     map[causal.Origin]causal.Life
-	baselines []*causal.Baseline
-	stacks    map[string][]operand
+	lives       causal.Lives
+	baselines   []*causal.Baseline
+	retirements *causal.Retirements
+	// swept says that retired origins leave its frontier. Clock and Watermark always keep them, for the oracle.
+	swept  bool
+	stacks map[string][]operand
 }
 
 // NewDepot returns an empty one, with no cap on Gone.
 func NewDepot(member causal.MemberID) *Depot {
 	return &Depot{
 		Cover: causal.Cover{Clock: causal.Clock{}}, Origin: causal.NewOrigin(member, 0), Watermark: causal.Clock{},
-		GoneMax: math.MaxInt, lives: map[causal.Origin]causal.Life{}, stacks: map[string][]operand{},
+		GoneMax: math.MaxInt, lives: causal.Lives{}, stacks: map[string][]operand{},
 	}
 }
 
@@ -52,13 +55,21 @@ func (d *Depot) NextDot() causal.Dot {
 }
 
 // Place returns what the oracle may know of the depot.
-func (d *Depot) Place() Place { return Place{d.Covers, d.Watermark.Covers} }
+func (d *Depot) Place() Place { return Place{Has: d.Covers, Stable: d.Watermark.Covers} }
 
 // Frontier returns how far the depot has come.
 func (d *Depot) Frontier() *causal.Frontier {
 	f := &causal.Frontier{
 		Cover: causal.Cover{Clock: d.Clock.Clone()}, Watermark: d.Watermark.Clone(),
-		Lives: maps.Clone(d.lives), Baselines: d.baseline,
+		Lives: maps.Clone(d.lives), Baselines: d.baseline, Retirements: d.retirements,
+	}
+	f.Retired = d.retirements
+	for o, n := range d.Clock {
+		if d.swept && d.retirements.Last(o) == n {
+			delete(f.Clock, o)
+			delete(f.Watermark, o)
+			delete(f.Lives, o)
+		}
 	}
 	for _, b := range d.baselines {
 		if d.Watermark.Covers(b.Name.Dot) {
@@ -83,28 +94,50 @@ func (d *Depot) Apply(b causal.Batch) {
 	}
 	before := d.Frontier()
 	for i, e := range b.Edits {
-		if strings.HasPrefix(e.Key, causal.BaselinePrefix) {
+		if r, retires := b.Retirement(i); retires {
+			d.retirements = d.retirements.With(r)
+		} else if strings.HasPrefix(e.Key, causal.BaselinePrefix) {
 			d.baselines = append(d.baselines, must(causal.ParseBaseline(&causal.Version{Dot: b.Dot(i), Value: e.Value})))
 		} else if c := b.Change(i); !c.Empty() {
 			d.push(e.Key, c, before)
 		}
 	}
 	d.Clock.Raise(b.Last())
-	d.noteLife(b.First.Origin, causal.Life{First: b.Time, Last: b.Time})
+	d.lives.Extend(b.First.Origin, b.Life())
 }
 
-func (d *Depot) noteLife(o causal.Origin, life causal.Life) {
-	if known, ok := d.lives[o]; ok {
-		life = causal.Life{First: known.First, Last: max(known.Last, life.Last)}
+// ApplyAll is Apply for very many batches, each of one edit of a key.
+func (d *Depot) ApplyAll(key string, batches []causal.Batch) {
+	var merged func([]causal.Batch) causal.Change
+	merged = func(run []causal.Batch) causal.Change {
+		if len(run) == 1 {
+			return run[0].Change(0)
+		}
+		return merged(run[:len(run)/2]).Then(merged(run[len(run)/2:]))
 	}
-	d.lives[o] = life
+	d.push(key, merged(batches), d.Frontier())
+	for _, b := range batches {
+		d.Clock.Raise(b.Last())
+		d.lives.Extend(b.First.Origin, b.Life())
+	}
 }
 
 // MakeBaseline makes one of the depot's clock, in which the chosen origins are open.
 func (d *Depot) MakeBaseline(open func(causal.Origin) bool) causal.Batch {
-	b := &causal.Baseline{Name: causal.BaselineName{Dot: d.NextDot(), Number: uint32(len(d.baselines))}, Clock: d.Clock}
+	b := &causal.Baseline{Name: causal.BaselineName{Dot: d.NextDot(), Number: uint32(len(d.baselines))}, Clock: d.Frontier().Clock}
 	b.Open = slices.DeleteFunc(d.Clock.Origins(), func(o causal.Origin) bool { return !open(o) })
 	return d.Make(b.Edit())
+}
+
+// Retire retires the chosen ones among its member's other origins, if they are stable. One may yet go on, from an old disk.
+func (d *Depot) Retire(chosen func(causal.Origin) bool) causal.Batch {
+	var ends []causal.Dropped
+	for _, last := range d.Clock.OfMember(d.Origin.Member()).Dots() {
+		if o := last.Origin; o != d.Origin && d.Watermark.Covers(last) && d.retirements.Last(o) < last.Counter && chosen(o) {
+			ends = append(ends, causal.Dropped{Dot: last, Stamp: d.lives[o].Last})
+		}
+	}
+	return d.Make(causal.RetireEdit(ends, nil))
 }
 
 func (d *Depot) baseline(name causal.BaselineName) (*causal.Baseline, error) {
@@ -145,8 +178,9 @@ func (d *Depot) JoinInPieces(sender *Depot, versions int) {
 			d.baselines = append(d.baselines, b)
 		}
 	}
+	d.retirements = d.retirements.With(sender.retirements.Select(func(by causal.Dot) bool { return !d.Covers(by) })...)
 	for o, life := range sender.lives {
-		d.noteLife(o, life)
+		d.lives.Extend(o, life)
 	}
 	d.Clock.Join(sender.Clock)
 	d.Watermark.Join(sender.Watermark)

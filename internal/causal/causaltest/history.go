@@ -15,18 +15,22 @@ import (
 //
 // A read has seen every edit that its replica has had, and all that those had replaced. A write must replace all
 // of that within its paths, at once and wherever it is delivered, and nothing else. There are three excuses:
-//   - An answer may also cover what has been replaced already, as [History.Add] says.
+//   - An answer may also cover what has been replaced already, as [History.Answer] says.
 //   - A write at a replica that lacks stable edits owes less, as [History.owed] says.
 //   - A replica that lacks an edit which was stable where a write was made may show what that edit had replaced.
 type History struct {
 	leaves []Leaf
-	by     []*write // each leaf's
+	by     []*Write // each leaf's
 	parts  set      // the leaves that show by themselves
-	writes []*write
+	writes []*Write
 }
 
 // A Place is all that the oracle knows of a replica: which edits it has had, and which of those it takes to be stable.
-type Place struct{ Has, Stable func(causal.Dot) bool }
+type Place struct {
+	Has, Stable func(causal.Dot) bool
+	// MayHave, unless it is nil, also has the edits that were arriving meanwhile.
+	MayHave func(causal.Dot) bool
+}
 
 // A Sight is what a context has seen. The zero Sight has seen nothing.
 type Sight struct {
@@ -38,23 +42,32 @@ type Sight struct {
 	stable set
 }
 
-// A Write is an accepted put, patch or delete.
+// A Write is a put, a patch or a delete.
 type Write struct {
-	Dot    causal.Dot
+	Dot causal.Dot
+	// Stamp is its batch's. Zero stands for any.
 	Stamp  int64
 	Leaves []Leaf
 	Sight  Sight
-	// Floor is that of its context's horizon.
-	Floor int64
-	// StandIns has the paths of its empty objects that stand for others which it had not seen.
-	StandIns []string
+	// Floor and Ranges are all that the oracle takes from its context, to tell which excuses it has.
+	Floor  int64
+	Ranges int
+
+	own             set
+	must, may, line set // its sight, within its paths
+	stable          set // where it was made; until it is answered, anything may have been
+	answered        bool
 }
 
-type write struct {
-	Write
-	own set
-	// Its sight within its paths. Of that, stable is what was stable where it was made.
-	Sight
+// NewWrite returns a write that was sent with a context, which has that sight.
+func NewWrite(dot causal.Dot, leaves []Leaf, c causal.Context, sight Sight) *Write {
+	return &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Ranges: len(c.Seen)}
+}
+
+// MayLackStable reports whether err refuses a context at a replica that lacks what the context needs.
+func MayLackStable(c causal.Context, has func(causal.Dot) bool, err error) bool {
+	lacks := func(need causal.Dot) bool { return !has(need) }
+	return errors.Is(err, causal.ErrLacksStable) && (slices.ContainsFunc(c.Needs, lacks) || lacks(c.Horizon.Baseline.Dot))
 }
 
 // of returns the leaves of the chosen writes.
@@ -82,7 +95,12 @@ func (h *History) owedAt(had set) (owed set) {
 	for _, w := range h.writes {
 		if w.own.and(had).empty() {
 			continue
-		} else if lacked := w.stable.without(had); lacked.empty() {
+		}
+		lacked := w.stable.without(had)
+		if !w.answered {
+			lacked = span(0, len(h.leaves)).without(had)
+		}
+		if lacked.empty() {
 			owed = owed.or(w.must)
 		} else {
 			owed = owed.or(w.must.without(h.replacedBy(lacked).or(lacked)))
@@ -93,13 +111,26 @@ func (h *History) owedAt(had set) (owed set) {
 
 // Read returns the sight of a read. leftOut, unless it is nil, has the versions that the read left out.
 func (h *History) Read(at Place, leftOut func(causal.Dot) bool) Sight {
-	had, hidden := h.of(at.Has), set{}
+	least, most := h.bounds(at)
+	return h.read(least, most, h.of(at.Stable), leftOut)
+}
+
+// bounds returns the leaves that a replica has had for certain, and those that it may have.
+func (h *History) bounds(at Place) (least, most set) {
+	if least = h.of(at.Has); at.MayHave == nil {
+		return least, least
+	}
+	return least, least.or(h.of(at.MayHave))
+}
+
+func (h *History) read(least, most, stable set, leftOut func(causal.Dot) bool) Sight {
+	var hidden set
 	if leftOut != nil { // a read has every counter whole
 		hidden = h.of(leftOut).keep(h.isUncounted)
 	}
-	replaced := h.replacedBy(had)
-	s := Sight{must: had.or(h.owedAt(had)).without(hidden), may: had.without(hidden).or(replaced), stable: h.of(at.Stable)}
-	for i := range had.without(replaced).without(hidden).all() {
+	replaced := h.replacedBy(most)
+	s := Sight{must: least.or(h.owedAt(least)).without(hidden), may: most.without(hidden).or(replaced), stable: stable}
+	for i := range least.without(replaced).without(hidden).all() {
 		if l := h.leaves[i]; l.Kind == Value {
 			s.line = s.line.or(span(i, i+1)).or(h.by[i].line.keep(func(j int) bool { return l.covers(h.leaves[j]) }))
 		}
@@ -107,49 +138,66 @@ func (h *History) Read(at Place, leftOut func(causal.Dot) bool) Sight {
 	return s
 }
 
-// Add notes a write, which a replica has made or is about to, and returns the sight of its answer. That has seen the write,
-// and all that the request had. It may cover what stable edits have replaced. If the request had seen all that
-// lives at the replica, the answer is as good as a read. Of increments it has seen no more than its own.
-func (h *History) Add(made Write, at Place) Sight {
+// Add notes a write that a replica, which has had at least some edits, has made or is about to. It then belongs to the history.
+func (h *History) Add(w *Write, has func(causal.Dot) bool) {
 	within := func(i int) bool {
-		return slices.ContainsFunc(made.Leaves, func(l Leaf) bool { return l.covers(h.leaves[i]) })
+		return slices.ContainsFunc(w.Leaves, func(l Leaf) bool { return l.covers(h.leaves[i]) })
 	}
-	had, stable, request := h.of(at.Has), h.of(at.Stable), made.Sight
-	w := &write{Write: made, own: span(len(h.leaves), len(h.leaves)+len(made.Leaves))}
-	w.Sight = Sight{h.owed(request, made.Floor, had).keep(within), request.may.keep(within), request.line.keep(within), stable}
-
-	answer := request
-	answer.may, answer.stable = answer.may.or(h.replacedBy(stable).keep(h.isUncounted)), answer.stable.or(stable)
-	unseen := func(live, seen set) bool {
-		return !live.and(h.parts).without(seen).empty()
-	}
-	if read := h.Read(at, nil); !unseen(had.without(h.replacedBy(had)), request.may) {
-		answer.may = answer.may.or(read.may.keep(h.isUncounted))
-		if !unseen(had.without(h.owedAt(had)), request.must) && made.Floor == 0 && made.isVersioned() {
-			answer.must = answer.must.or(read.must.keep(h.isUncounted))
-		}
-	}
-
-	for _, l := range made.Leaves {
+	w.must = h.owed(w.Sight, w.Floor, h.of(has)).keep(within)
+	w.may, w.line = w.Sight.may.keep(within), w.Sight.line.keep(within)
+	w.own = span(len(h.leaves), len(h.leaves)+len(w.Leaves))
+	for _, l := range w.Leaves {
 		h.leaves, h.by = append(h.leaves, l), append(h.by, w)
 	}
-	h.writes, h.parts = append(h.writes, w), h.parts.or(w.own.keep(func(i int) bool { return made.shows(h.leaves[i]) }))
-	// A stand-in may be spared where it has yet to arrive.
-	owed := w.own.keep(func(i int) bool { return !slices.Contains(made.StandIns, h.leaves[i].Path) })
-	answer.must, answer.may, answer.line = answer.must.or(owed), answer.may.or(w.own), answer.line.or(owed)
-	return answer
+	h.writes, h.parts = append(h.writes, w), h.parts.or(w.own.keep(func(i int) bool { return w.shows(h.leaves[i]) }))
 }
+
+// Withdraw forgets a write that was not made after all.
+func (h *History) Withdraw(w *Write) {
+	h.writes = slices.DeleteFunc(h.writes, func(other *Write) bool { return other == w })
+}
+
+// Answer returns the sight of the context that a write was answered with. That has seen the write, and all that the request had.
+// It may cover what stable edits have replaced. If the request had seen all that lives at the replica, or it is
+// in many fragments, the answer may cover all that a read would. It may then also forget, as a read does, what
+// stable edits have replaced, which shows only at a replica that lacks those. Of increments it has seen no more than its own.
+func (h *History) Answer(w *Write, answer causal.Context, at Place) Sight {
+	least, most := h.bounds(at)
+	least, most = least.without(w.own), most.without(w.own)
+	w.stable, w.answered = h.of(at.Stable).without(w.own), true
+
+	s, read := w.Sight, h.read(least, most, w.stable, nil)
+	s.may, s.stable = s.may.or(h.replacedBy(w.stable).keep(h.isUncounted)), s.stable.or(w.stable)
+	if w.Ranges > fragmentsMin {
+		s.may = s.may.or(h.replacedBy(most).keep(h.isUncounted))
+	}
+	if least.and(h.parts).without(h.replacedBy(most)).without(w.Sight.may).empty() {
+		s.may, s.line = s.may.or(read.may.keep(h.isUncounted)), s.line.and(read.line)
+	}
+	if most.and(h.parts).without(h.owedAt(least)).without(w.Sight.must).empty() && w.Floor == 0 && w.isVersioned() {
+		s.must = s.must.or(read.must.keep(h.isUncounted))
+	}
+	// An empty object that stands for others is spared where it has yet to arrive.
+	owed := w.own.keep(func(i int) bool {
+		return !slices.ContainsFunc(answer.Markers, func(m causal.Count) bool { return m.Path == h.leaves[i].Path })
+	})
+	s.must, s.may, s.line = s.must.or(owed), s.may.or(w.own), s.line.or(owed)
+	return s
+}
+
+// fragmentsMin is the most ranges that a context can have, and be sure that its answer does not join them.
+const fragmentsMin = 64
 
 func (h *History) isUncounted(i int) bool { return h.leaves[i].Kind != Increment }
 
 // shows reports whether one of w's leaves shows by itself. An object with something inside shows only through that.
-func (w Write) shows(l Leaf) bool {
+func (w *Write) shows(l Leaf) bool {
 	return l.Kind != Null && (l.Kind != Object || !slices.ContainsFunc(w.Leaves, func(inside Leaf) bool {
 		return inside.Kind != Null && strings.HasPrefix(inside.Path, l.Path+"/")
 	}))
 }
 
-func (w Write) isVersioned() bool {
+func (w *Write) isVersioned() bool {
 	return slices.ContainsFunc(w.Leaves, func(l Leaf) bool { return l.Kind == Value || l.Kind == Null })
 }
 
@@ -167,7 +215,7 @@ func (h *History) owed(s Sight, floor int64, had set) set {
 		line = line.without(remover.may.keep(func(i int) bool {
 			inLine := func(j int) bool { return s.line.has(j) && h.leaves[j].covers(h.leaves[i]) }
 			stamp := h.by[i].Stamp
-			return remover.own.keep(inLine).empty() || floor > 0 && stamp > floor && stamp >= remover.Stamp
+			return remover.own.keep(inLine).empty() || floor > 0 && (stamp == 0 || stamp > floor && stamp >= remover.Stamp)
 		}))
 	}
 	return owed.or(line)
@@ -181,33 +229,38 @@ var (
 
 // Judge holds what a replica shows to the writes that it has had. shown is in order, with "path value"
 // for each different value of each field, and {} as an object's value.
-func (h *History) Judge(shown []string, has func(causal.Dot) bool) error {
-	had := h.of(has)
-	least, most := had.without(h.replacedBy(had)), had.without(h.owedAt(had))
+func (h *History) Judge(shown []string, at Place) error {
+	least, most := h.live(at)
 	low, high := h.facts(least), h.facts(most)
-	// An excuse that covers an increment leaves its total open.
-	doubted := func(fact string) bool {
+	// A total is open if one of its increments may or may not count. With a value in doubt, it may be added to that or not.
+	doubted := func(fact string, kind LeafKind) bool {
 		path, value, _ := strings.Cut(fact, " ")
 		_, number := new(big.Int).SetString(value, 10)
-		return number && !most.without(least).keep(func(i int) bool { return h.leaves[i].Kind == Increment && h.leaves[i].Path == path }).empty()
+		return number && !most.without(least).keep(func(i int) bool { return h.leaves[i].Kind == kind && h.leaves[i].Path == path }).empty()
 	}
 	for _, fact := range low {
-		if !slices.Contains(shown, fact) && slices.Contains(high, fact) && !doubted(fact) {
+		if !slices.Contains(shown, fact) && slices.Contains(high, fact) && !doubted(fact, Increment) && !doubted(fact, Value) {
 			return fmt.Errorf("%w: it shows %.40q, without %.40q", ErrLost, shown, fact)
 		}
 	}
 	for i, fact := range shown {
-		if i > 0 && fact == shown[i-1] || !slices.Contains(high, fact) && !slices.Contains(low, fact) && !doubted(fact) {
+		if i > 0 && fact == shown[i-1] || !slices.Contains(high, fact) && !slices.Contains(low, fact) && !doubted(fact, Increment) {
 			return fmt.Errorf("%w: %.40q in %.40q, want %.40q", ErrStale, fact, shown, high)
 		}
 	}
 	return nil
 }
 
-// Exact reports whether the oracle allows only one answer from a replica that has had some edits.
-func (h *History) Exact(has func(causal.Dot) bool) bool {
-	had := h.of(has)
-	return slices.Equal(h.facts(had.without(h.replacedBy(had))), h.facts(had.without(h.owedAt(had))))
+// Exact reports whether the oracle allows only one answer from a replica.
+func (h *History) Exact(at Place) bool {
+	least, most := h.live(at)
+	return slices.Equal(h.facts(least), h.facts(most))
+}
+
+// live returns the leaves that a replica must show, and those that it may.
+func (h *History) live(at Place) (least, most set) {
+	least, most = h.bounds(at)
+	return least.without(h.replacedBy(most)), most.without(h.owedAt(least))
 }
 
 func (h *History) facts(live set) []string {

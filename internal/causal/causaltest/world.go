@@ -243,11 +243,10 @@ func (w *World) write(d *Depot, client map[string]held) error {
 		c.Context = Answered(answers[i](dot), op.Context)
 		w.log(d, "writes %s %.80q as %s at %d\n\twith %+v\n\tawaits %v bans %v sums %v offsets %v\n\tanswer %+v",
 			op.Key, op.Text, dot, b.Time, op.Context, edits[i].Awaits, edits[i].Bans, edits[i].Sums, edits[i].Offsets, c.Context)
-		made := Write{Dot: dot, Stamp: b.Time, Leaves: w.kind.Leaves(op.Text), Sight: c.Sight, Floor: op.Context.Horizon.Floor}
-		for _, m := range c.Markers {
-			made.StandIns = append(made.StandIns, m.Path)
-		}
-		c.Sight, c.given = w.histories[op.Key].Add(made, d.Place()), true
+		made := NewWrite(dot, w.kind.Leaves(op.Text), op.Context, c.Sight)
+		made.Stamp = b.Time
+		w.histories[op.Key].Add(made, d.Covers)
+		c.Sight, c.given = w.histories[op.Key].Answer(made, c.Context, d.Place()), true
 		c.shares = c.shares || !op.Fresh && len(edits[i].Sums) > 0
 		c.watermark = c.watermark.Clone()
 		c.watermark.Join(d.Watermark)
@@ -259,6 +258,7 @@ func (w *World) write(d *Depot, client map[string]held) error {
 func (w *World) countWrite(d *Depot, c held, e causal.Edit) {
 	w.count("writes", true)
 	w.count("writes at a depot that lacks stable edits", !d.Clock.CoversAll(c.watermark))
+	w.count("writes with a context of a retired origin", slices.ContainsFunc(c.Seen, func(r causal.Range) bool { return d.retirements.Last(r.Origin) > 0 }))
 	w.count("writes that ban", len(e.Bans) > 0)
 	w.count("writes that ban by stamp", slices.ContainsFunc(e.Bans, func(b causal.Ban) bool { return len(b.Until) > 0 }))
 	w.count("writes with bans in their contexts", len(c.Bans) > 0)
@@ -270,21 +270,25 @@ func (w *World) countWrite(d *Depot, c held, e causal.Edit) {
 	w.count("writes with offsets", len(e.Offsets) > 0)
 }
 
-// makeUnasked makes a batch that no client asked for: a baseline, an idle member's empty edit, or the last of an origin.
+// makeUnasked makes a batch that no client asked for: a baseline, a retirement, an idle member's tick, or an origin's end.
 func (w *World) makeUnasked(d *Depot) {
-	n, allOpen := w.IntN(8), w.oneIn(2)
-	if n == 7 {
-		d.Wall = math.MaxInt64
+	all := w.oneIn(2)
+	chosen := func(causal.Origin) bool { return all || !w.oneIn(4) }
+	var b causal.Batch
+	switch n := w.IntN(10); {
+	case n < 4:
+		b = d.MakeBaseline(chosen)
+	case n < 6:
+		b = d.Retire(chosen)
+		w.count("retirements", len(b.Edits[0].Awaits) > 0)
+	case n < 9:
+		b = d.Make(causal.Edit{Key: causal.TickKey, Versionless: true})
+	default:
+		b = d.Make(causal.Edit{Key: causal.EndKey, Versionless: true})
 		defer w.restart(d)
 	}
-	var b causal.Batch
-	if n < 4 {
-		b = d.MakeBaseline(func(causal.Origin) bool { return allOpen || !w.oneIn(4) })
-	} else {
-		b = d.Make(causal.Edit{Key: "\x00idle", Versionless: true})
-	}
 	w.log(d, "makes %s at %d: %q %v %v", b.First, b.Time, b.Edits[0].Key, b.Edits[0].Awaits, b.Edits[0].Value)
-	w.batches = append(w.batches, b)
+	w.batches, d.swept = append(w.batches, b), !w.oneIn(4)
 }
 
 // replay sends some of a peer's batches, in any order that their waits allow. A link brings its watermark
@@ -343,7 +347,7 @@ func (w *World) merge(d *Depot, key string) {
 func (w *World) check(d *Depot, thorough bool) error {
 	for _, key := range w.keys {
 		facts, all := w.kind.Show(d.Record(key))
-		if err := w.histories[key].Judge(facts, d.Covers); err != nil {
+		if err := w.histories[key].Judge(facts, d.Place()); err != nil {
 			return fmt.Errorf("%s at %s: %w", key, d.Origin, err)
 		} else if !thorough {
 			continue
@@ -360,7 +364,7 @@ func (w *World) check(d *Depot, thorough bool) error {
 			return fmt.Errorf("%s at %s is %.40q, and the same edits replayed give %.40q", key, d.Origin, facts, want)
 		}
 		w.count("thorough checks", true)
-		w.count("thorough checks that allow two answers", !w.histories[key].Exact(d.Covers))
+		w.count("thorough checks that allow two answers", !w.histories[key].Exact(d.Place()))
 	}
 	return nil
 }

@@ -50,11 +50,13 @@ func (p *play) offer(key string, ctx causal.Context) {
 	}
 }
 
-// hasTombstone reports whether a settled item's context still covers a version that it does not show.
-func hasTombstone(item replica.Item) bool {
-	shown := []causal.Dot{}
-	for _, v := range item.Siblings {
-		shown = append(shown, v.Dot)
-	}
-	return !document.IsKey(item.Key) && slices.ContainsFunc(item.Context.Seen, func(r causal.Range) bool { return !slices.Contains(shown, r.Last()) })
+// hasTombstone reports whether a settled item's context still has a floor, or covers a version that it does not show.
+// A patch that has lost all its fields to bans stays until it is collapsed, so of a document only a delete counts.
+func (p *play) hasTombstone(item replica.Item) bool {
+	return item.Context.Horizon.Floor != 0 || slices.ContainsFunc(item.Context.Seen, func(r causal.Range) bool {
+		if document.IsKey(item.Key) {
+			return p.oracle.IsDelete(r.Last())
+		}
+		return !slices.ContainsFunc(item.Siblings, func(v causal.Version) bool { return v.Dot == r.Last() })
+	})
 }

@@ -266,7 +266,7 @@ func (p *play) audit(members []*sim.Member) {
 // checkTrimmed looks for tombstones that never got into the trimming queue.
 func (p *play) checkTrimmed(m *sim.Member) {
 	for i := range p.schedule.Load.Keys {
-		if item := m.Get(p.keyName(i)); hasTombstone(item) {
+		if item := m.Get(p.keyName(i)); p.hasTombstone(item) {
 			p.fail("%s has finished trimming, and still has a tombstone for %s: %v\n%s", m, item.Key, item.Context, p.Cluster)
 		}
 	}

@@ -44,7 +44,7 @@ func (p *play) startWrite(v visit) {
 	w := p.compose(v.depot)
 	p.noteOldContexts(v, w)
 	origin := v.node.Replica().NextOrigin()
-	batch, err := p.oracle.Expect(causal.Dot{Origin: origin, Counter: v.before[origin] + 1}, w.Ops)
+	batch, err := p.oracle.Expect(causal.Dot{Origin: origin, Counter: v.before[origin] + 1}, w.Ops, v.before)
 	if err != nil {
 		p.fail("write at %s: %v", v, err)
 		return
@@ -114,7 +114,8 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	if errors.Is(err, causal.ErrLacksStable) && !p.lacksStable(v, w) {
 		p.fail("%s has every stable edit that a write's contexts have seen, and answered: %v", v, err)
 	}
-	if !p.answered(v, err) {
+	inexact := func(op replica.Op) bool { return len(op.Context.Mixed)+len(op.Context.Markers) > 0 }
+	if errors.Is(err, document.ErrReadAgain) && slices.ContainsFunc(w.Ops, inexact) || !p.answered(v, err) {
 		return
 	}
 	if w.made == nil {
@@ -169,7 +170,7 @@ func (p *play) noteOutcome(v visit, w *write, batch *oracle.Batch, err error) {
 	}
 	after = after.Clone()
 	after.Join(v.before) // which has the retired origins, whose tombstones may still be held
-	w.made, batch.MadeUnder = batch, after
+	w.made, batch.MadeUnder, batch.StableUnder = batch, after, v.moment().Watermark
 	if (unknown || !v.heard()) && slices.Contains(v.origins, batch.First.Origin) {
 		v.retries = append(v.retries, w)
 		p.reached[OutcomeUnknown]++

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -194,7 +194,178 @@ func TestAnAnswerRemembersADeleteThoughTheKeyWasMadeAgainWithNoContext(t *testin
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			bugtest.ExpectFailure(t, "Ancestors13", `"deleted"`, func(t *testing.T) { makeAgain(t, carried) })
+			makeAgain(t, carried)
 		})
 	}
+}
+
+func TestADeleteHidesTheValuesBeforeTheOneThatWasReadAtAThirdDepot(t *testing.T) {
+	for _, overwrites := range []int{2, 16, 48} {
+		t.Run(fmt.Sprint(overwrites), func(t *testing.T) {
+			t.Parallel()
+			deleteAheadOfAnOldValue(t, 0, overwrites)
+		})
+	}
+}
+
+func TestADeleteHidesAValueFromTheMiddleOfALongLine(t *testing.T) {
+	t.Parallel()
+	deleteAheadOfAnOldValue(t, 32, 32)
+}
+
+// Only the generations that a depot lacks count, however long the record's past.
+func TestADepotThatLacksOnlyTheLastValuesOfALongLineTakesAWriteOverThem(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		a, b, pinned, away := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+		settle(c)
+		isolate(c, away) // so nothing is stable
+		overwrite(a, 256, key)
+		c.Converge(a, b, pinned)
+		isolate(c, pinned)
+		overwrite(a, 128, key)
+		pinned.Put(wagon, "fit", readAt(c, a, b, wagon))
+		pinned.Want(wagon, "fit")
+	})
+}
+
+var longPasts = map[string]past{
+	"a long line": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		overwrite(a, 129, key)
+		return readAt(c, a, b, wagon)
+	}},
+	"a writer who never reads": {wagon, firstValue, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
+		return overwrite(a, 129, key)
+	}},
+	"a wide record": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		overwrite(a, 3, wideValue)
+		return readAt(c, a, b, wagon)
+	}},
+	"a conflict of many": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		for i := range 32 {
+			a.Put(wagon, key(i), causal.Context{})
+		}
+		overwrite(a, 2, key)
+		return readAt(c, a, b, wagon)
+	}},
+	"a field's long line": {document.Prefix + wagon, func(a *sim.Member) { a.Patch(wagon, `{"status":"pad worn"}`, causal.Context{}) }, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		for i := range 129 {
+			a.Patch(wagon, fmt.Sprintf(`{"status":%d}`, i), a.Doc(wagon).Context)
+		}
+		return readAt(c, a, b, document.Prefix+wagon)
+	}},
+	"a field whose writer never reads": {document.Prefix + wagon, func(a *sim.Member) { a.Patch(wagon, `{"status":"pad worn"}`, causal.Context{}) }, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
+		seen := a.Doc(wagon).Context
+		for i := range 129 {
+			seen = a.Patch(wagon, fmt.Sprintf(`{"status":%d}`, i), seen)
+		}
+		return seen
+	}},
+	"a counter that has been set": {document.Prefix + wagon, countPads, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
+		return readAt(c, a, b, document.Prefix+wagon)
+	}},
+	"a counter that the tablet has set": {document.Prefix + wagon, countPads, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
+		return a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
+	}},
+	"a counter that has gone on and been set": {document.Prefix + wagon, countPads, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		countPads(a)
+		a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
+		return readAt(c, a, b, document.Prefix+wagon)
+	}},
+	"a counter that has gone on": {document.Prefix + wagon, countPads, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		countPads(a)
+		return readAt(c, a, b, document.Prefix+wagon)
+	}},
+	"many conflicts": {wagon, firstValue, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		for range 6 {
+			seen := a.Get(wagon).Context
+			for i := range 18 {
+				a.Put(wagon, key(i), seen)
+			}
+			overwrite(a, 1, key)
+		}
+		return readAt(c, a, b, wagon)
+	}},
+	"many fields": {document.Prefix + wagon, firstStatus, func(c *sim.Cluster, a, b *sim.Member) causal.Context {
+		for i := range 400 {
+			a.Patch(wagon, fmt.Sprintf(`{"status%.*s":%d}`, i%8, "abcdefg", i), a.Doc(wagon).Context)
+		}
+		return readAt(c, a, b, document.Prefix+wagon)
+	}},
+	"a hundred patches with no read": {document.Prefix + wagon, firstStatus, func(_ *sim.Cluster, a, _ *sim.Member) causal.Context {
+		seen := a.Doc(wagon).Context
+		for i := range 100 {
+			seen = a.Patch(wagon, fmt.Sprintf(`{"status":%d}`, i), seen)
+		}
+		return seen
+	}},
+}
+
+// eachPast plays a scene with every long past: as a store keeps it, and with a floor and baselines in place of nearly all of Gone.
+func eachPast(t *testing.T, scene func(*sim.Cluster, past)) {
+	for name, p := range longPasts {
+		for _, goneMax := range []int{0, 1} {
+			t.Run(fmt.Sprint(name, "/", goneMax), func(t *testing.T) {
+				t.Parallel()
+				sim.Run(t, sim.Config{Members: 4, GoneMax: goneMax, TickRounds: 2 * goneMax}, func(c *sim.Cluster) { scene(c, p) })
+			})
+		}
+	}
+}
+
+// The depot has only the record's old value.
+func TestADepotThatIsCutOffTakesAnyContext(t *testing.T) {
+	eachPast(t, func(c *sim.Cluster, p past) {
+		a, b, cutOff := abc(c)
+		p.old(a)
+		settle(c)
+		isolate(c, cutOff)
+		cutOff.Delete(p.key, p.later(c, a, b))
+		check(c, !cutOff.Get(p.key).Exists(), "the tablet has deleted the record, and is shown an older value")
+		c.Heal()
+		c.Converge()
+		check(c, !a.Get(p.key).Exists(), "the record is back")
+	})
+}
+
+// The depot has had none of the record's values, and then links with one that has only the old value.
+func TestADeleteAheadOfALongPastHidesEveryOlderValue(t *testing.T) {
+	eachPast(t, func(c *sim.Cluster, p past) {
+		a, b, pinned, behind := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+		settle(c)
+		isolate(c, pinned)
+		p.old(a)
+		c.Converge(a, b, behind)
+		isolate(c, behind)
+		pinned.Delete(p.key, p.later(c, a, b))
+
+		c.Net.Mend(pinned, behind)
+		c.Converge(pinned, behind)
+		item, err := pinned.Get(p.key).Whole()
+		c.Must(err)
+		check(c, !item.Exists(), "the tablet has deleted the record, and is shown an older value")
+		c.Heal()
+		c.Converge()
+		check(c, !pinned.Get(p.key).Exists(), "the record is back")
+	})
+}
+
+// Nothing remembers what a stable version replaced, since every member has it. One that has expired does not, and may not know.
+func TestAnExpiredDepotRefusesADeleteOfAValueThatIsStableWithoutIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		firstValue(a)
+		settle(c)
+		isolate(c, away)
+		overwrite(a, 2, key)
+		c.Await("those edits to be stable", 200, func() bool { return b.Watermark().CoversAll(a.Clock()) })
+		before, deletion := away.Clock(), replica.Op{Key: wagon, Delete: true, Context: b.Get(wagon).Context}
+		_, _, err := away.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{deletion}})
+		wantError(c, "the delete", err, causal.ErrLacksStable)
+		check(c, before.CoversAll(away.Clock()), "the refusal has made an edit")
+		away.Delete(wagon, away.Get(wagon).Context)
+		away.Want(wagon)
+	})
 }

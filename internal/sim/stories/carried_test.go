@@ -1,10 +1,12 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -57,5 +59,83 @@ func TestASetOverOneThatHasNotComeIsExact(t *testing.T) {
 		c.Heal()
 		c.Converge()
 		b.WantDoc(wagon, `{"pads":6,"status":"fit"}`)
+	})
+}
+
+// The tablet's set has gone from the record, and its next answer must still have seen what that replaced.
+func TestAPatchsContextDoesNotLoseTheSetBeforeIt(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, _, cutOff := abc(c)
+		countPads(a)
+		settle(c)
+		isolate(c, cutOff)
+		seen := a.Patch(wagon, `{"pads":100}`, a.Doc(wagon).Context)
+		countPads(a)
+		a.Patch(wagon, `{"pads":200}`, a.Doc(wagon).Context)
+		seen = a.Patch(wagon, `{"status":"fit"}`, seen)
+		cutOff.Delete(document.Prefix+wagon, seen)
+		check(c, !cutOff.Get(document.Prefix+wagon).Exists(), "the tablet has deleted the document, and is shown increments that it had replaced")
+	})
+}
+
+// The first patch at b was made ahead of the value that it replaced.
+func TestADeleteLeavesNoValueFromBeforeAnAncestorThatWasMadeAhead(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, third := abc(c)
+		settle(c)
+		isolate(c, b)
+		firstStatus(a)
+		c.Converge(a, third)
+		b.Patch(wagon, `{"status":"pad ordered"}`, a.Doc(wagon).Context)
+		b.Patch(wagon, `{"status":"pad replaced"}`, b.Doc(wagon).Context)
+		third.Delete(document.Prefix+wagon, b.Doc(wagon).Context)
+		check(c, !third.Get(document.Prefix+wagon).Exists(), "the tablet has deleted the document, and is shown an older value")
+	})
+}
+
+// Tablets carry the contexts of 5,000 edits from a depot that is cut off, and then expires. Nobody can tell whether it is lost.
+func TestBansOfALostDepotCostNoResyncAndStillHoldWhenItReturns(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, LogLimit: tinyLog, Retention: 10 * shortRetention, Memory: 16 << 20}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		home := []*sim.Member{a, b, c.Members[3]}
+		banned := func(m *sim.Member) (keys int) {
+			for i := range 5000 {
+				keys += len(m.Get(key(i)).Context.Bans)
+			}
+			return keys
+		}
+		c.Partition(away)
+		fill(away, 0, 5000)
+		deletes := make([]replica.Op, 5000)
+		for i := range deletes {
+			deletes[i] = replica.Op{Key: key(i), Delete: true, Context: away.Get(key(i)).Context}
+		}
+		for batch := range slices.Chunk(deletes, 100) {
+			a.Write(batch...)
+		}
+		c.Must(away.Stop())
+		expire(c, away, home...)
+		settle(c, home...)
+
+		c.Must(b.Stop())
+		fill(a, 5000, 2000)
+		c.Converge(a, c.Members[3])
+		a.ShedOwnEdits()
+		b.Start()
+		c.Converge(home...)
+		status := b.Status()
+		check(c, status.Repair.StateDeltas > 0 && fullResyncs(b) == 0, "it took %d state deltas, and %d were full resyncs", status.Repair.StateDeltas, fullResyncs(b))
+		check(c, banned(b) == len(deletes), "it bans %d", banned(b))
+
+		c.Heal()
+		away.Start()
+		c.Await("the expiry to be lifted", sim.ConvergeRounds, nobodyIsExpired(c))
+		settle(c)
+		for _, m := range c.Members {
+			check(c, len(m.Items()) == 2000 && banned(m) == 0, "%s has %d records, and %d bans", m, len(m.Items()), banned(m))
+		}
 	})
 }

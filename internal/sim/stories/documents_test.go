@@ -1,6 +1,8 @@
 package stories
 
 import (
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -177,5 +179,46 @@ func TestAStocktakeReplacesASumThatWasGoneWhereItsContextPassed(t *testing.T) {
 		c.Heal()
 		settle(c)
 		wantEverywhere(c, wagon, `{"pads":"new","stock":100}`)
+	})
+}
+
+func TestAPatchsContextKeepsWhatItsReplicaNeverHadHoweverOftenItIsUsed(t *testing.T) {
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		york, crewe, leeds := abc(c)
+		settle(c)
+		isolate(c, crewe)
+		york.Patch(wagon, `{"status":"old"}`, causal.Context{})
+		c.Converge(york, leeds)
+		isolate(c, york)
+		york.Delete(document.Prefix+wagon, york.Doc(wagon).Context)
+		seen := york.Doc(wagon).Context
+		for range 32 {
+			seen = crewe.Patch(wagon, `{"pads":"new"}`, seen)
+		}
+		c.Net.Mend(crewe, leeds)
+		c.Converge(crewe, leeds)
+		leeds.Patch(wagon, `{"status":"new"}`, seen)
+		leeds.WantDoc(wagon, `{"pads":"new","status":"new"}`)
+	})
+}
+
+func TestAPatchsContextRemembersAValueWhoseDeleteHasNotComeHoweverOftenItIsUsed(t *testing.T) {
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		york, crewe, _ := abc(c)
+		var renewed []string
+		for i := range 16 {
+			york.Patch(wagon, fmt.Sprintf(`{"axle%02d":"old"}`, i), causal.Context{})
+			renewed = append(renewed, fmt.Sprintf(`"axle%02d":"new"`, i))
+		}
+		settle(c)
+		isolate(c, crewe)
+		york.Delete(document.Prefix+wagon, york.Doc(wagon).Context)
+		seen := york.Doc(wagon).Context
+		for range 32 {
+			seen = crewe.Patch(wagon, `{"pads":"new"}`, seen)
+		}
+		check(c, len(seen.Seen) <= 2, "the context has grown to %d ranges", len(seen.Seen))
+		crewe.Patch(wagon, "{"+strings.Join(renewed, ",")+"}", seen)
+		crewe.WantDoc(wagon, "{"+strings.Join(renewed, ",")+`,"pads":"new"}`)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/disk/disktest"
 	"depotledger.example/depot/internal/storage/vfs/vfstest"
 	"depotledger.example/depot/internal/storage/wide"
 )
@@ -107,4 +108,50 @@ func TestAReadOfAKeyThatFillsAMemtableVisitsFewOfItsChanges(t *testing.T) {
 	if operands := len(record.long.Operands); operands > versions/20 || len(held(t, s, "k")) != versions {
 		t.Errorf("%d versions are folded from %d changes", len(held(t, s, "k")), operands)
 	}
+}
+
+// overwrite commits a change that replaces the version before it.
+func overwrite(s *Store, counter uint64) {
+	b, c := s.NewBatch(), change(counter, counter-1)
+	c.Gone = []causal.Dropped{{Dot: dot(counter - 1)}}
+	b.Change("k", c)
+	b.Commit(0)
+}
+
+func TestARecordRemembersWhatHasGoneUntilItIsSettled(t *testing.T) {
+	s := open(t, vfstest.NewMem())
+	overwrite(s, 2)
+	overwrite(s, 3)
+	for stable, gone := range []int{1, 1, 1, 0} {
+		b := s.NewBatch()
+		b.RaiseWatermark(causal.Clock{origin: uint64(max(stable, 1))})
+		b.Commit(0)
+		must(t, s.Compact(t.Context()))
+		if r, err := s.Get("k"); err != nil || len(r.Gone) != gone {
+			t.Errorf("with %d stable edits it is %v, %v", stable, r, err)
+		}
+	}
+}
+
+func TestNothingIsForgottenUnderAWatermarkThatACrashWouldLose(t *testing.T) {
+	files := disktest.New()
+	s := open(t, files)
+	for counter := uint64(2); counter <= 3; counter++ {
+		overwrite(s, counter)
+		must(t, s.Flush(t.Context()))
+	}
+	b := s.NewBatch()
+	b.RaiseWatermark(causal.Clock{origin: 3})
+	b.Commit(0)
+	must(t, s.tree.Compact(t.Context()))
+
+	s = open(t, files.Crash(0, 0))
+	if r, err := s.Get("k"); err != nil || len(r.Gone) == 0 {
+		t.Errorf("under the watermark %v, the record is %v: %v", s.Progress().Watermark, r, err)
+	}
+}
+
+func FuzzProgress(f *testing.F) {
+	f.Add((&Progress{Position: 1, Clock: causal.Clock{origin: 1}}).append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) { _, _ = parseProgress(data) })
 }
