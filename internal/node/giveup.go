@@ -17,7 +17,6 @@ import (
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
-	"depotledger.example/depot/internal/timegap"
 )
 
 // ErrNothingToGiveUp refuses to begin a generation in a folder that has no damaged records.
@@ -39,7 +38,7 @@ func GiveUp(ctx context.Context, opts Options, dryRun bool) (given GivenUp, err 
 	opts = opts.withDefaults()
 	opts.Logger = slog.New(slog.DiscardHandler)
 	opts.GossipInterval = cmp.Or(opts.GossipInterval, time.Second)
-	n := &Node{opts: opts, failure: signal.NewNudge(), gaps: timegap.New(opts.WallClock, nil)}
+	n := &Node{opts: opts, failure: signal.NewNudge()} // its edits have origins of their own, so it watches for no gap in time
 	n.folder.opts = &n.opts
 	if !disk.Exists(opts.FS, n.folder.path(replica.StoreDir)) {
 		return given, fmt.Errorf("%s has no store", opts.Dir)

@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -73,8 +74,23 @@ func (s Salvager) Declare(ctx context.Context, fact roster.Fact) error {
 	return s.r.membership.Declare(ctx, fact)
 }
 
-// Decode returns the value in an envelope.
-func (s Salvager) Decode(stored []byte) ([]byte, error) { return s.r.values.Decode(stored) }
+// Dictionary returns one that the replica has.
+func (s Salvager) Dictionary(id envelope.ID) (*envelope.Dictionary, error) {
+	if err := s.r.enter(); err != nil {
+		return nil, err
+	}
+	defer s.r.leave()
+	return s.r.dictionaries.find(id)
+}
+
+// SupplyDictionary declares one, unless the replica has its record.
+func (s Salvager) SupplyDictionary(ctx context.Context, dictionary *envelope.Dictionary) error {
+	versions, err := s.r.dictionaries.declared(ctx)
+	if _, stored := versions[dictionary.ID]; !stored && err == nil {
+		_, err = s.r.dictionaries.declare(ctx, dictionary)
+	}
+	return err
+}
 
 // Records calls use with a walk from a key on, and a frontier that is no later than the walk.
 func (s Salvager) Records(from string, use func(*store.Records, *causal.Frontier) error) error {

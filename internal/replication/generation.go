@@ -16,13 +16,19 @@ import (
 
 // generation returns this member's.
 func (g *Gossip) generation() uint64 {
-	unsettled := g.NodeState.Get().Refill || g.Replica.Membership().RosterChanged() // first, since the roster may be about to change
+	unsettled := g.holdsNothing() || g.Replica.Membership().RosterChanged() // first, since the roster may be about to change
 	own := g.Replica.Roster().Epoch().Generation
 	if unsettled {
 		return max(own, g.adopted.Load())
 	}
 	g.adopted.Store(0) // it may have been filled by a member of an earlier one all the same
 	return own
+}
+
+// holdsNothing reports whether this member has no records. Two that are being refilled may fill each other with none.
+func (g *Gossip) holdsNothing() (blank bool) {
+	g.Replica.Inspect(func(clock causal.Clock) { blank = len(clock) == 0 })
+	return blank || g.NodeState.Get().Refill
 }
 
 // sendGeneration begins a call.
@@ -64,10 +70,10 @@ func (g *Gossip) hearGeneration(peer causal.MemberID, theirs uint64) {
 		return
 	}
 	g.change(func() {
-		if disk := g.NodeState.Get(); disk.Refill {
+		if g.holdsNothing() {
 			g.adopted.Store(theirs)
 			g.reviewGeneration()
-		} else if disk.Stale != nodestate.Superseded && !g.AcceptStale {
+		} else if g.NodeState.Get().Stale != nodestate.Superseded && !g.AcceptStale {
 			g.NodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = nodestate.Superseded, nil })
 			g.toTell.Send() // the round saves it
 			g.Logger.Error("the cluster has begun a new generation, so this data folder must be salvaged", "witness", g.roster.Name(peer))

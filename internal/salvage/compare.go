@@ -94,19 +94,21 @@ func (r *run) compareKey(key string, readers []reader, mine store.Record, at *ca
 	if err != nil {
 		return err
 	}
-	if why, err := k.doubt(held); err != nil {
-		return err
-	} else if why != "" {
+	next := k.nextEdit
+	why, err := k.doubt(held)
+	if err == nil && why != "" {
 		r.report.Listed++
-		return k.list(held, why)
+		next, err = k.dropUndecodable, k.list(held, why)
 	}
-	if b, err := k.nextEdit(held, 0); b == nil || err != nil {
+	if err != nil {
+		return err
+	} else if b, err := next(held, 0); b == nil || err != nil {
 		return err
 	}
 	if r.report.Written++; r.DryRun {
 		return nil
 	}
-	return k.enter()
+	return k.enter(next)
 }
 
 func (rd reader) appendKeys(keys []string) []string {

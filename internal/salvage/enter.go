@@ -9,9 +9,9 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// enter makes edits until the replica lacks nothing of the key. Each is drafted against
+// enter makes the edits that next drafts, until it has none. Each is drafted against
 // the record as it is at that moment, and leaves a state from which a later run can go on.
-func (k *record) enter() error {
+func (k *record) enter(next func(*held, causal.Origin) (*causal.Batch, error)) error {
 	editsMax := 2
 	for _, c := range k.copies {
 		editsMax += len(c.Versions)
@@ -23,7 +23,7 @@ func (k *record) enter() error {
 			if err != nil {
 				return nil, err
 			}
-			b, err := k.nextEdit(mine, origin)
+			b, err := next(mine, origin)
 			done = b == nil
 			return b, err
 		})
@@ -51,13 +51,19 @@ func (k *record) nextEdit(mine *held, origin causal.Origin) (*causal.Batch, erro
 		return nil, err
 	}
 	e := causal.Edit{
-		Key: k.key, Value: lacked.value, Tombstone: !lacked.live, Contested: true,
+		Value: lacked.value, Tombstone: !lacked.live,
 		Carried: k.Sums.Keep(func(c causal.Count) bool { return !mine.Sums.Covers(c) }),
 		Offsets: k.Offsets.Keep(func(c causal.Count) bool { return !mine.Offsets.Covers(c) }),
 	}
 	if !lacked.any && len(cuts)+len(e.Carried)+len(e.Offsets) == 0 {
 		return nil, nil
 	}
+	e.Bans = k.bans(mine, lacked.later)
+	return k.finish(e, lacked.author, cuts, mine, origin)
+}
+
+// finish has an edit make some cuts, and wait for the rest of its record as any write does.
+func (k *record) finish(e causal.Edit, author []byte, cuts map[causal.Dot]causal.Cut, mine *held, origin causal.Origin) (*causal.Batch, error) {
 	draft, err := causal.NewDraft(causal.Context{}, &mine.Header, mine.at, origin)
 	if err != nil {
 		return nil, err
@@ -77,8 +83,8 @@ func (k *record) nextEdit(mine *held, origin causal.Origin) (*causal.Batch, erro
 	if e.Tombstone && stays && document.IsKey(k.key) {
 		e.Value = []byte("{}") // or the feed would show a delete
 	}
-	e.Awaits, e.Bans = draft.Awaits(), k.bans(mine, lacked.later)
-	return &causal.Batch{Author: lacked.author, Edits: []causal.Edit{e}}, nil
+	e.Key, e.Awaits, e.Contested = k.key, draft.Awaits(), true
+	return &causal.Batch{Author: author, Edits: []causal.Edit{e}}, nil
 }
 
 // lackedVersions describes those of the folders' versions that the replica neither covers nor bans whole.
@@ -136,10 +142,10 @@ func (k *record) removals(mine *held) (cuts map[causal.Dot]causal.Cut, _ error) 
 		if v.Tombstone || k.suspects.Has(v.Dot) || v.Cut.With(cut) == v.Cut && len(ahead.Bans) == 0 {
 			continue
 		}
-		after, err := k.remainder(v, mine.stored, k.Replica.Decode, cut, ahead.Bans.Union(mine.Bans))
+		after, err := k.remainder(v, mine.stored, cut, ahead.Bans.Union(mine.Bans))
 		var before remainder
 		if err == nil && after.live() {
-			before, err = k.remainder(v, mine.stored, k.Replica.Decode, "", mine.Bans)
+			before, err = k.remainder(v, mine.stored, "", mine.Bans)
 		}
 		if err != nil && !undecodable(err) {
 			return nil, err

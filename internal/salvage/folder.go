@@ -10,7 +10,6 @@ import (
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -31,12 +30,9 @@ const storeMemory = 16 << 20
 // A folder is an open Source.
 type folder struct {
 	Source
-	store *store.Store // nil if there is none
-	log   *wal.Quarantined
-	codec *envelope.Codec
-	// dictionaries has those that are in its log, or have been read.
-	dictionaries map[envelope.ID]*envelope.Dictionary
-	roster       *roster.Roster
+	store  *store.Store // nil if there is none
+	log    *wal.Quarantined
+	roster *roster.Roster
 
 	// clock and watermark are the store's, with the retired origins. last is all that it is known to have held.
 	clock, watermark, last causal.Clock
@@ -64,11 +60,7 @@ func (r *run) openFolders() error {
 		return err
 	}
 	for _, source := range r.Sources {
-		f := &folder{
-			Source: source, clock: causal.Clock{}, watermark: causal.Clock{},
-			tips: map[causal.Origin]causal.Head{}, dictionaries: map[envelope.ID]*envelope.Dictionary{},
-		}
-		f.codec = envelope.NewCodec(func(id envelope.ID) (*envelope.Dictionary, error) { return r.dictionary(f, id) })
+		f := &folder{Source: source, clock: causal.Clock{}, watermark: causal.Clock{}, tips: map[causal.Origin]causal.Head{}}
 		r.folders = append(r.folders, f)
 		if err := r.open(f); err != nil {
 			return fmt.Errorf("read %s: %w", f.Name, err)
@@ -76,6 +68,10 @@ func (r *run) openFolders() error {
 			return fmt.Errorf("%w: %s is of a later generation than this member: put that folder back, and set this member's aside", ErrRefused, f.Name)
 		}
 		f.emptied, f.forgotten = givenUp(members, f.roster)
+		if damaged := store.Subtract(f.unreadable, f.emptied); len(damaged) > 0 {
+			r.warn("%s has damaged records, of which only its log and their remnants were salvaged; the first range is from %q up to %q",
+				f.Name, damaged[0].From, damaged[0].To)
+		}
 		rival, _ := givenUp(f.roster, members)
 		f.unreadable = store.Union(append(f.unreadable, rival...))
 	}
@@ -111,11 +107,12 @@ func (r *run) open(f *folder) (err error) {
 		f.tips[b.First.Origin] = causal.Head{Dot: b.Last(), Digest: b.Hash}
 		for _, e := range b.Edits {
 			if roster.Reserved(e.Key) {
-				facts = f.noteReserved(facts, e.Key, e.Value)
+				facts = r.noteReserved(facts, e.Key, e.Value)
 			}
 		}
 	}
 	f.roster = roster.New(nil, facts)
+	r.readDictionaries(f)
 	return nil
 }
 
@@ -128,6 +125,9 @@ func (r *run) readStore(f *folder) (facts [][]byte, err error) {
 	}
 	for _, d := range f.clock.Entries() {
 		f.tips[d.Origin] = causal.Head{Dot: d, Digest: progress.Hashes[d.Origin]}
+		if progress.Clock[d.Origin] == 0 {
+			f.tips[d.Origin] = retirements.Head(d.Origin)
+		}
 	}
 	kept, err := f.store.Roster() // which stands in for damaged records
 	for copied := codec.NewReader(kept); copied.More(); {
@@ -138,7 +138,7 @@ func (r *run) readStore(f *folder) (facts [][]byte, err error) {
 		key := records.Key()
 		for c := records.Peek().Cursor(); c.Valid(); {
 			if v, _ := c.Take(true); roster.Reserved(key) {
-				facts = f.noteReserved(facts, key, v.Value)
+				facts = r.noteReserved(facts, key, v.Value)
 			}
 		}
 		err = r.pause()
@@ -148,26 +148,12 @@ func (r *run) readStore(f *folder) (facts [][]byte, err error) {
 }
 
 // noteReserved takes in the value of a reserved key, which may be a fact of the roster or a dictionary.
-func (f *folder) noteReserved(facts [][]byte, key string, value []byte) [][]byte {
+func (r *run) noteReserved(facts [][]byte, key string, value []byte) [][]byte {
 	if of, isFact := roster.KeyOf(value); isFact && of == key {
 		return append(facts, slices.Clone(value))
-	} else if d, err := envelope.ParseDictionary(slices.Clone(value)); err == nil {
-		f.dictionaries[d.ID] = d
 	}
+	r.noteDictionary(value)
 	return facts
-}
-
-// dictionary finds one in a folder's records, or else in its file.
-func (r *run) dictionary(f *folder, id envelope.ID) (*envelope.Dictionary, error) {
-	if d := f.dictionaries[id]; d != nil {
-		return d, nil
-	}
-	record, err := disk.ReadFile(r.FS, r.FS.PathJoin(f.Dictionaries, id.String()))
-	if err != nil || envelope.IDOf(record) != id {
-		return nil, fmt.Errorf("%w without dictionary %s", envelope.ErrUndecodable, id)
-	}
-	f.dictionaries[id], err = envelope.ParseDictionary(record)
-	return f.dictionaries[id], err
 }
 
 // batches yields those in a folder's log that can be read, and that skip does not cover. Each lasts until the next.

@@ -24,14 +24,16 @@ const (
 	whyEmptied     = "the cluster has given up this key's range"
 	whyForked      = "a resumed machine may have written it"
 	whyDamaged     = "damage has hidden whether it was replaced"
-	whyUndecodable = "a value cannot be decoded"
+	whyUndecodable = "a value of it cannot be decoded"
 )
 
 // doubt returns why the key can only be listed, or "" if the folders' edits of it can be entered.
 func (k *record) doubt(mine *held) (why string, _ error) {
 	for _, c := range k.copies {
 		emptied := within(c.folder.emptied, k.key)
-		if len(k.unsureCounts(c, mine, false)) > 0 {
+		if lost, err := k.withoutDictionary(c.stored); len(lost) > 0 || err != nil {
+			return whyUndecodable, err
+		} else if len(k.unsureCounts(c, mine, false)) > 0 {
 			return doubtOf(emptied), nil
 		}
 		for _, v := range c.Versions {
@@ -72,7 +74,7 @@ func (k *record) holdsAlike(mine *held, v causal.Version, left remainder) (bool,
 	if own == nil || own.Time != v.Time {
 		return false, nil
 	}
-	kept, err := k.remainder(*own, mine.stored, k.Replica.Decode, "", mine.Bans)
+	kept, err := k.remainder(*own, mine.stored, "", mine.Bans)
 	if undecodable(err) {
 		return false, nil
 	}

@@ -97,22 +97,20 @@ type remainder struct {
 
 func (r remainder) live() bool { return r.taken != causal.CutAll }
 
-// remainder loads a version of a stored record, or of a log. decode is that of the record's owner.
-func (k *record) remainder(v causal.Version, from store.Record, decode decoder, cut causal.Cut, bans causal.Bans) (r remainder, err error) {
+// remainder loads a version of a stored record, or of a log.
+func (k *record) remainder(v causal.Version, from store.Record, cut causal.Cut, bans causal.Bans) (r remainder, err error) {
 	if v.Apply(cut); v.Tombstone || bans.At(causal.Everything).Has(&v) {
 		return remainder{taken: causal.CutAll}, nil
 	}
-	if v.Value, err = load(v, from, decode); err != nil || !document.IsKey(k.key) {
+	if v.Value, err = k.load(v, from); err != nil || !document.IsKey(k.key) {
 		return remainder{value: v.Value}, err
 	}
 	r.value, r.taken, err = document.Remainder(v, bans)
 	return r, err
 }
 
-type decoder func(stored []byte) ([]byte, error)
-
 // load returns a version's value as it was written.
-func load(v causal.Version, from store.Record, decode decoder) ([]byte, error) {
+func (k *record) load(v causal.Version, from store.Record) ([]byte, error) {
 	if _, narrow := from.Narrow(); !narrow {
 		c := from.Cursor()
 		for c.Valid() && c.Head().Dot.Compare(v.Dot) < 0 {
@@ -125,26 +123,16 @@ func load(v causal.Version, from store.Record, decode decoder) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return decode(v.Value)
-}
-
-// decoder falls back on the cluster's dictionaries.
-func (k *record) decoder(c *copyOf) decoder {
-	return func(stored []byte) ([]byte, error) {
-		if c.folder.codec.Ready(stored) {
-			return c.folder.codec.Decode(stored)
-		}
-		return k.Replica.Decode(stored)
-	}
+	return k.codec.Decode(v.Value)
 }
 
 // left returns what neither the folders nor the replica have removed of one of a folder's versions.
 // No removal by another party counts against a suspect dot, since that may have meant another edit.
 func (k *record) left(c *copyOf, v causal.Version, mine *held) (remainder, error) {
 	if k.suspects.Has(v.Dot) {
-		return k.remainder(v, c.stored, k.decoder(c), "", c.Bans)
+		return k.remainder(v, c.stored, "", c.Bans)
 	}
-	return k.remainder(v, c.stored, k.decoder(c), k.took(v.Dot), k.Bans.Union(mine.Bans))
+	return k.remainder(v, c.stored, k.took(v.Dot), k.Bans.Union(mine.Bans))
 }
 
 // undecodable reports whether an error says that a value can never be read.

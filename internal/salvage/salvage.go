@@ -17,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -39,8 +40,9 @@ type Replica interface {
 	Amend(ctx context.Context, key string, draft func(store.Record, *causal.Frontier, causal.Origin) (*causal.Batch, error)) error
 	// Sync returns once those edits are on the disk.
 	Sync(ctx context.Context) error
-	// Decode returns the value in an envelope.
-	Decode(stored []byte) ([]byte, error)
+	// Dictionary finds one, and SupplyDictionary gives one a record unless it has that.
+	Dictionary(envelope.ID) (*envelope.Dictionary, error)
+	SupplyDictionary(context.Context, *envelope.Dictionary) error
 }
 
 // An Observer follows a salvage. An error from it ends the run.
@@ -103,6 +105,9 @@ type run struct {
 	task    budget.Task
 	step    string
 	folders []*folder
+	// dictionaries are the folders', and codec decodes with those or the replica's.
+	dictionaries map[envelope.ID]*envelope.Dictionary
+	codec        *envelope.Codec
 	// suspects are the dots that may mean one edit in a folder, and another elsewhere.
 	suspects causal.DotSet
 	report   Report
@@ -111,12 +116,13 @@ type run struct {
 // Run salvages the sources. It may be ended at any point, and run again.
 func Run(ctx context.Context, opts Options) (_ Report, err error) {
 	r := &run{Options: opts, ctx: ctx, task: budget.Task{Budget: opts.Budget}, step: StepReading}
+	r.dictionaries, r.codec = map[envelope.ID]*envelope.Dictionary{}, envelope.NewCodec(r.findDictionary)
 	defer func() {
 		for _, f := range r.folders {
 			f.close()
 		}
 	}()
-	for _, step := range []func() error{r.openFolders, r.findSuspects, r.sortLogs, r.fence, r.compare} {
+	for _, step := range []func() error{r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.fence, r.compare} {
 		if err := step(); err != nil {
 			return r.report, err
 		}

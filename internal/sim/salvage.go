@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -28,36 +29,47 @@ func (m *Member) SetAside() Folder {
 	c := m.cluster
 	c.T.Helper()
 	_ = m.Stop() // its disk may be failing
-	c.folders++
-	f, files := Folder{Name: fmt.Sprint(m.Name, ".old", c.folders), on: newDisk()}, m.Disk.FS()
-	c.Note("set the folder of %s aside as %s", m, f.Name)
-	c.Must(files.Rename(DataDir, "/"+f.Name))
-	c.Must(disk.SyncDir(files, "/"))
-	f.keep(m.Disk)
+	f, err := m.moveAside(DataDir)
+	c.Must(err)
 	m.Start()
 	return f
 }
 
-// keep takes the folder off a member's disk, which a story may go on to wipe.
-func (f Folder) keep(from *Disk) {
-	f.on.load(Image{afterCut(from.files, 100), ""})
-	f.on.hasBadSectors.Store(from.hasBadSectors.Load())
+// moveAside gives a folder a name of its own, and takes it off the member's disk, which a story may go on to wipe or to damage.
+func (m *Member) moveAside(path string) (Folder, error) {
+	m.cluster.folders++
+	f, files := Folder{Name: fmt.Sprint(m.Name, ".old", m.cluster.folders), on: newDisk()}, m.Disk.FS()
+	m.cluster.Note("set %s of %s aside as %s", path, m, f.Name)
+	if err := files.Rename(path, "/"+f.Name); err != nil {
+		return f, err
+	}
+	copyTree(m.cluster, files, f.on.FS(), "/"+f.Name)
+	f.on.hasBadSectors.Store(m.Disk.hasBadSectors.Load())
+	return f, errors.Join(disk.RemoveAll(files, "/"+f.Name), disk.SyncDir(files, "/"))
 }
 
 // GiveUp stops the member, has it give up its damaged ranges, and starts it. It returns the copy that was kept.
 func (m *Member) GiveUp() Folder {
 	c := m.cluster
 	c.T.Helper()
-	_ = m.Stop()
-	c.Note("%s gives up its damaged ranges", m)
-	opts := m.Options
-	opts.FS = m.Disk.Faulty()
-	given, err := node.GiveUp(c.T.Context(), opts, false)
+	f, _, err := m.TryGiveUp()
 	c.Must(err)
-	f := Folder{Name: given.Kept, on: newDisk()}
-	f.keep(m.Disk)
 	m.Start()
 	return f
+}
+
+// TryGiveUp is GiveUp, but leaves the member stopped.
+func (m *Member) TryGiveUp() (Folder, node.GivenUp, error) {
+	_ = m.Stop()
+	m.cluster.Note("%s gives up its damaged ranges", m)
+	opts := m.Options
+	opts.FS = m.Disk.Faulty()
+	given, err := node.GiveUp(m.cluster.T.Context(), opts, false)
+	if err != nil {
+		return Folder{}, given, err
+	}
+	f, err := m.moveAside("/" + given.Kept)
+	return f, given, err
 }
 
 // Bring copies folders to the member's disk, beside its own, and returns a request to salvage them.
