@@ -92,6 +92,11 @@ func (o *Oracle) Postpone(b *Batch) {
 	b.Last.Counter++
 }
 
+// Replaced reports whether a clock covers an edit that has replaced the version with a dot.
+func (o *Oracle) Replaced(dot causal.Dot, clock causal.Clock) bool {
+	return o.replacer(o.edits[dot], clock) != nil
+}
+
 // A Moment bounds the replica's state when it answered. Usually nothing is
 // delivered during a read, so the two clocks are equal and the check is exact.
 type Moment struct {

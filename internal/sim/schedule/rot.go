@@ -146,7 +146,7 @@ func holds(ranges []store.Range, key string) bool {
 }
 
 // mend has every member look for damage, and reports whether all of it is repaired. A member that
-// still has some must say that there is no good copy, and be right. All that can be read is then audited.
+// still has some must say that there is no good copy, and be right. All that can be read is then audited, and salvaged.
 func (p *play) mend(members []*sim.Member) bool {
 	p.scrub(members)
 	damaged := func(m *sim.Member) bool { return len(m.Node().Damaged()) > 0 }
@@ -163,6 +163,9 @@ func (p *play) mend(members []*sim.Member) bool {
 		}
 		p.count(NoGoodCopy)
 		p.audit(slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return !m.Node().Ready() }))
+		if p.reverts == nil {
+			p.salvage(members)
+		}
 		return false
 	}
 	return true
