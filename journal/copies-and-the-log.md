@@ -14,7 +14,7 @@ The member's own old tables are just one more copy, if the disk reads them again
 | `replication/ranges` | 853 | 129 |
 | `repair` | none | 800 |
 
-The tree is hardly smaller: asides, cuts and drafts took the place of layers, surveys and rereading. But it no longer knows what a repair may conclude. The replica has lost nine files about repair, and has one of 110 lines.
+The tree is hardly smaller: asides, cuts and drafts took the place of layers, surveys and rereading. But it no longer knows what a repair may conclude. The replica has lost nine files about repair, and has one of about 110 lines.
 
 ## The choices
 
@@ -40,6 +40,7 @@ The small tables that are kept twice, and the trimming queue, are mended in plac
 ## What it costs
 
 A member with a hole sends no state delta, so edits that have left its log, and that nobody else has, wait for salvage. 1.1 sent them with the hole, and then waited for the operator at every member.
+Of 1,680 random schedules of rotting disks, 14 ended with no good copy. In each the schedule confirmed that from the clocks and the log, and salvage then kept or listed every value that some member could read.
 
 A state delta that names a key in a hole, or is a full resync, leaves nothing there. If the sender's disk is then lost before it has given a copy, and no other member has its edits, the range stays refused even if the sector recovers.
 1.1 kept a list of up to 16 MiB for that. The member now asks for the copy while the delta is still arriving, and the rest is a stated limit.
