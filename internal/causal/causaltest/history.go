@@ -270,3 +270,8 @@ func (h *History) facts(live set) []string {
 	}
 	return facts(leaves)
 }
+
+// Replaced reports whether some of the chosen writes have replaced any of what one wrote.
+func (h *History) Replaced(dot causal.Dot, chosen func(causal.Dot) bool) bool {
+	return !h.of(func(d causal.Dot) bool { return d == dot }).and(h.replacedBy(h.of(chosen))).empty()
+}

@@ -94,7 +94,7 @@ func (o *Oracle) Postpone(b *Batch) {
 
 // Replaced reports whether a clock covers an edit that has replaced the version with a dot.
 func (o *Oracle) Replaced(dot causal.Dot, clock causal.Clock) bool {
-	return o.replacer(o.edits[dot], clock) != nil
+	return o.histories[o.edits[dot].Key].Replaced(dot, clock.Covers)
 }
 
 // A Moment bounds the replica's state when it answered. Usually nothing is
