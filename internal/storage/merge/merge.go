@@ -34,18 +34,20 @@ func (m Operator) Fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread
 	defer parsers.Put(parser)
 	defer parser.Reset()
 	var folded causal.Change
+	var lists causal.Pile
 	for i, encoded := range changes {
 		change, err := parser.Change(encoded)
 		if err != nil {
 			unread = err
 			continue
 		}
+		lists.Take(&change.Header)
 		if folded = m.Then(folded, change, i == 0); whole {
 			// Concurrent edits remove the same dot, and only one of them finds it.
 			folded.Removes, folded.Cuts = folded.Removes[:0], folded.Cuts[:0]
 		}
 	}
-	if whole && m.Flushed != nil {
+	if folded = lists.Into(folded); whole && m.Flushed != nil {
 		folded.Trim(m.Flushed, m.Stable)
 	}
 	if folded.CapGone(m.GoneMax); folded.Empty() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"runtime"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -52,4 +53,34 @@ func FuzzWideChanges(f *testing.F) {
 			t.Fatalf("two good changes folded into a bad one: %v", bad)
 		}
 	})
+}
+
+// Each small change would otherwise copy the whole table.
+func TestFoldingManyIncrementsIntoALongTableTakesMemoryInProportion(t *testing.T) {
+	const sums, increments = 10_000, 1000
+	var table causal.Change
+	for origin := range causal.Origin(sums) {
+		table.Sums = append(table.Sums, causal.Count{Path: "/n", Dot: causal.Dot{Origin: origin, Counter: 1}})
+	}
+	changes := [][]byte{table.Append(nil)}
+	for i := range increments {
+		sum := causal.Count{Path: "/n", Dot: causal.Dot{Origin: causal.Origin(i), Counter: 2}}
+		changes = append(changes, causal.Change{Header: causal.Header{Sums: causal.Counts{sum}}}.Append(nil))
+	}
+	var operands []wide.Operand
+	for _, c := range changes {
+		operands = append(operands, wide.Operand{Value: c})
+	}
+	for form, fold := range map[string]func() ([]byte, error){
+		"narrow": func() ([]byte, error) { return operator.Fold(nil, changes, true) },
+		"wide":   func() ([]byte, error) { return operator.FoldWide(io.Discard, operands, true) },
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := fold()
+		runtime.ReadMemStats(&after)
+		if spent := after.TotalAlloc - before.TotalAlloc; err != nil || spent > 30*uint64(table.Sums.Memory()) {
+			t.Errorf("the %s form took %d bytes: %v", form, spent, err)
+		}
+	}
 }

@@ -79,9 +79,10 @@ func (r *Reader) Next() bool {
 		}
 	}
 	r.taken, r.change, r.adder = r.taken[:0], causal.Change{}, nil
+	var lists causal.Pile
 	for r.err == nil && len(r.waiting) > 0 && (len(r.taken) == 0 || r.waiting[0].dot == r.taken[0].dot) {
 		s := heap.Pop(&r.waiting).(*stream)
-		if len(r.change.Adds) == 0 || len(s.head.Removes) > 0 {
+		if lists.Take(&s.head.Header); len(r.change.Adds) == 0 || len(s.head.Removes) > 0 {
 			r.adder = s // as Then will take its version, if it has one
 		}
 		if r.taken = append(r.taken, s); len(r.taken) == 1 {
@@ -91,7 +92,7 @@ func (r *Reader) Next() bool {
 		}
 	}
 	if len(r.taken) > 0 && r.Dot() == (causal.Dot{}) {
-		r.header = r.change.Header.Clone()
+		r.header = lists.Into(r.change).Header.Clone()
 		return r.Next()
 	}
 	r.change.ApplyBans(r.header.Bans)

@@ -1,0 +1,35 @@
+package causal
+
+// A Pile merges the bans and the counter tables of many changes. Those lists are never changed in place, so adding each
+// change's to a long one would copy that every time. A pile merges lists of like length instead. The zero Pile is empty.
+type Pile struct {
+	headers []Header // each is over twice as long as the next
+}
+
+// Take moves those lists out of h.
+func (p *Pile) Take(h *Header) {
+	taken := Header{Bans: h.Bans, Sums: h.Sums, Offsets: h.Offsets}
+	if taken.Empty() {
+		return
+	}
+	h.Bans, h.Sums, h.Offsets = nil, nil, nil
+	for last := len(p.headers) - 1; last >= 0 && p.headers[last].listed() <= 2*taken.listed(); last-- {
+		p.headers[last].merge(&taken)
+		taken, p.headers = p.headers[last], p.headers[:last]
+	}
+	p.headers = append(p.headers, taken)
+}
+
+// Into returns c with all that has been taken, and empties the pile.
+func (p *Pile) Into(c Change) Change {
+	if len(p.headers) == 0 {
+		return c
+	}
+	for last := len(p.headers) - 1; last > 0; last-- {
+		p.headers[last-1].merge(&p.headers[last])
+	}
+	c, p.headers = c.Then(Change{Header: p.headers[0]}), nil
+	return c
+}
+
+func (h *Header) listed() int { return len(h.Bans) + len(h.Sums) + len(h.Offsets) }
