@@ -16,6 +16,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | --- | --- | --- |
 | [Keep a dot for each sibling, and one clock for the replica](causal-model.md) | 2027-01-04 | In force |
 | [Give each record a header in place of lines of ancestors](headers-and-ranges.md) | 2027-01-08 | In force |
+| [Hold records to one oracle, and bound what a small context can do](testing-the-records.md) | 2027-01-08 | In force |
 | [A version remembers its parents before older ancestors](parents-before-ancestors.md) | 2027-01-04 | Replaced by [headers](headers-and-ranges.md) |
 | [Tell the store of each removal only once](store-each-removal-once.md) | 2027-01-04 | In force |
 | [Take a fresh origin at any sign of a resumed memory snapshot](memory-snapshots.md) | 2027-01-04 | Replaced by [gaps](gaps-in-time.md) |
@@ -273,7 +274,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [D7: A loss that took no increment left a counter with no total](bug-d7-null-after-a-loss.md) | 2027-01-05 | Fixed |
 | [D8: A fold overtook a slow write](bug-d8-fold-overtakes-a-write.md) | 2027-01-05 | Fixed |
 | [D9: Increments left whole paths in the trails](bug-d9-paths-in-trails.md) | 2027-01-05 | Fixed |
-| [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Open |
+| [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Fixed |
 | [D11: An increment inside an array was stored as text](bug-d11-counter-in-an-array.md) | 2027-01-05 | Fixed |
 | [D12: A restart forgot which counters to fold](bug-d12-quiet-counters.md) | 2027-01-05 | Withdrawn |
 | [K1: One bad bit at a hub stopped sound depots, and spread to them](bug-k1-damaged-hub.md) | 2027-01-05 | Fixed |
@@ -470,7 +471,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tests1: Tests failed now and then](bug-tests1-unsteady-tests.md) | 2027-01-05 | Fixed |
 | [Tests2: A story let the news of a drain through, now and then](bug-tests2-news-that-a-cut-held-up.md) | 2027-01-06 | Fixed |
 | [Upgrade1: Some bugs remain until an upgrade is finalized](bug-upgrade1-before-the-finalization.md) | 2027-01-05 | Open |
-| [Ancestors5: A depot refuses a context that is too far ahead of it](bug-ancestors5-context-refused.md) | 2027-01-05 | Open |
+| [Ancestors5: A depot refuses a context that is too far ahead of it](bug-ancestors5-context-refused.md) | 2027-01-05 | Fixed |
 | [Ancestors6: A delete left an older value at a machine that had used its dots twice](bug-ancestors6-unknown-fork.md) | 2027-01-05 | Fixed |
 | [Ancestors7: A recovered patch and its original left different documents](bug-ancestors7-copy-cuts-too-much.md) | 2027-01-05 | Fixed |
 | [Ancestors8: A patch left an older field at a machine that had used its dots twice](bug-ancestors8-line-of-another-life.md) | 2027-01-06 | Fixed |
@@ -576,7 +577,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks28: Edit recovery judged a log again after its proof had gone](bug-forks28-log-judged-again.md) | 2027-01-06 | Fixed |
 | [Holes21: Damage in many places takes a call for each, so its repair misses the bound](bug-holes21-a-call-for-each-range.md) | 2027-01-06 | Fixed |
 | [Holes22: A table that is repaired in very many places is given up, though the disk can read it again](bug-holes22-too-many-parts.md) | 2027-01-06 | Fixed |
-| [Ancestors11: A batch is refused as too large at a depot that lacks what its reads saw](bug-ancestors11-long-line-from-a-read.md) | 2027-01-06 | Open |
+| [Ancestors11: A batch is refused as too large at a depot that lacks what its reads saw](bug-ancestors11-long-line-from-a-read.md) | 2027-01-06 | Fixed |
 | [Transfers22: A call back that is lost is awaited for 30 rounds, if its peer has been slow](bug-transfers22-lost-call-back.md) | 2027-01-06 | Open |
 | [Clients29: An update that changed nothing dropped its precondition](bug-clients29-precondition-of-an-empty-update.md) | 2027-01-06 | Fixed |
 | [Clients30: Go sent a stocktake as an increment](bug-clients30-stocktake-sent-as-an-increment.md) | 2027-01-06 | Fixed |
@@ -590,9 +591,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clients27: `import --skip-existing` wrote beside a crew's value, and put back a removed field](bug-clients27-skip-existing-misses-edits.md) | 2027-01-06 | Fixed |
 | [Clients28: Go's watch hung on a stream that had gone silent](bug-clients28-silent-watch.md) | 2027-01-06 | Fixed |
 | [Ranges2: The audit log said that a refused run had accepted a loss](bug-ranges2-audit-of-a-refused-acceptance.md) | 2027-01-06 | Fixed |
-| [Partial3: A document past 16 MiB refuses a patch that does not make it larger](bug-partial3-patch-of-the-same-size.md) | 2027-01-06 | Open |
+| [Partial3: A document past 16 MiB refuses a patch that does not make it larger](bug-partial3-patch-of-the-same-size.md) | 2027-01-06 | Fixed |
 | [Ancestors12: A removed field showed in conflict with a patch that had seen it removed](bug-ancestors12-removal-not-awaited.md) | 2027-01-06 | Fixed |
-| [Ancestors13: A context forgot a delete once the key had been made again](bug-ancestors13-line-lacks-tombstones.md) | 2027-01-06 | Open |
+| [Ancestors13: A context forgot a delete once the key had been made again](bug-ancestors13-line-lacks-tombstones.md) | 2027-01-06 | Fixed |
 | [Markers1: An empty object was removed by writes that never saw it](bug-markers1-empty-object-removed-unseen.md) | 2027-01-06 | Fixed |
 | [Holes23: a read that met damage waited for a compaction that lacked room](bug-holes23-damage-waits-for-a-compaction.md) | 2027-01-06 | Fixed |
 | [Disks53: a refilled member answered without a write that a read-only start held back](bug-disks53-poll-misses-what-is-held-back.md) | 2027-01-06 | Fixed |

@@ -30,7 +30,7 @@ func recordBriefly(t *testing.T, flags ...string) {
 		t.Fatalf("%v: %s", err, said)
 	}
 	var report strings.Builder
-	run := exec.CommandContext(t.Context(), lab, append([]string{"record", "--excuse=W15,Ancestors5"}, flags...)...)
+	run := exec.CommandContext(t.Context(), lab, append([]string{"record", "--excuse=W15"}, flags...)...)
 	run.Stdout, run.Stderr = io.MultiWriter(&report, t.Output()), t.Output()
 	if err := run.Run(); err != nil {
 		t.Fatal(err)

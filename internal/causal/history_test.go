@@ -275,3 +275,27 @@ func TestOnlyADepotThatLacksStableEditsRefusesAContext(t *testing.T) {
 		t.Errorf("once it has expired: %v", draft())
 	}
 }
+
+// The depot that is behind has one of York's batches of the floor's own millisecond, and lacks the next.
+func TestABanByStampWaitsForEveryBatchOfThatStamp(t *testing.T) {
+	york, hub, behind := newDepot(1), newDepot(2), newDepot(3)
+	tick := func(wall int64) causal.Batch {
+		york.Wall = wall
+		return york.Make(causal.Edit{Key: causal.TickKey, Versionless: true})
+	}
+	hub.Apply(tick(1))
+	hub.MakeBaseline(func(causal.Origin) bool { return true })
+	behind.Join(hub.Depot)
+	hub.stabilize()
+
+	behind.Apply(tick(5))
+	old, _ := york.write(wagon, "old", causal.Context{})
+	tick(9)
+	hub.Join(york.Depot)
+	hub.GoneMax, hub.Wall = 0, 20
+	hub.write(wagon, "new", hub.read(wagon))
+	behind.write(wagon, "z", hub.read(wagon))
+	behind.Compact(wagon)
+	behind.Apply(old)
+	behind.want(t, "z")
+}

@@ -139,3 +139,37 @@ func TestBansOfALostDepotCostNoResyncAndStillHoldWhenItReturns(t *testing.T) {
 		}
 	})
 }
+
+// The third depot has neither the patch nor what that cut.
+func TestAContextOfAPatchThatWasMadeAheadIsTakenAtAThirdDepot(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, cutOff := abc(c)
+		b.Delete(document.Prefix+wagon, patchAhead(c, a, cutOff))
+		c.Heal()
+		c.Converge()
+		b.WantDoc(wagon, `{"by":"Ann"}`)
+	})
+}
+
+// The first life's set replaced a sum whose dot the second has given to another increment.
+func TestASetOverOneOfALostLifeSparesTheIncrementsOfTheOther(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		a.Patch(wagon, `{"km":{"$inc":1000}}`, causal.Context{})
+		settle(c)
+		snapshot := a.Snapshot()
+		isolate(c, a)
+		a.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
+		a.Patch(wagon, `{"km":7}`, a.Doc(wagon).Context)
+		set := replica.Op{Key: document.Prefix + wagon, Value: []byte(`{"km":5}`), Context: a.Doc(wagon).Context}
+		a.Revert(snapshot)
+		a.Patch(wagon, `{"km":{"$inc":20}}`, causal.Context{})
+		c.Heal()
+		c.Converge()
+		_, _, err := a.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{set}})
+		wantError(c, "the set", err, replica.ErrOtherLife)
+		b.WantDoc(wagon, `{"km":1020}`)
+	})
+}

@@ -2,7 +2,6 @@ package judge
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
@@ -48,8 +47,7 @@ func (j *Judge) checkError(e *record.Entry) {
 		promise, excuse = "B3 B19 D36 D39", excuseIf(j.happened(e, "", 0, "dictionary"), "W7")
 		fine = e.Survey == 0 && excuse != ""
 	case "context_required":
-		ahead := strings.Contains(e.Text, tooFarAhead) && slices.ContainsFunc(e.Ops, func(op record.Op) bool { return j.mayLack(e, op) })
-		promise, excuse = "B13 D3 D30", excuseIf(ahead, "Ancestors5")
+		promise = "B13 D3 D30"
 	case "precondition_failed":
 		promise, fine = "D14", e.Condition != nil && j.mayHaveChanged(e)
 	case "idempotency_mismatch":
@@ -60,24 +58,6 @@ func (j *Judge) checkError(e *record.Entry) {
 	if !fine {
 		j.fail(promise, "error-"+e.Code, excuse, e.Member, "nothing that was done to the member allows this answer", e)
 	}
-}
-
-// tooFarAhead tells the refusal of a context that is ahead of its member from the others that have its code.
-const tooFarAhead = "edits that have not reached this member"
-
-// mayLack says whether a call's disk may lack an edit that an op's context has seen. That of a patch has all that the patch's own had.
-func (j *Judge) mayLack(e *record.Entry, op record.Op) bool {
-	if op.Context == 0 {
-		return false
-	}
-	source := j.entry(op.Context)
-	level := source.Life == e.Life || slices.ContainsFunc(j.surveys, func(s *record.Entry) bool {
-		return source.End < s.Start && s.End < e.Start && slices.Contains(s.Lives, source.Life) && slices.Contains(s.Lives, e.Life)
-	})
-	damaged := func(member string) bool { return j.happened(e, member, source.Start, record.KindDamage) }
-	return !level || damaged(source.Member) || damaged(e.Member) || op.Docs && slices.ContainsFunc(source.Ops, func(earlier record.Op) bool {
-		return earlier.Docs && earlier.Key == op.Key && j.mayLack(e, earlier)
-	})
 }
 
 // retryMemory is how long a member remembers a write's idempotency key.

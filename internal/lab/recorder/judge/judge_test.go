@@ -495,19 +495,19 @@ func TestOverlappingCallsOweEachOtherNothing(t *testing.T) {
 	}
 }
 
-func TestARefusalOfAContextIsTheKnownIssueOnlyWhereTheMemberMayLackWhatItSaw(t *testing.T) {
+func TestARefusalOfAContextHasNoExcuse(t *testing.T) {
 	for _, c := range []struct {
-		from, text, excuse string
-		level              bool
-	}{{"a", tooFarAhead, "Ancestors5", false}, {"b", tooFarAhead, "", false}, {"a", tooFarAhead, "", true}, {"a", "read it again", "", false}} {
+		from  string
+		level bool
+	}{{"a", false}, {"b", false}, {"a", true}} {
 		s := newStory(false)
 		seen := s.write(c.from, put("k", "x", nil))
 		if c.level {
 			s.survey("k=x")
 		}
 		e := s.write("b", put("k", "y", seen))
-		e.Status, e.Code, e.Text = 428, "context_required", c.text
-		if got := Check(s.entries).Failures; len(got) != 1 || got[0].Excuse != c.excuse {
+		e.Status, e.Code = 428, "context_required"
+		if got := Check(s.entries).Failures; len(got) != 1 || got[0].Excuse != "" {
 			t.Errorf("%+v gives %+v", c, got)
 		}
 	}
