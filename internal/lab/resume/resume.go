@@ -111,11 +111,18 @@ func (s *stage) resumeSilently() error {
 	if _, err := s.guest.Run("kill $member; wait $member; mv /york/data /york/data.old; serve"); err != nil {
 		return err
 	}
-	said, err := s.guest.Run("/depot salvage /york/data.old --list /listed && /depot import /listed")
+	listed, err := s.guest.Run("/depot salvage data.old --list /listed >/said 2>&1 && cat /listed || { cat /said; false; }")
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(s.opts.Progress, " ", strings.ReplaceAll(strings.TrimSpace(said), "\n", "\n  "))
+	fmt.Fprintln(s.opts.Progress, "  depot salvage lists", strings.TrimSpace(listed))
+	// A member that has just been refilled refuses imports for a while, since its retries are in doubt.
+	list := filepath.Join(s.machine.Dir, "listed.jsonl")
+	if err := os.WriteFile(list, []byte(listed), 0o600); err != nil {
+		return err
+	} else if _, err := s.cluster.Depot(s.ctx, "import", list, "--url", s.peer.URL); err != nil {
+		return err
+	}
 	if err := s.awaitAll(); err != nil {
 		return err
 	}
@@ -130,6 +137,7 @@ type stage struct {
 	flags       []string // for QEMU
 	machine     qemu.Machine
 	guest       *qemu.Guest
+	cluster     *cluster.Cluster
 	peer        *cluster.Member
 	york, leeds *client.Client
 	keys, dots  []string
@@ -147,6 +155,7 @@ func (s *stage) run(binary, work string, play func(*stage) error) error {
 	}
 	defer c.Close()
 	york := c.Members()[0]
+	s.cluster = c
 	s.peer, s.machine = c.Members()[1], qemu.Machine{Kernel: s.opts.Kernel, Dir: filepath.Join(dir, "guest"), Stderr: s.opts.Progress}
 	if s.york, err = client.New(york.URL, client.Options{Token: c.Token}); err != nil {
 		return err
