@@ -124,8 +124,8 @@ func (c *Client) ScanDocs(ctx context.Context, q Query) iter.Seq2[Document, erro
 }
 
 // WatchDocs is [Client.WatchFrom] for documents, which come in [Event.Document]. An empty eventID starts now.
-func (c *Client) WatchDocs(ctx context.Context, prefix, eventID string) iter.Seq2[Event, error] {
-	return c.events(ctx, watch{prefix: prefix, lastID: eventID, docs: true})
+func (c *Client) WatchDocs(ctx context.Context, prefix, eventID string, opts ...WatchOption) iter.Seq2[Event, error] {
+	return c.events(ctx, watch{prefix: prefix, lastID: eventID, docs: true}, opts)
 }
 
 // DigestDocs is [Client.Digest] for documents.

@@ -15,6 +15,9 @@ type Query struct {
 	// It finds conflicts by their index, without reading every record, and is off since a scan should leave nothing out unasked. Turn it on to
 	// list what needs resolving. Reading all took 12 s for 40 million values; see journal/conflict-index.md.
 	ConflictsOnly bool // only keys with two or more siblings, or documents with a conflict
+	// NoContexts leaves the contexts empty. That makes a page several times smaller while a member is long away. It is off since
+	// a write needs the context: turn it on for a scan that only reads. See journal/long-absence.md.
+	NoContexts bool
 }
 
 // A Page is part of a scan of values.
@@ -43,6 +46,9 @@ func (q Query) path(space string) string {
 	}
 	if q.ConflictsOnly {
 		params.Set("conflicts", "true")
+	}
+	if q.NoContexts {
+		params.Set("contexts", "false")
 	}
 	return space + "?" + params.Encode()
 }

@@ -42,16 +42,25 @@ type Event struct {
 // Watch yields changes to the keys under prefix, as this replica sees them. It
 // reconnects and resumes by itself, after 45 seconds of silence too, and ends with an error
 // when ctx does or the replica refuses it for good. To mirror a prefix, scan on Ready and on Reset.
-func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, error] {
-	return c.WatchFrom(ctx, prefix, "")
+func (c *Client) Watch(ctx context.Context, prefix string, opts ...WatchOption) iter.Seq2[Event, error] {
+	return c.WatchFrom(ctx, prefix, "", opts...)
 }
 
 // WatchFrom is Watch, resumed after an earlier watch's event.
-func (c *Client) WatchFrom(ctx context.Context, prefix, eventID string) iter.Seq2[Event, error] {
-	return c.events(ctx, watch{prefix: prefix, lastID: eventID})
+func (c *Client) WatchFrom(ctx context.Context, prefix, eventID string, opts ...WatchOption) iter.Seq2[Event, error] {
+	return c.events(ctx, watch{prefix: prefix, lastID: eventID}, opts)
 }
 
-func (c *Client) events(ctx context.Context, from watch) iter.Seq2[Event, error] {
+// A WatchOption changes one watch.
+type WatchOption func(*watch)
+
+// NoContexts is [Query.NoContexts] for a watch.
+func NoContexts() WatchOption { return func(w *watch) { w.noContexts = true } }
+
+func (c *Client) events(ctx context.Context, from watch, opts []WatchOption) iter.Seq2[Event, error] {
+	for _, opt := range opts {
+		opt(&from)
+	}
 	return func(yield func(Event, error) bool) {
 		w := from
 		w.client, w.yield = c, yield
@@ -74,12 +83,12 @@ func (c *Client) events(ctx context.Context, from watch) iter.Seq2[Event, error]
 
 // A watch is the state that outlasts each of its connections.
 type watch struct {
-	client         *Client
-	prefix, lastID string
-	docs           bool
-	yield          func(Event, error) bool
-	announced      bool // Ready has been yielded
-	failures       int  // since the last event
+	client           *Client
+	prefix, lastID   string
+	docs, noContexts bool
+	yield            func(Event, error) bool
+	announced        bool // Ready has been yielded
+	failures         int  // since the last event
 }
 
 // follow reads one connection. It returns nil only when the consumer has had enough.
@@ -88,6 +97,9 @@ func (w *watch) follow(ctx context.Context) error {
 	path := "/v1/watch?prefix=" + url.QueryEscape(w.prefix)
 	if w.docs {
 		path += "&docs=true"
+	}
+	if w.noContexts {
+		path += "&contexts=false"
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

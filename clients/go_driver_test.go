@@ -59,7 +59,7 @@ func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 		doc, err := d.GetDoc(d.ctx, q.Key)
 		return ofDocument(doc), err
 	case "scan":
-		query := client.Query{Prefix: q.Key, PageSize: 2, ConflictsOnly: q.Conflicts}
+		query := client.Query{Prefix: q.Key, PageSize: 2, ConflictsOnly: q.Conflicts, NoContexts: q.NoContexts}
 		if q.Docs {
 			return keysOf(d.ScanDocs(d.ctx, query), ofDocument)
 		}
@@ -72,9 +72,13 @@ func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 		a.Next = page.Next
 		return a, err
 	case "watch":
-		events := d.Watch(d.ctx, q.Key)
+		var opts []client.WatchOption
+		if q.NoContexts {
+			opts = append(opts, client.NoContexts())
+		}
+		events := d.Watch(d.ctx, q.Key, opts...)
 		if q.Docs {
-			events = d.WatchDocs(d.ctx, q.Key, "")
+			events = d.WatchDocs(d.ctx, q.Key, "", opts...)
 		}
 		var stop func()
 		d.event, stop = iter.Pull2(events)
@@ -197,7 +201,7 @@ func keysOf[T any](records iter.Seq2[T, error], of func(T) answer) (a answer, _ 
 		if err != nil {
 			return a, err
 		}
-		a.Keys = append(a.Keys, of(record).Key)
+		a.Keys, a.Context = append(a.Keys, of(record).Key), a.Context+of(record).Context
 	}
 	return a, nil
 }

@@ -211,16 +211,17 @@ func repeatRevoked(member http.Handler, w http.ResponseWriter, r *http.Request) 
 
 // A request is one call of a client. Key is also the prefix of a scan, and After a session.
 type request struct {
-	Call      string          `json:"call"`
-	Key       string          `json:"key,omitempty"`
-	Value     []byte          `json:"value,omitempty"`
-	Patch     json.RawMessage `json:"patch,omitempty"` // for an update, the fields that it assigns
-	Context   client.Context  `json:"context,omitempty"`
-	After     string          `json:"after,omitempty"`
-	Docs      bool            `json:"docs,omitempty"`
-	Conflicts bool            `json:"conflicts,omitempty"`
-	Ops       []request       `json:"ops,omitempty"`
-	Options   options         `json:"options,omitzero"`
+	Call       string          `json:"call"`
+	Key        string          `json:"key,omitempty"`
+	Value      []byte          `json:"value,omitempty"`
+	Patch      json.RawMessage `json:"patch,omitempty"` // for an update, the fields that it assigns
+	Context    client.Context  `json:"context,omitempty"`
+	After      string          `json:"after,omitempty"`
+	Docs       bool            `json:"docs,omitempty"`
+	Conflicts  bool            `json:"conflicts,omitempty"`
+	NoContexts bool            `json:"no_contexts,omitempty"`
+	Ops        []request       `json:"ops,omitempty"`
+	Options    options         `json:"options,omitzero"`
 	// Append is for an update: the element that it adds to each of these arrays.
 	Append map[string]json.RawMessage `json:"append,omitempty"`
 	// PauseSeconds stops the program for so long, when a patch first waits to try again.

@@ -227,6 +227,12 @@ func pages(u *user) {
 	u.want("results of a batch", len(u.do(request{Call: "batch", Ops: ops}).Keys), len(ops))
 	u.want("values", u.do(request{Call: "scan", Key: "page & "}).Keys, keys)
 	u.want("documents", u.do(request{Call: "scan", Key: "page & ", Docs: true}).Keys, keys)
+	for _, docs := range []bool{false, true} {
+		for _, none := range []bool{false, true} {
+			found := u.do(request{Call: "scan", Key: "page & ", Docs: docs, NoContexts: none})
+			u.want("a scan, and whether it lacks contexts", []any{found.Keys, found.Context == ""}, []any{keys, none})
+		}
+	}
 	u.want("changes", slices.Compact(u.do(request{Call: "changes", Key: "page & ", After: position}).Keys), keys)
 }
 
@@ -367,6 +373,11 @@ func watches(u *user) {
 	u.do(request{Call: "watch", Key: "watched/", Docs: true})
 	u.do(request{Call: "patch", Key: "watched/3", Patch: raw(`{"a":1}`)})
 	u.want("a document's event", u.do(request{Call: "next"}).Doc, raw(`{"a":1}`))
+
+	u.do(request{Call: "watch", Key: "watched/", NoContexts: true})
+	u.do(request{Call: "put", Key: "watched/4", Value: []byte("four")})
+	bare := u.do(request{Call: "next"})
+	u.want("which events have a context", []any{event.Context != "", bare.Key, bare.Context}, []any{true, "watched/4", ""})
 }
 
 func refusals(u *user) {

@@ -42,8 +42,12 @@ const calls = {
   },
   async scan(q) {
     const keys = [];
-    for await (const r of client[q.docs ? "scanDocs" : "scan"]({ prefix: q.key, pageSize: 2, conflicts: q.conflicts })) keys.push(r.key);
-    return { keys };
+    let context = "";
+    for await (const r of client[q.docs ? "scanDocs" : "scan"]({ prefix: q.key, pageSize: 2, conflicts: q.conflicts, contexts: !q.no_contexts })) {
+      keys.push(r.key);
+      context += r.context;
+    }
+    return { keys, context };
   },
   async changes(q) {
     const { changes, next } = await client.changes(q.after, { prefix: q.key });
@@ -51,7 +55,7 @@ const calls = {
   },
   async watch(q) {
     await watch?.return();
-    watch = client[q.docs ? "watchDocs" : "watch"]({ prefix: q.key });
+    watch = client[q.docs ? "watchDocs" : "watch"]({ prefix: q.key, contexts: !q.no_contexts });
     return calls.next();
   },
   async next() {

@@ -61,12 +61,13 @@ def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, a
     if call == "batch":
         return {"keys": [o["key"] for o, _ in zip(ops, client.batch(map(op, ops)))]}
     if call == "scan":
-        return {"keys": [r.key for r in (client.scan_docs if docs else client.scan)(key, page_size=2, conflicts=q.get("conflicts", False))]}
+        found = list((client.scan_docs if docs else client.scan)(key, page_size=2, conflicts=q.get("conflicts", False), contexts=not q.get("no_contexts")))
+        return {"keys": [r.key for r in found], "context": "".join(r.context for r in found)}
     if call == "changes":
         page = client.changes(after, prefix=key)
         return {"keys": [c.key for c in page.changes], "next": page.next}
     if call == "watch":
-        watch = client.watch(key, docs=docs)
+        watch = client.watch(key, docs=docs, contexts=not q.get("no_contexts"))
     event = next(watch)
     return {"kind": event.kind, **(record(event.record) if event.record else {})}
 

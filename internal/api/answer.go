@@ -48,6 +48,8 @@ func (c *call) sendJSON(status int, contentType []string, v any) {
 // An answer writes keys and values as JSON through a small buffer, so that it
 // never holds a second copy of them. It keeps the first error, and stops there.
 type answer struct {
+	noContexts bool // its items are written without them
+
 	*call
 	buf []byte
 	err error
@@ -132,7 +134,9 @@ func (a *answer) result(key string, r replica.Result) {
 
 // item writes no more siblings than most, unless that is zero. The context must have seen no others.
 func (a *answer) item(it replica.Item, most int) {
-	a.raw(`{"key":`).quote(clientKey(it.Key)).raw(",").context(it.Key, it.Context)
+	if a.raw(`{"key":`).quote(clientKey(it.Key)); !a.noContexts {
+		a.raw(",").context(it.Key, it.Context)
+	}
 	if document.IsKey(it.Key) {
 		a.document(it.Document)
 		a.raw("}")

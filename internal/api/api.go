@@ -93,6 +93,8 @@ type server struct {
 	watchers *admission.Budget
 	backups  *admission.Budget
 	awaiting *admission.Budget // writes that wait for copies
+
+	batchBodyMax int
 }
 
 // New returns the API of a node.
@@ -110,6 +112,8 @@ func New(n Node, id *identity.Identity, opts Options) http.Handler {
 		watchers: admission.NewBudget(l.watchers),
 		backups:  admission.NewBudget(1),
 		awaiting: admission.NewBudget(int64(l.writes)),
+
+		batchBodyMax: l.batchBody,
 	}
 	s.metrics = metrics.New(metrics.Sources{
 		Status: n.Status, Members: n.Members, CertificateExpiry: id.Expiry,

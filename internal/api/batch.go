@@ -61,15 +61,24 @@ func (c writeCall) readBatch() ([]replica.Op, error) {
 	var body struct {
 		Ops batchOps `json:"ops"`
 	}
-	if err := c.readJSON(batchBytesMax, &body); err != nil {
+	text, err := c.readBody(c.batchBodyMax)
+	if err == nil {
+		err = parseJSON(text, &body)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if len(body.Ops) == 0 {
+	counted := len(text) // a client cannot choose how long its contexts are
+	for _, op := range body.Ops {
+		counted -= len(op.Context)
+	}
+	if counted > batchBytesMax {
+		return nil, tooLarge.with("the body is over %d bytes, apart from its contexts", batchBytesMax)
+	} else if len(body.Ops) == 0 {
 		return nil, badRequest.with("a batch needs at least one op")
 	}
 	ops, first := make([]replica.Op, len(body.Ops)), make(map[string]int, len(body.Ops))
 	for i, given := range body.Ops {
-		var err error
 		if ops[i], err = c.checkOp(given); err != nil {
 			return nil, fmt.Errorf("ops[%d]: %w", i, err)
 		}

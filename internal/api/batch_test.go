@@ -109,3 +109,18 @@ func FuzzBatch(f *testing.F) {
 		}
 	})
 }
+
+func TestContextsDoNotCountTowardsABatchsLimit(t *testing.T) {
+	d := found(t)
+	d.opts.Memory = 1 << 30
+	d.start()
+	ops := manyOps(batchOpsMax, 8000)
+	contexts := 0
+	for i, r := range d.do("POST", "/v1/batch", batchOf(ops...)).is(200).Results {
+		ops[i]["context"], contexts = r.Context, contexts+len(r.Context)
+	}
+	body := batchOf(ops...)
+	body += strings.Repeat(" ", batchBytesMax+contexts-len(body))
+	d.do("POST", "/v1/batch", body+" ").refused(413, tooLarge)
+	d.do("POST", "/v1/batch", body).is(200)
+}

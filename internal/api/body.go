@@ -14,7 +14,7 @@ import (
 )
 
 // discardBytesMax is how much of a refused body is read and thrown away.
-const discardBytesMax = 4 * batchBytesMax
+const discardBytesMax = 2 * (batchBytesMax + batchContextBytesMax)
 
 // readBody returns the request's body, which lasts until the answer begins. The buffer, and
 // the call's hold on the budget, grow only as bytes arrive: a promised length reserves nothing.

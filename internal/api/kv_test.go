@@ -250,3 +250,19 @@ func TestAContextOfThousandsOfSiblingsFitsInAHeader(t *testing.T) {
 	}
 	d.put("hot", "merged", contextHeader, string(d.id.Signer().AppendContext(nil, "hot", causal.Context{Seen: siblings}))).is(200)
 }
+
+func TestAScanLeavesOutContextsOnlyIfAsked(t *testing.T) {
+	d := running(t)
+	d.put("wagon", "one").is(200)
+	d.put("wagon", "two").is(200)
+	d.do("PATCH", docPath+"wagon", `{"km":1}`).is(200)
+	for _, path := range []string{"/v1/kv?", "/v1/kv?conflicts=true&", "/v1/docs?"} {
+		for query, want := range map[string]bool{"limit=9": true, "contexts=true": true, "contexts=false": false} {
+			page := string(d.do("GET", path+query, "").is(200).body)
+			if !strings.Contains(page, `"key":"wagon"`) || strings.Contains(page, `"context"`) != want {
+				t.Errorf("%s%s gave %s", path, query, page)
+			}
+		}
+		d.do("GET", path+"contexts=no", "").refused(400, badRequest)
+	}
+}

@@ -12,7 +12,8 @@ const (
 	keyBytesMax            = 1024
 	valueBytesMax          = 1 << 20
 	batchOpsMax            = 1000
-	batchBytesMax          = 8 << 20
+	batchBytesMax          = 8 << 20  // apart from its contexts
+	batchContextBytesMax   = 24 << 20 // as a full batch may have after a week's absence among 600
 	adminBytesMax          = 4 << 10
 	idempotencyKeyBytesMax = 255
 
@@ -45,6 +46,7 @@ type limits struct {
 	watchers     int64 // 256
 	connections  int   // 4,096, which is more than all of the above: there is room left to refuse
 	largeHeaders int   // 32
+	batchBody    int   // 32 MiB, with its contexts
 }
 
 // limitsFor gives the API a quarter of the node's memory, and never less than
@@ -59,6 +61,7 @@ func limitsFor(memory int64) limits {
 		queue:        connections / 4,
 		watchers:     connections / 16,
 		connections:  int(connections),
+		batchBody:    int(min(bytes/(bodyCopies+1), batchBytesMax+batchContextBytesMax)),
 		largeHeaders: int(bytes / 8 / admission.HeaderBytesMax),
 	}
 }

@@ -35,6 +35,9 @@ func (q *query) flag(name string) bool {
 	return on
 }
 
+// noContexts reports whether the client has asked for items without their contexts.
+func (q *query) noContexts() bool { return q.values.Get("contexts") != "" && !q.flag("contexts") }
+
 func (q *query) limit(fallback, most int) int {
 	text := q.values.Get("limit")
 	if text == "" {

@@ -63,6 +63,7 @@ func (c *call) scan() error {
 		After:         q.key("after"),
 		Limit:         q.limit(scanLimitDefault, scanLimitMax),
 		ConflictsOnly: q.flag("conflicts"),
+		NoContexts:    q.noContexts(),
 	}
 	after, err := c.session()
 	if err = cmp.Or(q.err, outside, err); err != nil {
@@ -78,6 +79,7 @@ func (c *call) scan() error {
 	}
 	c.setSession(at)
 	a := c.begin(http.StatusOK, jsonType)
+	a.noContexts = want.NoContexts
 	a.raw(`{"items":`).list(len(page.Items), func(i int) { a.item(page.Items[i], 0) })
 	if page.Next != "" {
 		a.raw(`,"next":`).quote(page.Next)

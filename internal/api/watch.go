@@ -24,7 +24,7 @@ var eventStreamType = []string{"text/event-stream"}
 func (c *call) watch() error {
 	q := c.query()
 	prefix, outside := c.narrow(q.key("prefix"))
-	prefix = q.space().stored(prefix)
+	prefix, noContexts := q.space().stored(prefix), q.noContexts()
 	after, err := c.session()
 	if err = cmp.Or(q.err, outside, err); err != nil {
 		return err
@@ -43,6 +43,7 @@ func (c *call) watch() error {
 	c.w.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
 	s := stream{c.begin(http.StatusOK, eventStreamType)}
 	defer s.end()
+	s.noContexts, watcher.NoContexts = noContexts, noContexts
 	if c.r.Method == http.MethodHead {
 		return nil
 	}

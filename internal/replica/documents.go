@@ -130,7 +130,7 @@ func (d documents) item(ctx context.Context, key string, record store.Record, ho
 		defer d.small.give()
 	}
 	err = d.merge(ctx, Op{Key: key}, record, func(doc *document.Document) {
-		if item = (Item{Key: key, Document: doc.View()}); !how.stored {
+		if item = (Item{Key: key, Document: doc.View()}); how.frontier != nil {
 			item.Context = doc.Context(how.frontier)
 		}
 		if document.WantsSources(ctx) {

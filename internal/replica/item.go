@@ -161,7 +161,7 @@ func (s *Rest) next() (v causal.Version, err error) {
 type reading struct {
 	siblingsMin int              // a record that has fewer may come without them
 	stored      bool             // as in a Query
-	frontier    *causal.Frontier // as frontierFor gives it, unless stored is set
+	frontier    *causal.Frontier // as frontierFor gives it, unless no context is wanted
 	at          *moment          // before the record was read, if a write may follow
 }
 

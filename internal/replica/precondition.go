@@ -58,7 +58,7 @@ func (w *writer) checkPrecondition(ctx context.Context, req Request) (Request, e
 		return req, nil
 	}
 	op := req.Ops[0]
-	item, _, err := w.r.reader.readItem(ctx, op.Key)
+	item, _, err := w.r.reader.readItem(ctx, op.Key, true)
 	if err != nil {
 		return req, w.r.explain(err)
 	}

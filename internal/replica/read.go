@@ -163,7 +163,7 @@ func (rd *reader) view(ctx context.Context, read func() (uint64, error)) (Sessio
 func (r *Replica) Get(ctx context.Context, key string) (item Item, session Session, err error) {
 	session, err = r.reader.view(ctx, func() (position uint64, err error) {
 		item.Close()
-		item, position, err = r.reader.readItem(ctx, key)
+		item, position, err = r.reader.readItem(ctx, key, true)
 		return position, err
 	})
 	if err != nil {
@@ -175,15 +175,17 @@ func (r *Replica) Get(ctx context.Context, key string) (item Item, session Sessi
 }
 
 // readItem returns a key, and how far the log must be synced to show it.
-func (rd *reader) readItem(ctx context.Context, key string) (item Item, position uint64, err error) {
+func (rd *reader) readItem(ctx context.Context, key string, withContext bool) (item Item, position uint64, err error) {
 	at := rd.r.touched.moment()
 	record, err := rd.r.shapes.readAndRemember(key, at)
 	if err != nil {
 		return Item{}, 0, err
 	}
-	record, frontier, position, err := rd.r.frontierFor(key, record, at)
-	if err != nil {
-		return Item{}, 0, err
+	var frontier *causal.Frontier
+	if withContext {
+		if record, frontier, position, err = rd.r.frontierFor(key, record, at); err != nil {
+			return Item{}, 0, err
+		}
 	}
 	position = rd.narrowed(max(position, rd.r.touched.slot(key).Load()), func(edited string) bool { return edited == key })
 	item, err = rd.item(ctx, key, record, reading{at: &at, frontier: frontier})

@@ -27,6 +27,8 @@ type Query struct {
 	Prefix, After string
 	Limit         int
 	ConflictsOnly bool
+	// NoContexts leaves each item's context empty, which saves most while records have floors.
+	NoContexts bool
 	// Stored asks for values in their envelopes, which are the same bytes at every replica (R18), and for no contexts.
 	// Documents are merged all the same, since each replica rewrites their patches when it likes.
 	Stored bool
@@ -101,7 +103,7 @@ type pageMaker struct {
 	q      Query
 	page   Page
 	copies storedItems
-	// frontier fits the record in hand.
+	// frontier fits the record in hand, unless no contexts are wanted.
 	frontier *causal.Frontier
 
 	last          string // the last key that it has been through
@@ -111,7 +113,7 @@ type pageMaker struct {
 // walk goes through the records from a key on. It returns how far the log must be synced to show them.
 func (p *pageMaker) walk(ctx context.Context, from string) (position uint64, err error) {
 	records, frontier := p.rd.r.store.RecordsAtFrontier(from)
-	if !p.q.Stored {
+	if !p.q.Stored && !p.q.NoContexts {
 		p.frontier = p.rd.r.completed(frontier)
 	}
 	position = p.rd.r.log.Head()
@@ -138,7 +140,7 @@ func (p *pageMaker) lookUp(ctx context.Context, listed *shortlist) (position uin
 		}
 		at := r.touched.moment()
 		record, err := r.store.Read(key)
-		if err == nil {
+		if err == nil && !p.q.NoContexts {
 			record, p.frontier, _, err = r.frontierFor(key, record, at)
 		}
 		if err == nil {

@@ -45,6 +45,9 @@ func CloseAll(changes []Change) {
 // A Watcher follows the keys with one prefix. It is a cursor into the log, so
 // a slow one costs no memory: it is reset when the log has moved on.
 type Watcher struct {
+	// NoContexts is as in a Query.
+	NoContexts bool
+
 	r      *Replica
 	prefix string
 	cursor *wal.Cursor
@@ -211,7 +214,7 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, err error) {
 	began := time.Now()
 	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax && (len(changes) == 0 || time.Since(began) < watchReadTime); {
-		item, touched, err := w.r.reader.readItem(ctx, w.keys[len(changes)])
+		item, touched, err := w.r.reader.readItem(ctx, w.keys[len(changes)], !w.NoContexts)
 		skipped := errors.As(err, new(Undecodable))
 		if err != nil && !skipped {
 			if len(changes) > 0 {

@@ -33,12 +33,19 @@ export interface ScanOptions extends ReadOptions {
    */
   conflicts?: boolean;
   pageSize?: number;
+  /**
+   * False leaves the contexts empty, which makes a page several times smaller while a member is long away. They come by
+   * default since a write needs one: turn them off for a scan that only reads. See journal/long-absence.md.
+   */
+  contexts?: boolean;
 }
 
 export interface WatchOptions extends ReadOptions {
   prefix?: string;
   /** An earlier event's ID, to resume from. */
   after?: string;
+  /** As in a scan. */
+  contexts?: boolean;
 }
 
 /**
@@ -205,14 +212,15 @@ export class Client {
   async *#scan<T>(space: string, parse: (data: unknown) => T, options: ScanOptions): AsyncGenerator<T> {
     let { after } = options;
     do {
-      const page = await this.#get(`/v1/${space}` + query({ prefix: options.prefix, after, conflicts: options.conflicts, limit: options.pageSize }), options);
+      const { prefix, conflicts, pageSize: limit, contexts } = options;
+      const page = await this.#get(`/v1/${space}` + query({ prefix, after, conflicts, limit, contexts: contexts === false && "false" }), options);
       yield* page.items.map(parse);
       after = page.next;
     } while (after);
   }
 
-  async *#watch<T>(docs: boolean, parse: (data: unknown) => T, { prefix, after = "", signal }: WatchOptions): AsyncGenerator<WatchEvent<T>> {
-    const path = "/v1/watch" + query({ prefix, docs });
+  async *#watch<T>(docs: boolean, parse: (data: unknown) => T, { prefix, after = "", signal, contexts }: WatchOptions): AsyncGenerator<WatchEvent<T>> {
+    const path = "/v1/watch" + query({ prefix, docs, contexts: contexts === false && "false" });
     for (let failures = 0, announced = false; ; failures++) {
       try {
         for await (const { event, id, data } of parseEvents(this.#transport.lines({ method: "GET", path, signal, headers: { "Last-Event-ID": after } }))) {

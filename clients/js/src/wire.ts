@@ -33,7 +33,7 @@ export function encodeOp(op: Op): object {
   return { ...rest, value_base64: encodeBase64(bytesOf(value)) };
 }
 
-export function parseItem({ key, context, siblings, partial = false }: any): Item {
+export function parseItem({ key, context = "", siblings, partial = false }: any): Item {
   return {
     key,
     context,
@@ -46,7 +46,7 @@ export function parseItem({ key, context, siblings, partial = false }: any): Ite
   };
 }
 
-export function parseDocument({ key, context, doc, conflicts, partial = false }: any): Document {
+export function parseDocument({ key, context = "", doc, conflicts, partial = false }: any): Document {
   return { key, context, doc: doc ?? null, conflicts: conflicts ?? [], partial, rounded: holdsUnsafe(doc) || holdsUnsafe(conflicts) };
 }
 

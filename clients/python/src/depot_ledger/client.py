@@ -113,9 +113,11 @@ class Client:
         """Removes the fields that the context had seen. A concurrent change survives."""
         return self._write("DELETE", _path("docs", key), None, context, **options)
 
-    def scan_docs(self, prefix: str = "", *, after: str = "", conflicts: bool = False, page_size: int = 100) -> Iterator[Document]:
+    def scan_docs(
+        self, prefix: str = "", *, after: str = "", conflicts: bool = False, page_size: int = 100, contexts: bool = True,
+    ) -> Iterator[Document]:
         """Yields documents as :meth:`scan` does values."""
-        return map(records.parse_document, self._scan("docs", prefix, after, conflicts, page_size))
+        return map(records.parse_document, self._scan("docs", prefix, after, conflicts, page_size, contexts))
 
     # Values
 
@@ -131,9 +133,15 @@ class Client:
         """Removes exactly the values that the context had seen."""
         return self._write("DELETE", _path("kv", key), None, context, **options)
 
-    def scan(self, prefix: str = "", *, after: str = "", conflicts: bool = False, page_size: int = 100) -> Iterator[Item]:
-        """Yields keys in byte order, fetching pages as they are needed. It is not a snapshot."""
-        return map(records.parse_item, self._scan("kv", prefix, after, conflicts, page_size))
+    def scan(
+        self, prefix: str = "", *, after: str = "", conflicts: bool = False, page_size: int = 100, contexts: bool = True,
+    ) -> Iterator[Item]:
+        """Yields keys in byte order, fetching pages as they are needed. It is not a snapshot.
+
+        ``contexts=False`` leaves the contexts empty. Use it for a scan that only reads: it makes a page
+        several times smaller while a member is long away. See journal/long-absence.md.
+        """
+        return map(records.parse_item, self._scan("kv", prefix, after, conflicts, page_size, contexts))
 
     # Both
 
@@ -142,12 +150,12 @@ class Client:
         data, copies = self._send("POST", "/v1/batch", _encode({"ops": [op.encoded for op in ops]}), "", **options)
         return [records.parse_written(result, copies) for result in data["results"]]
 
-    def watch(self, prefix: str = "", *, docs: bool = False, after: str = "") -> Iterator[Event]:
+    def watch(self, prefix: str = "", *, docs: bool = False, after: str = "", contexts: bool = True) -> Iterator[Event]:
         """Yields changes for ever, from now or after an earlier event's ID. It reconnects by itself.
 
-        To mirror a prefix, scan it at ``"ready"`` and at each ``"reset"``.
+        To mirror a prefix, scan it at ``"ready"`` and at each ``"reset"``. ``contexts`` is as in :meth:`scan`.
         """
-        path = "/v1/watch?" + _query(prefix=prefix, docs=docs)
+        path = "/v1/watch?" + _query(prefix=prefix, docs=docs, contexts="" if contexts else "false")
         parse: Callable[[Json], Item | Document] = records.parse_item
         if docs:
             parse = records.parse_document
@@ -184,9 +192,10 @@ class Client:
 
     # conflicts finds them by an index: reading all took 12 s for 40 million values. It is off so that nothing is left out unasked.
     # Turn it on to list what needs resolving. See journal/conflict-index.md.
-    def _scan(self, space: str, prefix: str, after: str, conflicts: bool, limit: int) -> Iterator[Json]:
+    def _scan(self, space: str, prefix: str, after: str, conflicts: bool, limit: int, contexts: bool) -> Iterator[Json]:
         while True:
-            page, _ = self._transport.call("GET", f"/v1/{space}?" + _query(prefix=prefix, after=after, conflicts=conflicts, limit=limit))
+            query = _query(prefix=prefix, after=after, conflicts=conflicts, limit=limit, contexts="" if contexts else "false")
+            page, _ = self._transport.call("GET", f"/v1/{space}?{query}")
             yield from page["items"]
             if not (after := page.get("next", "")):
                 return

@@ -157,7 +157,7 @@ def _accepted(data: Json) -> tuple[str, str, datetime]:
 
 def parse_item(data: Json, etag: str = "") -> Item:
     siblings = [Sibling(s["dot"], _value(s), *_accepted(s)) for s in data["siblings"]]
-    return Item(data["key"], data["context"], siblings, etag, data.get("partial", False))
+    return Item(data["key"], data.get("context", ""), siblings, etag, data.get("partial", False))
 
 
 def parse_document(data: Json, etag: str = "") -> Document:
@@ -165,7 +165,7 @@ def parse_document(data: Json, etag: str = "") -> Document:
         Conflict(c["path"], [FieldValue(v.get("value"), *_accepted(v)) for v in c["values"]])
         for c in data.get("conflicts") or []
     ]
-    return Document(data["key"], data["context"], data.get("doc"), conflicts, etag, data.get("partial", False))
+    return Document(data["key"], data.get("context", ""), data.get("doc"), conflicts, etag, data.get("partial", False))
 
 
 def parse_written(data: Json, copies: int) -> Written:
