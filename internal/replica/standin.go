@@ -17,17 +17,17 @@ import (
 // The tag lets a few processes load a member as 599 depots would; what that saves was not measured. It is off since no real member may write
 // so. Only the lab turns it on. See journal/stand-ins.md.
 func init() {
-	const (
-		skew   = 1.8                // gives the busiest of a hundred about ten times the median's writes
-		spread = 0x9e3779b97f4a7c15 // makes the origins as unlike as drawn ones
-	)
+	const skew = 1.8 // gives the busiest of a hundred about ten times the median's writes
 	origins, err := strconv.Atoi(os.Getenv("STAND_IN_ORIGINS"))
 	if err != nil {
 		return
 	}
 	standsIn = true
-	writeAs = func(own causal.Origin) causal.Origin {
-		nth := uint64(float64(origins) * math.Pow(rand.Float64(), skew))
-		return causal.NewOrigin(own.Member(), uint64(own)+nth*spread)
+	seeded := os.Getenv("STAND_IN_SEEDED") != "" // it goes on with origins that its store was seeded with, and so must not be restarted
+	writeAs = func(first causal.Origin) causal.Origin {
+		if seeded {
+			first = causal.NewOrigin(first.Member(), 0)
+		}
+		return StandInOrigin(first, int(float64(origins)*math.Pow(rand.Float64(), skew)))
 	}
 }

@@ -2,11 +2,16 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"strings"
 
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/lab/cluster"
 	"depotledger.example/depot/internal/lab/records"
+	"depotledger.example/depot/internal/lab/seed"
 	"depotledger.example/depot/internal/lab/shaper"
+	"depotledger.example/depot/internal/replica"
 )
 
 // standInLog is all the log that a stand-in needs when nobody catches up from it.
@@ -30,9 +35,10 @@ func (r *rig) castStandIns(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	standIns := r.plan.StandIns()
-	for i, m := range r.members[r.cast.Idle:][:standIns] {
-		m.StandIn(program, max(1, (r.origins-r.cast.Real+i)/standIns))
+	for i, m := range r.members[r.cast.Idle:][:r.plan.StandIns()] {
+		if m.StandIn(program, r.originsOf(i)); r.stalled {
+			m.Env = append(m.Env, "STAND_IN_SEEDED=1")
+		}
 	}
 	if r.apart != nil {
 		for _, m := range r.members[:len(r.members)-r.cast.Real] {
@@ -40,6 +46,38 @@ func (r *rig) castStandIns(ctx context.Context) (err error) {
 		}
 	}
 	return nil
+}
+
+// originsOf returns how many origins a stand-in writes as.
+func (r *rig) originsOf(standIn int) int {
+	return max(1, (r.origins-r.cast.Real+standIn)/r.plan.StandIns())
+}
+
+// absence returns the stand-ins' origins, if the layout is stalled. Founders' IDs count from 1.
+func (r *rig) absence() (origins seed.Absence) {
+	for i := 0; r.stalled && i < r.plan.StandIns(); i++ {
+		for nth := range r.originsOf(i) {
+			origins = append(origins, replica.StandInOrigin(causal.NewOrigin(causal.MemberID(1+r.cast.Idle+i), 0), nth))
+		}
+	}
+	return origins
+}
+
+// contextBytes returns the mean length of a member's contexts on a page of its first records.
+func (r *rig) contextBytes(ctx context.Context, member int) (mean float64, err error) {
+	query, lengths := client.Query{PageSize: 1000}, []int{}
+	values, err := r.clients[member].ScanPage(ctx, query)
+	for _, item := range values.Items {
+		lengths = append(lengths, len(item.Context))
+	}
+	docs, docsErr := r.clients[member].ScanDocsPage(ctx, query)
+	for _, doc := range docs.Items {
+		lengths = append(lengths, len(doc.Context))
+	}
+	for _, length := range lengths {
+		mean += float64(length) / float64(len(lengths))
+	}
+	return mean, errors.Join(err, docsErr)
 }
 
 // heal opens every path that the layout has.

@@ -17,10 +17,12 @@ const depotMembersMax = 8
 // Depot is one depot's life at full size. The last member is the real one, and has one core.
 // The stand-ins before it make the other depots' edits, and are all linked to it and to each
 // other. The first member can reach only the real one, which so relays each edit once.
-// One more member is away throughout, as one always is, so nothing becomes stable.
+// One more member is away throughout, as one always is, so nothing becomes stable. It has been for 12 hours, in
+// which the stand-ins have edited every record many times. So every record has a floor, and every context a horizon.
 type Depot struct {
 	Setting `embed:""`
 	Crews   `embed:""`
+	Fresh   bool    `help:"Begin as the member goes away, with every record settled."`
 	Settle  float64 `default:"0.3" help:"Lengthen the warm-up until there have been this many edits for each record, so that compaction has settled."`
 }
 
@@ -32,7 +34,7 @@ func (b Depot) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error
 	b.Warmup = max(b.Warmup, time.Duration(b.Settle*float64(b.Records)/max(b.Rate, 1))*time.Second)
 	last := b.Members - 1
 	l := layout{
-		oneCore: 1, absent: 1, cast: load.Cast{Idle: 1, Real: 1, RealRate: b.OwnRate}, origins: b.Depots,
+		oneCore: 1, absent: 1, stalled: !b.Fresh, cast: load.Cast{Idle: 1, Real: 1, RealRate: b.OwnRate}, origins: b.Depots,
 		apart: func(first, second int) bool { return first == 0 && second != last },
 	}
 	return b.measureOn(ctx, log, l, func(r *rig) (*report.Sheet, error) {
@@ -59,6 +61,11 @@ func (b Depot) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error
 		if err != nil {
 			return nil, err
 		}
+		contexts, err := r.contextBytes(ctx, last)
+		if err != nil {
+			return nil, err
+		}
+		o.Add("context", contexts, "characters, on average")
 		o.Add("origins_seen", float64(origins), "among the hot records")
 		o.Add("bare_fsync_p99", syncs.Millis(0.99), "ms")
 		o.Add("save_p99_over_fsync", report.Quantile(0.99, o.Results[last].Save)-syncs.Millis(0.99), "ms").Targets(20, 5)

@@ -66,6 +66,7 @@ type layout struct {
 	apart    func(a, b int) bool // whether two members, a before b, have no path between them
 	absent   int                 // members that are declared too, and never start
 	pastRuns int
+	stalled  bool // the absent members have been away for long, and the stand-ins have edited every record meanwhile
 }
 
 // measure sets up a rig whose members have one core each, and runs body on it.
@@ -188,7 +189,7 @@ func (r *rig) fewerNeighbours() (int, error) {
 func (r *rig) fill(ctx context.Context) error {
 	r.say("giving %d members %d records each", len(r.members), r.Records)
 	first := r.members[0].DataDir()
-	if err := seed.Write(ctx, first, r.plan.Catalog, seed.Past{Runs: r.pastRuns, Members: r.plan.Members}); err != nil {
+	if err := seed.Write(ctx, first, r.plan.Catalog, seed.Past{Runs: r.pastRuns, Members: r.plan.Members, Absence: r.absence()}); err != nil {
 		return err
 	}
 	return r.each(ctx, func(_ context.Context, i int) error { return seed.Share(first, r.members[i].DataDir()) })

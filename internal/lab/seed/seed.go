@@ -34,7 +34,11 @@ const (
 
 // Past is the runs of members that ended before a benchmark begins. Each made one
 // edit, which has been replaced since, and has been retired, as it would be in a running cluster.
-type Past struct{ Runs, Members int }
+type Past struct {
+	Runs, Members int
+	// Absence, unless it is empty, has come since.
+	Absence Absence
+}
 
 // retirements returns those of the past runs, the same for every founder. They are the edits of one origin.
 func (p Past) retirements(seed uint64) (list []causal.Retirement) {
@@ -75,7 +79,21 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Pa
 		dot := causal.Dot{Origin: causal.NewOrigin(1, ^catalog.Seed), Counter: 1}
 		all.Raise(dot)
 		tables = append(tables, filepath.Join(scratch, "dictionary.sst"))
-		if err := writeDictionary(s, tables[0], dictionary, dot); err != nil {
+		if err := writeRecord(s, tables[0], replica.DictionaryKey(dictionary.ID), dictionary.Record, dot); err != nil {
+			return err
+		}
+	}
+	progress := store.Progress{Clock: all, Lives: causal.Lives{}, Retiring: past.retirements(catalog.Seed)}
+	for _, r := range progress.Retiring {
+		all.Raise(r.By)
+	}
+	progress.Watermark = all.Clone()
+	absence := past.Absence.state(catalog.Records)
+	if absence != nil {
+		dot := causal.Dot{Origin: causal.NewOrigin(1, catalog.Seed+2), Counter: 1}
+		baseline := absence.enter(&progress, dot).Edit()
+		tables = append(tables, filepath.Join(scratch, "baseline.sst"))
+		if err := writeRecord(s, tables[len(tables)-1], baseline.Key, baseline.Value, dot); err != nil {
 			return err
 		}
 	}
@@ -84,16 +102,12 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Pa
 	for first := 0; first < catalog.Records && writing.Err() == nil; first += tableRecords {
 		path := filepath.Join(scratch, fmt.Sprintf("%d.sst", first))
 		tables = append(tables, path)
-		writers.Go(func() error { return writeTable(s, path, catalog, dictionary, origin, first) })
+		writers.Go(func() error { return writeTable(s, path, catalog, dictionary, origin, absence, first) })
 	}
 	if err := errors.Join(writers.Wait(), ctx.Err()); err != nil {
 		return fmt.Errorf("seed %s: %w", dataDir, err)
 	}
-	retirements := past.retirements(catalog.Seed)
-	for _, r := range retirements {
-		all.Raise(r.By)
-	}
-	return s.Ingest(ctx, tables, filepath.Join(scratch, "progress.sst"), store.Progress{Clock: all, Watermark: all, Retiring: retirements})
+	return s.Ingest(ctx, tables, filepath.Join(scratch, "progress.sst"), progress)
 }
 
 // train returns the dictionary that a cluster would have learned from the catalog, if any.
@@ -110,16 +124,18 @@ func train(catalog records.Catalog) *envelope.Dictionary {
 	return envelope.NewCodec(nil).Improve(nil, sample, func() {})
 }
 
-func writeDictionary(s *store.Store, path string, d *envelope.Dictionary, dot causal.Dot) error {
+func writeRecord(s *store.Store, path, key string, value []byte, dot causal.Dot) error {
 	table, err := s.NewTable(path)
 	if err != nil {
 		return err
 	}
-	change := causal.Change{Adds: []causal.Version{{Dot: dot, Time: writtenAt, Value: d.Record}}}
-	return errors.Join(table.Change(replica.DictionaryKey(d.ID), change), table.Close())
+	change := causal.Change{Adds: []causal.Version{{Dot: dot, Time: writtenAt, Value: value}}}
+	return errors.Join(table.Change(key, change), table.Close())
 }
 
-func writeTable(s *store.Store, path string, catalog records.Catalog, d *envelope.Dictionary, origin causal.Origin, first int) error {
+func writeTable(
+	s *store.Store, path string, catalog records.Catalog, d *envelope.Dictionary, origin causal.Origin, absence *absenceState, first int,
+) error {
 	table, err := s.NewTable(path)
 	if err != nil {
 		return err
@@ -136,6 +152,9 @@ func writeTable(s *store.Store, path string, catalog records.Catalog, d *envelop
 		version.Dot = causal.Dot{Origin: origin, Counter: uint64(i) + 1}
 		value = catalog.AppendValue(value[:0], key, records.NewID(records.Founder, i))
 		version.Value = codec.Append(version.Value[:0], value, d)
+		if absence != nil {
+			absence.unsettle(i, &change)
+		}
 		err = table.Change(prefix+key.String(), change)
 	}
 	return errors.Join(err, table.Close())

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"math"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -16,9 +15,13 @@ import (
 // chainMax is how many changes a record may gather before it is worth rewriting whole.
 const chainMax = 32
 
-// A record keeps goneStoredMax entries of Gone in a table, and goneReadMax while its latest changes are in memory.
-// The second is the higher, so that a busy record's contexts seldom need a horizon while all members are present.
-const goneStoredMax, goneReadMax = math.MaxInt, math.MaxInt
+// A record keeps GoneStoredMax entries of Gone in a table, and goneReadMax while its latest changes are in memory.
+// Each in a table adds 14 bytes to every record that is edited during a long absence. The second is the higher, so
+// that a busy record's contexts seldom need a horizon while all members are present. See journal/long-absence.md.
+const (
+	GoneStoredMax = 2
+	goneReadMax   = 16
+)
 
 // A mergeOperator is a [merge.Operator] in the form that the tree calls.
 type mergeOperator merge.Operator
@@ -44,7 +47,7 @@ func (s *Store) operatorUnder(metadata []byte) mergeOperator {
 	if retirements.Checksum() != p.retirements { // a later one may cover edits that these tables lack
 		retirements = nil
 	}
-	return mergeOperator{Stable: stable, GoneMax: cmp.Or(s.opts.GoneMax, goneStoredMax), Flushed: p.frontier(retirements)}
+	return mergeOperator{Stable: stable, GoneMax: cmp.Or(s.opts.GoneMax, GoneStoredMax), Flushed: p.frontier(retirements)}
 }
 
 // fold is an lsm.MergeOperator. Only records have changes: all else is set whole.
