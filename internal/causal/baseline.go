@@ -67,20 +67,22 @@ type Baseline struct {
 	outside atomic.Pointer[outside]
 }
 
-// NewBaseline returns that of a replica which has come to f, without its name. It opens the origins that seem to be in use:
-// those of members that are staying, unless they have ended, or had stopped when another of their member's began.
+// NewBaseline returns that of a replica which has come to f, with only the origin of its name. It
+// opens the origins that seem to be in use:
+// its author's, and those of members that are staying, unless they have ended, or had stopped when another of their member's began.
 // An origin with no stamps is never open, since its versions' times may be in any order.
-func NewBaseline(f *Frontier, staying func(MemberID) bool) *Baseline {
+func NewBaseline(f *Frontier, author Origin, staying func(MemberID) bool) *Baseline {
 	began := map[MemberID]int64{}
 	for o, life := range f.Lives {
 		if life.First < life.Last { // or it may be one edit, made beside the origin in use
 			began[o.Member()] = max(began[o.Member()], life.First)
 		}
 	}
-	b := &Baseline{Clock: f.Clock.Clone()}
+	b := &Baseline{Name: BaselineName{Dot: Dot{Origin: author}}, Clock: f.Clock.Clone()}
 	for _, o := range f.Clock.Origins() {
 		last := f.Lives[o].Last
-		if last > 0 && last != Ended && last >= began[o.Member()] && staying(o.Member()) && f.Retirements.Last(o) < f.Clock[o] {
+		inUse := o == author || last >= began[o.Member()] && staying(o.Member()) && f.Retirements.Last(o) < f.Clock[o]
+		if inUse && last > 0 && last != Ended {
 			b.Open = append(b.Open, o)
 		}
 	}
@@ -97,10 +99,11 @@ func (b *Baseline) IsOpen(o Origin) bool {
 }
 
 // Gain estimates how many entries contexts would save at f if they named b, and not an earlier baseline, which may be nil.
+// It leaves out the author, whom each baseline takes past the one before.
 func (b *Baseline) Gain(earlier *Baseline, f *Frontier) (entries int) {
 	then := Frontier{Cover: f.Cover, Retirements: f.Retirements, Lives: f.Lives, Baseline: earlier}
 	for _, l := range then.listables() {
-		if !l.open || l.from != Ended && !b.IsOpen(l.last.Origin) {
+		if o := l.last.Origin; o != b.Name.Origin && (!l.open || l.from != Ended && !b.IsOpen(o)) {
 			entries++
 		}
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -64,7 +65,7 @@ func (g *group) add(b causal.Batch, encoded []byte, idempotency *idempotencyReco
 	g.r.history.Clock[b.First.Origin] = b.Last().Counter
 	head := g.r.heads.extend(b)
 	g.writes.RaiseClock(head, len(b.Edits), b.Life())
-	if idempotency != nil {
+	if idempotency != nil && !strings.HasPrefix(b.Edits[0].Key, causal.OriginPrefix) { // a client can have seen nothing of those
 		g.mark = head
 		g.writes.SetMark(head)
 	}

@@ -167,11 +167,11 @@ func (b *Baselines) declare(ctx context.Context) error {
 	}
 	members := r.Roster()
 	staying := func(m causal.MemberID) bool { return !members.Removed(m) }
-	if f := r.store.Frontier(); len(f.Clock) > baselineOriginsMax || causal.NewBaseline(f, staying).Gain(newest, f) < needed {
+	if f := r.store.Frontier(); len(f.Clock) > baselineOriginsMax || causal.NewBaseline(f, r.Origin(), staying).Gain(newest, f) < needed {
 		return nil
 	}
 	return r.writer.makeUnasked(ctx, func(next causal.Dot, f *causal.Frontier) (causal.Edit, bool) {
-		made := causal.NewBaseline(f, staying)
+		made := causal.NewBaseline(f, next.Origin, staying)
 		if made.Name.Dot = next; newest != nil {
 			made.Name.Number = newest.Name.Number + 1
 		}
@@ -187,11 +187,7 @@ func (b *Baselines) End(ctx context.Context) error {
 	if !b.Named().IsOpen(origin) && !b.newest.Load().IsOpen(origin) {
 		return nil
 	}
-	err := r.writer.makeUnasked(ctx, func(next causal.Dot, _ *causal.Frontier) (causal.Edit, bool) {
+	return r.writer.makeUnasked(ctx, func(next causal.Dot, _ *causal.Frontier) (causal.Edit, bool) {
 		return causal.Edit{Key: causal.EndKey, Versionless: true}, next.Origin == origin
 	})
-	if err != nil {
-		return err
-	}
-	return r.log.Sync(ctx, r.log.Head())
 }

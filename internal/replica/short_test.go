@@ -9,6 +9,8 @@ import (
 // These tests take too long for go test -short.
 func TestMain(m *testing.M) {
 	tiertest.ShortSkips(m,
+		"TestAContextGrowsOnlyWithTheMembersThatAreSilent",
+		"TestALongAbsenceCostsTheStoreLittle",
 		"TestAPatchIsAnsweredThoughItsRecordBecameWideAfterARead",
 		"TestAPowerCutAtAnyPointKeepsBatchesWholeAndRetriesHarmless",
 		"TestAPowerCutAtAnyStepOfATransferLandsAllOfItOrNone",

@@ -115,6 +115,7 @@ func (p *play) get(v visit, key string) {
 		p.reached[LongRead]++
 	}
 	p.noteAging(v)
+	p.noteHorizon(item.Context)
 	if len(item.Context.Bans) > 0 {
 		p.reached[Ban]++
 	}

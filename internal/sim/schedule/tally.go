@@ -53,6 +53,13 @@ const (
 	SweptContext Path = "writes whose context named such an origin"
 	Reopened     Path = "schedules in which a retired origin went on"
 
+	// Schedules that are WithFloors reach these.
+	Floor         Path = "reads of a record with a floor"
+	Baseline      Path = "those whose context named a baseline"
+	Exception     Path = "those whose context had an exception"
+	StampBan      Path = "reads beside a ban by stamp"
+	OtherBaseline Path = "writes whose context named another baseline than the member's"
+
 	// Only Reverting schedules reach this.
 	Fork Path = "schedules in which a fork was salvaged"
 	// LifeRecovered is reached only by TroubledReverts.
@@ -83,7 +90,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Fork, LifeRecovered, ExactDocument, LackedStable, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Floor, Baseline, Exception, StampBan, OtherBaseline, Fork, LifeRecovered, ExactDocument, LackedStable, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()

@@ -43,6 +43,7 @@ func (p *play) startWrite(v visit) {
 	}
 	w := p.compose(v.depot)
 	p.noteOldContexts(v, w)
+	p.noteOldBaselines(v.node.Replica(), w)
 	origin := v.node.Replica().NextOrigin()
 	batch, err := p.oracle.Expect(causal.Dot{Origin: origin, Counter: v.before[origin] + 1}, w.Ops, v.before)
 	if err != nil {

@@ -508,12 +508,14 @@ func TestWritesLeaveADiskThatTakesNoMoreThoughItsRetirementsAreLost(t *testing.T
 				writeInSomeRuns(c, b) // whose origins a link must look up
 				a.PowerCut()
 				spoil(c, a)
+				failed := uint64(1) // the write that found the disk read-only
 				if rotRetirements(c, a); name != whileRunning {
 					a.Start()
+					failed = 0
 				}
 				c.Heal()
 				c.Await("it to hear that its write has left", 3*sim.ConvergeRounds, func() bool {
-					return a.Status().UnsentEdits == 0 && len(b.Values("only here")) > 0
+					return a.Status().UnsentEdits == failed && len(b.Values("only here")) > 0
 				})
 				for range 10 {
 					c.Rounds(1)
