@@ -10,6 +10,5 @@ import (
 func TestMain(m *testing.M) {
 	tiertest.ShortSkips(m,
 		"TestRepairedRecordsAreWhatTheSlowModelShows",
-		"TestRetiredOriginsChangeNothingThatTheSlowModelShows",
 	)
 }

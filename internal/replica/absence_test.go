@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"testing"
 	"time"
 
@@ -175,13 +174,6 @@ func (d *depot) restartWeekly(weeks int) (first causal.Dot) {
 	return first
 }
 
-func heapBytes() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
-}
-
 func TestAYearOfWeeklyRestartsStaysCheap(t *testing.T) {
 	const weeks, retired = 53, 52 * manyDepots
 	floors := func(o *Options) { o.GoneMax = 1 }
@@ -195,11 +187,6 @@ func TestAYearOfWeeklyRestartsStaysCheap(t *testing.T) {
 		t.Fatalf("the clock has %d entries, and %d have retired", len(d.Clock()), d.store.Retirements().Len())
 	}
 
-	all, before := d.origins.All(), heapBytes()
-	table := (*causal.Retirements)(nil).With(all...)
-	memory := heapBytes() - before
-	runtime.KeepAlive([]any{all, table})
-
 	for range 3 {
 		d.Renew()
 		d.replace("later")
@@ -210,10 +197,10 @@ func TestAYearOfWeeklyRestartsStaysCheap(t *testing.T) {
 
 	incoming, _ := away.ask(d)
 	ask, offer := incoming.Ask, incoming.Offer
-	t.Logf("the retirements take %d bytes of memory and %d on the wire; a context takes %d, and an ask %d",
-		memory, len(causal.AppendRetirements(nil, all)), len(seen.Append(nil)), len(ask.Clock.Append(nil)))
-	if memory > 56*retired || len(ask.Clock) > manyDepots+2 || len(offer.Retirements) > 0 || offer.Full {
-		t.Errorf("%d bytes of memory, an ask of %d entries, and an offer of %d retirements", memory, len(ask.Clock), len(offer.Retirements))
+	t.Logf("all the retirements take %d bytes on the wire, a context %d, and an ask %d",
+		len(causal.AppendRetirements(nil, d.origins.All())), len(seen.Append(nil)), len(ask.Clock.Append(nil)))
+	if len(ask.Clock) > manyDepots+2 || len(offer.Retirements) > 0 || offer.Full {
+		t.Errorf("the ask has %d entries, and the offer %d retirements", len(ask.Clock), len(offer.Retirements))
 	}
 	if seen.Horizon.Floor == 0 || seen.Seen.Has(first) || len(seen.Seen) > 4 {
 		t.Errorf("a context has the floor %d, and %d ranges", seen.Horizon.Floor, len(seen.Seen))

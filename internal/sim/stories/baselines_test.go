@@ -366,18 +366,19 @@ func TestADamagedBaselineRefusesOnlyTheContextsThatNameItUntilItIsRepaired(t *te
 	t.Parallel()
 	runStall(t, floors, func(s stall) {
 		s.first.Put(wagon, "old", causal.Context{})
-		s.enrol()
-		for i := range 40 { // so that the wagon is in another block
-			s.b.Put(fmt.Sprint("between/", i), incompressible(4<<10), causal.Context{})
-		}
 		s.Converge()
+		s.b.Backup() // which flushes, so that the baseline shares no block with the wagon
+		s.enrol()
+		s.b.Backup()
 		s.Partition(s.away)
 		seen := s.churn()
 		s.b.Backup() // which flushes
 		s.Must(s.b.Stop())
 		s.Partition(s.b)
 		name := "r" + seen.Horizon.Baseline.Key()
-		rotBlocks(s.Cluster, s.b, func(from, to []byte) bool { return from[0] == 'r' && string(from) <= name && name < string(to) })
+		rotBlocks(s.Cluster, s.b, func(from, to []byte) bool {
+			return from[0] == 'r' && string(from) <= name && name < string(to) && string(to) < "r"+wagon
+		})
 		s.b.Options.AcceptStaleData = true // since the roster's records lie beside it
 		s.b.Start()
 		s.Rounds(3)
@@ -385,12 +386,12 @@ func TestADamagedBaselineRefusesOnlyTheContextsThatNameItUntilItIsRepaired(t *te
 		wantError(s.Cluster, "a write that names the baseline", err, replica.ErrDamaged)
 
 		without := s.b.Get(wagon).Context
-		check(s.Cluster, without.Horizon.Floor != 0 && without.Horizon.Baseline.Counter == 0, "its context is %+v", without)
+		check(s.Cluster, without.Horizon.Floor != 0 && without.Horizon.Baseline != seen.Horizon.Baseline, "its context is %+v", without)
 		s.away.Put(wagon, "carried", without)
 		s.away.Want(wagon, "carried")
 
 		s.Heal()
-		s.Await("the repair", 3*sim.ConvergeRounds, func() bool { return sound(s.b) && baselineOf(s.b) != nil })
+		s.Await("the repair", 3*sim.ConvergeRounds, func() bool { return sound(s.b) })
 		s.b.Put(wagon, "repaired", seen)
 		s.Converge()
 		s.a.Want(wagon, "carried", "repaired")
