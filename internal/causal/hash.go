@@ -22,6 +22,9 @@ func FirstLink(o Origin) Hash { return HashOf(codec.AppendFixed(nil, uint64(o)))
 // Seal gives a finished batch its Hash.
 func (b *Batch) Seal() { b.Hash = HashOf(b.Append(nil)) }
 
+// Short returns the four bytes of h that a history keeps. They are never zero.
+func (h Hash) Short() uint32 { return max(uint32(h), 1) }
+
 // Differs reports whether both are known, and are not the same.
 func (h Hash) Differs(other Hash) bool { return h != 0 && other != 0 && h != other }
 
@@ -68,12 +71,12 @@ const (
 	Forked
 )
 
-// Judge compares two hashes at one dot.
+// Judge compares two hashes at one dot. The other may be a Short one.
 func (h Hash) Judge(other Hash) Finding {
 	switch {
 	case h == 0 || other == 0:
 		return Unknown
-	case h == other:
+	case h == other || Hash(h.Short()) == other:
 		return Same
 	}
 	return Forked

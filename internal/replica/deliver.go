@@ -172,6 +172,7 @@ func (d *delivery) deliver(a arrival) bool {
 	if d.err != nil {
 		return false
 	}
+	d.r.marks.heedBans(&a.Batch)
 	d.group.add(a.Batch, a.encoded, nil)
 	if d.Delivered == 0 || a.Time < d.Oldest {
 		d.Oldest = a.Time

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
@@ -37,9 +38,10 @@ const (
 // The replica knows the hash at each origin's head, retired or not, those in its log, and those of the members that it
 // keeps a history of.
 type Heads struct {
-	r        *Replica
-	hashes   store.Hashes // at the history's clock; needs the write lock
-	prunedAt time.Time    // housekeeping's
+	r         *Replica
+	hashes    store.Hashes // at the history's clock; needs the write lock
+	unchecked atomic.Pointer[causal.Clock]
+	prunedAt  time.Time // housekeeping's
 }
 
 // Heads returns what the replica knows of which edits its dots stand for.
@@ -54,6 +56,24 @@ func (h *Heads) Retired(origin causal.Origin) causal.Head { return h.r.origins.t
 // KeepHistoryOf says whose hashes to keep beside this member's own.
 func (h *Heads) KeepHistoryOf(others []causal.MemberID) {
 	h.r.store.HashHistory.Keep(append(slices.Clone(others), h.r.opts.Member))
+}
+
+// SetUnchecked is told of the heads that state deltas have passed unjudged. The replica may have gone on
+// from each with another branch, so a hash that it has from before then proves no head to be the same.
+func (h *Heads) SetUnchecked(heads []causal.Head) {
+	clock := causal.Clock{}
+	for _, head := range heads {
+		clock.Raise(head.Dot)
+	}
+	h.unchecked.Store(&clock)
+}
+
+// trusted returns what a finding is worth, for a head that the replica has gone past.
+func (h *Heads) trusted(head causal.Head, finding causal.Finding) causal.Finding {
+	if unchecked := h.unchecked.Load(); finding == causal.Same && unchecked != nil && unchecked.Covers(head.Dot) {
+		return causal.Unknown
+	}
+	return finding
 }
 
 // extend takes in a batch that is being delivered, and returns its head. It needs the write lock.
@@ -101,6 +121,8 @@ func (h *Heads) Judge(head causal.Head) causal.Finding {
 		return end.Digest.Judge(head.Digest)
 	} else if finding == causal.Lacked && head.Counter < end.Counter {
 		return causal.Unknown
+	} else if worth := h.trusted(head, finding); worth != finding && !slices.Contains(h.Of(causal.Clock{head.Origin: 1}), head) {
+		return worth
 	}
 	return finding
 }
@@ -127,7 +149,7 @@ func (h *Heads) JudgeByLog(heads []causal.Head, reach uint64) map[causal.Head]ca
 		for i := range entries {
 			e := &entries[i]
 			if head, wanted := sought[e.First.Origin]; wanted && !e.Hole() && e.Last().Counter > head.Counter {
-				findings[head] = judgeByEntry(head, e)
+				findings[head] = h.trusted(head, judgeByEntry(head, e))
 				delete(sought, head.Origin)
 			}
 		}

@@ -77,8 +77,21 @@ func (m *marks) check(ops []Op) error {
 // heed ends the present origin if a write's contexts have a dot of it that it has yet to make. It needs the write lock.
 func (m *marks) heed(ops []Op) {
 	for _, op := range ops {
-		if origin := m.r.Origin(); op.Context.Seen.Last(origin) > m.r.history.Last(origin) {
-			m.r.Renew()
+		m.heedDots(op.Context.Seen)
+	}
+}
+
+// heedBans is heed for a peer's batch. A context of another life that was taken there bans what this life would write.
+func (m *marks) heedBans(b *causal.Batch) {
+	for i := range b.Edits {
+		for _, ban := range b.Edits[i].Bans {
+			m.heedDots(ban.Dots)
 		}
+	}
+}
+
+func (m *marks) heedDots(seen causal.DotSet) {
+	if origin := m.r.Origin(); seen.Last(origin) > m.r.history.Last(origin) {
+		m.r.Renew()
 	}
 }

@@ -100,6 +100,7 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 	}
 	logHeld := g.NodeState.Get().LogHeld // which the disk is known to have lost
 	if !logHeld.CoversAll(p.Ahead.OfMember(g.self)) {
+		g.guard.NoteBehind()
 		g.markStale(nodestate.PeerAhead) // own edits leave only once they are on this disk, so it has lost some
 	}
 	if len(p.Ahead) > 0 && g.NodeState.Get().Stale == nodestate.Founding {

@@ -19,6 +19,7 @@ func (r *run) findSuspects() error {
 	if err != nil {
 		return err
 	}
+	r.checkWatermarks()
 	origins, err := r.compareTips()
 	if err != nil {
 		return err
@@ -28,7 +29,7 @@ func (r *run) findSuspects() error {
 		switch finding := verdict(parties); {
 		case slices.Contains(r.Forked, origin.Member()):
 			suspects = append(suspects, causal.After(origin, 0))
-		case finding == causal.Forked, finding == causal.Unknown && r.mayHaveForked(origin):
+		case finding == causal.Forked, finding == causal.Unknown && r.isFolders(origin), len(parties) > 0 && r.foundForked(origin):
 			suspects = append(suspects, causal.After(origin, r.certain(origin)))
 		default:
 			continue
@@ -43,10 +44,34 @@ func (r *run) findSuspects() error {
 	return nil
 }
 
-func (r *run) mayHaveForked(origin causal.Origin) bool {
-	return slices.ContainsFunc(r.folders, func(f *folder) bool {
-		return f.Member == origin.Member() || slices.Contains(f.Forked, origin)
-	})
+// checkWatermarks makes a folder certain of no edit of a forked origin, unless the cluster may have the one at its watermark.
+// A member takes up its peers' watermarks, and a peer that a state delta has moved to another branch gives that one's.
+func (r *run) checkWatermarks() {
+	for _, f := range r.folders {
+		for _, origin := range f.Forked {
+			head := causal.Head{Dot: causal.Dot{Origin: origin, Counter: f.certain[origin]}}
+			if head.Counter == 0 || f.store == nil {
+				continue
+			}
+			atTip := f.tips[origin].Dot == head.Dot
+			if head.Digest = f.store.HashHistory.Short(head.Dot); atTip {
+				head = f.tips[origin]
+			}
+			if finding := r.Replica.Judge([]causal.Head{head})[head]; finding == causal.Forked || finding != causal.Same && atTip {
+				delete(f.certain, origin)
+			}
+		}
+	}
+}
+
+func (r *run) isFolders(origin causal.Origin) bool {
+	return slices.ContainsFunc(r.folders, func(f *folder) bool { return f.Member == origin.Member() })
+}
+
+// foundForked reports whether a folder's member has found the fork, or had its doubts. No finding of Same outweighs
+// that, since a folder that a state delta has moved to another branch has the hashes of both.
+func (r *run) foundForked(origin causal.Origin) bool {
+	return slices.ContainsFunc(r.folders, func(f *folder) bool { return slices.Contains(f.Forked, origin) })
 }
 
 // certain returns the counter up to which every folder that has an origin's edits is certain of them.

@@ -60,10 +60,13 @@ type Guard struct {
 	doubts causal.Clock
 	// confirmed are own origins, all ended, that a peer has gone on with from the head here.
 	confirmed map[causal.Origin]bool
+	// stable is the watermark as it was when a peer first showed own edits that this member lacks, or nil.
+	stable causal.Clock
 }
 
 // NewGuard returns a guard that knows of no fork.
 func NewGuard(opts Options) *Guard {
+	opts.Replica.Heads().SetUnchecked(opts.NodeState.Get().Unchecked)
 	return &Guard{
 		Options: opts, self: opts.Replica.Origin().Member(),
 		forks: map[Fork]time.Time{}, doubts: causal.Clock{}, confirmed: map[causal.Origin]bool{},
@@ -103,8 +106,7 @@ func (g *Guard) Found(f Fork) error {
 	g.mu.Lock()
 	g.forks[f] = time.Now()
 	g.mu.Unlock()
-	if !known {
-		g.record(f.Origin, true)
+	if g.record(f.Origin, true); !known {
 		g.OnFork(f)
 	}
 	if f.Origin == g.Replica.Origin() {
@@ -135,6 +137,17 @@ func (g *Guard) forget(peer causal.MemberID, but []causal.Origin) {
 	maps.DeleteFunc(g.forks, func(f Fork, _ time.Time) bool { return f.Peer == peer && !slices.Contains(but, f.Origin) })
 }
 
+// NoteBehind is told that a peer has own edits which this member lacks. The peer may have gained them since the two
+// compared heads, and its watermark may then be of another branch. So no later watermark excuses a head.
+func (g *Guard) NoteBehind() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.stable == nil {
+		g.stable = causal.Clock{}
+		g.stable.Join(g.Replica.Watermark())
+	}
+}
+
 // weighOwn takes in what a peer that has an own origin up to some counter has found of the head here.
 func (g *Guard) weighOwn(head causal.Head, finding causal.Finding, peer causal.MemberID, peerHas uint64) {
 	r := g.Replica
@@ -145,10 +158,11 @@ func (g *Guard) weighOwn(head causal.Head, finding causal.Finding, peer causal.M
 	} else if head.Origin == r.Origin() {
 		g.OnOvertaken(peer)
 	}
-	excused := head.Digest == 0 || r.Watermark().Covers(head.Dot) || g.NodeState.Get().Replaced() || slices.Contains(g.NotResumed, head.Dot)
+	g.NoteBehind()
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	excused := head.Digest == 0 || g.stable.Covers(head.Dot) || g.NodeState.Get().Replaced() || slices.Contains(g.NotResumed, head.Dot)
 	switch {
 	case finding == causal.Same && has == head.Counter || finding == causal.Unknown && excused:
 		if g.confirmed[head.Origin] = true; g.doubts[head.Origin] > 0 {
@@ -166,16 +180,23 @@ func (g *Guard) noteUnchecked(heads []causal.Head) {
 	if len(heads) == 0 {
 		return
 	}
-	g.NodeState.Change(func(s *nodestate.State) { s.NoteUnchecked(heads) })
+	g.changeUnchecked(func(s *nodestate.State) { s.NoteUnchecked(heads) })
 	_ = g.NodeState.Save() // each round tries again, and a disk that refuses this takes no state delta
 }
 
 func (g *Guard) dropUnchecked(head causal.Head) {
 	if slices.Contains(g.NodeState.Get().Unchecked, head) {
-		g.NodeState.Change(func(s *nodestate.State) {
+		g.changeUnchecked(func(s *nodestate.State) {
 			s.Unchecked = slices.DeleteFunc(slices.Clone(s.Unchecked), func(h causal.Head) bool { return h == head })
 		})
 	}
+}
+
+func (g *Guard) changeUnchecked(change func(*nodestate.State)) {
+	g.NodeState.Change(func(s *nodestate.State) {
+		change(s)
+		g.Replica.Heads().SetUnchecked(s.Unchecked)
+	})
 }
 
 // questions returns the heads that a peer should search its whole log for: the unchecked ones

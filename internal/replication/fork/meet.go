@@ -3,6 +3,7 @@ package fork
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -56,10 +57,15 @@ func (g *Guard) Meet(ctx context.Context, conn *transport.Conn, role Role) (comm
 			return nil, err
 		}
 	}
-	common = clockOf(m.peer.heads)
-	common.Join(m.gotten.has)
+	common = m.peerHas()
 	common.Meet(clockOf(m.own.heads))
 	return common, nil
+}
+
+func (m *meeting) peerHas() causal.Clock {
+	has := clockOf(m.peer.heads)
+	has.Join(m.gotten.has)
+	return has
 }
 
 func clockOf(heads []causal.Head) causal.Clock {
@@ -160,20 +166,34 @@ func (m *meeting) conclude() (err error) {
 			unjudged = append(unjudged, h)
 		}
 	}
-	for i, h := range m.own.questions {
-		// An author that no longer knows the hash is the last who could have.
-		if finding := m.gotten.findings[len(m.own.heads)+i]; finding == causal.Same || finding == causal.Unknown && h.Origin.Member() == peer {
-			m.dropUnchecked(h)
-		}
-	}
+	m.closeQuestions()
 	if err := m.Isolation(); err != nil {
 		m.OnWentBack()
 		return errors.Join(err, wire.RefusedWentBack.Send(m.conn))
 	}
-	if m.role == Asker {
-		m.noteUnchecked(unjudged)
+	if m.role != Asker {
+		return nil
 	}
+	for _, f := range m.Forks() { // the sender may hold the other branch
+		if slices.ContainsFunc(unjudged, func(h causal.Head) bool { return h.Origin == f.Origin }) {
+			return fmt.Errorf("the sender cannot tell which branch of %s it holds: %w", f.Origin, ErrForked)
+		}
+	}
+	m.noteUnchecked(unjudged)
 	return nil
+}
+
+// closeQuestions drops the unchecked heads that the peer has confirmed. A peer that is behind
+// confirms none, since it may hold just the branch that a state delta has left.
+func (m *meeting) closeQuestions() {
+	own, peer := clockOf(m.own.heads), m.peerHas()
+	for i, h := range m.own.questions {
+		finding := m.gotten.findings[len(m.own.heads)+i]
+		forgotten := finding == causal.Unknown && h.Origin.Member() == m.conn.Peer // by the last who could have known
+		if (finding == causal.Same || forgotten) && peer[h.Origin] >= own[h.Origin] {
+			m.dropUnchecked(h)
+		}
+	}
 }
 
 func forkedAmong(heads []causal.Head, v verdict) (origins []causal.Origin) {

@@ -19,9 +19,9 @@ type Write struct {
 	Dot        causal.Dot
 	// Sure says that it was acknowledged, and that some disk still has it.
 	Sure bool
-	// Listed says that it was made on a side of a fork that has been salvaged, and that its key was only listed.
-	// The cluster may then lack its effects, but its value must be shown or be in the list.
-	Listed bool
+	// Salvaged says that it was made on a side of a fork that has been salvaged. It then removes no Suspect write,
+	// which is one of the forked origin. If its key was only Listed, it may have no effect but to be in the list.
+	Salvaged, Suspect, Listed bool
 }
 
 // CheckWritten judges a read at any time: it shows only what was written to its key.
@@ -41,7 +41,9 @@ func (l *Ledger) CheckFinal(key string, shown, listed []string) error {
 			continue
 		}
 		saw := func(later *Write) bool { return slices.Contains(later.Saw, w.Value) }
-		replaced := func(later *Write) bool { return later.Sure && !later.Listed && saw(later) }
+		replaced := func(later *Write) bool {
+			return later.Sure && !later.Listed && !(later.Salvaged && w.Suspect) && saw(later)
+		}
 		switch at := slices.Index(shown, w.Value); {
 		case at < 0 && w.Sure && !(w.Listed && slices.Contains(listed, w.Value)) && !slices.ContainsFunc(l.Writes, saw):
 			return fmt.Errorf("%s has lost %.12q, made as %s, which no writer had seen", key, w.Value, w.Dot)

@@ -49,7 +49,7 @@ func (s *Schedule) Play(t *testing.T) Tally {
 		contexts: map[string][]causal.Context{}, stable: causal.Clock{}, reached: Tally{},
 	}
 	if s.reverts {
-		p.reverts = &reverts{play: p, sightings: map[string][]sighting{}, madeAt: map[*oracle.Write]*sim.Member{}}
+		p.reverts = &reverts{play: p, sightings: map[string][]sighting{}, made: map[*oracle.Write]making{}}
 	}
 	sim.Run(t, s.Config, func(c *sim.Cluster) {
 		p.Cluster = c

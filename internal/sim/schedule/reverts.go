@@ -140,7 +140,7 @@ type reverts struct {
 	*play
 	ledger    oracle.Ledger
 	sightings map[string][]sighting
-	madeAt    map[*oracle.Write]*sim.Member
+	made      map[*oracle.Write]making
 	salvaged  sim.Salvaged
 	taken     *sim.Snapshot
 	// since has the writes at the machine that will be reverted, each with its origin's head just after it.
@@ -155,6 +155,14 @@ type reverts struct {
 type sighting struct {
 	context causal.Context
 	values  []string
+	at      time.Time
+}
+
+// A making is where, when and after what read a write was made.
+type making struct {
+	at       *depot
+	began    time.Time
+	sighting sighting
 }
 
 func (r *reverts) snapshot(d *depot) {
@@ -244,7 +252,7 @@ func (r *reverts) setCounter(d *depot) {
 		var counter struct{ N int64 }
 		_ = json.Unmarshal(r.counted.Document.JSON, &counter)
 		v, op := d.visit(false), replica.Op{Key: counterKey, Value: []byte(`{"n":0}`), Context: r.counted.Context}
-		r.calls.Go(func() { r.write(v, &oracle.Write{Key: counterKey, Amount: -counter.N}, op) })
+		r.calls.Go(func() { r.write(v, &oracle.Write{Key: counterKey, Amount: -counter.N}, op, sighting{}) })
 	}
 }
 
@@ -260,7 +268,7 @@ func (r *reverts) request(d *depot) {
 	r.calls.Go(func() {
 		if roll < 20 {
 			w := &oracle.Write{Key: counterKey, Amount: 1 + dice.Int64N(9)}
-			r.write(v, w, replica.Op{Key: counterKey, Value: fmt.Appendf(nil, `{"n":{"$inc":%d}}`, w.Amount), Blind: true})
+			r.write(v, w, replica.Op{Key: counterKey, Value: fmt.Appendf(nil, `{"n":{"$inc":%d}}`, w.Amount), Blind: true}, sighting{})
 			return
 		}
 		seen, ok := r.read(v, key)
@@ -277,7 +285,7 @@ func (r *reverts) request(d *depot) {
 			op.Value = sim.AppendProse(fmt.Appendf(nil, "%016x", dice.Uint64()), dice, 0, r.schedule.Load.Words)
 		}
 		w := &oracle.Write{Key: key, Value: string(op.Value), Saw: seen.values}
-		r.write(v, w, op)
+		r.write(v, w, op, seen)
 	})
 }
 
@@ -288,7 +296,7 @@ func (r *reverts) read(v visit, key string) (seen sighting, ok bool) {
 	if err != nil || !v.heard() {
 		return seen, false
 	}
-	seen.context = item.Context
+	seen.context, seen.at = item.Context, time.Now()
 	for _, sibling := range item.Siblings {
 		seen.values = append(seen.values, string(sibling.Value))
 	}
@@ -301,9 +309,9 @@ func (r *reverts) read(v visit, key string) (seen sighting, ok bool) {
 	return seen, true
 }
 
-func (r *reverts) write(v visit, w *oracle.Write, op replica.Op) {
+func (r *reverts) write(v visit, w *oracle.Write, op replica.Op, seen sighting) {
 	r.mu.Lock()
-	r.ledger.Writes, r.madeAt[w] = append(r.ledger.Writes, w), v.Member
+	r.ledger.Writes, r.made[w] = append(r.ledger.Writes, w), making{v.depot, time.Now(), seen}
 	r.mu.Unlock()
 	ctx, cancel := r.patience()
 	defer cancel()
@@ -321,33 +329,75 @@ func (r *reverts) write(v visit, w *oracle.Write, op replica.Op) {
 	}
 }
 
-// salvage is the operator, once the faults have ended. If any member says that dots were used twice,
-// it keeps the largest side that serves, and salvages the others there.
+// salvage is the operator, once the faults have ended. It keeps the largest side whose members
+// serve and agree, and salvages the others there. If none of those is undamaged, one gives up its holes.
 func (r *reverts) salvage(members []*sim.Member) {
 	r.Rounds(sim.ConvergeRounds) // equal clocks say nothing until every fork has been found
-	if !slices.ContainsFunc(members, func(m *sim.Member) bool { return says(m, "dots_used_twice", "edits_in_doubt") }) {
+	if r.spoiled {
+		r.scrub(members)
+		r.Rounds(sim.ConvergeRounds)
+	}
+	if !r.reverted {
 		return
 	}
+	serving := slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return !m.Node().Ready() })
+	whole := slices.DeleteFunc(slices.Clone(serving), func(m *sim.Member) bool { return len(m.Node().Damaged()) > 0 })
 	var kept []*sim.Member
-	for _, m := range members {
-		side := slices.DeleteFunc(slices.Clone(members), func(other *sim.Member) bool { return !other.Node().Ready() || !sameHeads(m, other) })
+	for _, m := range whole {
+		side := slices.DeleteFunc(slices.Clone(whole), func(other *sim.Member) bool { return !sameHeads(m, other) || !m.ShowsSame(other) })
 		if len(side) > len(kept) {
 			kept = side
 		}
 	}
-	if len(kept) == 0 {
+	others := slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return slices.Contains(kept, m) })
+	differs := func(m *sim.Member) bool { return slices.Contains(whole, m) && r.Level(m, kept[0]) }
+	if !slices.ContainsFunc(members, saysForked) && !slices.ContainsFunc(others, differs) {
+		return
+	} else if len(serving) == 0 {
 		r.T.Fatalf("no member serves:\n%s", r.Cluster)
 	}
 	r.count(Fork)
-	others := slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return slices.Contains(kept, m) })
-	r.salvaged = *r.Salvage(kept[0], others...)
-	for w, at := range r.madeAt {
-		w.Listed = !slices.Contains(kept, at) && r.salvaged.Lists(strings.TrimPrefix(w.Key, document.Prefix))
+	for _, m := range others {
+		for _, w := range r.ledger.Writes {
+			w.Sure = w.Sure && !holds(m.Node().Damaged(), w.Key) // the only copy may have been there
+		}
+	}
+	if len(kept) == 0 {
+		r.salvaged = *r.GiveUp(serving[0])
+	} else {
+		r.salvaged = *r.Salvage(kept[0], others...)
+	}
+	for _, m := range others {
+		r.nodes = append(r.nodes, m.Node())
+	}
+	r.Note("salvaged: %+v", r.salvaged.Report)
+	for w, made := range r.made {
+		w.Salvaged, w.Suspect = made.at == r.machine || !slices.Contains(kept, made.at.Member), w.Dot.Origin == r.taken.Origin()
+		w.Listed = w.Salvaged && r.salvaged.Lists(strings.TrimPrefix(w.Key, document.Prefix))
 	}
 }
 
-func says(m *sim.Member, codes ...string) bool {
-	return slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool { return slices.Contains(codes, c.Code) })
+func saysForked(m *sim.Member) bool {
+	return slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool {
+		return c.Code == "dots_used_twice" || c.Code == "edits_in_doubt"
+	})
+}
+
+// excuseCarriedContexts allows for a loss that no mark can prevent. A context of one life names the dots of the other's
+// writes too. It is refused by the machine, if that issued it. Elsewhere it may remove a write that nobody has seen.
+func (r *reverts) excuseCarriedContexts() {
+	for _, w := range r.ledger.Writes {
+		saw := func(later *oracle.Write) bool { return slices.Contains(later.Saw, w.Value) }
+		if !r.reverted || w.Dot.Origin != r.taken.Origin() || w.Value == "" || slices.ContainsFunc(r.ledger.Writes, saw) {
+			continue
+		}
+		for remover, made := range r.made {
+			context := made.sighting.context
+			covers := context.Seen.Has(w.Dot) || context.Bans.At(causal.Everything).Dots.Has(w.Dot)
+			refusable := made.at == r.machine && context.Mark.Origin.Member() == r.machine.ID
+			w.Sure = w.Sure && (remover.Key != w.Key || !covers || refusable)
+		}
+	}
 }
 
 func sameHeads(a, b *sim.Member) bool {
@@ -362,10 +412,11 @@ func sameHeads(a, b *sim.Member) bool {
 // audit demands that the members show the same, and that the writes of both lives are in that or in the salvage's list.
 func (r *reverts) audit(members []*sim.Member) {
 	r.Converge(members...)
+	r.excuseCarriedContexts()
 	m := members[0]
 	for i := range r.schedule.Load.Keys {
 		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i)), r.salvaged.Values(keyName(i))); err != nil {
-			r.fail("%v", err)
+			r.fail("%v\n%s", err, r.history(keyName(i)))
 		}
 	}
 	var counter struct{ N int64 }
@@ -373,4 +424,16 @@ func (r *reverts) audit(members []*sim.Member) {
 	if err := r.ledger.CheckTotal(counter.N); err != nil {
 		r.fail("%v", err)
 	}
+}
+
+// history describes a key's writes, in order.
+func (r *reverts) history(key string) string {
+	var b strings.Builder
+	for _, w := range r.ledger.Writes {
+		if made := r.made[w]; w.Key == key {
+			fmt.Fprintf(&b, "%s %s at %s: %.6q over %.6q, read at %s, sure=%t listed=%t\n", made.began.Format("05.000"),
+				w.Dot, made.at, w.Value, w.Saw, made.sighting.at.Format("05.000"), w.Sure, w.Listed)
+		}
+	}
+	return b.String()
 }

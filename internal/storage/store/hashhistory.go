@@ -47,8 +47,6 @@ func pageStart(d causal.Dot) causal.Dot {
 	return causal.Dot{Origin: d.Origin, Counter: d.Counter - d.Counter%pageEdits}
 }
 
-func shortHash(h causal.Hash) uint32 { return max(uint32(h), 1) }
-
 func (r *hashRun) next() uint64 { return r.first.Counter + uint64(len(r.slots)/slotBytes) }
 
 func (r *hashRun) has(d causal.Dot) bool {
@@ -95,7 +93,7 @@ func (t *HashHistory) add(b batchEnd) {
 		}
 		var slot uint32
 		if d.Counter == b.Counter {
-			slot = shortHash(b.Digest)
+			slot = b.Digest.Short()
 		}
 		run.slots, run.unsaved = binary.BigEndian.AppendUint32(run.slots, slot), true
 	}
@@ -149,7 +147,7 @@ func (t *HashHistory) Judge(h causal.Head) causal.Finding {
 		return causal.Lacked
 	}
 	switch slot, kept := t.slot(h.Dot); {
-	case kept && h.Digest != 0 && slot == shortHash(h.Digest):
+	case kept && h.Digest != 0 && slot == h.Digest.Short():
 		return causal.Same
 	case kept && h.Digest != 0:
 		return causal.Forked
@@ -157,6 +155,12 @@ func (t *HashHistory) Judge(h causal.Head) causal.Finding {
 		return causal.Lacked
 	}
 	return causal.Unknown
+}
+
+// Short returns the short hash of the batch that ends at a dot, or zero.
+func (t *HashHistory) Short(d causal.Dot) causal.Hash {
+	slot, _ := t.slot(d)
+	return causal.Hash(slot)
 }
 
 func (t *HashHistory) slot(d causal.Dot) (_ uint32, kept bool) {
