@@ -96,10 +96,11 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
-| [Mend a dot that was used twice by renaming one branch](rename-forked-branches.md) | 2027-01-05 | In force |
-| [Keep every batch's digest, and mark every removal](trails-and-marks.md) | 2027-01-05 | In force |
+| [Find a fork and stop, and leave the mending to salvage](forks.md) | 2027-01-08 | In force |
+| [Mend a dot that was used twice by renaming one branch](rename-forked-branches.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
+| [Keep every batch's digest, and mark every removal](trails-and-marks.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [Check an edit's dependencies against what its link has proved](check-dependencies-by-link.md) | 2027-01-05 | In force |
-| [Stamp a session with a hash of the log, and keep that in the trails](durable-stamps.md) | 2027-01-05 | In force |
+| [Stamp a session with a hash of the log, and keep that in the trails](durable-stamps.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [A member that knows it may be wrong does not answer](who-may-answer.md) | 2027-01-05 | In force |
 | [Repair a damaged range, and not the whole store](range-repair.md) | 2027-01-05 | Replaced by [copies and the log](copies-and-the-log.md) |
 | [Rebuild a damaged range from copies and the log](copies-and-the-log.md) | 2027-01-08 | In force |
@@ -163,7 +164,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Start and serve whatever the network does](start-whatever-the-network-does.md) | 2027-01-08 | In force |
 | [Use identities and tokens that can be checked with no link](identity.md) | 2027-01-04 | In force |
 | [Keys are rotated by copying files, in two steps](key-rotation.md) | 2027-01-05 | In force |
-| [One cluster format, pinned everywhere before it is used anywhere](upgrades.md) | 2027-01-05 | In force |
+| [Read and write one format](one-format.md) | 2027-01-08 | In force |
+| [One cluster format, pinned everywhere before it is used anywhere](upgrades.md) | 2027-01-05 | Replaced by [one format](one-format.md) |
 | [Read a store's format before deleting anything in it](format-before-sweep.md) | 2027-01-05 | In force |
 | [Releases are built by one Go program](packaging.md) | 2027-01-05 | In force |
 
@@ -389,18 +391,18 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
 | [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
 | [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Open |
-| [Forks1: Writes that nobody can compare were dropped, and may now show twice](bug-forks1-trail-out-of-reach.md) | 2027-01-05 | Open |
+| [Forks1: Writes that nobody can compare were dropped, and may now show twice](bug-forks1-trail-out-of-reach.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [Forks2: Damage after a rename uncovers trails and queue entries under their old names](bug-forks2-old-names-uncovered.md) | 2027-01-05 | Fixed |
 | [Forks3: Edit recovery drops another life's writes that it cannot judge at once](bug-forks3-recovery-before-the-trails.md) | 2027-01-05 | Fixed |
-| [Forks4: Past the trails, only its author finds a fork](bug-forks4-branch-without-its-author.md) | 2027-01-05 | Open |
+| [Forks4: Past the trails, only its author finds a fork](bug-forks4-branch-without-its-author.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [Forks5: A search of the trails ended before the install that had asked for it](bug-forks5-search-during-an-install.md) | 2027-01-05 | Fixed |
 | [Forks6: A resumed machine that dies before it misses its peers looks like an old disk](bug-forks6-resumed-and-cut-at-once.md) | 2027-01-05 | Fixed |
 | [Forks7: A branch that was renamed twice got its old name back](bug-forks7-renamed-back.md) | 2027-01-05 | Fixed |
 | [Forks8: Ordinary faults were taken for a resumed machine](bug-forks8-doubt-after-ordinary-faults.md) | 2027-01-05 | Fixed |
 | [Forks9: A resumed machine that loses its log, and then its store, drops its writes](bug-forks9-log-and-then-store.md) | 2027-01-05 | Fixed |
-| [Forks10: A third life that loses its store finds its twin taken](bug-forks10-third-life.md) | 2027-01-06 | Open |
+| [Forks10: A third life that loses its store finds its twin taken](bug-forks10-third-life.md) | 2027-01-06 | Replaced by [finding forks](forks.md) |
 | [Forks11: A counter comes out short after a second life is recovered](bug-forks11-set-after-a-recovered-life.md) | 2027-01-06 | Fixed |
-| [Forks12: A removal of another life's write is dropped where no trail can judge it](bug-forks12-removal-that-no-trail-can-judge.md) | 2027-01-06 | Open |
+| [Forks12: A removal of another life's write is dropped where no trail can judge it](bug-forks12-removal-that-no-trail-can-judge.md) | 2027-01-06 | Replaced by [finding forks](forks.md) |
 | [Forks13: A life that was recovered in doubt did not replace its own writes](bug-forks13-own-removals-in-doubt.md) | 2027-01-06 | Fixed |
 | [Forks14: Two recovered lives shared a twin, and one lost its increments](bug-forks14-two-lives-under-one-twin.md) | 2027-01-06 | Fixed |
 | [Forks15: A setting that was left in place answered a later doubt](bug-forks15-word-left-in-place.md) | 2027-01-06 | Fixed |
@@ -470,21 +472,21 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust10: A founding folder answered as an empty store, though it knew that the cluster had grown](bug-trust10-founding-folder-left-behind.md) | 2027-01-05 | Fixed |
 | [Tests1: Tests failed now and then](bug-tests1-unsteady-tests.md) | 2027-01-05 | Fixed |
 | [Tests2: A story let the news of a drain through, now and then](bug-tests2-news-that-a-cut-held-up.md) | 2027-01-06 | Fixed |
-| [Upgrade1: Some bugs remain until an upgrade is finalized](bug-upgrade1-before-the-finalization.md) | 2027-01-05 | Open |
+| [Upgrade1: Some bugs remain until an upgrade is finalized](bug-upgrade1-before-the-finalization.md) | 2027-01-05 | Replaced by [one format](one-format.md) |
 | [Ancestors5: A depot refuses a context that is too far ahead of it](bug-ancestors5-context-refused.md) | 2027-01-05 | Fixed |
 | [Ancestors6: A delete left an older value at a machine that had used its dots twice](bug-ancestors6-unknown-fork.md) | 2027-01-05 | Fixed |
 | [Ancestors7: A recovered patch and its original left different documents](bug-ancestors7-copy-cuts-too-much.md) | 2027-01-05 | Fixed |
 | [Ancestors8: A patch left an older field at a machine that had used its dots twice](bug-ancestors8-line-of-another-life.md) | 2027-01-06 | Fixed |
-| [Stranded7: copies that are made out of reach of a rename show twice](bug-stranded7-copies-of-a-renamed-life.md) | 2027-01-05 | Open |
+| [Stranded7: copies that are made out of reach of a rename show twice](bug-stranded7-copies-of-a-renamed-life.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [Stranded8: a member does not start on a disk whose writes get I/O errors](bug-stranded8-writes-that-get-io-errors.md) | 2027-01-05 | Fixed |
 | [Stranded9: an expired member whose disk has failed counts edits as unsent for ever](bug-stranded9-unsent-on-an-expired-disk.md) | 2027-01-05 | Fixed |
 | [Stranded10: a sound member on a full disk answers no reads for a whole outage](bug-stranded10-shadow-with-no-link.md) | 2027-01-05 | Fixed |
 | [Stranded11: a shadow takes more memory than the guides allow](bug-stranded11-memory-of-a-shadow.md) | 2027-01-05 | Fixed |
-| [Stranded12: a fork is never found if the log has lost all that overlaps the other life](bug-stranded12-lives-that-do-not-overlap.md) | 2027-01-05 | Open |
+| [Stranded12: a fork is never found if the log has lost all that overlaps the other life](bug-stranded12-lives-that-do-not-overlap.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [Stranded13: a mended disk copies again what its shadow has sent under a branch's new name](bug-stranded13-copied-again-after-a-shadow.md) | 2027-01-05 | Fixed |
 | [Stranded14: a second life is recovered again once the first has been retired](bug-stranded14-recovered-again-after-a-retirement.md) | 2027-01-05 | Fixed |
 | [Stranded15: replicas differ if a stretch of copies lies inside a batch of the other life](bug-stranded15-copy-inside-a-batch.md) | 2027-01-06 | Fixed |
-| [Upgrade2: An upgrade takes a sound folder for an old one](bug-upgrade2-needless-wait.md) | 2027-01-05 | Open |
+| [Upgrade2: An upgrade takes a sound folder for an old one](bug-upgrade2-needless-wait.md) | 2027-01-05 | Replaced by [one format](one-format.md) |
 | [Disks50: A failed read made a sound disk count as an old one](bug-disks50-edits-that-cannot-be-counted.md) | 2027-01-06 | Fixed |
 | [Disks51: A disk that lost only unproven edits counted as an old one](bug-disks51-unproven-edits-remembered.md) | 2027-01-06 | Withdrawn: a stated limit |
 | [Disks52: A read-only start sends a write that a power cut can still take, and its retry is made again](bug-disks52-sent-from-memory-alone.md) | 2027-01-06 | Fixed |
@@ -536,7 +538,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust28: A restored member with a slow disk ended its wait by its backup's member list](bug-trust28-wait-ends-by-an-old-roster.md) | 2027-01-06 | Fixed |
 | [Trust30: A refilled disk never asked the heirs of a member that it had not known of](bug-trust30-heirs-of-a-stranger.md) | 2027-01-06 | Fixed |
 | [Trust31: A poll went on though a holder that was waiting already had lost its disk](bug-trust31-holder-that-waited-already.md) | 2027-01-06 | Fixed |
-| [Trust32: A relay can pass a report on before the watermark that it leaves out](bug-trust32-relayed-before-its-watermark.md) | 2027-01-06 | Open |
+| [Trust32: A relay can pass a report on before the watermark that it leaves out](bug-trust32-relayed-before-its-watermark.md) | 2027-01-06 | Fixed |
 | [Trust25: An expired member's edits stood in for the stable ones that a copy of it lacked](bug-trust25-covered-by-a-count.md) | 2027-01-06 | Fixed |
 | [Trust26: A refilled disk answered without a write that another member had only outside its replica](bug-trust26-edits-outside-the-replica.md) | 2027-01-06 | Fixed |
 | [Trust29: A refilled member whose wall clock was behind was not heard by a far one, and so kept waiting](bug-trust29-beats-used-again.md) | 2027-01-06 | Fixed |
@@ -553,18 +555,18 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks48: a rebuilt table took forgotten copies again](bug-disks48-forgotten-copies-delivered-again.md) | 2027-01-06 | Fixed |
 | [Disks49: a folder of an unreleased build was misread](bug-disks49-folder-of-an-unreleased-build.md) | 2027-01-06 | Fixed |
 | [Trust18: A copy of a founding folder said that it was level with all the rest](bug-trust18-level-with-a-founding-folder.md) | 2027-01-06 | Fixed |
-| [Forks16: An origin that was retired in format 1 had no digest to compare](bug-forks16-no-digest-after-retirement.md) | 2027-01-06 | Open |
+| [Forks16: An origin that was retired in format 1 had no digest to compare](bug-forks16-no-digest-after-retirement.md) | 2027-01-06 | Replaced by [finding forks](forks.md) |
 | [Forks17: Gaps in the trails were not filled in format 1, and those of release 1.0 never](bug-forks17-gaps-in-format-1.md) | 2027-01-06 | Fixed |
 | [Forks18: A copied folder kept its edits in doubt if its store was lost too](bug-forks18-copied-folder-without-its-store.md) | 2027-01-06 | Fixed |
-| [Forks19: A holder of edits in doubt refused links without saying why](bug-forks19-holder-without-a-condition.md) | 2027-01-06 | Open |
+| [Forks19: A holder of edits in doubt refused links without saying why](bug-forks19-holder-without-a-condition.md) | 2027-01-06 | Replaced by [finding forks](forks.md) |
 | [Transfers21: On a line with a long round trip a dead call was borne for 300 rounds](bug-transfers21-knock-on-a-long-line.md) | 2027-01-06 | Open |
 | [Tokens3: A token that may only write worked out other clients' values from its own contexts](bug-tokens3-hashes-in-contexts.md) | 2027-01-06 | Fixed |
-| [Upgrade6: A retry at a member that has gone back to 1.0 gets another context](bug-upgrade6-retry-after-going-back.md) | 2027-01-06 | Open |
+| [Upgrade6: A retry at a member that has gone back to 1.0 gets another context](bug-upgrade6-retry-after-going-back.md) | 2027-01-06 | Replaced by [one format](one-format.md) |
 | [Forks22: A recovered delete missed a copy that came in the same group](bug-forks22-copy-in-the-same-group.md) | 2027-01-06 | Fixed |
 | [Forks23: An image that was recovered again brought back edits from before the operator's time](bug-forks23-image-recovered-again.md) | 2027-01-06 | Fixed |
 | [Forks24: A repair keeps a renamed branch's old name, and loses the other life's write](bug-forks24-repair-keeps-an-old-name.md) | 2027-01-06 | Fixed |
 | [Forks27: A rename left the offsets of a wide document as they were](bug-forks27-rename-of-a-wide-document.md) | 2027-01-06 | Fixed |
-| [Forks26: A rename without trails counts a shared sum twice](bug-forks26-rename-without-the-shared-sum.md) | 2027-01-06 | Open |
+| [Forks26: A rename without trails counts a shared sum twice](bug-forks26-rename-without-the-shared-sum.md) | 2027-01-06 | Replaced by [finding forks](forks.md) |
 | [Holes18: A block that failed just as its compaction ended left a hole for good](bug-holes18-block-that-fails-once-rewritten.md) | 2027-01-06 | Fixed |
 | [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |
 | [Holes19: a repair that ended during a compaction brought a deleted value back](bug-holes19-repair-during-a-compaction.md) | 2027-01-06 | Fixed |

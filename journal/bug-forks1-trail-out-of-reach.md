@@ -1,6 +1,6 @@
 # Forks1: Writes that nobody can compare were dropped, and may now show twice
 
-2027-01-05. Open, and narrowed on 2027-01-06 to snapshots of a machine's memory. Found by the schedules of troubled reverts.
+2027-01-05. Replaced by [finding forks](forks.md). Found by the schedules of troubled reverts.
 
 **How it showed.** A digest may be on no disk in reach: it is older than the trails, or its only holder's was damaged. A resumed machine that had since restarted then looked like an old disk.
 Its new writes were taken for the first life's, so they never spread and replicas differed. If its store was lost as well, edit recovery deleted them.

@@ -1,6 +1,6 @@
 # Forks10: A third life that loses its store finds its twin taken
 
-2027-01-06. Open, and narrowed. Found by its developer while fixing Forks1, in seed 715 of `TestSchedulesOfTroubledReverts`.
+2027-01-06. Replaced by [finding forks](forks.md). Found by its developer while fixing Forks1, in seed 715 of `TestSchedulesOfTroubledReverts`.
 
 **How it showed.** A machine is resumed twice from one snapshot of its memory, and each time loses its store before it meets a peer. The last life's writes stay in the log that was set aside.
 The member says `salvage_waits`, logs that another life has used the dot, and never answers.

@@ -1,6 +1,6 @@
 # Forks12: A removal of another life's write is dropped where no trail can judge it
 
-2027-01-06. Open, and narrowed. Found by its developer while fixing Forks1, in seed 4472 of `TestSchedulesOfTroubledReverts`.
+2027-01-06. Replaced by [finding forks](forks.md). Found by its developer while fixing Forks1, in seed 4472 of `TestSchedulesOfTroubledReverts`.
 
 **How it showed.** A client reads a resumed machine's write, and replaces it at another member. The machine loses its store, and a flipped bit takes the trails of its first life.
 Once its edits have been recovered, the machine shows the replaced value and the other member does not, under equal clocks.

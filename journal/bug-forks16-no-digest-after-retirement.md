@@ -1,6 +1,6 @@
 # Forks16: An origin that was retired in format 1 had no digest to compare
 
-2027-01-06. Open, and narrowed that day.
+2027-01-06. Replaced by [finding forks](forks.md).
 
 Found by an independent tester of forks, on real processes. The fix of [Forks1](bug-forks1-trail-out-of-reach.md) caused it.
 

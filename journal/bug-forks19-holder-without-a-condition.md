@@ -1,6 +1,6 @@
 # Forks19: A holder of edits in doubt refused links without saying why
 
-2027-01-06. Open, and narrowed that day.
+2027-01-06. Replaced by [finding forks](forks.md).
 
 Found by an independent tester of forks, by reading.
 

@@ -1,6 +1,6 @@
 # Forks26: A rename without trails counts a shared sum twice
 
-2027-01-06. Open, and narrowed that day. Found by the schedules of troubled reverts, in seeds 9200622 and 9200910, which were first taken for [Forks1](bug-forks1-trail-out-of-reach.md).
+2027-01-06. Replaced by [finding forks](forks.md). Found by the schedules of troubled reverts, in seeds 9200622 and 9200910, which were first taken for [Forks1](bug-forks1-trail-out-of-reach.md).
 
 **How it showed.** A member held a resumed machine's first life. Its log had dropped the first of those edits, and a flipped bit took its trails. It had no links, so it was the one to rename its branch. A counter was then too high everywhere, by what the machine had added before its snapshot.
 

@@ -1,6 +1,6 @@
 # Forks4: Past the trails, only its author finds a fork
 
-2027-01-05. Open, and narrowed on 2027-01-06. Found while Forks1 was being fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
+2027-01-05. Replaced by [finding forks](forks.md). Found while Forks1 was being fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it shows.** A resumed machine's new writes reach a member that was cut off from its first life. That member meets the others before the machine does, or the machine is gone. If their trails no longer have the digest, it takes a state delta across the fork.
 It then shows writes that no other does, under equal clocks, or drops them. `depot verify` finds the difference.

@@ -1,6 +1,6 @@
 # Stranded12: a fork is never found if the log has lost all that overlaps the other life
 
-2027-01-05. Open. Narrowed on 2027-01-06. Written up by the developer who fixed [Stranded4](bug-stranded4-log-of-an-unknown-life.md).
+2027-01-05. Replaced by [finding forks](forks.md). Narrowed on 2027-01-06. Written up by the developer who fixed [Stranded4](bug-stranded4-log-of-an-unknown-life.md).
 
 **How it showed.** A machine was resumed from a snapshot. Its log lost all the new writes whose dots the first life had used too, and the rest were recovered.
 If both lives had gone on with one running sum, only the second's amount counted, so the first life's increments since the snapshot were lost. Plain values were all kept.

@@ -1,6 +1,6 @@
 # Stranded7: copies that are made out of reach of a rename show twice
 
-2027-01-05. Open. Narrowed on 2027-01-06. Written up by the developer of the shadow; the record does not say who saw it first.
+2027-01-05. Replaced by [finding forks](forks.md). Narrowed on 2027-01-06. Written up by the developer of the shadow; the record does not say who saw it first.
 
 **How it showed.** A machine was resumed from a snapshot, and some of its second life's writes reached another member. Its log then lost an early one of those, and it recovered the rest while no member that had heard of a rename was in reach.
 Once all had met, the writes that had spread showed twice, their increments counted twice, and the copy of one that had been deleted showed.

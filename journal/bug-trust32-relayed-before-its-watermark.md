@@ -1,6 +1,6 @@
 # Trust32: A relay can pass a report on before the watermark that it leaves out
 
-2027-01-06. Open. It is what is left of [Trust25](bug-trust25-covered-by-a-count.md).
+2027-01-06. Fixed, by a report that carries its whole clock whenever it echoes a nonce. It is what is left of [Trust25](bug-trust25-covered-by-a-count.md).
 
 Found by its developer while fixing that, by reading. The test shows the relay's part. No wrong answer has been seen.
 

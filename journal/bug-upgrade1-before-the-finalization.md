@@ -1,6 +1,6 @@
 # Upgrade1: Some bugs remain until an upgrade is finalized
 
-2027-01-05. Open.
+2027-01-05. Replaced by [one format](one-format.md).
 
 [Some fixes](../docs/upgrade.md#what-waits-for-format-2) send or store what release 1.0 would misread: a hash of each batch, a report's word that its member is damaged, a revocation with no record.
 So they take effect only once format 2 is in use, and until then a cluster has those bugs as it did under 1.0.

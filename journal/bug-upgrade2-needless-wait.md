@@ -1,6 +1,6 @@
 # Upgrade2: An upgrade takes a sound folder for an old one
 
-2027-01-05. Open. Found by the promise check.
+2027-01-05. Replaced by [one format](one-format.md). Found by the promise check.
 
 **How it showed.** `depot-lab check --upgrade --seed 186040666`, from the program of release 1.0, fails `syncing`. A member ran 1.1, went back to 1.0, had a copy of its folder restored, and caught up.
 At its next upgrade it said that another data folder had been served, and refused over 600 calls in six seconds, until it had heard from every member that had not expired. That breaks D32. No answer was wrong.

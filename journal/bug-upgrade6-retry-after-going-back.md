@@ -1,6 +1,6 @@
 # Upgrade6: A retry at a member that has gone back to 1.0 gets another context
 
-2027-01-06. Open.
+2027-01-06. Replaced by [one format](one-format.md).
 
 **How it showed.** Found by the promise check: `depot-lab check --upgrade --seed 582433973`, from release 1.0, fails `retries`. A member of 1.1 set a counter, went back to 1.0, and was asked again. The dot was the same and nothing was written twice, but the context had one flag less.
 Later plain patches of such a document show it too (seed 633248160), as does any write whose context says that its line of ancestors is not whole. So every check of an upgrade from 1.0 fails `retries`.

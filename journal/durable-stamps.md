@@ -1,6 +1,6 @@
 # Stamp a session with a hash of the log, and keep that in the trails
 
-2027-01-05. In force.
+2027-01-05. Replaced by [finding forks](forks.md).
 
 **The problem.** A machine that is resumed from a snapshot of its memory uses the positions of its log again. [A stamp](trails-and-marks.md#sessions-of-the-other-life) told its two lives' sessions apart,
 but stamps were 16 bits of a time, in a ring in memory. After a restart, after a million entries, or once in 65,536 times, a client could miss its own write.

@@ -1,6 +1,6 @@
 # Mend a dot that was used twice by renaming one branch
 
-2027-01-05. In force.
+2027-01-05. Replaced by [finding forks](forks.md).
 
 **The problem.** A machine that goes back to a snapshot of its memory may write before [any sign of that](memory-snapshots.md). Its origin then forks: two branches of edits have the same dots (R15).
 

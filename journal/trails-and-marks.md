@@ -1,6 +1,6 @@
 # Keep every batch's digest, and mark every removal
 
-2027-01-05. In force, but for its marks and all that was still open: [a hash and repaired trails](bug-c13-hashes-and-trails.md) replace those.
+2027-01-05. Replaced by [finding forks](forks.md).
 
 **The problem.** [Renaming a branch](rename-forked-branches.md) left three ways to go wrong, and its schedules had been narrowed to excuse them. A fork went unfound if no log reached it.
 A removal took the wrong version if both lives gave one dot to one key. A counter counted its start twice if the renamer had no log.

@@ -1,6 +1,6 @@
 # One cluster format, pinned everywhere before it is used anywhere
 
-2027-01-05. In force.
+2027-01-05. Replaced by [one format](one-format.md).
 
 **The problem.** A change of protocol partitioned the cluster until its last member was upgraded, and the runbook said to do all 600 in one
 sitting. Depots are away for hours, so that cannot be done. A change to the store's format was made at the first start, and could not be undone.

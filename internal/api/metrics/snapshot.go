@@ -69,7 +69,7 @@ func repair(out sink, s node.Status) {
 	counter(out, "repair_delta_records_read_total", "Records read to make state deltas for peers.", r.DeltaRecordsRead)
 	counter(out, "repair_delta_records_sent_total", "Records sent in state deltas.", r.DeltaRecordsSent)
 	counter(out, "repair_resumes_total", "Transfers continued after a cut link or a restart.", r.Resumes)
-	counter(out, "forks_total", "Times that a member of the cluster was found to have used its dots twice.", uint64(s.Forks))
+	counter(out, "forks_total", "Times that this member has found that some member used its dots twice.", uint64(s.Forks))
 	counter(out, "full_resyncs_total", "Full resyncs completed here.", s.FullResyncs)
 
 	progress := 1.0
