@@ -27,7 +27,7 @@ The hashes are a table of the store, so they are as durable as the clock, and tr
 
 ## What failed
 
-The first three were found by stories, and the rest by random schedules of reverts.
+The first two were found by stories, and the rest by random schedules of reverts.
 
 - **A retired origin had no head.** A second life that was longer than its retired first went on from that end unjudged. We first sent the short hash from the table, which a refilled member lacks. A retirement now carries each end's hash, for seven bytes.
 - **Two holders met with no keeper between them,** in a cluster of five, and a state delta joined the branches. Small clusters now keep all hashes. In a large one this stays a limit.

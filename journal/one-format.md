@@ -3,7 +3,7 @@
 2027-01-08. In force.
 
 **The problem.** Release 1.1 (`884e4637`) [ran beside 1.0](upgrades.md), so it had two encodings of batches, contexts, reports and offers, and a branch on the format wherever they differed.
-Twenty-one of its fixes waited for the operator to finalize, and the mix had three open bugs of its own. The [new records](headers-and-ranges.md) cannot be written in either older format.
+Two dozen of its fixes waited for the operator to finalize, and the mix had three open bugs of its own. The [new records](headers-and-ranges.md) cannot be written in either older format.
 
 | option | cost |
 | --- | --- |

@@ -164,7 +164,7 @@ func waitOf(view replication.View, members *roster.Roster, why string) health.Wa
 func forkOf(view replication.View, members *roster.Roster, self causal.MemberID) (f health.Fork) {
 	for _, found := range view.Forks {
 		if author := found.Origin.Member(); found.Origin == view.Forks[0].Origin {
-			f.Author, f.Origin, f.Own = members.Name(author), found.Origin, author == self
+			f.Author, f.Origin, f.Own = members.Name(author), found.Origin.String(), author == self
 			if found.Peer == self {
 				f.Peers = append(f.Peers, "a log that was set aside here")
 			} else {
@@ -199,7 +199,10 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	if failure := classify(f.Failure); failure == lifecycle.NoRoom || failure == lifecycle.TimeGap { // the disk has not failed
 		f.Failure, f.DiskFull = nil, f.DiskFull || failure == lifecycle.NoRoom
 	}
-	f.Fork, f.Doubts = forkOf(view, members, self), view.Doubts
+	f.Fork = forkOf(view, members, self)
+	for _, d := range view.Doubts {
+		f.Doubts = append(f.Doubts, d.String())
+	}
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
 		f.WithoutBBR = tcp.WithoutBBR()
 		f.Network.Listening, f.Network.ListenError = tcp.Listening()

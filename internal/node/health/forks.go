@@ -3,14 +3,12 @@ package health
 import (
 	"fmt"
 	"strings"
-
-	"depotledger.example/depot/internal/causal"
 )
 
 // A Fork is an origin whose dots stand for other edits at some peers than here.
 type Fork struct {
 	Author string
-	Origin causal.Origin
+	Origin string
 	Own    bool // the author is this member
 	Peers  []string
 }
@@ -33,12 +31,8 @@ func editsInDoubt(f Facts) *Condition {
 	if len(f.Doubts) == 0 || f.Fork.Own {
 		return nil
 	}
-	var heads []string
-	for _, d := range f.Doubts {
-		heads = append(heads, d.String())
-	}
 	return &Condition{"edits_in_doubt", Critical, "this member has gone back in time, and no peer in reach can compare its last edits with those that the others hold",
 		"it links with nobody, and answers 503 about keys, until it meets a neighbour that can, or is told what has happened",
-		"bring its neighbours within reach; failing that, if only its disk went back, start it with --not-resumed=" + strings.Join(heads, ",") +
+		"bring its neighbours within reach; failing that, if only its disk went back, start it with --not-resumed=" + strings.Join(f.Doubts, ",") +
 			"; if it was resumed from a snapshot of its memory, set its data folder aside, let it refill, and run depot salvage on the folder"}
 }

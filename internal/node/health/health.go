@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-
-	"depotledger.example/depot/internal/causal"
 )
 
 // A Severity says how soon someone should look.
@@ -68,7 +66,7 @@ type Facts struct {
 	StrandedEdits uint64
 	// Fork is zero unless a link has lately been refused for one. Doubts are own heads that no peer has confirmed.
 	Fork   Fork
-	Doubts []causal.Dot
+	Doubts []string
 
 	// DamagedRanges of keys wait for a good copy, and NoGoodCopy says that no peer in reach has one.
 	DamagedRanges int

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"depotledger.example/depot/internal/causal"
 )
 
 const day = 24 * time.Hour
@@ -45,7 +43,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"removal_reopened warning":      func(f *Facts) { f.Reopened = []string{"d204"} },
 		"log_unreadable critical":       func(f *Facts) { f.StrandedLogs = []string{"salvage-0000"} },
 		"dots_used_twice critical":      func(f *Facts) { f.Fork = Fork{Author: "d204", Peers: []string{"d7"}} },
-		"edits_in_doubt critical":       func(f *Facts) { f.Doubts = []causal.Dot{{Origin: 7, Counter: 1}} },
+		"edits_in_doubt critical":       func(f *Facts) { f.Doubts = []string{"1479db0a9bd-36"} },
 		"log_damaged warning":           func(f *Facts) { f.LogDamaged = true },
 		"retries_in_doubt warning":      func(f *Facts) { f.RetriesInDoubt = true },
 		"salvage_waits warning":         func(f *Facts) { f.RecoveringEdits = true },

@@ -172,6 +172,7 @@ func (p *play) answered(v visit, err error) bool {
 	case is(replica.ErrOverloaded, replica.ErrTooManySiblings, replica.ErrOutcomeUnknown):
 	case is(causal.ErrLacksStable): // which [play.write] has judged
 		p.reached[LackedStable]++
+	case is(replica.ErrOtherLife): // likewise
 	case is(document.ErrContextRequired, document.ErrNotACounter) && p.schedule.Load.Documents:
 	default:
 		p.fail("%s answered: %v", v, err)

@@ -198,6 +198,19 @@ func upgradeBesideExpired(c *sim.Cluster) (founder, added, expired *sim.Member) 
 	return founder, added, expired
 }
 
+func TestAnExpiredMemberHoldsUpNeitherCopiesNorADrainAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Trust23", "(?s)it counts 1 copies.*rounds for the founder's removal", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
+			founder, added, _ := upgradeBesideExpired(c)
+			if copies := awaitCopies(founder, founder.Put("last", "x", causal.Context{}), 2, 5*c.Config.Round); copies != 2 {
+				c.T.Errorf("it counts %d copies", copies)
+			}
+			c.Await("the founder's removal", sim.ConvergeRounds, remove(c, added, founder, false))
+		})
+	})
+}
+
 func TestADrainThatAnExpiredMemberHoldsUpEndsWhenThatReturnsOrIsRemoved(t *testing.T) {
 	t.Parallel()
 	for name, then := range map[string]func(c *sim.Cluster, added, expired *sim.Member){
