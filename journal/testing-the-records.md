@@ -19,7 +19,8 @@ It found no wrong answer in the product. Every failure was the oracle's:
 - A total was demanded that two different sets of values happened to agree on.
 - A client's line of ancestors was kept across an answer that is a read's. That one showed in the schedules of reopened origins: an expired member showed a value whose delete had been trimmed. A read would have done the same, and it is a stated limit.
 
-Each rule has mutations, named `Records, …`. The model catches all but one of those that name it. That one needs two batches in the floor's own millisecond, and has a test of its own.
+Each rule has mutations, named `Records, …`. The model catches 40 of those 46. The rest need a size or a coincidence that it does not reach, such as two batches in the floor's own millisecond, and have tests of their own.
+At first it missed an answer that covered what the floor hides, even in 6,000 histories. It now judges each answer's ranges at once, and not only by what later writes do.
 
 ## What hostile but legal input found
 

@@ -159,26 +159,6 @@ func TestGoneKeepsItsNewestEntries(t *testing.T) {
 	}
 }
 
-// Neither ever reads, so each has a sibling that it has not seen, and the other's dots lie between its own.
-func TestTwoClientsThatWriteByTurnsForEverKeepSmallContexts(t *testing.T) {
-	for _, goneMax := range []int{0, 4} {
-		d, behind := newDepot(1), newDepot(2)
-		d.GoneMax = goneMax
-		var seen [2]causal.Context
-		for i := range 3000 {
-			var b causal.Batch
-			if b, seen[i%2] = d.write(wagon, fmt.Sprint(i), seen[i%2]); i == 0 {
-				behind.Apply(b)
-			} else if d.want(t, slices.Sorted(slices.Values([]string{fmt.Sprint(i - 1), fmt.Sprint(i)}))...); len(seen[i%2].Append(nil)) > 200 {
-				t.Fatalf("the context of write %d is %v", i, seen[i%2])
-			}
-		}
-		behind.write(wagon, "z", seen[0])
-		behind.want(t, "z")
-		behind.Join(d.Depot)
-		behind.want(t, "2999", "z")
-	}
-}
 
 // The context is of a depot at which they have all been replaced, and so is a few bytes. One in a thousand is not covered.
 func TestAWriteThatReplacesVeryManySiblingsIsASmallEdit(t *testing.T) {
@@ -298,4 +278,42 @@ func TestABanByStampWaitsForEveryBatchOfThatStamp(t *testing.T) {
 	behind.Compact(wagon)
 	behind.Apply(old)
 	behind.want(t, "z")
+}
+
+// Neither ever reads, so each has a sibling that it has not seen, and the other's dots lie between its own. So does a third value.
+func TestTwoClientsThatWriteByTurnsForEverKeepSmallContexts(t *testing.T) {
+	for _, goneMax := range []int{0, 4} {
+		d, behind := newDepot(1), newDepot(2)
+		d.GoneMax = goneMax
+		var seen [2]causal.Context
+		var first causal.Batch
+		first, seen[0] = d.write(wagon, "0", causal.Context{})
+		behind.Apply(first)
+		d.write(wagon, "unseen", causal.Context{})
+		for i := 1; i < 3000; i++ {
+			_, seen[i%2] = d.write(wagon, fmt.Sprint(i), seen[i%2])
+			d.want(t, slices.Sorted(slices.Values([]string{fmt.Sprint(i - 1), fmt.Sprint(i), "unseen"}))...)
+			if len(seen[i%2].Append(nil)) > 200 {
+				t.Fatalf("the context of write %d is %v", i, seen[i%2])
+			}
+		}
+		behind.write(wagon, "z", seen[0])
+		behind.want(t, "z")
+		behind.Join(d.Depot)
+		behind.want(t, "2999", "unseen", "z")
+	}
+}
+
+// York's first value has gone under the floor, by an edit that the tablet never saw and that Crewe lacks.
+func TestAnAnswerDoesNotCoverWhatTheFloorHides(t *testing.T) {
+	york, leeds, crewe := newDepot(1), newDepot(2), newDepot(3)
+	york.GoneMax = 0
+	first, _ := york.write(wagon, "first", causal.Context{})
+	leeds.Apply(first)
+	crewe.Apply(first)
+	over, _ := leeds.write(wagon, "over", leeds.read(wagon))
+	york.Apply(over)
+	_, answer := york.write(wagon, "beside", causal.Context{})
+	crewe.write(wagon, "carried", answer)
+	crewe.want(t, "carried", "first")
 }

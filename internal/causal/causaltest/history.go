@@ -251,6 +251,15 @@ func (h *History) Judge(shown []string, at Place) error {
 	return nil
 }
 
+// Overreach returns an error if a context's ranges cover a part that it has not seen. Only a write at just the right depot would show that.
+func (h *History) Overreach(c causal.Context, s Sight) error {
+	covered := h.of(func(d causal.Dot) bool { return c.Seen.Has(d) && !c.Except.Has(d) })
+	for i := range covered.and(h.parts).without(s.may).keep(h.isUncounted).all() {
+		return fmt.Errorf("%w to come: the context covers %q of %s", ErrLost, h.leaves[i].Path, h.by[i].Dot)
+	}
+	return nil
+}
+
 // Exact reports whether the oracle allows only one answer from a replica.
 func (h *History) Exact(at Place) bool {
 	least, most := h.live(at)

@@ -247,6 +247,9 @@ func (w *World) write(d *Depot, client map[string]held) error {
 		made.Stamp = b.Time
 		w.histories[op.Key].Add(made, d.Covers)
 		c.Sight, c.given = w.histories[op.Key].Answer(made, c.Context, d.Place()), true
+		if err := w.histories[op.Key].Overreach(c.Context, c.Sight); err != nil {
+			return err
+		}
 		c.shares = c.shares || !op.Fresh && len(edits[i].Sums) > 0
 		c.watermark = c.watermark.Clone()
 		c.watermark.Join(d.Watermark)
