@@ -346,7 +346,8 @@ func TestNothingHoldsAWholeRecordInMemory(t *testing.T) {
 				}
 			}
 			for _, d := range []*depot{d, fresh} {
-				if must(t, d.store.Compact(d.ctx)); d.store.Size() > 64<<10 {
+				// A member of a small cluster keeps four bytes of each edit's hash.
+				if must(t, d.store.Compact(d.ctx)); d.store.Size() > int64(64<<10+4*siblings) {
 					t.Errorf("%d bytes are left of what was replaced", d.store.Size())
 				}
 			}
