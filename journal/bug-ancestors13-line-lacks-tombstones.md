@@ -1,6 +1,6 @@
 # Ancestors13: A context forgot a delete once the key had been made again
 
-2027-01-06. Fixed on 2027-01-08, by [headers](headers-and-ranges.md). A write that has seen all that lives is answered with the context of a read. Found by the promise check, on real processes.
+2027-01-06. Fixed. [Headers](headers-and-ranges.md) ended it on 2027-01-08. A write that has seen all that lives is answered with the context of a read. Found by the promise check, on real processes.
 
 **How it showed.** A tablet deleted a key, made it again with no context, read it, and wrote with that context at a cut-off depot. That depot showed the deleted value beside the new one until the delete came.
 The context of a read at any other depot removed it.

@@ -1,6 +1,6 @@
 # Ancestors5: A depot refuses a context that is too far ahead of it
 
-2027-01-05. Fixed on 2027-01-08, by [headers](headers-and-ranges.md). A write bans what its replica lacks, so only a member that lacks stable edits refuses a context. Found by the promise check.
+2027-01-05. Fixed. [Headers](headers-and-ranges.md) ended it on 2027-01-08. A write bans what its replica lacks, so only a member that lacks stable edits refuses a context. Found by the promise check.
 
 **How it showed.** A counter was set at one depot and read at a second. A third, which was cut off, answered a delete with that context with 428 `context_required`.
 That breaks [D3](../docs/promise-list.md), by which a context is good at any member, and B13 for that write. A recorded run with faults refused 10 of about 5,250 writes.

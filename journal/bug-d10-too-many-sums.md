@@ -1,6 +1,6 @@
 # D10: A small document of counters takes no more increments
 
-2027-01-05. Fixed on 2027-01-08, by [headers](headers-and-ranges.md). A document takes some 200,000 running sums. That, and the pause for a delete among more changing sums than a context can name, are [limits](testing-the-records.md#known-issues). Found by an independent review of documents in release 1.0.
+2027-01-05. Fixed. [Headers](headers-and-ranges.md) ended it on 2027-01-08. A document takes some 200,000 running sums. That, and the pause for a delete among more changing sums than a context can name, are [limits](testing-the-records.md#known-issues). Found by an independent review of documents in release 1.0.
 
 **How it showed.** At about 56,000 running sums a document of 22 kB answers 413 to an increment that begins another. The error said to write all its fields again, which was refused too. At 120,000, which concurrent depots can reach, it was read in part for ever.
 

@@ -74,3 +74,12 @@ Any other old test of records kept its name, or lost only a word for a deleted s
 | `TestAWriteOnlyTokenCannotFindACountByTheContextOfItsSet` | an answer now repeats the sums of the context that was sent. The test demands that it shows no other |
 | `TestAUsualUpdateTakesFewBytesBesideItsValue` | allows 16 bytes for 12, since an edit carries the stamp of what it drops |
 | `TestTransfersThatAreCutAnywhereShowWhatTheSlowModelDoes` | compacts before it looks for tombstones, and now also looks for gone and floors |
+
+`TestNothingHoldsAWholeRecordInMemory` allows four bytes more for each edit, for the hashes that a small cluster keeps.
+
+## The other checks of the schedules
+
+- The check for leftover tombstones had stopped looking at documents, and ignored floors. It now sees both, and a read settles a wide document as it does a wide value.
+- A refusal for want of stable edits is allowed only if the member lacks an edit that some watermark covers. That is as strict as it can be.
+- The tests of trimming compacted before they counted. They now also demand that reads had found just the records which that compaction leaves.
+- Clients now write with the answers to increments too, so a refusal is allowed for a context whose increment shares a sum.
