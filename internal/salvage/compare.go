@@ -83,8 +83,9 @@ func (r *run) comparePage(readers []reader, held *store.Records, at *causal.Fron
 func (r *run) compareKey(key string, readers []reader, mine store.Record, at *causal.Frontier) error {
 	k := &record{run: r, key: key}
 	for _, rd := range readers {
-		c, err := rd.take(key)
-		defer c.stored.Close()
+		stored := rd.takeStored(key)
+		defer stored.Close()
+		c, err := rd.take(key, stored)
 		if err != nil {
 			return fmt.Errorf("read %s: %w", rd.Name, err)
 		}
@@ -121,18 +122,23 @@ func (rd reader) appendKeys(keys []string) []string {
 	return keys
 }
 
-// take returns the folder's record of a key, and moves past it. The caller closes its stored record.
-func (rd reader) take(key string) (*copyOf, error) {
-	c := &copyOf{folder: rd.folder, seen: rd.had}
+// takeStored returns the store's record of a key, which may be empty, and moves past it.
+func (rd reader) takeStored(key string) store.Record {
+	if rd.records == nil || !rd.records.Valid() || rd.records.Key() != key {
+		return store.Record{}
+	}
+	defer rd.records.Next()
+	return rd.records.Record()
+}
+
+// take returns the folder's record of a key: the stored one, with the changes in its log, which it moves past.
+func (rd reader) take(key string, stored store.Record) (*copyOf, error) {
+	c := &copyOf{folder: rd.folder, stored: stored, seen: rd.had}
 	damaged := within(rd.unreadable, key)
 	if damaged {
 		c.seen = rd.replayed
 	}
 	if rd.records != nil {
-		if rd.records.Valid() && rd.records.Key() == key {
-			c.stored = rd.records.Record()
-			rd.records.Next()
-		}
 		if err := rd.records.Err(); err != nil {
 			return c, err
 		} else if !damaged && rd.records.Holes().Hold(key) { // it would seem to have been deleted
