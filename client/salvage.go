@@ -32,9 +32,11 @@ type SalvageReport struct {
 	Written  int64 `json:"written"`
 	Listed   int64 `json:"listed"`
 	// Lost counts the edits that the logs are known to have held, and that are now nowhere.
-	Lost     int64    `json:"lost"`
-	Forked   []string `json:"forked,omitempty"`
-	Warnings []string `json:"warnings,omitempty"`
+	Lost   int64    `json:"lost"`
+	Forked []string `json:"forked,omitempty"`
+	// Damaged are the keys that some folder could not read, and that may have lost writes.
+	Damaged  []KeyRange `json:"damaged,omitempty"`
+	Warnings []string   `json:"warnings,omitempty"`
 }
 
 // Salvage has the replica enter what some folders have and the cluster lacks. It writes to list a line of JSON for each

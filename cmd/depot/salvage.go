@@ -95,11 +95,15 @@ func (c *salvageCmd) print(t *terminal, report client.SalvageReport) {
 	for _, warning := range report.Warnings {
 		t.notef("%s", warning)
 	}
+	if len(report.Damaged) > 0 {
+		printRanges(t, report.Damaged)
+		t.printf("next: check those keys against a backup, since a write or a delete that was only there is lost\n")
+	}
 	if report.Lost > 0 {
 		t.notef("%s cannot be read anywhere: have the crews check what they wrote while that depot was cut off", count(report.Lost, "edit"))
 	}
 	if report.Listed > 0 {
-		t.printf("next: read %s, remove any line that you do not want, and run: depot import %s\n", c.List, shellWord(c.List))
+		t.printf("next: read %s, remove any line that you do not want, and run this at a member that was not refilled: depot import %s\n", c.List, shellWord(c.List))
 	}
 	if c.DryRun {
 		return

@@ -30,7 +30,10 @@ func (c adminCall) salvage() error {
 	}
 	c.audit("ran a salvage", "folders", req.Folders, "dry_run", req.DryRun, "written", report.Written, "listed", report.Listed, "error", err)
 	if err == nil {
-		s.event("report", report)
+		s.event("report", struct {
+			salvage.Report
+			Damaged []keyRange `json:"damaged,omitempty"`
+		}{report, keyRanges(report.Damaged)})
 	} else if p, known := problemOf(err); known {
 		s.event("problem", p)
 	} else { // only the operator may ask, so it may name files

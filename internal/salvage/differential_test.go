@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -185,14 +186,18 @@ func interrupt(h *history, at *sim.Member, folders []sim.Folder) {
 func TestASalvageGivesWhatDeliveryWouldHave(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, func(t *testing.T, random *rand.Rand) {
-		sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		config := sim.Config{Members: 4, Retention: []time.Duration{0, 0, 8 * time.Second}[random.IntN(3)]} // a side may then trim its deletes
+		if random.IntN(2) == 0 {                                                                            // so that contexts have horizons, and bans go by stamps
+			config.GoneMax, config.TickRounds = 1, 2
+		}
+		sim.Run(t, config, func(c *sim.Cluster) {
 			h := newHistory(c, random)
 			h.play(20 + h.IntN(200))
 			images := freeze(c)
 			for _, m := range c.Members {
 				m.Start()
 			}
-			c.Converge()
+			c.Await("the members to be level", 10*sim.ConvergeRounds, func() bool { return c.Level() })
 			want := h.shown(c.Members[0])
 
 			for i, m := range c.Members {

@@ -65,13 +65,10 @@ func (r *run) openFolders() error {
 		if err := r.open(f); err != nil {
 			return fmt.Errorf("read %s: %w", f.Name, err)
 		} else if f.roster.Epoch().Generation > members.Epoch().Generation {
-			return fmt.Errorf("%w: %s is of a later generation than this member: put that folder back, and set this member's aside", ErrRefused, f.Name)
+			r.warn("%s is of a later generation than the cluster, so a member that is started on any copy of it would stop all the others", f.Name)
 		}
 		f.emptied, f.forgotten = givenUp(members, f.roster)
-		if damaged := store.Subtract(f.unreadable, f.emptied); len(damaged) > 0 {
-			r.warn("%s has damaged records, of which only its log and their remnants were salvaged; the first range is from %q up to %q",
-				f.Name, damaged[0].From, damaged[0].To)
-		}
+		r.report.Damaged = store.Union(append(r.report.Damaged, f.unreadable...))
 		rival, _ := givenUp(f.roster, members)
 		f.unreadable = store.Union(append(f.unreadable, rival...))
 	}

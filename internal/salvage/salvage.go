@@ -76,6 +76,8 @@ type Report struct {
 	Lost uint64 `json:"lost"`
 	// Forked names the members whose edits were in doubt.
 	Forked []string `json:"forked,omitempty"`
+	// Damaged are the keys that some folder could not read. A write that was only there is lost, and what it replaced may show.
+	Damaged []store.Range `json:"-"`
 	// Warnings name what could not be read.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -194,8 +196,8 @@ func (r *run) facts(members *roster.Roster) (facts []roster.Fact) {
 		return facts
 	}
 	slices.Sort(s.Members)
-	s.Members, s.Epoch = slices.Compact(s.Members), members.Epoch().Join(theirs)
-	s.Salvage++
+	s.Members = slices.Compact(s.Members)
+	s.Epoch = causal.Epoch{Generation: members.Epoch().Generation, Salvage: members.Epoch().Join(theirs).Salvage + 1}
 	return append(facts, roster.Fact{Salvaged: s})
 }
 

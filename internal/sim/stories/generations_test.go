@@ -11,7 +11,6 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -265,7 +264,7 @@ func TestOfTwoMembersThatGiveUpAtOnceOneIsSalvagedByTheOther(t *testing.T) {
 	})
 }
 
-func TestAFolderOfALaterGenerationIsRefused(t *testing.T) {
+func TestAFolderOfALaterGenerationRemovesNothingThatItHadGivenUp(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
@@ -273,9 +272,13 @@ func TestAFolderOfALaterGenerationIsRefused(t *testing.T) {
 		c.Partition(a)
 		rotBetween(c, a, 10, 30)
 		a.GiveUp()
-		_, err := b.TrySalvage(b.Bring(a.SetAside()), nil)
-		wantError(c, "the salvage", err, salvage.ErrRefused)
-		_, _, err = b.TryGiveUp()
+		a.Put(wagon, "unsent", causal.Context{})
+		folder := a.SetAside()
+		c.Heal()
+		got := b.Salvage(folder)
+		check(c, len(got.Warnings) == 1, "it warns of %q", got.Warnings)
+		wantRepaired(c, stocked+1)
+		_, _, err := b.TryGiveUp()
 		wantError(c, "giving up with no damage", err, node.ErrNothingToGiveUp)
 	})
 }

@@ -112,7 +112,7 @@ func TestOneBitCostsACutOffDepotOnlyABlockOfTheEditsThatLeftItsLog(t *testing.T)
 				got := c.Salvage(a, a)
 				a.Import(got)
 				c.Converge()
-				check(c, len(b.Items()) >= stocked-lost+1 && len(got.Warnings) == 1, "%d records are left, and it says %q", len(b.Items()), got.Warnings)
+				check(c, len(b.Items()) >= stocked-lost+1 && len(got.Damaged) == 1, "%d records are left, and it names %q", len(b.Items()), got.Damaged)
 			})
 		})
 	}
@@ -295,6 +295,27 @@ func TestAWriteAtTheSalvagingMemberIsKeptBesideWhatIsSalvaged(t *testing.T) {
 		c.Rounds(3 * sim.ConvergeRounds)
 		wantReport(c, a.Salvage(folder), 0, 0)
 		a.Want(key(1))
+	})
+}
+
+// The two that are set aside had expired the third, so no tombstone is left of their delete.
+func TestADeleteThatAFolderHasTrimmedIsSalvaged(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, kept := abc(c)
+		a.Put(wagon, "x", causal.Context{})
+		settle(c)
+		isolate(c, kept)
+		a.Delete(wagon, a.Get(wagon).Context)
+		expire(c, kept, a, b)
+		c.Await("the tombstone to go", sim.ConvergeRounds, func() bool { return a.Status().Tombstones+b.Status().Tombstones == 0 })
+		for _, m := range []*sim.Member{a, b} {
+			m.Backup() // which flushes
+			c.Must(m.Stop())
+		}
+		c.Heal()
+		wantReport(c, c.Salvage(kept, a, b), 1, 0)
+		a.Want(wagon)
 	})
 }
 
