@@ -44,6 +44,8 @@ An edit that follows a lost one waits there: for the lost one to turn up, or for
 A replica that cannot deliver those edits **hands them over** to a neighbour, straight from the files. A link offers only what its replica's clock covers, so the other way was a replica whose clock ran ahead of its store.
 Reports, heads and state deltas would each have had to know of that. The hand-over is 150 lines, beside the shadow's 790.
 
+A read-only replica that cannot open its store without mending it does without, and marks the disk as an old one. That can cost a wait which the shadow did not, but nothing that such a replica concludes need then be kept from the disk.
+
 Own edits that no other disk holds now stay in the log though they are stable, as they are when every other member has expired. A store that was set aside used to take those with it.
 
 ## Room (Disks10)
