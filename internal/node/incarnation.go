@@ -162,8 +162,12 @@ func (in *incarnation) close() error {
 }
 
 func (in *incarnation) observe() lifecycle.Observed {
+	failure := classify(in.replica.Failure())
+	if in.replica.AwaitsRoom() {
+		failure = lifecycle.NoRoom
+	}
 	return lifecycle.Observed{
-		Failure: classify(in.replica.Failure()), Closed: in.closed.Load(), ReadOnly: in.readOnly,
+		Failure: failure, Closed: in.closed.Load(), ReadOnly: in.readOnly,
 		CaughtUp: in.gossip.Ready(), Recovering: in.editRecovery.urgent.Load(),
 	}
 }
@@ -178,8 +182,6 @@ func classify(failure error) lifecycle.Failure {
 		return lifecycle.ReadsFail
 	case errors.Is(failure, replica.ErrTimeGap):
 		return lifecycle.TimeGap
-	case errors.Is(failure, replica.ErrDiskFull):
-		return lifecycle.NoRoom
 	}
 	return lifecycle.NoWrites
 }
@@ -189,7 +191,9 @@ func (in *incarnation) ready() bool { return lifecycle.CanServe(in.observe()) }
 
 // whyUnready is what a client is told once ready has been false. A disk that fails is not catching up.
 func (in *incarnation) whyUnready() error {
-	if failure := in.replica.Failure(); in.readOnly || errors.Is(failure, disk.ErrReadsFail) {
+	if in.replica.AwaitsRoom() {
+		return replica.ErrDiskFull
+	} else if failure := in.replica.Failure(); in.readOnly || errors.Is(failure, disk.ErrReadsFail) {
 		return failure
 	}
 	return ErrSyncing

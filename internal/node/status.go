@@ -196,8 +196,8 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.urgent.Load(), current.replica.RetriesInDoubt()
 	f.LogDamaged = current.replica.Log().Damaged()
 	f.StrandedLogs, f.StrandedEdits = current.editRecovery.stranded(current.replica)
-	if failure := classify(f.Failure); failure == lifecycle.NoRoom || failure == lifecycle.TimeGap { // the disk has not failed
-		f.Failure, f.DiskFull = nil, f.DiskFull || failure == lifecycle.NoRoom
+	if f.DiskFull = f.DiskFull || current.replica.AwaitsRoom(); classify(f.Failure) == lifecycle.TimeGap { // the disk has not failed
+		f.Failure = nil
 	}
 	f.Fork = forkOf(view, members, self)
 	for _, d := range view.Doubts {

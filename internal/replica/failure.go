@@ -63,6 +63,9 @@ func (r *Replica) halt(err error) {
 // onlySends reports whether a replica will never write again, and goes on sending what it has.
 func onlySends(r *Replica) bool { return r.opts.ReadOnly || errors.Is(r.Failure(), ErrDiskFailed) }
 
+// AwaitsRoom reports whether the replica was opened read-only for want of room. It takes no edits, though nothing has failed.
+func (r *Replica) AwaitsRoom() bool { return r.opts.AwaitsRoom }
+
 // Failure returns why the replica has stopped taking edits, or nil. It wraps
 // disk.ErrDamaged if stored data was found to be wrong.
 func (r *Replica) Failure() error {

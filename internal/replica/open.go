@@ -60,7 +60,7 @@ func Open(opts Options) (*Replica, error) {
 		return nil, err
 	}
 	if opts.AwaitsRoom {
-		r.halt(ErrDiskFull)
+		r.stop(ErrDiskFull) // which is no failure of the disk
 		return r, nil
 	} else if opts.ReadOnly {
 		r.fail(syscall.EROFS)

@@ -54,7 +54,7 @@ func (g *Gossip) keepHandingOver() {
 // cannotDeliver reports whether the logs that were set aside have edits that the replica lacks, and cannot take for now.
 func (g *Gossip) cannotDeliver() bool {
 	r := g.Replica
-	stuck := r.Failure() != nil || r.Volume().Full() || g.NodeState.Get().NeedsResync() || r.Transfers().Incoming() != nil
+	stuck := r.Failure() != nil || r.AwaitsRoom() || r.Volume().Full() || g.NodeState.Get().NeedsResync() || r.Transfers().Incoming() != nil
 	return stuck && len(r.Origins().With(r.Clock()).Lacking(r.Quarantined().All)) > 0
 }
 

@@ -55,6 +55,12 @@ func (m *mirrored) get(key []byte) (value []byte, err error) {
 		value, err = m.s.tree.Get(onSide(side, key))
 		return err
 	})
+	if m.s.opts.ReadOnly && IsHole(err) { // it reads as it will once it is mended, as far as a store that only sends needs
+		if key[0] == tableRosterLost {
+			return codec.AppendUint(nil, uint64(1)), nil
+		}
+		return nil, nil
+	}
 	return value, err
 }
 
