@@ -103,3 +103,18 @@ func TestHeadsThatAStateDeltaBroughtAreUnknownAndNeverForked(t *testing.T) {
 		}
 	}
 }
+
+func TestHashesFromBeforeAnUncheckedHeadConfirmNothing(t *testing.T) {
+	origin := causal.NewOrigin(2, 1)
+	held, other := chain(origin, nil, "held", 1, 1, 1, 1), chain(origin, nil, "other", 1)
+	d := newDepot(t, 1)
+	d.deliverAll(held)
+	d.Heads().SetUnchecked([]causal.Head{headOf(held[1])})
+	for head, want := range map[causal.Head]causal.Finding{
+		headOf(held[0]): causal.Unknown, headOf(held[1]): causal.Unknown, headOf(held[2]): causal.Same, headOf(other[0]): causal.Forked,
+	} {
+		if got, logged := d.Heads().Judge(head), d.Heads().JudgeByLog([]causal.Head{head}, 0)[head]; got != want || logged != want {
+			t.Errorf("%s is judged %d, and by the log %d, and not %d", head.Dot, got, logged, want)
+		}
+	}
+}

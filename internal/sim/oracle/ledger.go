@@ -19,8 +19,9 @@ type Write struct {
 	Dot        causal.Dot
 	// Sure says that it was acknowledged, and that some disk still has it.
 	Sure bool
-	// Salvaged says that it was made on a side of a fork that has been salvaged. It then removes no Suspect write,
-	// which is one of the forked origin. If its key was only Listed, it may have no effect but to be in the list.
+	// Salvaged says that it was made on a side of a fork that has been salvaged, and Suspect that it is of the forked
+	// origin. A salvaged write may fail to remove another, if either is suspect. If its key was only Listed,
+	// it may have no effect but to be in the list.
 	Salvaged, Suspect, Listed bool
 }
 
@@ -42,7 +43,7 @@ func (l *Ledger) CheckFinal(key string, shown, listed []string) error {
 		}
 		saw := func(later *Write) bool { return slices.Contains(later.Saw, w.Value) }
 		replaced := func(later *Write) bool {
-			return later.Sure && !later.Listed && !(later.Salvaged && w.Suspect) && saw(later)
+			return later.Sure && !later.Listed && !(later.Salvaged && (w.Suspect || later.Suspect)) && saw(later)
 		}
 		switch at := slices.Index(shown, w.Value); {
 		case at < 0 && w.Sure && !(w.Listed && slices.Contains(listed, w.Value)) && !slices.ContainsFunc(l.Writes, saw):

@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/oracle"
 	"depotledger.example/depot/internal/storage/disk"
@@ -138,11 +139,12 @@ const counterKey = document.Prefix + "counter"
 // reverts is the clients and the audit of a Reverting schedule. The play's lock guards it.
 type reverts struct {
 	*play
-	ledger    oracle.Ledger
-	sightings map[string][]sighting
-	made      map[*oracle.Write]making
-	salvaged  sim.Salvaged
-	taken     *sim.Snapshot
+	ledger              oracle.Ledger
+	sightings           map[string][]sighting
+	made                map[*oracle.Write]making
+	salvaged            sim.Salvaged
+	taken               *sim.Snapshot
+	takenAt, revertedAt time.Time
 	// since has the writes at the machine that will be reverted, each with its origin's head just after it.
 	since    map[*oracle.Write][]causal.Head
 	machine  *depot
@@ -169,6 +171,7 @@ func (r *reverts) snapshot(d *depot) {
 	if d.Up() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		r.takenAt = time.Now()
 		r.taken, r.machine, r.since = new(d.Snapshot()), d, map[*oracle.Write][]causal.Head{}
 	}
 }
@@ -182,7 +185,7 @@ func (r *reverts) revert(d *depot) {
 	r.destroy(func(causal.Dot) bool { return true })
 	r.mu.Lock()
 	clear(r.since)
-	r.reverted = true
+	r.reverted, r.revertedAt = true, time.Now()
 	d.disks, d.origins = d.disks+1, d.origins[:0]
 	r.mu.Unlock()
 	d.Revert(*r.taken)
@@ -340,6 +343,7 @@ func (r *reverts) salvage(members []*sim.Member) {
 	if !r.reverted {
 		return
 	}
+	r.excuseUnjudgedDeltas(members)
 	serving := slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return !m.Node().Ready() })
 	whole := slices.DeleteFunc(slices.Clone(serving), func(m *sim.Member) bool { return len(m.Node().Damaged()) > 0 })
 	var kept []*sim.Member
@@ -381,6 +385,22 @@ func saysForked(m *sim.Member) bool {
 	return slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool {
 		return c.Code == "dots_used_twice" || c.Code == "edits_in_doubt"
 	})
+}
+
+// excuseUnjudgedDeltas allows for a state delta that has passed a head of the machine's origin which nobody has since
+// confirmed. It may have dropped the last copy of a write of an earlier life, but the machine still has its own.
+func (r *reverts) excuseUnjudgedDeltas(members []*sim.Member) {
+	forked := func(h causal.Head) bool { return h.Origin == r.taken.Origin() }
+	for _, m := range members {
+		state, err := nodestate.Load(m.Disk.FS(), sim.DataDir)
+		if r.Must(err); m == r.machine.Member || !slices.ContainsFunc(state.Get().Unchecked, forked) {
+			continue
+		}
+		for w, made := range r.made {
+			earlier := made.began.After(r.takenAt) && made.began.Before(r.revertedAt)
+			w.Sure = w.Sure && !(earlier && w.Dot.Origin == r.taken.Origin())
+		}
+	}
 }
 
 // excuseCarriedContexts allows for a loss that no mark can prevent. A context of one life names the dots of the other's

@@ -80,22 +80,19 @@ func TestSchedulesOfTroubledReverts(t *testing.T) {
 	playMany(t, schedule.TroubledReverts, (*schedules+3)/4, schedule.Fork, schedule.LifeRecovered)
 }
 
-// Damage uncovered a tombstone's place in the queue, and a trail, under their names from before a rename. And a holder of a
-// renamed branch had lost the fork's witness from its trails. In the fourth only the log still had a branch's hashes. In the last a third life needed a twin.
+// Release 1.1 failed in these, and in those of the next three tests, as it renamed a branch.
 func TestTroubledRevertsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{129, 2091, 394, 3434, 715} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
 	}
 }
 
-// Damage took the only trails of the first life, and the machine guessed where its fork was. In the last it dropped the removals of its second life's writes.
 func TestTroubledRevertsThatNeedTheOperator(t *testing.T) {
 	for _, seed := range []uint64{1064, 3120, 500160, 4472} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
 	}
 }
 
-// A holder of the first life renamed it, though its log and its trails had lost what the lives' running sums share.
 func TestTroubledRevertsInWhichAHolderHasLostASharedSum(t *testing.T) {
 	for _, seed := range []uint64{9200622, 9200910} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
@@ -115,7 +112,7 @@ func TestRevertsThatOnceFailed(t *testing.T) {
 	}
 }
 
-// A member installed a renamed branch, and then took it under its old name from its spool.
+// A member installs a branch while its spool has the other's edits.
 func TestARejoiningThatOnceFailed(t *testing.T) {
 	play(t, "TestSchedulesOfRejoinedBranches", schedule.Rejoining(3001218))
 }
@@ -123,6 +120,13 @@ func TestARejoiningThatOnceFailed(t *testing.T) {
 func TestACounterStaysCertainThoughThreeLivesGoOnWithItsSum(t *testing.T) {
 	for range 4 { // its course depends a little on the origins that are drawn
 		play(t, "TestSchedulesOfRejoinedBranches", schedule.Rejoining(4000461))
+	}
+}
+
+// A member that had found the fork took a state delta across it.
+func TestStateDeltasThatOnceHidAFork(t *testing.T) {
+	for _, seed := range []uint64{58, 74} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
 	}
 }
 

@@ -112,6 +112,23 @@ func TestAContextOfALostLifeEndsTheOriginOfAMachineThatIsShorter(t *testing.T) {
 	}
 }
 
+// The peer cannot judge the context, and bans dots that the machine would go on to use for the same key.
+func TestABanFromALostLifeEndsTheOriginOfAMachineThatIsShorter(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		snapshot := commonPast(c)
+		isolate(c, a)
+		life{"first", 0, 100}.play(a)
+		b.Put(wagon, "tablet", a.Get(wagon).Context)
+		a.Revert(snapshot)
+		mend(c)
+		a.Put(wagon, "second", causal.Context{})
+		c.Converge()
+		b.Want(wagon, "tablet", "second")
+	})
+}
+
 func TestAContextOfOneBranchIsRefusedByAHolderOfTheOther(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
