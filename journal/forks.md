@@ -35,7 +35,7 @@ The first two were found by stories, and the rest by random schedules of reverts
 - **A member vouched for a branch that it had left.** A state delta had moved it to the other, and its old hashes told the machine that all was well. Hashes from before an unjudged head now confirm nothing.
 - **Its watermark made the second life look stable,** so neither the machine nor salvage doubted it. Closing the machine's links did not help, since the watermark had come with the news.
   The machine now goes by its watermark from before that, and salvage compares the hash at a folder's watermark.
-- **A member that had just found a fork took a state delta across it,** from a sender that had no hashes. It now refuses that.
+- **A member that had just found a fork took a state delta across it,** from a sender that had no hashes. Another sent one to an asker that was ahead, which dropped its own branch's writes. Both now refuse.
 
 ## What it costs
 

@@ -157,13 +157,9 @@ func (m *meeting) conclude() (err error) {
 	if present := m.Replica.Origin(); clockOf(m.peer.heads)[present] > 0 && m.Replica.Clock()[present] == 0 {
 		m.OnOvertaken(peer) // it has no head here to be weighed
 	}
-	var unjudged []causal.Head
 	for i, h := range m.own.heads {
 		if h.Origin.Member() == m.self {
 			m.weighOwn(h, m.gotten.findings[i], peer, m.gotten.has[h.Origin])
-		}
-		if m.gotten.findings[i] == causal.Unknown && h.Digest != 0 {
-			unjudged = append(unjudged, h)
 		}
 	}
 	m.closeQuestions()
@@ -171,16 +167,34 @@ func (m *meeting) conclude() (err error) {
 		m.OnWentBack()
 		return errors.Join(err, wire.RefusedWentBack.Send(m.conn))
 	}
-	if m.role != Asker {
-		return nil
+	if m.role == Asker || m.role == Sender {
+		return m.allowDelta()
 	}
-	for _, f := range m.Forks() { // the sender may hold the other branch
-		if slices.ContainsFunc(unjudged, func(h causal.Head) bool { return h.Origin == f.Origin }) {
-			return fmt.Errorf("the sender cannot tell which branch of %s it holds: %w", f.Origin, ErrForked)
+	return nil
+}
+
+// allowDelta weighs the heads that the end which is ahead could not judge. A state delta would join two branches
+// there, and drop writes of both. So an end that knows itself to hold a branch refuses, and an asker keeps those heads.
+func (m *meeting) allowDelta() error {
+	own := unjudgedAmong(m.own.heads, m.gotten)
+	for _, f := range m.Forks() {
+		if slices.ContainsFunc(own, func(h causal.Head) bool { return h.Origin == f.Origin }) {
+			return fmt.Errorf("the peer cannot tell which branch of %s it holds: %w", f.Origin, ErrForked)
 		}
 	}
-	m.noteUnchecked(unjudged)
+	if m.role == Asker {
+		m.noteUnchecked(slices.Concat(own, unjudgedAmong(m.peer.heads, m.given)))
+	}
 	return nil
+}
+
+func unjudgedAmong(heads []causal.Head, v verdict) (unjudged []causal.Head) {
+	for i, h := range heads {
+		if v.findings[i] == causal.Unknown && h.Digest != 0 {
+			unjudged = append(unjudged, h)
+		}
+	}
+	return unjudged
 }
 
 // closeQuestions drops the unchecked heads that the peer has confirmed. A peer that is behind

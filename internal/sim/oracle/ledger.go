@@ -20,8 +20,8 @@ type Write struct {
 	// Sure says that it was acknowledged, and that some disk still has it.
 	Sure bool
 	// Salvaged says that it was made on a side of a fork that has been salvaged, and Suspect that it is of the forked
-	// origin. A salvaged write may fail to remove another, if either is suspect. If its key was only Listed,
-	// it may have no effect but to be in the list.
+	// origin. A salvaged write may fail to remove another, if that is suspect, or a suspect one has removed it.
+	// If its key was only Listed, it may have no effect but to be in the list.
 	Salvaged, Suspect, Listed bool
 }
 
@@ -42,8 +42,9 @@ func (l *Ledger) CheckFinal(key string, shown, listed []string) error {
 			continue
 		}
 		saw := func(later *Write) bool { return slices.Contains(later.Saw, w.Value) }
+		suspected := w.Suspect || slices.ContainsFunc(l.Writes, func(later *Write) bool { return later.Suspect && saw(later) })
 		replaced := func(later *Write) bool {
-			return later.Sure && !later.Listed && !(later.Salvaged && (w.Suspect || later.Suspect)) && saw(later)
+			return later.Sure && !later.Listed && !(later.Salvaged && suspected) && saw(later)
 		}
 		switch at := slices.Index(shown, w.Value); {
 		case at < 0 && w.Sure && !(w.Listed && slices.Contains(listed, w.Value)) && !slices.ContainsFunc(l.Writes, saw):

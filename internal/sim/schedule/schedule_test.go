@@ -123,11 +123,12 @@ func TestACounterStaysCertainThoughThreeLivesGoOnWithItsSum(t *testing.T) {
 	}
 }
 
-// A member that had found the fork took a state delta across it.
+// A member that had found the fork took a state delta across it, or in the last sent one.
 func TestStateDeltasThatOnceHidAFork(t *testing.T) {
 	for _, seed := range []uint64{58, 74} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
 	}
+	t.Run("1078", func(t *testing.T) { play(t, "TestSchedulesOfRejoinedBranches", schedule.Rejoining(1078)) })
 }
 
 // In both, three attempts at one table met a write that went astray, and the member stopped.
