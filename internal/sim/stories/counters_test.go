@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
-	"depotledger.example/depot/internal/storage/envelope"
 )
 
 const padStock = "stock"
@@ -214,31 +212,6 @@ func addInRuns(c *sim.Cluster, m *sim.Member, amounts ...int) {
 		restartAndAwait(c, m)
 		addPads(m, n)
 	}
-}
-
-// addFromAhead delivers an increment from a run whose wall clock is ten minutes fast.
-func addFromAhead(c *sim.Cluster, m *sim.Member, amounts ...int) {
-	for _, n := range amounts {
-		value := envelope.NewCodec(nil).Append(nil, fmt.Appendf(nil, `{"pads":{"$inc":%d}}`, n), nil)
-		b := causal.Batch{
-			First: causal.Dot{Origin: replica.DrawOrigin(m.ID), Counter: 1}, Time: time.Now().Add(10 * time.Minute).UnixMilli(),
-			Edits: []causal.Edit{{Key: document.Prefix + padStock, Value: value}},
-		}
-		_, err := m.Node().Replica().Deliver(c.T.Context(), [][]byte{b.Append(nil)})
-		c.Must(err)
-	}
-}
-
-// flushAroundPads writes documents on both sides of the pads, and returns the table that takes those and whatever else is new.
-func flushAroundPads(c *sim.Cluster, m *sim.Member, documents int) sim.File {
-	before := storeFiles(m)
-	for i := range documents {
-		m.Patch(fmt.Sprintf("%c/%d/%d", "az"[i%2], documents, i), fmt.Sprintf(`{"x":"%x"}`, incompressible(250)), causal.Context{})
-	}
-	restartAndAwait(c, m)
-	c.Rounds(20) // for the log to go
-	tables := slices.DeleteFunc(storeFiles(m), func(f sim.File) bool { return slices.Contains(before, f) })
-	return slices.MaxFunc(tables, func(a, b sim.File) int { return cmp.Compare(a.Size, b.Size) })
 }
 
 func TestIncrementsAtAMachineThatHasGoneBackCountOnce(t *testing.T) {
