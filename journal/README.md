@@ -105,7 +105,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Repair a damaged range, and not the whole store](range-repair.md) | 2027-01-05 | Replaced by [copies and the log](copies-and-the-log.md) |
 | [Rebuild a damaged range from copies and the log](copies-and-the-log.md) | 2027-01-08 | In force |
 | [Keep unsent edits in the log, past its limit](spare-unsent-edits.md) | 2027-01-05 | In force |
-| [Declare an accepted loss in a record](accepted-losses.md) | 2027-01-05 | In force |
+| [Declare an accepted loss in a record](accepted-losses.md) | 2027-01-05 | Replaced by [salvage](salvage.md) |
+| [Salvage folders by comparing records, and fence off a generation](salvage.md) | 2027-01-08 | In force |
 | [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force |
 | [Scrub everything once a day](scrubber.md) | 2027-01-05 | In force |
 | [Stamp each table, so that one cannot pass for another](table-stamps.md) | 2027-01-04 | In force |
@@ -390,7 +391,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stranded6: copies that end inside a batch of the other life never leave](bug-stranded6-copies-inside-a-batch.md) | 2027-01-05 | Fixed |
 | [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
 | [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
-| [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Open |
+| [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Fixed |
 | [Forks1: Writes that nobody can compare were dropped, and may now show twice](bug-forks1-trail-out-of-reach.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [Forks2: Damage after a rename uncovers trails and queue entries under their old names](bug-forks2-old-names-uncovered.md) | 2027-01-05 | Fixed |
 | [Forks3: Edit recovery drops another life's writes that it cannot judge at once](bug-forks3-recovery-before-the-trails.md) | 2027-01-05 | Fixed |

@@ -1,6 +1,6 @@
 # Declare an accepted loss in a record
 
-2027-01-05. In force.
+2027-01-05. Replaced by [salvage](salvage.md).
 
 **The problem.** Seed 56 of the rotting disks sometimes ended with two replicas that differed under equal clocks. With several copies running at once, about one failure in four was of that kind.
 
