@@ -10,7 +10,8 @@ import (
 
 // A SalvageRequest says what a replica is to salvage. The logs that it has set aside itself are always included.
 type SalvageRequest struct {
-	// Folders are data folders that have been set aside. They are at the replica's machine, beside its own, and are named from there.
+	// Folders are data folders that have been set aside. They are at the replica's machine, beside its own, and are named
+	// from there.
 	Folders []string `json:"folders,omitempty"`
 	// Forked names members all of whose edits are in doubt.
 	Forked []string `json:"forked,omitempty"`
@@ -39,9 +40,12 @@ type SalvageReport struct {
 	Warnings []string   `json:"warnings,omitempty"`
 }
 
-// Salvage has the replica enter what some folders have and the cluster lacks. It writes to list a line of JSON for each
-// value that is in doubt, and calls progress about once a second. It is safe to call again after any error. It needs admin rights.
-func (c *Client) Salvage(ctx context.Context, what SalvageRequest, list io.Writer, progress func(SalvageProgress)) (SalvageReport, error) {
+// Salvage has the replica enter what some folders have and the cluster lacks. It writes to list a line of JSON for
+// each value that is in doubt, and calls progress about once a second. It is safe to call again after any error. It
+// needs admin rights.
+func (c *Client) Salvage(
+	ctx context.Context, what SalvageRequest, list io.Writer, progress func(SalvageProgress),
+) (SalvageReport, error) {
 	req, err := jsonCall(http.MethodPost, "/v1/salvage", what)
 	if err != nil {
 		return SalvageReport{}, err

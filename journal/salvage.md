@@ -34,7 +34,12 @@ Only the last was built. Giving up is offline, since the fact that begins a gene
 
 Two real members with `--memory 128MiB` shared three cores, on a memory disk and a busy machine. Every key was unsent, and the salvaging member was killed once on the way.
 
-@FIGURES@
+| keys | dry run | peak memory after it | keys left to write after the kill | their salvage | a second run | peak memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| 250,000 | 1.4 s | 81 MB | 250,000 | 15 s | 2.7 s | 157 MB |
+| 2,000,000 | 10 s | 79 MB | 1,580,366 | 38 s | 12 s | 206 MB |
+
+The imports that made those keys peaked at 151 and 158 MB. Afterwards both members agreed on every key, and none had a sibling. Each figure is of one run.
 
 `TestASalvageGivesWhatDeliveryWouldHave` plays each history twice, by delivery and by salvage, with power cuts in the salvage, horizons, expiries, and originals that turn up afterwards. `SALVAGE_SEEDS=400` passes.
 
@@ -42,7 +47,7 @@ Two real members with `--memory 128MiB` shared three cores, on a memory disk and
 
 - An import is refused for twenty minutes at a member that was just refilled, since it chooses its own idempotency keys. The command says to use another member.
 - A salvage of one folder at two members at once writes its values twice.
-- A second life whose every overlapping edit is lost, in a folder whose store is lost too, is found only by a hash of a later batch, or by `--forked`.
+- A second life whose every overlapping edit is lost, in a folder whose store is lost too, may look like unsent edits, unless the operator gives `--forked`.
 - The lost batch's increment still counts if a later running sum includes it. Taking it off would guess.
 
 ## The old tests

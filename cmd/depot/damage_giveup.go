@@ -13,7 +13,8 @@ const giveUpMemory, giveUpLogLimit = 256 << 20, 1 << 60
 
 type damageGiveUpCmd struct {
 	Dir memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The folder of a member that is stopped."`
-	// DataLoss is off since every other member must then be refilled. Turn it on when no member has a good copy. See journal/salvage.md.
+	// DataLoss is off since every other member must then be refilled. Turn it on when no member has a good copy. See
+	// journal/salvage.md.
 	DataLoss bool `help:"Do it. Without this, the ranges are only shown."`
 }
 
@@ -44,7 +45,8 @@ func (c *damageGiveUpCmd) Run(ctx context.Context, t *terminal) error {
 		t.printf("lost: some retirements\n")
 	}
 	if !c.DataLoss {
-		return fail(exitUsage, "--data-loss, if every member is in reach and this one still says no_good_copy or retirements_lost", "nothing was given up")
+		return fail(exitUsage, "--data-loss, if every member is in reach and this one still says no_good_copy or retirements_lost",
+			"nothing was given up")
 	} else if given.RosterLost {
 		t.notef("the roster was damaged too: afterwards, check depot member list and depot token list")
 	}

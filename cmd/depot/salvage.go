@@ -18,8 +18,8 @@ type salvageCmd struct {
 	Folders []string `arg:"" optional:"" name:"folder" help:"A data folder that was set aside, beside the member's own data: such as data.old."`
 	List    string   `default:"salvaged.jsonl" placeholder:"FILE" predictor:"file" help:"The file for the values that are in doubt: salvaged.jsonl."`
 	DryRun  bool     `help:"Say what would be written, and make the list. Change nothing in the cluster."`
-	// Forked finds a fork that no hash shows any longer. It is off since it lists every write of that member which has since been
-	// replaced. Use it when depot verify shows a difference. The gain was not measured; see journal/salvage.md.
+	// Forked finds a fork that no hash shows any longer. It is off since it lists every write of that member which has
+	// since been replaced. Use it when depot verify shows a difference. The gain was not measured; see journal/salvage.md.
 	Forked []string `placeholder:"MEMBER" help:"Doubt all the edits of a member that you know to have been resumed from a snapshot."`
 	// Force ends a wait that lasts as long as another depot's outage. It is off since a value that such a depot has deleted
 	// may come back. Use it when that depot went away before the folders last had a link. See journal/salvage.md.
@@ -55,7 +55,8 @@ func (c *salvageCmd) Run(ctx context.Context, t *terminal, depot *client.Client)
 		return errors.Join(err, list.Flush())
 	})
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return fail(exitUnavailable, "again once the member is ready: it goes on from where it was", "the salvage was cut short: %w", err)
+		return fail(exitUnavailable, "again once the member is ready: it goes on from where it was",
+			"the salvage was cut short: %w", err)
 	} else if err != nil && !errors.Is(err, errNoList) {
 		return err
 	}
@@ -100,15 +101,18 @@ func (c *salvageCmd) print(t *terminal, report client.SalvageReport) {
 		t.printf("next: check those keys against a backup, since a write or a delete that was only there is lost\n")
 	}
 	if report.Lost > 0 {
-		t.notef("%s cannot be read anywhere: have the crews check what they wrote while that depot was cut off", count(report.Lost, "edit"))
+		t.notef("%s cannot be read anywhere: have the crews check what they wrote while that depot was cut off",
+			count(report.Lost, "edit"))
 	}
 	if report.Listed > 0 {
-		t.printf("next: read %s, remove any line that you do not want, and run this at a member that was not refilled: depot import %s\n", c.List, shellWord(c.List))
+		t.printf("next: read %s, remove any line that you do not want, and run this at a member that was not refilled: depot import %s\n",
+			c.List, shellWord(c.List))
 	}
 	if c.DryRun {
 		return
 	} else if len(report.Forked) > 0 {
-		t.printf("next: %s may have been resumed, so check each member with depot verify, and salvage any that differs\n", strings.Join(report.Forked, ", "))
+		t.printf("next: %s may have been resumed, so check each member with depot verify, and salvage any that differs\n",
+			strings.Join(report.Forked, ", "))
 	}
 	t.printf("next: once depot status shows no unsent edits, archive or delete what was salvaged. Never serve it again\n")
 }

@@ -28,7 +28,8 @@ func (c adminCall) salvage() error {
 	if err != nil && s.out == nil {
 		return err
 	}
-	c.audit("ran a salvage", "folders", req.Folders, "dry_run", req.DryRun, "written", report.Written, "listed", report.Listed, "error", err)
+	c.audit("ran a salvage", "folders", req.Folders, "dry_run", req.DryRun,
+		"written", report.Written, "listed", report.Listed, "error", err)
 	if err == nil {
 		s.event("report", struct {
 			salvage.Report

@@ -32,8 +32,9 @@ type GivenUp struct {
 	RetirementsLost bool
 }
 
-// GiveUp empties the damaged ranges of a member that is stopped, and begins a new generation of the cluster. Every other
-// member must then be refilled, and its folder salvaged. A dry run only returns the ranges. It is safe to run again after a crash.
+// GiveUp empties the damaged ranges of a member that is stopped, and begins a new generation of the cluster. Every
+// other member must then be refilled, and its folder salvaged. A dry run only returns the ranges. It is safe to run
+// again after a crash.
 func GiveUp(ctx context.Context, opts Options, dryRun bool) (given GivenUp, err error) {
 	opts = opts.withDefaults()
 	opts.Logger = slog.New(slog.DiscardHandler)
@@ -68,7 +69,8 @@ func GiveUp(ctx context.Context, opts Options, dryRun bool) (given GivenUp, err 
 	return given, r.Salvager().GiveUp(ctx, nextGeneration(r.Roster().Epoch().Generation))
 }
 
-// nextGeneration counts in the high half. The low half is random, so that two members which give up at once cannot link either.
+// nextGeneration counts in the high half. The low half is random, so that two members which give up at once cannot
+// link either.
 func nextGeneration(last uint64) uint64 { return (last>>32+1)<<32 | uint64(rand.Uint32()) }
 
 // keepCopy makes a copy of all that a salvage reads, under a new name beside the folder. The store's tables are only linked.

@@ -51,7 +51,8 @@ func (n *Node) Salvage(ctx context.Context, req SalvageRequest, observer salvage
 	}
 	defer n.salvaging.Store(false)
 	opts := salvage.Options{
-		Replica: r.Salvager(), FS: n.opts.FS, Scratch: n.folder.path(scratchDir), DryRun: req.DryRun, Observer: observer, Budget: &n.budget,
+		Replica: r.Salvager(), FS: n.opts.FS, Scratch: n.folder.path(scratchDir),
+		DryRun: req.DryRun, Observer: observer, Budget: &n.budget,
 		AwaitOthers: func(ctx context.Context, waiting func([]string) error) error {
 			return current.gossip.AwaitOthers(ctx, req.Force, func(lacking []causal.MemberID) error {
 				var names []string
@@ -107,7 +108,8 @@ func (n *Node) setAsideFolder(name string) (_ []salvage.Source, lock io.Closer, 
 		return nil, nil, refuseSalvage("%s is no data folder: it has neither a store nor a log", name)
 	}
 	source := salvage.Source{
-		Name: name, Store: old.path(replica.StoreDir), Log: old.path(replica.LogDir), Dictionaries: old.path(replica.DictionariesDir),
+		Name: name, Store: old.path(replica.StoreDir), Log: old.path(replica.LogDir),
+		Dictionaries: old.path(replica.DictionariesDir),
 	}
 	if source.Member = ownerIn(names, n.opts.Identity.Cluster()); source.Member == 0 {
 		return nil, nil, refuseSalvage("%s has no owner file that names this cluster", name)

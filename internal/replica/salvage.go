@@ -166,8 +166,8 @@ func (s Salvager) GiveUp(ctx context.Context, generation uint64) error {
 		return err
 	}
 	emptied, _ := store.Ranges(ranges).MarshalText() // which never fails
-	fact := &roster.Salvage{Epoch: causal.Epoch{Generation: generation, Salvage: members.Epoch().Salvage + 1}, Emptied: string(emptied)}
-	fact.Forgot = r.origins.Lost()
+	fact := &roster.Salvage{Emptied: string(emptied), Forgot: r.origins.Lost()}
+	fact.Epoch = causal.Epoch{Generation: generation, Salvage: members.Epoch().Salvage + 1}
 	key, value := roster.Fact{Salvaged: fact}.Record()
 	edits := []causal.Edit{{Key: key, Value: value}}
 	damaged := func(key string) bool {

@@ -42,5 +42,6 @@ func (g *Gossip) unheard(inReach bool) []causal.MemberID {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	poll, reachable := g.tracker.Poll(g.rounds.clock), reach(g.core)
-	return slices.DeleteFunc(append(poll.Unheard, poll.Ahead...), func(id causal.MemberID) bool { return inReach && !reachable(id) })
+	excused := func(id causal.MemberID) bool { return inReach && !reachable(id) }
+	return slices.DeleteFunc(append(poll.Unheard, poll.Ahead...), excused)
 }

@@ -76,7 +76,8 @@ func (g *Gossip) hearGeneration(peer causal.MemberID, theirs uint64) {
 		} else if g.NodeState.Get().Stale != nodestate.Superseded && !g.AcceptStale {
 			g.NodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = nodestate.Superseded, nil })
 			g.toTell.Send() // the round saves it
-			g.Logger.Error("the cluster has begun a new generation, so this data folder must be salvaged", "witness", g.roster.Name(peer))
+			g.Logger.Error("the cluster has begun a new generation, so this data folder must be salvaged",
+				"witness", g.roster.Name(peer))
 		}
 	})
 }

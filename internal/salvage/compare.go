@@ -24,7 +24,8 @@ type reader struct {
 	changes *lsm.Walk
 }
 
-// compare goes through every key that the replica or any folder has. A key that only the replica has may have been deleted in a folder.
+// compare goes through every key that the replica or any folder has. A key that only the replica has may have been
+// deleted in a folder.
 func (r *run) compare() (err error) {
 	r.step = StepComparing
 	var readers []reader

@@ -17,7 +17,8 @@ import (
 func (r *run) readDictionaries(f *folder) {
 	names, _ := r.FS.List(f.Dictionaries) // there may be no such folder
 	for _, name := range names {
-		if record, err := disk.ReadFile(r.FS, r.FS.PathJoin(f.Dictionaries, name)); err == nil && envelope.IDOf(record).String() == name {
+		record, err := disk.ReadFile(r.FS, r.FS.PathJoin(f.Dictionaries, name))
+		if err == nil && envelope.IDOf(record).String() == name {
 			r.noteDictionary(record)
 		}
 	}

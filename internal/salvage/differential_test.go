@@ -182,12 +182,14 @@ func interrupt(h *history, at *sim.Member, folders []sim.Folder) {
 	}
 }
 
-// Each history is played to its end twice: once by letting every member's edits arrive, and once by salvaging some members instead.
+// Each history is played to its end twice: once by letting every member's edits arrive, and once by salvaging some
+// members instead.
 func TestASalvageGivesWhatDeliveryWouldHave(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, func(t *testing.T, random *rand.Rand) {
-		config := sim.Config{Members: 4, Retention: []time.Duration{0, 0, 8 * time.Second}[random.IntN(3)]} // a side may then trim its deletes
-		if random.IntN(2) == 0 {                                                                            // so that contexts have horizons, and bans go by stamps
+		// With a short retention, one side may trim its deletes.
+		config := sim.Config{Members: 4, Retention: []time.Duration{0, 0, 8 * time.Second}[random.IntN(3)]}
+		if random.IntN(2) == 0 { // so that contexts have horizons, and bans go by stamps
 			config.GoneMax, config.TickRounds = 1, 2
 		}
 		sim.Run(t, config, func(c *sim.Cluster) {

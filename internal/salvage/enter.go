@@ -18,7 +18,7 @@ func (k *record) enter(next func(*held, causal.Origin) (*causal.Batch, error)) e
 	}
 	for range editsMax {
 		done := false
-		err := k.Replica.Amend(k.ctx, k.key, func(stored store.Record, at *causal.Frontier, origin causal.Origin) (*causal.Batch, error) {
+		draft := func(stored store.Record, at *causal.Frontier, origin causal.Origin) (*causal.Batch, error) {
 			mine, err := k.held(stored, at)
 			if err != nil {
 				return nil, err
@@ -26,8 +26,8 @@ func (k *record) enter(next func(*held, causal.Origin) (*causal.Batch, error)) e
 			b, err := next(mine, origin)
 			done = b == nil
 			return b, err
-		})
-		if done || err != nil {
+		}
+		if err := k.Replica.Amend(k.ctx, k.key, draft); done || err != nil {
 			return err
 		} else if err := k.pause(); err != nil {
 			return err
@@ -63,7 +63,9 @@ func (k *record) nextEdit(mine *held, origin causal.Origin) (*causal.Batch, erro
 }
 
 // finish has an edit make some cuts, and wait for the rest of its record as any write does.
-func (k *record) finish(e causal.Edit, author []byte, cuts map[causal.Dot]causal.Cut, mine *held, origin causal.Origin) (*causal.Batch, error) {
+func (k *record) finish(
+	e causal.Edit, author []byte, cuts map[causal.Dot]causal.Cut, mine *held, origin causal.Origin,
+) (*causal.Batch, error) {
 	draft, err := causal.NewDraft(causal.Context{}, &mine.Header, mine.at, origin)
 	if err != nil {
 		return nil, err

@@ -40,7 +40,8 @@ type folder struct {
 	tips    map[causal.Origin]causal.Head
 	certain causal.Clock
 
-	// unreadable are the keys whose records do not reflect the clock: its holes, and those that it has given up and the cluster has not.
+	// unreadable are the keys whose records do not reflect the clock: its holes, and those that it has given up and the
+	// cluster has not.
 	unreadable []store.Range
 	// emptied are those that the cluster has given up and it has not.
 	emptied []store.Range
@@ -65,7 +66,7 @@ func (r *run) openFolders() error {
 		if err := r.open(f); err != nil {
 			return fmt.Errorf("read %s: %w", f.Name, err)
 		} else if f.roster.Epoch().Generation > members.Epoch().Generation {
-			r.warn("%s is of a later generation than the cluster, so a member that is started on any copy of it would stop all the others", f.Name)
+			r.warn("%s is of a later generation than the cluster: never start a member on a copy of it", f.Name)
 		}
 		f.emptied, f.forgotten = givenUp(members, f.roster)
 		r.report.Damaged = store.Union(append(r.report.Damaged, f.unreadable...))
@@ -176,7 +177,8 @@ func (r *run) batches(f *folder, skip causal.Cover) iter.Seq2[*causal.Batch, err
 func givenUp(by, unknownTo *roster.Roster) (keys []store.Range, retirements bool) {
 	for _, s := range by.Salvages() {
 		var emptied store.Ranges
-		known := slices.ContainsFunc(unknownTo.Salvages(), func(other *roster.Salvage) bool { return other.Generation == s.Generation })
+		same := func(other *roster.Salvage) bool { return other.Generation == s.Generation }
+		known := slices.ContainsFunc(unknownTo.Salvages(), same)
 		if !known && s.Emptied != "" && emptied.UnmarshalText([]byte(s.Emptied)) == nil {
 			keys, retirements = append(keys, emptied...), retirements || s.Forgot
 		}

@@ -81,8 +81,9 @@ func (k *record) holdsAlike(mine *held, v causal.Version, left remainder) (bool,
 	return kept.taken == left.taken && bytes.Equal(kept.value, left.value), err
 }
 
-// unsureCounts returns the paths at which a folder has a count that the replica does not hold alike, and that cannot be merged:
-// its dot is suspect, or the rest of its table has been given up. With orLater, it adds those that are only later than the replica's.
+// unsureCounts returns the paths at which a folder has a count that the replica does not hold alike, and that cannot
+// be merged: its dot is suspect, or the rest of its table has been given up. With orLater, it adds those that are only
+// later than the replica's.
 func (k *record) unsureCounts(c *copyOf, mine *held, orLater bool) (paths []string) {
 	emptied := len(c.Sums)+len(c.Offsets) > 0 && within(c.folder.emptied, k.key)
 	for _, column := range [][2]causal.Counts{{c.Sums, mine.Sums}, {c.Offsets, mine.Offsets}} {
@@ -97,7 +98,8 @@ func (k *record) unsureCounts(c *copyOf, mine *held, orLater bool) (paths []stri
 	return paths
 }
 
-// list gives the observer each folder's values that the replica may lack. It leaves out those that are known to have been replaced.
+// list gives the observer each folder's values that the replica may lack. It leaves out those that are known to have
+// been replaced.
 func (k *record) list(mine *held, why string) error {
 	listed := false
 	line := Line{Key: strings.TrimPrefix(k.key, document.Prefix), Document: document.IsKey(k.key)}

@@ -64,7 +64,8 @@ func (c *copyOf) noteRemovals(change causal.Change) {
 }
 
 func find(r *causal.Record, d causal.Dot) *causal.Version {
-	if i, found := slices.BinarySearchFunc(r.Versions, d, func(v causal.Version, d causal.Dot) int { return v.Dot.Compare(d) }); found {
+	byDot := func(v causal.Version, d causal.Dot) int { return v.Dot.Compare(d) }
+	if i, found := slices.BinarySearchFunc(r.Versions, d, byDot); found {
 		return &r.Versions[i]
 	}
 	return nil

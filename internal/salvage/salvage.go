@@ -37,13 +37,16 @@ type Replica interface {
 	// Records calls use with a walk from a key on, and a frontier that is no later than the walk.
 	Records(from string, use func(*store.Records, *causal.Frontier) error) error
 	// Amend makes the edit that draft returns, unless that is nil. The record cannot change in between.
-	Amend(ctx context.Context, key string, draft func(store.Record, *causal.Frontier, causal.Origin) (*causal.Batch, error)) error
+	Amend(ctx context.Context, key string, draft Draft) error
 	// Sync returns once those edits are on the disk.
 	Sync(ctx context.Context) error
 	// Dictionary finds one, and SupplyDictionary gives one a record unless it has that.
 	Dictionary(envelope.ID) (*envelope.Dictionary, error)
 	SupplyDictionary(context.Context, *envelope.Dictionary) error
 }
+
+// A Draft returns the batch that an origin is to make of a record, with its values decoded, or nil.
+type Draft = func(store.Record, *causal.Frontier, causal.Origin) (*causal.Batch, error)
 
 // An Observer follows a salvage. An error from it ends the run.
 type Observer interface {

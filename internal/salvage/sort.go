@@ -32,7 +32,8 @@ type sortedLog struct {
 // sortLogs sorts what is left in each folder's holes, and then its log, past any gap.
 func (r *run) sortLogs() (err error) {
 	for i, f := range r.folders {
-		opts := lsm.Options{FS: r.FS, Dir: r.FS.PathJoin(r.Scratch, strconv.Itoa(i)), MemtableBytes: sortMemory, MergeOperator: keepLast}
+		dir := r.FS.PathJoin(r.Scratch, strconv.Itoa(i))
+		opts := lsm.Options{FS: r.FS, Dir: dir, MemtableBytes: sortMemory, MergeOperator: keepLast}
 		sorted := new(sortedLog)
 		if err = disk.MakeDir(r.FS, opts.Dir); err == nil {
 			sorted.tree, err = lsm.Open(opts)
@@ -108,7 +109,8 @@ func (r *run) sortLog(f *folder) error {
 
 func (s *sortedLog) add(ctx context.Context, key string, c causal.Change) error {
 	s.changes++
-	entry := sstable.Entry{Key: binary.BigEndian.AppendUint64(append([]byte(key), 0), s.changes), Value: c.Append(nil), Whole: true}
+	numbered := binary.BigEndian.AppendUint64(append([]byte(key), 0), s.changes)
+	entry := sstable.Entry{Key: numbered, Value: c.Append(nil), Whole: true}
 	if s.tree.Apply([]sstable.Entry{entry}) < sortMemory {
 		return nil
 	}
