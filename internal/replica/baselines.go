@@ -170,14 +170,18 @@ func (b *Baselines) declare(ctx context.Context) error {
 	if f := r.store.Frontier(); len(f.Clock) > baselineOriginsMax || causal.NewBaseline(f, r.Origin(), staying).Gain(newest, f) < needed {
 		return nil
 	}
-	return r.writer.makeUnasked(ctx, func(next causal.Dot, f *causal.Frontier) (causal.Edit, bool) {
-		made := causal.NewBaseline(f, next.Origin, staying)
+	var made *causal.Baseline
+	err := r.writer.makeUnasked(ctx, func(next causal.Dot, f *causal.Frontier) (causal.Edit, bool) {
+		made = causal.NewBaseline(f, next.Origin, staying)
 		if made.Name.Dot = next; newest != nil {
 			made.Name.Number = newest.Name.Number + 1
 		}
-		b.newest.Store(made) // or the next look could make another, before a review has found this one
 		return made.Edit(), true
 	})
+	if err == nil {
+		b.newest.Store(made) // or the next look could make another, before a review has found this one
+	}
+	return err
 }
 
 // End is for a clean stop. If contexts may cover the present origin by stamp, it ends that with
