@@ -83,6 +83,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | decision | date | status |
 | --- | --- | --- |
 | [Ended origins retire](retiring-origins.md) | 2027-01-05 | In force |
+| [Keep retirements whole in memory, and fetch the lost ones](retirements-in-memory.md) | 2027-01-08 | In force |
+| [Keep two entries of gone, and name the rest by a baseline](long-absence.md) | 2027-01-08 | In force |
 | [Find the watermark from reports, and expire members without consensus](watermark-and-expiry.md) | 2027-01-04 | In force |
 | [Apply the median of the members' retentions](median-retention.md) | 2027-01-05 | In force |
 | [Keep and send reports as differences](reports-as-differences.md) | 2027-01-04 | In force |
@@ -497,7 +499,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks38: lost retired origins stranded the writes on a disk that took no more](bug-disks38-lost-origins-on-an-unwritable-disk.md) | 2027-01-05 | Fixed |
 | [Disks39: release 1.0 would take a rebuilt table for a whole one](bug-disks39-older-release-and-a-rebuilt-table.md) | 2027-01-05 | Fixed |
 | [Disks40: a log that ended cleanly was trusted beside a damaged witness](bug-disks40-short-log-and-a-damaged-witness.md) | 2027-01-05 | Fixed |
-| [Disks41: an accepted, rebuilt table can bring a deleted value back](bug-disks41-accepted-rebuilt-table.md) | 2027-01-05 | Open |
+| [Disks41: an accepted, rebuilt table can bring a deleted value back](bug-disks41-accepted-rebuilt-table.md) | 2027-01-05 | Fixed |
 | [Disks42: a rebuilt table can claim copies that were never made](bug-disks42-rebuilt-table-claims-copies.md) | 2027-01-05 | Fixed |
 | [Disks43: a member that has lost its roster links with a removed certificate](bug-disks43-lost-roster-links-with-a-thief.md) | 2027-01-05 | Fixed |
 | [Disks44: a witness that a power cut tore was taken for a damaged one](bug-disks44-torn-witness.md) | 2027-01-05 | Fixed |

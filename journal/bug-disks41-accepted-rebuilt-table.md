@@ -1,6 +1,8 @@
 # Disks41: an accepted, rebuilt table can bring a deleted value back
 
-2027-01-05. Open. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
+2027-01-05. Fixed. Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
+
+Release 2.0 [fetches lost retirements, and guesses none](retirements-in-memory.md). The rest describes release 1.1.
 
 **How it showed.** A member has [rebuilt its retired origins](bug-disks1-retired-origins-lost-twice.md). It holds a delete that its log lacks, and that no peer in reach has. The operator starts it with `--accept-stale-data`.
 Its state delta no longer covers the deleted version, so the peer kept that, and gave it back in the resync.
