@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"depotledger.example/depot/internal/codec"
 )
@@ -64,7 +64,7 @@ type Baseline struct {
 	Clock Clock
 	Open  []Origin // in order, and all in Clock
 
-	outside atomic.Pointer[outside]
+	outside outside
 }
 
 // NewBaseline returns that of a replica which has come to f, with only the origin of its name. It
@@ -143,21 +143,25 @@ func ParseBaseline(v *Version) (*Baseline, error) {
 // outside has the ends of the retired origins that a baseline does not cover, or has as open. They are few, and finding
 // them takes a pass over all the retirements, so a baseline keeps them until there are more.
 type outside struct {
+	sync.Mutex
 	of   *Retirements
 	ends []Dropped
 }
 
 func (b *Baseline) retiredOutside(t *Retirements) []Dropped {
-	if known := b.outside.Load(); known != nil && known.of == t {
+	known := &b.outside
+	known.Lock()
+	defer known.Unlock()
+	if known.of == t {
 		return known.ends
 	}
-	found, whole := &outside{of: t}, t.Expand(b.Clock)
+	var ends []Dropped
+	whole := t.Expand(b.Clock)
 	for r := range t.all() {
 		if !whole.Covers(r.Dot) || b.IsOpen(r.Dot.Origin) {
-			found.ends = append(found.ends, t.End(r.Dot.Origin))
+			ends = append(ends, t.End(r.Dot.Origin))
 		}
 	}
-	found.ends = slices.Compact(found.ends)
-	b.outside.Store(found)
-	return found.ends
+	known.of, known.ends = t, slices.Compact(ends)
+	return known.ends
 }
