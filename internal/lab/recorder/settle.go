@@ -114,7 +114,7 @@ func (r *run) finishMembership(ph *fault.Phase, all map[*rig.Member]*rig.Status)
 }
 
 // checkReach demands that a sound write at a damaged member spreads with no help from an operator.
-func (r *run) checkReach(ph *fault.Phase, m *rig.Member) {
+func (r *run) checkReach(m *rig.Member) {
 	cl := r.load.NewClient("probe", r.opt.Seed, nil)
 	w := cl.NewRequest()
 	key := fmt.Sprintf("z/probe/%d", w.Number)
@@ -123,14 +123,10 @@ func (r *run) checkReach(ph *fault.Phase, m *rig.Member) {
 	if e == nil || e.Code != "" {
 		return
 	}
-	excuse := ""
-	if ph.Short.Load() {
-		excuse = "W4"
-	}
 	for _, at := range r.c.Staying() {
 		var last workload.Context
 		if !rig.Within(100*rig.Round, func() bool { last = cl.Get(at, false, key); return last.Entry == 0 || len(last.Item.Fields) > 0 }) {
-			r.c.Problem("B2 B9", excuse, "held-back", m, fmt.Sprintf("a write outside the damaged keys had not reached %s after 100 rounds with every link up", at.Name)+r.describe(), e.ID, last.Entry)
+			r.c.Problem("B2 B9", "", "held-back", m, fmt.Sprintf("a write outside the damaged keys had not reached %s after 100 rounds with every link up", at.Name)+r.describe(), e.ID, last.Entry)
 			return
 		}
 	}
@@ -140,10 +136,10 @@ func (r *run) checkReach(ph *fault.Phase, m *rig.Member) {
 func (r *run) settle(ph *fault.Phase) (took record.Entry, ok bool) {
 	var first map[*rig.Member]*rig.Status
 	var wereLevel bool
-	var stuck time.Time
+	op := operator{run: r, ph: ph, since: map[string]time.Time{}}
 	scrubbed := map[*rig.Process]bool{}
 	began, deadline := time.Now(), time.Now().Add(settleLimit)
-	for accepts := 0; time.Now().Before(deadline); time.Sleep(rig.Round / 2) {
+	for ; time.Now().Before(deadline); time.Sleep(rig.Round / 2) {
 		for _, m := range r.c.Members() {
 			r.c.Start(m) // if it died
 			if p := m.Process.Load(); r.faults.EverDamaged.Load() && !scrubbed[p] {
@@ -157,29 +153,15 @@ func (r *run) settle(ph *fault.Phase) (took record.Entry, ok bool) {
 		if !wereLevel {
 			took.Level, wereLevel = waitBetween(first, all, slices.Max), areLevel(all)
 		}
-		if r.finishMembership(ph, all) && level && (!r.faults.EverDamaged.Load() || !slices.ContainsFunc(r.c.Staying(), func(m *rig.Member) bool { return !scrubbed[m.Process.Load()] })) {
+		if r.finishMembership(ph, all) && level && !op.isNeeded(all) && (!r.faults.EverDamaged.Load() || !slices.ContainsFunc(r.c.Staying(), func(m *rig.Member) bool { return !scrubbed[m.Process.Load()] })) {
 			took.Wait = waitBetween(first, all, slices.Min)
 			return took, true
 		}
 		if time.Since(began) > lateAfter && r.late == "" {
 			r.late = r.describe()
 		}
-		hurt := slices.DeleteFunc(r.c.Staying(), func(m *rig.Member) bool { return !all[m].Says("no_good_copy") })
-		if len(hurt) == 0 {
-			stuck = time.Time{}
-		} else if stuck.IsZero() {
-			stuck = time.Now()
-		} else if wait := time.Since(stuck); wait > 100*rig.Round || wait > 20*rig.Round && ph.MayLose.Load() {
-			m := hurt[accepts%len(hurt)]
-			if accepts == 0 {
-				r.checkNoGoodCopy(ph, m)
-			}
-			ph.Operated.Store(true)
-			r.faults.Accept(m)
-			if accepts++; accepts < 4 {
-				deadline = time.Now().Add(settleLimit)
-			}
-			stuck = time.Time{}
+		if op.act(all) && op.acts < 4 {
+			deadline = time.Now().Add(settleLimit)
 		}
 	}
 	return took, false
@@ -201,14 +183,4 @@ func waitBetween(first, all map[*rig.Member]*rig.Status, choose func([]int) int)
 		w.Rounds = choose(rounds)
 	}
 	return w
-}
-
-// checkNoGoodCopy demands a reason for a member to need an operator.
-func (r *run) checkNoGoodCopy(ph *fault.Phase, m *rig.Member) {
-	if !ph.Flipped.Load() && !ph.MayLose.Load() && !r.opt.Faults.Has("copy") && !r.opt.Faults.Has("rollback") {
-		r.c.Problem("D34 D36 B9", "", "loss-accepted-again", m, "no_good_copy for 100 rounds, though nothing has been damaged since the last survey"+r.describe())
-	} else if !ph.MayLose.Load() && !ph.Destroyed.Load() && !ph.Filled.Load() {
-		r.c.Problem("D35 B9", "", "not-repaired", m, "no_good_copy for 100 rounds, though only a minority of the disks were damaged"+r.describe())
-	}
-	r.checkReach(ph, m)
 }

@@ -100,22 +100,71 @@ func fileFlip(h *hand, m *rig.Member) {
 	h.c.Start(m)
 }
 
-func logFlip(h *hand, m *rig.Member) {
-	if !h.mayDestroy(m) {
-		return
-	}
-	defer h.note("logflip", m, "")()
+// killAlone kills a member, at times after a spell in which its writes reach nobody. The function that it returns ends the cut.
+func (h *hand) killAlone(m *rig.Member) (heal func()) {
+	heal = func() {}
 	if h.oneIn(2) {
-		defer h.isolate(m)()
+		heal = h.isolate(m)
 		h.sleep(200, 1000)
 	}
 	h.c.Kill(m)
-	if h.oneIn(3) {
-		store := filepath.Join(m.Data(), "store")
-		h.damaged("logflip", m, 0, h.flipAny(filepath.Join(store, "MANIFEST"))+" "+h.flipAny(filepath.Join(store, "MANIFEST.copy")))
-	} else {
-		h.damaged("logflip", m, 0, h.flipAny(filepath.Join(m.Data(), "log", "*", "*.log")))
+	return heal
+}
+
+// logFlip may take edits of other members from the log, so it begins a life. That life owes all that the last one had.
+func logFlip(h *hand, m *rig.Member) {
+	if !h.mayDestroy(m) || !h.first("log"+m.Name) { // or it could hit the other copy
+		return
 	}
-	h.c.NewLife(m, "logflip", 0)
+	defer h.note("logflip", m, "")()
+	defer h.killAlone(m)()
+	had := h.c.Record.Add(&record.Entry{Kind: record.KindBackup, What: "logflip", Member: m.Name, Life: int(m.Life.Load())})
+	h.damaged("logflip", m, 0, h.flipAny(filepath.Join(m.Data(), "log", "*", "*.log")))
+	h.c.NewLife(m, "logflip", had)
+	h.c.Start(m)
+}
+
+// manifests has a member set its store aside. It counts as a lost disk.
+func manifests(h *hand, m *rig.Member) {
+	if !h.mayDestroy(m) {
+		return
+	}
+	defer h.note("manifests", m, "")()
+	defer h.killAlone(m)()
+	store := filepath.Join(m.Data(), "store")
+	h.damaged("manifests", m, 0, h.flipAny(filepath.Join(store, "MANIFEST"))+" "+h.flipAny(filepath.Join(store, "MANIFEST.copy")))
+	h.c.NewLife(m, "manifests", 0)
+	h.c.Start(m)
+}
+
+// logLoss damages both copies of one write that has reached nobody. Its member's other writes must outlive a salvage.
+func logLoss(h *hand, m *rig.Member) {
+	if !h.mayDestroy(m) || !h.first("log"+m.Name) {
+		return
+	}
+	defer h.note("logloss", m, "")()
+	defer h.isolate(m)()
+	cl := h.scripted("probe")
+	w := cl.NewRequest()
+	key := fmt.Sprintf("z/lost/%d=", w.Number)
+	w.Put(key)
+	cl.Write(m, w)
+	h.sleep(100, 800)
+	h.c.Kill(m)
+	had := h.c.Record.Add(&record.Entry{
+		Kind: record.KindBackup, What: "logloss", Member: m.Name, Life: int(m.Life.Load()),
+		Ranges: []record.Range{{From: key, To: key + "\x00"}},
+	})
+	flipped := 0
+	logs, _ := filepath.Glob(filepath.Join(m.Data(), "log", "*", "*.log"))
+	for _, file := range logs {
+		log, _ := os.ReadFile(file)
+		if at := bytes.Index(log, []byte(key)); at >= 0 && flipAt(file, int64(at)) {
+			flipped++
+		}
+	}
+	h.damaged("logloss", m, 0, fmt.Sprint("in logs: ", flipped))
+	h.c.NewLife(m, "logloss", 0)
+	h.lostLogs.Store(m.Life.Load(), had)
 	h.c.Start(m)
 }

@@ -57,7 +57,6 @@ func shortDisk(h *hand, m *rig.Member) {
 	}
 	h.awaitStart(m)
 	h.MayLose.Store(true)
-	h.Short.Store(true)
 	defer h.note("shortdisk", m, "")()
 	defer h.isolate(m)()
 	var sizes struct {

@@ -21,6 +21,7 @@ var kinds = []Kind{
 	{"kill", "", "SIGKILL, and a start a while later", false, kill},
 	{"restart", "", "SIGTERM, and a start a while later", false, restart},
 	{"pause", "", "SIGSTOP and SIGCONT", false, pause},
+	{"gap", "", "a pause that is long enough to end the member's origin", false, gap},
 	{"cut", "", "one or two members are cut off, silently or with resets", false, cut},
 	{"oneway", "", "a member is not heard, or hears nothing", false, oneWay},
 	{"killall", "", "SIGKILL of every member at once", true, killAll},
@@ -32,10 +33,12 @@ var kinds = []Kind{
 	{"copy", "", "an older copy of the data folder is put back", false, copyBack},
 	{"rollback", "ext4", "an older image of the disk is put back, block by block", false, rollback},
 	{"flip", "", "a flipped bit in one member's table, or its dictionary lost", false, flip},
-	{"logflip", "", "a flipped bit in a killed member's log, or in both its manifests; it counts as a lost disk", false, logFlip},
+	{"logflip", "", "a flipped bit in one of a killed member's logs; it may lose no write", false, logFlip},
+	{"logloss", "", "a cut-off member loses both copies of one edit, and the rest are salvaged", false, logLoss},
+	{"manifests", "", "a flipped bit in both manifests of a killed member; it counts as a lost disk", false, manifests},
 	{"fileflip", "", "a flipped bit in a file at the top of a killed member's data folder; it may lose no write", false, fileFlip},
-	{"loss", "", "the same keys are damaged on every disk, and the loss is accepted", true, loss},
-	{"losskill", "", "the same, and the accepting member is killed part way", true, lossKill},
+	{"loss", "", "the same keys are damaged on every disk, given up, and salvaged", true, loss},
+	{"losskill", "", "the same, and the salvaging member is killed part way", true, lossKill},
 	{"dictionary", "", "every member loses the dictionary's file and record", true, dictionary},
 	{"full", "tmpfs", "a full disk, at times across a restart", false, full},
 	{"shortdisk", "tmpfs", "a cut-off member that is short of disk has a table of unsent edits damaged", true, shortDisk},
@@ -92,7 +95,7 @@ func Describe() string {
 func Named(list string) (Set, error) {
 	groups := map[string]string{
 		"plain": "kill,restart,pause,cut",
-		"known": "strand,loss,losskill,dictionary,shortdisk",
+		"known": "strand,logloss,loss,losskill,dictionary,shortdisk",
 	}
 	var chosen Set
 	for _, name := range strings.Split(list, ",") {

@@ -20,7 +20,6 @@ type Phase struct {
 	MayLose   atomic.Bool // damage may have left no good copy
 	Operated  atomic.Bool // an operator had to act
 	Filled    atomic.Bool
-	Short     atomic.Bool
 	Flipped   atomic.Bool
 	once      sync.Map // faults that come at most once in a phase
 	exclusive sync.RWMutex
@@ -36,9 +35,11 @@ type Injector struct {
 
 	joins, stocks               atomic.Int64
 	EverDamaged, dictionaryLost atomic.Bool
+	lostLogs                    sync.Map // by life, the entry of what its log had before it lost both copies of an edit
 
 	mu      sync.Mutex
 	backups []*backup
+	aside   []folder
 }
 
 // NewInjector returns an injector of some kinds of fault.

@@ -1,13 +1,11 @@
 package fault
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"syscall"
 	"time"
 
-	"depotledger.example/depot/internal/lab/recorder/record"
 	"depotledger.example/depot/internal/lab/recorder/rig"
 	"depotledger.example/depot/internal/lab/recorder/workload"
 )
@@ -54,68 +52,49 @@ func (h *hand) lose(m *rig.Member, places int, kill bool) {
 		h.once.Delete("loss")
 		return
 	}
-	h.acceptSoon(m, kill)
+	h.salvageSoon(m, kill)
 }
 
 func (h *hand) skewed(n int) int { return min(h.rng.IntN(n), h.rng.IntN(n)) }
 
-// acceptSoon is the operator, who accepts the loss while the load and the other faults go on.
-func (h *hand) acceptSoon(m *rig.Member, kill bool) {
-	delay, slow := time.Duration(h.rng.IntN(1000))*time.Millisecond, h.other(m)
-	h.later.Add(1)
-	go func() {
-		defer h.later.Done()
+// salvageSoon is the operator, who follows the runbook while the load goes on. Other faults wait until the members are
+// refilled, and go on during the salvage.
+func (h *hand) salvageSoon(m *rig.Member, kill bool) {
+	delay := time.Duration(h.rng.IntN(600)) * time.Millisecond
+	h.later.Go(func() {
+		if !h.setAsideSoon(m) {
+			return
+		}
 		h.exclusive.RLock()
 		defer h.exclusive.RUnlock()
-		for _, o := range h.c.Members() {
-			rig.Within(time.Second, func() bool { return h.c.Call(o.Process.Load(), "POST", "/v1/scrub", nil, nil).Status == 202 })
-		}
-		if m.Leaving.Load() || !rig.Within(4*time.Second, func() bool { return h.c.Status(m).Says("no_good_copy") }) || !m.Held.CompareAndSwap(false, true) {
+		if m.Leaving.Load() || !m.Held.CompareAndSwap(false, true) {
 			return
 		}
 		defer m.Held.Store(false)
-		done := make(chan bool)
-		before := len(h.damageList(m))
-		go func() { h.Accept(m); close(done) }()
+		done := make(chan bool, 1)
+		go func() { done <- h.Salvage(m) }()
 		if kill {
-			for end := time.Now().Add(2 * time.Second); time.Now().Before(end) && len(h.damageList(m)) >= before; {
-				time.Sleep(time.Millisecond)
-			}
-			if slow.Held.CompareAndSwap(false, true) { // the acceptance waits for it, part way through
-				h.c.Signal(slow, syscall.SIGSTOP)
-				defer slow.Held.Store(false)
-				time.Sleep(delay)
-			}
-			defer h.note("kill", m, "while it accepts a loss")()
+			time.Sleep(delay)
+			end := h.note("kill", m, "while it salvages")
 			h.c.Kill(m)
-			<-done
-			h.c.Signal(slow, syscall.SIGCONT)
 			h.c.Start(m)
-			rig.Within(10*time.Second, func() bool { return h.c.Status(m) != nil && h.Accept(m) }) // as the runbook says
+			end()
 		}
-		<-done
-	}()
+		<-done // one that has failed is run again before the survey
+	})
 }
 
-func (in *Injector) damageList(m *rig.Member) []record.Range {
-	var list struct{ Ranges []record.Range }
-	json.Unmarshal(in.c.CallWithin(2*time.Second, m.Process.Load(), "GET", "/v1/damage", nil, nil).Body, &list)
-	return list.Ranges
-}
-
-// Accept records the ranges that the answer lists or, if it fails, those that were damaged before.
-func (in *Injector) Accept(m *rig.Member) bool {
-	e := &record.Entry{Kind: record.KindAccept, Member: m.Name, Life: int(m.Life.Load()), Start: in.c.Record.Now(), Ranges: in.damageList(m)}
-	a := in.c.CallWithin(time.Minute, m.Process.Load(), "POST", "/v1/damage/accept", nil, nil)
-	e.Status, e.Code, e.Text = a.Status, a.Problem.Code, a.Problem.Detail
-	if a.Status == 200 {
-		var list struct{ Ranges []record.Range }
-		rig.Must(json.Unmarshal(a.Body, &list))
-		e.Ranges = list.Ranges
+func (h *hand) setAsideSoon(m *rig.Member) bool {
+	h.exclusive.Lock()
+	defer h.exclusive.Unlock()
+	h.scrubAll(h.c.Members())
+	if !rig.Within(4*time.Second, func() bool { return h.c.Status(m).Says("no_good_copy") }) {
+		return false
 	}
-	in.c.Record.Add(e)
-	in.c.Say("accept at %s: %d %s %q", m.Name, a.Status, e.Text, e.Ranges)
-	return a.Status == 200
+	time.Sleep(10 * rig.Round) // what can be repaired is
+	return h.SetAside(h.Phase) && rig.Within(10*time.Second, func() bool {
+		return !slices.ContainsFunc(h.c.Members(), func(o *rig.Member) bool { s := h.c.Status(o); return s == nil || s.State != "ready" })
+	})
 }
 
 func dictionary(h *hand, m *rig.Member) {
@@ -136,5 +115,5 @@ func dictionary(h *hand, m *rig.Member) {
 	for _, o := range h.c.Members() {
 		h.c.Start(o)
 	}
-	h.acceptSoon(m, false)
+	h.salvageSoon(m, false)
 }

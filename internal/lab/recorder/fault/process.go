@@ -41,6 +41,13 @@ func pause(h *hand, m *rig.Member) {
 	h.c.Signal(m, syscall.SIGCONT)
 }
 
+func gap(h *hand, m *rig.Member) {
+	defer h.note("pause", m, "to end its origin")()
+	h.c.Signal(m, syscall.SIGSTOP)
+	h.sleep(2100, 3000)
+	h.c.Signal(m, syscall.SIGCONT)
+}
+
 func (h *hand) isolate(members ...*rig.Member) (heal func()) {
 	var names []string
 	for _, m := range members {

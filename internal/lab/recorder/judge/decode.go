@@ -34,8 +34,8 @@ func (j *Judge) decode(key string, it record.Item, read *record.Entry) showing {
 				j.fail("D1", "never-written", "", key+field, fmt.Sprintf("%s shows %q, which nobody had written there", place(key, field), name), read)
 			case v.write.first == nil:
 				j.fail("D2", "refused-write-shown", "", name, fmt.Sprintf("%s is shown, and was refused", v), v.write.any, read)
-			case field == "" && (s.versions[v] || v.dot != "" && v.dot != it.Dots[i]):
-				j.fail("B14 D11", "two-dots", excuseIf(j.happened(read, "", 0, record.KindDamage), "W19"), name, fmt.Sprintf("%s is shown as %s, and was %s", v, it.Dots[i], v.dot), v.write.acked, read)
+			case field == "" && (s.versions[v] || v.dot != "" && v.dot != it.Dots[i] && !j.mayBeSalvaged(v.write, read)):
+				j.fail("B14 D11", "two-dots", "", name, fmt.Sprintf("%s is shown as %s, and was %s", v, it.Dots[i], v.dot), v.write.acked, read)
 			case field == "" && v.dot == "":
 				v.dot = it.Dots[i]
 				j.nameDot(v.dot, name, read)
@@ -43,7 +43,7 @@ func (j *Judge) decode(key string, it record.Item, read *record.Entry) showing {
 			if v != nil {
 				s.versions[v] = true
 			}
-			if by, named := it.Writers[name]; named && v != nil && read != nil && !v.write.mayBeBy(by) {
+			if by, named := it.Writers[name]; named && v != nil && read != nil && !v.write.mayBeBy(by) && !j.mayBeSalvagedBy(v.write, by, read) {
 				text := fmt.Sprintf("%s is put down to %q at %q", v, by.Author, by.Member)
 				j.fail("D5", "wrong-writer", "", name, text, v.write.first, v.write.acked, read)
 			}
@@ -56,7 +56,7 @@ func (j *Judge) decode(key string, it record.Item, read *record.Entry) showing {
 func (j *Judge) decodeCounter(key, field string, values []string, read *record.Entry) (names []string, ok bool) {
 	if slices.Contains(values, "null") {
 		if read != nil {
-			j.checkNull(key, field, values, read)
+			j.fail("B3 D26 D29", "null", "", key+field, fmt.Sprintf("%s is %q in place of its total", place(key, field), values), read)
 		}
 		return nil, false
 	}
@@ -83,7 +83,7 @@ func (j *Judge) decodeCounter(key, field string, values []string, read *record.E
 }
 
 func (j *Judge) wrongNumber(key, field, total, amount string, digit int64, read *record.Entry) {
-	rule, how, excuse := "counted-twice", "holds the write of %s twice", ""
+	rule, how := "counted-twice", "holds the write of %s twice"
 	if digit < 0 {
 		rule, how = "taken-off", "has had the write of %s taken off without holding it"
 	}
@@ -93,40 +93,6 @@ func (j *Judge) wrongNumber(key, field, total, amount string, digit int64, read 
 		for _, r := range v.removers[:min(2, len(v.removers))] {
 			calls = append(calls, r.write.first)
 		}
-		if j.lossOf(v.write, key, read.End) != nil {
-			rule += "-after-loss"
-			excuse = excuseIf(digit < 0, "W6")
-		}
 	}
-	j.fail("B4 D26 D27 D29", rule, excuse, key+field, fmt.Sprintf("%s is %s, which "+how, place(key, field), total, amount), append(calls, read)...)
-}
-
-func (j *Judge) checkNull(key, field string, values []string, read *record.Entry) {
-	writes := j.fields[key+"\x00"+field]
-	var carried *record.Entry
-	for _, v := range writes {
-		if v.write.first != nil && j.lossOf(v.write, key, read.End) != nil {
-			j.Counts["excused null totals with a write from before an accepted loss"]++
-			return
-		}
-		for _, r := range v.removers {
-			if r.write.first.Start < read.End {
-				carried = r.write.first
-			}
-		}
-	}
-	from, _ := j.phaseOf(read.Start)
-	oldDisks := []string{"restore", "copy", "rollback", "logflip"}
-	text := fmt.Sprintf("%s is %q in place of its total", place(key, field), values)
-	switch {
-	case slices.ContainsFunc(j.losses, func(l *acceptedLoss) bool { return l.from <= read.End && l.covers(key) }) && len(writes) > 0:
-		j.fail("B3 D26 D29", "null-after-loss", "W5", key+field, text+", though its first write came after the damage", read)
-	case j.reported["null-after-old-disk|W5|"+key+field]:
-	case read.Survey == 0 && carried != nil && !j.happened(read, "", from, oldDisks...):
-		j.fail("B3 B16 D26", "null-for-a-while", "W23", key+field, text+" after a set or a removal", carried, read)
-	case j.happened(read, "", 0, oldDisks...):
-		j.fail("B3 B19 D26", "null-after-old-disk", "W5", key+field, text+", after an old disk came back", read)
-	default:
-		j.fail("B3 D26 D29", "null", "", key+field, text+", with no old disk and no loss", read)
-	}
+	j.fail("B4 D26 D27 D29", rule, "", key+field, fmt.Sprintf("%s is %s, which "+how, place(key, field), total, amount), append(calls, read)...)
 }

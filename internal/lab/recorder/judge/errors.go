@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
@@ -39,15 +40,14 @@ func (j *Judge) checkError(e *record.Entry) {
 	case "internal":
 		fine = failing || j.happened(e, e.Member, e.Start, "readerr", "restart")
 	case "outcome_unknown":
-		fine = stopped || j.happened(e, e.Member, e.Start, "restart") || j.happened(e, e.Member, from, "full", "shortdisk") || j.mayHaveForgotten(e)
+		fine = stopped || j.happened(e, e.Member, e.Start, "restart", "pause") || j.happened(e, e.Member, from, "full", "shortdisk") || j.mayHaveForgotten(e)
 	case "member_removed":
 		promise, fine = "B13 D46", j.happened(e, e.Member, 0, "remove")
 	case "undecodable":
 		// While the damage is being dealt with, an error is not a wrong answer. At a survey it is for good.
-		promise, excuse = "B3 B19 D36 D39", excuseIf(j.happened(e, "", 0, "dictionary"), "W7")
-		fine = e.Survey == 0 && excuse != ""
+		promise, fine = "B3 B19 D36 D39", e.Survey == 0 && j.happened(e, "", from, "dictionary")
 	case "context_required":
-		promise = "B13 D3 D30"
+		promise, fine = "B13 D3 D30", strings.Contains(e.Text, "before a salvage") && j.isRevoked(e)
 	case "precondition_failed":
 		promise, fine = "D14", e.Condition != nil && j.mayHaveChanged(e)
 	case "idempotency_mismatch":
@@ -58,6 +58,22 @@ func (j *Judge) checkError(e *record.Entry) {
 	if !fine {
 		j.fail(promise, "error-"+e.Code, excuse, e.Member, "nothing that was done to the member allows this answer", e)
 	}
+}
+
+// isRevoked says whether a write has a context from a folder that has since been salvaged, or from before a range was given up.
+func (j *Judge) isRevoked(e *record.Entry) bool {
+	revoked := slices.ContainsFunc(e.Ops, func(op record.Op) bool {
+		if op.Context == 0 {
+			return false
+		}
+		source := j.entry(op.Context)
+		return j.happened(e, "", source.Start, record.KindGiveUp) ||
+			j.lives[source.Life].died < e.End && j.happened(e, "", j.lives[source.Life].died, record.KindSalvage)
+	})
+	if revoked {
+		j.Counts["excused contexts that a salvage has revoked"]++
+	}
+	return revoked
 }
 
 // retryMemory is how long a member remembers a write's idempotency key.

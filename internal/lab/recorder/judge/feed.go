@@ -13,26 +13,23 @@ type feed struct {
 	*Judge
 	list   *record.Entry
 	places map[string]int // by dot
-	sound  bool           // no disk has been damaged. An edit that is recovered may come twice, and out of its place
 }
 
 // checkFeed judges a stretch of one member's feed, given that member's pages of the survey that ended it, if any.
 func (j *Judge) checkFeed(e *record.Entry, survey []*record.Entry) {
-	f := &feed{Judge: j, list: e, places: map[string]int{}, sound: !j.happened(e, "", 0, record.KindDamage)}
+	f := &feed{Judge: j, list: e, places: map[string]int{}}
 	for i, c := range e.Changes {
 		j.Counts["check edits listed by a feed"]++
-		if !f.wasWritten(c) {
+		if !f.wasWritten(c) && !f.wasSalvaged(c) {
 			j.fail("D18 D2 D5", "feed-invented", "", e.Member, fmt.Sprintf("%s's feed lists %+v, which no client wrote", e.Member, c), e)
 		}
-		if _, twice := f.places[c.Dot]; twice && f.sound {
+		if _, twice := f.places[c.Dot]; twice {
 			j.fail("D18", "feed-twice", "", e.Member, fmt.Sprintf("%s's feed lists %+v twice", e.Member, c), e)
 		}
 		f.places[c.Dot] = i
 	}
-	if f.sound {
-		f.checkOrder()
-	}
-	if f.sound && e.Survey != 0 {
+	f.checkOrder()
+	if e.Survey != 0 {
 		f.checkHasAcked()
 	}
 	f.checkHasShown(survey)
@@ -43,9 +40,19 @@ func (f *feed) wasWritten(c record.Change) bool {
 	key := record.StoreKey(c.Op == "patch" || c.Op == "delete_doc", c.Key)
 	return slices.ContainsFunc(f.touching[key], func(w *write) bool {
 		i := slices.IndexFunc(w.ops, func(op record.Op) bool { return record.StoreKey(op.Docs, op.Key) == key })
-		// Without damage a write has one dot. A put with no value is judged by checkHasShown.
-		return (w.acked == nil || w.acked.Dots[i] == c.Dot || !f.sound) && w.ops[i].Verb() == c.Op &&
+		// A put with no value is judged by checkHasShown.
+		return (w.acked == nil || w.acked.Dots[i] == c.Dot) && w.ops[i].Verb() == c.Op &&
 			(c.Name == "" || c.Name == w.ops[i].Set[""]) && w.first.Start < f.list.End && w.mayBeBy(c.Writer)
+	})
+}
+
+// wasSalvaged says whether a change may be a salvage's own edit: one at the member that ran it, of a key with a stranded write.
+func (f *feed) wasSalvaged(c record.Change) bool {
+	key := record.StoreKey(c.Op == "patch" || c.Op == "delete_doc", c.Key)
+	return f.happened(f.list, c.Member, f.list.Start, record.KindSalvage) && slices.ContainsFunc(f.touching[key], func(w *write) bool {
+		writes := func(v *version) bool { return v.key == key && v.name == c.Name }
+		removesUndecodable := f.happened(f.list, "", 0, "dictionary") && c.Name == ""
+		return removesUndecodable || f.mayBeSalvaged(w, f.list) && (c.Name == "" || slices.ContainsFunc(w.versions, writes))
 	})
 }
 
@@ -117,8 +124,7 @@ func (f *feed) checkHasShown(survey []*record.Entry) {
 				case v.write.any.Start <= e.Start || name == v.name:
 				case listed && name == "":
 					text := fmt.Sprintf("%s's feed gave the put of %s with no value, and went on", e.Member, v)
-					excuse := excuseIf(j.happened(e, "", 0, "dictionary"), "W7")
-					j.fail("D18 D39", "feed-without-value", excuse, e.Member, text, e, v.write.first, page)
+					j.fail("D18 D39", "feed-without-value", "", e.Member, text, e, v.write.first, page)
 				default:
 					text := fmt.Sprintf("%s's feed left out %s, and did not say position_gone", e.Member, v)
 					j.fail("D18", "feed-missed", "", e.Member, text, e, v.write.first, page)

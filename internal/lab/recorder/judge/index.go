@@ -30,8 +30,9 @@ func (j *Judge) index() {
 			if e.What == "removed" {
 				j.lives[e.Life].died = e.End
 			}
-		case record.KindAccept:
-			j.Counts["fault accept "+cmp.Or(e.Code, "ok")]++
+		case record.KindGiveUp, record.KindSalvage:
+			j.events = append(j.events, e)
+			j.Counts["fault "+e.Kind+" "+cmp.Or(e.Code, "ok")]++
 		case record.KindLife:
 			life := &diskLife{born: e, died: math.MaxInt64, facts: newScope(), last: latest[e.Member]}
 			if life.last != nil {
@@ -78,7 +79,7 @@ func (j *Judge) indexWrite(e *record.Entry) {
 	if w.acked != nil {
 		j.Counts["check retries of an answered write"]++
 		if !slices.Equal(w.acked.Dots, e.Dots) || w.acked.ContextsHash != e.ContextsHash {
-			j.fail("D11", "retry-wrote-again", excuseIf(j.happened(e, "", 0, record.KindDamage), "W19"), strconv.Itoa(e.Write), "a retry got another answer", w.acked, e)
+			j.fail("D11", "retry-wrote-again", "", strconv.Itoa(e.Write), "a retry got another answer", w.acked, e)
 		}
 		return
 	}

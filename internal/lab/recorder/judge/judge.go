@@ -27,7 +27,7 @@ type Judge struct {
 	keys     []string
 	lives    map[int]*diskLife
 	surveys  []*record.Entry
-	losses   []*acceptedLoss
+	losses   []*loss
 	cluster  *knowledge
 	sessions map[int]*knowledge // only those that had answers from two disks
 	backups  map[int]*knowledge
@@ -35,7 +35,7 @@ type Judge struct {
 	touching map[string][]*write // by key, those that may have been made
 	dots     map[string]string
 	claims   map[string][]*copiesClaim // since the last survey, by key
-	events   []*record.Entry           // faults, damage and new disks
+	events   []*record.Entry           // faults, damage, new disks and salvages
 
 	Failures []Failure
 	Counts   map[string]int

@@ -4,114 +4,157 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
 )
 
-// A acceptedLoss is the damage of one phase that an operator accepted.
-type acceptedLoss struct {
-	from, damaged, until int64
-	listed, unlisted     []record.Range
-	failed               *record.Entry
-	member               string // if only its disk was hurt, so that only its latest writes had no other copy
+// A loss is some keys whose earlier writes an operator has been told to check.
+type loss struct {
+	at, until int64 // when it was settled on, and the end of the next survey
+	ranges    []record.Range
+	givenUp   bool // the cluster has emptied them. Otherwise only writes that no surviving disk had are lost
 }
 
 func (j *Judge) indexLosses() {
-	byPhase := map[int64]*acceptedLoss{}
 	for _, e := range j.entries {
-		if e.Kind != record.KindAccept {
-			continue
-		}
-		from, until := j.phaseOf(e.End)
-		loss := byPhase[until]
-		if !j.happened(e, "", from, record.KindDamage) && !j.happened(e, "", from, "copy", "rollback") {
-			continue // nothing new was damaged, so nothing may be lost
-		}
-		if loss == nil {
-			loss = &acceptedLoss{from: from, damaged: from, until: until}
-			byPhase[until], j.losses = loss, append(j.losses, loss)
-		}
-		for _, d := range j.events {
-			if d.Kind == record.KindDamage && d.Start < e.End {
-				loss.damaged = max(loss.damaged, d.End)
-			}
-		}
-		if loss.member = ""; j.happened(e, "", from, "shortdisk") && !j.happened(e, "", from, "loss", "dictionary", "flip", record.KindLife) {
-			for _, d := range j.events {
-				if d.Kind == record.KindDamage && d.End > from && d.Start < e.End {
-					loss.member = d.Member
-				}
-			}
-		}
-		if e.Status == 200 {
-			loss.listed = append(loss.listed, e.Ranges...)
-		} else {
-			loss.unlisted, loss.failed = append(loss.unlisted, e.Ranges...), e
+		_, until := j.phaseOf(e.End)
+		switch {
+		case e.Kind == record.KindGiveUp:
+			j.losses = append(j.losses, &loss{e.End, until, e.Ranges, true})
+		case e.Kind == record.KindBackup && e.Ranges != nil:
+			j.losses = append(j.losses, &loss{e.End, until, e.Ranges, false})
+		case e.Kind == record.KindSalvage:
+			j.indexListedLosses(e, until)
 		}
 	}
+}
+
+// indexListedLosses notes the keys that a salvage has only listed. Those whose dictionary is lost for good are given up too.
+func (j *Judge) indexListedLosses(e *record.Entry, until int64) {
+	doubted, undecodable := &loss{e.End, until, nil, false}, &loss{e.End, until, nil, true}
+	for _, line := range e.Listed {
+		key, l := record.StoreKey(line.Docs, line.Key), doubted
+		if strings.Contains(line.Note, "cannot be decoded") && j.happened(e, "", 0, "dictionary") {
+			l = undecodable
+		}
+		l.ranges = append(l.ranges, record.Range{From: key, To: key + "\x00"})
+	}
+	j.losses = append(j.losses, doubted, undecodable)
 }
 
 func inRanges(ranges []record.Range, key string) bool {
 	return slices.ContainsFunc(ranges, func(r record.Range) bool { return r.Has(key) })
 }
 
-func (l *acceptedLoss) covers(key string) bool {
-	return inRanges(l.listed, key) || inRanges(l.unlisted, key)
-}
-
-// lossOf finds the latest accepted loss, begun by a time, that may have taken a write's effect on a key.
-func (j *Judge) lossOf(w *write, key string, by int64) *acceptedLoss {
+// lossOf finds the latest loss that may have taken a write's effect on a key. It is no earlier than the phase of a time.
+func (j *Judge) lossOf(w *write, key string, by int64) *loss {
+	_, until := j.phaseOf(by)
 	for _, l := range slices.Backward(j.losses) {
-		if l.from <= by && w.any.Start < l.damaged && l.covers(key) && (l.member == "" || l.member == w.any.Member && w.any.Start > l.from) {
+		if l.until <= until && w.any.Start < l.at && (l.givenUp || j.wasStranded(w, l.at)) && inRanges(l.ranges, key) {
 			return l
 		}
 	}
 	return nil
 }
 
-// duringLoss says whether an accepted loss, which is not yet over, explains a change to a write's effect.
-// It reports one whose range the operator was never given.
-func (j *Judge) duringLoss(w *write, v *version, f fact, e *record.Entry, what string) bool {
-	l := j.lossOf(w, v.key, e.End)
-	for _, r := range v.removers { // it may have been overwritten by a write that is lost
-		if (l == nil || e.Start > l.until) && f.cause == nil {
-			l = j.lossOf(r.write, v.key, e.End)
-		}
-	}
-	if l == nil || e.Start > l.until {
-		return false
-	}
-	if inRanges(l.listed, v.key) {
-		j.Counts["excused versions "+what+" in a listed range"]++
-	} else {
-		j.fail("D36 B19", "loss-not-listed", "W8", v.key, fmt.Sprintf("%s is %s, in a range that no acceptance listed", v, what), f.evidence, l.failed, e)
-	}
-	return true
+// wasStranded says whether the disk that took a write had gone by a time, with no survey since the write.
+func (j *Judge) wasStranded(w *write, by int64) bool {
+	life := j.lives[w.any.Life]
+	_, until := j.phaseOf(w.any.End)
+	return life.died < until && life.died < by+setAsideTime
 }
 
-// acceptLoss lets what a survey shows in the ranges of a loss stand, even if it had been removed.
-func (j *Judge) acceptLoss(l *acceptedLoss, survey *record.Entry) {
-	for _, e := range j.entries {
-		if e.Kind != record.KindRead || e.Survey != survey.Survey {
+// setAsideTime is more than passes between the entry of a folder that is set aside and that of its member's next disk.
+const setAsideTime = 60e6
+
+// isGivenUp says whether a read may lack a version because its key has been given up, and no survey has yet shown that.
+func (j *Judge) isGivenUp(v *version, e *record.Entry) bool {
+	return slices.ContainsFunc(j.losses, func(l *loss) bool {
+		begun := l.at < e.End || j.isSalvaging(e.End)
+		return l.givenUp && begun && e.Start <= l.until && v.write.any.Start < l.at && inRanges(l.ranges, v.key)
+	})
+}
+
+// isSalvaging says whether a time lies between the first attempt at a salvage and the survey after it.
+func (j *Judge) isSalvaging(t int64) bool {
+	from, _ := j.phaseOf(t)
+	return slices.ContainsFunc(j.events, func(e *record.Entry) bool {
+		return e.Kind == record.KindSalvage && e.Start > from && e.Start < t
+	})
+}
+
+// mayBeSalvaged says whether a write may have been made again, under another dot, by the end of a call.
+func (j *Judge) mayBeSalvaged(w *write, e *record.Entry) bool {
+	return j.wasStranded(w, e.End) && j.happened(e, "", w.any.Start, record.KindSalvage)
+}
+
+// mayBeSalvagedBy says whether a write may have been made again at a writer's member, under its own author's name.
+func (j *Judge) mayBeSalvagedBy(w *write, by record.Writer, e *record.Entry) bool {
+	return j.wasStranded(w, e.End) && j.happened(e, by.Member, w.any.Start, record.KindSalvage) &&
+		slices.ContainsFunc(w.makers, func(made *record.Entry) bool { return made.Author == by.Author })
+}
+
+// checkSalvage makes the disk that has salvaged some folders owe all that those had outside their own damaged ranges.
+// Of a key that was listed it owes what the list lacks. Of one that was given up, the list must lack nothing.
+func (j *Judge) checkSalvage(e *record.Entry) {
+	listed := map[string]showing{}
+	for _, line := range e.Listed {
+		key := record.StoreKey(line.Docs, line.Key)
+		s := j.decode(key, line.Item, nil)
+		maps.Copy(s.versions, listed[key].versions)
+		s.unread = append(s.unread, listed[key].unread...)
+		if strings.Contains(line.Note, "cannot be decoded") && j.happened(e, "", 0, "dictionary") {
+			s.unread = append(s.unread, "")
+		}
+		listed[key] = s
+	}
+	for _, id := range e.Calls {
+		folder := j.entry(id)
+		sound := func(key string) bool { return !inRanges(folder.Ranges, key) }
+		j.checkList(e, folder, listed)
+		j.lives[e.Life].facts.take(j.backups[id], "salvage", func(v *version, _ fact) bool {
+			_, doubted := listed[v.key]
+			if owed := sound(v.key) && !doubted && !j.wasGivenUp(v, e.End); !owed {
+				return false
+			}
+			j.Counts["check versions owed by a salvage"]++
+			return true
+		})
+	}
+}
+
+// wasGivenUp says whether a version's key was emptied after its write and before a time.
+func (j *Judge) wasGivenUp(v *version, by int64) bool {
+	return slices.ContainsFunc(j.losses, func(l *loss) bool {
+		return l.givenUp && l.at <= by && v.write.any.Start < l.at && inRanges(l.ranges, v.key)
+	})
+}
+
+// checkList demands that a salvage lists what a folder could read of the keys that it does not enter.
+func (j *Judge) checkList(e, folder *record.Entry, listed map[string]showing) {
+	had := newScope()
+	had.take(j.backups[folder.ID], "salvage", nil)
+	if from, _ := j.phaseOf(folder.End); j.lives[folder.Life].born.End < from {
+		had.take(j.cluster, "salvage", func(v *version, _ fact) bool { return j.wasGivenUp(v, e.End) })
+	}
+	for key, facts := range had.records {
+		s, doubted := listed[key]
+		if inRanges(folder.Ranges, key) {
 			continue
 		}
-		for _, it := range e.Items {
-			if key := record.StoreKey(e.Docs, it.Key); l.covers(key) {
-				s := j.decode(key, it, nil)
-				for v := range s.versions {
-					v.revived = v.revived || slices.ContainsFunc(v.removers, func(r remover) bool { return r.write.first.Start < survey.Start })
-					j.cluster.forget(v)
-					j.cluster.has(v, fact{why: "shown", evidence: e, route: "survey"})
-				}
-				for _, field := range s.unread {
-					for _, v := range j.fields[key+"\x00"+field] {
-						j.cluster.forget(v)
-					}
-				}
+		for v, f := range facts.present {
+			givenUp := j.wasGivenUp(v, e.End)
+			switch {
+			case !givenUp && !doubted:
+			case s.versions[v] || slices.Contains(s.unread, v.field) || j.accounted(v, s, e.End, map[*version]bool{}):
+				j.Counts["check versions owed by a list"]++
+			case givenUp:
+				text := fmt.Sprintf("%s was given up and is not listed, though the folder of %s could read it", v, folder.Member)
+				j.fail("D36 B19", "loss-not-listed", "", key, text, f.evidence, folder, e)
+			default:
+				j.lives[e.Life].facts.has(v, f)
 			}
 		}
-	}
-	for _, session := range j.sessions {
-		maps.DeleteFunc(session.records, func(key string, _ *recordFacts) bool { return l.covers(key) })
 	}
 }

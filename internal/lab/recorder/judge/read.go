@@ -80,7 +80,7 @@ func (j *Judge) checkRecord(key string, s showing, e *record.Entry, scopes []*kn
 			if s.versions[v] || slices.Contains(s.unread, v.field) || isDead(v) || slices.Contains(gone, v) && !e.Scan {
 				continue
 			}
-			if accounted := j.accounted(v, s, e.End, map[*version]bool{}); accounted && (!v.revived || e.Survey != 0) || !accounted && j.missing(v, f, e) {
+			if j.accounted(v, s, e.End, map[*version]bool{}) || j.missing(v, f, e) {
 				gone = append(gone, v)
 			}
 		}
@@ -130,6 +130,8 @@ func (j *Judge) blame(promise, rule string, v *version, f fact, e *record.Entry)
 		}
 	case e.Survey != 0 && f.route != "":
 		promise, rule, excuse = promise+" B2 B19", rule+"-at-survey", ""
+	case f.route == "salvage":
+		promise, rule = promise+" B19 D36", rule+"-after-salvage"
 	case f.route == "backup":
 		promise, rule = promise+" B19 D34", rule+"-from-backup"
 	case f.route == "survey" && born.End > from:
@@ -144,7 +146,8 @@ func (j *Judge) blame(promise, rule string, v *version, f fact, e *record.Entry)
 
 // missing reports a version that nothing accounts for, and says whether it is to be thought gone from now on.
 func (j *Judge) missing(v *version, f fact, e *record.Entry) bool {
-	if j.duringLoss(v.write, v, f, e, "lost") {
+	if j.isGivenUp(v, e) {
+		j.Counts["excused versions lost in a range that was given up"]++
 		return true
 	}
 	promise, rule, excuse := j.blame(map[string]string{"acked": "B1 B3", "shown": "B3 B4 D12", "batch": "D8", "copies": "D15", "sent": "D52"}[f.why], "lost-"+f.why, v, f, e)
@@ -153,20 +156,11 @@ func (j *Judge) missing(v *version, f fact, e *record.Entry) bool {
 }
 
 func (j *Judge) returned(v *version, f fact, e *record.Entry) {
-	if j.duringLoss(cmp.Or(f.cause, v.write), v, f, e, "back") {
-		return
-	}
 	promise, rule, text, cause := "B7 B10", "came-back", "%s is shown again after it had gone", (*record.Entry)(nil)
 	if f.cause != nil {
 		promise, rule, text, cause = "B5 B10", "overwritten-shown", "%s is shown beside or after a write that removed it", f.cause.first
 	}
 	promise, rule, excuse := j.blame(promise, rule, v, f, e)
-	if cause != nil && slices.ContainsFunc(j.losses, func(l *acceptedLoss) bool {
-		return (l.damaged < cause.Start || l.member != "") && cause.Start < l.until && l.from < e.End && l.covers(v.key)
-	}) {
-		promise, rule, excuse = "B5 B10 B19", "sound-removal-undone", "W3"
-		text += ", which was in no damaged block"
-	}
 	j.fail(promise, rule, excuse, v.key+v.field, fmt.Sprintf(text, v), v.write.first, cause, f.evidence, e)
 }
 

@@ -48,11 +48,10 @@ func (j *Judge) replay() {
 			j.backups[e.ID] = newScope()
 			j.backups[e.ID].take(j.lives[e.Life].facts, "backup", nil)
 		case e.Kind == record.KindLife && s.end && e.From != 0:
-			// A disk from before an accepted loss gives up its copy of those keys.
-			taken := j.entry(e.From).End
-			j.lives[e.Life].facts.take(j.backups[e.From], "backup", func(v *version, _ fact) bool {
-				return !slices.ContainsFunc(j.losses, func(l *acceptedLoss) bool { return l.until > taken && l.from < e.End && l.covers(v.key) })
-			})
+			// What has been given up since is not owed.
+			j.lives[e.Life].facts.take(j.backups[e.From], "backup", func(v *version, _ fact) bool { return !j.wasGivenUp(v, e.End) })
+		case e.Kind == record.KindSalvage && s.end:
+			j.checkSalvage(e)
 		case e.Kind == record.KindSurvey && !s.end:
 			j.owe(e)
 		case e.Kind == record.KindSurvey:
@@ -76,7 +75,7 @@ func (j *Judge) apply(scope *knowledge, w *write, why string, e *record.Entry) {
 	scope.applied[w] = true
 	lost := func(key string) bool {
 		l := j.lossOf(w, key, e.End)
-		return l != nil && (why != "acked" || e.Start > l.damaged)
+		return l != nil && (why != "acked" || e.Start > l.at)
 	}
 	for _, v := range w.versions {
 		if !lost(v.key) {
@@ -92,7 +91,7 @@ func (j *Judge) apply(scope *knowledge, w *write, why string, e *record.Entry) {
 		}
 		removed := fact{why: why, evidence: e, cause: w}
 		scope.lacks(s.version, removed)
-		// What that had replaced goes too, though the disk may lack the writes in between. An accepted loss may undo those.
+		// What that had replaced goes too, though the disk may lack the writes in between. A loss may undo those.
 		eachAncestor(s.version, func(old *version) bool {
 			if _, dead := scope.look(old.key).dead[old]; dead || j.lossOf(old.write, old.key, math.MaxInt64) != nil {
 				return false

@@ -19,6 +19,7 @@ func spell(e *record.Entry, about string) string {
 	brief.ID, brief.Kind, brief.Start, brief.End, brief.Member, brief.Changes = 0, "", 0, 0, "", nil
 	mentioned := func(key string) bool { return strings.Contains(about, strconv.Quote(key)) }
 	brief.Items = slices.DeleteFunc(slices.Clone(e.Items), func(it record.Item) bool { return !mentioned(it.Key) })
+	brief.Listed = slices.DeleteFunc(slices.Clone(e.Listed), func(line record.Line) bool { return !mentioned(line.Key) })
 	if some := slices.DeleteFunc(slices.Clone(e.Ops), func(op record.Op) bool { return !mentioned(op.Key) }); len(some) > 0 {
 		brief.Ops, brief.Dots = some, nil
 	}

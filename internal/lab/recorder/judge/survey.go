@@ -53,11 +53,6 @@ func (j *Judge) settle(survey *record.Entry) {
 		life.facts = newScope()
 	}
 	clear(j.claims)
-	for _, l := range j.losses {
-		if l.until == survey.End {
-			j.acceptLoss(l, survey)
-		}
-	}
 }
 
 // compare holds the members of each survey to each other, and their watches and feeds to them.

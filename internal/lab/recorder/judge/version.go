@@ -30,7 +30,6 @@ type version struct {
 	name, key, field string // key as storeKey spells it
 	write            *write
 	removers         []remover
-	revived          bool // an accepted loss brought it back, so its old removers no longer say that it has gone for good
 	dot              string
 	held             map[int]int64 // when each life was first seen to have it
 }

@@ -1,8 +1,6 @@
 package judge
 
 import (
-	"slices"
-
 	"depotledger.example/depot/internal/lab/recorder/record"
 )
 
@@ -15,9 +13,6 @@ func (j *Judge) checkEvent(e *record.Entry) {
 	}
 	stream, key := j.streams[e.Stream], record.StoreKey(e.Docs, e.Key)
 	shown := j.decode(key, e.Items[0], e)
-	if slices.ContainsFunc(j.losses, func(l *acceptedLoss) bool { return l.from <= e.End && l.covers(key) }) {
-		return // an accepted loss may undo what was reported; the mirror is still compared with each survey
-	}
 	for _, v := range j.checkRecord(key, shown, e, []*knowledge{stream, nil}, nil) {
 		stream.lacks(v, fact{why: "gone", evidence: e})
 	}

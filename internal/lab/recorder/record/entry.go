@@ -19,10 +19,11 @@ const (
 	KindWrite   = "write"   // one attempt at a write
 	KindFault   = "fault"   // something that was done to a member, from Start to End
 	KindLife    = "life"    // a member has a new disk: founded, joined, wiped, restored and so on
-	KindBackup  = "backup"  // a copy of a disk that a later life may start from
+	KindBackup  = "backup"  // a copy of a disk that a later life may start from, or a folder that is set aside with damage in Ranges
 	KindSent    = "sent"    // a member's status said that it had no unsent edits
 	KindDamage  = "damage"  // files were damaged in a way that may leave no good copy
-	KindAccept  = "accept"  // an attempt to accept a loss, and the ranges that it listed
+	KindGiveUp  = "giveup"  // a member emptied its damaged ranges, and began a new generation
+	KindSalvage = "salvage" // an attempt to salvage the folders whose entries are in Calls, and what it listed
 	KindSurvey  = "survey"  // every key at every member, once all was healed and quiet
 	KindMirror  = "mirror"  // what a watcher held at a survey
 	KindEvent   = "event"   // a change that a watch reported
@@ -77,6 +78,7 @@ type Entry struct {
 	Level   Wait     `json:"level,omitzero"`  // from the healing until all were ready, with one clock, by the fastest member, so that one whose rounds hang cannot hide that
 	Wait             // and until every scrub and repair had ended too, by the slowest
 	Changes []Change `json:"changes,omitempty"`
+	Listed  []Line   `json:"listed,omitempty"`
 	Promise string   `json:"promise,omitempty"`
 	Excuse  string   `json:"excuse,omitempty"`
 	Calls   []int    `json:"calls,omitempty"`
@@ -116,6 +118,13 @@ type Item struct {
 	Fields  map[string][]string `json:"fields,omitempty"`
 	Dots    []string            `json:"dots,omitempty"`
 	Writers map[string]Writer   `json:"writers,omitempty"` // by value, for siblings and conflicts
+}
+
+// A Line is what a salvage has listed of a record.
+type Line struct {
+	Item
+	Docs bool   `json:"docs,omitempty"`
+	Note string `json:"note"`
 }
 
 // An Op is a write to one record. A delete is Remove of the path "".

@@ -106,3 +106,19 @@ func (w *Listed) item() record.Item {
 	}
 	return it
 }
+
+// DecodeLine reads a line of a salvage's list.
+func DecodeLine(text []byte) (record.Line, error) {
+	var line struct {
+		Listed
+		Value *string
+		Note  string
+	}
+	err := Decode(text, &line)
+	it := line.item()
+	if line.Value != nil {
+		it.Fields[""] = []string{nameOf(*line.Value)}
+	}
+	// A document's line has no "doc" if there is nothing to import, and its note then speaks of fields.
+	return record.Line{Item: it, Docs: line.Doc != nil || strings.HasSuffix(line.Note, "fields"), Note: line.Note}, err
+}
