@@ -177,6 +177,29 @@ func (d *Draft) Bans(scopes []Scope, meet func(Scope) []Scope) (bans Bans) {
 	return bans.Union(merged).beyond(d.header.Bans)
 }
 
+// AwaitIncrements has the edit wait for the increments that its offsets replace, so that no feed lists them after it.
+// Those that the replica lacks are not waited for, since nobody may have them. It comes after the last version.
+func (d *Draft) AwaitIncrements(offsets Counts) {
+	latest := Clock{}
+	for _, c := range offsets {
+		if c.Dot.Origin != d.origin && d.at.Covers(c.Dot) && !d.at.Stable(c.Dot) {
+			latest[c.Dot.Origin] = max(latest[c.Dot.Origin], c.Dot.Counter)
+		}
+	}
+	if len(latest) == 0 {
+		return
+	}
+	for _, a := range d.awaits {
+		if a.Dot.Counter >= latest[a.Dot.Origin] { // an origin's edits are delivered in order
+			delete(latest, a.Dot.Origin)
+		}
+	}
+	for origin, counter := range latest {
+		d.awaits = append(d.awaits, Awaited{Dot: Dot{origin, counter}})
+	}
+	slices.SortFunc(d.awaits, func(a, b Awaited) int { return a.Dot.Compare(b.Dot) })
+}
+
 // Awaits returns what the edit waits for.
 func (d *Draft) Awaits() []Awaited { return d.awaits }
 

@@ -141,6 +141,25 @@ func TestAnIncrementAloneMakesNoVersionAndWaitsForNothing(t *testing.T) {
 	leeds.shows(`{"n":1,"status":"fit"}`)
 }
 
+// Otherwise a feed at Crewe would list the increment after the write that replaced it.
+func TestAWriteWaitsForTheIncrementsThatItReplacesIfItsDepotHadThem(t *testing.T) {
+	for _, patch := range []string{`{"n":5}`, `{"n":null}`, ""} {
+		for _, had := range []bool{true, false} {
+			york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+			leeds.write(`{"n":{"$inc":1}}`, causal.Context{})
+			if had {
+				york.take(leeds)
+			}
+			b, _, err := york.try(patch, leeds.read())
+			if err != nil {
+				t.Fatal(err)
+			} else if waits := crewe.Readiness(b) != causal.Ready; waits != had {
+				t.Errorf("%q at a depot that had the increment (%v) waits for %v", patch, had, b.Edits[0].Awaits)
+			}
+		}
+	}
+}
+
 func TestARunningSumGoesOnPast64BitsWhileItsCounterIsSetBack(t *testing.T) {
 	york, leeds := newDepot(t, 1), newDepot(t, 2)
 	for _, amount := range []int64{math.MaxInt64, math.MinInt64} {

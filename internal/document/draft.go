@@ -221,7 +221,9 @@ func (d *draft) replace() {
 			d.kernel.Ban(head)
 		}
 	})
-	d.edit.Awaits, d.edit.Offsets = d.kernel.Awaits(), d.offsets()
+	d.edit.Offsets = d.offsets()
+	d.kernel.AwaitIncrements(d.edit.Offsets)
+	d.edit.Awaits = d.kernel.Awaits()
 	if !d.kernel.MayBan() {
 		return
 	}
