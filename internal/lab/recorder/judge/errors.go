@@ -40,7 +40,7 @@ func (j *Judge) checkError(e *record.Entry) {
 	case "internal":
 		fine = failing || j.happened(e, e.Member, e.Start, "readerr", "restart")
 	case "outcome_unknown":
-		fine = stopped || j.happened(e, e.Member, e.Start, "restart", "pause") || j.happened(e, e.Member, from, "full", "shortdisk") || j.mayHaveForgotten(e)
+		fine = stopped || j.happened(e, e.Member, e.Start, "restart") || j.metGap(e) || j.happened(e, e.Member, from, "full", "shortdisk") || j.mayHaveForgotten(e)
 	case "member_removed":
 		promise, fine = "B13 D46", j.happened(e, e.Member, 0, "remove")
 	case "undecodable":
@@ -48,6 +48,7 @@ func (j *Judge) checkError(e *record.Entry) {
 		promise, fine = "B3 B19 D36 D39", e.Survey == 0 && j.happened(e, "", from, "dictionary")
 	case "context_required":
 		promise, fine = "B13 D3 D30", strings.Contains(e.Text, "before a salvage") && j.isRevoked(e)
+		excuse = excuseIf(strings.Contains(e.Text, "writes that were lost") && j.isFromLostDisk(e), "W24")
 	case "precondition_failed":
 		promise, fine = "D14", e.Condition != nil && j.mayHaveChanged(e)
 	case "idempotency_mismatch":
@@ -75,6 +76,23 @@ func (j *Judge) isRevoked(e *record.Entry) bool {
 	}
 	return revoked
 }
+
+// isFromLostDisk says whether a write has a context that its member gave with an earlier disk.
+func (j *Judge) isFromLostDisk(e *record.Entry) bool {
+	return slices.ContainsFunc(e.Ops, func(op record.Op) bool {
+		return op.Context != 0 && j.entry(op.Context).Member == e.Member && j.entry(op.Context).Life != e.Life
+	})
+}
+
+// metGap says whether a write was under way while its member was paused for long enough to end its origin.
+func (j *Judge) metGap(e *record.Entry) bool {
+	return slices.ContainsFunc(j.events, func(f *record.Entry) bool {
+		return f.What == "pause" && f.Member == e.Member && f.Start <= e.End && e.Start <= f.End && e.End-f.Start >= gapMin.Microseconds()
+	})
+}
+
+// gapMin is the documented two seconds, less the time between a member's looks at its clocks.
+const gapMin = 1900 * time.Millisecond
 
 // retryMemory is how long a member remembers a write's idempotency key.
 const retryMemory = 10 * time.Minute
