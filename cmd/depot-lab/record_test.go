@@ -18,7 +18,7 @@ func TestARecordedRunKeepsThemThroughLostDisksAndExpiry(t *testing.T) {
 }
 
 // recordBriefly makes a run. Its rounds are too short for cores that are shared, so agreement that takes over 20 is
-// reported, and fails it at 100. Nothing else is excused but a known issue. The recorder starts its own program again,
+// reported, and fails it at 100. Nothing else is excused. The recorder starts its own program again,
 // so it is built and not called.
 func recordBriefly(t *testing.T, flags ...string) {
 	if testing.Short() {

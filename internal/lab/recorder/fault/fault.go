@@ -51,6 +51,7 @@ var kinds = []Kind{
 	{"slowline", "", "a member's line carries only a few kilobytes a second for a while", false, slowLine},
 	{"resync", "", "a retention of 3 s, and a resync of large records that is interrupted five times", true, resync},
 	{"stock", "", "ten runs increment 2,000 counters in one document, and some of those are set", true, stock},
+	{"away", "", "a member is cut off while the others restart again and again, so that records get floors", true, away},
 	{"join", "", "a member is added", false, join},
 	{"remove", "", "a member is drained and removed, and its disk thrown away", false, remove},
 }

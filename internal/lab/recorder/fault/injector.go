@@ -33,7 +33,7 @@ type Injector struct {
 	load  *workload.Load
 	kinds Set
 
-	joins, stocks               atomic.Int64
+	joins, stocks, absences     atomic.Int64
 	EverDamaged, dictionaryLost atomic.Bool
 	lostLogs                    sync.Map // by life, the entry of what its log had before it lost both copies of an edit
 

@@ -93,3 +93,29 @@ func stock(h *hand, m *rig.Member) {
 		cl.Get(at, true, key)
 	}
 }
+
+// awayRestarts draw more origins than it takes to make a baseline at once.
+const awayRestarts = 80
+
+// away keeps a member from the others while their clients write under many origins, none of which can become stable.
+// With a short retention it then expires, and the others trim past it.
+func away(h *hand, m *rig.Member) {
+	if h.absences.Add(1) > 2 { // each outlasts its phase
+		return
+	}
+	defer h.note("away", m, "")()
+	defer h.isolate(m)()
+	cl := h.scripted("visitor")
+	for range awayRestarts {
+		o := h.other(m)
+		end := h.note("restart", o, "to begin a run")
+		h.c.Stop(o)
+		h.c.Start(o)
+		end()
+		rig.Within(3*time.Second, func() bool { return cl.Get(o, false, "z/away").Entry != 0 })
+		w := cl.NewRequest()
+		w.Replace("z/away", cl.Get(o, false, "z/away"))
+		cl.Write(o, w)
+	}
+	h.sleep(7000, 7000) // for a tick, and the baseline that comes with it
+}

@@ -171,62 +171,99 @@ var stories = map[string]func(s *story){
 		s.write("a", inc("1"))
 		s.field("a", "n", or(s, []string{"1"}, []string{"1", "null"})...)
 	},
-	"null-for-a-while": func(s *story) {
+	"null/after-a-set": func(s *story) {
 		s.write("a", inc("1"))
 		s.write("b", set("n", "4", s.field("a", "n", "1")))
 		s.field("b", "n", or(s, []string{"4"}, []string{"4", "null"})...)
 	},
-	"null-after-old-disk": func(s *story) {
+	"null/after-an-old-disk": func(s *story) {
 		s.write("a", inc("1"))
 		s.disk("b", "restore", s.event(record.KindBackup, "restore", "a").ID)
 		s.field("a", "n", or(s, []string{"1"}, []string{"1", "null"})...)
 	},
-	"null-after-loss": func(s *story) {
-		if !s.bad {
-			s.write("a", inc("1"))
-		}
-		s.event(record.KindDamage, "loss", "")
-		s.accept(200, "\x01", "\x02")
+	"null/after-a-loss": func(s *story) {
+		s.write("a", inc("1"))
+		s.salvage(s.giveUp("\x01", "\x02"))
 		s.write("a", inc("4"))
-		s.field("a", "n", "4", "null")
+		s.field("a", "n", or(s, []string{"4"}, []string{"4", "null"})...)
 	},
 	"loss-not-listed": func(s *story) {
+		s.write("b", put("k", "x", nil))
+		s.salvage(s.giveUp("j", "z"), or(s, "k=x", "k="))
+		s.survey()
+	},
+	"loss-not-listed/surveyed": func(s *story) {
 		s.write("a", put("k", "x", nil))
-		s.event(record.KindDamage, "loss", "")
-		s.accept(0, "j", "l")
-		s.accept(200, or(s, "j", "y"), "z")
+		s.survey("k=x")
+		s.salvage(s.giveUp("j", "z"), or(s, "k=x", "k="))
 		s.survey()
 	},
 	"lost-acked-at-survey/outside-the-loss": func(s *story) {
 		s.write("a", put("k", "x", nil))
-		s.event(record.KindDamage, "loss", "")
-		s.accept(200, or(s, "j", "y"), "z")
+		s.salvage(s.giveUp(or(s, "j", "y"), "z"))
 		s.survey()
 	},
-	"lost-acked-at-survey/after-the-damage": func(s *story) {
-		s.event(record.KindDamage, "loss", "")
-		s.accept(200, "j", "z")
+	"lost-acked-at-survey/after-the-loss": func(s *story) {
+		s.salvage(s.giveUp("j", "z"))
 		s.write("a", put("k", "x", nil))
 		s.survey(or(s, []string{"k=x"}, nil)...)
 	},
-	"sound-removal-undone": func(s *story) {
-		s.event(record.KindDamage, "loss", "")
-		s.write("b", del("k", s.write("a", put("k", "x", nil))))
-		s.accept(200, "j", "z")
-		s.survey(or(s, nil, []string{"k=x"})...)
-	},
 	"lost-acked-at-survey/at-a-sound-member": func(s *story) {
-		s.write(or(s, "a", "b"), put("k", "x", nil))
-		s.event(record.KindDamage, "shortdisk", "a")
-		s.accept(200, "j", "z")
+		s.write(or(s, "c", "b"), put("k", "x", nil))
+		s.salvage([]*record.Entry{s.setAside("c", record.Range{From: "j", To: "z"})})
 		s.survey()
+	},
+	"lost-acked-after-salvage": func(s *story) {
+		s.write("c", put("k", "x", nil))
+		s.salvage([]*record.Entry{s.setAside("c")})
+		s.get("a", or(s, "k=x", "k="))
+	},
+	"lost-acked-after-salvage/another-value-is-listed": func(s *story) {
+		s.write("c", put("k", "x", nil))
+		s.write("c", put("k", "y", nil))
+		s.salvage([]*record.Entry{s.setAside("c")}, or(s, "k=x,y", "k=y"))
+		s.get("a", "k=")
+	},
+	"overwritten-shown-after-salvage": func(s *story) {
+		s.write("c", del("k", s.write("b", put("k", "x", nil))))
+		s.salvage([]*record.Entry{s.setAside("c")})
+		s.get("a", or(s, "k=", "k=x"))
+	},
+	"two-dots/salvaged": func(s *story) {
+		s.write(or(s, "c", "b"), put("k", "x", nil))
+		s.salvage([]*record.Entry{s.setAside("c")})
+		s.get("a", "k=x").Items[0].Dots[0] = "another"
 	},
 	"came-back/after-a-loss": func(s *story) { // what a loss took stays gone
 		s.write("a", put("k", "x", nil))
-		s.event(record.KindDamage, "loss", "")
-		s.accept(200, "j", "z")
+		s.survey("k=x")
+		s.salvage(s.giveUp("j", "z"), "k=x")
 		s.survey()
 		s.get("b", or(s, "k=", "k=x"))
+	},
+	"overwritten-shown-at-new-disk/an-old-backup-after-a-loss": func(s *story) {
+		s.write("a", put("k", "x", nil))
+		backup := s.event(record.KindBackup, "restore", "a")
+		s.write("a", del("k", s.get("a", "k=x")))
+		s.get("b", "k=x")
+		s.get("b", "k=")
+		s.survey()
+		s.salvage(s.giveUp("j", "z"))
+		s.survey()
+		s.disk("b", "restore", backup.ID)
+		s.get("b", or(s, "k=", "k=x"))
+	},
+	"error-context_required/revoked": func(s *story) {
+		seen := s.write(or(s, "c", "b"), put("k", "x", nil))
+		s.salvage([]*record.Entry{s.setAside("c")})
+		e := s.write("a", put("k", "y", seen))
+		e.Status, e.Code, e.Text = 428, "context_required", "the context is from before a salvage"
+	},
+	"error-outcome_unknown/paused": func(s *story) {
+		pause := s.event(record.KindFault, "pause", "a")
+		e := s.write("a", put("k", "x", nil))
+		pause.End = pause.Start + or(s, gapMin, gapMin/2).Microseconds()
+		e.Status, e.Code, e.End = 500, "outcome_unknown", pause.End
 	},
 	"replicas-differ": func(s *story) {
 		s.write("a", put("k", "x", nil))

@@ -130,10 +130,29 @@ func (s *story) event(kind, what, m string) *record.Entry {
 	return s.log(&record.Entry{Kind: kind, What: what, Member: m})
 }
 
-func (s *story) accept(status int, from, to string) {
-	e := s.log(&record.Entry{Kind: record.KindAccept, Member: "a", Status: status, Ranges: []record.Range{{From: from, To: to}}})
-	if status == 0 {
-		e.Code = "no_answer"
+// setAside gives a member an empty disk, and returns its old folder, which has damage in some ranges.
+func (s *story) setAside(m string, damaged ...record.Range) *record.Entry {
+	folder := s.log(&record.Entry{Kind: record.KindBackup, What: "aside", Member: m, Ranges: damaged})
+	s.disk(m, "refill", 0)
+	return folder
+}
+
+// giveUp has a give up some keys, and sets every folder aside. Only a's has damage there.
+func (s *story) giveUp(from, to string) []*record.Entry {
+	ranges := []record.Range{{From: from, To: to}}
+	s.event(record.KindDamage, "loss", "")
+	s.log(&record.Entry{Kind: record.KindGiveUp, Member: "a", Ranges: ranges})
+	return []*record.Entry{s.setAside("a", ranges...), s.setAside("b"), s.setAside("c")}
+}
+
+// salvage is one at a, which lists some values.
+func (s *story) salvage(folders []*record.Entry, listed ...string) {
+	e := s.log(&record.Entry{Kind: record.KindSalvage, Member: "a"})
+	for _, folder := range folders {
+		e.Calls = append(e.Calls, folder.ID)
+	}
+	for _, text := range listed {
+		e.Listed = append(e.Listed, record.Line{Item: value(text)})
 	}
 }
 

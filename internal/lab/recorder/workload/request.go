@@ -127,8 +127,11 @@ func (r *Request) header() map[string]string {
 }
 
 // Put adds a new value for a key, with no context.
-func (r *Request) Put(key string) {
-	r.add(record.Op{Key: key, Set: map[string]string{"": r.fresh("")}}, Context{})
+func (r *Request) Put(key string) { r.Replace(key, Context{}) }
+
+// Replace adds a new value in place of those that a context saw.
+func (r *Request) Replace(key string, c Context) {
+	r.add(record.Op{Key: key, Set: map[string]string{"": r.fresh("")}}, c)
 }
 
 // PutLarge is Put of a value like a photograph.
