@@ -71,10 +71,15 @@ func find(r *causal.Record, d causal.Dot) *causal.Version {
 	return nil
 }
 
+// hasDropped reports whether the record names a version as gone, which even its remnants can.
+func (c *copyOf) hasDropped(d causal.Dot) bool {
+	return slices.ContainsFunc(c.Gone, func(gone causal.Dropped) bool { return gone.Dot == d })
+}
+
 // took returns what the folder has cut from a version.
 func (c *copyOf) took(d causal.Dot) causal.Cut {
 	switch v := find(&c.Record, d); {
-	case v == nil && c.seen.Has(d), v != nil && v.Tombstone:
+	case v == nil && (c.seen.Has(d) || c.hasDropped(d)), v != nil && v.Tombstone:
 		return causal.CutAll
 	case v != nil:
 		return v.Cut.With(c.taken[d])

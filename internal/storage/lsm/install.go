@@ -147,7 +147,7 @@ func (t *Tree) ingest(paths []string, c change) error {
 
 // Checkpoint makes dir a tree that holds what has been flushed. Its tables are
 // links, so it is quick, and it outlives a restart. It is written through files,
-// which must be a view of the tree's own file system. It has the tree's holes, but not their asides' tables.
+// which must be a view of the tree's own file system. It has the tree's holes, with the tables that were set aside for them.
 func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 	if err := t.checkTails(); err != nil {
 		return err
@@ -162,8 +162,9 @@ func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 	t.mu.RLock()
 	known, flushed := t.damage, t.flushed
 	t.mu.RUnlock()
-	for id := range t.current.files {
-		if err := vfs.LinkOrCopy(files, t.opts.path(tableName(id)), files.PathJoin(dir, tableName(id))); err != nil {
+	for id := range known.tablesKept(t.current) {
+		err := vfs.LinkOrCopy(files, t.opts.path(tableName(id)), files.PathJoin(dir, tableName(id)))
+		if missing := errors.Is(err, fs.ErrNotExist) && t.current.files[id] == nil; err != nil && !missing { // as its hole says
 			return err
 		}
 	}

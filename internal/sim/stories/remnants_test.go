@@ -1,0 +1,64 @@
+package stories
+
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/sim"
+)
+
+// rotBeneath damages the stocked block that spans the keys just above key(100), and no block of a later table.
+func rotBeneath(c *sim.Cluster, m *sim.Member) {
+	rotBlocks(c, m, func(from, to []byte) bool {
+		return string(from) <= "r"+key(100) && "r"+key(101) < string(to) && string(to) < "s"
+	})
+}
+
+// The key lies in the span of an old table's damaged block, but all that was written to it is in later tables.
+func TestGivingUpKeepsWhatALaterTableHasOfTheRange(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, later := c.Members[0], key(100)+"/permit"
+		stock(c)
+		forgetLogs(c, a)
+		a.Put(later, "may run", causal.Context{})
+		forgetLogs(c, a)
+		fill(a, stocked, 200) // so that the log no longer has it
+		forgetLogs(c, a)
+		rotBeneath(c, a)
+		scrub(c, a)
+		check(c, inRanges(a.Node().Damaged(), later), "the damage is only in %v", a.Node().Damaged())
+		a.Import(c.GiveUp(a))
+		a.Want(later, "may run")
+	})
+}
+
+// The member that was away still has the value, and no log has the delete.
+func TestASalvageListsNoValueWhoseDeleteIsAmongTheRemnants(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		later := key(100) + "/permit"
+		stock(c)
+		forgetLogs(c, c.Members...)
+		a.Put(later, "may run", causal.Context{})
+		forgetLogs(c, c.Members...)
+		isolate(c, away)
+		b.Delete(later, b.Get(later).Context)
+		c.Converge(a, b)
+		fill(b, stocked, 200)
+		c.Converge(a, b)
+		for _, m := range c.Members {
+			c.Must(m.Stop())
+			rotBeneath(c, m)
+		}
+		for _, m := range c.Members {
+			m.Start()
+			scrub(c, m)
+			check(c, inRanges(m.Node().Damaged(), later), "the damage at %s is only in %v", m, m.Node().Damaged())
+		}
+		c.Heal()
+		a.Import(c.GiveUp(a))
+		a.Want(later)
+	})
+}
