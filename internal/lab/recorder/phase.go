@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,9 @@ func (r *run) phase(ph *fault.Phase) {
 		defer healed.Store(true)
 		r.faults.Inflict(ph, r.opt.Seed, r.opt.Hands, time.Now().Add(r.opt.Phase))
 	}()
+	if r.opt.expires() {
+		go r.noteExpiries(healed.Load)
+	}
 	gap := float64(time.Second) * float64(len(active)) / float64(r.opt.Rate)
 	plain := len(active)
 	for _, m := range r.c.Members() {
@@ -58,6 +62,25 @@ func (r *run) phase(ph *fault.Phase) {
 		}
 		for cl.Stopped = healed.Load; !healed.Load(); time.Sleep(time.Duration(cl.Rng.ExpFloat64() * gap)) {
 			step()
+		}
+	})
+}
+
+// noteExpiries records each member that another lists as expired, once in a phase.
+func (r *run) noteExpiries(ended func() bool) {
+	var noted sync.Map
+	members := r.c.Members()
+	rig.Each(len(members), func(i int) {
+		for ; !ended(); time.Sleep(rig.Round) {
+			s := r.c.Status(members[i])
+			if s == nil {
+				continue
+			}
+			for _, name := range s.Expired {
+				if _, again := noted.LoadOrStore(name, true); !again {
+					r.c.Record.Add(&record.Entry{Kind: record.KindFault, What: record.ListedAsExpired, Member: name})
+				}
+			}
 		}
 	})
 }

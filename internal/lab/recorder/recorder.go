@@ -39,6 +39,9 @@ type Options struct {
 	Progress   io.Writer // is told of each fault
 }
 
+// expires reports whether the faults need a short retention.
+func (o *Options) expires() bool { return o.Faults.Has("expire") || o.Faults.Has("resync") }
+
 // RecordName is the record's file in Options.Out.
 const RecordName = "record.jsonl.gz"
 
@@ -104,7 +107,7 @@ func begin(opt *Options, rng *rand.Rand) *run {
 	}
 	config.Flags = []string{"--gossip-interval", rig.Round.String(), "--memory", memory}
 	header := &record.Entry{Kind: record.KindHeader}
-	if opt.Faults.Has("expire") || opt.Faults.Has("resync") {
+	if opt.expires() {
 		config.Flags, header.What = append(config.Flags, "--retention", "3s"), "short-retention"
 	}
 	header.Text = fmt.Sprintf("seed %d, faults %s, %d members (%d uncallable) on %s, links of %v, %s --log-limit %s",

@@ -47,8 +47,11 @@ func (j *Judge) checkError(e *record.Entry) {
 		// While the damage is being dealt with, an error is not a wrong answer. At a survey it is for good.
 		promise, fine = "B3 B19 D36 D39", e.Survey == 0 && j.happened(e, "", from, "dictionary")
 	case "context_required":
-		promise, fine = "B13 D3 D30", strings.Contains(e.Text, "before a salvage") && j.isRevoked(e)
+		promise, fine = "B13 D3 D30", j.isRefusable(e)
 		excuse = excuseIf(strings.Contains(e.Text, "writes that were lost") && j.isFromLostDisk(e), "W24")
+		if strings.Contains(e.Text, "has been away") && life.born.What == "rollback" && life.born.End > from {
+			excuse = "W10"
+		}
 	case "precondition_failed":
 		promise, fine = "D14", e.Condition != nil && j.mayHaveChanged(e)
 	case "idempotency_mismatch":
@@ -61,20 +64,22 @@ func (j *Judge) checkError(e *record.Entry) {
 	}
 }
 
-// isRevoked says whether a write has a context from a folder that has since been salvaged, or from before a range was given up.
-func (j *Judge) isRevoked(e *record.Entry) bool {
-	revoked := slices.ContainsFunc(e.Ops, func(op record.Op) bool {
-		if op.Context == 0 {
-			return false
-		}
-		source := j.entry(op.Context)
-		return j.happened(e, "", source.Start, record.KindGiveUp) ||
-			j.lives[source.Life].died < e.End && j.happened(e, "", j.lives[source.Life].died, record.KindSalvage)
-	})
-	if revoked {
-		j.Counts["excused contexts that a salvage has revoked"]++
+// isRefusable says whether a write's contexts may be refused for the reason that its answer gives. Either an operator has
+// salvaged since one was issued, or the member has expired, and so is to be refused anyway.
+func (j *Judge) isRefusable(e *record.Entry) bool {
+	from, until := j.phaseOf(e.Start)
+	predates := func(op record.Op) bool {
+		return op.Context != 0 && j.happened(e, "", j.entry(op.Context).Start, record.KindGiveUp, record.KindSalvage)
 	}
-	return revoked
+	switch {
+	case strings.Contains(e.Text, "before a salvage") && slices.ContainsFunc(e.Ops, predates):
+		j.Counts["excused contexts that a salvage has revoked"]++
+	case strings.Contains(e.Text, "has been away") && j.happened(&record.Entry{End: until}, e.Member, from, record.ListedAsExpired):
+		j.Counts["excused contexts at a member that had expired"]++
+	default:
+		return false
+	}
+	return true
 }
 
 // isFromLostDisk says whether a write has a context that its member gave with an earlier disk.

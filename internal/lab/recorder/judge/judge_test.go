@@ -254,10 +254,15 @@ var stories = map[string]func(s *story){
 		s.get("b", or(s, "k=", "k=x"))
 	},
 	"error-context_required/revoked": func(s *story) {
-		seen := s.write(or(s, "c", "b"), put("k", "x", nil))
+		seen := s.write("b", put("k", "x", nil))
 		s.salvage([]*record.Entry{s.setAside("c")})
-		e := s.write("a", put("k", "y", seen))
+		e := s.write("a", put("k", "y", or(s, seen, s.get("b", "k=x"))))
 		e.Status, e.Code, e.Text = 428, "context_required", "the context is from before a salvage"
+	},
+	"error-context_required/expired": func(s *story) {
+		s.event(record.KindFault, record.ListedAsExpired, or(s, "a", "c"))
+		e := s.write("a", put("k", "y", s.write("b", put("k", "x", nil))))
+		e.Status, e.Code, e.Text = 428, "context_required", "this member has been away"
 	},
 	"error-outcome_unknown/paused": func(s *story) {
 		pause := s.event(record.KindFault, "pause", "a")

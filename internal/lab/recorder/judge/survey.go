@@ -53,6 +53,13 @@ func (j *Judge) settle(survey *record.Entry) {
 		life.facts = newScope()
 	}
 	clear(j.claims)
+	for _, l := range j.losses {
+		if l.givenUp && l.until == survey.End { // a session goes on at the member that gave up
+			for _, session := range j.sessions {
+				maps.DeleteFunc(session.records, func(key string, _ *recordFacts) bool { return inRanges(l.ranges, key) })
+			}
+		}
+	}
 }
 
 // compare holds the members of each survey to each other, and their watches and feeds to them.

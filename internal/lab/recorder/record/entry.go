@@ -31,6 +31,9 @@ const (
 	KindProblem = "problem" // a broken promise that is seen directly, such as a crash
 )
 
+// ListedAsExpired is the What of a fault's entry that says that some member's status named another as expired.
+const ListedAsExpired = "(listed as expired)"
+
 // An Entry is one line of the record. Times are microseconds from the start.
 type Entry struct {
 	ID     int    `json:"id"`
