@@ -159,6 +159,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Make an import safe to run again, by reading before writing](import.md) | 2027-01-04 | In force |
 | [Read files as people save them, and guess nothing](import-files.md) | 2027-01-08 | In force |
 | [A backup proves its own end, and outlasts the command's token](long-calls.md) | 2027-01-08 | In force |
+| [Migrate state, and keep the dots](migration.md) | 2027-01-08 | In force |
 | [The console samples changes, and only on request](console.md) | 2027-01-04 | In force |
 | [The console merges JSON as text](console-merges-text.md) | 2027-01-04 | In force |
 | [The console moves the focus in the same step as the page](console-moves-focus-at-once.md) | 2027-01-04 | In force |

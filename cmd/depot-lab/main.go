@@ -23,6 +23,7 @@ type commands struct {
 	Versus   versusCmd   `cmd:"" help:"Put the same work on running members or on Apache CouchDB."`
 	Fixtures fixturesCmd `cmd:"" help:"Have the programs of earlier releases write the folders that test migration."`
 	Resume   resumeCmd   `cmd:"" help:"Resume a member in a QEMU guest from a snapshot of its memory, and check that no write is lost."`
+	Cutover  cutoverCmd  `cmd:"" help:"Upgrade real members from release 1.1 under load, and check that no write is lost."`
 	Seed     seedCmd     `cmd:"" help:"Fill a founder with the workload's records, before its first start."`
 	Load     loadCmd     `cmd:"" help:"Be one depot's crews and observer, in a run across machines."`
 }

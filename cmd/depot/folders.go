@@ -1,9 +1,13 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"path/filepath"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/datadir/migrate"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // A memberDir is DIR/NAME: all that one member has.
@@ -17,6 +21,9 @@ func (d memberDir) data() string     { return filepath.Join(string(d), "data") }
 func (d memberDir) load() (*identity.Identity, error) {
 	id, err := identity.Load(d.identity())
 	if err != nil {
+		if _, old := migrate.FormatOf(vfs.Default, d.data()); errors.Is(old, migrate.ErrBeforeFirstRelease) { // whose identity looks damaged
+			return nil, fmt.Errorf("open %s: %w", d, old)
+		}
 		return nil, &failure{err: err, code: exitFailed, try: "--dir DIR/NAME, a folder made by depot cluster init or depot member add"}
 	}
 	return id, nil

@@ -33,7 +33,14 @@ func (c *restoreCmd) Run(ctx context.Context, t *terminal) error {
 	defer in.Close()
 	defer context.AfterFunc(ctx, func() { in.Close() })()
 	bar := t.progress("restoring", total, inBytes)
-	err = node.Restore(c.Dir.data(), id, io.TeeReader(in, bar))
+	migrating := false
+	err = node.Restore(c.Dir.data(), id, io.TeeReader(in, bar), func(records, entries int64) {
+		if !migrating {
+			bar.Finish()
+			bar, migrating = t.progress("migrating", max(entries, 1), inKeys), true
+		}
+		_ = bar.Set64(records) // a bar that cannot be drawn stops nothing
+	})
 	bar.Finish()
 	if err != nil {
 		return cmp.Or(ctx.Err(), err) // an interrupt shows as a closed file

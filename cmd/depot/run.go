@@ -40,6 +40,7 @@ type commands struct {
 	Token   tokenCmd   `cmd:"" group:"Operating" help:"Create, list and revoke tokens."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Copy a running member's replica to a file."`
 	Restore restoreCmd `cmd:"" group:"Operating" help:"Rebuild a stopped member's data from a backup."`
+	Migrate migrateCmd `cmd:"" group:"Operating" help:"Convert a member's data from release 1.x, or check that it can be."`
 
 	Version    versionCmd    `cmd:"" help:"Print the version."`
 	Completion completionCmd `cmd:"" help:"Print a shell's completion script."`

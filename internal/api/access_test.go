@@ -138,7 +138,7 @@ func TestABackupRestores(t *testing.T) {
 	d.put("k", "v")
 	backup := d.do("GET", "/v1/backup", "").is(200).body
 	d.loseDisk()
-	d.must(node.Restore(d.data(), d.id, bytes.NewReader(backup)))
+	d.must(node.Restore(d.data(), d.id, bytes.NewReader(backup), nil))
 	d.acceptStale = true
 	d.start().get("k").holds("v")
 }

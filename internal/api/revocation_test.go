@@ -81,7 +81,7 @@ func TestAMemberThatMayHaveMissedARevocationListsNone(t *testing.T) {
 		backup := d.do("GET", "/v1/backup", "").is(200).body
 		d.revoke(d.authority.NewGrant(token.Read)).is(200)
 		d.loseDisk()
-		d.must(node.Restore(d.data(), d.id, bytes.NewReader(backup)))
+		d.must(node.Restore(d.data(), d.id, bytes.NewReader(backup), nil))
 		d.start().do("GET", revocationsPath, "").refused(503, syncing)
 	})
 	t.Run("it is removed", func(t *testing.T) {

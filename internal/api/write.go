@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 
+	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/replica"
 )
@@ -53,6 +55,9 @@ func (c writeCall) newOp(in space, key, context string, deletes bool) (op replic
 	}
 	if context != "" {
 		op.Context, err = c.signer.OpenContext(op.Key, context)
+		if errors.Is(err, signed.ErrOldContext) && c.r.Header.Get(idempotencyHeader) != "" { // the old release may have made the write
+			op.Refusal, err = err, nil
+		}
 	} else if deletes && !strings.Contains(c.r.Header.Get(ifMatchHeader), `"`) { // a matching tag serves as one
 		err = contextRequired.with("a delete removes what its context has seen: read the key, and send the context that you get")
 	}

@@ -21,13 +21,10 @@ const Unmarked = 1
 // ErrUnreadable refuses data of another format.
 var ErrUnreadable = errors.New("this release cannot read it, and has changed nothing")
 
-// Check returns an error that tells the operator what to do, unless the format is Current.
+// Check returns an error that tells the operator what to do, if a format is later than Current. An earlier one is migrated.
 func Check(format int) error {
-	switch {
-	case format > Current:
+	if format > Current {
 		return fmt.Errorf("it has format %d, and this release has format %d: %w; install the later release", format, Current, ErrUnreadable)
-	case format < Current:
-		return fmt.Errorf("it has format %d, from release 1.x, and this release has format %d: %w; see docs/upgrade.md", format, Current, ErrUnreadable)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/datadir/migrate"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -77,20 +78,26 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 
 // Restore fills a member's empty data folder from a backup of any member of its
 // cluster. The node will be syncing until it has caught up with a peer.
-func Restore(dataDir string, id *identity.Identity, backup io.Reader) error {
-	return RestoreOn(vfs.Default, dataDir, id, backup)
+// progress, which may be nil, follows the migration of a backup of release 1.x.
+func Restore(dataDir string, id *identity.Identity, backup io.Reader, progress migrate.Progress) error {
+	return restore(vfs.Default, dataDir, id, backup, progress)
 }
 
 // RestoreOn is Restore on any file system.
 func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Reader) error {
+	return restore(files, dataDir, id, backup, nil)
+}
+
+func restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Reader, progress migrate.Progress) error {
 	archive := tar.NewReader(backup)
 	if err := checkCluster(archive, id.Cluster()); err != nil {
 		return err
 	}
-	if err := checkFormat(archive); err != nil {
+	found, err := readFormat(archive)
+	if err != nil {
 		return fmt.Errorf("read the backup: %w", err)
 	}
-	lock, err := lockFolder(files, dataDir)
+	lock, old, err := lockAnyFolder(files, dataDir)
 	if err != nil {
 		return err
 	}
@@ -101,6 +108,11 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 		return err
 	} else if slices.Contains(names, replica.StoreDir) || slices.Contains(names, replica.LogDir) {
 		return fmt.Errorf("%s already holds a replica, which may have edits that no other does; move it away first", dataDir)
+	}
+	if old { // and without a replica, as a founder's that was never served
+		if _, err := migrateFolder(context.Background(), Options{FS: files, Dir: dataDir, Identity: id}, nil); err != nil {
+			return err
+		}
 	}
 	if err := nameOwner(files, dataDir, id); err != nil {
 		return err
@@ -115,7 +127,7 @@ func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Re
 			return err
 		}
 	}
-	if err = unpack(files, storeDir, archive); err == nil {
+	if err = unpackAny(files, dataDir, archive, found, progress); err == nil {
 		err = readThrough(files, storeDir)
 	}
 	if err != nil {
@@ -142,18 +154,32 @@ func checkCluster(archive *tar.Reader, ours string) error {
 	return nil
 }
 
-// checkFormat reads a backup's second entry, and refuses another format than this release's.
-func checkFormat(archive *tar.Reader) error {
+// readFormat reads a backup's second entry, and refuses a format that this release cannot read.
+func readFormat(archive *tar.Reader) (int, error) {
 	header, err := archive.Next()
 	if err != nil {
-		return errors.Join(errNoBackup, err)
+		return 0, errors.Join(errNoBackup, err)
 	}
 	digits, named := strings.CutPrefix(header.Name, backupIn)
 	found, err := strconv.Atoi(digits)
 	if !named || err != nil {
-		return errBeforeFirstRelease
+		return 0, migrate.ErrBeforeFirstRelease
 	}
-	return format.Check(found)
+	return found, format.Check(found)
+}
+
+// unpackAny gives a data folder the store of a backup, which it migrates if that has an earlier format.
+// The old store is unpacked where a start would clear it away after a crash.
+func unpackAny(files vfs.FS, dataDir string, archive *tar.Reader, found int, progress migrate.Progress) error {
+	storeDir, oldDir := files.PathJoin(dataDir, replica.StoreDir), files.PathJoin(dataDir, replica.IncomingDir)
+	if found == format.Current {
+		return unpack(files, storeDir, archive)
+	}
+	err := unpack(files, files.PathJoin(oldDir, replica.StoreDir), archive)
+	if err == nil {
+		err = migrate.Backup(context.Background(), files, oldDir, storeDir, progress)
+	}
+	return errors.Join(err, disk.RemoveAll(files, oldDir))
 }
 
 func unpack(files vfs.FS, dir string, archive *tar.Reader) error {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -68,11 +69,7 @@ func NoteGrowth(dataDir string) error {
 	return file.Save()
 }
 
-// lockFolder takes a data folder for this process, unless it is of another format.
-func lockFolder(files vfs.FS, dir string) (io.Closer, error) {
-	if err := checkFolderFormat(files, dir); err != nil {
-		return nil, err
-	}
+func takeLock(files vfs.FS, dir string) (io.Closer, error) {
 	if err := disk.MakeDir(files, dir); err != nil && !(disk.Exists(files, dir) && disk.Unwritable(files, dir, err)) {
 		return nil, err
 	}
@@ -92,6 +89,8 @@ type folder struct {
 	full, acceptLater bool
 	// storeUnusable says that a read-only replica cannot be opened with the store, which it would first have to mend.
 	storeUnusable bool
+	// lastOld, if it is not nil, is the last incarnation of a store that has yet to be migrated.
+	lastOld *causal.Origin
 	// roomPause is the rounds from one try at a full disk to the next, and roomWait those that are left.
 	roomPause, roomWait int
 }

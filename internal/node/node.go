@@ -89,7 +89,7 @@ func Start(opts Options) (*Node, error) {
 		defer devices.Close()
 		n.gaps.Run(ctx)
 	})
-	if err := n.start(); err != nil {
+	if err := n.start(ctx); err != nil {
 		stop()
 		n.keeper.Wait()
 		return nil, err
@@ -98,11 +98,17 @@ func Start(opts Options) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) start() (err error) {
-	if n.lock, err = lockFolder(n.opts.FS, n.opts.Dir); err != nil {
+func (n *Node) start(ctx context.Context) (err error) {
+	var old bool
+	if n.lock, old, err = lockAnyFolder(n.opts.FS, n.opts.Dir); err != nil {
 		return err
+	} else if old {
+		err = n.migrateAtStart(ctx)
 	}
-	if err = n.folder.inspect(); err == nil {
+	if err == nil {
+		err = n.folder.inspect()
+	}
+	if err == nil {
 		err = n.open(n.opts.AcceptStaleData)
 	}
 	if err != nil {

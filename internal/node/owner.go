@@ -92,6 +92,9 @@ func (f *folder) hasServed() bool {
 }
 
 func (f *folder) lastIncarnation() (causal.Origin, error) {
+	if f.lastOld != nil {
+		return *f.lastOld, nil
+	}
 	return store.LastIncarnation(store.Options{FS: f.opts.FS, Dir: f.path(replica.StoreDir), Memory: f.opts.Memory})
 }
 

@@ -145,7 +145,7 @@ func TestARestoreRefusesAnotherOwnersFolder(t *testing.T) {
 	m.wantStale(stranger, true)
 	m.remove(replica.StoreDir)
 	m.remove(replica.LogDir)
-	if err := node.Restore(m.data, id, bytes.NewReader(backup)); !errors.Is(err, node.ErrForeignFolder) {
+	if err := node.Restore(m.data, id, bytes.NewReader(backup), nil); !errors.Is(err, node.ErrForeignFolder) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/datadir/migrate"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/salvage"
@@ -70,8 +72,12 @@ func (n *Node) Salvage(ctx context.Context, req SalvageRequest, observer salvage
 		}
 		opts.Forked = append(opts.Forked, m.ID)
 	}
+	if err := disk.RemoveAll(n.opts.FS, n.folder.path(convertedDir)); err != nil { // as a crash has left it
+		return salvage.Report{}, err
+	}
+	defer func() { err = errors.Join(err, disk.RemoveAll(n.opts.FS, n.folder.path(convertedDir))) }()
 	for _, name := range req.Folders {
-		sources, lock, err := n.setAsideFolder(name)
+		sources, lock, err := n.setAsideFolder(ctx, name, observer)
 		if err != nil {
 			return salvage.Report{}, err
 		}
@@ -90,7 +96,7 @@ func (n *Node) Salvage(ctx context.Context, req SalvageRequest, observer salvage
 }
 
 // setAsideFolder checks and locks a data folder that is beside this member's, and returns its parts.
-func (n *Node) setAsideFolder(name string) (_ []salvage.Source, lock io.Closer, err error) {
+func (n *Node) setAsideFolder(ctx context.Context, name string, observer salvage.Observer) (_ []salvage.Source, lock io.Closer, err error) {
 	files, opts := n.opts.FS, n.opts
 	parent := files.PathDir(n.folder.path())
 	if !filepath.IsLocal(name) {
@@ -106,6 +112,9 @@ func (n *Node) setAsideFolder(name string) (_ []salvage.Source, lock io.Closer, 
 		return nil, nil, refuseSalvage("the member cannot read %s: %w", name, err)
 	case !slices.Contains(names, replica.StoreDir) && !slices.Contains(names, replica.LogDir):
 		return nil, nil, refuseSalvage("%s is no data folder: it has neither a store nor a log", name)
+	}
+	if found, _ := migrate.FormatOf(files, opts.Dir); found != 0 && found < format.Current { // lockFolder meets any error
+		return n.oldFolder(ctx, name, old, observer)
 	}
 	source := salvage.Source{
 		Name: name, Store: old.path(replica.StoreDir), Log: old.path(replica.LogDir),

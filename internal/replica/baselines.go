@@ -105,7 +105,7 @@ func (b *Baselines) load() error {
 			if first {
 				keepLater(&b.newest, v)
 			}
-			if first = false; !stable.Stable(v.Dot) {
+			if first = false; !stable.Stable(v.Dot) && !isMigrators(v.Dot) {
 				b.unstable = append(b.unstable, v.Dot)
 			} else if !found {
 				found = keepLater(&b.named, v)

@@ -112,7 +112,8 @@ func (c *idempotencyRecord) first(found []*idempotencyRecord) (*idempotencyRecor
 	if len(found) == 0 || found[0] == nil {
 		return nil, nil
 	}
-	if !bytes.Equal(found[0].fingerprint, c.fingerprint) || len(found[0].answers) != c.ops {
+	migrated := len(found[0].fingerprint) == 0
+	if !migrated && !bytes.Equal(found[0].fingerprint, c.fingerprint) || len(found[0].answers) != c.ops {
 		return nil, ErrIdempotencyMismatch
 	}
 	return found[0], nil

@@ -100,7 +100,7 @@ func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, f
 	if err := r.origins.check(); err != nil {
 		return nil, err
 	}
-	ask := Ask{Clock: r.history.Clock.Clone(), Full: full}
+	ask := Ask{Clock: r.askingClock(), Full: full}
 	s := &IncomingDelta{r: r}
 	s.Sender, s.Ask = sender, ask
 	if !t.incoming.CompareAndSwap(nil, s) {
@@ -111,6 +111,12 @@ func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, f
 
 // Accept takes the sender's offer. From here on the incoming delta outlives a restart.
 func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
+	s.Offer = offer
+	if _, enough, err := s.Named(); err != nil {
+		return err
+	} else if !enough {
+		offer.Full = true
+	}
 	offer.Bytes = max(offer.Bytes, s.r.transfers.bytesAtLeast())
 	if room := s.r.volume.Room(); offer.Bytes >= room {
 		return fmt.Errorf("%w: it needs %d bytes, and %d are free", ErrNoRoom, offer.Bytes, room)

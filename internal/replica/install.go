@@ -100,7 +100,7 @@ func (t *Transfers) install(s *IncomingDelta) error {
 	r.conflicts.expect(false)
 	progress := r.origins.installing(s.Offer)
 	r.writer.doubtForgotten(s.offered()) // which the ingest flushes first
-	if s.Offer.Full { // which removes the records that it does not name
+	if s.Offer.Full {                    // which removes the records that it does not name
 		r.store.Outdate(s.Unread)
 	}
 	err := r.store.Ingest(r.ctx, s.tables(), r.path(IncomingDir, "retired"), progress, s.Unread...)

@@ -37,12 +37,7 @@ type pass struct {
 
 // pass closes records.
 func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string, send func(Part) error) (err error) {
-	// A key that has been sent in part is finished whatever the rest of its record holds.
-	var named []string
-	if ask.Split.Key > after {
-		named = append(named, ask.Split.Key)
-	}
-
+	named, err := s.named(ask, after)
 	p := pass{
 		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()},
 		asked: causal.Cover{Clock: ask.Clock},

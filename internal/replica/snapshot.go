@@ -22,6 +22,8 @@ type Ask struct {
 	Full  bool         // a full resync: every key counts as sent
 	// Split is how far a transfer that is resumed had come within the next record, if it had begun one.
 	Split store.Queued `json:"-"`
+	// Named are keys to send whatever they hold. The asker adds them once it has seen the offer.
+	Named []string `json:"-"`
 }
 
 // An Offer describes the snapshot from which a state delta is sent.

@@ -22,6 +22,10 @@ type Source struct {
 	Store, Log, Dictionaries string
 	// Forked are the origins that its member had found forked, or had doubted.
 	Forked []causal.Origin
+	// Unsure are keys that may only be listed, since the store was converted from release 1.x and may be wrong about them.
+	Unsure []store.Range
+	// Beyond are edits that such a store has, and that its clock does not cover.
+	Beyond causal.DotSet
 }
 
 // storeMemory is for the indexes of one folder's store, which is read once, in order.
@@ -71,7 +75,7 @@ func (r *run) openFolders() error {
 		f.emptied, f.forgotten = givenUp(members, f.roster)
 		r.report.Damaged = store.Union(append(r.report.Damaged, f.unreadable...))
 		rival, _ := givenUp(f.roster, members)
-		f.unreadable = store.Union(append(f.unreadable, rival...))
+		f.unreadable, f.emptied = store.Union(slices.Concat(f.unreadable, rival, f.Unsure)), store.Union(append(f.emptied, f.Unsure...))
 	}
 	return nil
 }
@@ -95,6 +99,9 @@ func (r *run) open(f *folder) (err error) {
 	}
 	f.last, f.certain = f.clock.Clone(), f.watermark.Clone()
 	f.last.Join(f.log.Last)
+	for _, dots := range f.Beyond {
+		f.last.Raise(dots.Last())
+	}
 	for b, err := range r.batches(f, causal.Cover{Clock: f.clock}) {
 		if err != nil {
 			return err

@@ -102,7 +102,7 @@ func (r *run) sortLog(f *folder) error {
 		replayed = append(replayed, ranges...)
 	}
 	f.replayed = causal.NewDotSet(replayed...)
-	f.had = f.replayed.Union(beyond(causal.Cover{}, f.clock))
+	f.had = f.replayed.Union(beyond(causal.Cover{}, f.clock)).Union(f.Beyond)
 	f.hasTrimmed = len(beyond(had, f.watermark).Without(r.suspects)) > 0
 	return nil
 }

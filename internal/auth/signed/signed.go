@@ -25,9 +25,18 @@ import (
 var (
 	// ErrBadContext is returned for a context that does not open.
 	ErrBadContext = errors.New("the context is damaged, or belongs to another key or cluster")
+	// ErrOldContext is the ErrBadContext of one that release 1.x issued.
+	ErrOldContext error = oldContextError{}
 	// ErrBadSession is returned for a session that does not open.
 	ErrBadSession = errors.New("the session is damaged, or belongs to another cluster")
 )
+
+type oldContextError struct{}
+
+func (oldContextError) Error() string {
+	return "the context is from before the upgrade to release 2.0: read the key again"
+}
+func (oldContextError) Unwrap() error { return ErrBadContext }
 
 // The format byte gives the kind in its high half and the version in its low
 // half. The MAC covers it, so one kind never opens as the other.
@@ -40,6 +49,8 @@ const (
 	macBytes = 16
 	// A session's mark follows its first three numbers.
 	markAt, sessionBytes = 24, 48
+	// One of release 1.x has the same three numbers, and a fourth that means nothing now.
+	unmarkedSessionBytes = 32
 )
 
 var encoding = base64.RawURLEncoding.Strict()
@@ -87,7 +98,9 @@ func (s *Signer) OpenContext(key, text string) (causal.Context, error) {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
 	raw := m.decode(text)
-	if raw != nil {
+	if raw != nil && raw[0] > formatContext&0xf0 && raw[0] < formatContext {
+		return causal.Context{}, ErrOldContext
+	} else if raw != nil {
 		s.crypt(raw)
 	}
 	payload, ok := m.open(formatContext, key, raw)
@@ -122,16 +135,21 @@ func (s *Signer) OpenSession(text string) (Session, error) {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
 	raw := m.decode(text)
-	if len(raw) != 1+sessionBytes+macBytes {
+	marked := len(raw) == 1+sessionBytes+macBytes
+	if marked {
+		s.crypt(raw[markAt:])
+	} else if len(raw) != 1+unmarkedSessionBytes+macBytes {
 		return Session{}, ErrBadSession
 	}
-	s.crypt(raw[markAt:])
 	payload, ok := m.open(formatSession, "", raw)
 	if !ok {
 		return Session{}, ErrBadSession
 	}
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(payload[8*i:]) }
-	mark := causal.Head{Dot: causal.Dot{Origin: causal.Origin(number(3)), Counter: number(4)}, Digest: causal.Hash(number(5))}
+	var mark causal.Head
+	if marked {
+		mark = causal.Head{Dot: causal.Dot{Origin: causal.Origin(number(3)), Counter: number(4)}, Digest: causal.Hash(number(5))}
+	}
 	return Session{causal.Origin(number(0)), number(1), number(2), mark}, nil
 }
 

@@ -78,6 +78,7 @@ type status struct {
 	Unsent          int    `json:"unsent_edits"`
 	PendingRemovals int    `json:"pending_removals"`
 	Forks           int
+	Tombstones      int
 	Format          struct {
 		InUse int `json:"in_use"`
 	}

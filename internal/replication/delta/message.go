@@ -40,13 +40,15 @@ func parseOffer(payload []byte) (replica.Offer, error) {
 	return o, r.Done()
 }
 
-// appendAcceptance answers an offer, and says whether every key is wanted.
-func appendAcceptance(b []byte, full bool) []byte { return codec.AppendBool(b, full) }
+// appendAcceptance answers an offer. It says whether every key is wanted, and names any that are wanted whatever they hold.
+func appendAcceptance(b []byte, full bool, named []string) []byte {
+	return codec.AppendList(codec.AppendBool(b, full), named, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) })
+}
 
-func parseAcceptance(payload []byte) (full bool, err error) {
+func parseAcceptance(payload []byte) (full bool, named []string, err error) {
 	r := codec.NewReader(payload)
-	full = r.Bool()
-	return full, r.Done()
+	full, named = r.Bool(), codec.ReadList(r, 1, func(r *codec.Reader) string { return string(r.Bytes()) })
+	return full, named, r.Done()
 }
 
 // appendPart leaves out the values, which go ahead in a frame of their own.

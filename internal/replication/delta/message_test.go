@@ -21,8 +21,8 @@ var reencoders = map[byte]func([]byte) ([]byte, error){
 	},
 	wire.KindAsk: func(b []byte) ([]byte, error) { a, after, err := parseAsk(b); return appendAsk(nil, a, after), err },
 	wire.KindProceed: func(b []byte) ([]byte, error) {
-		full, err := parseAcceptance(b)
-		return appendAcceptance(nil, full), err
+		full, named, err := parseAcceptance(b)
+		return appendAcceptance(nil, full, named), err
 	},
 	wire.KindOffer: func(b []byte) ([]byte, error) { o, err := parseOffer(b); return appendOffer(nil, o), err },
 	wire.KindPart:  func(b []byte) ([]byte, error) { p, err := parsePart(b); return appendPart(nil, p), err },
@@ -42,7 +42,7 @@ func samples() map[byte][]byte {
 	return map[byte][]byte{
 		wire.KindMessage: n.Append(nil, new(causal.Abridger)),
 		wire.KindAsk:     appendAsk(nil, replica.Ask{Clock: clock, Full: true}, "after"),
-		wire.KindProceed: appendAcceptance(nil, true),
+		wire.KindProceed: appendAcceptance(nil, true, []string{"k", "l"}),
 		wire.KindOffer:   appendOffer(nil, replica.Offer{Snapshot: "s", Clock: clock, Hashes: store.Hashes{1: 1 << 40, 2: 1 << 50}, Watermark: lower, Full: true, Records: 1, Bytes: 2}),
 		wire.KindPart:    appendPart(nil, replica.Part{Deltas: causal.Columns{Shapes: []byte("shapes"), Numbers: []byte("numbers")}, Through: "k", Last: true, Read: 2, Sent: 1}),
 	}

@@ -59,7 +59,7 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 			}
 		}
 	}
-	if ask.Full, err = s.makeOffer(conn, snapshot, ask); err != nil {
+	if ask.Full, ask.Named, err = s.makeOffer(conn, snapshot, ask); err != nil {
 		return err
 	}
 	lasts, keep = s.leaseTime(), true
@@ -111,18 +111,18 @@ func (s *Sender) openLeased(ctx context.Context, l *lease, fresh bool) (*replica
 	return s.Replica.Transfers().OpenSnapshot(l.snapshot)
 }
 
-// makeOffer reports whether the asker, in accepting, wants every key.
-func (s *Sender) makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (full bool, err error) {
+// makeOffer reports whether the asker, in accepting, wants every key, and returns those that it names.
+func (s *Sender) makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (full bool, named []string, err error) {
 	offer := snapshot.Offer(ask)
 	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer)); err != nil {
-		return false, err
+		return false, nil, err
 	}
 	payload, err := wire.Expect(conn, wire.KindProceed, wire.FrameBytesMax)
 	if err != nil {
-		return false, err
+		return false, nil, err
 	}
-	full, err = parseAcceptance(payload)
-	return full || offer.Full, err
+	full, named, err = parseAcceptance(payload)
+	return full || offer.Full, named, err
 }
 
 func (s *Sender) sendParts(ctx context.Context, conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask, after string) error {

@@ -317,7 +317,13 @@ func (r *Receiver) receiveParts(ctx context.Context, incoming *replica.IncomingD
 	if incoming.Offer.Full {
 		kind = "full_resync"
 	}
-	if err := in.Send(wire.KindProceed, appendAcceptance(nil, incoming.Offer.Full)); err != nil {
+	named, enough, err := incoming.Named()
+	if err != nil {
+		return err
+	} else if !enough && !incoming.Offer.Full {
+		return errors.New("damage has taken the list of keys that it must name")
+	}
+	if err := in.Send(wire.KindProceed, appendAcceptance(nil, incoming.Offer.Full, named)); err != nil {
 		return connError{err}
 	}
 	for counted := uint64(0); !incoming.Complete; {

@@ -6,7 +6,6 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // The first byte of a key says which table it is in.
@@ -61,13 +60,4 @@ func damaged(what string, err error) error {
 		return nil
 	}
 	return fmt.Errorf("%s: %w: %w", what, disk.ErrDamaged, err)
-}
-
-// PredatesReleases reports whether dir has the store of a build before release 1.0. Its manifest
-// has a note whose first byte is the layout's version, and release 1.0 has layout 13.
-func PredatesReleases(files vfs.FS, dir string) bool {
-	const firstReleased = 13
-	var manifest struct{ Note []byte }
-	err := disk.Load(files, files.PathJoin(dir, "MANIFEST"), &manifest)
-	return err == nil && len(manifest.Note) > 0 && manifest.Note[0] < firstReleased
 }

@@ -1,0 +1,83 @@
+# Migrate state, and keep the dots
+
+2027-01-08. In force.
+
+**The problem.** Format 3 has no lines of ancestors, pending removals, copies, renames or folds, and does not link with 1.x.
+What 1.0 and 1.1 stored must still open whole. Members are upgraded at different moments, at different clocks, each with edits that no other has.
+
+**The design.** `datadir/migrate` replays the old log by the old rules, converts state alone, and keeps the dots, the clock and the watermark.
+Members then catch up by ordinary state deltas. [The protocol](../docs/protocol.md#formats) has the mapping.
+Converting the log's edits too would have spared those deltas, but an old edit names no unstable version to wait for, and has no stamp.
+
+The old readers are small since the tables' format has not changed. The old tree is opened by today's `lsm`, with a merge operator
+that only concatenates, and each key's changes are folded in one map. Removals commute, so those of the log and of the pending table are applied last, together.
+
+## In place, by links
+
+The old files are linked into `data/before-2.0`, and the marker of format 3 is the one step that cannot be undone.
+A new folder beside `data` lost: `data` may be a mount point, a member needs no right to its parent, and the marker's inode is what shows that a folder is no copy.
+Every member would then have waited for all the others. Moving files between folders lost too, since a crash can leave both names or neither. All renames are within one folder.
+
+## A version that left nothing
+
+Release 1.1 kept no tombstone of a version that was removed on its arrival. A state delta sends a key only if it has a version that the asker lacks, so that version's own removals never spread.
+
+| option | why not |
+| --- | --- |
+| the sender makes tombstones as it migrates | it has forgotten the version. Its log has it only if no state delta brought it |
+| the member with the pending removal makes a new edit of that key | that sends the key the wrong way: it is the asker that is wrong |
+| the first transfer is a full one | every transfer that brings an old dot must be, and so every straggler costs every member a pass that names each record |
+| a permanent list, made by an edit | each such member would cause a wave of state deltas, even in a cluster at one clock |
+| **a reserved record with a copy of the ban** | chosen |
+
+That record has no dot. Bans merge by union and are trimmed once the clock covers them, so the list merges and ends with no code of its own.
+The asker names a key only if the offer brings the version. If a key differs and would not be sent, the asker has a pending removal of it: its own, or one that came with the list.
+The model was the real program: `TestAPatchOfWhichNothingIsLeftStillRemoves` plays that scene, by way of a third member, and fails without the list.
+
+## Retired origins
+
+Put back in the clock, a year of them would make a context of 389 kB. They become one retirement and one baseline, under an origin that is a hash of the table.
+My first plan put that origin in the watermark. But a member that was cut off has another table, and each side would have taken the other for expired.
+Left unstable, the baseline could not be named until the last straggler had come. So it is named at once, and an ask spells the table out until it is stable, which spares a full resync.
+
+The price is a 428 for a context that is carried between two members with different tables, before they have linked. Taking the local table in its place could replace a write that an expired reader never saw.
+
+## Counters
+
+A table has one entry for a field and an origin, and 1.x could have several series. Every member must give a series the same entry, though it may lack the others.
+So a series of a later generation gets an origin that is a hash of its first dot. No clock covers that, so a state delta sends the key whenever it reads its block. Only counters that 1.0 sealed pay that.
+Two series of generation zero need an overflow of 64 bits, a partial read or an accepted loss. The later is named by its hash. A member that has only an early offset of it would name it wrongly, and that is not guarded.
+
+A fold becomes one entry. It must be stable, but a write that replaces all of it need not be: that is an offset like any other.
+
+## The first generation
+
+The higher generation wins, so a plain digest would have let an old backup stop its whole cluster half of the time. The upper bits are a weight that rises with every event.
+A member that had expired all the others, and then had such an event alone, can still outweigh them. The check prints the generation for that reason.
+
+## Retries
+
+A retry across the upgrade is the usual case, since every member is stopped under load. With its old context it got `bad_context`, which says that the write was not made.
+So that refusal now waits until the retry's record has been looked for. The record has no fingerprint, since that hashed the old spelling of the context.
+
+## Measurements
+
+On four cores. `depot-lab seed` of release 1.1 made the stores.
+
+| records | check | migration | peak memory |
+| --- | --- | --- | --- |
+| 1 million | 0.9 s | 1.2 s | 28 MB |
+| 5 million | 4.0 s | 5.4 s | 32 MB |
+
+`depot-lab cutover` kills every other member and stops the rest, while each has a client that saves and increments. No write was lost or made twice in any run that ended.
+
+| members | writes a second | until all agreed | after each straggler |
+| --- | --- | --- | --- |
+| 12 | 60 | 0.4 s | 0.4 s |
+| 40 | 200 | 5.9 s | 2.0 s |
+
+## What the tests found
+
+- The fixtures' backups had flushed their stores, so none has an edit that is only in the log. The tests therefore also run the real programs, on random histories.
+- The check for a build before 1.0 had never matched, since those files have another checksum. `depot serve` failed on the identity first, and called it damaged.
+- Release 1.0 folds so readily that both of its first random histories were refused. They pass after the guide's step of running 1.1.
