@@ -1,6 +1,6 @@
 # Disks52: A read-only start sends a write that a power cut can still take, and its retry is made again
 
-2027-01-06. Open, and narrowed. Found by the random schedules.
+2027-01-06. Fixed. Found by the random schedules.
 
 **How it showed.** Now and then `TestSchedulesOfFalteringDisks` failed at seed 9100246: "b has …, which left a before it was on the disk". The judge is right, and R5 is broken.
 The edit had not been acknowledged, so no acknowledged write is lost, and the author gets it back from the first peer that it meets.

@@ -80,6 +80,16 @@ func lenientWalk(tree *lsm.Tree) *lsm.Walk {
 	return w
 }
 
+// rewalk makes a lenient pass again if it met damage in a table that a compaction has since replaced.
+// A new walk cannot meet that table, so this ends. pass must be safe to repeat.
+func rewalk(pass func() error) error {
+	for {
+		if err := pass(); !errors.Is(err, lsm.ErrMoreDamage) {
+			return err
+		}
+	}
+}
+
 // MendQueue ends the known holes in the trimming queue, once every tombstone has been queued again.
 func (s *Store) MendQueue(known Holes) error {
 	return s.tree.Mend(lsm.Range{From: afterRecords, To: sides[1:]}, nil, known)

@@ -194,8 +194,12 @@ func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
 	return queued, it.Close()
 }
 
-// QueuedBeyond visits the queued dots that clock does not cover, and seeks past the rest.
+// QueuedBeyond visits the queued dots that clock does not cover, and seeks past the rest. It may visit one twice.
 func (s *Store) QueuedBeyond(clock causal.Clock, visit func(causal.Dot) error) error {
+	return rewalk(func() error { return s.queuedBeyond(clock, visit) })
+}
+
+func (s *Store) queuedBeyond(clock causal.Clock, visit func(causal.Dot) error) error {
 	it, end := lenientWalk(s.tree), []byte{tableQueue + 1}
 	for ok := it.Seek([]byte{tableQueue}, end); ok; {
 		if d := parseDotKey(it.Key()); clock.Covers(d) {
