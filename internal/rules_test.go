@@ -117,7 +117,7 @@ func TestTheKernelAndTheWatermarkDoNoIOAndReadNoClock(t *testing.T) {
 	all := packages(t)
 	for name, also := range map[string][]string{
 		"internal/codec": nil, "internal/lifecycle": nil,
-		"internal/causal": {"sync", "github.com/cespare/xxhash/v2"}, "internal/replication/stability": {"time"}, "internal/replication/progress": {"time"},
+		"internal/causal": {"sync", "sync/atomic", "github.com/cespare/xxhash/v2"}, "internal/replication/stability": {"time"}, "internal/replication/progress": {"time"},
 		"internal/replication/protocol": {"time", "math/rand/v2", "github.com/cespare/xxhash/v2", module + "internal/replication/stability"},
 	} {
 		for _, imported := range all[name].Imports {

@@ -112,9 +112,11 @@ func (d *Dictionaries) declared(ctx context.Context) (versions map[envelope.ID]c
 	if err := d.r.lock.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	_, err = d.r.reader.view(ctx, func() (_ uint64, err error) {
-		versions, err = d.stored(dictionaryPrefix)
-		return 0, err
+	_, err = d.r.reader.view(ctx, func() (uint64, error) {
+		return 0, store.Rewalk(func() (err error) {
+			versions, err = d.stored(dictionaryPrefix)
+			return err
+		})
 	})
 	return versions, err
 }

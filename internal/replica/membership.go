@@ -177,7 +177,11 @@ func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err
 	var damaged, copyLost bool
 	installs, dots := r.installs.Load(), map[string]causal.Dot{}
 	_, err = r.reader.view(ctx, func() (_ uint64, err error) {
-		if values, kept, damaged, err = m.read(dots); err == nil {
+		err = store.Rewalk(func() (err error) {
+			values, kept, damaged, err = m.read(dots)
+			return err
+		})
+		if err == nil {
 			copyLost, err = r.store.RosterLost() // afterwards, since the read may find that
 		}
 		if r.opts.ReadOnly { // so no more will be synced

@@ -370,6 +370,9 @@ func TestADamagedBaselineRefusesOnlyTheContextsThatNameItUntilItIsRepaired(t *te
 		s.b.Backup() // which flushes, so that the baseline shares no block with the wagon
 		s.enrol()
 		s.b.Backup()
+		s.Await("b's log to lose its start, from which b would repair the block by itself", sim.ConvergeRounds, func() bool {
+			return s.b.Node().Replica().Log().Oldest().Position() > 1
+		})
 		s.Partition(s.away)
 		seen := s.churn()
 		s.b.Backup() // which flushes

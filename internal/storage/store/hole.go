@@ -80,9 +80,9 @@ func lenientWalk(tree *lsm.Tree) *lsm.Walk {
 	return w
 }
 
-// rewalk makes a lenient pass again if it met damage in a table that a compaction has since replaced.
+// Rewalk makes a lenient pass again if it met damage in a table that a compaction has since replaced.
 // A new walk cannot meet that table, so this ends. pass must be safe to repeat.
-func rewalk(pass func() error) error {
+func Rewalk(pass func() error) error {
 	for {
 		if err := pass(); !errors.Is(err, lsm.ErrMoreDamage) {
 			return err

@@ -196,7 +196,7 @@ func (s *Store) Queue(after, upTo causal.Clock, limit int) ([]Queued, error) {
 
 // QueuedBeyond visits the queued dots that clock does not cover, and seeks past the rest. It may visit one twice.
 func (s *Store) QueuedBeyond(clock causal.Clock, visit func(causal.Dot) error) error {
-	return rewalk(func() error { return s.queuedBeyond(clock, visit) })
+	return Rewalk(func() error { return s.queuedBeyond(clock, visit) })
 }
 
 func (s *Store) queuedBeyond(clock causal.Clock, visit func(causal.Dot) error) error {

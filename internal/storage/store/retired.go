@@ -33,7 +33,7 @@ func retirementEntry(r causal.Retirement) sstable.Entry {
 }
 
 // loadRetirements reads what is left of one side, and of the other if that is not all.
-func (s *Store) loadRetirements() error { return rewalk(s.readRetirements) }
+func (s *Store) loadRetirements() error { return Rewalk(s.readRetirements) }
 
 func (s *Store) readRetirements() error {
 	found := (*causal.Retirements)(nil).With(s.progress.Retiring...)
