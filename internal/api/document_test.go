@@ -213,7 +213,6 @@ func TestAWriteOnlyTokenCannotFindARunningSumByItsContexts(t *testing.T) {
 	}
 }
 
-
 // The token has been handed a reader's context, which spells out the sums that were read. Its answer must tell it of no other.
 func TestAWriteOnlyTokenCannotFindACountByTheContextOfItsSet(t *testing.T) {
 	d := running(t)

@@ -159,7 +159,6 @@ func TestGoneKeepsItsNewestEntries(t *testing.T) {
 	}
 }
 
-
 // The context is of a depot at which they have all been replaced, and so is a few bytes. One in a thousand is not covered.
 func TestAWriteThatReplacesVeryManySiblingsIsASmallEdit(t *testing.T) {
 	const siblings = 5 * causal.DropsMax

@@ -363,7 +363,9 @@ func TestASalvageRefusesWhatIsNoFolderOfThisClusterAndChangesNone(t *testing.T) 
 		wantError(c, "doubting a stranger", err, node.ErrNoSuchMember)
 		a.Want(wagon)
 
-		a.Disk.FailAt(func(op sim.Op) bool { return strings.HasPrefix(op.Path, "/"+folder.Name+"/") && !strings.HasSuffix(op.Path, "/lock") })
+		a.Disk.FailAt(func(op sim.Op) bool {
+			return strings.HasPrefix(op.Path, "/"+folder.Name+"/") && !strings.HasSuffix(op.Path, "/lock")
+		})
 		wantReport(c, a.Salvage(folder), 1, 0)
 		check(c, len(a.Disk.Files("/sorting/")) == 0, "it has left its scratch files")
 	})
