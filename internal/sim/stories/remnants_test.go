@@ -3,6 +3,7 @@ package stories
 import (
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 )
@@ -36,7 +37,7 @@ func TestGivingUpKeepsWhatALaterTableHasOfTheRange(t *testing.T) {
 // The member that was away still has the value, and no log has the delete.
 func TestASalvageListsNoValueWhoseDeleteIsAmongTheRemnants(t *testing.T) {
 	t.Parallel()
-	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 3, LogLimit: 16 << 10}, func(c *sim.Cluster) {
 		a, b, away := abc(c)
 		later := key(100) + "/permit"
 		stock(c)
@@ -46,7 +47,7 @@ func TestASalvageListsNoValueWhoseDeleteIsAmongTheRemnants(t *testing.T) {
 		isolate(c, away)
 		b.Delete(later, b.Get(later).Context)
 		c.Converge(a, b)
-		fill(b, stocked, 200)
+		fill(b, stocked, stocked)
 		c.Converge(a, b)
 		for _, m := range c.Members {
 			c.Must(m.Stop())
@@ -60,5 +61,46 @@ func TestASalvageListsNoValueWhoseDeleteIsAmongTheRemnants(t *testing.T) {
 		c.Heal()
 		a.Import(c.GiveUp(a))
 		a.Want(later)
+	})
+}
+
+// loseABlockAtTwo damages the same block at two members, whose edits have left their logs while a third was away.
+func loseABlockAtTwo(c *sim.Cluster) {
+	a, b, away := abc(c)
+	isolate(c, away)
+	fill(a, 0, stocked)
+	c.Converge(a, b)
+	c.Rounds(10)
+	c.Partition(a)
+	for _, m := range []*sim.Member{a, b} {
+		restart(c, m)
+		rotRecord(c, m, key(100))
+		scrub(c, m)
+	}
+	c.Heal()
+	c.Await("both to say that there is no good copy", 30, func() bool { return has(a, "no_good_copy") && has(b, "no_good_copy") })
+}
+
+func TestSoundEditsLeaveTwoMembersThatHaveLostTheSameBlock(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "P8", "rounds for a sound edit to arrive", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			loseABlockAtTwo(c)
+			c.Await("a sound edit to arrive", sim.ConvergeRounds, func() bool { return len(c.Members[2].Values(key(stocked-1))) > 0 })
+		})
+	})
+}
+
+func TestASalvageFreesTheSoundEditsOfTwoMembersThatHaveLostTheSameBlock(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		loseABlockAtTwo(c)
+		atA, atB := a.Node().Damaged(), b.Node().Damaged()
+		c.Salvage(away, a, b)
+		for i := range stocked {
+			lost := inRanges(atA, key(i)) && inRanges(atB, key(i))
+			check(c, lost || len(away.Values(key(i))) == 1, "%s has %d values", key(i), len(away.Values(key(i))))
+		}
 	})
 }
