@@ -189,6 +189,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Give the tests tiers, and keep 38 mutations](test-tiers.md) | 2027-01-08 | In force |
 | [Run a quarter of a million schedules, and every mutation, on the final code](schedules-for-version-1.md) | 2027-01-05 | In force |
 | [Check the promises from outside, on real processes](outside-check.md) | 2027-01-04 | Replaced by [one outside checker](one-outside-checker.md) |
+| [Check the new core from outside](check-of-the-new-core.md) | 2027-01-08 | In force |
 | [Keep one outside checker](one-outside-checker.md) | 2027-01-08 | In force |
 | [Test migration on folders that the real programs wrote](migration-fixtures.md) | 2027-01-08 | In force |
 | [Check release 1.1 against the list of promises](check-of-release-1-1.md) | 2027-01-05 | In force |
@@ -336,7 +337,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [S5: a member cannot start on a full disk](bug-s5-start-on-a-full-disk.md) | 2027-01-05 | Fixed |
 | [S7: Writes that were lost with a missing log file were not named](bug-s7-missing-log-file.md) | 2027-01-05 | Fixed |
 | [S8 K10 P7: One bad block held back all of a member's edits](bug-s8-a-hole-holds-back-edits.md) | 2027-01-05 | Fixed |
-| [P8: The same bad block at two members held back all their edits](bug-p8-two-disks-damaged-alike.md) | 2027-01-05 | Fixed |
+| [P8: The same bad block at two members held back all their edits](bug-p8-two-disks-damaged-alike.md) | 2027-01-05 | Open |
 | [S9 P9: A lost dictionary's values were never named, and stopped scans](bug-s9-lost-dictionary.md) | 2027-01-05 | Fixed |
 | [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |

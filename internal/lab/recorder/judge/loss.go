@@ -32,7 +32,12 @@ func (j *Judge) indexLosses() {
 
 // indexListedLosses notes the keys that a salvage has only listed. Those whose dictionary is lost for good are given up too.
 func (j *Judge) indexListedLosses(e *record.Entry, until int64) {
-	doubted, undecodable := &loss{e.End, until, nil, false}, &loss{e.End, until, nil, true}
+	doubted, undecodable := &loss{e.End, until, nil, false}, &loss{0, until, nil, true}
+	for _, d := range j.events {
+		if d.What == "dictionary" { // later values do without it
+			undecodable.at = d.End
+		}
+	}
 	for _, line := range e.Listed {
 		key, l := record.StoreKey(line.Docs, line.Key), doubted
 		if strings.Contains(line.Note, "cannot be decoded") && j.happened(e, "", 0, "dictionary") {
@@ -71,16 +76,7 @@ const setAsideTime = 60e6
 // isGivenUp says whether a read may lack a version because its key has been given up, and no survey has yet shown that.
 func (j *Judge) isGivenUp(v *version, e *record.Entry) bool {
 	return slices.ContainsFunc(j.losses, func(l *loss) bool {
-		begun := l.at < e.End || j.isSalvaging(e.End)
-		return l.givenUp && begun && e.Start <= l.until && v.write.any.Start < l.at && inRanges(l.ranges, v.key)
-	})
-}
-
-// isSalvaging says whether a time lies between the first attempt at a salvage and the survey after it.
-func (j *Judge) isSalvaging(t int64) bool {
-	from, _ := j.phaseOf(t)
-	return slices.ContainsFunc(j.events, func(e *record.Entry) bool {
-		return e.Kind == record.KindSalvage && e.Start > from && e.Start < t
+		return l.givenUp && l.at < e.End && e.Start <= l.until && v.write.any.Start < l.at && inRanges(l.ranges, v.key)
 	})
 }
 

@@ -1,0 +1,30 @@
+# Check the new core from outside
+
+2027-01-08. In force.
+
+The causal core had been replaced, and the recorder still accepted losses. Someone who wrote none of the product brought [the promises](../docs/promise-list.md) up to date, had
+[the recorder](../docs/recorder.md) follow the new runbook, and played the 73 scenes of earlier bugs on real processes.
+
+## How a salvage is judged
+
+| option | why not, or why |
+| --- | --- |
+| Count each folder that is set aside as a destroyed disk | It would pass a salvage that entered nothing |
+| Import the list, and judge the result | What is imported is the operator's choice, so every value that came back in a range would need an excuse |
+| **Record the list, and hold the salvage to what each folder was seen to have** | Chosen. Each version is shown, listed, or in that folder's own damage. Nothing may come back anywhere, and no counter may be `null` |
+
+The import is left to the scenes and to `give_up.txtar`. The excuses W3 to W8 and W23 left the judge. So did those for feeds, second dots and retries after damage, and one damaged log no longer counts as a lost disk.
+
+## What it found
+
+| finding | cause | outcome |
+| --- | --- | --- |
+| Giving up a range lost a counter none of whose increments was damaged, and listed nothing (scene D7) | The copy that give-up keeps was a checkpoint, which left out the tables that were set aside. They were then deleted | Fixed: `TestGivingUpKeepsWhatALaterTableHasOfTheRange` |
+| A value whose delete was on two disks came back by the import, in 3 runs of 5 (scene P4) | A folder's remnants named it as gone, and the salvage did not look | Fixed: `TestASalvageListsNoValueWhoseDeleteIsAmongTheRemnants` |
+| A feed listed an increment after the set that replaced it (seeds 58175762 and 87157087) | A set waited for no increment, though an edit is promised to wait for what it replaces | Fixed: it waits for the unstable sums that its replica had |
+| Two members that lose the same block hold back their sound edits (scene P8) | A member with a hole sends no state delta | [Open](bug-p8-two-disks-damaged-alike.md). It weakens B2 and B9 |
+| A member that has lost writes of its own refuses the contexts that it gave after them, for good | It cannot tell a lost disk from a resumed machine, for which taking them could lose an update | W24, with a line in the changelog. The recorder fails on it |
+
+Three wrong guesses were the judge's. It first took a salvage to revoke only the old folders' contexts, but it also revokes those with a floor that their members gave after the refill.
+And it first ended no session's knowledge of a range that was given up, as it had for an accepted loss; a session does go on at the member that gave up.
+It also counted as given up the values that were written after a dictionary was lost, and so asked a later salvage to list them.
