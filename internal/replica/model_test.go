@@ -17,12 +17,6 @@ var worldKeys = []string{"axle", "brake"}
 
 const worldDocument = document.Prefix + "wagon"
 
-func (d *depot) covers(dot causal.Dot) bool {
-	must(d.t, d.lock.Lock(d.ctx))
-	defer d.lock.Unlock()
-	return d.history.Covers(dot)
-}
-
 // place returns what the oracle may know of a depot, which must stay as it is meanwhile.
 func (d *depot) place() causaltest.Place {
 	stable, err := d.origins.Whole(d.Watermark())

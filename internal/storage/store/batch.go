@@ -47,8 +47,6 @@ func (b *Batch) setOnce(key, value []byte) {
 	b.entries = append(b.entries, sstable.Entry{Key: key, Value: value, Whole: true})
 }
 
-func (b *Batch) delete(key []byte) { b.set(key, nil) }
-
 func (b *Batch) record(key string, c causal.Change, whole bool) {
 	start := len(b.bytes)
 	b.bytes = appendRecordKey(b.bytes, key)

@@ -64,18 +64,6 @@ func (m *mirrored) get(key []byte) (value []byte, err error) {
 	return value, err
 }
 
-// between visits the keys from one up to another, until visit returns false.
-func (m *mirrored) between(walk func() *lsm.Walk, from, to []byte, visit func(key, value []byte) bool) error {
-	from = slices.Clone(from)
-	return m.fromEither(func(side byte) error {
-		w := walk()
-		for w.Seek(onSide(side, from), onSide(side, to)); w.Valid() && visit(w.Key()[1:], w.Value()); w.Next() {
-			from = append(append(from[:0], w.Key()[1:]...), 0)
-		}
-		return w.Close()
-	})
-}
-
 // Sides returns the files in which what is kept twice is staged, for an Ingest.
 func Sides(path string) []string {
 	return []string{path + "-" + string(sides[0]) + disk.TableSuffix, path + "-" + string(sides[1]) + disk.TableSuffix}
