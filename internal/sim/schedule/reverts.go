@@ -340,10 +340,9 @@ func (r *reverts) salvage(members []*sim.Member) {
 		r.scrub(members)
 		r.Rounds(sim.ConvergeRounds)
 	}
-	if !r.reverted {
+	if r.taken == nil {
 		return
 	}
-	r.excuseUnjudgedDeltas(members)
 	serving := slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return !m.Node().Ready() })
 	whole := slices.DeleteFunc(slices.Clone(serving), func(m *sim.Member) bool { return len(m.Node().Damaged()) > 0 })
 	var kept []*sim.Member
@@ -354,13 +353,19 @@ func (r *reverts) salvage(members []*sim.Member) {
 		}
 	}
 	others := slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return slices.Contains(kept, m) })
-	differs := func(m *sim.Member) bool { return slices.Contains(whole, m) && r.Level(m, kept[0]) }
-	if !slices.ContainsFunc(members, saysForked) && !slices.ContainsFunc(others, differs) {
+	differs := func(m *sim.Member) bool { return slices.Contains(whole, m) && sameHeads(m, kept[0]) }
+	joined := r.reverted && slices.ContainsFunc(others, differs)
+	if joined || slices.ContainsFunc(members, r.passedUnjudged) {
+		r.excuseEarlierLives()
+	}
+	if joined || slices.ContainsFunc(members, saysForked) {
+		r.count(Fork)
+	} else if !slices.ContainsFunc(members, hasNoGoodCopy) {
 		return
-	} else if len(serving) == 0 {
+	}
+	if len(serving) == 0 {
 		r.T.Fatalf("no member serves:\n%s", r.Cluster)
 	}
-	r.count(Fork)
 	for _, m := range others {
 		for _, w := range r.ledger.Writes {
 			w.Sure = w.Sure && !holds(m.Node().Damaged(), w.Key) // the only copy may have been there
@@ -387,18 +392,19 @@ func saysForked(m *sim.Member) bool {
 	})
 }
 
-// excuseUnjudgedDeltas allows for a state delta that has passed a head of the machine's origin which nobody has since
-// confirmed. It may have dropped the last copy of a write of an earlier life, but the machine still has its own.
-func (r *reverts) excuseUnjudgedDeltas(members []*sim.Member) {
-	forked := func(h causal.Head) bool { return h.Origin == r.taken.Origin() }
-	for _, m := range members {
-		state, err := nodestate.Load(m.Disk.FS(), sim.DataDir)
-		if r.Must(err); m == r.machine.Member || !slices.ContainsFunc(state.Get().Unchecked, forked) {
-			continue
-		}
-		for w, made := range r.made {
-			earlier := made.began.After(r.takenAt) && made.began.Before(r.revertedAt)
-			w.Sure = w.Sure && !(earlier && w.Dot.Origin == r.taken.Origin())
+// passedUnjudged reports whether a state delta has taken a holder past a head of the forked origin that nobody has confirmed.
+func (r *reverts) passedUnjudged(m *sim.Member) bool {
+	state, err := nodestate.Load(m.Disk.FS(), sim.DataDir)
+	r.Must(err)
+	return m != r.machine.Member && slices.ContainsFunc(state.Get().Unchecked, func(h causal.Head) bool { return h.Origin == r.taken.Origin() })
+}
+
+// excuseEarlierLives allows for a state delta that has joined two branches. It may have
+// dropped the last copy of a write of an earlier life, but the machine still has its own.
+func (r *reverts) excuseEarlierLives() {
+	for w, made := range r.made {
+		if made.began.After(r.takenAt) && made.began.Before(r.revertedAt) && w.Dot.Origin == r.taken.Origin() {
+			w.Sure = false
 		}
 	}
 }

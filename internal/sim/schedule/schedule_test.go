@@ -131,6 +131,13 @@ func TestStateDeltasThatOnceHidAFork(t *testing.T) {
 	t.Run("1078", func(t *testing.T) { play(t, "TestSchedulesOfRejoinedBranches", schedule.Rejoining(1078)) })
 }
 
+// In the first a hole lasts, and there is no fork. In the second a holder has parts of two lives, which only a comparison shows.
+func TestRevertsThatNeedASalvageThoughNoForkIsFound(t *testing.T) {
+	for _, seed := range []uint64{3406, 3071} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed)) })
+	}
+}
+
 // In both, three attempts at one table met a write that went astray, and the member stopped.
 func TestABurstOfStrayWritesStopsNoMember(t *testing.T) {
 	for _, seed := range []uint64{1003067, 1079212} {
