@@ -231,7 +231,14 @@ func TestIncrementsAtAMachineThatHasGoneBackCountOnce(t *testing.T) {
 				c.Partition(a)
 				goBack(a, memory, disk)
 				c.Await("it to answer", 10, a.Node().Ready)
-				addPads(a, 1000, 2000)
+				if addPads(a, 1000, 2000); name == "its memory" { // and so has used its dots twice
+					c.Heal()
+					wantStopped(c, a)
+					listed := c.Salvage(c.Members[1], a).Values(padStock)
+					check(c, slices.Equal(listed, []string{`{"pads":3300}`}), "salvage has listed %q", listed)
+					wantEverywhere(c, padStock, `{"pads":312}`)
+					addPads(a, 3000) // by hand
+				}
 				mend(c)
 				wantEverywhere(c, padStock, `{"pads":3312}`)
 				crowd(c)
