@@ -54,11 +54,6 @@ func (s *knowledge) lacks(v *version, f fact) {
 	}
 }
 
-func (s *knowledge) forget(v *version) {
-	delete(s.look(v.key).present, v)
-	delete(s.look(v.key).dead, v)
-}
-
 // take adds another scope's facts, or those that pass a test.
 func (s *knowledge) take(from *knowledge, route string, wanted func(*version, fact) bool) {
 	for _, facts := range from.records {
