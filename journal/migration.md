@@ -32,7 +32,8 @@ Release 1.1 kept no tombstone of a version that was removed on its arrival. A st
 
 That record has no dot. Bans merge by union and are trimmed once the clock covers them, so the list merges and ends with no code of its own.
 The asker names a key only if the offer brings the version. If a key differs and would not be sent, the asker has a pending removal of it: its own, or one that came with the list.
-The model was the real program: `TestAPatchOfWhichNothingIsLeftStillRemoves` plays that scene, by way of a third member, and fails without the list.
+The model was the real program: `TestWritesOfWhichNothingIsLeftStillRemove` plays that scene, by way of a third member, and fails without the list.
+My first scene, with patches, passed without it: a patch that is cut by description stays until it is stable, and so becomes a tombstone. It takes a whole removal with a short line, as in format 1.
 
 ## Retired origins
 
@@ -71,13 +72,24 @@ On four cores. `depot-lab seed` of release 1.1 made the stores.
 
 `depot-lab cutover` kills every other member and stops the rest, while each has a client that saves and increments. No write was lost or made twice in any run that ended.
 
-| members | writes a second | until all agreed | after each straggler |
-| --- | --- | --- | --- |
-| 12 | 60 | 0.4 s | 0.4 s |
-| 40 | 200 | 5.9 s | 2.0 s |
+| members | round | writes a second | until all agreed, from the last start | after a straggler |
+| --- | --- | --- | --- | --- |
+| 12 | 1 s | 60 | 0.4 s | 0.4 s |
+| 40 | 1 s | 200 | 5.9 s | 1.5 to 2.0 s |
+| 100 | 4 s | 100 | 23.5 s | 9 to 14 s |
+| 100 | 1 s | 50 | not within 50 s | |
+| 100 | 1 s | 500 | not within 6 minutes | |
+| 100, restarted with nothing to migrate | 1 s | 50 | 0.6 s | 0.5 to 0.7 s |
+
+So it takes about six rounds, and two or three for each straggler, which costs every member one state delta. In all, each member had some 15.
+
+The two runs that did not end had 25 members to a core, and no core was ever idle. The control shows that the state deltas tipped them over.
+Routes then failed to settle, and members kept opening links to those that seemed out of reach: up to 77 each, in place of 8. That took yet more processor time.
+A cause that lies in the overlay was not looked for. Nothing was run with a core for each of 100 members.
 
 ## What the tests found
 
 - The fixtures' backups had flushed their stores, so none has an edit that is only in the log. The tests therefore also run the real programs, on random histories.
 - The check for a build before 1.0 had never matched, since those files have another checksum. `depot serve` failed on the identity first, and called it damaged.
 - Release 1.0 folds so readily that both of its first random histories were refused. They pass after the guide's step of running 1.1.
+- One of 36 random histories differed, in one source: a fold was named as a counter's latest increment, where 1.1 names it only if there is no other. Reads now do likewise.

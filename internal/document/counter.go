@@ -32,12 +32,18 @@ func (d *Document) count(sums, offsets causal.Counts) {
 		}
 		total := &n.counter.total
 		total.Sub(total.Add(total, bigOf(sum.Amount, &scratch)), bigOf(offset.Amount, &scratch))
-		if latest == nil || sum.Time >= latest.Time {
+		if latest == nil || isFold(latest) || !isFold(sum) && sum.Time >= latest.Time {
 			latest = sum
 			n.counter.newest.of.Version = causal.Version{Dot: sum.Dot, Time: sum.Time, Author: []byte(sum.Author)}
 		}
 	}
 }
+
+// FoldOrigin returns the origin under which a table has the sums that a member folded into one, with release 1.0.
+// A fold is later than its increments, so it is named as a counter's latest only if there is no other.
+func FoldOrigin(m causal.MemberID) causal.Origin { return causal.NewOrigin(m, 0xf01df01df0) }
+
+func isFold(c *causal.Count) bool { return c.Dot.Origin == FoldOrigin(c.Dot.Origin.Member()) }
 
 // bigOf returns n, set to an amount.
 func bigOf(a causal.Amount, n *big.Int) *big.Int {

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 )
 
 // A series is what a record has of one origin's running sum of one field.
@@ -69,9 +70,6 @@ func (s *series) add(p *counterPart) {
 		s.offset = p
 	}
 }
-
-// foldBits are the random bits of the origin under which a fold is entered in a counter table.
-const foldBits = 0xf01df01df0
 
 var (
 	errUnstableFold = errors.New("a fold of release 1.0, or a write over one, may not have reached every member")
@@ -167,7 +165,7 @@ func (t *counterTable) addFold(c oldCounter, fold oldFold, folded []series) erro
 	})
 
 	by := c.folds[0].by
-	entry := causal.Count{Path: c.path, Dot: causal.Dot{Origin: causal.NewOrigin(by.Dot.Origin.Member(), foldBits), Counter: fold.before}}
+	entry := causal.Count{Path: c.path, Dot: causal.Dot{Origin: document.FoldOrigin(by.Dot.Origin.Member()), Counter: fold.before}}
 	if cleared || steps == 0 {
 		t.offsets = append(t.offsets, entry)
 	} else {

@@ -307,25 +307,29 @@ func TestMembersOfRandomHistoriesAgreeAsTheOldProgramDoes(t *testing.T) {
 	}
 }
 
-// A patch removes one field and writes another, which a removal that was waiting for it takes on its arrival. The old
-// program keeps nothing of that patch. A member that lacks it must still lose the first field, and so must one that has
-// learnt of that removal only since the migration.
-func TestAPatchOfWhichNothingIsLeftStillRemoves(t *testing.T) {
-	c := foundOld(t, cluster.Release11, 4)
+// A write names only some of a long run of overwrites, and removes each on its arrival. The old program keeps nothing of
+// those. A member that lacks them must still lose a value from the middle of the run, and so must one that has learnt
+// of that write only since the migration.
+func TestWritesOfWhichNothingIsLeftStillRemove(t *testing.T) {
+	c := foundOld(t, cluster.Release10, 5) // format 2 refuses such a write
 	author, remover, holder := c.members[0], c.members[1], c.members[2]
-	path := documentPath("wagon")
-	c.write(author, "PATCH", path, `{"pad":"worn","wheel":1}`, "")
-	c.run(c.members...)
-	c.run(author)
-	c.write(author, "PATCH", path, `{"pad":null,"wheel":2}`, c.call(author, "GET", path, "").context)
+	path := valuePath("wagon")
+	for _, running := range [][]*cluster.Member{c.members[:4], {author}} { // the fifth keeps it all from becoming stable
+		c.run(running...)
+		for i := range 40 {
+			c.write(author, "PUT", path, fmt.Sprint(i), c.call(author, "GET", path, "").context)
+		}
+		c.run(running...)
+	}
 	ahead := c.call(author, "GET", path, "").context
 	c.run(remover)
-	c.write(remover, "PATCH", path, `{"wheel":3}`, ahead)
+	c.write(remover, "PUT", path, "last", ahead)
 	c.run(remover, holder)
 	c.run(holder, author)
 	members := c.kill()
-	if doc := text(decode[record](t, members[1].old.Own.Documents["wagon"]).Doc); doc != `{"pad":"worn","wheel":3}` {
-		t.Fatalf("before the migration, the remover has %s", doc)
+	siblings := func(a fixture.Answers) int { return len(decode[record](t, a.Values["wagon"]).Siblings) }
+	if own, agreed := siblings(members[1].old.Own), siblings(members[1].old.Agreed); own != 2 || agreed != 1 {
+		t.Fatalf("with the old program, the remover has %d siblings, and comes to %d", own, agreed)
 	}
 	for _, pair := range [][]*member{{members[3], members[1]}, {members[3], members[2]}, {members[1], members[2]}} {
 		pair[0].start()
@@ -518,4 +522,78 @@ func TestALogIsRefusedJustIfItHasLostWhatWasSynced(t *testing.T) {
 			m.refused(damage.refusal, "depot salvage")
 		}
 	}
+}
+
+func TestAWideDocumentKeepsItsCutsAndItsCounters(t *testing.T) {
+	c := foundOld(t, cluster.Release11, 2)
+	path, random := documentPath("manual"), rand.New(rand.NewPCG(1, 2))
+	patch := func(i int) string {
+		return fmt.Sprintf(`{"n":{"$inc":%d},"last":%d,"page-%d":%s}`, i, i, i, text(random.Perm(1000)))
+	}
+	for round, running := range [][]*cluster.Member{c.members, c.members[:1], c.members[1:], c.members[1:]} {
+		c.run(running...)
+		for i := range 30 {
+			c.write(running[0], "PATCH", path, patch(30*round+i), c.call(running[0], "GET", path, "").context)
+		}
+		if round < 3 { // so that the record is wide in a table, and has more in the log
+			c.call(running[0], "GET", "/v1/backup", "")
+		}
+	}
+	members := c.kill()
+	for _, m := range members {
+		m.start()
+		m.shows(m.old.Own)
+		m.stop()
+	}
+	members[0].start()
+	members[1].start()
+	converge(t, members...)
+	members[0].shows(members[0].old.Agreed)
+	members[1].shows(members[1].old.Agreed)
+}
+
+// This one has the real disk, on which a member can tell its folder from a copy.
+func TestAMemberIsTrustedOnceMigratedAndCanGoBack(t *testing.T) {
+	c := foundOld(t, cluster.Release11, 2)
+	m := c.members[0]
+	c.run(m)
+	position := func() string {
+		return decode[struct{ Next string }](t, c.call(m, "GET", "/v1/changes?after=now", "").body).Next
+	}
+	behind := position()
+	c.write(m, "PUT", valuePath("pad"), "worn", "")
+	atTheEnd, want := position(), text(withoutContext(t, c.call(m, "GET", valuePath("pad"), "").body))
+	shows := func() {
+		t.Helper()
+		if got := text(withoutContext(t, c.call(m, "GET", valuePath("pad"), "").body)); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+	m.Kill()
+	program, err := cluster.Build(t.Context(), t.TempDir())
+	must(t, err)
+	m.Install(program)
+	c.run(m) // which it could not if it waited for the other member
+	shows()
+	c.write(m, "PUT", valuePath("wheel"), "new", "")
+	if got := c.call(m, "GET", "/v1/changes?after="+atTheEnd, "").body; !strings.Contains(string(got), "wheel") {
+		t.Errorf("a reader at the end of the old feed got %s", got)
+	}
+	if got := c.call(m, "GET", "/v1/changes?after="+behind, "").body; !strings.Contains(string(got), "position_gone") {
+		t.Errorf("a reader that was behind got %s", got)
+	}
+
+	m.Kill()
+	m.Install(programOf(t, cluster.Release11))
+	if err := m.Start(t.Context()); err == nil || !strings.Contains(err.Error(), "install the later release") {
+		t.Fatalf("the old program on the migrated folder: got %v", err)
+	}
+	aside := m.DataDir() + ".2.0"
+	must(t, cmp.Or(os.Rename(m.DataDir(), aside), os.Rename(filepath.Join(aside, migrate.OldDir), m.DataDir())))
+	must(t, m.Start(t.Context()))
+	if state := c.status(m).State; state != "syncing" {
+		t.Errorf("with its old folder, the member is %s", state)
+	}
+	c.run(c.members...)
+	shows()
 }
