@@ -203,7 +203,8 @@ func (s Salvager) GiveUp(ctx context.Context, generation uint64) error {
 	}
 	defer r.lock.Unlock()
 	if len(ranges) > 0 {
-		err = draft.Replace(ctx, nil)
+		// A member that lacks these edits is then refused. The log still has what the ranges have lost, and a replay would bring it.
+		err = draft.Replace(ctx, causal.Clock{dot.Origin: dot.Counter - 1})
 	}
 	if err == nil && fact.Forgot {
 		err = r.store.ForgetRetirements(ctx)

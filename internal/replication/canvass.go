@@ -16,11 +16,12 @@ func (g *Gossip) AwaitOthers(ctx context.Context, inReach bool, waiting func([]c
 	defer g.change(func() { g.tracker.Canvass(false) })
 	sent := g.Replica.Clock()
 	// The second poll opens only once all have those edits, so its reports have all that their authors did before then.
-	for _, last := range []bool{false, true} {
+	for range 2 {
 		g.change(func() { g.tracker.Canvass(true) })
 		for g.toTell.Send(); ; {
-			lacking := g.unheard(inReach)
-			if len(lacking) == 0 && (last || inReach || len(g.Replica.Origins().With(g.Replica.Watermark()).Lacking(sent)) == 0) {
+			unstable := g.Replica.Origins().With(g.Replica.Watermark()).Lacking(sent)
+			lacking := g.unheard(inReach, unstable)
+			if len(lacking) == 0 && (inReach || len(unstable) == 0) {
 				break
 			} else if err := waiting(lacking); err != nil {
 				return err
@@ -37,11 +38,13 @@ func (g *Gossip) AwaitOthers(ctx context.Context, inReach bool, waiting func([]c
 	return nil
 }
 
-// unheard returns the members that have not answered the poll, or have edits that this one lacks.
-func (g *Gossip) unheard(inReach bool) []causal.MemberID {
+// unheard returns the members that have not answered the poll, have edits that this one lacks, or lack some unstable ones.
+func (g *Gossip) unheard(inReach bool, unstable causal.Clock) []causal.MemberID {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	poll, reachable := g.tracker.Poll(g.rounds.clock), reach(g.core)
 	excused := func(id causal.MemberID) bool { return inReach && !reachable(id) }
-	return slices.DeleteFunc(append(poll.Unheard, poll.Ahead...), excused)
+	unheard := slices.Concat(poll.Unheard, poll.Ahead, g.tracker.Lacking(unstable))
+	slices.Sort(unheard)
+	return slices.DeleteFunc(slices.Compact(unheard), excused)
 }

@@ -101,6 +101,9 @@ func (r *run) compareKey(key string, readers []reader, mine store.Record, at *ca
 	if err == nil && why != "" {
 		r.report.Listed++
 		next, err = k.dropUndecodable, k.list(held, why)
+	} else if err == nil && k.sparesSuspect(held) {
+		r.report.Listed++
+		err = k.Observer.List(k.line(noteSpared))
 	}
 	if err != nil {
 		return err

@@ -128,17 +128,23 @@ func (k *record) isNew(d causal.Dot, mine *held) bool {
 	return !mine.at.Covers(d) && !k.suspects.Has(d)
 }
 
-// removals returns the cut of each of the replica's versions that has a part which the folders have removed.
+// ahead returns the copies that may have a removal which the replica lacks.
 //
 // Whatever removes a version leaves one of its own, until that is stable. So a folder whose record has no new version
-// has no removal that the replica lacks, and what is missing from it is ignored: that would be a fork which nobody has found.
-func (k *record) removals(mine *held) (cuts map[causal.Dot]causal.Cut, _ error) {
+// has no such removal, and what is missing from it is ignored: that would be a fork which nobody has found.
+func (k *record) ahead(mine *held) *record {
 	ahead := &record{run: k.run, key: k.key}
 	for _, c := range k.copies {
 		if c.folder.hasTrimmed || slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return k.isNew(v.Dot, mine) }) {
 			ahead.add(c)
 		}
 	}
+	return ahead
+}
+
+// removals returns the cut of each of the replica's versions that has a part which the folders have removed.
+func (k *record) removals(mine *held) (cuts map[causal.Dot]causal.Cut, _ error) {
+	ahead := k.ahead(mine)
 	for _, v := range mine.Versions {
 		cut := ahead.took(v.Dot)
 		if v.Tombstone || k.suspects.Has(v.Dot) || v.Cut.With(cut) == v.Cut && len(ahead.Bans) == 0 {

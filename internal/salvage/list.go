@@ -27,6 +27,22 @@ const (
 	whyUndecodable = "a value of it cannot be decoded"
 )
 
+// noteSpared is for a key that is entered, all but the removal of a suspect version.
+const noteSpared = "the folders may have replaced or deleted a value that the cluster still shows: check the key by hand"
+
+// sparesSuspect reports whether the folders have removed some of a suspect version that the replica holds.
+// No edit makes that removal, since the dot may have stood for another write there.
+func (k *record) sparesSuspect(mine *held) bool {
+	return slices.ContainsFunc(mine.Versions, func(v causal.Version) bool {
+		return !v.Tombstone && k.suspects.Has(v.Dot) && v.Cut.With(k.ahead(mine).took(v.Dot)) != v.Cut
+	})
+}
+
+// line returns one of the key's that has no value.
+func (k *record) line(note string) Line {
+	return Line{Key: strings.TrimPrefix(k.key, document.Prefix), Document: document.IsKey(k.key), Note: note}
+}
+
 // doubt returns why the key can only be listed, or "" if the folders' edits of it can be entered.
 func (k *record) doubt(mine *held) (why string, _ error) {
 	for _, c := range k.copies {
@@ -102,7 +118,7 @@ func (k *record) unsureCounts(c *copyOf, mine *held, orLater bool) (paths []stri
 // been replaced.
 func (k *record) list(mine *held, why string) error {
 	listed := false
-	line := Line{Key: strings.TrimPrefix(k.key, document.Prefix), Document: document.IsKey(k.key)}
+	line := k.line("")
 	for _, c := range k.copies {
 		line.Note = c.folder.Name + ": " + why
 		emit := func(value []byte) error {

@@ -20,6 +20,9 @@ func (r *run) findSuspects() error {
 		return err
 	}
 	r.checkWatermarks()
+	if err := r.checkStableHeads(); err != nil {
+		return err
+	}
 	origins, err := r.compareTips()
 	if err != nil {
 		return err
@@ -62,6 +65,29 @@ func (r *run) checkWatermarks() {
 			}
 		}
 	}
+}
+
+// checkStableHeads makes a folder certain of no edit of an origin whose head in the cluster is stable in the folder,
+// and may be of another branch. The folder would otherwise seem to have had that branch's writes, and to have removed them.
+func (r *run) checkStableHeads() error {
+	for _, f := range r.folders {
+		var heads []causal.Head
+		for origin, certain := range f.certain {
+			if head := r.Replica.Head(origin); 0 < head.Counter && head.Counter <= certain {
+				heads = append(heads, head)
+			}
+		}
+		findings, err := r.judge(f, heads)
+		if err != nil {
+			return err
+		}
+		for head, finding := range findings {
+			if finding == causal.Forked || finding != causal.Same && slices.Contains(f.Forked, head.Origin) {
+				delete(f.certain, head.Origin)
+			}
+		}
+	}
+	return nil
 }
 
 func (r *run) isFolders(origin causal.Origin) bool {

@@ -178,3 +178,17 @@ func (t *Tracker) Poll(clock causal.Clock) Poll {
 	slices.Sort(p.Ahead)
 	return p
 }
+
+// Lacking returns the members, apart from expired ones, whose latest reports lack some edits that are not stable.
+func (t *Tracker) Lacking(unstable causal.Clock) (ids []causal.MemberID) {
+	for id, m := range t.members {
+		has := causal.Clock{}
+		for d := range t.origins.onDisk(m.statement) {
+			has.Raise(d)
+		}
+		if !m.Expired && !has.CoversAll(unstable) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

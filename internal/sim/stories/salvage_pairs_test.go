@@ -1,0 +1,207 @@
+package stories
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/salvage"
+	"depotledger.example/depot/internal/sim"
+)
+
+// Either member of two is the smaller side. The peer's watermark is past the second life's last dot, and short of its own.
+func TestASalvageOfTheLongerBranchKeepsBothLivesThoughItsForkIsStable(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		snapshot := commonPast(c)
+		for i := range 5 {
+			a.Put(fmt.Sprint("first/", i), "x", causal.Context{})
+		}
+		settle(c)
+		c.Sleep(c.Config.Round / 3)
+		a.Put("first/5", "x", causal.Context{})
+		c.Sleep(20 * time.Millisecond)
+		c.Partition(a)
+		a.Revert(snapshot)
+		a.Put("second", "x", causal.Context{})
+		c.Heal()
+		wantStopped(c, a)
+		check(c, !b.Watermark().CoversAll(b.Clock()), "the story needs a last write that is not stable")
+		b.Backup() // which flushes the watermark
+
+		folder := b.SetAside()
+		override(c, a) // both are waiting
+		c.Await("the refill", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+		a.Import(a.Salvage(folder))
+		c.Converge()
+		b.Want("second", "x")
+		for i := range 6 {
+			b.Want(fmt.Sprint("first/", i), "x")
+		}
+	})
+}
+
+// forkAfterUnstableWrite forks a machine after it has written the wagon, while a member is away. Some member
+// then changes the wagon: the machine itself, after a restart, or its peer. It returns the salvage of the machine.
+func forkAfterUnstableWrite(c *sim.Cluster, by string, change func(m *sim.Member)) *sim.Salvaged {
+	a, b, away := abc(c)
+	settle(c)
+	isolate(c, away)
+	a.Put(wagon, "common", causal.Context{})
+	snapshot := a.Snapshot()
+	a.Put("first", "x", causal.Context{})
+	c.Converge(a, b)
+	c.Repartition(a)
+	a.Revert(snapshot)
+	a.Put("second", "x", causal.Context{})
+	restart(c, a)
+	change(c.Member(by))
+	c.Converge(b, away)
+	c.Heal()
+	wantStopped(c, a)
+	return c.Salvage(b, a)
+}
+
+func deleteWagon(m *sim.Member) { m.Delete(wagon, m.Get(wagon).Context) }
+
+func TestASalvageListsARemovalThatItCannotMake(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*sim.Member){
+		"a delete":     deleteWagon,
+		"an overwrite": func(m *sim.Member) { m.Put(wagon, "later", m.Get(wagon).Context) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				got := forkAfterUnstableWrite(c, "a", change)
+				values := c.Member("b").Values(wagon)
+				check(c, got.Lists(wagon) || !slices.Contains(values, "common"), "the wagon shows %q, and is not listed", values)
+				check(c, slices.Contains(values, "later") == (name == "an overwrite") && !got.Lists("first"), "it lists %v", got.Lines)
+			})
+		})
+	}
+}
+
+func TestTheListOfAForkHasNoValueFromBeforeItThatTheClusterHasDeleted(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Salvage1", "the deleted value is listed", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			got := forkAfterUnstableWrite(c, "b", deleteWagon)
+			check(c, len(got.Values(wagon)) == 0, "the deleted value is listed")
+		})
+	})
+}
+
+// The member answers every poll, and cannot take the edit that revokes the folder's contexts.
+func TestASalvageWaitsForAMemberInReachWhoseDiskIsFullAndNamesIt(t *testing.T) {
+	t.Parallel()
+	for _, force := range []bool{false, true} {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			_, b, full := abc(c)
+			var seen causal.Context
+			req := b.Bring(strand(c, func(a *sim.Member) { seen = a.Put(wagon, "unsent", causal.Context{}) }))
+			req.Force = force
+			full.Disk.SetCapacity(full.Disk.Used())
+			c.Rounds(10)
+			var waitingFor []string
+			_, err := b.TrySalvage(req, func(p salvage.Progress) error { waitingFor = p.WaitingFor; return nil })
+			wantError(c, "the salvage", err, context.DeadlineExceeded)
+			check(c, slices.Equal(waitingFor, []string{full.Name}), "it waited for %v", waitingFor)
+
+			full.Disk.Mend()
+			c.Must(tryOp(c, full, replica.Op{Key: wagon, Delete: true, Context: seen}))
+			b.SalvageAs(req)
+			c.Converge()
+			b.Want(wagon)
+		})
+	}
+}
+
+// No edit is stable, since that founder has never reported. The log has one origin whole, with edits in the emptied range.
+func TestAFounderThatFirstStartsAfterAGiveUpReplaysNothingThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, late := abc(c)
+		c.Partition(late)
+		c.Must(late.Stop())
+		fill(a, 0, stocked)
+		c.Converge(a, b)
+		for i := 0; i < stocked; i += 50 {
+			b.Put(key(i)+"+", "x", causal.Context{})
+		}
+		c.Converge(a, b)
+		restart(c, a)
+		restart(c, b)
+		c.Rounds(10)
+		c.Partition(a)
+		rotBetween(c, a, 20, 80)
+		rotBetween(c, b, 20, 80)
+		c.Must(b.Stop())
+		a.GiveUp()
+		b.SetAside()
+		c.Heal()
+		late.Start()
+		c.Await("the refills", 5*sim.ConvergeRounds, func() bool { return c.Level() })
+		c.Converge()
+	})
+}
+
+// The bans of what was entered must outlast its deletes, and every way in which a record or an original travels.
+func TestWhatWasSalvagedAndThenDeletedNeverComesBack(t *testing.T) {
+	t.Parallel()
+	type past struct {
+		origin causal.Origin
+		image  sim.Image
+		backup []byte
+	}
+	for name, then := range map[string]func(c *sim.Cluster, a, third *sim.Member, p past){
+		"a member is refilled":   func(_ *sim.Cluster, _, third *sim.Member, _ past) { third.Wipe(); third.Start() },
+		"its origin is retired":  func(c *sim.Cluster, a, _ *sim.Member, p past) { retireOrigin(c, p.origin); fill(a, 0, stocked) },
+		"its range is repaired":  func(c *sim.Cluster, _, third *sim.Member, _ past) { c.Rounds(10); rotBetween(c, third, 1, 90) },
+		"its disk is put back":   func(_ *sim.Cluster, a, _ *sim.Member, p past) { a.RollBack(p.image); a.Start() },
+		"its backup is restored": func(_ *sim.Cluster, a, _ *sim.Member, p past) { a.Restore(p.backup); a.Start() },
+		"its disk is put back once it has expired": func(c *sim.Cluster, a, third *sim.Member, p past) {
+			a.RollBack(p.image)
+			c.Sleep(2 * shortRetention)
+			fill(third, 0, stocked)
+			c.Rounds(sim.ConvergeRounds)
+			a.Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, RetireAfter: 2, LogLimit: tinyLog, Retention: shortRetention}, func(c *sim.Cluster) {
+				a, b, third := abc(c)
+				stock(c)
+				deleted, p := key(stocked/2)+"+", past{origin: a.Node().Replica().Origin()}
+				a.Patch(wagon, `{"km":{"$inc":1000},"status":"worn"}`, causal.Context{})
+				folder := strand(c, func(a *sim.Member) {
+					a.Put(deleted, "unsent", causal.Context{})
+					a.Put("kept", "unsent", causal.Context{})
+					a.Patch(wagon, `{"km":{"$inc":5},"status":"mended","note":1}`, a.Doc(wagon).Context)
+					p.image, p.backup = a.Disk.Image(), a.Backup()
+				})
+				b.Salvage(folder)
+				b.Delete(deleted, b.Get(deleted).Context)
+				b.Patch(wagon, `{"km":7,"note":null}`, b.Doc(wagon).Context)
+				fill(b, 0, stocked)
+				forgetLogs(c, c.Members...)
+
+				then(c, a, third, p)
+				c.Rounds(30)
+				forgetLogs(c, c.Members...)
+				wantReport(c, third.Salvage(folder), 0, 0)
+				c.Converge()
+				third.Want(deleted)
+				third.Want("kept", "unsent")
+				third.WantDoc(wagon, `{"km":7,"status":"mended"}`)
+			})
+		})
+	}
+}
