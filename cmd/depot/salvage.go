@@ -114,5 +114,9 @@ func (c *salvageCmd) print(t *terminal, report client.SalvageReport) {
 		t.printf("next: %s may have been resumed, so check each member with depot verify, and salvage any that differs\n",
 			strings.Join(report.Forked, ", "))
 	}
+	if len(c.Folders) == 0 { // the edits in a log that was set aside count as unsent for as long as it is there
+		t.printf("next: once another member shows these writes, delete data/salvage-*\n")
+		return
+	}
 	t.printf("next: once depot status shows no unsent edits, archive or delete what was salvaged. Never serve it again\n")
 }
