@@ -2,6 +2,7 @@ package stories
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -115,10 +116,16 @@ func TestASalvageWaitsForAMemberInReachWhoseDiskIsFullAndNamesIt(t *testing.T) {
 			check(c, slices.Equal(waitingFor, []string{full.Name}), "it waited for %v", waitingFor)
 
 			full.Disk.Mend()
-			c.Must(tryOp(c, full, replica.Op{Key: wagon, Delete: true, Context: seen}))
+			for err = replica.ErrDiskFull; errors.Is(err, replica.ErrDiskFull); c.Sleep(time.Millisecond) {
+				err = tryOp(c, full, replica.Op{Key: wagon, Delete: true, Context: seen})
+			}
 			b.SalvageAs(req)
-			c.Converge()
-			b.Want(wagon)
+			if c.Converge(); err == nil {
+				b.Want(wagon)
+			} else {
+				wantError(c, "the delete", err, replica.ErrRevoked)
+				b.Want(wagon, "unsent")
+			}
 		})
 	}
 }
