@@ -597,3 +597,37 @@ func TestAMemberIsTrustedOnceMigratedAndCanGoBack(t *testing.T) {
 	c.run(c.members...)
 	shows()
 }
+
+func TestAHoleIsRefusedUntilItsLossHasBeenAccepted(t *testing.T) {
+	c := foundOld(t, cluster.Release11, 1)
+	old, random := c.members[0], rand.New(rand.NewPCG(1, 2))
+	for i := range 60 {
+		c.write(old, "PUT", valuePath(fmt.Sprint("k", i)), text(random.Perm(300)), "")
+	}
+	c.call(old, "GET", "/v1/backup", "") // which flushes them
+	old.Kill()
+	store := filepath.Join(old.DataDir(), "store")
+	tables := contents(t, vfs.Default, store)
+	largest := slices.MaxFunc(slices.Sorted(maps.Keys(tables)), func(a, b string) int { return len(tables[a]) - len(tables[b]) })
+	disktest.Flip(t, vfs.Default, filepath.Join(store, largest), len(tables[largest])/2)
+	c.run(old)
+	c.answersOf(old) // which finds the damage
+	check := func() (migrate.Plan, error) {
+		c.call(old, "GET", "/v1/backup", "")
+		return migrate.Check(t.Context(), vfs.Default, old.DataDir(), nil)
+	}
+	if _, err := check(); err == nil || !strings.Contains(err.Error(), "shows no damage") {
+		t.Fatalf("with a hole: got %v", err)
+	}
+	await(t, "the loss is accepted", func() bool {
+		_, err := c.Depot(t.Context(), "damage", "accept", "--data-loss", "--url", old.URL, "--token", c.Token)
+		return err == nil
+	})
+	await(t, "the folder passes, in a later generation", func() bool {
+		plan, err := check()
+		return err == nil && plan.Generation != 0
+	})
+	m := c.kill()[0]
+	m.start()
+	m.shows(m.old.Own)
+}
