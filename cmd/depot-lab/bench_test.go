@@ -71,8 +71,9 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		t.Fatal(err)
 	}
 	const small = " --members 4 --records 500 --rate 100 --sample 100 --warmup 0s --duration 3s --round 200ms --round-trip 10ms" +
-		" --memory 32MiB --no-pin --patience 2m --seed 1"
+		" --memory 32MiB --no-pin --patience 2m"
 	const cast = small + " --own-rate 20"
+	const quietFirstHalf = " --seed 580027554" // whose first two members make no edit of the sample
 	// The runs mostly wait, so more go at once than there may be cores.
 	var runs errgroup.Group
 	runs.SetLimit(5)
@@ -90,6 +91,7 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		"storm --documents" + small:                    "counter_increments counter_context other_keys_p99",
 		"storm-zipf" + small:                           "other_keys_p99",
 		"split" + small:                                "back_to_current_max identical_after rounds_beyond_transfer",
+		"split" + quietFirstHalf + small:               "back_to_current_max",
 		"split-kill" + small:                           "survivors_p99_worst_round normal_again_after",
 		"hollin" + small + " --duration 8s --quiet 3s": "members_away_mean back_to_current_max",
 	} {

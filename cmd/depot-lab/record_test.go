@@ -14,7 +14,7 @@ func TestARecordedRunKeepsTheListedPromises(t *testing.T) {
 }
 
 func TestARecordedRunKeepsThemThroughLostDisksAndExpiry(t *testing.T) {
-	recordBriefly(t, "--seed=1", "--faults=plain,oneway,wipe,copy,expire", "--members=5", "--rate=300", "--duration=30s")
+	recordBriefly(t, "--seed=1", "--faults=plain,oneway,wipe,copy,expire", "--members=8", "--rate=500", "--duration=30s")
 }
 
 // recordBriefly makes a run. Its rounds are too short for cores that are shared, so agreement that takes over 20 is

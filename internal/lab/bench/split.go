@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/lab/cluster"
@@ -12,7 +13,8 @@ import (
 )
 
 // Split cuts the cluster in two for all of the timed load, and then heals it.
-// The figures of latency are for the first half; the second counts as away.
+// The figures of latency are for the half with the busiest depot, since the other may make
+// too few edits to sample. That one counts as away.
 type Split struct {
 	Setting `embed:""`
 }
@@ -21,6 +23,9 @@ type Split struct {
 func (b Split) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error) {
 	return b.measure(ctx, log, func(r *rig) (*report.Sheet, error) {
 		stay, leave := indexes(0, (b.Members+1)/2), indexes((b.Members+1)/2, b.Members)
+		if slices.Contains(leave, r.plan.Busiest()) {
+			stay, leave = leave, stay
+		}
 		err := r.drive(ctx, func(ctx context.Context) error {
 			err := r.until(ctx, r.plan.Warmup)
 			r.Network.Partition(shaper.BlackHole, stay, leave)

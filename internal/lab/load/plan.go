@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/lab/records"
@@ -104,6 +105,12 @@ func SampleFor(rate, limit float64) records.Sample {
 		sample++
 	}
 	return sample
+}
+
+// Busiest returns the member that makes the most edits.
+func (p Plan) Busiest() int {
+	shares := p.shares()
+	return slices.Index(shares, slices.Max(shares))
 }
 
 // shares returns each member's part of the edits: the quantiles of a log-normal
