@@ -368,7 +368,8 @@ func (r *reverts) salvage(members []*sim.Member) {
 	}
 	for _, m := range others {
 		for _, w := range r.ledger.Writes {
-			w.Sure = w.Sure && !holds(m.Node().Damaged(), w.Key) // the only copy may have been there
+			isKept := len(kept) > 0 && w.Dot.Origin != r.taken.Origin() && kept[0].Clock().Covers(w.Dot)
+			w.Sure = w.Sure && (isKept || !holds(m.Node().Damaged(), w.Key)) // the only copy may have been there
 		}
 	}
 	if len(kept) == 0 {
