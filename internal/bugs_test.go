@@ -31,14 +31,13 @@ func testSources(t *testing.T) (sources []byte) {
 
 func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {
 	sources := testSources(t)
-	files := []string{"../docs/promises.md", "../README.md"}
-	// The entry of a bug that has ended describes the code of its date, whose tests may have gone with a mechanism.
-	for _, open := range regexp.MustCompile(`journal/bug-[\w-]+\.md`).FindAll(read(t, "../README.md"), -1) {
-		files = append(files, "../"+string(open))
-	}
-	for _, file := range files {
+	readme, replaced := read(t, "../README.md"), strings.Split(string(read(t, "testdata/replaced-tests.txt")), "\n")
+	bugs, _ := filepath.Glob("../journal/bug-*.md")
+	for _, file := range append(bugs, "../docs/promises.md", "../README.md") {
+		// The entry of a bug that has ended describes the code of its date, so it may cite a test that is listed as replaced.
+		ended := slices.Contains(bugs, file) && !bytes.Contains(readme, []byte(filepath.Base(file)))
 		for _, name := range testName.FindAll(read(t, file), -1) {
-			if !bytes.Contains(sources, fmt.Appendf(nil, "func %s(", name)) {
+			if !bytes.Contains(sources, fmt.Appendf(nil, "func %s(", name)) && !(ended && slices.Contains(replaced, string(name))) {
 				t.Errorf("%s cites %s, which does not exist", strings.TrimPrefix(file, "../"), name)
 			}
 		}

@@ -37,7 +37,9 @@ func TestAFailedReadMakesNoDiskOldButOneThatIs(t *testing.T) {
 			state := nodestate.New(a.Disk.FS(), sim.DataDir, nodestate.State{Stale: nodestate.DamagedLog, LogHeld: logHeld})
 			defer a.Disk.FailReads(sim.EveryRead)()
 			replication.HearReported(c.T.Context(), replication.Options{Replica: r, NodeState: state, Logger: slog.New(slog.DiscardHandler)}, reported)
-			if got := state.Get().Stale; got != want {
+			if err := r.Failure(); err != nil {
+				c.T.Errorf("counting has failed the replica: %v", err)
+			} else if got := state.Get().Stale; got != want {
 				c.T.Errorf("with %d edits lost, it is stale because %s", lost, got)
 			}
 		})

@@ -488,5 +488,6 @@ func loseAFile(c *sim.Cluster, spoil func([]sim.File)) {
 	c.Heal()
 	settle(c)
 	a.Want(wagon, "new")
-	check(c, a.Status().Tombstones == 0 && a.Status().FullResyncs == 0, "a tombstone is left, or it took a full resync")
+	check(c, a.Get(key(0)).Context.Empty() && a.Status().Tombstones == 0, "a tombstone is left")
+	check(c, a.Status().FullResyncs == 0, "it took a full resync")
 }

@@ -313,6 +313,12 @@ func TestTwoBranchesThatArriveAtOnceOverOpenLinksAreFound(t *testing.T) {
 			c.Must(err)
 		}
 		c.Await("both to say so", sim.ConvergeRounds, every(c.Members[1:3], forked))
+
+		at := c.Members[1]
+		others := slices.DeleteFunc(slices.Clone(c.Members), func(m *sim.Member) bool { return m == at })
+		at.Import(c.Salvage(at, others...))
+		c.Converge()
+		c.Members[3].Want(wagon, "b", "c")
 	})
 }
 

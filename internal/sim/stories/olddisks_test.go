@@ -673,6 +673,19 @@ func TestAFullDiskRemembersARemovalOrARevocationThatItCannotSave(t *testing.T) {
 
 func TestTheOverrideExcusesNothingThatHappensAfterItsStart(t *testing.T) {
 	t.Parallel()
+	refuse := func(c *sim.Cluster, a, b *sim.Member, beforeHealing func()) {
+		c.Partition(a)
+		b.Delete(wagon, b.Get(wagon).Context)
+		expire(c, a, b, c.Members[2])
+		c.Rounds(10)
+		beforeHealing()
+		c.Heal()
+		for end := time.Now().Add(sim.ConvergeRounds * c.Config.Round); a.Node().Ready(); c.Sleep(time.Millisecond) {
+			check(c, time.Now().Before(end), "it was not refused")
+		}
+		c.Partition(a)
+		c.Rounds(2)
+	}
 	for name, story := range map[string]func(c *sim.Cluster, a, b *sim.Member){
 		"a removal": func(c *sim.Cluster, a, b *sim.Member) {
 			c.Await("the removal", sim.ConvergeRounds, remove(c, b, a, false))
@@ -685,20 +698,25 @@ func TestTheOverrideExcusesNothingThatHappensAfterItsStart(t *testing.T) {
 			staysSilent(c, 5, a)
 		},
 		"a refusal, and then reads that fail": func(c *sim.Cluster, a, b *sim.Member) {
-			c.Partition(a)
-			b.Delete(wagon, b.Get(wagon).Context)
-			expire(c, a, b, c.Members[2])
-			c.Rounds(10)
-			c.Heal()
-			for end := time.Now().Add(sim.ConvergeRounds * c.Config.Round); a.Node().Ready(); c.Sleep(time.Millisecond) {
-				check(c, time.Now().Before(end), "it was not refused")
-			}
-			c.Partition(a)
-			c.Rounds(2)
+			refuse(c, a, b, func() {})
 			end := a.Disk.FailReads(sim.EveryRead)
 			a.Node().Scrub()
 			c.Rounds(2)
 			end()
+			staysSilent(c, sim.ConvergeRounds, a)
+		},
+		"a refusal, and then a gap in time that reopens it": func(c *sim.Cluster, a, b *sim.Member) {
+			before, release := a.Node().Replica(), func() {}
+			refuse(c, a, b, func() { // which leaves an edit unwritten
+				release = a.Disk.HangSyncs(".log")
+				for _, key := range []string{"written", "unwritten"} {
+					go func() { _, _ = tryWrite(c, a, key) }()
+					c.Sleep(10 * sim.SyncTime)
+				}
+			})
+			a.SuspendUnseen(time.Hour)
+			release()
+			c.Await("another incarnation", sim.ConvergeRounds, func() bool { return a.Node().Replica() != before })
 			staysSilent(c, sim.ConvergeRounds, a)
 		},
 	} {

@@ -103,7 +103,8 @@ func TestOneBitCostsACutOffDepotOnlyABlockOfTheEditsThatLeftItsLog(t *testing.T)
 				c.Rounds(5)
 				a.ShedOwnEdits()
 				rotAt(a, 50)
-				lost := len(refusedKeys(c, a))
+				refused := refusedKeys(c, a)
+				lost := len(refused)
 				check(c, lost > 0 && lost < 100, "%d keys are refused", lost)
 				c.Heal()
 				c.Await("it to say that there is no good copy", 30, func() bool { return has(a, "no_good_copy") })
@@ -112,6 +113,12 @@ func TestOneBitCostsACutOffDepotOnlyABlockOfTheEditsThatLeftItsLog(t *testing.T)
 				got := c.Salvage(a, a)
 				a.Import(got)
 				c.Converge()
+				for _, m := range c.Members {
+					m.Want(wagon, "meanwhile")
+				}
+				for i := range stocked {
+					check(c, len(b.Values(key(i))) == 1 || slices.Contains(refused, key(i)), "%s, which was sound, has not one value", key(i))
+				}
 				check(c, len(b.Items()) >= stocked-lost+1 && len(got.Damaged) == 1, "%d records are left, and it names %q", len(b.Items()), got.Damaged)
 			})
 		})

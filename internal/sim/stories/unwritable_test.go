@@ -426,9 +426,28 @@ func TestTheLogOfAHaltedMemberIsTriedBeforeItsStateDelta(t *testing.T) {
 	})
 }
 
+// The disk fills while one write is being synced, and another comes to share the next sync.
+func TestAKeyCanBeReadThoughTheDiskFillsAsItIsWritten(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put(wagon, "old", causal.Context{})
+		fillAmidWrites(c, a)
+		ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Round)
+		defer cancel()
+		_, _, err := a.Node().Get(ctx, replica.Session{}, wagon)
+		a.Disk.Mend()
+		c.Must(err)
+	})
+}
+
 // waitForRoom leaves a write to the log waiting, on a disk that has not a byte to spare and sets none aside.
 func waitForRoom(c *sim.Cluster, m *sim.Member) {
 	m.Disk.CopyOnWrite()
+	fillAmidWrites(c, m)
+}
+
+func fillAmidWrites(c *sim.Cluster, m *sim.Member) {
 	go func() { _, _ = tryWrite(c, m, "another") }()
 	time.Sleep(sim.SyncTime / 2)
 	m.Disk.SetCapacity(1)
