@@ -21,7 +21,7 @@ The sizes are by arithmetic, for 25,000 edits a second among 600 members, and a 
 | Go by time | none | A resumed clock runs through the same milliseconds again. |
 | Every member keeps every hash | 60 GB | The trails again. |
 | Every neighbour keeps them | 1.7 GB | More copies than the question needs. |
-| **The two neighbours on the first ring keep them** | 380 MB, with the member's own | An image asks only if both have lost them. In a cluster of up to eight, all keep all. |
+| **The two neighbours on the first ring keep them** | 380 MB, with the member's own | An image asks only if both have lost them, or had those edits by a state delta. In a cluster of up to eight, all keep all. |
 
 The hashes are a table of the store, so they are as durable as the clock, and travel in backups. They are only evidence, and are neither repaired nor sent in a state delta.
 

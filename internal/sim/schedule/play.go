@@ -181,6 +181,9 @@ func (p *play) settle() {
 	for !p.converged(members) {
 		p.step(p.Config.Round / 4)
 		p.watchLocality()
+		if p.vouch(members) {
+			began = time.Now()
+		}
 		transfers := time.Duration(p.repairBytes()-repaired) * time.Second / time.Duration(p.Config.RepairRate)
 		// A transfer that is made over and over must not buy itself more time.
 		if time.Since(began) > sim.ConvergeRounds*p.Config.Round+min(transfers, sim.ConvergeRounds*p.Config.Round) {
@@ -206,6 +209,32 @@ func (p *play) settle() {
 		p.checkTrimmed(m)
 		p.checkConflicts(m)
 	}
+}
+
+// vouch gives the operator's word, once, to a member whose disk was put back, if no other can judge its last edits.
+// That is so when all had those by state deltas. It reports whether it did.
+func (p *play) vouch(members []*sim.Member) bool {
+	for _, m := range members {
+		if p.reverts != nil || p.depots[m.ID-1].disks == 0 || len(m.Options.NotResumed) > 0 || !says(m, "edits_in_doubt") {
+			continue
+		}
+		unknownToAll := func(h causal.Head) bool {
+			findings := map[causal.Finding]bool{}
+			for _, other := range members {
+				if heads := other.Node().Replica().Heads(); other.Clock()[h.Origin] > h.Counter {
+					findings[max(heads.Judge(h), heads.JudgeByLog([]causal.Head{h}, 0)[h])] = true
+				}
+			}
+			return len(findings) == 1 && findings[causal.Unknown]
+		}
+		if slices.ContainsFunc(m.Node().Replica().Heads().Of(m.Clock().OfMember(m.ID)), unknownToAll) {
+			p.count(Vouched)
+			m.Vouch()
+			p.depots[m.ID-1].began()
+			return true
+		}
+	}
+	return false
 }
 
 // converged reports whether the members are level, and will stay so: one that

@@ -387,11 +387,11 @@ func (r *reverts) salvage(members []*sim.Member) {
 	}
 }
 
-func saysForked(m *sim.Member) bool {
-	return slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool {
-		return c.Code == "dots_used_twice" || c.Code == "edits_in_doubt"
-	})
+func says(m *sim.Member, code string) bool {
+	return slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool { return c.Code == code })
 }
+
+func saysForked(m *sim.Member) bool { return says(m, "dots_used_twice") || says(m, "edits_in_doubt") }
 
 // passedUnjudged reports whether a state delta has taken a holder past a head of the forked origin that nobody has confirmed.
 func (r *reverts) passedUnjudged(m *sim.Member) bool {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -171,9 +170,7 @@ func (p *play) mend(members []*sim.Member) bool {
 	return true
 }
 
-func hasNoGoodCopy(m *sim.Member) bool {
-	return slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool { return c.Code == "no_good_copy" })
-}
+func hasNoGoodCopy(m *sim.Member) bool { return says(m, "no_good_copy") }
 
 // couldRebuild reports whether m's log has all of its edits that the members which can read a key lack.
 // A member counts only if m has its edits, or could get them from it by a state delta.

@@ -60,6 +60,9 @@ const (
 	StampBan      Path = "reads beside a ban by stamp"
 	OtherBaseline Path = "writes whose context named another baseline than the member's"
 
+	// Any schedule that puts a disk back may reach this.
+	Vouched Path = "disk images that needed the operator's word"
+
 	// Only Reverting schedules reach this.
 	Fork Path = "schedules in which a fork was salvaged"
 	// LifeRecovered is reached only by TroubledReverts.
@@ -90,7 +93,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Floor, Baseline, Exception, StampBan, OtherBaseline, Fork, LifeRecovered, ExactDocument, LackedStable, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Vouched, Floor, Baseline, Exception, StampBan, OtherBaseline, Fork, LifeRecovered, ExactDocument, LackedStable, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()
