@@ -23,7 +23,7 @@ The import is left to the scenes and to `give_up.txtar`. The excuses W3 to W8 an
 | A value whose delete was on two disks came back by the import, in 3 runs of 5 (scene P4) | A folder's remnants named it as gone, and the salvage did not look | Fixed: `TestASalvageListsNoValueWhoseDeleteIsAmongTheRemnants` |
 | A feed listed an increment after the set that replaced it (seeds 58175762 and 87157087) | A set waited for no increment, though an edit is promised to wait for what it replaces | Fixed: it waits for the unstable sums that its replica had |
 | Two members that lose the same block hold back their sound edits (scene P8) | A member with a hole sends no state delta | [Open](bug-p8-two-disks-damaged-alike.md). It weakens B2 and B9 |
-| A member that has lost writes of its own refuses the contexts that it gave after them, for good | It cannot tell a lost disk from a resumed machine, for which taking them could lose an update | W24, with a line in the changelog. The recorder fails on it |
+| A member that has lost writes of its own refuses the contexts that it gave after them, for good | It took a lost disk for a resumed machine, at which those contexts could lose an update | Fixed: a disk that catches up after it was replaced notes its member's origins. A rollback with no trace still refuses them, which is W24. Refusing only for origins of the running process would be simpler, but a resumed machine that restarts would lose the update |
 
 Three wrong guesses were the judge's. It first took a salvage to revoke only the old folders' contexts, but it also revokes those with a floor that their members gave after the refill.
 And it first ended no session's knowledge of a range that was given up, as it had for an accepted loss; a session does go on at the member that gave up.

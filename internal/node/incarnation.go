@@ -135,6 +135,7 @@ func (n *Node) replicaOptions(f *folder) replica.Options {
 		LogLimit: n.opts.LogLimit, Memory: f.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Retention: n.opts.Retention, Round: n.opts.GossipInterval,
 		Simulated: simulated, ReadOnly: f.readOnly, AwaitsRoom: f.full, Without: f.without(),
 		Gaps: n.gaps, Began: f.nodeState.Get().Began, Budget: &n.budget, WallClock: n.opts.WallClock,
+		Explained: func(o causal.Origin) bool { return slices.Contains(f.nodeState.Get().Explained, o) },
 		OnFailure: func(err error) {
 			if errors.Is(err, replica.ErrTimeGap) {
 				n.opts.Logger.Warn("the writes in progress are discarded, and the replica is opened again", "because", err)

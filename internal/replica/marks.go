@@ -62,11 +62,21 @@ func (m *marks) ofOtherLife(mark causal.Head) bool {
 	return other
 }
 
+// isOnlyLost reports whether the replica lacks a mark's batch, and can have made no other edits under its origin's dots:
+// it has none of that origin at all, or the batch was lost with a disk. Such a context is as good here as at any other member.
+func (m *marks) isOnlyLost(mark causal.Head) bool {
+	r := m.r
+	if r.heads.Judge(mark) != causal.Lacked || mark.Origin == r.Origin() {
+		return false
+	}
+	return r.origins.With(r.Clock()).Last(mark.Origin) == 0 || r.opts.Explained != nil && r.opts.Explained(mark.Origin)
+}
+
 // check returns ErrOtherLife if some op's context has such a mark. It may read the store, and needs no lock.
 func (m *marks) check(ops []Op) error {
 	var passed causal.Head // the contexts of one page share their mark
 	for _, op := range ops {
-		if mark := op.Context.Mark; mark != passed && m.ofOtherLife(mark) {
+		if mark := op.Context.Mark; mark != passed && m.ofOtherLife(mark) && !m.isOnlyLost(mark) {
 			return fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), ErrOtherLife)
 		}
 		passed = op.Context.Mark

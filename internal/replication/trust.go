@@ -3,6 +3,8 @@ package replication
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"maps"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -142,7 +144,14 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 	g.trust.poll = e.Poll
 	after := before
 	if after.Review(e); after.Whole() {
-		g.NodeState.Change(func(disk *nodestate.State) { disk.Review(e) })
+		own := slices.Sorted(maps.Keys(g.Replica.Origins().Expand(clock).OfMember(g.self)))
+		own = slices.DeleteFunc(own, func(o causal.Origin) bool { return o == g.Replica.Origin() }) // which may yet be resumed
+		g.NodeState.Change(func(disk *nodestate.State) {
+			if disk.Replaced() {
+				disk.Explained = own
+			}
+			disk.Review(e)
+		})
 		g.trust.caughtUp = g.trust.caughtUp || before.Stale != ""
 		g.toTell.Send() // others may be waiting for its word
 		g.Logger.Info("caught up, and ready")

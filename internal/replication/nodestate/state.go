@@ -50,6 +50,9 @@ type State struct {
 	Unchecked []causal.Head `json:"unchecked,omitempty"`
 	// Forked are the origins that have been found forked here, and own ones that are in doubt, for a salvage of this folder.
 	Forked []causal.Origin `json:"forked,omitempty"`
+	// Explained are the own origins that had edits when the disk last caught up after it was replaced, in order.
+	// That loss explains any later edits of theirs that a context has seen.
+	Explained []causal.Origin `json:"explained,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).

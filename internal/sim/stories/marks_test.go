@@ -209,3 +209,35 @@ func TestAResumedMemberRefusesASessionOfItsOtherLifeThoughItsLogIsAsLong(t *test
 		})
 	}
 }
+
+// No dot is used twice, so the member has no reason to refuse what every other takes.
+func TestAMemberTakesTheContextsThatItGaveBeforeItLostWritesWithItsDisk(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(a *sim.Member, backup []byte){
+		"wiped":    func(a *sim.Member, _ []byte) { a.Wipe() },
+		"restored": func(a *sim.Member, backup []byte) { a.Restore(backup) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				a.Put(wagon, "old", causal.Context{})
+				c.Converge()
+				backup := a.Backup()
+				isolate(c, a)
+				a.Put("unsent", "x", causal.Context{})
+				seen := a.Get(wagon).Context
+				lose(a, backup)
+				c.Heal()
+				a.Start()
+				c.Converge()
+				a.Put(wagon, "unseen", causal.Context{})
+				restart(c, a)
+				c.Converge()
+				a.Put(wagon, "new", seen)
+				c.Converge()
+				b.Want(wagon, "new", "unseen")
+			})
+		})
+	}
+}

@@ -48,7 +48,8 @@ func (j *Judge) checkError(e *record.Entry) {
 		promise, fine = "B3 B19 D36 D39", e.Survey == 0 && j.happened(e, "", from, "dictionary")
 	case "context_required":
 		promise, fine = "B13 D3 D30", j.isRefusable(e)
-		excuse = excuseIf(strings.Contains(e.Text, "writes that were lost") && j.isFromLostDisk(e), "W24")
+		lost := strings.Contains(e.Text, "writes that were lost") && j.isFromLostDisk(e)
+		excuse = excuseIf(lost && j.happened(e, e.Member, 0, "rollback"), "W24")
 		if strings.Contains(e.Text, "has been away") && life.born.What == "rollback" && life.born.End > from {
 			excuse = "W10"
 		}
