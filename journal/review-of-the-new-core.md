@@ -15,6 +15,8 @@ Each story is in `salvage_pairs_test.go`, and was seen to fail before its fix.
 | Replicas differed under equal clocks, by 21 records | A founder with no records took up a generation, and replayed the giver's log, with edits in the emptied range. No watermark refused it, since nothing had ever been stable | Giving up makes its own edits stable, so whoever lacks them takes a full resync | `TestAFounderThatFirstStartsAfterAGiveUpReplaysNothingThatWasGivenUp` |
 | A delete or an overwrite in a forked folder was neither made nor listed | It was under a later origin, and removed a suspect dot, which no salvage cuts | The key is still entered, and is listed too | `TestASalvageListsARemovalThatItCannotMake` |
 | With `--force`, a deleted value came back. Without, the salvage waited for ever and named nobody | A member with a full disk answers polls, and cannot take the edit that revokes contexts. Only the watermark stood for that, and `--force` skipped it | Each member in reach must report that edit, and is named until it does | `TestASalvageWaitsForAMemberInReachWhoseDiskIsFullAndNamesIt` |
+| After any give-up, the salvage of a log entered nothing in the emptied range, and listed a value that the cluster had deleted | A log has no roster, so it seemed older than every generation | A log is of its data folder's generation, and the copy that a give-up keeps has the logs that were set aside | `TestALogFromAfterAGiveUpIsEnteredInTheEmptiedRangeToo` |
+| In a cluster of one, the salvage of a damaged log waited for a whole retention, and said nothing | That member must be told to answer, and its watermark then stands still | The salvage no longer waits for the watermark, but only for the members' reports | `TestALogFromBeforeAGiveUpStillListsWhatTheEmptiedRangeHad` |
 | The list had a value from before the fork, which the cluster had deleted | [Salvage1](bug-salvage1-common-past-is-listed.md) | none | expected to fail |
 
 The second could have been fixed at the member that takes up the generation, by counting it as refused. But two such members would then fill each other with nothing, over and over.
@@ -45,4 +47,3 @@ Reading found nothing to try in the two streams of the log, the gap rule or the 
 
 - A call for a range compares no heads first. Among more than eight members, a join of two copies from different branches may pass, if no hash or log here can judge the shorter.
 - A member that has lost its retirements, and has pruned its own hashes, may refuse the contexts that it issues, since it cannot judge its own last mark.
-- A log that was set aside has no roster, so a salvage takes it to be older than every give-up, and only lists its keys in those ranges.

@@ -88,7 +88,7 @@ func (f *folder) keepCopy(ctx context.Context, r *replica.Replica) (name string,
 	} else if err := nameOwner(files, partial, f.opts.Identity); err != nil {
 		return "", err
 	}
-	for _, part := range []string{replica.LogDir, replica.DictionariesDir} {
+	for _, part := range append(f.quarantined(quarantinedLogPrefix), replica.LogDir, replica.DictionariesDir) {
 		if err := copyTree(files, f.path(part), files.PathJoin(partial, part)); err != nil {
 			return "", err
 		}

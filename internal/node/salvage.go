@@ -129,14 +129,14 @@ func (n *Node) setAsideFolder(ctx context.Context, name string, observer salvage
 	if state, err := nodestate.Load(files, opts.Dir); err == nil { // without it, hashes still show a fork
 		source.Forked = state.Get().Forked
 	}
-	return append(old.setAsideLogs(source), source), lock, nil
+	return append([]salvage.Source{source}, old.setAsideLogs(source)...), lock, nil
 }
 
 // setAsideLogs returns those in a data folder. Each is a source of its own, since it may be of another life than the store.
 func (f *folder) setAsideLogs(in salvage.Source) (sources []salvage.Source) {
 	for _, name := range f.quarantined(quarantinedLogPrefix) {
 		sources = append(sources, salvage.Source{
-			Name: filepath.Join(in.Name, name), Member: in.Member, Forked: in.Forked,
+			Name: filepath.Join(in.Name, name), Within: in.Name, Member: in.Member, Forked: in.Forked,
 			Log: f.path(name), Dictionaries: f.path(replica.DictionariesDir),
 		})
 	}

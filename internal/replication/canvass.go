@@ -21,7 +21,7 @@ func (g *Gossip) AwaitOthers(ctx context.Context, inReach bool, waiting func([]c
 		for g.toTell.Send(); ; {
 			unstable := g.Replica.Origins().With(g.Replica.Watermark()).Lacking(sent)
 			lacking := g.unheard(inReach, unstable)
-			if len(lacking) == 0 && (inReach || len(unstable) == 0) {
+			if len(lacking) == 0 {
 				break
 			} else if err := waiting(lacking); err != nil {
 				return err

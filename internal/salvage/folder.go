@@ -20,6 +20,8 @@ type Source struct {
 	Member causal.MemberID
 	// These are paths. Store is empty for a log that was set aside alone.
 	Store, Log, Dictionaries string
+	// Within is the Name of the data folder that such a log lies in. Unless that is an earlier source, it is the replica's.
+	Within string
 	// Forked are the origins that its member had found forked, or had doubted.
 	Forked []causal.Origin
 	// Unsure are keys that may only be listed, since the store was converted from release 1.x and may be wrong about them.
@@ -72,12 +74,23 @@ func (r *run) openFolders() error {
 		} else if f.roster.Epoch().Generation > members.Epoch().Generation {
 			r.warn("%s is of a later generation than the cluster: never start a member on a copy of it", f.Name)
 		}
-		f.emptied, f.forgotten = givenUp(members, f.roster)
+		f.emptied, f.forgotten = givenUp(members, r.rosterAround(f, members))
 		r.report.Damaged = store.Union(append(r.report.Damaged, f.unreadable...))
 		rival, _ := givenUp(f.roster, members)
 		f.unreadable, f.emptied = store.Union(slices.Concat(f.unreadable, rival, f.Unsure)), store.Union(append(f.emptied, f.Unsure...))
 	}
 	return nil
+}
+
+// rosterAround returns the roster that says what generation a folder is of.
+// A log has only its latest facts, so it goes by its data folder, which must have been opened.
+func (r *run) rosterAround(f *folder, members *roster.Roster) *roster.Roster {
+	if f.Within == "" {
+		return f.roster
+	} else if i := slices.IndexFunc(r.folders, func(around *folder) bool { return around.Name == f.Within }); i >= 0 {
+		return r.folders[i].roster
+	}
+	return members
 }
 
 func (r *run) open(f *folder) (err error) {

@@ -212,3 +212,61 @@ func TestWhatWasSalvagedAndThenDeletedNeverComesBack(t *testing.T) {
 		})
 	}
 }
+
+// loseAnEdit has a member that is cut off make an edit, and then some more, and restarts it with no good copy of the first.
+func loseAnEdit(c *sim.Cluster, m *sim.Member, more func()) {
+	lost := noise()
+	m.Write(replica.Op{Key: "lost", Value: lost})
+	more()
+	m.PowerCut()
+	loseEntryWith(c, m, lost[:32])
+	c.Heal()
+	if m.Start(); len(c.Members) == 1 {
+		override(c, m)
+	}
+	c.Await("it to say so", 3*sim.ConvergeRounds, func() bool { return m.Node().Ready() && has(m, "log_unreadable") })
+}
+
+func TestALogFromAfterAGiveUpIsEnteredInTheEmptiedRangeToo(t *testing.T) {
+	t.Parallel()
+	for _, setAside := range []bool{false, true} {
+		sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			stock(c)
+			loseRecordEverywhere(c, key(stocked/2))
+			c.GiveUp(a)
+			forgetLogs(c, a, b)
+			deleted, unsent := key(stocked/2)+"/deleted", key(stocked/2)+"/unsent"
+			a.Put(deleted, "x", causal.Context{})
+			c.Converge()
+			isolate(c, a)
+			b.Delete(deleted, b.Get(deleted).Context)
+			loseAnEdit(c, a, func() { a.Put(unsent, "x", causal.Context{}) })
+			if setAside {
+				wantReport(c, c.Salvage(b, a), 1, 0)
+			} else {
+				wantReport(c, a.Salvage(), 1, 0)
+			}
+			c.Converge()
+			b.Want(deleted)
+			b.Want(unsent, "x")
+		})
+	}
+}
+
+// The write is in the damaged block, and in a log that had been set aside, and nowhere else.
+func TestALogFromBeforeAGiveUpStillListsWhatTheEmptiedRangeHad(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1, Memory: unflushed}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		keepLogFromNow(c, a)
+		fill(a, 0, stocked)
+		want := a.Values(key(stocked / 2))
+		a.Backup() // which flushes
+		loseAnEdit(c, a, func() {})
+		c.Rounds(10)
+		rotRecord(c, a, key(stocked/2))
+		scrub(c, a)
+		check(c, slices.Equal(c.GiveUp(a).Values(key(stocked/2)), want), "the write is not listed")
+	})
+}
