@@ -116,6 +116,10 @@ type listable struct {
 	open bool
 }
 
+// lastOpen returns the last dot that the replica is known to have of one of its baseline's open origins.
+// It has the baseline's, even if damage has taken the retirement that says how far the origin came.
+func (f *Frontier) lastOpen(o Origin) Dot { return Dot{o, max(f.Last(o), f.Baseline.Clock[o])} }
+
 // listables is worked out once for all the records that share a frontier.
 func (f *Frontier) listables() []listable {
 	if f.same != nil {
@@ -125,7 +129,7 @@ func (f *Frontier) listables() []listable {
 		base := cmp.Or(f.Baseline, &Baseline{})
 		f.listable = make([]listable, 0, len(base.Open))
 		for _, o := range base.Open { // its stamps stand for its counters only below the last that has come
-			f.listable = append(f.listable, listable{Dot{o, f.Last(o)}, f.LastStamp(o), true})
+			f.listable = append(f.listable, listable{f.lastOpen(o), f.LastStamp(o), true})
 		}
 		for o, n := range f.Clock {
 			if last := (Dot{o, n}); !base.Clock.Covers(last) && !base.IsOpen(o) && !f.Retirements.Implies(base.Clock, last) {
@@ -145,7 +149,7 @@ func (f *Frontier) listables() []listable {
 func (f *Frontier) horizon(floor int64, except DotSet) (h Horizon, listed []Range) {
 	h.Floor = floor
 	for _, l := range f.listables() {
-		if l.from > floor || l.last.Counter == 0 {
+		if l.from > floor {
 			continue
 		}
 		if listed = append(listed, UpTo(l.last)); l.open {
@@ -158,7 +162,7 @@ func (f *Frontier) horizon(floor int64, except DotSet) (h Horizon, listed []Rang
 	h.Baseline = f.Baseline.Name
 	for _, r := range except { // a ban by stamp could not spare them
 		if f.Baseline.IsOpen(r.Origin) {
-			listed, h.Exceptions = append(listed, UpTo(Dot{r.Origin, f.Last(r.Origin)})), append(h.Exceptions, r.Origin)
+			listed, h.Exceptions = append(listed, UpTo(f.lastOpen(r.Origin))), append(h.Exceptions, r.Origin)
 		}
 	}
 	slices.Sort(h.Exceptions)
