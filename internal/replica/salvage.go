@@ -114,6 +114,12 @@ func (s Salvager) Amend(
 	r, w := s.r, &s.r.writer
 	var req Request
 	req.Begin(r.opts.Gaps)
+	// A write that was drafted under the key's lock must be this origin's next edit
+	// of the key, or the context of its answer would cover this one too.
+	if err := r.wideKeys.lock(ctx, key); err != nil {
+		return err
+	}
+	defer r.wideKeys.unlock(key)
 	if err := r.lock.Lock(ctx); err != nil {
 		return err
 	}
