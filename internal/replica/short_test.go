@@ -24,6 +24,7 @@ func TestMain(m *testing.M) {
 		"TestApplyingTheLogAgainBringsBackNoVersionThatOnlyItsRemovalNames",
 		"TestManyDepotsThatPatchAVersionThatHasNotArrivedCostMemoryInProportion",
 		"TestNothingHoldsAWholeRecordInMemory",
+		"TestRacingWritesReplaceJustWhatTheirContextsSaw",
 		"TestReadsDoNotKeepTheManyVersionsOfTinyDocuments",
 		// This one is quick, but demands a rare step that the fewer and shorter cases of -short may not reach.
 		"TestRealReplicasThatRetireOriginsShowWhatTheSlowModelDoes",
