@@ -22,6 +22,7 @@ The import is left to the scenes and to `give_up.txtar`. The excuses W3 to W8 an
 | Giving up a range lost a counter none of whose increments was damaged, and listed nothing (scene D7) | The copy that give-up keeps was a checkpoint, which left out the tables that were set aside. They were then deleted | Fixed: `TestGivingUpKeepsWhatALaterTableHasOfTheRange` |
 | A value whose delete was on two disks came back by the import, in 3 runs of 5 (scene P4) | A folder's remnants named it as gone, and the salvage did not look | Fixed: `TestASalvageListsNoValueWhoseDeleteIsAmongTheRemnants` |
 | A feed listed an increment after the set that replaced it (seeds 58175762 and 87157087) | A set waited for no increment, though an edit is promised to wait for what it replaces | Fixed: it waits for the unstable sums that its replica had |
+| A watch that was resumed at the member that gave up a range kept a value of it (seed 744246278) | Nothing in the log marked that | Fixed: `TestAWatchThatIsResumedAfterARangeWasGivenUpIsReset` |
 | Two members that lose the same block hold back their sound edits (scene P8) | A member with a hole sends no state delta | [Open](bug-p8-two-disks-damaged-alike.md). It weakens B2 and B9 |
 | A member that has lost writes of its own refuses the contexts that it gave after them, for good | It took a lost disk for a resumed machine, at which those contexts could lose an update | Fixed: a disk that catches up after it was replaced notes its member's origins. A rollback with no trace still refuses them, which is W24. Refusing only for origins of the running process would be simpler, but a resumed machine that restarts would lose the update |
 

@@ -208,6 +208,9 @@ func (s Salvager) GiveUp(ctx context.Context, generation uint64) error {
 		return err
 	}
 	defer r.lock.Unlock()
+	if err := r.transfers.markHole(ctx); err != nil { // no edit tells a watch or a feed what goes
+		return err
+	}
 	if len(ranges) > 0 {
 		// A member that lacks these edits is then refused. The log still has what the ranges have lost, and a replay would bring it.
 		err = draft.Replace(ctx, causal.Clock{dot.Origin: dot.Counter - 1})

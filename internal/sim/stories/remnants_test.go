@@ -5,6 +5,7 @@ import (
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -31,6 +32,25 @@ func TestGivingUpKeepsWhatALaterTableHasOfTheRange(t *testing.T) {
 		check(c, inRanges(a.Node().Damaged(), later), "the damage is only in %v", a.Node().Damaged())
 		a.Import(c.GiveUp(a))
 		a.Want(later, "may run")
+	})
+}
+
+func TestAWatchThatIsResumedAfterARangeWasGivenUpIsReset(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		stock(c)
+		loseRecordEverywhere(c, key(100))
+		_, from, err := a.Node().Watch(c.T.Context(), replica.Session{}, wagon, replica.Session{})
+		c.Must(err)
+		a.GiveUp()
+		c.Await("it to be ready", sim.ConvergeRounds, a.Node().Ready)
+		a.Put(wagon, "later", causal.Context{})
+		watch, _, err := a.Node().Watch(c.T.Context(), replica.Session{}, wagon, from)
+		c.Must(err)
+		changes, err := watch.Next(c.T.Context())
+		c.Must(err)
+		check(c, changes[0].Reset, "it goes on with %v", changes)
 	})
 }
 
