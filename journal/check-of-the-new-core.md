@@ -23,9 +23,18 @@ The import is left to the scenes and to `give_up.txtar`. The excuses W3 to W8 an
 | A value whose delete was on two disks came back by the import, in 3 runs of 5 (scene P4) | A folder's remnants named it as gone, and the salvage did not look | Fixed: `TestASalvageListsNoValueWhoseDeleteIsAmongTheRemnants` |
 | A feed listed an increment after the set that replaced it (seeds 58175762 and 87157087) | A set waited for no increment, though an edit is promised to wait for what it replaces | Fixed: it waits for the unstable sums that its replica had |
 | A watch that was resumed at the member that gave up a range kept a value of it (seed 744246278) | Nothing in the log marked that | Fixed: `TestAWatchThatIsResumedAfterARangeWasGivenUpIsReset` |
+| After a range had been given up, a removed member said for ever that it might hold edits (seed 231358927) | Its peers took the frame with the generation for its request, and the request for its clock | Fixed: `TestARemovedMemberLearnsThatItsDiskMayGoInALaterGeneration` |
 | Two members that lose the same block hold back their sound edits (scene P8) | A member with a hole sends no state delta | [Open](bug-p8-two-disks-damaged-alike.md). It weakens B2 and B9 |
 | A member that has lost writes of its own refuses the contexts that it gave after them, for good | It took a lost disk for a resumed machine, at which those contexts could lose an update | Fixed: a disk that catches up after it was replaced notes its member's origins. A rollback with no trace still refuses them, which is W24. Refusing only for origins of the running process would be simpler, but a resumed machine that restarts would lose the update |
 
 Three wrong guesses were the judge's. It first took a salvage to revoke only the old folders' contexts, but it also revokes those with a floor that their members gave after the refill.
 And it first ended no session's knowledge of a range that was given up, as it had for an accepted loss; a session does go on at the member that gave up.
 It also counted as given up the values that were written after a dictionary was lost, and so asked a later salvage to list them.
+
+## Scenes and bounds
+
+Of the 73 scenes, 65 pass unchanged, D10 among them. D7, P2, P3, P4, P9, P10 and P12 pass with a give-up, a salvage and an import in place of an acceptance. P8 fails as it was, and passes with a salvage.
+
+Two bounds were missed on cores that ran other clusters too. Scene R7 took 110 rounds against 109, at a load of about 300 on 32 cores, and 84 rounds later.
+Seed 794320880 of `--faults all` took 203 rounds to be level, at a load of 50 to 170: with a retention of 3 s the members expired each other faster than they could resync.
+On less busy cores that seed took 19. Overload is the likely cause, and is not proved.

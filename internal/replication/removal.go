@@ -30,7 +30,9 @@ func (g removal) turnAway(conn *transport.Conn) {
 	ctx, cancel := context.WithTimeout(g.ctx, g.Endpoint.Timeout)
 	defer cancel()
 	defer conn.CloseWith(ctx)()
-	_, _, _ = conn.Receive(addressBytesMax)
+	if kind, _, _ := conn.Receive(addressBytesMax); kind == wire.KindGeneration { // the request follows that
+		_, _, _ = conn.Receive(addressBytesMax)
+	}
 	g.Logger.Debug("call ended", "from", g.name(conn.Peer), "error", g.refuseRemoved(conn))
 	if g.Replica.Roster().Forced(conn.Peer) {
 		return

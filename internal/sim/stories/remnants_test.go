@@ -54,6 +54,19 @@ func TestAWatchThatIsResumedAfterARangeWasGivenUpIsReset(t *testing.T) {
 	})
 }
 
+// Each call then begins with one frame more.
+func TestARemovedMemberLearnsThatItsDiskMayGoInALaterGeneration(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, _, leaving := abc(c)
+		stock(c)
+		loseRecordEverywhere(c, key(100))
+		c.GiveUp(a)
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, leaving, false))
+		c.Await("it to say so", sim.ConvergeRounds, func() bool { return handedOver(leaving) })
+	})
+}
+
 // The member that was away still has the value, and no log has the delete.
 func TestASalvageListsNoValueWhoseDeleteIsAmongTheRemnants(t *testing.T) {
 	t.Parallel()
