@@ -36,8 +36,7 @@ type call struct {
 	// absentOK takes a replica's own 404 as an answer: it has a session, unlike a gateway's, and is no problem document.
 	absentOK bool
 	header   http.Header
-	// These, unless nil, receive the answer's headers of the same names.
-	etag   *string
+	// copies, unless nil, receives the answer's Depot-Copies.
 	copies *int
 	// sendBy, unless nil, is when it becomes too late to repeat a write that may have been made.
 	sendBy *deadline
@@ -203,9 +202,6 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 		keepSession(&c.session, began, session)
 	}
 	c.behind.Store(resp.Header.Get("Depot-Behind"))
-	if req.etag != nil {
-		*req.etag = resp.Header.Get("ETag")
-	}
 	if req.copies != nil {
 		*req.copies, _ = strconv.Atoi(resp.Header.Get("Depot-Copies"))
 	}

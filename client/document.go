@@ -21,8 +21,8 @@ type Document struct {
 	Conflicts []Conflict      `json:"conflicts"`
 	// Partial says that concurrent patches have made the document too large to read at once.
 	Partial bool `json:"partial,omitempty"`
-	// ETag is set by GetDoc, for [IfMatch].
-	ETag string `json:"-"`
+	// ETag is for [IfMatch] or [Op.IfMatch]. A missing or partial document has none.
+	ETag string `json:"etag,omitempty"`
 }
 
 // Exists reports whether there is such a document.
@@ -64,7 +64,7 @@ func Inc(n int64) any { return map[string]int64{"$inc": n} }
 // GetDoc reads a document. A missing one is not an error: see [Document.Exists].
 func (c *Client) GetDoc(ctx context.Context, key string) (Document, error) {
 	var doc Document
-	err := c.do(ctx, call{method: http.MethodGet, path: docPath(key), absentOK: true, etag: &doc.ETag}, &doc)
+	err := c.do(ctx, call{method: http.MethodGet, path: docPath(key), absentOK: true}, &doc)
 	if err = cmp.Or(err, checkAnswered(key, doc.Key)); err != nil {
 		return Document{}, err
 	}

@@ -19,8 +19,8 @@ type Item struct {
 	Siblings []Sibling `json:"siblings"`
 	// Partial says that Context has seen only the first of the key's siblings, so that a write with it leaves some.
 	Partial bool `json:"partial,omitempty"`
-	// ETag is set by Get, for [IfMatch].
-	ETag string `json:"-"`
+	// ETag is for [IfMatch] or [Op.IfMatch]. A missing or partial item has none.
+	ETag string `json:"etag,omitempty"`
 }
 
 // Values returns the siblings' values, in the same order at every replica.

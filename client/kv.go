@@ -36,7 +36,7 @@ func (c *Client) GetFirst(ctx context.Context, key string, siblings int) (Item, 
 	if siblings != 0 {
 		limit = fmt.Sprint("limit=", siblings)
 	}
-	req := call{method: http.MethodGet, path: recordPath("kv", key, limit), absentOK: true, etag: &item.ETag}
+	req := call{method: http.MethodGet, path: recordPath("kv", key, limit), absentOK: true}
 	err := c.do(ctx, req, &item)
 	if err = cmp.Or(err, checkAnswered(key, item.Key)); err != nil {
 		return Item{}, err
@@ -69,13 +69,29 @@ type Op struct {
 	Value   []byte
 	Delete  bool
 	Context Context
+
+	ifMatch, ifNoneMatch string
+}
+
+// IfMatch returns op with the condition of [IfMatch]. If that is not met, the whole batch fails.
+func (op Op) IfMatch(etag string) Op {
+	op.ifMatch = cmp.Or(etag, noTag)
+	return op
+}
+
+// IfAbsent returns op with the condition of [IfAbsent]. If that is not met, the whole batch fails.
+func (op Op) IfAbsent() Op {
+	op.ifNoneMatch = "*"
+	return op
 }
 
 type jsonOp struct {
 	Op  string `json:"op"`
 	Key string `json:"key"`
 	JSONValue
-	Context Context `json:"context,omitempty"`
+	Context     Context `json:"context,omitempty"`
+	IfMatch     string  `json:"if_match,omitempty"`
+	IfNoneMatch string  `json:"if_none_match,omitempty"`
 }
 
 // Batch makes ops, on distinct keys, all or not at all. Every replica shows
@@ -86,7 +102,7 @@ func (c *Client) Batch(ctx context.Context, ops []Op, opts ...WriteOption) ([]Re
 		if !utf8.ValidString(op.Key) { // JSON would quietly turn it into another key.
 			return nil, fmt.Errorf("%w: %q is not UTF-8", ErrBadKey, op.Key)
 		}
-		encoded[i] = jsonOp{Op: "delete", Key: op.Key, Context: op.Context}
+		encoded[i] = jsonOp{Op: "delete", Key: op.Key, Context: op.Context, IfMatch: op.ifMatch, IfNoneMatch: op.ifNoneMatch}
 		switch {
 		case op.Doc && op.Delete:
 			encoded[i].Op = "delete_doc"

@@ -23,10 +23,13 @@ func IdempotencyKey(key string) WriteOption {
 	return func(req *call) { req.idempotencyKey = key }
 }
 
+// noTag matches nothing. It stands for the tag of a record that had none.
+const noTag = `""`
+
 // IfMatch makes a write fail with [ErrPreconditionFailed], unless the replica still holds the
 // item or document that had this ETag. It orders the writers at one replica, and no others.
 func IfMatch(etag string) WriteOption {
-	return func(req *call) { req.header.Set("If-Match", cmp.Or(etag, `""`)) } // no tag matches nothing
+	return func(req *call) { req.header.Set("If-Match", cmp.Or(etag, noTag)) }
 }
 
 // IfAbsent makes a write fail with [ErrPreconditionFailed], unless the replica holds nothing for its key.

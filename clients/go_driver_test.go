@@ -117,7 +117,13 @@ func (d *goDriver) write(q request) (a answer, err error) {
 	case "batch":
 		var ops []client.Op
 		for _, op := range q.Ops {
-			ops = append(ops, client.Op{Doc: op.Call == "patch", Key: op.Key, Value: append(op.Value, op.Patch...)})
+			made := client.Op{Doc: op.Call == "patch", Key: op.Key, Value: append(op.Value, op.Patch...)}
+			if op.Options.IfMatch != "" {
+				made = made.IfMatch(op.Options.IfMatch)
+			} else if op.Options.IfAbsent {
+				made = made.IfAbsent()
+			}
+			ops = append(ops, made)
 		}
 		results, err := d.Batch(d.ctx, ops)
 		return answer{Keys: make([]string, len(results))}, err
@@ -202,6 +208,7 @@ func keysOf[T any](records iter.Seq2[T, error], of func(T) answer) (a answer, _ 
 			return a, err
 		}
 		a.Keys, a.Context = append(a.Keys, of(record).Key), a.Context+of(record).Context
+		a.ETag += of(record).ETag
 	}
 	return a, nil
 }

@@ -31,6 +31,7 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 				tell func(*user)
 			}{
 				{"values", values}, {"documents", documents}, {"conflicts", conflicts}, {"pages", pages}, {"conditions", conditions},
+				{"conditional batches", conditionalBatches},
 				{"claims", claims}, {"gateways", gateways}, {"tidied paths", tidiedPaths},
 				{"arrays", arrays}, {"large counts", largeCounts}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
 				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
@@ -234,6 +235,25 @@ func pages(u *user) {
 		}
 	}
 	u.want("changes", slices.Compact(u.do(request{Call: "changes", Key: "page & ", After: position}).Keys), keys)
+}
+
+func conditionalBatches(u *user) {
+	const part = "moved/part"
+	u.do(request{Call: "patch", Key: part, Patch: raw(`{"wagon":"1"}`)})
+	read := options{IfMatch: u.do(request{Call: "scan", Key: part, Docs: true}).ETag}
+	move := func(to string) request {
+		return request{Call: "batch", Ops: []request{
+			{Call: "put", Key: "moved/" + to, Value: []byte("part"), Options: options{IfAbsent: true}},
+			{Call: "patch", Key: part, Patch: raw(`{"wagon":"` + to + `"}`), Options: read},
+		}}
+	}
+	u.do(move("2"))
+	u.refused("precondition_failed", move("3"))
+	now := u.do(request{Call: "get_doc", Key: part})
+	u.want("the part", now.Doc, raw(`{"wagon":"2"}`))
+	read.IfMatch = now.ETag
+	u.refused("precondition_failed", move("2"))
+	u.want("the wagons", u.do(request{Call: "scan", Key: "moved/"}).Keys, []string{"moved/2"})
 }
 
 func conditions(u *user) {

@@ -524,7 +524,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Upgrade3: A resumed resync that release 1.0 had begun to send brought a deleted record back](bug-upgrade3-resync-that-release-1-began.md) | 2027-01-06 | Fixed |
 | [Clients15: A slow answer set a client's session back](bug-clients15-slow-answer-sets-session-back.md) | 2027-01-06 | Fixed |
 | [Clients16: A token that cannot read found a count by its tag](bug-clients16-count-by-its-tag.md) | 2027-01-06 | Fixed |
-| [Clients17: Import stopped on a valid file, and did not save the lines before a bad patch](bug-clients17-import-stops.md) | 2027-01-06 | Open |
+| [Clients17: Import stopped on a valid file, and did not save the lines before a bad patch](bug-clients17-import-stops.md) | 2027-01-06 | Fixed |
 | [Clients18: An update that was sent again said that it had not been made](bug-clients18-update-sent-again.md) | 2027-01-06 | Fixed |
 | [Upgrade5: Before the finalization, a counter that was set to 5 read 15](bug-upgrade5-counter-set-twice.md) | 2027-01-06 | Fixed |
 | [Tokens2: A second rotation said that it had made new keys, and made none](bug-tokens2-rotation-under-way.md) | 2027-01-06 | Fixed |

@@ -37,17 +37,18 @@ const calls = {
       Object.assign(doc, q.patch);
     }, options(q)),
   async batch(q) {
-    const ops = q.ops.map(({ call, value, ...rest }) => ({ op: call, ...rest, ...(call === "put" && { value: fromBase64(value) }) }));
+    const ops = q.ops.map(({ call, value, options: given, ...rest }) => ({ op: call, ...rest, ...options({ options: given }), ...(call === "put" && { value: fromBase64(value) }) }));
     return { keys: (await client.batch(ops)).map((_, i) => ops[i].key) };
   },
   async scan(q) {
     const keys = [];
-    let context = "";
+    let [context, etag] = ["", ""];
     for await (const r of client[q.docs ? "scanDocs" : "scan"]({ prefix: q.key, pageSize: 2, conflicts: q.conflicts, contexts: !q.no_contexts })) {
       keys.push(r.key);
       context += r.context;
+      etag += r.etag ?? "";
     }
-    return { keys, context };
+    return { keys, context, etag };
   },
   async changes(q) {
     const { changes, next } = await client.changes(q.after, { prefix: q.key });

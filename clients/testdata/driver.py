@@ -24,7 +24,8 @@ def written(w):
 
 def op(o):
     value = {"put": [base64.b64decode(o.get("value", ""))], "patch": [o.get("patch")]}.get(o["call"], [])
-    return getattr(Op, o["call"])(o["key"], *value, o.get("context", ""))
+    made, given = getattr(Op, o["call"])(o["key"], *value, o.get("context", "")), o.get("options", {})
+    return made.if_match(given["if_match"]) if "if_match" in given else made.if_absent() if given else made
 
 
 def numbered(value):
@@ -62,7 +63,7 @@ def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, a
         return {"keys": [o["key"] for o, _ in zip(ops, client.batch(map(op, ops)))]}
     if call == "scan":
         found = list((client.scan_docs if docs else client.scan)(key, page_size=2, conflicts=q.get("conflicts", False), contexts=not q.get("no_contexts")))
-        return {"keys": [r.key for r in found], "context": "".join(r.context for r in found)}
+        return {"keys": [r.key for r in found], "context": "".join(r.context for r in found), "etag": "".join(r.etag for r in found)}
     if call == "changes":
         page = client.changes(after, prefix=key)
         return {"keys": [c.key for c in page.changes], "next": page.next}

@@ -137,6 +137,7 @@ func (a *answer) item(it replica.Item, most int) {
 	if a.raw(`{"key":`).quote(clientKey(it.Key)); !a.noContexts {
 		a.raw(",").context(it.Key, it.Context)
 	}
+	a.etag(it)
 	if document.IsKey(it.Key) {
 		a.document(it.Document)
 		a.raw("}")

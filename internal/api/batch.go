@@ -19,6 +19,9 @@ type batchOp struct {
 	Binary  []byte         `json:"value_base64"`
 	Patch   jsontext.Value `json:"patch"`
 	Context string         `json:"context"`
+
+	IfMatch     jsontext.Value `json:"if_match"`
+	IfNoneMatch jsontext.Value `json:"if_none_match"`
 }
 
 type batchOps []batchOp
@@ -95,7 +98,11 @@ func (c writeCall) checkOp(given batchOp) (replica.Op, error) {
 	if !known {
 		return replica.Op{}, badRequest.with(`op must be "put", "delete", "patch" or "delete_doc"`)
 	}
-	op, err := c.newOp(kind.space, given.Key, given.Context, kind.deletes)
+	cond, err := given.condition()
+	if err != nil {
+		return replica.Op{}, err
+	}
+	op, err := c.newOp(kind.space, given.Key, given.Context, cond, kind.deletes)
 	if err != nil {
 		return op, err
 	}
@@ -124,6 +131,22 @@ var opKinds = map[string]struct {
 	space   space
 	deletes bool
 }{"put": {values, false}, "delete": {values, true}, "patch": {documents, false}, "delete_doc": {documents, true}}
+
+// condition refuses a null. That is what a program sends for the tag of a record which had none,
+// and to ignore it would make the write unconditionally.
+func (given batchOp) condition() (cond condition, err error) {
+	lines := func(field jsontext.Value) []string {
+		if field == nil {
+			return nil
+		} else if field.Kind() != '"' {
+			err = badRequest.with("if_match and if_none_match must be strings")
+		}
+		text, _ := jsontext.AppendUnquote(nil, field) // it has been parsed
+		return []string{string(text)}
+	}
+	cond = condition{"if_match", "if_none_match", lines(given.IfMatch), lines(given.IfNoneMatch)}
+	return cond, err
+}
 
 // contents returns each value or patch that an op has. A patch may be given as an object, or as its text.
 func (given batchOp) contents(in space) (contents [][]byte, err error) {

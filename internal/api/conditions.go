@@ -25,29 +25,46 @@ func (c *call) setETag(item replica.Item) {
 	}
 }
 
-// precondition returns what the request's If-Match or If-None-Match demands, or nil.
-func (c writeCall) precondition() (*replica.Precondition, error) {
-	match, noneMatch := c.r.Header[ifMatchHeader], c.r.Header[ifNoneMatchHeader]
+// etag writes an item's tag, if it has one, as one more member of an object. It has the header's quotes.
+func (a *answer) etag(item replica.Item) {
+	if tag, ok := item.Tag(); ok {
+		a.buf = append(hex.AppendEncode(a.raw(`,"etag":"\"`).buf, tag[:]), `\""`...)
+	}
+}
+
+// A condition is a write's precondition as its client spelled it, in two headers or in two fields of an op.
+type condition struct {
+	matchName, noneMatchName string
+	match, noneMatch         []string // nil if not given
+}
+
+func (c writeCall) headerCondition() condition {
+	return condition{ifMatchHeader, ifNoneMatchHeader, c.r.Header[ifMatchHeader], c.r.Header[ifNoneMatchHeader]}
+}
+
+// precondition returns what a condition demands, or nil.
+func (c writeCall) precondition(given condition) (*replica.Precondition, error) {
+	match, noneMatch := given.match, given.noneMatch
 	star := []string{"*"}
 	switch {
 	case match == nil && noneMatch == nil:
 		return nil, nil
 	case match != nil && noneMatch != nil:
-		return nil, badRequest.with("send %s or %s, not both", ifMatchHeader, ifNoneMatchHeader)
+		return nil, badRequest.with("send %s or %s, not both", given.matchName, given.noneMatchName)
 	case noneMatch != nil && !slices.Equal(noneMatch, star):
-		return nil, badRequest.with("a write understands only %s: *", ifNoneMatchHeader)
+		return nil, badRequest.with("a write understands only %s: *", given.noneMatchName)
 	case noneMatch != nil || slices.Equal(match, star):
 		return &replica.Precondition{Exists: match != nil}, nil
 	case !c.grant.Allows(token.Read): // it could try the tags of guesses
-		return nil, forbidden.with("%s with a tag needs the %s right", ifMatchHeader, token.Read)
+		return nil, forbidden.with("%s with a tag needs the %s right", given.matchName, token.Read)
 	}
 	// A proxy that compresses an answer marks its tag as weak, or appends a suffix such as -gzip. The hash
 	// inside still names exactly what was read. A tag that is not of our making matches nothing.
 	p := &replica.Precondition{Exists: true, Tags: []replica.Tag{}}
-	for given := range strings.SplitSeq(strings.Join(match, ","), ",") {
-		opaque := strings.TrimPrefix(strings.TrimSpace(given), "W/")
+	for etag := range strings.SplitSeq(strings.Join(match, ","), ",") {
+		opaque := strings.TrimPrefix(strings.TrimSpace(etag), "W/")
 		if len(opaque) < 2 || opaque[0] != '"' || opaque[len(opaque)-1] != '"' {
-			return nil, badRequest.with("%s takes the ETag of a read, with its quotes, or *", ifMatchHeader)
+			return nil, badRequest.with("%s takes the ETag of a read, with its quotes, or *", given.matchName)
 		}
 		hash := opaque[1 : len(opaque)-1]
 		if suffix := strings.IndexAny(hash, "-;:"); suffix >= 0 {

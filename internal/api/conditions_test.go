@@ -1,9 +1,14 @@
 package api
 
 import (
+	"fmt"
+	"maps"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
+
+	"depotledger.example/depot/internal/auth/token"
 )
 
 func (r *reply) etag() string { return r.resp.Header.Get("ETag") }
@@ -93,4 +98,87 @@ func TestAReadOfSomeSiblingsHasNoTagThatWouldReplaceTheRest(t *testing.T) {
 	}
 	d.put("k", "merged", ifMatchHeader, d.do("GET", keyPath+"k?limit=2", "").etag())
 	d.get("k").holds("merged")
+}
+
+func TestAConditionThatIsNotMetRefusesTheWholeBatch(t *testing.T) {
+	d := running(t)
+	d.put("old", "v")
+	d.do("PATCH", docPath+"part", `{"wagon":1}`).is(200)
+	part, old := d.do("GET", docPath+"part", ""), d.get("old")
+	move := func(to int) op {
+		return op{"op": "patch", "key": "part", "patch": op{"wagon": to}, "if_match": part.ETag}
+	}
+	claim := func(key string) op { return op{"op": "put", "key": key, "value": "part", "if_none_match": "*"} }
+	remove := op{"op": "delete", "key": "old", "if_match": old.ETag}
+
+	refused := d.do("POST", "/v1/batch", batchOf(move(2), remove, claim("old/2"), op{"op": "put", "key": "k", "value": "", "if_match": "*"}))
+	if !strings.HasPrefix(refused.refused(412, preconditionFailed).Detail, "ops[3]") {
+		t.Errorf("the refusal says %q", refused.Detail)
+	}
+	for range 2 { // the second is a retry, whose conditions no longer hold
+		d.do("POST", "/v1/batch", batchOf(claim("wagon/2"), move(2), remove), idempotencyHeader, "once").is(200)
+	}
+	d.do("POST", "/v1/batch", batchOf(putOp("wagon/2", "part"), move(2), remove), idempotencyHeader, "once").refused(422, idempotencyMismatch)
+	d.do("POST", "/v1/batch", batchOf(claim("wagon/3"), move(3))).refused(412, preconditionFailed)
+	d.do("POST", "/v1/batch", batchOf(putOp("k", "v"), claim("wagon/2"))).refused(412, preconditionFailed)
+	d.do("GET", "/v1/kv", "").lists("wagon/2")
+	if body := string(d.do("GET", docPath+"part", "").body); !strings.Contains(body, `"doc":{"wagon":2},"conflicts":[]`) {
+		t.Errorf("the part is %s", body)
+	}
+}
+
+func TestABadConditionInABatchIsRefused(t *testing.T) {
+	d := running(t)
+	for _, bad := range []op{
+		{"if_match": nil}, {"if_match": ""}, {"if_match": 7}, {"if_match": "unquoted"},
+		{"if_none_match": true}, {"if_none_match": `"tag"`}, {"if_match": "*", "if_none_match": "*"},
+	} {
+		maps.Copy(bad, putOp("k", "v"))
+		d.do("POST", "/v1/batch", batchOf(bad)).refused(400, badRequest)
+	}
+	d.do("POST", "/v1/batch", batchOf(op{"op": "delete", "key": "k", "if_match": "*"})).refused(428, contextRequired)
+	writer := d.as(d.sign(d.authority.NewGrant(token.Write)))
+	writer.do("POST", "/v1/batch", batchOf(op{"op": "delete", "key": "k", "if_match": `"guess"`})).refused(403, forbidden)
+	d.get("k").holds()
+}
+
+func TestAScanGivesTheTagsThatReadsGive(t *testing.T) {
+	d := running(t)
+	for _, value := range []string{"small", strings.Repeat("large", 100_000), "a third"} {
+		d.put("k", value)
+		d.do("PATCH", docPath+"k", `{"n":{"$inc":1}}`).is(200)
+		for _, space := range []string{"/v1/kv", "/v1/docs"} {
+			read := d.do("GET", space+"/k", "")
+			for _, query := range []string{"", "?contexts=false"} {
+				if scanned := d.do("GET", space+query, "").Items[0].ETag; scanned == "" || scanned != read.etag() || scanned != read.ETag {
+					t.Errorf("%s%s gives %s, and a read %s with the header %s", space, query, scanned, read.ETag, read.etag())
+				}
+			}
+		}
+	}
+}
+
+func TestBatchesThatRetryOnAFailedConditionLoseNoTransfer(t *testing.T) {
+	d := running(t)
+	d.put("from", "100")
+	d.put("to", "0")
+	adding := func(key string, n int) op {
+		read := d.get(key)
+		held, _ := strconv.Atoi(read.values()[0])
+		return op{"op": "put", "key": key, "value": strconv.Itoa(held + n), "if_match": read.ETag}
+	}
+	var writers sync.WaitGroup
+	for i := range 4 {
+		writers.Go(func() {
+			for made := 0; made < 25; {
+				batch := batchOf(putOp(fmt.Sprint("note/", i, "/", made), ""), adding("from", -1), adding("to", 1))
+				if d.do("POST", "/v1/batch", batch).resp.StatusCode == 200 {
+					made++
+				}
+			}
+		})
+	}
+	writers.Wait()
+	d.get("from").holds("0")
+	d.get("to").holds("100")
 }

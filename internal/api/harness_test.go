@@ -179,7 +179,7 @@ type reply struct {
 	resp *http.Response
 	body []byte
 
-	Key, Context, Dot, Next, Digest, Last, State, Detail string
+	Key, Context, Dot, Next, Digest, Last, State, Detail, ETag string
 
 	Code     code
 	Count    int

@@ -44,13 +44,16 @@ func (c writeCall) pathOp(deletes bool) (replica.Op, error) {
 	if len(c.r.Header[contextHeader]) > 1 {
 		return replica.Op{}, badContext.with("send one %s header, not several", contextHeader)
 	}
-	return c.newOp(c.space, c.subject, c.r.Header.Get(contextHeader), deletes)
+	return c.newOp(c.space, c.subject, c.r.Header.Get(contextHeader), c.headerCondition(), deletes)
 }
 
 // newOp checks the parts that a put and a delete have in common.
-func (c writeCall) newOp(in space, key, context string, deletes bool) (op replica.Op, err error) {
+func (c writeCall) newOp(in space, key, context string, cond condition, deletes bool) (op replica.Op, err error) {
 	op = replica.Op{Key: in.stored(key), Delete: deletes, Blind: in == documents && context == ""}
 	if err := c.checkKey(key); err != nil {
+		return op, err
+	}
+	if op.If, err = c.precondition(cond); err != nil {
 		return op, err
 	}
 	if context != "" {
@@ -58,7 +61,7 @@ func (c writeCall) newOp(in space, key, context string, deletes bool) (op replic
 		if errors.Is(err, signed.ErrOldContext) && c.r.Header.Get(idempotencyHeader) != "" { // the old release may have made the write
 			op.Refusal, err = err, nil
 		}
-	} else if deletes && !strings.Contains(c.r.Header.Get(ifMatchHeader), `"`) { // a matching tag serves as one
+	} else if deletes && (op.If == nil || op.If.Tags == nil) { // a matching tag serves as one
 		err = contextRequired.with("a delete removes what its context has seen: read the key, and send the context that you get")
 	}
 	return op, err
@@ -84,8 +87,8 @@ func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int
 	request := replica.Request{Ops: ops, Author: c.grant.Name, IdempotencyKey: c.r.Header.Get(idempotencyHeader)}
 	after, sessionErr := c.session()
 	copies, copiesErr := c.copiesWanted()
-	if request.If, err = c.precondition(); cmp.Or(sessionErr, copiesErr, err) != nil {
-		return nil, 0, cmp.Or(sessionErr, copiesErr, err)
+	if err := cmp.Or(sessionErr, copiesErr); err != nil {
+		return nil, 0, err
 	}
 	request.FirstAttempt, request.DrawnAfter = c.firstAttempt()
 	if len(request.IdempotencyKey) > idempotencyKeyBytesMax {
@@ -146,10 +149,10 @@ func (c writeCall) holdResults(results []replica.Result) error {
 func fingerprint(request replica.Request) [16]byte {
 	hash := sha256.New()
 	head := make([]byte, 0, 1024)
-	if p := request.If; p != nil {
-		fmt.Fprintf(hash, "if %t %t %x", p.Exists, p.Tags == nil, p.Tags)
-	}
 	for _, op := range request.Ops {
+		if p := op.If; p != nil {
+			fmt.Fprintf(hash, "if %t %t %x", p.Exists, p.Tags == nil, p.Tags)
+		}
 		kind := byte('p')
 		if op.Delete {
 			kind = 'd'

@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // ErrPreconditionFailed says that a conditional write was not made.
@@ -51,25 +54,108 @@ type Precondition struct {
 	Tags []Tag
 }
 
-// checkPrecondition returns a request of one op as it should be made, or ErrPreconditionFailed.
-// A pass holds only while the key is unchanged.
-func (w *writer) checkPrecondition(ctx context.Context, req Request) (Request, error) {
-	if req.If == nil {
-		return req, nil
+// impliedContextBytesMax bounds the contexts that one request's matching tags stand for.
+const impliedContextBytesMax = 24 << 20
+
+// metConditions are the keys whose preconditions held when they were read, before the write lock was taken.
+type metConditions struct {
+	at      moment // before the first was read
+	records map[string]recordDigest
+}
+
+// A recordDigest tells whether a record is still the same, with no merge. A wide record's is zero, and matches none.
+type recordDigest [sha256.Size]byte
+
+func digestOfRecord(record store.Record) recordDigest {
+	whole, narrow := record.Narrow()
+	if !narrow {
+		return recordDigest{}
 	}
-	op := req.Ops[0]
-	item, _, err := w.r.reader.readItem(ctx, op.Key, true)
-	if err != nil {
-		return req, w.r.explain(err)
+	return sha256.Sum256(whole.Change().Append(nil))
+}
+
+// checkPreconditions returns a request as it should be made, or ErrPreconditionFailed.
+func (w *writer) checkPreconditions(ctx context.Context, req Request) (Request, metConditions, error) {
+	met := metConditions{at: w.r.touched.moment()}
+	if !slices.ContainsFunc(req.Ops, func(op Op) bool { return op.If != nil }) {
+		return req, met, nil
 	}
-	item.Close()
+	met.records = map[string]recordDigest{}
+	ops, impliedBytes := slices.Clone(req.Ops), 0
+	for i := range ops {
+		op := &ops[i]
+		if op.If == nil {
+			continue
+		}
+		item, digest, err := w.readExpected(ctx, op.Key)
+		switch {
+		case err != nil:
+			return req, met, w.r.explain(err)
+		case !op.If.metBy(item) && len(ops) > 1:
+			return req, met, fmt.Errorf("ops[%d]: %w", i, ErrPreconditionFailed)
+		case !op.If.metBy(item):
+			return req, met, ErrPreconditionFailed
+		case op.If.Tags != nil && op.Context.Empty():
+			op.Context, op.Blind, op.implied = item.Context, false, true
+			impliedBytes += item.Context.Memory()
+		}
+		if impliedBytes > impliedContextBytesMax {
+			return req, met, fmt.Errorf("%w: the tags stand for over %d bytes of contexts; send fewer ops",
+				document.ErrTooLarge, impliedContextBytesMax)
+		}
+		met.records[op.Key] = digest
+	}
+	req.Ops = ops
+	return req, met, nil
+}
+
+func (p *Precondition) metBy(item Item) bool {
+	if item.Exists() != p.Exists || p.Tags == nil {
+		return item.Exists() == p.Exists
+	}
 	tag, tagged := item.Tag()
-	if item.Exists() != req.If.Exists || req.If.Tags != nil && !(tagged && slices.Contains(req.If.Tags, tag)) {
-		return req, ErrPreconditionFailed
+	return tagged && slices.Contains(p.Tags, tag)
+}
+
+// readExpected returns a key's item, closed, and the digest of the record that it was made from.
+func (w *writer) readExpected(ctx context.Context, key string) (Item, recordDigest, error) {
+	if err := ctx.Err(); err != nil {
+		return Item{}, recordDigest{}, err
 	}
-	if req.If.Tags != nil && op.Context.Empty() {
-		op.Context, op.Blind, op.implied = item.Context, false, true
-		req.Ops = []Op{op}
+	at := w.r.touched.moment()
+	record, err := w.r.shapes.readAndRemember(key, at)
+	if err != nil {
+		return Item{}, recordDigest{}, err
 	}
-	return req, nil
+	record, frontier, _, err := w.r.frontierFor(key, record, at)
+	if err != nil {
+		return Item{}, recordDigest{}, err
+	}
+	digest := digestOfRecord(record)
+	item, err := w.r.reader.item(ctx, key, record, reading{at: &at, frontier: frontier})
+	item.Close()
+	return item, digest, err
+}
+
+// confirm returns errRecordChanged unless each record is as it was checked. It needs the write lock.
+//
+// Keys share their slots in touchedKeys, so at a busy member some of a large batch's always seem touched.
+// Those are read again and compared. To begin again for them would starve the batch.
+func (m metConditions) confirm(r *Replica) error {
+	for key, checked := range m.records {
+		if r.touched.unchangedSince(key, m.at) {
+			continue
+		} else if checked == (recordDigest{}) {
+			return errRecordChanged
+		}
+		record, err := r.store.Read(key)
+		if err != nil {
+			return r.explain(err)
+		}
+		now := digestOfRecord(record)
+		if record.Close(); now != checked {
+			return errRecordChanged
+		}
+	}
+	return nil
 }

@@ -328,7 +328,7 @@ func TestATagDoesNotMatchAnotherEditUnderTheSameDot(t *testing.T) {
 		d.deliver(causal.Batch{First: causal.Dot{Origin: causal.NewOrigin(3, 1), Counter: 1}, Time: int64(100 + i), Edits: []causal.Edit{{Key: wagon, Value: []byte{'a' + byte(i)}}}}.Append(nil))
 	}
 	tag, _ := there.get(wagon).Tag()
-	_, _, err := here.Write(here.ctx, Request{Ops: []Op{{Key: wagon, Delete: true}}, If: &Precondition{Exists: true, Tags: []Tag{tag}}})
+	_, _, err := here.Write(here.ctx, Request{Ops: []Op{{Key: wagon, Delete: true, If: &Precondition{Exists: true, Tags: []Tag{tag}}}}})
 	wantError(t, "a delete of what was never read", err, ErrPreconditionFailed)
 }
 
@@ -336,7 +336,7 @@ func TestACrashDoesNotTakeBackTheEditThatARefusalSpokeOf(t *testing.T) {
 	d, other := newDepot(t, 1), newDepot(t, 2)
 	other.put(wagon, "booked", causal.Context{})
 	d.replay(other)
-	_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: wagon, Value: []byte("mine")}}, If: &Precondition{}})
+	_, _, err := d.Write(d.ctx, Request{Ops: []Op{{Key: wagon, Value: []byte("mine"), If: &Precondition{}}}})
 	wantError(t, "a second booking", err, ErrPreconditionFailed)
 	d.crash().want(wagon, "booked")
 }

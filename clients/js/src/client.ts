@@ -4,7 +4,7 @@ import { diff, touches } from "./patch.js";
 import type { Changes, Document, Item, JsonObject, Op, WatchEvent, Written } from "./records.js";
 import { backoff, type ClientOptions, sleep, Transport, worthRetrying } from "./transport.js";
 import { bytesOf, wellFormed } from "./values.js";
-import { encode, encodeOp, keyPath, parseChanges, parseDocument, parseEvents, parseItem, query } from "./wire.js";
+import { checkCondition, encode, encodeOp, keyPath, parseChanges, parseDocument, parseEvents, parseItem, query } from "./wire.js";
 
 export interface ReadOptions {
   signal?: AbortSignal;
@@ -96,7 +96,7 @@ export class Client {
    * {@link OutcomeUnknown} whose cause is "idempotency_mismatch", which says that the first write with that key was made.
    */
   async update<T = JsonObject>(key: string, change: (doc: T) => unknown, options?: WriteOptions): Promise<Written | undefined> {
-    const { data, text, headers } = await this.#getRecord("docs", key, options);
+    const { data, text } = await this.#getRecord("docs", key, options);
     const read = parseDocument(data);
     if (read.partial) throw new DepotError("partial", `${key} is too large to read whole`);
     const after = structuredClone(read.doc ?? {});
@@ -104,7 +104,7 @@ export class Client {
     const body = diff(read.doc ?? {}, parseSpellings(text).doc, after);
     const patch = JSON.parse(body);
     if (Object.keys(patch).length === 0) {
-      const matches = !options || !("ifMatch" in options) || (read.doc && ["*", headers.get("ETag")].includes(options.ifMatch!));
+      const matches = !options || !("ifMatch" in options) || (read.doc && ["*", read.etag].includes(options.ifMatch!));
       if (matches && !(read.doc && options?.ifAbsent)) return undefined;
       options = { ...options, ifMatch: '""', ifAbsent: false }; // the replica refuses this, and knows whether an earlier attempt was made
     }
@@ -186,13 +186,11 @@ export class Client {
   }
 
   async #read<T>(space: string, key: string, parse: (data: unknown) => T, options?: ReadOptions): Promise<T> {
-    const { data, headers } = await this.#getRecord(space, key, options);
-    return { ...parse(data), etag: headers.get("ETag") ?? undefined };
+    return parse((await this.#getRecord(space, key, options)).data);
   }
 
   async #write(method: string, path: string, body: string | Uint8Array | undefined, context?: string, options: WriteOptions = {}) {
-    // Or the write would be made unconditionally.
-    if ("ifMatch" in options && !options.ifMatch) throw new TypeError("ifMatch needs the etag of a record from get or getDoc");
+    checkCondition(options);
     const { data, headers } = await this.#transport.call({
       method,
       path,

@@ -75,8 +75,18 @@ export interface Changes {
   more: boolean;
 }
 
+/** What the replica must hold for an op's key. If it does not, the whole batch fails with "precondition_failed". */
+export interface Condition {
+  /** The record with that `etag`. The op then needs no context to replace it. */
+  ifMatch?: string;
+  /** Nothing. */
+  ifAbsent?: boolean;
+}
+
 /** One write in a batch. */
-export type Op =
+export type Op = Condition & Write;
+
+type Write =
   | { op: "put"; key: string; value: string | Uint8Array; context?: string }
   | { op: "patch"; key: string; patch: JsonObject; context?: string }
-  | { op: "delete" | "delete_doc"; key: string; context: string };
+  | { op: "delete" | "delete_doc"; key: string; context?: string };

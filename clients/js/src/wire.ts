@@ -1,6 +1,6 @@
 import { decodeBase64, encodeBase64 } from "./base64.js";
 import { DepotError } from "./errors.js";
-import type { Changes, Document, Item, Op } from "./records.js";
+import type { Changes, Condition, Document, Item, Op } from "./records.js";
 import { bytesOf, toJson, wellFormed } from "./values.js";
 
 // The keys that have nothing for fetch or a proxy to tidy: no slashes to merge or strip, no dots to resolve,
@@ -27,16 +27,25 @@ export function encode(value: unknown): string {
   });
 }
 
-export function encodeOp(op: Op): object {
-  if (op.op !== "put" || typeof op.value === "string") return op;
-  const { value, ...rest } = op;
-  return { ...rest, value_base64: encodeBase64(bytesOf(value)) };
+/** Refuses the tag of a record that had none, or the write would be made unconditionally. */
+export function checkCondition(condition: Condition): void {
+  if ("ifMatch" in condition && !condition.ifMatch) throw new TypeError("ifMatch needs the etag of a record that exists");
 }
 
-export function parseItem({ key, context = "", siblings, partial = false }: any): Item {
+export function encodeOp(given: Op): object {
+  checkCondition(given);
+  const { ifMatch, ifAbsent, ...op } = given;
+  const condition = { if_match: ifMatch, if_none_match: ifAbsent ? "*" : undefined };
+  if (op.op !== "put" || typeof op.value === "string") return { ...op, ...condition };
+  const { value, ...rest } = op;
+  return { ...rest, ...condition, value_base64: encodeBase64(bytesOf(value)) };
+}
+
+export function parseItem({ key, context = "", etag, siblings, partial = false }: any): Item {
   return {
     key,
     context,
+    etag,
     partial,
     siblings: siblings.map(({ value, value_base64, ...rest }: any) =>
       value_base64 === undefined
@@ -46,8 +55,8 @@ export function parseItem({ key, context = "", siblings, partial = false }: any)
   };
 }
 
-export function parseDocument({ key, context = "", doc, conflicts, partial = false }: any): Document {
-  return { key, context, doc: doc ?? null, conflicts: conflicts ?? [], partial, rounded: holdsUnsafe(doc) || holdsUnsafe(conflicts) };
+export function parseDocument({ key, context = "", etag, doc, conflicts, partial = false }: any): Document {
+  return { key, context, etag, doc: doc ?? null, conflicts: conflicts ?? [], partial, rounded: holdsUnsafe(doc) || holdsUnsafe(conflicts) };
 }
 
 export function parseChanges(page: Changes): Changes {

@@ -18,7 +18,6 @@ import (
 	"testing"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/bugtest"
 )
 
 var parallel = Options{Parallel: 4}
@@ -468,21 +467,71 @@ func TestADocumentIsImportedThoughItIsMadeAfterItWasLookedUp(t *testing.T) {
 	}
 }
 
-func TestACounterIsSparedThoughItIsMadeAfterItsDocumentWasLookedUp(t *testing.T) {
-	bugtest.ExpectFailure(t, "Clients17", `"pads":805`, func(t *testing.T) {
-		m := startMember(t)
-		api, crew := m.API, m.client(t)
-		_, err := crew.Patch(t.Context(), "k", json.RawMessage(`{"bay":1}`), "")
-		must(t, err)
-		var once sync.Once
-		m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/v1/batch" {
-				once.Do(func() { _, _ = crew.Patch(r.Context(), "k", json.RawMessage(`{"pads":{"$inc":5}}`), "") })
+// withCrew returns a client of m before each of whose batches, counted from 1, a crew acts.
+func withCrew(t *testing.T, m member, act func(crew *client.Client, batch int) error) *client.Client {
+	api, crew := m.API, m.client(t)
+	var batches atomic.Int32
+	m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/batch" {
+			if err := act(crew, int(batches.Add(1))); err != nil {
+				t.Error(err)
 			}
-			api.ServeHTTP(w, r)
-		})
-		_, err = Import(t.Context(), m.client(t), file([]string{`{"key":"k","doc":{"pads":800}}`}), parallel)
-		must(t, err)
-		wantExport(t, crew, []string{`{"key":"k","doc":{"bay":1,"pads":5}}`})
+		}
+		api.ServeHTTP(w, r)
 	})
+	return m.client(t)
+}
+
+func TestACounterIsSparedThoughItIsMadeAfterItsDocumentWasLookedUp(t *testing.T) {
+	const bay, pads = `{"key":"k","doc":{"bay":1}}`, `{"key":"k","doc":{"pads":800}}`
+	for name, c := range map[string]struct {
+		lines   []string
+		batches int // the empty patch, and one for each line that is lacking
+		opts    Options
+		want    string
+		tally   Tally
+	}{
+		"one line":      {[]string{pads}, 2, parallel, `{"bay":1,"pads":5}`, Tally{Skipped: 1, Counters: 1}},
+		"a later line":  {[]string{`{"key":"k","doc":{"a":1}}`, pads}, 3, parallel, `{"a":1,"bay":1,"pads":5}`, Tally{Imported: 1, Skipped: 1, Counters: 1}},
+		"skip existing": {[]string{bay, `{"key":"k","doc":{"a":1}}`}, 2, Options{Parallel: 1, SkipExisting: true}, `{"bay":1,"pads":5}`, Tally{Skipped: 2}},
+	} {
+		for before := 1; before <= c.batches; before++ {
+			t.Run(fmt.Sprint(name, ", before batch ", before), func(t *testing.T) {
+				m := startMember(t)
+				mustImport(t, m.client(t), []string{bay}, parallel, Tally{Imported: 1})
+				depot := withCrew(t, m, func(crew *client.Client, batch int) (err error) {
+					if batch == before {
+						_, err = crew.Patch(t.Context(), "k", json.RawMessage(`{"pads":{"$inc":5}}`), "")
+					}
+					return err
+				})
+				mustImport(t, depot, c.lines, c.opts, c.tally)
+				wantExport(t, depot, []string{`{"key":"k","doc":` + c.want + `}`})
+			})
+		}
+	}
+}
+
+func TestAValueIsSkippedThoughItIsMadeAfterItsKeyWasLookedUp(t *testing.T) {
+	depot := withCrew(t, startMember(t), func(crew *client.Client, batch int) (err error) {
+		if batch == 1 {
+			_, err = crew.Put(t.Context(), "k", []byte("the crew's"), "")
+		}
+		return err
+	})
+	lines := append(wagons(2), `{"key":"k","value":"one"}`, `{"key":"k","value":"two"}`)
+	mustImport(t, depot, lines, Options{Parallel: 1, SkipExisting: true}, Tally{Imported: 2, Skipped: 2})
+	wantExport(t, depot, append(wagons(2), `{"key":"k","value":"the crew's"}`))
+}
+
+func TestADocumentThatNeverStopsChangingIsNamedAndHoldsUpNoOther(t *testing.T) {
+	depot := withCrew(t, startMember(t), func(crew *client.Client, _ int) error {
+		_, err := crew.Patch(t.Context(), "busy", json.RawMessage(`{"n":{"$inc":1}}`), "")
+		return err
+	})
+	lines := []string{`{"key":"busy","doc":{"a":1}}`, `{"key":"quiet","doc":{"a":1}}`}
+	tally, err := Import(t.Context(), depot, file(lines), parallel)
+	if tally.Imported != 1 || !errors.Is(err, errBusy) || !strings.Contains(err.Error(), "of busy") {
+		t.Errorf("import: %+v, %v", tally, err)
+	}
 }

@@ -2,11 +2,9 @@ package bulk
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -113,14 +111,16 @@ func (f facts) contradicts(other facts) bool {
 // importDocuments writes each line of which the replica lacks a value. Equal values
 // are no conflict, so it does no harm if an interrupted run writes a line as well.
 func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
-	if im.wasEmpty && im.opts.Key != nil && len(chunk) > 0 { // and no other line has any of these keys
-		return im.writeDocuments(ctx, chunk, nil, map[string]bool{})
+	p := im.newPatcher(map[string]bool{}, 0)
+	if im.wasEmpty && im.opts.Key != nil { // and no other line has any of these keys
+		return p.write(ctx, chunk, nil)
 	}
-	return im.mergeDocuments(ctx, chunk, map[string]bool{})
+	return p.merge(ctx, chunk)
 }
 
-// mergeDocuments is given the keys that have been counted as conflicts.
-func (im *importer) mergeDocuments(ctx context.Context, chunk []line, contested map[string]bool) error {
+// merge looks up the lines' documents, and writes what those lack.
+func (p *patcher) merge(ctx context.Context, chunk []line) error {
+	im, contested := p.im, p.contested
 	if len(chunk) == 0 {
 		return nil
 	}
@@ -131,6 +131,7 @@ func (im *importer) mergeDocuments(ctx context.Context, chunk []line, contested 
 	err := lookUp(ctx, chunk, im.depot.ScanDocsPage, im.depot.GetDoc, func(doc client.Document) {
 		if doc.Exists() {
 			held[doc.Key] = factsOf(doc)
+			p.expect(doc, held[doc.Key])
 		}
 	})
 	if err != nil {
@@ -180,36 +181,7 @@ func (im *importer) mergeDocuments(ctx context.Context, chunk []line, contested 
 			im.add(Tally{Conflicts: 1})
 		}
 	}
-	return im.writeDocuments(ctx, lacking, empty, contested)
-}
-
-// writeDocuments writes the empty patches, and then each lacking line, with the context of its key's empty patch if it has one.
-func (im *importer) writeDocuments(ctx context.Context, lacking, empty []line, contested map[string]bool) error {
-	if im.opts.DryRun {
-		empty = nil
-	}
-	contexts := map[string]client.Context{}
-	for _, batch := range batches(empty) {
-		results, err := im.depot.Batch(ctx, puts(batch))
-		if err != nil {
-			return err
-		}
-		for i, l := range batch {
-			contexts[l.key] = results[i].Context
-		}
-	}
-	return im.writeAll(batches(lacking), func(batch []line) error {
-		ops, blind := puts(batch), false
-		for i := range ops {
-			ops[i].Context = contexts[ops[i].Key]
-			blind = blind || ops[i].Context == ""
-		}
-		_, err := im.depot.Batch(ctx, ops)
-		if blind && errors.Is(err, client.ErrContextRequired) && !errors.Is(err, client.ErrOutcomeUnknown) { // a crew or another chunk has since made one
-			return cmp.Or(im.mergeDocuments(ctx, batch, contested), errCounted)
-		}
-		return err
-	})
+	return p.write(ctx, lacking, empty)
 }
 
 func factsOf(doc client.Document) facts {

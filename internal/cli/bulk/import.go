@@ -180,20 +180,30 @@ func (im *importer) carryOut(ctx context.Context, p plan, chunk []line, lines, t
 		}
 	}
 	im.add(Tally{Skipped: int64(lines - len(p.lacking) - len(p.waiting)), Conflicts: p.conflicts})
-	return im.writeAll(batches(p.lacking), func(batch []line) error { return im.write(ctx, chunk, batch, turn) })
+	upset := false // a crew has written one of the keys, so no later batch can go by this plan
+	return im.writeAll(batches(p.lacking), func(batch []line) (err error) {
+		if !upset {
+			err = im.write(ctx, chunk, batch, turn)
+			upset = unmet(err)
+		}
+		if upset {
+			return im.planAgain(ctx, chunk, batch, turn)
+		}
+		return err
+	})
 }
 
 // errCounted says that a batch has been dealt with in another way, and is in the tally.
 var errCounted = errors.New("the batch has been counted")
 
-// writeAll writes batches. It halves one that is refused for want of room, until it has found the lines that are.
+// writeAll writes batches. It halves one that is refused for want of room or of a quiet moment, until it has found the lines that are.
 func (im *importer) writeAll(batches [][]line, write func([]line) error) error {
 	for _, batch := range batches {
 		var err error
 		if !im.opts.DryRun {
 			err = write(batch)
 		}
-		noRoom := errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrTooManySiblings)
+		noRoom := errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrTooManySiblings) || err == errBusy
 		switch half := len(batch) / 2; {
 		case err == nil:
 			im.add(Tally{Imported: int64(len(batch))})
@@ -222,8 +232,15 @@ func (im *importer) write(ctx context.Context, chunk, batch []line, turn int) er
 		return err
 	} else if !taken {
 		_, err := im.depot.Batch(ctx, puts(batch), name)
-		return err
+		if !errors.Is(err, client.ErrIdempotencyMismatch) { // or an earlier run's has just landed, with other conditions
+			return err
+		}
 	}
+	return im.planAgain(ctx, chunk, batch, turn+1)
+}
+
+// planAgain deals with a batch as if its keys had not been looked up before. It returns errCounted if all goes well.
+func (im *importer) planAgain(ctx context.Context, chunk, batch []line, turn int) error {
 	p, err := im.plan(ctx, chunk) // or a key's other lines would be taken for this one, or for a crew's
 	if err != nil {
 		return err
@@ -234,7 +251,7 @@ func (im *importer) write(ctx context.Context, chunk, batch []line, turn int) er
 	}
 	elsewhere := func(l line) bool { return !places[l.place] }
 	p.lacking, p.waiting, p.conflicts = slices.DeleteFunc(p.lacking, elsewhere), slices.DeleteFunc(p.waiting, elsewhere), 0
-	return cmp.Or(im.carryOut(ctx, p, chunk, len(batch), turn+1), errCounted)
+	return cmp.Or(im.carryOut(ctx, p, chunk, len(batch), turn), errCounted)
 }
 
 func nameOf(batch []line, turn int) client.WriteOption {
@@ -278,6 +295,9 @@ func puts(batch []line) []client.Op {
 	ops := make([]client.Op, len(batch))
 	for i, l := range batch {
 		ops[i] = client.Op{Key: l.key, Value: l.value, Doc: l.isDoc}
+		if l.ifAbsent {
+			ops[i] = ops[i].IfAbsent()
+		}
 	}
 	return ops
 }

@@ -27,6 +27,8 @@ type line struct {
 	key   string
 	value []byte
 	isDoc bool
+	// ifAbsent says that a value may be written only while its key has none.
+	ifAbsent bool
 	// fields are a document's. They are found only if it must be compared with the replica's.
 	fields facts
 }

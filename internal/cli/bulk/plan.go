@@ -63,6 +63,10 @@ func (im *importer) plan(ctx context.Context, chunk []line) (plan, error) {
 	if err := lookUp(ctx, chunk, im.depot.ScanPage, im.depot.Get, held.add); err != nil {
 		return plan{}, err
 	}
+	absent := map[string]bool{}
+	for _, l := range chunk {
+		absent[l.key] = len(held[l.key]) == 0
+	}
 	lacking := slices.DeleteFunc(slices.Clone(chunk), held.take)
 	// What is left in held is not in the chunk.
 	p, contested := plan{others: held}, map[string]bool{}
@@ -74,6 +78,7 @@ func (im *importer) plan(ctx context.Context, chunk []line) (plan, error) {
 		} else if other {
 			contested[l.key] = true
 		}
+		l.ifAbsent, absent[l.key] = im.opts.SkipExisting && absent[l.key], false // its siblings follow it
 		p.lacking = append(p.lacking, l)
 	}
 	p.conflicts = int64(len(contested))

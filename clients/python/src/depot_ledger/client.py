@@ -69,7 +69,7 @@ class Client:
 
     def get_doc(self, key: str) -> Document:
         """Reads a document. One that does not exist is not an error: its ``doc`` is None."""
-        return records.parse_document(*self._read("docs", key))
+        return records.parse_document(self._read("docs", key))
 
     def patch(self, key: str, patch: Json, context: str = "", **options: Any) -> Written:
         """Applies a JSON merge patch. With no context it may only add fields, or increment."""
@@ -123,7 +123,7 @@ class Client:
 
     def get(self, key: str) -> Item:
         """Reads a key. One with no value is not an error: it has no siblings."""
-        return records.parse_item(*self._read("kv", key))
+        return records.parse_item(self._read("kv", key))
 
     def put(self, key: str, value: bytes | str, context: str = "", **options: Any) -> Written:
         """Stores a value in place of exactly those that the context had seen."""
@@ -183,12 +183,11 @@ class Client:
         status: Json = self._transport.call("GET", "/v1/status")[0]
         return status
 
-    def _read(self, space: str, key: str) -> tuple[Json, str]:
-        """Returns a record and its ETag."""
-        data, headers = self._transport.call("GET", _path(space, key))
+    def _read(self, space: str, key: str) -> Json:
+        data: Json = self._transport.call("GET", _path(space, key))[0]
         if data.get("key", key) != key:
             raise DepotError("bad_key", f"asked for {key!r}, and a proxy answered for {data['key']!r}")
-        return data, headers.get("ETag", "")
+        return data
 
     # conflicts finds them by an index: reading all took 12 s for 40 million values. It is off so that nothing is left out unasked.
     # Turn it on to list what needs resolving. See journal/conflict-index.md.
@@ -210,7 +209,7 @@ class Client:
         idempotency_key: str = "", copies: int = 0, if_match: str | None = None, if_absent: bool = False,
     ) -> tuple[Json, int]:
         if if_match == "":  # or the write would be made unconditionally
-            raise ValueError("if_match needs the etag of a record from get or get_doc")
+            raise ValueError("if_match needs the etag of a record that exists")
         data, headers = self._transport.call(method, path, body, {
             "Depot-Context": context,
             "Idempotency-Key": idempotency_key,

@@ -121,7 +121,7 @@ class Op:
         return cls._make("put", key, context, value_base64=data)
 
     @classmethod
-    def delete(cls, key: str, context: str) -> Op:
+    def delete(cls, key: str, context: str = "") -> Op:
         return cls._make("delete", key, context)
 
     @classmethod
@@ -129,8 +129,18 @@ class Op:
         return cls._make("patch", key, context, patch=loads(dumps(patch)))  # a copy, which the caller cannot change
 
     @classmethod
-    def delete_doc(cls, key: str, context: str) -> Op:
+    def delete_doc(cls, key: str, context: str = "") -> Op:
         return cls._make("delete_doc", key, context)
+
+    def if_match(self, etag: str) -> Op:
+        """Returns the op with a condition: the whole batch fails unless the replica still holds that record."""
+        if not etag:
+            raise ValueError("if_match needs the etag of a record that exists")
+        return Op({**self.encoded, "if_match": etag})
+
+    def if_absent(self) -> Op:
+        """Returns the op with a condition: the whole batch fails unless the replica holds nothing for its key."""
+        return Op({**self.encoded, "if_none_match": "*"})
 
     @classmethod
     def _make(cls, op: str, key: str, context: str, **rest: Any) -> Op:
@@ -155,17 +165,18 @@ def _accepted(data: Json) -> tuple[str, str, datetime]:
     return data["member"], data.get("author", ""), datetime.strptime(data["time"], "%Y-%m-%dT%H:%M:%S.%f%z")
 
 
-def parse_item(data: Json, etag: str = "") -> Item:
+def parse_item(data: Json) -> Item:
     siblings = [Sibling(s["dot"], _value(s), *_accepted(s)) for s in data["siblings"]]
-    return Item(data["key"], data.get("context", ""), siblings, etag, data.get("partial", False))
+    return Item(data["key"], data.get("context", ""), siblings, data.get("etag", ""), data.get("partial", False))
 
 
-def parse_document(data: Json, etag: str = "") -> Document:
+def parse_document(data: Json) -> Document:
     conflicts = [
         Conflict(c["path"], [FieldValue(v.get("value"), *_accepted(v)) for v in c["values"]])
         for c in data.get("conflicts") or []
     ]
-    return Document(data["key"], data.get("context", ""), data.get("doc"), conflicts, etag, data.get("partial", False))
+    etag, partial = data.get("etag", ""), data.get("partial", False)
+    return Document(data["key"], data.get("context", ""), data.get("doc"), conflicts, etag, partial)
 
 
 def parse_written(data: Json, copies: int) -> Written:

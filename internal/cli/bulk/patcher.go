@@ -1,0 +1,168 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"depotledger.example/depot/client"
+)
+
+// triesMax is how often a line is sent, or planned, before its document is taken to be too busy to import into.
+const triesMax = 20
+
+var errBusy = fmt.Errorf("the document kept changing while it was imported: %w", client.ErrPreconditionFailed)
+
+// A patcher carries out one plan for some lines of documents. Each patch is conditional on a read which showed
+// what the plan assumed. So a crew's edit since the lookup is never missed: its lines are planned again.
+type patcher struct {
+	im        *importer
+	contested map[string]bool // the keys that have been counted as conflicts
+	earlier   int             // plans that these lines have had
+	expected  map[string]*expectation
+	contexts  map[string]client.Context // of the empty patches
+}
+
+// An expectation is what a plan assumes of one document.
+type expectation struct {
+	facts    facts  // those that were looked up, and those that have been written since
+	etag     string // from the last read
+	outdated bool   // it may have been written since
+}
+
+func (im *importer) newPatcher(contested map[string]bool, earlier int) *patcher {
+	return &patcher{im, contested, earlier, map[string]*expectation{}, map[string]client.Context{}}
+}
+
+func (p *patcher) expect(doc client.Document, held facts) {
+	p.expected[doc.Key] = &expectation{facts: maps.Clone(held), etag: doc.ETag}
+}
+
+func (p *patcher) of(key string) *expectation {
+	if p.expected[key] == nil {
+		p.expected[key] = &expectation{facts: facts{}}
+	}
+	return p.expected[key]
+}
+
+// write writes the empty patches, and then each lacking line, with the context of its key's empty patch if it has one.
+func (p *patcher) write(ctx context.Context, lacking, empty []line) error {
+	if p.im.opts.DryRun {
+		empty = nil
+	}
+	for _, batch := range batches(empty) {
+		results, err := p.im.depot.Batch(ctx, puts(batch))
+		if err != nil {
+			return err
+		}
+		for i, l := range batch {
+			p.contexts[l.key], p.of(l.key).outdated = results[i].Context, true
+			p.of(l.key).facts.merge(factsIn(l.value))
+		}
+	}
+	return p.writeLines(ctx, lacking)
+}
+
+func (p *patcher) writeLines(ctx context.Context, lines []line) error {
+	return p.im.writeAll(batches(lines), func(batch []line) error { return p.writeBatch(ctx, batch) })
+}
+
+// writeBatch gives up soon on a batch of several lines, which is then halved, so that a busy document holds up no other.
+func (p *patcher) writeBatch(ctx context.Context, batch []line) error {
+	for try := 0; try < 2 || try < triesMax && len(batch) == 1; try++ {
+		sound, upset, err := p.review(ctx, batch)
+		switch {
+		case err != nil:
+			return err
+		case len(upset) > 0 && p.earlier == triesMax:
+			return errBusy
+		case len(upset) > 0:
+			if err := p.writeLines(ctx, sound); err != nil {
+				return err
+			}
+			return cmp.Or(p.im.newPatcher(p.contested, p.earlier+1).merge(ctx, upset), errCounted)
+		}
+		if err = p.send(ctx, batch); !unmet(err) {
+			return err
+		}
+	}
+	return errBusy
+}
+
+// unmet reports whether a write is known not to have been made, because of a condition.
+func unmet(err error) bool {
+	return errors.Is(err, client.ErrPreconditionFailed) && !errors.Is(err, client.ErrOutcomeUnknown)
+}
+
+func (p *patcher) send(ctx context.Context, batch []line) error {
+	ops := puts(batch)
+	for i, op := range ops {
+		op.Context = p.contexts[op.Key]
+		if e := p.of(op.Key); op.Context != "" {
+			ops[i] = op.IfMatch(e.etag)
+		} else { // a tag with no context would replace what it matched
+			ops[i] = op.IfAbsent()
+		}
+	}
+	_, err := p.im.depot.Batch(ctx, ops)
+	for _, l := range batch {
+		e := p.of(l.key)
+		if e.outdated = true; err == nil {
+			e.facts.merge(l.fields)
+		}
+	}
+	return err
+}
+
+// review reads the outdated documents again, and parts the lines whose plan still holds from the others.
+func (p *patcher) review(ctx context.Context, batch []line) (sound, upset []line, err error) {
+	outdated := slices.DeleteFunc(slices.Clone(batch), func(l line) bool { return !p.of(l.key).outdated })
+	lines, isUpset := map[string]line{}, map[string]bool{}
+	for _, l := range outdated {
+		lines[l.key] = l
+	}
+	if len(outdated) == 0 {
+		return batch, nil, nil
+	}
+	err = lookUp(ctx, outdated, p.im.depot.ScanDocsPage, p.im.depot.GetDoc, func(doc client.Document) {
+		if l, wanted := lines[doc.Key]; wanted {
+			isUpset[doc.Key] = !p.holds(l, doc)
+			p.of(doc.Key).etag, p.of(doc.Key).outdated = doc.ETag, isUpset[doc.Key]
+		}
+	})
+	for _, l := range batch {
+		if isUpset[l.key] {
+			upset = append(upset, l)
+		} else {
+			sound = append(sound, l)
+		}
+	}
+	return sound, upset, err
+}
+
+// holds reports whether the plan for a line suits its document as that is now.
+// Only the line's own fields matter, unless any edit is a reason to skip it.
+func (p *patcher) holds(l line, doc client.Document) bool {
+	if p.contexts[l.key] == "" {
+		return !doc.Exists()
+	} else if !doc.Exists() {
+		return false
+	}
+	now, assumed := factsOf(doc), p.of(l.key).facts
+	if !p.im.opts.SkipExisting {
+		now, assumed = now.only(l.fields), assumed.only(l.fields)
+	}
+	return now.has(assumed) && assumed.has(now)
+}
+
+// only returns f's values for the fields that other has.
+func (f facts) only(other facts) facts {
+	some := facts{}
+	for field := range other {
+		some[field] = f[field]
+	}
+	return some
+}
