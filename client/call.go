@@ -42,6 +42,8 @@ type call struct {
 	sendBy *deadline
 }
 
+func (req call) writes() bool { return req.method != http.MethodGet && req.path != readPath }
+
 // A deadline passes as soon as either clock says so. The monotonic one stands still
 // while a laptop sleeps, as the replica's ten minutes do not, and the wall clock can be set back.
 type deadline time.Time
@@ -88,7 +90,7 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	write := req.method != http.MethodGet
+	write := req.writes()
 	if write && req.idempotencyKey == "" && !c.opts.NoRetry {
 		var key [16]byte
 		if _, err := rand.Read(key[:]); err != nil {
@@ -183,7 +185,7 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 			return nil, &Error{Code: ErrBadRequest, Detail: "the header " + name + " would hold a control character"}
 		}
 	}
-	if req.method != http.MethodGet {
+	if req.writes() {
 		// With a body that it can rewind, or none, net/http resends a write that
 		// has an idempotency key, and hides the attempt that is in doubt.
 		r.Body, r.GetBody = io.NopCloser(timelyBody{bytes.NewReader(req.body), req.sendBy}), nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"unicode/utf8"
 )
 
 // The API's limits.
@@ -99,8 +98,8 @@ type jsonOp struct {
 func (c *Client) Batch(ctx context.Context, ops []Op, opts ...WriteOption) ([]Result, error) {
 	encoded := make([]jsonOp, len(ops))
 	for i, op := range ops {
-		if !utf8.ValidString(op.Key) { // JSON would quietly turn it into another key.
-			return nil, fmt.Errorf("%w: %q is not UTF-8", ErrBadKey, op.Key)
+		if err := checkJSONKey(op.Key); err != nil {
+			return nil, err
 		}
 		encoded[i] = jsonOp{Op: "delete", Key: op.Key, Context: op.Context, IfMatch: op.ifMatch, IfNoneMatch: op.ifNoneMatch}
 		switch {

@@ -11,6 +11,7 @@ import (
 type Query struct {
 	Prefix   string
 	After    string // start after this key
+	Until    string // end with this key, unless it is empty
 	PageSize int    // 100 if zero, 10,000 at most
 	// It finds conflicts by their index, without reading every record, and is off since a scan should leave nothing out unasked. Turn it on to
 	// list what needs resolving. Reading all took 12 s for 40 million values; see journal/conflict-index.md.
@@ -18,6 +19,8 @@ type Query struct {
 	// NoContexts leaves the contexts empty. That makes a page several times smaller while a member is long away. It is off since
 	// a write needs the context: turn it on for a scan that only reads. See journal/long-absence.md.
 	NoContexts bool
+	// KeysOnly leaves each item nothing but its Key, so that it looks like a missing one.
+	KeysOnly bool
 }
 
 // A Page is part of a scan of values.
@@ -49,6 +52,12 @@ func (q Query) path(space string) string {
 	}
 	if q.NoContexts {
 		params.Set("contexts", "false")
+	}
+	if q.Until != "" {
+		params.Set("until", q.Until)
+	}
+	if q.KeysOnly {
+		params.Set("keys_only", "true")
 	}
 	return space + "?" + params.Encode()
 }

@@ -29,6 +29,7 @@ var errStopped = errors.New("stopped")
 func (c *Client) ScanValues(ctx context.Context, q Query) iter.Seq2[Value, error] {
 	return func(yield func(Value, error) bool) {
 		for q := q; ; {
+			q.KeysOnly = false // or there would be nothing to yield
 			if q.After = c.stream(ctx, call{method: http.MethodGet, path: q.path("/v1/kv")}, yield); q.After == "" {
 				return
 			}

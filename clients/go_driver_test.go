@@ -58,8 +58,17 @@ func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 	case "get_doc":
 		doc, err := d.GetDoc(d.ctx, q.Key)
 		return ofDocument(doc), err
-	case "scan":
-		query := client.Query{Prefix: q.Key, PageSize: 2, ConflictsOnly: q.Conflicts, NoContexts: q.NoContexts}
+	case "read":
+		records, err := d.Read(d.ctx, client.Keys{Docs: q.Keys, Values: q.Keys})
+		for _, doc := range records.Docs {
+			a.Records = append(a.Records, ofDocument(doc))
+		}
+		for _, item := range records.Values {
+			a.Records = append(a.Records, ofItem(item))
+		}
+		return a, err
+	case "scan", "scan_keys":
+		query := client.Query{Until: q.Until, KeysOnly: q.Call == "scan_keys", Prefix: q.Key, PageSize: 2, ConflictsOnly: q.Conflicts, NoContexts: q.NoContexts}
 		if q.Docs {
 			return keysOf(d.ScanDocs(d.ctx, query), ofDocument)
 		}

@@ -217,6 +217,8 @@ type request struct {
 	Patch      json.RawMessage `json:"patch,omitempty"` // for an update, the fields that it assigns
 	Context    client.Context  `json:"context,omitempty"`
 	After      string          `json:"after,omitempty"`
+	Until      string          `json:"until,omitempty"`
+	Keys       []string        `json:"keys,omitempty"` // of a read, as documents and as values
 	Docs       bool            `json:"docs,omitempty"`
 	Conflicts  bool            `json:"conflicts,omitempty"`
 	NoContexts bool            `json:"no_contexts,omitempty"`
@@ -246,6 +248,7 @@ type answer struct {
 	Context                  client.Context
 	Values                   [][]byte
 	Authors, Keys            []string
+	Records                  []answer
 	Doc                      json.RawMessage
 	Conflicts                map[string][]string
 	Siblings, Copies         int

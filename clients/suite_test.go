@@ -31,7 +31,7 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 				tell func(*user)
 			}{
 				{"values", values}, {"documents", documents}, {"conflicts", conflicts}, {"pages", pages}, {"conditions", conditions},
-				{"conditional batches", conditionalBatches},
+				{"conditional batches", conditionalBatches}, {"many reads", manyReads},
 				{"claims", claims}, {"gateways", gateways}, {"tidied paths", tidiedPaths},
 				{"arrays", arrays}, {"large counts", largeCounts}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
 				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
@@ -233,8 +233,32 @@ func pages(u *user) {
 			found := u.do(request{Call: "scan", Key: "page & ", Docs: docs, NoContexts: none})
 			u.want("a scan, and whether it lacks contexts", []any{found.Keys, found.Context == ""}, []any{keys, none})
 		}
+		for _, call := range []string{"scan", "scan_keys"} {
+			found := u.do(request{Call: call, Key: "page & ", Docs: docs, Until: keys[2]})
+			u.want("a scan to a bound, and whether it has only keys", []any{found.Keys, found.ETag == ""}, []any{keys[:3], call == "scan_keys"})
+		}
 	}
 	u.want("changes", slices.Compact(u.do(request{Call: "changes", Key: "page & ", After: position}).Keys), keys)
+}
+
+func manyReads(u *user) {
+	long := strings.Repeat("compressed ", 1000)
+	u.do(request{Call: "put", Key: "many/ø", Value: []byte(long)})
+	u.do(request{Call: "patch", Key: "many/ø", Patch: raw(`{"a":1}`)})
+	read := request{Call: "read", Keys: []string{"many/none", "many/ø"}}
+	u.proxy.next(loseAnswer)
+	found := u.do(read).Records
+	u.want("what it said of an idempotency key", u.proxy.lastFirsts(2), []string{"", ""})
+	u.want("documents", []any{found[0].Key, found[0].Doc, found[1].Doc}, []any{"many/none", nil, raw(`{"a":1}`)})
+	u.wantValues(found[2])
+	u.wantValues(found[3], long)
+	u.do(request{Call: "put", Key: "many/ø", Value: []byte("short"), Options: options{IfMatch: found[3].ETag}})
+	u.refused("bad_key", request{Call: "read", Keys: []string{""}})
+
+	u.connect(u.Token, impatience)
+	u.proxy.next(slices.Repeat([]fault{problem(500, "internal")}, 100)...)
+	u.refused("internal", read) // and not outcome_unknown
+	u.proxy.unused()
 }
 
 func conditionalBatches(u *user) {

@@ -156,6 +156,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | --- | --- | --- |
 | [Bound what clients can make a member hold, and refuse the rest](admission.md) | 2027-01-04 | In force |
 | [The feed of changes is the log itself](change-feed.md) | 2027-01-05 | In force |
+| [Read many keys one by one, and only the edited ones from a pinned moment](reads-and-the-feed.md) | 2027-01-08 | In force |
 | [Make an import safe to run again, by reading before writing](import.md) | 2027-01-04 | In force |
 | [Read files as people save them, and guess nothing](import-files.md) | 2027-01-08 | In force |
 | [A backup proves its own end, and outlasts the command's token](long-calls.md) | 2027-01-08 | In force |

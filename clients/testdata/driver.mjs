@@ -40,10 +40,19 @@ const calls = {
     const ops = q.ops.map(({ call, value, options: given, ...rest }) => ({ op: call, ...rest, ...options({ options: given }), ...(call === "put" && { value: fromBase64(value) }) }));
     return { keys: (await client.batch(ops)).map((_, i) => ops[i].key) };
   },
+  async read(q) {
+    const { docs, values } = await client.read({ docs: q.keys, values: q.keys });
+    return { records: [...docs, ...values].map(record) };
+  },
+  async scan_keys(q) {
+    const keys = [];
+    for await (const key of client.scanKeys({ prefix: q.key, docs: q.docs, until: q.until, pageSize: 2 })) keys.push(key);
+    return { keys };
+  },
   async scan(q) {
     const keys = [];
     let [context, etag] = ["", ""];
-    for await (const r of client[q.docs ? "scanDocs" : "scan"]({ prefix: q.key, pageSize: 2, conflicts: q.conflicts, contexts: !q.no_contexts })) {
+    for await (const r of client[q.docs ? "scanDocs" : "scan"]({ prefix: q.key, until: q.until, pageSize: 2, conflicts: q.conflicts, contexts: !q.no_contexts })) {
       keys.push(r.key);
       context += r.context;
       etag += r.etag ?? "";

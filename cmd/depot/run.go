@@ -20,6 +20,7 @@ type commands struct {
 	Serve   serveCmd   `cmd:"" group:"Running" help:"Run one member."`
 
 	Get       getCmd       `cmd:"" group:"Records" help:"Show a key's values, or its document."`
+	Read      readCmd      `cmd:"" group:"Records" help:"Show several keys at one moment."`
 	Put       putCmd       `cmd:"" group:"Records" help:"Save a value."`
 	Patch     patchCmd     `cmd:"" group:"Records" help:"Change some fields of a document."`
 	Delete    deleteCmd    `cmd:"" group:"Records" help:"Delete a key's value, or its document."`

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -14,12 +15,17 @@ const listPage = 1000
 type listing struct {
 	Prefix string `arg:"" optional:"" help:"Only keys that start with this."`
 	After  string `placeholder:"KEY" help:"Start after this key."`
+	Until  string `placeholder:"KEY" help:"End with this key."`
 	Limit  uint   `placeholder:"N" help:"Stop after this many keys."`
 	space
 	remote
 }
 
-type scanCmd struct{ listing }
+type scanCmd struct {
+	// KeysOnly makes a page a tenth of the size. It is off since a scan is mostly read by a person. Give it in a pipe. See journal/reads-and-the-feed.md.
+	KeysOnly bool `help:"Print only the keys, one to a line."`
+	listing
+}
 
 func (*scanCmd) Help() string {
 	return help("Lists keys in byte order, with a row for each sibling and each document. The table shortens values, and --json does not.",
@@ -28,21 +34,60 @@ func (*scanCmd) Help() string {
 }
 
 func (c *scanCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	return c.list(ctx, t, depot, client.Query{}, "no keys", "KEY\tMEMBER\tTIME\tVALUE", func(item client.Item) (rows string) {
-		for _, s := range item.Siblings {
-			rows += fmt.Sprintf("%s\t%s\t%s\t%s\n", item.Key, s.Member, timestamp(s.Time), preview(s.Value))
+	if c.KeysOnly {
+		return c.listKeys(ctx, t, depot)
+	}
+	return c.list(ctx, t, depot, client.Query{}, "no keys", recordsHeader, siblingRows, documentRow)
+}
+
+const recordsHeader = "KEY\tMEMBER\tTIME\tVALUE"
+
+func siblingRows(item client.Item) (rows string) {
+	for _, s := range item.Siblings {
+		rows += fmt.Sprintf("%s\t%s\t%s\t%s\n", item.Key, s.Member, timestamp(s.Time), preview(s.Value))
+	}
+	return rows
+}
+
+func documentRow(doc client.Document) string {
+	return fmt.Sprintf("%s\t\t\t%s\n", doc.Key, previewDocument(doc))
+}
+
+// listKeys prints each key once, though it has both a value and a document.
+func (c *scanCmd) listKeys(ctx context.Context, t *terminal, depot *client.Client) error {
+	var last string
+	var listed uint
+	for found, err := range c.scan(ctx, depot, c.bounded(client.Query{KeysOnly: true})) {
+		if err != nil {
+			return err
 		}
-		return rows
-	}, func(doc client.Document) string { return fmt.Sprintf("%s\t\t\t%s\n", doc.Key, previewDocument(doc)) })
+		item, _ := found.(client.Item)
+		doc, _ := found.(client.Document)
+		key := cmp.Or(item.Key, doc.Key)
+		switch {
+		case key == last:
+			continue
+		case c.JSON:
+			err = t.json(map[string]string{"key": key})
+		default:
+			_, err = fmt.Fprintln(t.out, key)
+		}
+		if last, listed = key, listed+1; err != nil || listed == c.Limit {
+			return err
+		}
+	}
+	return nil
+}
+
+// bounded returns q with the bounds that the flags give.
+func (l *listing) bounded(q client.Query) client.Query {
+	q.Prefix, q.After, q.Until, q.PageSize = l.Prefix, l.After, l.Until, int(min(cmp.Or(l.Limit, listPage), listPage))
+	return q
 }
 
 func (l *listing) list(ctx context.Context, t *terminal, depot *client.Client, q client.Query, none, header string,
 	valueRows func(client.Item) string, documentRows func(client.Document) string,
 ) error {
-	q.Prefix, q.After, q.PageSize = l.Prefix, l.After, int(min(l.Limit, listPage))
-	if l.Limit == 0 {
-		q.PageSize = listPage
-	}
 	table := t.table()
 	defer table.Flush()
 	var listed uint
@@ -53,7 +98,7 @@ func (l *listing) list(ctx context.Context, t *terminal, depot *client.Client, q
 		}
 		return valueRows(found.(client.Item))
 	}
-	for item, err := range l.scan(ctx, depot, q) {
+	for item, err := range l.scan(ctx, depot, l.bounded(q)) {
 		doc, isDoc := item.(client.Document)
 		another := !isDoc || doc.Key != valued
 		switch {

@@ -162,6 +162,10 @@ func (a *answer) item(it replica.Item, most int) {
 	a.raw("]}")
 }
 
+func (a *answer) items(items []replica.Item) {
+	a.list(len(items), func(i int) { a.item(items[i], 0) })
+}
+
 // abort ends an answer that cannot be finished. Only a broken connection can tell the client that it is not whole.
 func (a *answer) abort(err error) {
 	a.metrics.CountError(string(a.explain(err).Code))

@@ -34,6 +34,7 @@ import (
 // A Node is what the API needs of a [node.Node].
 type Node interface {
 	Get(ctx context.Context, after replica.Session, key string) (replica.Item, replica.Session, error)
+	GetMany(ctx context.Context, after replica.Session, keys []string) (replica.Page, replica.Session, error)
 	Write(ctx context.Context, after replica.Session, r replica.Request) ([]replica.Result, replica.Session, error)
 	Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error)
 	Watch(ctx context.Context, after replica.Session, prefix string, from replica.Session) (*replica.Watcher, replica.Session, error)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/internal/document"
@@ -26,23 +25,10 @@ type batchOp struct {
 
 type batchOps []batchOp
 
-// UnmarshalJSONFrom stops at the limit: a full body of empty objects would
-// otherwise take thirty times its size in memory.
+var errTooManyOps = tooLarge.with("a batch may have at most %d ops", batchOpsMax)
+
 func (ops *batchOps) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
-	if open, err := dec.ReadToken(); err != nil || open.Kind() != '[' {
-		return badRequest.with("ops must be an array")
-	}
-	for dec.PeekKind() != ']' {
-		if len(*ops) == batchOpsMax {
-			return tooLarge.with("a batch may have at most %d ops", batchOpsMax)
-		}
-		*ops = append(*ops, batchOp{})
-		if err := json.UnmarshalDecode(dec, &(*ops)[len(*ops)-1]); err != nil {
-			return err
-		}
-	}
-	_, err := dec.ReadToken()
-	return err
+	return decodeList(dec, (*[]batchOp)(ops), "ops must be an array", batchOpsMax, errTooManyOps)
 }
 
 func (c writeCall) batch() error {

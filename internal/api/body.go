@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/internal/api/admission"
 )
@@ -108,6 +109,24 @@ func parseJSON(body []byte, into any) error {
 		return badRequest.with("bad JSON: %.300s", describeJSONError(err))
 	}
 	return nil
+}
+
+// decodeList stops at the limit: a full body of empty elements would otherwise take thirty times its size in memory.
+func decodeList[T any](dec *jsontext.Decoder, list *[]T, notArray string, most int, tooMany error) error {
+	if open, err := dec.ReadToken(); err != nil || open.Kind() != '[' {
+		return badRequest.with("%s", notArray)
+	}
+	for dec.PeekKind() != ']' {
+		if len(*list) == most {
+			return tooMany
+		}
+		*list = append(*list, *new(T))
+		if err := json.UnmarshalDecode(dec, &(*list)[len(*list)-1]); err != nil {
+			return err
+		}
+	}
+	_, err := dec.ReadToken()
+	return err
 }
 
 // describeJSONError says what is wrong in the request's own terms, where the library would name Go types.

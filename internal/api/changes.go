@@ -29,7 +29,7 @@ func (c *call) changes() error {
 	if err != nil {
 		return err
 	}
-	if err := c.holdAnswer(page.Memory); err != nil {
+	if err := c.holdPage(page.Memory); err != nil {
 		return err
 	}
 	c.setSession(at)

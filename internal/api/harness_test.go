@@ -181,11 +181,13 @@ type reply struct {
 
 	Key, Context, Dot, Next, Digest, Last, State, Detail, ETag string
 
-	Code     code
-	Count    int
-	Items    []reply
-	Results  []reply
-	Siblings siblings
+	Code         code
+	Count        int
+	Doc          json.RawMessage
+	Items        []reply
+	Results      []reply
+	Docs, Values []reply
+	Siblings     siblings
 }
 
 // siblings are those of a read. The answer to a put has their number under the same name.

@@ -11,6 +11,7 @@ import (
 const (
 	keyBytesMax            = 1024
 	valueBytesMax          = 1 << 20
+	readKeysMax            = 1000
 	batchOpsMax            = 1000
 	batchBytesMax          = 8 << 20  // apart from its contexts
 	batchContextBytesMax   = 24 << 20 // as a full batch may have after a week's absence among 600

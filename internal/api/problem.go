@@ -74,7 +74,7 @@ var problems = []struct {
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
 	{positionGone, 410, []error{replica.ErrPositionGone}},
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
-	{tooLarge, 413, []error{document.ErrTooLarge}},
+	{tooLarge, 413, []error{document.ErrTooLarge, replica.ErrTooManyBytes}},
 	{unsupportedEncoding, 415, nil},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
 	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, replica.ErrOtherLife, replica.ErrRevoked, causal.ErrLacksStable}},
@@ -159,12 +159,16 @@ func (c *call) explain(err error) problem {
 	if !errors.Is(err, context.Canceled) {
 		c.logFailure(err)
 	}
-	if c.r.Method == http.MethodGet || c.r.Method == http.MethodHead {
+	if c.onlyReads() {
 		p, _ = problemOf(internalError.with("the read failed; the member's log says why"))
 	} else {
 		p, _ = problemOf(outcomeUnknown.with("the write may have been made; retry with the same Idempotency-Key"))
 	}
 	return p
+}
+
+func (c *call) onlyReads() bool {
+	return c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || c.r.URL.Path == readPath
 }
 
 func (c *call) logFailure(err error) {
@@ -183,7 +187,7 @@ func (c *call) proxied() bool {
 
 // mayBeRepeat reports whether a proxy or a browser may have sent this write before, unknown to its client.
 func (c *call) mayBeRepeat() bool {
-	return c.r.Header.Get(idempotencyHeader) != "" && (c.proxied() || c.r.Header.Get("Origin") != "")
+	return !c.onlyReads() && c.r.Header.Get(idempotencyHeader) != "" && (c.proxied() || c.r.Header.Get("Origin") != "")
 }
 
 func (c *call) refuse(err error) {

@@ -61,6 +61,8 @@ func (c *call) scan() error {
 	want := replica.Query{
 		Prefix:        prefix,
 		After:         q.key("after"),
+		Until:         q.key("until"),
+		KeysOnly:      q.flag("keys_only"),
 		Limit:         q.limit(scanLimitDefault, scanLimitMax),
 		ConflictsOnly: q.flag("conflicts"),
 		NoContexts:    q.noContexts(),
@@ -74,13 +76,17 @@ func (c *call) scan() error {
 		return err
 	}
 	defer page.Close()
-	if err := c.holdAnswer(page.Memory()); err != nil {
+	if err := c.holdPage(page.Memory()); err != nil {
 		return err
 	}
 	c.setSession(at)
 	a := c.begin(http.StatusOK, jsonType)
 	a.noContexts = want.NoContexts
-	a.raw(`{"items":`).list(len(page.Items), func(i int) { a.item(page.Items[i], 0) })
+	if a.raw(`{"items":`); want.KeysOnly {
+		a.list(len(page.Items), func(i int) { a.raw(`{"key":`).quote(clientKey(page.Items[i].Key)).raw("}") })
+	} else {
+		a.items(page.Items)
+	}
 	if page.Next != "" {
 		a.raw(`,"next":`).quote(page.Next)
 	}
@@ -95,6 +101,9 @@ func (c *call) readPage(after replica.Session, q replica.Query) (replica.Page, r
 	}
 	defer c.reads.Leave(pageWeight)
 	q.Prefix, q.After = c.space.stored(q.Prefix), c.space.stored(q.After)
+	if q.Until != "" {
+		q.Until = c.space.stored(q.Until)
+	}
 	page, at, err := c.node.Scan(c.deadlines.next(), after, q)
 	page.Next = clientKey(page.Next)
 	return page, at, err

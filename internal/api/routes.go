@@ -29,6 +29,7 @@ const (
 	docPath    = "/v1/docs/"
 	memberPath = "/v1/members/"
 
+	readPath        = "/v1/read"
 	revocationsPath = "/v1/revocations"
 
 	// keyParameter names a key in place of the path, which a proxy may tidy: /v1/kv/?key=a%2F%2Fb.
@@ -37,6 +38,8 @@ const (
 
 var writeTerms = terms{contextHeader, copiesHeader, ifMatchHeader, ifNoneMatchHeader}
 
+var scanTerms = terms{"prefix", "after", "until", "limit", "conflicts", "contexts", "keys_only"}
+
 var routes = []route{
 	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get, query: terms{"limit"}},
 	{method: "PUT", path: keyPath, right: token.Write, name: "put", handle: writing(writeCall.put), headers: writeTerms},
@@ -44,12 +47,13 @@ var routes = []route{
 	{method: "GET", path: docPath, space: documents, right: token.Read, name: "get_doc", handle: (*call).get, query: terms{"sources"}},
 	{method: "PATCH", path: docPath, space: documents, right: token.Write, name: "patch", handle: writing(writeCall.patch), headers: writeTerms},
 	{method: "DELETE", path: docPath, space: documents, right: token.Write, name: "delete_doc", handle: writing(writeCall.delete), headers: writeTerms},
-	{method: "GET", path: "/v1/docs", space: documents, right: token.Read, name: "scan_docs", handle: (*call).scan, query: terms{"prefix", "after", "limit", "conflicts", "contexts"}},
+	{method: "GET", path: "/v1/docs", space: documents, right: token.Read, name: "scan_docs", handle: paged((*call).scan), query: scanTerms},
+	{method: "POST", path: readPath, right: token.Read, name: "read", handle: paged((*call).getMany)},
 	{method: "POST", path: "/v1/batch", right: token.Write, name: "batch", handle: writing(writeCall.batch), headers: terms{copiesHeader}},
-	{method: "GET", path: "/v1/kv", right: token.Read, name: "scan", handle: (*call).scan, query: terms{"prefix", "after", "limit", "conflicts", "contexts"}},
+	{method: "GET", path: "/v1/kv", right: token.Read, name: "scan", handle: paged((*call).scan), query: scanTerms},
 	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs"}},
 	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix", "docs", "contexts"}},
-	{method: "GET", path: "/v1/changes", right: token.Read, name: "changes", handle: (*call).changes, query: terms{"after", "prefix", "limit"}},
+	{method: "GET", path: "/v1/changes", right: token.Read, name: "changes", handle: paged((*call).changes), query: terms{"after", "prefix", "limit"}},
 	{method: "GET", path: "/v1/status", handle: (*call).status},
 	{method: "GET", path: "/v1/members", handle: (*call).members},
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: admin(adminCall.addMember)},

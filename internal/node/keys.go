@@ -61,6 +61,11 @@ func (n *Node) Get(ctx context.Context, after replica.Session, key string) (repl
 	return read(n, after, func(r *replica.Replica) (replica.Item, replica.Session, error) { return r.Get(ctx, key) })
 }
 
+// GetMany returns several keys at one moment.
+func (n *Node) GetMany(ctx context.Context, after replica.Session, keys []string) (replica.Page, replica.Session, error) {
+	return read(n, after, func(r *replica.Replica) (replica.Page, replica.Session, error) { return r.GetMany(ctx, keys) })
+}
+
 // Scan returns a page of keys.
 func (n *Node) Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error) {
 	return read(n, after, func(r *replica.Replica) (replica.Page, replica.Session, error) { return r.Scan(ctx, q) })

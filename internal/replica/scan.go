@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -25,8 +24,11 @@ func firstKey(prefix string) string {
 // A Query chooses the keys of a scan. They are documents if Prefix is a document's key, or else values.
 type Query struct {
 	Prefix, After string
+	Until         string // the last key that may be chosen; empty for no bound
 	Limit         int
 	ConflictsOnly bool
+	// KeysOnly leaves each item nothing but its key.
+	KeysOnly bool
 	// NoContexts leaves each item's context empty, which saves most while records have floors.
 	NoContexts bool
 	// Stored asks for values in their envelopes, which are the same bytes at every replica (R18), and for no contexts.
@@ -34,16 +36,25 @@ type Query struct {
 	Stored bool
 }
 
-// A Page is part of a scan. Next is the After of the next page, or empty at the end.
+// keys returns the range that a query chooses from. No key holds the byte 0xff.
+func (q Query) keys() store.Range {
+	keys := store.Range{From: max(firstKey(q.Prefix), q.After+"\x00"), To: q.Prefix + "\xff"}
+	if q.Until != "" {
+		keys.To = min(keys.To, q.Until+"\x00")
+	}
+	return keys
+}
+
+// A Page is part of a scan, or the items of a GetMany. Next is the After of the next page, or empty at the end.
 type Page struct {
 	Items []Item
 	Next  string
 }
 
-// Close closes the items. Only the last can have a Rest.
+// Close closes the items.
 func (p Page) Close() {
-	if len(p.Items) > 0 {
-		p.Items[len(p.Items)-1].Close()
+	for i := range p.Items {
+		p.Items[i].Close()
 	}
 }
 
@@ -56,10 +67,15 @@ func (p Page) Memory() (bytes int) {
 }
 
 // Scan returns keys that have a value, in order. They are as they were at one moment, unless the index of conflicts chose them.
-func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session, err error) {
+func (r *Replica) Scan(ctx context.Context, q Query) (Page, Session, error) {
+	return r.viewPage(ctx, func() (Page, uint64, error) { return r.reader.scan(ctx, q) })
+}
+
+// viewPage is view for a page. It closes any that it does not return.
+func (r *Replica) viewPage(ctx context.Context, read func() (Page, uint64, error)) (page Page, session Session, err error) {
 	session, err = r.reader.view(ctx, func() (position uint64, err error) {
 		page.Close()
-		page, position, err = r.reader.scan(ctx, q)
+		page, position, err = read()
 		return position, err
 	})
 	if err != nil {
@@ -73,27 +89,31 @@ func (r *Replica) Scan(ctx context.Context, q Query) (page Page, session Session
 }
 
 func (rd *reader) scan(ctx context.Context, q Query) (_ Page, position uint64, err error) {
+	keys := q.keys()
+	if keys.From >= keys.To {
+		return Page{}, 0, nil
+	}
+	q.NoContexts = q.NoContexts || q.KeysOnly
 	p := pageMaker{rd: rd, q: q, copies: storedItems{values: &rd.r.values}}
-	from := max(firstKey(q.Prefix), q.After+"\x00")
 	var listed *shortlist
 	if q.ConflictsOnly {
-		if listed, err = rd.r.conflicts.shortlist(store.Range{From: from, To: q.Prefix + "\xff"}); err != nil {
+		if listed, err = rd.r.conflicts.shortlist(keys); err != nil {
 			return Page{}, 0, err
 		}
 	}
 	if listed != nil {
 		position, err = p.lookUp(ctx, listed)
 	} else {
-		position, err = p.walk(ctx, from)
+		position, err = p.walk(ctx, keys)
 	}
 	switch hole, met := store.HoleMet(err); {
-	case met && hole.From > q.Prefix && !strings.HasPrefix(hole.From, q.Prefix):
-		err = nil // it lies beyond the prefix
+	case met && hole.From >= keys.To:
+		err = nil // it lies beyond the range
 	case p.last != "" && (met || errors.As(err, new(Undecodable))):
 		p.page.Next, err = p.last, nil // the next page meets it, unless it has been repaired by then
 	}
 	return p.page, rd.narrowed(position, func(key string) bool {
-		return key >= from && strings.HasPrefix(key, q.Prefix) && (p.page.Next == "" || key <= p.page.Next)
+		return keys.Holds(key) && (p.page.Next == "" || key <= p.page.Next)
 	}), err
 }
 
@@ -110,9 +130,9 @@ type pageMaker struct {
 	bytes, passed int
 }
 
-// walk goes through the records from a key on. It returns how far the log must be synced to show them.
-func (p *pageMaker) walk(ctx context.Context, from string) (position uint64, err error) {
-	records, frontier := p.rd.r.store.RecordsAtFrontier(from)
+// walk goes through the records of a range. It returns how far the log must be synced to show them.
+func (p *pageMaker) walk(ctx context.Context, keys store.Range) (position uint64, err error) {
+	records, frontier := p.rd.r.store.RecordsAtFrontier(keys.From)
 	if !p.q.Stored && !p.q.NoContexts {
 		p.frontier = p.rd.r.completed(frontier)
 	}
@@ -122,7 +142,7 @@ func (p *pageMaker) walk(ctx context.Context, from string) (position uint64, err
 	}
 	for ; records.Valid(); records.Next() {
 		key := records.Key()
-		if !strings.HasPrefix(key, p.q.Prefix) || p.ends() {
+		if key >= keys.To || p.ends() {
 			break
 		} else if err = p.add(ctx, key, records.Peek(), records.Record); err != nil {
 			break
@@ -177,6 +197,9 @@ func (p *pageMaker) add(ctx context.Context, key string, record store.Record, ta
 	var item Item
 	switch {
 	case narrow && len(whole.Siblings())+len(whole.Sums) < how.siblingsMin:
+	case narrow && p.q.KeysOnly && !p.q.ConflictsOnly && !document.IsKey(key) && len(whole.Siblings()) > 0:
+		p.page.Items = append(p.page.Items, Item{Key: key}) // with no value decoded
+		p.bytes += len(key)
 	case narrow && p.q.Stored && !document.IsKey(key):
 		item, err = p.copies.item(key, whole)
 	default:
@@ -185,11 +208,15 @@ func (p *pageMaker) add(ctx context.Context, key string, record store.Record, ta
 	if err != nil {
 		return err
 	}
-	if item.Exists() && (item.Conflicted() || !p.q.ConflictsOnly) { // a document's patches may agree
-		p.page.Items = append(p.page.Items, item)
-	}
 	if p.bytes += item.Memory(); item.Rest != nil {
 		p.bytes = pageBytesMax
+	}
+	if item.Exists() && (item.Conflicted() || !p.q.ConflictsOnly) { // a document's patches may agree
+		if p.q.KeysOnly {
+			item.Close()
+			item = Item{Key: key}
+		}
+		p.page.Items = append(p.page.Items, item)
 	}
 	p.last, p.passed = key, p.passed+1
 	return nil

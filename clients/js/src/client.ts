@@ -1,8 +1,8 @@
 import { DepotError, OutcomeUnknown } from "./errors.js";
 import { parseSpellings } from "./numbers.js";
 import { diff, touches } from "./patch.js";
-import type { Changes, Document, Item, JsonObject, Op, WatchEvent, Written } from "./records.js";
-import { backoff, type ClientOptions, sleep, Transport, worthRetrying } from "./transport.js";
+import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
+import { backoff, type ClientOptions, readPath, sleep, Transport, worthRetrying } from "./transport.js";
 import { bytesOf, wellFormed } from "./values.js";
 import { checkCondition, encode, encodeOp, keyPath, parseChanges, parseDocument, parseEvents, parseItem, query } from "./wire.js";
 
@@ -27,6 +27,8 @@ export interface WriteOptions extends ReadOptions {
 export interface ScanOptions extends ReadOptions {
   prefix?: string;
   after?: string;
+  /** The last key that may be yielded. */
+  until?: string;
   /**
    * Only records that have a conflict, found by an index: reading all took 12 s for 40 million values. It is off so that nothing
    * is left out unasked. Turn it on to list what needs resolving. See journal/conflict-index.md.
@@ -156,6 +158,17 @@ export class Client {
     return this.#watch(false, parseItem, options);
   }
 
+  /** Reads up to 1,000 keys at one moment, so it shows all of a batch or none. */
+  async read(keys: { docs?: string[]; values?: string[] }, options?: ReadOptions): Promise<Records> {
+    const { data } = await this.#transport.call({ method: "POST", path: readPath, body: encode(keys), signal: options?.signal });
+    return { docs: data.docs.map(parseDocument), values: data.values.map(parseItem) };
+  }
+
+  /** Yields only the keys of what {@link scan} would, or with `docs` {@link scanDocs}. */
+  scanKeys(options: ScanOptions & { docs?: boolean } = {}): AsyncGenerator<string> {
+    return this.#scan(options.docs ? "docs" : "kv", (item) => (item as { key: string }).key, options, true);
+  }
+
   /** Makes writes to distinct keys, all or none. Every replica shows them all at once. */
   async batch(ops: Op[], options?: WriteOptions): Promise<Written[]> {
     const { results, copies } = await this.#write("POST", "/v1/batch", encode({ ops: ops.map(encodeOp) }), undefined, options);
@@ -207,11 +220,12 @@ export class Client {
     return { ...data, copies: Number(headers.get("Depot-Copies") ?? 1) };
   }
 
-  async *#scan<T>(space: string, parse: (data: unknown) => T, options: ScanOptions): AsyncGenerator<T> {
+  async *#scan<T>(space: string, parse: (data: unknown) => T, options: ScanOptions, keysOnly = false): AsyncGenerator<T> {
     let { after } = options;
     do {
-      const { prefix, conflicts, pageSize: limit, contexts } = options;
-      const page = await this.#get(`/v1/${space}` + query({ prefix, after, conflicts, limit, contexts: contexts === false && "false" }), options);
+      const { prefix, until, conflicts, pageSize: limit, contexts } = options;
+      const chosen = { prefix, after, until, conflicts, limit, contexts: contexts === false && "false", keys_only: keysOnly };
+      const page = await this.#get(`/v1/${space}${query(chosen)}`, options);
       yield* page.items.map(parse);
       after = page.next;
     } while (after);

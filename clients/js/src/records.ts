@@ -44,6 +44,12 @@ export interface Document {
   etag?: string;
 }
 
+/** The documents and values of one moment, in the order asked, missing ones included. */
+export interface Records {
+  docs: Document[];
+  values: Item[];
+}
+
 /** A write that is on the replica's disk. Its context has seen it, and nothing concurrent. */
 export interface Written {
   context: string;

@@ -21,6 +21,9 @@ export interface Call {
   signal?: AbortSignal;
 }
 
+/** The one call that is a POST and writes nothing. */
+export const readPath = "/v1/read";
+
 // A replica remembers an idempotency key for ten minutes. Retrying for half of
 // that leaves room for a last attempt that is slow to arrive.
 const retryForMaxMs = 300_000;
@@ -142,7 +145,7 @@ export class Transport {
 
   /** Sends a request until it is answered, refused for good, or out of time. */
   async call(call: Call): Promise<{ data: any; text: string; headers: Headers }> {
-    const key = call.method === "GET" ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
+    const key = call.method === "GET" || call.path === readPath ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
     const drawn = key && !call.headers?.["Idempotency-Key"];
     // A browser may send a request again by itself, so this can say only that the key is newer than the session.
     const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? this.session : undefined };

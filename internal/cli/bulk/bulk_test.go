@@ -82,9 +82,20 @@ func TestASecondRunFinishesWithoutTheReplicaRememberingTheFirst(t *testing.T) {
 	}
 }
 
+func TestASecondRunLooksUpMoreThanOneReadCanHold(t *testing.T) {
+	depot := startMember(t).client(t)
+	var small, large []string
+	for i := range 20 {
+		small = append(small, fmt.Sprintf(`{"key":"photo/%d","value":"to come"}`, i))
+		large = append(large, fmt.Sprintf(`{"key":"photo/%d","value":"%s"}`, i, strings.Repeat("v", client.MaxValueBytes)))
+	}
+	mustImport(t, depot, large, parallel, Tally{Imported: 20})
+	mustImport(t, depot, small, Options{Parallel: 1, SkipExisting: true}, Tally{Skipped: 20})
+}
+
 func TestABatchLeftInFlightByAKilledRunIsNotDoubled(t *testing.T) {
-	// The second run's requests are: is the replica empty, a scan, a read of the first key, is the name taken, the batch.
-	for landsBefore := 1; landsBefore <= 5; landsBefore++ {
+	// The second run's requests are: is the replica empty, the lookup, is the name taken, the batch.
+	for landsBefore := 1; landsBefore <= 4; landsBefore++ {
 		t.Run(fmt.Sprint("lands before request ", landsBefore), func(t *testing.T) {
 			m := startMember(t)
 			api, lines, other := m.API, wagons(50), `{"key":"other","value":"v"}`
@@ -93,7 +104,7 @@ func TestABatchLeftInFlightByAKilledRunIsNotDoubled(t *testing.T) {
 			ctx, kill := context.WithCancel(t.Context())
 			inFlight := make(chan *http.Request, 1)
 			m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if r.Method != http.MethodPost {
+				if r.URL.Path != "/v1/batch" {
 					api.ServeHTTP(w, r)
 					return
 				}

@@ -128,7 +128,7 @@ func (p *patcher) merge(ctx context.Context, chunk []line) error {
 		chunk[i].fields = factsIn(l.value)
 	}
 	held := map[string]facts{}
-	err := lookUp(ctx, chunk, im.depot.ScanDocsPage, im.depot.GetDoc, func(doc client.Document) {
+	err := im.lookUpDocuments(ctx, chunk, func(doc client.Document) {
 		if doc.Exists() {
 			held[doc.Key] = factsOf(doc)
 			p.expect(doc, held[doc.Key])

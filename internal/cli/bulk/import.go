@@ -151,7 +151,7 @@ func (im *importer) importChunk(ctx context.Context, chunk []line) error {
 // importValues copes with a batch that an interrupted run left in flight. If
 // that lands before the lookup, its values are skipped. If it lands after, this
 // run sends the same batch under the same idempotency key. If it lands during
-// the lookup, some values are found and some not, and a second lookup finds all.
+// a lookup that takes several reads, some values are found and some not, and a second lookup finds all.
 func (im *importer) importValues(ctx context.Context, chunk []line) (err error) {
 	if len(chunk) == 0 {
 		return nil

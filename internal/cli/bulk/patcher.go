@@ -127,11 +127,9 @@ func (p *patcher) review(ctx context.Context, batch []line) (sound, upset []line
 	if len(outdated) == 0 {
 		return batch, nil, nil
 	}
-	err = lookUp(ctx, outdated, p.im.depot.ScanDocsPage, p.im.depot.GetDoc, func(doc client.Document) {
-		if l, wanted := lines[doc.Key]; wanted {
-			isUpset[doc.Key] = !p.holds(l, doc)
-			p.of(doc.Key).etag, p.of(doc.Key).outdated = doc.ETag, isUpset[doc.Key]
-		}
+	err = p.im.lookUpDocuments(ctx, outdated, func(doc client.Document) {
+		isUpset[doc.Key] = !p.holds(lines[doc.Key], doc)
+		p.of(doc.Key).etag, p.of(doc.Key).outdated = doc.ETag, isUpset[doc.Key]
 	})
 	for _, l := range batch {
 		if isUpset[l.key] {

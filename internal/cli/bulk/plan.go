@@ -3,17 +3,11 @@ package bulk
 import (
 	"context"
 	"crypto/sha256"
-	"maps"
+	"errors"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/client"
 )
-
-// lookups is how many scattered keys one chunk reads at a time.
-const lookups = 16
 
 // A fingerprint stands for a value, so that a lookup need not hold large ones.
 type fingerprint [sha256.Size]byte
@@ -60,7 +54,7 @@ type plan struct {
 
 func (im *importer) plan(ctx context.Context, chunk []line) (plan, error) {
 	held := holdings{}
-	if err := lookUp(ctx, chunk, im.depot.ScanPage, im.depot.Get, held.add); err != nil {
+	if err := im.lookUpValues(ctx, chunk, held.add); err != nil {
 		return plan{}, err
 	}
 	absent := map[string]bool{}
@@ -85,37 +79,39 @@ func (im *importer) plan(ctx context.Context, chunk []line) (plan, error) {
 	return p, nil
 }
 
-// lookUp reads a chunk's keys, and perhaps others, and calls found with each in turn. Where they lie close together, as in an export,
-// one page of a scan answers for nearly all of them.
-func lookUp[T any](ctx context.Context, chunk []line,
-	scan func(context.Context, client.Query) (client.PageOf[T], error), get func(context.Context, string) (T, error), found func(T),
-) error {
-	wanted := map[string]bool{}
+func (im *importer) lookUpValues(ctx context.Context, chunk []line, found func(client.Item)) error {
+	return lookUp(keysOf(chunk), found, func(keys []string) ([]client.Item, error) {
+		records, err := im.depot.Read(ctx, client.Keys{Values: keys})
+		return records.Values, err
+	})
+}
+
+func (im *importer) lookUpDocuments(ctx context.Context, chunk []line, found func(client.Document)) error {
+	return lookUp(keysOf(chunk), found, func(keys []string) ([]client.Document, error) {
+		records, err := im.depot.Read(ctx, client.Keys{Docs: keys})
+		return records.Docs, err
+	})
+}
+
+func keysOf(chunk []line) (keys []string) {
 	for _, l := range chunk {
-		wanted[l.key] = true
+		keys = append(keys, l.key)
 	}
-	keys := slices.Sorted(maps.Keys(wanted))
-	page, err := scan(ctx, client.Query{After: keys[0], PageSize: len(keys)})
-	if err != nil {
-		return err
-	}
-	for _, item := range page.Items {
-		found(item)
-	}
-	var mu sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(lookups)
-	for i, key := range keys {
-		if scanned := i > 0 && (page.Next == "" || key <= page.Next); scanned {
-			continue
-		}
-		group.Go(func() error {
-			item, err := get(ctx, key)
-			mu.Lock()
-			defer mu.Unlock()
-			found(item)
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// lookUp calls found with each key's record. It halves a read that is too large.
+func lookUp[T any](keys []string, found func(T), read func([]string) ([]T, error)) error {
+	records, err := read(keys)
+	if half := len(keys) / 2; half > 0 && errors.Is(err, client.ErrTooLarge) {
+		if err := lookUp(keys[:half], found, read); err != nil {
 			return err
-		})
+		}
+		return lookUp(keys[half:], found, read)
 	}
-	return group.Wait()
+	for _, record := range records {
+		found(record)
+	}
+	return err
 }

@@ -3,9 +3,9 @@
 from .client import Client
 from .errors import DepotError, OutcomeUnknown, SessionLost
 from .patch import inc
-from .records import Change, Changes, Conflict, Document, Event, FieldValue, Item, Op, Sibling, Written
+from .records import Change, Changes, Conflict, Document, Event, FieldValue, Item, Op, Records, Sibling, Written
 
 __all__ = [
     "Change", "Changes", "Client", "Conflict", "DepotError", "Document", "Event", "FieldValue",
-    "Item", "Op", "OutcomeUnknown", "SessionLost", "Sibling", "Written", "inc",
+    "Item", "Op", "OutcomeUnknown", "Records", "SessionLost", "Sibling", "Written", "inc",
 ]

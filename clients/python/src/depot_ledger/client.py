@@ -12,9 +12,9 @@ from urllib.parse import quote, urlencode
 from . import records
 from .errors import DepotError, OutcomeUnknown
 from .patch import diff, touches
-from .records import Changes, Document, Event, Item, Json, Op, Written
+from .records import Changes, Document, Event, Item, Json, Op, Records, Written
 from .spelling import dumps, loads
-from .transport import Transport, backoff, worth_retrying
+from .transport import READ_PATH, Transport, backoff, worth_retrying
 
 # A quiet watch carries a comment every 15 seconds, so a longer silence is a dead connection.
 WATCH_SILENCE_SECONDS = 45
@@ -114,10 +114,12 @@ class Client:
         return self._write("DELETE", _path("docs", key), None, context, **options)
 
     def scan_docs(
-        self, prefix: str = "", *, after: str = "", conflicts: bool = False, page_size: int = 100, contexts: bool = True,
+        self, prefix: str = "", *, after: str = "", until: str = "",
+        conflicts: bool = False, page_size: int = 100, contexts: bool = True,
     ) -> Iterator[Document]:
         """Yields documents as :meth:`scan` does values."""
-        return map(records.parse_document, self._scan("docs", prefix, after, conflicts, page_size, contexts))
+        chosen = _query(prefix=prefix, until=until, conflicts=conflicts, limit=page_size, contexts=_unless(contexts))
+        return map(records.parse_document, self._scan("docs", after, chosen))
 
     # Values
 
@@ -134,16 +136,34 @@ class Client:
         return self._write("DELETE", _path("kv", key), None, context, **options)
 
     def scan(
-        self, prefix: str = "", *, after: str = "", conflicts: bool = False, page_size: int = 100, contexts: bool = True,
+        self, prefix: str = "", *, after: str = "", until: str = "",
+        conflicts: bool = False, page_size: int = 100, contexts: bool = True,
     ) -> Iterator[Item]:
         """Yields keys in byte order, fetching pages as they are needed. It is not a snapshot.
 
+        It begins after the key ``after``, and ends with the key ``until``.
         ``contexts=False`` leaves the contexts empty. Use it for a scan that only reads: it makes a page
         several times smaller while a member is long away. See journal/long-absence.md.
         """
-        return map(records.parse_item, self._scan("kv", prefix, after, conflicts, page_size, contexts))
+        chosen = _query(prefix=prefix, until=until, conflicts=conflicts, limit=page_size, contexts=_unless(contexts))
+        return map(records.parse_item, self._scan("kv", after, chosen))
 
     # Both
+
+    def read(self, *, docs: Iterable[str] = (), values: Iterable[str] = ()) -> Records:
+        """Reads up to 1,000 keys at one moment, so it shows all of a batch or none."""
+        if isinstance(docs, str) or isinstance(values, str):  # or each letter would be read
+            raise TypeError("docs and values are lists of keys")
+        data, _ = self._transport.call("POST", READ_PATH, _encode({"docs": list(docs), "values": list(values)}))
+        return Records(list(map(records.parse_document, data["docs"])), list(map(records.parse_item, data["values"])))
+
+    def scan_keys(
+        self, prefix: str = "", *, docs: bool = False, after: str = "", until: str = "",
+        conflicts: bool = False, page_size: int = 1000,
+    ) -> Iterator[str]:
+        """Yields only the keys of what :meth:`scan` would, or :meth:`scan_docs`."""
+        chosen = _query(prefix=prefix, until=until, conflicts=conflicts, limit=page_size, keys_only=True)
+        return (item["key"] for item in self._scan("docs" if docs else "kv", after, chosen))
 
     def batch(self, ops: Iterable[Op], **options: Any) -> list[Written]:
         """Makes writes to distinct keys, all or none. Every replica shows them all at once."""
@@ -155,7 +175,7 @@ class Client:
 
         To mirror a prefix, scan it at ``"ready"`` and at each ``"reset"``. ``contexts`` is as in :meth:`scan`.
         """
-        path = "/v1/watch?" + _query(prefix=prefix, docs=docs, contexts="" if contexts else "false")
+        path = "/v1/watch?" + _query(prefix=prefix, docs=docs, contexts=_unless(contexts))
         parse: Callable[[Json], Item | Document] = records.parse_item
         if docs:
             parse = records.parse_document
@@ -191,9 +211,9 @@ class Client:
 
     # conflicts finds them by an index: reading all took 12 s for 40 million values. It is off so that nothing is left out unasked.
     # Turn it on to list what needs resolving. See journal/conflict-index.md.
-    def _scan(self, space: str, prefix: str, after: str, conflicts: bool, limit: int, contexts: bool) -> Iterator[Json]:
+    def _scan(self, space: str, after: str, chosen: str) -> Iterator[Json]:
         while True:
-            query = _query(prefix=prefix, after=after, conflicts=conflicts, limit=limit, contexts="" if contexts else "false")
+            query = "&".join(filter(None, [chosen, _query(after=after)]))
             page, _ = self._transport.call("GET", f"/v1/{space}?{query}")
             yield from page["items"]
             if not (after := page.get("next", "")):
@@ -227,6 +247,11 @@ def _path(space: str, key: str) -> str:
 
 def _query(**parameters: str | int | bool) -> str:
     return urlencode({name: "true" if value is True else value for name, value in parameters.items() if value})
+
+
+def _unless(wanted: bool) -> str:
+    """Spells a parameter that is true by default."""
+    return "" if wanted else "false"
 
 
 def _encode(value: Json) -> bytes:

@@ -69,6 +69,14 @@ class Document:
 
 
 @dataclass(frozen=True)
+class Records:
+    """The documents and values of one moment, in the order asked, missing ones included."""
+
+    docs: list[Document]
+    values: list[Item]
+
+
+@dataclass(frozen=True)
 class Written:
     """A write that is on the replica's disk. Its context has seen it, and nothing concurrent."""
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gzip
 import http.client
 import json
 import os
@@ -13,6 +14,7 @@ import ssl
 import threading
 import time
 import uuid
+import zlib
 from collections.abc import Callable, Iterator
 from typing import Any
 from urllib.parse import quote, urlsplit
@@ -26,7 +28,10 @@ from .spelling import loads
 RETRY_SECONDS_MAX = 300
 
 # What a connection that breaks, or an answer that is cut short, raises.
-BROKEN = (OSError, http.client.HTTPException, ValueError)
+BROKEN = (OSError, http.client.HTTPException, ValueError, EOFError, zlib.error)
+
+# The one call that is a POST and writes nothing.
+READ_PATH = "/v1/read"
 
 
 class NotSent(DepotError):
@@ -60,9 +65,14 @@ def _may_have_landed(error: DepotError) -> bool:
     return isinstance(error, InDoubt) or (worth_retrying(error) and not refused and not isinstance(error, NotSent))
 
 
+def _body(response: http.client.HTTPResponse, most: int | None = None) -> bytes:
+    body = response.read(most)
+    return gzip.decompress(body) if response.headers.get("Content-Encoding") == "gzip" else body
+
+
 def _problem(response: http.client.HTTPResponse) -> DepotError:
     try:
-        problem = json.loads(response.read(64 << 10))
+        problem = json.loads(_body(response, 64 << 10))
         code, detail, in_doubt = problem["code"], problem.get("detail") or response.reason, problem.get("in_doubt")
     except (*BROKEN, KeyError, TypeError):  # a proxy's own page, perhaps
         code, detail, in_doubt = "http_error", f"HTTP {response.status} {response.reason}", False
@@ -111,7 +121,7 @@ class Transport:
         self, method: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None
     ) -> tuple[Any, http.client.HTTPMessage]:
         """Sends a request until it is answered, refused for good, or out of time."""
-        headers, write = dict(headers or {}), method != "GET"
+        headers, write = {"Accept-Encoding": "gzip", **(headers or {})}, method != "GET" and path != READ_PATH
         if write and not headers.get("Idempotency-Key"):
             headers["Idempotency-Key"] = uuid.uuid4().hex
             headers["Idempotency-First-Attempt"] = "true"
@@ -145,7 +155,7 @@ class Transport:
                 raise NotSent("unreachable", "it is too late to send the write again")
             began = self.session
             response = self._send(connection, method, path, body, {"Depot-Session": began, **headers})
-            data = loads(response.read())
+            data = loads(_body(response))
             self._keep_session(began, response)
             return data, response.headers
         except BaseException as error:

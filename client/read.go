@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"unicode/utf8"
+)
+
+// MaxReadKeys is the most keys that one [Client.Read] takes.
+const MaxReadKeys = 1000
+
+// Keys names some documents and values.
+type Keys struct {
+	Docs   []string `json:"docs,omitempty"`
+	Values []string `json:"values,omitempty"`
+}
+
+// Records are those of some [Keys], in the same order, missing ones included.
+type Records struct {
+	Docs   []Document `json:"docs"`
+	Values []Item     `json:"values"`
+}
+
+// Read reads up to [MaxReadKeys] keys at one moment, so it shows all of a batch or none.
+// It fails with [ErrTooLarge] if their records take over 16 MiB together.
+func (c *Client) Read(ctx context.Context, keys Keys) (Records, error) {
+	for _, key := range slices.Concat(keys.Docs, keys.Values) {
+		if err := checkJSONKey(key); err != nil {
+			return Records{}, err
+		}
+	}
+	var records Records
+	req, err := jsonCall(http.MethodPost, readPath, keys)
+	if err == nil {
+		err = c.do(ctx, req, &records)
+	}
+	if err != nil {
+		return Records{}, err
+	}
+	return records, nil
+}
+
+const readPath = "/v1/read"
+
+// checkJSONKey refuses a key that JSON would quietly turn into another.
+func checkJSONKey(key string) error {
+	if !utf8.ValidString(key) {
+		return fmt.Errorf("%w: %q is not UTF-8", ErrBadKey, key)
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"depotledger.example/depot/internal/replica"
+)
+
+var errTooManyKeys = tooLarge.with("a read may have at most %d keys", readKeysMax)
+
+type keyList []string
+
+func (keys *keyList) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
+	if dec.PeekKind() == 'n' {
+		return dec.SkipValue()
+	}
+	return decodeList(dec, (*[]string)(keys), "docs and values must be arrays of keys", readKeysMax, errTooManyKeys)
+}
+
+func (c *call) getMany() error {
+	keys, docs, err := c.readKeys()
+	if err != nil {
+		return err
+	}
+	after, err := c.session()
+	if err != nil {
+		return err
+	}
+	page, at, err := c.readItems(after, keys)
+	if err != nil {
+		return err
+	}
+	defer page.Close()
+	if err := c.holdPage(page.Memory()); err != nil {
+		return err
+	}
+	c.setSession(at)
+	a := c.begin(http.StatusOK, jsonType)
+	a.raw(`{"docs":`).items(page.Items[:docs])
+	a.raw(`,"values":`).items(page.Items[docs:])
+	a.raw("}\n").end()
+	return nil
+}
+
+// readKeys returns the body's keys as they are stored. The first so many are those of documents.
+func (c *call) readKeys() (keys []string, docs int, err error) {
+	var body struct {
+		Docs   keyList `json:"docs"`
+		Values keyList `json:"values"`
+	}
+	if err := c.readJSON(batchBytesMax, &body); err != nil {
+		return nil, 0, err
+	} else if len(body.Docs)+len(body.Values) > readKeysMax {
+		return nil, 0, errTooManyKeys
+	}
+	for _, list := range [...]struct {
+		name  string
+		space space
+		keys  keyList
+	}{{"docs", documents, body.Docs}, {"values", values, body.Values}} {
+		for i, key := range list.keys {
+			if err := c.checkKey(key); err != nil {
+				return nil, 0, fmt.Errorf("%s[%d]: %w", list.name, i, err)
+			}
+			keys = append(keys, list.space.stored(key))
+		}
+	}
+	return keys, len(body.Docs), nil
+}
+
+// readItems counts as a read for each key, up to as many full values as its answer may hold.
+func (c *call) readItems(after replica.Session, keys []string) (replica.Page, replica.Session, error) {
+	weight := int64(min(len(keys)+1, replica.ManyBytesMax/valueBytesMax))
+	if !c.reads.Enter(c.r.Context(), weight) {
+		return replica.Page{}, replica.Session{}, errTooManyReads
+	}
+	defer c.reads.Leave(weight)
+	return c.node.GetMany(c.deadlines.next(), after, keys)
+}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// ManyBytesMax bounds the memory that the records of one answer take, but for the last of them.
+const ManyBytesMax = 16 << 20
+
+// ErrTooManyBytes says that some keys' records cannot be held at once.
+var ErrTooManyBytes = fmt.Errorf("the records take over %d MiB together; ask for fewer at a time", ManyBytesMax>>20)
+
+// GetMany is Get for several keys, which may repeat, at one moment. The page has an item for each, in the order asked.
+func (r *Replica) GetMany(ctx context.Context, keys []string) (Page, Session, error) {
+	tooMany := false
+	page, session, err := r.viewPage(ctx, func() (Page, uint64, error) {
+		m := manyReader{rd: &r.reader, keys: keys, page: Page{Items: make([]Item, len(keys))}}
+		at := r.touched.moment()
+		err := m.readEach(ctx)
+		if err == nil {
+			err = m.rereadTouched(ctx, at)
+		}
+		tooMany = errors.Is(err, ErrTooManyBytes)
+		return m.page, m.position, err
+	})
+	if tooMany { // which a view takes for a failure of the disk
+		err = ErrTooManyBytes
+	}
+	return page, session, err
+}
+
+// A manyReader reads keys at one moment, and neither holds up writers nor begins again.
+//
+// It reads each key by itself, which is quickest. Then it pins a moment of the store. A key that no edit
+// has touched since the first read is the same at that moment, and the others are read again from it.
+type manyReader struct {
+	rd       *reader
+	keys     []string
+	page     Page
+	bytes    int    // of the page's items
+	position uint64 // up to which the log must be synced to show them
+}
+
+func (m *manyReader) readEach(ctx context.Context) error {
+	for i, key := range m.keys {
+		err := m.replace(ctx, i, func() (Item, error) {
+			item, position, err := m.rd.readItem(ctx, key, true)
+			m.position = max(m.position, position)
+			return item, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *manyReader) rereadTouched(ctx context.Context, since moment) (err error) {
+	r := m.rd.r
+	pinned, frontier := r.store.MomentAtFrontier()
+	defer func() { err = errors.Join(err, pinned.Close()) }()
+	head := r.log.Head()
+	var touched []int
+	for i, key := range m.keys {
+		if !r.touched.unchangedSince(key, since) { // an edit sets its slot before the store shows it
+			touched = append(touched, i)
+		}
+	}
+	if len(touched) == 0 {
+		return nil
+	}
+	m.position = max(m.position, m.rd.narrowed(head, func(edited string) bool { return slices.Contains(m.keys, edited) }))
+	slices.SortFunc(touched, func(i, j int) int { return strings.Compare(m.keys[i], m.keys[j]) })
+	how := reading{frontier: r.completed(frontier)}
+	for _, i := range touched {
+		err := m.replace(ctx, i, func() (Item, error) {
+			record, err := pinned.Read(m.keys[i])
+			if err != nil {
+				return Item{}, err
+			}
+			return m.rd.item(ctx, m.keys[i], record, how)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replace reads the page's ith item in place of what was there, if there is room and time.
+func (m *manyReader) replace(ctx context.Context, i int, read func() (Item, error)) (err error) {
+	item := &m.page.Items[i]
+	m.bytes -= item.Memory()
+	item.Close()
+	if *item = (Item{}); m.bytes > ManyBytesMax {
+		return ErrTooManyBytes
+	} else if err := ctx.Err(); err != nil {
+		return err
+	}
+	*item, err = read()
+	m.bytes += item.Memory()
+	return err
+}
