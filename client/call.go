@@ -36,6 +36,7 @@ type call struct {
 	// absentOK takes a replica's own 404 as an answer: it has a session, unlike a gateway's, and is no problem document.
 	absentOK bool
 	header   http.Header
+	wait     time.Duration // that the replica is asked to, which counts against no limit
 	// copies, unless nil, receives the answer's Depot-Copies.
 	copies *int
 	// sendBy, unless nil, is when it becomes too late to repeat a write that may have been made.
@@ -98,7 +99,7 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 		}
 		req.idempotencyKey, req.unsent = base64.RawURLEncoding.EncodeToString(key[:]), true
 	}
-	giveUp := deadline(time.Now().Add(c.opts.RetryFor))
+	giveUp := deadline(time.Now().Add(c.opts.RetryFor + req.wait))
 	inDoubt := false
 	for failures := 0; ; failures++ {
 		err := c.attempt(ctx, req, answer)
@@ -130,7 +131,7 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 func (c *Client) attempt(ctx context.Context, req call, answer any) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(c.opts.AttemptTimeout, func() { cancel(context.DeadlineExceeded) })
+	timer := time.AfterFunc(c.opts.AttemptTimeout+req.wait, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
 	resp, err := c.send(ctx, req)
 	if err != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"net/http"
 	"net/url"
 	"strconv"
 	"time"
@@ -15,13 +16,22 @@ const Now = "now"
 type Edit struct {
 	Key string `json:"key"`
 	Dot string `json:"dot"`
-	Op  string `json:"op"` // "put", "delete", "patch" or "delete_doc"
+	// Batch is shared by the edits that were made as one. No page splits those.
+	Batch string `json:"batch"`
+	Op    string `json:"op"` // "put", "delete", "patch" or "delete_doc"
 	// JSON and Binary are the value as the API spells it. See Value.
 	JSON   json.RawMessage `json:"value,omitempty"`
 	Binary []byte          `json:"value_base64,omitempty"`
 	Member string          `json:"member"`
 	Author string          `json:"author"`
 	Time   time.Time       `json:"time"`
+
+	// With [IncludeDocs], these are as in the [Document] that was edited, as it is now.
+	Doc       json.RawMessage `json:"doc,omitempty"`
+	Conflicts []Conflict      `json:"conflicts,omitempty"`
+	Partial   bool            `json:"partial,omitempty"`
+	// DocOmitted says that the document did not fit in the page, or cannot be decoded. Read it by itself.
+	DocOmitted bool `json:"doc_omitted,omitempty"`
 }
 
 // Value returns the bytes of a put, or the JSON of a patch.
@@ -43,15 +53,39 @@ type ChangesPage struct {
 	More  bool   `json:"more"` // and to do so at once, even if this page is empty
 }
 
-// Changes returns a page of every edit under prefix, in the replica's order. An empty
-// position is the oldest edit still kept, and a zero limit is 100.
-//
-// After [ErrPositionGone], take the position [Now], then scan, and go on from that position.
-func (c *Client) Changes(ctx context.Context, after, prefix string, limit int) (page ChangesPage, err error) {
-	params := url.Values{"after": {after}, "prefix": {prefix}}
-	if limit > 0 {
-		params.Set("limit", strconv.Itoa(limit))
+// A ChangesOption changes one read of the feed.
+type ChangesOption func(*changesQuery)
+
+type changesQuery struct {
+	params url.Values
+	wait   time.Duration
+}
+
+// Wait makes [Client.Changes] wait for an edit if there is none, for a minute at most.
+func Wait(most time.Duration) ChangesOption {
+	return func(q *changesQuery) {
+		q.params.Set("wait", most.String())
+		q.wait = max(most, 0)
 	}
-	err = c.get(ctx, "/v1/changes?"+params.Encode(), &page)
+}
+
+// IncludeDocs gives each edit of a document that document, in [Edit.Doc].
+func IncludeDocs() ChangesOption {
+	return func(q *changesQuery) { q.params.Set("include", "doc") }
+}
+
+// Changes returns a page of every edit under prefix, in the replica's order. An empty position is the
+// oldest edit still kept. A zero limit is 100, and a page passes its limit only if it is one batch.
+//
+// After [ErrPositionGone], scan for what was missed, and go on from [Error.Resume].
+func (c *Client) Changes(ctx context.Context, after, prefix string, limit int, opts ...ChangesOption) (page ChangesPage, err error) {
+	q := changesQuery{params: url.Values{"after": {after}, "prefix": {prefix}}}
+	if limit > 0 {
+		q.params.Set("limit", strconv.Itoa(limit))
+	}
+	for _, opt := range opts {
+		opt(&q)
+	}
+	err = c.do(ctx, call{method: http.MethodGet, path: "/v1/changes?" + q.params.Encode(), wait: q.wait}, &page)
 	return page, err
 }

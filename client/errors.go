@@ -52,6 +52,8 @@ type Error struct {
 	Title      string        `json:"title"`
 	Detail     string        `json:"detail"`
 	RetryAfter time.Duration `json:"-"`
+	// Resume comes with [ErrPositionGone]. It is the first position in the feed after the gap.
+	Resume string `json:"resume,omitempty"`
 	// InDoubt says that a proxy may have sent the write before, so that it may have been made all the same.
 	InDoubt bool `json:"in_doubt,omitempty"`
 }

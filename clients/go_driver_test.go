@@ -37,7 +37,7 @@ func goClient(t *testing.T, _ *stage) driver {
 		case errors.Is(err, client.ErrBadRequest):
 			return answer{Error: "bad_request"}
 		case answered:
-			return answer{Error: cmp.Or(string(problem.Code), "http_error")}
+			return answer{Error: cmp.Or(string(problem.Code), "http_error"), Next: problem.Resume}
 		}
 		return withError(a, err)
 	}
@@ -46,7 +46,8 @@ func goClient(t *testing.T, _ *stage) driver {
 func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 	switch q.Call {
 	case "connect":
-		d.Client, err = client.New(q.URL, client.Options{Token: q.Token, RetryFor: time.Duration(q.RetrySeconds * float64(time.Second))})
+		d.Client, err = client.New(q.URL, client.Options{Token: q.Token, AttemptTimeout: time.Duration(q.TimeoutSeconds * float64(time.Second)),
+			RetryFor: time.Duration(q.RetrySeconds * float64(time.Second))})
 	case "set_session":
 		d.SetSession(q.After)
 	case "state":
@@ -79,6 +80,12 @@ func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 			a.Keys = append(a.Keys, e.Key)
 		}
 		a.Next = page.Next
+		return a, err
+	case "await_changes":
+		page, err := d.Changes(d.ctx, q.After, q.Key, 0, client.Wait(30*time.Second), client.IncludeDocs())
+		for _, e := range page.Edits {
+			a.Records = append(a.Records, answer{Key: e.Key, Kind: e.Batch, Doc: e.Doc})
+		}
 		return a, err
 	case "watch":
 		var opts []client.WatchOption

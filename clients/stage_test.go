@@ -229,9 +229,10 @@ type request struct {
 	// PauseSeconds stops the program for so long, when a patch first waits to try again.
 	PauseSeconds float64 `json:"pause_seconds,omitempty"`
 
-	URL          string  `json:"url,omitempty"`
-	Token        string  `json:"token,omitempty"`
-	RetrySeconds float64 `json:"retry_seconds,omitempty"`
+	URL            string  `json:"url,omitempty"`
+	Token          string  `json:"token,omitempty"`
+	RetrySeconds   float64 `json:"retry_seconds,omitempty"`
+	TimeoutSeconds float64 `json:"timeout_seconds,omitempty"`
 }
 
 type options struct {

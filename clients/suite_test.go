@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/lab/shaper"
@@ -31,7 +32,7 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 				tell func(*user)
 			}{
 				{"values", values}, {"documents", documents}, {"conflicts", conflicts}, {"pages", pages}, {"conditions", conditions},
-				{"conditional batches", conditionalBatches}, {"many reads", manyReads},
+				{"conditional batches", conditionalBatches}, {"many reads", manyReads}, {"the feed", feed},
 				{"claims", claims}, {"gateways", gateways}, {"tidied paths", tidiedPaths},
 				{"arrays", arrays}, {"large counts", largeCounts}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
 				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
@@ -259,6 +260,32 @@ func manyReads(u *user) {
 	u.proxy.next(slices.Repeat([]fault{problem(500, "internal")}, 100)...)
 	u.refused("internal", read) // and not outcome_unknown
 	u.proxy.unused()
+}
+
+func feed(u *user) {
+	elsewhere, err := u.leeds.Changes(u.t.Context(), client.Now, "", 0)
+	must(u.t, err)
+	resume := u.refused("position_gone", request{Call: "changes", After: elsewhere.Next}).Next
+	u.want("the refusal says where to resume", resume != "", true)
+
+	// The wait outlasts the client's own limit on an attempt, and it has no time to try again.
+	const timeout = 500 * time.Millisecond
+	u.do(request{Call: "connect", URL: u.proxy.URL, Token: u.Token, RetrySeconds: 0.001, TimeoutSeconds: timeout.Seconds()})
+	var reads atomic.Int32
+	u.proxy.onReads(func(member http.Handler, w http.ResponseWriter, r *http.Request) {
+		reads.Add(1)
+		member.ServeHTTP(w, r)
+	})
+	defer u.proxy.onReads(nil)
+	defer time.AfterFunc(2*timeout, func() {
+		ops := []client.Op{{Doc: true, Key: "fed/1", Value: raw(`{"n":{"$inc":1}}`)}, {Doc: true, Key: "fed/2", Value: raw(`{"n":{"$inc":2}}`)}}
+		_, _ = u.leeds.Batch(u.t.Context(), ops) // the reader says if it was not made
+	}).Stop()
+	got := u.do(request{Call: "await_changes", Key: "fed/", After: resume}).Records
+	if len(got) != 2 || got[0].Kind == "" || got[0].Kind != got[1].Kind || reads.Load() != 1 {
+		u.t.Fatalf("%d calls gave %+v", reads.Load(), got)
+	}
+	u.want("the documents", []any{got[0].Doc, got[1].Doc}, raw(`[{"n":1},{"n":2}]`))
 }
 
 func conditionalBatches(u *user) {

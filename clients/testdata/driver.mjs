@@ -17,7 +17,7 @@ function options(q) {
 }
 
 const calls = {
-  connect: (q) => void (client = new Client(q.url, { token: q.token, retryForMs: 1000 * q.retry_seconds })),
+  connect: (q) => void (client = new Client(q.url, { token: q.token, retryForMs: 1000 * q.retry_seconds, timeoutMs: q.timeout_seconds && 1000 * q.timeout_seconds })),
   set_session: (q) => void (client.session = q.after ?? ""),
   state: () => ({ session: client.session, behind: client.behind !== undefined }),
   get: async (q) => record(await client.get(q.key)),
@@ -63,6 +63,10 @@ const calls = {
     const { changes, next } = await client.changes(q.after, { prefix: q.key });
     return { keys: changes.map((c) => c.key), next };
   },
+  async await_changes(q) {
+    const { changes } = await client.changes(q.after, { prefix: q.key, waitMs: 30_000, includeDocs: true });
+    return { records: changes.map(({ key, batch, doc }) => ({ key, kind: batch, doc })) };
+  },
   async watch(q) {
     await watch?.return();
     watch = client[q.docs ? "watchDocs" : "watch"]({ prefix: q.key, contexts: !q.no_contexts });
@@ -79,7 +83,7 @@ export async function answer(line) {
   try {
     return JSON.stringify((await calls[q.call](q)) ?? {});
   } catch (error) {
-    return JSON.stringify({ error: error instanceof DepotError ? error.code : error.stack });
+    return JSON.stringify({ error: error instanceof DepotError ? error.code : error.stack, next: error.resume });
   }
 }
 

@@ -41,7 +41,7 @@ def change(doc, assign, append):
 def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, after="", options={}, **q):
     global client, watch
     if call == "connect":
-        client = Client(q["url"], q["token"], retry_for=q["retry_seconds"])
+        client = Client(q["url"], q["token"], retry_for=q["retry_seconds"], timeout=q.get("timeout_seconds", 30))
         return {}
     if call == "set_session":
         client.session = after
@@ -72,6 +72,9 @@ def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, a
     if call == "changes":
         page = client.changes(after, prefix=key)
         return {"keys": [c.key for c in page.changes], "next": page.next}
+    if call == "await_changes":
+        page = client.changes(after, prefix=key, wait=30, include_docs=True)
+        return {"records": [{"key": c.key, "kind": c.batch, "doc": c.document.doc} for c in page.changes]}
     if call == "watch":
         watch = client.watch(key, docs=docs, contexts=not q.get("no_contexts"))
     event = next(watch)
@@ -82,5 +85,5 @@ for line in sys.stdin:
     try:
         reply = answer(**json.loads(line))
     except DepotError as error:
-        reply = {"error": error.code}
+        reply = {"error": error.code, "next": error.resume}
     print(json.dumps(reply), flush=True)

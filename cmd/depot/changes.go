@@ -3,15 +3,15 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/signal"
 )
 
 const (
 	changesPage = 1000
-	changesPoll = 200 * time.Millisecond
+	changesWait = 30 * time.Second
 )
 
 type changesCmd struct {
@@ -20,6 +20,9 @@ type changesCmd struct {
 	// Follow shows edits as they come. It is off since the command then never ends. Give it to watch the feed. The gain was not measured; see
 	// journal/change-feed.md.
 	Follow bool `help:"Go on printing edits as they come, until Ctrl-C."`
+	// IncludeDocs saves a read for each edit. It is off since it makes a page larger. Give it to keep a copy of the documents.
+	// See journal/reads-and-the-feed.md.
+	IncludeDocs bool `help:"Print each edited document too, as it is now."`
 	remote
 }
 
@@ -31,22 +34,35 @@ func (*changesCmd) Help() string {
 }
 
 func (c *changesCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	for {
-		page, err := depot.Changes(ctx, c.After, c.Prefix, changesPage)
+	var opts []client.ChangesOption
+	if c.IncludeDocs {
+		opts = append(opts, client.IncludeDocs())
+	}
+	for waits := false; ; {
+		page, err := depot.Changes(ctx, c.After, c.Prefix, changesPage, opts...)
+		if gap, refused := errors.AsType[*client.Error](err); refused && gap.Resume != "" {
+			t.notef("to go on after the gap: --after %s", gap.Resume)
+		}
 		if err != nil && !(c.Follow && ctx.Err() != nil) {
 			return err
 		}
 		for _, e := range page.Edits {
 			if !c.JSON {
 				t.printf("%s  %s  %s  %s  %s  %s\n", timestamp(e.Time), e.Member, cmp.Or(e.Author, "-"), e.Op, e.Key, preview(e.Value()))
+				if e.Doc != nil {
+					t.printf("  now: %s\n", previewDocument(client.Document{Doc: e.Doc, Conflicts: e.Conflicts}))
+				}
 			} else if err := t.json(e); err != nil {
 				return err
 			}
 		}
 		c.After = cmp.Or(page.Next, c.After)
-		if ctx.Err() != nil || !page.More && (!c.Follow || !signal.Sleep(ctx, changesPoll)) {
+		if ctx.Err() != nil || !page.More && !c.Follow {
 			t.notef("to go on from here: --after %s", c.After)
 			return nil
+		}
+		if c.Follow && !waits { // from the second call, so that Ctrl-C has a position to print
+			opts, waits = append(opts, client.Wait(changesWait)), true
 		}
 	}
 }

@@ -14,7 +14,6 @@ one member, and start that with a --keep-changes longer than the archive is ever
 import os
 import sqlite3
 import sys
-import time
 
 from depot_ledger import Client, DepotError
 from depot_ledger.spelling import dumps, loads
@@ -46,24 +45,25 @@ def start_afresh(db, depot):
     return position
 
 
-def take_page(db, depot, position):
-    page = depot.changes(position, prefix=PREFIX)
+def take_page(db, depot, position, wait):
+    page = depot.changes(position, prefix=PREFIX, limit=10_000, wait=wait, include_docs=True)
     edits = [c for c in page.changes if c.op in ("patch", "delete_doc")]
     for c in edits:
         row = c.dot, c.key, c.op, dumps(c.value), c.member, c.author, c.time.isoformat()
         db.execute("insert or ignore into edits values (?, ?, ?, ?, ?, ?, ?)", row)
-    for key in {c.key for c in edits}:  # concurrent patches do not simply apply in turn, so the depot merges them
-        save_wagon(db, depot.get_doc(key))
+    # Concurrent patches do not simply apply in turn, so the depot merges them.
+    for key, wagon in {c.key: c.document for c in edits}.items():
+        save_wagon(db, wagon or depot.get_doc(key))
     return page.next, page.more
 
 
-def update(db, depot):
+def update(db, depot, wait=0):
     more = True
     while more:
         with db:  # a page and its position are saved together, so a crash repeats nothing and misses nothing
             saved = db.execute("select next from position").fetchone()
             try:
-                position, more = take_page(db, depot, saved[0]) if saved else (start_afresh(db, depot), True)
+                position, more = take_page(db, depot, saved[0], wait) if saved else (start_afresh(db, depot), True)
             except DepotError as error:
                 if error.code != "position_gone":
                     raise
@@ -100,8 +100,7 @@ def main(file, command, part=None):
         depot = Client(os.environ["DEPOT_URL"], os.environ["DEPOT_TOKEN"])
         update(db, depot)
         while command == "follow":
-            time.sleep(1)
-            update(db, depot)
+            update(db, depot, wait=30)
 
 
 if __name__ == "__main__":

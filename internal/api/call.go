@@ -41,7 +41,7 @@ type call struct {
 	grant      *token.Grant // nil outside /v1
 	held       int64        // taken from the server's bytes
 	bodyRead   bool
-	awaited    time.Duration // for copies, which says nothing of this member's speed
+	awaited    time.Duration // for copies or an edit, which says nothing of this member's speed
 	endless    bool          // it is a watch, which no token lets run past its expiry
 
 	// These are here to be used again, so that a usual call makes no garbage.

@@ -2,30 +2,47 @@ package api
 
 import (
 	"cmp"
-	"fmt"
+	"context"
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
+	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/signal"
+)
+
+const (
+	// waitMax is the longest that a reader of the feed may wait for an edit.
+	waitMax = time.Minute
+	// looksApart keeps a reader that waits for a quiet prefix from reading a busy member's log at every commit.
+	looksApart = 10 * time.Millisecond
+	// positionSuffix tells a position from a session.
+	positionSuffix = "0"
 )
 
 func (c *call) changes() error {
 	q := c.query()
 	prefix, outside := c.narrow(q.key("prefix"))
-	want := replica.FeedQuery{Prefix: prefix, Limit: q.limit(scanLimitDefault, scanLimitMax)}
+	want := replica.FeedQuery{Prefix: prefix, Limit: q.limit(scanLimitDefault, scanLimitMax), Documents: q.includesDoc()}
 	if text := q.values.Get("after"); text == "now" {
 		want.Now = true
 	} else if text != "" {
 		want.After = c.openPosition(q, text)
 	}
+	wait := q.wait(waitMax)
 	after, err := c.session()
 	if err = cmp.Or(q.err, outside, err); err != nil {
 		return err
 	}
 	page, at, err := c.readChanges(after, want)
+	if err == nil && wait > 0 && isQuiet(page) {
+		want.After, want.Now = page.Next, false
+		page, at, err = c.awaitChanges(after, want, wait)
+	}
 	if err != nil {
 		return err
 	}
@@ -34,21 +51,56 @@ func (c *call) changes() error {
 	}
 	c.setSession(at)
 	a := c.begin(http.StatusOK, jsonType)
-	a.raw(`{"changes":`).list(len(page.Edits), func(i int) { a.change(&page.Edits[i]) })
-	a.raw(`,"next":`).quote(fmt.Sprint(c.signer.Session(signed.Session(page.Next.Session)), ".", page.Next.Unread))
+	a.raw(`{"changes":`).list(len(page.Edits), func(i int) { a.change(&page.Edits[i], want.Documents) })
+	a.raw(`,"next":`).quote(c.position(page.Next))
 	a.raw(`,"more":`).raw(strconv.FormatBool(page.More)).raw("}\n").end()
 	return nil
 }
 
-// openPosition reads a position: a signed session, and a count of edits that needs no signature.
+func isQuiet(page replica.FeedPage) bool { return len(page.Edits) == 0 && !page.More }
+
+// awaitChanges returns the first page that is not quiet, or a quiet one when the wait is over or the server stops.
+// It takes a watch's place meanwhile. Each look checks the token, the session and the member's state again.
+func (c *call) awaitChanges(after replica.Session, q replica.FeedQuery, wait time.Duration) (replica.FeedPage, replica.Session, error) {
+	if !c.watchers.Take(1) {
+		return replica.FeedPage{}, replica.Session{}, errTooManyWatches
+	}
+	defer c.watchers.Give(1)
+	ctx, stop := admission.UntilStop(c.r)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for began := time.Now(); ; signal.Sleep(ctx, looksApart) {
+		brief, cancel := context.WithTimeout(ctx, recheckEvery)
+		_ = c.node.Replica().Feed().Await(brief, q.After) // the read says if anything is wrong
+		cancel()
+		c.awaited = time.Since(began)
+		if err := c.authenticate(); err != nil {
+			return replica.FeedPage{}, replica.Session{}, err
+		}
+		c.setBehind()
+		page, at, err := c.readChanges(after, q)
+		if err != nil || !isQuiet(page) || ctx.Err() != nil {
+			return page, at, err
+		}
+		q.After = page.Next
+	}
+}
+
+func (c *call) position(p replica.FeedPosition) string {
+	return c.signer.Session(signed.Session(p.Session)) + "." + positionSuffix
+}
+
 func (c *call) openPosition(q *query, text string) replica.FeedPosition {
-	signedSession, count, _ := strings.Cut(text, ".")
+	signedSession, suffix, _ := strings.Cut(text, ".")
 	session, signErr := c.openSession(signedSession)
-	unread, countErr := strconv.ParseUint(count, 10, 16)
+	unread, countErr := strconv.ParseUint(suffix, 10, 16)
 	if signedSession == "" || signErr != nil || countErr != nil {
 		q.fail(badRequest.with(`after must be "now", or the next of an earlier answer`))
+	} else if unread > 0 && session.Position > 0 { // release 1.x ended pages inside a batch, which is given again whole
+		session.Position--
 	}
-	return replica.FeedPosition{Session: session, Unread: int(unread)}
+	return replica.FeedPosition{Session: session}
 }
 
 func (c *call) readChanges(after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error) {
@@ -59,7 +111,7 @@ func (c *call) readChanges(after replica.Session, q replica.FeedQuery) (replica.
 	return c.node.Changes(c.deadlines.next(), after, q)
 }
 
-func (a *answer) change(e *replica.FeedEdit) {
+func (a *answer) change(e *replica.FeedEdit, withDocument bool) {
 	a.raw(`{"key":`).quote(clientKey(e.Key)).raw(",").dot(e.Dot)
 	switch patch := document.IsKey(e.Key); {
 	case patch && e.Tombstone:
@@ -76,5 +128,11 @@ func (a *answer) change(e *replica.FeedEdit) {
 		a.raw(`,"op":"put"`).value(e.Value)
 	}
 	a.source(&e.Version)
+	a.buf = append(e.Batch.AppendString(a.raw(`,"batch":"`).buf), '"')
+	if e.Document != nil {
+		a.document(*e.Document)
+	} else if withDocument && document.IsKey(e.Key) {
+		a.raw(`,"doc_omitted":true`)
+	}
 	a.raw("}")
 }

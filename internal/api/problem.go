@@ -119,6 +119,8 @@ type problem struct {
 	// These let a client replace a value that cannot be decoded, or scan on after it.
 	Key     string `json:"key,omitempty"`
 	Context string `json:"context,omitempty"`
+	// Resume is the first position in the feed after a gap.
+	Resume string `json:"resume,omitempty"`
 	// InDoubt says that this may be a repeat, which the client has not seen, of a write that was made.
 	InDoubt bool `json:"in_doubt,omitzero"`
 }
@@ -152,6 +154,9 @@ func (c *call) explain(err error) problem {
 	if u, ok := errors.AsType[replica.Undecodable](err); ok {
 		u.Context.Epoch = c.node.Replica().Roster().Epoch()
 		p.Key, p.Context = clientKey(u.Key), string(c.signer.AppendContext(nil, u.Key, u.Context))
+	}
+	if gap, ok := errors.AsType[replica.FeedGap](err); ok {
+		p.Resume = c.position(gap.Resume)
 	}
 	if known {
 		return p

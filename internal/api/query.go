@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // A query reads a request's parameters, and keeps the first error.
@@ -48,4 +50,20 @@ func (q *query) limit(fallback, most int) int {
 		q.fail(badRequest.with("limit must be a number from 1 to %d", most))
 	}
 	return n
+}
+
+func (q *query) includesDoc() bool {
+	text := q.values.Get("include")
+	if text != "" && text != "doc" {
+		q.fail(badRequest.with(`include must be "doc"`))
+	}
+	return text == "doc"
+}
+
+func (q *query) wait(most time.Duration) time.Duration {
+	wait, err := time.ParseDuration(cmp.Or(q.values.Get("wait"), "0"))
+	if err != nil || wait < 0 || wait > most {
+		q.fail(badRequest.with("wait must be a time such as 30s, of at most %.0fs", most.Seconds()))
+	}
+	return wait
 }

@@ -53,7 +53,7 @@ var routes = []route{
 	{method: "GET", path: "/v1/kv", right: token.Read, name: "scan", handle: paged((*call).scan), query: scanTerms},
 	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs"}},
 	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix", "docs", "contexts"}},
-	{method: "GET", path: "/v1/changes", right: token.Read, name: "changes", handle: paged((*call).changes), query: terms{"after", "prefix", "limit"}},
+	{method: "GET", path: "/v1/changes", right: token.Read, name: "changes", handle: paged((*call).changes), query: terms{"after", "prefix", "limit", "wait", "include"}},
 	{method: "GET", path: "/v1/status", handle: (*call).status},
 	{method: "GET", path: "/v1/members", handle: (*call).members},
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: admin(adminCall.addMember)},
@@ -114,9 +114,7 @@ func (c *call) dispatch() error {
 		if err := c.authenticate(); err != nil {
 			return err
 		}
-		if since, behind := c.node.Behind(); behind {
-			c.w.Header().Set(behindHeader, strconv.Itoa(int(math.Ceil(since.Seconds()))))
-		}
+		c.setBehind()
 	}
 	if err := c.parseQuery(); err != nil {
 		return err
@@ -137,6 +135,14 @@ func (c *call) dispatch() error {
 		rt.latency.Observe((time.Since(start) - c.awaited).Seconds())
 	}
 	return err
+}
+
+func (c *call) setBehind() {
+	if since, behind := c.node.Behind(); behind {
+		c.w.Header().Set(behindHeader, strconv.Itoa(int(math.Ceil(since.Seconds()))))
+	} else {
+		delete(c.w.Header(), behindHeader)
+	}
 }
 
 func (c *call) operatorRevokes() bool {

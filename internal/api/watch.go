@@ -19,6 +19,8 @@ const (
 	keepAliveEvery = 15 * time.Second
 )
 
+var errTooManyWatches = overloaded.with("too many watches are open")
+
 var eventStreamType = []string{"text/event-stream"}
 
 func (c *call) watch() error {
@@ -31,7 +33,7 @@ func (c *call) watch() error {
 	}
 	from, garbled := c.openSession(c.r.Header.Get("Last-Event-ID"))
 	if !c.watchers.Take(1) {
-		return overloaded.with("too many watches are open")
+		return errTooManyWatches
 	}
 	defer c.watchers.Give(1)
 	watcher, at, err := c.node.Watch(c.deadlines.next(), after, prefix, from)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -13,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
@@ -43,12 +43,14 @@ type mark struct {
 	position uint64
 }
 
-// A FeedPosition is a place between two edits.
-type FeedPosition struct {
-	// Session is a log entry, of which the last few edits, Unread, are after the place.
-	Session
-	Unread int
-}
+// A FeedPosition is the place after an entry of the log. An entry is one batch.
+type FeedPosition struct{ Session }
+
+// A FeedGap is ErrPositionGone, with the first position after the edits that are missing.
+type FeedGap struct{ Resume FeedPosition }
+
+func (FeedGap) Error() string { return ErrPositionGone.Error() }
+func (FeedGap) Unwrap() error { return ErrPositionGone }
 
 // A FeedQuery chooses a page of the feed.
 type FeedQuery struct {
@@ -56,7 +58,9 @@ type FeedQuery struct {
 	After  FeedPosition
 	Now    bool
 	Prefix string // of the keys of values and documents alike
-	Limit  int
+	Limit  int    // is passed only by a page that is one batch
+	// Documents asks for the present document of each edit of one.
+	Documents bool
 }
 
 // A FeedEdit is one edit as its client made it. The value of a document's is its patch.
@@ -65,6 +69,9 @@ type FeedEdit struct {
 	causal.Version
 	// Unreadable says that the value can never be decoded, and is left out.
 	Unreadable bool
+	Batch      causal.Dot // the first of its batch
+	// Document is nil unless it was asked for. It is nil too if it cannot be decoded, or a large batch has left it no room.
+	Document *document.View
 }
 
 // A FeedPage is part of the feed.
@@ -78,109 +85,179 @@ type FeedPage struct {
 // Feed returns the replica's feed of edits.
 func (r *Replica) Feed() *Feed { return &r.feed }
 
-// Read returns a page of edits, once they are on the disk (R5).
+// Read returns a page of edits, once they are on the disk, or else a FeedGap.
 func (f *Feed) Read(ctx context.Context, q FeedQuery) (page FeedPage, session Session, err error) {
 	f.readAt.Store(new(time.Now()))
 	if q.After != (FeedPosition{}) {
-		if held, err := f.r.Holds(q.After.Session); err != nil || !held {
-			return FeedPage{}, Session{}, cmp.Or(err, ErrPositionGone)
+		if held, err := f.r.Holds(q.After.Session); err != nil {
+			return FeedPage{}, Session{}, err
+		} else if !held { // its number means nothing in this log
+			return FeedPage{}, Session{}, f.gapAfter(ctx, 0)
 		}
 	}
 	if err := awaitApplied(ctx, f.r, f.showing.Load()); err != nil { // so that the last page lacks nothing that a client has read
 		return FeedPage{}, Session{}, f.r.explain(err)
 	}
 	gone, end := false, f.r.reader.end()
-	session, err = f.r.reader.view(ctx, func() (position uint64, err error) {
-		page, err = f.read(q)
-		if gone = errors.Is(err, wal.ErrDropped); gone {
+	session, err = f.r.reader.view(ctx, func() (uint64, error) {
+		p := pager{FeedQuery: q, r: f.r, documents: map[string]*document.View{}}
+		err := p.fill(ctx)
+		if page, gone = p.FeedPage, errors.Is(err, wal.ErrDropped); gone {
 			return 0, nil
 		}
-		return page.Next.Position, err
+		return max(page.Next.Position, p.shown), err
 	})
-	if gone {
-		return FeedPage{}, Session{}, ErrPositionGone
+	if err != nil {
+		return FeedPage{}, Session{}, err
+	} else if gone {
+		return FeedPage{}, Session{}, f.gapAfter(ctx, q.After.Position)
 	}
-	next := page.Next.Position
-	page.Next.Session = session
-	page.Next.Position = next
-	page.More = page.Next.Unread > 0 || page.Next.Position < end
-	return page, session, err
+	page.Next, page.More = positionIn(session, page.Next.Position), page.Next.Position < end
+	return page, session, nil
 }
 
-// read returns wal.ErrDropped if the log lacks edits that follow the query's position.
-func (f *Feed) read(q FeedQuery) (FeedPage, error) {
-	p, end := pager{FeedQuery: q, values: &f.r.values}, f.r.reader.end()
-	switch p.Next = q.After; {
-	case q.Now:
+func positionIn(session Session, position uint64) FeedPosition {
+	session.Position = position
+	return FeedPosition{session}
+}
+
+// gapAfter returns the FeedGap for a reader that has come as far as a position, or why it cannot.
+func (f *Feed) gapAfter(ctx context.Context, position uint64) error {
+	session, err := f.r.reader.view(ctx, func() (uint64, error) {
+		for position < f.r.reader.end() {
+			position = max(position, f.r.log.Oldest().Position()-1)
+			cursor := f.r.log.From(position + 1)
+			entries, err := cursor.Next()
+			if err != nil && !errors.Is(err, wal.ErrDropped) {
+				return 0, err
+			} else if err != nil || len(entries) == 0 || !entries[0].Hole() {
+				break // if more has just been dropped, the reader is told so again
+			}
+			position = entries[0].Position
+		}
+		return position, nil
+	})
+	if err != nil {
+		return err
+	}
+	return FeedGap{positionIn(session, position)}
+}
+
+// Await waits until the log goes on after a position.
+func (f *Feed) Await(ctx context.Context, after FeedPosition) error {
+	return awaitApplied(ctx, f.r, after.Position+1)
+}
+
+// A pager fills one page with whole batches.
+type pager struct {
+	FeedQuery
+	FeedPage
+	r         *Replica
+	closed    bool // the next batch would take it past its limit
+	documents map[string]*document.View
+	shown     uint64 // how far the log must be synced to show the documents
+}
+
+// fill returns wal.ErrDropped if the log lacks edits that follow the query's position.
+func (p *pager) fill(ctx context.Context) error {
+	end := p.r.reader.end()
+	switch p.Next = p.After; {
+	case p.Now:
 		p.Next.Position = end
-	case q.After == FeedPosition{}:
-		p.Next.Position = f.r.log.Oldest().Position() - 1
+	case p.After == FeedPosition{}:
+		p.Next.Position = p.r.log.Oldest().Position() - 1
 	}
 	start := p.Next.Position + 1
-	if p.Next.Unread > 0 {
-		start--
-	}
-	for cursor := f.r.log.From(start); cursor.Position() <= min(end, start+feedEntriesMax) && !p.full(); {
+	for cursor := p.r.log.From(start); cursor.Position() <= min(end, start+feedEntriesMax) && !p.full(); {
 		entries, err := cursor.Next()
 		if err != nil || len(entries) == 0 {
-			return p.FeedPage, err
+			return err
 		}
 		for i := 0; i < len(entries) && entries[i].Position <= end && !p.full(); i++ {
 			switch e := &entries[i]; {
 			case !e.Hole():
-				if err := p.add(e); err != nil && len(p.Edits) > 0 {
-					return p.FeedPage, nil // and the next call meets it
+				if err := p.add(ctx, e); err != nil && len(p.Edits) > 0 {
+					return nil // and the next call meets it
 				} else if err != nil {
-					return FeedPage{}, err
+					return err
 				}
 			case len(p.Edits) > 0:
-				return p.FeedPage, nil // and the next call is refused
-			case q.After != FeedPosition{}:
-				return FeedPage{}, wal.ErrDropped
+				return nil // and the next call is refused
+			case p.After != FeedPosition{}:
+				return wal.ErrDropped
 			default: // this reader has no past to be joined to
 				p.Next.Position = e.Position
 			}
 		}
 	}
-	return p.FeedPage, nil
+	return nil
 }
 
-// A pager fills one page.
-type pager struct {
-	FeedQuery
-	FeedPage
-	values *values
-}
+func (p *pager) full() bool { return p.closed || len(p.Edits) >= p.Limit || p.Memory >= feedBytesMax }
 
-func (p *pager) full() bool { return len(p.Edits) >= p.Limit || p.Memory >= feedBytesMax }
-
-// add adds the wanted edits of an entry, as far as there is room. It stops before one whose value
-// cannot be decoded now, but may be later, as when its dictionary is being repaired.
-func (p *pager) add(e *wal.Entry) error {
+// add adds all the wanted edits of an entry, or none.
+func (p *pager) add(ctx context.Context, e *wal.Entry) error {
 	b, _ := causal.ParseBatch(e.Batch) // it was parsed on its way in
-	if p.Next.Position != e.Position {
-		p.Next.Position, p.Next.Unread = e.Position, len(b.Edits)
-	}
-	for p.Next.Unread = min(p.Next.Unread, len(b.Edits)); p.Next.Unread > 0 && !p.full(); p.Next.Unread-- {
-		i := len(b.Edits) - p.Next.Unread
-		key := b.Edits[i].Key
-		if roster.Reserved(key) || !strings.HasPrefix(strings.TrimPrefix(key, document.Prefix), p.Prefix) {
-			continue
+	var wanted []int
+	for i, edit := range b.Edits {
+		if !roster.Reserved(edit.Key) && strings.HasPrefix(strings.TrimPrefix(edit.Key, document.Prefix), p.Prefix) {
+			wanted = append(wanted, i)
 		}
-		value, err := p.values.Decode(b.Edits[i].Value)
-		if err != nil && !neverDecodes(err) {
+	}
+	if p.closed = len(p.Edits) > 0 && len(p.Edits)+len(wanted) > p.Limit; p.closed {
+		return nil
+	}
+	edits := p.Edits
+	for _, i := range wanted {
+		edit, err := p.edit(&b, i)
+		if err == nil && p.Documents && document.IsKey(edit.Key) {
+			edit.Document, err = p.document(ctx, edit.Key)
+		}
+		if err != nil {
 			return err
 		}
-		value = bytes.Clone(value) // or a small edit would keep all that was read with it
-		version := causal.Version{Dot: b.Dot(i), Time: b.Time, Author: bytes.Clone(b.Author), Tombstone: b.Edits[i].Tombstone, Value: value}
-		version.Tombstone = version.Tombstone && len(b.Edits[i].Value) == 0 // a patch that only removes is still a patch
-		unreadable := err != nil || document.IsKey(key) && !version.Tombstone && !document.Parses(value)
-		if unreadable {
-			version.Value = nil
-		}
-		p.Edits, p.Memory = append(p.Edits, FeedEdit{key, version, unreadable}), p.Memory+siblingBytes+len(key)+len(value)
+		edits = append(edits, edit)
 	}
+	p.Edits, p.Next.Position = edits, e.Position
 	return nil
+}
+
+// edit fails for a value that cannot be decoded now, but may be later, as when its dictionary is being repaired.
+func (p *pager) edit(b *causal.Batch, i int) (FeedEdit, error) {
+	key := b.Edits[i].Key
+	value, err := p.r.values.Decode(b.Edits[i].Value)
+	if err != nil && !neverDecodes(err) {
+		return FeedEdit{}, err
+	}
+	value = bytes.Clone(value) // or a small edit would keep all that was read with it
+	version := causal.Version{Dot: b.Dot(i), Time: b.Time, Author: bytes.Clone(b.Author), Tombstone: b.Edits[i].Tombstone, Value: value}
+	version.Tombstone = version.Tombstone && len(b.Edits[i].Value) == 0 // a patch that only removes is still a patch
+	unreadable := err != nil || document.IsKey(key) && !version.Tombstone && !document.Parses(value)
+	if unreadable {
+		version.Value = nil
+	}
+	p.Memory += siblingBytes + len(key) + len(value)
+	return FeedEdit{Key: key, Version: version, Unreadable: unreadable, Batch: b.First}, nil
+}
+
+// document reads a document once for the page, and counts it for each edit, since it is sent with each.
+func (p *pager) document(ctx context.Context, key string) (*document.View, error) {
+	if p.Memory > ManyBytesMax {
+		return nil, nil
+	}
+	view, read := p.documents[key]
+	if !read {
+		item, position, err := p.r.reader.readItem(ctx, key, false)
+		if errors.Is(err, envelope.ErrUndecodable) { // which must not stop the feed for good
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		view, p.shown = &item.Document, max(p.shown, position)
+		p.documents[key] = view
+	}
+	p.Memory += view.Size()
+	return view, nil
 }
 
 // keepAfter returns the position after which the log should keep even stable edits.

@@ -42,6 +42,16 @@ export interface ScanOptions extends ReadOptions {
   contexts?: boolean;
 }
 
+export interface ChangesOptions extends ReadOptions {
+  prefix?: string;
+  /** A page passes this only if it is one batch. */
+  limit?: number;
+  /** How long to wait for an edit if there is none, up to a minute. */
+  waitMs?: number;
+  /** Gives each edit of a document that document, as it is now. */
+  includeDocs?: boolean;
+}
+
 export interface WatchOptions extends ReadOptions {
   prefix?: string;
   /** An earlier event's ID, to resume from. */
@@ -176,8 +186,9 @@ export class Client {
   }
 
   /** Returns a page of every edit after a position. An empty position is the oldest edit still kept. */
-  async changes(after = "now", options: ReadOptions & { prefix?: string; limit?: number } = {}): Promise<Changes> {
-    return parseChanges(await this.#get("/v1/changes" + query({ after, prefix: options.prefix, limit: options.limit }), options));
+  async changes(after = "now", { prefix, limit, waitMs, includeDocs, signal }: ChangesOptions = {}): Promise<Changes> {
+    const path = `/v1/changes${query({ after, prefix, limit, wait: waitMs && `${waitMs}ms`, include: includeDocs && "doc" })}`;
+    return parseChanges((await this.#transport.call({ method: "GET", path, signal, heldMs: waitMs })).data);
   }
 
   /** Returns the replica's account of itself. It answers while syncing too. */

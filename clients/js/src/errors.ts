@@ -1,5 +1,8 @@
 /** A call failed. A write that throws this was not made, unless it is an {@link OutcomeUnknown}. */
 export class DepotError extends Error {
+  /** With "position_gone", the first position in the feed after the gap. */
+  resume?: string;
+
   constructor(
     /** One of the API's codes, or "unreachable" if no answer came. */
     readonly code: string,

@@ -1,5 +1,5 @@
 export { Client } from "./client.js";
-export type { ReadOptions, ScanOptions, WatchOptions, WriteOptions } from "./client.js";
+export type { ChangesOptions, ReadOptions, ScanOptions, WatchOptions, WriteOptions } from "./client.js";
 export { DepotError, OutcomeUnknown } from "./errors.js";
 export { inc } from "./patch.js";
 export type * from "./records.js";

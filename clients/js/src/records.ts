@@ -70,11 +70,19 @@ export interface Change extends Accepted {
   op: string;
   value?: Json;
   value_base64?: string;
+  /** Shared by the edits that were made as one. No page splits those. */
+  batch: string;
+  /** With `includeDocs`, these are as in the {@link Document} that was edited, as it is now. */
+  doc?: JsonObject | null;
+  conflicts?: Conflict[];
+  partial?: boolean;
+  /** The document did not fit in the page, or cannot be decoded. Read it by itself. */
+  doc_omitted?: boolean;
   /** As for a {@link Document}. */
   rounded: boolean;
 }
 
-/** A page of the feed. Ask again from `next`: at once if there is `more`, and otherwise after a pause. */
+/** A page of the feed. Ask again from `next`: at once if there is `more`, and otherwise with a `waitMs`. */
 export interface Changes {
   changes: Change[];
   next: string;

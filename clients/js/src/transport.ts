@@ -19,6 +19,8 @@ export interface Call {
   body?: string | Uint8Array;
   headers?: Record<string, string | undefined>;
   signal?: AbortSignal;
+  /** How long the replica is asked to wait, which counts against no limit. */
+  heldMs?: number;
 }
 
 /** The one call that is a POST and writes nothing. */
@@ -98,9 +100,10 @@ function randomKey(): string {
 }
 
 async function problem(response: Response): Promise<DepotError> {
-  const { code, detail, in_doubt } = (await response.json().catch(() => null)) ?? {}; // a proxy's own page is not JSON
+  const { code, detail, in_doubt, resume } = (await response.json().catch(() => null)) ?? {}; // a proxy's own page is not JSON
   const waitMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
   const error = new DepotError(code ?? "http_error", detail ?? `HTTP ${response.status}`, response.status, waitMs);
+  if (resume) error.resume = resume;
   if (in_doubt) marked.add(error);
   return error;
 }
@@ -151,10 +154,11 @@ export class Transport {
     const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? this.session : undefined };
     call = { ...call, headers };
     call.signal?.throwIfAborted();
-    const left = countdown(Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs));
+    const heldMs = Math.max(call.heldMs ?? 0, 0);
+    const left = countdown(heldMs + Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs));
     for (let failures = 0, inDoubt = false, hidden = false; ; failures++) {
       try {
-        return await this.#attempt(call, Math.min(this.#options.timeoutMs ?? 30_000, key ? writeMaxMs(inDoubt || hidden) : Infinity));
+        return await this.#attempt(call, heldMs + Math.min(this.#options.timeoutMs ?? 30_000, key ? writeMaxMs(inDoubt || hidden) : Infinity));
       } catch (thrown) {
         const error = this.#explain(thrown);
         inDoubt ||= mayHaveLanded(error); // a refusal speaks only for its own attempt, so doubt is never cleared

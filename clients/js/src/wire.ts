@@ -60,7 +60,7 @@ export function parseDocument({ key, context = "", etag, doc, conflicts, partial
 }
 
 export function parseChanges(page: Changes): Changes {
-  return { ...page, changes: page.changes.map((change) => ({ ...change, rounded: holdsUnsafe(change.value) })) };
+  return { ...page, changes: page.changes.map((change) => ({ ...change, rounded: holdsUnsafe([change.value, change.doc, change.conflicts]) })) };
 }
 
 function holdsUnsafe(value: unknown): boolean {

@@ -2,6 +2,8 @@ package stories
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +16,14 @@ func changes(m *sim.Member, q replica.FeedQuery) (replica.FeedPage, error) {
 	q.Limit = 10_000
 	page, _, err := m.Node().Changes(context.Background(), replica.Session{}, q)
 	return page, err
+}
+
+// wantResumed checks that the feed goes on from where a refusal says, with so many of the member's own edits.
+func wantResumed(c *sim.Cluster, m *sim.Member, refusal error, own int) {
+	gap, _ := errors.AsType[replica.FeedGap](refusal)
+	page, err := changes(m, replica.FeedQuery{After: gap.Resume})
+	edits := slices.DeleteFunc(page.Edits, func(e replica.FeedEdit) bool { return e.Dot.Origin != gap.Resume.Origin })
+	check(c, err == nil && len(edits) == own, "after the gap the feed has %d own edits, want %d: %v", len(edits), own, err)
 }
 
 func TestTheFeedKeepsStableEditsAsLongAsItIsToldAndThenSaysThatTheyAreGone(t *testing.T) {
@@ -34,6 +44,7 @@ func TestTheFeedKeepsStableEditsAsLongAsItIsToldAndThenSaysThatTheyAreGone(t *te
 		c.Sleep(6 * time.Minute)
 		_, err = changes(b, replica.FeedQuery{After: start.Next})
 		wantError(c, "a position from before trimmed edits", err, replica.ErrPositionGone)
+		wantResumed(c, b, err, 0)
 		_, err = changes(b, replica.FeedQuery{After: page.Next})
 		check(c, err == nil && b.Status().LogBytes == 0, "the log has %d bytes, and a reader that is up to date got %v", b.Status().LogBytes, err)
 	})
@@ -53,8 +64,10 @@ func TestTheFeedNeverStepsOverAStateDeltaOrARollback(t *testing.T) {
 		c.Heal()
 		settle(c)
 		check(c, b.Status().Repair.StateDeltas > 0, "the gap was replayed")
+		fill(b, 2000, 3)
 		_, err = changes(b, replica.FeedQuery{After: before.Next})
 		wantError(c, "a position from before a state delta", err, replica.ErrPositionGone)
+		wantResumed(c, b, err, 3)
 
 		after, err := changes(b, replica.FeedQuery{Now: true})
 		c.Must(err)

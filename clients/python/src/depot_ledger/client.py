@@ -193,9 +193,16 @@ class Client:
                 time.sleep(backoff(failures, error))
                 failures += 1
 
-    def changes(self, after: str = "now", *, prefix: str = "", limit: int = 1000) -> Changes:
-        """Returns a page of every edit after a position. An empty position is the oldest edit still kept."""
-        data, _ = self._transport.call("GET", "/v1/changes?" + _query(after=after, prefix=prefix, limit=limit))
+    def changes(
+        self, after: str = "now", *, prefix: str = "", limit: int = 1000, wait: float = 0, include_docs: bool = False,
+    ) -> Changes:
+        """Returns a page of every edit after a position. An empty position is the oldest edit still kept.
+
+        If there is none, it waits for one for ``wait`` seconds, up to 60. ``include_docs`` sets ``Change.document``.
+        """
+        extras = {"wait": f"{wait:f}s" if wait else "", "include": "doc" if include_docs else ""}
+        query = _query(after=after, prefix=prefix, limit=limit, **extras)
+        data, _ = self._transport.call("GET", "/v1/changes?" + query, held=max(wait, 0))
         return Changes([records.parse_change(change) for change in data["changes"]], data["next"], data["more"])
 
     def status(self) -> Json:

@@ -7,6 +7,7 @@ class DepotError(Exception):
     """A call failed. A write that raises this was not made, unless it is an :class:`OutcomeUnknown`.
 
     Branch on ``code``: it is one of the API's codes, or ``"unreachable"`` if no answer came.
+    With ``"position_gone"``, ``resume`` is the first position in the feed after the gap.
     """
 
     def __init__(self, code: str, detail: str, status: int = 0, retry_after: float = 0) -> None:
@@ -14,6 +15,7 @@ class DepotError(Exception):
         self.code = code
         self.status = status
         self.retry_after = retry_after
+        self.resume = ""
 
 
 class OutcomeUnknown(DepotError):

@@ -106,11 +106,15 @@ class Change:
     member: str
     author: str
     time: datetime
+    batch: str = ""  # shared by the edits that were made as one; no page splits those
+    # With include_docs, the edited document as it is now, with no context. It is None for a value's edit,
+    # and for a document that did not fit in the page or cannot be decoded: read that by itself.
+    document: Document | None = None
 
 
 @dataclass(frozen=True)
 class Changes:
-    """A page of the feed. Ask again from ``next``: at once if there is ``more``, and otherwise after a pause."""
+    """A page of the feed. Ask again from ``next``: at once if there is ``more``, and otherwise with a ``wait``."""
 
     changes: list[Change]
     next: str
@@ -193,4 +197,5 @@ def parse_written(data: Json, copies: int) -> Written:
 
 def parse_change(data: Json) -> Change:
     value = data.get("value") if data["op"] == "patch" or not {"value", "value_base64"} & data.keys() else _value(data)
-    return Change(data["key"], data["dot"], data["op"], value, *_accepted(data))
+    document = parse_document(data) if "doc" in data else None
+    return Change(data["key"], data["dot"], data["op"], value, *_accepted(data), data.get("batch", ""), document)

@@ -74,11 +74,14 @@ def _problem(response: http.client.HTTPResponse) -> DepotError:
     try:
         problem = json.loads(_body(response, 64 << 10))
         code, detail, in_doubt = problem["code"], problem.get("detail") or response.reason, problem.get("in_doubt")
+        resume = problem.get("resume", "")
     except (*BROKEN, KeyError, TypeError):  # a proxy's own page, perhaps
-        code, detail, in_doubt = "http_error", f"HTTP {response.status} {response.reason}", False
+        code, detail, in_doubt, resume = "http_error", f"HTTP {response.status} {response.reason}", False, ""
     wait = response.headers.get("Retry-After", "")
     kind = InDoubt if in_doubt else SessionLost if code == "session_lost" else DepotError
-    return kind(code, detail, response.status, int(wait) if wait.isdigit() else 0)
+    error = kind(code, detail, response.status, int(wait) if wait.isdigit() else 0)
+    error.resume = resume
+    return error
 
 
 # Held while a session is compared and replaced. A child process must not inherit it held.
@@ -118,17 +121,20 @@ class Transport:
         self.local = threading.local()
 
     def call(
-        self, method: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None
+        self, method: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None, held: float = 0
     ) -> tuple[Any, http.client.HTTPMessage]:
-        """Sends a request until it is answered, refused for good, or out of time."""
+        """Sends a request until it is answered, refused for good, or out of time.
+
+        ``held`` is how many seconds the replica is asked to wait, which count against no limit.
+        """
         headers, write = {"Accept-Encoding": "gzip", **(headers or {})}, method != "GET" and path != READ_PATH
         if write and not headers.get("Idempotency-Key"):
             headers["Idempotency-Key"] = uuid.uuid4().hex
             headers["Idempotency-First-Attempt"] = "true"
-        left, failures, in_doubt = _countdown(self.retry_for), 0, False
+        left, failures, in_doubt = _countdown(self.retry_for + held), 0, False
         while True:
             try:
-                return self._attempt(method, path, body, headers, left if in_doubt else None)
+                return self._attempt(method, path, body, headers, left if in_doubt else None, held)
             except DepotError as error:
                 # A refusal speaks only for its own attempt, so doubt is never cleared.
                 in_doubt = in_doubt or write and _may_have_landed(error)
@@ -144,13 +150,15 @@ class Transport:
                 raise
 
     def _attempt(
-        self, method: str, path: str, body: bytes | None, headers: dict[str, str], left: Callable[[], float] | None
+        self, method: str, path: str, body: bytes | None, headers: dict[str, str], left: Callable[[], float] | None,
+        held: float,
     ) -> tuple[Any, http.client.HTTPMessage]:
         if getattr(self.local, "process", None) != os.getpid():  # a child that shared its parent's would read others' answers
             self.local.connection, self.local.process = self._new_connection(self.timeout), os.getpid()
         connection = self.local.connection
         try:
             self._connect(connection)
+            connection.sock.settimeout(self.timeout + held)
             if left and left() <= 0:  # a pause may also come while a connection is being made
                 raise NotSent("unreachable", "it is too late to send the write again")
             began = self.session
