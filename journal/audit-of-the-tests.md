@@ -4,7 +4,7 @@
 
 **The problem.** Replacing the core removed or renamed some 480 of the 1,672 test names of `884e4637`, and changed the text of some 400 more. A test may be replaced only by one as strict, and someone who did not write it must check that.
 
-**How.** Each surviving test was compared with its old text, but for those of `causal`, `document`, the lab and the clients. So were the schedules' judges. Each test that went was matched with a successor by name or text.
+**How.** Each surviving test was compared with its old text, and so were the schedules' judges. Of the new slow model only the excuses were read. Each test that went was matched with a successor by name or text.
 The successors of the tests of renames, trails, copies, surveys, folds and accepted losses were checked by scene in the journal's tables, and only some of them were read.
 
 ## Verdicts
@@ -35,7 +35,17 @@ The successors of the tests of renames, trails, copies, surveys, folds and accep
 | one bit at a cut-off depot only counted records; a lost file only counted tombstones | restored | They read the keys again |
 | sessions of two lives that part at a peer's edit or a state delta | forced | A session's mark is of own writes. It is a stated limit |
 | a clock that keeps jumping must add few origins | forced | It must now leave few, since every gap ends the origin |
+| the slow model excuses an old value at a member that lacks stable edits | forced | Nothing is left to name a value whose delete has been trimmed. It is a stated limit |
+| a context of patches by turns may have 70 ranges for 40 versions; a patch waits for more, and an increment for nothing | forced | Answers close their gaps past 64. An edit waits for every unstable version |
+| 812 mutations became about 110 | still looser | [By choice](test-tiers.md), about two for each rule are kept |
 | the handshakes' ration; the limit of 50 methods; the kernel may import `sync` | forced | Only format 1 had a ration. The other two are rules of style, and no promise |
+
+## What the stricter schedules found
+
+Of 600 mixed schedules, one used the narrower excuse, for a write that no other member could read. Seed 160, which had prompted the wide one, passes, but does not repeat exactly, so its first failure is unexplained.
+
+Seed 148 never settled, once in some twenty plays. A member of an old generation went on serving apart from the rest, and no condition said why. Only `--accept-stale-data` allowed that, and no guide had the exception.
+Such a member now stops like any other: `TestTheOverrideHidesNoLaterGeneration`, which failed before.
 
 ## The known issues of 1.1
 

@@ -73,7 +73,7 @@ func (g *Gossip) hearGeneration(peer causal.MemberID, theirs uint64) {
 		if g.holdsNothing() {
 			g.adopted.Store(theirs)
 			g.reviewGeneration()
-		} else if g.NodeState.Get().Stale != nodestate.Superseded && !g.AcceptStale {
+		} else if g.NodeState.Get().Stale != nodestate.Superseded {
 			g.NodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = nodestate.Superseded, nil })
 			g.toTell.Send() // the round saves it
 			g.Logger.Error("the cluster has begun a new generation, so this data folder must be salvaged",

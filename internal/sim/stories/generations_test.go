@@ -501,3 +501,19 @@ func TestEmptyMembersWaitForTheOneThatHasGivenUp(t *testing.T) {
 		c.Converge()
 	})
 }
+
+// It would otherwise serve a cluster of its own, with no condition that says so.
+func TestTheOverrideHidesNoLaterGeneration(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		stock(c)
+		c.Partition(a)
+		rotBetween(c, a, 10, 30)
+		a.GiveUp()
+		override(c, b)
+		c.Heal()
+		c.Await("it to say so", sim.ConvergeRounds, func() bool { return b.Says("old_generation") })
+		staysSilent(c, 5, b)
+	})
+}
