@@ -43,6 +43,7 @@ type Status struct {
 	EditsDuplicate        int64   `json:"edits_duplicate"`
 	EditsTotal            int64   `json:"edits_total"`
 	PropagationLagSeconds float64 `json:"propagation_lag_seconds"`
+	StreamBytesPerSecond  float64 `json:"stream_bytes_per_second"`
 	PeerBytesSent         int64   `json:"peer_bytes_sent"`
 	PeerBytesReceived     int64   `json:"peer_bytes_received"`
 

@@ -62,6 +62,14 @@ groups:
           summary: "{{ $labels.instance }} has links, but its edits reach no other member"
           action: They exist only on its own disk, so do not replace that. Run depot status against it and its neighbours.
 
+      - alert: DepotFallingBehind
+        expr: depot_propagation_lag_seconds > 60 and depot_falling_behind == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind, and receives less than the other members write"
+          action: Run depot status against it, which says how much line it needs.
+
       - alert: DepotStillSyncing
         expr: depot_ready == 0
         for: 1h

@@ -71,6 +71,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Deliver the parked edits that a state delta frees](unpark-after-a-state-delta.md) | 2027-01-04 | In force |
 | [A sender serves one full resync at a time](one-resync-per-sender.md) | 2027-01-04 | In force |
 | [Leave a hung or slow sender of a state delta](leave-slow-senders.md) | 2027-01-05 | In force |
+| [Send by one outlet while a line is thin](one-outlet.md) | 2027-01-08 | In force |
 | [Pace a returning depot's backlog, and take late edits from a second source](pace-backlogs.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) and [catching up](catching-up.md) |
 | [Pause live edits while a wide gap is replayed](pause-pushes-for-a-wide-gap.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
 | [Search other members' logs only as fast as the gap closes](stop-searching-logs.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
@@ -453,14 +454,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Transfers4: A transfer could resume from a store that had been trimmed meanwhile](bug-transfers4-resumed-from-a-trimmed-store.md) | 2027-01-05 | Fixed |
 | [Transfers5: A needed bridge was closed, and not made again for many rounds](bug-transfers5-needed-bridge-closed.md) | 2027-01-05 | Fixed |
 | [Transfers6: A backlog does not leave on a very slow line with many neighbours](bug-transfers6-very-slow-line.md) | 2027-01-05 | Fixed |
-| [Transfers7: No link is made on a line that is too slow for a prompt handshake](bug-transfers7-too-slow-for-a-handshake.md) | 2027-01-06 | Open |
+| [Transfers7: No link is made on a line that is too slow for a prompt handshake](bug-transfers7-too-slow-for-a-handshake.md) | 2027-01-06 | Replaced by [a stated limit](one-outlet.md) |
 | [Transfers8: A depot with a very slow disk never finished a state delta](bug-transfers8-very-slow-disk.md) | 2027-01-05 | Fixed |
 | [Transfers9: Damage was never repaired over a slow line, or from a slow disk](bug-transfers9-slow-repairs.md) | 2027-01-05 | Fixed |
 | [Transfers10: An old disk with many own edits got no link](bug-transfers10-long-meetings.md) | 2027-01-05 | Fixed |
 | [Transfers11: A stranger could hold every turn for a handshake](bug-transfers11-strangers-hold-the-turns.md) | 2027-01-05 | Fixed |
 | [Transfers12: A window halved the speed of a long line after an ordinary cut](bug-transfers12-windows-on-long-lines.md) | 2027-01-05 | Fixed |
 | [Transfers13: A member waited for a slow frame that its other neighbours had](bug-transfers13-slow-frame-of-a-replay.md) | 2027-01-05 | Fixed |
-| [Transfers14: A backlog does not leave on a very slow line behind a proxy](bug-transfers14-slow-line-behind-a-proxy.md) | 2027-01-06 | Open |
+| [Transfers14: A backlog does not leave on a very slow line behind a proxy](bug-transfers14-slow-line-behind-a-proxy.md) | 2027-01-06 | Replaced by [a stated limit](one-outlet.md) |
 | [Transfers15: A call that was cut during its meeting was not made again for 60 rounds](bug-transfers15-cut-meeting.md) | 2027-01-05 | Fixed |
 | [Transfers16: A start beside a silent neighbour waits five rounds](bug-transfers16-start-beside-a-silent-neighbour.md) | 2027-01-06 | Open |
 | [Transfers17: A read outlived its connection, and held trimming for 300 rounds](bug-transfers17-read-outlives-its-close.md) | 2027-01-06 | Fixed |
@@ -567,7 +568,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks17: Gaps in the trails were not filled in format 1, and those of release 1.0 never](bug-forks17-gaps-in-format-1.md) | 2027-01-06 | Fixed |
 | [Forks18: A copied folder kept its edits in doubt if its store was lost too](bug-forks18-copied-folder-without-its-store.md) | 2027-01-06 | Fixed |
 | [Forks19: A holder of edits in doubt refused links without saying why](bug-forks19-holder-without-a-condition.md) | 2027-01-06 | Replaced by [finding forks](forks.md) |
-| [Transfers21: On a line with a long round trip a dead call was borne for 300 rounds](bug-transfers21-knock-on-a-long-line.md) | 2027-01-06 | Open |
+| [Transfers21: On a line with a long round trip a dead call was borne for 300 rounds](bug-transfers21-knock-on-a-long-line.md) | 2027-01-06 | Replaced by [a stated limit](one-outlet.md) |
 | [Tokens3: A token that may only write worked out other clients' values from its own contexts](bug-tokens3-hashes-in-contexts.md) | 2027-01-06 | Fixed |
 | [Upgrade6: A retry at a member that has gone back to 1.0 gets another context](bug-upgrade6-retry-after-going-back.md) | 2027-01-06 | Replaced by [one format](one-format.md) |
 | [Forks22: A recovered delete missed a copy that came in the same group](bug-forks22-copy-in-the-same-group.md) | 2027-01-06 | Fixed |
@@ -588,7 +589,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes21: Damage in many places takes a call for each, so its repair misses the bound](bug-holes21-a-call-for-each-range.md) | 2027-01-06 | Fixed |
 | [Holes22: A table that is repaired in very many places is given up, though the disk can read it again](bug-holes22-too-many-parts.md) | 2027-01-06 | Fixed |
 | [Ancestors11: A batch is refused as too large at a depot that lacks what its reads saw](bug-ancestors11-long-line-from-a-read.md) | 2027-01-06 | Fixed |
-| [Transfers22: A call back that is lost is awaited for 30 rounds, if its peer has been slow](bug-transfers22-lost-call-back.md) | 2027-01-06 | Open |
+| [Transfers22: A call back that is lost is awaited for 30 rounds, if its peer has been slow](bug-transfers22-lost-call-back.md) | 2027-01-06 | Replaced by [a stated limit](one-outlet.md) |
 | [Clients29: An update that changed nothing dropped its precondition](bug-clients29-precondition-of-an-empty-update.md) | 2027-01-06 | Fixed |
 | [Clients30: Go sent a stocktake as an increment](bug-clients30-stocktake-sent-as-an-increment.md) | 2027-01-06 | Fixed |
 | [Clients31: Clients confirmed a value that they had changed](bug-clients31-values-changed-in-silence.md) | 2027-01-06 | Fixed |
@@ -609,4 +610,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks53: a refilled member answered without a write that a read-only start held back](bug-disks53-poll-misses-what-is-held-back.md) | 2027-01-06 | Fixed |
 | [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Fixed |
 | [Salvage1: The list of a fork has values from before it that have since been deleted](bug-salvage1-common-past-is-listed.md) | 2027-01-08 | Open |
-| [Transfers23: A resync never ends on a disk whose every sync takes 150 rounds](bug-transfers23-syncs-of-minutes.md) | 2027-01-06 | Open |
+| [Transfers23: A resync never ends on a disk whose every sync takes 150 rounds](bug-transfers23-syncs-of-minutes.md) | 2027-01-06 | Fixed |

@@ -1,6 +1,6 @@
 # Transfers14: A backlog does not leave on a very slow line behind a proxy
 
-2027-01-06. Open. Most of it is fixed. Found in the work that followed [Transfers6](bug-transfers6-very-slow-line.md). Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
+2027-01-06. Replaced by [a stated limit](one-outlet.md). Most of it is fixed. Found in the work that followed [Transfers6](bug-transfers6-very-slow-line.md). Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** As Transfers6 did, if a TCP proxy stands between a member and its slow line, or the member does not run on Linux.
 

@@ -1,6 +1,6 @@
 # Transfers21: On a line with a long round trip a dead call was borne for 300 rounds
 
-2027-01-06. Open, and narrowed.
+2027-01-06. Replaced by [a stated limit](one-outlet.md).
 
 **How it showed.** Found by an independent tester of [Transfers7's fix](bug-transfers7-too-slow-for-a-handshake.md), on real processes. Two members behind proxies had a round trip of 1.7 rounds. After a cut they took 299 rounds to agree, where release 1.0 took 12.
 

@@ -1,6 +1,6 @@
 # Transfers22: A call back that is lost is awaited for 30 rounds, if its peer has been slow
 
-2027-01-06. Open. Suspected by its developer while fixing [Transfers20](bug-transfers20-slow-during-a-call.md), and reproduced by another in the simulator.
+2027-01-06. Replaced by [a stated limit](one-outlet.md). Suspected by its developer while fixing [Transfers20](bug-transfers20-slow-during-a-call.md), and reproduced by another in the simulator.
 
 **How it shows.** An asker wants a state delta from a peer behind NAT, whose line was slow a moment ago. The peer has restarted, and no longer knows that. Its call back meets a short cut, and it gives that up after two rounds. The link holds.
 The asker waits for 30 rounds, and the members miss the bound of 20. Nothing is lost.

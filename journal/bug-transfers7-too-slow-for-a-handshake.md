@@ -1,6 +1,6 @@
 # Transfers7: No link is made on a line that is too slow for a prompt handshake
 
-2027-01-06. Open. Most of it is fixed. Found by its developer while fixing [Transfers6](bug-transfers6-very-slow-line.md).
+2027-01-06. Replaced by [a stated limit](one-outlet.md). Most of it is fixed. Found by its developer while fixing [Transfers6](bug-transfers6-very-slow-line.md).
 
 **How it showed.** A real member with 16 neighbours on 32 kbit/s each way lost its links under a write of 256 KiB, and kept none after that: their calls filled its line. In the simulation two members on 2 kbit/s never linked.
 

@@ -1,6 +1,6 @@
 # Leave a hung or slow sender of a state delta
 
-2027-01-05. In force.
+2027-01-05. In force. [A probe](one-outlet.md#naming-a-line-that-is-too-slow) has since taken the place of trying each peer.
 
 ## The problem
 

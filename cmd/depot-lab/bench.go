@@ -21,6 +21,7 @@ type benchCmd struct {
 	Zipf    bench.Zipf    `kong:"cmd,name='storm-zipf',help='16 members, with updates skewed by Zipf 0.99.',set='members=16',set='records=2000000',set='rate=25000',set='duration=60s'"`
 	Split   bench.Split   `kong:"cmd,help='600 members in two halves until the logs have rolled, then healed.',set='members=600',set='records=20000',set='rate=1000',set='duration=90s',set='sample=20',set='memory=32MiB',set='log_limit=2MiB'"`
 	Kill    bench.Kill    `kong:"cmd,name='split-kill',help='A tenth of 600 members killed under load.',set='members=600',set='records=20000',set='rate=1000',set='duration=50s',set='sample=20',set='memory=32MiB'"`
+	Thin    bench.Thin    `kong:"cmd,help='One member on a thin line: how its own edits get out, and what it says.',set='members=9',set='records=20000',set='rate=100',set='duration=60s'"`
 	Hollin  bench.Hollin  `kong:"cmd,help='A small rehearsal of the run across machines.',set='members=12',set='records=200000',set='rate=5000',set='duration=60s',set='loss=0.1'"`
 }
 

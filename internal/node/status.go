@@ -44,6 +44,7 @@ type Status struct {
 	UnsentSeconds         float64 `json:"unsent_seconds"`
 	UnsharedEdits         uint64  `json:"unshared_edits"`
 	PropagationLagSeconds float64 `json:"propagation_lag_seconds"`
+	StreamBytesPerSecond  float64 `json:"stream_bytes_per_second"`
 	PeerBytesSent         uint64  `json:"peer_bytes_sent"`
 	PeerBytesReceived     uint64  `json:"peer_bytes_received"`
 
@@ -109,7 +110,7 @@ func (n *Node) Status() Status {
 		ClockDigest: r.Origins().Digest(clock), GossipRounds: c.Rounds.Load(), EditsTotal: r.Origins().Total(clock),
 		EditsWritten: n.written.Load(), EditsDelivered: c.Delivered.Load(), EditsDuplicate: c.Duplicates.Load(),
 		UnsentEdits: facts.Unsent, UnsentSeconds: view.Unsent.Waited.Seconds(), PropagationLagSeconds: view.Lag.Seconds(),
-		UnsharedEdits: current.unshared(facts),
+		UnsharedEdits: current.unshared(facts), StreamBytesPerSecond: view.Arrears.Needs,
 		PeerBytesSent: n.endpoint.Traffic.Sent.Load(), PeerBytesReceived: n.endpoint.Traffic.Received.Load(),
 
 		WaitingFor: append(facts.Holding, facts.Resyncing...), Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
@@ -208,6 +209,9 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		f.Network.Listening, f.Network.ListenError = tcp.Listening()
 	}
 	f.Network.CallFailure = n.endpoint.LastFailure()
+	f.Line = health.Line{
+		Outlet: view.Outlet, Falling: view.Arrears.Falling, Needs: view.Arrears.Needs, Gets: view.Arrears.Gets, Lag: view.Arrears.Lag,
+	}
 	f.Absent = n.absences.observe(f.Now, view.Peers)
 	var holding []replication.Peer
 	for _, p := range view.Peers {

@@ -58,9 +58,10 @@ func (h deltaHost) asker(id causal.MemberID) delta.Asker {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	view, p := g.tracker.View(id), g.core.Peer(id)
+	heard := p.Ahead != nil && !p.Quiet
 	return delta.Asker{
 		Delivered: view.Delivered, Expired: view.Expired, Removed: g.roster.Removed(id),
-		NoIncoming: p.Ahead != nil && !p.Quiet && p.Phase <= protocol.CatchingUp,
+		NoIncoming: heard && p.Phase <= protocol.CatchingUp, Elsewhere: heard && p.DeltaFrom != 0 && p.DeltaFrom != g.self,
 	}
 }
 

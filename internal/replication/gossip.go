@@ -123,6 +123,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	deltas := delta.Options{
 		Replica: g.Replica, Guard: g.guard, Counters: &g.Counters.Counters, Logger: g.Logger, Budget: g.Budget, Bandwidth: g.bandwidth,
 		Round: g.Round, Retention: g.Retention, Timeout: g.Endpoint.Timeout, Rate: g.RepairRate, Go: g.workers.Go,
+		Traffic: &g.Endpoint.Traffic,
 	}
 	g.sender, g.receiver = delta.NewSender(deltas), delta.NewReceiver(deltas, deltaHost{g})
 	tuning := protocol.DefaultTuning(g.Round, g.Endpoint.Timeout)
@@ -194,6 +195,11 @@ func (g *Gossip) carryOut(r protocol.Ready) {
 	}
 	for _, peer := range r.Close {
 		g.links[peer].conn.Close()
+	}
+	for _, peer := range r.Abort {
+		if conn := g.links[peer].conn; !conn.Slow() { // or another handshake might never end
+			conn.Abort()
+		}
 	}
 	if len(r.Dial) > 0 && g.callsIn() {
 		for _, peer := range r.Dial {

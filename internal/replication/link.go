@@ -154,7 +154,7 @@ func (l *link) hearLive(payload []byte) error {
 	if lag := time.Now().UnixMilli() - tally.Oldest; tally.Delivered > 0 && lag > l.g.lag.Load() {
 		l.g.lag.Store(lag)
 	}
-	return errors.Join(err, l.step(protocol.Applied{Peer: l.conn.Peer, Batches: len(batches)}))
+	return errors.Join(err, l.step(protocol.Applied{Peer: l.conn.Peer, Batches: len(batches), Edits: tally.Delivered + tally.Duplicates, Bytes: len(payload)}))
 }
 
 func (l *link) hearCatchUp(kind byte, payload []byte) error {
@@ -171,7 +171,7 @@ func (l *link) hearCatchUp(kind byte, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	applied := protocol.Applied{Peer: l.conn.Peer, ID: id}
+	applied := protocol.Applied{Peer: l.conn.Peer, ID: id, Bytes: len(payload)}
 	for _, b := range batches {
 		_, edits, err := causal.BatchSpan(b)
 		if err != nil {

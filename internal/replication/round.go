@@ -29,8 +29,13 @@ type lastRound struct {
 // keepTicking gives the core its ticks, until Close.
 func (g *Gossip) keepTicking() {
 	silence := func(peer causal.MemberID) time.Duration { return g.links[peer].conn.Silence() }
+	traffic := func(peer causal.MemberID) protocol.Traffic {
+		conn := g.links[peer].conn
+		bytes := conn.Traffic()
+		return protocol.Traffic{Sent: bytes.Sent.Load(), Received: bytes.Received.Load(), Waited: conn.Waited()}
+	}
 	for next := time.Now(); signal.Sleep(g.ctx, time.Until(next)); {
-		tick := protocol.Tick{Silence: silence}
+		tick := protocol.Tick{Silence: silence, Traffic: traffic}
 		for _, w := range g.Replica.Waits() {
 			tick.Blocked = append(tick.Blocked, protocol.Blocked(w))
 		}
@@ -98,7 +103,7 @@ func (g *Gossip) round(spare float64) error {
 	if lost {
 		clear(claim)
 	}
-	g.receiver.Review(deltaHost{g}.ahead())
+	g.receiver.Review(g.ctx, deltaHost{g}.ahead())
 	sending := g.sender.Review(deltaHost{g}.asker)
 	proven := clock.Clone()
 	g.Replica.Log().LeaveOutUnproven(proven) // which are offered, since they may have been acknowledged, but not vouched for
@@ -116,7 +121,7 @@ func (g *Gossip) round(spare float64) error {
 	g.change(func() {
 		g.setRoster(roster)
 		g.reviewGeneration()
-		g.core.Step(time.Now(), protocol.Round{Round: round, Spare: spare, Sending: sending})
+		g.core.Step(time.Now(), protocol.Round{Round: round, Spare: spare, Sending: sending, Received: g.Endpoint.Traffic.Received.Load()})
 		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {
 			g.logExpiries(g.NodeState.Get().Stability)
 			g.NodeState.Change(func(s *nodestate.State) { s.Stability = memory })

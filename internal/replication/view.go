@@ -5,6 +5,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/fork"
+	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/roster"
 )
@@ -33,8 +34,11 @@ type View struct {
 	// WatermarkAge is how long unstable edits have waited for it to move.
 	WatermarkAge     time.Duration
 	WatermarkStalled bool // that is longer than reports take
-	// Lag is the longest that a pushed edit took in the last round, by wall clocks.
-	Lag time.Duration
+	// Lag is the longest that a pushed edit took in the last round, by wall clocks, or the lag of the Arrears if that is more.
+	Lag     time.Duration
+	Arrears protocol.Arrears
+	// Outlet names the one neighbour that edits pass by, while this member's line is thin.
+	Outlet string
 }
 
 // CatchUp describes a repair in progress.
@@ -72,6 +76,11 @@ func (g *Gossip) View() View {
 		Links: len(g.links), Refused: g.nodeState.Refused, CatchUp: g.catchUp(), NoRoom: g.receiver.NoRoom(),
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
 		Forks: g.guard.Forks(), Doubts: g.guard.Doubts(), Unsent: g.unsent(), Poll: g.trust.poll,
+	}
+	v.Arrears = g.core.Arrears()
+	v.Lag = max(v.Lag, v.Arrears.Lag)
+	if outlet := g.core.Outlet(); outlet != 0 {
+		v.Outlet = g.name(outlet)
 	}
 	v.WatermarkStalled = g.tracker.Stalled(v.WatermarkAge)
 	members := g.Replica.Roster().Members()

@@ -124,6 +124,16 @@ func (n *Network) ShareUplink(from *Member, to []*Member, rate int) {
 	}
 }
 
+// ShareDownlink is ShareUplink for all that some others send to a member.
+func (n *Network) ShareDownlink(to *Member, from []*Member, rate int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	shared := &line{rate: rate}
+	for _, m := range from {
+		n.path(m, to).line = shared
+	}
+}
+
 // Unclog lets the bytes that wait for a slow path go now, as they would if it became fast.
 // Shape alone leaves them to arrive at the old rate.
 func (n *Network) Unclog() (longestWait time.Duration) {

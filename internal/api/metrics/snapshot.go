@@ -1,9 +1,12 @@
 package metrics
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/node/health"
 )
 
 // A snapshot collects from one reading of the node's status, so that a scrape's
@@ -31,7 +34,10 @@ func (s snapshot) Collect(out chan<- prometheus.Metric) {
 }
 
 func spreading(out sink, s node.Status) {
-	gauge(out, "propagation_lag_seconds", "The recent worst time from an edit's making to its delivery here, by wall clocks.", s.PropagationLagSeconds)
+	gauge(out, "propagation_lag_seconds", "How late edits are here: the recent worst delivery, or the age of the oldest that is known to be lacking.", s.PropagationLagSeconds)
+	falling := slices.ContainsFunc(s.Conditions, func(c health.Condition) bool { return c.Code == "falling_behind" })
+	gauge(out, "falling_behind", "1 while the member receives no more than other members' edits come to.", one(falling))
+	gauge(out, "stream_bytes_per_second", "What other members' edits lately come to, and so the least that this member's line must carry.", s.StreamBytesPerSecond)
 	gauge(out, "neighbours", "Links to peers that are up.", s.Neighbours)
 	counter(out, "gossip_rounds_total", "Gossip rounds.", s.GossipRounds)
 	counter(out, "edits_written_total", "Edits accepted from this member's clients.", s.EditsWritten)

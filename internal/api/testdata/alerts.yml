@@ -88,3 +88,14 @@ tests:
       - expr: count(ALERTS{alertname="DepotManyMembersUnreachable",alertstate="firing"}) or vector(0)
         eval_time: 20m
         exp_samples: [{labels: '{}', value: 1}]
+  - name: a member that loses ground is named, and one that is catching up is not
+    interval: 1m
+    input_series:
+      - {series: 'depot_propagation_lag_seconds{job="depot",instance="d0"}', values: '0+50x30'}
+      - {series: 'depot_falling_behind{job="depot",instance="d0"}', values: '1+0x30'}
+      - {series: 'depot_propagation_lag_seconds{job="depot",instance="d1"}', values: '3000-50x30'}
+      - {series: 'depot_falling_behind{job="depot",instance="d1"}', values: '0+0x30'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DepotFallingBehind",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="d0"}', value: 1}]

@@ -59,6 +59,9 @@ func (f *flow) take(now time.Duration, links Links, buf []byte) {
 	if !f.readable || f.ended || f.data.Len() >= window || f.sentAt > now+turn/2 {
 		return
 	}
+	if f.from.limit.Load()+f.to.limit.Load() > 0 { // a whole buffer would take a thin line for seconds
+		buf = buf[:min(len(buf), 2*packetBytes)]
+	}
 	n, err := unix.Read(f.src, buf)
 	switch {
 	case err == unix.EINTR:
@@ -77,9 +80,8 @@ func (f *flow) take(now time.Duration, links Links, buf []byte) {
 // arrival books both members' lines for n bytes, and returns when they arrive.
 func (f *flow) arrival(now time.Duration, links Links, n int) time.Duration {
 	f.sentAt = now
-	if links.BitsPerSecond > 0 {
-		d := time.Duration(int64(n) * 8 * int64(time.Second) / links.BitsPerSecond)
-		f.sentAt = max(f.from.up.book(now, d), f.to.down.book(now, d))
+	if up, down := f.from.takes(n, links), f.to.takes(n, links); up+down > 0 {
+		f.sentAt = max(f.from.up.book(now, up), f.to.down.book(now, down))
 	}
 	// Bytes wait half a tick to be read and half a tick to be written, on average.
 	due := f.sentAt + links.RoundTrip/2 - tick

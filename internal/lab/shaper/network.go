@@ -129,6 +129,13 @@ func (n *Network) BarCalls(state State, member int) {
 	n.ports[member].barred.Store(int32(state))
 }
 
+// Limit gives one member a thin line of its own, each way. Zero gives it that of the Links again.
+func (n *Network) Limit(member int, bitsPerSecond int64) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	n.ports[member].limit.Store(bitsPerSecond)
+}
+
 // Heal opens every path.
 func (n *Network) Heal() {
 	n.mu.Lock()

@@ -229,7 +229,7 @@ func TestFlowsShareTheirMembersLines(t *testing.T) {
 func TestLossStallsItsShareOfPackets(t *testing.T) {
 	links, stalled := Links{RoundTrip: 60 * time.Millisecond, Loss: 0.1}, 0
 	for range 10_000 {
-		if new(flow).arrival(0, links, 100) > links.RoundTrip {
+		if (&flow{from: new(port), to: new(port)}).arrival(0, links, 100) > links.RoundTrip {
 			stalled++
 		}
 	}

@@ -1,6 +1,7 @@
 package shaper
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"net"
@@ -30,7 +31,17 @@ type port struct {
 	index    int
 	actual   netip.AddrPort
 	up, down line
+	limit    atomic.Int64 // its bits a second, or zero for those of the Links
 	barred   atomic.Int32 // the State that new calls to it meet
+}
+
+// takes returns how long its line needs for n bytes.
+func (p *port) takes(n int, links Links) time.Duration {
+	rate := cmp.Or(p.limit.Load(), links.BitsPerSecond)
+	if rate == 0 {
+		return 0
+	}
+	return time.Duration(int64(n) * 8 * int64(time.Second) / rate)
 }
 
 // line is one direction of a member's access link.

@@ -56,6 +56,7 @@ type Facts struct {
 	Owing, Reopened []string
 	WithoutBBR      bool
 	Network         Network
+	Line            Line
 	// RecoveringEdits says that own edits are yet to be put back, and RetriesInDoubt that idempotency records may be lost.
 	RecoveringEdits, RetriesInDoubt bool
 	// LogDamaged says that the log in use has unreadable entries.
@@ -94,7 +95,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, departing, owing, reopened, isolated, notListening, unreachable, stranded, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}

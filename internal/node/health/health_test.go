@@ -27,6 +27,8 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"resync_needed warning":         func(f *Facts) { f.Refused = true },
 		"catching_up warning":           func(f *Facts) { f.Incomplete = true },
 		"retention_differs warning":     func(f *Facts) { f.RetentionSetting = day },
+		"falling_behind warning":        func(f *Facts) { f.Line = Line{Falling: true, Needs: 2e6, Gets: 1e5} },
+		"thin_line info":                func(f *Facts) { f.Line.Outlet = "d002" },
 		"edits_not_leaving warning":     func(f *Facts) { f.Stranded, f.Unsent = true, 7 },
 		"transfer_too_large critical":   func(f *Facts) { f.NoRoom = errors.New("it would not fit") },
 		"member_leaving info":           func(f *Facts) { f.Leaving = true },

@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/fork"
+	"depotledger.example/depot/internal/replication/transport"
 )
 
 // Options is what both ends work with.
@@ -22,6 +23,8 @@ type Options struct {
 	Logger    *slog.Logger
 	Budget    *budget.Budget
 	Bandwidth *budget.Bandwidth
+	// Traffic counts the bytes of all this member's connections.
+	Traffic *transport.Traffic
 	// Timeout is the silence after which a connection is closed.
 	Round, Retention, Timeout time.Duration
 	// Rate is the bytes a second that a sender is expected to give.

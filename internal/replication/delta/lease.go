@@ -51,6 +51,7 @@ type Asker struct {
 	Delivered        uint64 // edits, by its last report
 	Expired, Removed bool
 	NoIncoming       bool // a live link shows that it has no incoming delta
+	Elsewhere        bool // or that its incoming delta is another sender's
 }
 
 // NewSender takes up the leases of the last incarnation.
@@ -93,7 +94,7 @@ func (s *Sender) Limit(clock causal.Clock) causal.Clock {
 
 // Review is due each round. It ends the leases whose time is up, and shortens those whose askers have
 // caught up some other way. It hangs up on an asker that has stopped receiving:
-// if that one lost power, a write to it could otherwise block for many rounds.
+// if that one lost power, a write to it could otherwise block for many rounds. It frees a snapshot that its asker will not resume.
 // It returns how many state deltas are being sent.
 func (s *Sender) Review(describe func(causal.MemberID) Asker) (sending int) {
 	var ended []string
@@ -104,10 +105,16 @@ func (s *Sender) Review(describe func(causal.MemberID) Asker) (sending int) {
 		if l.stop != nil {
 			sending++
 		}
-		if !a.NoIncoming {
+		switch {
+		case !a.NoIncoming && !a.Elsewhere:
 			l.wanted = time.Now()
-		} else if l.stop != nil && time.Since(l.wanted) > s.Timeout { // since its phase takes time to arrive
+		case time.Since(l.wanted) <= s.Timeout: // its status takes time to arrive
+		case l.stop != nil:
 			l.stop()
+		case a.Elsewhere:
+			l.ends = time.Time{}
+		default: // it may have installed this one, so the lease lasts until its report shows that
+			ended, l.snapshot = append(ended, l.snapshot), ""
 		}
 		if soon := time.Now().Add(graceRounds * s.Round); caughtUp && soon.Before(l.ends) {
 			l.ends = soon

@@ -18,6 +18,8 @@ const (
 	// spoolBytesMax is half an hour at full load.
 	spoolBytesMax = 4 << 30
 	spoolMemory   = 1 << 20
+	// spoolSyncRoundsMax is the slowest sync with which a spool is made.
+	spoolSyncRoundsMax = leaseRounds / 20
 )
 
 // A spool holds the edits that follow a sender's snapshot, until the
@@ -38,8 +40,10 @@ type spool struct {
 func (r *Receiver) startSpool(ctx context.Context, sender causal.MemberID, from causal.Clock) *spool {
 	volume := r.Replica.Volume()
 	limit, dir := min(spoolBytesMax, volume.Room()/4), volume.PathJoin(volume.Dir(), spoolDir)
+	// The spool's syncs are not counted as signs of life, so on such a disk they would be taken for a hang.
+	slowDisk := volume.SlowSyncTime() > spoolSyncRoundsMax*r.Round
 	s := &spool{limit: limit * 2 / 3, turn: signal.NewMutex(), has: from.Clone()}
-	if s.ctx, s.stop = context.WithCancel(ctx); limit < wal.LimitMin || disk.RemoveAll(volume, dir) != nil {
+	if s.ctx, s.stop = context.WithCancel(ctx); limit < wal.LimitMin || slowDisk || disk.RemoveAll(volume, dir) != nil {
 		return s
 	}
 	s.log, _ = wal.Open(wal.Options{

@@ -1,6 +1,7 @@
 package delta
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -30,13 +31,14 @@ func (r *Receiver) follow(conn *transport.Conn, done uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.watchdog == nil {
-		r.watchdog = &watchdog{Watch: r.senders.Watch(conn.Peer, done), sample: progress.Sample{Done: done}}
+		first := progress.Sample{Done: done, Line: r.Traffic.Received.Load()}
+		r.watchdog = &watchdog{Watch: r.senders.Watch(conn.Peer, first), sample: first}
 	}
 	r.watchdog.conn, r.watchdog.waited, r.watchdog.bytes = conn, 0, 0
 }
 
 // Review is due each round, with the peers that could send a state delta.
-func (r *Receiver) Review(peers []causal.MemberID) {
+func (r *Receiver) Review(ctx context.Context, peers []causal.MemberID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	w := r.watchdog
@@ -45,14 +47,29 @@ func (r *Receiver) Review(peers []causal.MemberID) {
 	}
 	waited, bytes := w.conn.Waited(), w.conn.Traffic().Received.Load()
 	w.sample.Waited, w.sample.Bytes = w.sample.Waited+max(0, waited-w.waited), w.sample.Bytes+bytes-w.bytes
-	w.waited, w.bytes = max(waited, w.waited), bytes
+	w.waited, w.bytes, w.sample.Line = max(waited, w.waited), bytes, r.Traffic.Received.Load()
 	if up := r.Progress(); up != nil && up.Kind != "replay" {
 		w.sample.Done, w.sample.Total = up.Done, up.Total
 	}
 	others := slices.DeleteFunc(peers, func(peer causal.MemberID) bool { return peer == w.conn.Peer })
-	if w.barked = w.Leave(w.sample, others); w.barked {
-		w.conn.Close()
+	if leave, probe := w.Judge(w.sample, others); leave {
+		w.bark()
+	} else if probe != nil {
+		r.Go(func() {
+			faster := r.probe(ctx, *probe)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			if faster && r.watchdog == w {
+				w.Outdone()
+				w.bark()
+			}
+		})
 	}
+}
+
+func (w *watchdog) bark() {
+	w.barked = true
+	w.conn.Close()
 }
 
 func (r *Receiver) senderLeft() bool {

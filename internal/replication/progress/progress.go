@@ -23,15 +23,20 @@ const (
 	slowShare = 16
 	// A change of sender must promise to be gain times better, so little work is ever thrown away.
 	gain = 4
-	// Trying peers whose speed is unknown may cost one part in trialShare of the time that is left.
-	trialShare = 16
+	// A probe must also come lineGain times as fast as all that the asker has been receiving.
+	lineGain = 1.5
+	// A probe takes probeRounds at most, and all but the first one part in probeShare of the time that is left.
+	probeRounds, probeShare = 2, 16
+	// ProbeBytesMax is more than a line of 100 Mbit/s carries in that time.
+	ProbeBytesMax = 32 << 20
 )
 
 // A Sample is how far a transfer has come. All but Total only rise.
 type Sample struct {
 	// Waited is how long the asker has been ready for more, so its own work does not count.
 	Waited time.Duration
-	Bytes  uint64
+	// Bytes are the transfer's, and Line all that the asker has received from any peer.
+	Bytes, Line uint64
 	// Done of Total records have been dealt with. Total is zero until the sender has made its offer.
 	Done, Total uint64
 }
@@ -51,8 +56,6 @@ type Senders struct {
 	// hung doubles when one sender hangs twice, since all may only be pausing for that long.
 	hung time.Duration
 	left map[causal.MemberID]float64 // with the bytes a second that each gave
-	// trials is how long the slow ones among them were waited for.
-	trials time.Duration
 }
 
 // NewSenders returns the judge of a member that expects repair to come at rate bytes a second.
@@ -71,7 +74,7 @@ func (s *Senders) Speed(peer causal.MemberID) float64 {
 // Forget gives every peer another chance.
 func (s *Senders) Forget() {
 	clear(s.left)
-	s.hung, s.trials = hungRounds*s.round, 0
+	s.hung = hungRounds * s.round
 }
 
 // A Watch follows one transfer.
@@ -80,49 +83,63 @@ type Watch struct {
 	sender  causal.MemberID
 	last    Sample        // at the end of the last window
 	fastest float64       // records a second
+	speed   float64       // bytes a second, in the last window
 	idle    time.Duration // with nothing but pings
+	// probed has the speed that each peer was asked to outdo, and probing is the time that this has taken.
+	probed  map[causal.MemberID]float64
+	probing time.Duration
 }
 
 // Watch begins to follow a transfer, of which some records may be done already.
-func (s *Senders) Watch(sender causal.MemberID, done uint64) *Watch {
-	return &Watch{senders: s, sender: sender, last: Sample{Done: done}}
+func (s *Senders) Watch(sender causal.MemberID, first Sample) *Watch {
+	return &Watch{senders: s, sender: sender, last: first, probed: map[causal.MemberID]float64{}}
 }
 
-// Leave reports whether to give the transfer up, and ask one of the others that could send it.
+// A Probe asks another peer for some bytes of padding. If they come in time, the asker's own line has room for a faster sender.
+type Probe struct {
+	Peer   causal.MemberID
+	Bytes  uint64
+	Within time.Duration
+}
+
+// Judge says whether to give the transfer up for one of the others that could send it, or else which of those to probe.
 //
-// A hung sender is left for any other. A slow one is left only for a peer that may be much faster, and only
-// if finishing would take much longer than to come this far again. The slow link may be the asker's own,
-// so after the first it tries another peer only if all such trials are brief beside the transfer.
-func (w *Watch) Leave(now Sample, others []causal.MemberID) bool {
+// A hung sender is left for any other. A slow one is left only if finishing would take much longer than to come this
+// far again, and a probe has shown that another is much faster. No probe can show that if the asker's own line is slow.
+func (w *Watch) Judge(now Sample, others []causal.MemberID) (leave bool, probe *Probe) {
 	s, waited := w.senders, now.Waited-w.last.Waited
 	if waited < windowRounds*s.round || waited.Seconds() < windowBytes/s.rate {
-		return false
+		return false, nil
 	}
 	bytes, records := now.Bytes-w.last.Bytes, now.Done-w.last.Done
-	speed, pace := float64(bytes)/waited.Seconds(), float64(records)/waited.Seconds()
-	w.last, w.fastest = now, max(w.fastest, pace)
+	line, pace := float64(now.Line-w.last.Line)/waited.Seconds(), float64(records)/waited.Seconds()
+	w.last, w.fastest, w.speed = now, max(w.fastest, pace), float64(bytes)/waited.Seconds()
 
-	var leave bool
 	if records == 0 && bytes < pingBytes {
-		w.idle += waited
-		leave, speed = w.idle >= s.hung && len(others) > 0, 0
-		if leave && s.Speed(w.sender) == 0 {
+		if w.idle += waited; w.idle < s.hung || len(others) == 0 {
+			return false, nil
+		}
+		if s.Speed(w.sender) == 0 {
 			s.hung *= 2
 		}
-	} else {
-		w.idle = 0
-		early := float64(now.Total-min(now.Total, now.Done))*w.fastest > gain*float64(now.Done)*pace || now.Done == 0
-		mayTry := trialShare*s.trials.Seconds() <= now.secondsLeft(pace)
-		promising := func(peer causal.MemberID) bool {
-			gave, tried := s.left[peer]
-			return gave > gain*speed || !tried && mayTry
-		}
-		if leave = speed < s.rate/slowShare && early && slices.ContainsFunc(others, promising); leave {
-			s.trials += now.Waited
-		}
+		s.left[w.sender] = 0
+		return true, nil
 	}
-	if leave {
-		s.left[w.sender] = speed
+	w.idle = 0
+	early := float64(now.Total-min(now.Total, now.Done))*w.fastest > gain*float64(now.Done)*pace || now.Done == 0
+	i := slices.IndexFunc(others, func(peer causal.MemberID) bool {
+		failedAt, probed := w.probed[peer]
+		return s.Speed(peer) > gain*w.speed && (!probed || failedAt > gain*w.speed)
+	})
+	if w.speed >= s.rate/slowShare || !early || i < 0 || probeShare*w.probing.Seconds() > now.secondsLeft(pace) {
+		return false, nil
 	}
-	return leave
+	within := probeRounds * s.round
+	w.probed[others[i]], w.probing = w.speed, w.probing+within
+	// A probe wins its share of a full line from the other connections, so it must outdo them all together.
+	size := max(gain*w.speed, lineGain*line) * within.Seconds()
+	return false, &Probe{others[i], uint64(min(size, ProbeBytesMax)), within}
 }
+
+// Outdone is told that a probe has come in time, and so that the sender is left.
+func (w *Watch) Outdone() { w.senders.left[w.sender] = w.speed }

@@ -10,13 +10,16 @@ import (
 const rate, records, recordBytes = 1 << 20, 1_000_000, 100
 
 // play runs a transfer at the bytes a second that speed gives for the records done so
-// far, and returns the second in which its sender was left, or zero.
+// far, and returns the second in which its sender was left, or zero. Every probe comes in time.
 func play(s *Senders, sender causal.MemberID, done uint64, speed func(done uint64) uint64, others ...causal.MemberID) int {
-	w, now := s.Watch(sender, done), Sample{Done: done, Total: records}
+	w, now := s.Watch(sender, Sample{Done: done}), Sample{Done: done, Total: records}
 	for second := 1; now.Done < records && second < 100_000; second++ {
 		bytes := speed(now.Done)
 		now.Waited, now.Bytes, now.Done = now.Waited+time.Second, now.Bytes+bytes, now.Done+bytes/recordBytes
-		if w.Leave(now, others) {
+		if leave, probe := w.Judge(now, others); leave {
+			return second
+		} else if probe != nil {
+			w.Outdone()
 			return second
 		}
 	}
@@ -56,7 +59,7 @@ func TestWhenASenderIsLeft(t *testing.T) {
 	}
 }
 
-func TestAnAskerWhoseOwnLinkIsSlowTriesEachPeerOnce(t *testing.T) {
+func TestAnAskerGoesBackOnlyToASenderThatWasMuchFaster(t *testing.T) {
 	s, slow := NewSenders(time.Second, rate), steady(rate/100)
 	if play(s, 1, 0, slow, 2, 3) == 0 || play(s, 2, 0, slow, 1, 3) == 0 || play(s, 3, 0, slow, 1, 2) != 0 {
 		t.Errorf("it has left %v", s.left)
@@ -87,22 +90,25 @@ func TestASenderThatOnlyPausesIsNotLeftForEver(t *testing.T) {
 	}
 }
 
-func TestAnAskerWhoseOwnLinkIsSlowSpendsLittleOnTrials(t *testing.T) {
-	for _, left := range []uint64{records / 200, records / 20} {
-		s, lost, seconds := NewSenders(time.Second, rate), 0, int(left*recordBytes/(rate/100))
-		for sender := causal.MemberID(1); sender <= 16; sender++ {
-			w, now := s.Watch(sender, 0), Sample{Total: left}
-			for now.Done < left && !w.Leave(now, []causal.MemberID{sender + 1}) {
-				now.Waited, now.Bytes = now.Waited+time.Second, now.Bytes+rate/100
-				now.Done = now.Bytes / recordBytes
+// The transfer has a tenth of the line, and a probe might win all of that.
+func TestAnAskerWhoseOwnLineIsSlowLeavesNobodyAndSpendsLittleOnProbes(t *testing.T) {
+	const speed, line = rate / 100, rate / 10
+	others := []causal.MemberID{2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16}
+	for _, total := range []uint64{records / 200, records / 20} {
+		w, now := NewSenders(time.Second, rate).Watch(1, Sample{}), Sample{Total: total}
+		var probing time.Duration
+		for now.Done < total {
+			now.Waited, now.Bytes, now.Line = now.Waited+time.Second, now.Bytes+speed, now.Line+line
+			now.Done = now.Bytes / recordBytes
+			leave, probe := w.Judge(now, others)
+			if leave || probe != nil && float64(probe.Bytes) <= line*probe.Within.Seconds() {
+				t.Fatalf("it leaves its sender after %v, or would for %+v", now.Waited, probe)
+			} else if probe != nil {
+				probing += probe.Within
 			}
-			if now.Done >= left {
-				break
-			}
-			lost += int(now.Waited.Seconds())
 		}
-		if lost > windowRounds+seconds/trialShare {
-			t.Errorf("it threw away %d s of a transfer that takes %d", lost, seconds)
+		if probing > probeRounds*time.Second+now.Waited/probeShare {
+			t.Errorf("it probed for %v of a transfer that takes %v", probing, now.Waited)
 		}
 	}
 }

@@ -13,7 +13,8 @@
 // that is nearest to it (routes.go, live.go), and for a moment from a second if they
 // stand still (hedge.go). That is only for speed. Neighbours also exchange summaries of
 // their clocks (summary.go), and a member that stays behind subscribes to the gap in the
-// catch-up lane, or asks for a state delta (repair.go). That alone converges.
+// catch-up lane, or asks for a state delta (repair.go). That alone converges. A member on a
+// thin line sends by one link only (outlet.go).
 package protocol
 
 import (
@@ -70,17 +71,20 @@ type Core struct {
 	nodeState       NodeState
 	joining, halted bool
 
-	dialer dialer
-	hedges hedges
-	load   load
-	repair repair
+	dialer  dialer
+	hedges  hedges
+	load    load
+	outlet  outlet
+	arrears arrears
+	repair  repair
 }
 
 // New returns the Core of a member that has just started. Its first event must be Members.
 func New(config Config) *Core {
 	c := &Core{Config: config, rand: rand.New(rand.NewPCG(config.Seed, uint64(config.Self))), joining: true}
 	c.routes = NewRoutes(c.Self, c.routeChanged)
-	c.dialer, c.load = dialer{c: c}, load{c: c}
+	c.dialer, c.load, c.outlet = dialer{c: c}, load{c: c}, outlet{c: c}
+	c.arrears = arrears{c: c}
 	c.hedges = hedges{c: c, active: map[causal.MemberID]hedge{}}
 	c.repair = repair{c: c, overdue: causal.Clock{}, records: map[causal.MemberID]*record{}, delta: delta{staged: config.HasIncoming}}
 	return c
@@ -149,12 +153,14 @@ func (c *Core) Take(now time.Time, peer causal.MemberID) Outbound {
 	out := l.owed
 	l.owed, l.woken = Outbound{}, false
 	m := &out.Message
-	m.Status, m.SentAt = c.status, now.Sub(l.opened)
-	if l.serving != 0 {
-		m.Serving-- // the peer knows of its own
-	}
+	m.Status, m.SentAt = c.statusFor(l), now.Sub(l.opened)
+	m.Received, m.Starved = l.flow.Received-l.flow.told, l.flow.starved
 	c.takeReports(l, m)
-	out.Send = !m.empty() || m.Status != l.statusTold
+	if out.Send = !m.empty() || m.Status != l.statusTold || m.Received >= ackBytes; out.Send {
+		l.flow.told = l.flow.Received
+	} else {
+		m.Received = 0 // the writer may send it all the same, to tell of a gap
+	}
 	l.statusTold = m.Status
 	out.Paused = l.status.Phase.Paused() || c.refuses(peer)
 	out.Heartbeat, out.Linger = c.heartbeat(c.status), c.lingerOf(l)
@@ -184,6 +190,9 @@ func (c *Core) tick(e Tick) {
 	}
 	c.lookAt = c.now.Add(c.Round / looksPerRound)
 	c.load.judge()
+	if e.Traffic != nil {
+		c.outlet.look(e.Traffic)
+	}
 	for _, l := range c.links {
 		c.judgeLink(l)
 	}

@@ -42,8 +42,8 @@ type (
 	Applied struct {
 		Peer causal.MemberID
 		// ID names its subscription in the catch-up lane, and is zero for the live lane.
-		ID             uint64
-		Batches, Edits int
+		ID                    uint64
+		Batches, Edits, Bytes int
 	}
 
 	// StreamEnded is a peer's word that it has sent all it will of a catch-up subscription.
@@ -66,6 +66,8 @@ type (
 	Tick struct {
 		// Silence returns how long a link has been waiting for a byte.
 		Silence func(peer causal.MemberID) time.Duration
+		// Traffic, unless it is nil, returns what a link has carried so far.
+		Traffic func(peer causal.MemberID) Traffic
 		Blocked []Blocked
 		// Crawling are the peers from which a large frame is arriving slowly.
 		Crawling []causal.MemberID
@@ -78,6 +80,8 @@ type (
 		Spare float64
 		// Sending counts the state deltas that this member is sending.
 		Sending int
+		// Received counts the bytes that all its connections have brought.
+		Received uint64
 	}
 
 	// DeltaBegan says that an incoming delta exists, so that no edit can be delivered (R8).
@@ -107,6 +111,12 @@ type (
 	}
 )
 
+// Traffic is the bytes that one connection has carried, and how long its reader has waited for them.
+type Traffic struct {
+	Sent, Received uint64
+	Waited         time.Duration
+}
+
 // Blocked says that an origin's edits are parked until a dot arrives (R3).
 type Blocked struct {
 	Origin causal.Origin
@@ -135,6 +145,8 @@ type Ready struct {
 	Send []causal.MemberID
 	// Dial lists members to call, unless a call is under way, and Close links to close.
 	Dial, Close []causal.MemberID
+	// Abort lists links to close, throwing away what they have yet to send.
+	Abort []causal.MemberID
 	// StartDelta asks for a state delta. If there is an incoming delta, that is resumed instead.
 	StartDelta *StartDelta
 	// RaiseWatermark holds the entries by which the watermark can rise.

@@ -43,7 +43,7 @@ func (h *hedges) tick(blocked []Blocked) {
 	}
 	h.withdraw()
 	const silentMax = 2 // with more, the trouble is here
-	if len(silent) > silentMax || c.load.patient() || c.load.full() || c.Phase().Paused() {
+	if len(silent) > silentMax || c.load.patient() || c.load.full() || c.outlet.thin() || c.Phase().Paused() {
 		h.awaited = nil
 		return
 	}
@@ -103,7 +103,7 @@ func (h *hedges) unblock(blocked []Blocked) {
 // add hedges a member at a neighbour, unless that is its upstream.
 func (h *hedges) add(member, via causal.MemberID, around *link) bool {
 	c := h.c
-	if route, _ := c.routes.To(member); c.link(via) == nil || route.Via == via {
+	if route, _ := c.routes.To(member); c.link(via) == nil || route.Via == via || c.link(via).status.Spare {
 		return false
 	}
 	if h.active[member].via != via {

@@ -21,11 +21,13 @@ type link struct {
 	level            causal.Clock // what a joining member must hold to be level with it
 	lag              lag
 	heardAt          time.Time // its last message
+	sparedAt         time.Time // when it asked that its line be spared
 
 	// How the link is doing.
 	silence   time.Duration
 	quiet     bool // it has missed its heartbeats
 	delay     queueDelay
+	flow      flow
 	slowUntil time.Time
 	lateUntil time.Time
 	avoided   bool // as a relay, because its peer is overloaded
@@ -105,7 +107,11 @@ func (c *Core) receive(l *link, m *Message) {
 		l.lateUntil = c.now.Add(c.Calm)
 	}
 	l.woken = l.woken || l.status.Phase.Paused() != m.Phase.Paused()
+	if m.Spare && !l.status.Spare {
+		l.sparedAt = c.now
+	}
 	l.status = m.Status
+	l.flow.acked, l.flow.peerStarved = l.flow.acked+m.Received, m.Starved
 	c.priceLink(l)
 	c.hearWatermark(l, m.Summary) // first, since the reports leave it out
 	c.hearReports(l, m.Reports)
@@ -123,6 +129,7 @@ func (c *Core) receive(l *link, m *Message) {
 }
 
 func (c *Core) applied(l *link, e Applied) {
+	c.arrears.edits, c.arrears.editBytes = c.arrears.edits+e.Edits, c.arrears.editBytes+e.Bytes
 	if e.ID == 0 {
 		l.batches += e.Batches
 	} else if l.intake != nil && l.intake.ID == e.ID {
@@ -153,8 +160,13 @@ func (l *link) slow(now time.Time) bool { return now.Before(l.slowUntil) }
 // priceLink says what the routes by a link cost, from its delay and its peer's load and phase.
 func (c *Core) priceLink(l *link) {
 	var cost Cost
-	if l.quiet || l.slow(c.now) {
+	if l.quiet || l.slow(c.now) && !l.status.Thin && !c.outlet.thin() { // no link of a thin line is faster
 		cost.Link = c.Detour
+	}
+	if l.status.Spare && c.now.Sub(l.sparedAt) < c.SpareWait {
+		cost.Link = Unreachable // the route by its outlet may be on its way
+	} else if l.status.Spare || c.outlet.avoids(l) {
+		cost.Link += c.SpareHops
 	}
 	if !c.load.patient() {
 		l.avoided = l.status.Load >= c.Overloaded

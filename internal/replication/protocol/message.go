@@ -21,6 +21,9 @@ const (
 type Message struct {
 	Status
 	SentAt time.Duration // by the sender's own clock, after the link opened
+	// Received acknowledges more bytes of the link. Starved says that the sender has been ready for any others.
+	Received uint64
+	Starved  bool
 
 	Summary   *Summary
 	Distances []Distance
@@ -41,9 +44,13 @@ type Status struct {
 	Phase Phase
 	Ready bool // as in NodeState
 	Busy  bool // it has had edits lately, and so has a quick heartbeat
-	Load  Load
+	// Thin says that its line has lately been too slow for what it sends, and Spare that this peer is not its outlet.
+	Thin, Spare bool
+	Load        Load
 	// Serving counts the other members whose catch-up it is sending.
 	Serving uint8
+	// DeltaFrom is the sender of its incoming delta, if that is known.
+	DeltaFrom causal.MemberID
 }
 
 // A Summary brings the peer's view of the sender's durable clock, and its watermark, up to date.
@@ -91,9 +98,21 @@ func (m *Message) empty() bool {
 	return m.Summary == nil && m.Subscribe == nil && m.Grant == Grant{} && !m.Gap && len(m.Distances)+len(m.Interests)+len(m.Reports) == 0
 }
 
+// flags returns the fields that travel as one bit each.
+func (m *Message) flags() []*bool { return []*bool{&m.Ready, &m.Busy, &m.Thin, &m.Spare, &m.Starved} }
+
 // Append appends m's encoding to b. Each direction of a link has its own Abridger.
 func (m *Message) Append(b []byte, clocks *causal.Abridger) []byte {
-	b = codec.AppendBool(codec.AppendBool(codec.AppendUint(b, m.Phase), m.Ready), m.Busy)
+	var flags uint64
+	for i, set := range m.flags() {
+		if *set {
+			flags |= 1 << i
+		}
+	}
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, m.Phase), flags), m.Received)
+	if m.Phase == ReceivingDelta {
+		b = codec.AppendUint(b, m.DeltaFrom)
+	}
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, m.Load), m.Serving), m.SentAt.Milliseconds())
 	if b = codec.AppendBool(b, m.Summary != nil); m.Summary != nil {
 		b = codec.AppendUint(clocks.Append(clocks.Append(b, m.Summary.Clock), m.Summary.Watermark), m.Summary.Reported)
@@ -113,7 +132,15 @@ func (m *Message) Append(b []byte, clocks *causal.Abridger) []byte {
 // ParseMessage reads what Append wrote.
 func ParseMessage(payload []byte, clocks *causal.Abridger) (m Message, err error) {
 	r := codec.NewReader(payload)
-	m.Status = Status{Phase: Phase(r.Uint()), Ready: r.Bool(), Busy: r.Bool(), Load: Load(min(r.Uint(), uint64(Saturated))), Serving: uint8(r.Uint())}
+	m.Phase = Phase(r.Uint())
+	flags := r.Uint()
+	for i, set := range m.flags() {
+		*set = flags&(1<<i) != 0
+	}
+	if m.Received = r.Uint(); m.Phase == ReceivingDelta {
+		m.DeltaFrom = causal.MemberID(r.Uint())
+	}
+	m.Load, m.Serving = Load(min(r.Uint(), uint64(Saturated))), uint8(r.Uint())
 	m.SentAt = time.Duration(r.Uint()&(1<<40-1)) * time.Millisecond
 	if r.Bool() {
 		m.Summary = &Summary{clocks.Read(r), clocks.Read(r), r.Uint()}

@@ -68,7 +68,11 @@ func (c *Core) review() {
 			l.level = nil
 		}
 	}
-	s := Status{Phase: c.Phase(), Ready: c.nodeState.Ready, Busy: c.round.busy, Load: c.load.score, Serving: uint8(c.round.sending)}
+	c.outlet.review()
+	s := Status{
+		Phase: c.Phase(), Ready: c.nodeState.Ready, Busy: c.round.busy, Thin: c.outlet.thin(),
+		Load: c.load.score, Serving: uint8(c.round.sending), DeltaFrom: c.repair.delta.sender,
+	}
 	for _, l := range c.links {
 		if l.serving != 0 {
 			s.Serving++

@@ -144,7 +144,7 @@ func (r *repair) helps(l *link, clock causal.Clock) bool {
 }
 
 func (r *repair) mostSources(best source) int {
-	if r.undivided || best.edits <= r.c.WideEdits {
+	if r.undivided || r.c.outlet.thin() || best.edits <= r.c.WideEdits {
 		return 1
 	}
 	return r.c.Sources

@@ -38,9 +38,12 @@ type source struct {
 // cost is how long a peer takes to send an edit, compared with others: by its load, by
 // those whom it already serves, and by its link's delay.
 func (r *repair) cost(l *link) float64 {
-	const ample, slowness = 50, 4 // percent of a core is more than one repair can use
+	const ample, slowness, avoided = 50, 4, 64 // percent of a core is more than one repair can use
 	cost := float64(1+int(l.status.Serving)) / float64(ample+min(Saturated-l.status.Load, ample))
-	if l.slow(r.c.now) {
+	switch outlet := &r.c.outlet; {
+	case outlet.avoids(l):
+		cost *= avoided
+	case l.slow(r.c.now) && !outlet.thin():
 		cost *= slowness
 	}
 	return cost
@@ -50,8 +53,10 @@ func (r *repair) cost(l *link) float64 {
 // the better the more it would bring, so that each state delta brings as much as any could.
 func (r *repair) sources(clock causal.Clock, wanted func(*link) bool) (sources []source) {
 	c := r.c
+	// A peer with holes may be unable to pass on what it has taken from a thin line.
+	withheld := slices.ContainsFunc(c.links, func(l *link) bool { return l.record.withheld > 0 })
 	for _, l := range c.links {
-		if l.ahead == nil || l.quiet || l.intake.isBacklog() || c.dialer.needless(l) || !wanted(l) {
+		if l.ahead == nil || l.quiet || l.intake.isBacklog() || c.dialer.needless(l) || c.spares(l) && !withheld || !wanted(l) {
 			continue
 		}
 		s := source{link: l, edits: clock.Lacks(l.ahead), cost: r.cost(l)}

@@ -59,6 +59,7 @@ func (c *Core) endRound(e Round) {
 		l.owed.Message.Gap = l.owed.Message.Gap || jumped
 		c.judgeLag(l, e.Clock)
 	}
+	c.arrears.endRound(e.Clock, e.Received)
 	if r.clock == nil { // the first round's edits are all that the disk holds
 		r.clock = e.Clock
 	}
@@ -86,6 +87,9 @@ func (c *Core) forgetRetired() {
 	awaited := []causal.Clock{c.repair.overdue, c.round.installed, c.round.untaken}
 	for _, l := range c.links {
 		awaited = append(awaited, l.ahead, l.watermark, l.level, l.lag.lastRound, l.lag.oldest)
+	}
+	for _, d := range c.arrears.debts {
+		awaited = append(awaited, d.edits)
 	}
 	for _, clock := range awaited {
 		maps.DeleteFunc(clock, func(origin causal.Origin, counter uint64) bool { return counter <= c.Retired.Last(origin) })
@@ -189,10 +193,12 @@ type lag struct {
 // judgeLag calls for a repair if the live lane is failing to bring what a peer has:
 // some origin has stood still for a whole round, or all are too slow.
 func (c *Core) judgeLag(l *link, clock causal.Clock) {
-	if l.ahead == nil {
+	if l.ahead == nil || c.spares(l) {
+		l.lag = lag{}
 		return
 	}
-	ahead, lag, patient := l.ahead.Beyond(clock), &l.lag, c.load.patient()
+	ahead, lag := l.ahead.Beyond(clock), &l.lag
+	patient := c.load.patient() || l.status.Thin && l.flow.busy(c.now)
 	if lag.rounds++; clock.CoversAll(lag.oldest) || patient && c.crawling { // a second copy would halve the speed of the first
 		lag.oldest, lag.rounds = ahead, 0
 	}

@@ -58,6 +58,17 @@ type Tuning struct {
 	// HeavyEdits a second from its own clients make a member overloaded, however it copes.
 	HeavyEdits int
 
+	// A member's line is thin once the bytes of most links have queued for QueuedAfter, while it carries under
+	// ThinRate bytes a second. A faster line's load would only swamp the outlet's. It stays so for ThinFor.
+	QueuedAfter, ThinFor time.Duration
+	ThinRate             float64
+	// Span is the time over which what a member receives is compared with what it needs.
+	Span time.Duration
+	// A link whose peer has another outlet offers no route for SpareWait, and then counts SpareHops more.
+	// That is more than a route by the outlet, and four such links are still within reach.
+	SpareWait time.Duration
+	SpareHops int
+
 	// A gap is repaired once a neighbour has stayed ahead for LagRounds. For Patience after
 	// edits have queued here or around, a repair would only add to that, and it is PatientRounds.
 	LagRounds, PatientRounds int
@@ -99,6 +110,9 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 
 		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms,
 		Calm: 10 * round, Overloaded: 88, Relieved: 65, HeavyEdits: 3000,
+
+		QueuedAfter: max(round*7/10, 500*ms), ThinFor: 300 * round, ThinRate: 4 << 20, SpareWait: 2 * round, SpareHops: 6,
+		Span: 10 * round,
 
 		LagRounds: 5, PatientRounds: 30, Patience: 3 * round,
 		WideEdits: 25_000, Window: 32_000, Sources: 4, Review: 2 * round, Stall: 3 * round,

@@ -38,6 +38,9 @@ func (c *Core) Peers(yield func(Peer) bool) {
 // Neighbours returns the members that this one keeps links to.
 func (c *Core) Neighbours() []causal.MemberID { return c.dialer.neighbours }
 
+// Outlet returns the one neighbour that edits pass by while this member's line is thin, or else zero.
+func (c *Core) Outlet() causal.MemberID { return c.outlet.peer }
+
 // Route returns the route to a member, if there is one.
 func (c *Core) Route(member causal.MemberID) (Route, bool) { return c.routes.To(member) }
 

@@ -182,6 +182,14 @@ func (c *Conn) Traffic() *Traffic { return &c.wire.own }
 // Close ends the connection at once, and with it any call in progress.
 func (c *Conn) Close() { _ = c.wire.Close() }
 
+// Abort is Close, and also throws away the bytes that have yet to leave this machine.
+func (c *Conn) Abort() {
+	if socket, ok := c.wire.Conn.(interface{ SetLinger(seconds int) error }); ok {
+		_ = socket.SetLinger(0) // if that failed, they are only sent
+	}
+	c.Close()
+}
+
 // CloseWith closes the connection when ctx ends, or when the returned function is called.
 func (c *Conn) CloseWith(ctx context.Context) func() {
 	stop := context.AfterFunc(ctx, c.Close)

@@ -51,6 +51,7 @@ const (
 	KindGeneration  // the caller's, before its request, unless that is zero
 	KindSightings   // the last that is known of members out of reach
 	KindRetirements // all of them, for a peer that has lost some
+	KindProbe       // a request for so many bytes of padding, which come as pings
 )
 
 // FrameBytesMax holds the largest batch, with its contexts.

@@ -49,16 +49,6 @@ func TestWritesCrossALineWhateverMakesItSlow(t *testing.T) {
 	}
 }
 
-func TestAWriteCrossesALineOfAFewBytesASecond(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Transfers7", `rounds for it to spread`, func(t *testing.T) { writeOverASlowLine(t, 16, 1500) })
-}
-
-func TestABacklogLeavesThoughAProxyHoldsMoreOfItThanAnySilenceThatIsBorne(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Transfers14", `rounds for the photo to spread`, func(t *testing.T) { sendBacklog(t, true, 768) })
-}
-
 // Every other cut ends a link that is young, and the rest hold up a handshake.
 func TestALineThatIsOftenCutIsNotTakenForASlowOne(t *testing.T) {
 	t.Parallel()

@@ -22,13 +22,13 @@ func outwrite(c *sim.Cluster, home *sim.Member, away ...*sim.Member) {
 
 // resyncFromAnExpiredMember has m reach home, be refused, and lose those links before its resync has ended.
 func resyncFromAnExpiredMember(c *sim.Cluster, m *sim.Member, home ...*sim.Member) {
+	resyncs := m.Status().FullResyncs // first, since it may reset those links as thin ones, and turn to another at once
 	for _, peer := range home {
 		c.Net.Shape(m, peer, 0, 10<<10)
 		c.Net.Mend(m, peer)
 	}
 	c.Await("it to be refused", sim.ConvergeRounds, func() bool { return has(m, "resync_needed") || m.Status().CatchUp != nil })
 	staysSilent(c, 8, m)
-	resyncs := m.Status().FullResyncs
 	c.Partition(home...)
 	c.Await("another resync", 2*sim.ConvergeRounds, func() bool { return m.Status().FullResyncs > resyncs })
 	staysSilent(c, sim.ConvergeRounds, m)

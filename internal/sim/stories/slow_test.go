@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -50,24 +49,22 @@ func TestADepotWhoseEverySyncTakesOverAMinuteFinishesItsFirstResync(t *testing.T
 
 func TestADepotWhoseEverySyncTakesOverFiveMinutesFinishesItsResync(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Transfers23", "it has begun again", func(t *testing.T) {
-		const syncRounds, syncsMax = 400, 100
-		sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
-			a, b, away := abc(c)
-			c.Partition(away)
-			fill(a, 0, 10)
-			c.Rounds(90)
-			settle(c, a, b)
-			away.Disk.SlowSyncs("/", syncRounds*c.Config.Round)
-			defer away.Disk.SlowSyncs("/", 0)
-			c.Heal()
-			const thrownAway = "gave up a state delta"
-			for syncs := 0; syncs < syncsMax && !c.Level() && !c.Said(thrownAway); syncs++ {
-				c.Rounds(syncRounds)
-			}
-			check(c, !c.Said(thrownAway), "it has begun again")
-			check(c, c.Level(), "its resync has not ended")
-		})
+	const syncRounds, syncsMax = 400, 100
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		c.Partition(away)
+		fill(a, 0, 10)
+		c.Rounds(90)
+		settle(c, a, b)
+		away.Disk.SlowSyncs("/", syncRounds*c.Config.Round)
+		defer away.Disk.SlowSyncs("/", 0)
+		c.Heal()
+		const thrownAway = "gave up a state delta"
+		for syncs := 0; syncs < syncsMax && !c.Level() && !c.Said(thrownAway); syncs++ {
+			c.Rounds(syncRounds)
+		}
+		check(c, !c.Said(thrownAway), "it has begun again")
+		check(c, c.Level(), "its resync has not ended")
 	})
 }
 

@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 )
 
 // In these stories an ordinary line is taken for a slow one, which must not hold anything up.
+
+// These are the limits that docs/promises.md gives for a peer that has been slow, and for a very long line.
+const slowPeerRounds, deadCallRounds = 30, 300
 
 // stallTwice has one member call another, and holds up that opening twice. Each then takes the other for slow.
 func stallTwice(c *sim.Cluster, caller, called *sim.Member) {
@@ -184,48 +186,46 @@ func TestAStalledSenderThatDiesIsLeftForAnother(t *testing.T) {
 // The sender has restarted, so only the asker remembers that their line was slow. The sender soon gives up calling back, and is not asked again.
 func TestACallBackThatIsLostIsAskedForAgainThoughItsPeerHasBeenSlow(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Transfers22", "for the members to converge", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
-			asker, sender := c.Members[0], c.Members[1]
-			c.Net.SetUncallable(sender, true)
-			settle(c)
-			c.Net.Shape(asker, sender, 2*time.Second, 0)
-			c.Net.Reset(asker, sender)
-			sender.Put(wagon, "x", causal.Context{})
-			c.Await("a slow link", 300, func() bool { return c.Level() })
-			c.Partition(asker)
-			c.Net.Reset(asker, sender)
-			c.Net.Shape(asker, sender, sim.Delay, 0)
-			fill(sender, 0, 1000)
-			c.Rounds(silenceRounds)
-			sender.ShedOwnEdits()
-			c.Must(sender.Stop())
-			c.Heal()
-			sender.Start()
-			for sender.Status().Neighbours == 0 {
-				c.Sleep(sim.Delay)
-			}
-			c.Net.SetUncallable(asker, true)
-			c.Rounds(silenceRounds)
-			c.Net.SetUncallable(asker, false)
-			check(c, !c.Level(), "it has needed no call back")
-			c.Converge()
-		})
+	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		asker, sender := c.Members[0], c.Members[1]
+		c.Net.SetUncallable(sender, true)
+		settle(c)
+		c.Net.Shape(asker, sender, 2*time.Second, 0)
+		c.Net.Reset(asker, sender)
+		sender.Put(wagon, "x", causal.Context{})
+		c.Await("a slow link", 300, func() bool { return c.Level() })
+		c.Partition(asker)
+		c.Net.Reset(asker, sender)
+		c.Net.Shape(asker, sender, sim.Delay, 0)
+		fill(sender, 0, 1000)
+		c.Rounds(silenceRounds)
+		sender.ShedOwnEdits()
+		c.Must(sender.Stop())
+		c.Heal()
+		sender.Start()
+		for sender.Status().Neighbours == 0 {
+			c.Sleep(sim.Delay)
+		}
+		c.Net.SetUncallable(asker, true)
+		c.Rounds(silenceRounds)
+		c.Net.SetUncallable(asker, false)
+		check(c, !c.Level(), "it has needed no call back")
+		c.Await("them to converge", slowPeerRounds+sim.ConvergeRounds, func() bool { return c.Level() })
 	})
 }
 
 // A knock takes two round trips, so on this line longer than it is between two of them.
 func TestDeadCallsAreGivenUpOnALineWithALongRoundTrip(t *testing.T) {
 	t.Parallel()
-	cutALongLine(t, 850*time.Millisecond)
+	cutALongLine(t, 850*time.Millisecond, 0)
 }
 
 func TestDeadCallsAreGivenUpThoughAKnockTakesLongerThanAHandshakeMay(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Transfers21", "for the members to converge", func(t *testing.T) { cutALongLine(t, 1350*time.Millisecond) })
+	cutALongLine(t, 1350*time.Millisecond, deadCallRounds)
 }
 
-func cutALongLine(t *testing.T, delay time.Duration) {
+func cutALongLine(t *testing.T, delay time.Duration, extraRounds int) {
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, b := c.Members[0], c.Members[1]
 		c.Net.Shape(a, b, delay, 0)
@@ -239,6 +239,6 @@ func cutALongLine(t *testing.T, delay time.Duration) {
 			}
 		}
 		a.Put(wagon, "x", causal.Context{})
-		c.Converge()
+		c.Await("them to converge", extraRounds+sim.ConvergeRounds, func() bool { return c.Level() })
 	})
 }
