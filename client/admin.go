@@ -48,6 +48,12 @@ func (c *Client) SetAddress(ctx context.Context, name, address string) error {
 	return c.sendJSON(ctx, http.MethodPatch, path, map[string]any{"address": address})
 }
 
+// Excuse lets a member with a new or old disk answer without word from the named members. It may then
+// lack edits that only they hold, even ones that it has confirmed, until they are back. It needs admin rights.
+func (c *Client) Excuse(ctx context.Context, names ...string) error {
+	return c.sendJSON(ctx, http.MethodPost, "/v1/excuse", map[string]any{"members": names, "accept_stale_data": true})
+}
+
 // RemoveMember starts or continues a member's removal: call it until removed is
 // true. The member first hands over its edits, unless force is set, which
 // strands those that it alone holds. It needs admin rights.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"time"
 )
 
 // Status is what a replica says about itself. Counts of rounds, bytes, edits
@@ -19,6 +20,10 @@ type Status struct {
 	// ClockDigest is equal at two replicas exactly when they have delivered the same edits.
 	ClockDigest  string `json:"clock_digest"`
 	GossipRounds int64  `json:"gossip_rounds"`
+
+	// Awaits names the members that a member with a new or old disk must yet hear from, and AwaitsSince says when that wait began.
+	Awaits      []string  `json:"awaits"`
+	AwaitsSince time.Time `json:"awaits_since,omitzero"`
 
 	WaitingFor          []string `json:"waiting_for"` // members that hold back trimming
 	Expired             []string `json:"expired"`

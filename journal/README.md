@@ -70,6 +70,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Sync the log before a state delta is compared with the records](sync-before-staging.md) | 2027-01-04 | In force |
 | [Deliver the parked edits that a state delta frees](unpark-after-a-state-delta.md) | 2027-01-04 | In force |
 | [A sender serves one full resync at a time](one-resync-per-sender.md) | 2027-01-04 | In force |
+| [Let a new member prove that it has never answered](first-start.md) | 2027-01-08 | In force |
 | [Leave a hung or slow sender of a state delta](leave-slow-senders.md) | 2027-01-05 | In force |
 | [Send by one outlet while a line is thin](one-outlet.md) | 2027-01-08 | In force |
 | [Pace a returning depot's backlog, and take late edits from a second source](pace-backlogs.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) and [catching up](catching-up.md) |

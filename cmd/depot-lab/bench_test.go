@@ -93,6 +93,7 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		"split" + small:                                "back_to_current_max identical_after rounds_beyond_transfer",
 		"split" + quietFirstHalf + small:               "back_to_current_max",
 		"thin --flap 500ms" + small:                    "own_edits_everywhere_max lag_reported",
+		"opening" + small:                              "new_member_answers_after",
 		"split-kill" + small:                           "survivors_p99_worst_round normal_again_after",
 		"hollin" + small + " --duration 8s --quiet 3s": "members_away_mean back_to_current_max",
 	} {

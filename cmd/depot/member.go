@@ -17,6 +17,7 @@ type memberCmd struct {
 	SetAddress memberSetAddressCmd `cmd:"" help:"Change the address at which peers call a member."`
 	Targets    memberTargetsCmd    `cmd:"" help:"Print the members as scrape targets for Prometheus."`
 	Remove     memberRemoveCmd     `cmd:"" help:"Remove a member, once it has handed over its edits."`
+	Excuse     memberExcuseCmd     `cmd:"" help:"Let a member with a new disk answer without word from some others."`
 	Renew      memberRenewCmd      `cmd:"" help:"Renew members' certificates."`
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -61,6 +62,9 @@ func printFigures(t *terminal, s client.Status) error {
 		row("conflicts", "%s; one from the last %s may be missing", n(s.Conflicts), span(s.ConflictsLagSeconds))
 	}
 	row("tombstones", "%s", n(s.Tombstones))
+	if len(s.Awaits) > 0 && !s.AwaitsSince.IsZero() {
+		row("awaits", "%s, since %s", some(s.Awaits), s.AwaitsSince.Format(time.RFC3339))
+	}
 	if len(s.WaitingFor) > 0 {
 		row("waiting for", "%s", some(s.WaitingFor))
 	}

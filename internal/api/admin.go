@@ -74,6 +74,28 @@ func (c adminCall) removeMember() error {
 	return nil
 }
 
+func (c adminCall) excuse() error {
+	var excusal struct {
+		Members         []string `json:"members"`
+		AcceptStaleData bool     `json:"accept_stale_data"`
+	}
+	switch err := c.readJSON(adminBytesMax, &excusal); {
+	case err != nil:
+		return err
+	case len(excusal.Members) == 0:
+		return badRequest.with("members must name those that are to be excused")
+	case !excusal.AcceptStaleData:
+		return badRequest.with("this member would lack any edit that has reached only those, even one that it has confirmed, " +
+			"until they are back; set accept_stale_data to excuse them all the same")
+	}
+	if err := c.node.Excuse(excusal.Members); err != nil {
+		return err
+	}
+	c.audit("excused members from this one's wait", "names", excusal.Members)
+	c.sendJSON(http.StatusOK, jsonType, excusal)
+	return nil
+}
+
 func (c adminCall) revocations() error {
 	if err := c.checkCurrent(); err != nil {
 		return err

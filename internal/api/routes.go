@@ -59,6 +59,7 @@ var routes = []route{
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: admin(adminCall.addMember)},
 	{method: "PATCH", path: memberPath, right: token.Admin, handle: admin(adminCall.setAddress)},
 	{method: "DELETE", path: memberPath, right: token.Admin, handle: admin(adminCall.removeMember), query: terms{"force"}},
+	{method: "POST", path: "/v1/excuse", right: token.Admin, handle: admin(adminCall.excuse)},
 	{method: "GET", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revocations)},
 	{method: "POST", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revoke)},
 	{method: "GET", path: "/v1/backup", right: token.Admin, handle: admin(adminCall.backup)},

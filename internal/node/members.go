@@ -75,7 +75,10 @@ func (n *Node) AddMember(ctx context.Context, m roster.Member) error {
 	if err := roster.CheckAddress(m, members.Members()); err != nil {
 		return err
 	}
-	return admitAll(ctx, r, append(members.Unrecorded(), m))
+	if err := admitAll(ctx, r, members.Unrecorded()); err != nil {
+		return err
+	}
+	return r.Membership().Declare(ctx, roster.Fact{Admitted: &m, Joins: true})
 }
 
 func admitAll(ctx context.Context, r *replica.Replica, members []roster.Member) error {

@@ -48,6 +48,10 @@ type Status struct {
 	PeerBytesSent         uint64  `json:"peer_bytes_sent"`
 	PeerBytesReceived     uint64  `json:"peer_bytes_received"`
 
+	// Awaits names the members that a stale disk must yet hear from or catch up with, and AwaitsSince says when that wait began.
+	Awaits      []string  `json:"awaits"`
+	AwaitsSince time.Time `json:"awaits_since,omitzero"`
+
 	WaitingFor          []string `json:"waiting_for"`
 	Expired             []string `json:"expired"`
 	WatermarkAgeSeconds float64  `json:"watermark_age_seconds"`
@@ -112,6 +116,8 @@ func (n *Node) Status() Status {
 		UnsentEdits: facts.Unsent, UnsentSeconds: view.Unsent.Waited.Seconds(), PropagationLagSeconds: view.Lag.Seconds(),
 		UnsharedEdits: current.unshared(facts), StreamBytesPerSecond: view.Arrears.Needs,
 		PeerBytesSent: n.endpoint.Traffic.Sent.Load(), PeerBytesReceived: n.endpoint.Traffic.Received.Load(),
+
+		Awaits: append(append([]string{}, facts.Wait.Unheard...), facts.Wait.Ahead...), AwaitsSince: facts.Wait.Since,
 
 		WaitingFor: append(facts.Holding, facts.Resyncing...), Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
 		Tombstones: r.Tombstones(),
@@ -193,6 +199,9 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	f.DamagedRanges, f.SetAside = len(n.Damaged()), n.folder.quarantined(quarantinedStorePrefix)
 	f.NoGoodCopy, f.RetirementsLost = current.upkeep.repairer.Stuck(), current.replica.Origins().Lost()
 	f.Wait, f.Superseded = waitOf(view, members, disk.Stale), disk.Stale == nodestate.Superseded
+	if disk.WaitingSince != 0 {
+		f.Wait.Since = time.Unix(disk.WaitingSince, 0).UTC()
+	}
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
 	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.urgent.Load(), current.replica.RetriesInDoubt()
 	f.LogDamaged = current.replica.Log().Damaged()

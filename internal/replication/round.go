@@ -110,17 +110,19 @@ func (g *Gossip) round(spare float64) error {
 	claim.Meet(proven)
 	round := stability.Round{
 		Wall: g.WallClock(), Clock: clock, Rostered: rostered, Claim: g.sender.Limit(claim), Watermark: g.Replica.Watermark(),
-		Release: g.Release, Echoes: echoes, NewNonce: newNonce, Unproven: !proven.CoversAll(clock),
+		Release: g.Release, NewNonce: newNonce, Unproven: !proven.CoversAll(clock),
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(), Undelivered: undelivered,
 		Waiting: !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.AwaitsRoom() || g.Replica.Failure() != nil,
 		Damaged: g.Replica.Damage().Any(), // after the clock, whose edits it may have lost
 	}
+	round.Echoes = g.NodeState.Durable().Debuts.Testify(echoes, round.Stopped)
 	if g.Replica.Log().HoldsBack() {
 		round.Held = g.Replica.Clock()
 	}
 	g.change(func() {
 		g.setRoster(roster)
 		g.reviewGeneration()
+		round.Debut = g.NodeState.Get().Stale != "" && slices.Contains(roster.Joined(), g.self)
 		g.core.Step(time.Now(), protocol.Round{Round: round, Spare: spare, Sending: sending, Received: g.Endpoint.Traffic.Received.Load()})
 		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {
 			g.logExpiries(g.NodeState.Get().Stability)

@@ -15,7 +15,7 @@ import (
 )
 
 // This file brings what peers and clients say to package nodestate, which decides
-// whether the member answers (R16). All but Ready, RosterUnknown, Distrust, saveNodeState and newNonce need Gossip.mu.
+// whether the member answers (R16). All but Ready, RosterUnknown, Distrust, Excuse, saveNodeState and newNonce need Gossip.mu.
 
 // listeningTimeouts, in connect timeouts, is enough for a neighbour's call to time out, and for its next to bring its clock
 // over the slowest link on which a call connects at all.
@@ -23,10 +23,11 @@ const listeningTimeouts = 6
 
 // trust is what this incarnation has learned of its disk.
 type trust struct {
-	blank    bool           // it started with no edits at all
-	resumed  bool           // from a snapshot of its memory, which no override has excused
-	caughtUp bool           // it has been stale in this incarnation, and no longer is
-	poll     stability.Poll // as of the last round, while it waits
+	blank    bool              // it started with no edits at all
+	resumed  bool              // from a snapshot of its memory, which no override has excused
+	caughtUp bool              // it has been stale in this incarnation, and no longer is
+	poll     stability.Poll    // as of the last round, while it waits
+	excused  []causal.MemberID // from this wait, by the operator
 }
 
 // Ready reports whether this member may answer clients about keys.
@@ -129,9 +130,33 @@ func newNonce() uint64 {
 	return binary.LittleEndian.Uint64(b[:]) | 1<<63
 }
 
+// Excuse lets the wait of a stale disk end without word from some members.
+func (g *Gossip) Excuse(members []causal.MemberID) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.NodeState.Get().Stale != "" {
+		g.trust.excused = slices.Compact(slices.Sorted(slices.Values(append(g.trust.excused, members...))))
+		g.toTell.Send()
+	}
+}
+
+// reviewDebuts puts on record the debuts that have been heard. They are echoed once a round has saved that.
+func (g *Gossip) reviewDebuts(disk nodestate.State) {
+	if debuts, changed := g.tracker.ReviewDebuts(disk.Debuts, g.roster.Joined(), disk.Stale != ""); changed {
+		g.NodeState.Change(func(disk *nodestate.State) { disk.Debuts = debuts })
+		g.toTell.Send()
+	}
+}
+
 // judgeDisk ends a wait once the durable clock has caught up. The roster must reflect that clock, or a member that it admits would not be asked.
 func (g *Gossip) judgeDisk(clock causal.Clock) {
 	before := g.NodeState.Get()
+	if before.Stale == "" {
+		g.trust.excused = nil
+	} else if before.WaitingSince == 0 {
+		g.NodeState.Change(func(disk *nodestate.State) { disk.WaitingSince = g.WallClock().Unix() })
+	}
+	g.reviewDebuts(before)
 	if g.trust.poll = (stability.Poll{}); before.Whole() {
 		return
 	}
@@ -141,6 +166,11 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 	for p := range g.core.Peers {
 		e.LacksOwn = e.LacksOwn || !clock.CoversAll(p.Ahead.OfMember(g.self))
 	}
+	if slices.Contains(g.roster.Joined(), g.self) && len(clock.OfMember(g.self)) == 0 {
+		e.Witnesses = len(g.roster.All()) - 1
+	}
+	excused := func(id causal.MemberID) bool { return slices.Contains(g.trust.excused, id) }
+	e.Poll.Unheard, e.Poll.Ahead = slices.DeleteFunc(e.Poll.Unheard, excused), slices.DeleteFunc(e.Poll.Ahead, excused)
 	g.trust.poll = e.Poll
 	after := before
 	if after.Review(e); after.Whole() {
@@ -152,7 +182,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 			}
 			disk.Review(e)
 		})
-		g.trust.caughtUp = g.trust.caughtUp || before.Stale != ""
+		g.trust.caughtUp, g.trust.excused = g.trust.caughtUp || before.Stale != "", nil
 		g.toTell.Send() // others may be waiting for its word
 		g.Logger.Info("caught up, and ready")
 	}

@@ -44,6 +44,8 @@ type Fact struct {
 	Stopped causal.MemberID `json:"stopped,omitempty"`
 	// Owing is a member that was drained and removed, and has since said that it holds more Edits.
 	Owing causal.MemberID `json:"owing,omitempty"`
+	// Joins says that the member which is Admitted has only now been given its identity.
+	Joins bool `json:"joins,omitempty"`
 	// Attempt counts how often an operator had reopened the subject's removal. A Leaving with a
 	// higher one reopens it again: earlier drains, debts and unforced removals are then void.
 	Attempt uint64 `json:"attempt,omitempty"`
@@ -123,6 +125,7 @@ type Roster struct {
 	revoked    map[string]bool
 	moves      map[causal.MemberID]Move // the latest of each member
 	members    []Member
+	joined     []causal.MemberID
 	salvages   []*Salvage
 	epoch      causal.Epoch
 }
@@ -152,6 +155,7 @@ func New(founders []Member, values [][]byte) *Roster {
 		r.learn(f)
 	}
 	r.applyMoves()
+	r.joined = slices.DeleteFunc(r.joined, r.Removed)
 	r.members = slices.DeleteFunc(r.All(), func(m Member) bool { return r.Removed(m.ID) })
 	return r
 }
@@ -160,6 +164,9 @@ func New(founders []Member, values [][]byte) *Roster {
 func (r *Roster) learn(f Fact) {
 	switch id := cmp.Or(f.Leaving, f.Stopped, f.Drained, f.Removed, f.Owing); {
 	case f.Admitted != nil:
+		if f.Joins {
+			r.joined = append(r.joined, f.Admitted.ID)
+		}
 		if r.recorded[f.Admitted.ID] = true; f.Admitted.Address != "" || r.all[f.Admitted.ID].Address == "" { // a caller may be listed with none
 			r.all[f.Admitted.ID] = *f.Admitted
 		}
@@ -202,6 +209,9 @@ func (f Fact) editsAnd(others causal.Clock) causal.Clock {
 // Members returns the members that have not been removed, in ID order. The
 // caller must not change the slice.
 func (r *Roster) Members() []Member { return r.members }
+
+// Joined returns those of the Members that an operator has added to the running cluster. The caller must not change the slice.
+func (r *Roster) Joined() []causal.MemberID { return r.joined }
 
 // All returns every member there has ever been, in ID order.
 func (r *Roster) All() []Member {

@@ -122,6 +122,7 @@ type Wait struct {
 	// It has yet to hear from the Unheard, and to catch up with those Ahead. Level says that it has caught up with one that vouches for it, and none is ahead.
 	Unheard, Ahead []string
 	Level          bool
+	Since          time.Time // zero until the first round
 	// Alone says that its roster names no other member, and AllWaiting that it lacks only one which is not waiting too.
 	Alone, AllWaiting bool
 	// Founder says that its disk is a founding folder, and none is ahead. It cannot tell whether the cluster has begun.
@@ -133,6 +134,9 @@ func staleDisk(why string, w Wait) *Condition {
 	c := &Condition{"stale_disk", Warning, "this disk may lack what this member once showed: " + why,
 		"the node answers 503 about keys until it has caught up with every other member",
 		"make sure that it can reach them, and that no disk is full; if it must answer without them, start it with --accept-stale-data"}
+	if !w.Since.IsZero() {
+		c.Problem += "; it has been waiting since " + w.Since.Format(time.RFC3339)
+	}
 	if len(w.Ahead) > 0 {
 		c.Consequence += "; it has yet to catch up with " + List(w.Ahead)
 	}
@@ -146,6 +150,7 @@ func staleDisk(why string, w Wait) *Condition {
 	case len(w.Unheard) > 0:
 		if c.Consequence += "; it has yet to hear from " + List(w.Unheard); w.Level {
 			c.Consequence += ", and is level with all the rest"
+			c.Action = "bring them within reach; if it must answer without them, run depot member excuse against it, which says what that risks"
 		} else if w.Founder {
 			c.Consequence += ", and cannot tell whether the cluster has begun"
 		}

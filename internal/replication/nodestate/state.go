@@ -66,6 +66,10 @@ type State struct {
 	MendedIn uint64 `json:"mended_in,omitempty"`
 	// LevelAt is about when the node was last neither cut off nor catching up, in Unix seconds.
 	LevelAt int64 `json:"level_at,omitempty"`
+	// WaitingSince is when the node began to wait with a stale disk, in Unix seconds.
+	WaitingSince int64 `json:"waiting_since,omitempty"`
+	// Debuts is its record of when other members were first ready to answer.
+	Debuts stability.Debuts `json:"debuts,omitempty"`
 	// Revoked lists, in order, the tokens that peers have said are revoked, until the records of that have come.
 	Revoked []string `json:"revoked,omitempty"`
 	// FoundedAt is when a founder's folder was made, in Unix seconds.
@@ -99,13 +103,13 @@ type Marker struct {
 
 // A File is a State and its place on the disk. It is safe for concurrent use.
 type File struct {
-	files   vfs.FS
-	dir     string
-	saving  signal.Mutex
-	durable State // as last loaded or saved; saving guards it
+	files  vfs.FS
+	dir    string
+	saving signal.Mutex
 
 	mu             sync.Mutex
 	state          State
+	durable        State // as last loaded or saved; saving guards changes to it too
 	changes, saved uint64
 }
 
@@ -130,6 +134,13 @@ func (f *File) Get() State {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.state
+}
+
+// Durable is Get, but returns the state as it is on the disk.
+func (f *File) Durable() State {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.durable
 }
 
 // Change alters the node state at once. It reaches the disk at the next Save.
@@ -157,6 +168,8 @@ func (f *File) Save() error {
 		}
 		return err
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	f.saved, f.durable = changes, state
 	return nil
 }

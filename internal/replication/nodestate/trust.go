@@ -59,6 +59,7 @@ func (s *State) Accept(retention time.Duration) {
 	if s.Stale != "" {
 		s.Stability.Wary = retention
 	}
+	s.WaitingSince = 0
 	s.Stale, s.LogHeld, s.Refill, s.Refused, s.Floor, s.Mended = "", nil, false, false, nil, s.Began
 }
 
@@ -86,6 +87,9 @@ type Evidence struct {
 	Poll stability.Poll
 	// LacksOwn says that a neighbour holds edits of this member that it does not.
 	LacksOwn bool
+	// Witnesses counts the other members that there have ever been, if this one has joined a running cluster and has no edit of its own.
+	// The removed count too, since they may have been the ones with an earlier debut on record.
+	Witnesses int
 	// Listened says that a member which this one does not know of has had time to call.
 	Listened bool
 	// Beat is that of its latest report. Beats start from the wall clock too, but peers keep
@@ -99,6 +103,7 @@ type Evidence struct {
 // hold that. So it waits for them all. It may also have forgotten members, and so may any other stale
 // disk, so one of them must be whole. But a damaged log may say just what has been forgotten, and once that is back
 // no other disk can hold more of it. And a cluster begins with none whole, if every founder is installed from a copy.
+// Nor has an empty disk forgotten anything, if a majority testify that its member has never been ready to answer.
 //
 // A floor is normally just reached. But the edits in it may since have been lost with their
 // disks, so it also ends once a majority of the others vouch, or when every other member is waiting too.
@@ -111,9 +116,11 @@ func (s *State) Review(e Evidence) {
 		s.Floor = nil
 	}
 	restored := s.Stale == DamagedLog && len(s.LogHeld) > 0 && len(e.Cover.Lacking(s.LogHeld)) == 0
+	isNew := s.Stale == Empty && e.Witnesses > 0 && 2*p.First > e.Witnesses && !p.Later
+	recorded := 2*p.Unrecorded <= p.Others // or the rest could take its next disk for a new one
 	vouched := p.Covered > 0 || s.Stale == Founding && e.Listened
-	if s.Stale != "" && !e.LacksOwn && (restored || len(p.Unheard)+len(p.Ahead) == 0) && vouched {
-		s.Stale, s.LogHeld = "", nil
+	if s.Stale != "" && !e.LacksOwn && (restored || isNew || len(p.Unheard)+len(p.Ahead) == 0) && vouched && recorded {
+		s.Stale, s.LogHeld, s.WaitingSince = "", nil, 0
 		s.Mended, s.MendedIn = max(s.Mended, s.Began, e.Beat), s.Began
 	}
 }

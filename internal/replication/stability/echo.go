@@ -15,6 +15,7 @@ type Echo struct {
 	// hearsay says that it comes from another's echo, since those that lack a member's admission do not relay its reports.
 	// It is passed on no further, so it ends when the poll does.
 	hearsay bool
+	says    testimony // of a debut
 }
 
 // strangersMax bounds the polls that are echoed of members that are not declared. It is more than a cluster has members.
@@ -30,15 +31,15 @@ func (t *Tracker) hearStranger(id causal.MemberID, nonce uint64) {
 // Echoes returns the polls that this member has heard of, in order.
 func (t *Tracker) Echoes() (echoes []Echo) {
 	for id, nonce := range t.strangers {
-		echoes = append(echoes, Echo{id, nonce, false})
+		echoes = append(echoes, Echo{member: id, nonce: nonce})
 	}
 	for id, m := range t.members {
 		if m.claims.nonce != 0 {
-			echoes = append(echoes, Echo{id, m.claims.nonce, false})
+			echoes = append(echoes, Echo{member: id, nonce: m.claims.nonce})
 		}
 		for _, e := range m.claims.echoes {
 			if !e.hearsay && e.member != t.self && t.members[e.member] == nil {
-				echoes = append(echoes, Echo{e.member, e.nonce, true})
+				echoes = append(echoes, Echo{member: e.member, nonce: e.nonce, hearsay: true})
 			}
 		}
 	}
@@ -47,7 +48,7 @@ func (t *Tracker) Echoes() (echoes []Echo) {
 }
 
 func (e Echo) compare(other Echo) int {
-	if order := cmp.Or(cmp.Compare(e.member, other.member), cmp.Compare(e.nonce, other.nonce)); order != 0 || e.hearsay == other.hearsay {
+	if order := cmp.Or(cmp.Compare(e.member, other.member), cmp.Compare(e.nonce, other.nonce), cmp.Compare(e.says, other.says)); order != 0 || e.hearsay == other.hearsay {
 		return order
 	} else if e.hearsay {
 		return 1
@@ -71,7 +72,17 @@ func toggle(a, b []Echo) (either []Echo) {
 }
 
 func (e Echo) append(b []byte) []byte {
-	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, e.member), e.nonce), e.hearsay)
+	b = codec.AppendBool(codec.AppendUint(codec.AppendUint(b, e.member), e.nonce), e.hearsay)
+	if e.nonce&debutBit != 0 {
+		b = codec.AppendUint(b, e.says)
+	}
+	return b
 }
 
-func readEcho(r *codec.Reader) Echo { return Echo{causal.ReadMember(r), r.Uint(), r.Bool()} }
+func readEcho(r *codec.Reader) Echo {
+	e := Echo{member: causal.ReadMember(r), nonce: r.Uint(), hearsay: r.Bool()}
+	if e.nonce&debutBit != 0 {
+		e.says = testimony(min(r.Uint(), uint64(later)))
+	}
+	return e
+}

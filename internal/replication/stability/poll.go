@@ -20,6 +20,11 @@ type Poll struct {
 	// Unheard and Ahead list, in order, all who may hold what the clock lacks: those with no fresh report, and those
 	// with none that it covers. A waiting or expired member may be among them, since its disk is no worse for that.
 	Unheard, Ahead []causal.MemberID
+	// First counts those of the Covered that know of no debut before this one, and Later says that some member does.
+	First int
+	Later bool
+	// Unrecorded counts those that could not put this debut on record.
+	Unrecorded int
 }
 
 // A ballot is one member's part in a poll.
@@ -28,11 +33,12 @@ type ballot struct {
 	// holds is met by any fresh report, and vouches only by one whose author was not waiting.
 	holds, vouches target
 	expired        bool // the member was, when they came
+	says           testimony
 }
 
 func (b *ballot) hear(s statement, nonce uint64) {
-	if slices.ContainsFunc(s.claims.echoes, func(e Echo) bool { return e.nonce == nonce }) {
-		b.fresh = true
+	if i := slices.IndexFunc(s.claims.echoes, func(e Echo) bool { return e.nonce == nonce }); i >= 0 {
+		b.fresh, b.says = true, s.claims.echoes[i].says
 		b.holds.hear(s)
 		if !s.claims.waiting {
 			b.vouches.hear(s)
@@ -87,8 +93,8 @@ func (t *Tracker) coverer(clock causal.Clock) func(statement) bool {
 
 // noteWaiting opens a poll when this member begins to wait, and tells the others when that changes.
 func (t *Tracker) noteWaiting(r Round) {
-	if t.newNonce = r.NewNonce; r.Waiting != t.waiting || t.nonce == 0 && (t.waiting || t.canvassing) {
-		t.waiting, t.urgent = r.Waiting, true
+	if t.newNonce = r.NewNonce; r.Waiting != t.waiting || r.Debut != t.debut || t.nonce == 0 && (t.waiting || t.canvassing) {
+		t.waiting, t.debut, t.urgent = r.Waiting, r.Debut, true
 		t.OpenPoll()
 	}
 }
@@ -115,6 +121,9 @@ func (t *Tracker) OpenPoll() {
 		t.nonce = t.newNonce()
 	default:
 		t.nonce = t.nonce&waitBits | t.newNonce()&^waitBits
+	}
+	if t.nonce &^= debutBit; t.debut && t.nonce != 0 {
+		t.nonce |= debutBit
 	}
 	for _, m := range t.members {
 		m.ballot = ballot{}
@@ -162,10 +171,16 @@ func (t *Tracker) Poll(clock causal.Clock) Poll {
 			p.Waiting++
 		case m.Expired:
 		case vouches:
-			p.Covered++
+			if p.Covered++; m.ballot.says == first {
+				p.First++
+			}
 		default:
 			p.Pending = append(p.Pending, id)
 		}
+		if m.ballot.says == unrecorded {
+			p.Unrecorded++
+		}
+		p.Later = p.Later || m.ballot.says == later
 		switch {
 		case !m.ballot.fresh:
 			p.Unheard = append(p.Unheard, id)

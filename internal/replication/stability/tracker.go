@@ -22,6 +22,7 @@ type Tracker struct {
 	retention, setting time.Duration
 	wary               time.Duration // as in Memory
 	waiting            bool          // as in Round
+	debut              bool          // as in Round
 	canvassing         bool          // it has a poll open, whether or not it is waiting
 	newNonce           func() uint64 // as in Round
 	nonce              uint64        // of this member's poll, or zero (echo.go)
@@ -273,6 +274,8 @@ type Round struct {
 	// Waiting says that this member may be wrong, and does not answer clients (R16).
 	// Stopped says that its disk takes no edits.
 	Waiting, Stopped bool
+	// Debut says that it has joined a running cluster, and that its disk is stale (debut.go).
+	Debut bool
 	// NewNonce returns a number that is not zero, and that no poll has had.
 	NewNonce func() uint64
 	// Echoes is what Tracker.Echoes returned before Clock was read.
