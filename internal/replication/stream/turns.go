@@ -78,7 +78,7 @@ func (t *Turn) Sent(err error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if err != nil {
-		delete(all.failed, t.peer) // so no peer ever waits
+		all.failed[t.peer] = true
 	} else if time.Since(t.began) < all.round && all.slow(time.Now()) <= 1 { // or only the socket may have taken it
 		delete(all.failed, t.peer)
 	}

@@ -70,9 +70,6 @@ func (c *call) goesOn() bool {
 	if c.overdue.note(); c.patience.slow() {
 		c.patience.strain.feel(c.Timeout) // or it would be forgotten just while the line's queue is longest
 	}
-	if time.Since(c.began) >= idleTimeouts*c.Timeout {
-		return false
-	}
 	if c.caller == nil {
 		return c.patience.slow() && time.Since(c.began) < c.patience.bears(c.Timeout)
 	}

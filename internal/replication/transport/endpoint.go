@@ -88,7 +88,7 @@ func (e *Endpoint) Serve(ctx context.Context, ln net.Listener, handle func(*Conn
 func (e *Endpoint) awaitCaller(ctx context.Context, w *wire) {
 	awaited := func() bool {
 		span := missedTimeouts * e.Timeout
-		return time.Since(w.opened) < idleTimeouts*e.Timeout && (e.overdue.within(span) || e.uplink.anySlow() || e.missed.within(span) && w.own.Received.Load() > 0)
+		return e.overdue.within(span) || e.uplink.anySlow() || e.missed.within(span) && w.own.Received.Load() > 0
 	}
 	if !awaited() {
 		return

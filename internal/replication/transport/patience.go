@@ -33,10 +33,7 @@ type patience struct {
 }
 
 // slow reports whether the peer has lately been slow. It is false of nil, which is a caller that has yet to say who it is.
-func (p *patience) slow() bool { return false }
-
-// idleTimeouts is the one silence that every connection bears, in timeouts.
-const idleTimeouts = 6
+func (p *patience) slow() bool { return p != nil && p.strain.felt() }
 
 // learn is told of a wait that shows the peer to be slow.
 func (p *patience) learn(wait, timeout time.Duration) {
@@ -49,7 +46,7 @@ func (p *patience) learn(wait, timeout time.Duration) {
 // bears returns the silence after which a connection is given up.
 func (p *patience) bears(timeout time.Duration) time.Duration {
 	if !p.slow() {
-		return idleTimeouts * timeout
+		return timeout
 	}
 	return min(max(slowPatience*timeout, waitsBorne*time.Duration(p.longest.Load())), patienceMax*timeout)
 }
@@ -112,6 +109,9 @@ func (w *wire) noteFrame() {
 
 // bears returns the most silence that a read bears, unless a knock shows that the line is not to blame.
 func (w *wire) bears() time.Duration {
+	if w.opening.on {
+		return patienceMax * w.timeout
+	}
 	return w.patience.bears(w.timeout)
 }
 
@@ -120,7 +120,7 @@ func (w *wire) bears() time.Duration {
 func (w *wire) leaveRemains() bool {
 	half, can := w.Conn.(interface{ CloseWrite() error })
 	since, serving := w.silentSince.Load(), w.uplink.serving.Load()
-	if idleTimeouts > 0 || !can || since == nil || serving == nil || since.Sub(w.opened) >= youngTimeouts*w.patience.bears(w.timeout) || w.patience.draining.Swap(true) {
+	if !can || since == nil || serving == nil || since.Sub(w.opened) >= youngTimeouts*w.patience.bears(w.timeout) || w.patience.draining.Swap(true) {
 		return false
 	}
 	_ = half.CloseWrite() // if that failed, so does the read

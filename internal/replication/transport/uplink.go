@@ -30,7 +30,7 @@ func (u *uplink) add(w *wire, peer causal.MemberID) window {
 	if u.open == nil {
 		u.open, u.suspect = map[*wire]causal.MemberID{}, map[causal.MemberID]bool{}
 	}
-	if u.open[w] = peer; w.patience.slow() {
+	if u.open[w] = peer; u.suspect[peer] || w.patience.slow() {
 		return window{bytes: windowFirst}
 	}
 	return window{}

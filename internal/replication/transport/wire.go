@@ -118,12 +118,12 @@ func (w *wire) read(p []byte, began time.Time) (int, error) {
 	defer watchers.Wait()
 	defer heard()
 	watchers.Go(func() {
-		if idleTimeouts == 0 && w.overtaken(silent) {
+		if w.overtaken != nil && w.overtaken(silent) {
 			_ = w.SetReadDeadline(began)
 		}
 	})
 	watchers.Go(func() {
-		if idleTimeouts == 0 && w.patience.awaitPromptHandshake(silent, began) {
+		if w.patience != nil && w.patience.awaitPromptHandshake(silent, began) {
 			_ = w.SetReadDeadline(began)
 		}
 	})
@@ -134,7 +134,7 @@ func (w *wire) extendWrite(now time.Time) {
 	_ = w.SetWriteDeadline(now.Add(writePatience * w.patience.bears(w.timeout)))
 }
 
-func (w *wire) patient() bool { return false }
+func (w *wire) patient() bool { return w.crawling.Load() && w.strain.felt() }
 
 // endLarge is told how the reading of a large frame ended.
 func (w *wire) endLarge(err error) {
