@@ -90,8 +90,8 @@ func TestASenderThatOnlyPausesIsNotLeftForEver(t *testing.T) {
 	}
 }
 
-// The transfer has a tenth of the line, and a probe might win all of that.
-func TestAnAskerWhoseOwnLineIsSlowLeavesNobodyAndSpendsLittleOnProbes(t *testing.T) {
+// The transfer has a tenth of the line, and a probe might win all of that. No sender may be left.
+func TestAnAskerWhoseOwnLinkIsSlowSpendsLittleOnTrials(t *testing.T) {
 	const speed, line = rate / 100, rate / 10
 	others := []causal.MemberID{2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16}
 	for _, total := range []uint64{records / 200, records / 20} {

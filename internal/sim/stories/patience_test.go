@@ -49,6 +49,20 @@ func TestWritesCrossALineWhateverMakesItSlow(t *testing.T) {
 	}
 }
 
+// These two lines are slower than is supported with rounds of a second. docs/promises.md says to make the rounds longer.
+const longRound = 16 * time.Second
+
+func TestAWriteCrossesALineOfAFewBytesASecond(t *testing.T) {
+	t.Parallel()
+	writeOverASlowLine(t, longRound, 16, 1500*time.Second)
+}
+
+// That is, more than is borne with rounds of a second.
+func TestABacklogLeavesThoughAProxyHoldsMoreOfItThanAnySilenceThatIsBorne(t *testing.T) {
+	t.Parallel()
+	sendBacklog(t, longRound, true, 768)
+}
+
 // Every other cut ends a link that is young, and the rest hold up a handshake.
 func TestALineThatIsOftenCutIsNotTakenForASlowOne(t *testing.T) {
 	t.Parallel()

@@ -221,12 +221,12 @@ func sendLargeWrite(t *testing.T, proxied bool) {
 
 func TestABacklogLeavesADepotOnAVerySlowLine(t *testing.T) {
 	t.Parallel()
-	sendBacklog(t, false, 4<<10)
+	sendBacklog(t, time.Second, false, 4<<10)
 }
 
-func sendBacklog(t *testing.T, proxied bool, rate int) {
+func sendBacklog(t *testing.T, round time.Duration, proxied bool, rate int) {
 	const photoBytes = 256 << 10
-	sim.Run(t, sim.Config{Members: 9}, func(c *sim.Cluster) {
+	sim.Run(t, sim.Config{Members: 9, Round: round}, func(c *sim.Cluster) {
 		remote, others := c.Members[0], c.Members[1:]
 		c.Net.SetProxied(remote, proxied)
 		settle(c)
@@ -234,22 +234,22 @@ func sendBacklog(t *testing.T, proxied bool, rate int) {
 		photo := make([]byte, photoBytes)
 		rand.Read(photo)
 		remote.Put(wagon, string(photo), causal.Context{})
-		c.Await("the photo to spread", sim.ConvergeRounds+len(others)*photoBytes/rate, func() bool { return c.Level() })
+		c.Await("the photo to spread", sim.ConvergeRounds+len(others)*photoBytes/rate/int(round.Seconds()), func() bool { return c.Level() })
 	})
 }
 
 func TestABacklogLeavesADepotOnAVerySlowLineBehindAProxy(t *testing.T) {
 	t.Parallel()
-	sendBacklog(t, true, 4<<10)
+	sendBacklog(t, time.Second, true, 4<<10)
 }
 
 func TestAWriteCrossesALineThatIsTooSlowForAPromptHandshake(t *testing.T) {
 	t.Parallel()
-	writeOverASlowLine(t, 256, 300)
+	writeOverASlowLine(t, time.Second, 256, 300*time.Second)
 }
 
-func writeOverASlowLine(t *testing.T, rate, rounds int) {
-	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+func writeOverASlowLine(t *testing.T, round time.Duration, rate int, within time.Duration) {
+	sim.Run(t, sim.Config{Members: 2, Round: round}, func(c *sim.Cluster) {
 		remote, other := c.Members[0], c.Members[1]
 		settle(c)
 		c.Partition(remote)
@@ -257,7 +257,7 @@ func writeOverASlowLine(t *testing.T, rate, rounds int) {
 		remote.Put(wagon, "x", causal.Context{})
 		c.Net.Shape(remote, other, sim.Delay, rate)
 		c.Heal()
-		c.Await("it to spread", rounds, func() bool { return c.Level() })
+		c.Await("it to spread", int(within/round), func() bool { return c.Level() })
 	})
 }
 
