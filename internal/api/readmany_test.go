@@ -106,7 +106,7 @@ func TestManyReadsShowEachBatchWholeOrNotAtAll(t *testing.T) {
 	}
 }
 
-// BenchmarkThousandReads reads 1,000 of 20,000 documents over loopback, and scans as many.
+// BenchmarkThousandReads reads 1,000 of 20,000 documents over loopback, and takes as many from a scan and the feed.
 func BenchmarkThousandReads(b *testing.B) {
 	d := found(b)
 	d.nodeMemory = 256 << 20
@@ -139,6 +139,8 @@ func BenchmarkThousandReads(b *testing.B) {
 	for _, call := range [][4]string{
 		{"at once", "POST", readPath, string(body)},
 		{"scan", "GET", "/v1/docs?limit=1000"},
+		{"feed", "GET", "/v1/changes?limit=1000"},
+		{"feed with documents", "GET", "/v1/changes?limit=1000&include=doc"},
 		{"keys", "GET", "/v1/docs?limit=1000&keys_only=true"},
 	} {
 		for _, encoding := range []string{"identity", "gzip"} {
