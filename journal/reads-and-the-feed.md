@@ -27,9 +27,26 @@ So the write lock's holder reads those few records again, and compares their has
 | the same with gzip | 11.1 ms | 88,279 |
 | a scan | 8.4 ms | 232,364 |
 | the same with gzip | 9.1 ms | 88,555 |
+| a page of the feed | 2.3 ms | 214,605 |
+| the same with `include=doc` | 10.0 ms | 302,192 |
+| the same with that and gzip | 10.8 ms | 17,965 |
 | a scan of keys alone | 6.4 ms | 20,031 |
 | the same with gzip | 7.4 ms | 2,284 |
 
 A scan of documents' keys still merges each, since only that tells whether it exists. Contexts and tags do not compress, and are most of what gzip leaves.
+
+With one real member taking 20,000 other edits a second, and it and its Python clients on the same four cores, 115 rounds of a read of 1,000 documents and a conditional batch of them all went through.
+At the median the read took 21 ms and the batch 65 ms, Python's time included.
+
+## The feed
+
+- **A page is whole batches,** so a position no longer counts edits. A page stops before a batch that would pass its limit, unless that is its first.
+- **Documents are read as the page is made,** and not as it is sent, so that damage is a refusal and not a broken connection. One batch's documents can take a gigabyte, so those past 16 MiB are marked and left out.
+- **A reader that waits** takes a watch's place and no read's, and looks at most every 10 ms.
+
+The archive example, killed twice on the way and once at the end, had each of 402,100 edits once. It took 13,500 to 15,000 edits a second, in one Python process with SQLite, where a consumer had managed 2,300.
+That misses the full rate of 25,000. The member makes a page with documents at 100,000 edits a second.
+
+## Left out
 
 Scans backwards were not built. No layer of the tree walks that way: its blocks, its memory tables, its merge and its checks for damaged ranges would each need a second path.

@@ -137,10 +137,11 @@ func (m *member) call(method, path, body string, headers ...string) *httptest.Re
 func valuePath(key string) string    { return "/v1/kv/" + url.PathEscape(key) }
 func documentPath(key string) string { return "/v1/docs/" + url.PathEscape(key) }
 
-// withoutContext returns all else that an answer says.
+// withoutContext returns all else that an answer says, but for the tag, which the old programs gave only in a header.
 func withoutContext(t *testing.T, answer []byte) map[string]any {
 	body := decode[map[string]any](t, answer)
 	delete(body, "context")
+	delete(body, "etag")
 	return body
 }
 
