@@ -38,6 +38,7 @@ Three runs of 58 s each, before and after. A flapping line is up for 15 s and do
 Before, the waits grew for as long as the run, or until the next cut. After a cut, up to two seconds go to the next call and two to the backlog.
 
 Once the line is known to be thin, the median edit takes 0.2 s. The worst is the first second or two of an overload, or the backlog of a cut. `depot-lab bench thin` plays the same scenes through the lab's proxy.
+In one run each it gave 3.2 s steady, 3.4 s with a stream of 2.8 Mbit/s, and 6.5 s flapping, which misses the 5 s. That was not traced.
 
 **Wrong guesses.** Resetting the other links at every change of outlet starved a line behind a deep proxy, which keeps the bytes all the same. It is now done once, and never to a peer that is slow to shake hands.
 A first draft made the spared links twelve hops longer, which would have put members out of each other's reach if many lines were thin at once.
