@@ -21,6 +21,12 @@ const worldDocument = document.Prefix + "wagon"
 func (d *depot) place() causaltest.Place {
 	stable, err := d.origins.Whole(d.Watermark())
 	must(d.t, err)
+	// An origin is stable from its retirement's delivery, and stays so if it is swept before the retirement itself is.
+	for _, r := range d.origins.All() {
+		for _, end := range r.Ends {
+			stable.Raise(end.Dot)
+		}
+	}
 	return causaltest.Place{Has: d.whole().Covers, Stable: stable.Covers}
 }
 
