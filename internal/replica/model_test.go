@@ -71,7 +71,7 @@ func (d *depot) writeUnlessExpired(ops ...Op) []Result {
 	}
 	results, _, err := d.Write(d.ctx, Request{Ops: ops})
 	if slices.ContainsFunc(ops, func(op Op) bool { return causaltest.MayLackStable(op.Context, before.Covers, err) }) &&
-		d.Clock()[d.Origin()] == before[d.Origin()] {
+		d.whole()[d.Origin()] == before[d.Origin()] {
 		return nil
 	}
 	must(d.t, err)
