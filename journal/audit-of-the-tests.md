@@ -17,7 +17,7 @@ The successors of the tests of renames, trails, copies, surveys, folds and accep
 | the mixed schedules exempted every range that a salvage named as damaged | restored | That hid the loss of a write which a sound member had. A write there is now excused only if no other member could read it when a folder was set aside. A value that shows twice is never excused there |
 | the schedules of reverts excused any write in a salvaged member's hole | restored | It is not excused if the side that was kept has it |
 | an edit that cannot be delivered as itself | forced | It takes the loss of both copies of an earlier one. A write with one good copy is no longer excused, which is stricter |
-| `ErrOtherLife` | forced | It is excused only at the mark's own member, if that lacks the mark |
+| `ErrOtherLife` | restored in part | It was excused after any lost write of the mark's member. That must now have had an older disk, or `--accept-stale-data`. The rest is a stated limit |
 | "read again" | as strict | Release 1.1 refused the same contexts, and its schedules never offered them |
 | moving an expected dot past unasked edits | as strict | It passes only dots that the member has announced as such |
 | patches of a version that has not arrived: 32 MiB for 100 MB of paths became 64 MiB for 10 MB | forced | A header is held whole. It is a stated limit |

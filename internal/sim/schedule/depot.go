@@ -34,7 +34,8 @@ type depot struct {
 	spoiltTables atomic.Int32 // how many of its rots have struck a table
 
 	// faltersUntil is when its reads stop failing and it has descriptors again, or nil if neither has ever been amiss.
-	faltersUntil atomic.Pointer[time.Time]
+	faltersUntil   atomic.Pointer[time.Time]
+	mayMistakeLoss atomic.Bool // it has had an older disk, or been told to answer before it had caught up
 
 	disks   int             // how many times its disk has been replaced
 	origins []causal.Origin // of its runs on this disk
@@ -161,6 +162,7 @@ func (d *depot) start() error {
 // override restarts the member once with --accept-stale-data.
 func (d *depot) override() {
 	d.cutPower(0, 0)
+	d.mayMistakeLoss.Store(true)
 	d.Options.AcceptStaleData = true
 	d.play.Must(d.start())
 	d.Options.AcceptStaleData = false
@@ -232,6 +234,7 @@ func (d *depot) save(name time.Duration, how string) {
 
 func (d *depot) rollBack(name time.Duration) {
 	if s, ok := d.saved[name]; ok {
+		d.mayMistakeLoss.Store(true)
 		d.replaceDisk(s)
 	}
 }

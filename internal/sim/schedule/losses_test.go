@@ -43,11 +43,12 @@ func TestSchedulesOfEditRecoveryAndRemovals(t *testing.T) {
 type losses struct {
 	*sim.Cluster
 	*rand.Rand
-	writes    []*written
-	views     []view
-	dismissed map[*sim.Member]bool
-	pretends  map[*sim.Member]bool // its disk has said that it synced a write which it had not
-	wipes     int
+	writes     []*written
+	views      []view
+	dismissed  map[*sim.Member]bool
+	pretends   map[*sim.Member]bool // its disk has said that it synced a write which it had not
+	wipes      int
+	overridden []*sim.Member
 }
 
 type written struct {
@@ -135,8 +136,9 @@ func (l *losses) request(m *sim.Member) {
 	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] || ahead && errors.Is(err, causal.ErrLacksStable) {
 		return
 	}
-	if mark := v.context.Mark.Dot; errors.Is(err, replica.ErrOtherLife) && mark.Origin.Member() == m.ID && !m.Clock().Covers(mark) {
-		return // the context is from a write that this member has lost
+	mark := v.context.Mark.Dot
+	if errors.Is(err, replica.ErrOtherLife) && slices.Contains(l.overridden, m) && mark.Origin.Member() == m.ID && !m.Clock().Covers(mark) {
+		return // it was told to answer before it could tell why it lacks that write
 	}
 	l.Must(err)
 	w.dot = results[0].Dot
@@ -291,7 +293,7 @@ func (l *losses) refillInIgnorance() {
 	l.Partition(m)
 	if m.Status().FullResyncs > 0 { // one peer's word is not enough for it to answer
 		l.Must(m.Stop())
-		m.Options.AcceptStaleData = true
+		m.Options.AcceptStaleData, l.overridden = true, append(l.overridden, m)
 		m.Start()
 		m.Options.AcceptStaleData = false
 	}

@@ -116,10 +116,10 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 		p.fail("%s has every stable edit that a write's contexts have seen, and answered: %v", v, err)
 	}
 	lostHere := func(op replica.Op) bool {
-		return op.Context.Mark.Origin.Member() == v.ID && !v.before.Covers(op.Context.Mark.Dot)
+		return v.mayMistakeLoss.Load() && op.Context.Mark.Origin.Member() == v.ID && !v.before.Covers(op.Context.Mark.Dot)
 	}
 	if errors.Is(err, replica.ErrOtherLife) && !slices.ContainsFunc(w.Ops, lostHere) {
-		p.fail("%s has lost no write of its own that a context is marked with, and answered: %v", v, err)
+		p.fail("%s has no cause to take a context for one of another life, and answered: %v", v, err)
 	}
 	inexact := func(op replica.Op) bool { return len(op.Context.Mixed)+len(op.Context.Markers) > 0 }
 	if errors.Is(err, document.ErrReadAgain) && slices.ContainsFunc(w.Ops, inexact) || !p.answered(v, err) {
