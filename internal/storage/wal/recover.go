@@ -32,7 +32,10 @@ func (s *segment) survey(file *scanner, follows uint64, w witness) (v survey) {
 		v.synced = w.offset
 	}
 	var blocks []block
-	for b, found := file.next(0); found && len(b.entries) > 0 && b.first < follows; b, found = file.next(0) {
+	for b, found := file.next(0); found && len(b.entries) > 0; b, found = file.next(0) {
+		if s.cut = b.next() > follows; b.first >= follows {
+			break
+		}
 		blocks, v.synced = append(blocks, b), max(v.synced, b.synced)
 	}
 	// skip passes over bad bytes, up to an offset and a position.
@@ -192,6 +195,9 @@ func (l *Log) load() (found foundLog, err error) {
 		if err := s.takeStock(); err != nil {
 			return found, err
 		}
+	}
+	for _, seg := range l.own.segments { // or the loss of the next file would bring back what has been cut
+		seg.repairable = seg.repairable || seg.cut
 	}
 	l.window.begin()
 	l.own.begin()

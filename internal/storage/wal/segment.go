@@ -26,6 +26,8 @@ type segment struct {
 	indexed bool
 	// repairable says that its file lacks entries which the other stream has.
 	repairable bool
+	// cut says that its file has entries from next on, which a start has dropped to use their positions again.
+	cut bool
 	// lost says that some of its entries have been found in neither stream.
 	lost bool
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -138,6 +139,66 @@ func TestOwnWritesBeyondOthersLostEditsShowThatTheWindowIsDamaged(t *testing.T) 
 	if got, _ := quarantined(t, files); !slices.Equal(got, span1(2)) {
 		t.Errorf("it still has %v", got)
 	}
+}
+
+// withoutTheWindowsLastSync returns a disk after a power cut. Its first sync had own edit 1, and its last had
+// another member's edit and then own edit 2. The own stream has both own edits, and the window has zeros after the first.
+func withoutTheWindowsLastSync(t *testing.T) *disktest.Disk {
+	files := disktest.New()
+	l := open(t, options(files, 1<<20))
+	add(t, l, own, 1, 1)
+	kept := l.window.size()
+	must(t, l.Sync(t.Context(), l.Append(entry(other, 1), entry(own, 2))))
+	files = files.Crash(0, 0)
+	disktest.Rewrite(t, files, segmentPaths(t, files)[0], func(b []byte) []byte {
+		clear(b[kept:])
+		return b
+	})
+	return files
+}
+
+// The sync had ended here, so the edit was acknowledged, and the zeros are damage.
+func TestAnAcknowledgedEditOutlivesAPowerCutAndTheLossOfTheWindowsEnd(t *testing.T) {
+	bugtest.ExpectFailure(t, "Twins1", `it opens with own edits \[1\]`, func(t *testing.T) {
+		l, err := Open(options(withoutTheWindowsLastSync(t), 1<<20))
+		if errors.Is(err, disk.ErrDamaged) { // so the log is set aside, with the edit in it
+			return
+		}
+		must(t, err)
+		defer l.Close()
+		if got := counters(t, l.Oldest())[own]; !slices.Equal(got, span1(2)) {
+			t.Errorf("it opens with own edits %v", got)
+		}
+	})
+}
+
+// A power cut during the sync leaves the same bytes. The edit that is cut may depend on the other member's, which is lost.
+func TestAnEditThatAStartHasCutDoesNotComeBackWhenTheNextFileIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, restarted := withoutTheWindowsLastSync(t), causal.NewOrigin(own.Member(), 2)
+		must(t, open(t, options(files, 1<<20)).Close()) // the start that cuts it ends before it has rewritten anything
+		l := open(t, options(files, 1<<20))
+		l.Trim(nil, false)
+		synctest.Wait()
+		add(t, l, restarted, 1, 1)
+		must(t, l.Close())
+		paths := pathsOf(t, files, ownDir)
+		must(t, disk.RemoveAll(files, paths[len(paths)-1]))
+
+		l = open(t, options(files, 1<<20))
+		if got := counters(t, l.Oldest()); !slices.Equal(got[own], span1(1)) || !slices.Equal(got[restarted], span1(1)) {
+			t.Errorf("the log holds %v", got)
+		}
+		wantInOwnStream := []causal.Dot{{Origin: own, Counter: 1}, {Origin: restarted, Counter: 1}}
+		var got []causal.Dot
+		for e, err := range l.own.entries(1, l.ownHead+1) {
+			must(t, err)
+			got = append(got, e.First)
+		}
+		if !slices.Equal(got, wantInOwnStream) {
+			t.Errorf("the own stream holds %v", got)
+		}
+	})
 }
 
 // Each sync has own edits between another member's, and some have a roll too.
