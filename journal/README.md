@@ -222,6 +222,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Attack the newest code before version 1](attack-before-version-1.md) | 2027-01-05 | In force |
 | [Review the tests that changed for version 1, and restore what was weakened](tests-changed-for-version-1.md) | 2027-01-05 | In force |
 | [Review the new logs, repair, forks and salvage, and their pairs](review-of-the-new-core.md) | 2027-01-08 | In force |
+| [Review the migration and the two copies of own edits](review-of-migration-and-twins.md) | 2027-01-08 | In force |
 | [Settle what the reviews of release 1.0 only suspected](suspicions-of-release-1-0.md) | 2027-01-06 | In force |
 
 ## Measuring
@@ -611,4 +612,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks53: a refilled member answered without a write that a read-only start held back](bug-disks53-poll-misses-what-is-held-back.md) | 2027-01-06 | Fixed |
 | [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Fixed |
 | [Salvage1: The list of a fork has values from before it that have since been deleted](bug-salvage1-common-past-is-listed.md) | 2027-01-08 | Open |
+| [Twins1: A start cuts an acknowledged edit that the own stream still has](bug-twins1-cut-of-an-acknowledged-edit.md) | 2027-01-08 | Open |
 | [Transfers23: A resync never ends on a disk whose every sync takes 150 rounds](bug-transfers23-syncs-of-minutes.md) | 2027-01-06 | Fixed |
