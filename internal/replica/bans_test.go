@@ -179,3 +179,29 @@ func TestManyDepotsThatPatchAVersionThatHasNotArrivedCostMemoryInProportion(t *t
 		d.wantNoBans()
 	}
 }
+
+// A write drops a version that has no part left, and does not wait for a stable edit that took one.
+// Only a member that has expired can lack that.
+func TestAnExpiredDepotLosesEarlyOnlyWhatAStableEditHasReplaced(t *testing.T) {
+	expired, d := newDepot(t, 1), newDepot(t, 2)
+	seen := expired.patch(`{"pad":"worn"}`, causal.Context{})
+	expired.patch(`{"wheel":"true"}`, causal.Context{})
+	d.patch(`{"pad":null,"note":"gone"}`, seen)
+	d.replay(expired)
+	d.stabilise()
+	d.Renew()
+	d.patch(`{"axle":"new"}`, causal.Context{})
+
+	want := func(at *depot, document string) {
+		t.Helper()
+		if got := at.get(worldDocument).Document.JSON; string(got) != document {
+			t.Errorf("member %d shows %s, want %s", at.opts.Member, got, document)
+		}
+	}
+	expired.deliver(d.lastBatch())
+	want(expired, `{"axle":"new","wheel":"true"}`)
+	expired.transfer(d)
+	for _, at := range []*depot{expired, d} {
+		want(at, `{"axle":"new","note":"gone","wheel":"true"}`)
+	}
+}

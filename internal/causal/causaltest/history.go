@@ -17,7 +17,8 @@ import (
 // of that within its paths, at once and wherever it is delivered, and nothing else. There are three excuses:
 //   - An answer may also cover what has been replaced already, as [History.Answer] says.
 //   - A write at a replica that lacks stable edits owes less, as [History.owed] says.
-//   - A replica that lacks an edit which was stable where a write was made may show what that edit had replaced.
+//   - A replica that lacks an edit which was stable where a write was made may show what that edit had replaced,
+//     or may have lost it already, as [History.goneAt] says.
 type History struct {
 	leaves []Leaf
 	by     []*Write // each leaf's
@@ -88,6 +89,18 @@ func (h *History) replacedBy(leaves set) (replaced set) {
 		}
 	}
 	return replaced
+}
+
+// goneAt returns what may be gone at a replica that has had some leaves. A write drops a version that has no part left, and does
+// not wait for the stable edits that took the other parts. So a replica that lacks one of those loses early what it had replaced.
+func (h *History) goneAt(had set) set {
+	var lacked set
+	for _, w := range h.writes {
+		if !w.own.and(had).empty() {
+			lacked = lacked.or(w.stable.without(had))
+		}
+	}
+	return h.replacedBy(had).or(h.replacedBy(lacked).keep(h.isUncounted).and(had))
 }
 
 // owedAt returns what must have been replaced at a replica that has had some leaves.
@@ -171,7 +184,7 @@ func (h *History) Answer(w *Write, answer causal.Context, at Place) Sight {
 	if w.Ranges > fragmentsMin {
 		s.may = s.may.or(h.replacedBy(most).keep(h.isUncounted))
 	}
-	if least.and(h.parts).without(h.replacedBy(most)).without(w.Sight.may).empty() {
+	if least.and(h.parts).without(h.goneAt(most)).without(w.Sight.may).empty() {
 		s.may, s.line = s.may.or(read.may.keep(h.isUncounted)), s.line.and(read.line)
 	}
 	if most.and(h.parts).without(h.owedAt(least)).without(w.Sight.must).empty() && w.Floor == 0 && w.isVersioned() {
@@ -269,7 +282,7 @@ func (h *History) Exact(at Place) bool {
 // live returns the leaves that a replica must show, and those that it may.
 func (h *History) live(at Place) (least, most set) {
 	least, most = h.bounds(at)
-	return least.without(h.replacedBy(most)), most.without(h.owedAt(least))
+	return least.without(h.goneAt(most)), most.without(h.owedAt(least))
 }
 
 func (h *History) facts(live set) []string {
