@@ -119,6 +119,17 @@ func (o *Oracle) Edits(key string, clock causal.Clock) causal.Clock {
 	return seen
 }
 
+// EditsOfKind is Edits for a scan of every document, or of every value.
+func (o *Oracle) EditsOfKind(documents bool, clock causal.Clock) causal.Clock {
+	seen := causal.Clock{}
+	for key := range o.byKey {
+		if document.IsKey(key) == documents {
+			seen.Join(o.Edits(key, clock))
+		}
+	}
+	return seen
+}
+
 // CheckScan judges a scan of every value or every document, which must show each batch whole.
 func (o *Oracle) CheckScan(items []replica.Item, documents bool, m Moment) error {
 	m.Before = m.Before.Clone()

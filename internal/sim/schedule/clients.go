@@ -141,7 +141,11 @@ func (p *play) scan(v visit, documents bool) {
 	if err := p.oracle.CheckScan(page.Items, documents, v.moment()); err != nil && !v.clockIsGone() {
 		p.fail("scan at %s: %v", v, err)
 	}
-	p.shown(v, v.before, session)
+	edits, r := v.before, v.node.Replica()
+	if p.schedule.Load.Documents && (r.Log().Hung() || r.Volume().Waiting()) { // it has not waited for edits of the other kind of key
+		edits = p.oracle.EditsOfKind(documents, v.before)
+	}
+	p.shown(v, edits, session)
 }
 
 // answered reports whether a call succeeded, and judges why if it did not.

@@ -157,6 +157,11 @@ func TestSchedulesOfCounters(t *testing.T) {
 	playMany(t, schedule.Counters, (*schedules+3)/4, schedule.ExactDocument, schedule.StateDelta, schedule.FullResync)
 }
 
+// In this seed a scan of values is answered while a sync hangs, which holds only edits of documents. A power cut then takes those.
+func TestAScanShowsNoEditOfTheOtherKindOfKey(t *testing.T) {
+	play(t, "TestSchedulesOfCounters", schedule.Counters(447))
+}
+
 func TestSchedulesOfDocuments(t *testing.T) {
 	playMany(t, schedule.Documents, (*schedules+1)/2, schedule.ExactDocument, schedule.Ban, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
 }
