@@ -27,7 +27,7 @@ type loadCmd struct {
 	Core    *int           `help:"The core that the member runs on, to see what else takes its time."`
 	Out     string         `default:"." type:"existingdir" help:"Where to write the result."`
 
-	Quiet    time.Duration `default:"20s" help:"How long the replica must hear nothing new before it is audited."`
+	Quiet    time.Duration `default:"70s" help:"How long the replica must hear nothing new before it is audited. A baseline may follow the load by 60 rounds."`
 	Patience time.Duration `default:"15m" help:"How long after the load to give up on the audit."`
 }
 

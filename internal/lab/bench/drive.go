@@ -2,8 +2,11 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -103,15 +106,10 @@ func (r *rig) conclude(ctx context.Context) (outcome, error) {
 	}
 	r.say("checking every replica")
 	results := make([]*load.Result, len(r.members))
-	err := r.each(ctx, func(ctx context.Context, i int) (err error) {
-		var steady bool
+	for i := range results {
 		results[i] = r.depots[i].Close()
-		if results[i].Final, steady, err = load.FinalOf(ctx, r.clients[i], r.plan.Values); err == nil && !steady {
-			err = fmt.Errorf("%s delivered more edits after all had stopped", r.members[i].Name)
-		}
-		return err
-	})
-	if err != nil {
+	}
+	if err := r.digestAll(ctx, results); err != nil {
 		return outcome{}, err
 	}
 	founder, err := load.AuditAll(ctx, r.clients, results)
@@ -119,6 +117,28 @@ func (r *rig) conclude(ctx context.Context) (outcome, error) {
 		return outcome{}, err
 	}
 	return r.judge(results, founder)
+}
+
+// digestAll gives each result its replica's contents, all at one clock. The members' own baselines
+// and ticks may still move that, once in 60 rounds at most, so it has a few tries.
+func (r *rig) digestAll(ctx context.Context, results []*load.Result) error {
+	for range 3 {
+		var moved atomic.Bool
+		err := r.each(ctx, func(ctx context.Context, i int) (err error) {
+			var steady bool
+			if results[i].Final, steady, err = load.FinalOf(ctx, r.clients[i], r.plan.Values); !steady {
+				moved.Store(true)
+			}
+			return err
+		})
+		differs := func(other *load.Result) bool { return other.Final.Clock != results[0].Final.Clock }
+		if err != nil || !moved.Load() && !slices.ContainsFunc(results, differs) {
+			return err
+		} else if err := r.settle(ctx); err != nil {
+			return err
+		}
+	}
+	return errors.New("the members went on delivering edits after all load had stopped")
 }
 
 // judge verifies results, and works out the figures that every run has.

@@ -43,6 +43,9 @@ func (b Hollin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 		if err := r.together(ctx, scripts); err != nil {
 			return nil, err
 		}
+		if err := r.digestAll(ctx, results); err != nil { // each was audited at a moment of its own
+			return nil, err
+		}
 		o, err := r.judge(results, load.Ledger{})
 		if err != nil {
 			return nil, err
