@@ -50,19 +50,21 @@ type Write struct {
 	Stamp  int64
 	Leaves []Leaf
 	Sight  Sight
-	// Floor and Ranges are all that the oracle takes from its context, to tell which excuses it has.
+	// These are all that the oracle takes from its context, to tell which excuses it has.
 	Floor  int64
 	Ranges int
+	Mixed  bool // it has an increment that shares a sum
 
 	own             set
 	must, may, line set // its sight, within its paths
 	stable          set // where it was made; until it is answered, anything may have been
+	thinned         set // the empty objects that its own may stand for
 	answered        bool
 }
 
 // NewWrite returns a write that was sent with a context, which has that sight.
 func NewWrite(dot causal.Dot, leaves []Leaf, c causal.Context, sight Sight) *Write {
-	return &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Ranges: len(c.Seen)}
+	return &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Ranges: len(c.Seen), Mixed: len(c.Mixed) > 0}
 }
 
 // MayLackStable reports whether err refuses a context at a replica that lacks what the context needs.
@@ -101,6 +103,17 @@ func (h *History) goneAt(had set) set {
 		}
 	}
 	return h.replacedBy(had).or(h.replacedBy(lacked).keep(h.isUncounted).and(had))
+}
+
+// thinnedBy returns the empty objects that the writes of some leaves may have cut unseen. An answer may cover
+// those as it does what has been replaced. They still count as shown, since the ones that stand for them must be.
+func (h *History) thinnedBy(leaves set) (thinned set) {
+	for _, w := range h.writes {
+		if !w.own.and(leaves).empty() {
+			thinned = thinned.or(w.thinned)
+		}
+	}
+	return thinned
 }
 
 // owedAt returns what must have been replaced at a replica that has had some leaves.
@@ -179,15 +192,21 @@ func (h *History) Answer(w *Write, answer causal.Context, at Place) Sight {
 	least, most = least.without(w.own), most.without(w.own)
 	w.stable, w.answered = h.of(at.Stable).without(w.own), true
 
+	w.thinned = most.keep(func(i int) bool {
+		standsFor := func(m causal.Count) bool { return m.Dot == w.Dot && m.Path == h.leaves[i].Path }
+		return h.leaves[i].Kind == Object && slices.ContainsFunc(answer.Markers, standsFor)
+	})
+
 	s, read := w.Sight, h.read(least, most, w.stable, nil)
-	s.may, s.stable = s.may.or(h.replacedBy(w.stable).keep(h.isUncounted)), s.stable.or(w.stable)
+	s.may, s.stable = s.may.or(h.replacedBy(w.stable).keep(h.isUncounted)).or(h.thinnedBy(w.stable)), s.stable.or(w.stable)
 	if w.Ranges > fragmentsMin {
 		s.may = s.may.or(h.replacedBy(most).keep(h.isUncounted))
 	}
-	if least.and(h.parts).without(h.goneAt(most)).without(w.Sight.may).empty() {
+	if least.and(h.parts).without(h.goneAt(most)).without(h.thinnedBy(most)).without(w.Sight.may).empty() {
 		s.may, s.line = s.may.or(read.may.keep(h.isUncounted)), s.line.and(read.line)
 	}
-	if most.and(h.parts).without(h.owedAt(least)).without(w.Sight.must).empty() && w.Floor == 0 && w.isVersioned() {
+	// A context has not seen a sum that its increment shares, even if all the others in that have been replaced.
+	if most.and(h.parts).without(h.owedAt(least)).without(w.Sight.must).empty() && w.Floor == 0 && !w.Mixed && w.isVersioned() {
 		s.must = s.must.or(read.must.keep(h.isUncounted))
 	}
 	// An empty object that stands for others is spared where it has yet to arrive.
