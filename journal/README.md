@@ -17,6 +17,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Keep a dot for each sibling, and one clock for the replica](causal-model.md) | 2027-01-04 | In force |
 | [Give each record a header in place of lines of ancestors](headers-and-ranges.md) | 2027-01-08 | In force |
 | [Hold records to one oracle, and bound what a small context can do](testing-the-records.md) | 2027-01-08 | In force |
+| [Review the records, floors and migration from outside](review-of-the-records.md) | 2027-01-08 | In force |
 | [A version remembers its parents before older ancestors](parents-before-ancestors.md) | 2027-01-04 | Replaced by [headers](headers-and-ranges.md) |
 | [Tell the store of each removal only once](store-each-removal-once.md) | 2027-01-04 | In force |
 | [Take a fresh origin at any sign of a resumed memory snapshot](memory-snapshots.md) | 2027-01-04 | Replaced by [gaps](gaps-in-time.md) |
