@@ -195,6 +195,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Check the promises from outside, on real processes](outside-check.md) | 2027-01-04 | Replaced by [one outside checker](one-outside-checker.md) |
 | [Check the new core from outside](check-of-the-new-core.md) | 2027-01-08 | In force |
 | [Check that the new core's tests are as strict as the old](audit-of-the-tests.md) | 2027-01-08 | In force |
+| [Late failures of the replica's models, and of a benchmark's verdict](late-failures-of-the-models.md) | 2027-01-08 | In force |
 | [Keep one outside checker](one-outside-checker.md) | 2027-01-08 | In force |
 | [Test migration on folders that the real programs wrote](migration-fixtures.md) | 2027-01-08 | In force |
 | [Check release 1.1 against the list of promises](check-of-release-1-1.md) | 2027-01-05 | In force |
