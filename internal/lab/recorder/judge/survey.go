@@ -13,7 +13,8 @@ import (
 func (j *Judge) owe(survey *record.Entry) {
 	from, _ := j.phaseOf(survey.Start)
 	destroyed := 0
-	for number, life := range j.lives {
+	for _, number := range slices.Sorted(maps.Keys(j.lives)) { // the first reason for a fact is the one that is reported
+		life := j.lives[number]
 		if slices.Contains(survey.Lives, number) {
 			j.cluster.take(life.facts, "survey", nil)
 		} else if life.died > from {
