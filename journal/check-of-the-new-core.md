@@ -38,3 +38,17 @@ Of the 73 scenes, 65 pass unchanged, D10 among them. D7, P2, P3, P4, P9, P10 and
 Two bounds were missed on cores that ran other clusters too. Scene R7 took 110 rounds against 109, at a load of about 300 on 32 cores, and 84 rounds later.
 Seed 794320880 of `--faults all` took 203 rounds to be level, at a load of 50 to 170: with a retention of 3 s the members expired each other faster than they could resync.
 On less busy cores that seed took 19. Overload is the likely cause, and is not proved.
+
+## What the new core costs under load
+
+`depot-lab bench hollin --members 6 --rate 3000 --duration 20s`, three runs of each commit in turn, on a 32-core machine that ran nothing else. Each cell is the median, with the range.
+
+| | 884e4637 | 16995097 |
+| --- | --- | --- |
+| a member's CPU, % of a core | 30.5 (29.7 to 34.7) | 30.2 (23.3 to 34.0) |
+| edit-to-everywhere p99, ms | 99 (97 to 103) | 107 (104 to 107) |
+| save p50, ms | 2.54 (2.38 to 2.80) | 2.65 (1.83 to 2.83) |
+| most resident memory, MiB | 207 (186 to 257) | 223 (222 to 240) |
+| bytes on the wire for each edit | 86.6 (85.2 to 86.6) | 86.9 (85.8 to 89.4) |
+
+Only the p99 differs by more than the noise: it is 8% higher, and worse in every run. Its cause was not traced.
