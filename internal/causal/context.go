@@ -39,6 +39,26 @@ type Tally struct {
 	Summary string
 }
 
+// Origins returns those that c names in its mark, ranges, bans and counts. Some may come twice.
+func (c Context) Origins() []Origin {
+	origins := []Origin{c.Mark.Origin}
+	for _, r := range c.Seen {
+		origins = append(origins, r.Origin)
+	}
+	for _, b := range c.Bans {
+		for _, r := range b.Dots {
+			origins = append(origins, r.Origin)
+		}
+		for _, d := range b.Until {
+			origins = append(origins, d.Origin)
+		}
+	}
+	for _, count := range c.Counts {
+		origins = append(origins, count.Dot.Origin)
+	}
+	return origins
+}
+
 // Empty reports whether c has seen nothing.
 func (c Context) Empty() bool {
 	return len(c.Seen)+len(c.Bans)+len(c.Counts)+len(c.Mixed) == 0 && c.Horizon.Floor == 0 && c.Summary == ""

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -62,24 +63,38 @@ func (m *marks) ofOtherLife(mark causal.Head) bool {
 	return other
 }
 
-// isOnlyLost reports whether the replica lacks a mark's batch, and can have made no other edits under its origin's dots:
-// it has none of that origin at all, or the batch was lost with a disk. Such a context is as good here as at any other member.
-func (m *marks) isOnlyLost(mark causal.Head) bool {
+// isOnlyLost reports whether the replica lacks the batch of a context's mark, and can have made no other edits under the own dots that
+// the context covers: it has none of their origins at all, or they were lost with a disk. Such a context is as good here as at any other member.
+// The mark's origin alone does not tell, since a life that has been reverted may have restarted before it gave the context.
+func (m *marks) isOnlyLost(c causal.Context) bool {
 	r := m.r
-	if r.heads.Judge(mark) != causal.Lacked || mark.Origin == r.Origin() {
+	if r.heads.Judge(c.Mark) != causal.Lacked {
 		return false
 	}
-	return r.origins.With(r.Clock()).Last(mark.Origin) == 0 || r.opts.Explained != nil && r.opts.Explained(mark.Origin)
+	origins := c.Origins()
+	if c.Horizon.Baseline.Counter > 0 {
+		baseline, err := r.Baselines().find(c.Horizon.Baseline)
+		if err != nil {
+			return false
+		}
+		origins = append(origins, baseline.Open...)
+	}
+	has := r.origins.With(r.Clock())
+	return !slices.ContainsFunc(origins, func(o causal.Origin) bool {
+		explained := r.opts.Explained != nil && r.opts.Explained(o)
+		return o == r.Origin() || o.Member() == r.opts.Member && has.Last(o) > 0 && !explained
+	})
 }
 
 // check returns ErrOtherLife if some op's context has such a mark. It may read the store, and needs no lock.
 func (m *marks) check(ops []Op) error {
 	var passed causal.Head // the contexts of one page share their mark
 	for _, op := range ops {
-		if mark := op.Context.Mark; mark != passed && m.ofOtherLife(mark) && !m.isOnlyLost(mark) {
+		if mark := op.Context.Mark; mark == passed || !m.ofOtherLife(mark) {
+			passed = mark
+		} else if !m.isOnlyLost(op.Context) {
 			return fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), ErrOtherLife)
 		}
-		passed = op.Context.Mark
 	}
 	return nil
 }

@@ -241,3 +241,24 @@ func TestAMemberTakesTheContextsThatItGaveBeforeItLostWritesWithItsDisk(t *testi
 		})
 	}
 }
+
+// The context's mark is then of an origin that the second life has never heard of, but its ranges are of the one that both share.
+func TestAContextOfALostLifeThatHadRestartedRemovesNothingOfTheOther(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, _ := abc(c)
+		snapshot := commonPast(c)
+		isolate(c, a)
+		life{"first", 0, 100}.play(a)
+		restart(c, a)
+		a.Put("other", "x", causal.Context{})
+		seen := a.Get(wagon).Context
+		a.Revert(snapshot)
+		life{"second", 0, 20}.play(a)
+		op := replica.Op{Key: wagon, Value: []byte("tablet"), Context: seen}
+		_, _, err := a.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{op}})
+		wantError(c, "a write with the first life's context", err, replica.ErrOtherLife)
+		mend(c)
+		b.Want(wagon, "second")
+	})
+}
