@@ -49,7 +49,8 @@ func (f *feed) wasWritten(c record.Change) bool {
 // wasSalvaged says whether a change may be a salvage's own edit: one at the member that ran it, of a key with a stranded write.
 func (f *feed) wasSalvaged(c record.Change) bool {
 	key := record.StoreKey(c.Op == "patch" || c.Op == "delete_doc", c.Key)
-	return f.happened(f.list, c.Member, f.list.Start, record.KindSalvage) && slices.ContainsFunc(f.touching[key], func(w *write) bool {
+	since, _ := f.phaseOf(f.list.Start) // the edit may arrive after the salvage has ended, but not after a survey
+	return f.happened(f.list, c.Member, since, record.KindSalvage) && slices.ContainsFunc(f.touching[key], func(w *write) bool {
 		writes := func(v *version) bool { return v.key == key && v.name == c.Name }
 		removesUndecodable := f.happened(f.list, "", 0, "dictionary") && c.Name == ""
 		return removesUndecodable || f.mayBeSalvaged(w, f.list) && (c.Name == "" || slices.ContainsFunc(w.versions, writes))

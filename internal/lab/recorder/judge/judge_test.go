@@ -37,6 +37,13 @@ var stories = map[string]func(s *story){
 		s.get("b", "j=x")
 		s.get("b", or(s, "k=y", "k="))
 	},
+	"lost-batch/listed-beside-an-undecodable-value": func(s *story) {
+		s.event(record.KindDamage, "dictionary", "")
+		s.write("c", put("j", "x", nil), put("k", "y", nil))
+		s.salvage([]*record.Entry{s.setAside("c")}, or(s, "k=y", "l="))
+		s.entries[len(s.entries)-1].Listed[0].Note = "a value of it cannot be decoded"
+		s.scan("b", "j=x")
+	},
 	"lost-batch/one-page": func(s *story) {
 		s.write("a", put("j", "x", nil), put("k", "y", nil))
 		s.scan("b", or(s, []string{"j=x", "k=y"}, []string{"j=x"})...)

@@ -39,11 +39,12 @@ func (j *Judge) indexListedLosses(e *record.Entry, until int64) {
 		}
 	}
 	for _, line := range e.Listed {
-		key, l := record.StoreKey(line.Docs, line.Key), doubted
+		key := record.StoreKey(line.Docs, line.Key)
+		only := record.Range{From: key, To: key + "\x00"}
+		doubted.ranges = append(doubted.ranges, only)
 		if strings.Contains(line.Note, "cannot be decoded") && j.happened(e, "", 0, "dictionary") {
-			l = undecodable
+			undecodable.ranges = append(undecodable.ranges, only)
 		}
-		l.ranges = append(l.ranges, record.Range{From: key, To: key + "\x00"})
 	}
 	j.losses = append(j.losses, doubted, undecodable)
 }
