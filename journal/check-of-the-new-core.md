@@ -55,10 +55,11 @@ Only the p99 differs by more than the noise: it is 8% higher, and worse in every
 
 ## The check, repeated
 
-Someone else repeated it at a81e7666, and read the late fixes. All 73 scenes passed, eight of them by their successors. Four of six recorded runs passed.
+Someone else repeated it, and read the late fixes. At a81e7666 all 73 scenes passed, eight of them by their successors. Five of eight recorded runs passed before the fixes below, and both of two after them.
+Seed 963956924 of `--faults all` failed as 345203992 did, and also met P8, on which its record still fails. The reader found the oracle's excuse for an expired depot too wide, so it now covers only documents.
 
 | finding | cause | outcome |
 | --- | --- | --- |
 | A resumed machine lost an update to a context of its other life | The fix above for refused contexts took any whose mark was of an unknown origin. The other life may have restarted, while its context's ranges are of the origin that both lives share | Fixed: every own origin that the context covers must be unknown or explained. `TestAContextOfALostLifeThatHadRestartedRemovesNothingOfTheOther` |
 | Seed 345203992 of `--faults all`: part of a batch was missing after a salvage | The value was in the salvage's list, beside one that could not be decoded. The judge then excused only writes from before the dictionary was lost | The judge treats that key as it does any other that is listed. The saved record passes |
-| A fresh seed of `--faults all`: a feed listed a delete that no client wrote | It was the salvage's own, and was read from a call that began 15 ms after the salvage had ended | The judge allows a salvage's edits until the next survey. The saved record passes |
+| Seed 836368216 of `--faults all`: a feed listed a delete that no client wrote | It was the salvage's own, and was read from a call that began 15 ms after the salvage had ended | The judge allows a salvage's edits until the next survey. The saved record passes |

@@ -102,7 +102,8 @@ func (h *History) goneAt(had set) set {
 			lacked = lacked.or(w.stable.without(had))
 		}
 	}
-	return h.replacedBy(had).or(h.replacedBy(lacked).keep(h.isUncounted).and(had))
+	inDocument := func(i int) bool { return h.leaves[i].Kind == Object || h.leaves[i].Path != "" }
+	return h.replacedBy(had).or(h.replacedBy(lacked).keep(h.isUncounted).keep(inDocument).and(had))
 }
 
 // thinnedBy returns the empty objects that the writes of some leaves may have cut unseen. An answer may cover
