@@ -74,6 +74,9 @@ func (s *subject) wantRightOrRefused() (refused int) {
 			s.t.Fatalf("a walk shows %s as %q", w.Key(), w.Value())
 		}
 	}
+	if err := s.probeBackward(damagedKeys); !errors.As(err, new(*HoleError)) {
+		must(s.t, err)
+	}
 	return refused
 }
 

@@ -90,7 +90,7 @@ func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 	return r, err
 }
 
-// A Walk goes forward through the keys that have a value, as they were when it
+// A Walk goes through the keys that have a value, as they were when it
 // was made. It ends with a HoleError when it comes to a hole. It must be closed.
 type Walk struct {
 	// Lenient makes it go on through holes. It skips the keys of those that
@@ -102,13 +102,14 @@ type Walk struct {
 	memtables   []*memView
 	partition   *partition // that merge reads
 	merge       merge
+	window      *window // if it goes backward
 	to, value   []byte
 	passed      []byte // where it last began to look
 	valid, long bool
 	err         error
 }
 
-// Walk returns a walk that stands nowhere until Seek.
+// Walk returns a walk that stands nowhere until Seek or SeekBack.
 func (t *Tree) Walk() *Walk {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -128,7 +129,7 @@ func (w *Walk) Seek(from, to []byte) bool {
 	} else {
 		w.enter(from)
 	}
-	return w.Next()
+	return w.next()
 }
 
 func (w *Walk) enter(from []byte) {
@@ -138,6 +139,13 @@ func (w *Walk) enter(from []byte) {
 
 // Next moves to the next key, and reports whether there is one.
 func (w *Walk) Next() bool {
+	if w.window != nil {
+		return w.previous()
+	}
+	return w.next()
+}
+
+func (w *Walk) next() bool {
 	for w.valid = false; !w.valid && w.Err() == nil; {
 		end := w.partition.to
 		switch last := end == nil || !isBelow(end, w.to); {

@@ -170,6 +170,7 @@ func TestATreeBehavesAsAMap(t *testing.T) {
 				for range 200 {
 					s.step(keys)
 					s.probe(keys)
+					must(t, s.probeBackward(keys))
 					if s.random.IntN(20) == 0 {
 						wantAll(t, old, oldWant)
 						old, oldWant = s.Walk(), maps.Clone(s.want)

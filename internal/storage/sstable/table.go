@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sort"
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/disk"
@@ -127,6 +128,21 @@ func (t *Table) BytesBefore(key []byte) int64 {
 		return t.size
 	}
 	return parseSpan(e.Value).offset
+}
+
+// KeyBelow returns a key that lies about so many strides of blocks below key, or nil if the table begins sooner. It reads no block.
+func (t *Table) KeyBelow(key []byte, strides int) []byte {
+	keyAt := func(stride int) []byte {
+		var e entries
+		e.start(t.index.encoded[t.index.starts[stride]:])
+		e.next()
+		return e.Key
+	}
+	below := sort.Search(len(t.index.starts), func(i int) bool { return bytes.Compare(keyAt(i), key) >= 0 })
+	if below < strides {
+		return nil
+	}
+	return keyAt(below - strides)
 }
 
 // BytesYounger returns the bytes in the blocks of less than that age. It reads no block.

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/lsm"
 )
 
 // frontier shares p's memory. The retirements must all be covered by p's clock.
@@ -45,10 +46,22 @@ func (s *Store) ReadAtFrontier(key string) (Record, *causal.Frontier, error) {
 
 // RecordsAtFrontier is Records and Frontier at one moment.
 func (s *Store) RecordsAtFrontier(from string) (*Records, *causal.Frontier) {
-	s.mu.Lock()
-	walk, frontier := s.tree.Walk(), s.frontier()
-	s.mu.Unlock()
+	walk, frontier := s.walkAtFrontier()
 	return s.walk(walk, from), frontier
+}
+
+// RecordsBackAtFrontier is RecordsAtFrontier for a walk from the last key of a range to its first. It cannot SkipTo.
+func (s *Store) RecordsBackAtFrontier(keys Range) (*Records, *causal.Frontier) {
+	walk, frontier := s.walkAtFrontier()
+	stored := keys.inTree()
+	walk.SeekBack(stored.From, stored.To)
+	return &Records{store: s, it: walk}, frontier
+}
+
+func (s *Store) walkAtFrontier() (*lsm.Walk, *causal.Frontier) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tree.Walk(), s.frontier()
 }
 
 // Watermark returns the one by which reads settle records. It must not be changed.

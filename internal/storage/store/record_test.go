@@ -80,6 +80,12 @@ func TestAWideRecordReadsTheSameHoweverItIsFolded(t *testing.T) {
 				record, err := s.Read("k")
 				must(t, err)
 				wantRecord(t, "a read", record, c.record())
+				back, _ := s.RecordsBackAtFrontier(Range{})
+				wantRecord(t, "a backward walk", back.Record(), c.record())
+				if back.Next(); !back.Valid() || back.Key() != "a" {
+					t.Fatal("a backward walk did not go on to the key below")
+				}
+				must(t, back.Close())
 			case roll < 35:
 				var record Record
 				if walk.Next(); walk.Valid() {
