@@ -42,5 +42,12 @@ keys one at a time, and a call that read many keys would cure it.
 **What was wrong at first.** The JSON decoder took gzip's "unexpected EOF" for its own, and blamed the last record.
 A file typed as `id, kind` gave cells that began with a space, in silence.
 
-**What it does not do.** A row of totals is a record like any other. A CSV that was cut within its last cell looks whole.
-The library turns half of a surrogate pair in UTF-16 into U+FFFD.
+**What cannot be told apart.** Three things were at first taken in silence.
+
+| what | looks the same as | chosen |
+| --- | --- | --- |
+| a row of totals | a supplier called Total, whose other cells are numbers | a bad record, and `--keep-totals` |
+| half of a surrogate pair, which the library reads as U+FFFD | a U+FFFD that the file had. Telling them apart needs a second decoder | with `--key`, both are bad records, since a character is lost either way. An export must come back whole, so there it is a note |
+| a CSV that was cut in its last cell | one that was saved with no last line break, as RFC 4180 allows | a note. Refusing it would refuse whole files |
+
+Nothing shows that a plain file was cut between rows, or that a row under another word than "Total" holds totals. Dates are stored as they are written.

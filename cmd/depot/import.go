@@ -12,18 +12,20 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/bulk"
+	"depotledger.example/depot/internal/cli/datafile"
 )
 
 // importPatience lets a long import ride out a restart of its member.
 const importPatience = 2 * time.Minute
 
 type importCmd struct {
-	File      string            `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
-	Key       *bulk.KeyTemplate `placeholder:"TEMPLATE" help:"Make a document of each row or object, under a key such as 'part/{serial}'."`
-	Number    []string          `placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
-	Delimiter delimiter         `placeholder:"CHAR" help:"What separates a CSV's cells, if not a comma: ';', '|' or tab."`
-	Rejects   string            `placeholder:"FILE" predictor:"file" help:"Go on past bad records, and write each here, with its line and the cause."`
-	DryRun    bool              `help:"Check the whole file, and say what would be imported. Write nothing."`
+	File       string            `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
+	Key        *bulk.KeyTemplate `placeholder:"TEMPLATE" help:"Make a document of each row or object, under a key such as 'part/{serial}'."`
+	Number     []string          `placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
+	Delimiter  delimiter         `placeholder:"CHAR" help:"What separates a CSV's cells, if not a comma: ';', '|' or tab."`
+	KeepTotals bool              `help:"Import a CSV's row of 'Total' and numbers, which is otherwise a bad record."`
+	Rejects    string            `placeholder:"FILE" predictor:"file" help:"Go on past bad records, and write each here, with its line and the cause."`
+	DryRun     bool              `help:"Check the whole file, and say what would be imported. Write nothing."`
 	// SkipExisting keeps an old file from bringing back, as siblings, values that crews have since replaced; that gain was not measured. It is off
 	// since it leaves lines out. Turn it on to repeat an import into a cluster that is in use. See journal/import.md.
 	SkipExisting bool `help:"Leave alone any key that has a value which is not in the file, or only part of a line."`
@@ -59,8 +61,8 @@ func (*importCmd) Help() string {
 func (c *importCmd) Validate() error {
 	if c.Parallel < 1 || c.Parallel > 64 {
 		return errors.New("--parallel must be from 1 to 64")
-	} else if c.Key == nil && (len(c.Number) > 0 || c.Delimiter != 0) {
-		return errors.New("--number and --delimiter are for a CSV, which needs --key")
+	} else if c.Key == nil && (len(c.Number) > 0 || c.Delimiter != 0 || c.KeepTotals) {
+		return errors.New("--number, --delimiter and --keep-totals are for a CSV, which needs --key")
 	}
 	return nil
 }
@@ -88,7 +90,7 @@ func (c *importCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 		defer bar.Finish()
 		tally, err = bulk.Import(ctx, depot, io.TeeReader(in, bar), bulk.Options{
 			Parallel: c.Parallel, SkipExisting: c.SkipExisting, DryRun: c.DryRun, Rejects: rejects,
-			Key: c.Key, Delimiter: rune(c.Delimiter), Numbers: c.Number,
+			Key: c.Key, Delimiter: rune(c.Delimiter), Numbers: c.Number, KeepTotals: c.KeepTotals,
 		})
 		return err
 	})
@@ -103,6 +105,8 @@ func (c *importCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 		return fail(explain(err).code, try, "import stopped after saving %s: %w", count(tally.Imported, "value"), err)
 	case tally.Rejected > 0 && tally.Imported+tally.Skipped == 0:
 		return fail(exitFailed, "the causes in "+c.Rejects, "every record was rejected")
+	case tally == bulk.Tally{}:
+		t.notef("the file has no records")
 	}
 	if c.Rejects != "" && t.isOutput(c.Rejects) {
 		t = &terminal{out: t.err, err: t.err}
@@ -132,6 +136,12 @@ func (c *importCmd) noteOmissions(t *terminal, tally bulk.Tally) {
 	if tally.Nulls > 0 {
 		t.notef("left out %s, since a document holds no null and no empty number. The first is %s",
 			count(tally.Nulls, "null field"), tally.FirstNull)
+	}
+	if tally.CutAt > 0 {
+		t.notef("line %d: the file ends with no line break. Some programs save it so, but if it was cut short, so is its last cell", tally.CutAt)
+	}
+	if tally.FirstLost > 0 {
+		t.notef("line %d: %v", tally.FirstLost, datafile.ErrLostCharacter)
 	}
 	if tally.Counters > 0 {
 		t.notef("left %s unchanged, though the file has another count: set a counter with depot patch", count(tally.Counters, "counter"))

@@ -69,6 +69,8 @@ func (c *patchCmd) read(ctx context.Context, t *terminal) (patch []byte, err err
 	}
 	if patch, err = onlyObject(in); err != nil && ctx.Err() == nil {
 		return nil, fail(exitUsage, `depot patch KEY '{"field": "value"}'`, "cannot read the patch: %w", err)
+	} else if datafile.HasLostCharacter(patch) {
+		t.notef("check the patch: %v", datafile.ErrLostCharacter)
 	}
 	return patch, ctx.Err()
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/document"
 )
@@ -67,14 +69,16 @@ func factsIn(patch json.RawMessage) facts {
 
 func (f facts) add(path string, value json.RawMessage) {
 	var members map[string]json.RawMessage
-	var text bytes.Buffer
+	var text jsontext.Value
 	if string(value) == "null" {
 		return
 	} else if !bytes.HasPrefix(value, []byte("{")) || json.Unmarshal(value, &members) != nil {
-		_ = json.Compact(&text, value) // it has been parsed
+		// As at the member, escapes and the order of names make no difference. The value has been parsed.
+		text = jsontext.Value(value).Clone()
+		_ = text.Format(jsontext.ReorderRawObjects(true))
 	}
 	field := sha256.Sum256([]byte(path))
-	f[field] = append(f[field], sha256.Sum256(text.Bytes()))
+	f[field] = append(f[field], sha256.Sum256(text))
 	for name, member := range members {
 		f.add(path+strconv.Quote(name), member)
 	}

@@ -26,9 +26,10 @@ type Options struct {
 	SkipExisting bool
 
 	// Key makes a document of each row of a CSV, or of each JSON object. If it is nil, the input has the form of an export.
-	Key       *KeyTemplate
-	Delimiter rune     // between a CSV's cells. If it is set, the input is a CSV however it begins
-	Numbers   []string // the CSV's columns that hold numbers
+	Key        *KeyTemplate
+	Delimiter  rune     // between a CSV's cells. If it is set, the input is a CSV however it begins
+	Numbers    []string // the CSV's columns that hold numbers
+	KeepTotals bool     // a row of the CSV that looks like its totals is a record
 
 	// Rejects, unless nil, receives each record that cannot be imported, and that is then no error.
 	Rejects io.Writer
@@ -38,13 +39,15 @@ type Options struct {
 
 // A Tally says what an import did.
 type Tally struct {
-	Imported  int64  `json:"imported"`  // values written
-	Skipped   int64  `json:"skipped"`   // values that were not
-	Conflicts int64  `json:"conflicts"` // keys that were given a sibling of a value they already had
-	Counters  int64  `json:"counters"`  // counters that were left alone, though the input has another count
-	Rejected  int64  `json:"rejected"`  // records that went to Options.Rejects
-	Nulls     int64  `json:"nulls"`     // fields that were left out for being null, which a document cannot hold
-	FirstNull string `json:"-"`         // the path and place of the first of them
+	Imported  int64  `json:"imported"`                      // values written
+	Skipped   int64  `json:"skipped"`                       // values that were not
+	Conflicts int64  `json:"conflicts"`                     // keys that were given a sibling of a value they already had
+	Counters  int64  `json:"counters"`                      // counters that were left alone, though the input has another count
+	Rejected  int64  `json:"rejected"`                      // records that went to Options.Rejects
+	Nulls     int64  `json:"nulls"`                         // fields that were left out for being null, which a document cannot hold
+	FirstNull string `json:"-"`                             // the path and place of the first of them
+	FirstLost int64  `json:"lost_character_line,omitempty"` // the first line of an export that has U+FFFD
+	CutAt     int64  `json:"unended_line,omitempty"`        // a CSV's last line, if the file may have been cut in it
 }
 
 // An importer is one import in progress. Several chunks use it at once.
@@ -106,6 +109,7 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 		err = fmt.Errorf("%w, and a batch that was under way may have been saved (%w)", err, client.ErrOutcomeUnknown)
 	}
 	im.tally.Nulls, im.tally.FirstNull = input.nulls, input.firstNull
+	im.tally.FirstLost, im.tally.CutAt = input.firstLost, input.cutAt
 	return im.tally, err
 }
 

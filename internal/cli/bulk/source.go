@@ -27,9 +27,10 @@ type source struct {
 	// reject is told of each bad record. If it returns an error, reading stops there.
 	reject func(place datafile.Place, text []byte, why error) error
 
-	seen      *seenKeys // only with a template, where a key may come once
-	nulls     int64
-	firstNull string
+	seen             *seenKeys // only with a template, where a key may come once
+	nulls            int64
+	firstNull        string
+	firstLost, cutAt int64 // as in a Tally
 }
 
 // readChunks emits a file's lines in chunks, all those before an error included, until emit returns false.
@@ -68,6 +69,9 @@ func (s *source) readLines(file io.Reader, emit func(line) bool) error {
 		if err != nil {
 			return err
 		}
+		if record.MayBeCut {
+			s.cutAt = record.Line
+		}
 		l, err := s.parse(record)
 		if _, failed := errors.AsType[scratchError](err); failed {
 			return err
@@ -93,7 +97,7 @@ func (s *source) records(file io.Reader) (iter.Seq2[datafile.Record, error], err
 	case err != nil:
 		return nil, err
 	case s.opts.Key != nil && (s.opts.Delimiter != 0 || !datafile.StartsAsJSON(text)):
-		csv := datafile.CSVOptions{Delimiter: s.opts.Delimiter, Required: s.opts.Key.fields, Numbers: s.opts.Numbers}
+		csv := datafile.CSVOptions{Delimiter: s.opts.Delimiter, Required: s.opts.Key.fields, Numbers: s.opts.Numbers, KeepTotals: s.opts.KeepTotals}
 		return datafile.CSV(text, maxLineBytes, csv), nil
 	case len(s.opts.Numbers) > 0:
 		return nil, ErrNumbersInJSON
@@ -111,8 +115,12 @@ func (s *source) parse(record datafile.Record) (l line, err error) {
 		err = fmt.Errorf("%w. For a CSV, give --key, as in --key 'part/{serial}'", record.Err)
 	case record.Err != nil:
 		err = record.Err
-	case s.opts.Key == nil:
-		err = l.parseExported(record.Object)
+	case s.opts.Key == nil: // an export must come back whole, with any U+FFFD that was stored
+		if err = l.parseExported(record.Object); err == nil && s.firstLost == 0 && datafile.HasLostCharacter(record.Text) {
+			s.firstLost = record.Line
+		}
+	case datafile.HasLostCharacter(record.Text):
+		err = fmt.Errorf("%w. Put the character back, or take the mark out", datafile.ErrLostCharacter)
 	default:
 		err = l.parseWhole(record.Object, s.opts.Key)
 	}

@@ -38,6 +38,9 @@ func TestNothingInARecordIsDroppedInSilence(t *testing.T) {
 		{keyed, "id,n\n,1", `line 2: the key needs "id", which is empty`},
 		{keyed, "id,n\na ,1", "spaces around it"},
 		{keyed, "id,n\na,1\nb,1\na,2", `line 4: the key "part/a" is a duplicate: line 2 has it too`},
+		{keyed, "id,kind,n\na,pad,1\nGrand Total,,\"£1,200.50\"\n", `line 3: "Grand Total" and numbers look like a row of totals`},
+		{keyed, "\xff\xfei\x00d\x00\n\x00a\x00\x3d\xd8\n\x00", "line 2: it has U+FFFD"},
+		{keyed, "\xff\xfei\x00d\x00\n\x00a\x00b", "line 2: it has U+FFFD"},
 		{exported, "id,n\na,1", "give --key"},
 	} {
 		input := source{opts: c.opts, reject: (&importer{}).rejectBad}
@@ -52,6 +55,12 @@ func TestNullFieldsAreCounted(t *testing.T) {
 	lines := []string{`{"Key":"a","Value":"null","doc":null}`, `{"key":"b","doc":{"in":{"x":null,"y":"$5"},"list":[null,{"$a":null}],"z":null}}`}
 	mustImport(t, depot, lines, parallel, Tally{Imported: 2, Nulls: 2, FirstNull: `"/in/x" on line 2`})
 	wantExport(t, depot, []string{`{"key":"a","value":"null"}`, `{"key":"b","doc":{"in":{"y":"$5"},"list":[null,{"$a":null}]}}`})
+}
+
+func TestAValueIsSkippedThoughItIsEscapedAnotherWay(t *testing.T) {
+	depot := startMember(t).client(t)
+	mustImport(t, depot, []string{`{"key":"a","doc":{"by":"Zoë","list":[{"x":1,"y":2}]}}`}, parallel, Tally{Imported: 1})
+	mustImport(t, depot, []string{`{"key":"a","doc":{"by":"Zo\u00eb","list":[{"y":2,"x":1}]}}`}, parallel, Tally{Skipped: 1})
 }
 
 func TestEqualSiblingsOnOneLineOfAnArrayAreAllKept(t *testing.T) {
@@ -70,7 +79,7 @@ func TestAFirstLoadOfRowsLooksNothingUpAndASecondWritesNothing(t *testing.T) {
 	api := m.API
 	var reads atomic.Int64
 	m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodGet {
+		if r.Method == http.MethodGet || r.URL.Path == "/v1/read" {
 			reads.Add(1)
 		}
 		api.ServeHTTP(w, r)
@@ -83,10 +92,10 @@ func TestAFirstLoadOfRowsLooksNothingUpAndASecondWritesNothing(t *testing.T) {
 	opts := byKey(t, "part/{id}")
 	opts.Numbers = []string{"km"}
 	reads.Store(0)
-	if mustImport(t, depot, rows[:1200], opts, Tally{Imported: 1199}); reads.Load() != 1 {
+	if mustImport(t, depot, rows[:1200], opts, Tally{Imported: 1199, CutAt: 1200}); reads.Load() != 1 {
 		t.Errorf("a first load made %d reads", reads.Load())
 	}
-	mustImport(t, depot, rows, opts, Tally{Imported: 301, Skipped: 1199})
+	mustImport(t, depot, rows, opts, Tally{Imported: 301, Skipped: 1199, CutAt: 1501})
 	wantExport(t, depot, want)
 }
 

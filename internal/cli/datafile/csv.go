@@ -18,16 +18,17 @@ import (
 
 // CSVOptions say how to read a CSV.
 type CSVOptions struct {
-	Delimiter rune     // a comma, if zero
-	Required  []string // columns that the header must have
-	Numbers   []string // columns whose cells are numbers. An empty one is null
+	Delimiter  rune     // a comma, if zero
+	Required   []string // columns that the header must have
+	Numbers    []string // columns whose cells are numbers. An empty one is null
+	KeepTotals bool     // takes a row that looks like a spreadsheet's totals for a record
 }
 
 // CSV yields each row as an object, whose names are in the first row. Cells are strings, as they are written.
 // Rows with nothing in them are skipped, and none may be longer than bytesMax.
 func CSV(text io.Reader, bytesMax int, opts CSVOptions) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		r := csvReader{tape: newTape(text, bytesMax)}
+		r := csvReader{tape: newTape(text, bytesMax), keepTotals: opts.KeepTotals}
 		r.rows = csv.NewReader(r.tape)
 		r.rows.Comma, r.rows.FieldsPerRecord, r.rows.ReuseRecord = cmp.Or(opts.Delimiter, ','), -1, true
 		err := r.readHeader(opts)
@@ -44,10 +45,11 @@ func CSV(text io.Reader, bytesMax int, opts CSVOptions) iter.Seq2[Record, error]
 }
 
 type csvReader struct {
-	tape    *tape
-	rows    *csv.Reader
-	columns []column
-	object  []byte
+	tape       *tape
+	rows       *csv.Reader
+	columns    []column
+	object     []byte
+	keepTotals bool
 }
 
 type column struct {
@@ -70,6 +72,7 @@ func (r *csvReader) row() (Record, []string, error) {
 		text := bytes.TrimLeft(r.tape.takeUpTo(r.rows.InputOffset()), "\r\n")
 		start := Place{Line: r.tape.line - int64(bytes.Count(text, []byte("\n")))}
 		record := Record{Place: start, Text: bytes.TrimRight(text, "\r\n")}
+		record.MayBeCut = !bytes.ContainsAny(text[max(len(text)-1, 0):], "\r\n\"")
 		if record.Err = CheckText(record.Text); record.Err == nil && isMalformed {
 			record.Err = fmt.Errorf(`%w: a cell that has a quote must be in quotes, with that one doubled, as in "5"" pipe"`, malformed.Err)
 		}
@@ -166,6 +169,8 @@ func (r *csvReader) objectOf(cells []string) (_ []byte, err error) {
 		return nil, fmt.Errorf("the header has %d columns, and this row has %d", len(r.columns), len(cells))
 	} else if len(cells) > 1 && slices.EqualFunc(cells, r.columns, isNameOf) {
 		return nil, errors.New("the row repeats the header, as when files are joined")
+	} else if label, ok := totalsLabel(cells); ok && !r.keepTotals {
+		return nil, fmt.Errorf("%q and numbers look like a row of totals: remove it, or give --keep-totals if it is a record", label)
 	}
 	object := append(r.object[:0], '{')
 	for i, c := range r.columns {
@@ -189,6 +194,19 @@ func (r *csvReader) objectOf(cells []string) (_ []byte, err error) {
 }
 
 func isNameOf(cell string, c column) bool { return strings.Trim(cell, "\ufeff \t") == c.name }
+
+var (
+	wordForTotal = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum):?$`)
+	amount       = regexp.MustCompile(`^\PL*\d\PL*$`) // with any sign, currency or separators
+)
+
+// totalsLabel returns the row's first filled cell, if that says "Total" or the like, and only amounts follow it.
+func totalsLabel(cells []string) (label string, ok bool) {
+	first := slices.IndexFunc(cells, isFilled)
+	label, rest := strings.TrimSpace(cells[first]), cells[first+1:]
+	isText := func(cell string) bool { return isFilled(cell) && !amount.MatchString(cell) }
+	return label, wordForTotal.MatchString(label) && slices.ContainsFunc(rest, isFilled) && !slices.ContainsFunc(rest, isText)
+}
 
 var (
 	plainNumber = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d+)?$`)

@@ -30,6 +30,9 @@ type Record struct {
 	Object  []byte // as a JSON object
 	Err     error  // why there is no object. The records after it can still be read
 	InArray bool
+	// MayBeCut marks a CSV's last row if neither a line break nor a quote ends it. Some programs
+	// save whole files so, and nothing tells those from one that was cut inside its last cell.
+	MayBeCut bool
 }
 
 var errTooLong = errors.New("too long for one record, whose value may have 1 MiB")

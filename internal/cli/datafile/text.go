@@ -73,6 +73,13 @@ func CheckText(text []byte) error {
 	return nil
 }
 
+// ErrLostCharacter explains text for which [HasLostCharacter] is true.
+var ErrLostCharacter = errors.New("it has U+FFFD, which stands for a character that is lost: " +
+	"half of a UTF-16 surrogate pair, or one that an earlier conversion could not read")
+
+// HasLostCharacter reports whether text has the mark that decoders, that of [Text] too, put for what they cannot read.
+func HasLostCharacter(text []byte) bool { return bytes.Contains(text, []byte("\ufffd")) }
+
 // StartsAsJSON reports whether text opens an object or an array. It consumes nothing.
 func StartsAsJSON(text *bufio.Reader) bool {
 	for n := 1; ; n++ {
