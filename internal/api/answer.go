@@ -189,7 +189,7 @@ func (a *answer) value(value []byte) *answer {
 
 // source writes the members that say where, by whom and when a version was made.
 func (a *answer) source(v *causal.Version) {
-	a.raw(`,"member":`).quote(a.node.MemberName(v.Dot.Origin.Member()))
+	a.raw(`,"member":`).quote(a.backend.WrittenAt(v))
 	a.raw(`,"author":`).quote(string(v.Author)).raw(`,"time":"`)
 	a.buf = append(appendTime(a.buf, time.UnixMilli(v.Time).UTC()), '"')
 }

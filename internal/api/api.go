@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -33,24 +32,16 @@ import (
 
 // A Node is what the API needs of a [node.Node].
 type Node interface {
-	Get(ctx context.Context, after replica.Session, key string) (replica.Item, replica.Session, error)
-	GetMany(ctx context.Context, after replica.Session, keys []string) (replica.Page, replica.Session, error)
-	Write(ctx context.Context, after replica.Session, r replica.Request) ([]replica.Result, replica.Session, error)
-	Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error)
+	Keys
 	Watch(ctx context.Context, after replica.Session, prefix string, from replica.Session) (*replica.Watcher, replica.Session, error)
 	Changes(ctx context.Context, after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error)
-	CheckSession(replica.Session) error
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 	Replica() *replica.Replica
-	Behind() (time.Duration, bool)
-	Ready() bool
 	Withdrawn() bool
 	Status() node.Status
-	Members() []node.MemberStatus
 	Leaving(name string) bool
 	MemberName(causal.MemberID) string
-	Revoked(tokenID string) bool
 	RosterLost() bool
 	Revocations() []string
 
@@ -76,9 +67,10 @@ type Options struct {
 
 func (o Options) logger() *slog.Logger { return cmp.Or(o.Logger, slog.Default()) }
 
-// A server is the API of one node, and what all its calls share.
+// A server is the API of one backend, and what all its calls share.
 type server struct {
-	node    Node
+	backend Backend
+	node    Node // nil unless the backend is a member; see route.servedAnywhere
 	signer  *signed.Signer
 	tokens  *token.Verifier
 	console http.Handler
@@ -101,9 +93,15 @@ type server struct {
 
 // New returns the API of a node.
 func New(n Node, id *identity.Identity, opts Options) http.Handler {
+	s := newServer(member{n}, id, opts, metrics.Sources{Status: n.Status, Members: n.Members})
+	s.node = n
+	return allowOrigins(s, opts.CORSOrigins)
+}
+
+func newServer(backend Backend, id credentials, opts Options, sources metrics.Sources) *server {
 	l := limitsFor(opts.Memory)
 	s := &server{
-		node:     n,
+		backend:  backend,
 		signer:   id.Signer(),
 		tokens:   id.Tokens(),
 		console:  opts.Console,
@@ -117,13 +115,11 @@ func New(n Node, id *identity.Identity, opts Options) http.Handler {
 
 		batchBodyMax: l.batchBody,
 	}
-	s.metrics = metrics.New(metrics.Sources{
-		Status: n.Status, Members: n.Members, CertificateExpiry: id.Expiry,
-		Bytes: s.bytes, Watchers: s.watchers, ErrorCodes: problemCodes(),
-	})
+	sources.CertificateExpiry, sources.Bytes, sources.Watchers, sources.ErrorCodes = id.Expiry, s.bytes, s.watchers, problemCodes()
+	s.metrics = metrics.New(sources)
 	s.routes = routeTable(s.metrics)
 	s.diskErrors.Interval = diskErrorsEvery
-	return allowOrigins(s, opts.CORSOrigins)
+	return s
 }
 
 // Serve serves h on ln until ctx ends, then lets answers in progress finish.

@@ -97,7 +97,7 @@ func (c *call) verify() (*token.Grant, error) {
 	if err != nil {
 		return nil, err
 	}
-	switch lost, revoked := c.node.RosterLost(), c.node.Revoked(grant.ID); { // in that order, since a repair may come between
+	switch lost, revoked := c.node != nil && c.node.RosterLost(), c.backend.Revoked(grant.ID); { // in that order, since a repair may come between
 	case lost && (revoked || !mends(c.r)):
 		return nil, errRosterLost
 	case revoked:
@@ -108,9 +108,9 @@ func (c *call) verify() (*token.Grant, error) {
 
 // checkCurrent passes a member that has no reason to think its records out of date (R16).
 func (c *call) checkCurrent() error {
-	if c.node.Withdrawn() {
+	if c.node != nil && c.node.Withdrawn() {
 		return node.ErrRemoved
-	} else if !c.node.Ready() {
+	} else if !c.backend.Ready() {
 		return node.ErrSyncing
 	}
 	return nil
@@ -186,7 +186,7 @@ func (c *call) session() (latest replica.Session, err error) {
 			latest, other = other, latest
 		}
 		if err == nil && other != (replica.Session{}) {
-			err = c.node.CheckSession(other)
+			err = c.backend.CheckSession(other)
 		}
 		if err != nil {
 			return replica.Session{}, err

@@ -52,7 +52,7 @@ func (c *call) readItem(after replica.Session, sources bool) (replica.Item, repl
 	if sources {
 		ctx = document.WithSources(ctx)
 	}
-	return c.node.Get(ctx, after, c.space.stored(c.subject))
+	return c.backend.Get(ctx, after, c.space.stored(c.subject))
 }
 
 func (c *call) scan() error {
@@ -104,7 +104,7 @@ func (c *call) readPage(after replica.Session, q replica.Query) (replica.Page, r
 	if q.Until != "" {
 		q.Until = c.space.stored(q.Until)
 	}
-	page, at, err := c.node.Scan(c.deadlines.next(), after, q)
+	page, at, err := c.backend.Scan(c.deadlines.next(), after, q)
 	page.Next = clientKey(page.Next)
 	return page, at, err
 }

@@ -78,5 +78,5 @@ func (c *call) readItems(after replica.Session, keys []string) (replica.Page, re
 		return replica.Page{}, replica.Session{}, errTooManyReads
 	}
 	defer c.reads.Leave(weight)
-	return c.node.GetMany(c.deadlines.next(), after, keys)
+	return c.backend.GetMany(c.deadlines.next(), after, keys)
 }

@@ -72,6 +72,17 @@ var routes = []route{
 	{method: "GET", path: "/openapi.json", handle: (*call).openAPI},
 }
 
+// servedAnywhere reports whether a route needs only a Backend. The others need a member.
+func (rt *route) servedAnywhere() bool {
+	switch rt.path {
+	case keyPath, docPath, readPath, "/v1/batch":
+		return true
+	case "/v1/kv", "/v1/docs", "/v1/watch", "/v1/status", "/v1/members":
+		return rt.method == http.MethodGet
+	}
+	return !strings.HasPrefix(rt.path, "/v1/")
+}
+
 func routeTable(m *metrics.Metrics) map[string][]route {
 	table := map[string][]route{}
 	for _, rt := range routes {
@@ -124,6 +135,9 @@ func (c *call) dispatch() error {
 	if err != nil {
 		return err
 	}
+	if c.node == nil && !rt.servedAnywhere() {
+		return notFound.with("only a member serves this path")
+	}
 	if rt.right != "" && !c.grant.Allows(rt.right) {
 		return forbidden.with("the token lacks the %s right", rt.right)
 	}
@@ -139,7 +153,7 @@ func (c *call) dispatch() error {
 }
 
 func (c *call) setBehind() {
-	if since, behind := c.node.Behind(); behind {
+	if since, behind := c.backend.Behind(); behind {
 		c.w.Header().Set(behindHeader, strconv.Itoa(int(math.Ceil(since.Seconds()))))
 	} else {
 		delete(c.w.Header(), behindHeader)

@@ -9,7 +9,7 @@ import (
 var openAPIDocument []byte
 
 func (c *call) status() error {
-	c.sendJSON(http.StatusOK, jsonType, c.node.Status())
+	c.sendJSON(http.StatusOK, jsonType, c.backend.StatusDocument())
 	return nil
 }
 
@@ -17,7 +17,7 @@ func (c *call) status() error {
 const memberBytes = 512
 
 func (c *call) members() error {
-	members := c.node.Members()
+	members := c.backend.Members()
 	if err := c.holdAnswer(memberBytes * len(members)); err != nil {
 		return err
 	}
@@ -31,7 +31,7 @@ func (c *call) healthz() error {
 }
 
 func (c *call) readyz() error {
-	if !c.node.Ready() {
+	if !c.backend.Ready() {
 		return syncing.with("this member is copying from a peer; /v1/status shows its progress")
 	}
 	c.sendJSON(http.StatusOK, jsonType, map[string]string{"state": "ready"})

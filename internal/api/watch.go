@@ -36,7 +36,7 @@ func (c *call) watch() error {
 		return errTooManyWatches
 	}
 	defer c.watchers.Give(1)
-	watcher, at, err := c.node.Watch(c.deadlines.next(), after, prefix, from)
+	watcher, at, err := c.backend.Follow(c.deadlines.next(), after, prefix, from, noContexts)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (c *call) watch() error {
 	c.w.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
 	s := stream{c.begin(http.StatusOK, eventStreamType)}
 	defer s.end()
-	s.noContexts, watcher.NoContexts = noContexts, noContexts
+	s.noContexts = noContexts
 	if c.r.Method == http.MethodHead {
 		return nil
 	}
@@ -71,7 +71,7 @@ func later(at, after replica.Session) replica.Session {
 // resumes from its last event, and is then refused with a reason if there is one.
 type stream struct{ *answer }
 
-func (s *stream) follow(watcher *replica.Watcher) {
+func (s *stream) follow(watcher Watcher) {
 	ctx, cancel := admission.UntilStop(s.r)
 	defer cancel()
 	s.endless = true
@@ -94,7 +94,7 @@ func (s *stream) follow(watcher *replica.Watcher) {
 }
 
 // nextChanges returns none if there were none for a while, or the replica was too busy to read them.
-func nextChanges(ctx context.Context, watcher *replica.Watcher) (changes []replica.Change, err error) {
+func nextChanges(ctx context.Context, watcher Watcher) (changes []replica.Change, err error) {
 	brief, cancel := context.WithTimeout(ctx, recheckEvery)
 	defer cancel()
 	if err = watcher.Await(brief); err == nil {

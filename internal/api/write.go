@@ -127,7 +127,7 @@ func (c writeCall) save(after replica.Session, request replica.Request) ([]repli
 	if err := c.authenticate(); err != nil { // it may have waited for its turn
 		return nil, err
 	}
-	results, at, err := c.node.Write(c.deadlines.next(), after, request)
+	results, at, err := c.backend.Write(c.deadlines.next(), after, request)
 	c.setSession(at)
 	return results, err
 }

@@ -1,0 +1,68 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"depotledger.example/depot/internal/auth/signed"
+	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
+)
+
+// Keys is the part of a [Backend] that a [node.Node] offers as it is.
+// In each call, after is the moment of the client's last answer, or zero.
+type Keys interface {
+	Get(ctx context.Context, after replica.Session, key string) (replica.Item, replica.Session, error)
+	GetMany(ctx context.Context, after replica.Session, keys []string) (replica.Page, replica.Session, error)
+	Write(ctx context.Context, after replica.Session, r replica.Request) ([]replica.Result, replica.Session, error)
+	Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error)
+	CheckSession(replica.Session) error
+
+	Behind() (time.Duration, bool)
+	Ready() bool
+	Members() []node.MemberStatus
+	Revoked(tokenID string) bool
+}
+
+// A Backend is whatever serves keys. The handlers that read, write and watch them know nothing else.
+type Backend interface {
+	Keys
+	// Follow watches the keys with a prefix, from the moment from or else from now.
+	Follow(ctx context.Context, after replica.Session, prefix string, from replica.Session, noContexts bool) (Watcher, replica.Session, error)
+	// WrittenAt names the site that accepted a version from its client.
+	WrittenAt(*causal.Version) string
+	// StatusDocument returns the answer to /v1/status.
+	StatusDocument() any
+}
+
+// A Watcher is an open watch. Its methods are as those of a [replica.Watcher].
+// It is an alias, so that a backend need not import this package.
+type Watcher = interface {
+	Await(context.Context) error
+	Next(context.Context) ([]replica.Change, error)
+}
+
+// credentials are what a server signs and checks with.
+type credentials interface {
+	Signer() *signed.Signer
+	Tokens() *token.Verifier
+	Expiry() time.Time
+}
+
+// A member is a Node as a Backend.
+type member struct{ Node }
+
+func (m member) Follow(ctx context.Context, after replica.Session, prefix string, from replica.Session, noContexts bool) (Watcher, replica.Session, error) {
+	watcher, at, err := m.Watch(ctx, after, prefix, from)
+	if err != nil {
+		return nil, at, err
+	}
+	watcher.NoContexts = noContexts
+	return watcher, at, nil
+}
+
+func (m member) WrittenAt(v *causal.Version) string { return m.MemberName(v.Dot.Origin.Member()) }
+
+func (m member) StatusDocument() any { return m.Status() }
