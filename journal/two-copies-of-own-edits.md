@@ -32,7 +32,7 @@ So a lone save takes a third longer, and a busy member pays nothing that shows, 
 
 **A crash can leave either stream ahead,** with edits that were never acknowledged. Damage to the other's end looks the same, so a start keeps them whenever it can.
 It cannot if the own stream is ahead and the window has lost other members' edits before it. A later block of the own stream proves that the window was synced, and that is then damage. Otherwise the own stream is cut.
-To keep such an edit until its dependencies came would have held up a member after an ordinary power cut.
+To keep such an edit until its dependencies came would have held up a member after an ordinary power cut. That cut could take an acknowledged edit, and [an order between the syncs](bug-twins1-cut-of-an-acknowledged-edit.md) has replaced it.
 
 **The witness is kept twice too,** 4 KiB apart in one write. The first version was not, and a flipped bit there still stopped a cut-off depot, and said that writes might be lost.
 

@@ -117,6 +117,8 @@ type Log struct {
 	writing     signal.Mutex // held to write to either stream
 	lastOwn     causal.Dot   // the last own edit that was written; it needs writing
 	reshaping   signal.Mutex // held to drop or rewrite a segment
+	// singleUnsynced says that the window may have an unsynced entry with no second copy. It needs writing.
+	singleUnsynced bool
 
 	toWrite, toShed, toAllocate signal.Nudge
 	appended, progressed        signal.Broadcast

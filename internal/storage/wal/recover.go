@@ -19,8 +19,6 @@ const unknown = math.MaxUint64
 // A survey is what reading an unsealed segment shows.
 type survey struct {
 	synced, end int64 // offsets: up to which it is known to be synced, and where its last good block ends
-	// proven is the position before which the entries are known to have been synced.
-	proven uint64
 	// lost is its last position that was written and cannot be read, or unknown, or zero if there is none.
 	lost uint64
 }
@@ -60,9 +58,6 @@ func (s *segment) survey(file *scanner, follows uint64, w witness) (v survey) {
 		for _, e := range b.entries[:min(b.next(), follows)-b.first] {
 			s.add(e)
 		}
-		if b.offset < v.synced {
-			v.proven = s.next
-		}
 	}
 	if follows != unknown {
 		skip(0, follows)
@@ -86,19 +81,15 @@ type streamEnd struct {
 	last   *segment // that file, or nil if there is none
 }
 
-// load reads what a stream's files hold before position until, and changes none of them.
+// load reads what a stream's files hold, and changes none of them.
 // A stream that has no file begins at first. Segments that lack entries are marked as repairable.
-func (s *stream) load(first, until uint64, w witness) (end streamEnd, err error) {
+func (s *stream) load(first uint64, w witness) (end streamEnd, err error) {
 	found, err := listSegments(s.files, s.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return end, err
 	}
-	s.segments, s.cutOff = nil, nil
-	for ; len(found) > 0 && found[len(found)-1].first >= until; found = found[:len(found)-1] {
-		s.cutOff = append(s.cutOff, found[len(found)-1])
-	}
 	for i, seg := range found {
-		follows := until
+		follows := uint64(unknown)
 		if i+1 < len(found) {
 			follows = found[i+1].first
 		}
@@ -154,19 +145,19 @@ func (f foundLog) endUnknown() bool { return f.witness.illegible || f.window.los
 
 // load reads both streams, and brings their ends level in memory. It changes no file.
 //
-// The streams are synced at the same time, so a crash may leave either ahead, with entries that were never
-// acknowledged. Damage to the other's end looks much the same, so what is ahead is kept whenever it can be.
-// It cannot if the own stream is ahead, and the window has lost others' edits before it, on which it may depend.
+// A crash may leave either stream ahead, with entries that were never acknowledged. Damage to the other's end
+// looks the same, so what is ahead is always kept. No crash leaves the own stream beyond entries that only
+// the window had (see writeGroup), so those count as lost.
 func (l *Log) load() (found foundLog, err error) {
 	w, err := readWitness(l.opts.FS, l.opts.Dir)
 	if found.witness = w; err != nil {
 		return found, err
 	}
-	if found.window, err = l.window.load(l.opts.First, unknown, w); err != nil {
+	if found.window, err = l.window.load(l.opts.First, w); err != nil {
 		return found, err
 	}
 	ownNext := max(w.ownNext, l.window.lastTwin()+1)
-	if found.own, err = l.own.load(ownNext, unknown, witness{illegible: w.illegible}); err != nil {
+	if found.own, err = l.own.load(ownNext, witness{illegible: w.illegible}); err != nil {
 		return found, err
 	}
 	if found.window.last == nil { // so every own edit counts as one that has left the window
@@ -181,13 +172,7 @@ func (l *Log) load() (found foundLog, err error) {
 		if err != nil {
 			return found, err
 		}
-		if e.Position == l.window.last().next || e.twin < found.own.proven || found.endUnknown() {
-			l.window.extend(e.Position + 1)
-		} else if _, err := l.own.load(e.twin, e.twin, witness{}); err != nil {
-			return found, err
-		} else {
-			break
-		}
+		l.window.extend(e.Position + 1)
 	}
 	l.own.extend(ownNext)
 	defer l.damageFound.Store(l.damageFound.Load()) // what a crash has left short is no damage

@@ -28,7 +28,6 @@ type stream struct {
 	file     vfs.File      // the last segment
 	synced   int64         // of file
 	blocks   []byte        // reused between appends
-	cutOff   []*segment    // that were found beyond the stream's end, newest first, and go before the last is made
 	empties  []*segment    // that were found at the start, and go once the last is made
 	rewrites atomic.Uint64 // rises before a rewritten segment's old file goes
 
@@ -59,9 +58,6 @@ func (s *stream) make() error {
 	if !s.isUnmade() {
 		return nil
 	}
-	if err := s.remove(s.cutOff); err != nil {
-		return err
-	}
 	allocated, err := s.prepare(s.last(), 0)
 	if err != nil {
 		return err
@@ -76,7 +72,7 @@ func (s *stream) make() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.file, s.allocated, s.unmade, s.cutOff, s.empties = file, allocated, false, nil, nil
+	s.file, s.allocated, s.unmade, s.empties = file, allocated, false, nil
 	return nil
 }
 

@@ -158,15 +158,22 @@ func isBinding(e Entry) bool { return e.Binding }
 
 // writeGroup writes entries to the window, and the own ones among them to the own stream too.
 // unsynced is the first position that has yet to be synced.
+//
+// An entry enters the own stream only once the window has synced every earlier entry that has no second copy.
+// So a crash never leaves an own copy beyond a gap, and a start that finds one knows that the window is damaged.
+// The streams are synced at the same time unless such an entry is in the way.
 func (l *Log) writeGroup(entries []Entry, unsynced uint64, sync bool) error {
 	var own []Entry
+	windowFirst := false
 	for i := range entries {
-		if entries[i].twin != 0 {
-			own = append(own, entries[i].mirrored())
+		if entries[i].twin == 0 {
+			l.singleUnsynced = true
+		} else {
+			own, windowFirst = append(own, entries[i].mirrored()), l.singleUnsynced
 		}
 	}
 	if len(entries) > 0 {
-		// The own stream's new file cuts off what a crash left beyond the window, whose positions are about to be used again.
+		// The own stream's new file cuts off what a crash tore, whose positions are about to be used again.
 		if err := l.own.awaitFile(); err != nil {
 			return fmt.Errorf("write the log: %w", err)
 		}
@@ -178,6 +185,11 @@ func (l *Log) writeGroup(entries []Entry, unsynced uint64, sync bool) error {
 		l.lastOwn = own[len(own)-1].Last()
 	}
 	err := l.window.append(entries)
+	if err == nil && windowFirst {
+		if err := l.syncWindow(); err != nil {
+			return fmt.Errorf("sync the log: %w", err)
+		}
+	}
 	if err == nil {
 		err = l.own.append(own)
 	}
@@ -198,11 +210,16 @@ func (l *Log) writeGroup(entries []Entry, unsynced uint64, sync bool) error {
 // syncStreams syncs both at once, so that the file system can commit them together.
 func (l *Log) syncStreams() error {
 	if !l.own.dirty() {
-		return l.window.sync()
+		return l.syncWindow()
 	}
 	own := make(chan error, 1)
 	go func() { own <- l.own.sync() }()
-	return errors.Join(l.window.sync(), <-own)
+	return errors.Join(l.syncWindow(), <-own)
+}
+
+func (l *Log) syncWindow() error {
+	l.singleUnsynced = false // a failure stops the log
+	return l.window.sync()
 }
 
 // LeaveOutUnsynced lowers a clock, which covers every entry, to what is on the disk.

@@ -10,10 +10,10 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -159,23 +159,67 @@ func withoutTheWindowsLastSync(t *testing.T) *disktest.Disk {
 
 // The sync had ended here, so the edit was acknowledged, and the zeros are damage.
 func TestAnAcknowledgedEditOutlivesAPowerCutAndTheLossOfTheWindowsEnd(t *testing.T) {
-	bugtest.ExpectFailure(t, "Twins1", `it opens with own edits \[1\]`, func(t *testing.T) {
-		l, err := Open(options(withoutTheWindowsLastSync(t), 1<<20))
-		if errors.Is(err, disk.ErrDamaged) { // so the log is set aside, with the edit in it
-			return
-		}
-		must(t, err)
-		defer l.Close()
-		if got := counters(t, l.Oldest())[own]; !slices.Equal(got, span1(2)) {
-			t.Errorf("it opens with own edits %v", got)
+	files := withoutTheWindowsLastSync(t)
+	if _, err := Open(options(files, 1<<20)); !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("it opens: %v", err)
+	}
+	if got, _ := quarantined(t, files); !slices.Equal(got, span1(2)) {
+		t.Errorf("the log that is set aside has own edits %v", got)
+	}
+}
+
+func TestTheStreamsAreSyncedAtOnceUnlessAnothersUnsyncedEditComesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := disktest.New()
+		l := open(t, options(files, 1<<20))
+		files.Before(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		for _, c := range []struct {
+			entries []Entry
+			turns   time.Duration
+		}{
+			{[]Entry{entry(own, 1), entry(other, 1)}, 1},
+			{[]Entry{entry(own, 2)}, 1},
+			{[]Entry{entry(own, 3), entry(other, 2), entry(own, 4)}, 2},
+			{[]Entry{entry(own, 5)}, 1},
+		} {
+			began := time.Now()
+			must(t, l.Sync(t.Context(), l.Append(c.entries...)))
+			if turns := time.Since(began) / time.Second; turns != c.turns {
+				t.Errorf("the save of %s took %d turns of syncs, want %d", c.entries[0].First, turns, c.turns)
+			}
 		}
 	})
 }
 
-// A power cut during the sync leaves the same bytes. The edit that is cut may depend on the other member's, which is lost.
+// withATornSync returns a disk whose power failed in the sync after own edit 1. The window has nothing of that
+// sync. The own stream lacks its first block, and has later ones whole.
+func withATornSync(t *testing.T) *disktest.Disk {
+	files := disktest.New()
+	l := open(t, options(files, 1<<30))
+	add(t, l, own, 1, 1)
+	inWindow, inOwn := l.window.size(), l.own.size()
+	for n, size := uint64(2), 0; size < 2*blockBytes; n++ {
+		l.Append(entry(own, n))
+		size += len(entry(own, n).Batch)
+	}
+	must(t, l.Sync(t.Context(), l.Head()))
+	files = files.Crash(0, 0)
+	disktest.Rewrite(t, files, segmentPaths(t, files)[0], func(b []byte) []byte { return b[:inWindow] })
+	disktest.Rewrite(t, files, pathsOf(t, files, ownDir)[0], func(b []byte) []byte {
+		clear(b[inOwn : 4*sectorBytes])
+		return b
+	})
+	return files
+}
+
 func TestAnEditThatAStartHasCutDoesNotComeBackWhenTheNextFileIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files, restarted := withoutTheWindowsLastSync(t), causal.NewOrigin(own.Member(), 2)
+		files, restarted := withATornSync(t), causal.NewOrigin(own.Member(), 2)
 		must(t, open(t, options(files, 1<<20)).Close()) // the start that cuts it ends before it has rewritten anything
 		l := open(t, options(files, 1<<20))
 		l.Trim(nil, false)
