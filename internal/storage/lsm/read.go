@@ -21,6 +21,12 @@ var searches = sync.Pool{New: func() any { return new(search) }}
 // reusedBytesMax keeps the buffers of a few large values from being held for all.
 const reusedBytesMax = 1 << 20
 
+func (s *search) release() {
+	if s.stack.reset(); cap(s.stack.copies)+cap(s.stack.folded) <= reusedBytesMax {
+		searches.Put(s)
+	}
+}
+
 // A Mark is the moment of a Reading. The zero Mark is before everything.
 type Mark struct {
 	epoch uint64
@@ -46,11 +52,7 @@ func (t *Tree) Get(key []byte) ([]byte, error) {
 // if that is all that has happened to the tree. Otherwise it reads the whole value.
 func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 	s := searches.Get().(*search)
-	defer func() {
-		if s.stack.reset(); cap(s.stack.copies)+cap(s.stack.folded) <= reusedBytesMax {
-			searches.Put(s)
-		}
-	}()
+	defer s.release()
 	t.mu.RLock()
 	known := t.damage
 	if h := known.holes.holding(key); h != nil {
@@ -81,6 +83,11 @@ func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 			return r, nil
 		}
 	}
+	return t.foldFound(key, s, r)
+}
+
+// foldFound completes a reading with the value of the entries that a search has found.
+func (t *Tree) foldFound(key []byte, s *search, r Reading) (Reading, error) {
 	value, err := s.stack.fold(t.opts.MergeOperator, r.Whole)
 	if errors.Is(err, disk.ErrDamaged) {
 		err = t.Spoil(key, err)
@@ -111,14 +118,9 @@ type Walk struct {
 
 // Walk returns a walk that stands nowhere until Seek or SeekBack.
 func (t *Tree) Walk() *Walk {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	w := &Walk{operator: t.opts.MergeOperator, version: t.use(), merge: t.newMerge()}
-	for _, m := range t.frozen {
-		w.memtables = append(w.memtables, m.view(&t.mu))
-	}
-	w.memtables = append(w.memtables, t.active.view(&t.mu))
-	return w
+	now := t.Snapshot()
+	defer now.Close()
+	return now.Walk()
 }
 
 // Seek moves to the first key at or after from, which must be above every key

@@ -1,28 +1,69 @@
 package store
 
-import "depotledger.example/depot/internal/causal"
+import (
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/merge"
+)
 
-// A Moment reads records by key as they were when it was made. That is several times as slow as Store.Read.
-type Moment struct{ records Records }
+// A Moment reads records as they were when it was made. It must be closed.
+type Moment struct {
+	// Position is that of the last entry of the log that the records reflect.
+	Position uint64
 
-// MomentAtFrontier returns the present moment, which must be closed, and its frontier.
+	store *Store
+	tree  *lsm.Snapshot
+}
+
+// Moment returns the present moment.
+func (s *Store) Moment() *Moment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.moment()
+}
+
+// MomentAtFrontier returns the present moment, and its frontier.
 func (s *Store) MomentAtFrontier() (*Moment, *causal.Frontier) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return &Moment{Records{store: s, it: s.tree.Walk()}}, s.frontier()
+	return s.moment(), s.frontier()
 }
 
-// Read is as Store.Read. No key may be less than the one before it.
+// moment needs the store's mu.
+func (s *Store) moment() *Moment { return &Moment{s.progress.Position, s, s.tree.Snapshot()} }
+
+// Read is as Store.Read.
 func (m *Moment) Read(key string) (Record, error) {
-	w := &m.records
-	if !w.Valid() || w.Key() != key {
-		w.it.Seek(appendRecordKey(nil, key), appendRecordKey(nil, key+"\x00")) // so that no other key's damage is met
+	s, stored := m.store, appendRecordKey(make([]byte, 0, 1+len(key)), key)
+	reading, err := m.tree.Get(stored)
+	if err != nil {
+		return Record{}, err
+	} else if reading.Long != nil {
+		return Record{long: reading.Long, fail: s.spoiler(key)}, nil
 	}
-	if !w.Valid() {
-		return Record{}, w.Err()
+	read, err := result{}.then(reading, merge.Operator(s.readOperator()))
+	if err != nil {
+		return Record{}, s.tree.Spoil(stored, err)
 	}
-	return w.Record(), w.Err()
+	return Record{narrow: read.record.Settle(s.stable)}, nil
 }
 
-// Close lets go of the moment. The records that it has given last until they are closed.
-func (m *Moment) Close() error { return m.records.Close() }
+// Records returns a walk that stands at the first record of a range, or at its last to go backward. It cannot SkipTo.
+func (m *Moment) Records(keys Range, backward bool) *Records {
+	walk, stored := m.tree.Walk(), keys.inTree()
+	if backward {
+		walk.SeekBack(stored.From, stored.To)
+	} else {
+		walk.Seek(stored.From, stored.To)
+	}
+	return &Records{store: m.store, it: walk}
+}
+
+// Bytes returns about how much disk the flushed records of a range take.
+func (m *Moment) Bytes(keys Range) int64 { return m.tree.Bytes(keys.inTree()) }
+
+// Close lets go of the moment, and never fails. The records and walks that it has given last until they are closed.
+func (m *Moment) Close() error {
+	m.tree.Close()
+	return nil
+}
