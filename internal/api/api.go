@@ -28,6 +28,7 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/view/index"
 )
 
 // A Node is what the API needs of a [node.Node].
@@ -35,6 +36,10 @@ type Node interface {
 	Keys
 	Watch(ctx context.Context, after replica.Session, prefix string, from replica.Session) (*replica.Watcher, replica.Session, error)
 	Changes(ctx context.Context, after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error)
+	Query(ctx context.Context, after replica.Session, q index.Query) (index.Answer, replica.Session, error)
+	Indexes(ctx context.Context, after replica.Session) ([]index.Status, error)
+	DeclareIndex(ctx context.Context, after replica.Session, d index.Declaration) error
+	DropIndex(ctx context.Context, after replica.Session, name string) error
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 	Replica() *replica.Replica
@@ -83,6 +88,7 @@ type server struct {
 
 	bytes    *admission.Budget // of large requests and answers
 	reads    *admission.Gate
+	queries  *admission.Gate // which may take seconds, and so must not hold the places of reads
 	writes   *admission.Gate
 	watchers *admission.Budget
 	backups  *admission.Budget
@@ -108,6 +114,7 @@ func newServer(backend Backend, id credentials, opts Options, sources metrics.So
 		log:      opts.logger(),
 		bytes:    admission.NewBudget(l.bytes),
 		reads:    admission.NewGate(l.reads, l.queue),
+		queries:  admission.NewGate(max(l.reads/2, pageWeight), l.queue),
 		writes:   admission.NewGate(l.writes, l.queue),
 		watchers: admission.NewBudget(l.watchers),
 		backups:  admission.NewBudget(1),

@@ -18,6 +18,8 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/storage/envelope"
+	"depotledger.example/depot/internal/view/index"
+	"depotledger.example/depot/internal/view/selector"
 )
 
 // A code is the stable name of one kind of error.
@@ -27,6 +29,7 @@ const (
 	badRequest          code = "bad_request"
 	badKey              code = "bad_key"
 	badContext          code = "bad_context"
+	noIndex             code = "no_index"
 	unauthenticated     code = "unauthenticated"
 	forbidden           code = "forbidden"
 	memberRemoved       code = "member_removed"
@@ -46,6 +49,7 @@ const (
 	internalError       code = "internal"
 	undecodable         code = "undecodable"
 	syncing             code = "syncing"
+	indexBuilding       code = "index_building"
 	overloaded          code = "overloaded"
 	damaged             code = "damaged"
 	diskFull            code = "disk_full"
@@ -60,25 +64,27 @@ var problems = []struct {
 	causes []error
 }{
 	{outcomeUnknown, 500, []error{replica.ErrOutcomeUnknown}},
-	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, node.ErrRemoveSelf}},
+	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, node.ErrRemoveSelf, selector.ErrBad, index.ErrBadDeclaration}},
 	{badKey, 400, nil},
 	{badContext, 400, []error{signed.ErrBadContext}},
+	{noIndex, 400, []error{index.ErrNoIndex}},
 	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired}},
 	{forbidden, 403, nil},
 	{memberRemoved, 403, []error{node.ErrRemoved}},
-	{notFound, 404, []error{node.ErrNoSuchMember}},
+	{notFound, 404, []error{node.ErrNoSuchMember, index.ErrNoSuchIndex}},
 	{methodNotAllowed, 405, nil},
-	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused}},
+	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
 	{notACounter, 409, []error{document.ErrNotACounter}},
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
-	{positionGone, 410, []error{replica.ErrPositionGone}},
+	{positionGone, 410, []error{replica.ErrPositionGone, index.ErrCursorGone}},
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
-	{tooLarge, 413, []error{document.ErrTooLarge, replica.ErrTooManyBytes}},
+	{tooLarge, 413, []error{document.ErrTooLarge, replica.ErrTooManyBytes, selector.ErrTooLarge}},
 	{unsupportedEncoding, 415, nil},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
 	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, replica.ErrOtherLife, replica.ErrRevoked, causal.ErrLacksStable}},
 	{syncing, 503, []error{node.ErrSyncing}},
+	{indexBuilding, 503, []error{index.ErrBuilding}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
 	{damaged, 503, []error{replica.ErrDamaged}},
 	{diskFull, 503, []error{replica.ErrDiskFull}},
@@ -121,6 +127,10 @@ type problem struct {
 	Context string `json:"context,omitempty"`
 	// Resume is the first position in the feed after a gap.
 	Resume string `json:"resume,omitempty"`
+	// Declare is an index that would serve a query. Index names the one that is being built for it, and Progress is from 0 to 1.
+	Declare  *index.Declaration `json:"declare,omitempty"`
+	Index    string             `json:"index,omitempty"`
+	Progress *float64           `json:"progress,omitempty"`
 	// InDoubt says that this may be a repeat, which the client has not seen, of a write that was made.
 	InDoubt bool `json:"in_doubt,omitzero"`
 }
@@ -158,6 +168,12 @@ func (c *call) explain(err error) problem {
 	if gap, ok := errors.AsType[replica.FeedGap](err); ok {
 		p.Resume = c.position(gap.Resume)
 	}
+	if none, ok := errors.AsType[index.NoIndexError](err); ok {
+		p.Declare = none.Declare
+	}
+	if building, ok := errors.AsType[index.BuildingError](err); ok {
+		p.Detail, p.Index, p.Progress = building.Error(), building.Index, &building.Progress
+	}
 	if known {
 		return p
 	}
@@ -173,7 +189,7 @@ func (c *call) explain(err error) problem {
 }
 
 func (c *call) onlyReads() bool {
-	return c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || c.r.URL.Path == readPath
+	return c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || c.r.URL.Path == readPath || c.r.URL.Path == queryPath
 }
 
 func (c *call) logFailure(err error) {

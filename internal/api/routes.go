@@ -28,8 +28,10 @@ const (
 	keyPath    = "/v1/kv/"
 	docPath    = "/v1/docs/"
 	memberPath = "/v1/members/"
+	indexPath  = "/v1/indexes/"
 
 	readPath        = "/v1/read"
+	queryPath       = "/v1/query"
 	revocationsPath = "/v1/revocations"
 
 	// keyParameter names a key in place of the path, which a proxy may tidy: /v1/kv/?key=a%2F%2Fb.
@@ -54,6 +56,11 @@ var routes = []route{
 	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs"}},
 	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix", "docs", "contexts"}},
 	{method: "GET", path: "/v1/changes", right: token.Read, name: "changes", handle: paged((*call).changes), query: terms{"after", "prefix", "limit", "wait", "include"}},
+	{method: "POST", path: queryPath, right: token.Read, name: "query", handle: paged((*call).find)},
+	{method: "GET", path: "/v1/indexes", handle: (*call).listIndexes},
+	{method: "GET", path: indexPath, handle: (*call).getIndex},
+	{method: "PUT", path: indexPath, right: token.Admin, handle: admin(adminCall.declareIndex)},
+	{method: "DELETE", path: indexPath, right: token.Admin, handle: admin(adminCall.dropIndex)},
 	{method: "GET", path: "/v1/status", handle: (*call).status},
 	{method: "GET", path: "/v1/members", handle: (*call).members},
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: admin(adminCall.addMember)},
@@ -166,7 +173,7 @@ func (c *call) operatorRevokes() bool {
 }
 
 func (c *call) match(path string) (*route, error) {
-	for _, parent := range [...]string{keyPath, docPath, memberPath} {
+	for _, parent := range [...]string{keyPath, docPath, memberPath, indexPath} {
 		if rest, ok := strings.CutPrefix(path, parent); ok {
 			path, c.subject = parent, strings.Clone(rest) // a cache that keeps the key must not keep the whole request line
 		}

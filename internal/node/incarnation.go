@@ -16,12 +16,14 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/view/index"
 )
 
 // An incarnation is a replica and its gossip, from opening to closing.
 type incarnation struct {
 	replica      *replica.Replica
 	gossip       *replication.Gossip
+	indexes      *index.Set
 	editRecovery editRecovery
 	upkeep       upkeep
 	trainer      *replica.Trainer // while this member is the one to train dictionaries
@@ -88,6 +90,7 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 		RecoveringEdits: func() bool { return current.editRecovery.unfinished(r) },
 		SetAside:        func() (stability.Undelivered, causal.Clock) { return current.editRecovery.undelivered(r) },
 	}, ln)
+	current.indexes = index.Open(index.Options{Replica: r, Memory: n.opts.Memory, Round: n.opts.GossipInterval, Budget: &n.budget, Logger: n.opts.Logger})
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
 	return nil
@@ -158,6 +161,7 @@ func (in *incarnation) close() error {
 	// Gossip may be waiting for a disk that will never have room.
 	in.replica.Interrupt()
 	in.upkeep.close()
+	in.indexes.Close()
 	in.gossip.Close()
 	return in.replica.Close()
 }

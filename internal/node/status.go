@@ -16,6 +16,7 @@ import (
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/view/index"
 )
 
 // SiblingLimits are how many siblings, and bytes of them, this member lets its own clients give one key.
@@ -64,6 +65,8 @@ type Status struct {
 	Conflicts           int64         `json:"conflicts"`
 	ConflictsLagSeconds float64       `json:"conflicts_lag_seconds"`
 	SiblingLimits       SiblingLimits `json:"sibling_limits"`
+
+	Indexes []index.Status `json:"indexes"`
 
 	FullResyncs uint64               `json:"full_resyncs"`
 	Forks       int                  `json:"forks"` // found here, one for each peer that holds another branch
@@ -125,6 +128,8 @@ func (n *Node) Status() Status {
 
 		ConflictsLagSeconds: r.Conflicts().Lag().Seconds(), Conflicts: r.Conflicts().Count(), // in this order, since no lag vouches for the count
 		SiblingLimits: SiblingLimits{n.opts.MaxSiblings, replica.SiblingBytesMax(n.opts.Memory)},
+
+		Indexes: current.indexes.Statuses(),
 
 		FullResyncs: c.FullResyncs.Load(), Forks: int(c.Forks.Load()), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
 		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),

@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/node/health"
+	"depotledger.example/depot/internal/view/index"
 )
 
 // A snapshot collects from one reading of the node's status, so that a scrape's
@@ -29,6 +30,7 @@ func (s snapshot) Collect(out chan<- prometheus.Metric) {
 	storage(out, status)
 	repair(out, status)
 	damage(out, status)
+	indexes(out, status)
 	conditions(out, status)
 	members(out, s.Members())
 }
@@ -93,6 +95,21 @@ func damage(out sink, s node.Status) {
 	counter(out, "damage_repair_bytes_total", "Bytes received to repair damaged ranges.", s.Damage.RepairBytes)
 	gauge(out, "scrub_age_seconds", "The time since all that is stored was last read through.", s.Scrub.AgeSeconds)
 	counter(out, "scrub_read_bytes_total", "Bytes read by the scrubber.", s.Scrub.BytesRead)
+}
+
+func indexes(out sink, s node.Status) {
+	byState := map[string]int{index.Building: 0, index.Ready: 0}
+	var bytes int64
+	progress := 1.0
+	for _, ix := range s.Indexes {
+		byState[ix.State]++
+		bytes, progress = bytes+ix.Bytes, min(progress, ix.Progress)
+	}
+	for state, n := range byState {
+		gauge(out, "indexes", "Indexes in each state, at this member.", n, "state", state)
+	}
+	gauge(out, "index_bytes", "Disk used by the indexes.", bytes)
+	gauge(out, "index_build_ratio", "Roughly how much is built of the index that is furthest from ready; 1 when all are ready.", progress)
 }
 
 func conditions(out sink, s node.Status) {

@@ -1,0 +1,178 @@
+package document
+
+import (
+	"bytes"
+	"iter"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A PartID names one part of one version.
+type PartID struct {
+	Dot    causal.Dot
+	Number int
+}
+
+// A Field is all that a document has at one JSON Pointer, whether or not that is in conflict, or lies under a conflict.
+type Field struct {
+	Values [][]byte // as JSON; only one that is inside an array may be an object
+	Names  []string // of its members, if it is an object
+	// Plain says that the field is empty, or is the one value that Holder wrote, and that the record has no ban.
+	// An edit then changes it only by cutting that part, or by writing at its Anchor or inside that.
+	Plain  bool
+	Holder PartID
+}
+
+// Field returns what d has at a path, which may lead into an array.
+func (d *Document) Field(path string) Field {
+	f := Field{Plain: !d.partial && !d.HasBans()}
+	if n := d.nodes[path]; n.present() {
+		for _, v := range n.values {
+			f.Values = append(f.Values, v.JSON)
+		}
+		for _, child := range n.children {
+			if child.present() {
+				f.Names = append(f.Names, pointerUnescaper.Replace(child.path[len(path)+1:]))
+			}
+		}
+		f.Plain = f.Plain && n.object == nil && n.counter == nil && len(n.parts) == 1 && n.parts[0].kind == kindValue
+		if f.Plain {
+			f.Holder = n.parts[0].id()
+		}
+	}
+	for anchor, above := Anchor(path), parent(path); len(above) >= len(anchor); above = parent(above) {
+		if n := d.nodes[above]; n != nil {
+			for _, v := range n.values {
+				if inner := descend(v.JSON, jsontext.Pointer(path[len(above):])); inner != nil {
+					f.Values, f.Plain, f.Holder = append(f.Values, inner), false, PartID{}
+				}
+			}
+		}
+	}
+	return f
+}
+
+func (p *part) id() PartID {
+	number := 0
+	for &p.of.parts[number] != p {
+		number++
+	}
+	return PartID{p.of.Dot, number}
+}
+
+// Anchor returns a path up to its first step that could be into an array, or all of it. The path must not be empty.
+// Only a patch that writes at a path's anchor, above it or inside it can change what is at the path.
+func Anchor(path string) string {
+	for i := 1; i+1 < len(path); i++ {
+		if path[i] == '/' && path[i+1] >= '0' && path[i+1] <= '9' {
+			return path[:i]
+		}
+	}
+	return path
+}
+
+// Within reports whether a path is the outer one, or lies inside it.
+func Within(path, outer string) bool {
+	return strings.HasPrefix(path, outer) && (len(path) == len(outer) || path[len(outer)] == '/')
+}
+
+// descend returns what a pointer leads to inside a value, or nil.
+func descend(value []byte, pointer jsontext.Pointer) []byte {
+	for step := range pointer.Tokens() {
+		outer := value
+		value = nil
+		for name, member := range Members(outer) {
+			if name == step {
+				value = member
+				break
+			}
+		}
+	}
+	return value
+}
+
+// Members yields the members of a well-formed JSON object, or the elements of an array with their numbers. Other values have none.
+func Members(value []byte) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		if len(value) == 0 || value[0] != '[' && value[0] != '{' {
+			return
+		}
+		p := patchParser{text: value, at: 1}
+		for i := 0; p.peek() != ']' && p.peek() != '}'; i++ {
+			name := strconv.Itoa(i)
+			if value[0] == '{' {
+				name = string(p.name())
+			}
+			if member, _ := p.leaf(math.MinInt); !yield(name, member) { // from that depth none is too deep
+				return
+			}
+		}
+	}
+}
+
+// A Step is one thing that a patch does, at a path and to all that is inside it.
+type Step struct {
+	Path string
+	// Value is nil unless the step writes a plain value, which is then the part of its version with this Number.
+	Value  []byte
+	Number int
+	// Removes says that it is a null.
+	Removes bool
+}
+
+// AppendSteps appends those of a patch. Their values share its memory.
+func AppendSteps(steps []Step, patch []byte) ([]Step, error) {
+	parser := patchParsers.Get().(*patchParser)
+	defer parser.release()
+	if rest, err := parser.parse(patch); err != nil || len(rest) > 0 {
+		return steps, ErrUnparsable
+	}
+	number := 0
+	for _, f := range parser.fields {
+		if f.kind == kindValue {
+			steps = append(steps, Step{Path: f.path, Value: f.text, Number: number})
+		} else if f.kind == kindNull || f.kind != kindObject && f.path != "" { // the root's marker changes no field
+			steps = append(steps, Step{Path: f.path, Removes: f.kind == kindNull})
+		}
+		if f.isPart() {
+			number++
+		}
+	}
+	return steps, nil
+}
+
+// Exists reports whether a reader would find a document.
+func (d *Document) Exists() bool { return d.nodes[""].present() || d.partial }
+
+// ViewOf is View for some paths alone. An array that one of them leads into is given whole, and so are the values of a conflict above one.
+func (d *Document) ViewOf(paths []string) View {
+	if !d.Exists() {
+		return View{}
+	}
+	root := d.nodes[""].pruned(paths)
+	return View{JSON: root.appendObject(nil), Conflicts: root.appendConflicts(nil), Partial: d.partial}
+}
+
+// pruned returns a copy of n with only the children that lead to some paths.
+func (n *node) pruned(paths []string) *node {
+	kept := *n
+	kept.children = nil
+	for _, child := range n.children {
+		if slices.Contains(paths, child.path) {
+			kept.children = append(kept.children, child)
+		} else if slices.ContainsFunc(paths, func(path string) bool { return Within(path, child.path) }) {
+			above := child.pruned(paths)
+			isArray := len(above.values) == 1 && bytes.HasPrefix(above.values[0].JSON, []byte("["))
+			if len(above.children) > 0 || above.conflicted() || isArray {
+				kept.children = append(kept.children, above)
+			}
+		}
+	}
+	return &kept
+}

@@ -1,0 +1,183 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+// stepEdits is about how many edits are followed in one hold of the lock: a few milliseconds' work.
+const stepEdits = 512
+
+// A follower applies the log's entries to all the indexes. The set's lock guards it.
+type follower struct {
+	set     *Set
+	cursor  *wal.Cursor // nil after a restart
+	reached uint64      // the position of the last entry that every index has followed
+	pending []wal.Entry // read, and not yet followed
+	names   [][]byte    // the quotedName of every indexed field
+
+	batch causal.Batch
+	edit  edit
+}
+
+// restart makes the follower go on from the index that is furthest behind.
+func (f *follower) restart() { f.cursor, f.pending = nil, nil }
+
+func (f *follower) retain(position uint64) {}
+
+func (f *follower) start(now *replica.Moment) {
+	f.reached, f.names = now.Position, nil
+	for _, ix := range f.set.all() {
+		f.reached = min(f.reached, ix.Position)
+		for _, path := range ix.Fields {
+			f.names = append(f.names, quotedName(path))
+		}
+	}
+	f.cursor = f.set.r.Log().From(f.reached + 1)
+}
+
+// advance follows the log for one step, and reports whether the indexes have then reached a moment.
+func (f *follower) advance(ctx context.Context, now *replica.Moment) (reached bool, err error) {
+	indexes := f.set.all()
+	if len(indexes) == 0 {
+		return true, nil
+	} else if f.cursor == nil {
+		f.start(now)
+	}
+	for _, ix := range indexes {
+		ix.Seen = now.Session()
+	}
+	for edits := 0; f.reached < now.Position && edits < stepEdits; {
+		for _, ix := range indexes {
+			if err := ix.makeRoom(ctx, f.set.memtableBytes(len(indexes))); err != nil {
+				return false, f.set.r.Explain(err)
+			}
+		}
+		if len(f.pending) == 0 {
+			if f.pending, err = f.cursor.Next(); errors.Is(err, wal.ErrDropped) {
+				f.pending, f.cursor = []wal.Entry{{Position: now.Position}}, f.set.r.Log().From(now.Position+1)
+			} else if err != nil {
+				return false, f.set.r.Explain(err)
+			}
+		}
+		entry := f.pending[0]
+		edits += 1 + f.follow(entry, now, indexes)
+		f.reached, f.pending = entry.Position, f.pending[1:]
+		for _, ix := range indexes {
+			ix.Position = max(ix.Position, f.reached)
+		}
+	}
+	return f.reached >= now.Position, nil
+}
+
+// follow applies one entry, and returns how many edits it has.
+func (f *follower) follow(entry wal.Entry, now *replica.Moment, indexes []*index) int {
+	defer f.batch.Reset()
+	if entry.Hole() || f.batch.Parse(entry.Batch) != nil {
+		for _, ix := range indexes {
+			if entry.Position > ix.Position {
+				ix.uncheck(ix.keys)
+				ix.publish()
+			}
+		}
+		return 0
+	}
+	for i := range f.batch.Edits {
+		f.edit.Edit, f.edit.dot, f.edit.position = &f.batch.Edits[i], f.batch.Dot(i), entry.Position
+		f.apply(&f.edit, now, indexes)
+	}
+	return len(f.batch.Edits)
+}
+
+// A rereading is an index's row of a document that must be read.
+type rereading struct {
+	ix  *index
+	old row
+}
+
+// apply brings the indexes past one edit. It reads the document, once, if any of them cannot tell what the edit has done.
+func (f *follower) apply(e *edit, now *replica.Moment, indexes []*index) {
+	var unknown []rereading
+	parsed := false
+	for _, ix := range indexes {
+		if e.position <= ix.Position || !ix.follows(e.Key) {
+			continue
+		} else if !parsed {
+			f.parse(e)
+			parsed = true
+		}
+		if !slices.ContainsFunc(ix.anchors, e.touches) || ix.failed() {
+			continue
+		}
+		if old, err := ix.readRow(e.Key); err != nil {
+			ix.fail(err)
+		} else if e.position > old.readAt && !ix.applyEdit(e, &old) {
+			unknown = append(unknown, rereading{ix, old})
+		}
+	}
+	if len(unknown) > 0 {
+		f.reread(e.Key, now, unknown)
+	}
+}
+
+func (f *follower) parse(e *edit) {
+	var patch []byte
+	var err error
+	if len(e.Value) > 0 {
+		patch, err = f.set.r.Decode(e.Value)
+	}
+	e.parse(patch, err != nil, f.names)
+}
+
+// follows reports whether a key's row is kept right, edit by edit.
+func (ix *index) follows(key string) bool {
+	return ix.keys.Holds(key) && !slices.ContainsFunc(ix.Unchecked, func(keys store.Range) bool { return keys.Holds(key) })
+}
+
+// applyEdit changes a document's row by an edit alone, and reports whether it could.
+func (ix *index) applyEdit(e *edit, old *row) bool {
+	if e.position <= ix.emptiedAt && old.sameCells(&row{}) {
+		return false // the row may have this edit already, and a later one that removed its value
+	}
+	next := row{cells: old.cells}
+	for i, path := range ix.Fields {
+		if !e.touches(ix.anchors[i]) {
+			continue
+		}
+		var known bool
+		if next.cells[i], known = e.follow(old.cells[i], path); !known || path != ix.anchors[i] {
+			return false
+		}
+	}
+	next.bound(len(ix.Fields))
+	ix.replace(e.Key, old, &next)
+	return true
+}
+
+// reread gives a document the rows that it has at a moment, which may be later than the edit in hand.
+func (f *follower) reread(key string, now *replica.Moment, rows []rereading) {
+	replace := func(doc *document.Document) {
+		for i := range rows {
+			next := rowOf(doc, rows[i].ix.Fields)
+			next.readAt = now.Position
+			rows[i].ix.replace(key, &rows[i].old, &next)
+		}
+	}
+	if err := now.Document(f.set.ctx, key, replace); errors.As(err, new(replica.Undecodable)) {
+		replace(nil)
+	} else if err != nil {
+		for _, r := range rows {
+			r.ix.uncheck(only(key))
+			r.ix.publish()
+		}
+	}
+}
+
+func only(key string) store.Range { return store.Range{From: key, To: key + "\x00"} }

@@ -1,0 +1,262 @@
+package index
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/view/selector"
+)
+
+// layout numbers the encodings of terms, entries and rows. An index of any other is built again.
+const layout = 1
+
+// A checkpoint says what an index's tree holds. Each flush carries one.
+type checkpoint struct {
+	Layout int
+	// Position is that of the last entry of the log which the index has followed.
+	Position uint64
+	// Seen is the latest moment of which it may hold anything. A replica that has not been through that must build it again.
+	Seen replica.Session
+	// Unchecked are the keys whose rows may be wrong, in order. Their edits are not followed.
+	Unchecked store.Ranges
+	Documents uint64 // read by the latest build
+	Version   version
+	// Digest sums the hashes of the live entries' keys. Indexes with equal entries have equal digests, at any member.
+	Digest uint64
+}
+
+// An index is this member's copy of one, from its opening until it is dropped or fails.
+type index struct {
+	Declaration
+	keys    store.Range
+	anchors []string  // of its fields
+	tree    *lsm.Tree // nil if it could not be opened
+	// opening tells its versions from those of another member, or of an earlier start.
+	opening uint64
+	opened  time.Time
+	leases  leases
+	status  atomic.Pointer[Status]
+
+	ctx     context.Context // ends when it fails or closes
+	fail    context.CancelCauseFunc
+	queries sync.WaitGroup
+
+	// The set's lock guards the rest.
+	checkpoint
+	// leased says that a query has Version, so the next change must begin another.
+	leased bool
+	// A document that has no row may have been read as late as emptiedAt. See row.readAt.
+	emptiedAt uint64
+	// unreadable are those of the Unchecked keys that are damaged in the store. They are tried again each round.
+	unreadable    []store.Range
+	triedAt       time.Time
+	progress      float64 // of the build, as of measuredAt
+	measuredAt    time.Time
+	memtableBytes int64
+	lastFlush     lsm.Flush
+	flushedAt     time.Time
+	flushedTo     uint64 // the Position of the last flush that was begun
+	writes        []sstable.Entry
+	buf           []byte // holds the keys and values of writes
+}
+
+// openIndex returns an index that follows the log from its checkpoint, or else is empty as of a moment. It has failed if neither can be had.
+func (s *Set) openIndex(d Declaration, now *replica.Moment) *index {
+	ix := &index{Declaration: d, keys: keysWith(d.Prefix), opening: rand.Uint64(), opened: time.Now(), flushedAt: time.Now()}
+	ix.ctx, ix.fail = context.WithCancelCause(s.ctx)
+	ix.leases.held = map[version]lease{}
+	for _, path := range d.Fields {
+		ix.anchors = append(ix.anchors, document.Anchor(path))
+	}
+	err := s.load(ix, now)
+	if isDamage(err) {
+		s.opts.Logger.Warn("an index cannot be used, and is built again", "index", d.Name, "because", err)
+		if err = disk.RemoveAll(s.files, s.path(d.folder())); err == nil {
+			err = s.load(ix, now)
+		}
+	}
+	if err != nil {
+		ix.fail(err)
+	}
+	ix.leases.expire(ix.Version)
+	ix.publish()
+	return ix
+}
+
+// load opens an index's tree. If the error wraps disk.ErrDamaged, the folder is of no use.
+func (s *Set) load(ix *index, now *replica.Moment) error {
+	ix.checkpoint = checkpoint{Layout: layout, Position: now.Position, Seen: now.Session(), Unchecked: store.Ranges{ix.keys}}
+	tree, err := lsm.Open(lsm.Options{
+		FS: s.files, Dir: s.path(ix.folder()), MemtableBytes: s.memtableBytes(1), Budget: s.opts.Budget,
+		Fences: [][]byte{{tableEntries}, {tableRows}},
+		// Compaction then gives every entry to the merge operator, which forgets its past.
+		Replicated: lsm.Range{From: []byte{tableEntries}, To: []byte{tableRows}},
+		MergeOperator: func(b []byte, histories [][]byte, whole bool) ([]byte, error) {
+			return foldHistories(b, histories, whole, ix.leases.oldest.Load())
+		},
+		Check:         func(metadata []byte) error { return s.resume(ix, metadata) },
+		BeforeFlushed: func() error { return s.r.Log().Sync(ix.ctx, s.r.Log().Head()) }, // or a crash could take back what the index has
+		OnFailure:     ix.fail,
+	})
+	if err != nil {
+		return err
+	} else if len(tree.Holes()) > 0 {
+		tree.Close()
+		return disk.ErrDamaged
+	}
+	ix.tree = tree
+	return nil
+}
+
+// resume takes a saved checkpoint, if the replica's history still leads through it.
+func (s *Set) resume(ix *index, metadata []byte) error {
+	if metadata == nil {
+		return nil
+	}
+	var saved checkpoint
+	if err := json.Unmarshal(metadata, &saved); err != nil || saved.Layout != layout {
+		return fmt.Errorf("it has another layout: %w", disk.ErrDamaged)
+	} else if held, _ := s.r.Holds(saved.Seen); !held { // in doubt too
+		return fmt.Errorf("it is of a history that this disk lacks: %w", disk.ErrDamaged)
+	}
+	ix.checkpoint, ix.emptiedAt, ix.flushedTo = saved, saved.Seen.Position, saved.Position
+	return nil
+}
+
+// close waits for the queries, which it makes give up. It drops what has not been flushed.
+func (ix *index) close() {
+	ix.fail(context.Canceled)
+	ix.queries.Wait()
+	if ix.tree != nil {
+		ix.tree.Close()
+	}
+}
+
+func (ix *index) failed() bool { return ix.ctx.Err() != nil }
+
+// flush begins to save the index, as it is between two entries of the log.
+func (ix *index) flush() {
+	ix.leases.expire(ix.Version)
+	metadata, _ := json.Marshal(ix.checkpoint) // it has only numbers and text
+	ix.lastFlush = ix.tree.Freeze(metadata)
+	ix.memtableBytes, ix.flushedAt, ix.flushedTo = 0, time.Now(), ix.Position
+}
+
+// makeRoom flushes a memtable that has reached some size. It first waits for flushes and compactions that have fallen behind.
+func (ix *index) makeRoom(ctx context.Context, memtableBytes int64) error {
+	if ix.memtableBytes < memtableBytes || ix.failed() {
+		return nil
+	}
+	_ = ix.tree.Await(ctx, max(ix.lastFlush, 1)-1) // it fails only as one of the contexts below ends
+	for !ix.failed() && ctx.Err() == nil {
+		eased, stalled := ix.tree.WriteStall()
+		if !stalled {
+			ix.flush()
+			break
+		}
+		select {
+		case <-eased:
+		case <-ix.ctx.Done():
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// uncheck notes that some keys' rows may be wrong.
+func (ix *index) uncheck(keys store.Range) {
+	// rangesMax bounds what each edit is compared with. Past it, the keys between the ranges are read again too.
+	const rangesMax = 64
+	keys, overlaps := keys.Within(ix.keys)
+	if !overlaps {
+		return
+	} else if len(ix.Unchecked) == 0 || keys == ix.keys {
+		ix.Documents, ix.progress = 0, 0
+	}
+	if ix.Unchecked = store.Union(append(ix.Unchecked, keys)); len(ix.Unchecked) > rangesMax {
+		ix.Unchecked = store.Ranges{{From: ix.Unchecked[0].From, To: ix.Unchecked[rangesMax].To}}
+	}
+}
+
+func appendRowKey(b []byte, key string) []byte {
+	return append(append(b, tableRows), key[len(document.Prefix):]...)
+}
+
+func (ix *index) readRow(key string) (row, error) {
+	ix.buf = appendRowKey(ix.buf[:0], key)
+	value, err := ix.tree.Get(ix.buf)
+	if err != nil {
+		return row{}, err
+	}
+	return parseRow(value, len(ix.Fields))
+}
+
+// replace gives a document its next row, and the entries of that, in one step.
+func (ix *index) replace(key string, old, next *row) {
+	ix.writes, ix.buf = ix.writes[:0], ix.buf[:0]
+	fields := len(ix.Fields)
+	for terms := range old.entries(fields) {
+		if _, stays := next.find(&terms, fields); !stays {
+			ix.Digest -= ix.writeEntry(key, &terms, nil)
+		}
+	}
+	for terms, below := range next.entries(fields) {
+		if before, had := old.find(&terms, fields); !had {
+			ix.Digest += ix.writeEntry(key, &terms, below[:fields])
+		} else if before != below {
+			ix.writeEntry(key, &terms, below[:fields])
+		}
+	}
+	ix.writeRow(key, old, next)
+	if len(ix.writes) > 0 {
+		ix.memtableBytes = ix.tree.Apply(ix.writes)
+	}
+}
+
+// writeEntry gives an entry its links, or removes it if there are none. It returns the hash of its key.
+func (ix *index) writeEntry(key string, terms *tuple, below []selector.Term) uint64 {
+	if ix.leased {
+		ix.Version, ix.leased = ix.Version+1, false
+	}
+	state := make([]byte, 0, FieldsMax)
+	for _, t := range below {
+		state = codec.AppendBytes(state, t)
+	}
+	keyAt := len(ix.buf)
+	ix.buf = appendEntryKey(ix.buf, terms, key[len(document.Prefix):])
+	valueAt := len(ix.buf)
+	ix.buf = appendEvent(ix.buf, ix.Version, state)
+	ix.writes = append(ix.writes, sstable.Entry{Key: ix.buf[keyAt:valueAt], Value: ix.buf[valueAt:]})
+	return xxhash.Sum64(ix.buf[keyAt:valueAt])
+}
+
+func (ix *index) writeRow(key string, old, next *row) {
+	empty := next.sameCells(&row{})
+	if empty {
+		ix.emptiedAt = max(ix.emptiedAt, next.readAt)
+	}
+	if next.sameCells(old) && (empty || next.readAt == 0) {
+		return
+	}
+	keyAt := len(ix.buf)
+	ix.buf = appendRowKey(ix.buf, key)
+	valueAt := len(ix.buf)
+	if !empty {
+		ix.buf = next.append(ix.buf, len(ix.Fields))
+	}
+	ix.writes = append(ix.writes, sstable.Entry{Key: ix.buf[keyAt:valueAt], Value: ix.buf[valueAt:], Whole: true})
+}

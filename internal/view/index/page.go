@@ -1,0 +1,171 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/view/selector"
+)
+
+// bounds say where a page ends, whatever it has found. Only tests use others than pageBounds.
+type bounds struct {
+	// work is counted in entries. A count from an index is bounded by time alone, so that nearly every one is whole.
+	work  int
+	time  time.Duration
+	bytes int // of the items, or of the groups
+}
+
+var pageBounds = bounds{work: 50_000 * documentWork, time: 10 * time.Second, bytes: 4 << 20}
+
+const (
+	// documentWork is about how many entries can be walked in the time that it takes to read a document.
+	documentWork = 64
+	// lookWork is how much is done between two looks at the clock.
+	lookWork = 1024
+	// liveTime is how long a query runs as any read does. After that it has only the time that saves leave spare.
+	liveTime = 5 * time.Millisecond
+	// groupBytes is about what a group takes beside its value.
+	groupBytes = 32
+)
+
+// errPageFull ends a walk at the page's bounds.
+var errPageFull = errors.New("the page is full")
+
+// A page gathers one answer, from an index or from a scan.
+type page struct {
+	ctx    context.Context
+	set    *Set
+	q      *Query
+	now    *replica.Moment
+	cursor cursor // as far as the page has come
+	answer Answer
+	groups map[selector.Term]*int64
+
+	began                 time.Time
+	task                  budget.Task
+	work, lookedAt, bytes int
+}
+
+func (s *Set) newPage(ctx context.Context, q *Query, now *replica.Moment, from cursor) *page {
+	from.last = slices.Clone(from.last)
+	return &page{
+		ctx: ctx, set: s, q: q, now: now, cursor: from, groups: map[selector.Term]*int64{},
+		began: time.Now(), task: budget.Task{Budget: s.opts.Budget, Priority: budget.Repair},
+	}
+}
+
+// pass notes that the page is done with an entry or a document. It returns errPageFull if it should not begin another.
+func (p *page) pass(key []byte) error {
+	p.cursor.last = append(p.cursor.last[:0], key...)
+	bounds := &p.set.bounds
+	if p.work++; p.bytes >= bounds.bytes || p.work >= bounds.work && (!p.q.counts() || p.answer.Index == "") {
+		return errPageFull
+	} else if p.work-p.lookedAt < lookWork {
+		return nil
+	}
+	if p.lookedAt = p.work; time.Since(p.began) > bounds.time {
+		return errPageFull
+	}
+	return p.rest()
+}
+
+// rest gives way to live work, if the page has taken long enough for that.
+func (p *page) rest() error {
+	if time.Since(p.began) > liveTime {
+		p.task.Yield(p.ctx)
+	}
+	return context.Cause(p.ctx)
+}
+
+func (p *page) hasAllItems() bool { return !p.q.counts() && len(p.answer.Items) >= max(p.q.Limit, 1) }
+
+// add puts a document in the answer if it matches. It counts only in the groups that the filter passes, unless that is nil.
+func (p *page) add(key string, doc *document.Document, filter func(selector.Term) bool) {
+	const bytesPerWork = 128
+	p.work += max(documentWork, doc.Memory()/bytesPerWork)
+	switch q := p.q; {
+	case !q.Where.Matches(doc):
+	case q.Group != "":
+		condition := q.Where.At(q.Group)
+		for _, t := range selector.Terms(doc.Field(q.Group)) {
+			if (condition == nil || condition.Admits(t)) && (filter == nil || filter(t)) {
+				*p.group(t)++
+			}
+		}
+	case q.Count:
+		p.answer.Count++
+	default:
+		item := replica.Item{Key: key}
+		if q.Fields == nil {
+			item = p.now.Item(key, doc)
+		} else {
+			item.Document = doc.ViewOf(q.Fields)
+		}
+		p.answer.Items, p.bytes = append(p.answer.Items, item), p.bytes+item.Memory()
+	}
+}
+
+// group returns the count of a term's group. An element, and a field with no term, are in none, and get a count that is thrown away.
+func (p *page) group(t selector.Term) *int64 {
+	count := p.groups[t]
+	if count == nil {
+		if count = new(int64); t.IsValue() {
+			p.groups[t], p.bytes = count, p.bytes+groupBytes+len(t)
+		}
+	}
+	return count
+}
+
+// scan fills the page from the documents of a range.
+func (p *page) scan(keys store.Range) error {
+	if keys.From >= keys.To {
+		return nil
+	}
+	records := p.now.Records(keys, p.q.Reverse)
+	defer records.Close()
+	for ; records.Valid(); records.Next() {
+		if p.hasAllItems() {
+			return errPageFull
+		}
+		key := records.Key()
+		err := p.now.Merge(p.ctx, key, records.Peek(), func(doc *document.Document) { p.add(key, doc, nil) })
+		if err = cmp.Or(records.Err(), err); err != nil {
+			return err
+		} else if err := p.pass([]byte(key)); err != nil {
+			return err
+		}
+	}
+	return records.Err()
+}
+
+// finish returns the page's answer once that is durable, given how its walk ended.
+func (p *page) finish(err error) (Answer, replica.Session, error) {
+	switch {
+	case err == errPageFull:
+		p.answer.Next = p.cursor.encode(p.q)
+	case errors.As(err, new(BuildingError)):
+		return Answer{}, replica.Session{}, err
+	case err != nil:
+		return Answer{}, replica.Session{}, p.set.r.Explain(err)
+	}
+	for _, t := range slices.Sorted(maps.Keys(p.groups)) {
+		p.answer.Groups = append(p.answer.Groups, Group{t, *p.groups[t]})
+	}
+	if p.q.Reverse {
+		slices.Reverse(p.answer.Groups)
+	}
+	session, err := p.now.Sync(p.ctx, p.answer.Items)
+	if err != nil {
+		return Answer{}, replica.Session{}, err
+	}
+	p.answer.Memory = p.bytes
+	return p.answer, session, nil
+}

@@ -1,0 +1,145 @@
+package index
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/view/selector"
+)
+
+// rangesMax bounds the seeks of one query. Past it, later fields only filter the entries that the earlier ones choose.
+const rangesMax = 4096
+
+// A NoIndexError refuses a query that would have to read every document.
+type NoIndexError struct {
+	Declare *Declaration // an index that would serve it, unless none could
+}
+
+// ErrNoIndex is what a NoIndexError wraps.
+var ErrNoIndex = errors.New("no index serves this query")
+
+func (e NoIndexError) Unwrap() error { return ErrNoIndex }
+
+func (e NoIndexError) Error() string {
+	if e.Declare == nil {
+		return `no index counts every document; send "scan": true to count them a part at a time`
+	}
+	return fmt.Sprintf(`no index serves this query; declare %s, with the prefix %q and the fields %s, or send "scan": true to read every document`,
+		e.Declare.Name, e.Declare.Prefix, strings.Join(e.Declare.Fields, " "))
+}
+
+// suggest returns the error for a query that none of some indexes serves. Equalities go first, since only they let a later field narrow the walk.
+func suggest(q *Query, indexes []*index) NoIndexError {
+	var equal, rest []string
+	for _, c := range q.Where {
+		if c.IsPoints() {
+			equal = append(equal, c.Path)
+		} else {
+			rest = append(rest, c.Path)
+		}
+	}
+	if q.Group != "" && q.Where.At(q.Group) == nil {
+		rest = append(rest, q.Group)
+	}
+	fields := append(equal, rest...)
+	if fields = fields[:min(len(fields), FieldsMax)]; len(fields) == 0 {
+		return NoIndexError{}
+	}
+	return NoIndexError{&Declaration{nameFor(fields, indexes), q.Prefix, fields}}
+}
+
+// A plan is how one index answers one query.
+type plan struct {
+	ix *index
+	// conditions has the query's condition on each of the index's fields, or nil.
+	conditions []*selector.Condition
+	group      int // which field the query groups by, or -1
+	// covers says that the entries show all that the query's conditions ask about.
+	covers bool
+}
+
+// plansFor returns a plan for each of some indexes that has every match of a query, the most promising first.
+func plansFor(q *Query, indexes []*index) (plans []plan) {
+	for _, ix := range indexes {
+		p := plan{ix: ix, group: slices.Index(ix.Fields, q.Group)}
+		for _, path := range ix.Fields {
+			p.conditions = append(p.conditions, q.Where.At(path))
+		}
+		p.covers = !slices.ContainsFunc(q.Where, func(c selector.Condition) bool { return !slices.Contains(ix.Fields, c.Path) })
+		if strings.HasPrefix(q.Prefix, ix.Prefix) && (p.conditions[0] != nil || p.group == 0 && p.covers) {
+			plans = append(plans, p)
+		}
+	}
+	slices.SortStableFunc(plans, func(a, b plan) int { return slices.Compare(b.merit(q), a.merit(q)) })
+	return plans
+}
+
+// merit lists what makes a plan cheap, the weightiest first. It goes by the query's form alone, so every member chooses alike.
+func (p *plan) merit(q *Query) []int {
+	narrowing, filtering, unread := 0, 0, 0
+	for i, c := range p.conditions {
+		if c != nil {
+			filtering++
+		}
+		if c != nil && narrowing == 2*i { // an equality counts twice, and lets the next field narrow the walk too
+			if narrowing++; c.IsPoints() {
+				narrowing++
+			}
+		}
+	}
+	if p.covers && (q.Group == "" || p.group >= 0) {
+		unread = 1
+	}
+	return []int{narrowing, unread, filtering, len(p.ix.Prefix), -len(p.ix.Fields)}
+}
+
+// inKeyOrder reports whether the query gives every field one value. No edit can then move a match, so its pages need no common moment.
+func (p *plan) inKeyOrder() bool {
+	return !slices.ContainsFunc(p.conditions, func(c *selector.Condition) bool { return c == nil || len(c.Intervals) != 1 || !c.IsPoints() })
+}
+
+// ranges returns the entries' keys that the query must walk, in order.
+func (p *plan) ranges(prefix string) []lsm.Range {
+	var ranges []lsm.Range
+	under := func(stem []byte) { ranges = append(ranges, lsm.Range{From: stem, To: append(slices.Clip(stem), 0xff)}) }
+	stems, field := [][]byte{{tableEntries}}, 0
+	for ; field < len(p.conditions) && p.conditions[field] != nil && len(stems)*len(p.conditions[field].Intervals) <= rangesMax; field++ {
+		var longer [][]byte
+		points := p.conditions[field].IsPoints()
+		for _, stem := range stems {
+			stem = slices.Clip(stem)
+			under(appendTerm(stem, termAny))
+			for _, i := range p.conditions[field].Intervals {
+				if points {
+					longer = append(longer, appendTerm(stem, clip(i.From)))
+				} else {
+					ranges = append(ranges, lsm.Range{From: appendEscaped(stem, clip(i.From)), To: appendEscaped(stem, i.To)})
+				}
+			}
+		}
+		stems = longer
+	}
+	for _, stem := range stems {
+		if field == len(p.conditions) {
+			stem = append(stem, prefix...)
+		}
+		under(stem)
+	}
+	slices.SortFunc(ranges, func(a, b lsm.Range) int { return bytes.Compare(a.From, b.From) })
+	// Long values that differ only where they are clipped give the same range. No others overlap.
+	return slices.CompactFunc(ranges, func(a, b lsm.Range) bool { return bytes.Equal(a.From, b.From) })
+}
+
+// mayAdmit reports whether an entry's term, or one that it may stand for, meets a condition. No condition admits any.
+func mayAdmit(c *selector.Condition, t selector.Term) bool {
+	if c == nil || t == termAny {
+		return true
+	}
+	i := sort.Search(len(c.Intervals), func(i int) bool { return t < c.Intervals[i].To })
+	return i < len(c.Intervals) && clip(c.Intervals[i].From) <= t
+}

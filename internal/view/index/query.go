@@ -1,0 +1,188 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/view/selector"
+)
+
+// catchUpTime is how long a query waits for its index to reach the end of the log, as after a restart.
+const catchUpTime = 5 * time.Second
+
+// A Query chooses documents, and says what to give of them. The caller has checked its paths.
+type Query struct {
+	Prefix  string // as clients spell it
+	Where   selector.Selector
+	After   []byte // the Next of the page before
+	Limit   int
+	Reverse bool
+	// Fields, unless it is nil, are the only paths to give. The items then have no contexts.
+	Fields     []string
+	NoContexts bool
+	Count      bool
+	Group      string // a path, by whose values to count
+	// Scan allows a query that no index is ready for to read every document.
+	Scan bool
+	// Index, unless it is empty, names the only one that may be used.
+	Index string
+}
+
+func (q *Query) counts() bool { return q.Count || q.Group != "" }
+
+func (q *Query) wantsContexts() bool { return !q.counts() && !q.NoContexts && q.Fields == nil }
+
+// An Answer is one page of a query's. The counts of its pages add up.
+type Answer struct {
+	Items  []replica.Item
+	Count  int64
+	Groups []Group // in the order of their values
+	Next   []byte  // nil at the end
+	Index  string  // empty if a scan gave the answer
+	Memory int     // that it holds, about
+}
+
+// A Group counts the documents that have one value.
+type Group struct {
+	Value selector.Term
+	Count int64
+}
+
+// A BuildingError says that the index which a query needs is not complete at this member.
+type BuildingError struct {
+	Index    string
+	Progress float64
+}
+
+// ErrBuilding is what a BuildingError wraps.
+var ErrBuilding = errors.New("this member is building the index")
+
+func (e BuildingError) Unwrap() error { return ErrBuilding }
+
+func (e BuildingError) Error() string {
+	return fmt.Sprintf("this member is building the index %s, and is about %.0f%% through; try again, or ask another member", e.Index, min(100*e.Progress, 99))
+}
+
+// Query answers from the documents as they are at one moment, no earlier than the call.
+func (s *Set) Query(ctx context.Context, q Query) (Answer, replica.Session, error) {
+	after, err := parseCursor(&q)
+	if err != nil {
+		return Answer{}, replica.Session{}, err
+	}
+	wholeDocuments := len(q.Where) == 0 && !q.counts() && q.Index == ""
+	if wholeDocuments || after != nil && after.folder == "" {
+		return s.scan(ctx, &q, after)
+	}
+	plans, refusal := s.plan(ctx, &q, after)
+	for _, p := range plans {
+		answer, session, err := s.search(ctx, &q, &p, after)
+		if !errors.As(err, new(BuildingError)) {
+			return answer, session, err
+		}
+		refusal = cmp.Or(refusal, err)
+	}
+	if q.Scan && after == nil && q.Index == "" {
+		return s.scan(ctx, &q, nil)
+	}
+	return Answer{}, replica.Session{}, refusal
+}
+
+// plan returns the plans that a page may use, or why there are none.
+func (s *Set) plan(ctx context.Context, q *Query, after *cursor) ([]plan, error) {
+	indexes, unread := s.declared(ctx)
+	plans := slices.DeleteFunc(plansFor(q, indexes), func(p plan) bool {
+		return after != nil && p.ix.folder() != after.folder || q.Index != "" && p.ix.Name != q.Index
+	})
+	switch {
+	case len(plans) > 0:
+		return plans, nil
+	case unread != nil:
+		return nil, unread
+	case after != nil:
+		return nil, ErrCursorGone
+	case q.Index != "" && named(indexes, q.Index) == nil:
+		return nil, fmt.Errorf("%w: there is no index %.100q", selector.ErrBad, q.Index)
+	case q.Index != "":
+		return nil, fmt.Errorf("%w: the index %s serves only a query that is within its prefix, and names its first field", selector.ErrBad, q.Index)
+	}
+	return nil, suggest(q, indexes)
+}
+
+// search answers a page from an index.
+func (s *Set) search(ctx context.Context, q *Query, p *plan, after *cursor) (Answer, replica.Session, error) {
+	var from cursor
+	now, err := s.caughtUp(ctx, p.ix, q.wantsContexts(), func() (err error) {
+		if err = p.ix.checkComplete(keysWith(q.Prefix)); err != nil {
+			return err
+		} else if from, err = p.lease(after); err == nil {
+			p.ix.queries.Add(1)
+		}
+		return err
+	})
+	if err != nil {
+		return Answer{}, replica.Session{}, err
+	}
+	defer now.Close()
+	pg := s.newPage(ctx, q, now, from)
+	pg.answer.Index = p.ix.Name
+	return pg.finish(p.walk(pg))
+}
+
+// caughtUp brings the indexes up to the present, calls use with the lock, and returns that moment as at does.
+func (s *Set) caughtUp(ctx context.Context, ix *index, contexts bool, use func() error) (*replica.Moment, error) {
+	errBehind := BuildingError{ix.Name, 0.99}
+	var task budget.Task
+	for began := time.Now(); ; task.Yield(ctx) {
+		reached := false
+		now, err := s.at(ctx, contexts, func(now *replica.Moment) (err error) {
+			if reached, err = s.follower.advance(ctx, now); err != nil || !reached {
+				return cmp.Or(err, error(errBehind))
+			}
+			return use()
+		})
+		if reached || err != errBehind || time.Since(began) > catchUpTime {
+			return now, err
+		}
+	}
+}
+
+// checkComplete passes an index that has every entry of some keys. It needs the set's lock.
+func (ix *index) checkComplete(keys store.Range) error {
+	wanted := []store.Range{keys}
+	switch {
+	case ix.failed():
+		return BuildingError{Index: ix.Name}
+	case len(store.Intersect(ix.unreadable, wanted)) > 0:
+		return replica.ErrDamaged
+	case len(store.Intersect(ix.Unchecked, wanted)) > 0:
+		return BuildingError{ix.Name, ix.progress}
+	}
+	return nil
+}
+
+// scan answers a page by reading the documents in the order of their keys.
+func (s *Set) scan(ctx context.Context, q *Query, after *cursor) (Answer, replica.Session, error) {
+	now, err := s.r.Moment(ctx, q.wantsContexts())
+	if err != nil {
+		return Answer{}, replica.Session{}, err
+	}
+	defer now.Close()
+	keys := keysWith(q.Prefix)
+	switch {
+	case after == nil:
+		after = new(cursor)
+	case q.Reverse:
+		keys.To = min(keys.To, string(after.last))
+	default:
+		keys.From = max(keys.From, string(after.last)+"\x00")
+	}
+	pg := s.newPage(ctx, q, now, *after)
+	return pg.finish(pg.scan(keys))
+}

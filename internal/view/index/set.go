@@ -1,0 +1,262 @@
+// Package index finds documents by what is in them.
+//
+// An index is declared once, in a replicated record. Each member builds its own from its records, keeps it in an LSM tree
+// of its own, and follows its log to keep it right. Nothing here is on the path of a save, and nothing is sent to a peer.
+//
+// The invariant: an index's entries are exactly those of the documents at its checkpoint's log position, apart from the keys
+// that the checkpoint lists as unchecked, and the rows that say they were read later. A query takes a moment of the replica,
+// brings the index up to just that position, and refuses to answer about unchecked keys. So its answer is a scan's of that moment.
+// journal/indexes.md compares the designs.
+package index
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+// Dir is the folder, inside a replica's own, that has one for each index. It may be deleted while the member is stopped.
+const Dir = "indexes"
+
+const (
+	// followEvery is how far the indexes fall behind the log while nobody asks. A query must first make that up.
+	followEvery = 10 * time.Millisecond
+	// flushRounds bounds how much of the log is kept for the indexes, and read again after a restart.
+	flushRounds = 30
+	// reopenRounds spaces out the attempts to open an index whose disk is failing.
+	reopenRounds = 10
+	// memoryShare is the part of the member's memory that the indexes' memtables have between them.
+	memoryShare = 16
+)
+
+// Options configure a Set.
+type Options struct {
+	Replica *replica.Replica
+	Memory  int64         // the member's whole budget
+	Round   time.Duration // the pace of housekeeping
+	Budget  *budget.Budget
+	Logger  *slog.Logger
+}
+
+// A Set is a replica's indexes. It is safe for concurrent use.
+type Set struct {
+	opts    Options
+	r       *replica.Replica
+	files   vfs.FS
+	bounds  bounds
+	indexes atomic.Pointer[[]*index] // in the order of their names; replaced with the lock
+	wake    signal.Nudge
+
+	declaring signal.Mutex // held while a declaration is written
+	// lock is held to change an index, and guards the follower and swept.
+	lock     signal.Mutex
+	awaited  atomic.Int32 // by calls, for which a build makes way
+	follower follower
+	swept    bool // no folder is left of an index that has been dropped
+
+	ctx    context.Context
+	stop   context.CancelFunc
+	worker sync.WaitGroup
+}
+
+// Open starts to keep the indexes that a replica's records declare.
+func Open(opts Options) *Set {
+	s := &Set{
+		opts: opts, r: opts.Replica, bounds: pageBounds, wake: signal.NewNudge(), declaring: signal.NewMutex(), lock: signal.NewMutex(),
+		files: disk.Impatient(opts.Replica.Volume()), // an index never waits for room, which the log may need
+	}
+	s.indexes.Store(new([]*index))
+	s.follower.set = s
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.worker.Go(s.run)
+	return s
+}
+
+// Close ends every query in progress. The log brings back what has not been flushed.
+func (s *Set) Close() {
+	s.stop()
+	s.worker.Wait()
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	for _, ix := range s.all() {
+		ix.close()
+	}
+}
+
+func (s *Set) all() []*index { return *s.indexes.Load() }
+
+func (s *Set) path(folder ...string) string {
+	return s.files.PathJoin(append([]string{s.r.Volume().Dir(), Dir}, folder...)...)
+}
+
+// memtableBytes returns the size of each index's memtable, when there are so many.
+func (s *Set) memtableBytes(indexes int) int64 {
+	const least, most = 64 << 10, 64 << 20
+	return min(max(s.opts.Memory/memoryShare/int64(max(indexes, 2)), least), most)
+}
+
+func isDamage(err error) bool { return store.IsHole(err) || errors.Is(err, disk.ErrDamaged) }
+
+// run follows the log and builds, until the set closes.
+func (s *Set) run() {
+	task := budget.Task{Budget: s.opts.Budget, Priority: budget.Repair}
+	var tended time.Time
+	for s.ctx.Err() == nil {
+		busy := false
+		now, err := s.at(s.ctx, false, func(now *replica.Moment) error {
+			if time.Since(tended) >= s.opts.Round {
+				tended = time.Now()
+				defer s.tend()
+				_ = s.reconcile(now) // the calls that need the declarations report it
+			}
+			reached, err := s.follower.advance(s.ctx, now)
+			busy = err == nil && (!reached || s.build(now, &task))
+			return err
+		})
+		pause := s.opts.Round
+		if err == nil {
+			if now.Close(); len(s.all()) > 0 {
+				pause = min(pause, followEvery)
+			}
+		}
+		if busy {
+			task.Yield(s.ctx)
+		} else {
+			_ = task.Wait(func() error { s.wake.Await(s.ctx, pause); return nil })
+		}
+	}
+}
+
+// at calls use with the lock and the present moment. Unless that fails it returns the moment, which must be closed.
+// Moments are taken only with the lock, so no index is ever ahead of one.
+func (s *Set) at(ctx context.Context, contexts bool, use func(now *replica.Moment) error) (*replica.Moment, error) {
+	s.awaited.Add(1)
+	err := s.lock.LockContext(ctx)
+	if s.awaited.Add(-1); err != nil {
+		return nil, s.r.Explain(err)
+	}
+	defer s.lock.Unlock()
+	if s.ctx.Err() != nil {
+		return nil, replica.ErrClosed
+	}
+	now, err := s.r.Moment(ctx, contexts)
+	if err != nil {
+		return nil, err
+	}
+	if err := use(now); err != nil {
+		now.Close()
+		return nil, err
+	}
+	return now, nil
+}
+
+// declared returns the indexes that are declared now. With an error, it returns those that were when that could last be read.
+func (s *Set) declared(ctx context.Context) ([]*index, error) {
+	now, err := s.at(ctx, false, s.reconcile)
+	if err == nil {
+		now.Close()
+	}
+	return s.all(), err
+}
+
+// reconcile opens the indexes that are declared, opens again those that have failed, and drops the others. It needs the lock.
+func (s *Set) reconcile(now *replica.Moment) error {
+	old := s.all()
+	declarations, unread := readDeclarations(now)
+	if unread != nil { // an index is right whether or not it is still declared
+		declarations = nil
+		for _, ix := range old {
+			declarations = append(declarations, ix.Declaration)
+		}
+	}
+	var next []*index
+	for _, d := range declarations {
+		ix := named(old, d.Name)
+		if ix == nil || !ix.equal(d) || s.closeFailed(ix) {
+			ix = s.openIndex(d, now)
+		}
+		next = append(next, ix)
+	}
+	if !slices.Equal(old, next) {
+		s.indexes.Store(&next)
+		s.follower.restart()
+		s.wake.Send()
+	}
+	for _, ix := range old {
+		if !slices.Contains(next, ix) {
+			ix.close()
+			s.swept = false
+		}
+	}
+	if unread != nil {
+		return s.r.Explain(unread)
+	} else if !s.swept {
+		s.swept = s.sweep(next) == nil
+	}
+	return nil
+}
+
+// closeFailed closes an index that has failed, once it is time to open it again, and reports whether it has. It removes a damaged one.
+func (s *Set) closeFailed(ix *index) bool {
+	if !ix.failed() && len(ix.tree.Holes()) > 0 {
+		ix.fail(disk.ErrDamaged)
+	}
+	cause := context.Cause(ix.ctx)
+	damaged := ix.tree != nil && isDamage(cause)
+	if cause == nil || s.ctx.Err() != nil || !damaged && time.Since(ix.opened) < reopenRounds*s.opts.Round {
+		return false
+	}
+	if ix.close(); damaged {
+		s.opts.Logger.Warn("an index is damaged, and is built again", "index", ix.Name)
+		_ = disk.RemoveAll(s.files, s.path(ix.folder())) // or opening it finds the damage
+	} else if ix.tree != nil {
+		s.opts.Logger.Warn("an index has failed, and is opened again", "index", ix.Name, "error", cause)
+	}
+	return true
+}
+
+// sweep removes every folder but those of some indexes.
+func (s *Set) sweep(kept []*index) error {
+	if !disk.Exists(s.files, s.path()) {
+		return nil
+	}
+	folders, err := s.files.List(s.path())
+	for _, folder := range folders {
+		if !slices.ContainsFunc(kept, func(ix *index) bool { return ix.folder() == folder }) {
+			err = errors.Join(err, disk.RemoveAll(s.files, s.path(folder)))
+		}
+	}
+	return err
+}
+
+// tend flushes the indexes whose checkpoints are old, and lets the log drop what they have all saved. It needs the lock.
+func (s *Set) tend() {
+	needed := uint64(math.MaxUint64)
+	for _, ix := range s.all() {
+		if ix.tree == nil {
+			continue
+		}
+		changed := ix.memtableBytes > 0 || ix.Position != ix.flushedTo
+		if changed && !ix.failed() && time.Since(ix.flushedAt) >= flushRounds*s.opts.Round && !s.r.Volume().Full() {
+			ix.flush()
+		}
+		saved := checkpoint{Position: ix.flushedTo}
+		_ = json.Unmarshal(ix.tree.Metadata(), &saved) // there is none before the first flush
+		needed = min(needed, saved.Position)
+		ix.publish()
+	}
+	s.follower.retain(needed)
+}

@@ -1,0 +1,62 @@
+package index
+
+import (
+	"context"
+
+	"depotledger.example/depot/internal/replica"
+)
+
+// The states of an index at one member.
+const (
+	Building = "building"
+	Ready    = "ready"
+)
+
+// A Status is an index as one member has it.
+type Status struct {
+	Declaration
+	State string `json:"state"`
+	// Progress is about how much of the build is done, from 0 to 1, and Documents how many it has read.
+	Progress  float64 `json:"progress"`
+	Documents uint64  `json:"documents"`
+	Bytes     int64   `json:"bytes"` // on the disk
+}
+
+// publish brings the index's status up to date. It needs the set's lock.
+func (ix *index) publish() {
+	status := Status{Declaration: ix.Declaration, State: Ready, Progress: 1, Documents: ix.Documents}
+	if len(ix.Unchecked) > 0 {
+		status.State, status.Progress = Building, ix.progress
+	}
+	ix.status.Store(&status)
+}
+
+// Statuses returns those of the indexes, which may be a round behind the declarations. It waits for nothing.
+func (s *Set) Statuses() []Status {
+	statuses := []Status{}
+	for _, ix := range s.all() {
+		status := Status{Declaration: ix.Declaration, State: Building}
+		if !ix.failed() {
+			status = *ix.status.Load()
+			status.Bytes = ix.tree.Size()
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// List is Statuses for the indexes that are declared now.
+func (s *Set) List(ctx context.Context) ([]Status, error) {
+	now, err := s.at(ctx, false, func(now *replica.Moment) error {
+		if err := s.reconcile(now); err != nil {
+			return err
+		}
+		_, err := s.follower.advance(ctx, now) // which may find that they must be built again
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	now.Close()
+	return s.Statuses(), nil
+}

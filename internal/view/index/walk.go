@@ -1,0 +1,191 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/view/selector"
+)
+
+var errBadEntry = fmt.Errorf("an entry of an index is malformed: %w", disk.ErrDamaged)
+
+// A walker fills a page from an index's entries, as they were at the page's version.
+type walker struct {
+	*plan
+	page *page
+
+	// What follows from the terms of the entry in hand. Most entries have the same as the one before.
+	stem     []byte // its key, up to the document's
+	terms    tuple
+	possible bool   // the terms may meet the conditions
+	certain  bool   // they do, and the document need not be read to count it
+	count    *int64 // that it adds to, once that has been looked up
+}
+
+// walk fills a page, and ends the query's use of the index.
+func (p *plan) walk(pg *page) error {
+	defer p.ix.queries.Done()
+	caller := pg.ctx
+	ctx, cancel := context.WithCancelCause(caller)
+	defer cancel(nil)
+	defer context.AfterFunc(p.ix.ctx, func() { cancel(BuildingError{Index: p.ix.Name}) })() // closing it waits for this walk
+	pg.ctx = ctx
+	defer func() { pg.ctx = caller }()
+
+	w := walker{plan: p, page: pg}
+	ranges := beyond(p.ranges(pg.q.Prefix), slices.Clone(pg.cursor.last), pg.q.Reverse)
+	if pg.q.Reverse {
+		return w.backward(ranges)
+	}
+	return w.forward(ranges)
+}
+
+// beyond returns the part of some ranges that a walk reaches after a key, or all of them if that is empty.
+func beyond(ranges []lsm.Range, last []byte, backward bool) (rest []lsm.Range) {
+	for _, r := range ranges {
+		switch {
+		case len(last) == 0:
+		case backward && bytes.Compare(last, r.To) < 0:
+			r.To = last
+		case !backward && bytes.Compare(last, r.From) >= 0:
+			r.From = append(slices.Clip(last), 0)
+		}
+		if bytes.Compare(r.From, r.To) < 0 {
+			rest = append(rest, r)
+		}
+	}
+	return rest
+}
+
+func (w *walker) forward(ranges []lsm.Range) error {
+	entries := w.ix.tree.Walk()
+	defer entries.Close()
+	for _, r := range ranges {
+		entries.Seek(r.From, r.To)
+		if err := w.visitAll(entries); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *walker) backward(ranges []lsm.Range) error {
+	snapshot := w.ix.tree.Snapshot()
+	defer snapshot.Close()
+	for _, r := range slices.Backward(ranges) {
+		entries := snapshot.Walk()
+		entries.SeekBack(r.From, r.To)
+		err := w.visitAll(entries)
+		if _ = entries.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *walker) visitAll(entries *lsm.Walk) error {
+	for ; entries.Valid(); entries.Next() {
+		if state := stateAt(entries.Value(), w.page.cursor.version); len(state) > 0 {
+			if err := w.visit(entries.Key(), state); err != nil {
+				return err
+			}
+		}
+		if err := w.page.pass(entries.Key()); err != nil {
+			return err
+		}
+	}
+	if err := entries.Err(); err != nil {
+		return w.blame(err)
+	}
+	return w.page.rest() // a seek is work too, even if it finds nothing
+}
+
+// blame takes an error from the index's own tree. If that is damaged, it will be built again.
+func (w *walker) blame(err error) error {
+	if !isDamage(err) {
+		return err
+	}
+	w.ix.fail(err)
+	return BuildingError{Index: w.ix.Name}
+}
+
+// visit adds a live entry's document to the page, if it matches and this is the entry at which it belongs.
+func (w *walker) visit(entry, state []byte) error {
+	if len(w.stem) == 0 || !bytes.HasPrefix(entry, w.stem) {
+		if err := w.parseTerms(entry); err != nil {
+			return w.blame(err)
+		}
+	}
+	pg, key := w.page, entry[len(w.stem):]
+	if prefix := pg.q.Prefix; !w.possible || len(key) < len(prefix) || string(key[:len(prefix)]) != prefix {
+		return nil
+	}
+	switch first, err := w.isFirst(key, state); {
+	case err != nil:
+		return w.blame(err)
+	case !first:
+		return nil
+	case pg.hasAllItems():
+		return errPageFull
+	case !w.certain:
+		stored := document.Prefix + string(key)
+		return pg.now.Document(pg.ctx, stored, func(doc *document.Document) { pg.add(stored, doc, w.standsFor) })
+	case w.count == nil && w.group >= 0:
+		w.count = pg.group(w.terms[w.group])
+	case w.count == nil:
+		w.count = &pg.answer.Count
+	}
+	*w.count++
+	return nil
+}
+
+func (w *walker) parseTerms(entry []byte) error {
+	q, rest := w.page.q, entry[1:]
+	w.possible, w.certain, w.count = true, q.counts() && w.covers && (q.Group == "" || w.group >= 0), nil
+	for i, c := range w.conditions {
+		escaped, after, ended := bytes.Cut(rest, []byte{termEnd})
+		if !ended || len(escaped) == 0 {
+			return errBadEntry
+		}
+		w.terms[i], rest = unescape(escaped), after
+		w.possible = w.possible && mayAdmit(c, w.terms[i])
+		w.certain = w.certain && (c == nil && i != w.group || !inexact(w.terms[i]))
+	}
+	w.stem = append(w.stem[:0], entry[:len(entry)-len(rest)]...)
+	return nil
+}
+
+// standsFor reports whether the entry in hand is the one that counts its document in the group of a value.
+func (w *walker) standsFor(value selector.Term) bool {
+	return w.group < 0 || w.terms[w.group] == termAny || w.terms[w.group] == clip(value)
+}
+
+// isFirst reports whether the entry in hand is the least of its document's that may meet the conditions, among those of its group.
+// A document has an entry for every way to choose its terms, so that is so if no field has a lesser term which may meet its condition.
+func (w *walker) isFirst(key, state []byte) (bool, error) {
+	if len(state) == len(w.conditions) { // every link is empty
+		return true, nil
+	}
+	links := linksOf(state)
+	for i, c := range w.conditions {
+		for terms, below := w.terms, links[i]; below != "" && i != w.group; {
+			if mayAdmit(c, below) {
+				return false, nil
+			} else if below < clip(c.Intervals[0].From) {
+				break
+			}
+			terms[i] = below // it lies between two values of an $in
+			history, err := w.ix.tree.Get(appendEntryKey(nil, &terms, key))
+			if err != nil {
+				return false, err
+			}
+			below, w.page.work = linksOf(stateAt(history, w.page.cursor.version))[i], w.page.work+documentWork
+		}
+	}
+	return true, nil
+}
