@@ -21,9 +21,6 @@ type Batch struct {
 	Hash Hash
 }
 
-// AuthorBytesMax bounds an author's name, which is stored with every version.
-const AuthorBytesMax = 64
-
 // Dot returns the dot of the i-th edit.
 func (b Batch) Dot(i int) Dot { return Dot{b.First.Origin, b.First.Counter + uint64(i)} }
 

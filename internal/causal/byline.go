@@ -1,0 +1,58 @@
+package causal
+
+import (
+	"strings"
+
+	"depotledger.example/depot/internal/codec"
+)
+
+// NameBytesMax bounds the name of an author or of an edge.
+const NameBytesMax = 64
+
+// AuthorBytesMax bounds an encoded Byline, which is stored with every version.
+const AuthorBytesMax = 2*(NameBytesMax+1) + 17
+
+// A Byline says who made an edit. Batches, versions and running sums hold its encoding as their Author,
+// which the kernel stores and sends without reading. For a member's own client, that is just the name.
+type Byline struct {
+	Name string // has no control character
+	// Edge is the edge at which the write was made, or empty. The edge vouches for Name.
+	Edge string
+	// Label names an edge's operation by its stream and number. It stays the same if the operation is made again under a new dot.
+	// A stream has the form of an origin, and keys its own running sums, but is in no clock.
+	Label Dot
+}
+
+// Encode returns b as an Author.
+func (b Byline) Encode() []byte {
+	if b.Edge == "" && b.Name == "" {
+		return nil
+	} else if b.Edge == "" {
+		return []byte(b.Name)
+	}
+	return b.Label.Append(codec.AppendBytes(append([]byte(b.Name), 0), b.Edge))
+}
+
+// ParseByline reads what Byline.Encode wrote.
+func ParseByline[S ~string | ~[]byte](author S) Byline {
+	name, rest, labelled := strings.Cut(string(author), "\x00")
+	if !labelled {
+		return Byline{Name: name}
+	}
+	r := codec.NewReader([]byte(rest))
+	if b := (Byline{name, string(r.Bytes()), ReadDot(r)}); r.Done() == nil {
+		return b
+	}
+	return Byline{Name: name}
+}
+
+// Name returns what an edge calls v: its label if it has one, and otherwise its dot.
+func (v *Version) Name() Dot {
+	if by := ParseByline(v.Author); by.Edge != "" {
+		return by.Label
+	}
+	return v.Dot
+}
+
+// OfStream reports whether a running sum is keyed by an edge's stream, so that no clock ever covers its dot.
+func (c Count) OfStream() bool { return strings.IndexByte(c.Author, 0) >= 0 }
