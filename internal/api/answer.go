@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/base64"
 	"net/http"
 	"runtime"
@@ -189,8 +190,9 @@ func (a *answer) value(value []byte) *answer {
 
 // source writes the members that say where, by whom and when a version was made.
 func (a *answer) source(v *causal.Version) {
-	a.raw(`,"member":`).quote(a.backend.WrittenAt(v))
-	a.raw(`,"author":`).quote(string(v.Author)).raw(`,"time":"`)
+	by := causal.ParseByline(v.Author)
+	a.raw(`,"member":`).quote(cmp.Or(by.Edge, a.backend.WrittenAt(v)))
+	a.raw(`,"author":`).quote(by.Name).raw(`,"time":"`)
 	a.buf = append(appendTime(a.buf, time.UnixMilli(v.Time).UTC()), '"')
 }
 

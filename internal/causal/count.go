@@ -36,7 +36,8 @@ func (c Count) Compare(other Count) int {
 }
 
 func (c Count) later(other Count) Count {
-	if other.Dot.Counter > c.Dot.Counter {
+	// An edge's operation that is made again gives the same sum, at another time.
+	if other.Dot.Counter > c.Dot.Counter || other.Dot == c.Dot && other.Time > c.Time && c.OfStream() {
 		return other
 	}
 	return c

@@ -32,8 +32,9 @@ func NewDelta(key string, r Record, asked Cover) Delta {
 }
 
 // HasSumBeyond reports whether h has a running sum that a clock does not cover.
+// It passes over the sums of streams: an edge's increment leaves a version, which tells instead.
 func (h *Header) HasSumBeyond(covers func(Dot) bool) bool {
-	return slices.ContainsFunc(h.Sums, func(c Count) bool { return !covers(c.Dot) })
+	return slices.ContainsFunc(h.Sums, func(c Count) bool { return !covers(c.Dot) && !c.OfStream() })
 }
 
 // Join returns the change that brings the asker's record up to the sender's. It adds the sender's header and the versions

@@ -23,7 +23,7 @@ type Edit struct {
 	Bans   Bans
 	// Sums are its origin's new running sums, without their dots. Offsets are the counts that it replaces.
 	Sums, Offsets Counts
-	// Carried are running sums of other edits, with their dots, which a salvage has found in a folder.
+	// Carried are running sums that have dots of their own: those of an edge's stream, or of other edits that a salvage has found in a folder.
 	Carried Counts
 }
 

@@ -21,6 +21,9 @@ import (
 // Prefix starts every roster key. A client's key cannot hold this byte.
 const Prefix = "\x00"
 
+// EdgePrefix starts the keys of what members record about edges. They are reserved, but are no part of the roster.
+const EdgePrefix = Prefix + "~edges/"
+
 // MembersMax is the most members that a cluster may have at once.
 const MembersMax = 1024
 

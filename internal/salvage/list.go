@@ -25,6 +25,7 @@ const (
 	whyForked      = "a resumed machine may have written it"
 	whyDamaged     = "damage has hidden whether it was replaced"
 	whyUndecodable = "a value of it cannot be decoded"
+	whyEdge        = "an edge wrote it, and sends that write again unless its own disk is lost"
 )
 
 // noteSpared is for a key that is entered, all but the removal of a suspect version.
@@ -51,6 +52,8 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 			return whyUndecodable, err
 		} else if len(k.unsureCounts(c, mine, false)) > 0 {
 			return doubtOf(emptied), nil
+		} else if k.lacksEdgeWrite(c, mine) {
+			return whyEdge, nil
 		}
 		for _, v := range c.Versions {
 			if mine.at.Covers(v.Dot) && !emptied && !k.suspects.Has(v.Dot) {
@@ -75,6 +78,13 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 		}
 	}
 	return "", nil
+}
+
+// lacksEdgeWrite reports whether a folder has a write from an edge that the replica lacks. Only the home of its
+// stream may make that, together with its receipt, or it could be made twice.
+func (k *record) lacksEdgeWrite(c *copyOf, mine *held) bool {
+	return slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return v.Name() != v.Dot && k.isNew(v.Dot, mine) }) ||
+		slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return sum.OfStream() && !mine.Sums.Covers(sum) })
 }
 
 func doubtOf(emptied bool) string {

@@ -20,7 +20,9 @@ func (s *Store) ForgetRetirements(ctx context.Context) error {
 	for ; records.Valid(); records.Next() {
 		c := records.Peek().Cursor()
 		for _, sum := range c.Header.Sums {
-			note(sum.Dot)
+			if !sum.OfStream() {
+				note(sum.Dot)
+			}
 		}
 		for v := range c.All() {
 			note(v.Dot)
