@@ -332,7 +332,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [P6: No edit was called unsent while the only peers had expired](bug-p6-unsent-from-the-watermark.md) | 2027-01-05 | Fixed |
 | [P12: A counter that was made after a loss conflicted with null](bug-p12-new-counter-after-a-loss.md) | 2027-01-05 | Fixed |
 | [P13: A refilled disk answered without a write that another member still held](bug-p13-refill-without-its-write.md) | 2027-01-05 | Fixed |
-| [P14: An old disk answers while it is cut off](bug-p14-disk-with-no-trace.md) | 2027-01-05 | Open |
+| [P14: An old disk answers while it is cut off](bug-p14-disk-with-no-trace.md) | 2027-01-05 | Withdrawn: a limit |
 | [R1: One large write could stop all of a depot's edits on a slow line](bug-r1-large-write-slow-line.md) | 2027-01-05 | Fixed |
 | [R2: A depot with a slow disk or line never finished a state delta](bug-r2-slow-transfers.md) | 2027-01-05 | Fixed |
 | [R3 K2: With many depots behind NAT, some never got a link](bug-r3-links-behind-nat.md) | 2027-01-05 | Fixed |
@@ -467,7 +467,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Transfers13: A member waited for a slow frame that its other neighbours had](bug-transfers13-slow-frame-of-a-replay.md) | 2027-01-05 | Fixed |
 | [Transfers14: A backlog does not leave on a very slow line behind a proxy](bug-transfers14-slow-line-behind-a-proxy.md) | 2027-01-06 | Replaced by [a stated limit](one-outlet.md) |
 | [Transfers15: A call that was cut during its meeting was not made again for 60 rounds](bug-transfers15-cut-meeting.md) | 2027-01-05 | Fixed |
-| [Transfers16: A start beside a silent neighbour waits five rounds](bug-transfers16-start-beside-a-silent-neighbour.md) | 2027-01-06 | Open |
+| [Transfers16: A start beside a silent neighbour waits five rounds](bug-transfers16-start-beside-a-silent-neighbour.md) | 2027-01-06 | Withdrawn: a limit |
 | [Transfers17: A read outlived its connection, and held trimming for 300 rounds](bug-transfers17-read-outlives-its-close.md) | 2027-01-06 | Fixed |
 | [Transfers18: A sound peer that was taken for slow held up convergence](bug-transfers18-stalled-peer-held-repair.md) | 2027-01-06 | Fixed |
 | [Transfers19: An asker waits up to 60 rounds for a dead sender to acknowledge a ping](bug-transfers19-asker-waits-for-its-ping.md) | 2027-01-06 | Fixed |
@@ -536,7 +536,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tokens2: A second rotation said that it had made new keys, and made none](bug-tokens2-rotation-under-way.md) | 2027-01-06 | Fixed |
 | [Upgrade4: A context put hashes into a folder that release 1.0 could still open](bug-upgrade4-context-of-a-later-format.md) | 2027-01-06 | Fixed |
 | [Trust15: A write was confirmed on a member that its author's next disk would not wait for](bug-trust15-copy-on-an-unknown-member.md) | 2027-01-06 | Fixed |
-| [Trust16: A refilled disk does not wait for a member that none in reach knows of](bug-trust16-member-that-nobody-knows-of.md) | 2027-01-06 | Open |
+| [Trust16: A refilled disk does not wait for a member that none in reach knows of](bug-trust16-member-that-nobody-knows-of.md) | 2027-01-06 | Withdrawn: a limit |
 | [Removals2: The status let a disk go that had the last copy of another member's writes](bug-removals2-last-copy-of-anothers-edits.md) | 2027-01-06 | Fixed |
 | [Removals5: A new member waited for one that nobody could remove](bug-removals5-unlisted-member.md) | 2027-01-06 | Fixed |
 | [Removals6: A removal by force of a name with a slash added the member](bug-removals6-name-with-a-slash.md) | 2027-01-06 | Fixed |
@@ -545,7 +545,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Trust20: A start made a new member no copy again](bug-trust20-start-forgets-a-witness.md) | 2027-01-06 | Fixed |
 | [Trust21: A sole founder took a member that it remembered no report of for an empty one](bug-trust21-unheard-taken-for-empty.md) | 2027-01-06 | Fixed |
 | [Trust22: Closing a witness beside an expired member left no copies](bug-trust22-no-copies-without-the-witness.md) | 2027-01-06 | Fixed |
-| [Trust23: A drain waits for an expired member that cannot show what it knew](bug-trust23-drain-waits-for-an-expired-member.md) | 2027-01-06 | Open |
+| [Trust23: A drain waits for an expired member that cannot show what it knew](bug-trust23-drain-waits-for-an-expired-member.md) | 2027-01-06 | Fixed |
 | [Trust24: Reports that were queued on a slow line passed for fresh](bug-trust24-queued-reports.md) | 2027-01-06 | Fixed |
 | [Trust27: A member with a slow disk never read its roster again](bug-trust27-slow-disk-never-reads-its-roster.md) | 2027-01-06 | Fixed |
 | [Trust28: A restored member with a slow disk ended its wait by its backup's member list](bug-trust28-wait-ends-by-an-old-roster.md) | 2027-01-06 | Fixed |

@@ -1,6 +1,6 @@
 # P14: An old disk answers while it is cut off
 
-2027-01-05. Open. Found by the promise check of release 1.0.
+2027-01-05. Withdrawn: what could be cured [has been](#what-was-cured-on-2027-01-08), and the rest is a limit. Found by the promise check of release 1.0.
 
 A member that was rebuilt from its founding folder answered as an empty store, and one whose disk image was put back answered with old records.
 
@@ -27,8 +27,30 @@ It would also miss a copy from a file system that is mounted `noatime`. Neither 
 
 It also covers a disk that only pretended to sync its last writes before a power cut. On any such disk a retry of a lost write is made again, [until a peer has brought that back](bug-logs1-retry-after-a-lost-disk.md).
 
-`TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff` shows each of these, and is expected to fail.
-
 A disk that lost the end of its log, and also had `log/synced` missing, zeroed or cut short, looked as it could after a power cut. [No power cut now leaves that file so](bug-disks44-torn-witness.md), and the start takes it for damage:
 `TestALogThatHasLostItsEndAndItsWitnessIsNotTrusted`. If `log/witnessed` has gone as well, or release 1.0 made the log, the folder is one that release 1.0 can leave after a power cut, and must answer.
-`TestALogThatHasLostItsEndAndEverySignOfItsWitnessIsNotTrusted` shows that, and is expected to fail.
+
+## What was cured on 2027-01-08
+
+| case | cure | test |
+| --- | --- | --- |
+| the log's end, `log/synced` and `log/witnessed` are all lost | The sign is inverted: a new log has `unwitnessed` until its witness is synced. No loss of files can fake that, and it still needs no room | `TestALogThatHasLostItsEndAndEverySignOfItsWitnessIsNotTrusted` |
+| the operator's own folder, after a copy has served | It waits as a copy does if the founders are on several machines. Those wait for each other anyway, so the tutorial and its like, which made this way lose before, are spared | `TestAFoundingFolderDoesNotAnswerAfterACopyOfItHasServed` |
+| a founding folder of release 1.0 | No date counts as an old date | `TestFoundersThatAreRebuiltFromFoldersWithNoDateBeginNoCluster` |
+| an image of the data volume alone | The note beside the folder counts its markers, and so is the counter outside the image. It costs one rename in 60 rounds | `TestAVolumeThatIsRolledBackDoesNotAnswerWhileCutOff` |
+| a rebuilt founder told an earlier session that it was lost, and went on answering others | Beginning a cluster forgives no session | the test below |
+
+`testdata/machine/link_down.txtar` relied on such a founder's first start answering with no link. It now shows that wait, and plays its scene on a restart.
+
+## What cannot be
+
+In each pair the member has the same bytes and the same date, and hears nothing. It must answer in the second history, so it answers in the first.
+
+| it has gone back | it has not |
+| --- | --- |
+| an image of the whole disk is put back | the power failed as that image was taken |
+| a disk pretended to sync a write, and lost power; the write may be retried | the power failed just before that write came |
+| every founder is rebuilt on the first day, from copies taken before the cluster grew | the founders are installed for the first time |
+| the original folder of a sole founder, or of a cluster on loopback, is served after a copy | the README's first start |
+
+The test that was expected to fail demanded the impossible in these four. `TestADiskThatGoesBackWithNoTraceIsStoppedByASessionOrAPeerAndLosesNoWrite` plays them, and checks what does hold.

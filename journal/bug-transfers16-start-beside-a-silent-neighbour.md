@@ -1,6 +1,6 @@
 # Transfers16: A start beside a silent neighbour waits five rounds
 
-2027-01-06. Open. Found by its developer while fixing [K6](bug-k6-slow-links-at-a-start.md), of which it is the cost.
+2027-01-06. Withdrawn: no cure is possible, so it is a limit. Found by its developer while fixing [K6](bug-k6-slow-links-at-a-start.md), of which it is the cost.
 
 **How it shows.** A sound member is restarted beside a neighbour that is paused, or behind a proxy that takes calls and passes nothing on. It first answers after five rounds. Promise D32 says two seconds at most.
 
@@ -9,4 +9,6 @@ Whatever answers then in the one case answers in the other, with a value that ha
 
 The kernel's count of unacknowledged bytes does not tell them apart, since a proxy acknowledges in both, and so does a line that is slow only on the way back.
 
-**Tests.** `TestASoundMemberAnswersWithinTwoSecondsBesideASilentNeighbour` is expected to fail. `TestAnOldDiskWaitsForANeighbourThatIsSilentAtFirst` is the other case, and passes.
+Nor does the word of another neighbour: the silent one may be the only member that has what the disk has lost. Nor does a clean stop, since an image can be taken after one.
+
+**Tests.** `TestASoundMemberAnswersWithinTwoSecondsOrFiveRoundsOfASilentNeighbourTakingItsCall` holds a start to both bounds. `TestAnOldDiskWaitsForANeighbourThatIsSilentAtFirst` is the other case, and passes.

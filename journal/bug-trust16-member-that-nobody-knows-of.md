@@ -1,6 +1,6 @@
 # Trust16: A refilled disk does not wait for a member that none in reach knows of
 
-2027-01-06. Open. No fix is possible.
+2027-01-06. Withdrawn: the operator's folder now prevents it, and for an older copy of an identity it is a limit.
 
 Found by an independent tester of the operator's tools. It is what is left of [Trust15](bug-trust15-copy-on-an-unknown-member.md).
 
@@ -15,4 +15,8 @@ That breaks the promise that a write reaches every replica that stays reachable,
 
 **What does know** is the operator, whose folder has Derby's identity. Adding Derby again at any member makes York wait, so that is now a step of the runbook for a lost disk. `TestARefilledDiskWaitsForAMemberThatHasBeenAddedAgain` shows it.
 
-**Test.** `TestARefilledDiskWaitsForAMemberThatNoneInReachKnowsOf`, which is expected to fail.
+**Cured on 2027-01-08, for a depot that is rebuilt as the runbook says.** `depot member add` lists the new member in every identity in the operator's folder, and a fresh list keeps members that the member which was asked has not heard of.
+York's new disk then waits for Derby with no further step. `testdata/rebuilt_beside_newcomer.txtar` shows it on real processes. The argument above still holds for an identity that was copied before the addition.
+
+**The test of what holds found a worse fault.** `TestARefilledDiskGetsItsEditsBackFromAMemberThatNoneInReachKnewOf` plays the old scenes, and then heals the network. York stopped for good with `edits_in_doubt`:
+Derby had been filled by a state delta, and could not judge the head that York had been refilled with. Such a head was excused only while the disk was still waiting. Now it is for every origin that the lost disk explains.

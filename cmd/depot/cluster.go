@@ -2,14 +2,18 @@ package main
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // foundingWorkers overlaps the syncs of founding many replicas.
@@ -66,8 +70,18 @@ func (c *clusterInitCmd) found(members []roster.Member) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(foundingWorkers)
+	found := node.FoundLocal
+	if len(members) > 1 && slices.ContainsFunc(members, mayBeElsewhere) {
+		found = node.Found
+	}
 	for _, folder := range folders[1:] {
-		group.Go(func() error { return node.Found(memberDir(folder).data()) })
+		group.Go(func() error { return found(vfs.Default, memberDir(folder).data()) })
 	}
 	return group.Wait()
+}
+
+// mayBeElsewhere reports whether a member's address could be another machine's.
+func mayBeElsewhere(m roster.Member) bool {
+	host, _, _ := net.SplitHostPort(m.Address) // which has been checked
+	return !strings.EqualFold(host, "localhost") && !net.ParseIP(host).IsLoopback()
 }

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
@@ -24,7 +26,7 @@ type memberAddCmd struct {
 func (*memberAddCmd) Help() string {
 	return help("Issues an identity in DIR/NAME, and declares the member to the cluster. Copy that folder to its machine "+
 		"and start it: it fills from a peer. From now on trimming waits for it. If this fails halfway, run it again. "+
-		"For a member that exists, it brings up to date the addresses in DIR/NAME/identity.",
+		"It also brings up to date the list of members in every identity in DIR, so that a machine which is rebuilt from there waits for them all.",
 		"depot member add d004 d004.example:7401 --cluster ./hollin")
 }
 
@@ -33,17 +35,19 @@ func (c *memberAddCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 	if err != nil {
 		return err
 	}
-	m, err := c.issue(members)
+	authority, err := c.load()
+	if err != nil {
+		return err
+	}
+	m, err := c.issue(authority, members)
 	if err != nil {
 		return err
 	}
 	if err := depot.AddMember(ctx, m.Name, uint32(m.ID), m.Address); err != nil {
 		return fmt.Errorf("declare %s: %w", m.Name, err)
 	}
-	for _, other := range members {
-		if err := node.NoteGrowth(c.member(other.Name).data()); err != nil {
-			return err
-		}
+	if err := c.tellFolders(authority, m, members); err != nil {
+		return fmt.Errorf("%s has been added, but not noted in the other members' folders: %w", m.Name, err)
 	}
 	dir := c.member(m.Name)
 	if c.JSON {
@@ -53,12 +57,38 @@ func (c *memberAddCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 	return nil
 }
 
-// issue makes the new member's identity, or brings up to date the member list in the one that it has.
-func (c *memberAddCmd) issue(members []client.Member) (roster.Member, error) {
-	authority, err := c.load()
-	if err != nil {
-		return roster.Member{}, err
+// tellFolders notes an added member in each member's folder on this machine. The member that took the addition
+// may lose its disk before any other has heard, and only these folders can then tell its next disk whom to wait for.
+func (c *memberAddCmd) tellFolders(authority *identity.Authority, added roster.Member, members []client.Member) error {
+	var known []roster.Member
+	var removed []causal.MemberID
+	for _, m := range members {
+		if id := causal.MemberID(m.ID); m.State == "removed" {
+			removed = append(removed, id)
+		} else if id != added.ID && m.Address != "" { // a caller that nobody added is listed with none
+			known = append(known, roster.Member{ID: id, Name: m.Name, Address: m.Address})
+		}
 	}
+	known = append(known, added)
+	var group errgroup.Group
+	group.SetLimit(foundingWorkers)
+	for _, m := range members {
+		group.Go(func() error { return node.NoteGrowth(c.member(m.Name).data()) })
+	}
+	for _, m := range known {
+		group.Go(func() error {
+			dir := c.member(m.Name).identity()
+			if id, err := identity.Load(dir); err != nil || id.Self().ID != m.ID {
+				return nil // no machine can be rebuilt as this member from here
+			}
+			return authority.Relist(dir, m, known, removed)
+		})
+	}
+	return group.Wait()
+}
+
+// issue makes the new member's identity, unless it has one.
+func (c *memberAddCmd) issue(authority *identity.Authority, members []client.Member) (roster.Member, error) {
 	m := roster.Member{ID: unusedID(members), Name: c.Name, Address: c.Address}
 	if err := identity.CheckMember(m); err != nil {
 		return m, &failure{err: err, code: exitUsage, try: "depot member add --help"}
@@ -93,7 +123,7 @@ func (c *memberAddCmd) issue(members []client.Member) (roster.Member, error) {
 	case stale:
 		return m, fail(exitFailed, "another name, or moving that folder aside", "%s belongs to an earlier %s", c.member(c.Name), m.Name)
 	case earlier != nil:
-		return m, authority.Relist(dir, m, known)
+		return m, authority.CheckIssued(dir)
 	}
 	return m, authority.Issue(dir, m, known)
 }

@@ -70,7 +70,7 @@ func sampleBackup(t testing.TB) (*identity.Identity, []byte) {
 	dir, files := t.TempDir(), vfstest.NewMem()
 	must(t, identity.Found(dir, []roster.Member{{ID: 1, Name: "a", Address: "a:1"}, {ID: 2, Name: "b", Address: "b:1"}}))
 	id, err := identity.Load(filepath.Join(dir, "a", identity.MemberDir))
-	must(t, errors.Join(err, node.FoundOn(files, "data")))
+	must(t, errors.Join(err, node.FoundLocal(files, "data")))
 	n, err := node.Start(node.Options{
 		Dir: "data", Identity: id, FS: files, Network: &deadProxy{}, Logger: slog.New(slog.DiscardHandler),
 		GossipInterval: time.Second, Retention: time.Hour, LogLimit: 1 << 20, Memory: 1 << 20, MaxSiblings: 1,

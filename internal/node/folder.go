@@ -27,12 +27,14 @@ const (
 	quarantinedLogPrefix, quarantinedStorePrefix = "salvage-", "damaged-store-"
 )
 
-// Found makes the data folder of a founder, whose first start is ready at once. A copy of it
-// may be a first start too, or a machine that has been rebuilt, so that waits for the other founders (R16).
-func Found(dataDir string) error { return FoundOn(vfs.Default, dataDir) }
+// Found makes the data folder of a founder whose fellow founders are on other machines. Neither the folder nor a copy
+// of it can tell whether another copy has been served, so each waits for the other founders before it first answers.
+func Found(files vfs.FS, dataDir string) error { return found(files, dataDir, true) }
 
-// FoundOn is Found on any file system.
-func FoundOn(files vfs.FS, dataDir string) error {
+// FoundLocal is Found for a cluster that is all on this machine. The folder itself then answers at once, and only a copy waits.
+func FoundLocal(files vfs.FS, dataDir string) error { return found(files, dataDir, false) }
+
+func found(files vfs.FS, dataDir string, spread bool) error {
 	if err := disk.MakeDir(files, dataDir); err != nil {
 		return err
 	}
@@ -43,7 +45,7 @@ func FoundOn(files vfs.FS, dataDir string) error {
 	if err != nil {
 		return err
 	}
-	return nodestate.New(files, dataDir, nodestate.State{Marker: marker, FoundedAt: time.Now().Unix()}).Save()
+	return nodestate.New(files, dataDir, nodestate.State{Marker: marker, FoundedAt: time.Now().Unix(), Spread: spread}).Save()
 }
 
 // NoteGrowth tells a founder's data folder that has never been served that the cluster has gained a member, which the

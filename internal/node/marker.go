@@ -21,7 +21,7 @@ const markerRounds = 60
 // its age tells that from a machine that has been rebuilt, while the members that joined later are out of reach.
 const foundingLife = 24 * time.Hour
 
-// checkMarker notices a folder that is a copy, or a founding one that the cluster has left behind.
+// checkMarker notices a folder that is a copy, or a founding one that the cluster may have left behind.
 func (f *folder) checkMarker() error {
 	was := f.nodeState.Get()
 	if was.Stale != "" && was.Stale != nodestate.DamagedLog {
@@ -40,11 +40,11 @@ func (f *folder) checkMarker() error {
 	switch {
 	case founding && was.Grown: // even the original, since a copy of it may have been served
 		why = nodestate.Outgrown
-	case !copied:
+	case !copied && !(founding && was.Spread):
 		return nil
 	case !founding:
 		why = nodestate.Copied
-	case was.FoundedAt != 0 && f.opts.WallClock().Sub(time.Unix(was.FoundedAt, 0)).Abs() > foundingLife:
+	case f.opts.WallClock().Sub(time.Unix(was.FoundedAt, 0)).Abs() > foundingLife || was.FoundedAt == 0: // release 1.0 left no date
 		why = nodestate.Outdated
 	}
 	f.nodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = why, nil })
@@ -65,6 +65,7 @@ func newMarker(files vfs.FS, dir string) (marker nodestate.Marker, err error) {
 func (f *folder) renewMarker() {
 	marker, err := newMarker(f.opts.FS, f.opts.Dir)
 	if err == nil {
+		marker.Serial = f.nodeState.Get().Marker.Serial + 1
 		f.nodeState.Change(func(s *nodestate.State) { s.Marker = marker })
 		err = f.nodeState.Save()
 	}

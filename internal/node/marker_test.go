@@ -28,7 +28,7 @@ func TestAFolderThatIsPutBackInPlaceIsSeenToBeACopy(t *testing.T) {
 		f.renewMarker()
 		return f.nodeState.Get().Stale
 	}
-	must(Found(dir))
+	must(FoundLocal(vfs.Default, dir))
 	start()
 	must(os.CopyFS(copied, os.DirFS(dir)))
 	if stale := start(); stale != "" {

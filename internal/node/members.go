@@ -156,7 +156,9 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	case members.Removed(m.ID):
 		err = r.Membership().Declare(ctx, roster.Fact{Leaving: m.ID, Attempt: attempt + 1})
 	case drained && len(delivered(r).Lacking(edits)) == 0 && len(n.Damaged()) == 0: // it may have the only good copy
-		removed, err = true, r.Membership().Declare(ctx, roster.Fact{Removed: m.ID, Attempt: attempt, Edits: edits.OfMember(m.ID).Append(nil)})
+		removed, err = true, r.Membership().Declare(ctx, roster.Fact{
+			Removed: m.ID, Attempt: attempt, Edits: edits.OfMember(m.ID).Append(nil), Successors: members.Successors(m.ID),
+		})
 	case !members.Leaving(m.ID):
 		err = r.Membership().Declare(ctx, roster.Fact{Leaving: m.ID})
 	}
@@ -220,7 +222,9 @@ func drain(ctx context.Context, n *Node, current *incarnation) {
 	}
 	if err == nil && knownToHalf(current) {
 		edits := current.replica.Clock() // it may hold the only copy of anyone's
-		err = current.replica.Membership().Declare(ctx, roster.Fact{Drained: self, Attempt: members.Attempt(self), Edits: edits.Append(nil)})
+		err = current.replica.Membership().Declare(ctx, roster.Fact{
+			Drained: self, Attempt: members.Attempt(self), Edits: edits.Append(nil), Successors: members.ChooseSuccessors(self, unexpiredPeers(current)),
+		})
 	}
 	if err != nil {
 		n.opts.Logger.Debug("cannot name this member's last edits yet", "error", err) // each round tries again
@@ -239,11 +243,14 @@ func sayStopped(ctx context.Context, current *incarnation, self causal.MemberID,
 // knownToHalf reports whether half of the other members hold this one's word that it is leaving. A disk that takes this one's
 // place must wait for them (R16), so it learns that too, and takes no write that the drain would leave out.
 func knownToHalf(current *incarnation) bool {
-	others := 0
+	return current.stopped.Counter > 0 && 2*(current.gossip.Copies(current.stopped)-1) >= len(unexpiredPeers(current))
+}
+
+func unexpiredPeers(current *incarnation) (peers []roster.Member) {
 	for _, p := range current.gossip.View().Peers {
 		if !p.Expired {
-			others++
+			peers = append(peers, p.Member)
 		}
 	}
-	return current.stopped.Counter > 0 && 2*(current.gossip.Copies(current.stopped)-1) >= others
+	return peers
 }

@@ -182,7 +182,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 			}
 			disk.Review(e)
 		})
-		g.trust.caughtUp, g.trust.excused = g.trust.caughtUp || before.Stale != "", nil
+		g.trust.caughtUp, g.trust.excused = g.trust.caughtUp || before.Stale != "" && before.Stale != nodestate.Founding, nil
 		g.toTell.Send() // others may be waiting for its word
 		g.Logger.Info("caught up, and ready")
 	}

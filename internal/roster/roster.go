@@ -56,6 +56,8 @@ type Fact struct {
 	// holds, whoever made it. A removal
 	// repeats the member's own part, which is what tells it from a forced one.
 	Edits []byte `json:"edits,omitempty"`
+	// Successors are a few members that a Drained one knows of. Its removal repeats them.
+	Successors []Member `json:"successors,omitempty"`
 }
 
 // Record returns the key and value that state f.
@@ -126,7 +128,9 @@ type Roster struct {
 	recorded   map[causal.MemberID]bool // its admission is a record, and not only in the identity
 	departures map[causal.MemberID]departure
 	revoked    map[string]bool
-	moves      map[causal.MemberID]Move // the latest of each member
+	moves      map[causal.MemberID]Move     // the latest of each member
+	successors map[causal.MemberID][]Member // of each member that has drained
+	anchored   map[causal.MemberID]bool
 	members    []Member
 	joined     []causal.MemberID
 	salvages   []*Salvage
@@ -143,7 +147,10 @@ type departure struct {
 // New returns the roster made by the founders and the values of the roster's
 // records. It skips values that it cannot read, which a later version may write.
 func New(founders []Member, values [][]byte) *Roster {
-	r := &Roster{all: map[causal.MemberID]Member{}, recorded: map[causal.MemberID]bool{}, departures: map[causal.MemberID]departure{}, revoked: map[string]bool{}, moves: map[causal.MemberID]Move{}}
+	r := &Roster{
+		all: map[causal.MemberID]Member{}, recorded: map[causal.MemberID]bool{}, departures: map[causal.MemberID]departure{},
+		revoked: map[string]bool{}, moves: map[causal.MemberID]Move{}, successors: map[causal.MemberID][]Member{}, anchored: map[causal.MemberID]bool{},
+	}
 	for _, m := range founders {
 		r.all[m.ID] = m
 	}
@@ -157,6 +164,7 @@ func New(founders []Member, values [][]byte) *Roster {
 	for _, f := range facts {
 		r.learn(f)
 	}
+	r.anchor(founders)
 	r.applyMoves()
 	r.joined = slices.DeleteFunc(r.joined, r.Removed)
 	r.members = slices.DeleteFunc(r.All(), func(m Member) bool { return r.Removed(m.ID) })
@@ -179,6 +187,7 @@ func (r *Roster) learn(f Fact) {
 		r.salvages, r.epoch = append(r.salvages, f.Salvaged), r.epoch.Join(f.Salvaged.Epoch)
 	case id != 0:
 		r.departures[id] = r.departures[id].after(f)
+		r.learnSuccessors(id, f)
 	case f.Revoked != "":
 		r.revoked[f.Revoked] = true
 	}

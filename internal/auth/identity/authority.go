@@ -10,11 +10,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
 )
 
@@ -159,14 +162,28 @@ func (a *Authority) Issue(dir string, m roster.Member, known []roster.Member) er
 	return a.issue(dir, m, list)
 }
 
-// Relist replaces the member list in m's identity folder. An empty disk has no other addresses to call.
-func (a *Authority) Relist(dir string, m roster.Member, known []roster.Member) error {
-	if _, _, err := a.readIssued(dir); err != nil {
+// CheckIssued fails unless an identity folder is of this cluster.
+func (a *Authority) CheckIssued(dir string) error {
+	_, _, err := a.readIssued(dir)
+	return err
+}
+
+// Relist brings up to date the member list in m's identity folder, which tells an empty disk whom to call and to wait for.
+// A listed member that is neither known nor removed stays, since it may have been added beyond a partition.
+func (a *Authority) Relist(dir string, m roster.Member, known []roster.Member, removed []causal.MemberID) error {
+	if err := a.CheckIssued(dir); err != nil {
 		return err
 	}
 	c, err := readCluster(dir)
 	if err != nil {
 		return err
+	}
+	known = slices.Clone(known)
+	for _, listed := range c.Members {
+		replaces := func(k roster.Member) bool { return k.ID == listed.ID || strings.EqualFold(k.Name, listed.Name) }
+		if listed.ID != m.ID && !slices.Contains(removed, listed.ID) && !slices.ContainsFunc(known, replaces) {
+			known = append(known, listed)
+		}
 	}
 	list, err := c.listing(m, known)
 	if err != nil {

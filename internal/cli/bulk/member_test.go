@@ -15,6 +15,7 @@ import (
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // A member is a real cluster of one, whose API a test may wrap before serving it.
@@ -28,7 +29,7 @@ func startMember(t *testing.T) member {
 	dir, quiet := t.TempDir(), slog.New(slog.DiscardHandler)
 	data := filepath.Join(dir, "york", "data")
 	must(t, identity.Found(dir, []roster.Member{{ID: 1, Name: "york", Address: "127.0.0.1:7401"}}))
-	must(t, node.Found(data))
+	must(t, node.FoundLocal(vfs.Default, data))
 	token, err := os.ReadFile(filepath.Join(dir, identity.AdminDir, identity.TokenFile))
 	must(t, err)
 	id, err := identity.Load(filepath.Join(dir, "york", identity.MemberDir))

@@ -162,7 +162,9 @@ func (g *Guard) weighOwn(head causal.Head, finding causal.Finding, peer causal.M
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	excused := head.Digest == 0 || g.stable.Covers(head.Dot) || g.NodeState.Get().Replaced() || slices.Contains(g.NotResumed, head.Dot)
+	state := g.NodeState.Get()
+	lostWithDisk := state.Replaced() || slices.Contains(state.Explained, head.Origin) // the wait may have ended without this peer
+	excused := head.Digest == 0 || g.stable.Covers(head.Dot) || lostWithDisk || slices.Contains(g.NotResumed, head.Dot)
 	switch {
 	case finding == causal.Same && has == head.Counter || finding == causal.Unknown && excused:
 		if g.confirmed[head.Origin] = true; g.doubts[head.Origin] > 0 {

@@ -28,6 +28,7 @@ const (
 	Outdated   = "the data folder is a copy of the one that it was founded with, over a day ago"
 	Outgrown   = "the cluster has begun, and has grown, while this founder's data folder lay unused"
 	PutBack    = "another data folder has been served here since this one"
+	RolledBack = "the data folder has been rolled back"
 	Damaged    = "its data was damaged"
 	DamagedLog = "its log was damaged"
 	PeerAhead  = "a peer holds edits made here that this disk lacks"
@@ -51,7 +52,7 @@ type State struct {
 	// Forked are the origins that have been found forked here, and own ones that are in doubt, for a salvage of this folder.
 	Forked []causal.Origin `json:"forked,omitempty"`
 	// Explained are the own origins that had edits when the disk last caught up after it was replaced, in order.
-	// That loss explains any later edits of theirs that a context has seen.
+	// That loss explains any later edits of theirs that a context has seen, or a peer holds.
 	Explained []causal.Origin `json:"explained,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
@@ -74,6 +75,8 @@ type State struct {
 	Revoked []string `json:"revoked,omitempty"`
 	// FoundedAt is when a founder's folder was made, in Unix seconds.
 	FoundedAt int64 `json:"founded_at,omitempty"`
+	// Spread says that the other founders are on other machines, so a copy of this founder's folder may have been served on one too.
+	Spread bool `json:"spread,omitempty"`
 	// Grown says that a member was added while this founder's folder lay unused.
 	Grown bool `json:"grown,omitempty"`
 	// Used says that the log and the store have been made.
@@ -99,6 +102,8 @@ const MarkerPrefix = "marker-"
 type Marker struct {
 	Name     string `json:"name"`
 	Identity string `json:"identity"`
+	// Serial counts the markers that the folder had before this one.
+	Serial uint64 `json:"serial,omitempty"`
 }
 
 // A File is a State and its place on the disk. It is safe for concurrent use.

@@ -120,7 +120,9 @@ func (s *State) Review(e Evidence) {
 	recorded := 2*p.Unrecorded <= p.Others // or the rest could take its next disk for a new one
 	vouched := p.Covered > 0 || s.Stale == Founding && e.Listened
 	if s.Stale != "" && !e.LacksOwn && (restored || isNew || len(p.Unheard)+len(p.Ahead) == 0) && vouched && recorded {
+		if s.Stale != Founding { // which has only assumed that it has no past, so an earlier session must still stop it
+			s.Mended, s.MendedIn = max(s.Mended, s.Began, e.Beat), s.Began
+		}
 		s.Stale, s.LogHeld, s.WaitingSince = "", nil, 0
-		s.Mended, s.MendedIn = max(s.Mended, s.Began, e.Beat), s.Began
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/stability"
@@ -168,7 +167,8 @@ func TestAMemberThatAllKnewOfOutlastsItsWitness(t *testing.T) {
 }
 
 // upgradeBesideExpired leaves the last founder with two members that it added. Both knew of each other, but one expired before the founder left release 1.0.
-func upgradeBesideExpired(c *sim.Cluster) (founder, added, expired *sim.Member) {
+// The other founder is then removed, by force or after a drain.
+func upgradeBesideExpired(c *sim.Cluster, force bool) (founder, added, expired *sim.Member) {
 	founder, witness := c.Members[0], c.Members[1]
 	settle(c)
 	expired, added = c.Join(founder), c.Join(founder)
@@ -192,7 +192,7 @@ func upgradeBesideExpired(c *sim.Cluster) (founder, added, expired *sim.Member) 
 	founder.Start()
 	c.Converge()
 	c.Rounds(sim.ConvergeRounds)
-	c.Await("the witness's removal", sim.ConvergeRounds, remove(c, founder, witness, false))
+	c.Await("the witness's removal", sim.ConvergeRounds, remove(c, founder, witness, force))
 	witness.Wipe()
 	c.Rounds(sim.ConvergeRounds)
 	return founder, added, expired
@@ -200,14 +200,40 @@ func upgradeBesideExpired(c *sim.Cluster) (founder, added, expired *sim.Member) 
 
 func TestAnExpiredMemberHoldsUpNeitherCopiesNorADrainAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Trust23", "(?s)it counts 1 copies.*rounds for the founder's removal", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
-			founder, added, _ := upgradeBesideExpired(c)
-			if copies := awaitCopies(founder, founder.Put("last", "x", causal.Context{}), 2, 5*c.Config.Round); copies != 2 {
-				c.T.Errorf("it counts %d copies", copies)
-			}
-			c.Await("the founder's removal", sim.ConvergeRounds, remove(c, added, founder, false))
-		})
+	sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
+		founder, added, _ := upgradeBesideExpired(c, false)
+		if copies := awaitCopies(founder, founder.Put("last", "x", causal.Context{}), 2, 5*c.Config.Round); copies != 2 {
+			c.T.Errorf("it counts %d copies", copies)
+		}
+		c.Await("the founder's removal", sim.ConvergeRounds, remove(c, added, founder, false))
+	})
+}
+
+// The expired member has never heard of the one that holds the copy, and is all that the founder's next disk can reach.
+func TestARefilledDiskWaitsForTheSuccessorOfAMemberThatHasDrained(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
+		founder, leaver := c.Members[0], c.Members[1]
+		seen := founder.Put(wagon, "fit", causal.Context{})
+		unaware := c.Join(founder)
+		settle(c)
+		unaware.PowerCut()
+		successor := c.Join(founder)
+		expire(c, unaware, founder, leaver)
+		c.Await("the removal", sim.ConvergeRounds, remove(c, founder, leaver, false))
+		leaver.Wipe()
+		c.Rounds(2)
+		copies := awaitCopies(founder, founder.Put(wagon, "cracked wheel", seen), 2, 5*c.Config.Round)
+		check(c, copies == 2, "it counts %d copies", copies)
+
+		founder.Wipe()
+		c.Partition(successor)
+		unaware.Start()
+		founder.Start()
+		showsOnly(c, founder, "cracked wheel")
+		c.Heal()
+		c.Await("it to be ready", 2*sim.ConvergeRounds, founder.Node().Ready)
+		founder.Want(wagon, "cracked wheel")
 	})
 }
 
@@ -220,10 +246,11 @@ func TestADrainThatAnExpiredMemberHoldsUpEndsWhenThatReturnsOrIsRemoved(t *testi
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 2, Retention: shortRetention}, func(c *sim.Cluster) {
-				founder, added, expired := upgradeBesideExpired(c)
+				founder, added, expired := upgradeBesideExpired(c, true)
 				founder.Put("last", "x", causal.Context{})
 				remove(c, added, founder, false)()
 				c.Rounds(sim.ConvergeRounds)
+				check(c, !mayGo(founder), "its disk may go, though its next would not wait for the only copy")
 				then(c, added, expired)
 				c.Await("the founder's removal", sim.ConvergeRounds, remove(c, added, founder, false))
 				added.Want("last", "x")
@@ -232,7 +259,8 @@ func TestADrainThatAnExpiredMemberHoldsUpEndsWhenThatReturnsOrIsRemoved(t *testi
 	}
 }
 
-func TestARefilledDiskWaitsForAMemberThatNoneInReachKnowsOf(t *testing.T) {
+// Nothing in reach of this disk shows that the newcomers exist, so it answers without their edits until they call.
+func TestARefilledDiskGetsItsEditsBackFromAMemberThatNoneInReachKnewOf(t *testing.T) {
 	t.Parallel()
 	for name, then := range map[string]func(c *sim.Cluster, a, b *sim.Member){
 		"one lost disk": func(*sim.Cluster, *sim.Member, *sim.Member) {},
@@ -247,17 +275,20 @@ func TestARefilledDiskWaitsForAMemberThatNoneInReachKnowsOf(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			bugtest.ExpectFailure(t, "Trust16", "it answered from an old disk", func(t *testing.T) {
-				sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-					a, b, _ := abc(c)
-					newcomers, _ := writeBesideNewcomers(c)
-					then(c, a, b)
-					a.Wipe()
-					c.Heal()
-					c.Partition(newcomers...)
-					a.Start()
-					showsOnly(c, a, "cracked wheel")
-				})
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				newcomers, _ := writeBesideNewcomers(c)
+				then(c, a, b)
+				a.Wipe()
+				c.Heal()
+				c.Partition(newcomers...)
+				a.Start()
+				c.Await("it to be ready", 2*sim.ConvergeRounds, a.Node().Ready)
+				a.Put(wagon, "scrapped", a.Get(wagon).Context)
+				c.Heal()
+				c.Await("all to be level", 2*sim.ConvergeRounds, func() bool { return c.Level() })
+				c.Converge()
+				a.Want(wagon, "cracked wheel", "scrapped")
 			})
 		})
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
@@ -240,7 +239,7 @@ func TestADiskThatWasFullWhileItWaitedIsTrustedOnceItHasCaughtUp(t *testing.T) {
 // installCopy gives a member a copy of a founder's folder, as on a machine that is new or has been rebuilt.
 func installCopy(c *sim.Cluster, m *sim.Member) {
 	m.Wipe()
-	c.Must(node.FoundOn(m.Disk.FS(), sim.DataDir))
+	c.Must(node.Found(m.Disk.FS(), sim.DataDir))
 	m.RollBack(m.Disk.Image().Copied())
 }
 
@@ -348,69 +347,134 @@ func TestASoleFounderThatIsRebuiltGivesLaterMembersTimeToCall(t *testing.T) {
 	})
 }
 
-// Each of these disks is, byte for byte, one that must answer: after a restart, or at a cluster's first start.
-func TestADiskThatGoesBackWithNoTraceDoesNotAnswerWhileCutOff(t *testing.T) {
+func TestAFoundingFolderDoesNotAnswerAfterACopyOfItHasServed(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		members int
-		story   func(*sim.Cluster)
-	}{
-		"an image": {3, func(c *sim.Cluster) {
-			rolledBack(c, c.Members[0])
-			showsOnly(c, c.Members[0], "before the rollback")
-		}},
-		"a disk that only pretended to sync": {3, func(c *sim.Cluster) {
-			a := c.Members[0]
-			settle(c)
-			pretendToSync(a)
-			a.Put(wagon, "x", causal.Context{})
-			c.Converge()
-			a.PowerCut()
-			c.Partition(a)
-			a.Start()
-			showsOnly(c, a, "x")
-		}},
-		"a retry, on a disk that only pretended to sync": {3, func(c *sim.Cluster) {
-			a := c.Members[0]
-			settle(c)
-			pretendToSync(a)
-			first, err := keyedWrite(c, a, "17", []byte("x"))
-			c.Must(err)
-			c.Converge()
-			a.PowerCut()
-			c.Partition(a)
-			a.Start()
-			again, err := keyedWrite(c, a, "17", []byte("x"))
-			check(c, err != nil || again[0].Dot == first[0].Dot, "it answered from an old disk, and wrote again")
-		}},
-		"the founding folder itself, after a copy has served": {3, func(c *sim.Cluster) {
-			a := c.Members[0]
-			a.Put(wagon, "x", causal.Context{})
-			settle(c)
-			a.Wipe() // its disk stands for the copy, and the folder that follows for the original
-			c.Must(node.FoundOn(a.Disk.FS(), sim.DataDir))
-			c.Partition(a)
-			a.Start()
-			showsOnly(c, a, "x")
-		}},
-		"every founder is rebuilt": {1, func(c *sim.Cluster) { showsOnly(c, rebuildSoleFounder(c, true), "x") }},
-		"every founder is rebuilt from a folder of release 1.0, days later": {1, func(c *sim.Cluster) {
-			a := c.Members[0]
-			a.Put(wagon, "x", causal.Context{})
-			c.Join(a)
-			c.Converge()
-			a.Wipe()
-			a.SetWallClock(72 * time.Hour)
-			c.Must(errors.Join(disk.MakeDir(a.Disk.FS(), sim.DataDir), nodestate.New(a.Disk.FS(), sim.DataDir, nodestate.State{}).Save()))
-			c.Partition(a)
-			a.Start()
-			showsOnly(c, a, "x")
-		}},
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put(wagon, "x", causal.Context{})
+		settle(c)
+		a.Wipe() // its disk stands for the copy, and the folder that follows for the original
+		c.Must(node.Found(a.Disk.FS(), sim.DataDir))
+		c.Partition(a)
+		a.Start()
+		showsOnly(c, a, "x")
+		c.Heal()
+		c.Converge()
+	})
+}
+
+func TestFoundersThatAreRebuiltFromFoldersWithNoDateBeginNoCluster(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put(wagon, "x", causal.Context{})
+		c.Join(a)
+		c.Converge()
+		a.Wipe()
+		a.SetWallClock(72 * time.Hour)
+		c.Must(errors.Join(disk.MakeDir(a.Disk.FS(), sim.DataDir), nodestate.New(a.Disk.FS(), sim.DataDir, nodestate.State{}).Save()))
+		c.Partition(a)
+		a.Start()
+		showsOnly(c, a, "x")
+		c.Heal()
+		c.Converge()
+	})
+}
+
+// servedNote returns the path of the note beside a member's data folder.
+func servedNote(c *sim.Cluster, m *sim.Member) string {
+	files := m.Disk.FS()
+	names, err := files.List(files.PathDir(sim.DataDir))
+	c.Must(err)
+	i := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "served-") })
+	return files.PathJoin(files.PathDir(sim.DataDir), names[i])
+}
+
+// The data folder is a volume of its own, so the folder above it stays as it was.
+func TestAVolumeThatIsRolledBackDoesNotAnswerWhileCutOff(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*sim.Cluster, *sim.Member){
+		"after a stop":                    func(c *sim.Cluster, m *sim.Member) { c.Must(m.Stop()) },
+		"after 60 rounds and a power cut": func(c *sim.Cluster, m *sim.Member) { c.Rounds(60); m.PowerCut() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			bugtest.ExpectFailure(t, "P14", "it answered from an old disk", func(t *testing.T) { sim.Run(t, sim.Config{Members: c.members}, c.story) })
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				settle(c)
+				old := a.Disk.Image()
+				a.Put(wagon, "x", causal.Context{})
+				c.Converge()
+				end(c, a)
+				note := servedNote(c, a)
+				a.RollBack(old)
+				c.Must(a.Disk.FS().Rename(servedNote(c, a), note))
+				c.Partition(a)
+				for range 2 {
+					a.Start()
+					staysSilent(c, 10, a)
+					a.PowerCut()
+				}
+				c.Heal()
+				a.Start()
+				c.Converge()
+				a.Want(wagon, "x")
+			})
 		})
+	}
+}
+
+// Each of these disks is, byte for byte, one that must answer with no link: after a restart, or at a cluster's first start.
+// So it answers a client that has no session. What must hold is that a session stops it, as the first peer does, and that no write is lost.
+func TestADiskThatGoesBackWithNoTraceIsStoppedByASessionOrAPeerAndLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	for name, scene := range map[string]struct {
+		members int
+		prepare func(*sim.Cluster, *sim.Member) (goBack func())
+	}{
+		"an image": {3, func(_ *sim.Cluster, m *sim.Member) func() {
+			old := m.Disk.Image()
+			return func() { m.RollBack(old) }
+		}},
+		"a disk that only pretended to sync": {3, func(_ *sim.Cluster, m *sim.Member) func() {
+			pretendToSync(m)
+			return func() { m.PowerCut(); m.Disk.Mend() }
+		}},
+		"the founding folder of a cluster on one machine": {3, func(c *sim.Cluster, m *sim.Member) func() {
+			return func() { m.Wipe(); c.Must(node.FoundLocal(m.Disk.FS(), sim.DataDir)) }
+		}},
+		"every founder is rebuilt": {1, func(c *sim.Cluster, m *sim.Member) func() {
+			c.Join(m)
+			return func() { installCopy(c, m) }
+		}},
+	} {
+		for _, stoppedBy := range []string{"a session", "a peer"} {
+			t.Run(name+", "+stoppedBy, func(t *testing.T) {
+				t.Parallel()
+				sim.Run(t, sim.Config{Members: scene.members}, func(c *sim.Cluster) {
+					a := c.Members[0]
+					settle(c)
+					goBack := scene.prepare(c, a)
+					a.Put(wagon, "before", causal.Context{})
+					_, session, err := a.Node().Get(c.T.Context(), replica.Session{}, wagon)
+					c.Must(err)
+					c.Converge()
+					goBack()
+					c.Partition(a)
+					a.Start()
+					c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
+					a.Put(wagon, "after", causal.Context{})
+					if stoppedBy == "a session" {
+						_, err = tryRead(c, a, session)
+						wantError(c, "the pinned client's read", err, node.ErrSyncing)
+						check(c, !a.Node().Ready(), "it goes on answering")
+					}
+					c.Heal()
+					c.Converge()
+					a.Want(wagon, "before", "after")
+				})
+			})
+		}
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -466,12 +465,17 @@ func TestALogThatHasLostItsEndAndItsWitnessIsNotTrusted(t *testing.T) {
 	}
 }
 
-// That is how a power cut can leave a log of release 1.0.
 func TestALogThatHasLostItsEndAndEverySignOfItsWitnessIsNotTrusted(t *testing.T) {
-	bugtest.ExpectFailure(t, "P14", "it answers without an acknowledged write", func(t *testing.T) {
-		wantALostEndNoticed(t, func(files vfs.FS, path string) error {
-			return errors.Join(disk.RemoveAll(files, path), disk.RemoveAll(files, sim.DataDir+"/log/witnessed"))
-		})
+	t.Parallel()
+	wantALostEndNoticed(t, func(files vfs.FS, witness string) error {
+		log := files.PathDir(witness)
+		names, err := files.List(log)
+		for _, name := range names {
+			if name != "window" && name != "own" {
+				err = errors.Join(err, disk.RemoveAll(files, files.PathJoin(log, name)))
+			}
+		}
+		return err
 	})
 }
 

@@ -220,7 +220,7 @@ func TestAFounderThatStartsLateShowsWhatItsPeersHold(t *testing.T) {
 		a, late, never := abc(c)
 		never.PowerCut()
 		late.Wipe()
-		c.Must(node.FoundOn(late.Disk.FS(), sim.DataDir))
+		c.Must(node.FoundLocal(late.Disk.FS(), sim.DataDir))
 		fill(a, 0, 5000)
 		late.Start()
 		_, err := tryRead(c, late, replica.Session{})

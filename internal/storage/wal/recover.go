@@ -232,7 +232,7 @@ func (l *Log) checkStoreMakesGood(found foundLog) error {
 
 // resume makes a loaded log ready for writing. Both ends are made durable first, since each new file vouches for them.
 func (l *Log) resume(found foundLog) error {
-	if err := errors.Join(l.window.finish(found.window), l.own.finish(found.own)); err != nil {
+	if err := errors.Join(markUnwitnessed(l.opts), l.window.finish(found.window), l.own.finish(found.own)); err != nil {
 		return err
 	}
 	if err := l.window.resume(found.window); err != nil {

@@ -182,7 +182,7 @@ func TestALastWriteThatTheDiskLostIsNotTakenForATornTail(t *testing.T) {
 func TestAFirstWitnessThatAPowerCutToreIsNotDamage(t *testing.T) {
 	for _, length := range []int{0, 100} {
 		files := killed(t, other, 1<<20, 3)
-		must(t, disk.RemoveAll(files, logDir+"/"+witnessedName))
+		must(t, disk.WriteFile(files, logDir+"/"+unwitnessedName, nil))
 		disktest.Rewrite(t, files, logDir+"/"+witnessName, func(whole []byte) []byte { return whole[:length] })
 		if read, err := readAll(options(files, 1<<20)); read != 3 || err != nil {
 			t.Errorf("a witness that is torn to %d bytes leaves %d entries: %v", length, read, err)

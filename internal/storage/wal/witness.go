@@ -14,9 +14,9 @@ import (
 
 const (
 	witnessName = "synced"
-	// witnessedName is an empty file, which says that the witness has been synced with a whole sector.
-	// No power cut can then leave it without a note. A full disk may keep it from being made.
-	witnessedName = "witnessed"
+	// unwitnessedName is an empty file that a new log has until its witness has been synced with a whole sector, which
+	// a full disk may delay. After that no power cut can leave the witness without a note, so one that has none is damaged.
+	unwitnessedName = "unwitnessed"
 	// noteBytes is the size of a note's body, which fills a sector with its checksum, so that no write can tear it.
 	noteBytes = sectorBytes - crc32.Size
 	// secondNoteAt is where the file has the note again, which no one bad sector takes with the first.
@@ -59,13 +59,34 @@ func readWitness(files vfs.FS, dir string) (witness, error) {
 	if err := file.close(); err != nil {
 		return witness{}, err
 	} else if !intact(data) {
-		return witness{illegible: len(file.unreadable) > 0 || disk.Exists(files, files.PathJoin(dir, witnessedName))}, nil
+		return witness{illegible: len(file.unreadable) > 0 || witnessed(files, dir)}, nil
 	}
 	r := codec.NewReader(data)
 	return witness{
 		place: place{uint32(r.Uint()), int64(r.Uint())}, next: r.Uint(), ownNext: r.Uint(),
 		lastOwn: causal.Dot{Origin: causal.Origin(r.Uint()), Counter: r.Uint()}, pending: positions{r.Uint(), r.Uint()},
 	}, nil
+}
+
+// begun reports whether a log has a folder for either stream.
+func begun(files vfs.FS, dir string) bool {
+	return disk.Exists(files, files.PathJoin(dir, windowDir)) || disk.Exists(files, files.PathJoin(dir, ownDir))
+}
+
+// witnessed reports whether a log must have a witness. No loss of files makes that false while a stream remains.
+func witnessed(files vfs.FS, dir string) bool {
+	_, err := files.Stat(files.PathJoin(dir, unwitnessedName))
+	return err != nil && begun(files, dir)
+}
+
+// markUnwitnessed is the first step in making a log. It does nothing to one that has been begun.
+func markUnwitnessed(opts Options) error {
+	if opts.Scratch || begun(opts.FS, opts.Dir) {
+		return nil
+	} else if err := disk.MakeDir(opts.FS, opts.Dir); err != nil {
+		return err
+	}
+	return disk.WriteFile(opts.FS, opts.FS.PathJoin(opts.Dir, unwitnessedName), nil)
 }
 
 func intact(note []byte) bool {
@@ -109,7 +130,7 @@ func openWitness(opts Options, found witness) *witnessFile {
 	if opts.ReadOnly || opts.Scratch {
 		return w
 	}
-	w.witnessed = disk.Exists(w.files, w.files.PathJoin(w.dir, witnessedName)) && !found.illegible
+	w.witnessed = witnessed(w.files, w.dir) && !found.illegible
 	if w.file, _ = w.files.OpenReadWrite(w.files.PathJoin(w.dir, witnessName)); !w.witnessed || found.pending != w.last.pending {
 		_ = w.write(w.last)
 		w.sync()
@@ -164,7 +185,7 @@ func (w *witnessFile) sync() {
 		return
 	}
 	if w.settled = notes; w.file.SyncData() == nil && !w.witnessed && disk.SyncDir(w.files, w.dir) == nil {
-		w.witnessed = disk.WriteFile(w.files, w.files.PathJoin(w.dir, witnessedName), nil) == nil
+		w.witnessed = disk.RemoveAll(w.files, w.files.PathJoin(w.dir, unwitnessedName)) == nil
 	}
 }
 
