@@ -129,8 +129,8 @@ func (d differ) array(f field) (any, error) {
 	for i, element := range is {
 		if texts := alike[string(element)]; len(texts) > 0 {
 			is[i], alike[string(element)], kept[string(element)] = texts[0], texts[1:], true
-		} else if added = true; hasIncrement(element) {
-			return nil, fmt.Errorf("%s: an array is one value, and cannot hold a counter: %w", f.path, ErrBadRequest)
+		} else if added = true; hasOperator(element) {
+			return nil, fmt.Errorf("%s: an array is one value, and cannot hold a counter, $max or $min: %w", f.path, ErrBadRequest)
 		}
 	}
 	for i, element := range stored {
@@ -287,13 +287,13 @@ func isNumber(value json.RawMessage) bool {
 	return len(value) > 0 && (value[0] == '-' || '0' <= value[0] && value[0] <= '9')
 }
 
-func hasIncrement(value json.RawMessage) bool {
+func hasOperator(value json.RawMessage) bool {
 	for name, member := range members(value) {
-		if name == "$inc" || hasIncrement(member) {
+		if name == "$inc" || name == "$max" || name == "$min" || hasOperator(member) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(elements(value), hasIncrement)
+	return slices.ContainsFunc(elements(value), hasOperator)
 }
 
 // members returns those of an object that are not null, or nil for any other value.

@@ -61,6 +61,13 @@ func (c Conflict) Patch(value any) any {
 // Inc, as a field of a patch, adds n to an integer. Increments never conflict, and need no context.
 func Inc(n int64) any { return map[string]int64{"$inc": n} }
 
+// Max, as a field of a patch, keeps the greater of a number or a string and what the field holds. It needs no context.
+// Strings compare by their bytes, so give times in one zone and with a fixed number of digits.
+func Max[T cmp.Ordered](value T) any { return map[string]T{"$max": value} }
+
+// Min is like [Max], and keeps the lesser.
+func Min[T cmp.Ordered](value T) any { return map[string]T{"$min": value} }
+
 // GetDoc reads a document. A missing one is not an error: see [Document.Exists].
 func (c *Client) GetDoc(ctx context.Context, key string) (Document, error) {
 	var doc Document
@@ -94,7 +101,7 @@ func (c *Client) Counters(ctx context.Context, key string) (paths []string, err 
 
 // Patch applies a JSON merge patch (RFC 7396): anything that marshals as an object, such as
 // a map or a [json.RawMessage]. In each field that it names, it replaces the values that seen
-// had seen. With an empty context it may only add fields or increment them.
+// had seen. With an empty context it may only add fields, or use [Inc], [Max] or [Min].
 func (c *Client) Patch(ctx context.Context, key string, patch any, seen Context, opts ...WriteOption) (Result, error) {
 	var result Result
 	req, err := jsonCall(http.MethodPatch, docPath(key), patch)

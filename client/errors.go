@@ -27,6 +27,7 @@ const (
 	ErrConflict            Code = "conflict"
 	ErrTooManySiblings     Code = "too_many_siblings"
 	ErrNotACounter         Code = "not_a_counter"
+	ErrNotComparable       Code = "not_comparable"
 	ErrSessionLost         Code = "session_lost"
 	ErrPositionGone        Code = "position_gone"
 	ErrPreconditionFailed  Code = "precondition_failed"

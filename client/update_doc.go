@@ -59,13 +59,13 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 	if whole.after, err = marshal(&value); err != nil {
 		return Result{}, err
 	}
-	if hasIncrement(whole.after) {
+	if hasOperator(whole.after) {
 		if whole.read, err = marshal(asRead(reflect.ValueOf(&value)).Interface()); err != nil {
 			return Result{}, err
 		}
 	}
 	for _, encoded := range []json.RawMessage{whole.after, whole.read} {
-		if encoded != nil && !hasIncrement(encoded) && recode[T](encoded) == nil { // as when a map's values marshal by a pointer
+		if encoded != nil && !hasOperator(encoded) && recode[T](encoded) == nil { // as when a map's values marshal by a pointer
 			return Result{}, fmt.Errorf("the type %T cannot read what it writes of %s", value, key)
 		}
 	}

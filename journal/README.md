@@ -30,6 +30,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Store a document as its patches](document-layout.md) | 2027-01-05 | In force |
 | [Keep a counter as a running sum for each origin, and fold those by generations](counters.md) | 2027-01-05 | Replaced by [making no more folds](undo-folding.md) |
 | [Make no more folds of counters, and let them grow](undo-folding.md) | 2027-01-05 | In force |
+| [Keep `$max` and `$min` as parts that thin their rivals](max-and-min.md) | 2027-01-08 | In force |
 | [Keep an index of conflicts, so that finding them is no scan](conflict-index.md) | 2027-01-05 | In force |
 
 ## Spreading edits

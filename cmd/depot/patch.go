@@ -23,7 +23,8 @@ type patchCmd struct {
 }
 
 func (*patchCmd) Help() string {
-	return help(`Changes the fields that the patch names, and leaves the rest. A null removes a field, and {"$inc": N} adds to one. `+
+	return help(`Changes the fields that the patch names, and leaves the rest. A null removes a field, {"$inc": N} adds to one, `+
+		`and {"$max": V} or {"$min": V} keeps the greater or the lesser. `+
 		"It prints the values that it replaced. If one of the fields is in conflict, it refuses, unless --context shows that you have seen that.",
 		`depot patch wagon/7 '{"status":"stopped","brakes":{"pads":"new"}}'`,
 		`depot patch stock/pads '{"count":{"$inc":-4}}'`,
@@ -124,13 +125,18 @@ func overwrites(patch json.RawMessage, path string) bool {
 		}
 		patch = fields[name]
 	}
-	return patch != nil && members(patch)["$inc"] == nil
+	return patch != nil && !isOperator(members(patch))
+}
+
+// isOperator reports whether an object of a patch is one that needs no context, and replaces nothing.
+func isOperator(object map[string]json.RawMessage) bool {
+	return object["$inc"] != nil || object["$max"] != nil || object["$min"] != nil
 }
 
 // overwritten returns the part of a value that a patch replaces, or nil.
 func overwritten(value, patch json.RawMessage) json.RawMessage {
 	had, named := members(value), members(patch)
-	if named["$inc"] != nil {
+	if isOperator(named) {
 		return nil
 	} else if had == nil || named == nil {
 		return value

@@ -35,6 +35,7 @@ const (
 	conflict            code = "conflict"
 	tooManySiblings     code = "too_many_siblings"
 	notACounter         code = "not_a_counter"
+	notComparable       code = "not_comparable"
 	sessionLost         code = "session_lost"
 	positionGone        code = "position_gone"
 	preconditionFailed  code = "precondition_failed"
@@ -71,6 +72,7 @@ var problems = []struct {
 	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
 	{notACounter, 409, []error{document.ErrNotACounter}},
+	{notComparable, 409, []error{document.ErrNotComparable}},
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
 	{positionGone, 410, []error{replica.ErrPositionGone}},
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},

@@ -56,7 +56,7 @@ func (v *version) wasteful() bool {
 func (v *version) shrunk() (b []byte) {
 	from := 0
 	for _, p := range v.parts {
-		if p.dead && p.kind == kindValue {
+		if p.dead && p.kind != kindMarker {
 			b, from = append(append(b, v.Value[from:p.end-len(p.text)]...), '0'), p.end
 		}
 	}

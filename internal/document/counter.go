@@ -62,6 +62,8 @@ func (n *node) checkIncrement(f field, writeOnly bool) error {
 	}
 	if n.object != nil {
 		return fmt.Errorf("%q is an object: %w", f.path, ErrNotACounter)
+	} else if n.counter == nil && n.hasExtreme() {
+		return fmt.Errorf("%q is kept by $max or $min, and is no plain integer until it is set: %w", f.path, ErrNotACounter)
 	}
 	for _, v := range n.values {
 		if _, ok := integer(v.JSON); !ok && !v.counted {

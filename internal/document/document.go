@@ -29,6 +29,8 @@ const (
 	DepthMax = 32
 	// PathBytesMax is the longest JSON Pointer of a field.
 	PathBytesMax = causal.PathBytesMax
+	// OperandBytesMax is the longest text of a $max or a $min. Every read compares those that a field has.
+	OperandBytesMax = 1 << 10
 	// FieldsMax counts the members of all objects that are not in an array.
 	FieldsMax = 4096
 	// BytesMax is as for a plain value.
@@ -39,8 +41,9 @@ const (
 var (
 	ErrBadPatch        = errors.New("bad patch")
 	ErrTooLarge        = errors.New("too large")
-	ErrContextRequired = errors.New("without a context a patch may only add fields or increment")
+	ErrContextRequired = errors.New("without a context a patch may only add fields, or use $inc, $max or $min")
 	ErrReadAgain       = errors.New("read the document again, and send the context that you get")
 	ErrNotACounter     = errors.New("only a 64-bit integer can be incremented")
+	ErrNotComparable   = errors.New("has nothing to be compared with")
 	ErrTooManyValues   = errors.New("the field has too many conflicting values to add another")
 )

@@ -66,8 +66,11 @@ type draft struct {
 	scope  scope
 	counts causal.Counts // all that the context has seen
 	kernel *causal.Draft // nil if the write only increments
-	// thinned has the markers to cut, though the context has not seen them.
+	// thinned has the markers and extremes to cut, though the context may not have seen them.
 	thinned map[*part]bool
+	// metUnseen says that an extreme competed with one that the context has not seen. The answer
+	// then takes that one to be live, so that it does not tell a writer who may not read which of them won.
+	metUnseen bool
 	// cutMemory is that of the live parts which the edit takes.
 	cutMemory int
 
@@ -120,6 +123,9 @@ func (d *draft) add(f field) error {
 	case f.kind == kindIncrement:
 		d.increment(f)
 		return n.checkIncrement(f, d.WriteOnly)
+	case f.isExtreme():
+		d.thinExtremes(n, f)
+		return n.checkExtreme(f)
 	case !n.present():
 	case d.Blind && (d.scope[f.path] || len(n.values) > 0):
 		return fmt.Errorf("%q exists, and %w: read the document, and send the context that you get", f.path, ErrContextRequired)
@@ -176,7 +182,7 @@ func (d *draft) finish(mine *version) (answer causal.Answer, _ error) {
 	if !d.edit.Versionless {
 		d.replace()
 		d.edit.Tombstone = len(mine.parts) == 0
-		answer = d.kernel.Answer(d.sawCounters())
+		answer = d.kernel.Answer(d.sawCounters() && !d.metUnseen)
 		d.doc.add(mine)
 	}
 	d.recount()

@@ -55,7 +55,10 @@ type Value struct {
 	From causal.Version // the dot, time and author of the patch that wrote it
 	// counted says that increments have gone into it.
 	counted bool
+	kind    kind // of the part that gave it
 }
+
+func (p *part) value() Value { return Value{JSON: p.text, From: p.of.source(), kind: p.kind} }
 
 // Merge reads a record. decode returns a version's value as it was written.
 func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_ *Document, err error) {
@@ -153,14 +156,16 @@ func (n *node) settle() (newest *part) {
 		lastIncrement = &n.counter.newest
 	}
 	distinct := distinctValues{values: n.oneValue[:0]}
-	counted := false
+	counted, extremes := false, false
 	for _, p := range n.parts {
 		if p.dead {
 			continue
 		} else if p.kind == kindMarker {
 			n.object = newer(n.object, p)
-		} else if p.kind == kindValue {
-			v := Value{JSON: p.text, From: p.of.source()}
+		} else if p.isExtreme() {
+			extremes, newest = true, newer(newest, p)
+		} else {
+			v := p.value()
 			if lastIncrement != nil {
 				if base, ok := integer(p.text); ok {
 					v.JSON, v.counted, counted = new(big.Int).Add(big.NewInt(base), &n.counter.total).Append(nil, 10), true, true
@@ -173,7 +178,9 @@ func (n *node) settle() (newest *part) {
 	if lastIncrement != nil && !counted {
 		distinct.add(Value{JSON: n.counter.total.Append(nil, 10), From: lastIncrement.of.source(), counted: true})
 	}
-	n.values = distinct.values
+	if n.values = distinct.values; extremes {
+		n.values = applyExtremes(n.values, n.bestExtremes())
+	}
 	return newer(newer(newest, lastIncrement), n.object)
 }
 
@@ -225,10 +232,15 @@ type size struct{ fields, bytes int }
 const digitsMax = len("-9223372036854775808")
 
 // size takes every count to be of one length if hidden is set, so that no refusal shows how many digits it has.
+// It then also takes a field with an extreme to be as long as its longest part, whichever of those has won.
 func (d *Document) size(hidden bool) (s size) {
 	for _, n := range d.nodes {
 		if n.present() && n.path != "" {
 			s.fields, s.bytes = s.fields+1, s.bytes+len(n.path)-len(parent(n.path))
+			if hidden && n.hasExtreme() {
+				s.bytes += len(slices.MaxFunc(n.parts, func(a, b *part) int { return len(a.text) - len(b.text) }).text)
+				continue
+			}
 			for _, v := range n.values {
 				if hidden && v.counted {
 					s.bytes += digitsMax

@@ -35,3 +35,7 @@ func TestEmptyObjectsThatStandForOthersShowWhatTheSlowModelDoes(t *testing.T) {
 	document.ShrinkLimits(t, 496<<10, 1)
 	causaltest.Run(t, documenttest.Documents{Patch: documenttest.MarkerPatch}, 200, "writes with a stand-in")
 }
+
+func TestEveryDepotShowsTheExtremesThatTheSlowModelDoes(t *testing.T) {
+	causaltest.Run(t, documenttest.Documents{Patch: documenttest.ExtremePatch}, 300, "writes with bans in their contexts")
+}

@@ -17,6 +17,8 @@ type kind uint8
 const (
 	kindValue  kind = iota // anything but an object or null
 	kindMarker             // an object with no part or increment inside, which shows that the object exists
+	kindMax                // {"$max": v}
+	kindMin                // {"$min": v}
 
 	// These leave no part.
 	kindIncrement // {"$inc": n}
@@ -28,7 +30,7 @@ const (
 type field struct {
 	path   string // a JSON Pointer
 	kind   kind
-	text   []byte // of a value
+	text   []byte // of a value, or of the operand of $max or $min
 	end    int    // where that ends in the patch
 	amount int64  // of an increment
 }
@@ -218,10 +220,8 @@ func (p *patchParser) object(f *field, depth int) error {
 	f.kind, p.at = kindMarker, p.at+1
 	for first := true; p.peek() != '}'; first = false {
 		name := p.name()
-		if string(name) == "$inc" && first && f.path != "" {
-			return p.increment(f, depth)
-		} else if len(name) > 0 && name[0] == '$' {
-			return fmt.Errorf(`%w: %.100q in %q: the only name that may begin with $ is that in {"field": {"$inc": 1}}, alone in its object`, ErrBadPatch, name, f.path)
+		if len(name) > 0 && name[0] == '$' {
+			return p.operator(f, name, first, depth)
 		}
 		path := p.pathOf(f.path, name)
 		if len(path) > PathBytesMax {
@@ -235,6 +235,20 @@ func (p *patchParser) object(f *field, depth int) error {
 	}
 	p.at++
 	return nil
+}
+
+var operators = map[string]kind{"$inc": kindIncrement, "$max": kindMax, "$min": kindMin}
+
+// operator reads the rest of an object that has a name which begins with $.
+func (p *patchParser) operator(f *field, name []byte, first bool, depth int) error {
+	var known bool
+	if f.kind, known = operators[string(name)]; !known || !first || f.path == "" {
+		return fmt.Errorf(`%w: %.100q in %q: only $inc, $max and $min may begin with $, each alone in a field's object, as in {"field": {"$inc": 1}}`,
+			ErrBadPatch, name, f.path)
+	} else if f.kind == kindIncrement {
+		return p.increment(f, depth)
+	}
+	return p.extreme(f, depth)
 }
 
 func (p *patchParser) increment(f *field, depth int) error {

@@ -19,6 +19,10 @@ func Remainder(v causal.Version, bans causal.Bans) (patch []byte, taken causal.C
 	if slices.ContainsFunc(parts, func(p part) bool { return p.dead }) {
 		taken = causal.CutParts(len(parts), func(i int) bool { return parts[i].dead })
 	}
+	for i := range parts {
+		parts[i].field = parts[i].spelled()
+	}
+	d.nodes[""].settle()
 	return d.View().JSON, taken, nil
 }
 
@@ -37,7 +41,7 @@ func (d *Document) Patches(chosen func(path string, from causal.Dot) bool) (patc
 	}
 	for path, n := range d.nodes {
 		for _, v := range n.values {
-			add(v.From.Dot, field{path: path, kind: kindValue, text: v.JSON})
+			add(v.From.Dot, field{path: path, kind: v.kind, text: v.JSON}.spelled())
 		}
 		for _, p := range n.parts {
 			if !p.dead && p.kind == kindMarker {

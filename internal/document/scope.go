@@ -15,7 +15,7 @@ type scope map[string]bool // true if what is inside goes too
 func scopeOf(fields []field) scope {
 	s := scope{}
 	for _, f := range fields {
-		if f.kind != kindIncrement {
+		if f.kind != kindIncrement && !f.isExtreme() {
 			s[f.path] = f.kind == kindValue || f.kind == kindNull
 		}
 	}

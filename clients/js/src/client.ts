@@ -90,7 +90,7 @@ export class Client {
     return this.#read("docs", key, parseDocument, options);
   }
 
-  /** Applies a JSON merge patch. With no context it may only add fields, or increment. */
+  /** Applies a JSON merge patch. With no context it may only add fields, or use `inc`, `max` or `min`. */
   async patch(key: string, patch: JsonObject, context?: string, options?: WriteOptions): Promise<Written> {
     return this.#write("PATCH", keyPath("docs", key), encode(patch), context, options);
   }

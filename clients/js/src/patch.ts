@@ -9,6 +9,16 @@ export function inc(amount: number): JsonObject {
   return { $inc: amount };
 }
 
+/** Returns a field's value in a patch that keeps the greater of this and what the field holds. It needs no context. */
+export function max(value: number | string): JsonObject {
+  return { $max: value };
+}
+
+/** Is like {@link max}, and keeps the lesser. */
+export function min(value: number | string): JsonObject {
+  return { $min: value };
+}
+
 function isObject(value: Json): value is JsonObject {
   return typeof value === "object" && value !== null && !Array.isArray(value);
 }
@@ -52,14 +62,15 @@ function writeArray(before: Json[], spellings: any, after: Json[], numbers: Numb
   const elements = after.map((element, i) => {
     const group = groups[i];
     if (group && sure.has(group)) return group.stored.at(-group.left--) ?? group.stored[0];
-    if (hasIncrement(element)) throw new DepotError("bad_request", "an array is one value, and cannot hold a counter");
+    if (hasOperator(element)) throw new DepotError("bad_request", "an array is one value, and cannot hold a counter, $max or $min");
     return write(element, numbers.spell);
   });
   return `[${elements}]`;
 }
 
-function hasIncrement(value: Json): boolean {
-  return typeof value === "object" && value !== null && (Object.hasOwn(value, "$inc") || Object.values(value).some(hasIncrement));
+function hasOperator(value: Json): boolean {
+  if (typeof value !== "object" || value === null) return false;
+  return ["$inc", "$max", "$min"].some((name) => Object.hasOwn(value, name)) || Object.values(value).some(hasOperator);
 }
 
 /** Reports whether a patch names the field at a JSON pointer, or replaces an object around it. */

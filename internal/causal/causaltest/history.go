@@ -54,6 +54,8 @@ type Write struct {
 	Floor  int64
 	Ranges int
 	Mixed  bool // it has an increment that shares a sum
+	// Partial says that its replica did not look inside every version, so that its extremes may have left some rivals.
+	Partial bool
 
 	own             set
 	must, may, line set // its sight, within its paths
@@ -172,6 +174,12 @@ func (h *History) Add(w *Write, has func(causal.Dot) bool) {
 	}
 	w.must = h.owed(w.Sight, w.Floor, h.of(has)).keep(within)
 	w.may, w.line = w.Sight.may.keep(within), w.Sight.line.keep(within)
+	if slices.ContainsFunc(w.Leaves, Leaf.isExtreme) {
+		least, most := h.live(Place{Has: has})
+		if w.may = w.may.or(h.outdone(w, most, most)); !w.Partial {
+			w.must = w.must.or(h.outdone(w, least, least))
+		}
+	}
 	w.own = span(len(h.leaves), len(h.leaves)+len(w.Leaves))
 	for _, l := range w.Leaves {
 		h.leaves, h.by = append(h.leaves, l), append(h.by, w)
@@ -231,7 +239,7 @@ func (w *Write) shows(l Leaf) bool {
 }
 
 func (w *Write) isVersioned() bool {
-	return slices.ContainsFunc(w.Leaves, func(l Leaf) bool { return l.Kind == Value || l.Kind == Null })
+	return slices.ContainsFunc(w.Leaves, func(l Leaf) bool { return l.Kind == Value || l.Kind == Null || l.isExtreme() })
 }
 
 // owed returns what a write must replace. That is all that its context has seen, unless its replica lacks edits which were stable where
@@ -264,6 +272,7 @@ var (
 // for each different value of each field, and {} as an object's value.
 func (h *History) Judge(shown []string, at Place) error {
 	least, most := h.live(at)
+	least, most = h.resolveExtremes(shown, least, most)
 	low, high := h.facts(least), h.facts(most)
 	// A total is open if one of its increments may or may not count. With a value in doubt, it may be added to that or not.
 	doubted := func(fact string, kind LeafKind) bool {

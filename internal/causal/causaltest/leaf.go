@@ -22,11 +22,14 @@ const (
 	Null                      // does the same, and leaves nothing
 	Object                    // replaces only what is at its path
 	Increment                 // replaces nothing
+	Max                       // replaces only what [History.outdone] says
+	Min                       // likewise
+	shown                     // is no write's, and stands for a value to which nothing is added
 )
 
 // covers reports whether l replaces another leaf, if it has seen that.
 func (l Leaf) covers(other Leaf) bool {
-	return l.Kind != Increment && (other.Path == l.Path || l.Kind != Object && strings.HasPrefix(other.Path, l.Path+"/"))
+	return l.Kind != Increment && !l.isExtreme() && (other.Path == l.Path || l.Kind != Object && strings.HasPrefix(other.Path, l.Path+"/"))
 }
 
 // facts returns what some leaves show, in order, as "path value" for each different value. An object's value is {}.
@@ -41,7 +44,11 @@ func facts(live []Leaf) (facts []string) {
 			totals[l.Path] = amount
 		}
 	}
-	for _, l := range live {
+	counts := func(l Leaf) bool {
+		_, number := new(big.Int).SetString(l.Text, 10)
+		return number && totals[l.Path] != nil
+	}
+	for _, l := range withoutExtremes(live, counts) {
 		for i, c := range l.Path {
 			if c == '/' {
 				facts = append(facts, l.Path[:i]+" {}")
@@ -52,7 +59,7 @@ func facts(live []Leaf) (facts []string) {
 			facts = append(facts, l.Path+" {}")
 		case l.Kind == Value && number && totals[l.Path] != nil:
 			facts, counted[l.Path] = append(facts, l.Path+" "+base.Add(base, totals[l.Path]).String()), true
-		case l.Kind == Value:
+		case l.Kind == Value || l.Kind == shown:
 			facts = append(facts, l.Path+" "+l.Text)
 		}
 	}

@@ -244,7 +244,7 @@ func (w *World) write(d *Depot, client map[string]held) error {
 		w.log(d, "writes %s %.80q as %s at %d\n\twith %+v\n\tawaits %v bans %v sums %v offsets %v\n\tanswer %+v",
 			op.Key, op.Text, dot, b.Time, op.Context, edits[i].Awaits, edits[i].Bans, edits[i].Sums, edits[i].Offsets, c.Context)
 		made := NewWrite(dot, w.kind.Leaves(op.Text), op.Context, c.Sight)
-		made.Stamp = b.Time
+		made.Stamp, made.Partial = b.Time, op.Partial != nil
 		w.histories[op.Key].Add(made, d.Covers)
 		c.Sight, c.given = w.histories[op.Key].Answer(made, c.Context, d.Place()), true
 		if err := w.histories[op.Key].Overreach(c.Context, c.Sight); err != nil {

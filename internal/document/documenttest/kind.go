@@ -41,6 +41,10 @@ func Leaves(patch string) (leaves []causaltest.Leaf) {
 			leaves = append(leaves, causaltest.Leaf{Path: path, Kind: causaltest.Value, Text: string(text)})
 		case members["$inc"] != nil:
 			leaves = append(leaves, causaltest.Leaf{Path: path, Kind: causaltest.Increment, Text: string(members["$inc"])})
+		case members["$max"] != nil:
+			leaves = append(leaves, causaltest.Leaf{Path: path, Kind: causaltest.Max, Text: string(members["$max"])})
+		case members["$min"] != nil:
+			leaves = append(leaves, causaltest.Leaf{Path: path, Kind: causaltest.Min, Text: string(members["$min"])})
 		default:
 			leaves = append(leaves, causaltest.Leaf{Path: path, Kind: causaltest.Object})
 			for name, member := range members {
@@ -103,6 +107,7 @@ func (Documents) MayRefuse(op causaltest.Op, err error) bool {
 	inexact := op.Shares || len(op.Context.Markers) > 0 || op.Context.Summary != ""
 	return errors.Is(err, document.ErrContextRequired) && op.Blind ||
 		errors.Is(err, document.ErrNotACounter) && strings.Contains(op.Text, "$inc") ||
+		errors.Is(err, document.ErrNotComparable) && strings.Contains(op.Text, "$m") ||
 		errors.Is(err, document.ErrReadAgain) && inexact && !op.Fresh
 }
 

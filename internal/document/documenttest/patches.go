@@ -54,3 +54,22 @@ func MarkerPatch(draw func(int) int, mark string) string {
 	}
 	return []string{`{}`, `{"a":null}`, `{"a":{"b":null}}`, `{"a":{"b":"` + mark + `"}}`, `{"a":{"n":{"$inc":1}}}`, `{"b":1}`}[draw(6)]
 }
+
+// ExtremePatch makes up a patch with $max, or now and then with something else that a $max can meet.
+func ExtremePatch(draw func(int) int, mark string) string {
+	value := func() string {
+		if draw(3) > 0 {
+			return fmt.Sprintf(`{"$max":%d}`, 3*draw(8)-4)
+		}
+		others := []string{"null", "null", fmt.Sprint(draw(20)), fmt.Sprintf(`{"$min":%d}`, draw(20)),
+			`{"$max":"` + mark[:min(len(mark), 1000)] + `"}`, `"` + mark + `"`, `{"$inc":100}`, `{"b":1}`}
+		return others[draw(len(others))]
+	}
+	switch draw(8) {
+	case 7:
+		return `{"a":null}`
+	case 6, 5:
+		return `{"n":` + value() + `,"a":{"n":` + value() + `}}`
+	}
+	return `{"n":` + value() + `}`
+}

@@ -2,10 +2,10 @@
 
 from .client import Client
 from .errors import DepotError, OutcomeUnknown, SessionLost
-from .patch import inc
+from .patch import inc, maximum, minimum
 from .records import Change, Changes, Conflict, Document, Event, FieldValue, Item, Op, Records, Sibling, Written
 
 __all__ = [
     "Change", "Changes", "Client", "Conflict", "DepotError", "Document", "Event", "FieldValue",
-    "Item", "Op", "OutcomeUnknown", "Records", "SessionLost", "Sibling", "Written", "inc",
+    "Item", "Op", "OutcomeUnknown", "Records", "SessionLost", "Sibling", "Written", "inc", "maximum", "minimum",
 ]

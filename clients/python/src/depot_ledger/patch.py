@@ -15,6 +15,16 @@ def inc(amount: int) -> Json:
     return {"$inc": amount}
 
 
+def maximum(value: float | str) -> Json:
+    """Returns a field's value in a patch that keeps the greater of this and what the field holds. It needs no context."""
+    return {"$max": value}
+
+
+def minimum(value: float | str) -> Json:
+    """Is like :func:`maximum`, and keeps the lesser."""
+    return {"$min": value}
+
+
 def diff(before: Json, after: Json) -> Json:
     """Returns the patch that names only the fields that differ, as JSON has them: the name 3 is "3", and 1 is not True."""
     return _diff(before, loads(dumps(after)))
@@ -29,18 +39,18 @@ def _diff(before: Json, after: Json) -> Json:
             if inner or not isinstance(old, dict):
                 patch[name] = inner
         elif dumps(old) != dumps(new):
-            if _increments(new) - _increments(old):
-                raise DepotError("bad_request", f"{name} is an array, which is one value and cannot hold a counter")
+            if _operators(new) - _operators(old):
+                raise DepotError("bad_request", f"{name} is an array, which is one value and cannot hold a counter, $max or $min")
             patch[name] = new
     return patch
 
 
-def _increments(value: Any) -> Counter[str]:
-    """Counts what looks like an increment inside a value. An array may hold such text as data."""
-    if isinstance(value, dict) and "$inc" in value:
+def _operators(value: Any) -> Counter[str]:
+    """Counts what looks like an operator inside a value. An array may hold such text as data."""
+    if isinstance(value, dict) and value.keys() & {"$inc", "$max", "$min"}:
         return Counter([dumps(value)])
     inner = value.values() if isinstance(value, dict) else value if isinstance(value, list) else ()
-    return Counter(text for element in inner for text in _increments(element).elements())
+    return Counter(text for element in inner for text in _operators(element).elements())
 
 
 def touches(patch: Json, pointer: str) -> bool:
