@@ -346,7 +346,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [S5: a member cannot start on a full disk](bug-s5-start-on-a-full-disk.md) | 2027-01-05 | Fixed |
 | [S7: Writes that were lost with a missing log file were not named](bug-s7-missing-log-file.md) | 2027-01-05 | Fixed |
 | [S8 K10 P7: One bad block held back all of a member's edits](bug-s8-a-hole-holds-back-edits.md) | 2027-01-05 | Fixed |
-| [P8: The same bad block at two members held back all their edits](bug-p8-two-disks-damaged-alike.md) | 2027-01-05 | Open |
+| [P8: The same bad block at two members held back all their edits](bug-p8-two-disks-damaged-alike.md) | 2027-01-05 | Fixed |
 | [S9 P9: A lost dictionary's values were never named, and stopped scans](bug-s9-lost-dictionary.md) | 2027-01-05 | Fixed |
 | [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |

@@ -143,3 +143,12 @@ func readDotSet(r *codec.Reader) DotSet {
 		return next
 	})
 }
+
+// Extend raises c over those of some dots that follow it with no gap.
+func (c Clock) Extend(dots DotSet) {
+	for _, r := range dots {
+		if c[r.Origin] >= r.After {
+			c.Raise(r.Last())
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 // upkeep is the search for damage and its repair, during one incarnation.
 type upkeep struct {
 	scrubber *scrub.Scrubber
-	repairer *repair.Repairer
+	repairer repair.Repairer
 	ctx      context.Context
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
@@ -23,11 +23,11 @@ func (n *Node) startUpkeep(current *incarnation) {
 	u, o := &current.upkeep, n.opts
 	u.scrubber = scrub.New(scrub.Options{Replica: current.replica, Interval: o.ScrubInterval, Budget: &n.budget, Logger: o.Logger})
 	volume := current.replica.Volume()
-	u.repairer = &repair.Repairer{Options: repair.Options{
+	u.repairer.Options = repair.Options{
 		Replica: current.replica.Damage(), Peers: current.gossip.RangePeers(),
 		FS: volume, Dir: volume.PathJoin(volume.Dir(), replica.RepairDir),
 		Counters: &n.repairs, Logger: o.Logger, Round: o.GossipInterval, Rate: o.RepairRate,
-	}}
+	}
 	u.ctx, u.stop = context.WithCancel(context.Background())
 	u.workers.Go(func() { u.scrubber.Run(u.ctx) })
 	u.workers.Go(func() { u.repairer.Run(u.ctx) })

@@ -85,6 +85,7 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.nodeState, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale, NotResumed: n.opts.NotResumed,
 		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock,
+		NoGoodCopy:      current.upkeep.repairer.Stuck,
 		RecoveringEdits: func() bool { return current.editRecovery.unfinished(r) },
 		SetAside:        func() (stability.Undelivered, causal.Clock) { return current.editRecovery.undelivered(r) },
 	}, ln)

@@ -38,13 +38,25 @@ type Label struct {
 }
 
 // Serve passes to put the records that a peer has asked for, and returns their label.
-// Damage here costs the copy only the damaged keys.
+// Damage here costs the copy only the damaged keys. If that leaves nothing, it tries the tables that were set aside.
 func Serve(ctx context.Context, r Replica, ask Ask, round time.Duration, put func(store.Piece) error) (Label, error) {
 	var label Label
+	begun := false // a copy is of one view, so no other is tried once a piece has gone
+	copyView := func(v *store.View) (done bool, err error) {
+		label, err = copyFrom(ctx, v, ask, round, func(p store.Piece) error {
+			begun = true
+			return put(p)
+		})
+		return begun || len(label.Ranges) > 0, err
+	}
+	var done bool
 	err := r.View(ctx, func(v *store.View) (err error) {
-		label, err = copyFrom(ctx, v, ask, round, put)
+		done, err = copyView(v)
 		return err
 	})
+	if err == nil && !done {
+		err = r.ViewAsides(copyView)
+	}
 	if len(label.Ranges) == 0 {
 		return Label{}, err
 	}

@@ -105,6 +105,7 @@ type planner struct {
 
 	copies   []*heldCopy  // oldest first
 	needs    causal.Clock // the last edit of each origin that the log is known to lack
+	learned  time.Time    // when needs last changed
 	sources  map[causal.MemberID]source
 	stranger causal.MemberID // the one that is asked beside the neighbours
 	asks     int
@@ -126,6 +127,10 @@ func (p *planner) rounds(n int) time.Duration { return time.Duration(n) * p.roun
 
 // next returns the next action. A fetch must be followed by fetched, and a rebuild by rebuilt.
 func (p *planner) next(o Observed) action {
+	if p.stuck && o.Now.Sub(p.learned) >= p.rounds(stuckRounds) {
+		// Those edits may since have proved to change no damaged key, or only keys that have been repaired.
+		p.needs, p.learned = causal.Clock{}, o.Now
+	}
 	ahead := p.watchAhead(o)
 	groups := p.group(o.Holes)
 	a := action{drop: p.keepOnly(groups, ahead), rest: p.round / 4}
@@ -284,6 +289,7 @@ func (p *planner) rebuilt(r *rebuild, now time.Time, missing causal.Clock, err e
 	switch {
 	case len(missing) > 0:
 		p.needs.Join(missing)
+		p.learned = now
 	case err != nil:
 		p.copies = slices.DeleteFunc(p.copies, func(c *heldCopy) bool { return slices.Contains(r.copies, c) })
 		p.retry, dropped = now.Add(p.round), r.copies

@@ -38,6 +38,7 @@ type replay struct {
 // rebuild joins some copies, replays the log over them and installs the result.
 func (r *Repairer) rebuild(ctx context.Context, job *rebuild, clock causal.Clock) (err error) {
 	p := replay{log: r.Replica.Log(), have: job.clock(), heads: map[causal.Origin]causal.Head{}}
+	p.have.Extend(r.Replica.Elsewhere(job.ranges)) // neither a copy nor the log need have those
 	if _, missing := p.log.Seek(p.next(clock).Entries(), 0); len(missing) > 0 {
 		return &gapError{clockOf(missing)}
 	}

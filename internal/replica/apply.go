@@ -94,6 +94,7 @@ func (g *group) record(b *causal.Batch, i int) {
 	g.slots = append(g.slots, g.r.touched.slot(e.Key))
 	if roster.Reserved(e.Key) {
 		g.roster = true
+		g.r.membership.NoteEdit(e)
 		g.writes.SetRosterDigest(0)
 	}
 }

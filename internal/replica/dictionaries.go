@@ -149,7 +149,9 @@ func (d *Dictionaries) review() {
 			return
 		}
 	}
-	d.unstored.Store(slices.ContainsFunc(d.files(), func(id envelope.ID) bool { return versions[id].Value == nil && d.file(id) != nil }))
+	d.unstored.Store(slices.ContainsFunc(d.files(), func(id envelope.ID) bool {
+		return versions[id].Value == nil && d.file(id) != nil && !d.r.store.Holes().Hold(DictionaryKey(id)) // a hole would hide a new record too
+	}))
 	d.reviewed.Store(edits)
 	d.reviewedAt = time.Now()
 }
@@ -163,6 +165,26 @@ func (d *Dictionaries) files() (ids []envelope.ID) {
 		}
 	}
 	return ids
+}
+
+// Filed returns the records of those that have a sound file, for a peer that cannot be sent them from the store.
+func (d *Dictionaries) Filed() (records [][]byte) {
+	for _, id := range d.files() {
+		if record := d.file(id); record != nil {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// Keep gives a file to each of a peer's Filed records.
+func (d *Dictionaries) Keep(records [][]byte) error {
+	for _, record := range records {
+		if err := d.save(envelope.IDOf(record), record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // later orders dictionaries the same way at every member.

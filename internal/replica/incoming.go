@@ -34,6 +34,7 @@ type IncomingDelta struct {
 	r       *Replica
 	origins []causal.Origin // of the Offer's clock, in order
 	sender  causal.Clock    // that clock with its retired origins, once offered has worked it out
+	asking  atomic.Bool     // no offer has been accepted yet
 
 	// The chunk being written. All of it is lost in a crash, and sent again.
 	table      *store.Table
@@ -103,6 +104,7 @@ func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, f
 	ask := Ask{Clock: r.askingClock(), Full: full}
 	s := &IncomingDelta{r: r}
 	s.Sender, s.Ask = sender, ask
+	s.asking.Store(true)
 	if !t.incoming.CompareAndSwap(nil, s) {
 		return nil, ErrStaging
 	}
@@ -125,12 +127,20 @@ func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 	if _, err := s.r.DurableClock(ctx); err != nil {
 		return err
 	}
+	if err := s.r.dictionaries.Keep(offer.Dictionaries); err != nil {
+		return err
+	}
+	offer.Dictionaries = nil
+	s.asking.Store(false)
 	s.Offer, s.AcceptedAt = offer, s.r.reader.session()
 	if err := disk.MakeDir(s.r.volume, s.r.path(IncomingDir)); err != nil {
 		return err
 	}
 	return disk.Save(s.r.volume, s.r.path(IncomingDir, termsFile), s.IncomingTerms)
 }
+
+// Asking reports whether it has yet to accept an offer. Any goroutine may call it.
+func (s *IncomingDelta) Asking() bool { return s.asking.Load() }
 
 func (s *IncomingDelta) chunkPath(chunk int, suffix string) string {
 	return s.r.path(IncomingDir, fmt.Sprintf("%06d.%s", chunk, suffix))

@@ -97,6 +97,9 @@ func (t *Transfers) install(s *IncomingDelta) error {
 	if err := r.origins.check(); err != nil { // a restart may have found some lost
 		return err
 	}
+	if err := t.takeHoles(s.Offer); err != nil {
+		return err
+	}
 	r.conflicts.expect(false)
 	progress := r.origins.installing(s.Offer)
 	r.writer.doubtForgotten(s.offered()) // which the ingest flushes first
@@ -115,6 +118,7 @@ func (t *Transfers) install(s *IncomingDelta) error {
 	} else {
 		r.installs.Add(1)
 	}
+	r.damage.foundBy.Store(nil) // the holes lack the delta's edits too
 	r.damage.changed.Send()
 	r.progressed.Send()
 	if err == nil {

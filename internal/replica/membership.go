@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,6 +26,27 @@ type Membership struct {
 	loading      atomic.Pointer[rosterLoad] // nil unless one is running
 	filed        *rosterAt                  // the last that rosterFile is known to hold; it is housekeeping's
 	storedDigest uint64                     // of the roster as the start found it in the store, before the log was replayed
+
+	// arrived has the facts that were applied since the roster's records were last read whole. A hole would hide their records.
+	arrived   [][]byte
+	arrivedMu sync.Mutex
+}
+
+// NoteEdit is told of each edit of a reserved key, before the clock covers it.
+func (m *Membership) NoteEdit(e *causal.Edit) {
+	if key, isFact := roster.KeyOf(e.Value); isFact && key == e.Key {
+		m.arrivedMu.Lock()
+		defer m.arrivedMu.Unlock()
+		m.arrived = append(m.arrived, bytes.Clone(e.Value))
+	}
+}
+
+// arrivedFacts returns those, after forgetting the first few, which a roster now reflects.
+func (m *Membership) arrivedFacts(forget int) [][]byte {
+	m.arrivedMu.Lock()
+	defer m.arrivedMu.Unlock()
+	m.arrived = m.arrived[forget:]
+	return m.arrived
 }
 
 // rosterFile has the roster's values once more, outside the store. It may lag, so it is believed only if it has the digest
@@ -168,7 +190,7 @@ func (m *Membership) refresh() error {
 // records: a member that had forgotten a removal or a revoked token would let a thief in.
 // If the copy is lost too, the roster that was last read stands in for both.
 func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err error) {
-	r, edits := m.r, m.rosterEdits.Load()
+	r, edits, arrived := m.r, m.rosterEdits.Load(), m.arrivedFacts(0) // which the view below syncs
 	if err := r.lock.Barrier(ctx); err != nil {
 		return nil, err
 	}
@@ -191,13 +213,16 @@ func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err
 	})
 	lost := damaged && copyLost
 	if err == nil && last == nil {
-		last, err = m.recall(lost)
+		last, err = m.recall(damaged, lost)
+		arrived = m.arrivedFacts(0)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if damaged {
-		values = withCopy(values, kept)
+		values = withCopy(withCopy(values, kept), rosterCopy(arrived))
+	} else {
+		m.arrivedFacts(len(arrived))
 	}
 	if lost {
 		values, lost = withCopy(values, rosterCopy(last.values)), last.lost
@@ -224,11 +249,12 @@ func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err
 	return &rosterAt{values: values, dots: dots, unrecorded: unrecorded, lost: lost, unlogged: last.unlogged}, nil
 }
 
-// recall returns what a start has in place of the roster that was last read: rosterFile, and if the roster is lost, the facts in the log.
-func (m *Membership) recall(lost bool) (*rosterAt, error) {
+// recall returns what a start has in place of the roster that was last read: rosterFile.
+// If the records are damaged, it also takes the facts in the log as having arrived.
+func (m *Membership) recall(damaged, lost bool) (*rosterAt, error) {
 	filed, found, err := m.readFile()
 	last := &rosterAt{values: withCopy(nil, filed), lost: lost}
-	if !lost || err != nil {
+	if !damaged || err != nil {
 		return last, err
 	}
 	logged := newLoggedEdits()
@@ -243,15 +269,13 @@ func (m *Membership) recall(lost bool) (*rosterAt, error) {
 			}
 			logged.add(b)
 			for _, e := range b.Edits {
-				if !roster.Reserved(e.Key) {
-					continue
-				} else if key, isFact := roster.KeyOf(e.Value); isFact && key == e.Key {
-					last.values = append(last.values, bytes.Clone(e.Value))
+				if roster.Reserved(e.Key) {
+					m.NoteEdit(&e)
 				}
 			}
 		}
 	}
-	if !found || xxhash.Sum64(filed) != m.storedDigest {
+	if lost && (!found || xxhash.Sum64(filed) != m.storedDigest) {
 		last.unlogged = logged.lacking(m.r.Clock(), m.r.Watermark())
 	}
 	return last, nil
@@ -311,6 +335,23 @@ func (m *Membership) announce(ctx context.Context, facts [][]byte) (err error) {
 	}
 	if len(edits) > 0 {
 		_, err = announce(ctx, m.r, edits...)
+	}
+	return err
+}
+
+// Facts returns the values of the current roster, for a peer that cannot be sent their records.
+func (m *Membership) Facts(ctx context.Context) ([][]byte, error) {
+	if _, err := m.CurrentRoster(ctx); err != nil {
+		return nil, err
+	}
+	return m.roster.Load().values, nil
+}
+
+// Inherit adds a peer's Facts to the copy that stands in for damaged records. It needs the write lock.
+func (m *Membership) Inherit(facts [][]byte) error {
+	kept, err := m.r.store.Roster()
+	if err == nil && len(facts) > 0 {
+		m.saveCopy(withCopy(slices.Clone(facts), kept), false)
 	}
 	return err
 }

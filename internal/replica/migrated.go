@@ -61,6 +61,8 @@ const (
 	recheckBytesMax = 1 << 20
 )
 
+var recheckKeys = store.Range{From: recheckPrefix, To: recheckPrefix + "\xff"}
+
 // Recheck notes that a key had removals which were waiting for some versions.
 func Recheck(b *store.Batch, key string, awaited causal.DotSet) {
 	bans := causal.Bans{{Scope: causal.Everything, Selection: causal.Selection{Dots: awaited}}}
@@ -76,7 +78,7 @@ func rechecks(s *store.Store, chosen func(causal.Range) bool) (keys []string, wh
 			keys = append(keys, records.Key())
 		}
 	}
-	whole = !records.Holes().Overlap(store.Range{From: recheckPrefix, To: recheckPrefix + "\xff"})
+	whole = !records.Holes().Overlap(recheckKeys)
 	return keys, whole, records.Close()
 }
 
@@ -104,7 +106,7 @@ func (s *IncomingDelta) Named() (keys []string, enough bool, _ error) {
 // named returns the keys after one that a pass sends whatever they hold, in order.
 func (s *Snapshot) named(ask Ask, after string) ([]string, error) {
 	keys, whole, err := rechecks(s.store, func(r causal.Range) bool { return !ask.Clock.Covers(r.Last()) })
-	if !whole {
+	if !whole && !ask.Full {
 		err = errors.Join(ErrDamaged, err)
 	}
 	keys = append(append(keys, ask.Named...), ask.Split.Key) // one that has been sent in part is finished

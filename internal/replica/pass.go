@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 
 	"depotledger.example/depot/internal/causal"
@@ -12,7 +13,7 @@ import (
 // delta (R6). A part's bytes last until send returns. It skips what is only in blocks older than the gap.
 func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error) error {
 	ask.Clock = s.store.Retirements().Expand(ask.Clock)
-	records := s.store.Records(keyAfter(after))
+	records := s.store.SoundRecords(keyAfter(after))
 	if !full {
 		records.Ignore(ask.Clock)
 	}
@@ -28,6 +29,7 @@ type pass struct {
 	records *store.Records
 	asked   causal.Cover
 	split   store.Queued
+	holes   []store.Range // that the offer has named
 	send    func(Part) error
 
 	part   Part
@@ -40,7 +42,7 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	named, err := s.named(ask, after)
 	p := pass{
 		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()},
-		asked: causal.Cover{Clock: ask.Clock},
+		asked: causal.Cover{Clock: ask.Clock}, holes: s.holes,
 	}
 	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
 	for skip(); err == nil && records.Err() == nil && (records.Valid() || len(named) > 0); skip() {
@@ -68,11 +70,11 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 			err = p.flush()
 		}
 	}
-	if err := errors.Join(err, records.Close()); err != nil {
+	if err := errors.Join(cmp.Or(err, p.check()), records.Close()); err != nil {
 		return err
 	}
 	p.part.Last = true
-	return p.flush()
+	return p.sendPart()
 }
 
 func (p *pass) lacks(d causal.Dot) bool { return !p.asked.Covers(d) }
@@ -118,11 +120,23 @@ func (p *pass) add(key string, record store.Record) error {
 
 func (p *pass) full() bool { return p.deltas.Size()+p.saved >= partBytesMax }
 
-// flush sends the part.
+// check fails if the walk has skipped keys that the offer did not name, since the asker would take them for unchanged or deleted.
+func (p *pass) check() error {
+	if len(store.Subtract(p.records.Holes().Ranges(), p.holes)) > 0 {
+		return ErrDamaged
+	}
+	return p.records.Err()
+}
+
+// flush checks and sends the part.
 func (p *pass) flush() error {
-	if err := p.records.Err(); err != nil {
+	if err := p.check(); err != nil {
 		return err
 	}
+	return p.sendPart()
+}
+
+func (p *pass) sendPart() error {
 	p.part.Deltas = p.deltas.Columns
 	err := p.send(p.part)
 	p.part, p.saved = Part{}, 0

@@ -31,8 +31,11 @@ func (d *Damage) Watermark() causal.Clock { return d.r.Watermark() }
 // Log is the replica's.
 func (d *Damage) Log() *wal.Log { return d.r.log }
 
-// CatchingUp reports whether a state delta is on its way in.
-func (d *Damage) CatchingUp() bool { return d.r.transfers.incoming.Load() != nil }
+// CatchingUp reports whether a state delta is on its way in. One that has only been asked for may be refused.
+func (d *Damage) CatchingUp() bool {
+	incoming := d.r.transfers.Incoming()
+	return incoming != nil && !incoming.Asking()
+}
 
 // View is the store's. It may have edits that are not on the disk yet, which is safe for a
 // reader that uses it only once it has those edits itself.
@@ -52,6 +55,9 @@ func (d *Damage) ViewAsides(use func(*store.View) (done bool, err error)) error 
 	defer d.r.leave()
 	return d.r.store.ViewAsides(use)
 }
+
+// Elsewhere is the store's.
+func (d *Damage) Elsewhere(ranges []store.Range) causal.DotSet { return d.r.store.Elsewhere(ranges) }
 
 // NewTable is the store's.
 func (d *Damage) NewTable(path string) (*store.Table, error) { return d.r.store.NewTable(path) }

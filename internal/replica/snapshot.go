@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
@@ -20,6 +21,8 @@ const (
 type Ask struct {
 	Clock causal.Clock // which stands for all that its retirements imply
 	Full  bool         // a full resync: every key counts as sent
+	// TakeHoles says that no sound member can send what the asker lacks, so it will refuse the keys that the sender cannot read.
+	TakeHoles bool
 	// Split is how far a transfer that is resumed had come within the next record, if it had begun one.
 	Split store.Queued `json:"-"`
 	// Named are keys to send whatever they hold. The asker adds them once it has seen the offer.
@@ -38,12 +41,17 @@ type Offer struct {
 	Full        bool
 	Records     uint64 // about how many the pass reads
 	Bytes       int64  // about how much disk the asker needs
+	// Holes are the keys that the sender cannot read, in order. They become the asker's holes too.
+	Holes store.Ranges
+	// Roster and Dictionaries stand in for any records of those in the Holes.
+	Roster, Dictionaries [][]byte
 }
 
 // SameMoment reports whether two offers are of the same records. A sender with a full disk has no snapshot but
 // its store, which may have been trimmed between two connections, and no tombstone may go without its watermark (R10).
 func (o *Offer) SameMoment(other Offer) bool {
-	return o.Clock.Digest() == other.Clock.Digest() && o.Watermark.Digest() == other.Watermark.Digest()
+	return o.Clock.Digest() == other.Clock.Digest() && o.Watermark.Digest() == other.Watermark.Digest() &&
+		slices.Equal(o.Holes, other.Holes)
 }
 
 // A Part is the state delta for the keys after the previous part's, up to and
@@ -62,6 +70,7 @@ type Snapshot struct {
 	store.Progress
 	name  string
 	store *store.Store
+	holes []store.Range // that were known when it was opened
 }
 
 // TakeSnapshot makes a snapshot that covers the current clock.
@@ -134,7 +143,7 @@ func (t *Transfers) OpenSnapshot(name string) (*Snapshot, error) {
 	if db.RetirementsLost() {
 		return nil, errors.Join(ErrDamaged, ErrRetirementsLost, db.Close())
 	}
-	return &Snapshot{Progress: db.Progress(), name: name, store: db}, nil
+	return &Snapshot{Progress: db.Progress(), name: name, store: db, holes: db.Holes().Ranges()}, nil
 }
 
 // Export writes the snapshot's files, each to the writer that next gives. It checks every
@@ -177,7 +186,8 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 		Watermark:   s.Watermark,
 		Lives:       s.Lives,
 		Retirements: lacked,
-		Full:        full,
+		Full:        full || s.store.Holes().Overlap(recheckKeys),
+		Holes:       s.holes,
 		Records:     records,
 		Bytes:       int64(changed * float64(s.store.Size())),
 	}

@@ -51,6 +51,8 @@ type Options struct {
 	RecoveringEdits func() bool
 	// SetAside describes the edits of any member that may yet be put back from such a log, and gives the last that have been.
 	SetAside func() (_ stability.Undelivered, putBack causal.Clock)
+	// NoGoodCopy reports whether the replica has holes that no member in reach can repair.
+	NoGoodCopy func() bool
 	// AcceptStale says that no sign of an old disk stops this incarnation from answering, until it finds that it was resumed.
 	AcceptStale bool
 	// NotResumed are own heads that the operator has vouched for.
@@ -123,7 +125,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	deltas := delta.Options{
 		Replica: g.Replica, Guard: g.guard, Counters: &g.Counters.Counters, Logger: g.Logger, Budget: g.Budget, Bandwidth: g.bandwidth,
 		Round: g.Round, Retention: g.Retention, Timeout: g.Endpoint.Timeout, Rate: g.RepairRate, Go: g.workers.Go,
-		Traffic: &g.Endpoint.Traffic,
+		Traffic: &g.Endpoint.Traffic, NoGoodCopy: g.NoGoodCopy,
 	}
 	g.sender, g.receiver = delta.NewSender(deltas), delta.NewReceiver(deltas, deltaHost{g})
 	tuning := protocol.DefaultTuning(g.Round, g.Endpoint.Timeout)

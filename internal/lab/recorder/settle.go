@@ -126,7 +126,7 @@ func (r *run) checkReach(m *rig.Member) {
 	for _, at := range r.c.Staying() {
 		var last workload.Context
 		if !rig.Within(100*rig.Round, func() bool { last = cl.Get(at, false, key); return last.Entry == 0 || len(last.Item.Fields) > 0 }) {
-			r.c.Problem("B2 B9", "W4", "held-back", m, fmt.Sprintf("a write outside the damaged keys had not reached %s after 100 rounds with every link up", at.Name)+r.describe(), e.ID, last.Entry)
+			r.c.Problem("B2 B9", "", "held-back", m, fmt.Sprintf("a write outside the damaged keys had not reached %s after 100 rounds with every link up", at.Name)+r.describe(), e.ID, last.Entry)
 			return
 		}
 	}

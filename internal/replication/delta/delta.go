@@ -29,6 +29,8 @@ type Options struct {
 	Round, Retention, Timeout time.Duration
 	// Rate is the bytes a second that a sender is expected to give.
 	Rate int64
+	// NoGoodCopy reports whether the replica has holes that no member in reach can repair.
+	NoGoodCopy func() bool
 	// Go starts a goroutine that is waited for before the replica is closed.
 	Go func(func())
 }

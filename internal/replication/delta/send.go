@@ -32,7 +32,13 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 	if err != nil {
 		return err
 	} else if resumed == "" && s.Replica.Damage().Any() {
-		return wire.RefusedDamaged.Send(conn)
+		if !s.NoGoodCopy() {
+			return wire.RefusedDamaged.Send(conn)
+		} else if !ask.TakeHoles {
+			return wire.RefusedNoGoodCopy.Send(conn)
+		}
+	} else if resumed == "" {
+		ask.TakeHoles = false // any that the snapshot has are new, and may yet be repaired
 	}
 	// From here on the asker judges this member by its progress, so no wait for the disk may look like a dead line.
 	stopPings := wire.KeepOpen(ctx, conn, s.Round)
@@ -43,7 +49,7 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 		return errors.Join(err, wire.RefusedGone.Send(conn))
 	}
 	defer snapshot.Close()
-	if snapshot.Damaged() {
+	if snapshot.Damaged() && !ask.TakeHoles {
 		lasts, keep = 0, false
 		return wire.RefusedGone.Send(conn)
 	}
@@ -59,7 +65,7 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 			}
 		}
 	}
-	if ask.Full, ask.Named, err = s.makeOffer(conn, snapshot, ask); err != nil {
+	if ask.Full, ask.Named, err = s.makeOffer(ctx, conn, snapshot, ask); err != nil {
 		return err
 	}
 	lasts, keep = s.leaseTime(), true
@@ -112,8 +118,11 @@ func (s *Sender) openLeased(ctx context.Context, l *lease, fresh bool) (*replica
 }
 
 // makeOffer reports whether the asker, in accepting, wants every key, and returns those that it names.
-func (s *Sender) makeOffer(conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (full bool, named []string, err error) {
+func (s *Sender) makeOffer(ctx context.Context, conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (full bool, named []string, err error) {
 	offer := snapshot.Offer(ask)
+	if err := s.Replica.Transfers().AddStandIns(ctx, &offer); err != nil {
+		return false, nil, err
+	}
 	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer)); err != nil {
 		return false, nil, err
 	}

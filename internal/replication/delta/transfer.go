@@ -127,7 +127,8 @@ func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
 	}
 	r.host.Step(protocol.DeltaEnded{
 		Sender: start.Peer, Speed: r.unfollow(start.Peer, false),
-		Failed: err != nil, Busy: errors.Is(err, wire.RefusedBusy), Withheld: errors.Is(err, wire.RefusedDamaged), HasIncoming: r.Replica.Transfers().Incoming() != nil,
+		Failed: err != nil, Busy: errors.Is(err, wire.RefusedBusy), HasIncoming: r.Replica.Transfers().Incoming() != nil,
+		Withheld: errors.Is(err, wire.RefusedDamaged), NoGoodCopy: errors.Is(err, wire.RefusedNoGoodCopy),
 	})
 }
 
@@ -148,6 +149,7 @@ func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta)
 		in.hangUp()
 		return nil, nil, err
 	}
+	incoming.Ask.TakeHoles = start.TakeHoles
 	r.host.Step(protocol.DeltaBegan{})
 	r.follow(in.Conn, 0)
 	var offer replica.Offer
@@ -165,7 +167,7 @@ func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta)
 		in.hangUp()
 		return nil, nil, errors.Join(err, incoming.Discard())
 	}
-	r.Logger.Info("receiving a state delta", "from", r.name(peer), "full", offer.Full, "bytes", offer.Bytes)
+	r.Logger.Info("receiving a state delta", "from", r.name(peer), "full", offer.Full, "bytes", offer.Bytes, "holes", len(offer.Holes))
 	return incoming, in, nil
 }
 

@@ -106,7 +106,8 @@ type (
 		Speed       float64
 		Failed      bool
 		Busy        bool // the sender said so
-		Withheld    bool // the sender has holes, and so sends no state delta
+		Withheld    bool // the sender has holes that it may yet repair, and so sends no state delta
+		NoGoodCopy  bool // the sender has holes that it cannot repair, and would send a state delta with them
 		HasIncoming bool // an incoming delta is left, and must be taken up again
 	}
 )
@@ -162,6 +163,8 @@ type Ready struct {
 type StartDelta struct {
 	Peer causal.MemberID
 	Full bool
+	// TakeHoles asks for it even if the peer has holes that it cannot repair.
+	TakeHoles bool
 }
 
 // Outbound is what one link's writer must do.

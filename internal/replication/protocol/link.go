@@ -39,6 +39,8 @@ type link struct {
 	intake  *intake
 	record  *record
 	serving uint64
+	// noGoodCopyAt is when the peer first refused a state delta for holes that it cannot repair, or zero.
+	noGoodCopyAt time.Time
 	// pastBacklog says that the peer has had its one chance to send a backlog.
 	pastBacklog bool
 

@@ -88,7 +88,7 @@ func (r *repair) plan() {
 	case r.running():
 		r.feedSpool()
 	case r.delta.staged:
-		r.startDelta(0)
+		r.startDelta(0, false)
 	case c.halted:
 		r.wide = false
 	case c.nodeState.Refused || r.wide || len(r.overdue) > 0:
@@ -108,6 +108,9 @@ func (r *repair) start(clock causal.Clock) {
 	all := r.sources(clock, func(l *link) bool { return c.nodeState.Refused || r.helps(l, clock) })
 	if len(all) == 0 && !c.nodeState.Refused {
 		r.forget()
+		for _, l := range c.links {
+			l.noGoodCopyAt = time.Time{}
+		}
 		return
 	}
 	sources := rested(all, c.now)
@@ -120,7 +123,7 @@ func (r *repair) start(clock causal.Clock) {
 	// A halted peer's state delta ends at its last flush, and only its log has the rest.
 	long := best.edits > max(c.Replica.Records(), c.DeltaEdits) && best.record.withheld == 0 && best.status.Phase != Halted
 	if c.nodeState.Refused || len(logs) == 0 || r.shortLogs >= c.ShortLogs || long {
-		r.startDelta(best.peer)
+		r.startDelta(best.peer, r.mustTakeHoles(clock, best, all))
 		return
 	}
 	gap, shares := r.deal(clock, logs, r.mostSources(logs[0]))
@@ -242,9 +245,9 @@ func (r *repair) shareEnded(l *link, in *intake, failed bool) {
 	}
 }
 
-func (r *repair) startDelta(sender causal.MemberID) {
+func (r *repair) startDelta(sender causal.MemberID, takeHoles bool) {
 	r.delta.running = true
-	r.c.ready.StartDelta = &StartDelta{Peer: sender, Full: r.c.nodeState.Refused}
+	r.c.ready.StartDelta = &StartDelta{Peer: sender, Full: r.c.nodeState.Refused, TakeHoles: takeHoles}
 }
 
 func (r *repair) stepDelta(event Event) {
@@ -276,8 +279,13 @@ func (r *repair) stepDelta(event Event) {
 			r.recordOf(e.Sender).slowness = 1 / e.Speed
 			r.fail(e.Sender, e.Busy)
 		}
-		if e.Withheld {
+		if e.Withheld || e.NoGoodCopy {
 			r.doWithout(e.Sender)
+		}
+		for _, l := range c.links {
+			if l.peer == e.Sender && e.NoGoodCopy && l.noGoodCopyAt.IsZero() {
+				l.noGoodCopyAt = c.now
+			}
 		}
 		if r.delta = (delta{staged: e.HasIncoming}); e.HasIncoming {
 			r.planAt = c.now.Add(c.jitter(c.Round / 2))

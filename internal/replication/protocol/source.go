@@ -113,6 +113,18 @@ func (r *repair) doWithout(peer causal.MemberID) {
 	}
 }
 
+// mustTakeHoles reports whether the only way to some edits is a state delta with holes, whose keys this member
+// would then refuse too. Every peer that has those edits must have said that it cannot repair its holes, and
+// must since have had time to try this member's copy.
+func (r *repair) mustTakeHoles(clock causal.Clock, best source, all []source) bool {
+	const graceRounds = 6
+	endsRefusal := func(s source) bool { return r.c.nodeState.Refused && !clock.CoversAll(s.watermark) }
+	return !slices.ContainsFunc(all, func(s source) bool {
+		rival := s.edits > 0 && (endsRefusal(s) || !endsRefusal(best)) || s.link == best.link
+		return rival && (s.noGoodCopyAt.IsZero() || r.c.now.Sub(s.noGoodCopyAt) < graceRounds*r.c.Round)
+	})
+}
+
 // A share is the part of a gap that one source is to send.
 type share struct {
 	*link

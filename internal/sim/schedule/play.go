@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/oracle"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // trimRounds is how long trimming may take once all are level: a lease's grace,
@@ -31,14 +32,15 @@ type play struct {
 	nodes    []*node.Node // every run so far
 	reverts  *reverts     // nil unless the schedule has them
 
-	mu       sync.Mutex // guards all below, and the depots
-	depots   []*depot
-	oracle   *oracle.Oracle
-	contexts map[string][]causal.Context // all that were ever given out, by key
-	chores   []chore
-	stable   causal.Clock // the join of every watermark so far
-	rotted   bool         // some disk has broken its word
-	reached  Tally
+	mu           sync.Mutex // guards all below, and the depots
+	depots       []*depot
+	oracle       *oracle.Oracle
+	contexts     map[string][]causal.Context // all that were ever given out, by key
+	chores       []chore
+	stable       causal.Clock  // the join of every watermark so far
+	rotted       bool          // some disk has broken its word
+	lastingHoles []store.Range // that some member has had no good copy of
+	reached      Tally
 }
 
 // Play runs the schedule, fails t if a promise is broken, and returns how often
@@ -178,7 +180,7 @@ func (p *play) settle() {
 		p.reverts.salvage(members)
 	}
 	began, repaired := time.Now(), p.repairBytes()
-	for !p.converged(members) {
+	for withheld := time.Duration(0); !p.converged(members); {
 		p.step(p.Config.Round / 4)
 		p.watchLocality()
 		if p.vouch(members) {
@@ -187,8 +189,12 @@ func (p *play) settle() {
 		transfers := time.Duration(p.repairBytes()-repaired) * time.Second / time.Duration(p.Config.RepairRate)
 		// A transfer that is made over and over must not buy itself more time.
 		if time.Since(began) > sim.ConvergeRounds*p.Config.Round+min(transfers, sim.ConvergeRounds*p.Config.Round) {
-			if slices.ContainsFunc(members, hasNoGoodCopy) && !p.mend(members) { // a member with a hole sends no state delta
-				return
+			// Edits leave a member with a hole only once its repair has got nowhere, at each hop.
+			if slices.ContainsFunc(members, hasNoGoodCopy) {
+				withheld = time.Duration(len(members)) * sim.ConvergeRounds * p.Config.Round
+			}
+			if time.Since(began) < withheld {
+				continue
 			}
 			p.T.Fatalf("no convergence in %d rounds and %v for transfers:\n%s", sim.ConvergeRounds, transfers, p.Cluster)
 		}

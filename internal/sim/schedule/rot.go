@@ -131,10 +131,19 @@ func (p *planner) startFull(at time.Duration, w who) {
 	}, "start %s again on a disk that stays full for %v", w, lasting)
 }
 
-// watchLocality checks that holes never spread: a member whose disk has kept its word refuses no key.
+// watchLocality checks that holes spread only as the last way. A member whose disk has kept its word refuses
+// only keys that a member with a rotten disk has refused, after saying that it has no good copy.
 func (p *play) watchLocality() {
+	if !p.rotted {
+		return
+	}
 	for _, d := range p.depots {
-		if p.rotted && d.rots == 0 && d.Up() && len(d.Node().Damaged()) > 0 {
+		if d.rots > 0 && d.Up() && len(d.Node().Damaged()) > 0 && hasNoGoodCopy(d.Member) {
+			p.lastingHoles = store.Union(slices.Concat(p.lastingHoles, d.Node().Damaged()))
+		}
+	}
+	for _, d := range p.depots {
+		if d.rots == 0 && d.Up() && len(store.Subtract(d.Node().Damaged(), p.lastingHoles)) > 0 {
 			p.fail("%s refuses %q for another member's damage", d, d.Node().Damaged())
 		}
 	}

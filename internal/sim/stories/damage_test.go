@@ -434,7 +434,7 @@ func TestUnsentEditsStayInTheLogThoughTheDiskFills(t *testing.T) {
 	})
 }
 
-func TestANewMemberWaitsForARemovalWhoseRecordIsInItsSendersHole(t *testing.T) {
+func TestANewMemberKnowsOfARemovalWhoseRecordIsInItsSendersHole(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		a, removed := c.Members[0], c.Members[1]
@@ -450,10 +450,16 @@ func TestANewMemberWaitsForARemovalWhoseRecordIsInItsSendersHole(t *testing.T) {
 		scrub(c, a)
 		check(c, !sound(a) && a.Node().Damaged()[0].From < key(0), "the damage is at %q", a.Node().Damaged())
 		joiner.Start()
-		c.Rounds(sim.ConvergeRounds)
-		check(c, !joiner.Node().Ready() && has(a, "no_good_copy"), "it answers without the removal, or its sender does not say why it waits")
+		for began := time.Now(); !joiner.Node().Ready(); c.Sleep(time.Millisecond) {
+			check(c, time.Since(began) < 2*sim.ConvergeRounds*c.Config.Round, "it never answers")
+		}
+		check(c, joiner.Node().Replica().Roster().Removed(removed.ID), "it answers without the removal")
+		check(c, has(a, "no_good_copy") && len(joiner.Values(key(stocked-1))) == 1, "its sender names no damage, or it lacks a sound record")
+		joiner.PowerCut()
+		joiner.Start()
+		check(c, joiner.Node().Replica().Roster().Removed(removed.ID), "a power cut has taken the removal")
 		end()
-		c.Await("it to answer", sim.ConvergeRounds, joiner.Node().Ready)
+		c.Await("the repair", sim.ConvergeRounds, func() bool { return sound(joiner) })
 		check(c, sound(joiner) && joiner.Node().Replica().Roster().Removed(removed.ID), "it has a hole, or would let the removed member in")
 	})
 }

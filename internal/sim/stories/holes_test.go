@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -164,4 +165,82 @@ func TestAGoodCopyThatComesBackLateIsNotSpoilt(t *testing.T) {
 func awaitNoGoodCopy(c *sim.Cluster, damaged, other *sim.Member) {
 	c.T.Helper()
 	staySound(c, []*sim.Member{other}, "it to say that there is no good copy", func() bool { return has(damaged, "no_good_copy") })
+}
+
+// takeTheHubsHole has west take the edits of a damaged hub, while east is away with the only good copy of its own.
+func takeTheHubsHole(c *sim.Cluster) {
+	hub, _, west := abc(c)
+	damageAHub(c, 50)
+	c.Net.Mend(hub, west)
+	awaitNoGoodCopy(c, hub, west)
+	c.Await("the hub's sound edits to leave", sim.ConvergeRounds, func() bool { return west.Clock().CoversAll(hub.Clock()) })
+	check(c, !sound(west), "it answers for keys whose edits it lacks")
+}
+
+// West's earlier edits to those keys are only in the tables that it has set aside, and no log has its later edits.
+func TestAHoleThatHasSpreadEndsByItselfWhenAGoodCopyComesBack(t *testing.T) {
+	t.Parallel()
+	for _, wiped := range []bool{false, true} {
+		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+			hub, _, west := abc(c)
+			takeTheHubsHole(c)
+			for i := range 10 {
+				fill(west, stocked+100*i, 100)
+				c.Rounds(3)
+			}
+			west.PowerCut()
+			west.Start()
+			if wiped {
+				hub.Wipe()
+				hub.Start()
+			}
+			c.Rounds(40)
+			c.Heal()
+			c.Await("the damage to be repaired", 2*sim.ConvergeRounds, func() bool { return c.Level() && every(c.Members, sound)() })
+			wantRepaired(c, 2250+1000)
+		})
+	}
+}
+
+// loseTheFirstBlock makes the roster's and the dictionaries' records unreadable at some members.
+func loseTheFirstBlock(c *sim.Cluster, members ...*sim.Member) {
+	for _, m := range members {
+		c.Partition(m)
+		restart(c, m)
+		c.Rounds(2)
+		flipText(c, m, []byte("~dictionary/"))
+		scrub(c, m)
+		check(c, !sound(m) && m.Node().Damaged()[0].From < roster.Prefix+"~", "the damage is at %q", m.Node().Damaged())
+	}
+}
+
+func TestAStateDeltaBringsTheRosterAndTheDictionariesThatAreInItsSendersHole(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, learning(sim.Config{Members: 3, LogLimit: tinyLog}), func(c *sim.Cluster) {
+		a, b, late := abc(c)
+		isolate(c, late)
+		c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+		teach(c, a, 1)
+		a.Put(wagon, prose(1, 1), causal.Context{})
+		fill(a, 0, stocked)
+		c.Converge(a, b)
+		c.Rounds(10)
+		loseTheFirstBlock(c, a, b)
+		c.Heal()
+		c.Await("the sound edits to arrive", 2*sim.ConvergeRounds, func() bool { return c.Level() })
+		check(c, !sound(late) && late.Node().Revoked("stolen"), "it has no hole, or takes the revoked token")
+		late.Want(wagon, prose(1, 1))
+
+		c.Must(a.Node().Revoke(c.T.Context(), "stolen later"))
+		c.Rounds(5)
+		edits := a.Clock().Total()
+		for _, m := range c.Members {
+			check(c, m.Node().Revoked("stolen later"), "%s misses a revocation that has come into its hole", m)
+			m.PowerCut()
+			m.Start()
+			check(c, m.Node().Revoked("stolen") && m.Node().Revoked("stolen later"), "%s has forgotten a revocation", m)
+		}
+		c.Rounds(30)
+		check(c, a.Clock().Total() < edits+20, "an idle cluster has made %d edits", a.Clock().Total()-edits)
+	})
 }

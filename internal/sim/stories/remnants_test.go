@@ -1,9 +1,9 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -116,11 +116,24 @@ func loseABlockAtTwo(c *sim.Cluster) {
 
 func TestSoundEditsLeaveTwoMembersThatHaveLostTheSameBlock(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "P8", "rounds for a sound edit to arrive", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
-			loseABlockAtTwo(c)
-			c.Await("a sound edit to arrive", sim.ConvergeRounds, func() bool { return len(c.Members[2].Values(key(stocked-1))) > 0 })
-		})
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		loseABlockAtTwo(c)
+		c.Await("a sound edit to arrive", sim.ConvergeRounds, func() bool { return len(c.Members[2].Values(key(stocked-1))) > 0 })
+		a, _, late := abc(c)
+		check(c, slices.Equal(late.Node().Damaged(), a.Node().Damaged()), "it refuses %q", late.Node().Damaged())
+		late.PowerCut()
+		late.Start()
+		for i := range stocked {
+			item, _, err := late.Node().Replica().Get(c.T.Context(), key(i))
+			if inRanges(a.Node().Damaged(), key(i)) {
+				wantError(c, "a read in the hole", err, replica.ErrDamaged)
+			} else {
+				check(c, err == nil && len(item.Siblings) == 1, "%s has %d values: %v", key(i), len(item.Siblings), err)
+			}
+		}
+		a.Put(wagon, "later", causal.Context{})
+		c.Await("a later edit to arrive", sim.ConvergeRounds, func() bool { return c.Level() })
+		late.Want(wagon, "later")
 	})
 }
 

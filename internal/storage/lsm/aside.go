@@ -25,6 +25,7 @@ type aside struct {
 	// stopped says that it no longer follows the tree, whose metadata was this.
 	stopped  bool
 	metadata []byte
+	lulls    []Lull // since it stopped, oldest first
 }
 
 // newAside sets aside what a partition's tables hold of some keys.
@@ -68,7 +69,7 @@ func (t *Tree) StopAsides(keys Range) {
 	met := t.damage.holes.overlapping(keys.span())
 	for i, h := range met {
 		if h.aside != nil {
-			met[i].aside = h.aside.after(change{ingested: true}, h, t.current.metadata)
+			met[i].aside = h.aside.after(change{ingested: true}, h, t.current.metadata).endLull(t.current.metadata)
 		}
 	}
 }
@@ -202,6 +203,8 @@ type savedAside struct {
 	Flushes int          `json:",omitempty"`
 	// Stopped, unless it is zero, is one more than the index of its metadata in the manifest's Earlier.
 	Stopped int `json:",omitempty"`
+	// Lulls has the metadata at which each began and ended, in the same form.
+	Lulls [][2]int `json:",omitempty"`
 }
 
 // saveHoles puts holes in m. Many may have stopped at the same metadata, which is large.
@@ -217,15 +220,27 @@ func (m *manifest) saveHoles(holes holeList) {
 				saved.Aside.Tables = append(saved.Aside.Tables, table)
 			}
 			if a.stopped {
-				i := slices.IndexFunc(m.Earlier, func(earlier []byte) bool { return bytes.Equal(earlier, a.metadata) })
-				if i < 0 {
-					i, m.Earlier = len(m.Earlier), append(m.Earlier, a.metadata)
+				saved.Aside.Stopped = m.saveEarlier(a.metadata)
+			}
+			for _, lull := range a.lulls {
+				ends := [2]int{m.saveEarlier(lull.From)}
+				if lull.To != nil {
+					ends[1] = m.saveEarlier(lull.To)
 				}
-				saved.Aside.Stopped = i + 1
+				saved.Aside.Lulls = append(saved.Aside.Lulls, ends)
 			}
 		}
 		m.Holes = append(m.Holes, saved)
 	}
+}
+
+// saveEarlier puts some metadata in m once, and returns one more than its index.
+func (m *manifest) saveEarlier(metadata []byte) int {
+	i := slices.IndexFunc(m.Earlier, func(earlier []byte) bool { return bytes.Equal(earlier, metadata) })
+	if i < 0 {
+		i, m.Earlier = len(m.Earlier), append(m.Earlier, metadata)
+	}
+	return i + 1
 }
 
 // loadHoles undoes saveHoles.
@@ -242,6 +257,13 @@ func (d *damage) loadHoles(m manifest) {
 			}
 			if a.Stopped > 0 {
 				h.aside.metadata = m.Earlier[a.Stopped-1]
+			}
+			for _, ends := range a.Lulls {
+				lull := Lull{From: m.Earlier[ends[0]-1]}
+				if ends[1] > 0 {
+					lull.To = m.Earlier[ends[1]-1]
+				}
+				h.aside.lulls = append(h.aside.lulls, lull)
 			}
 		}
 		d.holes = d.holes.with(h)

@@ -255,7 +255,7 @@ func (d *damage) after(c change, old, next *version, flushed Flush) *damage {
 	d.holes = d.holes.without(c.replaced) // which is a new list
 	for i, h := range d.holes {
 		if h.aside != nil {
-			d.holes[i].aside = h.aside.after(c, h, old.metadata)
+			d.holes[i].aside = h.aside.after(c, h, old.metadata).trackLulls(c, h, old.metadata)
 		}
 	}
 	return d

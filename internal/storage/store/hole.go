@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"reflect"
 	"slices"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/lsm"
 )
 
@@ -104,7 +106,38 @@ func (s *Store) Outdate(ranges []Range) {
 	}
 }
 
-var errStagedUnread = errors.New("a state delta was staged while its keys could not be read")
+var errStagedUnread = errors.New("a state delta came while this member or its sender could not read some keys")
+
+// Elsewhere returns edits that are known to change no key in some ranges, which must be within holes.
+func (s *Store) Elsewhere(ranges []Range) causal.DotSet {
+	r := s.tree.ReadAside()
+	defer r.Close()
+	holes := slices.DeleteFunc(r.Holes(), func(h lsm.Hole) bool { return len(Intersect(Holes{h}.Records(), ranges)) == 0 })
+	return s.elsewhere(r, holes)
+}
+
+// elsewhere returns the edits that were applied during a lull of every one of some holes.
+func (s *Store) elsewhere(r *lsm.AsideReader, holes Holes) (common causal.DotSet) {
+	for i, h := range holes {
+		if lulls := r.Lulls(h); i == 0 {
+			common = s.editsDuring(lulls)
+		} else if !reflect.DeepEqual(lulls, r.Lulls(holes[i-1])) { // as they usually are
+			common = common.Without(common.Without(s.editsDuring(lulls)))
+		}
+	}
+	return common
+}
+
+func (s *Store) editsDuring(lulls []lsm.Lull) causal.DotSet {
+	var edits []causal.Range
+	for _, lull := range lulls {
+		from, to := s.Retirements().Expand(progressOf(lull.From).Clock), s.Retirements().Expand(progressOf(lull.To).Clock)
+		for origin, last := range to.Beyond(from) {
+			edits = append(edits, causal.Range{Origin: origin, After: from[origin], Through: last})
+		}
+	}
+	return causal.NewDotSet(edits...)
+}
 
 // A Scrub is how far a pass that checks the whole store has come.
 type Scrub = lsm.Scrub

@@ -70,6 +70,7 @@ func (s *Store) ViewAsides(use func(*View) (done bool, err error)) error {
 		if err != nil {
 			return err
 		}
+		v.Clock.Extend(s.elsewhere(r, holes)) // the records would be the same after those edits
 		done, err := use(v)
 		if err = errors.Join(err, v.records.Close()); done || err != nil {
 			return err
