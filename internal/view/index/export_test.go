@@ -1,0 +1,47 @@
+package index
+
+import (
+	"context"
+	"time"
+
+	"depotledger.example/depot/internal/replica"
+)
+
+// ShrinkPages makes every kind of page end after a few documents.
+func (s *Set) ShrinkPages() { s.bounds = bounds{work: 3 * documentWork, time: time.Hour, bytes: 100} }
+
+// Digests returns that of each index, once it has followed the whole log, and saves them all if that is asked.
+func (s *Set) Digests(ctx context.Context, flush bool) (map[string]uint64, error) {
+	digests := map[string]uint64{}
+	now, err := s.caughtUp(ctx, &index{}, false, func() (err error) {
+		for _, ix := range s.all() {
+			if digests[ix.Name] = ix.Digest; flush && err == nil {
+				ix.flush()
+				err = ix.tree.Await(ctx, ix.lastFlush)
+			}
+		}
+		return err
+	})
+	if err == nil {
+		now.Close()
+	}
+	return digests, err
+}
+
+// Compact rewrites every index, and returns how many entries and rows are left.
+func (s *Set) Compact(ctx context.Context) (left uint64, _ error) {
+	for _, ix := range s.all() {
+		if err := ix.tree.Compact(ctx); err != nil {
+			return 0, err
+		}
+		left += ix.tree.Entries()
+	}
+	return left, nil
+}
+
+// Paused calls do while nothing is followed or built.
+func (s *Set) Paused(do func()) {
+	if now, err := s.at(s.ctx, false, func(*replica.Moment) error { do(); return nil }); err == nil {
+		now.Close()
+	}
+}

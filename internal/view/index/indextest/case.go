@@ -1,0 +1,82 @@
+package indextest
+
+import (
+	"fmt"
+	"maps"
+
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/view/index"
+	"depotledger.example/depot/internal/view/selector"
+)
+
+// A Case is a query, with its selector as a client spells it.
+type Case struct {
+	Query index.Query
+	Where string
+}
+
+// A Tally is a whole answer: how often it gives each key, or the count of each group, or its one count.
+type Tally map[string]int64
+
+// Pages returns every page of the answer.
+func (c Case) Pages(ask func(index.Query) (index.Answer, error)) (pages []index.Answer, err error) {
+	q := c.Query
+	if q.Where, err = selector.Parse([]byte(c.Where)); err != nil {
+		return nil, err
+	}
+	for {
+		page, err := ask(q)
+		if pages = append(pages, page); err != nil || page.Next == nil {
+			return pages, err
+		}
+		q.After = page.Next
+	}
+}
+
+// TallyOf adds up an answer's pages.
+func TallyOf(pages []index.Answer) Tally {
+	tally := Tally{}
+	for _, page := range pages {
+		for _, item := range page.Items {
+			tally[item.Key]++
+		}
+		for _, g := range page.Groups {
+			tally[Label(Decode(g.Value.JSON()))] += g.Count
+		}
+		if page.Count > 0 {
+			tally["count"] += page.Count
+		}
+	}
+	return tally
+}
+
+// Check compares an answer with a filter of the documents that a scan of the query's prefix has given.
+func (c Case) Check(pages []index.Answer, scanned []replica.Item) error {
+	want, where := Tally{}, Decode([]byte(c.Where)).(map[string]any)
+	views := map[string]document.View{}
+	for _, item := range scanned {
+		switch views[item.Key] = item.Document; {
+		case !Matches(item.Document, where):
+		case c.Query.Group != "":
+			for _, label := range Groups(item.Document, where, c.Query.Group) {
+				want[label]++
+			}
+		case c.Query.Count:
+			want["count"]++
+		default:
+			want[item.Key]++
+		}
+	}
+	if got := TallyOf(pages); !maps.Equal(got, want) {
+		return fmt.Errorf("the query %+v, by the index %q, gives\n%#v, and a scan gives\n%#v", c, pages[0].Index, got, want)
+	}
+	for _, page := range pages {
+		for _, item := range page.Items {
+			if got, want := item.Document, views[item.Key]; string(got.JSON) != string(want.JSON) || len(got.Conflicts) != len(want.Conflicts) {
+				return fmt.Errorf("the query %+v shows %q as %s, and a scan as %s", c, item.Key, got.JSON, want.JSON)
+			}
+		}
+	}
+	return nil
+}
