@@ -1,0 +1,137 @@
+package index_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime/pprof"
+	"slices"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/lab/process"
+	"depotledger.example/depot/internal/lab/records"
+	"depotledger.example/depot/internal/lab/seed"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/view/index"
+	"depotledger.example/depot/internal/view/selector"
+)
+
+var (
+	benchDocuments = flag.Int("documents", 200_000, "in BenchmarkIndexes")
+	benchEdits     = flag.Int("edits", 100_000, "of each kind, in BenchmarkIndexes")
+)
+
+// A bench is a replica of the lab's documents, on the real disk.
+type bench struct {
+	*testing.B
+	catalog records.Catalog
+	random  *rand.Rand
+	replica *replica.Replica
+	indexes *index.Set
+}
+
+// BenchmarkIndexes gives the processor time of each part of the work, with its flushes and compactions. Run it with -benchtime 1x -cpu 1.
+func BenchmarkIndexes(tb *testing.B) {
+	b := &bench{B: tb, catalog: records.Catalog{Seed: 1, Records: *benchDocuments, Values: records.Documents}, random: rand.New(rand.NewPCG(1, 0))}
+	b.open()
+	for _, fields := range [][]string{{"/status"}, {"/odometer"}, {"/depot", "/time"}} {
+		b.measure(fmt.Sprint("build ", fields), b.catalog.Records, func() { b.build(fields) })
+	}
+	for _, s := range b.indexes.Statuses() {
+		fmt.Printf("%-28s %6.1f bytes a document\n", fmt.Sprint("disk ", s.Fields), float64(s.Bytes)/float64(b.catalog.Records))
+	}
+	b.follow("no indexed field", func(n int) string { return fmt.Sprintf(`{"job":"%d","note":"pad worn"}`, n) })
+	b.follow("one indexed field", func(n int) string { return fmt.Sprintf(`{"job":"%d","odometer":%[1]d}`, n) })
+	b.follow("three indexed fields", func(n int) string {
+		return fmt.Sprintf(`{"job":"%d","odometer":%[1]d,"status":"s%d","depot":"d%03d"}`, n, n%7, n%600)
+	})
+	b.follow("the lab's patches", func(n int) string { return string(b.catalog.Patch(b.catalog.Key(0), records.NewID(0, n))) })
+	b.measure("count, for each match", b.catalog.Records/4, func() { b.ask(index.Query{Count: true}, `{"/odometer":{"$lt":500000}}`) })
+	for _, reverse := range []bool{false, true} {
+		b.measure(fmt.Sprint("100 matches, reverse ", reverse), 500, func() {
+			for range 500 {
+				b.ask(index.Query{Limit: 100, Reverse: reverse}, fmt.Sprintf(`{"/depot":"d%03d"}`, b.random.IntN(600)))
+			}
+		})
+	}
+}
+
+func (b *bench) open() {
+	const memory = 1 << 30
+	dir, roomy := b.TempDir(), &budget.Budget{Cores: 8} // so that nothing rests
+	must(b, seed.Write(b.Context(), dir, b.catalog, seed.Past{}))
+	r, err := replica.Open(replica.Options{
+		FS: vfs.Default, Dir: dir, Member: 1, LogLimit: 8 << 30, Memory: memory, MaxSiblings: 1024, Round: time.Second, Budget: roomy, OnFailure: func(error) {},
+	})
+	must(b, err)
+	b.replica, b.indexes = r, index.Open(index.Options{Replica: r, Memory: memory, Round: time.Second, Budget: roomy, Logger: slog.Default()})
+	b.Cleanup(func() {
+		b.indexes.Close()
+		must(b, r.Close())
+	})
+}
+
+func (b *bench) measure(what string, units int, work func()) {
+	before, err := process.UsageOf(os.Getpid())
+	must(b, err)
+	pprof.Do(b.Context(), pprof.Labels("work", what), func(context.Context) { work() })
+	after, err := process.UsageOf(os.Getpid())
+	must(b, err)
+	fmt.Printf("%-28s %9.2f µs %6.0f bytes written\n", what, (after.CPU-before.CPU).Seconds()*1e6/float64(units), float64(after.DiskWritten-before.DiskWritten)/float64(units))
+}
+
+func (b *bench) build(fields []string) {
+	must(b, b.indexes.Declare(b.Context(), index.Declaration{Name: fields[0][1:], Fields: fields}))
+	_, err := b.indexes.List(b.Context())
+	for must(b, err); slices.ContainsFunc(b.indexes.Statuses(), func(s index.Status) bool { return s.State != index.Ready }); {
+		time.Sleep(50 * time.Millisecond)
+	}
+	b.flush()
+}
+
+// flush waits until the indexes have followed the whole log, and saved that.
+func (b *bench) flush() {
+	for {
+		if _, err := b.indexes.Digests(b.Context(), true); !errors.Is(err, index.ErrBuilding) {
+			must(b, err)
+			return
+		}
+	}
+}
+
+// follow makes edits while the indexes stand still, and measures their catching up.
+func (b *bench) follow(what string, patch func(n int) string) {
+	const batchEdits = 10
+	b.indexes.Paused(func() {
+		for range *benchEdits / batchEdits {
+			var ops []replica.Op
+			for i := range batchEdits {
+				key := document.Prefix + b.catalog.Key(b.random.IntN(b.catalog.Records/batchEdits)*batchEdits+i).String()
+				item, _, err := b.replica.Get(b.Context(), key)
+				must(b, err)
+				ops = append(ops, replica.Op{Key: key, Value: []byte(patch(b.random.IntN(2_000_000))), Context: item.Context})
+			}
+			_, _, err := b.replica.Write(b.Context(), replica.Request{Ops: ops})
+			must(b, err)
+		}
+	})
+	b.measure(what, *benchEdits, b.flush)
+}
+
+func (b *bench) ask(q index.Query, where string) {
+	var err error
+	q.Where, err = selector.Parse([]byte(where))
+	must(b, err)
+	answer, _, err := b.indexes.Query(b.Context(), q)
+	if must(b, err); len(answer.Items) != q.Limit || q.Count && answer.Count == 0 {
+		b.Fatalf("%s gives %d items and a count of %d", where, len(answer.Items), answer.Count)
+	}
+}
