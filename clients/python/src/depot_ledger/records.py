@@ -174,7 +174,7 @@ def _value(data: Json) -> bytes:
 
 
 def _accepted(data: Json) -> tuple[str, str, datetime]:
-    return data["member"], data.get("author", ""), datetime.strptime(data["time"], "%Y-%m-%dT%H:%M:%S.%f%z")
+    return data["member"], data.get("author", ""), datetime.fromisoformat(data["time"].replace("Z", "+00:00"))
 
 
 def parse_item(data: Json) -> Item:

@@ -3,10 +3,13 @@
 from __future__ import annotations
 
 import json
+from json.encoder import encode_basestring
 from typing import Any
 
 # The fewest digits that sys.set_int_max_str_digits can limit int() to.
 DIGITS_MAX = 640
+
+_encode = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode
 
 
 class _Spelled:
@@ -56,6 +59,10 @@ def loads(text: str | bytes) -> Any:
 
 def dumps(value: Any) -> str:
     """Writes JSON, with each number from :func:`loads` as it was read."""
+    if isinstance(value, str):
+        return encode_basestring(value)
+    if type(value) is int:
+        return str(value)
     if isinstance(value, _Spelled):
         return value.text
     if isinstance(value, (list, tuple)):
@@ -65,9 +72,9 @@ def dumps(value: Any) -> str:
         if len(members) < len(value):
             raise ValueError('a dict has two keys that are one name in JSON, as 1 and "1" are')
         return "{" + ",".join(f"{name}:{member}" for name, member in members.items()) + "}"
-    return json.dumps(value, ensure_ascii=False, allow_nan=False)
+    return _encode(value)
 
 
 def _name(name: Any) -> str:
     """Writes a name as json does, which takes a number for its text."""
-    return json.dumps({name: 0}, ensure_ascii=False, allow_nan=False)[1 : -len(": 0}")]
+    return encode_basestring(name) if isinstance(name, str) else _encode({name: 0})[1 : -len(": 0}")]
