@@ -11,72 +11,104 @@ It needs the Python client, and DEPOT_URL and DEPOT_TOKEN in the environment. Ke
 one member, and start that with a --keep-changes longer than the archive is ever stopped.
 """
 
+from __future__ import annotations
+
 import os
 import sqlite3
 import sys
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 
 from depot_ledger import Client, DepotError
 from depot_ledger.spelling import dumps, loads
 
 PREFIX = "wagon/"
 
+# A power cut may undo the last few transactions. Each has its position, so their edits are fetched again.
 SCHEMA = """
+    pragma journal_mode = wal; -- so that it can be read while it follows
+    pragma synchronous = normal;
+    pragma temp_store = memory;
     create table if not exists edits (dot text primary key, wagon, op, patch, member, author, time);
     create table if not exists wagons (wagon text primary key, doc);
     create table if not exists gaps (noticed);
     create table if not exists position (only integer primary key check (only = 1), next);
+    create temp table page (dot, wagon, op, patch, member, author, time, doc, doc_omitted);
+"""
+
+# SQLite takes a page of the feed apart several times faster than Python does, and keeps each number's digits.
+READ_PAGE = """
+    insert into page select
+        json_extract(value, '$.dot'), json_extract(value, '$.key'), json_extract(value, '$.op') as op,
+        json_extract(value, '$.value'), json_extract(value, '$.member'), ifnull(json_extract(value, '$.author'), ''),
+        json_extract(value, '$.time'), json_extract(value, '$.doc'), json_extract(value, '$.doc_omitted')
+    from json_each(?, '$.changes') where op in ('patch', 'delete_doc')
+"""
+PAGE_END = "select json_extract(:page, '$.next'), json_extract(:page, '$.more')"
+SAVE_EDITS = "insert or ignore into edits select dot, wagon, op, patch, member, author, time from page order by rowid"
+# Concurrent patches do not simply apply in turn, so the depot merges them, and sends the result.
+SAVE_WAGONS = """
+    insert into wagons select wagon, doc from page order by wagon, rowid
+    on conflict (wagon) do update set doc = excluded.doc
 """
 
 EDITS = "select op, patch, author, wagon, member, time from edits order by rowid"
 WHERE = "select wagon from wagons, json_each(doc, '$.parts') part where part.key = ? order by wagon"
 
 
-def save_wagon(db, wagon):
-    db.execute("replace into wagons values (?, ?)", (wagon.key, dumps(wagon.doc)))
-
-
-def start_afresh(db, depot):
+def start_afresh(db: sqlite3.Connection, depot: Client) -> str:
     """Copies the wagons as they are. The position is taken first, so that no edit falls between the two."""
     position = depot.changes("now").next
+    wagons = depot.scan_docs(PREFIX, page_size=1000, contexts=False)
     db.execute("delete from wagons")
-    for wagon in depot.scan_docs(PREFIX, page_size=1000):
-        save_wagon(db, wagon)
-        db.execute("insert into edits (wagon, op, patch) values (?, 'found', ?)", (wagon.key, dumps(wagon.doc)))
+    db.executemany("insert into wagons values (?, ?)", ((wagon.key, dumps(wagon.doc)) for wagon in wagons))
+    db.execute("insert into edits (wagon, op, patch) select wagon, 'found', doc from wagons")
     return position
 
 
-def take_page(db, depot, position, wait):
-    page = depot.changes(position, prefix=PREFIX, limit=10_000, wait=wait, include_docs=True)
-    edits = [c for c in page.changes if c.op in ("patch", "delete_doc")]
-    for c in edits:
-        row = c.dot, c.key, c.op, dumps(c.value), c.member, c.author, c.time.isoformat()
-        db.execute("insert or ignore into edits values (?, ?, ?, ?, ?, ?, ?)", row)
-    # Concurrent patches do not simply apply in turn, so the depot merges them.
-    for key, wagon in {c.key: c.document for c in edits}.items():
-        save_wagon(db, wagon or depot.get_doc(key))
-    return page.next, page.more
+def save_page(db: sqlite3.Connection, depot: Client, page: str) -> None:
+    db.execute("delete from page")
+    db.execute(READ_PAGE, (page,))
+    db.execute(SAVE_EDITS)
+    db.execute(SAVE_WAGONS)
+    for (key,) in db.execute("select distinct wagon from page where doc_omitted"):
+        db.execute("replace into wagons values (?, ?)", (key, dumps(depot.get_doc(key).doc)))
 
 
-def update(db, depot, wait=0):
+def update(db: sqlite3.Connection, depot: Client, wait: float = 0) -> None:
+    """Takes pages until there are no more. The depot makes each while the one before it is being saved."""
+    fetch = partial(depot.changes_json, prefix=PREFIX, limit=10_000, include_docs=True)
+    (position,) = db.execute("select next from position").fetchone() or ("",)
+    ahead: Future[str] | None = None
     more = True
-    while more:
-        with db:  # a page and its position are saved together, so a crash repeats nothing and misses nothing
-            saved = db.execute("select next from position").fetchone()
-            try:
-                position, more = take_page(db, depot, saved[0], wait) if saved else (start_afresh(db, depot), True)
-            except DepotError as error:
-                if error.code != "position_gone":
-                    raise
-                db.execute("insert into gaps values (datetime('now'))")
-                position = start_afresh(db, depot)
-            db.execute("replace into position values (1, ?)", (position,))
+    with ThreadPoolExecutor(1) as fetcher:
+        while more:
+            with db:  # a page and its position are saved together, so a crash repeats nothing and misses nothing
+                try:
+                    page = ahead.result() if ahead else position and fetch(position, wait=wait)
+                except DepotError as error:
+                    if error.code != "position_gone":
+                        raise
+                    db.execute("insert into gaps values (datetime('now'))")
+                    page = ""
+                if page:
+                    position, more = db.execute(PAGE_END, {"page": page}).fetchone()
+                    ahead = fetcher.submit(fetch, position) if more else None
+                    save_page(db, depot, page)
+                else:
+                    position, ahead = start_afresh(db, depot), None
+                db.execute("replace into position values (1, ?)", (position,))
 
 
-def who(db, part):
-    """Yields each edit that fitted, changed or removed a part. A null removes it, and so does a removal of all the parts, or of the wagon."""
-    fitted = set()  # the wagons that have it
+def who(db: sqlite3.Connection, part: str) -> Iterator[tuple[str, ...]]:
+    """Yields each edit that fitted, changed or removed a part.
+
+    A null removes it, and so does a removal of all the parts, or of the wagon.
+    """
+    fitted: set[str] = set()  # the wagons that have it
     for op, patch, author, wagon, member, when in db.execute(EDITS):
-        parts = None if op == "delete_doc" else loads(patch).get("parts", {})
+        parts = None if op == "delete_doc" else loads(patch or "{}").get("parts", {})
         if isinstance(parts, dict) and op != "found" and part not in parts:
             continue
         has = isinstance(parts, dict) and parts.get(part) is not None
@@ -85,7 +117,7 @@ def who(db, part):
         (fitted.add if has else fitted.discard)(wagon)
 
 
-def main(file, command, part=None):
+def main(file: str, command: str, part: str = "") -> None:
     db = sqlite3.connect(file)
     db.executescript(SCHEMA)
     if command == "who":

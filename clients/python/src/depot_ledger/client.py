@@ -200,15 +200,25 @@ class Client:
 
         If there is none, it waits for one for ``wait`` seconds, up to 60. ``include_docs`` sets ``Change.document``.
         """
-        extras = {"wait": f"{wait:f}s" if wait else "", "include": "doc" if include_docs else ""}
-        query = _query(after=after, prefix=prefix, limit=limit, **extras)
-        data, _ = self._transport.call("GET", "/v1/changes?" + query, held=max(wait, 0))
+        data = self._changes(after, prefix, limit, wait, include_docs, loads)
         return Changes([records.parse_change(change) for change in data["changes"]], data["next"], data["more"])
+
+    def changes_json(
+        self, after: str = "now", *, prefix: str = "", limit: int = 1000, wait: float = 0, include_docs: bool = False,
+    ) -> str:
+        """Returns the page of :meth:`changes` as the API's JSON, for a database that parses it faster than Python can."""
+        text: str = self._changes(after, prefix, limit, wait, include_docs, bytes.decode)
+        return text
 
     def status(self) -> Json:
         """Returns the replica's account of itself. It answers while syncing too."""
         status: Json = self._transport.call("GET", "/v1/status")[0]
         return status
+
+    def _changes(self, after: str, prefix: str, limit: int, wait: float, include_docs: bool, parse: Callable[[bytes], Any]) -> Any:
+        extras = {"wait": f"{wait:f}s" if wait else "", "include": "doc" if include_docs else ""}
+        query = _query(after=after, prefix=prefix, limit=limit, **extras)
+        return self._transport.call("GET", "/v1/changes?" + query, held=max(wait, 0), parse=parse)[0]
 
     def _read(self, space: str, key: str) -> Json:
         data: Json = self._transport.call("GET", _path(space, key))[0]

@@ -121,7 +121,8 @@ class Transport:
         self.local = threading.local()
 
     def call(
-        self, method: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None, held: float = 0
+        self, method: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None, held: float = 0,
+        parse: Callable[[bytes], Any] = loads,
     ) -> tuple[Any, http.client.HTTPMessage]:
         """Sends a request until it is answered, refused for good, or out of time.
 
@@ -134,7 +135,7 @@ class Transport:
         left, failures, in_doubt = _countdown(self.retry_for + held), 0, False
         while True:
             try:
-                return self._attempt(method, path, body, headers, left if in_doubt else None, held)
+                return self._attempt(method, path, body, headers, left if in_doubt else None, held, parse)
             except DepotError as error:
                 # A refusal speaks only for its own attempt, so doubt is never cleared.
                 in_doubt = in_doubt or write and _may_have_landed(error)
@@ -151,7 +152,7 @@ class Transport:
 
     def _attempt(
         self, method: str, path: str, body: bytes | None, headers: dict[str, str], left: Callable[[], float] | None,
-        held: float,
+        held: float, parse: Callable[[bytes], Any],
     ) -> tuple[Any, http.client.HTTPMessage]:
         if getattr(self.local, "process", None) != os.getpid():  # a child that shared its parent's would read others' answers
             self.local.connection, self.local.process = self._new_connection(self.timeout), os.getpid()
@@ -163,7 +164,7 @@ class Transport:
                 raise NotSent("unreachable", "it is too late to send the write again")
             began = self.session
             response = self._send(connection, method, path, body, {"Depot-Session": began, **headers})
-            data = loads(_body(response))
+            data = parse(_body(response))
             self._keep_session(began, response)
             return data, response.headers
         except BaseException as error:
