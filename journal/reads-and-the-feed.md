@@ -44,8 +44,25 @@ At the median the read took 21 ms and the batch 65 ms, Python's time included.
 - **Documents are read as the page is made,** and not as it is sent, so that damage is a refusal and not a broken connection. One batch's documents can take a gigabyte, so those past 16 MiB are marked and left out.
 - **A reader that waits** takes a watch's place and no read's, and looks at most every 10 ms.
 
-The archive example, killed twice on the way and once at the end, had each of 402,100 edits once. It took 13,500 to 15,000 edits a second, in one Python process with SQLite, where a consumer had managed 2,300.
-That misses the full rate of 25,000. The member makes a page with documents at 100,000 edits a second.
+## The archive
+
+The example first took 13,500 to 15,000 small edits a second, where a consumer had managed 2,300, and 25,000 are needed. A profile showed that Python spent its time
+in taking each document apart and writing it again, while the member, at 20 µs an edit, stood idle. Below, it catches up on 500,000 edits of uneven keys, of which nearly half add a part of four fields.
+It shared two cores of a busy machine with the member, and its file was on disk. Each row is one run, but for the last, which is three.
+
+| design | edits a second |
+| --- | --- |
+| as it was | 7,600 |
+| the client writes JSON with one encoder, and reads times without `strptime` | 11,900 |
+| SQLite is given the page as text, and has a write-ahead log and 256 MiB of cache | 27,000 |
+| and the next page is fetched meanwhile | 38,900 |
+| the same with SQLite's default journal and cache | 37,500 |
+| **the same with a write-ahead log and the default cache** | 40,900 to 45,200 |
+
+The large cache gained nothing, and went. The write-ahead log stays so that the archive can be read while it follows.
+
+It then followed a million edits, was killed four times, and had each once, in the feed's order, with 799,733 documents equal to a scan's.
+The writer was on those two cores too, and managed only 18,300 a second. An archive larger than memory was not measured: there each edit costs a read of its wagon's page.
 
 ## Left out
 
