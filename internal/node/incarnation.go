@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
@@ -131,9 +132,9 @@ func (n *Node) replicaOptions(f *folder) replica.Options {
 	if n.incarnation.Load() != nil {
 		simulated.Resumed = 0 // only the first incarnation
 	}
-	return replica.Options{
-		FS: f.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: f.nodeState.Get().Used,
-		LogLimit: n.opts.LogLimit, Memory: f.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Retention: n.opts.Retention, Round: n.opts.GossipInterval,
+	opts := engine.Options{
+		FS: f.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Used: f.nodeState.Get().Used,
+		LogLimit: n.opts.LogLimit, Memory: f.opts.Memory, Retention: n.opts.Retention, Round: n.opts.GossipInterval,
 		Simulated: simulated, ReadOnly: f.readOnly, AwaitsRoom: f.full, Without: f.without(),
 		Gaps: n.gaps, Began: f.nodeState.Get().Began, Budget: &n.budget, WallClock: n.opts.WallClock,
 		Explained: func(o causal.Origin) bool { return slices.Contains(f.nodeState.Get().Explained, o) },
@@ -150,6 +151,7 @@ func (n *Node) replicaOptions(f *folder) replica.Options {
 		},
 		OnWrite: func(edits int) { n.written.Add(uint64(edits)) },
 	}
+	return replica.Options{Options: opts, Founders: n.opts.Identity.Founders(), MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges}
 }
 
 func (in *incarnation) close() error {

@@ -17,7 +17,7 @@ func (n *Node) tendOrigins(ctx context.Context, current *incarnation) {
 	ctx, cancel := context.WithTimeout(ctx, n.opts.GossipInterval)
 	defer cancel()
 	r, leads := current.replica, func() bool { return n.trains(current) }
-	if err := errors.Join(r.Origins().Retire(ctx, n.opts.RetireAfter), r.Baselines().Tend(ctx, leads)); err != nil {
+	if err := errors.Join(r.Retirer().Retire(ctx, n.opts.RetireAfter), r.Baselines().Tend(ctx, leads)); err != nil {
 		n.opts.Logger.Debug("cannot make an edit about origins yet", "error", err) // a later round tries again
 	}
 }

@@ -2,8 +2,6 @@ package node
 
 import (
 	"context"
-
-	"depotledger.example/depot/internal/replica"
 )
 
 // train restores lost dictionaries, and trains new ones if this member is the one to (R18).
@@ -20,7 +18,7 @@ func (n *Node) train(ctx context.Context, current *incarnation) {
 		return
 	}
 	if current.trainer == nil {
-		current.trainer = replica.NewTrainer(current.replica, n.opts.SampleBytes)
+		current.trainer = current.replica.Dictionaries().NewTrainer(n.opts.SampleBytes)
 	}
 	if declared, err := current.trainer.Round(ctx); err != nil {
 		n.opts.Logger.Debug("a new dictionary could not be declared", "error", err)

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"context"
@@ -16,7 +16,12 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/replica"
+	. "depotledger.example/depot/internal/replica/replicatest"
 	"depotledger.example/depot/internal/storage/wal"
+	"depotledger.example/depot/internal/view/watch"
 )
 
 var racingWrites = flag.Int("racing-writes", 300, "how many writes each racing client makes")
@@ -40,7 +45,7 @@ type sight struct {
 // one write at a time, in fake time, and never writes with the context of a scan or a watch.
 type race struct {
 	t        *testing.T
-	depots   []*depot
+	depots   []*Depot
 	transfer sync.Mutex // a sender has one snapshot
 
 	mu        sync.Mutex
@@ -48,7 +53,7 @@ type race struct {
 	made      facts
 	replaced  facts
 	doomed    facts            // a write that has been sent has seen these
-	held      map[*depot]facts // it has shown or acknowledged these, and they are not doomed
+	held      map[*Depot]facts // it has shown or acknowledged these, and they are not doomed
 	sights    []sight
 	written   uint64
 	counted   map[string]int // the increments of each key
@@ -61,7 +66,7 @@ var racingKeys = []string{"axle", "brake", document.Prefix + "small", document.P
 const incrementsPerField = 60
 
 // factsOf returns what an item shows.
-func (r *race) factsOf(item Item) facts {
+func (r *race) factsOf(item kv.Item) facts {
 	shown := facts{}
 	add := func(field string, text []byte) {
 		var n uint64
@@ -76,13 +81,13 @@ func (r *race) factsOf(item Item) facts {
 		}
 	}
 	item, err := item.Whole()
-	must(r.t, err)
+	Must(r.t, err)
 	for _, v := range item.Siblings {
 		add("", v.Value)
 	}
 	var fields map[string]json.RawMessage
 	if item.Document.JSON != nil {
-		must(r.t, json.Unmarshal(item.Document.JSON, &fields))
+		Must(r.t, json.Unmarshal(item.Document.JSON, &fields))
 	}
 	for field, text := range fields {
 		add(field, text)
@@ -96,7 +101,7 @@ func (r *race) factsOf(item Item) facts {
 }
 
 // see offers an item's context to the clients.
-func (r *race) see(item Item) sight {
+func (r *race) see(item kv.Item) sight {
 	shown := r.factsOf(item)
 	s := sight{item.Key, item.Context, maps.Clone(shown)}
 	r.mu.Lock()
@@ -119,18 +124,18 @@ func (r *race) see(item Item) sight {
 }
 
 // read demands all that a depot has held of a key, unless some write has seen it.
-func (r *race) read(d *depot, key string) Item {
+func (r *race) read(d *Depot, key string) kv.Item {
 	r.mu.Lock()
 	maps.DeleteFunc(r.held[d], func(f fact, _ bool) bool { return r.doomed[f] })
 	held := maps.Clone(r.held[d])
 	r.mu.Unlock()
-	item := d.get(key)
+	item := d.MustGet(key)
 	shown := r.factsOf(item)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for f := range held {
 		if f.key == key && !shown[f] && !r.doomed[f] {
-			r.t.Errorf("member %d has lost %+v, which no write has seen", d.opts.Member, f)
+			r.t.Errorf("member %d has lost %+v, which no write has seen", d.Opts.Member, f)
 		}
 	}
 	maps.Copy(r.held[d], shown)
@@ -144,17 +149,17 @@ func (r *race) offer(s sight) {
 }
 
 // compose returns a write with a sight's context, the fact that it makes, if any, and those that it replaces.
-func (r *race) compose(s sight) (op Op, made fact, replaces facts) {
+func (r *race) compose(s sight) (op kv.Op, made fact, replaces facts) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.written++
-	op, made = Op{Key: s.key, Context: s.context}, fact{key: s.key, value: r.written}
+	op, made = kv.Op{Key: s.key, Context: s.context}, fact{key: s.key, value: r.written}
 	counter := fmt.Sprint("n", r.counted[s.key]/incrementsPerField)
 	switch roll := rand.IntN(10); {
 	case !document.IsKey(s.key) && roll == 0:
 		op.Delete, made.value = true, 0
 	case !document.IsKey(s.key) && roll == 1 && rand.IntN(4) == 0:
-		op.Value = fmt.Append(nil, made.value, " ", wideValue())
+		op.Value = fmt.Append(nil, made.value, " ", WideValue())
 	case !document.IsKey(s.key):
 		op.Value = fmt.Append(nil, made.value)
 	case roll < 3:
@@ -178,15 +183,15 @@ func (r *race) compose(s sight) (op Op, made fact, replaces facts) {
 }
 
 // write makes one, with the context of a read, a scan, a watch or an answer, from any depot.
-func (r *race) write(d *depot) {
+func (r *race) write(d *Depot) {
 	key := racingKeys[rand.IntN(len(racingKeys))]
 	var s sight
 	switch rand.IntN(4) {
 	case 0:
 		s = r.see(r.read(d, key))
 	case 1:
-		page, _, err := d.Scan(d.ctx, Query{Prefix: key[:len(key)-3], Limit: 10})
-		must(r.t, err)
+		page, _, err := d.Scan(d.Context(), kv.Query{Prefix: key[:len(key)-3], Limit: 10})
+		Must(r.t, err)
 		for _, item := range page.Items {
 			r.see(item)
 		}
@@ -197,14 +202,14 @@ func (r *race) write(d *depot) {
 		r.mu.Unlock()
 	}
 	op, made, replaces := r.compose(s)
-	results, _, err := d.Write(d.ctx, Request{Ops: []Op{op}})
+	results, _, err := d.Write(d.Context(), kv.Request{Ops: []kv.Op{op}})
 	if errors.Is(err, document.ErrReadAgain) && len(s.context.Mixed)+len(s.context.Markers) > 0 {
 		return
 	}
-	must(r.t, err)
+	Must(r.t, err)
 	for f := range r.factsOf(r.read(d, s.key)) {
 		if replaces[f] {
-			r.t.Errorf("member %d shows %+v after %.40q, whose context had seen that", d.opts.Member, f, op.Value)
+			r.t.Errorf("member %d shows %+v after %.40q, whose context had seen that", d.Opts.Member, f, op.Value)
 		}
 	}
 	answer := sight{s.key, results[0].Context, maps.Clone(s.saw)}
@@ -216,15 +221,15 @@ func (r *race) write(d *depot) {
 	r.offer(answer)
 }
 
-func (r *race) watch(ctx context.Context, d *depot, prefix string) {
-	w, _, err := d.Watch(d.ctx, prefix, Session{})
-	for must(r.t, err); ; {
+func (r *race) watch(ctx context.Context, d *Depot, prefix string) {
+	w, _, err := d.Watch(d.Context(), prefix, engine.Session{})
+	for Must(r.t, err); ; {
 		changes, err := w.Next(ctx)
 		if ctx.Err() != nil {
-			CloseAll(changes)
+			watch.CloseAll(changes)
 			return
 		}
-		must(r.t, err)
+		Must(r.t, err)
 		for _, c := range changes {
 			if !c.Reset {
 				r.see(c.Item)
@@ -234,14 +239,14 @@ func (r *race) watch(ctx context.Context, d *depot, prefix string) {
 }
 
 // follow brings a depot its peers' edits, late and in bursts. Any that it drops come by the next state delta.
-func (r *race) follow(ctx context.Context, d *depot) {
-	cursors := map[*depot]*wal.Cursor{}
+func (r *race) follow(ctx context.Context, d *Depot) {
+	cursors := map[*Depot]*wal.Cursor{}
 	for ; ctx.Err() == nil; time.Sleep(rand.N(10 * time.Millisecond)) {
 		peer := r.depots[rand.IntN(len(r.depots))]
 		if peer == d {
 			continue
 		} else if cursors[peer] == nil || rand.IntN(8) == 0 {
-			cursors[peer] = peer.log.From(peer.log.Head() + 1)
+			cursors[peer] = peer.Log().From(peer.Log().Head() + 1)
 			r.catchUp(d, peer)
 			continue
 		}
@@ -249,40 +254,40 @@ func (r *race) follow(ctx context.Context, d *depot) {
 		if errors.Is(err, wal.ErrDropped) {
 			cursors[peer], err = nil, nil
 		}
-		must(r.t, err)
+		Must(r.t, err)
 		for _, e := range entries {
 			if !e.Hole() {
-				d.deliver(e.Batch)
+				d.MustDeliver(e.Batch)
 			}
 		}
 	}
 }
 
-func (r *race) catchUp(d, peer *depot) {
+func (r *race) catchUp(d, peer *Depot) {
 	r.transfer.Lock()
 	defer r.transfer.Unlock()
-	d.transfer(peer)
+	d.Transfer(peer)
 }
 
 // tend does at random what housekeeping and restarts do. No member expires.
-func (r *race) tend(ctx context.Context, d *depot) {
+func (r *race) tend(ctx context.Context, d *Depot) {
 	for ; ctx.Err() == nil; time.Sleep(rand.N(10 * time.Millisecond)) {
 		switch rand.IntN(8) {
 		case 0:
-			stable := d.whole()
+			stable := d.Whole()
 			for _, peer := range r.depots {
-				stable.Meet(peer.whole())
+				stable.Meet(peer.Whole())
 			}
-			must(r.t, d.RaiseWatermark(d.ctx, stable))
+			Must(r.t, d.RaiseWatermark(d.Context(), stable))
 		case 1:
-			d.compact()
+			d.Compact()
 		case 2:
 			d.Renew()
-			must(r.t, d.origins.Retire(d.ctx, 2))
+			Must(r.t, d.Retirer().Retire(d.Context(), 2))
 		case 3:
-			d.trimmer.collapseSoon(racingKeys[rand.IntN(len(racingKeys))])
+			d.Garbage().CollapseSoon(racingKeys[rand.IntN(len(racingKeys))])
 		case 4, 5:
-			must(r.t, d.baselines.Tend(d.ctx, func() bool { return d == r.depots[0] }))
+			Must(r.t, d.Baselines().Tend(d.Context(), func() bool { return d == r.depots[0] }))
 		}
 	}
 }
@@ -291,18 +296,18 @@ func TestRacingWritesReplaceJustWhatTheirContextsSaw(t *testing.T) {
 	const clientsEach = 3
 	r := &race{
 		t: t, ancestors: map[fact]facts{}, made: facts{}, replaced: facts{}, doomed: facts{},
-		held: map[*depot]facts{}, counted: map[string]int{}, reached: map[string]int{},
+		held: map[*Depot]facts{}, counted: map[string]int{}, reached: map[string]int{},
 	}
 	for member, skew := range []time.Duration{0, 20 * time.Millisecond, -time.Hour} {
-		r.depots = append(r.depots, newDepot(t, causal.MemberID(member+1), func(o *Options) {
+		r.depots = append(r.depots, NewDepot(t, causal.MemberID(member+1), func(o *replica.Options) {
 			o.GoneMax, o.TickRounds, o.Round, o.Memory = 1, 1, 5*time.Millisecond, 256<<20
 			o.WallClock = func() time.Time { return time.Now().Add(skew) }
 		}))
 		r.held[r.depots[member]] = facts{}
 	}
 	first := r.depots[0]
-	first.write(Op{Key: racingKeys[3], Value: fmt.Appendf(nil, `{"padding":"%x"}`, noise(smallDocumentBytes)), Blind: true})
-	r.see(first.get(racingKeys[0]))
+	first.MustWrite(kv.Op{Key: racingKeys[3], Value: fmt.Appendf(nil, `{"padding":"%x"}`, Noise(kv.SmallDocumentBytes)), Blind: true})
+	r.see(first.MustGet(racingKeys[0]))
 
 	ctx, stop := context.WithCancel(t.Context())
 	var clients, others sync.WaitGroup
@@ -334,11 +339,11 @@ func TestRacingWritesReplaceJustWhatTheirContextsSaw(t *testing.T) {
 	for _, d := range r.depots {
 		shown := facts{}
 		for _, key := range racingKeys {
-			maps.Copy(shown, r.factsOf(d.get(key)))
+			maps.Copy(shown, r.factsOf(d.MustGet(key)))
 		}
 		for f := range r.made {
 			if shown[f] == r.replaced[f] {
-				t.Errorf("at member %d, %+v is shown: %t, and was seen by a write: %t", d.opts.Member, f, shown[f], r.replaced[f])
+				t.Errorf("at member %d, %+v is shown: %t, and was seen by a write: %t", d.Opts.Member, f, shown[f], r.replaced[f])
 			}
 		}
 	}

@@ -1,98 +1,91 @@
-package replica
+package replica_test
 
 import (
 	"errors"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/causaltest"
-	"pgregory.net/rapid"
+	"depotledger.example/depot/internal/engine"
+	. "depotledger.example/depot/internal/replica/replicatest"
 )
-
-// whole returns the clock, with the origins that have left it.
-func (d *depot) whole() causal.Clock {
-	d.t.Helper()
-	whole, err := d.origins.Whole(d.Clock())
-	must(d.t, err)
-	return whole
-}
 
 // Damage to the queue can uncover such entries.
 func TestAStartDropsTheQueuedTombstonesOfRetiredOrigins(t *testing.T) {
-	d, gone := newDepot(t, 1, restful), newDepot(t, 2, restful)
-	gone.put(wagon, "x", causal.Context{})
-	d.replay(gone)
-	d.deliver(causaltest.Retirement(DrawOrigin(2), gone.Clock().Dots()...).Append(nil))
-	must(t, d.lock.Lock(d.ctx))
-	d.origins.move(d.store.Retiring())
-	b := d.store.NewBatch()
+	d, gone := NewDepot(t, 1, Restful), NewDepot(t, 2, Restful)
+	gone.Put(Wagon, "x", causal.Context{})
+	d.Replay(gone)
+	d.MustDeliver(causaltest.Retirement(engine.DrawOrigin(2), gone.Clock().Dots()...).Append(nil))
+	d.SweepRetiring()
+	d.HoldWriters()
+	b := d.Store().NewBatch()
 	b.Enqueue(gone.Clock().Dots()[0], "deleted")
 	b.Commit(0)
-	d.lock.Unlock()
-	must(t, d.store.Flush(d.ctx))
-	if n, err := d.crash().store.QueueLength(); n != 0 || err != nil {
+	d.ReleaseWriters()
+	Must(t, d.Store().Flush(d.Context()))
+	if n, err := d.Crash().Store().QueueLength(); n != 0 || err != nil {
 		t.Errorf("it has queued %d tombstones: %v", n, err)
 	}
 }
 
 // An agingWorld also retires origins, without waiting for them to end or to be stable.
 type agingWorld struct {
-	*world
+	*World
 	swept *int
 }
 
 func (w *agingWorld) Retire(t *rapid.T) {
-	d := w.depots[w.draw(t)]
+	d := w.Depots[w.Draw(t)]
 	if len(d.Clock()) == 0 || d.Transfers().Incoming() != nil {
 		t.Skip()
 	}
 	const retirer = 98
 	last := rapid.SliceOfNDistinct(rapid.SampledFrom(d.Clock().Dots()), 1, 3, rapid.ID).Draw(t, "origins")
-	b := causaltest.Retirement(causal.NewOrigin(retirer, uint64(len(w.model))), last...)
-	w.model = append(w.model, b)
-	d.deliver(b.Append(nil))
+	b := causaltest.Retirement(causal.NewOrigin(retirer, uint64(len(w.Model))), last...)
+	w.Model = append(w.Model, b)
+	d.MustDeliver(b.Append(nil))
 }
 
 // Declare makes a baseline, and has contexts name the newest that is stable.
 func (w *agingWorld) Declare(t *rapid.T) {
-	d := w.depots[w.draw(t)]
-	head, baselines := d.log.Head(), d.Baselines()
-	d.opts.TickRounds = 1 // so that any gain will do
-	must(t, errors.Join(baselines.load(), baselines.declare(d.ctx)))
-	for _, encoded := range d.batches(head + 1) {
+	d := w.Depots[w.Draw(t)]
+	head, baselines := d.Log().Head(), d.Baselines()
+	d.Opts.TickRounds = 1 // so that any gain will do
+	Must(t, errors.Join(baselines.Load(), baselines.Declare(d.Context())))
+	for _, encoded := range d.Batches(head + 1) {
 		b, err := causal.ParseBatch(encoded)
-		must(t, err)
-		w.model = append(w.model, b)
+		Must(t, err)
+		w.Model = append(w.Model, b)
 	}
 }
 
 // Sweep may be made durable at once, or be lost in the next crash.
 func (w *agingWorld) Sweep(t *rapid.T) {
-	for _, d := range w.depots {
+	for _, d := range w.Depots {
 		if d.Transfers().Incoming() != nil || rapid.Bool().Draw(t, "not yet") {
 			continue
 		}
-		before, entries := d.whole().Digest(), len(d.Clock())
-		must(t, d.lock.Lock(d.ctx))
-		d.origins.move(d.store.Retiring())
-		d.lock.Unlock()
-		if d.whole().Digest() != before {
-			t.Fatalf("a sweep has changed what is delivered, to %v", d.whole())
+		before, entries := d.Whole().Digest(), len(d.Clock())
+		d.SweepRetiring()
+		if d.Whole().Digest() != before {
+			t.Fatalf("a sweep has changed what is delivered, to %v", d.Whole())
 		}
 		if *w.swept += entries - len(d.Clock()); rapid.Bool().Draw(t, "flushed") {
-			must(t, d.store.Flush(d.ctx))
+			Must(t, d.Store().Flush(d.Context()))
 		}
 	}
 }
 
 func (w *agingWorld) Check(t *rapid.T) {
-	w.world.Check(t)
-	for i, d := range w.depots {
-		stable, clock, whole := d.Watermark(), d.Clock(), d.whole()
-		if d.origins.Digest(clock) != whole.Digest() || d.origins.Total(clock) != whole.Total() {
+	w.World.Check(t)
+	for i, d := range w.Depots {
+		stable, clock, whole := d.Watermark(), d.Clock(), d.Whole()
+		if d.Origins().Digest(clock) != whole.Digest() || d.Origins().Total(clock) != whole.Total() {
 			t.Fatalf("depot %d sums up %v wrongly", i, whole)
 		}
-		if stored := d.store.Progress().Clock; stored.Digest() != clock.Digest() || !clock.CoversAll(stable) {
+		if stored := d.Store().Progress().Clock; stored.Digest() != clock.Digest() || !clock.CoversAll(stable) {
 			t.Fatalf("depot %d has the clock %v, the watermark %v, and %v in its store", i, clock, stable, stored)
 		}
 	}
@@ -102,7 +95,7 @@ func TestRealReplicasThatRetireOriginsShowWhatTheSlowModelDoes(t *testing.T) {
 	t.Parallel()
 	swept := 0
 	rapid.Check(t, func(t *rapid.T) {
-		t.Repeat(rapid.StateMachineActions(&agingWorld{newWorld(threeDepots(t)...), &swept}))
+		t.Repeat(rapid.StateMachineActions(&agingWorld{NewWorld(threeDepots(t)...), &swept}))
 	})
 	if swept == 0 {
 		t.Error("no origin was swept")

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"testing"
@@ -9,27 +9,8 @@ import (
 // These tests take too long for go test -short.
 func TestMain(m *testing.M) {
 	tiertest.ShortSkips(m,
-		"TestAContextGrowsOnlyWithTheMembersThatAreSilent",
-		"TestALongAbsenceCostsTheStoreLittle",
-		"TestAPatchIsAnsweredThoughItsRecordBecameWideAfterARead",
-		"TestAPowerCutAtAnyPointKeepsBatchesWholeAndRetriesHarmless",
-		"TestAPowerCutAtAnyStepOfATransferLandsAllOfItOrNone",
-		"TestASectorThatRecoversAfterAVeryLargeStateDeltaEndsItsHole",
-		"TestAVersionMeetsTheBansOfThousandsOfDepots",
-		"TestAWatchGetsThroughKeysThatNeverStopChanging",
-		"TestAnAcceptedLossUndoesNoRemovalThatADiskKnowsOf",
-		"TestAnAskerBehindTheWatermarkGetsEveryKey",
-		"TestAReadOfAHundredThousandSiblingsHasASmallContextAndTheyCanBeResolved",
-		"TestASmallRequestCannotMakeABatchThatNoLinkCarries",
-		"TestApplyingTheLogAgainBringsBackNoVersionThatOnlyItsRemovalNames",
-		"TestManyDepotsThatPatchAVersionThatHasNotArrivedCostMemoryInProportion",
-		"TestNothingHoldsAWholeRecordInMemory",
 		"TestRacingWritesReplaceJustWhatTheirContextsSaw",
-		"TestReadsDoNotKeepTheManyVersionsOfTinyDocuments",
 		// This one is quick, but demands a rare step that the fewer and shorter cases of -short may not reach.
 		"TestRealReplicasThatRetireOriginsShowWhatTheSlowModelDoes",
-		"TestSkippingOldBlocksHidesNoEditThatWasDeliveredOrInstalled",
-		"TestSmallBatchesDoNotEachHoldTheManyVersionsOfTheirKeys",
-		"TestTransfersThatAreCutAnywhereShowWhatTheSlowModelDoes",
 	)
 }

@@ -5,7 +5,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -28,7 +28,7 @@ func (s *source) copyRetries(out *output) error {
 	var unsaved error
 	save := func(era uint64, note []byte) {
 		if id, head, answers, ok := parseOldRetry(note); ok && unsaved == nil {
-			unsaved = out.commit(func(b *store.Batch) { replica.SaveEarlierAnswers(b, era, id, head, answers) })
+			unsaved = out.commit(func(b *store.Batch) { b.SaveIdempotencyRecord(era, id, kv.EarlierRecord(id, head, answers)) })
 		}
 	}
 	err := errors.Join(eraErr, doubtErr, s.each(oldRetries, func(key, note []byte) {
@@ -50,10 +50,10 @@ func (s *source) copyRetries(out *output) error {
 const unknownCounts = "migrated"
 
 // parseOldRetry reads the record of a write that had an idempotency key. Each answer's context begins with the op's own edit.
-func parseOldRetry(note []byte) (id []byte, head causal.Head, answers []replica.EarlierAnswer, ok bool) {
+func parseOldRetry(note []byte) (id []byte, head causal.Head, answers []kv.EarlierAnswer, ok bool) {
 	r := codec.NewReader(note)
 	id, _ = r.Bytes(), r.Bytes() // the second is a hash of the request, as only the old program could spell it
-	answers = codec.ReadList(r, 1, func(r *codec.Reader) (a replica.EarlierAnswer) {
+	answers = codec.ReadList(r, 1, func(r *codec.Reader) (a kv.EarlierAnswer) {
 		var seen []causal.Range
 		see := func(d causal.Dot) { seen = append(seen, causal.Only(d)) }
 		for i := range r.Count(1) {

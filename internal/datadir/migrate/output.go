@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/transfer"
 )
 
 const (
@@ -108,7 +109,7 @@ func (o *output) enqueue(d causal.Dot, key string) error {
 }
 
 func (o *output) recheck(key string, awaited causal.DotSet) error {
-	return o.commit(func(b *store.Batch) { replica.Recheck(b, key, awaited) })
+	return o.commit(func(b *store.Batch) { b.Change(transfer.Recheck(key, awaited)) })
 }
 
 // commit applies a batch, once the store has room for it.

@@ -6,8 +6,8 @@ import "depotledger.example/depot/internal/codec"
 // from the records alone, so it is read without its holes, which are among those of the trimming queue.
 type ConflictTable struct{ store *Store }
 
-// ConflictsIn returns a store's table of conflicts.
-func ConflictsIn(s *Store) ConflictTable { return ConflictTable{s} }
+// Conflicts returns the store's table of conflicts.
+func (s *Store) Conflicts() ConflictTable { return ConflictTable{s} }
 
 // These come before any client's key.
 const checkpointKey, exactKey, firstListed = "", "\x00", "\x00\x00"

@@ -1,0 +1,201 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/envelope"
+)
+
+// ErrStaging says that edits are not being delivered, because a state delta is
+// on its way in (R8).
+var ErrStaging = errors.New("a state delta is being staged")
+
+// errRefused says that a batch was dropped, and would be again.
+var errRefused = errors.New("a batch is refused")
+
+// groupBytesMax bounds the edits applied between two checks of the log's room.
+const groupBytesMax = 64 << 10
+
+// An arrival is a batch from a peer.
+type arrival struct {
+	causal.Batch
+	encoded []byte
+}
+
+// sharedBytesMax is the largest frame that a few of its batches may keep alive. The
+// log and the parking count only the batches, and a returning member can use few of each frame's.
+const sharedBytesMax = 32 << 10
+
+// A parsedFrame is one call's arrivals, in memory that is used again.
+type parsedFrame struct{ arrivals []arrival }
+
+var parsedFrames = sync.Pool{New: func() any { return new(parsedFrame) }}
+
+func (f *parsedFrame) parse(batches [][]byte) (size int, err error) {
+	f.arrivals = slices.Grow(f.arrivals[:0], len(batches))[:len(batches)]
+	for i, encoded := range batches {
+		a := &f.arrivals[i]
+		if err = a.Parse(encoded); err == nil {
+			err = CheckLengths(a.Batch)
+		}
+		if err != nil {
+			return 0, err
+		}
+		a.encoded, size = encoded, size+len(encoded)
+	}
+	return size, nil
+}
+
+func (f *parsedFrame) recycle() {
+	for i := range f.arrivals {
+		f.arrivals[i].Reset()
+		f.arrivals[i].encoded = nil
+	}
+	parsedFrames.Put(f)
+}
+
+// A Tally says what became of some batches, in edits.
+type Tally struct {
+	Delivered  int // including those parked earlier
+	Duplicates int
+	// Oldest is the earliest of their origins' times among those delivered.
+	Oldest int64
+}
+
+// Deliver applies encoded batches, in order, and keeps their bytes.
+// It never waits for a dependency, since two links could then deadlock: such a
+// batch is parked, or dropped for a later replay to bring again (R3).
+func (eng *Engine) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
+	if err := eng.origins.Check(); err != nil {
+		return Tally{}, err
+	}
+	return eng.deliver(ctx, batches, false)
+}
+
+// DeliverLocal is Deliver for batches that this member has just made, or has read from a log that it set aside.
+func (eng *Engine) DeliverLocal(ctx context.Context, batches [][]byte) (Tally, error) {
+	return eng.deliver(ctx, batches, true)
+}
+
+func (eng *Engine) deliver(ctx context.Context, batches [][]byte, local bool) (Tally, error) {
+	parsed := parsedFrames.Get().(*parsedFrame)
+	defer parsed.recycle()
+	size, err := parsed.parse(batches)
+	if err != nil {
+		return Tally{}, err
+	}
+	if err := eng.AwaitIncarnation(ctx); err != nil || eng.frozen() {
+		return Tally{}, cmp.Or(err, ErrDiskFull)
+	}
+	if eng.volume.Waiting() { // an install may be holding the lock until there is room
+		return Tally{}, ErrDiskFull
+	}
+	if err := eng.lock.Lock(ctx); err != nil {
+		return Tally{}, err
+	}
+	defer eng.lock.Unlock()
+	if eng.staging.Load() {
+		return Tally{}, ErrStaging
+	}
+	if eng.writer.uncheckedBytes += size; eng.writer.uncheckedBytes >= groupBytesMax || eng.volume.WasFull() {
+		if eng.volume.Full() {
+			return Tally{}, ErrDiskFull
+		}
+		eng.writer.uncheckedBytes = 0
+	}
+
+	d := delivery{eng: eng, ctx: ctx, local: local}
+	for i, a := range parsed.arrivals {
+		if i%prefetchBatches == 0 {
+			eng.prefetch(parsed.arrivals[i:min(i+prefetchBatches, len(parsed.arrivals))])
+		}
+		switch readiness := eng.history.Readiness(a.Batch); {
+		case readiness == causal.Duplicate || a.First.Origin == eng.Origin():
+			d.Duplicates += len(a.Edits)
+			d.refused = cmp.Or(eng.heads.check(a.Batch), d.refused)
+		case readiness == causal.Ready:
+			d.deliver(a)
+		case eng.parked.holds(a.First):
+			d.Duplicates += len(a.Edits)
+		default:
+			if size > sharedBytesMax {
+				a.encoded = bytes.Clone(a.encoded)
+			}
+			eng.parked.park(a, readiness)
+		}
+	}
+	eng.parked.release(eng.history, d.deliver)
+	if size > sharedBytesMax && d.group != nil && d.group.bytes < size/2 {
+		d.group.detach()
+	}
+	d.commit()
+	return d.Tally, cmp.Or(d.err, d.refused)
+}
+
+// Waits returns what the parked edits are waiting for, apart from each other.
+func (eng *Engine) Waits() (waits []Wait) {
+	eng.Inspect(func(clock causal.Clock) { waits = eng.parked.waits(eng.origins.With(clock)) })
+	return waits
+}
+
+// A delivery cuts one call's batches into groups. After an error it does nothing.
+type delivery struct {
+	Tally
+	eng     *Engine
+	ctx     context.Context
+	group   *group
+	local   bool // the batches are this member's own, or from its logs
+	room    int
+	err     error
+	refused error // a batch that was dropped, which stops no other
+}
+
+func (d *delivery) deliver(a arrival) bool {
+	if err := d.eng.heads.check(a.Batch); err != nil {
+		d.refused = err
+		return true // so that it leaves the parking
+	}
+	if d.group != nil && d.group.bytes+len(a.encoded) > d.room {
+		d.commit()
+	}
+	if d.group == nil && d.err == nil {
+		d.room = max(len(a.encoded), int(min(groupBytesMax, d.eng.opts.LogLimit/16)))
+		if d.err = d.eng.lock.reserve(d.ctx, d.room); d.err == nil {
+			d.group = d.eng.newGroup()
+		}
+	}
+	if d.err != nil {
+		return false
+	}
+	d.eng.marks.heedBans(&a.Batch)
+	d.group.add(a.Batch, a.encoded, nil)
+	if d.Delivered == 0 || a.Time < d.Oldest {
+		d.Oldest = a.Time
+	}
+	d.Delivered += len(a.Edits)
+	return true
+}
+
+func (d *delivery) commit() {
+	if d.group != nil {
+		d.group.commit()
+		d.group = nil
+	}
+}
+
+// CheckLengths keeps out of the log a batch whose values could exhaust the memory of whoever reads them.
+func CheckLengths(b causal.Batch) error {
+	for i := range b.Edits {
+		if _, err := envelope.Length(b.Edits[i].Value); err != nil {
+			return fmt.Errorf("the value of %q: %w", b.Edits[i].Key, err)
+		}
+	}
+	return nil
+}

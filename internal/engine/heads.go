@@ -1,0 +1,217 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+// A ForkError refuses a batch or a head that proves its origin to have used some dots twice.
+type ForkError struct{ causal.Dot }
+
+func (e ForkError) Error() string {
+	return fmt.Sprintf("%s is of another branch than is held here", e.Dot)
+}
+
+const (
+	// hashLifeMin is how long hashes are kept if the retention is shorter. A member that has
+	// expired is the likeliest to hold a forgotten branch, and the table's size has its own bound.
+	hashLifeMin = 7 * 24 * time.Hour
+	// pruneEvery spaces out the passes over that table, unless it grows fast.
+	pruneEvery = time.Hour
+	// RecentEntries is a reach for JudgeByLog that takes some milliseconds.
+	RecentEntries = 1 << 16
+)
+
+// Heads tells whether a peer means the same edits by its dots as this replica does. It may not,
+// if a member was resumed from a snapshot of its memory, or has a clone.
+//
+// Each batch names the hash of its origin's batch before, so one hash vouches for all that came before it.
+// The replica knows the hash at each origin's head, retired or not, those in its log, and those of the members that it
+// keeps a history of.
+type Heads struct {
+	eng       *Engine
+	hashes    store.Hashes // at the history's clock; needs the write lock
+	unchecked atomic.Pointer[causal.Clock]
+	prunedAt  time.Time // housekeeping's
+}
+
+// Heads returns what the replica knows of which edits its dots stand for.
+func (eng *Engine) Heads() *Heads { return &eng.heads }
+
+// Of returns the replica's heads in the origins of a clock.
+func (h *Heads) Of(origins causal.Clock) []causal.Head { return h.eng.store.Heads(origins) }
+
+// Retired returns the head at which an origin was retired, or zero.
+func (h *Heads) Retired(origin causal.Origin) causal.Head { return h.eng.origins.table().Head(origin) }
+
+// KeepHistoryOf says whose hashes to keep beside this member's own.
+func (h *Heads) KeepHistoryOf(others []causal.MemberID) {
+	h.eng.store.HashHistory.Keep(append(slices.Clone(others), h.eng.opts.Member))
+}
+
+// SetUnchecked is told of the heads that state deltas have passed unjudged. The replica may have gone on
+// from each with another branch, so a hash that it has from before then proves no head to be the same.
+func (h *Heads) SetUnchecked(heads []causal.Head) {
+	clock := causal.Clock{}
+	for _, head := range heads {
+		clock.Raise(head.Dot)
+	}
+	h.unchecked.Store(&clock)
+}
+
+// trusted returns what a finding is worth, for a head that the replica has gone past.
+func (h *Heads) trusted(head causal.Head, finding causal.Finding) causal.Finding {
+	if unchecked := h.unchecked.Load(); finding == causal.Same && unchecked != nil && unchecked.Covers(head.Dot) {
+		return causal.Unknown
+	}
+	return finding
+}
+
+// extend takes in a batch that is being delivered, and returns its head. It needs the write lock.
+func (h *Heads) extend(b causal.Batch) causal.Head {
+	h.hashes[b.First.Origin] = b.Hash
+	return causal.Head{Dot: b.Last(), Digest: b.Hash}
+}
+
+// head returns the replica's head in an origin, which may have left the clock. It needs the write lock.
+func (h *Heads) head(origin causal.Origin) causal.Head {
+	if last := h.eng.history.Clock[origin]; last > 0 {
+		return causal.Head{Dot: causal.Dot{Origin: origin, Counter: last}, Digest: h.hashes[origin]}
+	}
+	return h.Retired(origin)
+}
+
+// link returns what the batch that begins at a dot must follow. It needs the write lock.
+func (h *Heads) link(first causal.Dot) causal.Hash {
+	if first.Counter == 1 {
+		return causal.FirstLink(first.Origin)
+	}
+	return h.head(first.Origin).Digest
+}
+
+// check returns a ForkError if a batch and its origin's head here cannot be of one chain. It needs the write lock.
+func (h *Heads) check(b causal.Batch) error {
+	head := h.head(b.First.Origin)
+	last, hash := head.Counter, head.Digest
+	if b.First.Counter == last+1 && hash.Differs(b.Follows) ||
+		b.Last().Counter == last && hash.Differs(b.Hash) ||
+		b.First.Counter <= last && last < b.Last().Counter {
+		return ForkError{b.First}
+	}
+	return nil
+}
+
+// Judge says what the replica knows of a head, without reading the log.
+func (h *Heads) Judge(head causal.Head) causal.Finding {
+	if h.eng.Enter() != nil {
+		return causal.Lacked
+	}
+	defer h.eng.Leave()
+	finding := h.eng.store.HashHistory.Judge(head)
+	if end := h.Retired(head.Origin); finding <= causal.Unknown && head.Dot == end.Dot {
+		return end.Digest.Judge(head.Digest)
+	} else if finding == causal.Lacked && head.Counter < end.Counter {
+		return causal.Unknown
+	} else if worth := h.trusted(head, finding); worth != finding && !slices.Contains(h.Of(causal.Clock{head.Origin: 1}), head) {
+		return worth
+	}
+	return finding
+}
+
+// JudgeByLog looks in the log for the batch that follows each head, which must be of distinct origins. It leaves out
+// the heads that it cannot judge. If reach is not zero, it looks back only about that many entries.
+func (h *Heads) JudgeByLog(heads []causal.Head, reach uint64) map[causal.Head]causal.Finding {
+	findings, sought := map[causal.Head]causal.Finding{}, map[causal.Origin]causal.Head{}
+	if len(heads) == 0 || h.eng.Enter() != nil {
+		return findings
+	}
+	defer h.eng.Leave()
+	var next []causal.Dot
+	for _, head := range heads {
+		sought[head.Origin], next = head, append(next, causal.Dot{Origin: head.Origin, Counter: head.Counter + 1})
+	}
+	cursor, missing := h.eng.log.Seek(next, reach)
+	for _, d := range missing {
+		delete(sought, d.Origin)
+	}
+	var task budget.Task
+	for end := h.eng.log.Head(); len(sought) > 0 && h.eng.ctx.Err() == nil; task.Yield(h.eng.ctx) {
+		entries, err := cursor.Next()
+		for i := range entries {
+			e := &entries[i]
+			if head, wanted := sought[e.First.Origin]; wanted && !e.Hole() && e.Last().Counter > head.Counter {
+				findings[head] = h.trusted(head, judgeByEntry(head, e))
+				delete(sought, head.Origin)
+			}
+		}
+		if err != nil || len(entries) == 0 || entries[len(entries)-1].Position >= end { // the rest stay unknown
+			break
+		}
+	}
+	return findings
+}
+
+// Compare returns a ForkError if any of some heads is known to be of another branch. It searches only the recent part of the log.
+func (h *Heads) Compare(heads []causal.Head) error {
+	passed := map[causal.Origin]causal.Head{}
+	for _, head := range heads {
+		switch h.Judge(head) {
+		case causal.Forked:
+			return ForkError{head.Dot}
+		case causal.Unknown:
+			passed[head.Origin] = head
+		}
+	}
+	for head, finding := range h.JudgeByLog(slices.Collect(maps.Values(passed)), RecentEntries) {
+		if finding == causal.Forked {
+			return ForkError{head.Dot}
+		}
+	}
+	return nil
+}
+
+// judgeByEntry is given the log's first entry of the head's origin that ends after the head.
+func judgeByEntry(head causal.Head, e *wal.Entry) causal.Finding {
+	if e.First.Counter <= head.Counter {
+		return causal.Forked // no batch of this branch ends there
+	} else if b, err := causal.ParseBatch(e.Batch); err == nil && b.First.Counter == head.Counter+1 {
+		return b.Follows.Judge(head.Digest)
+	}
+	return causal.Unknown
+}
+
+// tend is part of each round of housekeeping.
+func (h *Heads) tend() {
+	eng := h.eng
+	if h.prunedAt.IsZero() {
+		h.prunedAt = time.Now()
+	} else if time.Since(h.prunedAt) >= pruneEvery || eng.store.HashHistory.Overgrown() {
+		h.prunedAt = time.Now()
+		before := time.Now().Add(-max(eng.opts.Retention, hashLifeMin))
+		_ = eng.store.HashHistory.Prune(eng.ctx, before, h.commit) // the next pass tries again
+	}
+}
+
+func (h *Heads) commit(b *store.Batch) error {
+	ctx, cancel := context.WithTimeout(h.eng.ctx, h.eng.opts.Round) // housekeeping must go on while the disk is full
+	defer cancel()
+	if err := h.eng.lock.Lock(ctx); err != nil {
+		return err
+	}
+	defer h.eng.lock.Unlock()
+	b.Commit(0)
+	return nil
+}
+
+// Renew ends the present origin. It is for any sign that the process was resumed from a snapshot of its memory,
+// and so may have used its next dots already. A false alarm costs an entry in the clock.
+func (eng *Engine) Renew() { eng.origin.Store(uint64(DrawOrigin(eng.opts.Member))) }

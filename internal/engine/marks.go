@@ -1,0 +1,115 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// ErrOtherLife refuses a context whose dots may stand for other edits here than its reader saw.
+var ErrOtherLife = errors.New("the context has seen writes that were lost when a member went back in time: " +
+	"read here, and send the context that comes with that")
+
+// marks makes and judges the marks of contexts and sessions. A mark is the head of the last batch that a client
+// wrote at the issuer. If the issuer goes back in time and uses those dots again, the mark shows that.
+type marks struct {
+	eng *Engine
+
+	mu       sync.Mutex
+	durable  causal.Head
+	unsynced []markAt // in the order of the log
+}
+
+type markAt struct {
+	causal.Head
+	position uint64
+}
+
+// add is told of each client's batch, once that is in the log.
+func (m *marks) add(head causal.Head, position uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unsynced = append(m.unsynced, markAt{head, position})
+}
+
+// current returns the mark to issue. Its batch is durable, so no crash can make a sound member refuse it.
+func (m *marks) current() causal.Head {
+	durable := m.eng.durable()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for len(m.unsynced) > 0 && m.unsynced[0].position <= durable {
+		m.durable, m.unsynced = m.unsynced[0].Head, m.unsynced[1:]
+	}
+	return m.durable
+}
+
+// ofOtherLife reports whether a mark is an own one that the replica lacks, or one whose dot it knows by another hash.
+// Either proves a resume if the mark is of the present origin, which then ends.
+func (m *marks) ofOtherLife(mark causal.Head) bool {
+	if mark.Counter == 0 {
+		return false
+	}
+	eng := m.eng
+	finding := eng.heads.Judge(mark)
+	other := finding == causal.Forked || finding == causal.Lacked && mark.Origin.Member() == eng.opts.Member
+	if other && mark.Origin == eng.Origin() {
+		eng.Renew()
+	}
+	return other
+}
+
+// isOnlyLost reports whether the replica lacks the batch of a context's mark, and can have made no other edits under the own dots that
+// the context covers: it has none of their origins at all, or they were lost with a disk. Such a context is as good here as at any other member.
+// The mark's origin alone does not tell, since a life that has been reverted may have restarted before it gave the context.
+func (m *marks) isOnlyLost(c causal.Context) bool {
+	eng := m.eng
+	if eng.heads.Judge(c.Mark) != causal.Lacked {
+		return false
+	}
+	origins := c.Origins()
+	if c.Horizon.Baseline.Counter > 0 {
+		baseline, err := eng.Completed(eng.StableFrontier()).Baselines(c.Horizon.Baseline)
+		if err != nil {
+			return false
+		}
+		origins = append(origins, baseline.Open...)
+	}
+	has := eng.origins.With(eng.Clock())
+	return !slices.ContainsFunc(origins, func(o causal.Origin) bool {
+		explained := eng.opts.Explained != nil && eng.opts.Explained(o)
+		return o == eng.Origin() || o.Member() == eng.opts.Member && has.Last(o) > 0 && !explained
+	})
+}
+
+// heedBans is heedDots for a peer's batch. A context of another life that was taken there bans what this life would write.
+func (m *marks) heedBans(b *causal.Batch) {
+	for i := range b.Edits {
+		for _, ban := range b.Edits[i].Bans {
+			m.heedDots(ban.Dots)
+		}
+	}
+}
+
+// heedDots ends the present origin if a context has a dot of it that it has yet to make. It needs the write lock.
+func (m *marks) heedDots(seen causal.DotSet) {
+	if origin := m.eng.Origin(); seen.Last(origin) > m.eng.history.Last(origin) {
+		m.eng.Renew()
+	}
+}
+
+// A MarkCheck judges the contexts of one request. Its zero value is ready to use.
+type MarkCheck struct {
+	passed causal.Head // the contexts of one page share their mark
+}
+
+// Check returns ErrOtherLife if a context was issued by a life of this member that has been reverted. It may read the store.
+func (c *MarkCheck) Check(eng *Engine, context causal.Context) error {
+	if mark := context.Mark; mark == c.passed || !eng.marks.ofOtherLife(mark) {
+		c.passed = mark
+	} else if !eng.marks.isOnlyLost(context) {
+		return ErrOtherLife
+	}
+	return nil
+}

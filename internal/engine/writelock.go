@@ -1,0 +1,99 @@
+package engine
+
+import (
+	"context"
+	"errors"
+
+	"depotledger.example/depot/internal/storage/disk"
+)
+
+// Enter must succeed before the store is used, and be followed by leave.
+func (eng *Engine) Enter() error {
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	if eng.closed {
+		return errors.Join(ErrClosed, eng.Failure()) // which may be why it was closed
+	}
+	eng.users.Add(1)
+	return nil
+}
+
+// Leave undoes Enter.
+func (eng *Engine) Leave() { eng.users.Done() }
+
+// A writeLock is held to change the records. It is a channel so that waiting for it can be given up.
+type writeLock struct {
+	eng  *Engine
+	held chan struct{}
+}
+
+// Lock waits for the right to change the records, which Unlock gives back.
+func (l *writeLock) Lock(ctx context.Context) error {
+	eng := l.eng
+	if err := eng.Enter(); err != nil {
+		return err
+	}
+	select {
+	case l.held <- struct{}{}:
+		if l.awaitRoom(ctx) {
+			return nil
+		}
+		<-l.held
+	case <-ctx.Done():
+	case <-eng.ctx.Done():
+	}
+	eng.Leave()
+	return eng.Explain(ctx.Err())
+}
+
+// awaitRoom waits out the store's write stall, and reports whether it can go on. A full disk would
+// stall it for good, and is no reason to wait: edits are then refused, and the rest is small.
+func (l *writeLock) awaitRoom(ctx context.Context) bool {
+	eng := l.eng
+	for eng.ctx.Err() == nil {
+		eased, stalled := eng.store.WriteStall()
+		if !stalled || eng.volume.Waiting() {
+			return true
+		}
+		roomy, cancel := eng.volume.UnlessFull(eng.ctx)
+		select {
+		case <-eased:
+		case <-roomy.Done():
+		case <-ctx.Done():
+		}
+		if cancel(); ctx.Err() != nil {
+			return false
+		}
+	}
+	return false
+}
+
+// reserve is wal.Log.Reserve, but gives up on a full disk: its caller has the write lock, and may be the reader of a link.
+func (l *writeLock) reserve(ctx context.Context, size int) error {
+	eng := l.eng
+	if fits, err := eng.log.TryReserve(size); fits || err != nil {
+		return err
+	}
+	roomy, cancel := eng.volume.UnlessFull(ctx)
+	defer cancel()
+	err := eng.log.Reserve(roomy, size)
+	if err != nil && disk.NoSpace(context.Cause(roomy)) {
+		return ErrDiskFull
+	}
+	return err
+}
+
+// Barrier waits for whoever holds the lock now. An edit raises the clock before it changes
+// the store, so only after this does the store hold all that the clock covered.
+func (eng *Engine) Barrier(ctx context.Context) error {
+	err := eng.lock.Lock(ctx)
+	if err == nil {
+		eng.lock.Unlock()
+	}
+	return err
+}
+
+func (l *writeLock) Unlock() {
+	<-l.held
+	l.eng.Leave()
+}

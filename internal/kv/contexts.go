@@ -1,0 +1,36 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/roster"
+)
+
+// ErrRevoked refuses a context that a data folder which has since been salvaged may have issued.
+var ErrRevoked = errors.New("the context is from before a salvage, and may name other writes than it has seen: " +
+	"read the key again, and send the context that you get")
+
+// checkRevoked returns ErrRevoked if some op's context is. It needs the write lock.
+func checkRevoked(members *roster.Roster, ops []Op) error {
+	for _, op := range ops {
+		if !op.implied && members.Revokes(op.Context) {
+			return fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), ErrRevoked)
+		}
+	}
+	return nil
+}
+
+// checkMarks returns engine.ErrOtherLife if some op's context is from one.
+func (db *DB) checkMarks(ops []Op) error {
+	var marks engine.MarkCheck
+	for _, op := range ops {
+		if err := marks.Check(db.eng, op.Context); err != nil {
+			return fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), err)
+		}
+	}
+	return nil
+}

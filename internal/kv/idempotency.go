@@ -1,0 +1,134 @@
+package kv
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/engine"
+)
+
+const idempotencyIDBytes = 16
+
+// A record can be many MiB, and the smallest request can name it. So they are read in turns,
+// and one of over smallRecordBytes keeps its turn for as long as it waits for the write lock.
+const smallRecordBytes = 64 << 10
+
+// errRecordLost answers a key that is not known while some may have been forgotten.
+var errRecordLost = fmt.Errorf("%w: the record of an earlier attempt may have been lost", engine.ErrOutcomeUnknown)
+
+// An idempotencyRecord keeps the answer to a local write, for a retry. It is in the write's own log entry,
+// so the two are durable together.
+type idempotencyRecord struct {
+	id          []byte // a hash of the idempotency key, if there was one
+	fingerprint []byte
+	head        causal.Head // of the write's batch
+	answers     []answer    // one for each op
+	ops         int         // in the request
+	note        []byte      // all of that, encoded
+}
+
+func newIdempotencyRecord(req Request) *idempotencyRecord {
+	if req.IdempotencyKey == "" {
+		return &idempotencyRecord{}
+	}
+	both := sha256.Sum256([]byte(req.IdempotencyKey))
+	copy(both[idempotencyIDBytes:], req.Fingerprint[:])
+	return &idempotencyRecord{id: both[:idempotencyIDBytes], fingerprint: both[idempotencyIDBytes:], ops: len(req.Ops)}
+}
+
+// An answer is an op's Result, less what a retry brings again and what the batch's head says.
+type answer struct {
+	causal.Answer
+	siblings int
+}
+
+// resultsFor returns the results of the write, or of a retry of it.
+func (c *idempotencyRecord) resultsFor(ops []Op) []Result {
+	results := make([]Result, len(c.answers))
+	for i, a := range c.answers {
+		dot := causal.Dot{Origin: c.head.Origin, Counter: c.head.Counter - uint64(len(c.answers)-1-i)}
+		results[i] = Result{Dot: dot, Context: a.To(ops[i].Context), Siblings: a.siblings}
+		results[i].Context.Mark = c.head
+	}
+	return results
+}
+
+// encode leaves out the answers of a write that has no key, and so can have no retry.
+func (c *idempotencyRecord) encode() []byte {
+	b := codec.AppendBytes(make([]byte, 0, 128), c.id)
+	if len(c.id) == 0 {
+		return b
+	}
+	b = c.head.Append(codec.AppendBytes(b, c.fingerprint))
+	return codec.AppendList(b, c.answers, func(a answer, b []byte) []byte { return codec.AppendUint(a.Append(b), a.siblings) })
+}
+
+func parseIdempotencyRecord(data []byte) (*idempotencyRecord, error) {
+	r := codec.NewReader(data)
+	c := &idempotencyRecord{id: r.Bytes(), note: data}
+	if len(c.id) == 0 {
+		return c, r.Done()
+	} else if len(c.id) != idempotencyIDBytes {
+		r.Fail()
+	}
+	c.fingerprint, c.head = r.Bytes(), causal.ReadHead(r)
+	c.answers = codec.ReadList(r, 2, func(r *codec.Reader) answer { return answer{causal.ReadAnswer(r), int(r.Uint())} })
+	return c, r.Done()
+}
+
+// first returns the idempotency record of the write that c's is a retry of, if any, given what lookForRetry found.
+func (c *idempotencyRecord) first(found []*idempotencyRecord) (*idempotencyRecord, error) {
+	if len(found) == 0 || found[0] == nil {
+		return nil, nil
+	}
+	migrated := len(found[0].fingerprint) == 0
+	if !migrated && !bytes.Equal(found[0].fingerprint, c.fingerprint) || len(found[0].answers) != c.ops {
+		return nil, ErrIdempotencyMismatch
+	}
+	return found[0], nil
+}
+
+// lookForRetry reads ahead the record, if any, of the write that c's is a retry of. done must be called unless it fails.
+func (db *DB) lookForRetry(ctx context.Context, c *idempotencyRecord) (earlier lookahead[*idempotencyRecord], done func(), err error) {
+	if len(c.id) == 0 {
+		return earlier, func() {}, nil
+	}
+	if err := db.retryLookups.Acquire(ctx, 1); err != nil {
+		return earlier, nil, err
+	}
+	earlier, err = lookAhead(db.eng, []string{string(c.id)}, db.readIdempotencyRecord) // an ID has a slot, as a key does
+	if found := earlier.records[0]; err == nil && found != nil && len(found.note) > smallRecordBytes {
+		return earlier, func() { db.retryLookups.Release(1) }, nil
+	}
+	db.retryLookups.Release(1)
+	return earlier, func() {}, err
+}
+
+// readIdempotencyRecord returns the idempotency record with that ID, or nil.
+func (db *DB) readIdempotencyRecord(id string) (*idempotencyRecord, error) {
+	note, err := db.eng.IdempotencyRecord(id)
+	if note == nil || err != nil {
+		return nil, err
+	}
+	return parseIdempotencyRecord(note)
+}
+
+// An EarlierAnswer is what release 1.x answered to one op of a write.
+type EarlierAnswer struct {
+	Context  causal.Context
+	Siblings int
+}
+
+// EarlierRecord returns the idempotency record of a write whose last edit is at head, for a retry under the key with that ID.
+// The record has no fingerprint, since this release spells a request otherwise, so it answers any request of as many ops.
+func EarlierRecord(id []byte, head causal.Head, answers []EarlierAnswer) []byte {
+	record := idempotencyRecord{id: id, head: head}
+	for _, a := range answers {
+		record.answers = append(record.answers, answer{causal.Answer{Context: a.Context, Whole: true}, a.Siblings})
+	}
+	return record.encode()
+}

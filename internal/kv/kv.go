@@ -1,0 +1,73 @@
+// Package kv answers clients: it turns records into items, and requests into batches for the engine.
+//
+// A read takes no lock, and waits until what it shows is durable. A write reads and encodes all that it can
+// beforehand, and inside [engine.Engine.Write] only checks that this still holds.
+package kv
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+
+	"golang.org/x/sync/semaphore"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/system/dictionary"
+	"depotledger.example/depot/internal/system/membership"
+)
+
+// What a client can be told, beside the engine's errors.
+var (
+	ErrTooManySiblings     = errors.New("the key has too many siblings, or too many bytes of them, to add more")
+	ErrIdempotencyMismatch = errors.New("the idempotency key was used for a different request")
+)
+
+// turnsMax bounds the requests that hold something whose size is known only once it has been read.
+// It is enough to keep a core busy while the disk is read.
+const turnsMax = 4
+
+// A DB is a replica as its clients see it. It is safe for concurrent use.
+type DB struct {
+	eng         *engine.Engine
+	values      *dictionary.Values
+	members     *membership.Membership
+	siblingsMax int
+
+	seed         maphash.Seed // of the tables that hash keys
+	documents    documents
+	wideKeys     *keyLocks
+	shapes       shapeCache
+	retryLookups *semaphore.Weighted
+}
+
+// New returns a DB that lets its clients give a key, or a field, up to siblingsMax values.
+func New(eng *engine.Engine, values *dictionary.Values, members *membership.Membership, siblingsMax int) *DB {
+	db := &DB{
+		eng: eng, values: values, members: members, siblingsMax: siblingsMax,
+		seed: maphash.MakeSeed(), wideKeys: newKeyLocks(eng.Options().Memory), retryLookups: semaphore.NewWeighted(turnsMax),
+	}
+	db.shapes.db = db
+	db.documents = documents{db, semaphore.NewWeighted(1), semaphore.NewWeighted(turnsMax), &mergedDocuments{db: db}}
+	return db
+}
+
+// Decode returns the value in an envelope. It may share the envelope's memory.
+func (db *DB) Decode(stored []byte) ([]byte, error) { return db.values.Decode(stored) }
+
+// Merge calls use with the document in a key's record.
+func (db *DB) Merge(ctx context.Context, key string, record store.Record, use func(*document.Document)) error {
+	return db.documents.merge(ctx, Op{Key: key}, record, use)
+}
+
+// Collapse returns a document's record in less room, and whether that is worth storing. f is of the record's moment.
+func (db *DB) Collapse(record causal.Record, f *causal.Frontier) (_ causal.Record, worthwhile bool) {
+	return db.documents.collapse(record, f)
+}
+
+// Issue completes the context of an item that was read in a session.
+func (db *DB) Issue(item *Item, session engine.Session) {
+	item.Context.Mark, item.Context.Epoch = session.Mark, db.members.Roster().Epoch()
+}

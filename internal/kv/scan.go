@@ -1,0 +1,267 @@
+package kv
+
+import (
+	"context"
+	"errors"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/system/dictionary"
+)
+
+// These bound the memory and the time of one page.
+const pageBytesMax, PageRecordsMax = 4 << 20, 50_000
+
+// FirstKey returns the least that a client's key with a prefix can be. Those of
+// the roster and of documents start with a control character, and those of values do not.
+func FirstKey(prefix string) string {
+	if document.IsKey(prefix) {
+		return prefix
+	}
+	return max(prefix, " ")
+}
+
+// A Query chooses the keys of a scan. They are documents if Prefix is a document's key, or else values.
+type Query struct {
+	Prefix, After string
+	Until         string // the last key that may be chosen; empty for no bound
+	Limit         int
+	ConflictsOnly bool
+	// KeysOnly leaves each item nothing but its key.
+	KeysOnly bool
+	// NoContexts leaves each item's context empty, which saves most while records have floors.
+	NoContexts bool
+	// Stored asks for values in their envelopes, which are the same bytes at every replica (R18), and for no contexts.
+	// Documents are merged all the same, since each replica rewrites their patches when it likes.
+	Stored bool
+}
+
+// A Shortlist is the only keys that a scan need visit, in order.
+type Shortlist struct {
+	Keys    []string
+	Through string // is set if there are more beyond it
+}
+
+// keys returns the range that a query chooses from. No key holds the byte 0xff.
+func (q Query) keys() store.Range {
+	keys := store.Range{From: max(FirstKey(q.Prefix), q.After+"\x00"), To: q.Prefix + "\xff"}
+	if q.Until != "" {
+		keys.To = min(keys.To, q.Until+"\x00")
+	}
+	return keys
+}
+
+// A Page is part of a scan, or the items of a GetMany. Next is the After of the next page, or empty at the end.
+type Page struct {
+	Items []Item
+	Next  string
+}
+
+// Close closes the items.
+func (p Page) Close() {
+	for i := range p.Items {
+		p.Items[i].Close()
+	}
+}
+
+// Memory estimates what the items hold until they have been sent.
+func (p Page) Memory() (bytes int) {
+	for _, item := range p.Items {
+		bytes += item.Memory()
+	}
+	return bytes
+}
+
+// Scan returns keys that have a value, in order, as they were at one moment.
+func (db *DB) Scan(ctx context.Context, q Query) (Page, engine.Session, error) {
+	return db.ScanAmong(ctx, q, nil)
+}
+
+// A Shortlister returns the only keys of a range that a scan need visit, or nil for all.
+type Shortlister func(store.Range) (*Shortlist, error)
+
+// ScanAmong is Scan with the help of an index. The keys of a shortlist are each read at their own moment.
+func (db *DB) ScanAmong(ctx context.Context, q Query, among Shortlister) (Page, engine.Session, error) {
+	return db.viewPage(ctx, func() (Page, uint64, error) { return db.scan(ctx, q, among) })
+}
+
+// viewPage is view for a page. It closes any that it does not return.
+func (db *DB) viewPage(ctx context.Context, read func() (Page, uint64, error)) (page Page, session engine.Session, err error) {
+	session, err = db.eng.View(ctx, func() (position uint64, err error) {
+		page.Close()
+		page, position, err = read()
+		return position, err
+	})
+	if err != nil {
+		page.Close()
+		return Page{}, engine.Session{}, err
+	}
+	for i := range page.Items {
+		db.Issue(&page.Items[i], session)
+	}
+	return page, session, err
+}
+
+func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, position uint64, err error) {
+	keys := q.keys()
+	if keys.From >= keys.To {
+		return Page{}, 0, nil
+	}
+	q.NoContexts = q.NoContexts || q.KeysOnly
+	p := pageMaker{db: db, q: q, copies: storedItems{values: db.values}}
+	var listed *Shortlist
+	if among != nil {
+		if listed, err = among(keys); err != nil {
+			return Page{}, 0, err
+		}
+	}
+	if listed != nil {
+		position, err = p.lookUp(ctx, listed)
+	} else {
+		position, err = p.walk(ctx, keys)
+	}
+	switch hole, met := store.HoleMet(err); {
+	case met && hole.From >= keys.To:
+		err = nil // it lies beyond the range
+	case p.last != "" && (met || errors.As(err, new(dictionary.Undecodable))):
+		p.page.Next, err = p.last, nil // the next page meets it, unless it has been repaired by then
+	}
+	return p.page, db.eng.Narrowed(position, func(key string) bool {
+		return keys.Holds(key) && (p.page.Next == "" || key <= p.page.Next)
+	}), err
+}
+
+// A pageMaker makes one page.
+type pageMaker struct {
+	db     *DB
+	q      Query
+	page   Page
+	copies storedItems
+	// frontier fits the record in hand, unless no contexts are wanted.
+	frontier *causal.Frontier
+
+	last          string // the last key that it has been through
+	bytes, passed int
+}
+
+// walk goes through the records of a range. It returns how far the log must be synced to show them.
+func (p *pageMaker) walk(ctx context.Context, keys store.Range) (position uint64, err error) {
+	records, frontier := p.db.eng.Store().RecordsAtFrontier(keys.From)
+	if !p.q.Stored && !p.q.NoContexts {
+		p.frontier = p.db.eng.Completed(frontier)
+	}
+	position = p.db.eng.Log().Head()
+	if p.q.Stored {
+		p.page.Items = make([]Item, 0, min(p.q.Limit, PageRecordsMax))
+	}
+	for ; records.Valid(); records.Next() {
+		key := records.Key()
+		if key >= keys.To || p.ends() {
+			break
+		} else if err = p.add(ctx, key, records.Peek(), records.Record); err != nil {
+			break
+		}
+	}
+	return position, errors.Join(err, records.Close())
+}
+
+// lookUp is walk for a shortlist. It reads each record by itself, which is several times as quick as seeking to it.
+func (p *pageMaker) lookUp(ctx context.Context, listed *Shortlist) (position uint64, err error) {
+	eng := p.db.eng
+	for _, key := range listed.Keys {
+		if p.ends() {
+			return eng.Log().Head(), nil
+		}
+		at := eng.Moment()
+		record, err := eng.Store().Read(key)
+		if err == nil && !p.q.NoContexts {
+			record, p.frontier, _, err = eng.FrontierFor(key, record, at)
+		}
+		if err == nil {
+			err = p.add(ctx, key, record, func() store.Record { return record })
+		}
+		if err != nil {
+			return eng.Log().Head(), err
+		}
+	}
+	p.page.Next = listed.Through
+	return eng.Log().Head(), nil
+}
+
+// ends reports whether the page has no room for another record, and if so says where the next begins.
+func (p *pageMaker) ends() bool {
+	full := len(p.page.Items) >= max(p.q.Limit, 1) || p.bytes >= pageBytesMax || p.passed >= PageRecordsMax
+	if full {
+		p.page.Next = p.last
+	}
+	return full
+}
+
+// add puts a record on the page if it belongs there. It calls take if it needs one that lasts, as it always does of a wide one.
+func (p *pageMaker) add(ctx context.Context, key string, record store.Record, take func() store.Record) (err error) {
+	how := reading{siblingsMin: 1, stored: p.q.Stored, frontier: p.frontier}
+	whole, narrow := record.Narrow()
+	if p.q.ConflictsOnly { // a record that many depots are editing takes long to merge, and may show little
+		wideBytes, _ := record.Size()
+		how.siblingsMin, p.bytes = 2, p.bytes+int(wideBytes)
+		if len(whole.Versions)+len(whole.Sums) > 1 {
+			p.bytes += patchBytes(whole)
+		}
+	}
+	var item Item
+	switch {
+	case narrow && len(whole.Siblings())+len(whole.Sums) < how.siblingsMin:
+	case narrow && p.q.KeysOnly && !p.q.ConflictsOnly && !document.IsKey(key) && len(whole.Siblings()) > 0:
+		p.page.Items = append(p.page.Items, Item{Key: key}) // with no value decoded
+		p.bytes += len(key)
+	case narrow && p.q.Stored && !document.IsKey(key):
+		item, err = p.copies.item(key, whole)
+	default:
+		item, err = p.db.item(ctx, key, take(), how)
+	}
+	if err != nil {
+		return err
+	}
+	if p.bytes += item.Memory(); item.Rest != nil {
+		p.bytes = pageBytesMax
+	}
+	if item.Exists() && (item.Conflicted() || !p.q.ConflictsOnly) { // a document's patches may agree
+		if p.q.KeysOnly {
+			item.Close()
+			item = Item{Key: key}
+		}
+		p.page.Items = append(p.page.Items, item)
+	}
+	p.last, p.passed = key, p.passed+1
+	return nil
+}
+
+// storedItems copies narrow records out of a walk, for a Stored query. They share their
+// memory, since allocating for each would take longer than reading it.
+type storedItems struct {
+	values   *dictionary.Values
+	versions []causal.Version
+	bytes    []byte
+}
+
+func (s *storedItems) item(key string, record causal.Record) (Item, error) {
+	const versionsAtOnce, bytesAtOnce = 256, 32 << 10
+	siblings := record.Siblings()
+	if len(siblings) > cap(s.versions)-len(s.versions) {
+		s.versions = make([]causal.Version, 0, max(len(siblings), versionsAtOnce))
+	}
+	first := len(s.versions)
+	for _, v := range siblings {
+		value, err := s.values.Stored(key, v)
+		if err != nil {
+			return Item{}, err
+		} else if len(value) > cap(s.bytes)-len(s.bytes) {
+			s.bytes = make([]byte, 0, max(len(value), bytesAtOnce))
+		}
+		s.bytes = append(s.bytes, value...)
+		s.versions = append(s.versions, causal.Version{Dot: v.Dot, Value: s.bytes[len(s.bytes)-len(value):]})
+	}
+	return Item{Key: key, Siblings: s.versions[first:]}, nil
+}

@@ -1,0 +1,74 @@
+package dictionary
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/storage/envelope"
+)
+
+// Values encodes what clients write, and decodes what they read. Between the two a value stays in its envelope.
+type Values struct {
+	codec   *envelope.Codec
+	current atomic.Pointer[Encoder]
+}
+
+// An Encoder makes the envelopes of one batch.
+type Encoder struct {
+	codec      *envelope.Codec
+	dictionary *envelope.Dictionary // or nil
+	Needs      causal.Dot           // for the batch
+}
+
+// Encoder returns the encoder to use now.
+func (v *Values) Encoder() *Encoder { return v.current.Load() }
+
+// Append appends a value's envelope to b.
+func (e *Encoder) Append(b, value []byte) []byte { return e.codec.Append(b, value, e.dictionary) }
+
+// EncodePlain returns an envelope that needs no dictionary.
+func (v *Values) EncodePlain(value []byte) []byte { return v.codec.Append(nil, value, nil) }
+
+// Decode returns the value in an envelope. It may share the envelope's memory.
+func (v *Values) Decode(stored []byte) ([]byte, error) { return v.codec.Decode(stored) }
+
+// An Undecodable is a version whose envelope does not hold a value, or in a document a patch. No sound member makes one.
+// Its key cannot be read until a write has replaced it, and every other key can.
+type Undecodable struct {
+	Key     string
+	Context causal.Context // which has seen that version alone
+}
+
+// UndecodableVersion returns the Undecodable for one of a key's versions.
+func UndecodableVersion(key string, v causal.Version) error {
+	return Undecodable{key, causal.Context{Seen: causal.DotSet{causal.Only(v.Dot)}}}
+}
+
+func (u Undecodable) Error() string { return fmt.Sprintf("%q: %v", u.Key, envelope.ErrUndecodable) }
+func (u Undecodable) Unwrap() error { return envelope.ErrUndecodable }
+
+// Of returns the value of one of a key's versions.
+func (v *Values) Of(key string, version causal.Version) ([]byte, error) {
+	value, err := v.Decode(version.Value)
+	if NeverDecodes(err) {
+		err = UndecodableVersion(key, version)
+	}
+	return value, err
+}
+
+// NeverDecodes reports whether an error from Decode is one that no repair will end.
+func NeverDecodes(err error) bool {
+	return errors.Is(err, envelope.ErrUndecodable) && !errors.Is(err, engine.ErrDamaged)
+}
+
+// Stored returns a version's envelope. It fails as a read would if the replica lacks the dictionary for that.
+func (v *Values) Stored(key string, version causal.Version) ([]byte, error) {
+	if v.codec.Ready(version.Value) {
+		return version.Value, nil
+	}
+	_, err := v.Of(key, version)
+	return version.Value, err
+}

@@ -1,0 +1,380 @@
+// Package transfer sends state deltas from snapshots of a replica, and stages an incoming one until the engine installs it.
+// It knows nothing of the network.
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/system/dictionary"
+	"depotledger.example/depot/internal/system/membership"
+)
+
+// The folders of state deltas, inside a replica's own.
+const IncomingDir, SnapshotsDir = "stage", "snapshots"
+
+const (
+	// The terms hold three clocks, so they are not written again with each chunk.
+	termsFile, progressFile = "stage.json", "progress.json"
+	// A chunk is what a restart can lose: a 32nd of the transfer, within these bounds.
+	// It takes five syncs to keep, so a small transfer has fewer than 32.
+	chunkBytesMin, chunkBytesFair, chunkBytesMax = 8 << 10, 4 << 20, 64 << 20
+)
+
+// ErrNoRoom says that a state delta would not fit on the disk.
+var ErrNoRoom = errors.New("the transfer would not fit on this disk")
+
+// An IncomingDelta is a state delta on its way in. While it exists the replica delivers
+// no edits from peers (R8) and leaves its trimming queue alone; its own reads
+// and writes go on.
+// One goroutine at a time may use it.
+type IncomingDelta struct {
+	IncomingState
+	eng       *engine.Engine
+	transfers *Transfers
+	origins   []causal.Origin // of the Offer's clock, in order
+	sender    causal.Clock    // that clock with its retired origins, once offered has worked it out
+	asking    atomic.Bool     // no offer has been accepted yet
+
+	// The chunk being written. All of it is lost in a crash, and sent again.
+	table      *store.Table
+	held       *store.Records
+	versions   store.Cursor // in the record that held stands at, while that is split
+	joining    bool         // versions is set
+	queue      []byte       // encoded dots and keys, for the trimming queue
+	chunkBytes int
+}
+
+// IncomingState is what an IncomingDelta keeps on the disk, so that it can be resumed.
+type IncomingState struct {
+	IncomingTerms
+	IncomingProgress
+}
+
+// IncomingTerms are what the asker and the sender agreed.
+type IncomingTerms struct {
+	Sender causal.MemberID
+	Ask    Ask
+	Offer  Offer
+	// AcceptedAt is a moment of the store that asked.
+	AcceptedAt engine.Session
+	// Abandoned says that the replica failed with the incoming delta complete. Only a start can tell whether it was installed.
+	Abandoned bool
+}
+
+// IncomingProgress is how much has been staged.
+type IncomingProgress struct {
+	StagedAt   engine.Session // no earlier than any record that the chunks were worked out against
+	Through    string         // the last key staged
+	Passed     string         // the last key that the sender has finished, after which it resumes; Through may be a later one that it lacks
+	Split      store.Queued   // the next key and its last dot staged, if only some have been (R19)
+	SplitBytes int            // of that key so far
+	Read       uint64         // of Offer.Records
+	Bytes      int64          // received, which Offer.Bytes only estimates
+	Complete   bool
+	Chunks     int
+	// Unread are this replica's holes. The incoming delta cannot remove what they hide, so they stay holes once it has been installed.
+	Unread store.Ranges
+}
+
+// Transfers is a replica's part in state deltas: the snapshots that it sends them from, and the one on its way in.
+type Transfers struct {
+	eng          *engine.Engine
+	members      *membership.Membership
+	dictionaries *dictionary.Dictionaries
+	incoming     atomic.Pointer[IncomingDelta]
+	outgrown     atomic.Pointer[outgrown]
+}
+
+// Incoming returns the state delta on its way in, if there is one.
+func (t *Transfers) Incoming() *IncomingDelta { return t.incoming.Load() }
+
+// New returns an engine's part in state deltas. Recover must follow.
+func New(eng *engine.Engine, members *membership.Membership, dictionaries *dictionary.Dictionaries) *Transfers {
+	return &Transfers{eng: eng, members: members, dictionaries: dictionaries}
+}
+
+// Close lets go of the chunk that is being written. It is engine.Hooks.Closing.
+func (t *Transfers) Close() {
+	if s := t.Incoming(); s != nil {
+		s.release()
+	}
+}
+
+// BeginIncoming stops delivery, and notes what to ask sender for. The incoming delta must
+// then be installed or discarded.
+func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, full bool) (*IncomingDelta, error) {
+	clock, err := t.eng.BeginStaging(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := &IncomingDelta{eng: t.eng, transfers: t}
+	s.Sender, s.Ask = sender, Ask{Clock: clock, Full: full}
+	s.asking.Store(true)
+	t.incoming.Store(s)
+	return s, nil
+}
+
+func (t *Transfers) endIncoming() {
+	t.incoming.Store(nil)
+	t.eng.EndStaging()
+}
+
+// Accept takes the sender's offer. From here on the incoming delta outlives a restart.
+func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
+	s.Offer = offer
+	if _, enough, err := s.Named(); err != nil {
+		return err
+	} else if !enough {
+		offer.Full = true
+	}
+	offer.Bytes = max(offer.Bytes, s.transfers.bytesAtLeast())
+	if room := s.eng.Volume().Room(); offer.Bytes >= room {
+		return fmt.Errorf("%w: it needs %d bytes, and %d are free", ErrNoRoom, offer.Bytes, room)
+	}
+	// After a crash the clock must still be the one that was asked with.
+	if _, err := s.eng.DurableClock(ctx); err != nil {
+		return err
+	}
+	if err := s.transfers.dictionaries.Keep(offer.Dictionaries); err != nil {
+		return err
+	}
+	offer.Dictionaries = nil
+	s.asking.Store(false)
+	s.Offer, s.AcceptedAt = offer, s.eng.Session()
+	if err := disk.MakeDir(s.eng.Volume(), s.eng.Path(IncomingDir)); err != nil {
+		return err
+	}
+	return disk.Save(s.eng.Volume(), s.eng.Path(IncomingDir, termsFile), s.IncomingTerms)
+}
+
+// Asking reports whether it has yet to accept an offer. Any goroutine may call it.
+func (s *IncomingDelta) Asking() bool { return s.asking.Load() }
+
+func (s *IncomingDelta) chunkPath(chunk int, suffix string) string {
+	return s.eng.Path(IncomingDir, fmt.Sprintf("%06d.%s", chunk, suffix))
+}
+
+// tables returns the files that have been staged.
+func (s *IncomingDelta) tables() (paths []string) {
+	for chunk := range s.Chunks {
+		paths = append(paths, s.chunkPath(chunk, "sst"))
+	}
+	return paths
+}
+
+// Add stages the next part. After ErrClosed the incoming delta may be paused, and after
+// any other error it must be discarded.
+func (s *IncomingDelta) Add(part Part) error {
+	if err := s.eng.Enter(); err != nil {
+		return err
+	}
+	defer s.eng.Leave()
+	// An interrupted call may have lost its chunk, and no later one may be saved.
+	if err := cmp.Or(context.Cause(s.eng.Context()), s.eng.Origins().Check()); err != nil {
+		return err
+	}
+	if s.eng.Volume().Full() {
+		s.noteOutgrown()
+		return ErrNoRoom
+	}
+	if err := s.openChunk(); err != nil {
+		return err
+	}
+	own := s.eng.Origins().With(s.eng.Clock())
+	err := part.Deltas.Each(s.origins, func(d causal.Delta) error {
+		if d.Key <= s.Through || s.Split.Key != "" && d.Key != s.Split.Key {
+			return codec.ErrMalformed
+		}
+		if err := s.passOver(func(key string) bool { return key < d.Key }, own); err != nil {
+			return err
+		}
+		return s.join(d, own)
+	})
+	if err != nil {
+		return err
+	}
+	if s.Split.Key != "" && (part.Last || part.Through >= s.Split.Key) {
+		return codec.ErrMalformed
+	}
+	if err := s.passOver(func(key string) bool { return part.Last || key <= part.Through }, own); err != nil {
+		return err
+	}
+	s.Passed = max(s.Passed, part.Through)
+	s.Through, s.Complete = max(s.Through, part.Through), part.Last
+	s.Read, s.Bytes = s.Read+uint64(part.Read), s.Bytes+int64(part.Deltas.Size())
+	s.chunkBytes += part.Deltas.Size()
+	if s.SplitBytes += part.Deltas.Size(); s.Split.Key == "" {
+		s.SplitBytes = 0
+	} else if s.chunkBytes < s.SplitBytes/2 {
+		return nil // its chunks grow, since each is one more table that every read of it must visit
+	}
+	if whole := max(s.Offer.Bytes, s.Bytes); part.Last || s.chunkBytes >= int(min(max(whole/32, min(whole/3, chunkBytesFair), chunkBytesMin), chunkBytesMax)) {
+		return s.closeChunk()
+	}
+	return nil
+}
+
+// passOver handles the keys that the sender skipped. In a full resync it has
+// none of them, and each counts as sent empty. Those before a split record were handled with its first piece.
+// One that has appeared since is an own write, or a tombstone whose trimming a restart undid, and may stay.
+func (s *IncomingDelta) passOver(skipped func(key string) bool, own causal.Cover) error {
+	for s.Offer.Full && s.Split.Key == "" && s.held.Valid() && skipped(s.held.Key()) {
+		if err := s.join(causal.Delta{Key: s.held.Key()}, own); err != nil {
+			return err
+		}
+	}
+	return s.held.Err()
+}
+
+// join stages what one key's delta does to the record held here (R7), a page of that at a time.
+func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
+	s.held.SkipTo(d.Key)
+	found := s.held.Valid() && s.held.Key() == d.Key
+	if !s.joining {
+		if s.versions = (store.Cursor{}); found {
+			s.versions = s.held.Peek().Cursor()
+		}
+		s.versions.SkipThrough(s.Split.Dot)
+	}
+	split := d.Through != causal.Dot{}
+	if split && d.Through.Compare(s.Split.Dot) <= 0 {
+		return nil // it is being sent again
+	}
+	if s.Split.Key != "" {
+		_, d = d.SplitAfter(s.Split.Dot)
+	}
+	for d := d; ; {
+		held, piece := s.versions.Page(store.Limit{Through: d.Through, Bytes: PartBytesMax}), d
+		more := s.versions.Before(d.Last())
+		if more {
+			piece, d = d.SplitAfter(held.Last())
+		}
+		if err := cmp.Or(s.held.Err(), s.stage(piece, held, own, more || split)); err != nil {
+			return err
+		} else if !more {
+			break
+		}
+	}
+	if s.Split, s.joining = (store.Queued{Key: d.Key, Dot: d.Through}), split; split {
+		return nil
+	}
+	if s.Through, s.Split = d.Key, (store.Queued{}); found {
+		s.held.Next()
+	}
+	return nil
+}
+
+// stage joins a delta with the versions held here that it speaks of.
+func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cover, more bool) error {
+	change := d.Join(held, own, causal.Cover{Clock: s.offered()})
+	for _, v := range change.Adds {
+		// No watermark would come for a retired origin's tombstone, which is stable already.
+		if v.Tombstone && s.Offer.Clock[v.Dot.Origin] > 0 {
+			s.enqueue(v.Dot, d.Key)
+		}
+	}
+	return s.table.ChangeSome(d.Key, change, more)
+}
+
+// offered returns all that the sender covers. This replica has the retirements that the offer leaves out.
+func (s *IncomingDelta) offered() causal.Clock {
+	if s.sender == nil {
+		s.sender = s.eng.Store().Retirements().With(s.Offer.Retirements...).Expand(s.Offer.Clock)
+	}
+	return s.sender
+}
+
+func (s *IncomingDelta) enqueue(d causal.Dot, key string) {
+	s.queue = appendQueued(s.queue, d, key)
+	s.chunkBytes += len(key)
+}
+
+func appendQueued(queue []byte, d causal.Dot, key string) []byte {
+	return codec.AppendBytes(d.Append(queue), key)
+}
+
+func (s *IncomingDelta) openChunk() (err error) {
+	if s.table != nil {
+		return nil
+	}
+	s.held, s.joining, s.origins = s.eng.Store().SoundRecords(keyAfter(s.Through)), false, s.Offer.Clock.Origins()
+	// The chunk removes only what these records hold, so a crash must not undo a write in them.
+	if err := s.eng.Log().Sync(s.eng.Context(), s.eng.Log().Head()); err != nil {
+		return s.eng.Explain(err)
+	}
+	s.table, err = s.eng.Store().NewTable(s.chunkPath(s.Chunks, "sst"))
+	return err
+}
+
+func (s *IncomingDelta) closeChunk() error {
+	s.Unread = store.Union(append(s.Unread, s.held.Holes().Records()...))
+	err := errors.Join(s.table.Close(), s.held.Close(), disk.Save(s.eng.Volume(), s.chunkPath(s.Chunks, "queue"), s.queue))
+	if s.table, s.held, s.queue, s.chunkBytes = nil, nil, s.queue[:0], 0; err != nil {
+		return err
+	}
+	s.Chunks, s.StagedAt = s.Chunks+1, s.eng.Session()
+	return disk.Save(s.eng.Volume(), s.eng.Path(IncomingDir, progressFile), s.IncomingProgress)
+}
+
+// Pause keeps what has been staged so far, for when the sender is back.
+func (s *IncomingDelta) Pause() error {
+	if s.table == nil {
+		return nil
+	}
+	if err := s.eng.Enter(); err != nil {
+		return err
+	}
+	defer s.eng.Leave()
+	return s.closeChunk()
+}
+
+// release drops the chunk being written.
+func (s *IncomingDelta) release() {
+	if s.held != nil {
+		_ = s.held.Close()
+	}
+	if s.table != nil {
+		_ = s.table.Close()
+	}
+	s.table, s.held = nil, nil
+}
+
+// Discard throws the incoming delta away, and lets delivery go on.
+func (s *IncomingDelta) Discard() error {
+	eng := s.eng
+	if err := eng.Enter(); err != nil {
+		return err
+	}
+	defer eng.Leave()
+	s.release()
+	if s.Complete && eng.Context().Err() != nil {
+		s.transfers.endIncoming()
+		s.Abandoned = true
+		return disk.Save(eng.Volume(), eng.Path(IncomingDir, termsFile), s.IncomingTerms)
+	}
+	// Delivery must not resume while a restart could still find the incoming delta.
+	if err := s.transfers.dropStaged(); err != nil {
+		return err
+	}
+	s.transfers.endIncoming()
+	return nil
+}
+
+// dropStaged removes an incoming delta's files, its terms first, or else stops the replica.
+func (t *Transfers) dropStaged() error {
+	eng := t.eng
+	err := errors.Join(disk.RemoveAll(eng.Volume(), eng.Path(IncomingDir, termsFile)), disk.RemoveAll(eng.Volume(), eng.Path(IncomingDir)))
+	if err != nil {
+		eng.Fail(err)
+	}
+	return err
+}

@@ -1,0 +1,146 @@
+package transfer
+
+import (
+	"cmp"
+	"errors"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wide"
+)
+
+// Send passes once over the keys after the given one, and calls send with each part of the state
+// delta (R6). A part's bytes last until send returns. It skips what is only in blocks older than the gap.
+func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error) error {
+	ask.Clock = s.store.Retirements().Expand(ask.Clock)
+	records := s.store.SoundRecords(keyAfter(after))
+	if !full {
+		records.Ignore(ask.Clock)
+	}
+	err := s.pass(records, ask, full, after, send)
+	if store.IsHole(err) {
+		return errors.Join(engine.ErrDamaged, err)
+	}
+	return err
+}
+
+// A pass is a state delta on its way out.
+type pass struct {
+	records *store.Records
+	asked   causal.Cover
+	split   store.Queued
+	holes   []store.Range // that the offer has named
+	send    func(Part) error
+
+	part   Part
+	deltas causal.ColumnWriter
+	saved  int // by the envelopes in the part
+}
+
+// pass closes records.
+func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string, send func(Part) error) (err error) {
+	named, err := s.named(ask, after)
+	p := pass{
+		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()},
+		asked: causal.Cover{Clock: ask.Clock}, holes: s.holes,
+	}
+	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
+	for skip(); err == nil && records.Err() == nil && (records.Valid() || len(named) > 0); skip() {
+		var key string
+		var record store.Record
+		stored, wanted := records.Valid(), full
+		if stored {
+			key = records.Key()
+		}
+		if len(named) > 0 && (!stored || named[0] <= key) {
+			stored = stored && named[0] == key
+			key, named, wanted = named[0], named[1:], true
+		}
+		if stored {
+			record = records.Peek()
+			p.part.Read++
+		}
+		if wanted || p.lacksAny(record) {
+			err = p.add(key, record)
+		}
+		if p.part.Through = key; stored {
+			records.Next()
+		}
+		if err == nil && (p.full() || p.part.Read >= partRecordsMax) {
+			err = p.flush()
+		}
+	}
+	if err := errors.Join(cmp.Or(err, p.check()), records.Close()); err != nil {
+		return err
+	}
+	p.part.Last = true
+	return p.sendPart()
+}
+
+func (p *pass) lacks(d causal.Dot) bool { return !p.asked.Covers(d) }
+
+func (p *pass) lacksAny(record store.Record) bool {
+	c := record.Cursor()
+	for c.Valid() && !p.lacks(c.Head().Dot) {
+		c.Next()
+	}
+	return c.Valid() || c.Header.HasSumBeyond(p.asked.Covers)
+}
+
+// add adds a record's delta. One that is larger than a part goes in several, each of some of its dots (R19).
+func (p *pass) add(key string, record store.Record) error {
+	c := record.Cursor()
+	if key == p.split.Key {
+		c.SkipThrough(p.split.Dot)
+		c.Header = c.Header.ForLaterPiece()
+	}
+	for {
+		page := c.Page(store.Limit{Bytes: PartBytesMax, Values: p.lacks})
+		if err := p.records.Err(); err != nil {
+			return err
+		}
+		d := causal.NewDelta(key, page, p.asked)
+		if c.Valid() {
+			d.Through = page.Last()
+		}
+		p.deltas.Add(d)
+		for _, v := range d.Lacked {
+			p.saved += wide.Length(v.Value) - len(v.Value)
+		}
+		if !c.Valid() {
+			p.part.Sent++
+			return nil
+		}
+		c.Header = c.Header.ForLaterPiece()
+		if err := p.flush(); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *pass) full() bool { return p.deltas.Size()+p.saved >= PartBytesMax }
+
+// check fails if the walk has skipped keys that the offer did not name, since the asker would take them for unchanged or deleted.
+func (p *pass) check() error {
+	if len(store.Subtract(p.records.Holes().Ranges(), p.holes)) > 0 {
+		return engine.ErrDamaged
+	}
+	return p.records.Err()
+}
+
+// flush checks and sends the part.
+func (p *pass) flush() error {
+	if err := p.check(); err != nil {
+		return err
+	}
+	return p.sendPart()
+}
+
+func (p *pass) sendPart() error {
+	p.part.Deltas = p.deltas.Columns
+	err := p.send(p.part)
+	p.part, p.saved = Part{}, 0
+	p.deltas.Reset()
+	return err
+}

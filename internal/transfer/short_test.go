@@ -1,0 +1,17 @@
+package transfer_test
+
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/tiertest"
+)
+
+// These tests take too long for go test -short.
+func TestMain(m *testing.M) {
+	tiertest.ShortSkips(m,
+		"TestAPowerCutAtAnyStepOfATransferLandsAllOfItOrNone",
+		"TestAnAskerBehindTheWatermarkGetsEveryKey",
+		"TestSkippingOldBlocksHidesNoEditThatWasDeliveredOrInstalled",
+		"TestTransfersThatAreCutAnywhereShowWhatTheSlowModelDoes",
+	)
+}

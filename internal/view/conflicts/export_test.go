@@ -1,0 +1,9 @@
+package conflicts
+
+// These are for the tests that run whole replicas, which cannot be inside this package.
+
+const (
+	CandidatesMax    = candidatesMax
+	CheckpointRounds = checkpointRounds
+	RoutineRounds    = routineRounds
+)
