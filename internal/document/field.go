@@ -41,7 +41,7 @@ func (d *Document) Field(path string) Field {
 				f.Names = append(f.Names, pointerUnescaper.Replace(child.path[len(path)+1:]))
 			}
 		}
-		f.Plain = f.Plain && n.object == nil && n.counter == nil && len(n.parts) == 1 && n.parts[0].kind == kindValue
+		f.Plain = f.Plain && n.object == nil && n.counter == nil && len(n.parts) == 1
 		if f.Plain {
 			f.Holder = n.parts[0].id()
 		}
@@ -119,7 +119,7 @@ func Members(value []byte) iter.Seq2[string, []byte] {
 // A Step is one thing that a patch does, at a path and to all that is inside it.
 type Step struct {
 	Path string
-	// Value is nil unless the step writes a plain value, which is then the part of its version with this Number.
+	// Value is nil unless the step writes a value, or offers one to $max or $min. That is then the part of its version with this Number.
 	Value  []byte
 	Number int
 	// Removes says that it is a null.
@@ -135,7 +135,7 @@ func AppendSteps(steps []Step, patch []byte) ([]Step, error) {
 	}
 	number := 0
 	for _, f := range parser.fields {
-		if f.kind == kindValue {
+		if f.kind == kindValue || f.isExtreme() {
 			steps = append(steps, Step{Path: f.path, Value: f.text, Number: number})
 		} else if f.kind == kindNull || f.kind != kindObject && f.path != "" { // the root's marker changes no field
 			steps = append(steps, Step{Path: f.path, Removes: f.kind == kindNull})

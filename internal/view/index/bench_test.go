@@ -15,6 +15,8 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/lab/process"
 	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/lab/seed"
@@ -69,10 +71,11 @@ func (b *bench) open() {
 	dir, roomy := b.TempDir(), &budget.Budget{Cores: 8} // so that nothing rests
 	must(b, seed.Write(b.Context(), dir, b.catalog, seed.Past{}))
 	r, err := replica.Open(replica.Options{
-		FS: vfs.Default, Dir: dir, Member: 1, LogLimit: 8 << 30, Memory: memory, MaxSiblings: 1024, Round: time.Second, Budget: roomy, OnFailure: func(error) {},
+		MaxSiblings: 1024,
+		Options:     engine.Options{FS: vfs.Default, Dir: dir, Member: 1, LogLimit: 8 << 30, Memory: memory, Round: time.Second, Budget: roomy, OnFailure: func(error) {}},
 	})
 	must(b, err)
-	b.replica, b.indexes = r, index.Open(index.Options{Replica: r, Memory: memory, Round: time.Second, Budget: roomy, Logger: slog.Default()})
+	b.replica, b.indexes = r, index.Open(r.Engine, r.KV(), slog.Default())
 	b.Cleanup(func() {
 		b.indexes.Close()
 		must(b, r.Close())
@@ -112,14 +115,14 @@ func (b *bench) follow(what string, patch func(n int) string) {
 	const batchEdits = 10
 	b.indexes.Paused(func() {
 		for range *benchEdits / batchEdits {
-			var ops []replica.Op
+			var ops []kv.Op
 			for i := range batchEdits {
 				key := document.Prefix + b.catalog.Key(b.random.IntN(b.catalog.Records/batchEdits)*batchEdits+i).String()
 				item, _, err := b.replica.Get(b.Context(), key)
 				must(b, err)
-				ops = append(ops, replica.Op{Key: key, Value: []byte(patch(b.random.IntN(2_000_000))), Context: item.Context})
+				ops = append(ops, kv.Op{Key: key, Value: []byte(patch(b.random.IntN(2_000_000))), Context: item.Context})
 			}
-			_, _, err := b.replica.Write(b.Context(), replica.Request{Ops: ops})
+			_, _, err := b.replica.Write(b.Context(), kv.Request{Ops: ops})
 			must(b, err)
 		}
 	})

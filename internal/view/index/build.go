@@ -9,9 +9,11 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/system/dictionary"
 )
 
 // A build goes in steps, each of one moment. A step begins with a seek, which costs as much as a hundred documents,
@@ -23,10 +25,10 @@ const (
 
 // build checks some of the unchecked keys against their documents, and reports whether there were any that it could try.
 // The indexes must have reached the moment. Those that need the same keys next share one pass.
-func (s *Set) build(now *replica.Moment, task *budget.Task) (worked bool) {
+func (s *Set) build(now *kv.Moment, task *budget.Task) (worked bool) {
 	var p pass
 	for _, ix := range s.all() {
-		switch keys, ok := ix.nextUnchecked(s.opts.Round); {
+		switch keys, ok := ix.nextUnchecked(s.round); {
 		case !ok:
 		case len(p.builders) == 0 || keys.From < p.keys.From:
 			if len(p.builders) > 0 {
@@ -39,7 +41,7 @@ func (s *Set) build(now *replica.Moment, task *budget.Task) (worked bool) {
 			p.keys.To = min(p.keys.To, keys.From)
 		}
 	}
-	if len(p.builders) == 0 || s.r.Volume().Full() {
+	if len(p.builders) == 0 || s.eng.Volume().Full() {
 		return false
 	}
 	p.set, p.now = s, now
@@ -62,7 +64,7 @@ func (ix *index) nextUnchecked(retry time.Duration) (store.Range, bool) {
 // A pass is one step of a build. It walks the documents and each index's rows side by side, and writes only where they differ.
 type pass struct {
 	set      *Set
-	now      *replica.Moment
+	now      *kv.Moment
 	keys     store.Range
 	builders []builder
 }
@@ -73,13 +75,16 @@ func (p *pass) run(task *budget.Task) {
 		b.rows = b.ix.tree.Walk()
 		b.rows.Seek(appendRowKey(nil, p.keys.From), appendRowKey(nil, p.keys.To))
 	}
-	checked, unreadable := p.walk(task)
+	checked, unreadable, cause := p.walk(task)
 	for i := range p.builders {
 		b := &p.builders[i]
 		b.dropRowsBefore(checked.To)
 		if err := cmp.Or(b.err, b.rows.Close()); err != nil {
 			b.ix.fail(err)
 			continue
+		}
+		if cause != nil {
+			b.ix.triedAt, b.ix.metDamage = time.Now(), errors.Is(p.set.eng.Explain(cause), engine.ErrDamaged)
 		}
 		b.ix.noteChecked(checked, unreadable, p.now)
 		if len(b.ix.Unchecked) == 0 {
@@ -89,28 +94,28 @@ func (p *pass) run(task *budget.Task) {
 	}
 }
 
-// walk returns the keys that it has checked, and those after them that cannot be read, if any.
-func (p *pass) walk(task *budget.Task) (checked store.Range, unreadable []store.Range) {
+// walk returns the keys that it has checked, and those after them that cannot be read, if any, with the reason.
+func (p *pass) walk(task *budget.Task) (checked store.Range, unreadable []store.Range, _ error) {
 	records, began := p.now.Records(p.keys, false), time.Now()
 	defer records.Close()
 	checked = store.Range{From: p.keys.From, To: p.keys.From}
 	for n := 1; records.Valid(); n++ {
 		key := records.Key()
 		if err := p.check(key, records); err != nil {
-			return store.Range{From: p.keys.From, To: key}, []store.Range{only(key)}
+			return store.Range{From: p.keys.From, To: key}, []store.Range{only(key)}, err
 		}
 		if checked.To = only(key).To; n%32 == 0 {
 			if task.Yield(p.set.ctx); n >= buildStepMin && (n >= buildStepMax || p.set.awaited.Load() > 0 || time.Since(began) > buildStepTime) {
-				return checked, nil
+				return checked, nil, nil
 			}
 		}
 		if p.full() {
-			return checked, nil
+			return checked, nil, nil
 		}
 		records.Next()
 	}
 	if records.Err() == nil {
-		return p.keys, nil
+		return p.keys, nil, nil
 	}
 	rest := store.Range{From: checked.To, To: p.keys.To}
 	if hole, met := store.HoleMet(records.Err()); met {
@@ -118,7 +123,7 @@ func (p *pass) walk(task *budget.Task) (checked store.Range, unreadable []store.
 			rest = within
 		}
 	}
-	return checked, []store.Range{rest}
+	return checked, []store.Range{rest}, records.Err()
 }
 
 // full reports whether some index's memtable should be flushed.
@@ -139,7 +144,7 @@ func (p *pass) check(key string, records *store.Records) error {
 		}
 	}
 	err := p.now.Merge(p.set.ctx, key, record, add)
-	if errors.As(err, new(replica.Undecodable)) {
+	if errors.As(err, new(dictionary.Undecodable)) {
 		add(nil)
 		return nil
 	}
@@ -182,12 +187,9 @@ func (b *builder) takeRow() row {
 }
 
 // noteChecked takes in what a pass has done.
-func (ix *index) noteChecked(checked store.Range, unreadable []store.Range, now *replica.Moment) {
+func (ix *index) noteChecked(checked store.Range, unreadable []store.Range, now *kv.Moment) {
 	if checked.From < checked.To {
 		ix.Unchecked = store.Subtract(ix.Unchecked, []store.Range{checked})
-	}
-	if len(unreadable) > 0 {
-		ix.triedAt = time.Now()
 	}
 	ix.unreadable = store.Intersect(store.Union(append(ix.unreadable, unreadable...)), ix.Unchecked)
 	if len(ix.Unchecked) > 0 && time.Since(ix.measuredAt) >= buildStepTime*10 {
@@ -198,7 +200,7 @@ func (ix *index) noteChecked(checked store.Range, unreadable []store.Range, now 
 }
 
 // shareChecked goes by the records that have been flushed, and so stays below 1.
-func (ix *index) shareChecked(now *replica.Moment) float64 {
+func (ix *index) shareChecked(now *kv.Moment) float64 {
 	const steps = 1000
 	all, left := now.Bytes(ix.keys)+1, int64(1)
 	for _, keys := range ix.Unchecked {

@@ -14,7 +14,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/view/selector"
@@ -86,7 +86,7 @@ func keysWith(prefix string) store.Range {
 
 // readDeclarations returns them in the order of their names. Where members have declared one name
 // concurrently, the latest by its writer's clock holds, so all that have the same edits agree.
-func readDeclarations(m *replica.Moment) (all []Declaration, _ error) {
+func readDeclarations(m *kv.Moment) (all []Declaration, _ error) {
 	records := m.Records(store.Range{From: declarationPrefix, To: declarationPrefix + "\xff"}, false)
 	for ; records.Valid(); records.Next() {
 		whole, _ := records.Peek().Whole() // the walk has any error
@@ -109,7 +109,7 @@ func (s *Set) Declare(ctx context.Context, d Declaration) error {
 	if err := d.check(); err != nil {
 		return err
 	}
-	return s.redeclare(ctx, d.Name, func(old *index, count int) (*replica.Op, error) {
+	return s.redeclare(ctx, d.Name, func(old *index, count int) (*kv.Op, error) {
 		switch {
 		case old != nil && old.equal(d):
 			return nil, nil
@@ -118,27 +118,27 @@ func (s *Set) Declare(ctx context.Context, d Declaration) error {
 		case count >= CountMax:
 			return nil, ErrTooMany
 		}
-		return &replica.Op{Value: d.encode()}, nil
+		return &kv.Op{Value: d.encode()}, nil
 	})
 }
 
 // Drop removes an index from the cluster. A concurrent declaration of its name survives that.
 func (s *Set) Drop(ctx context.Context, name string) error {
-	return s.redeclare(ctx, name, func(old *index, _ int) (*replica.Op, error) {
+	return s.redeclare(ctx, name, func(old *index, _ int) (*kv.Op, error) {
 		if old == nil {
 			return nil, ErrNoSuchIndex
 		}
-		return &replica.Op{Delete: true}, nil
+		return &kv.Op{Delete: true}, nil
 	})
 }
 
 // redeclare replaces a name's declarations with the op that decide returns, if any. decide is given the index of that name or nil, and how many there are.
-func (s *Set) redeclare(ctx context.Context, name string, decide func(old *index, count int) (*replica.Op, error)) error {
+func (s *Set) redeclare(ctx context.Context, name string, decide func(old *index, count int) (*kv.Op, error)) error {
 	if err := s.declaring.LockContext(ctx); err != nil {
-		return s.r.Explain(err)
+		return s.eng.Explain(err)
 	}
 	defer s.declaring.Unlock()
-	item, _, err := s.r.Get(ctx, declarationPrefix+name) // first, so that it replaces none that decide has not been shown
+	item, _, err := s.db.Get(ctx, declarationPrefix+name) // first, so that it replaces none that decide has not been shown
 	if err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (s *Set) redeclare(ctx context.Context, name string, decide func(old *index
 		return err
 	}
 	op.Key, op.Context = item.Key, item.Context
-	_, _, err = s.r.Write(ctx, replica.Request{Ops: []replica.Op{*op}})
+	_, _, err = s.db.Write(ctx, kv.Request{Ops: []kv.Op{*op}})
 	s.wake.Send()
 	return err
 }

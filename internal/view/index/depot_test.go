@@ -1,7 +1,6 @@
 package index_test
 
 import (
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -10,7 +9,9 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replica/replicatest"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 	"depotledger.example/depot/internal/view/index"
 	"depotledger.example/depot/internal/view/index/indextest"
@@ -18,11 +19,10 @@ import (
 
 // A depot is a replica and its indexes, on a disk that can lose power. It needs fake time.
 type depot struct {
-	*replica.Replica
+	*replicatest.Depot
 	indexes *index.Set
 	t       *testing.T
 	member  causal.MemberID
-	files   *disktest.Disk
 	stop    func()
 }
 
@@ -33,56 +33,40 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func newDepot(t *testing.T, member causal.MemberID) *depot {
-	return start(t, member, disktest.New())
+func newDepot(t *testing.T, member causal.MemberID, tune ...func(*replica.Options)) *depot {
+	return withIndexes(t, replicatest.NewDepot(t, member, tune...))
 }
 
-func start(t *testing.T, member causal.MemberID, files *disktest.Disk) *depot {
-	const memory = 2 << 20
-	r, err := replica.Open(replica.Options{
-		FS: files, Dir: "/data", Member: member, LogLimit: 64 << 20, Memory: memory, MaxSiblings: 1024, Round: time.Second, OnFailure: func(error) {},
-	})
-	must(t, err)
-	d := &depot{Replica: r, t: t, member: member, files: files}
-	d.indexes = index.Open(index.Options{Replica: r, Memory: memory, Round: time.Second, Logger: slog.New(slog.DiscardHandler)})
+func withIndexes(t *testing.T, r *replicatest.Depot) *depot {
+	d := &depot{Depot: r, t: t, member: r.Options().Member, indexes: index.Open(r.Engine, r.KV(), slog.New(slog.DiscardHandler))}
 	d.stop = sync.OnceFunc(func() {
 		r.Interrupt()
 		d.indexes.Close()
-		_ = r.Close() // its disk may have gone
+		r.Stop()
 	})
 	t.Cleanup(d.stop)
 	return d
 }
 
 // crash cuts the power, and returns the member's next incarnation.
-func (d *depot) crash() *depot {
-	files := d.files.Crash(0, 0)
+func (d *depot) crash() *depot { return d.restartOn(d.Files.Crash(0, 0)) }
+
+func (d *depot) restartOn(files *disktest.Disk) *depot {
 	d.stop()
-	return start(d.t, d.member, files)
+	return withIndexes(d.t, d.On(files))
 }
 
-func (d *depot) read(key string) replica.Item {
-	d.t.Helper()
-	item, _, err := d.Get(d.t.Context(), document.Prefix+key)
-	must(d.t, err)
-	return item
-}
+func (d *depot) read(key string) kv.Item { return d.MustGet(document.Prefix + key) }
 
 // op patches a document as it is now, or deletes it if the patch is empty.
-func (d *depot) op(key, patch string) replica.Op {
+func (d *depot) op(key, patch string) kv.Op {
 	if patch == "" {
-		return replica.Op{Key: document.Prefix + key, Delete: true, Context: d.read(key).Context}
+		return kv.Op{Key: document.Prefix + key, Delete: true, Context: d.read(key).Context}
 	}
-	return replica.Op{Key: document.Prefix + key, Value: []byte(patch), Context: d.read(key).Context}
+	return kv.Op{Key: document.Prefix + key, Value: []byte(patch), Context: d.read(key).Context}
 }
 
-func (d *depot) write(ops ...replica.Op) {
-	d.t.Helper()
-	_, _, err := d.Write(d.t.Context(), replica.Request{Ops: ops})
-	must(d.t, err)
-}
-
-func (d *depot) patch(key, patch string) { d.t.Helper(); d.write(d.op(key, patch)) }
+func (d *depot) patch(key, patch string) { d.t.Helper(); d.MustWrite(d.op(key, patch)) }
 
 // declare returns once every index is ready.
 func (d *depot) declare(name string, fields ...string) {
@@ -121,7 +105,7 @@ func (d *depot) check(c indextest.Case) []index.Answer {
 	d.t.Helper()
 	pages, err := c.Pages(d.ask)
 	must(d.t, err)
-	var scanned []replica.Item
+	var scanned []kv.Item
 	for q := (replica.Query{Prefix: document.Prefix + c.Query.Prefix, Limit: 1000, NoContexts: true}); ; {
 		page, _, err := d.Scan(d.t.Context(), q)
 		must(d.t, err)
@@ -136,31 +120,10 @@ func (d *depot) check(c indextest.Case) []index.Answer {
 // replay delivers up to so many of the batches in another's log that d lacks.
 func (d *depot) replay(from *depot, most int) {
 	d.t.Helper()
-	var batches [][]byte
-	for c, clock := from.Log().From(1), d.Clock(); ; {
-		entries, err := c.Next()
-		if must(d.t, err); len(entries) == 0 {
-			break
-		}
-		for _, e := range entries {
-			if !e.Hole() && !clock.Covers(e.First) && len(batches) < most {
-				batches = append(batches, e.Batch)
-			}
-		}
-	}
-	_, err := d.Deliver(d.t.Context(), batches)
-	must(d.t, err)
-}
-
-// transfer takes a state delta from another.
-func (d *depot) transfer(from *depot) {
-	d.t.Helper()
-	ctx := d.t.Context()
-	incoming, err := d.Transfers().BeginIncoming(ctx, from.member, false)
-	must(d.t, errors.Join(err, from.Transfers().TakeSnapshot(ctx, "lent")))
-	snapshot, err := from.Transfers().OpenSnapshot("lent")
-	must(d.t, err)
-	must(d.t, incoming.Accept(ctx, snapshot.Offer(incoming.Ask)))
-	must(d.t, snapshot.Send(incoming.Ask, incoming.Offer.Full, "", incoming.Add))
-	must(d.t, errors.Join(snapshot.Close(), from.Transfers().DropSnapshot("lent"), incoming.Install(ctx)))
+	clock := d.Clock()
+	lacked := slices.DeleteFunc(from.Batches(1), func(batch []byte) bool {
+		first, _, _ := causal.BatchSpan(batch)
+		return clock.Covers(first)
+	})
+	d.MustDeliver(lacked[:min(most, len(lacked))]...)
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/kv"
 )
 
 // ShrinkPages makes every kind of page end after a few documents.
@@ -41,7 +41,7 @@ func (s *Set) Compact(ctx context.Context) (left uint64, _ error) {
 
 // Paused calls do while nothing is followed or built.
 func (s *Set) Paused(do func()) {
-	if now, err := s.at(s.ctx, false, func(*replica.Moment) error { do(); return nil }); err == nil {
+	if now, err := s.at(s.ctx, false, func(*kv.Moment) error { do(); return nil }); err == nil {
 		now.Close()
 	}
 }

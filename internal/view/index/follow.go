@@ -3,13 +3,16 @@ package index
 import (
 	"context"
 	"errors"
+	"math"
+	"runtime"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/store"
-	"depotledger.example/depot/internal/storage/wal"
+	"depotledger.example/depot/internal/system/dictionary"
 )
 
 // stepEdits is about how many edits are followed in one hold of the lock: a few milliseconds' work.
@@ -18,79 +21,97 @@ const stepEdits = 512
 // A follower applies the log's entries to all the indexes. The set's lock guards it.
 type follower struct {
 	set     *Set
-	cursor  *wal.Cursor // nil after a restart
-	reached uint64      // the position of the last entry that every index has followed
-	pending []wal.Entry // read, and not yet followed
-	names   [][]byte    // the quotedName of every indexed field
+	log     *engine.Subscription // nil while there is no index
+	reached uint64               // the position of the last event that every index has followed
+	pending []engine.Event       // read, and not yet followed
+	names   [][]byte             // the quotedName of every indexed field
 
 	batch causal.Batch
 	edit  edit
 }
 
-// restart makes the follower go on from the index that is furthest behind.
-func (f *follower) restart() { f.cursor, f.pending = nil, nil }
-
-func (f *follower) retain(position uint64) {}
-
-func (f *follower) start(now *replica.Moment) {
-	f.reached, f.names = now.Position, nil
+// restart makes the follower go on from whichever of the set's indexes is furthest behind.
+func (f *follower) restart() {
+	old := f.log
+	f.log, f.pending, f.names, f.reached = nil, nil, nil, math.MaxUint64
 	for _, ix := range f.set.all() {
 		f.reached = min(f.reached, ix.Position)
 		for _, path := range ix.Fields {
 			f.names = append(f.names, quotedName(path))
 		}
 	}
-	f.cursor = f.set.r.Log().From(f.reached + 1)
+	if len(f.names) > 0 {
+		f.log = f.set.eng.SubscribeAfter(f.reached)
+		f.retain()
+	}
+	if old != nil {
+		old.Release()
+	}
 }
 
-// advance follows the log for one step, and reports whether the indexes have then reached a moment.
-func (f *follower) advance(ctx context.Context, now *replica.Moment) (reached bool, err error) {
-	indexes := f.set.all()
+// retain has the log keep what any index would need after a restart.
+func (f *follower) retain() {
+	needed := f.reached
+	for _, ix := range f.set.all() {
+		needed = min(needed, ix.saved())
+	}
+	if f.log != nil {
+		f.log.Retain(needed)
+	}
+}
+
+// advance follows the log for one step, and reports whether the indexes are then at just a moment's position.
+func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, err error) {
+	indexes, seen := f.set.all(), now.Session()
 	if len(indexes) == 0 {
 		return true, nil
-	} else if f.cursor == nil {
-		f.start(now)
 	}
 	for _, ix := range indexes {
-		ix.Seen = now.Session()
+		ix.Seen = seen
 	}
-	for edits := 0; f.reached < now.Position && edits < stepEdits; {
+	for edits := 0; edits < stepEdits; {
+		if len(f.pending) == 0 {
+			if f.pending, err = f.log.NextUntil(now.Position); err != nil {
+				return false, err
+			} else if len(f.pending) == 0 {
+				break
+			}
+		}
 		for _, ix := range indexes {
 			if err := ix.makeRoom(ctx, f.set.memtableBytes(len(indexes))); err != nil {
-				return false, f.set.r.Explain(err)
+				return false, f.set.eng.Explain(err)
 			}
 		}
-		if len(f.pending) == 0 {
-			if f.pending, err = f.cursor.Next(); errors.Is(err, wal.ErrDropped) {
-				f.pending, f.cursor = []wal.Entry{{Position: now.Position}}, f.set.r.Log().From(now.Position+1)
-			} else if err != nil {
-				return false, f.set.r.Explain(err)
-			}
-		}
-		entry := f.pending[0]
-		edits += 1 + f.follow(entry, now, indexes)
-		f.reached, f.pending = entry.Position, f.pending[1:]
+		event := &f.pending[0]
+		edits += 1 + f.follow(event, now, indexes)
+		f.reached, f.pending = event.Position, f.pending[1:]
 		for _, ix := range indexes {
 			ix.Position = max(ix.Position, f.reached)
 		}
 	}
-	return f.reached >= now.Position, nil
+	if f.reached != now.Position {
+		runtime.Gosched() // the moment's last edit may have yet to be announced
+	}
+	return f.reached == now.Position, nil
 }
 
-// follow applies one entry, and returns how many edits it has.
-func (f *follower) follow(entry wal.Entry, now *replica.Moment, indexes []*index) int {
+// follow applies one event, and returns how many edits it has.
+func (f *follower) follow(event *engine.Event, now *kv.Moment, indexes []*index) int {
 	defer f.batch.Reset()
-	if entry.Hole() || f.batch.Parse(entry.Batch) != nil {
+	reset := event.Reset
+	if event.Batch != nil && f.batch.Parse(event.Batch) != nil {
+		reset = []store.Range{{}}
+	}
+	if len(reset) > 0 {
 		for _, ix := range indexes {
-			if entry.Position > ix.Position {
-				ix.uncheck(ix.keys)
-				ix.publish()
+			if event.Repaired || event.Position > ix.Position {
+				ix.uncheck(reset...)
 			}
 		}
 		return 0
 	}
 	for i := range f.batch.Edits {
-		f.edit.Edit, f.edit.dot, f.edit.position = &f.batch.Edits[i], f.batch.Dot(i), entry.Position
+		f.edit.Edit, f.edit.dot, f.edit.position = &f.batch.Edits[i], f.batch.Dot(i), event.Position
 		f.apply(&f.edit, now, indexes)
 	}
 	return len(f.batch.Edits)
@@ -103,7 +124,7 @@ type rereading struct {
 }
 
 // apply brings the indexes past one edit. It reads the document, once, if any of them cannot tell what the edit has done.
-func (f *follower) apply(e *edit, now *replica.Moment, indexes []*index) {
+func (f *follower) apply(e *edit, now *kv.Moment, indexes []*index) {
 	var unknown []rereading
 	parsed := false
 	for _, ix := range indexes {
@@ -131,7 +152,7 @@ func (f *follower) parse(e *edit) {
 	var patch []byte
 	var err error
 	if len(e.Value) > 0 {
-		patch, err = f.set.r.Decode(e.Value)
+		patch, err = f.set.db.Decode(e.Value)
 	}
 	e.parse(patch, err != nil, f.names)
 }
@@ -162,7 +183,7 @@ func (ix *index) applyEdit(e *edit, old *row) bool {
 }
 
 // reread gives a document the rows that it has at a moment, which may be later than the edit in hand.
-func (f *follower) reread(key string, now *replica.Moment, rows []rereading) {
+func (f *follower) reread(key string, now *kv.Moment, rows []rereading) {
 	replace := func(doc *document.Document) {
 		for i := range rows {
 			next := rowOf(doc, rows[i].ix.Fields)
@@ -170,12 +191,11 @@ func (f *follower) reread(key string, now *replica.Moment, rows []rereading) {
 			rows[i].ix.replace(key, &rows[i].old, &next)
 		}
 	}
-	if err := now.Document(f.set.ctx, key, replace); errors.As(err, new(replica.Undecodable)) {
+	if err := now.Document(f.set.ctx, key, replace); errors.As(err, new(dictionary.Undecodable)) {
 		replace(nil)
 	} else if err != nil {
 		for _, r := range rows {
 			r.ix.uncheck(only(key))
-			r.ix.publish()
 		}
 	}
 }

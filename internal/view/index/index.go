@@ -13,7 +13,8 @@ import (
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
@@ -30,7 +31,7 @@ type checkpoint struct {
 	// Position is that of the last entry of the log which the index has followed.
 	Position uint64
 	// Seen is the latest moment of which it may hold anything. A replica that has not been through that must build it again.
-	Seen replica.Session
+	Seen engine.Session
 	// Unchecked are the keys whose rows may be wrong, in order. Their edits are not followed.
 	Unchecked store.Ranges
 	Documents uint64 // read by the latest build
@@ -61,9 +62,10 @@ type index struct {
 	leased bool
 	// A document that has no row may have been read as late as emptiedAt. See row.readAt.
 	emptiedAt uint64
-	// unreadable are those of the Unchecked keys that are damaged in the store. They are tried again each round.
+	// unreadable are those of the Unchecked keys that the store could not give. They are tried again each round.
 	unreadable    []store.Range
 	triedAt       time.Time
+	metDamage     bool    // at that try, and not a disk that was failing its reads
 	progress      float64 // of the build, as of measuredAt
 	measuredAt    time.Time
 	memtableBytes int64
@@ -75,7 +77,7 @@ type index struct {
 }
 
 // openIndex returns an index that follows the log from its checkpoint, or else is empty as of a moment. It has failed if neither can be had.
-func (s *Set) openIndex(d Declaration, now *replica.Moment) *index {
+func (s *Set) openIndex(d Declaration, now *kv.Moment) *index {
 	ix := &index{Declaration: d, keys: keysWith(d.Prefix), opening: rand.Uint64(), opened: time.Now(), flushedAt: time.Now()}
 	ix.ctx, ix.fail = context.WithCancelCause(s.ctx)
 	ix.leases.held = map[version]lease{}
@@ -84,7 +86,7 @@ func (s *Set) openIndex(d Declaration, now *replica.Moment) *index {
 	}
 	err := s.load(ix, now)
 	if isDamage(err) {
-		s.opts.Logger.Warn("an index cannot be used, and is built again", "index", d.Name, "because", err)
+		s.logger.Warn("an index cannot be used, and is built again", "index", d.Name, "because", err)
 		if err = disk.RemoveAll(s.files, s.path(d.folder())); err == nil {
 			err = s.load(ix, now)
 		}
@@ -92,16 +94,17 @@ func (s *Set) openIndex(d Declaration, now *replica.Moment) *index {
 	if err != nil {
 		ix.fail(err)
 	}
+	ix.flushedTo = ix.Position
 	ix.leases.expire(ix.Version)
 	ix.publish()
 	return ix
 }
 
 // load opens an index's tree. If the error wraps disk.ErrDamaged, the folder is of no use.
-func (s *Set) load(ix *index, now *replica.Moment) error {
+func (s *Set) load(ix *index, now *kv.Moment) error {
 	ix.checkpoint = checkpoint{Layout: layout, Position: now.Position, Seen: now.Session(), Unchecked: store.Ranges{ix.keys}}
 	tree, err := lsm.Open(lsm.Options{
-		FS: s.files, Dir: s.path(ix.folder()), MemtableBytes: s.memtableBytes(1), Budget: s.opts.Budget,
+		FS: s.files, Dir: s.path(ix.folder()), MemtableBytes: s.memtableBytes(1), Budget: s.eng.Options().Budget,
 		Fences: [][]byte{{tableEntries}, {tableRows}},
 		// Compaction then gives every entry to the merge operator, which forgets its past.
 		Replicated: lsm.Range{From: []byte{tableEntries}, To: []byte{tableRows}},
@@ -109,7 +112,7 @@ func (s *Set) load(ix *index, now *replica.Moment) error {
 			return foldHistories(b, histories, whole, ix.leases.oldest.Load())
 		},
 		Check:         func(metadata []byte) error { return s.resume(ix, metadata) },
-		BeforeFlushed: func() error { return s.r.Log().Sync(ix.ctx, s.r.Log().Head()) }, // or a crash could take back what the index has
+		BeforeFlushed: func() error { return s.eng.Log().Sync(ix.ctx, s.eng.Log().Head()) }, // or a crash could take back what the index has
 		OnFailure:     ix.fail,
 	})
 	if err != nil {
@@ -130,10 +133,10 @@ func (s *Set) resume(ix *index, metadata []byte) error {
 	var saved checkpoint
 	if err := json.Unmarshal(metadata, &saved); err != nil || saved.Layout != layout {
 		return fmt.Errorf("it has another layout: %w", disk.ErrDamaged)
-	} else if held, _ := s.r.Holds(saved.Seen); !held { // in doubt too
+	} else if held, _ := s.eng.Holds(saved.Seen); !held { // in doubt too
 		return fmt.Errorf("it is of a history that this disk lacks: %w", disk.ErrDamaged)
 	}
-	ix.checkpoint, ix.emptiedAt, ix.flushedTo = saved, saved.Seen.Position, saved.Position
+	ix.checkpoint, ix.emptiedAt = saved, saved.Seen.Position
 	return nil
 }
 
@@ -154,6 +157,15 @@ func (ix *index) flush() {
 	metadata, _ := json.Marshal(ix.checkpoint) // it has only numbers and text
 	ix.lastFlush = ix.tree.Freeze(metadata)
 	ix.memtableBytes, ix.flushedAt, ix.flushedTo = 0, time.Now(), ix.Position
+}
+
+// saved returns the log position that a restart would go on from.
+func (ix *index) saved() uint64 {
+	saved := checkpoint{Position: ix.flushedTo}
+	if ix.tree != nil {
+		_ = json.Unmarshal(ix.tree.Metadata(), &saved) // there is none before the first flush
+	}
+	return saved.Position
 }
 
 // makeRoom flushes a memtable that has reached some size. It first waits for flushes and compactions that have fallen behind.
@@ -177,19 +189,19 @@ func (ix *index) makeRoom(ctx context.Context, memtableBytes int64) error {
 	return ctx.Err()
 }
 
-// uncheck notes that some keys' rows may be wrong.
-func (ix *index) uncheck(keys store.Range) {
+// uncheck notes that the rows of some ranges, which are in order, may be wrong.
+func (ix *index) uncheck(ranges ...store.Range) {
 	// rangesMax bounds what each edit is compared with. Past it, the keys between the ranges are read again too.
 	const rangesMax = 64
-	keys, overlaps := keys.Within(ix.keys)
-	if !overlaps {
+	if ranges = store.Intersect(ranges, []store.Range{ix.keys}); len(ranges) == 0 {
 		return
-	} else if len(ix.Unchecked) == 0 || keys == ix.keys {
+	} else if len(ix.Unchecked) == 0 || ranges[0] == ix.keys {
 		ix.Documents, ix.progress = 0, 0
 	}
-	if ix.Unchecked = store.Union(append(ix.Unchecked, keys)); len(ix.Unchecked) > rangesMax {
-		ix.Unchecked = store.Ranges{{From: ix.Unchecked[0].From, To: ix.Unchecked[rangesMax].To}}
+	if ix.Unchecked = store.Union(append(ix.Unchecked, ranges...)); len(ix.Unchecked) > rangesMax {
+		ix.Unchecked = store.Ranges{{From: ix.Unchecked[0].From, To: ix.Unchecked[len(ix.Unchecked)-1].To}}
 	}
+	ix.publish()
 }
 
 func appendRowKey(b []byte, key string) []byte {

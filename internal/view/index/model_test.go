@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/view/index"
 	"depotledger.example/depot/internal/view/index/indextest"
 )
@@ -73,7 +73,7 @@ func (h *history) step() {
 	case roll < 70:
 		d.replay(other, 1+h.random.IntN(30))
 	case roll < 71 && !d.Clock().CoversAll(other.Clock()):
-		d.transfer(other)
+		d.Transfer(other.Depot)
 	case roll < 73:
 		h.depots[d.member-1] = d.crash()
 	case roll < 76:
@@ -93,7 +93,7 @@ func (h *history) step() {
 }
 
 func (h *history) write(d *depot) {
-	var ops []replica.Op
+	var ops []kv.Op
 	for _, n := range h.random.Perm(16)[:1+h.random.IntN(2)] {
 		key := fmt.Sprint([]string{"part/", "part/", "part/", "wagon/"}[n%4], n)
 		op := d.op(key, string(indextest.Patch(h.random)))
@@ -106,7 +106,7 @@ func (h *history) write(d *depot) {
 		}
 		ops = append(ops, op)
 	}
-	if _, _, err := d.Write(h.t.Context(), replica.Request{Ops: ops}); err != nil { // such as an increment of a string
+	if _, _, err := d.Write(h.t.Context(), kv.Request{Ops: ops}); err != nil { // such as an increment of a string
 		h.reached["a write was refused"]++
 	}
 	must(h.t, d.Failure())
@@ -117,7 +117,7 @@ func (h *history) query(d *depot) {
 	pages := d.check(c)
 	indexed := pages[0].Index != ""
 	for rare, happened := range map[string]bool{
-		"an index found a conflict":   indexed && slices.ContainsFunc(pages[0].Items, replica.Item.Conflicted),
+		"an index found a conflict":   indexed && slices.ContainsFunc(pages[0].Items, kv.Item.Conflicted),
 		"an index gave several pages": indexed && len(pages) > 1,
 		"a count came in parts":       c.Query.Count && len(pages) > 1,
 	} {

@@ -10,7 +10,8 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/view/selector"
 )
@@ -44,7 +45,7 @@ type page struct {
 	ctx    context.Context
 	set    *Set
 	q      *Query
-	now    *replica.Moment
+	now    *kv.Moment
 	cursor cursor // as far as the page has come
 	answer Answer
 	groups map[selector.Term]*int64
@@ -54,11 +55,11 @@ type page struct {
 	work, lookedAt, bytes int
 }
 
-func (s *Set) newPage(ctx context.Context, q *Query, now *replica.Moment, from cursor) *page {
+func (s *Set) newPage(ctx context.Context, q *Query, now *kv.Moment, from cursor) *page {
 	from.last = slices.Clone(from.last)
 	return &page{
 		ctx: ctx, set: s, q: q, now: now, cursor: from, groups: map[selector.Term]*int64{},
-		began: time.Now(), task: budget.Task{Budget: s.opts.Budget, Priority: budget.Repair},
+		began: time.Now(), task: budget.Task{Budget: s.eng.Options().Budget, Priority: budget.Repair},
 	}
 }
 
@@ -103,7 +104,7 @@ func (p *page) add(key string, doc *document.Document, filter func(selector.Term
 	case q.Count:
 		p.answer.Count++
 	default:
-		item := replica.Item{Key: key}
+		item := kv.Item{Key: key}
 		if q.Fields == nil {
 			item = p.now.Item(key, doc)
 		} else {
@@ -147,14 +148,14 @@ func (p *page) scan(keys store.Range) error {
 }
 
 // finish returns the page's answer once that is durable, given how its walk ended.
-func (p *page) finish(err error) (Answer, replica.Session, error) {
+func (p *page) finish(err error) (Answer, engine.Session, error) {
 	switch {
 	case err == errPageFull:
 		p.answer.Next = p.cursor.encode(p.q)
 	case errors.As(err, new(BuildingError)):
-		return Answer{}, replica.Session{}, err
+		return Answer{}, engine.Session{}, err
 	case err != nil:
-		return Answer{}, replica.Session{}, p.set.r.Explain(err)
+		return Answer{}, engine.Session{}, p.set.eng.Explain(err)
 	}
 	for _, t := range slices.Sorted(maps.Keys(p.groups)) {
 		p.answer.Groups = append(p.answer.Groups, Group{t, *p.groups[t]})
@@ -164,7 +165,7 @@ func (p *page) finish(err error) (Answer, replica.Session, error) {
 	}
 	session, err := p.now.Sync(p.ctx, p.answer.Items)
 	if err != nil {
-		return Answer{}, replica.Session{}, err
+		return Answer{}, engine.Session{}, err
 	}
 	p.answer.Memory = p.bytes
 	return p.answer, session, nil

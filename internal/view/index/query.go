@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/view/selector"
 )
@@ -41,7 +42,7 @@ func (q *Query) wantsContexts() bool { return !q.counts() && !q.NoContexts && q.
 
 // An Answer is one page of a query's. The counts of its pages add up.
 type Answer struct {
-	Items  []replica.Item
+	Items  []kv.Item
 	Count  int64
 	Groups []Group // in the order of their values
 	Next   []byte  // nil at the end
@@ -71,10 +72,10 @@ func (e BuildingError) Error() string {
 }
 
 // Query answers from the documents as they are at one moment, no earlier than the call.
-func (s *Set) Query(ctx context.Context, q Query) (Answer, replica.Session, error) {
+func (s *Set) Query(ctx context.Context, q Query) (Answer, engine.Session, error) {
 	after, err := parseCursor(&q)
 	if err != nil {
-		return Answer{}, replica.Session{}, err
+		return Answer{}, engine.Session{}, err
 	}
 	wholeDocuments := len(q.Where) == 0 && !q.counts() && q.Index == ""
 	if wholeDocuments || after != nil && after.folder == "" {
@@ -91,7 +92,7 @@ func (s *Set) Query(ctx context.Context, q Query) (Answer, replica.Session, erro
 	if q.Scan && after == nil && q.Index == "" {
 		return s.scan(ctx, &q, nil)
 	}
-	return Answer{}, replica.Session{}, refusal
+	return Answer{}, engine.Session{}, refusal
 }
 
 // plan returns the plans that a page may use, or why there are none.
@@ -116,7 +117,7 @@ func (s *Set) plan(ctx context.Context, q *Query, after *cursor) ([]plan, error)
 }
 
 // search answers a page from an index.
-func (s *Set) search(ctx context.Context, q *Query, p *plan, after *cursor) (Answer, replica.Session, error) {
+func (s *Set) search(ctx context.Context, q *Query, p *plan, after *cursor) (Answer, engine.Session, error) {
 	var from cursor
 	now, err := s.caughtUp(ctx, p.ix, q.wantsContexts(), func() (err error) {
 		if err = p.ix.checkComplete(keysWith(q.Prefix)); err != nil {
@@ -127,7 +128,7 @@ func (s *Set) search(ctx context.Context, q *Query, p *plan, after *cursor) (Ans
 		return err
 	})
 	if err != nil {
-		return Answer{}, replica.Session{}, err
+		return Answer{}, engine.Session{}, err
 	}
 	defer now.Close()
 	pg := s.newPage(ctx, q, now, from)
@@ -136,12 +137,12 @@ func (s *Set) search(ctx context.Context, q *Query, p *plan, after *cursor) (Ans
 }
 
 // caughtUp brings the indexes up to the present, calls use with the lock, and returns that moment as at does.
-func (s *Set) caughtUp(ctx context.Context, ix *index, contexts bool, use func() error) (*replica.Moment, error) {
+func (s *Set) caughtUp(ctx context.Context, ix *index, contexts bool, use func() error) (*kv.Moment, error) {
 	errBehind := BuildingError{ix.Name, 0.99}
 	var task budget.Task
 	for began := time.Now(); ; task.Yield(ctx) {
 		reached := false
-		now, err := s.at(ctx, contexts, func(now *replica.Moment) (err error) {
+		now, err := s.at(ctx, contexts, func(now *kv.Moment) (err error) {
 			if reached, err = s.follower.advance(ctx, now); err != nil || !reached {
 				return cmp.Or(err, error(errBehind))
 			}
@@ -159,8 +160,8 @@ func (ix *index) checkComplete(keys store.Range) error {
 	switch {
 	case ix.failed():
 		return BuildingError{Index: ix.Name}
-	case len(store.Intersect(ix.unreadable, wanted)) > 0:
-		return replica.ErrDamaged
+	case ix.metDamage && len(store.Intersect(ix.unreadable, wanted)) > 0:
+		return engine.ErrDamaged
 	case len(store.Intersect(ix.Unchecked, wanted)) > 0:
 		return BuildingError{ix.Name, ix.progress}
 	}
@@ -168,10 +169,10 @@ func (ix *index) checkComplete(keys store.Range) error {
 }
 
 // scan answers a page by reading the documents in the order of their keys.
-func (s *Set) scan(ctx context.Context, q *Query, after *cursor) (Answer, replica.Session, error) {
-	now, err := s.r.Moment(ctx, q.wantsContexts())
+func (s *Set) scan(ctx context.Context, q *Query, after *cursor) (Answer, engine.Session, error) {
+	now, err := s.db.Moment(ctx, q.wantsContexts())
 	if err != nil {
-		return Answer{}, replica.Session{}, err
+		return Answer{}, engine.Session{}, err
 	}
 	defer now.Close()
 	keys := keysWith(q.Prefix)

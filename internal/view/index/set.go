@@ -11,17 +11,16 @@ package index
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -42,19 +41,12 @@ const (
 	memoryShare = 16
 )
 
-// Options configure a Set.
-type Options struct {
-	Replica *replica.Replica
-	Memory  int64         // the member's whole budget
-	Round   time.Duration // the pace of housekeeping
-	Budget  *budget.Budget
-	Logger  *slog.Logger
-}
-
 // A Set is a replica's indexes. It is safe for concurrent use.
 type Set struct {
-	opts    Options
-	r       *replica.Replica
+	eng     *engine.Engine
+	db      *kv.DB
+	logger  *slog.Logger
+	round   time.Duration
 	files   vfs.FS
 	bounds  bounds
 	indexes atomic.Pointer[[]*index] // in the order of their names; replaced with the lock
@@ -73,10 +65,11 @@ type Set struct {
 }
 
 // Open starts to keep the indexes that a replica's records declare.
-func Open(opts Options) *Set {
+func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 	s := &Set{
-		opts: opts, r: opts.Replica, bounds: pageBounds, wake: signal.NewNudge(), declaring: signal.NewMutex(), lock: signal.NewMutex(),
-		files: disk.Impatient(opts.Replica.Volume()), // an index never waits for room, which the log may need
+		eng: eng, db: db, logger: logger, round: eng.Options().Round, bounds: pageBounds,
+		wake: signal.NewNudge(), declaring: signal.NewMutex(), lock: signal.NewMutex(),
+		files: disk.Impatient(eng.Volume()), // an index never waits for room, which the log may need
 	}
 	s.indexes.Store(new([]*index))
 	s.follower.set = s
@@ -99,25 +92,25 @@ func (s *Set) Close() {
 func (s *Set) all() []*index { return *s.indexes.Load() }
 
 func (s *Set) path(folder ...string) string {
-	return s.files.PathJoin(append([]string{s.r.Volume().Dir(), Dir}, folder...)...)
+	return s.files.PathJoin(append([]string{s.eng.Volume().Dir(), Dir}, folder...)...)
 }
 
 // memtableBytes returns the size of each index's memtable, when there are so many.
 func (s *Set) memtableBytes(indexes int) int64 {
 	const least, most = 64 << 10, 64 << 20
-	return min(max(s.opts.Memory/memoryShare/int64(max(indexes, 2)), least), most)
+	return min(max(s.eng.Options().Memory/memoryShare/int64(max(indexes, 2)), least), most)
 }
 
 func isDamage(err error) bool { return store.IsHole(err) || errors.Is(err, disk.ErrDamaged) }
 
 // run follows the log and builds, until the set closes.
 func (s *Set) run() {
-	task := budget.Task{Budget: s.opts.Budget, Priority: budget.Repair}
+	task := budget.Task{Budget: s.eng.Options().Budget, Priority: budget.Repair}
 	var tended time.Time
 	for s.ctx.Err() == nil {
 		busy := false
-		now, err := s.at(s.ctx, false, func(now *replica.Moment) error {
-			if time.Since(tended) >= s.opts.Round {
+		now, err := s.at(s.ctx, false, func(now *kv.Moment) error {
+			if time.Since(tended) >= s.round {
 				tended = time.Now()
 				defer s.tend()
 				_ = s.reconcile(now) // the calls that need the declarations report it
@@ -126,7 +119,7 @@ func (s *Set) run() {
 			busy = err == nil && (!reached || s.build(now, &task))
 			return err
 		})
-		pause := s.opts.Round
+		pause := s.round
 		if err == nil {
 			if now.Close(); len(s.all()) > 0 {
 				pause = min(pause, followEvery)
@@ -142,17 +135,17 @@ func (s *Set) run() {
 
 // at calls use with the lock and the present moment. Unless that fails it returns the moment, which must be closed.
 // Moments are taken only with the lock, so no index is ever ahead of one.
-func (s *Set) at(ctx context.Context, contexts bool, use func(now *replica.Moment) error) (*replica.Moment, error) {
+func (s *Set) at(ctx context.Context, contexts bool, use func(now *kv.Moment) error) (*kv.Moment, error) {
 	s.awaited.Add(1)
 	err := s.lock.LockContext(ctx)
 	if s.awaited.Add(-1); err != nil {
-		return nil, s.r.Explain(err)
+		return nil, s.eng.Explain(err)
 	}
 	defer s.lock.Unlock()
 	if s.ctx.Err() != nil {
-		return nil, replica.ErrClosed
+		return nil, engine.ErrClosed
 	}
-	now, err := s.r.Moment(ctx, contexts)
+	now, err := s.db.Moment(ctx, contexts)
 	if err != nil {
 		return nil, err
 	}
@@ -173,7 +166,7 @@ func (s *Set) declared(ctx context.Context) ([]*index, error) {
 }
 
 // reconcile opens the indexes that are declared, opens again those that have failed, and drops the others. It needs the lock.
-func (s *Set) reconcile(now *replica.Moment) error {
+func (s *Set) reconcile(now *kv.Moment) error {
 	old := s.all()
 	declarations, unread := readDeclarations(now)
 	if unread != nil { // an index is right whether or not it is still declared
@@ -202,7 +195,7 @@ func (s *Set) reconcile(now *replica.Moment) error {
 		}
 	}
 	if unread != nil {
-		return s.r.Explain(unread)
+		return s.eng.Explain(unread)
 	} else if !s.swept {
 		s.swept = s.sweep(next) == nil
 	}
@@ -216,14 +209,14 @@ func (s *Set) closeFailed(ix *index) bool {
 	}
 	cause := context.Cause(ix.ctx)
 	damaged := ix.tree != nil && isDamage(cause)
-	if cause == nil || s.ctx.Err() != nil || !damaged && time.Since(ix.opened) < reopenRounds*s.opts.Round {
+	if cause == nil || s.ctx.Err() != nil || !damaged && time.Since(ix.opened) < reopenRounds*s.round {
 		return false
 	}
 	if ix.close(); damaged {
-		s.opts.Logger.Warn("an index is damaged, and is built again", "index", ix.Name)
+		s.logger.Warn("an index is damaged, and is built again", "index", ix.Name)
 		_ = disk.RemoveAll(s.files, s.path(ix.folder())) // or opening it finds the damage
 	} else if ix.tree != nil {
-		s.opts.Logger.Warn("an index has failed, and is opened again", "index", ix.Name, "error", cause)
+		s.logger.Warn("an index has failed, and is opened again", "index", ix.Name, "error", cause)
 	}
 	return true
 }
@@ -244,19 +237,11 @@ func (s *Set) sweep(kept []*index) error {
 
 // tend flushes the indexes whose checkpoints are old, and lets the log drop what they have all saved. It needs the lock.
 func (s *Set) tend() {
-	needed := uint64(math.MaxUint64)
 	for _, ix := range s.all() {
-		if ix.tree == nil {
-			continue
-		}
 		changed := ix.memtableBytes > 0 || ix.Position != ix.flushedTo
-		if changed && !ix.failed() && time.Since(ix.flushedAt) >= flushRounds*s.opts.Round && !s.r.Volume().Full() {
+		if changed && !ix.failed() && time.Since(ix.flushedAt) >= flushRounds*s.round && !s.eng.Volume().Full() {
 			ix.flush()
 		}
-		saved := checkpoint{Position: ix.flushedTo}
-		_ = json.Unmarshal(ix.tree.Metadata(), &saved) // there is none before the first flush
-		needed = min(needed, saved.Position)
-		ix.publish()
 	}
-	s.follower.retain(needed)
+	s.follower.retain()
 }

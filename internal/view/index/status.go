@@ -3,7 +3,7 @@ package index
 import (
 	"context"
 
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/kv"
 )
 
 // The states of an index at one member.
@@ -47,7 +47,7 @@ func (s *Set) Statuses() []Status {
 
 // List is Statuses for the indexes that are declared now.
 func (s *Set) List(ctx context.Context) ([]Status, error) {
-	now, err := s.at(ctx, false, func(now *replica.Moment) error {
+	now, err := s.at(ctx, false, func(now *kv.Moment) error {
 		if err := s.reconcile(now); err != nil {
 			return err
 		}

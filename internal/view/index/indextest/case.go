@@ -5,7 +5,7 @@ import (
 	"maps"
 
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/view/index"
 	"depotledger.example/depot/internal/view/selector"
 )
@@ -52,7 +52,7 @@ func TallyOf(pages []index.Answer) Tally {
 }
 
 // Check compares an answer with a filter of the documents that a scan of the query's prefix has given.
-func (c Case) Check(pages []index.Answer, scanned []replica.Item) error {
+func (c Case) Check(pages []index.Answer, scanned []kv.Item) error {
 	want, where := Tally{}, Decode([]byte(c.Where)).(map[string]any)
 	views := map[string]document.View{}
 	for _, item := range scanned {

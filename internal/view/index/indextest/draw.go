@@ -46,6 +46,8 @@ func object(r *rand.Rand, depth int, names ...string) string {
 			value = fmt.Sprintf(`{"$inc":%d}`, r.IntN(3)-1)
 		case 3:
 			value = pick(r, "[]", `[{"x":1},null]`, "["+scalar(r)+"]", "["+scalar(r)+","+scalar(r)+","+scalar(r)+"]")
+		case 6:
+			value = fmt.Sprintf("{%q:%s}", pick(r, "$max", "$max", "$min"), pick(r, pick(r, numbers...), pick(r, numbers...), `"x"`, `"y"`))
 		case 4, 5:
 			if depth > 0 {
 				value = object(r, depth-1, `"x"`, `"y"`, `"0"`)
