@@ -43,7 +43,9 @@ type call struct {
 	sendBy *deadline
 }
 
-func (req call) writes() bool { return req.method != http.MethodGet && req.path != readPath }
+func (req call) writes() bool {
+	return req.method != http.MethodGet && req.path != readPath && req.path != queryPath
+}
 
 // A deadline passes as soon as either clock says so. The monotonic one stands still
 // while a laptop sleeps, as the replica's ten minutes do not, and the wall clock can be set back.

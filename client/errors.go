@@ -40,6 +40,8 @@ const (
 	ErrDiskFull            Code = "disk_full"
 	ErrDiskFailed          Code = "disk_failed"
 	ErrUndecodable         Code = "undecodable"
+	ErrNoIndex             Code = "no_index"
+	ErrIndexBuilding       Code = "index_building"
 
 	// ErrOutcomeUnknown means that a write may or may not have been made. The
 	// client adds it too, when an attempt was sent and no answer came back.
@@ -55,6 +57,8 @@ type Error struct {
 	RetryAfter time.Duration `json:"-"`
 	// Resume comes with [ErrPositionGone]. It is the first position in the feed after the gap.
 	Resume string `json:"resume,omitempty"`
+	// Declare comes with [ErrNoIndex], if any index could serve the query.
+	Declare *IndexSpec `json:"declare,omitempty"`
 	// InDoubt says that a proxy may have sent the write before, so that it may have been made all the same.
 	InDoubt bool `json:"in_doubt,omitempty"`
 }

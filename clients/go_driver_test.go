@@ -36,6 +36,8 @@ func goClient(t *testing.T, _ *stage) driver {
 			return answer{Error: "partial"}
 		case errors.Is(err, client.ErrBadRequest):
 			return answer{Error: "bad_request"}
+		case answered && problem.Declare != nil:
+			return answer{Error: string(problem.Code), Kind: problem.Declare.Name}
 		case answered:
 			return answer{Error: cmp.Or(string(problem.Code), "http_error"), Next: problem.Resume}
 		}
@@ -74,6 +76,25 @@ func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 			return keysOf(d.ScanDocs(d.ctx, query), ofDocument)
 		}
 		return keysOf(d.Scan(d.ctx, query), ofItem)
+	case "query":
+		return keysOf(d.Query(d.ctx, q.search(t)), ofDocument)
+	case "count":
+		n, err := d.Count(d.ctx, q.search(t))
+		return answer{Count: int(n)}, err
+	case "groups":
+		groups, err := d.Groups(d.ctx, q.search(t), q.Fields[0])
+		a.Groups, _ = json.Marshal(groups)
+		return a, err
+	case "create_index":
+		_, err = d.CreateIndex(d.ctx, client.IndexSpec{Name: q.Index, Prefix: q.Key, Fields: q.Fields})
+	case "delete_index":
+		err = d.DeleteIndex(d.ctx, q.Index)
+	case "indexes":
+		indexes, err := d.Indexes(d.ctx)
+		for _, index := range indexes {
+			a.Keys = append(a.Keys, index.Name+" "+index.State)
+		}
+		return a, err
 	case "changes":
 		page, err := d.Changes(d.ctx, q.After, q.Key, 0)
 		for _, e := range page.Edits {
@@ -146,6 +167,12 @@ func (d *goDriver) write(q request) (a answer, err error) {
 	}
 	a.Context, a.Siblings = result.Context, result.Siblings
 	return a, err
+}
+
+func (q request) search(t *testing.T) client.Search {
+	s := client.Search{Prefix: q.Key, Fields: q.Fields, Reverse: q.Reverse, Scan: q.Scan, PageSize: 2}
+	must(t, json.Unmarshal(q.Where, &s.Where))
+	return s
 }
 
 // change makes an update's assignments. It passes the elements of an array through a type that rounds them.

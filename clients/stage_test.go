@@ -218,12 +218,17 @@ type request struct {
 	Context    client.Context  `json:"context,omitempty"`
 	After      string          `json:"after,omitempty"`
 	Until      string          `json:"until,omitempty"`
+	Reverse    bool            `json:"reverse,omitempty"`
 	Keys       []string        `json:"keys,omitempty"` // of a read, as documents and as values
 	Docs       bool            `json:"docs,omitempty"`
 	Conflicts  bool            `json:"conflicts,omitempty"`
 	NoContexts bool            `json:"no_contexts,omitempty"`
 	Ops        []request       `json:"ops,omitempty"`
 	Options    options         `json:"options,omitzero"`
+	Where      json.RawMessage `json:"where,omitempty"`
+	Fields     []string        `json:"fields,omitempty"` // the first is also what to group by
+	Index      string          `json:"index,omitempty"`
+	Scan       bool            `json:"scan,omitempty"`
 	// Append is for an update: the element that it adds to each of these arrays.
 	Append map[string]json.RawMessage `json:"append,omitempty"`
 	// PauseSeconds stops the program for so long, when a patch first waits to try again.
@@ -250,9 +255,9 @@ type answer struct {
 	Values                   [][]byte
 	Authors, Keys            []string
 	Records                  []answer
-	Doc                      json.RawMessage
+	Doc, Groups              json.RawMessage
 	Conflicts                map[string][]string
-	Siblings, Copies         int
+	Siblings, Copies, Count  int
 	Behind, Partial, Rounded bool
 }
 

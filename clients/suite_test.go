@@ -32,7 +32,7 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 				tell func(*user)
 			}{
 				{"values", values}, {"documents", documents}, {"conflicts", conflicts}, {"pages", pages}, {"conditions", conditions},
-				{"conditional batches", conditionalBatches}, {"many reads", manyReads}, {"the feed", feed},
+				{"conditional batches", conditionalBatches}, {"many reads", manyReads}, {"the feed", feed}, {"queries", queries},
 				{"claims", claims}, {"gateways", gateways}, {"tidied paths", tidiedPaths},
 				{"arrays", arrays}, {"large counts", largeCounts}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
 				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},

@@ -59,6 +59,16 @@ const calls = {
     }
     return { keys, context, etag };
   },
+  async query({ key: prefix, where, fields, reverse }) {
+    const found = [];
+    for await (const r of client.query({ prefix, where, fields, reverse, pageSize: 2 })) found.push(r);
+    return { keys: found.map((r) => r.key), context: found.map((r) => r.context).join("") };
+  },
+  count: async (q) => ({ count: await client.count({ prefix: q.key, where: q.where, scan: q.scan }) }),
+  groups: async (q) => ({ groups: await client.groups(q.fields[0], { prefix: q.key, where: q.where }) }),
+  create_index: async (q) => ({ kind: (await client.createIndex({ name: q.index, prefix: q.key, fields: q.fields })).name }),
+  delete_index: (q) => client.deleteIndex(q.index),
+  indexes: async () => ({ keys: (await client.indexes()).map((i) => `${i.name} ${i.state}`) }),
   async changes(q) {
     const { changes, next } = await client.changes(q.after, { prefix: q.key });
     return { keys: changes.map((c) => c.key), next };
@@ -83,7 +93,7 @@ export async function answer(line) {
   try {
     return JSON.stringify((await calls[q.call](q)) ?? {});
   } catch (error) {
-    return JSON.stringify({ error: error instanceof DepotError ? error.code : error.stack, next: error.resume });
+    return JSON.stringify({ error: error instanceof DepotError ? error.code : error.stack, next: error.resume, kind: error.declare?.name });
   }
 }
 

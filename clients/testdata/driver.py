@@ -69,6 +69,19 @@ def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, a
     if call == "scan":
         found = list((client.scan_docs if docs else client.scan)(key, until=q.get("until", ""), page_size=2, conflicts=q.get("conflicts", False), contexts=not q.get("no_contexts")))
         return {"keys": [r.key for r in found], "context": "".join(r.context for r in found), "etag": "".join(r.etag for r in found)}
+    if call == "query":
+        found = list(client.query(key, page_size=2, **q))
+        return {"keys": [r.key for r in found], "context": "".join(r.context for r in found)}
+    if call == "count":
+        return {"count": client.count(key, **q)}
+    if call == "groups":
+        return {"groups": [vars(g) for g in client.groups(key, q["where"], by=q["fields"][0])]}
+    if call == "create_index":
+        return {"kind": client.create_index(q["index"], q["fields"], prefix=key).name}
+    if call == "delete_index":
+        return client.delete_index(q["index"]) or {}
+    if call == "indexes":
+        return {"keys": [f"{i.name} {i.state}" for i in client.indexes()]}
     if call == "changes":
         page = client.changes(after, prefix=key)
         return {"keys": [c.key for c in page.changes], "next": page.next}
@@ -85,5 +98,5 @@ for line in sys.stdin:
     try:
         reply = answer(**json.loads(line))
     except DepotError as error:
-        reply = {"error": error.code, "next": error.resume}
+        reply = {"error": error.code, "next": error.resume, "kind": error.declare and error.declare["name"]}
     print(json.dumps(reply), flush=True)

@@ -70,3 +70,8 @@ assert.deepEqual((await reader.get("k")).siblings[0].bytes, bytes);
 await depot.put("k", bytes);
 bytes.fill(0);
 assert.equal(Buffer.from(writes.pop()).toString("base64"), base64);
+
+// A condition that JSON would leave out would make a query match more than was meant.
+for (const condition of [undefined, { $gte: "B", $lt: undefined }]) {
+  await assert.rejects(depot.count({ where: { "/batch": condition } }), { code: "bad_request" });
+}

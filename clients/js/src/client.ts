@@ -1,8 +1,9 @@
 import { DepotError, OutcomeUnknown } from "./errors.js";
 import { parseSpellings } from "./numbers.js";
 import { diff, touches } from "./patch.js";
+import { addGroups, checkWhere, type Group, type Index, indexPath, type IndexSpec, type QueryOptions, type Selection } from "./queries.js";
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
-import { backoff, type ClientOptions, readPath, sleep, Transport, worthRetrying } from "./transport.js";
+import { backoff, type ClientOptions, queryPath, readPath, sleep, Transport, worthRetrying } from "./transport.js";
 import { bytesOf, wellFormed } from "./values.js";
 import { checkCondition, encode, encodeOp, keyPath, parseChanges, parseDocument, parseEvents, parseItem, query } from "./wire.js";
 
@@ -142,6 +143,42 @@ export class Client {
     return this.#watch(true, parseDocument, options);
   }
 
+  /**
+   * Yields each document that matches once, in its index's order, fetching pages as they are needed.
+   * If the caller spends over two minutes on one page, it may throw "position_gone", and must begin again.
+   */
+  async *query({ pageSize: limit, ...options }: QueryOptions = {}): AsyncGenerator<Document> {
+    for await (const { data } of this.#parts(options, { limit })) yield* data.items.map(parseDocument);
+  }
+
+  /** Returns how many documents match. */
+  async count(selection: Selection = {}): Promise<number> {
+    let total = 0;
+    for await (const { data } of this.#parts(selection, { count: true })) total += data.count;
+    return total;
+  }
+
+  /** Counts the documents that match by their booleans, numbers and strings at a path. A conflict counts under each value. */
+  async groups(path: string, selection: Selection = {}): Promise<Group[]> {
+    if (!path) throw new DepotError("bad_request", "groups need a path, such as /status");
+    return addGroups(this.#parts(selection, { group: path }));
+  }
+
+  /** Declares an index, which every replica then builds. It needs admin rights, and may be repeated. */
+  async createIndex({ name, prefix, fields }: IndexSpec, options?: ReadOptions): Promise<Index> {
+    return (await this.#transport.call({ method: "PUT", path: indexPath(name), body: encode({ prefix, fields }), signal: options?.signal })).data;
+  }
+
+  /** Lists the declared indexes, and how far this replica has built each. */
+  async indexes(options?: ReadOptions): Promise<Index[]> {
+    return (await this.#get("/v1/indexes", options)).indexes;
+  }
+
+  /** Removes an index from every replica. It needs admin rights. */
+  async deleteIndex(name: string, options?: ReadOptions): Promise<void> {
+    await this.#transport.call({ method: "DELETE", path: indexPath(name), signal: options?.signal, noContent: true });
+  }
+
   /** Reads a key. One with no value is not an error: it has no siblings. */
   async get(key: string, options?: ReadOptions): Promise<Item> {
     return this.#read("kv", key, parseItem, options);
@@ -229,6 +266,17 @@ export class Client {
       },
     });
     return { ...data, copies: Number(headers.get("Depot-Copies") ?? 1) };
+  }
+
+  /** Passes on every option, so that the replica refuses one that is misspelt. */
+  async *#parts({ signal, ...selection }: Selection, shape: object) {
+    checkWhere(selection.where);
+    const request = JSON.parse(encode({ ...shape, ...selection })); // a copy, since every page must ask the same
+    do {
+      const part = await this.#transport.call({ method: "POST", path: queryPath, body: JSON.stringify(request), signal });
+      yield part;
+      request.after = part.data.next;
+    } while (request.after);
   }
 
   async *#scan<T>(space: string, parse: (data: unknown) => T, options: ScanOptions, keysOnly = false): AsyncGenerator<T> {

@@ -2,6 +2,8 @@
 export class DepotError extends Error {
   /** With "position_gone", the first position in the feed after the gap. */
   resume?: string;
+  /** With "no_index", an index that would serve the query, if any would. */
+  declare?: { name: string; prefix: string; fields: string[] };
 
   constructor(
     /** One of the API's codes, or "unreachable" if no answer came. */

@@ -21,10 +21,12 @@ export interface Call {
   signal?: AbortSignal;
   /** How long the replica is asked to wait, which counts against no limit. */
   heldMs?: number;
+  /** Its answer has no body. */
+  noContent?: boolean;
 }
 
-/** The one call that is a POST and writes nothing. */
-export const readPath = "/v1/read";
+/** The calls that are POSTs and write nothing. */
+export const [readPath, queryPath] = ["/v1/read", "/v1/query"];
 
 // A replica remembers an idempotency key for ten minutes. Retrying for half of
 // that leaves room for a last attempt that is slow to arrive.
@@ -100,10 +102,11 @@ function randomKey(): string {
 }
 
 async function problem(response: Response): Promise<DepotError> {
-  const { code, detail, in_doubt, resume } = (await response.json().catch(() => null)) ?? {}; // a proxy's own page is not JSON
+  const { code, detail, in_doubt, resume, declare } = (await response.json().catch(() => null)) ?? {}; // a proxy's own page is not JSON
   const waitMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
   const error = new DepotError(code ?? "http_error", detail ?? `HTTP ${response.status}`, response.status, waitMs);
   if (resume) error.resume = resume;
+  if (declare) error.declare = declare;
   if (in_doubt) marked.add(error);
   return error;
 }
@@ -148,7 +151,7 @@ export class Transport {
 
   /** Sends a request until it is answered, refused for good, or out of time. */
   async call(call: Call): Promise<{ data: any; text: string; headers: Headers }> {
-    const key = call.method === "GET" || call.path === readPath ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
+    const key = call.method === "GET" || [readPath, queryPath].includes(call.path) ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
     const drawn = key && !call.headers?.["Idempotency-Key"];
     // A browser may send a request again by itself, so this can say only that the key is newer than the session.
     const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? this.session : undefined };
@@ -183,7 +186,7 @@ export class Transport {
     try {
       const response = await this.#send(call, limit.signal);
       const text = await response.text();
-      return { data: JSON.parse(text), text, headers: response.headers };
+      return { data: response.status === 204 && call.noContent ? {} : JSON.parse(text), text, headers: response.headers };
     } finally {
       clearInterval(clock);
     }

@@ -12,9 +12,10 @@ from urllib.parse import quote, urlencode
 from . import records
 from .errors import DepotError, OutcomeUnknown
 from .patch import diff, touches
+from .queries import Group, Index, add_groups, index_path, parse_index, path_list
 from .records import Changes, Document, Event, Item, Json, Op, Records, Written
 from .spelling import dumps, loads
-from .transport import READ_PATH, Transport, backoff, worth_retrying
+from .transport import QUERY_PATH, READ_PATH, Transport, backoff, worth_retrying
 
 # A quiet watch carries a comment every 15 seconds, so a longer silence is a dead connection.
 WATCH_SILENCE_SECONDS = 45
@@ -121,6 +122,45 @@ class Client:
         chosen = _query(prefix=prefix, until=until, conflicts=conflicts, limit=page_size, contexts=_unless(contexts))
         return map(records.parse_document, self._scan("docs", after, chosen))
 
+    # Indexes and queries
+
+    def query(
+        self, prefix: str = "", where: Json | None = None, *, fields: Iterable[str] | None = None, reverse: bool = False,
+        scan: bool = False, index: str = "", page_size: int = 100, contexts: bool = True,
+    ) -> Iterator[Document]:
+        """Yields each document that matches once, in its index's order, fetching pages as they are needed.
+
+        ``where`` is like ``{"/batch": "B0042", "/due": {"$lt": "2027-02-01"}}``. A field in conflict matches by every one
+        of its values. ``fields`` leaves each document only those paths, and no context. If no index is ready it raises
+        ``no_index`` or ``index_building``, unless ``scan`` lets it read every document, which takes minutes among millions.
+        If the caller spends over two minutes on one page, it may raise ``position_gone``, and must begin again.
+        """
+        shape = {"fields": None if fields is None else path_list(fields), "reverse": reverse, "limit": page_size, "contexts": contexts}
+        pages = self._parts(prefix=prefix, where=where, scan=scan, index=index, **shape)
+        return (records.parse_document(item) for page in pages for item in page["items"])
+
+    def count(self, prefix: str = "", where: Json | None = None, *, scan: bool = False, index: str = "") -> int:
+        """Returns how many documents :meth:`query` would yield."""
+        return sum(part["count"] for part in self._parts(prefix=prefix, where=where, scan=scan, index=index, count=True))
+
+    def groups(self, prefix: str = "", where: Json | None = None, *, by: str, scan: bool = False, index: str = "") -> list[Group]:
+        """Counts those documents by their booleans, numbers and strings at a path. A conflict counts under each value."""
+        if not by:
+            raise DepotError("bad_request", "groups need a path, such as /status")
+        return add_groups(self._parts(prefix=prefix, where=where, scan=scan, index=index, group=by))
+
+    def create_index(self, name: str, fields: Iterable[str], *, prefix: str = "") -> Index:
+        """Declares an index, which every replica then builds. It needs admin rights, and may be repeated."""
+        return parse_index(self._transport.call("PUT", index_path(name), _encode({"prefix": prefix, "fields": path_list(fields)}))[0])
+
+    def indexes(self) -> list[Index]:
+        """Lists the declared indexes, and how far this replica has built each."""
+        return list(map(parse_index, self._transport.call("GET", "/v1/indexes")[0]["indexes"]))
+
+    def delete_index(self, name: str) -> None:
+        """Removes an index from every replica. It needs admin rights."""
+        self._transport.call("DELETE", index_path(name), parse=bytes)
+
     # Values
 
     def get(self, key: str) -> Item:
@@ -219,6 +259,15 @@ class Client:
         extras = {"wait": f"{wait:f}s" if wait else "", "include": "doc" if include_docs else ""}
         query = _query(after=after, prefix=prefix, limit=limit, **extras)
         return self._transport.call("GET", "/v1/changes?" + query, held=max(wait, 0), parse=parse)[0]
+
+    def _parts(self, where: Json | None, **query: Any) -> Iterator[Json]:
+        query["where"] = {} if where is None else copy.deepcopy(where)  # every page must ask the same
+        while True:
+            part, _ = self._transport.call("POST", QUERY_PATH, _encode(query))
+            yield part
+            if not part.get("next"):
+                return
+            query["after"] = part["next"]
 
     def _read(self, space: str, key: str) -> Json:
         data: Json = self._transport.call("GET", _path(space, key))[0]

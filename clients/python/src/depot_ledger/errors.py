@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+from typing import Any
+
 
 class DepotError(Exception):
     """A call failed. A write that raises this was not made, unless it is an :class:`OutcomeUnknown`.
 
     Branch on ``code``: it is one of the API's codes, or ``"unreachable"`` if no answer came.
     With ``"position_gone"``, ``resume`` is the first position in the feed after the gap.
+    With ``"no_index"``, ``declare`` has the arguments for a ``create_index`` that would serve the query, if any would.
     """
 
     def __init__(self, code: str, detail: str, status: int = 0, retry_after: float = 0) -> None:
@@ -16,6 +19,7 @@ class DepotError(Exception):
         self.status = status
         self.retry_after = retry_after
         self.resume = ""
+        self.declare: dict[str, Any] | None = None
 
 
 class OutcomeUnknown(DepotError):

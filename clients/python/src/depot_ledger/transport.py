@@ -30,8 +30,8 @@ RETRY_SECONDS_MAX = 300
 # What a connection that breaks, or an answer that is cut short, raises.
 BROKEN = (OSError, http.client.HTTPException, ValueError, EOFError, zlib.error)
 
-# The one call that is a POST and writes nothing.
-READ_PATH = "/v1/read"
+# The calls that are POSTs and write nothing.
+READ_PATH, QUERY_PATH = "/v1/read", "/v1/query"
 
 
 class NotSent(DepotError):
@@ -74,13 +74,12 @@ def _problem(response: http.client.HTTPResponse) -> DepotError:
     try:
         problem = json.loads(_body(response, 64 << 10))
         code, detail, in_doubt = problem["code"], problem.get("detail") or response.reason, problem.get("in_doubt")
-        resume = problem.get("resume", "")
     except (*BROKEN, KeyError, TypeError):  # a proxy's own page, perhaps
-        code, detail, in_doubt, resume = "http_error", f"HTTP {response.status} {response.reason}", False, ""
+        code, detail, in_doubt, problem = "http_error", f"HTTP {response.status} {response.reason}", False, {}
     wait = response.headers.get("Retry-After", "")
     kind = InDoubt if in_doubt else SessionLost if code == "session_lost" else DepotError
     error = kind(code, detail, response.status, int(wait) if wait.isdigit() else 0)
-    error.resume = resume
+    error.resume, error.declare = problem.get("resume", ""), problem.get("declare")
     return error
 
 
@@ -128,7 +127,7 @@ class Transport:
 
         ``held`` is how many seconds the replica is asked to wait, which count against no limit.
         """
-        headers, write = {"Accept-Encoding": "gzip", **(headers or {})}, method != "GET" and path != READ_PATH
+        headers, write = {"Accept-Encoding": "gzip", **(headers or {})}, method != "GET" and path not in (READ_PATH, QUERY_PATH)
         if write and not headers.get("Idempotency-Key"):
             headers["Idempotency-Key"] = uuid.uuid4().hex
             headers["Idempotency-First-Attempt"] = "true"

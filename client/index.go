@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"regexp"
+)
+
+// An IndexSpec declares an index of the documents under a prefix.
+type IndexSpec struct {
+	Name   string   `json:"name"`
+	Prefix string   `json:"prefix"`
+	Fields []string `json:"fields"` // 1 to 4 JSON Pointers. Put those that are matched by equality first
+}
+
+// An Index is a declared index, as the replica that was asked has it.
+type Index struct {
+	IndexSpec
+	State     string  `json:"state"`     // "building" or "ready"
+	Progress  float64 `json:"progress"`  // from 0 to 1
+	Documents int64   `json:"documents"` // that the present or last build has read
+	Bytes     int64   `json:"bytes"`
+}
+
+// Ready reports whether the index can serve queries at that replica.
+func (i Index) Ready() bool { return i.State == "ready" }
+
+// CreateIndex declares an index, which every replica then builds. It needs admin rights. Repeating
+// a declaration changes nothing, and another under the same name fails with [ErrConflict].
+func (c *Client) CreateIndex(ctx context.Context, spec IndexSpec) (index Index, _ error) {
+	path, err := indexPath(spec.Name)
+	if err != nil {
+		return index, err
+	}
+	req, err := jsonCall(http.MethodPut, path, spec)
+	if err == nil {
+		err = c.do(ctx, req, &index)
+	}
+	return index, err
+}
+
+// Indexes lists the declared indexes by name.
+func (c *Client) Indexes(ctx context.Context) ([]Index, error) {
+	var answer struct {
+		Indexes []Index `json:"indexes"`
+	}
+	err := c.get(ctx, "/v1/indexes", &answer)
+	return answer.Indexes, err
+}
+
+// Index returns one index, or fails with [ErrNotFound].
+func (c *Client) Index(ctx context.Context, name string) (index Index, _ error) {
+	path, err := indexPath(name)
+	if err == nil {
+		err = c.get(ctx, path, &index)
+	}
+	return index, err
+}
+
+// DeleteIndex removes an index from every replica. It needs admin rights.
+func (c *Client) DeleteIndex(ctx context.Context, name string) error {
+	path, err := indexPath(name)
+	if err != nil {
+		return err
+	}
+	return c.do(ctx, call{method: http.MethodDelete, path: path}, nil)
+}
+
+// indexName admits nothing that a proxy could turn into another path.
+var indexName = regexp.MustCompile(`^[a-zA-Z0-9][\w.-]*$`)
+
+func indexPath(name string) (string, error) {
+	if !indexName.MatchString(name) {
+		return "", fmt.Errorf("%w: %q is not an index's name, such as by-batch", ErrBadRequest, name)
+	}
+	return "/v1/indexes/" + name, nil
+}
