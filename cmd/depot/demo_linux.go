@@ -54,6 +54,7 @@ func (c *demoCmd) welcome(t *terminal, d *demo.Demo, binary string) error {
 	line("  depot status")
 	line(`  depot patch %s '{"brake_pads":"new","inspections":{"$inc":1}}'`, demo.SampleKey)
 	line("  depot get %s --url %s   # saved at %s, read at %s", demo.SampleKey, there.URL, here.Name, there.Name)
+	line("  depot query --prefix wagon/ --group /status")
 	line("  depot conflicts")
 	line("  depot resolve %s", demo.ConflictKey)
 	line("  depot watch")

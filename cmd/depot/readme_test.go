@@ -143,6 +143,22 @@ func TestTheTutorialsTwoDepotsEndWithEveryEdit(t *testing.T) {
 	}
 }
 
+func TestTheModellingGuidesExamplesDoWhatItSays(t *testing.T) {
+	t.Parallel()
+	start, _, _ := strings.Cut(readmeBlock(t, "cluster init"), "kill ")
+	out := follow(t, readmeBlock(t, "go build"), start, strings.Join(blocksOf(t, "docs/modelling.md"), ""), "kill $!\n")
+	for _, want := range []string{
+		`/wagon\npart/BP-1 +"B0042" +"2027-01-20" +"21"\nVALUE`,
+		`"fit" +1\n(.*\n)?"stopped" +1\n`,
+		`"exams": 2,\s+"km": 130500,\s+"parts": \{\s+"AX-9": true,\s+"BP-1": true`,
+		`\n3\n"precondition_failed"\nKEY .*\nwagon/22 .*\n$`,
+	} {
+		if !regexp.MustCompile(want).MatchString(out) {
+			t.Errorf("the output lacks %s:\n%s", want, out)
+		}
+	}
+}
+
 // withFreePorts also moves the script to a loopback address that nothing else
 // uses, where no outgoing call can take a port while its depot is down.
 func withFreePorts(t *testing.T, script string) string {

@@ -25,6 +25,8 @@ type commands struct {
 	Patch     patchCmd     `cmd:"" group:"Records" help:"Change some fields of a document."`
 	Delete    deleteCmd    `cmd:"" group:"Records" help:"Delete a key's value, or its document."`
 	Scan      scanCmd      `cmd:"" group:"Records" help:"List keys, and their values or documents."`
+	Query     queryCmd     `cmd:"" group:"Records" help:"Find or count documents by what is in them."`
+	Index     indexCmd     `cmd:"" group:"Records" help:"Create, list and delete indexes."`
 	Watch     watchCmd     `cmd:"" group:"Records" help:"Print changes as they arrive."`
 	Changes   changesCmd   `cmd:"" group:"Records" help:"Print every edit, with who made it."`
 	Conflicts conflictsCmd `cmd:"" group:"Records" help:"List keys that have siblings or conflicting fields."`

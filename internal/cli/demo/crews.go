@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/client"
@@ -19,6 +20,21 @@ const (
 
 const arrivalPoll = 25 * time.Millisecond
 
+// indexes leave out brake_pads, so that the user can try a search with none.
+var indexes = []client.IndexSpec{
+	{Name: "by-status", Prefix: "wagon/", Fields: []string{"/status"}},
+	{Name: "by-home", Prefix: "wagon/", Fields: []string{"/home_depot", "/status"}},
+	{Name: "by-part", Prefix: "wagon/", Fields: []string{"/parts"}},
+}
+
+// mostly returns the usual value nine times in ten, and otherwise one of the rare ones.
+func mostly(usual string, rare ...string) string {
+	if rand.N(10) > 0 {
+		return usual
+	}
+	return rare[rand.N(len(rare))]
+}
+
 // crews are the people at the depots, who keep a document for each wagon of a fleet.
 type crews struct {
 	depots []*client.Client
@@ -28,13 +44,19 @@ type crews struct {
 // fleetKey numbers the fleet from 800000, so that a list has it after the user's two.
 func fleetKey(i int) string { return fmt.Sprintf("wagon/%d", 800_000+i) }
 
-// stock loads the sample documents, and waits until they are everywhere.
+// stock loads the sample documents and their indexes, and waits until they are everywhere.
 func (c crews) stock(ctx context.Context) error {
 	york, leeds := c.depots[0], c.depots[1]
+	for _, index := range indexes {
+		if _, err := york.CreateIndex(ctx, index); err != nil {
+			return err
+		}
+	}
 	for start := 0; start < c.fleet; start += client.MaxBatchOps {
 		var ops []client.Op
 		for i := start; i < min(start+client.MaxBatchOps, c.fleet); i++ {
-			wagon := fmt.Appendf(nil, `{"status":"in service","brake_pads":"good","inspections":%d,"home_depot":%q,"parts":{"axle-%04d":true,"buffer-%04d":true}}`,
+			wagon := fmt.Appendf(nil, `{"status":%q,"brake_pads":%q,"inspections":%d,"home_depot":%q,"parts":{"axle-%04d":true,"buffer-%04d":true}}`,
+				mostly("in service", "stopped: wheel flat", "awaiting exam"), mostly("good", "worn"),
 				rand.N(40), Names[rand.N(len(c.depots))], rand.N(10_000), rand.N(10_000))
 			ops = append(ops, client.Op{Doc: true, Key: fleetKey(i), Value: wagon})
 		}
@@ -68,7 +90,12 @@ func (c crews) awaitStock(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if len(doc.Conflicts) > 0 {
+			built, err := depot.Indexes(ctx)
+			if err != nil {
+				return err
+			}
+			built = slices.DeleteFunc(built, func(index client.Index) bool { return !index.Ready() })
+			if len(doc.Conflicts) > 0 && len(built) == len(indexes) {
 				break
 			}
 			time.Sleep(arrivalPoll)

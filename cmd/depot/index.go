@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/signal"
+)
+
+// buildPoll is how often a build's progress is asked for.
+const buildPoll = 200 * time.Millisecond
+
+type indexCmd struct {
+	Create indexCreateCmd `cmd:"" help:"Declare an index, which every member builds."`
+	List   indexListCmd   `cmd:"" help:"List the indexes, and how far this member has built each."`
+	Delete indexDeleteCmd `cmd:"" help:"Remove an index from every member."`
+}
+
+type indexCreateCmd struct {
+	Name   string   `arg:"" help:"Letters, digits, dots, dashes and underscores."`
+	Fields []string `arg:"" name:"field" sep:"none" help:"1 to 4 paths, such as /batch. Put those that are matched by equality first."`
+	Prefix string   `help:"Only documents whose keys start with this."`
+	// Wait is off since a build among millions of documents takes minutes. Give it in a script that goes on to query.
+	Wait bool `help:"Wait until this member has built it."`
+	remote
+}
+
+func (*indexCreateCmd) Help() string {
+	return help("Declares an index at one member. Each member builds its own in its spare time. Safe to run again.",
+		"depot index create by-batch --prefix part/ /batch /kind --wait")
+}
+
+func (c *indexCreateCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	index, err := depot.CreateIndex(ctx, client.IndexSpec{Name: c.Name, Prefix: c.Prefix, Fields: c.Fields})
+	if err == nil && c.Wait {
+		index, err = awaitIndex(ctx, t, depot, index)
+	}
+	if err != nil {
+		return explainQuery(err)
+	} else if c.JSON {
+		return t.json(index)
+	}
+	t.printf("%s is declared, and is %s\n", index.Name, indexState(index))
+	return nil
+}
+
+func awaitIndex(ctx context.Context, t *terminal, depot *client.Client, index client.Index) (_ client.Index, err error) {
+	bar := t.progress("building", 100, inKeys)
+	defer bar.Finish()
+	for err == nil && !index.Ready() {
+		_ = bar.Set(int(100 * index.Progress))
+		signal.Sleep(ctx, buildPoll)
+		index, err = depot.Index(ctx, index.Name)
+	}
+	return index, err
+}
+
+func indexState(index client.Index) string {
+	if index.Ready() {
+		return index.State
+	}
+	return fmt.Sprintf("%s (%d%%)", index.State, int(100*index.Progress))
+}
+
+type indexListCmd struct{ remote }
+
+func (*indexListCmd) Help() string {
+	return help("Lists the cluster's indexes. Their states and sizes are this member's.", "depot index list")
+}
+
+func (c *indexListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	indexes, err := depot.Indexes(ctx)
+	switch {
+	case err != nil:
+		return err
+	case c.JSON:
+		return t.json(map[string]any{"indexes": indexes})
+	case len(indexes) == 0:
+		t.notef("no indexes")
+		return nil
+	}
+	table := t.table()
+	fmt.Fprintln(table, "NAME\tPREFIX\tFIELDS\tSTATE\tSIZE")
+	for _, index := range indexes {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", index.Name, cmp.Or(index.Prefix, "-"),
+			printable([]byte(strings.Join(index.Fields, " "))), indexState(index), size(index.Bytes))
+	}
+	return table.Flush()
+}
+
+type indexDeleteCmd struct {
+	Name string `arg:"" help:"The index."`
+	remote
+}
+
+func (*indexDeleteCmd) Help() string {
+	return help("Removes an index everywhere, as the news spreads. No document changes.", "depot index delete by-batch")
+}
+
+func (c *indexDeleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	if err := depot.DeleteIndex(ctx, c.Name); err != nil {
+		return explainQuery(err)
+	} else if c.JSON {
+		return t.json(map[string]string{"deleted": c.Name})
+	}
+	t.printf("deleted %s\n", c.Name)
+	return nil
+}
