@@ -95,6 +95,7 @@ export class Client {
     if (response.ok || absent) return response;
     const problem = await response.json().catch(() => ({}));
     const refusal = new Refusal(problem.code, `The depot answered ${response.status}: ${problem.detail ?? response.statusText}`, response.status, problem.in_doubt);
+    Object.assign(refusal, { declare: problem.declare, index: problem.index }); // what a query lacks
     if (refusal.code === "unauthenticated") this.onUnauthenticated(this.#withDoubts(refusal));
     if (refusal.code === "session_lost") {
       this.#session = "";
@@ -125,6 +126,16 @@ export class Client {
     if (!docs) return this.call("v1/kv?" + new URLSearchParams(query), { signal });
     const page = fields(compact(await this.#text("v1/docs?" + new URLSearchParams(query), { signal })));
     return { items: elements(page.get("items")).map(readDocument), next: page.has("next") ? JSON.parse(page.get("next")) : undefined };
+  }
+
+  // query takes and returns JSON as text, so that no number is rounded.
+  async query(body, signal) {
+    return this.#text("v1/query", { method: "POST", body, signal });
+  }
+
+  // setIndex declares an index, or deletes it if there is no declaration.
+  async setIndex(name, declaration) {
+    await this.#text(`v1/indexes/${encodeURIComponent(name)}`, { method: declaration ? "PUT" : "DELETE", body: JSON.stringify(declaration) });
   }
 
   // A key goes in the query, since a browser or a proxy may tidy a path: wagon//7 would become wagon/7.

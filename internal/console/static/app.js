@@ -5,6 +5,7 @@ import { Client } from "./api.js";
 import { Demo, useDemo } from "./demo.js";
 import { discardDrafts, setDraft, storeDrafts, unsavedDrafts, useDrafts } from "./drafts.js";
 import { count, duration, moment, number } from "./format.js";
+import { Indexes } from "./indexes.js";
 import { Network } from "./network.js";
 import { useRates } from "./rate.js";
 import { Records } from "./records.js";
@@ -13,7 +14,7 @@ import { forget, recall, remember } from "./storage.js";
 const statusEveryMs = 2000;
 // A depot answers for its status within a second or so, whatever its disk is doing.
 const statusTimeoutMs = 10_000;
-const views = { network: "Network", documents: "Documents", records: "Values", conflicts: "Conflicts" };
+const views = { network: "Network", documents: "Documents", records: "Values", conflicts: "Conflicts", indexes: "Indexes" };
 
 const Brand = () => html`<span class="brand"><img src="console/icon.svg" alt="" />Depot Ledger</span>`;
 
@@ -98,6 +99,7 @@ function Console({ api, onSignOut }) {
       ${demo && html`<${Demo} api=${api} demo=${demo} route=${route} />`}
       ${view === "network"
         ? status && html`<${Network} api=${api} status=${status} silence=${silence} rates=${rates} />`
+        : view === "indexes" ? status && html`<${Indexes} api=${api} indexes=${status.indexes ?? []} onChanged=${() => setWrites((n) => n + 1)} />`
         : html`<${Records} key=${view} api=${api} route=${route} status=${status} onWritten=${written} onCounted=${setListedConflicts} />`}
     </main>`;
 }

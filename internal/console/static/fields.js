@@ -1,10 +1,13 @@
 // A document as a list of fields, and the patch that changes some of them. Values stay JSON text throughout.
 import { compact, elements, fields } from "./json.js";
 
-const pointer = (names) => names.map((name) => "/" + name.replaceAll("~", "~0").replaceAll("/", "~1")).join("");
+export const pointer = (names) => names.map((name) => "/" + name.replaceAll("~", "~0").replaceAll("/", "~1")).join("");
 const namesOf = (path) => path.split("/").slice(1).map((name) => name.replaceAll("~1", "/").replaceAll("~0", "~"));
 export const label = (path) => path.slice(1);
 export const inside = (path, outer) => path.startsWith(outer + "/");
+
+// valueAt returns what some JSON has at a path, if anything.
+export const valueAt = (json, path) => namesOf(path).reduce((value, name) => fields(value)?.get(name), json);
 
 // readDocument takes a document as the API sends it. Its doc, and each value of a conflict, stay as text.
 export function readDocument(json) {

@@ -120,7 +120,7 @@ function Path({ route }) {
   const parts = route.key.split(/(?<=\/)/);
   return parts.map((part, i) => i === parts.length - 1
     ? part
-    : html`<a href=${link({ ...route, after: "", afterDocument: "", prefix: parts.slice(0, i + 1).join("") })}>${part}</a>`);
+    : html`<a href=${link({ ...route, after: "", afterDocument: "", find: "", under: "", where: "", prefix: parts.slice(0, i + 1).join("") })}>${part}</a>`);
 }
 
 function Single({ siblings: [sibling], form, setForm, write, children }) {

@@ -4,6 +4,7 @@ import { count, duration, excerpt, number } from "./format.js";
 import { label } from "./fields.js";
 import { isConflicted, useChanges, usePage } from "./listing.js";
 import { Record } from "./record.js";
+import { Search } from "./search.js";
 
 // Documents and values have keys of their own. The conflicts list both, each with its own place in the route.
 const documents = { docs: true, title: "Documents", after: "afterDocument" }, values = { docs: false, title: "Values", after: "after" };
@@ -29,19 +30,36 @@ export function Records({ api, route, status, onWritten, onCounted }) {
       <${Page} key=${[space.title, prefix, query.after].join("\n")} api=${api} place=${place} query=${query}
         live=${live} listing=${listing} status=${status} onListed=${onListed} />`;
   };
-  return html`<div class="records">
+  // Among documents, whatever is not a prefix such as wagon/7 is searched for.
+  const searches = view === "documents", searching = searches && Boolean(route.find || route.where);
+  const typed = route.find ?? prefix;
+  const submit = async ({ prefix }) => {
+    const hasKeys = () => api.scan({ docs, prefix, limit: 1 }).then(({ items, next }) => items.length > 0 || next, () => false);
+    const from = location.hash;
+    const lists = !searches || (live && !searching) || !prefix.trim() || prefix.endsWith("/") || (prefix.includes("/") && (await hasKeys()));
+    if (location.hash !== from) return; // the user has moved on
+    go({ view, ...(lists ? { prefix } : { find: prefix.trim() }), key: lists && key, docs: route.docs });
+    relist();
+  };
+  return html`<div class="records ${searching ? "searching" : ""}">
     <section class="card" aria-label="Keys">
-      <form class="bar" role="search" onSubmit=${submitted(({ prefix }) => { go({ view, prefix, key, docs: route.docs }); relist(); })}>
-        <input key=${prefix} name="prefix" aria-label="Prefix" placeholder="Prefix, such as wagon/" defaultValue=${prefix} spellcheck=${false} autocomplete="off" />
-        <button>List</button>
-        <button type="button" aria-pressed=${live} onClick=${() => setLive(!live)}>Watch live</button>
+      <form class="bar" role="search" onSubmit=${submitted(submit)}>
+        <input key=${typed} name="prefix" aria-label=${searches ? "Find" : "Prefix"} defaultValue=${typed} spellcheck=${false} autocomplete="off" autocapitalize="off"
+          placeholder=${searches ? "Key, number or status" : "Prefix, such as wagon/"} />
+        <button>${searches ? "Find" : "List"}</button>
+        ${searching
+          ? html`<a href=${link({ view, key })}>Clear</a>`
+          : html`<button type="button" aria-pressed=${live} onClick=${() => setLive(!live)}>Watch live</button>`}
       </form>
       ${conflicts && status && html`<${Tally} status=${status} prefix=${prefix} onCounted=${onCounted} lists=${spaces[view].map(({ title }) => listed[title])} />`}
-      ${spaces[view].map(list)}
+      ${searches && !searching && html`<a href=${link({ view, under: prefix, where: "[]" })}>Search by fields</a>`}
+      ${searching
+        ? status && html`<${Search} key=${route.find} api=${api} route=${route} indexes=${status.indexes ?? []} listing=${listing} />`
+        : spaces[view].map(list)}
     </section>
-    <section class="card record" aria-label="Record">
+    ${(key || !searching) && html`<section class="card record" aria-label="Record">
       ${key ? html`<${Record} key=${docs + key} api=${api} route=${route} docs=${docs} onRead=${setLatest} onWritten=${written} />` : html`<${Opener} route=${route} conflicts=${conflicts} />`}
-    </section>
+    </section>`}
   </div>`;
 }
 
@@ -98,6 +116,8 @@ function Page({ api, place, query, live, listing, status, onListed }) {
       <span class="quiet" role="status">
         ${looking || unfinished ? (next ? `Looked as far as ${next}` : "Looking…") : !error && items.length === 0 && nothing}
       </span>
+      ${route.view === "records" && query.prefix && whole && items.length === 0 &&
+        html`<a href=${link({ view: "documents", find: query.prefix })}>Search the documents</a>`}
       ${looking && next && html`<button onClick=${() => setPersistent(false)}>Stop</button>`}
       ${unfinished && html`<button onClick=${() => setPersistent(true)}>Keep looking</button>`}
       ${query.after && html`<a href=${link({ ...route, [space.after]: "" })}>First page</a>`}
