@@ -49,8 +49,8 @@ func (c *Client) Indexes(ctx context.Context) ([]Index, error) {
 	return answer.Indexes, err
 }
 
-// Index returns one index, or fails with [ErrNotFound].
-func (c *Client) Index(ctx context.Context, name string) (index Index, _ error) {
+// GetIndex returns one index, or fails with [ErrNotFound].
+func (c *Client) GetIndex(ctx context.Context, name string) (index Index, _ error) {
 	path, err := indexPath(name)
 	if err == nil {
 		err = c.get(ctx, path, &index)

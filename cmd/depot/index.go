@@ -54,7 +54,7 @@ func awaitIndex(ctx context.Context, t *terminal, depot *client.Client, index cl
 	for err == nil && !index.Ready() {
 		_ = bar.Set(int(100 * index.Progress))
 		signal.Sleep(ctx, buildPoll)
-		index, err = depot.Index(ctx, index.Name)
+		index, err = depot.GetIndex(ctx, index.Name)
 	}
 	return index, err
 }

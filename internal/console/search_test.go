@@ -60,7 +60,7 @@ func TestASupervisorFindsWagonsByStatusOrNumber(t *testing.T) {
 	b.press("key begins with fit")
 	b.want(".results tbody a", "fitter/ann")
 	b.find("leeds")
-	b.see(".elsewhere", "No key or indexed field")
+	b.see(".elsewhere", "did not find")
 	b.press("depot in fitter/")
 	b.want(".found b", "0 documents")
 

@@ -36,7 +36,7 @@ export function Search({ api, route, indexes, listing }) {
     ${
       meaning?.hits &&
       html`<details class="elsewhere" open=${!query}>
-        <summary>${choices.length === 0 ? `No key or indexed field begins with “${find}”.` : "Look in another field"}</summary>
+        <summary>${choices.length === 0 ? `A quick search did not find “${find}”.` : "Look in another field"}</summary>
         <p class="quiet">Searched: ${[meaning.whole ? "keys" : "the first kinds of key", ...meaning.searched].join(", ")}.
           ${others.length > 0 && " These fields have no index that is ready, so they take longer:"}</p>
         <p class="chips">${others.map((q) => Choice(q, `${q.where[0][0]}${q.under && ` in ${q.under}`}`))}</p>
