@@ -1,4 +1,4 @@
-# Let the console try a typed word wherever that is cheap, and say where it has not looked
+# The console tries a typed word wherever that is cheap
 
 2027-01-08. In force.
 
