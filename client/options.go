@@ -23,6 +23,12 @@ func IdempotencyKey(key string) WriteOption {
 	return func(req *call) { req.idempotencyKey = key }
 }
 
+// FirstAttempt says that no earlier write with this [IdempotencyKey] can have been forgotten, or that a repeat would do
+// no harm. A replica that says retries_in_doubt then takes the write. One that remembers the key still repeats its answer.
+func FirstAttempt() WriteOption {
+	return func(req *call) { req.unsent = true }
+}
+
 // noTag matches nothing. It stands for the tag of a record that had none.
 const noTag = `""`
 

@@ -197,6 +197,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Check the new core from outside](check-of-the-new-core.md) | 2027-01-08 | In force |
 | [Check that the new core's tests are as strict as the old](audit-of-the-tests.md) | 2027-01-08 | In force |
 | [Late failures of the replica's models, and of a benchmark's verdict](late-failures-of-the-models.md) | 2027-01-08 | In force |
+| [Trace the last leads of the new core, and play fresh schedules](fresh-schedules-of-the-new-core.md) | 2027-01-08 | In force |
 | [Keep one outside checker](one-outside-checker.md) | 2027-01-08 | In force |
 | [Test migration on folders that the real programs wrote](migration-fixtures.md) | 2027-01-08 | In force |
 | [Check release 1.1 against the list of promises](check-of-release-1-1.md) | 2027-01-05 | In force |
@@ -614,6 +615,6 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes23: a read that met damage waited for a compaction that lacked room](bug-holes23-damage-waits-for-a-compaction.md) | 2027-01-06 | Fixed |
 | [Disks53: a refilled member answered without a write that a read-only start held back](bug-disks53-poll-misses-what-is-held-back.md) | 2027-01-06 | Fixed |
 | [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Fixed |
-| [Salvage1: The list of a fork has values from before it that have since been deleted](bug-salvage1-common-past-is-listed.md) | 2027-01-08 | Open |
+| [Salvage1: The list of a fork has values from before it that have since been deleted](bug-salvage1-common-past-is-listed.md) | 2027-01-08 | Fixed |
 | [Twins1: A start cuts an acknowledged edit that the own stream still has](bug-twins1-cut-of-an-acknowledged-edit.md) | 2027-01-08 | Fixed |
 | [Transfers23: A resync never ends on a disk whose every sync takes 150 rounds](bug-transfers23-syncs-of-minutes.md) | 2027-01-06 | Fixed |

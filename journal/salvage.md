@@ -28,6 +28,7 @@ Only the last was built. Giving up is offline, since the fact that begins a gene
 - **A hole's log is entered, and only its remnants are listed.** The design listed both, which would have lost every unsent delete there.
 - **An empty member takes up any generation.** Two that were being refilled filled each other with nothing, and then took themselves for old disks. A mixed schedule found that.
 - **A folder of a later generation is taken.** At first it was refused, which was a dead end in 2 of 500 mixed schedules, where it could not be served either.
+- **An import goes as first attempts.** It chooses its own idempotency keys, so a member that had just been refilled refused it for twenty minutes. Those keys guard only against a batch in flight, which no lost disk has seen: the import's lookups find the rest.
 - **Lost retirements** are given up by putting their origins back in the clock, as far as the records show them. An edit that replaces such a version would otherwise wait for ever.
 
 ## Figures
@@ -45,7 +46,6 @@ The imports that made those keys peaked at 151 and 158 MB. Afterwards both membe
 
 ## What is left
 
-- An import is refused for twenty minutes at a member that was just refilled, since it chooses its own idempotency keys. The command says to use another member.
 - A salvage of one folder at two members at once writes its values twice.
 - A second life whose every overlapping edit is lost, in a folder whose store is lost too, may look like unsent edits, unless the operator gives `--forked`.
 - The lost batch's increment still counts if a later running sum includes it. Taking it off would guess.

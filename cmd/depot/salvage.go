@@ -105,7 +105,7 @@ func (c *salvageCmd) print(t *terminal, report client.SalvageReport) {
 			count(report.Lost, "edit"))
 	}
 	if report.Listed > 0 {
-		t.printf("next: read %s, remove any line that you do not want, and run this at a member that was not refilled: depot import %s\n",
+		t.printf("next: read %s, remove any line that you do not want, and run: depot import %s\n",
 			c.List, shellWord(c.List))
 	}
 	if c.DryRun {

@@ -85,6 +85,9 @@ func (s *salvageStream) List(line salvage.Line) error {
 	} else if line.Value != nil {
 		a.value(line.Value)
 	}
+	if line.MayBeDeleted {
+		a.raw(`,"may_be_deleted":true`)
+	}
 	a.raw(`,"note":`).quote(line.Note).raw("}}\n").spill()
 	return a.err
 }

@@ -54,7 +54,7 @@ func (n *Node) Salvage(ctx context.Context, req SalvageRequest, observer salvage
 	defer n.salvaging.Store(false)
 	opts := salvage.Options{
 		Replica: r.Salvager(), FS: n.opts.FS, Scratch: n.folder.path(scratchDir),
-		DryRun: req.DryRun, Observer: observer, Budget: &n.budget,
+		DryRun: req.DryRun, Observer: observer, Budget: &n.budget, AskKeepers: current.gossip.AskKeepers,
 		AwaitOthers: func(ctx context.Context, waiting func([]string) error) error {
 			return current.gossip.AwaitOthers(ctx, req.Force, func(lacking []causal.MemberID) error {
 				var names []string

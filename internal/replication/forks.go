@@ -1,10 +1,15 @@
 package replication
 
 import (
+	"context"
+	"slices"
+	"sync"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/replication/wire"
 )
 
 // forkRounds is how long a fork is remembered after it last showed.
@@ -13,7 +18,7 @@ const forkRounds = 60
 // newGuard returns the judge of whether this member and a peer mean the same edits by their dots.
 func (g *Gossip) newGuard() *fork.Guard {
 	return fork.NewGuard(fork.Options{
-		Replica: g.Replica, NodeState: g.NodeState, Memory: forkRounds * g.Round, NotResumed: g.NotResumed,
+		Replica: g.Replica, NodeState: g.NodeState, Memory: forkRounds * g.Round, NotResumed: g.NotResumed, Keepers: g.keepers,
 		OnFork: func(f fork.Fork) {
 			g.Counters.Forks.Add(1)
 			g.Logger.Error("a member has used its dots twice, so a link is refused",
@@ -43,9 +48,54 @@ const smallCluster = 8
 // this member's, and can confirm a disk image of it that is older than every log. They are its neighbours however
 // many rings there are.
 func (g *Gossip) keepHashes(members protocol.Members) {
-	kept := members
-	if len(kept) > smallCluster {
-		kept = protocol.Neighbours(g.self, members, 1)
+	g.Replica.Heads().KeepHistoryOf(keepersAmong(members, g.self))
+}
+
+// keepersAmong returns the members that keep one member's hashes, which are also those whose hashes it keeps.
+func keepersAmong(members protocol.Members, of causal.MemberID) []causal.MemberID {
+	if len(members) > smallCluster {
+		return protocol.Neighbours(of, members, 1)
 	}
-	g.Replica.Heads().KeepHistoryOf(kept)
+	return members
+}
+
+// keepers is keepersAmong, by the present roster.
+func (g *Gossip) keepers(of causal.MemberID) []causal.MemberID {
+	members := protocol.Members{of} // which may have been removed
+	for _, m := range g.Replica.Roster().Members() {
+		members = append(members, m.ID)
+	}
+	slices.Sort(members)
+	return keepersAmong(slices.Compact(members), of)
+}
+
+// AskKeepers has the members that keep one origin's hashes judge some of its heads. It believes only those that
+// confirm this member's head of that origin, and so hold the same branch. A head that none can judge is Unknown.
+func (g *Gossip) AskKeepers(ctx context.Context, own causal.Head, heads []causal.Head) []causal.Finding {
+	const patienceRounds = 10
+	ctx, cancel := context.WithTimeout(ctx, patienceRounds*g.Round)
+	defer cancel()
+	peers := append(slices.Clone(g.keepers(own.Origin.Member())), own.Origin.Member())
+	slices.Sort(peers)
+	peers = slices.DeleteFunc(slices.Compact(peers), func(id causal.MemberID) bool { return id == g.self })
+	request, answers := fork.AppendQuestions(nil, append(slices.Clip(heads), own)), make([][]causal.Finding, len(peers))
+	var calls sync.WaitGroup
+	for i, peer := range peers {
+		calls.Go(func() {
+			if conn, hangUp, err := g.call(ctx, peer, wire.KindJudge, request); err == nil {
+				defer hangUp()
+				answers[i], _ = fork.HearFindings(conn, len(heads)+1) // a keeper that is out of reach judges nothing
+			}
+		})
+	}
+	calls.Wait()
+	findings := slices.Repeat([]causal.Finding{causal.Unknown}, len(heads))
+	for _, answer := range answers {
+		if len(answer) > 0 && answer[len(heads)] == causal.Same {
+			for i := range findings {
+				findings[i] = max(findings[i], answer[i])
+			}
+		}
+	}
+	return findings
 }

@@ -45,6 +45,8 @@ type folder struct {
 	// tips has each origin's last batch that can be read, and certain the counters up to which no fork can concern it.
 	tips    map[causal.Origin]causal.Head
 	certain causal.Clock
+	// diverged are the dots that are proved to be of another branch here than in the cluster.
+	diverged causal.DotSet
 
 	// unreadable are the keys whose records do not reflect the clock: its holes, and those that it has given up and the
 	// cluster has not.

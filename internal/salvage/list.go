@@ -17,6 +17,9 @@ type Line struct {
 	Value []byte
 	// Note names the folder, and says why the key is in doubt.
 	Note string
+	// MayBeDeleted says that the cluster may have had this very value, and have deleted or replaced it.
+	// No hash is left to tell. An import refuses such a line.
+	MayBeDeleted bool
 }
 
 // Why a key is only listed.
@@ -131,6 +134,7 @@ func (k *record) list(mine *held, why string) error {
 	line := k.line("")
 	for _, c := range k.copies {
 		line.Note = c.folder.Name + ": " + why
+		line.MayBeDeleted = slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return k.mayBeCommon(c, v, mine) })
 		emit := func(value []byte) error {
 			line.Value, listed = append([]byte{}, value...), true
 			return k.Observer.List(line)
@@ -146,10 +150,20 @@ func (k *record) list(mine *held, why string) error {
 	if listed {
 		return nil
 	}
+	line.MayBeDeleted = false
 	if line.Note = why + "; the folders have nothing of it to import, and may have deleted it"; line.Document {
 		line.Note += ", or some of its fields"
 	}
 	return k.Observer.List(line)
+}
+
+// mayBeCommon reports whether a suspect version that is to be listed may be from before the fork.
+func (k *record) mayBeCommon(c *copyOf, v causal.Version, mine *held) bool {
+	if !k.suspects.Has(v.Dot) || !mine.at.Covers(v.Dot) || c.folder.diverged.Has(v.Dot) {
+		return false
+	}
+	_, unsure, _ := k.unsure(c, v, mine) // the listing meets any error again
+	return unsure
 }
 
 // unsure returns what is left of a version, and whether the replica may lack that.

@@ -99,8 +99,10 @@ type Options struct {
 	// AwaitOthers returns once every other member has all that the replica has now, and the replica
 	// has all that they had by then. Meanwhile it calls waiting with those that it lacks.
 	AwaitOthers func(ctx context.Context, waiting func(names []string) error) error
-	Observer    Observer
-	Budget      *budget.Budget
+	// AskKeepers has other members on the replica's branch, which ends at own, judge some heads of that origin.
+	AskKeepers func(ctx context.Context, own causal.Head, heads []causal.Head) []causal.Finding
+	Observer   Observer
+	Budget     *budget.Budget
 }
 
 // A run is one salvage.

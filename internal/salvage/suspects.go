@@ -12,8 +12,8 @@ import (
 //
 // An origin has forked if two parties have different batches under one of its dots. Often nobody has kept the hash that
 // would show it, so an origin that cannot be compared counts too, if it is a folder's own or its member has doubted it.
-// Its suspect dots are those that are not stable in some folder. Those of an earlier salvage stay suspect, since
-// a member that took parts of both lives may be found only afterwards.
+// Its suspect dots follow the last that is stable, or whose hash shows it to be common. Those of an earlier salvage
+// stay suspect, since a member that took parts of both lives may be found only afterwards.
 func (r *run) findSuspects() error {
 	members, err := r.Replica.Roster(r.ctx)
 	if err != nil {
@@ -29,14 +29,18 @@ func (r *run) findSuspects() error {
 	}
 	var suspects []causal.Range
 	for origin, parties := range origins {
-		switch finding := verdict(parties); {
-		case slices.Contains(r.Forked, origin.Member()):
-			suspects = append(suspects, causal.After(origin, 0))
-		case finding == causal.Forked, finding == causal.Unknown && r.isFolders(origin), len(parties) > 0 && r.foundForked(origin):
-			suspects = append(suspects, causal.After(origin, r.certain(origin)))
-		default:
+		finding, named := verdict(parties), slices.Contains(r.Forked, origin.Member())
+		doubted := finding == causal.Unknown && r.isFolders(origin) || len(parties) > 0 && r.foundForked(origin)
+		if !named && !doubted && finding != causal.Forked {
 			continue
 		}
+		common, err := r.findCommonPast(origin)
+		if err != nil {
+			return err
+		} else if named { // equal hashes may hide parts of both lives
+			common = 0
+		}
+		suspects = append(suspects, causal.After(origin, common))
 		r.report.Forked = append(r.report.Forked, members.Name(origin.Member()))
 	}
 	slices.Sort(r.report.Forked)
@@ -152,6 +156,11 @@ func (r *run) compareTips() (map[causal.Origin][]party, error) {
 			}
 		}
 		maps.Copy(cluster, r.Replica.Judge(passed))
+		for _, tip := range passed {
+			if cluster[tip] == causal.Unknown && r.isFolders(tip.Origin) {
+				cluster[tip] = r.judgeInCluster([]causal.Head{tip})[0]
+			}
+		}
 	}
 	var tips []causal.Head
 	for origin := range origins {

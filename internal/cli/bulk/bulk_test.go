@@ -546,3 +546,11 @@ func TestADocumentThatNeverStopsChangingIsNamedAndHoldsUpNoOther(t *testing.T) {
 		t.Errorf("import: %+v, %v", tally, err)
 	}
 }
+
+func TestALineThatMayBeDeletedIsRejected(t *testing.T) {
+	var l line
+	err := l.parseExported([]byte(`{"key":"k","value":"old","may_be_deleted":true,"note":"why"}`))
+	if err == nil || !strings.Contains(err.Error(), "may have deleted") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -229,13 +229,16 @@ func (im *importer) writeAll(batches [][]line, write func([]line) error) error {
 
 // write names a batch of a chunk by its contents, so that two runs make it once. If the name is taken, the replica would
 // repeat its answer to an earlier run, whose values may have been deleted since. Those that are lacking then take the next name.
+//
+// The name only guards against a batch that is still in flight, since the lookup has found any that landed. So it
+// does not matter if the replica has lost older names, as after a refill, and each write goes as a first attempt.
 func (im *importer) write(ctx context.Context, chunk, batch []line, turn int) error {
 	name := nameOf(batch, turn)
 	taken, err := im.taken(ctx, name, batch[0])
 	if err != nil {
 		return err
 	} else if !taken {
-		_, err := im.depot.Batch(ctx, puts(batch), name)
+		_, err := im.depot.Batch(ctx, puts(batch), name, client.FirstAttempt())
 		if !errors.Is(err, client.ErrIdempotencyMismatch) { // or an earlier run's has just landed, with other conditions
 			return err
 		}
@@ -275,7 +278,7 @@ func nameOf(batch []line, turn int) client.WriteOption {
 // taken reports whether the replica has made a write under name. It asks with a put whose condition is never met,
 // since a retry is looked for first. To read back afterwards could not tell a repeated answer from a crew's quick delete.
 func (im *importer) taken(ctx context.Context, name client.WriteOption, l line) (bool, error) {
-	_, err := im.depot.Put(ctx, l.key, l.value, "", name, client.IfMatch(""))
+	_, err := im.depot.Put(ctx, l.key, l.value, "", name, client.FirstAttempt(), client.IfMatch(""))
 	switch {
 	case errors.Is(err, client.ErrPreconditionFailed):
 		return false, nil

@@ -48,7 +48,7 @@ func (l *line) parseWhole(object []byte, template *KeyTemplate) error {
 var errOnlyANote = errors.New("it has only a note")
 
 // exportedNames are those that a line of an export may have.
-var exportedNames = []string{"key", "value", "value_base64", "doc", "note"}
+var exportedNames = []string{"key", "value", "value_base64", "doc", "note", "may_be_deleted"}
 
 // parseExported reads an object of the form that Export writes. It takes
 // a string "value" as its text, and any other JSON as it is spelled.
@@ -66,6 +66,8 @@ func (l *line) parseExported(object []byte) error {
 	noted := fields["note"] != nil // which is for whoever reads the list that a salvage makes
 	delete(fields, "note")
 	switch value := fields["value"]; {
+	case fields["may_be_deleted"] != nil:
+		return errors.New(`the cluster may have deleted or replaced this value: check it, and remove "may_be_deleted" to import it`)
 	case noted && len(fields) == 1:
 		return errOnlyANote
 	case len(fields) != 2:

@@ -33,6 +33,8 @@ type Options struct {
 	Memory time.Duration
 	// NotResumed are own heads that the operator has vouched for.
 	NotResumed []causal.Dot
+	// Keepers returns the other members that keep a member's hashes.
+	Keepers func(causal.MemberID) []causal.MemberID
 	// OnFork is told of a fork that was not remembered.
 	OnFork func(Fork)
 	// OnWentBack is told each time that a link is refused for this member's own edits. It must end the other links.
@@ -202,10 +204,11 @@ func (g *Guard) changeUnchecked(change func(*nodestate.State)) {
 }
 
 // questions returns the heads that a peer should search its whole log for: the unchecked ones
-// that it or this member made, and those of the origins in which the two have lately differed.
+// that it or this member made or whose hashes it keeps, and those of the origins in which the two have lately differed.
 func (g *Guard) questions(peer causal.MemberID) (heads []causal.Head) {
+	kept := g.Keepers(peer) // whose hashes it keeps in turn
 	for _, h := range g.NodeState.Get().Unchecked {
-		if author := h.Origin.Member(); author == peer || author == g.self {
+		if author := h.Origin.Member(); author == peer || author == g.self || slices.Contains(kept, author) {
 			heads = append(heads, h)
 		}
 	}

@@ -200,11 +200,14 @@ func unjudgedAmong(heads []causal.Head, v verdict) (unjudged []causal.Head) {
 // closeQuestions drops the unchecked heads that the peer has confirmed. A peer that is behind
 // confirms none, since it may hold just the branch that a state delta has left.
 func (m *meeting) closeQuestions() {
-	own, peer := clockOf(m.own.heads), m.peerHas()
+	own, peer, stable := clockOf(m.own.heads), m.peerHas(), m.Replica.Watermark()
 	for i, h := range m.own.questions {
 		finding := m.gotten.findings[len(m.own.heads)+i]
-		forgotten := finding == causal.Unknown && h.Origin.Member() == m.conn.Peer // by the last who could have known
-		if (finding == causal.Same || forgotten) && peer[h.Origin] >= own[h.Origin] {
+		// Its author may have lost its hashes with a disk. Until the head is stable, a member that keeps them may yet return.
+		forgotten := finding == causal.Unknown && h.Origin.Member() == m.conn.Peer && (own[h.Origin] == 0 || stable.Covers(h.Dot))
+		// A head that has shown a fork may be the only sign of it.
+		disputed := slices.ContainsFunc(m.Forks(), func(f Fork) bool { return f.Origin == h.Origin })
+		if (finding == causal.Same || forgotten && !disputed) && peer[h.Origin] >= own[h.Origin] {
 			m.dropUnchecked(h)
 		}
 	}

@@ -52,6 +52,7 @@ const (
 	KindSightings   // the last that is known of members out of reach
 	KindRetirements // all of them, for a peer that has lost some
 	KindProbe       // a request for so many bytes of padding, which come as pings
+	KindJudge       // some heads, and what the peer finds of each
 )
 
 // FrameBytesMax holds the largest batch, with its contexts.

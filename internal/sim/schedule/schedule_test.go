@@ -131,6 +131,17 @@ func TestStateDeltasThatOnceHidAFork(t *testing.T) {
 	t.Run("1078", func(t *testing.T) { play(t, "TestSchedulesOfRejoinedBranches", schedule.Rejoining(1078)) })
 }
 
+// A third life loses its store, and with it the hashes that would tell the first two apart. It then sends a state delta.
+func TestAForkIsFoundThoughItsMachineHasLostItsHashes(t *testing.T) {
+	for _, seed := range []uint64{7700415, 7700331} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed))[schedule.Fork] == 0 {
+				t.Error("no member has found the fork")
+			}
+		})
+	}
+}
+
 // In the first a hole lasts, and there is no fork. In the second a holder has parts of two lives, which only a comparison shows.
 func TestRevertsThatNeedASalvageThoughNoForkIsFound(t *testing.T) {
 	for _, seed := range []uint64{3406, 3071} {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/salvage"
@@ -49,14 +48,20 @@ func TestASalvageOfTheLongerBranchKeepsBothLivesThoughItsForkIsStable(t *testing
 }
 
 // forkAfterUnstableWrite forks a machine after it has written the wagon, while a member is away. Some member
-// then changes the wagon: the machine itself, after a restart, or its peer. It returns the salvage of the machine.
-func forkAfterUnstableWrite(c *sim.Cluster, by string, change func(m *sim.Member)) *sim.Salvaged {
+// then changes the wagon: the machine itself, after a restart, or its peer.
+func forkAfterUnstableWrite(c *sim.Cluster, by string, change func(m *sim.Member)) {
 	a, b, away := abc(c)
 	settle(c)
 	isolate(c, away)
 	a.Put(wagon, "common", causal.Context{})
+	for i := range 100 { // so that a search for the fork takes several steps
+		a.Put(fmt.Sprint("before/", i), "x", causal.Context{})
+	}
 	snapshot := a.Snapshot()
 	a.Put("first", "x", causal.Context{})
+	if c.Config.LogLimit == tinyLog { // so that no log has the fork
+		fill(a, 0, stocked)
+	}
 	c.Converge(a, b)
 	c.Repartition(a)
 	a.Revert(snapshot)
@@ -66,7 +71,6 @@ func forkAfterUnstableWrite(c *sim.Cluster, by string, change func(m *sim.Member
 	c.Converge(b, away)
 	c.Heal()
 	wantStopped(c, a)
-	return c.Salvage(b, a)
 }
 
 func deleteWagon(m *sim.Member) { m.Delete(wagon, m.Get(wagon).Context) }
@@ -80,7 +84,8 @@ func TestASalvageListsARemovalThatItCannotMake(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-				got := forkAfterUnstableWrite(c, "a", change)
+				forkAfterUnstableWrite(c, "a", change)
+				got := c.Salvage(c.Member("b"), c.Member("a"))
 				values := c.Member("b").Values(wagon)
 				check(c, got.Lists(wagon) || !slices.Contains(values, "common"), "the wagon shows %q, and is not listed", values)
 				check(c, slices.Contains(values, "later") == (name == "an overwrite") && !got.Lists("first"), "it lists %v", got.Lines)
@@ -91,11 +96,53 @@ func TestASalvageListsARemovalThatItCannotMake(t *testing.T) {
 
 func TestTheListOfAForkHasNoValueFromBeforeItThatTheClusterHasDeleted(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Salvage1", "the deleted value is listed", func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			got := forkAfterUnstableWrite(c, "b", deleteWagon)
-			check(c, len(got.Values(wagon)) == 0, "the deleted value is listed")
-		})
+	for _, config := range []sim.Config{{Members: 3}, {Members: 3, LogLimit: tinyLog}, {Members: 10, LogLimit: tinyLog}} {
+		for _, at := range []string{"a", "b"} { // a has been refilled, and has no hashes
+			sim.Run(t, config, func(c *sim.Cluster) {
+				forkAfterUnstableWrite(c, "b", deleteWagon)
+				got := c.Salvage(c.Member(at), c.Member("a"))
+				check(c, len(got.Values(wagon)) == 0, "the deleted value is listed")
+				check(c, len(got.Lines) == 1 && got.Lists("second") && !got.Lines[0].MayBeDeleted, "it lists %v", got.Lines)
+			})
+		}
+	}
+}
+
+func TestAListSaysWhatMayBeDeletedIfNoMemberHasTheHashesOfAFork(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		forkAfterUnstableWrite(c, "b", deleteWagon)
+		folder := a.SetAside()
+		c.Await("the refill", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+		for _, m := range c.Members[1:] {
+			m.SetAside()
+			c.Await("the refill", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+		}
+		got := a.Salvage(folder)
+		warned := slices.ContainsFunc(got.Lines, func(line salvage.Line) bool { return line.Key == wagon && line.MayBeDeleted })
+		check(c, warned && len(got.Values("second")) == 1, "it lists %v", got.Lines)
+	})
+}
+
+// The folder's last edit is not stable, and the member that was refilled cannot judge it.
+func TestASalvageOfAnOldImageAtARefilledMemberFindsNoFork(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		settle(c)
+		isolate(c, away)
+		a.Put(wagon, "old", causal.Context{})
+		image := a.Disk.Image()
+		deleteWagon(a)
+		fill(a, 0, stocked)
+		c.Heal()
+		settle(c)
+		a.PowerCut()
+		a.RollBack(image)
+		got := c.Salvage(a, a)
+		check(c, len(got.Forked) == 0 && len(got.Lines) == 0, "it doubts %v, and lists %v", got.Forked, got.Lines)
+		b.Want(wagon)
 	})
 }
 

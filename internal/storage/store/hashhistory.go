@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -161,6 +162,21 @@ func (t *HashHistory) Judge(h causal.Head) causal.Finding {
 func (t *HashHistory) Short(d causal.Dot) causal.Hash {
 	slot, _ := t.slot(d)
 	return causal.Hash(slot)
+}
+
+// After returns a slot for each edit that follows a dot, up to the first that the stored table lacks. The slot
+// is the short hash of the batch that ends with that edit, or zero if none does. The store must be read-only.
+func (t *HashHistory) After(d causal.Dot) (slots []uint32) {
+	w := lenientWalk(t.s.tree)
+	defer w.Close() // what cannot be read is not kept
+	d.Counter++
+	end := causal.Dot{Origin: d.Origin, Counter: math.MaxUint64}
+	for w.Seek(dotKey(tableHashes, pageStart(d)), dotKey(tableHashes, end)); w.Valid(); w.Next() {
+		for run, _ := parseHashRun(w.Key(), w.Value()); run.has(d); d.Counter++ {
+			slots = append(slots, run.slot(d))
+		}
+	}
+	return slots
 }
 
 func (t *HashHistory) slot(d causal.Dot) (_ uint32, kept bool) {
