@@ -352,6 +352,9 @@ func (r *reverts) salvage(members []*sim.Member) {
 			kept = side
 		}
 	}
+	if unmixed := slices.DeleteFunc(slices.Clone(kept), func(m *sim.Member) bool { return r.leftBranch(m, kept) }); len(unmixed) > 0 {
+		kept = unmixed
+	}
 	others := slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return slices.Contains(kept, m) })
 	differs := func(m *sim.Member) bool { return slices.Contains(whole, m) && sameHeads(m, kept[0]) }
 	joined := r.reverted && slices.ContainsFunc(others, differs)
@@ -398,6 +401,15 @@ func (r *reverts) passedUnjudged(m *sim.Member) bool {
 	state, err := nodestate.Load(m.Disk.FS(), sim.DataDir)
 	r.Must(err)
 	return m != r.machine.Member && slices.ContainsFunc(state.Get().Unchecked, func(h causal.Head) bool { return h.Origin == r.taken.Origin() })
+}
+
+// leftBranch reports whether some peers refuse a member for a branch that it held before a state delta, though it may show what they do.
+func (r *reverts) leftBranch(m *sim.Member, peers []*sim.Member) bool {
+	state, err := nodestate.Load(m.Disk.FS(), sim.DataDir)
+	r.Must(err)
+	return saysForked(m) && slices.ContainsFunc(state.Get().Unchecked, func(h causal.Head) bool {
+		return slices.ContainsFunc(peers, func(p *sim.Member) bool { return p.Node().Replica().Heads().Judge(h) == causal.Forked })
+	})
 }
 
 // excuseEarlierLives allows for a state delta that has joined two branches. It may have
