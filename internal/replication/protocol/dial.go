@@ -62,9 +62,21 @@ func (d *dialer) look() {
 	case len(c.links) == 0:
 		d.alone = min(2*d.alone+1, 1+c.members/c.SearchRounds)
 		d.search(d.alone)
-	case missing > 0 || fresh > 0 || d.rounds%c.IdleSearchRounds == 0:
+	case (missing > 0 || fresh > 0) && !d.routesWithheld() || d.rounds%c.IdleSearchRounds == 0:
 		d.search(1)
 	}
+}
+
+// routesWithheld reports whether several peers are catching up, and so relay nothing for now. The lack of a route then
+// does not show that a member is cut off. If a whole cluster is catching up, each member would otherwise link to every other.
+func (d *dialer) routesWithheld() bool {
+	withholding := 0
+	for _, l := range d.c.links {
+		if phase := l.status.Phase; !l.quiet && phase != Live && phase != Halted {
+			withholding++
+		}
+	}
+	return withholding > max(1, len(d.c.links)/3)
 }
 
 // closeBridges closes those of this member's bridges that it can do without, and counts those that are too fresh to tell.
