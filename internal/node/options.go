@@ -18,6 +18,15 @@ import (
 	"depotledger.example/depot/internal/timegap"
 )
 
+// The defaults of `depot serve`, for the options that have none of their own.
+const (
+	DefaultGossipInterval = time.Second
+	DefaultRetention      = 7 * 24 * time.Hour
+	DefaultLogLimit       = 8 << 30
+	DefaultMemory         = 1 << 30
+	DefaultMaxSiblings    = 1024
+)
+
 // DefaultRepairRate leaves room for live edits on a 100 Mbit/s link.
 const DefaultRepairRate = 9 << 20
 

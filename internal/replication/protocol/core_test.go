@@ -396,3 +396,28 @@ func TestAWatermarkThatCannotBeTakenUpIsStillCountedAndToldToLaterLinks(t *testi
 		t.Errorf("%+v", p)
 	}
 }
+
+func TestBridgesAreSoughtOnlyRarelyWhilePeersThatCatchUpWithholdTheirRoutes(t *testing.T) {
+	const rounds = 20
+	for phase, rarely := range map[Phase]bool{Live: false, Halted: false, Joining: true, ReceivingDelta: true} {
+		r := newRig(t)
+		var ids Members
+		for id := range causal.MemberID(100) {
+			ids = append(ids, id+1)
+		}
+		r.step(ids)
+		for _, peer := range r.dialer.neighbours[1:] { // one is missing, as a straggler is
+			r.connect(peer, Status{Phase: phase}, nil)
+		}
+		r.pass(rounds * r.Round)
+		sought := 0
+		for _, entry := range r.log {
+			if ready, ok := entry.(Ready); ok && slices.ContainsFunc(ready.Dial, r.dialer.stranger) {
+				sought++
+			}
+		}
+		if rarely && sought != 1 || !rarely && sought < rounds-3 {
+			t.Errorf("beside peers that are %v it sought %d bridges in %d rounds", phase, sought, rounds)
+		}
+	}
+}

@@ -39,16 +39,22 @@ type fleet struct {
 	members []*member
 	crews   crews
 	meter   meter
+	trace   tracer
 }
 
+// A tracer is told of every event that a core takes, and of what the core has decided.
+type tracer func(at time.Duration, member causal.MemberID, e protocol.Event, decided protocol.Ready)
+
 // Run plays a setting to its end, with every member tuned alike.
-func Run(s Setting, tuning protocol.Tuning) (Result, error) {
+func Run(s Setting, tuning protocol.Tuning) (Result, error) { return runTraced(s, tuning, nil) }
+
+func runTraced(s Setting, tuning protocol.Tuning, trace tracer) (Result, error) {
 	if err := s.check(); err != nil {
 		return Result{}, err
 	} else if min(tuning.Round, tuning.LingerMin, tuning.LingerMax, tuning.HedgeTick) <= 0 || tuning.FramesMax <= 0 {
 		return Result{}, errors.New("the round, the lingers, the hedge's tick and the frames a second must be above zero")
 	}
-	f := &fleet{Setting: s, tuning: tuning, rand: rand.New(rand.NewPCG(s.Seed, 0))}
+	f := &fleet{Setting: s, tuning: tuning, trace: trace, rand: rand.New(rand.NewPCG(s.Seed, 0))}
 	f.crews, f.meter = newCrews(f), meter{f: f}
 	slowness, stolen := f.factors(s.Slowest), f.factors(s.StolenSkew)
 	for i := range s.Members {

@@ -1,13 +1,17 @@
 package fleet
 
 import (
+	"encoding/json"
+	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/alecthomas/kong"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/protocol"
 )
 
@@ -24,11 +28,16 @@ func tuning() protocol.Tuning { return protocol.DefaultTuning(time.Second, 5*tim
 
 func run(t *testing.T, flags string, tuning protocol.Tuning) Result {
 	t.Helper()
+	return runWith(t, flags, tuning, nil)
+}
+
+func runWith(t *testing.T, flags string, tuning protocol.Tuning, trace tracer) Result {
+	t.Helper()
 	var s Setting
 	if _, err := kong.Must(&s).Parse(strings.Fields(flags)); err != nil {
 		t.Fatal(err)
 	}
-	r, err := Run(s, tuning)
+	r, err := runTraced(s, tuning, trace)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,6 +55,43 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 	if other := run(t, small+faults+"--seed=2", tuning()); reflect.DeepEqual(first, other) {
 		t.Error("another seed gave the same run")
+	}
+}
+
+// traceOf returns a line for each step of each core: its event, with any message as it is sent, and its decisions.
+func traceOf(t *testing.T, flags string) (trace []string) {
+	runWith(t, flags, tuning(), func(at time.Duration, member causal.MemberID, e protocol.Event, decided protocol.Ready) {
+		var event any = e
+		switch e := e.(type) { // these hold pointers
+		case protocol.Received:
+			event = fmt.Sprintf("%d %x", e.Peer, e.Message.Append(nil, new(causal.Abridger)))
+		case protocol.Tick:
+			event = e.Blocked
+		}
+		decisions, err := json.Marshal(decided)
+		if err != nil {
+			t.Fatal(err)
+		}
+		trace = append(trace, fmt.Sprintf("%v %d %T %v %s", at, member, e, event, decisions))
+	})
+	return trace
+}
+
+func TestSeedsThatArePlayedTwiceGiveTheSameTraces(t *testing.T) {
+	t.Parallel()
+	var previous []string
+	for seed := 1; seed <= 3; seed++ {
+		flags := small + faults + fmt.Sprint("--members=14 --rate=100 --cut=1 --kill=2 --seed=", seed)
+		first, second := traceOf(t, flags), traceOf(t, flags)
+		for i := range min(len(first), len(second)) {
+			if first[i] != second[i] {
+				t.Fatalf("step %d of seed %d was\n%s\nand then\n%s", i, seed, first[i], second[i])
+			}
+		}
+		if len(first) != len(second) || slices.Equal(first, previous) {
+			t.Fatalf("seed %d took %d steps and then %d, or the same steps as the seed before", seed, len(first), len(second))
+		}
+		previous = first
 	}
 }
 

@@ -100,6 +100,9 @@ func (m *member) doAt(at time.Duration, job func()) {
 func (m *member) step(e protocol.Event) {
 	m.core.Step(m.f.time(), e)
 	r := m.core.Ready()
+	if m.f.trace != nil {
+		m.f.trace(m.f.now, idOf(m.index), e, r)
+	}
 	for _, peer := range r.Send {
 		m.ends[indexOf(peer)].owed = true
 		m.writer.wake()

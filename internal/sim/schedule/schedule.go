@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -90,6 +91,13 @@ func Interrupting(seed uint64) *Schedule {
 			}
 		}, "cut the power of each member as it stages its first chunk")
 	}
+	return s
+}
+
+// Shipped returns a schedule of one of three other kinds, with every setting as `depot serve` has it by default.
+func Shipped(seed uint64) *Schedule {
+	s := [...]func(uint64) *Schedule{Random, Rotting, Faltering}[seed%3](seed)
+	s.Config = sim.Config{Members: s.Config.Members, Round: node.DefaultGossipInterval, LogLimit: node.DefaultLogLimit, Memory: node.DefaultMemory}
 	return s
 }
 

@@ -27,6 +27,10 @@ func TestRandomSchedules(t *testing.T) {
 	playMany(t, schedule.Interrupting, *schedules, schedule.Paths...)
 }
 
+func TestSchedulesWithTheSettingsThatShip(t *testing.T) {
+	playMany(t, schedule.Shipped, (*schedules+3)/4, schedule.Replay, schedule.FullResync)
+}
+
 // These cost more each, so there are fewer.
 func TestSchedulesOfSlowTransfers(t *testing.T) {
 	playMany(t, schedule.SlowTransfers, (*schedules+4)/5, schedule.StateDelta, schedule.Resume, schedule.IncomingAcrossRestart, schedule.Spool)
