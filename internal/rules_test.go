@@ -63,7 +63,7 @@ var layers = [][]string{
 	{"gc", "repair", "view/conflicts", "view/feed", "view/watch"},
 	{"replica", "salvage", "replication/nodestate", "auth/identity"},
 	{"datadir/migrate", "replication/transport", "replication/protocol", "node/scrub"},
-	{"replication/wire"},
+	{"replication/wire", "datadir"},
 	{"replication/fork"},
 	{"replication/stream", "replication/delta", "replication/ranges"},
 	{"replication"},

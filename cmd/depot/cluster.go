@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/auth/identity"
-	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -70,9 +70,9 @@ func (c *clusterInitCmd) found(members []roster.Member) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(foundingWorkers)
-	found := node.FoundLocal
+	found := datadir.FoundLocal
 	if len(members) > 1 && slices.ContainsFunc(members, mayBeElsewhere) {
-		found = node.Found
+		found = datadir.Found
 	}
 	for _, folder := range folders[1:] {
 		group.Go(func() error { return found(vfs.Default, memberDir(folder).data()) })

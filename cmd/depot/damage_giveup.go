@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node"
 )
 
@@ -32,7 +33,7 @@ func (c *damageGiveUpCmd) Run(ctx context.Context, t *terminal) error {
 	}
 	opts := node.Options{Dir: c.Dir.data(), Identity: id, Memory: giveUpMemory, LogLimit: giveUpLogLimit}
 	given, err := node.GiveUp(ctx, opts, !c.DataLoss)
-	if errors.Is(err, node.ErrNothingToGiveUp) {
+	if errors.Is(err, datadir.ErrNothingToGiveUp) {
 		return fail(exitFailed, "depot scrub and depot damage list, while the member runs", "%w", err)
 	} else if err != nil {
 		return err

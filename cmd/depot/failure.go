@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/datadir"
 )
 
 // Exit codes. Scripts depend on them, and docs/cli.md lists them.
@@ -60,7 +60,7 @@ var advice = []failure{
 	{client.ErrDamaged, exitUnavailable, "again in a moment, or another member's --url; depot status says how the repair stands"},
 	{client.ErrDiskFull, exitUnavailable, "freeing space on the member's disk; it then recovers by itself"},
 	{client.ErrDiskFailed, exitUnavailable, "depot status, and another member's --url meanwhile"},
-	{node.ErrForeignBackup, exitFailed, "another backup; to move records between clusters, depot export and depot import"},
+	{datadir.ErrForeignBackup, exitFailed, "another backup; to move records between clusters, depot export and depot import"},
 	{http.ErrSchemeMismatch, exitUnavailable, "http:// in --url: this address is served without TLS"},
 }
 

@@ -13,7 +13,7 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/roster"
 )
 
@@ -73,7 +73,7 @@ func (c *memberAddCmd) tellFolders(authority *identity.Authority, added roster.M
 	var group errgroup.Group
 	group.SetLimit(foundingWorkers)
 	for _, m := range members {
-		group.Go(func() error { return node.NoteGrowth(c.member(m.Name).data()) })
+		group.Go(func() error { return datadir.NoteGrowth(c.member(m.Name).data()) })
 	}
 	for _, m := range known {
 		group.Go(func() error {

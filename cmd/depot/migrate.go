@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/datadir/migrate"
-	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -54,7 +54,7 @@ func (c *migrateCmd) Run(ctx context.Context, t *terminal) error {
 			name, count(plan.Records, "record"), plan.Format, took, size(plan.Bytes), size(plan.Free), plan.Generation)
 	case needed:
 		var records int64
-		records, err = node.Migrate(ctx, c.Dir.data(), id, progress)
+		records, err = datadir.Migrate(ctx, c.Dir.data(), id, progress)
 		result["records"], summary = records, fmt.Sprintf("migrated %s: %s", name, count(records, "record"))
 		if old := filepath.Join(c.Dir.data(), migrate.OldDir); disk.Exists(vfs.Default, old) {
 			result["old"], summary = old, summary+". Remove "+shellWord(old)+" once the cluster has caught up"

@@ -5,7 +5,8 @@ import (
 	"context"
 	"io"
 
-	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/datadir"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 type restoreCmd struct {
@@ -34,7 +35,7 @@ func (c *restoreCmd) Run(ctx context.Context, t *terminal) error {
 	defer context.AfterFunc(ctx, func() { in.Close() })()
 	bar := t.progress("restoring", total, inBytes)
 	migrating := false
-	err = node.Restore(c.Dir.data(), id, io.TeeReader(in, bar), func(records, entries int64) {
+	err = datadir.Restore(vfs.Default, c.Dir.data(), id, io.TeeReader(in, bar), func(records, entries int64) {
 		if !migrating {
 			bar.Finish()
 			bar, migrating = t.progress("migrating", max(entries, 1), inKeys), true

@@ -22,6 +22,7 @@ import (
 	"depotledger.example/depot/internal/budget/heaplimit"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/console"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/datadir/migrate"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/node"
@@ -143,7 +144,7 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	if err != nil && ctx.Err() != nil {
 		return nil // a signal is a clean stop, however early it comes
 	}
-	if errors.Is(err, node.ErrForeignFolder) || errors.Is(err, format.ErrUnreadable) || errors.As(err, new(*migrate.Refusal)) {
+	if errors.Is(err, datadir.ErrForeignFolder) || errors.Is(err, format.ErrUnreadable) || errors.As(err, new(*migrate.Refusal)) {
 		return fail(exitUsage, "", "start %s: %w", id.Self().Name, err)
 	} else if err != nil {
 		return fmt.Errorf("start %s: %w", id.Self().Name, err)

@@ -15,7 +15,8 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/token"
-	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/datadir"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 func TestEveryCallNeedsAGoodTokenAndItsRight(t *testing.T) {
@@ -138,7 +139,7 @@ func TestABackupRestores(t *testing.T) {
 	d.put("k", "v")
 	backup := d.do("GET", "/v1/backup", "").is(200).body
 	d.loseDisk()
-	d.must(node.Restore(d.data(), d.id, bytes.NewReader(backup), nil))
+	d.must(datadir.Restore(vfs.Default, d.data(), d.id, bytes.NewReader(backup), nil))
 	d.acceptStale = true
 	d.start().get("k").holds("v")
 }

@@ -19,6 +19,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -54,7 +55,7 @@ func found(t testing.TB) *depot {
 	d := &depot{t: t, dir: t.TempDir(), scheme: "http", opts: Options{Memory: 32 << 20, Logger: quiet}, stop: func() {}}
 	d.client = &http.Client{Transport: &http.Transport{}, Timeout: 2 * patience}
 	d.must(identity.Found(d.dir, []roster.Member{{ID: 1, Name: "a", Address: "127.0.0.1:1"}, {ID: 2, Name: "b", Address: "127.0.0.1:2"}}))
-	d.must(node.FoundLocal(vfs.Default, d.data()))
+	d.must(datadir.FoundLocal(vfs.Default, d.data()))
 	var err error
 	d.authority, err = identity.LoadAuthority(filepath.Join(d.dir, identity.AdminDir))
 	d.must(err)

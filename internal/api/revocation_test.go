@@ -13,7 +13,8 @@ import (
 
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/token"
-	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/datadir"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 const expectContinue = "Expect: 100-continue\r\n"
@@ -81,7 +82,7 @@ func TestAMemberThatMayHaveMissedARevocationListsNone(t *testing.T) {
 		backup := d.do("GET", "/v1/backup", "").is(200).body
 		d.revoke(d.authority.NewGrant(token.Read)).is(200)
 		d.loseDisk()
-		d.must(node.Restore(d.data(), d.id, bytes.NewReader(backup), nil))
+		d.must(datadir.Restore(vfs.Default, d.data(), d.id, bytes.NewReader(backup), nil))
 		d.start().do("GET", revocationsPath, "").refused(503, syncing)
 	})
 	t.Run("it is removed", func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -47,7 +48,7 @@ func FuzzRestore(f *testing.F) {
 func restored(t testing.TB, id *identity.Identity, backup []byte) (contents string, refusal error) {
 	files := vfstest.NewMem()
 	dir := files.PathJoin("data", replica.StoreDir)
-	if refusal = node.RestoreOn(files, "data", id, bytes.NewReader(backup)); refusal != nil {
+	if refusal = datadir.Restore(files, "data", id, bytes.NewReader(backup), nil); refusal != nil {
 		if disk.Exists(files, dir) {
 			t.Fatalf("a store is left after the refusal %q", refusal)
 		}
@@ -70,7 +71,7 @@ func sampleBackup(t testing.TB) (*identity.Identity, []byte) {
 	dir, files := t.TempDir(), vfstest.NewMem()
 	must(t, identity.Found(dir, []roster.Member{{ID: 1, Name: "a", Address: "a:1"}, {ID: 2, Name: "b", Address: "b:1"}}))
 	id, err := identity.Load(filepath.Join(dir, "a", identity.MemberDir))
-	must(t, errors.Join(err, node.FoundLocal(files, "data")))
+	must(t, errors.Join(err, datadir.FoundLocal(files, "data")))
 	n, err := node.Start(node.Options{
 		Dir: "data", Identity: id, FS: files, Network: &deadProxy{}, Logger: slog.New(slog.DiscardHandler),
 		GossipInterval: time.Second, Retention: time.Hour, LogLimit: 1 << 20, Memory: 1 << 20, MaxSiblings: 1,

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/format"
-	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
 )
@@ -44,7 +44,7 @@ func TestABackupOfALaterFormatOrOfNoneIsRefused(t *testing.T) {
 				c.Must(archive.WriteHeader(&tar.Header{Name: name}))
 			}
 			c.Must(archive.Close())
-			err := node.RestoreOn(a.Disk.FS(), sim.DataDir, a.Options.Identity, &backup)
+			err := datadir.Restore(a.Disk.FS(), sim.DataDir, a.Options.Identity, &backup, nil)
 			if !errors.Is(err, format.ErrUnreadable) || !strings.Contains(err.Error(), advice) || len(a.Disk.Files("")) > 0 {
 				c.T.Errorf("with %s the restore gave %v, or wrote something", second, err)
 			}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -110,3 +111,18 @@ func (n *Node) AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 // Behind reports whether this member is cut off or catching up, and for how long it has been.
 func (n *Node) Behind() (time.Duration, bool) { return n.incarnation.Load().gossip.Behind() }
+
+// CheckSession returns the error that a call would get from a client whose last answer came at the moment after.
+func (n *Node) CheckSession(after replica.Session) error {
+	_, err := n.admit(after)
+	return err
+}
+
+// Backup writes an archive of the records as they are at one moment.
+func (n *Node) Backup(ctx context.Context, w io.Writer) error {
+	r, err := admitRead(n, replica.Session{})
+	if err != nil {
+		return err
+	}
+	return n.folder.Backup(ctx, r, w)
+}

@@ -35,8 +35,8 @@ func (n *Node) MemberName(id causal.MemberID) string {
 // Revoked reports whether the token with that ID has been revoked, or may have been for all that this member can tell.
 func (n *Node) Revoked(tokenID string) bool {
 	current := n.incarnation.Load()
-	unknown := current.gossip.RosterUnknown()                                  // first, since it ends once the roster is whole
-	_, heard := slices.BinarySearch(n.folder.nodeState.Get().Revoked, tokenID) // likewise, it is dropped once the roster has it
+	unknown := current.gossip.RosterUnknown()                                // first, since it ends once the roster is whole
+	_, heard := slices.BinarySearch(n.folder.State().Get().Revoked, tokenID) // likewise, it is dropped once the roster has it
 	return unknown || heard || current.replica.Membership().Awaits(roster.Fact{Revoked: tokenID}) || n.roster().Revoked(tokenID)
 }
 
@@ -199,7 +199,7 @@ func readyReplica(n *Node) (*replica.Replica, error) {
 func (n *Node) departing() bool { return n.roster().Leaving(n.Self().ID) || n.removed() }
 
 func (n *Node) removed() bool {
-	return n.roster().Removed(n.Self().ID) || n.folder.nodeState.Get().Removed
+	return n.roster().Removed(n.Self().ID) || n.folder.State().Get().Removed
 }
 
 // Withdrawn reports whether this member serves no records, since it knows that it is removed and gets no more deletes or

@@ -1,5 +1,5 @@
-// Package node is one running member: a replica, its gossip, and the judgement
-// of whether its disk can be trusted. It is what the API serves.
+// Package node is one running member: it wires a data folder, its replica and its gossip
+// together. It is what the API serves.
 //
 // The disk and the network are parameters, so whole clusters of this code can
 // run inside one test.
@@ -9,12 +9,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/repair"
 	"depotledger.example/depot/internal/replica"
@@ -40,8 +40,7 @@ var (
 type Node struct {
 	opts      Options
 	started   time.Time
-	lock      io.Closer
-	folder    folder
+	folder    *datadir.Folder
 	endpoint  *transport.Endpoint
 	counters  replication.Counters
 	absences  absences
@@ -73,7 +72,6 @@ func Start(opts Options) (*Node, error) {
 	}
 	opts = opts.withDefaults()
 	n := &Node{budget: budget.Budget{Cores: opts.Cores, Used: opts.Used}, opts: opts, started: time.Now(), failure: signal.NewNudge()}
-	n.folder.opts = &n.opts
 	connectTimeout := max(opts.GossipInterval*19/10, 500*time.Millisecond) // it ends in time for the next round's calls
 	n.endpoint = &transport.Endpoint{
 		Identity: opts.Identity, Network: opts.Network,
@@ -99,20 +97,10 @@ func Start(opts Options) (*Node, error) {
 }
 
 func (n *Node) start(ctx context.Context) (err error) {
-	var old bool
-	if n.lock, old, err = lockAnyFolder(n.opts.FS, n.opts.Dir); err != nil {
+	if n.folder, err = datadir.Open(ctx, n.opts.folder()); err != nil {
 		return err
-	} else if old {
-		err = n.migrateAtStart(ctx)
-	}
-	if err == nil {
-		err = n.folder.inspect()
-	}
-	if err == nil {
-		err = n.open(n.opts.AcceptStaleData)
-	}
-	if err != nil {
-		return errors.Join(err, n.lock.Close())
+	} else if err := n.open(n.opts.AcceptStaleData); err != nil {
+		return errors.Join(err, n.folder.Unlock())
 	}
 	n.exporting = n.opts.AcceptStaleData && n.removed()
 	return nil
@@ -124,15 +112,13 @@ func (n *Node) Close() error {
 	n.stop()
 	n.incarnation.Load().replica.Interrupt()
 	n.keeper.Wait()
-	err := n.incarnation.Load().close()
-	n.folder.renewMarks()
-	return errors.Join(err, n.lock.Close())
+	return errors.Join(n.incarnation.Load().close(), n.folder.Close())
 }
 
 // keep looks after the node until it closes.
 func (n *Node) keep(ctx context.Context) {
 	var log conditionLog
-	for round := 1; ; round++ {
+	for {
 		began, current := time.Now(), n.incarnation.Load()
 		var err error
 		switch lifecycle.Next(n.observe(current)) {
@@ -141,11 +127,11 @@ func (n *Node) keep(ctx context.Context) {
 		case lifecycle.Reopen:
 			err = n.reopen(current, nil)
 		case lifecycle.SendOnly: // the gossip does the sending
-			current.editRecovery.survey(ctx, current)
+			current.recovery.Survey(ctx)
 		case lifecycle.CatchUp:
-			n.recoverEdits(ctx, current)
+			current.recoverEdits(ctx)
 		case lifecycle.Serve:
-			n.recoverEdits(ctx, current)
+			current.recoverEdits(ctx)
 			listUndeclared(ctx, n, current)
 			recordBans(ctx, n, current)
 			drain(ctx, n, current)
@@ -155,9 +141,7 @@ func (n *Node) keep(ctx context.Context) {
 		if err != nil {
 			n.opts.Logger.Error("cannot open the replica again, and will go on trying", "error", err)
 		}
-		if round%markerRounds == 0 || n.folder.markerSpent() {
-			n.folder.renewMarks()
-		}
+		n.folder.Tend()
 		log.update(n)
 		if !n.failure.Await(ctx, n.opts.GossipInterval-time.Since(began)) {
 			return
@@ -168,7 +152,7 @@ func (n *Node) keep(ctx context.Context) {
 // observe is incarnation.observe, with what takes a look at the disk.
 func (n *Node) observe(current *incarnation) lifecycle.Observed {
 	o := current.observe()
-	o.HasRoom = o.Failure == lifecycle.NoRoom && n.folder.hasRoom()
+	o.HasRoom = o.Failure == lifecycle.NoRoom && n.folder.HasRoom()
 	return o
 }
 

@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/storage/envelope"
@@ -110,4 +111,8 @@ func (o Options) withDefaults() Options {
 		o.WallClock = time.Now
 	}
 	return o
+}
+
+func (o Options) folder() datadir.Options {
+	return datadir.Options{FS: o.FS, Dir: o.Dir, Identity: o.Identity, Logger: o.Logger, WallClock: o.WallClock, Memory: o.Memory, Retention: o.Retention}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -52,7 +53,7 @@ func (m machine) serve(id *identity.Identity, use func(*node.Node)) error {
 // install copies a new founder's data folder over what is there.
 func (m machine) install() {
 	issued := newMachine(m.t)
-	must(m.t, errors.Join(node.FoundLocal(vfs.Default, issued.data), os.MkdirAll(m.data, 0o700)))
+	must(m.t, errors.Join(datadir.FoundLocal(vfs.Default, issued.data), os.MkdirAll(m.data, 0o700)))
 	files, err := os.ReadDir(issued.data)
 	must(m.t, err)
 	for _, f := range files {
@@ -105,7 +106,7 @@ func TestAFolderIsRefusedToAllButItsOwner(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)
-			must(t, node.FoundLocal(vfs.Default, m.data))
+			must(t, datadir.FoundLocal(vfs.Default, m.data))
 			m.wantStale(owner, false)
 			c.since(m)
 			for range 2 {
@@ -121,7 +122,7 @@ func TestAFounderTakesAStoreThatNoMemberHasServed(t *testing.T) {
 	owner, _ := founders(t)
 	m := newMachine(t)
 	dir := filepath.Join(m.data, replica.StoreDir)
-	must(t, errors.Join(node.FoundLocal(vfs.Default, m.data), os.Mkdir(dir, 0o700)))
+	must(t, errors.Join(datadir.FoundLocal(vfs.Default, m.data), os.Mkdir(dir, 0o700)))
 	s, err := store.Open(store.Options{FS: vfs.Default, Dir: dir})
 	must(t, err)
 	must(t, errors.Join(s.Flush(t.Context()), s.Close()))
@@ -131,7 +132,7 @@ func TestAFounderTakesAStoreThatNoMemberHasServed(t *testing.T) {
 func TestAFoundersFolderThatIsCopiedOverItsOwnReplicaMakesItOld(t *testing.T) {
 	owner, _ := founders(t)
 	m := newMachine(t)
-	must(t, node.FoundLocal(vfs.Default, m.data))
+	must(t, datadir.FoundLocal(vfs.Default, m.data))
 	m.wantStale(owner, false)
 	m.install()
 	m.wantStale(owner, true)
@@ -145,7 +146,7 @@ func TestARestoreRefusesAnotherOwnersFolder(t *testing.T) {
 	m.wantStale(stranger, true)
 	m.remove(replica.StoreDir)
 	m.remove(replica.LogDir)
-	if err := node.Restore(m.data, id, bytes.NewReader(backup), nil); !errors.Is(err, node.ErrForeignFolder) {
+	if err := datadir.Restore(vfs.Default, m.data, id, bytes.NewReader(backup), nil); !errors.Is(err, datadir.ErrForeignFolder) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -154,7 +155,7 @@ func TestAFolderThatIsMovedAsideAndBackIsOldIfAnotherWasServedMeanwhile(t *testi
 	owner, _ := founders(t)
 	for _, anotherServed := range []bool{false, true} {
 		m := newMachine(t)
-		must(t, node.FoundLocal(vfs.Default, m.data))
+		must(t, datadir.FoundLocal(vfs.Default, m.data))
 		m.wantStale(owner, false)
 		must(t, os.Rename(m.data, m.data+".old"))
 		if anotherServed {
@@ -172,7 +173,7 @@ func TestWhatAnEarlierClusterLeftBesideTheFolderMakesNoFounderWait(t *testing.T)
 	owner, _ := founders(t)
 	m := newMachine(t)
 	m.wantStale(earlier, true)
-	must(t, errors.Join(os.Rename(m.data, m.data+".old"), node.FoundLocal(vfs.Default, m.data)))
+	must(t, errors.Join(os.Rename(m.data, m.data+".old"), datadir.FoundLocal(vfs.Default, m.data)))
 	m.wantStale(owner, false)
 }
 
@@ -180,7 +181,7 @@ func TestWhatAnEarlierClusterLeftBesideTheFolderMakesNoFounderWait(t *testing.T)
 func TestAFoundingFolderBeginsNoClusterThatHasGrown(t *testing.T) {
 	owner, _ := founders(t)
 	issued, rebuilt := newMachine(t), newMachine(t)
-	must(t, errors.Join(node.NoteGrowth(issued.data), node.FoundLocal(vfs.Default, issued.data), node.NoteGrowth(issued.data)))
+	must(t, errors.Join(datadir.NoteGrowth(issued.data), datadir.FoundLocal(vfs.Default, issued.data), datadir.NoteGrowth(issued.data)))
 	must(t, os.CopyFS(rebuilt.data, os.DirFS(issued.data)))
 	for name, m := range map[string]machine{"the copy": rebuilt, "the original": issued} {
 		must(t, m.serve(owner, func(*node.Node) {}))
@@ -194,10 +195,10 @@ func TestAFoundingFolderBeginsNoClusterThatHasGrown(t *testing.T) {
 func TestAFolderOfRelease1StillServesItsOwner(t *testing.T) {
 	owner, neighbour := founders(t)
 	m := newMachine(t)
-	must(t, node.FoundLocal(vfs.Default, m.data))
+	must(t, datadir.FoundLocal(vfs.Default, m.data))
 	m.wantStale(owner, false)
 	m.asRelease1LeftIt()
-	if err := m.serve(neighbour, func(*node.Node) {}); !errors.Is(err, node.ErrForeignFolder) {
+	if err := m.serve(neighbour, func(*node.Node) {}); !errors.Is(err, datadir.ErrForeignFolder) {
 		t.Errorf("another member got %v", err)
 	}
 	m.wantStale(owner, false)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
@@ -54,7 +55,7 @@ func TestAMemberOfAnotherProtocolIsRefusedAndNamedInTheLog(t *testing.T) {
 
 	logged, log := io.Pipe()
 	data := filepath.Join(dir, "york", "data")
-	must(node.FoundLocal(vfs.Default, data))
+	must(datadir.FoundLocal(vfs.Default, data))
 	n, err := node.Start(node.Options{
 		Dir: data, Identity: newer, Network: socket{&transport.TCP{}, york}, Logger: slog.New(slog.NewTextHandler(log, nil)),
 		GossipInterval: 20 * time.Millisecond, Retention: time.Hour, LogLimit: 1 << 20, Memory: 4 << 20, MaxSiblings: 1,

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
@@ -28,7 +29,7 @@ func TestARemovedMemberCannotKeepACallOpenByNeverSayingWhatItWants(t *testing.T)
 	stolen, err := identity.Load(filepath.Join(dir, "leeds", identity.MemberDir))
 	must(t, err)
 	data := filepath.Join(dir, "york", "data")
-	must(t, node.FoundLocal(vfs.Default, data))
+	must(t, datadir.FoundLocal(vfs.Default, data))
 	n, err := node.Start(node.Options{
 		Dir: data, Identity: own, Network: socket{&transport.TCP{}, ln}, Logger: slog.New(slog.DiscardHandler),
 		GossipInterval: 20 * time.Millisecond, Retention: time.Hour, LogLimit: 1 << 20, Memory: 4 << 20, MaxSiblings: 1,

@@ -18,6 +18,11 @@ import (
 	"depotledger.example/depot/internal/roster"
 )
 
+// FormatStatus gives the format of all that a member sends and stores.
+type FormatStatus struct {
+	InUse int `json:"in_use"`
+}
+
 // SiblingLimits are how many siblings, and bytes of them, this member lets its own clients give one key.
 type SiblingLimits struct {
 	Count int   `json:"count"`
@@ -139,7 +144,7 @@ func (n *Node) Status() Status {
 
 // unshared counts the edits that may be on this disk alone, with those of a log that was set aside.
 func (in *incarnation) unshared(facts health.Facts) uint64 {
-	outside := in.editRecovery.othersOutside(in.replica) // first, so that one which is put back meanwhile is not missed
+	outside := in.recovery.OthersOutside() // first, so that one which is put back meanwhile is not missed
 	if facts.Removed && !facts.Owes && !facts.Forced {
 		return outside // it has no member in reach, but the last to refuse it held all
 	}
@@ -184,11 +189,11 @@ func forkOf(view replication.View, members *roster.Roster, self causal.MemberID)
 
 // facts gathers what the conditions are judged from.
 func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
-	members, self, disk := current.replica.Roster(), n.Self().ID, n.folder.nodeState.Get()
+	members, self, disk := current.replica.Roster(), n.Self().ID, n.folder.State().Get()
 	f := health.Facts{
 		Now: time.Now(), Retention: view.Retention, RetentionSetting: n.opts.Retention, CertificateExpiry: n.opts.Identity.Expiry(),
 		Failure: current.replica.Failure(), NoRoom: view.NoRoom, DiskFull: current.replica.Volume().Full(),
-		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unsent: current.editRecovery.unsent(current.replica, view.Unsent), Stranded: view.Unsent.Stranded,
+		Stale: disk.Stale, Refused: view.Refused, Incomplete: len(disk.Floor) > 0, Unsent: current.recovery.Unsent(view.Unsent), Stranded: view.Unsent.Stranded,
 		Isolated: view.Links == 0 && len(view.Peers) > 0,
 		Leaving:  members.Leaving(self), NoneStays: members.NoneStays(), Removed: members.Removed(self) || disk.Removed,
 		Forced: disk.Forced || members.Forced(self),
@@ -196,16 +201,16 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Owing:  members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
 	}
-	f.DamagedRanges, f.SetAside = len(n.Damaged()), n.folder.quarantined(quarantinedStorePrefix)
+	f.DamagedRanges, f.SetAside = len(n.Damaged()), n.folder.QuarantinedStores()
 	f.NoGoodCopy, f.RetirementsLost = current.upkeep.repairer.Stuck(), current.replica.Origins().Lost()
 	f.Wait, f.Superseded = waitOf(view, members, disk.Stale), disk.Stale == nodestate.Superseded
 	if disk.WaitingSince != 0 {
 		f.Wait.Since = time.Unix(disk.WaitingSince, 0).UTC()
 	}
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
-	f.RecoveringEdits, f.RetriesInDoubt = current.editRecovery.urgent.Load(), current.replica.RetriesInDoubt()
+	f.RecoveringEdits, f.RetriesInDoubt = current.recovery.Urgent(), current.replica.RetriesInDoubt()
 	f.LogDamaged = current.replica.Log().Damaged()
-	f.StrandedLogs, f.StrandedEdits = current.editRecovery.stranded(current.replica)
+	f.StrandedLogs, f.StrandedEdits = current.recovery.Stranded()
 	if f.DiskFull = f.DiskFull || current.replica.AwaitsRoom(); classify(f.Failure) == lifecycle.TimeGap { // the disk has not failed
 		f.Failure = nil
 	}

@@ -100,7 +100,7 @@ type bare struct {
 	serial string
 }
 
-// Identify implements node.Identifier.
+// Identify implements datadir.Identifier.
 func (b bare) Identify(path string) (string, error) {
 	if _, err := b.Stat(path); err != nil {
 		return "", err
@@ -342,7 +342,7 @@ func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: total, AvailBytes: free}, nil
 }
 
-// Identify implements node.Identifier.
+// Identify implements datadir.Identifier.
 func (m *mount) Identify(path string) (string, error) {
 	m.disk.mu.Lock()
 	defer m.disk.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
@@ -59,7 +60,7 @@ func (m *Member) GiveUp() Folder {
 }
 
 // TryGiveUp is GiveUp, but leaves the member stopped.
-func (m *Member) TryGiveUp() (Folder, node.GivenUp, error) {
+func (m *Member) TryGiveUp() (Folder, datadir.GivenUp, error) {
 	_ = m.Stop()
 	m.cluster.Note("%s gives up its damaged ranges", m)
 	opts := m.Options

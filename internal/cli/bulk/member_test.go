@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/api"
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -29,7 +30,7 @@ func startMember(t *testing.T) member {
 	dir, quiet := t.TempDir(), slog.New(slog.DiscardHandler)
 	data := filepath.Join(dir, "york", "data")
 	must(t, identity.Found(dir, []roster.Member{{ID: 1, Name: "york", Address: "127.0.0.1:7401"}}))
-	must(t, node.FoundLocal(vfs.Default, data))
+	must(t, datadir.FoundLocal(vfs.Default, data))
 	token, err := os.ReadFile(filepath.Join(dir, identity.AdminDir, identity.TokenFile))
 	must(t, err)
 	id, err := identity.Load(filepath.Join(dir, "york", identity.MemberDir))

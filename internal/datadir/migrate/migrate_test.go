@@ -12,10 +12,10 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/datadir/migrate"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/lab/fixture"
-	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -72,7 +72,7 @@ func TestABackupIsRestoredWithWhatItHeld(t *testing.T) {
 		f, members := unpack(t, name)
 		for _, m := range members {
 			m.disk = disktest.New()
-			must(t, node.RestoreOn(m.disk, dataDir, m.id, bytes.NewReader(read(t, f.Backup(m.name)))))
+			must(t, datadir.Restore(m.disk, dataDir, m.id, bytes.NewReader(read(t, f.Backup(m.name))), nil))
 			m.start()
 			if m.node.AwaitGreeting(); m.node.Ready() {
 				t.Errorf("%s answers from a backup before it has heard from the others", m.name)
@@ -90,7 +90,7 @@ func TestARestoredBackupCatchesUpWithMigratedMembers(t *testing.T) {
 		f, members := unpack(t, name)
 		crewe := members[2]
 		crewe.disk = disktest.New()
-		must(t, node.RestoreOn(crewe.disk, dataDir, crewe.id, bytes.NewReader(read(t, f.Backup(crewe.name)))))
+		must(t, datadir.Restore(crewe.disk, dataDir, crewe.id, bytes.NewReader(read(t, f.Backup(crewe.name))), nil))
 		for _, m := range members {
 			m.start()
 		}
@@ -156,7 +156,7 @@ func TestAPowerCutInARestoreLeavesAnEmptyDiskOrTheBackup(t *testing.T) {
 	f, members := unpack(t, "1.1-killed")
 	m, backup := members[0], read(t, f.Backup("york"))
 	m.disk = disktest.New()
-	for _, cut := range m.disk.CutEverywhere(new(atomic.Uint64), func() { must(t, node.RestoreOn(m.disk, dataDir, m.id, bytes.NewReader(backup))) }) {
+	for _, cut := range m.disk.CutEverywhere(new(atomic.Uint64), func() { must(t, datadir.Restore(m.disk, dataDir, m.id, bytes.NewReader(backup), nil)) }) {
 		m.disk = cut.Disk
 		must(t, m.tryStart(true))
 		if page := m.call("GET", "/v1/kv?limit=1", "").Body.String(); strings.Contains(page, "siblings") {
@@ -188,7 +188,7 @@ func TestAnEventThatIsNotStableIsRefused(t *testing.T) {
 		f, members := unpack(t, name)
 		for _, m := range members[:2] {
 			m.refused(reason, "until every member has caught up")
-			err := node.RestoreOn(disktest.New(), dataDir, m.id, bytes.NewReader(read(t, f.Backup(m.name))))
+			err := datadir.Restore(disktest.New(), dataDir, m.id, bytes.NewReader(read(t, f.Backup(m.name))), nil)
 			if err == nil || !strings.Contains(err.Error(), "later backup") {
 				t.Errorf("restoring %s's backup of %s: got %v, want a refusal", m.name, name, err)
 			}
@@ -222,7 +222,7 @@ func TestAnotherMembersFolderIsLeftAsItIs(t *testing.T) {
 		york, leeds := members[0], members[1]
 		york.disk = leeds.disk
 		before := contents(t, york.disk, dataDir)
-		if err := york.tryStart(false); !errors.Is(err, node.ErrForeignFolder) || !maps.Equal(contents(t, york.disk, dataDir), before) {
+		if err := york.tryStart(false); !errors.Is(err, datadir.ErrForeignFolder) || !maps.Equal(contents(t, york.disk, dataDir), before) {
 			t.Errorf("%s: got %v, want a refusal that changes nothing", name, err)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -141,10 +142,10 @@ func TestABackupOfALiveNodeBringsBackAClusterThatLostEveryDisk(t *testing.T) {
 			m.Wipe()
 		}
 		for _, cut := range []int{len(backup) / 2, len(backup) - 1600} {
-			check(c, node.RestoreOn(a.Disk.FS(), sim.DataDir, a.Options.Identity, bytes.NewReader(backup[:cut])) != nil, "a backup cut at %d of %d bytes was restored", cut, len(backup))
+			check(c, datadir.Restore(a.Disk.FS(), sim.DataDir, a.Options.Identity, bytes.NewReader(backup[:cut]), nil) != nil, "a backup cut at %d of %d bytes was restored", cut, len(backup))
 		}
 		a.Restore(backup)
-		check(c, node.RestoreOn(a.Disk.FS(), sim.DataDir, a.Options.Identity, bytes.NewReader(backup)) != nil, "a restore overwrote a replica")
+		check(c, datadir.Restore(a.Disk.FS(), sim.DataDir, a.Options.Identity, bytes.NewReader(backup), nil) != nil, "a restore overwrote a replica")
 		for _, m := range c.Members {
 			m.Start()
 		}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/store"
@@ -279,7 +279,7 @@ func TestAFolderOfALaterGenerationRemovesNothingThatItHadGivenUp(t *testing.T) {
 		check(c, len(got.Warnings) == 1, "it warns of %q", got.Warnings)
 		wantRepaired(c, stocked+1)
 		_, _, err := b.TryGiveUp()
-		wantError(c, "giving up with no damage", err, node.ErrNothingToGiveUp)
+		wantError(c, "giving up with no damage", err, datadir.ErrNothingToGiveUp)
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -591,7 +591,7 @@ func TestEditsThatWerePutBackLongAgoStayDeletedThoughTheRetirementsAreLost(t *te
 				if c.Must(a.Stop()); restored {
 					files := a.Disk.FS()
 					c.Must(errors.Join(disk.RemoveAll(files, sim.DataDir+"/store"), disk.RemoveAll(files, sim.DataDir+"/log")))
-					c.Must(node.RestoreOn(files, sim.DataDir, a.Options.Identity, bytes.NewReader(backup)))
+					c.Must(datadir.Restore(files, sim.DataDir, a.Options.Identity, bytes.NewReader(backup), nil))
 				}
 				a.Options.AcceptStaleData = true
 				startWithoutRetirements(c, a)

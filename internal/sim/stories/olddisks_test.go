@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -239,7 +240,7 @@ func TestADiskThatWasFullWhileItWaitedIsTrustedOnceItHasCaughtUp(t *testing.T) {
 // installCopy gives a member a copy of a founder's folder, as on a machine that is new or has been rebuilt.
 func installCopy(c *sim.Cluster, m *sim.Member) {
 	m.Wipe()
-	c.Must(node.Found(m.Disk.FS(), sim.DataDir))
+	c.Must(datadir.Found(m.Disk.FS(), sim.DataDir))
 	m.RollBack(m.Disk.Image().Copied())
 }
 
@@ -354,7 +355,7 @@ func TestAFoundingFolderDoesNotAnswerAfterACopyOfItHasServed(t *testing.T) {
 		a.Put(wagon, "x", causal.Context{})
 		settle(c)
 		a.Wipe() // its disk stands for the copy, and the folder that follows for the original
-		c.Must(node.Found(a.Disk.FS(), sim.DataDir))
+		c.Must(datadir.Found(a.Disk.FS(), sim.DataDir))
 		c.Partition(a)
 		a.Start()
 		showsOnly(c, a, "x")
@@ -441,7 +442,7 @@ func TestADiskThatGoesBackWithNoTraceIsStoppedByASessionOrAPeerAndLosesNoWrite(t
 			return func() { m.PowerCut(); m.Disk.Mend() }
 		}},
 		"the founding folder of a cluster on one machine": {3, func(c *sim.Cluster, m *sim.Member) func() {
-			return func() { m.Wipe(); c.Must(node.FoundLocal(m.Disk.FS(), sim.DataDir)) }
+			return func() { m.Wipe(); c.Must(datadir.FoundLocal(m.Disk.FS(), sim.DataDir)) }
 		}},
 		"every founder is rebuilt": {1, func(c *sim.Cluster, m *sim.Member) func() {
 			c.Join(m)

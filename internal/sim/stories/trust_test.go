@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -220,7 +221,7 @@ func TestAFounderThatStartsLateShowsWhatItsPeersHold(t *testing.T) {
 		a, late, never := abc(c)
 		never.PowerCut()
 		late.Wipe()
-		c.Must(node.FoundLocal(late.Disk.FS(), sim.DataDir))
+		c.Must(datadir.FoundLocal(late.Disk.FS(), sim.DataDir))
 		fill(a, 0, 5000)
 		late.Start()
 		_, err := tryRead(c, late, replica.Session{})

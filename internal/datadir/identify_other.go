@@ -1,6 +1,6 @@
 //go:build !linux
 
-package node
+package datadir
 
 import (
 	"fmt"

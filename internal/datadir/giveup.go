@@ -1,19 +1,15 @@
-package node
+package datadir
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -35,13 +31,9 @@ type GivenUp struct {
 // GiveUp empties the damaged ranges of a member that is stopped, and begins a new generation of the cluster. Every
 // other member must then be refilled, and its folder salvaged. A dry run only returns the ranges. It is safe to run
 // again after a crash.
-func GiveUp(ctx context.Context, opts Options, dryRun bool) (given GivenUp, err error) {
-	opts = opts.withDefaults()
-	opts.Logger = slog.New(slog.DiscardHandler)
-	opts.GossipInterval = cmp.Or(opts.GossipInterval, time.Second)
-	n := &Node{opts: opts, failure: signal.NewNudge()} // its edits have origins of their own, so it watches for no gap in time
-	n.folder.opts = &n.opts
-	if !disk.Exists(opts.FS, n.folder.path(replica.StoreDir)) {
+func GiveUp(ctx context.Context, opts Options, replicaOpts replica.Options, dryRun bool) (given GivenUp, err error) {
+	f := &Folder{opts: opts}
+	if !disk.Exists(opts.FS, f.path(replica.StoreDir)) {
 		return given, fmt.Errorf("%s has no store", opts.Dir)
 	}
 	lock, err := lockFolder(opts.FS, opts.Dir)
@@ -49,10 +41,10 @@ func GiveUp(ctx context.Context, opts Options, dryRun bool) (given GivenUp, err 
 		return given, err
 	}
 	defer lock.Close()
-	if err := n.folder.inspect(); err != nil {
+	if err := f.inspect(); err != nil {
 		return given, err
 	}
-	r, err := replica.Open(n.replicaOptions(&n.folder))
+	r, err := replica.Open(f.complete(replicaOpts))
 	if err != nil {
 		return given, fmt.Errorf("%w; start the member, which deals with that, and stop it again", err)
 	}
@@ -63,7 +55,7 @@ func GiveUp(ctx context.Context, opts Options, dryRun bool) (given GivenUp, err 
 	} else if dryRun {
 		return given, nil
 	}
-	if given.Kept, err = n.folder.keepCopy(ctx, r); err != nil {
+	if given.Kept, err = f.keepCopy(ctx, r); err != nil {
 		return given, fmt.Errorf("keep a copy of %s: %w", opts.Dir, err)
 	}
 	return given, r.Salvager().GiveUp(ctx, nextGeneration(r.Roster().Epoch().Generation))
@@ -74,7 +66,7 @@ func GiveUp(ctx context.Context, opts Options, dryRun bool) (given GivenUp, err 
 func nextGeneration(last uint64) uint64 { return (last>>32+1)<<32 | uint64(rand.Uint32()) }
 
 // keepCopy makes a copy of all that a salvage reads, under a new name beside the folder. The store's tables are only linked.
-func (f *folder) keepCopy(ctx context.Context, r *replica.Replica) (name string, _ error) {
+func (f *Folder) keepCopy(ctx context.Context, r *replica.Replica) (name string, _ error) {
 	files, dir := f.opts.FS, f.path()
 	kept := dir + ".damaged"
 	for number := 2; disk.Exists(files, kept); number++ {

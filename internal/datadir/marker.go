@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"crypto/rand"
@@ -22,7 +22,7 @@ const markerRounds = 60
 const foundingLife = 24 * time.Hour
 
 // checkMarker notices a folder that is a copy, or a founding one that the cluster may have left behind.
-func (f *folder) checkMarker() error {
+func (f *Folder) checkMarker() error {
 	was := f.nodeState.Get()
 	if was.Stale != "" && was.Stale != nodestate.DamagedLog {
 		return nil
@@ -62,7 +62,7 @@ func newMarker(files vfs.FS, dir string) (marker nodestate.Marker, err error) {
 
 // renewMarker removes the old marker only once the node state names the new one. If it
 // fails, as on a full disk, the old one still serves.
-func (f *folder) renewMarker() {
+func (f *Folder) renewMarker() {
 	marker, err := newMarker(f.opts.FS, f.opts.Dir)
 	if err == nil {
 		marker.Serial = f.nodeState.Get().Marker.Serial + 1
@@ -78,7 +78,7 @@ func (f *folder) renewMarker() {
 }
 
 // markerSpent reports whether the marker was removed in place of a save, which has since been made.
-func (f *folder) markerSpent() bool {
+func (f *Folder) markerSpent() bool {
 	return !disk.Exists(f.opts.FS, f.path(f.nodeState.Get().Marker.Name)) && f.nodeState.Save() == nil
 }
 

@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"archive/tar"
@@ -41,13 +41,9 @@ var ErrForeignBackup = errors.New("the backup is of another cluster")
 
 var errNoBackup = errors.New("it is cut short, or is not a backup")
 
-// Backup writes a tar archive of the records as they are at one moment. It checks every
+// Backup writes a tar archive of the replica's records as they are at one moment. It checks every
 // byte that it copies, and fails with replica.ErrDamaged unless the archive can be restored.
-func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
-	r, err := admitRead(n, replica.Session{})
-	if err != nil {
-		return err
-	}
+func (f *Folder) Backup(ctx context.Context, r *replica.Replica, w io.Writer) (err error) {
 	name := "backup-" + rand.Text()
 	if err := r.Transfers().TakeSnapshot(ctx, name); err != nil {
 		return err
@@ -61,7 +57,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 	archive := tar.NewWriter(w)
 	begin := sync.OnceValue(func() error { // late, so that damage which is known already is a plain refusal
 		return errors.Join(
-			archive.WriteHeader(&tar.Header{Name: backupOf + n.opts.Identity.Cluster(), Mode: 0o600}),
+			archive.WriteHeader(&tar.Header{Name: backupOf + f.opts.Identity.Cluster(), Mode: 0o600}),
 			archive.WriteHeader(&tar.Header{Name: backupIn + strconv.Itoa(format.Current), Mode: 0o600}))
 	})
 	err = snapshot.Export(func(file string, size int64) (io.Writer, error) {
@@ -79,16 +75,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (err error) {
 // Restore fills a member's empty data folder from a backup of any member of its
 // cluster. The node will be syncing until it has caught up with a peer.
 // progress, which may be nil, follows the migration of a backup of release 1.x.
-func Restore(dataDir string, id *identity.Identity, backup io.Reader, progress migrate.Progress) error {
-	return restore(vfs.Default, dataDir, id, backup, progress)
-}
-
-// RestoreOn is Restore on any file system.
-func RestoreOn(files vfs.FS, dataDir string, id *identity.Identity, backup io.Reader) error {
-	return restore(files, dataDir, id, backup, nil)
-}
-
-func restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Reader, progress migrate.Progress) error {
+func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Reader, progress migrate.Progress) error {
 	archive := tar.NewReader(backup)
 	if err := checkCluster(archive, id.Cluster()); err != nil {
 		return err

@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"errors"
@@ -30,7 +30,7 @@ func (n servedNote) newerThan(other servedNote) bool {
 }
 
 // servedNotes returns this member's note, and the note that would describe this folder.
-func (f *folder) servedNotes() (found, current servedNote, err error) {
+func (f *Folder) servedNotes() (found, current servedNote, err error) {
 	files, owner := f.opts.FS, ownerName(f.opts.Identity)
 	parent, prefix := files.PathDir(f.path()), servedPrefix+strings.TrimPrefix(owner, ownerPrefix)+"-"
 	identity, err := identify(files, f.path(owner))
@@ -53,7 +53,7 @@ func (f *folder) servedNotes() (found, current servedNote, err error) {
 }
 
 // checkServed notices a folder that has been put back in place of a later one, or rolled back.
-func (f *folder) checkServed() error {
+func (f *Folder) checkServed() error {
 	found, current, err := f.servedNotes()
 	if was := f.nodeState.Get().Stale; found.newerThan(current) && (was == "" || was == nodestate.Founding || was == nodestate.DamagedLog) {
 		why := nodestate.PutBack
@@ -66,7 +66,7 @@ func (f *folder) checkServed() error {
 }
 
 // noteServed makes the note describe this folder, once what checkServed found is on the disk.
-func (f *folder) noteServed() {
+func (f *Folder) noteServed() {
 	files := f.opts.FS
 	found, current, err := f.servedNotes()
 	if err != nil || found == current || !disk.Exists(files, f.path(ownerName(f.opts.Identity))) || f.nodeState.Save() != nil {
@@ -85,7 +85,7 @@ func (f *folder) noteServed() {
 }
 
 // renewMarks brings up to date all that tells this folder from an older one.
-func (f *folder) renewMarks() {
+func (f *Folder) renewMarks() {
 	f.renewMarker()
 	f.noteServed()
 }

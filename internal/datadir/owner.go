@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"errors"
@@ -55,7 +55,7 @@ func nameOwner(files vfs.FS, dir string, id *identity.Identity) error {
 
 // checkOwner refuses another cluster's folder, whose records would spread to every
 // member, and another member's, whose node state says nothing true of this one.
-func (f *folder) checkOwner() error {
+func (f *Folder) checkOwner() error {
 	named, err := findOwner(f.opts.FS, f.opts.Dir, f.opts.Identity)
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func (f *folder) checkOwner() error {
 }
 
 // hasServed reports whether any member has run on the replica here. The lab fills stores that none has.
-func (f *folder) hasServed() bool {
+func (f *Folder) hasServed() bool {
 	if disk.Exists(f.opts.FS, f.path(replica.LogDir)) || len(f.quarantined(quarantinedLogPrefix)) > 0 {
 		return true
 	} else if !disk.Exists(f.opts.FS, f.path(replica.StoreDir)) {
@@ -91,7 +91,7 @@ func (f *folder) hasServed() bool {
 	return last != 0 || err != nil
 }
 
-func (f *folder) lastIncarnation() (causal.Origin, error) {
+func (f *Folder) lastIncarnation() (causal.Origin, error) {
 	if f.lastOld != nil {
 		return *f.lastOld, nil
 	}
@@ -100,9 +100,23 @@ func (f *folder) lastIncarnation() (causal.Origin, error) {
 
 // checkLastIncarnation asks the store whose it is, since release 1.0 made no owner file.
 // A store that cannot say is damaged, which opening the replica deals with.
-func (f *folder) checkLastIncarnation() error {
+func (f *Folder) checkLastIncarnation() error {
 	if last, err := f.lastIncarnation(); err == nil && last != 0 && last.Member() != f.opts.Identity.Self().ID {
 		return fmt.Errorf("%s was last served by member %d, and this is member %d: %w", f.opts.Dir, last.Member(), f.opts.Identity.Self().ID, ErrForeignFolder)
 	}
 	return nil
+}
+
+// ownerIn returns the member of a cluster that a folder's files name as its owner, or zero.
+func ownerIn(names []string, cluster string) (owner causal.MemberID) {
+	for _, name := range names {
+		var id causal.MemberID
+		if _, err := fmt.Sscanf(name, ownerPrefix+"%d", &id); err != nil || strings.HasSuffix(name, disk.TempSuffix) {
+			continue
+		} else if name != ownerFile(id, cluster) {
+			return 0
+		}
+		owner = id
+	}
+	return owner
 }

@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"log/slog"
@@ -19,7 +19,7 @@ func TestAFolderThatIsPutBackInPlaceIsSeenToBeACopy(t *testing.T) {
 	}
 	dir, copied := t.TempDir(), t.TempDir()
 	start := func() (stale string) {
-		f := &folder{opts: &Options{FS: vfs.Default, Dir: dir, Logger: slog.New(slog.DiscardHandler)}}
+		f := &Folder{opts: Options{FS: vfs.Default, Dir: dir, Logger: slog.New(slog.DiscardHandler)}}
 		var err error
 		f.nodeState, err = nodestate.Load(f.opts.FS, dir)
 		must(err)
