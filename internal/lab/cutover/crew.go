@@ -87,3 +87,15 @@ func (c *crew) upgrade(ctx context.Context, delay time.Duration, program string)
 	c.Install(program)
 	return cluster.StartAll(ctx, []*cluster.Member{c.Member})
 }
+
+// awaitLastWords waits until the member shows so many of the last writes that members made with the old program.
+func (c *crew) awaitLastWords(ctx context.Context, want int) error {
+	for {
+		page, err := c.api.Fork().ScanPage(ctx, client.Query{Prefix: lastWordPrefix, PageSize: want})
+		if err != nil || len(page.Items) >= want {
+			return err
+		} else if err := load.Sleep(ctx, 250*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}

@@ -126,19 +126,14 @@ func (r *rehearsal) upgradeAll(ctx context.Context) error {
 func (r *rehearsal) awaitLastWords(ctx context.Context, upgraded []*crew) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	// Some at a time: on busy cores, asking a hundred in turn takes longer than their agreeing does.
+	const askedAtOnce = 16
+	asks, ctx := errgroup.WithContext(ctx)
+	asks.SetLimit(askedAtOnce)
 	for _, crew := range upgraded {
-		for {
-			page, err := crew.api.Fork().ScanPage(ctx, client.Query{Prefix: lastWordPrefix, PageSize: r.Members})
-			if err != nil {
-				return err
-			} else if len(page.Items) >= len(upgraded) {
-				break
-			} else if err := load.Sleep(ctx, 100*time.Millisecond); err != nil {
-				return err
-			}
-		}
+		asks.Go(func() error { return crew.awaitLastWords(ctx, len(upgraded)) })
 	}
-	return nil
+	return asks.Wait()
 }
 
 func (r *rehearsal) audit(ctx context.Context, statuses []client.Status) error {

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
@@ -68,11 +67,9 @@ func traceOf(t *testing.T, flags string) (trace []string) {
 		case protocol.Tick:
 			event = e.Blocked
 		}
-		decisions, err := json.Marshal(decided)
-		if err != nil {
-			t.Fatal(err)
-		}
-		trace = append(trace, fmt.Sprintf("%v %d %T %v %s", at, member, e, event, decisions))
+		delta := decided.StartDelta
+		decided.StartDelta = nil
+		trace = append(trace, fmt.Sprintf("%v %d %T %v %+v %v", at, member, e, event, decided, delta))
 	})
 	return trace
 }
