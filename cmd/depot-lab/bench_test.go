@@ -87,6 +87,7 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		"outage" + cast + " --duration 1s --cut 1s --after 2s":                        "bytes_moved_over_compressed own_edits_leave sender_save_p99_normal",
 		"outage --kill --no-one-sender" + cast + " --duration 1s --cut 1s --after 2s": "catch_up",
 		"outage --every-record" + cast + " --duration 1s --after 2s":                  "bytes_moved_over_compressed catch_up",
+		"query --phase 1s" + cast + " --duration 12s":                                 "cpu_per_edit_of_indexes build_one count_max query_p99",
 		"storm" + small:                                "siblings_max resolved_context other_keys_p99",
 		"storm --documents" + small:                    "counter_increments counter_context other_keys_p99",
 		"storm-zipf" + small:                           "other_keys_p99",
