@@ -12,6 +12,7 @@ type Query struct {
 	Prefix   string
 	After    string // start after this key
 	Until    string // end with this key, unless it is empty
+	Reverse  bool   // go from the greatest key to the least. After and Until follow that order
 	PageSize int    // 100 if zero, 10,000 at most
 	// It finds conflicts by their index, without reading every record, and is off since a scan should leave nothing out unasked. Turn it on to
 	// list what needs resolving. Reading all took 12 s for 40 million values; see journal/conflict-index.md.
@@ -55,6 +56,9 @@ func (q Query) path(space string) string {
 	}
 	if q.Until != "" {
 		params.Set("until", q.Until)
+	}
+	if q.Reverse {
+		params.Set("reverse", "true")
 	}
 	if q.KeysOnly {
 		params.Set("keys_only", "true")

@@ -69,7 +69,7 @@ func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 		}
 		return a, err
 	case "scan", "scan_keys":
-		query := client.Query{Until: q.Until, KeysOnly: q.Call == "scan_keys", Prefix: q.Key, PageSize: 2, ConflictsOnly: q.Conflicts, NoContexts: q.NoContexts}
+		query := client.Query{Until: q.Until, Reverse: q.Reverse, KeysOnly: q.Call == "scan_keys", Prefix: q.Key, PageSize: 2, ConflictsOnly: q.Conflicts, NoContexts: q.NoContexts}
 		if q.Docs {
 			return keysOf(d.ScanDocs(d.ctx, query), ofDocument)
 		}

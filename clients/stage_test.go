@@ -218,6 +218,7 @@ type request struct {
 	Context    client.Context  `json:"context,omitempty"`
 	After      string          `json:"after,omitempty"`
 	Until      string          `json:"until,omitempty"`
+	Reverse    bool            `json:"reverse,omitempty"`
 	Keys       []string        `json:"keys,omitempty"` // of a read, as documents and as values
 	Docs       bool            `json:"docs,omitempty"`
 	Conflicts  bool            `json:"conflicts,omitempty"`

@@ -237,6 +237,8 @@ func pages(u *user) {
 		for _, call := range []string{"scan", "scan_keys"} {
 			found := u.do(request{Call: call, Key: "page & ", Docs: docs, Until: keys[2]})
 			u.want("a scan to a bound, and whether it has only keys", []any{found.Keys, found.ETag == ""}, []any{keys[:3], call == "scan_keys"})
+			found = u.do(request{Call: call, Key: "page & ", Docs: docs, Until: keys[2], Reverse: true})
+			u.want("a scan backwards to a bound", found.Keys, []string{keys[4], keys[3], keys[2]})
 		}
 	}
 	u.want("changes", slices.Compact(u.do(request{Call: "changes", Key: "page & ", After: position}).Keys), keys)

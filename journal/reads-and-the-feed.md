@@ -64,6 +64,13 @@ The large cache gained nothing, and went. The write-ahead log stays so that the 
 It then followed a million edits, was killed four times, and had each once, in the feed's order, with 799,733 documents equal to a scan's.
 The writer was on those two cores too, and managed only 18,300 a second. An archive larger than memory was not measured: there each edit costs a read of its wagon's page.
 
-## Left out
+## Scans backwards
 
-Scans backwards were not built. No layer of the tree walks that way: its blocks, its memory tables, its merge and its checks for damaged ranges would each need a second path.
+No layer of the tree walks that way, and a second path through its blocks, memory tables, merge and checks for damage was not built.
+A backward walk reads a window of keys forward instead, and gives them from the last. Among 800,000 documents, on two cores, the worst of three runs:
+
+| | forwards | backwards |
+| --- | --- | --- |
+| 10 documents after a random key, at the median | 0.62 ms | 1.01 ms |
+| the same, at the 99th percentile | 4.6 ms | 5.9 ms |
+| every key, by `depot scan --docs --keys-only` | 12.7 s | 14.1 s |

@@ -46,13 +46,13 @@ const calls = {
   },
   async scan_keys(q) {
     const keys = [];
-    for await (const key of client.scanKeys({ prefix: q.key, docs: q.docs, until: q.until, pageSize: 2 })) keys.push(key);
+    for await (const key of client.scanKeys({ prefix: q.key, docs: q.docs, until: q.until, reverse: q.reverse, pageSize: 2 })) keys.push(key);
     return { keys };
   },
   async scan(q) {
     const keys = [];
     let [context, etag] = ["", ""];
-    for await (const r of client[q.docs ? "scanDocs" : "scan"]({ prefix: q.key, until: q.until, pageSize: 2, conflicts: q.conflicts, contexts: !q.no_contexts })) {
+    for await (const r of client[q.docs ? "scanDocs" : "scan"]({ prefix: q.key, until: q.until, reverse: q.reverse, pageSize: 2, conflicts: q.conflicts, contexts: !q.no_contexts })) {
       keys.push(r.key);
       context += r.context;
       etag += r.etag ?? "";

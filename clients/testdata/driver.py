@@ -65,9 +65,9 @@ def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, a
         found = client.read(docs=q["keys"], values=q["keys"])
         return {"records": [record(r) for r in found.docs + found.values]}
     if call == "scan_keys":
-        return {"keys": list(client.scan_keys(key, docs=docs, until=q.get("until", ""), page_size=2))}
+        return {"keys": list(client.scan_keys(key, docs=docs, until=q.get("until", ""), reverse=q.get("reverse", False), page_size=2))}
     if call == "scan":
-        found = list((client.scan_docs if docs else client.scan)(key, until=q.get("until", ""), page_size=2, conflicts=q.get("conflicts", False), contexts=not q.get("no_contexts")))
+        found = list((client.scan_docs if docs else client.scan)(key, until=q.get("until", ""), reverse=q.get("reverse", False), page_size=2, conflicts=q.get("conflicts", False), contexts=not q.get("no_contexts")))
         return {"keys": [r.key for r in found], "context": "".join(r.context for r in found), "etag": "".join(r.etag for r in found)}
     if call == "changes":
         page = client.changes(after, prefix=key)

@@ -62,6 +62,7 @@ func (c *call) scan() error {
 		Prefix:        prefix,
 		After:         q.key("after"),
 		Until:         q.key("until"),
+		Reverse:       q.flag("reverse"),
 		KeysOnly:      q.flag("keys_only"),
 		Limit:         q.limit(scanLimitDefault, scanLimitMax),
 		ConflictsOnly: q.flag("conflicts"),
@@ -100,7 +101,10 @@ func (c *call) readPage(after replica.Session, q replica.Query) (replica.Page, r
 		return replica.Page{}, replica.Session{}, errTooManyReads
 	}
 	defer c.reads.Leave(pageWeight)
-	q.Prefix, q.After = c.space.stored(q.Prefix), c.space.stored(q.After)
+	q.Prefix = c.space.stored(q.Prefix)
+	if q.After != "" {
+		q.After = c.space.stored(q.After)
+	}
 	if q.Until != "" {
 		q.Until = c.space.stored(q.Until)
 	}

@@ -139,6 +139,7 @@ func BenchmarkThousandReads(b *testing.B) {
 	for _, call := range [][4]string{
 		{"at once", "POST", readPath, string(body)},
 		{"scan", "GET", "/v1/docs?limit=1000"},
+		{"reverse", "GET", "/v1/docs?limit=1000&reverse=true"},
 		{"feed", "GET", "/v1/changes?limit=1000"},
 		{"feed with documents", "GET", "/v1/changes?limit=1000&include=doc"},
 		{"keys", "GET", "/v1/docs?limit=1000&keys_only=true"},

@@ -38,7 +38,7 @@ const (
 
 var writeTerms = terms{contextHeader, copiesHeader, ifMatchHeader, ifNoneMatchHeader}
 
-var scanTerms = terms{"prefix", "after", "until", "limit", "conflicts", "contexts", "keys_only"}
+var scanTerms = terms{"prefix", "after", "until", "limit", "conflicts", "contexts", "keys_only", "reverse"}
 
 var routes = []route{
 	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get, query: terms{"limit"}},

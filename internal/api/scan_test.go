@@ -25,6 +25,10 @@ func TestAScanEndsAtItsBound(t *testing.T) {
 		if next := d.do("GET", scan+"until=b&limit=2", "").lists("a", "b").Next; next != "" {
 			t.Errorf("%s goes on after %q", scan, next)
 		}
+		d.do("GET", scan+"reverse=true", "").lists("c", "b/2", "b/1", "b", "a")
+		d.do("GET", scan+"reverse=true&prefix=b/", "").lists("b/2", "b/1")
+		next := d.do("GET", scan+"reverse=true&limit=2", "").lists("c", "b/2").Next
+		d.do("GET", scan+"reverse=true&until=b&after="+next, "").lists("b/1", "b")
 		d.do("GET", scan+"until=%00", "").refused(400, badKey)
 	}
 }
@@ -40,6 +44,7 @@ func TestAScanOfKeysAloneListsThoseThatExist(t *testing.T) {
 	d.do("DELETE", docPath+"gone", "", contextHeader, d.do("PATCH", docPath+"gone", `{"a":1}`).Context).is(200)
 	for path, want := range map[string]string{
 		"/v1/kv?keys_only=true":                `{"items":[{"key":"one"},{"key":"wide"}]}`,
+		"/v1/kv?keys_only=true&reverse=true":   `{"items":[{"key":"wide"},{"key":"one"}]}`,
 		"/v1/kv?keys_only=true&limit=1":        `{"items":[{"key":"one"}],"next":"one"}`,
 		"/v1/kv?keys_only=true&conflicts=true": `{"items":[{"key":"wide"}]}`,
 		"/v1/docs?keys_only=true&prefix=d":     `{"items":[{"key":"doc"}]}`,

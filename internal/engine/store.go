@@ -16,6 +16,7 @@ type Store interface {
 	Records(from string) *store.Records
 	SoundRecords(from string) *store.Records
 	RecordsAtFrontier(from string) (*store.Records, *causal.Frontier)
+	RecordsBackAtFrontier(store.Range) (*store.Records, *causal.Frontier)
 	MomentAtFrontier() (*store.Moment, *causal.Frontier)
 	Progress() store.Progress
 	Holes() store.Holes

@@ -63,6 +63,13 @@ func TestAScanPagesThroughKeysThatHaveAValue(t *testing.T) {
 		{Prefix: "w/4", After: "a"}:   {"w/4"},
 		{Prefix: roster.Prefix + "r"}: nil,
 		{ConflictsOnly: true}:         {"w/2"},
+
+		{Reverse: true}: {"w0", "w/4", "w/2", "w/1 ", "w/1", "a"},
+		{Reverse: true, Prefix: "w/", After: "x"}:    {"w/4", "w/2", "w/1 ", "w/1"},
+		{Reverse: true, After: "w/4", Until: "w/1 "}: {"w/2", "w/1 "},
+		{Reverse: true, After: "w/1", Until: "w/4"}:  nil,
+		{Reverse: true, Prefix: roster.Prefix + "r"}: nil,
+		{Reverse: true, ConflictsOnly: true}:         {"w/2"},
 	} {
 		for q.Limit = 1; q.Limit < 8; q.Limit++ {
 			if got, _ := d.ScanAll(q); !slices.Equal(got, want) {

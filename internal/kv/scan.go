@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -29,6 +30,8 @@ type Query struct {
 	Until         string // the last key that may be chosen; empty for no bound
 	Limit         int
 	ConflictsOnly bool
+	// Reverse goes from the greatest key to the least. After and Until follow that order.
+	Reverse bool
 	// KeysOnly leaves each item nothing but its key.
 	KeysOnly bool
 	// NoContexts leaves each item's context empty, which saves most while records have floors.
@@ -38,15 +41,23 @@ type Query struct {
 	Stored bool
 }
 
-// A Shortlist is the only keys that a scan need visit, in order.
+// A Shortlist is the only keys that a scan need visit, in the scan's order.
 type Shortlist struct {
 	Keys    []string
 	Through string // is set if there are more beyond it
 }
 
-// keys returns the range that a query chooses from. No key holds the byte 0xff.
-func (q Query) keys() store.Range {
-	keys := store.Range{From: max(FirstKey(q.Prefix), q.After+"\x00"), To: q.Prefix + "\xff"}
+// Keys returns the range that a query chooses from. No key holds the byte 0xff.
+func (q Query) Keys() store.Range {
+	keys := store.Range{From: FirstKey(q.Prefix), To: q.Prefix + "\xff"}
+	if q.Reverse {
+		keys.From = max(keys.From, q.Until)
+		if q.After != "" {
+			keys.To = min(keys.To, q.After)
+		}
+		return keys
+	}
+	keys.From = max(keys.From, q.After+"\x00")
 	if q.Until != "" {
 		keys.To = min(keys.To, q.Until+"\x00")
 	}
@@ -80,7 +91,7 @@ func (db *DB) Scan(ctx context.Context, q Query) (Page, engine.Session, error) {
 }
 
 // A Shortlister returns the only keys of a range that a scan need visit, or nil for all.
-type Shortlister func(store.Range) (*Shortlist, error)
+type Shortlister func(keys store.Range, reverse bool) (*Shortlist, error)
 
 // ScanAmong is Scan with the help of an index. The keys of a shortlist are each read at their own moment.
 func (db *DB) ScanAmong(ctx context.Context, q Query, among Shortlister) (Page, engine.Session, error) {
@@ -105,7 +116,7 @@ func (db *DB) viewPage(ctx context.Context, read func() (Page, uint64, error)) (
 }
 
 func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, position uint64, err error) {
-	keys := q.keys()
+	keys := q.Keys()
 	if keys.From >= keys.To {
 		return Page{}, 0, nil
 	}
@@ -113,7 +124,7 @@ func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, pos
 	p := pageMaker{db: db, q: q, copies: storedItems{values: db.values}}
 	var listed *Shortlist
 	if among != nil {
-		if listed, err = among(keys); err != nil {
+		if listed, err = among(keys, q.Reverse); err != nil {
 			return Page{}, 0, err
 		}
 	}
@@ -128,9 +139,8 @@ func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, pos
 	case p.last != "" && (met || errors.As(err, new(dictionary.Undecodable))):
 		p.page.Next, err = p.last, nil // the next page meets it, unless it has been repaired by then
 	}
-	return p.page, db.eng.Narrowed(position, func(key string) bool {
-		return keys.Holds(key) && (p.page.Next == "" || key <= p.page.Next)
-	}), err
+	q.Until = cmp.Or(p.page.Next, q.Until) // only edits of the keys that the page has been through need be durable
+	return p.page, db.eng.Narrowed(position, q.Keys().Holds), err
 }
 
 // A pageMaker makes one page.
@@ -148,7 +158,7 @@ type pageMaker struct {
 
 // walk goes through the records of a range. It returns how far the log must be synced to show them.
 func (p *pageMaker) walk(ctx context.Context, keys store.Range) (position uint64, err error) {
-	records, frontier := p.db.eng.Store().RecordsAtFrontier(keys.From)
+	records, frontier := p.records(keys)
 	if !p.q.Stored && !p.q.NoContexts {
 		p.frontier = p.db.eng.Completed(frontier)
 	}
@@ -165,6 +175,13 @@ func (p *pageMaker) walk(ctx context.Context, keys store.Range) (position uint64
 		}
 	}
 	return position, errors.Join(err, records.Close())
+}
+
+func (p *pageMaker) records(keys store.Range) (*store.Records, *causal.Frontier) {
+	if p.q.Reverse {
+		return p.db.eng.Store().RecordsBackAtFrontier(keys)
+	}
+	return p.db.eng.Store().RecordsAtFrontier(keys.From)
 }
 
 // lookUp is walk for a shortlist. It reads each record by itself, which is several times as quick as seeking to it.

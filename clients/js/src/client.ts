@@ -29,6 +29,8 @@ export interface ScanOptions extends ReadOptions {
   after?: string;
   /** The last key that may be yielded. */
   until?: string;
+  /** Goes from the greatest key to the least. `after` and `until` follow that order. */
+  reverse?: boolean;
   /**
    * Only records that have a conflict, found by an index: reading all took 12 s for 40 million values. It is off so that nothing
    * is left out unasked. Turn it on to list what needs resolving. See journal/conflict-index.md.
@@ -234,8 +236,8 @@ export class Client {
   async *#scan<T>(space: string, parse: (data: unknown) => T, options: ScanOptions, keysOnly = false): AsyncGenerator<T> {
     let { after } = options;
     do {
-      const { prefix, until, conflicts, pageSize: limit, contexts } = options;
-      const chosen = { prefix, after, until, conflicts, limit, contexts: contexts === false && "false", keys_only: keysOnly };
+      const { prefix, until, reverse, conflicts, pageSize: limit, contexts } = options;
+      const chosen = { prefix, after, until, reverse, conflicts, limit, contexts: contexts === false && "false", keys_only: keysOnly };
       const page = await this.#get(`/v1/${space}${query(chosen)}`, options);
       yield* page.items.map(parse);
       after = page.next;

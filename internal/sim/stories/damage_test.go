@@ -162,6 +162,10 @@ func TestACutOffDepotServesAllButTheDamagedRange(t *testing.T) {
 		wantError(c, "its next page", err, replica.ErrDamaged)
 		page, _, err = a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Prefix: page.Next})
 		check(c, err == nil && page.Next == "", "a scan of a prefix that ends before it: %v", err)
+		page, _, err = a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{Prefix: "record/", Limit: stocked, Reverse: true})
+		check(c, err == nil && key(stocked-len(page.Items)-1) == refused[len(refused)-1], "a scan backwards ended at %q: %v", page.Next, err)
+		_, _, err = a.Node().Scan(c.T.Context(), replica.Session{}, replica.Query{After: page.Next, Reverse: true})
+		wantError(c, "its next page", err, replica.ErrDamaged)
 
 		fill(a, stocked, stocked) // flushes and compactions
 		a.PowerCut()

@@ -41,6 +41,15 @@ func (t ConflictTable) Each(keys Range, visit func(key string) bool) error {
 	return it.Close()
 }
 
+// EachBack is Each from the last key to the first, for a range that has an end. Unlike Each, it fails at a hole.
+func (t ConflictTable) EachBack(keys Range, visit func(key string) bool) error {
+	it := t.store.tree.Walk()
+	for it.SeekBack(conflictKey(max(keys.From, firstListed)), conflictKey(keys.To)); it.Valid() && visit(string(it.Key()[1:])); {
+		it.Next()
+	}
+	return it.Close()
+}
+
 // SetConflictCheckpoint saves how far the table has been brought. It is durable no sooner than the entries before it.
 func (b *Batch) SetConflictCheckpoint(checkpoint []byte) {
 	b.setOnce(conflictKey(checkpointKey), checkpoint)

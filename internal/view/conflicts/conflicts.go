@@ -142,7 +142,7 @@ func (c *Conflicts) Installing(b engine.Tables, oldToo bool) {
 
 // Shortlist returns the keys of a range that may have a conflict. It returns nil, and leaves the
 // range to a plain scan, if that has a hole to report, or if the index is behind and one page covers the store.
-func (c *Conflicts) Shortlist(keys store.Range) (*kv.Shortlist, error) {
+func (c *Conflicts) Shortlist(keys store.Range, reverse bool) (*kv.Shortlist, error) {
 	s := c.eng.Store()
 	c.mu.Lock()
 	found, current := c.suspects.unchecked(candidatesMax) // before the table, to which they move
@@ -152,12 +152,20 @@ func (c *Conflicts) Shortlist(keys store.Range) (*kv.Shortlist, error) {
 		return nil, nil
 	}
 	found = slices.DeleteFunc(found, func(key string) bool { return !keys.Holds(key) })
-	room := candidatesMax
-	err := c.table().Each(keys, func(key string) bool {
+	room, each := candidatesMax, c.table().Each
+	if reverse {
+		each = c.table().EachBack
+	}
+	err := each(keys, func(key string) bool {
 		found, room = append(found, key), room-1
 		return room >= 0
 	})
-	slices.Sort(found)
+	if store.IsHole(err) {
+		return nil, nil
+	}
+	if slices.Sort(found); reverse {
+		slices.Reverse(found)
+	}
 	if found = slices.Compact(found); len(found) > candidatesMax {
 		return &kv.Shortlist{Keys: found[:candidatesMax], Through: found[candidatesMax-1]}, err
 	}

@@ -104,6 +104,11 @@ func TestALongListOfConflictsIsPagedWhole(t *testing.T) {
 		if count := d.Conflicts().Count(); listed != conflicts || count != conflicts {
 			t.Errorf("of %d conflicts it lists %d, and counts %d", conflicts, listed, count)
 		}
+		forwards, _ := d.ScanAll(kv.Query{Limit: 10_000, ConflictsOnly: true})
+		backwards, _ := d.ScanAll(kv.Query{Limit: 10_000, ConflictsOnly: true, Reverse: true})
+		if slices.Reverse(backwards); !slices.Equal(backwards, forwards) {
+			t.Errorf("the %d conflicts that it lists backwards are not the %d that it lists forwards", len(backwards), len(forwards))
+		}
 	})
 }
 

@@ -114,11 +114,11 @@ class Client:
         return self._write("DELETE", _path("docs", key), None, context, **options)
 
     def scan_docs(
-        self, prefix: str = "", *, after: str = "", until: str = "",
+        self, prefix: str = "", *, after: str = "", until: str = "", reverse: bool = False,
         conflicts: bool = False, page_size: int = 100, contexts: bool = True,
     ) -> Iterator[Document]:
         """Yields documents as :meth:`scan` does values."""
-        chosen = _query(prefix=prefix, until=until, conflicts=conflicts, limit=page_size, contexts=_unless(contexts))
+        chosen = _query(prefix=prefix, until=until, reverse=reverse, conflicts=conflicts, limit=page_size, contexts=_unless(contexts))
         return map(records.parse_document, self._scan("docs", after, chosen))
 
     # Values
@@ -136,16 +136,16 @@ class Client:
         return self._write("DELETE", _path("kv", key), None, context, **options)
 
     def scan(
-        self, prefix: str = "", *, after: str = "", until: str = "",
+        self, prefix: str = "", *, after: str = "", until: str = "", reverse: bool = False,
         conflicts: bool = False, page_size: int = 100, contexts: bool = True,
     ) -> Iterator[Item]:
         """Yields keys in byte order, fetching pages as they are needed. It is not a snapshot.
 
-        It begins after the key ``after``, and ends with the key ``until``.
+        It begins after the key ``after``, and ends with the key ``until``. ``reverse`` goes from the greatest to the least.
         ``contexts=False`` leaves the contexts empty. Use it for a scan that only reads: it makes a page
         several times smaller while a member is long away. See journal/long-absence.md.
         """
-        chosen = _query(prefix=prefix, until=until, conflicts=conflicts, limit=page_size, contexts=_unless(contexts))
+        chosen = _query(prefix=prefix, until=until, reverse=reverse, conflicts=conflicts, limit=page_size, contexts=_unless(contexts))
         return map(records.parse_item, self._scan("kv", after, chosen))
 
     # Both
@@ -158,11 +158,11 @@ class Client:
         return Records(list(map(records.parse_document, data["docs"])), list(map(records.parse_item, data["values"])))
 
     def scan_keys(
-        self, prefix: str = "", *, docs: bool = False, after: str = "", until: str = "",
+        self, prefix: str = "", *, docs: bool = False, after: str = "", until: str = "", reverse: bool = False,
         conflicts: bool = False, page_size: int = 1000,
     ) -> Iterator[str]:
         """Yields only the keys of what :meth:`scan` would, or :meth:`scan_docs`."""
-        chosen = _query(prefix=prefix, until=until, conflicts=conflicts, limit=page_size, keys_only=True)
+        chosen = _query(prefix=prefix, until=until, reverse=reverse, conflicts=conflicts, limit=page_size, keys_only=True)
         return (item["key"] for item in self._scan("docs" if docs else "kv", after, chosen))
 
     def batch(self, ops: Iterable[Op], **options: Any) -> list[Written]:
