@@ -24,6 +24,7 @@ type commands struct {
 	Put       putCmd       `cmd:"" group:"Records" help:"Save a value."`
 	Patch     patchCmd     `cmd:"" group:"Records" help:"Change some fields of a document."`
 	Delete    deleteCmd    `cmd:"" group:"Records" help:"Delete a key's value, or its document."`
+	Batch     batchCmd     `cmd:"" group:"Records" help:"Make several writes as one, on conditions."`
 	Scan      scanCmd      `cmd:"" group:"Records" help:"List keys, and their values or documents."`
 	Watch     watchCmd     `cmd:"" group:"Records" help:"Print changes as they arrive."`
 	Changes   changesCmd   `cmd:"" group:"Records" help:"Print every edit, with who made it."`

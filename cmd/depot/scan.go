@@ -13,12 +13,21 @@ const listPage = 1000
 
 // listing is what scan and conflicts have in common.
 type listing struct {
-	Prefix string `arg:"" optional:"" help:"Only keys that start with this."`
-	After  string `placeholder:"KEY" help:"Start after this key."`
-	Until  string `placeholder:"KEY" help:"End with this key."`
-	Limit  uint   `placeholder:"N" help:"Stop after this many keys."`
+	Prefix  string `arg:"" optional:"" help:"Only keys that start with this."`
+	After   string `placeholder:"KEY" help:"Start after this key."`
+	Until   string `placeholder:"KEY" help:"End with this key."`
+	Limit   uint   `placeholder:"N" help:"Stop after this many keys."`
+	Reverse bool   `help:"Go from the greatest key to the least. --after and --until follow that order."`
+	contexts
 	space
 	remote
+}
+
+// contexts is the flag of the commands that print many records.
+type contexts struct {
+	// NoContexts makes a page several times smaller while a member is long away. It is off since a write needs the context.
+	// Give it for output that is only read. See journal/long-absence.md.
+	NoContexts bool `help:"With --json, leave the contexts empty."`
 }
 
 type scanCmd struct {
@@ -82,6 +91,7 @@ func (c *scanCmd) listKeys(ctx context.Context, t *terminal, depot *client.Clien
 // bounded returns q with the bounds that the flags give.
 func (l *listing) bounded(q client.Query) client.Query {
 	q.Prefix, q.After, q.Until, q.PageSize = l.Prefix, l.After, l.Until, int(min(cmp.Or(l.Limit, listPage), listPage))
+	q.Reverse, q.NoContexts = l.Reverse, l.NoContexts
 	return q
 }
 

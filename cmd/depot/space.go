@@ -46,7 +46,7 @@ func (s space) scan(ctx context.Context, depot *client.Client, q client.Query) i
 			doc, docErr, more = nextDoc()
 		}
 		docsBefore := func(key string) bool {
-			for ; more && (key == "" || doc.Key < key); doc, docErr, more = nextDoc() {
+			for ; more && (key == "" || doc.Key != key && (doc.Key > key) == q.Reverse); doc, docErr, more = nextDoc() {
 				if !yield(doc, docErr) {
 					return false
 				}
@@ -90,7 +90,7 @@ func (s space) items(ctx context.Context, depot *client.Client, q client.Query) 
 }
 
 // watch yields the changes that are wanted, after one Ready for them all.
-func (s space) watch(ctx context.Context, depot *client.Client, prefix string) iter.Seq2[client.Event, error] {
+func (s space) watch(ctx context.Context, depot *client.Client, prefix string, opts ...client.WatchOption) iter.Seq2[client.Event, error] {
 	type report struct {
 		client.Event
 		err error
@@ -115,8 +115,8 @@ func (s space) watch(ctx context.Context, depot *client.Client, prefix string) i
 				}
 			})
 		}
-		follow(!s.Docs, depot.Watch(ctx, prefix))
-		follow(!s.Values, depot.WatchDocs(ctx, prefix, ""))
+		follow(!s.Docs, depot.Watch(ctx, prefix, opts...))
+		follow(!s.Values, depot.WatchDocs(ctx, prefix, "", opts...))
 		for {
 			select {
 			case <-ctx.Done():

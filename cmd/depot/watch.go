@@ -10,6 +10,7 @@ import (
 type watchCmd struct {
 	Prefix string `arg:"" optional:"" help:"Only keys that start with this."`
 	Limit  uint   `placeholder:"N" help:"Stop after this many changes."`
+	contexts
 	space
 	remote
 }
@@ -25,8 +26,12 @@ func (c *watchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 	if _, err := depot.Status(ctx); err != nil {
 		return err
 	}
+	var opts []client.WatchOption
+	if c.NoContexts {
+		opts = append(opts, client.NoContexts())
+	}
 	var changes uint
-	for event, err := range c.watch(ctx, depot, c.Prefix) {
+	for event, err := range c.watch(ctx, depot, c.Prefix, opts...) {
 		if ctx.Err() != nil {
 			break
 		}
