@@ -24,6 +24,7 @@ type commands struct {
 	Put       putCmd       `cmd:"" group:"Records" help:"Save a value."`
 	Patch     patchCmd     `cmd:"" group:"Records" help:"Change some fields of a document."`
 	Delete    deleteCmd    `cmd:"" group:"Records" help:"Delete a key's value, or its document."`
+	Batch     batchCmd     `cmd:"" group:"Records" help:"Make several writes as one, on conditions."`
 	Scan      scanCmd      `cmd:"" group:"Records" help:"List keys, and their values or documents."`
 	Query     queryCmd     `cmd:"" group:"Records" help:"Find or count documents by what is in them."`
 	Index     indexCmd     `cmd:"" group:"Records" help:"Create, list and delete indexes."`
