@@ -151,6 +151,9 @@ func (g *group) publish() {
 
 func (g *group) apply(position uint64) {
 	eng := g.eng
+	if applied := eng.applied.Load(); position <= applied {
+		panic(fmt.Sprintf("apply log position %d after %d", position, applied))
+	}
 	eng.showing.Store(position)
 	for _, slot := range g.slots {
 		slot.Store(position) // before a reader can see the change

@@ -42,10 +42,7 @@ func (f *parsedFrame) parse(batches [][]byte) (size int, err error) {
 	f.arrivals = slices.Grow(f.arrivals[:0], len(batches))[:len(batches)]
 	for i, encoded := range batches {
 		a := &f.arrivals[i]
-		if err = a.Parse(encoded); err == nil {
-			err = CheckLengths(a.Batch)
-		}
-		if err != nil {
+		if err := a.Parse(encoded); err != nil {
 			return 0, err
 		}
 		a.encoded, size = encoded, size+len(encoded)
@@ -88,6 +85,9 @@ func (eng *Engine) deliver(ctx context.Context, batches [][]byte, local bool) (T
 	parsed := parsedFrames.Get().(*parsedFrame)
 	defer parsed.recycle()
 	size, err := parsed.parse(batches)
+	for i := 0; i < len(batches) && err == nil; i++ {
+		err = checkLengths(parsed.arrivals[i].Batch)
+	}
 	if err != nil {
 		return Tally{}, err
 	}
@@ -190,8 +190,8 @@ func (d *delivery) commit() {
 	}
 }
 
-// CheckLengths keeps out of the log a batch whose values could exhaust the memory of whoever reads them.
-func CheckLengths(b causal.Batch) error {
+// checkLengths keeps out of the log a batch whose values could exhaust the memory of whoever reads them.
+func checkLengths(b causal.Batch) error {
 	for i := range b.Edits {
 		if _, err := envelope.Length(b.Edits[i].Value); err != nil {
 			return fmt.Errorf("the value of %q: %w", b.Edits[i].Key, err)

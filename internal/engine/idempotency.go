@@ -6,6 +6,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // idempotencyLife is the least time for which a retry gets the first answer.
@@ -34,9 +35,7 @@ func (w *writer) forgot(d causal.Dot) bool {
 func (w *writer) doubtForgotten(offered causal.Clock) {
 	eng := w.eng
 	if slices.ContainsFunc(offered.OfMember(eng.opts.Member).Dots(), w.forgot) {
-		b := eng.store.NewBatch()
-		b.DoubtIdempotency()
-		b.Commit(0)
+		eng.commitUnlogged((*store.Batch).DoubtIdempotency)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
@@ -118,8 +119,6 @@ func (eng *Engine) saveIdempotencyRecord(note []byte) error {
 	if !eng.lock.awaitRoom(eng.ctx) {
 		return context.Cause(eng.ctx)
 	}
-	b := eng.store.NewBatch()
-	b.SaveIdempotencyRecord(eng.store.Idempotency.Era(), id, note)
-	b.Commit(0)
+	eng.commitUnlogged(func(b *store.Batch) { b.SaveIdempotencyRecord(eng.store.Idempotency.Era(), id, note) })
 	return nil
 }

@@ -160,9 +160,7 @@ func (o *Origins) Sweep(ctx context.Context, choose func() (causal.Clock, error)
 // move needs the write lock.
 func (o *Origins) move(ready causal.Clock) {
 	eng := o.eng
-	b := eng.store.NewBatch()
-	b.Sweep(ready)
-	b.Commit(0)
+	eng.commitUnlogged(func(b *store.Batch) { b.Sweep(ready) })
 
 	stable := eng.Watermark().Clone()
 	for origin, n := range ready {

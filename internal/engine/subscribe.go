@@ -14,6 +14,8 @@ import (
 // A Position is where a subscription can go on, in this incarnation or a later one. The zero Position is none.
 type Position struct {
 	Session
+	// Shown is the log position up to which the subscriber may have read records, which can be ahead of its events.
+	Shown uint64
 	// Unread are keys that the subscriber may have found damaged, and has not been told to read again.
 	Unread store.Ranges `json:",omitempty"`
 }
@@ -54,7 +56,9 @@ func (eng *Engine) Subscribe(ctx context.Context, from Position) (*Subscription,
 		return nil, err
 	}
 	if from.Session != (Session{}) {
-		held, err := eng.Holds(from.Session)
+		seen := from.Session
+		seen.Position = max(from.Position, from.Shown)
+		held, err := eng.Holds(seen)
 		if err != nil && !errors.Is(err, ErrSessionLost) {
 			return nil, err
 		}
@@ -109,11 +113,11 @@ func (s *Subscription) NextUntil(until uint64) ([]Event, error) {
 		return nil, err
 	}
 	defer eng.Leave()
-	if readable := s.readable(); len(readable) > 0 {
+	if s.lost {
+		return s.skipToEnd(), nil
+	} else if readable := s.readable(); len(readable) > 0 {
 		s.unread = store.Subtract(s.unread, readable)
 		return []Event{{Position: s.Passed(), Reset: readable, Repaired: true}}, nil
-	} else if s.lost {
-		return s.skipToEnd(), nil
 	}
 	from, until := s.cursor.Position(), min(until, eng.applied.Load())
 	if from > until {
@@ -150,20 +154,21 @@ func (s *Subscription) skipToEnd() []Event {
 	return []Event{{Position: s.Passed(), Reset: []store.Range{{}}}}
 }
 
-// Checkpoint waits until the events so far are durable, and returns the position after them.
+// Checkpoint waits until the events and the records so far are durable, and returns the position after those events.
 // Call it once they have been handled, so that it has any damage which that has met.
+// It returns ErrSessionLost if the position that was subscribed from is not held, until Next has returned the reset for that.
 func (s *Subscription) Checkpoint(ctx context.Context) (Position, error) {
 	if s.lost {
-		return Position{}, ErrSessionLost // or the reset that is due would be forgotten
+		return Position{}, ErrSessionLost
 	}
-	_, err := s.eng.View(ctx, func() (uint64, error) {
+	shown, err := s.eng.View(ctx, func() (uint64, error) {
 		s.noteHoles()
-		return s.Passed(), nil
+		return max(s.Passed(), s.eng.End()), nil
 	})
 	if err != nil {
 		return Position{}, err
 	}
-	return Position{s.eng.SessionAt(s.Passed()), slices.Clone(s.unread)}, nil
+	return Position{s.eng.SessionAt(s.Passed()), shown.Position, slices.Clone(s.unread)}, nil
 }
 
 // Retain has the log keep the entries after a position, though they are stable, while it is within its limit.
@@ -190,14 +195,13 @@ func (eng *Engine) TrimLog(keepAfter uint64, flush bool) {
 type Snapshot struct {
 	*store.Records
 	Frontier *causal.Frontier
-	// At is no later than that moment, so a subscription from it misses nothing. It may repeat a few batches.
+	// At is that moment. A subscription from it gets exactly the changes that the snapshot lacks.
 	At Position
 }
 
 // Snapshot returns a walk that stands at the first key at or after from, once all that it shows is durable.
 func (eng *Engine) Snapshot(ctx context.Context, from string) (*Snapshot, error) {
 	var s Snapshot
-	var applied uint64
 	release := func() {
 		if s.Records != nil {
 			_ = s.Close() // nothing has been read
@@ -205,7 +209,6 @@ func (eng *Engine) Snapshot(ctx context.Context, from string) (*Snapshot, error)
 	}
 	_, err := eng.View(ctx, func() (uint64, error) {
 		release()
-		applied = eng.applied.Load()
 		s.Records, s.Frontier = eng.store.RecordsAtFrontier(from)
 		return eng.log.Head(), nil
 	})
@@ -213,6 +216,6 @@ func (eng *Engine) Snapshot(ctx context.Context, from string) (*Snapshot, error)
 		release()
 		return nil, err
 	}
-	s.Frontier, s.At = eng.Completed(s.Frontier), Position{eng.SessionAt(applied), s.Holes().Ranges()}
+	s.Frontier, s.At = eng.Completed(s.Frontier), Position{eng.SessionAt(s.Position), s.Position, s.Holes().Ranges()}
 	return &s, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // RaiseWatermark takes as stable each entry of w that the clock covers (R10). While there is a hole it puts that
@@ -37,9 +38,7 @@ func (eng *Engine) RaiseWatermark(ctx context.Context, w causal.Clock) error {
 		delete(raised, o)
 	}
 	// Batches become durable in order, so no trimming outlives its watermark.
-	b := eng.store.NewBatch()
-	b.RaiseWatermark(raised)
-	b.Commit(0)
+	eng.commitUnlogged(func(b *store.Batch) { b.RaiseWatermark(raised) })
 	eng.publishWatermark(raised)
 	return nil
 }

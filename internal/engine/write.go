@@ -65,6 +65,8 @@ func (eng *Engine) Write(ctx context.Context, write Write) (position uint64, err
 	b, err := write.Draft(first, frontier)
 	if b == nil || err != nil {
 		return 0, err
+	} else if err := checkLengths(*b); err != nil { // as every peer will
+		return 0, err
 	}
 	b.First, b.Follows = first, eng.heads.link(first)
 	b.Time = max(eng.opts.EditTime(), frontier.LastStamp(first.Origin)) // an origin's stamps never fall

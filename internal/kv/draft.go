@@ -8,7 +8,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/system/dictionary"
 )
@@ -138,5 +137,5 @@ func encode(e *dictionary.Encoder, req Request) (causal.Batch, error) {
 			b.Edits[i].Value = e.Append(nil, op.Value)
 		}
 	}
-	return b, engine.CheckLengths(b)
+	return b, nil
 }

@@ -64,6 +64,9 @@ func (s *Store) spoiler(key string) func(error) error {
 
 // Records walks the records in key order, as they were when it was made. A wide one may be empty.
 type Records struct {
+	// Position is how far the store had come in the edit log. Only RecordsAtFrontier sets it.
+	Position uint64
+
 	store  *Store
 	it     *lsm.Walk
 	since  uint64    // the sequence number at which recent begins
