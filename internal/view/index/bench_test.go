@@ -44,7 +44,7 @@ type bench struct {
 func BenchmarkIndexes(tb *testing.B) {
 	b := &bench{B: tb, catalog: records.Catalog{Seed: 1, Records: *benchDocuments, Values: records.Documents}, random: rand.New(rand.NewPCG(1, 0))}
 	b.open()
-	for _, fields := range [][]string{{"/status"}, {"/odometer"}, {"/depot", "/time"}} {
+	for _, fields := range [][]string{{"/status"}, {"/odometer"}, {"/depot"}} {
 		b.measure(fmt.Sprint("build ", fields), b.catalog.Records, func() { b.build(fields) })
 	}
 	for _, s := range b.indexes.Statuses() {
