@@ -56,13 +56,22 @@ func BenchmarkIndexes(tb *testing.B) {
 		return fmt.Sprintf(`{"job":"%d","odometer":%[1]d,"status":"s%d","depot":"d%03d"}`, n, n%7, n%600)
 	})
 	b.follow("the lab's patches", func(n int) string { return string(b.catalog.Patch(b.catalog.Key(0), records.NewID(0, n))) })
-	b.measure("count, for each match", b.catalog.Records/4, func() { b.ask(index.Query{Count: true}, `{"/odometer":{"$lt":500000}}`) })
-	for _, reverse := range []bool{false, true} {
-		b.measure(fmt.Sprint("100 matches, reverse ", reverse), 500, func() {
-			for range 500 {
-				b.ask(index.Query{Limit: 100, Reverse: reverse}, fmt.Sprintf(`{"/depot":"d%03d"}`, b.random.IntN(600)))
-			}
+	matches := min(b.catalog.Records/2, 1_000_000)
+	for range 3 {
+		b.measure("count, for each match", matches, func() {
+			b.ask(index.Query{Count: true}, fmt.Sprintf(`{"/odometer":{"$lt":%d}}`, 2_000_000*matches/b.catalog.Records))
 		})
+	}
+	for _, reverse := range []bool{false, true} {
+		times := make([]time.Duration, 1000)
+		for i := range times {
+			began := time.Now()
+			b.ask(index.Query{Limit: 100, Reverse: reverse},
+				[]string{fmt.Sprintf(`{"/depot":"d%03d"}`, b.random.IntN(600)), fmt.Sprintf(`{"/odometer":{"$gte":%d}}`, b.random.IntN(1_000_000))}[i%2])
+			times[i] = time.Since(began)
+		}
+		slices.Sort(times)
+		fmt.Printf("100 matches, reverse %-7t p50 %v, p99 %v\n", reverse, times[500], times[990])
 	}
 }
 

@@ -152,8 +152,9 @@ func (s *Set) redeclare(ctx context.Context, name string, decide func(old *index
 		return err
 	}
 	op.Key, op.Context = item.Key, item.Context
-	_, _, err = s.db.Write(ctx, kv.Request{Ops: []kv.Op{*op}})
-	s.wake.Send()
+	if _, _, err = s.db.Write(ctx, kv.Request{Ops: []kv.Op{*op}}); err == nil {
+		_, _ = s.declared(ctx) // or the next round takes the change in
+	}
 	return err
 }
 

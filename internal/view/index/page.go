@@ -83,7 +83,7 @@ func (p *page) rest() error {
 	if time.Since(p.began) > liveTime {
 		p.task.Yield(p.ctx)
 	}
-	return context.Cause(p.ctx)
+	return cmp.Or(context.Cause(p.ctx), p.set.ctx.Err()) // the replica cannot close until the page lets go of its moment
 }
 
 func (p *page) hasAllItems() bool { return !p.q.counts() && len(p.answer.Items) >= max(p.q.Limit, 1) }

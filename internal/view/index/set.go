@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
@@ -52,6 +54,8 @@ type Set struct {
 	indexes atomic.Pointer[[]*index] // in the order of their names; replaced with the lock
 	wake    signal.Nudge
 
+	failures rate.Sometimes // are logged
+
 	declaring signal.Mutex // held while a declaration is written
 	// lock is held to change an index, and guards the follower and swept.
 	lock     signal.Mutex
@@ -72,7 +76,7 @@ func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 		files: disk.Impatient(eng.Volume()), // an index never waits for room, which the log may need
 	}
 	s.indexes.Store(new([]*index))
-	s.follower.set = s
+	s.follower.set, s.failures.Interval = s, 10*time.Minute
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.worker.Go(s.run)
 	return s
@@ -217,8 +221,8 @@ func (s *Set) closeFailed(ix *index) bool {
 	if ix.close(); damaged {
 		s.logger.Warn("an index is damaged, and is built again", "index", ix.Name)
 		_ = disk.RemoveAll(s.files, s.path(ix.folder())) // or opening it finds the damage
-	} else if ix.tree != nil {
-		s.logger.Warn("an index has failed, and is opened again", "index", ix.Name, "error", cause)
+	} else {
+		s.failures.Do(func() { s.logger.Warn("an index has failed, and is opened again", "index", ix.Name, "error", cause) })
 	}
 	return true
 }
