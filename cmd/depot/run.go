@@ -18,6 +18,7 @@ type commands struct {
 	Demo    demoCmd    `cmd:"" group:"Running" help:"Start a local cluster with sample records and traffic."`
 	Cluster clusterCmd `cmd:"" group:"Running" help:"Found a cluster, or rotate its keys."`
 	Serve   serveCmd   `cmd:"" group:"Running" help:"Run one member."`
+	Edge    edgeCmd    `cmd:"" group:"Running" help:"Add, run and list small sites that hold part of the records."`
 
 	Get       getCmd       `cmd:"" group:"Records" help:"Show a key's values, or its document."`
 	Read      readCmd      `cmd:"" group:"Records" help:"Show several keys at one moment."`

@@ -20,6 +20,7 @@ type tokenCreateCmd struct {
 	Name     string        `help:"Who holds it. This is shown as the author of its writes."`
 	Rights   []token.Right `enum:"read,write,admin" default:"read" help:"Any of ${enum}."`
 	Prefix   string        `help:"Only keys that start with this."`
+	Edge     string        `placeholder:"NAME" help:"Make it for this edge, and no other site."`
 	Lifetime time.Duration `placeholder:"DURATION" help:"How long it lasts, if not until it is revoked."`
 	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
 	JSON bool `help:"Print JSON."`
@@ -46,7 +47,14 @@ func (c *tokenCreateCmd) Run(t *terminal) error {
 		return err
 	}
 	grant := authority.NewGrant(c.Rights...)
-	grant.Name, grant.Prefix = c.Name, c.Prefix
+	if c.Edge != "" {
+		if known, err := authority.EdgeGrants(c.Edge); err != nil {
+			return err
+		} else if len(known) == 0 {
+			return fail(exitNotFound, "depot edge add "+shellWord(c.Edge)+" --prefix PREFIX", "no edge is called %s", c.Edge)
+		}
+	}
+	grant.Name, grant.Prefix, grant.Edge = c.Name, c.Prefix, c.Edge
 	if c.Lifetime > 0 {
 		grant.Expires = time.Now().Add(c.Lifetime).UTC().Truncate(time.Second)
 	}

@@ -63,7 +63,7 @@ var problems = []struct {
 	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, node.ErrRemoveSelf}},
 	{badKey, 400, nil},
 	{badContext, 400, []error{signed.ErrBadContext}},
-	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired}},
+	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired, token.ErrElsewhere}},
 	{forbidden, 403, nil},
 	{memberRemoved, 403, []error{node.ErrRemoved}},
 	{notFound, 404, []error{node.ErrNoSuchMember}},

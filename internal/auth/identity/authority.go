@@ -229,10 +229,13 @@ func (a *Authority) signed(cert *x509.Certificate) bool {
 }
 
 // Issued returns the names of the members whose identities are beside the authority's folder.
-func Issued(dir string) (names []string, err error) {
+func Issued(dir string) (names []string, err error) { return identitiesWith(dir, memberCertFile) }
+
+// identitiesWith returns the names of the folders in dir whose identities have a file.
+func identitiesWith(dir, file string) (names []string, err error) {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if _, err := os.Stat(filepath.Join(dir, entry.Name(), MemberDir, memberCertFile)); err == nil {
+		if _, err := os.Stat(filepath.Join(dir, entry.Name(), MemberDir, file)); err == nil {
 			names = append(names, entry.Name())
 		}
 	}

@@ -55,12 +55,17 @@ func signAuthority(cluster string, key crypto.Signer) (*x509.Certificate, error)
 // signMember returns the member's certificate in PEM. Clients may reach its
 // API by any of the hosts.
 func (a *Authority) signMember(m roster.Member, key crypto.PublicKey, lifetime time.Duration, hosts []string) ([]byte, error) {
+	subject := pkix.Name{CommonName: m.Name, SerialNumber: strconv.FormatUint(uint64(m.ID), 10)}
+	return a.sign(subject, key, lifetime, hosts, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+}
+
+func (a *Authority) sign(subject pkix.Name, key crypto.PublicKey, lifetime time.Duration, hosts []string, uses ...x509.ExtKeyUsage) ([]byte, error) {
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: m.Name, SerialNumber: strconv.FormatUint(uint64(m.ID), 10)},
+		Subject:               subject,
 		NotBefore:             validFrom,
 		NotAfter:              time.Now().Add(lifetime),
 		KeyUsage:              x509.KeyUsageDigitalSignature,
-		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		ExtKeyUsage:           uses,
 		BasicConstraintsValid: true,
 	}
 	for _, host := range slices.Compact(slices.Sorted(slices.Values(hosts))) {

@@ -137,7 +137,11 @@ func (a *Authority) reissueAll(dir string, issuer *Authority) error {
 			return nil
 		})
 	}
-	return group.Wait()
+	edges, err := identitiesWith(dir, edgeFile)
+	for _, name := range edges {
+		group.Go(func() error { return issuer.reissueEdge(filepath.Join(dir, name, MemberDir)) })
+	}
+	return errors.Join(err, group.Wait())
 }
 
 // reissue rewrites an identity. A key that the old authority signed is replaced, since

@@ -22,10 +22,12 @@ import (
 type Right string
 
 // Read and Write are independent of each other. Admin includes both.
+// Sync is what an edge shows to its parents. It stands alone, and Admin does not include it.
 const (
 	Read  Right = "read"
 	Write Right = "write"
 	Admin Right = "admin"
+	Sync  Right = "sync"
 )
 
 const (
@@ -33,6 +35,8 @@ const (
 	maxPrefixBytes = 1024
 	// maxNameBytes keeps authors small, since every version stores one.
 	maxNameBytes = 64
+	// maxSyncTokenBytes keeps an edge's token, with all its prefixes, within the header that a proxy takes by default.
+	maxSyncTokenBytes = 8000
 )
 
 // A Grant is what a token allows its bearer to do.
@@ -42,6 +46,10 @@ type Grant struct {
 	Rights  []Right   `json:"rights"`
 	Prefix  string    `json:"prefix,omitempty"` // only keys that start with this; empty for all
 	Expires time.Time `json:"expires,omitzero"` // zero for never
+	// Edge names the one edge that accepts the token. Members accept only tokens that name none.
+	Edge string `json:"edge,omitempty"`
+	// Prefixes are the keys that a sync token's holder may pull and push. Name is then that edge's.
+	Prefixes []string `json:"prefixes,omitempty"`
 	// LetsFinish says that a call which began before Expires may run to its end, unless that is a watch, which has none.
 	LetsFinish bool `json:"-"`
 }
@@ -53,7 +61,7 @@ func NewGrant(key ed25519.PublicKey, rights ...Right) Grant {
 
 // Allows reports whether the grant includes the right.
 func (g *Grant) Allows(r Right) bool {
-	return slices.Contains(g.Rights, r) || slices.Contains(g.Rights, Admin)
+	return slices.Contains(g.Rights, r) || r != Sync && slices.Contains(g.Rights, Admin)
 }
 
 // Covers reports whether the key is within the grant's prefix.
@@ -76,6 +84,10 @@ func (g *Grant) validate() error {
 		return fmt.Errorf("a token's prefix must be at most %d bytes", maxPrefixBytes)
 	case g.Prefix != "" && g.Allows(Admin):
 		return errors.New("an admin token cannot be limited to a prefix: a backup would show it every key")
+	case g.Edge != "" && g.Allows(Admin):
+		return errors.New("an edge offers no administration, so its tokens have only the rights read and write")
+	case g.Allows(Sync) || len(g.Prefixes) > 0:
+		return g.validateSync()
 	}
 	for _, r := range g.Rights {
 		if r != Read && r != Write && r != Admin {
@@ -85,17 +97,31 @@ func (g *Grant) validate() error {
 	return nil
 }
 
+func (g *Grant) validateSync() error {
+	if !slices.Equal(g.Rights, []Right{Sync}) || g.Name == "" || len(g.Prefixes) == 0 || g.Prefix+g.Edge != "" {
+		return errors.New("an edge's own token has its name, at least one prefix, and only the right sync")
+	}
+	for _, prefix := range g.Prefixes {
+		if len(prefix) > maxPrefixBytes || !utf8.ValidString(prefix) || strings.ContainsFunc(prefix, unicode.IsControl) {
+			return fmt.Errorf("the prefix %.80q must be at most %d bytes of UTF-8, with no control characters", prefix, maxPrefixBytes)
+		}
+	}
+	return nil
+}
+
 // claims is a grant as the JWT spells it. It has no "nbf" or "iat": a depot
 // whose clock is slow must still accept a token made a moment ago.
 type claims struct {
 	jwt.RegisteredClaims
-	Rights     []Right `json:"rights"`
-	Prefix     string  `json:"prefix,omitempty"`
-	LetsFinish bool    `json:"lets_finish,omitempty"`
+	Rights     []Right  `json:"rights"`
+	Prefix     string   `json:"prefix,omitempty"`
+	LetsFinish bool     `json:"lets_finish,omitempty"`
+	Edge       string   `json:"edge,omitempty"`
+	Prefixes   []string `json:"prefixes,omitempty"`
 }
 
 func (c *claims) grant() *Grant {
-	g := &Grant{ID: c.ID, Name: c.Subject, Rights: c.Rights, Prefix: c.Prefix, LetsFinish: c.LetsFinish}
+	g := &Grant{ID: c.ID, Name: c.Subject, Rights: c.Rights, Prefix: c.Prefix, LetsFinish: c.LetsFinish, Edge: c.Edge, Prefixes: c.Prefixes}
 	if c.ExpiresAt != nil {
 		g.Expires = c.ExpiresAt.Time
 	}
@@ -108,11 +134,15 @@ func Sign(key ed25519.PrivateKey, g Grant) (string, error) {
 		return "", err
 	}
 	c := claims{RegisteredClaims: jwt.RegisteredClaims{ID: g.ID, Subject: g.Name}, Rights: g.Rights, Prefix: g.Prefix}
-	c.LetsFinish = g.LetsFinish
+	c.LetsFinish, c.Edge, c.Prefixes = g.LetsFinish, g.Edge, g.Prefixes
 	if !g.Expires.IsZero() {
 		c.ExpiresAt = jwt.NewNumericDate(g.Expires)
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(key)
+	text, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(key)
+	if len(g.Prefixes) > 0 && len(text) > maxSyncTokenBytes {
+		return "", fmt.Errorf("these prefixes make a token of %d bytes, and the limit is %d; use fewer, or shorter ones", len(text), maxSyncTokenBytes)
+	}
+	return text, err
 }
 
 // Inspect returns what a token claims, without checking that it is genuine.

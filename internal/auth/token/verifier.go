@@ -3,6 +3,7 @@ package token
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -15,6 +16,8 @@ var (
 	ErrInvalid = errors.New("the token is damaged, or was not issued by this cluster")
 	// ErrExpired is returned for a genuine token whose time has passed.
 	ErrExpired = errors.New("the token has expired")
+	// ErrElsewhere is returned for a genuine token that is shown at a site which it was not made for.
+	ErrElsewhere = errors.New("the token was made for another site")
 )
 
 const (
@@ -29,6 +32,7 @@ const (
 // check costs more than the read that it guards. It is safe for concurrent use.
 type Verifier struct {
 	keys    []ed25519.PublicKey
+	edge    string // whose tokens it accepts; empty at a member
 	parser  *jwt.Parser
 	genuine *lru.Cache[string, *Grant]
 }
@@ -48,6 +52,14 @@ func NewVerifier(keys ...ed25519.PublicKey) *Verifier {
 	}
 }
 
+// NewEdgeVerifier is NewVerifier for an edge. It accepts only the tokens that were made for that edge,
+// so that its clients never show it one that a thief could use at a member.
+func NewEdgeVerifier(edge string, keys ...ed25519.PublicKey) *Verifier {
+	v := NewVerifier(keys...)
+	v.edge = edge
+	return v
+}
+
 // Verify returns the token's grant, which the caller must not change.
 func (v *Verifier) Verify(text string, now time.Time) (*Grant, error) {
 	g, ok := v.genuine.Get(text)
@@ -57,8 +69,13 @@ func (v *Verifier) Verify(text string, now time.Time) (*Grant, error) {
 		}
 		v.genuine.Add(strings.Clone(text), g)
 	}
-	if g.Expired(now) {
+	switch {
+	case g.Expired(now):
 		return nil, ErrExpired
+	case g.Edge != v.edge && g.Edge != "":
+		return nil, fmt.Errorf("%w: only the edge %s accepts it", ErrElsewhere, g.Edge)
+	case g.Edge != v.edge:
+		return nil, fmt.Errorf("%w: this is an edge, which accepts only those of depot token create --edge %s", ErrElsewhere, v.edge)
 	}
 	return g, nil
 }
