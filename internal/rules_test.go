@@ -53,7 +53,7 @@ var layers = [][]string{
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"format"},
 	{"replication/frame", "storage/sstable", "document", "storage/envelope"},
-	{"storage/lsm", "storage/wide"},
+	{"storage/lsm", "storage/wide", "edge/wire"},
 	{"storage/merge"},
 	{"roster", "replication/stability", "replication/progress", "storage/wal", "storage/store", "auth/signed"},
 	{"replica", "repair", "salvage", "replication/nodestate", "auth/identity"},

@@ -1,0 +1,66 @@
+package document
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A Relayed is a patch or a delete that an edge has accepted. Nothing may refuse it any more, so it is not
+// judged against the document: a clash becomes a conflict, as with another member's edit.
+type Relayed struct {
+	fields []field
+	scope  scope
+}
+
+// Relay parses a patch from CheckPatch, or nil for a delete.
+func Relay(patch []byte) (Relayed, error) {
+	if patch == nil {
+		patch = []byte("null")
+	}
+	fields, _, err := parsePatch(patch)
+	return Relayed{fields, scopeOf(fields)}, err
+}
+
+// HasParts reports whether the write leaves more than a tombstone.
+func (r Relayed) HasParts() bool { return slices.ContainsFunc(r.fields, field.isPart) }
+
+// Cut returns what the write takes from a version that its context has seen, whose value has been decoded.
+// That is empty if it takes no live part, and causal.CutAll if it leaves none.
+func (r Relayed) Cut(v causal.Version, bans causal.Bans) (causal.Cut, error) {
+	parsed, err := parseVersion(v, bans)
+	if err != nil {
+		return "", err
+	}
+	took, left := false, false
+	cut := causal.CutParts(len(parsed.parts), func(i int) bool {
+		p := &parsed.parts[i]
+		chosen := r.scope.covers(p.path)
+		took, left = took || chosen && !p.dead, left || !chosen && !p.dead
+		return chosen
+	})
+	if !left {
+		return causal.CutAll, nil
+	} else if !took {
+		return "", nil
+	}
+	return cut, nil
+}
+
+// Sums returns the running sums of the write's stream after its increments, given those of the record.
+// Each is a copy of own, which has the write's label, time and author.
+func (r Relayed) Sums(before causal.Counts, own causal.Count) (sums causal.Counts) {
+	for _, f := range r.fields {
+		if f.kind == kindIncrement {
+			own.Path, own.Amount = f.path, before.Find(f.path, own.Dot.Origin).Amount.Plus(f.amount)
+			sums = append(sums, own)
+		}
+	}
+	slices.SortFunc(sums, causal.Count.Compare)
+	return sums
+}
+
+// Offsets returns those of the counts seen that the write replaces.
+func (r Relayed) Offsets(seen causal.Counts) causal.Counts {
+	return seen.Keep(func(c causal.Count) bool { return r.scope.covers(c.Path) })
+}

@@ -1,0 +1,71 @@
+package wire
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+)
+
+// An Effect works out what a write does to a record. An edge uses it to show a pending write,
+// and the home to make it, so the two agree.
+type Effect struct {
+	write    Write
+	replaces []causal.Dot // in order
+	patch    document.Relayed
+}
+
+// Effect fails only if w is to a document, and is no patch.
+func (w Write) Effect() (e Effect, err error) {
+	if w.Delete {
+		w.Value = nil
+	}
+	e = Effect{write: w, replaces: slices.SortedFunc(slices.Values(w.Replaces), causal.Dot.Compare)}
+	if document.IsKey(w.Key) {
+		e.patch, err = document.Relay(w.Value)
+	}
+	return e, err
+}
+
+// Tombstone reports whether the write's own version has no part.
+func (e Effect) Tombstone() bool {
+	return e.write.Delete || document.IsKey(e.write.Key) && !e.patch.HasParts()
+}
+
+// Cut returns what the write takes from a live version. It calls value only if it must look inside that.
+func (e Effect) Cut(v causal.Version, bans causal.Bans, value func() ([]byte, error)) (_ causal.Cut, err error) {
+	if _, seen := slices.BinarySearchFunc(e.replaces, v.Name(), causal.Dot.Compare); !seen {
+		return "", nil
+	} else if e.write.Delete || !document.IsKey(e.write.Key) {
+		return causal.CutAll, nil
+	} else if v.Value, err = value(); err != nil {
+		return "", err
+	}
+	return e.patch.Cut(v, bans)
+}
+
+// Counts returns what the write adds to the counter table in h.
+func (e Effect) Counts(h *causal.Header, by causal.Byline, time int64) (sums, offsets causal.Counts) {
+	sums = e.patch.Sums(h.Sums, causal.Count{Dot: by.Label, Time: time, Author: string(by.Encode())})
+	return sums, e.patch.Offsets(e.write.Offsets).Keep(func(c causal.Count) bool { return !h.Offsets.Covers(c) })
+}
+
+// Over returns an edge's record with a pending write laid over it, and leaves r as it is. The write's version has its label as its dot.
+func (w Write) Over(r causal.Record, by causal.Byline, time int64) (causal.Record, error) {
+	e, err := w.Effect()
+	if err != nil {
+		return r, err
+	}
+	var c Change
+	for _, v := range r.Versions {
+		if cut, err := e.Cut(v, r.Bans, func() ([]byte, error) { return v.Value, nil }); err != nil {
+			return r, err
+		} else if cut != "" {
+			c.Cuts = append(c.Cuts, causal.VersionCut{Dot: v.Dot, Cut: cut})
+		}
+	}
+	if c.Sums, c.Offsets = e.Counts(&r.Header, by, time); !e.Tombstone() {
+		c.Adds = []causal.Version{{Dot: by.Label, Time: time, Author: by.Encode(), Value: w.Value}}
+	}
+	return c.Apply(r), nil
+}

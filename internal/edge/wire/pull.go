@@ -1,0 +1,115 @@
+package wire
+
+import (
+	"fmt"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// PrefixesMax bounds those of one pull.
+const PrefixesMax = 1024
+
+// A Pull asks for an edge's records, and then for their changes.
+type Pull struct {
+	Prefixes Prefixes
+	Clock    causal.Clock
+	Streams  []causal.Origin // that have operations in the outbox
+	Position []byte          // of the last commit; empty to compare
+	Hashes   []uint64        // of every record held, in any order; only to compare
+}
+
+// Encode returns the request, which is still to be deflated.
+func (p Pull) Encode() []byte {
+	b := codec.AppendUint(make([]byte, 0, 8*len(p.Hashes)+16*len(p.Clock)+256), version)
+	b = codec.AppendList(b, p.Prefixes, func(s string, b []byte) []byte { return codec.AppendBytes(b, s) })
+	b = codec.AppendList(p.Clock.Append(b), p.Streams, func(s causal.Origin, b []byte) []byte { return codec.AppendFixed(b, uint64(s)) })
+	return codec.AppendList(codec.AppendBytes(b, p.Position), p.Hashes, func(h uint64, b []byte) []byte { return codec.AppendFixed(b, h) })
+}
+
+// ParsePull reads what Pull.Encode wrote. The result does not alias data.
+func ParsePull(data []byte) (p Pull, _ error) {
+	r := readRequest(data)
+	prefixes := r.Count(1)
+	if prefixes > PrefixesMax {
+		return Pull{}, fmt.Errorf("%w: a pull may have %d prefixes at most", ErrTooLarge, PrefixesMax)
+	}
+	for range prefixes {
+		p.Prefixes = append(p.Prefixes, string(r.Bytes()))
+	}
+	p.Clock = causal.ReadClock(r)
+	p.Streams = codec.ReadList(r, 8, func(r *codec.Reader) causal.Origin { return causal.Origin(r.Fixed()) })
+	p.Position = append(p.Position, r.Bytes()...)
+	if p.Hashes = codec.ReadList(r, 8, (*codec.Reader).Fixed); len(p.Position) > 0 && len(p.Hashes) > 0 {
+		r.Fail()
+	}
+	return p, r.Done()
+}
+
+// A Frame is one message of a pull's answer: a Hello, Changes, Stale, Commit or Stable.
+type Frame any
+
+const (
+	kindHello = 1 + iota
+	kindChanges
+	kindStale
+	kindCommit
+	kindStable
+)
+
+// Changes are to be staged, in order.
+type Changes []Change
+
+// Stale has a bit for each of a comparison's hashes, which is set if the parent has no such record.
+// The edge deletes those records, apart from any whose key the answer has sent.
+type Stale []byte
+
+// Has reports whether the request's i-th hash is stale.
+func (s Stale) Has(i int) bool { return i/8 < len(s) && s[i/8]&(1<<(i%8)) != 0 }
+
+// A Commit makes all that is staged part of the view.
+type Commit struct {
+	// Install ends a comparison: Clock and Receipts replace the edge's. Otherwise they raise the edge's,
+	// and the dot of each version added since the last commit raises its clock too.
+	Install bool
+	// Lost says that edits in the edge's former clock are lost everywhere.
+	Lost     bool
+	Position []byte
+	Clock    causal.Clock
+	Receipts causal.Clock // the last number made, by stream
+	LagMS    int64        // how long ago the parent had sent all that it had, or was last level with its peers
+}
+
+// Stable has, by stream, the last number whose receipt every member has.
+type Stable causal.Clock
+
+const (
+	commitInstall = 1 << iota
+	commitLost
+)
+
+const (
+	changeWhole = 1 << iota
+	changeAdds
+	changeRemoves
+	changeCuts
+	changeCounts
+	changeBans
+	changeFlagsEnd
+)
+
+const (
+	versionLabel = 1 << iota
+	versionCut
+	versionFlagsEnd
+)
+
+// originsMax bounds an answer's table of origins.
+const originsMax = 1 << 16
+
+func flag(set bool, bit uint64) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}

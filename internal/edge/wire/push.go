@@ -1,0 +1,108 @@
+package wire
+
+import (
+	"fmt"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// A Push hands consecutive operations of one stream to its home.
+type Push struct {
+	// Unblock has the first operation made without waiting for any other.
+	Unblock bool
+	Stream  causal.Origin
+	Home    causal.MemberID
+	Clock   causal.Clock // covers the edge's clock when each operation was written
+	First   uint64       // the number of Ops[0]
+	Ops     []Op
+}
+
+// An Op is one acknowledged request of an edge's client: writes to distinct keys, which are made together.
+type Op struct {
+	Author string
+	After  []causal.Dot // the labels of the outbox's latest earlier operations on its keys, in other streams
+	Writes []Write
+}
+
+// A Write is a put, a patch or a delete whose context has been resolved.
+type Write struct {
+	Key      string // a record's, so a document's has its prefix
+	Delete   bool
+	Value    []byte
+	Replaces []causal.Dot  // the names of the versions that its context had seen, in any order
+	Offsets  causal.Counts // the counts that its context had seen
+}
+
+// Pushed answers a push.
+type Pushed struct {
+	Made    uint64 `json:"made"`              // the stream's receipt at its home
+	Waiting string `json:"waiting,omitempty"` // why the next operation was not made, if the push had it
+}
+
+// Label returns that of the i-th operation.
+func (p Push) Label(i int) causal.Dot {
+	return causal.Dot{Origin: p.Stream, Counter: p.First + uint64(i)}
+}
+
+// Encode returns the request, which is still to be deflated.
+func (p Push) Encode() []byte {
+	b := codec.AppendFixed(codec.AppendBool(codec.AppendUint(nil, version), p.Unblock), uint64(p.Stream))
+	return codec.AppendList(codec.AppendUint(p.Clock.Append(codec.AppendUint(b, p.Home)), p.First), p.Ops, Op.Append)
+}
+
+// ParsePush reads what Push.Encode wrote. The values alias data.
+func ParsePush(data []byte) (Push, error) {
+	const numberMax = 1 << 53
+	r := readRequest(data)
+	flags := r.Uint()
+	p := Push{Unblock: flags == 1, Stream: causal.Origin(r.Fixed()), Home: causal.ReadMember(r), Clock: causal.ReadClock(r), First: r.Uint()}
+	if flags > 1 || p.First == 0 || p.First > numberMax {
+		r.Fail()
+	}
+	ops := r.Count(3)
+	if ops > OperationsMax {
+		return Push{}, fmt.Errorf("%w: a push may have %d operations at most", ErrTooLarge, OperationsMax)
+	}
+	for range ops {
+		op, err := ReadOp(r)
+		if err != nil {
+			return Push{}, err
+		}
+		p.Ops = append(p.Ops, op)
+	}
+	return p, r.Done()
+}
+
+// Append appends op's encoding to b.
+func (op Op) Append(b []byte) []byte {
+	return codec.AppendList(codec.AppendList(codec.AppendBytes(b, op.Author), op.After, causal.Dot.Append), op.Writes, Write.append)
+}
+
+// ReadOp reads what Op.Append wrote. Its only error is ErrTooLarge: r keeps any other.
+func ReadOp(r *codec.Reader) (Op, error) {
+	op := Op{Author: string(r.Bytes()), After: codec.ReadList(r, dotBytes, causal.ReadDot)}
+	writes := r.Count(5)
+	if writes > WritesMax {
+		return Op{}, fmt.Errorf("%w: an operation may have %d writes at most", ErrTooLarge, WritesMax)
+	}
+	for range writes {
+		op.Writes = append(op.Writes, readWrite(r))
+	}
+	return op, nil
+}
+
+func (w Write) append(b []byte) []byte {
+	b = codec.AppendBytes(codec.AppendBool(codec.AppendBytes(b, w.Key), w.Delete), w.Value)
+	return codec.AppendList(codec.AppendList(b, w.Replaces, causal.Dot.Append), w.Offsets, func(c causal.Count, b []byte) []byte {
+		return appendAmount(c.Dot.Append(codec.AppendBytes(b, c.Path)), c.Amount)
+	})
+}
+
+func readWrite(r *codec.Reader) Write {
+	w := Write{Key: string(r.Bytes()), Delete: r.Bool(), Value: r.Bytes(), Replaces: codec.ReadList(r, dotBytes, causal.ReadDot)}
+	w.Offsets = codec.ReadList(r, dotBytes+3, func(r *codec.Reader) causal.Count {
+		return causal.Count{Path: string(r.Bytes()), Dot: causal.ReadDot(r), Amount: readAmount(r)}
+	})
+	return w
+}

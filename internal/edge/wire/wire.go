@@ -1,0 +1,143 @@
+// Package wire is the protocol between an edge and a member: its messages, their encodings, and what each does to a record.
+// Both ends use it. It does no I/O beyond a reader or a writer, and docs/edge-protocol.md is its specification.
+//
+// Versions here hold their values as they were written, with no envelope, and their authors are encoded [causal.Byline]s.
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/zlib"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
+)
+
+// The calls, all of which are POSTs, and the type of their binary bodies.
+const (
+	PullPath    = "/v1/sync/pull"
+	PushPath    = "/v1/sync/push"
+	ReportPath  = "/v1/sync/report"
+	ContentType = "application/octet-stream"
+)
+
+// version begins every binary request.
+const version = 1
+
+// The limits of a request.
+const (
+	// RequestBytesMax is its inflated size. It has room for 4 million hashes, or for the largest batch that the API takes.
+	RequestBytesMax = 34 << 20
+	OperationsMax   = 1000
+	WritesMax       = 1000 // in one operation
+)
+
+// ErrTooLarge says that a message is over a limit.
+var ErrTooLarge = errors.New("too large")
+
+// A Hello is what an edge must know besides records.
+type Hello struct {
+	Parent    causal.MemberID            `json:"parent"`
+	Edge      string                     `json:"edge"`
+	StreamTag uint32                     `json:"stream_tag"`
+	Members   map[causal.MemberID]string `json:"members"`
+	Revoked   []string                   `json:"revoked"` // the IDs of tokens
+}
+
+// A Report is an edge's own account of its state.
+type Report struct {
+	Pending         int    `json:"pending"`
+	OldestPendingMS int64  `json:"oldest_pending_ms"`
+	LagMS           int64  `json:"lag_ms"`
+	Waiting         string `json:"waiting"`
+}
+
+// StreamTag returns the 24 bits that begin each of an edge's streams.
+func StreamTag(edge string) uint32 { return uint32(hash([]byte(edge)) % uint64(causal.MaxMemberID)) }
+
+// NewStream returns an edge's stream for a random draw.
+func NewStream(edge string, random uint64) causal.Origin {
+	return causal.NewOrigin(causal.MemberID(StreamTag(edge)), random)
+}
+
+// Prefixes choose the values and the documents whose keys start with any of them.
+type Prefixes []string
+
+// Hold reports whether a record's key is chosen.
+func (p Prefixes) Hold(key string) bool {
+	key = strings.TrimPrefix(key, document.Prefix)
+	return (key == "" || key[0] >= ' ') && slices.ContainsFunc(p, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+// Minimal returns the same choice in order, without any prefix that another includes.
+func (p Prefixes) Minimal() (minimal Prefixes) {
+	for _, prefix := range slices.Sorted(slices.Values(p)) {
+		if len(minimal) == 0 || !strings.HasPrefix(prefix, minimal[len(minimal)-1]) {
+			minimal = append(minimal, prefix)
+		}
+	}
+	return minimal
+}
+
+func hash(b []byte) uint64 {
+	h := fnv.New64a()
+	h.Write(b)
+	return h.Sum64()
+}
+
+// Deflate returns the body that carries an encoded request.
+func Deflate(request []byte) []byte {
+	var body bytes.Buffer
+	w := zlib.NewWriter(&body)
+	w.Write(request) // a buffer takes everything
+	w.Close()
+	return body.Bytes()
+}
+
+// Inflate returns the encoded request in a body. It calls reserve with the memory that it is about to hold in all.
+func Inflate(body io.Reader, reserve func(bytes int) error) ([]byte, error) {
+	r, err := zlib.NewReader(body)
+	var request []byte
+	for err == nil && len(request) <= RequestBytesMax {
+		if len(request) == cap(request) {
+			size := min(max(2*len(request), 4<<10), RequestBytesMax+1)
+			if err := reserve(size); err != nil {
+				return nil, err
+			}
+			request = append(make([]byte, 0, size), request...)
+		}
+		var n int
+		n, err = r.Read(request[len(request):cap(request)])
+		request = request[:len(request)+n]
+	}
+	if len(request) > RequestBytesMax {
+		return nil, fmt.Errorf("%w: a request may inflate to %d bytes at most", ErrTooLarge, RequestBytesMax)
+	} else if err != io.EOF {
+		return nil, fmt.Errorf("%w: the body is no zlib stream: %w", codec.ErrMalformed, err)
+	}
+	return request, nil
+}
+
+func readRequest(data []byte) *codec.Reader {
+	r := codec.NewReader(data)
+	if r.Uint() != version {
+		r.Fail()
+	}
+	return r
+}
+
+// dotBytes is the least that a dot takes in a request.
+const dotBytes = 9
+
+func appendAmount(b []byte, a causal.Amount) []byte {
+	return codec.AppendInt(codec.AppendInt(b, a.Low), a.Wraps)
+}
+
+func readAmount(r *codec.Reader) causal.Amount { return causal.Amount{Low: r.Int(), Wraps: r.Int()} }

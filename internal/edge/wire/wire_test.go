@@ -1,0 +1,116 @@
+package wire_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/wire"
+)
+
+var (
+	york   = causal.NewOrigin(7, 0xabcdef0123)
+	stream = wire.NewStream("quarry", 5)
+	patel  = causal.Byline{Name: "j.patel", Edge: "quarry", Label: dot(stream, 3)}
+)
+
+func dot(o causal.Origin, n uint64) causal.Dot { return causal.Dot{Origin: o, Counter: n} }
+
+func same(t *testing.T, got, want any) {
+	t.Helper()
+	if g, w := fmt.Sprintf("%+v", got), fmt.Sprintf("%+v", want); g != w {
+		t.Errorf("got\n%s\nwant\n%s", g, w)
+	}
+}
+
+func unlimited(int) error { return nil }
+
+func TestAnAnswerIsReadAsItWasWritten(t *testing.T) {
+	hello := wire.Hello{Parent: 7, Edge: "quarry", StreamTag: 9, Members: map[causal.MemberID]string{7: "york"}}
+	changes := wire.Changes{
+		{Key: "wagon/1", Whole: true, Change: causal.Change{Adds: []causal.Version{{Dot: dot(york, 1), Time: 900, Author: []byte("a"), Value: []byte("x")}}}},
+		{Key: "wagon/2", Change: causal.Change{
+			Adds:    []causal.Version{{Dot: dot(york, 9), Time: 800, Author: patel.Encode(), Value: []byte(`{"a":1,"b":2}`), Cut: "\x01"}},
+			Removes: []causal.Dot{dot(york, 2)},
+			Cuts:    []causal.VersionCut{{Dot: dot(york, 3), Cut: "\x02"}},
+			Header: causal.Header{
+				Sums:    causal.Counts{{Path: "/n", Dot: patel.Label, Amount: causal.Amount{Low: -4, Wraps: 1}, Time: 700, Author: string(patel.Encode())}},
+				Offsets: causal.Counts{{Path: "/n", Dot: dot(york, 4), Amount: causal.Amount{Low: 2}}},
+				Bans: causal.Bans{{Scope: causal.Everything, Selection: causal.Selection{
+					Dots: causal.DotSet{causal.UpTo(dot(york+1, 5))}, Until: []causal.Deadline{{Origin: york, Stamp: 6}},
+				}}},
+			},
+		}},
+	}
+	commit := wire.Commit{Install: true, Position: []byte("p"), Clock: causal.Clock{york: 9, york + 2: 1}, Receipts: causal.Clock{stream: 3}, LagMS: 5}
+	var answer bytes.Buffer
+	w := wire.NewWriter(&answer)
+	w.Hello(hello)
+	w.Change(&changes[0])
+	w.Change(&changes[1])
+	w.Commit(commit)
+	w.Stale(wire.Stale{5})
+	w.Stable(wire.Stable{stream: 2})
+	w.Flush()
+	r, err := wire.NewReader(&answer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []wire.Frame{hello, changes, commit, wire.Stale{5}, wire.Stable{stream: 2}} {
+		got, err := r.Next()
+		if same(t, got, want); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+var (
+	pull = wire.Pull{Prefixes: wire.Prefixes{"a", "b"}, Clock: causal.Clock{york: 4}, Streams: []causal.Origin{stream}, Hashes: []uint64{1, 1 << 63}}
+	push = wire.Push{Stream: stream, Home: 7, Clock: causal.Clock{york: 4}, First: 3, Ops: []wire.Op{{
+		Author: "j.patel", After: []causal.Dot{dot(stream+1, 1)},
+		Writes: []wire.Write{{Key: "\x01a", Value: []byte(`{"n":1}`), Replaces: []causal.Dot{dot(york, 2)}, Offsets: causal.Counts{{Path: "/n", Dot: dot(york, 3)}}}},
+	}}}
+)
+
+func TestRequestsAreReadAsTheyWereWrittenAndOnlyWhole(t *testing.T) {
+	inflated, _ := wire.Inflate(bytes.NewReader(wire.Deflate(pull.Encode())), unlimited)
+	gotPull, _ := wire.ParsePull(inflated)
+	same(t, gotPull, pull)
+	gotPush, _ := wire.ParsePush(push.Encode())
+	same(t, gotPush, push)
+	for n := range push.Encode() {
+		if _, err := wire.ParsePush(push.Encode()[:n]); !errors.Is(err, codec.ErrMalformed) {
+			t.Errorf("the first %d bytes of a push: %v", n, err)
+		}
+	}
+	if _, err := wire.Inflate(bytes.NewReader(wire.Deflate(make([]byte, wire.RequestBytesMax+1))), unlimited); !errors.Is(err, wire.ErrTooLarge) {
+		t.Errorf("a request that inflates past the limit: %v", err)
+	}
+}
+
+func FuzzRequests(f *testing.F) {
+	f.Add(pull.Encode())
+	f.Add(push.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if p, err := wire.ParsePull(data); err == nil {
+			again, _ := wire.ParsePull(p.Encode())
+			same(t, again, p)
+		}
+		if p, err := wire.ParsePush(data); err == nil {
+			again, _ := wire.ParsePush(p.Encode())
+			same(t, again, p)
+		}
+	})
+}
+
+// Other implementations must give the same numbers.
+func ExampleHash() {
+	fmt.Printf("%016x %d\n", wire.Hash("\x01wagon/7", causal.Record{
+		Versions: []causal.Version{{Dot: dot(0x7abcdef0123, 300), Time: 1_800_000_000_000, Cut: "\x05"}},
+		Header:   causal.Header{Sums: causal.Counts{{Path: "/n", Dot: dot(0x7abcdef0123, 301)}}},
+	}), wire.StreamTag("quarry"))
+	// Output: cea268f1359b6318 1464773
+}

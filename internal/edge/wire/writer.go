@@ -1,0 +1,184 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+
+	"github.com/klauspost/compress/zlib"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+const (
+	// changesBytes is where a frame of changes ends. One change can make it longer.
+	changesBytes = 64 << 10
+	// compressionLevel trades a parent's processor for an edge's line.
+	compressionLevel = 2
+)
+
+// A Writer encodes a pull's answer. It keeps its first error, and writes nothing after that.
+type Writer struct {
+	out     *zlib.Writer
+	err     error
+	changes []byte // the frame that is being filled
+
+	origins map[causal.Origin]uint64
+	key     string
+	time    int64
+}
+
+// NewWriter begins an answer.
+func NewWriter(w io.Writer) *Writer {
+	out, _ := zlib.NewWriterLevel(w, compressionLevel) // the level is valid
+	return &Writer{out: out, origins: map[causal.Origin]uint64{}}
+}
+
+// Err returns the first error of the underlying writer.
+func (w *Writer) Err() error { return w.err }
+
+// Flush lets the reader decode all that has been written.
+func (w *Writer) Flush() error {
+	if w.endChanges(); w.err == nil {
+		w.err = w.out.Flush()
+	}
+	return w.err
+}
+
+func (w *Writer) endChanges() {
+	if len(w.changes) > 0 {
+		w.Ping()
+	}
+}
+
+// Ping writes the changes so far as a frame, even if there are none.
+func (w *Writer) Ping() {
+	w.frame(kindChanges, w.changes)
+	if w.changes = w.changes[:0]; cap(w.changes) > 2*changesBytes {
+		w.changes = nil
+	}
+}
+
+func (w *Writer) frame(kind int, body []byte) {
+	if kind != kindChanges {
+		w.endChanges()
+	}
+	for _, b := range [...][]byte{codec.AppendUint(codec.AppendUint(nil, kind), len(body)), body} {
+		if w.err == nil {
+			_, w.err = w.out.Write(b)
+		}
+	}
+}
+
+// Hello writes that frame.
+func (w *Writer) Hello(h Hello) {
+	if h.Revoked == nil {
+		h.Revoked = []string{}
+	}
+	body, _ := json.Marshal(h) // a Hello always has a JSON form
+	w.frame(kindHello, body)
+}
+
+// Stale writes that frame.
+func (w *Writer) Stale(s Stale) { w.frame(kindStale, s) }
+
+// Stable writes that frame.
+func (w *Writer) Stable(s Stable) { w.frame(kindStable, w.dots(nil, causal.Clock(s).Dots())) }
+
+// Commit writes that frame.
+func (w *Writer) Commit(c Commit) {
+	b := codec.AppendBytes(codec.AppendUint(nil, flag(c.Install, commitInstall)|flag(c.Lost, commitLost)), c.Position)
+	w.frame(kindCommit, codec.AppendUint(w.dots(w.dots(b, c.Clock.Dots()), c.Receipts.Dots()), c.LagMS))
+}
+
+// Change adds c to a frame of changes.
+func (w *Writer) Change(c *Change) {
+	flags := flag(c.Whole, changeWhole) | flag(len(c.Adds) > 0, changeAdds) | flag(len(c.Removes) > 0, changeRemoves) |
+		flag(len(c.Cuts) > 0, changeCuts) | flag(len(c.Sums)+len(c.Offsets) > 0, changeCounts) | flag(len(c.Bans) > 0, changeBans)
+	shared := 0
+	for shared < min(len(w.key), len(c.Key)) && w.key[shared] == c.Key[shared] {
+		shared++
+	}
+	b := codec.AppendBytes(codec.AppendUint(codec.AppendUint(w.changes, flags), shared), c.Key[shared:])
+	if w.key = c.Key; flags&changeAdds != 0 {
+		b = codec.AppendUint(b, len(c.Adds))
+		for i := range c.Adds {
+			b = w.version(b, &c.Adds[i])
+		}
+	}
+	if flags&changeRemoves != 0 {
+		b = w.dots(b, c.Removes)
+	}
+	if flags&changeCuts != 0 {
+		b = codec.AppendList(b, c.Cuts, func(c causal.VersionCut, b []byte) []byte { return codec.AppendBytes(w.dot(b, c.Dot), c.Cut) })
+	}
+	if flags&changeCounts != 0 {
+		b = codec.AppendList(codec.AppendList(b, c.Sums, w.sum), c.Offsets, w.offset)
+	}
+	if flags&changeBans != 0 {
+		b = codec.AppendList(b, c.Bans, w.ban)
+	}
+	if w.changes = b; len(b) >= changesBytes {
+		w.endChanges()
+	}
+}
+
+func (w *Writer) origin(b []byte, o causal.Origin) []byte {
+	if k, known := w.origins[o]; known {
+		return codec.AppendUint(b, k)
+	} else if len(w.origins) < originsMax {
+		w.origins[o] = uint64(len(w.origins) + 1)
+	}
+	return codec.AppendFixed(append(b, 0), uint64(o))
+}
+
+func (w *Writer) dot(b []byte, d causal.Dot) []byte {
+	return codec.AppendUint(w.origin(b, d.Origin), d.Counter)
+}
+
+func (w *Writer) dots(b []byte, dots []causal.Dot) []byte {
+	b = codec.AppendUint(b, len(dots))
+	for _, d := range dots {
+		b = w.dot(b, d)
+	}
+	return b
+}
+
+func (w *Writer) stamp(b []byte, time int64) []byte {
+	b, w.time = codec.AppendInt(b, time-w.time), time
+	return b
+}
+
+func (w *Writer) version(b []byte, v *causal.Version) []byte {
+	labelled := bytes.IndexByte(v.Author, 0) >= 0
+	b = w.stamp(w.dot(codec.AppendUint(b, flag(labelled, versionLabel)|flag(v.Cut != "", versionCut)), v.Dot), v.Time)
+	if labelled {
+		by := causal.ParseByline(v.Author)
+		b = codec.AppendBytes(w.dot(codec.AppendBytes(b, by.Name), by.Label), by.Edge)
+	} else {
+		b = codec.AppendBytes(b, v.Author)
+	}
+	if v.Cut != "" {
+		b = codec.AppendBytes(b, v.Cut)
+	}
+	return codec.AppendBytes(b, v.Value)
+}
+
+func (w *Writer) offset(c causal.Count, b []byte) []byte {
+	return appendAmount(w.dot(codec.AppendBytes(b, c.Path), c.Dot), c.Amount)
+}
+
+func (w *Writer) sum(c causal.Count, b []byte) []byte {
+	by := causal.ParseByline(c.Author)
+	return codec.AppendBytes(codec.AppendBytes(w.stamp(w.offset(c, b), c.Time), by.Name), by.Edge)
+}
+
+func (w *Writer) ban(ban causal.Ban, b []byte) []byte {
+	b = codec.AppendList(codec.AppendBool(codec.AppendBytes(b, ban.Path), ban.Inside), ban.Dots, func(r causal.Range, b []byte) []byte {
+		return codec.AppendUint(codec.AppendUint(w.origin(b, r.Origin), r.After), r.Through)
+	})
+	return codec.AppendList(b, ban.Until, func(d causal.Deadline, b []byte) []byte {
+		return codec.AppendUint(w.origin(b, d.Origin), d.Stamp)
+	})
+}
