@@ -32,6 +32,8 @@ const (
 	ErrPositionGone        Code = "position_gone"
 	ErrPreconditionFailed  Code = "precondition_failed"
 	ErrTooLarge            Code = "too_large"
+	ErrNotHeld             Code = "not_held"    // the key is outside an edge's prefixes
+	ErrMemberOnly          Code = "member_only" // an edge does not offer the call
 	ErrIdempotencyMismatch Code = "idempotency_mismatch"
 	ErrContextRequired     Code = "context_required"
 	ErrSyncing             Code = "syncing"

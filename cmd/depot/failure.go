@@ -51,6 +51,8 @@ var advice = []failure{
 	{client.ErrMemberRemoved, exitDenied, "another member's --url"},
 	{client.ErrBadContext, exitUsage, "depot get KEY --json, for this key's context"},
 	{client.ErrBadKey, exitUsage, "a key of 1 to 1,024 bytes of UTF-8, with no control characters"},
+	{client.ErrNotHeld, exitFailed, "a member's --url; or depot edge add, to give this edge more prefixes"},
+	{client.ErrMemberOnly, exitFailed, "a member's --url"},
 	{client.ErrNotFound, exitNotFound, ""},
 	{client.ErrTooManySiblings, exitSiblings, "depot resolve KEY"},
 	{client.ErrNotACounter, exitFailed, "setting the field to a whole number first"},

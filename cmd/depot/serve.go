@@ -3,13 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
-	"net"
+	"io"
 	"net/http"
-	"net/http/pprof"
 	"os/signal"
 	"syscall"
 	"time"
@@ -17,11 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/api"
-	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/budget/heaplimit"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/console"
 	"depotledger.example/depot/internal/datadir/migrate"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/node"
@@ -29,8 +24,7 @@ import (
 )
 
 type serveCmd struct {
-	Dir    memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The member's folder, which holds identity/ and data/."`
-	Listen string    `env:"DEPOT_LISTEN" default:"127.0.0.1:7400" help:"The client API and the console: plain HTTP on loopback, TLS elsewhere."`
+	Dir memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The member's folder, which holds identity/ and data/."`
 	// PeerListen replaces the address that follows from the declared one. It is off since that is right unless a port is
 	// translated. Set it then, or to keep peers to one interface. See journal/start-whatever-the-network-does.md.
 	PeerListen     string        `env:"DEPOT_PEER_LISTEN" placeholder:"HOST:PORT" help:"Where to bind for peers, if not at the declared port: as behind a proxy."`
@@ -45,16 +39,6 @@ type serveCmd struct {
 	Linger      time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
 	Neighbours  int           `env:"DEPOT_NEIGHBOURS" default:"0" help:"How many members this one keeps links to: an even number, and the same at all. 0 is automatic."`
 	RepairRate  byteSize      `env:"DEPOT_REPAIR_RATE" default:"9MiB" help:"Bytes a second that may go to peers that are catching up."`
-	// TLSCert lets clients trust the member without the cluster's authority. It is off since the member's own certificate needs nothing more. Set
-	// it for browsers that cannot be given that authority. The gain was not measured. journal/identity.md has the member's own.
-	TLSCert string `env:"DEPOT_TLS_CERT" name:"tls-cert" and:"tls" placeholder:"FILE" predictor:"file" help:"A certificate chain to show to clients, in place of the member's own. It is read again when it changes."`
-	TLSKey  string `env:"DEPOT_TLS_KEY" name:"tls-key" and:"tls" placeholder:"FILE" predictor:"file" help:"The key of --tls-cert."`
-	// CORSOrigin lets another site's pages call the API. It is off since the console is the member's own, and no other site should be trusted
-	// unasked. Set it for a web application that is served elsewhere. The gain was not measured, and there is no journal entry.
-	CORSOrigin []string `env:"DEPOT_CORS_ORIGIN" name:"cors-origin" placeholder:"ORIGIN" help:"A web site whose pages may call the API, such as https://tablet.example, or * for any."`
-	// InsecureHTTP spares clients the certificates. It is off since anybody on the network could read tokens and records. Turn it on behind a
-	// proxy that ends TLS, or for a test cluster, on a private network. The gain was not measured, and there is no journal entry.
-	InsecureHTTP bool `env:"DEPOT_INSECURE_HTTP" name:"insecure-http" help:"Serve plain HTTP off loopback too: tokens and records cross the network unencrypted."`
 	// AcceptStaleData ends a wait that lasts as long as another depot's outage; the time gained was not measured. It is off since the member may
 	// then show deleted records and take revoked tokens. Turn it on for one start, when every disk is old or the runbook calls it reasonable. See
 	// journal/bug-p13-refill-without-its-write.md.
@@ -62,10 +46,7 @@ type serveCmd struct {
 	// NotResumed ends the wait of a disk image whose last edits no peer can compare. It is off since only the operator knows
 	// that, and a wrong word loses writes. It names the very edits, so it answers no later doubt. See journal/forks.md.
 	NotResumed []dotFlag `env:"DEPOT_NOT_RESUMED" placeholder:"DOT" help:"Answers the condition edits_in_doubt, which gives the dots: only the disk went back, and the machine was not resumed from a snapshot of its memory."`
-	// Pprof shows where time and memory go. It is off since it asks for no token. Turn it on while tracing a slow member. Its cost and gain were
-	// not measured; journal/timer-slack.md says what it misses.
-	Pprof    string     `env:"DEPOT_PPROF" placeholder:"HOST:PORT" help:"Serve Go's profiler, on loopback only."`
-	LogLevel slog.Level `env:"DEPOT_LOG_LEVEL" default:"info" help:"One of debug, info, warn, error."`
+	serving
 }
 
 func (*serveCmd) Help() string {
@@ -76,20 +57,10 @@ func (*serveCmd) Help() string {
 
 // Validate makes a bad setting a usage error, on which a service is not restarted.
 func (c *serveCmd) Validate() error {
-	for _, origin := range c.CORSOrigin {
-		if err := checkOrigin(origin); err != nil {
-			return fmt.Errorf("--cors-origin: %w", err)
-		}
+	if err := checkListenAddress(c.PeerListen); err != nil && c.PeerListen != "" {
+		return fmt.Errorf("--peer-listen: %w", err)
 	}
-	for flag, address := range map[string]string{"listen": c.Listen, "peer-listen": c.PeerListen, "pprof": c.Pprof} {
-		if err := checkListenAddress(address); err != nil && (address != "" || flag == "listen") {
-			return fmt.Errorf("--%s: %w", flag, err)
-		}
-	}
-	if c.InsecureHTTP && c.TLSCert != "" {
-		return errors.New("--insecure-http would leave --tls-cert unused")
-	}
-	return c.nodeOptions().Check()
+	return cmp.Or(c.serving.check(), c.nodeOptions().Check())
 }
 
 func (c *serveCmd) nodeOptions() node.Options {
@@ -122,13 +93,11 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	if err != nil {
 		return &failure{err: err, code: settingExit(err), try: explain(err).try}
 	}
-	var custom *tls.Config
-	if c.TLSCert != "" {
-		if custom, err = identity.CustomTLS(c.TLSCert, c.TLSKey); err != nil {
-			return fail(settingExit(err), "", "read --tls-cert and --tls-key: %w", err)
-		}
+	custom, err := c.customTLS()
+	if err != nil {
+		return err
 	}
-	log := slog.New(slog.NewTextHandler(&logWriter{to: t.err}, &slog.HandlerOptions{Level: c.LogLevel})).With("member", id.Self().Name)
+	log := c.logger(t).With("member", id.Self().Name)
 	ctx, stop := context.WithCancel(ctx)
 	var background errgroup.Group
 	defer background.Wait()
@@ -149,7 +118,10 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 		return fmt.Errorf("start %s: %w", id.Self().Name, err)
 	}
 	n.AwaitGreeting()
-	err = c.serveClients(ctx, n, id, custom, log)
+	err = c.serveClients(ctx, site{
+		dir: c.Dir, log: log, ownTLS: id.APITLS(), customTLS: custom, peerAddress: cmp.Or(c.PeerListen, id.Self().Address),
+		memory: c.Memory, handler: func(opts api.Options) http.Handler { return api.New(n, id, opts) },
+	})
 	return errors.Join(err, n.Close())
 }
 
@@ -170,15 +142,19 @@ func startWhenRoomy(ctx context.Context, opts node.Options) (*node.Node, error) 
 	}
 }
 
-// startNode gives up when ctx ends, since a start can wait on a hung disk. To exit then is as safe as any crash.
 func startNode(ctx context.Context, opts node.Options) (*node.Node, error) {
+	return startUnlessStopped(ctx, func() (*node.Node, error) { return startWhenRoomy(ctx, opts) })
+}
+
+// startUnlessStopped gives up when ctx ends, since a start can wait on a hung disk. To exit then is as safe as any crash.
+func startUnlessStopped[T io.Closer](ctx context.Context, start func() (T, error)) (none T, _ error) {
 	type started struct {
-		*node.Node
-		err error
+		site T
+		err  error
 	}
 	done := make(chan started)
 	go func() {
-		n, err := startWhenRoomy(ctx, opts)
+		n, err := start()
 		select {
 		case done <- started{n, err}:
 		case <-ctx.Done():
@@ -189,52 +165,8 @@ func startNode(ctx context.Context, opts node.Options) (*node.Node, error) {
 	}()
 	select {
 	case s := <-done:
-		return s.Node, s.err
+		return s.site, s.err
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return none, context.Cause(ctx)
 	}
-}
-
-func (c *serveCmd) serveClients(ctx context.Context, n *node.Node, id *identity.Identity, custom *tls.Config, log *slog.Logger) error {
-	listener, err := listenWhenUp(ctx, c.Listen, c.Dir, log)
-	if err != nil && ctx.Err() != nil {
-		return nil
-	} else if err != nil {
-		own := []string{cmp.Or(c.PeerListen, id.Self().Address), c.Pprof}
-		return fail(listenExit(err, c.Listen, own...), "another --listen", "listen for clients: %w", err)
-	}
-	opts, scheme := api.Options{Memory: int64(c.Memory), Logger: log, Console: console.Handler(), CORSOrigins: c.CORSOrigin}, "https://"
-	switch {
-	case custom != nil:
-		opts.TLS = custom
-	case onLoopback(listener) || c.InsecureHTTP:
-		scheme = "http://"
-	default:
-		opts.TLS = id.APITLS()
-	}
-	log.Info("serving", "url", scheme+listener.Addr().String(), "version", version())
-	return api.Serve(ctx, listener, api.New(n, id, opts), opts)
-}
-
-// servePprof takes no token, and a heap profile can hold records: hence loopback only.
-func (c *serveCmd) servePprof(ctx context.Context, background *errgroup.Group) error {
-	if c.Pprof == "" {
-		return nil
-	}
-	listener, err := net.Listen("tcp", c.Pprof)
-	if err != nil {
-		return fail(listenExit(err, c.Pprof), "another --pprof", "listen for the profiler: %w", err)
-	}
-	if !onLoopback(listener) {
-		listener.Close()
-		return fail(exitUsage, "--pprof 127.0.0.1:6060", "the profiler takes no token, so it must stay on loopback")
-	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	context.AfterFunc(ctx, func() { server.Close() })
-	background.Go(func() error { return server.Serve(listener) })
-	return nil
 }

@@ -82,6 +82,8 @@ func (c writeCall) copiesWanted() (int, error) {
 	given := c.r.Header[copiesHeader]
 	if given == nil {
 		return 0, nil
+	} else if c.node == nil {
+		return 0, needsMember(copiesHeader)
 	}
 	n, err := strconv.Atoi(strings.Join(given, ","))
 	if err != nil || n < 1 || n > roster.MembersMax {

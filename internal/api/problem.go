@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -41,6 +42,8 @@ const (
 	preconditionFailed  code = "precondition_failed"
 	tooLarge            code = "too_large"
 	unsupportedEncoding code = "unsupported_encoding"
+	notHeld             code = "not_held"
+	memberOnly          code = "member_only"
 	idempotencyMismatch code = "idempotency_mismatch"
 	contextRequired     code = "context_required"
 	outcomeUnknown      code = "outcome_unknown"
@@ -78,9 +81,11 @@ var problems = []struct {
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
 	{tooLarge, 413, []error{document.ErrTooLarge, replica.ErrTooManyBytes}},
 	{unsupportedEncoding, 415, nil},
+	{notHeld, 421, []error{edge.ErrNotHeld}},
+	{memberOnly, 421, nil},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
 	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, replica.ErrOtherLife, replica.ErrRevoked, causal.ErrLacksStable}},
-	{syncing, 503, []error{node.ErrSyncing}},
+	{syncing, 503, []error{node.ErrSyncing, edge.ErrFilling}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
 	{damaged, 503, []error{replica.ErrDamaged}},
 	{diskFull, 503, []error{replica.ErrDiskFull}},

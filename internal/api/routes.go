@@ -136,7 +136,7 @@ func (c *call) dispatch() error {
 		return err
 	}
 	if c.node == nil && !rt.servedAnywhere() {
-		return notFound.with("only a member serves this path")
+		return needsMember(rt.method + " " + rt.path)
 	}
 	if rt.right != "" && !c.grant.Allows(rt.right) {
 		return forbidden.with("the token lacks the %s right", rt.right)

@@ -100,6 +100,9 @@ func (i Item) First(n int) Item {
 		i.Context = reading.Context(&i.shown.Header, i.frontier)
 		i.Context.Mark, i.Context.Epoch = issued.Mark, issued.Epoch
 	}
+	if i.frontier == detachedFrontier {
+		i.Context = exactContext(i.Context, i.shown)
+	}
 	return i
 }
 

@@ -36,8 +36,8 @@ type Query struct {
 	Stored bool
 }
 
-// keys returns the range that a query chooses from. No key holds the byte 0xff.
-func (q Query) keys() store.Range {
+// Keys returns the range that a query chooses from. No key holds the byte 0xff.
+func (q Query) Keys() store.Range {
 	keys := store.Range{From: max(firstKey(q.Prefix), q.After+"\x00"), To: q.Prefix + "\xff"}
 	if q.Until != "" {
 		keys.To = min(keys.To, q.Until+"\x00")
@@ -89,7 +89,7 @@ func (r *Replica) viewPage(ctx context.Context, read func() (Page, uint64, error
 }
 
 func (rd *reader) scan(ctx context.Context, q Query) (_ Page, position uint64, err error) {
-	keys := q.keys()
+	keys := q.Keys()
 	if keys.From >= keys.To {
 		return Page{}, 0, nil
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/node"
 )
 
@@ -28,6 +29,7 @@ type Observer = prometheus.Observer
 type Sources struct {
 	Status            func() node.Status
 	Members           func() []node.MemberStatus
+	EdgeStatus        func() edge.Status // at an edge, in place of those two
 	CertificateExpiry func() time.Time
 	Bytes, Watchers   *admission.Budget
 	ErrorCodes        []string // counted from zero, so that a rate sees the first error

@@ -17,7 +17,23 @@ type snapshot Sources
 func (snapshot) Describe(chan<- *prometheus.Desc) {}
 
 func (s snapshot) Collect(out chan<- prometheus.Metric) {
+	if s.EdgeStatus != nil {
+		status := s.EdgeStatus()
+		s.anywhere(out, status.Status)
+		atEdge(out, status)
+		return
+	}
 	status := s.Status()
+	s.anywhere(out, status)
+	spreading(out, status)
+	storage(out, status)
+	repair(out, status)
+	damage(out, status)
+	members(out, s.Members())
+}
+
+// anywhere is what both a member and an edge show.
+func (s snapshot) anywhere(out sink, status node.Status) {
 	gauge(out, "ready", "1 when the member answers about keys, 0 while it is syncing.", one(status.State == "ready"))
 	gauge(out, "build_info", "Always 1; the label gives the version.", 1, "version", status.Version)
 	gauge(out, "format_in_use", "The cluster's format, as far as this member knows.", status.Format.InUse)
@@ -25,12 +41,23 @@ func (s snapshot) Collect(out chan<- prometheus.Metric) {
 	gauge(out, "api_held_bytes", "Bytes held for large requests and answers.", s.Bytes.Used())
 	gauge(out, "api_held_limit_bytes", "The most that may be so held.", s.Bytes.Size())
 	gauge(out, "watches", "Open watches.", s.Watchers.Used())
-	spreading(out, status)
-	storage(out, status)
-	repair(out, status)
-	damage(out, status)
+	volume(out, status)
 	conditions(out, status)
-	members(out, s.Members())
+}
+
+func volume(out sink, s node.Status) {
+	counter(out, "edits_written_total", "Edits accepted from this member's clients.", s.EditsWritten)
+	counter(out, "edits_delivered_total", "Edits delivered from peers.", s.EditsDelivered)
+	counter(out, "peer_sent_bytes_total", "Bytes sent to peers.", s.PeerBytesSent)
+	counter(out, "peer_received_bytes_total", "Bytes received from peers.", s.PeerBytesReceived)
+	gauge(out, "conflicts", "Records that have a conflict.", s.Conflicts)
+	gauge(out, "conflicts_lag_seconds", "Time since the count and the list of conflicts were last exact.", s.ConflictsLagSeconds)
+	gauge(out, "log_bytes", "Disk used by the log of recent edits.", s.LogBytes)
+	gauge(out, "store_bytes", "Disk used by the records that have been flushed.", s.StoreBytes)
+	gauge(out, "unflushed_bytes", "Changes that are safe in the log, and not yet flushed to the store's files.", s.UnflushedBytes)
+	gauge(out, "disk_free_bytes", "Room left on the data folder's disk.", s.DiskFreeBytes)
+	counter(out, "damage_found_total", "Damaged files, blocks and records found in the store.", s.Damage.Found)
+	gauge(out, "damaged_ranges", "Key ranges that are waiting for a good copy.", s.Damage.Ranges)
 }
 
 func spreading(out sink, s node.Status) {
@@ -40,26 +67,16 @@ func spreading(out sink, s node.Status) {
 	gauge(out, "stream_bytes_per_second", "What other members' edits lately come to, and so the least that this member's line must carry.", s.StreamBytesPerSecond)
 	gauge(out, "neighbours", "Links to peers that are up.", s.Neighbours)
 	counter(out, "gossip_rounds_total", "Gossip rounds.", s.GossipRounds)
-	counter(out, "edits_written_total", "Edits accepted from this member's clients.", s.EditsWritten)
-	counter(out, "edits_delivered_total", "Edits delivered from peers.", s.EditsDelivered)
 	counter(out, "edits_duplicate_total", "Edits received again, and dropped.", s.EditsDuplicate)
 	gauge(out, "clock_edits", "All the edits that this replica's clock covers.", s.EditsTotal)
-	counter(out, "peer_sent_bytes_total", "Bytes sent to peers.", s.PeerBytesSent)
-	counter(out, "peer_received_bytes_total", "Bytes received from peers.", s.PeerBytesReceived)
 }
 
 func storage(out sink, s node.Status) {
 	gauge(out, "watermark_age_seconds", "How long trimming has been waiting.", s.WatermarkAgeSeconds)
 	gauge(out, "members_holding_back", "Members that trimming is waiting for.", len(s.WaitingFor))
-	gauge(out, "conflicts", "Records that have a conflict.", s.Conflicts)
-	gauge(out, "conflicts_lag_seconds", "Time since the count and the list of conflicts were last exact.", s.ConflictsLagSeconds)
 	gauge(out, "tombstones", "Tombstones still kept here.", s.Tombstones)
 	gauge(out, "unsent_edits", "Edits made here that no other member is known to hold.", s.UnsentEdits)
 	gauge(out, "unsent_seconds", "How long those have waited with none of them leaving.", s.UnsentSeconds)
-	gauge(out, "log_bytes", "Disk used by the log of recent edits.", s.LogBytes)
-	gauge(out, "store_bytes", "Disk used by the records that have been flushed.", s.StoreBytes)
-	gauge(out, "unflushed_bytes", "Changes that are safe in the log, and not yet flushed to the store's files.", s.UnflushedBytes)
-	gauge(out, "disk_free_bytes", "Room left on the data folder's disk.", s.DiskFreeBytes)
 }
 
 func repair(out sink, s node.Status) {
@@ -87,8 +104,6 @@ func repair(out sink, s node.Status) {
 }
 
 func damage(out sink, s node.Status) {
-	counter(out, "damage_found_total", "Damaged files, blocks and records found in the store.", s.Damage.Found)
-	gauge(out, "damaged_ranges", "Key ranges that are waiting for a good copy.", s.Damage.Ranges)
 	counter(out, "damage_repaired_parts_total", "Parts of damaged ranges that have been repaired.", s.Damage.RepairedParts)
 	counter(out, "damage_repair_bytes_total", "Bytes received to repair damaged ranges.", s.Damage.RepairBytes)
 	gauge(out, "scrub_age_seconds", "The time since all that is stored was last read through.", s.Scrub.AgeSeconds)

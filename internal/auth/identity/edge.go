@@ -102,20 +102,20 @@ func (e *Edge) APITLS() *tls.Config { return e.keyPair.serverTLS() }
 func (e *Edge) Roots() *x509.CertPool { return e.roots.Clone() }
 
 // SyncToken reads the token that the edge shows to its parents. The file may be replaced while the edge runs.
-func (e *Edge) SyncToken() (string, *token.Grant, error) {
+func (e *Edge) SyncToken() (text string, prefixes []string, _ error) {
 	path := filepath.Join(e.dir, TokenFile)
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return "", nil, err
 	}
-	text := strings.TrimSpace(string(data))
+	text = strings.TrimSpace(string(data))
 	grant, err := e.own.Verify(text, time.Time{}) // only a parent judges its expiry
 	if err != nil {
 		return "", nil, fmt.Errorf("%s: %w", path, err)
 	} else if !grant.Allows(token.Sync) || grant.Name != e.name {
 		return "", nil, fmt.Errorf("%s is not the token of the edge %s", path, e.name)
 	}
-	return text, grant, nil
+	return text, grant.Prefixes, nil
 }
 
 // NewEdgeGrant returns the grant of an edge's sync token. Its prefixes are in order, and none lies within another.

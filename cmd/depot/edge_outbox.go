@@ -1,0 +1,148 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+type edgeOutboxCmd struct {
+	Dir    memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The edge's folder."`
+	Export string    `placeholder:"FILE" predictor:"file" help:"Save every write, with its value, as JSON lines."`
+	// Unblock ends a wait that would otherwise last for ever. It is off since the awaited write may only be late, and would then
+	// show as a conflict. Give it when another edge's disk has died with its home's. There is no gain to measure; see journal/edge-process.md.
+	Unblock bool `help:"Let the writes that are here now go without waiting for another edge's, which have been lost."`
+	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
+	JSON bool `help:"Print JSON, one object a line."`
+}
+
+func (*edgeOutboxCmd) Help() string {
+	return help("Reads the edge's folder, whether or not the edge is running. A write is pending until the edge has seen it made, "+
+		"and is then kept until every member has it. depot status says why writes are waiting.",
+		"depot edge outbox --dir ./hollin/quarry",
+		"depot edge outbox --dir ./hollin/quarry --export unsent.jsonl")
+}
+
+// An outboxWrite is one write of an operation. Op and what follows are spelled as in a batch.
+type outboxWrite struct {
+	Label  string    `json:"label"`
+	State  string    `json:"state"` // "pending" or "made"
+	Home   string    `json:"home"`
+	Time   time.Time `json:"time"`
+	Author string    `json:"author"`
+
+	Op     string          `json:"op"`
+	Key    string          `json:"key"`
+	Value  *string         `json:"value,omitempty"`
+	Binary []byte          `json:"value_base64,omitempty"`
+	Patch  json.RawMessage `json:"patch,omitempty"`
+}
+
+func newOutboxWrite(entry edge.Entry, w wire.Write) outboxWrite {
+	out := outboxWrite{Label: entry.Label.String(), State: "made", Home: entry.Home, Time: entry.Time.UTC(), Author: entry.Author}
+	if out.Key = strings.TrimPrefix(w.Key, document.Prefix); entry.Pending {
+		out.State = "pending"
+	}
+	switch isDocument := document.IsKey(w.Key); {
+	case isDocument && w.Delete:
+		out.Op = "delete_doc"
+	case isDocument:
+		out.Op, out.Patch = "patch", w.Value
+	case w.Delete:
+		out.Op = "delete"
+	case utf8.Valid(w.Value):
+		out.Op, out.Value = "put", new(string(w.Value))
+	default:
+		out.Op, out.Binary = "put", w.Value
+	}
+	return out
+}
+
+func (c *edgeOutboxCmd) Run(t *terminal) error {
+	outbox, err := edge.ReadOutbox(vfs.Default, c.Dir.data())
+	if err != nil {
+		return &failure{err: err, code: exitFailed, try: "--dir DIR/NAME, the folder that depot edge serve is given"}
+	}
+	defer outbox.Close()
+	var tally outboxTally
+	switch {
+	case c.Export != "":
+		err = t.save(c.Export, func(w io.Writer) error { return tally.export(outbox, w) })
+	case c.JSON:
+		err = tally.export(outbox, t.out)
+	default:
+		err = tally.print(outbox, t)
+	}
+	if err != nil {
+		return err
+	}
+	t.notef("%d writes are pending, and %d more are kept until every member has them", tally.pending, tally.made)
+	if c.Unblock {
+		if err := outbox.Unblock(); err != nil {
+			return fmt.Errorf("unblock: %w", err)
+		}
+		t.notef("they no longer wait for any other edge's")
+	}
+	return tally.unreadable
+}
+
+// An outboxTally goes through an outbox, and counts its writes.
+type outboxTally struct {
+	pending, made int
+	unreadable    error // the first such operation's
+}
+
+func (n *outboxTally) each(outbox *edge.Outbox, visit func(outboxWrite) error) error {
+	for entry, err := range outbox.Entries() {
+		if err != nil {
+			if n.unreadable == nil {
+				n.unreadable = errors.Join(errors.New("some writes are left out"), err)
+			}
+			continue
+		} else if entry.Pending {
+			n.pending += len(entry.Writes)
+		} else {
+			n.made += len(entry.Writes)
+		}
+		for _, w := range entry.Writes {
+			if err := visit(newOutboxWrite(entry, w)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (n *outboxTally) export(outbox *edge.Outbox, to io.Writer) error {
+	lines := json.NewEncoder(to)
+	lines.SetEscapeHTML(false)
+	return n.each(outbox, func(w outboxWrite) error { return lines.Encode(w) })
+}
+
+// print shows only the oldest writes, which are those that hold up the rest.
+func (n *outboxTally) print(outbox *edge.Outbox, t *terminal) error {
+	const rowsMax = 100
+	table, rows := t.table(), 0
+	err := n.each(outbox, func(w outboxWrite) error {
+		if rows++; rows == 1 {
+			fmt.Fprintln(table, "LABEL\tSTATE\tHOME\tWRITTEN\tAUTHOR\tOP\tKEY")
+		}
+		if rows <= rowsMax {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", w.Label, w.State, w.Home, timestamp(w.Time), w.Author, w.Op, w.Key)
+		}
+		return nil
+	})
+	if err = errors.Join(err, table.Flush()); rows > rowsMax {
+		t.notef("those are the oldest %d; --json lists all", rowsMax)
+	}
+	return err
+}

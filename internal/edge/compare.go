@@ -1,0 +1,179 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// hashesMax is as many as a request has room for. Any further records are fetched again.
+const hashesMax = 4_000_000
+
+// attemptBytes begin each staged value, and say which comparison's answer brought it. The record follows, even if it is empty.
+const attemptBytes = 8
+
+var everyKey = store.Range{To: "\xff"}
+
+// A comparison brings the view level with a parent that cannot resume. The differences are staged in a tree of their own,
+// which no client sees, until they are installed in one step (install.go).
+//
+// The stage outlives a cut or a crash, and needs no log. Whatever it holds, the next comparison
+// hashes the view with that on top, and so corrects it.
+type comparison struct {
+	e        *Edge
+	ctx      context.Context
+	prefixes wire.Prefixes
+	staged   *lsm.Tree // nil once it is closed
+	attempt  []byte
+	// hashed is the records at the moment of their hashes, by whose order the parent names the stale ones.
+	hashed pair
+	holes  []lsm.Hole // in the view at that moment. Their keys count as stale, so the install repairs them
+}
+
+func (e *Edge) beginComparison(ctx context.Context, prefixes wire.Prefixes) (*comparison, error) {
+	opts := lsm.Options{FS: e.db.Volume, Dir: e.path(stageDir), MemtableBytes: e.opts.memtableBytes(), MergeOperator: foldChanges}
+	staged, err := lsm.Open(opts)
+	if err == nil && len(staged.Holes()) > 0 {
+		staged.Close()
+		err = disk.ErrDamaged
+	}
+	if err != nil { // it holds nothing that cannot be fetched again
+		return nil, errors.Join(fmt.Errorf("open what was staged: %w", err), disk.RemoveAll(opts.FS, opts.Dir))
+	}
+	c := &comparison{e: e, ctx: ctx, prefixes: prefixes, staged: staged, attempt: codec.AppendFixed(nil, e.opts.Random())}
+	c.holes, c.hashed = viewTable.holes(e.db.Tree), c.records()
+	return c, nil
+}
+
+// close keeps what has been staged, for the next comparison.
+func (c *comparison) close() {
+	if c.staged != nil {
+		brief, cancel := context.WithTimeout(context.Background(), closeWait)
+		defer cancel()
+		_ = c.staged.Await(brief, c.staged.Freeze([]byte{1})) // a failure costs only the fetching
+		c.release()
+	}
+}
+
+func (c *comparison) release() {
+	c.hashed.close()
+	c.staged.Close()
+	c.staged = nil
+}
+
+// records returns a walk of the view, with the stage on top.
+func (c *comparison) records() pair {
+	both := pair{lower: c.e.db.Tree.Walk(), upper: c.staged.Walk()}
+	both.lower.Lenient = true
+	both.seek(viewTable, viewTable, everyKey)
+	return both
+}
+
+// eachRecord visits the records of a walk. One is hashed if the edge is to keep it, it is sound, and the request has room.
+func (c *comparison) eachRecord(both *pair, visit func(key string, r causal.Record, hashed bool) error) error {
+	for hashes := 0; both.next() && c.ctx.Err() == nil; {
+		key, data := string(both.key), both.below
+		if both.above != nil {
+			data = both.above[attemptBytes:]
+		}
+		r, err := parseRecord(data)
+		if err != nil {
+			return err
+		} else if r.Empty() {
+			continue
+		}
+		hashed := c.prefixes.Hold(key) && !c.inHole(key) && hashes < hashesMax
+		if hashed {
+			hashes++
+		}
+		if err := visit(key, r, hashed); err != nil {
+			return err
+		}
+	}
+	if len(viewTable.holes(c.e.db.Tree)) != len(c.holes) {
+		return lsm.ErrMoreDamage
+	}
+	return errors.Join(both.err(), context.Cause(c.ctx))
+}
+
+func (c *comparison) inHole(key string) bool {
+	return slices.ContainsFunc(c.holes, func(h lsm.Hole) bool {
+		stored := string(viewTable.key(key))
+		return string(h.From) <= stored && (h.To == nil || stored < string(h.To))
+	})
+}
+
+// hashes returns those of the request.
+func (c *comparison) hashes() ([]uint64, error) {
+	both := c.records()
+	defer both.close()
+	var hashes []uint64
+	err := c.eachRecord(&both, func(key string, r causal.Record, hashed bool) error {
+		if hashed {
+			hashes = append(hashes, wire.Hash(key, r))
+		}
+		return nil
+	})
+	return hashes, err
+}
+
+// dropStale stages the deletion of each record that the parent has not confirmed, unless its answer has sent that key.
+func (c *comparison) dropStale(stale wire.Stale) error {
+	defer c.hashed.close()
+	hashes := 0
+	return c.eachRecord(&c.hashed, func(key string, _ causal.Record, hashed bool) error {
+		if hashed {
+			if hashes++; !stale.Has(hashes - 1) {
+				return nil
+			}
+		}
+		staged, err := c.staged.Get(viewTable.key(key))
+		if err != nil || staged != nil && slices.Equal(staged[:attemptBytes], c.attempt) {
+			return err
+		}
+		return c.put(key, causal.Record{})
+	})
+}
+
+// stage applies changes on top of the view and of what is staged.
+func (c *comparison) stage(changes wire.Changes) (err error) {
+	for _, change := range changes {
+		var r causal.Record
+		if !change.Whole {
+			if r, err = c.read(change.Key); err != nil {
+				return err
+			}
+		}
+		if err := c.put(change.Key, change.Apply(r)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *comparison) read(key string) (causal.Record, error) {
+	switch staged, err := c.staged.Get(viewTable.key(key)); {
+	case staged != nil:
+		return parseRecord(staged[attemptBytes:])
+	case err != nil || c.inHole(key):
+		return causal.Record{}, err
+	}
+	return readView(c.e.db.Tree, key)
+}
+
+func (c *comparison) put(key string, r causal.Record) error {
+	entry := sstable.Entry{Key: viewTable.key(key), Value: r.Change().Append(slices.Clip(c.attempt)), Whole: true}
+	if c.staged.Apply([]sstable.Entry{entry}) < c.e.opts.memtableBytes() {
+		return nil
+	}
+	return c.staged.Await(c.ctx, c.staged.Freeze([]byte{1}))
+}

@@ -1,0 +1,221 @@
+// Package db is an edge's storage: one LSM tree behind one write-ahead log. It gives the keys no meaning.
+//
+// A writer holds Lock, and commits batches one at a time. Each has the next position in the log, is readable at once,
+// and is durable after Sync. After any crash the tree is as it was at some position no earlier than the last Sync.
+package db
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+var (
+	// ErrClosed is returned once the DB has been closed.
+	ErrClosed = errors.New("the edge's storage is closed")
+	// ErrFull says that a batch was not committed, because the disk has no room.
+	ErrFull = errors.New("the disk is full")
+)
+
+// The log knows its entries by dots, and keeps two copies of its own member's.
+// So batches are numbered under these two origins, which mean nothing outside this package.
+var ownOrigin, otherOrigin = causal.NewOrigin(1, 0), causal.NewOrigin(2, 0)
+
+// A progress is how much of the log the tree holds. It is the tree's checkpoint metadata.
+type progress struct {
+	position uint64
+	own      uint64 // how many of those batches were Own
+}
+
+func (p progress) encode() []byte {
+	return codec.AppendUint(codec.AppendUint([]byte{formatVersion}, p.position), p.own)
+}
+
+// allReaders is the weight that shuts every reader out.
+const allReaders = math.MaxInt32
+
+// A DB is safe for concurrent use.
+type DB struct {
+	// Tree may be read within View or Lock. A walk that is made there keeps its moment afterwards.
+	Tree   *lsm.Tree
+	Volume *disk.Volume
+
+	opts    Options
+	log     *wal.Log
+	opened  chan struct{} // is closed once log is set
+	writing signal.Mutex
+	readers *semaphore.Weighted
+
+	applying sync.Mutex // keeps a flush from coming between a batch and its progress
+	applied  progress
+
+	ctx    context.Context // ends when the DB closes or fails
+	stop   context.CancelCauseFunc
+	closed bool // needs writing or readers
+}
+
+// Lock waits for the right to commit, and for the tree to have room. Unlock must follow, unless it fails.
+func (d *DB) Lock(ctx context.Context) error {
+	if err := d.writing.LockContext(ctx); err != nil {
+		return err
+	}
+	err := d.Failure()
+	for err == nil {
+		eased, stalled := d.Tree.WriteStall()
+		if !stalled {
+			return nil
+		}
+		select {
+		case <-eased:
+		case <-d.ctx.Done():
+			err = d.Failure()
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	d.writing.Unlock()
+	return err
+}
+
+// Unlock gives back the right to commit.
+func (d *DB) Unlock() { d.writing.Unlock() }
+
+// Failure returns why the DB takes no more batches, or nil. What is durable can still be read.
+func (d *DB) Failure() error { return context.Cause(d.ctx) }
+
+// View calls read between two commits. It holds up writers, and so should be brief.
+func (d *DB) View(ctx context.Context, read func() error) error {
+	if err := d.readers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer d.readers.Release(1)
+	if d.closed {
+		return ErrClosed
+	}
+	return read()
+}
+
+// exclusively calls change while no View is running.
+func (d *DB) exclusively(ctx context.Context, change func() error) error {
+	if err := d.readers.Acquire(ctx, allReaders); err != nil {
+		return err
+	}
+	defer d.readers.Release(allReaders)
+	return change()
+}
+
+// Commit logs and applies a batch. It needs Lock. No View sees the batch until publish has been
+// called with its position, so the caller's memory can change in the same step. After an error nothing has changed.
+func (d *DB) Commit(ctx context.Context, b *Batch, publish func(position uint64)) error {
+	note := b.encode()
+	if err := d.reserve(ctx, len(note)); err != nil {
+		return err
+	}
+	return d.exclusively(ctx, func() error {
+		publish(d.append(b, note))
+		return nil
+	})
+}
+
+func (d *DB) reserve(ctx context.Context, bytes int) error {
+	const wrapperBytes = 128 // enough for two
+	if fits, err := d.log.TryReserve(bytes + wrapperBytes); fits || err != nil {
+		return err
+	}
+	roomy, cancel := d.Volume.UnlessFull(ctx)
+	defer cancel()
+	err := d.log.Reserve(roomy, bytes+wrapperBytes)
+	if err != nil && disk.NoSpace(context.Cause(roomy)) {
+		return ErrFull
+	}
+	return err
+}
+
+// append logs a batch as the note of an entry that has one empty edit, and applies it.
+func (d *DB) append(b *Batch, note []byte) (position uint64) {
+	d.applying.Lock()
+	defer d.applying.Unlock()
+	wrapper := causal.Batch{First: causal.Dot{Origin: otherOrigin, Counter: d.applied.position - d.applied.own + 1}, Edits: []causal.Edit{{Key: "-"}}}
+	if b.Own {
+		wrapper.First = causal.Dot{Origin: ownOrigin, Counter: d.applied.own + 1}
+	}
+	position = d.log.Append(wal.Entry{First: wrapper.First, Edits: 1, Batch: wrapper.Append(nil), Note: note})
+	if d.apply(b); position != d.applied.position {
+		panic("the log and the tree disagree about a batch's position")
+	}
+	return position
+}
+
+// apply needs applying.
+func (d *DB) apply(b *Batch) {
+	if d.applied.position++; b.Own {
+		d.applied.own++
+	}
+	if d.Tree.Apply(b.entries) >= d.opts.Tree.MemtableBytes && !d.opts.ReadOnly {
+		d.Tree.Freeze(d.applied.encode())
+	}
+}
+
+// Sync waits until the batches up to a position are durable.
+func (d *DB) Sync(ctx context.Context, position uint64) error {
+	if position <= d.log.Synced() { // which holds even if the log has failed since
+		return nil
+	}
+	return d.log.Sync(ctx, position)
+}
+
+// Synced returns the position of the last durable batch.
+func (d *DB) Synced() uint64 { return d.log.Synced() }
+
+// Position returns that of the last batch.
+func (d *DB) Position() uint64 {
+	d.applying.Lock()
+	defer d.applying.Unlock()
+	return d.applied.position
+}
+
+// LogBytes returns what the log takes on the disk.
+func (d *DB) LogBytes() int64 { return d.log.Size() }
+
+// Flush makes the tree durable without the log.
+func (d *DB) Flush(ctx context.Context) error {
+	d.applying.Lock()
+	flush := d.Tree.Freeze(d.applied.encode())
+	d.applying.Unlock()
+	return d.Tree.Await(ctx, flush)
+}
+
+// Purge rewrites the tree and drops the log so far, so that no file holds what has been deleted.
+func (d *DB) Purge(ctx context.Context) error {
+	d.applying.Lock()
+	d.log.Trim(causal.Clock{ownOrigin: d.applied.own, otherOrigin: d.applied.position - d.applied.own}, true)
+	d.applying.Unlock()
+	return d.Tree.Compact(ctx)
+}
+
+// Close drops what has not been synced. Whoever uses the Tree outside View and Lock must have finished.
+func (d *DB) Close() error {
+	d.stop(ErrClosed)
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	return d.exclusively(context.Background(), func() (err error) {
+		if d.closed = true; d.log != nil {
+			err = d.log.Close()
+		}
+		d.Tree.Close()
+		return err
+	})
+}
+
+// Interrupt makes every wait for the disk fail, as a first step to Close.
+func (d *DB) Interrupt() { d.stop(ErrClosed) }

@@ -1,0 +1,119 @@
+package edge
+
+import (
+	"net/http"
+	"time"
+
+	"depotledger.example/depot/internal/edge/wire"
+)
+
+// This file has the decisions of the two loops that call members. It does no I/O, and reads no clock.
+
+const (
+	// A call that fails is tried again after retryMin, and then after twice as long each time, up to retryMax.
+	retryMin, retryMax = 100 * time.Millisecond, 4 * time.Second
+	// movePatience is how long a parent must have failed before the edge leaves it. A move costs a comparison, and a restart is over sooner.
+	movePatience = 10 * time.Second
+	// receiptWait is how long a receipt may stay behind what the home has said, before the edge suspects a loss and pushes again.
+	receiptWait = 30 * time.Second
+)
+
+func nextRetry(last time.Duration) time.Duration { return min(max(2*last, retryMin), retryMax) }
+
+// A route is the edge's choice among its parents.
+type route struct {
+	at    int           // the parent to pull from
+	pause time.Duration // before the next pull
+
+	failingSince time.Time // zero until a pull from that parent has ended
+	wasReady     bool      // at the last probe, and it has failed since
+}
+
+// pullEnded is the step after a pull. worked says that the parent had sent records or commits.
+// probe asks for the parents to be probed after the pause.
+func (r route) pullEnded(worked bool, now time.Time) (_ route, probe bool) {
+	if worked || r.failingSince.IsZero() {
+		return route{at: r.at, pause: retryMin, failingSince: now}, false
+	}
+	r.pause = nextRetry(r.pause)
+	return r, now.Sub(r.failingSince) >= movePatience
+}
+
+// probed is the step after a probe of all the parents.
+//
+// When the edge's own link comes back, they are all ready at once, and only the present one can resume.
+// So that one gets another pull if it has just become ready. It is left if it is out of reach, or has failed though it was ready.
+func (r route) probed(ready []bool) route {
+	if ready[r.at] && !r.wasReady {
+		r.wasReady = true
+		return r
+	}
+	for step := 1; step < len(ready); step++ {
+		if other := (r.at + step) % len(ready); ready[other] {
+			return route{at: other}
+		}
+	}
+	r.wasReady = ready[r.at]
+	return r
+}
+
+// A delivery is how far one stream has been pushed. It is not stored: to push an operation again is always safe.
+type delivery struct {
+	receipt uint64    // the view's
+	sent    uint64    // the last that the home has said it made; the next push begins after it
+	movedAt time.Time // when receipt last rose, or was last level with sent
+
+	due     time.Time // no push begins before this
+	pause   time.Duration
+	singly  bool   // a push was refused, so the next has one operation, to get as far as the one at fault
+	detour  bool   // the last push failed, so the next goes the other way: by the parent, or straight to the home
+	held    bool   // the home is waiting for some other operation
+	waiting string // why the last push did not get through
+}
+
+// observed is the step before each look at a stream. installed says that a comparison has ended since the last.
+func (d delivery) observed(receipt uint64, installed bool, now time.Time) delivery {
+	if receipt != d.receipt || receipt >= d.sent {
+		d.receipt, d.movedAt = receipt, now
+	}
+	if installed || receipt > d.sent || now.Sub(d.movedAt) >= receiptWait {
+		d.sent = receipt
+	}
+	return d
+}
+
+// size returns how many operations to push now, of a stream whose last is given.
+func (d delivery) size(last uint64, now time.Time) int {
+	switch {
+	case d.sent >= last || now.Before(d.due):
+		return 0
+	case d.singly:
+		return 1
+	}
+	return int(min(last-d.sent, wire.OperationsMax))
+}
+
+// answered is the step after a push of the operations up to last. gap is the least time between two pushes.
+func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.Duration, now time.Time) delivery {
+	if d.held = err == nil && pushed.Made < last; err != nil {
+		status := refusalOf(err).Status
+		d.waiting, d.detour = err.Error(), !d.detour
+		d.singly = status >= http.StatusBadRequest && status < http.StatusInternalServerError
+	} else {
+		if pushed.Made > d.sent {
+			d.pause = 0
+		}
+		// What is held is not sent over and over: one operation is enough to learn that the wait is over.
+		d.sent, d.singly, d.waiting = max(min(pushed.Made, last), d.receipt), d.held, pushed.Waiting
+	}
+	if err != nil || d.held {
+		d.pause = nextRetry(d.pause)
+	}
+	d.due = now.Add(max(gap, d.pause))
+	return d
+}
+
+// pushGap spaces out the pushes of a busy stream, since each carries a clock. Among 600 members that is 7 kB, twice a second.
+func pushGap(clockEntries int) time.Duration {
+	return min(20*time.Millisecond+time.Duration(clockEntries)*time.Millisecond, 500*time.Millisecond)
+}

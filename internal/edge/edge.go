@@ -1,0 +1,136 @@
+// Package edge is a site that holds the records under some prefixes, and works with no link.
+//
+// An edge is in no clock, roster or watermark. It keeps a view, which is its records as a member, its parent, had them
+// (pull.go, compare.go), and a durable outbox of its clients' operations (write.go, outbox.go), which it hands to members
+// to make (push.go). Reads lay the pending operations over the view (overlay.go). It promises that:
+//
+//   - no acknowledged write is lost while its disk lasts, since an operation stays in the outbox until every member has it;
+//   - none is made twice, since only one member makes a stream's operations, and no label is ever used again;
+//   - a client that keeps its session never goes backwards, since nothing is shown before it is durable.
+package edge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/timegap"
+)
+
+// An Edge is safe for concurrent use.
+type Edge struct {
+	opts    Options
+	db      *db.DB
+	lock    io.Closer
+	gaps    *timegap.Watch
+	started time.Time
+
+	state     atomic.Pointer[state]
+	committed signal.Broadcast // a new state has been published
+	touched   touchedKeys
+	grant     atomic.Pointer[grant] // changes only with the write lock
+	merging   signal.Mutex          // held while a large document is merged
+
+	clock causal.Clock // the view's; it changes with a commit, and is read as the tree is
+
+	// These need the write lock.
+	open      map[causal.MemberID]causal.Dot // by home, the last label of the stream that takes new operations
+	gapsAtRun timegap.Gaps
+
+	link        link
+	pusher      pusher
+	census      atomic.Pointer[census]
+	purgeWanted atomic.Bool
+
+	written, delivered, damageFound atomic.Uint64
+
+	ctx     context.Context // ends when the edge closes
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// Open opens or makes the edge's data folder, and begins to call its parents. It needs no link.
+func Open(opts Options) (_ *Edge, err error) {
+	opts.setDefaults()
+	e := &Edge{opts: opts, started: time.Now(), merging: signal.NewMutex(), open: map[causal.MemberID]causal.Dot{}}
+	g, err := opts.readGrant()
+	if err = cmp.Or(opts.Check(), err); err != nil {
+		return nil, err
+	}
+	e.grant.Store(g)
+	e.state.Store(new(state))
+	e.census.Store(&census{began: e.started})
+	if e.lock, err = claimFolder(opts); err != nil {
+		return nil, err
+	}
+	e.db, err = db.Open(db.Options{
+		FS: opts.FS, Dir: opts.Dir, LogLimit: opts.LogLimit,
+		Tree: lsm.Options{
+			MemtableBytes: opts.memtableBytes(), Fences: fences, MergeOperator: foldChanges, Expired: e.retryExpired, OnDamage: e.noteDamage,
+		},
+		Recovered: func(b *db.Batch, intact uint64) { b.Put(recoveredKey, codec.AppendUint(nil, intact)) },
+	})
+	if err != nil {
+		return nil, errors.Join(err, e.lock.Close())
+	}
+	e.ctx, e.stop = context.WithCancel(context.Background())
+	e.gaps = timegap.New(opts.WallClock, opts.Hardware)
+	e.workers.Go(func() { e.gaps.Run(e.ctx) })
+	if err := e.start(); err != nil {
+		return nil, errors.Join(fmt.Errorf("read the edge's state: %w", err), e.Close())
+	}
+	e.link.init(e)
+	e.pusher.init(e)
+	for _, work := range []func(){e.follow, e.pusher.run, e.report, e.maintain, e.takeCensuses} {
+		e.workers.Go(work)
+	}
+	return e, nil
+}
+
+// start loads the state, and begins a run.
+func (e *Edge) start() error {
+	st, clock, err := loadState(e.db)
+	recovered, recoveredErr := e.db.Tree.Get(recoveredKey)
+	if err = cmp.Or(err, recoveredErr); err != nil {
+		return err
+	} else if err := e.db.Lock(e.ctx); err != nil {
+		return err
+	}
+	defer e.db.Unlock()
+	b, end := new(db.Batch), st.position
+	if e.clock = clock; recovered != nil {
+		e.opts.Logger.Error("the log was damaged; no write is lost, but records are refused until a parent has been reached")
+		end, b.Reset = codec.NewReader(recovered).Uint(), true
+		// The era may have moved on in the lost part of the log, and the view is older than clients have seen.
+		st.Parent, st.DoubtUntil, st.Rebuilding = 0, st.Era+erasKept, true
+		b.Delete(recoveredKey)
+	}
+	if err := e.beginRun(e.ctx, b, *st, end); err != nil {
+		return err
+	}
+	return e.rebuildOverlays()
+}
+
+// closeWait bounds the wait for a last sync, which only saves asking a parent for the same changes again.
+const closeWait = 5 * time.Second
+
+// Close stops the edge. A crash is just as safe.
+func (e *Edge) Close() error {
+	e.stop()
+	brief, cancel := context.WithTimeout(context.Background(), closeWait)
+	defer cancel()
+	_ = e.db.Sync(brief, e.state.Load().position)
+	e.db.Interrupt()
+	e.workers.Wait()
+	return errors.Join(e.db.Close(), e.lock.Close())
+}

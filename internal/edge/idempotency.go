@@ -1,0 +1,71 @@
+package edge
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/replica"
+)
+
+// Idempotency records are kept by era, as at a member. An era is counted in running time, so
+// a retry gets the first answer for at least eraLength, whatever restarts or jumps of the clock there are.
+const (
+	eraLength = 10 * time.Minute
+	erasKept  = 2
+)
+
+// errRecordLost answers an idempotency key that is not known while some may have been forgotten.
+var errRecordLost = fmt.Errorf("%w: the record of an earlier attempt may have been lost", replica.ErrOutcomeUnknown)
+
+func retryKey(era uint64, idempotencyKey string) []byte {
+	id := sha256.Sum256([]byte(idempotencyKey))
+	return append(codec.AppendFixed([]byte{byte(retryTable)}, era), id[:16]...)
+}
+
+// retryExpired lets a compaction drop the records of old eras.
+func (e *Edge) retryExpired(key []byte) bool {
+	return len(key) > 8 && table(key[0]) == retryTable && codec.NewReader(key[1:]).Fixed()+erasKept <= e.state.Load().Era
+}
+
+func (m *meta) retriesInDoubt() bool { return m.Era < m.DoubtUntil }
+
+// rememberAnswer puts a request's idempotency record in the batch of its operation, so the two are durable together.
+func rememberAnswer(b *db.Batch, st *state, req replica.Request, results []replica.Result) {
+	if req.IdempotencyKey != "" {
+		b.Put(retryKey(st.Era, req.IdempotencyKey), codec.AppendList(req.Fingerprint[:], results, func(r replica.Result, b []byte) []byte {
+			return codec.AppendUint(r.Context.Append(r.Dot.Append(b)), r.Siblings)
+		}))
+	}
+}
+
+// firstAnswer returns the results of the write that req is a retry of, or nil if it is surely none.
+func (e *Edge) firstAnswer(st *state, req replica.Request) ([]replica.Result, error) {
+	if req.IdempotencyKey == "" {
+		return nil, nil
+	}
+	for age := range min(st.Era+1, erasKept) {
+		record, err := e.db.Tree.Get(retryKey(st.Era-age, req.IdempotencyKey))
+		if err != nil {
+			return nil, e.explain(err)
+		} else if record == nil {
+			continue
+		}
+		answer, same := bytes.CutPrefix(record, req.Fingerprint[:])
+		if !same {
+			return nil, replica.ErrIdempotencyMismatch
+		}
+		r := codec.NewReader(answer)
+		return codec.ReadList(r, 1, func(r *codec.Reader) replica.Result {
+			return replica.Result{Dot: causal.ReadDot(r), Context: causal.ReadContext(r), Siblings: int(r.Uint())}
+		}), r.Done()
+	}
+	if fresh := req.FirstAttempt || req.DrawnAfter.Origin == st.Run; !fresh && st.retriesInDoubt() {
+		return nil, errRecordLost
+	}
+	return nil, nil
+}

@@ -1,0 +1,92 @@
+package edge
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+// An Outbox is that of a data folder at one moment, as an operator reads it. The edge may be running or not.
+type Outbox struct {
+	files vfs.FS
+	dir   string
+	db    *db.DB
+	state *state
+}
+
+// An Entry is one operation of an Outbox.
+type Entry struct {
+	wire.Op
+	Label causal.Dot
+	Home  string
+	Time  time.Time
+	// Pending says that the edge has not seen it made. Otherwise it is kept only until every member has it.
+	Pending bool
+}
+
+// ReadOutbox opens the outbox in a data folder, and changes nothing there. It must be closed.
+func ReadOutbox(files vfs.FS, dir string) (o *Outbox, err error) {
+	if err := disk.Load(files, files.PathJoin(dir, ownerFile), new(owner)); err != nil {
+		return nil, fmt.Errorf("%s is not the data folder of an edge that has run: %w", dir, err)
+	}
+	o = &Outbox{files: files, dir: dir}
+	opts := db.Options{FS: files, Dir: dir, LogLimit: 64 << 20, ReadOnly: true, Tree: lsm.Options{MemtableBytes: 4 << 20, Fences: fences, MergeOperator: foldChanges}}
+	const attempts = 5 // a running edge may replace a file between the listing and the reading
+	for range attempts {
+		if o.db, err = db.Open(opts); err == nil {
+			break
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if o.state, _, err = loadState(o.db); err != nil {
+		o.Close()
+		return nil, err
+	}
+	return o, nil
+}
+
+// Close lets go of the folder's files.
+func (o *Outbox) Close() { _ = o.db.Close() } // nothing was written
+
+// Entries yields the operations in the order in which they were written, and an error for each that cannot be read.
+func (o *Outbox) Entries() iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		outbox := o.state.outbox
+		for op, err := range operations(o.db.Tree, outbox) {
+			home := o.state.memberName(outbox[op.label.Origin].home)
+			if !yield(Entry{op.Op, op.label, home, time.UnixMilli(op.time), outbox.pending(op.label)}, err) {
+				return
+			}
+		}
+	}
+}
+
+// Unblock lets the operations that are in the outbox now be made without waiting for any other edge's.
+// It leaves a file, which the edge reads when a home next says that one of them is waiting.
+func (o *Outbox) Unblock() error {
+	through := causal.Clock{}
+	for id, s := range o.state.outbox {
+		through[id] = s.last
+	}
+	return disk.Save(o.files, o.files.PathJoin(o.dir, unblockFile), through)
+}
+
+// unblocked returns the last of a stream's operations that the operator has unblocked, or zero.
+func (e *Edge) unblocked(id causal.Origin) uint64 {
+	var through causal.Clock
+	if path := e.path(unblockFile); disk.Exists(e.opts.FS, path) {
+		if err := disk.Load(e.opts.FS, path, &through); err != nil {
+			e.opts.Logger.Error("cannot read what has been unblocked", "error", err)
+		}
+	}
+	return through[id]
+}

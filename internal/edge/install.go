@@ -1,0 +1,100 @@
+package edge
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/storage/disk"
+)
+
+// install ends a comparison. The staged records, the clock and the receipts enter the tree in one durable step.
+func (p *pull) install(commit wire.Commit) error {
+	e, c := p.e, p.comparison
+	load, err := e.db.NewLoad()
+	if err != nil {
+		return err
+	}
+	defer load.Close()
+	b := new(db.Batch)
+	if err := c.export(load, b); err != nil { // the slow part, for which no client waits
+		return fmt.Errorf("write out what was staged: %w", err)
+	}
+	before := e.state.Load().Installed
+	err = e.update(p.ctx, func() error {
+		next, err := p.installed(b, commit)
+		if err != nil {
+			return err
+		}
+		err = e.db.Ingest(p.ctx, load, b, func(position uint64) {
+			e.clock, next.floor = commit.Clock, position
+			_ = e.db.Tree.Mend(viewTable.all(), nil, c.holes) // any later damage takes another comparison
+			e.publish(b, next, position)
+		})
+		if err != nil {
+			return err
+		}
+		return e.rebuildOverlays()
+	})
+	if err != nil {
+		return fmt.Errorf("install what was staged: %w", err)
+	}
+	e.pusher.wake.Send()
+	e.link.began.Send()
+	if !slices.Equal(meet(before, c.prefixes), before) {
+		e.purgeWanted.Store(true)
+	}
+	c.release()
+	return disk.RemoveAll(e.opts.FS, e.path(stageDir))
+}
+
+// installed returns the state after an install, and has b store it. It needs the write lock.
+func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
+	e, st := p.e, p.e.state.Load()
+	next := *st
+	if err := e.noteCommit(b, &next, commit); err != nil {
+		return next, err
+	}
+	backwards := commit.Lost || st.Parent == 0 || len(p.comparison.holes) > 0 || !slices.Equal(st.Installed, p.grant.prefixes)
+	for id, s := range st.outbox {
+		backwards = backwards || next.outbox[id].made < s.made
+		// The operations so far need only the clock so far. The new one may have edits that their home cannot get.
+		key := pushClockTable.label(causal.Dot{Origin: id, Counter: s.last})
+		if saved, err := e.db.Tree.Get(key); saved == nil && err == nil && st.Parent != 0 {
+			b.Put(key, e.clock.Append(nil))
+		}
+	}
+	for o := range e.clock {
+		b.Delete(clockTable.origin(o))
+	}
+	for o, n := range commit.Clock {
+		b.Put(clockTable.origin(o), codec.AppendUint(nil, n))
+	}
+	if commit.Lost {
+		e.opts.Logger.Warn("edits that this edge has shown are lost at every member, so earlier sessions are refused")
+		next.LostBefore = st.position + 1
+	}
+	next.Parent, next.Address, next.Installed = p.parent, p.address, p.grant.prefixes
+	next.Rebuilding, next.installs = backwards && len(next.outbox) > 0, st.installs+1
+	b.Reset = b.Reset || !slices.Equal(st.Installed, next.Installed)
+	next.meta.save(b)
+	return next, nil
+}
+
+// export copies the staged records to a load, and tells b's watches of them.
+func (c *comparison) export(load *db.Load, b *db.Batch) error {
+	return each(c.staged, viewTable.all(), func(key, value []byte) error {
+		if b.Reset = len(b.Changed) == watchKeysMax; !b.Reset {
+			b.Changed = append(b.Changed, string(key))
+		}
+		r, err := parseRecord(value[attemptBytes:])
+		if value = value[attemptBytes:]; r.Empty() {
+			value = nil
+		}
+		return errors.Join(err, c.ctx.Err(), load.Put(viewTable.key(string(key)), value))
+	})
+}

@@ -1,0 +1,87 @@
+package edge
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge/wire"
+)
+
+var (
+	// ErrNotHeld refuses a key outside the edge's prefixes.
+	ErrNotHeld = errors.New("this edge does not hold that key")
+	// ErrFilling refuses a key that is within them, and whose record has yet to be copied.
+	ErrFilling = errors.New("this edge has yet to copy those records from a parent; /v1/status shows its progress")
+)
+
+// A grant is the edge's sync token, and the prefixes that it allows. Those are minimal.
+type grant struct {
+	token    string
+	prefixes wire.Prefixes
+}
+
+func (o Options) readGrant() (*grant, error) {
+	text, prefixes, err := o.Token()
+	return &grant{text, wire.Prefixes(prefixes).Minimal()}, err
+}
+
+// refreshGrant takes up a new token. Each stream is written under one token, which is kept with it,
+// so that its operations can still be pushed when the prefixes have been narrowed.
+func (e *Edge) refreshGrant() error {
+	g, err := e.opts.readGrant()
+	if err != nil || g.token == e.grant.Load().token {
+		return err
+	}
+	return e.update(e.ctx, func() error {
+		e.opts.Logger.Info("the token has changed", "prefixes", g.prefixes)
+		e.grant.Store(g)
+		clear(e.open)
+		e.link.restart()
+		return nil
+	})
+}
+
+// checkHeld passes a key that the edge serves.
+func (g *grant) checkHeld(st *state, key string) error {
+	if !g.prefixes.Hold(key) {
+		return g.notHeld(key)
+	} else if !st.Installed.Hold(key) {
+		return ErrFilling
+	}
+	return nil
+}
+
+func (g *grant) notHeld(key string) error {
+	return fmt.Errorf("%q: %w, but only those that start with one of %q; ask a member", strings.TrimPrefix(key, document.Prefix), ErrNotHeld, []string(g.prefixes))
+}
+
+// narrow returns the parts of a scan's or a watch's prefix that the edge serves, in order. It refuses a prefix that has none.
+func (g *grant) narrow(st *state, prefix string) (parts []string, err error) {
+	bare := strings.TrimPrefix(prefix, document.Prefix)
+	space, granted := prefix[:len(prefix)-len(bare)], meet(wire.Prefixes{bare}, g.prefixes)
+	for _, part := range meet(granted, st.Installed) {
+		parts = append(parts, space+part)
+	}
+	if len(granted) == 0 {
+		return nil, g.notHeld(prefix)
+	} else if len(parts) == 0 {
+		return nil, ErrFilling
+	}
+	return parts, nil
+}
+
+// meet returns the prefixes of the keys that two minimal lists both choose, in order.
+func meet(a, b wire.Prefixes) (both wire.Prefixes) {
+	for _, x := range a {
+		for _, y := range b {
+			if strings.HasPrefix(x, y) || strings.HasPrefix(y, x) {
+				both = append(both, max(x, y))
+			}
+		}
+	}
+	slices.Sort(both)
+	return both
+}

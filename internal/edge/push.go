@@ -1,0 +1,186 @@
+package edge
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/signal"
+)
+
+const (
+	// pushBytesMax is about four seconds of a 2 Mbit/s line, so a link that keeps dropping still gets something through.
+	pushBytesMax = 1 << 20
+	// pushesMax bounds the streams of one home that are pushed at once. A push may wait at its home for another stream's.
+	pushesMax = 4
+)
+
+// A pusher hands the outbox's operations to their homes. Each stream goes by itself, so one that waits holds up no other.
+type pusher struct {
+	e    *Edge
+	wake signal.Nudge // there may be something to push
+
+	mu         sync.Mutex
+	deliveries map[causal.Origin]delivery
+	running    map[causal.Origin]runningPush
+	installs   int // that the deliveries have been told of
+}
+
+type runningPush struct {
+	home   causal.MemberID
+	began  time.Time
+	cancel context.CancelFunc
+}
+
+func (p *pusher) init(e *Edge) {
+	p.e, p.wake = e, signal.NewNudge()
+	p.deliveries, p.running = map[causal.Origin]delivery{}, map[causal.Origin]runningPush{}
+}
+
+func (p *pusher) run() {
+	for p.wake.Await(p.e.ctx, p.step(time.Now())) {
+	}
+}
+
+// step begins the pushes that are due, and returns how soon to look again.
+func (p *pusher) step(now time.Time) (wait time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	st, wait, busy := p.e.state.Load(), time.Second, map[causal.MemberID]int{}
+	maps.DeleteFunc(p.deliveries, func(id causal.Origin, _ delivery) bool { return st.outbox[id].last == 0 })
+	for id, s := range st.outbox {
+		p.deliveries[id] = p.deliveries[id].observed(s.made, st.installs != p.installs, now)
+	}
+	for _, push := range p.running {
+		busy[push.home]++
+	}
+	p.installs = st.installs
+	// The longest overdue go first, so streams that only wait cannot keep out the one that they wait for.
+	for _, id := range slices.SortedFunc(maps.Keys(st.outbox), func(a, b causal.Origin) int { return p.deliveries[a].due.Compare(p.deliveries[b].due) }) {
+		s, d := st.outbox[id], p.deliveries[id]
+		if _, running := p.running[id]; running || busy[s.home] == pushesMax || st.Parent == 0 {
+			continue
+		} else if size := d.size(s.last, now); size > 0 {
+			ctx, cancel := context.WithCancel(p.e.ctx)
+			p.running[id] = runningPush{s.home, now, cancel}
+			busy[s.home]++
+			p.e.workers.Go(func() { p.push(ctx, id, d, size) })
+		} else if d.sent < s.last {
+			wait = min(wait, d.due.Sub(now))
+		}
+	}
+	return wait
+}
+
+// noteLink is told when a parent has begun to answer. Whatever failed for want of a link is tried again at once,
+// and a push that has gone unanswered since before the outage is given up.
+func (p *pusher) noteLink() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id, d := range p.deliveries {
+		d.due, d.pause, d.detour = time.Time{}, 0, false
+		p.deliveries[id] = d
+	}
+	for _, push := range p.running {
+		if time.Since(push.began) > silenceMax {
+			push.cancel()
+		}
+	}
+	p.wake.Send()
+}
+
+// push sends some of a stream's operations, and notes the answer.
+func (p *pusher) push(ctx context.Context, id causal.Origin, d delivery, size int) {
+	var pushed wire.Pushed
+	request, token, err := p.e.assemble(ctx, id, d, size)
+	if err == nil && len(request.Ops) > 0 {
+		pushed, err = p.send(ctx, p.e.link.addressFor(request.Home, d.detour), token, request)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err != nil || len(request.Ops) > 0 {
+		last := request.First + uint64(len(request.Ops)) - 1
+		next := p.deliveries[id].answered(last, pushed, err, pushGap(len(request.Clock)), time.Now())
+		if p.deliveries[id] = next; next.waiting != "" && next.waiting != d.waiting && ctx.Err() == nil {
+			p.e.opts.Logger.Info("writes are waiting", "stream", id, "why", next.waiting)
+		}
+	}
+	p.running[id].cancel()
+	delete(p.running, id)
+	p.wake.Send()
+}
+
+func (p *pusher) send(ctx context.Context, address, token string, request wire.Push) (pushed wire.Pushed, _ error) {
+	answer, err := p.e.link.post(ctx, address, wire.PushPath, token, wire.ContentType, wire.Deflate(request.Encode()))
+	if err != nil {
+		return pushed, err
+	}
+	defer answer.Close()
+	text, err := io.ReadAll(io.LimitReader(answer, 64<<10)) // to its end, so that the connection can be used again
+	if err == nil {
+		err = json.Unmarshal(text, &pushed)
+	}
+	return pushed, err
+}
+
+// assemble reads up to size operations of a stream, and the token to push them with. It has none if they have been made meanwhile.
+//
+// It returns only once they are durable. Otherwise a crash could lose a write here that
+// its home has made, along with its idempotency record, and the client's retry would make it again.
+func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size int) (request wire.Push, token string, _ error) {
+	var position uint64
+	unblocked := d.held && e.unblocked(id) > d.sent
+	err := e.db.View(ctx, func() (err error) {
+		st, g := e.state.Load(), e.grant.Load()
+		request = wire.Push{Stream: id, Home: st.outbox[id].home, First: max(d.sent, st.outbox[id].made) + 1}
+		granted := true
+		for bytes := 0; len(request.Ops) < size && bytes < pushBytesMax && st.outbox.holds(request.Label(len(request.Ops))); {
+			op, err := readOperation(e.db.Tree, request.Label(len(request.Ops)))
+			if err = errors.Join(err, op.loadValues(e.db.Tree)); err != nil && len(request.Ops) == 0 {
+				return err
+			} else if err != nil {
+				break
+			}
+			for _, w := range op.Writes {
+				bytes, granted = bytes+writeBytes(w), granted && g.prefixes.Hold(w.Key)
+			}
+			request.Ops, position = append(request.Ops, op.Op), op.position
+		}
+		if len(request.Ops) == 0 {
+			return nil
+		}
+		// The operator's word is about other edges' operations. This edge's own will come.
+		request.Unblock = unblocked && !slices.ContainsFunc(request.Ops[0].After, st.outbox.pending)
+		if token, request.Clock = g.token, e.pushClock(&request); !granted {
+			written, err := e.db.Tree.Get(tokenTable.origin(id))
+			token = string(written)
+			return err
+		}
+		return nil
+	})
+	if err == nil {
+		err = e.db.Sync(ctx, position)
+	}
+	return request, token, err
+}
+
+// pushClock returns the least clock that is known to cover the view at a request's first operation, and cuts off the operations
+// that need a later one. Edits that have since been lost are left out, since the present clock lacks them.
+func (e *Edge) pushClock(request *wire.Push) causal.Clock {
+	clock, saved, keys := e.clock.Clone(), e.db.Tree.Walk(), pushClockTable.from(request.Label(0))
+	defer saved.Close()
+	if saved.Seek(keys.From, keys.To) { // if it cannot be read, the present clock is safe
+		through := codec.NewReader(saved.Key()[len(keys.From)-8:]).Fixed()
+		request.Ops = request.Ops[:min(uint64(len(request.Ops)), through-request.First+1)]
+		clock.Meet(causal.ReadClock(codec.NewReader(saved.Value())))
+	}
+	return clock
+}

@@ -1,0 +1,185 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/lsm"
+)
+
+// touchedKeys has, for each slot of keys, the last position that changed one. A read waits for the log only that far.
+type touchedKeys [4096]atomic.Uint64
+
+func (t *touchedKeys) slot(key string) *atomic.Uint64 {
+	return &t[xxhash.Sum64String(key)%uint64(len(t))]
+}
+
+// errRebuilding makes a read wait until the overlays have been worked out again.
+var errRebuilding = errors.New("the overlays are being rebuilt")
+
+// view calls read between two commits, then waits until the position that it returns is durable.
+// So no crash can take back what a client is shown, and the session covers it.
+func (e *Edge) view(ctx context.Context, after replica.Session, read func(*state) (position uint64, err error)) (replica.Session, error) {
+	var st *state
+	var position uint64
+	err := e.committed.Until(ctx, func() (bool, error) {
+		err := e.db.View(ctx, func() (err error) {
+			if st = e.state.Load(); st.Rebuilding {
+				return errRebuilding
+			} else if err := e.admit(st, after); err != nil {
+				return err
+			}
+			position, err = read(st)
+			return err
+		})
+		if err == errRebuilding {
+			return false, nil
+		}
+		return true, err
+	})
+	if err == nil {
+		err = e.db.Sync(ctx, max(position, st.floor))
+	}
+	if err != nil {
+		return replica.Session{}, e.explain(err)
+	}
+	return st.sessionAt(min(st.position, e.db.Synced())), nil
+}
+
+// admit passes a client whose last answer came at the moment after, if the edge has records to show it.
+func (e *Edge) admit(st *state, after replica.Session) error {
+	if st.Parent == 0 {
+		return ErrFilling
+	}
+	return e.checkSession(st, after)
+}
+
+// explain turns an error of the storage, or of a wait, into one for a client.
+func (e *Edge) explain(err error) error {
+	switch gaveUp := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled); {
+	case errors.Is(err, ErrNotHeld), err == ErrFilling, err == replica.ErrSessionLost, err == replica.ErrTooManyBytes:
+		return err
+	case errors.Is(err, db.ErrClosed):
+		return replica.ErrClosed
+	case errors.As(err, new(*lsm.HoleError)):
+		return replica.ErrDamaged // which must not name the range: a token may not see those keys
+	case errors.Is(err, db.ErrFull), gaveUp && e.db.Volume.Full():
+		return replica.ErrDiskFull
+	case gaveUp:
+		return fmt.Errorf("%w: %w", replica.ErrOverloaded, err)
+	}
+	return fmt.Errorf("%w: %w", replica.ErrDiskFailed, err)
+}
+
+// A row is a key, and the record that it shows.
+type row struct {
+	key    string
+	record causal.Record
+}
+
+// bytes returns about how much memory the row holds.
+func (r row) bytes() int {
+	const versionBytes = 100
+	bytes := len(r.key) + r.record.Header.Memory()
+	for v := range r.record.All() {
+		bytes += versionBytes + len(v.Value)
+	}
+	return bytes
+}
+
+// readRows reads keys until their records pass some size, and returns how far the log must be synced to show them.
+func (e *Edge) readRows(st *state, keys []string, bytesMax int) (rows []row, position uint64, err error) {
+	for bytes := 0; len(rows) < len(keys) && bytes <= bytesMax; {
+		key := keys[len(rows)]
+		l, err := readLayers(e.db.Tree, st.outbox, key)
+		if err != nil {
+			return nil, 0, err
+		}
+		rows, position = append(rows, row{key, l.shown}), max(position, e.touched.slot(key).Load())
+		bytes += rows[len(rows)-1].bytes()
+	}
+	return rows, position, nil
+}
+
+// item returns a row as a client reads it. Documents are merged here, where they hold up no writer.
+func (e *Edge) item(ctx context.Context, r row, at replica.Session) (replica.Item, error) {
+	done, err := e.admitMerge(ctx, r)
+	if err != nil {
+		return replica.Item{}, err
+	}
+	defer done()
+	item, err := replica.DetachedItem(ctx, r.key, r.record)
+	item.Context.Mark = markOf(at)
+	return item, err
+}
+
+// admitMerge waits until there is memory to merge a row's document.
+func (e *Edge) admitMerge(ctx context.Context, r row) (done func(), err error) {
+	if !replica.LargeDocument(r.key, r.record) {
+		return func() {}, nil
+	} else if err := e.merging.LockContext(ctx); err != nil {
+		return nil, e.explain(err)
+	}
+	return e.merging.Unlock, nil
+}
+
+// Get returns every value of key that has not been overwritten, or its document.
+func (e *Edge) Get(ctx context.Context, after replica.Session, key string) (replica.Item, replica.Session, error) {
+	page, at, err := e.GetMany(ctx, after, []string{key})
+	if err != nil {
+		return replica.Item{}, at, err
+	}
+	return page.Items[0], at, nil
+}
+
+// GetMany returns several keys at one moment.
+func (e *Edge) GetMany(ctx context.Context, after replica.Session, keys []string) (replica.Page, replica.Session, error) {
+	var rows []row
+	at, err := e.view(ctx, after, func(st *state) (position uint64, err error) {
+		for _, key := range keys {
+			if err := e.grant.Load().checkHeld(st, key); err != nil {
+				return 0, err
+			}
+		}
+		if rows, position, err = e.readRows(st, keys, replica.ManyBytesMax); err == nil && len(rows) < len(keys) {
+			err = replica.ErrTooManyBytes
+		}
+		return position, err
+	})
+	page := replica.Page{Items: make([]replica.Item, len(keys))}
+	for i := 0; i < len(rows) && err == nil; i++ {
+		page.Items[i], err = e.item(ctx, rows[i], at)
+	}
+	if err != nil {
+		return replica.Page{}, replica.Session{}, err
+	}
+	return page, at, nil
+}
+
+// WrittenAt names the edge or the member that accepted a version from its client.
+func (e *Edge) WrittenAt(v *causal.Version) string {
+	if by := causal.ParseByline(v.Author); by.Edge != "" {
+		return by.Edge
+	}
+	return e.state.Load().memberName(v.Dot.Origin.Member())
+}
+
+func (m *meta) memberName(id causal.MemberID) string {
+	if name, known := m.Members[id]; known {
+		return name
+	}
+	return fmt.Sprint("member-", id)
+}
+
+// Revoked reports whether a parent has said that a token is revoked.
+func (e *Edge) Revoked(tokenID string) bool { return e.state.Load().Revoked[tokenID] }
+
+// Ready reports whether the edge has a view to answer from.
+func (e *Edge) Ready() bool { return e.state.Load().Parent != 0 }

@@ -1,0 +1,106 @@
+package edge
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// These bound the memory of one page, and how long writers wait for it.
+const pageBytesMax, pageRecordsMax = 2 << 20, 10_000
+
+// Scan returns a page of the keys that the edge holds, as they were at one moment.
+func (e *Edge) Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error) {
+	s := scan{tree: e.db.Tree, q: q}
+	at, err := e.view(ctx, after, func(st *state) (uint64, error) {
+		prefixes, err := e.grant.Load().narrow(st, q.Prefix)
+		if s.outbox = st.outbox; err == nil {
+			err = s.gather(prefixes)
+		}
+		return st.changedAt, err
+	})
+	if err != nil {
+		return replica.Page{}, at, err
+	}
+	page := replica.Page{Next: s.next}
+	for _, r := range s.rows {
+		item, err := e.item(ctx, r, at)
+		if err != nil {
+			return replica.Page{}, replica.Session{}, err
+		} else if !item.Exists() || q.ConflictsOnly && !item.Conflicted() { // only a merge shows that of a document
+			continue
+		} else if q.KeysOnly {
+			item = replica.Item{Key: r.key}
+		}
+		page.Items = append(page.Items, item)
+	}
+	return page, at, nil
+}
+
+// A scan gathers the rows that may belong on one page.
+type scan struct {
+	tree   *lsm.Tree
+	outbox streams
+	q      replica.Query
+
+	rows          []row
+	last, next    string // the last key that it has been through, and that again once the page is full
+	bytes, passed int
+}
+
+func (s *scan) gather(prefixes []string) error {
+	if false {
+		slices.Reverse(prefixes)
+	}
+	for _, prefix := range prefixes {
+		part := s.q
+		part.Prefix = prefix
+		err := s.walk(part.Keys())
+		if errors.As(err, new(*lsm.HoleError)) && s.last != "" {
+			s.next, err = s.last, nil // the next page meets the hole, unless it has been repaired by then
+		}
+		if err != nil || s.next != "" {
+			return err
+		}
+	}
+	return nil
+}
+
+// walk goes through the view's and the overlays' keys in a range together.
+func (s *scan) walk(keys store.Range) error {
+	if keys.From >= keys.To {
+		return nil
+	}
+	both := pair{lower: s.tree.Walk(), upper: s.tree.Walk(), reverse: false}
+	defer both.close()
+	both.seek(viewTable, overlayTable, keys)
+	for both.next() {
+		if len(s.rows) >= max(s.q.Limit, 1) || s.bytes >= pageBytesMax || s.passed >= pageRecordsMax {
+			s.next = s.last
+			return nil
+		} else if err := s.add(string(both.key), both.below, both.above); err != nil {
+			return err
+		}
+	}
+	return both.err()
+}
+
+func (s *scan) add(key string, stored, overlaid []byte) error {
+	view, viewErr := parseRecord(bytes.Clone(stored))
+	o, overlayErr := parseOverlay(bytes.Clone(overlaid))
+	l, err := stack(s.tree, s.outbox, key, view, o)
+	if err = errors.Join(viewErr, overlayErr, err); err != nil {
+		return err
+	}
+	r := row{key, l.shown}
+	if sources := len(l.shown.Versions) + len(l.shown.Sums); sources > 1 || sources == 1 && !s.q.ConflictsOnly {
+		s.rows = append(s.rows, r)
+	}
+	s.last, s.passed, s.bytes = key, s.passed+1, s.bytes+r.bytes()
+	return nil
+}

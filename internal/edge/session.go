@@ -1,0 +1,74 @@
+package edge
+
+import (
+	"context"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/replica"
+)
+
+// beginRun ends the last run at a position, and draws a new run and new streams. It needs the write lock.
+//
+// Nothing shows that a disk or a machine has been restored. But its other life went on in the last run and its streams,
+// so from here on no label names two operations, and no moment of that life passes for one of this.
+func (e *Edge) beginRun(ctx context.Context, b *db.Batch, next state, end uint64) error {
+	if next.Run != 0 {
+		b.Put(runTable.origin(next.Run), codec.AppendUint(nil, end))
+	}
+	next.Run, next.Began = causal.Origin(max(e.opts.Random(), 1)), max(next.Began+1, uint64(time.Now().UnixMicro()))
+	next.floor = next.position + 1
+	next.meta.save(b)
+	clear(e.open)
+	return e.commit(ctx, b, next)
+}
+
+// beginRunAfterGap begins a run if time has jumped, as it does when a machine is resumed from a snapshot of its memory.
+func (e *Edge) beginRunAfterGap(ctx context.Context) error {
+	gaps, st := e.gaps.Glance(), e.state.Load()
+	if gaps == e.gapsAtRun {
+		return nil
+	} else if err := e.beginRun(ctx, new(db.Batch), *st, st.position); err != nil {
+		return err
+	}
+	e.gapsAtRun = gaps
+	return nil
+}
+
+// passed reports whether this disk has been through a position of some run. It must be called between two commits.
+func (e *Edge) passed(st *state, run causal.Origin, position uint64) (bool, error) {
+	if run == st.Run {
+		return position <= st.position, nil
+	}
+	end, err := e.db.Tree.Get(runTable.origin(run))
+	return end != nil && position <= codec.NewReader(end).Uint(), err
+}
+
+// checkSession passes a client that has been shown nothing which the edge no longer has.
+func (e *Edge) checkSession(st *state, after replica.Session) error {
+	if after == (replica.Session{}) {
+		return nil
+	}
+	passed, err := e.passed(st, after.Origin, after.Position)
+	if err == nil && (!passed || after.Position < st.LostBefore) {
+		return replica.ErrSessionLost
+	}
+	return err
+}
+
+// CheckSession returns the error that a call would get from a client whose last answer came at the moment after.
+func (e *Edge) CheckSession(after replica.Session) error {
+	_, err := e.view(e.ctx, after, func(*state) (uint64, error) { return 0, nil })
+	return err
+}
+
+func (st *state) sessionAt(position uint64) replica.Session {
+	return replica.Session{Origin: st.Run, Position: position, Began: st.Began}
+}
+
+// markOf returns what a context says of the moment at which it was issued.
+func markOf(s replica.Session) causal.Head {
+	return causal.Head{Dot: causal.Dot{Origin: s.Origin, Counter: s.Position}}
+}

@@ -1,0 +1,59 @@
+package edge
+
+import (
+	"fmt"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/lsm"
+)
+
+// foldChanges is the tree's merge operator. Only the view has operands: a parent's change is stored without reading its record.
+func foldChanges(b []byte, changes [][]byte, whole bool) (_ []byte, damage error) {
+	if len(changes) == 1 && causal.OneValue(changes[0]) {
+		return append(b, changes[0]...), nil
+	}
+	var parser causal.Parser
+	var folded causal.Change
+	for _, encoded := range changes {
+		if change, err := parser.Change(encoded); err != nil {
+			damage = fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+		} else {
+			folded = folded.Then(change)
+		}
+	}
+	if whole {
+		folded = wire.Change{Change: folded}.Apply(causal.Record{}).Change()
+	}
+	if folded.Empty() {
+		return b, damage
+	}
+	return folded.Append(b), damage
+}
+
+// parseRecord reads a whole record, whose values alias data. No data is an empty record.
+func parseRecord(data []byte) (causal.Record, error) {
+	if len(data) == 0 {
+		return causal.Record{}, nil
+	}
+	change, err := new(causal.Parser).Change(data)
+	return change.Record(), err
+}
+
+// readView returns a record as the parent had it.
+func readView(tree *lsm.Tree, key string) (causal.Record, error) {
+	data, err := tree.Get(viewTable.key(key))
+	if err != nil {
+		return causal.Record{}, err
+	}
+	return parseRecord(data)
+}
+
+// encodeRecord returns nothing for an empty record, which deletes its key.
+func encodeRecord(r causal.Record) []byte {
+	if r.Empty() {
+		return nil
+	}
+	return r.Change().Append(nil)
+}

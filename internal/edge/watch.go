@@ -1,0 +1,116 @@
+package edge
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/replica"
+)
+
+// A watcher that is behind looks for this many keys at a time, and returns about this many bytes of them.
+const watchKeysMax, watchBytesMax = 1 << 10, 256 << 10
+
+// A Watcher follows the keys with one prefix. Its methods are as those of a member's.
+type Watcher = interface {
+	Await(context.Context) error
+	Next(context.Context) ([]replica.Change, error)
+}
+
+type watcher struct {
+	e      *Edge
+	prefix string
+	feed   *db.Feed
+	reset  bool
+	keys   []string // changed before the feed's position, and not yet returned
+	done   uint64   // every change up to here has been returned
+}
+
+// Follow watches the keys with a prefix, from the moment from or else from now.
+func (e *Edge) Follow(ctx context.Context, after replica.Session, prefix string, from replica.Session, _ bool) (Watcher, replica.Session, error) {
+	w := &watcher{e: e, prefix: prefix}
+	at, err := e.view(ctx, after, func(st *state) (uint64, error) {
+		if _, err := e.grant.Load().narrow(st, prefix); err != nil {
+			return 0, err
+		}
+		w.done, w.reset = st.position, e.checkSession(st, from) != nil
+		if !w.reset && from != (replica.Session{}) {
+			w.done = from.Position
+		}
+		w.feed = e.db.FeedAfter(w.done)
+		return w.done, nil
+	})
+	if err != nil {
+		return nil, at, err
+	}
+	at.Position = w.done
+	return w, at, nil
+}
+
+// Await waits until there are changes. An error from ctx loses no work.
+func (w *watcher) Await(ctx context.Context) error {
+	return w.e.committed.Until(ctx, func() (bool, error) {
+		if w.reset || len(w.keys) > 0 {
+			return true, nil
+		}
+		w.done = w.feed.Position()
+		err := w.advance(ctx, w.e.state.Load().position)
+		return w.reset || len(w.keys) > 0, err
+	})
+}
+
+// advance notes the watched keys that have changed, up to a position.
+func (w *watcher) advance(ctx context.Context, until uint64) (err error) {
+	seen := map[string]bool{}
+	for err == nil && w.feed.Position() < until && !w.reset && len(w.keys) < watchKeysMax {
+		err = w.e.db.View(ctx, func() (err error) {
+			var changed []string
+			changed, w.reset, err = w.feed.Next()
+			for _, key := range changed {
+				if strings.HasPrefix(key, w.prefix) && document.IsKey(key) == document.IsKey(w.prefix) && !seen[key] {
+					seen[key], w.keys = true, append(w.keys, key)
+				}
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// Next waits for changes, and reads them.
+func (w *watcher) Next(ctx context.Context) ([]replica.Change, error) {
+	if err := w.Await(ctx); err != nil {
+		return nil, err
+	}
+	var rows []row
+	end := w.feed.Position()
+	at, err := w.e.view(ctx, replica.Session{}, func(st *state) (position uint64, err error) {
+		// A key that is no longer held has not been deleted, and must not be shown so.
+		g := w.e.grant.Load()
+		if w.reset = w.reset || slices.ContainsFunc(w.keys, func(key string) bool { return g.checkHeld(st, key) != nil }); w.reset {
+			end = st.position
+			return end, nil
+		}
+		rows, position, err = w.e.readRows(st, w.keys, watchBytesMax)
+		return max(position, end), err
+	})
+	if err != nil {
+		return nil, err
+	} else if w.reset {
+		w.reset, w.keys, w.feed, at.Position = false, nil, w.e.db.FeedAfter(end), end
+		return []replica.Change{{Reset: true, At: at}}, nil
+	}
+	changes := make([]replica.Change, len(rows))
+	for i, r := range rows {
+		if changes[i].Item, err = w.e.item(ctx, r, at); err != nil {
+			return nil, err
+		}
+		changes[i].At, changes[i].At.Position = at, w.done
+	}
+	if w.keys = w.keys[len(rows):]; len(w.keys) == 0 {
+		changes[len(changes)-1].At.Position = end
+	}
+	return changes, nil
+}

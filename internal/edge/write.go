@@ -1,0 +1,204 @@
+package edge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/timegap"
+)
+
+// operationBytesMax keeps an operation, with the names of all that it replaces, well within what one push may carry.
+const operationBytesMax = wire.RequestBytesMax / 2
+
+// errGapInFlight answers a request that began before a gap in time. It is not made, since the machine's other life may have made it too.
+var errGapInFlight = fmt.Errorf("%w: %v", replica.ErrOutcomeUnknown, replica.ErrTimeGap)
+
+// Write puts a request in the outbox as one operation, and returns once that is on the disk.
+// On any error but ErrOutcomeUnknown, this call has written nothing.
+func (e *Edge) Write(ctx context.Context, after replica.Session, req replica.Request) (results []replica.Result, _ replica.Session, refusal error) {
+	arrived := e.gaps.Look()
+	var st *state
+	err := e.update(ctx, func() error {
+		if err := e.admit(e.state.Load(), after); err != nil {
+			return err
+		}
+		results, refusal = e.accept(ctx, req, arrived)
+		st = e.state.Load()
+		return nil
+	})
+	if err != nil {
+		return nil, replica.Session{}, e.explain(err)
+	}
+	// A refusal waits too, since it may tell of what a key holds.
+	switch err := e.db.Sync(ctx, max(st.changedAt, st.floor)); {
+	case err != nil && refusal == nil:
+		return nil, replica.Session{}, fmt.Errorf("%w: %v", replica.ErrOutcomeUnknown, err)
+	case err != nil && refusal != errRecordLost && refusal != errGapInFlight:
+		return nil, replica.Session{}, e.explain(err)
+	case err != nil || refusal != nil && refusal != errRecordLost: // which needs a session for the DrawnAfter of the client's next write
+		return nil, replica.Session{}, refusal
+	}
+	e.pusher.wake.Send()
+	return results, st.sessionAt(min(st.position, e.db.Synced())), refusal
+}
+
+// accept commits a request, or finds that it already has been. It needs the write lock.
+func (e *Edge) accept(ctx context.Context, req replica.Request, arrived timegap.Gaps) ([]replica.Result, error) {
+	st := e.state.Load()
+	if results, err := e.firstAnswer(st, req); results != nil || err != nil { // before any refusal, which would say that it was never made
+		return results, err
+	} else if arrived != e.gapsAtRun {
+		return nil, errGapInFlight
+	} else if e.db.Volume.Full() {
+		return nil, replica.ErrDiskFull
+	}
+	d, err := e.beginDraft(st, req)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]replica.Result, len(req.Ops))
+	for i, op := range req.Ops {
+		switch results[i], err = d.add(ctx, op); {
+		case err == replica.ErrPreconditionFailed && len(req.Ops) > 1:
+			return nil, fmt.Errorf("ops[%d]: %w", i, err)
+		case err != nil:
+			return nil, err
+		}
+	}
+	d.op.save(d.batch)
+	rememberAnswer(d.batch, st, req, results)
+	if err := e.commit(ctx, d.batch, d.next); err != nil {
+		return nil, e.explain(err)
+	}
+	e.open[d.next.outbox[d.op.label.Origin].home] = d.op.label
+	e.written.Add(uint64(len(req.Ops)))
+	return results, nil
+}
+
+// A draft is a request on its way to being an operation.
+type draft struct {
+	e     *Edge
+	op    operation
+	batch *db.Batch
+	next  state // has the operation in its outbox
+	bytes int   // about what the operation takes in a push
+}
+
+// beginDraft checks what needs no record, and gives the operation its label.
+func (e *Edge) beginDraft(st *state, req replica.Request) (*draft, error) {
+	g, earlier := e.grant.Load(), causal.Clock{}
+	for _, op := range req.Ops {
+		if err := e.checkOp(st, op); err != nil {
+			return nil, err
+		}
+		o, err := readOverlay(e.db.Tree, op.Key)
+		if err != nil {
+			return nil, e.explain(err)
+		}
+		earlier.Join(o.last)
+	}
+	home := st.outbox.homeFor(earlier, st.Parent)
+	label, begun := e.open[home]
+	if !begun {
+		label.Origin = wire.NewStream(e.opts.Name, e.opts.Random())
+	}
+	d := &draft{e: e, batch: &db.Batch{Own: true}, next: *st}
+	s, held := st.outbox[label.Origin]
+	if !held {
+		s = stream{home: home, made: label.Counter, released: label.Counter}
+		d.batch.Put(tokenTable.origin(label.Origin), []byte(g.token))
+	}
+	label.Counter++
+	s.last = label.Counter
+	d.next.outbox = st.outbox.with(d.batch, label.Origin, s)
+	after := slices.DeleteFunc(earlier.Dots(), func(other causal.Dot) bool { return other.Origin == label.Origin || !st.outbox.holds(other) })
+	d.op = operation{label: label, position: st.position + 1, time: time.Now().UnixMilli(), Op: wire.Op{Author: req.Author, After: after}}
+	return d, nil
+}
+
+func (e *Edge) checkOp(st *state, op replica.Op) error {
+	if op.Refusal != nil {
+		return op.Refusal
+	} else if err := e.grant.Load().checkHeld(st, op.Key); err != nil {
+		return err
+	}
+	// A context from another life of this disk may name operations that nobody has, and the write would wait for them for ever.
+	if issued := op.Context.Mark; issued.Counter > 0 {
+		if passed, err := e.passed(st, issued.Origin, issued.Counter); err != nil {
+			return e.explain(err)
+		} else if !passed {
+			return replica.ErrOtherLife
+		}
+	}
+	return nil
+}
+
+// add judges one op against the record that clients are shown, exactly as a member would, and adds its write to the operation.
+func (d *draft) add(ctx context.Context, op replica.Op) (replica.Result, error) {
+	e, label := d.e, d.op.label
+	l, err := readLayers(e.db.Tree, d.next.outbox, op.Key)
+	if err != nil {
+		return replica.Result{}, e.explain(err)
+	}
+	done, err := e.admitMerge(ctx, row{op.Key, l.shown})
+	if err != nil {
+		return replica.Result{}, err
+	}
+	defer done()
+	verdict, err := replica.JudgeDetached(ctx, op, l.shown, label, e.opts.MaxSiblings, e.opts.Memory)
+	if err != nil {
+		return replica.Result{}, err
+	}
+	w := wire.Write{Key: op.Key, Delete: op.Delete, Value: op.Value}
+	if !verdict.OnlyIncrements {
+		w.Replaces, w.Offsets = dotsOf(verdict.Sent.Seen), verdict.Offsets
+	}
+	shown, err := w.Over(l.shown, d.op.byline(e.opts.Name), d.op.time)
+	if err != nil {
+		return replica.Result{}, err
+	}
+	// The home would take nothing from a version that is whole after the write, so it need not be told of that, nor wait for it.
+	w.Replaces = slices.DeleteFunc(w.Replaces, func(name causal.Dot) bool {
+		left := find(shown, name)
+		return left != nil && left.Cut == "" && len(shown.Bans) == 0
+	})
+	if d.bytes += writeBytes(w); d.bytes > operationBytesMax {
+		return replica.Result{}, fmt.Errorf("%q: %w: with all that they replace, these writes are over %d bytes; send fewer at once",
+			strings.TrimPrefix(op.Key, document.Prefix), document.ErrTooLarge, operationBytesMax)
+	}
+	d.op.Writes, d.batch.Changed = append(d.op.Writes, w), append(d.batch.Changed, op.Key)
+	d.batch.Put(overlayTable.key(op.Key), l.overlay.then(label, l.view, shown, d.next.outbox).encode())
+
+	// The answer names only versions that still show, so a chain of writes with no read keeps a small context.
+	seen := namesOf(shown, func(v *causal.Version) bool { return v.Dot == label || verdict.Sent.Seen.Has(v.Dot) })
+	answer := causal.Context{Seen: seen, Tally: verdict.Tally, Mark: markOf(d.next.sessionAt(d.op.position))}
+	return replica.Result{Dot: label, Context: answer, Siblings: verdict.Siblings}, nil
+}
+
+// dotsOf lists a set that the edge has made of some versions' names.
+func dotsOf(names causal.DotSet) (dots []causal.Dot) {
+	for _, r := range names {
+		for n := r.After + 1; n <= r.Through; n++ {
+			dots = append(dots, causal.Dot{Origin: r.Origin, Counter: n})
+		}
+	}
+	return dots
+}
+
+// writeBytes returns no less than a write takes in a push, which spells out the path of each count.
+func writeBytes(w wire.Write) int {
+	const countBytes = 48
+	bytes := len(w.Key) + len(w.Value) + causal.AwaitedBytes*(1+len(w.Replaces))
+	for _, c := range w.Offsets {
+		bytes += countBytes + len(c.Path)
+	}
+	return bytes
+}

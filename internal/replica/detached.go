@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+)
+
+// This file reads and judges detached records: whole ones, with decoded values and no tombstones, that no replica holds.
+// An edge has those, and so answers its clients by the very rules that a member does.
+//
+// With no clock behind it, a context can speak only of the versions that it was shown. So it names exactly those.
+
+// detachedFrontier lacks nothing, so a draft against it makes no ban and waits for nothing.
+var detachedFrontier = &causal.Frontier{Cover: causal.Cover{Retired: everyDot{}}}
+
+type everyDot struct{}
+
+func (everyDot) Last(causal.Origin) uint64 { return 1 << 61 }
+
+// exactContext narrows a read's context to the versions of its record.
+func exactContext(c causal.Context, record causal.Record) causal.Context {
+	shown := make([]causal.Range, 0, len(record.Versions))
+	for v := range record.All() {
+		if c.Seen.Has(v.Dot) && !c.Except.Has(v.Dot) {
+			shown = append(shown, causal.Only(v.Dot))
+		}
+	}
+	return causal.Context{Seen: causal.NewDotSet(shown...), Tally: c.Tally, Mark: c.Mark}
+}
+
+func mergeDetached(record causal.Record) (*document.Document, error) {
+	return document.Merge(record, func(v causal.Version) ([]byte, error) { return v.Value, nil })
+}
+
+// LargeDocument reports whether a detached record takes so much memory to merge that such merges should take turns.
+func LargeDocument(key string, record causal.Record) bool {
+	return document.IsKey(key) && recordMemory(record) > 4*tinyDocumentBytes
+}
+
+// DetachedItem returns a detached record as a client reads it.
+func DetachedItem(ctx context.Context, key string, record causal.Record) (Item, error) {
+	if !document.IsKey(key) {
+		return Item{Key: key, Siblings: record.Versions, shown: record, frontier: detachedFrontier}.First(ContextVersionsMax), nil
+	}
+	doc, err := mergeDetached(record)
+	if err != nil {
+		return Item{}, err
+	}
+	item := Item{Key: key, Document: doc.View(), Context: exactContext(doc.Context(detachedFrontier), record)}
+	if document.WantsSources(ctx) {
+		item.Document.Sources = doc.Sources()
+	}
+	return item, nil
+}
+
+// A Verdict is what an op on a detached record comes to, if it may be made.
+type Verdict struct {
+	// Sent is the op's context, or the one that its matching tag stands for.
+	Sent causal.Context
+	// OnlyIncrements says that it replaces nothing. Otherwise Offsets has the counts that it replaces.
+	OnlyIncrements bool
+	Offsets        causal.Counts
+	// Tally and Siblings are those of its Result.
+	Tally    causal.Tally
+	Siblings int
+}
+
+// JudgeDetached checks an op's precondition and limits against a detached record. dot is what its version will be called.
+func JudgeDetached(ctx context.Context, op Op, record causal.Record, dot causal.Dot, maxSiblings int, memory int64) (Verdict, error) {
+	if op.If != nil {
+		switch item, err := DetachedItem(ctx, op.Key, record); {
+		case err != nil:
+			return Verdict{}, err
+		case !op.If.metBy(item):
+			return Verdict{}, ErrPreconditionFailed
+		case op.If.Tags != nil && op.Context.Empty():
+			op.Context, op.Blind = item.Context, false
+		}
+	}
+	r := &Replica{opts: Options{Member: dot.Origin.Member(), MaxSiblings: maxSiblings, Memory: memory}}
+	var p *prepared
+	if document.IsKey(op.Key) {
+		doc, err := mergeDetached(record)
+		if err != nil {
+			return Verdict{}, err
+		}
+		p = documents{r: r}.prepare(op, doc, detachedFrontier, dot.Origin)
+	} else {
+		versions := func(yield func(*causal.Version, int) bool) {
+			record.All()(func(v *causal.Version) bool { return yield(v, len(v.Value)) })
+		}
+		p = (&writer{r: r}).prepareValue(op, &record.Header, versions, detachedFrontier, dot.Origin)
+	}
+	if p.refusal != nil {
+		return Verdict{}, fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), p.refusal)
+	}
+	return Verdict{op.Context, p.edit.Versionless, p.edit.Offsets, p.answer(dot).To(op.Context).Tally, p.siblings}, nil
+}
