@@ -60,8 +60,26 @@ type Status struct {
 	CatchUp     *CatchUp    `json:"catch_up"`
 	Conditions  []Condition `json:"conditions"`
 
+	Edge *EdgeSync `json:"edge,omitempty"` // nil at a member
+
 	// Document is the whole answer, with any fields that this package does not know.
 	Document json.RawMessage `json:"-"`
+}
+
+// EdgeSync is how an edge stands with its parent.
+type EdgeSync struct {
+	Parent     string   `json:"parent"`  // the member that its records are from
+	Address    string   `json:"address"` // of the parent that it is calling
+	Linked     bool     `json:"linked"`
+	Comparing  bool     `json:"comparing"`
+	Staged     int64    `json:"staged"` // changes that the comparison has brought
+	Prefixes   []string `json:"prefixes"`
+	LagSeconds float64  `json:"lag_seconds"`
+
+	// Outbox counts the writes that some member may lack, and Pending those of them that the edge has not seen made.
+	Outbox               int64   `json:"outbox"`
+	Pending              int64   `json:"pending"`
+	OldestPendingSeconds float64 `json:"oldest_pending_seconds"`
 }
 
 // Format gives the format of all that a replica sends and stores.

@@ -164,3 +164,11 @@ func withFreePorts(t *testing.T, script string) string {
 	}
 	return script
 }
+
+func TestTheGuidesEdgeHandsOverAWriteThatItTookOffline(t *testing.T) {
+	t.Parallel()
+	out := follow(t, append(blocksOf(t, "docs/tutorial.md")[:1], blocksOf(t, "docs/edges.md")...)...)
+	if !regexp.MustCompile(`(?s)pending +york .* j.patel +patch +stock/quarry/pads.*"count": 6`).MatchString(out) {
+		t.Errorf("the write was not pending, and then at York:\n%s", out)
+	}
+}

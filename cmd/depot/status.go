@@ -42,6 +42,10 @@ func printFigures(t *terminal, s client.Status) error {
 	row := func(name, format string, args ...any) {
 		fmt.Fprintf(table, "%s\t%s\n", name, fmt.Sprintf(format, args...))
 	}
+	if s.Edge != nil {
+		printEdge(row, s)
+		return table.Flush()
+	}
 	row("members", "%d, linked to %d", s.Members, s.Neighbours)
 	row("format", "%d", s.Format.InUse)
 	row("edits", "%s in all; since starting, %s written here and %s received", n(s.EditsTotal), n(s.EditsWritten), n(s.EditsDelivered))
@@ -75,4 +79,24 @@ func printFigures(t *terminal, s client.Status) error {
 		row("catching up", "%s from %s, about %.0f%% done", strings.ReplaceAll(up.Kind, "_", " "), up.Peer, 100*min(up.Done/max(up.Total, 1), 1))
 	}
 	return table.Flush()
+}
+
+func printEdge(row func(name, format string, args ...any), s client.Status) {
+	e, n := s.Edge, humanize.Comma
+	switch row("holds", "%q", e.Prefixes); {
+	case e.Comparing:
+		row("parent", "comparing with %s; %s changes so far", e.Address, n(e.Staged))
+	case e.Linked:
+		row("parent", "%s, at %s", e.Parent, e.Address)
+	default:
+		row("parent", "none in reach; calling %s", e.Address)
+	}
+	row("lag", "%s", span(e.LagSeconds))
+	if row("outbox", "%s pending, of %s kept", n(e.Pending), n(e.Outbox)); e.Pending > 0 {
+		row("oldest", "pending for %s", span(e.OldestPendingSeconds))
+	}
+	row("edits", "since starting, %s written here and %s received", n(s.EditsWritten), n(s.EditsDelivered))
+	row("disk", "%s of store, %s of log, %s free", size(s.StoreBytes), size(s.LogBytes), size(s.DiskFreeBytes))
+	row("traffic", "%s sent, %s received", size(s.PeerBytesSent), size(s.PeerBytesReceived))
+	row("conflicts", "%s", n(s.Conflicts))
 }

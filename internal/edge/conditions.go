@@ -37,7 +37,7 @@ func judge(f facts) []health.Condition {
 		"save the rest with depot edge outbox --export, and start the edge on an empty data folder")
 	add(f.viewHoles > 0, "records_damaged", health.Warning,
 		fmt.Sprintf("%d ranges of keys cannot be read", f.viewHoles), "those keys are refused until a parent has sent them again", "check the disk")
-	add(!f.sync.Linked && f.sync.Failure != "", "no_parent", health.Warning,
+	add(!f.sync.Linked && f.sync.Failure != "", "no_peers", health.Warning,
 		fmt.Sprintf("no parent is answering; %s: %s", f.sync.Address, f.sync.Failure),
 		"records here grow stale, and writes stay in the outbox", "check the link, each --parent, and that the edge's token has not been revoked")
 	if age := time.Duration(f.sync.OldestPendingSeconds) * time.Second; age >= waitingAfter && len(f.sync.Waiting) > 0 {
