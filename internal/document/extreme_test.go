@@ -166,3 +166,25 @@ func TestASalvageKeepsTheOperatorOfAnExtreme(t *testing.T) {
 		t.Errorf("it writes %s again (%v), and lists %s", left, err, listed)
 	}
 }
+
+func TestAnEdgesExtremesDoNotPileUpAtTheirHome(t *testing.T) {
+	var record causal.Record
+	for i := range 300 {
+		patch := fmt.Appendf(nil, `{"last":{"$max":%d},"first":{"$min":%d},"any":{"$max":%d}}`, i, i, i*7919%300)
+		relayed, err := document.Relay(patch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for j, v := range record.Versions {
+			cut, _ := relayed.Cut(v, nil, false)
+			record.Versions[j].Apply(cut)
+		}
+		record.Versions = append(record.Siblings(), causal.Version{Dot: causal.Dot{Origin: 1, Counter: uint64(i + 1)}, Value: patch})
+		if len(record.Versions) > 5 {
+			t.Fatalf("after %d patches it has %d versions", i+1, len(record.Versions))
+		}
+	}
+	if got := documenttest.Merge(record).View().JSON; string(got) != `{"any":299,"first":0,"last":299}` {
+		t.Errorf("it shows %s", got)
+	}
+}

@@ -34,14 +34,15 @@ func (e Effect) Tombstone() bool {
 
 // Cut returns what the write takes from a live version. It calls value only if it must look inside that.
 func (e Effect) Cut(v causal.Version, bans causal.Bans, value func() ([]byte, error)) (_ causal.Cut, err error) {
-	if _, seen := slices.BinarySearchFunc(e.replaces, v.Name(), causal.Dot.Compare); !seen {
+	_, seen := slices.BinarySearchFunc(e.replaces, v.Name(), causal.Dot.Compare)
+	if !seen && !e.patch.CutsUnseen() {
 		return "", nil
 	} else if e.write.Delete || !document.IsKey(e.write.Key) {
 		return causal.CutAll, nil
 	} else if v.Value, err = value(); err != nil {
 		return "", err
 	}
-	return e.patch.Cut(v, bans)
+	return e.patch.Cut(v, bans, seen)
 }
 
 // Counts returns what the write adds to the counter table in h.
@@ -57,6 +58,7 @@ func (w Write) Over(r causal.Record, by causal.Byline, time int64) (causal.Recor
 		return r, err
 	}
 	var c Change
+	e.patch = e.patch.Pending()
 	for _, v := range r.Versions {
 		if cut, err := e.Cut(v, r.Bans, func() ([]byte, error) { return v.Value, nil }); err != nil {
 			return r, err
