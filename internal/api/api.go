@@ -98,7 +98,7 @@ func New(n Node, id *identity.Identity, opts Options) http.Handler {
 	return allowOrigins(s, opts.CORSOrigins)
 }
 
-func newServer(backend Backend, id credentials, opts Options, sources metrics.Sources) *server {
+func newServer(backend Backend, id Credentials, opts Options, sources metrics.Sources) *server {
 	l := limitsFor(opts.Memory)
 	s := &server{
 		backend:  backend,

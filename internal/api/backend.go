@@ -44,8 +44,8 @@ type Watcher = interface {
 	Next(context.Context) ([]replica.Change, error)
 }
 
-// credentials are what a server signs and checks with.
-type credentials interface {
+// Credentials are what a server signs and checks with: a member's identity, or an edge's.
+type Credentials interface {
 	Signer() *signed.Signer
 	Tokens() *token.Verifier
 	Expiry() time.Time

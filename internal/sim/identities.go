@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -20,6 +21,13 @@ const joinersMax = 4
 var issued struct {
 	sync.Mutex
 	byFounders map[int][]*identity.Identity
+	tokenKeys  sync.Map // by the number of founders
+}
+
+// TokenKey returns the key that signs the cluster's tokens.
+func (c *Cluster) TokenKey() ed25519.PrivateKey {
+	key, _ := issued.tokenKeys.Load(c.Config.Members)
+	return key.(ed25519.PrivateKey)
 }
 
 // declared returns the i-th member: a to z, and then m27 and so on.
@@ -61,6 +69,9 @@ func issue(dir string, founders int) ([]*identity.Identity, error) {
 		return nil, err
 	}
 	authority, err := identity.LoadAuthority(filepath.Join(dir, identity.AdminDir))
+	if err == nil {
+		issued.tokenKeys.Store(founders, authority.TokenKey())
+	}
 	ids := make([]*identity.Identity, len(members))
 	for i, m := range members {
 		folder := filepath.Join(dir, m.Name, identity.MemberDir)

@@ -21,6 +21,9 @@ func (a *Authority) NewGrant(rights ...token.Right) token.Grant {
 	return token.NewGrant(a.tokenKey.Public().(ed25519.PublicKey), rights...)
 }
 
+// TokenKey returns the key that signs tokens, for a simulation that has no folder in which to list them.
+func (a *Authority) TokenKey() ed25519.PrivateKey { return a.tokenKey }
+
 // Token returns a bearer token for the grant, valid at every member. The grant is
 // first added to the authority's list, so that no token exists that cannot be revoked.
 func (a *Authority) Token(g token.Grant) (string, error) {

@@ -1,0 +1,190 @@
+package edges
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"depotledger.example/depot/internal/signal"
+)
+
+// lineDelay is how long a request takes to arrive.
+const lineDelay = 5 * time.Millisecond
+
+// A server is one life of a member or an edge. The zero server is down.
+type server struct {
+	handler http.Handler
+	alive   func() bool
+}
+
+// A Line is an http.RoundTripper from one caller to servers in the same process.
+type Line struct {
+	// Sent and Received count the bytes of bodies.
+	Sent, Received atomic.Int64
+
+	world *World
+	find  func(host string) server
+
+	mu     sync.Mutex
+	cut    map[string]bool // by host
+	cuts   map[string]int  // how often each has been cut
+	budget map[string]int  // by path, the bytes after which its next answer is broken off
+}
+
+// SetCut makes a black hole of the way to a host, or ends that. The calls in progress are never heard of again.
+func (l *Line) SetCut(host string, cut bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.cut == nil {
+		l.cut, l.cuts = map[string]bool{}, map[string]int{}
+	}
+	if l.cut[host] = cut; cut {
+		l.cuts[host]++
+	}
+}
+
+// BreakNext has the next call of a path served, and its connection reset once its answer has had some bytes.
+func (l *Line) BreakNext(path string, bytes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.budget == nil {
+		l.budget = map[string]int{}
+	}
+	l.budget[path] = bytes
+}
+
+func (l *Line) state(host string) (cut bool, cuts int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.cut[host], l.cuts[host]
+}
+
+func (l *Line) takeBudget(path string) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	bytes, limited := l.budget[path]
+	if delete(l.budget, path); !limited {
+		return 1 << 60
+	}
+	return bytes
+}
+
+// RoundTrip implements http.RoundTripper.
+func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !signal.Sleep(r.Context(), lineDelay) {
+		return nil, r.Context().Err()
+	}
+	cut, cuts := l.state(r.URL.Host)
+	to := l.find(r.URL.Host)
+	if cut || to.handler == nil {
+		return nil, syscall.ECONNREFUSED
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	body, pipe := io.Pipe()
+	a := &answer{header: http.Header{}, pipe: pipe, began: make(chan *http.Response, 1), budget: l.takeBudget(r.URL.Path), alive: to.alive, end: cancel}
+	a.silenced = func() bool {
+		_, now := l.state(r.URL.Host)
+		return now != cuts
+	}
+	hangUp := func() {
+		body.CloseWithError(context.Canceled)
+		cancel()
+	}
+	stop := context.AfterFunc(r.Context(), hangUp)
+	l.world.calls.Go(func() { a.serve(to.handler, incoming(ctx, r)) })
+	l.Sent.Add(max(r.ContentLength, 0))
+	select {
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	case response := <-a.began:
+		if response == nil {
+			return nil, syscall.ECONNRESET
+		}
+		response.Request, response.Body = r, &countedBody{body, &l.Received, func() { stop(); hangUp() }}
+		return response, nil
+	}
+}
+
+// incoming returns a request as a server gets it.
+func incoming(ctx context.Context, r *http.Request) *http.Request {
+	if r = r.Clone(ctx); r.Body == nil {
+		r.Body = http.NoBody
+	}
+	return r
+}
+
+type countedBody struct {
+	io.Reader
+	count  *atomic.Int64
+	hangUp func()
+}
+
+func (b *countedBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	b.count.Add(int64(n))
+	return n, err
+}
+
+func (b *countedBody) Close() error {
+	b.hangUp()
+	return nil
+}
+
+// An answer is the http.ResponseWriter of one call.
+type answer struct {
+	header          http.Header
+	pipe            *io.PipeWriter
+	began           chan *http.Response // is given nil if the connection is reset first
+	begun           bool
+	budget          int
+	alive, silenced func() bool
+	end             context.CancelFunc
+}
+
+func (a *answer) serve(handler http.Handler, r *http.Request) {
+	defer func() {
+		aborted := recover()
+		if aborted != nil && aborted != http.ErrAbortHandler {
+			panic(aborted)
+		}
+		switch a.WriteHeader(http.StatusOK); {
+		case a.silenced():
+		case aborted != nil || !a.alive() || a.budget <= 0:
+			a.pipe.CloseWithError(syscall.ECONNRESET)
+		default:
+			a.pipe.Close()
+		}
+		a.end()
+	}()
+	handler.ServeHTTP(a, r)
+}
+
+func (a *answer) Header() http.Header { return a.header }
+
+func (a *answer) WriteHeader(status int) {
+	switch begun := a.begun; {
+	case begun || a.silenced():
+	case !a.alive() || a.budget <= 0:
+		a.began <- nil
+	default:
+		a.began <- &http.Response{StatusCode: status, Status: http.StatusText(status), Header: a.header.Clone(), ContentLength: -1}
+	}
+	a.begun = true
+}
+
+func (a *answer) Write(p []byte) (n int, err error) {
+	if a.WriteHeader(http.StatusOK); a.alive() && !a.silenced() && a.budget > 0 && len(p) > 0 {
+		n, err = a.pipe.Write(p[:min(len(p), a.budget)])
+	}
+	if a.budget -= n; n < len(p) {
+		a.end()
+		return n, syscall.EPIPE
+	}
+	return n, err
+}
+
+func (a *answer) Flush() { a.WriteHeader(http.StatusOK) }
