@@ -7,7 +7,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/edge/db"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
 )
 
 // beginRun ends the last run at a position, and draws a new run and new streams. It needs the write lock.
@@ -47,28 +47,28 @@ func (e *Edge) passed(st *state, run causal.Origin, position uint64) (bool, erro
 }
 
 // checkSession passes a client that has been shown nothing which the edge no longer has.
-func (e *Edge) checkSession(st *state, after replica.Session) error {
-	if after == (replica.Session{}) {
+func (e *Edge) checkSession(st *state, after engine.Session) error {
+	if after == (engine.Session{}) {
 		return nil
 	}
 	passed, err := e.passed(st, after.Origin, after.Position)
 	if err == nil && (!passed || after.Position < st.LostBefore) {
-		return replica.ErrSessionLost
+		return engine.ErrSessionLost
 	}
 	return err
 }
 
 // CheckSession returns the error that a call would get from a client whose last answer came at the moment after.
-func (e *Edge) CheckSession(after replica.Session) error {
+func (e *Edge) CheckSession(after engine.Session) error {
 	_, err := e.view(e.ctx, after, func(*state) (uint64, error) { return 0, nil })
 	return err
 }
 
-func (st *state) sessionAt(position uint64) replica.Session {
-	return replica.Session{Origin: st.Run, Position: position, Began: st.Began}
+func (st *state) sessionAt(position uint64) engine.Session {
+	return engine.Session{Origin: st.Run, Position: position, Began: st.Began}
 }
 
 // markOf returns what a context says of the moment at which it was issued.
-func markOf(s replica.Session) causal.Head {
+func markOf(s engine.Session) causal.Head {
 	return causal.Head{Dot: causal.Dot{Origin: s.Origin, Counter: s.Position}}
 }

@@ -7,7 +7,8 @@ import (
 
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/db"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/view/watch"
 )
 
 // A watcher that is behind looks for this many keys at a time, and returns about this many bytes of them.
@@ -16,7 +17,7 @@ const watchKeysMax, watchBytesMax = 1 << 10, 256 << 10
 // A Watcher follows the keys with one prefix. Its methods are as those of a member's.
 type Watcher = interface {
 	Await(context.Context) error
-	Next(context.Context) ([]replica.Change, error)
+	Next(context.Context) ([]watch.Change, error)
 }
 
 type watcher struct {
@@ -29,14 +30,14 @@ type watcher struct {
 }
 
 // Follow watches the keys with a prefix, from the moment from or else from now.
-func (e *Edge) Follow(ctx context.Context, after replica.Session, prefix string, from replica.Session, _ bool) (Watcher, replica.Session, error) {
+func (e *Edge) Follow(ctx context.Context, after engine.Session, prefix string, from engine.Session, _ bool) (Watcher, engine.Session, error) {
 	w := &watcher{e: e, prefix: prefix}
 	at, err := e.view(ctx, after, func(st *state) (uint64, error) {
 		if _, err := e.grant.Load().narrow(st, prefix); err != nil {
 			return 0, err
 		}
 		w.done, w.reset = st.position, e.checkSession(st, from) != nil
-		if !w.reset && from != (replica.Session{}) {
+		if !w.reset && from != (engine.Session{}) {
 			w.done = from.Position
 		}
 		w.feed = e.db.FeedAfter(w.done)
@@ -80,13 +81,13 @@ func (w *watcher) advance(ctx context.Context, until uint64) (err error) {
 }
 
 // Next waits for changes, and reads them.
-func (w *watcher) Next(ctx context.Context) ([]replica.Change, error) {
+func (w *watcher) Next(ctx context.Context) ([]watch.Change, error) {
 	if err := w.Await(ctx); err != nil {
 		return nil, err
 	}
 	var rows []row
 	end := w.feed.Position()
-	at, err := w.e.view(ctx, replica.Session{}, func(st *state) (position uint64, err error) {
+	at, err := w.e.view(ctx, engine.Session{}, func(st *state) (position uint64, err error) {
 		// A key that is no longer held has not been deleted, and must not be shown so.
 		g := w.e.grant.Load()
 		if w.reset = w.reset || slices.ContainsFunc(w.keys, func(key string) bool { return g.checkHeld(st, key) != nil }); w.reset {
@@ -100,9 +101,9 @@ func (w *watcher) Next(ctx context.Context) ([]replica.Change, error) {
 		return nil, err
 	} else if w.reset {
 		w.reset, w.keys, w.feed, at.Position = false, nil, w.e.db.FeedAfter(end), end
-		return []replica.Change{{Reset: true, At: at}}, nil
+		return []watch.Change{{Reset: true, At: at}}, nil
 	}
-	changes := make([]replica.Change, len(rows))
+	changes := make([]watch.Change, len(rows))
 	for i, r := range rows {
 		if changes[i].Item, err = w.e.item(ctx, r, at); err != nil {
 			return nil, err

@@ -11,7 +11,8 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/timegap"
 )
 
@@ -19,11 +20,11 @@ import (
 const operationBytesMax = wire.RequestBytesMax / 2
 
 // errGapInFlight answers a request that began before a gap in time. It is not made, since the machine's other life may have made it too.
-var errGapInFlight = fmt.Errorf("%w: %v", replica.ErrOutcomeUnknown, replica.ErrTimeGap)
+var errGapInFlight = fmt.Errorf("%w: %v", engine.ErrOutcomeUnknown, engine.ErrTimeGap)
 
 // Write puts a request in the outbox as one operation, and returns once that is on the disk.
 // On any error but ErrOutcomeUnknown, this call has written nothing.
-func (e *Edge) Write(ctx context.Context, after replica.Session, req replica.Request) (results []replica.Result, _ replica.Session, refusal error) {
+func (e *Edge) Write(ctx context.Context, after engine.Session, req kv.Request) (results []kv.Result, _ engine.Session, refusal error) {
 	arrived := e.gaps.Look()
 	var st *state
 	err := e.update(ctx, func() error {
@@ -35,39 +36,39 @@ func (e *Edge) Write(ctx context.Context, after replica.Session, req replica.Req
 		return nil
 	})
 	if err != nil {
-		return nil, replica.Session{}, e.explain(err)
+		return nil, engine.Session{}, e.explain(err)
 	}
 	// A refusal waits too, since it may tell of what a key holds.
 	switch err := e.db.Sync(ctx, max(st.changedAt, st.floor)); {
 	case err != nil && refusal == nil:
-		return nil, replica.Session{}, fmt.Errorf("%w: %v", replica.ErrOutcomeUnknown, err)
+		return nil, engine.Session{}, fmt.Errorf("%w: %v", engine.ErrOutcomeUnknown, err)
 	case err != nil && refusal != errRecordLost && refusal != errGapInFlight:
-		return nil, replica.Session{}, e.explain(err)
+		return nil, engine.Session{}, e.explain(err)
 	case err != nil || refusal != nil && refusal != errRecordLost: // which needs a session for the DrawnAfter of the client's next write
-		return nil, replica.Session{}, refusal
+		return nil, engine.Session{}, refusal
 	}
 	e.pusher.wake.Send()
 	return results, st.sessionAt(min(st.position, e.db.Synced())), refusal
 }
 
 // accept commits a request, or finds that it already has been. It needs the write lock.
-func (e *Edge) accept(ctx context.Context, req replica.Request, arrived timegap.Gaps) ([]replica.Result, error) {
+func (e *Edge) accept(ctx context.Context, req kv.Request, arrived timegap.Gaps) ([]kv.Result, error) {
 	st := e.state.Load()
 	if results, err := e.firstAnswer(st, req); results != nil || err != nil { // before any refusal, which would say that it was never made
 		return results, err
 	} else if arrived != e.gapsAtRun {
 		return nil, errGapInFlight
 	} else if e.db.Volume.Full() {
-		return nil, replica.ErrDiskFull
+		return nil, engine.ErrDiskFull
 	}
 	d, err := e.beginDraft(st, req)
 	if err != nil {
 		return nil, err
 	}
-	results := make([]replica.Result, len(req.Ops))
+	results := make([]kv.Result, len(req.Ops))
 	for i, op := range req.Ops {
 		switch results[i], err = d.add(ctx, op); {
-		case err == replica.ErrPreconditionFailed && len(req.Ops) > 1:
+		case err == kv.ErrPreconditionFailed && len(req.Ops) > 1:
 			return nil, fmt.Errorf("ops[%d]: %w", i, err)
 		case err != nil:
 			return nil, err
@@ -93,7 +94,7 @@ type draft struct {
 }
 
 // beginDraft checks what needs no record, and gives the operation its label.
-func (e *Edge) beginDraft(st *state, req replica.Request) (*draft, error) {
+func (e *Edge) beginDraft(st *state, req kv.Request) (*draft, error) {
 	g, earlier := e.grant.Load(), causal.Clock{}
 	for _, op := range req.Ops {
 		if err := e.checkOp(st, op); err != nil {
@@ -124,7 +125,7 @@ func (e *Edge) beginDraft(st *state, req replica.Request) (*draft, error) {
 	return d, nil
 }
 
-func (e *Edge) checkOp(st *state, op replica.Op) error {
+func (e *Edge) checkOp(st *state, op kv.Op) error {
 	if op.Refusal != nil {
 		return op.Refusal
 	} else if err := e.grant.Load().checkHeld(st, op.Key); err != nil {
@@ -135,27 +136,27 @@ func (e *Edge) checkOp(st *state, op replica.Op) error {
 		if passed, err := e.passed(st, issued.Origin, issued.Counter); err != nil {
 			return e.explain(err)
 		} else if !passed {
-			return replica.ErrOtherLife
+			return engine.ErrOtherLife
 		}
 	}
 	return nil
 }
 
 // add judges one op against the record that clients are shown, exactly as a member would, and adds its write to the operation.
-func (d *draft) add(ctx context.Context, op replica.Op) (replica.Result, error) {
+func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 	e, label := d.e, d.op.label
 	l, err := readLayers(e.db.Tree, d.next.outbox, op.Key)
 	if err != nil {
-		return replica.Result{}, e.explain(err)
+		return kv.Result{}, e.explain(err)
 	}
 	done, err := e.admitMerge(ctx, row{op.Key, l.shown})
 	if err != nil {
-		return replica.Result{}, err
+		return kv.Result{}, err
 	}
 	defer done()
-	verdict, err := replica.JudgeDetached(ctx, op, l.shown, label, e.opts.MaxSiblings, e.opts.Memory)
+	verdict, err := kv.JudgeDetached(ctx, op, l.shown, label, e.opts.MaxSiblings, e.opts.Memory)
 	if err != nil {
-		return replica.Result{}, err
+		return kv.Result{}, err
 	}
 	w := wire.Write{Key: op.Key, Delete: op.Delete, Value: op.Value}
 	if !verdict.OnlyIncrements {
@@ -163,7 +164,7 @@ func (d *draft) add(ctx context.Context, op replica.Op) (replica.Result, error) 
 	}
 	shown, err := w.Over(l.shown, d.op.byline(e.opts.Name), d.op.time)
 	if err != nil {
-		return replica.Result{}, err
+		return kv.Result{}, err
 	}
 	// The home would take nothing from a version that is whole after the write, so it need not be told of that, nor wait for it.
 	w.Replaces = slices.DeleteFunc(w.Replaces, func(name causal.Dot) bool {
@@ -171,7 +172,7 @@ func (d *draft) add(ctx context.Context, op replica.Op) (replica.Result, error) 
 		return left != nil && left.Cut == "" && len(shown.Bans) == 0
 	})
 	if d.bytes += writeBytes(w); d.bytes > operationBytesMax {
-		return replica.Result{}, fmt.Errorf("%q: %w: with all that they replace, these writes are over %d bytes; send fewer at once",
+		return kv.Result{}, fmt.Errorf("%q: %w: with all that they replace, these writes are over %d bytes; send fewer at once",
 			strings.TrimPrefix(op.Key, document.Prefix), document.ErrTooLarge, operationBytesMax)
 	}
 	d.op.Writes, d.batch.Changed = append(d.op.Writes, w), append(d.batch.Changed, op.Key)
@@ -180,7 +181,7 @@ func (d *draft) add(ctx context.Context, op replica.Op) (replica.Result, error) 
 	// The answer names only versions that still show, so a chain of writes with no read keeps a small context.
 	seen := namesOf(shown, func(v *causal.Version) bool { return v.Dot == label || verdict.Sent.Seen.Has(v.Dot) })
 	answer := causal.Context{Seen: seen, Tally: verdict.Tally, Mark: markOf(d.next.sessionAt(d.op.position))}
-	return replica.Result{Dot: label, Context: answer, Siblings: verdict.Siblings}, nil
+	return kv.Result{Dot: label, Context: answer, Siblings: verdict.Siblings}, nil
 }
 
 // dotsOf lists a set that the edge has made of some versions' names.
