@@ -154,3 +154,19 @@ groups:
         annotations:
           summary: Reads keep finding records with more than 256 siblings
           action: Run depot conflicts. Most often some program writes without sending the context that it read.
+
+      - alert: DepotEdgeWritesWaiting
+        expr: depot_edge_oldest_unsent_seconds > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Edge {{ $labels.edge }} has had the only copy of a write for {{ $value | humanizeDuration }}"
+          action: depot edge list says why it waits. Mend the edge's link, or bring back or remove the member that it names.
+
+      - alert: DepotEdgeSilent
+        expr: depot_edge_lag_seconds > 86400 and depot_edge_connected == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Edge {{ $labels.edge }} has been silent for {{ $value | humanizeDuration }}, and may hold unsent writes"
+          action: Mend its link. If it is gone for good, revoke its token.

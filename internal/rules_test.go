@@ -57,7 +57,7 @@ var layers = [][]string{
 	{"storage/merge"},
 	{"roster", "replication/stability", "replication/progress", "storage/wal", "storage/store", "auth/signed"},
 	{"replica", "repair", "salvage", "replication/nodestate", "auth/identity", "edge/db"},
-	{"datadir/migrate", "replication/transport", "replication/protocol", "node/scrub"},
+	{"datadir/migrate", "replication/transport", "replication/protocol", "node/scrub", "edge/parent"},
 	{"replication/wire"},
 	{"replication/fork"},
 	{"replication/stream", "replication/delta", "replication/ranges"},

@@ -23,6 +23,7 @@ import (
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -38,6 +39,7 @@ type Node interface {
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 	Replica() *replica.Replica
+	Parent() *parent.Parent
 	Withdrawn() bool
 	Status() node.Status
 	Leaving(name string) bool
@@ -85,6 +87,8 @@ type server struct {
 	reads    *admission.Gate
 	writes   *admission.Gate
 	watchers *admission.Budget
+	pulls    *admission.Budget
+	pushes   *admission.Budget
 	backups  *admission.Budget
 	awaiting *admission.Budget // writes that wait for copies
 
@@ -93,7 +97,7 @@ type server struct {
 
 // New returns the API of a node.
 func New(n Node, id *identity.Identity, opts Options) http.Handler {
-	s := newServer(member{n}, id, opts, metrics.Sources{Status: n.Status, Members: n.Members})
+	s := newServer(member{n}, id, opts, metrics.Sources{Status: n.Status, Members: n.Members, Edges: func() []parent.Edge { return n.Parent().OwnEdges() }})
 	s.node = n
 	return allowOrigins(s, opts.CORSOrigins)
 }
@@ -110,6 +114,8 @@ func newServer(backend Backend, id credentials, opts Options, sources metrics.So
 		reads:    admission.NewGate(l.reads, l.queue),
 		writes:   admission.NewGate(l.writes, l.queue),
 		watchers: admission.NewBudget(l.watchers),
+		pulls:    admission.NewBudget(l.watchers),
+		pushes:   admission.NewBudget(l.watchers),
 		backups:  admission.NewBudget(1),
 		awaiting: admission.NewBudget(int64(l.writes)),
 

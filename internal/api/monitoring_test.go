@@ -88,8 +88,9 @@ func TestSeriesDoNotGrowWithMembers(t *testing.T) {
 
 func TestAlertsDashboardAndGuideNameRealMetrics(t *testing.T) {
 	d := found(t)
-	d.loseDisk() // so that there is a condition to show
-	text := d.start().scrape()
+	d.loseDisk()                                                                 // so that there is a condition to show
+	d.start().asEdge("quarry", "q/").do("POST", "/v1/sync/report", "{}").is(204) // and an edge
+	text := d.scrape()
 	for path, parse := range map[string]func([]byte, any) error{
 		"../../deploy/prometheus-alerts.yml":  yaml.Unmarshal,
 		"../../deploy/grafana-dashboard.json": json.Unmarshal,

@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -85,6 +86,9 @@ var problems = []struct {
 	{memberOnly, 421, nil},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
 	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, replica.ErrOtherLife, replica.ErrRevoked, causal.ErrLacksStable}},
+	{parent.CompareRequired, 409, nil},
+	{parent.Behind, 503, nil},
+	{parent.HomeUnreachable, 503, nil},
 	{syncing, 503, []error{node.ErrSyncing, edge.ErrFilling}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
 	{damaged, 503, []error{replica.ErrDamaged}},

@@ -7,13 +7,18 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"depotledger.example/depot/internal/auth/token"
 )
 
 func TestWhatACallDoesNotUnderstandIsRefusedAndChangesNothing(t *testing.T) {
 	d := running(t)
 	d.put("k", "first")
 	for _, rt := range routes {
-		path := rt.path
+		d, path := d, rt.path
+		if rt.right == token.Sync {
+			d = d.asEdge("quarry", "k")
+		}
 		if strings.HasSuffix(path, "/") {
 			path += "k"
 		}

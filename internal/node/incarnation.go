@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
@@ -22,6 +23,7 @@ import (
 type incarnation struct {
 	replica      *replica.Replica
 	gossip       *replication.Gossip
+	parent       *parent.Parent
 	editRecovery editRecovery
 	upkeep       upkeep
 	trainer      *replica.Trainer // while this member is the one to train dictionaries
@@ -81,6 +83,7 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("%w: %w", errListen, err), r.Close())
 	}
+	current.parent = parent.New(edgeHost{n, current}, r, n.opts.Identity.Signer(), &n.budget)
 	current.gossip = replication.Start(replication.Options{
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.nodeState, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale, NotResumed: n.opts.NotResumed,
@@ -88,9 +91,11 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 		NoGoodCopy:      current.upkeep.repairer.Stuck,
 		RecoveringEdits: func() bool { return current.editRecovery.unfinished(r) },
 		SetAside:        func() (stability.Undelivered, causal.Clock) { return current.editRecovery.undelivered(r) },
+		Answer:          current.parent.Answer,
 	}, ln)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
+	current.parent.Start()
 	return nil
 }
 
@@ -158,6 +163,7 @@ func (in *incarnation) close() error {
 	}
 	// Gossip may be waiting for a disk that will never have room.
 	in.replica.Interrupt()
+	in.parent.Close()
 	in.upkeep.close()
 	in.gossip.Close()
 	return in.replica.Close()

@@ -92,7 +92,7 @@ func (g *group) record(b *causal.Batch, i int) {
 		}
 	}
 	g.slots = append(g.slots, g.r.touched.slot(e.Key))
-	if roster.Reserved(e.Key) {
+	if roster.Reserved(e.Key) && !strings.HasPrefix(e.Key, roster.EdgePrefix) {
 		g.roster = true
 		g.r.membership.NoteEdit(e)
 		g.writes.SetRosterDigest(0)

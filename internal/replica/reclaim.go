@@ -31,7 +31,7 @@ func (t *trimmer) reclaim(rest *restState) {
 		r.fail(err)
 	}
 	logBytes := r.log.Size()
-	r.log.KeepAfter(r.feed.keepAfter(time.Now(), r.log.Head()))
+	r.log.KeepAfter(r.retainedAfter(r.feed.keepAfter(time.Now(), r.log.Head())))
 	sound := len(r.damage.Ranges()) == 0 // or the log may have the only good copy of a write, and a block may yet be read
 	if sound {
 		// A retiring origin cannot leave the clock while the log has its edits, however few.

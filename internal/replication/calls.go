@@ -163,6 +163,8 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 		return g.acceptLink(conn, request)
 	case wire.KindRange:
 		return rangePeers{g}.serve(conn, request)
+	case wire.KindQuestion:
+		return g.answerQuestion(conn, request)
 	case wire.KindProbe:
 		return g.sender.ServeProbe(g.ctx, conn, request)
 	case wire.KindHandOver:

@@ -11,8 +11,12 @@ import (
 
 // AwaitOthers returns once every other member has all that this one has now, and this one has all that they had by then.
 // Meanwhile it calls waiting with those that it lacks. With inReach, it does without those that there is no route to.
-// One call at a time may be made.
+// Calls take turns.
 func (g *Gossip) AwaitOthers(ctx context.Context, inReach bool, waiting func([]causal.MemberID) error) error {
+	if err := g.canvassing.LockContext(ctx); err != nil {
+		return err
+	}
+	defer g.canvassing.Unlock()
 	defer g.change(func() { g.tracker.Canvass(false) })
 	sent := g.Replica.Clock()
 	// The second poll opens only once all have those edits, so its reports have all that their authors did before then.

@@ -53,6 +53,8 @@ type Options struct {
 	SetAside func() (_ stability.Undelivered, putBack causal.Clock)
 	// NoGoodCopy reports whether the replica has holes that no member in reach can repair.
 	NoGoodCopy func() bool
+	// Answer serves another member's Ask.
+	Answer func(ctx context.Context, question []byte) []byte
 	// AcceptStale says that no sign of an old disk stops this incarnation from answering, until it finds that it was resumed.
 	AcceptStale bool
 	// NotResumed are own heads that the operator has vouched for.
@@ -81,18 +83,19 @@ type Gossip struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	connector *transport.Connector
-	guard     *fork.Guard
-	toTell    signal.Nudge // starts a round early
-	bandwidth *budget.Bandwidth
-	turns     *stream.Turns
-	sender    *delta.Sender
-	receiver  *delta.Receiver
-	lag       atomic.Int64 // the worst in this round, in milliseconds
-	ready     atomic.Bool
-	level     atomic.Bool   // as of the last look: see Behind
-	adopted   atomic.Uint64 // the generation of its peers, while it is being refilled
-	acked     signal.Broadcast
+	connector  *transport.Connector
+	guard      *fork.Guard
+	toTell     signal.Nudge // starts a round early
+	bandwidth  *budget.Bandwidth
+	turns      *stream.Turns
+	sender     *delta.Sender
+	receiver   *delta.Receiver
+	lag        atomic.Int64 // the worst in this round, in milliseconds
+	ready      atomic.Bool
+	level      atomic.Bool   // as of the last look: see Behind
+	adopted    atomic.Uint64 // the generation of its peers, while it is being refilled
+	canvassing signal.Mutex
+	acked      signal.Broadcast
 
 	// mu guards the rest. Nothing waits for the network or a sync under it.
 	mu        sync.Mutex
@@ -113,7 +116,7 @@ const linkSteps = 3
 // Start begins replicating, and takes peers' calls on ln until Close.
 func Start(opts Options, ln net.Listener) *Gossip {
 	g := &Gossip{
-		Options: opts, self: opts.Replica.Origin().Member(), began: time.Now(),
+		Options: opts, self: opts.Replica.Origin().Member(), began: time.Now(), canvassing: signal.NewMutex(),
 		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate), turns: stream.NewTurns(opts.Round),
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
 		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},

@@ -1,7 +1,7 @@
 // Package metrics shows a member to Prometheus. No label holds a member's
 // name, a key or a token, so the number of series is the same in a cluster of
-// six and of a thousand, and a scrape needs no token. docs/monitoring.md
-// explains each metric.
+// six and of a thousand, and a scrape needs no token. Only a parent's own edges
+// are named. docs/monitoring.md explains each metric.
 package metrics
 
 import (
@@ -16,6 +16,7 @@ import (
 
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/node"
 )
 
@@ -29,7 +30,8 @@ type Observer = prometheus.Observer
 type Sources struct {
 	Status            func() node.Status
 	Members           func() []node.MemberStatus
-	EdgeStatus        func() edge.Status // at an edge, in place of those two
+	EdgeStatus        func() edge.Status   // at an edge, in place of those two
+	Edges             func() []parent.Edge // whose parent this member is
 	CertificateExpiry func() time.Time
 	Bytes, Watchers   *admission.Budget
 	ErrorCodes        []string // counted from zero, so that a rate sees the first error

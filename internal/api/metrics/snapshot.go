@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/node/health"
 )
@@ -30,6 +31,7 @@ func (s snapshot) Collect(out chan<- prometheus.Metric) {
 	repair(out, status)
 	damage(out, status)
 	members(out, s.Members())
+	edges(out, s.Edges())
 }
 
 // anywhere is what both a member and an edge show.
@@ -128,6 +130,15 @@ func members(out sink, all []node.MemberStatus) {
 	}
 	for state, n := range byState {
 		gauge(out, "members", "Members in each state, as this one sees them.", n, "state", state)
+	}
+}
+
+func edges(out sink, own []parent.Edge) {
+	for _, e := range own {
+		gauge(out, "edge_connected", "1 while an edge whose parent this member is has lately been heard from.", one(e.Connected), "edge", e.Name)
+		gauge(out, "edge_lag_seconds", "How old that edge's records may be.", e.LagSeconds, "edge", e.Name)
+		gauge(out, "edge_unsent_writes", "Writes that only that edge holds, as it last said.", e.UnsentWrites, "edge", e.Name)
+		gauge(out, "edge_oldest_unsent_seconds", "The age of the oldest of those.", e.OldestUnsentSeconds, "edge", e.Name)
 	}
 }
 

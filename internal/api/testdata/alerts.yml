@@ -99,3 +99,12 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="DepotFallingBehind",alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="d0"}', value: 1}]
+  - name: an edge whose oldest unsent write grows old is named, and a busy one is not
+    interval: 1m
+    input_series:
+      - {series: 'depot_edge_oldest_unsent_seconds{job="depot",instance="d0",edge="quarry"}', values: '0+60x30'}
+      - {series: 'depot_edge_oldest_unsent_seconds{job="depot",instance="d0",edge="siding"}', values: '1+0x30'}
+    promql_expr_test:
+      - expr: count by (edge) (ALERTS{alertname="DepotEdgeWritesWaiting",alertstate="firing"})
+        eval_time: 17m
+        exp_samples: [{labels: '{edge="quarry"}', value: 1}]

@@ -52,6 +52,7 @@ const (
 	KindSightings   // the last that is known of members out of reach
 	KindRetirements // all of them, for a peer that has lost some
 	KindProbe       // a request for so many bytes of padding, which come as pings
+	KindQuestion    // a member, the hops left, and a question for it on behalf of an edge. KindDone brings the answer
 )
 
 // FrameBytesMax holds the largest batch, with its contexts.

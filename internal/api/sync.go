@@ -1,0 +1,136 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/parent"
+	"depotledger.example/depot/internal/edge/wire"
+)
+
+var syncType = []string{wire.ContentType}
+
+// readSync reads a binary request of the edge protocol, and holds room for so many times its size.
+func readSync[T any](c *call, copies int, parse func([]byte) (T, error)) (request T, err error) {
+	if err := c.checkEncoding(); err != nil {
+		return request, err
+	}
+	body := http.MaxBytesReader(c.w, c.r.Body, wire.RequestBytesMax+1<<20)
+	data, err := wire.Inflate(body, func(bytes int) error { return c.holdAnswer(copies * bytes) })
+	if err == nil {
+		if extra, cut := io.CopyN(io.Discard, body, 1); extra > 0 || cut != io.EOF {
+			return request, badRequest.with("something follows the zlib stream")
+		}
+		c.bodyRead = true
+		request, err = parse(data)
+	}
+	switch {
+	case errors.Is(err, wire.ErrTooLarge) || errors.As(err, new(*http.MaxBytesError)):
+		return request, tooLarge.with("%v", err)
+	case errors.Is(err, codec.ErrMalformed):
+		return request, badRequest.with("the body is no request of the edge protocol: %v", err)
+	case err != nil:
+		return request, err
+	}
+	return request, c.authenticate() // a slow body can take long
+}
+
+// forEdge gives the parent's refusals their codes.
+func forEdge(err error) error {
+	if refused, ok := errors.AsType[*parent.Refusal](err); ok {
+		return code(refused.Code).with("%s", refused.Detail)
+	} else if errors.Is(err, context.Canceled) {
+		return overloaded.with("this member is stopping")
+	}
+	return err
+}
+
+func (c *call) pull() error {
+	if !c.pulls.Take(1) {
+		return overloaded.with("this member has all the %d edges that its --memory allows", c.pulls.Size())
+	}
+	defer c.pulls.Give(1)
+	request, err := readSync(c, 2, wire.ParsePull)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := admission.UntilStop(c.r)
+	defer cancel()
+	c.endless = true
+	answer := pullAnswer{call: c}
+	if err := c.node.Parent().Pull(ctx, c.grant, &request, &answer); !answer.begun {
+		return forEdge(err)
+	}
+	return nil // the edge calls again, and is then refused with a reason if there is one
+}
+
+// A pullAnswer is a call as a [parent.Answer].
+type pullAnswer struct {
+	*call
+	begun bool
+}
+
+func (a *pullAnswer) Check() error { return a.authenticate() }
+func (a *pullAnswer) Compared()    { a.release() }
+
+func (a *pullAnswer) Write(frames []byte) (int, error) {
+	if !a.begun {
+		a.begun = true
+		a.setType(syncType)
+		a.w.Header().Set("X-Accel-Buffering", "no") // nginx would hold frames back
+	}
+	n, err := a.w.Write(frames)
+	if err == nil {
+		err = http.NewResponseController(a.w).Flush()
+	}
+	return n, err
+}
+
+func (c *call) push() error {
+	const copies = 6 // as read and as parsed, which takes several times as much
+	if !c.pushes.Take(1) {
+		return overloaded.with("too many pushes are in progress")
+	}
+	defer c.pushes.Give(1)
+	request, err := readSync(c, copies, wire.ParsePush)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := admission.UntilStop(c.r)
+	defer cancel()
+	pushed, err := c.node.Parent().Push(ctx, c.grant, request)
+	if err != nil {
+		return forEdge(err)
+	}
+	c.sendJSON(http.StatusOK, jsonType, pushed)
+	return nil
+}
+
+func (c *call) report() error {
+	var report wire.Report
+	if err := c.readJSON(adminBytesMax, &report); err != nil {
+		return err
+	} else if err := c.node.Parent().Report(c.grant, report); err != nil {
+		return forEdge(err)
+	}
+	c.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (c *call) edges() error {
+	edges, err := c.node.Parent().Edges()
+	if err != nil {
+		return err
+	}
+	for i := range edges {
+		if c.grant.Prefix != "" { // both can name keys
+			edges[i].Prefixes, edges[i].Waiting = nil, ""
+		}
+	}
+	c.sendJSON(http.StatusOK, jsonType, map[string]any{"edges": edges})
+	return nil
+}

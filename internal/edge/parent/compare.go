@@ -1,0 +1,195 @@
+package parent
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// A page of a comparison ends after about so many records read, or bytes to send.
+const pageRecords, pageBytes = 4096, 256 << 10
+
+// A comparison brings an edge's records to one position in the log, without holding a snapshot for as long as a slow line takes.
+// It reads each page of keys from a brief snapshot of its own. Then it reads the log from the first snapshot
+// to beyond the last, and sends each edit that came after the snapshot of its key's page.
+type comparison struct {
+	*pull
+	held  *hashSet
+	pages []page
+	first mark
+	next  string // the least key that no page covers; empty once all are
+}
+
+// A page is the keys from its own up to the next page's, as they were at a position.
+type page struct {
+	from     string
+	position uint64
+}
+
+// compare ends with the install, and returns a tail that goes on from there.
+func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*tail, error) {
+	for _, prefix := range s.prefixes {
+		if s.p.r.Store().Holes().Overlap(store.Range{From: prefix, To: prefix + "\xff"}) {
+			return nil, replica.ErrDamaged
+		}
+	}
+	_, lost, err := s.p.awaitClock(ctx, req.Clock)
+	if err != nil {
+		return nil, err
+	}
+	accepted()
+	s.commit.Install, s.commit.Lost = true, lost
+	s.greet()
+	c := comparison{pull: s, held: newHashSet(req.Hashes), next: s.prefixes[0]}
+	for req.Hashes = nil; c.next != ""; {
+		if err := c.sendPage(ctx); err != nil {
+			return nil, err
+		}
+	}
+	s.frames.Stale(c.held.stale)
+	c.held = nil
+	s.answer.Compared()
+	return c.replay(ctx)
+}
+
+func (c *comparison) sendPage(ctx context.Context) error {
+	var wideKey string
+	var wide store.Record
+	defer func() { wide.Close() }()
+	err := c.p.inTurn(ctx, func() error {
+		if err := c.p.r.Enter(); err != nil {
+			return err
+		}
+		defer c.p.r.Leave()
+		snapshot, err := c.p.r.Snapshot(ctx, c.next)
+		if err != nil {
+			return err
+		}
+		if len(c.pages) == 0 {
+			c.first = c.p.mark(snapshot.At)
+			c.keeper.Retain(c.first.position())
+		}
+		c.pages, c.commit.Clock = append(c.pages, page{c.next, snapshot.At.Session.Position}), snapshot.Frontier.Clock
+		wideKey, wide, err = c.readPage(snapshot)
+		closing := snapshot.Close()
+		if hole, met := store.HoleMet(closing); met && c.following(hole.From) == "" {
+			closing = nil // it lies beyond the prefixes
+		}
+		return c.p.r.Explain(errors.Join(err, closing))
+	})
+	if err == nil && wideKey != "" {
+		err = c.sendWide(ctx, wideKey, wide)
+	}
+	if err != nil {
+		return err
+	}
+	return c.spill()
+}
+
+// following returns the least wanted key from key on, or "" if there is none.
+func (c *comparison) following(key string) string {
+	if c.wants(key) {
+		return key
+	} else if i, _ := slices.BinarySearch(c.prefixes, key); i < len(c.prefixes) {
+		return c.prefixes[i]
+	}
+	return ""
+}
+
+// readPage writes the records that differ. It stops at a wide one, and returns that.
+func (c *comparison) readPage(records *replica.Walk) (wideKey string, wide store.Record, _ error) {
+	for read, bytes := 0, 0; records.Valid(); read++ {
+		key := records.Key()
+		if c.next = c.following(key); c.next == "" || read >= pageRecords || bytes >= pageBytes {
+			return "", wide, nil
+		} else if c.next != key {
+			records.SkipTo(c.next)
+			continue
+		}
+		record, narrow := records.Peek().Narrow()
+		switch {
+		case !narrow:
+			c.next = key + "\x00"
+			return key, records.Record(), nil
+		case isReceipt(key):
+			c.addReceipt(receiptIn(key, record.Versions))
+		case len(c.held.hashes) == 0 || !c.held.match(wire.Hash(key, record)):
+			change, err := c.p.forEdge(key, record.Change())
+			if err != nil {
+				return "", wide, err
+			} else if change.Whole = true; !change.Empty() {
+				c.frames.Change(&change)
+				bytes += memoryOf(&change)
+			}
+		}
+		records.Next()
+	}
+	c.next = ""
+	return "", wide, nil
+}
+
+// sendWide sends a record that may not fit in memory, a piece at a time, unless the edge has it.
+func (c *comparison) sendWide(ctx context.Context, key string, record store.Record) error {
+	heads, versions := record.Cursor(), record.Cursor()
+	if all := heads.Page(store.Limit{Versions: causal.DropsMax}); !heads.Valid() && heads.Err() == nil && c.held.match(wire.Hash(key, all)) {
+		return nil
+	}
+	for first := true; first || versions.Valid(); first = false {
+		err := c.p.inTurn(ctx, func() error {
+			piece := versions.Page(store.Limit{Bytes: pageBytes, Values: store.AllValues})
+			if !first {
+				piece.Header = causal.Header{}
+			}
+			change, err := c.p.forEdge(key, piece.Change())
+			change.Whole = first
+			c.frames.Change(&change)
+			return errors.Join(err, versions.Err())
+		})
+		if err == nil {
+			err = c.spill()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// spill sends what the compressor has finished, or a ping if the edge has heard nothing for a while.
+func (c *comparison) spill() error {
+	if time.Since(c.sentAt) >= heartbeat {
+		c.frames.Ping()
+	} else if c.unsent.Len() == 0 {
+		return nil
+	}
+	return c.flush()
+}
+
+// replay brings all the pages to one position, and commits that.
+func (c *comparison) replay(ctx context.Context) (*tail, error) {
+	t, err := c.p.tail(ctx, c.first)
+	for last := c.pages[len(c.pages)-1].position; err == nil && t.at.position() < last; {
+		_, err = c.advance(ctx, t, func(it *item) {
+			key := it.change.Key // which is empty for a receipt. Those only rise, so they may come twice
+			i := sort.Search(len(c.pages), func(i int) bool { return strings.Compare(c.pages[i].from, key) > 0 })
+			if it.position > c.pages[max(i-1, 0)].position {
+				c.add(it)
+			}
+		})
+		if err == nil {
+			err = c.spill()
+		}
+	}
+	if c.changed = true; err != nil {
+		return nil, err
+	}
+	return t, c.finish(t.at)
+}

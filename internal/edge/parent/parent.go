@@ -1,0 +1,128 @@
+// Package parent is a member's side of the edge protocol. It serves pulls from the log and from snapshots, makes the
+// operations of the streams whose home this member is, and forwards the others.
+//
+// It stands outside the engine, and puts no edge in any clock, roster or watermark. All that it stores is ordinary
+// replicated records under reserved keys: a receipt for each stream, and a status for each edge.
+//
+// Two invariants carry its promises:
+//   - At most one member makes a stream's operations at a time, each in one batch with its receipt. So none is made twice.
+//   - Every commit gives an edge its records as they were at one durable position in this member's log, at which the
+//     member had all that the edge had shown, apart from edits that are lost everywhere. So no edge goes backwards unawares.
+package parent
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"depotledger.example/depot/internal/auth/signed"
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/signal"
+)
+
+// A Host is the node around a Parent.
+type Host interface {
+	// CanRead returns why the member may not show records now, or nil.
+	CanRead() error
+	// HasOwnEdits reports whether it holds every edit that it ever made and that survives anywhere.
+	HasOwnEdits() bool
+	// Behind reports whether it is cut off or catching up, and for how long it has been.
+	Behind() (time.Duration, bool)
+	// Reaches reports whether it has a route to another member.
+	Reaches(causal.MemberID) bool
+	// Ask returns what another member's Parent.Answer says to a question.
+	Ask(ctx context.Context, member causal.MemberID, question []byte) ([]byte, error)
+	// AwaitOthers returns once every other member has all that this one has now, and this one has all that they had by then.
+	AwaitOthers(context.Context) error
+}
+
+// A Parent serves edges from one incarnation of a replica. It is safe for concurrent use.
+type Parent struct {
+	host   Host
+	r      *replica.Replica
+	self   causal.MemberID
+	signer *signed.Signer
+	budget *budget.Budget
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	started chan struct{}
+	workers sync.WaitGroup
+
+	hub      hub
+	heir     heir
+	registry registry
+	turn     signal.Mutex     // at comparing or catching up, which must leave the core to clients
+	streams  [64]signal.Mutex // a stream's is held from reading its receipt until the next is written
+}
+
+// New returns a Parent, which must be started before its first pull, and closed before its replica is.
+func New(host Host, r *replica.Replica, signer *signed.Signer, b *budget.Budget) *Parent {
+	p := &Parent{host: host, r: r, self: r.Incarnation().Member(), signer: signer, budget: b, turn: signal.NewMutex(), started: make(chan struct{})}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.hub = hub{p: p, lock: signal.NewMutex(), joined: signal.NewNudge()}
+	p.heir = heir{p: p, wanted: signal.NewNudge()}
+	p.registry = registry{p: p, edges: map[string]*entry{}}
+	for i := range p.streams {
+		p.streams[i] = signal.NewMutex()
+	}
+	return p
+}
+
+// Start begins the background work, which calls the host.
+func (p *Parent) Start() {
+	close(p.started)
+	p.workers.Go(p.hub.run)
+	p.workers.Go(p.heir.run)
+	p.workers.Go(p.registry.run)
+}
+
+// Close ends the background work. Calls in progress soon return errors.
+func (p *Parent) Close() {
+	p.stop()
+	p.workers.Wait()
+}
+
+// bound returns a context that also ends when p closes.
+func (p *Parent) bound(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	unhook := context.AfterFunc(p.ctx, func() { cancel(replica.ErrClosed) })
+	return ctx, func() { unhook(); cancel(nil) }
+}
+
+// inTurn does some milliseconds of work within the budget for repairs.
+func (p *Parent) inTurn(ctx context.Context, work func() error) error {
+	if err := p.turn.LockContext(ctx); err != nil {
+		return err
+	}
+	defer p.turn.Unlock()
+	began := time.Now()
+	err := work()
+	signal.Sleep(ctx, max(p.budget.Charge(budget.Repair, time.Since(began)), time.Microsecond))
+	return err
+}
+
+// A Refusal is an error whose code is one of the API's, and whose detail is meant for the edge.
+type Refusal struct {
+	Code   string `json:"code"`
+	Detail string `json:"detail"`
+}
+
+func (r *Refusal) Error() string { return r.Detail }
+
+// The codes of refusals.
+const (
+	BadRequest      = "bad_request"
+	Forbidden       = "forbidden"
+	TooLarge        = "too_large"
+	CompareRequired = "compare_required"
+	Behind          = "behind"
+	HomeUnreachable = "home_unreachable"
+)
+
+func refuse(code, format string, args ...any) error {
+	return &Refusal{code, fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,71 @@
+package parent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/wire"
+)
+
+// askPatience leaves the asked member time to wait for a clock.
+const askPatience = clockPatience + 20*time.Second
+
+// A question is what one member asks another for an edge: to make a push, or else which of a member's edits survive.
+type question struct {
+	Edge string
+	Push []byte // which the asker has checked
+
+	Member causal.MemberID
+	Edits  causal.Clock
+}
+
+type answer struct {
+	Pushed    wire.Pushed  `json:"pushed"`
+	Survivors causal.Clock `json:"survivors"`
+	Refusal   *Refusal     `json:"refusal"`
+}
+
+func (p *Parent) ask(ctx context.Context, member causal.MemberID, q question) (a answer, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	text, err := p.host.Ask(ctx, member, q.Edits.Append(codec.AppendUint(codec.AppendBytes(codec.AppendBytes(nil, q.Edge), q.Push), q.Member)))
+	if err != nil || json.Unmarshal(text, &a) != nil {
+		return answer{}, refuse(HomeUnreachable, "%s cannot reach %s", p.r.Roster().Name(p.self), p.r.Roster().Name(member))
+	} else if a.Refusal != nil {
+		return answer{}, a.Refusal
+	}
+	return a, nil
+}
+
+// Answer serves another member's Host.Ask. It forwards no push, so none can go round in a circle.
+func (p *Parent) Answer(ctx context.Context, asked []byte) []byte {
+	<-p.started
+	ctx, done := p.bound(ctx)
+	defer done()
+	a, err := p.answer(ctx, asked)
+	if err != nil && !errors.As(err, &a.Refusal) {
+		a.Refusal = &Refusal{HomeUnreachable, p.r.Roster().Name(p.self) + " cannot take writes now; its status says why"}
+	}
+	text, _ := json.Marshal(a) // an answer always has a JSON form
+	return text
+}
+
+func (p *Parent) answer(ctx context.Context, asked []byte) (a answer, err error) {
+	r := codec.NewReader(asked)
+	q := question{string(r.Bytes()), r.Bytes(), causal.MemberID(r.Uint()), causal.ReadClock(r)}
+	if err := r.Done(); err != nil {
+		return a, err
+	} else if len(q.Push) == 0 {
+		a.Survivors, err = p.ownSurvivors(q.Member, q.Edits)
+		return a, err
+	}
+	push, err := wire.ParsePush(q.Push)
+	if err == nil {
+		a.Pushed, err = p.make(ctx, q.Edge, push)
+	}
+	return a, err
+}

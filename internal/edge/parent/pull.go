@@ -1,0 +1,252 @@
+package parent
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/roster"
+)
+
+// heartbeat is the longest silence in an answer, with room for a linger within the five seconds that are promised.
+const heartbeat = 4 * time.Second
+
+// An Answer carries a pull's frames to its edge. The first Write begins it, and each is sent at once.
+type Answer interface {
+	io.Writer
+	// Check returns an error once the edge may have no more, as when its token is revoked.
+	Check() error
+	// Compared says that the request's hashes are no longer held.
+	Compared()
+}
+
+// A pull is one answer in progress.
+type pull struct {
+	p        *Parent
+	edge     string
+	prefixes []string // of the records' keys that it wants: receipts, documents and values, in order
+	digest   []byte   // of the prefixes. It begins each position, since that means nothing under others
+
+	keeper *replica.Subscription // keeps the log that a long comparison, or the catching up after it, has yet to read
+
+	answer  Answer
+	frames  *wire.Writer
+	unsent  bytes.Buffer
+	sentAt  time.Time
+	members *roster.Roster // as of the last hello
+
+	commit   wire.Commit // so far
+	changed  bool        // there is something to commit
+	unstable unstable
+	levelAt  time.Time // when it began, or last had all of the log
+}
+
+// Pull serves an edge until ctx ends or something fails. If it has written nothing by then, the error is a refusal.
+func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, answer Answer) error {
+	if err := cmp.Or(checkPull(edge, *req), p.host.CanRead()); err != nil {
+		return err
+	}
+	ctx, done := p.bound(ctx)
+	defer done()
+	s := p.newPull(edge.Name, req.Prefixes.Minimal(), answer)
+	begin := s.resume
+	if len(req.Position) == 0 {
+		begin = s.compare
+	}
+	keeper, err := p.r.Subscribe(ctx, replica.Position{})
+	if err != nil {
+		return err
+	}
+	defer keeper.Release()
+	s.keeper = keeper
+	disconnect := func() {}
+	defer func() { disconnect() }()
+	t, err := begin(ctx, req, func() { disconnect = p.registry.connect(edge, req.Prefixes) })
+	for err == nil {
+		var f *follower
+		if f, err = s.catchUp(ctx, t); err == nil {
+			t, err = s.follow(ctx, f)
+		}
+	}
+	return err
+}
+
+func (p *Parent) newPull(edge string, prefixes wire.Prefixes, answer Answer) *pull {
+	s := &pull{p: p, edge: edge, prefixes: []string{receiptsOf(edge)}, answer: answer, unstable: unstable{}, levelAt: time.Now()}
+	for _, prefix := range prefixes {
+		s.prefixes = append(s.prefixes, document.Prefix+prefix)
+	}
+	if prefixes[0] != "" {
+		s.prefixes = append(s.prefixes, prefixes...)
+	} else { // the key of a value starts with no control character
+		for first := byte(' '); first < 0xf8; first++ {
+			s.prefixes = append(s.prefixes, string([]byte{first}))
+		}
+	}
+	s.digest = codec.AppendFixed(nil, xxhash.Sum64String(strings.Join(s.prefixes, "\n")))
+	s.frames, s.commit = wire.NewWriter(&s.unsent), wire.Commit{Clock: causal.Clock{}, Receipts: causal.Clock{}}
+	return s
+}
+
+func (s *pull) wants(key string) bool {
+	i, found := slices.BinarySearch(s.prefixes, key)
+	return found || i > 0 && strings.HasPrefix(key, s.prefixes[i-1])
+}
+
+// resume reads the first stretch after the edge's position, which shows whether the log goes on from there.
+func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*tail, error) {
+	text, samePrefixes := bytes.CutPrefix(req.Position, s.digest)
+	from, err := s.p.signer.OpenSession(string(text))
+	if err != nil || !samePrefixes || from.Origin.Member() != s.p.self {
+		return nil, errCompare
+	}
+	t, err := s.p.tail(ctx, s.p.mark(replica.Position{Session: replica.Session(from)}))
+	if err == nil {
+		s.greet()
+		_, err = s.advance(ctx, t, s.add)
+	}
+	for i := 0; i < len(req.Streams) && err == nil; i++ {
+		var last receipt
+		last, _, err = s.p.receipt(req.Streams[i])
+		s.unstable.note(last)
+	}
+	if err != nil {
+		return nil, err
+	}
+	accepted()
+	s.answer.Compared()
+	return t, s.finish(t.at)
+}
+
+func (s *pull) advance(ctx context.Context, t *tail, take func(*item)) (atEnd bool, err error) {
+	err = s.p.inTurn(ctx, func() (err error) {
+		atEnd, err = t.advance(ctx, s.wants, take)
+		return err
+	})
+	if atEnd {
+		s.levelAt = time.Now()
+	}
+	return atEnd, err
+}
+
+// catchUp reads the log for this pull alone, until the hub can take over.
+func (s *pull) catchUp(ctx context.Context, t *tail) (f *follower, _ error) {
+	defer s.keeper.Release()
+	for f == nil {
+		s.keeper.Retain(t.at.position())
+		atEnd, err := s.advance(ctx, t, s.add)
+		if err == nil && atEnd { // before sending, in which time the hub would move on
+			f, err = s.p.hub.join(ctx, s.prefixes, t.at)
+		}
+		if err == nil {
+			err = s.finish(t.at)
+		}
+		if err != nil {
+			if f != nil {
+				f.leave()
+			}
+			return nil, err
+		}
+	}
+	return f, nil
+}
+
+// follow sends what the hub gives. If the hub drops the pull, it returns a tail that goes on from there.
+func (s *pull) follow(ctx context.Context, f *follower) (*tail, error) {
+	defer f.leave()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-f.ready:
+		}
+		d := f.take()
+		for _, it := range d.items {
+			s.add(it)
+		}
+		if !d.dropped {
+			s.levelAt = time.Now()
+		}
+		if err := s.finish(d.at); err != nil {
+			return nil, err
+		} else if d.dropped {
+			return s.p.tail(ctx, d.at)
+		}
+	}
+}
+
+// add stages one edit at the edge.
+func (s *pull) add(it *item) {
+	if s.changed = true; it.receipt != nil {
+		s.addReceipt(*it.receipt)
+	} else if !it.change.Empty() {
+		s.frames.Change(&it.change)
+	}
+	if len(it.change.Adds) == 0 || s.commit.Install {
+		s.commit.Clock.Raise(it.dot)
+	}
+}
+
+func (s *pull) addReceipt(r receipt) {
+	s.commit.Receipts.Raise(causal.Dot{Origin: r.stream, Counter: r.Made})
+	s.unstable.note(r)
+}
+
+// greet writes a hello, unless the last one stands.
+func (s *pull) greet() {
+	members := s.p.r.Roster()
+	if members == s.members {
+		return
+	}
+	hello := wire.Hello{Parent: s.p.self, Edge: s.edge, StreamTag: wire.StreamTag(s.edge), Members: map[causal.MemberID]string{}, Revoked: members.Revocations()}
+	for _, m := range members.All() {
+		hello.Members[m.ID] = m.Name
+	}
+	s.members, s.changed = members, true
+	s.frames.Hello(hello)
+}
+
+// finish commits all up to a mark, if there is anything to say or the edge has heard nothing for a while.
+func (s *pull) finish(at mark) error {
+	var stable wire.Stable
+	if s.greet(); len(s.unstable) > 0 {
+		stable = s.unstable.take(s.p.stability().Stable)
+	}
+	if !s.changed && len(stable) == 0 && time.Since(s.sentAt) < heartbeat {
+		return nil
+	}
+	lag := time.Since(s.levelAt)
+	if since, behind := s.p.host.Behind(); behind {
+		lag = max(lag, since)
+	}
+	s.commit.Position, s.commit.LagMS = append(slices.Clip(s.digest), at.signed...), lag.Milliseconds()
+	if s.frames.Commit(s.commit); len(stable) > 0 {
+		s.frames.Stable(stable)
+	}
+	s.commit, s.changed = wire.Commit{Clock: causal.Clock{}, Receipts: causal.Clock{}}, false
+	return s.flush()
+}
+
+// flush sends the frames so far, if the edge may still have them and this member may still show them.
+func (s *pull) flush() error {
+	if err := cmp.Or(s.answer.Check(), s.p.host.CanRead(), s.frames.Flush()); err != nil {
+		return err
+	}
+	_, err := s.unsent.WriteTo(s.answer)
+	if s.sentAt = time.Now(); s.unsent.Cap() > stretchBytes {
+		s.unsent = bytes.Buffer{}
+	}
+	return err
+}

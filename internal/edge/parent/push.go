@@ -1,0 +1,152 @@
+package parent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/signal"
+)
+
+// receiptPatience is how long a push waits for the receipts of other streams.
+const receiptPatience = 2 * time.Second
+
+// Push makes an edge's operations, or has the member that acts for their home make them.
+// After an error, some may have been made all the same, and pushing them again is safe.
+func (p *Parent) Push(ctx context.Context, edge *token.Grant, push wire.Push) (wire.Pushed, error) {
+	if err := checkPush(edge, push); err != nil {
+		return wire.Pushed{}, err
+	}
+	ctx, done := p.bound(ctx)
+	defer done()
+	if maker := actingFor(p.r.Roster(), push.Home); maker != p.self {
+		answer, err := p.ask(ctx, maker, question{Edge: edge.Name, Push: push.Encode()})
+		return answer.Pushed, err
+	}
+	return p.make(ctx, edge.Name, push)
+}
+
+// A verdict is what a home does with one operation.
+type verdict int
+
+const (
+	makeIt     verdict = iota
+	madeBefore         // the receipt covers it
+	outOfOrder         // an earlier operation of its stream comes first
+	foreign            // the stream belongs to another edge, or another home
+)
+
+// judge decides about a push's i-th operation, given its stream's receipt.
+func judge(edge string, push wire.Push, i int, r receipt) verdict {
+	switch n := push.Label(i).Counter; {
+	case r.Made > 0 && (r.Edge != edge || r.Home != push.Home):
+		return foreign
+	case n <= r.Made:
+		return madeBefore
+	case n > r.Made+1 && !unblocked(push, i):
+		return outOfOrder
+	}
+	return makeIt
+}
+
+func unblocked(push wire.Push, i int) bool { return push.Unblock && i == 0 }
+
+// awaited returns, by stream, the operations that must be made before a push's i-th: those that came before it in the outbox,
+// and those that it replaces. One of the latter may have been lost with its home's disk, and would come back if it were made again later.
+func awaited(push wire.Push, i int, members *roster.Roster) causal.Clock {
+	labels := causal.Clock{}
+	if unblocked(push, i) {
+		return labels
+	}
+	for _, label := range push.Ops[i].After {
+		labels.Raise(label)
+	}
+	for _, w := range push.Ops[i].Writes {
+		for _, name := range w.Replaces {
+			if _, isDot := members.Member(name.Origin.Member()); !isDot {
+				labels.Raise(name)
+			}
+		}
+	}
+	delete(labels, push.Stream)
+	return labels
+}
+
+// A wait is why an operation cannot be made yet.
+type wait string
+
+func (w wait) Error() string { return string(w) }
+
+// make is Push at the member that acts for the home, for a push that has been checked.
+func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed wire.Pushed, err error) {
+	if err := p.checkActsFor(push.Home); err != nil {
+		return pushed, err
+	} else if _, _, err := p.awaitClock(ctx, push.Clock); err != nil {
+		return pushed, err
+	}
+	for i, until := 0, time.Now().Add(receiptPatience); i < len(push.Ops) && err == nil; i++ {
+		err = p.makeOne(ctx, edge, push, i, until)
+	}
+	if why, waits := errors.AsType[wait](err); waits {
+		pushed.Waiting = string(why)
+	} else if err != nil {
+		return pushed, err
+	}
+	last, _, err := p.receipt(push.Stream)
+	if pushed.Made = last.Made; err != nil {
+		return pushed, err
+	}
+	return pushed, p.r.Sync(ctx, p.r.Log().Head())
+}
+
+func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int, until time.Time) error {
+	for labels := awaited(push, i, p.r.Roster()).Dots(); ; {
+		var err error
+		if labels, err = p.tryToMake(ctx, edge, push, i, labels); len(labels) == 0 || err != nil {
+			return err
+		} else if time.Now().After(until) || !signal.Sleep(ctx, pollEvery) {
+			return wait(fmt.Sprintf("%s follows or replaces %s, which has not reached %s", push.Label(i), labels[0], p.r.Roster().Name(p.self)))
+		}
+	}
+}
+
+// tryToMake makes an operation, unless that has been made or some labels have not. It returns those from the first that has not.
+func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i int, labels []causal.Dot) ([]causal.Dot, error) {
+	lock := p.streams[uint64(push.Stream)%uint64(len(p.streams))]
+	if err := lock.LockContext(ctx); err != nil {
+		return nil, err
+	}
+	defer lock.Unlock()
+	arrived := p.r.Gaps() // a receipt that was read before a gap in time may be out of date
+	last, record, err := p.receipt(push.Stream)
+	if err != nil {
+		return nil, err
+	}
+	switch judge(edge, push, i, last) {
+	case foreign:
+		return nil, refuse(Forbidden, "stream %s has another edge or another home", push.Stream)
+	case madeBefore:
+		return nil, nil
+	case outOfOrder:
+		return nil, wait(fmt.Sprintf("operation %d of stream %s comes first", last.Made+1, push.Stream))
+	}
+	for ; len(labels) > 0; labels = labels[1:] {
+		if other, _, err := p.receipt(labels[0].Origin); err != nil || other.Made < labels[0].Counter {
+			return labels, err
+		}
+	}
+	by := causal.Byline{Name: push.Ops[i].Author, Edge: edge, Label: push.Label(i)}
+	batch, err := p.draft(push.Ops[i], by)
+	if err != nil {
+		return nil, err
+	}
+	next := receipt{Edge: edge, Home: push.Home, Made: by.Label.Counter}
+	batch.Edits = append(slices.Clip(batch.Edits), replacing(receiptKey(push.Stream), record, next))
+	return nil, p.r.WriteBatch(ctx, arrived, batch, func() error { return p.checkActsFor(push.Home) })
+}

@@ -1,0 +1,93 @@
+package parent
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/roster"
+)
+
+const receiptPrefix = roster.EdgePrefix + "receipt/"
+
+// A receipt says how many of a stream's operations have been made. The first one binds the stream to its edge and its home.
+type receipt struct {
+	Edge string          `json:"edge"`
+	Home causal.MemberID `json:"home"`
+	Made uint64          `json:"made"`
+
+	stream causal.Origin
+	dot    causal.Dot // of the edit that wrote it
+}
+
+func receiptKey(stream causal.Origin) string {
+	return fmt.Sprintf("%s%016x", receiptPrefix, uint64(stream))
+}
+
+// receiptsOf returns what the keys of an edge's receipts start with.
+func receiptsOf(edge string) string {
+	return fmt.Sprintf("%s%06x", receiptPrefix, wire.StreamTag(edge))
+}
+
+func isReceipt(key string) bool { return strings.HasPrefix(key, receiptPrefix) }
+
+// receiptIn reads a receipt's record. That has siblings only if edits that were given up as lost have turned up.
+func receiptIn(key string, versions []causal.Version) (latest receipt) {
+	for _, v := range versions {
+		if r := (receipt{dot: v.Dot}); json.Unmarshal(v.Value, &r) == nil && r.Made > latest.Made {
+			latest = r
+		}
+	}
+	stream, _ := strconv.ParseUint(key[len(receiptPrefix):], 16, 64) // receiptKey wrote it
+	latest.stream = causal.Origin(stream)
+	return latest
+}
+
+func (p *Parent) receipt(stream causal.Origin) (receipt, causal.Record, error) {
+	key := receiptKey(stream)
+	record, err := p.read(key)
+	return receiptIn(key, record.Versions), record, err
+}
+
+// replacing returns the edit that gives a reserved key one value, in place of all that it has.
+func replacing(key string, old causal.Record, value any) causal.Edit {
+	e := causal.Edit{Key: key}
+	e.Value, _ = json.Marshal(value) // receipts and statuses always have a JSON form
+	for _, v := range old.Versions {
+		e.Awaits = append(e.Awaits, causal.Awaited{Dot: v.Dot, Effect: causal.Drops, Stamp: v.Time})
+	}
+	return e
+}
+
+// unstable has the receipts that a pull has yet to call stable. It keeps each stream's earliest beside its latest,
+// because a busy stream's latest is never stable, and its edge's outbox would then never shrink.
+type unstable map[causal.Origin]struct{ earliest, latest receipt }
+
+func (u unstable) note(r receipt) {
+	known, waiting := u[r.stream]
+	if !waiting {
+		known.earliest = r
+	}
+	if r.Made > known.latest.Made {
+		known.latest = r
+		u[r.stream] = known
+	}
+}
+
+// take returns and forgets those that have become stable.
+func (u unstable) take(isStable func(causal.Dot) bool) wire.Stable {
+	stable := wire.Stable{}
+	for stream, known := range u {
+		if isStable(known.latest.dot) {
+			stable[stream] = known.latest.Made
+			delete(u, stream)
+		} else if isStable(known.earliest.dot) {
+			stable[stream], known.earliest = known.earliest.Made, known.latest
+			u[stream] = known
+		}
+	}
+	return stable
+}

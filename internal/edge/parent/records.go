@@ -1,0 +1,71 @@
+package parent
+
+import (
+	"bytes"
+	"errors"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/envelope"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// withRecord lends a key's record to use. It may hold edits that are not yet synced.
+func (p *Parent) withRecord(key string, use func(store.Record) error) error {
+	if err := p.r.Enter(); err != nil {
+		return err
+	}
+	defer p.r.Leave()
+	record, err := p.r.Store().Read(key)
+	defer record.Close()
+	if err == nil {
+		err = use(record)
+	}
+	return p.r.Explain(err)
+}
+
+// read returns the record of a reserved key.
+func (p *Parent) read(key string) (whole causal.Record, err error) {
+	err = p.withRecord(key, func(record store.Record) (err error) {
+		whole, err = record.Whole()
+		return err
+	})
+	return whole, err
+}
+
+// decoded returns copies of the live versions, with their values out of their envelopes, since an edge gets no dictionary.
+// It leaves out one that no member can decode, so that one bad key does not stop all of an edge's.
+func (p *Parent) decoded(versions []causal.Version) (live []causal.Version, _ error) {
+	for _, v := range versions {
+		if v.Tombstone {
+			continue
+		}
+		value, err := p.r.KV().Decode(v.Value)
+		if errors.Is(err, envelope.ErrUndecodable) && !errors.Is(err, replica.ErrDamaged) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		v.Value, v.Author = bytes.Clone(value), bytes.Clone(v.Author)
+		live = append(live, v)
+	}
+	return live, nil
+}
+
+// forEdge returns what an edge needs of a change. It shares no memory that a parser or a walk uses again.
+func (p *Parent) forEdge(key string, c causal.Change) (_ wire.Change, err error) {
+	c.Gone, c.Floor = nil, 0
+	c.Adds, err = p.decoded(c.Adds)
+	return wire.Change{Key: key, Change: c}, err
+}
+
+// memoryOf estimates what a change holds.
+func memoryOf(c *wire.Change) int {
+	const changeBytes, versionBytes = 320, 112
+	size := changeBytes + len(c.Key) + c.Header.Memory() + causal.AwaitedBytes*(len(c.Removes)+len(c.Cuts))
+	for i := range c.Adds {
+		size += versionBytes + len(c.Adds[i].Value)
+	}
+	return size
+}

@@ -1,0 +1,221 @@
+package parent
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/signal"
+)
+
+const statusPrefix = roster.EdgePrefix + "status/"
+
+const (
+	// tendEvery is how often a parent may record a change in an edge's status.
+	tendEvery = 5 * time.Second
+	// keepLog is how long an edge may be away, and still resume where it was.
+	keepLog = 10 * time.Minute
+)
+
+// A registry knows the edges whose parent this member is. It tells the cluster when the state of one changes,
+// so that any member can list all edges, and it keeps the log that they may resume from.
+type registry struct {
+	p     *Parent
+	mu    sync.Mutex
+	edges map[string]*entry
+}
+
+type entry struct {
+	status
+	pulls int
+}
+
+func (g *registry) change(edge string, change func(*entry)) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.edges[edge] == nil {
+		g.edges[edge] = &entry{status: status{Parent: g.p.self}}
+	}
+	change(g.edges[edge])
+}
+
+func (e *entry) hear(edge *token.Grant) {
+	e.Seen, e.Token, e.Expires = time.Now(), edge.ID, edge.Expires
+}
+
+func (g *registry) connect(edge *token.Grant, prefixes []string) (disconnect func()) {
+	const listedMax = 16
+	g.change(edge.Name, func(e *entry) {
+		e.hear(edge)
+		e.Prefixes, e.pulls = prefixes[:min(len(prefixes), listedMax)], e.pulls+1
+	})
+	return func() { g.change(edge.Name, func(e *entry) { e.Seen, e.pulls = time.Now(), e.pulls-1 }) }
+}
+
+// Report takes an edge's account of itself.
+func (p *Parent) Report(edge *token.Grant, r wire.Report) error {
+	const ageMax, waitingBytesMax = 1 << 42, 600 // that age is over a century
+	if r.Pending < 0 || min(r.LagMS, r.OldestPendingMS) < 0 || max(r.LagMS, r.OldestPendingMS) > ageMax {
+		return refuse(BadRequest, "a report's numbers must be from 0 to %d", ageMax)
+	}
+	p.registry.change(edge.Name, func(e *entry) {
+		e.hear(edge)
+		e.Pending, e.Lag, e.Oldest = r.Pending, time.Duration(r.LagMS)*time.Millisecond, time.Time{}
+		if e.Waiting = strings.ToValidUTF8(r.Waiting[:min(len(r.Waiting), waitingBytesMax)], ""); r.Pending > 0 {
+			e.Oldest = e.Seen.Add(-time.Duration(r.OldestPendingMS) * time.Millisecond)
+		}
+	})
+	return nil
+}
+
+// own returns the statuses that this member has first-hand.
+func (g *registry) own() map[string]status {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	own := make(map[string]status, len(g.edges))
+	for name, e := range g.edges {
+		e.Connected = time.Since(e.Seen) < noticeAfter
+		own[name] = e.status
+	}
+	return own
+}
+
+func (g *registry) run() {
+	p, loaded := g.p, false
+	var keeper logKeeper
+	for ok := true; ok; ok = signal.Sleep(p.ctx, tendEvery) {
+		loaded = loaded || g.load() == nil
+		own := g.own()
+		keeper.keep(p, slices.ContainsFunc(slices.Collect(maps.Values(own)), func(s status) bool { return time.Since(s.Seen) < keepLog }))
+		for name, s := range own {
+			if g.publish(name, s) != nil {
+				break // the next round tries again
+			}
+		}
+	}
+}
+
+// load takes up the edges of this member's earlier incarnations.
+func (g *registry) load() error {
+	recorded, err := g.p.statuses()
+	for name, s := range recorded {
+		if s.Parent != g.p.self {
+			continue
+		} else if s.Connected {
+			s.Seen = time.Now() // it has that long to call again
+		}
+		g.change(name, func(e *entry) {
+			if e.Seen.IsZero() {
+				e.status = s
+			}
+		})
+	}
+	return err
+}
+
+func (g *registry) publish(name string, own status) error {
+	p, key := g.p, statusPrefix+name
+	arrived := p.r.Gaps()
+	record, err := p.read(key)
+	if err != nil {
+		return err
+	}
+	switch weigh(own, statusIn(record), time.Now()) {
+	case superseded:
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if e := g.edges[name]; e.pulls == 0 && e.Seen.Equal(own.Seen) {
+			delete(g.edges, name)
+		}
+	case news:
+		batch := &causal.Batch{Edits: []causal.Edit{replacing(key, record, own)}}
+		err = p.r.WriteBatch(p.ctx, arrived, batch, func() error { return p.checkActsFor(p.self) })
+	}
+	return err
+}
+
+func statusIn(record causal.Record) (latest status) {
+	for _, v := range record.Siblings() {
+		if s := (status{}); json.Unmarshal(v.Value, &s) == nil && s.outranks(latest) {
+			latest = s
+		}
+	}
+	return latest
+}
+
+// statuses returns those that all parents have recorded.
+func (p *Parent) statuses() (map[string]status, error) {
+	if err := p.r.Enter(); err != nil {
+		return nil, err
+	}
+	defer p.r.Leave()
+	all, records := map[string]status{}, p.r.Store().SoundRecords(statusPrefix)
+	for ; records.Valid() && strings.HasPrefix(records.Key(), statusPrefix); records.Next() {
+		if record, err := records.Peek().Whole(); err == nil {
+			all[records.Key()[len(statusPrefix):]] = statusIn(record)
+		}
+	}
+	return all, p.r.Explain(records.Close())
+}
+
+// Edges lists every edge that has called any member, apart from those whose tokens have been revoked or have expired.
+func (p *Parent) Edges() ([]Edge, error) {
+	all, err := p.statuses()
+	if err != nil {
+		return nil, err
+	}
+	for name, own := range p.registry.own() {
+		if all[name].Parent == p.self || own.outranks(all[name]) {
+			all[name] = own
+		}
+	}
+	return p.list(all), nil
+}
+
+// OwnEdges is Edges for those whose parent this member is. It reads no record.
+func (p *Parent) OwnEdges() []Edge { return p.list(p.registry.own()) }
+
+func (p *Parent) list(statuses map[string]status) []Edge {
+	edges, members, now := []Edge{}, p.r.Roster(), time.Now()
+	for _, name := range slices.Sorted(maps.Keys(statuses)) {
+		if s := statuses[name]; !members.Revoked(s.Token) && (s.Expires.IsZero() || now.Before(s.Expires)) {
+			s.Connected = s.Connected && (s.Parent == p.self || p.host.Reaches(s.Parent))
+			edges = append(edges, s.shown(name, members.Name(s.Parent), now))
+		}
+	}
+	return edges
+}
+
+// A logKeeper keeps the last keepLog of the log, which would otherwise go as soon as it is stable.
+type logKeeper struct {
+	hold  *replica.Subscription
+	heads []uint64 // as of each recent round
+}
+
+func (k *logKeeper) keep(p *Parent, needed bool) {
+	if k.heads == nil {
+		k.heads = []uint64{0} // all that an earlier incarnation kept
+	}
+	if k.heads = append(k.heads, p.r.Applied()); len(k.heads) > int(keepLog/tendEvery) {
+		k.heads = k.heads[1:]
+	}
+	if needed && k.hold == nil {
+		ctx, cancel := context.WithTimeout(p.ctx, tendEvery)
+		defer cancel()
+		k.hold, _ = p.r.Subscribe(ctx, replica.Position{}) // the next round tries again
+	}
+	if k.hold != nil && needed {
+		k.hold.Retain(k.heads[0])
+	} else if k.hold != nil {
+		k.hold.Release()
+	}
+}

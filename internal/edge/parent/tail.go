@@ -1,0 +1,134 @@
+package parent
+
+import (
+	"context"
+	"slices"
+
+	"depotledger.example/depot/internal/auth/signed"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/replica"
+)
+
+// A stretch of the log ends after about so many entries, or bytes of changes: some milliseconds' work.
+const stretchEntries, stretchBytes = 8192, 512 << 10
+
+var errCompare = refuse(CompareRequired, "this member's log does not go on from that position; compare")
+
+// An item is one edit in the log, as edges need it. Every pull that wants it shares it.
+type item struct {
+	position uint64
+	dot      causal.Dot
+	change   wire.Change
+	receipt  *receipt // if it is one, and then there is no change
+}
+
+// A mark is a durable position in the log.
+type mark struct {
+	replica.Position
+	signed string // so that no edge can forge the signs of an old disk or a resumed machine
+}
+
+func (p *Parent) mark(at replica.Position) mark {
+	return mark{at, p.signer.Session(signed.Session(at.Session))}
+}
+
+func (m mark) position() uint64 { return m.Session.Position }
+
+// A tail reads the log.
+type tail struct {
+	p     *Parent
+	log   *replica.Subscription
+	at    mark // of the end of the last stretch
+	batch causal.Batch
+}
+
+func (p *Parent) tail(ctx context.Context, from mark) (*tail, error) {
+	log, err := p.r.Subscribe(ctx, from.Position)
+	return &tail{p: p, log: log, at: from}, err
+}
+
+// advance reads a stretch of the log, and gives take each edit whose key is wanted. Nothing that it gave may be
+// shown unless it returns no error. It reports whether it has reached the end.
+func (t *tail) advance(ctx context.Context, wanted func(key string) bool, take func(*item)) (atEnd bool, _ error) {
+	for entries, bytes := 0, 0; entries < stretchEntries && bytes < stretchBytes && !atEnd; {
+		events, err := t.log.Next()
+		if err != nil {
+			return false, err
+		}
+		for _, event := range events {
+			size, err := t.read(event, wanted, take)
+			if bytes += size; err != nil {
+				return false, err
+			}
+		}
+		entries, atEnd = entries+len(events), len(events) == 0
+	}
+	at, err := t.log.Checkpoint(ctx)
+	if err == nil && at.Session != t.at.Session {
+		t.at = t.p.mark(at)
+	}
+	return atEnd, err
+}
+
+func (t *tail) read(event replica.Event, wanted func(string) bool, take func(*item)) (bytes int, _ error) {
+	if event.Batch == nil {
+		return 0, errCompare
+	}
+	defer t.batch.Reset()
+	if err := t.batch.Parse(event.Batch); err != nil {
+		return 0, err
+	}
+	for i := range t.batch.Edits {
+		key := t.batch.Edits[i].Key
+		if !wanted(key) {
+			continue
+		}
+		it, change := &item{position: event.Position, dot: t.batch.Dot(i)}, t.batch.Change(i)
+		var err error
+		if isReceipt(key) {
+			it.receipt = new(receiptIn(key, change.Adds))
+		} else if it.change, err = t.p.forEdge(key, change); err != nil {
+			return 0, err
+		}
+		take(it)
+		bytes += memoryOf(&it.change)
+	}
+	return bytes, nil
+}
+
+// An index finds the followers that want a key, with one look-up for each length of prefix.
+type index struct {
+	byPrefix map[string][]*follower
+	lengths  []int
+}
+
+func (x *index) add(f *follower) {
+	if x.byPrefix == nil {
+		x.byPrefix = map[string][]*follower{}
+	}
+	for _, prefix := range f.prefixes {
+		x.byPrefix[prefix] = append(x.byPrefix[prefix], f)
+		if i, found := slices.BinarySearch(x.lengths, len(prefix)); !found {
+			x.lengths = slices.Insert(x.lengths, i, len(prefix))
+		}
+	}
+}
+
+func (x *index) remove(f *follower) {
+	for _, prefix := range f.prefixes {
+		if x.byPrefix[prefix] = slices.DeleteFunc(x.byPrefix[prefix], func(other *follower) bool { return other == f }); len(x.byPrefix[prefix]) == 0 {
+			delete(x.byPrefix, prefix)
+		}
+	}
+}
+
+// find appends them to found, each once, since no follower has one prefix within another.
+func (x *index) find(found []*follower, key string) []*follower {
+	for _, n := range x.lengths {
+		if n <= len(key) {
+			found = append(found, x.byPrefix[key[:n]]...)
+		}
+	}
+	return found
+}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/parent"
+)
+
+// Parent returns what serves this member's edges.
+func (n *Node) Parent() *parent.Parent { return n.incarnation.Load().parent }
+
+// An edgeHost is an incarnation as package parent needs it.
+type edgeHost struct {
+	n  *Node
+	in *incarnation
+}
+
+func (h edgeHost) CanRead() error {
+	if h.n.Withdrawn() {
+		return ErrRemoved
+	} else if !h.in.gossip.Greeting.Over() || !h.in.ready() {
+		return h.in.whyUnready()
+	}
+	return nil
+}
+
+func (h edgeHost) HasOwnEdits() bool { return h.in.hasOwnEdits() && !h.n.removed() }
+
+func (h edgeHost) Behind() (time.Duration, bool) { return h.in.gossip.Behind() }
+
+func (h edgeHost) Reaches(member causal.MemberID) bool { return h.in.gossip.Reaches(member) }
+
+func (h edgeHost) Ask(ctx context.Context, member causal.MemberID, question []byte) ([]byte, error) {
+	return h.in.gossip.Ask(ctx, member, question)
+}
+
+// AwaitOthers gives way to a salvage, which needs the same poll, and has an operator waiting for it.
+func (h edgeHost) AwaitOthers(ctx context.Context) error {
+	return h.in.gossip.AwaitOthers(ctx, false, func([]causal.MemberID) error {
+		if h.n.salvaging.Load() {
+			return errors.New("a salvage is running")
+		}
+		return nil
+	})
+}
