@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -19,7 +20,7 @@ func readSync[T any](c *call, copies int, parse func([]byte) (T, error)) (reques
 	if err := c.checkEncoding(); err != nil {
 		return request, err
 	}
-	body := http.MaxBytesReader(c.w, c.r.Body, wire.RequestBytesMax+1<<20)
+	body := bufio.NewReader(http.MaxBytesReader(c.w, c.r.Body, wire.RequestBytesMax+1<<20))
 	data, err := wire.Inflate(body, func(bytes int) error { return c.holdAnswer(copies * bytes) })
 	if err == nil {
 		if extra, cut := io.CopyN(io.Discard, body, 1); extra > 0 || cut != io.EOF {
