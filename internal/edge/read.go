@@ -10,6 +10,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/lsm"
 )
@@ -115,14 +116,14 @@ func (e *Edge) item(ctx context.Context, r row, at replica.Session) (replica.Ite
 		return replica.Item{}, err
 	}
 	defer done()
-	item, err := replica.DetachedItem(ctx, r.key, r.record)
+	item, err := kv.DetachedItem(ctx, r.key, r.record)
 	item.Context.Mark = markOf(at)
 	return item, err
 }
 
 // admitMerge waits until there is memory to merge a row's document.
 func (e *Edge) admitMerge(ctx context.Context, r row) (done func(), err error) {
-	if !replica.LargeDocument(r.key, r.record) {
+	if !kv.LargeDocument(r.key, r.record) {
 		return func() {}, nil
 	} else if err := e.merging.LockContext(ctx); err != nil {
 		return nil, e.explain(err)

@@ -93,8 +93,3 @@ func (p *Parent) lacking(clock causal.Clock) (lacking causal.Clock) {
 func (p *Parent) inspect(look func(causal.Cover)) {
 	p.r.Inspect(func(clock causal.Clock) { look(causal.Cover{Clock: clock, Retired: p.r.Store().Retirements()}) })
 }
-
-// stability returns a frontier that knows only what is stable.
-func (p *Parent) stability() *causal.Frontier {
-	return &causal.Frontier{Cover: causal.Cover{Retired: p.r.Store().Retirements()}, Watermark: p.r.Store().Watermark()}
-}

@@ -10,6 +10,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -105,7 +106,7 @@ func (c *comparison) following(key string) string {
 }
 
 // readPage writes the records that differ. It stops at a wide one, and returns that.
-func (c *comparison) readPage(records *replica.Walk) (wideKey string, wide store.Record, _ error) {
+func (c *comparison) readPage(records *engine.Snapshot) (wideKey string, wide store.Record, _ error) {
 	for read, bytes := 0, 0; records.Valid(); read++ {
 		key := records.Key()
 		if c.next = c.following(key); c.next == "" || read >= pageRecords || bytes >= pageBytes {

@@ -17,7 +17,7 @@ const batchBytesMax = 28 << 20
 // draft turns an operation into a batch that lacks only its dots. It needs no lock: an operation replaces only the
 // versions that it names, so an edit that is delivered meanwhile is simply concurrent with it.
 func (p *Parent) draft(op wire.Op, by causal.Byline) (*causal.Batch, error) {
-	encoder := p.r.KV().Encoder()
+	encoder := p.r.Dictionaries().Values().Encoder()
 	batch := &causal.Batch{Author: by.Encode(), Needs: encoder.Needs}
 	for _, w := range op.Writes {
 		var e causal.Edit
@@ -42,7 +42,7 @@ func (p *Parent) draft(op wire.Op, by causal.Byline) (*causal.Batch, error) {
 func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record) (causal.Edit, error) {
 	versions := record.Cursor()
 	effect, err := w.Effect()
-	kernel, drafting := causal.NewDraft(causal.Context{}, &versions.Header, p.stability(), 0)
+	kernel, drafting := causal.NewDraft(causal.Context{}, &versions.Header, p.r.StableFrontier(), 0)
 	if err = cmp.Or(err, drafting); err != nil {
 		return causal.Edit{}, err
 	}

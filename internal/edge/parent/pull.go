@@ -16,6 +16,7 @@ import (
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 )
@@ -39,7 +40,7 @@ type pull struct {
 	prefixes []string // of the records' keys that it wants: receipts, documents and values, in order
 	digest   []byte   // of the prefixes. It begins each position, since that means nothing under others
 
-	keeper *replica.Subscription // keeps the log that a long comparison, or the catching up after it, has yet to read
+	keeper *engine.Subscription // keeps the log that a long comparison, or the catching up after it, has yet to read
 
 	answer  Answer
 	frames  *wire.Writer
@@ -65,7 +66,7 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	if len(req.Position) == 0 {
 		begin = s.compare
 	}
-	keeper, err := p.r.Subscribe(ctx, replica.Position{})
+	keeper, err := p.r.Subscribe(ctx, engine.Position{})
 	if err != nil {
 		return err
 	}
@@ -112,7 +113,7 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 	if err != nil || !samePrefixes || from.Origin.Member() != s.p.self {
 		return nil, errCompare
 	}
-	t, err := s.p.tail(ctx, s.p.mark(replica.Position{Session: replica.Session(from)}))
+	t, err := s.p.tail(ctx, s.p.mark(engine.Position{Session: replica.Session(from)}))
 	if err == nil {
 		s.greet()
 		_, err = s.advance(ctx, t, s.add)
@@ -222,7 +223,7 @@ func (s *pull) greet() {
 func (s *pull) finish(at mark) error {
 	var stable wire.Stable
 	if s.greet(); len(s.unstable) > 0 {
-		stable = s.unstable.take(s.p.stability().Stable)
+		stable = s.unstable.take(s.p.r.StableFrontier().Stable)
 	}
 	if !s.changed && len(stable) == 0 && time.Since(s.sentAt) < heartbeat {
 		return nil

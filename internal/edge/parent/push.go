@@ -102,7 +102,8 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 	if pushed.Made = last.Made; err != nil {
 		return pushed, err
 	}
-	return pushed, p.r.Sync(ctx, p.r.Log().Head())
+	_, err = p.r.View(ctx, func() (uint64, error) { return p.r.Log().Head(), nil }) // one sync for them all
+	return pushed, err
 }
 
 func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int, until time.Time) error {
@@ -148,5 +149,5 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 	}
 	next := receipt{Edge: edge, Home: push.Home, Made: by.Label.Counter}
 	batch.Edits = append(slices.Clip(batch.Edits), replacing(receiptKey(push.Stream), record, next))
-	return nil, p.r.WriteBatch(ctx, arrived, batch, func() error { return p.checkActsFor(push.Home) })
+	return nil, p.r.KV().WriteBatch(ctx, arrived, batch, func() error { return p.checkActsFor(push.Home) })
 }

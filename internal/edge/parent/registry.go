@@ -12,7 +12,7 @@ import (
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 )
@@ -138,7 +138,7 @@ func (g *registry) publish(name string, own status) error {
 		}
 	case news:
 		batch := &causal.Batch{Edits: []causal.Edit{replacing(key, record, own)}}
-		err = p.r.WriteBatch(p.ctx, arrived, batch, func() error { return p.checkActsFor(p.self) })
+		err = p.r.KV().WriteBatch(p.ctx, arrived, batch, func() error { return p.checkActsFor(p.self) })
 	}
 	return err
 }
@@ -197,7 +197,7 @@ func (p *Parent) list(statuses map[string]status) []Edge {
 
 // A logKeeper keeps the last keepLog of the log, which would otherwise go as soon as it is stable.
 type logKeeper struct {
-	hold  *replica.Subscription
+	hold  *engine.Subscription
 	heads []uint64 // as of each recent round
 }
 
@@ -211,7 +211,7 @@ func (k *logKeeper) keep(p *Parent, needed bool) {
 	if needed && k.hold == nil {
 		ctx, cancel := context.WithTimeout(p.ctx, tendEvery)
 		defer cancel()
-		k.hold, _ = p.r.Subscribe(ctx, replica.Position{}) // the next round tries again
+		k.hold, _ = p.r.Subscribe(ctx, engine.Position{}) // the next round tries again
 	}
 	if k.hold != nil && needed {
 		k.hold.Retain(k.heads[0])

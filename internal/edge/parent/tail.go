@@ -7,7 +7,7 @@ import (
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
 )
 
 // A stretch of the log ends after about so many entries, or bytes of changes: some milliseconds' work.
@@ -25,11 +25,11 @@ type item struct {
 
 // A mark is a durable position in the log.
 type mark struct {
-	replica.Position
+	engine.Position
 	signed string // so that no edge can forge the signs of an old disk or a resumed machine
 }
 
-func (p *Parent) mark(at replica.Position) mark {
+func (p *Parent) mark(at engine.Position) mark {
 	return mark{at, p.signer.Session(signed.Session(at.Session))}
 }
 
@@ -38,7 +38,7 @@ func (m mark) position() uint64 { return m.Session.Position }
 // A tail reads the log.
 type tail struct {
 	p     *Parent
-	log   *replica.Subscription
+	log   *engine.Subscription
 	at    mark // of the end of the last stretch
 	batch causal.Batch
 }
@@ -71,8 +71,10 @@ func (t *tail) advance(ctx context.Context, wanted func(key string) bool, take f
 	return atEnd, err
 }
 
-func (t *tail) read(event replica.Event, wanted func(string) bool, take func(*item)) (bytes int, _ error) {
-	if event.Batch == nil {
+func (t *tail) read(event engine.Event, wanted func(string) bool, take func(*item)) (bytes int, _ error) {
+	if event.Repaired { // no comparison gets past damaged keys, so the edge has them as they are
+		return 0, nil
+	} else if event.Batch == nil {
 		return 0, errCompare
 	}
 	defer t.batch.Reset()
