@@ -84,7 +84,7 @@ func (c *comparison) sendPage(ctx context.Context) error {
 		if hole, met := store.HoleMet(closing); met && c.following(hole.From) == "" {
 			closing = nil // it lies beyond the prefixes
 		}
-		return c.p.r.Explain(errors.Join(err, closing))
+		return c.p.explain(errors.Join(err, closing))
 	})
 	if err == nil && wideKey != "" {
 		err = c.sendWide(ctx, wideKey, wide)

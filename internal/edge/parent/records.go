@@ -22,7 +22,7 @@ func (p *Parent) withRecord(key string, use func(store.Record) error) error {
 	if err == nil {
 		err = use(record)
 	}
-	return p.r.Explain(err)
+	return p.explain(err)
 }
 
 // read returns the record of a reserved key.
@@ -68,4 +68,12 @@ func memoryOf(c *wire.Change) int {
 		size += versionBytes + len(c.Adds[i].Value)
 	}
 	return size
+}
+
+// explain returns what an edge is told of an error from the store.
+func (p *Parent) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return p.r.Explain(err)
 }

@@ -164,7 +164,7 @@ func (p *Parent) statuses() (map[string]status, error) {
 			all[records.Key()[len(statusPrefix):]] = statusIn(record)
 		}
 	}
-	return all, p.r.Explain(records.Close())
+	return all, p.explain(records.Close())
 }
 
 // Edges lists every edge that has called any member, apart from those whose tokens have been revoked or have expired.
