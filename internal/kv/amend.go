@@ -2,10 +2,12 @@ package kv
 
 import (
 	"context"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/timegap"
 )
 
 // Amend calls draft with a key's record, which cannot change meanwhile. If that returns a batch, whose values
@@ -40,5 +42,28 @@ func (db *DB) Amend(
 		return b, nil
 	}
 	_, err := db.eng.Write(ctx, write)
+	return err
+}
+
+// WriteBatch makes a batch that was drafted with no lock this origin's next, unless check refuses that between two edits.
+// Its keys must be distinct. arrived is as in an engine.Write. The log is not synced.
+func (db *DB) WriteBatch(ctx context.Context, arrived timegap.Gaps, b *causal.Batch, check func() error) error {
+	if err := db.eng.Enter(); err != nil {
+		return err
+	}
+	defer db.eng.Leave()
+	keys := make([]string, len(b.Edits))
+	for i := range keys {
+		keys[i] = b.Edits[i].Key
+	}
+	for _, key := range slices.Sorted(slices.Values(keys)) { // for the same reason as in Amend
+		if err := db.wideKeys.lock(ctx, key); err != nil {
+			return err
+		}
+		defer db.wideKeys.unlock(key)
+	}
+	_, err := db.eng.Write(ctx, engine.Write{
+		Key: keys[0], Arrived: arrived, Draft: func(causal.Dot, *causal.Frontier) (*causal.Batch, error) { return b, check() },
+	})
 	return err
 }

@@ -81,19 +81,19 @@ func JudgeDetached(ctx context.Context, op Op, record causal.Record, dot causal.
 			op.Context, op.Blind = item.Context, false
 		}
 	}
-	l := limits{dot.Origin.Member(), maxSiblings, memory}
+	db := &DB{self: dot.Origin.Member(), siblingsMax: maxSiblings, siblingBytesMax: SiblingBytesMax(memory)}
 	var p *prepared
 	if document.IsKey(op.Key) {
 		doc, err := mergeDetached(record)
 		if err != nil {
 			return Verdict{}, err
 		}
-		p = l.prepareDocument(op, doc, detachedFrontier, dot.Origin)
+		p = documents{db: db}.prepare(op, doc, detachedFrontier, dot.Origin)
 	} else {
 		versions := func(yield func(*causal.Version, int) bool) {
 			record.All()(func(v *causal.Version) bool { return yield(v, len(v.Value)) })
 		}
-		p = l.prepareValue(op, &record.Header, versions, detachedFrontier, dot.Origin)
+		p = db.prepareValue(op, &record.Header, versions, detachedFrontier, dot.Origin)
 	}
 	if p.refusal != nil {
 		return Verdict{}, fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), p.refusal)

@@ -159,11 +159,11 @@ func (d documents) collapse(record causal.Record, f *causal.Frontier) (_ causal.
 	return collapsed, doc.Collapsible() || len(collapsed.Bans) < len(record.Bans) || bytes <= ItemBytesMax
 }
 
-// prepareDocument does all the work of a write that does not need its counter. doc is of no further use.
-func (l limits) prepareDocument(op Op, doc *document.Document, f *causal.Frontier, origin causal.Origin) *prepared {
+// prepare does all the work of a write that does not need its counter. doc is of no further use.
+func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, origin causal.Origin) *prepared {
 	drafted, err := doc.Prepare(document.Write{
 		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly,
-		ValuesMax: l.siblings, Origin: origin, Frontier: f,
+		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f,
 	})
 	if errors.Is(err, document.ErrTooManyValues) {
 		err = fmt.Errorf("%w: %w", ErrTooManySiblings, err)
@@ -172,9 +172,9 @@ func (l limits) prepareDocument(op Op, doc *document.Document, f *causal.Frontie
 	return &prepared{edit: drafted.Edit, answer: drafted.Answer, origin: origin, cost: cost, refusal: err}
 }
 
-// prepareSmall is prepareDocument for a document that is small enough to merge with the write lock. The record may be nil.
+// prepareSmall is prepare for a document that is small enough to merge with the write lock. The record may be nil.
 func (d documents) prepareSmall(op Op, record *store.Record, f *causal.Frontier, origin causal.Origin) (p *prepared, err error) {
-	prepare := func(doc *document.Document) { p = d.db.limits().prepareDocument(op, doc, f, origin) }
+	prepare := func(doc *document.Document) { p = d.prepare(op, doc, f, origin) }
 	if doc := d.read.take(op.Key); doc != nil {
 		prepare(doc)
 		return p, nil

@@ -82,7 +82,7 @@ func (db *DB) prepare(op Op, held shape, f *causal.Frontier, origin causal.Origi
 		if held, err = db.shapes.regain(op.Key, held); err != nil {
 			return nil, err
 		}
-		return db.limits().prepareValue(op, &held.heads.Header, held.versions, f, origin), nil
+		return db.prepareValue(op, &held.heads.Header, held.versions, f, origin), nil
 	case cost.work > lockedWorkMax:
 		return nil, errLongDraft
 	}
@@ -93,7 +93,7 @@ func (db *DB) prepare(op Op, held shape, f *causal.Frontier, origin causal.Origi
 }
 
 // prepareValue drafts a put or a delete of a plain value, whose record has these versions, each with its length.
-func (l limits) prepareValue(op Op, h *causal.Header, versions iter.Seq2[*causal.Version, int], f *causal.Frontier, origin causal.Origin) *prepared {
+func (db *DB) prepareValue(op Op, h *causal.Header, versions iter.Seq2[*causal.Version, int], f *causal.Frontier, origin causal.Origin) *prepared {
 	p := &prepared{origin: origin, edit: causal.Edit{Tombstone: op.Delete}}
 	draft, err := causal.NewDraft(op.Context, h, f, origin)
 	if p.refusal = err; err != nil {
@@ -104,9 +104,9 @@ func (l limits) prepareValue(op Op, h *causal.Header, versions iter.Seq2[*causal
 		switch dropped := draft.Replace(v); {
 		case v.Tombstone:
 		case dropped:
-			replaced.add(v.Dot, length, l.self)
+			replaced.add(v.Dot, length, db.self)
 		default:
-			kept.add(v.Dot, length, l.self)
+			kept.add(v.Dot, length, db.self)
 		}
 	}
 	written := draft.FinishValue(&p.edit)
@@ -116,7 +116,7 @@ func (l limits) prepareValue(op Op, h *causal.Header, versions iter.Seq2[*causal
 		p.cost.bytes += len(p.edit.Bans.Append(nil))
 	}
 	if !op.Delete {
-		if p.siblings = int(kept.all.siblings) + 1; l.overfills(len(op.Value), kept, replaced) {
+		if p.siblings = int(kept.all.siblings) + 1; db.overfills(len(op.Value), kept, replaced) {
 			p.refusal = ErrTooManySiblings
 		}
 	}

@@ -156,7 +156,7 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (s shape, _ error) {
 	}
 	defer record.Close()
 	if document.IsKey(op.Key) {
-		err := db.documents.merge(ctx, op, record, func(doc *document.Document) { s.prepared = db.limits().prepareDocument(op, doc, frontier, origin) })
+		err := db.documents.merge(ctx, op, record, func(doc *document.Document) { s.prepared = db.documents.prepare(op, doc, frontier, origin) })
 		return s, err
 	}
 	c := record.Cursor()
@@ -165,7 +165,7 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (s shape, _ error) {
 			c.Next()
 		}
 	}
-	s.prepared = db.limits().prepareValue(op, &c.Header, versions, frontier, origin)
+	s.prepared = db.prepareValue(op, &c.Header, versions, frontier, origin)
 	return s, c.Err()
 }
 

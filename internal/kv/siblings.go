@@ -14,17 +14,6 @@ const (
 // SiblingBytesMax returns that share of a memory budget.
 func SiblingBytesMax(memory int64) int64 { return max(memory/siblingMemoryShare, siblingBytesMin) }
 
-// limits are all that the drafting of a write needs to know of its site.
-type limits struct {
-	self     causal.MemberID
-	siblings int
-	memory   int64
-}
-
-func (db *DB) limits() limits {
-	return limits{db.eng.Options().Member, db.siblingsMax, db.eng.Options().Memory}
-}
-
 // An amount is some siblings, and the bytes in their values.
 type amount struct{ siblings, bytes int64 }
 
@@ -47,11 +36,11 @@ func (s *share) add(dot causal.Dot, bytes int, self causal.MemberID) {
 // Past a limit a write may not make the record grow. That is not enough, since each
 // member that takes the same write at once adds a sibling. So it may add to this member's
 // own share only by merging, and up to twice the limit, which bounds the sum of all (R19).
-func (l limits) overfills(bytes int, kept, replaced share) bool {
+func (db *DB) overfills(bytes int, kept, replaced share) bool {
 	if kept.all.siblings == 0 {
 		return false
 	}
-	limit := amount{int64(l.siblings), SiblingBytesMax(l.memory)}
+	limit := amount{int64(db.siblingsMax), db.siblingBytesMax}
 	written := amount{1, int64(bytes)}
 	all, own := kept.all.plus(written), kept.own.plus(written)
 	growth, ownGrowth := written.minus(replaced.all), written.minus(replaced.own)
