@@ -146,8 +146,8 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 			op, err := readOperation(e.db.Tree, request.Label(len(request.Ops)))
 			if err = errors.Join(err, op.loadValues(e.db.Tree)); err != nil && len(request.Ops) == 0 {
 				return err
-			} else if err != nil {
-				break
+			} else if err != nil || len(request.Ops) > 0 && op.position > e.db.Synced() {
+				break // those before it need not share its fate
 			}
 			for _, w := range op.Writes {
 				bytes, granted = bytes+writeBytes(w), granted && g.prefixes.Hold(w.Key)

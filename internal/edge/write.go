@@ -65,12 +65,13 @@ func (e *Edge) accept(ctx context.Context, req kv.Request, arrived timegap.Gaps)
 	if err != nil {
 		return nil, err
 	}
-	results := make([]kv.Result, len(req.Ops))
-	for i, op := range req.Ops {
-		switch results[i], err = d.add(ctx, op); {
-		case err == kv.ErrPreconditionFailed && len(req.Ops) > 1:
-			return nil, fmt.Errorf("ops[%d]: %w", i, err)
-		case err != nil:
+	ops, err := e.meetPreconditions(ctx, st, req.Ops)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]kv.Result, len(ops))
+	for i, op := range ops {
+		if results[i], err = d.add(ctx, op); err != nil {
 			return nil, err
 		}
 	}
@@ -82,6 +83,30 @@ func (e *Edge) accept(ctx context.Context, req kv.Request, arrived timegap.Gaps)
 	e.open[d.next.outbox[d.op.label.Origin].home] = d.op.label
 	e.written.Add(uint64(len(req.Ops)))
 	return results, nil
+}
+
+// meetPreconditions returns the ops as they should be made. A condition that fails outranks any other op's refusal, as at a member.
+func (e *Edge) meetPreconditions(ctx context.Context, st *state, ops []kv.Op) ([]kv.Op, error) {
+	ops = slices.Clone(ops)
+	for i, op := range ops {
+		if op.If == nil {
+			continue
+		}
+		l, err := readLayers(e.db.Tree, st.outbox, op.Key)
+		if err != nil {
+			return nil, e.explain(err)
+		}
+		item, err := e.item(ctx, row{op.Key, l.shown}, engine.Session{})
+		if err == nil {
+			ops[i], err = kv.MeetDetached(op, item)
+		}
+		if err != nil && len(ops) > 1 {
+			return nil, fmt.Errorf("ops[%d]: %w", i, err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return ops, nil
 }
 
 // A draft is a request on its way to being an operation.
@@ -154,13 +179,13 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 		return kv.Result{}, err
 	}
 	defer done()
-	verdict, err := kv.JudgeDetached(ctx, op, l.shown, label, e.opts.MaxSiblings, e.opts.Memory)
+	verdict, err := kv.JudgeDetached(op, l.shown, label, e.opts.MaxSiblings, e.opts.Memory)
 	if err != nil {
 		return kv.Result{}, err
 	}
 	w := wire.Write{Key: op.Key, Delete: op.Delete, Value: op.Value}
 	if !verdict.OnlyIncrements {
-		w.Replaces, w.Offsets = dotsOf(verdict.Sent.Seen), verdict.Offsets
+		w.Replaces, w.Offsets = dotsOf(op.Context.Seen), verdict.Offsets
 	}
 	shown, err := w.Over(l.shown, d.op.byline(e.opts.Name), d.op.time)
 	if err != nil {
@@ -178,8 +203,8 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 	d.op.Writes, d.batch.Changed = append(d.op.Writes, w), append(d.batch.Changed, op.Key)
 	d.batch.Put(overlayTable.key(op.Key), l.overlay.then(label, l.view, shown, d.next.outbox).encode())
 
-	// The answer names only versions that still show, so a chain of writes with no read keeps a small context.
-	seen := namesOf(shown, func(v *causal.Version) bool { return v.Dot == label || verdict.Sent.Seen.Has(v.Dot) })
+	// The answer names only the write and the versions that still show, so a chain of writes with no read keeps a small context.
+	seen := namesOf(shown, func(v *causal.Version) bool { return op.Context.Seen.Has(v.Dot) }).Union(causal.DotSet{causal.Only(label)})
 	answer := causal.Context{Seen: seen, Tally: verdict.Tally, Mark: markOf(d.next.sessionAt(d.op.position))}
 	return kv.Result{Dot: label, Context: answer, Siblings: verdict.Siblings}, nil
 }

@@ -57,10 +57,19 @@ func DetachedItem(ctx context.Context, key string, record causal.Record) (Item, 
 	return item, nil
 }
 
+// MeetDetached returns a conditional op as it should be made, or ErrPreconditionFailed.
+func MeetDetached(op Op, item Item) (Op, error) {
+	switch {
+	case !op.If.metBy(item):
+		return op, ErrPreconditionFailed
+	case op.If.Tags != nil && op.Context.Empty():
+		op.Context, op.Blind = item.Context, false
+	}
+	return op, nil
+}
+
 // A Verdict is what an op on a detached record comes to, if it may be made.
 type Verdict struct {
-	// Sent is the op's context, or the one that its matching tag stands for.
-	Sent causal.Context
 	// OnlyIncrements says that it replaces nothing. Otherwise Offsets has the counts that it replaces.
 	OnlyIncrements bool
 	Offsets        causal.Counts
@@ -69,18 +78,8 @@ type Verdict struct {
 	Siblings int
 }
 
-// JudgeDetached checks an op's precondition and limits against a detached record. dot is what its version will be called.
-func JudgeDetached(ctx context.Context, op Op, record causal.Record, dot causal.Dot, maxSiblings int, memory int64) (Verdict, error) {
-	if op.If != nil {
-		switch item, err := DetachedItem(ctx, op.Key, record); {
-		case err != nil:
-			return Verdict{}, err
-		case !op.If.metBy(item):
-			return Verdict{}, ErrPreconditionFailed
-		case op.If.Tags != nil && op.Context.Empty():
-			op.Context, op.Blind = item.Context, false
-		}
-	}
+// JudgeDetached checks an op, whose precondition has been met, against a detached record. dot is what its version will be called.
+func JudgeDetached(op Op, record causal.Record, dot causal.Dot, maxSiblings int, memory int64) (Verdict, error) {
 	db := &DB{self: dot.Origin.Member(), siblingsMax: maxSiblings, siblingBytesMax: SiblingBytesMax(memory)}
 	var p *prepared
 	if document.IsKey(op.Key) {
@@ -98,5 +97,5 @@ func JudgeDetached(ctx context.Context, op Op, record causal.Record, dot causal.
 	if p.refusal != nil {
 		return Verdict{}, fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), p.refusal)
 	}
-	return Verdict{op.Context, p.edit.Versionless, p.edit.Offsets, p.answer(dot).To(op.Context).Tally, p.siblings}, nil
+	return Verdict{p.edit.Versionless, p.edit.Offsets, p.answer(dot).To(op.Context).Tally, p.siblings}, nil
 }

@@ -1,6 +1,7 @@
 package edges_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -64,20 +65,24 @@ func TestAnEdgeAnswersAsAMemberDoes(t *testing.T) {
 			story(t, func(y yard) {
 				dice := rand.New(rand.NewPCG(seed, 1))
 				member, atEdge := &twin{crew: y.at(y.c), prefix: "other/"}, &twin{crew: y.atQuarry(), prefix: "wagon/"}
+				member.oneStream, atEdge.oneStream = seed%2 == 0, seed%2 == 0
 				for step := range 400 {
 					switch dice.IntN(60) {
 					case 0:
 						y.quarry.Reach()
 					case 1:
-						y.quarry.MoveTo(y.Members[dice.IntN(2)])
+						y.quarry.MoveTo(y.Members[dice.IntN(2)*int(seed%2)])
 					case 2:
-						y.quarry.Restart()
+						if !member.oneStream {
+							y.quarry.Restart()
+						}
 					case 3, 4:
 						y.Rounds(dice.IntN(5))
 					}
 					draw := dice.Uint64()
-					if want, got := member.step(draw), atEdge.step(draw); got != want {
-						t.Fatalf("step %d: the edge answers\n%s\nand the member\n%s", step, got, want)
+					want, got := member.step(draw), atEdge.step(draw)
+					if y.Note("%s", want); got != want {
+						y.T.Fatalf("step %d: the edge answers\n%s\nand the member\n%s", step, got, want)
 					}
 				}
 				y.quarry.Reach(y.a, y.b)
@@ -97,6 +102,9 @@ type twin struct {
 	prefix   string
 	contexts [4][]client.Context
 	tags     [4]string
+	// oneStream says that the edge neither moves nor restarts. Otherwise it keeps several running sums where the member
+	// keeps one, and so may accept the context of an increment that the member finds mixed with others.
+	oneStream bool
 }
 
 var twinPatches = []string{
@@ -109,11 +117,11 @@ func (w *twin) read(slot int) string {
 	if slot < 2 {
 		item := w.get(key)
 		w.contexts[slot], w.tags[slot] = append(w.contexts[slot], item.Context), item.ETag
-		return fmt.Sprint(valuesOf(item))
+		return fmt.Sprint(slot, valuesOf(item))
 	}
 	doc := w.doc(key)
 	w.contexts[slot], w.tags[slot] = append(w.contexts[slot], doc.Context), doc.ETag
-	return describe(doc)
+	return fmt.Sprint(slot, describe(doc))
 }
 
 func (w *twin) all() string { return w.read(0) + w.read(1) + w.read(2) + w.read(3) }
@@ -128,8 +136,10 @@ func (w *twin) step(draw uint64) string {
 	slots, text := dice.Perm(4)[:1+dice.IntN(2)], ""
 	for _, slot := range slots {
 		op := client.Op{Key: fmt.Sprint(w.prefix, slot), Doc: slot >= 2, Delete: dice.IntN(8) == 0}
-		if age := dice.IntN(4) * dice.IntN(2); age < len(w.contexts[slot]) && dice.IntN(5) > 0 {
+		age := dice.IntN(4) * dice.IntN(2)
+		if age < len(w.contexts[slot]) && dice.IntN(5) > 0 {
 			op.Context = w.contexts[slot][len(w.contexts[slot])-1-age]
+			text += fmt.Sprintf("(age %d)", age)
 		}
 		if op.Doc && !op.Delete {
 			op.Value = fmt.Appendf(nil, twinPatches[dice.IntN(len(twinPatches))], dice.IntN(1000))
@@ -137,9 +147,10 @@ func (w *twin) step(draw uint64) string {
 			op.Value = fmt.Append(nil, dice.IntN(1000))
 		}
 		if chance := dice.IntN(10); chance == 0 {
-			op = op.IfAbsent()
+			op, text = op.IfAbsent(), text+"(if absent)"
 		} else if chance == 1 && w.tags[slot] != "" {
-			op = op.IfMatch(w.tags[slot])
+			op, text = op.IfMatch(w.tags[slot]), text+"(if match)"
+			op.Context = ""
 		}
 		ops, text = append(ops, op), text+fmt.Sprintf("%d:%s ", slot, op.Value)
 	}
@@ -149,7 +160,9 @@ func (w *twin) step(draw uint64) string {
 	}
 	w.must(err)
 	for i, slot := range slots {
-		w.contexts[slot], text = append(w.contexts[slot], results[i].Context), text+fmt.Sprint(results[i].Siblings)
+		if text += fmt.Sprint(results[i].Siblings); w.oneStream || !bytes.Contains(ops[i].Value, []byte("$inc")) {
+			w.contexts[slot] = append(w.contexts[slot], results[i].Context)
+		}
 	}
 	return text
 }
