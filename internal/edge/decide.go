@@ -67,7 +67,7 @@ type delivery struct {
 	pause   time.Duration
 	singly  bool   // a push was refused, so the next has one operation, to get as far as the one at fault
 	detour  bool   // the last push failed, so the next goes the other way: by the parent, or straight to the home
-	held    bool   // the home is waiting for some other operation
+	held    bool   // the home has all that was sent, and is waiting for another stream's operation
 	waiting string // why the last push did not get through
 }
 
@@ -95,7 +95,8 @@ func (d delivery) size(last uint64, now time.Time) int {
 
 // answered is the step after a push of the operations up to last. gap is the least time between two pushes.
 func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.Duration, now time.Time) delivery {
-	if d.held = err == nil && pushed.Made < last; err != nil {
+	short := err == nil && pushed.Made < last
+	if d.held = short && pushed.Made >= d.receipt; err != nil {
 		status := refusalOf(err).Status
 		d.waiting, d.detour = err.Error(), !d.detour
 		d.singly = status >= http.StatusBadRequest && status < http.StatusInternalServerError
@@ -104,9 +105,9 @@ func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.
 			d.pause = 0
 		}
 		// What is held is not sent over and over: one operation is enough to learn that the wait is over.
-		d.sent, d.singly, d.waiting = max(min(pushed.Made, last), d.receipt), d.held, pushed.Waiting
+		d.sent, d.singly, d.waiting = max(min(pushed.Made, last), d.receipt), short, pushed.Waiting
 	}
-	if err != nil || d.held {
+	if err != nil || short {
 		d.pause = nextRetry(d.pause)
 	}
 	d.due = now.Add(max(gap, d.pause))

@@ -6,6 +6,12 @@ import (
 	"depotledger.example/depot/internal/storage/lsm"
 )
 
+// A reader is the tree, or a snapshot of it.
+type reader interface {
+	Get(key []byte) ([]byte, error)
+	Walk() *lsm.Walk
+}
+
 // A table is the first byte of some of the tree's keys.
 type table byte
 

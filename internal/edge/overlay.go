@@ -5,7 +5,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/storage/lsm"
 )
 
 // An overlay is all that the outbox does to one record, folded together. A read or a write of a key
@@ -136,7 +135,7 @@ func parseOverlay(data []byte) (o overlay, err error) {
 	return o, err
 }
 
-func readOverlay(tree *lsm.Tree, key string) (overlay, error) {
+func readOverlay(tree reader, key string) (overlay, error) {
 	data, err := tree.Get(overlayTable.key(key))
 	if err != nil {
 		return overlay{}, err
@@ -151,8 +150,8 @@ type layers struct {
 	shown   causal.Record
 }
 
-// readLayers must be called between two commits, with the outbox of that moment.
-func readLayers(tree *lsm.Tree, outbox streams, key string) (layers, error) {
+// readLayers needs the tree and the outbox to be of one moment.
+func readLayers(tree reader, outbox streams, key string) (layers, error) {
 	view, err := readView(tree, key)
 	var o overlay
 	if err == nil && len(outbox) > 0 {
@@ -165,7 +164,7 @@ func readLayers(tree *lsm.Tree, outbox streams, key string) (layers, error) {
 }
 
 // stack lays an overlay over a record of the view.
-func stack(tree *lsm.Tree, outbox streams, key string, view causal.Record, o overlay) (l layers, err error) {
+func stack(tree reader, outbox streams, key string, view causal.Record, o overlay) (l layers, err error) {
 	l = layers{view: byName(view), overlay: o}
 	l.shown, err = o.over(l.view, outbox, func(label causal.Dot) ([]byte, error) { return tree.Get(valueKey(label, key)) })
 	return l, err

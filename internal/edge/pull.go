@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/storage/disk"
@@ -168,109 +167,4 @@ func (p *pull) commit(c wire.Commit) (err error) {
 		})
 	}
 	return err
-}
-
-// apply makes some changes part of the view, with their commit. It needs the write lock.
-func (e *Edge) apply(ctx context.Context, changes wire.Changes, c wire.Commit) error {
-	b, st := new(db.Batch), e.state.Load()
-	next := *st
-	if err := e.noteCommit(b, &next, c); err != nil {
-		return err
-	}
-	for _, change := range changes {
-		for _, v := range change.Adds {
-			c.Clock.Raise(v.Dot)
-		}
-		if key := viewTable.key(change.Key); !change.Whole {
-			b.Merge(key, change.Append(nil))
-		} else {
-			b.Put(key, encodeRecord(change.Apply(causal.Record{})))
-		}
-	}
-	raised := c.Clock.Beyond(e.clock)
-	for o, n := range raised {
-		b.Put(clockTable.origin(o), codec.AppendUint(nil, n))
-	}
-	b.Changed = e.visiblyChanged(changes, st.outbox, next.outbox)
-	return e.db.Commit(ctx, b, func(position uint64) {
-		e.clock.Join(raised)
-		e.delivered.Add(uint64(len(changes)))
-		e.publish(b, next, position)
-	})
-}
-
-// visiblyChanged returns the keys of some changes, less those that only bring back what the overlay has been showing.
-// A watch would otherwise see each of the edge's own writes twice.
-func (e *Edge) visiblyChanged(changes wire.Changes, before, after streams) (keys []string) {
-	byKey, receipted := make(map[string][]wire.Change, len(changes)), !maps.Equal(before, after)
-	for _, change := range changes {
-		if byKey[change.Key] = append(byKey[change.Key], change); len(byKey[change.Key]) == 1 {
-			keys = append(keys, change.Key)
-		}
-	}
-	return slices.DeleteFunc(keys, func(key string) bool {
-		if !receipted {
-			return false
-		}
-		o, err := readOverlay(e.db.Tree, key)
-		if err != nil || len(o.last) == 0 {
-			return false
-		}
-		noValue := func(causal.Dot) ([]byte, error) { return nil, nil }
-		view, err := readView(e.db.Tree, key)
-		was, _ := o.over(byName(view), before, noValue)
-		for _, change := range byKey[key] {
-			view = change.Apply(view)
-		}
-		is, _ := o.over(byName(view), after, noValue)
-		return err == nil && lookAlike(was, is)
-	})
-}
-
-// noteCommit adds a commit's position and receipts to a batch and its state. It needs the write lock.
-func (e *Edge) noteCommit(b *db.Batch, next *state, c wire.Commit) error {
-	next.cursor = cursor{c.Position, time.Now().Add(-time.Duration(c.LagMS) * time.Millisecond)}
-	next.cursor.save(b)
-	receipts := c.Receipts.Clone()
-	for id, s := range next.outbox {
-		if c.Install {
-			receipts[id] = max(receipts[id], s.released) // whatever the parent lacks is pending again
-		} else if receipts[id] < s.made {
-			delete(receipts, id)
-		}
-	}
-	for id, made := range receipts {
-		s, held := next.outbox[id]
-		if !held {
-			data, err := e.db.Tree.Get(streamTable.origin(id))
-			if err != nil {
-				return err
-			} else if s, err = parseStream(data); err != nil {
-				return err
-			}
-		}
-		if made == s.made || made < s.released {
-			continue
-		} else if s.made = made; made > s.last {
-			s = e.noteOtherLife(b, next, id, s)
-		}
-		next.outbox = next.outbox.with(b, id, s)
-	}
-	return nil
-}
-
-// noteOtherLife takes in a receipt for operations that this disk never wrote: it is new, restored or a copy.
-// Their idempotency records are not here, so for a while an unknown key may be a retry.
-func (e *Edge) noteOtherLife(b *db.Batch, next *state, id causal.Origin, s stream) stream {
-	if !next.retriesInDoubt() {
-		e.opts.Logger.Warn("the cluster has writes of this edge that its disk lacks: the disk is new, restored or a copy", "stream", id)
-	}
-	next.DoubtUntil = next.Era + erasKept
-	next.meta.save(b)
-	maps.DeleteFunc(e.open, func(_ causal.MemberID, last causal.Dot) bool { return last.Origin == id })
-	if s.released < s.last { // it keeps what it has, until that is stable
-		s.made = s.last
-		return s
-	}
-	return stream{home: s.home, last: s.made, made: s.made, released: s.made}
 }

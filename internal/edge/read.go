@@ -22,29 +22,38 @@ func (t *touchedKeys) slot(key string) *atomic.Uint64 {
 	return &t[xxhash.Sum64String(key)%uint64(len(t))]
 }
 
-// errRebuilding makes a read wait until the overlays have been worked out again.
-var errRebuilding = errors.New("the overlays are being rebuilt")
+// A moment is the state and the tree at one position.
+type moment struct {
+	*state
+	tree db.Snapshot
+}
 
-// view calls read between two commits, then waits until the position that it returns is durable.
-// So no crash can take back what a client is shown, and the session covers it.
-func (e *Edge) view(ctx context.Context, after engine.Session, read func(*state) (position uint64, err error)) (engine.Session, error) {
-	var st *state
-	var position uint64
-	err := e.committed.Until(ctx, func() (bool, error) {
-		err := e.db.View(ctx, func() (err error) {
-			if st = e.state.Load(); st.Rebuilding {
-				return errRebuilding
-			} else if err := e.admit(st, after); err != nil {
-				return err
+// pin returns the present moment, whose tree must be closed. It waits while the overlays are being rebuilt.
+func (e *Edge) pin(ctx context.Context) (m moment, _ error) {
+	err := e.committed.Until(ctx, func() (pinned bool, _ error) {
+		err := e.db.View(ctx, func() error {
+			if m.state = e.state.Load(); !m.Rebuilding {
+				m.tree, pinned = e.db.Snapshot(), true
 			}
-			position, err = read(st)
-			return err
+			return nil
 		})
-		if err == errRebuilding {
-			return false, nil
-		}
-		return true, err
+		return pinned, err
 	})
+	return m, err
+}
+
+// view calls read with one moment, then waits until the position that it returns is durable.
+// So no crash can take back what a client is shown, and the session covers it.
+func (e *Edge) view(ctx context.Context, after engine.Session, read func(moment) (position uint64, err error)) (engine.Session, error) {
+	st, err := e.pin(ctx)
+	if err != nil {
+		return engine.Session{}, e.explain(err)
+	}
+	var position uint64
+	if err = st.admit(st.tree, after); err == nil {
+		position, err = read(st)
+	}
+	st.tree.Close()
 	if err == nil {
 		err = e.db.Sync(ctx, max(position, st.floor))
 	}
@@ -55,11 +64,11 @@ func (e *Edge) view(ctx context.Context, after engine.Session, read func(*state)
 }
 
 // admit passes a client whose last answer came at the moment after, if the edge has records to show it.
-func (e *Edge) admit(st *state, after engine.Session) error {
+func (st *state) admit(tree reader, after engine.Session) error {
 	if st.Parent == 0 {
 		return ErrFilling
 	}
-	return e.checkSession(st, after)
+	return st.checkSession(tree, after)
 }
 
 // explain turns an error of the storage, or of a wait, into one for a client.
@@ -96,10 +105,10 @@ func (r row) bytes() int {
 }
 
 // readRows reads keys until their records pass some size, and returns how far the log must be synced to show them.
-func (e *Edge) readRows(st *state, keys []string, bytesMax int) (rows []row, position uint64, err error) {
+func (e *Edge) readRows(st moment, keys []string, bytesMax int) (rows []row, position uint64, err error) {
 	for bytes := 0; len(rows) < len(keys) && bytes <= bytesMax; {
 		key := keys[len(rows)]
-		l, err := readLayers(e.db.Tree, st.outbox, key)
+		l, err := readLayers(st.tree, st.outbox, key)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -143,9 +152,9 @@ func (e *Edge) Get(ctx context.Context, after engine.Session, key string) (kv.It
 // GetMany returns several keys at one moment.
 func (e *Edge) GetMany(ctx context.Context, after engine.Session, keys []string) (kv.Page, engine.Session, error) {
 	var rows []row
-	at, err := e.view(ctx, after, func(st *state) (position uint64, err error) {
+	at, err := e.view(ctx, after, func(st moment) (position uint64, err error) {
 		for _, key := range keys {
-			if err := e.grant.Load().checkHeld(st, key); err != nil {
+			if err := e.grant.Load().checkHeld(st.state, key); err != nil {
 				return 0, err
 			}
 		}

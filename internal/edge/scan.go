@@ -12,15 +12,15 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// These bound the memory of one page, and how long writers wait for it.
+// These bound the memory and the time of one page.
 const pageBytesMax, pageRecordsMax = 2 << 20, 10_000
 
 // Scan returns a page of the keys that the edge holds, as they were at one moment.
 func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.Page, engine.Session, error) {
-	s := scan{tree: e.db.Tree, q: q}
-	at, err := e.view(ctx, after, func(st *state) (uint64, error) {
-		prefixes, err := e.grant.Load().narrow(st, q.Prefix)
-		if s.outbox = st.outbox; err == nil {
+	s := scan{q: q}
+	at, err := e.view(ctx, after, func(st moment) (uint64, error) {
+		prefixes, err := e.grant.Load().narrow(st.state, q.Prefix)
+		if s.tree, s.outbox = st.tree, st.outbox; err == nil {
 			err = s.gather(prefixes)
 		}
 		return st.changedAt, err
@@ -45,7 +45,7 @@ func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.P
 
 // A scan gathers the rows that may belong on one page.
 type scan struct {
-	tree   *lsm.Tree
+	tree   reader
 	outbox streams
 	q      kv.Query
 

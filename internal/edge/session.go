@@ -37,21 +37,21 @@ func (e *Edge) beginRunAfterGap(ctx context.Context) error {
 	return nil
 }
 
-// passed reports whether this disk has been through a position of some run. It must be called between two commits.
-func (e *Edge) passed(st *state, run causal.Origin, position uint64) (bool, error) {
+// passed reports whether this disk has been through a position of some run.
+func (st *state) passed(tree reader, run causal.Origin, position uint64) (bool, error) {
 	if run == st.Run {
 		return position <= st.position, nil
 	}
-	end, err := e.db.Tree.Get(runTable.origin(run))
+	end, err := tree.Get(runTable.origin(run))
 	return end != nil && position <= codec.NewReader(end).Uint(), err
 }
 
 // checkSession passes a client that has been shown nothing which the edge no longer has.
-func (e *Edge) checkSession(st *state, after engine.Session) error {
+func (st *state) checkSession(tree reader, after engine.Session) error {
 	if after == (engine.Session{}) {
 		return nil
 	}
-	passed, err := e.passed(st, after.Origin, after.Position)
+	passed, err := st.passed(tree, after.Origin, after.Position)
 	if err == nil && (!passed || after.Position < st.LostBefore) {
 		return engine.ErrSessionLost
 	}
@@ -60,7 +60,7 @@ func (e *Edge) checkSession(st *state, after engine.Session) error {
 
 // CheckSession returns the error that a call would get from a client whose last answer came at the moment after.
 func (e *Edge) CheckSession(after engine.Session) error {
-	_, err := e.view(e.ctx, after, func(*state) (uint64, error) { return 0, nil })
+	_, err := e.view(e.ctx, after, func(moment) (uint64, error) { return 0, nil })
 	return err
 }
 

@@ -6,7 +6,6 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/lsm"
 )
 
 // foldChanges is the tree's merge operator. Only the view has operands: a parent's change is stored without reading its record.
@@ -42,7 +41,7 @@ func parseRecord(data []byte) (causal.Record, error) {
 }
 
 // readView returns a record as the parent had it.
-func readView(tree *lsm.Tree, key string) (causal.Record, error) {
+func readView(tree reader, key string) (causal.Record, error) {
 	data, err := tree.Get(viewTable.key(key))
 	if err != nil {
 		return causal.Record{}, err

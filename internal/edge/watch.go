@@ -32,11 +32,11 @@ type watcher struct {
 // Follow watches the keys with a prefix, from the moment from or else from now.
 func (e *Edge) Follow(ctx context.Context, after engine.Session, prefix string, from engine.Session, _ bool) (Watcher, engine.Session, error) {
 	w := &watcher{e: e, prefix: prefix}
-	at, err := e.view(ctx, after, func(st *state) (uint64, error) {
-		if _, err := e.grant.Load().narrow(st, prefix); err != nil {
+	at, err := e.view(ctx, after, func(st moment) (uint64, error) {
+		if _, err := e.grant.Load().narrow(st.state, prefix); err != nil {
 			return 0, err
 		}
-		w.done, w.reset = st.position, e.checkSession(st, from) != nil
+		w.done, w.reset = st.position, st.checkSession(st.tree, from) != nil
 		if !w.reset && from != (engine.Session{}) {
 			w.done = from.Position
 		}
@@ -87,10 +87,10 @@ func (w *watcher) Next(ctx context.Context) ([]watch.Change, error) {
 	}
 	var rows []row
 	end := w.feed.Position()
-	at, err := w.e.view(ctx, engine.Session{}, func(st *state) (position uint64, err error) {
+	at, err := w.e.view(ctx, engine.Session{}, func(st moment) (position uint64, err error) {
 		// A key that is no longer held has not been deleted, and must not be shown so.
 		g := w.e.grant.Load()
-		if w.reset = w.reset || slices.ContainsFunc(w.keys, func(key string) bool { return g.checkHeld(st, key) != nil }); w.reset {
+		if w.reset = w.reset || slices.ContainsFunc(w.keys, func(key string) bool { return g.checkHeld(st.state, key) != nil }); w.reset {
 			end = st.position
 			return end, nil
 		}

@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
@@ -28,7 +29,7 @@ func (e *Edge) Write(ctx context.Context, after engine.Session, req kv.Request) 
 	arrived := e.gaps.Look()
 	var st *state
 	err := e.update(ctx, func() error {
-		if err := e.admit(e.state.Load(), after); err != nil {
+		if err := e.state.Load().admit(e.db.Tree, after); err != nil {
 			return err
 		}
 		results, refusal = e.accept(ctx, req, arrived)
@@ -74,6 +75,9 @@ func (e *Edge) accept(ctx context.Context, req kv.Request, arrived timegap.Gaps)
 		if results[i], err = d.add(ctx, op); err != nil {
 			return nil, err
 		}
+	}
+	if err := parent.CheckOp(e.grant.Load().prefixes, d.op.Op); err != nil {
+		return nil, err
 	}
 	d.op.save(d.batch)
 	rememberAnswer(d.batch, st, req, results)
@@ -158,7 +162,7 @@ func (e *Edge) checkOp(st *state, op kv.Op) error {
 	}
 	// A context from another life of this disk may name operations that nobody has, and the write would wait for them for ever.
 	if issued := op.Context.Mark; issued.Counter > 0 {
-		if passed, err := e.passed(st, issued.Origin, issued.Counter); err != nil {
+		if passed, err := st.passed(e.db.Tree, issued.Origin, issued.Counter); err != nil {
 			return e.explain(err)
 		} else if !passed {
 			return engine.ErrOtherLife

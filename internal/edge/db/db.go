@@ -54,7 +54,8 @@ type DB struct {
 	log     *wal.Log
 	opened  chan struct{} // is closed once log is set
 	writing signal.Mutex
-	readers *semaphore.Weighted
+	readers *semaphore.Weighted // are in View
+	users   *semaphore.Weighted // have a Snapshot
 
 	applying sync.Mutex // keeps a flush from coming between a batch and its progress
 	applied  progress
@@ -103,6 +104,32 @@ func (d *DB) View(ctx context.Context, read func() error) error {
 		return ErrClosed
 	}
 	return read()
+}
+
+// A Snapshot is the tree at one moment. It holds up no writer, and must be closed soon, since Close waits for it.
+type Snapshot struct {
+	*lsm.Snapshot
+	db *DB
+}
+
+// Snapshot must be called within View.
+func (d *DB) Snapshot() Snapshot {
+	if !d.users.TryAcquire(1) {
+		panic("a snapshot of a closed DB")
+	}
+	return Snapshot{d.Tree.Snapshot(), d}
+}
+
+// Get is as the tree's.
+func (s Snapshot) Get(key []byte) ([]byte, error) {
+	reading, err := s.Snapshot.Get(key)
+	return reading.Value, err
+}
+
+// Close lets go of the moment.
+func (s Snapshot) Close() {
+	s.Snapshot.Close()
+	s.db.users.Release(1)
 }
 
 // exclusively calls change while no View is running.
@@ -209,6 +236,7 @@ func (d *DB) Close() error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	return d.exclusively(context.Background(), func() (err error) {
+		_ = d.users.Acquire(context.Background(), allReaders) // which only a context can make fail
 		if d.closed = true; d.log != nil {
 			err = d.log.Close()
 		}

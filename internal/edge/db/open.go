@@ -43,7 +43,7 @@ type Options struct {
 
 // Open opens or makes the DB in opts.Dir.
 func Open(opts Options) (_ *DB, err error) {
-	d := &DB{opts: opts, opened: make(chan struct{}), writing: signal.NewMutex(), readers: semaphore.NewWeighted(allReaders)}
+	d := &DB{opts: opts, opened: make(chan struct{}), writing: signal.NewMutex(), readers: semaphore.NewWeighted(allReaders), users: semaphore.NewWeighted(allReaders)}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.Volume = disk.NewVolume(d.ctx, opts.FS, opts.Dir)
 	tree := opts.Tree

@@ -47,14 +47,15 @@ func checkPush(edge *token.Grant, push wire.Push) error {
 		return refuse(Forbidden, "stream %s is not one of %s's", push.Stream, edge.Name)
 	}
 	for _, op := range push.Ops {
-		if err := checkOp(edge.Prefixes, op); err != nil {
+		if err := CheckOp(edge.Prefixes, op); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func checkOp(granted wire.Prefixes, op wire.Op) error {
+// CheckOp is all that a home asks of an operation. An edge asks it too, so that it acknowledges nothing which would block its stream.
+func CheckOp(granted wire.Prefixes, op wire.Op) error {
 	if len(op.Writes) == 0 || !wellSpelled(op.Author, causal.NameBytesMax) {
 		return refuse(BadRequest, "an operation needs a write, and an author of at most %d bytes of text", causal.NameBytesMax)
 	}
