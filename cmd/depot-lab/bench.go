@@ -22,6 +22,7 @@ type benchCmd struct {
 	Split   bench.Split   `kong:"cmd,help='600 members in two halves until the logs have rolled, then healed.',set='members=600',set='records=20000',set='rate=1000',set='duration=90s',set='sample=20',set='memory=32MiB',set='log_limit=2MiB'"`
 	Kill    bench.Kill    `kong:"cmd,name='split-kill',help='A tenth of 600 members killed under load.',set='members=600',set='records=20000',set='rate=1000',set='duration=50s',set='sample=20',set='memory=32MiB'"`
 	Thin    bench.Thin    `kong:"cmd,help='One member on a thin line: how its own edits get out, and what it says.',set='members=9',set='records=20000',set='rate=100',set='duration=60s'"`
+	Edges   bench.Edges   `kong:"cmd,help='One member as the parent of edges, the first of them on 2 Mbit/s.',set='members=2',set='records=3200000',set='rate=2000',set='duration=10m',set='sample=30'"`
 	Opening bench.Opening `kong:"cmd,help='A new member starts while another is cut off.',set='members=5',set='records=20000',set='rate=100',set='duration=30s'"`
 	Hollin  bench.Hollin  `kong:"cmd,help='A small rehearsal of the run across machines.',set='members=12',set='records=200000',set='rate=5000',set='duration=60s',set='loss=0.1'"`
 }

@@ -43,6 +43,7 @@ type Cluster struct {
 
 	mu      sync.Mutex
 	members []*Member
+	edges   []*Edge
 }
 
 // Found makes the members' folders and links, and starts no member.
@@ -166,6 +167,7 @@ func (c *Cluster) Depot(ctx context.Context, args ...string) ([]byte, error) {
 
 // Close kills every member, and frees the addresses. The folders stay.
 func (c *Cluster) Close() {
+	c.closeEdges()
 	KillAll(c.Members())
 	if c.Network != nil {
 		c.Network.Close()

@@ -40,14 +40,18 @@ type Member struct {
 	Env   []string
 	Cores []int // none means any
 
-	binary string
-	listen netip.AddrPort
-	run    atomic.Pointer[process.Process]
+	binary  string
+	command []string
+	listen  netip.AddrPort
+	run     atomic.Pointer[process.Process]
 }
 
 // NewMember returns the member whose folder is dir, for a caller that has founded the cluster itself.
 func NewMember(binary, dir string, api, peerListen netip.AddrPort) *Member {
-	return &Member{Name: filepath.Base(dir), Dir: dir, URL: "http://" + api.String(), PeerListen: peerListen, binary: binary, listen: api}
+	return &Member{
+		Name: filepath.Base(dir), Dir: dir, URL: "http://" + api.String(), PeerListen: peerListen,
+		binary: binary, command: []string{"serve"}, listen: api,
+	}
 }
 
 func newMember(config Config, b *Block, index int) (*Member, error) {
@@ -94,7 +98,10 @@ func (m *Member) Launch(more ...string) error {
 		return fmt.Errorf("start %s: %w", m.Name, err)
 	}
 	defer log.Close()
-	args := []string{"serve", "--dir", m.Dir, "--listen", m.listen.String(), "--peer-listen", m.PeerListen.String()}
+	args := append(slices.Clip(m.command), "--dir", m.Dir, "--listen", m.listen.String())
+	if m.PeerListen.IsValid() { // an edge has no peers
+		args = append(args, "--peer-listen", m.PeerListen.String())
+	}
 	cmd := exec.Command(m.binary, lastOfEach(slices.Concat(args, m.Flags, more))...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), m.Env...), log, log
 	run, err := process.Start(cmd, m.Cores)
