@@ -10,8 +10,8 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
-	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/lsm"
 )
 
@@ -27,7 +27,7 @@ var errRebuilding = errors.New("the overlays are being rebuilt")
 
 // view calls read between two commits, then waits until the position that it returns is durable.
 // So no crash can take back what a client is shown, and the session covers it.
-func (e *Edge) view(ctx context.Context, after replica.Session, read func(*state) (position uint64, err error)) (replica.Session, error) {
+func (e *Edge) view(ctx context.Context, after engine.Session, read func(*state) (position uint64, err error)) (engine.Session, error) {
 	var st *state
 	var position uint64
 	err := e.committed.Until(ctx, func() (bool, error) {
@@ -49,13 +49,13 @@ func (e *Edge) view(ctx context.Context, after replica.Session, read func(*state
 		err = e.db.Sync(ctx, max(position, st.floor))
 	}
 	if err != nil {
-		return replica.Session{}, e.explain(err)
+		return engine.Session{}, e.explain(err)
 	}
 	return st.sessionAt(min(st.position, e.db.Synced())), nil
 }
 
 // admit passes a client whose last answer came at the moment after, if the edge has records to show it.
-func (e *Edge) admit(st *state, after replica.Session) error {
+func (e *Edge) admit(st *state, after engine.Session) error {
 	if st.Parent == 0 {
 		return ErrFilling
 	}
@@ -65,18 +65,18 @@ func (e *Edge) admit(st *state, after replica.Session) error {
 // explain turns an error of the storage, or of a wait, into one for a client.
 func (e *Edge) explain(err error) error {
 	switch gaveUp := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled); {
-	case errors.Is(err, ErrNotHeld), err == ErrFilling, err == replica.ErrSessionLost, err == replica.ErrTooManyBytes:
+	case errors.Is(err, ErrNotHeld), err == ErrFilling, err == engine.ErrSessionLost, err == kv.ErrTooManyBytes:
 		return err
 	case errors.Is(err, db.ErrClosed):
-		return replica.ErrClosed
+		return engine.ErrClosed
 	case errors.As(err, new(*lsm.HoleError)):
-		return replica.ErrDamaged // which must not name the range: a token may not see those keys
+		return engine.ErrDamaged // which must not name the range: a token may not see those keys
 	case errors.Is(err, db.ErrFull), gaveUp && e.db.Volume.Full():
-		return replica.ErrDiskFull
+		return engine.ErrDiskFull
 	case gaveUp:
-		return fmt.Errorf("%w: %w", replica.ErrOverloaded, err)
+		return fmt.Errorf("%w: %w", engine.ErrOverloaded, err)
 	}
-	return fmt.Errorf("%w: %w", replica.ErrDiskFailed, err)
+	return fmt.Errorf("%w: %w", engine.ErrDiskFailed, err)
 }
 
 // A row is a key, and the record that it shows.
@@ -110,10 +110,10 @@ func (e *Edge) readRows(st *state, keys []string, bytesMax int) (rows []row, pos
 }
 
 // item returns a row as a client reads it. Documents are merged here, where they hold up no writer.
-func (e *Edge) item(ctx context.Context, r row, at replica.Session) (replica.Item, error) {
+func (e *Edge) item(ctx context.Context, r row, at engine.Session) (kv.Item, error) {
 	done, err := e.admitMerge(ctx, r)
 	if err != nil {
-		return replica.Item{}, err
+		return kv.Item{}, err
 	}
 	defer done()
 	item, err := kv.DetachedItem(ctx, r.key, r.record)
@@ -132,16 +132,16 @@ func (e *Edge) admitMerge(ctx context.Context, r row) (done func(), err error) {
 }
 
 // Get returns every value of key that has not been overwritten, or its document.
-func (e *Edge) Get(ctx context.Context, after replica.Session, key string) (replica.Item, replica.Session, error) {
+func (e *Edge) Get(ctx context.Context, after engine.Session, key string) (kv.Item, engine.Session, error) {
 	page, at, err := e.GetMany(ctx, after, []string{key})
 	if err != nil {
-		return replica.Item{}, at, err
+		return kv.Item{}, at, err
 	}
 	return page.Items[0], at, nil
 }
 
 // GetMany returns several keys at one moment.
-func (e *Edge) GetMany(ctx context.Context, after replica.Session, keys []string) (replica.Page, replica.Session, error) {
+func (e *Edge) GetMany(ctx context.Context, after engine.Session, keys []string) (kv.Page, engine.Session, error) {
 	var rows []row
 	at, err := e.view(ctx, after, func(st *state) (position uint64, err error) {
 		for _, key := range keys {
@@ -149,17 +149,17 @@ func (e *Edge) GetMany(ctx context.Context, after replica.Session, keys []string
 				return 0, err
 			}
 		}
-		if rows, position, err = e.readRows(st, keys, replica.ManyBytesMax); err == nil && len(rows) < len(keys) {
-			err = replica.ErrTooManyBytes
+		if rows, position, err = e.readRows(st, keys, kv.ManyBytesMax); err == nil && len(rows) < len(keys) {
+			err = kv.ErrTooManyBytes
 		}
 		return position, err
 	})
-	page := replica.Page{Items: make([]replica.Item, len(keys))}
+	page := kv.Page{Items: make([]kv.Item, len(keys))}
 	for i := 0; i < len(rows) && err == nil; i++ {
 		page.Items[i], err = e.item(ctx, rows[i], at)
 	}
 	if err != nil {
-		return replica.Page{}, replica.Session{}, err
+		return kv.Page{}, engine.Session{}, err
 	}
 	return page, at, nil
 }

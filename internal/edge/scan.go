@@ -6,7 +6,8 @@ import (
 	"errors"
 	"slices"
 
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -15,7 +16,7 @@ import (
 const pageBytesMax, pageRecordsMax = 2 << 20, 10_000
 
 // Scan returns a page of the keys that the edge holds, as they were at one moment.
-func (e *Edge) Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error) {
+func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.Page, engine.Session, error) {
 	s := scan{tree: e.db.Tree, q: q}
 	at, err := e.view(ctx, after, func(st *state) (uint64, error) {
 		prefixes, err := e.grant.Load().narrow(st, q.Prefix)
@@ -25,17 +26,17 @@ func (e *Edge) Scan(ctx context.Context, after replica.Session, q replica.Query)
 		return st.changedAt, err
 	})
 	if err != nil {
-		return replica.Page{}, at, err
+		return kv.Page{}, at, err
 	}
-	page := replica.Page{Next: s.next}
+	page := kv.Page{Next: s.next}
 	for _, r := range s.rows {
 		item, err := e.item(ctx, r, at)
 		if err != nil {
-			return replica.Page{}, replica.Session{}, err
+			return kv.Page{}, engine.Session{}, err
 		} else if !item.Exists() || q.ConflictsOnly && !item.Conflicted() { // only a merge shows that of a document
 			continue
 		} else if q.KeysOnly {
-			item = replica.Item{Key: r.key}
+			item = kv.Item{Key: r.key}
 		}
 		page.Items = append(page.Items, item)
 	}
@@ -46,7 +47,7 @@ func (e *Edge) Scan(ctx context.Context, after replica.Session, q replica.Query)
 type scan struct {
 	tree   *lsm.Tree
 	outbox streams
-	q      replica.Query
+	q      kv.Query
 
 	rows          []row
 	last, next    string // the last key that it has been through, and that again once the page is full
