@@ -10,12 +10,22 @@ import (
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/storage/wal"
 	"depotledger.example/depot/internal/timegap"
+)
+
+// The defaults of `depot serve`, for the options that have none of their own.
+const (
+	DefaultGossipInterval = time.Second
+	DefaultRetention      = 7 * 24 * time.Hour
+	DefaultLogLimit       = 8 << 30
+	DefaultMemory         = 1 << 30
+	DefaultMaxSiblings    = 1024
 )
 
 // DefaultRepairRate leaves room for live edits on a 100 Mbit/s link.
@@ -101,4 +111,8 @@ func (o Options) withDefaults() Options {
 		o.WallClock = time.Now
 	}
 	return o
+}
+
+func (o Options) folder() datadir.Options {
+	return datadir.Options{FS: o.FS, Dir: o.Dir, Identity: o.Identity, Logger: o.Logger, WallClock: o.WallClock, Memory: o.Memory, Retention: o.Retention}
 }
