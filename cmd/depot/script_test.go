@@ -52,6 +52,7 @@ func TestScripts(t *testing.T) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"found":      verb((*stage).found),
 			"add":        verb((*stage).add),
+			"edge":       verb((*stage).edge),
 			"start":      onMembers(func(s *stage, m *cluster.Member) error { return m.Start(s.ctx) }),
 			"ready":      onMembers(func(s *stage, m *cluster.Member) error { return m.WaitReady(s.ctx) }),
 			"term":       onMembers(func(_ *stage, m *cluster.Member) error { return m.Stop() }),
@@ -68,7 +69,8 @@ func TestScripts(t *testing.T) {
 // A stage is one script's cluster.
 type stage struct {
 	*cluster.Cluster
-	ctx context.Context
+	ctx   context.Context
+	edges []*cluster.Member
 }
 
 type stageKey struct{}
@@ -86,7 +88,7 @@ func onMembers(do func(*stage, *cluster.Member) error) func(*testscript.TestScri
 }
 
 func (s *stage) member(ts *testscript.TestScript, name string) *cluster.Member {
-	members := s.Members()
+	members := append(s.Members(), s.edges...)
 	i := slices.IndexFunc(members, func(m *cluster.Member) bool { return m.Name == name })
 	if i < 0 {
 		ts.Fatalf("no member is called %s", name)
@@ -126,6 +128,15 @@ func (s *stage) add(ts *testscript.TestScript, _ []string) {
 	ts.Check(err)
 	ts.Setenv(m.Name, m.URL)
 	ts.Setenv("ADDRESS", m.Address.String())
+}
+
+// edge NAME PREFIX... issues an edge of all the members. Its URL goes in $NAME, and a token for its clients in $NAME_token.
+func (s *stage) edge(ts *testscript.TestScript, args []string) {
+	e, err := s.AddEdge(s.ctx, args[0], args[1:], s.Members(), nil)
+	ts.Check(err)
+	s.edges = append(s.edges, e.Member)
+	ts.Setenv(e.Name, e.URL)
+	ts.Setenv(e.Name+"_token", e.Token)
 }
 
 // rot flips a bit in the middle of a member's largest table.

@@ -69,12 +69,16 @@ func printTokens(t *terminal, tokens []listedToken) error {
 		for _, right := range listed.Rights {
 			rights = append(rights, string(right))
 		}
+		allowed := strings.Join(rights, ",")
+		if listed.Edge != "" {
+			allowed += " at " + listed.Edge
+		}
 		expires := "never"
 		if !listed.Expires.IsZero() {
 			expires = timestamp(listed.Expires)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", listed.ID, cmp.Or(listed.Name, "-"), strings.Join(rights, ","),
-			cmp.Or(listed.Prefix, "-"), expires, listed.State)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", listed.ID, cmp.Or(listed.Name, "-"), allowed,
+			cmp.Or(listed.Prefix, strings.Join(listed.Prefixes, " "), "-"), expires, listed.State)
 	}
 	return table.Flush()
 }

@@ -82,12 +82,12 @@ func (c writeCall) copiesWanted() (int, error) {
 	given := c.r.Header[copiesHeader]
 	if given == nil {
 		return 0, nil
-	} else if c.node == nil {
-		return 0, needsMember(copiesHeader)
 	}
 	n, err := strconv.Atoi(strings.Join(given, ","))
 	if err != nil || n < 1 || n > roster.MembersMax {
 		return 0, badRequest.with("%s must be a number from 1 to %d", copiesHeader, roster.MembersMax)
+	} else if n > 1 && c.node == nil {
+		return 0, needsMember("a wait for more than one copy")
 	}
 	return n, nil
 }
@@ -104,8 +104,10 @@ func (c writeCall) awaitCopies(last causal.Dot, wanted int) (status int) {
 	} else {
 		cancel()
 	}
-	began := time.Now()
-	copies := c.node.AwaitCopies(ctx, last, wanted)
+	began, copies := time.Now(), 1 // an edge vouches only for its own disk
+	if c.node != nil {
+		copies = c.node.AwaitCopies(ctx, last, wanted)
+	}
 	c.awaited = time.Since(began)
 	if c.w.Header().Set(copiesHeader, strconv.Itoa(copies)); copies < wanted {
 		return http.StatusAccepted

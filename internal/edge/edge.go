@@ -47,10 +47,9 @@ type Edge struct {
 	open      map[causal.MemberID]causal.Dot // by home, the last label of the stream that takes new operations
 	gapsAtRun timegap.Gaps
 
-	link        link
-	pusher      pusher
-	census      atomic.Pointer[census]
-	purgeWanted atomic.Bool
+	link   link
+	pusher pusher
+	census atomic.Pointer[census]
 
 	written, delivered, damageFound atomic.Uint64
 

@@ -35,6 +35,11 @@ func (e *Edge) retryExpired(key []byte) bool {
 
 func (m *meta) retriesInDoubt() bool { return m.Era < m.DoubtUntil }
 
+// mayBeRetry reports whether an earlier run may have been sent the same request.
+func (m *meta) mayBeRetry(req kv.Request) bool {
+	return req.IdempotencyKey != "" && !req.FirstAttempt && req.DrawnAfter.Origin != m.Run
+}
+
 // rememberAnswer puts a request's idempotency record in the batch of its operation, so the two are durable together.
 func rememberAnswer(b *db.Batch, st *state, req kv.Request, results []kv.Result) {
 	if req.IdempotencyKey != "" {
@@ -65,7 +70,7 @@ func (e *Edge) firstAnswer(st *state, req kv.Request) ([]kv.Result, error) {
 			return kv.Result{Dot: causal.ReadDot(r), Context: causal.ReadContext(r), Siblings: int(r.Uint())}
 		}), r.Done()
 	}
-	if fresh := req.FirstAttempt || req.DrawnAfter.Origin == st.Run; !fresh && st.retriesInDoubt() {
+	if st.mayBeRetry(req) && st.retriesInDoubt() {
 		return nil, errRecordLost
 	}
 	return nil, nil

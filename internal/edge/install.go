@@ -9,7 +9,6 @@ import (
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
-	"depotledger.example/depot/internal/storage/disk"
 )
 
 // install ends a comparison. The staged records, the clock and the receipts enter the tree in one durable step.
@@ -24,7 +23,6 @@ func (p *pull) install(commit wire.Commit) error {
 	if err := c.export(load, b); err != nil { // the slow part, for which no client waits
 		return fmt.Errorf("write out what was staged: %w", err)
 	}
-	before := e.state.Load().Installed
 	err = e.update(p.ctx, func() error {
 		next, err := p.installed(b, commit)
 		if err != nil {
@@ -45,11 +43,8 @@ func (p *pull) install(commit wire.Commit) error {
 	}
 	e.pusher.wake.Send()
 	e.link.began.Send()
-	if !slices.Equal(meet(before, c.prefixes), before) {
-		e.purgeWanted.Store(true)
-	}
 	c.release()
-	return disk.RemoveAll(e.opts.FS, e.path(stageDir))
+	return nil
 }
 
 // installed returns the state after an install, and has b store it. It needs the write lock.
@@ -80,7 +75,8 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 	}
 	next.Parent, next.Address, next.Installed = p.parent, p.address, p.grant.prefixes
 	next.Rebuilding, next.installs = backwards && len(next.outbox) > 0, st.installs+1
-	b.Reset = b.Reset || !slices.Equal(st.Installed, next.Installed)
+	next.Purging = next.Purging || !slices.Equal(meet(st.Installed, next.Installed), st.Installed)
+	b.Reset = b.Reset || commit.Lost || !slices.Equal(st.Installed, next.Installed)
 	next.meta.save(b)
 	return next, nil
 }

@@ -16,12 +16,18 @@ import (
 // reportEvery is how often a parent is told of the edge's state, for its operators.
 const reportEvery = 10 * time.Second
 
+// greetingWait bounds the first word from a parent after a start, as far as writes wait for it.
+const greetingWait = 5 * time.Second
+
 var errRestart = errors.New("the pull must begin again")
 
 // A link is the edge's connection to its parent.
 type link struct {
 	caller
 	began signal.Nudge // a pull has
+	// greeting ends when the first pull has had a commit, or has failed.
+	greeting    context.Context
+	endGreeting context.CancelFunc
 
 	mu        sync.Mutex
 	now       linkState
@@ -43,6 +49,7 @@ type linkState struct {
 func (l *link) init(e *Edge) {
 	st := e.state.Load()
 	l.transport, l.began, l.addresses, l.endPull = e.opts.Transport, signal.NewNudge(), map[causal.MemberID]string{}, func(error) {}
+	l.greeting, l.endGreeting = context.WithTimeout(e.ctx, greetingWait)
 	if l.now.address = e.opts.Parents[0]; slices.Contains(e.opts.Parents, st.Address) {
 		l.now.address, l.addresses[st.Parent] = st.Address, st.Address
 	}
@@ -101,6 +108,7 @@ func (e *Edge) pullOnce(address string) (worked bool) {
 	e.link.note(func(s *linkState) { s.address, e.link.endPull = address, cancel })
 	p := pull{e: e, ctx: ctx, address: address, grant: e.grant.Load()}
 	err := p.run()
+	e.link.endGreeting()
 	e.link.note(func(s *linkState) {
 		if ctx.Err() == nil && s.failure != err.Error() {
 			e.opts.Logger.Warn("no link to a parent", "parent", address, "error", err)

@@ -19,21 +19,28 @@ func (e *Edge) maintain() {
 	var logged string
 	for ran := maintainEvery; signal.Sleep(e.ctx, maintainEvery); ran += maintainEvery {
 		e.db.Volume.KeepBallast()
-		err := errors.Join(e.refreshGrant(), e.repair())
+		err := errors.Join(e.refreshGrant(), e.repair(), e.purge())
 		if ran%syncEvery == 0 {
 			err = errors.Join(err, e.db.Sync(e.ctx, e.state.Load().position))
 		}
 		if ran%eraLength == 0 {
 			err = errors.Join(err, e.updateMeta(e.ctx, func(m *meta) { m.Era++ }))
 		}
-		if e.purgeWanted.Swap(false) { // the prefixes have been narrowed, and a thief must not find the rest in old files
-			err = errors.Join(err, e.db.Purge(e.ctx))
-		}
 		if err = cmp.Or(e.db.Failure(), err); err != nil && err.Error() != logged && e.ctx.Err() == nil {
 			logged = err.Error()
 			e.opts.Logger.Error("a background task failed", "error", err)
 		}
 	}
+}
+
+func (e *Edge) purge() error {
+	st := e.state.Load()
+	if !st.Purging {
+		return nil
+	} else if err := e.db.Purge(e.ctx); err != nil {
+		return err
+	}
+	return e.updateMeta(e.ctx, func(m *meta) { m.Purging = e.state.Load().installs != st.installs })
 }
 
 func (e *Edge) noteDamage(err error) {

@@ -16,6 +16,10 @@ import (
 
 var errOutOfOrder = errors.New("the parent sent a frame that does not belong there")
 
+// nowhere is a position at which no parent can resume. An edge that must compare asks for it first,
+// so that it hashes its whole view only for a parent that is in reach and accepts its token.
+var nowhere = []byte{0}
+
 // A pull is one request for changes, and its answer. Only a pull changes the view, and there is one at a time.
 type pull struct {
 	e       *Edge
@@ -27,17 +31,18 @@ type pull struct {
 	comparison *comparison  // until its install
 	changes    wire.Changes // since the last commit, outside a comparison
 	stable     causal.Clock // by stream, what the parent has said may leave the outbox
-	worked     bool         // some frame of records, or a commit, has been taken
+	committed  bool
+	worked     bool // some frame of records, or a commit, has been taken
 }
 
 // run resumes if it can, and compares otherwise. It always ends with an error.
 func (p *pull) run() (err error) {
 	e, st := p.e, p.e.state.Load()
-	if st.Parent != 0 && slices.Equal(st.Installed, p.grant.prefixes) && len(viewTable.holes(e.db.Tree)) == 0 && !disk.Exists(e.opts.FS, e.path(stageDir)) {
-		if err := p.request(wire.Pull{Position: st.cursor.resume}); refusalOf(err).Code != "compare_required" {
-			return err
-		}
-	} else if err := e.link.probe(p.ctx, p.address); err != nil { // hashing the whole view is too much to do for each attempt of an outage
+	position := st.cursor.resume
+	if st.Parent == 0 || !slices.Equal(st.Installed, p.grant.prefixes) || len(viewTable.holes(e.db.Tree)) > 0 {
+		position = nowhere
+	}
+	if err := p.request(wire.Pull{Position: position}); refusalOf(err).Code != "compare_required" {
 		return err
 	}
 	if p.comparison, err = e.beginComparison(p.ctx, p.grant.prefixes); err != nil {
@@ -160,7 +165,11 @@ func (p *pull) commit(c wire.Commit) (err error) {
 	default:
 		err = p.e.update(p.ctx, func() error { return p.e.apply(p.ctx, p.changes, c) })
 	}
-	if err == nil {
+	if err == nil && !p.committed { // whatever has been staged is now either installed or out of date
+		err = disk.RemoveAll(p.e.opts.FS, p.e.path(stageDir))
+		p.e.link.endGreeting()
+	}
+	if p.committed = true; err == nil {
 		p.changes, p.comparison, p.worked = nil, nil, true
 		p.e.link.note(func(s *linkState) {
 			*s = linkState{address: s.address, parent: s.parent, following: true, lag: time.Duration(c.LagMS) * time.Millisecond}

@@ -10,6 +10,9 @@ import (
 	"depotledger.example/depot/internal/engine"
 )
 
+// runMember makes all of an edge's runs those of one member, whose sessions' positions can then be compared.
+const runMember = 1
+
 // beginRun ends the last run at a position, and draws a new run and new streams. It needs the write lock.
 //
 // Nothing shows that a disk or a machine has been restored. But its other life went on in the last run and its streams,
@@ -18,7 +21,7 @@ func (e *Edge) beginRun(ctx context.Context, b *db.Batch, next state, end uint64
 	if next.Run != 0 {
 		b.Put(runTable.origin(next.Run), codec.AppendUint(nil, end))
 	}
-	next.Run, next.Began = causal.Origin(max(e.opts.Random(), 1)), max(next.Began+1, uint64(time.Now().UnixMicro()))
+	next.Run, next.Began = causal.NewOrigin(runMember, e.opts.Random()), max(next.Began+1, uint64(time.Now().UnixMicro()))
 	next.floor = next.position + 1
 	next.meta.save(b)
 	clear(e.open)

@@ -32,6 +32,8 @@ type meta struct {
 	Revoked   map[string]bool            `json:"revoked"`
 	// Rebuilding says that the overlays are yet to be worked out again. No record may be read meanwhile.
 	Rebuilding bool `json:"rebuilding"`
+	// Purging says that the prefixes have been narrowed, and that old files may still hold the other records for a thief to find.
+	Purging bool `json:"purging"`
 
 	// Era is that of new idempotency records. Until DoubtUntil begins, some that are owed may be missing.
 	Era        uint64 `json:"era"`

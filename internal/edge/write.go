@@ -27,6 +27,9 @@ var errGapInFlight = fmt.Errorf("%w: %v", engine.ErrOutcomeUnknown, engine.ErrTi
 // On any error but ErrOutcomeUnknown, this call has written nothing.
 func (e *Edge) Write(ctx context.Context, after engine.Session, req kv.Request) (results []kv.Result, _ engine.Session, refusal error) {
 	arrived := e.gaps.Look()
+	if e.state.Load().mayBeRetry(req) {
+		<-e.link.greeting.Done() // whose receipts show whether the disk has been restored, and so lacks the record of the first attempt
+	}
 	var st *state
 	err := e.update(ctx, func() error {
 		if err := e.state.Load().admit(e.db.Tree, after); err != nil {

@@ -25,11 +25,11 @@ func TestAWriteIsShownAtOnceAndReachesEverySiteUnderItsEdgesName(t *testing.T) {
 		y.settle()
 		for _, reader := range []crew{q, y.at(y.c), y.crew(siding.Client())} {
 			if s := reader.get(wagon).Siblings; len(s) != 1 || string(s[0].Value) != "new" || s[0].Member != "quarry" || s[0].Author != "crew" {
-				t.Errorf("a reader is shown %+v", s)
+				y.T.Errorf("a reader is shown %+v", s)
 			}
 		}
 		if made := q.get(wagon); made.ETag != pending.ETag || made.Siblings[0].Dot != pending.Siblings[0].Dot {
-			t.Errorf("being made changed %+v to %+v", pending, made)
+			y.T.Errorf("being made changed %+v to %+v", pending, made)
 		}
 		q.put(wagon, "newer", pending.Context)
 		y.settle()
@@ -53,7 +53,7 @@ func TestAnOfflineWriteConflictsWithWhatItHadNotSeen(t *testing.T) {
 		q.wantSameAs(b, held...)
 		page, err := q.ScanDocsPage(q.ctx, client.Query{ConflictsOnly: true})
 		if err != nil || len(page.Items) != 1 || y.quarry.Status().Conflicts != 1 {
-			t.Errorf("the edge lists %d conflicts and counts %d: %v", len(page.Items), y.quarry.Status().Conflicts, err)
+			y.T.Errorf("the edge lists %d conflicts and counts %d: %v", len(page.Items), y.quarry.Status().Conflicts, err)
 		}
 	})
 }
@@ -89,7 +89,7 @@ func TestAnEdgeAnswersAsAMemberDoes(t *testing.T) {
 				y.settle()
 				made := &twin{crew: y.at(y.c), prefix: "wagon/"}
 				if want := member.all(); atEdge.all() != want || made.all() != want {
-					t.Errorf("the member's own writes left\n%s\nthe edge's left\n%s\nand the edge shows\n%s", want, made.all(), atEdge.all())
+					y.T.Errorf("the member's own writes left\n%s\nthe edge's left\n%s\nand the edge shows\n%s", want, made.all(), atEdge.all())
 				}
 			})
 		})
@@ -189,7 +189,7 @@ func TestAnEdgeRefusesWhatItDoesNotHoldOrOffer(t *testing.T) {
 		q.refused(client.ErrBadContext)(q.Put(q.ctx, wagon, []byte("x"), a.get(wagon).Context))
 		q.refused(client.ErrBadContext)(a.Put(q.ctx, wagon, []byte("x"), q.get(wagon).Context))
 		if all := q.contents(""); !slices.Equal(all, []string{`wagon/7 ["worn"]`}) || y.quarry.Status().Edge.Outbox != 0 {
-			t.Errorf("the edge shows %q, with %+v", all, y.quarry.Status().Edge)
+			y.T.Errorf("the edge shows %q, with %+v", all, y.quarry.Status().Edge)
 		}
 	})
 }
@@ -238,7 +238,7 @@ func TestScansJoinTheViewAndTheOutboxPageByPage(t *testing.T) {
 				got = append(got, item.Key)
 			}
 			if !slices.Equal(got, want) {
-				t.Errorf("pages of %d give %q, want %q", limit, got, want)
+				y.T.Errorf("pages of %d give %q, want %q", limit, got, want)
 			}
 		}
 	})
@@ -303,7 +303,7 @@ func TestARetryGetsTheFirstAnswerAfterAPowerCutAndANarrowing(t *testing.T) {
 		y.quarry.SetPrefixes("wagon/")
 		y.Rounds(590)
 		if again, err := take(3); err != nil || again != first {
-			t.Errorf("the retry got %+v, %v; want %+v", again, err, first)
+			y.T.Errorf("the retry got %+v, %v; want %+v", again, err, first)
 		}
 		q.refused(client.ErrIdempotencyMismatch)(take(4))
 		y.at(y.b).wantCount(3)

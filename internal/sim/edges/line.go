@@ -3,6 +3,7 @@ package edges
 import (
 	"context"
 	"io"
+	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 
 // lineDelay is how long a request takes to arrive.
 const lineDelay = 5 * time.Millisecond
+
+const unlimited = math.MaxInt
 
 // A server is one life of a member or an edge. The zero server is down.
 type server struct {
@@ -47,7 +50,7 @@ func (l *Line) SetCut(host string, cut bool) {
 	}
 }
 
-// BreakNext has the next call of a path served, and its connection reset once its answer has had some bytes.
+// BreakNext resets the connection of the next call of a path that succeeds, once its answer has had some bytes.
 func (l *Line) BreakNext(path string, bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -68,7 +71,7 @@ func (l *Line) takeBudget(path string) int {
 	defer l.mu.Unlock()
 	bytes, limited := l.budget[path]
 	if delete(l.budget, path); !limited {
-		return 1 << 60
+		return unlimited
 	}
 	return bytes
 }
@@ -85,7 +88,7 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	body, pipe := io.Pipe()
-	a := &answer{header: http.Header{}, pipe: pipe, began: make(chan *http.Response, 1), budget: l.takeBudget(r.URL.Path), alive: to.alive, end: cancel}
+	a := &answer{header: http.Header{}, pipe: pipe, began: make(chan *http.Response, 1), budget: unlimited, takeBudget: func() int { return l.takeBudget(r.URL.Path) }, alive: to.alive, end: cancel}
 	a.silenced = func() bool {
 		_, now := l.state(r.URL.Host)
 		return now != cuts
@@ -140,7 +143,8 @@ type answer struct {
 	pipe            *io.PipeWriter
 	began           chan *http.Response // is given nil if the connection is reset first
 	begun           bool
-	budget          int
+	budget          int // the bytes after which it is broken off
+	takeBudget func() int
 	alive, silenced func() bool
 	end             context.CancelFunc
 }
@@ -166,8 +170,11 @@ func (a *answer) serve(handler http.Handler, r *http.Request) {
 func (a *answer) Header() http.Header { return a.header }
 
 func (a *answer) WriteHeader(status int) {
-	switch begun := a.begun; {
-	case begun || a.silenced():
+	if !a.begun && status == http.StatusOK {
+		a.budget = a.takeBudget()
+	}
+	switch {
+	case a.begun || a.silenced():
 	case !a.alive() || a.budget <= 0:
 		a.began <- nil
 	default:

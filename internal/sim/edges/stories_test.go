@@ -50,7 +50,7 @@ func TestAWriteToABusyKeyCostsNoMoreAsTheOutboxGrows(t *testing.T) {
 			return (y.quarry.Status().LogBytes - before) / int64(writes)
 		}
 		if early, _, late := logged(200), logged(1000), logged(200); late > early*5/4 || len(seen) > 200 {
-			t.Errorf("a write logged %d bytes, and later %d, with a context of %d", early, late, len(seen))
+			y.T.Errorf("a write logged %d bytes, and later %d, with a context of %d", early, late, len(seen))
 		}
 		y.quarry.Reach(y.a)
 		y.settle()
@@ -70,7 +70,7 @@ func TestACutOffHomeDelaysOnlyTheKeysThatArePendingThere(t *testing.T) {
 		c.want("wagon/8", "free")
 		c.want(wagon)
 		if s := y.quarry.Status().Edge; s.Pending != 2 || !y.quarry.Says("writes_waiting") || s.Waiting[0].Home != "a" {
-			t.Fatalf("the status is %+v", s)
+			y.T.Fatalf("the status is %+v", s)
 		}
 		y.a.Start()
 		y.settle()
@@ -119,7 +119,7 @@ func TestAWriteThatItsHomeLosesIsMadeAgainOnce(t *testing.T) {
 		y.Rounds(10)
 		q.want("wagon/8", "dies with the disk")
 		if s := y.quarry.Status().Edge; s.Pending != 0 || s.Outbox != 2 {
-			t.Fatalf("the status is %+v", s)
+			y.T.Fatalf("the status is %+v", s)
 		}
 		y.a.Wipe()
 		y.Heal()
@@ -149,13 +149,13 @@ func TestARestoredEdgeRefusesItsOtherLifeAndRepeatsNothing(t *testing.T) {
 
 		y.quarry.Restore(image)
 		fresh := y.atQuarry()
+		q.refused(client.ErrOutcomeUnknown)(retry(fresh))
 		for range 20 { // past the positions of the other life
 			fresh.add(100)
 		}
 		y.settle()
 		q.refused(client.ErrSessionLost)(q.Get(q.ctx, wagon))
 		q.refused(client.ErrContextRequired)(fresh.Put(q.ctx, "wagon/8", nil, late))
-		q.refused(client.ErrOutcomeUnknown)(retry(fresh))
 		fresh.put(wagon, "replaced", early)
 		y.settle()
 		y.at(y.b).wantCount(2011)
@@ -190,7 +190,7 @@ func TestAGapInTimeEndsTheStreamAndKeepsTheSession(t *testing.T) {
 		first, second := stream(), stream()
 		y.quarry.Suspend(time.Hour)
 		if third := stream(); first != second || second == third {
-			t.Errorf("the streams are %s, %s and, after the gap, %s", first, second, third)
+			y.T.Errorf("the streams are %s, %s and, after the gap, %s", first, second, third)
 		}
 	})
 }
@@ -217,13 +217,13 @@ func TestAComparisonShowsNothingUntilItEndsAndResumesAfterACut(t *testing.T) {
 		y.Rounds(1)
 		y.quarry.Restart()
 		if shown := q.contents("wagon/"); len(shown) != 1 {
-			t.Fatalf("half a comparison shows %d records", len(shown))
+			y.T.Fatalf("half a comparison shows %d records", len(shown))
 		}
 		q.want(numbered(0), "old")
 		y.quarry.MoveTo(y.b)
 		q.wantSameAs(c, held...)
 		if received := y.quarry.Line.Received.Load() - before; received > whole*5/4 {
-			t.Errorf("records of about %d bytes took %d", whole, received)
+			y.T.Errorf("records of about %d bytes took %d", whole, received)
 		}
 	})
 }
@@ -286,7 +286,7 @@ func TestChangedPrefixesLoseNoWriteAndLeaveNoOtherRecordOnTheDisk(t *testing.T) 
 		q.refused(client.ErrSyncing)(q.Get(q.ctx, "yard/1"))
 		q.put(wagon, "still held", "")
 		if !y.onDisk("once granted") {
-			t.Fatal("the search finds no record at all")
+			y.T.Fatal("the search finds no record at all")
 		}
 		y.quarry.Restart()
 		y.quarry.Reach(y.a)
@@ -294,7 +294,7 @@ func TestChangedPrefixesLoseNoWriteAndLeaveNoOtherRecordOnTheDisk(t *testing.T) 
 		c.wantCount(3)
 		q.want("yard/1", "granted later")
 		if y.onDisk("never granted") || y.onDisk("once granted") {
-			t.Error("the disk has a record from outside the prefixes")
+			y.T.Error("the disk has a record from outside the prefixes")
 		}
 		y.quarry.SetPrefixes(held...)
 		y.settle()
@@ -312,7 +312,7 @@ func TestARevokedEdgeKeepsItsWritesUntilItHasANewToken(t *testing.T) {
 		y.Rounds(20)
 		q.want("wagon/8")
 		if s := y.quarry.Status().Edge; s.Linked || len(s.Waiting) != 1 || !strings.Contains(s.Waiting[0].Reason, "revoked") {
-			t.Fatalf("the status is %+v", s)
+			y.T.Fatalf("the status is %+v", s)
 		}
 		y.quarry.SetPrefixes(held...)
 		y.settle()
@@ -344,7 +344,7 @@ func TestAWriteThatReplacesALostOneWaitsUntilItIsUnblocked(t *testing.T) {
 			listed = append(listed, fmt.Sprintf("%s %t %s", entry.Home, entry.Pending, entry.Writes[0].Value))
 		}
 		if fmt.Sprint(listed) != "[a true its successor]" {
-			t.Errorf("the outbox lists %q", listed)
+			y.T.Errorf("the outbox lists %q", listed)
 		}
 		y.Must(outbox.Unblock())
 		y.settle()
@@ -366,7 +366,7 @@ func TestDamagedRecordsAreFetchedAgainAndNoOthers(t *testing.T) {
 		y.settle()
 		s, received := y.quarry.Status(), y.quarry.Line.Received.Load()-before
 		if s.Damage.Found == 0 || s.Damage.Ranges != 0 || received > records*valueBytes/20 {
-			t.Errorf("the damage is %+v, after %d bytes", s.Damage, received)
+			y.T.Errorf("the damage is %+v, after %d bytes", s.Damage, received)
 		}
 		y.quarry.Restart()
 		y.atQuarry().wantSameAs(y.at(y.a), held...)
@@ -386,7 +386,7 @@ func TestADamagedLogLosesNoWrite(t *testing.T) {
 		y.quarry.Disk.Flip(y.quarry.Disk.Files("log/window")[0].Path, 8000)
 		y.quarry.Start()
 		if y.quarry.Status().State != "syncing" {
-			t.Fatal("the edge answers from a view that has gone backwards")
+			y.T.Fatal("the edge answers from a view that has gone backwards")
 		}
 		y.quarry.Restart()
 		y.quarry.Reach(y.a)
@@ -424,7 +424,7 @@ func TestAnEdgeWhoseDiskHasFailedStillSendsItsWrites(t *testing.T) {
 		y.Rounds(60)
 		y.at(y.b).wantCount(1)
 		if !y.quarry.Says("disk_failed") {
-			t.Errorf("the status says %+v", y.quarry.Status().Conditions)
+			y.T.Errorf("the status says %+v", y.quarry.Status().Conditions)
 		}
 	})
 }
