@@ -3,6 +3,7 @@
 package clients_test
 
 import (
+	"strings"
 	"testing"
 
 	"depotledger.example/depot/internal/lab/cluster"
@@ -15,13 +16,15 @@ func TestEveryClientPassesTheSuiteAtAnEdge(t *testing.T) {
 			t.Parallel()
 			s := newStage(t)
 			quarry, siding := s.startEdge(t, "quarry", ""), s.startEdge(t, "siding", "wagon/")
-			s.proxy, s.Token = newProxy(t, quarry.URL), quarry.Token
+			token, err := s.Depot(t.Context(), "token", "create", "--cluster", s.AdminDir()+"/..", "--edge", "quarry", "--name", "admin", "--rights", "read,write")
+			must(t, err)
+			s.proxy, s.Token = newProxy(t, quarry.URL), strings.TrimSpace(string(token))
 			d := start(t, s)
 			for _, story := range []struct {
 				name string
 				tell func(*user)
 			}{
-				{"values", values}, {"documents", documents}, {"pages", pages}, {"conditional batches", conditionalBatches}, {"many reads", manyReads},
+				{"values", values}, {"documents", documents}, {"scans", func(u *user) { scans(u) }}, {"conditional batches", conditionalBatches}, {"many reads", manyReads},
 				{"claims", claims}, {"tidied paths", tidiedPaths}, {"numbered fields", numberedFields}, {"partial reads", partialReads},
 				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals},
 				{"keys that are not held", func(u *user) {

@@ -220,8 +220,13 @@ func pauses(u *user) {
 
 func pages(u *user) {
 	position := u.do(request{Call: "changes", After: "now"}).Next
+	keys := scans(u)
+	u.want("changes", slices.Compact(u.do(request{Call: "changes", Key: "page & ", After: position}).Keys), keys)
+}
+
+// scans writes some keys, which it returns, and lists them in every way.
+func scans(u *user) (keys []string) {
 	var ops []request
-	var keys []string
 	for i := range 5 {
 		keys = append(keys, fmt.Sprint("page & ", i))
 		ops = append(ops, request{Call: "put", Key: keys[i], Value: []byte{0xff}}, request{Call: "patch", Key: keys[i], Patch: raw(`{"a":1}`)})
@@ -241,7 +246,7 @@ func pages(u *user) {
 			u.want("a scan backwards to a bound", found.Keys, []string{keys[4], keys[3], keys[2]})
 		}
 	}
-	u.want("changes", slices.Compact(u.do(request{Call: "changes", Key: "page & ", After: position}).Keys), keys)
+	return keys
 }
 
 func manyReads(u *user) {

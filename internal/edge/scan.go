@@ -55,7 +55,7 @@ type scan struct {
 }
 
 func (s *scan) gather(prefixes []string) error {
-	if false {
+	if s.q.Reverse {
 		slices.Reverse(prefixes)
 	}
 	for _, prefix := range prefixes {
@@ -77,7 +77,7 @@ func (s *scan) walk(keys store.Range) error {
 	if keys.From >= keys.To {
 		return nil
 	}
-	both := pair{lower: s.tree.Walk(), upper: s.tree.Walk(), reverse: false}
+	both := pair{lower: s.tree.Walk(), upper: s.tree.Walk(), reverse: s.q.Reverse}
 	defer both.close()
 	both.seek(viewTable, overlayTable, keys)
 	for both.next() {

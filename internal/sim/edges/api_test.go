@@ -231,15 +231,17 @@ func TestScansJoinTheViewAndTheOutboxPageByPage(t *testing.T) {
 				q.put(numbered(i), "x", "")
 			}
 		}
-		for _, limit := range []int{1, 7, 100} {
+		for i, limit := range []int{1, 1, 7, 7, 100, 100} {
 			var got []string
-			for item, err := range q.Scan(q.ctx, client.Query{PageSize: limit}) {
+			query := client.Query{PageSize: limit, Reverse: i%2 == 1}
+			for item, err := range q.Scan(q.ctx, query) {
 				q.must(err)
 				got = append(got, item.Key)
 			}
 			if !slices.Equal(got, want) {
-				y.T.Errorf("pages of %d give %q, want %q", limit, got, want)
+				y.T.Errorf("%+v gives %q, want %q", query, got, want)
 			}
+			slices.Reverse(want)
 		}
 	})
 }
