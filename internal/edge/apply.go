@@ -128,7 +128,7 @@ func (e *Edge) noteOtherLife(b *db.Batch, next *state, id causal.Origin, s strea
 	}
 	next.DoubtUntil = next.Era + erasKept
 	next.meta.save(b)
-	maps.DeleteFunc(e.open, func(_ causal.MemberID, last causal.Dot) bool { return last.Origin == id })
+	maps.DeleteFunc(e.open, func(_ lane, last causal.Dot) bool { return last.Origin == id })
 	if s.released < s.last { // it keeps what it has, until that is stable
 		s.made = s.last
 		return s

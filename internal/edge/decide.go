@@ -65,7 +65,7 @@ type delivery struct {
 
 	due     time.Time // no push begins before this
 	pause   time.Duration
-	singly  bool   // a push was refused, so the next has one operation, to get as far as the one at fault
+	singly  bool   // the next push has one operation: to find the one at fault, or just to hear how far the home is
 	detour  bool   // the last push failed, so the next goes the other way: by the parent, or straight to the home
 	held    bool   // the home has all that was sent, and is waiting for another stream's operation
 	waiting string // why the last push did not get through
@@ -77,7 +77,7 @@ func (d delivery) observed(receipt uint64, installed bool, now time.Time) delive
 		d.receipt, d.movedAt = receipt, now
 	}
 	if installed || receipt > d.sent || now.Sub(d.movedAt) >= receiptWait {
-		d.sent = receipt
+		d.sent, d.singly = receipt, receipt < d.sent
 	}
 	return d
 }
@@ -105,7 +105,7 @@ func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.
 			d.pause = 0
 		}
 		// What is held is not sent over and over: one operation is enough to learn that the wait is over.
-		d.sent, d.singly, d.waiting = max(min(pushed.Made, last), d.receipt), short, pushed.Waiting
+		d.sent, d.singly, d.waiting = max(pushed.Made, d.receipt), short, pushed.Waiting
 	}
 	if err != nil || short {
 		d.pause = nextRetry(d.pause)

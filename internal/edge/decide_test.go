@@ -62,9 +62,9 @@ func TestWhatIsPushedAfterEachAnswer(t *testing.T) {
 		"a refusal":                {err: &refusal{Status: 403}, after: time.Second, size: 1},
 		"no answer":                {err: errors.New("reset"), after: time.Second, size: last},
 		"no answer, but a receipt": {err: errors.New("reset"), receipt: 6, after: time.Second, sent: 6, size: 4},
-		"an install lacks them":    {made: 6, receipt: 2, installed: true, after: time.Second, sent: 2, size: 8},
-		"no receipt comes":         {made: 6, after: receiptWait, size: last},
-		"more than were sent":      {made: 99, after: time.Second, sent: 6, size: 4},
+		"an install lacks them":    {made: 6, receipt: 2, installed: true, after: time.Second, sent: 2, size: 1},
+		"no receipt comes":         {made: 6, after: receiptWait, size: 1},
+		"more than were sent":      {made: 9, after: time.Second, sent: 9, size: 1},
 	} {
 		d := delivery{}.observed(0, false, noon).answered(6, wire.Pushed{Made: c.made}, c.err, pushGap(600), noon)
 		d = d.observed(c.receipt, c.installed, noon.Add(c.after))
@@ -74,13 +74,17 @@ func TestWhatIsPushedAfterEachAnswer(t *testing.T) {
 	}
 }
 
-func TestAnOperationFollowsOnlyPendingOnesToAFormerParent(t *testing.T) {
+func TestTheFreeStreamTakesNoOperationThatWouldWaitForAnother(t *testing.T) {
 	const former, parent causal.MemberID = 1, 2
-	outbox := streams{10: {home: former, last: 5, made: 3}, 20: {home: parent, last: 5}}
-	for want, cases := range map[causal.MemberID][]causal.Clock{former: {{10: 4}, {10: 5, 20: 1}}, parent: {{}, {10: 3}, {20: 5}, {30: 1}}} {
+	outbox := streams{10: {home: former, last: 5, made: 3}, 20: {home: parent, last: 5}, 30: {home: parent, last: 5}}
+	for want, cases := range map[lane][]causal.Clock{
+		{former, true}:  {{10: 4}, {10: 5, 20: 1, 30: 1}},
+		{parent, true}:  {{30: 1}, {10: 3, 20: 1, 30: 5}},
+		{parent, false}: {{}, {10: 3}, {20: 5}, {40: 1}},
+	} {
 		for _, earlier := range cases {
-			if got := outbox.homeFor(earlier, parent); got != want {
-				t.Errorf("after %v the home is %d, want %d", earlier, got, want)
+			if got := outbox.laneFor(earlier, lane{home: parent}, 20); got != want {
+				t.Errorf("after %v the lane is %v, want %v", earlier, got, want)
 			}
 		}
 	}

@@ -44,7 +44,7 @@ type Edge struct {
 	clock causal.Clock // the view's; it changes with a commit, and is read as the tree is
 
 	// These need the write lock.
-	open      map[causal.MemberID]causal.Dot // by home, the last label of the stream that takes new operations
+	open      map[lane]causal.Dot // the last label of each lane's stream
 	gapsAtRun timegap.Gaps
 
 	link   link
@@ -61,7 +61,7 @@ type Edge struct {
 // Open opens or makes the edge's data folder, and begins to call its parents. It needs no link.
 func Open(opts Options) (_ *Edge, err error) {
 	opts.setDefaults()
-	e := &Edge{opts: opts, started: time.Now(), merging: signal.NewMutex(), open: map[causal.MemberID]causal.Dot{}}
+	e := &Edge{opts: opts, started: time.Now(), merging: signal.NewMutex(), open: map[lane]causal.Dot{}}
 	g, err := opts.readGrant()
 	if err = cmp.Or(opts.Check(), err); err != nil {
 		return nil, err

@@ -15,10 +15,11 @@ import (
 
 // An Outbox is that of a data folder at one moment, as an operator reads it. The edge may be running or not.
 type Outbox struct {
-	files vfs.FS
-	dir   string
-	db    *db.DB
-	state *state
+	files  vfs.FS
+	dir    string
+	db     *db.DB
+	state  *state
+	damage error // of the state, which may then lack some streams
 }
 
 // An Entry is one operation of an Outbox.
@@ -47,10 +48,7 @@ func ReadOutbox(files vfs.FS, dir string) (o *Outbox, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if o.state, _, err = loadState(o.db); err != nil {
-		o.Close()
-		return nil, err
-	}
+	o.state, _, o.damage = loadState(o.db)
 	return o, nil
 }
 
@@ -60,6 +58,9 @@ func (o *Outbox) Close() { _ = o.db.Close() } // nothing was written
 // Entries yields the operations in the order in which they were written, and an error for each that cannot be read.
 func (o *Outbox) Entries() iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
+		if o.damage != nil && !yield(Entry{}, o.damage) {
+			return
+		}
 		outbox := o.state.outbox
 		for op, err := range operations(o.db.Tree, outbox) {
 			home := o.state.memberName(outbox[op.label.Origin].home)

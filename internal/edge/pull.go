@@ -49,6 +49,9 @@ func (p *pull) run() (err error) {
 		return err
 	}
 	defer p.comparison.close()
+	if err := p.comparison.checkRoom(); err != nil {
+		return err
+	}
 	hashes, err := p.comparison.hashes()
 	if err != nil {
 		return err
@@ -148,8 +151,8 @@ func (p *pull) stage(changes wire.Changes) error {
 	} else if p.comparison == nil {
 		p.changes = append(p.changes, changes...)
 		return nil
-	} else if p.e.db.Volume.Full() { // what is left is for following, whose receipts let the outbox go
-		return db.ErrFull
+	} else if err := p.comparison.checkRoom(); err != nil {
+		return err
 	}
 	p.worked = p.worked || len(changes) > 0
 	p.e.link.note(func(s *linkState) { s.staged += uint64(len(changes)) })

@@ -59,15 +59,24 @@ func (all streams) pending(label causal.Dot) bool {
 	return s.made < label.Counter && label.Counter <= s.last
 }
 
-// homeFor chooses the member that will make a new operation, given the outbox's latest operations on its keys.
+// A lane says which of a run's streams takes an operation.
+type lane struct {
+	home causal.MemberID
+	// follows says that its operations may wait for pending ones in other streams.
+	follows bool
+}
+
+// laneFor chooses that of a new operation, given the outbox's latest operations on its keys. free is the parent's lane
+// that follows no other, and freeStream its stream.
 //
-// The operation must wait for those. If one is pending at a former parent, it goes there too,
-// so that it does not hold up the present parent's stream, and with it every other key.
-func (all streams) homeFor(earlier causal.Clock, parent causal.MemberID) causal.MemberID {
+// A stream is made in order, so an operation that waits holds up every later one. The free stream therefore takes none that would
+// wait for another stream, which may be stuck. If that one's home is a former parent, the operation goes there too.
+func (all streams) laneFor(earlier causal.Clock, free lane, freeStream causal.Origin) lane {
+	chosen := free
 	for _, label := range earlier.Dots() {
-		if home := all[label.Origin].home; all.pending(label) && home != parent {
-			return home
+		if all.pending(label) && label.Origin != freeStream && chosen.home == free.home {
+			chosen = lane{all[label.Origin].home, true}
 		}
 	}
-	return parent
+	return chosen
 }

@@ -87,7 +87,7 @@ func (e *Edge) accept(ctx context.Context, req kv.Request, arrived timegap.Gaps)
 	if err := e.commit(ctx, d.batch, d.next); err != nil {
 		return nil, e.explain(err)
 	}
-	e.open[d.next.outbox[d.op.label.Origin].home] = d.op.label
+	e.open[d.lane] = d.op.label
 	e.written.Add(uint64(len(req.Ops)))
 	return results, nil
 }
@@ -119,6 +119,7 @@ func (e *Edge) meetPreconditions(ctx context.Context, st *state, ops []kv.Op) ([
 // A draft is a request on its way to being an operation.
 type draft struct {
 	e     *Edge
+	lane  lane
 	op    operation
 	batch *db.Batch
 	next  state // has the operation in its outbox
@@ -138,15 +139,16 @@ func (e *Edge) beginDraft(st *state, req kv.Request) (*draft, error) {
 		}
 		earlier.Join(o.last)
 	}
-	home := st.outbox.homeFor(earlier, st.Parent)
-	label, begun := e.open[home]
+	free := lane{home: st.Parent}
+	chosen := st.outbox.laneFor(earlier, free, e.open[free].Origin)
+	label, begun := e.open[chosen]
 	if !begun {
 		label.Origin = wire.NewStream(e.opts.Name, e.opts.Random())
 	}
-	d := &draft{e: e, batch: &db.Batch{Own: true}, next: *st}
+	d := &draft{e: e, lane: chosen, batch: &db.Batch{Own: true}, next: *st}
 	s, held := st.outbox[label.Origin]
 	if !held {
-		s = stream{home: home, made: label.Counter, released: label.Counter}
+		s = stream{home: chosen.home, made: label.Counter, released: label.Counter}
 		d.batch.Put(tokenTable.origin(label.Origin), []byte(g.token))
 	}
 	label.Counter++

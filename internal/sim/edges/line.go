@@ -32,6 +32,8 @@ type Line struct {
 	world *World
 	find  func(host string) server
 
+	refused atomic.Value // a path
+
 	mu     sync.Mutex
 	cut    map[string]bool // by host
 	cuts   map[string]int  // how often each has been cut
@@ -60,6 +62,9 @@ func (l *Line) BreakNext(path string, bytes int) {
 	l.budget[path] = bytes
 }
 
+// Refuse keeps every call of one path from arriving, until it is given another.
+func (l *Line) Refuse(path string) { l.refused.Store(path) }
+
 func (l *Line) state(host string) (cut bool, cuts int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -83,7 +88,7 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	cut, cuts := l.state(r.URL.Host)
 	to := l.find(r.URL.Host)
-	if cut || to.handler == nil {
+	if cut || l.refused.Load() == r.URL.Path || to.handler == nil {
 		return nil, syscall.ECONNREFUSED
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -144,7 +149,7 @@ type answer struct {
 	began           chan *http.Response // is given nil if the connection is reset first
 	begun           bool
 	budget          int // the bytes after which it is broken off
-	takeBudget func() int
+	takeBudget      func() int
 	alive, silenced func() bool
 	end             context.CancelFunc
 }

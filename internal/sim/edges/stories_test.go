@@ -428,3 +428,94 @@ func TestAnEdgeWhoseDiskHasFailedStillSendsItsWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestAPowerCutTakesBackNothingThatAnEdgeHasShown(t *testing.T) {
+	story(t, func(y yard) {
+		q := y.atQuarry()
+		for _, value := range []string{"1", "2", "3"} {
+			y.quarry.MoveTo(y.a)
+			y.at(y.a).replace(wagon, value)
+			y.Sleep(300 * time.Millisecond)
+			q.want(wagon, value)
+			y.quarry.Reach()
+			y.quarry.Restart()
+			q.want(wagon, value)
+		}
+	})
+}
+
+func TestAnEdgePushesNoWriteThatAPowerCutCouldForget(t *testing.T) {
+	story(t, func(y yard) {
+		q, answered := y.atQuarry(), make(chan error)
+		y.quarry.Disk.HangSyncs("log")
+		go func() {
+			_, err := q.Patch(q.ctx, stock, json.RawMessage(`{"n":{"$inc":1}}`), "")
+			answered <- err
+		}()
+		y.Rounds(5)
+		y.quarry.Reach()
+		y.quarry.PowerCut(0)
+		y.quarry.Disk.Mend()
+		y.quarry.Start()
+		y.Must(<-answered) // by a retry
+		y.quarry.Reach(y.a)
+		y.settle()
+		y.at(y.b).wantCount(1)
+	})
+}
+
+func TestAWriteThatNoTokenAllowsHoldsUpOnlyItsOwnKeys(t *testing.T) {
+	story(t, func(y yard) {
+		q, a := y.atQuarry(), y.at(y.a)
+		y.quarry.Reach()
+		_, err := q.Batch(q.ctx, []client.Op{{Key: wagon, Value: []byte("first")}, {Key: "stock/1", Value: []byte("first")}})
+		q.must(err)
+		a.must(a.RevokeToken(a.ctx, y.quarry.TokenID))
+		y.quarry.SetPrefixes("wagon/")
+		y.quarry.Await("take up its new token", func(s edge.SyncStatus) bool { return len(s.Prefixes) == 1 })
+		y.quarry.MoveTo(y.a)
+		q.replace(wagon, "second")
+		q.put("wagon/8", "free", "")
+		y.Rounds(20)
+		a.want("wagon/8", "free")
+		a.want(wagon)
+		y.quarry.SetPrefixes(held...)
+		y.settle()
+		a.want(wagon, "second")
+		a.want("stock/1", "first")
+	})
+}
+
+func TestAComparisonThatWouldNotFitLeavesRoomForWrites(t *testing.T) {
+	story(t, func(y yard) {
+		y.quarry.Reach()
+		y.at(y.b).fill(0, 20_000)
+		y.quarry.Disk.SetCapacity(y.quarry.Disk.Used() + 3<<20)
+		y.quarry.Reach(y.b)
+		y.quarry.Await("find no room", func(s edge.SyncStatus) bool { return strings.Contains(s.Failure, "no room") })
+		y.Rounds(30)
+		y.atQuarry().add(1)
+		y.quarry.Disk.Mend()
+		y.settle()
+		y.atQuarry().wantSameAs(y.at(y.b), held...)
+	})
+}
+
+func TestWritesThatArePendingAgainShowAsTheyDid(t *testing.T) {
+	story(t, func(y yard) {
+		q := y.atQuarry()
+		q.patch(wagon, `{"pads":"worn"}`, "")
+		y.settle()
+		y.Partition(y.a)
+		for _, patch := range []string{`{"pads":"new","n":{"$inc":1}}`, `{"load":"coal"}`} {
+			q.patch(wagon, patch, q.doc(wagon).Context)
+			y.Rounds(3) // so that each is in the view before the next
+		}
+		y.quarry.Line.Refuse(wire.PushPath)
+		y.a.Wipe()
+		y.Heal()
+		y.a.Start()
+		y.quarry.Await("learn of the loss", func(s edge.SyncStatus) bool { return s.Pending == 2 })
+		y.atQuarry().wantDoc(wagon, `{"load":"coal","n":1,"pads":"new"}`)
+	})
+}
