@@ -36,8 +36,9 @@ func (c *demoCmd) welcome(t *terminal, d *demo.Demo, binary string) error {
 	depots := d.Depots()
 	here, there := depots[0], depots[1]
 	console := here.URL + "/#token=" + d.Token()
+	edgeConsole := d.Edge().URL + "/#token=" + d.EdgeToken()
 	if c.JSON {
-		return t.json(map[string]any{"console": console, "token": d.Token(), "dir": d.Dir(), "depots": depots})
+		return t.json(map[string]any{"console": console, "token": d.Token(), "dir": d.Dir(), "depots": depots, "edge_console": edgeConsole})
 	}
 	var b strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
@@ -46,6 +47,7 @@ func (c *demoCmd) welcome(t *terminal, d *demo.Demo, binary string) error {
 		line("  %-10s %s", depot.Name, depot.URL)
 	}
 	line("\nThe console, where you can also cut a depot's link:\n\n  %s", console)
+	line("\nThat of %s, an edge of %s that holds a few of the wagons:\n\n  %s", d.Edge().Name, here.Name, edgeConsole)
 	line("\nOr, in another terminal:\n")
 	if _, err := exec.LookPath("depot"); err != nil { // as under go run
 		line("  alias depot=%s", shellWord(binary))

@@ -1,6 +1,6 @@
 //go:build linux
 
-// Package demo runs a small cluster to play with: real depot processes, sample
+// Package demo runs a small cluster to play with: real depot processes, an edge, sample
 // records, a little traffic, and links that the user can cut.
 //
 // The switch for the links is in a front server that the demo puts before each
@@ -43,12 +43,14 @@ type Depot struct {
 type Demo struct {
 	dir     string
 	cluster *cluster.Cluster
+	edge    *cluster.Edge
 	clients []*client.Client
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	mu     sync.Mutex
-	depots []Depot
+	mu      sync.Mutex
+	depots  []Depot
+	edgeCut bool
 }
 
 // Start returns once every depot has the sample records.
@@ -84,6 +86,9 @@ func (d *Demo) start(ctx context.Context, config Config) (err error) {
 	if err := d.cluster.Start(ctx); err != nil {
 		return err
 	}
+	if err := d.startEdge(ctx); err != nil {
+		return err
+	}
 	for _, m := range d.cluster.Members() {
 		c, err := client.New(m.URL, client.Options{Token: d.Token()})
 		if err != nil {
@@ -97,6 +102,9 @@ func (d *Demo) start(ctx context.Context, config Config) (err error) {
 	crews := crews{d.clients, config.Records}
 	if err := crews.stock(ctx); err != nil {
 		return fmt.Errorf("load the sample records: %w", err)
+	}
+	if err := d.awaitEdge(ctx); err != nil {
+		return err
 	}
 	if config.EditsPerSecond > 0 {
 		d.workers.Go(func() { crews.work(ctx, config.EditsPerSecond) })

@@ -96,11 +96,13 @@ func listenNear(firstPort, index int) (net.Listener, error) {
 func (d *Demo) controls() http.Handler {
 	list := func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		json.NewEncoder(w).Encode(map[string]any{"depots": d.Depots()})
+		json.NewEncoder(w).Encode(map[string]any{"depots": d.Depots(), "edge": d.Edge()})
 	}
 	set := func(cut bool) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
-			if name := r.PathValue("name"); !d.setCut(name, cut) {
+			if name := r.PathValue("name"); name == edgeName {
+				d.setEdgeCut(cut)
+			} else if !d.setCut(name, cut) {
 				refuse(w, http.StatusNotFound, client.ErrNotFound, "the demo has no depot called "+name)
 				return
 			}
@@ -111,6 +113,10 @@ func (d *Demo) controls() http.Handler {
 	mux.HandleFunc("GET /demo/depots", list)
 	mux.HandleFunc("POST /demo/depots/{name}/cut", set(true))
 	mux.HandleFunc("POST /demo/depots/{name}/heal", set(false))
+	mux.HandleFunc("POST /demo/edge/token", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		json.NewEncoder(w).Encode(map[string]string{"token": d.EdgeToken()})
+	})
 	return mux
 }
 

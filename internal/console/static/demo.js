@@ -17,7 +17,7 @@ function readProgress(text) {
 
 // useDemo returns null on a real node, which has no /demo/depots.
 export function useDemo(api, here) {
-  const [depots, setDepots] = useState(null);
+  const [{ depots, edge }, setSites] = useState({});
   const [error, setError] = useState(null);
   // The tour's place, and the last edit that the user made to each field at each depot.
   const [progress, setProgress] = useState(() => readProgress(takeFromRoute("tour") ?? recall("tour")));
@@ -25,7 +25,7 @@ export function useDemo(api, here) {
   const absent = useRef(false);
   useTask(async (signal) => {
     while (!signal.aborted && !absent.current) {
-      await api.call("demo/depots", { signal }).then((answer) => setDepots(answer.depots), (error) => (absent.current = error.status === 404));
+      await api.call("demo/depots", { signal }).then(setSites, (error) => (absent.current = error.status === 404));
       await sleep(depotsEveryMs);
     }
   }, []);
@@ -35,7 +35,7 @@ export function useDemo(api, here) {
   const pass = (done) => setProgress((now) => (now.step === done ? { ...now, step: done + 1 } : now));
   const setCut = async (depot, cut) => {
     try {
-      setDepots((await api.call(`demo/depots/${depot.name}/${cut ? "cut" : "heal"}`, { method: "POST" })).depots);
+      setSites(await api.call(`demo/depots/${depot.name}/${cut ? "cut" : "heal"}`, { method: "POST" }));
     } catch (error) {
       return setError(error);
     }
@@ -46,6 +46,8 @@ export function useDemo(api, here) {
   };
   // Each depot is another origin, so the token and the tour's place go along in the fragment.
   const visit = (depot, route) => (depot.name === here ? go(route) : location.assign(`${depot.url}/${link({ ...route, tour: JSON.stringify(progress), token: api.token })}`));
+  // The edge takes only its own tokens, and has no switches, so it gets a tab of its own.
+  const visitEdge = () => api.call("demo/edge/token", { method: "POST" }).then(({ token }) => window.open(`${edge.url}/${link({ token })}`), setError);
   const noteWrite = (item, value) => {
     if (item.key !== tourKey || !value?.changes || progress.step === cutLink || progress.step === outcome) return;
     const made = editsOf(here, item, value.changes);
@@ -53,11 +55,11 @@ export function useDemo(api, here) {
     setProgress((now) => ({ ...now, edits: [...now.edits.filter(stands), ...made] }));
     pass(here === far.name ? editFar : editNear);
   };
-  return { ...progress, depots, near, far, here, error, restart: () => setProgress(start), setCut, visit, noteWrite };
+  return { ...progress, depots, edge, visitEdge, near, far, here, error, restart: () => setProgress(start), setCut, visit, noteWrite };
 }
 
 export function Demo({ api, demo, route }) {
-  const { depots, here, error, step, edits, setCut, visit } = demo;
+  const { depots, edge, visitEdge, here, error, step, edits, setCut, visit } = demo;
   const result = useOutcome(api, edits, step === outcome);
   const steps = tour(demo, route, result), { text, action, run } = steps[step] ?? steps[cutLink];
   return html`<section class="card demo" aria-label="Demo">
@@ -67,8 +69,8 @@ export function Demo({ api, demo, route }) {
       ${action && html`<button class="primary" onClick=${run}>${action}</button>`}
     </div>
     ${step === outcome && html`<${Outcome} ...${result} />`}
-    <ul class="depots">${depots.map((depot) => html`<li key=${depot.name} class=${depot.cut ? "cut" : ""}>
-      <button class="plain" aria-current=${depot.name === here ? "true" : null} aria-label="Go to ${depot.name}" onClick=${() => visit(depot, route)}>${depot.name}</button>
+    <ul class="depots">${[...depots, edge].map((depot) => html`<li key=${depot.name} class=${depot.cut ? "cut" : ""}>
+      <button class="plain" aria-current=${depot.name === here ? "true" : null} aria-label="Go to ${depot.name}" onClick=${() => (depot === edge ? visitEdge() : visit(depot, route))}>${depot.name}${depot === edge && " (edge)"}</button>
       <button class="plain" aria-label="${depot.cut ? "Heal" : "Cut"} ${depot.name}" onClick=${() => setCut(depot, !depot.cut)}>${depot.cut ? "link cut: heal" : "cut link"}</button>
     </li>`)}</ul>
     <${Problem} error=${error} />

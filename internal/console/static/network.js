@@ -1,12 +1,17 @@
 // The network at a glance, as this one node sees it.
-import { html, Problem, usePoll } from "./ui.js";
+import { Figure, html, Problem, usePoll } from "./ui.js";
 import { bytes, count, duration, number, sentence } from "./format.js";
+import { Edges, ThisEdge } from "./edges.js";
 import { Members } from "./members.js";
 import { RateChart } from "./rate.js";
 
 const catchUpKinds = { replay: "Replaying missed edits", state_delta: "Fetching changed records", full_resync: "Full resync" };
 
-export function Network({ api, status, silence, rates }) {
+export const Network = (props) => props.status.edge
+  ? html`<${ThisEdge} edge=${props.status.edge} /><${Conditions} conditions=${props.status.conditions} silence=${props.silence} />`
+  : html`<${Cluster} ...${props} />`;
+
+function Cluster({ api, status, silence, rates }) {
   // The list grows with the cluster, so a large one is asked for less often.
   const { value, error } = usePoll((signal) => api.call("v1/members", { signal }), status.members > 100 ? 5000 : 1000);
   const members = value?.members, rate = rates.at(-1) ?? {};
@@ -24,6 +29,7 @@ export function Network({ api, status, silence, rates }) {
       <div>
         <${Problem} error=${error?.code !== "unreachable" && error} />
         ${members && html`<${Members} members=${members} />`}
+        <${Edges} api=${api} />
       </div>
       <div>
         <${Conditions} conditions=${status.conditions} silence=${silence} />
@@ -35,8 +41,6 @@ export function Network({ api, status, silence, rates }) {
       </div>
     </div>`;
 }
-
-const Figure = ({ name, value, note }) => html`<div class="card"><dt>${name}</dt><dd class="value">${value}</dd><dd class="quiet">${note}</dd></div>`;
 
 function Trimming({ status, members }) {
   const waiting = status.waiting_for, longest = members?.find((m) => m.name === waiting[0]);

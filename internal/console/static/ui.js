@@ -63,6 +63,8 @@ export function takeFromRoute(name) {
 
 export const Problem = ({ error }) => error && html`<p class="notice critical" role="alert">${error.message}</p>`;
 
+export const Figure = ({ name, value, note }) => html`<div class="card"><dt>${name}</dt><dd class="value">${value}</dd><dd class="quiet">${note}</dd></div>`;
+
 // submitted makes a form's handler, which is given the form's fields.
 export const submitted = (handle) => (event) => {
   event.preventDefault();
