@@ -1,0 +1,93 @@
+package edges_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+)
+
+// A busyLine is an answer that lets edits be made before each of its writes.
+type busyLine struct {
+	io.Writer
+	meanwhile func()
+}
+
+func (l busyLine) Write(frames []byte) (int, error) {
+	l.meanwhile()
+	return l.Writer.Write(frames)
+}
+
+func (busyLine) Check() error { return nil }
+func (busyLine) Compared()    {}
+
+// Every batch gives one number to keys in all the pages, so a view that mixes two moments shows two numbers.
+func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1, Memory: 64 << 20}, func(c *sim.Cluster) {
+		const records, every = 6000, 100
+		a, moment := c.Members[0], 0
+		write := func(step, padding int) {
+			var ops []replica.Op
+			for i := 0; i < records; i += step {
+				value := fmt.Appendf(nil, "%d %x%x%s", moment, rand.Uint64(), rand.Uint64(), strings.Repeat(" ", padding))
+				ops = append(ops, replica.Op{Key: numbered(i), Value: value, Context: a.Get(numbered(i)).Context})
+			}
+			a.Write(ops...)
+			moment++
+		}
+		write(1, 100)
+		ctx, cancel := context.WithCancel(c.T.Context())
+		body, pipe := io.Pipe()
+		go func() {
+			pipe.CloseWithError(a.Node().Parent().Pull(ctx, &token.Grant{Name: "quarry", Prefixes: held}, &wire.Pull{Prefixes: held}, busyLine{pipe, func() {
+				for range 3 {
+					write(every, moment%4*14_000) // the longest values make wide records
+					time.Sleep(300 * time.Millisecond)
+				}
+			}}))
+		}()
+		defer func() {
+			cancel()
+			io.Copy(io.Discard, body)
+		}()
+		frames, err := wire.NewReader(body)
+		c.Must(err)
+		view, commits := map[string]causal.Record{}, 0
+		for added := map[causal.Dot]bool{}; commits < 10; {
+			frame, err := frames.Next()
+			c.Must(err)
+			changes, _ := frame.(wire.Changes)
+			for _, change := range changes {
+				for _, v := range change.Adds {
+					if added[v.Dot] {
+						c.T.Fatalf("%s came twice", v.Dot)
+					}
+					added[v.Dot] = true
+				}
+				view[change.Key] = change.Apply(view[change.Key])
+			}
+			if _, commit := frame.(wire.Commit); commit {
+				var moments []string
+				for i := 0; i < records; i += every {
+					for _, v := range view[numbered(i)].Versions {
+						moments = append(moments, strings.Fields(string(v.Value))[0])
+					}
+				}
+				if commits++; len(view) != records || len(moments) != records/every || len(slices.Compact(moments)) != 1 || moments[0] == "0" {
+					c.T.Fatalf("commit %d has %d records, of the moments %q", commits, len(view), moments)
+				}
+			}
+		}
+	})
+}
