@@ -12,6 +12,7 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/edges"
@@ -50,6 +51,7 @@ type history struct {
 	*edges.World
 	oracle
 	dice                   *rand.Rand
+	unblocked              map[string]bool
 	sites                  []*site
 	loseMembers, loseEdges bool // which disks may be lost or restored
 }
@@ -60,7 +62,7 @@ func TestContestedWritesAgreeWithTheOracleThroughLossesAtBothEnds(t *testing.T) 
 			t.Parallel()
 			edges.Run(t, sim.Config{Members: 4, RetireAfter: 1, Retention: 3 * time.Minute}, func(w *edges.World) {
 				h := history{World: w, oracle: oracle{t: w.T, increments: map[string]int{}}, dice: rand.New(rand.NewPCG(seed, 0))}
-				h.loseMembers, h.loseEdges = seed%2 == 0, seed%4 < 2
+				h.loseMembers, h.loseEdges, h.unblocked = seed%2 == 0, seed%4 < 2, map[string]bool{}
 				h.play()
 			})
 		})
@@ -294,10 +296,27 @@ func (h *history) mend() {
 	for _, e := range h.Edges {
 		e.Reach(h.Members...)
 	}
-	h.Rounds(edges.SettleRounds)
+	for h.Rounds(edges.SettleRounds); slices.ContainsFunc(h.Edges, h.unblock); {
+		h.Rounds(edges.SettleRounds)
+	}
 	for _, e := range h.Edges {
 		e.Settle()
 	}
 	h.Converge()
 	h.Rounds(2)
+}
+
+// unblock plays the operator, but only if an edge waits for a write that has died with both its edge's disk and its home's.
+func (h *history) unblock(e *edges.Edge) bool {
+	waits := fmt.Sprint(e.Status().Edge.Waiting)
+	dead := func(d *deed) bool { return !d.sure && strings.Contains(waits, "replaces "+d.dot.String()+",") }
+	if !h.loseMembers || !h.any(dead) || h.unblocked[waits] {
+		return false
+	}
+	h.unblocked[waits] = true
+	outbox, err := edge.ReadOutbox(e.Disk.FS(), sim.DataDir)
+	h.Must(err)
+	defer outbox.Close()
+	h.Must(outbox.Unblock())
+	return true
 }
