@@ -36,7 +36,7 @@ func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 1, Memory: 64 << 20}, func(c *sim.Cluster) {
 		const records, every = 6000, 100
-		a, moment := c.Members[0], 0
+		a, moment, calls := c.Members[0], 0, 0
 		write := func(step, padding int) {
 			var ops []replica.Op
 			for i := 0; i < records; i += step {
@@ -51,6 +51,9 @@ func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t
 		body, pipe := io.Pipe()
 		go func() {
 			pipe.CloseWithError(a.Node().Parent().Pull(ctx, &token.Grant{Name: "quarry", Prefixes: held}, &wire.Pull{Prefixes: held}, busyLine{pipe, func() {
+				if calls++; calls > 3 && calls%6 != 0 { // so that it catches up, and joins the hub
+					return
+				}
 				for range 3 {
 					write(every, moment%4*14_000) // the longest values make wide records
 					time.Sleep(300 * time.Millisecond)
@@ -64,7 +67,7 @@ func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t
 		frames, err := wire.NewReader(body)
 		c.Must(err)
 		view, commits := map[string]causal.Record{}, 0
-		for added := map[causal.Dot]bool{}; commits < 10; {
+		for added := map[causal.Dot]bool{}; commits < 30; {
 			frame, err := frames.Next()
 			c.Must(err)
 			changes, _ := frame.(wire.Changes)
