@@ -23,6 +23,7 @@ var changesAReplica = regexp.MustCompile(`/storage/(store\.Batch\)\.\w+|store\.D
 // ownStorage has the methods with which a package writes a store or a log which is no running replica's.
 var ownStorage = map[string]string{
 	"internal/datadir/migrate":   `store\.`,           // the store that it makes from an old folder
+	"internal/edge/db":           `wal\.`,             // an edge's own log
 	"internal/replication/delta": `wal\.`,             // its spool
 	"internal/transfer":          `SupplyRetirements`, // to a snapshot, in memory
 }

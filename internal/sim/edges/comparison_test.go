@@ -54,8 +54,8 @@ func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t
 				if calls++; calls > 3 && calls%6 != 0 { // so that it catches up, and joins the hub
 					return
 				}
-				for range 3 {
-					write(every, moment%4*14_000) // the longest values make wide records
+				for _, padding := range []int{7000, 7000, 7000, 7000, 7000, 40_000} {
+					write(every, padding) // the longest values make wide records
 					time.Sleep(300 * time.Millisecond)
 				}
 			}}))
