@@ -17,12 +17,14 @@ import (
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/view/index"
 )
 
 // An incarnation is a replica and its gossip, from opening to closing.
 type incarnation struct {
 	replica  *replica.Replica
 	gossip   *replication.Gossip
+	indexes  *index.Set
 	parent   *parent.Parent
 	recovery *datadir.Recovery
 	upkeep   upkeep
@@ -57,6 +59,7 @@ func (n *Node) open(acceptStale bool) error {
 		SetAside:        opened.Recovery.Undelivered,
 		Answer:          current.parent.Answer,
 	}, ln)
+	current.indexes = index.Open(r.Engine, r.KV(), n.opts.Logger)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
 	current.parent.Start()
@@ -106,6 +109,7 @@ func (in *incarnation) close() error {
 	in.replica.Interrupt()
 	in.parent.Close()
 	in.upkeep.close()
+	in.indexes.Close()
 	in.gossip.Close()
 	return in.replica.Close()
 }

@@ -1,0 +1,203 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/system/dictionary"
+)
+
+// stepEdits is about how many edits are followed in one hold of the lock: a few milliseconds' work.
+const stepEdits = 512
+
+// A follower applies the log's entries to all the indexes. The set's lock guards it.
+type follower struct {
+	set     *Set
+	log     *engine.Subscription // nil while there is no index
+	reached uint64               // the position of the last event that every index has followed
+	pending []engine.Event       // read, and not yet followed
+	names   [][]byte             // the quotedName of every indexed field
+
+	batch causal.Batch
+	edit  edit
+}
+
+// restart makes the follower go on from whichever of the set's indexes is furthest behind.
+func (f *follower) restart() {
+	old := f.log
+	f.log, f.pending, f.names, f.reached = nil, nil, nil, math.MaxUint64
+	for _, ix := range f.set.all() {
+		f.reached = min(f.reached, ix.Position)
+		for _, path := range ix.Fields {
+			f.names = append(f.names, quotedName(path))
+		}
+	}
+	if len(f.names) > 0 {
+		f.log = f.set.eng.SubscribeAfter(f.reached)
+		f.retain()
+	}
+	if old != nil {
+		old.Release()
+	}
+}
+
+// retain has the log keep what any index would need after a restart.
+func (f *follower) retain() {
+	needed := f.reached
+	for _, ix := range f.set.all() {
+		needed = min(needed, ix.saved())
+	}
+	if f.log != nil {
+		f.log.Retain(needed)
+	}
+}
+
+// advance follows the log for one step, and reports whether the indexes are then at just a moment's position.
+func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, err error) {
+	indexes, seen := f.set.all(), now.Session()
+	if len(indexes) == 0 {
+		return true, nil
+	}
+	for _, ix := range indexes {
+		ix.Seen = seen
+	}
+	for edits := 0; edits < stepEdits; {
+		if len(f.pending) == 0 {
+			if f.pending, err = f.log.NextUntil(now.Position); err != nil {
+				return false, err
+			} else if len(f.pending) == 0 {
+				break
+			}
+		}
+		for _, ix := range indexes {
+			if err := ix.makeRoom(ctx, f.set.memtableBytes(len(indexes))); err != nil {
+				return false, f.set.eng.Explain(err)
+			}
+		}
+		event := &f.pending[0]
+		edits += 1 + f.follow(event, now, indexes)
+		f.reached, f.pending = event.Position, f.pending[1:]
+		for _, ix := range indexes {
+			ix.Position = max(ix.Position, f.reached)
+		}
+	}
+	if f.reached != now.Position {
+		runtime.Gosched() // the moment's last edit may have yet to be announced
+	}
+	return f.reached == now.Position, nil
+}
+
+// follow applies one event, and returns how many edits it has.
+func (f *follower) follow(event *engine.Event, now *kv.Moment, indexes []*index) int {
+	defer f.batch.Reset()
+	reset := event.Reset
+	if event.Batch != nil && f.batch.Parse(event.Batch) != nil {
+		reset = []store.Range{{}}
+	}
+	if len(reset) > 0 {
+		for _, ix := range indexes {
+			if event.Repaired || event.Position > ix.Position {
+				ix.uncheck(reset...)
+			}
+		}
+		return 0
+	}
+	for i := range f.batch.Edits {
+		f.edit.Edit, f.edit.dot, f.edit.position = &f.batch.Edits[i], f.batch.Dot(i), event.Position
+		f.apply(&f.edit, now, indexes)
+	}
+	return len(f.batch.Edits)
+}
+
+// A rereading is an index's row of a document that must be read.
+type rereading struct {
+	ix  *index
+	old row
+}
+
+// apply brings the indexes past one edit. It reads the document, once, if any of them cannot tell what the edit has done.
+func (f *follower) apply(e *edit, now *kv.Moment, indexes []*index) {
+	var unknown []rereading
+	parsed := false
+	for _, ix := range indexes {
+		if e.position <= ix.Position || !ix.follows(e.Key) {
+			continue
+		} else if !parsed {
+			f.parse(e)
+			parsed = true
+		}
+		if !slices.ContainsFunc(ix.anchors, e.touches) || ix.failed() {
+			continue
+		}
+		if old, err := ix.readRow(e.Key); err != nil {
+			ix.fail(err)
+		} else if e.position > old.readAt && !ix.applyEdit(e, &old) {
+			unknown = append(unknown, rereading{ix, old})
+		}
+	}
+	if len(unknown) > 0 {
+		f.reread(e.Key, now, unknown)
+	}
+}
+
+func (f *follower) parse(e *edit) {
+	var patch []byte
+	var err error
+	if len(e.Value) > 0 {
+		patch, err = f.set.db.Decode(e.Value)
+	}
+	e.parse(patch, err != nil, f.names)
+}
+
+// follows reports whether a key's row is kept right, edit by edit.
+func (ix *index) follows(key string) bool {
+	return ix.keys.Holds(key) && !slices.ContainsFunc(ix.Unchecked, func(keys store.Range) bool { return keys.Holds(key) })
+}
+
+// applyEdit changes a document's row by an edit alone, and reports whether it could.
+func (ix *index) applyEdit(e *edit, old *row) bool {
+	if e.position <= ix.emptiedAt && old.sameCells(&row{}) {
+		return false // the row may have this edit already, and a later one that removed its value
+	}
+	next := row{cells: old.cells}
+	for i, path := range ix.Fields {
+		if !e.touches(ix.anchors[i]) {
+			continue
+		}
+		var known bool
+		if next.cells[i], known = e.follow(old.cells[i], path); !known || path != ix.anchors[i] {
+			return false
+		}
+	}
+	next.bound(len(ix.Fields))
+	ix.replace(e.Key, old, &next)
+	return true
+}
+
+// reread gives a document the rows that it has at a moment, which may be later than the edit in hand.
+func (f *follower) reread(key string, now *kv.Moment, rows []rereading) {
+	replace := func(doc *document.Document) {
+		for i := range rows {
+			next := rowOf(doc, rows[i].ix.Fields)
+			next.readAt = now.Position
+			rows[i].ix.replace(key, &rows[i].old, &next)
+		}
+	}
+	if err := now.Document(f.set.ctx, key, replace); errors.As(err, new(dictionary.Undecodable)) {
+		replace(nil)
+	} else if err != nil {
+		for _, r := range rows {
+			r.ix.uncheck(only(key))
+		}
+	}
+}
+
+func only(key string) store.Range { return store.Range{From: key, To: key + "\x00"} }
