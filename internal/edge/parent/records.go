@@ -18,8 +18,8 @@ func (p *Parent) withRecord(key string, use func(store.Record) error) error {
 	}
 	defer p.r.Leave()
 	record, err := p.r.Store().Read(key)
-	defer record.Close()
 	if err == nil {
+		defer record.Close()
 		err = use(record)
 	}
 	return p.explain(err)

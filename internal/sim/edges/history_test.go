@@ -93,7 +93,8 @@ func (h *history) play() {
 	}
 	h.mend()
 	for _, s := range h.sites {
-		if !h.read(s) && !h.read(s) { // the first may find the session lost
+		h.read(s) // which may find the session lost
+		if !h.read(s) {
 			h.T.Fatalf("%s does not answer", s)
 		}
 		h.judgeEnd(s.last.facts)
