@@ -3,7 +3,7 @@ package replicatest
 import (
 	"bytes"
 	"fmt"
-	"math/rand"
+	"math/rand/v2"
 	"runtime"
 	"strings"
 
@@ -59,11 +59,7 @@ func Roomy(o *replica.Options) { o.Memory, o.LogLimit = 64<<20, 64<<20 }
 func Numbered(i int) string { return fmt.Sprintf("w/%06d", i) }
 
 // WideValue makes its record wide, however it is compressed.
-func WideValue() string {
-	value := make([]byte, 80<<10)
-	_, _ = rand.Read(value)
-	return string(value)
-}
+func WideValue() string { return string(Noise(80 << 10)) }
 
 // PatchBytes returns the length of a record's values, once they are decoded.
 func PatchBytes(record causal.Record) (bytes int) {
