@@ -10,6 +10,8 @@ import (
 	"testing"
 )
 
+const knownIssues = "../docs/known-issues.md"
+
 var (
 	testName        = regexp.MustCompile(`\bTest[A-Z]\w+`)
 	expectedFailure = regexp.MustCompile(`(?s)\A(Test\w+)\(.*bugtest\.ExpectFailure\(`)
@@ -31,11 +33,11 @@ func testSources(t *testing.T) (sources []byte) {
 
 func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {
 	sources := testSources(t)
-	readme, replaced := read(t, "../README.md"), strings.Split(string(read(t, "testdata/replaced-tests.txt")), "\n")
+	open, replaced := read(t, knownIssues), strings.Split(string(read(t, "testdata/replaced-tests.txt")), "\n")
 	bugs, _ := filepath.Glob("../journal/bug-*.md")
-	for _, file := range append(bugs, "../docs/promises.md", "../README.md") {
+	for _, file := range append(bugs, "../docs/promises.md", "../README.md", knownIssues) {
 		// The entry of a bug that has ended describes the code of its date, so it may cite a test that is listed as replaced.
-		ended := slices.Contains(bugs, file) && !bytes.Contains(readme, []byte(filepath.Base(file)))
+		ended := slices.Contains(bugs, file) && !bytes.Contains(open, []byte(filepath.Base(file)))
 		for _, name := range testName.FindAll(read(t, file), -1) {
 			if !bytes.Contains(sources, fmt.Appendf(nil, "func %s(", name)) && !(ended && slices.Contains(replaced, string(name))) {
 				t.Errorf("%s cites %s, which does not exist", strings.TrimPrefix(file, "../"), name)
@@ -45,21 +47,19 @@ func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {
 }
 
 func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
-	_, issues, _ := strings.Cut(string(read(t, "../README.md")), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
-	listed := testName.FindAllString(issues, -1)
+	listed := testName.FindAllString(string(read(t, knownIssues)), -1)
 	var expected []string
 	for function := range strings.SplitSeq(string(testSources(t)), "\nfunc ") {
 		if match := expectedFailure.FindStringSubmatch(function); match != nil {
 			expected = append(expected, match[1])
 			if !slices.Contains(listed, match[1]) {
-				t.Errorf("%s is expected to fail, and is not among the README's known issues", match[1])
+				t.Errorf("%s is expected to fail, and is not among the known issues", match[1])
 			}
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(expected, name) {
-			t.Errorf("the README's known issues list %s, which is not expected to fail", name)
+			t.Errorf("the known issues list %s, which is not expected to fail", name)
 		}
 	}
 }
