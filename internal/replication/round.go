@@ -197,9 +197,7 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 	g.roster = r
 	g.core.Step(time.Now(), ids)
 	g.keepHashes(ids)
-	admissions := g.Replica.Membership().Admissions()
-	maps.DeleteFunc(admissions, func(id causal.MemberID, _ causal.Dot) bool { return r.Anchored(id) })
-	g.tracker.Copies().SetAdmissions(admissions)
+	g.tracker.Copies().SetAdmissions(g.Replica.Membership().Admissions())
 	for conn := range g.conns {
 		if r.Removed(conn.Peer) {
 			conn.Close()

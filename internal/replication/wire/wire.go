@@ -120,24 +120,10 @@ func Unexpected(kind byte) error {
 
 // KeepOpen pings the peer until stop is called or ctx ends. Other frames may be sent meanwhile.
 func KeepOpen(ctx context.Context, conn *transport.Conn, every time.Duration) (stop func()) {
-	return ping(ctx, conn, every, func() bool { return true })
-}
-
-// KeepOpenWhileHearing is KeepOpen, but pings only if some bytes have come since it last did.
-func KeepOpenWhileHearing(ctx context.Context, conn *transport.Conn, every time.Duration) (stop func()) {
-	heard := conn.Traffic().Received.Load()
-	return ping(ctx, conn, every, func() bool {
-		before := heard
-		heard = conn.Traffic().Received.Load()
-		return heard > before
-	})
-}
-
-func ping(ctx context.Context, conn *transport.Conn, every time.Duration, due func() bool) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var pinger sync.WaitGroup
 	pinger.Go(func() {
-		for signal.Sleep(ctx, every) && (!due() || conn.Interject(KindPing) == nil) {
+		for signal.Sleep(ctx, every) && conn.Interject(KindPing) == nil {
 		}
 	})
 	return func() { cancel(); pinger.Wait() }

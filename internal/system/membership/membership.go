@@ -84,17 +84,14 @@ type rosterAt struct {
 // Roster returns the roster as it was last read, without waiting.
 func (m *Membership) Roster() *roster.Roster { return m.roster.Load().Roster }
 
-// Admissions returns the edit that brought each member's admission, apart from the members that the identity lists too.
+// Admissions returns the edit that brought each member's admission, apart from the members that an empty disk would learn of anyway.
 func (m *Membership) Admissions() map[causal.MemberID]causal.Dot {
 	known, admissions := m.roster.Load(), map[causal.MemberID]causal.Dot{}
 	for _, member := range known.Members() {
 		key, _ := roster.Fact{Admitted: &member}.Record()
-		if d, recorded := known.dots[key]; recorded {
+		if d, recorded := known.dots[key]; recorded && !known.Anchored(member.ID) {
 			admissions[member.ID] = d
 		}
-	}
-	for _, founder := range m.founders {
-		delete(admissions, founder.ID)
 	}
 	return admissions
 }
