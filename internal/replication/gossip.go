@@ -21,6 +21,7 @@ import (
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
+	"depotledger.example/depot/internal/replication/stream"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
@@ -84,6 +85,7 @@ type Gossip struct {
 	guard     *fork.Guard
 	toTell    signal.Nudge // starts a round early
 	bandwidth *budget.Bandwidth
+	turns     *stream.Turns
 	sender    *delta.Sender
 	receiver  *delta.Receiver
 	lag       atomic.Int64 // the worst in this round, in milliseconds
@@ -112,7 +114,7 @@ const linkSteps = 3
 func Start(opts Options, ln net.Listener) *Gossip {
 	g := &Gossip{
 		Options: opts, self: opts.Replica.Origin().Member(), began: time.Now(),
-		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate),
+		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate), turns: stream.NewTurns(opts.Round),
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
 		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},
 		trust:  trust{blank: len(opts.Replica.Clock()) == 0},

@@ -14,6 +14,9 @@ import (
 	"depotledger.example/depot/internal/signal"
 )
 
+// turnLooks is how often in a round a link with a large batch looks whether it has its turn.
+const turnLooks = 20
+
 // A writer is the sending half of a link.
 type writer struct {
 	*link
@@ -26,6 +29,7 @@ type writer struct {
 	toldSightings  map[causal.MemberID]stability.Sighting
 	toldRevoked    map[string]bool
 	revokedAt      time.Time // when those were last reviewed
+	liveTurn       *stream.Turn
 	frame          []byte
 	linger         time.Duration
 	sentAt, pingAt time.Time
@@ -37,8 +41,8 @@ type writer struct {
 
 // write sends messages and edits as they come. An idle link sends at once, and a busy one after each linger.
 func (l *link) write(ctx context.Context) error {
-	w := &writer{link: l, turn: signal.NewMutex(), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
-	w.live = stream.NewLive(l.g.Replica)
+	w := &writer{link: l, turn: signal.NewMutex(), liveTurn: l.g.turns.For(l.conn.Peer), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
+	w.live = stream.NewLive(l.g.Replica, w.liveTurn)
 	w.toldRevoked, w.toldSightings = map[string]bool{}, map[causal.MemberID]stability.Sighting{}
 	close(w.served)
 	defer func() {
@@ -62,7 +66,11 @@ func (l *link) write(ctx context.Context) error {
 		if !progress.AwaitsSync {
 			synced = nil
 		}
-		if pause := time.Until(w.pingAt); pause > 0 { // see package signal
+		pause := time.Until(w.pingAt)
+		if progress.AwaitsTurn {
+			pause = min(pause, l.g.Round/turnLooks)
+		}
+		if pause > 0 { // see package signal
 			timer.Reset(pause)
 			select {
 			case <-appended:
@@ -112,6 +120,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		w.queueAck(wire.KindHeld, answer)
 		w.sentAt, err = now, w.conn.Flush()
 		w.turn.Unlock()
+		w.liveTurn.Sent(err)
 	}
 	if w.pingAt = w.sentAt.Add(out.Heartbeat); cap(w.frame) > 2*stream.FrameBytes {
 		w.frame = nil
@@ -163,7 +172,7 @@ func (w *writer) newCatchUp(s *protocol.Subscription, urgent bool) *stream.Catch
 		kind = wire.KindSpool
 	}
 	opts := stream.Options{
-		Replica: g.Replica, Round: g.Round, Bandwidth: g.bandwidth, Read: &g.Counters.LogEditsRead,
+		Replica: g.Replica, Round: g.Round, Bandwidth: g.bandwidth, Turn: g.turns.For(w.conn.Peer), Read: &g.Counters.LogEditsRead,
 		Send: func(frame []byte) error { return w.sendOf(s.ID, kind, frame) },
 	}
 	if !urgent {

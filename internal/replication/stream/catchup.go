@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 	searchEdits, shortShare = 100_000, 16
 )
 
+// errNoTurn ends a subscription, since its subscriber may by now get that batch sooner from another.
+var errNoTurn = errors.New("a large batch must wait for its turn")
+
 // Options is what a subscription in the catch-up lane is served with.
 type Options struct {
 	Replica *replica.Replica
@@ -30,6 +34,7 @@ type Options struct {
 	// Budget may be nil, for a subscription that must not wait for spare time.
 	Budget    *budget.Budget
 	Bandwidth *budget.Bandwidth
+	Turn      *Turn
 	// Read counts the edits that are read from the log.
 	Read *atomic.Uint64
 	// Send sends a frame. An empty one shows that the subscription is still being served.
@@ -59,7 +64,7 @@ func NewCatchUp(s *protocol.Subscription, opts Options) *CatchUp {
 		opts: opts, endless: s.Endless(), until: s.Until, whole: s.Whole,
 		task: budget.Task{Budget: opts.Budget, Priority: budget.Repair}, granted: signal.NewNudge(),
 	}
-	c.stream = stream{replica: opts.Replica, self: opts.Replica.Origin().Member(), has: s.From, wants: c.deliverable, ordered: true}
+	c.stream = stream{replica: opts.Replica, self: opts.Replica.Origin().Member(), has: s.From, wants: c.deliverable, ordered: true, turn: opts.Turn}
 	return c
 }
 
@@ -76,6 +81,7 @@ func (c *CatchUp) Serve(ctx context.Context) error {
 	if !c.seek() {
 		return nil
 	}
+	defer c.turn.end() // it may be cancelled with a frame unsent
 	var frame []byte
 	for c.sentAt = time.Now(); ctx.Err() == nil; c.task.Yield(ctx) {
 		var more bool
@@ -85,11 +91,13 @@ func (c *CatchUp) Serve(ctx context.Context) error {
 		c.opts.Read.Add(c.read)
 		c.searched, c.read = c.searched+c.read, 0
 		ended := unreadable != nil || !c.endless && len(c.unsynced) == 0 && (len(c.until) == 0 || !more || c.futile())
-		if more && !ended && !c.full(frame, l) && !c.overdue() {
+		if more && !ended && len(c.waiting) == 0 && !c.full(frame, l) && !c.overdue() {
 			continue
 		}
 		if err := c.task.Wait(func() error { return c.send(ctx, frame) }); err != nil {
 			return err
+		} else if len(c.waiting) > 0 {
+			return errNoTurn
 		} else if ended {
 			return nil
 		}
@@ -156,6 +164,7 @@ func (c *CatchUp) send(ctx context.Context, frame []byte) error {
 		return nil
 	}
 	err := c.opts.Send(frame)
+	c.turn.Sent(err)
 	if c.sentAt = time.Now(); err != nil || c.endless { // which must keep up with live edits
 		return err
 	}

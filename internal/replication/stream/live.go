@@ -3,6 +3,7 @@ package stream
 import (
 	"maps"
 	"math"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
@@ -26,9 +27,9 @@ type Live struct {
 }
 
 // NewLive returns a lane with no members, at the end of the log.
-func NewLive(r *replica.Replica) *Live {
+func NewLive(r *replica.Replica, turn *Turn) *Live {
 	l := new(Live)
-	l.stream = stream{replica: r, self: r.Origin().Member(), has: causal.Clock{}, members: newMemberSet(), wants: func(e *wal.Entry) bool {
+	l.stream = stream{replica: r, self: r.Origin().Member(), has: causal.Clock{}, members: newMemberSet(), turn: turn, wants: func(e *wal.Entry) bool {
 		return l.members.has(e.First.Origin.Member()) && e.First.Counter == l.had().Last(e.First.Origin)+1
 	}}
 	l.lends = true // since every link sends a batch at once
@@ -52,6 +53,7 @@ func (l *Live) Subscribe(changes map[causal.MemberID]causal.Clock, paused bool) 
 	if changed(l.self) {
 		l.unsynced = nil
 	}
+	l.waiting = slices.DeleteFunc(l.waiting, func(e wal.Entry) bool { return changed(e.First.Origin.Member()) })
 	l.members.change(changes)
 	for _, has := range changes {
 		l.has.Join(has)
@@ -75,8 +77,8 @@ type Progress struct {
 	Moved, More bool
 	// Gap says that the log had rolled past the lane, which has skipped to its end.
 	Gap bool
-	// AwaitsSync says that there are edits to send once the log is synced.
-	AwaitsSync bool
+	// AwaitsSync says that there are edits to send once the log is synced, and AwaitsTurn once other links have sent theirs.
+	AwaitsSync, AwaitsTurn bool
 }
 
 // Pieces returns the whole of the frame that Next has made.
@@ -93,5 +95,5 @@ func (l *Live) Next(frame []byte) ([]byte, Progress) {
 	if err != nil {
 		l.skipToEnd()
 	}
-	return frame, Progress{Moved: l.cursor.Position() != position, More: more, Gap: err != nil, AwaitsSync: len(l.unsynced) > 0}
+	return frame, Progress{Moved: l.cursor.Position() != position, More: more, Gap: err != nil, AwaitsSync: len(l.unsynced) > 0, AwaitsTurn: len(l.waiting) > 0}
 }

@@ -31,6 +31,9 @@ type stream struct {
 	unread  []wal.Entry
 	// unsynced are own edits, which may not leave until they are on this disk (R5).
 	unsynced []wal.Entry
+	// waiting are a large batch that has yet to get its turn, and those behind it. Nothing more is read meanwhile.
+	waiting []wal.Entry
+	turn    *Turn
 	// These count the edits that have been looked at, and put in frames.
 	read, sent uint64
 }
@@ -49,7 +52,11 @@ func (s *stream) full(frame []byte, l limits) bool {
 func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
 	// heldBackMax is how many own edits gather before a stream looks whether they are synced.
 	const heldBackMax = 256
+	frame = s.appendWaiting(frame, l)
 	for scanned := 0; !s.full(frame, l) && scanned < l.entries; scanned++ {
+		if len(s.waiting) > 0 {
+			return frame, false, nil
+		}
 		if len(s.unsynced) > heldBackMax || s.ordered && len(s.unsynced) > 0 {
 			if frame = s.appendSynced(frame, l); s.ordered && len(s.unsynced) > 0 {
 				return frame, false, nil
@@ -72,7 +79,7 @@ func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
 			if s.has[origin] = e.Last().Counter; origin.Member() == s.self {
 				s.unsynced = append(s.unsynced, *e)
 			} else {
-				frame = s.encode(frame, e)
+				frame = s.append(frame, e)
 			}
 		}
 	}
@@ -92,9 +99,26 @@ func (s *stream) prefetch() {
 	s.encoder.Prefetch(batches)
 }
 
+func (s *stream) append(frame []byte, e *wal.Entry) []byte {
+	if len(s.waiting) > 0 || !s.turn.take(len(e.Batch)) {
+		s.waiting = append(s.waiting, *e)
+		return frame
+	}
+	return s.encode(frame, e)
+}
+
+func (s *stream) appendWaiting(frame []byte, l limits) []byte {
+	n := 0
+	for ; n < len(s.waiting) && !s.full(frame, l) && s.turn.take(len(s.waiting[n].Batch)); n++ {
+		frame = s.encode(frame, &s.waiting[n])
+	}
+	s.waiting = slices.Delete(s.waiting, 0, n)
+	return frame
+}
+
 func (s *stream) encode(frame []byte, e *wal.Entry) []byte {
 	s.sent += uint64(e.Edits)
-	if s.lends && len(e.Batch) >= FrameBytes {
+	if s.lends && len(e.Batch) >= largeBytes {
 		return s.encoder.Lend(frame, e.Batch)
 	}
 	return s.encoder.Append(frame, e.Batch)
@@ -106,7 +130,7 @@ func (s *stream) appendSynced(frame []byte, l limits) []byte {
 	}
 	synced, n := s.replica.Log().Synced(), 0
 	for ; n < len(s.unsynced) && s.unsynced[n].Position <= synced && (s.ordered || !s.full(frame, l)); n++ {
-		frame = s.encode(frame, &s.unsynced[n])
+		frame = s.append(frame, &s.unsynced[n])
 	}
 	s.unsynced = slices.Delete(s.unsynced, 0, n)
 	return frame

@@ -98,6 +98,7 @@ func TestALogThatCanGiveLittleOfAGapIsNotSearchedToItsEnd(t *testing.T) {
 		var read atomic.Uint64
 		replay := stream.NewCatchUp(&protocol.Subscription{From: causal.Clock{}, Until: until}, stream.Options{
 			Replica: source, Round: c.Config.Round, Bandwidth: budget.NewBandwidth(1 << 30), Read: &read, Send: func([]byte) error { return nil },
+			Turn: stream.NewTurns(c.Config.Round).For(a.ID),
 		})
 		replay.Grant(math.MaxUint64)
 		c.Must(replay.Serve(c.T.Context()))
