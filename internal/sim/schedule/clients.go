@@ -84,6 +84,9 @@ func (p *play) request(d *depot) {
 		p.noteExpiries()
 		documents := p.schedule.Load.Documents && roll < 7
 		p.calls.Go(func() { p.scan(v, documents) })
+	case roll < 30 && p.schedule.Load.Queries:
+		c := oneOf(p.rand, queries...)
+		p.calls.Go(func() { p.query(v, c) })
 	case roll < 50:
 		key := p.aKey()
 		p.calls.Go(func() { p.get(v, key) })

@@ -56,6 +56,9 @@ func (s *Schedule) Play(t *testing.T) Tally {
 	sim.Run(t, s.Config, func(c *sim.Cluster) {
 		p.Cluster = c
 		defer p.calls.Wait()
+		if s.Load.Queries {
+			p.declareIndexes()
+		}
 		for _, m := range c.Members {
 			p.adopt(m).began()
 		}
@@ -214,6 +217,9 @@ func (p *play) settle() {
 	for _, m := range members {
 		p.checkTrimmed(m)
 		p.checkConflicts(m)
+		if p.schedule.Load.Queries {
+			p.checkIndexes(m)
+		}
 	}
 }
 

@@ -43,6 +43,10 @@ const (
 	// Only the schedules of Documents reach these.
 	ExactDocument Path = "reads of patched documents that had one right answer"
 
+	// Only the schedules of Queries reach these.
+	QueryCompared Path = "queries compared with a scan"
+	IndexBuilding Path = "queries refused while an index was built"
+
 	// Only Rotting schedules reach these.
 	Damaged     Path = "requests refused as damaged"
 	RangeRepair Path = "parts of damaged ranges repaired"
@@ -93,7 +97,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Vouched, Floor, Baseline, Exception, StampBan, OtherBaseline, Fork, LifeRecovered, ExactDocument, LackedStable, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Vouched, Floor, Baseline, Exception, StampBan, OtherBaseline, Fork, LifeRecovered, ExactDocument, QueryCompared, IndexBuilding, LackedStable, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()

@@ -1,0 +1,229 @@
+package index_test
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/view/index"
+	"depotledger.example/depot/internal/view/index/indextest"
+)
+
+const indexesDir, storeDir = "/data/" + index.Dir, "/data/store"
+
+var byDigit = indextest.Case{Where: "{}", Query: index.Query{Group: "/digit"}}
+
+// filesIn returns the paths in a folder that end with a suffix.
+func (d *depot) filesIn(dir, suffix string) (paths []string) {
+	names, err := d.Files.List(dir)
+	must(d.t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, suffix) {
+			paths = append(paths, path.Join(dir, name))
+		}
+	}
+	return paths
+}
+
+// storeReads counts the reads of the store's tables from now on.
+func (d *depot) storeReads() *atomic.Int64 {
+	var reads atomic.Int64
+	d.Files.Before(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, storeDir) {
+			reads.Add(1)
+		}
+		return nil
+	})
+	return &reads
+}
+
+func TestNeitherPlainEditsNorCountsReadDocuments(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		d.declare("by-digit", "/digit", "/n")
+		var reads *atomic.Int64
+		d.indexes.Paused(func() {
+			d.fill(500)
+			for n := range 500 {
+				d.patch(fmt.Sprintf("%04d", n), []string{`{"digit":"none"}`, `{"n":null}`, `{"uses":{"$inc":1}}`, `{"digit":[1,2]}`, ""}[n%5])
+			}
+			d.Compact()
+			reads = d.storeReads()
+		})
+		_, err := byDigit.Pages(d.ask)
+		if must(t, err); reads.Load() > 2 { // of the declarations
+			t.Errorf("following 1,000 edits and counting took %d reads of the store", reads.Load())
+		}
+		d.check(byDigit)
+	})
+}
+
+func TestARestartGoesOnFromTheLogThoughItsEditsAreStable(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		d.declare("by-digit", "/digit")
+		d.fill(3000)
+		d.flushIndexes()
+		d.patch("0001", `{"digit":7}`)
+		d.Stabilise()
+		d.Compact()
+		time.Sleep(10 * time.Second)
+		d = d.crash()
+		if d.check(byDigit); d.built()[0].Documents != 0 {
+			t.Errorf("the restart read %d documents", d.built()[0].Documents)
+		}
+		time.Sleep(time.Minute)
+		if _, err := d.Log().From(2).Next(); err == nil {
+			t.Error("the log is kept, though the index has saved all of it")
+		}
+	})
+}
+
+func TestAPowerCutAtAnyMomentLeavesAnIndexRight(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		d.fill(1200)
+		other := newDepot(t, 2)
+		other.Replay(d.Depot)
+		other.patch("0002", "")
+		cuts := d.Files.CutEverywhere(new(atomic.Uint64), func() {
+			d.declare("by-digit", "/digit")
+			d.patch("0001", `{"digit":{"$inc":3}}`)
+			d.flushIndexes()
+			d.Transfer(other.Depot)
+			d.built()
+			d.WriteUnsynced(d.op("0003", `{"digit":"unsynced"}`))
+			d.flushIndexes()
+		})
+		for i, cut := range cuts {
+			if !testing.Short() || i%16 == 0 {
+				d = d.restartOn(cut.Disk)
+				if len(d.built()) > 0 {
+					d.check(byDigit)
+				}
+			}
+		}
+	})
+}
+
+func TestAnIndexThatIsDamagedLostOrAheadOfItsDiskIsBuiltAgain(t *testing.T) {
+	flipTables := func(d *depot, files *disktest.Disk) {
+		for _, table := range d.filesIn(d.filesIn(indexesDir, "")[0], disk.TableSuffix) {
+			disktest.Flip(d.t, files, table, 9)
+		}
+	}
+	for name, harm := range map[string]func(d *depot, earlier *disktest.Disk) *depot{
+		"damaged": func(d *depot, _ *disktest.Disk) *depot {
+			files := d.Files.Crash(0, 0)
+			flipTables(d, files)
+			return d.restartOn(files)
+		},
+		"lost": func(d *depot, _ *disktest.Disk) *depot {
+			files := d.Files.Crash(0, 0)
+			must(d.t, files.RemoveAll(indexesDir))
+			return d.restartOn(files)
+		},
+		"ahead": func(d *depot, earlier *disktest.Disk) *depot {
+			for _, file := range d.filesIn(d.filesIn(indexesDir, "")[0], "") {
+				data, err := disk.ReadFile(d.Files, file)
+				must(d.t, errors.Join(err, disk.WriteFile(earlier, file, data)))
+			}
+			return d.restartOn(earlier)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withDepot(t, func(t *testing.T, d *depot) {
+				d.declare("by-digit", "/digit")
+				d.fill(100)
+				d.flushIndexes()
+				earlier := d.Files.Crash(0, 0)
+				d.patch("0001", `{"digit":7}`)
+				d.flushIndexes()
+				d = harm(d, earlier)
+				d.patch("other", `{"n":1}`)
+				if _, err := byDigit.Pages(d.ask); err != nil && !errors.Is(err, index.ErrBuilding) {
+					t.Fatal(err)
+				}
+				if read := d.built()[0].Documents; read < 100 {
+					t.Errorf("it has read %d documents", read)
+				}
+				d.check(byDigit)
+			})
+		})
+	}
+}
+
+func TestAnIndexOfDamagedRecordsRefusesUntilTheyAreRepaired(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		d.fill(2000)
+		other := newDepot(t, 2)
+		other.Replay(d.Depot)
+		d.Compact()
+		files := d.Files.Crash(0, 0)
+		for _, table := range d.filesIn(storeDir, disk.TableSuffix) {
+			if info, _ := files.Stat(table); info.Size() > 50_000 {
+				disktest.Flip(t, files, table, 20_000)
+			}
+		}
+		d = d.restartOn(files)
+		must(t, d.indexes.Declare(t.Context(), index.Declaration{Name: "by-digit", Fields: []string{"/digit"}}))
+		time.Sleep(100 * time.Millisecond)
+		if _, err := byDigit.Pages(d.ask); !errors.Is(err, engine.ErrDamaged) {
+			t.Fatalf("with a hole in the records, a count gets %v", err)
+		}
+		d.check(indextest.Case{Where: "{}", Query: index.Query{Prefix: "19", Group: "/digit"}})
+		other.Replay(d.Depot)
+		d.Repair(other.Depot)
+		d.built()
+		d.check(byDigit)
+	})
+}
+
+func TestAnIndexThatCannotBeWrittenCostsNoSaveAndComesBack(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		d.declare("by-digit", "/digit")
+		var full atomic.Bool
+		full.Store(true)
+		d.Files.Before(func(op errorfs.Op) error {
+			if full.Load() && op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, indexesDir) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		d.fill(3000)
+		if time.Sleep(time.Second); d.indexes.Statuses()[0].State != index.Building {
+			t.Error("the index is ready, though it can save nothing")
+		}
+		full.Store(false)
+		d.built()
+		d.check(byDigit)
+	})
+}
+
+func TestConcurrentDeclarationsSettleAlikeAndADropFreesTheDisk(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		other := newDepot(t, 2)
+		other.declare("mine", "/earlier")
+		time.Sleep(time.Second)
+		d.declare("mine", "/later")
+		d.Replay(other.Depot)
+		other.Replay(d.Depot)
+		for _, at := range []*depot{d, other} {
+			if all := at.built(); len(all) != 1 || all[0].Fields[0] != "/later" || len(at.filesIn(indexesDir, "")) != 1 {
+				t.Fatalf("member %d has %+v, in %q", at.member, all, at.filesIn(indexesDir, ""))
+			}
+		}
+		must(t, other.indexes.Drop(t.Context(), "mine"))
+		d.Replay(other.Depot)
+		if time.Sleep(2 * time.Second); len(d.indexes.Statuses())+len(d.filesIn(indexesDir, "")) > 0 {
+			t.Errorf("after the drop there is %+v, in %q", d.indexes.Statuses(), d.filesIn(indexesDir, ""))
+		}
+	})
+}
