@@ -1,8 +1,7 @@
-import { DepotError, OutcomeUnknown } from "./errors.js";
-import { parseSpellings } from "./numbers.js";
-import { diff, touches } from "./patch.js";
+import { DepotError, type OutcomeUnknown } from "./errors.js";
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
 import { backoff, type ClientOptions, readPath, sleep, Transport, worthRetrying } from "./transport.js";
+import { update } from "./update.js";
 import { bytesOf, wellFormed } from "./values.js";
 import { checkCondition, encode, encodeOp, keyPath, parseChanges, parseDocument, parseEvents, parseItem, query } from "./wire.js";
 
@@ -110,21 +109,7 @@ export class Client {
   async update<T = JsonObject>(key: string, change: (doc: T) => unknown, options?: WriteOptions): Promise<Written | undefined> {
     const { data, text } = await this.#getRecord("docs", key, options);
     const read = parseDocument(data);
-    if (read.partial) throw new DepotError("partial", `${key} is too large to read whole`);
-    const after = structuredClone(read.doc ?? {});
-    await change(after as T);
-    const body = diff(read.doc ?? {}, parseSpellings(text).doc, after);
-    const patch = JSON.parse(body);
-    if (Object.keys(patch).length === 0) {
-      const matches = !options || !("ifMatch" in options) || (read.doc && ["*", read.etag].includes(options.ifMatch!));
-      if (matches && !(read.doc && options?.ifAbsent)) return undefined;
-      options = { ...options, ifMatch: '""', ifAbsent: false }; // the replica refuses this, and knows whether an earlier attempt was made
-    }
-    const hidden = read.conflicts.find(({ path }) => touches(patch, path));
-    if (hidden) throw new DepotError("unseen_conflict", `${hidden.path} of ${key} has values that were not shown`);
-    return this.#write("PATCH", keyPath("docs", key), body, read.context, options).catch((error) => {
-      throw error.code === "idempotency_mismatch" ? new OutcomeUnknown(error, options!.idempotencyKey!) : error;
-    });
+    return update(read, text, change, options, (body, how) => this.#write("PATCH", keyPath("docs", key), body, read.context, how));
   }
 
   /** Removes the fields that the context had seen. A concurrent change survives. */

@@ -3,4 +3,6 @@ export type { ChangesOptions, ReadOptions, ScanOptions, WatchOptions, WriteOptio
 export { DepotError, OutcomeUnknown } from "./errors.js";
 export { inc, max, min } from "./patch.js";
 export type * from "./records.js";
+export { Tablet } from "./tablet/tablet.js";
+export type { PendingSave, TabletOptions, TabletSettings, TabletStatus } from "./tablet/tablet.js";
 export type { ClientOptions } from "./transport.js";

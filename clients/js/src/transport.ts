@@ -99,7 +99,7 @@ function randomKey(): string {
   return Array.from(crypto.getRandomValues(new Uint32Array(4)), (n) => n.toString(36)).join("-");
 }
 
-async function problem(response: Response): Promise<DepotError> {
+export async function problem(response: Response): Promise<DepotError> {
   const { code, detail, in_doubt, resume } = (await response.json().catch(() => null)) ?? {}; // a proxy's own page is not JSON
   const waitMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
   const error = new DepotError(code ?? "http_error", detail ?? `HTTP ${response.status}`, response.status, waitMs);
@@ -134,6 +134,12 @@ function checkHeaders(headers: Record<string, string>): void {
   }
 }
 
+/** Checks a member's address, and returns it with no slash at its end. */
+export function baseUrl(url: string): string {
+  if (!/^https?:\/\/[^/]/.test(url)) throw new TypeError(`"${url}" is not a URL like http://127.0.0.1:7400`);
+  return url.replace(/\/+$/, "");
+}
+
 export class Transport {
   session = "";
   behind?: number;
@@ -141,8 +147,7 @@ export class Transport {
   readonly #options: ClientOptions;
 
   constructor(url: string, options: ClientOptions) {
-    if (!/^https?:\/\/[^/]/.test(url)) throw new TypeError(`"${url}" is not a URL like http://127.0.0.1:7400`);
-    this.#url = url.replace(/\/+$/, "");
+    this.#url = baseUrl(url);
     this.#options = options;
   }
 

@@ -16,7 +16,7 @@ const startLimit = 90 * time.Second
 
 // NewTab returns the context of a headless browser's one tab, which lasts as long as the test.
 // It skips the test under -short, and on a machine that has no browser, unless that is CI's.
-func NewTab(t *testing.T) context.Context {
+func NewTab(t *testing.T, more ...chromedp.ExecAllocatorOption) context.Context {
 	if testing.Short() {
 		t.Skip("needs a browser")
 	}
@@ -25,7 +25,7 @@ func NewTab(t *testing.T) context.Context {
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium will not start as root otherwise
 	}
-	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(func() {
 		closeTab()

@@ -1,0 +1,66 @@
+// Makes what a pull has brought part of the view.
+import type { Transaction } from "./database.js";
+import type { Commit } from "./frames.js";
+import { noteChange } from "./log.js";
+import { dropStable, keepClock, rebase } from "./outbox.js";
+import { type Change, type Clock, type Dot, raise } from "./record.js";
+import { changeView } from "./view.js";
+
+/** How far the view has come. It is kept apart from the head, since the clock is large and no read needs it. */
+export interface Progress {
+  clock: Clock;
+  /** Empty while there is none, and while records are staged. */
+  position: Uint8Array;
+  /** The address of the parent that gave the position. */
+  url?: string;
+}
+
+export async function readProgress(tx: Transaction): Promise<Progress> {
+  return (await tx.get<Progress>("meta", "progress")) ?? { clock: new Map(), position: new Uint8Array() };
+}
+
+function writeProgress(tx: Transaction, progress: Progress): void {
+  tx.table("meta").put(progress, "progress");
+}
+
+/** Comes before the first record is staged, so that every pull compares until there has been an install. */
+export async function forgetPosition(tx: Transaction): Promise<void> {
+  writeProgress(tx, { ...(await readProgress(tx)), position: new Uint8Array() });
+}
+
+function raised(dots: Dot[], clock: Clock = new Map()): Clock {
+  for (const dot of dots) raise(clock, dot);
+  return clock;
+}
+
+/** Ends a comparison, and shows all that it has staged. */
+export async function install(tx: Transaction, commit: Commit, url: string): Promise<void> {
+  await keepClock(tx, (await readProgress(tx)).clock);
+  tx.head.installs++;
+  tx.head.currentAt = Date.now() - commit.lagMs;
+  if (commit.lost) tx.head.lostAt = Date.now();
+  writeProgress(tx, { clock: raised(commit.clock), position: commit.position, url });
+  await rebase(tx, "all", raised(commit.receipts));
+  noteChange(tx, "all");
+}
+
+/** What has come since the last transaction, up to a commit. */
+export interface Run {
+  changes: Change[];
+  commits: Commit[];
+  stable: Dot[];
+}
+
+export async function advance(tx: Transaction, { changes, commits, stable }: Run, url: string): Promise<void> {
+  const last = commits.at(-1);
+  if (last) {
+    const added = changes.flatMap(({ versions }) => versions.map(({ dot }) => dot));
+    const clock = raised([...added, ...commits.flatMap((commit) => commit.clock)], (await readProgress(tx)).clock);
+    writeProgress(tx, { clock, position: last.position, url });
+    tx.head.currentAt = Date.now() - last.lagMs;
+    const receipts = raised(commits.flatMap((commit) => commit.receipts));
+    const keys = await rebase(tx, await changeView(tx, changes, false), receipts);
+    if (keys.length > 0) noteChange(tx, keys);
+  }
+  await dropStable(tx, raised(stable));
+}

@@ -1,0 +1,171 @@
+// The tablet's IndexedDB database, which all its tabs share. Every call reads its state afresh, in one transaction.
+import { DepotError } from "../errors.js";
+import { randomHex } from "./codec.js";
+import type { Moment } from "./context.js";
+import { refusal } from "./refusal.js";
+
+/** A numbered run of operations, which only its home makes. */
+export interface Stream {
+  home: number;
+  /** Whether new operations may join it. Each home has at most one that is open. */
+  open: boolean;
+  /** The number of its latest operation. */
+  last: number;
+  /** The last number whose effect the view has. Later operations are pending. */
+  receipt: number;
+  /** The last number that every member is known to have. */
+  stable: number;
+  /** The last number that has left the outbox. */
+  dropped: number;
+}
+
+/** The small state that every transaction reads. */
+export interface Head extends Moment {
+  /** How many comparisons have been installed. */
+  installs: number;
+  /** The prefixes that were last asked for, and those that the view has. */
+  wanted: string[];
+  held: string[];
+  /** Those that are open or have operations in the outbox, the oldest first. */
+  streams: Map<string, Stream>;
+  /** The pull that began last. No other may change the view. */
+  pull?: string;
+  /** When the view was last current, by this device's clock. */
+  currentAt?: number;
+  /** When edits that the tablet had shown were last found to be lost. */
+  lostAt?: number;
+}
+
+/** Each table is described by the file that owns it: view.ts, outbox.ts, log.ts and retries.ts. */
+const tables = ["meta", "view", "overlay", "outbox", "clocks", "log", "retries"] as const;
+
+export function result<T>(request: IDBRequest): Promise<T> {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+}
+
+export class Transaction {
+  constructor(
+    readonly raw: IDBTransaction,
+    /** A transaction that writes stores this at its end. */
+    readonly head: Head,
+  ) {}
+
+  table(name: (typeof tables)[number]): IDBObjectStore {
+    return this.raw.objectStore(name);
+  }
+
+  get<T>(table: (typeof tables)[number], key: IDBValidKey): Promise<T | undefined> {
+    return result(this.table(table).get(key));
+  }
+}
+
+export class Database {
+  #connection?: Promise<IDBDatabase>;
+  #opened = false;
+  #closed = false;
+
+  /** `prefixes` gives those of a new store. `onChange` is called after each write, and when the store is evicted. */
+  constructor(
+    readonly name: string,
+    readonly prefixes: () => string[],
+    readonly onChange: () => void,
+  ) {}
+
+  /** The body may await only the transaction's own requests. */
+  read<T>(body: (tx: Transaction) => T | Promise<T>): Promise<T> {
+    return this.#transact("readonly", body);
+  }
+
+  /** Resolves once all that the body did is on the disk. If it throws, none of that was done. */
+  async write<T>(body: (tx: Transaction) => T | Promise<T>): Promise<T> {
+    const value = await this.#transact("readwrite", body);
+    this.onChange();
+    return value;
+  }
+
+  /** Transactions that have begun still end. */
+  async close(): Promise<void> {
+    this.#closed = true;
+    (await this.#connection?.catch(() => undefined))?.close();
+  }
+
+  async #transact<T>(mode: IDBTransactionMode, body: (tx: Transaction) => T | Promise<T>): Promise<T> {
+    const raw = await this.#begin(mode).catch((error) => Promise.reject(explain(error)));
+    const committed = new Promise<boolean>((resolve) => {
+      raw.oncomplete = () => resolve(true);
+      raw.onabort = () => resolve(false);
+    });
+    try {
+      const tx = new Transaction(raw, await result(raw.objectStore("meta").get("head")));
+      const value = await body(tx);
+      if (mode === "readonly") return value;
+      tx.table("meta").put(tx.head, "head");
+      raw.commit();
+      if (await committed) return value;
+      throw new DOMException("the transaction was aborted", "AbortError");
+    } catch (error) {
+      const cause = raw.error ?? error;
+      try {
+        raw.abort();
+      } catch {
+        // It has ended already.
+      }
+      throw explain(cause);
+    }
+  }
+
+  async #begin(mode: IDBTransactionMode): Promise<IDBTransaction> {
+    if (this.#closed) throw new DepotError("closed", "the tablet has been closed");
+    this.#connection ??= this.#connect();
+    try {
+      return (await this.#connection).transaction([...tables], mode, { durability: "strict" });
+    } catch (error) {
+      this.#connection = undefined;
+      throw error;
+    }
+  }
+
+  async #connect(): Promise<IDBDatabase> {
+    const request = indexedDB.open(this.name, 1);
+    request.onupgradeneeded = () => this.#create(request.result);
+    const db = await result<IDBDatabase>(request);
+    this.#opened = true;
+    // The browser has evicted the store, or a page is deleting it. The next transaction creates another.
+    db.onclose = db.onversionchange = () => {
+      db.close();
+      this.#connection = undefined;
+      this.onChange();
+    };
+    return db;
+  }
+
+  #create(db: IDBDatabase): void {
+    const head: Head = {
+      store: randomHex(8),
+      sequence: 0,
+      installs: 0,
+      wanted: this.prefixes(),
+      held: [],
+      streams: new Map(),
+    };
+    if (this.#opened) head.lostAt = Date.now();
+    const created = Object.fromEntries(tables.map((name) => [name, db.createObjectStore(name)]));
+    created.meta.put(head, "head");
+    created.view.createIndex("untidy", "untidy");
+    created.outbox.createIndex("label", ["label.origin", "label.counter"]);
+    created.outbox.createIndex("keys", "keys", { multiEntry: true });
+    created.retries.createIndex("time", "time");
+  }
+}
+
+function explain(error: unknown): unknown {
+  if (!(error instanceof DOMException)) return error;
+  const explained =
+    error.name === "QuotaExceededError"
+      ? refusal("disk_full", "the browser has no more storage for this site")
+      : new DepotError("storage_failed", `the browser's storage failed: ${error.message}`);
+  return Object.assign(explained, { cause: error });
+}

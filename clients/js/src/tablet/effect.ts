@@ -1,0 +1,85 @@
+// What an operation does to a record: the same while it is pending here as when its home makes it.
+import { beats, competes, isExtreme, isPart, type Part, parsePatch, partsOf, Scope } from "./fields.js";
+import {
+  apply,
+  type Byline,
+  type Change,
+  type Count,
+  Counts,
+  type Dot,
+  isDoc,
+  nameOf,
+  nothing,
+  type Stored,
+  spell,
+} from "./record.js";
+
+/** A put, a patch or a delete whose context has been resolved. */
+export interface Write {
+  key: string;
+  /** Undefined for a delete. */
+  value?: string | Uint8Array;
+  /** The names of the versions that its context had seen. */
+  replaces: Dot[];
+  /** The counts that its context had seen. */
+  offsets: Count[];
+}
+
+/** Who wrote an operation, and its name. */
+export interface Signature extends Byline {
+  label: Dot;
+}
+
+/** One acknowledged call: writes to distinct keys, which are made together. */
+export interface Operation extends Signature {
+  /** The labels of the outbox's latest earlier operations on its keys, in other streams. */
+  after: Dot[];
+  writes: Write[];
+}
+
+/** Returns a record with a pending write laid over it. The write's version has its label as its dot. */
+export function layOver(record: Stored, write: Write, { label, time, author, edge }: Signature): Stored {
+  const { key, value } = write;
+  const seen = new Set(write.replaces.map(spell));
+  const versions = value === undefined ? [] : [{ dot: label, label, time, author, edge, value }];
+  const change: Change = { ...nothing, key, whole: false, versions, cuts: [] };
+  if (!isDoc(key)) {
+    change.cuts = record.versions
+      .filter((version) => seen.has(spell(nameOf(version))))
+      .map(({ dot }) => ({ dot, stay: 0n }));
+    return apply(record, change);
+  }
+
+  const fields = parsePatch((value as string | undefined) ?? "null");
+  const scope = new Scope(fields);
+  const extremes = new Map(fields.filter(isExtreme).map((field) => [field.path, field]));
+  const outdone = (part: Part) => {
+    const own = extremes.get(part.path);
+    return own !== undefined && competes(own, part) && !beats(part, own.text);
+  };
+  for (const version of record.versions) {
+    const replaced = seen.has(spell(nameOf(version)));
+    if (!replaced && extremes.size === 0) continue;
+    const stay = cut(partsOf(version, record.bans), (part) => (replaced && scope.covers(part.path)) || outdone(part));
+    if (stay !== undefined) change.cuts.push({ dot: version.dot, stay });
+  }
+
+  const sums = new Counts(record.sums);
+  change.sums = fields
+    .filter(({ kind }) => kind === "$inc")
+    .map(({ path, text }) => {
+      const amount = (sums.find(path, label.origin)?.amount ?? 0n) + BigInt(text);
+      return { path, dot: label, amount, time, author, edge };
+    });
+  change.offsets = write.offsets.filter(({ path }) => scope.covers(path));
+  if (!fields.some(isPart)) change.versions = [];
+  return apply(record, change);
+}
+
+/** Returns a bitmap of the parts that are not chosen: 0 if none of those is live, and undefined if no live part goes. */
+function cut(parts: Part[], choose: (part: Part) => boolean): bigint | undefined {
+  const chosen = parts.map(choose);
+  if (parts.every((part, i) => part.dead || chosen[i])) return 0n;
+  if (parts.every((part, i) => part.dead || !chosen[i])) return undefined;
+  return BigInt(chosen.reduceRight((bits, goes) => bits + (goes ? "0" : "1"), "0b"));
+}

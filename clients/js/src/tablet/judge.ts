@@ -1,0 +1,150 @@
+// Judges a write against its record as a member would, since its home can no longer refuse it.
+import { blind, type Context, contextOf, decodeContext, type Moment } from "./context.js";
+import { layOver, type Signature, type Write } from "./effect.js";
+import { competes, type Field, fieldsMax, isExtreme, parsePatch, Scope } from "./fields.js";
+import { type Intent, valueBytesMax } from "./intent.js";
+import { Merged, type Node } from "./merge.js";
+import { fits64Bits, integer, sameType } from "./order.js";
+import { type Count, Counts, clientKey, compareDots, type Dot, isDoc, nameOf, type Stored, spell } from "./record.js";
+import { refusal } from "./refusal.js";
+import { etagOf } from "./show.js";
+
+// How many values a key or a field may have, and how large a key's may be together, as at a small member.
+const siblingsMax = 1024;
+const siblingBytesMax = 8 << 20;
+
+export interface Verdict {
+  write: Write;
+  /** The record with the write laid over it. */
+  after: Stored;
+  /** The writer's next context. */
+  answer: Context;
+}
+
+/** Resolves a write against the record that the tablet shows, or throws why it is refused. */
+export function judge(intent: Intent, before: Stored, signature: Signature, now: Moment): Verdict {
+  const { key, value } = intent;
+  const merged = isDoc(key) ? new Merged(before) : undefined;
+  const given = intent.context ? decodeContext(intent.context, key, now) : undefined;
+  const context = matchesTag(intent, etagOf(before, merged)) ? contextOf(before) : given;
+  if (!context && value === undefined) throw refusal("context_required", "a delete needs the context of a read");
+
+  // A version that has gone needs no replacing, and the home would wait for one that will never come.
+  const write: Write = { key, value, replaces: stillIn(before, context?.names ?? []), offsets: [] };
+  if (merged) {
+    const fields = parsePatch((value as string | undefined) ?? "null");
+    if (context) write.offsets = offsetsOf(context, new Scope(fields), new Counts(before.offsets));
+    const seen = context && new Set(write.replaces.map(spell));
+    for (const field of fields) checkField(field, merged.nodes.get(field.path), seen);
+  }
+  const after = layOver(before, write, signature);
+  if (merged) checkDocumentSize(merged, new Merged(after));
+  else checkSiblings(before, after);
+  return { write, after, answer: answerTo(context ?? blind, before, after, signature.label) };
+}
+
+/** Throws unless the write's conditions hold. It reports whether one has shown that the writer read this very record. */
+function matchesTag({ key, ifMatch, ifAbsent }: Intent, etag?: string): boolean {
+  if ((ifAbsent && etag) || (ifMatch && !(etag && [etag, "*"].includes(ifMatch)))) {
+    throw refusal("precondition_failed", `"${clientKey(key)}" is not as the condition says: read it again`);
+  }
+  return Boolean(ifMatch) && ifMatch === etag;
+}
+
+function stillIn(record: Stored, names: Dot[]): Dot[] {
+  const seen = new Set(names.map(spell));
+  return record.versions.map(nameOf).filter((name) => seen.has(spell(name)));
+}
+
+/** Returns how much of each running sum a write replaces, which must be just what its context had seen. */
+function offsetsOf(context: Context, scope: Scope, offsets: Counts): Count[] {
+  const replaced = (count: Count) => scope.covers(count.path) && !offsets.covers(count);
+  const mixed = context.mixed.find(replaced);
+  if (mixed) {
+    const why = `the context's increment of "${mixed.path}" went into one sum with others that it has not seen`;
+    throw refusal("context_required", `${why}: read the document again`);
+  }
+  return context.counts.filter(replaced);
+}
+
+/** `seen` has the names that the context has seen, and is undefined if the write has no context. */
+function checkField(field: Field, node?: Node, seen?: Set<string>): void {
+  if (!node) return;
+  if (field.kind === "$inc") {
+    checkIncrement(field, node);
+  } else if (isExtreme(field)) {
+    checkExtreme(field, node);
+  } else if (!seen && (field.kind === "value" || field.kind === "null" || node.values.length > 0)) {
+    const why = `"${field.path}" exists, and without a context a patch may only add fields, or use $inc, $max or $min`;
+    throw refusal("context_required", why);
+  } else if (field.kind === "value") {
+    const values = node.parts.filter(({ kind }) => kind === "value");
+    if (values.length >= siblingsMax && !values.some((part) => seen?.has(spell(nameOf(part.of))))) {
+      throw refusal("too_many_siblings", `"${field.path}" has too many conflicting values to add another`);
+    }
+  }
+}
+
+/** Passes an increment that leaves each value within 64 bits, or that brings nearer one which is beyond. */
+function checkIncrement({ path, text: amount }: Field, node: Node): void {
+  const notACounter = () =>
+    refusal("not_a_counter", `"${path}" is no plain 64-bit integer, so it cannot be incremented`);
+  if (node.object || (!node.counter && node.parts.some(isExtreme))) throw notACounter();
+  for (const { text, counted } of node.values) {
+    if (!counted && integer(text) === undefined) throw notACounter();
+    const [before, after] = [BigInt(text), BigInt(text) + BigInt(amount)];
+    if (!fits64Bits(after) && after ** 2n > before ** 2n)
+      throw refusal("bad_request", `adding ${amount} to "${path}" would overflow 64 bits`);
+  }
+}
+
+/** Passes an extreme unless it would begin a conflict here. */
+function checkExtreme(field: Field, node: Node): void {
+  if (node.parts.some((part) => competes(field, part))) return;
+  if (
+    node.object ||
+    node.counter ||
+    node.parts.some(isExtreme) ||
+    node.values.some(({ text }) => !sameType(field.text, text))
+  ) {
+    const why = `"${field.path}" holds another type of value, a counter or the opposite of ${field.kind}`;
+    throw refusal("not_comparable", `${why}: set or remove the field first`);
+  }
+}
+
+/** Concurrent patches can take a document past its limits, and then any patch passes that makes it no larger. */
+function checkDocumentSize(was: Merged, is: Merged): void {
+  const [before, after] = [was.size(), is.size()];
+  if (after.fields > Math.max(before.fields, fieldsMax) || after.bytes > Math.max(before.bytes, valueBytesMax)) {
+    throw refusal("too_large", `a document may have at most ${fieldsMax} fields and ${valueBytesMax} bytes`);
+  }
+}
+
+function checkSiblings(before: Stored, after: Stored): void {
+  const bytes = ({ versions }: Stored) => versions.reduce((sum, { value }) => sum + value.length, 0);
+  if (
+    after.versions.length > Math.max(before.versions.length, siblingsMax) ||
+    bytes(after) > Math.max(bytes(before), siblingBytesMax)
+  ) {
+    throw refusal(
+      "too_many_siblings",
+      "the key has too many siblings to add another: read it, and write with that context",
+    );
+  }
+}
+
+/** Returns a context that has seen the write and all that the request had, and nothing else. */
+function answerTo(request: Context, before: Stored, after: Stored, label: Dot): Context {
+  const [seen, earlier] = [new Counts(request.counts), new Counts(before.sums)];
+  const [exact, mixed]: Count[][] = [[], []];
+  for (const sum of after.sums) {
+    if (compareDots(sum.dot, label) !== 0) continue;
+    const previous = earlier.find(sum.path, label.origin);
+    (!previous || seen.covers(previous) ? exact : mixed).push(sum);
+  }
+  return {
+    names: stillIn(after, [...request.names, label]),
+    counts: new Counts(request.counts, exact).sorted(),
+    mixed: new Counts(request.mixed, mixed).sorted(),
+  };
+}

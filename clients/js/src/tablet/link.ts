@@ -1,0 +1,109 @@
+// HTTP to the tablet's parents.
+import { DepotError } from "../errors.js";
+import { problem } from "../transport.js";
+
+/** A member may wait 30 seconds before it answers, so a longer silence is a dead connection. */
+const answerMs = 45_000;
+/** A pull has a frame at least every 5 seconds. */
+const silenceMs = 20_000;
+/** fetch does not say how far a request has got, so it is given the time that it would take at 64 kbit/s. */
+const slowestBytesPerMs = 8;
+
+export type Token = string | (() => string | Promise<string>);
+
+export function asDepotError(thrown: unknown): DepotError {
+  if (thrown instanceof DepotError) return thrown;
+  return Object.assign(new DepotError("unreachable", `no answer from a parent: ${thrown}`), { cause: thrown });
+}
+
+/** Returns the more telling of two failures. A member's refusal says more than another's silence. */
+export function moreTelling(first: DepotError | undefined, next: DepotError): DepotError {
+  return first && first.code !== "unreachable" ? first : next;
+}
+
+export class Link {
+  /** The parent that last served a pull. */
+  preferred?: string;
+
+  constructor(
+    readonly urls: string[],
+    readonly token: Token,
+  ) {}
+
+  /** Returns the parents in the order in which to try them. A move costs a comparison, so the present one is first. */
+  parents(): string[] {
+    return [...this.urls].sort((a, b) => Number(b === this.preferred) - Number(a === this.preferred));
+  }
+
+  async push(
+    url: string,
+    request: Uint8Array<ArrayBuffer>,
+    signal: AbortSignal,
+  ): Promise<{ made: number; waiting?: string }> {
+    const body = await deflate(request);
+    const limit = AbortSignal.any([signal, AbortSignal.timeout(timeFor(body))]);
+    const answer = await (await this.#post(`${url}/v1/sync/push`, body, limit)).json();
+    if (!Number.isSafeInteger(answer?.made)) throw new Error("the answer to a push is not a member's");
+    return answer;
+  }
+
+  async report(url: string, report: object, signal: AbortSignal): Promise<void> {
+    const limit = AbortSignal.any([signal, AbortSignal.timeout(silenceMs)]);
+    await this.#post(`${url}/v1/sync/report`, JSON.stringify(report), limit);
+  }
+
+  /** Yields the inflated answer. It ends only by throwing. */
+  async *pull(url: string, request: Uint8Array<ArrayBuffer>, signal: AbortSignal): AsyncGenerator<Uint8Array> {
+    const hangUp = new AbortController();
+    const within = <T>(ms: number, next: Promise<T>) => {
+      const timer = setTimeout(() => hangUp.abort(new Error("it has gone silent")), ms);
+      return next.finally(() => clearTimeout(timer));
+    };
+    try {
+      const body = await deflate(request);
+      const response = await within(
+        timeFor(body),
+        this.#post(`${url}/v1/sync/pull`, body, AbortSignal.any([signal, hangUp.signal])),
+      );
+      const reader = response.body?.pipeThrough(new DecompressionStream("deflate")).getReader();
+      for (let limit = answerMs; ; limit = silenceMs) {
+        const chunk = reader && (await within(limit, reader.read())).value;
+        if (!chunk) throw new Error("the answer has ended");
+        yield chunk;
+      }
+    } finally {
+      hangUp.abort();
+    }
+  }
+
+  async #post(url: string, body: ArrayBuffer | string, signal: AbortSignal): Promise<Response> {
+    const type = typeof body === "string" ? "application/json" : "application/octet-stream";
+    const headers = { Authorization: `Bearer ${(await this.#token(signal)).trim()}`, "Content-Type": type };
+    const response = await fetch(url, { method: "POST", body, headers, signal, redirect: "error" });
+    if (!response.ok) throw await problem(response);
+    return response;
+  }
+
+  /** The application's function may never return, as when it waits for a sign-on. */
+  async #token(signal: AbortSignal): Promise<string> {
+    const { token } = this;
+    signal.throwIfAborted();
+    if (typeof token === "string") return token;
+    return new Promise((resolve, reject) => {
+      const abort = () => reject(signal.reason);
+      signal.addEventListener("abort", abort);
+      Promise.resolve()
+        .then(token)
+        .then(resolve, reject)
+        .finally(() => signal.removeEventListener("abort", abort));
+    });
+  }
+}
+
+function timeFor(body: ArrayBuffer): number {
+  return answerMs + Math.ceil(body.byteLength / slowestBytesPerMs);
+}
+
+function deflate(request: Uint8Array<ArrayBuffer>): Promise<ArrayBuffer> {
+  return new Response(new Response(request).body?.pipeThrough(new CompressionStream("deflate"))).arrayBuffer();
+}

@@ -1,0 +1,218 @@
+// The table "outbox" has each operation from when it is acknowledged until every member has it.
+import type { Written } from "../records.js";
+import { randomHex } from "./codec.js";
+import { encodeContext } from "./context.js";
+import { type Head, result, type Stream, type Transaction } from "./database.js";
+import { layOver, type Operation } from "./effect.js";
+import type { Hello } from "./frames.js";
+import type { Intent } from "./intent.js";
+import { judge } from "./judge.js";
+import { noteChange } from "./log.js";
+import { type Clock, type Dot, raise, spell } from "./record.js";
+import { refusal } from "./refusal.js";
+import { encodedBytes } from "./requests.js";
+import { readShown, readView, setOverlay } from "./view.js";
+
+/** With its contexts. It is half of what a push may have. */
+const operationBytesMax = 16 << 20;
+
+export interface Queued extends Operation {
+  /** Those of its writes, for the index. */
+  keys: string[];
+  /** How many installs had been made when it was written, which chooses the clock that it is pushed with. */
+  installs: number;
+}
+
+/** An operation's key sorts in the order of writing, and says enough that most lookups need not load the operation. */
+type Place = [sequence: number, stream: string, number: number, bytes: number];
+
+/** Returns the number after which a stream's operations are pending. */
+export function madeThrough(stream: Stream): number {
+  return Math.min(Math.max(stream.receipt, stream.dropped), stream.last);
+}
+
+export function countPending(head: Head): number {
+  return [...head.streams.values()].reduce((sum, stream) => sum + stream.last - madeThrough(stream), 0);
+}
+
+export function isPending(head: Head, id: string, number: number): boolean {
+  const stream = head.streams.get(id);
+  return stream !== undefined && number > madeThrough(stream);
+}
+
+/** Has later operations begin new streams. */
+export function closeStreams(head: Head): void {
+  for (const stream of head.streams.values()) stream.open = false;
+}
+
+/** Judges some writes, and unless one is refused, adds them to the outbox as one operation. */
+export async function enqueue(tx: Transaction, intents: Intent[], author: string): Promise<Written[]> {
+  const { head } = tx;
+  const keys = intents.map(({ key }) => key);
+  const [hello, records, places] = await Promise.all([
+    tx.get<Hello>("meta", "hello"),
+    Promise.all(keys.map((key) => readShown(tx, key))),
+    Promise.all(keys.map((key) => latestOn(tx, key))),
+  ]);
+  if (!hello) throw new Error("a tablet that holds records has had no hello");
+  const earlier = places.filter((place) => place !== undefined);
+  const waitingIn = earlier.find(([, id, number]) => isPending(head, id, number))?.[1] ?? "";
+  const label = nextLabel(head, head.streams.get(waitingIn)?.home ?? hello.parent, hello.stream_tag);
+  const signature = { label, author, edge: hello.edge, time: Date.now() };
+  const verdicts = intents.map((intent, i) => judge(intent, records[i], signature, head));
+
+  const latest: Clock = new Map();
+  for (const [, origin, counter] of earlier) if (origin !== label.origin) raise(latest, { origin, counter });
+  const after = [...latest].map(([origin, counter]) => ({ origin, counter }));
+  const operation: Queued = {
+    ...signature,
+    after,
+    writes: verdicts.map(({ write }) => write),
+    keys,
+    installs: head.installs,
+  };
+  const bytes = encodedBytes(operation);
+  if (bytes > operationBytesMax)
+    throw refusal("too_large", `with its contexts a batch may have at most ${operationBytesMax} bytes`);
+  noteChange(tx, keys);
+  tx.table("outbox").put(operation, [head.sequence, label.origin, label.counter, bytes] satisfies Place);
+  return verdicts.map(({ write, after: record, answer }) => {
+    setOverlay(tx, write.key, record);
+    const written = { dot: spell(label), context: encodeContext(answer, write.key, head), copies: 1 };
+    return write.value instanceof Uint8Array ? { ...written, siblings: record.versions.length } : written;
+  });
+}
+
+async function latestOn(tx: Transaction, key: string): Promise<Place | undefined> {
+  const cursor = await result<IDBCursor | null>(tx.table("outbox").index("keys").openKeyCursor(key, "prev"));
+  return cursor?.primaryKey as Place | undefined;
+}
+
+function nextLabel(head: Head, home: number, tag: number): Dot {
+  const start = tag.toString(16).padStart(6, "0");
+  for (const [origin, stream] of head.streams) {
+    if (stream.open && stream.home === home && origin.startsWith(start)) return { origin, counter: ++stream.last };
+  }
+  const origin = start + randomHex(5);
+  head.streams.set(origin, { home, open: true, last: 1, receipt: 0, stable: 0, dropped: 0 });
+  return { origin, counter: 1 };
+}
+
+function labelRange(stream: string, after: number, through: number): IDBKeyRange {
+  return IDBKeyRange.bound([stream, after + 1], [stream, through]);
+}
+
+/** Returns a stream's operations with after < number ≤ through. */
+export async function operationsOf(tx: Transaction, stream: string, after: number, through: number): Promise<Queued[]> {
+  return after < through
+    ? result(
+        tx
+          .table("outbox")
+          .index("label")
+          .getAll(labelRange(stream, after, through)),
+      )
+    : [];
+}
+
+async function placesOf(tx: Transaction, stream: string, after: number, through: number): Promise<Place[]> {
+  return after < through
+    ? result(
+        tx
+          .table("outbox")
+          .index("label")
+          .getAllKeys(labelRange(stream, after, through)),
+      )
+    : [];
+}
+
+/** Returns a stream's next operations after a number, up to a count, and up to the one that passes a size. */
+export async function nextOperations(
+  tx: Transaction,
+  stream: string,
+  after: number,
+  count: number,
+  bytes: number,
+): Promise<Queued[]> {
+  let [through, room] = [after, bytes];
+  for (const [, , number, size] of await placesOf(tx, stream, after, after + count)) {
+    if (room > 0) [through, room] = [number, room - size];
+  }
+  return operationsOf(tx, stream, after, through);
+}
+
+/** Returns the age of the oldest pending operation, or 0 if there is none. */
+export async function oldestPendingMs(tx: Transaction): Promise<number> {
+  const firsts = [...tx.head.streams].map(([id, stream]) =>
+    operationsOf(tx, id, madeThrough(stream), madeThrough(stream) + 1),
+  );
+  return Math.max(0, ...(await Promise.all(firsts)).flat().map(({ time }) => Date.now() - time));
+}
+
+/**
+ * Gives the streams their receipts, after the view has changed at some keys, and brings the overlay up to date.
+ * It returns the keys that may now show something else.
+ */
+export async function rebase(tx: Transaction, changed: string[] | "all", receipts: Clock): Promise<string[]> {
+  const keys = new Set(changed === "all" ? [] : changed);
+  const hadPending = countPending(tx.head) > 0;
+  for (const [id, stream] of tx.head.streams) {
+    const before = madeThrough(stream);
+    stream.receipt = Math.max(receipts.get(id) ?? 0, changed === "all" ? 0 : stream.receipt);
+    if (stream.receipt < stream.dropped) stream.open = false; // its home would wait for the operations between
+    const through = changed === "all" ? stream.last : madeThrough(stream);
+    for (const operation of await operationsOf(tx, id, Math.min(before, madeThrough(stream)), through)) {
+      for (const key of operation.keys) keys.add(key);
+    }
+  }
+  if (hadPending || countPending(tx.head) > 0) await layPending(tx, [...keys]);
+  return [...keys];
+}
+
+async function layPending(tx: Transaction, keys: string[]): Promise<void> {
+  const outbox = tx.table("outbox");
+  const loaded = new Map<number, Promise<Queued>>(); // a batch is loaded once for all its keys
+  const load = (place: Place) => {
+    const operation = loaded.get(place[0]) ?? result<Queued>(outbox.get(place));
+    loaded.set(place[0], operation);
+    return operation;
+  };
+  const lay = async (key: string) => {
+    const places = await result<Place[]>(outbox.index("keys").getAllKeys(key));
+    const pending = await Promise.all(places.filter(([, id, number]) => isPending(tx.head, id, number)).map(load));
+    if (pending.length === 0) return setOverlay(tx, key, undefined);
+    let record = await readView(tx, key);
+    for (const operation of pending) record = layOver(record, operation.writes[operation.keys.indexOf(key)], operation);
+    setOverlay(tx, key, record);
+  };
+  await Promise.all(keys.map(lay));
+}
+
+/** Notes that every member has some operations, and drops all that are both stable and in the view. */
+export async function dropStable(tx: Transaction, stable: Clock): Promise<void> {
+  for (const [id, stream] of tx.head.streams) {
+    stream.stable = Math.max(stream.stable, stable.get(id) ?? 0);
+    const through = Math.min(stream.stable, madeThrough(stream));
+    for (const place of await placesOf(tx, id, stream.dropped, through)) tx.table("outbox").delete(place);
+    stream.dropped = Math.max(stream.dropped, through);
+    if (!stream.open && stream.dropped === stream.last) tx.head.streams.delete(id);
+  }
+}
+
+/**
+ * Keeps the clock from before an install, in the table "clocks", for the operations that were written under it.
+ * A visit to a member that is cut off then cannot hold those up at their home.
+ */
+export async function keepClock(tx: Transaction, clock: Clock): Promise<void> {
+  const [oldest] = await result<Queued[]>(tx.table("outbox").getAll(null, 1));
+  tx.table("clocks").put(clock, tx.head.installs);
+  tx.table("clocks").delete(IDBKeyRange.upperBound(oldest?.installs ?? Infinity, true));
+}
+
+/** Returns the clock that an operation's home must cover. That leaves out any edit that has since been lost. */
+export async function clockOf(tx: Transaction, operation: Queued, present: Clock): Promise<Clock> {
+  const met: Clock = new Map();
+  for (const [origin, counter] of (await tx.get<Clock>("clocks", operation.installs)) ?? present) {
+    raise(met, { origin, counter: Math.min(counter, present.get(origin) ?? 0) });
+  }
+  return met;
+}

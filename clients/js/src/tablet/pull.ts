@@ -1,0 +1,145 @@
+// One pull: a comparison if need be, and then the parent's changes for as long as the connection lasts.
+import { randomHex, Writer } from "./codec.js";
+import { advance, forgetPosition, install, type Run, readProgress } from "./commit.js";
+import type { Database, Transaction } from "./database.js";
+import { type Commit, type Frame, FrameDecoder } from "./frames.js";
+import type { Link } from "./link.js";
+import { samePrefixes } from "./prefixes.js";
+import { type Change, isEmpty, nothing } from "./record.js";
+import { encodePull, hashRecord } from "./requests.js";
+import { changeView, scanStaged } from "./view.js";
+
+/** How many records background work takes in one transaction. A save may have to wait for one of those. */
+export const recordsAtOnce = 250;
+
+export class Pull {
+  /** Whether the parent has begun to answer. */
+  answered = false;
+  readonly #id = randomHex(8);
+  #prefixes: string[] = [];
+  /** The streams that the request named. */
+  #named: string[] = [];
+  /** While a comparison lasts: the key of each hash, and which of those the parent has not sent. */
+  #comparison?: { keys: string[]; unsent: Set<string> };
+  /** Changes whose commit has yet to come. */
+  #uncommitted: Change[][] = [];
+
+  constructor(
+    readonly db: Database,
+    readonly link: Link,
+    readonly url: string,
+    readonly signal: AbortSignal,
+    readonly onAnswer: () => void,
+  ) {}
+
+  /**
+   * Reports whether a stream must not be pushed yet. The parent's snapshot could then have the stream's increments
+   * without its receipt, since the request did not name it, and the tablet would show them twice.
+   */
+  holdsBack(stream: string): boolean {
+    return this.#comparison !== undefined && !this.#named.includes(stream);
+  }
+
+  /** Resumes if it can, unless told to compare. It ends only by throwing. */
+  async run(compare: boolean): Promise<void> {
+    const { clock, position, resumes } = await this.db.write(async (tx) => {
+      this.signal.throwIfAborted();
+      [tx.head.pull, this.#prefixes] = [this.#id, tx.head.wanted];
+      const progress = await readProgress(tx);
+      return {
+        ...progress,
+        resumes: !compare && progress.position.length > 0 && samePrefixes(tx.head.held, tx.head.wanted),
+      };
+    });
+    const none = new Uint8Array();
+    const hashes = resumes ? none : await this.#beginComparison();
+    const streams = await this.db.read(({ head }) => [...head.streams.keys()]);
+    this.#named = streams;
+    const request = encodePull({
+      prefixes: this.#prefixes,
+      clock,
+      streams,
+      position: resumes ? position : none,
+      hashes,
+    });
+    const decoder = new FrameDecoder();
+    for await (const chunk of this.link.pull(this.url, request, this.signal)) {
+      // The commits that have come together share a transaction, so a slow disk does not fall behind.
+      const run: Run = { changes: [], commits: [], stable: [] };
+      for (const frame of decoder.take(chunk)) await this.#take(frame, run);
+      if (run.commits.length + run.stable.length > 0) await this.#write((tx) => advance(tx, run, this.url));
+    }
+  }
+
+  async #beginComparison(): Promise<Uint8Array> {
+    const [keys, hashes]: [string[], Writer] = [[], new Writer()];
+    for (let after: string | undefined = ""; after !== undefined;) {
+      this.signal.throwIfAborted();
+      const from: string = after;
+      const entries = await this.db.read((tx) => scanStaged(tx, from, recordsAtOnce));
+      for (const { key, record } of entries.filter((entry) => !isEmpty(entry.record))) {
+        keys.push(key);
+        hashes.raw(hashRecord(key, record));
+      }
+      after = entries.at(-1)?.key;
+    }
+    this.#comparison = { keys, unsent: new Set(keys) };
+    return hashes.written();
+  }
+
+  async #take(frame: Frame, run: Run): Promise<void> {
+    switch (frame.kind) {
+      case "hello":
+        await this.#write(async (tx) => {
+          tx.table("meta").put(frame.hello, "hello");
+          if (this.#comparison) await forgetPosition(tx);
+        });
+        this.answered = true;
+        return this.onAnswer();
+      case "changes":
+        if (this.#comparison) return this.#stage(frame.changes);
+        this.#uncommitted.push(frame.changes);
+        return;
+      case "stale":
+        return this.#stageDeletions(frame.bitmap);
+      case "commit":
+        if (frame.install !== (this.#comparison !== undefined))
+          throw new Error("an install does not match a comparison");
+        if (frame.install) return this.#install(frame);
+        for (const change of this.#uncommitted.splice(0).flat()) run.changes.push(change);
+        run.commits.push(frame);
+        return;
+      case "stable":
+        run.stable.push(...frame.labels);
+    }
+  }
+
+  async #stage(changes: Change[]): Promise<void> {
+    for (const { key } of changes) this.#comparison?.unsent.delete(key);
+    for (let i = 0; i < changes.length; i += recordsAtOnce) {
+      await this.#write((tx) => changeView(tx, changes.slice(i, i + recordsAtOnce), true));
+    }
+  }
+
+  async #stageDeletions(stale: Uint8Array): Promise<void> {
+    if (!this.#comparison) throw new Error("stale records are named outside a comparison");
+    const { keys, unsent } = this.#comparison;
+    const deleted = keys.filter((key, i) => (stale[i >> 3] >> (i & 7)) & 1 && unsent.has(key));
+    await this.#stage(deleted.map((key) => ({ ...nothing, key, whole: true, cuts: [] })));
+  }
+
+  async #install(commit: Commit): Promise<void> {
+    await this.#write((tx) => {
+      tx.head.held = this.#prefixes;
+      return install(tx, commit, this.url);
+    });
+    this.#comparison = undefined;
+  }
+
+  #write(body: (tx: Transaction) => Promise<unknown>): Promise<unknown> {
+    return this.db.write((tx) => {
+      if (tx.head.pull !== this.#id) throw new Error("another pull has begun, or the store has been evicted");
+      return body(tx);
+    });
+  }
+}

@@ -1,0 +1,148 @@
+// A record as an edge holds it, and what a change does to one. internal/edge/wire is the same in Go.
+import { compareText } from "./codec.js";
+
+/** Begins the key of a document's record. */
+export const docPrefix = "\x01";
+
+export function isDoc(key: string): boolean {
+  return key.startsWith(docPrefix);
+}
+
+/** Returns a record's key as a client spells it. */
+export function clientKey(key: string): string {
+  return isDoc(key) ? key.slice(1) : key;
+}
+
+/** A dot or a label. An origin or a stream is sixteen hexadecimal digits, so it sorts as its number does. */
+export interface Dot {
+  origin: string;
+  counter: number;
+}
+
+/** The highest counter of each origin. */
+export type Clock = Map<string, number>;
+
+export interface Byline {
+  time: number;
+  author: string;
+  /** The edge at which it was written, if any. */
+  edge?: string;
+}
+
+export interface Version extends Byline {
+  dot: Dot;
+  label?: Dot;
+  /** A bitmap of the parts that stay. All do if it is undefined. */
+  stay?: bigint;
+  /** A document's patch is text, and a plain value is bytes. */
+  value: string | Uint8Array;
+}
+
+/** A running sum of one origin's increments of a field, or the offset that a write left of one. */
+export interface Count {
+  path: string;
+  dot: Dot;
+  amount: bigint;
+}
+
+export type Sum = Count & Byline;
+
+/** Takes the parts at a path from the versions that it chooses, whenever those come. */
+export interface Ban {
+  path: string;
+  inside: boolean;
+  ranges: { origin: string; after: number; through: number }[];
+  deadlines: { origin: string; time: number }[];
+}
+
+/** Versions are in the order of their dots, and counts in that of their paths and then origins. */
+export interface Stored {
+  versions: Version[];
+  sums: Sum[];
+  offsets: Count[];
+  bans: Ban[];
+}
+
+/** Its versions, counts and bans are added to the record's. */
+export interface Change extends Stored {
+  key: string;
+  /** The record is emptied first. */
+  whole: boolean;
+  /** A removal is a cut that leaves nothing. */
+  cuts: { dot: Dot; stay: bigint }[];
+}
+
+export const nothing: Stored = { versions: [], sums: [], offsets: [], bans: [] };
+
+export function isEmpty(record: Stored): boolean {
+  return record.versions.length + record.sums.length + record.offsets.length + record.bans.length === 0;
+}
+
+export function compareDots(a: Dot, b: Dot): number {
+  return compareText(a.origin, b.origin) || a.counter - b.counter;
+}
+
+/** Spells a dot as the API does. */
+export function spell(dot: Dot): string {
+  return `${dot.origin.replace(/^0+/, "")}-${dot.counter}`;
+}
+
+/** Returns what an edge calls a version, which stays the same when a pending write is made. */
+export function nameOf(version: Version): Dot {
+  return version.label ?? version.dot;
+}
+
+export function raise(clock: Clock, { origin, counter }: Dot): void {
+  if (counter > (clock.get(origin) ?? 0)) clock.set(origin, counter);
+}
+
+/** The latest of some counts for each path and origin. */
+export class Counts<T extends Count = Count> {
+  readonly #latest = new Map<string, T>();
+
+  constructor(...lists: T[][]) {
+    for (const count of lists.flat()) if (!this.covers(count)) this.#latest.set(count.dot.origin + count.path, count);
+  }
+
+  find(path: string, origin: string): T | undefined {
+    return this.#latest.get(origin + path);
+  }
+
+  covers({ path, dot }: Count): boolean {
+    return dot.counter <= (this.find(path, dot.origin)?.dot.counter ?? 0);
+  }
+
+  sorted(): T[] {
+    return [...this.#latest.values()].sort((a, b) => compareText(a.path, b.path) || compareDots(a.dot, b.dot));
+  }
+}
+
+export function chooses(ban: Ban, { dot, time }: Version): boolean {
+  return (
+    ban.ranges.some(
+      ({ origin, after, through }) => origin === dot.origin && after < dot.counter && dot.counter <= through,
+    ) || ban.deadlines.some((deadline) => deadline.origin === dot.origin && time <= deadline.time)
+  );
+}
+
+/** Returns the record after a change, and leaves both as they are. */
+export function apply(record: Stored, change: Change): Stored {
+  const before = change.whole ? nothing : record;
+  const id = (dot: Dot) => dot.origin + dot.counter;
+  const versions = new Map(before.versions.map((version) => [id(version.dot), version]));
+  for (const { dot, stay } of change.cuts) {
+    const version = versions.get(id(dot));
+    if (version) versions.set(id(dot), { ...version, stay: (version.stay ?? stay) & stay });
+  }
+  for (const version of change.versions) if (!versions.has(id(version.dot))) versions.set(id(version.dot), version);
+  const bans = [...new Map([...before.bans, ...change.bans].map((ban) => [JSON.stringify(ban), ban])).values()];
+  const whole = bans.filter((ban) => ban.path === "" && ban.inside);
+  return {
+    versions: [...versions.values()]
+      .filter((version) => version.stay !== 0n && !whole.some((ban) => chooses(ban, version)))
+      .sort((a, b) => compareDots(a.dot, b.dot)),
+    sums: change.sums.length > 0 ? new Counts(before.sums, change.sums).sorted() : before.sums,
+    offsets: change.offsets.length > 0 ? new Counts(before.offsets, change.offsets).sorted() : before.offsets,
+    bans,
+  };
+}

@@ -1,0 +1,83 @@
+// The binary requests of docs/edge-protocol.md.
+import { Writer } from "./codec.js";
+import type { Operation } from "./effect.js";
+import type { Clock, Count, Dot, Stored } from "./record.js";
+
+const protocolVersion = 1;
+
+export interface Pull {
+  prefixes: string[];
+  clock: Clock;
+  streams: string[];
+  /** That of the last commit. It is empty to compare. */
+  position: Uint8Array;
+  /** Eight bytes for each record, only to compare. */
+  hashes: Uint8Array;
+}
+
+export interface Push {
+  home: number;
+  clock: Clock;
+  /** Consecutive ones of a stream, and at least one. */
+  operations: Operation[];
+  unblock: boolean;
+}
+
+class RequestWriter extends Writer {
+  dot({ origin, counter }: Dot): this {
+    return this.u64(origin).uint(counter);
+  }
+
+  clock(clock: Clock): this {
+    return this.list([...clock.keys()].sort(), (origin) => this.u64(origin).uint(clock.get(origin) ?? 0));
+  }
+
+  count({ path, dot, amount }: Count): this {
+    const low = BigInt.asIntN(64, amount);
+    const wraps = (amount - low) >> 64n;
+    return this.bytes(path).dot(dot).int(low).int(wraps);
+  }
+
+  cut(stay = 0n): this {
+    const bytes = [];
+    for (; stay > 0n; stay >>= 8n) bytes.push(Number(stay & 0xffn));
+    return this.bytes(new Uint8Array(bytes));
+  }
+
+  operation({ author, after, writes }: Operation): this {
+    this.bytes(author).list(after, (label) => this.dot(label));
+    return this.list(writes, ({ key, value, replaces, offsets }) => {
+      this.bytes(key).uint(value === undefined ? 1 : 0);
+      this.bytes(value ?? "");
+      this.list(replaces, (name) => this.dot(name)).list(offsets, (offset) => this.count(offset));
+    });
+  }
+}
+
+export function encodePull({ prefixes, clock, streams, position, hashes }: Pull): Uint8Array<ArrayBuffer> {
+  const w = new RequestWriter().uint(protocolVersion);
+  w.list(prefixes, (prefix) => w.bytes(prefix)).clock(clock);
+  w.list(streams, (stream) => w.u64(stream)).bytes(position);
+  w.uint(hashes.length / 8).raw(hashes);
+  return w.written();
+}
+
+export function encodePush({ home, clock, operations, unblock }: Push): Uint8Array<ArrayBuffer> {
+  const first = operations[0].label;
+  const w = new RequestWriter().uint(protocolVersion).uint(unblock ? 1 : 0);
+  w.u64(first.origin).uint(home).clock(clock).uint(first.counter);
+  return w.list(operations, (operation) => w.operation(operation)).written();
+}
+
+export function encodedBytes(operation: Operation): number {
+  return new RequestWriter().operation(operation).length;
+}
+
+/** Returns the eight bytes by which a comparison knows a record. */
+export function hashRecord(key: string, { versions, sums, offsets, bans }: Stored): Uint8Array {
+  if (bans.length > 0) return new Uint8Array(8); // each replica trims bans when it likes, so this matches nothing
+  const w = new RequestWriter().bytes(key);
+  w.list(versions, ({ dot, time, stay }) => w.dot(dot).uint(time).cut(stay));
+  for (const counts of [sums, offsets]) w.list<Count>(counts, ({ path, dot }) => w.bytes(path).dot(dot));
+  return w.hash();
+}

@@ -1,0 +1,115 @@
+// The background work of the tab that leads: pulling, pushing, reporting and tidying.
+import type { DepotError } from "../errors.js";
+import { backoff, sleep } from "../transport.js";
+import { readProgress } from "./commit.js";
+import type { Database } from "./database.js";
+import { asDepotError, type Link, moreTelling } from "./link.js";
+import { countPending, oldestPendingMs } from "./outbox.js";
+import { Pull, recordsAtOnce } from "./pull.js";
+import { Pusher } from "./push.js";
+import type { LinkState, Tabs } from "./tabs.js";
+import { tidyView } from "./view.js";
+
+const reportEveryMs = 10_000;
+/** The wait after a failure that trying again is unlikely to cure, such as a refused token or a full disk. */
+const refusedWaitMs = 3000;
+
+export class Sync {
+  readonly #pusher: Pusher;
+  #pull?: Pull;
+
+  constructor(
+    readonly db: Database,
+    readonly link: Link,
+    readonly tabs: Tabs,
+    readonly signal: AbortSignal,
+  ) {
+    this.#pusher = new Pusher(db, link, tabs, signal, (stream) => this.#pull?.holdsBack(stream) ?? false);
+  }
+
+  /** Runs until the signal aborts. */
+  async run(): Promise<void> {
+    this.#announce({ connected: false, error: undefined });
+    await Promise.all([
+      this.#persist(() => this.#keepPulling()),
+      this.#persist(() => this.tabs.until(() => this.#startPushes(), this.signal)),
+      this.#persist(() => this.#keepReporting()),
+      this.#persist(() => this.#keepTidy()),
+    ]);
+  }
+
+  /** Starts a loop again whenever it fails. The pull's loop is the one that says what is wrong. */
+  async #persist(loop: () => Promise<unknown>): Promise<void> {
+    while (!this.signal.aborted) await loop().catch(() => sleep(refusedWaitMs, this.signal));
+  }
+
+  #announce(change: Partial<LinkState>): void {
+    if (!this.signal.aborted) this.tabs.announce(change);
+  }
+
+  async #startPushes(): Promise<undefined> {
+    const head = await this.db.read((tx) => tx.head);
+    if (!this.signal.aborted) this.#pusher.start(head);
+  }
+
+  async #keepPulling(): Promise<void> {
+    this.link.preferred = (await this.db.read(readProgress)).url;
+    for (let failures = 0; !this.signal.aborted; failures++) {
+      const began = performance.now();
+      const error = await this.#pullFromAny();
+      if (performance.now() - began > reportEveryMs) failures = 0;
+      this.#announce({ connected: false, error: { code: error.code, message: error.message } });
+      const refused = error.code === "disk_full" || (error.code !== "unreachable" && error.status < 500);
+      await sleep(backoff(failures, error) + (refused ? refusedWaitMs : 0), this.signal);
+    }
+  }
+
+  /** Follows the first parent that answers, and returns why that ended, or why none did. */
+  async #pullFromAny(): Promise<DepotError> {
+    let failure: DepotError | undefined;
+    for (const url of this.link.parents()) {
+      const error = asDepotError(await this.#pullFrom(url).catch((thrown) => thrown));
+      const answered = this.#pull?.answered;
+      this.#pull = undefined;
+      if (answered) return error;
+      failure = moreTelling(failure, error);
+    }
+    return asDepotError(failure);
+  }
+
+  async #pullFrom(url: string): Promise<void> {
+    await this.#report(url); // which also spares hashing every record for a parent that is out of reach
+    const run = (compare: boolean) => {
+      this.#pull = new Pull(this.db, this.link, url, this.signal, () => {
+        this.link.preferred = url;
+        this.#pusher.retryNow();
+        this.#announce({ connected: true, error: undefined });
+      });
+      return this.#pull.run(compare);
+    };
+    await run(false).catch((error) => (error?.code === "compare_required" ? run(true) : Promise.reject(error)));
+  }
+
+  async #keepReporting(): Promise<void> {
+    await sleep(reportEveryMs, this.signal);
+    if (this.#pull?.answered) await this.#report(this.#pull.url);
+  }
+
+  async #report(url: string): Promise<void> {
+    const report = await this.db.read(async (tx) => ({
+      pending: countPending(tx.head),
+      oldest_pending_ms: await oldestPendingMs(tx),
+      lag_ms: Math.max(0, Date.now() - (tx.head.currentAt ?? Date.now())),
+      waiting: this.tabs.state.waiting?.slice(0, 200) ?? "",
+    }));
+    await this.link.report(url, report, this.signal);
+  }
+
+  async #keepTidy(): Promise<void> {
+    for (let tidied = ""; ;) {
+      const installed = () => this.db.read(({ head }) => `${head.store} ${head.installs}`);
+      tidied = await this.tabs.until(() => installed().then((latest) => latest !== tidied && latest), this.signal);
+      while (await this.db.write((tx) => tidyView(tx, recordsAtOnce))) this.signal.throwIfAborted();
+    }
+  }
+}

@@ -1,0 +1,72 @@
+// Replays the histories that tablet_vectors_test.go has generated, through the built package's own modules.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+
+const load = (name) => import(`./node_modules/depot-ledger/dist/tablet/${name}.js`);
+const { hex, utf8 } = await load("codec");
+const { contextOf, encodeContext } = await load("context");
+const { parsePatch } = await load("fields");
+const { FrameDecoder } = await load("frames");
+const { judge } = await load("judge");
+const { Merged } = await load("merge");
+const { apply, isDoc, nothing, spell } = await load("record");
+const { encodePush, hashRecord } = await load("requests");
+
+const { Histories, Patches } = JSON.parse(readFileSync("vectors.json", "utf8"));
+const now = { store: "0123456789abcdef", sequence: 1 };
+const reached = new Set();
+
+function write(record, { Key: key, Text, Stream, Number: counter, Time: time, Blind, Refusal, Push }) {
+  const value = Text === "" ? undefined : isDoc(key) ? Text : utf8(Text);
+  const intent = { key, value, context: Blind ? undefined : encodeContext(contextOf(record), key, now) };
+  const signature = { label: { origin: Stream, counter }, time, author: "j.patel", edge: "van" };
+  if (Refusal) {
+    reached.add(Refusal);
+    assert.throws(() => judge(intent, record, signature, now), { code: Refusal });
+    return record;
+  }
+  const verdict = judge(intent, record, signature, now);
+  const operations = [{ ...signature, after: [signature.label], writes: [verdict.write] }];
+  const push = encodePush({ home: 300, clock: new Map([[Stream, 2 ** 40]]), operations, unblock: false });
+  assert.equal(hex(push), hex(Buffer.from(Push, "base64")));
+  return verdict.after;
+}
+
+function check(key, record, { Hash, Doc, Conflicts }) {
+  assert.equal(hex(hashRecord(key, record)), Hash);
+  if (!isDoc(key)) return;
+  const { exists, root } = new Merged(record);
+  assert.equal(exists ? root.json() : "", Doc);
+  const conflicts = root
+    .conflicts()
+    .flatMap(({ path, values }) => values.map(({ text, from }) => `${path} ${text} ${spell(from.dot)}`));
+  assert.deepEqual(conflicts, Conflicts ?? []);
+  for (const [what, list] of Object.entries({ ...record, conflicts })) if (list.length > 0) reached.add(what);
+}
+
+for (const [seed, history] of Histories.entries()) {
+  const decoder = new FrameDecoder();
+  let [key, record] = ["", nothing];
+  for (const [i, step] of history.entries()) {
+    try {
+      if (step.Write) [key, record] = [step.Write.Key, write(record, step.Write)];
+      // An answer may be cut into chunks anywhere.
+      const [bytes, size] = [Buffer.from(step.Frames ?? "", "base64"), 1 + (seed % 50) ** 2];
+      for (let at = 0; at < bytes.length; at += size) {
+        for (const change of decoder.take(bytes.subarray(at, at + size)).flatMap((frame) => frame.changes)) {
+          [key, record] = [change.key, apply(record, change)];
+        }
+      }
+      check(key, record, step);
+    } catch (cause) {
+      throw new Error(`step ${i} of history ${seed}: ${JSON.stringify(step)}`, { cause });
+    }
+  }
+}
+const refusals = ["bad_request", "context_required", "not_a_counter", "not_comparable"];
+assert.deepEqual(reached, new Set([...refusals, "bans", "conflicts", "offsets", "sums", "versions"]));
+
+for (const [patch, code] of Object.entries(Patches)) {
+  if (code) assert.throws(() => parsePatch(patch), { code }, patch.slice(0, 100));
+  else parsePatch(patch);
+}
