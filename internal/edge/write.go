@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/timegap"
 )
@@ -153,7 +154,7 @@ func (d *draft) add(ctx context.Context, op replica.Op) (replica.Result, error) 
 		return replica.Result{}, err
 	}
 	defer done()
-	verdict, err := replica.JudgeDetached(ctx, op, l.shown, label, e.opts.MaxSiblings, e.opts.Memory)
+	verdict, err := kv.JudgeDetached(ctx, op, l.shown, label, e.opts.MaxSiblings, e.opts.Memory)
 	if err != nil {
 		return replica.Result{}, err
 	}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/parent"
+	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
@@ -22,6 +24,7 @@ import (
 type incarnation struct {
 	replica      *replica.Replica
 	gossip       *replication.Gossip
+	parent       *parent.Parent
 	editRecovery editRecovery
 	upkeep       upkeep
 	trainer      *replica.Trainer // while this member is the one to train dictionaries
@@ -81,6 +84,7 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("%w: %w", errListen, err), r.Close())
 	}
+	current.parent = parent.New(edgeHost{n, current}, r, n.opts.Identity.Signer(), &n.budget)
 	current.gossip = replication.Start(replication.Options{
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.nodeState, Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: acceptStale, NotResumed: n.opts.NotResumed,
@@ -88,9 +92,11 @@ func startIncarnation(n *Node, current *incarnation, acceptStale bool) error {
 		NoGoodCopy:      current.upkeep.repairer.Stuck,
 		RecoveringEdits: func() bool { return current.editRecovery.unfinished(r) },
 		SetAside:        func() (stability.Undelivered, causal.Clock) { return current.editRecovery.undelivered(r) },
+		Answer:          current.parent.Answer,
 	}, ln)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
+	current.parent.Start()
 	return nil
 }
 
@@ -131,9 +137,9 @@ func (n *Node) replicaOptions(f *folder) replica.Options {
 	if n.incarnation.Load() != nil {
 		simulated.Resumed = 0 // only the first incarnation
 	}
-	return replica.Options{
-		FS: f.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Founders: n.opts.Identity.Founders(), Used: f.nodeState.Get().Used,
-		LogLimit: n.opts.LogLimit, Memory: f.opts.Memory, MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges, Retention: n.opts.Retention, Round: n.opts.GossipInterval,
+	opts := engine.Options{
+		FS: f.opts.FS, Dir: n.opts.Dir, Member: n.Self().ID, Used: f.nodeState.Get().Used,
+		LogLimit: n.opts.LogLimit, Memory: f.opts.Memory, Retention: n.opts.Retention, Round: n.opts.GossipInterval,
 		Simulated: simulated, ReadOnly: f.readOnly, AwaitsRoom: f.full, Without: f.without(),
 		Gaps: n.gaps, Began: f.nodeState.Get().Began, Budget: &n.budget, WallClock: n.opts.WallClock,
 		Explained: func(o causal.Origin) bool { return slices.Contains(f.nodeState.Get().Explained, o) },
@@ -150,6 +156,7 @@ func (n *Node) replicaOptions(f *folder) replica.Options {
 		},
 		OnWrite: func(edits int) { n.written.Add(uint64(edits)) },
 	}
+	return replica.Options{Options: opts, Founders: n.opts.Identity.Founders(), MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges}
 }
 
 func (in *incarnation) close() error {
@@ -158,6 +165,7 @@ func (in *incarnation) close() error {
 	}
 	// Gossip may be waiting for a disk that will never have room.
 	in.replica.Interrupt()
+	in.parent.Close()
 	in.upkeep.close()
 	in.gossip.Close()
 	return in.replica.Close()
