@@ -26,7 +26,7 @@ func TestATabletInABrowser(t *testing.T) {
 		{"guide", followsTheGuide}, {"offline", worksOffline}, {"scans", scansInOrder}, {"refusals", refusesAsAMemberDoes},
 		{"reopened", survivesItsTabAndBrowser}, {"restored", survivesARestoredDisk}, {"tabs", sharesTwoTabs}, {"watches", resumesWatches},
 		{"moved", movesToAnotherParent}, {"answers", survivesLostAnswers}, {"fill", resumesAComparison}, {"prefixes", changesPrefixes},
-		{"tokens", outlivesItsToken}, {"evicted", refillsAfterEviction}, {"full", survivesAFullDisk},
+		{"tokens", outlivesItsToken}, {"evicted", refillsAfterEviction}, {"full", survivesAFullDisk}, {"lost", outlivesItsHomesDisk},
 	} {
 		t.Run(story.name, func(t *testing.T) { story.tell(newYard(t, s, story.name)) })
 	}
@@ -173,9 +173,12 @@ func refusesAsAMemberDoes(y *yard) {
 		await tablet.patch(key, { n: 100 }, first.context);
 
 		// The home takes whatever the tablet does.
-		const most = Array.from({ length: 1000 }, (_, i) => ({ op: "put", key: (P + i).padEnd(1024, "k"), value: new Uint8Array(i < 8 ? 2 ** 20 : 0) }));
+		const most = Array.from({ length: 1000 }, (_, i) => ({ op: "put", key: (P + i).padEnd(1024, "k"), value: new Uint8Array(i < 7 ? 2 ** 20 : i === 7 ? 24 * 1024 : 0) }));
 		await tablet.configure({ author: "é".repeat(32) });
+		await refused("too_large", tablet.batch(most.with(999, { ...most[999], value: "1" })));
 		await tablet.batch(most);
+		const counters = { ["p".repeat(1000)]: Object.fromEntries(Array.from({ length: 4000 }, (_, i) => [i, inc(1)])) };
+		await refused("too_large", tablet.batch([1, 2, 3, 4, 5].map((i) => ({ op: "patch", key: P + i, patch: counters }))));
 		await tablet.configure({ author: "" });
 		await tablet.put(key, "");
 		await tablet.flush();
@@ -460,4 +463,35 @@ func survivesAFullDisk(y *yard) {
 	setQuota(1 << 30)
 	y.wantEverywhere(tab, "stock", `{"n":`+saved+`}`)
 	tab.run(`await tablet.put(P + "more", new Uint8Array(30_000)); await eventually(() => stated("kept"), 0)`)
+}
+
+func outlivesItsHomesDisk(y *yard) {
+	y.converge()
+	y.toLeeds.setUp(false)
+	tab := y.openTab()
+	y.Network.Isolate(shaper.Reset, 0)
+	tab.run(`
+		const doomed = await Tablet.open({ ...options, name: "doomed" });
+		await doomed.patch(P + "wagon", { status: "lost for good" });
+		await doomed.flush();
+		await doomed.close();
+		await tablet.patch(P + "stock", { n: inc(1), status: "low" });
+		await tablet.flush();`)
+	y.setOnline(false)
+	tab.run(`
+		await tablet.patch(P + "stock", { n: inc(10) });
+		await tablet.update(P + "wagon", (wagon) => { wagon.status = wagon.status && "replaced" });`)
+	y.york.Kill()
+	must(y.t, y.york.Wipe())
+	y.Network.Heal()
+	must(y.t, y.york.Start(y.t.Context()))
+	y.atYork.SetSession("")
+	y.setOnline(true)
+	tab.run(`
+		await eventually(async () => (await stated("lostAt")) instanceof Date);
+		same(await doc("stock"), { n: 11, status: "low" });
+		await eventually(async () => [await stated("pending"), /unblock|wait/.test(await stated("waiting"))], [1, true]);
+		await tablet.unblock();`)
+	y.wantEverywhere(tab, "stock", `{"n":11,"status":"low"}`)
+	y.wantEverywhere(tab, "wagon", `{"status":"replaced"}`)
 }

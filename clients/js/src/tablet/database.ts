@@ -1,5 +1,6 @@
 // The tablet's IndexedDB database, which all its tabs share. Every call reads its state afresh, in one transaction.
 import { DepotError } from "../errors.js";
+import { sleep } from "../transport.js";
 import { randomHex } from "./codec.js";
 import type { Moment } from "./context.js";
 import { refusal } from "./refusal.js";
@@ -39,6 +40,14 @@ export interface Head extends Moment {
 /** Each table is described by the file that owns it: view.ts, outbox.ts, log.ts and retries.ts. */
 const tables = ["meta", "view", "overlay", "outbox", "clocks", "log", "retries"] as const;
 
+const readAttempts = 4;
+const reconnectMs = 100;
+
+/** The browser reports an abort if it loses its storage's process, even if that had committed. */
+export function isStorageFailure(error: unknown): boolean {
+  return error instanceof DepotError && error.code === "storage_failed";
+}
+
 export function result<T>(request: IDBRequest): Promise<T> {
   return new Promise((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
@@ -74,12 +83,19 @@ export class Database {
     readonly onChange: () => void,
   ) {}
 
-  /** The body may await only the transaction's own requests. */
-  read<T>(body: (tx: Transaction) => T | Promise<T>): Promise<T> {
-    return this.#transact("readonly", body);
+  /** The body may await only the transaction's own requests. It is run again if the connection is lost, as at an eviction. */
+  async read<T>(body: (tx: Transaction) => T | Promise<T>): Promise<T> {
+    for (let attempt = 1; ; attempt++) {
+      try {
+        return await this.#transact("readonly", body);
+      } catch (error) {
+        if (!isStorageFailure(error) || attempt === readAttempts) throw error;
+        await sleep(reconnectMs * attempt);
+      }
+    }
   }
 
-  /** Resolves once all that the body did is on the disk. If it throws, none of that was done. */
+  /** Resolves once all that the body did is on the disk. If it throws, none of that was done, unless the storage failed. */
   async write<T>(body: (tx: Transaction) => T | Promise<T>): Promise<T> {
     const value = await this.#transact("readwrite", body);
     this.onChange();

@@ -1,4 +1,5 @@
 // What an operation does to a record: the same while it is pending here as when its home makes it.
+import { byteLength } from "./codec.js";
 import { beats, competes, isExtreme, isPart, type Part, parsePatch, partsOf, Scope } from "./fields.js";
 import {
   apply,
@@ -35,6 +36,14 @@ export interface Operation extends Signature {
   /** The labels of the outbox's latest earlier operations on its keys, in other streams. */
   after: Dot[];
   writes: Write[];
+}
+
+/** Returns what a home reckons that a write's sums and offsets take. Those spell out their whole paths. */
+export function countedBytes({ value, offsets }: Write): number {
+  const countBytes = 22;
+  const sums = typeof value === "string" ? parsePatch(value).filter(({ kind }) => kind === "$inc") : [];
+  const paths = [...sums.map(({ path }) => path), ...new Set(offsets.map(({ path }) => path))];
+  return paths.reduce((bytes, path) => bytes + byteLength(path), countBytes * (sums.length + offsets.length));
 }
 
 /** Returns a record with a pending write laid over it. The write's version has its label as its dot. */

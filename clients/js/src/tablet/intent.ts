@@ -4,7 +4,7 @@ import { bytesOf, wellFormed } from "../values.js";
 import { checkCondition, encode } from "../wire.js";
 import { byteLength, utf8 } from "./codec.js";
 import { parsePatch } from "./fields.js";
-import { docPrefix } from "./record.js";
+import { clientKey, docPrefix } from "./record.js";
 import { refusal } from "./refusal.js";
 
 // The limits of docs/api.md.
@@ -58,8 +58,8 @@ export function intentsOf(ops: Call[]): Intent[] {
   const sizes = intents.map(({ value = "" }) => byteLength(value));
   if (Math.max(...sizes) > valueBytesMax)
     throw refusal("too_large", `a value or a patch may have at most ${valueBytesMax} bytes`);
-  if (sizes.reduce((a, b) => a + b) > batchBytesMax)
-    throw refusal("too_large", `a batch may have at most ${batchBytesMax} bytes`);
+  if (sizes.reduce((sum, size, i) => sum + size + byteLength(clientKey(intents[i].key)), 0) > batchBytesMax)
+    throw refusal("too_large", `a batch may have at most ${batchBytesMax} bytes of keys and values`);
   return intents;
 }
 

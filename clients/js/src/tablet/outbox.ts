@@ -3,7 +3,7 @@ import type { Written } from "../records.js";
 import { randomHex } from "./codec.js";
 import { encodeContext } from "./context.js";
 import { type Head, result, type Stream, type Transaction } from "./database.js";
-import { layOver, type Operation } from "./effect.js";
+import { countedBytes, layOver, type Operation } from "./effect.js";
 import type { Hello } from "./frames.js";
 import type { Intent } from "./intent.js";
 import { judge } from "./judge.js";
@@ -13,7 +13,7 @@ import { refusal } from "./refusal.js";
 import { encodedBytes } from "./requests.js";
 import { readShown, readView, setOverlay } from "./view.js";
 
-/** With its contexts. It is half of what a push may have. */
+/** It is half of what a push may have, and all that a home allows for an operation's counters. */
 const operationBytesMax = 16 << 20;
 
 export interface Queued extends Operation {
@@ -72,8 +72,12 @@ export async function enqueue(tx: Transaction, intents: Intent[], author: string
     installs: head.installs,
   };
   const bytes = encodedBytes(operation);
-  if (bytes > operationBytesMax)
-    throw refusal("too_large", `with its contexts a batch may have at most ${operationBytesMax} bytes`);
+  const counted = operation.writes.reduce((sum, write) => sum + countedBytes(write), 0);
+  if (Math.max(bytes, counted) > operationBytesMax)
+    throw refusal(
+      "too_large",
+      `with its contexts and its counters' paths, a batch may have at most ${operationBytesMax} bytes`,
+    );
   noteChange(tx, keys);
   tx.table("outbox").put(operation, [head.sequence, label.origin, label.counter, bytes] satisfies Place);
   return verdicts.map(({ write, after: record, answer }) => {

@@ -17,8 +17,6 @@ export class Pull {
   answered = false;
   readonly #id = randomHex(8);
   #prefixes: string[] = [];
-  /** The streams that the request named. */
-  #named: string[] = [];
   /** While a comparison lasts: the key of each hash, and which of those the parent has not sent. */
   #comparison?: { keys: string[]; unsent: Set<string> };
   /** Changes whose commit has yet to come. */
@@ -31,14 +29,6 @@ export class Pull {
     readonly signal: AbortSignal,
     readonly onAnswer: () => void,
   ) {}
-
-  /**
-   * Reports whether a stream must not be pushed yet. The parent's snapshot could then have the stream's increments
-   * without its receipt, since the request did not name it, and the tablet would show them twice.
-   */
-  holdsBack(stream: string): boolean {
-    return this.#comparison !== undefined && !this.#named.includes(stream);
-  }
 
   /** Resumes if it can, unless told to compare. It ends only by throwing. */
   async run(compare: boolean): Promise<void> {
@@ -54,7 +44,6 @@ export class Pull {
     const none = new Uint8Array();
     const hashes = resumes ? none : await this.#beginComparison();
     const streams = await this.db.read(({ head }) => [...head.streams.keys()]);
-    this.#named = streams;
     const request = encodePull({
       prefixes: this.#prefixes,
       clock,

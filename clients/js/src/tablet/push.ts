@@ -75,7 +75,6 @@ export class Pusher {
     readonly link: Link,
     readonly tabs: Tabs,
     readonly signal: AbortSignal,
-    readonly heldBack: (stream: string) => boolean,
   ) {}
 
   /** Begins whichever pushes are due. A home's streams go in order, since later ones may wait for earlier. */
@@ -85,7 +84,7 @@ export class Pusher {
       if (!stream || madeThrough(stream) === stream.last) this.#attempts.delete(id);
     }
     for (const [id, stream] of head.streams) {
-      if (madeThrough(stream) === stream.last || this.#busyHomes.has(stream.home) || this.heldBack(id)) continue;
+      if (madeThrough(stream) === stream.last || this.#busyHomes.has(stream.home)) continue;
       const attempts = this.#review(id, stream, head.installs);
       if (attempts.made < stream.last && attempts.notBefore <= performance.now()) void this.#push(id, stream, attempts);
     }

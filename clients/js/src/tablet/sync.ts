@@ -17,6 +17,8 @@ const refusedWaitMs = 3000;
 export class Sync {
   readonly #pusher: Pusher;
   #pull?: Pull;
+  /** Names the latest install, as of the last look for pushes, so that tidying needs no read of its own after each save. */
+  #install = "";
 
   constructor(
     readonly db: Database,
@@ -24,7 +26,7 @@ export class Sync {
     readonly tabs: Tabs,
     readonly signal: AbortSignal,
   ) {
-    this.#pusher = new Pusher(db, link, tabs, signal, (stream) => this.#pull?.holdsBack(stream) ?? false);
+    this.#pusher = new Pusher(db, link, tabs, signal);
   }
 
   /** Runs until the signal aborts. */
@@ -49,6 +51,7 @@ export class Sync {
 
   async #startPushes(): Promise<undefined> {
     const head = await this.db.read((tx) => tx.head);
+    this.#install = `${head.store} ${head.installs}`;
     if (!this.signal.aborted) this.#pusher.start(head);
   }
 
@@ -107,8 +110,7 @@ export class Sync {
 
   async #keepTidy(): Promise<void> {
     for (let tidied = ""; ;) {
-      const installed = () => this.db.read(({ head }) => `${head.store} ${head.installs}`);
-      tidied = await this.tabs.until(() => installed().then((latest) => latest !== tidied && latest), this.signal);
+      tidied = await this.tabs.until(async () => this.#install !== tidied && this.#install, this.signal);
       while (await this.db.write((tx) => tidyView(tx, recordsAtOnce))) this.signal.throwIfAborted();
     }
   }

@@ -1,10 +1,10 @@
 import type { ReadOptions, ScanOptions, WatchOptions, WriteOptions } from "../client.js";
-import { DepotError } from "../errors.js";
+import { DepotError, OutcomeUnknown } from "../errors.js";
 import type { Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "../records.js";
 import { baseUrl } from "../transport.js";
 import { update } from "../update.js";
 import { checkCondition } from "../wire.js";
-import { Database, result, type Transaction } from "./database.js";
+import { Database, isStorageFailure, result, type Transaction } from "./database.js";
 import type { Hello } from "./frames.js";
 import { type Call, checkAuthor, intentsOf, keysMax, recordKey } from "./intent.js";
 import { Link, type Token } from "./link.js";
@@ -279,19 +279,20 @@ export class Tablet {
   async #save(calls: Call[], { copies = 1, idempotencyKey, signal }: WriteOptions): Promise<Written[]> {
     if (copies !== 1) throw refusal("bad_request", "a tablet cannot wait for copies: call flush() after the write");
     const [intents, { author }] = [intentsOf(calls), this.#settings];
-    const save = async (tx: Transaction) => {
-      if (
-        !holds(
-          tx.head,
-          intents.map(({ key }) => clientKey(key)),
-        )
-      )
-        return false;
+    const keys = intents.map(({ key }) => clientKey(key));
+    const save = (tx: Transaction) => {
+      // Throwing aborts the transaction. A commit would count as a change, and end the wait for one at once.
+      if (!holds(tx.head, keys)) throw refusal("syncing", "the keys have yet to be filled");
       if (!this.#hasOwnStreams) closeStreams(tx.head);
       const add = () => enqueue(tx, intents, author);
       return idempotencyKey ? once(tx, idempotencyKey, intents, add) : add();
     };
-    const answers = await this.#reads.onceFilled(() => this.#db.write(save), signal);
+    const attempt = () =>
+      this.#db.write(save).catch((error): false => {
+        if (error.code === "syncing") return false;
+        throw isStorageFailure(error) ? new OutcomeUnknown(error, idempotencyKey ?? "") : error;
+      });
+    const answers = await this.#reads.onceFilled(attempt, signal);
     this.#hasOwnStreams = true;
     return answers;
   }
