@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/signal"
 )
 
@@ -34,9 +35,9 @@ func (e *Edge) takeCensuses() {
 
 // countConflicts adds those of the values or of the documents, and reports whether it got through them.
 func (e *Edge) countConflicts(c *census, space string) bool {
-	for q := (replica.Query{Prefix: space, Limit: pageRecordsMax, ConflictsOnly: true, KeysOnly: true}); ; {
+	for q := (kv.Query{Prefix: space, Limit: pageRecordsMax, ConflictsOnly: true, KeysOnly: true}); ; {
 		began := time.Now()
-		page, _, err := e.Scan(e.ctx, replica.Session{}, q)
+		page, _, err := e.Scan(e.ctx, engine.Session{}, q)
 		if c.conflicts, q.After = c.conflicts+int64(len(page.Items)), page.Next; page.Next == "" {
 			return err == nil
 		} else if !signal.Sleep(e.ctx, censusRest*time.Since(began)) {

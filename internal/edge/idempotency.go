@@ -9,7 +9,8 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/edge/db"
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 )
 
 // Idempotency records are kept by era, as at a member. An era is counted in running time, so
@@ -20,7 +21,7 @@ const (
 )
 
 // errRecordLost answers an idempotency key that is not known while some may have been forgotten.
-var errRecordLost = fmt.Errorf("%w: the record of an earlier attempt may have been lost", replica.ErrOutcomeUnknown)
+var errRecordLost = fmt.Errorf("%w: the record of an earlier attempt may have been lost", engine.ErrOutcomeUnknown)
 
 func retryKey(era uint64, idempotencyKey string) []byte {
 	id := sha256.Sum256([]byte(idempotencyKey))
@@ -35,16 +36,16 @@ func (e *Edge) retryExpired(key []byte) bool {
 func (m *meta) retriesInDoubt() bool { return m.Era < m.DoubtUntil }
 
 // rememberAnswer puts a request's idempotency record in the batch of its operation, so the two are durable together.
-func rememberAnswer(b *db.Batch, st *state, req replica.Request, results []replica.Result) {
+func rememberAnswer(b *db.Batch, st *state, req kv.Request, results []kv.Result) {
 	if req.IdempotencyKey != "" {
-		b.Put(retryKey(st.Era, req.IdempotencyKey), codec.AppendList(req.Fingerprint[:], results, func(r replica.Result, b []byte) []byte {
+		b.Put(retryKey(st.Era, req.IdempotencyKey), codec.AppendList(req.Fingerprint[:], results, func(r kv.Result, b []byte) []byte {
 			return codec.AppendUint(r.Context.Append(r.Dot.Append(b)), r.Siblings)
 		}))
 	}
 }
 
 // firstAnswer returns the results of the write that req is a retry of, or nil if it is surely none.
-func (e *Edge) firstAnswer(st *state, req replica.Request) ([]replica.Result, error) {
+func (e *Edge) firstAnswer(st *state, req kv.Request) ([]kv.Result, error) {
 	if req.IdempotencyKey == "" {
 		return nil, nil
 	}
@@ -57,11 +58,11 @@ func (e *Edge) firstAnswer(st *state, req replica.Request) ([]replica.Result, er
 		}
 		answer, same := bytes.CutPrefix(record, req.Fingerprint[:])
 		if !same {
-			return nil, replica.ErrIdempotencyMismatch
+			return nil, kv.ErrIdempotencyMismatch
 		}
 		r := codec.NewReader(answer)
-		return codec.ReadList(r, 1, func(r *codec.Reader) replica.Result {
-			return replica.Result{Dot: causal.ReadDot(r), Context: causal.ReadContext(r), Siblings: int(r.Uint())}
+		return codec.ReadList(r, 1, func(r *codec.Reader) kv.Result {
+			return kv.Result{Dot: causal.ReadDot(r), Context: causal.ReadContext(r), Siblings: int(r.Uint())}
 		}), r.Done()
 	}
 	if fresh := req.FirstAttempt || req.DrawnAfter.Origin == st.Run; !fresh && st.retriesInDoubt() {

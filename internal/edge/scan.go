@@ -6,36 +6,37 @@ import (
 	"errors"
 	"slices"
 
-	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// These bound the memory of one page, and how long writers wait for it.
+// These bound the memory and the time of one page.
 const pageBytesMax, pageRecordsMax = 2 << 20, 10_000
 
 // Scan returns a page of the keys that the edge holds, as they were at one moment.
-func (e *Edge) Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error) {
-	s := scan{tree: e.db.Tree, q: q}
-	at, err := e.view(ctx, after, func(st *state) (uint64, error) {
-		prefixes, err := e.grant.Load().narrow(st, q.Prefix)
-		if s.outbox = st.outbox; err == nil {
+func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.Page, engine.Session, error) {
+	s := scan{q: q}
+	at, err := e.view(ctx, after, func(st moment) (uint64, error) {
+		prefixes, err := e.grant.Load().narrow(st.state, q.Prefix)
+		if s.tree, s.outbox = st.tree, st.outbox; err == nil {
 			err = s.gather(prefixes)
 		}
 		return st.changedAt, err
 	})
 	if err != nil {
-		return replica.Page{}, at, err
+		return kv.Page{}, at, err
 	}
-	page := replica.Page{Next: s.next}
+	page := kv.Page{Next: s.next}
 	for _, r := range s.rows {
 		item, err := e.item(ctx, r, at)
 		if err != nil {
-			return replica.Page{}, replica.Session{}, err
+			return kv.Page{}, engine.Session{}, err
 		} else if !item.Exists() || q.ConflictsOnly && !item.Conflicted() { // only a merge shows that of a document
 			continue
 		} else if q.KeysOnly {
-			item = replica.Item{Key: r.key}
+			item = kv.Item{Key: r.key}
 		}
 		page.Items = append(page.Items, item)
 	}
@@ -44,9 +45,9 @@ func (e *Edge) Scan(ctx context.Context, after replica.Session, q replica.Query)
 
 // A scan gathers the rows that may belong on one page.
 type scan struct {
-	tree   *lsm.Tree
+	tree   reader
 	outbox streams
-	q      replica.Query
+	q      kv.Query
 
 	rows          []row
 	last, next    string // the last key that it has been through, and that again once the page is full

@@ -8,8 +8,8 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/node"
-	"depotledger.example/depot/internal/replica"
 )
 
 const (
@@ -124,7 +124,7 @@ func (e *Edge) Status() Status {
 		PeerBytesSent: e.link.sent.Load(), PeerBytesReceived: e.link.received.Load(),
 
 		LogBytes: e.db.LogBytes(), StoreBytes: e.db.Tree.Size(), UnflushedBytes: e.db.Tree.Unflushed(), DiskFreeBytes: usage.AvailBytes,
-		Conflicts: census.conflicts, SiblingLimits: node.SiblingLimits{Count: e.opts.MaxSiblings, Bytes: replica.SiblingBytesMax(e.opts.Memory)},
+		Conflicts: census.conflicts, SiblingLimits: node.SiblingLimits{Count: e.opts.MaxSiblings, Bytes: kv.SiblingBytesMax(e.opts.Memory)},
 
 		Conditions: judge(facts{
 			sync: sync, failure: e.db.Failure(), diskFull: e.db.Volume.Full(), retriesInDoubt: st.retriesInDoubt(),
