@@ -490,7 +490,7 @@ func outlivesItsHomesDisk(y *yard) {
 	tab.run(`
 		await eventually(async () => (await stated("lostAt")) instanceof Date);
 		same(await doc("stock"), { n: 11, status: "low" });
-		await eventually(async () => [await stated("pending"), /unblock|wait/.test(await stated("waiting"))], [1, true]);
+		await eventually(async () => [await stated("pending"), /follows or replaces/.test(await stated("waiting"))], [1, true]);
 		await tablet.unblock();`)
 	y.wantEverywhere(tab, "stock", `{"n":11,"status":"low"}`)
 	y.wantEverywhere(tab, "wagon", `{"status":"replaced"}`)
