@@ -220,8 +220,13 @@ func pauses(u *user) {
 
 func pages(u *user) {
 	position := u.do(request{Call: "changes", After: "now"}).Next
+	keys := scans(u)
+	u.want("changes", slices.Compact(u.do(request{Call: "changes", Key: "page & ", After: position}).Keys), keys)
+}
+
+// scans writes some keys, which it returns, and lists them in every way.
+func scans(u *user) (keys []string) {
 	var ops []request
-	var keys []string
 	for i := range 5 {
 		keys = append(keys, fmt.Sprint("page & ", i))
 		ops = append(ops, request{Call: "put", Key: keys[i], Value: []byte{0xff}}, request{Call: "patch", Key: keys[i], Patch: raw(`{"a":1}`)})
@@ -237,9 +242,11 @@ func pages(u *user) {
 		for _, call := range []string{"scan", "scan_keys"} {
 			found := u.do(request{Call: call, Key: "page & ", Docs: docs, Until: keys[2]})
 			u.want("a scan to a bound, and whether it has only keys", []any{found.Keys, found.ETag == ""}, []any{keys[:3], call == "scan_keys"})
+			found = u.do(request{Call: call, Key: "page & ", Docs: docs, Until: keys[2], Reverse: true})
+			u.want("a scan backwards to a bound", found.Keys, []string{keys[4], keys[3], keys[2]})
 		}
 	}
-	u.want("changes", slices.Compact(u.do(request{Call: "changes", Key: "page & ", After: position}).Keys), keys)
+	return keys
 }
 
 func manyReads(u *user) {
