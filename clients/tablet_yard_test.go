@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -225,8 +226,11 @@ type meteredAnswer struct {
 func (m *meteredAnswer) Unwrap() http.ResponseWriter { return m.ResponseWriter }
 
 func (m *meteredAnswer) Write(b []byte) (int, error) {
-	if limit := m.radio.pullBytesMax.Load(); limit > 0 {
-		b = b[:min(int64(len(b)), max(limit-m.bytes, 0))] // the proxy hangs up after a short write
+	if limit := m.radio.pullBytesMax.Load(); limit > 0 && m.bytes+int64(len(b)) > limit {
+		// The proxy hangs up after a short write. The link goes silent first, since a browser drops what it has yet to read.
+		b = b[:max(limit-m.bytes, 0)]
+		defer time.Sleep(impatience)
+		defer http.NewResponseController(m.ResponseWriter).Flush()
 	}
 	m.bytes += int64(len(b))
 	m.radio.pulledBytes.Add(int64(len(b)))

@@ -159,6 +159,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
+| [Keep all of a tablet's state in IndexedDB, and stage comparisons in place](tablet.md) | 2027-01-08 | In force |
 | [Bound what clients can make a member hold, and refuse the rest](admission.md) | 2027-01-04 | In force |
 | [The feed of changes is the log itself](change-feed.md) | 2027-01-05 | In force |
 | [Read many keys one by one, and only the edited ones from a pinned moment](reads-and-the-feed.md) | 2027-01-08 | In force |

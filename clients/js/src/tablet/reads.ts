@@ -75,10 +75,7 @@ export class Reads {
     return this.onceFilled(() => this.db.read<Page | false>(read), signal);
   }
 
-  async *scan<T extends Document | Item>(
-    space: Space<T>,
-    options: ScanOptions & { reverse?: boolean },
-  ): AsyncGenerator<T> {
+  async *scan<T extends Document | Item>(space: Space<T>, options: ScanOptions): AsyncGenerator<T> {
     const { prefix = "", until = "", reverse = false } = options;
     const limit = options.pageSize || pageSizeDefault;
     if (!Number.isInteger(limit) || limit < 1 || limit > pageSizeMax)
