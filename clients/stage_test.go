@@ -225,6 +225,10 @@ type request struct {
 	NoContexts bool            `json:"no_contexts,omitempty"`
 	Ops        []request       `json:"ops,omitempty"`
 	Options    options         `json:"options,omitzero"`
+	Where      json.RawMessage `json:"where,omitempty"`
+	Fields     []string        `json:"fields,omitempty"` // the first is also what to group by
+	Index      string          `json:"index,omitempty"`
+	Scan       bool            `json:"scan,omitempty"`
 	// Append is for an update: the element that it adds to each of these arrays.
 	Append map[string]json.RawMessage `json:"append,omitempty"`
 	// PauseSeconds stops the program for so long, when a patch first waits to try again.
@@ -251,9 +255,9 @@ type answer struct {
 	Values                   [][]byte
 	Authors, Keys            []string
 	Records                  []answer
-	Doc                      json.RawMessage
+	Doc, Groups              json.RawMessage
 	Conflicts                map[string][]string
-	Siblings, Copies         int
+	Siblings, Copies, Count  int
 	Behind, Partial, Rounded bool
 }
 

@@ -70,6 +70,11 @@ func (eng *Engine) Subscribe(ctx context.Context, from Position) (*Subscription,
 	return s, nil
 }
 
+// SubscribeAfter is Subscribe from a log position that the store has reached in this history. It waits for nothing.
+func (eng *Engine) SubscribeAfter(position uint64) *Subscription {
+	return &Subscription{eng: eng, cursor: eng.log.From(position + 1), repairs: len(*eng.damage.repaired.Load())}
+}
+
 // Passed returns the log position of the last event, or the one that the subscription began after.
 func (s *Subscription) Passed() uint64 { return s.cursor.Position() - 1 }
 

@@ -16,6 +16,7 @@ import (
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/view/index"
 )
 
 // FormatStatus gives the format of all that a member sends and stores.
@@ -69,6 +70,8 @@ type Status struct {
 	Conflicts           int64         `json:"conflicts"`
 	ConflictsLagSeconds float64       `json:"conflicts_lag_seconds"`
 	SiblingLimits       SiblingLimits `json:"sibling_limits"`
+
+	Indexes []index.Status `json:"indexes"`
 
 	FullResyncs uint64               `json:"full_resyncs"`
 	Forks       int                  `json:"forks"` // found here, one for each peer that holds another branch
@@ -130,6 +133,8 @@ func (n *Node) Status() Status {
 
 		ConflictsLagSeconds: r.Conflicts().Lag().Seconds(), Conflicts: r.Conflicts().Count(), // in this order, since no lag vouches for the count
 		SiblingLimits: SiblingLimits{n.opts.MaxSiblings, replica.SiblingBytesMax(n.opts.Memory)},
+
+		Indexes: current.indexes.Statuses(),
 
 		FullResyncs: c.FullResyncs.Load(), Forks: int(c.Forks.Load()), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
 		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),

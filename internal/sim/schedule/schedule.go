@@ -45,6 +45,8 @@ type Load struct {
 	// Documents makes three keys in four those of documents.
 	// Counters makes nearly all their patches those of counters.
 	Documents, Counters bool
+	// Queries gives the documents indexes, and makes a fifth of the requests queries.
+	Queries bool
 }
 
 type event struct {

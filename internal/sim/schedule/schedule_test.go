@@ -52,6 +52,10 @@ func TestSchedulesOfFalteringDisks(t *testing.T) {
 	playMany(t, schedule.Faltering, (*schedules+3)/4, schedule.DiskFailure, schedule.StateDelta)
 }
 
+func TestSchedulesOfQueries(t *testing.T) {
+	playMany(t, schedule.Queries, (*schedules+1)/2, schedule.QueryCompared, schedule.IndexBuilding, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
+}
+
 func TestSchedulesOfWideRecords(t *testing.T) {
 	playMany(t, schedule.WideRecords, (*schedules+4)/5, schedule.LongRead, schedule.StateDelta, schedule.FullResync)
 }
