@@ -85,7 +85,23 @@ So it takes about six rounds, and two or three for each straggler, which costs e
 
 The two runs that did not end had 25 members to a core, and no core was ever idle. The control shows that the state deltas tipped them over.
 Routes then failed to settle, and members kept opening links to those that seemed out of reach: up to 77 each, in place of 8. That took yet more processor time.
-A cause that lies in the overlay was not looked for. Nothing was run with a core for each of 100 members.
+
+**That was the product's fault.** A member that is taking a state delta, or has just taken one, relays no routes. In a cutover nearly all are, so each took most others for cut off.
+Each new bridge was a reason to seek another in the next round, and none was ever needless. A member now seeks bridges at the idle rate while over a third of its peers withhold routes in that way.
+
+These runs have 100 members, five stragglers, rounds of 1 s and up to 500 writes a second, with the folders in memory. Release 1.1 alone fills four cores at that load. The four that were played to the end lost no write, and made none twice.
+
+| cores | seeks bridges | most links of three members sampled | until all agreed, from the last start | after a straggler |
+| --- | --- | --- | --- | --- |
+| 4 | as before | 63 | 81.9 s | 17 s, and then stopped |
+| 4 | as now | 11 | 25.2 s | 13 to 22 s |
+| 9 | as now | | 8.2 s | 3.6 to 5.2 s |
+| 9 | as now | | 9.9 s | 2.8 to 9.1 s |
+| 9 | as now | | 12.3 s | 6.1 to 11.4 s |
+
+At 50 writes a second the change gained no time: 13.5 s before with 25 links, and 15.8 s after with 9. Five of the nine cores had other work too.
+The lab had also asked the members in turn whether they agreed, which on full cores took longer than the agreeing: the second row was 45.9 s that way. It now asks 16 at once.
+Each member still takes 15 to 30 state deltas. Nothing was run with a core for each member, or with a large store.
 
 ## What the tests found
 
