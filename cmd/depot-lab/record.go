@@ -20,13 +20,14 @@ import (
 
 type recordCmd struct {
 	Seed     uint64        `help:"Decides the settings, the faults and the clients' choices. 0 draws a new one."`
-	Faults   string        `default:"plain" help:"Kinds of fault, with commas. Also plain, known, all or none."`
+	Faults   string        `default:"plain" help:"Kinds of fault, with commas. Also plain, edges, known, all or none."`
 	Duration time.Duration `default:"1m" help:"No phase begins after this long."`
 	Phase    time.Duration `default:"7s" help:"The load between two surveys."`
 	Members  int           `default:"5" help:"How many members found the cluster."`
 	// Uncallable checks the calls back that NAT needs; that gain was not measured. It is off since most members can be called. Turn it on after a
 	// change to links or transfers. See journal/call-back.md.
 	Uncallable int    `help:"How many of them can only call out, as from behind NAT."`
+	Edges      int    `default:"2" help:"How many edges call the members."`
 	Hands      int    `default:"3" help:"How many faults may be under way at once."`
 	Rate       int    `default:"500" help:"Pieces of work a second. Each is one to six calls."`
 	Binary     string `type:"existingfile" help:"The depot program. By default it is built from this module."`
@@ -99,7 +100,8 @@ func (c recordCmd) enclose(ctx context.Context, faults fault.Set, out io.Writer)
 func (c recordCmd) record(faults fault.Set, out io.Writer) (err error) {
 	run := recorder.Options{
 		Binary: c.Binary, Work: c.Work, Out: c.Out, Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), Faults: faults, Keep: c.Keep,
-		Duration: c.Duration, Phase: c.Phase, Members: c.Members, Uncallable: c.Uncallable, Hands: c.Hands, Rate: c.Rate, Progress: io.Discard,
+		Duration: c.Duration, Phase: c.Phase, Members: c.Members, Uncallable: c.Uncallable, Edges: c.Edges,
+		Hands: c.Hands, Rate: c.Rate, Progress: io.Discard,
 	}
 	if c.Verbose {
 		run.Progress = out

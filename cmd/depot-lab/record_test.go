@@ -10,7 +10,7 @@ import (
 
 // A brief run, with the faults that need no root.
 func TestARecordedRunKeepsTheListedPromises(t *testing.T) {
-	recordBriefly(t, "--seed=1", "--faults=plain,killall", "--members=4", "--rate=200", "--duration=15s")
+	recordBriefly(t, "--seed=1", "--faults=plain,killall,index,edgekill,edgecut", "--members=4", "--rate=200", "--duration=15s")
 }
 
 func TestARecordedRunKeepsThemThroughLostDisksAndExpiry(t *testing.T) {
@@ -35,7 +35,11 @@ func recordBriefly(t *testing.T, flags ...string) {
 	if err := run.Run(); err != nil {
 		t.Fatal(err)
 	}
-	for _, count := range []string{"records judged", "conditions met", "precondition_failed", "events of watches", "edits listed by a feed"} {
+	for _, count := range []string{
+		"records judged", "conditions met", "precondition_failed", "events of watches", "edits listed by a feed",
+		"matches in conflict", "queries compared with a scan", "conditions met in batches", "reads of many keys", "pages backwards",
+		"writes with $max or $min", "writes at edges", "edges compared with a member", "pushes refused",
+	} {
 		if !strings.Contains(report.String(), count+"=") {
 			t.Errorf("the run counted no %s", count)
 		}

@@ -22,22 +22,51 @@ func (r *run) quiet() {
 	}
 }
 
-// phase runs the clients and the hands. Each member has three pinned clients, and there are two roaming ones for each.
-// One more for each member makes conditional writes, on top of the run's rate.
-func (r *run) phase(ph *fault.Phase) {
-	var active []*workload.Client
-	for _, m := range r.c.Members() {
-		for i := range 5 {
-			name, home := fmt.Sprintf("pinned-%s-%d", m.Name, i), m
-			if i >= 3 {
-				name, home = fmt.Sprintf("roaming-%s-%d", m.Name[1:], i), nil
-			}
-			if r.clients[name] == nil {
-				r.clients[name] = r.load.NewClient(name, r.opt.Seed, home)
-			}
-			active = append(active, r.clients[name])
+// A worker is a client, and the piece of work that it repeats.
+type worker struct {
+	*workload.Client
+	step func()
+}
+
+// clientsPerMember share the run's rate: three pinned ones, and two that roam.
+const clientsPerMember = 5
+
+// workers gives the clients of a phase. On top of the run's rate, each member has one that makes conditional writes
+// and one that searches, and each edge has two pinned ones and one that searches.
+func (r *run) workers() (all []worker) {
+	add := func(name string, home *rig.Member, step func(*workload.Client)) {
+		if r.clients[name] == nil {
+			r.clients[name] = r.load.NewClient(name, r.opt.Seed, home)
 		}
+		cl := r.clients[name]
+		all = append(all, worker{cl, func() { step(cl) }})
 	}
+	for _, m := range r.c.Members() {
+		for i := range clientsPerMember {
+			if i < 3 {
+				add(fmt.Sprintf("pinned-%s-%d", m.Name, i), m, (*workload.Client).Step)
+			} else {
+				add(fmt.Sprintf("roaming-%s-%d", m.Name[1:], i), nil, (*workload.Client).Step)
+			}
+		}
+		add("guarded-"+m.Name, nil, (*workload.Client).GuardedStep)
+		add("searching-"+m.Name, m, (*workload.Client).SearchStep)
+	}
+	for _, e := range r.c.Edges {
+		add("pinned-"+e.Name+"-0", e, (*workload.Client).Step)
+		add("pinned-"+e.Name+"-1", e, (*workload.Client).Step)
+		add("searching-"+e.Name, e, (*workload.Client).SearchStep)
+	}
+	if r.pusher != nil {
+		all = append(all, worker{r.pusher.Client, r.pusher.Step})
+	}
+	return all
+}
+
+// phase runs the clients and the hands.
+func (r *run) phase(ph *fault.Phase) {
+	workers := r.workers()
+	gap := float64(time.Second) * float64(clientsPerMember*len(r.c.Members())) / float64(r.opt.Rate)
 	var healed atomic.Bool
 	go func() {
 		defer healed.Store(true)
@@ -46,22 +75,10 @@ func (r *run) phase(ph *fault.Phase) {
 	if r.opt.expires() {
 		go r.noteExpiries(healed.Load)
 	}
-	gap := float64(time.Second) * float64(len(active)) / float64(r.opt.Rate)
-	plain := len(active)
-	for _, m := range r.c.Members() {
-		name := "guarded-" + m.Name
-		if r.clients[name] == nil {
-			r.clients[name] = r.load.NewClient(name, r.opt.Seed, nil)
-		}
-		active = append(active, r.clients[name])
-	}
-	rig.Each(len(active), func(i int) {
-		cl, step := active[i], active[i].Step
-		if i >= plain {
-			step = cl.GuardedStep
-		}
-		for cl.Stopped = healed.Load; !healed.Load(); time.Sleep(time.Duration(cl.Rng.ExpFloat64() * gap)) {
-			step()
+	rig.Each(len(workers), func(i int) {
+		w := workers[i]
+		for w.Stopped = healed.Load; !healed.Load(); time.Sleep(time.Duration(w.Rng.ExpFloat64() * gap)) {
+			w.step()
 		}
 	})
 }

@@ -32,6 +32,7 @@ type Options struct {
 	Phase      time.Duration // the load between two surveys
 	Members    int
 	Uncallable int // how many of them can only call out
+	Edges      int
 	Rate       int // pieces of work a second
 	Hands      int // faults that may be under way at once
 	Faults     fault.Set
@@ -52,6 +53,7 @@ type run struct {
 	load    *workload.Load
 	faults  *fault.Injector
 	clients map[string]*workload.Client
+	pusher  *workload.Pusher
 	revoked string // a token that was revoked before the first survey
 	surveys int
 	late    string // the members' statuses, if they have been slow to agree since the last survey
@@ -106,15 +108,24 @@ func begin(opt *Options, rng *rand.Rand) *run {
 		logLimit = "16KiB"
 	}
 	config.Flags = []string{"--gossip-interval", rig.Round.String(), "--memory", memory}
+	if opt.Edges > 0 && rng.IntN(2) == 0 { // so that edges resume, as well as compare
+		config.Flags = append(config.Flags, "--keep-changes", "5s")
+	}
 	header := &record.Entry{Kind: record.KindHeader}
 	if opt.expires() {
 		config.Flags, header.What = append(config.Flags, "--retention", "3s"), "short-retention"
 	}
-	header.Text = fmt.Sprintf("seed %d, faults %s, %d members (%d uncallable) on %s, links of %v, %s --log-limit %s",
-		opt.Seed, opt.Faults, opt.Members, opt.Uncallable, config.Disk, config.Delay, strings.Join(config.Flags, " "), logLimit)
+	header.Text = fmt.Sprintf("seed %d, faults %s, %d members (%d uncallable) and %d edges on %s, links of %v, %s --log-limit %s",
+		opt.Seed, opt.Faults, opt.Members, opt.Uncallable, opt.Edges, config.Disk, config.Delay, strings.Join(config.Flags, " "), logLimit)
 	c := rig.Found(config, header)
+	for i, members := 0, c.Members(); i < opt.Edges; i++ {
+		c.AddEdge(workload.EdgePrefixes, []*rig.Member{members[i%len(members)], members[(i+1)%len(members)]})
+	}
 	r := &run{opt: opt, c: c, load: workload.NewLoad(c), clients: map[string]*workload.Client{}}
 	r.faults = fault.NewInjector(c, r.load, opt.Faults)
+	if opt.Edges > 0 {
+		r.pusher = r.load.NewPusher(opt.Seed)
+	}
 	r.prepare(logLimit)
 	return r
 }
@@ -126,6 +137,7 @@ func (r *run) prepare(logLimit string) {
 		rig.Must(fmt.Errorf("the cluster did not start%s", r.describe()))
 	}
 	r.revoke()
+	r.load.DeclareIndexes(r.c.Members()[0])
 	megabytes := 0
 	if r.opt.Faults.Has("shortdisk") { // a disk is short before it is full only if the store is large
 		megabytes = 48
@@ -144,7 +156,7 @@ func (r *run) prepare(logLimit string) {
 // end kills the members, and may keep their folders as evidence.
 func (r *run) end(keep bool) {
 	folders := []string{filepath.Join(r.c.Admin(), "admin")}
-	for _, m := range r.c.Members() {
+	for _, m := range slices.Concat(r.c.Members(), r.c.Edges) {
 		r.c.Kill(m)
 		folders = append(folders, m.Dir())
 	}

@@ -43,11 +43,19 @@ func (r *run) survey(ph *fault.Phase) bool {
 		if try == 0 {
 			first = took
 		}
+		if !r.drainEdges(ph) {
+			return false
+		}
 		before, level := r.statuses()
 		s := &record.Entry{Kind: record.KindSurvey, Start: r.c.Record.Now(), Level: first.Level, Wait: first.Wait, Survey: r.surveys + 1}
 		members := r.c.Staying()
 		pages, whole := make([][]*record.Entry, len(members)), make([]bool, len(members))
 		rig.Each(len(members), func(i int) { pages[i], whole[i] = r.scanAll(cl, members[i]) })
+		for _, e := range r.c.Edges {
+			if level && whole[0] {
+				members, pages = append(members, e), append(pages, r.scanEdge(cl, e, pages[0]))
+			}
+		}
 		after, still := r.statuses()
 		if !level || !still || slices.Contains(whole, false) || before[members[0]].ClockDigest != after[members[0]].ClockDigest {
 			for _, e := range slices.Concat(pages...) {
@@ -84,6 +92,10 @@ func (r *run) conclude(ph *fault.Phase, s *record.Entry, members []*rig.Member, 
 	rig.Each(len(members), func(i int) {
 		r.load.Follow(members[i]).Report(s.Survey, pages[i])
 		r.checkConflicts(members[i], pages[i])
+		if members[i].IsEdge() {
+			return
+		}
+		r.queryAll(members[i], s.Survey)
 		if a := r.c.Call(members[i].Process.Load(), "GET", "/v1/kv/x", nil, map[string]string{"Authorization": "Bearer " + r.revoked}); a.Status != 401 && a.Status != 0 {
 			r.c.Problem("D49", "", "revoked-token-works", members[i], fmt.Sprintf("a token that was revoked before the first survey got %d", a.Status))
 		}
@@ -92,6 +104,25 @@ func (r *run) conclude(ph *fault.Phase, s *record.Entry, members []*rig.Member, 
 		check()
 	}
 	ph.Checks = nil
+}
+
+// queryAll asks each of a member's indexes for all that it has, as documents and as counts. It gives a build 300 rounds.
+func (r *run) queryAll(m *rig.Member, survey int) {
+	cl, p := r.load.NewClient("surveyor", r.opt.Seed, nil), m.Process.Load()
+	for _, index := range workload.Indexes {
+		for _, group := range []bool{false, true} {
+			var e *record.Entry
+			if p != nil && !rig.Within(300*rig.Round, func() bool {
+				e = cl.Query(p, index.Prefix, index.Everything(group), 500)
+				e.Survey = survey
+				r.c.Record.Add(e)
+				return e.Code == ""
+			}) {
+				r.c.Problem("D60", "", "index-not-built", m, "index "+index.Name+" did not answer within 300 quiet rounds", e.ID)
+				return
+			}
+		}
+	}
 }
 
 // checkConflicts compares a member's lists of conflicts with its scan, if it says that they are exact.

@@ -21,6 +21,10 @@ type backup struct {
 
 // mayDestroy keeps at least one disk through each phase, and those of members that are leaving.
 func (h *hand) mayDestroy(m *rig.Member) bool {
+	if m.IsEdge() {
+		h.EdgeDestroyed.Store(true)
+		return true
+	}
 	if m.Leaving.Load() || h.Spare.Add(-1) < 0 {
 		return false
 	}

@@ -52,9 +52,20 @@ var kinds = []Kind{
 	{"resync", "", "a retention of 3 s, and a resync of large records that is interrupted five times", true, resync},
 	{"stock", "", "ten runs increment 2,000 counters in one document, and some of those are set", true, stock},
 	{"away", "", "a member is cut off while the others restart again and again, so that records get floors", true, away},
+	{"index", "", "a member's indexes are deleted, have a bit flipped, or are replaced by an older copy", false, spoilIndex},
+	{"edgekill", "", "an edge is killed, stopped or paused", false, interruptEdge},
+	{"edgecut", "", "an edge is cut off, or its parents' answers are lost", false, cutEdge},
+	{"edgemove", "", "an edge is started with other parents, or loses its link to one until it moves", false, moveEdge},
+	{"edgewipe", "", "an edge has an empty disk", false, wipeEdge},
+	{"edgecopy", "", "an older copy of an edge's data folder is put back", false, copyBack},
+	{"edgepower", "ext4", "a power cut at an edge", false, power},
+	{"edgeimage", "ext4", "an older image of an edge's disk is put back", false, rollback},
 	{"join", "", "a member is added", false, join},
 	{"remove", "", "a member is drained and removed, and its disk thrown away", false, remove},
 }
+
+// strikesEdge reports whether it is done to an edge, in place of a member.
+func (f Kind) strikesEdge() bool { return strings.HasPrefix(f.name, "edge") }
 
 // A Set is the kinds of fault in a run.
 type Set []Kind
@@ -96,6 +107,7 @@ func Describe() string {
 func Named(list string) (Set, error) {
 	groups := map[string]string{
 		"plain": "kill,restart,pause,cut",
+		"edges": "edgekill,edgecut,edgemove,edgewipe,edgecopy",
 		"known": "strand,logloss,loss,losskill,dictionary,shortdisk",
 	}
 	var chosen Set

@@ -14,17 +14,18 @@ import (
 
 // A Phase is the time between two surveys.
 type Phase struct {
-	Number    int
-	Spare     atomic.Int64 // disks that may still be destroyed
-	Destroyed atomic.Bool
-	MayLose   atomic.Bool // damage may have left no good copy
-	Operated  atomic.Bool // an operator had to act
-	Filled    atomic.Bool
-	Flipped   atomic.Bool
-	once      sync.Map // faults that come at most once in a phase
-	exclusive sync.RWMutex
-	later     sync.WaitGroup
-	Checks    []func() // to run once the members agree
+	Number        int
+	Spare         atomic.Int64 // disks that may still be destroyed
+	Destroyed     atomic.Bool
+	EdgeDestroyed atomic.Bool
+	MayLose       atomic.Bool // damage may have left no good copy
+	Operated      atomic.Bool // an operator had to act
+	Filled        atomic.Bool
+	Flipped       atomic.Bool
+	once          sync.Map // faults that come at most once in a phase
+	exclusive     sync.RWMutex
+	later         sync.WaitGroup
+	Checks        []func() // to run once the members agree
 }
 
 // An Injector inflicts faults on a cluster, and remembers what lasts from one phase to the next.
@@ -69,8 +70,12 @@ func (h *hand) work(until time.Time) {
 	for h.sleep(50, 600); time.Now().Before(until); h.sleep(50, 900) {
 		f := h.kinds[h.rng.IntN(len(h.kinds))]
 		members := h.c.Members()
-		m := members[h.rng.IntN(len(members))]
-		h.strike(f, m, until)
+		if f.strikesEdge() {
+			members = h.c.Edges
+		}
+		if len(members) > 0 {
+			h.strike(f, members[h.rng.IntN(len(members))], until)
+		}
 	}
 }
 

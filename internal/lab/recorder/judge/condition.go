@@ -15,7 +15,7 @@ func (j *Judge) expected(w *write) *record.Entry {
 	if w.acked == nil || w.acked.Condition == nil {
 		return nil
 	}
-	e, op := w.acked, w.ops[0]
+	e, op := w.acked, w.ops[w.acked.Condition.Op]
 	read := &record.Entry{
 		ID: e.ID, Kind: record.KindRead, Start: w.first.Start, End: e.End, Member: e.Member, Life: e.Life,
 		Docs: op.Docs, Key: op.Key, Items: []record.Item{{Key: op.Key}}, Condition: e.Condition,
@@ -31,6 +31,9 @@ func (j *Judge) conditionsMet() (reads []*record.Entry) {
 	for _, number := range slices.Sorted(maps.Keys(j.writes)) {
 		if read := j.expected(j.writes[number]); read != nil {
 			j.Counts["check conditions met"]++
+			if len(j.writes[number].ops) > 1 {
+				j.Counts["check conditions met in batches"]++
+			}
 			reads = append(reads, read)
 		}
 	}
@@ -45,7 +48,7 @@ func (j *Judge) checkRaces() {
 			for _, b := range met[:i] {
 				overlap := a.acked.Life == b.acked.Life && a.first.Start < b.acked.End && b.first.Start < a.acked.End
 				if overlap && !j.mayFollow(key, a, b) && !j.mayFollow(key, b, a) {
-					text := fmt.Sprintf("two writes to %q were made, and each breaks the other's condition", a.ops[0].Key)
+					text := fmt.Sprintf("two writes to %q were made, and each breaks the other's condition", j.expected(a).Key)
 					j.fail("D14", "both-conditions-met", "", key, text, a.acked, b.acked)
 				}
 			}
@@ -60,7 +63,7 @@ func (j *Judge) mayFollow(key string, earlier, later *write) bool {
 	}
 	held := j.decode(key, j.expected(later).Items[0], nil)
 	lacks := func(v *version) bool {
-		return !held.versions[v] && !j.accounted(v, held, later.acked.End, map[*version]bool{})
+		return v.key == key && !held.versions[v] && !j.accounted(v, held, later.acked.End, map[*version]bool{})
 	}
 	keeps := func(s sight) bool { return held.versions[s.version] }
 	return !slices.ContainsFunc(earlier.versions, lacks) && !slices.ContainsFunc(earlier.removes, keeps)
@@ -73,7 +76,7 @@ func (j *Judge) mayFollow(key string, earlier, later *write) bool {
 func (j *Judge) mayHaveChanged(e *record.Entry) bool {
 	read := j.entry(e.Condition.Read)
 	from, _ := j.phaseOf(read.Start)
-	if e.Condition.Absent && read.Status != 404 || j.happened(e, "", from, record.KindLife, record.KindDamage) {
+	if e.Condition.Absent && read.Status != 404 || j.membersMayHaveLost(from, e.End) {
 		return true
 	}
 	key := record.StoreKey(read.Docs, read.Key)

@@ -31,7 +31,7 @@ func (j *Judge) checkCopies(key string, s showing, e *record.Entry) {
 func (j *Judge) checkClaim(c *copiesClaim) {
 	v, disks := c.version, 0
 	for number, life := range j.lives {
-		if life.born.End < c.answer.End && life.died > v.write.first.Start && c.lacking[number] == nil {
+		if !life.isEdge() && life.born.End < c.answer.End && life.died > v.write.first.Start && c.lacking[number] == nil {
 			disks++
 		}
 	}

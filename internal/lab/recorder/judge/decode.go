@@ -34,7 +34,8 @@ func (j *Judge) decode(key string, it record.Item, read *record.Entry) showing {
 				j.fail("D1", "never-written", "", key+field, fmt.Sprintf("%s shows %q, which nobody had written there", place(key, field), name), read)
 			case v.write.first == nil:
 				j.fail("D2", "refused-write-shown", "", name, fmt.Sprintf("%s is shown, and was refused", v), v.write.any, read)
-			case field == "" && (s.versions[v] || v.dot != "" && v.dot != it.Dots[i] && !j.mayBeSalvaged(v.write, read)):
+			case field == "" && !s.versions[v] && v.write.relayed && j.atEdge(read): // it may show a label
+			case field == "" && (s.versions[v] || v.dot != "" && v.dot != it.Dots[i] && !j.mayBeSalvaged(v.write, read) && !j.mayBeRemade(v.write)):
 				j.fail("B14 D11", "two-dots", "", name, fmt.Sprintf("%s is shown as %s, and was %s", v, it.Dots[i], v.dot), v.write.acked, read)
 			case field == "" && v.dot == "":
 				v.dot = it.Dots[i]

@@ -29,10 +29,15 @@ func (j *Judge) checkError(e *record.Entry) {
 	case "session_lost":
 		promise, fine = "B6 D13 D31", e.SessionLife != e.Life || failing
 		excuse = excuseIf(j.happened(e, e.Member, 0, record.KindDamage), "W12")
+		if life.isEdge() && !fine {
+			fine = j.edgeMayHaveGoneBack(e)
+		}
+	case "index_building", "position_gone":
+		promise, fine = "D60", e.Query != nil && j.mayBeBuilding(e)
 	case "damaged":
 		promise = "B3 D31 D35"
 		fine = j.happened(e, "", from, record.KindDamage) || j.happened(e, "", 0, record.KindDamage) && j.happened(e, "", from, record.KindLife) ||
-			failing || j.happened(e, e.Member, e.Start, "readerr")
+			failing || j.happened(e, e.Member, e.Start, "readerr") || e.Query != nil && j.happened(e, e.Member, 0, "index")
 	case "disk_full":
 		promise, fine = "B13 D38", j.happened(e, e.Member, from, "full", "shortdisk")
 	case "disk_failed":
@@ -50,6 +55,9 @@ func (j *Judge) checkError(e *record.Entry) {
 		promise, fine = "B13 D3 D30", j.isRefusable(e)
 		lost := strings.Contains(e.Text, "writes that were lost") && j.isFromLostDisk(e)
 		excuse = excuseIf(lost && j.happened(e, e.Member, 0, "rollback"), "W24")
+		if life.isEdge() {
+			excuse = excuseIf(lost, "W25")
+		}
 		if strings.Contains(e.Text, "has been away") && life.born.What == "rollback" && life.born.End > from {
 			excuse = "W10"
 		}

@@ -41,7 +41,7 @@ func (f *feed) wasWritten(c record.Change) bool {
 	return slices.ContainsFunc(f.touching[key], func(w *write) bool {
 		i := slices.IndexFunc(w.ops, func(op record.Op) bool { return record.StoreKey(op.Docs, op.Key) == key })
 		// A put with no value is judged by checkHasShown.
-		return (w.acked == nil || w.acked.Dots[i] == c.Dot) && w.ops[i].Verb() == c.Op &&
+		return (w.acked == nil || w.relayed || w.acked.Dots[i] == c.Dot) && w.ops[i].Verb() == c.Op &&
 			(c.Name == "" || c.Name == w.ops[i].Set[""]) && w.first.Start < f.list.End && w.mayBeBy(c.Writer)
 	})
 }
@@ -93,7 +93,7 @@ func (f *feed) checkHasAcked() {
 	j, e := f.Judge, f.list
 	survey := j.surveys[e.Survey-1]
 	for _, w := range j.writes {
-		if w.acked == nil || w.any.Start <= e.Start || w.acked.End > survey.Start || !slices.Contains(survey.Lives, w.acked.Life) {
+		if w.acked == nil || w.relayed || w.any.Start <= e.Start || w.acked.End > survey.Start || !slices.Contains(survey.Lives, w.acked.Life) {
 			continue
 		}
 		for _, dot := range w.acked.Dots {

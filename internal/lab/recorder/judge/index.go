@@ -16,8 +16,11 @@ func (j *Judge) index() {
 	for _, e := range j.entries {
 		if e.Kind == record.KindRead || e.Kind == record.KindWrite {
 			j.Counts[e.Kind+" "+cmp.Or(e.Code, "ok")]++
+			if j.atEdge(e) && e.Code == "" {
+				j.Counts["check "+e.Kind+"s at edges"]++
+			}
 			if e.Session != 0 && e.Code == "" {
-				if life := sessionLife[e.Session]; life != 0 && life != e.Life {
+				if life := sessionLife[e.Session]; life != 0 && life != e.Life || j.atEdge(e) {
 					j.sessions[e.Session] = newScope()
 				}
 				sessionLife[e.Session] = e.Life
@@ -26,7 +29,7 @@ func (j *Judge) index() {
 		switch e.Kind {
 		case record.KindFault, record.KindDamage:
 			j.events = append(j.events, e)
-			j.Counts[e.Kind+" "+e.What]++
+			j.Counts[e.Kind+" "+e.What+map[bool]string{true: " at an edge"}[j.edges[e.Member]]]++
 			if e.What == "removed" {
 				j.lives[e.Life].died = e.End
 			}
@@ -39,6 +42,7 @@ func (j *Judge) index() {
 				life.last.died = e.End
 			}
 			j.lives[e.Life], latest[e.Member] = life, life
+			j.edges[e.Member] = life.isEdge()
 			j.events = append(j.events, e)
 		case record.KindSurvey:
 			j.surveys = append(j.surveys, e)
@@ -56,7 +60,7 @@ func (j *Judge) index() {
 func (j *Judge) indexWrite(e *record.Entry) {
 	w := j.writes[e.Write]
 	if w == nil {
-		w = &write{ops: e.Ops, any: e}
+		w = &write{ops: e.Ops, any: e, relayed: j.atEdge(e) || e.Push != ""}
 		j.writes[e.Write] = w
 		for _, op := range e.Ops {
 			for _, values := range []map[string]string{op.Set, op.Inc} {
@@ -69,7 +73,7 @@ func (j *Judge) indexWrite(e *record.Entry) {
 			}
 		}
 	}
-	if e.Status/100 != 4 && e.Status != 503 {
+	if e.Status/100 != 4 && e.Status != 503 && (e.Push == "" || e.Push == record.SoundPush) {
 		j.indexAttempt(w, e)
 	}
 	if e.Code != "" {
@@ -85,6 +89,10 @@ func (j *Judge) indexWrite(e *record.Entry) {
 	}
 	w.acked = e
 	for i, dot := range e.Dots {
+		if j.atEdge(e) { // a label names a whole request
+			j.nameDot("label "+dot, fmt.Sprint("write ", e.Write), e)
+			continue
+		}
 		j.nameDot(dot, fmt.Sprintf("write %d.%d", e.Write, i), e)
 		if op := e.Ops[i]; !op.Docs && op.Set != nil {
 			j.versions[op.Key+"\x00\x00"+op.Set[""]].dot = dot

@@ -26,10 +26,11 @@ type Judge struct {
 	fields   map[string][]*version // by key and field
 	keys     []string
 	lives    map[int]*diskLife
+	edges    map[string]bool // by name
 	surveys  []*record.Entry
 	losses   []*loss
 	cluster  *knowledge
-	sessions map[int]*knowledge // only those that had answers from two disks
+	sessions map[int]*knowledge // only those at edges, and those that had answers from two disks
 	backups  map[int]*knowledge
 	streams  map[int]*knowledge  // what each watch has reported since its last reset
 	touching map[string][]*write // by key, those that may have been made
@@ -46,7 +47,7 @@ type Judge struct {
 func Check(entries []*record.Entry) *Judge {
 	j := &Judge{entries: entries, writes: map[int]*write{}, versions: map[string]*version{}, fields: map[string][]*version{},
 		lives: map[int]*diskLife{}, cluster: newScope(), sessions: map[int]*knowledge{}, backups: map[int]*knowledge{}, dots: map[string]string{},
-		streams: map[int]*knowledge{}, touching: map[string][]*write{},
+		streams: map[int]*knowledge{}, touching: map[string][]*write{}, edges: map[string]bool{},
 		claims: map[string][]*copiesClaim{}, Counts: map[string]int{}, reported: map[string]bool{}}
 	j.index()
 	j.link()
@@ -60,6 +61,8 @@ func Check(entries []*record.Entry) *Judge {
 				calls = append(calls, j.entry(id))
 			}
 			j.fail(e.Promise, e.What, e.Excuse, strconv.Itoa(e.ID), fmt.Sprintf("at %s, %s: %s", record.Seconds(e.End), cmp.Or(e.Member, "the cluster"), e.Text), calls...)
+		} else if e.Push != "" {
+			j.checkPush(e)
 		} else if e.Code != "" && (e.Kind == record.KindRead || e.Kind == record.KindWrite) {
 			j.checkError(e)
 		}
@@ -98,9 +101,10 @@ func (j *Judge) phaseOf(t int64) (from, until int64) {
 }
 
 // happened says whether one of some events, named by kind or by What, began before a call ended and ended after a time.
+// With no member named, those at edges do not count.
 func (j *Judge) happened(e *record.Entry, member string, since int64, names ...string) bool {
 	return slices.ContainsFunc(j.events, func(f *record.Entry) bool {
-		return f.Start <= e.End && f.End >= since && (member == "" || f.Member == member) && f.What != "found" &&
+		return f.Start <= e.End && f.End >= since && (member == "" && !j.edges[f.Member] || f.Member == member) && f.What != "found" &&
 			(slices.Contains(names, f.What) || slices.Contains(names, f.Kind))
 	})
 }

@@ -10,36 +10,77 @@ import (
 	"depotledger.example/depot/internal/lab/recorder/record"
 )
 
-// covered gives the keys that a read speaks for.
-func (j *Judge) covered(e *record.Entry) []string {
-	prefix := record.StoreKey(e.Docs, e.Key)
-	if !e.Scan {
-		return []string{prefix}
+// keysOf gives the keys of a read's items.
+func keysOf(e *record.Entry) (keys []string) {
+	for _, it := range e.Items {
+		keys = append(keys, record.StoreKey(e.Docs || it.Docs, it.Key))
 	}
-	least := max(prefix, record.StoreKey(e.Docs, e.After)+"\x00")
+	return keys
+}
+
+// keysUnder gives the keys under a read's prefix that anyone has written, from a least one on.
+func (j *Judge) keysUnder(e *record.Entry, least string) []string {
+	prefix := record.StoreKey(e.Docs, e.Key)
+	least = max(prefix, record.StoreKey(e.Docs, least))
 	if !e.Docs {
 		least = max(least, "\x02") // above every document
 	}
-	from := sort.SearchStrings(j.keys, least)
-	to := from
-	for to < len(j.keys) && strings.HasPrefix(j.keys[to], prefix) && (e.Until == "" || j.keys[to] <= record.StoreKey(e.Docs, e.Until)) {
-		to++
+	keys := j.keys[sort.SearchStrings(j.keys, least):]
+	return keys[:sort.Search(len(keys), func(i int) bool { return !strings.HasPrefix(keys[i], prefix) })]
+}
+
+// covered gives the keys whose whole records a read speaks for.
+func (j *Judge) covered(e *record.Entry) (keys []string) {
+	if e.Query != nil || e.Asked != nil {
+		return keysOf(e)
+	} else if !e.Scan {
+		return []string{record.StoreKey(e.Docs, e.Key)}
 	}
-	return j.keys[from:to]
+	least := e.After + "\x00"
+	if e.Reverse {
+		least = e.Until
+	}
+	for _, key := range j.keysUnder(e, least) {
+		if name := strings.TrimPrefix(key, "\x01"); !e.Spans(name) {
+			break
+		} else if record.Holds(j.lives[e.Life].born.Prefixes, name) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// checkShape judges which keys an answer has, and their order.
+func (j *Judge) checkShape(e *record.Entry) {
+	for i, it := range e.Items {
+		inOrder := i == 0 || it.Key != e.Items[i-1].Key && (it.Key < e.Items[i-1].Key) == e.Reverse
+		if e.Scan && (!inOrder || !e.Spans(it.Key)) {
+			j.fail("D9", "page-out-of-order", "", it.Key, fmt.Sprintf("%q is out of order or out of range", it.Key), e)
+		}
+		if !record.Holds(j.lives[e.Life].born.Prefixes, it.Key) {
+			j.fail("D68", "shown-outside-prefixes", "", e.Member, fmt.Sprintf("%s shows %q", e.Member, it.Key), e)
+		}
+	}
+	if e.Limit > 0 && len(e.Items) > e.Limit {
+		j.fail("D9", "page-too-long", "", e.Member, fmt.Sprintf("a page of at most %d has %d records", e.Limit, len(e.Items)), e)
+	}
+	if e.Reverse {
+		j.Counts["check pages backwards"]++
+	}
+	if e.Asked != nil {
+		j.Counts["check reads of many keys"]++
+		if !slices.Equal(e.Asked, keysOf(e)) {
+			j.fail("D61", "other-keys-than-asked", "", e.Member, fmt.Sprintf("the answer has %q", keysOf(e)), e)
+		}
+	}
 }
 
 // checkRead judges a read, and returns what to do when it has ended.
 func (j *Judge) checkRead(e *record.Entry) func() {
-	shown, last := map[string]showing{}, ""
-	for _, it := range e.Items {
-		key := record.StoreKey(e.Docs, it.Key)
-		if e.Scan && (it.Key <= max(last, e.After) || !strings.HasPrefix(it.Key, e.Key) || e.Until != "" && it.Key > e.Until) {
-			j.fail("D9", "page-out-of-order", "", it.Key, fmt.Sprintf("%q is out of order or out of range", it.Key), e)
-		}
-		shown[key], last = j.decode(key, it, e), it.Key
-	}
-	if e.Limit > 0 && len(e.Items) > e.Limit {
-		j.fail("D9", "page-too-long", "", e.Member, fmt.Sprintf("a page of at most %d has %d records", e.Limit, len(e.Items)), e)
+	j.checkShape(e)
+	shown := map[string]showing{}
+	for i, key := range keysOf(e) {
+		shown[key] = j.decode(key, e.Items[i], e)
 	}
 	life := j.lives[e.Life]
 	// What this very answer implies: the rest of each batch that it shows, and that their removals are done.
@@ -51,13 +92,20 @@ func (j *Judge) checkRead(e *record.Entry) func() {
 			}
 		}
 	}
-	scopes := append(j.scopes(e), j.cluster, own)
+	scopes := j.scopes(e)
+	if !j.isOldEdge(e) {
+		scopes = append(scopes, j.cluster)
+	}
+	if e.Query != nil {
+		j.checkQuery(e, scopes)
+	}
+	scopes = append(scopes, own)
 	var gone []*version
 	for _, key := range j.covered(e) {
 		s := shown[key]
 		gone = j.checkRecord(key, s, e, scopes, gone)
 		j.checkCopies(key, s, e)
-		if life.last != nil {
+		if life.last != nil && !life.isEdge() {
 			j.checkCaughtUp(life, key, s, e)
 		}
 	}
@@ -71,9 +119,7 @@ func (j *Judge) checkRead(e *record.Entry) func() {
 // It adds to gone the versions that are rightly absent.
 func (j *Judge) checkRecord(key string, s showing, e *record.Entry, scopes []*knowledge, gone []*version) []*version {
 	j.Counts["check records judged"]++
-	isDead := func(v *version) bool {
-		return slices.ContainsFunc(scopes[:len(scopes)-1], func(scope *knowledge) bool { _, dead := scope.look(key).dead[v]; return dead })
-	}
+	isDead := func(v *version) bool { _, dead := deadIn(scopes[:len(scopes)-1], v); return dead }
 	for _, scope := range scopes {
 		facts := scope.look(key)
 		for v, f := range facts.present {
@@ -95,7 +141,11 @@ func (j *Judge) checkRecord(key string, s showing, e *record.Entry, scopes []*kn
 
 // learn adds what a read showed, and what it lacked, to what is known of its disk and its session.
 func (j *Judge) learn(e *record.Entry, shown map[string]showing, gone []*version) {
-	for _, scope := range j.scopes(e) {
+	scopes := j.scopes(e)
+	if j.atEdge(e) && e.Survey == 0 && j.membersMayHaveLost(j.phaseOf(e.Start)) {
+		scopes = scopes[1:] // the edge may have to go back, and only the session is promised that it does not
+	}
+	for _, scope := range scopes {
 		for _, v := range gone {
 			scope.lacks(v, fact{why: "gone", evidence: e})
 		}
@@ -157,6 +207,10 @@ func (j *Judge) missing(v *version, f fact, e *record.Entry) bool {
 
 func (j *Judge) returned(v *version, f fact, e *record.Entry) {
 	promise, rule, text, cause := "B7 B10", "came-back", "%s is shown again after it had gone", (*record.Entry)(nil)
+	if j.mayBePending(v, f, e) {
+		j.Counts["excused pending writes that a member had replaced"]++
+		return
+	}
 	if f.cause != nil {
 		promise, rule, text, cause = "B5 B10", "overwritten-shown", "%s is shown beside or after a write that removed it", f.cause.first
 	}

@@ -91,6 +91,9 @@ func (j *Judge) apply(scope *knowledge, w *write, why string, e *record.Entry) {
 		}
 		removed := fact{why: why, evidence: e, cause: w}
 		scope.lacks(s.version, removed)
+		if j.mayBeRemade(w) { // an edge's write names only what it saw, and the writes in between may be lost
+			continue
+		}
 		// What that had replaced goes too, though the disk may lack the writes in between. A loss may undo those.
 		eachAncestor(s.version, func(old *version) bool {
 			if _, dead := scope.look(old.key).dead[old]; dead || j.lossOf(old.write, old.key, math.MaxInt64) != nil {

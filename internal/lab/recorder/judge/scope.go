@@ -79,3 +79,5 @@ type diskLife struct {
 	facts *knowledge
 	last  *diskLife // the same member's disk before this
 }
+
+func (l *diskLife) isEdge() bool { return l.born.Prefixes != nil }

@@ -17,7 +17,7 @@ func (j *Judge) owe(survey *record.Entry) {
 		life := j.lives[number]
 		if slices.Contains(survey.Lives, number) {
 			j.cluster.take(life.facts, "survey", nil)
-		} else if life.died > from {
+		} else if life.died > from && !life.isEdge() {
 			destroyed++
 		}
 	}
@@ -68,7 +68,7 @@ func (j *Judge) compare() {
 	type id struct{ survey, life int }
 	pages := map[id][]*record.Entry{}
 	for _, e := range j.entries {
-		if e.Kind == record.KindRead && e.Survey != 0 {
+		if e.Kind == record.KindRead && e.Survey != 0 && e.Query == nil {
 			pages[id{e.Survey, e.Life}] = append(pages[id{e.Survey, e.Life}], e)
 		}
 	}
@@ -77,10 +77,15 @@ func (j *Judge) compare() {
 		if s.What != "operated" {
 			j.checkBound(s)
 		}
+		for _, life := range s.Lives {
+			if j.lives[life].isEdge() {
+				j.compareEdge(s, j.lives[life].born, pages[id{s.Survey, life}], pages[id{s.Survey, s.Lives[0]}])
+			}
+		}
 		for _, docs := range []bool{false, true} {
 			first := record.Spell(pages[id{s.Survey, s.Lives[0]}], docs, "")
 			for _, life := range s.Lives[1:] {
-				if d := record.Differ(first, record.Spell(pages[id{s.Survey, life}], docs, "")); d != "" {
+				if d := record.Differ(first, record.Spell(pages[id{s.Survey, life}], docs, "")); d != "" && !j.lives[life].isEdge() {
 					j.fail("B8 D19", "replicas-differ", "", fmt.Sprint(s.ID, docs), fmt.Sprintf("%s and %s have equal clocks, but %s", j.lives[s.Lives[0]].born.Member, j.lives[life].born.Member, d), s)
 				}
 			}
@@ -93,6 +98,10 @@ func (j *Judge) compare() {
 			j.Counts["check mirrors"]++
 			if d := record.Differ(record.Spell(survey, e.Docs, e.Key), record.Spell([]*record.Entry{e}, e.Docs, e.Key)); d != "" {
 				j.fail("D17", "watch-missed", "", e.Member, fmt.Sprintf("at survey %d of %s, %s in the watcher's mirror", e.Survey, e.Member, d), e)
+			}
+		case record.KindRead:
+			if e.Query != nil && e.Survey != 0 && e.Code == "" {
+				j.compareQuery(e, survey)
 			}
 		case record.KindFeed:
 			j.checkFeed(e, survey)

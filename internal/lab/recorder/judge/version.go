@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -18,11 +19,12 @@ type write struct {
 	makers   []*record.Entry // every attempt that may have made it
 	versions []*version
 	removes  []sight
+	relayed  bool // an edge took it, so the member that makes it gives it its dot
 }
 
 // mayBeBy says whether an attempt that may have made the write went to that member with that author's token.
 func (w *write) mayBeBy(by record.Writer) bool {
-	return slices.ContainsFunc(w.makers, func(e *record.Entry) bool { return e.Member == by.Member && e.Author == by.Author })
+	return slices.ContainsFunc(w.makers, func(e *record.Entry) bool { return (w.relayed || e.Member == by.Member) && e.Author == by.Author })
 }
 
 // A version is one value of a key or of a field, or one write to a counter.
@@ -88,6 +90,9 @@ func (j *Judge) link() {
 				break
 			}
 			key := record.StoreKey(op.Docs, op.Key)
+			if op.Keep != "" {
+				j.linkExtremes(w, op, key)
+			}
 			for _, s := range j.sights(op.Context, key) {
 				name, sets := op.Set[s.field]
 				if sets || slices.ContainsFunc(op.Remove, func(path string) bool {
@@ -96,6 +101,20 @@ func (j *Judge) link() {
 					s.removers = append(s.removers, remover{w, j.versions[key+"\x00"+s.field+"\x00"+name]})
 					w.removes = append(w.removes, s)
 				}
+			}
+		}
+	}
+}
+
+// linkExtremes has a $max or a $min remove every value that it beats, whichever was written first.
+func (j *Judge) linkExtremes(w *write, op record.Op, key string) {
+	j.Counts["check writes with $max or $min"]++
+	for field, name := range op.Set {
+		winner := j.versions[key+"\x00"+field+"\x00"+name]
+		for _, v := range j.fields[key+"\x00"+field] {
+			if v != winner && (v.name < name) == (op.Keep == "$max") {
+				v.removers = append(v.removers, remover{w, winner})
+				w.removes = append(w.removes, sight{version: v, doubtful: j.wasGivenUp(winner, math.MaxInt64)})
 			}
 		}
 	}

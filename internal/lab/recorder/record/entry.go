@@ -62,6 +62,11 @@ type Entry struct {
 	Stream int    `json:"stream,omitempty"` // the events of one watch at one disk, between two resets
 	Survey int    `json:"survey,omitempty"`
 
+	Reverse bool           `json:"reverse,omitempty"` // the page is of the keys below After, down to Until
+	Asked   []string       `json:"asked,omitempty"`   // the keys of a read of many, as StoreKey spells them
+	Query   *Query         `json:"query,omitempty"`   // of the documents under Key. The entry has all its pages
+	Groups  map[string]int `json:"groups,omitempty"`  // the query's counts, by value
+
 	// Writes. Attempts at one write share its number.
 	Write  int      `json:"write,omitempty"`
 	Ops    []Op     `json:"ops,omitempty"`
@@ -74,6 +79,9 @@ type Entry struct {
 	ContextsHash uint32     `json:"contexts_hash,omitempty"` // of the contexts in the answer
 	Reuses       int        `json:"reuses,omitempty"`        // the answered write whose idempotency key it took
 	Condition    *Condition `json:"condition,omitempty"`
+	Push         string     `json:"push,omitempty"` // it was sent as an edge's push: SoundPush, or what was wrong with it
+
+	Prefixes []string `json:"prefixes,omitempty"` // that a life holds, if it is an edge's
 
 	From    int      `json:"from,omitempty"` // the backup that a life starts from
 	Ranges  []Range  `json:"ranges,omitempty"`
@@ -87,9 +95,34 @@ type Entry struct {
 	Calls   []int    `json:"calls,omitempty"`
 }
 
+// SoundPush is the Push of a request that has nothing wrong with it.
+const SoundPush = "sound"
+
+// Spans reports whether a page speaks for a key.
+func (e *Entry) Spans(key string) bool {
+	if !strings.HasPrefix(key, e.Key) {
+		return false
+	} else if e.Reverse {
+		return (e.After == "" || key < e.After) && key >= e.Until
+	}
+	return key > e.After && (e.Until == "" || key <= e.Until)
+}
+
+// A Query asks for the documents in which a field has a value from From up to and including To.
+type Query struct {
+	Field string `json:"field"`
+	From  string `json:"from"`
+	To    string `json:"to"`
+	Group bool   `json:"group,omitempty"` // it counts them by that field's values
+}
+
+// Matches reports whether a value meets the query's condition.
+func (q *Query) Matches(value string) bool { return q.From <= value && value <= q.To }
+
 // A Condition is what a write expects its member to hold: what a read showed, or nothing.
 type Condition struct {
 	Read   int  `json:"read"`             // the entry of the read that came before
+	Op     int  `json:"op,omitempty"`     // which of a batch's ops has it
 	Absent bool `json:"absent,omitempty"` // If-None-Match: *, in place of If-Match with the read's tag
 }
 
@@ -118,6 +151,7 @@ type Wait struct {
 // A value is the name of the write that made it, a counter's total, or "null".
 type Item struct {
 	Key     string              `json:"key"`
+	Docs    bool                `json:"docs,omitempty"` // where one answer has both documents and values
 	Fields  map[string][]string `json:"fields,omitempty"`
 	Dots    []string            `json:"dots,omitempty"`
 	Writers map[string]Writer   `json:"writers,omitempty"` // by value, for siblings and conflicts
@@ -126,7 +160,6 @@ type Item struct {
 // A Line is what a salvage has listed of a record.
 type Line struct {
 	Item
-	Docs bool   `json:"docs,omitempty"`
 	Note string `json:"note"`
 }
 
@@ -135,6 +168,7 @@ type Op struct {
 	Docs    bool              `json:"docs,omitempty"`
 	Key     string            `json:"key"`
 	Set     map[string]string `json:"set,omitempty"`
+	Keep    string            `json:"keep,omitempty"` // "$max" or "$min", if the values of Set are sent with one
 	Inc     map[string]string `json:"inc,omitempty"`
 	Remove  []string          `json:"remove,omitempty"`
 	Context int               `json:"context,omitempty"` // the entry whose answer gave the context

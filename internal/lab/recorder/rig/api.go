@@ -2,6 +2,7 @@ package rig
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -32,14 +33,7 @@ func (c *Cluster) CallWithin(limit time.Duration, p *Process, method, path strin
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, method, p.url+path, bytes.NewReader(body))
-	Must(err)
-	req.Header["authorization"] = []string{"Bearer " + c.token}
-	for name, value := range header {
-		// In lower case, since net/http silently repeats a request that it sees has an Idempotency-Key.
-		req.Header[strings.ToLower(name)] = []string{value}
-	}
-	resp, err := c.http.Do(req)
+	resp, err := c.Open(ctx, p, method, path, body, header)
 	if err == nil {
 		defer resp.Body.Close()
 		a.Body, err = io.ReadAll(resp.Body)
@@ -58,13 +52,14 @@ func (c *Cluster) CallWithin(limit time.Duration, p *Process, method, path strin
 	return a
 }
 
-// Stream opens a response that has no end, such as a watch. It resumes from an event's id, if there is one.
-func (c *Cluster) Stream(p *Process, path, id string) (*http.Response, error) {
-	req, err := http.NewRequest("GET", p.url+path, nil)
+// Open makes a request, and leaves its answer to be read. That may have no end, as a watch's has none.
+func (c *Cluster) Open(ctx context.Context, p *Process, method, path string, body []byte, header map[string]string) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, p.url+path, bytes.NewReader(body))
 	Must(err)
-	req.Header.Set("Authorization", "Bearer "+c.token)
-	if id != "" {
-		req.Header.Set("Last-Event-ID", id)
+	req.Header["authorization"] = []string{"Bearer " + cmp.Or(p.Member.token, c.token)}
+	for name, value := range header {
+		// In lower case, since net/http silently repeats a request that it sees has an Idempotency-Key.
+		req.Header[strings.ToLower(name)] = []string{value}
 	}
 	return c.http.Do(req)
 }
@@ -85,6 +80,7 @@ type Status struct {
 	Damage       struct{ Ranges int }
 	Scrub        struct{ Running bool }
 	Conditions   []struct{ Code, Problem string }
+	Edge         EdgeStatus
 }
 
 // Says reports whether the status has a condition.

@@ -35,6 +35,7 @@ type Cluster struct {
 	Config
 	Record *record.Recorder
 	Net    *Network
+	Edges  []*Member // all are added before the load begins
 	token  string
 	http   *http.Client
 	block  *cluster.Block
@@ -54,9 +55,9 @@ func (c *Cluster) CLI(p *Process, args ...string) (string, error) {
 }
 
 // NewToken issues a named token with some rights, and returns it with its ID.
-func (c *Cluster) NewToken(name, rights string) (token, id string) {
+func (c *Cluster) NewToken(name, rights string, flags ...string) (token, id string) {
 	var made struct{ Token, ID string }
-	out := MustCommand(c.Binary, "token", "create", "--name", name, "--rights", rights, "--json", "--cluster", c.Admin())
+	out := MustCommand(c.Binary, append([]string{"token", "create", "--name", name, "--rights", rights, "--json", "--cluster", c.Admin()}, flags...)...)
 	Must(json.NewDecoder(strings.NewReader(out)).Decode(&made))
 	return made.Token, made.ID
 }
@@ -129,6 +130,15 @@ func (c *Cluster) found() {
 
 // Install gives a member a disk with the folder that was issued for it.
 func (c *Cluster) Install(m *Member, why string) {
+	c.makeDisk(m)
+	Must(c.Net.serve(m, c.Delay))
+	c.NewLife(m, why, 0)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.members = append(c.members, m)
+}
+
+func (c *Cluster) makeDisk(m *Member) {
 	Must(os.MkdirAll(m.Mount, 0o700))
 	switch c.Disk {
 	case "tmpfs":
@@ -138,17 +148,12 @@ func (c *Cluster) Install(m *Member, why string) {
 	}
 	MustCommand("cp", "-a", filepath.Join(c.Admin(), m.Name), m.Mount)
 	MustCommand("sync", "-f", m.Mount)
-	Must(c.Net.serve(m, c.Delay))
-	c.NewLife(m, why, 0)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.members = append(c.members, m)
 }
 
 // NewLife records that a member has another disk, which may be made from a backup's entry.
 func (c *Cluster) NewLife(m *Member, why string, from int) {
 	m.Life.Store(c.lives.Add(1))
-	c.Record.Add(&record.Entry{Kind: record.KindLife, Member: m.Name, Life: int(m.Life.Load()), What: why, From: from})
+	c.Record.Add(&record.Entry{Kind: record.KindLife, Member: m.Name, Life: int(m.Life.Load()), What: why, From: from, Prefixes: m.Prefixes})
 }
 
 // Problem records a broken promise that needs no judging.

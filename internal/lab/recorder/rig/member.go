@@ -42,7 +42,7 @@ type Process struct {
 // PID is its process id.
 func (p *Process) PID() int { return p.child.PID() }
 
-// A Member is one depot. Only the fault that holds it changes it.
+// A Member is one depot, or an edge. Only the fault that holds it changes it.
 type Member struct {
 	Name, ip   string
 	Mount      string // its file system, with its folder inside
@@ -54,6 +54,11 @@ type Member struct {
 	Idle       atomic.Bool // its clients are told to stay away
 	Uncallable bool        // it can only call out
 	Joined     bool
+
+	Prefixes []string // that it holds, if it is an edge
+	token    string   // for an edge's API
+	parents  []*Member
+	uplinks  map[*Member]string // the URL by which an edge reaches each member
 }
 
 // Dir is its folder.
@@ -74,7 +79,11 @@ func (c *Cluster) Start(m *Member) {
 	}
 	listen := fmt.Sprintf("%s:%d", m.ip, firstAPIPort+c.ports.Add(1))
 	p := &Process{Member: m, Life: int(m.Life.Load()), url: "http://" + listen, ended: make(chan bool)}
-	cmd := exec.Command(c.Binary, append([]string{"serve", "--dir", m.Dir(), "--listen", listen, "--peer-listen", m.ip + behindPort}, c.Flags...)...)
+	args := append([]string{"serve", "--peer-listen", m.ip + behindPort}, c.Flags...)
+	if m.IsEdge() {
+		args = m.edgeCommand()
+	}
+	cmd := exec.Command(c.Binary, append(args, "--dir", m.Dir(), "--listen", listen)...)
 	log, err := os.OpenFile(c.logFile(m), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	Must(err)
 	defer log.Close()

@@ -84,21 +84,22 @@ func (n *Network) serve(m *Member, delay time.Duration) error {
 	if err != nil {
 		return err
 	}
-	go func() {
-		for {
-			c, err := l.Accept()
-			if err != nil {
-				return
-			}
-			go n.carry(c, m.Name, m.ip+behindPort, delay)
-		}
-	}()
+	go accept(l, func(c net.Conn) { n.carry(c, n.owner(c), m.Name, m.ip+behindPort, delay) })
 	return nil
 }
 
-func (n *Network) carry(in net.Conn, callee, inner string, delay time.Duration) {
+func accept(l net.Listener, handle func(net.Conn)) {
+	for {
+		c, err := l.Accept()
+		if err != nil {
+			return
+		}
+		go handle(c)
+	}
+}
+
+func (n *Network) carry(in net.Conn, caller, callee, inner string, delay time.Duration) {
 	defer in.Close()
-	caller := n.owner(in)
 	if caller == "" || !n.wait(caller, callee) {
 		return
 	}

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -24,6 +25,14 @@ type Client struct {
 	session, sessionLife int
 	header               string
 	past                 []*Request // answered, and to be sent again later
+}
+
+// edge gives the client's home if that is an edge, and otherwise nil.
+func (cl *Client) edge() *rig.Member {
+	if cl.home != nil && cl.home.IsEdge() {
+		return cl.home
+	}
+	return nil
 }
 
 // send makes a call, and fills in the entry apart from the answer's body.
@@ -85,22 +94,29 @@ func (cl *Client) Get(m *rig.Member, docs bool, key string) Context {
 		c.tag = a.Header.Get("ETag")
 	}
 	if key[0] != 'l' {
-		cl.remember(cl.Rng, docs, key, c)
+		cl.remember(cl.Rng, shelf{cl.edge(), docs, key}, c)
 	}
 	return c
 }
 
 // Page reads one page, and leaves it to the caller to record. Until is where to go on.
 func (cl *Client) Page(p *rig.Process, docs bool, prefix, after string, limit int) *record.Entry {
-	e := &record.Entry{Kind: record.KindRead, Docs: docs, Scan: true, Key: prefix, After: after, Limit: limit}
-	query := url.Values{"limit": {strconv.Itoa(limit)}}
-	if prefix != "" {
-		query.Set("prefix", prefix)
+	return cl.page(p, &record.Entry{Docs: docs, Key: prefix, After: after, Limit: limit})
+}
+
+// page asks for the page that an entry describes, and adds the answer to it.
+func (cl *Client) page(p *rig.Process, e *record.Entry) *record.Entry {
+	e.Kind, e.Scan = record.KindRead, true
+	query := url.Values{"limit": {strconv.Itoa(e.Limit)}}
+	for name, value := range map[string]string{"prefix": e.Key, "after": e.After, "until": e.Until} {
+		if value != "" {
+			query.Set(name, value)
+		}
 	}
-	if after != "" {
-		query.Set("after", after)
+	if e.Reverse {
+		query.Set("reverse", "true")
 	}
-	a := cl.send(p, e, "GET", PathOf(docs)+"?"+query.Encode(), nil, map[string]string{})
+	a := cl.send(p, e, "GET", PathOf(e.Docs)+"?"+query.Encode(), nil, map[string]string{})
 	var page struct {
 		Items []Listed
 		Next  string
@@ -111,11 +127,42 @@ func (cl *Client) Page(p *rig.Process, docs bool, prefix, after string, limit in
 	for _, w := range page.Items {
 		e.Items = append(e.Items, w.item())
 	}
-	e.Until = page.Next
+	e.Until = cmp.Or(page.Next, e.Until)
 	if e.Code == "undecodable" {
 		e.Until = a.Problem.Key
 	}
 	return e
+}
+
+// readMany reads the keys of the latest batch in one call. That batch is likely to be on its way.
+func (cl *Client) readMany(p *rig.Process) {
+	ops := cl.lastBatch.Load()
+	if ops == nil {
+		return
+	}
+	e, asked := &record.Entry{Kind: record.KindRead}, map[string][]string{}
+	for _, kind := range []string{"docs", "values"} {
+		for _, op := range *ops {
+			if op.Docs == (kind == "docs") && record.Holds(p.Member.Prefixes, op.Key) {
+				asked[kind], e.Asked = append(asked[kind], op.Key), append(e.Asked, record.StoreKey(op.Docs, op.Key))
+			}
+		}
+	}
+	if e.Asked == nil {
+		return
+	}
+	body, _ := json.Marshal(asked)
+	a := cl.send(p, e, "POST", "/v1/read", body, map[string]string{})
+	var answer struct{ Docs, Values []Listed }
+	if e.Code == "" && Decode(a.Body, &answer) != nil {
+		e.Code = "bad_answer"
+	}
+	for i, w := range append(answer.Docs, answer.Values...) {
+		it := w.item()
+		it.Docs = i < len(answer.Docs)
+		e.Items = append(e.Items, it)
+	}
+	cl.c.Record.Add(e)
 }
 
 // Attempt sends a write once. It returns nil if the member is down.
@@ -125,7 +172,8 @@ func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
 		return nil, Context{}
 	}
 	// A retry has another token than the attempt before it, so that an author shows which one made the write.
-	author, header := cl.authors[(r.Number+r.attempts)%len(cl.authors)], r.header()
+	authors := cl.authors[cl.edge()]
+	author, header := authors[(r.Number+r.attempts)%len(authors)], r.header()
 	header["Authorization"] = "Bearer " + author.token
 	r.attempts++
 	e := &record.Entry{
@@ -155,7 +203,7 @@ func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
 		// A counter is to be set only with the context of a read.
 		if op := r.ops[i]; op.Key[0] == 'v' || op.Key[0] == 'd' {
 			c := Context{text: result.Context, Entry: id}
-			cl.remember(cl.Rng, op.Docs, op.Key, c)
+			cl.remember(cl.Rng, shelf{cl.edge(), op.Docs, op.Key}, c)
 			if i == 0 {
 				first = c
 			}

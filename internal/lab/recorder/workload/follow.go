@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"maps"
 	"net/url"
@@ -41,7 +42,7 @@ func (l *Load) Follow(m *rig.Member) *Follower {
 		go f.watch(0)
 		go f.watch(1)
 		go func() {
-			for ; !m.Gone.Load(); time.Sleep(2 * rig.Round) {
+			for ; !m.Gone.Load() && !m.IsEdge(); time.Sleep(2 * rig.Round) {
 				f.feedMu.Lock()
 				f.drain()
 				f.feedMu.Unlock()
@@ -63,7 +64,11 @@ func (f *Follower) watch(kind int) {
 
 // stream follows one connection, and returns the id to resume from.
 func (f *Follower) stream(p *rig.Process, kind int, id string) string {
-	resp, err := f.c.Stream(p, []string{"/v1/watch?prefix=v/", "/v1/watch?docs=true"}[kind], id)
+	header := map[string]string{}
+	if id != "" {
+		header["Last-Event-ID"] = id
+	}
+	resp, err := f.c.Open(context.Background(), p, "GET", []string{"/v1/watch?prefix=v/", "/v1/watch?docs=true"}[kind], nil, header)
 	if err != nil {
 		return id
 	}

@@ -37,15 +37,18 @@ func (cl *Client) writeConditionally(m *rig.Member) {
 		requests, writers = append(requests, cl.NewRequest()), append(writers, rival)
 	}
 	for _, r := range requests {
+		if cl.Rng.IntN(3) == 0 { // a batch, whose first op must not be made if its second is refused
+			cl.AddEntry(r)
+		}
 		// Now and then a writer expects nothing in spite of what it has read.
-		r.condition = &record.Condition{Read: read.Entry, Absent: read.tag == "" || cl.Rng.IntN(8) == 0}
+		r.condition = &record.Condition{Read: read.Entry, Op: len(r.ops), Absent: read.tag == "" || cl.Rng.IntN(8) == 0}
 		if r.condition.Absent {
 			edit(r, key, Context{})
 			continue
 		}
 		edit(r, key, read)
 		if r.tag = read.tag; cl.Rng.IntN(2) == 0 {
-			r.contexts[0] = "" // the tag stands for it
+			r.contexts[r.condition.Op] = "" // the tag stands for it
 		}
 	}
 	rig.Each(len(writers), func(i int) { writers[i].Write(m, requests[i]) })

@@ -24,16 +24,25 @@ type Context struct {
 // Load is what the clients share.
 type Load struct {
 	c         *rig.Cluster
-	authors   []author
+	authors   map[*rig.Member][]author // by edge, and those of all members under nil
+	extremes  atomic.Int64             // writes with $max or $min
+	lastBatch atomic.Pointer[[]record.Op]
 	streams   atomic.Int64
 	writes    atomic.Int64
 	sessions  atomic.Int64
 	forgetful sync.Map // the lives that have answered a write with outcome_unknown again and again
 
 	mu        sync.Mutex
-	contexts  map[string][]Context // some of every age, for each record
-	used      map[string]int       // writes to each document of counters
+	contexts  map[shelf][]Context // some of every age, for each record
+	used      map[string]int      // writes to each document of counters
 	followers map[*rig.Member]*Follower
+}
+
+// A shelf is where one record's contexts are kept. Each edge has its own, since its contexts work nowhere else.
+type shelf struct {
+	edge *rig.Member
+	docs bool
+	key  string
 }
 
 // An author is a named token that may read and write.
@@ -41,18 +50,22 @@ type author struct{ name, token string }
 
 // NewLoad returns a load with no clients yet.
 func NewLoad(c *rig.Cluster) *Load {
-	l := &Load{c: c, contexts: map[string][]Context{}, used: map[string]int{}, followers: map[*rig.Member]*Follower{}}
+	l := &Load{c: c, contexts: map[shelf][]Context{}, used: map[string]int{}, followers: map[*rig.Member]*Follower{}}
+	l.authors = map[*rig.Member][]author{}
 	for _, name := range []string{"fitter", "shunter", "storekeeper"} {
 		token, _ := c.NewToken(name, "read,write")
-		l.authors = append(l.authors, author{name, token})
+		l.authors[nil] = append(l.authors[nil], author{name, token})
+		for _, edge := range c.Edges {
+			token, _ := c.NewToken(name, "read,write", "--edge", edge.Name)
+			l.authors[edge] = append(l.authors[edge], author{name, token})
+		}
 	}
 	return l
 }
 
-func (l *Load) remember(rng *rand.Rand, docs bool, key string, c Context) {
+func (l *Load) remember(rng *rand.Rand, k shelf, c Context) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	k := record.StoreKey(docs, key)
 	if old := l.contexts[k]; len(old) < 8 {
 		l.contexts[k] = append(old, c)
 	} else if slot := rng.IntN(8); rng.IntN(1<<slot) == 0 { // later slots keep older contexts
@@ -60,10 +73,10 @@ func (l *Load) remember(rng *rand.Rand, docs bool, key string, c Context) {
 	}
 }
 
-func (l *Load) recall(rng *rand.Rand, docs bool, key string) Context {
+func (l *Load) recall(rng *rand.Rand, k shelf) Context {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if old := l.contexts[record.StoreKey(docs, key)]; len(old) > 0 {
+	if old := l.contexts[k]; len(old) > 0 {
 		return old[rng.IntN(len(old))]
 	}
 	return Context{}

@@ -67,6 +67,8 @@ func patchOf(op record.Op) map[string]any {
 	for field, value := range op.Set {
 		if record.IsCounter(field) {
 			put(field, json.Number(value))
+		} else if op.Keep != "" {
+			put(field, map[string]any{op.Keep: value})
 		} else {
 			put(field, value)
 		}
@@ -97,6 +99,11 @@ func (r *Request) encode() {
 		if r.contexts[i] != "" {
 			wire["context"] = r.contexts[i]
 		}
+		if c := r.condition; c != nil && c.Op == i && c.Absent {
+			wire["if_none_match"] = "*"
+		} else if c != nil && c.Op == i {
+			wire["if_match"] = r.tag
+		}
 		r.path = PathOf(op.Docs) + "/" + url.PathEscape(op.Key)
 		batch = append(batch, wire)
 	}
@@ -118,9 +125,11 @@ func (r *Request) header() map[string]string {
 	if r.Copies > 0 {
 		header["Depot-Copies"] = strconv.Itoa(r.Copies)
 	}
-	if r.condition != nil && r.condition.Absent {
+	switch {
+	case r.condition == nil || len(r.ops) > 1:
+	case r.condition.Absent:
 		header["If-None-Match"] = "*"
-	} else if r.condition != nil {
+	default:
 		header["If-Match"] = r.tag
 	}
 	return header

@@ -12,10 +12,21 @@ import (
 // skewed favours low numbers.
 func (cl *Client) skewed(n int) int {
 	x := cl.Rng.Float64()
-	return int(x * x * x * float64(n))
+	return int(x * x * x * float64(cl.held(n)))
+}
+
+// held gives how many of n numbered keys the client can use.
+func (cl *Client) held(n int) int {
+	if cl.edge() != nil {
+		return heldKeys
+	}
+	return n
 }
 
 func (cl *Client) anyMember() *rig.Member {
+	if edge := cl.edge(); edge != nil {
+		return edge
+	}
 	members := cl.c.Members()
 	return members[cl.Rng.IntN(len(members))]
 }
@@ -28,7 +39,7 @@ func (cl *Client) context(m *rig.Member, docs bool, key string) Context {
 	case n < 8:
 		return cl.Get(cl.anyMember(), docs, key)
 	}
-	return cl.recall(cl.Rng, docs, key)
+	return cl.recall(cl.Rng, shelf{cl.edge(), docs, key})
 }
 
 func (cl *Client) editValue(r *Request, key string, c Context) {
@@ -41,7 +52,7 @@ func (cl *Client) editValue(r *Request, key string, c Context) {
 
 // AddEntry writes a key that nothing will overwrite, so that its loss cannot be excused.
 func (cl *Client) AddEntry(r *Request) {
-	key := fmt.Sprintf("l/%02d/%d.%d", cl.Rng.IntN(100), r.Number, len(r.ops))
+	key := fmt.Sprintf("l/%02d/%d.%d", cl.Rng.IntN(cl.held(100)), r.Number, len(r.ops))
 	r.Put(key)
 }
 
@@ -104,7 +115,7 @@ func (cl *Client) Step() {
 		return
 	}
 	value, doc := KeyOf("v", cl.skewed(HotValues)), KeyOf("d", cl.skewed(HotDocs))
-	counter := KeyOf("c", min(cl.Rng.IntN(CounterDocs), cl.Rng.IntN(CounterDocs)))
+	counter := KeyOf("c", min(cl.Rng.IntN(cl.held(CounterDocs)), cl.Rng.IntN(CounterDocs)))
 	r := cl.NewRequest()
 	switch n := cl.Rng.IntN(100); {
 	case n < 8:
@@ -114,7 +125,7 @@ func (cl *Client) Step() {
 	case n < 21:
 		cl.Get(m, true, counter)
 	case n < 24:
-		cl.browse(p)
+		cl.browse(p, false)
 	case n < 26:
 		cl.repeat()
 	case n < 44:
@@ -135,21 +146,59 @@ func (cl *Client) Step() {
 		cl.editDoc(r, doc, cl.context(m, true, doc))
 		cl.increment(r, counter)
 		cl.AddEntry(r)
+		cl.lastBatch.Store(&r.ops)
 	}
 	if len(r.ops) > 0 {
 		cl.submit(m, r)
 	}
 }
 
-// browse reads one short page.
-func (cl *Client) browse(p *rig.Process) {
-	i := cl.Rng.IntN(4)
-	prefix := []string{"v/", "d/", "c/", fmt.Sprintf("l/%02d/", cl.Rng.IntN(100))}[i]
-	after := ""
-	if i < 3 && cl.Rng.IntN(2) == 0 {
-		after = KeyOf(prefix[:1], cl.Rng.IntN(CounterDocs))
+// SearchStep makes one piece of work with the calls that read many records, or with the writes that those look for.
+func (cl *Client) SearchStep() {
+	p := cl.home.Process.Load()
+	if p == nil || cl.home.Idle.Load() {
+		return
 	}
-	cl.c.Record.Add(cl.Page(p, i == 1 || i == 2, prefix, after, 5+cl.Rng.IntN(30)))
+	switch n := cl.Rng.IntN(10); {
+	case n < 1:
+		cl.browse(p, true)
+	case n < 3:
+		cl.keepExtreme()
+	case n < 5 || cl.edge() != nil:
+		cl.readMany(p)
+	case n < 7:
+		cl.addDocument()
+	default:
+		cl.c.Record.Add(cl.anyQuery(p))
+	}
+}
+
+// extremesPerDoc bounds the writes to one document of $max and $min, since the judge compares each pair.
+const extremesPerDoc = 24
+
+// keepExtreme sends a $max or a $min of a random string, and reads the document.
+func (cl *Client) keepExtreme() {
+	r, key := cl.NewRequest(), KeyOf("x", int(cl.extremes.Add(1)/extremesPerDoc))
+	field := []string{"max", "min"}[cl.Rng.IntN(2)]
+	value := fmt.Sprintf("%03d%s", cl.Rng.IntN(1000), r.fresh(field))
+	r.add(record.Op{Docs: true, Key: key, Keep: "$" + field, Set: map[string]string{field: value}}, Context{})
+	cl.Write(cl.home, r)
+	cl.Get(cl.home, true, key)
+}
+
+// browse reads one short page. One that goes backwards may have a lower bound too.
+func (cl *Client) browse(p *rig.Process, reverse bool) {
+	i := cl.Rng.IntN(4)
+	prefix := []string{"v/", "d/", "c/", fmt.Sprintf("l/%02d/", cl.Rng.IntN(cl.held(100)))}[i]
+	e := &record.Entry{Docs: i == 1 || i == 2, Key: prefix, Reverse: reverse}
+	if i < 3 && cl.Rng.IntN(2) == 0 {
+		e.After = KeyOf(prefix[:1], cl.Rng.IntN(CounterDocs))
+	}
+	if reverse && i < 3 && cl.Rng.IntN(2) == 0 {
+		e.Until = KeyOf(prefix[:1], cl.Rng.IntN(heldKeys))
+	}
+	e.Limit = 5 + cl.Rng.IntN(30)
+	cl.c.Record.Add(cl.page(p, e))
 }
 
 // repeat sends again a write that has been answered.

@@ -21,6 +21,11 @@ const (
 	digits      = 30 // writes to one counter; each adds or sets a different power of four
 )
 
+// EdgePrefixes are what each edge holds: the first heldKeys of each kind of record, and every $max and $min.
+var EdgePrefixes = []string{"c/00", "c/01", "d/00", "d/01", "l/0", "l/1", "v/00", "v/01", "x/"}
+
+const heldKeys = 20
+
 // KeyOf ends a key with a tag of its own, by which its block can be found in a table.
 func KeyOf(kind string, i int) string { return fmt.Sprintf("%s/%03d=%s%03d=", kind, i, kind, i) }
 
@@ -120,5 +125,6 @@ func DecodeLine(text []byte) (record.Line, error) {
 		it.Fields[""] = []string{nameOf(*line.Value)}
 	}
 	// A document's line has no "doc" if there is nothing to import, and its note then speaks of fields.
-	return record.Line{Item: it, Docs: line.Doc != nil || strings.HasSuffix(line.Note, "fields"), Note: line.Note}, err
+	it.Docs = line.Doc != nil || strings.HasSuffix(line.Note, "fields")
+	return record.Line{Item: it, Note: line.Note}, err
 }

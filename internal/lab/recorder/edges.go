@@ -1,0 +1,54 @@
+package recorder
+
+import (
+	"fmt"
+
+	"depotledger.example/depot/internal/lab/recorder/fault"
+	"depotledger.example/depot/internal/lab/recorder/record"
+	"depotledger.example/depot/internal/lab/recorder/rig"
+	"depotledger.example/depot/internal/lab/recorder/workload"
+)
+
+// drainEdges waits until every edge is linked and has emptied its outbox. The members already agree.
+func (r *run) drainEdges(ph *fault.Phase) bool {
+	for _, e := range r.c.Edges {
+		if e.IsOrphan() {
+			r.c.Stop(e)
+			r.c.SetParents(e, r.c.Staying()[:2])
+		}
+		r.c.Start(e)
+	}
+	var waiting map[*rig.Member]*rig.Status
+	drained := func() bool {
+		waiting = map[*rig.Member]*rig.Status{}
+		for _, e := range r.c.Edges {
+			if s := r.c.Status(e); s == nil || !s.Edge.Linked || s.Edge.Comparing || s.Edge.Outbox > 0 {
+				waiting[e] = s
+			}
+		}
+		return len(waiting) == 0
+	}
+	// The guide asks for an operator only once an edge's disk and a member's have both been lost.
+	if !rig.Within(settleLimit, drained) && ph.EdgeDestroyed.Load() && (ph.Destroyed.Load() || ph.Operated.Load()) {
+		for e, s := range waiting {
+			r.c.Record.Add(&record.Entry{Kind: record.KindFault, What: "unblock", Member: e.Name, Text: fmt.Sprintf("%+v", s)})
+			r.c.Say("unblock %s: %+v", e.Name, s)
+			rig.MustCommand(r.c.Binary, "edge", "outbox", "--dir", e.Dir(), "--unblock")
+		}
+		rig.Within(settleLimit, drained)
+	}
+	for e, s := range waiting {
+		r.c.Problem("D64 D67", "", "outbox-stays", e, fmt.Sprintf("the edge had not emptied its outbox %v after the members agreed: %+v", settleLimit, s)+r.describe())
+	}
+	return len(waiting) == 0
+}
+
+// scanEdge reads every record of an edge, once that has had time to match a member's pages.
+func (r *run) scanEdge(cl *workload.Client, e *rig.Member, want []*record.Entry) (pages []*record.Entry) {
+	held := record.SpellHeld(want, e.Prefixes)
+	rig.Within(100*rig.Round, func() bool {
+		pages, _ = r.scanAll(cl, e)
+		return record.Differ(held, record.SpellHeld(pages, nil)) == ""
+	})
+	return pages
+}

@@ -1,0 +1,72 @@
+package judge
+
+import (
+	"fmt"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+)
+
+// atEdge says whether a call went to an edge.
+func (j *Judge) atEdge(e *record.Entry) bool { return j.edges[e.Member] }
+
+// membersMayHaveLost says whether a member's disk was replaced or damaged between two times.
+func (j *Judge) membersMayHaveLost(from, until int64) bool {
+	return j.happened(&record.Entry{End: until}, "", from, record.KindLife, record.KindDamage)
+}
+
+// mayBeRemade says whether a write came from an edge, and its home may have lost it and made it under another dot.
+// Outboxes are empty at each survey, so only the write's own phase counts.
+func (j *Judge) mayBeRemade(w *write) bool {
+	return w.relayed && j.membersMayHaveLost(j.phaseOf(w.any.Start))
+}
+
+// edgeMayHaveGoneBack says whether the members may have lost edits since the phase of a session's last answer.
+func (j *Judge) edgeMayHaveGoneBack(e *record.Entry) bool {
+	for id := e.ID - 1; id > 0; id-- {
+		if last := j.entry(id); last.Session == e.Session && last.Code == "" {
+			from, _ := j.phaseOf(last.Start)
+			return j.membersMayHaveLost(from, e.End)
+		}
+	}
+	return false
+}
+
+// isOldEdge says whether a read went to an edge whose disk has been restored since the last survey.
+// It answers from that disk at once, so it owes only what the disk and the session had.
+func (j *Judge) isOldEdge(e *record.Entry) bool {
+	born := j.lives[e.Life].born
+	from, _ := j.phaseOf(e.Start)
+	return j.atEdge(e) && born.From != 0 && born.End > from && e.Survey == 0
+}
+
+// mayBePending says whether an edge shows a write of its own beside a member's that replaced it, before it has seen its own made.
+func (j *Judge) mayBePending(v *version, f fact, e *record.Entry) bool {
+	from, _ := j.phaseOf(e.Start)
+	return j.atEdge(e) && e.Survey == 0 && v.write.any.Member == e.Member && v.write.any.Start > from &&
+		f.cause != nil && f.cause.any.Member != e.Member && f.cause.ops[0].Keep == ""
+}
+
+// compareEdge demands that an edge has, at a survey, exactly a member's records under its prefixes.
+func (j *Judge) compareEdge(survey, edge *record.Entry, own, members []*record.Entry) {
+	j.Counts["check edges compared with a member"]++
+	if d := record.Differ(record.SpellHeld(own, nil), record.SpellHeld(members, edge.Prefixes)); d != "" {
+		j.fail("D67", "edge-differs", "", edge.Member, fmt.Sprintf("at %s, %s at the members", edge.Member, d), survey)
+	}
+}
+
+// pushStatuses are the answers that docs/edge-protocol.md gives to each kind of push.
+var pushStatuses = map[string]int{
+	record.SoundPush: 200, "truncated": 400, "bad-key": 400, "outside-prefix": 403, "foreign-stream": 403, "large-value": 413, "many-writes": 413,
+}
+
+// checkPush demands the documented answer to a push. That a refused one changes nothing is judged as for any write.
+func (j *Judge) checkPush(e *record.Entry) {
+	switch want := pushStatuses[e.Push]; {
+	case e.Status == want && e.Code != "member_removed":
+		j.Counts["check pushes "+map[bool]string{true: "taken", false: "refused"}[want == 200]]++
+	case e.Status == 0 || e.Status >= 500 || e.Code == "member_removed":
+		j.checkError(e)
+	default:
+		j.fail("D68", "push-misjudged", "", e.Push, fmt.Sprintf("a push that is %s got %d, and not %d", e.Push, e.Status, want), e)
+	}
+}

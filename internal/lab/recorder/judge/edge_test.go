@@ -1,0 +1,96 @@
+package judge
+
+import (
+	"maps"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
+)
+
+func init() { maps.Copy(stories, edgeStories) }
+
+// edge gives the edge e a disk, for the keys that begin with c or k.
+func (s *story) edge(why string, from int) {
+	s.disk("e", why, from)
+	s.entries[len(s.entries)-1].Prefixes = []string{"c", "k"}
+}
+
+// pinned puts a call in the session of the edge's client.
+func pinned(e *record.Entry) *record.Entry {
+	e.Session, e.SessionLife = 9, e.Life
+	return e
+}
+
+// surveyWithEdge is a survey at which the edge shows some records too.
+func (s *story) surveyWithEdge(atEdge []string, texts ...string) {
+	page := s.scan("e", atEdge...)
+	survey, _ := s.survey(texts...)
+	survey.Start, survey.Lives, page.Survey = page.Start-1, append(survey.Lives, page.Life), survey.Survey
+}
+
+func (s *story) push(flaw string, status int) {
+	e := s.write("a", put("k", "x", nil))
+	e.Push, e.Status, e.Code = flaw, status, "pushed"
+}
+
+var edgeStories = map[string]func(s *story){
+	"lost-acked-at-survey/from-an-edge": func(s *story) { // its home's disk excuses nothing
+		s.edge("found", 0)
+		s.write("e", put("k", "x", nil))
+		s.disk("a", "wipe", 0)
+		if !s.bad {
+			s.edge("wipe", 0)
+		}
+		s.surveyWithEdge(nil)
+	},
+	"two-dots/made-twice-for-an-edge": func(s *story) {
+		s.edge("found", 0)
+		s.write("e", put("k", "x", nil)).Dots[0] = "label"
+		s.get("a", "k=x")
+		s.disk("a", "wipe", 0)
+		s.get("b", or(s, "k=x", "k=x,x")).Items[0].Dots[0] = "remade"
+	},
+	"counted-twice/for-an-edge": func(s *story) {
+		s.edge("found", 0)
+		s.write("e", inc("4"))
+		s.disk("a", "wipe", 0)
+		s.field("e", "n", or(s, "4", "8"))
+	},
+	"lost-shown/at-an-edge": func(s *story) { // only a new session may go back
+		s.edge("found", 0)
+		s.write("a", put("k", "x", nil))
+		pinned(s.get("e", "k=x"))
+		s.disk("a", "wipe", 0)
+		pinned(s.get("e", "k=")).Session = or(s, 10, 9)
+	},
+	"lost-acked-in-session/at-a-restored-edge": func(s *story) {
+		s.edge("found", 0)
+		image := s.event(record.KindBackup, "copy", "e")
+		pinned(s.write("e", put("k", "x", nil)))
+		s.surveyWithEdge([]string{"k=x"}, "k=x")
+		s.edge("copy", image.ID)
+		pinned(s.get("e", "k=")).Session = or(s, 10, 9)
+	},
+	"error-session_lost/at-an-edge": func(s *story) {
+		s.edge("found", 0)
+		pinned(s.get("e", "k="))
+		if !s.bad {
+			s.disk("a", "wipe", 0)
+		}
+		pinned(s.refuse("e", 409, "session_lost"))
+	},
+	"edge-differs": func(s *story) {
+		s.edge("found", 0)
+		s.write("a", put("j", "x", nil), put("k", "y", nil)).Code = "no_answer"
+		s.surveyWithEdge(or(s, []string{"k=y"}, nil), "j=x", "k=y")
+	},
+	"shown-outside-prefixes": func(s *story) {
+		s.edge("found", 0)
+		s.write("a", put("j", "x", nil))
+		s.scan("e", or(s, nil, []string{"j=x"})...)
+	},
+	"push-misjudged": func(s *story) { s.push("outside-prefix", or(s, 403, 200)) },
+	"refused-write-shown/from-a-push": func(s *story) {
+		s.push("truncated", 400)
+		s.get("a", or(s, "k=", "k=x"))
+	},
+}
