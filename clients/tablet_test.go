@@ -27,6 +27,7 @@ func TestATabletInABrowser(t *testing.T) {
 		{"reopened", survivesItsTabAndBrowser}, {"restored", survivesARestoredDisk}, {"tabs", sharesTwoTabs}, {"watches", resumesWatches},
 		{"moved", movesToAnotherParent}, {"answers", survivesLostAnswers}, {"fill", resumesAComparison}, {"prefixes", changesPrefixes},
 		{"tokens", outlivesItsToken}, {"evicted", refillsAfterEviction}, {"full", survivesAFullDisk}, {"lost", outlivesItsHomesDisk},
+		{"unseen", replacesOnlyWhatItHasSeen},
 	} {
 		t.Run(story.name, func(t *testing.T) { story.tell(newYard(t, s, story.name)) })
 	}
@@ -52,6 +53,30 @@ func followsTheGuide(y *yard) {
 	_, err = y.leeds.Patch(y.t.Context(), "wagon/8", raw(`{"status":"fit"}`), "")
 	must(y.t, err)
 	page.run(`await eventually(() => shown.some((doc) => doc.status === "fit"))`)
+}
+
+func replacesOnlyWhatItHasSeen(y *yard) {
+	y.patch(y.atYork, "wagon", `{"km":{"$max":900}}`)
+	tab := y.openTab()
+	tab.run(`await tablet.ready()`)
+	y.setOnline(false)
+	y.patch(y.atYork, "wagon", `{"km":{"$max":50}}`)
+	tab.run(`
+		await tablet.patch(P + "wagon", { km: max(1000) });
+		await tablet.update(P + "wagon", (wagon) => { wagon.km = 0 });
+
+		let last;
+		for (let i = 0; i < 40; i++) last = await tablet.patch(P + "log", { notes: {}, first: min(i) });
+		same((await tablet.getDoc(P + "log")).context.length < 300, true);
+		await refused("context_required", tablet.patch(P + "log", { notes: null }, last.context));
+
+		const { context } = await tablet.put(P + "note", "1");
+		await tablet.put(P + "note", "2");
+		await tablet.put(P + "note", "3", context, { ifMatch: (await tablet.get(P + "note")).etag });
+		same(await texts("note"), ["2", "3"]);`)
+	y.setOnline(true)
+	y.wantEverywhere(tab, "wagon", `{"km":50}`)
+	y.wantEverywhere(tab, "log", `{"first":0,"notes":{}}`)
 }
 
 func worksOffline(y *yard) {

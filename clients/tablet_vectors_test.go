@@ -207,9 +207,13 @@ func (h *recordHistory) write() *vectorWrite {
 	}
 	if document.IsKey(h.key) {
 		at := causaltest.NewDepot(9)
-		_, err := documenttest.Merge(h.record).Prepare(document.Write{Patch: w.Value, Blind: v.Blind, ValuesMax: 1024, Origin: at.Origin, Frontier: at.Frontier()})
+		drafted, err := documenttest.Merge(h.record).Prepare(document.Write{Patch: w.Value, Blind: v.Blind, ValuesMax: 1024, Origin: at.Origin, Frontier: at.Frontier()})
 		if v.Refusal = codeOf(h.t, err); err != nil {
 			return v
+		}
+		for _, thin := range drafted.Thinned {
+			i := slices.IndexFunc(h.record.Versions, func(v causal.Version) bool { return v.Dot == thin.Dot })
+			w.Thins = append(w.Thins, causal.VersionCut{Dot: h.record.Versions[i].Name(), Cut: thin.Cut})
 		}
 		if patch, _ := document.Relay(w.Value); !v.Blind {
 			w.Offsets = patch.Offsets(h.record.Sums).Keep(func(c causal.Count) bool { return !h.record.Offsets.Covers(c) })

@@ -27,6 +27,8 @@ type Drafted struct {
 	Edit causal.Edit
 	// Work is about how much memory drafting it went through.
 	Work int
+	// Thinned has, in dot order, the extremes and markers that the edit cuts whether or not its context has seen them.
+	Thinned []causal.VersionCut
 
 	answer causal.Answer
 	own    causal.Tally
@@ -68,6 +70,8 @@ type draft struct {
 	kernel *causal.Draft // nil if the write only increments
 	// thinned has the markers and extremes to cut, though the context may not have seen them.
 	thinned map[*part]bool
+	// thinnedCuts has the same parts by their numbers.
+	thinnedCuts []causal.VersionCut
 	// metUnseen says that an extreme competed with one that the context has not seen. The answer
 	// then takes that one to be live, so that it does not tell a writer who may not read which of them won.
 	metUnseen bool
@@ -106,7 +110,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 		work += partBytes + len(f.path)
 	}
 	answer, err := dr.finish(versionOf(causal.Version{Value: text}, fields))
-	return Drafted{Edit: dr.edit, Work: work, answer: answer, own: dr.own}, err
+	return Drafted{Edit: dr.edit, Work: work, Thinned: dr.thinnedCuts, answer: answer, own: dr.own}, err
 }
 
 // onlyIncrements reports whether the write can replace nothing, and leaves no part. The objects around
@@ -242,16 +246,20 @@ func (d *draft) replace() {
 
 // cut takes from v the parts that the write replaces, and drops v if none is left.
 func (d *draft) cut(v *version) {
-	seen, took, left := d.kernel.Sees(&v.Version), false, false
+	seen, took, left, thins := d.kernel.Sees(&v.Version), false, false, false
 	cut := causal.CutParts(len(v.parts), func(i int) bool {
 		p := &v.parts[i]
 		chosen := d.thinned[p] || (seen || p.bannedBy(d.Context.Bans)) && d.scope.covers(p.path)
 		if chosen && !p.dead {
 			p.dead, took, d.cutMemory = true, true, d.cutMemory+p.memory()
 		}
-		left = left || !p.dead
+		left, thins = left || !p.dead, thins || d.thinned[p]
 		return chosen
 	})
+	if thins {
+		thinned := causal.CutParts(len(v.parts), func(i int) bool { return d.thinned[&v.parts[i]] })
+		d.thinnedCuts = append(d.thinnedCuts, causal.VersionCut{Dot: v.Dot, Cut: thinned})
+	}
 	switch {
 	case !left:
 		d.kernel.Drop(&v.Version)

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/document/documenttest"
 )
@@ -169,14 +171,20 @@ func TestASalvageKeepsTheOperatorOfAnExtreme(t *testing.T) {
 
 func TestAnEdgesExtremesDoNotPileUpAtTheirHome(t *testing.T) {
 	var record causal.Record
+	at := causaltest.NewDepot(9)
 	for i := range 300 {
 		patch := fmt.Appendf(nil, `{"last":{"$max":%d},"first":{"$min":%d},"any":{"$max":%d}}`, i, i, i*7919%300)
 		relayed, err := document.Relay(patch)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for j, v := range record.Versions {
-			cut, _ := relayed.Cut(v, nil, false)
+		drafted, err := documenttest.Merge(record).Prepare(document.Write{Patch: patch, Blind: true, Origin: at.Origin, Frontier: at.Frontier()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, thin := range drafted.Thinned {
+			j := slices.IndexFunc(record.Versions, func(v causal.Version) bool { return v.Dot == thin.Dot })
+			cut, _ := relayed.Cut(record.Versions[j], nil, false, thin.Cut)
 			record.Versions[j].Apply(cut)
 		}
 		record.Versions = append(record.Siblings(), causal.Version{Dot: causal.Dot{Origin: 1, Counter: uint64(i + 1)}, Value: patch})

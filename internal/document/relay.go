@@ -11,15 +11,6 @@ import (
 type Relayed struct {
 	fields []field
 	scope  scope
-	// contests has one for each extreme, by its path.
-	contests map[string]*contest
-	pending  bool
-}
-
-// A contest is a relayed extreme, and the best values that beat it among the versions which it has been shown so far.
-type contest struct {
-	own    field
-	better [][]byte // the best first
 }
 
 // Relay parses a patch from CheckPatch, or nil for a delete.
@@ -28,50 +19,15 @@ func Relay(patch []byte) (Relayed, error) {
 		patch = []byte("null")
 	}
 	fields, _, err := parsePatch(patch)
-	r := Relayed{fields: fields, scope: scopeOf(fields), contests: map[string]*contest{}}
-	for _, f := range fields {
-		if f.isExtreme() {
-			r.contests[f.path] = &contest{own: f}
-		}
-	}
-	return r, err
-}
-
-// Pending returns r as an edge shows it. Its extremes then cut only the rivals that its home is sure
-// to cut too. Otherwise a later context of that edge could leave out a version which is still live.
-func (r Relayed) Pending() Relayed {
-	r.pending = true
-	return r
-}
-
-// CutsUnseen reports whether the write may cut a version that its context has not seen.
-func (r Relayed) CutsUnseen() bool { return len(r.contests) > 0 }
-
-// outdoes is [draft.thinExtremes] for versions that come one at a time, in dot order. An origin's
-// earlier extremes beat its later ones, or they would have been cut, so each origin is left with only a few.
-func (r Relayed) outdoes(p *part) bool {
-	c := r.contests[p.path]
-	switch {
-	case c == nil || !c.own.competes(p.field):
-		return false
-	case p.rank(c.own.text) <= 0:
-		return true
-	case r.pending || p.dead:
-		return false
-	}
-	i, known := slices.BinarySearchFunc(c.better, p, func(value []byte, p *part) int { return p.rank(value) })
-	if !known && i < betterValuesMax {
-		c.better = slices.Insert(c.better[:min(len(c.better), betterValuesMax-1)], i, slices.Clone(p.text))
-	}
-	return i >= betterValuesMax
+	return Relayed{fields, scopeOf(fields)}, err
 }
 
 // HasParts reports whether the write leaves more than a tombstone.
 func (r Relayed) HasParts() bool { return slices.ContainsFunc(r.fields, field.isPart) }
 
 // Cut returns what the write takes from a version whose value has been decoded, and which its context may have seen.
-// That is empty if it takes no live part, and causal.CutAll if it leaves none.
-func (r Relayed) Cut(v causal.Version, bans causal.Bans, seen bool) (causal.Cut, error) {
+// It also takes the thinned parts, which its edge has chosen. The result is empty if it takes no live part, and causal.CutAll if it leaves none.
+func (r Relayed) Cut(v causal.Version, bans causal.Bans, seen bool, thinned causal.Cut) (causal.Cut, error) {
 	parsed, err := parseVersion(v, bans)
 	if err != nil {
 		return "", err
@@ -79,7 +35,7 @@ func (r Relayed) Cut(v causal.Version, bans causal.Bans, seen bool) (causal.Cut,
 	took, left := false, false
 	cut := causal.CutParts(len(parsed.parts), func(i int) bool {
 		p := &parsed.parts[i]
-		chosen := seen && r.scope.covers(p.path) || r.outdoes(p)
+		chosen := seen && r.scope.covers(p.path) || thinned.Takes(i)
 		took, left = took || chosen && !p.dead, left || !chosen && !p.dead
 		return chosen
 	})

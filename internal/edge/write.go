@@ -194,7 +194,7 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 	}
 	w := wire.Write{Key: op.Key, Delete: op.Delete, Value: op.Value}
 	if !verdict.OnlyIncrements {
-		w.Replaces, w.Offsets = dotsOf(op.Context.Seen), verdict.Offsets
+		w.Replaces, w.Offsets, w.Thins = dotsOf(op.Context.Seen), verdict.Offsets, verdict.Thinned
 	}
 	shown, err := w.Over(l.shown, d.op.byline(e.opts.Name), d.op.time)
 	if err != nil {
@@ -234,6 +234,9 @@ func writeBytes(w wire.Write) int {
 	bytes := len(w.Key) + len(w.Value) + causal.AwaitedBytes*(1+len(w.Replaces))
 	for _, c := range w.Offsets {
 		bytes += countBytes + len(c.Path)
+	}
+	for _, thin := range w.Thins {
+		bytes += causal.AwaitedBytes + len(thin.Cut)
 	}
 	return bytes
 }

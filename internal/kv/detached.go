@@ -73,6 +73,8 @@ type Verdict struct {
 	// OnlyIncrements says that it replaces nothing. Otherwise Offsets has the counts that it replaces.
 	OnlyIncrements bool
 	Offsets        causal.Counts
+	// Thinned is as in a [document.Drafted].
+	Thinned []causal.VersionCut
 	// Tally and Siblings are those of its Result.
 	Tally    causal.Tally
 	Siblings int
@@ -97,5 +99,5 @@ func JudgeDetached(op Op, record causal.Record, dot causal.Dot, maxSiblings int,
 	if p.refusal != nil {
 		return Verdict{}, fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), p.refusal)
 	}
-	return Verdict{p.edit.Versionless, p.edit.Offsets, p.answer(dot).To(op.Context).Tally, p.siblings}, nil
+	return Verdict{p.edit.Versionless, p.edit.Offsets, p.thinned, p.answer(dot).To(op.Context).Tally, p.siblings}, nil
 }

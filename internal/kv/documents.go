@@ -169,7 +169,7 @@ func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, or
 		err = fmt.Errorf("%w: %w", ErrTooManySiblings, err)
 	}
 	cost := draftCost{len(op.Value) + drafted.Size(), drafted.Work}
-	return &prepared{edit: drafted.Edit, answer: drafted.Answer, origin: origin, cost: cost, refusal: err}
+	return &prepared{edit: drafted.Edit, thinned: drafted.Thinned, answer: drafted.Answer, origin: origin, cost: cost, refusal: err}
 }
 
 // prepareSmall is prepare for a document that is small enough to merge with the write lock. The record may be nil.

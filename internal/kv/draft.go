@@ -26,6 +26,7 @@ var errLongDraft = errors.New("its patches take too long to draft")
 // A prepared write is an op's edit as far as that can be made without its counter, or why it is refused.
 type prepared struct {
 	edit     causal.Edit // without its key and value
+	thinned  []causal.VersionCut
 	answer   func(causal.Dot) causal.Answer
 	origin   causal.Origin // that it must be made under
 	siblings int           // as in a Result

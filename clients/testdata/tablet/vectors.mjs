@@ -29,6 +29,7 @@ function write(record, { Key: key, Text, Stream, Number: counter, Time: time, Bl
   const operations = [{ ...signature, after: [signature.label], writes: [verdict.write] }];
   const push = encodePush({ home: 300, clock: new Map([[Stream, 2 ** 40]]), operations, unblock: false });
   assert.equal(hex(push), hex(Buffer.from(Push, "base64")));
+  if (verdict.write.thins.length > 0) reached.add("thins");
   return verdict.after;
 }
 
@@ -64,7 +65,7 @@ for (const [seed, history] of Histories.entries()) {
   }
 }
 const refusals = ["bad_request", "context_required", "not_a_counter", "not_comparable"];
-assert.deepEqual(reached, new Set([...refusals, "bans", "conflicts", "offsets", "sums", "versions"]));
+assert.deepEqual(reached, new Set([...refusals, "bans", "conflicts", "offsets", "sums", "thins", "versions"]));
 
 for (const [patch, code] of Object.entries(Patches)) {
   if (code) assert.throws(() => parsePatch(patch), { code }, patch.slice(0, 100));

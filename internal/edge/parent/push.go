@@ -68,7 +68,7 @@ func awaited(push wire.Push, i int, members *roster.Roster) causal.Clock {
 		labels.Raise(label)
 	}
 	for _, w := range push.Ops[i].Writes {
-		for _, name := range w.Replaces {
+		for _, name := range w.Names() {
 			if _, isDot := members.Member(name.Origin.Member()); !isDot {
 				labels.Raise(name)
 			}

@@ -12,6 +12,7 @@ import (
 type Effect struct {
 	write    Write
 	replaces []causal.Dot // in order
+	thins    map[causal.Dot]causal.Cut
 	patch    document.Relayed
 }
 
@@ -23,6 +24,10 @@ func (w Write) Effect() (e Effect, err error) {
 	e = Effect{write: w, replaces: slices.SortedFunc(slices.Values(w.Replaces), causal.Dot.Compare)}
 	if document.IsKey(w.Key) {
 		e.patch, err = document.Relay(w.Value)
+		e.thins = make(map[causal.Dot]causal.Cut, len(w.Thins))
+		for _, thin := range w.Thins {
+			e.thins[thin.Dot] = thin.Cut
+		}
 	}
 	return e, err
 }
@@ -35,14 +40,15 @@ func (e Effect) Tombstone() bool {
 // Cut returns what the write takes from a live version. It calls value only if it must look inside that.
 func (e Effect) Cut(v causal.Version, bans causal.Bans, value func() ([]byte, error)) (_ causal.Cut, err error) {
 	_, seen := slices.BinarySearchFunc(e.replaces, v.Name(), causal.Dot.Compare)
-	if !seen && !e.patch.CutsUnseen() {
+	thinned := e.thins[v.Name()]
+	if !seen && thinned == "" {
 		return "", nil
 	} else if e.write.Delete || !document.IsKey(e.write.Key) {
 		return causal.CutAll, nil
 	} else if v.Value, err = value(); err != nil {
 		return "", err
 	}
-	return e.patch.Cut(v, bans, seen)
+	return e.patch.Cut(v, bans, seen, thinned)
 }
 
 // Counts returns what the write adds to the counter table in h.
@@ -58,7 +64,6 @@ func (w Write) Over(r causal.Record, by causal.Byline, time int64) (causal.Recor
 		return r, err
 	}
 	var c Change
-	e.patch = e.patch.Pending()
 	for _, v := range r.Versions {
 		if cut, err := e.Cut(v, r.Bans, func() ([]byte, error) { return v.Value, nil }); err != nil {
 			return r, err

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -32,6 +33,18 @@ type Write struct {
 	Value    []byte
 	Replaces []causal.Dot  // the names of the versions that its context had seen, in any order
 	Offsets  causal.Counts // the counts that its context had seen
+	// Thins has, by their versions' names, the extremes and markers that a patch makes needless. The edge chooses them,
+	// since only it knows which it had. If the home cut one that is concurrent, the edge's next write would replace that unseen.
+	Thins []causal.VersionCut
+}
+
+// Names returns those of the versions from which w may take something.
+func (w Write) Names() []causal.Dot {
+	names := slices.Clip(w.Replaces)
+	for _, thin := range w.Thins {
+		names = append(names, thin.Dot)
+	}
+	return names
 }
 
 // Pushed answers a push.
@@ -94,15 +107,19 @@ func ReadOp(r *codec.Reader) (Op, error) {
 
 func (w Write) append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendBool(codec.AppendBytes(b, w.Key), w.Delete), w.Value)
-	return codec.AppendList(codec.AppendList(b, w.Replaces, causal.Dot.Append), w.Offsets, func(c causal.Count, b []byte) []byte {
+	b = codec.AppendList(codec.AppendList(b, w.Replaces, causal.Dot.Append), w.Offsets, func(c causal.Count, b []byte) []byte {
 		return appendAmount(c.Dot.Append(codec.AppendBytes(b, c.Path)), c.Amount)
 	})
+	return codec.AppendList(b, w.Thins, func(c causal.VersionCut, b []byte) []byte { return codec.AppendBytes(c.Dot.Append(b), c.Cut) })
 }
 
 func readWrite(r *codec.Reader) Write {
 	w := Write{Key: string(r.Bytes()), Delete: r.Bool(), Value: r.Bytes(), Replaces: codec.ReadList(r, dotBytes, causal.ReadDot)}
 	w.Offsets = codec.ReadList(r, dotBytes+3, func(r *codec.Reader) causal.Count {
 		return causal.Count{Path: string(r.Bytes()), Dot: causal.ReadDot(r), Amount: readAmount(r)}
+	})
+	w.Thins = codec.ReadList(r, dotBytes+1, func(r *codec.Reader) causal.VersionCut {
+		return causal.VersionCut{Dot: causal.ReadDot(r), Cut: causal.Cut(r.Bytes())}
 	})
 	return w
 }

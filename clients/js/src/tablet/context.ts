@@ -10,6 +10,8 @@ export interface Context {
   counts: Count[];
   /** Its own increments that went into one sum with others which it has not seen. */
   mixed: Count[];
+  /** The paths of its own empty objects that stand for others which it has not seen. */
+  standIns: string[];
 }
 
 /** A point in the history of a store. */
@@ -20,7 +22,7 @@ export interface Moment {
   sequence: number;
 }
 
-export const blind: Context = { names: [], counts: [], mixed: [] };
+export const blind: Context = { names: [], counts: [], mixed: [], standIns: [] };
 
 /** Returns what a reader of a record has seen. */
 export function contextOf(record: Stored): Context {
@@ -28,6 +30,7 @@ export function contextOf(record: Stored): Context {
     names: record.versions.map(nameOf),
     counts: new Counts<Count>(record.sums, record.offsets).sorted(),
     mixed: [],
+    standIns: [],
   };
 }
 
@@ -36,11 +39,12 @@ function checksum(store: string, key: string, body: Uint8Array): Uint8Array {
   return new Writer().u64(store).bytes(key).raw(body).hash();
 }
 
-export function encodeContext({ names, counts, mixed }: Context, key: string, at: Moment): string {
+export function encodeContext({ names, counts, mixed, standIns }: Context, key: string, at: Moment): string {
   const w = new Writer().uint(at.sequence);
   const writeDot = ({ origin, counter }: Dot) => w.u64(origin).uint(counter);
   const writeCount = ({ path, dot, amount }: Count) => writeDot(dot).bytes(path).int(amount);
   w.list(names, writeDot).list(counts, writeCount).list(mixed, writeCount);
+  w.list(standIns, (path) => w.bytes(path));
   return encodeBase64(w.raw(checksum(at.store, key, w.written())).written());
 }
 
@@ -52,5 +56,6 @@ export function decodeContext(text: string, key: string, now: Moment): Context {
   if (String(checksum(now.store, key, r.buffer)) !== String(bytes.subarray(-8)) || r.uint() > now.sequence) throw bad();
   const readDot = () => ({ origin: r.u64(), counter: r.uint() });
   const readCount = () => ({ dot: readDot(), path: r.text(), amount: r.int() });
-  return { names: r.list(readDot), counts: r.list(readCount), mixed: r.list(readCount) };
+  const [names, counts, mixed] = [r.list(readDot), r.list(readCount), r.list(readCount)];
+  return { names, counts, mixed, standIns: r.list(() => r.text()) };
 }

@@ -1,6 +1,6 @@
 // What an operation does to a record: the same while it is pending here as when its home makes it.
 import { byteLength } from "./codec.js";
-import { beats, competes, isExtreme, isPart, type Part, parsePatch, partsOf, Scope } from "./fields.js";
+import { isPart, type Part, parsePatch, partsOf, Scope } from "./fields.js";
 import {
   apply,
   type Byline,
@@ -24,6 +24,8 @@ export interface Write {
   replaces: Dot[];
   /** The counts that its context had seen. */
   offsets: Count[];
+  /** The extremes and markers that it makes needless: by each version's name, a bitmap of the other parts. */
+  thins: { dot: Dot; stay: bigint }[];
 }
 
 /** Who wrote an operation, and its name. */
@@ -61,15 +63,15 @@ export function layOver(record: Stored, write: Write, { label, time, author, edg
 
   const fields = parsePatch((value as string | undefined) ?? "null");
   const scope = new Scope(fields);
-  const extremes = new Map(fields.filter(isExtreme).map((field) => [field.path, field]));
-  const outdone = (part: Part) => {
-    const own = extremes.get(part.path);
-    return own !== undefined && competes(own, part) && !beats(part, own.text);
-  };
+  const thins = new Map(write.thins.map(({ dot, stay }) => [spell(dot), stay.toString(2)]));
   for (const version of record.versions) {
-    const replaced = seen.has(spell(nameOf(version)));
-    if (!replaced && extremes.size === 0) continue;
-    const stay = cut(partsOf(version, record.bans), (part) => (replaced && scope.covers(part.path)) || outdone(part));
+    const name = spell(nameOf(version));
+    const [replaced, spared] = [seen.has(name), thins.get(name)];
+    if (!replaced && spared === undefined) continue;
+    const stay = cut(
+      partsOf(version, record.bans),
+      (part, i) => (replaced && scope.covers(part.path)) || (spared !== undefined && spared.at(-1 - i) !== "1"),
+    );
     if (stay !== undefined) change.cuts.push({ dot: version.dot, stay });
   }
 
@@ -86,9 +88,14 @@ export function layOver(record: Stored, write: Write, { label, time, author, edg
 }
 
 /** Returns a bitmap of the parts that are not chosen: 0 if none of those is live, and undefined if no live part goes. */
-function cut(parts: Part[], choose: (part: Part) => boolean): bigint | undefined {
+function cut(parts: Part[], choose: (part: Part, i: number) => boolean): bigint | undefined {
   const chosen = parts.map(choose);
   if (parts.every((part, i) => part.dead || chosen[i])) return 0n;
   if (parts.every((part, i) => part.dead || !chosen[i])) return undefined;
+  return staying(chosen);
+}
+
+/** Returns a bitmap of the parts that are not chosen. */
+export function staying(chosen: boolean[]): bigint {
   return BigInt(chosen.reduceRight((bits, goes) => bits + (goes ? "0" : "1"), "0b"));
 }

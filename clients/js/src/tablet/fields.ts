@@ -79,11 +79,11 @@ export class Scope {
   }
 
   covers(path: string): boolean {
-    return this.#paths.has(path) || this.#coversInside(path);
+    return this.#paths.has(path) || this.coversInside(path);
   }
 
-  #coversInside(path: string): boolean {
-    return this.#paths.get(path) || (path !== "" && this.#coversInside(parentOf(path)));
+  coversInside(path: string): boolean {
+    return this.#paths.get(path) || (path !== "" && this.coversInside(parentOf(path)));
   }
 }
 

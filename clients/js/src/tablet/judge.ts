@@ -8,6 +8,7 @@ import { fits64Bits, integer, sameType } from "./order.js";
 import { type Count, Counts, clientKey, compareDots, type Dot, isDoc, nameOf, type Stored, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { etagOf } from "./show.js";
+import { thin } from "./thin.js";
 
 // How many values a key or a field may have, and how large a key's may be together, as at a small member.
 const siblingsMax = 1024;
@@ -26,21 +27,35 @@ export function judge(intent: Intent, before: Stored, signature: Signature, now:
   const { key, value } = intent;
   const merged = isDoc(key) ? new Merged(before) : undefined;
   const given = intent.context ? decodeContext(intent.context, key, now) : undefined;
-  const context = matchesTag(intent, etagOf(before, merged)) ? contextOf(before) : given;
+  const context = matchesTag(intent, etagOf(before, merged)) ? (given ?? contextOf(before)) : given;
   if (!context && value === undefined) throw refusal("context_required", "a delete needs the context of a read");
 
   // A version that has gone needs no replacing, and the home would wait for one that will never come.
-  const write: Write = { key, value, replaces: stillIn(before, context?.names ?? []), offsets: [] };
+  const write: Write = { key, value, replaces: stillIn(before, context?.names ?? []), offsets: [], thins: [] };
+  const standIns = new Set(context?.standIns);
   if (merged) {
     const fields = parsePatch((value as string | undefined) ?? "null");
-    if (context) write.offsets = offsetsOf(context, new Scope(fields), new Counts(before.offsets));
+    const scope = new Scope(fields);
+    checkStandIns(standIns, scope);
+    if (context) write.offsets = offsetsOf(context, scope, new Counts(before.offsets));
     const seen = context && new Set(write.replaces.map(spell));
     for (const field of fields) checkField(field, merged.nodes.get(field.path), seen);
+    const thinning = thin(fields, merged, seen);
+    write.thins = thinning.thins;
+    for (const path of thinning.standIns) standIns.add(path);
   }
   const after = layOver(before, write, signature);
   if (merged) checkDocumentSize(merged, new Merged(after));
   else checkSiblings(before, after);
-  return { write, after, answer: answerTo(context ?? blind, before, after, signature.label) };
+  const answer = { ...answerTo(context ?? blind, before, after, signature.label), standIns: [...standIns] };
+  return { write, after, answer };
+}
+
+function checkStandIns(standIns: Set<string>, scope: Scope): void {
+  const path = [...standIns].find((standIn) => scope.coversInside(standIn));
+  if (path === undefined) return;
+  const why = `the context's empty object at "${path}" stands for others that it has not seen`;
+  throw refusal("context_required", `${why}: read the document again`);
 }
 
 /** Throws unless the write's conditions hold. It reports whether one has shown that the writer read this very record. */
@@ -134,7 +149,7 @@ function checkSiblings(before: Stored, after: Stored): void {
 }
 
 /** Returns a context that has seen the write and all that the request had, and nothing else. */
-function answerTo(request: Context, before: Stored, after: Stored, label: Dot): Context {
+function answerTo(request: Context, before: Stored, after: Stored, label: Dot): Omit<Context, "standIns"> {
   const [seen, earlier] = [new Counts(request.counts), new Counts(before.sums)];
   const [exact, mixed]: Count[][] = [[], []];
   for (const sum of after.sums) {

@@ -2,7 +2,7 @@
 import { byteLength, compareText } from "./codec.js";
 import { beats, competes, isExtreme, type Part, parentOf, partsOf } from "./fields.js";
 import { canonical, integer, sameType } from "./order.js";
-import { type Byline, Counts, compareDots, type Dot, type Stored, type Sum } from "./record.js";
+import { type Byline, Counts, compareDots, type Dot, type Stored, type Sum, type Version } from "./record.js";
 
 /** The write that a value is put down to. */
 export type Source = Byline & { dot: Dot };
@@ -87,10 +87,14 @@ export class Merged {
   readonly root = new Node("");
   /** Every field that is present, by its path. The root is none. */
   readonly nodes = new Map<string, Node>();
+  /** Each version's, live or dead, in the order of their numbers. */
+  readonly parts = new Map<Version, Part[]>();
 
   constructor(record: Stored) {
     for (const version of record.versions) {
-      for (const part of partsOf(version, record.bans)) if (!part.dead) this.#node(part.path).parts.push(part);
+      const parts = partsOf(version, record.bans);
+      this.parts.set(version, parts);
+      for (const part of parts) if (!part.dead) this.#node(part.path).parts.push(part);
     }
     const offsets = new Counts(record.offsets);
     for (const sum of record.sums) {

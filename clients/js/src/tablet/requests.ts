@@ -38,18 +38,19 @@ class RequestWriter extends Writer {
     return this.bytes(path).dot(dot).int(low).int(wraps);
   }
 
-  cut(stay = 0n): this {
-    const bytes = [];
-    for (; stay > 0n; stay >>= 8n) bytes.push(Number(stay & 0xffn));
+  cut(stay?: bigint): this {
+    const bytes = stay === 0n ? [0] : [];
+    for (let rest = stay ?? 0n; rest > 0n; rest >>= 8n) bytes.push(Number(rest & 0xffn));
     return this.bytes(new Uint8Array(bytes));
   }
 
   operation({ author, after, writes }: Operation): this {
     this.bytes(author).list(after, (label) => this.dot(label));
-    return this.list(writes, ({ key, value, replaces, offsets }) => {
+    return this.list(writes, ({ key, value, replaces, offsets, thins }) => {
       this.bytes(key).uint(value === undefined ? 1 : 0);
       this.bytes(value ?? "");
       this.list(replaces, (name) => this.dot(name)).list(offsets, (offset) => this.count(offset));
+      this.list(thins, ({ dot, stay }) => this.dot(dot).cut(stay));
     });
   }
 }
