@@ -76,6 +76,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Let a new member prove that it has never answered](first-start.md) | 2027-01-08 | In force |
 | [Leave a hung or slow sender of a state delta](leave-slow-senders.md) | 2027-01-05 | In force |
 | [Send by one outlet while a line is thin](one-outlet.md) | 2027-01-08 | In force |
+| [Keep the mechanisms for slow lines, though no story needs any one of them](slow-line-mechanisms.md) | 2027-01-08 | In force |
 | [Pace a returning depot's backlog, and take late edits from a second source](pace-backlogs.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) and [catching up](catching-up.md) |
 | [Pause live edits while a wide gap is replayed](pause-pushes-for-a-wide-gap.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
 | [Search other members' logs only as fast as the gap closes](stop-searching-logs.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
@@ -159,6 +160,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
+| [Keep all of a tablet's state in IndexedDB, and stage comparisons in place](tablet.md) | 2027-01-08 | In force |
 | [Bound what clients can make a member hold, and refuse the rest](admission.md) | 2027-01-04 | In force |
 | [The feed of changes is the log itself](change-feed.md) | 2027-01-05 | In force |
 | [Read many keys one by one, and only the edited ones from a pinned moment](reads-and-the-feed.md) | 2027-01-08 | In force |
@@ -179,6 +181,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [One cluster format, pinned everywhere before it is used anywhere](upgrades.md) | 2027-01-05 | Replaced by [one format](one-format.md) |
 | [Read a store's format before deleting anything in it](format-before-sweep.md) | 2027-01-05 | In force |
 | [Releases are built by one Go program](packaging.md) | 2027-01-05 | In force |
+| [Fold an edge's outbox into an overlay for each key](edge-process.md) | 2027-01-08 | In force |
 
 ## Testing
 

@@ -151,7 +151,7 @@ func TestTheModellingGuidesExamplesDoWhatItSays(t *testing.T) {
 		`/wagon\npart/BP-1 +"B0042" +"2027-01-20" +"21"\nVALUE`,
 		`"fit" +1\n(.*\n)?"stopped" +1\n`,
 		`"exams": 2,\s+"km": 130500,\s+"parts": \{\s+"AX-9": true,\s+"BP-1": true`,
-		`\n3\n"precondition_failed"\nKEY .*\nwagon/22 .*\n$`,
+		`\nsaved 3 writes\nit has been moved already\nKEY .*\nwagon/22 .*\n$`,
 	} {
 		if !regexp.MustCompile(want).MatchString(out) {
 			t.Errorf("the output lacks %s:\n%s", want, out)
@@ -179,4 +179,12 @@ func withFreePorts(t *testing.T, script string) string {
 		listener.Close()
 	}
 	return script
+}
+
+func TestTheGuidesEdgeHandsOverAWriteThatItTookOffline(t *testing.T) {
+	t.Parallel()
+	out := follow(t, append(blocksOf(t, "docs/tutorial.md")[:1], blocksOf(t, "docs/edges.md")...)...)
+	if !regexp.MustCompile(`(?s)pending +york .* j.patel +patch +stock/quarry/pads.*"count": 6`).MatchString(out) {
+		t.Errorf("the write was not pending, and then at York:\n%s", out)
+	}
 }

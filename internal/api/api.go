@@ -23,6 +23,7 @@ import (
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -43,6 +44,7 @@ type Node interface {
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 	Replica() *replica.Replica
+	Parent() *parent.Parent
 	Withdrawn() bool
 	Status() node.Status
 	Leaving(name string) bool
@@ -91,6 +93,8 @@ type server struct {
 	queries  *admission.Gate // which may take seconds, and so must not hold the places of reads
 	writes   *admission.Gate
 	watchers *admission.Budget
+	pulls    *admission.Budget
+	pushes   *admission.Budget
 	backups  *admission.Budget
 	awaiting *admission.Budget // writes that wait for copies
 
@@ -99,12 +103,12 @@ type server struct {
 
 // New returns the API of a node.
 func New(n Node, id *identity.Identity, opts Options) http.Handler {
-	s := newServer(member{n}, id, opts, metrics.Sources{Status: n.Status, Members: n.Members})
+	s := newServer(member{n}, id, opts, metrics.Sources{Status: n.Status, Members: n.Members, Edges: func() []parent.Edge { return n.Parent().OwnEdges() }})
 	s.node = n
 	return allowOrigins(s, opts.CORSOrigins)
 }
 
-func newServer(backend Backend, id credentials, opts Options, sources metrics.Sources) *server {
+func newServer(backend Backend, id Credentials, opts Options, sources metrics.Sources) *server {
 	l := limitsFor(opts.Memory)
 	s := &server{
 		backend:  backend,
@@ -117,6 +121,8 @@ func newServer(backend Backend, id credentials, opts Options, sources metrics.So
 		queries:  admission.NewGate(max(l.reads/2, pageWeight), l.queue),
 		writes:   admission.NewGate(l.writes, l.queue),
 		watchers: admission.NewBudget(l.watchers),
+		pulls:    admission.NewBudget(l.watchers),
+		pushes:   admission.NewBudget(l.watchers),
 		backups:  admission.NewBudget(1),
 		awaiting: admission.NewBudget(int64(l.writes)),
 

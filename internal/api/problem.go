@@ -13,6 +13,8 @@ import (
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -44,6 +46,8 @@ const (
 	preconditionFailed  code = "precondition_failed"
 	tooLarge            code = "too_large"
 	unsupportedEncoding code = "unsupported_encoding"
+	notHeld             code = "not_held"
+	memberOnly          code = "member_only"
 	idempotencyMismatch code = "idempotency_mismatch"
 	contextRequired     code = "context_required"
 	outcomeUnknown      code = "outcome_unknown"
@@ -69,7 +73,7 @@ var problems = []struct {
 	{badKey, 400, nil},
 	{badContext, 400, []error{signed.ErrBadContext}},
 	{noIndex, 400, []error{index.ErrNoIndex}},
-	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired}},
+	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired, token.ErrElsewhere}},
 	{forbidden, 403, nil},
 	{memberRemoved, 403, []error{node.ErrRemoved}},
 	{notFound, 404, []error{node.ErrNoSuchMember, index.ErrNoSuchIndex}},
@@ -83,9 +87,14 @@ var problems = []struct {
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
 	{tooLarge, 413, []error{document.ErrTooLarge, replica.ErrTooManyBytes, selector.ErrTooLarge}},
 	{unsupportedEncoding, 415, nil},
+	{notHeld, 421, []error{edge.ErrNotHeld}},
+	{memberOnly, 421, nil},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
 	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, replica.ErrOtherLife, replica.ErrRevoked, causal.ErrLacksStable}},
-	{syncing, 503, []error{node.ErrSyncing}},
+	{parent.CompareRequired, 409, nil},
+	{parent.Behind, 503, nil},
+	{parent.HomeUnreachable, 503, nil},
+	{syncing, 503, []error{node.ErrSyncing, edge.ErrFilling}},
 	{indexBuilding, 503, []error{index.ErrBuilding}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
 	{damaged, 503, []error{replica.ErrDamaged}},

@@ -26,6 +26,7 @@ var errLongDraft = errors.New("its patches take too long to draft")
 // A prepared write is an op's edit as far as that can be made without its counter, or why it is refused.
 type prepared struct {
 	edit     causal.Edit // without its key and value
+	thinned  []causal.VersionCut
 	answer   func(causal.Dot) causal.Answer
 	origin   causal.Origin // that it must be made under
 	siblings int           // as in a Result
@@ -103,9 +104,9 @@ func (db *DB) prepareValue(op Op, h *causal.Header, versions iter.Seq2[*causal.V
 		switch dropped := draft.Replace(v); {
 		case v.Tombstone:
 		case dropped:
-			replaced.add(v.Dot, length, db.eng.Options().Member)
+			replaced.add(v.Dot, length, db.self)
 		default:
-			kept.add(v.Dot, length, db.eng.Options().Member)
+			kept.add(v.Dot, length, db.self)
 		}
 	}
 	written := draft.FinishValue(&p.edit)

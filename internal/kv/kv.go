@@ -31,10 +31,12 @@ const turnsMax = 4
 
 // A DB is a replica as its clients see it. It is safe for concurrent use.
 type DB struct {
-	eng         *engine.Engine
-	values      *dictionary.Values
-	members     *membership.Membership
-	siblingsMax int
+	eng             *engine.Engine
+	values          *dictionary.Values
+	members         *membership.Membership
+	self            causal.MemberID
+	siblingsMax     int
+	siblingBytesMax int64
 
 	seed         maphash.Seed // of the tables that hash keys
 	documents    documents
@@ -46,7 +48,8 @@ type DB struct {
 // New returns a DB that lets its clients give a key, or a field, up to siblingsMax values.
 func New(eng *engine.Engine, values *dictionary.Values, members *membership.Membership, siblingsMax int) *DB {
 	db := &DB{
-		eng: eng, values: values, members: members, siblingsMax: siblingsMax,
+		eng: eng, values: values, members: members,
+		self: eng.Options().Member, siblingsMax: siblingsMax, siblingBytesMax: SiblingBytesMax(eng.Options().Memory),
 		seed: maphash.MakeSeed(), wideKeys: newKeyLocks(eng.Options().Memory), retryLookups: semaphore.NewWeighted(turnsMax),
 	}
 	db.shapes.db = db

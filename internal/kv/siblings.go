@@ -40,7 +40,7 @@ func (db *DB) overfills(bytes int, kept, replaced share) bool {
 	if kept.all.siblings == 0 {
 		return false
 	}
-	limit := amount{int64(db.siblingsMax), SiblingBytesMax(db.eng.Options().Memory)}
+	limit := amount{int64(db.siblingsMax), db.siblingBytesMax}
 	written := amount{1, int64(bytes)}
 	all, own := kept.all.plus(written), kept.own.plus(written)
 	growth, ownGrowth := written.minus(replaced.all), written.minus(replaced.own)

@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/datadir"
+	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/replica"
@@ -24,6 +25,7 @@ type incarnation struct {
 	replica  *replica.Replica
 	gossip   *replication.Gossip
 	indexes  *index.Set
+	parent   *parent.Parent
 	recovery *datadir.Recovery
 	upkeep   upkeep
 	trainer  *replica.Trainer // while this member is the one to train dictionaries
@@ -47,6 +49,7 @@ func (n *Node) open(acceptStale bool) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("%w: %w", errListen, err), r.Close())
 	}
+	current.parent = parent.New(edgeHost{n, current}, r, n.opts.Identity.Signer(), &n.budget)
 	current.gossip = replication.Start(replication.Options{
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.State(), Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: opened.AcceptStale, NotResumed: n.opts.NotResumed,
@@ -54,10 +57,12 @@ func (n *Node) open(acceptStale bool) error {
 		NoGoodCopy:      current.upkeep.repairer.Stuck,
 		RecoveringEdits: opened.Recovery.Unfinished,
 		SetAside:        opened.Recovery.Undelivered,
+		Answer:          current.parent.Answer,
 	}, ln)
 	current.indexes = index.Open(r.Engine, r.KV(), n.opts.Logger)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
+	current.parent.Start()
 	return nil
 }
 
@@ -102,6 +107,7 @@ func (in *incarnation) close() error {
 	}
 	// Gossip may be waiting for a disk that will never have room.
 	in.replica.Interrupt()
+	in.parent.Close()
 	in.upkeep.close()
 	in.indexes.Close()
 	in.gossip.Close()

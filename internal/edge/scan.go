@@ -1,0 +1,107 @@
+package edge
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// These bound the memory and the time of one page.
+const pageBytesMax, pageRecordsMax = 2 << 20, 10_000
+
+// Scan returns a page of the keys that the edge holds, as they were at one moment.
+func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.Page, engine.Session, error) {
+	s := scan{q: q}
+	at, err := e.view(ctx, after, func(st moment) (uint64, error) {
+		prefixes, err := e.grant.Load().narrow(st.state, q.Prefix)
+		if s.tree, s.outbox = st.tree, st.outbox; err == nil {
+			err = s.gather(prefixes)
+		}
+		return st.changedAt, err
+	})
+	if err != nil {
+		return kv.Page{}, at, err
+	}
+	page := kv.Page{Next: s.next}
+	for _, r := range s.rows {
+		item, err := e.item(ctx, r, at)
+		if err != nil {
+			return kv.Page{}, engine.Session{}, err
+		} else if !item.Exists() || q.ConflictsOnly && !item.Conflicted() { // only a merge shows that of a document
+			continue
+		} else if q.KeysOnly {
+			item = kv.Item{Key: r.key}
+		}
+		page.Items = append(page.Items, item)
+	}
+	return page, at, nil
+}
+
+// A scan gathers the rows that may belong on one page.
+type scan struct {
+	tree   reader
+	outbox streams
+	q      kv.Query
+
+	rows          []row
+	last, next    string // the last key that it has been through, and that again once the page is full
+	bytes, passed int
+}
+
+func (s *scan) gather(prefixes []string) error {
+	if s.q.Reverse {
+		slices.Reverse(prefixes)
+	}
+	for _, prefix := range prefixes {
+		part := s.q
+		part.Prefix = prefix
+		err := s.walk(part.Keys())
+		if errors.As(err, new(*lsm.HoleError)) && s.last != "" {
+			s.next, err = s.last, nil // the next page meets the hole, unless it has been repaired by then
+		}
+		if err != nil || s.next != "" {
+			return err
+		}
+	}
+	return nil
+}
+
+// walk goes through the view's and the overlays' keys in a range together.
+func (s *scan) walk(keys store.Range) error {
+	if keys.From >= keys.To {
+		return nil
+	}
+	both := pair{lower: s.tree.Walk(), upper: s.tree.Walk(), reverse: s.q.Reverse}
+	defer both.close()
+	both.seek(viewTable, overlayTable, keys)
+	for both.next() {
+		if len(s.rows) >= max(s.q.Limit, 1) || s.bytes >= pageBytesMax || s.passed >= pageRecordsMax {
+			s.next = s.last
+			return nil
+		} else if err := s.add(string(both.key), both.below, both.above); err != nil {
+			return err
+		}
+	}
+	return both.err()
+}
+
+func (s *scan) add(key string, stored, overlaid []byte) error {
+	view, viewErr := parseRecord(bytes.Clone(stored))
+	o, overlayErr := parseOverlay(bytes.Clone(overlaid))
+	l, err := stack(s.tree, s.outbox, key, view, o)
+	if err = errors.Join(viewErr, overlayErr, err); err != nil {
+		return err
+	}
+	r := row{key, l.shown}
+	if sources := len(l.shown.Versions) + len(l.shown.Sums); sources > 1 || sources == 1 && !s.q.ConflictsOnly {
+		s.rows = append(s.rows, r)
+	}
+	s.last, s.passed, s.bytes = key, s.passed+1, s.bytes+r.bytes()
+	return nil
+}

@@ -1,0 +1,82 @@
+package edge
+
+import (
+	"maps"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/db"
+)
+
+// A stream is the operations that one run of the edge has bound to one member, its home. Only the home makes them.
+// They are numbered from 1, and released <= made <= last.
+type stream struct {
+	home     causal.MemberID
+	last     uint64 // the last that has been written
+	made     uint64 // the view's receipt: later ones are pending
+	released uint64 // the last that has left the outbox, because every member has it
+}
+
+func (s stream) encode() []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, s.home), s.last), s.made), s.released)
+}
+
+// parseStream reads what encode wrote. No data is a stream with no operation.
+func parseStream(data []byte) (stream, error) {
+	if len(data) == 0 {
+		return stream{}, nil
+	}
+	r := codec.NewReader(data)
+	return stream{causal.MemberID(r.Uint()), r.Uint(), r.Uint(), r.Uint()}, r.Done()
+}
+
+// streams are those that have operations in the outbox. The map is shared with readers, and never changed in place.
+type streams map[causal.Origin]stream
+
+// with returns the streams with one replaced, and has b store it.
+func (all streams) with(b *db.Batch, id causal.Origin, s stream) streams {
+	if s.released > s.made || s.made > s.last {
+		panic("a stream has released or made operations that it never had")
+	}
+	b.Put(streamTable.origin(id), s.encode())
+	next := make(streams, len(all)+1)
+	maps.Copy(next, all)
+	if next[id] = s; s.released == s.last {
+		delete(next, id)
+	}
+	return next
+}
+
+// holds reports whether an operation is in the outbox.
+func (all streams) holds(label causal.Dot) bool {
+	s := all[label.Origin]
+	return s.released < label.Counter && label.Counter <= s.last
+}
+
+// pending reports whether an operation is in the outbox, and not yet in the view.
+func (all streams) pending(label causal.Dot) bool {
+	s := all[label.Origin]
+	return s.made < label.Counter && label.Counter <= s.last
+}
+
+// A lane says which of a run's streams takes an operation.
+type lane struct {
+	home causal.MemberID
+	// follows says that its operations may wait for pending ones in other streams.
+	follows bool
+}
+
+// laneFor chooses that of a new operation, given the outbox's latest operations on its keys. free is the parent's lane
+// that follows no other, and freeStream its stream.
+//
+// A stream is made in order, so an operation that waits holds up every later one. The free stream therefore takes none that would
+// wait for another stream, which may be stuck. If that one's home is a former parent, the operation goes there too.
+func (all streams) laneFor(earlier causal.Clock, free lane, freeStream causal.Origin) lane {
+	chosen := free
+	for _, label := range earlier.Dots() {
+		if all.pending(label) && label.Origin != freeStream && chosen.home == free.home {
+			chosen = lane{all[label.Origin].home, true}
+		}
+	}
+	return chosen
+}
