@@ -182,6 +182,9 @@ func (t *edgesRun) relay(ctx context.Context) error {
 }
 
 func (t *edgesRun) sumUp(ctx context.Context, o outcome) error {
+	if slices.ContainsFunc(o.Results, func(r *load.Result) bool { return r.Failed > 0 }) {
+		return errors.New("some edits failed, so the edges had fewer changes than the figures would assume\ntry: more cores, or a lower --rate")
+	}
 	t.say("checking every edge")
 	held := make([]int, len(t.edges))
 	err := t.eachEdge(ctx, func(ctx context.Context, i int) (err error) {
