@@ -16,7 +16,7 @@ import (
 )
 
 // A page of a comparison ends after about so many records read, or bytes to send.
-const pageRecords, pageBytes = 4096, 256 << 10
+const pageRecords, pageBytes = 2048, 128 << 10
 
 // A comparison brings an edge's records to one position in the log, without holding a snapshot for as long as a slow line takes.
 // It reads each page of keys from a brief snapshot of its own. Then it reads the log from the first snapshot

@@ -2,7 +2,6 @@ package parent
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 
 const (
 	// linger is how long changes gather. Each commit costs a flush of the compressor, a packet, and a sync at the edge.
-	linger = 250 * time.Millisecond
+	linger = 200 * time.Millisecond
 	// queueBytesMax is how far a follower may fall behind, some seconds of a busy edge's changes, before it reads the log for itself.
 	queueBytesMax = 1 << 20
 )
@@ -40,9 +39,10 @@ type follower struct {
 
 // A delivery has all of a follower's items up to a mark, that it has not taken before.
 type delivery struct {
-	items []*item
-	bytes int
-	at    mark
+	items   []*item
+	bytes   int
+	at      mark
+	levelAt time.Time // when the hub was last at the end of the log
 	// dropped says that the hub gives no more, so the pull must go on from the mark by itself.
 	dropped bool
 }
@@ -63,7 +63,7 @@ func (h *hub) join(ctx context.Context, prefixes []string, from mark) (_ *follow
 	} else if h.tail.at.position() > from.position() {
 		return nil, nil
 	}
-	f := &follower{prefixes: prefixes, from: from.position(), ready: signal.NewNudge(), queue: delivery{at: from}}
+	f := &follower{prefixes: prefixes, from: from.position(), ready: signal.NewNudge(), queue: delivery{at: from, levelAt: time.Now()}}
 	h.followers[f] = true
 	h.index.add(f)
 	return f, nil
@@ -96,7 +96,7 @@ func (f *follower) publish(at mark, failed bool) bool {
 		}
 	}
 	clear(f.stretch)
-	if f.stretch = f.stretch[:0]; q.dropped || q.bytes > queueBytesMax/2 {
+	if f.stretch = f.stretch[:0]; q.dropped || q.bytes > queueBytesMax/2 || time.Since(q.levelAt) > heartbeat/2 {
 		f.ready.Send()
 	}
 	return !q.dropped
@@ -109,14 +109,35 @@ func (h *hub) run() {
 			return
 		case <-h.joined:
 		}
-		for following, atEnd := true, true; following && (!atEnd || signal.Sleep(h.p.ctx, linger)); runtime.Gosched() {
-			following, atEnd = h.step()
+		for following, pause := true, linger; following && signal.Sleep(h.p.ctx, pause); {
+			var level []*follower
+			if following, level = h.step(); level == nil {
+				pause = breath
+			} else {
+				pause = linger
+				h.wake(level)
+			}
+		}
+	}
+}
+
+// wake has some followers send what they have, a few at a time.
+func (h *hub) wake(followers []*follower) {
+	bytes := 0
+	for _, f := range followers {
+		f.mu.Lock()
+		bytes, f.queue.levelAt = bytes+f.queue.bytes, time.Now()
+		f.mu.Unlock()
+		if f.ready.Send(); bytes >= stretchBytes/2 {
+			bytes = 0
+			signal.Sleep(h.p.ctx, breath)
 		}
 	}
 }
 
 // step reads a stretch for all the followers. After an error each finds the cause for itself.
-func (h *hub) step() (following, atEnd bool) {
+// It reports whether any still follows, and returns them if it has reached the end of the log.
+func (h *hub) step() (following bool, level []*follower) {
 	h.lock.Lock()
 	defer h.lock.Unlock()
 	var found []*follower
@@ -135,11 +156,11 @@ func (h *hub) step() (following, atEnd bool) {
 			h.index.remove(f)
 			delete(h.followers, f)
 		} else if atEnd {
-			f.ready.Send()
+			level = append(level, f)
 		}
 	}
 	if len(h.followers) == 0 {
 		h.tail = nil
 	}
-	return h.tail != nil, atEnd
+	return h.tail != nil, level
 }

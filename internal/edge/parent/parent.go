@@ -93,7 +93,11 @@ func (p *Parent) bound(ctx context.Context) (context.Context, func()) {
 	return ctx, func() { unhook(); cancel(nil) }
 }
 
-// inTurn does some milliseconds of work within the budget for repairs.
+// breath is a pause between two pieces of work for edges. On one core, Go looks for clients' requests only when
+// no goroutine can run, or after 10 ms, so yielding would not do.
+const breath = time.Millisecond
+
+// inTurn does about a millisecond of work within the budget for repairs.
 func (p *Parent) inTurn(ctx context.Context, work func() error) error {
 	if err := p.turn.LockContext(ctx); err != nil {
 		return err
@@ -101,7 +105,7 @@ func (p *Parent) inTurn(ctx context.Context, work func() error) error {
 	defer p.turn.Unlock()
 	began := time.Now()
 	err := work()
-	signal.Sleep(ctx, max(p.budget.Charge(budget.Repair, time.Since(began)), time.Microsecond))
+	signal.Sleep(ctx, max(p.budget.Charge(budget.Repair, time.Since(began)), breath/4))
 	return err
 }
 

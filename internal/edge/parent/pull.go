@@ -177,9 +177,7 @@ func (s *pull) follow(ctx context.Context, f *follower) (*tail, error) {
 		for _, it := range d.items {
 			s.add(it)
 		}
-		if !d.dropped {
-			s.levelAt = time.Now()
-		}
+		s.levelAt = d.levelAt
 		if err := s.finish(d.at); err != nil {
 			return nil, err
 		} else if d.dropped {

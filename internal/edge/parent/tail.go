@@ -10,8 +10,8 @@ import (
 	"depotledger.example/depot/internal/engine"
 )
 
-// A stretch of the log ends after about so many entries, or bytes of changes: some milliseconds' work.
-const stretchEntries, stretchBytes = 8192, 512 << 10
+// A stretch of the log ends after about so many entries, or bytes of changes: about a millisecond's work.
+const stretchEntries, stretchBytes = 2048, 128 << 10
 
 var errCompare = refuse(CompareRequired, "this member's log does not go on from that position; compare")
 

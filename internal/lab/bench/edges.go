@@ -200,21 +200,23 @@ func (t *edgesRun) sumUp(ctx context.Context, o outcome) error {
 	o.Add("parent_context", contexts, "characters, on average")
 	o.Add("parent_watermark_age", status.WatermarkAgeSeconds, "s")
 	measured := o.Results[t.parent()]
-	var cores [2]float64
-	for i, from := range []time.Duration{t.plan.Warmup, t.plan.End() - t.Steady} {
+	part := func(name string, from, length time.Duration) (percent float64) {
 		var saves report.Times
 		for _, s := range measured.Saves {
-			if s.Due >= from && s.Due < from+t.Steady {
+			if s.Due >= from && s.Due < from+length {
 				saves = append(saves, s.Took)
 			}
 		}
 		slices.Sort(saves)
-		with := []string{"without_edges", "with_edges"}[i]
-		cores[i] = report.RatesOf(measured, report.Period{From: from, To: from + t.Steady}).Cores
-		o.Add("parent_save_p99_"+with, saves.Millis(0.99), "ms")
-		o.Add("parent_cpu_"+with, 100*cores[i], "% of a core")
+		percent = 100 * report.RatesOf(measured, report.Period{From: from, To: from + length}).Cores
+		o.Add("parent_save_p99_"+name, saves.Millis(0.99), "ms")
+		o.Add("parent_cpu_"+name, percent, "% of a core")
+		return percent
 	}
-	o.Add("parent_cpu_for_edges", 100*(cores[1]-cores[0]), "% of a core").Targets(map[int]float64{10: 8, 50: 30}[t.Edges.Edges], 0)
+	without := part("without_edges", t.plan.Warmup, t.Steady)
+	part("filling_edges", t.plan.Warmup+t.Steady+load.ReadingInterval, t.filled)
+	with := part("with_edges", t.plan.End()-t.Steady, t.Steady)
+	o.Add("parent_cpu_for_edges", with-without, "% of a core").Targets(map[int]float64{10: 8, 50: 30}[t.Edges.Edges], 0)
 	changes := t.plan.Rate * float64(t.Slices) / keySlices
 	slices.Sort(t.relays)
 	o.Add("edge_records", float64(held[0]), "records")
