@@ -76,7 +76,10 @@ func TestAPushThatIsRepeatedOrOutOfOrderMakesNothingTwice(t *testing.T) {
 	}
 	early, orphan := quarryPush(increment), quarryPush(increment)
 	early.First, orphan.First, orphan.Ops[0].After = 5, 4, []causal.Dot{{Origin: wire.NewStream("dead", 1), Counter: 1}}
-	for _, push := range []wire.Push{early, orphan} {
+	early.Unblock = true // which is about other streams
+	forked := quarryPush(increment)
+	forked.First, forked.Hashes = 4, []uint64{7, 9}
+	for _, push := range []wire.Push{early, orphan, forked} {
 		if got := edge.pushed(push); got.Made != 3 || got.Waiting == "" {
 			t.Errorf("operation %d was answered %+v", push.First, got)
 		}

@@ -30,7 +30,7 @@ func (f *Folder) checkMarker() error {
 	founding := was.Stale == "" && !was.Used
 	copied := founding // release 1.0 gave a founding folder no marker
 	if was.Marker.Name != "" {
-		identity, err := identify(f.opts.FS, f.path(was.Marker.Name))
+		identity, err := Identify(f.opts.FS, f.path(was.Marker.Name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -55,7 +55,7 @@ func (f *Folder) checkMarker() error {
 func newMarker(files vfs.FS, dir string) (marker nodestate.Marker, err error) {
 	marker.Name = nodestate.MarkerPrefix + rand.Text()
 	if err = disk.WriteFile(files, files.PathJoin(dir, marker.Name), nil); err == nil {
-		marker.Identity, err = identify(files, files.PathJoin(dir, marker.Name))
+		marker.Identity, err = Identify(files, files.PathJoin(dir, marker.Name))
 	}
 	return marker, err
 }
@@ -88,7 +88,8 @@ type Identifier interface {
 	Identify(path string) (string, error)
 }
 
-func identify(files vfs.FS, path string) (string, error) {
+// Identify returns what tells a file from any copy of it.
+func Identify(files vfs.FS, path string) (string, error) {
 	if i, ok := files.(Identifier); ok {
 		return i.Identify(path)
 	} else if files != vfs.Default {

@@ -33,7 +33,7 @@ func (n servedNote) newerThan(other servedNote) bool {
 func (f *Folder) servedNotes() (found, current servedNote, err error) {
 	files, owner := f.opts.FS, ownerName(f.opts.Identity)
 	parent, prefix := files.PathDir(f.path()), servedPrefix+strings.TrimPrefix(owner, ownerPrefix)+"-"
-	identity, err := identify(files, f.path(owner))
+	identity, err := Identify(files, f.path(owner))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return found, current, err
 	}

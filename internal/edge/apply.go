@@ -103,10 +103,8 @@ func (e *Edge) noteCommit(b *db.Batch, next *state, c wire.Commit) error {
 	for id, made := range receipts {
 		s, held := next.outbox[id]
 		if !held {
-			data, err := e.db.Tree.Get(streamTable.origin(id))
-			if err != nil {
-				return err
-			} else if s, err = parseStream(data); err != nil {
+			var err error
+			if s, err = readStream(e.db.Tree, id); err != nil {
 				return err
 			}
 		}
@@ -126,7 +124,7 @@ func (e *Edge) noteOtherLife(b *db.Batch, next *state, id causal.Origin, s strea
 	if !next.retriesInDoubt() {
 		e.opts.Logger.Warn("the cluster has writes of this edge that its disk lacks: the disk is new, restored or a copy", "stream", id)
 	}
-	next.DoubtUntil = next.Era + erasKept
+	next.doubtRetries()
 	next.meta.save(b)
 	maps.DeleteFunc(e.open, func(_ lane, last causal.Dot) bool { return last.Origin == id })
 	if s.released < s.last { // it keeps what it has, until that is stable

@@ -67,7 +67,7 @@ type delivery struct {
 	pause   time.Duration
 	singly  bool   // the next push has one operation: to find the one at fault, or just to hear how far the home is
 	detour  bool   // the last push failed, so the next goes the other way: by the parent, or straight to the home
-	held    bool   // the home has all that was sent, and is waiting for another stream's operation
+	held    bool   // the home is waiting for some other operation
 	waiting string // why the last push did not get through
 }
 
@@ -96,7 +96,7 @@ func (d delivery) size(last uint64, now time.Time) int {
 // answered is the step after a push of the operations up to last. gap is the least time between two pushes.
 func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.Duration, now time.Time) delivery {
 	short := err == nil && pushed.Made < last
-	if d.held = short && pushed.Made >= d.receipt; err != nil {
+	if d.held = short; err != nil {
 		status := refusalOf(err).Status
 		d.waiting, d.detour = err.Error(), !d.detour
 		d.singly = status >= http.StatusBadRequest && status < http.StatusInternalServerError

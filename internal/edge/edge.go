@@ -21,6 +21,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/lsm"
@@ -50,6 +51,8 @@ type Edge struct {
 	link   link
 	pusher pusher
 	census atomic.Pointer[census]
+
+	heeded atomic.Bool // a session has shown that the disk was restored
 
 	written, delivered, damageFound atomic.Uint64
 
@@ -114,6 +117,14 @@ func (e *Edge) start() error {
 		st.Parent, st.DoubtUntil, st.Rebuilding = 0, st.Era+erasKept, true
 		b.Delete(recoveredKey)
 	}
+	folder, err := datadir.Identify(e.opts.FS, e.path(ownerFile))
+	if err != nil {
+		return err
+	} else if st.Folder != "" && st.Folder != folder {
+		e.opts.Logger.Warn("the data folder is a copy, and may lack the records of recent writes")
+		st.doubtRetries()
+	}
+	st.Folder = folder
 	if err := e.beginRun(e.ctx, b, *st, end); err != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ func (e *Edge) retryExpired(key []byte) bool {
 	return len(key) > 8 && table(key[0]) == retryTable && codec.NewReader(key[1:]).Fixed()+erasKept <= e.state.Load().Era
 }
 
+func (m *meta) doubtRetries() { m.DoubtUntil = m.Era + erasKept }
+
 func (m *meta) retriesInDoubt() bool { return m.Era < m.DoubtUntil }
 
 // mayBeRetry reports whether an earlier run may have been sent the same request.

@@ -24,6 +24,8 @@ type operation struct {
 	label    causal.Dot
 	position uint64 // of its batch in the log, which orders the operations of different streams
 	time     int64  // Unix milliseconds
+	// follows and hash are its stream's hash before it and after it.
+	follows, hash uint64
 }
 
 func (op operation) byline(edge string) causal.Byline {
@@ -38,14 +40,15 @@ func (op operation) save(b *db.Batch) {
 			b.Put(valueKey(op.label, w.Key), w.Value)
 		}
 	}
-	b.Put(opTable.label(op.label), op.Append(codec.AppendInt(codec.AppendUint(nil, op.position), op.time)))
+	head := codec.AppendInt(codec.AppendUint(nil, op.position), op.time)
+	b.Put(opTable.label(op.label), op.Append(codec.AppendFixed(codec.AppendFixed(head, op.follows), op.hash)))
 }
 
 // readOperation returns an operation of the outbox, without its values.
 func readOperation(tree *lsm.Tree, label causal.Dot) (operation, error) {
 	data, err := tree.Get(opTable.label(label))
 	r := codec.NewReader(data)
-	op := operation{label: label, position: r.Uint(), time: r.Int()}
+	op := operation{label: label, position: r.Uint(), time: r.Int(), follows: r.Fixed(), hash: r.Fixed()}
 	if err == nil {
 		op.Op, err = wire.ReadOp(r)
 	}
@@ -145,6 +148,8 @@ func isHole(err error) bool { return errors.As(err, new(*lsm.HoleError)) }
 func (e *Edge) rebuildOverlays() error {
 	if !e.state.Load().Rebuilding {
 		return nil
+	} else if err := e.finishForks(); err != nil {
+		return err
 	} else if err := e.clearTable(overlayTable); err != nil {
 		return err
 	}

@@ -160,7 +160,11 @@ func (p *pull) stage(changes wire.Changes) error {
 }
 
 func (p *pull) commit(c wire.Commit) (err error) {
+	if len(c.Receipts) > 0 {
+		err = p.e.update(p.ctx, func() error { return p.e.leaveForks(p.ctx, c) })
+	}
 	switch {
+	case err != nil:
 	case c.Install != (p.comparison != nil):
 		return errOutOfOrder
 	case c.Install:

@@ -23,6 +23,9 @@ const (
 	pushesMax = 4
 )
 
+// errNoAnswer leaves out the cause, which the status gives with the link.
+var errNoAnswer = errors.New("no parent is answering")
+
 // A pusher hands the outbox's operations to their homes. Each stream goes by itself, so one that waits holds up no other.
 type pusher struct {
 	e    *Edge
@@ -120,7 +123,9 @@ func (p *pusher) push(ctx context.Context, id causal.Origin, d delivery, size in
 
 func (p *pusher) send(ctx context.Context, address, token string, request wire.Push) (pushed wire.Pushed, _ error) {
 	answer, err := p.e.link.post(ctx, address, wire.PushPath, token, wire.ContentType, wire.Deflate(request.Encode()))
-	if err != nil {
+	if err != nil && refusalOf(err).Status == 0 {
+		return pushed, errNoAnswer
+	} else if err != nil {
 		return pushed, err
 	}
 	defer answer.Close()
@@ -152,12 +157,16 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 			for _, w := range op.Writes {
 				bytes, granted = bytes+writeBytes(w), granted && g.prefixes.Hold(w.Key)
 			}
-			request.Ops, position = append(request.Ops, op.Op), op.position
+			if len(request.Ops) == 0 {
+				request.Hashes = []uint64{op.follows}
+			}
+			request.Ops, request.Hashes, position = append(request.Ops, op.Op), append(request.Hashes, op.hash), op.position
 		}
 		if len(request.Ops) == 0 {
 			return nil
 		}
 		// The operator's word is about other edges' operations. This edge's own will come.
+		request.Oldest = request.First == st.outbox[id].released+1
 		request.Unblock = unblocked && !slices.ContainsFunc(request.Ops[0].After, st.outbox.pending)
 		if token, request.Clock = g.token, e.pushClock(&request); !granted {
 			written, err := e.db.Tree.Get(tokenTable.origin(id))
@@ -180,6 +189,7 @@ func (e *Edge) pushClock(request *wire.Push) causal.Clock {
 	if saved.Seek(keys.From, keys.To) { // if it cannot be read, the present clock is safe
 		through := codec.NewReader(saved.Key()[len(keys.From)-8:]).Fixed()
 		request.Ops = request.Ops[:min(uint64(len(request.Ops)), through-request.First+1)]
+		request.Hashes = request.Hashes[:len(request.Ops)+1]
 		clock.Meet(causal.ReadClock(codec.NewReader(saved.Value())))
 	}
 	return clock

@@ -54,7 +54,7 @@ func (e *Edge) view(ctx context.Context, after engine.Session, read func(moment)
 		position, err = read(st)
 	}
 	st.tree.Close()
-	if err == nil {
+	if e.heed(ctx, err); err == nil {
 		err = e.db.Sync(ctx, max(position, st.floor))
 	}
 	if err != nil {

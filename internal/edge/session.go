@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -55,10 +56,21 @@ func (st *state) checkSession(tree reader, after engine.Session) error {
 		return nil
 	}
 	passed, err := st.passed(tree, after.Origin, after.Position)
-	if err == nil && (!passed || after.Position < st.LostBefore) {
+	if err == nil && !passed {
+		return errSessionAhead
+	} else if err == nil && after.Position < st.LostBefore {
 		return engine.ErrSessionLost
 	}
 	return err
+}
+
+var errSessionAhead = fmt.Errorf("%w", engine.ErrSessionLost)
+
+// heed puts retries in doubt if a call's error shows that the disk has been restored. Once after each start is enough.
+func (e *Edge) heed(ctx context.Context, err error) {
+	if err == errSessionAhead && !e.heeded.Load() {
+		e.heeded.Store(e.updateMeta(ctx, (*meta).doubtRetries) == nil)
+	}
 }
 
 // CheckSession returns the error that a call would get from a client whose last answer came at the moment after.

@@ -22,6 +22,11 @@ type meta struct {
 	Began uint64 `json:"began"`
 	// LostBefore is the position at which the view last went backwards. Earlier sessions are lost.
 	LostBefore uint64 `json:"lost_before"`
+	// Forks have yet to be moved. MovedAt is the position at which the last was found: earlier contexts have the old labels.
+	Forks   []fork `json:"forks,omitempty"`
+	MovedAt uint64 `json:"moved_at"`
+	// Folder is the identity of the folder's ownerFile, which no copy of that file has.
+	Folder string `json:"folder"`
 
 	// Parent is the member that the view was installed from, and Address where that was. Parent is zero while there is no view.
 	Parent  causal.MemberID `json:"parent"`

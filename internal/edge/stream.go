@@ -15,10 +15,11 @@ type stream struct {
 	last     uint64 // the last that has been written
 	made     uint64 // the view's receipt: later ones are pending
 	released uint64 // the last that has left the outbox, because every member has it
+	hash     uint64 // of all its operations, through last
 }
 
 func (s stream) encode() []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, s.home), s.last), s.made), s.released)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendFixed(nil, s.hash), s.home), s.last), s.made), s.released)
 }
 
 // parseStream reads what encode wrote. No data is a stream with no operation.
@@ -27,7 +28,16 @@ func parseStream(data []byte) (stream, error) {
 		return stream{}, nil
 	}
 	r := codec.NewReader(data)
-	return stream{causal.MemberID(r.Uint()), r.Uint(), r.Uint(), r.Uint()}, r.Done()
+	return stream{hash: r.Fixed(), home: causal.MemberID(r.Uint()), last: r.Uint(), made: r.Uint(), released: r.Uint()}, r.Done()
+}
+
+// readStream returns one whether or not it has operations in the outbox.
+func readStream(tree reader, id causal.Origin) (stream, error) {
+	data, err := tree.Get(streamTable.origin(id))
+	if err != nil {
+		return stream{}, err
+	}
+	return parseStream(data)
 }
 
 // streams are those that have operations in the outbox. The map is shared with readers, and never changed in place.

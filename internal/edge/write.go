@@ -39,7 +39,7 @@ func (e *Edge) Write(ctx context.Context, after engine.Session, req kv.Request) 
 		st = e.state.Load()
 		return nil
 	})
-	if err != nil {
+	if e.heed(ctx, err); err != nil {
 		return nil, engine.Session{}, e.explain(err)
 	}
 	// A refusal waits too, since it may tell of what a key holds.
@@ -82,6 +82,10 @@ func (e *Edge) accept(ctx context.Context, req kv.Request, arrived timegap.Gaps)
 	if err := parent.CheckOp(e.grant.Load().prefixes, d.op.Op); err != nil {
 		return nil, err
 	}
+	s := d.next.outbox[d.op.label.Origin]
+	d.op.follows, d.op.hash = s.hash, chained(s.hash, d.op, req.IdempotencyKey)
+	s.hash = d.op.hash
+	d.next.outbox = d.next.outbox.with(d.batch, d.op.label.Origin, s)
 	d.op.save(d.batch)
 	rememberAnswer(d.batch, st, req, results)
 	if err := e.commit(ctx, d.batch, d.next); err != nil {
@@ -148,12 +152,16 @@ func (e *Edge) beginDraft(st *state, req kv.Request) (*draft, error) {
 	d := &draft{e: e, lane: chosen, batch: &db.Batch{Own: true}, next: *st}
 	s, held := st.outbox[label.Origin]
 	if !held {
-		s = stream{home: chosen.home, made: label.Counter, released: label.Counter}
+		stored, err := readStream(e.db.Tree, label.Origin)
+		if err != nil {
+			return nil, e.explain(err)
+		}
+		s = stream{home: chosen.home, made: label.Counter, released: label.Counter, hash: stored.hash}
 		d.batch.Put(tokenTable.origin(label.Origin), []byte(g.token))
 	}
 	label.Counter++
 	s.last = label.Counter
-	d.next.outbox = st.outbox.with(d.batch, label.Origin, s)
+	d.next.outbox = st.outbox.with(new(db.Batch), label.Origin, s) // it is stored once it has its hash
 	after := slices.DeleteFunc(earlier.Dots(), func(other causal.Dot) bool { return other.Origin == label.Origin || !st.outbox.holds(other) })
 	d.op = operation{label: label, position: st.position + 1, time: time.Now().UnixMilli(), Op: wire.Op{Author: req.Author, After: after}}
 	return d, nil
@@ -169,7 +177,7 @@ func (e *Edge) checkOp(st *state, op kv.Op) error {
 	if issued := op.Context.Mark; issued.Counter > 0 {
 		if passed, err := st.passed(e.db.Tree, issued.Origin, issued.Counter); err != nil {
 			return e.explain(err)
-		} else if !passed {
+		} else if !passed || issued.Counter < st.MovedAt {
 			return engine.ErrOtherLife
 		}
 	}

@@ -19,11 +19,11 @@ const (
 )
 
 // awaitClock waits until this member has all that survives of the edits in an edge's clock.
-// It returns that part of the clock, and whether it is less than the whole.
-func (p *Parent) awaitClock(ctx context.Context, clock causal.Clock) (surviving causal.Clock, lost bool, _ error) {
+// It reports whether that is less than the whole.
+func (p *Parent) awaitClock(ctx context.Context, clock causal.Clock) (lost bool, _ error) {
 	patient, cancel := context.WithTimeout(ctx, clockPatience)
 	defer cancel()
-	surviving = clock.Clone()
+	surviving := clock.Clone()
 	answered, askAt := map[causal.MemberID]bool{}, time.Now().Add(askAfter)
 	for lacking := p.lacking(clock); len(lacking) > 0; lacking = p.lacking(lacking) {
 		unasked := lacking.Of(func(m causal.MemberID) bool { return !answered[m] })
@@ -38,10 +38,10 @@ func (p *Parent) awaitClock(ctx context.Context, clock causal.Clock) (surviving 
 			}
 		}
 		if !signal.Sleep(patient, pollEvery) {
-			return nil, false, p.behind(lacking)
+			return false, p.behind(lacking)
 		}
 	}
-	return surviving, lost, nil
+	return lost, nil
 }
 
 // lower takes from a clock those of the asked edits that their member no longer has, and reports whether there were any.

@@ -42,7 +42,7 @@ func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*t
 			return nil, replica.ErrDamaged
 		}
 	}
-	_, lost, err := s.p.awaitClock(ctx, req.Clock)
+	lost, err := s.p.awaitClock(ctx, req.Clock)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (c *comparison) sendPage(ctx context.Context) error {
 	var wideKey string
 	var wide store.Record
 	defer func() { wide.Close() }()
-	err := c.p.inTurn(ctx, func() error {
+	err := c.inTurn(ctx, func() error {
 		if err := c.p.r.Enter(); err != nil {
 			return err
 		}
@@ -144,7 +144,7 @@ func (c *comparison) sendWide(ctx context.Context, key string, record store.Reco
 		return nil
 	}
 	for first := true; first || versions.Valid(); first = false {
-		err := c.p.inTurn(ctx, func() error {
+		err := c.inTurn(ctx, func() error {
 			piece := versions.Page(store.Limit{Bytes: pageBytes, Values: store.AllValues})
 			if !first {
 				piece.Header = causal.Header{}
@@ -178,7 +178,7 @@ func (c *comparison) spill() error {
 func (c *comparison) replay(ctx context.Context) (*tail, error) {
 	t, err := c.p.tail(ctx, c.first)
 	for last := c.pages[len(c.pages)-1].position; err == nil && t.at.position() < last; {
-		_, err = c.advance(ctx, t, func(it *item) {
+		err = c.advance(ctx, t, func(it *item) {
 			key := it.change.Key // which is empty for a receipt. Those only rise, so they may come twice
 			i := sort.Search(len(c.pages), func(i int) bool { return strings.Compare(c.pages[i].from, key) > 0 })
 			if it.position > c.pages[max(i-1, 0)].position {

@@ -47,23 +47,26 @@ type delivery struct {
 	dropped bool
 }
 
-// join has the hub serve a pull from a mark. It returns nil if the hub has passed that.
-func (h *hub) join(ctx context.Context, prefixes []string, from mark) (_ *follower, err error) {
+// join has the hub take over from a pull's own tail, which has just been at the end of the log. The hub waits while that draws level.
+func (h *hub) join(ctx context.Context, s *pull, own *tail) (*follower, error) {
 	if err := h.lock.LockContext(ctx); err != nil {
 		return nil, err
 	}
 	defer h.lock.Unlock()
 	if h.tail == nil {
-		first, err := h.p.tail(ctx, from)
+		first, err := h.p.tail(ctx, own.at)
 		if err != nil {
 			return nil, err
 		}
 		h.tail, h.followers, h.index = first, map[*follower]bool{}, index{}
 		h.joined.Send()
-	} else if h.tail.at.position() > from.position() {
-		return nil, nil
 	}
-	f := &follower{prefixes: prefixes, from: from.position(), ready: signal.NewNudge(), queue: delivery{at: from, levelAt: time.Now()}}
+	for own.at.position() < h.tail.at.position() {
+		if _, err := own.advance(ctx, s.wants, s.add); err != nil {
+			return nil, err
+		}
+	}
+	f := &follower{prefixes: s.prefixes, from: own.at.position(), ready: signal.NewNudge(), queue: delivery{at: own.at, levelAt: time.Now()}}
 	h.followers[f] = true
 	h.index.add(f)
 	return f, nil

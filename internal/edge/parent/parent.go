@@ -14,6 +14,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/auth/signed"
@@ -55,13 +56,14 @@ type Parent struct {
 	hub      hub
 	heir     heir
 	registry registry
-	turn     signal.Mutex     // at comparing or catching up, which must leave the core to clients
+	turns    turns
+	tickets  atomic.Uint64
 	streams  [64]signal.Mutex // a stream's is held from reading its receipt until the next is written
 }
 
 // New returns a Parent, which must be started before its first pull, and closed before its replica is.
 func New(host Host, r *replica.Replica, signer *signed.Signer, b *budget.Budget) *Parent {
-	p := &Parent{host: host, r: r, self: r.Incarnation().Member(), signer: signer, budget: b, turn: signal.NewMutex(), started: make(chan struct{})}
+	p := &Parent{host: host, r: r, self: r.Incarnation().Member(), signer: signer, budget: b, started: make(chan struct{})}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.hub = hub{p: p, lock: signal.NewMutex(), joined: signal.NewNudge()}
 	p.heir = heir{p: p, wanted: signal.NewNudge()}
@@ -91,22 +93,6 @@ func (p *Parent) bound(ctx context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	unhook := context.AfterFunc(p.ctx, func() { cancel(replica.ErrClosed) })
 	return ctx, func() { unhook(); cancel(nil) }
-}
-
-// breath is a pause between two pieces of work for edges. On one core, Go looks for clients' requests only when
-// no goroutine can run, or after 10 ms, so yielding would not do.
-const breath = time.Millisecond
-
-// inTurn does about a millisecond of work within the budget for repairs.
-func (p *Parent) inTurn(ctx context.Context, work func() error) error {
-	if err := p.turn.LockContext(ctx); err != nil {
-		return err
-	}
-	defer p.turn.Unlock()
-	began := time.Now()
-	err := work()
-	signal.Sleep(ctx, max(p.budget.Charge(budget.Repair, time.Since(began)), breath/4))
-	return err
 }
 
 // A Refusal is an error whose code is one of the API's, and whose detail is meant for the edge.

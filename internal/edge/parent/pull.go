@@ -37,6 +37,7 @@ type Answer interface {
 type pull struct {
 	p        *Parent
 	edge     string
+	ticket   uint64   // orders the pulls by age
 	prefixes []string // of the records' keys that it wants: receipts, documents and values, in order
 	digest   []byte   // of the prefixes. It begins each position, since that means nothing under others
 
@@ -75,6 +76,10 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	disconnect := func() {}
 	defer func() { disconnect() }()
 	t, err := begin(ctx, req, func() { disconnect = p.registry.connect(edge, req.Prefixes) })
+	if err == errCompare && s.sentAt.IsZero() { // the edge is spared sending its hashes to a member that is behind it
+		_, behind := p.awaitClock(ctx, req.Clock)
+		return cmp.Or(behind, err)
+	}
 	for err == nil {
 		var f *follower
 		if f, err = s.catchUp(ctx, t); err == nil {
@@ -86,6 +91,7 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 
 func (p *Parent) newPull(edge string, prefixes wire.Prefixes, answer Answer) *pull {
 	s := &pull{p: p, edge: edge, prefixes: []string{receiptsOf(edge)}, answer: answer, unstable: unstable{}, levelAt: time.Now()}
+	s.ticket = p.tickets.Add(1)
 	for _, prefix := range prefixes {
 		s.prefixes = append(s.prefixes, document.Prefix+prefix)
 	}
@@ -97,8 +103,12 @@ func (p *Parent) newPull(edge string, prefixes wire.Prefixes, answer Answer) *pu
 		}
 	}
 	s.digest = codec.AppendFixed(nil, xxhash.Sum64String(strings.Join(s.prefixes, "\n")))
-	s.frames, s.commit = wire.NewWriter(&s.unsent), wire.Commit{Clock: causal.Clock{}, Receipts: causal.Clock{}}
+	s.frames, s.commit = wire.NewWriter(&s.unsent), emptyCommit()
 	return s
+}
+
+func emptyCommit() wire.Commit {
+	return wire.Commit{Clock: causal.Clock{}, Receipts: causal.Clock{}, Hashes: map[causal.Origin]uint64{}}
 }
 
 func (s *pull) wants(key string) bool {
@@ -116,7 +126,7 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 	t, err := s.p.tail(ctx, s.p.mark(engine.Position{Session: replica.Session(from)}))
 	if err == nil {
 		s.greet()
-		_, err = s.advance(ctx, t, s.add)
+		err = s.advance(ctx, t, s.add)
 	}
 	for i := 0; i < len(req.Streams) && err == nil; i++ {
 		var last receipt
@@ -131,15 +141,14 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 	return t, s.finish(t.at)
 }
 
-func (s *pull) advance(ctx context.Context, t *tail, take func(*item)) (atEnd bool, err error) {
-	err = s.p.inTurn(ctx, func() (err error) {
-		atEnd, err = t.advance(ctx, s.wants, take)
+func (s *pull) advance(ctx context.Context, t *tail, take func(*item)) error {
+	return s.inTurn(ctx, func() error {
+		atEnd, err := t.advance(ctx, s.wants, take)
+		if atEnd {
+			s.levelAt = time.Now()
+		}
 		return err
 	})
-	if atEnd {
-		s.levelAt = time.Now()
-	}
-	return atEnd, err
 }
 
 // catchUp reads the log for this pull alone, until the hub can take over.
@@ -147,10 +156,14 @@ func (s *pull) catchUp(ctx context.Context, t *tail) (f *follower, _ error) {
 	defer s.keeper.Release()
 	for f == nil {
 		s.keeper.Retain(t.at.position())
-		atEnd, err := s.advance(ctx, t, s.add)
-		if err == nil && atEnd { // before sending, in which time the hub would move on
-			f, err = s.p.hub.join(ctx, s.prefixes, t.at)
-		}
+		err := s.inTurn(ctx, func() error {
+			atEnd, err := t.advance(ctx, s.wants, s.add)
+			if err == nil && atEnd {
+				s.levelAt = time.Now()
+				f, err = s.p.hub.join(ctx, s, t)
+			}
+			return err
+		})
 		if err == nil {
 			err = s.finish(t.at)
 		}
@@ -199,6 +212,9 @@ func (s *pull) add(it *item) {
 }
 
 func (s *pull) addReceipt(r receipt) {
+	if r.Hash != 0 && r.Made > s.commit.Receipts[r.stream] {
+		s.commit.Hashes[r.stream] = r.Hash
+	}
 	s.commit.Receipts.Raise(causal.Dot{Origin: r.stream, Counter: r.Made})
 	s.unstable.note(r)
 }
@@ -234,7 +250,7 @@ func (s *pull) finish(at mark) error {
 	if s.frames.Commit(s.commit); len(stable) > 0 {
 		s.frames.Stable(stable)
 	}
-	s.commit, s.changed = wire.Commit{Clock: causal.Clock{}, Receipts: causal.Clock{}}, false
+	s.commit, s.changed = emptyCommit(), false
 	return s.flush()
 }
 

@@ -39,6 +39,7 @@ const (
 	makeIt     verdict = iota
 	madeBefore         // the receipt covers it
 	outOfOrder         // an earlier operation of its stream comes first
+	forked             // another life of the edge has written the operations before it
 	foreign            // the stream belongs to another edge, or another home
 )
 
@@ -49,8 +50,11 @@ func judge(edge string, push wire.Push, i int, r receipt) verdict {
 		return foreign
 	case n <= r.Made:
 		return madeBefore
-	case n > r.Made+1 && !unblocked(push, i):
+	case unblocked(push, i) && push.Oldest:
+	case n > r.Made+1:
 		return outOfOrder
+	case r.Made > 0 && r.Hash != push.Hash(i):
+		return forked
 	}
 	return makeIt
 }
@@ -87,7 +91,7 @@ func (w wait) Error() string { return string(w) }
 func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed wire.Pushed, err error) {
 	if err := p.checkActsFor(push.Home); err != nil {
 		return pushed, err
-	} else if _, _, err := p.awaitClock(ctx, push.Clock); err != nil {
+	} else if _, err := p.awaitClock(ctx, push.Clock); err != nil {
 		return pushed, err
 	}
 	for i, until := 0, time.Now().Add(receiptPatience); i < len(push.Ops) && err == nil; i++ {
@@ -134,6 +138,8 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 		return nil, refuse(Forbidden, "stream %s has another edge or another home", push.Stream)
 	case madeBefore:
 		return nil, nil
+	case forked:
+		return nil, wait(fmt.Sprintf("a copy of this edge has written to stream %s", push.Stream))
 	case outOfOrder:
 		return nil, wait(fmt.Sprintf("operation %d of stream %s comes first", last.Made+1, push.Stream))
 	}
@@ -147,7 +153,7 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 	if err != nil {
 		return nil, err
 	}
-	next := receipt{Edge: edge, Home: push.Home, Made: by.Label.Counter}
+	next := receipt{Edge: edge, Home: push.Home, Made: by.Label.Counter, Hash: push.Hash(i + 1)}
 	batch.Edits = append(slices.Clip(batch.Edits), replacing(receiptKey(push.Stream), record, next))
 	return nil, p.r.KV().WriteBatch(ctx, arrived, batch, func() error { return p.checkActsFor(push.Home) })
 }

@@ -18,6 +18,7 @@ type receipt struct {
 	Edge string          `json:"edge"`
 	Home causal.MemberID `json:"home"`
 	Made uint64          `json:"made"`
+	Hash uint64          `json:"hash,omitempty"` // of the stream so far, as its edge gave it
 
 	stream causal.Origin
 	dot    causal.Dot // of the edit that wrote it

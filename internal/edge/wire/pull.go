@@ -78,6 +78,8 @@ type Commit struct {
 	Clock    causal.Clock
 	Receipts causal.Clock // the last number made, by stream
 	LagMS    int64        // how long ago the parent had sent all that it had, or was last level with its peers
+	// Hashes has those of the receipts whose streams have one.
+	Hashes map[causal.Origin]uint64
 }
 
 // Stable has, by stream, the last number whose receipt every member has.
@@ -86,6 +88,7 @@ type Stable causal.Clock
 const (
 	commitInstall = 1 << iota
 	commitLost
+	commitHashes
 )
 
 const (

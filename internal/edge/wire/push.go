@@ -9,13 +9,32 @@ import (
 
 // A Push hands consecutive operations of one stream to its home.
 type Push struct {
-	// Unblock has the first operation made without waiting for any other.
+	// Unblock has the first operation made without waiting for those of other streams.
 	Unblock bool
-	Stream  causal.Origin
-	Home    causal.MemberID
-	Clock   causal.Clock // covers the edge's clock when each operation was written
-	First   uint64       // the number of Ops[0]
-	Ops     []Op
+	// Oldest says that the edge has no earlier operation of the stream left. With Unblock, the home then does without those.
+	Oldest bool
+	Stream causal.Origin
+	Home   causal.MemberID
+	Clock  causal.Clock // covers the edge's clock when each operation was written
+	First  uint64       // the number of Ops[0]
+	Ops    []Op
+	// Hashes, if there are any, are the stream's before the first operation and after each. They tell two lives of one machine apart.
+	Hashes []uint64
+}
+
+const (
+	pushUnblock = 1 << iota
+	pushOldest
+	pushHashes
+	pushFlagsEnd
+)
+
+// Hash returns that of the stream before the i-th operation, or zero if the edge keeps none.
+func (p Push) Hash(i int) uint64 {
+	if len(p.Hashes) == 0 {
+		return 0
+	}
+	return p.Hashes[i]
 }
 
 // An Op is one acknowledged request of an edge's client: writes to distinct keys, which are made together.
@@ -47,8 +66,13 @@ func (p Push) Label(i int) causal.Dot {
 
 // Encode returns the request, which is still to be deflated.
 func (p Push) Encode() []byte {
-	b := codec.AppendFixed(codec.AppendBool(codec.AppendUint(nil, version), p.Unblock), uint64(p.Stream))
-	return codec.AppendList(codec.AppendUint(p.Clock.Append(codec.AppendUint(b, p.Home)), p.First), p.Ops, Op.Append)
+	flags := flag(p.Unblock, pushUnblock) | flag(p.Oldest, pushOldest) | flag(len(p.Hashes) > 0, pushHashes)
+	b := codec.AppendFixed(codec.AppendUint(codec.AppendUint(nil, version), flags), uint64(p.Stream))
+	b = codec.AppendList(codec.AppendUint(p.Clock.Append(codec.AppendUint(b, p.Home)), p.First), p.Ops, Op.Append)
+	for _, hash := range p.Hashes {
+		b = codec.AppendFixed(b, hash)
+	}
+	return b
 }
 
 // ParsePush reads what Push.Encode wrote. The values alias data.
@@ -56,8 +80,9 @@ func ParsePush(data []byte) (Push, error) {
 	const numberMax = 1 << 53
 	r := readRequest(data)
 	flags := r.Uint()
-	p := Push{Unblock: flags == 1, Stream: causal.Origin(r.Fixed()), Home: causal.ReadMember(r), Clock: causal.ReadClock(r), First: r.Uint()}
-	if flags > 1 || p.First == 0 || p.First > numberMax {
+	p := Push{Stream: causal.Origin(r.Fixed()), Home: causal.ReadMember(r), Clock: causal.ReadClock(r), First: r.Uint()}
+	p.Unblock, p.Oldest = flags&pushUnblock != 0, flags&pushOldest != 0
+	if flags >= pushFlagsEnd || p.First == 0 || p.First > numberMax {
 		r.Fail()
 	}
 	ops := r.Count(3)
@@ -70,6 +95,9 @@ func ParsePush(data []byte) (Push, error) {
 			return Push{}, err
 		}
 		p.Ops = append(p.Ops, op)
+	}
+	for i := 0; flags&pushHashes != 0 && i <= ops; i++ {
+		p.Hashes = append(p.Hashes, r.Fixed())
 	}
 	return p, r.Done()
 }

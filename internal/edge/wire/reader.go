@@ -68,14 +68,26 @@ func (d *Reader) parse(kind uint64, body []byte) (frame Frame, _ error) {
 		}
 		frame = changes
 	case kindCommit:
-		flags := r.Uint()
-		frame = Commit{flags&commitInstall != 0, flags&commitLost != 0, r.Bytes(), d.clock(r), d.clock(r), int64(r.Uint())}
+		frame = d.commit(r)
 	case kindStable:
 		frame = Stable(d.clock(r))
 	default:
 		r.Fail()
 	}
 	return frame, r.Done()
+}
+
+func (d *Reader) commit(r *codec.Reader) Commit {
+	flags := r.Uint()
+	c := Commit{Install: flags&commitInstall != 0, Lost: flags&commitLost != 0, Position: r.Bytes(), Clock: d.clock(r)}
+	receipts := codec.ReadList(r, 2, d.dot)
+	c.Receipts, c.Hashes, c.LagMS = causal.Clock{}, map[causal.Origin]uint64{}, int64(r.Uint())
+	for _, receipt := range receipts {
+		if c.Receipts.Raise(receipt); flags&commitHashes != 0 {
+			c.Hashes[receipt.Origin] = r.Fixed()
+		}
+	}
+	return c
 }
 
 func (d *Reader) change(r *codec.Reader) (c Change) {

@@ -46,6 +46,7 @@ func TestAnAnswerIsReadAsItWasWritten(t *testing.T) {
 		}},
 	}
 	commit := wire.Commit{Install: true, Position: []byte("p"), Clock: causal.Clock{york: 9, york + 2: 1}, Receipts: causal.Clock{stream: 3}, LagMS: 5}
+	commit.Hashes = map[causal.Origin]uint64{stream: 77}
 	var answer bytes.Buffer
 	w := wire.NewWriter(&answer)
 	w.Hello(hello)
@@ -69,7 +70,7 @@ func TestAnAnswerIsReadAsItWasWritten(t *testing.T) {
 
 var (
 	pull = wire.Pull{Prefixes: wire.Prefixes{"a", "b"}, Clock: causal.Clock{york: 4}, Streams: []causal.Origin{stream}, Hashes: []uint64{1, 1 << 63}}
-	push = wire.Push{Stream: stream, Home: 7, Clock: causal.Clock{york: 4}, First: 3, Ops: []wire.Op{{
+	push = wire.Push{Stream: stream, Home: 7, Clock: causal.Clock{york: 4}, First: 3, Oldest: true, Hashes: []uint64{5, 7}, Ops: []wire.Op{{
 		Author: "j.patel", After: []causal.Dot{dot(stream+1, 1)},
 		Writes: []wire.Write{{Key: "\x01a", Value: []byte(`{"n":1}`), Replaces: []causal.Dot{dot(york, 2)}, Offsets: causal.Counts{{Path: "/n", Dot: dot(york, 3)}}}},
 	}}}

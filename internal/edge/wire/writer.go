@@ -88,8 +88,12 @@ func (w *Writer) Stable(s Stable) { w.frame(kindStable, w.dots(nil, causal.Clock
 
 // Commit writes that frame.
 func (w *Writer) Commit(c Commit) {
-	b := codec.AppendBytes(codec.AppendUint(nil, flag(c.Install, commitInstall)|flag(c.Lost, commitLost)), c.Position)
-	w.frame(kindCommit, codec.AppendUint(w.dots(w.dots(b, c.Clock.Dots()), c.Receipts.Dots()), c.LagMS))
+	flags, receipts := flag(c.Install, commitInstall)|flag(c.Lost, commitLost)|flag(len(c.Hashes) > 0, commitHashes), c.Receipts.Dots()
+	b := codec.AppendUint(w.dots(w.dots(codec.AppendBytes(codec.AppendUint(nil, flags), c.Position), c.Clock.Dots()), receipts), c.LagMS)
+	for i := 0; len(c.Hashes) > 0 && i < len(receipts); i++ {
+		b = codec.AppendFixed(b, c.Hashes[receipts[i].Origin])
+	}
+	w.frame(kindCommit, b)
 }
 
 // Change adds c to a frame of changes.

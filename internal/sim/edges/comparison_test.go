@@ -56,8 +56,8 @@ func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t
 				}
 				for _, padding := range []int{7000, 7000, 7000, 7000, 7000, 40_000} {
 					write(every, padding) // the longest values make wide records
-					time.Sleep(300 * time.Millisecond)
 				}
+				time.Sleep(time.Second)
 			}}))
 		}()
 		defer func() {
