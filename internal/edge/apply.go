@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -37,15 +38,31 @@ func (e *Edge) apply(ctx context.Context, changes wire.Changes, c wire.Commit) e
 		if e.storeChanges(b, key, byKey[key]); !receipted || !e.echoes(key, byKey[key], st.outbox, next.outbox) {
 			b.Changed = append(b.Changed, key)
 		}
+		if st.LostBefore > 0 && len(next.outbox) > 0 && !next.Rebuilding && e.revives(key, byKey[key]) {
+			next.Rebuilding = true
+			next.meta.save(b)
+		}
 	}
 	raised := c.Clock.Beyond(e.clock)
 	for o, n := range raised {
 		b.Put(clockTable.origin(o), codec.AppendUint(nil, n))
 	}
-	return e.db.Commit(ctx, b, func(position uint64) {
+	err := e.db.Commit(ctx, b, func(position uint64) {
 		e.clock.Join(raised)
 		e.delivered.Add(uint64(len(changes)))
 		e.publish(b, next, position)
+	})
+	if err != nil {
+		return err
+	}
+	return e.rebuildOverlays()
+}
+
+// revives reports whether a key's changes may bring back a lost version that a pending operation replaces.
+func (e *Edge) revives(key string, changes wire.Changes) bool {
+	o, _ := readOverlay(e.db.Tree, key) // one that is damaged is rebuilt anyway
+	return slices.ContainsFunc(changes, func(c wire.Change) bool {
+		return slices.ContainsFunc(c.Adds, func(v causal.Version) bool { return o.absent.Covers(v.Name()) })
 	})
 }
 

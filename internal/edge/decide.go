@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 )
 
@@ -69,6 +70,8 @@ type delivery struct {
 	detour  bool   // the last push failed, so the next goes the other way: by the parent, or straight to the home
 	held    bool   // the home is waiting for some other operation
 	waiting string // why the last push did not get through
+	// follows is an operation in another of the edge's streams, which the next one to push was last found to wait for.
+	follows causal.Dot
 }
 
 // observed is the step before each look at a stream. installed says that a comparison has ended since the last.

@@ -130,6 +130,9 @@ func (m mover) moved(op operation) operation {
 		for j := range w.Replaces {
 			w.Replaces[j] = m.rename(w.Replaces[j])
 		}
+		for j := range w.Thins {
+			w.Thins[j].Dot = m.rename(w.Thins[j].Dot)
+		}
 		op.Writes[i].Offsets = m.split(w.Key, w.Offsets)
 		if effect, err := w.Effect(); err == nil && op.label.Origin == m.To { // it was parsed when it was written
 			sums, _ := effect.Counts(&causal.Header{Sums: m.sums[w.Key]}, causal.Byline{Label: op.label}, 0)

@@ -172,15 +172,16 @@ func (e *Edge) layOver(op operation) error {
 	b, st := new(db.Batch), e.state.Load()
 	for _, w := range op.Writes {
 		l, err := readLayers(e.db.Tree, st.outbox, w.Key)
+		shown := l.shown
 		if err == nil && st.outbox.pending(op.label) {
-			l.shown, err = w.Over(l.shown, op.byline(e.opts.Name), op.time)
+			shown, err = w.Over(l.shown, op.byline(e.opts.Name), op.time)
 		}
 		if isHole(err) { // the key is refused until the view is repaired, and that rebuilds the overlays again
 			continue
 		} else if err != nil {
 			return err
 		}
-		b.Put(overlayTable.key(w.Key), l.overlay.then(op.label, l.view, l.shown, st.outbox).encode())
+		b.Put(overlayTable.key(w.Key), l.then(op.label, w, shown, st.outbox).encode())
 	}
 	return e.commit(e.ctx, b, *st)
 }

@@ -5,6 +5,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/wire"
 )
 
 // An overlay is all that the outbox does to one record, folded together. A read or a write of a key
@@ -15,6 +16,10 @@ import (
 type overlay struct {
 	// last has each stream's latest operation on the key that is in the outbox.
 	last causal.Clock
+	// latest is the last of those to be written. It is made after all the others, so the next need wait for no more than that.
+	latest causal.Dot
+	// absent covers the versions that the operations replace, and that the record lacked. One that was lost may be made again.
+	absent causal.Clock
 	// touched has the versions that the operations have added or cut. Any of those that kept lacks is gone.
 	touched causal.DotSet
 	// kept has what is left of them, with no values, and the counts that the view lacked.
@@ -91,10 +96,17 @@ func (o overlay) over(view causal.Record, outbox streams, value func(label causa
 	return shown, nil
 }
 
-// then returns the overlay after one more operation, which has left the record as shown. outbox must include that operation.
+// then returns the overlay after one more operation, whose write has left the record as shown. outbox must include that operation.
 // It forgets whatever the view has come to say itself, so its size follows the record's and not the outbox's.
-func (o overlay) then(label causal.Dot, view, shown causal.Record, outbox streams) overlay {
-	next := overlay{last: causal.Clock{}}
+func (l layers) then(label causal.Dot, w wire.Write, shown causal.Record, outbox streams) overlay {
+	o, view := l.overlay, l.view
+	next := overlay{last: causal.Clock{}, latest: label, absent: causal.Clock{}}
+	next.absent.Join(o.absent)
+	for _, name := range w.Names() {
+		if outbox.pending(label) && !outbox.holds(name) && find(l.shown, name) == nil {
+			next.absent.Raise(name)
+		}
+	}
 	for _, last := range append(o.last.Dots(), label) {
 		if outbox.holds(last) {
 			next.last.Raise(last)
@@ -119,7 +131,7 @@ func (o overlay) then(label causal.Dot, view, shown causal.Record, outbox stream
 }
 
 func (o overlay) encode() []byte {
-	return o.kept.Change().Append(causal.Context{Seen: o.touched}.Append(o.last.Append(nil)))
+	return o.kept.Change().Append(causal.Context{Seen: o.touched}.Append(o.absent.Append(o.latest.Append(o.last.Append(nil)))))
 }
 
 // parseOverlay reads what encode wrote. No data is an overlay that does nothing.
@@ -128,7 +140,8 @@ func parseOverlay(data []byte) (o overlay, err error) {
 		return o, nil
 	}
 	r := codec.NewReader(data)
-	if o.last, o.touched = causal.ReadClock(r), causal.ReadContext(r).Seen; r.Failed() {
+	o.last, o.latest, o.absent = causal.ReadClock(r), causal.ReadDot(r), causal.ReadClock(r)
+	if o.touched = causal.ReadContext(r).Seen; r.Failed() {
 		return o, codec.ErrMalformed
 	}
 	o.kept, err = parseRecord(r.Rest())

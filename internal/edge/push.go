@@ -67,7 +67,11 @@ func (p *pusher) step(now time.Time) (wait time.Duration) {
 	}
 	p.installs = st.installs
 	// The longest overdue go first, so streams that only wait cannot keep out the one that they wait for.
-	for _, id := range slices.SortedFunc(maps.Keys(st.outbox), func(a, b causal.Origin) int { return p.deliveries[a].due.Compare(p.deliveries[b].due) }) {
+	free := slices.DeleteFunc(slices.Collect(maps.Keys(st.outbox)), func(id causal.Origin) bool {
+		return p.deliveries[id].sent >= st.outbox[id].last || p.unsent(p.deliveries[id].follows)
+	})
+	slices.SortFunc(free, func(a, b causal.Origin) int { return p.deliveries[a].due.Compare(p.deliveries[b].due) })
+	for _, id := range free {
 		s, d := st.outbox[id], p.deliveries[id]
 		if _, running := p.running[id]; running || busy[s.home] == pushesMax || st.Parent == 0 {
 			continue
@@ -81,6 +85,28 @@ func (p *pusher) step(now time.Time) (wait time.Duration) {
 		}
 	}
 	return wait
+}
+
+// unsent reports whether an operation is in the outbox, and its home has yet to say that it is made. It needs mu.
+func (p *pusher) unsent(label causal.Dot) bool {
+	return p.e.state.Load().outbox.pending(label) && p.deliveries[label.Origin].sent < label.Counter
+}
+
+// holdBack ends a request before its first operation that follows an unsent one. Its home could only wait,
+// and a chain through many restarts would then be sent in a time that grows with the square of its length.
+func (p *pusher) holdBack(request *wire.Push) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, op := range request.Ops {
+		if j := slices.IndexFunc(op.After, p.unsent); j >= 0 {
+			if d := p.deliveries[request.Stream]; i == 0 {
+				d.follows, d.waiting = op.After[j], ""
+				p.deliveries[request.Stream] = d
+			}
+			request.Ops, request.Hashes = request.Ops[:i], request.Hashes[:i+1]
+			return
+		}
+	}
 }
 
 // noteLink is told when a parent has begun to answer. Whatever failed for want of a link is tried again at once,
@@ -104,7 +130,7 @@ func (p *pusher) noteLink() {
 func (p *pusher) push(ctx context.Context, id causal.Origin, d delivery, size int) {
 	var pushed wire.Pushed
 	request, token, err := p.e.assemble(ctx, id, d, size)
-	if err == nil && len(request.Ops) > 0 {
+	if p.holdBack(&request); err == nil && len(request.Ops) > 0 {
 		pushed, err = p.send(ctx, p.e.link.addressFor(request.Home, d.detour), token, request)
 	}
 	p.mu.Lock()

@@ -141,7 +141,7 @@ func (e *Edge) beginDraft(st *state, req kv.Request) (*draft, error) {
 		if err != nil {
 			return nil, e.explain(err)
 		}
-		earlier.Join(o.last)
+		earlier.Raise(o.latest)
 	}
 	free := lane{home: st.Parent}
 	chosen := st.outbox.laneFor(earlier, free, e.open[free].Origin)
@@ -218,7 +218,7 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 			strings.TrimPrefix(op.Key, document.Prefix), document.ErrTooLarge, operationBytesMax)
 	}
 	d.op.Writes, d.batch.Changed = append(d.op.Writes, w), append(d.batch.Changed, op.Key)
-	d.batch.Put(overlayTable.key(op.Key), l.overlay.then(label, l.view, shown, d.next.outbox).encode())
+	d.batch.Put(overlayTable.key(op.Key), l.then(label, w, shown, d.next.outbox).encode())
 
 	// The answer names only the write and the versions that still show, so a chain of writes with no read keeps a small context.
 	seen := namesOf(shown, func(v *causal.Version) bool { return op.Context.Seen.Has(v.Dot) }).Union(causal.DotSet{causal.Only(label)})

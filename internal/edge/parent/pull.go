@@ -130,8 +130,9 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 	}
 	for i := 0; i < len(req.Streams) && err == nil; i++ {
 		var last receipt
-		last, _, err = s.p.receipt(req.Streams[i])
-		s.unstable.note(last)
+		if last, _, err = s.p.receipt(req.Streams[i]); last.Edge == s.edge {
+			s.unstable.note(last)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -212,7 +213,9 @@ func (s *pull) add(it *item) {
 }
 
 func (s *pull) addReceipt(r receipt) {
-	if r.Hash != 0 && r.Made > s.commit.Receipts[r.stream] {
+	if r.Edge != s.edge { // two edges may have one tag
+		return
+	} else if r.Hash != 0 && r.Made > s.commit.Receipts[r.stream] {
 		s.commit.Hashes[r.stream] = r.Hash
 	}
 	s.commit.Receipts.Raise(causal.Dot{Origin: r.stream, Counter: r.Made})

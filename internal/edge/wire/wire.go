@@ -59,8 +59,11 @@ type Report struct {
 	Waiting         string `json:"waiting"`
 }
 
-// StreamTag returns the 24 bits that begin each of an edge's streams.
-func StreamTag(edge string) uint32 { return uint32(hash([]byte(edge)) % uint64(causal.MaxMemberID)) }
+// StreamTag returns the 24 bits that begin each of an edge's streams. A dot has its member's ID there, and members are
+// numbered from 1, so the highest bit is set to keep a label from passing for a dot.
+func StreamTag(edge string) uint32 {
+	return uint32(hash([]byte(edge))%uint64(causal.MaxMemberID)) | 1<<23
+}
 
 // NewStream returns an edge's stream for a random draw.
 func NewStream(edge string, random uint64) causal.Origin {

@@ -92,6 +92,15 @@ func TestRequestsAreReadAsTheyWereWrittenAndOnlyWhole(t *testing.T) {
 	}
 }
 
+// A home does not wait for a replaced label that it takes for a member's dot.
+func TestNoStreamPassesForAMembersOrigin(t *testing.T) {
+	for i := range 100_000 {
+		if name := fmt.Sprint("van-", i); wire.NewStream(name, 1).Member() <= 10_000 {
+			t.Fatalf("the streams of %s have the ID of member %d", name, wire.StreamTag(name))
+		}
+	}
+}
+
 func FuzzRequests(f *testing.F) {
 	f.Add(pull.Encode())
 	f.Add(push.Encode())
@@ -113,5 +122,5 @@ func ExampleHash() {
 		Versions: []causal.Version{{Dot: dot(0x7abcdef0123, 300), Time: 1_800_000_000_000, Cut: "\x05"}},
 		Header:   causal.Header{Sums: causal.Counts{{Path: "/n", Dot: dot(0x7abcdef0123, 301)}}},
 	}), wire.StreamTag("quarry"))
-	// Output: cea268f1359b6318 1464773
+	// Output: cea268f1359b6318 9853381
 }

@@ -1,0 +1,137 @@
+package edges_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/sim/edges"
+)
+
+// These stories pair edges with the members' other features and faults.
+
+func TestAnOfflineResetLeavesAMaxThatTheEdgeNeverSaw(t *testing.T) {
+	story(t, func(y yard) {
+		q, b := y.atQuarry(), y.at(y.b)
+		b.patch(wagon, `{"km":{"$max":900}}`, "")
+		y.settle()
+		y.quarry.Reach()
+		q.patch(wagon, `{"km":{"$max":1000}}`, "")
+		q.patch(wagon, `{"km":0}`, q.doc(wagon).Context) // a new odometer
+		b.patch(wagon, `{"km":{"$max":50}}`, "")
+		y.Converge()
+		y.quarry.Reach(y.a)
+		y.settle()
+		b.wantDoc(wagon, `{"km":50}`)
+		q.wantDoc(wagon, `{"km":50}`)
+	})
+}
+
+func TestAnExpiredMemberGetsAnIncrementWhoseTombstoneHasBeenTrimmed(t *testing.T) {
+	t.Parallel()
+	edges.Run(t, sim.Config{Members: 3, Retention: 2 * time.Minute}, func(w *edges.World) {
+		y := yard{World: w, a: w.Members[0], b: w.Members[1], c: w.Members[2]}
+		y.quarry = w.AddEdge("quarry", held, y.a)
+		q, s := y.atQuarry(), y.crew(w.AddEdge("siding", held, y.c).Client())
+		q.add(1)
+		q.put(wagon, "scrapped", "")
+		y.settle()
+		y.Rounds(30)
+		y.Partition(y.c)
+		q.add(10)
+		_, err := q.Delete(q.ctx, wagon, q.get(wagon).Context)
+		q.must(err)
+		s.add(100)
+		y.Sleep(20 * time.Minute)
+		s.add(1000)
+		y.Heal()
+		y.Rounds(60)
+		y.settle()
+		if !y.c.EverExpired() {
+			y.T.Error("no member has expired")
+		}
+		for _, reader := range []crew{q, s, y.at(y.a), y.at(y.c)} {
+			reader.wantCount(1111)
+			reader.want(wagon)
+		}
+	})
+}
+
+func TestAChainThroughManyRestartsIsSentInRoundsAndBytesThatFollowItsLength(t *testing.T) {
+	story(t, func(y yard) {
+		const restarts = 200
+		q := y.atQuarry()
+		y.quarry.Reach()
+		for range restarts {
+			q.add(1)
+			y.quarry.Restart()
+		}
+		began, before := time.Now(), y.quarry.Line.Sent.Load()
+		y.quarry.Reach(y.a)
+		y.Await("the outbox to be sent", 100*restarts, func() bool { return y.quarry.Status().Edge.Pending == 0 })
+		if rounds, sent := time.Since(began)/y.Config.Round, y.quarry.Line.Sent.Load()-before; rounds > restarts/4 || sent > 300*restarts {
+			y.T.Errorf("%d writes took %d rounds and %d bytes", restarts, rounds, sent)
+		}
+		y.at(y.a).wantCount(restarts)
+	})
+}
+
+func TestBlindPatchesFromAnEdgeDoNotPileUp(t *testing.T) {
+	story(t, func(y yard) {
+		q := y.atQuarry()
+		y.quarry.Reach()
+		for i := range 100 {
+			q.patch(wagon, fmt.Sprintf(`{"notes":{},"first":{"$min":%d},"last":{"$max":%d}}`, i, i), "")
+		}
+		y.quarry.Reach(y.a)
+		y.settle()
+		y.at(y.b).wantDoc(wagon, `{"first":0,"last":99,"notes":{}}`)
+		if patches := len(y.b.Doc(wagon).Document.Patches); patches > 17 {
+			y.T.Errorf("the document is kept as %d patches", patches)
+		}
+	})
+}
+
+func TestAPendingDeleteStillHidesAWriteThatIsMadeAgain(t *testing.T) {
+	story(t, func(y yard) {
+		siding, q := y.AddEdge("siding", held, y.a), y.atQuarry()
+		y.Partition(y.a)
+		y.crew(siding.Client()).put(wagon, "deleted", "")
+		y.Rounds(3)
+		y.quarry.Line.Refuse(wire.PushPath)
+		siding.Reach()
+		_, err := q.Delete(q.ctx, wagon, q.get(wagon).Context)
+		q.must(err)
+		y.a.Wipe()
+		y.Heal()
+		y.a.Start()
+		y.Rounds(60)
+		siding.Reach(y.a)
+		siding.Settle()
+		y.quarry.Await("follow", func(s edge.SyncStatus) bool { return s.Linked && s.Pending == 1 })
+		y.atQuarry().want(wagon)
+	})
+}
+
+// Among 5,000 edges, two probably share a tag.
+func TestAnEdgeHearsNothingOfAnotherWhoseStreamsHaveTheSameTag(t *testing.T) {
+	story(t, func(y yard) {
+		names := map[uint32]string{}
+		var first, second string
+		for i := 0; first == ""; i++ {
+			second = fmt.Sprint("van-", i)
+			first, names[wire.StreamTag(second)] = names[wire.StreamTag(second)], second
+		}
+		writer, other := y.AddEdge(first, held, y.a), y.AddEdge(second, []string{"yard/"}, y.a, y.b)
+		y.crew(writer.Client()).add(1)
+		y.settle()
+		other.MoveTo(y.b)
+		c := y.crew(other.Client())
+		_, err := c.Put(c.ctx, "yard/1", nil, "", client.IdempotencyKey("job-1"))
+		c.must(err)
+	})
+}
