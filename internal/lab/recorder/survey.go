@@ -43,6 +43,9 @@ func (r *run) survey(ph *fault.Phase) bool {
 		if try == 0 {
 			first = took
 		}
+		if ph.Operated.Load() { // a range that was given up may have held the declarations
+			r.load.DeclareIndexes(r.c.Staying()[0])
+		}
 		if !r.drainEdges(ph) {
 			return false
 		}

@@ -34,6 +34,10 @@ func (j *Judge) checkError(e *record.Entry) {
 		}
 	case "index_building", "position_gone":
 		promise, fine = "D60", e.Query != nil && j.mayBeBuilding(e)
+	case "no_index":
+		promise, fine = "D60", slices.ContainsFunc(j.losses, func(l *loss) bool {
+			return l.givenUp && l.at < e.End && e.Start <= l.until && l.ranges[0].From < record.StoreKey(true, "")
+		})
 	case "damaged":
 		promise = "B3 D31 D35"
 		fine = j.happened(e, "", from, record.KindDamage) || j.happened(e, "", 0, record.KindDamage) && j.happened(e, "", from, record.KindLife) ||

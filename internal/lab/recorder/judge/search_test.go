@@ -74,6 +74,10 @@ var searchStories = map[string]func(s *story){
 		s.event(record.KindFault, or(s, "index", "(quiet spell with edits)"), "a")
 		s.refuse("a", 503, "index_building").Query = new(record.Query)
 	},
+	"error-no_index": func(s *story) {
+		s.giveUp(or(s, "\x00", "j"), "k")
+		s.refuse("a", 400, "no_index")
+	},
 	"lost-batch/in-a-read-of-many": func(s *story) {
 		s.write("a", set("f", "x", nil), put("k", "y", nil))
 		e := s.get("b", or(s, "k=y", "k="))
