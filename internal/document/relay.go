@@ -51,7 +51,8 @@ func (r Relayed) Cut(v causal.Version, bans causal.Bans, seen bool, thinned caus
 // Each is a copy of own, which has the write's label, time and author.
 func (r Relayed) Sums(before causal.Counts, own causal.Count) (sums causal.Counts) {
 	for _, f := range r.fields {
-		if f.kind == kindIncrement {
+		// An operation whose receipt is lost may be made again, and must not count again.
+		if f.kind == kindIncrement && !before.Covers(causal.Count{Path: f.path, Dot: own.Dot}) {
 			own.Path, own.Amount = f.path, before.Find(f.path, own.Dot.Origin).Amount.Plus(f.amount)
 			sums = append(sums, own)
 		}

@@ -160,6 +160,12 @@ func (p *pull) stage(changes wire.Changes) error {
 }
 
 func (p *pull) commit(c wire.Commit) (err error) {
+	for id, s := range p.e.state.Load().outbox {
+		if made := (causal.Dot{Origin: id, Counter: s.made}); c.GivenUp && c.Receipts[id] == 0 {
+			c.Receipts.Raise(made)
+			p.stable.Raise(made)
+		}
+	}
 	if len(c.Receipts) > 0 {
 		err = p.e.update(p.ctx, func() error { return p.e.leaveForks(p.ctx, c) })
 	}

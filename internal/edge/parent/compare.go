@@ -46,8 +46,12 @@ func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*t
 	if err != nil {
 		return nil, err
 	}
+	gaveUp, err := s.p.gaveUpSince(req.Clock)
+	if err != nil {
+		return nil, err
+	}
 	accepted()
-	s.commit.Install, s.commit.Lost = true, lost
+	s.commit.Install, s.commit.Lost, s.commit.GivenUp = true, lost || gaveUp, gaveUp && !lost
 	s.greet()
 	c := comparison{pull: s, held: newHashSet(req.Hashes), next: s.prefixes[0]}
 	for req.Hashes = nil; c.next != ""; {
@@ -70,8 +74,9 @@ func (c *comparison) sendPage(ctx context.Context) error {
 			return err
 		}
 		defer c.p.r.Leave()
+		began := time.Now()
 		snapshot, err := c.p.r.Snapshot(ctx, c.next)
-		if err != nil {
+		if c.syncing = time.Since(began); err != nil {
 			return err
 		}
 		if len(c.pages) == 0 {

@@ -49,7 +49,7 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record) 
 	live, kept := 0, 0
 	for versions.Valid() {
 		v, cut, taken := *versions.Head(), causal.CutAll, false
-		if !v.Tombstone {
+		if !v.Tombstone && v.Name() != by.Label { // or it is the same write, whose receipt was given up
 			live++
 			cut, err = effect.Cut(v, versions.Header.Bans, func() ([]byte, error) {
 				whole, _ := versions.Take(true)

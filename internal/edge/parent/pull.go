@@ -43,6 +43,8 @@ type pull struct {
 
 	keeper *engine.Subscription // keeps the log that a long comparison, or the catching up after it, has yet to read
 
+	syncing time.Duration // how much of its present turn it has waited for the disk
+
 	answer  Answer
 	frames  *wire.Writer
 	unsent  bytes.Buffer

@@ -50,7 +50,7 @@ func judge(edge string, push wire.Push, i int, r receipt) verdict {
 		return foreign
 	case n <= r.Made:
 		return madeBefore
-	case unblocked(push, i) && push.Oldest:
+	case push.Oldest && i == 0 && (push.Unblock || r.givenUp):
 	case n > r.Made+1:
 		return outOfOrder
 	case r.Made > 0 && r.Hash != push.Hash(i):
@@ -144,7 +144,10 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 		return nil, wait(fmt.Sprintf("operation %d of stream %s comes first", last.Made+1, push.Stream))
 	}
 	for ; len(labels) > 0; labels = labels[1:] {
-		if other, _, err := p.receipt(labels[0].Origin); err != nil || other.Made < labels[0].Counter {
+		other, _, err := p.receipt(labels[0].Origin)
+		// Only what the edge still has is sure to come. Any other stream may have ended long before its receipt was given up.
+		coming := !other.givenUp || slices.ContainsFunc(push.Ops[i].After, func(l causal.Dot) bool { return l.Origin == other.stream })
+		if err != nil || other.Made < labels[0].Counter && coming {
 			return labels, err
 		}
 	}

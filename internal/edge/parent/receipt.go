@@ -20,8 +20,10 @@ type receipt struct {
 	Made uint64          `json:"made"`
 	Hash uint64          `json:"hash,omitempty"` // of the stream so far, as its edge gave it
 
-	stream causal.Origin
-	dot    causal.Dot // of the edit that wrote it
+	// givenUp says that there is none, and that there may have been one.
+	givenUp bool
+	stream  causal.Origin
+	dot     causal.Dot // of the edit that wrote it
 }
 
 func receiptKey(stream causal.Origin) string {
@@ -50,7 +52,9 @@ func receiptIn(key string, versions []causal.Version) (latest receipt) {
 func (p *Parent) receipt(stream causal.Origin) (receipt, causal.Record, error) {
 	key := receiptKey(stream)
 	record, err := p.read(key)
-	return receiptIn(key, record.Versions), record, err
+	r := receiptIn(key, record.Versions)
+	r.givenUp = r.Made == 0 && givenUp(p.r.Roster(), stream)
+	return r, record, err
 }
 
 // replacing returns the edit that gives a reserved key one value, in place of all that it has.

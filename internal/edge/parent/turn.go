@@ -65,8 +65,9 @@ func (s *pull) inTurn(ctx context.Context, work func() error) error {
 		case <-given:
 			defer cancel()
 			began := time.Now()
+			s.syncing = 0
 			err := work()
-			signal.Sleep(ctx, max(s.p.budget.Charge(budget.Repair, time.Since(began)), breath/4))
+			signal.Sleep(ctx, max(s.p.budget.Charge(budget.Repair, time.Since(began)-s.syncing), breath/4))
 			return err
 		case <-ctx.Done():
 			cancel()

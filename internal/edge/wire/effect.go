@@ -53,7 +53,7 @@ func (e Effect) Cut(v causal.Version, bans causal.Bans, value func() ([]byte, er
 
 // Counts returns what the write adds to the counter table in h.
 func (e Effect) Counts(h *causal.Header, by causal.Byline, time int64) (sums, offsets causal.Counts) {
-	sums = e.patch.Sums(h.Sums, causal.Count{Dot: by.Label, Time: time, Author: string(by.Encode())})
+	sums = e.patch.Sums(h.Sums.Join(h.Offsets), causal.Count{Dot: by.Label, Time: time, Author: string(by.Encode())})
 	return sums, e.patch.Offsets(e.write.Offsets).Keep(func(c causal.Count) bool { return !h.Offsets.Covers(c) })
 }
 

@@ -72,8 +72,11 @@ type Commit struct {
 	// Install ends a comparison: Clock and Receipts replace the edge's. Otherwise they raise the edge's,
 	// and the dot of each version added since the last commit raises its clock too.
 	Install bool
-	// Lost says that edits in the edge's former clock are lost everywhere.
-	Lost     bool
+	// Lost says that some of what the edge has shown may be lost everywhere.
+	Lost bool
+	// GivenUp says that the cluster has given up some records, and lost no edit. A stream with no receipt has then lost
+	// only that: all that the edge knew to be made is made, and stable.
+	GivenUp  bool
 	Position []byte
 	Clock    causal.Clock
 	Receipts causal.Clock // the last number made, by stream
@@ -89,6 +92,7 @@ const (
 	commitInstall = 1 << iota
 	commitLost
 	commitHashes
+	commitGivenUp
 )
 
 const (

@@ -79,7 +79,7 @@ func (d *Reader) parse(kind uint64, body []byte) (frame Frame, _ error) {
 
 func (d *Reader) commit(r *codec.Reader) Commit {
 	flags := r.Uint()
-	c := Commit{Install: flags&commitInstall != 0, Lost: flags&commitLost != 0, Position: r.Bytes(), Clock: d.clock(r)}
+	c := Commit{Install: flags&commitInstall != 0, Lost: flags&commitLost != 0, GivenUp: flags&commitGivenUp != 0, Position: r.Bytes(), Clock: d.clock(r)}
 	receipts := codec.ReadList(r, 2, d.dot)
 	c.Receipts, c.Hashes, c.LagMS = causal.Clock{}, map[causal.Origin]uint64{}, int64(r.Uint())
 	for _, receipt := range receipts {

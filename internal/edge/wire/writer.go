@@ -88,7 +88,8 @@ func (w *Writer) Stable(s Stable) { w.frame(kindStable, w.dots(nil, causal.Clock
 
 // Commit writes that frame.
 func (w *Writer) Commit(c Commit) {
-	flags, receipts := flag(c.Install, commitInstall)|flag(c.Lost, commitLost)|flag(len(c.Hashes) > 0, commitHashes), c.Receipts.Dots()
+	flags := flag(c.Install, commitInstall) | flag(c.Lost, commitLost) | flag(len(c.Hashes) > 0, commitHashes) | flag(c.GivenUp, commitGivenUp)
+	receipts := c.Receipts.Dots()
 	b := codec.AppendUint(w.dots(w.dots(codec.AppendBytes(codec.AppendUint(nil, flags), c.Position), c.Clock.Dots()), receipts), c.LagMS)
 	for i := 0; len(c.Hashes) > 0 && i < len(receipts); i++ {
 		b = codec.AppendFixed(b, c.Hashes[receipts[i].Origin])

@@ -51,7 +51,7 @@ func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t
 		body, pipe := io.Pipe()
 		go func() {
 			pipe.CloseWithError(a.Node().Parent().Pull(ctx, &token.Grant{Name: "quarry", Prefixes: held}, &wire.Pull{Prefixes: held}, busyLine{pipe, func() {
-				if calls++; calls > 3 && calls%6 != 0 { // so that it catches up, and joins the hub
+				if calls++; calls > 3 && calls%25 != 0 { // so that it catches up, and joins the hub
 					return
 				}
 				for _, padding := range []int{7000, 7000, 7000, 7000, 7000, 40_000} {
@@ -67,7 +67,7 @@ func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t
 		frames, err := wire.NewReader(body)
 		c.Must(err)
 		view, commits := map[string]causal.Record{}, 0
-		for added := map[causal.Dot]bool{}; commits < 30; {
+		for added := map[causal.Dot]bool{}; commits < 60; {
 			frame, err := frames.Next()
 			c.Must(err)
 			changes, _ := frame.(wire.Changes)

@@ -40,7 +40,12 @@ export async function install(tx: Transaction, commit: Commit, url: string): Pro
   tx.head.currentAt = Date.now() - commit.lagMs;
   if (commit.lost) tx.head.lostAt = Date.now();
   writeProgress(tx, { clock: raised(commit.clock), position: commit.position, url });
-  await rebase(tx, "all", raised(commit.receipts));
+  const receipts = raised(commit.receipts);
+  const givenUp = [...tx.head.streams]
+    .filter(([id]) => commit.givenUp && !receipts.has(id))
+    .map(([origin, { receipt }]) => ({ origin, counter: receipt }));
+  await rebase(tx, "all", raised(givenUp, receipts));
+  await dropStable(tx, raised(givenUp));
   noteChange(tx, "all");
 }
 

@@ -13,6 +13,8 @@ export interface Commit {
   kind: "commit";
   install: boolean;
   lost: boolean;
+  /** A stream with no receipt has lost only that: all that was known to be made is made, and stable. */
+  givenUp: boolean;
   position: Uint8Array;
   clock: Dot[];
   receipts: Dot[];
@@ -30,7 +32,7 @@ const frameBytesMax = 64 << 20;
 const originsMax = 1 << 16;
 
 const kinds = { hello: 1, changes: 2, stale: 3, commit: 4, stable: 5 };
-const commitFlags = { install: 1, lost: 2 };
+const commitFlags = { install: 1, lost: 2, givenUp: 8 };
 const changeFlags = { whole: 1, adds: 2, removes: 4, cuts: 8, counts: 16, bans: 32 };
 const versionFlags = { label: 1, cut: 2 };
 
@@ -77,6 +79,7 @@ export class FrameDecoder {
           kind: "commit",
           install: Boolean(flags & commitFlags.install),
           lost: Boolean(flags & commitFlags.lost),
+          givenUp: Boolean(flags & commitFlags.givenUp),
           position: r.bytes().slice(),
           clock: this.#dots(r),
           receipts: this.#dots(r),

@@ -49,8 +49,12 @@ export async function push(
   const request = await db.read(async (tx) => {
     const next = await nextOperations(tx, stream, after, count, pushBytes);
     if (next.length === 0) return undefined;
-    const operations = next.filter(({ installs }) => installs === next[0].installs);
-    return { home, operations, unblock, clock: await clockOf(tx, next[0], (await readProgress(tx)).clock) };
+    const dropped = (id: string) => tx.head.streams.get(id)?.dropped ?? Number.POSITIVE_INFINITY;
+    const operations = next
+      .filter(({ installs }) => installs === next[0].installs)
+      .map((op) => ({ ...op, after: op.after.filter(({ origin, counter }) => counter > dropped(origin)) }));
+    const oldest = next[0].label.counter === dropped(stream) + 1;
+    return { home, operations, unblock, oldest, clock: await clockOf(tx, next[0], (await readProgress(tx)).clock) };
   });
   if (!request) return { made: after };
   const body = encodePush(request);
