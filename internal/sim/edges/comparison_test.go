@@ -54,10 +54,13 @@ func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t
 				if calls++; calls > 3 && calls%25 != 0 { // so that it catches up, and joins the hub
 					return
 				}
-				for _, padding := range []int{7000, 7000, 7000, 7000, 7000, 40_000} {
-					write(every, padding) // the longest values make wide records
+				for range 16 { // each is a small part of what the hub queues
+					write(every, 1000)
+					time.Sleep(100 * time.Millisecond)
+					write(every, 0)
+					time.Sleep(100 * time.Millisecond)
 				}
-				time.Sleep(time.Second)
+				write(every, 40_000) // which makes wide records
 			}}))
 		}()
 		defer func() {
