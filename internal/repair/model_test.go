@@ -26,6 +26,7 @@ type rottingWorld struct {
 	t             *testing.T
 	depots, twins []*Depot
 	batches       []causal.Batch // all that have been made, in that order
+	holesSpread   bool
 	reached       map[string]int
 }
 
@@ -66,9 +67,17 @@ func (w *rottingWorld) deliver(d *Depot, clock causal.Clock) {
 	}
 }
 
+// transfer passes on the sender's holes if they spread, but never to the first depot.
 func (w *rottingWorld) transfer(d, sender *Depot) {
-	if scrub(sender); !sender.Damage().Any() && !d.Clock().CoversAll(sender.Clock()) {
+	scrub(sender)
+	synctest.Wait() // no snapshot can be taken until a table whose summary is damaged has been rewritten
+	switch {
+	case d.Clock().CoversAll(sender.Clock()):
+	case !sender.Damage().Any():
 		d.Transfer(sender)
+	case w.holesSpread && d != w.depots[0]:
+		d.Transfer(sender)
+		w.reached["state deltas with holes"]++
 	}
 }
 
@@ -175,10 +184,10 @@ func (w *rottingWorld) end() {
 func TestARepairedDepotShowsWhatItWouldHaveWithoutTheDamage(t *testing.T) {
 	t.Parallel()
 	reached := map[string]int{}
-	for seed := range uint64(historiesOfRot) {
+	for seed := range uint64(2 * historiesOfRot) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				w := &rottingWorld{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, reached: reached}
+				w := &rottingWorld{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, holesSpread: seed >= historiesOfRot, reached: reached}
 				for member := range causal.MemberID(4) {
 					w.depots = append(w.depots, NewDepot(t, 1+member, Restful))
 					w.twins = append(w.twins, NewDepot(t, 11+member, Restful))
@@ -192,7 +201,7 @@ func TestARepairedDepotShowsWhatItWouldHaveWithoutTheDamage(t *testing.T) {
 			})
 		})
 	}
-	if t.Log(reached); len(reached) < 5 {
+	if t.Log(reached); len(reached) < 6 {
 		t.Errorf("the histories reached only %v", reached)
 	}
 }

@@ -112,13 +112,17 @@ type planner struct {
 	paid     time.Time // when the rate has paid for the last copy
 	retry    time.Time // of a rebuild that has failed
 
+	// fellShort has how many edits the clock still lacked of each source's last copy that was given up.
+	// Coming that near to its next copy is no progress: only edits that were in flight have arrived.
+	fellShort map[causal.MemberID]uint64
+
 	progressed time.Time
 	stuck      bool
 }
 
 // newPlanner returns one for damage that has just been found.
 func newPlanner(now time.Time, round time.Duration, rate int64) *planner {
-	p := &planner{round: round, rate: rate, needs: causal.Clock{}, progressed: now}
+	p := &planner{round: round, rate: rate, needs: causal.Clock{}, fellShort: map[causal.MemberID]uint64{}, progressed: now}
 	p.sources = map[causal.MemberID]source{Aside: {due: now.Add(round / 2)}} // which has only just failed
 	return p
 }
@@ -159,17 +163,22 @@ func (p *planner) next(o Observed) action {
 func (p *planner) watchAhead(o Observed) (ahead []*heldCopy) {
 	if o.CatchingUp {
 		p.progress(o.Now)
+		clear(p.fellShort)
 	}
 	for _, c := range p.copies {
 		lacked := o.Clock.Lacks(c.Clock)
 		if c.came.Before(o.Now) && lacked < c.lacked || o.CatchingUp {
 			c.nearer = o.Now
-			p.progress(o.Now)
+			if before, tried := p.fellShort[c.from]; !tried || lacked < before {
+				p.progress(o.Now)
+			}
 		}
 		c.lacked = lacked
 		useful := len(store.Intersect(c.Ranges, o.Holes)) > 0
 		if lacked > 0 && useful && o.Now.Sub(c.nearer) < p.rounds(hopelessRounds) {
 			ahead = append(ahead, c)
+		} else if lacked > 0 && useful {
+			p.fellShort[c.from] = lacked
 		}
 	}
 	return ahead
@@ -322,7 +331,9 @@ func (p *planner) judgeStuck(o Observed, ahead []*heldCopy) {
 			unheard++
 		}
 	}
-	hopeful := slices.ContainsFunc(ahead, func(c *heldCopy) bool { return o.Now.Sub(c.nearer) < p.rounds(stuckRounds) })
+	// A copy that has just come gives the clock time to move. That is bounded, since copies from several peers can take turns at being new.
+	hopeful := o.Now.Sub(p.progressed) < p.rounds(hopelessRounds) &&
+		slices.ContainsFunc(ahead, func(c *heldCopy) bool { return o.Now.Sub(c.nearer) < p.rounds(stuckRounds) })
 	switch {
 	case len(o.Linked) == 0 && len(o.Strangers) > 0:
 		p.progress(o.Now)

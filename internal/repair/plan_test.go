@@ -164,6 +164,31 @@ func TestACopyThatTheClockWillNeverCoverIsGivenUp(t *testing.T) {
 	}
 }
 
+// Each copy is fetched again when it is given up, so one or another is always fresh.
+func TestCopiesThatStayAheadDoNotPutOffNoGoodCopyForEver(t *testing.T) {
+	w := newWorld("a-c", clock(1, 1), clock(1, 1), map[causal.MemberID]*holder{2: whole(clock(100, 1))})
+	w.run(t, hopelessRounds/2)
+	w.holders[3], w.Linked = whole(clock(1, 100)), append(w.Linked, 3)
+	if w.run(t, 2*stuckRounds); !w.stuck {
+		t.Error("it still hopes, though its clock has never moved")
+	}
+}
+
+// West's edits keep coming, so the clock comes a little nearer to each new copy. East's never come.
+func TestOtherMembersEditsDoNotPutOffNoGoodCopyForEver(t *testing.T) {
+	peer := whole(nil)
+	w := newWorld("a-c", clock(1, 1), clock(1, 1), map[causal.MemberID]*holder{2: peer})
+	for n := range uint64(6 * hopelessRounds) {
+		if n == hopelessRounds/2 {
+			w.holders[3], w.Linked = peer, append(w.Linked, 3)
+		}
+		w.Clock, peer.clock = clock(1, n+1), clock(100, n+2)
+		if w.run(t, 1); n >= 2*hopelessRounds && !w.stuck {
+			t.Fatalf("it still hopes in round %d", n)
+		}
+	}
+}
+
 func TestNoGoodCopyIsSaidOnlyOfMembersThatHaveAnswered(t *testing.T) {
 	for name, c := range map[string]struct {
 		peers     []outcome

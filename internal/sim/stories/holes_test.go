@@ -244,3 +244,34 @@ func TestAStateDeltaBringsTheRosterAndTheDictionariesThatAreInItsSendersHole(t *
 		check(c, a.Clock().Total() < edits+20, "an idle cluster has made %d edits", a.Clock().Total()-edits)
 	})
 }
+
+// Each has edits that only a state delta can carry, so its copies are ahead of the others for as long as it withholds that.
+func TestDamagedMembersThatMeetOneByOneExchangeTheirSoundEdits(t *testing.T) {
+	t.Parallel()
+	const pairs = 4
+	sim.Run(t, sim.Config{Members: 2 * pairs, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		damaged, partners := c.Members[:pairs], c.Members[pairs:]
+		damaged[0].Put(wagon, "common", causal.Context{})
+		forgetLogs(c)
+		for i, m := range damaged {
+			isolate(c, m, partners[i])
+			fill(m, i*stocked, stocked)
+			c.Converge(m, partners[i])
+			c.Rounds(10)
+			c.Partition(m)
+			restart(c, m)
+			rotRecord(c, m, key(i*stocked+100))
+			scrub(c, m)
+		}
+		for meeting := 1; meeting < pairs; meeting++ {
+			for i, m := range damaged {
+				c.Net.Mend(m, damaged[i^meeting])
+			}
+			c.Rounds(5)
+		}
+		c.Await("the sound edits to spread", pairs*sim.ConvergeRounds, func() bool { return c.Level(damaged...) })
+		c.Heal()
+		c.Await("the damage to be repaired", pairs*sim.ConvergeRounds, func() bool { return c.Level() && every(c.Members, sound)() })
+		wantRepaired(c, 1+pairs*stocked)
+	})
+}
