@@ -62,6 +62,8 @@ func (f *Folder) checkServed() error {
 		}
 		f.nodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = why, nil })
 	}
+	// The count never falls, or a later image of the folder would pass for current after an earlier one had been tried.
+	f.nodeState.Change(func(s *nodestate.State) { s.Marker.Serial = max(s.Marker.Serial, found.serial) })
 	return err
 }
 

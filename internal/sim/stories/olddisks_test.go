@@ -391,6 +391,35 @@ func servedNote(c *sim.Cluster, m *sim.Member) string {
 	return files.PathJoin(files.PathDir(sim.DataDir), names[i])
 }
 
+// An operator tries one image of the volume, and then a later one, which is still old.
+func TestAVolumeThatIsRolledBackTwiceDoesNotAnswerWhileCutOff(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		settle(c)
+		images := []sim.Image{a.Disk.Image()}
+		c.Rounds(300)
+		images = append(images, a.Disk.Image())
+		a.Put(wagon, "x", causal.Context{})
+		c.Converge()
+		c.Partition(a)
+		for _, image := range images {
+			c.Must(a.Stop())
+			note := servedNote(c, a)
+			a.RollBack(image)
+			c.Must(a.Disk.FS().Rename(servedNote(c, a), note))
+			a.Start()
+			staysSilent(c, 10, a)
+		}
+		c.Heal()
+		c.Converge()
+		a.Want(wagon, "x")
+		c.Partition(a)
+		restart(c, a)
+		a.Want(wagon, "x")
+	})
+}
+
 // The data folder is a volume of its own, so the folder above it stays as it was.
 func TestAVolumeThatIsRolledBackDoesNotAnswerWhileCutOff(t *testing.T) {
 	t.Parallel()
