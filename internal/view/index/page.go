@@ -88,16 +88,18 @@ func (p *page) rest() error {
 
 func (p *page) hasAllItems() bool { return !p.q.counts() && len(p.answer.Items) >= max(p.q.Limit, 1) }
 
-// add puts a document in the answer if it matches. It counts only in the groups that the filter passes, unless that is nil.
-func (p *page) add(key string, doc *document.Document, filter func(selector.Term) bool) {
+// add puts a document in the answer if it matches. It counts only in the groups that an entry's term stands for.
+func (p *page) add(key string, doc *document.Document, entry selector.Term) {
 	const bytesPerWork = 128
 	p.work += max(documentWork, doc.Memory()/bytesPerWork)
 	switch q := p.q; {
 	case !q.Where.Matches(doc):
+	case q.Group != "" && !inexact(entry): // its group as of the first page, since no other entry would count it in a later one
+		*p.group(entry)++
 	case q.Group != "":
 		condition := q.Where.At(q.Group)
 		for _, t := range selector.Terms(doc.Field(q.Group)) {
-			if (condition == nil || condition.Admits(t)) && (filter == nil || filter(t)) {
+			if (condition == nil || condition.Admits(t)) && (entry == termAny || entry == clip(t)) {
 				*p.group(t)++
 			}
 		}
@@ -137,7 +139,7 @@ func (p *page) scan(keys store.Range) error {
 			return errPageFull
 		}
 		key := records.Key()
-		err := p.now.Merge(p.ctx, key, records.Peek(), func(doc *document.Document) { p.add(key, doc, nil) })
+		err := p.now.Merge(p.ctx, key, records.Peek(), func(doc *document.Document) { p.add(key, doc, termAny) })
 		if err = cmp.Or(records.Err(), err); err != nil {
 			return err
 		} else if err := p.pass([]byte(key)); err != nil {

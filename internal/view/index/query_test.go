@@ -135,6 +135,27 @@ func TestDocumentsThatMoveBetweenPagesComeOnce(t *testing.T) {
 	})
 }
 
+// The condition is outside the index, so each document is read as it is now.
+func TestADocumentThatChangesItsGroupBetweenPagesCountsOnce(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		d.fill(10)
+		d.declare("by-n", "/n")
+		d.indexes.ShrinkPages()
+		pages, err := indextest.Case{Where: `{"/n":{"$gte":0},"/digit":{"$gte":0}}`, Query: index.Query{Group: "/n"}}.Pages(
+			func(q index.Query) (index.Answer, error) {
+				defer d.patch("0009", `{"n":0}`)
+				return d.ask(q)
+			})
+		var counted int64
+		for _, count := range indextest.TallyOf(pages) {
+			counted += count
+		}
+		if must(t, err); counted != 10 || len(pages) < 2 {
+			t.Errorf("%d pages count %d of 10 documents, which have matched throughout", len(pages), counted)
+		}
+	})
+}
+
 func TestAQueryGoesOnElsewhereOnlyIfNothingCanHaveMoved(t *testing.T) {
 	withDepot(t, func(t *testing.T, d *depot) {
 		d.fill(30)

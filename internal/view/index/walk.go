@@ -134,7 +134,7 @@ func (w *walker) visit(entry, state []byte) error {
 		return errPageFull
 	case !w.certain:
 		stored := document.Prefix + string(key)
-		return pg.now.Document(pg.ctx, stored, func(doc *document.Document) { pg.add(stored, doc, w.standsFor) })
+		return pg.now.Document(pg.ctx, stored, func(doc *document.Document) { pg.add(stored, doc, w.groupTerm()) })
 	case w.count == nil && w.group >= 0:
 		w.count = pg.group(w.terms[w.group])
 	case w.count == nil:
@@ -160,9 +160,12 @@ func (w *walker) parseTerms(entry []byte) error {
 	return nil
 }
 
-// standsFor reports whether the entry in hand is the one that counts its document in the group of a value.
-func (w *walker) standsFor(value selector.Term) bool {
-	return w.group < 0 || w.terms[w.group] == termAny || w.terms[w.group] == clip(value)
+// groupTerm returns the term of the entry in hand for the field that the query groups by, or termAny if the index lacks that field.
+func (w *walker) groupTerm() selector.Term {
+	if w.group < 0 {
+		return termAny
+	}
+	return w.terms[w.group]
 }
 
 // isFirst reports whether the entry in hand is the least of its document's that may meet the conditions, among those of its group.
