@@ -352,12 +352,12 @@ func (r *reverts) salvage(members []*sim.Member) {
 			kept = side
 		}
 	}
+	differs := func(m *sim.Member) bool { return !slices.Contains(kept, m) && sameHeads(m, kept[0]) }
+	joined := r.reverted && slices.ContainsFunc(whole, differs) // which a member that is left out below does not show
 	if unmixed := slices.DeleteFunc(slices.Clone(kept), func(m *sim.Member) bool { return r.leftBranch(m, kept) }); len(unmixed) > 0 {
 		kept = unmixed
 	}
 	others := slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return slices.Contains(kept, m) })
-	differs := func(m *sim.Member) bool { return slices.Contains(whole, m) && sameHeads(m, kept[0]) }
-	joined := r.reverted && slices.ContainsFunc(others, differs)
 	if joined || slices.ContainsFunc(members, r.passedUnjudged) {
 		r.excuseEarlierLives()
 	}
