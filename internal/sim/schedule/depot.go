@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // reopenRounds is the wait for the next round, and the time that an opening takes.
@@ -45,6 +46,8 @@ type depot struct {
 	writing bool
 	awaited *expected // the write in flight
 	retries []*write
+	// mayRefuse are the keys that a state delta has had cause to make holes of here.
+	mayRefuse []store.Range
 }
 
 // pinned is a client that always sends its latest session.

@@ -14,7 +14,6 @@ import (
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/oracle"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/store"
 )
 
 // trimRounds is how long trimming may take once all are level: a lease's grace,
@@ -32,15 +31,14 @@ type play struct {
 	nodes    []*node.Node // every run so far
 	reverts  *reverts     // nil unless the schedule has them
 
-	mu           sync.Mutex // guards all below, and the depots
-	depots       []*depot
-	oracle       *oracle.Oracle
-	contexts     map[string][]causal.Context // all that were ever given out, by key
-	chores       []chore
-	stable       causal.Clock  // the join of every watermark so far
-	rotted       bool          // some disk has broken its word
-	lastingHoles []store.Range // that some member has had no good copy of
-	reached      Tally
+	mu       sync.Mutex // guards all below, and the depots
+	depots   []*depot
+	oracle   *oracle.Oracle
+	contexts map[string][]causal.Context // all that were ever given out, by key
+	chores   []chore
+	stable   causal.Clock // the join of every watermark so far
+	rotted   bool         // some disk has broken its word
+	reached  Tally
 }
 
 // Play runs the schedule, fails t if a promise is broken, and returns how often

@@ -132,18 +132,27 @@ func (p *planner) startFull(at time.Duration, w who) {
 }
 
 // watchLocality checks that holes spread only as the last way. A member whose disk has kept its word refuses
-// only keys that a member with a rotten disk has refused, after saying that it has no good copy.
+// only keys of which another has said that it has no good copy, while that one held edits which this member lacked.
 func (p *play) watchLocality() {
 	if !p.rotted {
 		return
 	}
-	for _, d := range p.depots {
-		if d.rots > 0 && d.Up() && len(d.Node().Damaged()) > 0 && hasNoGoodCopy(d.Member) {
-			p.lastingHoles = store.Union(slices.Concat(p.lastingHoles, d.Node().Damaged()))
+	for _, sender := range p.depots {
+		if !sender.Up() || len(sender.Node().Damaged()) == 0 || !hasNoGoodCopy(sender.Member) {
+			continue
+		}
+		holes := sender.Node().Damaged()
+		if sender.rots == 0 {
+			holes = store.Intersect(holes, sender.mayRefuse)
+		}
+		for _, d := range p.depots {
+			if !d.Up() || len(d.Node().Replica().Origins().With(d.Clock()).Lacking(sender.Clock())) > 0 || !d.Node().Ready() {
+				d.mayRefuse = store.Union(slices.Concat(d.mayRefuse, holes))
+			}
 		}
 	}
 	for _, d := range p.depots {
-		if d.rots == 0 && d.Up() && len(store.Subtract(d.Node().Damaged(), p.lastingHoles)) > 0 {
+		if d.rots == 0 && d.Up() && len(store.Subtract(d.Node().Damaged(), d.mayRefuse)) > 0 {
 			p.fail("%s refuses %q for another member's damage", d, d.Node().Damaged())
 		}
 	}
