@@ -15,10 +15,14 @@ import (
 // forkRounds is how long a fork is remembered after it last showed.
 const forkRounds = 60
 
+// keeperRounds is how long a state delta waits for the keepers of hashes. A call on a slow line takes several round trips.
+const keeperRounds = 3
+
 // newGuard returns the judge of whether this member and a peer mean the same edits by their dots.
 func (g *Gossip) newGuard() *fork.Guard {
 	return fork.NewGuard(fork.Options{
-		Replica: g.Replica, NodeState: g.NodeState, Memory: forkRounds * g.Round, NotResumed: g.NotResumed, Keepers: g.keepers,
+		Replica: g.Replica, NodeState: g.NodeState, Memory: forkRounds * g.Round, NotResumed: g.NotResumed,
+		Keepers: g.keepers, AskKeepers: g.AskKeepers, Patience: keeperRounds * g.Round,
 		OnFork: func(f fork.Fork) {
 			g.Counters.Forks.Add(1)
 			g.Logger.Error("a member has used its dots twice, so a link is refused",

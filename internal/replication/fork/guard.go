@@ -7,6 +7,7 @@ package fork
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -35,6 +36,10 @@ type Options struct {
 	NotResumed []causal.Dot
 	// Keepers returns the other members that keep a member's hashes.
 	Keepers func(causal.MemberID) []causal.MemberID
+	// AskKeepers has those of them that hold the branch of one head judge earlier heads of its origin.
+	AskKeepers func(ctx context.Context, branch causal.Head, heads []causal.Head) []causal.Finding
+	// Patience is how long a state delta waits for that, since a keeper may be away.
+	Patience time.Duration
 	// OnFork is told of a fork that was not remembered.
 	OnFork func(Fork)
 	// OnWentBack is told each time that a link is refused for this member's own edits. It must end the other links.

@@ -317,3 +317,39 @@ func TestALogFromBeforeAGiveUpStillListsWhatTheEmptiedRangeHad(t *testing.T) {
 		check(c, slices.Equal(c.GiveUp(a).Values(key(stocked/2)), want), "the write is not listed")
 	})
 }
+
+// The sender got its branch by a state delta, and so has no hashes. A member that has them can be called, and has no link yet.
+func TestAStateDeltaJoinsNoBranchesThatAKeeperInReachCanTellApart(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		machine, holder, keeper := abc(c)
+		sender := c.Members[3]
+		machine.Put(wagon, "common", causal.Context{})
+		settle(c)
+		isolate(c, machine, holder)
+		c.Partition(sender)
+		snapshot := machine.Snapshot()
+		machine.Put("first", "x", causal.Context{})
+		c.Converge(machine, holder)
+		c.Partition(holder)
+		machine.Revert(snapshot)
+		machine.Put("second", "x", causal.Context{})
+		c.Net.Mend(machine, keeper)
+		fill(machine, 0, stocked)
+		c.Converge(machine, keeper)
+		c.Rounds(10)
+		c.Partition(machine)
+		c.Net.Mend(sender, keeper)
+		c.Converge(sender, keeper)
+
+		c.Net.Shape(holder, sender, 20*time.Millisecond, 0)
+		c.Net.Mend(holder, sender)
+		for began := time.Now(); holder.Node().Replica().Transfers().Incoming() == nil; c.Sleep(time.Millisecond) {
+			check(c, time.Since(began) < sim.ConvergeRounds*c.Config.Round, "it asks for no state delta")
+		}
+		c.Net.Mend(holder, keeper)
+		c.Rounds(sim.ConvergeRounds)
+		check(c, len(holder.Values("first")) == 1 && len(holder.Values(key(stocked-1))) == 0, "it has joined the two branches")
+		check(c, has(holder, "dots_used_twice"), "it reports no fork")
+	})
+}
