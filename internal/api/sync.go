@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,13 +12,15 @@ import (
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/engine"
 )
 
 var syncType = []string{wire.ContentType}
 
 // readSync reads a binary request of the edge protocol, and holds room for so many times its size.
 func readSync[T any](c *call, copies int, parse func([]byte) (T, error)) (request T, err error) {
-	if err := c.checkEncoding(); err != nil {
+	// As for any client, that waits until a member which has just started has asked its peers about its disk.
+	if err := cmp.Or(c.checkEncoding(), c.node.CheckSession(engine.Session{})); err != nil {
 		return request, err
 	}
 	body := bufio.NewReader(http.MaxBytesReader(c.w, c.r.Body, wire.RequestBytesMax+1<<20))
