@@ -110,6 +110,12 @@ func (e *Edge) noteCommit(b *db.Batch, next *state, c wire.Commit) error {
 	next.cursor = cursor{c.Position, time.Now().Add(-time.Duration(c.LagMS) * time.Millisecond)}
 	next.cursor.save(b)
 	receipts := c.Receipts.Clone()
+	if c.Install { // a stream of which every member has lost some, as when all are restored, would hold up any later write
+		maps.DeleteFunc(e.open, func(_ lane, last causal.Dot) bool {
+			missing := causal.Dot{Origin: last.Origin, Counter: receipts[last.Origin] + 1}
+			return missing.Counter <= last.Counter && !next.outbox.holds(missing)
+		})
+	}
 	for id, s := range next.outbox {
 		if c.Install {
 			receipts[id] = max(receipts[id], s.released) // whatever the parent lacks is pending again

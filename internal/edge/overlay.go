@@ -70,7 +70,7 @@ func find(r causal.Record, dot causal.Dot) *causal.Version {
 
 // over returns the record that clients are shown, given the view's by name. value returns that of a pending write.
 func (o overlay) over(view causal.Record, outbox streams, value func(label causal.Dot) ([]byte, error)) (_ causal.Record, err error) {
-	if len(o.last) == 0 {
+	if !slices.ContainsFunc(o.last.Dots(), outbox.pending) {
 		return view, nil
 	}
 	shown := causal.Record{Header: causal.Header{Bans: view.Bans, Sums: view.Sums.Join(o.kept.Sums), Offsets: view.Offsets.Join(o.kept.Offsets)}}

@@ -67,6 +67,16 @@ for (const [seed, history] of Histories.entries()) {
 const refusals = ["bad_request", "context_required", "not_a_counter", "not_comparable"];
 assert.deepEqual(reached, new Set([...refusals, "bans", "conflicts", "offsets", "sums", "thins", "versions"]));
 
+// A home would make these wait for good.
+const [key, dot] = ["\x01stock", { origin: "f000000000000001", counter: 2 }];
+const signature = { label: { origin: "f000000000000002", counter: 1 }, time: 0, author: "" };
+const sum = (path) => ({ path, dot, amount: 1n, time: 0, author: "" });
+const full = Array.from({ length: 8000 }, (_, i) => sum(`/${i}`.padEnd(1000, "x")));
+const increment = { key, value: '{"n":{"$inc":1}}' };
+assert.throws(() => judge(increment, { ...nothing, sums: full, offsets: full }, signature, now), { code: "too_large" });
+const otherLife = encodeContext(contextOf({ ...nothing, sums: [sum("/n")] }), key, now);
+assert.deepEqual(judge({ key, context: otherLife }, nothing, signature, now).write.offsets, []);
+
 for (const [patch, code] of Object.entries(Patches)) {
   if (code) assert.throws(() => parsePatch(patch), { code }, patch.slice(0, 100));
   else parsePatch(patch);

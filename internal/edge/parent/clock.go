@@ -29,11 +29,11 @@ func (p *Parent) awaitClock(ctx context.Context, clock causal.Clock) (lost bool,
 		unasked := lacking.Of(func(m causal.MemberID) bool { return !answered[m] })
 		if len(unasked) > 0 && time.Now().After(askAt) {
 			member := unasked.Dots()[0].Origin.Member()
-			if has, err := p.survivors(patient, member, lacking.OfMember(member)); err != nil {
+			if a, err := p.survivors(patient, member, lacking.OfMember(member)); err != nil {
 				askAt = time.Now().Add(askAfter)
 			} else {
 				answered[member] = true
-				lost = lower(surviving, lacking.OfMember(member), has) || lost
+				lost = lower(surviving, lacking.OfMember(member), a.Survivors) || lost
 				lacking.Meet(surviving)
 			}
 		}
@@ -63,33 +63,36 @@ func (p *Parent) behind(lacking causal.Clock) error {
 	return refuse(Behind, "%s lacks edits that the edge has seen, made at %.500s", p.r.Roster().Name(p.self), strings.Join(slices.Compact(names), ", "))
 }
 
-// survivors returns as much of some edits of one member as survives anywhere.
-func (p *Parent) survivors(ctx context.Context, member causal.MemberID, edits causal.Clock) (causal.Clock, error) {
+// survivors asks how much of some edits of one member survives anywhere.
+func (p *Parent) survivors(ctx context.Context, member causal.MemberID, edits causal.Clock) (answer, error) {
 	if acting := actingFor(p.r.Roster(), member); acting != p.self {
-		answer, err := p.ask(ctx, acting, question{Member: member, Edits: edits})
-		return answer.Survivors, err
+		return p.ask(ctx, acting, question{Member: member, Edits: edits})
 	}
 	return p.ownSurvivors(member, edits)
 }
 
-func (p *Parent) ownSurvivors(member causal.MemberID, edits causal.Clock) (causal.Clock, error) {
+func (p *Parent) ownSurvivors(member causal.MemberID, edits causal.Clock) (answer, error) {
 	if err := p.checkActsFor(member); err != nil {
-		return nil, err
+		return answer{}, err
 	}
-	has := causal.Clock{}
-	p.inspect(func(cover causal.Cover) {
-		for origin, n := range edits {
-			has.Raise(causal.Dot{Origin: origin, Counter: min(n, cover.Last(origin))})
-		}
+	has, cover := causal.Clock{}, p.cover()
+	for origin, n := range edits {
+		has.Raise(causal.Dot{Origin: origin, Counter: min(n, cover.Last(origin))})
+	}
+	return answer{Survivors: has, Running: p.r.Origin()}, nil
+}
+
+func (p *Parent) lacking(clock causal.Clock) causal.Clock {
+	if len(clock) == 0 {
+		return nil
+	}
+	return p.cover().Lacking(clock)
+}
+
+// cover returns a copy, since an edge's clock may be of any size and must not hold up this member's writers.
+func (p *Parent) cover() (cover causal.Cover) {
+	p.r.Inspect(func(clock causal.Clock) {
+		cover = causal.Cover{Clock: clock.Clone(), Retired: p.r.Store().Retirements()}
 	})
-	return has, nil
-}
-
-func (p *Parent) lacking(clock causal.Clock) (lacking causal.Clock) {
-	p.inspect(func(cover causal.Cover) { lacking = cover.Lacking(clock) })
-	return lacking
-}
-
-func (p *Parent) inspect(look func(causal.Cover)) {
-	p.r.Inspect(func(clock causal.Clock) { look(causal.Cover{Clock: clock, Retired: p.r.Store().Retirements()}) })
+	return cover
 }

@@ -16,13 +16,13 @@ const batchBytesMax = 28 << 20
 
 // draft turns an operation into a batch that lacks only its dots. It needs no lock: an operation replaces only the
 // versions that it names, so an edit that is delivered meanwhile is simply concurrent with it.
-func (p *Parent) draft(op wire.Op, by causal.Byline) (*causal.Batch, error) {
+func (p *Parent) draft(op wire.Op, by causal.Byline, ended map[causal.Origin]bool) (*causal.Batch, error) {
 	encoder := p.r.Dictionaries().Values().Encoder()
 	batch := &causal.Batch{Author: by.Encode(), Needs: encoder.Needs}
 	for _, w := range op.Writes {
 		var e causal.Edit
 		err := p.withRecord(w.Key, func(record store.Record) (err error) {
-			e, err = p.draftEdit(w, by, record)
+			e, err = p.draftEdit(w, by, record, ended)
 			return err
 		})
 		if err != nil {
@@ -39,8 +39,9 @@ func (p *Parent) draft(op wire.Op, by causal.Byline) (*causal.Batch, error) {
 }
 
 // draftEdit returns a write's edit, without its value. Even one that only increments leaves a version, so that state deltas find the record.
-func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record) (causal.Edit, error) {
+func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, ended map[causal.Origin]bool) (causal.Edit, error) {
 	versions := record.Cursor()
+	w.Offsets = withinSums(w.Offsets, versions.Header.Sums, ended)
 	effect, err := w.Effect()
 	kernel, drafting := causal.NewDraft(causal.Context{}, &versions.Header, p.r.StableFrontier(), 0)
 	if err = cmp.Or(err, drafting); err != nil {
@@ -76,6 +77,9 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record) 
 	e := causal.Edit{Key: w.Key, Tombstone: effect.Tombstone(), Awaits: kernel.Awaits(), Contested: kept > 0 || live > 1}
 	if document.IsKey(w.Key) {
 		e.Carried, e.Offsets = effect.Counts(&versions.Header, by, time.Now().UnixMilli())
+		if outgrows(&versions.Header, e) {
+			return causal.Edit{}, wait(fmt.Sprintf("%s adds to a document that has too many running sums", by.Label))
+		}
 		kernel.AwaitIncrements(e.Offsets)
 		e.Awaits, e.Contested = kernel.Awaits(), p.mayConflict(w, by, record)
 	}

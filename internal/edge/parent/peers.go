@@ -24,9 +24,10 @@ type question struct {
 }
 
 type answer struct {
-	Pushed    wire.Pushed  `json:"pushed"`
-	Survivors causal.Clock `json:"survivors"`
-	Refusal   *Refusal     `json:"refusal"`
+	Pushed    wire.Pushed   `json:"pushed"`
+	Survivors causal.Clock  `json:"survivors"`
+	Running   causal.Origin `json:"running"` // with Survivors: the origin of the answerer's next edit
+	Refusal   *Refusal      `json:"refusal"`
 }
 
 func (p *Parent) ask(ctx context.Context, member causal.MemberID, q question) (a answer, _ error) {
@@ -60,8 +61,7 @@ func (p *Parent) answer(ctx context.Context, asked []byte) (a answer, err error)
 	if err := r.Done(); err != nil {
 		return a, err
 	} else if len(q.Push) == 0 {
-		a.Survivors, err = p.ownSurvivors(q.Member, q.Edits)
-		return a, err
+		return p.ownSurvivors(q.Member, q.Edits)
 	}
 	push, err := wire.ParsePush(q.Push)
 	if err == nil {

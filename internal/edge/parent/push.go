@@ -72,8 +72,12 @@ func awaited(push wire.Push, i int, members *roster.Roster) causal.Clock {
 		labels.Raise(label)
 	}
 	for _, w := range push.Ops[i].Writes {
-		for _, name := range w.Names() {
-			if _, isDot := members.Member(name.Origin.Member()); !isDot {
+		names := w.Names()
+		for _, offset := range w.Offsets {
+			names = append(names, offset.Dot)
+		}
+		for _, name := range names {
+			if isLabel(members, name.Origin) {
 				labels.Raise(name)
 			}
 		}
@@ -94,8 +98,9 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 	} else if _, err := p.awaitClock(ctx, push.Clock); err != nil {
 		return pushed, err
 	}
+	ended, err := p.endedOrigins(ctx, push)
 	for i, until := 0, time.Now().Add(receiptPatience); i < len(push.Ops) && err == nil; i++ {
-		err = p.makeOne(ctx, edge, push, i, until)
+		err = p.makeOne(ctx, edge, push, i, ended, until)
 	}
 	if why, waits := errors.AsType[wait](err); waits {
 		pushed.Waiting = string(why)
@@ -110,10 +115,10 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 	return pushed, err
 }
 
-func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int, until time.Time) error {
+func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int, ended map[causal.Origin]bool, until time.Time) error {
 	for labels := awaited(push, i, p.r.Roster()).Dots(); ; {
 		var err error
-		if labels, err = p.tryToMake(ctx, edge, push, i, labels); len(labels) == 0 || err != nil {
+		if labels, err = p.tryToMake(ctx, edge, push, i, ended, labels); len(labels) == 0 || err != nil {
 			return err
 		} else if time.Now().After(until) || !signal.Sleep(ctx, pollEvery) {
 			return wait(fmt.Sprintf("%s follows or replaces %s, which has not reached %s", push.Label(i), labels[0], p.r.Roster().Name(p.self)))
@@ -121,8 +126,31 @@ func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int
 	}
 }
 
+// unmade returns some labels that an operation awaits, from the first that has not been made.
+// One that the operation's records show has been, even if its receipt was damaged and given up.
+func (p *Parent) unmade(op wire.Op, labels []causal.Dot) ([]causal.Dot, error) {
+	for looked := false; len(labels) > 0; {
+		other, _, err := p.receipt(labels[0].Origin)
+		if err == nil && other.Made >= labels[0].Counter {
+			labels = labels[1:]
+			continue
+		} else if err != nil || looked {
+			return labels, err
+		}
+		rest := causal.Clock{}
+		for _, label := range labels {
+			rest.Raise(label)
+		}
+		if rest, err = p.beyondRecords(op, rest); err != nil {
+			return nil, err
+		}
+		labels, looked = rest.Dots(), true
+	}
+	return nil, nil
+}
+
 // tryToMake makes an operation, unless that has been made or some labels have not. It returns those from the first that has not.
-func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i int, labels []causal.Dot) ([]causal.Dot, error) {
+func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i int, ended map[causal.Origin]bool, labels []causal.Dot) ([]causal.Dot, error) {
 	lock := p.streams[uint64(push.Stream)%uint64(len(p.streams))]
 	if err := lock.LockContext(ctx); err != nil {
 		return nil, err
@@ -143,13 +171,11 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 	case outOfOrder:
 		return nil, wait(fmt.Sprintf("operation %d of stream %s comes first", last.Made+1, push.Stream))
 	}
-	for ; len(labels) > 0; labels = labels[1:] {
-		if other, _, err := p.receipt(labels[0].Origin); err != nil || other.Made < labels[0].Counter {
-			return labels, err
-		}
+	if labels, err = p.unmade(push.Ops[i], labels); len(labels) > 0 || err != nil {
+		return labels, err
 	}
 	by := causal.Byline{Name: push.Ops[i].Author, Edge: edge, Label: push.Label(i)}
-	batch, err := p.draft(push.Ops[i], by)
+	batch, err := p.draft(push.Ops[i], by, ended)
 	if err != nil {
 		return nil, err
 	}

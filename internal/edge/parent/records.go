@@ -34,6 +34,27 @@ func (p *Parent) read(key string) (whole causal.Record, err error) {
 	return whole, err
 }
 
+// beyondRecords returns those of some names that are later than every version and sum of their origin in an operation's records.
+func (p *Parent) beyondRecords(op wire.Op, names causal.Clock) (causal.Clock, error) {
+	held := causal.Clock{}
+	for i := 0; i < len(op.Writes) && len(names) > 0; i++ {
+		err := p.withRecord(op.Writes[i].Key, func(record store.Record) error {
+			versions := record.Cursor()
+			for _, sum := range versions.Header.Sums {
+				held.Raise(sum.Dot)
+			}
+			for v := range versions.All() {
+				held.Raise(v.Name())
+			}
+			return versions.Err()
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return names.Beyond(held), nil
+}
+
 // decoded returns copies of the live versions, with their values out of their envelopes, since an edge gets no dictionary.
 // It leaves out one that no member can decode, so that one bad key does not stop all of an edge's.
 func (p *Parent) decoded(versions []causal.Version) (live []causal.Version, _ error) {

@@ -1,11 +1,15 @@
 package edges_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim"
@@ -133,5 +137,95 @@ func TestAnEdgeHearsNothingOfAnotherWhoseStreamsHaveTheSameTag(t *testing.T) {
 		c := y.crew(other.Client())
 		_, err := c.Put(c.ctx, "yard/1", nil, "", client.IdempotencyKey("job-1"))
 		c.must(err)
+	})
+}
+
+func TestAnEdgeGoesOnAfterTheWholeClusterIsRestored(t *testing.T) {
+	story(t, func(y yard) {
+		q, idle := y.atQuarry(), y.AddEdge("siding", held, y.a)
+		q.add(1)
+		y.settle()
+		backup := y.a.Backup()
+		q.add(10)
+		y.crew(idle.Client()).put(wagon, "after the backup", "")
+		y.settle()
+		y.quarry.Reach()
+		q.patch(stock, `{"n":500}`, q.doc(stock).Context)
+		q.add(100)
+
+		for _, m := range y.Members {
+			m.PowerCut()
+		}
+		for _, m := range y.Members {
+			m.Restore(backup)
+			m.Options.AcceptStaleData = true
+			m.Start()
+		}
+		y.quarry.Reach(y.a)
+		y.Rounds(60)
+		y.atQuarry().put("wagon/8", "free", "")
+		y.crew(idle.Client()).put(wagon, "free", "")
+		y.Rounds(5)
+		y.at(y.b).want("wagon/8", "free")
+		y.at(y.b).want(wagon, "free")
+
+		outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir)
+		y.Must(err)
+		defer outbox.Close()
+		y.Must(outbox.Unblock())
+		y.quarry.Await("send its writes", func(s edge.SyncStatus) bool { return s.Pending == 0 })
+		y.atQuarry().wantCount(600)
+		y.settle()
+		y.at(y.b).wantCount(600)
+	})
+}
+
+func TestAnOfflineSetReplacesALostIncrementThatIsSalvagedLater(t *testing.T) {
+	story(t, func(y yard) {
+		q := y.atQuarry()
+		y.Partition(y.a)
+		y.at(y.a).add(7)
+		y.Rounds(3)
+		y.quarry.Reach()
+		q.patch(stock, `{"n":100}`, q.doc(stock).Context)
+		y.at(y.a).add(1)
+		folder := y.a.SetAside()
+		y.Net.Reset(y.a, y.b)
+		y.Net.Reset(y.a, y.c)
+		y.Heal()
+		y.quarry.Reach(y.a)
+		y.settle()
+		y.b.Salvage(folder)
+		y.settle()
+		y.at(y.c).wantCount(101)
+		y.atQuarry().wantCount(101)
+	})
+}
+
+func TestAResumeTellsNothingOfAnotherEdgesStreams(t *testing.T) {
+	story(t, func(y yard) {
+		q := y.atQuarry()
+		written, err := q.Put(q.ctx, wagon, nil, "")
+		q.must(err)
+		label, err := causal.ParseDot(written.Dot)
+		q.must(err)
+		y.settle()
+		request := wire.Pull{Prefixes: wire.Prefixes{"yard/"}, Streams: []causal.Origin{label.Origin}}
+		for range 2 { // a comparison, and then a resume
+			var answer bytes.Buffer
+			ctx, cancel := context.WithTimeout(q.ctx, time.Second)
+			_ = y.a.Node().Parent().Pull(ctx, &token.Grant{Name: "siding", Prefixes: request.Prefixes}, &request, busyLine{&answer, func() {}})
+			cancel()
+			frames, err := wire.NewReader(&answer)
+			for q.must(err); err == nil; {
+				var frame wire.Frame
+				switch frame, err = frames.Next(); frame := frame.(type) {
+				case wire.Commit:
+					request.Position = frame.Position
+				case wire.Stable:
+					y.T.Errorf("the siding is told of %v", frame)
+				}
+			}
+		}
 	})
 }

@@ -1,11 +1,23 @@
 // Judges a write against its record as a member would, since its home can no longer refuse it.
+import { byteLength } from "./codec.js";
 import { blind, type Context, contextOf, decodeContext, type Moment } from "./context.js";
 import { layOver, type Signature, type Write } from "./effect.js";
 import { competes, type Field, fieldsMax, isExtreme, parsePatch, Scope } from "./fields.js";
 import { type Intent, valueBytesMax } from "./intent.js";
 import { Merged, type Node } from "./merge.js";
 import { fits64Bits, integer, sameType } from "./order.js";
-import { type Count, Counts, clientKey, compareDots, type Dot, isDoc, nameOf, type Stored, spell } from "./record.js";
+import {
+  type Count,
+  Counts,
+  clientKey,
+  compareDots,
+  type Dot,
+  isDoc,
+  isLabel,
+  nameOf,
+  type Stored,
+  spell,
+} from "./record.js";
 import { refusal } from "./refusal.js";
 import { etagOf } from "./show.js";
 import { thin } from "./thin.js";
@@ -13,6 +25,8 @@ import { thin } from "./thin.js";
 // How many values a key or a field may have, and how large a key's may be together, as at a small member.
 const siblingsMax = 1024;
 const siblingBytesMax = 8 << 20;
+/** The size of a counter table from which a member adds no running sum to it. */
+const tableBytesMax = 16 << 20;
 
 export interface Verdict {
   write: Write;
@@ -37,7 +51,7 @@ export function judge(intent: Intent, before: Stored, signature: Signature, now:
     const fields = parsePatch((value as string | undefined) ?? "null");
     const scope = new Scope(fields);
     checkStandIns(standIns, scope);
-    if (context) write.offsets = offsetsOf(context, scope, new Counts(before.offsets));
+    if (context) write.offsets = offsetsOf(context, scope, before);
     const seen = context && new Set(write.replaces.map(spell));
     for (const field of fields) checkField(field, merged.nodes.get(field.path), seen);
     const thinning = thin(fields, merged, seen);
@@ -47,6 +61,7 @@ export function judge(intent: Intent, before: Stored, signature: Signature, now:
   const after = layOver(before, write, signature);
   if (merged) checkDocumentSize(merged, new Merged(after));
   else checkSiblings(before, after);
+  if (after.sums.length > before.sums.length) checkTableSize(before);
   const answer = { ...answerTo(context ?? blind, before, after, signature.label), standIns: [...standIns] };
   return { write, after, answer };
 }
@@ -72,14 +87,18 @@ function stillIn(record: Stored, names: Dot[]): Dot[] {
 }
 
 /** Returns how much of each running sum a write replaces, which must be just what its context had seen. */
-function offsetsOf(context: Context, scope: Scope, offsets: Counts): Count[] {
+function offsetsOf(context: Context, scope: Scope, record: Stored): Count[] {
+  const [sums, offsets] = [new Counts(record.sums), new Counts(record.offsets)];
   const replaced = (count: Count) => scope.covers(count.path) && !offsets.covers(count);
   const mixed = context.mixed.find(replaced);
   if (mixed) {
     const why = `the context's increment of "${mixed.path}" went into one sum with others that it has not seen`;
     throw refusal("context_required", `${why}: read the document again`);
   }
-  return context.counts.filter(replaced);
+  // A context from before a restore may name an operation that nobody has, and for which the home would wait.
+  const shown = (count: Count) =>
+    !isLabel(count.dot) || sums.covers(count) ? count : (sums.find(count.path, count.dot.origin) ?? []);
+  return context.counts.flatMap(shown).filter(replaced);
 }
 
 /** `seen` has the names that the context has seen, and is undefined if the write has no context. */
@@ -133,6 +152,14 @@ function checkDocumentSize(was: Merged, is: Merged): void {
   if (after.fields > Math.max(before.fields, fieldsMax) || after.bytes > Math.max(before.bytes, valueBytesMax)) {
     throw refusal("too_large", `a document may have at most ${fieldsMax} fields and ${valueBytesMax} bytes`);
   }
+}
+
+function checkTableSize({ sums, offsets }: Stored): void {
+  const countBytes = 80;
+  const bytes = (counts: Count[]) =>
+    counts.reduce((sum, { path }, i) => sum + countBytes + (path === counts[i - 1]?.path ? 0 : byteLength(path)), 0);
+  if (bytes(sums) + bytes(offsets) > tableBytesMax)
+    throw refusal("too_large", "the document has too many running sums; move its fields to a new document");
 }
 
 function checkSiblings(before: Stored, after: Stored): void {

@@ -144,6 +144,18 @@ export async function nextOperations(
   return operationsOf(tx, stream, after, through);
 }
 
+/** Returns where the oldest pending operation is. It follows no other pending one, though it may be in a later stream. */
+export async function firstPending(
+  tx: Transaction,
+): Promise<{ stream: string; home: number; after: number } | undefined> {
+  const firsts = [...tx.head.streams].map(async ([id, stream]) => {
+    const after = madeThrough(stream);
+    const places = await placesOf(tx, id, after, after + 1);
+    return places.map(([sequence]) => ({ sequence, stream: id, home: stream.home, after }));
+  });
+  return (await Promise.all(firsts)).flat().sort((a, b) => a.sequence - b.sequence)[0];
+}
+
 /** Returns the age of the oldest pending operation, or 0 if there is none. */
 export async function oldestPendingMs(tx: Transaction): Promise<number> {
   const firsts = [...tx.head.streams].map(([id, stream]) =>

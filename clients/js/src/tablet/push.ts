@@ -50,7 +50,8 @@ export async function push(
     const next = await nextOperations(tx, stream, after, count, pushBytes);
     if (next.length === 0) return undefined;
     const operations = next.filter(({ installs }) => installs === next[0].installs);
-    return { home, operations, unblock, clock: await clockOf(tx, next[0], (await readProgress(tx)).clock) };
+    const oldest = after === tx.head.streams.get(stream)?.dropped;
+    return { home, operations, unblock, oldest, clock: await clockOf(tx, next[0], (await readProgress(tx)).clock) };
   });
   if (!request) return { made: after };
   const body = encodePush(request);

@@ -82,6 +82,11 @@ export function compareDots(a: Dot, b: Dot): number {
   return compareText(a.origin, b.origin) || a.counter - b.counter;
 }
 
+/** A stream has its highest bit set, and a member's origin has not. */
+export function isLabel({ origin }: Dot): boolean {
+  return origin >= "8";
+}
+
 /** Spells a dot as the API does. */
 export function spell(dot: Dot): string {
   return `${dot.origin.replace(/^0+/, "")}-${dot.counter}`;

@@ -21,6 +21,8 @@ export interface Push {
   /** Consecutive ones of a stream, and at least one. */
   operations: Operation[];
   unblock: boolean;
+  /** No earlier operation of the stream is left in the outbox. */
+  oldest?: boolean;
 }
 
 class RequestWriter extends Writer {
@@ -63,9 +65,9 @@ export function encodePull({ prefixes, clock, streams, position, hashes }: Pull)
   return w.written();
 }
 
-export function encodePush({ home, clock, operations, unblock }: Push): Uint8Array<ArrayBuffer> {
+export function encodePush({ home, clock, operations, unblock, oldest }: Push): Uint8Array<ArrayBuffer> {
   const first = operations[0].label;
-  const w = new RequestWriter().uint(protocolVersion).uint(unblock ? 1 : 0);
+  const w = new RequestWriter().uint(protocolVersion).uint((unblock ? 1 : 0) | (oldest ? 2 : 0));
   w.u64(first.origin).uint(home).clock(clock).uint(first.counter);
   return w.list(operations, (operation) => w.operation(operation)).written();
 }

@@ -9,7 +9,15 @@ import type { Hello } from "./frames.js";
 import { type Call, checkAuthor, intentsOf, keysMax, recordKey } from "./intent.js";
 import { Link, type Token } from "./link.js";
 import { Merged } from "./merge.js";
-import { closeStreams, countPending, enqueue, isPending, madeThrough, oldestPendingMs, type Queued } from "./outbox.js";
+import {
+  closeStreams,
+  countPending,
+  enqueue,
+  firstPending,
+  isPending,
+  oldestPendingMs,
+  type Queued,
+} from "./outbox.js";
 import { holds, minimal, samePrefixes } from "./prefixes.js";
 import { push } from "./push.js";
 import { documents, Reads, values } from "./reads.js";
@@ -172,13 +180,8 @@ export class Tablet {
 
   /** Has the oldest pending save made without waiting for another edge's write that it replaces, if that edge has died. */
   async unblock({ signal = new AbortController().signal }: ReadOptions = {}): Promise<void> {
-    const { streams } = await this.#db.read(({ head }) => head);
-    for (const [id, stream] of streams) {
-      const after = madeThrough(stream);
-      if (after === stream.last) continue;
-      await push(this.#db, this.#link(), { stream: id, home: stream.home, after, count: 1, unblock: true }, signal);
-      return;
-    }
+    const first = await this.#db.read(firstPending);
+    if (first) await push(this.#db, this.#link(), { ...first, count: 1, unblock: true }, signal);
   }
 
   /** Reads a document. One that does not exist is not an error: its `doc` is null. */

@@ -1,0 +1,74 @@
+package parent
+
+import (
+	"context"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/roster"
+)
+
+// An offset hides all of an origin's increments up to its dot. A member takes its clients' offsets from signed contexts, but an
+// edge's are only its word. So a home lets none run ahead of its sum, where it would hide increments that are yet to be made.
+// The exception is an origin that has ended: its lost increments may still be salvaged, and the edge may have seen them.
+
+// endedOrigins returns those of the members' origins at which a push's offsets are ahead, and that will make no more edits.
+func (p *Parent) endedOrigins(ctx context.Context, push wire.Push) (map[causal.Origin]bool, error) {
+	members, running, ended := p.r.Roster(), map[causal.MemberID]causal.Origin{}, map[causal.Origin]bool{}
+	for _, op := range push.Ops {
+		named := causal.Clock{}
+		for _, w := range op.Writes {
+			for _, c := range w.Offsets {
+				if !isLabel(members, c.Dot.Origin) {
+					named.Raise(c.Dot)
+				}
+			}
+		}
+		ahead, err := p.beyondRecords(op, p.lacking(named))
+		if err != nil {
+			return nil, err
+		}
+		for origin := range ahead {
+			if _, asked := running[origin.Member()]; !asked {
+				a, err := p.survivors(ctx, origin.Member(), nil)
+				if err != nil {
+					return nil, err
+				}
+				running[origin.Member()] = a.Running
+			}
+			ended[origin] = origin != running[origin.Member()]
+		}
+	}
+	return ended, nil
+}
+
+// isLabel reports whether the names with some origin are those of an edge's stream.
+func isLabel(members *roster.Roster, origin causal.Origin) bool {
+	_, isDot := members.Member(origin.Member())
+	return !isDot
+}
+
+// withinSums returns some offsets, with none ahead of its sum in a record unless its origin has ended.
+func withinSums(offsets, sums causal.Counts, ended map[causal.Origin]bool) (within causal.Counts) {
+	for _, c := range offsets {
+		if sum := sums.Find(c.Path, c.Dot.Origin); c.Dot.Counter >= sum.Dot.Counter && !ended[c.Dot.Origin] {
+			c.Dot, c.Amount = sum.Dot, sum.Amount
+		}
+		if c.Dot.Counter > 0 {
+			within = append(within, c)
+		}
+	}
+	return within
+}
+
+// tableBytesMax bounds a record's counter table, which every member holds whole and must be able to send. A sound edge refuses
+// new sums from 16 MiB on, as a member does, so the rest is room for those that are made concurrently.
+const tableBytesMax = 28 << 20
+
+// outgrows reports whether an edit adds entries to a counter table, and takes it past that bound.
+func outgrows(h *causal.Header, e causal.Edit) bool {
+	added := e.Carried.Join(e.Offsets).Keep(func(c causal.Count) bool {
+		return h.Sums.Find(c.Path, c.Dot.Origin).Dot.Counter+h.Offsets.Find(c.Path, c.Dot.Origin).Dot.Counter == 0
+	})
+	return len(added) > 0 && h.Sums.Join(h.Offsets).Join(added).Memory() > tableBytesMax
+}
