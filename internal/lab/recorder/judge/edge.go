@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
 )
@@ -29,6 +30,24 @@ func (j *Judge) edgeMayHaveGoneBack(e *record.Entry) bool {
 		}
 	}
 	return false
+}
+
+// isRefusableAtEdge says whether a write has a context that its edge gave at a moment which a fault has since taken from the disk.
+func (j *Judge) isRefusableAtEdge(e *record.Entry) bool {
+	refusable := slices.ContainsFunc(e.Ops, func(op record.Op) bool { return op.Context != 0 && !j.hasPassed(e, j.entry(op.Context)) })
+	if refusable {
+		j.Counts["excused contexts from a lost part of an edge's disk"]++
+	}
+	return refusable
+}
+
+// hasPassed says whether the disk of a call, or of a copy, gave an earlier answer itself or descends from a copy that was made after it.
+func (j *Judge) hasPassed(disk, answer *record.Entry) bool {
+	if disk.Life == answer.Life {
+		return answer.End <= disk.Start
+	}
+	from := j.lives[disk.Life].born.From
+	return from != 0 && j.hasPassed(j.entry(from), answer)
 }
 
 // isOldEdge says whether a read went to an edge whose disk has been restored since the last survey.

@@ -78,6 +78,15 @@ var edgeStories = map[string]func(s *story){
 		}
 		pinned(s.refuse("e", 409, "session_lost"))
 	},
+	"error-context_required/at-a-restored-edge": func(s *story) {
+		s.edge("found", 0)
+		kept := s.get("e", "k=")
+		image := s.event(record.KindBackup, "copy", "e")
+		lost := s.get("e", "k=")
+		s.edge("copy", image.ID)
+		e := s.write("e", put("k", "x", or(s, lost, kept)))
+		e.Status, e.Code = 428, "context_required"
+	},
 	"edge-differs": func(s *story) {
 		s.edge("found", 0)
 		s.write("a", put("j", "x", nil), put("k", "y", nil)).Code = "no_answer"

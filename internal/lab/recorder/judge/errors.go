@@ -60,7 +60,7 @@ func (j *Judge) checkError(e *record.Entry) {
 		lost := strings.Contains(e.Text, "writes that were lost") && j.isFromLostDisk(e)
 		excuse = excuseIf(lost && j.happened(e, e.Member, 0, "rollback"), "W24")
 		if life.isEdge() {
-			excuse = excuseIf(lost, "W25")
+			fine, excuse = j.isRefusableAtEdge(e), ""
 		}
 		if strings.Contains(e.Text, "has been away") && life.born.What == "rollback" && life.born.End > from {
 			excuse = "W10"

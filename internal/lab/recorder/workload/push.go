@@ -111,8 +111,8 @@ func (pu *Pusher) encodePush(h hello, ops []record.Op, flaw string) []byte {
 	b = append(appendText(b, pu.name), 0)                  // it follows no other
 	b = binary.AppendUvarint(b, uint64(len(writes)))
 	for _, w := range writes {
-		b = append(appendText(b, w[0]), 0)    // a put
-		b = append(appendText(b, w[1]), 0, 0) // that replaces nothing
+		b = append(appendText(b, w[0]), 0)       // a put
+		b = append(appendText(b, w[1]), 0, 0, 0) // that replaces, offsets and thins nothing
 	}
 	if flaw == "truncated" {
 		return b[:len(b)-1-pu.Rng.IntN(100)]
