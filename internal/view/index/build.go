@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
@@ -26,7 +25,7 @@ const (
 
 // build checks some of the unchecked keys against their documents, and reports whether there were any that it could try.
 // The indexes must have reached the moment. Those that need the same keys next share one pass.
-func (s *Set) build(now *kv.Moment) (worked bool) {
+func (s *Set) build(now *kv.Moment, task *budget.Task) (worked bool) {
 	var p pass
 	for _, ix := range s.all() {
 		switch keys, ok := ix.nextUnchecked(s.round); {
@@ -46,7 +45,7 @@ func (s *Set) build(now *kv.Moment) (worked bool) {
 		return false
 	}
 	p.set, p.now = s, now
-	p.run(&budget.Task{Budget: s.eng.Options().Budget, Priority: budget.Repair})
+	p.run(task)
 	return true
 }
 
@@ -68,10 +67,6 @@ type pass struct {
 	now      *kv.Moment
 	keys     store.Range
 	builders []builder
-
-	// These stand for the version in hand.
-	stored causal.Edit
-	edit   edit
 }
 
 func (p *pass) run(task *budget.Task) {
@@ -143,16 +138,9 @@ func (p *pass) check(key string, records *store.Records) error {
 	if err := records.Err(); err != nil {
 		return err
 	}
-	if whole, narrow := record.Narrow(); narrow && p.followVersions(&whole) {
-		for i := range p.builders {
-			p.builders[i].add(key)
-		}
-		return nil
-	}
 	add := func(doc *document.Document) {
 		for i := range p.builders {
-			p.builders[i].next = rowOf(doc, p.builders[i].ix.Fields)
-			p.builders[i].add(key)
+			p.builders[i].add(key, doc)
 		}
 	}
 	err := p.now.Merge(p.set.ctx, key, record, add)
@@ -163,45 +151,21 @@ func (p *pass) check(key string, records *store.Records) error {
 	return err
 }
 
-// followVersions works out each index's next row by taking what is left of each of a record's patches as an edit,
-// and reports whether it could. That saves merging the document, which takes twice as long as parsing it.
-func (p *pass) followVersions(record *causal.Record) bool {
-	for i := range p.builders {
-		p.builders[i].next = row{}
-	}
-	e, followed := &p.edit, false
-	for _, v := range record.Versions {
-		if v.Tombstone {
-			continue
-		}
-		p.stored = causal.Edit{Value: v.Value, Bans: record.Bans, Sums: record.Sums}
-		e.Edit, e.dot, followed = &p.stored, v.Dot, true
-		p.set.follower.parse(e)
-		e.steps = slices.DeleteFunc(e.steps, func(s document.Step) bool { return s.Value != nil && v.Cut.Takes(s.Number) })
-		for i := range p.builders {
-			if b := &p.builders[i]; !b.ix.follow(e, &b.next) {
-				return false
-			}
-		}
-	}
-	return followed
-}
-
 // A builder is one index's part of a pass.
 type builder struct {
 	ix   *index
 	rows *lsm.Walk // as they were when the pass began
-	next row       // of the document in hand
 	err  error
 }
 
-func (b *builder) add(key string) {
+func (b *builder) add(key string, doc *document.Document) {
 	var old row
 	if b.dropRowsBefore(key); b.rows.Valid() && string(b.rows.Key()[1:]) == key[len(document.Prefix):] {
 		old = b.takeRow()
 	}
 	if b.err == nil && b.rows.Err() == nil {
-		b.ix.replace(key, &old, &b.next)
+		next := rowOf(doc, b.ix.Fields)
+		b.ix.replace(key, &old, &next)
 		b.ix.Documents++
 	}
 }

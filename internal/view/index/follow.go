@@ -6,9 +6,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
-	"time"
 
-	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -17,8 +15,8 @@ import (
 	"depotledger.example/depot/internal/system/dictionary"
 )
 
-// One hold of the lock follows edits for a budget.Slice, or until it has followed stepEdits.
-const stepEdits = 4096
+// stepEdits is about how many edits are followed in one hold of the lock: a few milliseconds' work.
+const stepEdits = 512
 
 // A follower applies the log's entries to all the indexes. The set's lock guards it.
 type follower struct {
@@ -71,7 +69,7 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 	for _, ix := range indexes {
 		ix.Seen = seen
 	}
-	for edits, began := 0, time.Now(); edits < stepEdits && time.Since(began) < budget.Slice; {
+	for edits := 0; edits < stepEdits; {
 		if len(f.pending) == 0 {
 			if f.pending, err = f.log.NextUntil(now.Position); err != nil {
 				return false, err
@@ -91,7 +89,7 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 			ix.Position = max(ix.Position, f.reached)
 		}
 	}
-	if f.reached != now.Position && len(f.pending) == 0 {
+	if f.reached != now.Position {
 		runtime.Gosched() // the moment's last edit may have yet to be announced
 	}
 	return f.reached == now.Position, nil
@@ -170,23 +168,17 @@ func (ix *index) applyEdit(e *edit, old *row) bool {
 		return false // the row may have this edit already, and a later one that removed its value
 	}
 	next := row{cells: old.cells}
-	known := ix.follow(e, &next)
-	if known {
-		ix.replace(e.Key, old, &next)
-	}
-	return known
-}
-
-// follow changes a row as an edit does. If that takes a read of the document it returns false, and the row is of no use.
-func (ix *index) follow(e *edit, r *row) (known bool) {
 	for i, path := range ix.Fields {
 		if !e.touches(ix.anchors[i]) {
 			continue
-		} else if r.cells[i], known = e.follow(r.cells[i], path); !known || path != ix.anchors[i] {
+		}
+		var known bool
+		if next.cells[i], known = e.follow(old.cells[i], path); !known || path != ix.anchors[i] {
 			return false
 		}
 	}
-	r.bound(len(ix.Fields))
+	next.bound(len(ix.Fields))
+	ix.replace(e.Key, old, &next)
 	return true
 }
 
