@@ -1,11 +1,11 @@
 package edges_test
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"depotledger.example/depot/client"
@@ -65,7 +65,7 @@ func TestAnEdgeAnswersAsAMemberDoes(t *testing.T) {
 			story(t, func(y yard) {
 				dice := rand.New(rand.NewPCG(seed, 1))
 				member, atEdge := &twin{crew: y.at(y.c), prefix: "other/"}, &twin{crew: y.atQuarry(), prefix: "wagon/"}
-				member.oneStream, atEdge.oneStream = seed%2 == 0, seed%2 == 0
+				oneStream := seed%2 == 0 // the edge neither moves nor restarts
 				for step := range 400 {
 					switch dice.IntN(60) {
 					case 0:
@@ -73,14 +73,19 @@ func TestAnEdgeAnswersAsAMemberDoes(t *testing.T) {
 					case 1:
 						y.quarry.MoveTo(y.Members[dice.IntN(2)*int(seed%2)])
 					case 2:
-						if !member.oneStream {
+						if !oneStream {
 							y.quarry.Restart()
 						}
 					case 3, 4:
 						y.Rounds(dice.IntN(5))
 					}
 					draw := dice.Uint64()
-					want, got := member.step(draw), atEdge.step(draw)
+					want := member.step(draw)
+					// With several streams, an increment may be alone in its sum at the edge, which then has no need to refuse its context.
+					if !oneStream && strings.HasSuffix(want, mixedSum) {
+						continue
+					}
+					got := atEdge.step(draw)
 					if y.Note("%s", want); got != want {
 						y.T.Fatalf("step %d: the edge answers\n%s\nand the member\n%s", step, got, want)
 					}
@@ -102,10 +107,11 @@ type twin struct {
 	prefix   string
 	contexts [4][]client.Context
 	tags     [4]string
-	// oneStream says that the edge neither moves nor restarts. Otherwise it keeps several running sums where the member
-	// keeps one, and so may accept the context of an increment that the member finds mixed with others.
-	oneStream bool
+	ofAbsent []client.Context
 }
+
+// mixedSum is part of the refusal of a context whose increment cannot be told from others.
+const mixedSum = "went into one sum"
 
 var twinPatches = []string{
 	`{"a":%d}`, `{"b":{"x":%d}}`, `{"b":{"y":%d},"a":null}`, `{"b":%d}`, `{"n":%d}`, `{"n":{"$inc":%d}}`, `{"n":{"$inc":1},"a":"%d"}`,
@@ -116,12 +122,18 @@ func (w *twin) read(slot int) string {
 	key := fmt.Sprint(w.prefix, slot)
 	if slot < 2 {
 		item := w.get(key)
-		w.contexts[slot], w.tags[slot] = append(w.contexts[slot], item.Context), item.ETag
+		w.keep(slot, item.Context, item.ETag)
 		return fmt.Sprint(slot, valuesOf(item))
 	}
 	doc := w.doc(key)
-	w.contexts[slot], w.tags[slot] = append(w.contexts[slot], doc.Context), doc.ETag
+	w.keep(slot, doc.Context, doc.ETag)
 	return fmt.Sprint(slot, describe(doc))
+}
+
+func (w *twin) keep(slot int, seen client.Context, tag string) {
+	if w.contexts[slot], w.tags[slot] = append(w.contexts[slot], seen), tag; tag == "" {
+		w.ofAbsent = append(w.ofAbsent, seen)
+	}
 }
 
 func (w *twin) all() string { return w.read(0) + w.read(1) + w.read(2) + w.read(3) }
@@ -150,19 +162,23 @@ func (w *twin) step(draw uint64) string {
 			op, text = op.IfAbsent(), text+"(if absent)"
 		} else if chance == 1 && w.tags[slot] != "" {
 			op, text = op.IfMatch(w.tags[slot]), text+"(if match)"
-			op.Context = ""
+			// The tag stands in for an empty context. That of an absent key is always empty at an edge, and at a member only if it never had a value.
+			if slices.Contains(w.ofAbsent, op.Context) {
+				op.Context = ""
+			}
 		}
 		ops, text = append(ops, op), text+fmt.Sprintf("%d:%s ", slot, op.Value)
 	}
 	results, err := w.Batch(w.ctx, ops)
-	if refusal, ok := err.(*client.Error); ok {
+	if refusal, ok := err.(*client.Error); ok && strings.Contains(refusal.Detail, mixedSum) {
+		return text + string(refusal.Code) + mixedSum
+	} else if ok {
 		return text + string(refusal.Code)
 	}
 	w.must(err)
 	for i, slot := range slots {
-		if text += fmt.Sprint(results[i].Siblings); w.oneStream || !bytes.Contains(ops[i].Value, []byte("$inc")) {
-			w.contexts[slot] = append(w.contexts[slot], results[i].Context)
-		}
+		text += fmt.Sprint(results[i].Siblings)
+		w.contexts[slot] = append(w.contexts[slot], results[i].Context)
 	}
 	return text
 }
