@@ -120,7 +120,7 @@ func (g *Garbage) Rewrite(key string, whole causal.Record, at Moment, f *causal.
 		if !eng.UnchangedSince(key, at) {
 			var record store.Record
 			var narrow bool
-			record, err = eng.store.Read(key)
+			record, err = eng.store.ReadToRewrite(key)
 			record.Close()
 			if whole, narrow = record.Narrow(); err != nil || !narrow {
 				return

@@ -12,6 +12,7 @@ import (
 // The methods are those of [store.Store].
 type Store interface {
 	Read(key string) (store.Record, error)
+	ReadToRewrite(key string) (store.Record, error)
 	Get(key string) (causal.Record, error)
 	Records(from string) *store.Records
 	SoundRecords(from string) *store.Records

@@ -111,7 +111,7 @@ func Collapse(eng *engine.Engine, db *kv.DB, key string) error {
 		return nil // the replica has stopped
 	}
 	at, frontier := eng.Moment(), eng.Frontier() // an earlier frontier only keeps more bans
-	record, err := eng.Store().Read(key)
+	record, err := eng.Store().ReadToRewrite(key)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -227,5 +228,31 @@ func TestAResumeTellsNothingOfAnotherEdgesStreams(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// The members can neither cache nor rewrite the value's record. If one kept trying to, simulated time would stand still.
+func TestAnEdgeReadsAndReplacesWideRecords(t *testing.T) {
+	story(t, func(y yard) {
+		q, b := y.atQuarry(), y.at(y.b)
+		y.quarry.Reach()
+		for i := range 900 {
+			q.put(wagon, fmt.Sprint("q", i), "")
+			b.put(wagon, fmt.Sprint("b", i), "")
+		}
+		for i := range 8 {
+			q.patch(wagon, fmt.Sprintf(`{"q%d":%q}`, i, strings.Repeat("x", 100_000)), "")
+			b.patch(wagon, fmt.Sprintf(`{"b%d":%q}`, i, strings.Repeat("x", 100_000)), "")
+		}
+		y.quarry.Reach(y.b)
+		y.settle()
+		q.wantSameAs(b, held...)
+		y.quarry.MoveTo(y.a)
+		q.replace(wagon, "one")
+		_, err := q.DeleteDoc(q.ctx, wagon, q.doc(wagon).Context)
+		q.must(err)
+		y.settle()
+		b.want(wagon, "one")
+		b.wantDoc(wagon, "null")
 	})
 }

@@ -30,7 +30,13 @@ func (s *Store) Get(key string) (causal.Record, error) {
 
 // Read returns a key's record, which is empty if there is none. Other callers may
 // be given the same memory, so it must not be changed.
-func (s *Store) Read(key string) (Record, error) {
+func (s *Store) Read(key string) (Record, error) { return s.readRecord(key, s.opts.OnLongChain) }
+
+// ReadToRewrite is Read for whoever answers Options.OnLongChain. It does not call that again,
+// or a record that is too large both to cache and to rewrite would be read for ever.
+func (s *Store) ReadToRewrite(key string) (Record, error) { return s.readRecord(key, nil) }
+
+func (s *Store) readRecord(key string, onLongChain func(key string)) (Record, error) {
 	last := s.hot.get(key)
 	stored := appendRecordKey(make([]byte, 0, 1+len(key)), key)
 	reading, err := s.tree.GetSince(stored, last.at)
@@ -46,8 +52,8 @@ func (s *Store) Read(key string) (Record, error) {
 	if (reading.Whole || reading.Value != nil) && max(now.entries, last.entries) >= hotEntries {
 		s.hot.put(key, now)
 	}
-	if now.entries/chainMax > (now.entries-reading.Entries)/chainMax && s.opts.OnLongChain != nil {
-		s.opts.OnLongChain(key)
+	if now.entries/chainMax > (now.entries-reading.Entries)/chainMax && onLongChain != nil {
+		onLongChain(key)
 	}
 	return Record{narrow: now.record.Settle(s.stable)}, nil
 }
