@@ -180,6 +180,8 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 			} else if err != nil || len(request.Ops) > 0 && op.position > e.db.Synced() {
 				break // those before it need not share its fate
 			}
+			// One that has left the outbox is made everywhere, whatever has become of its receipt.
+			op.After = slices.DeleteFunc(op.After, func(label causal.Dot) bool { return !st.outbox.holds(label) })
 			for _, w := range op.Writes {
 				bytes, granted = bytes+writeBytes(w), granted && g.prefixes.Hold(w.Key)
 			}

@@ -39,6 +39,7 @@ const (
 	makeIt     verdict = iota
 	madeBefore         // the receipt covers it
 	outOfOrder         // an earlier operation of its stream comes first
+	afterGap           // the operations before it were stable, and yet the receipt does not cover them
 	forked             // another life of the edge has written the operations before it
 	foreign            // the stream belongs to another edge, or another home
 )
@@ -51,6 +52,8 @@ func judge(edge string, push wire.Push, i int, r receipt) verdict {
 	case n <= r.Made:
 		return madeBefore
 	case unblocked(push, i) && push.Oldest:
+	case n > r.Made+1 && push.Oldest && i == 0:
+		return afterGap
 	case n > r.Made+1:
 		return outOfOrder
 	case r.Made > 0 && r.Hash != push.Hash(i):
@@ -156,7 +159,8 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 		return nil, err
 	}
 	defer lock.Unlock()
-	arrived := p.r.Gaps() // a receipt that was read before a gap in time may be out of date
+	heardAll := p.heir.fit(p.r.Roster()) // before the receipt is read, since that wait may bring a later one
+	arrived := p.r.Gaps()                // a receipt that was read before a gap in time may be out of date
 	last, record, err := p.receipt(push.Stream)
 	if err != nil {
 		return nil, err
@@ -168,6 +172,11 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 		return nil, nil
 	case forked:
 		return nil, wait(fmt.Sprintf("a copy of this edge has written to stream %s", push.Stream))
+	case afterGap: // every member has been restored, or the receipt was given up; unless it is only this disk that is old
+		if !heardAll {
+			p.heir.wanted.Send()
+			return nil, wait(fmt.Sprintf("the receipt of stream %s has gone back, and %s is asking every other member for a later one", push.Stream, p.r.Roster().Name(p.self)))
+		}
 	case outOfOrder:
 		return nil, wait(fmt.Sprintf("operation %d of stream %s comes first", last.Made+1, push.Stream))
 	}

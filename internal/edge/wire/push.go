@@ -12,7 +12,7 @@ import (
 type Push struct {
 	// Unblock has the first operation made without waiting for those of other streams.
 	Unblock bool
-	// Oldest says that the edge has no earlier operation of the stream left. With Unblock, the home then does without those.
+	// Oldest says that the edge has no earlier operation of the stream left. The home does without those if no member has them.
 	Oldest bool
 	Stream causal.Origin
 	Home   causal.MemberID

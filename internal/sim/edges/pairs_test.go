@@ -169,11 +169,6 @@ func TestAnEdgeGoesOnAfterTheWholeClusterIsRestored(t *testing.T) {
 		y.Rounds(5)
 		y.at(y.b).want("wagon/8", "free")
 		y.at(y.b).want(wagon, "free")
-
-		outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir)
-		y.Must(err)
-		defer outbox.Close()
-		y.Must(outbox.Unblock())
 		y.quarry.Await("send its writes", func(s edge.SyncStatus) bool { return s.Pending == 0 })
 		y.atQuarry().wantCount(600)
 		y.settle()
@@ -233,6 +228,9 @@ func TestAResumeTellsNothingOfAnotherEdgesStreams(t *testing.T) {
 
 // The members can neither cache nor rewrite the value's record. If one kept trying to, simulated time would stand still.
 func TestAnEdgeReadsAndReplacesWideRecords(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it folds a long chain thousands of times")
+	}
 	story(t, func(y yard) {
 		q, b := y.atQuarry(), y.at(y.b)
 		y.quarry.Reach()
@@ -254,5 +252,27 @@ func TestAnEdgeReadsAndReplacesWideRecords(t *testing.T) {
 		y.settle()
 		b.want(wagon, "one")
 		b.wantDoc(wagon, "null")
+	})
+}
+
+func TestAHomeOnAnOldDiskSkipsNoOperationThatAnotherMemberHas(t *testing.T) {
+	story(t, func(y yard) {
+		y.atQuarry().add(1)
+		y.settle()
+		backup := y.a.Backup()
+		y.atQuarry().add(10)
+		y.settle()
+		y.quarry.Reach()
+		y.atQuarry().add(100)
+		y.a.PowerCut()
+		y.Partition(y.a)
+		y.a.Restore(backup)
+		y.a.Options.AcceptStaleData = true
+		y.a.Start()
+		y.quarry.Reach(y.a)
+		y.Rounds(100)
+		y.Heal()
+		y.settle()
+		y.at(y.b).wantCount(111)
 	})
 }
