@@ -21,8 +21,8 @@ export interface Push {
   /** Consecutive ones of a stream, and at least one. */
   operations: Operation[];
   unblock: boolean;
-  /** The outbox has no earlier operation of the stream. */
-  oldest: boolean;
+  /** No earlier operation of the stream is left in the outbox. */
+  oldest?: boolean;
 }
 
 class RequestWriter extends Writer {
