@@ -170,7 +170,8 @@ func (g *Guard) weighOwn(head causal.Head, finding causal.Finding, peer causal.M
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	state := g.NodeState.Get()
-	lostWithDisk := state.Replaced() || slices.Contains(state.Explained, head.Origin) // the wait may have ended without this peer
+	// The wait may have ended without this peer.
+	lostWithDisk := state.Replaced() || slices.Contains(state.Explained, head.Origin) || slices.Contains(state.Adopted, head.Origin)
 	excused := head.Digest == 0 || g.stable.Covers(head.Dot) || lostWithDisk || slices.Contains(g.NotResumed, head.Dot)
 	switch {
 	case finding == causal.Same && has == head.Counter || finding == causal.Unknown && excused:
@@ -181,6 +182,25 @@ func (g *Guard) weighOwn(head causal.Head, finding causal.Finding, peer causal.M
 	case finding == causal.Unknown && !g.confirmed[head.Origin]:
 		g.doubts[head.Origin] = has
 		g.record(head.Origin, true)
+	}
+}
+
+// adopt notes the own origins among a peer's heads of which an Overridden disk has no edit. The next round saves that.
+func (g *Guard) adopt(heads []causal.Head) {
+	if !g.NodeState.Get().Overridden {
+		return
+	}
+	present := g.Replica.Origin() // before the clock, so that an origin which ends meanwhile has all its edits in that
+	clock := g.Replica.Origins().With(g.Replica.Clock())
+	for _, h := range heads {
+		if h.Origin.Member() != g.self || h.Origin == present || clock.Last(h.Origin) > 0 {
+			continue
+		}
+		g.NodeState.Change(func(s *nodestate.State) {
+			if !slices.Contains(s.Adopted, h.Origin) {
+				s.Adopted = append(slices.Clip(s.Adopted), h.Origin)
+			}
+		})
 	}
 }
 

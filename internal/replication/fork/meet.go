@@ -159,6 +159,7 @@ func (m *meeting) conclude() (err error) {
 	if present := m.Replica.Origin(); clockOf(m.peer.heads)[present] > 0 && m.Replica.Clock()[present] == 0 {
 		m.OnOvertaken(peer) // it has no head here to be weighed
 	}
+	m.adopt(m.peer.heads)
 	for i, h := range m.own.heads {
 		if h.Origin.Member() == m.self {
 			m.weighOwn(h, m.gotten.findings[i], peer, m.gotten.has[h.Origin])

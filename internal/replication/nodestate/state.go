@@ -54,6 +54,10 @@ type State struct {
 	// Explained are the own origins that had edits when the disk last caught up after it was replaced, in order.
 	// That loss explains any later edits of theirs that a context has seen, or a peer holds.
 	Explained []causal.Origin `json:"explained,omitempty"`
+	// Overridden says that stale data was accepted on a replaced disk, which therefore noted nothing as Explained.
+	// Adopted are the own origins that it has since first heard of from a peer. It can hold no second life of those.
+	Overridden bool            `json:"overridden,omitempty"`
+	Adopted    []causal.Origin `json:"adopted,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).

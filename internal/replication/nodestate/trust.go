@@ -59,7 +59,7 @@ func (s *State) Accept(retention time.Duration) {
 	if s.Stale != "" {
 		s.Stability.Wary = retention
 	}
-	s.WaitingSince = 0
+	s.WaitingSince, s.Overridden = 0, s.Overridden || s.Replaced()
 	s.Stale, s.LogHeld, s.Refill, s.Refused, s.Floor, s.Mended = "", nil, false, false, nil, s.Began
 }
 

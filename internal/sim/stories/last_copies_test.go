@@ -294,6 +294,26 @@ func TestARefilledDiskGetsItsEditsBackFromAMemberThatNoneInReachKnewOf(t *testin
 	}
 }
 
+func TestADiskThatIsRefilledUnderAnOverrideGetsItsEditsBack(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		newcomers, _ := writeBesideNewcomers(c)
+		a.Wipe()
+		c.Heal()
+		c.Partition(newcomers...)
+		a.Options.AcceptStaleData = true
+		a.Start()
+		a.Options.AcceptStaleData = false
+		c.Rounds(sim.ConvergeRounds)
+		a.Put(wagon, "scrapped", a.Get(wagon).Context)
+		c.Heal()
+		c.Await("all to be level", 2*sim.ConvergeRounds, func() bool { return c.Level() })
+		c.Converge()
+		a.Want(wagon, "cracked wheel", "scrapped")
+	})
+}
+
 func TestARefilledDiskWaitsForAMemberThatHasBeenAddedAgain(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
