@@ -203,6 +203,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Check that the new core's tests are as strict as the old](audit-of-the-tests.md) | 2027-01-08 | In force |
 | [Late failures of the replica's models, and of a benchmark's verdict](late-failures-of-the-models.md) | 2027-01-08 | In force |
 | [Trace the last leads of the new core, and play fresh schedules](fresh-schedules-of-the-new-core.md) | 2027-01-08 | In force |
+| [Review travelling holes, the indexes and the engine](review-of-holes-indexes-and-the-engine.md) | 2027-01-08 | In force |
 | [Keep one outside checker](one-outside-checker.md) | 2027-01-08 | In force |
 | [Test migration on folders that the real programs wrote](migration-fixtures.md) | 2027-01-08 | In force |
 | [Check release 1.1 against the list of promises](check-of-release-1-1.md) | 2027-01-05 | In force |
@@ -623,3 +624,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Salvage1: The list of a fork has values from before it that have since been deleted](bug-salvage1-common-past-is-listed.md) | 2027-01-08 | Fixed |
 | [Twins1: A start cuts an acknowledged edit that the own stream still has](bug-twins1-cut-of-an-acknowledged-edit.md) | 2027-01-08 | Fixed |
 | [Transfers23: A resync never ends on a disk whose every sync takes 150 rounds](bug-transfers23-syncs-of-minutes.md) | 2027-01-06 | Fixed |
+| [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Open |
+| [Override1: A disk that is refilled under an override ends in doubt](bug-override1-refill-ends-in-doubt.md) | 2027-01-08 | Fixed |

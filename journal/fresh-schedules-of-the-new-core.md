@@ -12,7 +12,7 @@ The silence was a bug. The asker kept its unjudged head, but showed it only to t
 - The head is now shown to every member that keeps the origin's hashes, and is kept until it is stable.
 - That alone did not help. The fork was found, and was forgotten again once the head was stable. A head that has shown a fork now stays.
 
-`TestAForkIsFoundThoughItsMachineHasLostItsHashes` plays both seeds. Asking those members before the state delta would also have saved the writes. It was not built, since each such transfer would then wait for any that is away.
+`TestAForkIsFoundThoughItsMachineHasLostItsHashes` plays both seeds. Asking those members before the state delta would also have saved the writes. [A short wait for them](review-of-holes-indexes-and-the-engine.md) was built later.
 
 The schedules' operator now also salvages a member that is refused for such a head. It had salvaged only those that showed something else.
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
@@ -273,5 +274,32 @@ func TestDamagedMembersThatMeetOneByOneExchangeTheirSoundEdits(t *testing.T) {
 		c.Heal()
 		c.Await("the damage to be repaired", pairs*sim.ConvergeRounds, func() bool { return c.Level() && every(c.Members, sound)() })
 		wantRepaired(c, 1+pairs*stocked)
+	})
+}
+
+// The damaged block is older than the gap, and no edit of the gap is in its range.
+func TestASoundMemberRefusesNoKeyWhoseCopyIsCurrent(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Spread1", `it refuses \d+ keys that it had right`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			damaged, partner, late := abc(c)
+			fill(damaged, 0, stocked)
+			forgetLogs(c, c.Members...)
+			isolate(c, late)
+			fill(damaged, stocked, stocked)
+			c.Converge(damaged, partner)
+			c.Rounds(10)
+			c.Partition(partner)
+			restart(c, damaged)
+			rotRecord(c, damaged, key(100))
+			scrub(c, damaged)
+			c.Net.Mend(damaged, late)
+			c.Await("the sound edits to arrive", 2*sim.ConvergeRounds, func() bool { return c.Level(damaged, late) })
+			refused := refusedKeys(c, late)
+			c.Heal()
+			c.Await("the repair", sim.ConvergeRounds, every(c.Members, sound))
+			wantRepaired(c, 2*stocked)
+			check(c, len(refused) == 0, "it refuses %d keys that it had right", len(refused))
+		})
 	})
 }

@@ -902,3 +902,23 @@ func TestAMemberJoinsWhileAnothersDiskIsFull(t *testing.T) {
 		check(c, !full.Clock().CoversAll(a.Clock()), "the admission has reached the full disk")
 	})
 }
+
+// Cut off, the member cannot know of the first attempt. Once a peer has brought that back, a retry must write nothing.
+func TestARetryOnADiskThatOnlyPretendedToSyncWritesNothingOnceAPeerIsInReach(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		settle(c)
+		pretendToSync(a)
+		first, err := keyedWrite(c, a, "17", []byte("x"))
+		c.Must(err)
+		c.Converge()
+		a.PowerCut()
+		a.Disk.Mend()
+		a.Start()
+		c.Converge()
+		again, err := keyedWrite(c, a, "17", []byte("x"))
+		check(c, err != nil || again[0].Dot == first[0].Dot, "it wrote again")
+		a.Want("job/17", "x")
+	})
+}
