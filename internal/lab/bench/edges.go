@@ -93,7 +93,7 @@ func (t *edgesRun) issue(ctx context.Context) error {
 	t.edges, t.prefixes = make([]*cluster.Edge, n+1), make([][]string, n+1)
 	for i := range t.edges {
 		prefixes, parents := slicePrefixes(i*t.Slices, t.Slices), []*cluster.Member{real}
-		line := &shaper.Links{RoundTrip: t.rig.RoundTrip, BitsPerSecond: int64(t.LineMbit * 1e6)}
+		line := &shaper.Links{RoundTrip: t.rig.RoundTrip}
 		switch {
 		case i == 0:
 			prefixes, parents = append(prefixes, relayKey), append(parents, t.members[0])
@@ -110,6 +110,7 @@ func (t *edgesRun) issue(ctx context.Context) error {
 		}
 		e.Env, t.edges[i], t.prefixes[i] = []string{"GOMAXPROCS=1"}, e, prefixes
 	}
+	t.edges[0].Line.Limit(0, int64(t.LineMbit*1e6))
 	return nil
 }
 

@@ -26,9 +26,7 @@ func (t *edgesRun) away(ctx context.Context, o outcome, held int) error {
 		return err
 	}
 	edge.Prefer(1, 2)
-	for end := range 3 { // only bytes are counted, so the line need not be slow
-		edge.Line.Limit(end, 1e9)
-	}
+	edge.Line.Limit(0, 0) // only bytes are counted, so the line need not be slow
 	returned, err := t.bytesUntilCurrent(ctx)
 	usage, usageErr := process.UsageOf(edge.PID())
 	if err := errors.Join(err, usageErr, edge.Wipe()); err != nil {
