@@ -60,7 +60,9 @@ func (s Size) Plan(seed uint64) load.Plan {
 
 // layout is how a benchmark's cluster departs from equal members that can all reach each other.
 type layout struct {
-	oneCore  int // how many of the last members have one core each
+	oneCore int // how many of the last members have one core each
+	// newcomer, if not nil, is given the Cores and Env of one more one-core member, which is added later.
+	newcomer *cluster.Member
 	cast     load.Cast
 	origins  int                 // that the cast writes as
 	apart    func(a, b int) bool // whether two members, a before b, have no path between them
@@ -224,6 +226,9 @@ func (r *rig) confine(members []*cluster.Member) error {
 	cores, err := process.Cores()
 	if err != nil {
 		return err
+	}
+	if r.newcomer != nil {
+		members = append(slices.Clone(members), r.newcomer)
 	}
 	// The core that serves every member's disk is not a whole one, so the load gets it.
 	process.SortByDiskInterrupts(cores)
