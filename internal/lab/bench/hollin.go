@@ -70,9 +70,9 @@ func SetHollinTargets(s *report.Sheet, rate float64) {
 
 func setReturnTargets(s *report.Sheet) {
 	for name, target := range map[string]struct{ must, aim float64 }{
-		report.BackToCurrent(20 * time.Second):  {15, 6},
-		report.BackToCurrent(90 * time.Second):  {40, 27},
-		report.BackToCurrent(300 * time.Second): {130, 90},
+		report.BackToCurrent(20 * time.Second):  {10, 6},
+		report.BackToCurrent(90 * time.Second):  {30, 27},
+		report.BackToCurrent(300 * time.Second): {100, 90},
 		"offline_edits_everywhere":              {10, 3},
 	} {
 		if f := s.Find(name); f != nil {
