@@ -225,7 +225,7 @@ func (j *Judge) checkCaughtUp(life *diskLife, key string, s showing, e *record.E
 			continue
 		}
 		for number, since := range v.held {
-			if holder := j.lives[number]; since < life.born.End && holder.died > e.End && !j.accounted(v, s, e.End, map[*version]bool{}) {
+			if holder := j.lives[number]; !holder.isEdge() && since < life.born.End && holder.died > e.End && !j.accounted(v, s, e.End, map[*version]bool{}) {
 				from, _ := j.phaseOf(e.Start)
 				excuse := cmp.Or(excuseIf(j.happened(e, "", from, "rollback"), "W10"), "W11")
 				j.fail("B17 B7", "not-caught-up", excuse, key, fmt.Sprintf("%s is missing at %s's new disk (%s), though its old one had it and %s still has", v, e.Member, life.born.What, holder.born.Member), f.evidence, life.born, e)
