@@ -24,6 +24,8 @@ func (r *run) drainEdges(ph *fault.Phase) bool {
 		for _, e := range r.c.Edges {
 			if s := r.c.Status(e); s == nil || !s.Edge.Linked || s.Edge.Comparing || s.Edge.Outbox > 0 {
 				waiting[e] = s
+			} else {
+				r.c.NoteParent(e, s.Edge.Parent)
 			}
 		}
 		return len(waiting) == 0

@@ -76,7 +76,7 @@ func (j *Judge) mayFollow(key string, earlier, later *write) bool {
 func (j *Judge) mayHaveChanged(e *record.Entry) bool {
 	read := j.entry(e.Condition.Read)
 	from, _ := j.phaseOf(read.Start)
-	if e.Condition.Absent && read.Status != 404 || j.membersMayHaveLost(from, e.End) {
+	if e.Condition.Absent && read.Status != 404 || j.happened(e, "", from, record.KindLife, record.KindDamage) {
 		return true
 	}
 	key := record.StoreKey(read.Docs, read.Key)

@@ -10,23 +10,43 @@ import (
 // atEdge says whether a call went to an edge.
 func (j *Judge) atEdge(e *record.Entry) bool { return j.edges[e.Member] }
 
-// membersMayHaveLost says whether a member's disk was replaced or damaged between two times.
-func (j *Judge) membersMayHaveLost(from, until int64) bool {
-	return j.happened(&record.Entry{End: until}, "", from, record.KindLife, record.KindDamage)
+// parentMayHaveLost says whether a member that an edge used between two times had its disk replaced or damaged then.
+// The edge has seen only what its parents had, and only they are the homes of its writes, so no other loss concerns it.
+func (j *Judge) parentMayHaveLost(edge string, from, until int64) bool {
+	var parents []string
+	for _, p := range j.parents {
+		if p.Member == edge && p.End < from {
+			parents = append(parents[:0], p.Text)
+		} else if p.Member == edge && p.End < until {
+			parents = append(parents, p.Text)
+		}
+	}
+	return slices.ContainsFunc(j.events, func(f *record.Entry) bool {
+		harms := f.Kind == record.KindDamage || f.Kind == record.KindLife && f.What != "found"
+		return harms && f.End >= from && f.Start <= until && (f.Member == "" || slices.Contains(parents, f.Member))
+	})
 }
 
 // mayBeRemade says whether a write came from an edge, and its home may have lost it and made it under another dot.
 // Outboxes are empty at each survey, so only the write's own phase counts.
 func (j *Judge) mayBeRemade(w *write) bool {
-	return w.relayed && j.membersMayHaveLost(j.phaseOf(w.any.Start))
+	from, until := j.phaseOf(w.any.Start)
+	return j.atEdge(w.any) && j.parentMayHaveLost(w.any.Member, from, until)
 }
 
-// edgeMayHaveGoneBack says whether the members may have lost edits since the phase of a session's last answer.
+// endsAncestry says whether a write that replaces a version may leave what that version had replaced.
+// An edge's write names only what it saw, so it may if the version has been lost with a disk.
+func (j *Judge) endsAncestry(w *write, v *version) bool {
+	_, until := j.phaseOf(v.write.any.Start)
+	return w.relayed && (j.lives[v.write.any.Life].died < until || j.mayBeRemade(v.write))
+}
+
+// edgeMayHaveGoneBack says whether an edge's parents may have lost edits since the phase of a session's last answer.
 func (j *Judge) edgeMayHaveGoneBack(e *record.Entry) bool {
 	for id := e.ID - 1; id > 0; id-- {
 		if last := j.entry(id); last.Session == e.Session && last.Code == "" {
 			from, _ := j.phaseOf(last.Start)
-			return j.membersMayHaveLost(from, e.End)
+			return j.parentMayHaveLost(e.Member, from, e.End)
 		}
 	}
 	return false

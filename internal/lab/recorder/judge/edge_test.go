@@ -8,10 +8,11 @@ import (
 
 func init() { maps.Copy(stories, edgeStories) }
 
-// edge gives the edge e a disk, for the keys that begin with c or k.
+// edge gives the edge e a disk, for the keys that begin with c or k. Its parent is a.
 func (s *story) edge(why string, from int) {
 	s.disk("e", why, from)
 	s.entries[len(s.entries)-1].Prefixes = []string{"c", "k"}
+	s.event(record.KindParent, "", "e").Text = "a"
 }
 
 // pinned puts a call in the session of the edge's client.
@@ -49,6 +50,13 @@ var edgeStories = map[string]func(s *story){
 		s.disk("a", "wipe", 0)
 		s.get("b", or(s, "k=x", "k=x,x")).Items[0].Dots[0] = "remade"
 	},
+	"two-dots/made-again-though-its-home-is-sound": func(s *story) {
+		s.edge("found", 0)
+		s.write("e", put("k", "x", nil))
+		s.get("a", "k=x")
+		s.disk(or(s, "a", "c"), "wipe", 0)
+		s.get("b", "k=x").Items[0].Dots[0] = "remade"
+	},
 	"counted-twice/for-an-edge": func(s *story) {
 		s.edge("found", 0)
 		s.write("e", inc("4"))
@@ -73,9 +81,7 @@ var edgeStories = map[string]func(s *story){
 	"error-session_lost/at-an-edge": func(s *story) {
 		s.edge("found", 0)
 		pinned(s.get("e", "k="))
-		if !s.bad {
-			s.disk("a", "wipe", 0)
-		}
+		s.disk(or(s, "a", "b"), "wipe", 0)
 		pinned(s.refuse("e", 409, "session_lost"))
 	},
 	"error-context_required/at-a-restored-edge": func(s *story) {

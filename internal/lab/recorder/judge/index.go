@@ -44,6 +44,8 @@ func (j *Judge) index() {
 			j.lives[e.Life], latest[e.Member] = life, life
 			j.edges[e.Member] = life.isEdge()
 			j.events = append(j.events, e)
+		case record.KindParent:
+			j.parents = append(j.parents, e)
 		case record.KindSurvey:
 			j.surveys = append(j.surveys, e)
 		case record.KindWrite:

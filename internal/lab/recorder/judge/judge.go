@@ -27,6 +27,7 @@ type Judge struct {
 	keys     []string
 	lives    map[int]*diskLife
 	edges    map[string]bool // by name
+	parents  []*record.Entry
 	surveys  []*record.Entry
 	losses   []*loss
 	cluster  *knowledge

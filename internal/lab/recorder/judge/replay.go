@@ -91,7 +91,7 @@ func (j *Judge) apply(scope *knowledge, w *write, why string, e *record.Entry) {
 		}
 		removed := fact{why: why, evidence: e, cause: w}
 		scope.lacks(s.version, removed)
-		if j.mayBeRemade(w) { // an edge's write names only what it saw, and the writes in between may be lost
+		if j.endsAncestry(w, s.version) {
 			continue
 		}
 		// What that had replaced goes too, though the disk may lack the writes in between. A loss may undo those.
@@ -100,7 +100,7 @@ func (j *Judge) apply(scope *knowledge, w *write, why string, e *record.Entry) {
 				return false
 			}
 			scope.lacks(old, removed)
-			return true
+			return !j.endsAncestry(w, old)
 		})
 	}
 }

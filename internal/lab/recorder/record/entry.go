@@ -28,6 +28,7 @@ const (
 	KindMirror  = "mirror"  // what a watcher held at a survey
 	KindEvent   = "event"   // a change that a watch reported
 	KindFeed    = "feed"    // what a feed listed, from a position taken at Start until a survey or position_gone
+	KindParent  = "parent"  // an edge has called the member named in Text, or its status has named that as its parent
 	KindProblem = "problem" // a broken promise that is seen directly, such as a crash
 )
 

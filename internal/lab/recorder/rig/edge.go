@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"depotledger.example/depot/internal/lab/recorder/record"
 )
 
 // firstEdge numbers the first edge's IP, above those of all members.
@@ -65,10 +67,16 @@ func (c *Cluster) SetParents(e *Member, parents []*Member) {
 		go accept(l, func(in net.Conn) {
 			defer in.Close()
 			if p := m.Process.Load(); p != nil {
+				c.NoteParent(e, m.Name)
 				c.Net.carry(in, e.Name, Uplink(e, m.Name), strings.TrimPrefix(p.url, "http://"), c.Delay)
 			}
 		})
 	}
+}
+
+// NoteParent records that a member may be an edge's parent from now on.
+func (c *Cluster) NoteParent(e *Member, parent string) {
+	c.Record.Add(&record.Entry{Kind: record.KindParent, Member: e.Name, Text: parent})
 }
 
 // IsOrphan reports whether all of an edge's parents have been removed.
