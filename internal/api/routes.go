@@ -151,6 +151,8 @@ func (c *call) dispatch() error {
 	}
 	if rt.right != "" && !c.grant.Allows(rt.right) {
 		return forbidden.with("the token lacks the %s right", rt.right)
+	} else if rt.right != token.Sync && c.grant != nil && c.grant.Allows(token.Sync) { // a thief must learn nothing beyond the edge's own records
+		return forbidden.with("an edge's token is only for syncing")
 	}
 	if err := c.checkTerms(rt); err != nil {
 		return err

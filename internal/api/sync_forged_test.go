@@ -41,3 +41,11 @@ func TestAnEdgeCannotGrowACounterTableWithoutBound(t *testing.T) {
 		t.Errorf("%d patches of 4 MiB of sums each were made", made)
 	}
 }
+
+// These name the members' addresses, the prefixes of indexes, and damaged keys.
+func TestAnEdgesTokenOpensOnlyTheSyncCalls(t *testing.T) {
+	edge := running(t).asEdge("quarry", "q/")
+	for _, path := range []string{"/v1/status", "/v1/members", "/v1/indexes"} {
+		edge.do("GET", path, "").refused(403, forbidden)
+	}
+}
