@@ -47,6 +47,9 @@ func (r Relayed) Cut(v causal.Version, bans causal.Bans, seen bool, thinned caus
 	return cut, nil
 }
 
+// Scopes returns those of the write's bans.
+func (r Relayed) Scopes() []causal.Scope { return r.scope.sorted() }
+
 // Sums returns the running sums of the write's stream after its increments, given those of the record.
 // Each is a copy of own, which has the write's label, time and author.
 func (r Relayed) Sums(before causal.Counts, own causal.Count) (sums causal.Counts) {

@@ -14,6 +14,9 @@ import (
 // batchBytesMax is within what a link between members carries.
 const batchBytesMax = 28 << 20
 
+// rangeBytes is what one range of dots takes in a ban.
+const rangeBytes = 24
+
 // draft turns an operation into a batch that lacks only its dots. It needs no lock: an operation replaces only the
 // versions that it names, so an edit that is delivered meanwhile is simply concurrent with it.
 func (p *Parent) draft(op wire.Op, by causal.Byline, ended map[causal.Origin]bool) (*causal.Batch, error) {
@@ -43,7 +46,13 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 	versions := record.Cursor()
 	w.Offsets = withinSums(w.Offsets, versions.Header.Sums, ended)
 	effect, err := w.Effect()
-	kernel, drafting := causal.NewDraft(causal.Context{}, &versions.Header, p.r.StableFrontier(), 0)
+	var lost []causal.Range // which the edit bans, since a salvage or a backup may bring them back
+	for _, name := range w.Replaces {
+		if ended[name.Origin] {
+			lost = append(lost, causal.Only(name))
+		}
+	}
+	kernel, drafting := causal.NewDraft(causal.Context{Seen: causal.NewDotSet(lost...)}, &versions.Header, p.r.StableFrontier(), 0)
 	if err = cmp.Or(err, drafting); err != nil {
 		return causal.Edit{}, err
 	}
@@ -75,6 +84,13 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 		kept++
 	}
 	e := causal.Edit{Key: w.Key, Tombstone: effect.Tombstone(), Awaits: kernel.Awaits(), Contested: kept > 0 || live > 1}
+	if len(lost) > 0 {
+		scopes := effect.Scopes()
+		if versions.Header.Memory()+len(scopes)*(causal.PathBytesMax+len(lost)*rangeBytes) > tableBytesMax {
+			return causal.Edit{}, wait(fmt.Sprintf("%s replaces more lost versions than its record has room to note", by.Label))
+		}
+		e.Bans = kernel.Bans(scopes, nil) // the context has no ban of its own to meet them
+	}
 	if document.IsKey(w.Key) {
 		e.Carried, e.Offsets = effect.Counts(&versions.Header, by, time.Now().UnixMilli())
 		if outgrows(&versions.Header, e) {

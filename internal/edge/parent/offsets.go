@@ -12,15 +12,15 @@ import (
 // edge's are only its word. So a home lets none run ahead of its sum, where it would hide increments that are yet to be made.
 // The exception is an origin that has ended: its lost increments may still be salvaged, and the edge may have seen them.
 
-// endedOrigins returns those of the members' origins at which a push's offsets are ahead, and that will make no more edits.
+// endedOrigins returns those of the members' origins of which a push names lost edits, and that will make no more edits.
 func (p *Parent) endedOrigins(ctx context.Context, push wire.Push) (map[causal.Origin]bool, error) {
 	members, running, ended := p.r.Roster(), map[causal.MemberID]causal.Origin{}, map[causal.Origin]bool{}
 	for _, op := range push.Ops {
 		named := causal.Clock{}
 		for _, w := range op.Writes {
-			for _, c := range w.Offsets {
-				if !isLabel(members, c.Dot.Origin) {
-					named.Raise(c.Dot)
+			for _, name := range namedBy(w) {
+				if !isLabel(members, name.Origin) {
+					named.Raise(name)
 				}
 			}
 		}
@@ -40,6 +40,15 @@ func (p *Parent) endedOrigins(ctx context.Context, push wire.Push) (map[causal.O
 		}
 	}
 	return ended, nil
+}
+
+// namedBy returns the names of the versions and the increments that a write replaces.
+func namedBy(w wire.Write) []causal.Dot {
+	names := w.Names()
+	for _, offset := range w.Offsets {
+		names = append(names, offset.Dot)
+	}
+	return names
 }
 
 // isLabel reports whether the names with some origin are those of an edge's stream.

@@ -75,11 +75,7 @@ func awaited(push wire.Push, i int, members *roster.Roster) causal.Clock {
 		labels.Raise(label)
 	}
 	for _, w := range push.Ops[i].Writes {
-		names := w.Names()
-		for _, offset := range w.Offsets {
-			names = append(names, offset.Dot)
-		}
-		for _, name := range names {
+		for _, name := range namedBy(w) {
 			if isLabel(members, name.Origin) {
 				labels.Raise(name)
 			}

@@ -51,6 +51,14 @@ func (e Effect) Cut(v causal.Version, bans causal.Bans, value func() ([]byte, er
 	return e.patch.Cut(v, bans, seen, thinned)
 }
 
+// Scopes returns, in order, where the write replaces what it has seen.
+func (e Effect) Scopes() []causal.Scope {
+	if document.IsKey(e.write.Key) {
+		return e.patch.Scopes()
+	}
+	return []causal.Scope{causal.Everything}
+}
+
 // Counts returns what the write adds to the counter table in h.
 func (e Effect) Counts(h *causal.Header, by causal.Byline, time int64) (sums, offsets causal.Counts) {
 	sums = e.patch.Sums(h.Sums.Join(h.Offsets), causal.Count{Dot: by.Label, Time: time, Author: string(by.Encode())})

@@ -276,3 +276,37 @@ func TestAHomeOnAnOldDiskSkipsNoOperationThatAnotherMemberHas(t *testing.T) {
 		y.at(y.b).wantCount(111)
 	})
 }
+
+func TestLostEditsThatAnEdgeHasReplacedStayGoneWhenTheyTurnUp(t *testing.T) {
+	for _, by := range []string{"salvage", "backup"} {
+		t.Run(by, func(t *testing.T) {
+			story(t, func(y yard) {
+				q := y.atQuarry()
+				y.Partition(y.a)
+				y.at(y.a).put(wagon, "stopped", "")
+				y.at(y.a).patch(wagon, `{"fault":"brakes","load":"coal"}`, "")
+				y.Rounds(3)
+				y.quarry.Reach()
+				q.replace(wagon, "fit")
+				q.patch(wagon, `{"fault":null}`, q.doc(wagon).Context)
+				backup, folder := y.a.Backup(), y.a.SetAside()
+				y.Net.Reset(y.a, y.b)
+				y.Net.Reset(y.a, y.c)
+				y.Heal()
+				y.quarry.Reach(y.a)
+				if y.settle(); by == "salvage" {
+					y.b.Salvage(folder)
+				} else {
+					y.a.Restore(backup)
+					y.a.Start()
+					y.Converge()
+				}
+				y.settle()
+				for _, reader := range []crew{y.at(y.c), y.atQuarry()} {
+					reader.want(wagon, "fit")
+					reader.wantDoc(wagon, `{"load":"coal"}`)
+				}
+			})
+		})
+	}
+}
