@@ -182,6 +182,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Read a store's format before deleting anything in it](format-before-sweep.md) | 2027-01-05 | In force |
 | [Releases are built by one Go program](packaging.md) | 2027-01-05 | In force |
 | [Fold an edge's outbox into an overlay for each key](edge-process.md) | 2027-01-08 | In force |
+| [What a second reading of the edges found](edges-review.md) | 2027-01-08 | In force |
 
 ## Testing
 
