@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
@@ -242,5 +243,63 @@ func TestAStateDeltaBringsTheRosterAndTheDictionariesThatAreInItsSendersHole(t *
 		}
 		c.Rounds(30)
 		check(c, a.Clock().Total() < edits+20, "an idle cluster has made %d edits", a.Clock().Total()-edits)
+	})
+}
+
+// Each has edits that only a state delta can carry, so its copies are ahead of the others for as long as it withholds that.
+func TestDamagedMembersThatMeetOneByOneExchangeTheirSoundEdits(t *testing.T) {
+	t.Parallel()
+	const pairs = 4
+	sim.Run(t, sim.Config{Members: 2 * pairs, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		damaged, partners := c.Members[:pairs], c.Members[pairs:]
+		damaged[0].Put(wagon, "common", causal.Context{})
+		forgetLogs(c)
+		for i, m := range damaged {
+			isolate(c, m, partners[i])
+			fill(m, i*stocked, stocked)
+			c.Converge(m, partners[i])
+			c.Rounds(10)
+			c.Partition(m)
+			restart(c, m)
+			rotRecord(c, m, key(i*stocked+100))
+			scrub(c, m)
+		}
+		for meeting := 1; meeting < pairs; meeting++ {
+			for i, m := range damaged {
+				c.Net.Mend(m, damaged[i^meeting])
+			}
+			c.Rounds(5)
+		}
+		c.Await("the sound edits to spread", pairs*sim.ConvergeRounds, func() bool { return c.Level(damaged...) })
+		c.Heal()
+		c.Await("the damage to be repaired", pairs*sim.ConvergeRounds, func() bool { return c.Level() && every(c.Members, sound)() })
+		wantRepaired(c, 1+pairs*stocked)
+	})
+}
+
+// The damaged block is older than the gap, and no edit of the gap is in its range.
+func TestASoundMemberRefusesNoKeyWhoseCopyIsCurrent(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Spread1", `it refuses \d+ keys that it had right`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			damaged, partner, late := abc(c)
+			fill(damaged, 0, stocked)
+			forgetLogs(c, c.Members...)
+			isolate(c, late)
+			fill(damaged, stocked, stocked)
+			c.Converge(damaged, partner)
+			c.Rounds(10)
+			c.Partition(partner)
+			restart(c, damaged)
+			rotRecord(c, damaged, key(100))
+			scrub(c, damaged)
+			c.Net.Mend(damaged, late)
+			c.Await("the sound edits to arrive", 2*sim.ConvergeRounds, func() bool { return c.Level(damaged, late) })
+			refused := refusedKeys(c, late)
+			c.Heal()
+			c.Await("the repair", sim.ConvergeRounds, every(c.Members, sound))
+			wantRepaired(c, 2*stocked)
+			check(c, len(refused) == 0, "it refuses %d keys that it had right", len(refused))
+		})
 	})
 }

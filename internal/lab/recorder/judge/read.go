@@ -142,7 +142,7 @@ func (j *Judge) checkRecord(key string, s showing, e *record.Entry, scopes []*kn
 // learn adds what a read showed, and what it lacked, to what is known of its disk and its session.
 func (j *Judge) learn(e *record.Entry, shown map[string]showing, gone []*version) {
 	scopes := j.scopes(e)
-	if j.atEdge(e) && e.Survey == 0 && j.membersMayHaveLost(j.phaseOf(e.Start)) {
+	if from, until := j.phaseOf(e.Start); j.atEdge(e) && e.Survey == 0 && j.parentMayHaveLost(e.Member, from, until) {
 		scopes = scopes[1:] // the edge may have to go back, and only the session is promised that it does not
 	}
 	for _, scope := range scopes {
@@ -225,7 +225,7 @@ func (j *Judge) checkCaughtUp(life *diskLife, key string, s showing, e *record.E
 			continue
 		}
 		for number, since := range v.held {
-			if holder := j.lives[number]; since < life.born.End && holder.died > e.End && !j.accounted(v, s, e.End, map[*version]bool{}) {
+			if holder := j.lives[number]; !holder.isEdge() && since < life.born.End && holder.died > e.End && !j.accounted(v, s, e.End, map[*version]bool{}) {
 				from, _ := j.phaseOf(e.Start)
 				excuse := cmp.Or(excuseIf(j.happened(e, "", from, "rollback"), "W10"), "W11")
 				j.fail("B17 B7", "not-caught-up", excuse, key, fmt.Sprintf("%s is missing at %s's new disk (%s), though its old one had it and %s still has", v, e.Member, life.born.What, holder.born.Member), f.evidence, life.born, e)
