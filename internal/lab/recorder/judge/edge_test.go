@@ -28,9 +28,10 @@ func (s *story) surveyWithEdge(atEdge []string, texts ...string) {
 	survey.Start, survey.Lives, page.Survey = page.Start-1, append(survey.Lives, page.Life), survey.Survey
 }
 
-func (s *story) push(flaw string, status int) {
+func (s *story) push(flaw string, status int) *record.Entry {
 	e := s.write("a", put("k", "x", nil))
 	e.Push, e.Status, e.Code = flaw, status, "pushed"
+	return e
 }
 
 var edgeStories = map[string]func(s *story){
@@ -102,6 +103,10 @@ var edgeStories = map[string]func(s *story){
 		s.edge("found", 0)
 		s.write("a", put("j", "x", nil))
 		s.scan("e", or(s, nil, []string{"j=x"})...)
+	},
+	"error-home_unreachable": func(s *story) {
+		s.disk(or(s, "a", "b"), "logloss", 0)
+		s.push(record.SoundPush, 503).Code = "home_unreachable"
 	},
 	"push-misjudged": func(s *story) { s.push("outside-prefix", or(s, 403, 200)) },
 	"refused-write-shown/from-a-push": func(s *story) {

@@ -34,6 +34,8 @@ func (j *Judge) checkError(e *record.Entry) {
 		}
 	case "index_building", "position_gone":
 		promise, fine = "D60", e.Query != nil && j.mayBeBuilding(e)
+	case "home_unreachable": // a home may lack its own receipts, or be leaving them to its heir
+		promise, fine = "D64", e.Push != "" && (life.born.End > from || j.happened(e, e.Member, 0, "remove"))
 	case "no_index":
 		promise, fine = "D60", slices.ContainsFunc(j.losses, func(l *loss) bool {
 			return l.givenUp && l.at < e.End && e.Start <= l.until && l.ranges[0].From < record.StoreKey(true, "")
