@@ -43,6 +43,11 @@ func (e *Edge) apply(ctx context.Context, changes wire.Changes, c wire.Commit) e
 			next.meta.save(b)
 		}
 	}
+	made := makings{}
+	for _, change := range changes {
+		made.note(e, change.Key, change.Adds)
+	}
+	made.save(b)
 	raised := c.Clock.Beyond(e.clock)
 	for o, n := range raised {
 		b.Put(clockTable.origin(o), codec.AppendUint(nil, n))

@@ -24,6 +24,7 @@ func (p *pull) install(commit wire.Commit) error {
 		return fmt.Errorf("write out what was staged: %w", err)
 	}
 	err = e.update(p.ctx, func() error {
+		before := e.state.Load().outbox
 		next, err := p.installed(b, commit)
 		if err != nil {
 			return err
@@ -36,7 +37,7 @@ func (p *pull) install(commit wire.Commit) error {
 		if err != nil {
 			return err
 		}
-		return e.rebuildOverlays()
+		return errors.Join(e.rebuildOverlays(), e.noteInstalledMakings(p.ctx, before))
 	})
 	if err != nil {
 		return fmt.Errorf("install what was staged: %w", err)

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
+	"sort"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/repair"
@@ -11,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // A Salvager is a replica as a salvage.Replica.
@@ -148,8 +152,39 @@ func (s Salvager) GiveUp(ctx context.Context, generation uint64) error {
 		}
 		dot.Counter++
 	}
+	for key, version := range s.loggedReceipts(damaged) {
+		err = errors.Join(err, draft.Change(key, causal.Change{Adds: []causal.Version{version}}))
+	}
 	if err != nil {
 		return err
 	}
 	return r.Damage().GiveUp(ctx, draft, causal.Dot{Origin: dot.Origin, Counter: dot.Counter - 1}, fact.Forgot)
+}
+
+// loggedReceipts returns the last version that the log has of each chosen record about edges. Those are the receipts
+// that edges may not have seen yet, and without which they would have their writes made again.
+func (s Salvager) loggedReceipts(chosen func(key string) bool) map[string]causal.Version {
+	log, last := s.r.Log(), map[string]causal.Version{}
+	first := sort.Search(int(log.Head()), func(i int) bool {
+		_, err := log.From(uint64(i + 1)).Next()
+		return !errors.Is(err, wal.ErrDropped)
+	})
+	for cursor := log.From(uint64(first + 1)); cursor.Position() <= log.Head(); {
+		entries, err := cursor.Next()
+		if err != nil || len(entries) == 0 {
+			return nil // an older receipt would be taken for the last
+		}
+		for _, entry := range entries {
+			if entry.Hole() {
+				clear(last) // likewise
+			}
+			b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in
+			for i, e := range b.Edits {
+				if strings.HasPrefix(e.Key, roster.EdgePrefix) && chosen(e.Key) {
+					last[e.Key] = causal.Version{Dot: b.Dot(i), Time: b.Time, Author: bytes.Clone(b.Author), Value: bytes.Clone(e.Value)}
+				}
+			}
+		}
+	}
+	return last
 }

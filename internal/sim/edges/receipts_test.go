@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
 )
@@ -68,4 +70,27 @@ func TestGivenUpReceiptsHoldUpNoStreamAndRepeatNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGiveUpKeepsTheReceiptsInItsLogSoThatAnUnheardWriteStaysDeleted(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.atQuarry().add(1)
+		y.settle()
+		y.pad()
+		y.at(y.a).fill(0, 20_000) // so that the log cannot repair the hole
+		y.Rounds(10)
+		y.quarry.Line.BreakNext(wire.PushPath, 0)
+		for y.atQuarry().put(wagon, "deleted", ""); len(y.a.Values(wagon)) == 0; {
+			y.Sleep(100 * time.Microsecond)
+		}
+		if y.quarry.Reach(); y.quarry.Status().Edge.Pending != 1 {
+			y.T.Fatal("the edge has heard of its receipt")
+		}
+		y.a.Delete(wagon, y.a.Get(wagon).Context)
+		y.loseReceipts(y.a)
+		y.a.Salvage(y.a.GiveUp())
+		y.quarry.Reach(y.a)
+		y.settle()
+		y.at(y.a).want(wagon)
+	})
 }

@@ -330,6 +330,8 @@ func TestAWriteThatReplacesALostOneWaitsUntilItIsUnblocked(t *testing.T) {
 		q.replace(wagon, "its successor")
 		siding.PowerCut(0)
 		y.a.Wipe()
+		y.Net.Reset(y.a, y.b) // or the edit that the cut has held up could still arrive
+		y.Net.Reset(y.a, y.c)
 		y.Heal()
 		y.a.Start()
 		y.quarry.Reach(y.a)

@@ -2,7 +2,7 @@
 import type { Transaction } from "./database.js";
 import type { Commit } from "./frames.js";
 import { noteChange } from "./log.js";
-import { dropStable, keepClock, rebase } from "./outbox.js";
+import { dropStable, keepClock, noteMakings, rebase } from "./outbox.js";
 import { type Change, type Clock, type Dot, raise } from "./record.js";
 import { changeView } from "./view.js";
 
@@ -64,6 +64,7 @@ export async function advance(tx: Transaction, { changes, commits, stable }: Run
     writeProgress(tx, { clock, position: last.position, url });
     tx.head.currentAt = Date.now() - last.lagMs;
     const receipts = raised(commits.flatMap((commit) => commit.receipts));
+    await noteMakings(tx, changes);
     const keys = await rebase(tx, await changeView(tx, changes, false), receipts);
     if (keys.length > 0) noteChange(tx, keys);
   }

@@ -8,7 +8,7 @@ import type { Hello } from "./frames.js";
 import type { Intent } from "./intent.js";
 import { judge } from "./judge.js";
 import { noteChange } from "./log.js";
-import { type Clock, type Dot, raise, spell } from "./record.js";
+import { type Change, type Clock, type Dot, raise, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodedBytes } from "./requests.js";
 import { readShown, readView, setOverlay } from "./view.js";
@@ -231,4 +231,23 @@ export async function clockOf(tx: Transaction, operation: Queued, present: Clock
     raise(met, { origin, counter: Math.min(counter, present.get(origin) ?? 0) });
   }
   return met;
+}
+
+/**
+ * Adds the dots under which the outbox's operations have been made to what their own writes replace.
+ * If a making is lost, the next therefore bans it, and no backup of the home can bring it back.
+ */
+export async function noteMakings(tx: Transaction, changes: Change[]): Promise<void> {
+  const outbox = tx.table("outbox");
+  const added = changes.flatMap(({ key, versions }) => versions.map(({ label, dot }) => ({ key, label, dot })));
+  for (const { key, label, dot } of added) {
+    if (!label || !tx.head.streams.has(label.origin)) continue;
+    const place = await result<IDBValidKey | undefined>(outbox.index("label").getKey([label.origin, label.counter]));
+    if (!place) continue;
+    const operation = await result<Queued>(outbox.get(place));
+    const replaces = operation.writes[operation.keys.indexOf(key)]?.replaces;
+    if (!replaces || replaces.some((name) => name.origin === dot.origin && name.counter === dot.counter)) continue;
+    replaces.push(dot);
+    outbox.put(operation, place);
+  }
 }

@@ -5,6 +5,7 @@ import type { Database, Transaction } from "./database.js";
 import { type Commit, type Frame, FrameDecoder } from "./frames.js";
 import type { Link } from "./link.js";
 import { samePrefixes } from "./prefixes.js";
+import { noteMakings } from "./outbox.js";
 import { type Change, isEmpty, nothing } from "./record.js";
 import { encodePull, hashRecord } from "./requests.js";
 import { changeView, scanStaged } from "./view.js";
@@ -106,7 +107,11 @@ export class Pull {
   async #stage(changes: Change[]): Promise<void> {
     for (const { key } of changes) this.#comparison?.unsent.delete(key);
     for (let i = 0; i < changes.length; i += recordsAtOnce) {
-      await this.#write((tx) => changeView(tx, changes.slice(i, i + recordsAtOnce), true));
+      const some = changes.slice(i, i + recordsAtOnce);
+      await this.#write(async (tx) => {
+        await noteMakings(tx, some);
+        await changeView(tx, some, true);
+      });
     }
   }
 
