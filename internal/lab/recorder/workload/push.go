@@ -40,7 +40,7 @@ func (pu *Pusher) header() map[string]string {
 
 // Step pushes one operation, in a new stream. Its first write is always sound, and must not be made if the rest is not.
 func (pu *Pusher) Step() {
-	if pu.Rng.IntN(4) > 0 { // each costs a pull too
+	if pu.Rng.IntN(2) > 0 { // each costs a pull too
 		return
 	}
 	p := pu.anyMember().Process.Load()
