@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/sim/edges"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
@@ -28,7 +29,10 @@ func (y yard) loseReceipts(m *sim.Member) {
 func TestGivenUpReceiptsHoldUpNoStreamAndRepeatNoWrite(t *testing.T) {
 	for _, unheard := range []bool{false, true} {
 		t.Run(fmt.Sprint("unheard=", unheard), func(t *testing.T) {
-			story(t, func(y yard) {
+			t.Parallel()
+			edges.Run(t, sim.Config{Members: 3, LogLimit: 1 << 20}, func(w *edges.World) {
+				y := yard{World: w, a: w.Members[0], b: w.Members[1], c: w.Members[2]}
+				y.quarry = w.AddEdge("quarry", held, y.a)
 				for i := range 400 { // these part the receipts from the keys of the story
 					y.at(y.a).patch(fmt.Sprint("aside/", i), fmt.Sprintf(`{"n":"%x%x%x"}`, rand.Uint64(), rand.Uint64(), rand.Uint64()), "")
 				}
@@ -53,6 +57,8 @@ func TestGivenUpReceiptsHoldUpNoStreamAndRepeatNoWrite(t *testing.T) {
 				q.replace("wagon/8", "new")
 				q.patch(stock, `{"n":{"$inc":0}}`, "")
 
+				y.at(y.a).fill(0, 20_000) // so that the receipts leave the log
+				y.Rounds(10)
 				y.Must(y.b.Stop())
 				y.Must(y.c.Stop())
 				y.loseReceipts(y.a)
