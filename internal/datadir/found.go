@@ -9,8 +9,8 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// Found makes the data folder of a founder whose fellow founders are on other machines. Neither the folder nor a copy
-// of it can tell whether another copy has been served, so each waits for the other founders before it first answers.
+// Found makes the data folder of a founder whose fellow founders are on other machines. Once it has been copied, neither
+// it nor a copy can tell whether another has been served, so each waits for the other founders before it first answers.
 func Found(files vfs.FS, dataDir string) error { return found(files, dataDir, true) }
 
 // FoundLocal is Found for a cluster that is all on this machine. The folder itself then answers at once, and only a copy waits.
@@ -23,7 +23,7 @@ func found(files vfs.FS, dataDir string, spread bool) error {
 	if err := format.Mark(files, dataDir); err != nil {
 		return err
 	}
-	marker, err := newMarker(files, dataDir)
+	marker, err := newFoundingMarker(files, dataDir)
 	if err != nil {
 		return err
 	}

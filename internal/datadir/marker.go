@@ -11,7 +11,7 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// The marker is an empty file whose inode and birth time are kept in the node state, so a
+// The marker is a small file whose inode and birth time are kept in the node state, so a
 // copy of the folder does not match. A tool that puts an old copy back in place, as rsync
 // does, leaves alone the files that have not changed. So the marker is replaced by one of
 // another name at each start and stop, and every markerRounds between.
@@ -34,13 +34,14 @@ func (f *Folder) checkMarker() error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		copied = identity != was.Marker.Identity
+		mayHaveCopy := founding && was.Spread && !isUnread(f.opts.FS, f.path(was.Marker.Name))
+		copied = identity != was.Marker.Identity || mayHaveCopy
 	}
 	why := nodestate.Founding
 	switch {
 	case founding && was.Grown: // even the original, since a copy of it may have been served
 		why = nodestate.Outgrown
-	case !copied && !(founding && was.Spread):
+	case !copied:
 		return nil
 	case !founding:
 		why = nodestate.Copied
@@ -57,6 +58,20 @@ func newMarker(files vfs.FS, dir string) (marker nodestate.Marker, err error) {
 	if err = disk.WriteFile(files, files.PathJoin(dir, marker.Name), nil); err == nil {
 		marker.Identity, err = Identify(files, files.PathJoin(dir, marker.Name))
 	}
+	return marker, err
+}
+
+// newFoundingMarker makes one that shows whether it has been read. It is not empty, since tar reads no empty file.
+func newFoundingMarker(files vfs.FS, dir string) (marker nodestate.Marker, err error) {
+	marker.Name = nodestate.MarkerPrefix + rand.Text()
+	path := files.PathJoin(dir, marker.Name)
+	if err := disk.WriteFile(files, path, []byte("founded\n")); err != nil {
+		return marker, err
+	}
+	if err := markUnread(files, path); err != nil {
+		return marker, err
+	}
+	marker.Identity, err = Identify(files, path)
 	return marker, err
 }
 
