@@ -119,15 +119,6 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 	return c
 }
 
-// Context returns what a reader of all of r has seen, apart from counters.
-func (r Record) Context(f *Frontier) Context {
-	var reading Reading
-	for i := range r.Versions {
-		reading.Show(r.Versions[i].Dot)
-	}
-	return reading.Context(&r.Header, f)
-}
-
 // With returns c and all that more has seen, with the latter's mark and epoch. more must have no horizon, and leave nothing out.
 func (c Context) With(more Context) Context {
 	c.Seen, c.Bans, c.Mark = c.Seen.Union(more.Seen), c.Bans.Union(more.Bans), more.Mark

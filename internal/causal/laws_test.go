@@ -83,7 +83,7 @@ func TestAContextFitsInAHeaderHoweverLongItsHistory(t *testing.T) {
 		record.Versions, record.Gone = append(record.Versions, causal.Version{Dot: dot}), append(record.Gone, causal.Dropped{Dot: dot})
 		stable.Raise(dot)
 	}
-	encoded := record.Context(&causal.Frontier{Watermark: stable}).Append(nil)
+	encoded := contextOf(record, &causal.Frontier{Watermark: stable}).Append(nil)
 	if len(encoded) > 22<<10 {
 		t.Errorf("the context of 1,024 siblings takes %d bytes", len(encoded))
 	}
@@ -120,4 +120,13 @@ func TestDotSetsAreSets(t *testing.T) {
 			t.Fatalf("the union is %v, and the difference %v", a.Union(b), a.Without(b))
 		}
 	})
+}
+
+// contextOf returns what a reader of all of r has seen, apart from counters.
+func contextOf(r causal.Record, f *causal.Frontier) causal.Context {
+	var reading causal.Reading
+	for i := range r.Versions {
+		reading.Show(r.Versions[i].Dot)
+	}
+	return reading.Context(&r.Header, f)
 }

@@ -100,7 +100,7 @@ func TestOriginsWithoutStampsAreCoveredByCounterAlone(t *testing.T) {
 		t.Errorf("a baseline opens %v", open)
 	}
 	record := causal.Record{Header: causal.Header{Floor: 1}}
-	seen := record.Context(f)
+	seen := contextOf(record, f)
 	draft, err := causal.NewDraft(seen, &record.Header, f, causal.NewOrigin(2, 1))
 	if err != nil || seen.Seen.Last(retired) > 0 {
 		t.Fatalf("the context is %+v (%v)", seen, err)

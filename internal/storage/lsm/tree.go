@@ -15,7 +15,6 @@
 package lsm
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -264,18 +263,6 @@ func (t *Tree) Size() int64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.current.fileBytes
-}
-
-// SizeFrom returns the part of that in the partitions which lie wholly at or beyond a key.
-func (t *Tree) SizeFrom(key []byte) (n int64) {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	for _, p := range t.current.partitions {
-		if bytes.Compare(p.from, key) >= 0 {
-			n += p.bytes()
-		}
-	}
-	return n
 }
 
 // Unflushed returns the bytes of the keys and entries that are in memtables, and so in no table yet.
