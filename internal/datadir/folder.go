@@ -43,8 +43,6 @@ type Folder struct {
 	readOnly  bool // as was found at the start, or on opening the replica again
 	// full says that it is readOnly only for want of room, and acceptLater that stale data is to be accepted once there is some.
 	full, acceptLater bool
-	// storeUnusable says that a read-only replica cannot be opened with the store, which it would first have to mend.
-	storeUnusable bool
 	// lastOld, if it is not nil, is the last incarnation of a store that has yet to be migrated.
 	lastOld *causal.Origin
 	// roomPause is the rounds from one try at a full disk to the next, and roomWait those that are left.

@@ -11,7 +11,6 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/store"
 )
 
 // Opened is a replica, and how its folder has had to open it.
@@ -31,7 +30,7 @@ type Opened struct {
 func (f *Folder) OpenReplica(opts replica.Options, acceptStale bool) (Opened, error) {
 	acceptStale, f.acceptLater = acceptStale || f.acceptLater, false
 	if f.full {
-		f.readOnly, f.full, f.storeUnusable = false, false, false
+		f.readOnly, f.full = false, false
 	}
 	opened, err := f.tryOpen(opts, acceptStale)
 	if f.readOnly || !f.refusesWrites(err) || !f.hasServed() {
@@ -65,7 +64,7 @@ func (f *Folder) tryOpen(opts replica.Options, acceptStale bool) (Opened, error)
 
 // openUndamaged quarantines damaged parts until the rest opens.
 func (f *Folder) openUndamaged(opts replica.Options) (*replica.Replica, error) {
-	const attempts = 4 // the log may be found damaged, then the store unusable, and then the store damaged
+	const attempts = 3 // the log may be found damaged, and then the store
 	for attempt := 1; ; attempt++ {
 		err := f.clear()
 		if err == nil {
@@ -75,9 +74,7 @@ func (f *Folder) openUndamaged(opts replica.Options) (*replica.Replica, error) {
 			return nil, err
 		}
 		r, err := replica.Open(f.complete(opts))
-		if f.readOnly && store.IsHole(err) && !f.storeUnusable {
-			f.doWithoutStore()
-		} else if !errors.Is(err, disk.ErrDamaged) || attempt == attempts {
+		if !errors.Is(err, disk.ErrDamaged) || attempt == attempts {
 			return r, err
 		} else if err := f.quarantine(err); err != nil {
 			return nil, err
@@ -126,18 +123,10 @@ func (f *Folder) HasRoom() bool {
 	return true
 }
 
-// doWithoutStore is for a read-only folder. Its replica then has less than the disk, so it must vouch for nobody.
-func (f *Folder) doWithoutStore() {
-	f.storeUnusable = true
-	f.nodeState.Change(func(s *nodestate.State) { s.Stale, s.LogHeld = nodestate.Damaged, nil })
-}
-
 // without returns the folders that a read-only replica must do without, since they are damaged and cannot be set aside.
 func (f *Folder) without() []string {
 	if !f.readOnly {
 		return nil
-	} else if f.storeUnusable {
-		return replicaFolders(true)
 	}
 	return f.nodeState.Get().Clear
 }

@@ -3,10 +3,8 @@ package store
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
-	"syscall"
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/disk"
@@ -32,36 +30,25 @@ func (b *Batch) set(key, value []byte) {
 // mirrored reads and repairs the tables that are kept twice.
 type mirrored struct{ s *Store }
 
-// fromEither calls read for one side, and for the other if that comes to a hole.
-func (m *mirrored) fromEither(read func(side byte) error) (err error) {
+// get returns a copy of a key's value, or nil. It reads the other side if one has a hole there, and mends them if both have.
+// So it never fails for a hole, and a damaged store can always be opened.
+func (m *mirrored) get(key []byte) ([]byte, error) {
 	for {
 		for _, side := range sides {
-			if err = read(side); !IsHole(err) {
-				return err
+			if value, err := m.s.tree.Get(onSide(side, key)); !IsHole(err) {
+				return value, err
 			}
 		}
-		if m.s.opts.ReadOnly { // so it cannot be mended here
-			return fmt.Errorf("%w: %w", syscall.EROFS, err)
+		if m.s.opts.ReadOnly { // it reads as it will once it is mended, as far as a store that only sends needs
+			if key[0] == tableRosterLost {
+				return codec.AppendUint(nil, uint64(1)), nil
+			}
+			return nil, nil
 		}
 		if _, err := m.mend(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-}
-
-// get returns a copy of a key's value, or nil.
-func (m *mirrored) get(key []byte) (value []byte, err error) {
-	err = m.fromEither(func(side byte) error {
-		value, err = m.s.tree.Get(onSide(side, key))
-		return err
-	})
-	if m.s.opts.ReadOnly && IsHole(err) { // it reads as it will once it is mended, as far as a store that only sends needs
-		if key[0] == tableRosterLost {
-			return codec.AppendUint(nil, uint64(1)), nil
-		}
-		return nil, nil
-	}
-	return value, err
 }
 
 // Sides returns the files in which what is kept twice is staged, for an Ingest.
