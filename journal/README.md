@@ -42,6 +42,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Keep routes still while edits queue all around](still-routes.md) | 2027-01-05 | In force |
 | [Give each job of a large type a type of its own](small-types.md) | 2027-01-05 | In force |
 | [Drop no feature to make the product smaller](where-the-lines-went.md) | 2027-01-05 | In force |
+| [Keep the core at 46,000 lines, and not 40,000](what-else-could-go.md) | 2027-01-08 | In force |
 | [Link members by hashed rings, and route by distance vectors](overlay.md) | 2027-01-04 | In force |
 | [A member that cannot be called calls back](call-back.md) | 2027-01-05 | In force |
 | [Put a link to a stranger on trial before routing by it](bridges-on-trial.md) | 2027-01-04 | In force |
@@ -628,3 +629,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Transfers23: A resync never ends on a disk whose every sync takes 150 rounds](bug-transfers23-syncs-of-minutes.md) | 2027-01-06 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Open |
 | [Override1: A disk that is refilled under an override ends in doubt](bug-override1-refill-ends-in-doubt.md) | 2027-01-08 | Fixed |
+| [Branch1: A quarantined log with another branch is removed](bug-branch1-log-of-another-branch-is-removed.md) | 2027-01-08 | Open |
