@@ -219,6 +219,7 @@ func (h *recordHistory) write() *vectorWrite {
 			w.Offsets = patch.Offsets(h.record.Sums).Keep(func(c causal.Count) bool { return !h.record.Offsets.Covers(c) })
 		}
 	}
+	w = w.Continuing(h.record.Sums, label)
 	var err error
 	h.record, err = w.Over(h.record, causal.Byline{Name: "j.patel", Edge: "van", Label: label}, v.Time)
 	must(h.t, err)

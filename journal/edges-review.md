@@ -25,6 +25,15 @@ The edge, the member's side and the tablet were read whole, and then paired with
 Clamping every offset was rejected: an offline set would then not replace a lost increment that is salvaged later. So was passing over a gap
 at once: a home on an old disk would write a running sum that lacks increments.
 
+## Sums that the members have lost
+
+After a give-up or a restore of every member, a stream's sum went on from what its record had left. One label then named two amounts, and an offset
+with the old one took the lost increments off later ones: 100 + 10 read 106. An increment now carries the sum that it continues, and an edge
+draws new streams after a loss. The stories are in `given_up_counter_test.go`.
+
+Two other cures were rejected on paper. Dropping the offsets from before a give-up revives the pending increments that a set had replaced.
+An offset of zero where a sum begins again misses a context that was read between two pending increments.
+
 ## What held
 
 An expired member with an edge of its own, and an increment whose tombstone had been trimmed. The feed of an edge's increments. The guide's
@@ -41,7 +50,6 @@ The test now leaves out just those two cases.
 
 ## Left
 
-- After every member is restored, an offline set whose context missed one of the edge's own later increments subtracts the lost ones too.
 - A salvage lists, and does not enter, a member's own edits of a key that an edge wrote too.
 - A tablet's saves to one key averaged 2.7 ms over 1,000 and 5.5 ms over 4,000, in one run. The cause was not traced.
 - Migration, indexes and rival heirs were read, and not tried with edges.

@@ -64,6 +64,17 @@ func (r Relayed) Sums(before causal.Counts, own causal.Count) (sums causal.Count
 	return sums
 }
 
+// Continued returns those of some counts that the write's increments add to, given its label.
+func (r Relayed) Continued(counts causal.Counts, label causal.Dot) (continued causal.Counts) {
+	for _, f := range r.fields {
+		if c := counts.Find(f.path, label.Origin); f.kind == kindIncrement && 0 < c.Dot.Counter && c.Dot.Counter < label.Counter {
+			continued = append(continued, causal.Count{Path: c.Path, Dot: c.Dot, Amount: c.Amount})
+		}
+	}
+	slices.SortFunc(continued, causal.Count.Compare)
+	return continued
+}
+
 // Offsets returns those of the counts seen that the write replaces.
 func (r Relayed) Offsets(seen causal.Counts) causal.Counts {
 	return seen.Keep(func(c causal.Count) bool { return r.scope.covers(c.Path) })

@@ -73,6 +73,7 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 	if commit.Lost {
 		e.opts.Logger.Warn("edits that this edge has shown are lost at every member, so earlier sessions are refused")
 		next.LostBefore = st.position + 1
+		clear(e.open) // the view may have lost the sums that their next increments would have to continue
 	}
 	next.Parent, next.Address, next.Installed = p.parent, p.address, p.grant.prefixes
 	next.Rebuilding, next.installs = backwards && len(next.outbox) > 0, st.installs+1

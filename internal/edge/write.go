@@ -204,6 +204,7 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 	if !verdict.OnlyIncrements {
 		w.Replaces, w.Offsets, w.Thins = dotsOf(op.Context.Seen), verdict.Offsets, verdict.Thinned
 	}
+	w = w.Continuing(l.shown.Sums, label)
 	shown, err := w.Over(l.shown, d.op.byline(e.opts.Name), d.op.time)
 	if err != nil {
 		return kv.Result{}, err

@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 const load = (name) => import(`./node_modules/depot-ledger/dist/tablet/${name}.js`);
 const { hex, utf8 } = await load("codec");
 const { contextOf, encodeContext } = await load("context");
+const { layOver } = await load("effect");
 const { parsePatch } = await load("fields");
 const { FrameDecoder } = await load("frames");
 const { judge } = await load("judge");
@@ -76,6 +77,18 @@ const increment = { key, value: '{"n":{"$inc":1}}' };
 assert.throws(() => judge(increment, { ...nothing, sums: full, offsets: full }, signature, now), { code: "too_large" });
 const otherLife = encodeContext(contextOf({ ...nothing, sums: [sum("/n")] }), key, now);
 assert.deepEqual(judge({ key, context: otherLife }, nothing, signature, now).write.offsets, []);
+
+// Pending writes add up over a view that has lost some or all of their stream's earlier increments.
+const history = [];
+for (const value of ["1", "10", "100", "1000"].map((n) => `{"n":{"$inc":${n}}}`).concat('{"n":50000}')) {
+  const by = { ...signature, label: { ...signature.label, counter: history.length + 1 } };
+  const context = history.length === 4 ? encodeContext(contextOf(history[2].after), key, now) : undefined;
+  history.push({ by, ...judge({ key, value, context }, history.at(-1)?.after ?? nothing, by, now) });
+}
+const shown = (view, through) =>
+  new Merged(history.slice(2, through).reduce((record, { write, by }) => layOver(record, write, by), view)).root.json();
+assert.equal(shown(nothing, 4), '{"n":1100}');
+for (const view of [nothing, history[0].after]) assert.equal(shown(view, 5), '{"n":51000}');
 
 for (const [patch, code] of Object.entries(Patches)) {
   if (code) assert.throws(() => parsePatch(patch), { code }, patch.slice(0, 100));

@@ -44,7 +44,11 @@ func (p *Parent) draft(op wire.Op, by causal.Byline, ended map[causal.Origin]boo
 // draftEdit returns a write's edit, without its value. Even one that only increments leaves a version, so that state deltas find the record.
 func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, ended map[causal.Origin]bool) (causal.Edit, error) {
 	versions := record.Cursor()
-	w.Offsets = withinSums(w.Offsets, versions.Header.Sums, ended)
+	within, err := p.withinSums(w.Offsets, versions.Header.Sums, by.Label, ended)
+	if err != nil {
+		return causal.Edit{}, err
+	}
+	w.Offsets = within
 	effect, err := w.Effect()
 	var lost []causal.Range // which the edit bans, since a salvage or a backup may bring them back
 	for _, name := range w.Replaces {

@@ -11,6 +11,7 @@ import (
 // An offset hides all of an origin's increments up to its dot. A member takes its clients' offsets from signed contexts, but an
 // edge's are only its word. So a home lets none run ahead of its sum, where it would hide increments that are yet to be made.
 // The exception is an origin that has ended: its lost increments may still be salvaged, and the edge may have seen them.
+// So are the lost increments that a stream has passed, which its next sum of the field will include.
 
 // endedOrigins returns those of the members' origins of which a push names lost edits, and that will make no more edits.
 func (p *Parent) endedOrigins(ctx context.Context, push wire.Push) (map[causal.Origin]bool, error) {
@@ -57,17 +58,27 @@ func isLabel(members *roster.Roster, origin causal.Origin) bool {
 	return !isDot
 }
 
-// withinSums returns some offsets, with none ahead of its sum in a record unless its origin has ended.
-func withinSums(offsets, sums causal.Counts, ended map[causal.Origin]bool) (within causal.Counts) {
+// withinSums returns the offsets of the operation that has some label, with none that could hide an increment which is yet to be made.
+func (p *Parent) withinSums(offsets, sums causal.Counts, label causal.Dot, ended map[causal.Origin]bool) (within causal.Counts, _ error) {
+	passed := causal.Clock{label.Origin: label.Counter - 1}
 	for _, c := range offsets {
-		if sum := sums.Find(c.Path, c.Dot.Origin); c.Dot.Counter >= sum.Dot.Counter && !ended[c.Dot.Origin] {
+		origin, sum := c.Dot.Origin, sums.Find(c.Path, c.Dot.Origin)
+		ahead := c.Dot.Counter > sum.Dot.Counter
+		if _, known := passed[origin]; ahead && !known && isLabel(p.r.Roster(), origin) {
+			r, _, err := p.receipt(origin)
+			if err != nil {
+				return nil, err
+			}
+			passed[origin] = r.Made
+		}
+		if c.Dot == sum.Dot || ahead && !ended[origin] && !passed.Covers(c.Dot) {
 			c.Dot, c.Amount = sum.Dot, sum.Amount
 		}
 		if c.Dot.Counter > 0 {
 			within = append(within, c)
 		}
 	}
-	return within
+	return within, nil
 }
 
 // tableBytesMax bounds a record's counter table, which every member holds whole and must be able to send. A sound edge refuses

@@ -59,10 +59,24 @@ func (e Effect) Scopes() []causal.Scope {
 	return []causal.Scope{causal.Everything}
 }
 
+// Continuing returns the write with the running sums that it adds to among its offsets, given its label and its record's sums.
+func (w Write) Continuing(sums causal.Counts, label causal.Dot) Write {
+	if slices.ContainsFunc(sums, func(c causal.Count) bool { return c.Dot.Origin == label.Origin }) {
+		e, _ := w.Effect() // what is no patch continues nothing
+		w.Offsets = w.Offsets.Join(e.patch.Continued(sums, label))
+	}
+	return w
+}
+
 // Counts returns what the write adds to the counter table in h.
+//
+// A label must name the same amount for good, since any edge may hold that as an offset. So a sum goes on from where its edge had it,
+// even if the table has lost increments since. If the table has lost the whole sum, an offset keeps those increments out.
 func (e Effect) Counts(h *causal.Header, by causal.Byline, time int64) (sums, offsets causal.Counts) {
-	sums = e.patch.Sums(h.Sums.Join(h.Offsets), causal.Count{Dot: by.Label, Time: time, Author: string(by.Encode())})
-	return sums, e.patch.Offsets(e.write.Offsets).Keep(func(c causal.Count) bool { return !h.Offsets.Covers(c) })
+	continued := e.patch.Continued(e.write.Offsets, by.Label)
+	lost := continued.Keep(func(c causal.Count) bool { return h.Sums.Find(c.Path, c.Dot.Origin).Dot.Counter == 0 })
+	sums = e.patch.Sums(h.Sums.Join(h.Offsets).Join(continued), causal.Count{Dot: by.Label, Time: time, Author: string(by.Encode())})
+	return sums, e.patch.Offsets(e.write.Offsets).Join(lost).Keep(func(c causal.Count) bool { return !h.Offsets.Covers(c) })
 }
 
 // Over returns an edge's record with a pending write laid over it, and leaves r as it is. The write's version has its label as its dot.

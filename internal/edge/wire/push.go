@@ -51,7 +51,7 @@ type Write struct {
 	Delete   bool
 	Value    []byte
 	Replaces []causal.Dot  // the names of the versions that its context had seen, in any order
-	Offsets  causal.Counts // the counts that its context had seen
+	Offsets  causal.Counts // the counts that its context had seen, and its stream's sums of the fields that it increments
 	// Thins has, by their versions' names, the extremes and markers that a patch makes needless. The edge chooses them,
 	// since only it knows which it had. If the home cut one that is concurrent, the edge's next write would replace that unseen.
 	Thins []causal.VersionCut

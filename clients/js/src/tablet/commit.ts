@@ -2,7 +2,7 @@
 import type { Transaction } from "./database.js";
 import type { Commit } from "./frames.js";
 import { noteChange } from "./log.js";
-import { dropStable, keepClock, rebase } from "./outbox.js";
+import { closeStreams, dropStable, keepClock, rebase } from "./outbox.js";
 import { type Change, type Clock, type Dot, raise } from "./record.js";
 import { changeView } from "./view.js";
 
@@ -38,7 +38,10 @@ export async function install(tx: Transaction, commit: Commit, url: string): Pro
   await keepClock(tx, (await readProgress(tx)).clock);
   tx.head.installs++;
   tx.head.currentAt = Date.now() - commit.lagMs;
-  if (commit.lost) tx.head.lostAt = Date.now();
+  if (commit.lost) {
+    tx.head.lostAt = Date.now();
+    closeStreams(tx.head); // the view may have lost the sums that their next increments would have to continue
+  }
   writeProgress(tx, { clock: raised(commit.clock), position: commit.position, url });
   const receipts = raised(commit.receipts);
   const givenUp = [...tx.head.streams]

@@ -1,6 +1,6 @@
 // What an operation does to a record: the same while it is pending here as when its home makes it.
 import { byteLength } from "./codec.js";
-import { isPart, type Part, parsePatch, partsOf, Scope } from "./fields.js";
+import { type Field, isPart, type Part, parsePatch, partsOf, Scope } from "./fields.js";
 import {
   apply,
   type Byline,
@@ -22,7 +22,7 @@ export interface Write {
   value?: string | Uint8Array;
   /** The names of the versions that its context had seen. */
   replaces: Dot[];
-  /** The counts that its context had seen. */
+  /** The counts that its context had seen, and its stream's sums of the fields that it increments. */
   offsets: Count[];
   /** The extremes and markers that it makes needless: by each version's name, a bitmap of the other parts. */
   thins: { dot: Dot; stay: bigint }[];
@@ -46,6 +46,14 @@ export function countedBytes({ value, offsets }: Write): number {
   const sums = typeof value === "string" ? parsePatch(value).filter(({ kind }) => kind === "$inc") : [];
   const paths = [...sums.map(({ path }) => path), ...new Set(offsets.map(({ path }) => path))];
   return paths.reduce((bytes, path) => bytes + byteLength(path), countBytes * (sums.length + offsets.length));
+}
+
+/** Returns those of some counts that a patch's increments add to, given its label. */
+export function continuedBy(fields: Field[], counts: Count[], label: Dot): Count[] {
+  const earlier = new Counts(counts.filter(({ dot }) => dot.origin === label.origin && dot.counter < label.counter));
+  return fields
+    .flatMap(({ kind, path }) => (kind === "$inc" && earlier.find(path, label.origin)) || [])
+    .map(({ path, dot, amount }) => ({ path, dot, amount }));
 }
 
 /** Returns a record with a pending write laid over it. The write's version has its label as its dot. */
@@ -75,14 +83,18 @@ export function layOver(record: Stored, write: Write, { label, time, author, edg
     if (stay !== undefined) change.cuts.push({ dot: version.dot, stay });
   }
 
-  const sums = new Counts(record.sums);
+  const held = new Counts(record.sums);
+  const continued = continuedBy(fields, write.offsets, label);
+  const sums = new Counts(record.sums, continued);
   change.sums = fields
     .filter(({ kind }) => kind === "$inc")
     .map(({ path, text }) => {
       const amount = (sums.find(path, label.origin)?.amount ?? 0n) + BigInt(text);
       return { path, dot: label, amount, time, author, edge };
     });
-  change.offsets = write.offsets.filter(({ path }) => scope.covers(path));
+  // A label names the same amount for good. If the record has lost a whole sum, an offset keeps the lost increments out.
+  const lost = continued.filter(({ path }) => !held.find(path, label.origin));
+  change.offsets = [...write.offsets.filter(({ path }) => scope.covers(path)), ...lost];
   if (!fields.some(isPart)) change.versions = [];
   return apply(record, change);
 }

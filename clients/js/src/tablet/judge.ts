@@ -1,7 +1,7 @@
 // Judges a write against its record as a member would, since its home can no longer refuse it.
 import { byteLength } from "./codec.js";
 import { blind, type Context, contextOf, decodeContext, type Moment } from "./context.js";
-import { layOver, type Signature, type Write } from "./effect.js";
+import { continuedBy, layOver, type Signature, type Write } from "./effect.js";
 import { competes, type Field, fieldsMax, isExtreme, parsePatch, Scope } from "./fields.js";
 import { type Intent, valueBytesMax } from "./intent.js";
 import { Merged, type Node } from "./merge.js";
@@ -51,7 +51,8 @@ export function judge(intent: Intent, before: Stored, signature: Signature, now:
     const fields = parsePatch((value as string | undefined) ?? "null");
     const scope = new Scope(fields);
     checkStandIns(standIns, scope);
-    if (context) write.offsets = offsetsOf(context, scope, before);
+    const replaced = context ? offsetsOf(context, scope, before) : [];
+    write.offsets = new Counts(replaced, continuedBy(fields, before.sums, signature.label)).sorted();
     const seen = context && new Set(write.replaces.map(spell));
     for (const field of fields) checkField(field, merged.nodes.get(field.path), seen);
     const thinning = thin(fields, merged, seen);
