@@ -141,6 +141,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
+| [Keep the speed work out while known bugs lose data](speed-work-that-waits.md) | 2027-01-08 | In force |
 | [Fit Go's collector to `--memory`](heap-limit.md) | 2027-01-04 | In force |
 | [Ask for huge pages under the heap](huge-pages.md) | 2027-01-04 | In force |
 | [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
