@@ -77,6 +77,8 @@ func (db *DB) prepare(op Op, held shape, f *causal.Frontier, origin causal.Origi
 	switch {
 	case held.prepared != nil:
 		return held.prepared, nil
+	case held.ahead != nil && held.ahead.origin == origin:
+		return held.ahead, nil
 	case !document.IsKey(op.Key):
 		if held, err = db.shapes.regain(op.Key, held); err != nil {
 			return nil, err

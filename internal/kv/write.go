@@ -147,6 +147,7 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 	if err != nil {
 		return nil, 0, db.eng.Explain(err)
 	}
+	db.draftAhead(ctx, req.Ops, held.records)
 	idempotency := newIdempotencyRecord(req)
 	earlier, done, err := db.lookForRetry(ctx, idempotency)
 	if err != nil {
