@@ -25,13 +25,34 @@ type Decoder struct {
 // reusedBytesMax keeps the buffers of one large frame from being held for good.
 const reusedBytesMax = 512 << 10
 
-// Batches returns a frame's batches, encoded as they were given to Append.
-func (d *Decoder) Batches(frame []byte) (batches [][]byte, _ error) {
-	r := codec.NewReader(slices.Clone(frame))
-	for batches = make([][]byte, 0, len(frame)/100); r.More(); {
-		batches = append(batches, r.Bytes())
+// Batches returns a frame's batches, encoded as they were given to Append. The caller
+// may keep them, and must parse them: the decoder checks only the frame.
+func (d *Decoder) Batches(frame []byte) ([][]byte, error) {
+	prefetch.All(d.origins[:min(len(d.origins), len(frame))]) // a short frame names too few to repay all
+	r := codec.NewReader(frame)
+	for d.plain, d.ends = d.plain[:0], d.ends[:0]; r.More(); d.batch.Reset() {
+		if d.full() {
+			d.past = past{}
+		}
+		if d.readBatch(r); r.Failed() {
+			return nil, codec.ErrMalformed
+		}
+		if len(d.plain) > BytesMax {
+			return nil, codec.ErrMalformed
+		}
+		d.ends = append(d.ends, len(d.plain))
 	}
-	return batches, r.Done()
+	batches, plain, start := make([][]byte, len(d.ends)), d.plain, 0
+	if cap(plain) <= reusedBytesMax {
+		plain = slices.Clone(plain)
+	}
+	for i, end := range d.ends {
+		batches[i], start = plain[start:end:end], end
+	}
+	if cap(d.plain) > reusedBytesMax {
+		*d = Decoder{past: d.past}
+	}
+	return batches, nil
 }
 
 // readBatch appends the next batch to d.plain.

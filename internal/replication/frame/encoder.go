@@ -36,10 +36,10 @@ func (e *Encoder) Prefetch(batches int) {
 }
 
 // Append appends to a frame an encoded batch, which must have been parsed once, as those in a log have.
-func (e *Encoder) Append(frame, encoded []byte) []byte { return codec.AppendBytes(frame, encoded) }
+func (e *Encoder) Append(frame, encoded []byte) []byte { return e.append(frame, encoded, false) }
 
 // Lend is Append, but leaves the longer values where they are, for Pieces.
-func (e *Encoder) Lend(frame, encoded []byte) []byte { return e.Append(frame, encoded) }
+func (e *Encoder) Lend(frame, encoded []byte) []byte { return e.append(frame, encoded, true) }
 
 // Lending reports whether the frame lacks some values.
 func (e *Encoder) Lending() bool { return len(e.loans) > 0 }
