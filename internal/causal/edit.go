@@ -2,6 +2,7 @@ package causal
 
 import (
 	"slices"
+	"unsafe"
 
 	"depotledger.example/depot/internal/codec"
 )
@@ -158,7 +159,8 @@ func (e *Edit) read(r *codec.Reader, time int64) {
 		e.Awaits = append(e.Awaits, a)
 	}
 	e.ReadExtras(r)
-	if e.Key, e.Value = string(r.Bytes()), r.Bytes(); e.Key == "" {
+	key := r.Bytes()
+	if e.Key, e.Value = unsafe.String(unsafe.SliceData(key), len(key)), r.Bytes(); e.Key == "" {
 		r.Fail()
 	}
 }
