@@ -2,7 +2,6 @@ package causal
 
 import (
 	"slices"
-	"unsafe"
 
 	"depotledger.example/depot/internal/codec"
 )
@@ -159,8 +158,7 @@ func (e *Edit) read(r *codec.Reader, time int64) {
 		e.Awaits = append(e.Awaits, a)
 	}
 	e.ReadExtras(r)
-	key := r.Bytes()
-	if e.Key, e.Value = unsafe.String(unsafe.SliceData(key), len(key)), r.Bytes(); e.Key == "" {
+	if e.Key, e.Value = string(r.Bytes()), r.Bytes(); e.Key == "" {
 		r.Fail()
 	}
 }
