@@ -159,6 +159,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
+| [Keep all of a tablet's state in IndexedDB, and stage comparisons in place](tablet.md) | 2027-01-08 | In force |
 | [Bound what clients can make a member hold, and refuse the rest](admission.md) | 2027-01-04 | In force |
 | [The feed of changes is the log itself](change-feed.md) | 2027-01-05 | In force |
 | [Read many keys one by one, and only the edited ones from a pinned moment](reads-and-the-feed.md) | 2027-01-08 | In force |
@@ -179,6 +180,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [One cluster format, pinned everywhere before it is used anywhere](upgrades.md) | 2027-01-05 | Replaced by [one format](one-format.md) |
 | [Read a store's format before deleting anything in it](format-before-sweep.md) | 2027-01-05 | In force |
 | [Releases are built by one Go program](packaging.md) | 2027-01-05 | In force |
+| [Fold an edge's outbox into an overlay for each key](edge-process.md) | 2027-01-08 | In force |
 
 ## Testing
 

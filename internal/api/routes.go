@@ -63,6 +63,10 @@ var routes = []route{
 	{method: "DELETE", path: indexPath, right: token.Admin, handle: admin(adminCall.dropIndex)},
 	{method: "GET", path: "/v1/status", handle: (*call).status},
 	{method: "GET", path: "/v1/members", handle: (*call).members},
+	{method: "GET", path: "/v1/edges", right: token.Read, handle: (*call).edges},
+	{method: "POST", path: "/v1/sync/pull", right: token.Sync, handle: (*call).pull},
+	{method: "POST", path: "/v1/sync/push", right: token.Sync, handle: (*call).push},
+	{method: "POST", path: "/v1/sync/report", right: token.Sync, handle: (*call).report},
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: admin(adminCall.addMember)},
 	{method: "PATCH", path: memberPath, right: token.Admin, handle: admin(adminCall.setAddress)},
 	{method: "DELETE", path: memberPath, right: token.Admin, handle: admin(adminCall.removeMember), query: terms{"force"}},
@@ -143,7 +147,7 @@ func (c *call) dispatch() error {
 		return err
 	}
 	if c.node == nil && !rt.servedAnywhere() {
-		return notFound.with("only a member serves this path")
+		return needsMember(rt.method + " " + rt.path)
 	}
 	if rt.right != "" && !c.grant.Allows(rt.right) {
 		return forbidden.with("the token lacks the %s right", rt.right)

@@ -43,7 +43,7 @@ func (g *group) add(b causal.Batch, encoded, note []byte) {
 	}
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
 	own, reserved := b.First.Origin.Member() == g.eng.opts.Member, roster.Reserved(b.Edits[0].Key)
-	entry.Binding = own && reserved && !b.Edits[0].LeavesNoRecord()
+	entry.Binding = own && reserved && !b.Edits[0].LeavesNoRecord() && !strings.HasPrefix(b.Edits[0].Key, roster.EdgePrefix)
 	if !own && !reserved {
 		g.othersWrote = true
 	}
@@ -97,7 +97,7 @@ func (g *group) record(b *causal.Batch, i int) {
 		}
 	}
 	g.slots = append(g.slots, g.eng.touched.slot(e.Key))
-	if roster.Reserved(e.Key) {
+	if roster.Reserved(e.Key) && !strings.HasPrefix(e.Key, roster.EdgePrefix) {
 		g.roster = true
 		g.writes.SetRosterDigest(0)
 	}

@@ -105,9 +105,9 @@ func (db *DB) prepareValue(op Op, h *causal.Header, versions iter.Seq2[*causal.V
 		switch dropped := draft.Replace(v); {
 		case v.Tombstone:
 		case dropped:
-			replaced.add(v.Dot, length, db.eng.Options().Member)
+			replaced.add(v.Dot, length, db.self)
 		default:
-			kept.add(v.Dot, length, db.eng.Options().Member)
+			kept.add(v.Dot, length, db.self)
 		}
 	}
 	written := draft.FinishValue(&p.edit)

@@ -165,6 +165,8 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 		return rangePeers{g}.serve(conn, request)
 	case wire.KindJudge:
 		return g.guard.Answer(g.ctx, conn, request)
+	case wire.KindQuestion:
+		return g.answerQuestion(conn, request)
 	case wire.KindProbe:
 		return g.sender.ServeProbe(g.ctx, conn, request)
 	case wire.KindHandOver:

@@ -53,6 +53,7 @@ const (
 	KindRetirements // all of them, for a peer that has lost some
 	KindProbe       // a request for so many bytes of padding, which come as pings
 	KindJudge       // some heads, and what the peer finds of each
+	KindQuestion    // a member, the hops left, and a question for it on behalf of an edge. KindDone brings the answer
 )
 
 // FrameBytesMax holds the largest batch, with its contexts.
@@ -120,24 +121,10 @@ func Unexpected(kind byte) error {
 
 // KeepOpen pings the peer until stop is called or ctx ends. Other frames may be sent meanwhile.
 func KeepOpen(ctx context.Context, conn *transport.Conn, every time.Duration) (stop func()) {
-	return ping(ctx, conn, every, func() bool { return true })
-}
-
-// KeepOpenWhileHearing is KeepOpen, but pings only if some bytes have come since it last did.
-func KeepOpenWhileHearing(ctx context.Context, conn *transport.Conn, every time.Duration) (stop func()) {
-	heard := conn.Traffic().Received.Load()
-	return ping(ctx, conn, every, func() bool {
-		before := heard
-		heard = conn.Traffic().Received.Load()
-		return heard > before
-	})
-}
-
-func ping(ctx context.Context, conn *transport.Conn, every time.Duration, due func() bool) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var pinger sync.WaitGroup
 	pinger.Go(func() {
-		for signal.Sleep(ctx, every) && (!due() || conn.Interject(KindPing) == nil) {
+		for signal.Sleep(ctx, every) && conn.Interject(KindPing) == nil {
 		}
 	})
 	return func() { cancel(); pinger.Wait() }

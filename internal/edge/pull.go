@@ -1,0 +1,182 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/storage/disk"
+)
+
+var errOutOfOrder = errors.New("the parent sent a frame that does not belong there")
+
+// nowhere is a position at which no parent can resume. An edge that must compare asks for it first,
+// so that it hashes its whole view only for a parent that is in reach and accepts its token.
+var nowhere = []byte{0}
+
+// A pull is one request for changes, and its answer. Only a pull changes the view, and there is one at a time.
+type pull struct {
+	e       *Edge
+	ctx     context.Context
+	address string
+	grant   *grant
+
+	parent     causal.MemberID
+	comparison *comparison  // until its install
+	changes    wire.Changes // since the last commit, outside a comparison
+	stable     causal.Clock // by stream, what the parent has said may leave the outbox
+	committed  bool
+	worked     bool // some frame of records, or a commit, has been taken
+}
+
+// run resumes if it can, and compares otherwise. It always ends with an error.
+func (p *pull) run() (err error) {
+	e, st := p.e, p.e.state.Load()
+	position := st.cursor.resume
+	if st.Parent == 0 || !slices.Equal(st.Installed, p.grant.prefixes) || len(viewTable.holes(e.db.Tree)) > 0 {
+		position = nowhere
+	}
+	if err := p.request(wire.Pull{Position: position}); refusalOf(err).Code != "compare_required" {
+		return err
+	}
+	if p.comparison, err = e.beginComparison(p.ctx, p.grant.prefixes); err != nil {
+		return err
+	}
+	defer p.comparison.close()
+	if err := p.comparison.checkRoom(); err != nil {
+		return err
+	}
+	hashes, err := p.comparison.hashes()
+	if err != nil {
+		return err
+	}
+	return p.request(wire.Pull{Hashes: hashes})
+}
+
+// request completes a request, sends it, and takes its answer's frames.
+func (p *pull) request(request wire.Pull) error {
+	err := p.e.update(p.ctx, func() error {
+		request.Prefixes, request.Clock = p.grant.prefixes, p.e.clock.Clone()
+		request.Streams = slices.Sorted(maps.Keys(p.e.state.Load().outbox))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	body, err := p.e.link.post(p.ctx, p.address, wire.PullPath, p.grant.token, wire.ContentType, wire.Deflate(request.Encode()))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	frames, err := wire.NewReader(body)
+	for p.stable = (causal.Clock{}); err == nil; {
+		var frame wire.Frame
+		if frame, err = frames.Next(); err == nil {
+			err = p.take(frame)
+		}
+	}
+	return err
+}
+
+// take is the step for one frame.
+func (p *pull) take(frame wire.Frame) error {
+	if hello, ok := frame.(wire.Hello); ok {
+		return p.greet(hello)
+	} else if p.parent == 0 {
+		return errOutOfOrder
+	}
+	switch frame := frame.(type) {
+	case wire.Changes:
+		return p.stage(frame)
+	case wire.Stale:
+		if p.comparison == nil {
+			return errOutOfOrder
+		}
+		return p.comparison.dropStale(frame)
+	case wire.Commit:
+		if err := p.commit(frame); err != nil {
+			return err
+		}
+	case wire.Stable:
+		p.stable.Join(causal.Clock(frame))
+	}
+	if p.comparison != nil { // the view's receipts are not yet this parent's
+		return nil
+	}
+	return p.e.release(p.ctx, p.stable)
+}
+
+// greet keeps what a hello says. Names and revocations are permanent, so a parent that is behind takes none away.
+func (p *pull) greet(hello wire.Hello) error {
+	e, st := p.e, p.e.state.Load()
+	if hello.Edge != e.opts.Name || hello.Parent == 0 {
+		return fmt.Errorf("the parent takes this edge for %q", hello.Edge)
+	}
+	members, revoked := map[causal.MemberID]string{}, map[string]bool{}
+	maps.Copy(members, st.Members)
+	maps.Copy(members, hello.Members)
+	maps.Copy(revoked, st.Revoked)
+	for _, id := range hello.Revoked {
+		revoked[id] = true
+	}
+	if !maps.Equal(members, st.Members) || len(revoked) > len(st.Revoked) {
+		err := e.updateMeta(p.ctx, func(m *meta) { m.Members, m.Revoked = members, revoked })
+		if err == nil {
+			err = e.db.Sync(p.ctx, e.state.Load().position) // or a crash could let a revoked token in again
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if p.parent == 0 {
+		e.opts.Logger.Info("linked to a parent", "parent", hello.Members[hello.Parent], "comparing", p.comparison != nil)
+		e.link.note(func(s *linkState) { s.parent, s.comparing, s.failure = hello.Parent, p.comparison != nil, "" })
+		e.link.began.Send()
+		e.pusher.noteLink()
+	}
+	p.parent = hello.Parent
+	return nil
+}
+
+// stage holds changes until their commit.
+func (p *pull) stage(changes wire.Changes) error {
+	if len(changes) > 0 && p.e.db.Volume.Spent() {
+		return db.ErrFull
+	} else if p.comparison == nil {
+		p.changes = append(p.changes, changes...)
+		return nil
+	} else if err := p.comparison.checkRoom(); err != nil {
+		return err
+	}
+	p.worked = p.worked || len(changes) > 0
+	p.e.link.note(func(s *linkState) { s.staged += uint64(len(changes)) })
+	return p.comparison.stage(changes)
+}
+
+func (p *pull) commit(c wire.Commit) (err error) {
+	switch {
+	case c.Install != (p.comparison != nil):
+		return errOutOfOrder
+	case c.Install:
+		err = p.install(c)
+	default:
+		err = p.e.update(p.ctx, func() error { return p.e.apply(p.ctx, p.changes, c) })
+	}
+	if err == nil && !p.committed { // whatever has been staged is now either installed or out of date
+		err = disk.RemoveAll(p.e.opts.FS, p.e.path(stageDir))
+		p.e.link.endGreeting()
+	}
+	if p.committed = true; err == nil {
+		p.changes, p.comparison, p.worked = nil, nil, true
+		p.e.link.note(func(s *linkState) {
+			*s = linkState{address: s.address, parent: s.parent, following: true, lag: time.Duration(c.LagMS) * time.Millisecond}
+		})
+	}
+	return err
+}
