@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -37,15 +38,31 @@ func (e *Edge) apply(ctx context.Context, changes wire.Changes, c wire.Commit) e
 		if e.storeChanges(b, key, byKey[key]); !receipted || !e.echoes(key, byKey[key], st.outbox, next.outbox) {
 			b.Changed = append(b.Changed, key)
 		}
+		if st.LostBefore > 0 && len(next.outbox) > 0 && !next.Rebuilding && e.revives(key, byKey[key]) {
+			next.Rebuilding = true
+			next.meta.save(b)
+		}
 	}
 	raised := c.Clock.Beyond(e.clock)
 	for o, n := range raised {
 		b.Put(clockTable.origin(o), codec.AppendUint(nil, n))
 	}
-	return e.db.Commit(ctx, b, func(position uint64) {
+	err := e.db.Commit(ctx, b, func(position uint64) {
 		e.clock.Join(raised)
 		e.delivered.Add(uint64(len(changes)))
 		e.publish(b, next, position)
+	})
+	if err != nil {
+		return err
+	}
+	return e.rebuildOverlays()
+}
+
+// revives reports whether a key's changes may bring back a lost version that a pending operation replaces.
+func (e *Edge) revives(key string, changes wire.Changes) bool {
+	o, _ := readOverlay(e.db.Tree, key) // one that is damaged is rebuilt anyway
+	return slices.ContainsFunc(changes, func(c wire.Change) bool {
+		return slices.ContainsFunc(c.Adds, func(v causal.Version) bool { return o.absent.Covers(v.Name()) })
 	})
 }
 
@@ -93,6 +110,12 @@ func (e *Edge) noteCommit(b *db.Batch, next *state, c wire.Commit) error {
 	next.cursor = cursor{c.Position, time.Now().Add(-time.Duration(c.LagMS) * time.Millisecond)}
 	next.cursor.save(b)
 	receipts := c.Receipts.Clone()
+	if c.Install { // a stream of which every member has lost some, as when all are restored, would hold up any later write
+		maps.DeleteFunc(e.open, func(_ lane, last causal.Dot) bool {
+			missing := causal.Dot{Origin: last.Origin, Counter: receipts[last.Origin] + 1}
+			return missing.Counter <= last.Counter && !next.outbox.holds(missing)
+		})
+	}
 	for id, s := range next.outbox {
 		if c.Install {
 			receipts[id] = max(receipts[id], s.released) // whatever the parent lacks is pending again
@@ -103,10 +126,8 @@ func (e *Edge) noteCommit(b *db.Batch, next *state, c wire.Commit) error {
 	for id, made := range receipts {
 		s, held := next.outbox[id]
 		if !held {
-			data, err := e.db.Tree.Get(streamTable.origin(id))
-			if err != nil {
-				return err
-			} else if s, err = parseStream(data); err != nil {
+			var err error
+			if s, err = readStream(e.db.Tree, id); err != nil {
 				return err
 			}
 		}
@@ -126,7 +147,7 @@ func (e *Edge) noteOtherLife(b *db.Batch, next *state, id causal.Origin, s strea
 	if !next.retriesInDoubt() {
 		e.opts.Logger.Warn("the cluster has writes of this edge that its disk lacks: the disk is new, restored or a copy", "stream", id)
 	}
-	next.DoubtUntil = next.Era + erasKept
+	next.doubtRetries()
 	next.meta.save(b)
 	maps.DeleteFunc(e.open, func(_ lane, last causal.Dot) bool { return last.Origin == id })
 	if s.released < s.last { // it keeps what it has, until that is stable

@@ -23,6 +23,9 @@ const (
 	pushesMax = 4
 )
 
+// errNoAnswer leaves out the cause, which the status gives with the link.
+var errNoAnswer = errors.New("no parent is answering")
+
 // A pusher hands the outbox's operations to their homes. Each stream goes by itself, so one that waits holds up no other.
 type pusher struct {
 	e    *Edge
@@ -64,7 +67,11 @@ func (p *pusher) step(now time.Time) (wait time.Duration) {
 	}
 	p.installs = st.installs
 	// The longest overdue go first, so streams that only wait cannot keep out the one that they wait for.
-	for _, id := range slices.SortedFunc(maps.Keys(st.outbox), func(a, b causal.Origin) int { return p.deliveries[a].due.Compare(p.deliveries[b].due) }) {
+	free := slices.DeleteFunc(slices.Collect(maps.Keys(st.outbox)), func(id causal.Origin) bool {
+		return p.deliveries[id].sent >= st.outbox[id].last || p.unsent(p.deliveries[id].follows)
+	})
+	slices.SortFunc(free, func(a, b causal.Origin) int { return p.deliveries[a].due.Compare(p.deliveries[b].due) })
+	for _, id := range free {
 		s, d := st.outbox[id], p.deliveries[id]
 		if _, running := p.running[id]; running || busy[s.home] == pushesMax || st.Parent == 0 {
 			continue
@@ -78,6 +85,28 @@ func (p *pusher) step(now time.Time) (wait time.Duration) {
 		}
 	}
 	return wait
+}
+
+// unsent reports whether an operation is in the outbox, and its home has yet to say that it is made. It needs mu.
+func (p *pusher) unsent(label causal.Dot) bool {
+	return p.e.state.Load().outbox.pending(label) && p.deliveries[label.Origin].sent < label.Counter
+}
+
+// holdBack ends a request before its first operation that follows an unsent one. Its home could only wait,
+// and a chain through many restarts would then be sent in a time that grows with the square of its length.
+func (p *pusher) holdBack(request *wire.Push) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, op := range request.Ops {
+		if j := slices.IndexFunc(op.After, p.unsent); j >= 0 {
+			if d := p.deliveries[request.Stream]; i == 0 {
+				d.follows, d.waiting = op.After[j], ""
+				p.deliveries[request.Stream] = d
+			}
+			request.Ops, request.Hashes = request.Ops[:i], request.Hashes[:i+1]
+			return
+		}
+	}
 }
 
 // noteLink is told when a parent has begun to answer. Whatever failed for want of a link is tried again at once,
@@ -101,7 +130,7 @@ func (p *pusher) noteLink() {
 func (p *pusher) push(ctx context.Context, id causal.Origin, d delivery, size int) {
 	var pushed wire.Pushed
 	request, token, err := p.e.assemble(ctx, id, d, size)
-	if err == nil && len(request.Ops) > 0 {
+	if p.holdBack(&request); err == nil && len(request.Ops) > 0 {
 		pushed, err = p.send(ctx, p.e.link.addressFor(request.Home, d.detour), token, request)
 	}
 	p.mu.Lock()
@@ -120,7 +149,9 @@ func (p *pusher) push(ctx context.Context, id causal.Origin, d delivery, size in
 
 func (p *pusher) send(ctx context.Context, address, token string, request wire.Push) (pushed wire.Pushed, _ error) {
 	answer, err := p.e.link.post(ctx, address, wire.PushPath, token, wire.ContentType, wire.Deflate(request.Encode()))
-	if err != nil {
+	if err != nil && refusalOf(err).Status == 0 {
+		return pushed, errNoAnswer
+	} else if err != nil {
 		return pushed, err
 	}
 	defer answer.Close()
@@ -149,15 +180,21 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 			} else if err != nil || len(request.Ops) > 0 && op.position > e.db.Synced() {
 				break // those before it need not share its fate
 			}
+			// One that has left the outbox is made everywhere, whatever has become of its receipt.
+			op.After = slices.DeleteFunc(op.After, func(label causal.Dot) bool { return !st.outbox.holds(label) })
 			for _, w := range op.Writes {
 				bytes, granted = bytes+writeBytes(w), granted && g.prefixes.Hold(w.Key)
 			}
-			request.Ops, position = append(request.Ops, op.Op), op.position
+			if len(request.Ops) == 0 {
+				request.Hashes = []uint64{op.follows}
+			}
+			request.Ops, request.Hashes, position = append(request.Ops, op.Op), append(request.Hashes, op.hash), op.position
 		}
 		if len(request.Ops) == 0 {
 			return nil
 		}
 		// The operator's word is about other edges' operations. This edge's own will come.
+		request.Oldest = request.First == st.outbox[id].released+1
 		request.Unblock = unblocked && !slices.ContainsFunc(request.Ops[0].After, st.outbox.pending)
 		if token, request.Clock = g.token, e.pushClock(&request); !granted {
 			written, err := e.db.Tree.Get(tokenTable.origin(id))
@@ -180,6 +217,7 @@ func (e *Edge) pushClock(request *wire.Push) causal.Clock {
 	if saved.Seek(keys.From, keys.To) { // if it cannot be read, the present clock is safe
 		through := codec.NewReader(saved.Key()[len(keys.From)-8:]).Fixed()
 		request.Ops = request.Ops[:min(uint64(len(request.Ops)), through-request.First+1)]
+		request.Hashes = request.Hashes[:len(request.Ops)+1]
 		clock.Meet(causal.ReadClock(codec.NewReader(saved.Value())))
 	}
 	return clock

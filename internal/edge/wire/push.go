@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -9,13 +10,32 @@ import (
 
 // A Push hands consecutive operations of one stream to its home.
 type Push struct {
-	// Unblock has the first operation made without waiting for any other.
+	// Unblock has the first operation made without waiting for those of other streams.
 	Unblock bool
-	Stream  causal.Origin
-	Home    causal.MemberID
-	Clock   causal.Clock // covers the edge's clock when each operation was written
-	First   uint64       // the number of Ops[0]
-	Ops     []Op
+	// Oldest says that the edge has no earlier operation of the stream left. The home does without those if no member has them.
+	Oldest bool
+	Stream causal.Origin
+	Home   causal.MemberID
+	Clock  causal.Clock // covers the edge's clock when each operation was written
+	First  uint64       // the number of Ops[0]
+	Ops    []Op
+	// Hashes, if there are any, are the stream's before the first operation and after each. They tell two lives of one machine apart.
+	Hashes []uint64
+}
+
+const (
+	pushUnblock = 1 << iota
+	pushOldest
+	pushHashes
+	pushFlagsEnd
+)
+
+// Hash returns that of the stream before the i-th operation, or zero if the edge keeps none.
+func (p Push) Hash(i int) uint64 {
+	if len(p.Hashes) == 0 {
+		return 0
+	}
+	return p.Hashes[i]
 }
 
 // An Op is one acknowledged request of an edge's client: writes to distinct keys, which are made together.
@@ -32,6 +52,18 @@ type Write struct {
 	Value    []byte
 	Replaces []causal.Dot  // the names of the versions that its context had seen, in any order
 	Offsets  causal.Counts // the counts that its context had seen
+	// Thins has, by their versions' names, the extremes and markers that a patch makes needless. The edge chooses them,
+	// since only it knows which it had. If the home cut one that is concurrent, the edge's next write would replace that unseen.
+	Thins []causal.VersionCut
+}
+
+// Names returns those of the versions from which w may take something.
+func (w Write) Names() []causal.Dot {
+	names := slices.Clip(w.Replaces)
+	for _, thin := range w.Thins {
+		names = append(names, thin.Dot)
+	}
+	return names
 }
 
 // Pushed answers a push.
@@ -47,8 +79,13 @@ func (p Push) Label(i int) causal.Dot {
 
 // Encode returns the request, which is still to be deflated.
 func (p Push) Encode() []byte {
-	b := codec.AppendFixed(codec.AppendBool(codec.AppendUint(nil, version), p.Unblock), uint64(p.Stream))
-	return codec.AppendList(codec.AppendUint(p.Clock.Append(codec.AppendUint(b, p.Home)), p.First), p.Ops, Op.Append)
+	flags := flag(p.Unblock, pushUnblock) | flag(p.Oldest, pushOldest) | flag(len(p.Hashes) > 0, pushHashes)
+	b := codec.AppendFixed(codec.AppendUint(codec.AppendUint(nil, version), flags), uint64(p.Stream))
+	b = codec.AppendList(codec.AppendUint(p.Clock.Append(codec.AppendUint(b, p.Home)), p.First), p.Ops, Op.Append)
+	for _, hash := range p.Hashes {
+		b = codec.AppendFixed(b, hash)
+	}
+	return b
 }
 
 // ParsePush reads what Push.Encode wrote. The values alias data.
@@ -56,8 +93,9 @@ func ParsePush(data []byte) (Push, error) {
 	const numberMax = 1 << 53
 	r := readRequest(data)
 	flags := r.Uint()
-	p := Push{Unblock: flags == 1, Stream: causal.Origin(r.Fixed()), Home: causal.ReadMember(r), Clock: causal.ReadClock(r), First: r.Uint()}
-	if flags > 1 || p.First == 0 || p.First > numberMax {
+	p := Push{Stream: causal.Origin(r.Fixed()), Home: causal.ReadMember(r), Clock: causal.ReadClock(r), First: r.Uint()}
+	p.Unblock, p.Oldest = flags&pushUnblock != 0, flags&pushOldest != 0
+	if flags >= pushFlagsEnd || p.First == 0 || p.First > numberMax {
 		r.Fail()
 	}
 	ops := r.Count(3)
@@ -70,6 +108,9 @@ func ParsePush(data []byte) (Push, error) {
 			return Push{}, err
 		}
 		p.Ops = append(p.Ops, op)
+	}
+	for i := 0; flags&pushHashes != 0 && i <= ops; i++ {
+		p.Hashes = append(p.Hashes, r.Fixed())
 	}
 	return p, r.Done()
 }
@@ -94,15 +135,19 @@ func ReadOp(r *codec.Reader) (Op, error) {
 
 func (w Write) append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendBool(codec.AppendBytes(b, w.Key), w.Delete), w.Value)
-	return codec.AppendList(codec.AppendList(b, w.Replaces, causal.Dot.Append), w.Offsets, func(c causal.Count, b []byte) []byte {
+	b = codec.AppendList(codec.AppendList(b, w.Replaces, causal.Dot.Append), w.Offsets, func(c causal.Count, b []byte) []byte {
 		return appendAmount(c.Dot.Append(codec.AppendBytes(b, c.Path)), c.Amount)
 	})
+	return codec.AppendList(b, w.Thins, func(c causal.VersionCut, b []byte) []byte { return codec.AppendBytes(c.Dot.Append(b), c.Cut) })
 }
 
 func readWrite(r *codec.Reader) Write {
 	w := Write{Key: string(r.Bytes()), Delete: r.Bool(), Value: r.Bytes(), Replaces: codec.ReadList(r, dotBytes, causal.ReadDot)}
 	w.Offsets = codec.ReadList(r, dotBytes+3, func(r *codec.Reader) causal.Count {
 		return causal.Count{Path: string(r.Bytes()), Dot: causal.ReadDot(r), Amount: readAmount(r)}
+	})
+	w.Thins = codec.ReadList(r, dotBytes+1, func(r *codec.Reader) causal.VersionCut {
+		return causal.VersionCut{Dot: causal.ReadDot(r), Cut: causal.Cut(r.Bytes())}
 	})
 	return w
 }

@@ -46,6 +46,7 @@ func TestAnAnswerIsReadAsItWasWritten(t *testing.T) {
 		}},
 	}
 	commit := wire.Commit{Install: true, Position: []byte("p"), Clock: causal.Clock{york: 9, york + 2: 1}, Receipts: causal.Clock{stream: 3}, LagMS: 5}
+	commit.Hashes = map[causal.Origin]uint64{stream: 77}
 	var answer bytes.Buffer
 	w := wire.NewWriter(&answer)
 	w.Hello(hello)
@@ -69,7 +70,7 @@ func TestAnAnswerIsReadAsItWasWritten(t *testing.T) {
 
 var (
 	pull = wire.Pull{Prefixes: wire.Prefixes{"a", "b"}, Clock: causal.Clock{york: 4}, Streams: []causal.Origin{stream}, Hashes: []uint64{1, 1 << 63}}
-	push = wire.Push{Stream: stream, Home: 7, Clock: causal.Clock{york: 4}, First: 3, Ops: []wire.Op{{
+	push = wire.Push{Stream: stream, Home: 7, Clock: causal.Clock{york: 4}, First: 3, Oldest: true, Hashes: []uint64{5, 7}, Ops: []wire.Op{{
 		Author: "j.patel", After: []causal.Dot{dot(stream+1, 1)},
 		Writes: []wire.Write{{Key: "\x01a", Value: []byte(`{"n":1}`), Replaces: []causal.Dot{dot(york, 2)}, Offsets: causal.Counts{{Path: "/n", Dot: dot(york, 3)}}}},
 	}}}
@@ -88,6 +89,15 @@ func TestRequestsAreReadAsTheyWereWrittenAndOnlyWhole(t *testing.T) {
 	}
 	if _, err := wire.Inflate(bytes.NewReader(wire.Deflate(make([]byte, wire.RequestBytesMax+1))), unlimited); !errors.Is(err, wire.ErrTooLarge) {
 		t.Errorf("a request that inflates past the limit: %v", err)
+	}
+}
+
+// A home does not wait for a replaced label that it takes for a member's dot.
+func TestNoStreamPassesForAMembersOrigin(t *testing.T) {
+	for i := range 100_000 {
+		if name := fmt.Sprint("van-", i); wire.NewStream(name, 1).Member() <= 10_000 {
+			t.Fatalf("the streams of %s have the ID of member %d", name, wire.StreamTag(name))
+		}
 	}
 }
 
@@ -112,5 +122,5 @@ func ExampleHash() {
 		Versions: []causal.Version{{Dot: dot(0x7abcdef0123, 300), Time: 1_800_000_000_000, Cut: "\x05"}},
 		Header:   causal.Header{Sums: causal.Counts{{Path: "/n", Dot: dot(0x7abcdef0123, 301)}}},
 	}), wire.StreamTag("quarry"))
-	// Output: cea268f1359b6318 1464773
+	// Output: cea268f1359b6318 9853381
 }

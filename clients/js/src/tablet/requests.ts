@@ -21,6 +21,8 @@ export interface Push {
   /** Consecutive ones of a stream, and at least one. */
   operations: Operation[];
   unblock: boolean;
+  /** No earlier operation of the stream is left in the outbox. */
+  oldest?: boolean;
 }
 
 class RequestWriter extends Writer {
@@ -38,18 +40,19 @@ class RequestWriter extends Writer {
     return this.bytes(path).dot(dot).int(low).int(wraps);
   }
 
-  cut(stay = 0n): this {
-    const bytes = [];
-    for (; stay > 0n; stay >>= 8n) bytes.push(Number(stay & 0xffn));
+  cut(stay?: bigint): this {
+    const bytes = stay === 0n ? [0] : [];
+    for (let rest = stay ?? 0n; rest > 0n; rest >>= 8n) bytes.push(Number(rest & 0xffn));
     return this.bytes(new Uint8Array(bytes));
   }
 
   operation({ author, after, writes }: Operation): this {
     this.bytes(author).list(after, (label) => this.dot(label));
-    return this.list(writes, ({ key, value, replaces, offsets }) => {
+    return this.list(writes, ({ key, value, replaces, offsets, thins }) => {
       this.bytes(key).uint(value === undefined ? 1 : 0);
       this.bytes(value ?? "");
       this.list(replaces, (name) => this.dot(name)).list(offsets, (offset) => this.count(offset));
+      this.list(thins, ({ dot, stay }) => this.dot(dot).cut(stay));
     });
   }
 }
@@ -62,9 +65,9 @@ export function encodePull({ prefixes, clock, streams, position, hashes }: Pull)
   return w.written();
 }
 
-export function encodePush({ home, clock, operations, unblock }: Push): Uint8Array<ArrayBuffer> {
+export function encodePush({ home, clock, operations, unblock, oldest }: Push): Uint8Array<ArrayBuffer> {
   const first = operations[0].label;
-  const w = new RequestWriter().uint(protocolVersion).uint(unblock ? 1 : 0);
+  const w = new RequestWriter().uint(protocolVersion).uint((unblock ? 1 : 0) | (oldest ? 2 : 0));
   w.u64(first.origin).uint(home).clock(clock).uint(first.counter);
   return w.list(operations, (operation) => w.operation(operation)).written();
 }
