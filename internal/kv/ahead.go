@@ -9,12 +9,8 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-const (
-	// aheadBytesMin is the least patch text that repays a copy of the frontier.
-	aheadBytesMin = 4 << 10
-	// aheadExtraBytesMax bounds what one request's early drafts hold beside their patches, as quickShapesMax does for its shapes.
-	aheadExtraBytesMax = 256 << 10
-)
+// aheadBytesMin is the least patch text that repays a copy of the frontier.
+const aheadBytesMin = 4 << 10
 
 // draftAhead drafts a request's small patches before it takes the write lock, so that several cores can share that work.
 //
@@ -32,33 +28,37 @@ func (db *DB) draftAhead(ctx context.Context, ops []Op, held []shape) {
 	if bytes < aheadBytesMin || engine.StandsIn() { // whose next origin is drawn by lot
 		return
 	}
-	frontier, origin, room := db.eng.Frontier(), db.eng.Origin(), aheadExtraBytesMax
+	frontier, origin := db.eng.Frontier(), db.eng.Origin()
+	room := quickShapesMax + bytes // so that a request which waits holds little more than its body
 	for _, i := range places {
-		p := db.documents.prepareUnlocked(ctx, ops[i], held[i].document, frontier, origin)
+		p, memory := db.documents.prepareUnlocked(ctx, ops[i], held[i].document, frontier, origin)
 		if p == nil || p.refusal != nil {
 			return
-		} else if room -= p.cost.bytes - len(ops[i].Value); room < 0 {
+		} else if room -= memory; room < 0 {
 			return
 		}
 		held[i].ahead = p
 	}
 }
 
-// prepareUnlocked returns nil if it cannot draft the op. The record may be nil.
-func (d documents) prepareUnlocked(ctx context.Context, op Op, record *store.Record, f *causal.Frontier, origin causal.Origin) (p *prepared) {
+// prepareUnlocked returns an op's draft and about how much memory that holds, or nil if it cannot make one. The record may be nil.
+func (d documents) prepareUnlocked(
+	ctx context.Context, op Op, record *store.Record, f *causal.Frontier, origin causal.Origin,
+) (p *prepared, memory int) {
 	if record == nil { // it is not tiny, so it takes a turn as a read of it does
 		if d.small.Acquire(ctx, 1) != nil {
-			return nil
+			return nil, 0
 		}
 		defer d.small.Release(1)
 		read, err := d.db.eng.Store().Read(op.Key)
 		if read.Close(); err != nil || documentBytes(read) > SmallDocumentBytes {
-			return nil
+			return nil, 0
 		}
 		record, f = &read, f.Under(d.db.eng.StableFrontier().Watermark) // by which the read has settled it
 	}
 	if d.merge(ctx, op, *record, func(doc *document.Document) { p = d.prepare(op, doc, f, origin) }) != nil {
-		return nil
+		return nil, 0
 	}
-	return p
+	whole, _ := record.Narrow() // the edit and its answer may each name every version
+	return p, p.cost.bytes - len(op.Value) + whole.Header.Memory() + SiblingBytes*len(whole.Versions)
 }

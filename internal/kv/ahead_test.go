@@ -61,3 +61,28 @@ func TestAnEarlyRefusalDoesNotOutliveItsCause(t *testing.T) {
 		wantDocument(d, `{"a":2}`)
 	})
 }
+
+func TestEarlyDraftsDoNotEachHoldTheManyVersionsOfTheirKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys, versions, waiting = 100, 100, 20
+		d := NewDepot(t, 1)
+		for i := range versions { // each of its own origin, so that a patch awaits them all
+			d.Renew()
+			d.Send(crowded(WorldDocument, keys, fmt.Sprintf(`{"%d":1}`, i)))
+		}
+		Must(t, d.Store().Flush(d.Context()))
+
+		d.HoldWriters()
+		before := LiveHeap()
+		var clients sync.WaitGroup
+		for i := range waiting {
+			clients.Go(func() { d.Send(crowded(WorldDocument, keys, fmt.Sprintf(`{"late %0*d":1}`, kv.AheadBytesMin/keys, i))) })
+		}
+		synctest.Wait()
+		if held := (LiveHeap() - before) / waiting; held > 200<<10 {
+			t.Errorf("a batch of %d small writes holds %d KiB while it waits", keys, held>>10)
+		}
+		d.ReleaseWriters()
+		clients.Wait()
+	})
+}
