@@ -75,11 +75,7 @@ func awaited(push wire.Push, i int, members *roster.Roster) causal.Clock {
 		labels.Raise(label)
 	}
 	for _, w := range push.Ops[i].Writes {
-		names := w.Names()
-		for _, offset := range w.Offsets {
-			names = append(names, offset.Dot)
-		}
-		for _, name := range names {
+		for _, name := range namedBy(w) {
 			if isLabel(members, name.Origin) {
 				labels.Raise(name)
 			}
@@ -134,7 +130,9 @@ func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int
 func (p *Parent) unmade(op wire.Op, labels []causal.Dot) ([]causal.Dot, error) {
 	for looked := false; len(labels) > 0; {
 		other, _, err := p.receipt(labels[0].Origin)
-		if err == nil && other.Made >= labels[0].Counter {
+		// Only what the edge still has is sure to come. Any other stream may have ended long before its receipt was given up.
+		coming := !other.givenUp || slices.ContainsFunc(op.After, func(l causal.Dot) bool { return l.Origin == other.stream })
+		if err == nil && (other.Made >= labels[0].Counter || !coming) {
 			labels = labels[1:]
 			continue
 		} else if err != nil || looked {
