@@ -22,6 +22,7 @@ type queryCmd struct {
 	Index   string   `placeholder:"NAME" help:"Use this index and no other."`
 	// Scan is off since it takes minutes among millions of documents. Give it for a question that is asked once.
 	Scan bool `help:"Read every document if no index is ready."`
+	contexts
 	remote
 }
 
@@ -47,7 +48,7 @@ func (c *queryCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 	}
 	search := client.Search{
 		Prefix: c.Prefix, Where: where, Index: c.Index, Scan: c.Scan, Fields: c.Fields, Reverse: c.Reverse,
-		PageSize: int(min(cmp.Or(c.Limit, listPage), listPage)), NoContexts: !c.JSON,
+		PageSize: int(min(cmp.Or(c.Limit, listPage), listPage)), NoContexts: c.NoContexts || !c.JSON,
 	}
 	switch {
 	case c.Group != nil:

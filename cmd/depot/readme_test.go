@@ -151,7 +151,7 @@ func TestTheModellingGuidesExamplesDoWhatItSays(t *testing.T) {
 		`/wagon\npart/BP-1 +"B0042" +"2027-01-20" +"21"\nVALUE`,
 		`"fit" +1\n(.*\n)?"stopped" +1\n`,
 		`"exams": 2,\s+"km": 130500,\s+"parts": \{\s+"AX-9": true,\s+"BP-1": true`,
-		`\n3\n"precondition_failed"\nKEY .*\nwagon/22 .*\n$`,
+		`\nsaved 3 writes\nit has been moved already\nKEY .*\nwagon/22 .*\n$`,
 	} {
 		if !regexp.MustCompile(want).MatchString(out) {
 			t.Errorf("the output lacks %s:\n%s", want, out)

@@ -80,7 +80,7 @@ function Console({ api, onSignOut }) {
     <header class="top">
       <${Brand} />
       <nav aria-label="Views">
-        ${Object.entries(views).map(([id, name]) => html`<a href=${link({ view: id })} aria-current=${id === view ? "page" : null}>
+        ${Object.entries(views).filter(([id]) => id !== "indexes" || !status?.edge).map(([id, name]) => html`<a href=${link({ view: id })} aria-current=${id === view ? "page" : null}>
           ${name}${id === "conflicts" && conflicts > 0 && html` <span class="badge">${number(conflicts)}</span>`}
         </a>`)}
       </nav>

@@ -30,8 +30,8 @@ export function Records({ api, route, status, onWritten, onCounted }) {
       <${Page} key=${[space.title, prefix, query.after].join("\n")} api=${api} place=${place} query=${query}
         live=${live} listing=${listing} status=${status} onListed=${onListed} />`;
   };
-  // Among documents, whatever is not a prefix such as wagon/7 is searched for.
-  const searches = view === "documents", searching = searches && Boolean(route.find || route.where);
+  // Among documents, whatever is not a prefix such as wagon/7 is searched for. An edge answers no queries.
+  const searches = view === "documents" && !status?.edge, searching = searches && Boolean(route.find || route.where);
   const typed = route.find ?? prefix;
   const submit = async ({ prefix }) => {
     const hasKeys = () => api.scan({ docs, prefix, limit: 1 }).then(({ items, next }) => items.length > 0 || next, () => false);
@@ -116,8 +116,12 @@ function Page({ api, place, query, live, listing, status, onListed }) {
       <span class="quiet" role="status">
         ${looking || unfinished ? (next ? `Looked as far as ${next}` : "Looking…") : !error && items.length === 0 && nothing}
       </span>
-      ${route.view === "records" && query.prefix && whole && items.length === 0 &&
+      ${route.view === "records" && !status?.edge && query.prefix && whole && items.length === 0 &&
         html`<a href=${link({ view: "documents", find: query.prefix })}>Search the documents</a>`}
+      ${status?.edge && space.docs && query.prefix && !query.prefix.includes("/") && whole && items.length === 0 && html`
+        <span class="quiet">Only a depot can search inside documents.</span>
+        ${Array.from(new Set(status.edge.prefixes.map((held) => held.slice(0, held.indexOf("/") + 1) + query.prefix)),
+          (prefix) => html`<a href=${link({ ...route, prefix })}>List ${prefix}</a>`)}`}
       ${looking && next && html`<button onClick=${() => setPersistent(false)}>Stop</button>`}
       ${unfinished && html`<button onClick=${() => setPersistent(true)}>Keep looking</button>`}
       ${query.after && html`<a href=${link({ ...route, [space.after]: "" })}>First page</a>`}
