@@ -118,7 +118,7 @@ function Page({ api, place, query, live, listing, status, onListed }) {
       </span>
       ${route.view === "records" && !status?.edge && query.prefix && whole && items.length === 0 &&
         html`<a href=${link({ view: "documents", find: query.prefix })}>Search the documents</a>`}
-      ${status?.edge && space.docs && query.prefix && !query.prefix.includes("/") && whole && items.length === 0 && html`
+      ${status?.edge && space.docs && query.prefix && !query.prefix.includes("/") && (whole || error?.code === "not_held") && items.length === 0 && html`
         <span class="quiet">Only a depot can search inside documents.</span>
         ${Array.from(new Set(status.edge.prefixes.map((held) => held.slice(0, held.indexOf("/") + 1) + query.prefix)),
           (prefix) => html`<a href=${link({ ...route, prefix })}>List ${prefix}</a>`)}`}
