@@ -86,6 +86,7 @@ type server struct {
 	routes  map[string][]route // by path
 
 	deadlines  deadlines
+	rechecks   rechecks
 	diskErrors rate.Sometimes
 
 	bytes    *admission.Budget // of large requests and answers
@@ -93,6 +94,7 @@ type server struct {
 	queries  *admission.Gate // which may take seconds, and so must not hold the places of reads
 	writes   *admission.Gate
 	watchers *admission.Budget
+	polls    *admission.Budget // calls that wait for the feed
 	pulls    *admission.Budget
 	pushes   *admission.Budget
 	backups  *admission.Budget
@@ -121,8 +123,9 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 		queries:  admission.NewGate(max(l.reads/2, pageWeight), l.queue),
 		writes:   admission.NewGate(l.writes, l.queue),
 		watchers: admission.NewBudget(l.watchers),
-		pulls:    admission.NewBudget(l.watchers),
-		pushes:   admission.NewBudget(l.watchers),
+		polls:    admission.NewBudget(l.streams),
+		pulls:    admission.NewBudget(l.streams),
+		pushes:   admission.NewBudget(l.streams),
 		backups:  admission.NewBudget(1),
 		awaiting: admission.NewBudget(int64(l.writes)),
 

@@ -97,13 +97,17 @@ func (c *call) verify() (*token.Grant, error) {
 	if err != nil {
 		return nil, err
 	}
+	return grant, c.checkRevoked(grant)
+}
+
+func (c *call) checkRevoked(grant *token.Grant) error {
 	switch lost, revoked := c.node != nil && c.node.RosterLost(), c.backend.Revoked(grant.ID); { // in that order, since a repair may come between
 	case lost && (revoked || !mends(c.r)):
-		return nil, errRosterLost
+		return errRosterLost
 	case revoked:
-		return nil, errRevoked
+		return errRevoked
 	}
-	return grant, nil
+	return nil
 }
 
 // checkCurrent passes a member that has no reason to think its records out of date (R16).

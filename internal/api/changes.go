@@ -60,12 +60,12 @@ func (c *call) changes() error {
 func isQuiet(page replica.FeedPage) bool { return len(page.Edits) == 0 && !page.More }
 
 // awaitChanges returns the first page that is not quiet, or a quiet one when the wait is over or the server stops.
-// It takes a watch's place meanwhile. Each look checks the token, the session and the member's state again.
+// Each look checks the token, the session and the member's state again.
 func (c *call) awaitChanges(after replica.Session, q replica.FeedQuery, wait time.Duration) (replica.FeedPage, replica.Session, error) {
-	if !c.watchers.Take(1) {
-		return replica.FeedPage{}, replica.Session{}, errTooManyWatches
+	if !c.polls.Take(1) {
+		return replica.FeedPage{}, replica.Session{}, overloaded.with("too many calls are waiting for changes")
 	}
-	defer c.watchers.Give(1)
+	defer c.polls.Give(1)
 	ctx, stop := admission.UntilStop(c.r)
 	defer stop()
 	ctx, cancel := context.WithTimeout(ctx, wait)

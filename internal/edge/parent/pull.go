@@ -133,7 +133,7 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 
 func (s *pull) advance(ctx context.Context, t *tail, take func(*item)) (atEnd bool, err error) {
 	err = s.p.inTurn(ctx, func() (err error) {
-		atEnd, err = t.advance(ctx, s.wants, take)
+		atEnd, err = t.Advance(ctx, s.wants, take)
 		return err
 	})
 	if atEnd {
@@ -146,17 +146,17 @@ func (s *pull) advance(ctx context.Context, t *tail, take func(*item)) (atEnd bo
 func (s *pull) catchUp(ctx context.Context, t *tail) (f *follower, _ error) {
 	defer s.keeper.Release()
 	for f == nil {
-		s.keeper.Retain(t.at.position())
+		s.keeper.Retain(t.at.LogPosition())
 		atEnd, err := s.advance(ctx, t, s.add)
 		if err == nil && atEnd { // before sending, in which time the hub would move on
-			f, err = s.p.hub.join(ctx, s.prefixes, t.at)
+			f, err = s.p.hub.Join(ctx, s.prefixes, t.at)
 		}
 		if err == nil {
 			err = s.finish(t.at)
 		}
 		if err != nil {
 			if f != nil {
-				f.leave()
+				f.Leave()
 			}
 			return nil, err
 		}
@@ -166,24 +166,24 @@ func (s *pull) catchUp(ctx context.Context, t *tail) (f *follower, _ error) {
 
 // follow sends what the hub gives. If the hub drops the pull, it returns a tail that goes on from there.
 func (s *pull) follow(ctx context.Context, f *follower) (*tail, error) {
-	defer f.leave()
+	defer f.Leave()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
-		case <-f.ready:
+		case <-f.Ready:
 		}
-		d := f.take()
-		for _, it := range d.items {
+		d := f.Take()
+		for _, it := range d.Items {
 			s.add(it)
 		}
-		if !d.dropped {
+		if !d.Dropped {
 			s.levelAt = time.Now()
 		}
-		if err := s.finish(d.at); err != nil {
+		if err := s.finish(d.At); err != nil {
 			return nil, err
-		} else if d.dropped {
-			return s.p.tail(ctx, d.at)
+		} else if d.Dropped {
+			return s.p.tail(ctx, d.At)
 		}
 	}
 }

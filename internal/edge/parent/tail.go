@@ -2,16 +2,25 @@ package parent
 
 import (
 	"context"
-	"slices"
+	"time"
 
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/fanout"
+	"depotledger.example/depot/internal/signal"
 )
 
 // A stretch of the log ends after about so many entries, or bytes of changes: some milliseconds' work.
 const stretchEntries, stretchBytes = 8192, 512 << 10
+
+const (
+	// linger is how long changes gather. Each commit costs a flush of the compressor, a packet, and a sync at the edge.
+	linger = 250 * time.Millisecond
+	// queueBytesMax is how far a follower may fall behind, some seconds of a busy edge's changes, before it reads the log for itself.
+	queueBytesMax = 1 << 20
+)
 
 var errCompare = refuse(CompareRequired, "this member's log does not go on from that position; compare")
 
@@ -23,6 +32,9 @@ type item struct {
 	receipt  *receipt // if it is one, and then there is no change
 }
 
+func (it *item) LogPosition() uint64 { return it.position }
+func (it *item) Memory() int         { return memoryOf(&it.change) }
+
 // A mark is a durable position in the log.
 type mark struct {
 	engine.Position
@@ -33,7 +45,7 @@ func (p *Parent) mark(at engine.Position) mark {
 	return mark{at, p.signer.Session(signed.Session(at.Session))}
 }
 
-func (m mark) position() uint64 { return m.Session.Position }
+func (m mark) LogPosition() uint64 { return m.Session.Position }
 
 // A tail reads the log.
 type tail struct {
@@ -48,9 +60,9 @@ func (p *Parent) tail(ctx context.Context, from mark) (*tail, error) {
 	return &tail{p: p, log: log, at: from}, err
 }
 
-// advance reads a stretch of the log, and gives take each edit whose key is wanted. Nothing that it gave may be
+// Advance reads a stretch of the log, and gives take each edit whose key is wanted. Nothing that it gave may be
 // shown unless it returns no error. It reports whether it has reached the end.
-func (t *tail) advance(ctx context.Context, wanted func(key string) bool, take func(*item)) (atEnd bool, _ error) {
+func (t *tail) Advance(ctx context.Context, wanted func(key string) bool, take func(*item)) (atEnd bool, _ error) {
 	for entries, bytes := 0, 0; entries < stretchEntries && bytes < stretchBytes && !atEnd; {
 		events, err := t.log.Next()
 		if err != nil {
@@ -99,38 +111,16 @@ func (t *tail) read(event engine.Event, wanted func(string) bool, take func(*ite
 	return bytes, nil
 }
 
-// An index finds the followers that want a key, with one look-up for each length of prefix.
-type index struct {
-	byPrefix map[string][]*follower
-	lengths  []int
-}
+// At returns the end of the last stretch.
+func (t *tail) At() mark { return t.at }
 
-func (x *index) add(f *follower) {
-	if x.byPrefix == nil {
-		x.byPrefix = map[string][]*follower{}
-	}
-	for _, prefix := range f.prefixes {
-		x.byPrefix[prefix] = append(x.byPrefix[prefix], f)
-		if i, found := slices.BinarySearch(x.lengths, len(prefix)); !found {
-			x.lengths = slices.Insert(x.lengths, i, len(prefix))
-		}
-	}
-}
+// Await lets changes gather.
+func (t *tail) Await(ctx context.Context) { signal.Sleep(ctx, linger) }
 
-func (x *index) remove(f *follower) {
-	for _, prefix := range f.prefixes {
-		if x.byPrefix[prefix] = slices.DeleteFunc(x.byPrefix[prefix], func(other *follower) bool { return other == f }); len(x.byPrefix[prefix]) == 0 {
-			delete(x.byPrefix, prefix)
-		}
-	}
-}
+// A follower is a pull's place at the hub, which parses each edit, and decodes its value, once for all the pulls that have caught up.
+type follower = fanout.Follower[*item, mark]
 
-// find appends them to found, each once, since no follower has one prefix within another.
-func (x *index) find(found []*follower, key string) []*follower {
-	for _, n := range x.lengths {
-		if n <= len(key) {
-			found = append(found, x.byPrefix[key[:n]]...)
-		}
-	}
-	return found
+func (p *Parent) newHub() *fanout.Hub[*item, mark] {
+	open := func(ctx context.Context, from mark) (fanout.Reader[*item, mark], error) { return p.tail(ctx, from) }
+	return fanout.New(fanout.Options[*item, mark]{Open: open, QueueBytes: queueBytesMax, WakeAll: true})
 }
