@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 )
@@ -40,6 +41,7 @@ type call struct {
 	space      space        // of that key
 	grant      *token.Grant // nil outside /v1
 	held       int64        // taken from the server's bytes
+	pace       budget.Pace
 	bodyRead   bool
 	awaited    time.Duration // for copies or an edit, which says nothing of this member's speed
 	endless    bool          // it is a watch, which no token lets run past its expiry

@@ -104,10 +104,10 @@ func (c *call) openPosition(q *query, text string) replica.FeedPosition {
 }
 
 func (c *call) readChanges(after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error) {
-	if !c.reads.Enter(c.r.Context(), pageWeight) {
+	if !c.pages.Enter(c.r.Context(), pageWeight) {
 		return replica.FeedPage{}, replica.Session{}, errTooManyReads
 	}
-	defer c.reads.Leave(pageWeight)
+	defer c.pages.Leave(pageWeight)
 	return c.node.Changes(c.deadlines.next(), after, q)
 }
 

@@ -74,9 +74,9 @@ func (c *call) readKeys() (keys []string, docs int, err error) {
 // readItems counts as a read for each key, up to as many full values as its answer may hold.
 func (c *call) readItems(after replica.Session, keys []string) (replica.Page, replica.Session, error) {
 	weight := int64(min(len(keys)+1, replica.ManyBytesMax/valueBytesMax))
-	if !c.reads.Enter(c.r.Context(), weight) {
+	if !c.pages.Enter(c.r.Context(), weight) {
 		return replica.Page{}, replica.Session{}, errTooManyReads
 	}
-	defer c.reads.Leave(weight)
+	defer c.pages.Leave(weight)
 	return c.backend.GetMany(c.deadlines.next(), after, keys)
 }

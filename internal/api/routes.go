@@ -137,6 +137,7 @@ func (c *call) dispatch() error {
 		if err := c.authenticate(); err != nil {
 			return err
 		}
+		c.pace = c.scheduler.Begin(c.grant.ID)
 		c.setBehind()
 	}
 	if err := c.parseQuery(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/signal"
@@ -39,7 +40,8 @@ func (e edited) Memory() int { return 24 + len(e.key) }
 type reader struct {
 	ws     *Watches
 	events *engine.Subscription
-	prefix []byte // of all the wanted keys, so that a batch without it need not be parsed
+	prefix []byte      // of all the wanted keys, so that a batch without it need not be parsed
+	pace   budget.Pace // zero for the hub, which all the others wait for
 }
 
 func (r *reader) At() position { return position(r.events.Passed()) }
@@ -62,6 +64,7 @@ func (r *reader) Advance(_ context.Context, wanted func(key string) bool, take f
 		if err != nil || len(events) == 0 {
 			return until == end, err
 		}
+		r.pace.Yield()
 		r.ws.entriesRead.Add(int64(len(events)))
 		for _, event := range events {
 			if event.Reset != nil && !event.Repaired {

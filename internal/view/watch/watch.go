@@ -95,7 +95,7 @@ func (ws *Watches) Watch(ctx context.Context, prefix string, from engine.Session
 	if err != nil {
 		return nil, engine.Session{}, err
 	}
-	w := &Watcher{Watches: ws, prefix: prefix, alone: &reader{ws, events, []byte(prefix)}}
+	w := &Watcher{Watches: ws, prefix: prefix, alone: &reader{ws, events, []byte(prefix), ws.db.Pace()}}
 	return w, ws.eng.SessionAt(events.Passed()), nil
 }
 
@@ -161,7 +161,7 @@ func (w *Watcher) follow(ctx context.Context) error {
 	}
 	d := w.follower.Take()
 	if w.note(d.Items); d.Dropped {
-		w.alone, w.follower = &reader{w.Watches, w.eng.SubscribeAfter(uint64(d.At)), []byte(w.prefix)}, nil
+		w.alone, w.follower = &reader{w.Watches, w.eng.SubscribeAfter(uint64(d.At)), []byte(w.prefix), w.db.Pace()}, nil
 	}
 	return nil
 }
@@ -221,8 +221,9 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 
 // read returns the first of the changed keys, and how far the log must be synced to show them.
 func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, err error) {
-	began := time.Now()
+	began, pace := time.Now(), w.db.Pace()
 	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax && (len(changes) == 0 || time.Since(began) < watchReadTime); {
+		pace.Yield()
 		item, touched, err := w.db.ReadItem(ctx, w.keys[len(changes)], !w.NoContexts)
 		skipped := errors.As(err, new(dictionary.Undecodable))
 		if err != nil && !skipped {
