@@ -39,7 +39,7 @@ func (e *Edge) Write(ctx context.Context, after engine.Session, req kv.Request) 
 		st = e.state.Load()
 		return nil
 	})
-	if err != nil {
+	if e.heed(ctx, err); err != nil {
 		return nil, engine.Session{}, e.explain(err)
 	}
 	// A refusal waits too, since it may tell of what a key holds.
@@ -82,6 +82,10 @@ func (e *Edge) accept(ctx context.Context, req kv.Request, arrived timegap.Gaps)
 	if err := parent.CheckOp(e.grant.Load().prefixes, d.op.Op); err != nil {
 		return nil, err
 	}
+	s := d.next.outbox[d.op.label.Origin]
+	d.op.follows, d.op.hash = s.hash, chained(s.hash, d.op, req.IdempotencyKey)
+	s.hash = d.op.hash
+	d.next.outbox = d.next.outbox.with(d.batch, d.op.label.Origin, s)
 	d.op.save(d.batch)
 	rememberAnswer(d.batch, st, req, results)
 	if err := e.commit(ctx, d.batch, d.next); err != nil {
@@ -137,7 +141,7 @@ func (e *Edge) beginDraft(st *state, req kv.Request) (*draft, error) {
 		if err != nil {
 			return nil, e.explain(err)
 		}
-		earlier.Join(o.last)
+		earlier.Raise(o.latest)
 	}
 	free := lane{home: st.Parent}
 	chosen := st.outbox.laneFor(earlier, free, e.open[free].Origin)
@@ -148,12 +152,16 @@ func (e *Edge) beginDraft(st *state, req kv.Request) (*draft, error) {
 	d := &draft{e: e, lane: chosen, batch: &db.Batch{Own: true}, next: *st}
 	s, held := st.outbox[label.Origin]
 	if !held {
-		s = stream{home: chosen.home, made: label.Counter, released: label.Counter}
+		stored, err := readStream(e.db.Tree, label.Origin)
+		if err != nil {
+			return nil, e.explain(err)
+		}
+		s = stream{home: chosen.home, made: label.Counter, released: label.Counter, hash: stored.hash}
 		d.batch.Put(tokenTable.origin(label.Origin), []byte(g.token))
 	}
 	label.Counter++
 	s.last = label.Counter
-	d.next.outbox = st.outbox.with(d.batch, label.Origin, s)
+	d.next.outbox = st.outbox.with(new(db.Batch), label.Origin, s) // it is stored once it has its hash
 	after := slices.DeleteFunc(earlier.Dots(), func(other causal.Dot) bool { return other.Origin == label.Origin || !st.outbox.holds(other) })
 	d.op = operation{label: label, position: st.position + 1, time: time.Now().UnixMilli(), Op: wire.Op{Author: req.Author, After: after}}
 	return d, nil
@@ -169,7 +177,7 @@ func (e *Edge) checkOp(st *state, op kv.Op) error {
 	if issued := op.Context.Mark; issued.Counter > 0 {
 		if passed, err := st.passed(e.db.Tree, issued.Origin, issued.Counter); err != nil {
 			return e.explain(err)
-		} else if !passed {
+		} else if !passed || issued.Counter < st.MovedAt {
 			return engine.ErrOtherLife
 		}
 	}
@@ -194,7 +202,7 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 	}
 	w := wire.Write{Key: op.Key, Delete: op.Delete, Value: op.Value}
 	if !verdict.OnlyIncrements {
-		w.Replaces, w.Offsets = dotsOf(op.Context.Seen), verdict.Offsets
+		w.Replaces, w.Offsets, w.Thins = dotsOf(op.Context.Seen), verdict.Offsets, verdict.Thinned
 	}
 	shown, err := w.Over(l.shown, d.op.byline(e.opts.Name), d.op.time)
 	if err != nil {
@@ -210,7 +218,7 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 			strings.TrimPrefix(op.Key, document.Prefix), document.ErrTooLarge, operationBytesMax)
 	}
 	d.op.Writes, d.batch.Changed = append(d.op.Writes, w), append(d.batch.Changed, op.Key)
-	d.batch.Put(overlayTable.key(op.Key), l.overlay.then(label, l.view, shown, d.next.outbox).encode())
+	d.batch.Put(overlayTable.key(op.Key), l.then(label, w, shown, d.next.outbox).encode())
 
 	// The answer names only the write and the versions that still show, so a chain of writes with no read keeps a small context.
 	seen := namesOf(shown, func(v *causal.Version) bool { return op.Context.Seen.Has(v.Dot) }).Union(causal.DotSet{causal.Only(label)})
@@ -234,6 +242,9 @@ func writeBytes(w wire.Write) int {
 	bytes := len(w.Key) + len(w.Value) + causal.AwaitedBytes*(1+len(w.Replaces))
 	for _, c := range w.Offsets {
 		bytes += countBytes + len(c.Path)
+	}
+	for _, thin := range w.Thins {
+		bytes += causal.AwaitedBytes + len(thin.Cut)
 	}
 	return bytes
 }

@@ -6,8 +6,11 @@ package fanout
 
 import (
 	"context"
+	"maps"
 	"runtime"
+	"slices"
 	"sync"
+	"time"
 
 	"depotledger.example/depot/internal/signal"
 )
@@ -38,11 +41,12 @@ type Options[T Item, M Mark] struct {
 	Open func(context.Context, M) (Reader[T, M], error)
 	// QueueBytes is how far a follower may fall behind before it is dropped.
 	QueueBytes int
-	// WakeAll wakes every follower at the end of the log, and not only those that have items.
-	WakeAll bool
+	// Wake, if set, is given all the followers after each stretch, and nudges those that it chooses.
+	// Otherwise each is nudged as soon as it has items. One that is dropped always is.
+	Wake func(ctx context.Context, followers []*Follower[T, M], atEnd bool)
 }
 
-// A Hub is the one reader for all the followers that have caught up. Without WakeAll, its work grows with the edits
+// A Hub is the one reader for all the followers that have caught up. Without Wake, its work grows with the edits
 // and with the items that it hands out, and not with the followers.
 type Hub[T Item, M Mark] struct {
 	opts   Options[T, M]
@@ -53,9 +57,10 @@ type Hub[T Item, M Mark] struct {
 	followers map[*Follower[T, M]]bool
 	index     index[*Follower[T, M]]
 
-	mu   sync.Mutex        // guards the rest, and each follower's queue
-	at   M                 // every queue has all its items up to here; changed under both locks
-	left []*Follower[T, M] // dropped, and still in the index
+	mu      sync.Mutex // guards the rest, and each follower's queue
+	at      M          // every queue has all its items up to here; changed under both locks
+	levelAt time.Time
+	left    []*Follower[T, M] // dropped, and still in the index
 }
 
 // New returns a hub, which must be Run.
@@ -79,31 +84,38 @@ type Follower[T Item, M Mark] struct {
 type Delivery[T Item, M Mark] struct {
 	Items []T
 	At    M
+	// LevelAt is when the hub was last at the end of the log.
+	LevelAt time.Time
 	// Dropped says that the hub gives no more, so the follower must go on from the mark by itself.
 	Dropped bool
 
 	bytes int
 }
 
-// Join follows some prefixes, none of them within another, from a mark. It returns nil if the hub has passed that.
-func (h *Hub[T, M]) Join(ctx context.Context, prefixes []string, from M) (*Follower[T, M], error) {
+// Join has the hub take over some prefixes, none of them within another, from a follower's own reader, which has just been
+// at the end of the log. The hub waits while that draws level, with wanted and take as in Advance.
+func (h *Hub[T, M]) Join(ctx context.Context, prefixes []string, own Reader[T, M], wanted func(string) bool, take func(T)) (*Follower[T, M], error) {
 	if err := h.lock.LockContext(ctx); err != nil {
 		return nil, err
 	}
 	defer h.lock.Unlock()
 	if h.forgetLeft(); h.reader == nil {
-		reader, err := h.opts.Open(ctx, from)
+		reader, err := h.opts.Open(ctx, own.At())
 		if err != nil {
 			return nil, err
 		}
 		h.mu.Lock()
-		h.reader, h.at, h.index = reader, from, index[*Follower[T, M]]{}
+		h.reader, h.at, h.index = reader, own.At(), index[*Follower[T, M]]{}
 		h.mu.Unlock()
 		h.joined.Send()
-	} else if h.at.LogPosition() > from.LogPosition() {
-		return nil, nil
 	}
-	f := &Follower[T, M]{Ready: signal.NewNudge(), hub: h, prefixes: prefixes, from: from.LogPosition(), queue: Delivery[T, M]{At: from}}
+	for own.At().LogPosition() < h.at.LogPosition() {
+		if _, err := own.Advance(ctx, wanted, take); err != nil {
+			return nil, err
+		}
+	}
+	from := own.At()
+	f := &Follower[T, M]{Ready: signal.NewNudge(), hub: h, prefixes: prefixes, from: from.LogPosition(), queue: Delivery[T, M]{At: from, LevelAt: time.Now()}}
 	h.followers[f] = true
 	h.index.add(f, prefixes)
 	return f, nil
@@ -119,6 +131,14 @@ func (f *Follower[T, M]) Take() Delivery[T, M] {
 	return taken
 }
 
+// Queued returns the memory of the items that Take would give, and its LevelAt.
+func (f *Follower[T, M]) Queued() (bytes int, levelAt time.Time) {
+	f.hub.mu.Lock()
+	defer f.hub.mu.Unlock()
+	f.raiseMark()
+	return f.queue.bytes, f.queue.LevelAt
+}
+
 // Leave gives up the place. It never waits for a stretch.
 func (f *Follower[T, M]) Leave() {
 	f.hub.mu.Lock()
@@ -129,7 +149,9 @@ func (f *Follower[T, M]) Leave() {
 // raiseMark brings the queue's mark up to the hub's, which a stretch does not do for each follower. It needs mu.
 func (f *Follower[T, M]) raiseMark() {
 	if !f.queue.Dropped && f.hub.at.LogPosition() >= f.from {
-		f.queue.At = f.hub.at
+		if f.queue.At = f.hub.at; f.hub.levelAt.After(f.queue.LevelAt) {
+			f.queue.LevelAt = f.hub.levelAt
+		}
 	}
 }
 
@@ -160,7 +182,10 @@ func (h *Hub[T, M]) Run(ctx context.Context) {
 			return
 		case <-h.joined:
 		}
-		for reader, atEnd := h.step(ctx); reader != nil && ctx.Err() == nil; reader, atEnd = h.step(ctx) {
+		for reader, all, atEnd := h.step(ctx); reader != nil && ctx.Err() == nil; reader, all, atEnd = h.step(ctx) {
+			if h.opts.Wake != nil {
+				h.opts.Wake(ctx, all, atEnd)
+			}
 			if atEnd {
 				reader.Await(ctx)
 			}
@@ -170,7 +195,7 @@ func (h *Hub[T, M]) Run(ctx context.Context) {
 }
 
 // step reads a stretch, and returns the reader unless no follower remains. An error drops them all, and each finds the cause for itself.
-func (h *Hub[T, M]) step(ctx context.Context) (_ Reader[T, M], atEnd bool) {
+func (h *Hub[T, M]) step(ctx context.Context) (_ Reader[T, M], toWake []*Follower[T, M], atEnd bool) {
 	h.lock.Lock()
 	defer h.lock.Unlock()
 	var found, given []*Follower[T, M]
@@ -187,23 +212,22 @@ func (h *Hub[T, M]) step(ctx context.Context) (_ Reader[T, M], atEnd bool) {
 		}
 	})
 	if err == nil {
-		h.publish(given)
-	}
-	if err != nil || atEnd && h.opts.WakeAll {
+		h.publish(given, atEnd)
+	} else {
 		for f := range h.followers {
-			if f.Ready.Send(); err != nil {
-				f.Leave()
-			}
+			f.Leave()
 		}
 	}
 	if h.forgetLeft(); len(h.followers) == 0 {
 		h.reader = nil
+	} else if h.opts.Wake != nil {
+		toWake = slices.Collect(maps.Keys(h.followers))
 	}
-	return h.reader, atEnd
+	return h.reader, toWake, atEnd
 }
 
 // publish queues the stretch in hand. A follower that is too far behind is dropped at the mark before it.
-func (h *Hub[T, M]) publish(given []*Follower[T, M]) {
+func (h *Hub[T, M]) publish(given []*Follower[T, M], atEnd bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, f := range given {
@@ -213,9 +237,13 @@ func (h *Hub[T, M]) publish(given []*Follower[T, M]) {
 			for _, it := range f.stretch {
 				q.Items, q.bytes = append(q.Items, it), q.bytes+it.Memory()
 			}
-			f.Ready.Send()
+			if h.opts.Wake == nil {
+				f.Ready.Send()
+			}
 		}
 		f.stretch = nil
 	}
-	h.at = h.reader.At()
+	if h.at = h.reader.At(); atEnd {
+		h.levelAt = time.Now()
+	}
 }

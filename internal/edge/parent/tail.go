@@ -2,25 +2,16 @@ package parent
 
 import (
 	"context"
-	"time"
 
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
-	"depotledger.example/depot/internal/fanout"
 	"depotledger.example/depot/internal/signal"
 )
 
-// A stretch of the log ends after about so many entries, or bytes of changes: some milliseconds' work.
-const stretchEntries, stretchBytes = 8192, 512 << 10
-
-const (
-	// linger is how long changes gather. Each commit costs a flush of the compressor, a packet, and a sync at the edge.
-	linger = 250 * time.Millisecond
-	// queueBytesMax is how far a follower may fall behind, some seconds of a busy edge's changes, before it reads the log for itself.
-	queueBytesMax = 1 << 20
-)
+// A stretch of the log ends after about so many entries, or bytes of changes: about a millisecond's work.
+const stretchEntries, stretchBytes = 2048, 128 << 10
 
 var errCompare = refuse(CompareRequired, "this member's log does not go on from that position; compare")
 
@@ -116,11 +107,3 @@ func (t *tail) At() mark { return t.at }
 
 // Await lets changes gather.
 func (t *tail) Await(ctx context.Context) { signal.Sleep(ctx, linger) }
-
-// A follower is a pull's place at the hub, which parses each edit, and decodes its value, once for all the pulls that have caught up.
-type follower = fanout.Follower[*item, mark]
-
-func (p *Parent) newHub() *fanout.Hub[*item, mark] {
-	open := func(ctx context.Context, from mark) (fanout.Reader[*item, mark], error) { return p.tail(ctx, from) }
-	return fanout.New(fanout.Options[*item, mark]{Open: open, QueueBytes: queueBytesMax, WakeAll: true})
-}

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
@@ -52,6 +54,8 @@ type Set struct {
 	indexes atomic.Pointer[[]*index] // in the order of their names; replaced with the lock
 	wake    signal.Nudge
 
+	failures rate.Sometimes // are logged
+
 	declaring signal.Mutex // held while a declaration is written
 	// lock is held to change an index, and guards the follower and swept.
 	lock     signal.Mutex
@@ -72,7 +76,7 @@ func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 		files: disk.Impatient(eng.Volume()), // an index never waits for room, which the log may need
 	}
 	s.indexes.Store(new([]*index))
-	s.follower.set = s
+	s.follower.set, s.failures.Interval = s, 10*time.Minute
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.worker.Go(s.run)
 	return s
@@ -105,30 +109,32 @@ func isDamage(err error) bool { return store.IsHole(err) || errors.Is(err, disk.
 
 // run follows the log and builds, until the set closes.
 func (s *Set) run() {
-	task := budget.Task{Budget: s.eng.Options().Budget, Priority: budget.Repair}
+	// Following only takes turns with live work. If it had just the spare time, a busy member's indexes would fall ever further behind.
+	var following budget.Task
 	var tended time.Time
 	for s.ctx.Err() == nil {
-		busy := false
-		now, err := s.at(s.ctx, false, func(now *kv.Moment) error {
+		reached, built := true, false
+		now, err := s.at(s.ctx, false, func(now *kv.Moment) (err error) {
 			if time.Since(tended) >= s.round {
 				tended = time.Now()
 				defer s.tend()
 				_ = s.reconcile(now) // the calls that need the declarations report it
 			}
-			reached, err := s.follower.advance(s.ctx, now)
-			busy = err == nil && (!reached || s.build(now, &task))
+			if reached, err = s.follower.advance(s.ctx, now); reached {
+				built = s.build(now)
+			}
 			return err
 		})
-		pause := s.round
 		if err == nil {
-			if now.Close(); len(s.all()) > 0 {
-				pause = min(pause, followEvery)
-			}
+			now.Close()
 		}
-		if busy {
-			task.Yield(s.ctx)
-		} else {
-			_ = task.Wait(func() error { s.wake.Await(s.ctx, pause); return nil })
+		switch {
+		case err != nil || len(s.all()) == 0:
+			s.wake.Await(s.ctx, s.round)
+		case !reached:
+			following.Yield(s.ctx)
+		case !built:
+			s.wake.Await(s.ctx, min(followEvery, s.round))
 		}
 	}
 }
@@ -215,8 +221,8 @@ func (s *Set) closeFailed(ix *index) bool {
 	if ix.close(); damaged {
 		s.logger.Warn("an index is damaged, and is built again", "index", ix.Name)
 		_ = disk.RemoveAll(s.files, s.path(ix.folder())) // or opening it finds the damage
-	} else if ix.tree != nil {
-		s.logger.Warn("an index has failed, and is opened again", "index", ix.Name, "error", cause)
+	} else {
+		s.failures.Do(func() { s.logger.Warn("an index has failed, and is opened again", "index", ix.Name, "error", cause) })
 	}
 	return true
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/fanout"
@@ -95,7 +96,7 @@ func (ws *Watches) Watch(ctx context.Context, prefix string, from engine.Session
 	if err != nil {
 		return nil, engine.Session{}, err
 	}
-	w := &Watcher{Watches: ws, prefix: prefix, alone: &reader{ws, events, []byte(prefix), ws.db.Pace()}}
+	w := &Watcher{Watches: ws, prefix: prefix, alone: &reader{ws: ws, events: events, prefix: []byte(prefix)}}
 	return w, ws.eng.SessionAt(events.Passed()), nil
 }
 
@@ -138,14 +139,17 @@ func (w *Watcher) catchUp(ctx context.Context) error {
 	}
 	defer w.readers.Release(1)
 	var edits []edited
-	atEnd, err := w.alone.Advance(ctx, w.wants, func(e edited) { edits = append(edits, e) })
+	take := func(e edited) { edits = append(edits, e) }
+	w.alone.pace = w.db.Pace()
+	atEnd, err := w.alone.Advance(ctx, w.wants, take)
+	if w.alone.pace = (budget.Pace{}); err == nil && atEnd { // the hub waits for a reader that joins it
+		if w.follower, err = w.hub.Join(ctx, []string{w.prefix}, w.alone, w.wants, take); err == nil {
+			w.alone = nil
+		}
+	}
 	w.note(edits)
 	if w.reset = errors.Is(err, errSkipped); w.reset {
 		return nil
-	} else if err == nil && atEnd {
-		if w.follower, err = w.hub.Join(ctx, []string{w.prefix}, w.alone.At()); w.follower != nil {
-			w.alone = nil
-		}
 	}
 	return err
 }
@@ -161,7 +165,7 @@ func (w *Watcher) follow(ctx context.Context) error {
 	}
 	d := w.follower.Take()
 	if w.note(d.Items); d.Dropped {
-		w.alone, w.follower = &reader{w.Watches, w.eng.SubscribeAfter(uint64(d.At)), []byte(w.prefix), w.db.Pace()}, nil
+		w.alone, w.follower = &reader{ws: w.Watches, events: w.eng.SubscribeAfter(uint64(d.At)), prefix: []byte(w.prefix)}, nil
 	}
 	return nil
 }

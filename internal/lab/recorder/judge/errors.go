@@ -34,6 +34,10 @@ func (j *Judge) checkError(e *record.Entry) {
 		}
 	case "index_building", "position_gone":
 		promise, fine = "D60", e.Query != nil && j.mayBeBuilding(e)
+	case "no_index":
+		promise, fine = "D60", slices.ContainsFunc(j.losses, func(l *loss) bool {
+			return l.givenUp && l.at < e.End && e.Start <= l.until && l.ranges[0].From < record.StoreKey(true, "")
+		})
 	case "damaged":
 		promise = "B3 D31 D35"
 		fine = j.happened(e, "", from, record.KindDamage) || j.happened(e, "", 0, record.KindDamage) && j.happened(e, "", from, record.KindLife) ||
@@ -56,7 +60,7 @@ func (j *Judge) checkError(e *record.Entry) {
 		lost := strings.Contains(e.Text, "writes that were lost") && j.isFromLostDisk(e)
 		excuse = excuseIf(lost && j.happened(e, e.Member, 0, "rollback"), "W24")
 		if life.isEdge() {
-			excuse = excuseIf(lost, "W25")
+			fine, excuse = j.isRefusableAtEdge(e), ""
 		}
 		if strings.Contains(e.Text, "has been away") && life.born.What == "rollback" && life.born.End > from {
 			excuse = "W10"
