@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -168,11 +169,6 @@ func TestAnEdgeGoesOnAfterTheWholeClusterIsRestored(t *testing.T) {
 		y.Rounds(5)
 		y.at(y.b).want("wagon/8", "free")
 		y.at(y.b).want(wagon, "free")
-
-		outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir)
-		y.Must(err)
-		defer outbox.Close()
-		y.Must(outbox.Unblock())
 		y.quarry.Await("send its writes", func(s edge.SyncStatus) bool { return s.Pending == 0 })
 		y.atQuarry().wantCount(600)
 		y.settle()
@@ -227,5 +223,56 @@ func TestAResumeTellsNothingOfAnotherEdgesStreams(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// The members can neither cache nor rewrite the value's record. If one kept trying to, simulated time would stand still.
+func TestAnEdgeReadsAndReplacesWideRecords(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it folds a long chain thousands of times")
+	}
+	story(t, func(y yard) {
+		q, b := y.atQuarry(), y.at(y.b)
+		y.quarry.Reach()
+		for i := range 900 {
+			q.put(wagon, fmt.Sprint("q", i), "")
+			b.put(wagon, fmt.Sprint("b", i), "")
+		}
+		for i := range 8 {
+			q.patch(wagon, fmt.Sprintf(`{"q%d":%q}`, i, strings.Repeat("x", 100_000)), "")
+			b.patch(wagon, fmt.Sprintf(`{"b%d":%q}`, i, strings.Repeat("x", 100_000)), "")
+		}
+		y.quarry.Reach(y.b)
+		y.settle()
+		q.wantSameAs(b, held...)
+		y.quarry.MoveTo(y.a)
+		q.replace(wagon, "one")
+		_, err := q.DeleteDoc(q.ctx, wagon, q.doc(wagon).Context)
+		q.must(err)
+		y.settle()
+		b.want(wagon, "one")
+		b.wantDoc(wagon, "null")
+	})
+}
+
+func TestAHomeOnAnOldDiskSkipsNoOperationThatAnotherMemberHas(t *testing.T) {
+	story(t, func(y yard) {
+		y.atQuarry().add(1)
+		y.settle()
+		backup := y.a.Backup()
+		y.atQuarry().add(10)
+		y.settle()
+		y.quarry.Reach()
+		y.atQuarry().add(100)
+		y.a.PowerCut()
+		y.Partition(y.a)
+		y.a.Restore(backup)
+		y.a.Options.AcceptStaleData = true
+		y.a.Start()
+		y.quarry.Reach(y.a)
+		y.Rounds(100)
+		y.Heal()
+		y.settle()
+		y.at(y.b).wantCount(111)
 	})
 }
