@@ -6,6 +6,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -17,7 +18,7 @@ func (keys *keyList) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 	if dec.PeekKind() == 'n' {
 		return dec.SkipValue()
 	}
-	return decodeList(dec, (*[]string)(keys), "docs and values must be arrays of keys", readKeysMax, errTooManyKeys)
+	return decodeList(dec, (*[]string)(keys), new(budget.Pace), "docs and values must be arrays of keys", readKeysMax, errTooManyKeys)
 }
 
 func (c *call) getMany() error {

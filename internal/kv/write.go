@@ -129,7 +129,8 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 	for i, op := range req.Ops {
 		keys[i] = op.Key
 	}
-	batch, err := encode(db.values.Encoder(), req)
+	pace := db.Pace()
+	batch, err := encode(db.values.Encoder(), req, &pace)
 	if err != nil {
 		return nil, 0, err
 	}

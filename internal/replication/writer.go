@@ -122,6 +122,9 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		w.turn.Unlock()
 		w.liveTurn.Sent(err)
 	}
+	if !p.AwaitsTurn {
+		w.sent.Store(w.live.Passed())
+	}
 	if w.pingAt = w.sentAt.Add(out.Heartbeat); cap(w.frame) > 2*stream.FrameBytes {
 		w.frame = nil
 	}

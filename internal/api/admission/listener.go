@@ -75,8 +75,11 @@ func (l *listener) place(c *conn) bool {
 
 // quietest returns the connection that has been quiet longest, if for long enough.
 func (l *listener) quietest() *conn {
+	latest := time.Now().Add(-quietEnough)
 	for e := l.conns.Front(); e != nil; e = e.Next() {
-		if c := e.Value.(*conn); !(c.busy && c.authenticated) && time.Since(c.quietSince) >= quietEnough {
+		if c := e.Value.(*conn); c.quietSince.After(latest) {
+			break // as all that follow it are
+		} else if !c.busy || !c.authenticated {
 			return c
 		}
 	}
