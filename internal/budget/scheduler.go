@@ -70,8 +70,12 @@ func (s *Scheduler) wait(c class, client string) {
 
 // run resumes the waiters until there are none.
 func (s *Scheduler) run() {
+	var unqueued time.Duration // what the last look at the sockets led to, such as accepting connections
 	for polled := time.Now(); s.busy(); {
 		for c, quantum := range quanta {
+			if class(c) != long { // or a storm of connections would leave no time to serve any
+				quantum = max(quantum, unqueued)
+			}
 			for began := time.Now(); s.resume(class(c)); {
 				if runtime.Gosched(); time.Since(began) >= quantum { // Go comes back here once that waiter, and all that it has woken, has run
 					break
@@ -79,9 +83,10 @@ func (s *Scheduler) run() {
 			}
 		}
 		if time.Since(polled) >= liveSlice {
+			began := time.Now()
 			s.poll()
 			runtime.Gosched() // for all that the sockets have woken
-			polled = time.Now()
+			polled, unqueued = time.Now(), time.Since(began)
 		}
 	}
 }

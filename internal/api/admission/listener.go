@@ -75,13 +75,15 @@ func (l *listener) place(c *conn) bool {
 
 // quietest returns the connection that has been quiet longest, if for long enough.
 func (l *listener) quietest() *conn {
-	latest := time.Now().Add(-quietEnough)
-	for e := l.conns.Front(); e != nil; e = e.Next() {
-		if c := e.Value.(*conn); c.quietSince.After(latest) {
+	for now := time.Now(); l.conns.Len() > 0; {
+		c := l.conns.Front().Value.(*conn)
+		if now.Sub(c.quietSince) < quietEnough {
 			break // as all that follow it are
 		} else if !c.busy || !c.authenticated {
 			return c
 		}
+		c.quietSince = now // as the end of its request will, so that the next newcomers need not look at it
+		l.conns.MoveToBack(c.place)
 	}
 	return nil
 }
