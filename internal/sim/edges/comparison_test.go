@@ -51,13 +51,16 @@ func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t
 		body, pipe := io.Pipe()
 		go func() {
 			pipe.CloseWithError(a.Node().Parent().Pull(ctx, &token.Grant{Name: "quarry", Prefixes: held}, &wire.Pull{Prefixes: held}, busyLine{pipe, func() {
-				if calls++; calls > 3 && calls%6 != 0 { // so that it catches up, and joins the hub
+				if calls++; calls > 3 && calls%25 != 0 { // so that it catches up, and joins the hub
 					return
 				}
-				for _, padding := range []int{7000, 7000, 7000, 7000, 7000, 40_000} {
-					write(every, padding) // the longest values make wide records
+				for range 16 { // each is a small part of what the hub queues
+					write(every, 1000)
+					time.Sleep(100 * time.Millisecond)
+					write(every, 0)
+					time.Sleep(100 * time.Millisecond)
 				}
-				time.Sleep(time.Second)
+				write(every, 40_000) // which makes wide records
 			}}))
 		}()
 		defer func() {
@@ -67,7 +70,7 @@ func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t
 		frames, err := wire.NewReader(body)
 		c.Must(err)
 		view, commits := map[string]causal.Record{}, 0
-		for added := map[causal.Dot]bool{}; commits < 30; {
+		for added := map[causal.Dot]bool{}; commits < 60; {
 			frame, err := frames.Next()
 			c.Must(err)
 			changes, _ := frame.(wire.Changes)

@@ -8,10 +8,11 @@ import (
 
 func init() { maps.Copy(stories, edgeStories) }
 
-// edge gives the edge e a disk, for the keys that begin with c or k.
+// edge gives the edge e a disk, for the keys that begin with c or k. Its parent is a.
 func (s *story) edge(why string, from int) {
 	s.disk("e", why, from)
 	s.entries[len(s.entries)-1].Prefixes = []string{"c", "k"}
+	s.event(record.KindParent, "", "e").Text = "a"
 }
 
 // pinned puts a call in the session of the edge's client.
@@ -27,9 +28,10 @@ func (s *story) surveyWithEdge(atEdge []string, texts ...string) {
 	survey.Start, survey.Lives, page.Survey = page.Start-1, append(survey.Lives, page.Life), survey.Survey
 }
 
-func (s *story) push(flaw string, status int) {
+func (s *story) push(flaw string, status int) *record.Entry {
 	e := s.write("a", put("k", "x", nil))
 	e.Push, e.Status, e.Code = flaw, status, "pushed"
+	return e
 }
 
 var edgeStories = map[string]func(s *story){
@@ -48,6 +50,13 @@ var edgeStories = map[string]func(s *story){
 		s.get("a", "k=x")
 		s.disk("a", "wipe", 0)
 		s.get("b", or(s, "k=x", "k=x,x")).Items[0].Dots[0] = "remade"
+	},
+	"two-dots/made-again-though-its-home-is-sound": func(s *story) {
+		s.edge("found", 0)
+		s.write("e", put("k", "x", nil))
+		s.get("a", "k=x")
+		s.disk(or(s, "a", "c"), "wipe", 0)
+		s.get("b", "k=x").Items[0].Dots[0] = "remade"
 	},
 	"counted-twice/for-an-edge": func(s *story) {
 		s.edge("found", 0)
@@ -73,9 +82,7 @@ var edgeStories = map[string]func(s *story){
 	"error-session_lost/at-an-edge": func(s *story) {
 		s.edge("found", 0)
 		pinned(s.get("e", "k="))
-		if !s.bad {
-			s.disk("a", "wipe", 0)
-		}
+		s.disk(or(s, "a", "b"), "wipe", 0)
 		pinned(s.refuse("e", 409, "session_lost"))
 	},
 	"error-context_required/at-a-restored-edge": func(s *story) {
@@ -96,6 +103,10 @@ var edgeStories = map[string]func(s *story){
 		s.edge("found", 0)
 		s.write("a", put("j", "x", nil))
 		s.scan("e", or(s, nil, []string{"j=x"})...)
+	},
+	"error-home_unreachable": func(s *story) {
+		s.disk(or(s, "a", "b"), "logloss", 0)
+		s.push(record.SoundPush, 503).Code = "home_unreachable"
 	},
 	"push-misjudged": func(s *story) { s.push("outside-prefix", or(s, 403, 200)) },
 	"refused-write-shown/from-a-push": func(s *story) {
