@@ -113,8 +113,12 @@ func (b *Budget) Charge(p Priority, worked time.Duration) time.Duration {
 
 // ChargeIntake is Charge for taking in what this member lacks. That work replaces live work, which
 // nothing holds back, so with a sender's floor a full core would fall ever further behind.
+// A rest of under a Slice stays owed, since even the shortest sleep takes that long.
 func (b *Budget) ChargeIntake(worked time.Duration) time.Duration {
-	return b.ChargeUrgent(Repair, worked, intakeLeast)
+	if rest := b.ChargeUrgent(Repair, worked, intakeLeast); rest >= Slice {
+		return rest
+	}
+	return 0
 }
 
 // ChargeUrgent is Charge for a task that needs at least the given share of a core.
