@@ -13,6 +13,8 @@ import (
 const (
 	// FrameBytes is where a frame of live edits is cut.
 	FrameBytes = 128 << 10
+	// thinFrameBytes takes its place on a thin line. No edit is delivered until all of its frame has crossed.
+	thinFrameBytes = 8 << 10
 	// liveEntriesMax bounds how long the live lane reads before its link does anything else.
 	liveEntriesMax = 16 << 10
 	// rewindEntriesMax is how far back a subscription may start: some seconds at full load.
@@ -24,6 +26,8 @@ const (
 type Live struct {
 	stream
 	paused bool
+	// Thin says that this member's line is thin.
+	Thin bool
 }
 
 // NewLive returns a lane with no members, at the end of the log.
@@ -91,7 +95,11 @@ func (l *Live) Next(frame []byte) ([]byte, Progress) {
 		l.skipToEnd()
 		return frame, Progress{Moved: l.cursor.Position() != position}
 	}
-	frame, more, err := l.next(frame, limits{liveEntriesMax, FrameBytes, math.MaxUint64})
+	bytes := FrameBytes
+	if l.Thin {
+		bytes = thinFrameBytes
+	}
+	frame, more, err := l.next(frame, limits{liveEntriesMax, bytes, math.MaxUint64})
 	if err != nil {
 		l.skipToEnd()
 	}
