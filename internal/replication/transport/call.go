@@ -93,10 +93,7 @@ func (c *call) connect(ctx context.Context) (net.Conn, error) {
 	tries.Go(func() { c.try(ctx, patienceMax*c.Timeout, ends) })
 	tries.Go(func() {
 		defer end()
-		// Calls to all neighbours begin together. Their tries are spread out, so that one soon finds the end of a cut.
-		const phases = 8
-		offset := c.ConnectEvery / 2 * time.Duration(c.to.ID%phases) / phases
-		for ; signal.Sleep(ctx, c.ConnectTimeout) && c.goesOn() && signal.Sleep(ctx, c.every(c.ConnectEvery)-c.ConnectTimeout+offset); offset = 0 {
+		for signal.Sleep(ctx, c.ConnectTimeout) && c.goesOn() && signal.Sleep(ctx, c.every(c.ConnectEvery)-c.ConnectTimeout) {
 			tries.Go(func() { c.try(ctx, c.ConnectTimeout, ends) })
 		}
 	})
