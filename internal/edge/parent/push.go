@@ -39,6 +39,7 @@ const (
 	makeIt     verdict = iota
 	madeBefore         // the receipt covers it
 	outOfOrder         // an earlier operation of its stream comes first
+	afterGap           // the operations before it were stable, and yet the receipt does not cover them
 	forked             // another life of the edge has written the operations before it
 	foreign            // the stream belongs to another edge, or another home
 )
@@ -51,6 +52,8 @@ func judge(edge string, push wire.Push, i int, r receipt) verdict {
 	case n <= r.Made:
 		return madeBefore
 	case unblocked(push, i) && push.Oldest:
+	case n > r.Made+1 && push.Oldest && i == 0:
+		return afterGap
 	case n > r.Made+1:
 		return outOfOrder
 	case r.Made > 0 && r.Hash != push.Hash(i):
@@ -72,8 +75,8 @@ func awaited(push wire.Push, i int, members *roster.Roster) causal.Clock {
 		labels.Raise(label)
 	}
 	for _, w := range push.Ops[i].Writes {
-		for _, name := range w.Names() {
-			if _, isDot := members.Member(name.Origin.Member()); !isDot {
+		for _, name := range namedBy(w) {
+			if isLabel(members, name.Origin) {
 				labels.Raise(name)
 			}
 		}
@@ -94,8 +97,9 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 	} else if _, err := p.awaitClock(ctx, push.Clock); err != nil {
 		return pushed, err
 	}
+	ended, err := p.endedOrigins(ctx, push)
 	for i, until := 0, time.Now().Add(receiptPatience); i < len(push.Ops) && err == nil; i++ {
-		err = p.makeOne(ctx, edge, push, i, until)
+		err = p.makeOne(ctx, edge, push, i, ended, until)
 	}
 	if why, waits := errors.AsType[wait](err); waits {
 		pushed.Waiting = string(why)
@@ -110,10 +114,10 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 	return pushed, err
 }
 
-func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int, until time.Time) error {
+func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int, ended map[causal.Origin]bool, until time.Time) error {
 	for labels := awaited(push, i, p.r.Roster()).Dots(); ; {
 		var err error
-		if labels, err = p.tryToMake(ctx, edge, push, i, labels); len(labels) == 0 || err != nil {
+		if labels, err = p.tryToMake(ctx, edge, push, i, ended, labels); len(labels) == 0 || err != nil {
 			return err
 		} else if time.Now().After(until) || !signal.Sleep(ctx, pollEvery) {
 			return wait(fmt.Sprintf("%s follows or replaces %s, which has not reached %s", push.Label(i), labels[0], p.r.Roster().Name(p.self)))
@@ -121,14 +125,40 @@ func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int
 	}
 }
 
+// unmade returns some labels that an operation awaits, from the first that has not been made.
+// One that the operation's records show has been, even if its receipt was damaged and given up.
+func (p *Parent) unmade(op wire.Op, labels []causal.Dot) ([]causal.Dot, error) {
+	for looked := false; len(labels) > 0; {
+		other, _, err := p.receipt(labels[0].Origin)
+		// Only what the edge still has is sure to come. Any other stream may have ended long before its receipt was given up.
+		coming := !other.givenUp || slices.ContainsFunc(op.After, func(l causal.Dot) bool { return l.Origin == other.stream })
+		if err == nil && (other.Made >= labels[0].Counter || !coming) {
+			labels = labels[1:]
+			continue
+		} else if err != nil || looked {
+			return labels, err
+		}
+		rest := causal.Clock{}
+		for _, label := range labels {
+			rest.Raise(label)
+		}
+		if rest, err = p.beyondRecords(op, rest); err != nil {
+			return nil, err
+		}
+		labels, looked = rest.Dots(), true
+	}
+	return nil, nil
+}
+
 // tryToMake makes an operation, unless that has been made or some labels have not. It returns those from the first that has not.
-func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i int, labels []causal.Dot) ([]causal.Dot, error) {
+func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i int, ended map[causal.Origin]bool, labels []causal.Dot) ([]causal.Dot, error) {
 	lock := p.streams[uint64(push.Stream)%uint64(len(p.streams))]
 	if err := lock.LockContext(ctx); err != nil {
 		return nil, err
 	}
 	defer lock.Unlock()
-	arrived := p.r.Gaps() // a receipt that was read before a gap in time may be out of date
+	heardAll := p.heir.fit(p.r.Roster()) // before the receipt is read, since that wait may bring a later one
+	arrived := p.r.Gaps()                // a receipt that was read before a gap in time may be out of date
 	last, record, err := p.receipt(push.Stream)
 	if err != nil {
 		return nil, err
@@ -140,16 +170,19 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 		return nil, nil
 	case forked:
 		return nil, wait(fmt.Sprintf("a copy of this edge has written to stream %s", push.Stream))
+	case afterGap: // every member has been restored, or the receipt was given up; unless it is only this disk that is old
+		if !heardAll {
+			p.heir.wanted.Send()
+			return nil, wait(fmt.Sprintf("the receipt of stream %s has gone back, and %s is asking every other member for a later one", push.Stream, p.r.Roster().Name(p.self)))
+		}
 	case outOfOrder:
 		return nil, wait(fmt.Sprintf("operation %d of stream %s comes first", last.Made+1, push.Stream))
 	}
-	for ; len(labels) > 0; labels = labels[1:] {
-		if other, _, err := p.receipt(labels[0].Origin); err != nil || other.Made < labels[0].Counter {
-			return labels, err
-		}
+	if labels, err = p.unmade(push.Ops[i], labels); len(labels) > 0 || err != nil {
+		return labels, err
 	}
 	by := causal.Byline{Name: push.Ops[i].Author, Edge: edge, Label: push.Label(i)}
-	batch, err := p.draft(push.Ops[i], by)
+	batch, err := p.draft(push.Ops[i], by, ended)
 	if err != nil {
 		return nil, err
 	}

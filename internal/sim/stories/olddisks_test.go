@@ -391,6 +391,35 @@ func servedNote(c *sim.Cluster, m *sim.Member) string {
 	return files.PathJoin(files.PathDir(sim.DataDir), names[i])
 }
 
+// An operator tries one image of the volume, and then a later one, which is still old.
+func TestAVolumeThatIsRolledBackTwiceDoesNotAnswerWhileCutOff(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		settle(c)
+		images := []sim.Image{a.Disk.Image()}
+		c.Rounds(300)
+		images = append(images, a.Disk.Image())
+		a.Put(wagon, "x", causal.Context{})
+		c.Converge()
+		c.Partition(a)
+		for _, image := range images {
+			c.Must(a.Stop())
+			note := servedNote(c, a)
+			a.RollBack(image)
+			c.Must(a.Disk.FS().Rename(servedNote(c, a), note))
+			a.Start()
+			staysSilent(c, 10, a)
+		}
+		c.Heal()
+		c.Converge()
+		a.Want(wagon, "x")
+		c.Partition(a)
+		restart(c, a)
+		a.Want(wagon, "x")
+	})
+}
+
 // The data folder is a volume of its own, so the folder above it stays as it was.
 func TestAVolumeThatIsRolledBackDoesNotAnswerWhileCutOff(t *testing.T) {
 	t.Parallel()
@@ -871,5 +900,25 @@ func TestAMemberJoinsWhileAnothersDiskIsFull(t *testing.T) {
 		joined := c.Join(a)
 		c.Await("it to be ready", sim.ConvergeRounds, joined.Node().Ready)
 		check(c, !full.Clock().CoversAll(a.Clock()), "the admission has reached the full disk")
+	})
+}
+
+// Cut off, the member cannot know of the first attempt. Once a peer has brought that back, a retry must write nothing.
+func TestARetryOnADiskThatOnlyPretendedToSyncWritesNothingOnceAPeerIsInReach(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		settle(c)
+		pretendToSync(a)
+		first, err := keyedWrite(c, a, "17", []byte("x"))
+		c.Must(err)
+		c.Converge()
+		a.PowerCut()
+		a.Disk.Mend()
+		a.Start()
+		c.Converge()
+		again, err := keyedWrite(c, a, "17", []byte("x"))
+		check(c, err != nil || again[0].Dot == first[0].Dot, "it wrote again")
+		a.Want("job/17", "x")
 	})
 }
