@@ -15,6 +15,8 @@ const (
 	FrameBytes = 128 << 10
 	// liveFrameBytes is the same in the live lane. Its receiver applies a frame at one go, and its crews wait for that.
 	liveFrameBytes = 16 << 10
+	// thinFrameBytes takes its place on a thin line. No edit is delivered until all of its frame has crossed.
+	thinFrameBytes = 8 << 10
 	// liveEntriesMax bounds how long the live lane reads before its link does anything else.
 	liveEntriesMax = 16 << 10
 	// rewindEntriesMax is how far back a subscription may start: some seconds at full load.
@@ -26,6 +28,8 @@ const (
 type Live struct {
 	stream
 	paused bool
+	// Thin says that this member's line is thin.
+	Thin bool
 }
 
 // NewLive returns a lane with no members, at the end of the log.
@@ -101,7 +105,11 @@ func (l *Live) Next(frame []byte) ([]byte, Progress) {
 		l.skipToEnd()
 		return frame, Progress{Moved: l.cursor.Position() != position}
 	}
-	frame, more, err := l.next(frame, limits{liveEntriesMax, liveFrameBytes, math.MaxUint64})
+	bytes := liveFrameBytes
+	if l.Thin {
+		bytes = thinFrameBytes
+	}
+	frame, more, err := l.next(frame, limits{liveEntriesMax, bytes, math.MaxUint64})
 	if err != nil {
 		l.skipToEnd()
 	}
