@@ -1,0 +1,65 @@
+# Serve crews first: turns on the core, a window on the line, one reader for watches
+
+## The problem
+
+On one core, whatever could fill the core or the line made the crews wait. `depot-lab bench crews` has a scene for each case. There were three causes.
+
+- **Go's scheduler.** It gives each goroutine 10 ms, and reads the sockets only that often while any can run. A read and a save need the core about ten times.
+- **The log's order.** A crew's edit leaves behind all the bulk that was saved before it, and nothing tied saving to sending.
+- **Each watch read the whole log,** and woke every second to check its token.
+
+All figures are single runs of 15 to 30 s on a shared virtual machine, with the member on one core and all else on three. Read them as ratios.
+There, the first touch of a huge page takes about 6 ms, so a run whose heap is still growing has a long tail.
+
+## The core
+
+The scene is `readers`: four scanners, an export, a backup and a digest, all at once, beside 25,000 edits a second from a peer. Each row adds to the one before.
+
+| | a crew's p50, ms | p99, ms | keys scanned a second | keys digested a second |
+| --- | --- | --- | --- | --- |
+| before | 85 | 490 | 22,500 | 83,000 |
+| calls take turns in slices of 1 ms, with a look at the sockets between | 25 to 27 | 132 to 241 | 31,000 to 34,000 | 42,000 |
+| `sched_yield` before each look | 14 | 72 | 28,000 | 50,000 |
+| slices of 0.25 ms, and a page's items allocated once | 6 to 8 | 63 to 220 | 21,000 to 35,000 | 30,000 to 40,000 |
+
+Resting between slices, as background tasks do, was not tried for calls: the shortest sleep is a millisecond, which would halve a lone scan.
+Waiting for an eventfd that is ready makes Go read the sockets at once, and idles nothing.
+
+The second step was a surprise. A trace showed syncs of a millisecond taking five, with slices of scans running meanwhile. The thread that makes the call needs the same core,
+and the kernel does not take it from a busy thread at once.
+
+What is left of the tail, in traces: page faults, collections, and the conflict index sorting its suspects (26 ms at one go).
+
+## The line
+
+The scene is `batches`, with 9 members on 100 Mbit/s. The window and the turns were measured only together.
+
+| | a crew's p50, ms | p99, ms | its edit everywhere at p99, ms | bulk edits a second |
+| --- | --- | --- | --- | --- |
+| before | 165 | 368 | some were never sighted | 38,250, more than the line carries |
+| with both | 7 | 55 | 754 | 22,000 |
+
+A fixed window cannot suit both 2 kB documents on a fast line and small records on a slow one, so it follows how long batches wait to leave.
+A batch still holds the write lock for all its ops.
+
+## Too many calls
+
+The scene is `calls`. Four tokens offer three times the capacity, one of them 70% of that.
+
+| | connections | served, of capacity | least token over most | probes failed |
+| --- | --- | --- | --- | --- |
+| turns by token | 3,500 | 89% | 1.00 | 0 |
+| before | 19,000 | 38% | 0.19 | 9 |
+| turns by token | 19,000 | 8% | 0.21 | 7 |
+| calls get as long as unqueued work took; a newcomer's search for a place is constant time | 19,000 | 22% | 0.16 | 9 |
+ROW8
+
+Turns alone made the storm worse, since accepting and refusing are not queued. **Beyond the limit of connections the problem is not solved.** A refusal costs about as much as an answer,
+its client calls again at once, and probes are lost with the others in the kernel's backlog. The cure is to close nothing: keep waiting connections outside `net/http`
+at a few kB each, look at their first bytes, and give out places by token. That needs a descriptor for each, and has not been built.
+
+## Watches
+
+Before, 255 watches took 20% of the core, and the rest were refused. They now follow the hub that served edges' pulls, which became package `fanout`.
+A stretch touches only the followers that have items, and one timer checks all their tokens. In a profile with 5,000 watches, the hub took 1% of a core, the timer 0.3%, and the handlers 3%, opening included.
+Each watch still has a connection of `net/http`, and 5,000 added 470 MiB of resident memory with the collector's slack.
