@@ -1,5 +1,7 @@
 # Serve crews first: turns on the core, a window on the line, one reader for watches
 
+2027-01-08. In force.
+
 ## The problem
 
 On one core, whatever could fill the core or the line made the crews wait. `depot-lab bench crews` has a scene for each case. There were three causes.
@@ -42,19 +44,27 @@ The scene is `batches`, with 9 members on 100 Mbit/s. The window and the turns w
 A fixed window cannot suit both 2 kB documents on a fast line and small records on a slow one, so it follows how long batches wait to leave.
 A batch still holds the write lock for all its ops.
 
+## A surge from peers
+
+Three cores cannot make edits faster than one applies them, so the scene `peers` holds the links for 4 s at a time. A lasting excess has not been measured.
+With live frames cut at 16 KiB, not 128, and readers taking turns, a crew's p99 went from 137 ms to 29, and the most edits delivered in a second from 147,000 to 239,000.
+The sender was at its limit in both runs, and made 33,000 and 46,000 a second.
+
 ## Too many calls
 
 The scene is `calls`. Four tokens offer three times the capacity, one of them 70% of that.
 
 | | connections | served, of capacity | least token over most | probes failed |
 | --- | --- | --- | --- | --- |
-| turns by token | 3,500 | 89% | 1.00 | 0 |
-| before | 19,000 | 38% | 0.19 | 9 |
-| turns by token | 19,000 | 8% | 0.21 | 7 |
-| calls get as long as unqueued work took; a newcomer's search for a place is constant time | 19,000 | 22% | 0.16 | 9 |
-ROW8
+| turns by token | 3,500 | 89% | 1.00 | 0 of 38 |
+| before | 19,000 | 38% | 0.19 | 9 of 9 |
+| turns by token | 19,000 | 8% | 0.21 | 7 of 8 |
+| calls get as long as unqueued work took; a newcomer's search for a place is constant time | 19,000 | 22% | 0.16 | 9 of 10 |
+| calls get four times that (dropped) | 19,000 | 14% | 0.13 | 9 of 9 |
+| instead, a connection over the limit is refused after 0.5 s | 19,000 | 68% | 0.92 | 9 of 9 |
 
-Turns alone made the storm worse, since accepting and refusing are not queued. **Beyond the limit of connections the problem is not solved.** A refusal costs about as much as an answer,
+Turns alone made the storm worse. The first guess, that queued calls lacked a share of the core, was mostly wrong: the quicker the refusals, the more of the
+clients' calls go to connections that have no place. With the pause no crew's edit failed, where 221 had. **Beyond the limit of connections, probes still fail.** A refusal costs about as much as an answer,
 its client calls again at once, and probes are lost with the others in the kernel's backlog. The cure is to close nothing: keep waiting connections outside `net/http`
 at a few kB each, look at their first bytes, and give out places by token. That needs a descriptor for each, and has not been built.
 

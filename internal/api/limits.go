@@ -35,6 +35,8 @@ const (
 	pageWeight = 8
 	// ownDescriptors is several times what the store and the peers of a full-size member use.
 	ownDescriptors = 8192
+	// refusalPause slows clients that are refused a connection. They call again at once, and a refusal costs as much as an answer.
+	refusalPause = 500 * time.Millisecond
 	// nodePatience is far beyond any sync of a working disk.
 	nodePatience = 20 * time.Second
 )

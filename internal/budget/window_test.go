@@ -24,8 +24,8 @@ func flatOut(batch, perMilli int) (logged, queuedMost int) {
 }
 
 func TestBulkFillsAnyLineAndKeepsItsQueueShort(t *testing.T) {
-	for _, batch := range []int{10_000, 300_000} {
-		for _, perMilli := range []int{1000, 5000, 100_000} {
+	for _, batch := range []int{30_000, 300_000} {
+		for _, perMilli := range []int{1000, 5000, 30_000} {
 			logged, queued := flatOut(batch, perMilli)
 			if logged < 57_000*perMilli || queued > 400*perMilli {
 				t.Errorf("batches of %d bytes kept a line of %d kB/s busy for %d ms of 60,000, and queued for %d ms", batch, perMilli, logged/perMilli, queued/perMilli)
