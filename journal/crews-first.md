@@ -24,6 +24,8 @@ The scene is `readers`: four scanners, an export, a backup and a digest, all at 
 | `sched_yield` before each look | 14 | 72 | 28,000 | 50,000 |
 | slices of 0.25 ms, and a page's items allocated once | 6 to 8 | 63 to 220 | 21,000 to 35,000 | 30,000 to 40,000 |
 
+With no stream, four scanners alone gave a crew a p99 of 347 ms before and 53 after, and read 44,000 and 94,000 keys a second. A digest alone gave 51 ms and 14, and fell from 325,000 keys a second to 250,000.
+
 Resting between slices, as background tasks do, was not tried for calls: the shortest sleep is a millisecond, which would halve a lone scan.
 Waiting for an eventfd that is ready makes Go read the sockets at once, and idles nothing.
 
