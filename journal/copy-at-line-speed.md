@@ -36,8 +36,20 @@ The sender and the new member had a core each. The sender applied 18,000 to 25,0
 | time until current, over that of its bytes | 1.26 | 1.12 | 1.15 |
 | the sender's edits reach a neighbour: median, in the worst 4 s | 14 ms | 21 ms | 23 ms |
 
-The sender's saves had a p99 of 7 to 13 ms before a copy. Its worst 4 s added 9 to 11 ms at 500 Mbit/s, and 10 to 15 at 100.
-`depot-lab bench refill --members 2 --records 3000000 --rate 3000 --own-rate 1000`, with its round trip of 60 ms, went from 1.38 times the bytes' time to 1.13, in one run each.
+The sender's saves had a p99 of 7 to 13 ms before a copy. Its worst 4 s added 8 to 11 ms at 500 Mbit/s, and 10 to 15 at 100.
+`depot-lab bench refill --members 2 --records 3000000 --rate 3000 --own-rate 1000`, with its round trip of 60 ms, on 100 Mbit/s went from 1.38 times the bytes' time to 1.13, in one run each.
+
+**A busier sender misses both targets at 500 Mbit/s,** which are 80% of the line and 20 ms. These are single runs of `bench refill`, the first with a fifth of that load.
+
+| the sender's core before the copy | line used | its saves' p99: before | while it sends |
+| --- | --- | --- | --- |
+| 18% | 96% | 3 ms | 11 ms |
+| 42% | 67% | 10 ms | 39 ms |
+| 47% | 61% | 13 ms | 43 ms |
+| 36%, with its rests not rounded down | 46% | 25 ms | 27 ms |
+| 39%, the same | 44% | 30 ms | 29 ms |
+
+So the rounding may cost such a sender's crews 10 ms, though the last two rows began from a noisy machine. On the kernel's TCP, a sender at 30% that saved 900 edits a second used 94% of the line, and added 17 ms.
 
 **The wrong guess** was that the cost of a record was the limit. Halving it gained four points. Go rounds a sleep up to whole milliseconds, so the receiver slept 1 ms for each rest of 0.2, and the sender 2 ms for each of 1.1.
 
@@ -61,7 +73,7 @@ Neither scene shows what limited [600 members](catching-up.md#what-real-members-
 
 ## A flapping thin line still misses 5 s
 
-In `bench thin --flap 10s` a cut leaves 4.2 s of the line's time to send. The last edit of that backlog is the late one, and the first is everywhere within 1.6 s.
+In `bench thin --flap 10s` a cut leaves 4.2 s of the line's time to send. The last edit of that backlog is the late one, and with small frames the first is everywhere within 1.6 s.
 A link takes 0.3 to 1.1 s to come back, and its first edit 0.5 s more. An edit also waited up to a second for the rest of its frame of 128 KiB.
 
 | | the longest wait |
