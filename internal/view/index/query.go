@@ -189,3 +189,6 @@ func (s *Set) scan(ctx context.Context, q *Query, after *cursor) (Answer, engine
 	pg := s.newPage(ctx, q, now, *after)
 	return pg.finish(pg.scan(keys))
 }
+
+// liveTime is how long a query follows the log as any read would run. After that it rests between slices.
+const liveTime = 5 * time.Millisecond
