@@ -9,8 +9,8 @@ import (
 	"depotledger.example/depot/internal/edge/wire"
 )
 
-// makings notes the dots under which the outbox's operations have been made, by adding each to what its own write replaces.
-// If a making is lost, the next therefore bans it, and no backup of the home can bring it back.
+// makings notes the dots under which the outbox's operations have been made, by adding each to what its own write thins.
+// If a making is lost, the next therefore bans all of it, and no backup of the home can bring it back.
 type makings map[causal.Dot]operation
 
 func (m makings) note(e *Edge, key string, versions []causal.Version) {
@@ -23,8 +23,9 @@ func (m makings) note(e *Edge, key string, versions []causal.Version) {
 		if !read {
 			op, _ = readOperation(e.db.Tree, label) // one that cannot be read is never sent again
 		}
-		if at := slices.IndexFunc(op.Writes, func(w wire.Write) bool { return w.Key == key }); at >= 0 && !slices.Contains(op.Writes[at].Replaces, dot) {
-			op.Writes[at].Replaces = append(op.Writes[at].Replaces, dot)
+		whole := causal.VersionCut{Dot: dot, Cut: causal.CutAll}
+		if at := slices.IndexFunc(op.Writes, func(w wire.Write) bool { return w.Key == key }); at >= 0 && !slices.Contains(op.Writes[at].Thins, whole) {
+			op.Writes[at].Thins = append(op.Writes[at].Thins, whole)
 			m[label] = op
 		}
 	}

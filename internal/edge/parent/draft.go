@@ -56,6 +56,12 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 			lost = append(lost, causal.Only(name))
 		}
 	}
+	var whole []causal.Range // likewise, but also outside its scopes
+	for _, thin := range w.Thins {
+		if thin.Cut == causal.CutAll && ended[thin.Dot.Origin] {
+			whole = append(whole, causal.Only(thin.Dot))
+		}
+	}
 	kernel, drafting := causal.NewDraft(causal.Context{Seen: causal.NewDotSet(lost...)}, &versions.Header, p.r.StableFrontier(), 0)
 	if err = cmp.Or(err, drafting); err != nil {
 		return causal.Edit{}, err
@@ -88,12 +94,17 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 		kept++
 	}
 	e := causal.Edit{Key: w.Key, Tombstone: effect.Tombstone(), Awaits: kernel.Awaits(), Contested: kept > 0 || live > 1}
-	if len(lost) > 0 {
+	if len(lost)+len(whole) > 0 {
 		scopes := effect.Scopes()
-		if versions.Header.Memory()+len(scopes)*(causal.PathBytesMax+len(lost)*rangeBytes) > tableBytesMax {
+		if versions.Header.Memory()+len(scopes)*(causal.PathBytesMax+len(lost)*rangeBytes)+len(whole)*rangeBytes > tableBytesMax {
 			return causal.Edit{}, wait(fmt.Sprintf("%s replaces more lost versions than its record has room to note", by.Label))
 		}
-		e.Bans = kernel.Bans(scopes, nil) // the context has no ban of its own to meet them
+		thinning, err := causal.NewDraft(causal.Context{Seen: causal.NewDotSet(whole...)}, &versions.Header, p.r.StableFrontier(), 0)
+		if err != nil {
+			return causal.Edit{}, err
+		}
+		// Neither context has a ban of its own to meet the scopes.
+		e.Bans = kernel.Bans(scopes, nil).Union(thinning.Bans([]causal.Scope{causal.Everything}, nil))
 	}
 	if document.IsKey(w.Key) {
 		e.Carried, e.Offsets = effect.Counts(&versions.Header, by, time.Now().UnixMilli())

@@ -54,6 +54,7 @@ type Write struct {
 	Offsets  causal.Counts // the counts that its context had seen, and its stream's sums of the fields that it increments
 	// Thins has, by their versions' names, the extremes and markers that a patch makes needless. The edge chooses them,
 	// since only it knows which it had. If the home cut one that is concurrent, the edge's next write would replace that unseen.
+	// It also cuts all of each version that this write has been seen to be made as, by its dot.
 	Thins []causal.VersionCut
 }
 

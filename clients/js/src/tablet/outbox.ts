@@ -234,8 +234,8 @@ export async function clockOf(tx: Transaction, operation: Queued, present: Clock
 }
 
 /**
- * Adds the dots under which the outbox's operations have been made to what their own writes replace.
- * If a making is lost, the next therefore bans it, and no backup of the home can bring it back.
+ * Adds the dots under which the outbox's operations have been made to what their own writes thin.
+ * If a making is lost, the next therefore bans all of it, and no backup of the home can bring it back.
  */
 export async function noteMakings(tx: Transaction, changes: Change[]): Promise<void> {
   const outbox = tx.table("outbox");
@@ -245,9 +245,9 @@ export async function noteMakings(tx: Transaction, changes: Change[]): Promise<v
     const place = await result<IDBValidKey | undefined>(outbox.index("label").getKey([label.origin, label.counter]));
     if (!place) continue;
     const operation = await result<Queued>(outbox.get(place));
-    const replaces = operation.writes[operation.keys.indexOf(key)]?.replaces;
-    if (!replaces || replaces.some((name) => name.origin === dot.origin && name.counter === dot.counter)) continue;
-    replaces.push(dot);
+    const thins = operation.writes[operation.keys.indexOf(key)]?.thins;
+    if (!thins || thins.some((thin) => spell(thin.dot) === spell(dot))) continue;
+    thins.push({ dot, stay: 0n });
     outbox.put(operation, place);
   }
 }

@@ -1,0 +1,140 @@
+package edges_test
+
+import (
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/sim"
+)
+
+func TestAPatchThatWasMadeAgainShowsOnceAndStaysDeletedWhenItsHomesBackupIsRestored(t *testing.T) {
+	for patch, shown := range map[string]string{
+		`{"fault":"brakes"}`:                 `{"fault":"brakes"}`,
+		`{"axle":{"worn":true}}`:             `{"axle":{"worn":true}}`,
+		`{"km":{"$max":900}}`:                `{"km":900}`,
+		`{"notes":{}}`:                       `{"notes":{}}`,
+		`{"n":{"$inc":3},"fault":"brakes"}`:  `{"fault":"brakes","n":3}`,
+		`{"km":{"$min":9},"fault":"brakes"}`: `{"fault":"brakes","km":9}`,
+	} {
+		for _, deleted := range []string{"before", "after"} {
+			t.Run(patch+" deleted "+deleted, func(t *testing.T) {
+				story(t, func(y yard) {
+					restore := y.strand(func() { y.atQuarry().patch(wagon, patch, "") })
+					y.quarry.Reach(y.a)
+					y.Rounds(20)
+					remove := func(c crew) {
+						c.wantDoc(wagon, shown)
+						_, err := c.DeleteDoc(c.ctx, wagon, c.doc(wagon).Context)
+						c.must(err)
+					}
+					if deleted == "before" {
+						remove(y.at(y.c))
+						restore()
+					} else {
+						restore()
+						y.at(y.c).wantDoc(wagon, shown)
+						remove(y.atQuarry())
+					}
+					y.settle()
+					y.at(y.c).wantDoc(wagon, "null")
+					y.atQuarry().wantDoc(wagon, "null")
+				})
+			})
+		}
+	}
+}
+
+func TestALostMaxThatAnEdgeBeatAndResetStaysGoneWhenItsBackupIsRestored(t *testing.T) {
+	story(t, func(y yard) {
+		restore := y.strand(func() { y.at(y.a).patch(wagon, `{"km":{"$max":900}}`, "") })
+		q := y.atQuarry()
+		q.wantDoc(wagon, `{"km":900}`)
+		q.patch(wagon, `{"km":{"$max":1000}}`, "")
+		q.patch(wagon, `{"km":0}`, q.doc(wagon).Context)
+		y.quarry.Reach(y.a)
+		y.settle()
+		restore()
+		y.at(y.c).wantDoc(wagon, `{"km":0}`)
+		y.atQuarry().wantDoc(wagon, `{"km":0}`)
+	})
+}
+
+func TestALostSetReplacesTheIncrementsThatWereMadeAgainWhenItsBackupIsRestored(t *testing.T) {
+	story(t, func(y yard) {
+		restore := y.strand(func() {
+			y.atQuarry().add(3)
+			y.Rounds(3)
+			y.at(y.a).patch(stock, `{"n":100}`, y.at(y.a).doc(stock).Context)
+			y.Rounds(3)
+			y.atQuarry().add(20)
+		})
+		y.atQuarry().add(1000)
+		y.quarry.Reach(y.a)
+		y.Rounds(20)
+		y.at(y.c).wantCount(1023)
+		restore()
+		y.at(y.c).wantCount(1120)
+		y.atQuarry().wantCount(1120)
+	})
+}
+
+func TestAWriteThatReplacesItsOwnEdgesLostOneGoesOnceItIsUnblocked(t *testing.T) {
+	story(t, func(y yard) {
+		backup := y.a.Backup()
+		seen := y.atQuarry().put(wagon, "lost", "")
+		y.settle()
+		y.restoreAll(backup)
+		y.Rounds(60)
+		y.atQuarry().put(wagon, "its successor", seen)
+		y.Rounds(60)
+		outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir)
+		y.Must(err)
+		defer outbox.Close()
+		y.Must(outbox.Unblock())
+		y.settle()
+		y.at(y.b).want(wagon, "its successor")
+	})
+}
+
+func TestAWriteThatItsEdgeNeverSawMadeStaysReplacedWhenItsHomesBackupIsRestored(t *testing.T) {
+	bugtest.ExpectFailure(t, "Remade1", `has \["fit" "stopped"\], want \["fit"\]`, func(t *testing.T) {
+		story(t, func(y yard) {
+			restore := y.strand(func() {
+				y.Sleep(100 * time.Millisecond) // to between two of its parent's commits
+				y.quarry.Line.BreakNext(wire.PushPath, 0)
+				for y.atQuarry().put(wagon, "stopped", ""); len(y.a.Values(wagon)) == 0; {
+					y.Sleep(100 * time.Microsecond)
+				}
+				if y.quarry.Reach(); y.quarry.Status().Edge.Pending != 1 {
+					y.T.Fatal("the edge has heard of its receipt")
+				}
+			})
+			y.quarry.Reach(y.a)
+			y.Await("the write to be made again", 200, func() bool { return len(y.c.Values(wagon)) > 0 }) // its unanswered push must time out
+			y.at(y.c).want(wagon, "stopped")
+			y.at(y.c).replace(wagon, "fit")
+			restore()
+			y.at(y.c).want(wagon, "fit")
+		})
+	})
+}
+
+func TestAWriteThatItsHomeHadDeletedIsGoneAgainWhenThatHomesBackupIsRestored(t *testing.T) {
+	bugtest.ExpectFailure(t, "Remade1", `has \["stopped"\], want \[\]`, func(t *testing.T) {
+		story(t, func(y yard) {
+			restore := y.strand(func() {
+				y.atQuarry().put(wagon, "stopped", "")
+				y.Rounds(3)
+				y.at(y.a).want(wagon, "stopped")
+				y.a.Delete(wagon, y.a.Get(wagon).Context)
+			})
+			y.quarry.Reach(y.a)
+			y.Rounds(20)
+			restore()
+			y.at(y.c).want(wagon)
+		})
+	})
+}
