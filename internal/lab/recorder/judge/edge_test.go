@@ -94,6 +94,13 @@ var edgeStories = map[string]func(s *story){
 		e := s.write("e", put("k", "x", or(s, lost, kept)))
 		e.Status, e.Code = 428, "context_required"
 	},
+	"loss-not-listed/of-a-write-that-had-outlived-another": func(s *story) {
+		s.edge("found", 0)
+		s.write("e", put("k", "x", nil))
+		s.salvage(s.giveUp("j", "l"))
+		s.surveyWithEdge([]string{"k=x"}, "k=x")
+		s.salvage(s.giveUp(or(s, "l", "j"), "m"))
+	},
 	"edge-differs": func(s *story) {
 		s.edge("found", 0)
 		s.write("a", put("j", "x", nil), put("k", "y", nil)).Code = "no_answer"

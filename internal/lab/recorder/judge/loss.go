@@ -121,10 +121,21 @@ func (j *Judge) checkSalvage(e *record.Entry) {
 	}
 }
 
+// noteOutlived marks the edges' writes that a survey has shown in spite of a give-up. They were made after it, and are owed as any other.
+func (j *Judge) noteOutlived(l *loss) {
+	for _, facts := range j.cluster.records {
+		for v := range facts.present {
+			if v.write.relayed {
+				v.outlived = max(v.outlived, l.at)
+			}
+		}
+	}
+}
+
 // wasGivenUp says whether a version's key was emptied after its write and before a time.
 func (j *Judge) wasGivenUp(v *version, by int64) bool {
 	return slices.ContainsFunc(j.losses, func(l *loss) bool {
-		return l.givenUp && l.at <= by && v.write.any.Start < l.at && inRanges(l.ranges, v.key)
+		return l.givenUp && l.at <= by && max(v.write.any.Start, v.outlived) < l.at && inRanges(l.ranges, v.key)
 	})
 }
 

@@ -56,6 +56,7 @@ func (j *Judge) settle(survey *record.Entry) {
 	clear(j.claims)
 	for _, l := range j.losses {
 		if l.givenUp && l.until == survey.End { // a session goes on at the member that gave up
+			j.noteOutlived(l)
 			for _, session := range j.sessions {
 				maps.DeleteFunc(session.records, func(key string, _ *recordFacts) bool { return inRanges(l.ranges, key) })
 			}

@@ -33,6 +33,7 @@ type version struct {
 	write            *write
 	removers         []remover
 	dot              string
+	outlived         int64         // the last give-up of its key after which a survey showed it, since it had been waiting at an edge
 	held             map[int]int64 // when each life was first seen to have it
 }
 
