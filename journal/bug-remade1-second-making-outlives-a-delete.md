@@ -16,3 +16,5 @@ the whole of any lost version that a write thins away.
 **The likely cure.** An edit that removes a labelled version would ban its label. Such a ban must outlast every backup and outbox, and nothing yet says when it could be trimmed.
 
 **Tests.** The last two in `internal/sim/edges/remade_test.go` are expected to fail.
+
+**It needs no backup.** [The recorder](check-of-queries-and-edges.md) saw a crew read the first making at the home, and remove it at another member with that context. The answer was 200, and the second making stayed at every member. `TestAContextThatSawALostMakingRemovesTheNext`

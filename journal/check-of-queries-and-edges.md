@@ -31,10 +31,21 @@ Each has five members and two edges, but for the first three, which have no edge
 | a5071d37 | 836454656 | cut, wipe, restore, copy, strand, minority, logloss, manifests, edgecut, edgemove; four members, three edges | **fail: 2,** and the judge took an edge for a disk that a refill could copy |
 | a5071d37 | 405013585 | cut, kill, index, flip, logflip, fileflip, expire, restore, rollback, power, slowdisk, readerr, full; no edges | pass |
 | a5071d37 | 220643411 | edgecopy, edgekill; three members, three edges | pass |
-| 2da187f5 | 235525261 | plain, edges, index, loss, which was never drawn | pass |
+| 2da187f5 | 235525261 | plain, edges, index, loss | pass, but nothing had to be given up |
 | 7859acf0 | 800976317 | plain | pass |
 | 7859acf0 | 978420104 | cut, loss, edgecut, edgemove, index | **fail: what was left of 1, and 6** |
 | 8d09f551 | 367747010 | cut, kill, wipe, copy, minority, logloss, manifests, edgecut, edgemove, edgekill; four members, three edges | fail: the judge knew no cause for a rightful `home_unreachable` |
+| 8d09f551 | 48197969 | all, 3 minutes, on two cores that other tests shared | **fail: 6,** and up to 100 rounds to agree |
+| 66411d0e | 507600339 | plain, gap, oneway, slowline, join, remove, expire, edges, edgepower, power, full, index | pass |
+| 66411d0e | 242805193 | stock, away, flip, expire, shortdisk; six members, on four cores, of which it used 2.2 | pass, in 1 round after `away` |
+| 66411d0e | 457751171 | the same without away | pass, in 2 rounds at most |
+| d1031ceb | 61608509 | all, 3 minutes, on four cores | **fail: 6.** 4 rounds at most |
+| d1031ceb | 123868106 | plain, wipe, edgecut, edgemove, edgekill, index; seven members, five behind NAT, four edges | pass |
+| 562db77f | 748790511 | cut, loss, edgecut, edgemove | pass, but nothing had to be given up |
+| e18e4fbe | 150851448 | plain, killall, wipe, copy, expire, resync, flip, logflip, power, full, index, edges, edgepower | pass |
+| 562db77f | 978420104 | as before, with the fix of 6 | **fail: what was left of 1** |
+| 4cf5d936 | 978420104 | the same, with the fixes of 1 and 2 | fail: the judge took a write that had waited out a give-up for given up. The corrected judge passes that record |
+| 4cf5d936 | 848900437 | strand, cut, edgecut; three members, three edges | **fail: [Remade1](bug-remade1-second-making-outlives-a-delete.md)** |
 
 Some of these commits were rebased before they were pushed. dde3e0bf was ce4c1f1c merged with f3d241c9.
 
@@ -47,6 +58,8 @@ Some of these commits were rebased before they were pushed. dde3e0bf was ce4c1f1
 4. An edge refuses the contexts of a disk that it has lost (W25). That is by design. The judge accepts it only for a moment that a recorded fault destroyed.
 5. An edge gives siblings in another order than the members do (W28).
 6. **An edge's set of a counter was pending when that was given up.** Its offsets were then taken off new increments, so 100 and 10 came to 106.
+
+6 has been fixed. So have 1 and 2, but for a making that the edge never saw, and a give-up in which edits are lost too.
 
 ## Each check can fail
 

@@ -138,3 +138,19 @@ func TestAWriteThatItsHomeHadDeletedIsGoneAgainWhenThatHomesBackupIsRestored(t *
 		})
 	})
 }
+
+func TestAContextThatSawALostMakingRemovesTheNext(t *testing.T) {
+	bugtest.ExpectFailure(t, "Remade1", `wagon/7 has \[.*"stopped".*\], want \["fit"\]`, func(t *testing.T) {
+		story(t, func(y yard) {
+			y.strand(func() {
+				y.atQuarry().put(wagon, "stopped", "")
+				y.Rounds(3)
+				y.at(y.a).want(wagon, "stopped")
+				y.at(y.c).put(wagon, "fit", y.at(y.a).get(wagon).Context)
+			})
+			y.quarry.Reach(y.a)
+			y.settle()
+			y.at(y.c).want(wagon, "fit")
+		})
+	})
+}
