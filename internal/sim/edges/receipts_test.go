@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/edges"
@@ -98,5 +99,34 @@ func TestAGiveUpKeepsTheReceiptsInItsLogSoThatAnUnheardWriteStaysDeleted(t *test
 		y.quarry.Reach(y.a)
 		y.settle()
 		y.at(y.a).want(wagon)
+	})
+}
+
+func TestAReplacedWriteStaysGoneWhenItsReceiptIsGivenUpAndOtherEditsAreLost(t *testing.T) {
+	bugtest.ExpectFailure(t, "Remade2", `has \["kept" "replaced"\], want \["kept"\]`, func(t *testing.T) {
+		edges.Run(t, sim.Config{Members: 3, LogLimit: 1 << 20}, func(w *edges.World) {
+			y := yard{World: w, a: w.Members[0], b: w.Members[1], c: w.Members[2]}
+			y.Converge()
+			y.quarry = w.AddEdge("quarry", held, y.a, y.b)
+			y.Must(y.c.Stop()) // so that the write is made, and stays in the outbox
+			y.atQuarry().put(wagon, "replaced", "")
+			y.Rounds(3)
+			y.at(y.a).replace(wagon, "kept")
+			y.pad()
+			y.at(y.a).fill(0, 20_000) // so that the receipt leaves the log
+			y.quarry.MoveTo(y.b)
+			y.Rounds(10)
+			y.loseReceipts(y.a)
+			y.at(y.b).put("wagon/8", "lost", "")
+			y.Rounds(3)
+			y.atQuarry().want("wagon/8", "lost")
+			y.quarry.Reach()
+			y.Must(y.b.Stop())
+			y.a.Salvage(y.a.GiveUp(), y.b.SetAside(), y.c.SetAside())
+			y.at(y.a).want(wagon, "kept")
+			y.quarry.Reach(y.a, y.b)
+			y.settle()
+			y.at(y.a).want(wagon, "kept")
+		})
 	})
 }
