@@ -44,10 +44,13 @@ type Recovery struct {
 	acceptStale  bool
 	pause, wait  int  // the rounds between such passes, and those that are left
 	failed       bool // the last pass did
+
+	checks map[string]*branchCheck // by the log's folder
 }
 
 func (f *Folder) newRecovery(r *replica.Replica, acceptStale bool) *Recovery {
 	s := &Recovery{folder: f, replica: r, acceptStale: acceptStale, withoutStore: slices.Contains(f.without(), replica.StoreDir)}
+	s.checks = map[string]*branchCheck{}
 	logs := r.Quarantined().Logs
 	s.kept.Store(&logs)
 	s.putBack.Store(&causal.Clock{})
@@ -121,8 +124,7 @@ func (s *Recovery) Stranded() (folders []string, own uint64) {
 }
 
 // Step is a round's work on the logs that were set aside. caughtUp says that the replica has all that its peers can give.
-// onFork is told of an origin of which a log holds another branch than the replica does.
-func (s *Recovery) Step(ctx context.Context, caughtUp bool, onFork func(causal.Origin)) {
+func (s *Recovery) Step(ctx context.Context, caughtUp bool, peers Peers) {
 	if len(*s.kept.Load()) == 0 || s.folder.nodeState.Get().Refill {
 		return
 	}
@@ -135,7 +137,7 @@ func (s *Recovery) Step(ctx context.Context, caughtUp bool, onFork func(causal.O
 			return // next round
 		} else if forked, ok := errors.AsType[replica.ForkError](err); ok {
 			s.failed = true
-			onFork(forked.Origin)
+			peers.NoteForkInLog(forked.Origin)
 		} else if s.failed = err != nil; s.failed {
 			s.folder.opts.Logger.Error("cannot read a log that was set aside, and will try again", "error", err)
 		}
@@ -146,7 +148,7 @@ func (s *Recovery) Step(ctx context.Context, caughtUp bool, onFork func(causal.O
 		}
 	}
 	if !s.urgent.Load() {
-		s.discard(ctx)
+		s.discard(ctx, peers)
 	}
 }
 
@@ -201,7 +203,8 @@ func passing(err error) bool {
 
 // discard removes each log whose edits are all in the replica. As with the log in use, it stays while the store
 // has a hole, or is the only other place that has some of its own edits. It also forgets one that the operator has removed.
-func (s *Recovery) discard(ctx context.Context) {
+// A clock cannot tell two branches of an origin apart, so the log's heads are judged first.
+func (s *Recovery) discard(ctx context.Context, peers Peers) {
 	clock, err := s.replica.DurableClock(ctx)
 	if err != nil {
 		return
@@ -209,7 +212,7 @@ func (s *Recovery) discard(ctx context.Context) {
 	had, files := s.replica.Origins().With(clock), s.replica.Volume()
 	kept := slices.DeleteFunc(slices.Clone(*s.kept.Load()), func(log *wal.Quarantined) bool {
 		needed := len(had.Lacking(log.Last)) > 0 || log.EndUnknown || s.replica.Unsent().Among(log.Last)
-		return !disk.Exists(files, log.Dir) || !needed && disk.RemoveAll(files, log.Dir) == nil
+		return !disk.Exists(files, log.Dir) || !needed && !s.mayHoldBranch(ctx, log, peers) && disk.RemoveAll(files, log.Dir) == nil
 	})
 	s.kept.Store(&kept)
 }

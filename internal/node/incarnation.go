@@ -115,7 +115,7 @@ func (in *incarnation) close() error {
 }
 
 func (in *incarnation) recoverEdits(ctx context.Context) {
-	in.recovery.Step(ctx, in.gossip.Ready(), in.gossip.NoteForkInLog)
+	in.recovery.Step(ctx, in.gossip.Ready(), in.gossip)
 }
 
 func (in *incarnation) observe() lifecycle.Observed {

@@ -76,6 +76,13 @@ func (g *Gossip) keepers(of causal.MemberID) []causal.MemberID {
 // AskKeepers has the members that keep one origin's hashes judge some of its heads. It believes only those that
 // confirm this member's head of that origin, and so hold the same branch. A head that none can judge is Unknown.
 func (g *Gossip) AskKeepers(ctx context.Context, own causal.Head, heads []causal.Head) []causal.Finding {
+	findings, _ := g.PollKeepers(ctx, own, heads)
+	return findings
+}
+
+// PollKeepers is AskKeepers, and also reports whether a later call may learn more: some
+// keeper that is still a member was out of reach, or does not yet hold this member's head.
+func (g *Gossip) PollKeepers(ctx context.Context, own causal.Head, heads []causal.Head) (findings []causal.Finding, pending bool) {
 	const patienceRounds = 10
 	ctx, cancel := context.WithTimeout(ctx, patienceRounds*g.Round)
 	defer cancel()
@@ -93,7 +100,13 @@ func (g *Gossip) AskKeepers(ctx context.Context, own causal.Head, heads []causal
 		})
 	}
 	calls.Wait()
-	findings := slices.Repeat([]causal.Finding{causal.Unknown}, len(heads))
+	for _, m := range g.Replica.Roster().Members() {
+		if i, asked := slices.BinarySearch(peers, m.ID); asked {
+			answer := answers[i]
+			pending = pending || len(answer) == 0 || answer[len(heads)] == causal.Lacked || answer[len(heads)] == causal.Forked
+		}
+	}
+	findings = slices.Repeat([]causal.Finding{causal.Unknown}, len(heads))
 	for _, answer := range answers {
 		if len(answer) > 0 && answer[len(heads)] == causal.Same {
 			for i := range findings {
@@ -101,5 +114,5 @@ func (g *Gossip) AskKeepers(ctx context.Context, own causal.Head, heads []causal
 			}
 		}
 	}
-	return findings
+	return findings, pending
 }

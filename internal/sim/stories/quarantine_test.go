@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/sim"
@@ -73,7 +72,12 @@ func TestAForkIsFoundBetweenARefilledStoreAndTheLogThatWasSetAside(t *testing.T)
 
 func TestAForkIsFoundThoughTheBranchThatWasSetAsideIsTheShorter(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Branch1", `the only copy of the second life has gone`, func(t *testing.T) { setABranchAside(t, 0) })
+	setABranchAside(t, 0)
+}
+
+func TestAForkIsFoundThoughTheBranchThatWasSetAsideIsEquallyLong(t *testing.T) {
+	t.Parallel()
+	setABranchAside(t, 5)
 }
 
 // setABranchAside gives the second life some more writes. The first has five.
@@ -95,5 +99,40 @@ func setABranchAside(t *testing.T, more int) {
 		wantLife(c, first, second, b)
 
 		salvageSecond(c, first, second, b, holder)
+	})
+}
+
+// The holder is refilled by a member that got the first life by a state delta, and so has none of its hashes.
+func TestALogThatWasSetAsideWaitsForAKeeperOfHashes(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, keeper, holder := abc(c)
+		first, second := life{"first", 5, 100}, life{"second", 0, 20}
+		twoHalves(c, [2]life{first, second}, [2][]*sim.Member{{keeper}, {holder}})
+		a.Wipe()
+		isolate(c, a, keeper)
+		c.Net.Mend(a, keeper)
+		a.Start()
+		c.Rounds(2 * sim.ConvergeRounds)
+		c.Partition(keeper)
+		holder.PowerCut()
+		damageStore(c, holder)
+		holder.Start()
+		c.Net.Mend(a, holder)
+		c.Rounds(2 * sim.ConvergeRounds)
+		holder.PowerCut()
+		holder.Options.AcceptStaleData = true // or it would keep the log only because it does not answer yet
+		holder.Start()
+		c.Rounds(4 * sim.ConvergeRounds)
+		holder.Want("first", "x")
+		check(c, !forked(holder), "the fork has been found without the keeper")
+		check(c, len(holder.Disk.Files("salvage-")) > 0, "the log has gone while the keeper was away")
+
+		c.Heal()
+		c.Await("the fork to be found", 6*sim.ConvergeRounds, func() bool { return forked(holder) })
+		holder.PowerCut()
+		holder.Start()
+		c.Rounds(4 * sim.ConvergeRounds)
+		check(c, forked(holder) && len(holder.Disk.Files("salvage-")) > 0, "a restart has undone the finding")
 	})
 }
