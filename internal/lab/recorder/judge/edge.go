@@ -45,11 +45,19 @@ func (j *Judge) endsAncestry(w *write, v *version) bool {
 func (j *Judge) edgeMayHaveGoneBack(e *record.Entry) bool {
 	for id := e.ID - 1; id > 0; id-- {
 		if last := j.entry(id); last.Session == e.Session && last.Code == "" {
-			from, _ := j.phaseOf(last.Start)
-			return j.parentMayHaveLost(e.Member, from, e.End)
+			return j.parentMayHaveLost(e.Member, j.currentAt(last), e.End)
 		}
 	}
 	return false
+}
+
+// currentAt gives the end of the last survey that an edge's disk had been through by a call or a copy. A restore takes that back.
+func (j *Judge) currentAt(e *record.Entry) int64 {
+	if j.isOldEdge(e) {
+		return j.currentAt(j.entry(j.lives[e.Life].born.From))
+	}
+	from, _ := j.phaseOf(e.Start)
+	return from
 }
 
 // isRefusableAtEdge says whether a write has a context that its edge gave at a moment which a fault has since taken from the disk.

@@ -101,6 +101,15 @@ var edgeStories = map[string]func(s *story){
 		s.surveyWithEdge([]string{"k=x"}, "k=x")
 		s.salvage(s.giveUp(or(s, "l", "j"), "m"))
 	},
+	"error-session_lost/at-an-edge-restored-from-before-a-loss": func(s *story) {
+		s.edge("found", 0)
+		before := s.event(record.KindBackup, "copy", "e")
+		s.disk("a", "wipe", 0)
+		s.surveyWithEdge(nil)
+		s.edge("copy", or(s, before, s.event(record.KindBackup, "copy", "e")).ID)
+		pinned(s.get("e", "k="))
+		pinned(s.refuse("e", 409, "session_lost"))
+	},
 	"edge-differs": func(s *story) {
 		s.edge("found", 0)
 		s.write("a", put("j", "x", nil), put("k", "y", nil)).Code = "no_answer"

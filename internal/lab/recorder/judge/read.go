@@ -142,7 +142,7 @@ func (j *Judge) checkRecord(key string, s showing, e *record.Entry, scopes []*kn
 // learn adds what a read showed, and what it lacked, to what is known of its disk and its session.
 func (j *Judge) learn(e *record.Entry, shown map[string]showing, gone []*version) {
 	scopes := j.scopes(e)
-	if from, until := j.phaseOf(e.Start); j.atEdge(e) && e.Survey == 0 && j.parentMayHaveLost(e.Member, from, until) {
+	if _, until := j.phaseOf(e.Start); j.atEdge(e) && e.Survey == 0 && j.parentMayHaveLost(e.Member, j.currentAt(e), until) {
 		scopes = scopes[1:] // the edge may have to go back, and only the session is promised that it does not
 	}
 	for _, scope := range scopes {
