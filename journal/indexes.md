@@ -31,6 +31,13 @@ About half of the lab's patches name one of those. At 40 million there were 1.5 
 All those runs have two speed-ups, `37fc8d33` and `73529c34`, which were measured only together. The second builds by following each stored patch as an edit, in place of merging
 the document. They took a build from 12 to 14 µs down to 7 or 8, of which decoding the dictionary's code is nearly half. The first skips comparisons within a block, and its gain was within the noise.
 
+**Through the API,** `depot-lab bench query --members 3 --rate 2500` ran once at each of two sizes, on a busy machine. The second run's stall was not explained. Its phases were too short to show the wear.
+
+| documents | more µs an edit | query p50, ms | query p99, ms | saves' p99 meanwhile, ms | counting a half, at worst, ms | building one, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 500,000 | 5 | 7 | 15 | 18 | 168 | 14 |
+| 1 million | 27 | 8 | 636 | 411 | 488 | 28 |
+
 **A query reads one moment.** If documents were read later than the index, a part that a batch moves between two wagons could be in neither.
 So the store gives a snapshot at an exact log position, and the query brings the index to just that.
 
