@@ -23,7 +23,11 @@ func found(files vfs.FS, dataDir string, spread bool) error {
 	if err := format.Mark(files, dataDir); err != nil {
 		return err
 	}
-	marker, err := newFoundingMarker(files, dataDir)
+	makeMarker := newMarker
+	if spread {
+		makeMarker = newFoundingMarker
+	}
+	marker, err := makeMarker(files, dataDir)
 	if err != nil {
 		return err
 	}
