@@ -239,15 +239,28 @@ export async function clockOf(tx: Transaction, operation: Queued, present: Clock
  */
 export async function noteMakings(tx: Transaction, changes: Change[]): Promise<void> {
   const outbox = tx.table("outbox");
-  const added = changes.flatMap(({ key, versions }) => versions.map(({ label, dot }) => ({ key, label, dot })));
-  for (const { key, label, dot } of added) {
-    if (!label || !tx.head.streams.has(label.origin)) continue;
+  // A batch is loaded and stored once for all its keys.
+  const makings = new Map<string, { label: Dot; made: { key: string; dot: Dot }[] }>();
+  for (const { key, versions } of changes) {
+    for (const { label, dot } of versions) {
+      if (!label || !tx.head.streams.has(label.origin)) continue;
+      const making = makings.get(spell(label)) ?? { label, made: [] };
+      making.made.push({ key, dot });
+      makings.set(spell(label), making);
+    }
+  }
+  for (const { label, made } of makings.values()) {
     const place = await result<IDBValidKey | undefined>(outbox.index("label").getKey([label.origin, label.counter]));
     if (!place) continue;
     const operation = await result<Queued>(outbox.get(place));
-    const thins = operation.writes[operation.keys.indexOf(key)]?.thins;
-    if (!thins || thins.some((thin) => spell(thin.dot) === spell(dot))) continue;
-    thins.push({ dot, stay: 0n });
-    outbox.put(operation, place);
+    const writes = new Map(operation.writes.map((write) => [write.key, write]));
+    let changed = false;
+    for (const { key, dot } of made) {
+      const thins = writes.get(key)?.thins;
+      if (!thins || thins.some((thin) => spell(thin.dot) === spell(dot))) continue;
+      thins.push({ dot, stay: 0n });
+      changed = true;
+    }
+    if (changed) outbox.put(operation, place);
   }
 }
