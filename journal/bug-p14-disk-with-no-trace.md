@@ -40,7 +40,7 @@ A disk that lost the end of its log, and also had `log/synced` missing, zeroed o
 | an image of the data volume alone | The note beside the folder counts its markers, and so is the counter outside the image. It costs one rename in 60 rounds | `TestAVolumeThatIsRolledBackDoesNotAnswerWhileCutOff` |
 | a rebuilt founder told an earlier session that it was lost, and went on answering others | Beginning a cluster forgives no session | the test below |
 
-The cure for the operator's own folder first made every such folder wait (5c2a8ef2). That was too wide. Founders that are served where they were made, under names or in network namespaces, took 12 s to start, and
+The cure for the operator's own folder first made every such folder wait (cc4d775c). That was too wide. Founders that are served where they were made, under names or in network namespaces, took 12 s to start, and
 for ever if one stayed off. Two of our scripts had to be changed for it, and two outside scenes that release 1.1's guide allows could not be set. So the two ways that had each lost alone are now joined:
 the folder waits only if the founders are on several machines **and** its marker's access time does not show that it was never read. `depot cluster init` tries a read, so on `noatime` it waits.
 A folder that was merely backed up waits too. A reflink or a snapshot reads nothing, and is a limit. Both scripts are as they were, and `testdata/machine/copied_founder.txtar` shows the wait.

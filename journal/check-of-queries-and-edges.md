@@ -20,34 +20,34 @@ Each has five members and two edges, but for the first three, which have no edge
 | dde3e0bf | 180413248 | all, 3 minutes | pass |
 | dde3e0bf | 228686371 | cut, wipe, restore, copy, logloss, logflip, loss, losskill | pass |
 | dde3e0bf+ | 862367273 | plain, index, edges | fail: findings 4 and 5, and two mistakes of the recorder |
-| 794d77a9+ | 360484803 | plain, index, edges | fail: 4 |
-| 794d77a9+ | 820876036 | cut, kill, wipe, restore, copy, index, edges | fail: 4 |
-| 794d77a9+ | 447575343 | the third's, and flip, index, edgecut, edgemove | **fail: 1 and 3** |
-| 2161a537 | 284994872 | plain, gap, wipe, restore, copy, minority, strand, logloss, expire, remove, join, edgekill, edgecut, edgemove | pass |
-| 2161a537 | 293267805 | cut, power, powerall, eio, full, flip, readerr, index, edgepower, edgeimage, edgecut | fail: 4 |
-| b398e710 | 621939938 | all, 3 minutes | **fail: 1** and 4, and the recorder's pushes lacked a new field |
+| ac326e03+ | 360484803 | plain, index, edges | fail: 4 |
+| ac326e03+ | 820876036 | cut, kill, wipe, restore, copy, index, edges | fail: 4 |
+| ac326e03+ | 447575343 | the third's, and flip, index, edgecut, edgemove | **fail: 1 and 3** |
+| 2fc957b7 | 284994872 | plain, gap, wipe, restore, copy, minority, strand, logloss, expire, remove, join, edgekill, edgecut, edgemove | pass |
+| 2fc957b7 | 293267805 | cut, power, powerall, eio, full, flip, readerr, index, edgepower, edgeimage, edgecut | fail: 4 |
+| 3d166be7 | 621939938 | all, 3 minutes | **fail: 1** and 4, and the recorder's pushes lacked a new field |
 | a5071d37 | 668583242 | plain, edges, wipe, restore, copy, edgepower, edgeimage, index | pass |
 | a5071d37 | 806662284 | plain, edgecopy; three members | pass |
 | a5071d37 | 836454656 | cut, wipe, restore, copy, strand, minority, logloss, manifests, edgecut, edgemove; four members, three edges | **fail: 2,** and the judge took an edge for a disk that a refill could copy |
 | a5071d37 | 405013585 | cut, kill, index, flip, logflip, fileflip, expire, restore, rollback, power, slowdisk, readerr, full; no edges | pass |
 | a5071d37 | 220643411 | edgecopy, edgekill; three members, three edges | pass |
 | 2da187f5 | 235525261 | plain, edges, index, loss | pass, but nothing had to be given up |
-| 7859acf0 | 800976317 | plain | pass |
-| 7859acf0 | 978420104 | cut, loss, edgecut, edgemove, index | **fail: what was left of 1, and 6** |
-| 8d09f551 | 367747010 | cut, kill, wipe, copy, minority, logloss, manifests, edgecut, edgemove, edgekill; four members, three edges | fail: the judge knew no cause for a rightful `home_unreachable` |
-| 8d09f551 | 48197969 | all, 3 minutes, on two cores that other tests shared | **fail: 6,** and up to 100 rounds to agree |
-| 66411d0e | 507600339 | plain, gap, oneway, slowline, join, remove, expire, edges, edgepower, power, full, index | pass |
-| 66411d0e | 242805193 | stock, away, flip, expire, shortdisk; six members, on four cores, of which it used 2.2 | pass, in 1 round after `away` |
-| 66411d0e | 457751171 | the same without away | pass, in 2 rounds at most |
-| d1031ceb | 61608509 | all, 3 minutes, on four cores | **fail: 6.** 4 rounds at most |
-| d1031ceb | 123868106 | plain, wipe, edgecut, edgemove, edgekill, index; seven members, five behind NAT, four edges | pass |
-| 562db77f | 748790511 | cut, loss, edgecut, edgemove | pass, but nothing had to be given up |
-| e18e4fbe | 150851448 | plain, killall, wipe, copy, expire, resync, flip, logflip, power, full, index, edges, edgepower | pass |
-| 562db77f | 978420104 | as before, with the fix of 6 | **fail: what was left of 1** |
-| 4cf5d936 | 978420104 | the same, with the fixes of 1 and 2 | fail: the judge took a write that had waited out a give-up for given up. The corrected judge passes that record |
-| 4cf5d936 | 848900437 | strand, cut, edgecut; three members, three edges | **fail: [Remade1](bug-remade1-second-making-outlives-a-delete.md)** |
+| e270e4f2 | 800976317 | plain | pass |
+| e270e4f2 | 978420104 | cut, loss, edgecut, edgemove, index | **fail: what was left of 1, and 6** |
+| 4f628621 | 367747010 | cut, kill, wipe, copy, minority, logloss, manifests, edgecut, edgemove, edgekill; four members, three edges | fail: the judge knew no cause for a rightful `home_unreachable` |
+| 4f628621 | 48197969 | all, 3 minutes, on two cores that other tests shared | **fail: 6,** and up to 100 rounds to agree |
+| dccfc2da | 507600339 | plain, gap, oneway, slowline, join, remove, expire, edges, edgepower, power, full, index | pass |
+| dccfc2da | 242805193 | stock, away, flip, expire, shortdisk; six members, on four cores, of which it used 2.2 | pass, in 1 round after `away` |
+| dccfc2da | 457751171 | the same without away | pass, in 2 rounds at most |
+| ef59c8a1 | 61608509 | all, 3 minutes, on four cores | **fail: 6.** 4 rounds at most |
+| ef59c8a1 | 123868106 | plain, wipe, edgecut, edgemove, edgekill, index; seven members, five behind NAT, four edges | pass |
+| daa3834f | 748790511 | cut, loss, edgecut, edgemove | pass, but nothing had to be given up |
+| 59f4df5f | 150851448 | plain, killall, wipe, copy, expire, resync, flip, logflip, power, full, index, edges, edgepower | pass |
+| daa3834f | 978420104 | as before, with the fix of 6 | **fail: what was left of 1** |
+| a14ebdb9 | 978420104 | the same, with the fixes of 1 and 2 | fail: the judge took a write that had waited out a give-up for given up. The corrected judge passes that record |
+| a14ebdb9 | 848900437 | strand, cut, edgecut; three members, three edges | **fail: [Remade1](bug-remade1-second-making-outlives-a-delete.md)** |
 
-Some of these commits were rebased before they were pushed. dde3e0bf was ce4c1f1c merged with f3d241c9.
+Some of these commits were rebased before they were pushed. dde3e0bf was 2da6fd97 merged with 1e2d5674.
 
 ## Findings
 

@@ -33,22 +33,22 @@ For a restored backup it is not. A ban by label would cure it, but the kernel wo
 
 ## Figures
 
-`bench edges` as it stands, once, at 4159c26e: a fill of 319 s, 101.8 bytes for a change, 92.3 for a record, 599 ms from edge to edge, 91 MiB, and a return of 1.09 times.
+`bench edges` as it stands, once, at 42205c83: a fill of 319 s, 101.8 bytes for a change, 92.3 for a record, 599 ms from edge to edge, 91 MiB, and a return of 1.09 times.
 Hashes take 8 bytes a record, so by arithmetic a return misses 1.3 times if under three records in ten have changed.
 
 Each edge below has about 500 changes a second. Fifty at 6,250 edits a second overlap four times, and so share their decoding. All but the last two rows ran on a busy machine.
 
 | edges | edits a second | code | parent's core for edges | crews' p99 save, without | with |
 | --- | --- | --- | --- | --- | --- |
-| 50 | 6,250 | all pulls woken together (bd4dafb9) | 17.0% | 15 ms | 54 ms |
-| 50 | 6,250 | pauses between pieces of work (219db4ba) | 41.2% | 12 ms | 28 ms |
+| 50 | 6,250 | all pulls woken together (0c9d1fb7) | 17.0% | 15 ms | 54 ms |
+| 50 | 6,250 | pauses between pieces of work (ee77228b) | 41.2% | 12 ms | 28 ms |
 | 50 | 6,250 | the same, with a fifth of the records | 18.1% | 9 ms | 27 ms |
-| 10 | 2,000 | the oldest pull catches up first (3de9ea83) | 8.7% | 9 ms | 10 ms |
+| 10 | 2,000 | the oldest pull catches up first (d02b7967) | 8.7% | 9 ms | 10 ms |
 | 10 | 5,000 | a sync is not charged as work | 4.0% | 26 ms | 34 ms |
-| 10 | 25,000 | ba52765a | 13.6% | 14 ms | 33 ms |
-| 10 | 25,000 | ba52765a | 12.9% | 15 ms | 20 ms |
+| 10 | 25,000 | 3c4ae33e | 13.6% | 14 ms | 33 ms |
+| 10 | 25,000 | 3c4ae33e | 12.9% | 15 ms | 20 ms |
 
-**Many edges that fill at once are slow, and that is not solved.** At 3de9ea83 and 6,250 edits a second, ten took 33 s, and a run of fifty did not finish in 110 s.
+**Many edges that fill at once are slow, and that is not solved.** At d02b7967 and 6,250 edits a second, ten took 33 s, and a run of fifty did not finish in 110 s.
 At 25,000, one run of ten did not fill in time, and three of fifty did not finish in 130 s. The likely cause is that each pull reads the whole log by itself until it reaches the hub,
 within the budget for repairs. Those runs also charged each page's wait for a sync as work, which has since been changed. Pulls that catch up could share their reading.
 

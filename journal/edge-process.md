@@ -40,7 +40,7 @@ That outbox emptied in 21 s. An idle edge took 2% of a core while it counted its
 
 ## What failed
 
-- **Storing every change as a merge operand** (up to e3226782). The tree shortens a key's chain of operands only for callers that have a long form, so each read
+- **Storing every change as a merge operand** (up to 1e5557ee). The tree shortens a key's chain of operands only for callers that have a long form, so each read
   folded the whole chain. One counter took 970 increments a second, and 73 after 17,000 more had come from the parent. Storing the whole record for one
   change in eight gave 4,000 to 4,700. Reads moved to snapshots in the same commit, which was for writers' sake and was not timed by itself.
 - **Judging a batch op by op.** A test gives one random history to a member and to an edge, and compares every answer. It found that a member checks all

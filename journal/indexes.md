@@ -28,7 +28,7 @@ About half of the lab's patches name one of those. At 40 million there were 1.5 
 | counting one match | 0.6 to 0.9 | 0.5 to 0.9 | 0.5 |
 | building, for each document | 6.3 to 8.0 | 6.9 to 7.9 | 7.6 to 8.0 |
 
-All those runs have two speed-ups, `37fc8d33` and `73529c34`, which were measured only together. The second builds by following each stored patch as an edit, in place of merging
+All those runs have two speed-ups, `d18179d1` and `3dc1be57`, which were measured only together. The second builds by following each stored patch as an edit, in place of merging
 the document. They took a build from 12 to 14 µs down to 7 or 8, of which decoding the dictionary's code is nearly half. The first skips comparisons within a block, and its gain was within the noise.
 
 **Through the API,** `depot-lab bench query --members 3 --rate 2500` ran once at each of two sizes, on a busy machine. The second run's stall was not explained. Its phases were too short to show the wear.

@@ -27,7 +27,7 @@ We then tried the two largest on the kernel's TCP: a member with 16 neighbours, 
 | without windows | 48 to 49 s | not within 640 s | not within 640 s |
 | without either | 48 s | 583 s | not within 640 s |
 
-The outlet is enough on 1 Mbit/s. The slowest line that is supported needs both, so both stay. `9e8911dd` is the code without turns. The three small ones were not tried on a real line, and stay too.
+The outlet is enough on 1 Mbit/s. The slowest line that is supported needs both, so both stay. `1db58e75` is the code without turns. The three small ones were not tried on a real line, and stay too.
 
 **So the simulation is no judge of these.** Only their unit tests would notice their loss. Try any change to them on a real line.
 If the slowest supported line became 1 Mbit/s, turns and windows could go.

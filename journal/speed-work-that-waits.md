@@ -7,9 +7,9 @@
 
 **To bring it in,** once those bugs have ended:
 
-    git diff 562db77f ca580b7f | git apply --3way
+    git diff daa3834f 99b21928 | git apply --3way
 
-A plain merge would do nothing, since ca580b7f is already an ancestor. Two mutations then need restating: `Edges, hub` and `Records, state delta, header`. At e18e4fbe, a few commits earlier, every other test of `scripts/test` passed.
+A plain merge would do nothing, since 99b21928 is already an ancestor. Two mutations then need restating: `Edges, hub` and `Records, state delta, header`. At 59f4df5f, a few commits earlier, every other test of `scripts/test` passed.
 The whole race tier has not run on it, and nor have `bench edges` and `bench query`.
 
 **What it holds.** Each part has its own entry in that commit's journal, with the method and the options that lost. These figures are of the parts alone, on a shared machine.
@@ -28,7 +28,7 @@ It also has a faster build of indexes. Its known costs: a lone `verify` is 23% s
 
 **It does not make an edit cheaper.** `depot-lab bench depot --records 2500000 --memory 80MiB --duration 30s` ran three times on each commit, in turn, on an otherwise idle machine of 32 cores.
 
-| | release 1.1 (884e4637) | the new core with this work (e18e4fbe) |
+| | release 1.1 (884e4637) | the new core with this work (59f4df5f) |
 | --- | --- | --- |
 | CPU, µs an edit | 29.3, 28.1, 27.2 | 28.9, 28.7, 27.4 |
 | bytes written an edit | 455, 464, 505 | 458, 467, 454 |
