@@ -49,7 +49,7 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 // those of earlier layers.
 var layers = [][]string{
 	{"codec", "signal", "prefetch", "node/health", "auth/token", "storage/vfs"},
-	{"budget", "timegap", "lifecycle"},
+	{"budget", "fanout", "timegap", "lifecycle"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"format"},
 	{"replication/frame", "storage/sstable", "document", "storage/envelope"},

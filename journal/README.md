@@ -77,6 +77,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Let a new member prove that it has never answered](first-start.md) | 2027-01-08 | In force |
 | [Leave a hung or slow sender of a state delta](leave-slow-senders.md) | 2027-01-05 | In force |
 | [Send by one outlet while a line is thin](one-outlet.md) | 2027-01-08 | In force |
+| [Copy at the line's speed, with the same state delta](copy-at-line-speed.md) | 2027-01-08 | In force |
 | [Keep the mechanisms for slow lines, though no story needs any one of them](slow-line-mechanisms.md) | 2027-01-08 | In force |
 | [Pace a returning depot's backlog, and take late edits from a second source](pace-backlogs.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) and [catching up](catching-up.md) |
 | [Pause live edits while a wide gap is replayed](pause-pushes-for-a-wide-gap.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
@@ -144,10 +145,13 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Keep the speed work out while known bugs lose data](speed-work-that-waits.md) | 2027-01-08 | In force |
 | [Fit Go's collector to `--memory`](heap-limit.md) | 2027-01-04 | In force |
 | [Ask for huge pages under the heap](huge-pages.md) | 2027-01-04 | In force |
+| [Draft a batch's patches before the write lock](draft-before-the-lock.md) | 2027-01-08 | In force |
+| [Compress the log's blocks, and keep the links' own coding](compress-the-log.md) | 2027-01-08 | In force |
 | [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
 | [Wake less often, in a second try at an edit's CPU](fewer-wakeups.md) | 2027-01-05 | In force |
 | [Overlap an edit's cache misses, in a third try at its CPU](overlap-cache-misses.md) | 2027-01-05 | In force |
 | [Serve a sync first, and sync less often, on a core that is nearly full](a-full-core.md) | 2027-01-05 | In force |
+| [Serve crews first: turns on the core, a window on the line, one reader for watches](crews-first.md) | 2027-01-08 | In force |
 | [Hand the processor on before a sync](yield-before-syncing.md) | 2027-01-04 | In force |
 | [A watch takes at once all that it is behind by](watch-takes-its-whole-lag.md) | 2027-01-04 | In force |
 | [Share the time that live edits leave by one rule](one-cpu-budget.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |

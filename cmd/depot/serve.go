@@ -39,7 +39,7 @@ type serveCmd struct {
 	MaxSiblings int           `env:"DEPOT_MAX_SIBLINGS" default:"1024" help:"Past this, a write that would only add a sibling is refused."`
 	Linger      time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
 	Neighbours  int           `env:"DEPOT_NEIGHBOURS" default:"0" help:"How many members this one keeps links to: an even number, and the same at all. 0 is automatic."`
-	RepairRate  byteSize      `env:"DEPOT_REPAIR_RATE" default:"9MiB" help:"Bytes a second that may go to peers that are catching up."`
+	RepairRate  byteSize      `env:"DEPOT_REPAIR_RATE" default:"128MiB" help:"The most bytes a second that may go to peers that are catching up."`
 	// AcceptStaleData ends a wait that lasts as long as another depot's outage; the time gained was not measured. It is off since the member may
 	// then show deleted records and take revoked tokens. Turn it on for one start, when every disk is old or the runbook calls it reasonable. See
 	// journal/bug-p13-refill-without-its-write.md.
@@ -121,7 +121,7 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	n.AwaitGreeting()
 	err = c.serveClients(ctx, site{
 		dir: c.Dir, log: log, ownTLS: id.APITLS(), customTLS: custom, peerAddress: cmp.Or(c.PeerListen, id.Self().Address),
-		memory: c.Memory, handler: func(opts api.Options) http.Handler { return api.New(n, id, opts) },
+		memory: c.Memory, scheduler: opts.Scheduler, handler: func(opts api.Options) http.Handler { return api.New(n, id, opts) },
 	})
 	return errors.Join(err, n.Close())
 }

@@ -15,6 +15,7 @@ import (
 
 	"depotledger.example/depot/internal/api"
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/console"
 )
 
@@ -77,6 +78,7 @@ type site struct {
 	ownTLS, customTLS *tls.Config
 	peerAddress       string // empty for an edge
 	memory            byteSize
+	scheduler         *budget.Scheduler
 	handler           func(api.Options) http.Handler
 }
 
@@ -87,7 +89,7 @@ func (c *serving) serveClients(ctx context.Context, s site) error {
 	} else if err != nil {
 		return fail(listenExit(err, c.Listen, s.peerAddress, c.Pprof), "another --listen", "listen for clients: %w", err)
 	}
-	opts, scheme := api.Options{Memory: int64(s.memory), Logger: s.log, Console: console.Handler(), CORSOrigins: c.CORSOrigin}, "https://"
+	opts, scheme := api.Options{Memory: int64(s.memory), Scheduler: s.scheduler, Logger: s.log, Console: console.Handler(), CORSOrigins: c.CORSOrigin}, "https://"
 	switch {
 	case s.customTLS != nil:
 		opts.TLS = s.customTLS

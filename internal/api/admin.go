@@ -155,6 +155,7 @@ func (b *backupWriter) Write(p []byte) (int, error) {
 	if err := b.call.authenticate(); err != nil {
 		return 0, err
 	}
+	b.call.pace.Yield()
 	b.bytes += int64(len(p))
 	return b.call.w.Write(p)
 }

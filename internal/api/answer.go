@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/base64"
 	"net/http"
-	"runtime"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -83,7 +82,7 @@ func (a *answer) spill() bool {
 			a.abort(err)
 		}
 		a.write()
-		runtime.Gosched() // or each long answer would keep a member's one core for ten milliseconds
+		a.pace.Yield()
 	}
 	return a.err == nil
 }

@@ -22,6 +22,7 @@ import (
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/node"
@@ -65,11 +66,12 @@ type Node interface {
 
 // Options configure New and Serve. Give both the same.
 type Options struct {
-	Memory      int64        // the node's whole budget, of which the API uses a share; 0 for 1 GiB
-	Logger      *slog.Logger // nil for the default
-	Console     http.Handler // serves / and /console/; nil for none
-	TLS         *tls.Config  // nil for plain HTTP, which a client on loopback may always use
-	CORSOrigins []string     // the web sites whose pages may call the API, such as https://tablet.example
+	Memory      int64             // the node's whole budget, of which the API uses a share; 0 for 1 GiB
+	Scheduler   *budget.Scheduler // the node's; nil for calls to take no turns
+	Logger      *slog.Logger      // nil for the default
+	Console     http.Handler      // serves / and /console/; nil for none
+	TLS         *tls.Config       // nil for plain HTTP, which a client on loopback may always use
+	CORSOrigins []string          // the web sites whose pages may call the API, such as https://tablet.example
 }
 
 func (o Options) logger() *slog.Logger { return cmp.Or(o.Logger, slog.Default()) }
@@ -86,17 +88,21 @@ type server struct {
 	routes  map[string][]route // by path
 
 	deadlines  deadlines
+	rechecks   rechecks
 	diskErrors rate.Sometimes
 
-	bytes    *admission.Budget // of large requests and answers
-	reads    *admission.Gate
-	queries  *admission.Gate // which may take seconds, and so must not hold the places of reads
-	writes   *admission.Gate
-	watchers *admission.Budget
-	pulls    *admission.Budget
-	pushes   *admission.Budget
-	backups  *admission.Budget
-	awaiting *admission.Budget // writes that wait for copies
+	scheduler *budget.Scheduler
+	bytes     *admission.Budget // of large requests and answers
+	reads     *admission.Gate
+	pages     *admission.Gate // which take turns, and so must not hold the places of reads
+	queries   *admission.Gate // which may take seconds, and so must not hold those of pages
+	writes    *admission.Gate
+	watchers  *admission.Budget
+	polls     *admission.Budget // calls that wait for the feed
+	pulls     *admission.Budget
+	pushes    *admission.Budget
+	backups   *admission.Budget
+	awaiting  *admission.Budget // writes that wait for copies
 
 	batchBodyMax int
 }
@@ -111,20 +117,23 @@ func New(n Node, id *identity.Identity, opts Options) http.Handler {
 func newServer(backend Backend, id Credentials, opts Options, sources metrics.Sources) *server {
 	l := limitsFor(opts.Memory)
 	s := &server{
-		backend:  backend,
-		signer:   id.Signer(),
-		tokens:   id.Tokens(),
-		console:  opts.Console,
-		log:      opts.logger(),
-		bytes:    admission.NewBudget(l.bytes),
-		reads:    admission.NewGate(l.reads, l.queue),
-		queries:  admission.NewGate(max(l.reads/2, pageWeight), l.queue),
-		writes:   admission.NewGate(l.writes, l.queue),
-		watchers: admission.NewBudget(l.watchers),
-		pulls:    admission.NewBudget(l.watchers),
-		pushes:   admission.NewBudget(l.watchers),
-		backups:  admission.NewBudget(1),
-		awaiting: admission.NewBudget(int64(l.writes)),
+		backend:   backend,
+		signer:    id.Signer(),
+		tokens:    id.Tokens(),
+		console:   opts.Console,
+		log:       opts.logger(),
+		scheduler: opts.Scheduler,
+		bytes:     admission.NewBudget(l.bytes),
+		reads:     admission.NewGate(l.reads, l.queue),
+		pages:     admission.NewGate(l.reads, l.queue),
+		queries:   admission.NewGate(max(l.reads/2, pageWeight), l.queue),
+		writes:    admission.NewGate(l.writes, l.queue),
+		watchers:  admission.NewBudget(l.watchers),
+		polls:     admission.NewBudget(l.streams),
+		pulls:     admission.NewBudget(l.streams),
+		pushes:    admission.NewBudget(l.streams),
+		backups:   admission.NewBudget(1),
+		awaiting:  admission.NewBudget(int64(l.writes)),
 
 		batchBodyMax: l.batchBody,
 	}

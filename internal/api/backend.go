@@ -42,6 +42,7 @@ type Backend interface {
 type Watcher = interface {
 	Await(context.Context) error
 	Next(context.Context) ([]replica.Change, error)
+	Close()
 }
 
 // Credentials are what a server signs and checks with: a member's identity, or an edge's.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 )
@@ -23,12 +24,15 @@ type batchOp struct {
 	IfNoneMatch jsontext.Value `json:"if_none_match"`
 }
 
-type batchOps []batchOp
+type batchOps struct {
+	list []batchOp
+	pace *budget.Pace
+}
 
 var errTooManyOps = tooLarge.with("a batch may have at most %d ops", batchOpsMax)
 
 func (ops *batchOps) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
-	return decodeList(dec, (*[]batchOp)(ops), "ops must be an array", batchOpsMax, errTooManyOps)
+	return decodeList(dec, &ops.list, ops.pace, "ops must be an array", batchOpsMax, errTooManyOps)
 }
 
 func (c writeCall) batch() error {
@@ -50,6 +54,7 @@ func (c writeCall) readBatch() ([]replica.Op, error) {
 	var body struct {
 		Ops batchOps `json:"ops"`
 	}
+	body.Ops.pace = &c.pace
 	text, err := c.readBody(c.batchBodyMax)
 	if err == nil {
 		err = parseJSON(text, &body)
@@ -58,16 +63,16 @@ func (c writeCall) readBatch() ([]replica.Op, error) {
 		return nil, err
 	}
 	counted := len(text) // a client cannot choose how long its contexts are
-	for _, op := range body.Ops {
+	for _, op := range body.Ops.list {
 		counted -= len(op.Context)
 	}
 	if counted > batchBytesMax {
 		return nil, tooLarge.with("the body is over %d bytes, apart from its contexts", batchBytesMax)
-	} else if len(body.Ops) == 0 {
+	} else if len(body.Ops.list) == 0 {
 		return nil, badRequest.with("a batch needs at least one op")
 	}
-	ops, first := make([]replica.Op, len(body.Ops)), make(map[string]int, len(body.Ops))
-	for i, given := range body.Ops {
+	ops, first := make([]replica.Op, len(body.Ops.list)), make(map[string]int, len(body.Ops.list))
+	for i, given := range body.Ops.list {
 		if ops[i], err = c.checkOp(given); err != nil {
 			return nil, fmt.Errorf("ops[%d]: %w", i, err)
 		}
@@ -75,6 +80,7 @@ func (c writeCall) readBatch() ([]replica.Op, error) {
 			return nil, badRequest.with("ops[%d] has the same key as ops[%d]", i, earlier)
 		}
 		first[ops[i].Key] = i
+		c.pace.Yield()
 	}
 	return ops, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/budget"
 )
 
 // discardBytesMax is how much of a refused body is read and thrown away.
@@ -112,11 +113,11 @@ func parseJSON(body []byte, into any) error {
 }
 
 // decodeList stops at the limit: a full body of empty elements would otherwise take thirty times its size in memory.
-func decodeList[T any](dec *jsontext.Decoder, list *[]T, notArray string, most int, tooMany error) error {
+func decodeList[T any](dec *jsontext.Decoder, list *[]T, pace *budget.Pace, notArray string, most int, tooMany error) error {
 	if open, err := dec.ReadToken(); err != nil || open.Kind() != '[' {
 		return badRequest.with("%s", notArray)
 	}
-	for dec.PeekKind() != ']' {
+	for ; dec.PeekKind() != ']'; pace.Yield() {
 		if len(*list) == most {
 			return tooMany
 		}

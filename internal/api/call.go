@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 )
@@ -40,6 +41,7 @@ type call struct {
 	space      space        // of that key
 	grant      *token.Grant // nil outside /v1
 	held       int64        // taken from the server's bytes
+	pace       budget.Pace
 	bodyRead   bool
 	awaited    time.Duration // for copies or an edit, which says nothing of this member's speed
 	endless    bool          // it is a watch, which no token lets run past its expiry
@@ -97,13 +99,17 @@ func (c *call) verify() (*token.Grant, error) {
 	if err != nil {
 		return nil, err
 	}
+	return grant, c.checkRevoked(grant)
+}
+
+func (c *call) checkRevoked(grant *token.Grant) error {
 	switch lost, revoked := c.node != nil && c.node.RosterLost(), c.backend.Revoked(grant.ID); { // in that order, since a repair may come between
 	case lost && (revoked || !mends(c.r)):
-		return nil, errRosterLost
+		return errRosterLost
 	case revoked:
-		return nil, errRevoked
+		return errRevoked
 	}
-	return grant, nil
+	return nil
 }
 
 // checkCurrent passes a member that has no reason to think its records out of date (R16).

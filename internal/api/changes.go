@@ -60,12 +60,12 @@ func (c *call) changes() error {
 func isQuiet(page replica.FeedPage) bool { return len(page.Edits) == 0 && !page.More }
 
 // awaitChanges returns the first page that is not quiet, or a quiet one when the wait is over or the server stops.
-// It takes a watch's place meanwhile. Each look checks the token, the session and the member's state again.
+// Each look checks the token, the session and the member's state again.
 func (c *call) awaitChanges(after replica.Session, q replica.FeedQuery, wait time.Duration) (replica.FeedPage, replica.Session, error) {
-	if !c.watchers.Take(1) {
-		return replica.FeedPage{}, replica.Session{}, errTooManyWatches
+	if !c.polls.Take(1) {
+		return replica.FeedPage{}, replica.Session{}, overloaded.with("too many calls are waiting for changes")
 	}
-	defer c.watchers.Give(1)
+	defer c.polls.Give(1)
 	ctx, stop := admission.UntilStop(c.r)
 	defer stop()
 	ctx, cancel := context.WithTimeout(ctx, wait)
@@ -104,10 +104,10 @@ func (c *call) openPosition(q *query, text string) replica.FeedPosition {
 }
 
 func (c *call) readChanges(after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error) {
-	if !c.reads.Enter(c.r.Context(), pageWeight) {
+	if !c.pages.Enter(c.r.Context(), pageWeight) {
 		return replica.FeedPage{}, replica.Session{}, errTooManyReads
 	}
-	defer c.reads.Leave(pageWeight)
+	defer c.pages.Leave(pageWeight)
 	return c.node.Changes(c.deadlines.next(), after, q)
 }
 

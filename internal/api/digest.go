@@ -7,8 +7,8 @@ import (
 	"encoding/hex"
 	"hash"
 	"net/http"
-	"runtime"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
 )
@@ -22,6 +22,7 @@ const digestPageMax = 2000
 type digest struct {
 	until string // empty for no end
 	limit int
+	pace  *budget.Pace
 
 	hash    hash.Hash
 	scratch []byte
@@ -33,7 +34,7 @@ type digest struct {
 
 func (c *call) digest() error {
 	q := c.query()
-	d := digest{until: q.key("until"), limit: q.limit(digestLimitDefault, digestLimitMax), hash: sha256.New()}
+	d := digest{until: q.key("until"), limit: q.limit(digestLimitDefault, digestLimitMax), pace: &c.pace, hash: sha256.New()}
 	page := replica.Page{Next: q.key("after")}
 	c.space = q.space()
 	at, err := c.session()
@@ -99,12 +100,12 @@ func (d *digest) add(ctx context.Context, it replica.Item) error {
 		}
 		d.hash.Write(codec.AppendUint(v.Dot.Append(codec.AppendBool(d.scratch, true)), len(v.Value)))
 		d.hash.Write(v.Value)
-		if d.scratch = d.scratch[:0]; it.Rest != nil {
-			runtime.Gosched()
-		}
+		d.scratch = d.scratch[:0]
+		d.pace.Yield()
 	}
 	d.hash.Write(codec.AppendBool(d.scratch, false))
 	d.addDocument(it)
+	d.pace.Yield()
 	d.count, d.last = d.count+1, clientKey(it.Key)
 	return nil
 }

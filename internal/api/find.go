@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/view/index"
 	"depotledger.example/depot/internal/view/selector"
@@ -41,7 +42,7 @@ func (paths *pathList) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 		return dec.SkipValue()
 	}
 	*paths = pathList{} // an empty list asks for keys alone
-	return decodeList(dec, (*[]string)(paths), "fields must be an array of paths", queryFieldsMax, badRequest.with("fields may have at most %d paths", queryFieldsMax))
+	return decodeList(dec, (*[]string)(paths), new(budget.Pace), "fields must be an array of paths", queryFieldsMax, badRequest.with("fields may have at most %d paths", queryFieldsMax))
 }
 
 // find answers a query.

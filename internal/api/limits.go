@@ -33,6 +33,10 @@ const (
 	bodyCopies = 3
 	// pageWeight is how many reads of one key a page of a scan counts as.
 	pageWeight = 8
+	// ownDescriptors is several times what the store and the peers of a full-size member use.
+	ownDescriptors = 8192
+	// refusalPause slows clients that are refused a connection. They call again at once, and a refusal costs as much as an answer.
+	refusalPause = 500 * time.Millisecond
 	// nodePatience is far beyond any sync of a working disk.
 	nodePatience = 20 * time.Second
 )
@@ -44,23 +48,26 @@ type limits struct {
 	reads        int64 // 256; a read's size is known only afterwards, so allow one full value each
 	writes       int64 // 1,024; they share syncs, so many at once is the efficient case
 	queue        int64 // 1,024 waiting, for each of those two
-	watchers     int64 // 256
+	streams      int64 // 256 each: calls that wait for the feed, and edges' pulls and pushes
 	connections  int   // 4,096, which is more than all of the above: there is room left to refuse
+	watchers     int64 // 5,120, which are not counted among those connections
 	largeHeaders int   // 32
 	batchBody    int   // 32 MiB, with its contexts
 }
 
 // limitsFor gives the API a quarter of the node's memory, and never less than
-// the largest batch needs. It leaves half of the process's descriptors to the store and the peers.
+// the largest batch needs. It leaves half of the process's descriptors to the store and the peers, up to ownDescriptors.
 func limitsFor(memory int64) limits {
 	bytes := max(cmp.Or(memory, 1<<30)/4, (bodyCopies+1)*batchBytesMax)
-	connections := min(max(bytes/(64<<10), 1024), admission.ConnectionsWithin(descriptorLimit()/2))
+	descriptors := max(descriptorLimit()/2, descriptorLimit()-ownDescriptors)
+	connections := min(max(bytes/(64<<10), 1024), admission.ConnectionsWithin(descriptors*7/8))
 	return limits{
 		bytes:        bytes,
 		reads:        bytes / valueBytesMax,
 		writes:       connections / 4,
 		queue:        connections / 4,
-		watchers:     connections / 16,
+		streams:      connections / 16,
+		watchers:     min(bytes/(64<<10)*5/4, descriptors-connections*5/4),
 		connections:  int(connections),
 		batchBody:    int(min(bytes/(bodyCopies+1), batchBytesMax+batchContextBytesMax)),
 		largeHeaders: int(bytes / 8 / admission.HeaderBytesMax),

@@ -97,10 +97,10 @@ func (c *call) scan() error {
 
 // readPage takes and returns the bounds of a page as clients spell them.
 func (c *call) readPage(after replica.Session, q replica.Query) (replica.Page, replica.Session, error) {
-	if !c.reads.Enter(c.r.Context(), pageWeight) {
+	if !c.pages.Enter(c.r.Context(), pageWeight) {
 		return replica.Page{}, replica.Session{}, errTooManyReads
 	}
-	defer c.reads.Leave(pageWeight)
+	defer c.pages.Leave(pageWeight)
 	q.Prefix = c.space.stored(q.Prefix)
 	if q.After != "" {
 		q.After = c.space.stored(q.After)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -17,7 +18,7 @@ func (keys *keyList) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 	if dec.PeekKind() == 'n' {
 		return dec.SkipValue()
 	}
-	return decodeList(dec, (*[]string)(keys), "docs and values must be arrays of keys", readKeysMax, errTooManyKeys)
+	return decodeList(dec, (*[]string)(keys), new(budget.Pace), "docs and values must be arrays of keys", readKeysMax, errTooManyKeys)
 }
 
 func (c *call) getMany() error {
@@ -74,9 +75,9 @@ func (c *call) readKeys() (keys []string, docs int, err error) {
 // readItems counts as a read for each key, up to as many full values as its answer may hold.
 func (c *call) readItems(after replica.Session, keys []string) (replica.Page, replica.Session, error) {
 	weight := int64(min(len(keys)+1, replica.ManyBytesMax/valueBytesMax))
-	if !c.reads.Enter(c.r.Context(), weight) {
+	if !c.pages.Enter(c.r.Context(), weight) {
 		return replica.Page{}, replica.Session{}, errTooManyReads
 	}
-	defer c.reads.Leave(weight)
+	defer c.pages.Leave(weight)
 	return c.backend.GetMany(c.deadlines.next(), after, keys)
 }

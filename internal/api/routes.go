@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/api/metrics"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/signal"
 )
 
 // A route is one method on one path. A path that ends in a slash is followed
@@ -122,6 +123,7 @@ func (c *call) dispatch() error {
 		c.w.Header().Set("Connection", "close")
 		// A busy node must not be restarted as dead, and the operator must get in to revoke whoever keeps it busy.
 		if path != "/healthz" && !c.operatorRevokes() {
+			signal.Sleep(c.r.Context(), refusalPause)
 			return overloaded.with("too many connections")
 		}
 	}
@@ -137,6 +139,7 @@ func (c *call) dispatch() error {
 		if err := c.authenticate(); err != nil {
 			return err
 		}
+		c.pace = c.scheduler.Begin(c.grant.ID)
 		c.setBehind()
 	}
 	if err := c.parseQuery(); err != nil {

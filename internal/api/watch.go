@@ -10,14 +10,11 @@ import (
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/signal"
 )
 
-const (
-	// recheckEvery is how soon a quiet watch ends once its token is revoked or expired.
-	recheckEvery = time.Second
-	// keepAliveEvery keeps proxies from closing a quiet watch, and finds clients that have gone.
-	keepAliveEvery = 15 * time.Second
-)
+// keepAliveEvery keeps proxies from closing a quiet watch, and finds clients that have gone.
+const keepAliveEvery = 15 * time.Second
 
 var errTooManyWatches = overloaded.with("too many watches are open")
 
@@ -40,6 +37,7 @@ func (c *call) watch() error {
 	if err != nil {
 		return err
 	}
+	defer watcher.Close()
 
 	c.setSession(later(at, after))
 	c.w.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
@@ -74,10 +72,17 @@ type stream struct{ *answer }
 func (s *stream) follow(watcher Watcher) {
 	ctx, cancel := admission.UntilStop(s.r)
 	defer cancel()
+	defer admission.Uncount(s.r)()
+	grant := s.grant // which only this goroutine may look for in the call
+	defer s.rechecks.add(func() {
+		if grant.Expired(time.Now()) || cmp.Or(s.checkRevoked(grant), s.checkCurrent()) != nil {
+			cancel()
+		}
+	})()
 	s.endless = true
 	s.flush()
 	for sent := time.Now(); s.err == nil; {
-		changes, err := nextChanges(ctx, watcher)
+		changes, err := nextChanges(ctx, watcher, sent.Add(keepAliveEvery))
 		if !s.send(changes, cmp.Or(err, s.authenticate(), s.checkCurrent())) {
 			return
 		}
@@ -93,17 +98,17 @@ func (s *stream) follow(watcher Watcher) {
 	}
 }
 
-// nextChanges returns none if there were none for a while, or the replica was too busy to read them.
-func nextChanges(ctx context.Context, watcher Watcher) (changes []replica.Change, err error) {
-	brief, cancel := context.WithTimeout(ctx, recheckEvery)
+// nextChanges returns none if there were none until a time, or the replica was too busy to read them.
+func nextChanges(ctx context.Context, watcher Watcher, until time.Time) (changes []replica.Change, err error) {
+	quiet, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
-	if err = watcher.Await(brief); err == nil {
+	if err = watcher.Await(quiet); err == nil {
 		patient, cancel := context.WithTimeout(ctx, nodePatience)
 		defer cancel()
 		changes, err = watcher.Next(patient)
 	}
 	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, replica.ErrOverloaded) {
-		<-brief.Done()
+		signal.Sleep(quiet, recheckEvery)
 		err = nil
 	}
 	return changes, cmp.Or(err, ctx.Err())

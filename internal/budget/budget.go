@@ -1,5 +1,5 @@
-// Package budget shares out the processor time that live work leaves. Clients'
-// requests and pushed edits are live work, and are never held back. All else is
+// Package budget shares out the processor and the line. Clients' requests and pushed
+// edits are live work, which may have all of them, and takes turns by a Scheduler. All else is
 // a background task with a priority, which works in short slices and rests
 // between them. See journal/protocol-core.md.
 package budget
@@ -49,6 +49,8 @@ type Budget struct {
 	Cores float64
 	// Used is the Machine's. Without it, a task's waits for the disk count as work.
 	Used func() time.Duration
+	// Live is the Machine's Scheduler.
+	Live *Scheduler
 
 	mu         sync.Mutex
 	allowances [len(floors)]allowance
@@ -68,6 +70,14 @@ func (b *Budget) Shared() bool {
 		return runtime.GOMAXPROCS(0) < roomyCores
 	}
 	return b.Cores < roomyCores
+}
+
+// Scheduler returns that of live work. b may be nil.
+func (b *Budget) Scheduler() *Scheduler {
+	if b == nil {
+		return nil
+	}
+	return b.Live
 }
 
 func (b *Budget) used() (_ time.Duration, known bool) {
@@ -113,8 +123,12 @@ func (b *Budget) Charge(p Priority, worked time.Duration) time.Duration {
 
 // ChargeIntake is Charge for taking in what this member lacks. That work replaces live work, which
 // nothing holds back, so with a sender's floor a full core would fall ever further behind.
+// A rest of under a Slice stays owed, since even the shortest sleep takes that long.
 func (b *Budget) ChargeIntake(worked time.Duration) time.Duration {
-	return b.ChargeUrgent(Repair, worked, intakeLeast)
+	if rest := b.ChargeUrgent(Repair, worked, intakeLeast); rest >= Slice {
+		return rest
+	}
+	return 0
 }
 
 // ChargeUrgent is Charge for a task that needs at least the given share of a core.

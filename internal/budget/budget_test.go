@@ -94,3 +94,22 @@ func TestAMemberThatIsCatchingUpHasMostOfAFullCore(t *testing.T) {
 		t.Errorf("after three slices it rests for %s", rest)
 	}
 }
+
+func TestShortRestsOfIntakeAreGatheredAndNotForgiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pieces, piece = 600, Slice / 2
+		b, rested := &Budget{Cores: 1}, time.Duration(0)
+		b.Review(0, time.Second)
+		for range pieces {
+			time.Sleep(piece)
+			rest := b.ChargeIntake(piece)
+			if rested += rest; rest > 0 && rest < Slice {
+				t.Fatalf("it is to rest for %v, which no timer can", rest)
+			}
+			time.Sleep(rest)
+		}
+		if want := pieces * piece / 3; (rested - want).Abs() > 2*Slice {
+			t.Errorf("it rested for %v in all, want %v", rested, want)
+		}
+	})
+}

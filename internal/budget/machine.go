@@ -16,6 +16,8 @@ type Machine struct {
 	Idle func() float64
 	// Used, if not nil, returns how much processor time the process has had.
 	Used func() time.Duration
+	// Scheduler, if not nil, shares the cores among calls and links.
+	Scheduler *Scheduler
 }
 
 // controlGroups returns the folders of this process's control group and of those above it.

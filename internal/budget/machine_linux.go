@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"encoding/binary"
 	"os"
 	"runtime"
 	"time"
@@ -14,13 +15,40 @@ import (
 // What is idle is what the process has not used of that. On one or two cores it is also
 // no more than the kernel says, since other programs matter there. On more, hundreds of
 // members may share the machine, and none could help the others by giving way.
+// Long calls take only time that is spare, so theirs counts as idle.
 func ThisMachine() Machine {
 	cores := min(float64(runtime.NumCPU()), quota(os.DirFS("/")))
 	used, idle := perSecond(func() float64 { return usedTime().Seconds() }), func() float64 { return cores }
 	if runtime.NumCPU() < roomyCores && idleSeconds() > 0 {
 		idle = perSecond(idleSeconds)
 	}
-	return Machine{Cores: cores, Used: usedTime, Idle: func() float64 { return min(cores-used(), idle()) / cores }}
+	s := NewScheduler()
+	yielding := perSecond(func() float64 { return time.Duration(s.longWork.Load()).Seconds() })
+	return Machine{Cores: cores, Used: usedTime, Scheduler: s, Idle: func() float64 { return (min(cores-used(), idle()) + yielding()) / cores }}
+}
+
+// newPoller returns a function that waits for a descriptor which is ready, and so until Go next looks at all of them.
+// A sleep would do that too, but the shortest leaves the core idle for a millisecond.
+// First it lets other threads run: the kernel would keep the one that syncs the log from the core for milliseconds at each step.
+func newPoller() func() {
+	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		panic(err) // a process that starts without a descriptor to spare can do nothing
+	}
+	event, _ := os.NewFile(uintptr(fd), "scheduler").SyscallConn() // fails only for a nil file
+	one := binary.NativeEndian.AppendUint64(nil, 1)
+	return func() {
+		unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		signalled := false
+		_ = event.Read(func(uintptr) (done bool) { // it is never closed
+			if signalled {
+				return true
+			}
+			_, err := unix.Write(fd, one) // each write is an event, and the count cannot overflow
+			signalled = true
+			return err != nil
+		})
+	}
 }
 
 // perSecond returns a function that says how fast a count has risen since its last call.

@@ -24,7 +24,7 @@ type Task struct {
 }
 
 // Yield is called between a task's steps. After each slice it rests for as long as
-// the budget demands, and leaves at least half of a shared core to others.
+// the budget demands, and leaves about half of a shared core to others.
 func (t *Task) Yield(ctx context.Context) {
 	if !t.Due() {
 		return
@@ -39,6 +39,9 @@ func (t *Task) Yield(ctx context.Context) {
 	rest := t.Budget.Charge(t.Priority, worked)
 	if t.Budget.Shared() {
 		rest = max(rest, min(worked, 4*Slice))
+	}
+	if t.Budget != nil { // which remembers what is still owed
+		rest = rest.Truncate(Slice) // Go would round it up, so 1.1 ms of work would cost 2 ms of rest
 	}
 	t.Rest(ctx, rest)
 }

@@ -26,3 +26,15 @@ func TestATaskRestsForItsWorkAndNotForItsWaits(t *testing.T) {
 		}
 	})
 }
+
+func TestARestIsAWholeNumberOfSlices(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		task := Task{Budget: &Budget{Cores: 1}}
+		task.Due()
+		time.Sleep(Slice * 11 / 10)
+		began := time.Now()
+		if task.Yield(t.Context()); time.Since(began) != Slice {
+			t.Errorf("it rested for %v", time.Since(began))
+		}
+	})
+}

@@ -45,17 +45,13 @@ func (w *ColumnWriter) Reset() {
 
 // Add appends a Delta.
 func (w *ColumnWriter) Add(d Delta) {
-	shared := sharedPrefix(w.key, d.Key)
-	w.Shapes, w.key = codec.AppendBytes(codec.AppendUint(w.Shapes, shared), d.Key[shared:]), d.Key
+	w.begin(d.Key)
 	flags := d.flags() | flag(d.Through != Dot{}, deltaSplit)
 	if w.Shapes = codec.AppendUint(w.Shapes, uint64(len(d.Lacked))<<deltaFlagBits|flags); flags&deltaSplit != 0 {
 		w.dot(d.Through)
 	}
-	for _, v := range d.Lacked {
-		w.dot(v.Dot)
-		w.Numbers, w.time = codec.AppendInt(w.Numbers, v.Time-w.time), v.Time
-		w.Numbers = codec.AppendUint(w.Numbers, len(v.Value))
-		w.Shapes, w.Values = codec.AppendBytes(v.appendState(w.Shapes), v.Author), append(w.Values, v.Value...)
+	for i := range d.Lacked {
+		w.version(&d.Lacked[i])
 	}
 	w.dots(d.Shared)
 	w.Shapes = codec.AppendUint(w.Shapes, len(d.Cuts))
@@ -64,6 +60,25 @@ func (w *ColumnWriter) Add(d Delta) {
 		w.Shapes = codec.AppendBytes(w.Shapes, c.Cut)
 	}
 	w.header(d.Header)
+}
+
+// AddOneValue is Add for a Delta that has one lacked version and nothing else.
+func (w *ColumnWriter) AddOneValue(key string, v *Version) {
+	w.begin(key)
+	w.Shapes = codec.AppendUint(w.Shapes, 1<<deltaFlagBits)
+	w.version(v)
+	w.Shapes = append(w.Shapes, 0, 0) // the counts of shared dots and of cuts
+}
+
+func (w *ColumnWriter) begin(key string) {
+	shared := sharedPrefix(w.key, key)
+	w.Shapes, w.key = codec.AppendBytes(codec.AppendUint(w.Shapes, shared), key[shared:]), key
+}
+
+func (w *ColumnWriter) version(v *Version) {
+	w.dot(v.Dot)
+	w.Numbers, w.time = codec.AppendUint(codec.AppendInt(w.Numbers, v.Time-w.time), len(v.Value)), v.Time
+	w.Shapes, w.Values = codec.AppendBytes(v.appendState(w.Shapes), v.Author), append(w.Values, v.Value...)
 }
 
 const (
@@ -105,8 +120,8 @@ func (w *ColumnWriter) dots(dots []Dot) {
 	}
 }
 
-// Each calls visit with every Delta, whose values alias c. It stops at the first
-// error, which is codec.ErrMalformed if a ColumnWriter did not make c.
+// Each calls visit with every Delta, whose values alias c, and whose Lacked lasts until visit returns.
+// It stops at the first error, which is codec.ErrMalformed if a ColumnWriter did not make c.
 func (c Columns) Each(origins []Origin, visit func(Delta) error) error {
 	r := columnReader{shapes: codec.NewReader(c.Shapes), numbers: codec.NewReader(c.Numbers), values: c.Values, origins: origins}
 	for r.shapes.More() {
@@ -131,6 +146,7 @@ type columnReader struct {
 	origins         []Origin
 	key             string
 	time            int64
+	lacked          []Version // of the last Delta
 }
 
 func (r *columnReader) delta() (d Delta) {
@@ -142,9 +158,11 @@ func (r *columnReader) delta() (d Delta) {
 	if flags&deltaSplit != 0 {
 		d.Through = r.dot()
 	}
+	r.lacked = r.lacked[:0]
 	for n := flags >> deltaFlagBits; n > 0 && r.sound(); n-- {
-		d.Lacked = append(d.Lacked, r.version())
+		r.lacked = append(r.lacked, r.version())
 	}
+	d.Lacked = tail(r.lacked, 0)
 	d.Shared, d.Cuts, d.Header = r.dots(), r.cuts(), r.header(flags)
 	ordered := inOrder(d.Lacked, d.Last(), Version.dot) && inOrder(d.Shared, d.Last(), Dot.dot) &&
 		inOrder(d.Cuts, d.Last(), VersionCut.dot) && rising(d.Gone, Dropped.compare)

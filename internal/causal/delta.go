@@ -38,13 +38,11 @@ func (h *Header) HasSumBeyond(covers func(Dot) bool) bool {
 }
 
 // Join returns the change that brings the asker's record up to the sender's. It adds the sender's header and the versions
-// that the asker's clock lacks, and removes what the sender's clock covers and its record no longer holds.
+// that the asker's clock lacks, and removes what the sender's clock covers and its record no longer holds. It may share d's memory.
 func (d Delta) Join(held Record, asker, sender Cover) Change {
-	c := Change{Header: d.Header}
-	for _, v := range d.Lacked {
-		if !asker.Covers(v.Dot) {
-			c.Adds = append(c.Adds, v)
-		}
+	c := Change{Header: d.Header, Adds: d.Lacked}
+	if covered := func(v Version) bool { return asker.Covers(v.Dot) }; slices.ContainsFunc(c.Adds, covered) {
+		c.Adds = slices.DeleteFunc(slices.Clone(c.Adds), covered)
 	}
 	for _, v := range held.Versions {
 		cut, holds := d.cut(v.Dot)

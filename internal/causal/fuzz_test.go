@@ -142,7 +142,11 @@ func FuzzColumns(f *testing.F) {
 		return w.Columns
 	}
 	read := func(c causal.Columns) (deltas []causal.Delta, err error) {
-		err = c.Each(origins, func(d causal.Delta) error { deltas = append(deltas, d); return nil })
+		err = c.Each(origins, func(d causal.Delta) error {
+			d.Lacked = slices.Clone(d.Lacked)
+			deltas = append(deltas, d)
+			return nil
+		})
 		return deltas, err
 	}
 	earlier := causal.Version{Dot: someDots[0], Time: someVersion.Time - 1000, Tombstone: true, Value: []byte{}}

@@ -131,12 +131,16 @@ func tail[T any](items []T, first int) []T {
 
 // OneValue reports whether an encoded change adds one whole value and does nothing else, so that no merge
 // could make it smaller. It is much cheaper than parsing.
-func OneValue(data []byte) bool {
+func OneValue(data []byte) bool { return new(Version).ParseOneValue(data) }
+
+// ParseOneValue is OneValue, and if so sets v to that version, which aliases data.
+func (v *Version) ParseOneValue(data []byte) bool {
 	r := codec.NewReader(data)
 	if r.Uint() != 1<<changeFlagBits {
 		return false
 	}
-	_, _, _ = ReadDot(r), r.Uint(), r.Bytes()
-	flags, _ := r.Uint(), r.Bytes()
+	*v = Version{Dot: ReadDot(r), Time: int64(r.Uint()), Author: readAuthor(r)}
+	flags := r.Uint()
+	v.Value = r.Bytes()
 	return flags == 0 && r.Done() == nil
 }

@@ -96,22 +96,22 @@ func (d *draft) increment(f field) {
 // offsets returns how much of each running sum the write replaces: just what its context had seen. An origin may be adding
 // to its sum at this moment, or long since. An offset that the record has already is left out: the edit waits for its writer.
 func (d *draft) offsets() causal.Counts {
-	return d.counts.Keep(func(c causal.Count) bool { return d.scope.covers(c.Path) && !d.doc.record.Offsets.Covers(c) })
+	return d.counts.Keep(func(c causal.Count) bool { return d.scope().covers(c.Path) && !d.doc.record.Offsets.Covers(c) })
 }
 
 // checkExact refuses a write that would replace something of which its context cannot say how much it saw.
 func (d *draft) checkExact(summarized bool) error {
 	for _, m := range d.Context.Markers {
-		if d.scope.coversInside(m.Path) {
+		if d.scope().coversInside(m.Path) {
 			return fmt.Errorf("the context's empty object at %q stands for others that it has not seen: %w", m.Path, ErrReadAgain)
 		}
 	}
 	for _, m := range d.Context.Mixed {
-		if d.scope.covers(m.Path) && !d.doc.record.Offsets.Covers(m) {
+		if d.scope().covers(m.Path) && !d.doc.record.Offsets.Covers(m) {
 			return fmt.Errorf("the context's increment of %q went into one sum with others that it has not seen: %w", m.Path, ErrReadAgain)
 		}
 	}
-	if summarized && d.scope.replaces() {
+	if summarized && d.scope().replaces() {
 		return fmt.Errorf("the context had no room for all the running sums that it saw, and this replica does not hold just those; "+
 			"if that keeps happening, pause the document's other writers: %w", ErrReadAgain)
 	}

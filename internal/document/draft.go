@@ -65,7 +65,8 @@ func (d Drafted) Size() int {
 type draft struct {
 	Write
 	doc    *Document
-	scope  scope
+	fields []field
+	scoped scope         // nil until scope is called
 	counts causal.Counts // all that the context has seen
 	kernel *causal.Draft // nil if the write only increments
 	// thinned has the markers and extremes to cut, though the context may not have seen them.
@@ -93,7 +94,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 		return Drafted{}, err
 	}
 	counts, whole := d.expand(w.Context.Tally)
-	dr := &draft{Write: w, doc: d, scope: scopeOf(fields), counts: counts, thinned: map[*part]bool{}}
+	dr := &draft{Write: w, doc: d, fields: fields, counts: counts, thinned: map[*part]bool{}}
 	if dr.edit.Versionless = dr.onlyIncrements(fields); !dr.edit.Versionless {
 		if dr.kernel, err = causal.NewDraft(w.Context, &d.record.Header, w.Frontier, w.Origin); err != nil {
 			return Drafted{}, err
@@ -109,15 +110,23 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 		}
 		work += partBytes + len(f.path)
 	}
-	answer, err := dr.finish(versionOf(causal.Version{Value: text}, fields))
+	answer, err := dr.finish(text)
 	return Drafted{Edit: dr.edit, Work: work, Thinned: dr.thinnedCuts, answer: answer, own: dr.own}, err
+}
+
+// scope returns the patch's. That of a new document is seldom needed.
+func (d *draft) scope() scope {
+	if d.scoped == nil {
+		d.scoped = scopeOf(d.fields)
+	}
+	return d.scoped
 }
 
 // onlyIncrements reports whether the write can replace nothing, and leaves no part. The objects around
 // an increment replace a value that the context has seen there, so those count unless it has seen none.
 func (d *draft) onlyIncrements(fields []field) bool {
 	return !slices.ContainsFunc(fields, func(f field) bool { return f.kind != kindIncrement && f.kind != kindObject }) &&
-		(!d.scope.replaces() || d.Context.Empty())
+		(!d.scope().replaces() || d.Context.Empty())
 }
 
 // add takes in one field of the patch, unless that may not be written to the document as it is here.
@@ -131,7 +140,7 @@ func (d *draft) add(f field) error {
 		d.thinExtremes(n, f)
 		return n.checkExtreme(f)
 	case !n.present():
-	case d.Blind && (d.scope[f.path] || len(n.values) > 0):
+	case d.Blind && (d.scope()[f.path] || len(n.values) > 0):
 		return fmt.Errorf("%q exists, and %w: read the document, and send the context that you get", f.path, ErrContextRequired)
 	case f.kind == kindMarker:
 		d.thinMarkers(n)
@@ -177,16 +186,22 @@ func (d *draft) thinMarkers(n *node) {
 	}
 }
 
-// finish completes the edit, whose version is mine, and applies it to the document to check the limits.
-func (d *draft) finish(mine *version) (answer causal.Answer, _ error) {
+// finish completes the edit, whose patch is text, and applies it to the document to check the limits.
+func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 	for _, counts := range []causal.Counts{d.edit.Sums, d.own.Counts, d.own.Mixed, d.own.Markers} {
 		slices.SortFunc(counts, causal.Count.Compare)
 	}
 	before, memory, contested := d.doc.size(d.WriteOnly), d.doc.memory, d.doc.Conflicted()
 	if !d.edit.Versionless {
 		d.replace()
-		d.edit.Tombstone = len(mine.parts) == 0
+		d.edit.Tombstone = !slices.ContainsFunc(d.fields, field.isPart)
 		answer = d.kernel.Answer(d.sawCounters() && !d.metUnseen)
+	}
+	if d.beginsSmall() {
+		return answer, d.checkHeader()
+	}
+	mine := versionOf(causal.Version{Value: text}, d.fields)
+	if !d.edit.Versionless {
 		d.doc.add(mine)
 	}
 	d.recount()
@@ -202,6 +217,19 @@ func (d *draft) finish(mine *version) (answer causal.Answer, _ error) {
 		return answer, fmt.Errorf("%w: the document is kept as too many patches; write all its fields again in one", ErrTooLarge)
 	}
 	return answer, d.checkHeader()
+}
+
+// beginsSmall reports whether the document has no fields yet, and the patch is too small to take it past a limit.
+// One patch has no conflict with itself either, so the document need not be worked out with it.
+func (d *draft) beginsSmall() bool {
+	if len(d.doc.nodes) > 1 || len(d.doc.versions)+len(d.doc.record.Sums)+len(d.doc.record.Offsets)+len(d.edit.Sums)+len(d.edit.Offsets) > 0 {
+		return false
+	}
+	memory := len(d.Patch)
+	for _, f := range d.fields {
+		memory += partBytes + len(f.path)
+	}
+	return memory <= min(BytesMax, ownMemoryMax) // it is no less than the size, and the parser has limited the fields
 }
 
 // checkHeader refuses a patch that adds entries to a header which is too large already. The limits on fields do not
@@ -237,8 +265,8 @@ func (d *draft) replace() {
 	if !d.kernel.MayBan() {
 		return
 	}
-	sorted := d.scope.sorted()
-	d.edit.Bans = d.kernel.Bans(sorted, func(s causal.Scope) []causal.Scope { return d.scope.meet(s, sorted) })
+	sorted := d.scope().sorted()
+	d.edit.Bans = d.kernel.Bans(sorted, func(s causal.Scope) []causal.Scope { return d.scope().meet(s, sorted) })
 	for i := range d.edit.Bans {
 		d.spareStandIns(&d.edit.Bans[i])
 	}
@@ -249,7 +277,7 @@ func (d *draft) cut(v *version) {
 	seen, took, left, thins := d.kernel.Sees(&v.Version), false, false, false
 	cut := causal.CutParts(len(v.parts), func(i int) bool {
 		p := &v.parts[i]
-		chosen := d.thinned[p] || (seen || p.bannedBy(d.Context.Bans)) && d.scope.covers(p.path)
+		chosen := d.thinned[p] || (seen || p.bannedBy(d.Context.Bans)) && d.scope().covers(p.path)
 		if chosen && !p.dead {
 			p.dead, took, d.cutMemory = true, true, d.cutMemory+p.memory()
 		}

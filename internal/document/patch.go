@@ -39,14 +39,18 @@ func (f field) isPart() bool { return f.kind < kindIncrement }
 
 // CheckPatch returns a merge patch without its white space, or says what is wrong with it.
 func CheckPatch(body []byte) ([]byte, error) {
-	fields, rest, err := parsePatch(body)
+	p := patchParsers.Get().(*patchParser)
+	defer p.release()
+	rest, err := p.parse(body)
 	switch {
 	case err != nil:
 		return nil, err
-	case fields[len(fields)-1].kind == kindNull:
+	case p.fields[len(p.fields)-1].kind == kindNull:
 		return nil, errNotAnObject
 	case len(bytes.Trim(rest, " \t\r\n")) > 0:
 		return nil, errTrailing
+	case !p.spaced:
+		return bytes.Clone(p.text), nil
 	}
 	text := jsontext.Value(bytes.Clone(body))
 	err = text.Compact() // which spells numbers and strings as they were
@@ -90,6 +94,7 @@ type patchParser struct {
 	fields []field
 	text   []byte // the patch, and no more
 	at     int
+	spaced bool            // it has passed white space
 	paths  strings.Builder // of which the fields' are parts
 
 	input   bytes.Buffer
@@ -102,7 +107,7 @@ var patchParsers = sync.Pool{New: func() any { return new(patchParser) }}
 func (p *patchParser) release() {
 	if len(p.text) > 0 && len(p.text) <= 4<<10 {
 		clear(p.fields)
-		p.fields, p.text, p.at, p.input = p.fields[:0], nil, 0, bytes.Buffer{}
+		p.fields, p.text, p.at, p.spaced, p.input = p.fields[:0], nil, 0, false, bytes.Buffer{}
 		p.checker.Reset(&p.input)
 		patchParsers.Put(p)
 	}
@@ -124,7 +129,7 @@ func (p *patchParser) parse(text []byte) (rest []byte, err error) {
 // peek moves to the next token, and returns its first byte.
 func (p *patchParser) peek() byte {
 	for c := p.text[p.at]; c <= ' ' || c == ',' || c == ':'; c = p.text[p.at] {
-		p.at++
+		p.at, p.spaced = p.at+1, p.spaced || c <= ' '
 	}
 	return p.text[p.at]
 }

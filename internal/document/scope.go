@@ -13,7 +13,7 @@ import (
 type scope map[string]bool // true if what is inside goes too
 
 func scopeOf(fields []field) scope {
-	s := scope{}
+	s := make(scope, len(fields))
 	for _, f := range fields {
 		if f.kind != kindIncrement && !f.isExtreme() {
 			s[f.path] = f.kind == kindValue || f.kind == kindNull

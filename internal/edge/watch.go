@@ -18,6 +18,7 @@ const watchKeysMax, watchBytesMax = 1 << 10, 256 << 10
 type Watcher = interface {
 	Await(context.Context) error
 	Next(context.Context) ([]watch.Change, error)
+	Close()
 }
 
 type watcher struct {
@@ -49,6 +50,9 @@ func (e *Edge) Follow(ctx context.Context, after engine.Session, prefix string, 
 	at.Position = w.done
 	return w, at, nil
 }
+
+// Close does nothing, since a feed holds nothing.
+func (w *watcher) Close() {}
 
 // Await waits until there are changes. An error from ctx loses no work.
 func (w *watcher) Await(ctx context.Context) error {

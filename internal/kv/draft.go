@@ -6,6 +6,7 @@ import (
 	"iter"
 	"strings"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/roster"
@@ -78,6 +79,8 @@ func (db *DB) prepare(op Op, held shape, f *causal.Frontier, origin causal.Origi
 	switch {
 	case held.prepared != nil:
 		return held.prepared, nil
+	case held.ahead != nil && held.ahead.origin == origin:
+		return held.ahead, nil
 	case !document.IsKey(op.Key):
 		if held, err = db.shapes.regain(op.Key, held); err != nil {
 			return nil, err
@@ -124,12 +127,15 @@ func (db *DB) prepareValue(op Op, h *causal.Header, versions iter.Seq2[*causal.V
 }
 
 // encode returns a request's batch, as far as that can be made without the write lock.
-func encode(e *dictionary.Encoder, req Request) (causal.Batch, error) {
+func encode(e *dictionary.Encoder, req Request, pace *budget.Pace) (causal.Batch, error) {
 	if len(req.Author) > causal.AuthorBytesMax {
 		return causal.Batch{}, fmt.Errorf("an author's name may have %d bytes at most", causal.AuthorBytesMax)
 	}
 	b := causal.Batch{Needs: e.Needs, Author: []byte(req.Author), Edits: make([]causal.Edit, len(req.Ops))}
 	for i, op := range req.Ops {
+		if i > 0 {
+			pace.Yield()
+		}
 		switch b.Edits[i] = (causal.Edit{Key: op.Key, Tombstone: op.Delete}); {
 		case op.Delete:
 		case roster.Reserved(op.Key): // text, which must be readable before any dictionary is

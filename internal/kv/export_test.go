@@ -9,6 +9,7 @@ import (
 // These are for the tests that run whole replicas, which cannot be inside this package.
 
 const (
+	AheadBytesMin   = aheadBytesMin
 	SiblingBytesMin = siblingBytesMin
 	WaitersMin      = waitersMin
 	TurnsMax        = turnsMax

@@ -48,7 +48,9 @@ type manyReader struct {
 }
 
 func (m *manyReader) readEach(ctx context.Context) error {
+	pace := m.db.Pace()
 	for i, key := range m.keys {
+		pace.Yield()
 		err := m.replace(ctx, i, func() (Item, error) {
 			item, position, err := m.db.ReadItem(ctx, key, true)
 			m.position = max(m.position, position)

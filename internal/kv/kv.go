@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -56,6 +57,9 @@ func New(eng *engine.Engine, values *dictionary.Values, members *membership.Memb
 	db.documents = documents{db, semaphore.NewWeighted(1), semaphore.NewWeighted(turnsMax), &mergedDocuments{db: db}}
 	return db
 }
+
+// Pace returns that of a part of a call which may prove long.
+func (db *DB) Pace() budget.Pace { return db.eng.Options().Budget.Scheduler().Long() }
 
 // Decode returns the value in an envelope. It may share the envelope's memory.
 func (db *DB) Decode(stored []byte) ([]byte, error) { return db.values.Decode(stored) }

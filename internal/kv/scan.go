@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -14,6 +16,9 @@ import (
 
 // These bound the memory and the time of one page.
 const pageBytesMax, PageRecordsMax = 4 << 20, 50_000
+
+// sampleItems are enough to say how many will fit on their page.
+const sampleItems = 256
 
 // FirstKey returns the least that a client's key with a prefix can be. Those of
 // the roster and of documents start with a control character, and those of values do not.
@@ -121,7 +126,7 @@ func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, pos
 		return Page{}, 0, nil
 	}
 	q.NoContexts = q.NoContexts || q.KeysOnly
-	p := pageMaker{db: db, q: q, copies: storedItems{values: db.values}}
+	p := pageMaker{db: db, q: q, pace: db.Pace(), copies: storedItems{values: db.values}}
 	var listed *Shortlist
 	if among != nil {
 		if listed, err = among(keys, q.Reverse); err != nil {
@@ -147,6 +152,7 @@ func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, pos
 type pageMaker struct {
 	db     *DB
 	q      Query
+	pace   budget.Pace
 	page   Page
 	copies storedItems
 	// frontier fits the record in hand, unless no contexts are wanted.
@@ -163,9 +169,6 @@ func (p *pageMaker) walk(ctx context.Context, keys store.Range) (position uint64
 		p.frontier = p.db.eng.Completed(frontier)
 	}
 	position = p.db.eng.Log().Head()
-	if p.q.Stored {
-		p.page.Items = make([]Item, 0, min(p.q.Limit, PageRecordsMax))
-	}
 	for ; records.Valid(); records.Next() {
 		key := records.Key()
 		if key >= keys.To || p.ends() {
@@ -252,6 +255,10 @@ func (p *pageMaker) add(ctx context.Context, key string, record store.Record, ta
 		p.page.Items = append(p.page.Items, item)
 	}
 	p.last, p.passed = key, p.passed+1
+	if items := p.page.Items; len(items) == sampleItems { // growing by degrees would copy megabytes several times
+		p.page.Items = slices.Grow(items, max(min(p.q.Limit, PageRecordsMax, pageBytesMax/max(p.bytes/sampleItems*7/8, 1))-sampleItems, 0))
+	}
+	p.pace.Yield()
 	return nil
 }
 

@@ -20,6 +20,7 @@ type shape struct {
 
 	document *store.Record // a patch needs the whole of it; nil unless that is tiny
 	prepared *prepared     // in place of a large record
+	ahead    *prepared     // what draftAhead has made of this shape, or nil
 	// unmeasured says that the record is too large to go through with the write lock, and that nothing else is known.
 	unmeasured bool
 	// dropped says that its request had no room for it, so the record must be read again with the write lock.

@@ -129,7 +129,8 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 	for i, op := range req.Ops {
 		keys[i] = op.Key
 	}
-	batch, err := encode(db.values.Encoder(), req)
+	pace := db.Pace()
+	batch, err := encode(db.values.Encoder(), req, &pace)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -147,6 +148,7 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 	if err != nil {
 		return nil, 0, db.eng.Explain(err)
 	}
+	db.draftAhead(ctx, req.Ops, held.records)
 	idempotency := newIdempotencyRecord(req)
 	earlier, done, err := db.lookForRetry(ctx, idempotency)
 	if err != nil {

@@ -82,9 +82,19 @@ func (n *Node) Changes(ctx context.Context, after replica.Session, q replica.Fee
 	return read(n, after, func(r *replica.Replica) (replica.FeedPage, replica.Session, error) { return r.Feed().Read(ctx, q) })
 }
 
-// Write makes a request's edits, whose keys and sizes the caller has checked.
+// bulkOps is more than a crew saves at once.
+const bulkOps = 32
+
+// Write makes a request's edits, whose keys and sizes the caller has checked. Bulk first waits for room on the line.
 func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Request) ([]replica.Result, replica.Session, error) {
 	req.Begin(n.gaps)
+	if len(req.Ops) >= bulkOps {
+		bytes := 0
+		for i := range req.Ops {
+			bytes += len(req.Ops[i].Key) + len(req.Ops[i].Value)
+		}
+		defer n.incarnation.Load().gossip.AwaitLine(ctx, bytes)()
+	}
 	departing := n.departing()
 	if departing && (req.IdempotencyKey == "" || !n.incarnation.Load().hasOwnEdits()) {
 		return nil, replica.Session{}, ErrRemoved

@@ -71,7 +71,7 @@ func Start(opts Options) (*Node, error) {
 		opts.Hardware = devices
 	}
 	opts = opts.withDefaults()
-	n := &Node{budget: budget.Budget{Cores: opts.Cores, Used: opts.Used}, opts: opts, started: time.Now(), failure: signal.NewNudge()}
+	n := &Node{budget: budget.Budget{Cores: opts.Cores, Used: opts.Used, Live: opts.Scheduler}, opts: opts, started: time.Now(), failure: signal.NewNudge()}
 	connectTimeout := max(opts.GossipInterval*19/10, 500*time.Millisecond) // it ends in time for the next round's calls
 	n.endpoint = &transport.Endpoint{
 		Identity: opts.Identity, Network: opts.Network,

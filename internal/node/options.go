@@ -28,8 +28,8 @@ const (
 	DefaultMaxSiblings    = 1024
 )
 
-// DefaultRepairRate leaves room for live edits on a 100 Mbit/s link.
-const DefaultRepairRate = 9 << 20
+// DefaultRepairRate is about 1 Gbit/s, so that the line or the core is the limit. See journal/copy-at-line-speed.md.
+const DefaultRepairRate = 128 << 20
 
 // DefaultScrubInterval finds damage well within a week, though a pass is slow or is put off.
 const DefaultScrubInterval = 24 * time.Hour

@@ -88,6 +88,8 @@ type Gossip struct {
 	toTell     signal.Nudge // starts a round early
 	bandwidth  *budget.Bandwidth
 	turns      *stream.Turns
+	bulkQueue  signal.Mutex  // held by the first of the batches that wait for the line
+	bulk       budget.Window // guarded by mu
 	sender     *delta.Sender
 	receiver   *delta.Receiver
 	lag        atomic.Int64 // the worst in this round, in milliseconds
@@ -116,7 +118,7 @@ const linkSteps = 3
 // Start begins replicating, and takes peers' calls on ln until Close.
 func Start(opts Options, ln net.Listener) *Gossip {
 	g := &Gossip{
-		Options: opts, self: opts.Replica.Origin().Member(), began: time.Now(), canvassing: signal.NewMutex(),
+		Options: opts, self: opts.Replica.Origin().Member(), began: time.Now(), canvassing: signal.NewMutex(), bulkQueue: signal.NewMutex(),
 		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate), turns: stream.NewTurns(opts.Round),
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
 		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},

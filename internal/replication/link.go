@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -27,6 +28,8 @@ type link struct {
 	// address is where the peer said it can be called, if it made this call.
 	address string
 	acks    acks
+	// sent is the log position up to which the live lane has written to the connection.
+	sent atomic.Uint64
 
 	// The reader's.
 	clocks        causal.Abridger
@@ -101,8 +104,11 @@ func (l *link) do(alter func()) error {
 func (l *link) step(e protocol.Event) error { return l.do(func() { l.g.core.Step(time.Now(), e) }) }
 
 func (l *link) read() error {
-	for {
-		kind, payload, err := wire.Receive(l.conn, wire.FrameBytesMax)
+	for pace := l.g.Budget.Scheduler().Link(); ; pace.Yield() {
+		var kind byte
+		var payload []byte
+		var err error
+		pace.Wait(func() { kind, payload, err = wire.Receive(l.conn, wire.FrameBytesMax) })
 		switch {
 		case err != nil:
 		case kind == wire.KindMessage:

@@ -74,13 +74,12 @@ func (g *Gossip) keepRounds() {
 	}
 }
 
-// reviewBudget fits background tasks into what live work leaves of the link and of the cores.
+// reviewBudget fits background tasks into what live work leaves of the cores.
 func (g *Gossip) reviewBudget(since time.Duration) (spare float64) {
 	idle := 1.0
 	if g.Idle != nil {
 		idle = g.Idle()
 	}
-	g.bandwidth.Review(g.Endpoint.Traffic.Sent.Load(), since)
 	return g.Budget.Review(idle, since)
 }
 

@@ -91,7 +91,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		return false, p, err
 	}
 	w.serve(ctx, out)
-	w.linger = out.Linger
+	w.linger, w.live.Thin = out.Linger, out.Message.Thin
 	question, answer := w.acks.take() // before the edits, so that a question follows its own
 	m := &out.Message
 	m.Gap = w.live.Subscribe(out.Live, out.Paused) || m.Gap
@@ -121,6 +121,9 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		w.sentAt, err = now, w.conn.Flush()
 		w.turn.Unlock()
 		w.liveTurn.Sent(err)
+	}
+	if !p.AwaitsTurn {
+		w.sent.Store(w.live.Passed())
 	}
 	if w.pingAt = w.sentAt.Add(out.Heartbeat); cap(w.frame) > 2*stream.FrameBytes {
 		w.frame = nil

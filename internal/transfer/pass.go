@@ -48,7 +48,6 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
 	for skip(); err == nil && records.Err() == nil && (records.Valid() || len(named) > 0); skip() {
 		var key string
-		var record store.Record
 		stored, wanted := records.Valid(), full
 		if stored {
 			key = records.Key()
@@ -58,15 +57,12 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 			key, named, wanted = named[0], named[1:], true
 		}
 		if stored {
-			record = records.Peek()
-			p.part.Read++
-		}
-		if wanted || p.lacksAny(record) {
-			err = p.add(key, record)
-		}
-		if p.part.Through = key; stored {
+			err = p.addStored(key, wanted)
 			records.Next()
+		} else {
+			err = p.add(key, store.Record{})
 		}
+		p.part.Through = key
 		if err == nil && (p.full() || p.part.Read >= partRecordsMax) {
 			err = p.flush()
 		}
@@ -77,6 +73,23 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	p.part.Last = true
 	return p.sendPart()
 }
+
+// addStored adds the delta of the record that the walk stands at, if that is wanted or the asker lacks any of it.
+func (p *pass) addStored(key string, wanted bool) error {
+	p.part.Read++
+	// Most records are one value, which goes in half the time without a cursor. The bytes are the same.
+	var v causal.Version
+	if p.records.PeekOneValue(&v) && p.lacks(v.Dot) && key != p.split.Key {
+		p.deltas.AddOneValue(key, &v)
+		p.noteValue(v.Value)
+		p.part.Sent++
+	} else if record := p.records.Peek(); wanted || p.lacksAny(record) {
+		return p.add(key, record)
+	}
+	return nil
+}
+
+func (p *pass) noteValue(stored []byte) { p.saved += wide.Length(stored) - len(stored) }
 
 func (p *pass) lacks(d causal.Dot) bool { return !p.asked.Covers(d) }
 
@@ -106,7 +119,7 @@ func (p *pass) add(key string, record store.Record) error {
 		}
 		p.deltas.Add(d)
 		for _, v := range d.Lacked {
-			p.saved += wide.Length(v.Value) - len(v.Value)
+			p.noteValue(v.Value)
 		}
 		if !c.Valid() {
 			p.part.Sent++

@@ -25,6 +25,21 @@ func MarkAuthenticated(r *http.Request) {
 	}
 }
 
+// Uncount frees the place of the request's connection, until it is undone. It is for streams that have a bound of their own.
+func Uncount(r *http.Request) (undo func()) {
+	c, ok := r.Context().Value(connKey{}).(*conn)
+	if !ok {
+		return func() {}
+	}
+	add := func(n int) {
+		c.listener.mu.Lock()
+		defer c.listener.mu.Unlock()
+		c.listener.uncounted += n
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
 // UntilStop returns the request's context, ended also when the server begins to
 // stop. It is for streams. Other requests get time to finish.
 func UntilStop(r *http.Request) (context.Context, context.CancelFunc) {

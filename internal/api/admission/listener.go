@@ -26,9 +26,10 @@ type listener struct {
 	largeHeaders chan struct{}
 	freed        signal.Nudge
 
-	mu        sync.Mutex
-	conns     list.List // of *conn, by when they last fell quiet
-	overLimit int       // of those
+	mu    sync.Mutex
+	conns list.List // of *conn, by when they last fell quiet
+	// Of those, the ones that take no place.
+	overLimit, uncounted int
 }
 
 func newListener(running context.Context, ln net.Listener, s Server) *listener {
@@ -57,7 +58,7 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) place(c *conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.conns.Len()-l.overLimit >= l.server.Connections {
+	for l.conns.Len()-l.overLimit-l.uncounted >= l.server.Connections {
 		if old := l.quietest(); old != nil {
 			l.evict(old)
 		} else if l.overLimit < l.server.Connections/4 {
@@ -74,10 +75,15 @@ func (l *listener) place(c *conn) bool {
 
 // quietest returns the connection that has been quiet longest, if for long enough.
 func (l *listener) quietest() *conn {
-	for e := l.conns.Front(); e != nil; e = e.Next() {
-		if c := e.Value.(*conn); !(c.busy && c.authenticated) && time.Since(c.quietSince) >= quietEnough {
+	for now := time.Now(); l.conns.Len() > 0; {
+		c := l.conns.Front().Value.(*conn)
+		if now.Sub(c.quietSince) < quietEnough {
+			break // as all that follow it are
+		} else if !c.busy || !c.authenticated {
 			return c
 		}
+		c.quietSince = now // as the end of its request will, so that the next newcomers need not look at it
+		l.conns.MoveToBack(c.place)
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ func (im *importer) spareCounters(ctx context.Context, lines []line, held map[st
 				im.add(Tally{Counters: 1})
 			}
 		}
-		if !held[l.key].has(l.fields) {
+		if held[l.key] == nil || !held[l.key].has(l.fields) { // the line of a new document may have no fields
 			rest = append(rest, l)
 		}
 	}

@@ -128,9 +128,6 @@ func (p *patcher) merge(ctx context.Context, chunk []line) error {
 	if len(chunk) == 0 {
 		return nil
 	}
-	for i, l := range chunk {
-		chunk[i].fields = factsIn(l.value)
-	}
 	held := map[string]facts{}
 	err := im.lookUpDocuments(ctx, chunk, func(doc client.Document) {
 		if doc.Exists() {
@@ -141,10 +138,20 @@ func (p *patcher) merge(ctx context.Context, chunk []line) error {
 	if err != nil {
 		return err
 	}
-	// A line is written whole. So a document has been edited if it has more than the lines that it has whole.
-	given, whole, lines := map[string]facts{}, map[string]facts{}, map[string]int{}
+	lines := map[string]int{}
 	for _, l := range chunk {
-		if lines[l.key]++; given[l.key] == nil {
+		lines[l.key]++
+	}
+	// The only line of a new document has nothing to be compared with.
+	isNew := func(l line) bool { return held[l.key] == nil && lines[l.key] == 1 && im.waiting == nil }
+	// A line is written whole. So a document has been edited if it has more than the lines that it has whole.
+	given, whole := map[string]facts{}, map[string]facts{}
+	for i := range chunk {
+		l := &chunk[i]
+		if isNew(*l) {
+			continue
+		}
+		if l.fields = factsIn(l.value); given[l.key] == nil {
 			given[l.key], whole[l.key] = facts{}, facts{root: l.fields[root]}
 		}
 		if given[l.key].merge(l.fields); held[l.key].has(l.fields) {
@@ -154,6 +161,8 @@ func (p *patcher) merge(ctx context.Context, chunk []line) error {
 	var present, lacking, waiting []line
 	for _, l := range chunk {
 		switch {
+		case isNew(l):
+			lacking = append(lacking, l)
 		case held[l.key].has(l.fields):
 			present = append(present, l)
 		case im.waiting != nil && !whole[l.key].has(held[l.key]):

@@ -81,7 +81,7 @@ func (c *comparison) sendPage(ctx context.Context) error {
 		}
 		if len(c.pages) == 0 {
 			c.first = c.p.mark(snapshot.At)
-			c.keeper.Retain(c.first.position())
+			c.keeper.Retain(c.first.LogPosition())
 		}
 		c.pages, c.commit.Clock = append(c.pages, page{c.next, snapshot.At.Session.Position}), snapshot.Frontier.Clock
 		wideKey, wide, err = c.readPage(snapshot)
@@ -182,7 +182,7 @@ func (c *comparison) spill() error {
 // replay brings all the pages to one position, and commits that.
 func (c *comparison) replay(ctx context.Context) (*tail, error) {
 	t, err := c.p.tail(ctx, c.first)
-	for last := c.pages[len(c.pages)-1].position; err == nil && t.at.position() < last; {
+	for last := c.pages[len(c.pages)-1].position; err == nil && t.at.LogPosition() < last; {
 		err = c.advance(ctx, t, func(it *item) {
 			key := it.change.Key // which is empty for a receipt. Those only rise, so they may come twice
 			i := sort.Search(len(c.pages), func(i int) bool { return strings.Compare(c.pages[i].from, key) > 0 })

@@ -20,6 +20,7 @@ import (
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/fanout"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/signal"
 )
@@ -53,7 +54,7 @@ type Parent struct {
 	started chan struct{}
 	workers sync.WaitGroup
 
-	hub      hub
+	hub      *fanout.Hub[*item, mark]
 	heir     heir
 	registry registry
 	turns    turns
@@ -65,7 +66,7 @@ type Parent struct {
 func New(host Host, r *replica.Replica, signer *signed.Signer, b *budget.Budget) *Parent {
 	p := &Parent{host: host, r: r, self: r.Incarnation().Member(), signer: signer, budget: b, started: make(chan struct{})}
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	p.hub = hub{p: p, lock: signal.NewMutex(), joined: signal.NewNudge()}
+	p.hub = p.newHub()
 	p.heir = heir{p: p, wanted: signal.NewNudge()}
 	p.registry = registry{p: p, edges: map[string]*entry{}}
 	for i := range p.streams {
@@ -77,7 +78,7 @@ func New(host Host, r *replica.Replica, signer *signed.Signer, b *budget.Budget)
 // Start begins the background work, which calls the host.
 func (p *Parent) Start() {
 	close(p.started)
-	p.workers.Go(p.hub.run)
+	p.workers.Go(func() { p.hub.Run(p.ctx) })
 	p.workers.Go(p.heir.run)
 	p.workers.Go(p.registry.run)
 }

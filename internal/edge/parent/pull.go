@@ -146,7 +146,7 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 
 func (s *pull) advance(ctx context.Context, t *tail, take func(*item)) error {
 	return s.inTurn(ctx, func() error {
-		atEnd, err := t.advance(ctx, s.wants, take)
+		atEnd, err := t.Advance(ctx, s.wants, take)
 		if atEnd {
 			s.levelAt = time.Now()
 		}
@@ -158,12 +158,12 @@ func (s *pull) advance(ctx context.Context, t *tail, take func(*item)) error {
 func (s *pull) catchUp(ctx context.Context, t *tail) (f *follower, _ error) {
 	defer s.keeper.Release()
 	for f == nil {
-		s.keeper.Retain(t.at.position())
+		s.keeper.Retain(t.at.LogPosition())
 		err := s.inTurn(ctx, func() error {
-			atEnd, err := t.advance(ctx, s.wants, s.add)
+			atEnd, err := t.Advance(ctx, s.wants, s.add)
 			if err == nil && atEnd {
 				s.levelAt = time.Now()
-				f, err = s.p.hub.join(ctx, s, t)
+				f, err = s.p.hub.Join(ctx, s.prefixes, t, s.wants, s.add)
 			}
 			return err
 		})
@@ -172,7 +172,7 @@ func (s *pull) catchUp(ctx context.Context, t *tail) (f *follower, _ error) {
 		}
 		if err != nil {
 			if f != nil {
-				f.leave()
+				f.Leave()
 			}
 			return nil, err
 		}
@@ -182,22 +182,22 @@ func (s *pull) catchUp(ctx context.Context, t *tail) (f *follower, _ error) {
 
 // follow sends what the hub gives. If the hub drops the pull, it returns a tail that goes on from there.
 func (s *pull) follow(ctx context.Context, f *follower) (*tail, error) {
-	defer f.leave()
+	defer f.Leave()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
-		case <-f.ready:
+		case <-f.Ready:
 		}
-		d := f.take()
-		for _, it := range d.items {
+		d := f.Take()
+		for _, it := range d.Items {
 			s.add(it)
 		}
-		s.levelAt = d.levelAt
-		if err := s.finish(d.at); err != nil {
+		s.levelAt = d.LevelAt
+		if err := s.finish(d.At); err != nil {
 			return nil, err
-		} else if d.dropped {
-			return s.p.tail(ctx, d.at)
+		} else if d.Dropped {
+			return s.p.tail(ctx, d.At)
 		}
 	}
 }

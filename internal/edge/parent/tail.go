@@ -2,12 +2,12 @@ package parent
 
 import (
 	"context"
-	"slices"
 
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/signal"
 )
 
 // A stretch of the log ends after about so many entries, or bytes of changes: about a millisecond's work.
@@ -23,6 +23,9 @@ type item struct {
 	receipt  *receipt // if it is one, and then there is no change
 }
 
+func (it *item) LogPosition() uint64 { return it.position }
+func (it *item) Memory() int         { return memoryOf(&it.change) }
+
 // A mark is a durable position in the log.
 type mark struct {
 	engine.Position
@@ -33,7 +36,7 @@ func (p *Parent) mark(at engine.Position) mark {
 	return mark{at, p.signer.Session(signed.Session(at.Session))}
 }
 
-func (m mark) position() uint64 { return m.Session.Position }
+func (m mark) LogPosition() uint64 { return m.Session.Position }
 
 // A tail reads the log.
 type tail struct {
@@ -48,9 +51,9 @@ func (p *Parent) tail(ctx context.Context, from mark) (*tail, error) {
 	return &tail{p: p, log: log, at: from}, err
 }
 
-// advance reads a stretch of the log, and gives take each edit whose key is wanted. Nothing that it gave may be
+// Advance reads a stretch of the log, and gives take each edit whose key is wanted. Nothing that it gave may be
 // shown unless it returns no error. It reports whether it has reached the end.
-func (t *tail) advance(ctx context.Context, wanted func(key string) bool, take func(*item)) (atEnd bool, _ error) {
+func (t *tail) Advance(ctx context.Context, wanted func(key string) bool, take func(*item)) (atEnd bool, _ error) {
 	for entries, bytes := 0, 0; entries < stretchEntries && bytes < stretchBytes && !atEnd; {
 		events, err := t.log.Next()
 		if err != nil {
@@ -99,38 +102,8 @@ func (t *tail) read(event engine.Event, wanted func(string) bool, take func(*ite
 	return bytes, nil
 }
 
-// An index finds the followers that want a key, with one look-up for each length of prefix.
-type index struct {
-	byPrefix map[string][]*follower
-	lengths  []int
-}
+// At returns the end of the last stretch.
+func (t *tail) At() mark { return t.at }
 
-func (x *index) add(f *follower) {
-	if x.byPrefix == nil {
-		x.byPrefix = map[string][]*follower{}
-	}
-	for _, prefix := range f.prefixes {
-		x.byPrefix[prefix] = append(x.byPrefix[prefix], f)
-		if i, found := slices.BinarySearch(x.lengths, len(prefix)); !found {
-			x.lengths = slices.Insert(x.lengths, i, len(prefix))
-		}
-	}
-}
-
-func (x *index) remove(f *follower) {
-	for _, prefix := range f.prefixes {
-		if x.byPrefix[prefix] = slices.DeleteFunc(x.byPrefix[prefix], func(other *follower) bool { return other == f }); len(x.byPrefix[prefix]) == 0 {
-			delete(x.byPrefix, prefix)
-		}
-	}
-}
-
-// find appends them to found, each once, since no follower has one prefix within another.
-func (x *index) find(found []*follower, key string) []*follower {
-	for _, n := range x.lengths {
-		if n <= len(key) {
-			found = append(found, x.byPrefix[key[:n]]...)
-		}
-	}
-	return found
-}
+// Await lets changes gather.
+func (t *tail) Await(ctx context.Context) { signal.Sleep(ctx, linger) }

@@ -26,7 +26,7 @@ type Crews struct {
 // castStandIns makes each of the cast's stand-ins write as its share of the depots.
 // They are whole members in every other way, so they speak whatever the real ones do.
 func (r *rig) castStandIns(ctx context.Context) (err error) {
-	if r.cast.Real == 0 {
+	if r.origins == 0 {
 		return nil
 	}
 	program := r.StandIn

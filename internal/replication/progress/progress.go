@@ -19,8 +19,8 @@ const (
 	hungRounds = 30
 	// pingBytes is more than the pings of one window take.
 	pingBytes = 1024
-	// It is slow if it gives less than one part in slowShare of the repair rate.
-	slowShare = 16
+	// It is slow if it gives less than one part in slowShare of the repair rate. No more is expected than rateMax, which a line of 100 Mbit/s has to spare.
+	slowShare, rateMax = 16, 9 << 20
 	// A change of sender must promise to be gain times better, so little work is ever thrown away.
 	gain = 4
 	// A probe must also come lineGain times as fast as all that the asker has been receiving.
@@ -60,7 +60,7 @@ type Senders struct {
 
 // NewSenders returns the judge of a member that expects repair to come at rate bytes a second.
 func NewSenders(round time.Duration, rate int64) *Senders {
-	return &Senders{round: round, rate: float64(rate), hung: hungRounds * round, left: map[causal.MemberID]float64{}}
+	return &Senders{round: round, rate: float64(min(rate, rateMax)), hung: hungRounds * round, left: map[causal.MemberID]float64{}}
 }
 
 // Speed ranks a peer as a sender. One that has not been left comes before all that have.

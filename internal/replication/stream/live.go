@@ -11,8 +11,12 @@ import (
 )
 
 const (
-	// FrameBytes is where a frame of live edits is cut.
+	// FrameBytes is where a frame of edits is cut.
 	FrameBytes = 128 << 10
+	// liveFrameBytes is the same in the live lane. Its receiver applies a frame at one go, and its crews wait for that.
+	liveFrameBytes = 16 << 10
+	// thinFrameBytes takes its place on a thin line. No edit is delivered until all of its frame has crossed.
+	thinFrameBytes = 8 << 10
 	// liveEntriesMax bounds how long the live lane reads before its link does anything else.
 	liveEntriesMax = 16 << 10
 	// rewindEntriesMax is how far back a subscription may start: some seconds at full load.
@@ -24,6 +28,8 @@ const (
 type Live struct {
 	stream
 	paused bool
+	// Thin says that this member's line is thin.
+	Thin bool
 }
 
 // NewLive returns a lane with no members, at the end of the log.
@@ -81,6 +87,14 @@ type Progress struct {
 	AwaitsSync, AwaitsTurn bool
 }
 
+// Passed returns the log position up to which the lane has nothing left to send, unless it awaits its turn.
+func (l *Live) Passed() uint64 {
+	if len(l.unsynced) > 0 {
+		return l.unsynced[0].Position - 1
+	}
+	return l.cursor.Position() - 1 - uint64(len(l.unread))
+}
+
 // Pieces returns the whole of the frame that Next has made.
 func (l *Live) Pieces(frame []byte) [][]byte { return l.encoder.Pieces(frame) }
 
@@ -91,7 +105,11 @@ func (l *Live) Next(frame []byte) ([]byte, Progress) {
 		l.skipToEnd()
 		return frame, Progress{Moved: l.cursor.Position() != position}
 	}
-	frame, more, err := l.next(frame, limits{liveEntriesMax, FrameBytes, math.MaxUint64})
+	bytes := liveFrameBytes
+	if l.Thin {
+		bytes = thinFrameBytes
+	}
+	frame, more, err := l.next(frame, limits{liveEntriesMax, bytes, math.MaxUint64})
 	if err != nil {
 		l.skipToEnd()
 	}

@@ -30,7 +30,7 @@ type nic struct {
 	repaired, liveBefore int64
 }
 
-// review fits catch-up into what the last round's live traffic left, as budget.Bandwidth does.
+// review fits catch-up into what the last round's live traffic left, in place of TCP's sharing, which the model lacks.
 func (n *nic) review(f *fleet) {
 	most, live := f.RepairMbit*1e6/8, float64(n.sent-n.repaired-n.liveBefore)/f.tuning.Round.Seconds()
 	n.repairRate, n.liveBefore = max(most/2, min(most, 1.25*most-live)), n.sent-n.repaired

@@ -12,6 +12,7 @@ package envelope
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
@@ -35,6 +36,8 @@ const (
 	// zstdBytesMin is about where a value repeats itself enough to repay zstd's headers.
 	zstdBytesMin    = 128
 	zstdWindowBytes = 128 << 10
+	// zstdCodersMax bounds the values that are compressed at once, since each coder keeps its tables.
+	zstdCodersMax = 4
 )
 
 // ErrUndecodable says that an envelope does not hold the value that it declares.
@@ -49,10 +52,11 @@ type Codec struct {
 
 // NewCodec returns a codec, which needs no closing. It calls find for each dictionary that it decodes with.
 func NewCodec(find func(ID) (*Dictionary, error)) *Codec {
+	coders := min(runtime.GOMAXPROCS(0), zstdCodersMax)
 	// The constructors fail only on invalid options.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(coders),
 		zstd.WithWindowSize(zstdWindowBytes), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
-	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(BytesMax), zstd.WithDecodeAllCapLimit(true))
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(coders), zstd.WithDecoderMaxWindow(BytesMax), zstd.WithDecodeAllCapLimit(true))
 	return &Codec{encoder: encoder, decoder: decoder, find: find}
 }
 

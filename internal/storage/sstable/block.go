@@ -11,6 +11,7 @@ package sstable
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 )
 
 // The last byte of magic is the format's version.
@@ -60,26 +61,42 @@ func (e *entries) number() uint64 {
 }
 
 func (e *entries) next() bool {
-	if len(e.rest) == 0 {
-		return false
+	_, ok := e.step()
+	return ok
+}
+
+// step is next, and also returns how many bytes the key shares with the one before.
+func (e *entries) step() (shared uint64, ok bool) {
+	var unshared, sized uint64
+	if b := e.rest; len(b) >= 3 && b[0]|b[1]|b[2] < 0x80 { // as for every short entry
+		shared, unshared, sized, e.rest = uint64(b[0]), uint64(b[1]), uint64(b[2]), b[3:]
+	} else if len(b) == 0 {
+		return 0, false
+	} else {
+		shared, unshared, sized = e.number(), e.number(), e.number()
 	}
-	shared, unshared, sized := e.number(), e.number(), e.number()
 	if left := uint64(len(e.rest)); e.bad || shared > uint64(len(e.Key)) || unshared > left || sized>>1 > left-unshared {
 		e.rest, e.bad = nil, true
-		return false
+		return 0, false
 	}
 	end := unshared + sized>>1
 	e.Key = append(e.Key[:shared], e.rest[:unshared]...)
 	e.Value, e.Whole, e.rest = e.rest[unshared:end:end], sized&1 == 1, e.rest[end:]
-	return true
+	return shared, true
 }
 
 // nextFrom moves on to the first entry at or after key.
 func (e *entries) nextFrom(key []byte) bool {
-	for e.next() {
-		if bytes.Compare(e.Key, key) >= 0 {
+	// The last key was below key at this byte. One that shares that byte with it is below too, and needs no comparing.
+	differsAt := uint64(math.MaxUint64)
+	for {
+		if shared, ok := e.step(); !ok {
+			return false
+		} else if shared > differsAt {
+			continue
+		} else if bytes.Compare(e.Key, key) >= 0 {
 			return true
 		}
+		differsAt = uint64(sharedBytes(e.Key, key))
 	}
-	return false
 }

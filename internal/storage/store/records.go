@@ -140,6 +140,9 @@ func (w *Records) Peek() Record {
 	return Record{narrow: parseAt(w.it, &w.parser, w.it.Value()).Settle(w.store.stable)}
 }
 
+// PeekOneValue reports whether the current record is one whole value with no header, and if so sets v as Peek would.
+func (w *Records) PeekOneValue(v *causal.Version) bool { return v.ParseOneValue(w.it.Value()) }
+
 func (w *Records) fail(err error) error {
 	if IsHole(err) || errors.Is(err, disk.ErrDamaged) {
 		w.it.Spoil(err)

@@ -1,6 +1,10 @@
 package wal
 
 import (
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
 	"encoding/binary"
 	"hash/crc32"
 
@@ -14,7 +18,7 @@ import (
 //	check   4  CRC of the segment's salt, the block's offset, and the rest of the header
 //	crc     4  of the payload
 //	length  4  of the payload
-//	entries 4  how many it holds; 0 for the index
+//	entries 4  how many it holds; 0 for the index. The top bit says that the payload is compressed with S2
 //	first   8  position of the first
 //	synced  4  how much of the file had been synced when this was written
 //
@@ -31,6 +35,12 @@ const (
 	blockBytes = 16 << 10
 	// chunkBytes is how much is read or written at a time.
 	chunkBytes = 128 << 10
+
+	compressedBit = 1 << 31
+	// Values are compressed already. Headers and keys repeat from one entry to the next, and are a third of a small edit.
+	compressedEntriesMin = 8
+	// compressedBytesMax bounds a compressed payload once it is expanded.
+	compressedBytesMax = 4 * blockBytes
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -41,6 +51,7 @@ type header struct {
 	length, entries int
 	first           uint64
 	synced          int64
+	compressed      bool
 }
 
 // size returns the bytes of the whole block.
@@ -61,13 +72,20 @@ func (p place) check(header []byte) uint32 {
 
 // appendBlock appends a block whose payload is what fill appends. h's crc and length are not used.
 func appendBlock(b []byte, at place, h header, fill func([]byte) []byte) []byte {
-	start := len(b)
-	b = fill(append(b, make([]byte, headerBytes)...))
+	return finishBlock(fill(append(b, make([]byte, headerBytes)...)), len(b), at, h)
+}
+
+// finishBlock ends a block that has room for its header at start, and then its payload.
+func finishBlock(b []byte, start int, at place, h header) []byte {
 	head, payload := b[start:], b[start+headerBytes:]
 	copy(head, magic)
 	binary.BigEndian.PutUint32(head[8:], crc32.Checksum(payload, castagnoli))
 	binary.BigEndian.PutUint32(head[12:], uint32(len(payload)))
-	binary.BigEndian.PutUint32(head[16:], uint32(h.entries))
+	entries := uint32(h.entries)
+	if h.compressed {
+		entries |= compressedBit
+	}
+	binary.BigEndian.PutUint32(head[16:], entries)
 	binary.BigEndian.PutUint64(head[20:], h.first)
 	binary.BigEndian.PutUint32(head[28:], uint32(h.synced))
 	binary.BigEndian.PutUint32(head[4:], at.check(head))
@@ -80,11 +98,12 @@ func parseHeader(b []byte, at place) (header, bool) {
 		return header{}, false
 	}
 	return header{
-		crc:     binary.BigEndian.Uint32(b[8:]),
-		length:  int(binary.BigEndian.Uint32(b[12:])),
-		entries: int(binary.BigEndian.Uint32(b[16:])),
-		first:   binary.BigEndian.Uint64(b[20:]),
-		synced:  int64(binary.BigEndian.Uint32(b[28:])),
+		crc:        binary.BigEndian.Uint32(b[8:]),
+		length:     int(binary.BigEndian.Uint32(b[12:])),
+		entries:    int(binary.BigEndian.Uint32(b[16:]) &^ compressedBit),
+		compressed: binary.BigEndian.Uint32(b[16:])&compressedBit != 0,
+		first:      binary.BigEndian.Uint64(b[20:]),
+		synced:     int64(binary.BigEndian.Uint32(b[28:])),
 	}, true
 }
 
@@ -101,8 +120,16 @@ func appendEntry(b []byte, e Entry) []byte {
 	return codec.AppendBytes(codec.AppendBytes(codec.AppendUint(b, e.twin), e.Batch), e.Note)
 }
 
-// parseEntries returns a block's entries, which alias its payload.
+// parseEntries returns a block's entries, which may alias its payload.
 func parseEntries(h header, payload []byte) (entries []Entry, ok bool) {
+	if h.compressed {
+		length, err := s2.DecodedLen(payload)
+		if err != nil || length > compressedBytesMax {
+			return nil, false
+		} else if payload, err = s2.Decode(nil, payload); err != nil {
+			return nil, false
+		}
+	}
 	entries = make([]Entry, 0, min(h.entries, len(payload)))
 	for r := codec.NewReader(payload); r.More(); {
 		e := Entry{Position: h.first + uint64(len(entries)), twin: r.Uint(), Batch: r.Bytes(), Note: r.Bytes()}
@@ -118,16 +145,22 @@ func parseEntries(h header, payload []byte) (entries []Entry, ok bool) {
 	return entries, len(entries) == h.entries
 }
 
-// appendEntries appends one block, with as many of the entries as fill limit bytes, and returns how many that was.
-func appendEntries(b []byte, at place, h header, entries []Entry, limit int64) (_ []byte, taken int) {
-	for ; taken < len(entries) && limit > 0; taken++ {
+// appendEntries appends one block, with as many of the entries as fill it, and returns how many that was.
+func (s *stream) appendEntries(b []byte, at place, h header, entries []Entry) (_ []byte, taken int) {
+	for limit := s.blockBytes(); taken < len(entries) && limit > 0; taken++ {
 		limit -= int64(len(entries[taken].Batch) + len(entries[taken].Note))
 	}
 	h.entries = taken
-	return appendBlock(b, at, h, func(b []byte) []byte {
-		for _, e := range entries[:taken] {
-			b = appendEntry(b, e)
+	start := len(b) + headerBytes
+	b = append(b, make([]byte, headerBytes)...)
+	for _, e := range entries[:taken] {
+		b = appendEntry(b, e)
+	}
+	if length := len(b) - start; s.compresses && taken >= compressedEntriesMin && length <= compressedBytesMax {
+		b = slices.Grow(b, s2.MaxEncodedLen(length))
+		if compressed := s2.Encode(b[len(b):cap(b)], b[start:]); len(compressed) < length {
+			b, h.compressed = append(b[:start], compressed...), true
 		}
-		return b
-	}), taken
+	}
+	return finishBlock(b, start-headerBytes, at, h), taken
 }

@@ -18,6 +18,7 @@ type stream struct {
 	files        vfs.FS
 	dir          string
 	segmentBytes int64
+	compresses   bool
 	other        *stream // which has the twins of its own entries
 	onDamage     func(lost bool)
 	// shortBy brings the first roll forward, and so all later ones. Every member
@@ -134,7 +135,7 @@ func (s *stream) append(entries []Entry) error {
 		room := min(chunkBytes, full-last.bytes)
 		for s.blocks = s.blocks[:0]; n == 0 || n < len(entries) && int64(len(s.blocks)) < room; {
 			at, h := place{last.salt, last.bytes + int64(len(s.blocks))}, header{first: last.next + uint64(n), synced: s.synced}
-			blocks, taken := appendEntries(s.blocks, at, h, entries[n:], s.blockBytes())
+			blocks, taken := s.appendEntries(s.blocks, at, h, entries[n:])
 			s.blocks, n = blocks, n+taken
 		}
 		if err := s.write(s.blocks, entries[:n]); err != nil {

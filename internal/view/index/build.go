@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
@@ -25,7 +26,7 @@ const (
 
 // build checks some of the unchecked keys against their documents, and reports whether there were any that it could try.
 // The indexes must have reached the moment. Those that need the same keys next share one pass.
-func (s *Set) build(now *kv.Moment, task *budget.Task) (worked bool) {
+func (s *Set) build(now *kv.Moment) (worked bool) {
 	var p pass
 	for _, ix := range s.all() {
 		switch keys, ok := ix.nextUnchecked(s.round); {
@@ -45,7 +46,7 @@ func (s *Set) build(now *kv.Moment, task *budget.Task) (worked bool) {
 		return false
 	}
 	p.set, p.now = s, now
-	p.run(task)
+	p.run(&budget.Task{Budget: s.eng.Options().Budget, Priority: budget.Repair})
 	return true
 }
 
@@ -67,6 +68,10 @@ type pass struct {
 	now      *kv.Moment
 	keys     store.Range
 	builders []builder
+
+	// These stand for the version in hand.
+	stored causal.Edit
+	edit   edit
 }
 
 func (p *pass) run(task *budget.Task) {
@@ -138,9 +143,16 @@ func (p *pass) check(key string, records *store.Records) error {
 	if err := records.Err(); err != nil {
 		return err
 	}
+	if whole, narrow := record.Narrow(); narrow && p.followVersions(&whole) {
+		for i := range p.builders {
+			p.builders[i].add(key)
+		}
+		return nil
+	}
 	add := func(doc *document.Document) {
 		for i := range p.builders {
-			p.builders[i].add(key, doc)
+			p.builders[i].next = rowOf(doc, p.builders[i].ix.Fields)
+			p.builders[i].add(key)
 		}
 	}
 	err := p.now.Merge(p.set.ctx, key, record, add)
@@ -151,21 +163,45 @@ func (p *pass) check(key string, records *store.Records) error {
 	return err
 }
 
+// followVersions works out each index's next row by taking what is left of each of a record's patches as an edit,
+// and reports whether it could. That saves merging the document, which takes twice as long as parsing it.
+func (p *pass) followVersions(record *causal.Record) bool {
+	for i := range p.builders {
+		p.builders[i].next = row{}
+	}
+	e, followed := &p.edit, false
+	for _, v := range record.Versions {
+		if v.Tombstone {
+			continue
+		}
+		p.stored = causal.Edit{Value: v.Value, Bans: record.Bans, Sums: record.Sums}
+		e.Edit, e.dot, followed = &p.stored, v.Dot, true
+		p.set.follower.parse(e)
+		e.steps = slices.DeleteFunc(e.steps, func(s document.Step) bool { return s.Value != nil && v.Cut.Takes(s.Number) })
+		for i := range p.builders {
+			if b := &p.builders[i]; !b.ix.follow(e, &b.next) {
+				return false
+			}
+		}
+	}
+	return followed
+}
+
 // A builder is one index's part of a pass.
 type builder struct {
 	ix   *index
 	rows *lsm.Walk // as they were when the pass began
+	next row       // of the document in hand
 	err  error
 }
 
-func (b *builder) add(key string, doc *document.Document) {
+func (b *builder) add(key string) {
 	var old row
 	if b.dropRowsBefore(key); b.rows.Valid() && string(b.rows.Key()[1:]) == key[len(document.Prefix):] {
 		old = b.takeRow()
 	}
 	if b.err == nil && b.rows.Err() == nil {
-		next := rowOf(doc, b.ix.Fields)
-		b.ix.replace(key, &old, &next)
+		b.ix.replace(key, &old, &b.next)
 		b.ix.Documents++
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -15,8 +17,8 @@ import (
 	"depotledger.example/depot/internal/system/dictionary"
 )
 
-// stepEdits is about how many edits are followed in one hold of the lock: a few milliseconds' work.
-const stepEdits = 512
+// One hold of the lock follows edits for a budget.Slice, or until it has followed stepEdits.
+const stepEdits = 4096
 
 // A follower applies the log's entries to all the indexes. The set's lock guards it.
 type follower struct {
@@ -69,7 +71,7 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 	for _, ix := range indexes {
 		ix.Seen = seen
 	}
-	for edits := 0; edits < stepEdits; {
+	for edits, began := 0, time.Now(); edits < stepEdits && time.Since(began) < budget.Slice; {
 		if len(f.pending) == 0 {
 			if f.pending, err = f.log.NextUntil(now.Position); err != nil {
 				return false, err
@@ -89,7 +91,7 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 			ix.Position = max(ix.Position, f.reached)
 		}
 	}
-	if f.reached != now.Position {
+	if f.reached != now.Position && len(f.pending) == 0 {
 		runtime.Gosched() // the moment's last edit may have yet to be announced
 	}
 	return f.reached == now.Position, nil
@@ -168,17 +170,23 @@ func (ix *index) applyEdit(e *edit, old *row) bool {
 		return false // the row may have this edit already, and a later one that removed its value
 	}
 	next := row{cells: old.cells}
+	known := ix.follow(e, &next)
+	if known {
+		ix.replace(e.Key, old, &next)
+	}
+	return known
+}
+
+// follow changes a row as an edit does. If that takes a read of the document it returns false, and the row is of no use.
+func (ix *index) follow(e *edit, r *row) (known bool) {
 	for i, path := range ix.Fields {
 		if !e.touches(ix.anchors[i]) {
 			continue
-		}
-		var known bool
-		if next.cells[i], known = e.follow(old.cells[i], path); !known || path != ix.anchors[i] {
+		} else if r.cells[i], known = e.follow(r.cells[i], path); !known || path != ix.anchors[i] {
 			return false
 		}
 	}
-	next.bound(len(ix.Fields))
-	ix.replace(e.Key, old, &next)
+	r.bound(len(ix.Fields))
 	return true
 }
 

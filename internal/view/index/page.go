@@ -31,8 +31,6 @@ const (
 	documentWork = 64
 	// lookWork is how much is done between two looks at the clock.
 	lookWork = 1024
-	// liveTime is how long a query runs as any read does. After that it has only the time that saves leave spare.
-	liveTime = 5 * time.Millisecond
 	// groupBytes is about what a group takes beside its value.
 	groupBytes = 32
 )
@@ -51,7 +49,7 @@ type page struct {
 	groups map[selector.Term]*int64
 
 	began                 time.Time
-	task                  budget.Task
+	pace                  budget.Pace
 	work, lookedAt, bytes int
 }
 
@@ -59,7 +57,7 @@ func (s *Set) newPage(ctx context.Context, q *Query, now *kv.Moment, from cursor
 	from.last = slices.Clone(from.last)
 	return &page{
 		ctx: ctx, set: s, q: q, now: now, cursor: from, groups: map[selector.Term]*int64{},
-		began: time.Now(), task: budget.Task{Budget: s.eng.Options().Budget, Priority: budget.Repair},
+		began: time.Now(), pace: s.db.Pace(),
 	}
 }
 
@@ -78,11 +76,9 @@ func (p *page) pass(key []byte) error {
 	return p.rest()
 }
 
-// rest gives way to live work, if the page has taken long enough for that.
+// rest gives way to crews, if the page has taken long enough for that.
 func (p *page) rest() error {
-	if time.Since(p.began) > liveTime {
-		p.task.Yield(p.ctx)
-	}
+	p.pace.Yield()
 	return cmp.Or(context.Cause(p.ctx), p.set.ctx.Err()) // the replica cannot close until the page lets go of its moment
 }
 

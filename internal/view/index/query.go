@@ -140,7 +140,7 @@ func (s *Set) search(ctx context.Context, q *Query, p *plan, after *cursor) (Ans
 func (s *Set) caughtUp(ctx context.Context, ix *index, contexts bool, use func() error) (*kv.Moment, error) {
 	errBehind := BuildingError{ix.Name, 0.99}
 	var task budget.Task
-	for began := time.Now(); ; task.Yield(ctx) {
+	for began := time.Now(); ; {
 		reached := false
 		now, err := s.at(ctx, contexts, func(now *kv.Moment) (err error) {
 			if reached, err = s.follower.advance(ctx, now); err != nil || !reached {
@@ -150,6 +150,8 @@ func (s *Set) caughtUp(ctx context.Context, ix *index, contexts bool, use func()
 		})
 		if reached || err != errBehind || time.Since(began) > catchUpTime {
 			return now, err
+		} else if time.Since(began) > liveTime {
+			task.Yield(ctx)
 		}
 	}
 }
@@ -187,3 +189,6 @@ func (s *Set) scan(ctx context.Context, q *Query, after *cursor) (Answer, engine
 	pg := s.newPage(ctx, q, now, *after)
 	return pg.finish(pg.scan(keys))
 }
+
+// liveTime is how long a query follows the log as any read would run. After that it rests between slices.
+const liveTime = 5 * time.Millisecond

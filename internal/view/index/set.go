@@ -109,30 +109,32 @@ func isDamage(err error) bool { return store.IsHole(err) || errors.Is(err, disk.
 
 // run follows the log and builds, until the set closes.
 func (s *Set) run() {
-	task := budget.Task{Budget: s.eng.Options().Budget, Priority: budget.Repair}
+	// Following only takes turns with live work. If it had just the spare time, a busy member's indexes would fall ever further behind.
+	var following budget.Task
 	var tended time.Time
 	for s.ctx.Err() == nil {
-		busy := false
-		now, err := s.at(s.ctx, false, func(now *kv.Moment) error {
+		reached, built := true, false
+		now, err := s.at(s.ctx, false, func(now *kv.Moment) (err error) {
 			if time.Since(tended) >= s.round {
 				tended = time.Now()
 				defer s.tend()
 				_ = s.reconcile(now) // the calls that need the declarations report it
 			}
-			reached, err := s.follower.advance(s.ctx, now)
-			busy = err == nil && (!reached || s.build(now, &task))
+			if reached, err = s.follower.advance(s.ctx, now); reached {
+				built = s.build(now)
+			}
 			return err
 		})
-		pause := s.round
 		if err == nil {
-			if now.Close(); len(s.all()) > 0 {
-				pause = min(pause, followEvery)
-			}
+			now.Close()
 		}
-		if busy {
-			task.Yield(s.ctx)
-		} else {
-			_ = task.Wait(func() error { s.wake.Await(s.ctx, pause); return nil })
+		switch {
+		case err != nil || len(s.all()) == 0:
+			s.wake.Await(s.ctx, s.round)
+		case !reached:
+			following.Yield(s.ctx)
+		case !built:
+			s.wake.Await(s.ctx, min(followEvery, s.round))
 		}
 	}
 }

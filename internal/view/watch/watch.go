@@ -2,34 +2,31 @@
 package watch
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"runtime"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/fanout"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/roster"
-	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/dictionary"
 )
 
 const (
-	// watchPause keeps a watcher of a quiet prefix from waking for every edit.
-	watchPause = 2 * time.Millisecond
 	// watchBytesMax bounds what one call to Next returns.
 	watchBytesMax = 1 << 20
 	// watchReadTime is how long one call to Next goes on to further keys.
 	watchReadTime = 100 * time.Millisecond
-	// A watcher that is behind looks this far ahead at a time: some milliseconds' work.
-	watchEntriesMax, watchKeysMax = 16 << 10, 1 << 10
+	// queueBytesMax is how far a watcher may fall behind the hub, some hundreds of keys, before it reads the log for itself.
+	queueBytesMax = 16 << 10
 )
 
 // A Change is a key as it is after one or more edits, or word that some
@@ -47,18 +44,22 @@ func CloseAll(changes []Change) {
 	}
 }
 
-// A Watcher follows the keys with one prefix. It is a cursor into the log, so
-// a slow one costs no memory: it is reset when the log has moved on.
+// A Watcher follows the keys with one prefix, and must be closed. While it keeps up, the hub reads the log for it.
+// Otherwise it is a cursor into the log, so a slow one costs no memory: it is reset when the log has moved on.
 type Watcher struct {
 	// NoContexts is as in a kv.Query.
 	NoContexts bool
 
 	*Watches
 	prefix string
-	events *engine.Subscription
-	reset  bool
-	keys   []string // changed before the cursor, and not yet returned
-	done   uint64   // every change up to here has been returned
+	// Exactly one of these is nil.
+	alone    *reader
+	follower *fanout.Follower[edited, position]
+
+	reset bool
+	keys  []string // changed, and not yet returned
+	// Every change up to done has been returned, and keys has the others up to end.
+	done, end uint64
 }
 
 // readersMax bounds the watchers that read the log at once, where one entry can be many MiB.
@@ -66,15 +67,25 @@ const readersMax = 4
 
 // Watches are the watchers of one replica.
 type Watches struct {
-	eng     *engine.Engine
-	db      *kv.DB
-	readers *semaphore.Weighted
+	eng         *engine.Engine
+	db          *kv.DB
+	hub         *fanout.Hub[edited, position]
+	readers     *semaphore.Weighted
+	entriesRead atomic.Int64 // of the log, by all the readers
 }
 
-// New returns an engine's watches.
+// New returns an engine's watches, which need ServeWatches.
 func New(eng *engine.Engine, db *kv.DB) *Watches {
-	return &Watches{eng, db, semaphore.NewWeighted(readersMax)}
+	ws := &Watches{eng: eng, db: db, readers: semaphore.NewWeighted(readersMax)}
+	open := func(_ context.Context, from position) (fanout.Reader[edited, position], error) {
+		return &reader{ws: ws, events: eng.SubscribeAfter(uint64(from))}, nil
+	}
+	ws.hub = fanout.New(fanout.Options[edited, position]{Open: open, QueueBytes: queueBytesMax})
+	return ws
 }
+
+// ServeWatches reads the log for all the watchers that have caught up, until the engine closes.
+func (ws *Watches) ServeWatches() { ws.hub.Run(ws.eng.Context()) }
 
 // Watch follows changes after from, or from now if that is zero.
 func (ws *Watches) Watch(ctx context.Context, prefix string, from engine.Session) (*Watcher, engine.Session, error) {
@@ -85,18 +96,27 @@ func (ws *Watches) Watch(ctx context.Context, prefix string, from engine.Session
 	if err != nil {
 		return nil, engine.Session{}, err
 	}
-	w := &Watcher{Watches: ws, prefix: prefix, events: events, done: events.Passed()}
-	return w, ws.eng.SessionAt(w.done), nil
+	w := &Watcher{Watches: ws, prefix: prefix, alone: &reader{ws: ws, events: events, prefix: []byte(prefix)}}
+	return w, ws.eng.SessionAt(events.Passed()), nil
+}
+
+// Close gives up the watcher's place at the hub.
+func (w *Watcher) Close() {
+	if w.follower != nil {
+		w.follower.Leave()
+	}
 }
 
 // Await waits until there are changes. An error from ctx loses no work.
-func (w *Watcher) Await(ctx context.Context) error {
-	for !w.reset && len(w.keys) == 0 {
-		if err := w.advance(ctx); err != nil {
-			return err
+func (w *Watcher) Await(ctx context.Context) (err error) {
+	for !w.reset && len(w.keys) == 0 && err == nil {
+		if w.follower != nil {
+			err = w.follow(ctx)
+		} else {
+			err = w.catchUp(ctx)
 		}
 	}
-	return nil
+	return err
 }
 
 // Next waits for changes, and reads them. It can be called again after ctx's error, or ErrOverloaded.
@@ -112,63 +132,66 @@ func (w *Watcher) Next(ctx context.Context) ([]Change, error) {
 	return changes, err
 }
 
-// advance reads more of the log, waiting if there is none. It takes all that it
-// is behind by: on a busy core each call waits its turn, and then for a sync.
-func (w *Watcher) advance(ctx context.Context) error {
-	w.done = w.events.Passed()
-	if w.eng.Applied() <= w.done {
-		signal.Sleep(ctx, watchPause)
-	}
-	if err := w.events.Await(ctx); err != nil {
+// catchUp reads a stretch of the log for this watcher alone, and joins the hub if that was the last.
+func (w *Watcher) catchUp(ctx context.Context) error {
+	if err := w.readers.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	runtime.Gosched() // links are read together, and one sync can serve for all that they brought
-	until := min(w.eng.Applied(), w.done+watchEntriesMax)
-	if synced := w.eng.Log().Synced(); w.done < synced {
-		until = min(until, synced) // what is durable need not wait for what came after it
-	}
-	for seen := map[string]bool{}; !w.reset && len(w.keys) < watchKeysMax; {
-		if more, err := w.step(ctx, until, seen); err != nil || !more {
-			return err
+	defer w.readers.Release(1)
+	var edits []edited
+	take := func(e edited) { edits = append(edits, e) }
+	w.alone.pace = w.db.Pace()
+	atEnd, err := w.alone.Advance(ctx, w.wants, take)
+	if w.alone.pace = (budget.Pace{}); err == nil && atEnd { // the hub waits for a reader that joins it
+		if w.follower, err = w.hub.Join(ctx, []string{w.prefix}, w.alone, w.wants, take); err == nil {
+			w.alone = nil
 		}
+	}
+	w.note(edits)
+	if w.reset = errors.Is(err, errSkipped); w.reset {
+		return nil
+	}
+	return err
+}
+
+// follow waits for the hub to give something.
+func (w *Watcher) follow(ctx context.Context) error {
+	select {
+	case <-w.follower.Ready:
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-w.eng.Context().Done():
+		return context.Cause(w.eng.Context())
+	}
+	d := w.follower.Take()
+	if w.note(d.Items); d.Dropped {
+		w.alone, w.follower = &reader{ws: w.Watches, events: w.eng.SubscribeAfter(uint64(d.At)), prefix: []byte(w.prefix)}, nil
 	}
 	return nil
 }
 
-// step reads a few events, up to a position. It reports whether there were any.
-func (w *Watcher) step(ctx context.Context, until uint64, seen map[string]bool) (more bool, err error) {
-	if err := w.readers.Acquire(ctx, 1); err != nil {
-		return false, err
-	}
-	defer w.readers.Release(1)
-	events, err := w.events.NextUntil(until)
-	w.note(events, seen)
-	return len(events) > 0, err
+func (w *Watcher) wants(key string) bool {
+	return strings.HasPrefix(key, w.prefix) && !roster.Reserved(key) && document.IsKey(key) == document.IsKey(w.prefix)
 }
 
-// note adds the watched keys that events change, unless they have been seen.
-func (w *Watcher) note(events []engine.Event, seen map[string]bool) {
-	prefix := []byte(w.prefix)
-	for i := range events {
-		if w.reset = w.reset || events[i].Reset != nil && !events[i].Repaired; !bytes.Contains(events[i].Batch, prefix) {
-			continue
+// note is given the next edits under the prefix, in the order of the log, once all earlier changes have been returned.
+func (w *Watcher) note(edits []edited) {
+	seen := map[string]bool{}
+	for _, e := range edits {
+		if w.wants(e.key) && !seen[e.key] {
+			seen[e.key], w.keys = true, append(w.keys, e.key)
 		}
-		b, _ := causal.ParseBatch(events[i].Batch) // it was parsed on its way in
-		for _, e := range b.Edits {
-			if strings.HasPrefix(e.Key, w.prefix) && !roster.Reserved(e.Key) && document.IsKey(e.Key) == document.IsKey(w.prefix) && !seen[e.Key] {
-				seen[e.Key] = true
-				w.keys = append(w.keys, e.Key)
-			}
-		}
+		w.done, w.end = edits[0].LogPosition()-1, e.LogPosition()
 	}
 }
 
-// take returns what advance found.
+// take returns what Await found.
 func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
-	if w.reset {
-		w.events.Skip()
+	if w.reset { // which only a watcher that is alone finds
+		w.alone.events.Skip()
+		w.end = w.alone.events.Passed()
 	}
-	end := w.events.Passed()
+	end := w.end
 	if err := w.eng.AwaitApplied(ctx, end); err != nil {
 		return nil, err
 	}
@@ -202,8 +225,9 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 
 // read returns the first of the changed keys, and how far the log must be synced to show them.
 func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, err error) {
-	began := time.Now()
+	began, pace := time.Now(), w.db.Pace()
 	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax && (len(changes) == 0 || time.Since(began) < watchReadTime); {
+		pace.Yield()
 		item, touched, err := w.db.ReadItem(ctx, w.keys[len(changes)], !w.NoContexts)
 		skipped := errors.As(err, new(dictionary.Undecodable))
 		if err != nil && !skipped {

@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -162,6 +163,94 @@ func TestAWatchGetsThroughKeysThatNeverStopChanging(t *testing.T) {
 			if edit := c.Item.Siblings[0].Dot.Counter; (edit+keys-1)/keys > d.Log().Synced() { // each batch is one entry
 				t.Fatalf("it showed edit %d with only %d batches on the disk", edit, d.Log().Synced())
 			}
+		}
+	})
+}
+
+// atTheHub returns a watcher that has caught up.
+func atTheHub(d *Depot, prefix string) *watch.Watcher {
+	w, _, err := d.Watch(d.Context(), prefix, engine.Session{})
+	Must(d.T, err)
+	wantKeys(d, w)
+	return w
+}
+
+// wantKeys reads a watcher until it is quiet.
+func wantKeys(d *Depot, w *watch.Watcher, want ...string) {
+	d.T.Helper()
+	ctx, cancel := context.WithTimeout(d.Context(), 10*time.Millisecond)
+	defer cancel()
+	var said []string
+	for changes, err := w.Next(ctx); ctx.Err() == nil; changes, err = w.Next(ctx) {
+		Must(d.T, err)
+		for _, c := range changes {
+			said = append(said, cmp.Or(c.Item.Key, "reset"))
+		}
+	}
+	if !slices.Equal(said, want) {
+		d.T.Fatalf("the watch said %d things, %.100q, want %d, %.100q", len(said), fmt.Sprint(said), len(want), fmt.Sprint(want))
+	}
+}
+
+func TestThousandsOfWatchesReadTheLogOnce(t *testing.T) {
+	const watches, edits = 5000, 100
+	synctest.Test(t, func(t *testing.T) {
+		d := NewDepot(t, 1)
+		var all []*watch.Watcher
+		for i := range watches {
+			all = append(all, atTheHub(d, fmt.Sprintf("w/%d/", i)))
+		}
+		read, head := d.EntriesRead(), d.Log().Head()
+		for i := range edits {
+			d.Put(fmt.Sprintf("w/%d/k", i), "v", causal.Context{})
+		}
+		for i, w := range all[:edits] {
+			wantKeys(d, w, fmt.Sprintf("w/%d/k", i))
+		}
+		for _, w := range all[edits:] {
+			wantKeys(d, w)
+		}
+		if got, want := d.EntriesRead()-read, int64(d.Log().Head()-head); got != want {
+			t.Errorf("%d watches read %d entries of the log, which has had %d", watches, got, want)
+		}
+	})
+}
+
+func TestASlowWatchLeavesTheHubMissesNothingAndComesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := NewDepot(t, 1)
+		slow, quick := atTheHub(d, "w/"), atTheHub(d, "w/")
+		var keys []string
+		for i := range 100 {
+			keys = append(keys, fmt.Sprintf("w/%01000d", i))
+			d.Put(keys[i], "v", causal.Context{})
+			wantKeys(d, quick, keys[i])
+		}
+		read := d.EntriesRead()
+		if wantKeys(d, slow, keys...); d.EntriesRead()-read < 80 {
+			t.Errorf("the hub kept all but %d of 100 kB of keys", d.EntriesRead()-read)
+		}
+		read = d.EntriesRead()
+		d.Put("w/again", "v", causal.Context{})
+		wantKeys(d, quick, "w/again")
+		if wantKeys(d, slow, "w/again"); d.EntriesRead()-read != 1 {
+			t.Errorf("one entry was read %d times", d.EntriesRead()-read)
+		}
+	})
+}
+
+func TestAStateDeltaResetsEveryWatchAtTheHub(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, peer := NewDepot(t, 1), NewDepot(t, 2)
+		both := []*watch.Watcher{atTheHub(d, "w/"), atTheHub(d, "w")}
+		peer.Put("w/1", "x", causal.Context{})
+		d.Transfer(peer)
+		for _, w := range both {
+			wantKeys(d, w, "reset")
+		}
+		d.Put("w/after", "x", causal.Context{})
+		for _, w := range both {
+			wantKeys(d, w, "w/after")
 		}
 	})
 }

@@ -1,0 +1,88 @@
+package budget
+
+import (
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAClientWithManyItemsGetsNoMoreTurns(t *testing.T) {
+	var q FairQueue[string]
+	for _, item := range strings.Fields("a1 a2 a3 a4 b1 b2 c1") {
+		q.Push(item[:1], item)
+	}
+	var order []string
+	for item, ok := q.Pop(); ok; item, ok = q.Pop() {
+		order = append(order, item)
+	}
+	if got := strings.Join(order, " "); got != "a1 b1 c1 a2 b2 a3 a4" || len(q.items) > 0 {
+		t.Errorf("the order was %s, and %d clients are still remembered", got, len(q.items))
+	}
+}
+
+// Go may run the scheduler ahead of a waiter that it has resumed, so a few turns can pass, but not one for each rival.
+func TestANewCallWaitsForFewOfAnyNumberOfRivals(t *testing.T) {
+	const rivals, each, few = 1000, 3, 50
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for name, c := range map[string]class{"another token's calls": calls, "links": peers, "long calls": long} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &Scheduler{running: true} // so that all queue before any is resumed
+			turns := make(chan bool, rivals*each+1)
+			var all sync.WaitGroup
+			for range rivals {
+				all.Go(func() {
+					for range each {
+						s.wait(c, "rival")
+						turns <- false
+					}
+				})
+			}
+			synctest.Wait()
+			all.Go(func() { s.Begin("crew"); turns <- true })
+			synctest.Wait()
+			s.run()
+			all.Wait()
+			before := 0
+			for !<-turns {
+				before++
+			}
+			if before > few {
+				t.Errorf("beside %d of %s, a call waited for %d turns", rivals, name, before)
+			}
+		})
+	}
+}
+
+func TestWorkGivesWayAfterEachSliceAndNotForItsWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := new(Scheduler)
+		pace := s.Long()
+		for range 100 {
+			pace.Wait(func() { time.Sleep(time.Second) })
+			time.Sleep(liveSlice / 10) // stands for work
+			pace.Yield()
+		}
+		if got := time.Duration(s.longWork.Load()); got != 10*liveSlice {
+			t.Errorf("ten slices of work gave way for %s", got)
+		}
+	})
+}
+
+func TestTheSocketsAreReadBetweenSlices(t *testing.T) {
+	const slices = 200
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	polls, poll := make(chan struct{}, 2*slices), newPoller()
+	s := &Scheduler{poll: func() { poll(); polls <- struct{}{} }}
+	pace := s.Long()
+	for range slices {
+		for began := time.Now(); time.Since(began) < liveSlice; {
+		}
+		pace.Yield()
+	}
+	if len(polls) < slices/4 {
+		t.Errorf("the sockets were read %d times in %d slices", len(polls), slices)
+	}
+}

@@ -1,0 +1,64 @@
+package kv
+
+import (
+	"context"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// aheadBytesMin is the least patch text that repays a copy of the frontier.
+const aheadBytesMin = 4 << 10
+
+// draftAhead drafts a request's small patches before it takes the write lock, so that several cores can share that work.
+//
+// It takes no lock on their keys. A draft is kept in its record's shape, so it goes when the
+// lookahead finds that the key may have been edited since. The patch is then drafted again under the lock.
+// So is one that fails or is refused here: only what is found under the lock may refuse a write.
+func (db *DB) draftAhead(ctx context.Context, ops []Op, held []shape) {
+	var places []int
+	bytes := 0
+	for i, op := range ops {
+		if document.IsKey(op.Key) && held[i].prepared == nil && len(op.Value) <= SmallDocumentBytes {
+			places, bytes = append(places, i), bytes+len(op.Value)
+		}
+	}
+	if bytes < aheadBytesMin || engine.StandsIn() { // whose next origin is drawn by lot
+		return
+	}
+	frontier, origin := db.eng.Frontier(), db.eng.Origin()
+	room := quickShapesMax + bytes // so that a request which waits holds little more than its body
+	for _, i := range places {
+		p, memory := db.documents.prepareUnlocked(ctx, ops[i], held[i].document, frontier, origin)
+		if p == nil || p.refusal != nil {
+			return
+		} else if room -= memory; room < 0 {
+			return
+		}
+		held[i].ahead = p
+	}
+}
+
+// prepareUnlocked returns an op's draft and about how much memory that holds, or nil if it cannot make one. The record may be nil.
+func (d documents) prepareUnlocked(
+	ctx context.Context, op Op, record *store.Record, f *causal.Frontier, origin causal.Origin,
+) (p *prepared, memory int) {
+	if record == nil { // it is not tiny, so it takes a turn as a read of it does
+		if d.small.Acquire(ctx, 1) != nil {
+			return nil, 0
+		}
+		defer d.small.Release(1)
+		read, err := d.db.eng.Store().Read(op.Key)
+		if read.Close(); err != nil || documentBytes(read) > SmallDocumentBytes {
+			return nil, 0
+		}
+		record, f = &read, f.Under(d.db.eng.StableFrontier().Watermark) // by which the read has settled it
+	}
+	if d.merge(ctx, op, *record, func(doc *document.Document) { p = d.prepare(op, doc, f, origin) }) != nil {
+		return nil, 0
+	}
+	whole, _ := record.Narrow() // the edit and its answer may each name every version
+	return p, p.cost.bytes - len(op.Value) + whole.Header.Memory() + SiblingBytes*len(whole.Versions)
+}

@@ -1,0 +1,43 @@
+# Draft a batch's patches before the write lock
+
+2027-01-08. In force.
+
+**The problem.** `depot import` of 2 kB documents ran at 7,800 a second on a member with one core, and at 10,500 with four. The target is 15,000 on one, and three times that on four.
+A profile put 33% of the member's work in parsing and merging patches under the write lock. The command itself took longer for each document than the member did.
+
+**The method.** One member alone took 80,000 new documents of 1.9 kB, with 48 fields each. Each of three runs had fresh documents. The machine was shared and busy, so a difference of under 15% means nothing.
+An export was compared with the input after every run of `depot import`, and after one run of the last step of the first table.
+
+## The member
+
+Eight connections sent ready-made batches of 500 patches. Each row adds one change to the row above. Figures are documents a second: the median, and the worst in brackets.
+
+| | one core | four cores |
+| --- | --- | --- |
+| `15eefcbe` | 11,800 [10,100] | 24,500 [19,700] |
+| patches are drafted before the lock | 11,300 [11,200] | 29,100 [28,700] |
+| up to four zstd coders, where there was one | 11,200 [10,700] | 30,900 [28,500] |
+| no tree is built for a new document | 15,500 [13,100] | 42,400 [33,800] |
+| a patch with no white space is not compacted | 16,200 [14,100] | 44,300 [42,800] |
+
+The gains of the coders and of not compacting are within the noise.
+
+An early draft takes no lock on its key. It is used only if nothing can have touched the key since, and the origin is the same. Otherwise the patch is drafted again under the lock.
+A request with under 4 KiB of patches is drafted under the lock as before, since an early draft needs a copy of the whole clock. That threshold is a guess.
+
+At first only the edits counted against a request's memory. With the threshold at one byte, an existing test found a waiting batch holding 225 KiB, against a bound of 200. A draft is now charged for its record's versions too.
+
+## The command
+
+It fingerprinted every field of every line, to compare those with the member's. The only line of a document that the member lacks now gets none. Its processor time fell from 190 µs a document to 46.
+
+| `depot import`, with every change | one core | four cores |
+| --- | --- | --- |
+| before | 7,800 [7,700] | 10,500 [9,700] |
+| after | 10,800 [10,700] | 29,700 [26,600] |
+| target | 15,000 (missed) | 45,000 (missed) |
+
+The member spends 90 µs on an imported document and 61 on a bare one. The command also looks each key up, makes each write conditional, and sends each patch as a quoted string.
+Of the 90, a fifth is compression and a fifth is parsing each patch twice. Training a dictionary took an eighth of one short profile.
+
+**What failed.** The first version of this change imported no new document, and reported each as skipped. The check of counters took a line without fingerprints for one that the member had. The import's tests caught it.
