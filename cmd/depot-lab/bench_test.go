@@ -114,3 +114,19 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		})
 	}
 }
+
+func TestTheFeederKeepsAMemberLinkedAndChecksItsRecords(t *testing.T) {
+	t.Parallel()
+	binary, err := cluster.Build(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	const small = "bench feed --records 5000 --rate 1000 --own-rate 50 --settle 0 --warmup 0s --duration 3s --memory 32MiB --no-pin --patience 1m "
+	for _, flags := range []string{"--routes 2 --outlets 3", "--documents", "--fresh --batch 10 --outlets 0"} {
+		out, err := lab(t, small+flags, "--depot", binary, "--dir", t.TempDir())
+		if err != nil {
+			t.Fatalf("with %s: %v\n%s", flags, err, out)
+		}
+		wantFigures(t, out, "cpu_per_edit written_per_edit applied ready_after_kill")
+	}
+}

@@ -91,32 +91,41 @@ func (r *rig) crash(ctx context.Context, member int) (time.Duration, error) {
 	return r.plan.Now() - killed, err
 }
 
-// addRealMember adds what an edit cost the real member, the main figure last.
+// addRealMember adds what the real member relayed, and what an edit cost it.
 func addRealMember(o outcome, measured *load.Result) {
-	whole := o.Measured()
 	own := float64(measured.Made) / o.Plan.Duration.Seconds()
+	rates, onward := report.RatesOf(measured, o.Measured()), report.RatesOf(o.Results[0], o.Measured())
+	o.Add("relayed_over_received", (onward.Delivered+onward.Duplicate-own)/(rates.Delivered+rates.Duplicate), "x in edits")
+	addCosts(o.Sheet, measured)
+}
+
+// addCosts adds what an edit cost a member, the main figure last.
+func addCosts(sheet *report.Sheet, measured *load.Result) {
+	plan := measured.Plan
+	whole := report.Period{From: plan.Warmup, To: plan.End()}
+	own := float64(measured.Made) / plan.Duration.Seconds()
 	micros := func(p report.Period) float64 {
 		rates := report.RatesOf(measured, p)
 		return rates.Cores / (rates.Delivered + own) * 1e6
 	}
-	rates, onward := report.RatesOf(measured, whole), report.RatesOf(o.Results[0], whole)
-	o.Add("own_read_p99", report.Quantile(0.99, measured.Read), "ms").Targets(20, 5)
-	o.Add("store", float64(measured.Readings[len(measured.Readings)-1].StoreMiB), "MiB")
-	o.Add("resident", float64(measured.PeakResident)/(1<<20), "MiB").Targets(1536, 0)
-	o.Add("written_per_edit", rates.DiskBytes/(rates.Delivered+own), "bytes").Targets(450, 0)
-	o.Add("relayed_over_received", (onward.Delivered+onward.Duplicate-own)/(rates.Delivered+rates.Duplicate), "x in edits")
-	o.Add("sent_over_received", rates.Sent/rates.Received, "x in bytes")
-	raw, _ := o.Plan.Sizes(false)
-	o.Add("raw_bytes_per_edit", raw, "bytes of key and value")
-	wire := o.Add("wire_bytes_per_edit", rates.Received/rates.Delivered, "bytes")
-	if wire.Targets(130, 115); o.Plan.Values == records.Documents {
+	rates := report.RatesOf(measured, whole)
+	sheet.Add("own_read_p99", report.Quantile(0.99, measured.Read), "ms").Targets(20, 5)
+	sheet.Add("store", float64(measured.Readings[len(measured.Readings)-1].StoreMiB), "MiB")
+	sheet.Add("resident", float64(measured.PeakResident)/(1<<20), "MiB").Targets(1536, 0)
+	sheet.Add("applied", rates.Delivered+own, "edits a second")
+	sheet.Add("written_per_edit", rates.DiskBytes/(rates.Delivered+own), "bytes").Targets(260, 150)
+	sheet.Add("sent_over_received", rates.Sent/rates.Received, "x in bytes")
+	raw, _ := plan.Sizes(false)
+	sheet.Add("raw_bytes_per_edit", raw, "bytes of key and value")
+	wire := sheet.Add("wire_bytes_per_edit", rates.Received/rates.Delivered, "bytes")
+	if wire.Targets(130, 115); plan.Values == records.Documents {
 		wire.Targets(130, 70)
-	} else if o.Plan.Values != records.Generated {
+	} else if plan.Values != records.Generated {
 		wire.Targets(raw+40, 0)
 	}
 	// The halves differ if compaction had not settled.
-	middle := whole.From + o.Plan.Duration/2
-	o.Add("cpu_first_half", micros(report.Period{From: whole.From, To: middle}), "µs an edit")
-	o.Add("cpu_second_half", micros(report.Period{From: middle, To: whole.To}), "µs an edit")
-	o.Add("cpu_per_edit", micros(whole), "µs").Targets(0, 5)
+	middle := whole.From + plan.Duration/2
+	sheet.Add("cpu_first_half", micros(report.Period{From: whole.From, To: middle}), "µs an edit")
+	sheet.Add("cpu_second_half", micros(report.Period{From: middle, To: whole.To}), "µs an edit")
+	sheet.Add("cpu_per_edit", micros(whole), "µs").Targets(0, 5)
 }

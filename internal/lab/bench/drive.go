@@ -47,10 +47,11 @@ func (r *rig) schedule() {
 }
 
 func (r *rig) site(m *cluster.Member) load.Site {
-	return load.Site{
-		Member: m.Index, URL: m.URL, Token: r.Token, PID: m.PID,
-		Bytes: func() (int64, int64) { return r.Network.Bytes(m.Index) },
+	site := load.Site{Member: m.Index, URL: m.URL, Token: r.Token, PID: m.PID}
+	if !r.unshaped {
+		site.Bytes = func() (int64, int64) { return r.Network.Bytes(m.Index) }
 	}
+	return site
 }
 
 // together runs scripts at once, with those that every run has.

@@ -68,6 +68,7 @@ type layout struct {
 	apart    func(a, b int) bool // whether two members, a before b, have no path between them
 	absent   int                 // members that are declared too, and never start
 	pastRuns int
+	unshaped bool // the members are joined directly, and there is no Network
 	stalled  bool // the absent members have been away for long, and the stand-ins have edited every record meanwhile
 }
 
@@ -133,11 +134,11 @@ func (r *rig) found(ctx context.Context) error {
 		return err
 	}
 	flags = append(flags, fit...)
-	r.Cluster, err = cluster.Found(ctx, cluster.Config{
-		Binary: binary, Dir: filepath.Join(dir, "cluster"), Members: r.plan.Members + r.absent, Flags: append(flags, r.Serve...),
-		Links: &shaper.Links{RoundTrip: r.RoundTrip, BitsPerSecond: int64(r.Mbit * 1e6), Loss: r.Loss / 100},
-	})
-	if err != nil {
+	config := cluster.Config{Binary: binary, Dir: filepath.Join(dir, "cluster"), Members: r.plan.Members + r.absent, Flags: append(flags, r.Serve...)}
+	if !r.unshaped {
+		config.Links = &shaper.Links{RoundTrip: r.RoundTrip, BitsPerSecond: int64(r.Mbit * 1e6), Loss: r.Loss / 100}
+	}
+	if r.Cluster, err = cluster.Found(ctx, config); err != nil {
 		return err
 	}
 	r.undo = append(r.undo, r.Cluster.Close)

@@ -73,6 +73,12 @@ func (s *schedule) jobs() iter.Seq[job] {
 	}
 }
 
+// Mix returns a function that draws the next edit of the standard mix, as a member's crews would.
+func (p Plan) Mix(member int) func() (key records.Key, delete bool) {
+	s := newSchedule(p, member)
+	return func() (records.Key, bool) { return s.ordinary(p.Pattern) }
+}
+
 func (s *schedule) ordinary(pattern Pattern) (key records.Key, delete bool) {
 	anywhere := s.random.IntN(s.Records)
 	switch kind := s.random.Float64(); {

@@ -56,7 +56,31 @@ func (p Past) retirements(seed uint64) (list []causal.Retirement) {
 }
 
 // Write fills the data folder of a founder that has never run.
-func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Past) (err error) {
+func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Past) error {
+	return new(Contents).Write(ctx, dataDir, catalog, past)
+}
+
+// Contents is what a seeded store holds, for a program that goes on to edit it.
+type Contents struct {
+	Clock, Watermark causal.Clock
+	// Dictionary may be nil. Needs is the edit that declared it.
+	Dictionary *envelope.Dictionary
+	Needs      causal.Dot
+
+	origin  causal.Origin
+	absence *absenceState
+}
+
+// Version returns the dot and the stamp of a record's one version.
+func (c *Contents) Version(record int) causal.Dropped {
+	if c.absence != nil {
+		return c.absence.edit(record, absenceRounds-1)
+	}
+	return causal.Dropped{Dot: causal.Dot{Origin: c.origin, Counter: uint64(record) + 1}, Stamp: writtenAt}
+}
+
+// Write is the package's Write, and sets c to what it wrote.
+func (c *Contents) Write(ctx context.Context, dataDir string, catalog records.Catalog, past Past) (err error) {
 	scratch, err := os.MkdirTemp(dataDir, "seed-")
 	if err != nil {
 		return fmt.Errorf("%s is not a founder's data folder: %w", dataDir, err)
@@ -78,6 +102,7 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Pa
 	if dictionary != nil {
 		dot := causal.Dot{Origin: causal.NewOrigin(1, ^catalog.Seed), Counter: 1}
 		all.Raise(dot)
+		c.Needs = dot
 		tables = append(tables, filepath.Join(scratch, "dictionary.sst"))
 		if err := writeRecord(s, tables[0], replica.DictionaryKey(dictionary.ID), dictionary.Record, dot); err != nil {
 			return err
@@ -97,6 +122,7 @@ func Write(ctx context.Context, dataDir string, catalog records.Catalog, past Pa
 			return err
 		}
 	}
+	c.Clock, c.Watermark, c.Dictionary, c.origin, c.absence = progress.Clock.Clone(), progress.Watermark.Clone(), dictionary, origin, absence
 	writers, writing := errgroup.WithContext(ctx)
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	for first := 0; first < catalog.Records && writing.Err() == nil; first += tableRecords {

@@ -1,0 +1,116 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/lab/feeder"
+	"depotledger.example/depot/internal/lab/load"
+	"depotledger.example/depot/internal/lab/records"
+	"depotledger.example/depot/internal/lab/report"
+	"depotledger.example/depot/internal/lab/seed"
+	"depotledger.example/depot/internal/roster"
+)
+
+// Feed is Depot with one process: package feeder plays every member but the last. So it needs three cores, and reaches any rate.
+// It has no line, and its origins never write concurrently with each other.
+type Feed struct {
+	Depot         `embed:""`
+	feeder.Stream `embed:""`
+	// Audit saves the half minute that a million records take to check. It is off since a figure counts only if every value was right.
+	// Turn it on between two profiles.
+	Audit records.Sample `default:"0" help:"Check one record in 4 to this power at the end."`
+}
+
+// Measure runs the benchmark.
+func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error) {
+	b.Seed = cmp.Or(b.Seed, rand.Uint64N(1e9)+1)
+	b.Warmup = max(b.Warmup, time.Duration(b.Settle*float64(b.Records)/max(b.Rate, 1))*time.Second)
+	r := &rig{Setting: b.Setting, plan: b.Plan(b.Seed), log: log, began: time.Now()}
+	r.layout = layout{absent: 1, unshaped: true, stalled: true, cast: load.Cast{Idle: 1, Real: 1, RealRate: b.OwnRate}, origins: b.Depots}
+	r.plan.Cast = r.cast
+	defer r.close()
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	f, err := b.start(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	var syncs report.Times
+	err = r.drive(ctx, func(ctx context.Context) (err error) {
+		syncs, err = r.bareSyncs(ctx)
+		return err
+	}, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, r.plan.End()+r.Patience)
+		defer cancel()
+		return f.Run(ctx, r.plan, b.Rate-b.OwnRate, r.clients[0])
+	})
+	if err != nil {
+		return nil, err
+	}
+	result, member := r.depots[0].Close(), r.members[0]
+	if len(result.Wrong) > 0 {
+		return nil, errors.New(result.Wrong[0])
+	}
+	folder, killed := member.DataBytes(), time.Now()
+	if err := errors.Join(member.Restart(ctx), member.WaitReady(ctx)); err != nil {
+		return nil, err
+	}
+	ready := time.Since(killed)
+	r.say("checking the records")
+	if err := f.Audit(ctx, r.clients[0], b.Audit); err != nil {
+		return nil, err
+	}
+	sheet := &report.Sheet{}
+	sheet.Add("failed_edits", float64(result.Failed), "of its crews")
+	sheet.Add("save_p50", report.Quantile(0.5, result.Save), "ms")
+	sheet.Add("save_p99_over_fsync", report.Quantile(0.99, result.Save)-syncs.Millis(0.99), "ms").Targets(20, 5)
+	sheet.Add("ready_after_kill", ready.Seconds(), "s").Targets(30, 0)
+	sheet.Add("data_folder", float64(folder)/(1<<30), "GiB")
+	addCosts(sheet, result)
+	return sheet, nil
+}
+
+// start leaves the rig with its last member alone, running and linked to a feeder.
+func (b Feed) start(ctx context.Context, r *rig) (*feeder.Feeder, error) {
+	if err := r.plan.Check(); err != nil {
+		return nil, err
+	} else if b.Audit < 0 || b.Audit > records.MaxSampleDigits {
+		return nil, fmt.Errorf("--audit must be from 0 to %d", records.MaxSampleDigits)
+	} else if err := r.found(ctx); err != nil {
+		return nil, err
+	}
+	last := b.Members - 1
+	member, origins := r.members[last], r.absence()
+	config := feeder.Config{
+		Stream: b.Stream, Real: roster.Member{ID: causal.MemberID(b.Members), Name: member.Name, Address: member.Address.String()},
+		Catalog: r.plan.Catalog, Seeded: new(seed.Contents), Origins: make([][]causal.Origin, r.plan.StandIns()),
+	}
+	for _, m := range r.members[:last] {
+		config.Dirs = append(config.Dirs, m.Dir)
+	}
+	for _, o := range origins {
+		writer := int(o.Member()) - 1 - r.cast.Idle
+		config.Origins[writer] = append(config.Origins[writer], o)
+	}
+	if r.members, r.clients = r.members[last:], r.clients[last:]; b.Fresh {
+		origins = nil
+	}
+	r.say("seed %d; giving the member %d records", b.Seed, b.Records)
+	if err := config.Seeded.Write(ctx, member.DataDir(), r.plan.Catalog, seed.Past{Absence: origins}); err != nil {
+		return nil, err
+	} else if err := r.confine(r.members); err != nil {
+		return nil, err
+	} else if err := errors.Join(member.Start(ctx), member.WaitReady(ctx)); err != nil {
+		return nil, err
+	}
+	r.say("the member is process %d", member.PID())
+	return feeder.Start(ctx, config)
+}

@@ -1,0 +1,237 @@
+// Package feeder plays all the neighbours of one real member, over real links. It makes the edits of hundreds of origins
+// from one model of the records, so it needs a core or two where stand-ins need twenty.
+//
+// It checks every edit that the member relays, and at the end every record that it holds. It cannot answer a request
+// for a repair, so a link that ends fails the run.
+package feeder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/lab/load"
+	"depotledger.example/depot/internal/lab/records"
+	"depotledger.example/depot/internal/lab/seed"
+	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/replication/wire"
+	"depotledger.example/depot/internal/roster"
+)
+
+// Stream is the shape of what the member is sent.
+type Stream struct {
+	Frames  int `default:"1000" help:"Frames a second, on all links together."`
+	Batch   int `default:"1" help:"Edits in each batch."`
+	Routes  int `default:"1" help:"On how many links each edit arrives."`
+	Outlets int `default:"1" help:"How many links share the relayed edits. With 0 the member only applies them."`
+}
+
+// Config is what a Feeder works with.
+type Config struct {
+	Stream
+	Real roster.Member
+	// Dirs are the folders of the members to play. The first makes no edits.
+	Dirs []string
+	// Origins are those of each of the others.
+	Origins [][]causal.Origin
+	Catalog records.Catalog
+	Seeded  *seed.Contents
+}
+
+// A Feeder is linked to a member.
+type Feeder struct {
+	Config
+	peers   []*peer
+	outlets map[causal.MemberID]*peer // that each writer's edits are relayed to
+	readers sync.WaitGroup
+	failed  chan error
+	heads   map[causal.Origin]causal.Hash
+	made    int
+
+	mu    sync.Mutex
+	model *model
+}
+
+// Start links every played member to the real one. Close must follow.
+func Start(ctx context.Context, config Config) (*Feeder, error) {
+	if s := config.Stream; min(s.Frames, s.Batch, s.Routes) < 1 || s.Routes > len(config.Origins) || s.Outlets < 0 || s.Outlets > len(config.Origins) {
+		return nil, errors.New("a stream needs frames, batches and routes, and no more routes or outlets than there are members that write")
+	}
+	f := &Feeder{
+		Config: config, model: newModel(config.Catalog, config.Seeded), failed: make(chan error, len(config.Dirs)),
+		outlets: map[causal.MemberID]*peer{}, heads: map[causal.Origin]causal.Hash{},
+	}
+	for i, dir := range f.Dirs {
+		p, err := dial(ctx, dir, f.Real)
+		if err != nil {
+			f.Close()
+			return nil, err
+		}
+		wanted := []causal.MemberID{f.Real.ID}
+		for writer := i; i < f.Outlets && writer < len(f.Origins); writer += f.Outlets { // which is peer writer+1
+			member := f.Origins[writer][0].Member()
+			wanted, f.outlets[member] = append(wanted, member), p
+		}
+		f.peers = append(f.peers, p)
+		if err := p.subscribe(wanted, f.Seeded.Clock); err != nil {
+			f.Close()
+			return nil, err
+		}
+		f.readers.Go(func() { f.failed <- fmt.Errorf("the link of member %d: %w", p.id, f.read(p)) })
+	}
+	return f, nil
+}
+
+// Close ends the links.
+func (f *Feeder) Close() {
+	for _, p := range f.peers {
+		p.conn.Close()
+	}
+	f.readers.Wait()
+}
+
+// read takes what the member sends to a peer, until the link ends.
+func (f *Feeder) read(p *peer) error {
+	var b causal.Batch
+	for heads := map[causal.Origin]causal.Hash{}; ; {
+		kind, payload, err := wire.Receive(p.conn, wire.FrameBytesMax)
+		if err != nil {
+			return err
+		} else if kind != wire.KindEdits {
+			continue
+		}
+		batches, err := p.decoder.Batches(payload)
+		if err != nil {
+			return err
+		}
+		for _, encoded := range batches {
+			b.Reset()
+			if err := b.Parse(encoded); err != nil {
+				return err
+			} else if heads[b.First.Origin].Differs(b.Follows) {
+				return fmt.Errorf("the batch before %s came changed", b.First)
+			} else if err := f.hear(p, &b); err != nil {
+				return err
+			}
+			heads[b.First.Origin] = b.Hash
+		}
+	}
+}
+
+func (f *Feeder) hear(p *peer, b *causal.Batch) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if last := p.has[b.First.Origin]; b.First.Counter != last+1 {
+		return fmt.Errorf("%s came after its origin's edit %d", b.First, last)
+	}
+	if p.has.Raise(b.Last()); f.model.frontier.Covers(b.First) {
+		return nil
+	}
+	return f.model.apply(b, nil)
+}
+
+// Run makes so many edits a second, from the plan's start to its end, or as many as the member takes.
+// It returns once the member has relayed them all, and has sent all its own.
+func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *client.Client) error {
+	const heartbeat = time.Second / 4
+	mix, random, writers := plan.Mix(0), rand.New(rand.NewPCG(plan.Seed, 0)), f.peers[1:]
+	gap, beats, summary := time.Second/time.Duration(f.Frames), 0, f.Seeded.Clock
+	for turn, beatAt := 0, plan.Now(); ; turn++ {
+		select {
+		case err := <-f.failed:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		default:
+		}
+		due := time.Duration(turn) * gap
+		sleep(due - plan.Now())
+		ended := max(due, plan.Now()) >= plan.End()
+		for !ended && float64(f.made) < rate*due.Seconds() {
+			if err := f.makeBatch(mix, random); err != nil {
+				return err
+			}
+		}
+		p := writers[turn%len(writers)]
+		p.queueFrame()
+		err := p.conn.Flush()
+		if plan.Now() >= beatAt {
+			beats, beatAt = beats+1, plan.Now()+heartbeat
+			for _, p := range f.peers {
+				if p.queueFrame(); beats%4 == int(p.id)%4 {
+					p.queueSummary(protocol.Message{}, summary)
+				}
+				err = errors.Join(err, p.conn.Send(wire.KindPing, nil))
+			}
+			f.mu.Lock()
+			summary = f.model.frontier.Clock.Clone()
+			f.mu.Unlock()
+			if plan.Now() > plan.End()+time.Second && f.level(ctx, member) {
+				return err
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// makeBatch has a random origin make its next batch, and queues that.
+func (f *Feeder) makeBatch(mix func() (records.Key, bool), random *rand.Rand) error {
+	const skew = 1.8 // gives the busiest of a hundred about ten times the median's writes
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	writer := random.IntN(len(f.Origins))
+	origin := f.Origins[writer][int(float64(len(f.Origins[writer]))*math.Pow(random.Float64(), skew))]
+	b := causal.Batch{
+		First: causal.Dot{Origin: origin, Counter: f.model.frontier.Clock[origin] + 1}, Time: time.Now().UnixMilli(),
+		Needs: f.Seeded.Needs, Author: []byte("admin"), Follows: f.heads[origin],
+	}
+	if b.First.Counter == 1 {
+		b.Follows = causal.FirstLink(origin)
+	}
+	var ids []records.ID
+	for keys := (map[records.Key]bool{}); len(keys) < f.Batch; {
+		key, delete := mix()
+		if keys[key] {
+			continue
+		}
+		id := records.NewID(0, f.made)
+		e, err := f.model.draft(origin, key, id, delete)
+		if err != nil {
+			return fmt.Errorf("edit %s: %w", key, err)
+		}
+		b.Edits, ids, keys[key], f.made = append(b.Edits, e), append(ids, id), true, f.made+1
+	}
+	encoded := b.Append(make([]byte, 0, 256))
+	f.heads[origin] = causal.HashOf(encoded)
+	for route := range f.Routes {
+		f.peers[1+(writer+route)%len(f.Origins)].add(encoded)
+	}
+	return f.model.apply(&b, ids)
+}
+
+// level reports whether the member has the model's clock, and has sent each peer all that it subscribes to.
+func (f *Feeder) level(ctx context.Context, member *client.Client) bool {
+	status, err := member.Status(ctx)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for origin, last := range f.model.frontier.Clock {
+		if p := f.outlets[origin.Member()]; p != nil && p.has[origin] != last {
+			return false
+		}
+	}
+	return err == nil && uint64(status.EditsTotal) == f.model.frontier.Clock.Total()
+}
+
+// Audit compares a sample of the member's records with the model's. It comes after Run.
+func (f *Feeder) Audit(ctx context.Context, member *client.Client, sample records.Sample) error {
+	f.Close()
+	return f.model.audit(ctx, member, sample)
+}

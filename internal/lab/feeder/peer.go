@@ -1,0 +1,108 @@
+package feeder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replication/frame"
+	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/replication/transport"
+	"depotledger.example/depot/internal/replication/wire"
+	"depotledger.example/depot/internal/roster"
+)
+
+// linkTimeout outlasts any pause of a member that is given more than it can take.
+const linkTimeout = time.Minute
+
+// A peer plays one neighbour. It says only as much of the protocol as keeps a link live.
+type peer struct {
+	id     causal.MemberID
+	conn   *transport.Conn
+	opened time.Time
+
+	// The sender's.
+	encoder frame.Encoder
+	frame   []byte
+	clocks  causal.Abridger
+	told    causal.Clock
+
+	// The receiver's. has is guarded by Feeder.mu.
+	decoder frame.Decoder
+	has     causal.Clock
+}
+
+// dial opens a link to the real member, as the member whose folder is dir.
+func dial(ctx context.Context, dir string, to roster.Member) (*peer, error) {
+	self, err := identity.Load(filepath.Join(dir, "identity"))
+	if err != nil {
+		return nil, err
+	}
+	endpoint := &transport.Endpoint{Identity: self, Network: &transport.TCP{}, ConnectTimeout: linkTimeout, AnswerTimeout: linkTimeout, Timeout: linkTimeout}
+	conn, err := endpoint.Dial(ctx, to, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := meet(conn, self.Self().Address); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("link to %s: %w", to.Address, err)
+	}
+	return &peer{id: self.Self().ID, conn: conn, opened: time.Now()}, nil
+}
+
+// meet asks for a link, and claims to have just the heads that the other end has.
+func meet(conn *transport.Conn, address string) error {
+	if err := conn.Send(wire.KindLink, []byte(address)); err != nil {
+		return err
+	} else if _, err := wire.Expect(conn, wire.KindProceed, wire.FrameBytesMax); err != nil {
+		return err
+	}
+	hello, err := wire.Expect(conn, wire.KindHeads, wire.FrameBytesMax)
+	if err != nil {
+		return err
+	}
+	verdict := codec.AppendList(nil, causal.ReadHeads(codec.NewReader(hello)), func(_ causal.Head, b []byte) []byte { return append(b, byte(causal.Same)) })
+	conn.Queue(wire.KindHeads, hello)
+	conn.Queue(wire.KindVerdict, codec.AppendUint(causal.Clock{}.Append(verdict), 0))
+	sendErr := conn.Flush()
+	_, err = wire.Expect(conn, wire.KindVerdict, wire.FrameBytesMax)
+	return errors.Join(sendErr, err)
+}
+
+// queueSummary tells of the clock, with whatever else the message has.
+func (p *peer) queueSummary(m protocol.Message, clock causal.Clock) {
+	m.Status, m.SentAt = protocol.Status{Phase: protocol.Live, Ready: true, Busy: true}, time.Since(p.opened)
+	m.Summary, p.told = &protocol.Summary{Clock: clock.Beyond(p.told).Dots()}, clock
+	p.conn.Queue(wire.KindMessage, m.Append(nil, &p.clocks))
+}
+
+// subscribe is the first message. It asks for the edits of some members.
+func (p *peer) subscribe(members []causal.MemberID, clock causal.Clock) error {
+	m := protocol.Message{Distances: []protocol.Distance{{Member: p.id}}, From: clock.Dots()}
+	for _, member := range members {
+		m.Interests = append(m.Interests, protocol.Interest{Member: member, Edits: true})
+	}
+	p.has = clock.Clone()
+	p.queueSummary(m, clock)
+	return p.conn.Flush()
+}
+
+// add puts a batch in the next frame.
+func (p *peer) add(encoded []byte) {
+	const frameBytes = 16 << 10 // where a live lane cuts one
+	if p.frame = p.encoder.Append(p.frame, encoded); len(p.frame) >= frameBytes {
+		p.queueFrame()
+	}
+}
+
+func (p *peer) queueFrame() {
+	if len(p.frame) > 0 {
+		p.conn.Queue(wire.KindEdits, p.frame)
+		p.frame = p.frame[:0]
+	}
+}
