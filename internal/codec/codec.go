@@ -6,6 +6,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // ErrMalformed reports bytes that no encoder could have produced.
@@ -38,25 +39,37 @@ func AppendBool(b []byte, v bool) []byte {
 // A Reader consumes a byte slice. After the first error every read returns
 // zero, so a decoder checks once, at the end.
 type Reader struct {
-	rest []byte
+	data []byte
+	at   int // moving an offset is cheaper than moving a slice, and needs no write barrier
 	bad  bool
 }
 
 // NewReader returns a Reader whose results alias b.
-func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+func NewReader(b []byte) *Reader { return &Reader{data: b} }
 
 // Uint reads what AppendUint wrote.
 func (r *Reader) Uint() uint64 {
-	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 { // as most counts, lengths and flags are
-		r.rest = rest[1:]
-		return uint64(rest[0])
+	if r.at < len(r.data) && r.data[r.at] < 0x80 { // as most counts, lengths and flags are
+		r.at++
+		return uint64(r.data[r.at-1])
 	}
-	n, size := binary.Uvarint(r.rest)
+	rest := r.Rest()
+	if len(rest) >= 8 { // one load, and no branch on the number's length
+		word := binary.LittleEndian.Uint64(rest)
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			r.at += bits.TrailingZeros64(ends)/8 + 1
+			word &= ends ^ (ends - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
+	}
+	n, size := binary.Uvarint(rest)
 	if size <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.rest = r.rest[size:]
+	r.at += size
 	return n
 }
 
@@ -94,7 +107,7 @@ func (r *Reader) Count(itemBytes int) int { return r.Fitting(r.Uint(), itemBytes
 
 // Fitting is Count for a length that has been read already.
 func (r *Reader) Fitting(n uint64, itemBytes int) int {
-	if n > uint64(len(r.rest)/itemBytes) {
+	if n > uint64((len(r.data)-r.at)/itemBytes) {
 		r.Fail()
 		return 0
 	}
@@ -102,13 +115,13 @@ func (r *Reader) Fitting(n uint64, itemBytes int) int {
 }
 
 // More reports whether there is anything left to read.
-func (r *Reader) More() bool { return len(r.rest) > 0 }
+func (r *Reader) More() bool { return r.at < len(r.data) }
 
 // Rest returns what is left to read.
-func (r *Reader) Rest() []byte { return r.rest }
+func (r *Reader) Rest() []byte { return r.data[r.at:] }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.bad = nil, true }
+func (r *Reader) Fail() { *r = Reader{bad: true} }
 
 // Failed reports whether the input has been found malformed.
 func (r *Reader) Failed() bool { return r.bad }
@@ -123,13 +136,12 @@ func (r *Reader) Done() error {
 
 // Take reads n bytes, without copying them.
 func (r *Reader) Take(n uint64) []byte {
-	if n > uint64(len(r.rest)) {
+	if n > uint64(len(r.data)-r.at) {
 		r.Fail()
 		return nil
 	}
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
+	r.at += int(n)
+	return r.data[r.at-int(n) : r.at : r.at]
 }
 
 // AppendList appends the number of items, and then each of them.

@@ -1,6 +1,9 @@
 package codec
 
-import "testing"
+import (
+	"bytes"
+	"testing"
+)
 
 func TestAReaderReadsWhatWasAppendedAndNothingLessOrMore(t *testing.T) {
 	data := AppendList(AppendBool(AppendBytes(AppendFixed(AppendUint(nil, 300), 1<<63), "key"), true), []uint64{5}, func(n uint64, b []byte) []byte { return AppendUint(b, n) })
@@ -26,5 +29,18 @@ func TestAListCannotClaimMoreItemsThanItsBytesHold(t *testing.T) {
 	r := NewReader(append(AppendUint(nil, 3), make([]byte, 23)...))
 	if items := ReadList(r, 8, (*Reader).Fixed); items != nil || r.Done() == nil {
 		t.Errorf("read %v", items)
+	}
+}
+
+func TestNumbersOfEveryLengthAreReadWhateverFollows(t *testing.T) {
+	for shift := range 64 {
+		for _, n := range []uint64{1 << shift, 1<<shift - 1, 0xa5c396e1d2b4f078 >> shift} {
+			for following := range 10 {
+				r := NewReader(append(AppendUint(nil, n), bytes.Repeat([]byte{0xff}, following)...))
+				if got := r.Uint(); got != n || len(r.Rest()) != following {
+					t.Errorf("read %d as %d, and left %d bytes of %d", n, got, len(r.Rest()), following)
+				}
+			}
+		}
 	}
 }
