@@ -130,3 +130,17 @@ func TestTheFeederKeepsAMemberLinkedAndChecksItsRecords(t *testing.T) {
 		wantFigures(t, out, "cpu_per_edit written_per_edit applied ready_after_kill")
 	}
 }
+
+func TestAMemberReturnsToOneThatIsFed(t *testing.T) {
+	t.Parallel()
+	binary, err := cluster.Build(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	const small = "bench return --records 5000 --rate 1000 --own-rate 50 --warmup 0s --duration 2s --after 20s --memory 32MiB --no-pin --patience 1m"
+	out, err := lab(t, small, "--depot", binary, "--dir", t.TempDir())
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	wantFigures(t, out, "refill refill_bytes stayer_store_in_stall")
+}

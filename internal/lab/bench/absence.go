@@ -55,8 +55,8 @@ func (b Absence) Measure(ctx context.Context, log io.Writer) (*report.Sheet, err
 		if err != nil {
 			return nil, err
 		}
-		before.add(o, "_before", report.Period{From: b.Warmup, To: start})
-		peak.add(o, "_in_stall", report.Period{From: start, To: start + stall})
+		before.add(o.Sheet, o.Results[0], "_before", report.Period{From: b.Warmup, To: start})
+		peak.add(o.Sheet, o.Results[0], "_in_stall", report.Period{From: start, To: start + stall})
 		o.Add("return_bytes_min", float64(slices.Min(moved))/float64(b.Records), "bytes a record")
 		o.Add("return_bytes_max", float64(slices.Max(moved))/float64(b.Records), "bytes a record")
 		return o.Sheet, nil
@@ -92,10 +92,10 @@ func (f *footprint) raise(ctx context.Context, r *rig, end time.Duration) error 
 	return nil
 }
 
-func (f *footprint) add(o outcome, when string, p report.Period) {
-	records := float64(o.Plan.Records)
+func (f *footprint) add(o *report.Sheet, stayer *load.Result, when string, p report.Period) {
+	records := float64(stayer.Plan.Records)
 	o.Add("stayer_store"+when, float64(f.store)/records, "bytes a record, at most")
 	o.Add("stayer_folder"+when, float64(f.folder)/records, "bytes a record, at most")
 	o.Add("stayer_resident"+when, float64(f.resident)/(1<<20), "MiB, at most")
-	o.Add("stayer_cpu"+when, 100*report.RatesOf(o.Results[0], p).Cores, "% of a core")
+	o.Add("stayer_cpu"+when, 100*report.RatesOf(stayer, p).Cores, "% of a core")
 }

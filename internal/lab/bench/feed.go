@@ -38,7 +38,7 @@ func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 	r.plan.Cast = r.cast
 	defer r.close()
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
-	f, err := b.start(ctx, r)
+	f, err := b.start(ctx, r, func() error { return nil })
 	if err != nil {
 		return nil, err
 	}
@@ -78,8 +78,8 @@ func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 	return sheet, nil
 }
 
-// start leaves the rig with its last member alone, running and linked to a feeder.
-func (b Feed) start(ctx context.Context, r *rig) (*feeder.Feeder, error) {
+// start leaves the rig with its last member alone, running and linked to a feeder. It calls prepare before any member runs.
+func (b Feed) start(ctx context.Context, r *rig, prepare func() error) (*feeder.Feeder, error) {
 	if err := r.plan.Check(); err != nil {
 		return nil, err
 	} else if b.Audit < 0 || b.Audit > records.MaxSampleDigits {
@@ -90,7 +90,7 @@ func (b Feed) start(ctx context.Context, r *rig) (*feeder.Feeder, error) {
 	last := b.Members - 1
 	member, origins := r.members[last], r.absence()
 	config := feeder.Config{
-		Stream: b.Stream, Real: roster.Member{ID: causal.MemberID(b.Members), Name: member.Name, Address: member.Address.String()},
+		Stream: b.Stream, Real: roster.Member{ID: causal.MemberID(b.Members), Name: member.Name, Address: member.PeerListen.String()},
 		Catalog: r.plan.Catalog, Seeded: new(seed.Contents), Origins: make([][]causal.Origin, r.plan.StandIns()),
 	}
 	for _, m := range r.members[:last] {
@@ -105,6 +105,8 @@ func (b Feed) start(ctx context.Context, r *rig) (*feeder.Feeder, error) {
 	}
 	r.say("seed %d; giving the member %d records", b.Seed, b.Records)
 	if err := config.Seeded.Write(ctx, member.DataDir(), r.plan.Catalog, seed.Past{Absence: origins}); err != nil {
+		return nil, err
+	} else if err := prepare(); err != nil {
 		return nil, err
 	} else if err := r.confine(r.members); err != nil {
 		return nil, err

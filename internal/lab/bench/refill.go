@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type refillRun struct {
 	client *client.Client
 	// The joiner started, was first and last seen receiving records, and was current.
 	started, firstPart, lastPart, current milestone
+	// folder is the most that the joiner's has taken.
+	folder int64
 }
 
 // A milestone is the joiner at one time.
@@ -60,7 +63,9 @@ func (b Refill) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 		if err := run.checkJoiner(ctx, o.Results[0].Final); err != nil {
 			return nil, err
 		}
-		run.addFigures(o)
+		normal, sending := run.addFigures(o.Sheet, o.Results[run.sender()])
+		o.Add("everywhere_p99_normal", o.p99(normal.From, normal.To), "ms")
+		o.Add("everywhere_p99_sending", o.p99(sending.From, sending.To), "ms")
 		return o.Sheet, nil
 	})
 }
@@ -74,9 +79,14 @@ func (r *refillRun) play(ctx context.Context, start time.Duration) (err error) {
 	if r.joiner, err = r.Add(ctx, r.members[r.sender()]); err != nil {
 		return err
 	}
+	r.Network.Partition(shaper.Reset, []int{r.joiner.Index}, indexes(0, r.sender()))
+	return r.startJoiner(ctx)
+}
+
+// startJoiner returns once the joiner is current.
+func (r *refillRun) startJoiner(ctx context.Context) (err error) {
 	r.joiner.Cores, r.joiner.Env = r.newcomer.Cores, append(r.joiner.Env, r.newcomer.Env...)
 	r.joiner.Flags = append(r.joiner.Flags, "--pprof", r.joiner.Pprof.String())
-	r.Network.Partition(shaper.Reset, []int{r.joiner.Index}, indexes(0, r.sender()))
 	if r.client, err = r.Client(r.joiner); err != nil {
 		return err
 	}
@@ -112,6 +122,7 @@ func (r *refillRun) awaitCurrent(ctx context.Context) error {
 		}
 		now := milestone{at: r.plan.Now(), cpu: usage.CPU}
 		_, now.received = r.Network.Bytes(r.joiner.Index)
+		r.folder = max(r.folder, r.joiner.DataBytes())
 		switch up := status.CatchUp; {
 		case up != nil && up.Kind != "replay" && r.firstPart.at == 0:
 			r.firstPart = now
@@ -137,11 +148,12 @@ func (r *refillRun) checkJoiner(ctx context.Context, want load.Final) error {
 	return err
 }
 
-func (r *refillRun) addFigures(o outcome) {
+func (r *refillRun) addFigures(o *report.Sheet, sender *load.Result) (normal, sending report.Period) {
 	onLine := func(bytes int64) float64 { return float64(bytes) * 8 / (r.Mbit * 1e6) }
 	took := (r.current.at - r.started.at).Seconds()
 	o.Add("refill", took, "s")
 	o.Add("refill_bytes", float64(r.current.received)/1e6, "MB")
+	o.Add("refill_folder", float64(r.folder)/float64(r.Records), "bytes a record, at most")
 	o.Add("refill_over_line_time", took/onLine(r.current.received), "x").Targets(1.2, 0)
 	if copying := (r.lastPart.at - r.firstPart.at).Seconds(); copying > 0 {
 		o.Add("refill_before_copy", (r.firstPart.at - r.started.at).Seconds(), "s")
@@ -149,14 +161,12 @@ func (r *refillRun) addFigures(o outcome) {
 		o.Add("copy_line_unused", 100*(1-onLine(r.lastPart.received-r.firstPart.received)/copying), "%").Targets(20, 0)
 		o.Add("copy_receiver_cpu", 100*(r.lastPart.cpu-r.firstPart.cpu).Seconds()/copying, "% of a core")
 	}
-	sender := o.Results[r.sender()]
-	normal := report.Period{From: r.plan.Warmup, To: r.started.at}
-	sending := report.Period{From: r.started.at, To: max(r.lastPart.at, r.started.at+load.ReadingInterval)}
+	normal = report.Period{From: r.plan.Warmup, To: r.started.at}
+	sending = report.Period{From: r.started.at, To: max(cmp.Or(r.lastPart.at, r.current.at), r.started.at+load.ReadingInterval)}
 	usual := report.SaveTimes(sender, normal).Millis(0.99)
 	o.Add("sender_cpu_normal", 100*report.RatesOf(sender, normal).Cores, "% of a core")
 	o.Add("sender_cpu_sending", 100*report.RatesOf(sender, sending).Cores, "% of a core")
 	o.Add("sender_save_p99_normal", usual, "ms")
 	o.Add("sender_save_p99_added", report.SaveTimes(sender, sending).Millis(0.99)-usual, "ms").Targets(20, 0)
-	o.Add("everywhere_p99_normal", o.p99(normal.From, normal.To), "ms")
-	o.Add("everywhere_p99_sending", o.p99(sending.From, sending.To), "ms")
+	return normal, sending
 }
