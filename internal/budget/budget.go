@@ -34,8 +34,6 @@ const (
 	chargeMax = 20 * Slice
 	// restMax bounds a rest, however many tasks share an allowance.
 	restMax = 250 * Slice
-	// intakeLeast is the share of a core that taking in a repair has, however full it is.
-	intakeLeast = 0.75
 	// roomyCores is enough that a task can have one to itself.
 	roomyCores = 3
 	// Live work is gathered once less than gatherBelow of the cores is spare, for up to gatherMax.
@@ -119,16 +117,6 @@ func (b *Budget) Gather() time.Duration {
 // Charge counts some work against a priority, and returns how long its task must now rest.
 func (b *Budget) Charge(p Priority, worked time.Duration) time.Duration {
 	return b.ChargeUrgent(p, worked, 0)
-}
-
-// ChargeIntake is Charge for taking in what this member lacks. That work replaces live work, which
-// nothing holds back, so with a sender's floor a full core would fall ever further behind.
-// A rest of under a Slice stays owed, since even the shortest sleep takes that long.
-func (b *Budget) ChargeIntake(worked time.Duration) time.Duration {
-	if rest := b.ChargeUrgent(Repair, worked, intakeLeast); rest >= Slice {
-		return rest
-	}
-	return 0
 }
 
 // ChargeUrgent is Charge for a task that needs at least the given share of a core.

@@ -86,30 +86,3 @@ func TestAWildReadingLeavesNoLessThanNothingSpare(t *testing.T) {
 		t.Errorf("%v of a core is spare", spare)
 	}
 }
-
-func TestAMemberThatIsCatchingUpHasMostOfAFullCore(t *testing.T) {
-	b := &Budget{Cores: 1}
-	b.Review(0, time.Second)
-	if rest := b.ChargeIntake(3 * Slice); rest != Slice {
-		t.Errorf("after three slices it rests for %s", rest)
-	}
-}
-
-func TestShortRestsOfIntakeAreGatheredAndNotForgiven(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const pieces, piece = 600, Slice / 2
-		b, rested := &Budget{Cores: 1}, time.Duration(0)
-		b.Review(0, time.Second)
-		for range pieces {
-			time.Sleep(piece)
-			rest := b.ChargeIntake(piece)
-			if rested += rest; rest > 0 && rest < Slice {
-				t.Fatalf("it is to rest for %v, which no timer can", rest)
-			}
-			time.Sleep(rest)
-		}
-		if want := pieces * piece / 3; (rested - want).Abs() > 2*Slice {
-			t.Errorf("it rested for %v in all, want %v", rested, want)
-		}
-	})
-}

@@ -36,11 +36,15 @@ type ColumnWriter struct {
 	Origins []Origin
 	key     string // the last written
 	time    int64
+	// guesses has, by a hash of an origin, where in Origins it may be. A search would take a tenth of a sender's time.
+	guesses [1 << guessBits]uint16
 }
+
+const guessBits = 12
 
 // Reset begins new columns in the memory of the last.
 func (w *ColumnWriter) Reset() {
-	*w = ColumnWriter{Columns: Columns{w.Shapes[:0], w.Numbers[:0], w.Values[:0]}, Origins: w.Origins}
+	w.Columns, w.key, w.time = Columns{w.Shapes[:0], w.Numbers[:0], w.Values[:0]}, "", 0
 }
 
 // Add appends a Delta.
@@ -59,15 +63,7 @@ func (w *ColumnWriter) Add(d Delta) {
 		w.dot(c.Dot)
 		w.Shapes = codec.AppendBytes(w.Shapes, c.Cut)
 	}
-	w.header(d.Header)
-}
-
-// AddOneValue is Add for a Delta that has one lacked version and nothing else.
-func (w *ColumnWriter) AddOneValue(key string, v *Version) {
-	w.begin(key)
-	w.Shapes = codec.AppendUint(w.Shapes, 1<<deltaFlagBits)
-	w.version(v)
-	w.Shapes = append(w.Shapes, 0, 0) // the counts of shared dots and of cuts
+	w.header(&d.Header)
 }
 
 func (w *ColumnWriter) begin(key string) {
@@ -86,8 +82,8 @@ const (
 	deltaFlagBits = headerFlagBits + 1
 )
 
-// header puts Gone in the columns, since most records have one while a member is away. The rest is as it is stored.
-func (w *ColumnWriter) header(h Header) {
+// header puts Gone in the columns, since most records have one while a member is away. The rest is as it is stored. It changes h.
+func (w *ColumnWriter) header(h *Header) {
 	if len(h.Gone) > 0 {
 		w.Shapes = codec.AppendUint(w.Shapes, len(h.Gone))
 	}
@@ -106,8 +102,11 @@ func (w *ColumnWriter) dot(d Dot) {
 
 // origin gives an origin's place in the list, from 1, or else 0 and the origin.
 func (w *ColumnWriter) origin(o Origin) {
-	if i, listed := slices.BinarySearch(w.Origins, o); listed {
+	guess := &w.guesses[uint64(o)*0x9e3779b97f4a7c15>>(64-guessBits)]
+	if i := int(*guess); i < len(w.Origins) && w.Origins[i] == o {
 		w.Shapes = codec.AppendUint(w.Shapes, i+1)
+	} else if i, listed := slices.BinarySearch(w.Origins, o); listed {
+		w.Shapes, *guess = codec.AppendUint(w.Shapes, i+1), uint16(i)
 	} else {
 		w.Shapes = codec.AppendFixed(append(w.Shapes, 0), uint64(o))
 	}
@@ -120,7 +119,7 @@ func (w *ColumnWriter) dots(dots []Dot) {
 	}
 }
 
-// Each calls visit with every Delta, whose values alias c, and whose Lacked lasts until visit returns.
+// Each calls visit with every Delta, whose values alias c, and whose Lacked and Gone last until visit returns.
 // It stops at the first error, which is codec.ErrMalformed if a ColumnWriter did not make c.
 func (c Columns) Each(origins []Origin, visit func(Delta) error) error {
 	r := columnReader{shapes: codec.NewReader(c.Shapes), numbers: codec.NewReader(c.Numbers), values: c.Values, origins: origins}
@@ -147,6 +146,7 @@ type columnReader struct {
 	key             string
 	time            int64
 	lacked          []Version // of the last Delta
+	gone            []Dropped // likewise
 }
 
 func (r *columnReader) delta() (d Delta) {
@@ -176,9 +176,11 @@ func (r *columnReader) sound() bool { return !r.shapes.Failed() && !r.numbers.Fa
 
 func (r *columnReader) header(flags uint64) (h Header) {
 	if flags&headerGone != 0 {
+		r.gone = r.gone[:0]
 		for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
-			h.Gone = append(h.Gone, Dropped{r.dot(), r.time - r.numbers.Int()})
+			r.gone = append(r.gone, Dropped{r.dot(), r.time - r.numbers.Int()})
 		}
+		h.Gone = tail(r.gone, 0)
 	}
 	h.read(r.numbers, flags&^headerGone, r.time, nil)
 	return h

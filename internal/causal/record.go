@@ -130,9 +130,11 @@ func (c *Change) cut(v VersionCut) {
 
 // Settled reports whether all of c's versions are stable. So then are all the edits that made it, since an
 // edit that drops a version either has its own version here, or was waited for by the edit that dropped that.
-func (c *Change) Settled(stable func(Dot) bool) bool {
-	for i := range c.Adds {
-		if !stable(c.Adds[i].Dot) {
+func (c *Change) Settled(stable func(Dot) bool) bool { return allStable(c.Adds, stable) }
+
+func allStable(versions []Version, stable func(Dot) bool) bool {
+	for i := range versions {
+		if !stable(versions[i].Dot) {
 			return false
 		}
 	}
@@ -158,11 +160,16 @@ func (c *Change) Trim(f *Frontier, stable func(Dot) bool) {
 
 // Settle returns r without its tombstones, Gone and floor, if it is settled. It leaves r as it is.
 func (r Record) Settle(stable func(Dot) bool) Record {
+	r.SettleInPlace(stable)
+	return r
+}
+
+// SettleInPlace is Settle, but sets r. It does not change the memory that r shares.
+func (r *Record) SettleInPlace(stable func(Dot) bool) {
 	tombstone := func(v Version) bool { return v.Tombstone }
-	if c := r.Change(); (len(r.Gone) > 0 || r.Floor != 0 || slices.ContainsFunc(r.Versions, tombstone)) && c.Settled(stable) {
+	if (len(r.Gone) > 0 || r.Floor != 0 || slices.ContainsFunc(r.Versions, tombstone)) && allStable(r.Versions, stable) {
 		r.Gone, r.Floor, r.Versions = nil, 0, r.Siblings()
 	}
-	return r
 }
 
 func findVersion(versions []Version, d Dot) (int, bool) {

@@ -78,6 +78,7 @@ func (c Change) Append(b []byte) []byte {
 
 // A Parser reads changes into memory that it uses again. The zero value is ready.
 type Parser struct {
+	reader   codec.Reader // here, since one for each change would be allocated
 	dots     []Dot
 	gone     []Dropped
 	versions []Version
@@ -87,12 +88,20 @@ type Parser struct {
 // Reset takes back the memory of all that has been parsed.
 func (p *Parser) Reset() {
 	clear(p.versions)
+	p.reader = codec.Reader{}
 	p.dots, p.gone, p.versions, p.cuts = p.dots[:0], p.gone[:0], p.versions[:0], p.cuts[:0]
 }
 
 // Change reads what Change.Append wrote. It lasts until Reset, and its values alias data.
-func (p *Parser) Change(data []byte) (c Change, _ error) {
-	r := codec.NewReader(data)
+func (p *Parser) Change(data []byte) (c Change, err error) {
+	err = p.Parse(data, &c)
+	return c, err
+}
+
+// Parse is Change, without a copy of the result.
+func (p *Parser) Parse(data []byte, c *Change) error {
+	r := &p.reader
+	*r, *c = *codec.NewReader(data), Change{}
 	flags := r.Uint()
 	first, count := len(p.versions), r.Fitting(flags>>changeFlagBits, versionBytes)
 	p.versions = slices.Grow(p.versions, count)
@@ -118,7 +127,7 @@ func (p *Parser) Change(data []byte) (c Change, _ error) {
 		c.Cuts = tail(p.cuts, first)
 	}
 	p.gone = c.Header.read(r, flags, firstTime(c.Adds), p.gone)
-	return c, r.Done()
+	return r.Done()
 }
 
 // tail returns the items from first on, with no room to grow over later ones.
@@ -131,16 +140,19 @@ func tail[T any](items []T, first int) []T {
 
 // OneValue reports whether an encoded change adds one whole value and does nothing else, so that no merge
 // could make it smaller. It is much cheaper than parsing.
-func OneValue(data []byte) bool { return new(Version).ParseOneValue(data) }
-
-// ParseOneValue is OneValue, and if so sets v to that version, which aliases data.
-func (v *Version) ParseOneValue(data []byte) bool {
+func OneValue(data []byte) bool {
 	r := codec.NewReader(data)
 	if r.Uint() != 1<<changeFlagBits {
 		return false
 	}
-	*v = Version{Dot: ReadDot(r), Time: int64(r.Uint()), Author: readAuthor(r)}
-	flags := r.Uint()
-	v.Value = r.Bytes()
+	_, _, _ = ReadDot(r), r.Uint(), readAuthor(r)
+	flags, _ := r.Uint(), r.Bytes()
 	return flags == 0 && r.Done() == nil
+}
+
+// OnlyAdds reports whether an encoded change has some version, and removes and cuts none, so that it
+// reads as a record as it is. It looks only at the flags, so the rest may be malformed.
+func OnlyAdds(data []byte) bool {
+	flags := codec.NewReader(data).Uint()
+	return flags>>changeFlagBits > 0 && flags&(changeRemoves|changeCuts) == 0
 }

@@ -172,7 +172,6 @@ func (l *link) hearCatchUp(kind byte, payload []byte) error {
 	if id != l.catchUpID {
 		l.catchUp, l.catchUpID = frame.Decoder{}, id
 	}
-	began := time.Now()
 	batches, err := l.catchUp.Batches(r.Rest())
 	if err != nil {
 		return err
@@ -192,10 +191,7 @@ func (l *link) hearCatchUp(kind byte, payload []byte) error {
 	}
 	tally, err := l.deliver(batches)
 	g.Counters.ReplayEdits.Add(uint64(tally.Delivered))
-	err = errors.Join(err, l.step(applied))
-	// Without a rest this depot's own crews would queue for as long as it was catching up.
-	signal.Sleep(g.ctx, g.Budget.ChargeIntake(time.Since(began)))
-	return err
+	return errors.Join(err, l.step(applied))
 }
 
 // deliver fails only for a malformed batch, or one of another branch. On any other error the edits are dropped, and a repair brings them again.

@@ -177,9 +177,10 @@ func (w *writer) newCatchUp(s *protocol.Subscription, urgent bool) *stream.Catch
 	opts := stream.Options{
 		Replica: g.Replica, Round: g.Round, Bandwidth: g.bandwidth, Turn: g.turns.For(w.conn.Peer), Read: &g.Counters.LogEditsRead,
 		Send: func(frame []byte) error { return w.sendOf(s.ID, kind, frame) },
+		Pace: g.Budget.Scheduler().Long(),
 	}
-	if !urgent {
-		opts.Budget = g.Budget
+	if urgent {
+		opts.Pace = g.Budget.Scheduler().Link()
 	}
 	return stream.NewCatchUp(s, opts)
 }

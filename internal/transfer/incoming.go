@@ -190,7 +190,12 @@ func (s *IncomingDelta) Add(part Part) error {
 		return err
 	}
 	own := s.eng.Origins().With(s.eng.Clock())
+	pace, staged := s.eng.Options().Budget.Scheduler().Long(), 0
+	defer pace.Yield()
 	err := part.Deltas.Each(s.origins, func(d causal.Delta) error {
+		if staged++; staged%stepRecords == 0 {
+			pace.Yield()
+		}
 		if d.Key <= s.Through || s.Split.Key != "" && d.Key != s.Split.Key {
 			return codec.ErrMalformed
 		}
@@ -237,15 +242,23 @@ func (s *IncomingDelta) passOver(skipped func(key string) bool, own causal.Cover
 
 // join stages what one key's delta does to the record held here (R7), a page of that at a time.
 func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
-	s.held.SkipTo(d.Key)
-	found := s.held.Valid() && s.held.Key() == d.Key
+	found := s.held.SkipTo(d.Key)
+	split := d.Through != causal.Dot{}
 	if !s.joining {
-		if s.versions = (store.Cursor{}); found {
-			s.versions = s.held.Peek().Cursor()
+		held := &causal.Record{}
+		if found {
+			held = s.held.PeekNarrow()
 		}
+		if held != nil && !split && s.Split.Key == "" { // nearly always, and it needs no pages
+			err := cmp.Or(s.held.Err(), s.stage(d, *held, own, false))
+			if err == nil {
+				s.endRecord(d.Key, found)
+			}
+			return err
+		}
+		s.versions = s.held.PeekAfter(held).Cursor()
 		s.versions.SkipThrough(s.Split.Dot)
 	}
-	split := d.Through != causal.Dot{}
 	if split && d.Through.Compare(s.Split.Dot) <= 0 {
 		return nil // it is being sent again
 	}
@@ -264,13 +277,17 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 			break
 		}
 	}
-	if s.Split, s.joining = (store.Queued{Key: d.Key, Dot: d.Through}), split; split {
-		return nil
-	}
-	if s.Through, s.Split = d.Key, (store.Queued{}); found {
-		s.held.Next()
+	if s.Split, s.joining = (store.Queued{Key: d.Key, Dot: d.Through}), split; !split {
+		s.endRecord(d.Key, found)
 	}
 	return nil
+}
+
+// endRecord moves past a key that has been staged whole. held says that this replica has it.
+func (s *IncomingDelta) endRecord(key string, held bool) {
+	if s.Through, s.Split = key, (store.Queued{}); held {
+		s.held.Next()
+	}
 }
 
 // stage joins a delta with the versions held here that it speaks of.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/storage/store"
@@ -25,6 +26,9 @@ func (s *Snapshot) Send(ask Ask, full bool, after string, send func(Part) error)
 	return err
 }
 
+// fewVersions of a narrow record always fit in one part.
+const fewVersions = 64
+
 // A pass is a state delta on its way out.
 type pass struct {
 	records *store.Records
@@ -32,10 +36,12 @@ type pass struct {
 	split   store.Queued
 	holes   []store.Range // that the offer has named
 	send    func(Part) error
+	pace    budget.Pace
 
-	part   Part
-	deltas causal.ColumnWriter
-	saved  int // by the envelopes in the part
+	part    Part
+	deltas  causal.ColumnWriter
+	saved   int // by the envelopes in the part
+	yieldAt int // records read for the part
 }
 
 // pass closes records.
@@ -43,7 +49,7 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	named, err := s.named(ask, after)
 	p := pass{
 		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()},
-		asked: causal.Cover{Clock: ask.Clock}, holes: s.holes,
+		asked: causal.Cover{Clock: ask.Clock}, holes: s.holes, pace: s.scheduler.Long(),
 	}
 	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
 	for skip(); err == nil && records.Err() == nil && (records.Valid() || len(named) > 0); skip() {
@@ -66,6 +72,10 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 		if err == nil && (p.full() || p.part.Read >= partRecordsMax) {
 			err = p.flush()
 		}
+		if p.part.Read >= p.yieldAt {
+			p.yieldAt = p.part.Read + stepRecords
+			p.pace.Yield()
+		}
 	}
 	if err := errors.Join(cmp.Or(err, p.check()), records.Close()); err != nil {
 		return err
@@ -77,19 +87,33 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 // addStored adds the delta of the record that the walk stands at, if that is wanted or the asker lacks any of it.
 func (p *pass) addStored(key string, wanted bool) error {
 	p.part.Read++
-	// Most records are one value, which goes in half the time without a cursor. The bytes are the same.
-	var v causal.Version
-	if p.records.PeekOneValue(&v) && p.lacks(v.Dot) && key != p.split.Key {
-		p.deltas.AddOneValue(key, &v)
-		p.noteValue(v.Value)
+	narrow := p.records.PeekNarrow()
+	if narrow != nil && key != p.split.Key && p.goesWhole(narrow) {
+		p.addDelta(&causal.Delta{Key: key, Header: narrow.Header, Lacked: narrow.Versions})
 		p.part.Sent++
-	} else if record := p.records.Peek(); wanted || p.lacksAny(record) {
+	} else if record := p.records.PeekAfter(narrow); wanted || p.lacksAny(record) {
 		return p.add(key, record)
 	}
 	return nil
 }
 
-func (p *pass) noteValue(stored []byte) { p.saved += wide.Length(stored) - len(stored) }
+func (p *pass) addDelta(d *causal.Delta) {
+	p.deltas.Add(*d)
+	for i := range d.Lacked {
+		p.saved += wide.Length(d.Lacked[i].Value) - len(d.Lacked[i].Value)
+	}
+}
+
+// goesWhole reports whether a record has a few versions, and the asker lacks them all.
+// Most do, and go in half the time without a cursor. The bytes are the same.
+func (p *pass) goesWhole(r *causal.Record) bool {
+	for i := range r.Versions {
+		if i == fewVersions || !p.lacks(r.Versions[i].Dot) {
+			return false
+		}
+	}
+	return len(r.Versions) > 0
+}
 
 func (p *pass) lacks(d causal.Dot) bool { return !p.asked.Covers(d) }
 
@@ -117,10 +141,7 @@ func (p *pass) add(key string, record store.Record) error {
 		if c.Valid() {
 			d.Through = page.Last()
 		}
-		p.deltas.Add(d)
-		for _, v := range d.Lacked {
-			p.noteValue(v.Value)
-		}
+		p.addDelta(&d)
 		if !c.Valid() {
 			p.part.Sent++
 			return nil
@@ -150,10 +171,11 @@ func (p *pass) flush() error {
 	return p.sendPart()
 }
 
-func (p *pass) sendPart() error {
+func (p *pass) sendPart() (err error) {
 	p.part.Deltas = p.deltas.Columns
-	err := p.send(p.part)
-	p.part, p.saved = Part{}, 0
+	p.pace.Wait(func() { err = p.send(p.part) })
+	p.pace.Yield()
+	p.part, p.saved, p.yieldAt = Part{}, 0, 0
 	p.deltas.Reset()
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/storage/disk"
@@ -16,6 +17,8 @@ const (
 	// A part of a state delta ends at whichever of these comes first. Its values count as they were written.
 	PartBytesMax   = 128 << 10
 	partRecordsMax = 4096
+	// stepRecords are sent or staged between two chances to give way to crews.
+	stepRecords = 64
 )
 
 // An Ask is what the asker of a state delta has, from one moment (R6).
@@ -72,6 +75,8 @@ type Snapshot struct {
 	name  string
 	store *store.Store
 	holes []store.Range // that were known when it was opened
+
+	scheduler *budget.Scheduler
 }
 
 // TakeSnapshot makes a snapshot that covers the current clock.
@@ -144,7 +149,7 @@ func (t *Transfers) OpenSnapshot(name string) (*Snapshot, error) {
 	if db.RetirementsLost() {
 		return nil, errors.Join(engine.ErrDamaged, engine.ErrRetirementsLost, db.Close())
 	}
-	return &Snapshot{Progress: db.Progress(), name: name, store: db, holes: db.Holes().Ranges()}, nil
+	return &Snapshot{Progress: db.Progress(), name: name, store: db, holes: db.Holes().Ranges(), scheduler: eng.Options().Budget.Scheduler()}, nil
 }
 
 // Export writes the snapshot's files, each to the writer that next gives. It checks every

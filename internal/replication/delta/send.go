@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/fork"
@@ -136,20 +135,17 @@ func (s *Sender) makeOffer(ctx context.Context, conn *transport.Conn, snapshot *
 
 func (s *Sender) sendParts(ctx context.Context, conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask, after string) error {
 	var frame []byte
-	task, ping := budget.Task{Budget: s.Budget, Priority: budget.Repair}, func() error { return conn.Send(wire.KindPing, nil) }
+	ping := func() error { return conn.Send(wire.KindPing, nil) }
 	return snapshot.Send(ask, ask.Full, after, func(part replica.Part) error {
 		s.Counters.RecordsRead.Add(uint64(part.Read))
 		s.Counters.RecordsSent.Add(uint64(part.Sent))
 		frame = appendPart(frame[:0], part)
 		conn.Queue(wire.KindValues, part.Deltas.Values)
 		conn.Queue(wire.KindPart, frame)
-		defer task.Yield(ctx)
-		return task.Wait(func() error {
-			before := conn.Traffic().Sent.Load()
-			if err := conn.Flush(); err != nil {
-				return err
-			}
-			return s.Bandwidth.Spend(ctx, int(conn.Traffic().Sent.Load()-before), ping)
-		})
+		before := conn.Traffic().Sent.Load()
+		if err := conn.Flush(); err != nil {
+			return err
+		}
+		return s.Bandwidth.Spend(ctx, int(conn.Traffic().Sent.Load()-before), ping)
 	})
 }

@@ -3,8 +3,8 @@ package delta
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
-	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/protocol"
@@ -20,6 +20,8 @@ const (
 	spoolMemory   = 1 << 20
 	// spoolSyncRoundsMax is the slowest sync with which a spool is made.
 	spoolSyncRoundsMax = leaseRounds / 20
+	// drainBatches are delivered at once. They are about a live frame.
+	drainBatches = 256
 )
 
 // A spool holds the edits that follow a sender's snapshot, until the
@@ -92,12 +94,12 @@ func (s *spool) append(batches [][]byte) bool {
 }
 
 // drain delivers the spool, until it has caught up with what is still arriving.
-func (r *Receiver) drain(ctx context.Context, s *spool, sender causal.MemberID) error {
+func (r *Receiver) drain(s *spool, sender causal.MemberID) error {
 	if s.log == nil {
 		return nil
 	}
+	pace := r.Budget.Scheduler().Link()
 	for cursor := s.log.From(1); ; {
-		began := time.Now()
 		entries, err := cursor.Next()
 		if err != nil || len(entries) == 0 {
 			return err
@@ -106,13 +108,15 @@ func (r *Receiver) drain(ctx context.Context, s *spool, sender causal.MemberID) 
 		for i, e := range entries {
 			batches[i] = e.Batch
 		}
-		tally, err := r.host.Deliver(batches)
-		if err != nil {
-			return err
+		for some := range slices.Chunk(batches, drainBatches) {
+			tally, err := r.host.Deliver(some)
+			if err != nil {
+				return err
+			}
+			r.Counters.Spooled.Add(uint64(tally.Delivered))
+			pace.Yield()
 		}
-		r.Counters.Spooled.Add(uint64(tally.Delivered))
 		r.shown.Store(&Progress{"replay", sender, cursor.Position() - 1, s.log.Head()})
-		r.giveWay(ctx, began)
 	}
 }
 

@@ -249,7 +249,7 @@ func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.Incomin
 		_ = in.Send(wire.KindDone, nil)
 	}
 	r.Logger.Info("installed a state delta", "from", r.name(incoming.Sender), "full", incoming.Offer.Full)
-	return r.drain(ctx, spool, incoming.Sender)
+	return r.drain(spool, incoming.Sender)
 }
 
 // fillIncoming receives parts until the incoming delta is complete, calling the sender again
@@ -334,11 +334,9 @@ func (r *Receiver) receiveParts(ctx context.Context, incoming *replica.IncomingD
 		if err != nil {
 			return err
 		}
-		began := time.Now()
 		if err := incoming.Add(part); err != nil {
 			return err
 		}
-		r.giveWay(ctx, began)
 		received := in.Traffic().Received.Load()
 		r.Counters.DeltaBytes.Add(received - counted)
 		r.Counters.RecordsReceived.Add(uint64(part.Sent))
@@ -359,10 +357,4 @@ func (in *inbound) receivePart() (replica.Part, error) {
 	part, err := parsePart(payload)
 	part.Deltas.Values = values
 	return part, err
-}
-
-// giveWay follows each piece that has been taken in. Without it this depot's own crews
-// would queue for as long as it was catching up, and for a while after.
-func (r *Receiver) giveWay(ctx context.Context, began time.Time) {
-	signal.Sleep(ctx, r.Budget.ChargeIntake(time.Since(began)))
 }

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// catchUpBytesMax is where a frame is cut. The link's messages may wait for one.
-	catchUpBytesMax = 64 << 10
-	// stepEntries are read between two looks at the budget.
+	// catchUpBytesMax is where a frame is cut. The link's messages may wait for one, and so do the subscriber's crews.
+	catchUpBytesMax = 16 << 10
+	// stepEntries are read between two chances to give way.
 	stepEntries = 512
 	// A subscription is given up, once it has read searchEdits, if its log has turned out to hold
 	// under one part in shortShare of it. The subscriber will need a state delta, and is waiting.
@@ -31,8 +31,8 @@ var errNoTurn = errors.New("a large batch must wait for its turn")
 type Options struct {
 	Replica *replica.Replica
 	Round   time.Duration
-	// Budget may be nil, for a subscription that must not wait for spare time.
-	Budget    *budget.Budget
+	// Pace gives the subscription its turns on the cores.
+	Pace      budget.Pace
 	Bandwidth *budget.Bandwidth
 	Turn      *Turn
 	// Read counts the edits that are read from the log.
@@ -49,7 +49,6 @@ type CatchUp struct {
 	until   causal.Clock // the origins with edits still to send
 	whole   bool
 	batch   causal.Batch // memory to parse in
-	task    budget.Task
 	sentAt  time.Time
 	// These count the edits that were asked for, those that holes keep back, and those that have been read.
 	asked, forgone, searched uint64
@@ -60,10 +59,7 @@ type CatchUp struct {
 
 // NewCatchUp returns a subscription that has no credit yet.
 func NewCatchUp(s *protocol.Subscription, opts Options) *CatchUp {
-	c := &CatchUp{
-		opts: opts, endless: s.Endless(), until: s.Until, whole: s.Whole,
-		task: budget.Task{Budget: opts.Budget, Priority: budget.Repair}, granted: signal.NewNudge(),
-	}
+	c := &CatchUp{opts: opts, endless: s.Endless(), until: s.Until, whole: s.Whole, granted: signal.NewNudge()}
 	c.stream = stream{replica: opts.Replica, self: opts.Replica.Origin().Member(), has: s.From, wants: c.deliverable, ordered: true, turn: opts.Turn}
 	return c
 }
@@ -83,7 +79,7 @@ func (c *CatchUp) Serve(ctx context.Context) error {
 	}
 	defer c.turn.end() // it may be cancelled with a frame unsent
 	var frame []byte
-	for c.sentAt = time.Now(); ctx.Err() == nil; c.task.Yield(ctx) {
+	for c.sentAt = time.Now(); ctx.Err() == nil; c.opts.Pace.Yield() {
 		var more bool
 		var unreadable error
 		l := limits{stepEntries, min(c.opts.Bandwidth.Burst(), catchUpBytesMax), c.credit.Load()}
@@ -94,7 +90,8 @@ func (c *CatchUp) Serve(ctx context.Context) error {
 		if more && !ended && len(c.waiting) == 0 && !c.full(frame, l) && !c.overdue() {
 			continue
 		}
-		if err := c.task.Wait(func() error { return c.send(ctx, frame) }); err != nil {
+		var err error
+		if c.opts.Pace.Wait(func() { err = c.send(ctx, frame) }); err != nil {
 			return err
 		} else if len(c.waiting) > 0 {
 			return errNoTurn
@@ -102,7 +99,7 @@ func (c *CatchUp) Serve(ctx context.Context) error {
 			return nil
 		}
 		frame = frame[:0]
-		if err := c.task.Wait(func() error { return c.await(ctx, more) }); err != nil {
+		if c.opts.Pace.Wait(func() { err = c.await(ctx, more) }); err != nil {
 			return err
 		}
 	}

@@ -27,7 +27,8 @@ var parsers = sync.Pool{New: func() any { return new(causal.Parser) }}
 // Fold appends the merge of some encoded changes, which are oldest first, to b. whole says that they are all of their
 // record's. If one is malformed, it returns the merge of the others and the error.
 func (m Operator) Fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread error) {
-	if len(changes) == 1 && causal.OneValue(changes[0]) { // as most of a transfer and a compaction are
+	// Most of a transfer and a compaction is lone changes with nothing to drop. Whoever reads one parses it, and so finds any damage.
+	if len(changes) == 1 && (whole && m.Flushed == nil && causal.OnlyAdds(changes[0]) || causal.OneValue(changes[0])) {
 		return append(b, changes[0]...), nil
 	}
 	parser := parsers.Get().(*causal.Parser)

@@ -80,6 +80,7 @@ type Records struct {
 	known  causal.Clock
 	key    []byte
 	parser causal.Parser
+	narrow causal.Record // the last that was peeked at
 	err    error
 }
 
@@ -120,11 +121,13 @@ func (w *Records) Holes() Holes {
 // Next moves to the next record.
 func (w *Records) Next() { w.it.Next() }
 
-// SkipTo moves forward to the first key at or after key.
-func (w *Records) SkipTo(key string) {
-	if w.key = appendRecordKey(w.key[:0], key); w.Valid() && bytes.Compare(w.it.Key(), w.key) < 0 {
+// SkipTo moves forward to the first key at or after key, and reports whether it is that one.
+func (w *Records) SkipTo(key string) (found bool) {
+	if w.Valid() && string(w.it.Key()[1:]) < key {
+		w.key = appendRecordKey(w.key[:0], key)
 		w.it.Seek(w.key, afterRecords)
 	}
+	return w.Valid() && string(w.it.Key()[1:]) == key
 }
 
 // Key returns the current key.
@@ -132,16 +135,34 @@ func (w *Records) Key() string { return string(w.it.Key()[1:]) }
 
 // Peek returns the current record, which lasts only until the walk moves and needs no closing.
 // If it cannot be read, that is the walk's error or hole.
-func (w *Records) Peek() Record {
-	if long := w.it.Long(); long != nil {
-		long.Close() // the walk has its files
-		return Record{long: long, fail: w.fail}
+func (w *Records) Peek() Record { return w.PeekAfter(w.PeekNarrow()) }
+
+// PeekAfter is Peek for a caller that has just had this from PeekNarrow.
+func (w *Records) PeekAfter(narrow *causal.Record) Record {
+	if narrow != nil {
+		return Record{narrow: *narrow}
 	}
-	return Record{narrow: parseAt(w.it, &w.parser, w.it.Value()).Settle(w.store.stable)}
+	long := w.it.Long()
+	long.Close() // the walk has its files
+	return Record{long: long, fail: w.fail}
 }
 
-// PeekOneValue reports whether the current record is one whole value with no header, and if so sets v as Peek would.
-func (w *Records) PeekOneValue(v *causal.Version) bool { return v.ParseOneValue(w.it.Value()) }
+// PeekNarrow is Peek without its copies, and returns nil if the record is wide.
+func (w *Records) PeekNarrow() *causal.Record {
+	if long := w.it.Long(); long != nil {
+		long.Close()
+		return nil
+	}
+	var c causal.Change
+	w.parser.Reset()
+	if err := w.parser.Parse(w.it.Value(), &c); err != nil {
+		w.it.Spoil(damaged("record", err))
+		c = causal.Change{}
+	}
+	w.narrow.Header, w.narrow.Versions = c.Header, c.Adds
+	w.narrow.SettleInPlace(w.store.stable)
+	return &w.narrow
+}
 
 func (w *Records) fail(err error) error {
 	if IsHole(err) || errors.Is(err, disk.ErrDamaged) {
