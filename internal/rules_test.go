@@ -119,7 +119,7 @@ func forTests(name string) bool {
 }
 
 func TestTheKernelAndTheWatermarkDoNoIOAndReadNoClock(t *testing.T) {
-	pure := []string{"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "slices", "sort", "strconv", "strings"}
+	pure := []string{"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings"}
 	all := packages(t)
 	for name, also := range map[string][]string{
 		"internal/codec": nil, "internal/lifecycle": nil,
