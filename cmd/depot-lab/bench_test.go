@@ -97,6 +97,8 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		"opening" + small:                              "new_member_answers_after",
 		"split-kill" + small:                           "survivors_p99_worst_round normal_again_after",
 		"hollin" + small + " --duration 8s --quiet 3s": "members_away_mean back_to_current_max",
+
+		"hollin --documents --index --edges 2" + small + " --duration 8s --quiet 3s": "everywhere_p99_worst_10s",
 	} {
 		name, _, _ := strings.Cut(line, small)
 		runs.Go(func() error {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 
+	"depotledger.example/depot/internal/lab/bench"
 	"depotledger.example/depot/internal/lab/field"
 	"depotledger.example/depot/internal/lab/records"
 )
@@ -24,17 +25,19 @@ type fieldFoundCmd struct {
 	Hosts    []string `required:"" help:"The machines' names, or with --machines one pattern, as in rack%d."`
 	Machines int      `help:"How many machines the pattern names, from 0."`
 	Each     int      `default:"3" help:"Members on each machine, which needs a core for each."`
-	Port     int      `default:"7400" help:"The first port. Each member takes three more."`
+	Port     int      `default:"7400" help:"The first port. Each member takes four more."`
 	Records  int      `default:"40000000" help:"Records at the start."`
 	Seed     uint64   `required:"" help:"What the records and the edits follow from."`
 	Values   string   `default:"generated" help:"As for a benchmark. A file must be at the same path on every machine."`
 	Depot    string   `required:"" type:"existingfile" help:"The depot program."`
 	Seeder   string   `type:"existingfile" help:"If that is another version's, the depot-lab of that version, to write the records."`
 	Lab      string   `type:"existingfile" hidden:"" help:"The depot-lab that makes the load (default: this one)."`
+
+	Extras bench.Extras `embed:""`
 }
 
 func (c fieldFoundCmd) Run(ctx context.Context) error {
-	kit := field.Kit{Hosts: c.Hosts, Each: c.Each, Port: c.Port, Catalog: records.Catalog{Seed: c.Seed, Records: c.Records, Values: records.Values(c.Values)}}
+	kit := field.Kit{Hosts: c.Hosts, Each: c.Each, Port: c.Port, Extras: c.Extras, Catalog: records.Catalog{Seed: c.Seed, Records: c.Records, Values: records.Values(c.Values)}}
 	if c.Machines > 0 {
 		if len(c.Hosts) != 1 || strings.Count(c.Hosts[0], "%") != 1 {
 			return errors.New("with --machines, --hosts is one pattern, as in rack%d")

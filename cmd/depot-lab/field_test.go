@@ -44,7 +44,7 @@ func TestARunAcrossMachinesIsFilledRunAndReportedInParts(t *testing.T) {
 	built, err := exec.Command("go", "build", "-o", self).CombinedOutput()
 	must(string(built), err)
 	port := 20_000 + rand.IntN(10_000) // below those that the kernel gives out
-	must(lab(t, fmt.Sprint("field found --hosts 127.0.0.1,127.0.0.1 --each 2 --records 500 --seed 9 --port ", port), kit,
+	must(lab(t, fmt.Sprint("field found --hosts 127.0.0.1,127.0.0.1 --each 2 --records 500 --edges 4 --seed 9 --port ", port), kit,
 		"--depot", must(cluster.Build(t.Context(), dir)), "--lab", self))
 	on := func(machine int) []string {
 		return []string{kit, "--machine", fmt.Sprint(machine), "--data", filepath.Join(dir, "data")}
@@ -72,7 +72,7 @@ func TestARunAcrossMachinesIsFilledRunAndReportedInParts(t *testing.T) {
 	}
 
 	out := must(lab(t, "report --away d001=0s-1s", results))
-	wantFigures(t, out, "everywhere_p99 wire_bytes back_to_current_max clock_offset_max core_idle_min")
+	wantFigures(t, out, "everywhere_p99 everywhere_p99_worst_10s wire_bytes back_to_current_max clock_offset_max core_idle_min")
 	if !strings.Contains(out, "nothing lost, and 4 equal replicas") || returns(out) < 2 {
 		t.Errorf("there is no verdict, or the killed member's return is missing, in:\n%s", out)
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 // nobody tells the report.
 type Hollin struct {
 	Setting `embed:""`
+	Extras  `embed:""`
 	Quiet   time.Duration `default:"5s" help:"How long a replica must hear nothing new before it is audited."`
 }
 
@@ -26,8 +28,14 @@ type Hollin struct {
 func (b Hollin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error) {
 	if b.Members < 4 {
 		return nil, fmt.Errorf("with two of %d members away, too few are left to measure", b.Members)
+	} else if err := b.Check(b.Members, b.Plan(0).Values); err != nil {
+		return nil, err
 	}
 	return b.measure(ctx, log, func(r *rig) (*report.Sheet, error) {
+		edges, err := b.startExtras(ctx, r)
+		if err != nil {
+			return nil, err
+		}
 		r.excuses.OwnWord = true
 		r.schedule()
 		ctx, cancel := context.WithDeadline(ctx, r.plan.Start.Add(r.plan.End()+r.Patience))
@@ -46,6 +54,9 @@ func (b Hollin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 		if err := r.digestAll(ctx, results); err != nil { // each was audited at a moment of its own
 			return nil, err
 		}
+		if err := r.each(ctx, func(ctx context.Context, i int) error { return b.Verify(ctx, r.clients[i], edges[i], r.plan) }); err != nil {
+			return nil, err
+		}
 		o, err := r.judge(results, load.Ledger{})
 		if err != nil {
 			return nil, err
@@ -55,16 +66,32 @@ func (b Hollin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 	})
 }
 
+// startExtras declares the index and fills the edges. It returns each member's edge, or nil.
+func (b Hollin) startExtras(ctx context.Context, r *rig) ([]*cluster.Edge, error) {
+	edges := make([]*cluster.Edge, b.Members)
+	for i := range b.Edges {
+		e, err := r.AddEdge(ctx, fmt.Sprintf("e%03d", i), []string{EdgePrefix(i)}, r.members[i:i+1], nil)
+		if err != nil {
+			return nil, err
+		} else if err := errors.Join(e.Start(ctx), e.WaitReady(ctx)); err != nil {
+			return nil, err
+		}
+		edges[i] = e
+	}
+	return edges, b.Declare(ctx, r.clients[0])
+}
+
 // hollinRate is the load at which Hollin's targets hold. Above it, only latency has one.
 const hollinRate = 25_000
 
 // SetHollinTargets marks the figures of a run across machines.
 func SetHollinTargets(s *report.Sheet, rate float64) {
 	if rate > hollinRate {
-		s.Get("everywhere_p99").Targets(500, 0)
+		s.Get("everywhere_p99").Targets(500, 300)
 		return
 	}
-	s.Get("everywhere_p99").Targets(412, 200)
+	s.Get("everywhere_p99").Targets(300, 200)
+	s.Get("everywhere_p99_worst_10s").Targets(1000, 500)
 	setReturnTargets(s)
 }
 

@@ -23,6 +23,13 @@ type Edge struct {
 	parents []string
 }
 
+// NewEdge returns the edge whose folder is dir, for a caller that has issued it itself, and will give it its Token.
+func NewEdge(dir string, api netip.AddrPort, parent *Member) *Edge {
+	e := &Edge{Member: NewMember(parent.binary, dir, api, netip.AddrPort{}), parents: []string{parent.URL}}
+	e.Prefer(0, 1)
+	return e
+}
+
 // AddEdge issues an edge, and does not start it. With no links, it calls its parents directly. It is safe for concurrent use.
 func (c *Cluster) AddEdge(ctx context.Context, name string, prefixes []string, parents []*Member, links *shaper.Links) (*Edge, error) {
 	c.mu.Lock()

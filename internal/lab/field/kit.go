@@ -18,6 +18,7 @@ import (
 	"strconv"
 	"strings"
 
+	"depotledger.example/depot/internal/lab/bench"
 	"depotledger.example/depot/internal/lab/records"
 )
 
@@ -30,11 +31,12 @@ const (
 	seedProgram   = "depot-seed"
 )
 
-// Each member has three ports, so that any number of members or machines can share an address.
+// Each member has four ports, so that any number of members or machines can share an address.
 const (
 	peerPort = iota
 	apiPort
 	pprofPort
+	edgePort
 	portsEach
 )
 
@@ -44,6 +46,7 @@ type Kit struct {
 	Each    int      // members on each machine
 	Port    int      // the first of those that the run uses
 	Catalog records.Catalog
+	bench.Extras
 
 	dir string
 }
@@ -59,7 +62,9 @@ type Programs struct {
 // Found makes the kit in a new folder.
 func (k Kit) Found(ctx context.Context, dir string, programs Programs) error {
 	if k.Each < 1 || k.Members() < 2 || k.Port < 1 || k.port(k.Members(), peerPort) > 1<<16 {
-		return errors.New("a run needs at least 2 members, and three ports for each")
+		return errors.New("a run needs at least 2 members, and four ports for each")
+	} else if err := k.Check(k.Members(), k.Catalog.Values); err != nil {
+		return err
 	}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
@@ -79,11 +84,19 @@ func (k Kit) Found(ctx context.Context, dir string, programs Programs) error {
 	if err != nil {
 		return err
 	}
-	out, err := exec.CommandContext(ctx, k.path(depotProgram), "cluster", "init", k.path(clusterFolder), "--members", k.path("members.txt")).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("found the cluster: %w: %s", err, out)
+	if _, err := k.depot(ctx, "cluster", "init", k.path(clusterFolder), "--members", k.path("members.txt")); err != nil {
+		return err
 	}
-	return nil
+	return k.issueEdges(ctx)
+}
+
+// depot runs the kit's depot program, and returns its output.
+func (k Kit) depot(ctx context.Context, args ...string) ([]byte, error) {
+	out, err := exec.CommandContext(ctx, k.path(depotProgram), args...).Output()
+	if failed, ok := errors.AsType[*exec.ExitError](err); ok {
+		return nil, fmt.Errorf("depot %s: %w: %s", strings.Join(args, " "), err, failed.Stderr)
+	}
+	return out, err
 }
 
 // Open reads the kit in a folder.

@@ -34,6 +34,7 @@ type site struct {
 	*cluster.Member
 	api  netip.AddrPort
 	core int
+	edge *cluster.Edge // or nil. It runs on any of the machine's cores
 }
 
 // Machine returns the part of the machine at index, which keeps its members' folders in data.
@@ -54,6 +55,10 @@ func (k Kit) Machine(index int, data string) (*Machine, error) {
 		s := &site{api: at("127.0.0.1", apiPort), core: cores[i%len(cores)]}
 		s.Member = cluster.NewMember(k.path(depotProgram), filepath.Join(data, nameOf(place)), s.api, at("0.0.0.0", peerPort))
 		s.Index, s.Pprof, s.Cores = place, at("127.0.0.1", pprofPort), []int{s.core}
+		if place < k.Edges {
+			s.edge = cluster.NewEdge(filepath.Join(data, edgeNameOf(place)), at("127.0.0.1", edgePort), s.Member)
+			s.edge.Index, s.edge.Env = place, []string{"GOMAXPROCS=1"}
+		}
 		m.sites = append(m.sites, s)
 	}
 	return m, nil
@@ -87,15 +92,18 @@ func (m *Machine) Fill(ctx context.Context, log io.Writer) error {
 
 func (s *site) storeDir() string { return filepath.Join(s.Dir, "data", replica.StoreDir) }
 
-// found gives a member the folder that it was founded with.
+// found gives a member, and its edge, the folders that they were founded with.
 func (m *Machine) found(s *site) error {
-	if err := os.RemoveAll(s.Dir); err != nil {
-		return err
+	for _, p := range s.processes() {
+		if err := os.RemoveAll(p.Dir); err != nil {
+			return err
+		} else if err := os.MkdirAll(p.Dir, 0o700); err != nil { // the copies of its keys are readable by all who can reach them
+			return err
+		} else if err := os.CopyFS(p.Dir, os.DirFS(m.path(clusterFolder, p.Name))); err != nil {
+			return err
+		}
 	}
-	if err := os.MkdirAll(s.Dir, 0o700); err != nil { // the copies of its keys are readable by all who can reach them
-		return err
-	}
-	return os.CopyFS(s.Dir, os.DirFS(m.path(clusterFolder, s.Name)))
+	return nil
 }
 
 // seed writes the records into the first member's folder.

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/lab/load"
 )
 
@@ -44,6 +45,7 @@ type runner struct {
 	*Machine
 	Run
 	out   string
+	token string // the admin's
 	start time.Time
 	clock *clockWatch
 }
@@ -54,7 +56,12 @@ func (m *Machine) Run(ctx context.Context, run Run, out string, log io.Writer) e
 	defer background.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	defer m.each(func(s *site) error { s.Kill(); return nil })
+	defer m.each(func(s *site) error {
+		for _, p := range s.processes() {
+			p.Kill()
+		}
+		return nil
+	})
 
 	r := &runner{Machine: m, Run: run, out: out, start: time.Unix(run.Start, 0), clock: &clockWatch{}}
 	if run.KillAt > 0 && run.KillAt+run.Down >= run.Warmup+run.Duration {
@@ -63,8 +70,9 @@ func (m *Machine) Run(ctx context.Context, run Run, out string, log io.Writer) e
 	if err := errors.Join(os.MkdirAll(out, 0o755), os.RemoveAll(filepath.Join(out, DoneFile))); err != nil {
 		return err
 	}
-	err := r.keepTime(ctx, &background)
-	if err == nil {
+	token, err := os.ReadFile(r.path(clusterFolder, "admin", "token"))
+	r.token = strings.TrimSpace(string(token))
+	if err = errors.Join(err, r.keepTime(ctx, &background)); err == nil {
 		err = m.each(func(s *site) error { return r.play(ctx, s) })
 	}
 	outcome := "every result is here\n"
@@ -91,7 +99,18 @@ func (r *runner) play(ctx context.Context, s *site) error {
 	if err := s.serve(ctx, "--accept-stale-data"); err != nil {
 		return err
 	}
-	placement := load.Placement{Machine: r.index}
+	member, err := client.New(s.URL, client.Options{Token: r.token})
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	if s.Index == 0 {
+		err = r.Declare(ctx, member)
+	}
+	if err := errors.Join(err, s.startEdge(ctx)); err != nil {
+		return err
+	}
+	placement := load.Placement{Machine: r.index, HasEdge: s.edge != nil, HasIndex: r.Extras.Index}
 	var beside sync.WaitGroup
 	var besideErr error
 	besideCtx, cancel := context.WithCancel(ctx)
@@ -103,10 +122,10 @@ func (r *runner) play(ctx context.Context, s *site) error {
 			besideErr = r.profile(besideCtx, s, out)
 		}
 	})
-	err := r.load(ctx, s, out)
+	err = r.load(ctx, s, out)
 	cancel()
 	beside.Wait()
-	return errors.Join(err, besideErr, r.finish(s, placement, out), os.WriteFile(filepath.Join(out, "serve.log"), []byte(s.LogTail()), 0o644))
+	return errors.Join(err, besideErr, r.finish(ctx, s, member, placement, out), os.WriteFile(filepath.Join(out, "serve.log"), []byte(s.LogTail()), 0o644))
 }
 
 // serve starts the member, with any flags that are for this start alone, and tells its load which process to look at.
@@ -123,10 +142,6 @@ func (s *site) serve(ctx context.Context, flags ...string) error {
 func (s *site) pidFile() string { return filepath.Join(s.Dir, "pid") }
 
 func (r *runner) load(ctx context.Context, s *site, out string) error {
-	token, err := os.ReadFile(r.path(clusterFolder, "admin", "token"))
-	if err != nil {
-		return err
-	}
 	args := []string{"load"}
 	for flag, value := range map[string]any{
 		"start": r.Start, "member": s.Index, "members": r.Members(), "api": s.api, "core": s.core, "pid-file": s.pidFile(), "out": s.Dir,
@@ -136,7 +151,7 @@ func (r *runner) load(ctx context.Context, s *site, out string) error {
 		args = append(args, fmt.Sprintf("--%s=%v", flag, value))
 	}
 	cmd := exec.CommandContext(ctx, r.path(labProgram), append(args, r.Load...)...)
-	cmd.Env = append(os.Environ(), "DEPOT_TOKEN="+strings.TrimSpace(string(token)))
+	cmd.Env = append(os.Environ(), "DEPOT_TOKEN="+r.token)
 	return runOn(s.Cores, cmd, filepath.Join(out, "load.log"))
 }
 
@@ -172,10 +187,13 @@ func (r *runner) profile(ctx context.Context, s *site, out string) error {
 }
 
 // finish adds to the load's result what only the machine knows, and puts it among the results.
-func (r *runner) finish(s *site, p load.Placement, out string) error {
+func (r *runner) finish(ctx context.Context, s *site, member *client.Client, p load.Placement, out string) error {
 	result, err := load.ReadFile(filepath.Join(s.Dir, load.FileName(s.Index)))
 	if err != nil {
 		return err
+	}
+	if err := r.Verify(ctx, member, s.edge, result.Plan); err != nil {
+		result.Wrong = append(result.Wrong, err.Error())
 	}
 	offsets := r.clock.offsets()
 	if len(offsets) == 0 {

@@ -46,6 +46,8 @@ type Placement struct {
 	// ClockOffset is the most that the machine's clock was from the first one's, and
 	// ClockDrift the most that it moved between two looks.
 	ClockOffset, ClockDrift time.Duration
+	// HasEdge and HasIndex say what the member carried beside its edits.
+	HasEdge, HasIndex bool
 }
 
 // Retime corrects the times that are compared between machines.

@@ -98,6 +98,12 @@ func (run *Run) Sheet(spreads Spreads) *Sheet {
 	s.Add("everywhere_p50", times.Millis(0.5), "ms")
 	s.Add("everywhere_p99", times.Millis(0.99), "ms")
 	s.Add("everywhere_max", times.Millis(1), "ms")
+	worst, p99 := spreads.WorstSpell(run.Measured())
+	s.Add("everywhere_p99_worst_10s", p99, fmt.Sprint("ms, from ", worst.From))
+	if run.Plan.Members > stragglers {
+		s.Add("all_but_six_p99", spreads.AllButSix(run.Measured()).Millis(0.99), "ms")
+		s.Add("all_but_six_p99_worst_10s", spreads.AllButSix(worst).Millis(0.99), "ms, in the same ten seconds")
+	}
 	run.addAbsences(s, spreads)
 	return s
 }
@@ -174,14 +180,14 @@ func (run *Run) addAbsences(s *Sheet, spreads Spreads) {
 func (run *Run) PrintTimeline(w io.Writer, spreads Spreads) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	defer table.Flush()
-	fmt.Fprintln(table, "from\taway\tsamples\tmisses\tp50 ms\tp99 ms\tmax ms\tmean cpu %\tmax cpu %\tMbit/s\t")
+	fmt.Fprintln(table, "from\taway\tsamples\tmisses\tp50 ms\tp99 ms\tmax ms\tp99 but six\tmean cpu %\tmax cpu %\tMbit/s\t")
 	step := max(2*time.Second, (run.Plan.End()/timelineRows + time.Second - 1).Truncate(time.Second))
 	members := len(slices.Collect(run.present))
 	for p := (Period{0, step}); p.From < run.Plan.End(); p = (Period{p.To, p.To + step}) {
 		times := spreads.Everywhere(p)
 		mean, most := run.costs(p)
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%.2f\t\n",
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%.2f\t\n",
 			p.From, members-len(run.Steady(p)), len(times), times.Misses(),
-			times.Millis(0.5), times.Millis(0.99), times.Millis(1), 100*mean.Cores, 100*most.Cores, mean.Sent*8/1e6)
+			times.Millis(0.5), times.Millis(0.99), times.Millis(1), spreads.AllButSix(p).Millis(0.99), 100*mean.Cores, 100*most.Cores, mean.Sent*8/1e6)
 	}
 }

@@ -14,6 +14,7 @@ const coreStep = time.Minute
 // addPlacements adds what the machines of a run across many knew, if they said.
 func (run *Run) addPlacements(s *Sheet) {
 	var folder int64
+	var edges, indexes int
 	var offset, drift time.Duration
 	idle, stolen, placed := 1.0, 0.0, false
 	for r := range run.present {
@@ -21,11 +22,18 @@ func (run *Run) addPlacements(s *Sheet) {
 			rates := RatesOf(r, run.Measured())
 			folder, offset, drift = max(folder, p.DataBytes), max(offset, p.ClockOffset), max(drift, p.ClockDrift)
 			idle, stolen, placed = min(idle, rates.CoreIdle), max(stolen, rates.CoreStolen), true
+			if p.HasEdge {
+				edges++
+			}
+			if p.HasIndex {
+				indexes++
+			}
 		}
 	}
 	if !placed {
 		return
 	}
+	s.Note("extras", "%d edges, and an index at %d members", edges, indexes)
 	s.Add("data_folder_max", float64(folder)/(1<<30), "GiB")
 	s.Add("core_idle_min", 100*idle, "% of a member's core")
 	s.Add("core_stolen_max", 100*stolen, "% of a member's core, by its host")

@@ -124,6 +124,33 @@ func TestEverywhereIsWhenTheLastReachableReplicaShowsTheEdit(t *testing.T) {
 	}
 }
 
+func TestSixLateReplicasDecideOnlyTheLastOnesTime(t *testing.T) {
+	var results []*load.Result
+	for i, at := range []time.Duration{10, 900, 40, 500, 600, 30, 700, 800, 400} {
+		results = append(results, &load.Result{
+			Plan: load.Plan{Members: 9, Duration: time.Minute}, Member: i, Sightings: []load.Sighting{{At: at * ms, Values: []records.ID{x}}},
+		})
+	}
+	results[0].Edits = []load.Edit{{ID: x}}
+	if got := mustRun(t, results, nil).Spreads()[0]; got.Everywhere != 900*ms || got.AllButSix != 40*ms {
+		t.Errorf("got %+v, want 900ms, and 40ms for all but six", got)
+	}
+}
+
+func TestTheWorstTenSecondsShowWhatTheWholeRunsP99Hides(t *testing.T) {
+	var spreads Spreads
+	for due := time.Duration(0); due < 100*time.Second; due += 50 * ms {
+		spreads = append(spreads, Spread{Due: due, Everywhere: 100 * ms})
+	}
+	for _, i := range []int{798, 799, 800} { // on both sides of 40 s
+		spreads[i].Everywhere = 2000 * ms
+	}
+	all := Period{0, 100 * time.Second}
+	if worst, p99 := spreads.WorstSpell(all); p99 != 2000 || !worst.Holds(40*time.Second) || spreads.Everywhere(all).Millis(0.99) != 100 {
+		t.Errorf("the worst is %v, with %g ms", worst, p99)
+	}
+}
+
 func TestADeleteIsShownWhenItsLastAncestorGoes(t *testing.T) {
 	ancestors := map[records.ID]bool{x: true}
 	late := []load.Sighting{{At: 300 * ms, Values: []records.ID{x}}, {At: 400 * ms}, {At: 900 * ms, Values: []records.ID{y}}}

@@ -12,6 +12,13 @@ import (
 // elsewhere, and be taken to have left in time.
 const escapeTime = 2 * load.ReadingInterval
 
+const (
+	// stragglers is how many of the last replicas AllButSix leaves out: a hundredth of Hollin's.
+	stragglers = 6
+	// spell is the length of the periods that WorstSpell compares.
+	spell = 10 * time.Second
+)
+
 // Spread is how one sampled edit reached the replicas.
 type Spread struct {
 	Writer int
@@ -20,6 +27,8 @@ type Spread struct {
 	// Everywhere is how long it took until the last reachable replica showed it.
 	// It is Never if the edit failed, or if one of them never showed it.
 	Everywhere time.Duration
+	// AllButSix is the same for the last replica but six, which one bad machine does not decide.
+	AllButSix time.Duration
 	// Apart is set when its own depot was out of reach before it could leave.
 	Apart bool
 }
@@ -32,6 +41,7 @@ func (run *Run) Spreads() Spreads {
 	l := run.lineage()
 	spreads := make(Spreads, len(l.edits))
 	escaped := slices.Repeat([]time.Duration{Never}, len(l.edits))
+	latest := make([][stragglers + 1]time.Duration, len(l.edits)) // each in rising order
 	for r := range run.present {
 		for i, at := range l.shown(r.Sightings) {
 			e := l.edits[i]
@@ -44,15 +54,19 @@ func (run *Run) Spreads() Spreads {
 			if at = min(at, stays); at != Never {
 				at -= e.Due
 			}
-			spreads[i].Everywhere = max(spreads[i].Everywhere, at)
+			if at > latest[i][0] {
+				latest[i][0] = at
+				slices.Sort(latest[i][:])
+			}
 		}
 	}
 	for i, e := range l.edits {
 		left := run.reachableUntil(e.ID.Writer(), e.Due)
 		spreads[i].Writer, spreads[i].Due, spreads[i].Failed = e.ID.Writer(), e.Due, e.Failed
 		spreads[i].Apart = left == e.Due || left-e.Due < escapeTime && (e.Failed || escaped[i]-left > escapeTime)
+		spreads[i].Everywhere, spreads[i].AllButSix = latest[i][stragglers], latest[i][0]
 		if e.Failed {
-			spreads[i].Everywhere = Never
+			spreads[i].Everywhere, spreads[i].AllButSix = Never, Never
 		}
 	}
 	return spreads
@@ -60,10 +74,31 @@ func (run *Run) Spreads() Spreads {
 
 // Everywhere returns the sorted times of the edits due in p at reachable depots.
 func (spreads Spreads) Everywhere(p Period) Times {
+	return spreads.times(p, func(s Spread) time.Duration { return s.Everywhere })
+}
+
+// AllButSix is Everywhere for the last replica but six.
+func (spreads Spreads) AllButSix(p Period) Times {
+	return spreads.times(p, func(s Spread) time.Duration { return s.AllButSix })
+}
+
+// WorstSpell returns the ten seconds of p whose edits have the highest p99, and that p99 in milliseconds.
+// It tries a start at every second, so that no bad moment is halved by a boundary.
+func (spreads Spreads) WorstSpell(p Period) (worst Period, p99 float64) {
+	for from := p.From; from == p.From || from+spell <= p.To; from += time.Second {
+		window := Period{from, min(from+spell, p.To)}
+		if millis := spreads.Everywhere(window).Millis(0.99); millis > p99 {
+			worst, p99 = window, millis
+		}
+	}
+	return worst, p99
+}
+
+func (spreads Spreads) times(p Period, of func(Spread) time.Duration) Times {
 	var times Times
 	for _, s := range spreads {
 		if !s.Apart && p.Holds(s.Due) {
-			times = append(times, s.Everywhere)
+			times = append(times, of(s))
 		}
 	}
 	slices.Sort(times)

@@ -1,0 +1,127 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strconv"
+	"time"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/lab/cluster"
+	"depotledger.example/depot/internal/lab/load"
+	"depotledger.example/depot/internal/lab/records"
+)
+
+// Extras are what the members of Hollin's run carry beside their edits, on one machine or on many.
+type Extras struct {
+	Edges int  `default:"0" help:"Give so many of the first members an edge each, with a 64th of the keys."`
+	Index bool `help:"Keep an index at every member. The values must be documents."`
+}
+
+// hollinIndex is on a field that the patches change.
+var hollinIndex = client.IndexSpec{Name: "by-odometer", Prefix: records.Prefix, Fields: []string{"/odometer"}}
+
+// Check returns an error if a cluster of that size and those values cannot carry the extras.
+func (x Extras) Check(members int, values records.Values) error {
+	if x.Edges < 0 || x.Edges > members {
+		return fmt.Errorf("%d members can have from 0 to %d edges", members, members)
+	} else if x.Index && values != records.Documents {
+		return errors.New("only documents are indexed\ntry: --values documents")
+	}
+	return nil
+}
+
+// EdgePrefix returns the keys that the edge of a member holds.
+func EdgePrefix(member int) string {
+	const slices = keySlices / 64
+	return slicePrefixes(member*slices, slices)[0]
+}
+
+// Declare declares the index, if there is one, at one member. It spreads from there.
+func (x Extras) Declare(ctx context.Context, member *client.Client) (err error) {
+	if x.Index {
+		_, err = member.CreateIndex(ctx, hollinIndex)
+	}
+	return err
+}
+
+// Verify compares a member's index, and its edge if that is not nil, with its records. The load must be over.
+func (x Extras) Verify(ctx context.Context, member *client.Client, edge *cluster.Edge, plan load.Plan) error {
+	if x.Index {
+		if err := verifyIndex(ctx, member, plan.Sample.Prefix()); err != nil {
+			return fmt.Errorf("check the index: %w", err)
+		}
+	}
+	if edge == nil {
+		return nil
+	}
+	at, err := edge.Client()
+	if err = errors.Join(err, edge.WaitReady(ctx)); err != nil {
+		return err
+	}
+	defer at.Close()
+	q := client.Query{Prefix: EdgePrefix(edge.Index), PageSize: 1000}
+	if plan.Values == records.Documents {
+		err = sameItems(member.ScanDocs(ctx, q), at.ScanDocs(ctx, q), func(a, b client.Document) bool {
+			return a.Key == b.Key && string(a.Doc) == string(b.Doc)
+		})
+	} else {
+		err = sameItems(member.Scan(ctx, q), at.Scan(ctx, q), func(a, b client.Item) bool {
+			return a.Key == b.Key && slices.EqualFunc(a.Siblings, b.Siblings, func(a, b client.Sibling) bool { return string(a.Value) == string(b.Value) })
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("compare %s with its parent: %w", edge.Name, err)
+	}
+	return nil
+}
+
+// sameItems returns an error unless two scans give equal items.
+func sameItems[T any](want, got iter.Seq2[T, error], equal func(a, b T) bool) error {
+	next, stop := iter.Pull2(got)
+	defer stop()
+	for wanted, wantErr := range want {
+		item, err, more := next()
+		if err = errors.Join(err, wantErr); err != nil {
+			return err
+		} else if !more || !equal(wanted, item) {
+			return fmt.Errorf("got %+v, want %+v", item, wanted)
+		}
+	}
+	if item, err, more := next(); more {
+		return errors.Join(err, fmt.Errorf("got %+v after the last", item))
+	}
+	return nil
+}
+
+// verifyIndex waits until the index is built, and compares its count of one range with a scan's.
+func verifyIndex(ctx context.Context, member *client.Client, prefix string) error {
+	const below = odometers / 16
+	for {
+		indexes, err := member.Indexes(ctx)
+		if err != nil || len(indexes) != 1 {
+			return errors.Join(err, fmt.Errorf("the indexes are %v", indexes))
+		} else if indexes[0].Ready() {
+			break
+		} else if err := load.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+	var scanned int64
+	for d, err := range member.ScanDocs(ctx, client.Query{Prefix: prefix, PageSize: 1000}) {
+		if err != nil {
+			return err
+		} else if slices.ContainsFunc(valuesOf(d, "odometer"), func(v json.RawMessage) bool { km, _ := strconv.Atoi(string(v)); return km < below }) {
+			scanned++
+		}
+	}
+	counted, err := member.Count(ctx, client.Search{Prefix: prefix, Index: hollinIndex.Name, Where: client.Where{"/odometer": client.Is{"$lt": below}}})
+	if err == nil && counted != scanned {
+		return fmt.Errorf("it counts %d documents, and a scan %d", counted, scanned)
+	}
+	return err
+}
