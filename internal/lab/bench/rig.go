@@ -136,7 +136,7 @@ func (r *rig) found(ctx context.Context) error {
 	flags = append(flags, fit...)
 	config := cluster.Config{Binary: binary, Dir: filepath.Join(dir, "cluster"), Members: r.plan.Members + r.absent, Flags: append(flags, r.Serve...)}
 	if !r.unshaped {
-		config.Links = &shaper.Links{RoundTrip: r.RoundTrip, BitsPerSecond: int64(r.Mbit * 1e6), Loss: r.Loss / 100}
+		config.Links = &shaper.Links{RoundTrip: r.RoundTrip, BitsPerSecond: int64(r.Mbit * 1e6), Loss: r.Loss / 100, Packets: r.Packets}
 	}
 	if r.Cluster, err = cluster.Found(ctx, config); err != nil {
 		return err

@@ -51,11 +51,7 @@ func Found(ctx context.Context, config Config) (*Cluster, error) {
 	if config.Members < 1 {
 		return nil, errors.New("a cluster needs at least one member")
 	}
-	block, err := ReserveBlock()
-	if err != nil {
-		return nil, err
-	}
-	c := &Cluster{config: config, block: block}
+	c := &Cluster{config: config}
 	if err := c.found(ctx); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("found a cluster of %d: %w", config.Members, err)
@@ -68,6 +64,9 @@ func (c *Cluster) found(ctx context.Context) (err error) {
 		if c.Network, err = shaper.New(*c.config.Links); err != nil {
 			return err
 		}
+	}
+	if c.block, err = ReserveBlock(); err != nil { // after the network, which may have brought loopback up
+		return err
 	}
 	var list strings.Builder
 	for range c.config.Members {
@@ -172,7 +171,9 @@ func (c *Cluster) Close() {
 	if c.Network != nil {
 		c.Network.Close()
 	}
-	c.block.release()
+	if c.block != nil {
+		c.block.release()
+	}
 }
 
 // KillAll kills members at the same moment, and waits until they are gone.

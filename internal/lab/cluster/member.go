@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/lab/process"
+	"depotledger.example/depot/internal/lab/shaper"
 )
 
 const (
@@ -66,7 +67,9 @@ func newMember(config Config, b *Block, index int) (*Member, error) {
 	m := NewMember(config.Binary, filepath.Join(config.Dir, name), at(apiPort), at(declaredPort))
 	m.Index, m.Address, m.Pprof = index, at(declaredPort), at(pprofPort)
 	m.Flags, m.Env = slices.Clone(config.Flags), slices.Clone(config.Env)
-	if config.Links != nil {
+	if config.Links != nil && config.Links.Packets {
+		m.Address = shaper.ThroughTunnel(m.PeerListen)
+	} else if config.Links != nil {
 		m.PeerListen = at(behindPort)
 	}
 	return m, nil

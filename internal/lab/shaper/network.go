@@ -3,6 +3,7 @@
 // A TCP proxy stands at each member's declared address, and knows the caller by
 // its source IP. Bytes are delayed, rationed and held back, but never changed or
 // reordered within a connection: loss shows as TCP shows it, as a stall.
+// With Links.Packets there is no proxy, and the shaper carries IP packets.
 package shaper
 
 import (
@@ -21,6 +22,9 @@ type Links struct {
 	RoundTrip     time.Duration
 	BitsPerSecond int64   // for each member, each way; 0 is unlimited
 	Loss          float64 // the share of packets lost, from 0 to 1
+	// Packets carries packets of 1,500 bytes, so that the kernel's TCP is measured too. It is off since it needs a network
+	// namespace, and more of the lab's time. Turn it on after a change to the transport. See journal/real-packets.md.
+	Packets bool
 }
 
 // State is the condition of the path from one member to another.
@@ -63,6 +67,16 @@ func New(links Links) (*Network, error) {
 	}
 	n := &Network{links: links, descriptors: limit, byIP: map[netip.Addr]*port{}, cuts: map[[2]int]State{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	if links.Packets {
+		tunnel, err := openTunnel()
+		if err != nil {
+			n.Close()
+			return nil, fmt.Errorf("start the link shaper: %w", err)
+		}
+		context.AfterFunc(n.ctx, func() { tunnel.Close() })
+		n.owned.Go(func() { n.route(tunnel) })
+		return n, nil
+	}
 	for range max(1, runtime.GOMAXPROCS(0)/5) {
 		s, err := newShard(n)
 		if err != nil {
@@ -76,20 +90,29 @@ func New(links Links) (*Network, error) {
 }
 
 // Attach adds a member that peers call at declared, that really listens at
-// actual, and whose own calls come from actual's IP.
+// actual, and whose own calls come from actual's IP. With Links.Packets, declared must be ThroughTunnel(actual).
 func (n *Network) Attach(declared, actual netip.AddrPort) error {
+	if n.links.Packets {
+		n.addPort(actual)
+		return nil
+	}
 	ln, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(declared))
 	if err != nil {
 		return fmt.Errorf("shape the links of %s: %w", declared, err)
 	}
 	context.AfterFunc(n.ctx, func() { ln.Close() })
+	p := n.addPort(actual)
+	n.owned.Go(func() { n.accept(ln, p) })
+	return nil
+}
+
+func (n *Network) addPort(actual netip.AddrPort) *port {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	p := &port{index: len(n.ports), actual: actual}
 	n.ports = append(n.ports, p)
 	n.byIP[actual.Addr()] = p
-	n.owned.Go(func() { n.accept(ln, p) })
-	return nil
+	return p
 }
 
 // Cut sets the state of every path from a member of from to a member of to.
@@ -145,7 +168,7 @@ func (n *Network) Heal() {
 }
 
 // Bytes returns how much a member has sent to its peers, and received from them.
-// It counts TLS framing, but not TCP and IP headers.
+// It counts TLS framing, and with Links.Packets TCP and IP headers too.
 func (n *Network) Bytes(member int) (sent, received int64) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()

@@ -40,7 +40,11 @@ func newBench(t testing.TB, members int, links Links) *bench {
 		}
 		t.Cleanup(func() { ln.Close() })
 		declared := netip.AddrPortFrom(netip.AddrFrom4(ip), 17401)
-		if err := n.Attach(declared, netip.AddrPortFrom(declared.Addr(), uint16(ln.Addr().(*net.TCPAddr).Port))); err != nil {
+		actual := netip.AddrPortFrom(declared.Addr(), uint16(ln.Addr().(*net.TCPAddr).Port))
+		if links.Packets {
+			declared = ThroughTunnel(actual)
+		}
+		if err := n.Attach(declared, actual); err != nil {
 			t.Fatal(err)
 		}
 		b.declared, b.listeners = append(b.declared, declared), append(b.listeners, ln)
@@ -50,7 +54,7 @@ func newBench(t testing.TB, members int, links Links) *bench {
 
 func (b *bench) call(t testing.TB, from, to int) net.Conn {
 	t.Helper()
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: b.declared[from].Addr().AsSlice()}}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: b.listeners[from].Addr().(*net.TCPAddr).IP}}
 	conn, err := dialer.Dial("tcp", b.declared[to].String())
 	if err != nil {
 		t.Fatal(err)
