@@ -54,6 +54,7 @@ func (c simulateCmd) sheet(r fleet.Result) *report.Sheet {
 	s.Add("everywhere_p90", ms(r.Everywhere.P90), "ms")
 	s.Add("everywhere_p99", ms(r.Everywhere.P99), "ms")
 	s.Add("everywhere_max", ms(r.Everywhere.Max), "ms")
+	s.Add("all_but_six_p99", ms(r.ButSix.P99), "ms")
 	s.Note("followed", "%d edits, of which %d were not everywhere at the end", r.Followed, r.Missed)
 	w := r.Straggler
 	s.Note("straggler", "last for %.0f%%; %.2f times as slow, %.0f%% stolen, %.0f%% live work, %.0f own edits/s, %.0f Mbit/s",
@@ -71,6 +72,7 @@ func (c simulateCmd) sheet(r fleet.Result) *report.Sheet {
 	s.Add("linger", ms(r.Linger), "ms")
 	s.Add("frames", r.Frames, "a second, sent by each member")
 	s.Add("received_twice", 100*r.Twice, "%")
+	s.Add("intake_max", float64(r.IntakeMax), "edits, at one member in one second")
 	s.Add("uplink", r.Mbit, "Mbit/s")
 	s.Add("uplink_max_over_mean", r.MbitMax/r.Mbit, "")
 	s.Add("live_cpu", 100*r.CPU, "% of a core")
@@ -80,6 +82,9 @@ func (c simulateCmd) sheet(r fleet.Result) *report.Sheet {
 		s.Add("level_again_max", r.Level.Max.Seconds(), "s")
 		s.Add("offline_edits_everywhere_max", r.Offline.Max.Seconds(), "s")
 		s.Add("still_behind", float64(r.Behind), "members")
+	}
+	if c.Split > 0 {
+		s.Add("rounds_to_agree", r.Agreed.Seconds(), "")
 	}
 	return s
 }

@@ -43,16 +43,36 @@ func (c *crews) begin() {
 
 func (c *crews) keepEditing(m *member, every time.Duration) {
 	due := c.f.now + c.f.exponential(every)
+	if c.f.Split > 0 && due >= c.f.healedAt() {
+		return
+	}
 	c.f.at(due, func() {
 		c.keepEditing(m, every)
 		m.do(func() { c.save(m, due) })
 	})
 }
 
-// save makes an edit, which may leave once it is on the disk (R5).
+// save makes an edit, which may leave once it is on the disk (R5). A member that is cut off
+// makes its backlog's edits with it, at no cost, so that a short run stands for a long cut.
 func (c *crews) save(m *member, due time.Duration) {
 	f, r := c.f, &m.replica
-	e, made := edit{made: f.now, followed: f.meter.follow(m, due)}, dot{int32(m.index), r.has[m.index] + 1}
+	if m.side > 0 && m.absence != nil {
+		for range f.Backlog / f.CutFor {
+			c.edit(m, nil)
+		}
+	}
+	made := c.edit(m, f.meter.follow(m, due))
+	m.machine.charge(f.SaveCost)
+	m.machine.sync(func() {
+		f.meter.saved(due)
+		r.synced = max(r.synced, made.counter)
+		m.writer.offer(made.origin)
+	})
+}
+
+func (c *crews) edit(m *member, followed *followed) dot {
+	f, r := c.f, &m.replica
+	e, made := edit{made: f.now, followed: followed}, dot{int32(m.index), r.has[m.index] + 1}
 	if f.rand.Float64() < hotShare {
 		versions := &c.hot[f.rand.IntN(hotRecords)]
 		for _, v := range slices.Backward(*versions) {
@@ -65,10 +85,5 @@ func (c *crews) save(m *member, due time.Duration) {
 	}
 	c.edits[m.index] = append(c.edits[m.index], e)
 	r.has[m.index], r.received[m.index] = made.counter, made.counter
-	m.machine.charge(f.SaveCost)
-	m.machine.sync(func() {
-		f.meter.saved(due)
-		r.synced = max(r.synced, made.counter)
-		m.writer.offer(made.origin)
-	})
+	return made
 }

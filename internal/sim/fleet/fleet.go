@@ -5,7 +5,6 @@
 package fleet
 
 import (
-	"container/heap"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -61,6 +60,7 @@ func runTraced(s Setting, tuning protocol.Tuning, trace tracer) (Result, error) 
 		f.ids = append(f.ids, idOf(i))
 		f.members = append(f.members, newMember(f, i, newMachine(f, slowness[i], s.Stolen*stolen[i])))
 	}
+	f.layLines()
 	for _, m := range f.members {
 		f.at(time.Duration(f.rand.Int64N(int64(tuning.Round))), m.start)
 	}
@@ -68,8 +68,8 @@ func runTraced(s Setting, tuning protocol.Tuning, trace tracer) (Result, error) 
 	f.at(f.timedFrom(), f.meter.begin)
 	f.at(f.timedUntil(), f.meter.end)
 	f.planFaults()
-	for end := f.timedUntil() + drain; f.agenda.events[0].at <= end; {
-		e := heap.Pop(&f.agenda).(*event)
+	for f.agenda.events[0].at <= f.timedUntil()+drain || f.meter.awaitsAgreement() {
+		e := f.agenda.next()
 		f.now = e.at
 		e.do()
 	}
@@ -78,6 +78,7 @@ func runTraced(s Setting, tuning protocol.Tuning, trace tracer) (Result, error) 
 
 func (f *fleet) timedFrom() time.Duration  { return settle + f.Warmup }
 func (f *fleet) timedUntil() time.Duration { return f.timedFrom() + f.Duration }
+func (f *fleet) healedAt() time.Duration   { return f.timedUntil() + f.Split }
 func (f *fleet) time() time.Time           { return epoch.Add(f.now) }
 
 // planFaults deals the faults out among the members, at most one to each.
@@ -91,9 +92,17 @@ func (f *fleet) planFaults() {
 		}
 		order = order[n:]
 	}
-	deal(f.Away, 0, f.timedUntil()+2*drain, (*member).cutOff, (*member).heal)
-	deal(f.Cut, f.timedFrom()+f.CutAt, f.CutFor, (*member).cutOff, (*member).heal)
+	deal(f.Away, 0, never, func(m *member) { m.cutOff(-1 - m.index) }, (*member).heal)
+	cut := 0
+	deal(f.Cut, f.timedFrom()+f.CutAt, f.CutFor, func(m *member) { m.cutOff(1 + cut/f.Together); cut++ }, (*member).heal)
 	deal(f.Kill, f.timedFrom()+f.KillAt, f.KillFor, (*member).kill, (*member).restart)
+	if f.Split > 0 {
+		for _, i := range order[:len(order)/2] {
+			f.at(f.timedUntil(), func() { f.members[i].side = f.Members })
+			f.at(f.healedAt(), func() { f.members[i].side = 0 })
+		}
+		f.at(f.healedAt(), f.meter.lookForAgreement)
+	}
 }
 
 // A member has one origin, and both are known here by its index.
@@ -121,36 +130,3 @@ func (f *fleet) logNormal(median, p99 time.Duration) time.Duration {
 }
 
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
-
-// at has something done at a time, after all else that is due then.
-func (f *fleet) at(at time.Duration, do func()) {
-	f.agenda.added++
-	heap.Push(&f.agenda, &event{at, f.agenda.added, do})
-}
-
-type event struct {
-	at    time.Duration
-	order uint64
-	do    func()
-}
-
-// An agenda is a heap of what is yet to happen.
-type agenda struct {
-	events []*event
-	added  uint64
-}
-
-func (a *agenda) Len() int      { return len(a.events) }
-func (a *agenda) Swap(i, j int) { a.events[i], a.events[j] = a.events[j], a.events[i] }
-func (a *agenda) Push(e any)    { a.events = append(a.events, e.(*event)) }
-
-func (a *agenda) Less(i, j int) bool {
-	x, y := a.events[i], a.events[j]
-	return x.at < y.at || x.at == y.at && x.order < y.order
-}
-
-func (a *agenda) Pop() any {
-	last := a.events[len(a.events)-1]
-	a.events = a.events[:len(a.events)-1]
-	return last
-}

@@ -23,7 +23,7 @@ type member struct {
 	ends    []*end // of its links, by the peer's index
 	links   []*end // the same, with no gaps
 	dialing []bool
-	cut     bool
+	side    int // of a cut: only members on the same side reach each other
 
 	faulty  bool     // some fault is planned for it
 	absence *absence // nil until then
@@ -66,13 +66,13 @@ func (m *member) restart() {
 	m.f.meter.returned(m)
 }
 
-func (m *member) cutOff() {
-	m.cut = true
+func (m *member) cutOff(side int) {
+	m.side = side
 	m.f.meter.left(m)
 }
 
 func (m *member) heal() {
-	m.cut = false
+	m.side = 0
 	m.f.meter.returned(m)
 }
 
@@ -110,7 +110,7 @@ func (m *member) step(e protocol.Event) {
 	for _, peer := range r.Dial {
 		m.dial(m.f.members[indexOf(peer)])
 	}
-	for _, peer := range r.Close {
+	for _, peer := range slices.Concat(r.Close, r.Abort) {
 		m.drop(m.ends[indexOf(peer)])
 	}
 	if len(r.RaiseWatermark) > 0 {
@@ -127,6 +127,7 @@ func (m *member) tick() {
 	}
 	m.step(protocol.Tick{
 		Silence: func(peer causal.MemberID) time.Duration { return m.ends[indexOf(peer)].silence() },
+		Traffic: func(peer causal.MemberID) protocol.Traffic { return m.ends[indexOf(peer)].traffic() },
 		Blocked: m.replica.blocked(),
 	})
 	m.writer.wake() // for heartbeats
@@ -161,16 +162,20 @@ func (m *member) dial(peer *member) {
 	}
 	m.dialing[peer.index] = true
 	ended := func() { m.dialing[peer.index] = false }
-	if m.cut || peer.cut || peer.core == nil {
+	if m.side != peer.side || peer.nic.behindNAT || peer.core == nil {
 		m.doAt(f.now+f.tuning.Round*19/10, ended)
 		return
 	}
 	here, there := connect(m, peer)
-	peer.doAt(f.now+f.RoundTrip*5/2, func() {
+	began := f.now
+	if f.now > settle {
+		began += f.exponential(f.FirstCall)
+	}
+	peer.doAt(began+here.roundTrip*5/2, func() {
 		peer.machine.charge(handshakeCost)
 		peer.open(there, false)
 	})
-	m.doAt(f.now+f.RoundTrip*3, func() {
+	m.doAt(began+here.roundTrip*3, func() {
 		ended()
 		m.machine.charge(handshakeCost)
 		m.open(here, true)
@@ -214,9 +219,9 @@ func (m *member) hear(e *end, p *packet) {
 	}
 	if len(p.spans) > 0 || p.id != 0 {
 		edits, duplicates := m.replica.receive(p.spans)
-		f.meter.received(edits, duplicates)
+		f.meter.received(m, edits, duplicates)
 		m.machine.charge((f.EditCost+f.ScanCost*time.Duration(len(m.links)))*time.Duration(edits-duplicates) + f.SendCost*time.Duration(duplicates))
-		m.step(protocol.Applied{Peer: peer, ID: p.id, Batches: edits, Edits: edits})
+		m.step(protocol.Applied{Peer: peer, ID: p.id, Batches: edits, Edits: edits, Bytes: edits * f.EditBytes})
 	}
 	if p.last {
 		m.step(protocol.StreamEnded{Peer: peer, ID: p.id, Refused: p.refused})

@@ -13,6 +13,8 @@ import (
 type Result struct {
 	// Everywhere runs from when an edit was due until the last current member showed it, and Save until it was on its own disk.
 	Everywhere, Save Times
+	// ButSix is Everywhere for the last member but six.
+	ButSix Times
 	// Followed counts the edits in Everywhere, and Missed those that some member had yet to show at the end.
 	Followed, Missed int
 
@@ -29,11 +31,15 @@ type Result struct {
 	Frames, Mbit, Twice, CPU float64
 	// MbitMax and CPUMax are the busiest one's.
 	MbitMax, CPUMax float64
+	// IntakeMax is the most edits that one of them received in a second, duplicates included.
+	IntakeMax int
 
 	// Level runs from a member's return until it is current, and Offline until every other has the edits that it made meanwhile.
 	Level, Offline Times
 	// Behind counts the members that had come back, and were not level at the end.
 	Behind int
+	// Agreed runs from the healing of a split until the members with no fault are identical, or for agreementMax.
+	Agreed time.Duration
 }
 
 // A Straggler describes a member, and the share of edits that it was the last to show.
@@ -53,7 +59,10 @@ func timesOf(all []time.Duration) Times {
 type followed struct {
 	origin, last *member
 	due, latest  time.Duration
-	shown        int // by members that no fault touches
+	// lastSeven are the latest times at which members showed it, as a ring, and sightings counts all such times.
+	lastSeven [7]time.Duration
+	sightings int
+	shown     int // by members that no fault touches
 }
 
 // An absence is the time for which a member is not current. Its times are never until they have come.
@@ -74,9 +83,16 @@ type meter struct {
 	saves             []time.Duration
 	edits, duplicates int
 	before            []usage
+	intakes           map[intake]int
 	// costs holds each sound member's figures, in case it proves to be the straggler.
 	costs  []Straggler
 	result Result
+}
+
+// An intake names the edits that one member received in one second.
+type intake struct {
+	member int
+	second time.Duration
 }
 
 type usage struct {
@@ -90,7 +106,7 @@ func usageOf(m *member) usage {
 }
 
 func (t *meter) begin() {
-	t.timing = true
+	t.timing, t.intakes = true, map[intake]int{}
 	for _, m := range t.f.members {
 		t.before = append(t.before, usageOf(m))
 	}
@@ -111,8 +127,9 @@ func (t *meter) saved(due time.Duration) {
 	}
 }
 
-func (t *meter) received(edits, duplicates int) {
-	if t.timing {
+func (t *meter) received(m *member, edits, duplicates int) {
+	if t.timing && !m.faulty {
+		t.intakes[intake{m.index, t.f.now.Truncate(time.Second)}] += edits
 		t.edits, t.duplicates = t.edits+edits, t.duplicates+duplicates
 	}
 }
@@ -120,8 +137,10 @@ func (t *meter) received(edits, duplicates int) {
 // watch notes when a member shows an edit that it has delivered, which is once that is on its disk (R5).
 func (t *meter) watch(m *member, e *followed) {
 	m.machine.sync(func() {
-		if !m.absence.touches(e.due, t.f.now) {
+		if !m.absence.touches(e.due, t.f.now) && m.nic.mbit == t.f.Mbit {
 			e.latest, e.last = t.f.now, m
+			e.lastSeven[e.sightings%len(e.lastSeven)] = t.f.now
+			e.sightings++
 		}
 		if !m.faulty {
 			e.shown++
@@ -159,6 +178,24 @@ func (t *meter) isLevel(m *member) bool {
 		}
 	}
 	return m.core.Phase() == protocol.Live
+}
+
+// agreementMax is how long a run waits for agreement after a split: three times the bound.
+const agreementMax = time.Minute
+
+func (t *meter) awaitsAgreement() bool { return t.f.Split > 0 && t.result.Agreed == 0 }
+
+func (t *meter) lookForAgreement() {
+	const every = 100 * time.Millisecond
+	f, sound := t.f, t.sound()
+	f.at(f.now+every, func() {
+		differs := func(m *member) bool { return !slices.Equal(m.replica.has, sound[0].replica.has) }
+		if waited := f.now - f.healedAt(); waited >= agreementMax || !slices.ContainsFunc(sound, differs) {
+			t.result.Agreed = waited
+		} else {
+			t.lookForAgreement()
+		}
+	})
 }
 
 // sound returns the members that no fault touches.
@@ -212,7 +249,7 @@ func (t *meter) distance(m, origin *member) (hops int) {
 
 func (t *meter) finish() Result {
 	r, sound := t.result, len(t.sound())
-	var everywhere, level, offline []time.Duration
+	var everywhere, butSix, level, offline []time.Duration
 	for _, e := range t.followed {
 		const leaving = time.Second // an edit made just before a fault may not have left
 		if e.origin.absence.touches(e.due, e.due+leaving) {
@@ -221,7 +258,7 @@ func (t *meter) finish() Result {
 		if e.shown < sound-1 || e.shown < sound && e.origin.faulty {
 			r.Missed, e.latest = r.Missed+1, t.f.now
 		}
-		everywhere = append(everywhere, e.latest-e.due)
+		everywhere, butSix = append(everywhere, e.latest-e.due), append(butSix, max(0, slices.Min(e.lastSeven[:])-e.due))
 		if e.last != nil {
 			t.costs[e.last.index].Share++
 		}
@@ -236,6 +273,10 @@ func (t *meter) finish() Result {
 			}
 		}
 	}
+	for _, edits := range t.intakes {
+		r.IntakeMax = max(r.IntakeMax, edits)
+	}
+	r.ButSix = timesOf(butSix)
 	r.Followed, r.Everywhere, r.Save, r.Level, r.Offline = len(everywhere), timesOf(everywhere), timesOf(t.saves), timesOf(level), timesOf(offline)
 	return r
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 
 // A nic is a member's share of the network: a queue each way, which all its links share.
 type nic struct {
+	mbit        float64
+	behindNAT   bool
+	east, north float64 // on a map one unit square
+
 	upFreeAt, downFreeAt time.Duration
 	sent, frames         int64
 
@@ -30,9 +35,31 @@ type nic struct {
 	repaired, liveBefore int64
 }
 
+// layLines gives each member its place and its line. They have a source of chance of their own, so that a seed's machines stay the same.
+func (f *fleet) layLines() {
+	chance := rand.New(rand.NewPCG(f.Seed, 1))
+	thin, hidden := chance.Perm(f.Members), chance.Perm(f.Members)
+	for i, m := range f.members {
+		if m.nic = (nic{mbit: f.Mbit, behindNAT: hidden[i] < f.NAT, east: chance.Float64(), north: chance.Float64()}); thin[i] < f.Thin {
+			m.nic.mbit, m.faulty = f.ThinMbit, true
+		}
+	}
+}
+
+func (f *fleet) roundTrip(a, b *nic) time.Duration {
+	const meanDistance, access = 0.5214, 0.1 // between two points of the map; the share of the mean that no distance adds to
+	if !f.Uneven {
+		return f.RoundTrip
+	}
+	return scale(f.RoundTrip, access+(1-access)*math.Hypot(a.east-b.east, a.north-b.north)/meanDistance)
+}
+
+// takes returns how long some bytes occupy the line.
+func (n *nic) takes(bytes int) time.Duration { return scale(time.Microsecond, float64(8*bytes)/n.mbit) }
+
 // review fits catch-up into what the last round's live traffic left, in place of TCP's sharing, which the model lacks.
 func (n *nic) review(f *fleet) {
-	most, live := f.RepairMbit*1e6/8, float64(n.sent-n.repaired-n.liveBefore)/f.tuning.Round.Seconds()
+	most, live := f.RepairMbit*n.mbit/f.Mbit*1e6/8, float64(n.sent-n.repaired-n.liveBefore)/f.tuning.Round.Seconds()
 	n.repairRate, n.liveBefore = max(most/2, min(most, 1.25*most-live)), n.sent-n.repaired
 }
 
@@ -43,6 +70,7 @@ type packet struct {
 	// id names a subscription in the catch-up lane, which last ends.
 	id            uint64
 	last, refused bool
+	bytes         int // on the wire, once it is sent
 }
 
 func (p *packet) edits() (n int) {
@@ -54,9 +82,11 @@ func (p *packet) edits() (n int) {
 
 // An end is one member's end of a TCP connection.
 type end struct {
-	m      *member
-	far    *end
-	closed bool
+	m         *member
+	far       *end
+	closed    bool
+	roundTrip time.Duration
+	carried   protocol.Traffic
 
 	lanes
 	sentAt time.Duration
@@ -72,6 +102,8 @@ type end struct {
 func connect(a, b *member) (here, there *end) {
 	here, there = &end{m: a, outageAt: a.f.nextOutage()}, &end{m: b, outageAt: a.f.nextOutage()}
 	here.far, there.far = there, here
+	here.roundTrip = a.f.roundTrip(&a.nic, &b.nic)
+	there.roundTrip = here.roundTrip
 	return here, there
 }
 
@@ -83,7 +115,7 @@ func (f *fleet) nextOutage() time.Duration {
 }
 
 func (e *end) isLink() bool  { return e.m.ends[e.far.m.index] == e }
-func (e *end) crosses() bool { return !e.severed && !e.m.cut && !e.far.m.cut }
+func (e *end) crosses() bool { return !e.severed && e.m.side == e.far.m.side }
 
 func (e *end) close() {
 	m, f := e.m, e.m.f
@@ -92,7 +124,7 @@ func (e *end) close() {
 		m.writer.forget(e)
 	}
 	if !e.closed && e.crosses() {
-		e.far.m.doAt(max(e.arrivesAt, f.now+f.RoundTrip/2), func() { e.far.m.drop(e.far) })
+		e.far.m.doAt(max(e.arrivesAt, f.now+e.roundTrip/2), func() { e.far.m.drop(e.far) })
 	}
 	e.closed, e.unread = true, nil
 }
@@ -103,6 +135,12 @@ func (e *end) silence() time.Duration {
 		return 0
 	}
 	return e.m.f.now - e.heardAt
+}
+
+func (e *end) traffic() protocol.Traffic {
+	t := e.carried
+	t.Waited += e.silence()
+	return t
 }
 
 // send writes a packet, and returns its bytes on the wire.
@@ -118,11 +156,11 @@ func (e *end) send(p *packet) int {
 	if e.sentAt, e.severed = f.now, !e.crosses(); e.severed {
 		return bytes
 	}
-	takes := scale(time.Microsecond, float64(8*bytes)/f.Mbit)
+	p.bytes, e.carried.Sent = bytes, e.carried.Sent+uint64(bytes)
 	m.nic.sent, m.nic.frames = m.nic.sent+int64(bytes), m.nic.frames+1
-	m.nic.upFreeAt = max(m.nic.upFreeAt, m.machine.freeAt) + takes
-	e.arrivesAt = max(e.arrivesAt, m.nic.upFreeAt+f.RoundTrip/2+e.stall(packets, idle))
-	f.at(e.arrivesAt, func() { e.far.arrive(p, takes) })
+	m.nic.upFreeAt = max(m.nic.upFreeAt, m.machine.freeAt) + m.nic.takes(bytes)
+	e.arrivesAt = max(e.arrivesAt, m.nic.upFreeAt+e.roundTrip/2+e.stall(packets, idle))
+	f.at(e.arrivesAt, func() { e.far.arrive(p) })
 	return bytes
 }
 
@@ -133,7 +171,7 @@ func (e *end) stall(packets int, idle time.Duration) (stall time.Duration) {
 	f := e.m.f
 	for ; packets > 0; packets-- {
 		for lost := time.Duration(1); f.rand.Float64()*100 < f.Loss; lost++ {
-			stall = max(stall, lost*(f.RoundTrip+min(max(idle, f.RoundTrip/4), timeoutMin)))
+			stall = max(stall, lost*(e.roundTrip+min(max(idle, e.roundTrip/4), timeoutMin)))
 		}
 	}
 	if e.outageAt <= f.now {
@@ -142,9 +180,10 @@ func (e *end) stall(packets int, idle time.Duration) (stall time.Duration) {
 	return stall
 }
 
-func (e *end) arrive(p *packet, takes time.Duration) {
-	f, nic := e.m.f, &e.m.nic
+func (e *end) arrive(p *packet) {
+	f, nic, takes := e.m.f, &e.m.nic, e.m.nic.takes(p.bytes)
 	queue := func() {
+		e.carried.Received, e.carried.Waited = e.carried.Received+uint64(p.bytes), e.carried.Waited+e.silence()
 		if e.unread, e.heardAt = append(e.unread, p), f.now; len(e.unread) == 1 {
 			e.read()
 		}

@@ -26,17 +26,25 @@ type Faults struct {
 	Away int `default:"12" help:"Members that are cut off throughout."`
 	// Cut and Kill each measure a catch-up too; what that gains was not measured. They are off since the plain run is the baseline.
 	// Turn one on after a change to repair or to the overlay. See journal/tuning-by-simulation.md.
-	Cut     int           `default:"0" help:"Members that are cut off for a while, and go on editing."`
-	CutAt   time.Duration `default:"1s" help:"When."`
-	CutFor  time.Duration `default:"20s" help:"For how long."`
-	Kill    int           `default:"0" help:"Members that are killed, and started again."`
-	KillAt  time.Duration `default:"1s" help:"When."`
-	KillFor time.Duration `default:"20s" help:"For how long."`
+	Cut      int           `default:"0" help:"Members that are cut off for a while, and go on editing."`
+	CutAt    time.Duration `default:"1s" help:"When."`
+	CutFor   time.Duration `default:"20s" help:"For how long."`
+	Together int           `default:"1" help:"How many of them are cut off together, and stay in touch."`
+	Backlog  time.Duration `default:"0s" help:"While cut off, they also make the edits of this much longer."`
+	Kill     int           `default:"0" help:"Members that are killed, and started again."`
+	KillAt   time.Duration `default:"1s" help:"When."`
+	KillFor  time.Duration `default:"20s" help:"For how long."`
+	Split    time.Duration `default:"0s" help:"After the timed load, split the cluster in halves for this long. The load stops as that heals."`
 }
 
 // Links describes the network.
 type Links struct {
 	RoundTrip   time.Duration `default:"60ms" help:"Round trip between members."`
+	Uneven      bool          `help:"Scatter the members over a map, so that round trips go by distance, with that mean."`
+	FirstCall   time.Duration `default:"0s" help:"The mean wait of a call's first packet, as where a tunnel must be set up."`
+	NAT         int           `default:"0" name:"nat" help:"Members that can only call out."`
+	Thin        int           `default:"0" help:"Members on a thin line. Their own edits are timed, and others' are not timed to them."`
+	ThinMbit    float64       `default:"25" help:"Its Mbit/s, each way."`
 	Mbit        float64       `default:"100" help:"Each member's Mbit/s, each way."`
 	RepairMbit  float64       `default:"75" help:"The most of that which goes to catch-up."`
 	Loss        float64       `default:"0.1" help:"Percent of packets lost."`
@@ -71,9 +79,11 @@ func (s Setting) check() error {
 	switch {
 	case s.Members < 2 || min(s.Away, s.Cut, s.Kill) < 0 || s.Away+s.Cut+s.Kill >= s.Members:
 		return errors.New("a run needs at least 2 members, and one that no fault touches")
-	case min(s.Rate, s.Sample, s.Mbit, s.RepairMbit) <= 0 || min(s.PacketBytes, s.EditBytes) <= 0:
+	case min(s.NAT, s.Thin) < 0 || max(s.NAT, s.Away+s.Cut+s.Kill+s.Thin) >= s.Members:
+		return errors.New("a run needs a member that can be called, and a sound one on a full line")
+	case min(s.Rate, s.Sample, s.Mbit, s.ThinMbit, s.RepairMbit) <= 0 || min(s.PacketBytes, s.EditBytes, s.Together) <= 0:
 		return errors.New("rates and sizes must be above zero")
-	case min(s.Duration, s.RoundTrip, s.CompactionSpell, s.Pause, s.Sync) <= 0 || min(s.Warmup, s.CutAt, s.CutFor, s.KillAt, s.KillFor, s.OutageEvery) < 0:
+	case min(s.Duration, s.RoundTrip, s.CompactionSpell, s.Pause, s.Sync) <= 0 || min(s.Warmup, s.CutAt, s.CutFor, s.KillAt, s.KillFor, s.Backlog, s.Split, s.FirstCall, s.OutageEvery) < 0:
 		return errors.New("times must be above zero")
 	case min(s.Skew, s.Slowest, s.StolenSkew) < 1 || s.PauseP99 < s.Pause || s.SyncP99 < s.Sync:
 		return errors.New("the worst of anything cannot be better than its median")
