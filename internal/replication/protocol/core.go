@@ -197,6 +197,7 @@ func (c *Core) tick(e Tick) {
 		c.judgeLink(l)
 	}
 	c.hedges.expire()
+	c.routes.SetTwice(c.affordsSecondRoutes())
 	c.repair.watch()
 	c.dialer.look()
 	c.judgeJoining()
@@ -205,6 +206,11 @@ func (c *Core) tick(e Tick) {
 func (c *Core) setMembers(ids Members) {
 	c.members = len(ids)
 	c.dialer.members, c.dialer.neighbours = ids, Neighbours(c.Self, ids, c.Rings(len(ids)))
+	if c.GridSide > 0 {
+		c.dialer.neighbours = gridNeighbours(c.Self, ids, c.GridSide)
+	} else if c.Plane > 0 {
+		c.dialer.neighbours = planeNeighbours(c.Self, ids)
+	}
 	c.Tracker.SetMembers(ids)
 	// A report that came before its author's admission was ignored, so ask again.
 	for _, id := range ids {

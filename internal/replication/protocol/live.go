@@ -23,6 +23,22 @@ func (c *Core) routeChanged(member causal.MemberID) {
 	}
 }
 
+// affordsSecondRoutes reports whether this member has the core and the line to take every edit twice.
+func (c *Core) affordsSecondRoutes() bool {
+	const margin = 15 // about what they cost, so that the answer does not flap
+	limit := float64(c.SecondBelow)
+	if !c.routes.twice {
+		limit -= margin
+	}
+	queueing := 0
+	for _, l := range c.links {
+		if c.now.Before(l.lateUntil) {
+			queueing++
+		}
+	}
+	return c.load.cores < limit && !c.outlet.thin() && queueing <= len(c.links)/2
+}
+
 // resubscribe tells those who push a member's edits how far this member has got.
 func (c *Core) resubscribe(member causal.MemberID) {
 	for _, l := range c.links {
@@ -45,7 +61,7 @@ func (c *Core) takeRoutes(l *link, m *Message) {
 			m.Distances = append(m.Distances, Distance{member, hops})
 		}
 		route, _ := c.routes.To(member)
-		wanted := route.Via == l.peer || c.hedges.active[member].via == l.peer
+		wanted := route.Via == l.peer || route.Second == l.peer || c.hedges.active[member].via == l.peer
 		if member == l.peer && !l.pastBacklog {
 			c.repair.reviewBacklog(l, wanted)
 		}

@@ -22,6 +22,8 @@ type Cost struct {
 type Route struct {
 	Via  causal.MemberID // the upstream neighbour
 	Hops int
+	// Second is the next best neighbour, while edits are taken twice.
+	Second causal.MemberID
 }
 
 // Routes picks an upstream for each member, by distance vectors: every
@@ -35,6 +37,7 @@ type Routes struct {
 	best   map[causal.MemberID]Route
 	// changed is told of each member whose route changes.
 	changed func(causal.MemberID)
+	twice   bool
 }
 
 // An upstream is a neighbour that offers routes.
@@ -133,6 +136,16 @@ func (r *Routes) Price(neighbour causal.MemberID, cost Cost) {
 	}
 }
 
+// SetTwice says whether each route is to have a Second.
+func (r *Routes) SetTwice(twice bool) {
+	if r.twice != twice {
+		r.twice = twice
+		for member, offers := range r.offers {
+			r.choose(member, offers)
+		}
+	}
+}
+
 // Drop forgets a link.
 func (r *Routes) Drop(neighbour causal.MemberID) {
 	if u := r.links[neighbour]; u != nil {
@@ -152,6 +165,11 @@ func (r *Routes) choose(member causal.MemberID, offers []offer) {
 		return
 	}
 	best := r.nearest(member, offers, nil)
+	if r.twice && best.Hops < Unreachable {
+		if next := r.nearest(member, offers, r.links[best.Via]); next.Hops <= best.Hops+1 {
+			best.Second = next.Via
+		}
+	}
 	old, had := r.best[member]
 	switch reachable := best.Hops < Unreachable; {
 	case reachable && best != old:

@@ -16,6 +16,12 @@ type Tuning struct {
 	// members' number of rings, and on RingsMin at least.
 	RingsMin     int
 	RingsPerRoot float64
+	// GridSide, unless it is zero, replaces the rings: a member's neighbours are its row and its column in a grid of that width.
+	// Plane, unless it is zero, replaces them with a projective plane. Both are on trial: see journal/two-hops.md.
+	GridSide, Plane int
+	// A member whose load is under SecondBelow, and whose line is not thin, takes all edits by a second route too.
+	// It hides a lost packet, for twice the bytes, and is off while it is on trial.
+	SecondBelow Load
 	// StrangersMax bounds the links to members that are not neighbours, which are
 	// called bridges, and BridgesMax those of them that this member makes itself.
 	// Neither holds for a member that there is no route to.
