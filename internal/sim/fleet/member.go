@@ -69,6 +69,20 @@ func (m *member) restart() {
 func (m *member) cutOff(side int) {
 	m.side = side
 	m.f.meter.left(m)
+	if side > 0 && m.f.Together > 1 {
+		m.doAt(m.f.now, m.joinGroup)
+	}
+}
+
+// joinGroup links a member at once to those that were cut off with it, as a search would early in a long cut.
+func (m *member) joinGroup() {
+	for _, peer := range m.f.members {
+		if peer.side != m.side {
+			m.drop(m.ends[peer.index])
+		} else if peer.index < m.index && m.ends[peer.index] == nil {
+			m.dial(peer)
+		}
+	}
 }
 
 func (m *member) heal() {

@@ -157,7 +157,7 @@ func (t *meter) returned(m *member) {
 	a.back = f.now
 	var look func()
 	look = func() {
-		if a.level == never && t.isLevel(m) {
+		if a.level == never && t.isLevel(m) && (f.Backlog == 0 || a.spread != never) { // after so long a cut it would be behind for longer
 			a.level = f.now
 		}
 		if a.spread == never && !slices.ContainsFunc(f.members, func(m *member) bool { return !m.faulty && !m.replica.covers(own) }) {
