@@ -1,7 +1,5 @@
 package causal
 
-import "depotledger.example/depot/internal/codec"
-
 // A Cut names some of a version's parts, so that an edit can remove those and leave the rest.
 // A document's patch has a part for each field. A plain value is one part.
 //
@@ -53,7 +51,3 @@ type VersionCut struct {
 	Dot Dot
 	Cut Cut
 }
-
-func (v VersionCut) append(b []byte) []byte { return codec.AppendBytes(v.Dot.Append(b), v.Cut) }
-
-func readVersionCut(r *codec.Reader) VersionCut { return VersionCut{ReadDot(r), Cut(r.Bytes())} }

@@ -3,6 +3,7 @@ package causal
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"depotledger.example/depot/internal/codec"
 )
@@ -51,6 +52,9 @@ func (h *Header) merge(other *Header) {
 		h.noteDropped(d)
 	}
 	h.Floor = max(h.Floor, other.Floor)
+	if other.listed() == 0 {
+		return
+	}
 	h.Bans = h.Bans.Union(other.Bans)
 	h.Sums, h.Offsets = h.Sums.Join(other.Sums), h.Offsets.Join(other.Offsets)
 }
@@ -58,8 +62,9 @@ func (h *Header) merge(other *Header) {
 func (d Dropped) compare(other Dropped) int { return cmp.Compare(d.Dot.Origin, other.Dot.Origin) }
 
 func (h *Header) noteDropped(d Dropped) {
-	if i, found := slices.BinarySearchFunc(h.Gone, d, Dropped.compare); !found {
-		h.Gone = slices.Insert(h.Gone, i, d)
+	i := sort.Search(len(h.Gone), func(i int) bool { return h.Gone[i].Dot.Origin >= d.Dot.Origin })
+	if i == len(h.Gone) || h.Gone[i].Dot.Origin != d.Dot.Origin {
+		h.Gone = insert(h.Gone, i, &d)
 	} else if h.Gone[i].Dot.Counter < d.Dot.Counter {
 		h.Gone[i] = d
 	}
@@ -71,7 +76,7 @@ func (h *Header) CapGone(entries int) {
 	if len(h.Gone) <= entries {
 		return
 	}
-	stamps := make([]int64, 0, 64)
+	stamps := make([]int64, 0, 24)
 	for _, d := range h.Gone {
 		stamps = append(stamps, d.Stamp)
 	}

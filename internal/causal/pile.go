@@ -8,10 +8,10 @@ type Pile struct {
 
 // Take moves those lists out of h.
 func (p *Pile) Take(h *Header) {
-	taken := Header{Bans: h.Bans, Sums: h.Sums, Offsets: h.Offsets}
-	if taken.Empty() {
+	if h.listed() == 0 {
 		return
 	}
+	taken := Header{Bans: h.Bans, Sums: h.Sums, Offsets: h.Offsets}
 	h.Bans, h.Sums, h.Offsets = nil, nil, nil
 	for last := len(p.headers) - 1; last >= 0 && p.headers[last].listed() <= 2*taken.listed(); last-- {
 		p.headers[last].merge(&taken)
@@ -20,16 +20,16 @@ func (p *Pile) Take(h *Header) {
 	p.headers = append(p.headers, taken)
 }
 
-// Into returns c with all that has been taken, and empties the pile.
-func (p *Pile) Into(c Change) Change {
+// Into gives c all that has been taken, and empties the pile.
+func (p *Pile) Into(c *Change) {
 	if len(p.headers) == 0 {
-		return c
+		return
 	}
 	for last := len(p.headers) - 1; last > 0; last-- {
 		p.headers[last-1].merge(&p.headers[last])
 	}
-	c, p.headers = c.Then(Change{Header: p.headers[0]}), nil
-	return c
+	c.Merge(&Change{Header: p.headers[0]})
+	p.headers = nil
 }
 
 func (h *Header) listed() int { return len(h.Bans) + len(h.Sums) + len(h.Offsets) }

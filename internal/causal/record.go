@@ -3,6 +3,7 @@ package causal
 import (
 	"iter"
 	"slices"
+	"sort"
 )
 
 // A Version is what one edit left in a record: a value or a patch, or a tombstone if no part of that is left.
@@ -73,6 +74,12 @@ func (c Change) Clone() Change {
 // Then returns the change that does c and then next. It is associative, so the store may
 // fold any run of changes at any time. It reuses c's memory, and leaves next as it is.
 func (c Change) Then(next Change) Change {
+	c.Merge(&next)
+	return c
+}
+
+// Merge is Then in place.
+func (c *Change) Merge(next *Change) {
 	i := 0 // both lists are in order, and in a storm both are long
 	for _, d := range next.Removes {
 		for i < len(c.Adds) && c.Adds[i].Dot.before(d) {
@@ -93,14 +100,13 @@ func (c Change) Then(next Change) Change {
 	for _, cut := range next.Cuts {
 		c.cut(cut)
 	}
-	for _, v := range next.Adds {
-		if i, found := findVersion(c.Adds, v.Dot); !found {
-			c.Adds = slices.Insert(c.Adds, i, v)
+	for n := range next.Adds {
+		if i, found := findVersion(c.Adds, next.Adds[n].Dot); !found {
+			c.Adds = insert(c.Adds, i, &next.Adds[n])
 		}
 	}
 	c.Header.merge(&next.Header)
 	c.ApplyBans(c.Bans)
-	return c
 }
 
 // ApplyBans empties the versions that are banned whole. Each leaves its tombstone, which
@@ -173,7 +179,8 @@ func (r *Record) SettleInPlace(stable func(Dot) bool) {
 }
 
 func findVersion(versions []Version, d Dot) (int, bool) {
-	return slices.BinarySearchFunc(versions, d, func(v Version, d Dot) int { return v.Dot.Compare(d) })
+	i := sort.Search(len(versions), func(i int) bool { return !versions[i].Dot.before(d) }) // which copies no version
+	return i, i < len(versions) && versions[i].Dot == d
 }
 
 func findCut(cuts []VersionCut, d Dot) (int, bool) {

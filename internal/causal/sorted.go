@@ -39,6 +39,15 @@ func filter[S ~[]T, T any](items S, keep func(T) bool) S {
 	return kept
 }
 
+// insert is slices.Insert for one item, and costs half as much at the end of a list.
+func insert[T any](items []T, i int, item *T) []T {
+	if items = append(items, *item); i < len(items)-1 {
+		copy(items[i+1:], items[i:])
+		items[i] = *item
+	}
+	return items
+}
+
 // rising reports whether each item is above the one before.
 func rising[S ~[]T, T any](items S, compare func(a, b T) int) bool {
 	for i := 1; i < len(items); i++ {

@@ -22,7 +22,10 @@ type Operator struct {
 	Flushed *causal.Frontier
 }
 
-var parsers = sync.Pool{New: func() any { return new(causal.Parser) }}
+// A folding is the memory of one Fold.
+type folding struct{ folded, next causal.Change }
+
+var foldings = sync.Pool{New: func() any { return new(folding) }}
 
 // Fold appends the merge of some encoded changes, which are oldest first, to b. whole says that they are all of their
 // record's. If one is malformed, it returns the merge of the others and the error.
@@ -31,24 +34,27 @@ func (m Operator) Fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread
 	if len(changes) == 1 && (whole && m.Flushed == nil && causal.OnlyAdds(changes[0]) || causal.OneValue(changes[0])) {
 		return append(b, changes[0]...), nil
 	}
-	parser := parsers.Get().(*causal.Parser)
-	defer parsers.Put(parser)
-	defer parser.Reset()
-	var folded causal.Change
+	f := foldings.Get().(*folding)
+	defer foldings.Put(f)
+	folded, next := &f.folded, &f.next
+	folded.Reset()
 	var lists causal.Pile
 	for i, encoded := range changes {
-		change, err := parser.Change(encoded)
-		if err != nil {
+		if err := next.Parse(encoded); err != nil {
 			unread = err
 			continue
 		}
-		lists.Take(&change.Header)
-		if folded = m.Then(folded, change, i == 0); whole {
-			// Concurrent edits remove the same dot, and only one of them finds it.
+		lists.Take(&next.Header)
+		if m.ForgetSettled(next); i == 0 {
+			folded, next = next, folded
+		} else {
+			folded.Merge(next)
+		}
+		if whole { // concurrent edits remove the same dot, and only one of them finds it
 			folded.Removes, folded.Cuts = folded.Removes[:0], folded.Cuts[:0]
 		}
 	}
-	if folded = lists.Into(folded); whole && m.Flushed != nil {
+	if lists.Into(folded); whole && m.Flushed != nil {
 		folded.Trim(m.Flushed, m.Stable)
 	}
 	if folded.CapGone(m.GoneMax); folded.Empty() {
@@ -57,16 +63,12 @@ func (m Operator) Fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread
 	return folded.Append(b), unread
 }
 
-// Then folds in the next change, without its Gone if it is settled. A record that is never
-// settled as a whole so remembers only what has gone since the watermark.
-func (m Operator) Then(folded, next causal.Change, first bool) causal.Change {
+// ForgetSettled drops the Gone of a change that is about to be folded in, if that change is settled.
+// A record that is never settled as a whole so remembers only what has gone since the watermark.
+func (m Operator) ForgetSettled(next *causal.Change) {
 	if (len(next.Gone) > 0 || next.Floor != 0) && next.Settled(m.Stable) {
 		next.ForgetGone()
 	}
-	if first {
-		return next
-	}
-	return folded.Then(next)
 }
 
 // FoldWide is Fold for a wide record. It returns a result that is small, and writes any other to out.

@@ -40,8 +40,10 @@ func (r result) then(reading lsm.Reading, m merge.Operator) (result, error) {
 	}
 	change, err := new(causal.Parser).Change(reading.Value)
 	if held := r.record.Change(); !held.Empty() {
-		held = m.Then(causal.Change{}, held.Clone(), true) // readers may still have the old one
-		change = m.Then(held, change, false)
+		held = held.Clone() // readers may still have the old one
+		m.ForgetSettled(&held)
+		m.ForgetSettled(&change)
+		change = held.Then(change)
 		change.CapGone(m.GoneMax)
 	}
 	r.record = change.Record()

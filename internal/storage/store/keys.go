@@ -30,7 +30,7 @@ const (
 )
 
 // format is the version of the layout above, and of the log that goes with the store.
-const format = 14
+const format = 15
 
 func wrongFormat(found uint64) error {
 	return fmt.Errorf("it has format %d, and this version reads only %d", found, format)

@@ -92,7 +92,8 @@ func (r *Reader) Next() bool {
 		}
 	}
 	if len(r.taken) > 0 && r.Dot() == (causal.Dot{}) {
-		r.header = lists.Into(r.change).Header.Clone()
+		lists.Into(&r.change)
+		r.header = r.change.Header.Clone()
 		return r.Next()
 	}
 	r.change.ApplyBans(r.header.Bans)
