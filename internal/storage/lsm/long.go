@@ -121,7 +121,7 @@ func (l *Long) Close() {
 // foldLong folds the merge's current key into e, whose long value it writes as it goes.
 func (o *output) foldLong(m *merge, e sstable.Entry) (_ sstable.Entry, err error) {
 	e.Value, err = o.longOperator(writerFunc(func(p []byte) error {
-		if err := o.create(); err != nil {
+		if err := o.create(e.Key); err != nil {
 			return err
 		}
 		e.Long = true

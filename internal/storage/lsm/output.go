@@ -53,16 +53,17 @@ func (o *output) newID() uint64 {
 	return o.ids[len(o.ids)-1]
 }
 
-// create begins a table, unless one is being written.
-func (o *output) create() (err error) {
-	if o.writer == nil {
-		o.writer, err = sstable.Create(o.tree.opts.FS, o.tree.opts.path(tableName(o.newID())), o.style)
+// create begins a table at a key, unless one is being written.
+func (o *output) create(key []byte) (err error) {
+	if opts := &o.tree.opts; o.writer == nil {
+		o.style.Words = opts.Worded.To != nil && opts.Worded.span().holds(key)
+		o.writer, err = sstable.Create(opts.FS, opts.path(tableName(o.newID())), o.style)
 	}
 	return err
 }
 
 func (o *output) add(e sstable.Entry) error {
-	if err := o.create(); err != nil {
+	if err := o.create(e.Key); err != nil {
 		return err
 	}
 	if err := o.writer.Add(e); err != nil {

@@ -51,7 +51,9 @@ type Options struct {
 	Fences [][]byte
 	// Replicated, whose ends must be fences, is the keys that the caller can get again from elsewhere.
 	// A hole among them leaves the tree, and its tables are set aside.
-	Replicated    Range
+	Replicated Range
+	// Worded is the keys whose tables have sstable.Style.Words. The zero Range is none.
+	Worded        Range
 	MergeOperator MergeOperator
 	// Long, if not nil, lets a value outgrow memory.
 	Long *LongForm

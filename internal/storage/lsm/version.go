@@ -142,6 +142,9 @@ func (v *version) partitionOf(key []byte) *partition {
 // find adds key's entries to s.
 func (v *version) find(key []byte, s *stack, cursor *sstable.Cursor, known *damage) error {
 	hash, tables := sstable.HashOf(key), v.partitionOf(key).tables
+	for i := 0; i < len(tables) && !s.whole; i++ {
+		tables[i].file.Prefetch(hash)
+	}
 	lastCut := lastCutAt(key, v.cuts)
 	for i := len(tables) - 1; i >= 0 && !s.whole; i-- {
 		if p := &tables[i]; p.file.MayHold(hash) && p.holds(key) && p.file.id > lastCut {

@@ -22,6 +22,7 @@ type Cursor struct {
 
 	window []byte // of the file
 	offset int64  // of the window
+	value  []byte // the current entry's, if that has been decoded
 }
 
 // Reset stands c before the start of t, and keeps its buffers.
@@ -49,23 +50,33 @@ func (c *Cursor) Seek(key []byte) bool {
 		c.valid = false
 		return false
 	}
-	c.valid = c.block.nextFrom(key) || c.nextBlock()
+	c.valid = (c.block.nextFrom(key) || c.nextBlock()) && c.decode()
 	return c.valid
 }
 
 // Next moves to the next entry, and reports whether there is one.
 func (c *Cursor) Next() bool {
-	c.valid = c.valid && (c.block.next() || c.nextBlock())
+	c.valid = c.valid && (c.block.next() || c.nextBlock()) && c.decode()
 	return c.valid
 }
 
 // Find returns key's entry in t, or nil. It is Reset and Seek, but never reads a second block.
 func (c *Cursor) Find(t *Table, key []byte) (*Entry, error) {
-	if c.Reset(t); t.index.seek(&c.index, key) && !c.atLost() && c.load() && c.block.nextFrom(key) && bytes.Equal(c.block.Key, key) {
+	if c.Reset(t); t.index.seek(&c.index, key) && !c.atLost() && c.load() && c.block.nextFrom(key) && bytes.Equal(c.block.Key, key) && c.decode() {
 		return c.Entry(), nil
 	}
 	c.sound()
 	return nil, c.Err()
+}
+
+// decode puts back the words of the entry at which the block stands.
+func (c *Cursor) decode() (ok bool) {
+	if !c.table.worded || len(c.block.Value) == 0 {
+		return true
+	}
+	c.value, ok = c.table.words.appendDecoded(c.value[:0], c.block.Value)
+	c.block.Value, c.block.bad = c.value, !ok
+	return c.sound()
 }
 
 func (c *Cursor) nextBlock() bool {

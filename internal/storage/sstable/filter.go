@@ -7,10 +7,23 @@ import (
 )
 
 // A Hash stands for a key in every table's filter, so a search works it out once.
-type Hash uint64
+type Hash struct {
+	place uint32
+	bits  [bucketBytes / 8]uint64 // that it sets in its bucket
+}
 
 // HashOf returns a key's Hash.
-func HashOf(key []byte) Hash { return Hash(xxhash.Sum64(key)) }
+func HashOf(key []byte) *Hash { return new(spread(xxhash.Sum64(key))) }
+
+// spread takes five bits for each word of a bucket.
+func spread(sum uint64) (h Hash) {
+	fives := sum * 0x9e3779b97f4a7c15 >> (64 - 5*bucketWords)
+	for i := range h.bits {
+		h.bits[i], fives = 1<<(fives&31)|1<<(32+fives>>5&31), fives>>10
+	}
+	h.place = uint32(sum >> 32)
+	return h
+}
 
 const (
 	// A key sets one bit in each word of one bucket, so asking costs one cache miss.
@@ -22,33 +35,31 @@ const (
 // A filter is a Bloom filter. An empty one may hold anything.
 type filter []byte
 
-func newFilter(hashes []Hash) filter {
-	f := make(filter, (len(hashes)+keysPerBucket-1)/keysPerBucket*bucketBytes)
-	for _, h := range hashes {
-		bucket, bits := f.place(h)
-		for word := range bucketWords {
-			at := bucket[4*word:]
-			binary.LittleEndian.PutUint32(at, binary.LittleEndian.Uint32(at)|1<<(bits>>(5*word)&31))
+func newFilter(sums []uint64) filter {
+	f := make(filter, (len(sums)+keysPerBucket-1)/keysPerBucket*bucketBytes)
+	for _, sum := range sums {
+		h := spread(sum)
+		bucket := f.bucket(&h)
+		for i := range h.bits {
+			binary.LittleEndian.PutUint64(bucket[8*i:], binary.LittleEndian.Uint64(bucket[8*i:])|h.bits[i])
 		}
 	}
 	return f
 }
 
-// place returns h's bucket, and five bits for each of its words.
-func (f filter) place(h Hash) (bucket *[bucketBytes]byte, bits uint64) {
-	const spread = 0x9e3779b97f4a7c15
-	i := uint64(h>>32) * uint64(len(f)/bucketBytes) >> 32
-	return (*[bucketBytes]byte)(f[i*bucketBytes:]), uint64(h) * spread >> (64 - 5*bucketWords)
+func (f filter) bucket(h *Hash) *[bucketBytes]byte {
+	i := uint64(h.place) * uint64(len(f)/bucketBytes) >> 32
+	return (*[bucketBytes]byte)(f[i*bucketBytes:])
 }
 
-func (f filter) mayHold(h Hash) bool {
+func (f filter) mayHold(h *Hash) bool {
 	if len(f) == 0 {
 		return true
 	}
-	bucket, bits := f.place(h)
-	all := uint32(1)
-	for word := range bucketWords { // no early exit: a branch would wait for the cache
-		all &= binary.LittleEndian.Uint32(bucket[4*word:]) >> (bits >> (5 * word) & 31)
+	var lacked uint64
+	bucket := f.bucket(h)
+	for i := range h.bits { // no early exit: a branch would wait for the cache
+		lacked |= h.bits[i] &^ binary.LittleEndian.Uint64(bucket[8*i:])
 	}
-	return all == 1
+	return lacked == 0
 }

@@ -28,7 +28,9 @@ type longWriter struct {
 func (l longWriter) Write(p []byte) (int, error) { return len(p), l.table.writeLong(l.key, p) }
 
 func (w *Writer) writeLong(key, p []byte) error {
-	if w.begin(key, true); w.err != nil {
+	if w.err != nil {
+		return w.err
+	} else if w.begin(key, true); w.err != nil {
 		return w.err
 	}
 	for w.long += int64(len(p)); len(p) > 0; {

@@ -12,6 +12,7 @@ import (
 	"sort"
 
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -20,6 +21,8 @@ import (
 type Table struct {
 	filter          filter
 	index           index
+	words           words
+	worded          bool // it has Style.Words
 	first           []byte
 	files           vfs.FS
 	file            vfs.File
@@ -72,6 +75,9 @@ func (t *Table) readSummary() error {
 	t.first, t.count = bytes.Clone(r.Bytes()), r.Uint()
 	index, indexed := parseIndex(r.Bytes(), t.dataBytes)
 	t.index, t.filter = index, bytes.Clone(r.Bytes())
+	if t.worded = r.More(); t.worded {
+		t.words = bytes.Clone(r.Bytes())
+	}
 	if !intact || !indexed || r.Done() != nil || len(t.filter)%bucketBytes != 0 {
 		return t.damagedAt(t.dataBytes)
 	}
@@ -119,7 +125,14 @@ func (t *Table) Bounds() (from, to []byte) { return t.first, t.index.end }
 func (t *Table) Filtered() bool { return len(t.filter) > 0 }
 
 // MayHold is false only if the table has no key with that hash.
-func (t *Table) MayHold(h Hash) bool { return t.filter.mayHold(h) }
+func (t *Table) MayHold(h *Hash) bool { return t.filter.mayHold(h) }
+
+// Prefetch begins to bring what MayHold needs into the processor's cache.
+func (t *Table) Prefetch(h *Hash) {
+	if t.Filtered() {
+		prefetch.Of(t.filter.bucket(h))
+	}
+}
 
 // BytesBefore returns about how much of the file holds keys below key.
 func (t *Table) BytesBefore(key []byte) int64 {

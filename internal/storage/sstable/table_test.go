@@ -180,7 +180,7 @@ func TestAnotherTablesBlockIsNoticed(t *testing.T) {
 
 // The checksums are right, so that the bytes reach the decoders.
 func FuzzBlocks(f *testing.F) {
-	f.Add(appendEntry(nil, nil, Entry{Key: []byte("k"), Value: []byte("v")}), []byte{})
+	f.Add(appendEntry(nil, nil, &Entry{Key: []byte("k"), Value: []byte("v")}), []byte{})
 	f.Fuzz(func(t *testing.T, block, moreIndex []byte) {
 		files := vfstest.NewMem()
 		w, err := Create(files, path, Style{BlockBytes: blockBytes})
@@ -194,10 +194,10 @@ func FuzzBlocks(f *testing.F) {
 }
 
 func FuzzSummary(f *testing.F) {
-	block := appendEntry(nil, nil, Entry{Key: []byte("k")})
-	index := appendEntry(nil, nil, Entry{Key: []byte("l"), Value: extent{0, int64(len(block) + checksumBytes)}.append(nil)})
+	block := appendEntry(nil, nil, &Entry{Key: []byte("k")})
+	index := appendEntry(nil, nil, &Entry{Key: []byte("l"), Value: extent{0, int64(len(block) + checksumBytes)}.append(nil)})
 	summary := codec.AppendBytes(codec.AppendUint(codec.AppendBytes(nil, "k"), 1), index)
-	f.Add(block, codec.AppendBytes(summary, newFilter([]Hash{1})))
+	f.Add(block, codec.AppendBytes(summary, newFilter([]uint64{1})))
 	f.Fuzz(func(t *testing.T, packed, summary []byte) {
 		b := binary.BigEndian.AppendUint32(slices.Clone(packed), Stamp(0).checksum(packed, 0))
 		dataBytes := len(b)

@@ -6,8 +6,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"math/rand/v2"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -25,6 +29,9 @@ type Style struct {
 	BlockBytes int
 	// Filtered is for a table that will be asked for many keys that it lacks.
 	Filtered bool
+	// Words is for values that begin with a count, in one byte, and so many words of eight bytes
+	// which other values have too. Each then takes a byte or two. Any other value is stored as well.
+	Words bool
 }
 
 // A Writer makes a table. It remembers its first error, and Close returns it.
@@ -34,16 +41,34 @@ type Writer struct {
 	stamp Stamp
 	err   error
 
-	plain          []byte // the block being filled
-	age            uint64 // its least
-	long           int64  // bytes in its long value
-	page           []byte // the part of that not yet sealed
-	unwritten      []byte
-	size           int64 // of the blocks made so far
-	first, last    []byte
-	index, indexed []byte // and its last key
-	blocks, count  int
-	hashes         []Hash
+	*buffers             // until it is closed
+	age           uint64 // the least in the block being filled
+	long          int64  // bytes in its long value
+	page          []byte // the part of that not yet sealed
+	size          int64  // of the blocks made so far
+	first, last   []byte
+	indexed       []byte // the index's last key
+	blocks, count int
+}
+
+// buffers pass from one Writer to the next, since a flush writes dozens of tables.
+type buffers struct {
+	plain     []byte // the block being filled
+	coded     []byte // the value in hand
+	unwritten []byte
+	index     []byte
+	sums      []uint64 // of the keys, for the filter
+	coder     wordCoder
+}
+
+var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
+
+func (w *Writer) releaseBuffers() {
+	if b := w.buffers; b != nil {
+		*b = buffers{b.plain[:0], b.coded, b.unwritten[:0], b.index[:0], b.sums[:0], wordCoder{words: b.coder.words[:0]}}
+		w.buffers, w.err = nil, cmp.Or(w.err, fs.ErrClosed)
+		spareBuffers.Put(b)
+	}
 }
 
 // Create starts a table at path.
@@ -52,16 +77,23 @@ func Create(files vfs.FS, path string, style Style) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{file: vfs.WriteBehind(f, syncBytes), style: style, stamp: 1 + rand.N[Stamp](math.MaxUint32)}, nil
+	stamp := 1 + rand.N[Stamp](math.MaxUint32)
+	return &Writer{file: vfs.WriteBehind(f, syncBytes), style: style, stamp: stamp, buffers: spareBuffers.Get().(*buffers)}, nil
 }
 
 // Add appends an entry. Keys must come in increasing order, and none is empty.
 func (w *Writer) Add(e Entry) error {
-	if e.Long {
+	if w.err != nil {
+		return w.err
+	} else if e.Long {
 		_ = w.writeLong(e.Key, e.Value) // the error is remembered
 		w.endPage()
 		e.Value = nil
 	} else {
+		if w.style.Words && len(e.Value) > 0 {
+			w.coded = w.coder.appendCoded(w.coded[:0], e.Value)
+			e.Value = w.coded
+		}
 		w.begin(e.Key, len(w.plain)+len(e.Value)/2 >= w.style.BlockBytes)
 	}
 	if w.err != nil {
@@ -77,10 +109,10 @@ func (w *Writer) Add(e Entry) error {
 	if len(w.plain) == 0 || e.Age < w.age {
 		w.age = e.Age
 	}
-	w.plain = appendEntry(w.plain, previous, e)
+	w.plain = appendEntry(w.plain, previous, &e)
 	w.last = append(w.last[:0], e.Key...)
 	if w.style.Filtered {
-		w.hashes = append(w.hashes, HashOf(e.Key))
+		w.sums = append(w.sums, xxhash.Sum64(e.Key))
 	}
 	return w.err
 }
@@ -107,7 +139,7 @@ func (w *Writer) endBlock(above []byte) {
 	if w.blocks%stride == 0 {
 		w.indexed = w.indexed[:0]
 	}
-	w.index = appendEntry(w.index, w.indexed, Entry{Key: above, Value: block})
+	w.index = appendEntry(w.index, w.indexed, &Entry{Key: above, Value: block})
 	w.plain, w.indexed, w.blocks = w.plain[:0], append(w.indexed[:0], above...), w.blocks+1
 	if len(w.unwritten) >= writeBytes {
 		w.write()
@@ -135,11 +167,18 @@ func (w *Writer) Size() int64 { return w.size }
 
 // Close finishes and syncs the table, but not its folder.
 func (w *Writer) Close() error {
+	if w.buffers == nil {
+		return w.err
+	}
+	defer w.releaseBuffers()
 	if w.count > 0 {
 		w.endBlock(append(w.last, 0))
 	}
 	summary := codec.AppendUint(codec.AppendBytes(w.unwritten, w.first), w.count)
-	summary = codec.AppendBytes(codec.AppendBytes(summary, w.index), newFilter(w.hashes))
+	summary = codec.AppendBytes(codec.AppendBytes(summary, w.index), newFilter(w.sums))
+	if w.style.Words {
+		summary = codec.AppendBytes(summary, w.coder.words)
+	}
 	length := w.seal(summary).length
 	w.unwritten = binary.BigEndian.AppendUint32(w.unwritten, uint32(w.stamp))
 	w.unwritten = append(binary.BigEndian.AppendUint32(w.unwritten, uint32(length)), magic...)
@@ -150,4 +189,7 @@ func (w *Writer) Close() error {
 }
 
 // Abandon releases the file without finishing it.
-func (w *Writer) Abandon() { _ = w.file.Close() }
+func (w *Writer) Abandon() {
+	w.releaseBuffers()
+	_ = w.file.Close()
+}

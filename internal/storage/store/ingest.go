@@ -21,7 +21,9 @@ type Table struct {
 
 // NewTable starts a table at path, which must be on the store's file system.
 func (s *Store) NewTable(path string) (*Table, error) {
-	writer, err := sstable.Create(s.opts.FS, path, lsm.BaseStyle)
+	style := lsm.BaseStyle
+	style.Words = true
+	writer, err := sstable.Create(s.opts.FS, path, style)
 	if err != nil {
 		return nil, err
 	}

@@ -106,7 +106,7 @@ func (s *Store) open() (err error) {
 		Long:          s.longForm(),
 		OperatorUnder: func(metadata []byte) lsm.MergeOperator { return s.operatorUnder(metadata).fold }, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, BeforeIngested: o.BeforeIngested, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
-		SeqNum: seqNum, Remember: remember, Replicated: Range{}.inTree(),
+		SeqNum: seqNum, Remember: remember, Replicated: Range{}.inTree(), Worded: Range{}.inTree(),
 		Check: func(metadata []byte) (err error) {
 			s.progress, err = parseProgress(metadata)
 			s.publishWatermark()
