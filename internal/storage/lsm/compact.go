@@ -323,6 +323,7 @@ func (c *compactor) replaces(f *file) bool {
 }
 
 func (c *compactor) writeMerged(m *merge, tables []virtualTable, alone bool, out *output) (err error) {
+	defer m.close()
 	for m.start(nil, nil, tables); m.next(nil); {
 		if m.hasLeft() || alone && c.tree.opts.Expired != nil && c.tree.opts.Expired(m.key) {
 			err = out.pace(m, nil)

@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
@@ -13,9 +12,6 @@ import (
 )
 
 const (
-	// sortedRunKeys is how many keys are sorted at once, while they are still in
-	// the processor's cache. It takes under a millisecond.
-	sortedRunKeys = 4096
 	// keyBytes is about what a key takes in a memtable beside its own bytes.
 	keyBytes                     = 48
 	chunkBytesMin, chunkBytesMax = 4 << 10, 256 << 10
@@ -148,34 +144,6 @@ func (m *memtable) prefetch(ids []keyID) {
 	}
 }
 
-// An order is a memtable's keys, in sorted runs. A run is replaced, and never changed.
-type order struct {
-	full     [][]keyID
-	partial  []keyID
-	unsorted []keyID
-}
-
-func (o *order) add(id keyID, keys *keyList) {
-	if o.unsorted = append(o.unsorted, id); len(o.partial)+len(o.unsorted) == sortedRunKeys {
-		o.sort(keys)
-		o.full, o.partial = append(o.full, o.partial), nil
-	}
-}
-
-// sort moves the unsorted keys into the partial sorted run.
-func (o *order) sort(keys *keyList) {
-	if len(o.unsorted) == 0 {
-		return
-	}
-	keys.sort(o.unsorted)
-	merged := make([]keyID, 0, len(o.partial)+len(o.unsorted))
-	for _, id := range o.unsorted {
-		below := keys.below(o.partial, keys.at(id))
-		merged, o.partial = append(append(merged, o.partial[:below]...), id), o.partial[below:]
-	}
-	o.partial, o.unsorted = append(merged, o.partial...), o.unsorted[:0]
-}
-
 // A keyList gives each key an ID. A copy of one can be read while it grows.
 type keyList struct {
 	arena  arena
@@ -190,36 +158,6 @@ func (k *keyList) add(key []byte) keyID {
 }
 
 func (k *keyList) at(id keyID) []byte { return k.arena.at(k.places[id]) }
-
-// sort puts some keys in order. It compares the eight bytes that follow what
-// they all share as a number, and looks at the keys again only if those are equal.
-func (k *keyList) sort(ids []keyID) {
-	shared := k.at(ids[0])
-	for _, id := range ids {
-		for key := k.at(id); !bytes.HasPrefix(key, shared); {
-			shared = shared[:len(shared)-1]
-		}
-	}
-	type ranked struct {
-		rank uint64
-		id   keyID
-	}
-	list := make([]ranked, len(ids))
-	for i, id := range ids {
-		var next [8]byte
-		copy(next[:], k.at(id)[len(shared):])
-		list[i] = ranked{binary.BigEndian.Uint64(next[:]), id}
-	}
-	slices.SortFunc(list, func(a, b ranked) int {
-		if a.rank != b.rank {
-			return cmp.Compare(a.rank, b.rank)
-		}
-		return bytes.Compare(k.at(a.id), k.at(b.id))
-	})
-	for i, r := range list {
-		ids[i] = r.id
-	}
-}
 
 // below counts the keys of a sorted run that are below key.
 func (k *keyList) below(sortedRun []keyID, key []byte) int {

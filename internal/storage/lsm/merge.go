@@ -63,12 +63,21 @@ type tableSource struct {
 	merge  *merge
 }
 
+// A short walk reads a block of each of many tables, and would spend more on new buffers than on that.
+var tableSources = sync.Pool{New: func() any { return new(tableSource) }}
+
 func (m *merge) newTableSource(table virtualTable, skipAge uint64) *tableSource {
-	id := table.file.id
-	s := &tableSource{table: table, cut: cutFrom(id, m.cuts), merge: m}
-	s.cursor = sstable.Cursor{SkipAge: skipAge, Lost: m.lost[id]}
+	id, s := table.file.id, tableSources.Get().(*tableSource)
+	s.table, s.cut, s.merge = table, cutFrom(id, m.cuts), m
+	s.cursor.SkipAge, s.cursor.Lost = skipAge, m.lost[id]
 	s.cursor.Reset(table.file.Table)
 	return s
+}
+
+func (p *tableSource) release() {
+	p.cursor.Reset(nil)
+	p.table, p.merge = virtualTable{}, nil
+	tableSources.Put(p)
 }
 
 // key moves on past what is cut or damaged, and returns the key at which p then stands.
@@ -141,10 +150,8 @@ func (m *memtable) view(mu *sync.RWMutex) *memView {
 	v := &memView{memtable: m, mu: mu, keys: m.keys, upTo: m.values.last}
 	for i := range m.orders {
 		o := &m.orders[i]
-		if o.sort(&m.keys); len(o.partial) > 0 {
-			v.sortedRuns = append(v.sortedRuns, o.partial)
-		}
-		v.sortedRuns = append(v.sortedRuns, o.full...)
+		o.sort(&m.keys)
+		v.sortedRuns = append(append(v.sortedRuns, o.short...), o.full...)
 	}
 	return v
 }
@@ -158,15 +165,20 @@ type memSource struct {
 	at    int
 }
 
+// readyKeysMax takes a quarter of a millisecond to put in order.
+const readyKeysMax = 4096
+
 // newMemSource returns nil if there is no key at or above from.
 func newMemSource(v *memView, from []byte) *memSource {
-	s := &memSource{memView: v}
-	for _, run := range v.sortedRuns {
+	s, runs := &memSource{memView: v}, make([]sortedRunSource, len(v.sortedRuns))
+	s.runs.heads = make([]head, 0, len(runs))
+	for i, run := range v.sortedRuns {
 		if bytes.Compare(v.keys.at(run[len(run)-1]), from) >= 0 {
-			s.runs.add(&sortedRunSource{of: s, rest: run}, v.keys.at(run[0]))
+			runs[i] = sortedRunSource{of: s, rest: run}
+			s.runs.add(&runs[i], v.keys.at(run[0]))
 		}
 	}
-	if s.runs.heapify(); len(s.runs.heads) == 0 {
+	if s.runs.build(); s.runs.top() == nil {
 		return nil
 	}
 	return s
@@ -176,8 +188,8 @@ func newMemSource(v *memView, from []byte) *memSource {
 func (s *memSource) key(ahead int) ([]byte, error) {
 	if s.at == len(s.ready) {
 		s.ready, s.at = s.ready[:0], 0
-		for s.runs.place(); len(s.ready) < ahead && len(s.runs.heads) > 0; s.runs.place() {
-			s.runs.moved(s.runs.heads[0].source.take(nil))
+		for h := s.runs.placedTop(); len(s.ready) < ahead && h != nil; h = s.runs.placedTop() {
+			s.runs.moved(h.source.take(nil))
 		}
 		if len(s.ready) == 0 {
 			return nil, nil
@@ -203,7 +215,7 @@ func (s *memSource) take(into *stack) ([]byte, error) {
 	s.mu.RUnlock()
 	into.seqNum = math.MaxUint64
 	s.at++
-	return s.key(min(2*len(s.ready), sortedRunKeys))
+	return s.key(min(2*len(s.ready), readyKeysMax))
 }
 
 // A sortedRunSource reads the keys of one sorted run, for a memSource.
@@ -244,11 +256,11 @@ type merge struct {
 	lenient bool
 	unread  []unreadBlock // beside those that were lost
 
-	heads []head // a heap: the least key first, and of equal keys the newest
-	key   []byte
-	stack stack
-	taken int // keys so far, counted once for each source
-	err   error
+	loserTree // of the sources, newest first
+	key       []byte
+	stack     stack
+	taken     int // keys so far, counted once for each source
+	err       error
 }
 
 // An unreadBlock is one that a merge has found damaged, in the virtual table that ends at some key.
@@ -268,25 +280,13 @@ func (m *merge) hasLeft() bool {
 	return len(m.holes) > 0 && m.holes.holding(m.key) != nil && m.tree.opts.replicated(m.key)
 }
 
-// A head is a source in a merge's heap. Until it is placed, its key is only a lower bound.
-type head struct {
-	key    []byte
-	age    int32
-	placed bool
-	source source
-}
-
-func (h *head) before(other *head) bool {
-	order := bytes.Compare(h.key, other.key)
-	return order < 0 || order == 0 && h.age < other.age
-}
-
 // start begins at from. Memtables and virtual tables are both oldest first.
 func (m *merge) start(from []byte, memtables []*memView, tables []virtualTable) {
-	m.heads = m.heads[:0]
+	m.close()
+	m.heads = slices.Grow(m.heads, len(memtables)+len(tables))
 	for _, v := range slices.Backward(memtables) {
 		if s := newMemSource(v, from); s != nil {
-			m.add(s, s.runs.heads[0].key)
+			m.add(s, s.runs.top().key)
 		}
 	}
 	for _, p := range slices.Backward(tables) {
@@ -298,74 +298,59 @@ func (m *merge) start(from []byte, memtables []*memView, tables []virtualTable) 
 			m.add(m.newTableSource(p, p.file.seqNum-*m.since), p.from)
 		}
 	}
-	m.heapify()
+	m.build()
 	m.seek(from)
 }
 
-func (m *merge) heapify() {
-	for i := len(m.heads)/2 - 1; i >= 0; i-- {
-		m.sink(i)
+// close ends the merge, and lets others use its buffers.
+func (m *merge) close() {
+	for i := range m.heads {
+		if s, ofTable := m.heads[i].source.(*tableSource); ofTable {
+			s.release()
+		}
 	}
+	clear(m.heads)
+	m.heads, m.losers = m.heads[:0], m.losers[:0]
 }
 
-// add needs a key that is no higher than the source's first.
-func (m *merge) add(s source, key []byte) {
-	m.heads = append(m.heads, head{key: key, age: int32(len(m.heads)), source: s})
-}
-
-// place makes sure that the top of the heap stands at its key. A source is not
+// placedTop is top, but makes sure that the winner stands at its key. A source is not
 // read until the merge gets as far as its lower bound.
-func (m *merge) place() {
-	for len(m.heads) > 0 && !m.heads[0].placed {
-		m.moved(m.heads[0].source.seek(m.heads[0].key))
+func (m *merge) placedTop() *head {
+	h := m.top()
+	for ; h != nil && !h.placed; h = m.top() {
+		m.moved(h.source.seek(h.key))
 	}
+	return h
 }
 
 // seek skips the keys below key.
 func (m *merge) seek(key []byte) {
-	for len(m.heads) > 0 && bytes.Compare(m.heads[0].key, key) < 0 {
-		m.moved(m.heads[0].source.seek(key))
+	for h := m.top(); h != nil && bytes.Compare(h.key, key) < 0; h = m.top() {
+		m.moved(h.source.seek(key))
 	}
 }
 
 // next gathers the entries of the next key, unless that is at or above to.
 func (m *merge) next(to []byte) bool {
-	if m.place(); len(m.heads) == 0 || !isBelow(m.heads[0].key, to) {
+	h := m.placedTop()
+	if h == nil || !isBelow(h.key, to) {
 		return false
 	}
-	m.key = append(m.key[:0], m.heads[0].key...)
+	m.key = append(m.key[:0], h.key...)
 	m.stack.reset()
-	for same := true; same; same = len(m.heads) > 0 && bytes.Equal(m.heads[0].key, m.key) {
-		m.moved(m.heads[0].source.take(&m.stack))
-		m.place()
+	for same := true; same; same = h != nil && bytes.Equal(h.key, m.key) {
+		m.moved(h.source.take(&m.stack))
+		h = m.placedTop()
 		m.taken++
 	}
 	return m.err == nil
 }
 
-// moved restores the heap after its top has moved to key. An error empties it.
+// moved is told where the top's source has moved to. An error ends the merge.
 func (m *merge) moved(key []byte, err error) {
-	switch last := len(m.heads) - 1; {
-	case err != nil:
-		m.heads, m.err = nil, err
-	case key == nil:
-		m.heads[0], m.heads[last] = m.heads[last], head{}
-		m.heads = m.heads[:last]
-	default:
-		m.heads[0].key, m.heads[0].placed = key, true
-	}
-	m.sink(0)
-}
-
-func (m *merge) sink(i int) {
-	for h := m.heads; 2*i+1 < len(h); {
-		child := 2*i + 1
-		if child+1 < len(h) && h[child+1].before(&h[child]) {
-			child++
-		}
-		if !h[child].before(&h[i]) {
-			return
-		}
-		h[i], h[child], i = h[child], h[i], child
+	if err != nil {
+		m.losers, m.err = nil, err
+	} else {
+		m.advance(key)
 	}
 }

@@ -227,6 +227,7 @@ func (w *Walk) Close() error {
 	if w.version != nil {
 		w.version.release()
 	}
+	w.merge.close()
 	w.version, w.valid = nil, false
 	return w.Err()
 }
