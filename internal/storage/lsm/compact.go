@@ -67,8 +67,9 @@ func (c *compactor) partitionBytesMax(v *version) int64 {
 
 func (c *compactor) smallSlack() int64 { return min(c.tree.opts.MemtableBytes*3/2, smallSlackBytes) }
 
-// excess returns the L0 bytes that v has beyond a share of its base.
+// excess returns the L0 bytes that v has beyond a share of its base, and beyond the extra that the tree is allowed.
 func (c *compactor) excess(v *version, percent int64) int64 {
+	percent += c.tree.opts.ExtraL0Percent
 	// A tree no larger than its memtable would otherwise be rewritten after every flush.
 	slack := c.smallSlack()
 	if !c.fellDue.Load() {
@@ -77,6 +78,11 @@ func (c *compactor) excess(v *version, percent int64) int64 {
 	slack = max(slack, c.tree.opts.MemtableBytes/8)
 	// After a split, a table takes its whole size until both halves have been compacted.
 	return min(v.fileBytes-v.baseBytes, 2*v.l0Bytes) - v.baseBytes*percent/100 - slack
+}
+
+// gathers returns the L0 bytes that p has when its turn comes. On average a partition has half of that.
+func (c *compactor) gathers(p *partition) int64 {
+	return p.baseBytes * (gatherPercent + 2*c.tree.opts.ExtraL0Percent) / 100
 }
 
 // A job is a compaction that is due.
@@ -105,7 +111,7 @@ func (c *compactor) pick(v *version) job {
 		switch {
 		case len(p.tables) > depthMax && len(p.tables) == v.depth:
 			return paced(p, p.newestTier(), urgentPace)
-		case v.depth <= depthMax && p.churns() && !p.isBulkOf(v):
+		case v.depth <= depthMax && c.churns(p) && !p.isBulkOf(v):
 			return paced(p, 0, urgentPace)
 		case c.worn(v, p) || c.mostlyExpired(p): // nothing may ever be written there again
 			return paced(p, 0, urgentPace)
@@ -113,7 +119,7 @@ func (c *compactor) pick(v *version) job {
 			fullest = p
 		}
 	}
-	gathers := fullest.baseBytes * gatherPercent / 100
+	gathers := c.gathers(fullest)
 	in.credit = min(in.credit, gathers/4+in.bytes) // saved up, it would come out as a burst
 	switch deepest, pace := v.paceForDepth(); {
 	case c.excess(v, l0Percent) > 0:
@@ -123,9 +129,9 @@ func (c *compactor) pick(v *version) job {
 		in.credit = min(in.credit, 0)
 		return job{partition: fullest, lasts: in.timeFor(fullest.l0Bytes * 2 / 3)}
 	case large && pace < 1:
-		in.credit = min(in.credit, 0) - min(deepest.baseBytes*gatherPercent/100, deepest.l0Bytes)
+		in.credit = min(in.credit, 0) - min(c.gathers(deepest), deepest.l0Bytes)
 		return paced(deepest, 0, max(pace, urgentPace))
-	case large && in.credit > 0 && c.excess(v, earlyPercent) > 0:
+	case large && in.credit > 0 && c.excess(v, earlyPercent-c.tree.opts.ExtraL0Percent) > 0:
 		in.credit -= gathers
 		return job{partition: fullest, lasts: in.timeFor(gathers * 9 / 10)}
 	}
@@ -158,8 +164,8 @@ func (v *version) paceForDepth() (deepest *partition, pace float64) {
 func (p *partition) worthRewriting() bool { return p.l0Bytes > 0 && p.l0Bytes >= p.baseBytes/8 }
 
 // churns reports whether p is rewritten faster than it grows, as a queue is.
-func (p *partition) churns() bool {
-	return p.l0Tables >= churnTables && p.l0Bytes > p.baseBytes*churnPercent/100
+func (c *compactor) churns(p *partition) bool {
+	return p.l0Tables >= churnTables && p.l0Bytes > p.baseBytes*(churnPercent+2*c.tree.opts.ExtraL0Percent)/100
 }
 
 // isBulkOf reports whether p is a small tree's records. A count of flushes must not

@@ -43,6 +43,8 @@ type Options struct {
 	MemtableBytes int64
 	// Phase, from 0 to 1, brings a small tree's first compaction forward, and so all later ones.
 	Phase float64
+	// ExtraL0Percent of the base may lie in L0, beyond the usual. That disk buys rarer compactions, and reads visit more tables.
+	ExtraL0Percent int64
 	// MustExist makes a missing tree an error that wraps disk.ErrDamaged.
 	MustExist bool
 	ReadOnly  bool

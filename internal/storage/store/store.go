@@ -75,9 +75,13 @@ type Store struct {
 	flushAt  int64 // the size at which this memtable is full
 }
 
-// A start after a crash replays up to two memtables, so past memtableBytesFair they take
-// half as much of the memory. See journal/quick-restart.md.
-const memtableBytesMin, memtableBytesFair, memtableBytesMax = 256 << 10, 64 << 20, 256 << 20
+const (
+	// A memtable takes a quarter of the memory, within these bounds. A start after a crash replays up to one and a half.
+	memtableBytesMin, memtableBytesMax = 256 << 10, 256 << 20
+	// extraL0Percent makes the store about twice the size of its records, each of which is then
+	// rewritten once for every two edits. See journal/cheaper-store.md.
+	extraL0Percent = 35
+)
 
 // Open opens or makes the store in opts.Dir.
 func Open(opts Options) (*Store, error) {
@@ -86,7 +90,7 @@ func Open(opts Options) (*Store, error) {
 	s.Idempotency.s = s
 	s.HashHistory = HashHistory{s: s, cached: map[causal.Dot]*hashRun{}}
 	s.lastFlush <- 0
-	s.memtableBytes = min(max(min(opts.Memory/4, memtableBytesFair), opts.Memory/8, memtableBytesMin), memtableBytesMax)
+	s.memtableBytes = min(max(opts.Memory/4, memtableBytesMin), memtableBytesMax)
 	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
@@ -106,7 +110,7 @@ func (s *Store) open() (err error) {
 		Long:          s.longForm(),
 		OperatorUnder: func(metadata []byte) lsm.MergeOperator { return s.operatorUnder(metadata).fold }, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, BeforeIngested: o.BeforeIngested, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,
-		SeqNum: seqNum, Remember: remember, Replicated: Range{}.inTree(), Worded: Range{}.inTree(),
+		ExtraL0Percent: extraL0Percent, SeqNum: seqNum, Remember: remember, Replicated: Range{}.inTree(), Worded: Range{}.inTree(),
 		Check: func(metadata []byte) (err error) {
 			s.progress, err = parseProgress(metadata)
 			s.publishWatermark()
