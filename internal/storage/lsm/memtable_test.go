@@ -3,6 +3,7 @@ package lsm
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -28,6 +29,32 @@ func TestKeysSortAsTheirBytesDo(t *testing.T) {
 			t.Fatalf("got %v, want %v", ids, want)
 		}
 	})
+}
+
+// The keys are made of zeros and a few other bytes, so they tie in every rank, and many are longer than a merge ranks.
+func TestAMemtableGivesItsKeysInOrderHoweverOftenItIsWalked(t *testing.T) {
+	for _, walkOneIn := range []int{500, 20 * sortedRunKeys} {
+		m, random, distinct := newMemtable(&Options{}, 0), rand.New(rand.NewPCG(1, 2)), map[string]bool{}
+		for len(distinct) < sortedRunKeys*5/2 {
+			key := make([]byte, 1+random.IntN(2*rankedBytes))
+			for range random.IntN(4) {
+				key[random.IntN(len(key))] = []byte{1, 0xff}[random.IntN(2)]
+			}
+			m.addAll([]sstable.Entry{{Key: key, Value: key}})
+			if distinct[string(key)] = true; random.IntN(walkOneIn) == 0 {
+				m.view(nil)
+			}
+		}
+		var walk merge
+		var got []string
+		view := m.view(new(sync.RWMutex))
+		for walk.start(nil, []*memView{view}, nil); walk.next(nil); {
+			got = append(got, string(walk.key))
+		}
+		if !slices.Equal(got, slices.Sorted(maps.Keys(distinct))) || len(view.sortedRuns) > 8 {
+			t.Errorf("%d keys came back as %d, from %d runs; sorted: %t", len(distinct), len(got), len(view.sortedRuns), slices.IsSorted(got))
+		}
+	}
 }
 
 // One iteration is a memtable of the usual size.

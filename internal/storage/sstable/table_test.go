@@ -61,7 +61,7 @@ func TestATableGivesBackWhatWasWritten(t *testing.T) {
 		}
 		slices.SortFunc(entries, func(a, b Entry) int { return bytes.Compare(a.Key, b.Key) })
 		entries = slices.CompactFunc(entries, func(a, b Entry) bool { return bytes.Equal(a.Key, b.Key) })
-		style := Style{BlockBytes: blockBytes, Filtered: rapid.Bool().Draw(t, "filtered")}
+		style := Style{BlockBytes: blockBytes, Filtered: rapid.Bool().Draw(t, "filtered"), Words: rapid.Bool().Draw(t, "words")}
 		table, err := Open(write(t, style, entries), path)
 		must(t, err)
 		defer table.Close()
@@ -86,6 +86,66 @@ func TestATableGivesBackWhatWasWritten(t *testing.T) {
 			t.Fatalf("the cursor went wrong at entry %d of %d", at, len(entries))
 		}
 	})
+}
+
+// sizeOnceRead returns the size of a table of some entries, which it must give back.
+func sizeOnceRead(t rapid.TB, style Style, entries []Entry) int {
+	table, err := Open(write(t, style, entries), path)
+	must(t, err)
+	var c Cursor
+	c.Reset(table)
+	ok := c.Seek(nil)
+	for i, want := range entries {
+		if !ok || !same(c.Entry(), want) {
+			t.Fatalf("entry %d is %v, want %v: %v", i, c.Entry(), want, c.Err())
+		}
+		ok = c.Next()
+	}
+	return int(table.Size())
+}
+
+func TestRepeatedWordsTakeTwoBytesAndTheRestAreStillStored(t *testing.T) {
+	const n, wordsEach = 20_000, 3
+	for distinct, savedMin := range map[int]int{600: 5, 2 * wordsMax: 2, n * wordsEach: -2} {
+		entries := numbered(n, 0)
+		for i := range entries {
+			value := []byte{wordsEach}
+			for word := range wordsEach {
+				value = codec.AppendFixed(value, uint64((i*wordsEach+word)%distinct))
+			}
+			entries[i].Value = append(value, "rest"...)
+		}
+		plain, coded := sizeOnceRead(t, Style{BlockBytes: blockBytes}, entries), sizeOnceRead(t, Style{BlockBytes: blockBytes, Words: true}, entries)
+		if plain-coded < savedMin*n*wordsEach {
+			t.Errorf("with %d distinct words, %d bytes became %d", distinct, plain, coded)
+		}
+	}
+}
+
+func TestKeysThatDifferInAnyTwoPlacesComeBack(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		key := make([]byte, rapid.IntRange(1, 40).Draw(t, "length"))
+		var entries []Entry
+		for range 50 {
+			key = slices.Clone(key)
+			first := rapid.IntRange(0, len(key)-1).Draw(t, "first")
+			key[first]++
+			key[rapid.IntRange(first, len(key)-1).Draw(t, "second")]++
+			entries = append(entries, Entry{Key: key, Value: make([]byte, rapid.IntRange(0, 130).Draw(t, "size"))})
+		}
+		sizeOnceRead(t, Style{BlockBytes: 256}, entries)
+	})
+}
+
+func TestTheMiddleThatKeysShareIsNotStored(t *testing.T) {
+	const n = 1000
+	var entries []Entry
+	for i := range n {
+		entries = append(entries, Entry{Key: fmt.Appendf(nil, "wagon/%04d/part/%04d", i, i*7%40)})
+	}
+	if size := sizeOnceRead(t, Style{BlockBytes: blockBytes}, entries); size > 8*n {
+		t.Errorf("%d keys took %d bytes", n, size)
+	}
 }
 
 func TestACursorSkipsOnlyBlocksWhoseEntriesAreAllOld(t *testing.T) {
@@ -183,8 +243,8 @@ func FuzzBlocks(f *testing.F) {
 	f.Add(appendEntry(nil, nil, &Entry{Key: []byte("k"), Value: []byte("v")}), []byte{})
 	f.Fuzz(func(t *testing.T, block, moreIndex []byte) {
 		files := vfstest.NewMem()
-		w, err := Create(files, path, Style{BlockBytes: blockBytes})
-		must(t, errors.Join(err, w.Add(Entry{Key: []byte("k")})))
+		w, err := Create(files, path, Style{BlockBytes: blockBytes, Words: len(block)%2 == 0})
+		must(t, errors.Join(err, w.Add(Entry{Key: []byte("k"), Value: []byte("\x01one word")})))
 		w.plain, w.index = slices.Clone(block), slices.Clone(moreIndex)
 		must(t, w.Close())
 		if err := readThrough(files); err != nil && !errors.Is(err, disk.ErrDamaged) {

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"depotledger.example/depot/internal/budget/heaplimit"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -30,7 +31,10 @@ var (
 func TestSteadyEditsWriteFewBytes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several seconds")
-	} else if *steadyRate > 0 {
+	} else if memory := *steadyMemory * int64(*steadyRecords); memory > 32<<20 {
+		defer heaplimit.Start(4 * memory)() // as a member does, with room for the model
+	}
+	if *steadyRate > 0 {
 		measureSteadyEdits(t, *steadyRate)
 	} else {
 		synctest.Test(t, func(t *testing.T) { measureSteadyEdits(t, fleetRate) })
