@@ -13,7 +13,7 @@ import (
 //	version  counter, time, flags and length of the author, [cut], value
 //
 // Origins and authors repeat from one record to the next, so they stand apart as words of eight bytes, which a
-// table replaces by short codes (sstable.Style.Words). The parts take the words in turn, and Gone takes all that are left.
+// table replaces by short codes (sstable.Vocabulary). The parts take the words in turn, and Gone takes all that are left.
 
 const wordBytes = 8
 

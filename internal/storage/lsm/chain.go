@@ -17,6 +17,8 @@ type chain struct {
 	loose  uint32 // bytes in the short changes that a reader comes to first
 }
 
+const chainBytes = placeBytes + 4
+
 const (
 	kindWhole = 1 << iota
 	kindLong
@@ -113,7 +115,7 @@ const everywhere place = math.MaxUint64
 // gather adds to s those of a key's entries that were added later than after, and no later
 // than upTo. If s is then summarized, it may also have some that were not later than after.
 func (m *memtable) gather(id keyID, after, upTo place, s *stack) {
-	for at := m.chains[id].newest; at > after && !s.whole; {
+	for at := m.keys.chain(id).newest; at > after && !s.whole; {
 		l := m.linkAt(at)
 		if at <= upTo {
 			s.pushLink(l)

@@ -55,7 +55,8 @@ type compactor struct {
 	// So such a block is lost either before that, which drops the compaction, or once its table is gone.
 	// It is taken after the tree's installing.
 	replacing signal.Mutex
-	replaced  []virtualTable // by that install; it needs the tree's mu
+	replaced  []virtualTable     // by that install; it needs the tree's mu
+	words     sstable.Vocabulary // it needs compacting
 	intake    intake
 	queued    atomic.Int32 // calls to Compact
 	fellDue   atomic.Bool  // for its L0 bytes, since the tree was opened
@@ -252,7 +253,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 // compact needs c.compacting.
 func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
-	out := &output{tree: c.tree, ctx: ctx, style: l0Style, rest: c.compactionRest(p.tables[first:], j.lasts)}
+	out := &output{tree: c.tree, ctx: ctx, style: l0Style, words: &c.words, rest: c.compactionRest(p.tables[first:], j.lasts)}
 	out.foldUnder(j.metadata)
 	out.seqNum, out.bottom = newestSeqNum(p.tables[first:]), first == 0
 	if first == 0 {

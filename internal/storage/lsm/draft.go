@@ -72,7 +72,7 @@ func (d *Draft) Apply(entries []sstable.Entry) error {
 // Spill writes out the entries that are only in memory.
 func (d *Draft) Spill() error {
 	t := d.view
-	if len(t.active.chains) == 0 {
+	if t.active.keys.count == 0 {
 		return nil
 	}
 	out := &output{tree: t, ctx: t.ctx, style: l0Style, rest: func(int) time.Duration { return 0 }}

@@ -21,7 +21,7 @@ type Flush uint64
 func (t *Tree) Freeze(metadata []byte) Flush {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	keys := len(t.active.chains) // the next will probably take as many
+	keys := t.active.keys.count // the next will probably take as many
 	t.active.filledIn = time.Since(t.active.began)
 	t.active.metadata, t.frozen = metadata, append(t.frozen, t.active)
 	t.active = newMemtable(&t.opts, keys+keys/16)
@@ -53,7 +53,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	}
 	view, v, known := t.frozen[0].view(&t.mu), t.use(), t.damage
 	t.mu.Unlock()
-	out := &output{tree: t, ctx: t.ctx, style: l0Style, rest: t.flushRest(view.memtable)}
+	out := &output{tree: t, ctx: t.ctx, style: l0Style, words: &t.flushWords, rest: t.flushRest(view.memtable)}
 	out.foldUnder(view.memtable.metadata)
 	out.seqNum = t.opts.seqNum(view.memtable.metadata)
 	err = t.writeMemtable(view, v, known, out)

@@ -13,12 +13,12 @@ import (
 
 const (
 	// keyBytes is about what a key takes in a memtable beside its own bytes.
-	keyBytes                     = 48
+	keyBytes                     = 36
 	chunkBytesMin, chunkBytesMax = 4 << 10, 256 << 10
 	// warmAhead is about how many cache misses a processor can wait for at once.
 	warmAhead = 32
 	// A string's length is not known until its start has come, so it is taken to be that of a usual key or entry.
-	usualKeyBytes, usualEntryBytes = 32, 160
+	usualKeyBytes, usualEntryBytes = 44, 128
 	slotsMin                       = 64
 )
 
@@ -30,8 +30,7 @@ type memtable struct {
 	seed   maphash.Seed
 	slots  []uint64 // half of a key's hash, and its ID plus one
 	keys   keyList
-	chains []chain // of each key
-	values arena   // holds their entries
+	values arena // holds their entries
 	opts   *Options
 	orders []order // of the keys between each two fences
 	bytes  int64
@@ -43,8 +42,6 @@ type memtable struct {
 	filledIn time.Duration
 }
 
-type keyID = uint32
-
 // newMemtable makes room for that many keys, since growing would hold up a write.
 func newMemtable(opts *Options, keys int) *memtable {
 	slots := slotsMin
@@ -52,14 +49,12 @@ func newMemtable(opts *Options, keys int) *memtable {
 		slots *= 2
 	}
 	return &memtable{
-		seed: maphash.MakeSeed(), slots: make([]uint64, slots), chains: make([]chain, 0, keys),
-		keys: keyList{places: make([]place, 0, keys)}, opts: opts, orders: make([]order, len(opts.Fences)+1),
-		began: time.Now(),
+		seed: maphash.MakeSeed(), slots: make([]uint64, slots), opts: opts, orders: make([]order, len(opts.Fences)+1), began: time.Now(),
 	}
 }
 
 // contentBytes is what the keys and entries take, without the hash table.
-func (m *memtable) contentBytes() int64 { return m.bytes - keyBytes*int64(len(m.chains)) }
+func (m *memtable) contentBytes() int64 { return m.bytes - keyBytes*int64(m.keys.count) }
 
 func (m *memtable) hash(key []byte) uint64 { return maphash.Bytes(m.seed, key) >> 32 }
 
@@ -88,19 +83,21 @@ func (m *memtable) addAll(entries []sstable.Entry) {
 }
 
 func (m *memtable) add(e sstable.Entry, hash uint64) {
-	if len(m.chains) >= len(m.slots)*3/4 {
+	if m.keys.count >= len(m.slots)*3/4 {
 		m.grow()
 	}
 	slot := m.slot(e.Key, hash)
 	if *slot == 0 {
 		*slot = hash<<32 | uint64(m.addKey(e.Key)+1)
 	}
-	m.extend(&m.chains[keyID(*slot)-1], e)
+	id := keyID(*slot) - 1
+	c := m.keys.chain(id)
+	m.extend(&c, e)
+	m.keys.setChain(id, c)
 }
 
 func (m *memtable) addKey(key []byte) keyID {
 	id := m.keys.add(key)
-	m.chains = append(m.chains, chain{})
 	m.bytes += int64(keyBytes + len(key))
 	region := 0
 	for region < len(m.opts.Fences) && bytes.Compare(key, m.opts.Fences[region]) >= 0 {
@@ -132,32 +129,52 @@ func (m *memtable) find(key []byte, after place, s *stack) {
 	}
 }
 
-// prefetch brings some keys and their newest entries into the processor's cache.
+// prefetch brings the newest entries of some keys into the processor's cache.
 func (m *memtable) prefetch(ids []keyID) {
 	for _, id := range ids {
-		prefetch.Of(&m.chains[id])
-		prefetch.Of(&m.keys.places[id])
+		m.keys.prefetch(id)
 	}
 	for _, id := range ids {
-		m.values.prefetch(m.chains[id].newest, usualEntryBytes)
-		m.keys.arena.prefetch(m.keys.places[id], usualKeyBytes)
+		m.values.prefetch(m.keys.chain(id).newest, usualEntryBytes)
 	}
 }
 
-// A keyList gives each key an ID. A copy of one can be read while it grows.
+// A keyList holds each key after its chain, so that one cache miss finds both.
+// The keys in a copy of one can be read while it grows. The chains need the tree's mu.
 type keyList struct {
-	arena  arena
-	places []place
+	arena arena
+	count int
 }
+
+// A keyID is a key's place in its list, in 32 bits.
+type keyID = uint32
+
+func placeOf(id keyID) place { return place(id/chunkBytesMax)<<32 | place(id%chunkBytesMax) }
 
 func (k *keyList) add(key []byte) keyID {
-	at, b := k.arena.reserve(len(key))
-	copy(b, key)
-	k.places = append(k.places, at)
-	return keyID(len(k.places) - 1)
+	at, b := k.arena.reserve(chainBytes + len(key))
+	copy(b[chainBytes:], key)
+	id := keyID(at>>32)*chunkBytesMax + keyID(at)
+	if k.count++; placeOf(id) != at {
+		panic("a memtable has gigabytes of keys, and has not been frozen")
+	}
+	return id
 }
 
-func (k *keyList) at(id keyID) []byte { return k.arena.at(k.places[id]) }
+func (k *keyList) at(id keyID) []byte { return k.arena.at(placeOf(id))[chainBytes:] }
+
+func (k *keyList) prefetch(id keyID) { k.arena.prefetch(placeOf(id), usualKeyBytes) }
+
+func (k *keyList) chain(id keyID) chain {
+	b := k.arena.at(placeOf(id))
+	return chain{place(binary.LittleEndian.Uint64(b)), binary.LittleEndian.Uint32(b[placeBytes:])}
+}
+
+func (k *keyList) setChain(id keyID, c chain) {
+	b := k.arena.at(placeOf(id))
+	binary.LittleEndian.PutUint64(b, uint64(c.newest))
+	binary.LittleEndian.PutUint32(b[placeBytes:], c.loose)
+}
 
 // below counts the keys of a sorted run that are below key.
 func (k *keyList) below(sortedRun []keyID, key []byte) int {

@@ -105,6 +105,6 @@ func BenchmarkMemtable(b *testing.B) {
 				took += time.Since(began)
 			}
 		}
-		b.ReportMetric(float64(took)/float64(b.N*len(view.keys.places)), "ns/key")
+		b.ReportMetric(float64(took)/float64(b.N*view.keys.count), "ns/key")
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -237,9 +236,8 @@ func (s *sortedRunSource) seek(key []byte) ([]byte, error) {
 
 func (s *sortedRunSource) take(*stack) ([]byte, error) {
 	s.of.ready = append(s.of.ready, s.rest[0])
-	if keys := &s.of.keys; len(s.rest) > 3 { // each step of the way to a key is fetched a turn before it is taken
-		prefetch.Of(&keys.places[s.rest[3]])
-		keys.arena.prefetch(keys.places[s.rest[2]], usualKeyBytes)
+	if len(s.rest) > 2 { // a key is fetched a turn before it is compared
+		s.of.keys.prefetch(s.rest[2])
 	}
 	return s.skip(1)
 }

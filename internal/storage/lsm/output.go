@@ -23,6 +23,7 @@ type output struct {
 	tree         *Tree
 	ctx          context.Context
 	style        sstable.Style
+	words        *sstable.Vocabulary // for the tables of Worded keys, if not nil
 	operator     MergeOperator
 	longOperator LongOperator
 	bottom       bool                          // it replaces a partition's oldest tables
@@ -56,7 +57,9 @@ func (o *output) newID() uint64 {
 // create begins a table at a key, unless one is being written.
 func (o *output) create(key []byte) (err error) {
 	if opts := &o.tree.opts; o.writer == nil {
-		o.style.Words = opts.Worded.To != nil && opts.Worded.span().holds(key)
+		if o.style.Words = nil; opts.Worded.To != nil && opts.Worded.span().holds(key) {
+			o.style.Words = o.words
+		}
 		o.writer, err = sstable.Create(opts.FS, opts.path(tableName(o.newID())), o.style)
 	}
 	return err

@@ -67,7 +67,7 @@ func (o *Options) ifShared(rest time.Duration) time.Duration {
 // and hurries it if that fills sooner. One that is awaited, as for a snapshot, still leaves half
 // of a shared core to the edits that come meanwhile.
 func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
-	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(len(m.chains)), t.opts.ifShared(restMin)}
+	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(m.keys.count), t.opts.ifShared(restMin)}
 	return func(taken int) time.Duration {
 		t.mu.RLock()
 		defer t.mu.RUnlock()

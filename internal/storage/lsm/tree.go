@@ -97,6 +97,7 @@ type Tree struct {
 	opts        Options
 	oneManifest bool // was found at the start, in place of two alike
 	compactor   compactor
+	flushWords  sstable.Vocabulary
 
 	// installing is held to change current.
 	installing signal.Mutex
@@ -284,9 +285,9 @@ func (t *Tree) Unflushed() int64 {
 func (t *Tree) Entries() uint64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	n := uint64(len(t.active.chains))
+	n := uint64(t.active.keys.count)
 	for _, m := range t.frozen {
-		n += uint64(len(m.chains))
+		n += uint64(m.keys.count)
 	}
 	for _, f := range t.current.files {
 		n += f.Count()

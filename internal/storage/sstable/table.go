@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"slices"
 	"sort"
+	"unique"
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/prefetch"
@@ -21,8 +22,8 @@ import (
 type Table struct {
 	filter          filter
 	index           index
-	words           words
-	worded          bool // it has Style.Words
+	words           unique.Handle[string] // the list of its Vocabulary
+	worded          bool                  // it has one
 	first           []byte
 	files           vfs.FS
 	file            vfs.File
@@ -76,7 +77,7 @@ func (t *Table) readSummary() error {
 	index, indexed := parseIndex(r.Bytes(), t.dataBytes)
 	t.index, t.filter = index, bytes.Clone(r.Bytes())
 	if t.worded = r.More(); t.worded {
-		t.words = bytes.Clone(r.Bytes())
+		t.words = unique.Make(string(r.Bytes()))
 	}
 	if !intact || !indexed || r.Done() != nil || len(t.filter)%bucketBytes != 0 {
 		return t.damagedAt(t.dataBytes)

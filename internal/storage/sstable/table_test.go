@@ -61,7 +61,7 @@ func TestATableGivesBackWhatWasWritten(t *testing.T) {
 		}
 		slices.SortFunc(entries, func(a, b Entry) int { return bytes.Compare(a.Key, b.Key) })
 		entries = slices.CompactFunc(entries, func(a, b Entry) bool { return bytes.Equal(a.Key, b.Key) })
-		style := Style{BlockBytes: blockBytes, Filtered: rapid.Bool().Draw(t, "filtered"), Words: rapid.Bool().Draw(t, "words")}
+		style := Style{BlockBytes: blockBytes, Filtered: rapid.Bool().Draw(t, "filtered"), Words: rapid.SampledFrom([]*Vocabulary{nil, {}}).Draw(t, "words")}
 		table, err := Open(write(t, style, entries), path)
 		must(t, err)
 		defer table.Close()
@@ -115,10 +115,35 @@ func TestRepeatedWordsTakeTwoBytesAndTheRestAreStillStored(t *testing.T) {
 			}
 			entries[i].Value = append(value, "rest"...)
 		}
-		plain, coded := sizeOnceRead(t, Style{BlockBytes: blockBytes}, entries), sizeOnceRead(t, Style{BlockBytes: blockBytes, Words: true}, entries)
+		plain, coded := sizeOnceRead(t, Style{BlockBytes: blockBytes}, entries), sizeOnceRead(t, Style{BlockBytes: blockBytes, Words: new(Vocabulary)}, entries)
 		if plain-coded < savedMin*n*wordsEach {
 			t.Errorf("with %d distinct words, %d bytes became %d", distinct, plain, coded)
 		}
+	}
+}
+
+func TestAVocabularyLastsOnlyWhileItsWordsAreUsed(t *testing.T) {
+	style := Style{BlockBytes: blockBytes, Words: new(Vocabulary)}
+	listed := func(first, step int) string {
+		entries := numbered(100, 0)
+		for i := range entries {
+			entries[i].Value = codec.AppendFixed([]byte{1}, uint64(first+i*step%100))
+		}
+		table, err := Open(write(t, style, entries), path)
+		must(t, err)
+		var c Cursor
+		for _, want := range entries {
+			if got, err := c.Find(table, want.Key); !same(got, want) {
+				t.Fatalf("found %v, want %v: %v", got, want, err)
+			}
+		}
+		return table.words.Value()
+	}
+	if first, reordered := listed(0, 1), listed(0, 7); first != reordered {
+		t.Error("two tables of the same words have different lists")
+	}
+	if both, later := listed(100, 1), listed(100, 7); len(both) != 200*wordBytes || len(later) != 100*wordBytes {
+		t.Errorf("after the words had changed, the lists took %d and %d bytes", len(both), len(later))
 	}
 }
 
@@ -243,7 +268,7 @@ func FuzzBlocks(f *testing.F) {
 	f.Add(appendEntry(nil, nil, &Entry{Key: []byte("k"), Value: []byte("v")}), []byte{})
 	f.Fuzz(func(t *testing.T, block, moreIndex []byte) {
 		files := vfstest.NewMem()
-		w, err := Create(files, path, Style{BlockBytes: blockBytes, Words: len(block)%2 == 0})
+		w, err := Create(files, path, Style{BlockBytes: blockBytes, Words: []*Vocabulary{nil, {}}[len(block)%2]})
 		must(t, errors.Join(err, w.Add(Entry{Key: []byte("k"), Value: []byte("\x01one word")})))
 		w.plain, w.index = slices.Clone(block), slices.Clone(moreIndex)
 		must(t, w.Close())

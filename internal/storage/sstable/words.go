@@ -3,10 +3,12 @@ package sstable
 import (
 	"encoding/binary"
 	"slices"
+
+	"depotledger.example/depot/internal/codec"
 )
 
-// In a table with Style.Words, a value that begins with a small count and so many words of eight bytes is stored
-// with a code in place of each word. The summary lists the table's words, and a code is a place in that list, from 1.
+// In a table that is written with a Vocabulary, a value that begins with a small count and so many words of eight bytes is
+// stored with a code in place of each word. The summary lists the words, and a code is a place in that list, from 1.
 // Code 0 is followed by a word for which the list had no room. Any other value, unless it is empty, follows unworded.
 const (
 	wordBytes = 8
@@ -16,41 +18,62 @@ const (
 	wordSlotBits = 13
 )
 
-// words is a table's list, end to end.
-type words []byte
+// A Vocabulary gives codes to the words of one table after another. It keeps its list for as long as that
+// suits them, and open tables with equal lists share one, which then stays in the processor's cache.
+// The zero value is ready. One Writer at a time may use it.
+type Vocabulary struct {
+	words []uint64
+	used  []bool                     // of each word, by the latest table
+	codes *[1 << wordSlotBits]uint16 // a hash table, at most half full
+}
 
-// A wordCoder makes a table's list of words.
-type wordCoder struct {
-	words words
-	codes [1 << wordSlotBits]uint16 // a hash table, at most half full
+// beginTable starts a new list, unless the last table used three quarters of this one.
+func (v *Vocabulary) beginTable() {
+	unused := 0
+	for _, used := range v.used {
+		if !used {
+			unused++
+		}
+	}
+	if clear(v.used); v.codes == nil || unused > len(v.words)/4 {
+		*v = Vocabulary{codes: new([1 << wordSlotBits]uint16)}
+	}
 }
 
 // code returns that of a word, which it lists if there is room.
-func (c *wordCoder) code(word uint64) uint16 {
+func (v *Vocabulary) code(word uint64) uint16 {
 	const spread = 0x9e3779b97f4a7c15
 	for i := word * spread >> (64 - wordSlotBits); ; i++ {
-		switch code := &c.codes[i%uint64(len(c.codes))]; {
-		case *code == 0 && len(c.words) < wordsMax*wordBytes:
-			c.words = binary.LittleEndian.AppendUint64(c.words, word)
-			*code = uint16(len(c.words) / wordBytes)
-			return *code
-		case *code == 0 || c.words.at(uint64(*code)) == word:
+		code := &v.codes[i%uint64(len(v.codes))]
+		if *code == 0 && len(v.words) == wordsMax {
+			return 0
+		} else if *code == 0 {
+			v.words, v.used, *code = append(v.words, word), append(v.used, false), uint16(len(v.words)+1)
+		}
+		if v.words[*code-1] == word {
+			v.used[*code-1] = true
 			return *code
 		}
 	}
 }
 
-func (w words) at(code uint64) uint64 { return binary.LittleEndian.Uint64(w[(code-1)*wordBytes:]) }
+func (v *Vocabulary) appendList(b []byte) []byte {
+	b = codec.AppendUint(b, len(v.words)*wordBytes)
+	for _, word := range v.words {
+		b = binary.LittleEndian.AppendUint64(b, word)
+	}
+	return b
+}
 
 // appendCoded appends the stored form of a value that is not empty.
-func (c *wordCoder) appendCoded(b, value []byte) []byte {
+func (v *Vocabulary) appendCoded(b, value []byte) []byte {
 	end := 1 + int(value[0])*wordBytes
 	if value[0] >= unworded || end > len(value) {
 		return append(append(b, unworded), value...)
 	}
 	b = append(b, value[0])
 	for at := 1; at < end; at += wordBytes {
-		code := c.code(binary.LittleEndian.Uint64(value[at:]))
+		code := v.code(binary.LittleEndian.Uint64(value[at:]))
 		if b = binary.AppendUvarint(b, uint64(code)); code == 0 {
 			b = append(b, value[at:at+wordBytes]...)
 		}
@@ -59,7 +82,7 @@ func (c *wordCoder) appendCoded(b, value []byte) []byte {
 }
 
 // appendDecoded reverses appendCoded, and reports whether the stored form is well made.
-func (w words) appendDecoded(b, stored []byte) (_ []byte, ok bool) {
+func appendDecoded(b, stored []byte, list string) (_ []byte, ok bool) {
 	count, rest := int(stored[0]), stored[1:]
 	if count >= unworded {
 		return append(b, rest...), count == unworded
@@ -67,8 +90,9 @@ func (w words) appendDecoded(b, stored []byte) (_ []byte, ok bool) {
 	b = slices.Grow(b, 1+count*wordBytes+len(rest))
 	for b = append(b, stored[0]); count > 0; count-- {
 		switch code, size := binary.Uvarint(rest); {
-		case size > 0 && code > 0 && code <= uint64(len(w)/wordBytes):
-			b, rest = binary.LittleEndian.AppendUint64(b, w.at(code)), rest[size:]
+		case size > 0 && code > 0 && code <= uint64(len(list)/wordBytes):
+			word := binary.LittleEndian.Uint64([]byte(list[(code-1)*wordBytes:][:wordBytes]))
+			b, rest = binary.LittleEndian.AppendUint64(b, word), rest[size:]
 		case size == 1 && code == 0 && len(rest) > wordBytes:
 			b, rest = append(b, rest[1:1+wordBytes]...), rest[1+wordBytes:]
 		default:

@@ -29,9 +29,9 @@ type Style struct {
 	BlockBytes int
 	// Filtered is for a table that will be asked for many keys that it lacks.
 	Filtered bool
-	// Words is for values that begin with a count, in one byte, and so many words of eight bytes
-	// which other values have too. Each then takes a byte or two. Any other value is stored as well.
-	Words bool
+	// Words, if not nil, is for values that begin with a count, in one byte, and so many words of eight
+	// bytes which other values have too. Each then takes a byte or two. Any other value is stored as well.
+	Words *Vocabulary
 }
 
 // A Writer makes a table. It remembers its first error, and Close returns it.
@@ -58,14 +58,13 @@ type buffers struct {
 	unwritten []byte
 	index     []byte
 	sums      []uint64 // of the keys, for the filter
-	coder     wordCoder
 }
 
 var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 
 func (w *Writer) releaseBuffers() {
 	if b := w.buffers; b != nil {
-		*b = buffers{b.plain[:0], b.coded, b.unwritten[:0], b.index[:0], b.sums[:0], wordCoder{words: b.coder.words[:0]}}
+		*b = buffers{b.plain[:0], b.coded, b.unwritten[:0], b.index[:0], b.sums[:0]}
 		w.buffers, w.err = nil, cmp.Or(w.err, fs.ErrClosed)
 		spareBuffers.Put(b)
 	}
@@ -76,6 +75,9 @@ func Create(files vfs.FS, path string, style Style) (*Writer, error) {
 	f, err := files.Create(path)
 	if err != nil {
 		return nil, err
+	}
+	if style.Words != nil {
+		style.Words.beginTable()
 	}
 	stamp := 1 + rand.N[Stamp](math.MaxUint32)
 	return &Writer{file: vfs.WriteBehind(f, syncBytes), style: style, stamp: stamp, buffers: spareBuffers.Get().(*buffers)}, nil
@@ -90,8 +92,8 @@ func (w *Writer) Add(e Entry) error {
 		w.endPage()
 		e.Value = nil
 	} else {
-		if w.style.Words && len(e.Value) > 0 {
-			w.coded = w.coder.appendCoded(w.coded[:0], e.Value)
+		if w.style.Words != nil && len(e.Value) > 0 {
+			w.coded = w.style.Words.appendCoded(w.coded[:0], e.Value)
 			e.Value = w.coded
 		}
 		w.begin(e.Key, len(w.plain)+len(e.Value)/2 >= w.style.BlockBytes)
@@ -176,8 +178,8 @@ func (w *Writer) Close() error {
 	}
 	summary := codec.AppendUint(codec.AppendBytes(w.unwritten, w.first), w.count)
 	summary = codec.AppendBytes(codec.AppendBytes(summary, w.index), newFilter(w.sums))
-	if w.style.Words {
-		summary = codec.AppendBytes(summary, w.coder.words)
+	if w.style.Words != nil {
+		summary = w.style.Words.appendList(summary)
 	}
 	length := w.seal(summary).length
 	w.unwritten = binary.BigEndian.AppendUint32(w.unwritten, uint32(w.stamp))

@@ -22,7 +22,7 @@ type Table struct {
 // NewTable starts a table at path, which must be on the store's file system.
 func (s *Store) NewTable(path string) (*Table, error) {
 	style := lsm.BaseStyle
-	style.Words = true
+	style.Words = new(sstable.Vocabulary)
 	writer, err := sstable.Create(s.opts.FS, path, style)
 	if err != nil {
 		return nil, err
