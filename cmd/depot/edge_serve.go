@@ -99,7 +99,7 @@ func (c *edgeServeCmd) Run(ctx context.Context, t *terminal) error {
 	}
 	err = c.serveClients(ctx, site{
 		dir: c.Dir, log: opts.Logger, ownTLS: id.APITLS(), customTLS: custom,
-		memory: c.Memory, scheduler: budget.NewScheduler(), handler: func(opts api.Options) http.Handler { return api.NewEdge(e, id, opts) },
+		memory: c.Memory, scheduler: budget.NewScheduler(), handler: func(opts api.Options) api.Handler { return api.NewEdge(e, id, opts) },
 	})
 	return errors.Join(err, e.Close())
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os/signal"
 	"syscall"
 	"time"
@@ -121,7 +120,7 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 	n.AwaitGreeting()
 	err = c.serveClients(ctx, site{
 		dir: c.Dir, log: log, ownTLS: id.APITLS(), customTLS: custom, peerAddress: cmp.Or(c.PeerListen, id.Self().Address),
-		memory: c.Memory, scheduler: opts.Scheduler, handler: func(opts api.Options) http.Handler { return api.New(n, id, opts) },
+		memory: c.Memory, scheduler: opts.Scheduler, handler: func(opts api.Options) api.Handler { return api.New(n, id, opts) },
 	})
 	return errors.Join(err, n.Close())
 }

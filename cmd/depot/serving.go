@@ -79,7 +79,7 @@ type site struct {
 	peerAddress       string // empty for an edge
 	memory            byteSize
 	scheduler         *budget.Scheduler
-	handler           func(api.Options) http.Handler
+	handler           func(api.Options) api.Handler
 }
 
 func (c *serving) serveClients(ctx context.Context, s site) error {

@@ -3,7 +3,6 @@ package main
 import (
 	"os"
 	"runtime"
-	"strings"
 	"sync"
 	"time"
 
@@ -19,17 +18,13 @@ const (
 	spareThreads = 6
 )
 
-// keepStacks can be set only before a program starts. Without it, each collection halves the stack
-// of every idle connection, whose next request doubles it again.
-const keepStacks = "gcshrinkstackoff=1"
-
 // What a process inherits across exec is its first thread's, so main must start there.
 func init() { runtime.LockOSThread() }
 
 // relaxTimers starts depot serve again, in the same process, with monitorSlack, unless it has that.
 // Go's monitor thread sleeps 20 µs at a time whenever a program has just woken, and on a one-core
 // virtual machine those wakeups took a quarter of a member's CPU. The thread is made before main
-// runs, so inheriting is the only way to reach it. The new start also gets keepStacks.
+// runs, so inheriting is the only way to reach it.
 // If anything fails, the program goes on. See journal/timer-slack.md.
 func relaxTimers() {
 	if len(os.Args) < 2 || os.Args[1] != "serve" {
@@ -39,7 +34,6 @@ func relaxTimers() {
 	if slack() < monitorSlack {
 		setSlack(monitorSlack)
 		if program, err := os.Executable(); err == nil && slack() >= monitorSlack {
-			_ = os.Setenv("GODEBUG", strings.TrimSuffix(keepStacks+","+os.Getenv("GODEBUG"), ",")) // the operator's come last, and win
 			_ = unix.Exec(program, os.Args, os.Environ())
 		}
 	}

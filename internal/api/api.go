@@ -107,8 +107,11 @@ type server struct {
 	batchBodyMax int
 }
 
+// A Handler is the API of a member or an edge.
+type Handler = admission.Handler
+
 // New returns the API of a node.
-func New(n Node, id *identity.Identity, opts Options) http.Handler {
+func New(n Node, id *identity.Identity, opts Options) Handler {
 	s := newServer(member{n}, id, opts, metrics.Sources{Status: n.Status, Members: n.Members, Edges: func() []parent.Edge { return n.Parent().OwnEdges() }})
 	s.node = n
 	return allowOrigins(s, opts.CORSOrigins)
@@ -146,13 +149,15 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 
 // Serve serves h on ln until ctx ends, then lets answers in progress finish.
 // It bounds the connections, and closes those of slow or stuck clients.
-func Serve(ctx context.Context, ln net.Listener, h http.Handler, opts Options) error {
+func Serve(ctx context.Context, ln net.Listener, h Handler, opts Options) error {
 	l := limitsFor(opts.Memory)
 	return admission.Server{
 		Handler:         h,
+		Scheduler:       opts.Scheduler,
 		TLS:             opts.TLS,
 		PlainOnLoopback: true,
 		Connections:     l.connections,
+		Lobby:           l.lobby,
 		LargeHeaders:    l.largeHeaders,
 		Logger:          opts.logger(),
 	}.Serve(ctx, ln)

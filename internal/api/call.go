@@ -11,7 +11,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/budget"
@@ -57,7 +56,7 @@ var calls = sync.Pool{New: func() any { return new(call) }}
 // recycle ends a call.
 func (c *call) recycle() {
 	c.release()
-	if cap(c.scratch) <= 2*freeBytes {
+	if cap(c.scratch) <= 2*freeBytes && !c.endless { // a watch outlives its handler
 		*c = call{scratch: c.scratch}
 		calls.Put(c)
 	}
@@ -71,6 +70,7 @@ func mends(r *http.Request) bool {
 }
 
 var (
+	errNoToken    = unauthenticated.with("send the header Authorization: Bearer TOKEN")
 	errRevoked    = unauthenticated.with("the token has been revoked")
 	errRosterLost = damaged.with("this member has lost its list of members and revoked tokens, and takes no token until a peer has repaired that; " +
 		"ask another member, or see \"Records are damaged\" in the runbook")
@@ -81,30 +81,45 @@ func (c *call) authenticate() error {
 	grant, err := c.verify()
 	if err == nil {
 		c.grant = grant
-		admission.MarkAuthenticated(c.r)
 	}
 	return err
 }
 
+// Identify returns the ID of a request's token, if that is good now.
+func (s *server) Identify(r *http.Request) (client string, known bool) {
+	if !guarded(r) {
+		return "", false
+	}
+	grant, err := s.grantOf(r)
+	if err != nil || s.checkRevoked(r, grant) != nil {
+		return "", false
+	}
+	return grant.ID, true
+}
+
+func (s *server) grantOf(r *http.Request) (*token.Grant, error) {
+	scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, errNoToken
+	}
+	return s.tokens.Verify(text, time.Now())
+}
+
 // verify returns the grant of the call's token, if that is good now.
 func (c *call) verify() (*token.Grant, error) {
-	scheme, text, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return nil, unauthenticated.with("send the header Authorization: Bearer TOKEN")
-	}
-	grant, err := c.tokens.Verify(text, time.Now())
+	grant, err := c.grantOf(c.r)
 	if errors.Is(err, token.ErrExpired) && c.grant != nil && c.grant.LetsFinish && !c.endless {
 		grant, err = c.grant, nil // it was good when the call began
 	}
 	if err != nil {
 		return nil, err
 	}
-	return grant, c.checkRevoked(grant)
+	return grant, c.checkRevoked(c.r, grant)
 }
 
-func (c *call) checkRevoked(grant *token.Grant) error {
-	switch lost, revoked := c.node != nil && c.node.RosterLost(), c.backend.Revoked(grant.ID); { // in that order, since a repair may come between
-	case lost && (revoked || !mends(c.r)):
+func (s *server) checkRevoked(r *http.Request, grant *token.Grant) error {
+	switch lost, revoked := s.node != nil && s.node.RosterLost(), s.backend.Revoked(grant.ID); { // in that order, since a repair may come between
+	case lost && (revoked || !mends(r)):
 		return errRosterLost
 	case revoked:
 		return errRevoked

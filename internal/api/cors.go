@@ -11,7 +11,7 @@ const preflightSeconds = 7200
 
 // allowOrigins lets pages of the given origins call h. No cookie is involved, so a
 // page can do only what the token that it holds allows.
-func allowOrigins(h http.Handler, origins []string) http.Handler {
+func allowOrigins(h Handler, origins []string) Handler {
 	if len(origins) == 0 {
 		return h
 	}
@@ -20,8 +20,17 @@ func allowOrigins(h http.Handler, origins []string) http.Handler {
 	for _, rt := range routes {
 		methods, headers = append(methods, rt.method), append(headers, rt.headers...)
 	}
-	return cors.New(cors.Options{
+	return crossOrigin{h, cors.New(cors.Options{
 		AllowedOrigins: origins, AllowedMethods: methods, AllowedHeaders: headers, MaxAge: preflightSeconds,
 		ExposedHeaders: []string{sessionHeader, behindHeader, copiesHeader, "ETag", "Retry-After"},
-	}).Handler(h)
+	})}
+}
+
+type crossOrigin struct {
+	Handler
+	policy *cors.Cors
+}
+
+func (c crossOrigin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	c.policy.ServeHTTP(w, r, c.Handler.ServeHTTP)
 }

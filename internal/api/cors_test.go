@@ -7,8 +7,13 @@ import (
 	"testing"
 )
 
+// An empty API has no paths.
+type empty struct{ Handler }
+
+func (empty) ServeHTTP(w http.ResponseWriter, r *http.Request) { http.NotFound(w, r) }
+
 func TestOnlyANamedOriginMayCallFromABrowser(t *testing.T) {
-	h := allowOrigins(http.NotFoundHandler(), []string{"https://tablet.example"})
+	h := allowOrigins(empty{}, []string{"https://tablet.example"})
 	for origin, want := range map[string]string{"https://tablet.example": "https://tablet.example", "https://elsewhere.example": ""} {
 		r, w := httptest.NewRequest("OPTIONS", "/v1/kv/a", nil), httptest.NewRecorder()
 		r.Header.Set("Origin", origin)

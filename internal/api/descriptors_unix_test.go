@@ -17,7 +17,7 @@ func TestClientsGetOnlyHalfOfTheDescriptors(t *testing.T) {
 	}
 	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &was)
 	for _, memory := range []int64{32 << 20, 1 << 30, 16 << 30} {
-		if n := limitsFor(memory).connections; n+n/4+int(limitsFor(memory).watchers) > 512 || n < 256 {
+		if n := limitsFor(memory).connections; n+n/4+max(limitsFor(memory).lobby, int(limitsFor(memory).watchers)) > 512 || n < 256 {
 			t.Errorf("with %d MiB and 1,024 descriptors, it serves %d connections, and refuses a quarter as many more", memory>>20, n)
 		}
 	}

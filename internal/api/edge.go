@@ -1,14 +1,12 @@
 package api
 
 import (
-	"net/http"
-
 	"depotledger.example/depot/internal/api/metrics"
 	"depotledger.example/depot/internal/edge"
 )
 
 // NewEdge returns the API of an edge. It is a member's, less the routes that need every record or the roster.
-func NewEdge(e *edge.Edge, id Credentials, opts Options) http.Handler {
+func NewEdge(e *edge.Edge, id Credentials, opts Options) Handler {
 	return allowOrigins(newServer(e, id, opts, metrics.Sources{EdgeStatus: e.Status}), opts.CORSOrigins)
 }
 

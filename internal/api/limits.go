@@ -29,6 +29,8 @@ const (
 	// freeBytes of a request or an answer are paid for with its connection.
 	// So bulk traffic that uses up the budget never shuts out a crew's edit.
 	freeBytes = 16 << 10
+	// lobbyBytes is about what a connection holds while it is idle, or while a small request waits for its turn.
+	lobbyBytes = 12 << 10
 	// bodyCopies is how often a body is held at once: as read, as parsed, and as logged.
 	bodyCopies = 3
 	// pageWeight is how many reads of one key a page of a scan counts as.
@@ -50,7 +52,8 @@ type limits struct {
 	queue        int64 // 1,024 waiting, for each of those two
 	streams      int64 // 256 each: calls that wait for the feed, and edges' pulls and pushes
 	connections  int   // 4,096, which is more than all of the above: there is room left to refuse
-	watchers     int64 // 5,120, which are not counted among those connections
+	lobby        int   // 21,845 more connections, which cost little
+	watchers     int64 // 5,120, which are among those
 	largeHeaders int   // 32
 	batchBody    int   // 32 MiB, with its contexts
 }
@@ -61,13 +64,15 @@ func limitsFor(memory int64) limits {
 	bytes := max(cmp.Or(memory, 1<<30)/4, (bodyCopies+1)*batchBytesMax)
 	descriptors := max(descriptorLimit()/2, descriptorLimit()-ownDescriptors)
 	connections := min(max(bytes/(64<<10), 1024), admission.ConnectionsWithin(descriptors*7/8))
+	lobby := min(bytes/lobbyBytes, descriptors-connections*5/4)
 	return limits{
 		bytes:        bytes,
 		reads:        bytes / valueBytesMax,
 		writes:       connections / 4,
 		queue:        connections / 4,
 		streams:      connections / 16,
-		watchers:     min(bytes/(64<<10)*5/4, descriptors-connections*5/4),
+		lobby:        int(lobby),
+		watchers:     min(bytes/(64<<10)*5/4, lobby),
 		connections:  int(connections),
 		batchBody:    int(min(bytes/(bodyCopies+1), batchBytesMax+batchContextBytesMax)),
 		largeHeaders: int(bytes / 8 / admission.HeaderBytesMax),

@@ -117,29 +117,31 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// guarded reports whether a request needs a token.
+func guarded(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/v1/") }
+
 func (c *call) dispatch() error {
 	path := c.r.URL.Path
 	if admission.OverLimit(c.r) {
 		c.w.Header().Set("Connection", "close")
 		// A busy node must not be restarted as dead, and the operator must get in to revoke whoever keeps it busy.
-		if path != "/healthz" && !c.operatorRevokes() {
+		if path != "/healthz" && path != "/readyz" && !c.operatorRevokes() {
 			signal.Sleep(c.r.Context(), refusalPause)
 			return overloaded.with("too many connections")
 		}
 	}
-	guarded := strings.HasPrefix(path, "/v1/")
-	if !guarded && c.r.ContentLength != 0 { // or net/http would read the body first, and keep a stranger's trailers
+	if !guarded(c.r) && c.r.ContentLength != 0 { // or net/http would read the body first, and keep a stranger's trailers
 		c.w.Header().Set("Connection", "close")
 	}
 	if c.console != nil && (path == "/" || path == "/console" || strings.HasPrefix(path, "/console/")) {
 		c.console.ServeHTTP(c.w, c.r)
 		return nil
 	}
-	if guarded {
+	if guarded(c.r) {
 		if err := c.authenticate(); err != nil {
 			return err
 		}
-		c.pace = c.scheduler.Begin(c.grant.ID)
+		c.pace = c.scheduler.Long()
 		c.setBehind()
 	}
 	if err := c.parseQuery(); err != nil {

@@ -32,19 +32,17 @@ func (c *call) watch() error {
 	if !c.watchers.Take(1) {
 		return errTooManyWatches
 	}
-	defer c.watchers.Give(1)
 	watcher, at, err := c.backend.Follow(c.deadlines.next(), after, prefix, from, noContexts)
 	if err != nil {
+		c.watchers.Give(1)
 		return err
 	}
-	defer watcher.Close()
-
 	c.setSession(later(at, after))
 	c.w.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
-	s := stream{c.begin(http.StatusOK, eventStreamType)}
-	defer s.end()
+	s := c.openStream(watcher)
 	s.noContexts = noContexts
 	if c.r.Method == http.MethodHead {
+		s.close()
 		return nil
 	}
 	from = cmp.Or(from, at) // a client cut off before any reset must ask from the same place again
@@ -52,7 +50,8 @@ func (c *call) watch() error {
 	if garbled != nil { // nobody can tell what this client has missed
 		s.event("reset", from).raw("{}\n\n")
 	}
-	s.follow(watcher)
+	s.rest()
+	admission.Stream(c.r, s.step)
 	return nil
 }
 
@@ -67,35 +66,60 @@ func later(at, after replica.Session) replica.Session {
 
 // A stream is an open watch. Whenever it cannot go on it just ends: the client
 // resumes from its last event, and is then refused with a reason if there is one.
-type stream struct{ *answer }
+type stream struct {
+	*answer
+	watcher Watcher
+	ctx     context.Context
+	stop    func()
+	sent    time.Time
+}
 
-func (s *stream) follow(watcher Watcher) {
-	ctx, cancel := admission.UntilStop(s.r)
-	defer cancel()
-	defer admission.Uncount(s.r)()
-	grant := s.grant // which only this goroutine may look for in the call
-	defer s.rechecks.add(func() {
-		if grant.Expired(time.Now()) || cmp.Or(s.checkRevoked(grant), s.checkCurrent()) != nil {
+// openStream takes over the watcher, and its place among the server's.
+func (c *call) openStream(watcher Watcher) *stream {
+	c.endless, c.parameters, c.scratch = true, nil, nil
+	ctx, cancel := admission.UntilStop(c.r)
+	grant := c.grant // which only the stream's steps may look for in the call
+	forget := c.rechecks.add(func() {
+		if grant.Expired(time.Now()) || cmp.Or(c.checkRevoked(c.r, grant), c.checkCurrent()) != nil {
 			cancel()
 		}
-	})()
-	s.endless = true
-	s.flush()
-	for sent := time.Now(); s.err == nil; {
-		changes, err := nextChanges(ctx, watcher, sent.Add(keepAliveEvery))
-		if !s.send(changes, cmp.Or(err, s.authenticate(), s.checkCurrent())) {
-			return
+	})
+	return &stream{answer: c.begin(http.StatusOK, eventStreamType), watcher: watcher, ctx: ctx, stop: func() { forget(); cancel() }}
+}
+
+func (s *stream) close() {
+	s.stop()
+	s.watcher.Close()
+	s.release()
+	s.watchers.Give(1)
+}
+
+// step waits for changes and sends them. It closes the stream unless it reports that there are more.
+func (s *stream) step() (more bool) {
+	defer func() {
+		if !more {
+			s.close()
 		}
-		if len(changes) == 0 {
-			if time.Since(sent) < keepAliveEvery {
-				continue
-			}
-			s.raw(": keep-alive\n\n")
-		}
-		s.flush()
-		s.release()
-		sent = time.Now()
+	}()
+	changes, err := nextChanges(s.ctx, s.watcher, s.sent.Add(keepAliveEvery))
+	if !s.send(changes, cmp.Or(err, s.authenticate(), s.checkCurrent())) {
+		return false
 	}
+	if len(changes) == 0 {
+		if time.Since(s.sent) < keepAliveEvery {
+			return true
+		}
+		s.raw(": keep-alive\n\n")
+	}
+	s.rest()
+	return s.err == nil
+}
+
+// rest sends what has been written, and keeps no memory for it.
+func (s *stream) rest() {
+	s.flush()
+	s.release()
+	s.buf, s.sent = nil, time.Now()
 }
 
 // nextChanges returns none if there were none until a time, or the replica was too busy to read them.

@@ -61,7 +61,7 @@ func serve(t *testing.T, secure *tls.Config) string {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	stopped := make(chan error)
-	server := Server{Handler: http.HandlerFunc(answers), TLS: secure, Connections: 64, LargeHeaders: 1, Logger: slog.New(slog.DiscardHandler)}
+	server := Server{Handler: forStrangers{http.HandlerFunc(answers)}, TLS: secure, Connections: 64, LargeHeaders: 1, Logger: slog.New(slog.DiscardHandler)}
 	go func() { stopped <- server.Serve(ctx, ln) }()
 	t.Cleanup(func() {
 		if stop(); <-stopped != nil {
@@ -167,7 +167,7 @@ func (c reachedAt) LocalAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.
 
 func TestOnlyAClientOnLoopbackMayChoosePlainHTTP(t *testing.T) {
 	ln := &pipes{conns: make(chan net.Conn), closed: make(chan struct{})}
-	server := Server{Handler: http.NotFoundHandler(), TLS: new(tls.Config), PlainOnLoopback: true, Connections: 4, LargeHeaders: 1, Logger: slog.New(slog.DiscardHandler)}
+	server := Server{Handler: forStrangers{http.NotFoundHandler()}, TLS: new(tls.Config), PlainOnLoopback: true, Connections: 4, LargeHeaders: 1, Logger: slog.New(slog.DiscardHandler)}
 	go server.Serve(t.Context(), ln)
 	for ip, want := range map[string]int{"127.0.0.9": http.StatusNotFound, "192.0.2.1": http.StatusBadRequest} {
 		near, far := net.Pipe()

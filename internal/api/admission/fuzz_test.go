@@ -59,7 +59,7 @@ func FuzzWhereRequestsEnd(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		var logged strings.Builder
 		got := heard(text, func(ln net.Listener, h http.Handler) {
-			Server{Handler: h, Connections: 1, LargeHeaders: 1, Logger: slog.New(slog.NewTextHandler(&logged, nil))}.Serve(t.Context(), ln)
+			Server{Handler: forStrangers{h}, Connections: 1, LargeHeaders: 1, Logger: slog.New(slog.NewTextHandler(&logged, nil))}.Serve(t.Context(), ln)
 		})
 		want := heard(text, func(ln net.Listener, h http.Handler) {
 			(&http.Server{Handler: h, DisableGeneralOptionsHandler: true}).Serve(ln)

@@ -12,32 +12,27 @@ type connKey struct{}
 // The handler should close the connection, and refuse all but the operator.
 func OverLimit(r *http.Request) bool {
 	c, ok := r.Context().Value(connKey{}).(*conn)
-	return ok && c.overLimit
+	return ok && c.call.overLimit
 }
 
-// MarkAuthenticated says that the request's sender is known. Until then, in each request, its connection
-// is a stranger's, which a newcomer may displace even while it is busy.
-func MarkAuthenticated(r *http.Request) {
-	if c, ok := r.Context().Value(connKey{}).(*conn); ok && !c.authenticated {
-		c.listener.mu.Lock()
-		defer c.listener.mu.Unlock()
-		c.authenticated = true
-	}
-}
-
-// Uncount frees the place of the request's connection, until it is undone. It is for streams that have a bound of their own.
-func Uncount(r *http.Request) (undo func()) {
+// Stream goes on with an answer, by calling step until it returns false. It must be the last thing that a handler does,
+// and is for streams that have a bound of their own: their connections take no place.
+//
+// The steps follow the handler's return. Each has a new goroutine, so one that begins by waiting does that on a small stack.
+func Stream(r *http.Request, step func() (more bool)) {
 	c, ok := r.Context().Value(connKey{}).(*conn)
-	if !ok {
-		return func() {}
+	if !ok { // another server needs the answer before its handler returns
+		for step() {
+		}
+		return
 	}
-	add := func(n int) {
-		c.listener.mu.Lock()
-		defer c.listener.mu.Unlock()
-		c.listener.uncounted += n
-	}
-	add(1)
-	return func() { add(-1) }
+	c.call.step = step
+	l := c.listener
+	l.uncount(&c.call)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c.call.last = !c.inLobby // it could not stay in the lobby without its stream
+	l.enterLobby(c)
 }
 
 // UntilStop returns the request's context, ended also when the server begins to

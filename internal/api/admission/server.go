@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"depotledger.example/depot/internal/budget"
 )
 
 const (
@@ -26,14 +28,25 @@ const (
 	grace = 5 * time.Second
 )
 
-// A Server is an [http.Server] over a bounded number of connections. It does not
-// speak HTTP/2, so that bounding connections also bounds requests.
+// A Handler answers requests, and knows who sent them.
+type Handler interface {
+	http.Handler
+	// Identify returns the sender of a request that shows a good token. Any other request is a stranger's,
+	// whose connection a newcomer may displace even while it is busy.
+	Identify(*http.Request) (client string, known bool)
+}
+
+// A Server serves HTTP/1 on a bounded number of connections. It does not speak HTTP/2, so that
+// bounding connections also bounds requests. It is not an [http.Server], each of whose connections
+// keeps a handler's stack and buffers even while it waits. See journal/lobby.md.
 type Server struct {
-	Handler         http.Handler
-	TLS             *tls.Config // nil for plain HTTP
-	PlainOnLoopback bool        // lets a client on this machine choose plain HTTP even so
-	Connections     int         // a quarter as many again are let in only to be refused; see OverLimit
-	LargeHeaders    int         // requests at once whose headers are beyond the usual size
+	Handler         Handler
+	Scheduler       *budget.Scheduler // gives known clients their turns; may be nil
+	TLS             *tls.Config       // nil for plain HTTP
+	PlainOnLoopback bool              // lets a client on this machine choose plain HTTP even so
+	Connections     int               // a quarter as many again are let in only to be refused; see OverLimit
+	Lobby           int               // more connections, which are known clients' and cost little
+	LargeHeaders    int               // requests at once whose headers are beyond the usual size
 	Logger          *slog.Logger
 }
 
@@ -43,38 +56,14 @@ func ConnectionsWithin(descriptors int64) int64 { return descriptors * 4 / 5 }
 // Serve serves ln until ctx ends, and closes it. It returns nil after a clean stop.
 func (s Server) Serve(ctx context.Context, ln net.Listener) error {
 	running, stop := context.WithCancel(ctx)
-	l := newListener(running, ln, s)
-	server := &http.Server{
-		Handler:                      http.HandlerFunc(s.serve),
-		ReadHeaderTimeout:            Stall,
-		IdleTimeout:                  idleLimit,
-		MaxHeaderBytes:               HeaderBytesMax,
-		DisableGeneralOptionsHandler: true,
-		ErrorLog:                     slog.NewLogLogger(s.Logger.Handler(), slog.LevelError),
-		ConnState:                    func(c net.Conn, state http.ConnState) { c.(*conn).enter(state) },
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, c)
-		},
-	}
+	l := newListener(running, s)
+	defer l.workers.stop()
 	context.AfterFunc(running, func() { ln.Close() })
-	err := server.Serve(l)
+	err := l.accept(ln)
 	if running.Err() != nil {
 		err = nil
 	}
 	stop()
-	l.evictAll(false)                  // first, or net/http would close them, and wait for TLS to say goodbye
-	server.SetKeepAlivesEnabled(false) // the answers in progress say that they are the last
 	l.drain(grace)
 	return err
-}
-
-func (s Server) serve(w http.ResponseWriter, r *http.Request) {
-	c := r.Context().Value(connKey{}).(*conn)
-	if c.socket.open.Err() != nil { // it was displaced, or the server is stopping
-		panic(http.ErrAbortHandler)
-	}
-	if len(r.Method)+len(r.RequestURI) > strangerHeaderBytes { // net/http keeps a connection's last request line while it is idle
-		w.Header().Set("Connection", "close")
-	}
-	s.Handler.ServeHTTP(w, paced(r, c.socket))
 }

@@ -48,10 +48,14 @@ type site struct {
 
 const largeAnswer = 16 * Piece
 
+func (s *site) Identify(r *http.Request) (string, bool) { return "", r.URL.RawQuery != "stranger" }
+
+// forStrangers is a handler that knows no client.
+type forStrangers struct{ http.Handler }
+
+func (forStrangers) Identify(*http.Request) (string, bool) { return "", false }
+
 func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.URL.RawQuery != "stranger" {
-		MarkAuthenticated(r)
-	}
 	switch {
 	case OverLimit(r):
 		w.Header().Set("Connection", "close")
@@ -67,6 +71,19 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := UntilStop(r)
 		defer cancel()
 		<-ctx.Done()
+	case r.URL.Path == "/steps":
+		ctx, cancel := UntilStop(r)
+		Stream(r, func() (more bool) {
+			select {
+			case _, more = <-s.proceed:
+			case <-ctx.Done():
+				s.abandoned.Add(1)
+			}
+			if io.WriteString(w, "step"); !more {
+				cancel()
+			}
+			return more
+		})
 	case r.URL.Path == "/patient":
 		select {
 		case <-s.proceed:
@@ -83,14 +100,16 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func withSite(t *testing.T, story func(*testing.T, *site)) {
+func withSite(t *testing.T, story func(*testing.T, *site)) { withLobby(t, 0, story) }
+
+func withLobby(t *testing.T, lobby int, story func(*testing.T, *site)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		s := &site{t: t, proceed: make(chan struct{}), stop: stop, stopped: make(chan struct{})}
 		s.pipes = &pipes{conns: make(chan net.Conn, 64), closed: make(chan struct{})}
 		go func() {
 			defer close(s.stopped)
-			server := Server{Handler: s, Connections: 4, LargeHeaders: 1, Logger: slog.New(slog.DiscardHandler)}
+			server := Server{Handler: s, Connections: 4, Lobby: lobby, LargeHeaders: 1, Logger: slog.New(slog.DiscardHandler)}
 			if err := server.Serve(ctx, s.pipes); err != nil {
 				t.Error(err)
 			}

@@ -14,6 +14,8 @@ const (
 	// strangerHeaderBytes is the same, with a TLS handshake, for one whose last request showed no token.
 	// Reading it takes net/http several times as much, and every connection may be a stranger's.
 	strangerHeaderBytes = 12 << 10
+	// lightBytes is the most that a connection in the lobby may send for one request. TLS keeps its largest buffer for good.
+	lightBytes = 6 << 10
 )
 
 // A socket is a client's connection beneath any TLS. It fails a write that
@@ -22,41 +24,55 @@ const (
 // connection.
 type socket struct {
 	net.Conn
-	open   context.Context // ends when the socket is closed
-	closed context.CancelFunc
+	open    context.Context // ends when the socket is closed, or its client has left
+	abandon context.CancelFunc
 
+	// These belong to whoever reads the socket.
 	turns     chan struct{}
 	hasTurn   bool
 	inHeaders bool
 	freeBytes int // of headers, before it needs a turn
+
+	requestBytes int
+	heavy        bool        // some request has been over lightBytes
+	awaitPlace   func() bool // is called when it becomes heavy
 }
 
-func newSocket(raw net.Conn, turns chan struct{}) *socket {
-	s := &socket{Conn: raw, turns: turns, inHeaders: true, freeBytes: strangerHeaderBytes}
-	s.open, s.closed = context.WithCancel(context.Background())
+func newSocket(raw net.Conn, turns chan struct{}, awaitPlace func() bool) *socket {
+	s := &socket{Conn: raw, turns: turns, inHeaders: true, freeBytes: strangerHeaderBytes, awaitPlace: awaitPlace}
+	s.open, s.abandon = context.WithCancel(context.Background())
 	return s
 }
 
-// expectHeaders starts the count for another request.
-func (s *socket) expectHeaders(authenticated bool) {
-	if s.inHeaders, s.freeBytes = true, strangerHeaderBytes; authenticated {
+// endHeaders reports whether the headers had a turn, which is now the caller's to end.
+func (s *socket) endHeaders(authenticated bool) (hadTurn bool) {
+	hadTurn, s.hasTurn = s.hasTurn, false
+	if s.inHeaders, s.freeBytes = false, strangerHeaderBytes; authenticated {
 		s.freeBytes = usualHeaderBytes
 	}
-	s.endTurn()
+	return hadTurn
 }
 
+// expectHeaders starts the counts for another request.
+func (s *socket) expectHeaders() { s.inHeaders, s.requestBytes = true, 0 }
+
 func (s *socket) Read(p []byte) (int, error) {
-	if !s.inHeaders {
-		return s.Conn.Read(p)
-	}
-	if s.freeBytes <= 0 && !s.hasTurn {
+	if s.inHeaders && s.freeBytes <= 0 && !s.hasTurn {
 		if err := s.takeTurn(); err != nil {
 			s.Close()
 			return 0, &net.OpError{Op: "read", Err: err}
 		}
 	}
 	n, err := s.Conn.Read(p)
-	s.freeBytes -= n
+	if s.requestBytes += n; s.inHeaders {
+		s.freeBytes -= n
+	}
+	if s.requestBytes > lightBytes && !s.heavy {
+		if s.heavy = true; !s.awaitPlace() {
+			s.Close()
+			return 0, &net.OpError{Op: "read", Err: net.ErrClosed}
+		}
+	}
 	return n, err
 }
 
@@ -70,13 +86,6 @@ func (s *socket) takeTurn() error {
 		return net.ErrClosed
 	case <-time.After(Stall):
 		return os.ErrDeadlineExceeded
-	}
-}
-
-func (s *socket) endTurn() {
-	if s.hasTurn {
-		s.hasTurn = false
-		<-s.turns
 	}
 }
 
@@ -98,6 +107,6 @@ func (s *socket) CloseWrite() error {
 }
 
 func (s *socket) Close() error {
-	s.closed()
+	s.abandon()
 	return s.Conn.Close()
 }
