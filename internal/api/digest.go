@@ -51,7 +51,7 @@ func (c *call) digest() error {
 		if err == nil {
 			more, err = d.addPage(c.r.Context(), page)
 		}
-		page.Close()
+		page.Recycle()
 		if c.release(); err != nil {
 			return err
 		}

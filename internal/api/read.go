@@ -76,7 +76,7 @@ func (c *call) scan() error {
 	if err != nil {
 		return err
 	}
-	defer page.Close()
+	defer page.Recycle()
 	if err := c.holdPage(page.Memory()); err != nil {
 		return err
 	}

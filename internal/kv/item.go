@@ -65,15 +65,16 @@ type Rest struct {
 // All yields the siblings, and then an error if it could not read them all. It holds
 // one of the Rest at a time, and can go through them only once.
 func (i Item) All() iter.Seq2[causal.Version, error] {
+	siblings, rest := i.Siblings, i.Rest // or the whole item would be copied to the heap
 	return func(yield func(causal.Version, error) bool) {
-		for _, v := range i.Siblings {
+		for _, v := range siblings {
 			if !yield(v, nil) {
 				return
 			}
 		}
-		for i.Rest != nil && i.Rest.more() {
-			if v, err := i.Rest.next(); err != nil {
-				yield(v, i.Rest.db.eng.Explain(err))
+		for rest != nil && rest.more() {
+			if v, err := rest.next(); err != nil {
+				yield(v, rest.db.eng.Explain(err))
 				return
 			} else if !yield(v, nil) {
 				return

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
@@ -79,6 +80,17 @@ type Page struct {
 func (p Page) Close() {
 	for i := range p.Items {
 		p.Items[i].Close()
+	}
+}
+
+// spareItems has the room of pages that have been recycled, which is most of what a scan would allocate.
+var spareItems sync.Pool // of *[]Item
+
+// Recycle closes a page whose items will never be looked at again.
+func (p Page) Recycle() {
+	if p.Close(); cap(p.Items) > 2*sampleItems {
+		clear(p.Items)
+		spareItems.Put(new(p.Items[:0]))
 	}
 }
 
@@ -256,10 +268,20 @@ func (p *pageMaker) add(ctx context.Context, key string, record store.Record, ta
 	}
 	p.last, p.passed = key, p.passed+1
 	if items := p.page.Items; len(items) == sampleItems { // growing by degrees would copy megabytes several times
-		p.page.Items = slices.Grow(items, max(min(p.q.Limit, PageRecordsMax, pageBytesMax/max(p.bytes/sampleItems*7/8, 1))-sampleItems, 0))
+		p.page.Items = withRoom(items, min(p.q.Limit, PageRecordsMax, pageBytesMax/max(p.bytes/sampleItems*7/8, 1)))
 	}
 	p.pace.Yield()
 	return nil
+}
+
+// withRoom returns items with room for about n in all.
+func withRoom(items []Item, n int) []Item {
+	if n <= cap(items) {
+		return items
+	} else if spare, ok := spareItems.Get().(*[]Item); ok && cap(*spare) >= n*15/16 && cap(*spare) <= 2*n {
+		return append(*spare, items...)
+	}
+	return slices.Grow(items, n-len(items))
 }
 
 // storedItems copies narrow records out of a walk, for a Stored query. They share their

@@ -9,7 +9,7 @@ func (s *Signer) Cursor(place []byte) string {
 	defer s.macs.Put(m)
 	m.message = append(append(m.message[:0], formatCursor), place...)
 	m.message = append(m.message, m.tag("", m.message)...)
-	s.crypt(m.message)
+	s.crypt(m, m.message)
 	return encoding.EncodeToString(m.message)
 }
 
@@ -19,7 +19,7 @@ func (s *Signer) OpenCursor(text string) (place []byte, ok bool) {
 	defer s.macs.Put(m)
 	raw := m.decode(text)
 	if raw != nil {
-		s.crypt(raw)
+		s.crypt(m, raw)
 	}
 	payload, ok := m.open(formatCursor, "", raw)
 	return append(place, payload...), ok

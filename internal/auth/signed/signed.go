@@ -13,6 +13,7 @@ import (
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -47,6 +48,8 @@ const (
 
 const (
 	macBytes = 16
+	// Up to shortBytes, crypt counts the blocks itself. cipher.NewCTR allocates 512 bytes, which was a sixth of a scan's garbage.
+	shortBytes = 128
 	// A session's mark follows its first three numbers.
 	markAt, sessionBytes = 24, 48
 	// One of release 1.x has the same three numbers, and a fourth that means nothing now.
@@ -83,14 +86,26 @@ func (s *Signer) AppendContext(dst []byte, key string, c causal.Context) []byte 
 	defer s.macs.Put(m)
 	m.message = c.Append(append(m.message[:0], formatContext))
 	m.message = append(m.message, m.tag(key, m.message)...)
-	s.crypt(m.message)
+	s.crypt(m, m.message)
 	return encoding.AppendEncode(dst, m.message)
 }
 
 // crypt encrypts or decrypts the payload of a signed string. Its MAC is the nonce, so a retry gets the same text.
-func (s *Signer) crypt(raw []byte) {
+func (s *Signer) crypt(m *mac, raw []byte) {
 	payload, tag := raw[1:len(raw)-macBytes], raw[len(raw)-macBytes:]
-	cipher.NewCTR(s.block, tag).XORKeyStream(payload, payload)
+	if len(payload) > shortBytes {
+		cipher.NewCTR(s.block, tag).XORKeyStream(payload, payload)
+		return
+	}
+	high, low := binary.BigEndian.Uint64(tag), binary.BigEndian.Uint64(tag[8:])
+	for len(payload) > 0 {
+		stream := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(m.block[:0], high), low)
+		s.block.Encrypt(stream, stream)
+		payload = payload[subtle.XORBytes(payload, payload, stream):]
+		if low++; low == 0 {
+			high++
+		}
+	}
 }
 
 // OpenContext returns the context in text, if it was signed for key.
@@ -101,7 +116,7 @@ func (s *Signer) OpenContext(key, text string) (causal.Context, error) {
 	if raw != nil && raw[0] > formatContext&0xf0 && raw[0] < formatContext {
 		return causal.Context{}, ErrOldContext
 	} else if raw != nil {
-		s.crypt(raw)
+		s.crypt(m, raw)
 	}
 	payload, ok := m.open(formatContext, key, raw)
 	if !ok {
@@ -126,7 +141,7 @@ func (s *Signer) Session(at Session) string {
 		m.message = binary.BigEndian.AppendUint64(m.message, n)
 	}
 	m.message = append(m.message, m.tag("", m.message)...)
-	s.crypt(m.message[markAt:]) // its hash would give away what was written
+	s.crypt(m, m.message[markAt:]) // its hash would give away what was written
 	return encoding.EncodeToString(m.message)
 }
 
@@ -137,7 +152,7 @@ func (s *Signer) OpenSession(text string) (Session, error) {
 	raw := m.decode(text)
 	marked := len(raw) == 1+sessionBytes+macBytes
 	if marked {
-		s.crypt(raw[markAt:])
+		s.crypt(m, raw[markAt:])
 	} else if len(raw) != 1+unmarkedSessionBytes+macBytes {
 		return Session{}, ErrBadSession
 	}
@@ -158,6 +173,7 @@ type mac struct {
 	hash    hash.Hash
 	message []byte
 	scratch []byte
+	block   [aes.BlockSize]byte
 }
 
 // tag is valid until the next call. The key's length goes first, so that no

@@ -145,7 +145,9 @@ func (c *floodConn) call() error {
 
 func (c *floodConn) exchange(method, key, body string) (status int, answer []byte, err error) {
 	if c.conn == nil {
-		if c.conn, err = net.DialTimeout("tcp", strings.TrimPrefix(c.member.URL, "http://"), callPatience); err != nil {
+		// From one address, the kernel's search for a free port would fill the lab's cores.
+		dialer := net.Dialer{Timeout: callPatience, KeepAlive: -1, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 255, 0, byte(1+rand.N(250)))}}
+		if c.conn, err = dialer.Dial("tcp", strings.TrimPrefix(c.member.URL, "http://")); err != nil {
 			return 0, nil, err
 		}
 		c.in = bufio.NewReaderSize(c.conn, 1<<10)
