@@ -92,6 +92,7 @@ type Gossip struct {
 	bulk       budget.Window // guarded by mu
 	sender     *delta.Sender
 	receiver   *delta.Receiver
+	beat       beat
 	lag        atomic.Int64 // the worst in this round, in milliseconds
 	ready      atomic.Bool
 	level      atomic.Bool   // as of the last look: see Behind
@@ -125,6 +126,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		trust:  trust{blank: len(opts.Replica.Clock()) == 0},
 		rounds: lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts), generation: opts.Replica.Roster().Epoch().Generation},
 	}
+	g.beat.began, g.beat.reviewed = g.began, g.began
 	g.ctx, g.stop = context.WithCancel(context.Background())
 	g.connector, g.guard = transport.NewConnector(g.Endpoint, g.locate), g.newGuard()
 	deltas := delta.Options{

@@ -104,6 +104,7 @@ func (l *link) do(alter func()) error {
 func (l *link) step(e protocol.Event) error { return l.do(func() { l.g.core.Step(time.Now(), e) }) }
 
 func (l *link) read() error {
+	l.conn.Gather(l.g.beat.next)
 	for pace := l.g.Budget.Scheduler().Link(); ; pace.Yield() {
 		var kind byte
 		var payload []byte
@@ -152,6 +153,7 @@ func (l *link) hearMessage(payload []byte) error {
 }
 
 func (l *link) hearLive(payload []byte) error {
+	l.g.beat.frames.Add(1)
 	batches, err := l.live.Batches(payload)
 	if err != nil {
 		return err

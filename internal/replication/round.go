@@ -127,6 +127,7 @@ func (g *Gossip) round(spare float64) error {
 			g.logExpiries(g.NodeState.Get().Stability)
 			g.NodeState.Change(func(s *nodestate.State) { s.Stability = memory })
 		}
+		g.beat.review(g.core.Linger())
 		g.tracker.Copies().NoteReach(reach(g.core))
 		g.Replica.Unsent().Sent(g.unsent().Left)
 		r := &g.rounds

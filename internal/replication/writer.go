@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -62,6 +63,7 @@ func (l *link) write(ctx context.Context) error {
 		}
 		if busy { // all links' lingers end together, so that the process wakes once for all
 			signal.Sleep(ctx, w.linger-time.Since(l.g.began)%w.linger)
+			runtime.Gosched() // for the readers that the same beat has woken
 		}
 		if !progress.AwaitsSync {
 			synced = nil

@@ -49,6 +49,7 @@ type wire struct {
 	waitingSince atomic.Int64 // after opened; zero when not reading
 	waited       atomic.Int64 // in the reads that have ended
 	bearsStalls  atomic.Bool
+	gatherer     *gatherer // may be nil
 
 	strain     *strain
 	largeSince time.Time // zero unless a large frame is being read
@@ -92,8 +93,14 @@ func (w *wire) Read(p []byte) (n int, err error) {
 	if n > 0 && w.bearsStalls.Load() {
 		w.extendWrite(time.Now())
 	}
+	waited := time.Since(now)
+	if g := w.gatherer; g != nil {
+		if g.full = n == len(p); g.on || waited < gatherIdle {
+			g.readAt = now.Add(waited)
+		}
+	}
 	w.waitingSince.Store(0)
-	w.waited.Add(int64(time.Since(now)))
+	w.waited.Add(int64(waited))
 	w.own.Received.Add(uint64(n))
 	w.total.Received.Add(uint64(n))
 	return n, err
@@ -101,6 +108,11 @@ func (w *wire) Read(p []byte) (n int, err error) {
 
 // read waits for a timeout, and on a line that may be slow for as long as that bears, unless a knock or a later handshake overtakes it.
 func (w *wire) read(p []byte, began time.Time) (int, error) {
+	if w.gatherer != nil {
+		if n := w.gather(p, began); n > 0 {
+			return n, nil
+		}
+	}
 	timeout := w.timeout
 	if w.patient() {
 		timeout *= framePatience
