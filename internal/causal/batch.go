@@ -1,7 +1,9 @@
 package causal
 
 import (
+	"iter"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/codec"
 )
@@ -38,8 +40,8 @@ func (b Batch) Append(buf []byte) []byte {
 }
 
 // readHeader reads all of a batch that comes before its number of edits.
-func readHeader(r *codec.Reader) Batch {
-	return Batch{First: ReadDot(r), Time: int64(r.Uint()), Follows: ReadHash(r), Needs: ReadOptionalDot(r), Author: readAuthor(r)}
+func (b *Batch) readHeader(r *codec.Reader) {
+	b.First, b.Time, b.Follows, b.Needs, b.Author = ReadDot(r), int64(r.Uint()), ReadHash(r), ReadOptionalDot(r), readAuthor(r)
 }
 
 func readAuthor(r *codec.Reader) []byte {
@@ -61,18 +63,46 @@ func ParseBatch(data []byte) (b Batch, err error) {
 
 // Parse is ParseBatch into a batch that is zero, or has been Reset.
 func (b *Batch) Parse(data []byte) error {
-	r, edits := codec.NewReader(data), b.Edits
-	*b = readHeader(r)
+	err := b.View(data)
+	for i := range b.Edits {
+		b.Edits[i].Key = strings.Clone(b.Edits[i].Key)
+	}
+	b.Hash = HashOf(data)
+	return err
+}
+
+// View is Parse for those who read every edit. It leaves out the Hash, and the keys alias
+// data too, which must never change. A key that is kept must be cloned, or it keeps its whole frame.
+func (b *Batch) View(data []byte) error {
+	r := codec.NewReader(data)
+	b.readHeader(r)
 	n := r.Count(editBytes)
-	b.Edits = slices.Grow(edits, n)
+	b.Edits = slices.Grow(b.Edits, n)
 	for range n {
 		b.AddEdit().read(r, b.Time)
 	}
 	if n == 0 || !b.Last().valid() { // no record could hold that dot
 		r.Fail()
 	}
-	b.Hash = HashOf(data)
 	return r.Done()
+}
+
+// BatchKeys yields the keys of an encoded batch that has been parsed once. They alias data, as View's do.
+func BatchKeys(data []byte) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		r := codec.NewReader(data)
+		new(Batch).readHeader(r)
+		for range r.Count(editBytes) {
+			for range r.Count(1) {
+				a := Awaited{Dot: ReadDot(r), Effect: Effect(r.Uint())}
+				a.ReadDetail(r, 0)
+			}
+			if SkipExtras(r); !yield(r.Text()) {
+				return
+			}
+			r.Bytes()
+		}
+	}
 }
 
 // Reset empties b. It keeps the memory of a few edits for Parse and AddEdit, and none that it only aliased.
@@ -98,9 +128,10 @@ func (b *Batch) AddEdit() *Edit {
 // BatchSpan reads only the first dot and the number of edits of an encoded batch.
 func BatchSpan(data []byte) (first Dot, edits int, err error) {
 	r := codec.NewReader(data)
-	first = readHeader(r).First
+	var b Batch
+	b.readHeader(r)
 	if edits = r.Count(1); edits == 0 {
 		return Dot{}, 0, codec.ErrMalformed
 	}
-	return first, edits, nil
+	return b.First, edits, nil
 }

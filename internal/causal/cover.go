@@ -41,26 +41,34 @@ const (
 
 // Readiness says whether a replica that has had c can deliver b.
 func (c Cover) Readiness(b Batch) Readiness {
-	switch next := c.Last(b.First.Origin) + 1; {
-	case b.First.Counter < next:
-		return Duplicate
-	case b.First.Counter > next:
-		return Early
-	}
-	if _, lacks := c.Dependency(b); lacks {
-		return Dependent
-	}
-	return Ready
+	readiness, _ := b.Readiness(c.Last)
+	return readiness
 }
 
 // Dependency returns a dot that b must wait for, if c lacks any. A batch waits for all that its edits do.
-func (c Cover) Dependency(b Batch) (d Dot, lacks bool) {
-	if !c.Covers(b.Needs) {
+func (c Cover) Dependency(b Batch) (d Dot, lacks bool) { return b.dependency(c.Last) }
+
+// Readiness says whether a replica can deliver b, given its Cover's Last. If b is Dependent, it also returns a dot that b waits for.
+func (b *Batch) Readiness(last func(Origin) uint64) (_ Readiness, awaited Dot) {
+	switch next := last(b.First.Origin) + 1; {
+	case b.First.Counter < next:
+		return Duplicate, Dot{}
+	case b.First.Counter > next:
+		return Early, Dot{}
+	}
+	if d, lacks := b.dependency(last); lacks {
+		return Dependent, d
+	}
+	return Ready, Dot{}
+}
+
+func (b *Batch) dependency(last func(Origin) uint64) (d Dot, lacks bool) {
+	if b.Needs.Counter > 0 && b.Needs.Counter > last(b.Needs.Origin) {
 		return b.Needs, true
 	}
 	for i := range b.Edits {
 		for _, a := range b.Edits[i].Awaits {
-			if !c.Covers(a.Dot) {
+			if a.Dot.Counter > last(a.Dot.Origin) {
 				return a.Dot, true
 			}
 		}

@@ -109,11 +109,6 @@ func (e *Edit) AppendExtras(b []byte) []byte {
 	return b
 }
 
-// HasExtras reports whether AppendExtras has anything to say.
-func (e *Edit) HasExtras() bool {
-	return e.Tombstone || e.Contested || e.Versionless || len(e.Sums)+len(e.Offsets)+len(e.Bans)+len(e.Carried) > 0
-}
-
 // ReadExtras reads what AppendExtras wrote.
 func (e *Edit) ReadExtras(r *codec.Reader) {
 	flags := r.Uint()
@@ -134,6 +129,16 @@ func (e *Edit) ReadExtras(r *codec.Reader) {
 	if flags >= editFlagsEnd || slices.ContainsFunc(e.Sums, func(c Count) bool { return c.Dot != Dot{} }) {
 		r.Fail()
 	}
+}
+
+// SkipExtras returns what AppendExtras wrote.
+func SkipExtras(r *codec.Reader) []byte {
+	rest := r.Rest()
+	if len(rest) > 0 && rest[0]&^(editTombstone|editContested) == 0 {
+		return r.Take(1)
+	}
+	new(Edit).ReadExtras(r)
+	return rest[:len(rest)-len(r.Rest())]
 }
 
 // editBytes is the least that an encoded edit takes.
@@ -158,7 +163,7 @@ func (e *Edit) read(r *codec.Reader, time int64) {
 		e.Awaits = append(e.Awaits, a)
 	}
 	e.ReadExtras(r)
-	if e.Key, e.Value = string(r.Bytes()), r.Bytes(); e.Key == "" {
+	if e.Key, e.Value = r.Text(), r.Bytes(); e.Key == "" {
 		r.Fail()
 	}
 }

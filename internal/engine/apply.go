@@ -37,8 +37,8 @@ func (eng *Engine) newGroup() *group {
 }
 
 // add delivers a Ready batch. Only this replica's own writes have a note.
-func (g *group) add(b causal.Batch, encoded, note []byte) {
-	if last := g.eng.history.Clock[b.First.Origin]; b.First.Counter <= last {
+func (g *group) add(b *causal.Batch, encoded, note []byte) {
+	if last := g.eng.history.listed(b.First.Origin); b.First.Counter <= last {
 		panic(fmt.Sprintf("apply %s again: its origin is at %d", b.First, last))
 	}
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
@@ -58,14 +58,14 @@ func (g *group) add(b causal.Batch, encoded, note []byte) {
 	}
 	for i := range b.Edits {
 		if !reserved || !b.Edits[i].LeavesNoRecord() {
-			g.record(&b, i)
+			g.record(b, i)
 		} else if retirement, retires := b.Retirement(i); retires {
 			g.writes.Retire(retirement)
 			g.retires = append(g.retires, retirement)
 		}
 	}
-	g.eng.history.Clock[b.First.Origin] = b.Last().Counter
-	head := g.eng.heads.extend(b)
+	head := causal.Head{Dot: b.Last(), Digest: b.Hash}
+	*g.eng.history.tips.At(head.Origin) = tip{head.Counter, head.Digest}
 	g.writes.RaiseClock(head, len(b.Edits), b.Life())
 	if len(note) > 0 && !strings.HasPrefix(b.Edits[0].Key, causal.OriginPrefix) { // a client can have seen nothing of those
 		g.mark = head
@@ -105,14 +105,14 @@ func (g *group) record(b *causal.Batch, i int) {
 
 // replay adds an entry that is already in the log, and whose batch is b.
 func (g *group) replay(e wal.Entry, b causal.Batch) error {
-	readiness := g.eng.history.Readiness(b)
+	readiness, _ := b.Readiness(g.eng.history.Last)
 	if readiness != causal.Duplicate && g.eng.origins.Lost() { // it may follow edits that the store has, and cannot name
 		readiness = causal.Ready
 	}
 	if readiness != causal.Ready {
 		return fmt.Errorf("entry %d does not follow from the store: %w", e.Position, disk.ErrDamaged)
 	}
-	g.add(b, e.Batch, e.Note)
+	g.add(&b, e.Batch, e.Note)
 	return nil
 }
 

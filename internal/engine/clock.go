@@ -12,7 +12,7 @@ import (
 func (eng *Engine) Inspect(look func(causal.Clock)) {
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	look(eng.clock.all)
+	look(eng.clock.current())
 }
 
 // Clock returns a copy of the current clock, which may be ahead of the disk. It leaves out
@@ -48,7 +48,7 @@ func (eng *Engine) SyncedClock(ctx context.Context, routine bool) causal.Clock {
 	}
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	c := eng.clock.all.Clone()
+	c := eng.clock.current().Clone()
 	eng.log.LeaveOutUnsynced(c)
 	return c
 }
@@ -57,9 +57,23 @@ func (eng *Engine) SyncedClock(ctx context.Context, routine bool) causal.Clock {
 type indexedClock struct {
 	all     causal.Clock
 	origins map[causal.MemberID][]causal.Origin
+	// raised has the entries that all has yet to take in. Most origins make many edits between two looks at the clock.
+	raised causal.Table[uint64]
 }
 
-func (c *indexedClock) raise(d causal.Dot) {
+// raise is given each origin's dots in order.
+func (c *indexedClock) raise(d causal.Dot) { *c.raised.At(d.Origin) = d.Counter }
+
+// current brings all and origins up to date, and returns the first.
+func (c *indexedClock) current() causal.Clock {
+	for origin, counter := range c.raised.All {
+		c.add(causal.Dot{Origin: origin, Counter: counter})
+	}
+	c.raised.Clear()
+	return c.all
+}
+
+func (c *indexedClock) add(d causal.Dot) {
 	before := len(c.all)
 	if c.all.Raise(d); len(c.all) > before {
 		c.origins[d.Origin.Member()] = append(c.origins[d.Origin.Member()], d.Origin)
@@ -68,12 +82,12 @@ func (c *indexedClock) raise(d causal.Dot) {
 
 func (c *indexedClock) join(other causal.Clock) {
 	for _, d := range other.Entries() {
-		c.raise(d)
+		c.add(d)
 	}
 }
 
 func (c *indexedClock) reset(to causal.Clock) {
-	c.all, c.origins = causal.Clock{}, map[causal.MemberID][]causal.Origin{}
+	*c = indexedClock{all: causal.Clock{}, origins: map[causal.MemberID][]causal.Origin{}}
 	c.join(to)
 }
 
@@ -81,11 +95,11 @@ func (c *indexedClock) reset(to causal.Clock) {
 func (eng *Engine) ClockOf(chosen func(causal.MemberID) bool) causal.Clock {
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	of := causal.Clock{}
+	of, all := causal.Clock{}, eng.clock.current()
 	for m, origins := range eng.clock.origins {
 		if chosen(m) {
 			for _, o := range origins {
-				of[o] = eng.clock.all[o]
+				of[o] = all[o]
 			}
 		}
 	}

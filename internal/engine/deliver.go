@@ -42,10 +42,10 @@ func (f *parsedFrame) parse(batches [][]byte) (size int, err error) {
 	f.arrivals = slices.Grow(f.arrivals[:0], len(batches))[:len(batches)]
 	for i, encoded := range batches {
 		a := &f.arrivals[i]
-		if err := a.Parse(encoded); err != nil {
+		if err := a.View(encoded); err != nil {
 			return 0, err
 		}
-		a.encoded, size = encoded, size+len(encoded)
+		a.Hash, a.encoded, size = causal.HashOf(encoded), encoded, size+len(encoded)
 	}
 	return size, nil
 }
@@ -86,7 +86,7 @@ func (eng *Engine) deliver(ctx context.Context, batches [][]byte, local bool) (T
 	defer parsed.recycle()
 	size, err := parsed.parse(batches)
 	for i := 0; i < len(batches) && err == nil; i++ {
-		err = checkLengths(parsed.arrivals[i].Batch)
+		err = checkLengths(&parsed.arrivals[i].Batch)
 	}
 	if err != nil {
 		return Tally{}, err
@@ -112,14 +112,15 @@ func (eng *Engine) deliver(ctx context.Context, batches [][]byte, local bool) (T
 	}
 
 	d := delivery{eng: eng, ctx: ctx, local: local}
-	for i, a := range parsed.arrivals {
+	for i := range parsed.arrivals {
+		a := &parsed.arrivals[i]
 		if i%prefetchBatches == 0 {
 			eng.prefetch(parsed.arrivals[i:min(i+prefetchBatches, len(parsed.arrivals))])
 		}
-		switch readiness := eng.history.Readiness(a.Batch); {
+		switch readiness, _ := a.Readiness(eng.history.Last); {
 		case readiness == causal.Duplicate || a.First.Origin == eng.Origin():
 			d.Duplicates += len(a.Edits)
-			d.refused = cmp.Or(eng.heads.check(a.Batch), d.refused)
+			d.refused = cmp.Or(eng.heads.check(&a.Batch), d.refused)
 		case readiness == causal.Ready:
 			d.deliver(a)
 		case eng.parked.holds(a.First):
@@ -131,7 +132,7 @@ func (eng *Engine) deliver(ctx context.Context, batches [][]byte, local bool) (T
 			eng.parked.park(a, readiness)
 		}
 	}
-	eng.parked.release(eng.history, d.deliver)
+	eng.parked.release(&eng.history, d.deliver)
 	if size > sharedBytesMax && d.group != nil && d.group.bytes < size/2 {
 		d.group.detach()
 	}
@@ -141,7 +142,9 @@ func (eng *Engine) deliver(ctx context.Context, batches [][]byte, local bool) (T
 
 // Waits returns what the parked edits are waiting for, apart from each other.
 func (eng *Engine) Waits() (waits []Wait) {
-	eng.Inspect(func(clock causal.Clock) { waits = eng.parked.waits(eng.origins.With(clock)) })
+	if eng.parked.any() {
+		eng.Inspect(func(clock causal.Clock) { waits = eng.parked.waits(eng.origins.With(clock)) })
+	}
 	return waits
 }
 
@@ -157,8 +160,8 @@ type delivery struct {
 	refused error // a batch that was dropped, which stops no other
 }
 
-func (d *delivery) deliver(a arrival) bool {
-	if err := d.eng.heads.check(a.Batch); err != nil {
+func (d *delivery) deliver(a *arrival) bool {
+	if err := d.eng.heads.check(&a.Batch); err != nil {
 		d.refused = err
 		return true // so that it leaves the parking
 	}
@@ -175,7 +178,7 @@ func (d *delivery) deliver(a arrival) bool {
 		return false
 	}
 	d.eng.marks.heedBans(&a.Batch)
-	d.group.add(a.Batch, a.encoded, nil)
+	d.group.add(&a.Batch, a.encoded, nil)
 	if d.Delivered == 0 || a.Time < d.Oldest {
 		d.Oldest = a.Time
 	}
@@ -191,7 +194,7 @@ func (d *delivery) commit() {
 }
 
 // checkLengths keeps out of the log a batch whose values could exhaust the memory of whoever reads them.
-func checkLengths(b causal.Batch) error {
+func checkLengths(b *causal.Batch) error {
 	for i := range b.Edits {
 		if _, err := envelope.Length(b.Edits[i].Value); err != nil {
 			return fmt.Errorf("the value of %q: %w", b.Edits[i].Key, err)

@@ -92,7 +92,7 @@ type Simulated struct {
 // Hooks are the calls that the engine makes to the packages above it. Any may be nil, and none may wait.
 // Prefer [Engine.Subscribe], which costs a writer nothing.
 type Hooks struct {
-	// Applying is shown each edit of a record, with its origin's time, while the write lock is held.
+	// Applying is shown each edit of a record, with its origin's time, while the write lock is held. It must clone a key to keep it.
 	Applying func(e *causal.Edit, made int64)
 	// Prefetch is told of a key that Applying will soon be shown.
 	Prefetch func(key string)
@@ -120,7 +120,7 @@ type Engine struct {
 
 	// lock guards the rest of this group.
 	lock     writeLock
-	history  causal.Cover
+	history  history
 	parked   parking
 	removals recentRemovals
 	group    group
@@ -155,7 +155,7 @@ type Engine struct {
 	eras    eras
 
 	mu     sync.Mutex
-	clock  indexedClock // history.Clock, as of the log's head
+	clock  indexedClock // the history's, as of the log's head
 	closed bool
 
 	failure atomic.Pointer[error]

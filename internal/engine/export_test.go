@@ -28,7 +28,7 @@ func (eng *Engine) SetApplied(position uint64) {
 // ApplyPausing calls pause between adding a batch and committing it. It needs the write lock.
 func (eng *Engine) ApplyPausing(b causal.Batch, encoded []byte, pause func()) {
 	g := eng.newGroup()
-	g.add(b, encoded, nil)
+	g.add(&b, encoded, nil)
 	pause()
 	g.commit()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -67,7 +68,7 @@ func (g *Garbage) notice(dot causal.Dot, e *causal.Edit) {
 	const spread = 0x9e3779b97f4a7c15
 	lot := (uint64(dot.Origin) + dot.Counter) * spread >> 32 % collapseEveryBytes
 	if document.IsKey(e.Key) && len(e.Awaits)+len(e.Bans) > 0 && lot < uint64(len(e.Value)) {
-		g.CollapseSoon(e.Key)
+		g.CollapseSoon(strings.Clone(e.Key))
 	}
 }
 
@@ -101,7 +102,7 @@ func (g *Garbage) Trim(queued []store.Queued) (done bool) {
 		}
 		stable := eng.Watermark()
 		for _, q := range queued {
-			if !stable.Covers(q.Dot) && eng.history.Clock[q.Dot.Origin] > 0 { // an origin leaves both clocks together
+			if !stable.Covers(q.Dot) && eng.history.listed(q.Dot.Origin) > 0 { // an origin leaves both clocks together
 				panic(fmt.Sprintf("trim %s, past its watermark %d", q.Dot, stable[q.Dot.Origin]))
 			}
 			b.Change(q.Key, causal.Change{})

@@ -39,7 +39,6 @@ const (
 // keeps a history of.
 type Heads struct {
 	eng       *Engine
-	hashes    store.Hashes // at the history's clock; needs the write lock
 	unchecked atomic.Pointer[causal.Clock]
 	prunedAt  time.Time // housekeeping's
 }
@@ -76,16 +75,10 @@ func (h *Heads) trusted(head causal.Head, finding causal.Finding) causal.Finding
 	return finding
 }
 
-// extend takes in a batch that is being delivered, and returns its head. It needs the write lock.
-func (h *Heads) extend(b causal.Batch) causal.Head {
-	h.hashes[b.First.Origin] = b.Hash
-	return causal.Head{Dot: b.Last(), Digest: b.Hash}
-}
-
 // head returns the replica's head in an origin, which may have left the clock. It needs the write lock.
 func (h *Heads) head(origin causal.Origin) causal.Head {
-	if last := h.eng.history.Clock[origin]; last > 0 {
-		return causal.Head{Dot: causal.Dot{Origin: origin, Counter: last}, Digest: h.hashes[origin]}
+	if tip := h.eng.history.tips.Get(origin); tip.counter > 0 {
+		return causal.Head{Dot: causal.Dot{Origin: origin, Counter: tip.counter}, Digest: tip.hash}
 	}
 	return h.Retired(origin)
 }
@@ -99,7 +92,7 @@ func (h *Heads) link(first causal.Dot) causal.Hash {
 }
 
 // check returns a ForkError if a batch and its origin's head here cannot be of one chain. It needs the write lock.
-func (h *Heads) check(b causal.Batch) error {
+func (h *Heads) check(b *causal.Batch) error {
 	head := h.head(b.First.Origin)
 	last, hash := head.Counter, head.Digest
 	if b.First.Counter == last+1 && hash.Differs(b.Follows) ||

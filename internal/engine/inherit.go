@@ -97,7 +97,7 @@ func (eng *Engine) inherit() error {
 	}
 	old := logs[len(logs)-1]
 	eng.quarantined.NewLogFrom = position + 1
-	all, err := old.Notes(eng.history.Clock, eng.saveIdempotencyRecord)
+	all, err := old.Notes(eng.history.Clock(), eng.saveIdempotencyRecord)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (eng *Engine) inherit() error {
 	if !q.Fresh {
 		return nil
 	}
-	return eng.log.Inherit(old, eng.history.Clock, eng.Watermark(), eng.volume.Room()/2)
+	return eng.log.Inherit(old, eng.history.Clock(), eng.Watermark(), eng.volume.Room()/2)
 }
 
 func (eng *Engine) saveIdempotencyRecord(note []byte) error {

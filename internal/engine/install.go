@@ -156,8 +156,9 @@ func (eng *Engine) takeHoles(s Staged) (err error) {
 
 // takeInstalled brings what is in memory up to an ingest.
 func (eng *Engine) takeInstalled(offer store.Progress) error {
-	eng.history.Clock.Join(offer.Clock)
-	eng.heads.hashes = eng.store.Progress().Hashes
+	clock := eng.history.Clock()
+	clock.Join(offer.Clock)
+	eng.history.reset(clock, eng.store.Progress().Hashes)
 	eng.reservedEdits.Add(1)
 	eng.mu.Lock()
 	eng.clock.join(offer.Clock)

@@ -12,7 +12,7 @@ func IsMigrators(d causal.Dot) bool { return d.Origin.Member() == Migrator }
 
 // askingClock spells out what a migration has retired, while a sender may not know of that retirement. It needs the write lock.
 func (eng *Engine) askingClock() causal.Clock {
-	clock, stable := eng.history.Clock.Clone(), eng.Watermark()
+	clock, stable := eng.history.Clock(), eng.Watermark()
 	if !stable.CoversAll(clock.OfMember(Migrator)) {
 		for _, retirement := range eng.store.Retirements().Select(IsMigrators) {
 			for _, end := range retirement.Ends {

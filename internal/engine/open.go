@@ -117,7 +117,7 @@ func (eng *Engine) beginIncarnation() error {
 		return err
 	}
 	// Another member's backup has this one's writes, and none of their idempotency records.
-	if self := eng.opts.Member; previous != 0 && previous.Member() != self && len(eng.history.Clock.OfMember(self)) > 0 {
+	if self := eng.opts.Member; previous != 0 && previous.Member() != self && len(eng.history.Clock().OfMember(self)) > 0 {
 		eng.eras.doubt()
 	}
 	eng.eras.resume()
@@ -162,12 +162,12 @@ func (eng *Engine) openStore() (err error) {
 		return err
 	}
 	progress := eng.store.Progress()
-	eng.history = causal.Cover{Clock: progress.Clock, Retired: &eng.origins}
-	eng.heads.hashes = progress.Hashes
+	eng.history.retired = &eng.origins
+	eng.history.reset(progress.Clock, progress.Hashes)
 	if progress.Mark.Origin.Member() == eng.opts.Member { // or the store is from another member's backup
 		eng.marks.durable = progress.Mark
 	}
-	eng.clock.reset(eng.history.Clock)
+	eng.clock.reset(progress.Clock)
 	eng.watermark.Store(&progress.Watermark)
 	eng.applied.Store(progress.Position)
 	return nil

@@ -37,6 +37,12 @@ func (p *parking) holds(d causal.Dot) bool {
 	return q != nil && q.first <= d.Counter && d.Counter <= q.last
 }
 
+func (p *parking) any() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.queues) > 0
+}
+
 func (p *parking) waits(cover causal.Cover) (waits []Wait) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -49,7 +55,7 @@ func (p *parking) waits(cover causal.Cover) (waits []Wait) {
 }
 
 // park keeps a batch that is not Ready, if it has a place and there is room.
-func (p *parking) park(a arrival, readiness causal.Readiness) {
+func (p *parking) park(a *arrival, readiness causal.Readiness) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	origin := a.First.Origin
@@ -69,7 +75,7 @@ func (p *parking) park(a arrival, readiness causal.Readiness) {
 }
 
 // release offers deliver each batch that has become Ready, until it declines. The edits last only until it returns.
-func (p *parking) release(cover causal.Cover, deliver func(arrival) bool) {
+func (p *parking) release(cover *history, deliver func(*arrival) bool) {
 	for progress := true; progress; {
 		progress = false
 		for origin, q := range p.queues {
@@ -81,18 +87,16 @@ func (p *parking) release(cover causal.Cover, deliver func(arrival) bool) {
 }
 
 // releaseFrom reports whether any of an origin's batches have left.
-func (p *parking) releaseFrom(origin causal.Origin, cover causal.Cover, deliver func(arrival) bool) bool {
+func (p *parking) releaseFrom(origin causal.Origin, cover *history, deliver func(*arrival) bool) bool {
 	q, a, n := p.queues[origin], &p.next, 0
 	var awaited causal.Dot
 	for ; n < len(q.batches); n++ {
 		a.Reset()
 		a.encoded = q.batches[n]
-		_ = a.Parse(a.encoded) // it has been parsed once
-		readiness := cover.Readiness(a.Batch)
-		if readiness == causal.Dependent {
-			awaited, _ = cover.Dependency(a.Batch)
-		}
-		if readiness != causal.Duplicate && (readiness != causal.Ready || !deliver(*a)) {
+		_, a.Hash = a.View(a.encoded), causal.HashOf(a.encoded) // it has been parsed once
+		var readiness causal.Readiness
+		readiness, awaited = a.Readiness(cover.Last)
+		if readiness != causal.Duplicate && (readiness != causal.Ready || !deliver(a)) {
 			break
 		}
 	}

@@ -10,7 +10,7 @@ const prefetchBatches = 64
 // prefetch brings into the processor's cache what delivering some arrivals will look up, since delivery
 // would wait for each of a dozen misses an edit in turn. It changes nothing, and needs the write lock.
 //
-// A map can be fetched only by reading it. The sum keeps the compiler from dropping those reads.
+// The history is fetched by reading it. The sum keeps the compiler from dropping those reads.
 //
 //go:noinline
 func (eng *Engine) prefetch(arrivals []arrival) (sum uint64) {
@@ -25,10 +25,9 @@ func (eng *Engine) prefetch(arrivals []arrival) (sum uint64) {
 		}
 	}
 	for i := range arrivals {
-		o := arrivals[i].First.Origin
-		sum += eng.history.Clock[o] + eng.clock.all[o] + uint64(eng.heads.hashes[o])
+		sum += eng.history.listed(arrivals[i].First.Origin)
 		for _, p := range arrivals[i].Edits[0].Awaits {
-			sum += eng.history.Clock[p.Dot.Origin]
+			sum += eng.history.listed(p.Dot.Origin)
 		}
 	}
 	return sum

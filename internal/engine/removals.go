@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -26,6 +27,7 @@ func (r *recentRemovals) sift(key string, dots []causal.Dot) []causal.Dot {
 	if len(dots) < contendedFrom {
 		return dots
 	}
+	key = strings.Clone(key)
 	return slices.DeleteFunc(dots, func(d causal.Dot) bool {
 		slot := &r[(uint64(d.Origin)+d.Counter)%removalSlots]
 		known := slot.dot == d && slot.key == key

@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -32,7 +31,7 @@ func (o *Origins) Last(origin causal.Origin) uint64 { return o.table().Last(orig
 
 // hasSwept reports whether a dot was delivered, and its origin has since left the clock. It needs the write lock.
 func (o *Origins) hasSwept(d causal.Dot) bool {
-	return o.eng.history.Clock[d.Origin] == 0 && o.eng.history.Covers(d)
+	return o.eng.history.listed(d.Origin) == 0 && o.eng.history.Covers(d)
 }
 
 // With returns what a clock covers, given that it may leave out the origins that are retired here.
@@ -101,7 +100,7 @@ func (o *Origins) noteStable(list []causal.Retirement) {
 	stable := causal.Clock{}
 	for _, retirement := range list {
 		for _, end := range retirement.Ends {
-			if o.eng.history.Clock[end.Dot.Origin] > 0 {
+			if o.eng.history.listed(end.Dot.Origin) > 0 {
 				stable.Raise(end.Dot)
 			}
 		}
@@ -112,7 +111,7 @@ func (o *Origins) noteStable(list []causal.Retirement) {
 // installing returns how far a state delta brings the store. An origin that has left this clock stays
 // out unless the sender has more of it, and one that has left only the sender's is retiring. It needs the write lock.
 func (o *Origins) installing(offer store.Progress) store.Progress {
-	h := &o.eng.history
+	h := o.With(o.eng.history.Clock())
 	p := store.Progress{Clock: h.Lacking(offer.Clock), Hashes: store.Hashes{}, Lives: causal.Lives{}, Watermark: causal.Clock{}}
 	listed := func(origin causal.Origin) bool { return h.Clock[origin] > 0 || p.Clock[origin] > 0 }
 	for origin := range p.Clock {
@@ -162,17 +161,16 @@ func (o *Origins) move(ready causal.Clock) {
 	eng := o.eng
 	eng.commitUnlogged(func(b *store.Batch) { b.Sweep(ready) })
 
-	stable := eng.Watermark().Clone()
+	clock, stable := eng.history.Clock(), eng.Watermark().Clone()
 	for origin, n := range ready {
-		if eng.history.Clock[origin] == n {
-			delete(eng.history.Clock, origin)
+		if eng.history.listed(origin) == n {
+			delete(clock, origin)
 			delete(stable, origin)
-			delete(eng.heads.hashes, origin)
 		}
 	}
+	eng.history.reset(clock, eng.store.Progress().Hashes)
 	eng.watermark.Store(&stable) // before the clock, which must always cover it
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	eng.history.Clock = causal.Clock(maps.Collect(maps.All(eng.history.Clock))) // a map never gives back its memory
-	eng.clock.reset(eng.history.Clock)
+	eng.clock.reset(clock)
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"maps"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/store"
@@ -34,9 +35,7 @@ func (eng *Engine) RaiseWatermark(ctx context.Context, w causal.Clock) error {
 	}
 	defer eng.lock.Unlock()
 	raised := w.Beyond(eng.Watermark())
-	for o := range raised.Beyond(eng.history.Clock) {
-		delete(raised, o)
-	}
+	maps.DeleteFunc(raised, func(o causal.Origin, n uint64) bool { return n > eng.history.listed(o) })
 	// Batches become durable in order, so no trimming outlives its watermark.
 	eng.commitUnlogged(func(b *store.Batch) { b.RaiseWatermark(raised) })
 	eng.publishWatermark(raised)

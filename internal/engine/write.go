@@ -65,7 +65,7 @@ func (eng *Engine) Write(ctx context.Context, write Write) (position uint64, err
 	b, err := write.Draft(first, frontier)
 	if b == nil || err != nil {
 		return 0, err
-	} else if err := checkLengths(*b); err != nil { // as every peer will
+	} else if err := checkLengths(b); err != nil { // as every peer will
 		return 0, err
 	}
 	b.First, b.Follows = first, eng.heads.link(first)
@@ -128,7 +128,7 @@ func (w *writer) commitOwn(ctx context.Context, batch causal.Batch, makeNote fun
 		eng.opts.OnUnasked(batch.First)
 	}
 	g := eng.newGroup()
-	g.add(batch, encoded, note)
+	g.add(&batch, encoded, note)
 	position = g.commit()
 	if eng.opts.OnWrite != nil && !roster.Reserved(batch.Edits[0].Key) {
 		eng.opts.OnWrite(len(batch.Edits))

@@ -1,7 +1,6 @@
 package frame
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 
@@ -16,10 +15,8 @@ const BytesMax = 32 << 20
 // A Decoder reads frames. The zero value is ready.
 type Decoder struct {
 	past
-	batch  causal.Batch
-	joined []byte // the batch's author, and those of its values whose heads were left out
-	plain  []byte // the frame's batches
-	ends   []int
+	plain []byte // the frame's batches
+	ends  []int
 }
 
 // reusedBytesMax keeps the buffers of one large frame from being held for good.
@@ -29,47 +26,40 @@ const reusedBytesMax = 512 << 10
 // may keep them, and must parse them: the decoder checks only the frame.
 func (d *Decoder) Batches(frame []byte) ([][]byte, error) {
 	prefetch.All(d.origins[:min(len(d.origins), len(frame))]) // a short frame names too few to repay all
-	r := codec.NewReader(frame)
-	for d.plain, d.ends = d.plain[:0], d.ends[:0]; r.More(); d.batch.Reset() {
+	r, plain, ends := codec.NewReader(frame), d.plain[:0], d.ends[:0]
+	for r.More() {
 		if d.full() {
 			d.past = past{}
 		}
-		if d.readBatch(r); r.Failed() {
+		if plain = d.readBatch(plain, r); r.Failed() || len(plain) > BytesMax {
 			return nil, codec.ErrMalformed
 		}
-		if len(d.plain) > BytesMax {
-			return nil, codec.ErrMalformed
-		}
-		d.ends = append(d.ends, len(d.plain))
+		ends = append(ends, len(plain))
 	}
-	batches, plain, start := make([][]byte, len(d.ends)), d.plain, 0
 	if cap(plain) <= reusedBytesMax {
-		plain = slices.Clone(plain)
+		d.plain, d.ends, plain = plain, ends, slices.Clone(plain)
 	}
-	for i, end := range d.ends {
+	batches, start := make([][]byte, len(ends)), 0
+	for i, end := range ends {
 		batches[i], start = plain[start:end:end], end
-	}
-	if cap(d.plain) > reusedBytesMax {
-		*d = Decoder{past: d.past}
 	}
 	return batches, nil
 }
 
-// readBatch appends the next batch to d.plain.
-func (d *Decoder) readBatch(r *codec.Reader) {
+// readBatch appends the next batch to plain.
+func (d *Decoder) readBatch(plain []byte, r *codec.Reader) []byte {
 	flags := r.Uint()
 	number := d.readOrigin(r, r.Uint())
 	if r.Failed() {
-		return
+		return plain
 	}
-	b, s := &d.batch, d.sources[number-1]
+	s := d.sources[number-1]
 	if flags&batchJumps != 0 {
 		s.next = r.Uint()
 	}
-	b.Follows = s.hash
 	s.time += r.Int()
 	if flags&batchLink != 0 {
-		b.Follows = causal.ReadHash(r)
+		s.hash = causal.ReadHash(r)
 	}
 	if flags&batchNeeds != 0 {
 		s.needs = d.readDot(r, r.Uint())
@@ -81,15 +71,15 @@ func (d *Decoder) readBatch(r *codec.Reader) {
 	if flags&batchSeveral != 0 {
 		edits = r.Count(2)
 	}
-	d.joined = append(d.joined[:0], d.author(s.author)...)
-	b.First, b.Time, b.Needs, b.Author = causal.Dot{Origin: d.origins[number-1], Counter: s.next}, s.time, s.needs, d.joined
-	for i := 0; i < edits && !r.Failed(); i++ {
-		d.readEdit(r, b.AddEdit())
+	start := len(plain)
+	plain = codec.AppendUint(causal.Dot{Origin: d.origins[number-1], Counter: s.next}.Append(plain), s.time)
+	plain = codec.AppendUint(codec.AppendBytes(s.needs.AppendOptional(s.hash.Append(plain)), d.author(s.author)), edits)
+	for i := 0; i < edits && !r.Failed() && len(plain) <= BytesMax; i++ {
+		plain = d.readEdit(plain, r)
 	}
-	start := len(d.plain)
-	d.plain = b.Append(d.plain)
-	s.next, s.hash = s.next+uint64(edits), causal.HashOf(d.plain[start:])
+	s.next, s.hash = s.next+uint64(edits), causal.HashOf(plain[start:])
 	d.sources[number-1] = s
+	return plain
 }
 
 // readOrigin returns the number that it is given, or if that is 0 the number of the origin that follows.
@@ -121,47 +111,50 @@ func (d *Decoder) readAuthor(r *codec.Reader) int {
 	return int(number)
 }
 
-func (d *Decoder) readEdit(r *codec.Reader, e *causal.Edit) {
+func (d *Decoder) readEdit(plain []byte, r *codec.Reader) []byte {
 	flags := r.Uint()
-	e.Key = d.readKey(r)
-	for n := flags >> editFlagBits; n > 0 && !r.Failed(); n-- {
+	keyRest := d.readKey(r)
+	plain = codec.AppendUint(plain, flags>>editFlagBits)
+	for n := flags >> editFlagBits; n > 0 && !r.Failed() && len(plain) <= BytesMax; n-- {
 		flags := r.Uint()
-		a := causal.Awaited{Dot: d.readDot(r, flags>>causal.EffectBits), Effect: causal.Effect(flags & (1<<causal.EffectBits - 1))}
-		a.ReadDetail(r, d.batch.Time)
-		e.Awaits = append(e.Awaits, a)
+		effect := causal.Effect(flags & (1<<causal.EffectBits - 1))
+		plain = copyDetail(append(d.readDot(r, flags>>causal.EffectBits).Append(plain), byte(effect)), r, effect)
 	}
 	if flags&editExtras != 0 {
-		e.ReadExtras(r)
+		plain = append(plain, causal.SkipExtras(r)...)
+	} else {
+		plain = append(plain, 0)
 	}
+	plain = append(append(codec.AppendUint(plain, d.keyBytes+len(keyRest)), d.key[:d.keyBytes]...), keyRest...)
+	var value []byte
 	if flags&editValue != 0 {
-		e.Value = r.Bytes()
+		value = r.Bytes()
 	}
-	if start := len(d.joined); flags&editSameHead != 0 {
-		d.joined = append(append(d.joined, d.head[:]...), e.Value...)
-		e.Value = d.joined[start:]
-	} else if len(e.Value) >= headBytes {
-		d.head = [headBytes]byte(e.Value)
+	if flags&editSameHead != 0 {
+		return append(append(codec.AppendUint(plain, headBytes+len(value)), d.head[:]...), value...)
+	} else if len(value) >= headBytes {
+		d.head = [headBytes]byte(value)
 	}
+	return codec.AppendBytes(plain, value)
 }
 
-func (d *Decoder) readKey(r *codec.Reader) string {
+// readKey leaves the start of the next key in d.key, and returns the rest.
+func (d *Decoder) readKey(r *codec.Reader) []byte {
 	length := r.Uint()
-	compared := min(length, uint64(len(d.key)), maskedBytes)
-	var packed [8]byte
-	copy(packed[:], r.Take((compared+7)/8))
-	mask := binary.LittleEndian.Uint64(packed[:])
+	compared := min(length, uint64(d.keyBytes))
+	var mask uint64
+	for i, b := range r.Take((compared + 7) / 8) {
+		mask |= uint64(b) << (8 * i)
+	}
 	differing, rest := r.Take(uint64(bits.OnesCount64(mask))), r.Take(length-compared)
-	if length == 0 || mask>>compared != 0 {
+	if length == 0 || mask>>compared != 0 || r.Failed() {
 		r.Fail()
+		return nil
 	}
-	if r.Failed() {
-		return ""
-	}
-	var start [maskedBytes]byte
-	copy(start[:], d.key)
 	for _, b := range differing {
-		start[bits.TrailingZeros64(mask)], mask = b, mask&(mask-1)
+		d.key[bits.TrailingZeros64(mask)%maskedBytes], mask = b, mask&(mask-1)
 	}
-	d.key = string(append(start[:compared], rest...))
-	return d.key
+	kept := copy(d.key[compared:], rest)
+	d.keyBytes = int(compared) + kept
+	return rest[kept:]
 }

@@ -2,18 +2,18 @@ package frame
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/prefetch"
 )
 
 // An Encoder makes frames. The zero value is ready.
 type Encoder struct {
 	past
-	originNumbers []uint32 // a hash table of their numbers, in a quarter of what a map would take
+	originNumbers causal.Table[uint32]
 	authorNumbers map[string]int
-	batch         causal.Batch
+	awaits        []byte // of the edit in hand, as they go in the frame
 	loans         []loan
 }
 
@@ -25,15 +25,6 @@ type loan struct {
 
 // loanBytesMin is the least that is worth a write of its own.
 const loanBytesMin = 1 << 10
-
-// Prefetch brings into the processor's cache what appending so many batches will look up, if they are enough to repay that.
-func (e *Encoder) Prefetch(batches int) {
-	const originsPerBatch = 128
-	if len(e.origins) <= batches*originsPerBatch {
-		prefetch.All(e.originNumbers)
-		prefetch.All(e.origins)
-	}
-}
 
 // Append appends to a frame an encoded batch, which must have been parsed once, as those in a log have.
 func (e *Encoder) Append(frame, encoded []byte) []byte { return e.append(frame, encoded, false) }
@@ -56,75 +47,57 @@ func (e *Encoder) Pieces(frame []byte) (pieces [][]byte) {
 
 func (e *Encoder) append(frame, encoded []byte, lend bool) []byte {
 	if e.authorNumbers == nil || e.full() {
-		*e = Encoder{originNumbers: make([]uint32, 16), authorNumbers: map[string]int{}, loans: e.loans}
+		*e = Encoder{authorNumbers: map[string]int{}, loans: e.loans}
 	}
-	b := &e.batch
-	if err := b.Parse(encoded); err != nil {
+	r := codec.NewReader(encoded)
+	frame, edits := e.appendHeader(frame, r, causal.HashOf(encoded))
+	for range edits {
+		frame = e.appendEdit(frame, r, lend)
+	}
+	if err := r.Done(); err != nil {
 		panic("send a batch that was never parsed: " + err.Error())
 	}
-	frame = e.appendHeader(frame, b)
-	for i := range b.Edits {
-		frame = e.appendEdit(frame, &b.Edits[i], b.Time, lend)
-	}
-	b.Reset()
 	return frame
 }
 
-func (e *Encoder) appendHeader(frame []byte, b *causal.Batch) []byte {
-	at := len(frame)
-	frame, number := e.appendOrigin(append(frame, 0), b.First.Origin, 0, 0)
+func (e *Encoder) appendHeader(frame []byte, r *codec.Reader, hash causal.Hash) (_ []byte, edits int) {
+	first, time, follows, needs, author := causal.ReadDot(r), int64(r.Uint()), causal.ReadHash(r), causal.ReadOptionalDot(r), r.Bytes()
+	at, edits := len(frame), r.Count(1)
+	frame, number := e.appendOrigin(append(frame, 0), first.Origin, 0, 0)
 	last := e.sources[number-1]
-	now := source{next: b.Last().Counter + 1, time: b.Time, hash: b.Hash, needs: b.Needs, author: last.author}
-	if b.First.Counter != last.next {
+	now := source{next: first.Counter + uint64(edits), time: time, hash: hash, needs: needs, author: last.author}
+	if first.Counter != last.next {
 		frame[at] |= batchJumps
-		frame = codec.AppendUint(frame, b.First.Counter)
+		frame = codec.AppendUint(frame, first.Counter)
 	}
-	frame = codec.AppendInt(frame, b.Time-last.time)
-	if b.Follows != last.hash {
+	frame = codec.AppendInt(frame, time-last.time)
+	if follows != last.hash {
 		frame[at] |= batchLink
-		frame = b.Follows.Append(frame)
+		frame = follows.Append(frame)
 	}
-	if b.Needs != last.needs {
+	if needs != last.needs {
 		frame[at] |= batchNeeds
-		frame = e.appendDot(frame, b.Needs, 0, 0)
+		frame = e.appendDot(frame, needs, 0, 0)
 	}
-	if e.author(last.author) != string(b.Author) {
+	if e.author(last.author) != string(author) {
 		frame[at] |= batchAuthor
-		frame, now.author = e.appendAuthor(frame, b.Author)
+		frame, now.author = e.appendAuthor(frame, author)
 	}
-	if len(b.Edits) > 1 {
+	if edits > 1 {
 		frame[at] |= batchSeveral
-		frame = codec.AppendUint(frame, len(b.Edits))
+		frame = codec.AppendUint(frame, edits)
 	}
 	e.sources[number-1] = now
-	return frame
+	return frame, edits
 }
 
 // appendOrigin appends an origin's number, with some flags under it, or else 0 and the origin.
 func (e *Encoder) appendOrigin(frame []byte, o causal.Origin, flags uint64, flagBits int) (_ []byte, number int) {
-	slot := e.slot(o)
-	number = int(*slot)
-	if frame = codec.AppendUint(frame, uint64(number)<<flagBits|flags); number > 0 {
-		return frame, number
+	known := e.originNumbers.At(o)
+	if frame = codec.AppendUint(frame, uint64(*known)<<flagBits|flags); *known == 0 {
+		frame, *known = codec.AppendFixed(frame, uint64(o)), uint32(e.addOrigin(o))
 	}
-	number = e.addOrigin(o)
-	if *slot = uint32(number); number > len(e.originNumbers)*5/8 {
-		e.originNumbers = make([]uint32, 2*len(e.originNumbers))
-		for i, o := range e.origins {
-			*e.slot(o) = uint32(i + 1)
-		}
-	}
-	return codec.AppendFixed(frame, uint64(o)), number
-}
-
-// slot returns the place in originNumbers that has o's number, or the empty one that would.
-func (e *Encoder) slot(o causal.Origin) *uint32 {
-	const spread = 0x9e3779b97f4a7c15
-	for i := uint64(o^o>>32) * spread >> 32; ; i++ {
-		if slot := &e.originNumbers[i&uint64(len(e.originNumbers)-1)]; *slot == 0 || e.origins[*slot-1] == o {
-			return slot
-		}
-	}
+	return frame, int(*known)
 }
 
 func (e *Encoder) appendDot(frame []byte, d causal.Dot, flags uint64, flagBits int) []byte {
@@ -143,8 +116,16 @@ func (e *Encoder) appendAuthor(frame, author []byte) (_ []byte, number int) {
 	return codec.AppendBytes(frame, author), len(e.authors)
 }
 
-func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit, time int64, lend bool) []byte {
-	value, sameHead := edit.Value, false
+func (e *Encoder) appendEdit(frame []byte, r *codec.Reader, lend bool) []byte {
+	awaited, awaits := r.Count(1), e.awaits[:0]
+	for range awaited {
+		dot, effect := causal.ReadDot(r), r.Uint()
+		awaits = copyDetail(e.appendDot(awaits, dot, effect, causal.EffectBits), r, causal.Effect(effect))
+	}
+	if cap(awaits) <= loanBytesMin {
+		e.awaits = awaits
+	}
+	extras, key, value, sameHead := causal.SkipExtras(r), r.Bytes(), r.Bytes(), false
 	if len(value) >= headBytes {
 		if head := [headBytes]byte(value); head == e.head {
 			value, sameHead = value[headBytes:], true
@@ -152,13 +133,10 @@ func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit, time int64, lend b
 			e.head = head
 		}
 	}
-	flags := flag(len(value) > 0, editValue) | flag(sameHead, editSameHead) | flag(edit.HasExtras(), editExtras)
-	frame = e.appendKey(codec.AppendUint(frame, uint64(len(edit.Awaits))<<editFlagBits|flags), edit.Key)
-	for _, a := range edit.Awaits {
-		frame = a.AppendDetail(e.appendDot(frame, a.Dot, uint64(a.Effect), causal.EffectBits), time)
-	}
+	flags := flag(len(value) > 0, editValue) | flag(sameHead, editSameHead) | flag(string(extras) != "\x00", editExtras)
+	frame = append(e.appendKey(codec.AppendUint(frame, uint64(awaited)<<editFlagBits|flags), key), awaits...)
 	if flags&editExtras != 0 {
-		frame = edit.AppendExtras(frame)
+		frame = append(frame, extras...)
 	}
 	if lend && len(value) >= loanBytesMin {
 		frame = codec.AppendUint(frame, len(value))
@@ -171,16 +149,24 @@ func (e *Encoder) appendEdit(frame []byte, edit *causal.Edit, time int64, lend b
 
 // appendKey appends a key's length, a bit for each byte that is compared, and the
 // bytes that differ or are not compared. Keys of one kind differ only in their numbers.
-func (e *Encoder) appendKey(frame []byte, key string) []byte {
-	compared := min(len(key), len(e.key), maskedBytes)
-	var differing [maskedBytes + 1]byte
+func (e *Encoder) appendKey(frame, key []byte) []byte {
+	before, compared := e.key, min(len(key), e.keyBytes)
+	e.keyBytes = copy(e.key[:], key)
 	var mask uint64
-	n := 0
-	for i := range compared {
-		differs := flag(key[i] != e.key[i], 1)
-		differing[n], n, mask = key[i], n+int(differs), mask|differs<<i
+	for i := 0; i < compared; i += 8 {
+		mask |= nonZeroBytes(binary.LittleEndian.Uint64(before[i:])^binary.LittleEndian.Uint64(e.key[i:])) << i
 	}
-	frame, e.key = codec.AppendUint(frame, len(key)), key
-	frame = binary.LittleEndian.AppendUint64(frame, mask)[:len(frame)+(compared+7)/8]
-	return append(append(frame, differing[:n]...), key[compared:]...)
+	mask &= 1<<compared - 1
+	frame = codec.AppendUint(frame, len(key))
+	for frame = binary.LittleEndian.AppendUint64(frame, mask)[:len(frame)+(compared+7)/8]; mask != 0; mask &= mask - 1 {
+		frame = append(frame, key[bits.TrailingZeros64(mask)])
+	}
+	return append(frame, key[compared:]...)
+}
+
+// nonZeroBytes returns a bit for each of a word's bytes, from the lowest.
+func nonZeroBytes(word uint64) uint64 {
+	const low7, gather = 0x7f7f7f7f7f7f7f7f, 0x0102040810204080
+	tops := (word&low7 + low7 | word) &^ low7
+	return tops >> 7 * gather >> 56
 }

@@ -10,9 +10,14 @@
 //	awaited   origin and effect, counter, [cut or stamp]
 //
 // An origin or an author is spelt out once, and is a number from then on.
+//
+// Every member codes every edit twice, so both ends go from bytes to bytes, and make no causal.Batch. They follow the layout of its Append.
 package frame
 
-import "depotledger.example/depot/internal/causal"
+import (
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
 
 // A batch's flags say in what it differs from the last one of its origin, or from a single edit.
 const (
@@ -55,8 +60,10 @@ type past struct {
 	origins []causal.Origin
 	sources []source // of each origin
 	authors []string
-	key     string
-	head    [headBytes]byte
+	// key has the start of the last key, which is so many bytes.
+	key      [maskedBytes]byte
+	keyBytes int
+	head     [headBytes]byte
 }
 
 func (p *past) addOrigin(o causal.Origin) (number int) {
@@ -65,6 +72,16 @@ func (p *past) addOrigin(o causal.Origin) (number int) {
 }
 
 func (p *past) full() bool { return max(len(p.sources), len(p.authors)) > namesMax }
+
+// copyDetail appends the cut or the stamp of an awaited version, which is the same in a frame and in a batch.
+func copyDetail(b []byte, r *codec.Reader, effect causal.Effect) []byte {
+	if effect >= causal.Drops {
+		return codec.AppendUint(b, r.Uint())
+	} else if effect == causal.Cuts {
+		return codec.AppendBytes(b, r.Bytes())
+	}
+	return b
+}
 
 func flag(set bool, bit uint64) uint64 {
 	if set {

@@ -60,7 +60,8 @@ type CatchUp struct {
 // NewCatchUp returns a subscription that has no credit yet.
 func NewCatchUp(s *protocol.Subscription, opts Options) *CatchUp {
 	c := &CatchUp{opts: opts, endless: s.Endless(), until: s.Until, whole: s.Whole, granted: signal.NewNudge()}
-	c.stream = stream{replica: opts.Replica, self: opts.Replica.Origin().Member(), has: s.From, wants: c.deliverable, ordered: true, turn: opts.Turn}
+	c.stream = stream{replica: opts.Replica, self: opts.Replica.Origin().Member(), wants: c.deliverable, ordered: true, turn: opts.Turn}
+	c.raise(s.From)
 	return c
 }
 
@@ -114,11 +115,14 @@ func (c *CatchUp) seek() bool {
 		clock.Meet(c.until)
 	}
 	var missing []causal.Dot
-	c.until = c.had().Lacking(clock)
-	if c.cursor, missing = log.Seek(c.nextDots(clock), 0); c.endless && c.cursor.Position() > head {
+	next := c.nextDots(clock)
+	c.until = make(causal.Clock, len(next))
+	for _, d := range next {
+		c.until[d.Origin], c.asked = clock[d.Origin], c.asked+clock[d.Origin]-c.has.Get(d.Origin)
+	}
+	if c.cursor, missing = log.Seek(next, 0); c.endless && c.cursor.Position() > head {
 		c.cursor = log.From(head + 1) // edits may have come since the clock was read
 	}
-	c.asked = c.has.Lacks(c.until)
 	for _, d := range missing {
 		c.forgo(d.Origin)
 	}
@@ -128,12 +132,14 @@ func (c *CatchUp) seek() bool {
 // deliverable reports whether the subscriber wants an entry, and will not have to park it.
 func (c *CatchUp) deliverable(e *wal.Entry) bool {
 	origin := e.First.Origin
-	if !c.endless && c.until[origin] == 0 || c.had().Covers(e.First) {
+	if !c.endless && c.until[origin] == 0 || e.First.Counter <= c.had(origin) {
 		return false
 	}
 	// An origin that comes to a hole, or depends on one, can go no further.
 	defer c.batch.Reset()
-	ready := c.batch.Parse(e.Batch) == nil && c.had().Readiness(c.batch) == causal.Ready
+	err := c.batch.View(e.Batch)
+	readiness, _ := c.batch.Readiness(c.had)
+	ready := err == nil && readiness == causal.Ready
 	if !ready {
 		c.forgo(origin)
 	} else if c.until[origin] <= e.Last().Counter {
@@ -144,7 +150,7 @@ func (c *CatchUp) deliverable(e *wal.Entry) bool {
 
 // forgo gives up the rest of an origin's edits.
 func (c *CatchUp) forgo(origin causal.Origin) {
-	c.forgone += c.until[origin] - min(c.until[origin], c.has[origin])
+	c.forgone += c.until[origin] - min(c.until[origin], c.has.Get(origin))
 	delete(c.until, origin)
 }
 

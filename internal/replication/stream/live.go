@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"maps"
 	"math"
 	"slices"
 
@@ -35,8 +34,8 @@ type Live struct {
 // NewLive returns a lane with no members, at the end of the log.
 func NewLive(r *replica.Replica, turn *Turn) *Live {
 	l := new(Live)
-	l.stream = stream{replica: r, self: r.Origin().Member(), has: causal.Clock{}, members: newMemberSet(), turn: turn, wants: func(e *wal.Entry) bool {
-		return l.members.has(e.First.Origin.Member()) && e.First.Counter == l.had().Last(e.First.Origin)+1
+	l.stream = stream{replica: r, self: r.Origin().Member(), members: newMemberSet(), turn: turn, wants: func(e *wal.Entry) bool {
+		return l.members.has(e.First.Origin.Member()) && e.First.Counter == l.had(e.First.Origin)+1
 	}}
 	l.lends = true // since every link sends a batch at once
 	l.skipToEnd()
@@ -55,14 +54,20 @@ func (l *Live) Subscribe(changes map[causal.MemberID]causal.Clock, paused bool) 
 		return false
 	}
 	changed := func(m causal.MemberID) bool { _, ok := changes[m]; return ok }
-	maps.DeleteFunc(l.has, func(origin causal.Origin, _ uint64) bool { return changed(origin.Member()) })
+	var kept causal.Table[uint64]
+	for origin, last := range l.has.All {
+		if !changed(origin.Member()) {
+			*kept.At(origin) = last
+		}
+	}
+	l.has = kept
 	if changed(l.self) {
 		l.unsynced = nil
 	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(e wal.Entry) bool { return changed(e.First.Origin.Member()) })
 	l.members.change(changes)
 	for _, has := range changes {
-		l.has.Join(has)
+		l.raise(has)
 	}
 	return !paused && l.rewind(func(m causal.MemberID) bool { return l.members.has(m) && (resumed || changed(m)) })
 }

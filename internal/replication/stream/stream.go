@@ -17,7 +17,7 @@ type stream struct {
 	replica *replica.Replica
 	self    causal.MemberID
 	cursor  *wal.Cursor
-	has     causal.Clock // what the peer has, or has been sent
+	has     causal.Table[uint64] // each origin's last edit that the peer has, or has been sent
 	// wants says whether an entry is to be sent.
 	wants func(*wal.Entry) bool
 	// members, if the lane has a set of them, says which entries to prefetch.
@@ -76,7 +76,7 @@ func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
 			s.unread = nil // or it would hold a large batch while that is sent
 		}
 		if origin := e.First.Origin; !e.Hole() && s.wants(e) {
-			if s.has[origin] = e.Last().Counter; origin.Member() == s.self {
+			if *s.has.At(origin) = e.Last().Counter; origin.Member() == s.self {
 				s.unsynced = append(s.unsynced, *e)
 			} else {
 				frame = s.append(frame, e)
@@ -86,17 +86,14 @@ func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
 	return s.appendSynced(frame, l), true, nil
 }
 
-// prefetch brings into the processor's cache the unread batches that may be sent, and the encoder's tables.
+// prefetch brings into the processor's cache the unread batches that may be sent.
 func (s *stream) prefetch() {
 	const batchBytesMax = 256 // past which the processor sees for itself what comes next
-	batches := 0
 	for i := range s.unread {
 		if e := &s.unread[i]; s.members.mayHave(e.First.Origin.Member()) {
 			prefetch.All(e.Batch[:min(len(e.Batch), batchBytesMax)])
-			batches++
 		}
 	}
-	s.encoder.Prefetch(batches)
 }
 
 func (s *stream) append(frame []byte, e *wal.Entry) []byte {
@@ -136,14 +133,27 @@ func (s *stream) appendSynced(frame []byte, l limits) []byte {
 	return frame
 }
 
-// had is has, with the retired origins, which the peer may have left out (R17).
-func (s *stream) had() causal.Cover { return s.replica.Origins().With(s.has) }
+// had returns the last edit that the peer has of an origin, which it may have left out for being retired (R17).
+func (s *stream) had(o causal.Origin) uint64 {
+	if last := s.has.Get(o); last > 0 {
+		return last
+	}
+	return s.replica.Origins().Last(o)
+}
+
+// raise notes that the peer has some edits.
+func (s *stream) raise(has causal.Clock) {
+	for origin, last := range has {
+		*s.has.At(origin) = max(last, s.has.Get(origin))
+	}
+}
 
 // nextDots returns, for each origin, the first dot that until covers and the peer does not have.
 func (s *stream) nextDots(until causal.Clock) (next []causal.Dot) {
-	had := s.had()
-	for origin := range had.Lacking(until) {
-		next = append(next, causal.Dot{Origin: origin, Counter: had.Last(origin) + 1})
+	for origin, last := range until {
+		if had := s.had(origin); had < last {
+			next = append(next, causal.Dot{Origin: origin, Counter: had + 1})
+		}
 	}
 	return next
 }

@@ -1,9 +1,9 @@
 package wal
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -65,8 +65,13 @@ func listSegments(files vfs.FS, dir string) (segments []*segment, err error) {
 
 func (s *segment) empty() bool { return s.first == s.next }
 
-func (s *segment) find(o causal.Origin) (int, bool) {
-	return slices.BinarySearchFunc(s.spans, o, func(s span, o causal.Origin) int { return cmp.Compare(s.origin, o) })
+// find is a binary search with no branch to mispredict, since every entry needs one.
+func (s *segment) find(o causal.Origin) (i int, found bool) {
+	for n := len(s.spans); n > 0; n /= 2 {
+		_, below := bits.Sub64(uint64(s.spans[i+n/2].origin), uint64(o), 0)
+		i += (n - n/2) & -int(below)
+	}
+	return i, i < len(s.spans) && s.spans[i].origin == o
 }
 
 func (s *segment) add(e Entry) {

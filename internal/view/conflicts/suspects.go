@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,12 +55,12 @@ type suspects struct {
 	takenAt   time.Time
 
 	mu      sync.Mutex
-	waiting map[string]int64 // when each was last suspected again, or zero
-	taken   []string         // until they have been checked
+	waiting map[string]*int64 // when each was last suspected again, or zero
+	taken   []string          // until they have been checked
 }
 
 func (s *suspects) init(memory int64) {
-	s.wake, s.waiting, s.takenAt = signal.NewNudge(), map[string]int64{}, time.Now()
+	s.wake, s.waiting, s.takenAt = signal.NewNudge(), map[string]*int64{}, time.Now()
 	s.calm, s.roomMax = int(min(memory/calmEditBytes, calmEditsMax)), memory/suspectsMemoryShare
 	s.room, s.allowance = s.roomMax, s.calm
 	s.recent = recentEdits{maphash.MakeSeed(), make([]recentBucket, max(memory/recentEditsMemoryShare/recentBucketBytes, 64))}
@@ -90,10 +91,10 @@ func (s *suspects) notice(e *causal.Edit, made int64) {
 func (s *suspects) keep(key string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, again := s.waiting[key]; again {
-		s.waiting[key] = s.now
+	if again := s.waiting[key]; again != nil {
+		*again = s.now
 	} else {
-		s.waiting[key], s.room = 0, s.room-int64(suspectBytes+len(key))
+		s.waiting[strings.Clone(key)], s.room = new(int64), s.room-int64(suspectBytes+len(key))
 	}
 }
 
@@ -114,10 +115,10 @@ func (s *suspects) take(round time.Duration, all bool) haul {
 	defer s.mu.Unlock()
 	calm := s.calm * int(max(1, time.Since(s.takenAt)/round))
 	h := haul{passedOver: s.passedOver.Swap(false), dropped: s.dropped, flooded: s.lateBytes > s.roomMax/2, busy: s.edits > calm}
-	restless, since := map[string]int64{}, time.Now().Add(-restlessRounds*round).UnixMilli()
+	restless, since := map[string]*int64{}, time.Now().Add(-restlessRounds*round).UnixMilli()
 	s.room = s.roomMax
 	for key, again := range s.waiting {
-		if h.busy && !all && again > since && s.room > s.roomMax/2 {
+		if h.busy && !all && *again > since && s.room > s.roomMax/2 {
 			restless[key], s.room, h.partial = again, s.room-int64(suspectBytes+len(key)), true
 		} else {
 			h.keys = append(h.keys, key)

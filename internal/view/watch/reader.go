@@ -58,7 +58,6 @@ func (r *reader) Advance(_ context.Context, wanted func(key string) bool, take f
 	if synced := r.ws.eng.Log().Synced(); from < synced {
 		until = min(until, synced) // what is durable need not wait for what came after it
 	}
-	var batch causal.Batch
 	for keys := 0; keys < watchKeysMax; {
 		events, err := r.events.NextUntil(until)
 		if err != nil || len(events) == 0 {
@@ -71,16 +70,13 @@ func (r *reader) Advance(_ context.Context, wanted func(key string) bool, take f
 				return false, errSkipped
 			} else if event.Batch == nil || !bytes.Contains(event.Batch, r.prefix) {
 				continue
-			} else if err := batch.Parse(event.Batch); err != nil {
-				return false, err
 			}
-			for i := range batch.Edits {
-				if key := batch.Edits[i].Key; wanted(key) {
+			for key := range causal.BatchKeys(event.Batch) {
+				if wanted(key) {
 					take(edited{position(event.Position), strings.Clone(key)}) // or it would keep its whole batch
 					keys++
 				}
 			}
-			batch.Reset()
 		}
 	}
 	return false, nil
