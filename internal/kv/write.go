@@ -88,7 +88,7 @@ func (db *DB) Write(ctx context.Context, req Request) ([]Result, engine.Session,
 	} else if err != nil {
 		return nil, engine.Session{}, db.refuse(ctx, req, err)
 	}
-	if err := db.eng.Log().Sync(ctx, position); err != nil {
+	if err := db.eng.Log().SyncSave(ctx, position); err != nil {
 		return nil, engine.Session{}, fmt.Errorf("%w: %v", engine.ErrOutcomeUnknown, err)
 	}
 	return idempotency.resultsFor(req.Ops), db.eng.Session(), nil

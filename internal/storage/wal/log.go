@@ -121,6 +121,7 @@ type Log struct {
 	singleUnsynced bool
 
 	toWrite, toShed, toAllocate signal.Nudge
+	toHurry                     signal.Nudge // somebody other than a save waits for the next sync
 	appended, progressed        signal.Broadcast
 	stop                        context.CancelFunc
 	workers                     sync.WaitGroup
@@ -138,8 +139,9 @@ type Log struct {
 	thisSync, nextSync    *signal.Broadcast        // of the ends of those two
 	syncBegan             time.Time                // the last
 	syncCallers           int                      // since the last sync began
-	roomWanted            int64                    // within the limit
-	blocksWanted          int64                    // of the file system, beyond what is written
+	saves                 savePace
+	roomWanted            int64 // within the limit
+	blocksWanted          int64 // of the file system, beyond what is written
 	stable                causal.Clock
 	flushToTrim           bool
 	err                   error
@@ -184,7 +186,7 @@ func Open(opts Options) (*Log, error) {
 func newLog(opts Options) *Log {
 	l := &Log{
 		opts: opts, writing: signal.NewMutex(), reshaping: signal.NewMutex(),
-		toWrite: signal.NewNudge(), toShed: signal.NewNudge(), toAllocate: signal.NewNudge(),
+		toWrite: signal.NewNudge(), toShed: signal.NewNudge(), toAllocate: signal.NewNudge(), toHurry: signal.NewNudge(),
 		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast), firstUnsynced: map[causal.Origin]uint64{},
 	}
 	newStream := func(name string) *stream {

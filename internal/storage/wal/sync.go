@@ -14,9 +14,16 @@ import (
 
 // Sync waits until the entries up to position are on the disk. Callers that
 // wait at the same time share one sync.
-func (l *Log) Sync(ctx context.Context, position uint64) error {
+func (l *Log) Sync(ctx context.Context, position uint64) error { return l.sync(ctx, position, false) }
+
+// SyncSave is Sync for a client's write. Where those are many, it may wait up to saveGap for others to share its sync.
+func (l *Log) SyncSave(ctx context.Context, position uint64) error {
+	return l.sync(ctx, position, true)
+}
+
+func (l *Log) sync(ctx context.Context, position uint64, save bool) error {
 	for {
-		ended, err := l.wantSync(position)
+		ended, err := l.wantSync(position, save)
 		if ended == nil {
 			return err
 		}
@@ -57,7 +64,7 @@ func (l *Log) SyncSoon(ctx context.Context, position uint64, gap time.Duration) 
 
 // wantSync returns a channel that is closed when the sync that will cover position
 // ends, so that no earlier one wakes the caller. It is nil if there is nothing to wait for.
-func (l *Log) wantSync(position uint64) (ended <-chan struct{}, err error) {
+func (l *Log) wantSync(position uint64, save bool) (ended <-chan struct{}, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
@@ -67,6 +74,10 @@ func (l *Log) wantSync(position uint64) (ended <-chan struct{}, err error) {
 		return nil, l.err
 	case l.syncing >= position:
 		return l.thisSync.Next(), nil
+	case save:
+		l.saves.note(position, l.synced)
+	default:
+		l.toHurry.Send()
 	}
 	if position > l.syncWanted {
 		l.syncWanted = position
@@ -84,6 +95,10 @@ func (l *Log) writeAndGather() error {
 	l.mu.Lock()
 	callers, entries := l.syncCallers, l.head-l.synced
 	l.syncCallers = 0
+	select {
+	case <-l.toHurry: // this sync serves that caller
+	default:
+	}
 	l.mu.Unlock()
 	began := time.Now()
 	if err := l.write(); err != nil {
@@ -97,7 +112,44 @@ func (l *Log) writeAndGather() error {
 		wait = max(wait, l.opts.Budget.Gather())
 	}
 	time.Sleep(wait - time.Since(began))
+	if callers > 0 && entries >= uint64(saveEntries*callers) {
+		l.mu.Lock()
+		due := l.saves.nextSync(began)
+		l.mu.Unlock()
+		l.toHurry.Await(context.Background(), time.Until(due))
+	}
 	return nil
+}
+
+const (
+	// A sync costs as much CPU as a hundred of other members' edits, and as many bytes as fifty. So while there are saveEntries
+	// of those for each save, saves get one sync in saveGap, after a first saveBurst. See journal/work-in-beats.md.
+	saveEntries, saveGap, saveBurst = 32, 9 * time.Millisecond, 16
+	// overlapLife is how long saves are taken to come from several clients, after two have waited together.
+	overlapLife = 250 * time.Millisecond
+)
+
+// A savePace spaces out the syncs that only saves wait for. A lone client has nobody to share with, and is never held up. It needs the log's mu.
+type savePace struct {
+	last         uint64 // the position of the latest save
+	overlappedAt time.Time
+	due          time.Time // of the next sync; in the past, it is credit
+}
+
+func (p *savePace) note(position, synced uint64) {
+	if p.last > synced {
+		p.overlappedAt = time.Now()
+	}
+	p.last = max(p.last, position)
+}
+
+// nextSync counts a sync, and returns when the next may begin.
+func (p *savePace) nextSync(began time.Time) time.Time {
+	if began.Sub(p.overlappedAt) > overlapLife {
+		return began
+	}
+	p.due = began.Add(saveGap - min(max(began.Sub(p.due), 0), saveBurst*saveGap))
+	return p.due
 }
 
 // write puts the unwritten entries in the streams, and syncs those if anyone waits.

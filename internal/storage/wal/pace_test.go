@@ -1,0 +1,54 @@
+package wal
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"depotledger.example/depot/internal/storage/disk/disktest"
+)
+
+func TestOnlySavesThatShareASyncAmidManyEditsWaitForIt(t *testing.T) {
+	const rounds = 4 * saveBurst
+	for _, c := range []struct {
+		story           string
+		clients, others uint64
+		reads, spaced   bool
+	}{
+		{story: "two clients of a busy member", clients: 2, others: 100, spaced: true},
+		{story: "a lone client", clients: 1, others: 100},
+		{story: "a quiet member", clients: 2, others: 10},
+		{story: "a read waits too", clients: 2, others: 100, reads: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			opts, disk := options(disktest.New(), 1<<30), make(chan struct{})
+			opts.BeforeWrite = func([]Entry) error { <-disk; return nil }
+			l, began := open(t, opts), time.Now()
+			for round := range uint64(rounds) {
+				for i := range c.others {
+					l.Append(entry(other, round*c.others+i+1))
+				}
+				first := l.Head() + 1
+				for i := range c.clients {
+					l.Append(entry(own, round*c.clients+i+1))
+				}
+				var callers sync.WaitGroup
+				for i := range c.clients {
+					callers.Go(func() { must(t, l.SyncSave(t.Context(), first+i)) })
+					synctest.Wait()
+				}
+				if c.reads {
+					callers.Go(func() { must(t, l.Sync(t.Context(), first)) })
+				}
+				disk <- struct{}{}
+				if callers.Wait(); l.Synced() != l.Head() {
+					t.Fatalf("%s: the saves were answered at %d of %d", c.story, l.Synced(), l.Head())
+				}
+			}
+			if took := time.Since(began); (took > 0) != c.spaced || took > rounds*saveGap {
+				t.Errorf("%s: %d syncs took %v", c.story, rounds, took)
+			}
+		})
+	}
+}
