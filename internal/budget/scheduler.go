@@ -131,13 +131,9 @@ func (p *Pace) Yield() {
 	}
 }
 
-// Wait calls wait, and does not count the time that it takes as work. Others have had their turn during a long one, so that begins a new slice.
+// Wait calls wait, and does not count the time that it takes as work.
 func (p *Pace) Wait(wait func()) {
 	began := time.Now()
 	wait()
-	if waited := time.Since(began); waited < liveSlice {
-		p.resumed = p.resumed.Add(waited)
-	} else {
-		p.resumed = began.Add(waited)
-	}
+	p.resumed = p.resumed.Add(time.Since(began))
 }

@@ -3,7 +3,6 @@ package causal
 import (
 	"iter"
 	"slices"
-	"strings"
 
 	"depotledger.example/depot/internal/codec"
 )
@@ -63,23 +62,19 @@ func ParseBatch(data []byte) (b Batch, err error) {
 
 // Parse is ParseBatch into a batch that is zero, or has been Reset.
 func (b *Batch) Parse(data []byte) error {
-	err := b.View(data)
-	for i := range b.Edits {
-		b.Edits[i].Key = strings.Clone(b.Edits[i].Key)
-	}
+	err := b.View(data, nil)
 	b.Hash = HashOf(data)
 	return err
 }
 
-// View is Parse for those who read every edit. It leaves out the Hash, and the keys alias
-// data too, which must never change. A key that is kept must be cloned, or it keeps its whole frame.
-func (b *Batch) View(data []byte) error {
+// View is Parse for those who read every edit. It leaves out the Hash, and makes the keys with a Texts.
+func (b *Batch) View(data []byte, keys *codec.Texts) error {
 	r := codec.NewReader(data)
 	b.readHeader(r)
 	n := r.Count(editBytes)
 	b.Edits = slices.Grow(b.Edits, n)
 	for range n {
-		b.AddEdit().read(r, b.Time)
+		b.AddEdit().read(r, b.Time, keys)
 	}
 	if n == 0 || !b.Last().valid() { // no record could hold that dot
 		r.Fail()
@@ -87,8 +82,8 @@ func (b *Batch) View(data []byte) error {
 	return r.Done()
 }
 
-// BatchKeys yields the keys of an encoded batch that has been parsed once. They alias data, as View's do.
-func BatchKeys(data []byte) iter.Seq[string] {
+// BatchKeys yields the keys of an encoded batch that has been parsed once.
+func BatchKeys(data []byte, keys *codec.Texts) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		r := codec.NewReader(data)
 		new(Batch).readHeader(r)
@@ -97,7 +92,7 @@ func BatchKeys(data []byte) iter.Seq[string] {
 				a := Awaited{Dot: ReadDot(r), Effect: Effect(r.Uint())}
 				a.ReadDetail(r, 0)
 			}
-			if SkipExtras(r); !yield(r.Text()) {
+			if SkipExtras(r); !yield(keys.Of(r.Bytes())) {
 				return
 			}
 			r.Bytes()

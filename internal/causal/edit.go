@@ -152,7 +152,7 @@ func (e *Edit) append(b []byte, time int64) []byte {
 	return codec.AppendBytes(codec.AppendBytes(e.AppendExtras(b), e.Key), e.Value)
 }
 
-func (e *Edit) read(r *codec.Reader, time int64) {
+func (e *Edit) read(r *codec.Reader, time int64, keys *codec.Texts) {
 	n := r.Count(dotBytes + 1)
 	e.Awaits = slices.Grow(e.Awaits, n)
 	for i := range n {
@@ -163,7 +163,7 @@ func (e *Edit) read(r *codec.Reader, time int64) {
 		e.Awaits = append(e.Awaits, a)
 	}
 	e.ReadExtras(r)
-	if e.Key, e.Value = r.Text(), r.Bytes(); e.Key == "" {
+	if e.Key, e.Value = keys.Of(r.Bytes()), r.Bytes(); e.Key == "" {
 		r.Fail()
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
-	"unsafe"
 )
 
 // ErrMalformed reports bytes that no encoder could have produced.
@@ -98,12 +97,6 @@ func (r *Reader) Narrow(bytes uint64) (n uint64) {
 
 // Bytes reads what AppendBytes wrote, without copying it.
 func (r *Reader) Bytes() []byte { return r.Take(r.Uint()) }
-
-// Text is Bytes for a string, so the input must never change.
-func (r *Reader) Text() string {
-	b := r.Bytes()
-	return unsafe.String(unsafe.SliceData(b), len(b))
-}
 
 // Bool reads what AppendBool wrote.
 func (r *Reader) Bool() bool { return r.Uint() != 0 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/envelope"
 )
 
@@ -34,7 +35,10 @@ type arrival struct {
 const sharedBytesMax = 32 << 10
 
 // A parsedFrame is one call's arrivals, in memory that is used again.
-type parsedFrame struct{ arrivals []arrival }
+type parsedFrame struct {
+	arrivals []arrival
+	keys     codec.Texts
+}
 
 var parsedFrames = sync.Pool{New: func() any { return new(parsedFrame) }}
 
@@ -42,7 +46,7 @@ func (f *parsedFrame) parse(batches [][]byte) (size int, err error) {
 	f.arrivals = slices.Grow(f.arrivals[:0], len(batches))[:len(batches)]
 	for i, encoded := range batches {
 		a := &f.arrivals[i]
-		if err := a.View(encoded); err != nil {
+		if err := a.View(encoded, &f.keys); err != nil {
 			return 0, err
 		}
 		a.Hash, a.encoded, size = causal.HashOf(encoded), encoded, size+len(encoded)

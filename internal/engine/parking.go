@@ -93,7 +93,7 @@ func (p *parking) releaseFrom(origin causal.Origin, cover *history, deliver func
 	for ; n < len(q.batches); n++ {
 		a.Reset()
 		a.encoded = q.batches[n]
-		_, a.Hash = a.View(a.encoded), causal.HashOf(a.encoded) // it has been parsed once
+		_ = a.Parse(a.encoded) // it has been parsed once
 		var readiness causal.Readiness
 		readiness, awaited = a.Readiness(cover.Last)
 		if readiness != causal.Duplicate && (readiness != causal.Ready || !deliver(a)) {

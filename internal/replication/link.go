@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
@@ -109,7 +110,10 @@ func (l *link) read() error {
 		var kind byte
 		var payload []byte
 		var err error
-		pace.Wait(func() { kind, payload, err = wire.Receive(l.conn, wire.FrameBytesMax) })
+		waited := l.conn.Waited()
+		if pace.Wait(func() { kind, payload, err = wire.Receive(l.conn, wire.FrameBytesMax) }); l.conn.Waited()-waited >= budget.Slice {
+			pace = l.g.Budget.Scheduler().Link() // all others have had their turn meanwhile
+		}
 		switch {
 		case err != nil:
 		case kind == wire.KindMessage:

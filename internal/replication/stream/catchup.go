@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/signal"
@@ -52,6 +53,8 @@ type CatchUp struct {
 	sentAt  time.Time
 	// These count the edits that were asked for, those that holes keep back, and those that have been read.
 	asked, forgone, searched uint64
+
+	keys codec.Texts
 
 	credit  atomic.Uint64
 	granted signal.Nudge
@@ -137,7 +140,7 @@ func (c *CatchUp) deliverable(e *wal.Entry) bool {
 	}
 	// An origin that comes to a hole, or depends on one, can go no further.
 	defer c.batch.Reset()
-	err := c.batch.View(e.Batch)
+	err := c.batch.View(e.Batch, &c.keys)
 	readiness, _ := c.batch.Readiness(c.had)
 	ready := err == nil && readiness == causal.Ready
 	if !ready {

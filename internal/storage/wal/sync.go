@@ -72,12 +72,13 @@ func (l *Log) wantSync(position uint64, save bool) (ended <-chan struct{}, err e
 		return nil, nil
 	case l.err != nil:
 		return nil, l.err
-	case l.syncing >= position:
-		return l.thisSync.Next(), nil
 	case save:
 		l.saves.note(position, l.synced)
-	default:
+	case l.syncing < position:
 		l.toHurry.Send()
+	}
+	if l.syncing >= position {
+		return l.thisSync.Next(), nil
 	}
 	if position > l.syncWanted {
 		l.syncWanted = position

@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/signal"
 )
@@ -58,6 +59,7 @@ func (r *reader) Advance(_ context.Context, wanted func(key string) bool, take f
 	if synced := r.ws.eng.Log().Synced(); from < synced {
 		until = min(until, synced) // what is durable need not wait for what came after it
 	}
+	var texts codec.Texts
 	for keys := 0; keys < watchKeysMax; {
 		events, err := r.events.NextUntil(until)
 		if err != nil || len(events) == 0 {
@@ -71,9 +73,9 @@ func (r *reader) Advance(_ context.Context, wanted func(key string) bool, take f
 			} else if event.Batch == nil || !bytes.Contains(event.Batch, r.prefix) {
 				continue
 			}
-			for key := range causal.BatchKeys(event.Batch) {
+			for key := range causal.BatchKeys(event.Batch, &texts) {
 				if wanted(key) {
-					take(edited{position(event.Position), strings.Clone(key)}) // or it would keep its whole batch
+					take(edited{position(event.Position), strings.Clone(key)}) // or it would keep the others
 					keys++
 				}
 			}
