@@ -164,13 +164,13 @@ func (h *recordHistory) change() wire.Change {
 	}
 	by := causal.Byline{Name: "fitter", Label: dot}
 	if h.IntN(3) == 0 {
-		by.Edge, by.Label.Origin = "quarry", wire.NewStream("quarry", uint64(origin))
+		by.Edge, by.Remade, by.Label.Origin = "quarry", h.IntN(2) == 0, wire.NewStream("quarry", uint64(origin))
 	}
 	if c.Sums, c.Offsets = effect.Counts(&h.record.Header, by, now); !effect.Tombstone() {
 		c.Adds = []causal.Version{{Dot: dot, Time: now, Author: by.Encode(), Value: w.Value}}
 	}
 	switch h.IntN(12) {
-	case 0:
+	case 0, 3:
 		c.Bans = causal.Bans{h.ban()}
 	case 1, 2: // a comparison, after the parent has trimmed the bans
 		c = wire.Change{Key: h.key, Whole: true, Change: c.Apply(h.record).Change()}
@@ -184,9 +184,15 @@ func (h *recordHistory) ban() causal.Ban {
 	if document.IsKey(h.key) {
 		ban.Scope = causal.Scope{Path: []string{"", "/a", "/n"}[h.IntN(3)], Inside: h.IntN(2) == 0}
 	}
-	if h.IntN(2) == 0 {
+	stream := wire.NewStream("quarry", uint64(origin))
+	switch h.IntN(4) {
+	case 0:
 		ban.Until = []causal.Deadline{{Origin: origin, Stamp: 1.8e12 + 1}}
-	} else {
+	case 1:
+		ban.Firsts = []causal.First{{Label: causal.Dot{Origin: stream, Counter: h.counters[origin] + 150}, Dot: causal.Dot{Origin: origin, Counter: 1}}}
+	case 2:
+		ban.Dots = causal.DotSet{{Origin: stream, After: h.counters[origin] / 2, Through: h.counters[origin] + 150}}
+	default:
 		ban.Dots = causal.DotSet{{Origin: origin, After: h.counters[origin] / 2, Through: h.counters[origin] + 150}}
 	}
 	return ban
@@ -225,7 +231,7 @@ func (h *recordHistory) write() *vectorWrite {
 	must(h.t, err)
 	h.counters.Raise(label)
 	op := wire.Op{Author: "j.patel", After: []causal.Dot{label}, Writes: []wire.Write{w}}
-	v.Push = wire.Push{Stream: ownStream, Home: 300, Clock: causal.Clock{ownStream: 1 << 40}, First: label.Counter, Ops: []wire.Op{op}}.Encode()
+	v.Push = wire.Push{Stream: ownStream, Home: 300, Disk: 9, Clock: causal.Clock{ownStream: 1 << 40}, First: label.Counter, Ops: []wire.Op{op}}.Encode()
 	return v
 }
 

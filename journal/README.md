@@ -186,6 +186,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Releases are built by one Go program](packaging.md) | 2027-01-05 | In force |
 | [Make every decision about edges at the member](edge-parent.md) | 2027-01-08 | In force |
 | [Fold an edge's outbox into an overlay for each key](edge-process.md) | 2027-01-08 | In force |
+| [Let the first making of an edge's write win](first-making-wins.md) | 2027-01-08 | In force |
 | [What a second reading of the edges found](edges-review.md) | 2027-01-08 | In force |
 
 ## Testing
@@ -633,5 +634,5 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Open |
 | [Override1: A disk that is refilled under an override ends in doubt](bug-override1-refill-ends-in-doubt.md) | 2027-01-08 | Fixed |
 | [Branch1: A quarantined log with another branch is removed](bug-branch1-log-of-another-branch-is-removed.md) | 2027-01-08 | Fixed |
-| [Remade1: An edge's write that is made again outlives its delete](bug-remade1-second-making-outlives-a-delete.md) | 2027-01-08 | Open |
-| [Remade2: A give-up that also loses edits has an outbox made again](bug-remade2-given-up-receipts-and-lost-edits.md) | 2027-01-08 | Open |
+| [Remade1: An edge's write that is made again outlives its delete](bug-remade1-second-making-outlives-a-delete.md) | 2027-01-08 | Fixed |
+| [Remade2: A give-up that also loses edits has an outbox made again](bug-remade2-given-up-receipts-and-lost-edits.md) | 2027-01-08 | Fixed |

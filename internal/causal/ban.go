@@ -41,42 +41,53 @@ func (d Deadline) later(other Deadline) Deadline {
 	return Deadline{d.Origin, max(d.Stamp, other.Stamp)}
 }
 
-// A Selection is versions that are chosen by their dots or by their stamps. Its lists are never changed in place.
+// A Selection is versions that are chosen by their dots, stamps or labels. Its lists are never changed in place.
 type Selection struct {
-	Dots  DotSet
-	Until []Deadline // in the order of their origins
+	Dots   DotSet     // a label among them chooses every making of its write
+	Until  []Deadline // in the order of their origins
+	Firsts []First    // in the order of their streams
 }
 
 // Has reports whether s chooses v.
 func (s Selection) Has(v *Version) bool {
-	if s.Dots.Has(v.Dot) {
+	if s.Empty() {
+		return false
+	} else if s.Dots.Has(v.Dot) || s.hasMaking(v) {
 		return true
 	}
 	i, found := slices.BinarySearchFunc(s.Until, Deadline{Origin: v.Dot.Origin}, Deadline.compare)
 	return found && v.Time <= s.Until[i].Stamp
 }
 
-func (s Selection) empty() bool { return len(s.Dots)+len(s.Until) == 0 }
+// Empty reports whether s chooses nothing.
+func (s Selection) Empty() bool { return len(s.Dots)+len(s.Until)+len(s.Firsts) == 0 }
+
+func (s Selection) entries() int { return len(s.Dots) + len(s.Until) + 2*len(s.Firsts) }
 
 func (s Selection) equal(other Selection) bool {
-	return slices.Equal(s.Dots, other.Dots) && slices.Equal(s.Until, other.Until)
+	return slices.Equal(s.Dots, other.Dots) && slices.Equal(s.Until, other.Until) && slices.Equal(s.Firsts, other.Firsts)
 }
 
-func (s Selection) includes(other Selection) bool { return !s.empty() && s.union(other).equal(s) }
+func (s Selection) includes(other Selection) bool { return !s.Empty() && s.union(other).equal(s) }
 
 func (s Selection) union(other Selection) Selection {
 	if s.equal(other) {
 		return s
 	}
-	return Selection{s.Dots.Union(other.Dots), mergeSorted(s.Until, other.Until, Deadline.compare, Deadline.later)}
+	return Selection{
+		Dots:   s.Dots.Union(other.Dots),
+		Until:  mergeSorted(s.Until, other.Until, Deadline.compare, Deadline.later),
+		Firsts: mergeSorted(s.Firsts, other.Firsts, First.compare, First.later),
+	}
 }
 
 // toCome returns the part of s that concerns origins of which it may choose a version that f lacks, or that are kept.
-// An origin's ranges stay whole, so that those of many bans merge into few.
+// An origin's ranges stay whole, so that those of many bans merge into few. No write is remade once its first making is stable.
 func (s Selection) toCome(f *Frontier, kept func(Origin) bool) Selection {
 	return Selection{
-		Dots:  s.Dots.Of(func(last Dot) bool { return !f.Covers(last) || kept(last.Origin) }),
-		Until: filter(s.Until, func(d Deadline) bool { return !f.passed(d.Origin, d.Stamp) || kept(d.Origin) }),
+		Dots:   s.Dots.Of(func(last Dot) bool { return !f.Covers(last) || kept(last.Origin) }),
+		Until:  filter(s.Until, func(d Deadline) bool { return !f.passed(d.Origin, d.Stamp) || kept(d.Origin) }),
+		Firsts: filter(s.Firsts, func(first First) bool { return !f.Stable(first.Dot) }),
 	}
 }
 
@@ -120,7 +131,7 @@ func (bans Bans) within(bytes int) Bans {
 	var last Ban
 	for i, b := range bans {
 		if bytes -= banBytes + len(b.Path) - sharedPrefix(last.Path, b.Path); !b.equal(last.Selection) {
-			bytes -= entryBytes * (len(b.Dots) + len(b.Until))
+			bytes -= entryBytes * b.entries()
 		}
 		if last = b; bytes < 0 {
 			return bans[:i:i]
@@ -153,7 +164,7 @@ func (bans Bans) toCome(f *Frontier, live func(Origin) bool) (left Bans) {
 			}
 			b.Selection = needed
 		}
-		if !b.empty() {
+		if !b.Empty() {
 			left = append(left, b)
 		}
 	}
@@ -165,15 +176,16 @@ func (bans Bans) Size() (bytes int) {
 	const entryBytes = 24
 	for i, b := range bans {
 		if bytes += entryBytes + len(b.Path); i == 0 || !b.equal(bans[i-1].Selection) {
-			bytes += entryBytes * (len(b.Dots) + len(b.Until))
+			bytes += entryBytes * b.entries()
 		}
 	}
 	return bytes
 }
 
 const (
-	banInside   = 1 << iota
-	banRepeats  // it chooses the same versions as the ban before
+	banInside  = 1 << iota
+	banRepeats // it chooses the same versions as the ban before
+	banFirsts
 	banFlagBits = iota
 )
 
@@ -183,7 +195,8 @@ func (bans Bans) Append(b []byte) []byte {
 	var last Ban
 	for _, ban := range bans {
 		repeats, shared := ban.equal(last.Selection), sharedPrefix(last.Path, ban.Path)
-		b = codec.AppendUint(b, uint64(shared)<<banFlagBits|flag(ban.Inside, banInside)|flag(repeats, banRepeats))
+		flags := flag(ban.Inside, banInside) | flag(repeats, banRepeats) | flag(len(ban.Firsts) > 0, banFirsts)
+		b = codec.AppendUint(b, uint64(shared)<<banFlagBits|flags)
 		if b, last = codec.AppendBytes(b, ban.Path[shared:]), ban; repeats {
 			continue
 		}
@@ -191,6 +204,12 @@ func (bans Bans) Append(b []byte) []byte {
 		stamp := int64(0) // which is nearly always the same for all
 		for _, d := range ban.Until {
 			b, stamp = codec.AppendInt(codec.AppendFixed(b, uint64(d.Origin)), d.Stamp-stamp), d.Stamp
+		}
+		if len(ban.Firsts) > 0 {
+			b = codec.AppendUint(b, len(ban.Firsts))
+		}
+		for _, first := range ban.Firsts {
+			b = first.append(b)
 		}
 	}
 	return b
@@ -203,7 +222,7 @@ func ReadBans(r *codec.Reader) Bans {
 		flags := r.Uint()
 		ban.Scope = Scope{readPath(r, ban.Path, flags>>banFlagBits), flags&banInside != 0}
 		if flags&banRepeats == 0 {
-			ban.Selection = readSelection(r)
+			ban.Selection = readSelection(r, flags)
 		}
 		return ban
 	})
@@ -213,7 +232,7 @@ func ReadBans(r *codec.Reader) Bans {
 	return bans
 }
 
-func readSelection(r *codec.Reader) Selection {
+func readSelection(r *codec.Reader, flags uint64) Selection {
 	stamp := int64(0)
 	s := Selection{Dots: readDotSet(r)}
 	s.Until = codec.ReadList(r, 9, func(r *codec.Reader) Deadline {
@@ -221,7 +240,10 @@ func readSelection(r *codec.Reader) Selection {
 		stamp += r.Int()
 		return Deadline{origin, stamp}
 	})
-	if !rising(s.Until, Deadline.compare) {
+	if flags&banFirsts != 0 {
+		s.Firsts = codec.ReadList(r, 2*dotBytes, readFirst)
+	}
+	if !rising(s.Until, Deadline.compare) || !rising(s.Firsts, First.compare) {
 		r.Fail()
 	}
 	return s

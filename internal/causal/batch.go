@@ -14,7 +14,7 @@ type Batch struct {
 	Edits []Edit
 	// Needs, unless it is zero, is the edit that declared the dictionary of these values. The batch waits for it.
 	Needs  Dot
-	Author []byte // who made the edits; decides nothing
+	Author []byte // an encoded Byline
 	// Follows is the hash of its origin's batch before.
 	Follows Hash
 	// Hash is not encoded: Parse and Seal work it out.

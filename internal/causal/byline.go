@@ -10,10 +10,10 @@ import (
 const NameBytesMax = 64
 
 // AuthorBytesMax bounds an encoded Byline, which is stored with every version.
-const AuthorBytesMax = 2*(NameBytesMax+1) + 17
+const AuthorBytesMax = 2*(NameBytesMax+1) + 18
 
 // A Byline says who made an edit. Batches, versions and running sums hold its encoding as their Author,
-// which the kernel stores and sends without reading. For a member's own client, that is just the name.
+// of which the kernel reads only the label. For a member's own client, that is just the name.
 type Byline struct {
 	Name string // has no control character
 	// Edge is the edge at which the write was made, or empty. The edge vouches for Name.
@@ -21,6 +21,8 @@ type Byline struct {
 	// Label names an edge's operation by its stream and number. It stays the same if the operation is made again under a new dot.
 	// A stream has the form of an origin, and keys its own running sums, but is in no clock.
 	Label Dot
+	// Remade says that this is a [Remaking].
+	Remade bool
 }
 
 // Encode returns b as an Author.
@@ -30,7 +32,11 @@ func (b Byline) Encode() []byte {
 	} else if b.Edge == "" {
 		return []byte(b.Name)
 	}
-	return b.Label.Append(codec.AppendBytes(append([]byte(b.Name), 0), b.Edge))
+	author := b.Label.Append(codec.AppendBytes(append([]byte(b.Name), 0), b.Edge))
+	if b.Remade {
+		return codec.AppendBool(author, true)
+	}
+	return author
 }
 
 // ParseByline reads what Byline.Encode wrote.
@@ -39,17 +45,23 @@ func ParseByline[S ~string | ~[]byte](author S) Byline {
 	if !labelled {
 		return Byline{Name: name}
 	}
-	r := codec.NewReader([]byte(rest))
-	if b := (Byline{name, string(r.Bytes()), ReadDot(r)}); r.Done() == nil {
-		return b
+	edge, label, remade := parseLabelled([]byte(rest))
+	return Byline{name, string(edge), label, remade}
+}
+
+// parseLabelled reads what follows the name. It returns nothing if that is malformed.
+func parseLabelled(rest []byte) (edge []byte, label Dot, remade bool) {
+	r := codec.NewReader(rest)
+	if edge, label, remade = r.Bytes(), ReadDot(r), r.More() && r.Bool(); r.Done() != nil || len(edge) == 0 {
+		return nil, Dot{}, false
 	}
-	return Byline{Name: name}
+	return edge, label, remade
 }
 
 // Name returns what an edge calls v: its label if it has one, and otherwise its dot.
 func (v *Version) Name() Dot {
-	if by := ParseByline(v.Author); by.Edge != "" {
-		return by.Label
+	if label, _ := making(v.Author); label.Counter > 0 {
+		return label
 	}
 	return v.Dot
 }

@@ -10,6 +10,7 @@ import (
 // A Context is what a client has seen of one key: the versions that it was shown or wrote, and all that those had replaced.
 // It names them by ranges of dots, which also span the origins' edits of other keys. Its lists are never changed in place.
 type Context struct {
+	// Seen also has the labels of the remakings among them.
 	Seen DotSet
 	// Horizon covers more, if the record had a floor.
 	Horizon Horizon
@@ -68,6 +69,7 @@ func (c Context) Empty() bool {
 type Reading struct {
 	shown  DotSet
 	except DotSet
+	remade []Range // the labels of the remakings that are shown
 }
 
 // exceptRangesMax keeps the context of a partial read within some tens of kilobytes. Past it, one range spans all that
@@ -79,7 +81,12 @@ const exceptRangesMax = 4096
 const contextBanBytesMax = 128 << 10
 
 // Show notes a version that the reader is given, or a tombstone.
-func (r *Reading) Show(d Dot) { r.shown = r.shown.extend(UpTo(d)) }
+func (r *Reading) Show(v *Version) {
+	r.shown = r.shown.extend(UpTo(v.Dot))
+	if label, remade := making(v.Author); remade && !v.Tombstone {
+		r.remade = append(r.remade, Only(label))
+	}
+}
 
 // LeaveOut notes a version that the reader is not given.
 func (r *Reading) LeaveOut(d Dot) {
@@ -94,7 +101,7 @@ func (r *Reading) LeaveOut(d Dot) {
 func (r *Reading) LeaveOutRest(rest Reading) { r.except = r.except.Union(rest.except) }
 
 // NeedsFrontier reports whether a context of a record with this header depends on the replica's clock.
-func (h *Header) NeedsFrontier() bool { return h.Floor != 0 || len(h.Bans) > 0 }
+func (h *Header) NeedsFrontier() bool { return h.Floor != 0 || !h.Bans.OnlyFirsts() }
 
 // Context returns what the reader has seen, apart from counters. If the header needs a frontier, f must be of the
 // record's own moment: a later one would cover versions that were never shown. Otherwise only its watermark is used.
@@ -103,7 +110,18 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 	for _, d := range h.Gone {
 		tops = append(tops, UpTo(d.Dot))
 	}
+	// A stream's earlier writes are all shown or replaced, unless the read is partial. Their labels then merge into one range.
+	partial := len(r.except) > 0
+	for _, label := range r.remade {
+		if !partial {
+			label.After = 0
+		}
+		tops = append(tops, label)
+	}
 	c := Context{Seen: NewDotSet(tops...), Except: r.except, Bans: h.Bans.toCome(f, noOrigin).within(contextBanBytesMax)}
+	if partial {
+		c.Bans = c.Bans.WithoutFirsts(func(Dot) bool { return true })
+	}
 	for _, seen := range c.Seen {
 		if stable := min(seen.Through, f.stableUpTo(seen.Origin)); stable > 0 {
 			c.Needs = append(c.Needs, Dot{seen.Origin, stable})

@@ -63,7 +63,7 @@ func (d *Draft) Sees(v *Version) bool {
 	switch c := &d.context; {
 	case c.Except.Has(v.Dot):
 		return false
-	case c.Seen.Has(v.Dot) || c.Bans.At(Everything).Has(v):
+	case (Selection{Dots: c.Seen}).Has(v) || c.Bans.At(Everything).Has(v):
 		return true
 	case d.baseline == nil:
 		return false
@@ -124,7 +124,7 @@ func (d *Draft) await(v *Version, a Awaited) {
 }
 
 func (d *Draft) note(v *Version) {
-	if d.reading.Show(v.Dot); v.Dot.Origin == d.origin && v.Dot.Counter > d.ownTop.Dot.Counter {
+	if d.reading.Show(v); v.Dot.Origin == d.origin && v.Dot.Counter > d.ownTop.Dot.Counter {
 		d.ownTop = Dropped{v.Dot, v.Time}
 	}
 }
@@ -140,17 +140,17 @@ func (d *Draft) keep(v *Version) {
 func (d *Draft) Lacked() Selection {
 	c := &d.context
 	lacked := Selection{Dots: c.Seen.Without(c.Except)}.toCome(d.at, noOrigin)
-	return Selection{lacked.Dots.Union(d.uncut), d.unpassed}
+	return Selection{Dots: lacked.Dots.Union(d.uncut), Until: d.unpassed}
 }
 
 // MayBan reports whether Bans could return any, which it seldom does.
-func (d *Draft) MayBan() bool { return len(d.context.Bans) > 0 || !d.Lacked().empty() }
+func (d *Draft) MayBan() bool { return len(d.context.Bans) > 0 || !d.Lacked().Empty() }
 
 // Bans returns those that the edit makes within its scopes, which are in order. A ban in the context counts only
 // where it meets a scope, which meet says: it returns the place that both have, if there is one.
 // A ban that the record has already is left out, since the edit waits for its writer.
 func (d *Draft) Bans(scopes []Scope, meet func(Scope) []Scope) (bans Bans) {
-	if lacked := d.Lacked(); !lacked.empty() {
+	if lacked := d.Lacked(); !lacked.Empty() {
 		for _, scope := range scopes {
 			bans = append(bans, Ban{scope, lacked})
 		}

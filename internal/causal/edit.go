@@ -17,6 +17,8 @@ type Edit struct {
 	// Contested says that the record had a conflict at the origin, before the edit or after, or that
 	// the origin was behind and could not tell. It is only a hint for the conflict index.
 	Contested bool
+	// Making is set if its version is an edge's write, whose label is in the batch's author.
+	Making Making
 	// Awaits has the versions that it cuts or drops, and the record's other unstable ones, in dot order.
 	// Its origin had them all, so waits form no cycle.
 	Awaits []Awaited
@@ -86,6 +88,8 @@ const (
 	editOffsets
 	editBans
 	editCarried
+	editFirstMaking
+	editRemaking
 	editFlagsEnd
 )
 
@@ -93,7 +97,7 @@ const (
 func (e *Edit) AppendExtras(b []byte) []byte {
 	b = codec.AppendUint(b, flag(e.Tombstone, editTombstone)|flag(e.Contested, editContested)|flag(e.Versionless, editVersionless)|
 		flag(len(e.Sums) > 0, editSums)|flag(len(e.Offsets) > 0, editOffsets)|flag(len(e.Bans) > 0, editBans)|
-		flag(len(e.Carried) > 0, editCarried))
+		flag(len(e.Carried) > 0, editCarried)|flag(e.Making == FirstMaking, editFirstMaking)|flag(e.Making == Remaking, editRemaking))
 	if len(e.Sums) > 0 {
 		b = e.Sums.Append(b)
 	}
@@ -111,13 +115,18 @@ func (e *Edit) AppendExtras(b []byte) []byte {
 
 // HasExtras reports whether AppendExtras has anything to say.
 func (e *Edit) HasExtras() bool {
-	return e.Tombstone || e.Contested || e.Versionless || len(e.Sums)+len(e.Offsets)+len(e.Bans)+len(e.Carried) > 0
+	return e.Tombstone || e.Contested || e.Versionless || e.Making != 0 || len(e.Sums)+len(e.Offsets)+len(e.Bans)+len(e.Carried) > 0
 }
 
 // ReadExtras reads what AppendExtras wrote.
 func (e *Edit) ReadExtras(r *codec.Reader) {
 	flags := r.Uint()
 	e.Tombstone, e.Contested, e.Versionless = flags&editTombstone != 0, flags&editContested != 0, flags&editVersionless != 0
+	if flags&editFirstMaking != 0 {
+		e.Making = FirstMaking
+	} else if flags&editRemaking != 0 {
+		e.Making = Remaking
+	}
 	if flags&editSums != 0 {
 		e.Sums = ReadCounts(r)
 	}
@@ -175,6 +184,11 @@ func (b *Batch) ChangeInto(c *Change, i int) {
 	*c = Change{
 		Header: Header{Gone: c.Gone[:0], Bans: e.Bans, Sums: e.Sums.at(dot, b.Time, b.Author).Join(e.Carried), Offsets: e.Offsets},
 		Adds:   c.Adds[:0], Removes: c.Removes[:0], Cuts: c.Cuts[:0],
+	}
+	if e.Making == FirstMaking {
+		if label, _ := making(b.Author); label.Counter > 0 {
+			c.Bans = c.Bans.Union(First{label, dot}.Bans())
+		}
 	}
 	for _, a := range e.Awaits {
 		if a.Dropped() {

@@ -29,7 +29,7 @@ func TestAReaderThatHasLostARetirementCoversNothingThatItsOriginWroteLater(t *te
 			if partial {
 				reading.LeaveOut(held.Dot)
 			} else {
-				reading.Show(held.Dot)
+				reading.Show(&held)
 			}
 			reader := frontier(causal.Clock{author: 9}, causal.Lives{author: {First: 100, Last: 300}})
 			context := causaltest.Carried(reading.Context(&causal.Header{Floor: 200}, reader))

@@ -126,7 +126,7 @@ func TestDotSetsAreSets(t *testing.T) {
 func contextOf(r causal.Record, f *causal.Frontier) causal.Context {
 	var reading causal.Reading
 	for i := range r.Versions {
-		reading.Show(r.Versions[i].Dot)
+		reading.Show(&r.Versions[i])
 	}
 	return reading.Context(&r.Header, f)
 }

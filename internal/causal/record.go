@@ -11,7 +11,7 @@ type Version struct {
 	// Time is its batch's stamp: Unix milliseconds at the origin, raised so that they never fall within that origin.
 	// No answer depends on how it compares with real time, or with another origin's.
 	Time      int64
-	Author    []byte // who made the edit; decides nothing
+	Author    []byte // an encoded Byline
 	Tombstone bool
 	Value     []byte
 	Cut       Cut // the parts of Value that have been replaced

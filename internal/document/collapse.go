@@ -15,7 +15,8 @@ func (d *Document) Collapsible() bool {
 }
 
 // HasBans reports whether the record has any, which Collapse drops once their versions have all arrived.
-func (d *Document) HasBans() bool { return len(d.record.Bans) > 0 }
+// Those of first makings do not count: every write from an edge has one, and a compaction drops it.
+func (d *Document) HasBans() bool { return !d.record.Bans.OnlyFirsts() }
 
 // Collapse returns the record in less room: banned parts are cut by their numbers, and replaced values are dropped.
 // No reader can tell it from the one before, and nor can a peer, so each replica collapses when it likes.

@@ -11,7 +11,7 @@ func (d *Document) Context(f *causal.Frontier) causal.Context {
 	var reading causal.Reading
 	d.each(func(v *causal.Version, parsed *version) {
 		if parsed != nil || v.Tombstone {
-			reading.Show(v.Dot)
+			reading.Show(v)
 		} else {
 			reading.LeaveOut(v.Dot)
 		}

@@ -72,6 +72,8 @@ type draft struct {
 	thinned map[*part]bool
 	// thinnedCuts has the same parts by their numbers.
 	thinnedCuts []causal.VersionCut
+	// thinnedBans has those of them that are a remaking's.
+	thinnedBans causal.Bans
 	// metUnseen says that an extreme competed with one that the context has not seen. The answer
 	// then takes that one to be live, so that it does not tell a writer who may not read which of them won.
 	metUnseen bool
@@ -234,11 +236,11 @@ func (d *draft) replace() {
 	d.edit.Offsets = d.offsets()
 	d.kernel.AwaitIncrements(d.edit.Offsets)
 	d.edit.Awaits = d.kernel.Awaits()
-	if !d.kernel.MayBan() {
+	if d.edit.Bans = d.thinnedBans; !d.kernel.MayBan() {
 		return
 	}
 	sorted := d.scope.sorted()
-	d.edit.Bans = d.kernel.Bans(sorted, func(s causal.Scope) []causal.Scope { return d.scope.meet(s, sorted) })
+	d.edit.Bans = d.kernel.Bans(sorted, func(s causal.Scope) []causal.Scope { return d.scope.meet(s, sorted) }).Union(d.thinnedBans)
 	for i := range d.edit.Bans {
 		d.spareStandIns(&d.edit.Bans[i])
 	}
@@ -259,6 +261,7 @@ func (d *draft) cut(v *version) {
 	if thins {
 		thinned := causal.CutParts(len(v.parts), func(i int) bool { return d.thinned[&v.parts[i]] })
 		d.thinnedCuts = append(d.thinnedCuts, causal.VersionCut{Dot: v.Dot, Cut: thinned})
+		d.thinnedBans = d.thinnedBans.Union(v.thinning(thinned))
 	}
 	switch {
 	case !left:

@@ -23,7 +23,7 @@ type PartID struct {
 type Field struct {
 	Values [][]byte // as JSON; only one that is inside an array may be an object
 	Names  []string // of its members, if it is an object
-	// Plain says that the field is empty, or is the one value that Holder wrote, and that the record has no ban.
+	// Plain says that the field is empty, or is the one value that Holder wrote, and that the record has no ban or remaking.
 	// An edit then changes it only by cutting that part, or by writing at its Anchor or inside that.
 	Plain  bool
 	Holder PartID
@@ -31,7 +31,7 @@ type Field struct {
 
 // Field returns what d has at a path, which may lead into an array.
 func (d *Document) Field(path string) Field {
-	f := Field{Plain: !d.partial && !d.HasBans()}
+	f := Field{Plain: !d.partial && !d.HasBans() && !slices.ContainsFunc(d.versions, (*version).Remade)}
 	if n := d.nodes[path]; n.present() {
 		for _, v := range n.values {
 			f.Values = append(f.Values, v.JSON)

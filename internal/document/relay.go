@@ -47,6 +47,18 @@ func (r Relayed) Cut(v causal.Version, bans causal.Bans, seen bool, thinned caus
 	return cut, nil
 }
 
+// Thinning returns the bans that a write needs beside those of its scopes, if it thins some parts from a decoded version.
+func Thinning(v causal.Version, thinned causal.Cut) causal.Bans {
+	if thinned == "" || !v.Remade() {
+		return nil
+	}
+	parsed, err := parseVersion(v, nil)
+	if err != nil { // which Cut reports
+		return nil
+	}
+	return parsed.thinning(thinned)
+}
+
 // Scopes returns those of the write's bans.
 func (r Relayed) Scopes() []causal.Scope { return r.scope.sorted() }
 

@@ -2,6 +2,7 @@ package document
 
 import (
 	"fmt"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -74,6 +75,22 @@ func (p *part) bannedBy(bans causal.Bans) bool {
 			return false
 		}
 	}
+}
+
+// thinning returns the bans that take some of v's parts from its write's other makings, if v is a remaking.
+// A write thins parts that its context has not seen, so its other bans do not.
+func (v *version) thinning(thinned causal.Cut) (bans causal.Bans) {
+	if !v.Remade() {
+		return nil
+	}
+	label := causal.Selection{Dots: causal.DotSet{causal.Only(v.Name())}}
+	for i, p := range v.parts {
+		if thinned.Takes(i) {
+			bans = append(bans, causal.Ban{Scope: causal.Scope{Path: p.path}, Selection: label})
+		}
+	}
+	slices.SortFunc(bans, func(a, b causal.Ban) int { return a.Compare(b.Scope) })
+	return bans
 }
 
 // source returns who wrote v and when, and keeps nothing of its value alive.

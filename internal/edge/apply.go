@@ -43,11 +43,6 @@ func (e *Edge) apply(ctx context.Context, changes wire.Changes, c wire.Commit) e
 			next.meta.save(b)
 		}
 	}
-	made := makings{}
-	for _, change := range changes {
-		made.note(e, change.Key, change.Adds)
-	}
-	made.save(b)
 	raised := c.Clock.Beyond(e.clock)
 	for o, n := range raised {
 		b.Put(clockTable.origin(o), codec.AppendUint(nil, n))
@@ -138,12 +133,30 @@ func (e *Edge) noteCommit(b *db.Batch, next *state, c wire.Commit) error {
 		}
 		if made == s.made || made < s.released {
 			continue
-		} else if s.made = made; made > s.last {
+		} else if made < s.made { // its home may not know that it has lost them
+			s.disk = 0
+		}
+		if s.made = made; made > s.last {
 			s = e.noteOtherLife(b, next, id, s)
+		}
+		if dot, given := c.ReceiptDots[id]; given && s.made > s.released {
+			b.Put(receiptTable.label(causal.Dot{Origin: id, Counter: s.made}), dot.Append(nil))
 		}
 		next.outbox = next.outbox.with(b, id, s)
 	}
 	return nil
+}
+
+// survivingReceipt returns the last of a stream's receipts that the view has had, and whose edit a clock covers.
+func (e *Edge) survivingReceipt(id causal.Origin, clock causal.Clock) (last causal.Dot) {
+	// After damage it is an earlier one, and the home then takes the later operations to be in doubt.
+	_ = each(e.db.Tree, receiptTable.from(causal.Dot{Origin: id}), func(key, value []byte) error {
+		if clock.Covers(causal.ReadDot(codec.NewReader(value))) {
+			last = causal.Dot{Origin: id, Counter: codec.NewReader(key[8:]).Fixed()}
+		}
+		return nil
+	})
+	return last
 }
 
 // noteOtherLife takes in a receipt for operations that this disk never wrote: it is new, restored or a copy.

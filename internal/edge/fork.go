@@ -86,7 +86,7 @@ func (e *Edge) finishForks() error {
 			}
 			b.Delete(opTable.label(op.label))
 		}
-		next.outbox = next.outbox.with(b, m.From, left).with(b, m.To, stream{home: left.home, last: m.old.last - left.made})
+		next.outbox = next.outbox.with(b, m.From, left).with(b, m.To, stream{home: left.home, disk: left.disk, last: m.old.last - left.made})
 		next.Forks = next.Forks[1:]
 		next.meta.save(b)
 		if err := e.commit(e.ctx, b, next); err != nil {

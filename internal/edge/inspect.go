@@ -71,7 +71,7 @@ func (o *Outbox) Entries() iter.Seq2[Entry, error] {
 	}
 }
 
-// Unblock lets the operations that are in the outbox now be made without waiting for any other edge's.
+// Unblock lets the operations that are in the outbox now be made without waiting for any other edge's, and though they are in doubt.
 // It leaves a file, which the edge reads when a home next says that one of them is waiting.
 func (o *Outbox) Unblock() error {
 	through := causal.Clock{}

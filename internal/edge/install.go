@@ -24,7 +24,6 @@ func (p *pull) install(commit wire.Commit) error {
 		return fmt.Errorf("write out what was staged: %w", err)
 	}
 	err = e.update(p.ctx, func() error {
-		before := e.state.Load().outbox
 		next, err := p.installed(b, commit)
 		if err != nil {
 			return err
@@ -37,7 +36,7 @@ func (p *pull) install(commit wire.Commit) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(e.rebuildOverlays(), e.noteInstalledMakings(p.ctx, before))
+		return e.rebuildOverlays()
 	})
 	if err != nil {
 		return fmt.Errorf("install what was staged: %w", err)
@@ -76,7 +75,7 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 		next.LostBefore = st.position + 1
 		clear(e.open) // the view may have lost the sums that their next increments would have to continue
 	}
-	next.Parent, next.Address, next.Installed = p.parent, p.address, p.grant.prefixes
+	next.Parent, next.Disk, next.Address, next.Installed = p.parent, p.disk, p.address, p.grant.prefixes
 	next.Rebuilding, next.installs = backwards && len(next.outbox) > 0, st.installs+1
 	next.Purging = next.Purging || !slices.Equal(meet(st.Installed, next.Installed), st.Installed)
 	b.Reset = b.Reset || commit.Lost || !slices.Equal(st.Installed, next.Installed)

@@ -23,6 +23,7 @@ const (
 
 	retryTable table = 'i' // era, idempotency key → the first answer
 
+	receiptTable   table = 'k' // label → the dot of the stream's receipt for that operation, if the view has had it
 	opTable        table = 'l' // label → an operation, without its values
 	valueTable     table = 'm' // label, key → the value or the patch of one write
 	tokenTable     table = 'n' // stream → the sync token that it was written under

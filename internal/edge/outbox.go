@@ -122,6 +122,7 @@ func (e *Edge) releaseSome(ctx context.Context, id causal.Origin, stable uint64)
 			return err
 		}
 		b.Delete(opTable.label(op.label))
+		b.Delete(receiptTable.label(op.label))
 		b.Delete(pushClockTable.label(op.label))
 		for _, w := range op.Writes {
 			b.Delete(valueKey(op.label, w.Key))

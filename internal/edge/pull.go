@@ -28,6 +28,7 @@ type pull struct {
 	grant   *grant
 
 	parent     causal.MemberID
+	disk       uint64
 	comparison *comparison  // until its install
 	changes    wire.Changes // since the last commit, outside a comparison
 	stable     causal.Clock // by stream, what the parent has said may leave the outbox
@@ -140,7 +141,9 @@ func (p *pull) greet(hello wire.Hello) error {
 		e.link.began.Send()
 		e.pusher.noteLink()
 	}
-	p.parent = hello.Parent
+	if p.parent, p.disk = hello.Parent, hello.Disk; p.parent == st.Parent && p.disk != st.Disk {
+		return e.updateMeta(p.ctx, func(m *meta) { m.Disk = p.disk })
+	}
 	return nil
 }
 
@@ -160,8 +163,9 @@ func (p *pull) stage(changes wire.Changes) error {
 }
 
 func (p *pull) commit(c wire.Commit) (err error) {
-	for id, s := range p.e.state.Load().outbox {
-		if made := (causal.Dot{Origin: id, Counter: s.made}); c.GivenUp && c.Receipts[id] == 0 {
+	for id := range p.e.state.Load().outbox {
+		if c.GivenUp && c.Receipts[id] == 0 {
+			made := p.e.survivingReceipt(id, c.Clock)
 			c.Receipts.Raise(made)
 			p.stable.Raise(made)
 		}

@@ -171,7 +171,7 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 	unblocked := d.held && e.unblocked(id) > d.sent
 	err := e.db.View(ctx, func() (err error) {
 		st, g := e.state.Load(), e.grant.Load()
-		request = wire.Push{Stream: id, Home: st.outbox[id].home, First: max(d.sent, st.outbox[id].made) + 1}
+		request = wire.Push{Stream: id, Home: st.outbox[id].home, Disk: st.outbox[id].disk, First: max(d.sent, st.outbox[id].made) + 1}
 		granted := true
 		for bytes := 0; len(request.Ops) < size && bytes < pushBytesMax && st.outbox.holds(request.Label(len(request.Ops))); {
 			op, err := readOperation(e.db.Tree, request.Label(len(request.Ops)))

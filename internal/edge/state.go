@@ -31,6 +31,8 @@ type meta struct {
 	// Parent is the member that the view was installed from, and Address where that was. Parent is zero while there is no view.
 	Parent  causal.MemberID `json:"parent"`
 	Address string          `json:"address"`
+	// Disk is that of the parent's last hello.
+	Disk uint64 `json:"disk"`
 	// Installed has the prefixes whose records are in the view.
 	Installed wire.Prefixes              `json:"installed"`
 	Members   map[causal.MemberID]string `json:"members"`

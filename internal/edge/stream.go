@@ -12,6 +12,7 @@ import (
 // They are numbered from 1, and released <= made <= last.
 type stream struct {
 	home     causal.MemberID
+	disk     uint64 // as in a wire.Push
 	last     uint64 // the last that has been written
 	made     uint64 // the view's receipt: later ones are pending
 	released uint64 // the last that has left the outbox, because every member has it
@@ -19,7 +20,8 @@ type stream struct {
 }
 
 func (s stream) encode() []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendFixed(nil, s.hash), s.home), s.last), s.made), s.released)
+	b := codec.AppendFixed(codec.AppendFixed(nil, s.hash), s.disk)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.home), s.last), s.made), s.released)
 }
 
 // parseStream reads what encode wrote. No data is a stream with no operation.
@@ -28,7 +30,7 @@ func parseStream(data []byte) (stream, error) {
 		return stream{}, nil
 	}
 	r := codec.NewReader(data)
-	return stream{hash: r.Fixed(), home: causal.MemberID(r.Uint()), last: r.Uint(), made: r.Uint(), released: r.Uint()}, r.Done()
+	return stream{hash: r.Fixed(), disk: r.Fixed(), home: causal.MemberID(r.Uint()), last: r.Uint(), made: r.Uint(), released: r.Uint()}, r.Done()
 }
 
 // readStream returns one whether or not it has operations in the outbox.
@@ -72,6 +74,7 @@ func (all streams) pending(label causal.Dot) bool {
 // A lane says which of a run's streams takes an operation.
 type lane struct {
 	home causal.MemberID
+	disk uint64
 	// follows says that its operations may wait for pending ones in other streams.
 	follows bool
 }
@@ -85,7 +88,9 @@ func (all streams) laneFor(earlier causal.Clock, free lane, freeStream causal.Or
 	chosen := free
 	for _, label := range earlier.Dots() {
 		if all.pending(label) && label.Origin != freeStream && chosen.home == free.home {
-			chosen = lane{all[label.Origin].home, true}
+			if chosen.follows = true; all[label.Origin].home != free.home {
+				chosen.home, chosen.disk = all[label.Origin].home, all[label.Origin].disk
+			}
 		}
 	}
 	return chosen

@@ -143,7 +143,7 @@ func (e *Edge) beginDraft(st *state, req kv.Request) (*draft, error) {
 		}
 		earlier.Raise(o.latest)
 	}
-	free := lane{home: st.Parent}
+	free := lane{home: st.Parent, disk: st.Disk}
 	chosen := st.outbox.laneFor(earlier, free, e.open[free].Origin)
 	label, begun := e.open[chosen]
 	if !begun {
@@ -156,7 +156,7 @@ func (e *Edge) beginDraft(st *state, req kv.Request) (*draft, error) {
 		if err != nil {
 			return nil, e.explain(err)
 		}
-		s = stream{home: chosen.home, made: label.Counter, released: label.Counter, hash: stored.hash}
+		s = stream{home: chosen.home, disk: chosen.disk, made: label.Counter, released: label.Counter, hash: stored.hash}
 		d.batch.Put(tokenTable.origin(label.Origin), []byte(g.token))
 	}
 	label.Counter++

@@ -87,9 +87,9 @@ func (i Item) First(n int) Item {
 	var reading causal.Reading
 	for v := range i.shown.All() {
 		if v.Tombstone {
-			reading.Show(v.Dot)
+			reading.Show(v)
 		} else if n--; n >= 0 {
-			reading.Show(v.Dot)
+			reading.Show(v)
 		} else {
 			reading.LeaveOut(v.Dot)
 			i.Partial = true
@@ -185,6 +185,7 @@ func (i *Item) readHeads(record store.Record) error {
 		case v.Tombstone:
 			shown = append(shown, head)
 		case values < ContextVersionsMax:
+			head.Author = slices.Clone(v.Author)
 			shown, values = append(shown, head), values+1
 		default:
 			i.leftOut.LeaveOut(v.Dot)

@@ -59,7 +59,11 @@ func quickShape(key string, record store.Record) shape {
 	s := shape{heads: causal.Record{Header: whole.Header, Versions: slices.Clone(whole.Versions)}, lengths: make([]int, len(whole.Versions))}
 	for i := range s.heads.Versions {
 		v := &s.heads.Versions[i]
-		s.lengths[i], v.Value, v.Author = wide.Length(v.Value), nil, nil
+		if s.lengths[i], v.Value = wide.Length(v.Value), nil; v.Name() == v.Dot {
+			v.Author = nil
+		} else { // a context may have seen it by its label
+			v.Author = slices.Clone(v.Author)
+		}
 	}
 	return s
 }

@@ -29,6 +29,8 @@ func (h edgeHost) CanRead() error {
 
 func (h edgeHost) HasOwnEdits() bool { return h.in.hasOwnEdits() && !h.n.removed() }
 
+func (h edgeHost) Lineage() [2]uint64 { return h.n.folder.State().Get().Lineage() }
+
 func (h edgeHost) Behind() (time.Duration, bool) { return h.in.gossip.Behind() }
 
 func (h edgeHost) Reaches(member causal.MemberID) bool { return h.in.gossip.Reaches(member) }

@@ -180,7 +180,9 @@ func (s Salvager) loggedReceipts(chosen func(key string) bool) map[string]causal
 			}
 			b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in
 			for i, e := range b.Edits {
-				if strings.HasPrefix(e.Key, roster.EdgePrefix) && chosen(e.Key) {
+				if e.Tombstone {
+					delete(last, e.Key)
+				} else if strings.HasPrefix(e.Key, roster.EdgePrefix) && chosen(e.Key) {
 					last[e.Key] = causal.Version{Dot: b.Dot(i), Time: b.Time, Author: bytes.Clone(b.Author), Value: bytes.Clone(e.Value)}
 				}
 			}

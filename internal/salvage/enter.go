@@ -187,7 +187,7 @@ func (k *record) bans(mine *held, spared []causal.Range) causal.Bans {
 	for _, b := range k.Bans.Union(causal.Bans{{Scope: causal.Everything, Selection: causal.Selection{Dots: entered}}}) {
 		b.Dots = k.toCome(b.Dots, mine)
 		b.Until = slices.DeleteFunc(slices.Clone(b.Until), func(d causal.Deadline) bool { return k.suspects.Last(d.Origin) > 0 })
-		if len(b.Dots)+len(b.Until) > 0 {
+		if !b.Empty() {
 			bans = append(bans, b)
 		}
 	}

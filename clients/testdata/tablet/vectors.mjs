@@ -28,7 +28,7 @@ function write(record, { Key: key, Text, Stream, Number: counter, Time: time, Bl
   }
   const verdict = judge(intent, record, signature, now);
   const operations = [{ ...signature, after: [signature.label], writes: [verdict.write] }];
-  const push = encodePush({ home: 300, clock: new Map([[Stream, 2 ** 40]]), operations, unblock: false });
+  const push = encodePush({ home: 300, disk: 9, clock: new Map([[Stream, 2 ** 40]]), operations, unblock: false });
   assert.equal(hex(push), hex(Buffer.from(Push, "base64")));
   if (verdict.write.thins.length > 0) reached.add("thins");
   return verdict.after;

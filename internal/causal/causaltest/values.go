@@ -35,7 +35,7 @@ func (Values) Read(d *Depot, key string, partial func(int) int) (_ causal.Contex
 			reading.LeaveOut(v.Dot)
 			leftOut = append(leftOut, v.Dot)
 		} else {
-			reading.Show(v.Dot)
+			reading.Show(&v)
 		}
 	}
 	return Carried(reading.Context(&record.Header, d.Frontier())), leftOut

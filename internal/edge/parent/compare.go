@@ -26,7 +26,8 @@ type comparison struct {
 	held  *hashSet
 	pages []page
 	first mark
-	next  string // the least key that no page covers; empty once all are
+	cover causal.Cover // of the latest page
+	next  string       // the least key that no page covers; empty once all are
 }
 
 // A page is the keys from its own up to the next page's, as they were at a position.
@@ -46,12 +47,13 @@ func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*t
 	if err != nil {
 		return nil, err
 	}
-	gaveUp, err := s.p.gaveUpSince(req.Clock)
+	giveUps, err := s.p.giveUpsSince(req.Clock)
+	gaveUp := len(giveUps) > 0 && len(req.Clock)+len(req.Streams) > 0 // a new edge has lost nothing
 	if err != nil {
 		return nil, err
 	}
 	accepted()
-	s.commit.Install, s.commit.Lost, s.commit.GivenUp = true, lost || gaveUp, gaveUp && !lost
+	s.commit.Install, s.commit.Lost, s.commit.GivenUp = true, lost || gaveUp, gaveUp
 	s.greet()
 	c := comparison{pull: s, held: newHashSet(req.Hashes), next: s.prefixes[0]}
 	for req.Hashes = nil; c.next != ""; {
@@ -62,6 +64,11 @@ func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*t
 	s.frames.Stale(c.held.stale)
 	c.held = nil
 	s.answer.Compared()
+	if gaveUp { // the edge will ask the clock about its receipts' dots, whose origins may have been retired
+		for origin := range req.Clock {
+			s.commit.Clock.Raise(causal.Dot{Origin: origin, Counter: c.cover.Last(origin)})
+		}
+	}
 	return c.replay(ctx)
 }
 
@@ -83,7 +90,8 @@ func (c *comparison) sendPage(ctx context.Context) error {
 			c.first = c.p.mark(snapshot.At)
 			c.keeper.Retain(c.first.position())
 		}
-		c.pages, c.commit.Clock = append(c.pages, page{c.next, snapshot.At.Session.Position}), snapshot.Frontier.Clock
+		c.pages, c.commit.Clock = append(c.pages, page{c.next, snapshot.At.Session.Position}), snapshot.Frontier.Clock.Clone()
+		c.cover = snapshot.Frontier.Cover
 		wideKey, wide, err = c.readPage(snapshot)
 		closing := snapshot.Close()
 		if hole, met := store.HoleMet(closing); met && c.following(hole.From) == "" {
@@ -98,6 +106,11 @@ func (c *comparison) sendPage(ctx context.Context) error {
 		return err
 	}
 	return c.spill()
+}
+
+// forEdges leaves out the bans of the first makings that have come. Those have done their work on the record as it is.
+func (c *comparison) forEdges(bans causal.Bans) causal.Bans {
+	return bans.WithoutFirsts(c.cover.Covers)
 }
 
 // following returns the least wanted key from key on, or "" if there is none.
@@ -121,7 +134,7 @@ func (c *comparison) readPage(records *engine.Snapshot) (wideKey string, wide st
 			continue
 		}
 		record, narrow := records.Peek().Narrow()
-		switch {
+		switch record.Bans = c.forEdges(record.Bans); {
 		case !narrow:
 			c.next = key + "\x00"
 			return key, records.Record(), nil
@@ -145,13 +158,14 @@ func (c *comparison) readPage(records *engine.Snapshot) (wideKey string, wide st
 // sendWide sends a record that may not fit in memory, a piece at a time, unless the edge has it.
 func (c *comparison) sendWide(ctx context.Context, key string, record store.Record) error {
 	heads, versions := record.Cursor(), record.Cursor()
-	if all := heads.Page(store.Limit{Versions: causal.DropsMax}); !heads.Valid() && heads.Err() == nil && c.held.match(wire.Hash(key, all)) {
+	all := heads.Page(store.Limit{Versions: causal.DropsMax})
+	if all.Bans = c.forEdges(all.Bans); !heads.Valid() && heads.Err() == nil && c.held.match(wire.Hash(key, all)) {
 		return nil
 	}
 	for first := true; first || versions.Valid(); first = false {
 		err := c.inTurn(ctx, func() error {
 			piece := versions.Page(store.Limit{Bytes: pageBytes, Values: store.AllValues})
-			if !first {
+			if piece.Bans = all.Bans; !first {
 				piece.Header = causal.Header{}
 			}
 			change, err := c.p.forEdge(key, piece.Change())

@@ -50,31 +50,27 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 	}
 	w.Offsets = within
 	effect, err := w.Effect()
-	var lost []causal.Range // which the edit bans, since a salvage or a backup may bring them back
-	for _, name := range w.Replaces {
-		if ended[name.Origin] {
-			lost = append(lost, causal.Only(name))
-		}
-	}
-	var whole []causal.Range // likewise, but also outside its scopes
-	for _, thin := range w.Thins {
-		if thin.Cut == causal.CutAll && ended[thin.Dot.Origin] {
-			whole = append(whole, causal.Only(thin.Dot))
-		}
-	}
-	kernel, drafting := causal.NewDraft(causal.Context{Seen: causal.NewDotSet(lost...)}, &versions.Header, p.r.StableFrontier(), 0)
+	kernel, drafting := causal.NewDraft(causal.Context{}, &versions.Header, p.r.StableFrontier(), 0)
 	if err = cmp.Or(err, drafting); err != nil {
 		return causal.Edit{}, err
 	}
 	live, kept := 0, 0
+	var remade, unseen []causal.Dot
+	var thinning causal.Bans
 	for versions.Valid() {
 		v, cut, taken := *versions.Head(), causal.CutAll, false
-		if !v.Tombstone && v.Name() != by.Label { // or it is the same write, whose receipt was given up
-			live++
-			cut, err = effect.Cut(v, versions.Header.Bans, func() ([]byte, error) {
+		if !v.Tombstone {
+			seen, thinned := effect.Names(v.Name())
+			if live++; !seen {
+				unseen = append(unseen, v.Name())
+			} else if v.Remade() {
+				remade = append(remade, v.Name())
+			}
+			cut, err = effect.Cut(v, versions.Header.Bans, func() (_ []byte, err error) {
 				whole, _ := versions.Take(true)
-				taken = true
-				return p.r.KV().Decode(whole.Value)
+				whole.Value, err = p.r.KV().Decode(whole.Value)
+				taken, thinning = true, thinning.Union(document.Thinning(whole, thinned))
+				return whole.Value, err
 			})
 		}
 		if err != nil {
@@ -94,18 +90,16 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 		kept++
 	}
 	e := causal.Edit{Key: w.Key, Tombstone: effect.Tombstone(), Awaits: kernel.Awaits(), Contested: kept > 0 || live > 1}
-	if len(lost)+len(whole) > 0 {
-		scopes := effect.Scopes()
-		if versions.Header.Memory()+len(scopes)*(causal.PathBytesMax+len(lost)*rangeBytes)+len(whole)*rangeBytes > tableBytesMax {
-			return causal.Edit{}, wait(fmt.Sprintf("%s replaces more lost versions than its record has room to note", by.Label))
-		}
-		thinning, err := causal.NewDraft(causal.Context{Seen: causal.NewDotSet(whole...)}, &versions.Header, p.r.StableFrontier(), 0)
-		if err != nil {
-			return causal.Edit{}, err
-		}
-		// Neither context has a ban of its own to meet the scopes.
-		e.Bans = kernel.Bans(scopes, nil).Union(thinning.Bans([]causal.Scope{causal.Everything}, nil))
+	if !e.Tombstone && by.Remade {
+		e.Making = causal.Remaking
+	} else if !e.Tombstone {
+		e.Making = causal.FirstMaking
 	}
+	var fits bool
+	if e.Bans, fits = bansOf(w, effect.Scopes, replacedLabels(remade, unseen), ended, tableBytesMax-versions.Header.Memory()); !fits {
+		return causal.Edit{}, wait(fmt.Sprintf("%s replaces more lost versions than its record has room to note", by.Label))
+	}
+	e.Bans = e.Bans.Union(thinning)
 	if document.IsKey(w.Key) {
 		e.Carried, e.Offsets = effect.Counts(&versions.Header, by, time.Now().UnixMilli())
 		if outgrows(&versions.Header, e) {
@@ -115,6 +109,38 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 		e.Awaits, e.Contested = kernel.Awaits(), p.mayConflict(w, by, record)
 	}
 	return e, versions.Err()
+}
+
+// bansOf returns those of a write that replaces some labels, unless they take more than the room. It also
+// bans the lost versions that it names, since a salvage or a backup may bring them back.
+func bansOf(w wire.Write, scopesOf func() []causal.Scope, replaced []causal.Range, ended map[causal.Origin]bool, room int) (bans causal.Bans, fits bool) {
+	for _, name := range w.Replaces {
+		if ended[name.Origin] {
+			replaced = append(replaced, causal.Only(name))
+		}
+	}
+	var whole []causal.Range // which it bans outside its scopes too
+	for _, thin := range w.Thins {
+		if thin.Cut == causal.CutAll && ended[thin.Dot.Origin] {
+			whole = append(whole, causal.Only(thin.Dot))
+		}
+	}
+	if len(replaced)+len(whole) == 0 {
+		return nil, true
+	}
+	scopes := scopesOf()
+	if len(scopes)*(causal.PathBytesMax+len(replaced)*rangeBytes)+len(whole)*rangeBytes > room {
+		return nil, false
+	}
+	if dots := causal.NewDotSet(replaced...); len(dots) > 0 {
+		for _, scope := range scopes {
+			bans = append(bans, causal.Ban{Scope: scope, Selection: causal.Selection{Dots: dots}})
+		}
+	}
+	if dots := causal.NewDotSet(whole...); len(dots) > 0 {
+		bans = bans.Union(causal.Bans{{Scope: causal.Everything, Selection: causal.Selection{Dots: dots}}})
+	}
+	return bans, true
 }
 
 // mayConflict reports whether a document may have a conflict, before a write or after it.

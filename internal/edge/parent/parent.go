@@ -2,10 +2,11 @@
 // operations of the streams whose home this member is, and forwards the others.
 //
 // It stands outside the engine, and puts no edge in any clock, roster or watermark. All that it stores is ordinary
-// replicated records under reserved keys: a receipt for each stream, and a status for each edge.
+// replicated records under reserved keys: a receipt for each stream, a status for each edge, and a note of each remaking.
 //
 // Two invariants carry its promises:
-//   - At most one member makes a stream's operations at a time, each in one batch with its receipt. So none is made twice.
+//   - At most one member makes a stream's operations at a time, each in one batch with its receipt. So none is made twice,
+//     unless a disk has lost that batch. remaking.go deals with that.
 //   - Every commit gives an edge its records as they were at one durable position in this member's log, at which the
 //     member had all that the edge had shown, apart from edits that are lost everywhere. So no edge goes backwards unawares.
 package parent
@@ -30,6 +31,8 @@ type Host interface {
 	CanRead() error
 	// HasOwnEdits reports whether it holds every edit that it ever made and that survives anywhere.
 	HasOwnEdits() bool
+	// Lineage changes whenever it may have lost some of those.
+	Lineage() [2]uint64
 	// Behind reports whether it is cut off or catching up, and for how long it has been.
 	Behind() (time.Duration, bool)
 	// Reaches reports whether it has a route to another member.
@@ -79,6 +82,7 @@ func (p *Parent) Start() {
 	close(p.started)
 	p.workers.Go(p.hub.run)
 	p.workers.Go(p.heir.run)
+	p.workers.Go(p.sweepRemakings)
 	p.workers.Go(p.registry.run)
 }
 

@@ -50,6 +50,7 @@ type pull struct {
 	unsent  bytes.Buffer
 	sentAt  time.Time
 	members *roster.Roster // as of the last hello
+	disk    uint64         // likewise
 
 	commit   wire.Commit // so far
 	changed  bool        // there is something to commit
@@ -110,7 +111,7 @@ func (p *Parent) newPull(edge string, prefixes wire.Prefixes, answer Answer) *pu
 }
 
 func emptyCommit() wire.Commit {
-	return wire.Commit{Clock: causal.Clock{}, Receipts: causal.Clock{}, Hashes: map[causal.Origin]uint64{}}
+	return wire.Commit{Clock: causal.Clock{}, Receipts: causal.Clock{}, ReceiptDots: map[causal.Origin]causal.Dot{}, Hashes: map[causal.Origin]uint64{}}
 }
 
 func (s *pull) wants(key string) bool {
@@ -217,8 +218,10 @@ func (s *pull) add(it *item) {
 func (s *pull) addReceipt(r receipt) {
 	if r.Edge != s.edge { // two edges may have one tag
 		return
-	} else if r.Hash != 0 && r.Made > s.commit.Receipts[r.stream] {
-		s.commit.Hashes[r.stream] = r.Hash
+	} else if r.Made > s.commit.Receipts[r.stream] {
+		if s.commit.ReceiptDots[r.stream] = r.dot; r.Hash != 0 {
+			s.commit.Hashes[r.stream] = r.Hash
+		}
 	}
 	s.commit.Receipts.Raise(causal.Dot{Origin: r.stream, Counter: r.Made})
 	s.unstable.note(r)
@@ -226,15 +229,15 @@ func (s *pull) addReceipt(r receipt) {
 
 // greet writes a hello, unless the last one stands.
 func (s *pull) greet() {
-	members := s.p.r.Roster()
-	if members == s.members {
+	members, disk := s.p.r.Roster(), s.p.disk()
+	if members == s.members && disk == s.disk {
 		return
 	}
 	hello := wire.Hello{Parent: s.p.self, Edge: s.edge, StreamTag: wire.StreamTag(s.edge), Members: map[causal.MemberID]string{}, Revoked: members.Revocations()}
 	for _, m := range members.All() {
 		hello.Members[m.ID] = m.Name
 	}
-	s.members, s.changed = members, true
+	hello.Disk, s.disk, s.members, s.changed = disk, disk, members, true
 	s.frames.Hello(hello)
 }
 

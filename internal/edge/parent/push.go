@@ -97,9 +97,9 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 	} else if _, err := p.awaitClock(ctx, push.Clock); err != nil {
 		return pushed, err
 	}
-	ended, err := p.endedOrigins(ctx, push)
+	past, err := p.pastOf(ctx, push)
 	for i, until := 0, time.Now().Add(receiptPatience); i < len(push.Ops) && err == nil; i++ {
-		err = p.makeOne(ctx, edge, push, i, ended, until)
+		err = p.makeOne(ctx, edge, push, i, past, until)
 	}
 	if why, waits := errors.AsType[wait](err); waits {
 		pushed.Waiting = string(why)
@@ -114,10 +114,30 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 	return pushed, err
 }
 
-func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int, ended map[causal.Origin]bool, until time.Time) error {
+// A past is what the cluster has lost since a push's operations were written.
+type past struct {
+	ended   map[causal.Origin]bool // as endedOrigins returns
+	giveUps []*roster.Salvage
+	// receiptGivenUp says that one of those took the stream's receipt, and shownMade how far that had surely come.
+	receiptGivenUp bool
+	shownMade      uint64
+}
+
+func (p *Parent) pastOf(ctx context.Context, push wire.Push) (past past, err error) {
+	if past.ended, err = p.endedOrigins(ctx, push); err != nil {
+		return past, err
+	}
+	past.giveUps, err = p.giveUpsSince(push.Clock)
+	if past.receiptGivenUp = givenUp(past.giveUps, receiptKey(push.Stream)); past.receiptGivenUp {
+		past.shownMade, err = p.shownMade(push)
+	}
+	return past, err
+}
+
+func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int, past past, until time.Time) error {
 	for labels := awaited(push, i, p.r.Roster()).Dots(); ; {
 		var err error
-		if labels, err = p.tryToMake(ctx, edge, push, i, ended, labels); len(labels) == 0 || err != nil {
+		if labels, err = p.tryToMake(ctx, edge, push, i, past, labels); len(labels) == 0 || err != nil {
 			return err
 		} else if time.Now().After(until) || !signal.Sleep(ctx, pollEvery) {
 			return wait(fmt.Sprintf("%s follows or replaces %s, which has not reached %s", push.Label(i), labels[0], p.r.Roster().Name(p.self)))
@@ -151,7 +171,7 @@ func (p *Parent) unmade(op wire.Op, labels []causal.Dot) ([]causal.Dot, error) {
 }
 
 // tryToMake makes an operation, unless that has been made or some labels have not. It returns those from the first that has not.
-func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i int, ended map[causal.Origin]bool, labels []causal.Dot) ([]causal.Dot, error) {
+func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i int, past past, labels []causal.Dot) ([]causal.Dot, error) {
 	lock := p.streams[uint64(push.Stream)%uint64(len(p.streams))]
 	if err := lock.LockContext(ctx); err != nil {
 		return nil, err
@@ -181,12 +201,38 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 	if labels, err = p.unmade(push.Ops[i], labels); len(labels) > 0 || err != nil {
 		return labels, err
 	}
-	by := causal.Byline{Name: push.Ops[i].Author, Edge: edge, Label: push.Label(i)}
-	batch, err := p.draft(push.Ops[i], by, ended)
+	batch, next, err := p.making(edge, push, i, last, past)
 	if err != nil {
 		return nil, err
 	}
-	next := receipt{Edge: edge, Home: push.Home, Made: by.Label.Counter, Hash: push.Hash(i + 1)}
 	batch.Edits = append(slices.Clip(batch.Edits), replacing(receiptKey(push.Stream), record, next))
 	return nil, p.r.KV().WriteBatch(ctx, arrived, batch, func() error { return p.checkActsFor(push.Home) })
+}
+
+// making returns the batch that makes a push's i-th operation, and the receipt that is to end it.
+func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past past) (*causal.Batch, receipt, error) {
+	op, label := push.Ops[i], push.Label(i)
+	next := receipt{Edge: edge, Home: push.Home, Made: label.Counter, Hash: push.Hash(i + 1)}
+	next.InDoubt = past.receiptGivenUp && (last.Made == 0 || last.InDoubt)
+	if next.Remade = p.remakes(push, last) || next.InDoubt; next.Remade {
+		next.Firsts, next.Rivals = last.Firsts, last.Rivals
+	}
+	if next.InDoubt && label.Counter <= past.shownMade {
+		return new(causal.Batch), next, nil
+	}
+	batch, err := p.draft(op, causal.Byline{Name: op.Author, Edge: edge, Label: label, Remade: next.Remade}, past.ended)
+	if err != nil {
+		return nil, next, err
+	}
+	if next.InDoubt {
+		unmade, harmless := weighDoubt(batch.Edits, past.giveUps)
+		if next.InDoubt = !unmade && !unblocked(push, i); next.InDoubt && !harmless {
+			return nil, next, wait(fmt.Sprintf("%s is in doubt: its receipt was given up, so it may have been made and replaced since; "+
+				"unblock the outbox to make it and the rest of its stream, and then check their keys", label))
+		}
+	}
+	if next.Remade && slices.ContainsFunc(batch.Edits, func(e causal.Edit) bool { return !e.Tombstone }) {
+		batch.Edits = append(batch.Edits, noteOf(op, label))
+	}
+	return batch, next, nil
 }

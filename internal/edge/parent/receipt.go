@@ -19,6 +19,13 @@ type receipt struct {
 	Home causal.MemberID `json:"home"`
 	Made uint64          `json:"made"`
 	Hash uint64          `json:"hash,omitempty"` // of the stream so far, as its edge gave it
+	// Firsts is the number up to which every operation has its first making. Remade says that some has a remaking, as all later ones then do.
+	Firsts uint64 `json:"firsts,omitempty"`
+	Remade bool   `json:"remade,omitempty"`
+	// Rivals says that some may have several remakings.
+	Rivals bool `json:"rivals,omitempty"`
+	// InDoubt says that a receipt which was given up may have been later than this one.
+	InDoubt bool `json:"in_doubt,omitempty"`
 
 	// givenUp says that there is none, and that there may have been one.
 	givenUp bool
@@ -39,11 +46,19 @@ func isReceipt(key string) bool { return strings.HasPrefix(key, receiptPrefix) }
 
 // receiptIn reads a receipt's record. That has siblings only if edits that were given up as lost have turned up.
 func receiptIn(key string, versions []causal.Version) (latest receipt) {
+	var all receipt
 	for _, v := range versions {
-		if r := (receipt{dot: v.Dot}); json.Unmarshal(v.Value, &r) == nil && r.Made > latest.Made {
+		r := receipt{dot: v.Dot}
+		if json.Unmarshal(v.Value, &r) == nil && r.Made > latest.Made {
 			latest = r
 		}
+		if !r.Remade { // it is then left out
+			r.Firsts = r.Made
+		}
+		all.Rivals = all.Rivals || r.Rivals || all.Remade && r.Remade
+		all.Firsts, all.Remade = max(all.Firsts, r.Firsts), all.Remade || r.Remade
 	}
+	latest.Firsts, latest.Remade, latest.Rivals = all.Firsts, all.Remade, all.Rivals
 	stream, _ := strconv.ParseUint(key[len(receiptPrefix):], 16, 64) // receiptKey wrote it
 	latest.stream = causal.Origin(stream)
 	return latest
@@ -53,7 +68,7 @@ func (p *Parent) receipt(stream causal.Origin) (receipt, causal.Record, error) {
 	key := receiptKey(stream)
 	record, err := p.read(key)
 	r := receiptIn(key, record.Versions)
-	r.givenUp = r.Made == 0 && givenUp(p.r.Roster(), stream)
+	r.givenUp = r.Made == 0 && givenUp(p.r.Roster().Salvages(), key)
 	return r, record, err
 }
 

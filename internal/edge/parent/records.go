@@ -36,9 +36,18 @@ func (p *Parent) read(key string) (whole causal.Record, err error) {
 
 // beyondRecords returns those of some names that are later than every version and sum of their origin in an operation's records.
 func (p *Parent) beyondRecords(op wire.Op, names causal.Clock) (causal.Clock, error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	held, err := p.namesIn(op)
+	return names.Beyond(held), err
+}
+
+// namesIn returns each origin's and each stream's latest name, among the versions and sums of an operation's records.
+func (p *Parent) namesIn(op wire.Op) (causal.Clock, error) {
 	held := causal.Clock{}
-	for i := 0; i < len(op.Writes) && len(names) > 0; i++ {
-		err := p.withRecord(op.Writes[i].Key, func(record store.Record) error {
+	for _, w := range op.Writes {
+		err := p.withRecord(w.Key, func(record store.Record) error {
 			versions := record.Cursor()
 			for _, sum := range versions.Header.Sums {
 				held.Raise(sum.Dot)
@@ -52,7 +61,7 @@ func (p *Parent) beyondRecords(op wire.Op, names causal.Clock) (causal.Clock, er
 			return nil, err
 		}
 	}
-	return names.Beyond(held), nil
+	return held, nil
 }
 
 // decoded returns copies of the live versions, with their values out of their envelopes, since an edge gets no dictionary.

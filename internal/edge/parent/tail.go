@@ -90,6 +90,8 @@ func (t *tail) read(event engine.Event, wanted func(string) bool, take func(*ite
 		var err error
 		if isReceipt(key) {
 			it.receipt = new(receiptIn(key, change.Adds))
+		} else if change.Bans, err = t.p.bansOfEdit(&t.batch, i, change.Bans); err != nil {
+			return 0, err
 		} else if it.change, err = t.p.forEdge(key, change); err != nil {
 			return 0, err
 		}

@@ -37,10 +37,15 @@ func (e Effect) Tombstone() bool {
 	return e.write.Delete || document.IsKey(e.write.Key) && !e.patch.HasParts()
 }
 
+// Names reports whether the write's context had seen the version with some name, and returns what the write thins from that.
+func (e Effect) Names(name causal.Dot) (seen bool, thinned causal.Cut) {
+	_, seen = slices.BinarySearchFunc(e.replaces, name, causal.Dot.Compare)
+	return seen, e.thins[name]
+}
+
 // Cut returns what the write takes from a live version. It calls value only if it must look inside that.
 func (e Effect) Cut(v causal.Version, bans causal.Bans, value func() ([]byte, error)) (_ causal.Cut, err error) {
-	_, seen := slices.BinarySearchFunc(e.replaces, v.Name(), causal.Dot.Compare)
-	thinned := e.thins[v.Name()]
+	seen, thinned := e.Names(v.Name())
 	if !seen && thinned == "" {
 		return "", nil
 	} else if e.write.Delete || !document.IsKey(e.write.Key) {
@@ -75,6 +80,7 @@ func (w Write) Continuing(sums causal.Counts, label causal.Dot) Write {
 func (e Effect) Counts(h *causal.Header, by causal.Byline, time int64) (sums, offsets causal.Counts) {
 	continued := e.patch.Continued(e.write.Offsets, by.Label)
 	lost := continued.Keep(func(c causal.Count) bool { return h.Sums.Find(c.Path, c.Dot.Origin).Dot.Counter == 0 })
+	by.Remade = false // every making gives the same sum
 	sums = e.patch.Sums(h.Sums.Join(h.Offsets).Join(continued), causal.Count{Dot: by.Label, Time: time, Author: string(by.Encode())})
 	return sums, e.patch.Offsets(e.write.Offsets).Join(lost).Keep(func(c causal.Count) bool { return !h.Offsets.Covers(c) })
 }

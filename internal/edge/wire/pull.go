@@ -74,13 +74,15 @@ type Commit struct {
 	Install bool
 	// Lost says that some of what the edge has shown may be lost everywhere.
 	Lost bool
-	// GivenUp says that the cluster has given up some records, and lost no edit. A stream with no receipt has then lost
-	// only that: all that the edge knew to be made is made, and stable.
+	// GivenUp says that the cluster has given up some records. A stream with no receipt may have lost only
+	// that: each earlier receipt whose dot Clock covers still holds, and is stable.
 	GivenUp  bool
 	Position []byte
 	Clock    causal.Clock
 	Receipts causal.Clock // the last number made, by stream
 	LagMS    int64        // how long ago the parent had sent all that it had, or was last level with its peers
+	// ReceiptDots has the dot of each receipt's own edit.
+	ReceiptDots map[causal.Origin]causal.Dot
 	// Hashes has those of the receipts whose streams have one.
 	Hashes map[causal.Origin]uint64
 }
@@ -108,6 +110,7 @@ const (
 const (
 	versionLabel = 1 << iota
 	versionCut
+	versionRemade
 	versionFlagsEnd
 )
 

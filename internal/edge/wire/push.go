@@ -10,15 +10,17 @@ import (
 
 // A Push hands consecutive operations of one stream to its home.
 type Push struct {
-	// Unblock has the first operation made without waiting for those of other streams.
+	// Unblock has the first operation made without waiting for those of other streams, and though it is in doubt.
 	Unblock bool
 	// Oldest says that the edge has no earlier operation of the stream left. The home does without those if no member has them.
 	Oldest bool
 	Stream causal.Origin
 	Home   causal.MemberID
-	Clock  causal.Clock // covers the edge's clock when each operation was written
-	First  uint64       // the number of Ops[0]
-	Ops    []Op
+	// Disk is the home's Hello.Disk when the stream began. It is zero if that is unknown, or if the edge has seen the stream's receipt go back.
+	Disk  uint64
+	Clock causal.Clock // covers the edge's clock when each operation was written
+	First uint64       // the number of Ops[0]
+	Ops   []Op
 	// Hashes, if there are any, are the stream's before the first operation and after each. They tell two lives of one machine apart.
 	Hashes []uint64
 }
@@ -54,7 +56,6 @@ type Write struct {
 	Offsets  causal.Counts // the counts that its context had seen, and its stream's sums of the fields that it increments
 	// Thins has, by their versions' names, the extremes and markers that a patch makes needless. The edge chooses them,
 	// since only it knows which it had. If the home cut one that is concurrent, the edge's next write would replace that unseen.
-	// It also cuts all of each version that this write has been seen to be made as, by its dot.
 	Thins []causal.VersionCut
 }
 
@@ -82,7 +83,7 @@ func (p Push) Label(i int) causal.Dot {
 func (p Push) Encode() []byte {
 	flags := flag(p.Unblock, pushUnblock) | flag(p.Oldest, pushOldest) | flag(len(p.Hashes) > 0, pushHashes)
 	b := codec.AppendFixed(codec.AppendUint(codec.AppendUint(nil, version), flags), uint64(p.Stream))
-	b = codec.AppendList(codec.AppendUint(p.Clock.Append(codec.AppendUint(b, p.Home)), p.First), p.Ops, Op.Append)
+	b = codec.AppendList(codec.AppendUint(p.Clock.Append(codec.AppendUint(codec.AppendUint(b, p.Home), p.Disk)), p.First), p.Ops, Op.Append)
 	for _, hash := range p.Hashes {
 		b = codec.AppendFixed(b, hash)
 	}
@@ -94,7 +95,7 @@ func ParsePush(data []byte) (Push, error) {
 	const numberMax = 1 << 53
 	r := readRequest(data)
 	flags := r.Uint()
-	p := Push{Stream: causal.Origin(r.Fixed()), Home: causal.ReadMember(r), Clock: causal.ReadClock(r), First: r.Uint()}
+	p := Push{Stream: causal.Origin(r.Fixed()), Home: causal.ReadMember(r), Disk: r.Uint(), Clock: causal.ReadClock(r), First: r.Uint()}
 	p.Unblock, p.Oldest = flags&pushUnblock != 0, flags&pushOldest != 0
 	if flags >= pushFlagsEnd || p.First == 0 || p.First > numberMax {
 		r.Fail()

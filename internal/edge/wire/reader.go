@@ -80,7 +80,12 @@ func (d *Reader) parse(kind uint64, body []byte) (frame Frame, _ error) {
 func (d *Reader) commit(r *codec.Reader) Commit {
 	flags := r.Uint()
 	c := Commit{Install: flags&commitInstall != 0, Lost: flags&commitLost != 0, GivenUp: flags&commitGivenUp != 0, Position: r.Bytes(), Clock: d.clock(r)}
-	receipts := codec.ReadList(r, 2, d.dot)
+	c.ReceiptDots = map[causal.Origin]causal.Dot{}
+	receipts := codec.ReadList(r, 4, func(r *codec.Reader) causal.Dot {
+		label := d.dot(r)
+		c.ReceiptDots[label.Origin] = d.dot(r)
+		return label
+	})
 	c.Receipts, c.Hashes, c.LagMS = causal.Clock{}, map[causal.Origin]uint64{}, int64(r.Uint())
 	for _, receipt := range receipts {
 		if c.Receipts.Raise(receipt); flags&commitHashes != 0 {
@@ -154,7 +159,7 @@ func (d *Reader) version(r *codec.Reader) causal.Version {
 	}
 	v, by := causal.Version{Dot: d.dot(r), Time: d.stamp(r)}, causal.Byline{Name: string(r.Bytes())}
 	if flags&versionLabel != 0 {
-		by.Label, by.Edge = d.dot(r), string(r.Bytes())
+		by.Label, by.Edge, by.Remade = d.dot(r), string(r.Bytes()), flags&versionRemade != 0
 	}
 	if flags&versionCut != 0 {
 		v.Cut = causal.Cut(r.Bytes())
@@ -182,5 +187,6 @@ func (d *Reader) ban(r *codec.Reader) (ban causal.Ban) {
 	ban.Until = codec.ReadList(r, 2, func(r *codec.Reader) causal.Deadline {
 		return causal.Deadline{Origin: d.origin(r), Stamp: int64(r.Uint())}
 	})
+	ban.Firsts = codec.ReadList(r, 4, func(r *codec.Reader) causal.First { return causal.First{Label: d.dot(r), Dot: d.dot(r)} })
 	return ban
 }

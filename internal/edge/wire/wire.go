@@ -49,6 +49,8 @@ type Hello struct {
 	StreamTag uint32                     `json:"stream_tag"`
 	Members   map[causal.MemberID]string `json:"members"`
 	Revoked   []string                   `json:"revoked"` // the IDs of tokens
+	// Disk names the parent's disk, and changes whenever that may have lost edits. It is from 1 to 2^53.
+	Disk uint64 `json:"disk"`
 }
 
 // A Report is an edge's own account of its state.

@@ -14,6 +14,7 @@ import (
 var (
 	york   = causal.NewOrigin(7, 0xabcdef0123)
 	stream = wire.NewStream("quarry", 5)
+	remade = causal.Byline{Name: "j.patel", Edge: "quarry", Label: dot(stream, 3), Remade: true}
 	patel  = causal.Byline{Name: "j.patel", Edge: "quarry", Label: dot(stream, 3)}
 )
 
@@ -29,11 +30,11 @@ func same(t *testing.T, got, want any) {
 func unlimited(int) error { return nil }
 
 func TestAnAnswerIsReadAsItWasWritten(t *testing.T) {
-	hello := wire.Hello{Parent: 7, Edge: "quarry", StreamTag: 9, Members: map[causal.MemberID]string{7: "york"}}
+	hello := wire.Hello{Parent: 7, Edge: "quarry", StreamTag: 9, Disk: 12, Members: map[causal.MemberID]string{7: "york"}}
 	changes := wire.Changes{
 		{Key: "wagon/1", Whole: true, Change: causal.Change{Adds: []causal.Version{{Dot: dot(york, 1), Time: 900, Author: []byte("a"), Value: []byte("x")}}}},
 		{Key: "wagon/2", Change: causal.Change{
-			Adds:    []causal.Version{{Dot: dot(york, 9), Time: 800, Author: patel.Encode(), Value: []byte(`{"a":1,"b":2}`), Cut: "\x01"}},
+			Adds:    []causal.Version{{Dot: dot(york, 9), Time: 800, Author: remade.Encode(), Value: []byte(`{"a":1,"b":2}`), Cut: "\x01"}},
 			Removes: []causal.Dot{dot(york, 2)},
 			Cuts:    []causal.VersionCut{{Dot: dot(york, 3), Cut: "\x02"}},
 			Header: causal.Header{
@@ -41,11 +42,13 @@ func TestAnAnswerIsReadAsItWasWritten(t *testing.T) {
 				Offsets: causal.Counts{{Path: "/n", Dot: dot(york, 4), Amount: causal.Amount{Low: 2}}},
 				Bans: causal.Bans{{Scope: causal.Everything, Selection: causal.Selection{
 					Dots: causal.DotSet{causal.UpTo(dot(york+1, 5))}, Until: []causal.Deadline{{Origin: york, Stamp: 6}},
+					Firsts: []causal.First{{Label: dot(stream, 2), Dot: dot(york, 5)}},
 				}}},
 			},
 		}},
 	}
 	commit := wire.Commit{Install: true, Position: []byte("p"), Clock: causal.Clock{york: 9, york + 2: 1}, Receipts: causal.Clock{stream: 3}, LagMS: 5}
+	commit.ReceiptDots = map[causal.Origin]causal.Dot{stream: dot(york, 10)}
 	commit.Hashes = map[causal.Origin]uint64{stream: 77}
 	var answer bytes.Buffer
 	w := wire.NewWriter(&answer)

@@ -90,7 +90,9 @@ func (w *Writer) Stable(s Stable) { w.frame(kindStable, w.dots(nil, causal.Clock
 func (w *Writer) Commit(c Commit) {
 	flags := flag(c.Install, commitInstall) | flag(c.Lost, commitLost) | flag(len(c.Hashes) > 0, commitHashes) | flag(c.GivenUp, commitGivenUp)
 	receipts := c.Receipts.Dots()
-	b := codec.AppendUint(w.dots(w.dots(codec.AppendBytes(codec.AppendUint(nil, flags), c.Position), c.Clock.Dots()), receipts), c.LagMS)
+	b := w.dots(codec.AppendBytes(codec.AppendUint(nil, flags), c.Position), c.Clock.Dots())
+	b = codec.AppendList(b, receipts, func(label causal.Dot, b []byte) []byte { return w.dot(w.dot(b, label), c.ReceiptDots[label.Origin]) })
+	b = codec.AppendUint(b, c.LagMS)
 	for i := 0; len(c.Hashes) > 0 && i < len(receipts); i++ {
 		b = codec.AppendFixed(b, c.Hashes[receipts[i].Origin])
 	}
@@ -157,7 +159,8 @@ func (w *Writer) stamp(b []byte, time int64) []byte {
 
 func (w *Writer) version(b []byte, v *causal.Version) []byte {
 	labelled := bytes.IndexByte(v.Author, 0) >= 0
-	b = w.stamp(w.dot(codec.AppendUint(b, flag(labelled, versionLabel)|flag(v.Cut != "", versionCut)), v.Dot), v.Time)
+	flags := flag(labelled, versionLabel) | flag(v.Cut != "", versionCut) | flag(labelled && v.Remade(), versionRemade)
+	b = w.stamp(w.dot(codec.AppendUint(b, flags), v.Dot), v.Time)
 	if labelled {
 		by := causal.ParseByline(v.Author)
 		b = codec.AppendBytes(w.dot(codec.AppendBytes(b, by.Name), by.Label), by.Edge)
@@ -183,7 +186,8 @@ func (w *Writer) ban(ban causal.Ban, b []byte) []byte {
 	b = codec.AppendList(codec.AppendBool(codec.AppendBytes(b, ban.Path), ban.Inside), ban.Dots, func(r causal.Range, b []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(w.origin(b, r.Origin), r.After), r.Through)
 	})
-	return codec.AppendList(b, ban.Until, func(d causal.Deadline, b []byte) []byte {
+	b = codec.AppendList(b, ban.Until, func(d causal.Deadline, b []byte) []byte {
 		return codec.AppendUint(w.origin(b, d.Origin), d.Stamp)
 	})
+	return codec.AppendList(b, ban.Firsts, func(f causal.First, b []byte) []byte { return w.dot(w.dot(b, f.Label), f.Dot) })
 }

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"fmt"
+	"strings"
 
 	"depotledger.example/depot/internal/lab/recorder/fault"
 	"depotledger.example/depot/internal/lab/recorder/record"
@@ -23,7 +24,11 @@ func (r *run) drainEdges(ph *fault.Phase) bool {
 		waiting = map[*rig.Member]*rig.Status{}
 		for _, e := range r.c.Edges {
 			if s := r.c.Status(e); s == nil || !s.Edge.Linked || s.Edge.Comparing || s.Edge.Outbox > 0 {
-				waiting[e] = s
+				if waiting[e] = s; s != nil && ph.MayLose.Load() && strings.Contains(fmt.Sprint(s.Edge.Waiting), "is in doubt") {
+					// Of the guide's two answers, this is the one by which no replaced value may come back.
+					r.c.Say("discard the outbox of %s: %+v", e.Name, s.Edge)
+					r.faults.DiscardOutbox(ph, e)
+				}
 			} else {
 				r.c.NoteParent(e, s.Edge.Parent)
 			}

@@ -68,6 +68,9 @@ func (s *State) Begin(wall time.Time) {
 	s.Began = max(s.Began+1, s.Mended, uint64(max(0, wall.UnixMilli())))
 }
 
+// Lineage changes whenever the disk has been made whole after it may have lost edits, and stays the same through restarts.
+func (s State) Lineage() [2]uint64 { return [2]uint64{s.Mended, s.MendedIn} }
+
 // Forgiven reports whether an incarnation began before the disk was last made whole. If a client
 // has seen more of such an incarnation than the disk holds, that is old news.
 func (s State) Forgiven(began uint64) bool { return began < s.Mended && began != s.MendedIn }

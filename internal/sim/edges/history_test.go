@@ -140,7 +140,7 @@ func (h *history) write(s *site) {
 	basis, d := s.last, &deed{site: s}
 	if other := h.anySite(); s.edge != nil && h.dice.IntN(4) == 0 {
 		basis = s.earlier
-	} else if s.member != nil && other.member != nil && !h.loseMembers { // a member's context misses a write that is made again after a loss
+	} else if s.member != nil && other.member != nil {
 		basis = other.last
 	}
 	var ops []client.Op
@@ -257,7 +257,11 @@ func (h *history) strikeMember(s *site) {
 	case kind == 7:
 		s.backup = m.Backup()
 	case kind == 8 || len(h.Up()) < 3:
-		if h.doom(s); s.backup == nil {
+		if h.dice.IntN(3) == 0 { // so that the edits which only it has may turn up later
+			s.backup = m.Backup()
+			h.doom(s)
+			m.Wipe()
+		} else if h.doom(s); s.backup == nil {
 			m.Wipe()
 		} else {
 			m.Restore(s.backup)

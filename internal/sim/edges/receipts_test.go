@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/edges"
@@ -103,30 +104,107 @@ func TestAGiveUpKeepsTheReceiptsInItsLogSoThatAnUnheardWriteStaysDeleted(t *test
 }
 
 func TestAReplacedWriteStaysGoneWhenItsReceiptIsGivenUpAndOtherEditsAreLost(t *testing.T) {
-	bugtest.ExpectFailure(t, "Remade2", `has \["kept" "replaced"\], want \["kept"\]`, func(t *testing.T) {
-		edges.Run(t, sim.Config{Members: 3, LogLimit: 1 << 20}, func(w *edges.World) {
-			y := yard{World: w, a: w.Members[0], b: w.Members[1], c: w.Members[2]}
-			y.Converge()
-			y.quarry = w.AddEdge("quarry", held, y.a, y.b)
-			y.Must(y.c.Stop()) // so that the write is made, and stays in the outbox
-			y.atQuarry().put(wagon, "replaced", "")
-			y.Rounds(3)
-			y.at(y.a).replace(wagon, "kept")
-			y.pad()
-			y.at(y.a).fill(0, 20_000) // so that the receipt leaves the log
-			y.quarry.MoveTo(y.b)
-			y.Rounds(10)
-			y.loseReceipts(y.a)
-			y.at(y.b).put("wagon/8", "lost", "")
-			y.Rounds(3)
-			y.atQuarry().want("wagon/8", "lost")
-			y.quarry.Reach()
-			y.Must(y.b.Stop())
-			y.a.Salvage(y.a.GiveUp(), y.b.SetAside(), y.c.SetAside())
-			y.at(y.a).want(wagon, "kept")
-			y.quarry.Reach(y.a, y.b)
-			y.settle()
-			y.at(y.a).want(wagon, "kept")
-		})
+	edges.Run(t, sim.Config{Members: 3, LogLimit: 1 << 20}, func(w *edges.World) {
+		y := yard{World: w, a: w.Members[0], b: w.Members[1], c: w.Members[2]}
+		y.Converge()
+		y.quarry = w.AddEdge("quarry", held, y.a, y.b)
+		y.Must(y.c.Stop()) // so that the write is made, and stays in the outbox
+		y.atQuarry().put(wagon, "replaced", "")
+		y.Rounds(3)
+		y.at(y.a).replace(wagon, "kept")
+		y.pad()
+		y.at(y.a).fill(0, 20_000) // so that the receipt leaves the log
+		y.quarry.MoveTo(y.b)
+		y.Rounds(10)
+		y.loseReceipts(y.a)
+		y.at(y.b).put("wagon/8", "lost", "")
+		y.Rounds(3)
+		y.atQuarry().want("wagon/8", "lost")
+		y.quarry.Reach()
+		y.Must(y.b.Stop())
+		y.a.Salvage(y.a.GiveUp(), y.b.SetAside(), y.c.SetAside())
+		y.at(y.a).want(wagon, "kept")
+		y.quarry.Reach(y.a, y.b)
+		y.settle()
+		y.at(y.a).want(wagon, "kept")
+	})
+}
+
+// giveUpReceipts has a lone member lose its receipts, once they have left its log.
+func (y yard) giveUpReceipts() {
+	y.pad()
+	y.at(y.a).fill(0, 20_000)
+	y.Rounds(10)
+	y.loseReceipts(y.a)
+	y.a.Salvage(y.a.GiveUp())
+}
+
+func (y yard) inDoubt() bool {
+	return strings.Contains(fmt.Sprint(y.quarry.Status().Edge.Waiting), "is in doubt")
+}
+
+func (y yard) unblock() {
+	outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir)
+	y.Must(err)
+	defer outbox.Close()
+	y.Must(outbox.Unblock())
+}
+
+func TestAWriteThatMayHaveBeenMadeAndDeletedWaitsForTheOperatorOnceItsReceiptIsGivenUp(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.unheard(func(c crew) { c.put(wagon, "deleted", "") })
+		y.at(y.a).want(wagon, "deleted")
+		y.a.Delete(wagon, y.a.Get(wagon).Context)
+		y.giveUpReceipts()
+		y.quarry.Reach(y.a)
+		y.Await("the edge to say why it waits", 200, y.inDoubt)
+		y.Rounds(100)
+		y.atQuarry().put("wagon/8", "later", "")
+		y.Rounds(100)
+		y.at(y.a).want(wagon)
+		y.at(y.a).want("wagon/8", "later")
+		y.unblock()
+		y.settle()
+		y.at(y.a).want(wagon, "deleted")
+	})
+}
+
+func TestAWriteThatItsRecordShowsKeepsItsCutsWhenItsReceiptIsGivenUp(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.unheard(func(c crew) { c.patch(wagon, `{"axle":2,"fault":"brakes"}`, "") })
+		y.at(y.a).patch(wagon, `{"fault":null}`, y.at(y.a).doc(wagon).Context)
+		y.giveUpReceipts()
+		y.quarry.Reach(y.a)
+		y.Rounds(200)
+		y.settle()
+		y.at(y.a).wantDoc(wagon, `{"axle":2}`)
+	})
+}
+
+func TestAWriteWhoseMakingIsLostInAGiveUpIsMadeAgainThoughItsEdgeSawTheReceipt(t *testing.T) {
+	t.Parallel()
+	edges.Run(t, sim.Config{Members: 3, LogLimit: 1 << 20}, func(w *edges.World) {
+		y := yard{World: w, a: w.Members[0], b: w.Members[1], c: w.Members[2]}
+		y.Converge()
+		y.quarry = w.AddEdge("quarry", held, y.b)
+		y.Must(y.c.Stop()) // so that the writes stay in the outbox
+		y.atQuarry().put(wagon, "deleted", "")
+		y.atQuarry().put("wagon/8", "old", "")
+		y.Rounds(3)
+		y.a.Delete(wagon, y.a.Get(wagon).Context)
+		y.pad()
+		y.at(y.a).fill(0, 20_000)
+		y.Rounds(10)
+		y.loseReceipts(y.a)
+		y.atQuarry().replace("wagon/8", "new")
+		y.Rounds(3)
+		y.at(y.b).want("wagon/8", "new")
+		y.quarry.Reach()
+		y.Must(y.b.Stop())
+		y.a.Salvage(y.a.GiveUp(), y.b.SetAside(), y.c.SetAside())
+		y.quarry.Restart()
+		y.quarry.Reach(y.b)
+		y.settle()
+		y.everywhere(func(c crew) { c.want(wagon); c.want("wagon/8", "new") })
 	})
 }

@@ -4,10 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
-	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/wire"
-	"depotledger.example/depot/internal/sim"
 )
 
 func TestAPatchThatWasMadeAgainShowsOnceAndStaysDeletedWhenItsHomesBackupIsRestored(t *testing.T) {
@@ -90,67 +87,58 @@ func TestAWriteThatReplacesItsOwnEdgesLostOneGoesOnceItIsUnblocked(t *testing.T)
 		y.Rounds(60)
 		y.atQuarry().put(wagon, "its successor", seen)
 		y.Rounds(60)
-		outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir)
-		y.Must(err)
-		defer outbox.Close()
-		y.Must(outbox.Unblock())
+		y.unblock()
 		y.settle()
 		y.at(y.b).want(wagon, "its successor")
 	})
 }
 
 func TestAWriteThatItsEdgeNeverSawMadeStaysReplacedWhenItsHomesBackupIsRestored(t *testing.T) {
-	bugtest.ExpectFailure(t, "Remade1", `has \["fit" "stopped"\], want \["fit"\]`, func(t *testing.T) {
-		story(t, func(y yard) {
-			restore := y.strand(func() {
-				y.Sleep(100 * time.Millisecond) // to between two of its parent's commits
-				y.quarry.Line.BreakNext(wire.PushPath, 0)
-				for y.atQuarry().put(wagon, "stopped", ""); len(y.a.Values(wagon)) == 0; {
-					y.Sleep(100 * time.Microsecond)
-				}
-				if y.quarry.Reach(); y.quarry.Status().Edge.Pending != 1 {
-					y.T.Fatal("the edge has heard of its receipt")
-				}
-			})
-			y.quarry.Reach(y.a)
-			y.Await("the write to be made again", 200, func() bool { return len(y.c.Values(wagon)) > 0 }) // its unanswered push must time out
-			y.at(y.c).want(wagon, "stopped")
-			y.at(y.c).replace(wagon, "fit")
-			restore()
-			y.at(y.c).want(wagon, "fit")
+	story(t, func(y yard) {
+		restore := y.strand(func() {
+			y.Sleep(100 * time.Millisecond) // to between two of its parent's commits
+			y.quarry.Line.BreakNext(wire.PushPath, 0)
+			for y.atQuarry().put(wagon, "stopped", ""); len(y.a.Values(wagon)) == 0; {
+				y.Sleep(100 * time.Microsecond)
+			}
+			if y.quarry.Reach(); y.quarry.Status().Edge.Pending != 1 {
+				y.T.Fatal("the edge has heard of its receipt")
+			}
 		})
+		y.quarry.Reach(y.a)
+		y.Await("the write to be made again", 200, func() bool { return len(y.c.Values(wagon)) > 0 }) // its unanswered push must time out
+		y.at(y.c).want(wagon, "stopped")
+		y.at(y.c).replace(wagon, "fit")
+		restore()
+		y.at(y.c).want(wagon, "fit")
 	})
 }
 
 func TestAWriteThatItsHomeHadDeletedIsGoneAgainWhenThatHomesBackupIsRestored(t *testing.T) {
-	bugtest.ExpectFailure(t, "Remade1", `has \["stopped"\], want \[\]`, func(t *testing.T) {
-		story(t, func(y yard) {
-			restore := y.strand(func() {
-				y.atQuarry().put(wagon, "stopped", "")
-				y.Rounds(3)
-				y.at(y.a).want(wagon, "stopped")
-				y.a.Delete(wagon, y.a.Get(wagon).Context)
-			})
-			y.quarry.Reach(y.a)
-			y.Rounds(20)
-			restore()
-			y.at(y.c).want(wagon)
+	story(t, func(y yard) {
+		restore := y.strand(func() {
+			y.atQuarry().put(wagon, "stopped", "")
+			y.Rounds(3)
+			y.at(y.a).want(wagon, "stopped")
+			y.a.Delete(wagon, y.a.Get(wagon).Context)
 		})
+		y.quarry.Reach(y.a)
+		y.Rounds(20)
+		restore()
+		y.at(y.c).want(wagon)
 	})
 }
 
 func TestAContextThatSawALostMakingRemovesTheNext(t *testing.T) {
-	bugtest.ExpectFailure(t, "Remade1", `wagon/7 has \[.*"stopped".*\], want \["fit"\]`, func(t *testing.T) {
-		story(t, func(y yard) {
-			y.strand(func() {
-				y.atQuarry().put(wagon, "stopped", "")
-				y.Rounds(3)
-				y.at(y.a).want(wagon, "stopped")
-				y.at(y.c).put(wagon, "fit", y.at(y.a).get(wagon).Context)
-			})
-			y.quarry.Reach(y.a)
-			y.settle()
-			y.at(y.c).want(wagon, "fit")
+	story(t, func(y yard) {
+		y.strand(func() {
+			y.atQuarry().put(wagon, "stopped", "")
+			y.Rounds(3)
+			y.at(y.a).want(wagon, "stopped")
+			y.at(y.c).put(wagon, "fit", y.at(y.a).get(wagon).Context)
 		})
+		y.quarry.Reach(y.a)
+		y.settle()
+		y.at(y.c).want(wagon, "fit")
 	})
 }

@@ -35,8 +35,8 @@ func (e *edit) parse(patch []byte, undecodable bool, names [][]byte) {
 			e.steps = append(e.steps, document.Step{Path: counts[i].Path})
 		}
 	}
-	// A ban takes parts that the edit does not name, and even those of versions that have yet to come.
-	e.opaque = undecodable || err != nil || len(e.Bans) > 0
+	// A ban takes parts that the edit does not name, and even those of versions that have yet to come. A remaking may come under one.
+	e.opaque = undecodable || err != nil || len(e.Bans) > 0 || e.Making == causal.Remaking
 }
 
 // quotedName returns the first name of a path, as a patch with no backslash would spell it.

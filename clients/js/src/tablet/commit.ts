@@ -2,7 +2,7 @@
 import type { Transaction } from "./database.js";
 import type { Commit } from "./frames.js";
 import { noteChange } from "./log.js";
-import { closeStreams, dropStable, keepClock, noteMakings, rebase } from "./outbox.js";
+import { closeStreams, dropStable, keepClock, noteReceipts, rebase, survivingReceipt } from "./outbox.js";
 import { type Change, type Clock, type Dot, raise } from "./record.js";
 import { changeView } from "./view.js";
 
@@ -42,11 +42,12 @@ export async function install(tx: Transaction, commit: Commit, url: string): Pro
     tx.head.lostAt = Date.now();
     closeStreams(tx.head); // the view may have lost the sums that their next increments would have to continue
   }
-  writeProgress(tx, { clock: raised(commit.clock), position: commit.position, url });
+  const clock = raised(commit.clock);
+  writeProgress(tx, { clock, position: commit.position, url });
   const receipts = raised(commit.receipts);
-  const givenUp = [...tx.head.streams]
-    .filter(([id]) => commit.givenUp && !receipts.has(id))
-    .map(([origin, { receipt }]) => ({ origin, counter: receipt }));
+  const missing = [...tx.head.streams].filter(([id]) => commit.givenUp && !receipts.has(id));
+  const givenUp = await Promise.all(missing.map(([id, stream]) => survivingReceipt(tx, id, stream, clock)));
+  await noteReceipts(tx, commit.receipts);
   await rebase(tx, "all", raised(givenUp, receipts));
   await dropStable(tx, raised(givenUp));
   noteChange(tx, "all");
@@ -66,9 +67,9 @@ export async function advance(tx: Transaction, { changes, commits, stable }: Run
     const clock = raised([...added, ...commits.flatMap((commit) => commit.clock)], (await readProgress(tx)).clock);
     writeProgress(tx, { clock, position: last.position, url });
     tx.head.currentAt = Date.now() - last.lagMs;
-    const receipts = raised(commits.flatMap((commit) => commit.receipts));
-    await noteMakings(tx, changes);
-    const keys = await rebase(tx, await changeView(tx, changes, false), receipts);
+    const receipts = commits.flatMap((commit) => commit.receipts);
+    await noteReceipts(tx, receipts);
+    const keys = await rebase(tx, await changeView(tx, changes, false), raised(receipts));
     if (keys.length > 0) noteChange(tx, keys);
   }
   await dropStable(tx, raised(stable));

@@ -8,6 +8,8 @@ import { refusal } from "./refusal.js";
 /** A numbered run of operations, which only its home makes. */
 export interface Stream {
   home: number;
+  /** The home's disk when the stream began, or 0 once its receipt has gone back. */
+  disk: number;
   /** Whether new operations may join it. Each home has at most one that is open. */
   open: boolean;
   /** The number of its latest operation. */

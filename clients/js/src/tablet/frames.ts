@@ -6,18 +6,22 @@ export interface Hello {
   parent: number;
   edge: string;
   stream_tag: number;
+  disk: number;
   members: Record<number, string>;
 }
+
+/** The label of the last operation made, with the dot of the edit that says so. */
+export type Receipt = Dot & { dot: Dot };
 
 export interface Commit {
   kind: "commit";
   install: boolean;
   lost: boolean;
-  /** A stream with no receipt has lost only that: all that was known to be made is made, and stable. */
+  /** A stream with no receipt may have lost only that: each earlier one whose dot the clock covers holds, and is stable. */
   givenUp: boolean;
   position: Uint8Array;
   clock: Dot[];
-  receipts: Dot[];
+  receipts: Receipt[];
   lagMs: number;
 }
 
@@ -34,7 +38,7 @@ const originsMax = 1 << 16;
 const kinds = { hello: 1, changes: 2, stale: 3, commit: 4, stable: 5 };
 const commitFlags = { install: 1, lost: 2, givenUp: 8 };
 const changeFlags = { whole: 1, adds: 2, removes: 4, cuts: 8, counts: 16, bans: 32 };
-const versionFlags = { label: 1, cut: 2 };
+const versionFlags = { label: 1, cut: 2, remade: 4 };
 
 /** Decodes one answer. Origins, keys and times refer to earlier ones in it. */
 export class FrameDecoder {
@@ -82,7 +86,7 @@ export class FrameDecoder {
           givenUp: Boolean(flags & commitFlags.givenUp),
           position: r.bytes().slice(),
           clock: this.#dots(r),
-          receipts: this.#dots(r),
+          receipts: r.list(() => ({ ...this.#dot(r), dot: this.#dot(r) })),
           lagMs: r.uint(),
         };
       }
@@ -115,6 +119,7 @@ export class FrameDecoder {
     const flags = r.uint();
     const version: Version = { dot: this.#dot(r), time: this.#stamp(r), author: r.text(), value: "" };
     if (flags & versionFlags.label) [version.label, version.edge] = [this.#dot(r), r.text()];
+    if (flags & versionFlags.remade) version.remade = true;
     if (flags & versionFlags.cut) version.stay = readCut(r);
     version.value = isDoc(key) ? r.text() : r.bytes().slice();
     return version;
@@ -134,6 +139,7 @@ export class FrameDecoder {
       inside: r.uint() === 1,
       ranges: r.list(() => ({ origin: this.#origin(r), after: r.uint(), through: r.uint() })),
       deadlines: r.list(() => ({ origin: this.#origin(r), time: r.uint() })),
+      firsts: r.list(() => ({ label: this.#dot(r), dot: this.#dot(r) })),
     };
   }
 

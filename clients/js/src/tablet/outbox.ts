@@ -4,7 +4,7 @@ import { randomHex } from "./codec.js";
 import { encodeContext } from "./context.js";
 import { type Head, result, type Stream, type Transaction } from "./database.js";
 import { countedBytes, layOver, type Operation } from "./effect.js";
-import type { Hello } from "./frames.js";
+import type { Hello, Receipt } from "./frames.js";
 import type { Intent } from "./intent.js";
 import { judge } from "./judge.js";
 import { noteChange } from "./log.js";
@@ -21,6 +21,8 @@ export interface Queued extends Operation {
   keys: string[];
   /** How many installs had been made when it was written, which chooses the clock that it is pushed with. */
   installs: number;
+  /** The dot of its stream's receipt for it, if the view has had that. */
+  receipt?: Dot;
 }
 
 /** An operation's key sorts in the order of writing, and says enough that most lookups need not load the operation. */
@@ -57,7 +59,9 @@ export async function enqueue(tx: Transaction, intents: Intent[], author: string
   if (!hello) throw new Error("a tablet that holds records has had no hello");
   const earlier = places.filter((place) => place !== undefined);
   const waitingIn = earlier.find(([, id, number]) => isPending(head, id, number))?.[1] ?? "";
-  const label = nextLabel(head, head.streams.get(waitingIn)?.home ?? hello.parent, hello.stream_tag);
+  const followed = head.streams.get(waitingIn);
+  const { home, disk } = followed && followed.home !== hello.parent ? followed : { ...hello, home: hello.parent };
+  const label = nextLabel(head, home, disk, hello.stream_tag);
   const signature = { label, author, edge: hello.edge, time: Date.now() };
   const verdicts = intents.map((intent, i) => judge(intent, records[i], signature, head));
 
@@ -92,13 +96,14 @@ async function latestOn(tx: Transaction, key: string): Promise<Place | undefined
   return cursor?.primaryKey as Place | undefined;
 }
 
-function nextLabel(head: Head, home: number, tag: number): Dot {
+function nextLabel(head: Head, home: number, disk: number, tag: number): Dot {
   const start = tag.toString(16).padStart(6, "0");
   for (const [origin, stream] of head.streams) {
+    if (stream.home === home && stream.disk !== disk) stream.open = false;
     if (stream.open && stream.home === home && origin.startsWith(start)) return { origin, counter: ++stream.last };
   }
   const origin = start + randomHex(5);
-  head.streams.set(origin, { home, open: true, last: 1, receipt: 0, stable: 0, dropped: 0 });
+  head.streams.set(origin, { home, disk, open: true, last: 1, receipt: 0, stable: 0, dropped: 0 });
   return { origin, counter: 1 };
 }
 
@@ -174,6 +179,7 @@ export async function rebase(tx: Transaction, changed: string[] | "all", receipt
   for (const [id, stream] of tx.head.streams) {
     const before = madeThrough(stream);
     stream.receipt = Math.max(receipts.get(id) ?? 0, changed === "all" ? 0 : stream.receipt);
+    if (madeThrough(stream) < before) stream.disk = 0; // its home may not know that it has lost them
     if (stream.receipt < stream.dropped) stream.open = false; // its home would wait for the operations between
     const through = changed === "all" ? stream.last : madeThrough(stream);
     for (const operation of await operationsOf(tx, id, Math.min(before, madeThrough(stream)), through)) {
@@ -233,34 +239,20 @@ export async function clockOf(tx: Transaction, operation: Queued, present: Clock
   return met;
 }
 
-/**
- * Adds the dots under which the outbox's operations have been made to what their own writes thin.
- * If a making is lost, the next therefore bans all of it, and no backup of the home can bring it back.
- */
-export async function noteMakings(tx: Transaction, changes: Change[]): Promise<void> {
+/** Keeps each receipt's dot with its operation, in case the receipt itself is given up. */
+export async function noteReceipts(tx: Transaction, receipts: Receipt[]): Promise<void> {
   const outbox = tx.table("outbox");
-  // A batch is loaded and stored once for all its keys.
-  const makings = new Map<string, { label: Dot; made: { key: string; dot: Dot }[] }>();
-  for (const { key, versions } of changes) {
-    for (const { label, dot } of versions) {
-      if (!label || !tx.head.streams.has(label.origin)) continue;
-      const making = makings.get(spell(label)) ?? { label, made: [] };
-      making.made.push({ key, dot });
-      makings.set(spell(label), making);
+  for (const { origin, counter, dot } of receipts) {
+    if (!tx.head.streams.has(origin)) continue;
+    for (const place of await placesOf(tx, origin, counter - 1, counter)) {
+      outbox.put({ ...(await result<Queued>(outbox.get(place))), receipt: dot }, place);
     }
   }
-  for (const { label, made } of makings.values()) {
-    const place = await result<IDBValidKey | undefined>(outbox.index("label").getKey([label.origin, label.counter]));
-    if (!place) continue;
-    const operation = await result<Queued>(outbox.get(place));
-    const writes = new Map(operation.writes.map((write) => [write.key, write]));
-    let changed = false;
-    for (const { key, dot } of made) {
-      const thins = writes.get(key)?.thins;
-      if (!thins || thins.some((thin) => spell(thin.dot) === spell(dot))) continue;
-      thins.push({ dot, stay: 0n });
-      changed = true;
-    }
-    if (changed) outbox.put(operation, place);
-  }
+}
+
+/** Returns the last of a stream's receipts that the view has had, and whose edit a clock covers. */
+export async function survivingReceipt(tx: Transaction, id: string, stream: Stream, clock: Clock): Promise<Dot> {
+  const made = await operationsOf(tx, id, stream.dropped, madeThrough(stream));
+  const covered = made.filter(({ receipt }) => receipt && receipt.counter <= (clock.get(receipt.origin) ?? 0));
+  return covered.at(-1)?.label ?? { origin: id, counter: 0 };
 }

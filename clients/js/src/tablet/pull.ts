@@ -5,7 +5,6 @@ import type { Database, Transaction } from "./database.js";
 import { type Commit, type Frame, FrameDecoder } from "./frames.js";
 import type { Link } from "./link.js";
 import { samePrefixes } from "./prefixes.js";
-import { noteMakings } from "./outbox.js";
 import { type Change, isEmpty, nothing } from "./record.js";
 import { encodePull, hashRecord } from "./requests.js";
 import { changeView, scanStaged } from "./view.js";
@@ -108,10 +107,7 @@ export class Pull {
     for (const { key } of changes) this.#comparison?.unsent.delete(key);
     for (let i = 0; i < changes.length; i += recordsAtOnce) {
       const some = changes.slice(i, i + recordsAtOnce);
-      await this.#write(async (tx) => {
-        await noteMakings(tx, some);
-        await changeView(tx, some, true);
-      });
+      await this.#write((tx) => changeView(tx, some, true));
     }
   }
 

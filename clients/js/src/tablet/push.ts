@@ -54,7 +54,8 @@ export async function push(
       .filter(({ installs }) => installs === next[0].installs)
       .map((op) => ({ ...op, after: op.after.filter(({ origin, counter }) => counter > dropped(origin)) }));
     const oldest = next[0].label.counter === dropped(stream) + 1;
-    return { home, operations, unblock, oldest, clock: await clockOf(tx, next[0], (await readProgress(tx)).clock) };
+    const clock = await clockOf(tx, next[0], (await readProgress(tx)).clock);
+    return { home, disk: tx.head.streams.get(stream)?.disk ?? 0, operations, unblock, oldest, clock };
   });
   if (!request) return { made: after };
   const body = encodePush(request);

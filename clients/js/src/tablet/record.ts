@@ -32,6 +32,8 @@ export interface Byline {
 export interface Version extends Byline {
   dot: Dot;
   label?: Dot;
+  /** Its home may have made the same write before, and lost that. */
+  remade?: boolean;
   /** A bitmap of the parts that stay. All do if it is undefined. */
   stay?: bigint;
   /** A document's patch is text, and a plain value is bytes. */
@@ -53,6 +55,8 @@ export interface Ban {
   inside: boolean;
   ranges: { origin: string; after: number; through: number }[];
   deadlines: { origin: string; time: number }[];
+  /** Each chooses the remade versions of its stream, up to its label. */
+  firsts: { label: Dot; dot: Dot }[];
 }
 
 /** Versions are in the order of their dots, and counts in that of their paths and then origins. */
@@ -122,11 +126,28 @@ export class Counts<T extends Count = Count> {
   }
 }
 
-export function chooses(ban: Ban, { dot, time }: Version): boolean {
+function madeFirst(ban: Ban, { origin, counter }: Dot): boolean {
+  return ban.firsts.some(({ label }) => label.origin === origin && counter <= label.counter);
+}
+
+export function chooses(ban: Ban, { dot, label, remade, time }: Version): boolean {
+  const inRanges = ({ origin, counter }: Dot) =>
+    ban.ranges.some((range) => range.origin === origin && range.after < counter && counter <= range.through);
   return (
-    ban.ranges.some(
-      ({ origin, after, through }) => origin === dot.origin && after < dot.counter && dot.counter <= through,
-    ) || ban.deadlines.some((deadline) => deadline.origin === dot.origin && time <= deadline.time)
+    inRanges(dot) ||
+    ban.deadlines.some((deadline) => deadline.origin === dot.origin && time <= deadline.time) ||
+    (label !== undefined && (inRanges(label) || (remade === true && madeFirst(ban, label))))
+  );
+}
+
+/** Reports whether a ban makes another needless. */
+function includes(ban: Ban, { path, inside, ranges, deadlines, firsts }: Ban): boolean {
+  return (
+    ban.path === path &&
+    ban.inside === inside &&
+    ranges.every((r) => ban.ranges.some((s) => s.origin === r.origin && s.after <= r.after && r.through <= s.through)) &&
+    deadlines.every((d) => ban.deadlines.some(({ origin, time }) => origin === d.origin && d.time <= time)) &&
+    firsts.every(({ label }) => madeFirst(ban, label))
   );
 }
 
@@ -140,7 +161,7 @@ export function apply(record: Stored, change: Change): Stored {
     if (version) versions.set(id(dot), { ...version, stay: (version.stay ?? stay) & stay });
   }
   for (const version of change.versions) if (!versions.has(id(version.dot))) versions.set(id(version.dot), version);
-  const bans = [...new Map([...before.bans, ...change.bans].map((ban) => [JSON.stringify(ban), ban])).values()];
+  const bans = [...before.bans.filter((old) => !change.bans.some((ban) => includes(ban, old))), ...change.bans];
   const whole = bans.filter((ban) => ban.path === "" && ban.inside);
   return {
     versions: [...versions.values()]

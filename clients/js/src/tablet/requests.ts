@@ -17,6 +17,7 @@ export interface Pull {
 
 export interface Push {
   home: number;
+  disk: number;
   clock: Clock;
   /** Consecutive ones of a stream, and at least one. */
   operations: Operation[];
@@ -65,10 +66,10 @@ export function encodePull({ prefixes, clock, streams, position, hashes }: Pull)
   return w.written();
 }
 
-export function encodePush({ home, clock, operations, unblock, oldest }: Push): Uint8Array<ArrayBuffer> {
+export function encodePush({ home, disk, clock, operations, unblock, oldest }: Push): Uint8Array<ArrayBuffer> {
   const first = operations[0].label;
   const w = new RequestWriter().uint(protocolVersion).uint((unblock ? 1 : 0) | (oldest ? 2 : 0));
-  w.u64(first.origin).uint(home).clock(clock).uint(first.counter);
+  w.u64(first.origin).uint(home).uint(disk).clock(clock).uint(first.counter);
   return w.list(operations, (operation) => w.operation(operation)).written();
 }
 

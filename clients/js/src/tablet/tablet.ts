@@ -178,7 +178,7 @@ export class Tablet {
     });
   }
 
-  /** Has the oldest pending save made without waiting for another edge's write that it replaces, if that edge has died. */
+  /** Has the oldest pending save made, though it is in doubt or replaces the write of another edge that has died. */
   async unblock({ signal = new AbortController().signal }: ReadOptions = {}): Promise<void> {
     const first = await this.#db.read(firstPending);
     if (first) await push(this.#db, this.#link(), { ...first, count: 1, unblock: true }, signal);

@@ -38,7 +38,7 @@ func (j *Judge) mayBeRemade(w *write) bool {
 // An edge's write names only what it saw, so it may if the version has been lost with a disk.
 func (j *Judge) endsAncestry(w *write, v *version) bool {
 	_, until := j.phaseOf(v.write.any.Start)
-	return w.relayed && (j.lives[v.write.any.Life].died < until || j.mayBeRemade(v.write))
+	return w.relayed && j.lives[v.write.any.Life].died < until
 }
 
 // edgeMayHaveGoneBack says whether an edge's parents may have lost edits since the phase of a session's last answer.

@@ -1,0 +1,91 @@
+package causal
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"depotledger.example/depot/internal/codec"
+)
+
+// An edge's write is made again, under a new dot, if its home may have lost it. The lost making may still turn up,
+// from a backup, and clients may hold contexts that saw it. Two rules have all the makings behave as one version:
+//
+//   - A first making bans every remaking of its write, until it is stable. Whatever has removed the first therefore holds.
+//     A context carries that ban as it does any other, so a write that has seen the first also replaces a remaking.
+//   - A context that has seen a remaking has its label, which no clock covers. A write with that context
+//     therefore bans the label within its scope, for good, and so replaces every other making too.
+//
+// The first makings of a stream are always its operations from 1 up to some number, and are delivered in that order.
+
+// A Making says how an edit's version relates to an edge's write. It is zero for a member's own, and for a tombstone.
+type Making uint8
+
+const (
+	// FirstMaking is one before which there was surely no other.
+	FirstMaking Making = iota + 1
+	// Remaking is any other.
+	Remaking
+)
+
+// A First is a first making. In a Selection, it chooses the remakings of its stream up to its label.
+type First struct{ Label, Dot Dot }
+
+func (f First) compare(other First) int { return byOrigin(f.Label, other.Label) }
+
+func (f First) later(other First) First {
+	if cmp.Or(f.Label.Compare(other.Label), f.Dot.Compare(other.Dot)) < 0 {
+		return other
+	}
+	return f
+}
+
+func (f First) append(b []byte) []byte { return f.Dot.Append(f.Label.Append(b)) }
+
+func readFirst(r *codec.Reader) First { return First{ReadDot(r), ReadDot(r)} }
+
+// Bans returns what the making adds to its record.
+func (f First) Bans() Bans { return Bans{{Everything, Selection{Firsts: []First{f}}}} }
+
+// making returns the label in an author, which is zero if it has none, and whether that is of a remaking. It allocates nothing.
+func making(author []byte) (label Dot, remade bool) {
+	end := bytes.IndexByte(author, 0)
+	if end < 0 {
+		return Dot{}, false
+	}
+	_, label, remade = parseLabelled(author[end+1:])
+	return label, remade
+}
+
+// Remade reports whether v is a remaking.
+func (v *Version) Remade() bool {
+	_, remade := making(v.Author)
+	return remade
+}
+
+// hasMaking reports whether s chooses v by its label.
+func (s Selection) hasMaking(v *Version) bool {
+	label, remade := making(v.Author)
+	if remade {
+		i, found := slices.BinarySearchFunc(s.Firsts, First{Label: label}, First.compare)
+		if found && label.Counter <= s.Firsts[i].Label.Counter {
+			return true
+		}
+	}
+	return label.Counter > 0 && s.Dots.Has(label)
+}
+
+// OnlyFirsts reports whether the bans can take nothing but remakings.
+func (bans Bans) OnlyFirsts() bool {
+	return !slices.ContainsFunc(bans, func(b Ban) bool { return len(b.Dots)+len(b.Until) > 0 })
+}
+
+// WithoutFirsts returns the bans less the first makings whose dots are chosen.
+func (bans Bans) WithoutFirsts(chosen func(Dot) bool) (left Bans) {
+	for _, b := range bans {
+		if b.Firsts = filter(b.Firsts, func(f First) bool { return !chosen(f.Dot) }); !b.Empty() {
+			left = append(left, b)
+		}
+	}
+	return left
+}

@@ -1,0 +1,37 @@
+# Let the first making of an edge's write win
+
+2027-01-08. In force.
+
+A home can lose an edge's write with its disk, and make it again under a new dot. The first making lives on in backups and in clients' contexts, and members removed versions only by dot.
+So a removal of one making missed the other ([Remade1](bug-remade1-second-making-outlives-a-delete.md)). There are three cases: the first turns up after the second was replaced, a removal of the first turns up, or a context saw only the first.
+
+## Options
+
+Only the first and the last were built. The others lost by argument.
+
+| option | why it lost |
+| --- | --- |
+| The second making bans the dots that its edge saw (a92da681) | It cures only the first case, and only if the edge heard. It also rewrote each operation in the outbox once more |
+| Keep every removed label for good | A deleted record would never be trimmed |
+| Every removal of an unstable labelled version bans its label, and the last making wins | While any member is away, that is nearly every edit of an edge's record. Each would carry a ban for each field, be opaque to indexes, and be sent again by every comparison. "Last" also needs a clock: two lost makings that ban each other lose the write |
+| Drop a making on arrival if the receipt covers it | It needs a read in delivery, state deltas, repair and recovery, and replicas that get the two in different orders keep different ones |
+| **The first making wins** | |
+
+## The decision
+
+[The protocol](../docs/protocol.md#edges) has the rules. What makes them cheap:
+
+- A first making's ban is worked out from its batch, so it costs two bytes between members. It takes about 25 bytes in the record and in contexts until it is stable. A write at a member that has the making adds no ban, since the record has it already.
+- Edges get that ban only for a stream that has a remaking.
+- Only remakings leave anything for good, and a restart of the home causes none.
+- An edit with no label has the same encoding as before.
+
+A stream is bound to one disk of its home, so its first makings are a prefix, and one entry for each stream names them all.
+
+## What is left
+
+The first's ban is trimmed once it is stable. A remaking can come later than that if it was lost too, and its own backup is restored. Replicas that have trimmed then show it, and the others do not.
+Two remakings of one write likewise both show, since neither knows of the other. Each case takes two lost disks of one home, and a restore.
+The home's notes end them with an ordinary edit, as soon as the home answers. No record could end it sooner without remembering every first making for good: the disk that restored the first cannot know that there was a second.
+
+The context of a partial read leaves out the bans of first makings, which cannot spare the siblings that it left out. A write with it leaves a remaking, as it does those siblings.
