@@ -64,6 +64,7 @@ func (pu *Pusher) Step() {
 // A hello is the first frame of a pull.
 type hello struct {
 	Parent    uint64
+	Disk      uint64
 	StreamTag uint64 `json:"stream_tag"`
 }
 
@@ -107,8 +108,8 @@ func (pu *Pusher) encodePush(h hello, ops []record.Op, flaw string) []byte {
 		}
 	}
 	b := binary.BigEndian.AppendUint64([]byte{1, 0}, h.StreamTag<<40|pu.Rng.Uint64N(1<<40))
-	b = append(binary.AppendUvarint(b, h.Parent), 0, 1, 1) // no clock, and one operation, which is number 1
-	b = append(appendText(b, pu.name), 0)                  // it follows no other
+	b = append(binary.AppendUvarint(binary.AppendUvarint(b, h.Parent), h.Disk), 0, 1, 1) // no clock, and one operation, which is number 1
+	b = append(appendText(b, pu.name), 0)                                                // it follows no other
 	b = binary.AppendUvarint(b, uint64(len(writes)))
 	for _, w := range writes {
 		b = append(appendText(b, w[0]), 0)       // a put
