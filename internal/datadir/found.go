@@ -28,6 +28,9 @@ func found(files vfs.FS, dataDir string, spread bool) error {
 		makeMarker = newFoundingMarker
 	}
 	marker, err := makeMarker(files, dataDir)
+	if err == nil && files == vfs.Default {
+		marker.ByChangeTime, err = identifyByChangeTime(files.PathJoin(dataDir, marker.Name))
+	}
 	if err != nil {
 		return err
 	}

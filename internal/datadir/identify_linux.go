@@ -18,13 +18,3 @@ func identifyFile(path string) (string, error) {
 	}
 	return fmt.Sprintf("%d/%d.%09d", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec), nil
 }
-
-// identifyByChangeTime serves kernels before 4.11, and containers that forbid statx. No copy can keep a file's
-// change time. A chown changes it too, which errs on the safe side: the member takes its folder for a copy.
-func identifyByChangeTime(path string) (string, error) {
-	var stat unix.Stat_t
-	if err := unix.Stat(path, &stat); err != nil {
-		return "", fmt.Errorf("identify %s: %w", path, err)
-	}
-	return fmt.Sprintf("%d/%d.%09d", stat.Ino, stat.Ctim.Sec, stat.Ctim.Nsec), nil
-}

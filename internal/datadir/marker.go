@@ -3,8 +3,11 @@ package datadir
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
@@ -35,7 +38,8 @@ func (f *Folder) checkMarker() error {
 			return err
 		}
 		mayHaveCopy := founding && was.Spread && !isUnread(f.opts.FS, f.path(was.Marker.Name))
-		copied = identity != was.Marker.Identity || mayHaveCopy
+		original := err == nil && (identity == was.Marker.Identity || identity == was.Marker.ByChangeTime)
+		copied = !original || mayHaveCopy
 	}
 	why := nodestate.Founding
 	switch {
@@ -111,4 +115,14 @@ func Identify(files vfs.FS, path string) (string, error) {
 		return "unknown", nil
 	}
 	return identifyFile(path)
+}
+
+// identifyByChangeTime serves kernels before 4.11, and containers that forbid statx. No copy can keep a file's
+// change time. A chown changes it too, which errs on the safe side: the member takes its folder for a copy.
+func identifyByChangeTime(path string) (string, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return "", fmt.Errorf("identify %s: %w", path, err)
+	}
+	return fmt.Sprintf("%d/%d.%09d", stat.Ino, stat.Ctim.Sec, stat.Ctim.Nsec), nil
 }

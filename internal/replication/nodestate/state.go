@@ -108,6 +108,8 @@ type Marker struct {
 	Identity string `json:"identity"`
 	// Serial counts the markers that the folder had before this one.
 	Serial uint64 `json:"serial,omitempty"`
+	// ByChangeTime is a founding marker's identity where there is no statx, since the folder may first be served there.
+	ByChangeTime string `json:"by_change_time,omitempty"`
 }
 
 // A File is a State and its place on the disk. It is safe for concurrent use.
