@@ -37,8 +37,9 @@ func (t *Tracker) Reported(id causal.MemberID) uint64 {
 	return m.claims.delivered
 }
 
-// RememberReports puts every member's latest count into the Memory.
+// RememberReports puts every member's latest count into the Memory, and the fullest receipt.
 func (t *Tracker) RememberReports() {
+	t.takeFullestReceipt()
 	for id, m := range t.members {
 		m.Reported = t.Reported(id)
 	}

@@ -115,11 +115,19 @@ func (t *Tracker) reviewReceipt(now time.Time) {
 	} else if now.Sub(s.receiptAt) < receiptRounds*t.round {
 		return
 	}
+	if t.takeFullestReceipt() {
+		s.receiptAt = now
+	}
+}
+
+// takeFullestReceipt reports whether some member has reported more than the receipt said.
+func (t *Tracker) takeFullestReceipt() (taken bool) {
 	for id, m := range t.members {
-		if m.isCopy() && m.holds.own.Total() > s.receipt.Holds.Total() {
-			s.receipt, s.receiptAt = Receipt{id, m.holds.own}, now
+		if m.isCopy() && m.holds.own.Total() > t.sending.receipt.Holds.Total() {
+			t.sending.receipt, taken = Receipt{id, m.holds.own}, true
 		}
 	}
+	return taken
 }
 
 // Holders returns the other members whose reports show an edit of this one's.

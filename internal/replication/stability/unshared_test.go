@@ -40,3 +40,12 @@ func TestAMemberThatIsBackInReachMustReportBeforeItIsBelieved(t *testing.T) {
 		t.Errorf("%d edits are unshared before its absence and %d after, want 0 and 3", before, after)
 	}
 }
+
+func TestAReportThatCameJustBeforeAStopStillCountsAfterIt(t *testing.T) {
+	author, own := reportOf(Round{})
+	author.RememberReports()
+	restarted := newCluster(2).tracker(1, author.Memory())
+	if got := restarted.Unsent(own, time.Time{}).Edits; got != 0 {
+		t.Errorf("%d edits are unsent, want 0", got)
+	}
+}
