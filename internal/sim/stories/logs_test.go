@@ -185,7 +185,12 @@ func TestWhatFollowsAnEditThatHasLostBothCopiesIsKeptAsideAndNamed(t *testing.T)
 			said := status.Conditions[slices.IndexFunc(status.Conditions, func(c health.Condition) bool { return c.Code == "log_unreadable" })]
 			named := strings.Contains(said.Problem, "901 edits") && strings.Contains(said.Problem, "salvage-0000")
 			check(c, named && strings.Contains(said.Action, "depot salvage"), "it says %v", said)
-			check(c, status.UnsentEdits == 901 && !mayGo(a), "it counts %d unsent edits", status.UnsentEdits)
+			// A peer's report leaves out what is stable, so after a start the first 100 count too until the watermark is known.
+			c.Await("it to count 901 unsent edits", 3, func() bool {
+				unsent := a.Status().UnsentEdits
+				check(c, (unsent == 901 || unsent == 1001) && !mayGo(a), "it counts %d unsent edits", unsent)
+				return unsent == 901
+			})
 			restart(c, a)
 		}
 
