@@ -9,8 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -49,13 +47,12 @@ type Feeder struct {
 	Config
 	peers   []*peer
 	outlets map[causal.MemberID]*peer // that each writer's edits are relayed to
-	readers sync.WaitGroup
+	workers sync.WaitGroup
 	failed  chan error
-	heads   map[causal.Origin]causal.Hash
-	made    int
+	models  models
 
 	mu    sync.Mutex
-	model *model
+	clock causal.Clock // covers what has been queued for the member, or heard from it
 }
 
 // Start links every played member to the real one. Close must follow.
@@ -64,8 +61,11 @@ func Start(ctx context.Context, config Config) (*Feeder, error) {
 		return nil, errors.New("a stream needs frames, batches and routes, and no more routes or outlets than there are members that write")
 	}
 	f := &Feeder{
-		Config: config, model: newModel(config.Catalog, config.Seeded), failed: make(chan error, len(config.Dirs)),
-		outlets: map[causal.MemberID]*peer{}, heads: map[causal.Origin]causal.Hash{},
+		Config: config, clock: config.Seeded.Clock.Clone(), failed: make(chan error, len(config.Dirs)+1),
+		outlets: map[causal.MemberID]*peer{},
+	}
+	for i := range f.models {
+		f.models[i] = newModel(config.Catalog, config.Seeded)
 	}
 	for i, dir := range f.Dirs {
 		p, err := dial(ctx, dir, f.Real)
@@ -83,7 +83,7 @@ func Start(ctx context.Context, config Config) (*Feeder, error) {
 			f.Close()
 			return nil, err
 		}
-		f.readers.Go(func() { f.failed <- fmt.Errorf("the link of member %d: %w", p.id, f.read(p)) })
+		f.workers.Go(func() { f.failed <- fmt.Errorf("the link of member %d: %w", p.id, f.read(p)) })
 	}
 	return f, nil
 }
@@ -93,7 +93,7 @@ func (f *Feeder) Close() {
 	for _, p := range f.peers {
 		p.conn.Close()
 	}
-	f.readers.Wait()
+	f.workers.Wait()
 }
 
 // read takes what the member sends to a peer, until the link ends.
@@ -130,17 +130,27 @@ func (f *Feeder) hear(p *peer, b *causal.Batch) error {
 	if last := p.has[b.First.Origin]; b.First.Counter != last+1 {
 		return fmt.Errorf("%s came after its origin's edit %d", b.First, last)
 	}
-	if p.has.Raise(b.Last()); f.model.frontier.Covers(b.First) {
+	if p.has.Raise(b.Last()); f.clock.Covers(b.First) {
 		return nil
 	}
-	return f.model.apply(b, nil)
+	f.clock.Raise(b.Last())
+	return f.models.hear(b)
 }
 
 // Run makes so many edits a second, from the plan's start to its end, or as many as the member takes.
 // It returns once the member has relayed them all, and has sent all its own.
 func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *client.Client) error {
 	const heartbeat = time.Second / 4
-	mix, random, writers := plan.Mix(0), rand.New(rand.NewPCG(plan.Seed, 0)), f.peers[1:]
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	writers, steps, more := f.peers[1:], make(chan []made, 1), true
+	f.workers.Go(func() {
+		defer close(steps)
+		if err := f.makeStream(ctx, plan, rate, steps); err != nil {
+			f.failed <- err
+		}
+	})
+	var step []made
 	gap, beats, summary := time.Second/time.Duration(f.Frames), 0, f.Seeded.Clock
 	for turn, beatAt := 0, plan.Now(); ; turn++ {
 		select {
@@ -152,10 +162,14 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 		}
 		due := time.Duration(turn) * gap
 		sleep(due - plan.Now())
-		ended := max(due, plan.Now()) >= plan.End()
-		for !ended && float64(f.made) < rate*due.Seconds() {
-			if err := f.makeBatch(mix, random); err != nil {
-				return err
+		for more {
+			if len(step) == 0 {
+				step, more = <-steps
+			} else if step[0].due > due {
+				break
+			} else {
+				f.queue(&step[0])
+				step = step[1:]
 			}
 		}
 		p := writers[turn%len(writers)]
@@ -170,9 +184,9 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 				err = errors.Join(err, p.conn.Send(wire.KindPing, nil))
 			}
 			f.mu.Lock()
-			summary = f.model.frontier.Clock.Clone()
+			summary = f.clock.Clone()
 			f.mu.Unlock()
-			if plan.Now() > plan.End()+time.Second && f.level(ctx, member) {
+			if !more && plan.Now() > plan.End()+time.Second && f.level(ctx, member) {
 				return err
 			}
 		}
@@ -182,39 +196,14 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 	}
 }
 
-// makeBatch has a random origin make its next batch, and queues that.
-func (f *Feeder) makeBatch(mix func() (records.Key, bool), random *rand.Rand) error {
-	const skew = 1.8 // gives the busiest of a hundred about ten times the median's writes
+// queue puts a batch in the next frame of each of its routes.
+func (f *Feeder) queue(m *made) {
+	for route := range f.Routes {
+		f.peers[1+(m.writer+route)%len(f.Origins)].add(m.encoded)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	writer := random.IntN(len(f.Origins))
-	origin := f.Origins[writer][int(float64(len(f.Origins[writer]))*math.Pow(random.Float64(), skew))]
-	b := causal.Batch{
-		First: causal.Dot{Origin: origin, Counter: f.model.frontier.Clock[origin] + 1}, Time: time.Now().UnixMilli(),
-		Needs: f.Seeded.Needs, Author: []byte("admin"), Follows: f.heads[origin],
-	}
-	if b.First.Counter == 1 {
-		b.Follows = causal.FirstLink(origin)
-	}
-	var ids []records.ID
-	for keys := (map[records.Key]bool{}); len(keys) < f.Batch; {
-		key, delete := mix()
-		if keys[key] {
-			continue
-		}
-		id := records.NewID(0, f.made)
-		e, err := f.model.draft(origin, key, id, delete)
-		if err != nil {
-			return fmt.Errorf("edit %s: %w", key, err)
-		}
-		b.Edits, ids, keys[key], f.made = append(b.Edits, e), append(ids, id), true, f.made+1
-	}
-	encoded := b.Append(make([]byte, 0, 256))
-	f.heads[origin] = causal.HashOf(encoded)
-	for route := range f.Routes {
-		f.peers[1+(writer+route)%len(f.Origins)].add(encoded)
-	}
-	return f.model.apply(&b, ids)
+	f.clock.Raise(m.Last())
 }
 
 // level reports whether the member has the model's clock, and has sent each peer all that it subscribes to.
@@ -222,16 +211,16 @@ func (f *Feeder) level(ctx context.Context, member *client.Client) bool {
 	status, err := member.Status(ctx)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for origin, last := range f.model.frontier.Clock {
+	for origin, last := range f.clock {
 		if p := f.outlets[origin.Member()]; p != nil && p.has[origin] != last {
 			return false
 		}
 	}
-	return err == nil && uint64(status.EditsTotal) == f.model.frontier.Clock.Total()
+	return err == nil && uint64(status.EditsTotal) == f.clock.Total()
 }
 
 // Audit compares a sample of the member's records with the model's. It comes after Run.
 func (f *Feeder) Audit(ctx context.Context, member *client.Client, sample records.Sample) error {
 	f.Close()
-	return f.model.audit(ctx, member, sample)
+	return f.models.audit(ctx, member, sample)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/causal"
@@ -20,9 +21,10 @@ import (
 	"depotledger.example/depot/internal/storage/envelope"
 )
 
-// A model is the one replica that all the played members share. It holds only the records that have been edited,
+// A model is a part of the one replica that all the played members share. It holds only the records that have been edited,
 // and in place of a plain value the ID of its write.
 type model struct {
+	sync.Mutex
 	catalog  records.Catalog
 	seeded   *seed.Contents
 	codec    *envelope.Codec
@@ -31,6 +33,13 @@ type model struct {
 	parser   causal.Parser
 	change   causal.Change
 	buffer   []byte
+}
+
+// models share out the keys, so that several cores can draft.
+type models [4]*model
+
+func (ms *models) of(key records.Key) *model {
+	return ms[uint64(key)*0x9e3779b97f4a7c15>>32%uint64(len(ms))]
 }
 
 func newModel(catalog records.Catalog, seeded *seed.Contents) *model {
@@ -108,9 +117,20 @@ func (m *model) draft(origin causal.Origin, key records.Key, id records.ID, dele
 	return e, nil
 }
 
-// apply takes in a batch. ids name the writes of its edits, and are found from the values if there are none.
-func (m *model) apply(b *causal.Batch, ids []records.ID) error {
-	m.frontier.Clock.Raise(b.Last())
+// apply takes in a batch's i-th edit, which is the write id of a key.
+func (m *model) apply(b *causal.Batch, i int, key records.Key, id records.ID) {
+	m.frontier.Clock.Raise(b.Dot(i))
+	if b.ChangeInto(&m.change, i); !m.documents() && !b.Edits[i].Tombstone {
+		m.change.Adds[0].Value = binary.BigEndian.AppendUint64(nil, uint64(id))
+	}
+	record := m.read(key).Then(m.change)
+	record.ForgetGone()
+	m.buffer = record.Record().Change().Append(m.buffer[:0])
+	m.edited[key] = string(m.buffer)
+}
+
+// hear takes in a batch of the real member's.
+func (ms *models) hear(b *causal.Batch) error {
 	for i, e := range b.Edits {
 		if roster.Reserved(e.Key) {
 			continue
@@ -119,28 +139,25 @@ func (m *model) apply(b *causal.Batch, ids []records.ID) error {
 		if err != nil {
 			return err
 		}
-		if b.ChangeInto(&m.change, i); !m.documents() && !e.Tombstone {
-			var id records.ID
-			if ids != nil {
-				id = ids[i]
-			} else if value, err := m.codec.Decode(e.Value); err != nil {
+		m := ms.of(key)
+		var id records.ID
+		if !m.documents() && !e.Tombstone {
+			value, err := m.codec.Decode(e.Value)
+			if err != nil {
 				return err
 			} else if id, err = m.catalog.Identify(key, value); err != nil {
 				return err
 			}
-			m.change.Adds[0].Value = binary.BigEndian.AppendUint64(nil, uint64(id))
 		}
-		record := m.read(key).Then(m.change)
-		record.ForgetGone()
-		m.buffer = record.Record().Change().Append(m.buffer[:0])
-		m.edited[key] = string(m.buffer)
+		m.Lock()
+		m.apply(b, i, key, id)
+		m.Unlock()
 	}
 	return nil
 }
 
-// audit compares a sample of a member's records with the model's.
-func (m *model) audit(ctx context.Context, c *client.Client, sample records.Sample) error {
-	want, found := sort.Search(m.catalog.Records, func(i int) bool { return !sample.Holds(m.catalog.Key(i)) }), 0
+// gained returns how many more records of a sample exist than were seeded.
+func (m *model) gained(sample records.Sample) (want int, _ error) {
 	for key := range m.edited {
 		if !sample.Holds(key) {
 			continue
@@ -151,7 +168,7 @@ func (m *model) audit(ctx context.Context, c *client.Client, sample records.Samp
 		if m.documents() {
 			doc, err := m.merge(m.read(key))
 			if err != nil {
-				return err
+				return 0, err
 			}
 			exists = doc.Exists()
 		}
@@ -159,18 +176,31 @@ func (m *model) audit(ctx context.Context, c *client.Client, sample records.Samp
 			want++
 		}
 	}
+	return want, nil
+}
+
+// audit compares a sample of a member's records with the models'.
+func (ms *models) audit(ctx context.Context, c *client.Client, sample records.Sample) error {
+	catalog := ms[0].catalog
+	want, found := sort.Search(catalog.Records, func(i int) bool { return !sample.Holds(catalog.Key(i)) }), 0
+	for _, m := range ms {
+		gained, err := m.gained(sample)
+		if want += gained; err != nil {
+			return err
+		}
+	}
 	query := client.Query{Prefix: sample.Prefix(), PageSize: 2000}
 	for item, err := range c.Scan(ctx, query) {
 		if found++; err != nil {
 			return err
-		} else if err := m.checkItem(item); err != nil {
+		} else if err := ms.checkItem(item); err != nil {
 			return err
 		}
 	}
 	for doc, err := range c.ScanDocs(ctx, query) {
 		if found++; err != nil {
 			return err
-		} else if err := m.checkDocument(doc); err != nil {
+		} else if err := ms.checkDocument(doc); err != nil {
 			return err
 		}
 	}
@@ -180,11 +210,12 @@ func (m *model) audit(ctx context.Context, c *client.Client, sample records.Samp
 	return nil
 }
 
-func (m *model) checkItem(item client.Item) error {
+func (ms *models) checkItem(item client.Item) error {
 	key, err := records.ParseKey(item.Key)
 	if err != nil {
 		return err
 	}
+	m := ms.of(key)
 	got, err := load.Identify(m.catalog, key, item)
 	var want []records.ID
 	for _, v := range m.read(key).Record().Siblings() {
@@ -198,11 +229,12 @@ func (m *model) checkItem(item client.Item) error {
 	return err
 }
 
-func (m *model) checkDocument(got client.Document) error {
+func (ms *models) checkDocument(got client.Document) error {
 	key, err := records.ParseKey(got.Key)
 	if err != nil {
 		return err
 	}
+	m := ms.of(key)
 	doc, err := m.merge(m.read(key))
 	if err != nil {
 		return err
