@@ -48,6 +48,9 @@ func (g *Gossip) keepTicking() {
 			g.core.Step(time.Now(), tick)
 			next = g.core.NextTick()
 		})
+		if beat := g.beat.next(next); !beat.IsZero() {
+			next = beat
+		}
 	}
 }
 

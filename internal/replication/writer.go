@@ -61,9 +61,9 @@ func (l *link) write(ctx context.Context) error {
 		} else if progress.More {
 			continue
 		}
-		if busy { // all links' lingers end together, so that the process wakes once for all
-			signal.Sleep(ctx, w.linger-time.Since(l.g.began)%w.linger)
-			runtime.Gosched() // for the readers that the same beat has woken
+		var lingersUntil time.Time
+		if now := time.Now(); busy { // all links' lingers end together, so that the process wakes once for all
+			lingersUntil = now.Add(w.linger - now.Sub(l.g.began)%w.linger)
 		}
 		if !progress.AwaitsSync {
 			synced = nil
@@ -81,6 +81,10 @@ func (l *link) write(ctx context.Context) error {
 			case <-timer.C:
 			case <-ctx.Done():
 			}
+		}
+		if busy { // only now, so that a linger in which nothing comes costs no wake-up
+			signal.Sleep(ctx, time.Until(lingersUntil))
+			runtime.Gosched() // for the readers that the same beat has woken
 		}
 	}
 	return nil

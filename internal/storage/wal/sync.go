@@ -264,6 +264,8 @@ func (l *Log) writeGroup(entries []Entry, unsynced uint64, sync bool) error {
 func (l *Log) syncStreams() error {
 	if !l.own.dirty() {
 		return l.syncWindow()
+	} else if !l.window.dirty() {
+		return errors.Join(l.syncWindow(), l.own.sync())
 	}
 	own := make(chan error, 1)
 	go func() { own <- l.own.sync() }()

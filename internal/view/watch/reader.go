@@ -48,8 +48,9 @@ type reader struct {
 func (r *reader) At() position { return position(r.events.Passed()) }
 
 func (r *reader) Await(ctx context.Context) {
-	signal.Sleep(ctx, watchPause)
+	due := time.Now().Add(watchPause)
 	_ = r.events.Await(ctx) // the next stretch meets any error
+	signal.Sleep(ctx, time.Until(due))
 }
 
 // Advance takes all that it is behind by, up to a stretch: on a busy core each call waits its turn, and then for a sync.
