@@ -102,14 +102,14 @@ func BatchKeys(data []byte, keys *codec.Texts) iter.Seq[string] {
 
 // Reset empties b. It keeps the memory of a few edits for Parse and AddEdit, and none that it only aliased.
 func (b *Batch) Reset() {
-	const keptMax = 64
+	const keptMax, keptEditsMax = 64, 256
 	for i := range b.Edits {
 		e := &b.Edits[i]
 		if *e = (Edit{Awaits: e.Awaits[:0]}); cap(e.Awaits) > keptMax {
 			e.Awaits = nil
 		}
 	}
-	if *b = (Batch{Edits: b.Edits[:0]}); cap(b.Edits) > keptMax {
+	if *b = (Batch{Edits: b.Edits[:0]}); cap(b.Edits) > keptEditsMax {
 		b.Edits = nil
 	}
 }

@@ -122,6 +122,7 @@ func (l *link) read() error {
 			err = l.g.guard.Hear(l.conn.Peer, payload)
 		case kind == wire.KindEdits:
 			err = l.hearLive(payload)
+			l.conn.Recycle(payload)
 		case kind == wire.KindCatchUp || kind == wire.KindSpool || kind == wire.KindEnd:
 			err = l.hearCatchUp(kind, payload)
 		case kind == wire.KindSightings:

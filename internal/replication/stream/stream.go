@@ -86,14 +86,18 @@ func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
 	return s.appendSynced(frame, l), true, nil
 }
 
-// prefetch brings into the processor's cache the unread batches that may be sent.
+// prefetch brings into the processor's cache the unread batches that may be sent, and the tables that they need.
 func (s *stream) prefetch() {
 	const batchBytesMax = 256 // past which the processor sees for itself what comes next
+	batches := 0
 	for i := range s.unread {
 		if e := &s.unread[i]; s.members.mayHave(e.First.Origin.Member()) {
 			prefetch.All(e.Batch[:min(len(e.Batch), batchBytesMax)])
+			batches++
 		}
 	}
+	s.has.Warm(batches)
+	s.encoder.Prefetch(batches)
 }
 
 func (s *stream) append(frame []byte, e *wal.Entry) []byte {

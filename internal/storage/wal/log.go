@@ -127,18 +127,18 @@ type Log struct {
 	workers                     sync.WaitGroup
 
 	keepAfter     atomic.Uint64
-	firstUnproven map[causal.Origin]uint64 // see LeaveOutUnproven; it never changes
+	firstUnproven causal.Table[uint64] // see LeaveOutUnproven; it never changes
 
 	mu                    sync.Mutex
 	tail                  tail   // ends at head, and has every unwritten entry
 	unwritten             int64  // counts an own entry twice
 	ownHead               uint64 // the own stream's last position, written or not
 	head, written, synced uint64
-	firstUnsynced         map[causal.Origin]uint64 // among the entries that are written and not synced
-	syncing, syncWanted   uint64                   // how far the last sync to begin goes, and the next must
-	thisSync, nextSync    *signal.Broadcast        // of the ends of those two
-	syncBegan             time.Time                // the last
-	syncCallers           int                      // since the last sync began
+	firstUnsynced         causal.Table[uint64] // among the entries that are written and not synced
+	syncing, syncWanted   uint64               // how far the last sync to begin goes, and the next must
+	thisSync, nextSync    *signal.Broadcast    // of the ends of those two
+	syncBegan             time.Time            // the last
+	syncCallers           int                  // since the last sync began
 	saves                 savePace
 	roomWanted            int64 // within the limit
 	blocksWanted          int64 // of the file system, beyond what is written
@@ -187,7 +187,7 @@ func newLog(opts Options) *Log {
 	l := &Log{
 		opts: opts, writing: signal.NewMutex(), reshaping: signal.NewMutex(),
 		toWrite: signal.NewNudge(), toShed: signal.NewNudge(), toAllocate: signal.NewNudge(), toHurry: signal.NewNudge(),
-		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast), firstUnsynced: map[causal.Origin]uint64{},
+		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast),
 	}
 	newStream := func(name string) *stream {
 		return &stream{

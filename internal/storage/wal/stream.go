@@ -156,7 +156,8 @@ func (s *stream) append(entries []Entry) error {
 	return nil
 }
 
-func (s *stream) blockBytes() int64 { return min(blockBytes, s.segmentBytes) }
+// blockBytes leaves room for the entry that ends a block. From 16 KiB on, S2 clears a table four times as large.
+func (s *stream) blockBytes() int64 { return min(blockBytes*15/16, s.segmentBytes) }
 
 func (s *stream) write(blocks []byte, entries []Entry) error {
 	if err := s.awaitFile(); err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -192,10 +191,10 @@ func (l *Log) write() error {
 	l.written, l.unwritten = head, l.unwritten-bytes
 	if sync {
 		l.synced = head
-		clear(l.firstUnsynced)
+		l.firstUnsynced.Clear()
 		l.thisSync.Send()
 	} else {
-		noteFirst(l.firstUnsynced, entries)
+		noteFirst(&l.firstUnsynced, entries)
 	}
 	l.tail.shrink(l.opts.Memory, head)
 	overLimit := l.overLimit(l.roomWanted)
@@ -281,9 +280,10 @@ func (l *Log) syncWindow() error {
 func (l *Log) LeaveOutUnsynced(c causal.Clock) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	first := maps.Clone(l.firstUnsynced)
-	noteFirst(first, l.tail.allFrom(l.written+1))
-	leaveOut(c, first)
+	var firstUnwritten causal.Table[uint64]
+	noteFirst(&firstUnwritten, l.tail.allFrom(l.written+1))
+	leaveOut(c, l.firstUnsynced)
+	leaveOut(c, firstUnwritten)
 }
 
 // LeaveOutUnproven lowers a clock, if the log was opened read-only, by the entries that nothing shows to have been synced.
@@ -307,7 +307,7 @@ func (l *Log) findUnproven(ctx context.Context, w witness) (err error) {
 	l.workers.Go(func() {
 		if signal.Sleep(ctx, l.opts.HoldFor) {
 			l.mu.Lock()
-			l.synced, l.firstUnsynced = l.head, nil
+			l.synced, l.firstUnsynced = l.head, causal.Table[uint64]{}
 			l.mu.Unlock()
 			l.progressed.Send()
 		}
@@ -319,32 +319,31 @@ func (l *Log) findUnproven(ctx context.Context, w witness) (err error) {
 func (l *Log) HoldsBack() bool { return l.opts.ReadOnly && l.Synced() < l.Head() }
 
 // firstFrom returns each origin's first counter from a position on.
-func (l *Log) firstFrom(position uint64) (map[causal.Origin]uint64, error) {
-	first := map[causal.Origin]uint64{}
+func (l *Log) firstFrom(position uint64) (first causal.Table[uint64], _ error) {
 	for c := l.From(position); ; {
 		entries, err := c.Next()
 		if errors.Is(err, ErrDropped) || err == nil && len(entries) == 0 { // the first is damage, which a replay reports
 			return first, nil
 		} else if err != nil {
-			return nil, err
+			return first, err
 		}
-		noteFirst(first, entries)
+		noteFirst(&first, entries)
 	}
 }
 
 // leaveOut lowers a clock to below some counters.
-func leaveOut(c causal.Clock, first map[causal.Origin]uint64) {
-	for origin, counter := range first {
+func leaveOut(c causal.Clock, first causal.Table[uint64]) {
+	for origin, counter := range first.All {
 		if c[origin] = min(c[origin], counter-1); c[origin] == 0 {
 			delete(c, origin)
 		}
 	}
 }
 
-func noteFirst(first map[causal.Origin]uint64, entries []Entry) {
+func noteFirst(first *causal.Table[uint64], entries []Entry) {
 	for i := range entries {
-		if e := &entries[i]; !e.Hole() && first[e.First.Origin] == 0 {
-			first[e.First.Origin] = e.First.Counter
+		if e := &entries[i]; !e.Hole() && first.Get(e.First.Origin) == 0 {
+			*first.At(e.First.Origin) = e.First.Counter
 		}
 	}
 }
