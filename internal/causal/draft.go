@@ -50,7 +50,7 @@ func NewDraft(c Context, h *Header, f *Frontier, origin Origin) (*Draft, error) 
 	if d.baseline, err = f.Baselines(c.Horizon.Baseline); err != nil {
 		return nil, err
 	}
-	for _, o := range d.baseline.Open {
+	for _, o := range f.mayLag(d.baseline, c.Horizon.Floor) {
 		if !f.passed(o, c.Horizon.Floor) && d.coversByStamp(o) {
 			d.unpassed = append(d.unpassed, Deadline{o, c.Horizon.Floor})
 		}

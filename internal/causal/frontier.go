@@ -19,6 +19,8 @@ type Frontier struct {
 	Baseline *Baseline
 	// Baselines returns any baseline that the clock covers. It may be nil if there is none.
 	Baselines func(BaselineName) (*Baseline, error)
+	// Laggards, unless it is nil, is from this frontier or an earlier one.
+	Laggards *Laggards
 
 	same     *Frontier // has the same clock, and works out the listables for both
 	listOnce sync.Once
@@ -99,6 +101,30 @@ func (f *Frontier) LastStamp(o Origin) int64 {
 // passed reports whether the replica has all of an origin's batches up to a stamp.
 // Several batches may share a stamp, so it must have a later one.
 func (f *Frontier) passed(o Origin, stamp int64) bool { return f.LastStamp(o) > stamp }
+
+// Laggards are the only open origins of a baseline that may have yet to pass a stamp. They spare most writes a look at all the others.
+type Laggards struct {
+	baseline *Baseline
+	stamp    int64
+	origins  []Origin
+}
+
+// FindLaggards returns those of f's baseline, or nil if it has none. An origin that has ended is among them, since its stamp falls when it is retired.
+func (f *Frontier) FindLaggards(stamp int64) *Laggards {
+	if f.Baseline == nil {
+		return nil
+	}
+	lags := func(o Origin) bool { return !f.passed(o, stamp) || f.LastStamp(o) == Ended }
+	return &Laggards{f.Baseline, stamp, filter(f.Baseline.Open, lags)}
+}
+
+// mayLag returns some of a baseline's open origins, among which are all that have yet to pass a stamp.
+func (f *Frontier) mayLag(b *Baseline, stamp int64) []Origin {
+	if l := f.Laggards; l != nil && l.baseline.Name == b.Name && stamp <= l.stamp {
+		return l.origins
+	}
+	return b.Open
+}
 
 // A Horizon makes a context cover all that its replica had up to a record's floor, in a few bytes. It covers a baseline's clock,
 // and each open origin's versions up to the floor. The context lists any other origin that may have a version so old.

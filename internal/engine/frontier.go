@@ -13,7 +13,14 @@ import (
 
 // lockedFrontier returns the present frontier, which lasts only while the write lock is held and nothing is committed.
 func (eng *Engine) lockedFrontier() *causal.Frontier {
-	return eng.Completed(eng.store.BorrowFrontier())
+	// Most floors are hours old, and most origins have written within laggardsBehind.
+	const laggardsBehind, laggardsLife = time.Minute, time.Second
+	f, w := eng.Completed(eng.store.BorrowFrontier()), &eng.writer
+	if time.Since(w.laggardsFound) > laggardsLife {
+		w.laggards, w.laggardsFound = f.FindLaggards(eng.opts.EditTime()-laggardsBehind.Milliseconds()), time.Now()
+	}
+	f.Laggards = w.laggards
+	return f
 }
 
 // StableFrontier returns a frontier that has only the watermark, which is all that most records' contexts need.

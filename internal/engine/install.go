@@ -158,6 +158,7 @@ func (eng *Engine) takeHoles(s Staged) (err error) {
 func (eng *Engine) takeInstalled(offer store.Progress) error {
 	clock := eng.history.Clock()
 	clock.Join(offer.Clock)
+	eng.writer.laggards = nil // an ingest may leave a stamp unknown
 	eng.history.reset(clock, eng.store.Progress().Hashes)
 	eng.reservedEdits.Add(1)
 	eng.mu.Lock()

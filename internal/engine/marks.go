@@ -19,7 +19,8 @@ type marks struct {
 
 	mu       sync.Mutex
 	durable  causal.Head
-	unsynced []markAt // in the order of the log
+	unsynced []markAt         // in the order of the log
+	recent   [256]causal.Head // some of the latest, by their counters, which need no judging
 }
 
 type markAt struct {
@@ -32,6 +33,7 @@ func (m *marks) add(head causal.Head, position uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.unsynced = append(m.unsynced, markAt{head, position})
+	m.recent[uint8(head.Counter)] = head
 }
 
 // current returns the mark to issue. Its batch is durable, so no crash can make a sound member refuse it.
@@ -48,7 +50,7 @@ func (m *marks) current() causal.Head {
 // ofOtherLife reports whether a mark is an own one that the replica lacks, or one whose dot it knows by another hash.
 // Either proves a resume if the mark is of the present origin, which then ends.
 func (m *marks) ofOtherLife(mark causal.Head) bool {
-	if mark.Counter == 0 {
+	if mark.Counter == 0 || m.isRecent(mark) {
 		return false
 	}
 	eng := m.eng
@@ -58,6 +60,12 @@ func (m *marks) ofOtherLife(mark causal.Head) bool {
 		eng.Renew()
 	}
 	return other
+}
+
+func (m *marks) isRecent(mark causal.Head) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.recent[uint8(mark.Counter)] == mark
 }
 
 // isOnlyLost reports whether the replica lacks the batch of a context's mark, and can have made no other edits under the own dots that

@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"strings"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
@@ -38,6 +39,8 @@ type writer struct {
 	gaps           timegap.Gaps // in time, before the batch that is being made
 	uncheckedBytes int          // have come since the disk was last found to have room
 	lastWrite      uint64       // the log position of the last local write
+	laggards       *causal.Laggards
+	laggardsFound  time.Time
 }
 
 // Write logs and applies a batch. It may be acknowledged once the log is synced up to the position,

@@ -70,6 +70,7 @@ func progressOf(metadata []byte) Progress {
 type headQueue struct {
 	s       *Store
 	waiting []batchEnd
+	clocked int // how many of those the clock and the lives have taken in
 }
 
 // headsMax is some edits for each origin of a large cluster, and takes a third of a millisecond.
@@ -83,14 +84,21 @@ func (q *headQueue) add(heads []batchEnd) {
 
 // drain must come before any use of the clock or its hashes.
 func (q *headQueue) drain() {
+	q.drainClock()
 	for _, h := range q.waiting {
-		q.s.progress.Clock.Raise(h.Dot)
-		q.s.progress.Lives.Extend(h.Origin, h.life)
 		q.s.progress.Hashes[h.Origin] = h.Digest
 		q.s.HashHistory.add(h)
 	}
-	clear(q.waiting)
-	q.waiting = q.waiting[:0]
+	q.waiting, q.clocked = q.waiting[:0], 0
+}
+
+// drainClock is drain for a frontier, which has no hashes.
+func (q *headQueue) drainClock() {
+	for _, h := range q.waiting[q.clocked:] {
+		q.s.progress.Clock.Raise(h.Dot)
+		q.s.progress.Lives.Extend(h.Origin, h.life)
+	}
+	q.clocked = len(q.waiting)
 }
 
 // checkpoint readies the memtable for a flush, and returns that flush's metadata.
