@@ -92,8 +92,8 @@ type Simulated struct {
 // Hooks are the calls that the engine makes to the packages above it. Any may be nil, and none may wait.
 // Prefer [Engine.Subscribe], which costs a writer nothing.
 type Hooks struct {
-	// Applying is shown each edit of a record, with its origin's time, while the write lock is held. It must clone a key to keep it.
-	Applying func(e *causal.Edit, made int64)
+	// Applying is shown each edit of a record, with its origin and that one's time, while the write lock is held. It must clone a key to keep it.
+	Applying func(e *causal.Edit, origin causal.Origin, made int64)
 	// Prefetch is told of a key that Applying will soon be shown.
 	Prefetch func(key string)
 	// Installing is called, with the write lock held, before a state delta or a repair changes records.

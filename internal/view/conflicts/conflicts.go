@@ -96,7 +96,9 @@ func New(eng *engine.Engine, db *kv.DB) *Conflicts {
 }
 
 // Applying is engine.Hooks.Applying.
-func (c *Conflicts) Applying(e *causal.Edit, made int64) { c.suspects.notice(e, made) }
+func (c *Conflicts) Applying(e *causal.Edit, origin causal.Origin, made int64) {
+	c.suspects.notice(e, origin, made)
+}
 
 // Prefetch is engine.Hooks.Prefetch.
 func (c *Conflicts) Prefetch(key string) {
@@ -280,7 +282,7 @@ func (c *Conflicts) checkSuspects(all bool) (h haul) {
 	if err != nil {
 		return h
 	}
-	err = c.check(slices.Sorted(slices.Values(h.keys)))
+	err = c.check(h.keys)
 	_ = c.locked(func(b engine.Tables) {
 		for _, kind := range c.kinds() {
 			if kind.owed = kind.owed || err != nil; !kind.behind() && !h.partial {

@@ -25,7 +25,7 @@ const (
 	restlessRounds = 2
 
 	// The waiting keys, and the table of recent edits, take these shares of the memory budget.
-	suspectsMemoryShare, recentEditsMemoryShare = 128, 1024
+	suspectsMemoryShare, recentEditsMemoryShare = 128, 683
 	// suspectBytes is about what a waiting key takes, apart from its text.
 	suspectBytes = 56
 )
@@ -67,7 +67,7 @@ func (s *suspects) init(memory int64) {
 }
 
 // notice is told of every edit, and of its origin's time for it. It needs the write lock.
-func (s *suspects) notice(e *causal.Edit, made int64) {
+func (s *suspects) notice(e *causal.Edit, origin causal.Origin, made int64) {
 	if s.edits%64 == 0 || s.edits < s.calm {
 		s.now = time.Now().UnixMilli()
 		s.wake.Send()
@@ -80,7 +80,7 @@ func (s *suspects) notice(e *causal.Edit, made int64) {
 			spread = lateSpreadWithin
 		}
 	}
-	suspect := s.recent.add(e.Key, min(made, s.now), s.now, spread) || e.Contested || late
+	suspect := s.recent.add(e.Key, origin, min(made, s.now), s.now, spread) || e.Contested || late
 	if s.room > 0 && (suspect && !(late && s.flooded) || s.edits <= s.allowance) {
 		s.keep(e.Key)
 	} else if s.dropped = s.dropped || suspect; !s.passedOver.Load() {
@@ -150,7 +150,7 @@ func (s *suspects) unchecked(limit int) (keys []string, all bool) {
 	return slices.AppendSeq(slices.Clone(s.taken), maps.Keys(s.waiting)), !s.passedOver.Load()
 }
 
-// recentEdits remembers which keys have an edit that may still be spreading, in one cache line for each look.
+// recentEdits remembers which keys have an edit that may still be spreading, in one bucket for each look.
 type recentEdits struct {
 	seed    maphash.Seed
 	buckets []recentBucket
@@ -160,9 +160,10 @@ type recentEdits struct {
 type recentBucket [8]struct {
 	fingerprint uint16
 	spreadBy    uint16 // in ticks, which wrap
+	writer      uint16 // a hash of the one origin of the edits that are spreading, or zero if they have several
 }
 
-const recentBucketBytes, tickMillis = 32, 256
+const recentBucketBytes, tickMillis = 48, 256
 
 func (r *recentEdits) bucket(key string) (_ *recentBucket, fingerprint uint16) {
 	hash := maphash.String(r.seed, key)
@@ -170,22 +171,27 @@ func (r *recentEdits) bucket(key string) (_ *recentBucket, fingerprint uint16) {
 }
 
 // add notes an edit that has just arrived, and will take some time to spread.
-// It reports whether the edit was made before its key's earlier ones had.
-func (r *recentEdits) add(key string, made, now int64, spread time.Duration) (concurrent bool) {
+// It reports whether the edit was made before its key's earlier ones had, unless those are all of its own origin.
+func (r *recentEdits) add(key string, origin causal.Origin, made, now int64, spread time.Duration) (concurrent bool) {
 	bucket, fingerprint := r.bucket(key)
 	// Ages are counted back from the latest time that an entry can have, so one that has wrapped is soon the oldest.
 	latest := now + lateSpreadWithin.Milliseconds()
 	age := func(i int) uint16 { return uint16(latest/tickMillis) - bucket[i].spreadBy }
-	spreadBy, oldest := now+spread.Milliseconds(), 0
+	spreadBy, oldest := now+spread.Milliseconds(), uint32(0) // the greatest age, above its place
+	writer := max(1, uint16((uint64(origin)^uint64(fingerprint))*0x9e3779b97f4a7c15>>48))
 	for i := range bucket {
 		if bucket[i].fingerprint == fingerprint {
 			earlier := latest - int64(age(i))*tickMillis
 			bucket[i].spreadBy = uint16(max(earlier, spreadBy) / tickMillis)
-			return made <= earlier
-		} else if age(i) > age(oldest) {
-			oldest = i
+			if concurrent = made <= earlier && bucket[i].writer != writer; concurrent {
+				writer = 0
+			}
+			bucket[i].writer = writer
+			return concurrent
 		}
+		oldest = max(oldest, uint32(age(i))<<16|uint32(i))
 	}
-	bucket[oldest].fingerprint, bucket[oldest].spreadBy = fingerprint, uint16(spreadBy/tickMillis)
+	oldest %= uint32(len(bucket))
+	bucket[oldest].fingerprint, bucket[oldest].spreadBy, bucket[oldest].writer = fingerprint, uint16(spreadBy/tickMillis), writer
 	return false
 }

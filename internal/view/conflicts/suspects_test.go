@@ -2,6 +2,7 @@ package conflicts
 
 import (
 	"fmt"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -18,10 +19,10 @@ func TestOnlyRestlessKeysAreLeftWaiting(t *testing.T) {
 		round := func(all bool, want []string, suspected ...string) {
 			t.Helper()
 			for i := range 2 * s.calm {
-				s.notice(&causal.Edit{Key: fmt.Sprint(time.Now(), i)}, time.Now().UnixMilli())
+				s.notice(&causal.Edit{Key: fmt.Sprint(time.Now(), i)}, 1, time.Now().UnixMilli())
 			}
 			for _, key := range suspected {
-				s.notice(&causal.Edit{Key: key, Contested: true}, time.Now().UnixMilli())
+				s.notice(&causal.Edit{Key: key, Contested: true}, 1, time.Now().UnixMilli())
 			}
 			time.Sleep(time.Second)
 			got := slices.DeleteFunc(s.take(time.Second, all).keys, func(key string) bool { return key != "hot" && key != "cold" })
@@ -35,6 +36,21 @@ func TestOnlyRestlessKeysAreLeftWaiting(t *testing.T) {
 		round(false, nil, "hot", "hot")
 		round(false, []string{"hot"})
 	})
+}
+
+func TestARunOfEditsIsSuspectedOnlyOnceAnotherOriginHasJoinedIt(t *testing.T) {
+	recent := recentEdits{maphash.MakeSeed(), make([]recentBucket, 1)}
+	const york, leeds, start = 1 << 40, 2 << 40, 1_800_000_000_000
+	for i, edit := range []struct {
+		origin    causal.Origin
+		second    int64
+		suspected bool
+	}{{york, 0, false}, {york, 1, false}, {leeds, 2, true}, {leeds, 3, true}, {york, 20, false}, {york, 21, false}, {leeds, 22, true}} {
+		at := start + 1000*edit.second
+		if got := recent.add("wagon/7", edit.origin, at, at, spreadWithin); got != edit.suspected {
+			t.Errorf("edit %d is suspected: %v", i, got)
+		}
+	}
 }
 
 // BenchmarkNotice measures all that the index adds to applying an edit, at a busy replica with 1 GiB.
@@ -52,7 +68,7 @@ func BenchmarkNotice(b *testing.B) {
 	const perSecond = 25_000
 	made := time.Now().UnixMilli()
 	for i := 0; b.Loop(); i++ {
-		if s.notice(&edits[i%len(edits)], made+int64(i)*1000/perSecond); i%perSecond == 0 {
+		if s.notice(&edits[i%len(edits)], causal.Origin(i%600), made+int64(i)*1000/perSecond); i%perSecond == 0 {
 			s.take(time.Second, true)
 		}
 	}
