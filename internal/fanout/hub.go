@@ -131,12 +131,11 @@ func (f *Follower[T, M]) Take() Delivery[T, M] {
 	return taken
 }
 
-// Queued returns the memory of the items that Take would give, and its LevelAt.
-func (f *Follower[T, M]) Queued() (bytes int, levelAt time.Time) {
+// Queued returns the memory of the items that Take would give.
+func (f *Follower[T, M]) Queued() (bytes int) {
 	f.hub.mu.Lock()
 	defer f.hub.mu.Unlock()
-	f.raiseMark()
-	return f.queue.bytes, f.queue.LevelAt
+	return f.queue.bytes
 }
 
 // Leave gives up the place. It never waits for a stretch.

@@ -15,8 +15,12 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// A page of a comparison ends after about so many records read, or bytes to send.
-const pageRecords, pageBytes = 2048, 128 << 10
+// A page of a comparison ends after about so many records read, or bytes of changes. That is about 10 ms of work,
+// which is worth the sync that its snapshot waits for.
+const pageRecords, pageBytes = 16384, 1 << 20
+
+// pieceBytes is about how much of a wide record is read at once.
+const pieceBytes = 128 << 10
 
 // A comparison brings an edge's records to one position in the log, without holding a snapshot for as long as a slow line takes.
 // It reads each page of keys from a brief snapshot of its own. Then it reads the log from the first snapshot
@@ -55,6 +59,7 @@ func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*t
 	accepted()
 	s.commit.Install, s.commit.Lost, s.commit.GivenUp = true, lost || gaveUp, gaveUp
 	s.greet()
+	s.ticket = ticketComparing + s.p.tickets.Add(1)
 	c := comparison{pull: s, held: newHashSet(req.Hashes), next: s.prefixes[0]}
 	for req.Hashes = nil; c.next != ""; {
 		if err := c.sendPage(ctx); err != nil {
@@ -64,6 +69,7 @@ func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*t
 	s.frames.Stale(c.held.stale)
 	c.held = nil
 	s.answer.Compared()
+	s.ticket -= ticketComparing
 	if gaveUp { // the edge will ask the clock about its receipts' dots, whose origins may have been retired
 		for origin := range req.Clock {
 			s.commit.Clock.Raise(causal.Dot{Origin: origin, Counter: c.cover.Last(origin)})
@@ -81,9 +87,12 @@ func (c *comparison) sendPage(ctx context.Context) error {
 			return err
 		}
 		defer c.p.r.Leave()
-		began := time.Now()
-		snapshot, err := c.p.r.Snapshot(ctx, c.next)
-		if c.syncing = time.Since(began); err != nil {
+		var snapshot *engine.Snapshot
+		err := c.task.Wait(func() (err error) {
+			snapshot, err = c.p.r.Snapshot(ctx, c.next)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		if len(c.pages) == 0 {
@@ -92,7 +101,7 @@ func (c *comparison) sendPage(ctx context.Context) error {
 		}
 		c.pages, c.commit.Clock = append(c.pages, page{c.next, snapshot.At.Session.Position}), snapshot.Frontier.Clock.Clone()
 		c.cover = snapshot.Frontier.Cover
-		wideKey, wide, err = c.readPage(snapshot)
+		wideKey, wide, err = c.readPage(ctx, snapshot)
 		closing := snapshot.Close()
 		if hole, met := store.HoleMet(closing); met && c.following(hole.From) == "" {
 			closing = nil // it lies beyond the prefixes
@@ -105,7 +114,7 @@ func (c *comparison) sendPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.spill()
+	return c.spill(ctx)
 }
 
 // forEdges leaves out the bans of the first makings that have come. Those have done their work on the record as it is.
@@ -124,8 +133,9 @@ func (c *comparison) following(key string) string {
 }
 
 // readPage writes the records that differ. It stops at a wide one, and returns that.
-func (c *comparison) readPage(records *engine.Snapshot) (wideKey string, wide store.Record, _ error) {
+func (c *comparison) readPage(ctx context.Context, records *engine.Snapshot) (wideKey string, wide store.Record, _ error) {
 	for read, bytes := 0, 0; records.Valid(); read++ {
+		c.task.Yield(ctx)
 		key := records.Key()
 		if c.next = c.following(key); c.next == "" || read >= pageRecords || bytes >= pageBytes {
 			return "", wide, nil
@@ -164,7 +174,7 @@ func (c *comparison) sendWide(ctx context.Context, key string, record store.Reco
 	}
 	for first := true; first || versions.Valid(); first = false {
 		err := c.inTurn(ctx, func() error {
-			piece := versions.Page(store.Limit{Bytes: pageBytes, Values: store.AllValues})
+			piece := versions.Page(store.Limit{Bytes: pieceBytes, Values: store.AllValues})
 			if piece.Bans = all.Bans; !first {
 				piece.Header = causal.Header{}
 			}
@@ -174,7 +184,7 @@ func (c *comparison) sendWide(ctx context.Context, key string, record store.Reco
 			return errors.Join(err, versions.Err())
 		})
 		if err == nil {
-			err = c.spill()
+			err = c.spill(ctx)
 		}
 		if err != nil {
 			return err
@@ -184,20 +194,20 @@ func (c *comparison) sendWide(ctx context.Context, key string, record store.Reco
 }
 
 // spill sends what the compressor has finished, or a ping if the edge has heard nothing for a while.
-func (c *comparison) spill() error {
+func (c *comparison) spill(ctx context.Context) error {
 	if time.Since(c.sentAt) >= heartbeat {
 		c.frames.Ping()
 	} else if c.unsent.Len() == 0 {
 		return nil
 	}
-	return c.flush()
+	return c.task.Wait(func() error { return c.flush(ctx) })
 }
 
 // replay brings all the pages to one position, and commits that.
 func (c *comparison) replay(ctx context.Context) (*tail, error) {
 	t, err := c.p.tail(ctx, c.first)
 	for last := c.pages[len(c.pages)-1].position; err == nil && t.at.LogPosition() < last; {
-		err = c.advance(ctx, t, func(it *item) {
+		_, err = c.advance(ctx, t, func(it *item) {
 			key := it.change.Key // which is empty for a receipt. Those only rise, so they may come twice
 			i := sort.Search(len(c.pages), func(i int) bool { return strings.Compare(c.pages[i].from, key) > 0 })
 			if it.position > c.pages[max(i-1, 0)].position {
@@ -205,11 +215,11 @@ func (c *comparison) replay(ctx context.Context) (*tail, error) {
 			}
 		})
 		if err == nil {
-			err = c.spill()
+			err = c.spill(ctx)
 		}
 	}
 	if c.changed = true; err != nil {
 		return nil, err
 	}
-	return t, c.finish(t.at)
+	return t, c.task.Wait(func() error { return c.finish(ctx, t.at) })
 }

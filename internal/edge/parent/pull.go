@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
@@ -23,6 +24,9 @@ import (
 
 // heartbeat is the longest silence in an answer, with room for a linger within the five seconds that are promised.
 const heartbeat = 4 * time.Second
+
+// turnStretches is how many stretches a pull reads by itself between two flushes, each of which may wait for a sync.
+const turnStretches = 8
 
 // An Answer carries a pull's frames to its edge. The first Write begins it, and each is sent at once.
 type Answer interface {
@@ -37,17 +41,17 @@ type Answer interface {
 type pull struct {
 	p        *Parent
 	edge     string
-	ticket   uint64   // orders the pulls by age
+	ticket   uint64   // its place in the queue for turns
 	prefixes []string // of the records' keys that it wants: receipts, documents and values, in order
 	digest   []byte   // of the prefixes. It begins each position, since that means nothing under others
 
 	keeper *engine.Subscription // keeps the log that a long comparison, or the catching up after it, has yet to read
-
-	syncing time.Duration // how much of its present turn it has waited for the disk
+	task   budget.Task          // its work until it reaches the hub
 
 	answer  Answer
 	frames  *wire.Writer
 	unsent  bytes.Buffer
+	reveals uint64 // the last log position that the unsent frames tell of
 	sentAt  time.Time
 	members *roster.Roster // as of the last hello
 	disk    uint64         // likewise
@@ -86,7 +90,10 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	for err == nil {
 		var f *follower
 		if f, err = s.catchUp(ctx, t); err == nil {
-			t, err = s.follow(ctx, f)
+			err = s.task.Wait(func() (err error) {
+				t, err = s.follow(ctx, f)
+				return err
+			})
 		}
 	}
 	return err
@@ -94,7 +101,7 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 
 func (p *Parent) newPull(edge string, prefixes wire.Prefixes, answer Answer) *pull {
 	s := &pull{p: p, edge: edge, prefixes: []string{receiptsOf(edge)}, answer: answer, unstable: unstable{}, levelAt: time.Now()}
-	s.ticket = p.tickets.Add(1)
+	s.task = budget.Task{Budget: p.budget, Priority: budget.Repair}
 	for _, prefix := range prefixes {
 		s.prefixes = append(s.prefixes, document.Prefix+prefix)
 	}
@@ -129,7 +136,7 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 	t, err := s.p.tail(ctx, s.p.mark(engine.Position{Session: replica.Session(from)}))
 	if err == nil {
 		s.greet()
-		err = s.advance(ctx, t, s.add)
+		_, err = s.advance(ctx, t, s.add)
 	}
 	for i := 0; i < len(req.Streams) && err == nil; i++ {
 		var last receipt
@@ -142,70 +149,67 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 	}
 	accepted()
 	s.answer.Compared()
-	return t, s.finish(t.at)
+	s.ticket = s.p.tickets.Add(1)
+	return t, s.finish(ctx, t.at)
 }
 
-func (s *pull) advance(ctx context.Context, t *tail, take func(*item)) error {
-	return s.inTurn(ctx, func() error {
-		atEnd, err := t.Advance(ctx, s.wants, take)
-		if atEnd {
-			s.levelAt = time.Now()
+// advance reads the log for one turn.
+func (s *pull) advance(ctx context.Context, t *tail, take func(*item)) (atEnd bool, err error) {
+	err = s.inTurn(ctx, func() (err error) {
+		for i := 0; i < turnStretches && !atEnd && err == nil; i++ {
+			s.task.Yield(ctx)
+			atEnd, err = t.Advance(ctx, s.wants, take)
 		}
 		return err
 	})
+	if atEnd {
+		s.levelAt = time.Now()
+	}
+	return atEnd, err
 }
 
 // catchUp reads the log for this pull alone, until the hub can take over.
-func (s *pull) catchUp(ctx context.Context, t *tail) (f *follower, _ error) {
+func (s *pull) catchUp(ctx context.Context, t *tail) (*follower, error) {
 	defer s.keeper.Release()
-	for f == nil {
+	for {
 		s.keeper.Retain(t.at.LogPosition())
-		err := s.inTurn(ctx, func() error {
-			atEnd, err := t.Advance(ctx, s.wants, s.add)
-			if err == nil && atEnd {
-				s.levelAt = time.Now()
-				f, err = s.p.hub.Join(ctx, s.prefixes, t, s.wants, s.add)
-			}
-			return err
-		})
-		if err == nil {
-			err = s.finish(t.at)
-		}
+		atEnd, err := s.advance(ctx, t, s.add)
 		if err != nil {
-			if f != nil {
-				f.Leave()
-			}
+			return nil, err
+		} else if atEnd {
+			return s.p.hub.Join(ctx, s.prefixes, t, s.wants, s.add)
+		} else if err := s.task.Wait(func() error { return s.finish(ctx, t.at) }); err != nil {
 			return nil, err
 		}
 	}
-	return f, nil
 }
 
 // follow sends what the hub gives. If the hub drops the pull, it returns a tail that goes on from there.
 func (s *pull) follow(ctx context.Context, f *follower) (*tail, error) {
 	defer f.Leave()
 	for {
-		select {
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		case <-f.Ready:
-		}
 		d := f.Take()
 		for _, it := range d.Items {
 			s.add(it)
 		}
 		s.levelAt = d.LevelAt
-		if err := s.finish(d.At); err != nil {
+		if err := s.finish(ctx, d.At); err != nil {
 			return nil, err
 		} else if d.Dropped {
-			return s.p.tail(ctx, d.At)
+			return s.p.tailAfter(ctx, d.At)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-f.Ready:
 		}
 	}
 }
 
 // add stages one edit at the edge.
 func (s *pull) add(it *item) {
-	if s.changed = true; it.receipt != nil {
+	s.changed, s.reveals = true, max(s.reveals, it.position)
+	if it.receipt != nil {
 		s.addReceipt(*it.receipt)
 	} else if !it.change.Empty() {
 		s.frames.Change(&it.change)
@@ -242,7 +246,7 @@ func (s *pull) greet() {
 }
 
 // finish commits all up to a mark, if there is anything to say or the edge has heard nothing for a while.
-func (s *pull) finish(at mark) error {
+func (s *pull) finish(ctx context.Context, at mark) error {
 	var stable wire.Stable
 	if s.greet(); len(s.unstable) > 0 {
 		stable = s.unstable.take(s.p.r.StableFrontier().Stable)
@@ -258,13 +262,13 @@ func (s *pull) finish(at mark) error {
 	if s.frames.Commit(s.commit); len(stable) > 0 {
 		s.frames.Stable(stable)
 	}
-	s.commit, s.changed = emptyCommit(), false
-	return s.flush()
+	s.commit, s.changed, s.reveals = emptyCommit(), false, max(s.reveals, at.LogPosition())
+	return s.flush(ctx)
 }
 
-// flush sends the frames so far, if the edge may still have them and this member may still show them.
-func (s *pull) flush() error {
-	if err := cmp.Or(s.answer.Check(), s.p.host.CanRead(), s.frames.Flush()); err != nil {
+// flush sends the frames so far once they are durable, if the edge may still have them and this member may still show them.
+func (s *pull) flush(ctx context.Context) error {
+	if err := cmp.Or(s.frames.Flush(), s.p.awaitDurable(ctx, s.reveals), s.answer.Check(), s.p.host.CanRead()); err != nil {
 		return err
 	}
 	_, err := s.unsent.WriteTo(s.answer)

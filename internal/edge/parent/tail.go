@@ -7,11 +7,10 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
-	"depotledger.example/depot/internal/signal"
 )
 
-// A stretch of the log ends after about so many entries, or bytes of changes: about a millisecond's work.
-const stretchEntries, stretchBytes = 2048, 128 << 10
+// A stretch of the log ends after about so many entries, or bytes of changes: about a quarter of a millisecond's work.
+const stretchEntries, stretchBytes = 1024, 48 << 10
 
 var errCompare = refuse(CompareRequired, "this member's log does not go on from that position; compare")
 
@@ -26,7 +25,7 @@ type item struct {
 func (it *item) LogPosition() uint64 { return it.position }
 func (it *item) Memory() int         { return memoryOf(&it.change) }
 
-// A mark is a durable position in the log.
+// A mark is a position in the log. No edge is given one until it is durable.
 type mark struct {
 	engine.Position
 	signed string // so that no edge can forge the signs of an old disk or a resumed machine
@@ -38,40 +37,55 @@ func (p *Parent) mark(at engine.Position) mark {
 
 func (m mark) LogPosition() uint64 { return m.Session.Position }
 
-// A tail reads the log.
+// A tail reads the log. It does not wait for syncs: pull.flush does, once for many stretches.
 type tail struct {
-	p     *Parent
-	log   *engine.Subscription
-	at    mark // of the end of the last stretch
-	batch causal.Batch
+	p      *Parent
+	log    *engine.Subscription
+	unread []engine.Event // that log has returned
+	passed uint64         // the position of the last event read
+	at     mark           // of the end of the last stretch
+	batch  causal.Batch
 }
 
 func (p *Parent) tail(ctx context.Context, from mark) (*tail, error) {
 	log, err := p.r.Subscribe(ctx, from.Position)
-	return &tail{p: p, log: log, at: from}, err
+	return &tail{p: p, log: log, passed: from.LogPosition(), at: from}, err
+}
+
+// tailAfter returns a tail that goes on from another's mark. The engine would disown that until it is durable.
+func (p *Parent) tailAfter(ctx context.Context, from mark) (*tail, error) {
+	if err := p.awaitDurable(ctx, from.LogPosition()); err != nil {
+		return nil, err
+	}
+	return p.tail(ctx, from)
+}
+
+func (p *Parent) awaitDurable(ctx context.Context, position uint64) error {
+	_, err := p.r.View(ctx, func() (uint64, error) { return position, nil })
+	return err
 }
 
 // Advance reads a stretch of the log, and gives take each edit whose key is wanted. Nothing that it gave may be
 // shown unless it returns no error. It reports whether it has reached the end.
-func (t *tail) Advance(ctx context.Context, wanted func(key string) bool, take func(*item)) (atEnd bool, _ error) {
-	for entries, bytes := 0, 0; entries < stretchEntries && bytes < stretchBytes && !atEnd; {
-		events, err := t.log.Next()
+func (t *tail) Advance(_ context.Context, wanted func(key string) bool, take func(*item)) (atEnd bool, err error) {
+	for entries, bytes := 0, 0; entries < stretchEntries && bytes < stretchBytes; entries++ {
+		if len(t.unread) == 0 {
+			if t.unread, err = t.log.Next(); err != nil {
+				return false, err
+			} else if atEnd = len(t.unread) == 0; atEnd {
+				break
+			}
+		}
+		size, err := t.read(t.unread[0], wanted, take)
 		if err != nil {
 			return false, err
 		}
-		for _, event := range events {
-			size, err := t.read(event, wanted, take)
-			if bytes += size; err != nil {
-				return false, err
-			}
-		}
-		entries, atEnd = entries+len(events), len(events) == 0
+		bytes, t.passed, t.unread = bytes+size, t.unread[0].Position, t.unread[1:]
 	}
-	at, err := t.log.Checkpoint(ctx)
-	if err == nil && at.Session != t.at.Session {
-		t.at = t.p.mark(at)
+	if at := t.p.r.SessionAt(t.passed); at != t.at.Session {
+		t.at = t.p.mark(engine.Position{Session: at})
 	}
-	return atEnd, err
+	return atEnd, nil
 }
 
 func (t *tail) read(event engine.Event, wanted func(string) bool, take func(*item)) (bytes int, _ error) {
@@ -107,5 +121,5 @@ func (t *tail) read(event engine.Event, wanted func(string) bool, take func(*ite
 // At returns the end of the last stretch.
 func (t *tail) At() mark { return t.at }
 
-// Await lets changes gather.
-func (t *tail) Await(ctx context.Context) { signal.Sleep(ctx, linger) }
+// Await returns at once, since the waker has lingered.
+func (t *tail) Await(context.Context) {}

@@ -6,22 +6,23 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/signal"
 )
 
-// breath is a pause between two pieces of work for edges. On one core, Go looks for clients' requests only when
-// no goroutine can run, or after 10 ms, so yielding would not do.
-const breath = time.Millisecond
-
-// turns lets one pull at a time compare or catch up, and prefers the oldest. Each must read all that the log gains until
-// it reaches the hub, so with fair turns fifty of them would never get there.
+// turns lets one pull at a time compare or catch up, and prefers the lowest ticket. From its first page until it reaches the hub,
+// each must read all that the log gains, so with fair turns fifty of them would never get there.
 type turns struct {
 	mu      sync.Mutex
 	taken   bool
 	waiting []*waiter
 }
+
+// Tickets are handed out in order, with two exceptions.
+const (
+	// ticketUndecided is for a resume's first stretch. That decides whether it is refused, and nothing can be sent before.
+	ticketUndecided = 0
+	// ticketComparing is added while a pull reads pages, so that an edge which was briefly away waits for no fill.
+	ticketComparing = 1 << 63
+)
 
 type waiter struct {
 	ticket uint64
@@ -53,33 +54,39 @@ func (t *turns) change(change func()) {
 	}
 }
 
-// inTurn does about a millisecond of work, within the budget for repairs. It keeps the edge's connection alive while it waits.
+// inTurn does a piece of work within the budget for repairs. Work of over a millisecond calls s.task.Yield between its steps.
 func (s *pull) inTurn(ctx context.Context, work func() error) error {
-	ticket := s.ticket
-	if s.sentAt.IsZero() { // its first step decides whether it is refused, and nothing can be sent before that
-		ticket = 0
+	var release func()
+	err := s.task.Wait(func() (err error) {
+		release, err = s.awaitTurn(ctx)
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	for {
-		given, cancel := s.p.turns.await(ticket)
+	defer release()
+	defer s.task.Yield(ctx)
+	return work()
+}
+
+// awaitTurn keeps the edge's connection alive while it waits.
+func (s *pull) awaitTurn(ctx context.Context) (release func(), _ error) {
+	for ctx.Err() == nil {
+		given, cancel := s.p.turns.await(s.ticket)
 		select {
 		case <-given:
-			defer cancel()
-			began := time.Now()
-			s.syncing = 0
-			err := work()
-			signal.Sleep(ctx, max(s.p.budget.Charge(budget.Repair, time.Since(began)-s.syncing), breath/4))
-			return err
+			return cancel, nil
 		case <-ctx.Done():
 			cancel()
-			return context.Cause(ctx)
 		case <-time.After(heartbeat):
-			if cancel(); ticket == 0 {
+			if cancel(); s.ticket == ticketUndecided {
 				continue
 			}
 			s.frames.Ping()
-			if err := s.flush(); err != nil {
-				return err
+			if err := s.flush(ctx); err != nil {
+				return nil, err
 			}
 		}
 	}
+	return nil, context.Cause(ctx)
 }
