@@ -1,11 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -40,6 +42,7 @@ type Edges struct {
 	LineMbit float64       `default:"2" help:"The first edge's Mbit/s, each way."`
 	Steady   time.Duration `default:"30s" help:"How long to time the load before the edges start, and at its end."`
 	Changed  int           `default:"100" help:"Percent of its records that change while the first edge is away, after the load; 0 skips that."`
+	EdgeDir  string        `type:"existingdir" help:"Where to make the edges' folders, so that their syncs do not delay their parent's (default: beside the members')."`
 }
 
 // edgesRun is how one went.
@@ -91,6 +94,12 @@ func slicePrefixes(first, n int) (prefixes []string) {
 func (t *edgesRun) issue(ctx context.Context) error {
 	n, real := t.Edges.Edges+t.Others, t.members[t.parent()]
 	t.edges, t.prefixes = make([]*cluster.Edge, n+1), make([][]string, n+1)
+	elsewhere, err := os.MkdirTemp(cmp.Or(t.EdgeDir, t.rig.Dir), "depot-edges-")
+	if err != nil {
+		return err
+	} else if !t.rig.Keep {
+		t.undo = slices.Insert(t.undo, 0, func() { os.RemoveAll(elsewhere) }) // last, once the edges have been killed
+	}
 	for i := range t.edges {
 		prefixes, parents := slicePrefixes(i*t.Slices, t.Slices), []*cluster.Member{real}
 		line := &shaper.Links{RoundTrip: t.rig.RoundTrip}
@@ -106,6 +115,8 @@ func (t *edgesRun) issue(ctx context.Context) error {
 		}
 		e, err := t.AddEdge(ctx, fmt.Sprintf("e%04d", i), prefixes, parents, line)
 		if err != nil {
+			return err
+		} else if err := e.MoveTo(ctx, elsewhere); err != nil {
 			return err
 		}
 		e.Env, t.edges[i], t.prefixes[i] = []string{"GOMAXPROCS=1"}, e, prefixes

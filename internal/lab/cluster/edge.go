@@ -2,7 +2,10 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"net/netip"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 
@@ -61,6 +64,14 @@ func (c *Cluster) AddEdge(ctx context.Context, name string, prefixes []string, p
 	}
 	e.Prefer(0, len(parents))
 	return e, err
+}
+
+// MoveTo moves the folder of an edge that is not running into another, which may be on another disk.
+func (e *Edge) MoveTo(ctx context.Context, dir string) error {
+	if out, err := exec.CommandContext(ctx, "mv", "--", e.Dir, dir).CombinedOutput(); err != nil {
+		return fmt.Errorf("move %s: %w: %s", e.Name, err, out)
+	}
+	return os.Symlink(filepath.Join(dir, e.Name), e.Dir)
 }
 
 // Prefer limits the edge to its parents from first until just before end, from its next start.
