@@ -14,8 +14,9 @@ import (
 const (
 	// changesBytes is where a frame of changes ends. One change can make it longer.
 	changesBytes = 64 << 10
-	// compressionLevel trades a parent's processor for an edge's line.
-	compressionLevel = 2
+	// compressionLevel trades a parent's processor for an edge's line. Each edge's match table has left the cache
+	// by its next flush, and that of level 2 is four times as large, to save one byte of a change.
+	compressionLevel = 1
 )
 
 // A Writer encodes a pull's answer. It keeps its first error, and writes nothing after that.
