@@ -29,6 +29,7 @@ type benchCmd struct {
 	Kill    bench.Kill       `kong:"cmd,name='split-kill',help='A tenth of 600 members killed under load.',set='members=600',set='records=20000',set='rate=1000',set='duration=50s',set='sample=20',set='memory=32MiB'"`
 	Thin    bench.Thin       `kong:"cmd,help='One member on a thin line: how its own edits get out, and what it says.',set='members=9',set='records=20000',set='rate=100',set='duration=60s'"`
 	Edges   bench.Edges      `kong:"cmd,help='One member as the parent of edges, the first of them on 2 Mbit/s.',set='members=2',set='records=3200000',set='rate=2000',set='duration=10m',set='sample=30'"`
+	Crowd   bench.Crowd      `kong:"cmd,name='edge-crowd',help='A cluster with 1,000 edges that write, against one with none.',set='members=8',set='records=20000',set='rate=200',set='duration=30s',set='sample=20'"`
 	Opening bench.Opening    `kong:"cmd,help='A new member starts while another is cut off.',set='members=5',set='records=20000',set='rate=100',set='duration=30s'"`
 	Hollin  bench.Hollin     `kong:"cmd,help='A small rehearsal of the run across machines.',set='members=12',set='records=200000',set='rate=5000',set='duration=60s',set='loss=0.1'"`
 }

@@ -133,6 +133,15 @@ func TestTheFeederKeepsAMemberLinkedAndChecksItsRecords(t *testing.T) {
 	}
 }
 
+func TestACrowdOfEdgesIsComparedWithNone(t *testing.T) {
+	t.Parallel()
+	out, err := lab(t, "bench edge-crowd --edges 10 --members 2 --records 2000 --rate 20 --warmup 0s --duration 1s --idle 1s --memory 32MiB --no-pin --patience 1m", "--dir", t.TempDir())
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	wantFigures(t, out, "clock_origins_with_edges context_with_edges trimmed_after_with_edges")
+}
+
 func TestAMemberReturnsToOneThatIsFed(t *testing.T) {
 	t.Parallel()
 	binary, err := cluster.Build(t.Context(), t.TempDir())

@@ -12,8 +12,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/lab/cluster"
 	"depotledger.example/depot/internal/lab/load"
@@ -41,7 +39,7 @@ type Edges struct {
 	Slices   int           `default:"256" help:"How many 1,024ths of the keys each edge holds. Edges overlap only if they must."`
 	LineMbit float64       `default:"2" help:"The first edge's Mbit/s, each way."`
 	Steady   time.Duration `default:"30s" help:"How long to time the load before the edges start, and at its end."`
-	Changed  int           `default:"100" help:"Percent of its records that change while the first edge is away, after the load; 0 skips that."`
+	Changed  []int         `default:"1,10,100" help:"After the load, the first edge is away once for each of these, while that percent of its records change; 0 skips that."`
 	EdgeDir  string        `type:"existingdir" help:"Where to make the edges' folders, so that their syncs do not delay their parent's (default: beside the members')."`
 }
 
@@ -54,6 +52,7 @@ type edgesRun struct {
 	filled   time.Duration
 	received int64 // by the first edge, in the last Steady
 	relays   report.Times
+	held     int // by the first edge, after its last return
 }
 
 // Measure runs the benchmark.
@@ -125,22 +124,13 @@ func (t *edgesRun) issue(ctx context.Context) error {
 	return nil
 }
 
-func (t *edgesRun) eachEdge(ctx context.Context, do func(ctx context.Context, i int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(2 * callsAtOnce)
-	for i := range t.edges {
-		group.Go(func() error { return do(ctx, i) })
-	}
-	return group.Wait()
-}
-
 // follow starts the edges, and times the last of the load.
 func (t *edgesRun) follow(ctx context.Context) error {
 	began, last := t.plan.Warmup+t.Steady+load.ReadingInterval, t.plan.End()-t.Steady
 	if err := t.until(ctx, began); err != nil {
 		return err
 	}
-	err := t.eachEdge(ctx, func(ctx context.Context, i int) error {
+	err := eachOf(ctx, len(t.edges), func(ctx context.Context, i int) error {
 		err := errors.Join(t.edges[i].Start(ctx), t.edges[i].WaitReady(ctx))
 		if i == 0 {
 			t.filled = t.plan.Now() - began
@@ -199,7 +189,7 @@ func (t *edgesRun) sumUp(ctx context.Context, o outcome) error {
 	}
 	t.say("checking every edge")
 	held := make([]int, len(t.edges))
-	err := t.eachEdge(ctx, func(ctx context.Context, i int) (err error) {
+	err := eachOf(ctx, len(t.edges), func(ctx context.Context, i int) (err error) {
 		held[i], err = t.verify(ctx, i)
 		return err
 	})
@@ -237,10 +227,10 @@ func (t *edgesRun) sumUp(ctx context.Context, o outcome) error {
 	o.Add("edge_bytes_per_change", float64(t.received)/(changes*t.Steady.Seconds()), "bytes").Targets(130, 0)
 	o.Add("edge_to_edge_p99", t.relays.Millis(0.99), fmt.Sprint("ms, of ", len(t.relays))).Targets(2000, 0)
 	o.Add("edge_resident", float64(usage.PeakResident)/(1<<20), "MiB").Targets(128, 0)
-	if t.Changed == 0 {
+	if slices.Contains(t.Changed, 0) {
 		return nil
 	}
-	return t.away(ctx, o, held[0])
+	return t.away(ctx, o)
 }
 
 // verify checks that an edge has just its parent's values, and returns how many records those are.
