@@ -59,6 +59,9 @@ func (c *call) pull() error {
 	}
 	defer c.pulls.Give(1)
 	request, err := readSync(c, 2, wire.ParsePull)
+	if err == nil && request.Guess != nil { // the parent holds a hash and at most 1.3 cells for each record
+		err = c.holdAnswer(19*request.Guess.Held + 16*len(request.Guess.Wanted))
+	}
 	if err != nil {
 		return err
 	}

@@ -15,9 +15,6 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// hashesMax is as many as a request has room for. Any further records are fetched again.
-const hashesMax = 4_000_000
-
 // attemptBytes begin each staged value, and say which comparison's answer brought it. The record follows, even if it is empty.
 const attemptBytes = 8
 
@@ -99,7 +96,7 @@ func (c *comparison) eachRecord(both *pair, visit func(key string, r causal.Reco
 		} else if r.Empty() {
 			continue
 		}
-		hashed := c.prefixes.Hold(key) && !c.inHole(key) && hashes < hashesMax
+		hashed := c.prefixes.Hold(key) && !c.inHole(key) && hashes < wire.HashesMax
 		if hashed {
 			hashes++
 		}

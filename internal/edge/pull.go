@@ -37,27 +37,17 @@ type pull struct {
 }
 
 // run resumes if it can, and compares otherwise. It always ends with an error.
-func (p *pull) run() (err error) {
+func (p *pull) run() error {
 	e, st := p.e, p.e.state.Load()
 	position := st.cursor.resume
-	if st.Parent == 0 || !slices.Equal(st.Installed, p.grant.prefixes) || len(viewTable.holes(e.db.Tree)) > 0 {
+	wasLevel := st.Parent != 0 && slices.Equal(st.Installed, p.grant.prefixes) && len(viewTable.holes(e.db.Tree)) == 0
+	if !wasLevel {
 		position = nowhere
 	}
 	if err := p.request(wire.Pull{Position: position}); refusalOf(err).Code != "compare_required" {
 		return err
 	}
-	if p.comparison, err = e.beginComparison(p.ctx, p.grant.prefixes); err != nil {
-		return err
-	}
-	defer p.comparison.close()
-	if err := p.comparison.checkRoom(); err != nil {
-		return err
-	}
-	hashes, err := p.comparison.hashes()
-	if err != nil {
-		return err
-	}
-	return p.request(wire.Pull{Hashes: hashes})
+	return p.compare(wasLevel)
 }
 
 // request completes a request, sends it, and takes its answer's frames.
@@ -100,6 +90,11 @@ func (p *pull) take(frame wire.Frame) error {
 			return errOutOfOrder
 		}
 		return p.comparison.dropStale(frame)
+	case wire.Skipped:
+		if p.comparison == nil {
+			return errOutOfOrder
+		}
+		return p.comparison.checkGuess(frame)
 	case wire.Commit:
 		if err := p.commit(frame); err != nil {
 			return err

@@ -27,11 +27,20 @@ const pieceBytes = 128 << 10
 // to beyond the last, and sends each edit that came after the snapshot of its key's page.
 type comparison struct {
 	*pull
-	held  *hashSet
+	held  holdings
 	pages []page
-	first mark
+	first mark         // of the first page
+	began causal.Clock // at that mark
 	cover causal.Cover // of the latest page
 	next  string       // the least key that no page covers; empty once all are
+}
+
+// holdings are what a parent knows of an edge's records: a hashSet, or a guess.
+type holdings interface {
+	// holds reports whether the edge has a record, and if so notes that it may keep that. Any other record is sent.
+	holds(key string, r causal.Record) bool
+	// conclude writes the frame from which the edge learns what it may keep. It calls yield between steps.
+	conclude(frames *wire.Writer, began causal.Clock, yield func())
 }
 
 // A page is the keys from its own up to the next page's, as they were at a position.
@@ -61,13 +70,19 @@ func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*t
 	s.greet()
 	s.ticket = ticketComparing + s.p.tickets.Add(1)
 	c := comparison{pull: s, held: newHashSet(req.Hashes), next: s.prefixes[0]}
-	for req.Hashes = nil; c.next != ""; {
+	if req.Guess != nil {
+		c.held = s.p.newGuess(req.Guess)
+	}
+	for req.Hashes, req.Guess = nil, nil; c.next != ""; {
 		if err := c.sendPage(ctx); err != nil {
 			return nil, err
 		}
 	}
-	s.frames.Stale(c.held.stale)
+	c.held.conclude(s.frames, c.began, func() { s.task.Yield(ctx) })
 	c.held = nil
+	if err := c.spill(ctx); err != nil { // a sketch takes as much memory as the hashes did
+		return nil, err
+	}
 	s.answer.Compared()
 	s.ticket -= ticketComparing
 	if gaveUp { // the edge will ask the clock about its receipts' dots, whose origins may have been retired
@@ -96,7 +111,7 @@ func (c *comparison) sendPage(ctx context.Context) error {
 			return err
 		}
 		if len(c.pages) == 0 {
-			c.first = c.p.mark(snapshot.At)
+			c.first, c.began = c.p.mark(snapshot.At), snapshot.Frontier.Clock.Clone()
 			c.keeper.Retain(c.first.LogPosition())
 		}
 		c.pages, c.commit.Clock = append(c.pages, page{c.next, snapshot.At.Session.Position}), snapshot.Frontier.Clock.Clone()
@@ -150,7 +165,7 @@ func (c *comparison) readPage(ctx context.Context, records *engine.Snapshot) (wi
 			return key, records.Record(), nil
 		case isReceipt(key):
 			c.addReceipt(receiptIn(key, record.Versions))
-		case len(c.held.hashes) == 0 || !c.held.match(wire.Hash(key, record)):
+		case !c.held.holds(key, record):
 			change, err := c.p.forEdge(key, record.Change())
 			if err != nil {
 				return "", wide, err
@@ -169,7 +184,7 @@ func (c *comparison) readPage(ctx context.Context, records *engine.Snapshot) (wi
 func (c *comparison) sendWide(ctx context.Context, key string, record store.Record) error {
 	heads, versions := record.Cursor(), record.Cursor()
 	all := heads.Page(store.Limit{Versions: causal.DropsMax})
-	if all.Bans = c.forEdges(all.Bans); !heads.Valid() && heads.Err() == nil && c.held.match(wire.Hash(key, all)) {
+	if all.Bans = c.forEdges(all.Bans); !heads.Valid() && heads.Err() == nil && c.held.holds(key, all) {
 		return nil
 	}
 	for first := true; first || versions.Valid(); first = false {

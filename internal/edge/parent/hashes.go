@@ -3,6 +3,7 @@ package parent
 import (
 	"hash/maphash"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 )
 
@@ -33,8 +34,15 @@ func (s *hashSet) slot(h uint64) *uint32 {
 	return &s.slots[i]
 }
 
-// match reports whether the edge has the record with that hash, and notes that it may keep it.
-func (s *hashSet) match(h uint64) bool {
+// conclude implements holdings.
+func (s *hashSet) conclude(frames *wire.Writer, _ causal.Clock, _ func()) { frames.Stale(s.stale) }
+
+// holds implements holdings.
+func (s *hashSet) holds(key string, r causal.Record) bool {
+	if len(s.hashes) == 0 {
+		return false
+	}
+	h := wire.Hash(key, r)
 	place := *s.slot(h)
 	if place == 0 || h == 0 {
 		return false

@@ -10,6 +10,9 @@ import (
 // PrefixesMax bounds those of one pull.
 const PrefixesMax = 1024
 
+// HashesMax is as many as a request has room for. Any further records are fetched again.
+const HashesMax = 4_000_000
+
 // A Pull asks for an edge's records, and then for their changes.
 type Pull struct {
 	Prefixes Prefixes
@@ -17,14 +20,32 @@ type Pull struct {
 	Streams  []causal.Origin // that have operations in the outbox
 	Position []byte          // of the last commit; empty to compare
 	Hashes   []uint64        // of every record held, in any order; only to compare
+	Guess    *Guess          // compares without the hashes
 }
+
+// A Guess asks for the records that have changed since a clock, and for a Skipped frame by which to check the rest.
+// Whatever it says, that check decides, so a wrong one costs only bytes.
+type Guess struct {
+	Since  causal.Clock
+	Held   int      // how many records the edge has
+	Wanted []uint64 // the hashes of records to send though they are older
+}
+
+func appendHashes(b []byte, hashes []uint64) []byte {
+	return codec.AppendList(b, hashes, func(h uint64, b []byte) []byte { return codec.AppendFixed(b, h) })
+}
+
+func readHashes(r *codec.Reader) []uint64 { return codec.ReadList(r, 8, (*codec.Reader).Fixed) }
 
 // Encode returns the request, which is still to be deflated.
 func (p Pull) Encode() []byte {
 	b := codec.AppendUint(make([]byte, 0, 8*len(p.Hashes)+16*len(p.Clock)+256), version)
 	b = codec.AppendList(b, p.Prefixes, func(s string, b []byte) []byte { return codec.AppendBytes(b, s) })
 	b = codec.AppendList(p.Clock.Append(b), p.Streams, func(s causal.Origin, b []byte) []byte { return codec.AppendFixed(b, uint64(s)) })
-	return codec.AppendList(codec.AppendBytes(b, p.Position), p.Hashes, func(h uint64, b []byte) []byte { return codec.AppendFixed(b, h) })
+	if b = appendHashes(codec.AppendBytes(b, p.Position), p.Hashes); p.Guess != nil {
+		b = appendHashes(codec.AppendUint(p.Guess.Since.Append(b), p.Guess.Held), p.Guess.Wanted)
+	}
+	return b
 }
 
 // ParsePull reads what Pull.Encode wrote. The result does not alias data.
@@ -40,13 +61,19 @@ func ParsePull(data []byte) (p Pull, _ error) {
 	p.Clock = causal.ReadClock(r)
 	p.Streams = codec.ReadList(r, 8, func(r *codec.Reader) causal.Origin { return causal.Origin(r.Fixed()) })
 	p.Position = append(p.Position, r.Bytes()...)
-	if p.Hashes = codec.ReadList(r, 8, (*codec.Reader).Fixed); len(p.Position) > 0 && len(p.Hashes) > 0 {
+	if p.Hashes = readHashes(r); len(p.Position) > 0 && len(p.Hashes) > 0 {
 		r.Fail()
+	}
+	if len(p.Position)+len(p.Hashes) == 0 && r.More() {
+		since, held := causal.ReadClock(r), r.Uint()
+		if p.Guess = (&Guess{Since: since, Held: int(held), Wanted: readHashes(r)}); held > HashesMax {
+			return Pull{}, fmt.Errorf("%w: a pull may compare %d records at most", ErrTooLarge, HashesMax)
+		}
 	}
 	return p, r.Done()
 }
 
-// A Frame is one message of a pull's answer: a Hello, Changes, Stale, Commit or Stable.
+// A Frame is one message of a pull's answer: a Hello, Changes, Stale, Skipped, Commit or Stable.
 type Frame any
 
 const (
@@ -55,6 +82,7 @@ const (
 	kindStale
 	kindCommit
 	kindStable
+	kindSkipped
 )
 
 // Changes are to be staged, in order.
@@ -66,6 +94,12 @@ type Stale []byte
 
 // Has reports whether the request's i-th hash is stale.
 func (s Stale) Has(i int) bool { return i/8 < len(s) && s[i/8]&(1<<(i%8)) != 0 }
+
+// Skipped takes the place of Stale in the answer to a Guess.
+type Skipped struct {
+	Clock  causal.Clock // when the parent began to read; the next Guess can go on from it
+	Sketch Sketch       // of the hashes of all the records that the parent has, and has not sent
+}
 
 // A Commit makes all that is staged part of the view.
 type Commit struct {

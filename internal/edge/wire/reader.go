@@ -67,6 +67,11 @@ func (d *Reader) parse(kind uint64, body []byte) (frame Frame, _ error) {
 			changes = append(changes, d.change(r))
 		}
 		frame = changes
+	case kindSkipped:
+		skipped := Skipped{Clock: d.clock(r), Sketch: readHashes(r)}
+		if frame = skipped; len(skipped.Sketch) == 0 || len(skipped.Sketch)%3 != 0 {
+			r.Fail()
+		}
 	case kindCommit:
 		frame = d.commit(r)
 	case kindStable:

@@ -79,10 +79,17 @@ var (
 	}}}
 )
 
+var guess = wire.Pull{Prefixes: pull.Prefixes, Clock: pull.Clock, Guess: &wire.Guess{Since: pull.Clock, Held: 7, Wanted: []uint64{3, 1}}}
+
 func TestRequestsAreReadAsTheyWereWrittenAndOnlyWhole(t *testing.T) {
 	inflated, _ := wire.Inflate(bytes.NewReader(wire.Deflate(pull.Encode())), unlimited)
 	gotPull, _ := wire.ParsePull(inflated)
 	same(t, gotPull, pull)
+	gotPull, _ = wire.ParsePull(guess.Encode())
+	same(t, gotPull.Guess, guess.Guess)
+	if _, err := wire.ParsePull(wire.Pull{Guess: &wire.Guess{Held: wire.HashesMax + 1}}.Encode()); !errors.Is(err, wire.ErrTooLarge) {
+		t.Errorf("a guess at too many records: %v", err)
+	}
 	gotPush, _ := wire.ParsePush(push.Encode())
 	same(t, gotPush, push)
 	for n := range push.Encode() {
@@ -106,10 +113,13 @@ func TestNoStreamPassesForAMembersOrigin(t *testing.T) {
 
 func FuzzRequests(f *testing.F) {
 	f.Add(pull.Encode())
+	f.Add(guess.Encode())
 	f.Add(push.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := wire.ParsePull(data); err == nil {
 			again, _ := wire.ParsePull(p.Encode())
+			same(t, again.Guess, p.Guess)
+			again.Guess = p.Guess
 			same(t, again, p)
 		}
 		if p, err := wire.ParsePush(data); err == nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/zlib"
 
@@ -65,10 +66,15 @@ func (w *Writer) frame(kind int, body []byte) {
 	if kind != kindChanges {
 		w.endChanges()
 	}
-	for _, b := range [...][]byte{codec.AppendUint(codec.AppendUint(nil, kind), len(body)), body} {
-		if w.err == nil {
-			_, w.err = w.out.Write(b)
-		}
+	w.write(frameHeader(kind, len(body)))
+	w.write(body)
+}
+
+func frameHeader(kind, size int) []byte { return codec.AppendUint(codec.AppendUint(nil, kind), size) }
+
+func (w *Writer) write(b []byte) {
+	if w.err == nil {
+		_, w.err = w.out.Write(b)
 	}
 }
 
@@ -83,6 +89,21 @@ func (w *Writer) Hello(h Hello) {
 
 // Stale writes that frame.
 func (w *Writer) Stale(s Stale) { w.frame(kindStale, s) }
+
+// Skipped writes that frame, which can have megabytes, and calls yield between its pieces.
+func (w *Writer) Skipped(s Skipped, yield func()) {
+	w.err = w.Flush() // noise would spoil the codes of a block that it shared with records
+	b := codec.AppendUint(w.dots(nil, s.Clock.Dots()), len(s.Sketch))
+	w.write(append(frameHeader(kindSkipped, len(b)+8*len(s.Sketch)), b...))
+	for cells := range slices.Chunk(s.Sketch, changesBytes/8) {
+		b = b[:0]
+		for _, cell := range cells {
+			b = codec.AppendFixed(b, cell)
+		}
+		w.write(b)
+		yield()
+	}
+}
 
 // Stable writes that frame.
 func (w *Writer) Stable(s Stable) { w.frame(kindStable, w.dots(nil, causal.Clock(s).Dots())) }
