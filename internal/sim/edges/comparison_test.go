@@ -97,3 +97,21 @@ func TestEveryCommitIsOneMomentThoughPagesAreReadAtManyAndTheHubDropsASlowPull(t
 		}
 	})
 }
+
+// The hub reads the log ahead of the disk, and a pull whose queue is filling is woken before the hub has waited for a sync.
+func TestAnEdgeIsSentNoEditThatItsParentCouldStillLose(t *testing.T) {
+	story(t, func(y yard) {
+		y.settle()
+		release := y.a.Disk.HangSyncs("log")
+		y.at(y.c).put(numbered(0), strings.Repeat("x", 600_000), "")
+		y.Sleep(2 * time.Second)
+		if y.a.Clock().Lacks(y.c.Clock()) > 0 {
+			y.T.Fatal("the edit has not reached the parent")
+		} else if shown := y.atQuarry().get(numbered(0)).Siblings; len(shown) > 0 {
+			y.T.Error("the edge shows an edit that its parent has not synced")
+		}
+		release()
+		y.settle()
+		y.atQuarry().wantSameAs(y.at(y.c), held...)
+	})
+}
