@@ -42,6 +42,11 @@ func setField(field reflect.Value, value string) error {
 		field.SetInt(int64(d))
 		return err
 	}
+	if field.Kind() == reflect.Bool {
+		b, err := strconv.ParseBool(value)
+		field.SetBool(b)
+		return err
+	}
 	number, err := strconv.ParseFloat(value, 64)
 	field.Set(reflect.ValueOf(number).Convert(field.Type()))
 	return err

@@ -49,8 +49,8 @@ func (g *Gossip) NoteForkInLog(origin causal.Origin) {
 const smallCluster = 8
 
 // keepHashes has the replica keep the hashes at least of its two neighbours on the first ring. Those two then keep
-// this member's, and can confirm a disk image of it that is older than every log. They are its neighbours however
-// many rings there are.
+// this member's, and can confirm a disk image of it that is older than every log. They are its neighbours in
+// every overlay.
 func (g *Gossip) keepHashes(members protocol.Members) {
 	g.Replica.Heads().KeepHistoryOf(keepersAmong(members, g.self))
 }
@@ -58,7 +58,7 @@ func (g *Gossip) keepHashes(members protocol.Members) {
 // keepersAmong returns the members that keep one member's hashes, which are also those whose hashes it keeps.
 func keepersAmong(members protocol.Members, of causal.MemberID) []causal.MemberID {
 	if len(members) > smallCluster {
-		return protocol.Neighbours(of, members, 1)
+		return protocol.RingNeighbours(of, members, 1)
 	}
 	return members
 }

@@ -140,7 +140,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		tuning.LingerMin, tuning.LingerMax = g.Linger, g.Linger
 	}
 	if g.Neighbours > 0 {
-		tuning.RingsMin, tuning.RingsPerRoot = g.Neighbours/2, 0
+		tuning.Rings, tuning.RingsOnly = g.Neighbours/2, true
 	}
 	g.tracker = stability.NewTracker(g.self, g.Round, g.Retention, g.NodeState.Get().Stability)
 	g.core = protocol.New(protocol.Config{

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/lab/cluster"
 	"depotledger.example/depot/internal/lab/load"
 	"depotledger.example/depot/internal/lab/process"
@@ -181,7 +182,11 @@ func (r *rig) flagsToFit() ([]string, error) {
 // fewerNeighbours returns how many neighbours the shaper has room for, or zero if it has for the usual number.
 func (r *rig) fewerNeighbours() (int, error) {
 	const bridges = 2 // for each member, on average, while some are cut off
-	usual := min(2*protocol.DefaultTuning(0, 0).Rings(r.plan.Members+r.absent), r.plan.Members-1)
+	var founders protocol.Members
+	for id := range causal.MemberID(r.plan.Members + r.absent) {
+		founders = append(founders, id+1)
+	}
+	usual := min(len(protocol.DefaultTuning(0, 0).Neighbours(1, founders)), r.plan.Members-1)
 	room, err := shaper.LinksEach(r.plan.Members)
 	if err != nil || room-bridges >= usual {
 		return 0, err

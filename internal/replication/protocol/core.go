@@ -73,6 +73,7 @@ type Core struct {
 
 	dialer  dialer
 	hedges  hedges
+	heavy   heavyStreams
 	load    load
 	outlet  outlet
 	arrears arrears
@@ -85,6 +86,7 @@ func New(config Config) *Core {
 	c.routes = NewRoutes(c.Self, c.routeChanged)
 	c.dialer, c.load, c.outlet = dialer{c: c}, load{c: c}, outlet{c: c}
 	c.arrears = arrears{c: c}
+	c.heavy = heavyStreams{c: c, until: map[causal.MemberID]time.Time{}}
 	c.hedges = hedges{c: c, active: map[causal.MemberID]hedge{}}
 	c.repair = repair{c: c, overdue: causal.Clock{}, records: map[causal.MemberID]*record{}, delta: delta{staged: config.HasIncoming}}
 	return c
@@ -197,7 +199,6 @@ func (c *Core) tick(e Tick) {
 		c.judgeLink(l)
 	}
 	c.hedges.expire()
-	c.routes.SetTwice(c.affordsSecondRoutes())
 	c.repair.watch()
 	c.dialer.look()
 	c.judgeJoining()
@@ -205,12 +206,7 @@ func (c *Core) tick(e Tick) {
 
 func (c *Core) setMembers(ids Members) {
 	c.members = len(ids)
-	c.dialer.members, c.dialer.neighbours = ids, Neighbours(c.Self, ids, c.Rings(len(ids)))
-	if c.GridSide > 0 {
-		c.dialer.neighbours = gridNeighbours(c.Self, ids, c.GridSide)
-	} else if c.Plane > 0 {
-		c.dialer.neighbours = planeNeighbours(c.Self, ids)
-	}
+	c.dialer.members, c.dialer.neighbours = ids, c.Tuning.Neighbours(c.Self, ids)
 	c.Tracker.SetMembers(ids)
 	// A report that came before its author's admission was ignored, so ask again.
 	for _, id := range ids {

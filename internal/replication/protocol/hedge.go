@@ -33,22 +33,27 @@ func (h *hedges) tick(blocked []Blocked) {
 	c := h.c
 	h.tickedAt = c.now
 	h.countBatches()
-	var silent []*link
+	// Links that were cut together fall silent up to a linger apart, so one that is half way there is no way round.
+	var silent, suspect []causal.MemberID
 	for _, l := range c.links {
+		if l.steady && l.silence > c.SilentAfter/2+c.lingerOf(l) {
+			suspect = append(suspect, l.peer)
+		}
 		if l.silence <= c.SilentAfter+c.lingerOf(l) {
 			l.hedged = false
 		} else if l.steady && !l.hedged {
-			silent = append(silent, l)
+			silent = append(silent, l.peer)
 		}
 	}
 	h.withdraw()
-	const silentMax = 2 // with more, the trouble is here
+	silentMax := max(2, len(c.links)/3) // with more, the trouble is here
 	if len(silent) > silentMax || c.load.patient() || c.load.full() || c.outlet.thin() || c.Phase().Paused() {
 		h.awaited = nil
 		return
 	}
-	for _, l := range silent {
-		for member, via := range c.routes.Around(l.peer) {
+	for _, peer := range silent {
+		l := c.link(peer)
+		for member, via := range c.routes.Around(peer, suspect...) {
 			h.add(member, via, l)
 		}
 		l.hedged = true
@@ -93,11 +98,20 @@ func (h *hedges) unblock(blocked []Blocked) {
 	for _, b := range blocked {
 		since, late := cmp.Or(before[b.For], c.now), b.For.Origin.Member()
 		h.awaited[b.For] = since
-		if c.now.Sub(since) >= c.BlockedAfter && c.now.Sub(h.active[late].since) >= c.BlockedAfter && !done[late] {
+		if c.now.Sub(since) >= h.tolerated(late) && c.now.Sub(h.active[late].since) >= c.BlockedAfter && !done[late] {
 			route, _ := c.routes.To(b.Origin.Member())
 			done[late] = h.add(late, route.Via, nil)
 		}
 	}
+}
+
+// tolerated is how long others may wait for a member's edit. A narrow tree is deeper than theirs, so some wait for that is usual.
+func (h *hedges) tolerated(member causal.MemberID) time.Duration {
+	const deeper = 3
+	if h.c.heavy.has(member) {
+		return deeper * h.c.BlockedAfter
+	}
+	return h.c.BlockedAfter
 }
 
 // add hedges a member at a neighbour, unless that is its upstream.
@@ -105,6 +119,8 @@ func (h *hedges) add(member, via causal.MemberID, around *link) bool {
 	c := h.c
 	if route, _ := c.routes.To(member); c.link(via) == nil || route.Via == via || c.link(via).status.Spare {
 		return false
+	} else if c.link(via).backlog != nil {
+		return false // a member of a returning group would push all of the backlog at once
 	}
 	if h.active[member].via != via {
 		c.routeChanged(member)

@@ -62,6 +62,37 @@ func TestASilentLinkIsHedgedOnlyUntilItSpeaksAgain(t *testing.T) {
 	}
 }
 
+func TestLinksThatFallSilentTogetherAreNotHedgedAtEachOther(t *testing.T) {
+	const furthest = 4
+	r := relayed(t)
+	r.connect(furthest, Status{Busy: true}, nil)
+	r.hear(furthest, Message{Distances: []Distance{{origin, 3}}})
+	for _, peer := range []causal.MemberID{near, far} {
+		r.step(Applied{Peer: peer, Batches: 2 * r.SteadyBatches})
+	}
+	r.pass(r.Round)
+	tolerated := r.SilentAfter + r.Linger()
+	r.step(Tick{Silence: func(peer causal.MemberID) time.Duration {
+		return map[causal.MemberID]time.Duration{near: tolerated + 1, far: tolerated - r.Linger()}[peer]
+	}})
+	if got := r.subscribedAt(origin); !slices.Equal(got, []causal.MemberID{near, furthest}) {
+		t.Errorf("it takes the edits from %v", got)
+	}
+}
+
+func TestAPeerWhoseMessagesQueueIsAvoidedAsARelayForAWhile(t *testing.T) {
+	r := relayed(t)
+	r.at = r.at.Add(r.Round / looksPerRound)
+	r.step(Received{near, Message{Status: r.peers[near], SentAt: r.at.Sub(r.link(near).opened) - r.LateAfter*3/2}})
+	r.silence(0)
+	if got := r.subscribedAt(origin); !slices.Equal(got, []causal.MemberID{far}) || !slices.Equal(r.subscribedAt(near), []causal.MemberID{near}) {
+		t.Errorf("it takes the relayed edits from %v, and the peer's own from %v", got, r.subscribedAt(near))
+	}
+	if r.pass(r.Calm + r.Round); !slices.Equal(r.subscribedAt(origin), []causal.MemberID{near}) {
+		t.Errorf("once all is calm it takes the edits from %v", r.subscribedAt(origin))
+	}
+}
+
 func TestOnlyALongSilenceChangesARouteWhileEditsQueueAllAround(t *testing.T) {
 	for _, c := range []struct {
 		around, near Load

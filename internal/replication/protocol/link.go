@@ -30,10 +30,12 @@ type link struct {
 	flow      flow
 	slowUntil time.Time
 	lateUntil time.Time
-	avoided   bool // as a relay, because its peer is overloaded
-	batches   int  // in the live lane, this second
-	steady    bool // it had so many in the last that it is never silent by chance
-	hedged    bool // what it carries is being taken from others, until its silence ends
+	// heldUpUntil is lateUntil, for a delay that was this link's alone.
+	heldUpUntil time.Time
+	avoided     bool // as a relay, because its peer is overloaded or its messages are held up
+	batches     int  // in the live lane, this second
+	steady      bool // it had so many in the last that it is never silent by chance
+	hedged      bool // what it carries is being taken from others, until its silence ends
 
 	// The catch-up lane: this member's subscription, how those have fared, and the peer's.
 	intake  *intake
@@ -41,8 +43,8 @@ type link struct {
 	serving uint64
 	// noGoodCopyAt is when the peer first refused a state delta for holes that it cannot repair, or zero.
 	noGoodCopyAt time.Time
-	// pastBacklog says that the peer has had its one chance to send a backlog.
-	pastBacklog bool
+	// backlog is what the peer came back with, until this member has that or has had its one try.
+	backlog *backlog
 
 	// What the peer wants: each member whose reports it subscribes to, with the one it has.
 	subscribers map[causal.MemberID]stability.Stamp
@@ -150,6 +152,8 @@ func (c *Core) judgeLink(l *link) {
 		if slow = l.slow(c.now); !l.quiet {
 			tolerated = max(tolerated, c.Stall)
 		}
+	} else if l.delay.latest > c.LateAfter && l.intake == nil {
+		l.heldUpUntil = c.now.Add(c.Calm)
 	}
 	if l.quiet = l.silence > tolerated; slow {
 		l.slowUntil = c.now.Add(c.Calm)
@@ -171,11 +175,14 @@ func (c *Core) priceLink(l *link) {
 		cost.Link += c.SpareHops
 	}
 	if !c.load.patient() {
-		l.avoided = l.status.Load >= c.Overloaded
+		l.avoided = l.status.Load >= c.Overloaded || c.now.Before(l.heldUpUntil)
 	}
-	if l.status.Phase != Live {
+	switch {
+	case l.status.Phase != Live && l.backlog != nil:
+		cost.Relay = Unreachable / 3 // a last resort: others subscribe to the rest of its group only if there is a route
+	case l.status.Phase != Live:
 		cost.Relay = Unreachable
-	} else if l.avoided {
+	case l.avoided:
 		cost.Relay = c.Detour
 	}
 	if c.dialer.stranger(l.peer) && c.now.Sub(l.opened) <= c.BridgeTrial {

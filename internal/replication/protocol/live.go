@@ -23,22 +23,6 @@ func (c *Core) routeChanged(member causal.MemberID) {
 	}
 }
 
-// affordsSecondRoutes reports whether this member has the core and the line to take every edit twice.
-func (c *Core) affordsSecondRoutes() bool {
-	const margin = 15 // about what they cost, so that the answer does not flap
-	limit := float64(c.SecondBelow)
-	if !c.routes.twice {
-		limit -= margin
-	}
-	queueing := 0
-	for _, l := range c.links {
-		if c.now.Before(l.lateUntil) {
-			queueing++
-		}
-	}
-	return c.load.cores < limit && !c.outlet.thin() && queueing <= len(c.links)/2
-}
-
 // resubscribe tells those who push a member's edits how far this member has got.
 func (c *Core) resubscribe(member causal.MemberID) {
 	for _, l := range c.links {
@@ -48,10 +32,19 @@ func (c *Core) resubscribe(member causal.MemberID) {
 	}
 }
 
+// isSource reports whether a link is the upstream for a member, or its hedge.
+func (c *Core) isSource(l *link, member causal.MemberID) bool {
+	route, _ := c.routes.To(member)
+	return route.Via == l.peer || c.hedges.active[member].via == l.peer
+}
+
 // takeRoutes tells the peer of changed distances, and subscribes to the members for which it is now a source.
 func (c *Core) takeRoutes(l *link, m *Message) {
 	if len(l.unsettled) == 0 {
 		return
+	}
+	if l.backlog != nil {
+		c.repair.reviewBacklog(l)
 	}
 	subscribing := map[causal.MemberID]bool{}
 	for _, member := range slices.Sorted(maps.Keys(l.unsettled)) {
@@ -60,14 +53,10 @@ func (c *Core) takeRoutes(l *link, m *Message) {
 			l.told[member] = hops
 			m.Distances = append(m.Distances, Distance{member, hops})
 		}
-		route, _ := c.routes.To(member)
-		wanted := route.Via == l.peer || route.Second == l.peer || c.hedges.active[member].via == l.peer
-		if member == l.peer && !l.pastBacklog {
-			c.repair.reviewBacklog(l, wanted)
-		}
+		wanted := c.isSource(l, member)
 		switch {
 		case wanted && (l.unsettled[member] || !l.subscribed[member]):
-			l.subscribed[member], subscribing[member] = true, member != l.peer || !l.intake.isBacklog()
+			l.subscribed[member], subscribing[member] = true, !c.repair.inBacklog(member) || c.hedges.active[member].via == l.peer
 			m.Interests = append(m.Interests, Interest{member, subscribing[member], true, c.stampToPass(member)})
 		case !wanted && l.subscribed[member]:
 			delete(l.subscribed, member)

@@ -7,19 +7,26 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// rings is the least that a cluster has.
-var rings = DefaultTuning(0, 0).RingsMin
+var rings = DefaultTuning(0, 0).Rings
 
 type overlay map[causal.MemberID][]causal.MemberID
 
-func newOverlay(members causal.MemberID) overlay {
-	var ids []causal.MemberID
+func founders(members causal.MemberID) (ids []causal.MemberID) {
 	for id := range members {
 		ids = append(ids, id+1)
 	}
+	return ids
+}
+
+// newOverlay returns the rings of so many founders.
+func newOverlay(members causal.MemberID) overlay {
+	return overlayOf(founders(members), Tuning{Rings: rings, RingsOnly: true})
+}
+
+func overlayOf(ids []causal.MemberID, tuning Tuning) overlay {
 	o := overlay{}
 	for _, id := range ids {
-		o[id] = Neighbours(id, ids, rings)
+		o[id] = tuning.Neighbours(id, ids)
 	}
 	return o
 }

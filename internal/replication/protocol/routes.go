@@ -11,6 +11,10 @@ import (
 // dead member grow longer as they circle, and stop here.
 const Unreachable = 32
 
+// A link that a narrow route shuns counts narrowHops more, which is the depth of a narrow tree.
+// That takes no route beyond narrowHopsMax, so that it puts no member out of reach.
+const narrowHops, narrowHopsMax = 5, Unreachable / 2
+
 // A Cost makes the routes by a link look longer than they are offered.
 type Cost struct {
 	Link  int // hops added to all
@@ -22,8 +26,6 @@ type Cost struct {
 type Route struct {
 	Via  causal.MemberID // the upstream neighbour
 	Hops int
-	// Second is the next best neighbour, while edits are taken twice.
-	Second causal.MemberID
 }
 
 // Routes picks an upstream for each member, by distance vectors: every
@@ -37,7 +39,8 @@ type Routes struct {
 	best   map[causal.MemberID]Route
 	// changed is told of each member whose route changes.
 	changed func(causal.MemberID)
-	twice   bool
+	// shunned is the share of the links that the route to a member avoids, if it is narrow.
+	shunned map[causal.MemberID]float64
 }
 
 // An upstream is a neighbour that offers routes.
@@ -57,7 +60,7 @@ type offer struct {
 func NewRoutes(self causal.MemberID, changed func(causal.MemberID)) *Routes {
 	return &Routes{
 		self: self, changed: changed, links: map[causal.MemberID]*upstream{}, offers: map[causal.MemberID][]offer{},
-		best: map[causal.MemberID]Route{self: {Via: self}},
+		best: map[causal.MemberID]Route{self: {Via: self}}, shunned: map[causal.MemberID]float64{},
 	}
 }
 
@@ -76,14 +79,15 @@ func (r *Routes) Reachable(yield func(causal.MemberID) bool) {
 	}
 }
 
-// Around yields each member that comes by a neighbour, with the next best neighbour for it.
-func (r *Routes) Around(neighbour causal.MemberID) iter.Seq2[causal.MemberID, causal.MemberID] {
+// Around yields each member that comes by a neighbour, with the next best neighbour for it, apart from some.
+func (r *Routes) Around(neighbour causal.MemberID, except ...causal.MemberID) iter.Seq2[causal.MemberID, causal.MemberID] {
+	except = append(slices.Clip(except), neighbour)
 	return func(yield func(member, via causal.MemberID) bool) {
 		for member, route := range r.best {
 			if route.Via != neighbour {
 				continue
 			}
-			if next := r.nearest(member, r.offers[member], r.links[neighbour]); next.Hops < Unreachable && !yield(member, next.Via) {
+			if next := r.nearest(member, r.offers[member], except...); next.Hops < Unreachable && !yield(member, next.Via) {
 				return
 			}
 		}
@@ -136,14 +140,12 @@ func (r *Routes) Price(neighbour causal.MemberID, cost Cost) {
 	}
 }
 
-// SetTwice says whether each route is to have a Second.
-func (r *Routes) SetTwice(twice bool) {
-	if r.twice != twice {
-		r.twice = twice
-		for member, offers := range r.offers {
-			r.choose(member, offers)
-		}
+// Narrow has the route to a member keep to a share of the links, which a hash chooses, unless that is much longer.
+func (r *Routes) Narrow(member causal.MemberID, share float64) {
+	if r.shunned[member] = 1 - share; share >= 1 {
+		delete(r.shunned, member)
 	}
+	r.choose(member, r.offers[member])
 }
 
 // Drop forgets a link.
@@ -164,12 +166,7 @@ func (r *Routes) choose(member causal.MemberID, offers []offer) {
 	if member == r.self {
 		return
 	}
-	best := r.nearest(member, offers, nil)
-	if r.twice && best.Hops < Unreachable {
-		if next := r.nearest(member, offers, r.links[best.Via]); next.Hops <= best.Hops+1 {
-			best.Second = next.Via
-		}
-	}
+	best := r.nearest(member, offers)
 	old, had := r.best[member]
 	switch reachable := best.Hops < Unreachable; {
 	case reachable && best != old:
@@ -182,20 +179,23 @@ func (r *Routes) choose(member causal.MemberID, offers []offer) {
 	r.changed(member)
 }
 
-// nearest returns the best route to a member, apart from one link's.
-func (r *Routes) nearest(member causal.MemberID, offers []offer, except *upstream) Route {
-	best, bestRank := Route{Hops: Unreachable}, uint64(0)
+// nearest returns the best route to a member, apart from some neighbours'.
+func (r *Routes) nearest(member causal.MemberID, offers []offer, except ...causal.MemberID) Route {
+	best, bestRank, shunned := Route{Hops: Unreachable}, uint64(0), r.shunned[member]
 	for _, o := range offers {
 		neighbour, hops := o.from.id, max(o.hops+1, o.from.Least)+o.from.Link
 		if member != neighbour {
 			hops += o.from.Relay
 		}
-		if hops > best.Hops || o.from == except {
+		if hops > best.Hops || slices.Contains(except, neighbour) {
 			continue
 		}
 		// A hash breaks ties, so that the trees share the links evenly.
 		rank := mix(uint64(member), uint64(r.self)<<32|uint64(neighbour))
-		if hops < best.Hops || rank > bestRank {
+		if float64(uint32(rank)) < shunned*(1<<32) {
+			hops = max(hops, min(hops+narrowHops, narrowHopsMax))
+		}
+		if hops < best.Hops || hops == best.Hops && rank > bestRank {
 			best, bestRank = Route{Via: neighbour, Hops: hops}, rank
 		}
 	}

@@ -13,6 +13,7 @@ type round struct {
 	clock, watermark causal.Clock // as last told to the links
 	before           causal.Clock // the clock of the round before
 	untaken          causal.Clock // as in stability.Round
+	past             pastClocks
 	busy             bool
 	sending          int
 	linger           time.Duration
@@ -64,10 +65,12 @@ func (c *Core) endRound(e Round) {
 		r.clock = e.Clock
 	}
 	c.load.measure(e.Spare, r.clock.Lacks(newEdits.OfMember(c.Self)))
+	c.heavy.endRound(r.clock, newEdits)
 	toFill := c.Round * time.Duration(c.FrameEdits*len(c.links)) / time.Duration(r.clock.Lacks(newEdits)+1)
 	toSpace := time.Second * time.Duration(len(c.links)) / time.Duration(c.FramesMax)
 	r.linger, r.busy, r.sending = min(max(toFill, toSpace), c.longestLinger()), len(newEdits) > 0, e.Sending
 	r.before, r.clock, r.watermark = r.clock, e.Clock, watermark
+	r.past.note(c.now, e.Clock, c.BacklogSpread)
 }
 
 // stableAtLinks is stability.Round.StableAt.
@@ -168,6 +171,7 @@ func (c *Core) hearSummary(l *link, s *Summary) {
 	})
 	if first {
 		c.repair.meet(l)
+		c.repair.findBacklog(l)
 	}
 	if l.level == nil && !c.Phase().Paused() {
 		l.level = l.ahead.Clone()
@@ -206,7 +210,7 @@ func (c *Core) judgeLag(l *link, clock causal.Clock) {
 	for origin, counter := range lag.lastRound {
 		failing = failing || counter > clock[origin] && clock[origin] == c.round.clock[origin] && !patient && !c.crawling
 	}
-	if lag.lastRound = ahead; failing && !l.intake.isBacklog() {
+	if lag.lastRound = ahead; failing && l.backlog == nil {
 		c.repair.overdue.Join(ahead)
 	}
 }

@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Tuning is every number that the protocol's speed depends on. No promise depends on any.
 type Tuning struct {
@@ -12,16 +9,13 @@ type Tuning struct {
 	// Timeout is the silence after which a connection is closed.
 	Timeout time.Duration
 
-	// A member has two neighbours on each of RingsPerRoot times the cube root of the
-	// members' number of rings, and on RingsMin at least.
-	RingsMin     int
-	RingsPerRoot float64
-	// GridSide, unless it is zero, replaces the rings: a member's neighbours are its row and its column in a grid of that width.
-	// Plane, unless it is zero, replaces them with a projective plane. Both are on trial: see journal/two-hops.md.
-	GridSide, Plane int
-	// A member whose load is under SecondBelow, and whose line is not thin, takes all edits by a second route too.
-	// It hides a lost packet, for twice the bytes, and is off while it is on trial.
-	SecondBelow Load
+	// In a cluster that is too small for a plane, a member has two neighbours on each of Rings.
+	// RingsOnly asks for that at any size, which costs fewer links and more hops: see journal/two-hops.md.
+	Rings     int
+	RingsOnly bool
+	// The route for a member whose edits come at NarrowRate a second keeps to about NarrowLinks of the links.
+	NarrowRate  float64
+	NarrowLinks int
 	// StrangersMax bounds the links to members that are not neighbours, which are
 	// called bridges, and BridgesMax those of them that this member makes itself.
 	// Neither holds for a member that there is no route to.
@@ -90,11 +84,11 @@ type Tuning struct {
 	DeltaEdits, ShortShare uint64
 	ShortLogs              int
 
-	// More than BacklogEdits of a returning neighbour's own come at BacklogRate a second
-	// while others write, or faster if that would take more than BacklogSpread.
-	BacklogEdits  uint64
-	BacklogRate   float64
-	BacklogSpread time.Duration
+	// More than BacklogEdits of a returning neighbour's come at BacklogRate a second while others write, or faster
+	// if that would take more than BacklogSpread. A narrow tree gets at most BacklogRateMax, which fills its busiest relay's line.
+	BacklogEdits                uint64
+	BacklogRate, BacklogRateMax float64
+	BacklogSpread               time.Duration
 }
 
 // looksPerRound is how often links are judged, and how often a busy one has a heartbeat.
@@ -106,11 +100,11 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 	return Tuning{
 		Round: round, Timeout: timeout,
 
-		RingsMin: 4, RingsPerRoot: 0.9, StrangersMax: 24, BridgesMax: 4,
+		Rings: 4, NarrowRate: 1500, NarrowLinks: 8, StrangersMax: 24, BridgesMax: 4,
 		BridgeSettle: 2 * round, BridgeTrial: 10 * round, BridgeLife: 60 * round, BridgeHops: 6,
 		SearchRounds: 12, IdleSearchRounds: 16,
 
-		FrameEdits: 24, FramesMax: 800, LingerMin: min(5*ms, round/4), LingerMax: min(50*ms, round/4), LingerPerMember: ms / 10, LingerStretch: 2,
+		FrameEdits: 16, FramesMax: 1200, LingerMin: min(5*ms, round/4), LingerMax: min(50*ms, round/4), LingerPerMember: ms / 10, LingerStretch: 2,
 
 		BlockedAfter: 75 * ms, SilentAfter: 85 * ms, HedgeFor: round, HedgeTick: min(25*ms, round/looksPerRound), SteadyBatches: 200,
 
@@ -124,13 +118,8 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 		WideEdits: 25_000, Window: 32_000, Sources: 4, Review: 2 * round, Stall: 3 * round,
 		DeltaEdits: 100_000, ShortShare: 16, ShortLogs: 3,
 
-		BacklogEdits: 2000, BacklogRate: 2000, BacklogSpread: 6 * round,
+		BacklogEdits: 2000, BacklogRate: 2000, BacklogRateMax: 11_000, BacklogSpread: 6 * round,
 	}
-}
-
-// Rings returns how many rings a cluster of that size has.
-func (t Tuning) Rings(members int) int {
-	return max(t.RingsMin, int(math.Round(t.RingsPerRoot*math.Cbrt(float64(members)))))
 }
 
 // heartbeat is the longest that a member leaves a link silent. An idle one's summary

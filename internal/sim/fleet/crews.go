@@ -39,6 +39,26 @@ func (c *crews) begin() {
 	for i, m := range f.members {
 		c.keepEditing(m, scale(time.Second, sum/shares[i]/f.Rate))
 	}
+	if f.Bulk > 0 {
+		c.keepImporting(f.members[0])
+	}
+}
+
+// keepImporting makes batches of edits, but none while the member's line has a queue, as its window on bulk writes would see to.
+func (c *crews) keepImporting(m *member) {
+	const batch, queueMax = 100, 50 * time.Millisecond
+	c.f.at(c.f.now+batch*time.Second/time.Duration(c.f.Bulk), func() {
+		c.keepImporting(m)
+		if m.nic.upFreeAt > c.f.now+queueMax {
+			return
+		}
+		m.do(func() {
+			for range batch - 1 {
+				c.edit(m, nil)
+			}
+			c.save(m, c.f.now)
+		})
+	})
 }
 
 func (c *crews) keepEditing(m *member, every time.Duration) {

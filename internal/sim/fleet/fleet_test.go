@@ -138,3 +138,12 @@ func TestHedgesGoRoundPathsThatFallSilent(t *testing.T) {
 		t.Errorf("with hedges %+v and %.1f%% twice, and without them %+v", with.Everywhere, 100*with.Twice, without.Everywhere)
 	}
 }
+
+func TestAGroupsBacklogComesOnceAndHoldsUpNoLiveEdit(t *testing.T) {
+	t.Parallel()
+	const rate, backlog = 25_000, 4 * 25_000 / 60 * 30
+	r := run(t, "--members=60 --away=0 --skew=1 --save-cost=50us --warmup=2s --duration=18s --sample=100 --cut=4 --together=4 --cut-for=6s --backlog=24s", tuning())
+	if twice := r.Twice * rate * 18; twice > backlog/4 || r.IntakeMax > 2*rate || r.Everywhere.P99 > 300*time.Millisecond || r.Offline.Max > 10*time.Second {
+		t.Errorf("%.0f edits came twice, of a backlog of %d: %+v", twice, backlog, r)
+	}
+}

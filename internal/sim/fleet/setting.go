@@ -11,6 +11,7 @@ type Setting struct {
 	Members  int           `default:"600" help:"Members in the cluster."`
 	Rate     float64       `default:"25000" help:"Edits a second, at all members together."`
 	Skew     float64       `default:"10" help:"The busiest depot's edits over the median's."`
+	Bulk     int           `default:"0" help:"Edits a second that the first member also makes, in batches of 100. They are not timed."`
 	Warmup   time.Duration `default:"3s" help:"Load before the timing starts."`
 	Duration time.Duration `default:"10s" help:"Timed load."`
 	Sample   float64       `default:"300" help:"Follow this many edits a second to every replica."`
@@ -79,7 +80,7 @@ func (s Setting) check() error {
 	switch {
 	case s.Members < 2 || min(s.Away, s.Cut, s.Kill) < 0 || s.Away+s.Cut+s.Kill >= s.Members:
 		return errors.New("a run needs at least 2 members, and one that no fault touches")
-	case min(s.NAT, s.Thin) < 0 || max(s.NAT, s.Away+s.Cut+s.Kill+s.Thin) >= s.Members:
+	case min(s.NAT, s.Thin, s.Bulk) < 0 || max(s.NAT, s.Away+s.Cut+s.Kill+s.Thin) >= s.Members:
 		return errors.New("a run needs a member that can be called, and a sound one on a full line")
 	case min(s.Rate, s.Sample, s.Mbit, s.ThinMbit, s.RepairMbit) <= 0 || min(s.PacketBytes, s.EditBytes, s.Together) <= 0:
 		return errors.New("rates and sizes must be above zero")

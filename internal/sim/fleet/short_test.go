@@ -9,6 +9,7 @@ import (
 // These tests take too long for go test -short.
 func TestMain(m *testing.M) {
 	tiertest.ShortSkips(m,
+		"TestAGroupsBacklogComesOnceAndHoldsUpNoLiveEdit",
 		"TestAHeavierLoadMakesFullerFramesAndNotMore",
 		"TestALostPacketHoldsUpItsLinkForOverARoundTrip",
 		"TestASeedReplaysExactly",

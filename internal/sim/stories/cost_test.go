@@ -241,5 +241,5 @@ func TestAStateDeltaComesFromThePeerWithMostTimeToSpare(t *testing.T) {
 }
 
 func neighbours(id causal.MemberID, ids []causal.MemberID) []causal.MemberID {
-	return protocol.Neighbours(id, ids, protocol.DefaultTuning(0, 0).Rings(len(ids)))
+	return protocol.DefaultTuning(0, 0).Neighbours(id, ids)
 }
