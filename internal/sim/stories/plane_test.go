@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"flag"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -30,5 +31,27 @@ func TestAClusterGrowsIntoAPlaneWhileAMemberIsAway(t *testing.T) {
 			ids = append(ids, m.ID)
 		}
 		c.Await("the rings' links to close", 90, every(c.Members, func(m *sim.Member) bool { return m.Status().Neighbours == len(neighbours(m.ID, ids)) }))
+	})
+}
+
+var splitMembers = flag.Int("split-members", 60, "the size of the cluster that is split in halves")
+
+// Neither half's logs hold what the other has missed, so every member needs a state delta.
+func TestTheHalvesOfAPlaneAgreeWithinTheBound(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: *splitMembers, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		const edits = 2400
+		c.Converge()
+		c.Partition(c.Members[:len(c.Members)/2]...)
+		c.Rounds(7)
+		each := edits / len(c.Members)
+		for i, m := range c.Members {
+			fill(m, each*i, each)
+		}
+		c.Rounds(3)
+		c.Heal()
+		rounds := c.Converge()
+		check(c, every(c.Members, func(m *sim.Member) bool { return m.Status().Repair.StateDeltas > 0 })(), "some logs held the gap")
+		t.Logf("%d members agreed after %.1f rounds", len(c.Members), rounds)
 	})
 }
