@@ -19,6 +19,14 @@ const (
 // liveSlice is how long a call or a link works before it gives way. A save needs the core about ten times.
 const liveSlice = Slice / 4
 
+const (
+	// Calls that come sparseGap apart, or sparseBurst at once, start without a turn while nothing else waits for one.
+	sparseGap, sparseBurst = Slice / 2, 4
+	// A cycle of over stallMin has met something that cannot be sliced: a batch under the write lock, a page fault, or the collector.
+	// Long calls then rest for as long again, up to restMost, while small calls keep coming no more than smallTime apart.
+	stallMin, restMost, smallTime = 2 * Slice, 10 * Slice, 4 * Slice
+)
+
 // quanta are how long each class may go on in one cycle. Peers have most, since a member that falls behind shows old records to all.
 var quanta = [...]time.Duration{calls: liveSlice, peers: 2 * liveSlice, long: liveSlice}
 
@@ -28,7 +36,7 @@ var quanta = [...]time.Duration{calls: liveSlice, peers: 2 * liveSlice, long: li
 // the core three times, beside four scans, takes over 100 ms. Here such work queues instead, and is resumed one piece at a time.
 // A cycle gives each class its quantum, and then reads the sockets. So a crew waits for a few slices, however much else does.
 //
-// Nothing is held while a piece runs, so one that waits for its disk or its client holds up no other, and no core idles.
+// Nothing is held while a piece runs, so one that waits for its disk or its client holds up no other.
 // A nil Scheduler holds nothing back. It is safe for concurrent use. See journal/crews-first.md.
 type Scheduler struct {
 	poll     func()       // returns once Go has looked at the sockets
@@ -37,15 +45,34 @@ type Scheduler struct {
 	mu      sync.Mutex
 	queues  [len(quanta)]FairQueue[chan struct{}]
 	running bool
+	// sparseAt is when the next call may start without a turn, smallAt when the last small one began, and restedAt when long calls' rest ends.
+	sparseAt, smallAt, restedAt time.Time
+	alarm                       *time.Timer // for the end of that rest
 }
 
 // NewScheduler returns one for this process, which needs no more.
 func NewScheduler() *Scheduler { return &Scheduler{poll: newPoller()} }
 
 // Begin waits for the turn of a new call. Those of different clients take turns, however many each has waiting.
-func (s *Scheduler) Begin(client string) Pace {
-	s.wait(calls, client)
-	return s.Long()
+// A small call is one whose request could be a crew's.
+func (s *Scheduler) Begin(client string, small bool) {
+	if s != nil && !s.arrive(small) {
+		s.wait(calls, client)
+	}
+}
+
+// arrive notes a new call, and reports whether it can do without a turn.
+func (s *Scheduler) arrive(small bool) (sparse bool) {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if small {
+		s.smallAt = now
+	}
+	if sparse = !s.running && !now.Before(s.sparseAt); sparse {
+		s.sparseAt = now.Add(max(s.sparseAt.Sub(now), -sparseBurst*sparseGap) + sparseGap)
+	}
+	return sparse
 }
 
 // Long returns the pace of a part of a call that may prove long, and begins now.
@@ -60,19 +87,31 @@ func (s *Scheduler) wait(c class, client string) {
 	}
 	turn := make(chan struct{})
 	s.mu.Lock()
-	if s.queues[c].Push(client, turn); !s.running {
+	s.queues[c].Push(client, turn)
+	s.mu.Unlock()
+	s.start()
+	<-turn
+}
+
+func (s *Scheduler) start() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.running {
 		s.running = true
 		go s.run()
 	}
-	s.mu.Unlock()
-	<-turn
 }
 
 // run resumes the waiters until there are none.
 func (s *Scheduler) run() {
 	var unqueued time.Duration // what the last look at the sockets led to, such as accepting connections
-	for polled := time.Now(); s.busy(); {
-		for c, quantum := range quanta {
+	for polled := time.Now(); ; {
+		began := time.Now()
+		classes := s.classesDue(began)
+		if classes == 0 {
+			return
+		}
+		for c, quantum := range quanta[:classes] {
 			if class(c) != long { // or a storm of connections would leave no time to serve any
 				quantum = max(quantum, unqueued)
 			}
@@ -88,6 +127,11 @@ func (s *Scheduler) run() {
 			runtime.Gosched() // for all that the sockets have woken
 			polled, unqueued = time.Now(), time.Since(began)
 		}
+		if took := polled.Sub(began); took > stallMin && classes > long {
+			s.mu.Lock()
+			s.restedAt = polled.Add(min(took, restMost))
+			s.mu.Unlock()
+		}
 	}
 }
 
@@ -102,12 +146,23 @@ func (s *Scheduler) resume(c class) bool {
 	return any
 }
 
-// busy reports whether anything waits. If not, its caller must stop running.
-func (s *Scheduler) busy() bool {
+// classesDue returns how many of the classes the next cycle serves. If that is none, its caller must stop running.
+func (s *Scheduler) classesDue(now time.Time) class {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.running = s.queues[calls].Len()+s.queues[peers].Len()+s.queues[long].Len() > 0
-	return s.running
+	switch rest := min(s.restedAt.Sub(now), s.smallAt.Add(smallTime).Sub(now)); {
+	case s.queues[long].Len() > 0 && rest <= 0:
+		return long + 1
+	case s.queues[calls].Len()+s.queues[peers].Len() > 0:
+		return peers + 1
+	case s.queues[long].Len() == 0:
+	case s.alarm == nil:
+		s.alarm = time.AfterFunc(rest, s.start)
+	default:
+		s.alarm.Reset(rest)
+	}
+	s.running = false
+	return 0
 }
 
 // A Pace cuts one goroutine's work into slices. The zero value never waits.

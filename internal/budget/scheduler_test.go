@@ -41,7 +41,7 @@ func TestANewCallWaitsForFewOfAnyNumberOfRivals(t *testing.T) {
 				})
 			}
 			synctest.Wait()
-			all.Go(func() { s.Begin("crew"); turns <- true })
+			all.Go(func() { s.Begin("crew", true); turns <- true })
 			synctest.Wait()
 			s.run()
 			all.Wait()
@@ -85,4 +85,47 @@ func TestTheSocketsAreReadBetweenSlices(t *testing.T) {
 	if len(polls) < slices/4 {
 		t.Errorf("the sockets were read %d times in %d slices", len(polls), slices)
 	}
+}
+
+func TestLongCallsRestAfterAStallOnlyWhileSmallOnesCome(t *testing.T) {
+	for name, c := range map[string]struct {
+		small    bool
+		calls    int
+		wantRest time.Duration
+	}{
+		"beside batches":    {false, 20, 0},
+		"beside one crew":   {true, 1, smallTime},
+		"beside many crews": {true, 20, restMost},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			s := &Scheduler{poll: func() {}, restedAt: began.Add(restMost)}
+			var others sync.WaitGroup
+			defer others.Wait()
+			others.Go(func() {
+				for range c.calls {
+					s.Begin("other", c.small)
+					time.Sleep(Slice)
+				}
+			})
+			synctest.Wait()
+			if s.wait(long, ""); time.Since(began) != c.wantRest {
+				t.Errorf("%s, a long call rested for %s, want %s", name, time.Since(began), c.wantRest)
+			}
+		})
+	}
+}
+
+func TestOnlySparseCallsDoWithoutATurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, direct := new(Scheduler), 0
+		for range 1000 {
+			if time.Sleep(sparseGap / 10); s.arrive(true) {
+				direct++
+			}
+		}
+		if want := 100 + sparseBurst; direct != want {
+			t.Errorf("%d calls started at once, want %d", direct, want)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -17,7 +18,7 @@ const aheadBytesMin = 4 << 10
 // It takes no lock on their keys. A draft is kept in its record's shape, so it goes when the
 // lookahead finds that the key may have been edited since. The patch is then drafted again under the lock.
 // So is one that fails or is refused here: only what is found under the lock may refuse a write.
-func (db *DB) draftAhead(ctx context.Context, ops []Op, held []shape) {
+func (db *DB) draftAhead(ctx context.Context, pace *budget.Pace, ops []Op, held []shape) {
 	var places []int
 	bytes := 0
 	for i, op := range ops {
@@ -38,6 +39,7 @@ func (db *DB) draftAhead(ctx context.Context, ops []Op, held []shape) {
 			return
 		}
 		held[i].ahead = p
+		pace.Yield()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/engine"
@@ -100,7 +101,7 @@ func (db *DB) lookForRetry(ctx context.Context, c *idempotencyRecord) (earlier l
 	if err := db.retryLookups.Acquire(ctx, 1); err != nil {
 		return earlier, nil, err
 	}
-	earlier, err = lookAhead(db.eng, []string{string(c.id)}, db.readIdempotencyRecord) // an ID has a slot, as a key does
+	earlier, err = lookAhead(db.eng, new(budget.Pace), []string{string(c.id)}, db.readIdempotencyRecord) // an ID has a slot, as a key does
 	if found := earlier.records[0]; err == nil && found != nil && len(found.note) > smallRecordBytes {
 		return earlier, func() { db.retryLookups.Release(1) }, nil
 	}

@@ -1,6 +1,9 @@
 package kv
 
-import "depotledger.example/depot/internal/engine"
+import (
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/engine"
+)
 
 // A lookahead holds records, or idempotency records, that were read before taking the write lock, so that a
 // slow disk read holds up nobody else.
@@ -11,9 +14,12 @@ type lookahead[R any] struct {
 	records []R
 }
 
-func lookAhead[R any](eng *engine.Engine, keys []string, read func(string) (R, error)) (l lookahead[R], err error) {
+func lookAhead[R any](eng *engine.Engine, pace *budget.Pace, keys []string, read func(string) (R, error)) (l lookahead[R], err error) {
 	l = lookahead[R]{at: eng.Moment(), read: read, keys: keys, records: make([]R, len(keys))}
 	for i, key := range keys {
+		if i > 0 {
+			pace.Yield()
+		}
 		if l.records[i], err = read(key); err != nil {
 			break
 		}

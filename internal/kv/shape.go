@@ -87,10 +87,10 @@ type wideShapes struct {
 	db     *DB
 	long   bool // every document counts as large
 	shapes map[string]shape
-	quick  int // the memory of the other shapes that it has read
+	room   int // that is left for the other shapes
 }
 
-// quickShapesMax is what a request may hold of those. Every write in progress has its own, which its body says nothing of.
+// quickShapesMax is what a request may hold of those, beyond the size of its own keys and values. Every write in progress has its own.
 const quickShapesMax = 64 << 10
 
 // longKey is locked before any other by a long request, so that only one at a time holds its drafts in memory.
@@ -180,7 +180,7 @@ func (w *wideShapes) read(key string) (shape, error) {
 		return s, nil
 	}
 	s, err := w.db.shapes.readShape(key)
-	if w.quick += s.memory(); w.quick > quickShapesMax && !s.unmeasured {
+	if w.room -= s.memory(); w.room < 0 && !s.unmeasured {
 		return shape{dropped: true}, err
 	}
 	return s, err

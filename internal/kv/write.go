@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -139,16 +140,22 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 	for i := range req.Ops {
 		unmet = cmp.Or(req.Ops[i].Refusal, unmet)
 	}
-	wide := wideShapes{db: db, long: req.long}
+	wide := wideShapes{db: db, long: req.long, room: quickShapesMax}
+	for i := range req.Ops {
+		wide.room += len(req.Ops[i].Key) + len(req.Ops[i].Value)
+	}
 	defer wide.unlock()
-	held, err := lookAhead(db.eng, keys, wide.read)
+	held, err := lookAhead(db.eng, &pace, keys, wide.read)
 	if err == nil {
 		err = wide.measure(ctx, req.Ops, held.records)
 	}
 	if err != nil {
 		return nil, 0, db.eng.Explain(err)
 	}
-	db.draftAhead(ctx, req.Ops, held.records)
+	if wide.shapes != nil { // it holds keys that a crew may need
+		pace = budget.Pace{}
+	}
+	db.draftAhead(ctx, &pace, req.Ops, held.records)
 	idempotency := newIdempotencyRecord(req)
 	earlier, done, err := db.lookForRetry(ctx, idempotency)
 	if err != nil {

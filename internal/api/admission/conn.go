@@ -140,7 +140,7 @@ func (c *conn) dispatch() bool {
 		return false
 	}
 	if known {
-		l.server.Scheduler.Begin(client)
+		l.server.Scheduler.Begin(client, !c.socket.heavy)
 	} else if !l.leaveLobby(c) {
 		return false
 	}
