@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"encoding/base64"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -51,6 +52,7 @@ type answer struct {
 	noContexts bool // its items are written without them
 
 	*call
+	out io.Writer
 	buf []byte
 	err error
 }
@@ -59,7 +61,7 @@ type answer struct {
 func (c *call) begin(status int, contentType []string) *answer {
 	c.setType(contentType)
 	c.w.WriteHeader(status)
-	c.answer = answer{call: c, buf: c.scratch[:0]}
+	c.answer = answer{call: c, out: c.w, buf: c.scratch[:0]}
 	return &c.answer
 }
 
@@ -70,7 +72,7 @@ func (a *answer) end() {
 
 func (a *answer) write() {
 	if a.err == nil {
-		_, a.err = a.w.Write(a.buf)
+		_, a.err = a.out.Write(a.buf)
 	}
 	a.buf = a.buf[:0]
 }

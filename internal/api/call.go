@@ -56,7 +56,7 @@ var calls = sync.Pool{New: func() any { return new(call) }}
 // recycle ends a call.
 func (c *call) recycle() {
 	c.release()
-	if cap(c.scratch) <= 2*freeBytes && !c.endless { // a watch outlives its handler
+	if cap(c.scratch) <= 2*freeBytes {
 		*c = call{scratch: c.scratch}
 		calls.Put(c)
 	}
@@ -85,20 +85,17 @@ func (c *call) authenticate() error {
 	return err
 }
 
-// Identify returns the ID of a request's token, if that is good now.
-func (s *server) Identify(r *http.Request) (client string, known bool) {
-	if !guarded(r) {
-		return "", false
-	}
-	grant, err := s.grantOf(r)
-	if err != nil || s.checkRevoked(r, grant) != nil {
+// Identify returns the ID of the token in an Authorization header, if that is good now.
+func (s *server) Identify(authorization string) (client string, known bool) {
+	grant, err := s.grantIn(authorization)
+	if err != nil || s.node != nil && s.node.RosterLost() || s.backend.Revoked(grant.ID) {
 		return "", false
 	}
 	return grant.ID, true
 }
 
-func (s *server) grantOf(r *http.Request) (*token.Grant, error) {
-	scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+func (s *server) grantIn(authorization string) (*token.Grant, error) {
+	scheme, text, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, errNoToken
 	}
@@ -107,19 +104,19 @@ func (s *server) grantOf(r *http.Request) (*token.Grant, error) {
 
 // verify returns the grant of the call's token, if that is good now.
 func (c *call) verify() (*token.Grant, error) {
-	grant, err := c.grantOf(c.r)
+	grant, err := c.grantIn(c.r.Header.Get("Authorization"))
 	if errors.Is(err, token.ErrExpired) && c.grant != nil && c.grant.LetsFinish && !c.endless {
 		grant, err = c.grant, nil // it was good when the call began
 	}
 	if err != nil {
 		return nil, err
 	}
-	return grant, c.checkRevoked(c.r, grant)
+	return grant, c.checkRevoked(grant)
 }
 
-func (s *server) checkRevoked(r *http.Request, grant *token.Grant) error {
-	switch lost, revoked := s.node != nil && s.node.RosterLost(), s.backend.Revoked(grant.ID); { // in that order, since a repair may come between
-	case lost && (revoked || !mends(r)):
+func (c *call) checkRevoked(grant *token.Grant) error {
+	switch lost, revoked := c.node != nil && c.node.RosterLost(), c.backend.Revoked(grant.ID); { // in that order, since a repair may come between
+	case lost && (revoked || !mends(c.r)):
 		return errRosterLost
 	case revoked:
 		return errRevoked

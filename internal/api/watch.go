@@ -39,19 +39,20 @@ func (c *call) watch() error {
 	}
 	c.setSession(later(at, after))
 	c.w.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
-	s := c.openStream(watcher)
-	s.noContexts = noContexts
-	if c.r.Method == http.MethodHead {
-		s.close()
+	if c.setType(eventStreamType); c.r.Method == http.MethodHead {
+		watcher.Close()
+		c.watchers.Give(1)
 		return nil
 	}
+	s := c.openStream(watcher)
+	s.noContexts = noContexts
 	from = cmp.Or(from, at) // a client cut off before any reset must ask from the same place again
 	s.event("ready", from).raw("{}\n\n")
 	if garbled != nil { // nobody can tell what this client has missed
 		s.event("reset", from).raw("{}\n\n")
 	}
 	s.rest()
-	admission.Stream(c.r, s.step)
+	s.client.Run(s.step)
 	return nil
 }
 
@@ -67,28 +68,28 @@ func later(at, after replica.Session) replica.Session {
 // A stream is an open watch. Whenever it cannot go on it just ends: the client
 // resumes from its last event, and is then refused with a reason if there is one.
 type stream struct {
-	*answer
+	answer
 	watcher Watcher
-	ctx     context.Context
-	stop    func()
+	client  *admission.Stream
+	forget  func() // its recheck
 	sent    time.Time
 }
 
 // openStream takes over the watcher, and its place among the server's.
 func (c *call) openStream(watcher Watcher) *stream {
-	c.endless, c.parameters, c.scratch = true, nil, nil
-	ctx, cancel := admission.UntilStop(c.r)
-	grant := c.grant // which only the stream's steps may look for in the call
+	client, grant := admission.OpenStream(c.w, c.r), c.grant
+	// The stream outlives the call, which is used again.
+	lasting := &call{server: c.server, grant: grant, endless: true, r: c.r.WithContext(client.Context())}
 	forget := c.rechecks.add(func() {
-		if grant.Expired(time.Now()) || cmp.Or(c.checkRevoked(c.r, grant), c.checkCurrent()) != nil {
-			cancel()
+		if grant.Expired(time.Now()) || cmp.Or(lasting.checkRevoked(grant), lasting.checkCurrent()) != nil {
+			client.Cancel()
 		}
 	})
-	return &stream{answer: c.begin(http.StatusOK, eventStreamType), watcher: watcher, ctx: ctx, stop: func() { forget(); cancel() }}
+	return &stream{answer: answer{call: lasting, out: client}, watcher: watcher, client: client, forget: forget}
 }
 
 func (s *stream) close() {
-	s.stop()
+	s.forget()
 	s.watcher.Close()
 	s.release()
 	s.watchers.Give(1)
@@ -101,8 +102,8 @@ func (s *stream) step() (more bool) {
 			s.close()
 		}
 	}()
-	changes, err := nextChanges(s.ctx, s.watcher, s.sent.Add(keepAliveEvery))
-	if !s.send(changes, cmp.Or(err, s.authenticate(), s.checkCurrent())) {
+	changes, err := nextChanges(s.client.Context(), s.watcher, s.sent.Add(keepAliveEvery))
+	if s.pace = s.scheduler.Long(); !s.send(changes, cmp.Or(err, s.authenticate(), s.checkCurrent())) {
 		return false
 	}
 	if len(changes) == 0 {
@@ -117,7 +118,7 @@ func (s *stream) step() (more bool) {
 
 // rest sends what has been written, and keeps no memory for it.
 func (s *stream) rest() {
-	s.flush()
+	s.write()
 	s.release()
 	s.buf, s.sent = nil, time.Now()
 }

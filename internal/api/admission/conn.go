@@ -4,38 +4,25 @@ import (
 	"bufio"
 	"bytes"
 	"container/list"
-	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
-	"net/http"
-	"runtime/debug"
 	"time"
 )
 
-const (
-	// tlsHandshake is the first byte of a TLS connection. No HTTP method starts with it.
-	tlsHandshake = 0x16
-	// linger is how long a client gets to read its answer, before the reset that follows closing a socket with unread bytes.
-	linger = 500 * time.Millisecond
-)
+// tlsHandshake is the first byte of a TLS connection. No HTTP method starts with it.
+const tlsHandshake = 0x16
 
-// A conn is a client's connection. Its own goroutine only reads heads and waits, so that its stack stays small.
-// A worker answers each request. Once that has read the body, the connection's goroutine
-// waits for the next request, and so notices a client that leaves.
+// A conn is a client's connection. Its own goroutine, whose stack stays small, waits for each request and for that request's turn.
+// It then lends the connection to a worker, and touches it no more until that gives it back.
 type conn struct {
 	listener *listener
 	socket   *socket
-	stream   net.Conn        // the socket, or TLS over it
-	ctx      context.Context // of every request; ends when the client has left
+	stream   net.Conn // the socket, or TLS over it
+	in       *bufio.Reader
 	remote   string
-	requests requestReader
-
-	// For each request, the worker sends once on each of these: when it reads no more, and whether another may follow.
-	requestEnded chan struct{}
-	answered     chan bool
+	returned chan next
 
 	// The listener's lock guards these.
 	entry         *list.Element // in one of the listener's lists; nil once it is closed
@@ -45,30 +32,34 @@ type conn struct {
 	authenticated bool      // its latest request showed a good token
 	quietSince    time.Time // when it connected, or last finished a request that had a good token
 
-	call call // the request that is being answered, which belongs to its worker
+	call call // that is being answered
 }
 
-// A call is a request, and what it holds until it is answered.
+// A call is how a request was admitted.
 type call struct {
-	request   *http.Request
-	step      func() (more bool) // is set by Stream
 	overLimit bool
-	hasTurn   bool // among the listener's largeHeaders
 	counted   bool // among the listener's lobbyCalls
-	last      bool // the connection may not be used again
 }
+
+// next is what a connection's goroutine does once a worker has given the connection back.
+type next int
+
+const (
+	nextRequest next = iota
+	nextNothing
+	nextListen // for the client of a stream leaving
+)
 
 func newConn(l *listener, raw net.Conn) *conn {
-	c := &conn{listener: l, remote: raw.RemoteAddr().String(), requestEnded: make(chan struct{}, 1), answered: make(chan bool, 1)}
+	c := &conn{listener: l, remote: raw.RemoteAddr().String(), returned: make(chan next, 1)}
 	c.socket = newSocket(raw, l.largeHeaders, func() bool { return l.leaveLobby(c) })
-	c.stream, c.ctx = c.socket, context.WithValue(c.socket.open, connKey{}, c)
-	c.requests = requestReader{conn: c, in: bufio.NewReaderSize(&c.requests, bufferBytes)}
+	c.stream, c.in = c.socket, bufio.NewReaderSize(c.socket, shortHeadBytes)
 	return c
 }
 
 // start serves the connection until it ends.
 func (c *conn) start() {
-	c.requests.startClock()
+	c.allow(Stall)
 	if !c.speaksTLS() {
 		c.serve()
 	} else if c.handshake() {
@@ -78,11 +69,15 @@ func (c *conn) start() {
 	}
 }
 
+func (c *conn) allow(d time.Duration) {
+	c.socket.SetReadDeadline(time.Now().Add(d)) // if the socket is closed, its next use says so
+}
+
 // speaksTLS may wait for the first byte, from a client that has the choice.
 func (c *conn) speaksTLS() bool {
 	server := &c.listener.server
 	if local, _ := c.socket.LocalAddr().(*net.TCPAddr); server.TLS != nil && server.PlainOnLoopback && local != nil && local.IP.IsLoopback() {
-		first, err := c.requests.in.Peek(1)
+		first, err := c.in.Peek(1)
 		return err == nil && first[0] == tlsHandshake
 	}
 	return server.TLS != nil
@@ -97,149 +92,94 @@ type replayed struct {
 func (r replayed) Read(p []byte) (int, error) { return r.in.Read(p) }
 
 func (c *conn) handshake() bool {
-	in := c.requests.in
-	seen, _ := in.Peek(in.Buffered())
-	secure := tls.Server(replayed{c.socket, io.MultiReader(bytes.NewReader(bytes.Clone(seen)), c.socket)}, c.listener.server.TLS)
-	in.Discard(len(seen))
+	secure := tls.Server(replayed{c.socket, io.MultiReader(bytes.NewReader(bytes.Clone(c.arrived())), c.socket)}, c.listener.server.TLS)
 	err := secure.Handshake()
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis port speaks HTTPS.\n")
 	}
 	c.stream, c.socket.requestBytes = secure, 0
+	c.in.Reset(secure)
 	return err == nil
 }
 
+// arrived returns what can be read without waiting.
+func (c *conn) arrived() []byte {
+	text, _ := c.in.Peek(c.in.Buffered())
+	return text
+}
+
 func (c *conn) serve() {
-	for more := c.requests.await(); more && c.dispatch(); {
-		<-c.requestEnded
-		if more = c.requests.await(); !more {
-			c.socket.abandon()
+	for first := true; c.awaitRequest(); first = false {
+		head, err := c.awaitHead(first)
+		if c.socket.inHeaders = head == nil; err != nil || head != nil && !c.awaitTurn(head.authorization()) {
+			break
 		}
-		more = <-c.answered && more
+		c.listener.workers.lend(loan{c, len(head)})
+		if then := <-c.returned; then == nextListen {
+			if _, err := c.in.Peek(1); err != nil {
+				c.socket.abandon()
+			}
+			return // the stream closes it
+		} else if then == nextNothing {
+			break
+		}
+		c.allow(idleLimit)
 	}
 	c.close()
 }
 
-func (c *conn) close() {
-	if c.socket.hasTurn {
-		<-c.listener.largeHeaders
+// awaitRequest reports whether one has begun. Old clients send a spare line end after a body.
+func (c *conn) awaitRequest() bool {
+	for range len("\r\n\r\n") + 1 {
+		if first, err := c.in.Peek(1); err != nil || first[0] != '\r' && first[0] != '\n' {
+			return err == nil
+		}
+		c.in.Discard(1)
 	}
-	c.listener.remove(c)
+	return false
 }
 
-// dispatch reads a request's head, waits for its turn, and reports whether it has given it to a worker.
-func (c *conn) dispatch() bool {
-	l := c.listener
-	r, err := c.requests.next()
-	if err != nil {
-		c.reject(err)
-		return false
+// awaitHead returns the head of the request that has begun, and leaves it unread. It returns nil unless that is short and whole.
+func (c *conn) awaitHead(timed bool) (head, error) {
+	for {
+		if h, decided := findHead(c.arrived()); decided {
+			return h, nil
+		} else if !timed {
+			c.allow(Stall)
+			timed = true
+		}
+		if _, err := c.in.Peek(c.in.Buffered() + 1); err == io.EOF {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
 	}
-	client, known := l.server.Handler.Identify(r)
+}
+
+// awaitTurn is called once a request's head has come. It reports whether the request may be answered.
+func (c *conn) awaitTurn(authorization string) (open bool) {
+	l := c.listener
+	client, known := l.server.Handler.Identify(authorization)
 	if !l.begin(c, known, !c.socket.heavy) {
 		return false
-	}
-	if known {
+	} else if known {
 		l.server.Scheduler.Begin(client, !c.socket.heavy)
 	} else if !l.leaveLobby(c) {
 		return false
 	}
-	admitted, open := l.admit(c)
-	if !open {
-		return false
-	}
-	c.call = admitted
-	c.call.request, c.call.hasTurn = r, c.socket.endHeaders(known)
-	l.workers.run(c)
-	return true
+	c.call, open = l.admit(c)
+	return open
 }
 
-// reject answers a head that could not be read, unless the connection has failed.
-func (c *conn) reject(err error) {
-	if status, ok := errors.AsType[malformed](err); ok {
-		const answer = "HTTP/1.1 %[1]d %[2]s\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n%[1]d %[2]s"
-		fmt.Fprintf(c.stream, answer, int(status), status.Error())
-		c.hangUp()
+// endCall gives back what a request held.
+func (c *conn) endCall() {
+	if c.socket.endTurn(); c.call.counted {
+		c.listener.lobbyCalls.Give(1)
 	}
-}
-
-// endRequest gives the reading of the connection back to its own goroutine.
-func (c *conn) endRequest() {
-	c.socket.SetReadDeadline(time.Time{})
-	c.socket.expectHeaders()
-	c.requestEnded <- struct{}{}
-}
-
-// answer runs the handler on the connection's call. It is a worker's job.
-func (c *conn) answer() {
-	r := c.call.request
-	*r = *r.WithContext(c.ctx)
-	r.RemoteAddr = c.remote
-	w := newResponse(c, r)
-	if r.Body == http.NoBody {
-		c.endRequest()
-	} else {
-		w.body = newBody(c, r)
-		r.Body = w.body
-	}
-	if whole := c.survives(func() { c.listener.server.Handler.ServeHTTP(w, r) }); whole && c.call.step != nil {
-		go c.resume(w)
-	} else {
-		c.finish(w, whole)
-	}
-}
-
-// resume takes the next step of a stream.
-func (c *conn) resume(w *response) {
-	more := false
-	if whole := c.survives(func() { more = c.call.step() }); more {
-		go c.resume(w)
-	} else {
-		c.finish(w, whole)
-	}
-}
-
-// finish ends the call, and its answer if that is whole.
-func (c *conn) finish(w *response, whole bool) {
-	l, b := c.listener, w.body
-	reusable := whole && w.finish() && !c.call.last
-	w.recycle()
-	l.release(&c.call)
 	c.call = call{}
-
-	switch {
-	case whole && !b.ended():
-		c.hangUp()
-	case whole && !reusable:
-		c.stream.Close() // with TLS's goodbye, which an aborted answer must not have
-	}
-	if reusable = reusable && l.end(c); reusable {
-		c.socket.SetReadDeadline(time.Now().Add(idleLimit))
-	} else {
-		c.socket.Close()
-	}
-	if !b.ended() {
-		c.requestEnded <- struct{}{}
-	}
-	c.answered <- reusable
 }
 
-// survives reports whether handle returned.
-func (c *conn) survives(handle func()) (returned bool) {
-	defer func() {
-		if cause := recover(); cause != nil && cause != http.ErrAbortHandler {
-			c.listener.server.Logger.Error("a request panicked", "client", c.remote, "cause", cause, "stack", string(debug.Stack()))
-		}
-	}()
-	handle()
-	return true
-}
-
-// hangUp ends the answer to a request that was not read to its end.
-func (c *conn) hangUp() {
-	c.stream.(interface{ CloseWrite() error }).CloseWrite()
-	select {
-	case <-time.After(linger):
-	case <-c.ctx.Done():
-	}
+func (c *conn) close() {
+	c.endCall()
+	c.listener.remove(c)
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -86,6 +87,9 @@ func converse(t *testing.T, address, text string) (said []string) {
 	method, _, _ := strings.Cut(text, " ")
 	for in := bufio.NewReader(c); ; method = "GET" {
 		resp, err := http.ReadResponse(in, &http.Request{Method: method})
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Error("the connection was never closed")
+		}
 		if err != nil {
 			return said
 		}

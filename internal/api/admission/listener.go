@@ -33,7 +33,7 @@ type listener struct {
 	running      context.Context
 	largeHeaders chan struct{}
 	lobbyCalls   *Budget // that are being answered
-	workers      workers
+	workers      *workers
 	freed        signal.Nudge
 
 	mu            sync.Mutex
@@ -43,7 +43,7 @@ type listener struct {
 
 func newListener(running context.Context, s Server) *listener {
 	return &listener{
-		server: s, running: running, freed: signal.NewNudge(),
+		server: s, running: running, freed: signal.NewNudge(), workers: newWorkers(),
 		largeHeaders: make(chan struct{}, s.LargeHeaders), lobbyCalls: NewBudget(int64(s.Connections)),
 	}
 }
@@ -85,7 +85,7 @@ func (l *listener) awaitPlace(c *conn) bool {
 		select {
 		case <-l.freed:
 		case <-time.After(quietEnough):
-		case <-c.ctx.Done():
+		case <-c.socket.open.Done():
 			return false
 		case <-l.running.Done():
 			return false
@@ -108,7 +108,7 @@ func (l *listener) place(c *conn) bool {
 			return false
 		}
 	}
-	if c.ctx.Err() != nil {
+	if c.socket.open.Err() != nil {
 		c.overLimit = false
 		return false
 	}
@@ -190,18 +190,10 @@ func (l *listener) admit(c *conn) (_ call, open bool) {
 	return call{counted: counted, overLimit: c.overLimit || c.inLobby && !counted}, true
 }
 
-// release gives back what a call holds.
-func (l *listener) release(k *call) {
-	if l.uncount(k); k.hasTurn {
-		<-l.largeHeaders
-	}
-}
-
-func (l *listener) uncount(k *call) {
-	if k.counted {
-		k.counted = false
-		l.lobbyCalls.Give(1)
-	}
+func (l *listener) hostStream(c *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.enterLobby(c)
 }
 
 // end notes that an answer has been sent, and reports whether the connection may stay.

@@ -99,20 +99,24 @@ func TestTheLobbysCallsInProgressAreBounded(t *testing.T) {
 
 func TestStreamsTakeNoPlacesAndEndWithTheirClients(t *testing.T) {
 	withLobby(t, 10, func(t *testing.T, s *site) {
-		var streams []*visitor
+		var last *visitor
+		statuses := make(chan int, 10)
 		for i := range 10 {
-			streams = append(streams, s.send(request("/steps", i%2*lightBytes)))
+			v := s.send(request("/steps", i%2*lightBytes))
+			go func() { statuses <- v.status() }()
+			synctest.Wait()
 			s.proceed <- struct{}{}
+			last = v
 		}
 		s.crowd(4)
-		streams[9].Close()
-		if time.Sleep(2 * idleLimit); s.abandoned.Load() != 1 {
+		last.Close()
+		if time.Sleep(2 * idleLimit); s.abandoned.Load() != 1 || <-statuses != 0 {
 			t.Errorf("%d streams ended, want 1", s.abandoned.Load())
 		}
 		close(s.proceed)
-		for i, v := range streams[:9] {
-			if got := v.status(); got != 200 || v.isClosed() != (i%2 == 1) {
-				t.Errorf("stream %d got %d; closed: %v, which only those that had large heads should be", i, got, v.isClosed())
+		for range 9 {
+			if <-statuses != 200 {
+				t.Error("a stream did not end as a whole answer")
 			}
 		}
 	})

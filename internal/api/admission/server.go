@@ -31,14 +31,14 @@ const (
 // A Handler answers requests, and knows who sent them.
 type Handler interface {
 	http.Handler
-	// Identify returns the sender of a request that shows a good token. Any other request is a stranger's,
+	// Identify returns the sender of a request whose Authorization header has a good token. Any other request is a stranger's,
 	// whose connection a newcomer may displace even while it is busy.
-	Identify(*http.Request) (client string, known bool)
+	Identify(authorization string) (client string, known bool)
 }
 
-// A Server serves HTTP/1 on a bounded number of connections. It does not speak HTTP/2, so that
-// bounding connections also bounds requests. It is not an [http.Server], each of whose connections
-// keeps a handler's stack and buffers even while it waits. See journal/lobby.md.
+// A Server is an [http.Server] over a bounded number of connections. It does not speak HTTP/2, so that
+// bounding connections also bounds requests. net/http would keep a handler's stack and buffers for every connection,
+// so it is lent each only while a request is answered. See journal/lobby.md.
 type Server struct {
 	Handler         Handler
 	Scheduler       *budget.Scheduler // gives known clients their turns; may be nil
@@ -58,12 +58,30 @@ func (s Server) Serve(ctx context.Context, ln net.Listener) error {
 	running, stop := context.WithCancel(ctx)
 	l := newListener(running, s)
 	defer l.workers.stop()
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
+			w, _ := workerOf(r)
+			w.serve(answer, r)
+		}),
+		ReadHeaderTimeout:            Stall,
+		IdleTimeout:                  idleLimit,
+		MaxHeaderBytes:               HeaderBytesMax,
+		DisableGeneralOptionsHandler: true,
+		ErrorLog:                     slog.NewLogLogger(s.Logger.Handler(), slog.LevelError),
+		ConnState:                    func(w net.Conn, state http.ConnState) { w.(*worker).enter(state) },
+		ConnContext: func(ctx context.Context, w net.Conn) context.Context {
+			return context.WithValue(ctx, workerKey{}, w)
+		},
+	}
+	go server.Serve(l.workers) // until they stop
 	context.AfterFunc(running, func() { ln.Close() })
 	err := l.accept(ln)
 	if running.Err() != nil {
 		err = nil
 	}
 	stop()
+	l.evictAll(false)                  // first, or net/http would close them, and wait for TLS to say goodbye
+	server.SetKeepAlivesEnabled(false) // the answers in progress say that they are the last
 	l.drain(grace)
 	return err
 }

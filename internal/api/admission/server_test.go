@@ -48,12 +48,12 @@ type site struct {
 
 const largeAnswer = 16 * Piece
 
-func (s *site) Identify(r *http.Request) (string, bool) { return "", r.URL.RawQuery != "stranger" }
+func (s *site) Identify(authorization string) (string, bool) { return "", authorization != "stranger" }
 
 // forStrangers is a handler that knows no client.
 type forStrangers struct{ http.Handler }
 
-func (forStrangers) Identify(*http.Request) (string, bool) { return "", false }
+func (forStrangers) Identify(string) (string, bool) { return "", false }
 
 func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
@@ -72,15 +72,13 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		defer cancel()
 		<-ctx.Done()
 	case r.URL.Path == "/steps":
-		ctx, cancel := UntilStop(r)
-		Stream(r, func() (more bool) {
+		stream := OpenStream(w, r)
+		stream.Run(func() (more bool) {
 			select {
 			case _, more = <-s.proceed:
-			case <-ctx.Done():
+				io.WriteString(stream, "step")
+			case <-stream.Context().Done():
 				s.abandoned.Add(1)
-			}
-			if io.WriteString(w, "step"); !more {
-				cancel()
 			}
 			return more
 		})
@@ -143,7 +141,8 @@ func (s *site) send(text string) *visitor {
 }
 
 func request(path string, padding int) string {
-	return fmt.Sprintf("GET %s HTTP/1.1\r\nHost: a\r\nPadding: %s\r\n\r\n", path, strings.Repeat("x", padding))
+	_, sender, _ := strings.Cut(path, "?")
+	return fmt.Sprintf("GET %s HTTP/1.1\r\nHost: a\r\nauthorization: %s\r\nPadding: %s\r\n\r\n", path, sender, strings.Repeat("x", padding))
 }
 
 // status returns 0 if the connection was closed with no whole answer.
@@ -300,7 +299,9 @@ func TestSilentConnectionsGiveWayToANewcomer(t *testing.T) {
 
 func TestStrangersGiveWayToANewcomerWhateverTheyDo(t *testing.T) {
 	for name, occupy := range map[string]func(*site){
-		"withhold a body":                        func(s *site) { s.send("GET /?stranger HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n") },
+		"withhold a body": func(s *site) {
+			s.send("GET / HTTP/1.1\r\nHost: a\r\nAuthorization: stranger\r\nContent-Length: 9\r\n\r\n")
+		},
 		"take no answer":                         func(s *site) { s.send(request("/large?stranger", 0)) },
 		"keep asking":                            func(s *site) { go s.send(request("/?stranger", 0)).keepAsking() },
 		"keep asking, having once shown a token": func(s *site) { go s.send(request("/", 0)).keepAsking() },

@@ -34,7 +34,7 @@ type socket struct {
 	freeBytes int // of headers, before it needs a turn
 
 	requestBytes int
-	heavy        bool        // some request has been over lightBytes
+	heavy        bool        // some request has been over lightBytes, or a worker has kept it
 	awaitPlace   func() bool // is called when it becomes heavy
 }
 
@@ -44,17 +44,23 @@ func newSocket(raw net.Conn, turns chan struct{}, awaitPlace func() bool) *socke
 	return s
 }
 
-// endHeaders reports whether the headers had a turn, which is now the caller's to end.
-func (s *socket) endHeaders(authenticated bool) (hadTurn bool) {
-	hadTurn, s.hasTurn = s.hasTurn, false
-	if s.inHeaders, s.freeBytes = false, strangerHeaderBytes; authenticated {
+// expectHeaders starts the counts for another request.
+func (s *socket) expectHeaders(authenticated bool) {
+	if s.inHeaders, s.requestBytes, s.freeBytes = true, 0, strangerHeaderBytes; authenticated {
 		s.freeBytes = usualHeaderBytes
 	}
-	return hadTurn
 }
 
-// expectHeaders starts the counts for another request.
-func (s *socket) expectHeaders() { s.inHeaders, s.requestBytes = true, 0 }
+// becomeHeavy closes the socket unless it reports that it has a place.
+func (s *socket) becomeHeavy() bool {
+	if s.heavy {
+		return true
+	} else if s.heavy = true; s.awaitPlace() {
+		return true
+	}
+	s.Close()
+	return false
+}
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.inHeaders && s.freeBytes <= 0 && !s.hasTurn {
@@ -67,11 +73,8 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.requestBytes += n; s.inHeaders {
 		s.freeBytes -= n
 	}
-	if s.requestBytes > lightBytes && !s.heavy {
-		if s.heavy = true; !s.awaitPlace() {
-			s.Close()
-			return 0, &net.OpError{Op: "read", Err: net.ErrClosed}
-		}
+	if s.requestBytes > lightBytes && !s.becomeHeavy() {
+		return 0, &net.OpError{Op: "read", Err: net.ErrClosed}
 	}
 	return n, err
 }
@@ -86,6 +89,13 @@ func (s *socket) takeTurn() error {
 		return net.ErrClosed
 	case <-time.After(Stall):
 		return os.ErrDeadlineExceeded
+	}
+}
+
+func (s *socket) endTurn() {
+	if s.hasTurn {
+		s.hasTurn = false
+		<-s.turns
 	}
 }
 
