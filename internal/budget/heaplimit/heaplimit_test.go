@@ -16,3 +16,12 @@ func TestLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestMemoryIsReleasedOnceWhenABurstHasEnded(t *testing.T) {
+	var a allocations
+	for review, mib := range []uint64{100, 200, 300, 300, 300, 302, 302, 400, 400} {
+		if got, want := a.worthReleasing(mib<<20), review == 3 || review == 8; got != want {
+			t.Errorf("review %d, after %d MiB: got %t", review, mib, got)
+		}
+	}
+}
