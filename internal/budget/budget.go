@@ -52,6 +52,7 @@ type Budget struct {
 
 	mu         sync.Mutex
 	allowances [len(floors)]allowance
+	late       time.Duration // of what compaction has spent since the last review
 	gather     time.Duration
 }
 
@@ -87,7 +88,7 @@ func (b *Budget) used() (_ time.Duration, known bool) {
 
 // Review is told what share of the cores stood idle in the time since the last. Each
 // priority may then have that, what it had, and what those below it had. Review returns
-// the share that was idle, or that a repair could take from other tasks.
+// the share that was idle, or that other tasks could have done without. A late compaction could not.
 func (b *Budget) Review(idle float64, since time.Duration) (spare float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -99,6 +100,7 @@ func (b *Budget) Review(idle float64, since time.Duration) (spare float64) {
 		below += min(float64(a.spent)/float64(since), 1) // slices overlap when they wait for the core
 		a.withheld, a.spent = 1-below-(idle-idleKept[p])/(1-idleKept[p]), 0
 	}
+	spare, b.late = max(idle, spare-float64(b.late)/float64(since)), 0
 	b.gather = time.Duration(float64(gatherMax) * max(0, 1-spare/gatherBelow))
 	return spare
 }
@@ -117,6 +119,16 @@ func (b *Budget) Gather() time.Duration {
 // Charge counts some work against a priority, and returns how long its task must now rest.
 func (b *Budget) Charge(p Priority, worked time.Duration) time.Duration {
 	return b.ChargeUrgent(p, worked, 0)
+}
+
+// ChargeLate is ChargeUrgent for a compaction that has fallen behind. Its time is not spare, since it must all be made up.
+func (b *Budget) ChargeLate(worked time.Duration, least float64) time.Duration {
+	if b != nil {
+		b.mu.Lock()
+		b.late += worked
+		b.mu.Unlock()
+	}
+	return b.ChargeUrgent(Compaction, worked, least)
 }
 
 // ChargeUrgent is Charge for a task that needs at least the given share of a core.

@@ -103,6 +103,9 @@ func (c *compactor) compactionRest(tables []virtualTable, lasts time.Duration) f
 		case c.excess(v, l0Percent) > c.intake.bytes || c.queued.Load() > 0:
 			rest = c.tree.opts.ifShared(restMin)
 		}
+		if v.depth > depthMax || c.excess(v, l0Percent) > c.intake.bytes {
+			return max(rest, c.tree.opts.Budget.ChargeLate(budget.Slice, shareMax*behind))
+		}
 		return max(rest, c.tree.opts.Budget.ChargeUrgent(budget.Compaction, budget.Slice, shareMax*behind))
 	}
 }

@@ -142,7 +142,7 @@ func TestAnAwaitedFlushSharesItsCoreWithEditsThatCome(t *testing.T) {
 // A member whose core is always full must not fill its disk, nor stop taking edits.
 func TestACompactionWithNoSlackTakesMoreAsItFallsBehind(t *testing.T) {
 	const keys, perFlush, flushTime, foldTime = 10_000, 500, 50 * time.Millisecond, 10 * time.Microsecond
-	peakWith := func(idle float64) (peak int64) {
+	peakWith := func(idle float64) (peak int64, lastSpare float64) {
 		synctest.Test(t, func(t *testing.T) {
 			var slack budget.Budget
 			opts := options(vfstest.NewMem())
@@ -158,14 +158,21 @@ func TestACompactionWithNoSlackTakesMoreAsItFallsBehind(t *testing.T) {
 				if s.Apply([]sstable.Entry{{Key: key(n * 7919 % keys), Value: value}}); n%perFlush == 0 {
 					s.flush()
 					time.Sleep(flushTime)
-					slack.Review(idle, flushTime)
+					if spare := slack.Review(idle, flushTime); n >= 6*keys {
+						lastSpare += spare / (2 * keys / perFlush)
+					}
 					peak = max(peak, s.Size())
 				}
 			}
 		})
-		return peak
+		return peak, lastSpare
 	}
-	if roomy, full := peakWith(1), peakWith(0); full <= roomy*21/20 || full > roomy*5/4 {
+	roomy, _ := peakWith(1)
+	full, spare := peakWith(0)
+	if spare > 0.02 {
+		t.Errorf("with no idle time and its compaction late, %.2f of the core counted as spare", spare)
+	}
+	if full <= roomy*21/20 || full > roomy*5/4 {
 		t.Errorf("the tree grew to %d bytes with slack, and to %d with none", roomy, full)
 	}
 }
