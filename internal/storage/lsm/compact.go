@@ -31,6 +31,8 @@ const (
 	// Where flushes are small, all of a large tree's partitions would meet that bound together. So
 	// they begin in time to be rewritten over roundFlushes, and if late take half of that at least.
 	roundFlushes, urgentPace = depthMax * 3 / 4, 0.5
+	// A partition that meets that bound is rewritten whole only if it has tierPercent of its base in L0.
+	tierPercent = 75
 	// partitionsMin is how finely a large tree is cut. A compaction needs that
 	// part of the tree's size as spare room, and a flush makes a file for each.
 	partitionsMin = 16
@@ -101,10 +103,10 @@ func (c *compactor) pick(v *version) job {
 	defer c.tree.mu.Unlock()
 	in, large := &c.intake, v.baseBytes >= largeMemtables*c.tree.opts.MemtableBytes
 	paced := func(p *partition, first int, pace float64) job {
-		if !large || first > 0 {
+		if !large || first > 0 && !p.worthPacing() {
 			return job{partition: p, first: first}
 		}
-		return job{partition: p, lasts: time.Duration(float64(in.took) * v.flushesFor(p) * pace)}
+		return job{partition: p, first: first, lasts: time.Duration(float64(in.took) * v.flushesFor(p) * pace)}
 	}
 	fullest := &v.partitions[0]
 	for i := range v.partitions {
@@ -131,7 +133,7 @@ func (c *compactor) pick(v *version) job {
 		return job{partition: fullest, lasts: in.timeFor(fullest.l0Bytes * 2 / 3)}
 	case large && pace < 1:
 		in.credit = min(in.credit, 0) - min(c.gathers(deepest), deepest.l0Bytes)
-		return paced(deepest, 0, max(pace, urgentPace))
+		return paced(deepest, deepest.newestTier(), max(pace, urgentPace))
 	case large && in.credit > 0 && c.excess(v, earlyPercent-c.tree.opts.ExtraL0Percent) > 0:
 		in.credit -= gathers
 		return job{partition: fullest, lasts: in.timeFor(gathers * 9 / 10)}
@@ -144,12 +146,12 @@ func (v *version) flushesFor(p *partition) float64 {
 	return roundFlushes * float64(max(p.baseBytes, p.l0Bytes)) / float64(max(v.baseBytes, v.l0Bytes, 1))
 }
 
-// paceForDepth returns the deepest partition that is worth rewriting, and the share of its usual time
+// paceForDepth returns the deepest partition whose compaction is worth pacing, and the share of its usual time
 // that each such can take if all are to be done within depthMax. At 1 there is no need to begin.
 func (v *version) paceForDepth() (deepest *partition, pace float64) {
 	var waiting []*partition
 	for i := range v.partitions {
-		if p := &v.partitions[i]; p.worthRewriting() {
+		if p := &v.partitions[i]; p.worthPacing() {
 			waiting = append(waiting, p)
 		}
 	}
@@ -162,7 +164,7 @@ func (v *version) paceForDepth() (deepest *partition, pace float64) {
 	return deepest, pace
 }
 
-func (p *partition) worthRewriting() bool { return p.l0Bytes > 0 && p.l0Bytes >= p.baseBytes/8 }
+func (p *partition) worthPacing() bool { return p.l0Bytes > 0 && p.l0Bytes >= p.baseBytes/8 }
 
 // churns reports whether p is rewritten faster than it grows, as a queue is.
 func (c *compactor) churns(p *partition) bool {
@@ -183,19 +185,21 @@ func (c *compactor) mostlyExpired(p *partition) bool {
 	return expired > p.bytes()/2
 }
 
-// newestTier returns the first virtual table to merge in a partition that is too deep.
-// Small flushes over a large base are merged with each other, and not with it.
+// newestTier returns the first virtual table to merge in a partition that is, or will soon be, too deep.
+// Flushes that come to much less than its base, as patches of documents do, are merged with each other and not with it.
 func (p *partition) newestTier() (first int) {
-	if p.worthRewriting() {
+	if p.l0Bytes > 0 && p.l0Bytes >= p.baseBytes*tierPercent/100 {
 		return 0
 	}
 	var merged int64
 	for first = len(p.tables); first > 0; first-- {
-		next := p.tables[first-1].bytes
-		if len(p.tables)-first >= depthMax/4 && next > merged {
+		next := p.tables[first-1]
+		// Large tiers are left as they are, since a few of them bring the base's turn.
+		left := next.bytes > merged || p.worthPacing() && (!next.file.Filtered() || next.bytes > merged/2)
+		if len(p.tables)-first >= depthMax/4 && left {
 			break
 		}
-		merged += next
+		merged += next.bytes
 	}
 	return first
 }

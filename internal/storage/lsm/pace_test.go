@@ -55,6 +55,15 @@ func TestALargeTreeDoesNotMeetItsBoundOnDepthAllAtOnce(t *testing.T) {
 	}
 }
 
+// Patches are small beside their documents, so a partition is as deep as it may be when L0 is only a third of its base.
+func TestSmallEditsOfALargeTreeAreMergedWithEachOtherBeforeItsBase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, amplification := churn(t, 5*depthMax, churnKeys/300, func(*subject) {}); amplification > 2.9 {
+			t.Errorf("each value was written %.2f times", amplification)
+		}
+	})
+}
+
 // Members take the same edits. A queue beside the records once used up the head start that sets them apart.
 func TestSmallTreesThatTakeTheSameEditsCompactAtDifferentFlushes(t *testing.T) {
 	const records, phases = 1000, 8

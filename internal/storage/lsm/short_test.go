@@ -16,6 +16,7 @@ func TestMain(m *testing.M) {
 		"TestDamageCostsItsKeysThroughFlushesCompactionsAndCrashes",
 		"TestNoEntrySeemsOlderThanItIs",
 		"TestSectorsThatFailAndRecoverAmongMendsAndStartsLoseNothing",
+		"TestSmallEditsOfALargeTreeAreMergedWithEachOtherBeforeItsBase",
 		"TestSteadyEditsCostBoundedSpaceAndWrites",
 		"TestTablesThatCanBeOpenedAgainTakeTheirOldPlaces",
 	)
