@@ -13,6 +13,8 @@ const (
 	restMin = 2 * budget.Slice
 	// restMax sees that they end soon although edits come slowly, or have stopped.
 	restMax = 16 * budget.Slice
+	// flushTimeMax bounds the spreading of a flush. Until it has ended, a start after a crash must replay two memtables.
+	flushTimeMax = 4 * time.Second
 	// However full the core, compaction takes up to shareMax of it as it falls behind.
 	shareMax = 0.5
 )
@@ -67,7 +69,7 @@ func (o *Options) ifShared(rest time.Duration) time.Duration {
 // and hurries it if that fills sooner. One that is awaited, as for a snapshot, still leaves half
 // of a shared core to the edits that come meanwhile.
 func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
-	tt := timetable{time.Now(), m.filledIn * 4 / 5, float64(m.keys.count), t.opts.ifShared(restMin)}
+	tt := timetable{time.Now(), min(m.filledIn*4/5, flushTimeMax), float64(m.keys.count), t.opts.ifShared(restMin)}
 	return func(taken int) time.Duration {
 		t.mu.RLock()
 		defer t.mu.RUnlock()
