@@ -1,6 +1,6 @@
 # Measure against CouchDB, in a way that anyone can repeat
 
-2027-01-05. In force.
+2027-01-05. Replaced by [the comparison of replicas](against-other-replicas.md).
 
 **The problem.** CouchDB is what someone with Hollin's need would most likely pick instead, and we had compared the two only from its documents.
 
@@ -21,7 +21,7 @@ We lost on memory, by nearly three times, because a member took its budget whate
 
 ## In the lab
 
-Those figures came from a throwaway program. `depot-lab versus` is the same method, so that [anyone with a CouchDB can repeat it](../docs/lab.md#against-couchdb). It starts no server, since we would set up a rival badly.
+Those figures came from a throwaway program. `depot-lab versus` is the same method, so that anyone with a CouchDB can repeat it. It starts no server, since we would set up a rival badly.
 It differs from the throwaway in using the standard workload's records, and Go's own HTTP client for both systems, which costs more CPU and so lowers the peak that it can offer. The settings that the sweep chose for CouchDB are not recorded.
 
 **The lab's version has not been run against CouchDB itself,** which could not be installed where it was written. Its calls are those that the throwaway made. All four steps were run against two nodes of

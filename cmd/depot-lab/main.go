@@ -20,7 +20,7 @@ type commands struct {
 	Field    fieldCmd    `cmd:"" help:"Run several members on each of many machines."`
 	Report   reportCmd   `cmd:"" help:"Check the results of a run across machines, and print its figures."`
 	Simulate simulateCmd `cmd:"" help:"Predict how fast edits spread, with real protocol cores on modelled machines."`
-	Versus   versusCmd   `cmd:"" help:"Put the same work on running members or on Apache CouchDB."`
+	Versus   versusCmd   `cmd:"" help:"Measure a replica that only applies, in Depot Ledger, NATS, PostgreSQL or Valkey."`
 	Fixtures fixturesCmd `cmd:"" help:"Have the programs of earlier releases write the folders that test migration."`
 	Resume   resumeCmd   `cmd:"" help:"Resume a member in a QEMU guest from a snapshot of its memory, and check that no write is lost."`
 	Cutover  cutoverCmd  `cmd:"" help:"Upgrade real members from release 1.1 under load, and check that no write is lost."`

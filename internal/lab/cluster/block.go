@@ -42,4 +42,5 @@ func (b *Block) IP(i int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, b.second, b.third + byte(i/256), byte(i)})
 }
 
-func (b *Block) release() { b.claim.Close() }
+// Release frees the addresses.
+func (b *Block) Release() { b.claim.Close() }

@@ -172,7 +172,7 @@ func (c *Cluster) Close() {
 		c.Network.Close()
 	}
 	if c.block != nil {
-		c.block.release()
+		c.block.Release()
 	}
 }
 

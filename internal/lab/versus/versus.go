@@ -1,155 +1,133 @@
-// Package versus puts the same work on Depot Ledger or on Apache CouchDB, so that the
-// two can be compared. It starts no server: its nodes must be running, and replicating
-// to each other. docs/lab.md has the recipe.
+// Package versus measures what one replica, on one core, spends on another's writes: in Depot Ledger, NATS,
+// PostgreSQL or Valkey. It starts both servers itself, on loopback addresses of their own.
 package versus
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net/http"
-	"slices"
+	"os"
+	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"depotledger.example/depot/internal/lab/load"
+	"depotledger.example/depot/internal/lab/process"
 	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/lab/report"
 )
 
-const (
-	batchRecords, batchesAtOnce = 1000, 4
-	// callsAtOnce bounds the edits in progress at one node. The wait for a turn is timed too.
-	callsAtOnce  = 128
-	pollInterval = 25 * time.Millisecond
-)
-
-// A sibling is one live version of a record, named by a dot in Depot Ledger and by a leaf revision in CouchDB.
-type sibling struct{ version, value string }
-
-// An item is what a read gives. A write sends it back, to say what it replaces.
-type item struct {
-	key, context string
-	siblings     []sibling
-}
-
-// A change replaces an item with a value.
-type change struct {
-	item
-	value []byte
-}
-
-// A Node is one replica of either system.
-type Node interface {
-	read(ctx context.Context, key string) (item, error)
-	// write replaces all of the item's siblings. It returns errStale if the caller must read again.
-	write(ctx context.Context, c change) (version string, err error)
-	readAll(ctx context.Context) (map[string]item, error)
-	// writeMany is for records without conflicts.
-	writeMany(ctx context.Context, changes []change) error
-	// watch calls opened once the change feed is, and then saw with each version in it, until ctx ends.
-	watch(ctx context.Context, opened func(), saw func(key, version string)) error
-	// edits counts those that the node has applied.
-	edits(ctx context.Context) (int64, error)
-}
-
-// pool is the one HTTP client of both systems. A server that compressed its feed would hold changes back.
-var pool = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callsAtOnce, IdleConnTimeout: 10 * time.Second, DisableCompression: true}}
-
-// A Trial is the nodes of one system, and the records that they hold.
+// Trial describes one run.
 type Trial struct {
-	Nodes    []Node
-	Catalog  records.Catalog
-	Patience time.Duration // for edits to get everywhere
+	System   string        `arg:"" enum:"depot,nats,postgres,valkey" help:"depot, nats, postgres or valkey. Its programs must be on the PATH."`
+	Records  int           `default:"2000000" help:"Records in the store."`
+	Rate     int           `default:"25000" help:"Edits a second."`
+	Batch    int           `default:"100" help:"Edits in each call."`
+	Duration time.Duration `default:"2m" help:"How long that load lasts."`
+	Backlog  int           `default:"500000" help:"Edits that are then made while the replica is frozen."`
+	Seed     uint64        `default:"1" help:"The same seed gives the same keys and values."`
 }
 
-// Fill writes the records at the first node, and waits until every node has them.
-func (t Trial) Fill(ctx context.Context) (*report.Sheet, error) {
-	began, changes := time.Now(), make([]change, t.Catalog.Records)
-	for i := range changes {
-		changes[i] = t.change(item{}, i, records.NewID(records.Founder, i))
+// A system is a writer and its replica. The replica applies edits in the order in which the writer made them.
+type system interface {
+	startWriter(ctx context.Context) error
+	startReplica(ctx context.Context) (pid int, err error)
+	// write replaces distinct records at the writer. Calls that overlap share no key.
+	write(ctx context.Context, keys, values []string) error
+	// read and scan ask the replica.
+	read(ctx context.Context, key string) (string, error)
+	scan(ctx context.Context, visit func(key, value string)) error
+	// wireBytes counts what has passed between the two, both ways.
+	wireBytes() int64
+	close()
+}
+
+func (t Trial) check() error {
+	if t.Rate < 1 || t.Batch < 1 || t.Batch > fillBatch || t.Backlog < 1 || t.Duration < time.Second {
+		return fmt.Errorf("--rate and --backlog must be above zero, --batch from 1 to %d, and --duration a second or more", fillBatch)
+	} else if t.Records < leastRecords {
+		return fmt.Errorf("--records must be at least %d", leastRecords)
 	}
-	if err := t.writeAll(ctx, changes); err != nil {
+	return records.Catalog{Records: t.Records}.Check()
+}
+
+// Run keeps the servers' files in a temporary folder, and gives the replica the last of this process's cores.
+// It returns figures only if the replica ends with the right value in every record.
+func (t Trial) Run(ctx context.Context) (*report.Sheet, error) {
+	cores, err := process.Cores()
+	if err := errors.Join(err, t.check()); err != nil {
 		return nil, err
 	}
-	return t.finish(ctx, began, "filled_everywhere_after")
-}
-
-// Miss edits that many different records at the first node, for a node that is away to catch up on.
-func (t Trial) Miss(ctx context.Context, edits int) (*report.Sheet, error) {
-	if edits > t.Catalog.Records {
-		return nil, fmt.Errorf("there are only %d records to edit", t.Catalog.Records)
-	}
-	held, err := t.Nodes[0].readAll(ctx)
+	dir, err := os.MkdirTemp("", "depot-versus-")
 	if err != nil {
 		return nil, err
 	}
-	var changes []change
-	for serial, i := range rand.Perm(t.Catalog.Records)[:edits] {
-		changes = append(changes, t.change(held[t.Catalog.Key(i).String()], i, records.NewID(len(t.Nodes), serial)))
-	}
-	s := &report.Sheet{}
-	s.Add("edits_made", float64(edits), "edits")
-	return s, t.writeAll(ctx, changes)
-}
-
-// CatchUp times the nodes until all have as many edits as the first. CouchDB's counts
-// can be compared only if no record was edited twice since they were last level, as after Miss.
-func (t Trial) CatchUp(ctx context.Context) (*report.Sheet, error) {
-	return t.finish(ctx, time.Now(), "caught_up_after")
-}
-
-// finish waits until the nodes are level, and then checks that they are equal.
-func (t Trial) finish(ctx context.Context, began time.Time, figure string) (*report.Sheet, error) {
-	want, err := t.Nodes[0].edits(ctx)
-	if err != nil {
+	defer os.RemoveAll(dir)
+	if err := os.Chmod(dir, 0o711); err != nil { // PostgreSQL may run as another user
 		return nil, err
 	}
-	waiting, cancel := context.WithTimeout(ctx, t.Patience)
-	defer cancel()
-	for i, n := range t.Nodes {
-		for has, err := n.edits(waiting); has < want; has, err = n.edits(waiting) { // an error: it may be starting
-			if load.Sleep(waiting, pollInterval) != nil {
-				return nil, fmt.Errorf("node %d has %d of %d edits, and its last error was: %v", i, has, want, err)
-			}
-		}
+	at := site{dir: dir, writerCores: cores[:max(1, len(cores)-1)], replicaCores: cores[len(cores)-1:]}
+	if err := process.PinSelf(at.writerCores); err != nil {
+		return nil, err
 	}
-	s := &report.Sheet{}
-	s.Add(figure, time.Since(began).Seconds(), "s")
-	held, err := t.agreed(ctx)
-	s.Add("records_equal_everywhere", float64(len(held)), "")
-	return s, err
+	defer process.PinSelf(cores)
+	s := map[string]system{
+		"depot": &depot{site: at}, "nats": &natsKV{pair: pair{site: at}},
+		"postgres": &postgres{pair: pair{site: at}}, "valkey": &valkey{pair: pair{site: at}},
+	}[t.System]
+	defer s.close()
+	if err := s.startWriter(ctx); err != nil {
+		return nil, fmt.Errorf("start the writer: %w", err)
+	}
+	return t.measure(ctx, s)
 }
 
-func (t Trial) change(old item, record int, id records.ID) change {
-	key := t.Catalog.Key(record)
-	old.key = key.String()
-	return change{old, t.Catalog.AppendValue(nil, key, id)}
+func (t Trial) measure(ctx context.Context, s system) (*report.Sheet, error) {
+	load, sheet := newLoad(s, records.Catalog{Seed: t.Seed, Records: t.Records}), &report.Sheet{}
+	sheet.Note("machine", "%s", process.Machine())
+	if err := load.fill(ctx); err != nil {
+		return nil, fmt.Errorf("fill the writer: %w", err)
+	}
+
+	began := time.Now()
+	replica, err := s.startReplica(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("start the replica: %w", err)
+	} else if err := load.level(ctx); err != nil {
+		return nil, err
+	}
+	sheet.Add("copy", time.Since(began).Seconds(), "s")
+
+	if err := t.steady(ctx, load, replica, sheet); err != nil {
+		return nil, err
+	}
+
+	if err := process.SignalFamily(replica, syscall.SIGSTOP); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(load.edit(ctx, t.Backlog, fillBatch, 0), process.SignalFamily(replica, syscall.SIGCONT)); err != nil {
+		return nil, err
+	}
+	began = time.Now()
+	if err := load.level(ctx); err != nil {
+		return nil, err
+	}
+	sheet.Add("backlog", float64(t.Backlog)/time.Since(began).Seconds(), "edits/s")
+	return sheet, load.verify(ctx)
 }
 
-func (t Trial) writeAll(ctx context.Context, changes []change) error {
-	writes, ctx := errgroup.WithContext(ctx)
-	writes.SetLimit(batchesAtOnce)
-	for batch := range slices.Chunk(changes, batchRecords) {
-		writes.Go(func() error { return t.Nodes[0].writeMany(ctx, batch) })
+// steady adds the replica's costs at the trial's rate.
+func (t Trial) steady(ctx context.Context, load *load, replica int, sheet *report.Sheet) error {
+	edits := t.Duration.Seconds() * float64(t.Rate)
+	before, beforeErr := process.UsageOfFamily(replica)
+	began, wire := time.Now(), load.wireBytes()
+	if err := load.edit(ctx, int(edits), t.Batch, time.Second/time.Duration(t.Rate)); err != nil {
+		return err
 	}
-	return writes.Wait()
-}
-
-// agreed reads every record at every node, and returns them if all hold the same versions and values.
-func (t Trial) agreed(ctx context.Context) (map[string]item, error) {
-	first, err := t.Nodes[0].readAll(ctx)
-	for i := 1; i < len(t.Nodes) && err == nil; i++ {
-		var other map[string]item
-		if other, err = t.Nodes[i].readAll(ctx); err == nil && len(other) != len(first) {
-			err = fmt.Errorf("node 0 has %d records, and node %d has %d", len(first), i, len(other))
-		}
-		for key, it := range other {
-			if !slices.Equal(it.siblings, first[key].siblings) {
-				return nil, fmt.Errorf("node 0 has %v under %s, and node %d has %v", first[key].siblings, key, i, it.siblings)
-			}
-		}
-	}
-	return first, err
+	levelErr := load.level(ctx)
+	after, afterErr := process.UsageOfFamily(replica)
+	sheet.Add("rate", edits/time.Since(began).Seconds(), "edits/s")
+	sheet.Add("cpu_per_edit", float64((after.CPU-before.CPU).Microseconds())/edits, "µs")
+	sheet.Add("written_per_edit", float64(after.DiskWritten-before.DiskWritten)/edits, "bytes")
+	sheet.Add("wire_per_edit", float64(load.wireBytes()-wire)/edits, "bytes")
+	sheet.Add("resident", float64(after.Resident)/(1<<20), "MiB")
+	return errors.Join(beforeErr, levelErr, afterErr)
 }

@@ -2,8 +2,11 @@ package versus
 
 import (
 	"context"
+	"errors"
+	"os"
+	"os/exec"
 	"path/filepath"
-	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,49 +14,65 @@ import (
 	"depotledger.example/depot/internal/lab/records"
 )
 
-// forgetful is a node whose reads of all records lack what the load wrote.
-type forgetful struct {
-	Node
-	before map[string]item
+func TestEverySystemIsMeasured(t *testing.T) {
+	program, err := cluster.Build(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("PATH", filepath.Dir(program)+":"+os.Getenv("PATH"))
+	for system, server := range map[string]string{"depot": "depot", "nats": "nats-server", "postgres": "postgres", "valkey": "valkey-server"} {
+		t.Run(system, func(t *testing.T) {
+			if _, err := exec.LookPath(server); err != nil && os.Getenv("CI") != "true" {
+				t.Skip(err)
+			}
+			sheet, err := Trial{System: system, Records: leastRecords, Rate: 1000, Batch: 10, Duration: time.Second, Backlog: 1000}.Run(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if wire := sheet.Get("wire_per_edit").Value; wire < 50 || wire > 1000 {
+				t.Errorf("an edit of about 280 bytes takes %.0f on the wire", wire)
+			}
+			if resident := sheet.Get("resident").Value; resident < 1 {
+				t.Errorf("the replica has %.1f MiB resident", resident)
+			}
+		})
+	}
 }
 
-func (f forgetful) readAll(context.Context) (map[string]item, error) { return f.before, nil }
+// mapSystem is a writer that is its own replica.
+type mapSystem struct {
+	system
+	records sync.Map
+}
 
-func TestATrialOfRealMembersGivesFiguresOnlyIfNothingIsLost(t *testing.T) {
-	ctx := t.Context()
-	must := func(_ any, err error) {
-		t.Helper()
-		if err != nil {
+func (m *mapSystem) write(_ context.Context, keys, values []string) error {
+	for i, key := range keys {
+		m.records.Store(key, values[i])
+	}
+	return nil
+}
+
+func (m *mapSystem) scan(_ context.Context, visit func(key, value string)) error {
+	for key, value := range m.records.Range {
+		visit(key.(string), value.(string))
+	}
+	return nil
+}
+
+func TestAReplicaThatDiffersIsNoticed(t *testing.T) {
+	catalog := records.Catalog{Seed: 1, Records: leastRecords}
+	for name, spoil := range map[string]func(*mapSystem, *load){
+		"a missing record": func(m *mapSystem, _ *load) { m.records.Delete(catalog.Key(7).String()) },
+		"one too many":     func(m *mapSystem, _ *load) { m.records.Store("stray", "x") },
+		"a missed edit":    func(_ *mapSystem, l *load) { l.writes[7]++ },
+	} {
+		m := &mapSystem{}
+		l := newLoad(m, catalog)
+		if err := errors.Join(l.fill(t.Context()), l.edit(t.Context(), 1000, 10, 0), l.verify(t.Context())); err != nil {
 			t.Fatal(err)
 		}
-	}
-	binary, err := cluster.Build(ctx, t.TempDir())
-	must(nil, err)
-	c, err := cluster.Found(ctx, cluster.Config{Binary: binary, Dir: filepath.Join(t.TempDir(), "cluster"), Members: 2})
-	must(nil, err)
-	defer c.Close()
-	must(nil, c.Start(ctx))
-	trial := Trial{Catalog: records.Catalog{Seed: 1, Records: 200}, Patience: time.Minute}
-	for _, m := range c.Members() {
-		node, err := Depot(m.URL, c.Token)
-		must(nil, err)
-		trial.Nodes = append(trial.Nodes, node)
-	}
-	must(trial.Fill(ctx))
-	away := c.Members()[1]
-	away.Kill()
-	must(trial.Miss(ctx, 100))
-	must(nil, away.Start(ctx))
-	must(trial.CatchUp(ctx))
-	brief := Load{Rate: 200, Duration: 500 * time.Millisecond, PIDs: []int{away.PID()}}
-	must(trial.Edit(ctx, brief))
-
-	before, err := trial.agreed(ctx)
-	must(nil, err)
-	for i, want := range []string{"node 0 has", "are gone"} {
-		trial.Nodes[i] = forgetful{trial.Nodes[i], before}
-		if _, err := trial.Edit(ctx, brief); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("with %d nodes that forget, got %v, want %q", i+1, err, want)
+		if spoil(m, l); l.verify(t.Context()) == nil {
+			t.Errorf("%s is not noticed", name)
 		}
 	}
 }

@@ -1,0 +1,23 @@
+# Compare a replica's cost with NATS, PostgreSQL and Valkey
+
+2027-01-08. In force.
+
+**The problem.** Every depot applies every edit on one core, so that cost decides how large a fleet can be. The lab compared only with CouchDB, which is far slower and so set no useful mark.
+Its driver had 725 lines, and had never run against CouchDB itself. It is last in a92da681.
+
+**What was chosen.** `depot-lab versus` starts a writer and one replica of each system, and measures the replica on one core. None of the three keeps concurrent edits, but each is a fast way to keep a copy.
+
+- All four apply one writer's edits in order. So the lab learns that a replica is level by writing one more record and reading it there, and needs no counter of each system's own.
+- The link passes through the lab's shaper, with no delay, which counts the bytes of all four alike. Only ours has TLS.
+- PostgreSQL stores `text`. A first trial with `jsonb` made it parse what the others only store.
+- The other writers are made cheap, since they are not measured. Ours syncs, checks a context for each edit, and encodes each value: about 55 µs an edit in batches of 100.
+  Beside the load on one core it made only 11,000 edits a second, so a run needs five cores, and prints the rate that it reached.
+
+**Release 1.1,** by a throwaway program with the same method: 2 million records, batches of 100 at 25,000 edits a second, median and worst of three.
+
+| at the replica | 884e4637 | NATS 2.15 | PostgreSQL 18.6 | Valkey 9.1 |
+| --- | --- | --- | --- | --- |
+| µs an edit | 6.1; 6.7 | 17.5; 19.3 | 21.2; 21.9 | 5.1; 5.2 |
+| bytes written | 191 | 313 | 472 | 305 |
+| bytes on the wire | 79 | 159 | 347 | 305 |
+| resident, MiB | 406 | 1,716 | 1,001 | 703 |
