@@ -17,7 +17,7 @@ type Edit struct {
 	// Contested says that the record had a conflict at the origin, before the edit or after, or that
 	// the origin was behind and could not tell. It is only a hint for the conflict index.
 	Contested bool
-	// Making is set if its version is an edge's write, whose label is in the batch's author.
+	// Making is seldom set. The label of a first making or of a remaking is in the batch's author.
 	Making Making
 	// Awaits has the versions that it cuts or drops, and the record's other unstable ones, in dot order.
 	// Its origin had them all, so waits form no cycle.
@@ -88,8 +88,8 @@ const (
 	editOffsets
 	editBans
 	editCarried
-	editFirstMaking
-	editRemaking
+	editMaking // and the next bit
+	_
 	editFlagsEnd
 )
 
@@ -97,7 +97,7 @@ const (
 func (e *Edit) AppendExtras(b []byte) []byte {
 	b = codec.AppendUint(b, flag(e.Tombstone, editTombstone)|flag(e.Contested, editContested)|flag(e.Versionless, editVersionless)|
 		flag(len(e.Sums) > 0, editSums)|flag(len(e.Offsets) > 0, editOffsets)|flag(len(e.Bans) > 0, editBans)|
-		flag(len(e.Carried) > 0, editCarried)|flag(e.Making == FirstMaking, editFirstMaking)|flag(e.Making == Remaking, editRemaking))
+		flag(len(e.Carried) > 0, editCarried)|uint64(e.Making)*editMaking)
 	if len(e.Sums) > 0 {
 		b = e.Sums.Append(b)
 	}
@@ -122,11 +122,7 @@ func (e *Edit) HasExtras() bool {
 func (e *Edit) ReadExtras(r *codec.Reader) {
 	flags := r.Uint()
 	e.Tombstone, e.Contested, e.Versionless = flags&editTombstone != 0, flags&editContested != 0, flags&editVersionless != 0
-	if flags&editFirstMaking != 0 {
-		e.Making = FirstMaking
-	} else if flags&editRemaking != 0 {
-		e.Making = Remaking
-	}
+	e.Making = Making(flags / editMaking)
 	if flags&editSums != 0 {
 		e.Sums = ReadCounts(r)
 	}

@@ -18,7 +18,7 @@ import (
 //
 // The first makings of a stream are always its operations from 1 up to some number, and are delivered in that order.
 
-// A Making says how an edit's version relates to an edge's write. It is zero for a member's own, and for a tombstone.
+// A Making says how an edit relates to an edge's write. It is zero for a member's own write, and for an edge's that leaves no part.
 type Making uint8
 
 const (
@@ -26,6 +26,8 @@ const (
 	FirstMaking Making = iota + 1
 	// Remaking is any other.
 	Remaking
+	// Unmaking is an edit that only drops needless remakings. It deletes nothing that a client wrote, so no feed lists it.
+	Unmaking
 )
 
 // A First is a first making. In a Selection, it chooses the remakings of its stream up to its label.
@@ -46,6 +48,16 @@ func readFirst(r *codec.Reader) First { return First{ReadDot(r), ReadDot(r)} }
 
 // Bans returns what the making adds to its record.
 func (f First) Bans() Bans { return Bans{{Everything, Selection{Firsts: []First{f}}}} }
+
+// copyBit marks the origin of a CopyLabel. A member's ID is far too low to have it, and a stream has the bit above.
+const copyBit = 1 << 62
+
+// CopyLabel returns the label of the copy that a salvage makes of a lost version. A salvage revokes the contexts
+// that saw the original, but not the writes that edges have acknowledged with those. Such a write bans this label.
+func CopyLabel(lost Dot) Dot { return Dot{lost.Origin | copyBit, lost.Counter} }
+
+// IsCopyLabel reports whether d is a CopyLabel.
+func (d Dot) IsCopyLabel() bool { return d.Origin/copyBit == 1 }
 
 // making returns the label in an author, which is zero if it has none, and whether that is of a remaking. It allocates nothing.
 func making(author []byte) (label Dot, remade bool) {

@@ -50,7 +50,7 @@ func replacedLabels(seen, unseen []causal.Dot) (ranges []causal.Range) {
 // first making only if its stream may have a remaking. A remaking that may follow its first making therefore takes a comparison.
 func (p *Parent) bansOfEdit(b *causal.Batch, i int, all causal.Bans) (causal.Bans, error) {
 	e := &b.Edits[i]
-	if e.Making == 0 {
+	if e.Making == 0 || e.Making == causal.Unmaking {
 		return all, nil
 	}
 	label := causal.ParseByline(b.Author).Label
@@ -178,7 +178,7 @@ func (p *Parent) dropRemaking(label causal.Dot) error {
 
 // dropping returns an edit that only drops some versions, which this replica may have trimmed already.
 func (p *Parent) dropping(key string, drops []causal.Awaited) (causal.Edit, error) {
-	e := causal.Edit{Key: key, Tombstone: true, Contested: !roster.Reserved(key), Awaits: drops}
+	e := causal.Edit{Key: key, Tombstone: true, Making: causal.Unmaking, Contested: !roster.Reserved(key), Awaits: drops}
 	err := p.withRecord(key, func(record store.Record) error {
 		versions, latest := record.Cursor(), causal.Clock{}
 		for v := range versions.All() {

@@ -232,3 +232,19 @@ func TestAWriteThatWasRemadeTwiceShowsOnceWhenTheLostRemakingTurnsUp(t *testing.
 		y.everywhere(func(c crew) { c.want(wagon, "stopped") })
 	})
 }
+
+func TestNoFeedListsADeleteWhenARemakingIsDropped(t *testing.T) {
+	story(t, func(y yard) {
+		restore := y.strand(func() { y.atQuarry().put(wagon, "stopped", "") })
+		y.quarry.Reach(y.a)
+		y.settle()
+		restore()
+		page, err := y.Client(y.a).Changes(y.T.Context(), "", "", 100)
+		y.Must(err)
+		for _, change := range page.Edits {
+			if change.Op != "put" {
+				y.T.Errorf("the feed lists %+v", change)
+			}
+		}
+	})
+}

@@ -207,7 +207,8 @@ func (p *pager) add(ctx context.Context, e *wal.Entry) error {
 	b, _ := causal.ParseBatch(e.Batch) // it was parsed on its way in
 	var wanted []int
 	for i, edit := range b.Edits {
-		if !roster.Reserved(edit.Key) && strings.HasPrefix(strings.TrimPrefix(edit.Key, document.Prefix), p.Prefix) {
+		written := !roster.Reserved(edit.Key) && edit.Making != causal.Unmaking
+		if written && strings.HasPrefix(strings.TrimPrefix(edit.Key, document.Prefix), p.Prefix) {
 			wanted = append(wanted, i)
 		}
 	}
