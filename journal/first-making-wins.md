@@ -35,3 +35,8 @@ Two remakings of one write likewise both show, since neither knows of the other.
 The home's notes end them with an ordinary edit, as soon as the home answers. No record could end it sooner without remembering every first making for good: the disk that restored the first cannot know that there was a second.
 
 The context of a partial read leaves out the bans of first makings, which cannot spare the siblings that it left out. A write with it leaves a remaking, as it does those siblings.
+
+## A salvage's copies
+
+With those cures in, the recorder (seed 260263979, `cut,loss,edgecut`) found the same fault in a member's value. An edge had replaced it, and a salvage wrote it again under a new dot before the edge's write was made.
+The salvage revokes members' contexts, but an edge's write has been acknowledged. So a copy now has a label too, which follows from the lost dot, and the edge's write bans that.

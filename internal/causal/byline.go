@@ -17,6 +17,7 @@ const AuthorBytesMax = 2*(NameBytesMax+1) + 18
 type Byline struct {
 	Name string // has no control character
 	// Edge is the edge at which the write was made, or empty. The edge vouches for Name.
+	// With a [CopyLabel], it is the member that made the copy.
 	Edge string
 	// Label names an edge's operation by its stream and number. It stays the same if the operation is made again under a new dot.
 	// A stream has the form of an origin, and keys its own running sums, but is in no clock.

@@ -59,7 +59,11 @@ func (k *record) nextEdit(mine *held, origin causal.Origin) (*causal.Batch, erro
 		return nil, nil
 	}
 	e.Bans = k.bans(mine, lacked.later)
-	return k.finish(e, lacked.author, cuts, mine, origin)
+	by := causal.Byline{Name: causal.ParseByline(lacked.author).Name}
+	if lacked.live {
+		by.Edge, by.Label = k.members.Name(origin.Member()), causal.CopyLabel(lacked.first)
+	}
+	return k.finish(e, by.Encode(), cuts, mine, origin)
 }
 
 // finish has an edit make some cuts, and wait for the rest of its record as any write does.
@@ -93,16 +97,16 @@ func (k *record) finish(
 type lackedVersions struct {
 	// any says that there is one, if only a tombstone, and live that one has a part left.
 	any, live bool
-	// value is the first live one's, and later has the dots of the rest that may be live.
+	// value and first are the first live one's, and later has the dots of the rest that may be live.
 	value, author []byte
+	first         causal.Dot
 	later         []causal.Range
 }
 
 func (k *record) lacked(mine *held) (l lackedVersions, _ error) {
-	var first causal.Dot
 	for _, c := range k.copies {
 		for _, v := range c.Versions {
-			if !k.isNew(v.Dot, mine) || mine.Bans.At(causal.Everything).Has(&v) || v.Dot == first {
+			if !k.isNew(v.Dot, mine) || mine.Bans.At(causal.Everything).Has(&v) || v.Dot == l.first {
 				continue
 			}
 			if l.any = true; l.live {
@@ -116,7 +120,7 @@ func (k *record) lacked(mine *held) (l lackedVersions, _ error) {
 				return l, err
 			}
 			if l.author = v.Author; left.live() {
-				l.live, l.value, first = true, left.value, v.Dot
+				l.live, l.value, l.first = true, left.value, v.Dot
 			}
 		}
 	}

@@ -68,6 +68,7 @@ func (r *run) openFolders() error {
 	if err != nil {
 		return err
 	}
+	r.members = members
 	for _, source := range r.Sources {
 		f := &folder{Source: source, clock: causal.Clock{}, watermark: causal.Clock{}, tips: map[causal.Origin]causal.Head{}}
 		r.folders = append(r.folders, f)

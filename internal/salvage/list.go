@@ -86,7 +86,10 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 // lacksEdgeWrite reports whether a folder has a write from an edge that the replica lacks. Only the home of its
 // stream may make that, together with its receipt, or it could be made twice.
 func (k *record) lacksEdgeWrite(c *copyOf, mine *held) bool {
-	return slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return v.Name() != v.Dot && k.isNew(v.Dot, mine) }) ||
+	lacked := func(v causal.Version) bool {
+		return v.Name() != v.Dot && !v.Name().IsCopyLabel() && k.isNew(v.Dot, mine)
+	}
+	return slices.ContainsFunc(c.Versions, lacked) ||
 		slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return sum.OfStream() && !mine.Sums.Covers(sum) })
 }
 

@@ -111,6 +111,7 @@ type run struct {
 	ctx     context.Context
 	task    budget.Task
 	step    string
+	members *roster.Roster // as of the start
 	folders []*folder
 	// dictionaries are the folders', and codec decodes with those or the replica's.
 	dictionaries map[envelope.ID]*envelope.Dictionary

@@ -115,14 +115,12 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 // bans the lost versions that it names, since a salvage or a backup may bring them back.
 func bansOf(w wire.Write, scopesOf func() []causal.Scope, replaced []causal.Range, ended map[causal.Origin]bool, room int) (bans causal.Bans, fits bool) {
 	for _, name := range w.Replaces {
-		if ended[name.Origin] {
-			replaced = append(replaced, causal.Only(name))
-		}
+		replaced = appendLost(replaced, name, ended)
 	}
 	var whole []causal.Range // which it bans outside its scopes too
 	for _, thin := range w.Thins {
-		if thin.Cut == causal.CutAll && ended[thin.Dot.Origin] {
-			whole = append(whole, causal.Only(thin.Dot))
+		if thin.Cut == causal.CutAll {
+			whole = appendLost(whole, thin.Dot, ended)
 		}
 	}
 	if len(replaced)+len(whole) == 0 {
@@ -141,6 +139,14 @@ func bansOf(w wire.Write, scopesOf func() []causal.Scope, replaced []causal.Rang
 		bans = bans.Union(causal.Bans{{Scope: causal.Everything, Selection: causal.Selection{Dots: dots}}})
 	}
 	return bans, true
+}
+
+// appendLost appends the names under which a version may come back, if it may have been lost.
+func appendLost(names []causal.Range, name causal.Dot, ended map[causal.Origin]bool) []causal.Range {
+	if !ended[name.Origin] && !name.IsCopyLabel() {
+		return names
+	}
+	return append(names, causal.Only(name), causal.Only(causal.CopyLabel(name)))
 }
 
 // mayConflict reports whether a document may have a conflict, before a write or after it.

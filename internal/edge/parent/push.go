@@ -76,7 +76,7 @@ func awaited(push wire.Push, i int, members *roster.Roster) causal.Clock {
 	}
 	for _, w := range push.Ops[i].Writes {
 		for _, name := range namedBy(w) {
-			if isLabel(members, name.Origin) {
+			if isLabel(members, name.Origin) && !name.IsCopyLabel() {
 				labels.Raise(name)
 			}
 		}

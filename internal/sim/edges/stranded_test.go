@@ -57,3 +57,28 @@ func TestALostValueThatAnEdgeReplacedStaysGoneWhenItsBackupIsRestored(t *testing
 		y.at(y.c).want(wagon, "fit")
 	})
 }
+
+func TestALostValueThatAnEdgeReplacedStaysGoneThoughItIsSalvagedBeforeTheEdgeSends(t *testing.T) {
+	story(t, func(y yard) {
+		y.Partition(y.a)
+		y.at(y.a).put(wagon, "stopped", "")
+		y.at(y.a).patch(stock, `{"axle":2,"fault":"brakes"}`, "")
+		y.Rounds(3)
+		y.quarry.Reach()
+		y.atQuarry().replace(wagon, "fit")
+		y.atQuarry().patch(stock, `{"fault":"none"}`, y.atQuarry().doc(stock).Context)
+		folder := y.a.SetAside()
+		y.Net.Reset(y.a, y.b)
+		y.Net.Reset(y.a, y.c)
+		y.Heal()
+		y.Converge()
+		y.b.Salvage(folder)
+		y.at(y.b).want(wagon, "stopped")
+		y.quarry.Reach(y.a)
+		y.settle()
+		y.everywhere(func(c crew) { c.want(wagon, "fit"); c.wantDoc(stock, `{"axle":2,"fault":"none"}`) })
+		y.atQuarry().patch(stock, `{"axle":3}`, y.atQuarry().doc(stock).Context)
+		y.settle()
+		y.everywhere(func(c crew) { c.wantDoc(stock, `{"axle":3,"fault":"none"}`) })
+	})
+}
