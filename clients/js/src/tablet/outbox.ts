@@ -8,7 +8,7 @@ import type { Hello, Receipt } from "./frames.js";
 import type { Intent } from "./intent.js";
 import { judge } from "./judge.js";
 import { noteChange } from "./log.js";
-import { type Change, type Clock, type Dot, raise, spell } from "./record.js";
+import { type Clock, type Dot, raise, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodedBytes } from "./requests.js";
 import { readShown, readView, setOverlay } from "./view.js";
