@@ -40,3 +40,24 @@ The context of a partial read leaves out the bans of first makings, which cannot
 
 With those cures in, the recorder (seed 260263979, `cut,loss,edgecut`) found the same fault in a member's value. An edge had replaced it, and a salvage wrote it again under a new dot before the edge's write was made.
 The salvage revokes members' contexts, but an edge's write has been acknowledged. So a copy now has a label too, which follows from the lost dot, and the edge's write bans that.
+
+## Checks
+
+The random histories of `sim/edges` now carry contexts between members though disks are lost, and wipe a disk just after its backup. 200 seeds with lost disks passed.
+
+| the recorder's faults, for 40 s | seeds | verdict |
+| --- | --- | --- |
+| strand, cut, edgecut | 848900437, 849920214 | pass |
+| the same | 507529677 | fail: a feed listed the dropping of a remaking as a delete. It passed once that was fixed |
+| the same, and wipe, restore, edgemove | 119948737, 861124877 | pass |
+| cut, loss, edgecut | 134057023, 208438798, 275256677, 459231658 | pass. In the first, the operator emptied four outboxes that were in doubt |
+| the same | 728378045 | fail: a batch showed in part during a salvage |
+| the same | 260263979 | fail: that, and the two below |
+
+No value that was written at an edge came back. These failures have other causes, and are not fixed:
+
+- A salvage enters one key at a time, so a reader can see part of a lost batch while it runs.
+- Its first edit of a key makes all the cuts, so a watch can lose a value just before it gets that one's successor.
+- The judge took a `$max` for lost, though the salvage had listed it. It seems not to read a `$max` in a list.
+
+That run also showed a salvage's copy at an edge whose replacing write was still pending. The overlay now hides that copy.

@@ -59,6 +59,14 @@ func CopyLabel(lost Dot) Dot { return Dot{lost.Origin | copyBit, lost.Counter} }
 // IsCopyLabel reports whether d is a CopyLabel.
 func (d Dot) IsCopyLabel() bool { return d.Origin/copyBit == 1 }
 
+// Original returns the lost dot of a CopyLabel, and any other name as it is.
+func (d Dot) Original() Dot {
+	if d.IsCopyLabel() {
+		d.Origin &^= copyBit
+	}
+	return d
+}
+
 // making returns the label in an author, which is zero if it has none, and whether that is of a remaking. It allocates nothing.
 func making(author []byte) (label Dot, remade bool) {
 	end := bytes.IndexByte(author, 0)

@@ -62,7 +62,7 @@ func (e *Edge) apply(ctx context.Context, changes wire.Changes, c wire.Commit) e
 func (e *Edge) revives(key string, changes wire.Changes) bool {
 	o, _ := readOverlay(e.db.Tree, key) // one that is damaged is rebuilt anyway
 	return slices.ContainsFunc(changes, func(c wire.Change) bool {
-		return slices.ContainsFunc(c.Adds, func(v causal.Version) bool { return o.absent.Covers(v.Name()) })
+		return slices.ContainsFunc(c.Adds, func(v causal.Version) bool { return o.absent.Covers(v.Name()) || o.absent.Covers(v.Name().Original()) })
 	})
 }
 

@@ -40,7 +40,8 @@ func (e Effect) Tombstone() bool {
 // Names reports whether the write's context had seen the version with some name, and returns what the write thins from that.
 func (e Effect) Names(name causal.Dot) (seen bool, thinned causal.Cut) {
 	_, seen = slices.BinarySearchFunc(e.replaces, name, causal.Dot.Compare)
-	return seen, e.thins[name]
+	_, seenOriginal := slices.BinarySearchFunc(e.replaces, name.Original(), causal.Dot.Compare)
+	return seen || seenOriginal, e.thins[name] // a copy's parts may have other numbers
 }
 
 // Cut returns what the write takes from a live version. It calls value only if it must look inside that.

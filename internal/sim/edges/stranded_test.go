@@ -1,6 +1,10 @@
 package edges_test
 
-import "testing"
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/edge/wire"
+)
 
 // strand has a cut-off home make some writes and lose its disk, of which there is a backup.
 // The edge has them made again. The function that it returns restores the backup.
@@ -74,7 +78,11 @@ func TestALostValueThatAnEdgeReplacedStaysGoneThoughItIsSalvagedBeforeTheEdgeSen
 		y.Converge()
 		y.b.Salvage(folder)
 		y.at(y.b).want(wagon, "stopped")
+		y.quarry.Line.Refuse(wire.PushPath)
 		y.quarry.Reach(y.a)
+		y.Rounds(100)
+		y.atQuarry().want(wagon, "fit")
+		y.quarry.Line.Refuse("")
 		y.settle()
 		y.everywhere(func(c crew) { c.want(wagon, "fit"); c.wantDoc(stock, `{"axle":2,"fault":"none"}`) })
 		y.atQuarry().patch(stock, `{"axle":3}`, y.atQuarry().doc(stock).Context)

@@ -11,8 +11,10 @@ import {
   isDoc,
   nameOf,
   nothing,
+  originalOf,
   type Stored,
   spell,
+  type Version,
 } from "./record.js";
 
 /** A put, a patch or a delete whose context has been resolved. */
@@ -60,12 +62,11 @@ export function continuedBy(fields: Field[], counts: Count[], label: Dot): Count
 export function layOver(record: Stored, write: Write, { label, time, author, edge }: Signature): Stored {
   const { key, value } = write;
   const seen = new Set(write.replaces.map(spell));
+  const sees = (version: Version) => seen.has(spell(nameOf(version))) || seen.has(spell(originalOf(nameOf(version))));
   const versions = value === undefined ? [] : [{ dot: label, label, time, author, edge, value }];
   const change: Change = { ...nothing, key, whole: false, versions, cuts: [] };
   if (!isDoc(key)) {
-    change.cuts = record.versions
-      .filter((version) => seen.has(spell(nameOf(version))))
-      .map(({ dot }) => ({ dot, stay: 0n }));
+    change.cuts = record.versions.filter(sees).map(({ dot }) => ({ dot, stay: 0n }));
     return apply(record, change);
   }
 
@@ -74,7 +75,7 @@ export function layOver(record: Stored, write: Write, { label, time, author, edg
   const thins = new Map(write.thins.map(({ dot, stay }) => [spell(dot), stay.toString(2)]));
   for (const version of record.versions) {
     const name = spell(nameOf(version));
-    const [replaced, spared] = [seen.has(name), thins.get(name)];
+    const [replaced, spared] = [sees(version), thins.get(name)];
     if (!replaced && spared === undefined) continue;
     const stay = cut(
       partsOf(version, record.bans),

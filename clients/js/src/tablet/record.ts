@@ -101,6 +101,12 @@ export function nameOf(version: Version): Dot {
   return version.label ?? version.dot;
 }
 
+/** Returns the lost dot of a salvage's copy, whose label has bit 62 set, and any other name as it is. */
+export function originalOf(name: Dot): Dot {
+  const { origin, counter } = name;
+  return origin >= "4" && origin < "8" ? { origin: Number(origin[0]) - 4 + origin.slice(1), counter } : name;
+}
+
 export function raise(clock: Clock, { origin, counter }: Dot): void {
   if (counter > (clock.get(origin) ?? 0)) clock.set(origin, counter);
 }
