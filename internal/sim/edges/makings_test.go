@@ -184,7 +184,7 @@ func TestARemakingThatTurnsUpAfterItsFirstMakingWasDeletedAndTrimmedIsDropped(t 
 		y.at(y.c).want(wagon, "stopped")
 		y.c.Delete(wagon, y.c.Get(wagon).Context)
 		y.settle()
-		if y.Rounds(20); y.collapse(y.c, wagon) > 0 {
+		if y.Rounds(20); y.collapse(y.b, wagon)+y.collapse(y.c, wagon) > 0 {
 			y.T.Fatal("the record still has a ban")
 		}
 		y.a.Restore(second)
@@ -203,7 +203,7 @@ func TestAnEdgeOfAnotherParentDropsARemakingWhenTheFirstMakingTurnsUp(t *testing
 		y.atQuarry().put(wagon, "stopped", "")
 		y.Rounds(3)
 		y.at(y.a).replace(wagon, "fit")
-		backup := y.a.Backup()
+		image := y.a.Disk.Image() // which has the log, so that no state delta has the siding compare
 		y.a.SetAside()
 		y.Net.Reset(y.a, y.b)
 		y.Net.Reset(y.a, y.c)
@@ -211,7 +211,7 @@ func TestAnEdgeOfAnotherParentDropsARemakingWhenTheFirstMakingTurnsUp(t *testing
 		y.Converge()
 		y.settle()
 		siding.want(wagon, "stopped")
-		y.a.Restore(backup)
+		y.a.RollBack(image)
 		y.a.Start()
 		y.Converge()
 		y.settle()
