@@ -13,7 +13,7 @@ import (
 type benchCmd struct {
 	Depot   bench.Depot      `kong:"cmd,help='One depot at full size on one core, among stand-ins for 599 others.',set='members=8',set='records=40000000',set='rate=25000',set='duration=10m',set='sample=30',set='patience=30m'"`
 	Feed    bench.Feed       `kong:"cmd,help='That depot, fed by a program that plays its neighbours on one or two cores.',set='members=8',set='records=40000000',set='rate=25000',set='duration=10m',set='sample=30',set='patience=30m'"`
-	Query   bench.Query      `kong:"cmd,help='That depot builds three indexes, keeps them, and answers queries.',set='members=8',set='records=40000000',set='rate=25000',set='duration=1h',set='sample=30',set='patience=30m'"`
+	Query   bench.Query      `kong:"cmd,help='A depot under the full load builds three indexes, keeps them, and answers queries.',set='members=2',set='records=40000000',set='rate=25000',set='duration=1h',set='sample=30',set='patience=30m'"`
 	Crews   bench.CrewsFirst `kong:"cmd,help='The crews of a one-core member, beside something that wants all of it.',set='members=2',set='records=200000',set='rate=400',set='duration=60s',set='sample=30'"`
 	Outage  bench.Outage     `kong:"cmd,help='That depot is away for a while, and catches up.',set='members=4',set='records=40000000',set='rate=25000',set='duration=30s',set='sample=30',set='patience=30m'"`
 	Refill  bench.Refill     `kong:"cmd,help='An empty depot copies every record from a busy one.',set='members=5',set='records=8000000',set='rate=25000',set='duration=15s',set='sample=30',set='patience=30m'"`

@@ -107,7 +107,9 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 				if err != nil && !errors.Is(err, report.ErrBrokenPromise) { // no figure is judged on cores that five runs share
 					t.Fatalf("%v\n%s", err, out)
 				}
-				wantFigures(t, out, "seed everywhere_p50 "+figures)
+				if wantFigures(t, out, "seed "+figures); !strings.HasPrefix(name, "query") { // which has one real member
+					wantFigures(t, out, "everywhere_p50")
+				}
 				if name == "depot" && !regexp.MustCompile(`origins_seen: \d\d`).MatchString(out) {
 					t.Errorf("the real member did not hear from many origins:\n%s", out)
 				}

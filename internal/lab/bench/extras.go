@@ -125,3 +125,19 @@ func verifyIndex(ctx context.Context, member *client.Client, prefix string) erro
 	}
 	return err
 }
+
+// valuesOf returns all those of a field, even in a conflict.
+func valuesOf(d client.Document, field string) (values []json.RawMessage) {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(d.Doc, &fields) == nil && fields[field] != nil {
+		values = append(values, fields[field])
+	}
+	for _, c := range d.Conflicts {
+		for _, v := range c.Values {
+			if c.Path == "/"+field {
+				values = append(values, v.Value)
+			}
+		}
+	}
+	return values
+}

@@ -2,29 +2,42 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/lab/cluster"
 	"depotledger.example/depot/internal/lab/load"
+	"depotledger.example/depot/internal/lab/process"
 	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/lab/report"
+	"depotledger.example/depot/internal/lab/seed"
+	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/view/index"
 )
 
-// Query is the depot of [Depot], with documents. Under the load it has no index for a phase, builds one and then
-// two more, keeps them for a phase, and answers queries for a phase. The load must last for all that.
+// Query is a member with one core and with documents. Under the load it has no index for a phase, builds three, keeps
+// them for a phase, and answers queries for a phase. Its neighbour runs inside the lab, and is given the other depots'
+// edits ready made. One more member is away, so nothing becomes stable.
 type Query struct {
 	Setting `embed:""`
 	Crews   `embed:""`
 	Phase   time.Duration `default:"2m" help:"How long to measure with no index, with three, and with queries."`
 	Queries float64       `default:"10" help:"Queries a second, in the last phase."`
+	First   int           `default:"1" enum:"1,2,3" help:"How many indexes to build first, in one pass. The others follow in a second."`
 }
 
 // About half of the workload's patches name one of these fields.
@@ -38,72 +51,189 @@ const (
 	// The workload's documents are spread evenly over so many readings of the odometer, and so many depots.
 	odometers, depots         = 2_000_000, 600
 	pageMatches, countMatches = 100, 1_000_000
-	counts                    = 5
+	counts                    = 10
+	// An answer is wrong if it lacks an edit that the neighbour had been given this long before.
+	queryLagMax = 5 * time.Second
+	feedEvery   = 2 * time.Millisecond
 )
 
 // A queryRun is what one run of Query has seen.
 type queryRun struct {
 	*rig
 	bench  Query
-	client *client.Client // of the real member
+	member *cluster.Member // the real one
+	client *client.Client
 
-	bare, first, indexed, queried, counted report.Period
-	pages, counts                          report.Times
-	matches                                int64 // in the last count
+	mu    sync.Mutex // guards the next three
+	truth truth
+	fed   int // edits
+	saves report.Times
+
+	bare, building, indexed, queried, counting phase
+
+	answers []answer
+}
+
+// A phase is what the real member did in one part of a run.
+type phase struct {
+	took                  time.Duration
+	rate, micros, written float64 // the last two for each edit
+	saves                 report.Times
 }
 
 // Measure runs the benchmark.
 func (b Query) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error) {
-	b.Documents = true
-	last := b.Members - 1
-	l := layout{
-		oneCore: 1, absent: 1, cast: load.Cast{Idle: 1, Real: 1, RealRate: b.OwnRate}, origins: b.Depots,
-		apart: func(first, second int) bool { return first == 0 && second != last },
-	}
-	return b.measureOn(ctx, log, l, func(r *rig) (*report.Sheet, error) {
-		q := &queryRun{rig: r, bench: b, client: r.clients[last]}
-		if err := r.drive(ctx, q.script); err != nil {
-			return nil, err
-		}
-		o, err := r.conclude(ctx)
+	b.Documents, b.Members = true, 2
+	return b.measureOn(ctx, log, layout{oneCore: 1, absent: 1, unshaped: true}, func(r *rig) (*report.Sheet, error) {
+		q := &queryRun{rig: r, bench: b, member: r.members[1], client: r.clients[1], truth: truth{catalog: r.plan.Catalog, strings: map[string]int32{}}}
+		neighbour, err := q.takeOver(r.members[0])
 		if err != nil {
 			return nil, err
 		}
-		indexes, err := q.client.Indexes(ctx)
-		if err = errors.Join(err, q.compareWithScans(ctx)); err != nil {
+		defer neighbour.Close()
+		if err := q.load(ctx, neighbour); err != nil {
 			return nil, err
 		}
-		q.addFigures(o, o.Results[last], indexes)
-		return o.Sheet, nil
+		sheet, err := q.figures(ctx)
+		if err != nil {
+			return nil, err
+		} else if err := q.checkAnswers(ctx); err != nil {
+			return nil, fmt.Errorf("the run with seed %d was wrong, and has no figures: %w", q.Seed, err)
+		}
+		return sheet, nil
 	})
 }
 
-func (q *queryRun) script(ctx context.Context) error {
+// takeOver stops a member's process, and runs the member in this one. A file in the place of their folder keeps it from building the indexes too.
+func (q *queryRun) takeOver(m *cluster.Member) (*node.Node, error) {
+	id, err := identity.Load(filepath.Join(m.Dir, "identity"))
+	if err = errors.Join(err, m.Stop(), os.WriteFile(filepath.Join(m.DataDir(), index.Dir), nil, 0o600)); err != nil {
+		return nil, err
+	}
+	return node.Start(node.Options{
+		Dir: m.DataDir(), Identity: id, PeerListen: m.PeerListen.String(), GossipInterval: q.Round, Retention: node.DefaultRetention,
+		LogLimit: 256 << 20, Memory: node.DefaultMemory, MaxSiblings: node.DefaultMaxSiblings, Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
+// load runs the phases beside the edits.
+func (q *queryRun) load(ctx context.Context, neighbour *node.Node) error {
+	const neighbourID = 1
+	patcher := seed.NewPatcher(q.plan.Catalog, neighbourID, q.bench.Depots)
+	group, ctx := errgroup.WithContext(ctx)
+	loaded, stop := context.WithCancel(ctx)
+	q.plan.Start = time.Now()
+	for _, endless := range []script{
+		q.save,
+		func(ctx context.Context) error { return q.feed(ctx, neighbour, patcher) },
+		func(ctx context.Context) error { return syncOften(ctx, neighbour) },
+	} {
+		group.Go(func() error {
+			if err := endless(loaded); loaded.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	err := q.phases(ctx)
+	stop()
+	return errors.Join(group.Wait(), err)
+}
+
+// feed gives the neighbour the other depots' edits as they fall due.
+func (q *queryRun) feed(ctx context.Context, neighbour *node.Node, patcher *seed.Patcher) error {
+	const editsMax = 1000
+	for load.Sleep(ctx, feedEvery) == nil {
+		var batches [][]byte
+		q.mu.Lock()
+		for due := int(q.plan.Now().Seconds() * q.Rate); q.fed < due && len(batches) < editsMax; q.fed++ {
+			record, patch := patcher.Draw()
+			q.truth.note(q.fed, record, patch)
+			batches = append(batches, patcher.Make(record, patch))
+		}
+		q.mu.Unlock()
+		if tally, err := neighbour.Replica().Deliver(context.WithoutCancel(ctx), batches); tally.Delivered != len(batches) {
+			return errors.Join(fmt.Errorf("the neighbour took %d of %d edits", tally.Delivered, len(batches)), err)
+		}
+	}
+	return nil
+}
+
+// syncOften lets the neighbour's edits leave, as its own writers would.
+func syncOften(ctx context.Context, neighbour *node.Node) (err error) {
+	for log := neighbour.Replica().Log(); err == nil && load.Sleep(ctx, feedEvery) == nil; {
+		err = log.Sync(ctx, log.Head())
+	}
+	return err
+}
+
+// save is the real member's crews. Their documents are outside the indexes, so that the truth has one writer.
+func (q *queryRun) save(ctx context.Context) error {
+	crews, ctx := errgroup.WithContext(ctx)
+	for n := 0; ; n++ {
+		due := time.Duration(float64(n) / q.bench.OwnRate * float64(time.Second))
+		if q.until(ctx, due) != nil {
+			return crews.Wait()
+		}
+		crews.Go(func() error {
+			_, err := q.client.Patch(ctx, fmt.Sprint("job/", n), q.plan.Patch(0, records.NewID(1, n)), "")
+			took := q.plan.Now() - due
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			q.saves = append(q.saves, took)
+			return err
+		})
+	}
+}
+
+func (q *queryRun) phases(ctx context.Context) error {
 	wait := func(ctx context.Context) error { return load.Sleep(ctx, q.bench.Phase) }
+	profiled := wait
+	if q.Profile != "" {
+		profiled = func(ctx context.Context) error { return q.member.Profile(ctx, q.bench.Phase, q.Profile) }
+	}
 	if err := q.until(ctx, q.plan.Warmup); err != nil {
 		return err
 	}
 	for _, step := range []struct {
-		what   string
-		period *report.Period
-		do     script
+		what  string
+		phase *phase
+		do    script
 	}{
 		{"with no index", &q.bare, wait},
-		{"building one index", &q.first, q.build(queryIndexes[:1])},
-		{"building two more", new(report.Period), q.build(queryIndexes[1:])},
-		{"with three indexes", &q.indexed, wait},
+		{"building", &q.building, q.build(queryIndexes[:q.bench.First])},
+		{"building the others", new(phase), q.build(queryIndexes[q.bench.First:])},
+		{"with three indexes", &q.indexed, profiled},
 		{"querying", &q.queried, q.query},
-		{"counting", &q.counted, q.count},
+		{"counting", &q.counting, q.count},
 	} {
-		q.say("%s", step.what)
-		step.period.From = q.plan.Now()
-		if err := step.do(ctx); err != nil {
+		if err := q.measurePhase(ctx, step.phase, step.do); err != nil {
 			return fmt.Errorf("%s: %w", step.what, err)
-		} else if step.period.To = q.plan.Now(); step.period.To > q.plan.End() {
-			return fmt.Errorf("the load ended while %s\ntry: a longer --duration", step.what)
 		}
+		q.say("%s: %.0f edits a second, and %.1f µs for each", step.what, step.phase.rate, step.phase.micros)
 	}
 	return nil
+}
+
+func (q *queryRun) progress() (edits int, saves report.Times) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.fed, q.saves
+}
+
+func (q *queryRun) measurePhase(ctx context.Context, p *phase, do script) error {
+	began := time.Now()
+	fedBefore, savesBefore := q.progress()
+	before, err := process.UsageOf(q.member.PID())
+	if err = errors.Join(err, do(ctx)); err != nil {
+		return err
+	}
+	after, err := process.UsageOf(q.member.PID())
+	fed, saves := q.progress()
+	p.took, p.saves = time.Since(began), slices.Sorted(slices.Values(saves[len(savesBefore):]))
+	edits := float64(max(fed-fedBefore+len(p.saves), 1))
+	p.rate, p.micros, p.written = edits/p.took.Seconds(), (after.CPU-before.CPU).Seconds()*1e6/edits, float64(after.DiskWritten-before.DiskWritten)/edits
+	return err
 }
 
 func (q *queryRun) build(specs []client.IndexSpec) script {
@@ -124,109 +254,135 @@ func (q *queryRun) build(specs []client.IndexSpec) script {
 	}
 }
 
-// query asks for pages by an equality and by a range in turn. Times count from when each was due.
+// keep notes an answer that has just come, to be checked once the load has ended. It needs mu.
+func (q *queryRun) keep(a answer, asked time.Duration) {
+	a.window = window{min(max(int((asked-queryLagMax).Seconds()*q.Rate), 0), q.fed), q.fed}
+	q.answers = append(q.answers, a)
+}
+
+// query asks for pages by an equality and by a range in turn, forwards and then backwards. Times count from when each was due.
 func (q *queryRun) query(ctx context.Context) error {
-	random := rand.New(rand.NewPCG(q.Seed, 42))
+	random, began := rand.New(rand.NewPCG(q.Seed, 42)), q.plan.Now()
 	for n := range int(q.bench.Phase.Seconds() * q.bench.Queries) {
-		due := q.queried.From + time.Duration(float64(n)/q.bench.Queries*float64(time.Second))
-		depot, least := fmt.Sprintf("d%03d", random.IntN(depots)), random.IntN(odometers/2)
-		field, condition, matches := "depot", any(depot), func(v json.RawMessage) bool { return string(v) == strconv.Quote(depot) }
+		due := began + time.Duration(float64(n)/q.bench.Queries*float64(time.Second))
+		a, depot := answer{field: depotField, reverse: n%4 >= 2}, fmt.Sprintf("d%03d", random.IntN(depots))
+		where := client.Where{"/depot": depot}
 		if n%2 == 1 {
-			field, condition = "odometer", client.Is{"$gte": least}
-			matches = func(v json.RawMessage) bool { km, _ := strconv.Atoi(string(v)); return km >= least }
+			a.field, a.from = odometerField, random.Int32N(odometers/2)
+			a.to = a.from + odometers/2
+			where = client.Where{"/odometer": client.Is{"$gte": a.from, "$lt": a.to}}
 		}
 		if err := q.until(ctx, due); err != nil {
 			return err
 		}
-		page, err := q.client.QueryPage(ctx, client.Search{Prefix: records.Prefix, Where: client.Where{"/" + field: condition}, PageSize: pageMatches})
+		page, err := q.client.QueryPage(ctx, client.Search{Prefix: records.Prefix, Where: where, PageSize: pageMatches, Reverse: a.reverse})
 		if err != nil {
 			return err
 		}
-		q.pages = append(q.pages, q.plan.Now()-due)
-		short := len(page.Items) < pageMatches && q.Records > 2*depots*pageMatches
-		if short || slices.ContainsFunc(page.Items, func(d client.Document) bool { return !slices.ContainsFunc(valuesOf(d, field), matches) }) {
-			return fmt.Errorf("the %s %v gives %d documents, or some that do not match", field, condition, len(page.Items))
+		a.took = q.plan.Now() - due
+		q.mu.Lock()
+		if a.field == depotField {
+			a.from = q.truth.valueOf([]byte(strconv.Quote(depot)))
+			a.to = a.from + 1
 		}
+		for _, d := range page.Items {
+			a.page = append(a.page, q.truth.matchOf(d, a.field))
+		}
+		q.keep(a, due)
+		q.mu.Unlock()
 	}
 	return nil
-}
-
-// valuesOf returns all those of a field, even in a conflict.
-func valuesOf(d client.Document, field string) (values []json.RawMessage) {
-	var fields map[string]json.RawMessage
-	if json.Unmarshal(d.Doc, &fields) == nil && fields[field] != nil {
-		values = append(values, fields[field])
-	}
-	for _, c := range d.Conflicts {
-		for _, v := range c.Values {
-			if c.Path == "/"+field {
-				values = append(values, v.Value)
-			}
-		}
-	}
-	return values
 }
 
 // count counts ranges that have about countMatches documents each, or a half of all.
 func (q *queryRun) count(ctx context.Context) (err error) {
 	width := min(odometers*countMatches/q.Records, odometers/2)
 	for n := 0; n < counts && err == nil; n++ {
-		began, least := time.Now(), n*(odometers-width)/counts
-		q.matches, err = q.client.Count(ctx, client.Search{Prefix: records.Prefix, Where: client.Where{"/odometer": client.Is{"$gte": least, "$lt": least + width}}})
-		q.counts = append(q.counts, time.Since(began))
+		began, least := q.plan.Now(), n*(odometers-width)/counts
+		a := answer{field: odometerField, from: int32(least), to: int32(least + width), counted: true}
+		a.count, err = q.client.Count(ctx, client.Search{Prefix: records.Prefix, Where: client.Where{"/odometer": client.Is{"$gte": a.from, "$lt": a.to}}})
+		a.took = q.plan.Now() - began
+		q.mu.Lock()
+		q.keep(a, began)
+		q.mu.Unlock()
 	}
 	return err
 }
 
-// compareWithScans groups about a million of the documents by each index, and by a scan.
-func (q *queryRun) compareWithScans(ctx context.Context) error {
-	prefix := load.SampleFor(float64(q.Records), countMatches).Prefix()
-	for _, spec := range queryIndexes {
-		indexed, err := q.client.Groups(ctx, client.Search{Prefix: prefix, Index: spec.Name}, spec.Fields[0])
+// checkAnswers compares every answer with the truth, then every group of each index, and then some of those with a scan.
+func (q *queryRun) checkAnswers(ctx context.Context) error {
+	q.say("checking %d answers", len(q.answers))
+	ended := q.plan.Now()
+	q.truth.seed()
+	for _, a := range q.answers {
+		if err := q.truth.check(a); err != nil {
+			return err
+		}
+	}
+	if err := q.until(ctx, ended+queryLagMax); err != nil {
+		return err
+	}
+	sample := load.SampleFor(float64(q.Records), countMatches).Prefix()
+	for field, spec := range queryIndexes {
+		all, err := q.client.Groups(ctx, client.Search{Prefix: records.Prefix, Index: spec.Name}, spec.Fields[0])
+		if err != nil {
+			return err
+		} else if err := q.truth.checkGroups(field, all); err != nil {
+			return err
+		}
+		indexed, err := q.client.Groups(ctx, client.Search{Prefix: sample, Index: spec.Name}, spec.Fields[0])
 		if err = errors.Join(err, q.client.DeleteIndex(ctx, spec.Name)); err != nil {
 			return err
 		}
-		scanned, err := q.client.Groups(ctx, client.Search{Prefix: prefix, Scan: true}, spec.Fields[0])
+		scanned, err := q.client.Groups(ctx, client.Search{Prefix: sample, Scan: true}, spec.Fields[0])
 		if err != nil {
 			return err
 		} else if !reflect.DeepEqual(indexed, scanned) {
-			return fmt.Errorf("the run with seed %d was wrong: the groups of %s differ from a scan's", q.Seed, spec.Name)
+			return fmt.Errorf("the groups of %s differ from a scan's", spec.Name)
 		}
 	}
 	return nil
 }
 
-func (q *queryRun) addFigures(o outcome, measured *load.Result, indexes []client.Index) {
-	perEdit := func(p report.Period) (micros, written float64) {
-		rates := report.RatesOf(measured, p)
-		edits := rates.Delivered + q.bench.OwnRate
-		return rates.Cores / edits * 1e6, rates.DiskBytes / edits
-	}
-	bareMicros, bareWritten := perEdit(q.bare)
-	micros, written := perEdit(q.indexed)
-	o.Add("cpu_per_edit_bare", bareMicros, "µs")
-	o.Add("cpu_per_edit_of_indexes", micros-bareMicros, "µs more, with three").Targets(5, 0)
-	o.Add("written_per_edit_bare", bareWritten, "bytes")
-	o.Add("written_per_edit_of_indexes", written-bareWritten, "bytes more")
-	for _, index := range indexes {
-		o.Add("disk_of_"+index.Fields[0][1:], float64(index.Bytes)/float64(q.Records), "bytes a document")
-	}
-	o.Add("resident", float64(measured.PeakResident)/(1<<20), "MiB").Targets(1536, 0)
-	for i, p := range []report.Period{q.bare, q.first, q.indexed, q.queried, q.counted} {
-		var saves report.Times
-		for _, save := range measured.Saves {
-			if p.Holds(save.Due) {
-				saves = append(saves, save.Took)
-			}
+// times returns those of the answers of one kind, in order.
+func (q *queryRun) times(counted, reverse bool) (times report.Times) {
+	for _, a := range q.answers {
+		if a.counted == counted && a.reverse == reverse {
+			times = append(times, a.took)
 		}
-		slices.Sort(saves)
-		o.Add("save_p99_"+[]string{"bare", "building", "indexed", "queried", "counting"}[i], saves.Millis(0.99), "ms")
 	}
-	slices.Sort(q.counts)
-	slices.Sort(q.pages)
-	o.Add("build_one", (q.first.To-q.first.From).Seconds(), "s").Targets(900, 0)
-	o.Add("count_median", q.counts.Millis(0.5), fmt.Sprintf("ms, for %d matches", q.matches))
-	o.Add("count_max", q.counts.Millis(1), "ms").Targets(1000, 0)
-	o.Add("query_p50", q.pages.Millis(0.5), "ms")
-	o.Add("query_p99", q.pages.Millis(0.99), "ms").Targets(20, 0)
+	slices.Sort(times)
+	return times
+}
+
+func (q *queryRun) figures(ctx context.Context) (*report.Sheet, error) {
+	indexes, err := q.client.Indexes(ctx)
+	usage, usageErr := process.UsageOf(q.member.PID())
+	s := new(report.Sheet)
+	s.Note("seed", "%d", q.Seed)
+	s.Note("machine", "%s", process.Machine())
+	s.Add("edits", min(q.building.rate, q.indexed.rate, q.queried.rate), "a second, in the slowest phase")
+	s.Add("cpu_per_edit_bare", q.bare.micros, "µs")
+	s.Add("cpu_per_edit_of_indexes", q.indexed.micros-q.bare.micros, "µs more, with three").Targets(5, 0)
+	s.Add("written_per_edit_bare", q.bare.written, "bytes")
+	s.Add("written_per_edit_of_indexes", q.indexed.written-q.bare.written, "bytes more")
+	for _, index := range indexes {
+		s.Add("disk_of_"+index.Fields[0][1:], float64(index.Bytes)/float64(q.Records), "bytes a document")
+	}
+	s.Add("resident", float64(usage.PeakResident)/(1<<20), "MiB").Targets(1536, 0)
+	for i, p := range []phase{q.bare, q.building, q.indexed, q.queried, q.counting} {
+		s.Add("save_p99_"+[]string{"bare", "building", "indexed", "queried", "counting"}[i], p.saves.Millis(0.99), "ms")
+	}
+	s.Add("save_max_queried", q.queried.saves.Millis(1), "ms")
+	s.Add("build_"+[]string{1: "one", "two", "three"}[q.bench.First], q.building.took.Seconds(), "s").Targets(900, 0)
+	counts := q.times(true, false)
+	s.Add("count_median", counts.Millis(0.5), fmt.Sprintf("ms, for %d matches", q.answers[len(q.answers)-1].count))
+	s.Add("count_max", counts.Millis(1), "ms").Targets(1000, 0)
+	for _, name := range []string{"backwards", "query"} {
+		pages := q.times(false, name == "backwards")
+		s.Add(name+"_p50", pages.Millis(0.5), "ms")
+		s.Add(name+"_max", pages.Millis(1), "ms")
+		s.Add(name+"_p99", pages.Millis(0.99), "ms").Targets(20, 0)
+	}
+	return s, errors.Join(err, usageErr)
 }

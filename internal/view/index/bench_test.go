@@ -14,9 +14,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
-	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/lab/process"
 	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/lab/seed"
@@ -28,7 +26,8 @@ import (
 
 var (
 	benchDocuments = flag.Int("documents", 200_000, "in BenchmarkIndexes")
-	benchEdits     = flag.Int("edits", 100_000, "of each kind, in BenchmarkIndexes")
+	benchEdits     = flag.Int("edits", 100_000, "in each round of BenchmarkIndexes")
+	benchRounds    = flag.Int("rounds", 3, "of the lab's patches, in BenchmarkIndexes")
 )
 
 // A bench is a replica of the lab's documents, on the real disk.
@@ -36,6 +35,7 @@ type bench struct {
 	*testing.B
 	catalog records.Catalog
 	random  *rand.Rand
+	patcher *seed.Patcher
 	replica *replica.Replica
 	indexes *index.Set
 }
@@ -43,6 +43,7 @@ type bench struct {
 // BenchmarkIndexes gives the processor time of each part of the work, with its flushes and compactions. Run it with -benchtime 1x -cpu 1.
 func BenchmarkIndexes(tb *testing.B) {
 	b := &bench{B: tb, catalog: records.Catalog{Seed: 1, Records: *benchDocuments, Values: records.Documents}, random: rand.New(rand.NewPCG(1, 0))}
+	b.patcher = seed.NewPatcher(b.catalog, 2, 600)
 	b.open()
 	for _, fields := range [][]string{{"/status"}, {"/odometer"}, {"/depot"}} {
 		b.measure(fmt.Sprint("build ", fields), b.catalog.Records, func() { b.build(fields) })
@@ -50,12 +51,14 @@ func BenchmarkIndexes(tb *testing.B) {
 	for _, s := range b.indexes.Statuses() {
 		fmt.Printf("%-28s %6.1f bytes a document\n", fmt.Sprint("disk ", s.Fields), float64(s.Bytes)/float64(b.catalog.Records))
 	}
-	b.follow("no indexed field", func(n int) string { return fmt.Sprintf(`{"job":"%d","note":"pad worn"}`, n) })
-	b.follow("one indexed field", func(n int) string { return fmt.Sprintf(`{"job":"%d","odometer":%[1]d}`, n) })
-	b.follow("three indexed fields", func(n int) string {
+	b.follow("no indexed field", *benchEdits/4, func(n int) string { return fmt.Sprintf(`{"job":"%d","note":"pad worn"}`, n) })
+	b.follow("one indexed field", *benchEdits/4, func(n int) string { return fmt.Sprintf(`{"job":"%d","odometer":%[1]d}`, n) })
+	b.follow("three indexed fields", *benchEdits/4, func(n int) string {
 		return fmt.Sprintf(`{"job":"%d","odometer":%[1]d,"status":"s%d","depot":"d%03d"}`, n, n%7, n%600)
 	})
-	b.follow("the lab's patches", func(n int) string { return string(b.catalog.Patch(b.catalog.Key(0), records.NewID(0, n))) })
+	for range *benchRounds {
+		b.follow("the lab's patches", *benchEdits, nil)
+	}
 	matches := min(b.catalog.Records/2, 1_000_000)
 	for range 3 {
 		b.measure("count, for each match", matches, func() {
@@ -119,23 +122,25 @@ func (b *bench) flush() {
 	}
 }
 
-// follow makes edits while the indexes stand still, and measures their catching up.
-func (b *bench) follow(what string, patch func(n int) string) {
-	const batchEdits = 10
+// follow delivers edits while the indexes stand still, and measures their catching up. With no patch, they are the workload's.
+func (b *bench) follow(what string, edits int, patch func(n int) string) {
 	b.indexes.Paused(func() {
-		for range *benchEdits / batchEdits {
-			var ops []kv.Op
-			for i := range batchEdits {
-				key := document.Prefix + b.catalog.Key(b.random.IntN(b.catalog.Records/batchEdits)*batchEdits+i).String()
-				item, _, err := b.replica.Get(b.Context(), key)
-				must(b, err)
-				ops = append(ops, kv.Op{Key: key, Value: []byte(patch(b.random.IntN(2_000_000))), Context: item.Context})
+		batches := make([][]byte, 100)
+		for range edits / len(batches) {
+			for i := range batches {
+				record, drawn := b.patcher.Draw()
+				if patch != nil {
+					drawn = []byte(patch(b.random.IntN(2_000_000)))
+				}
+				batches[i] = b.patcher.Make(record, drawn)
 			}
-			_, _, err := b.replica.Write(b.Context(), kv.Request{Ops: ops})
-			must(b, err)
+			if tally, err := b.replica.Deliver(b.Context(), batches); tally.Delivered != len(batches) {
+				b.Fatalf("%d of %d edits are delivered: %v", tally.Delivered, len(batches), err)
+			}
 		}
+		must(b, b.replica.Store().Flush(b.Context()))
 	})
-	b.measure(what, *benchEdits, b.flush)
+	b.measure(what, edits, b.flush)
 }
 
 func (b *bench) ask(q index.Query, where string) {
