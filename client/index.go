@@ -17,10 +17,12 @@ type IndexSpec struct {
 // An Index is a declared index, as the replica that was asked has it.
 type Index struct {
 	IndexSpec
-	State     string  `json:"state"`     // "building" or "ready"
-	Progress  float64 `json:"progress"`  // from 0 to 1
-	Documents int64   `json:"documents"` // that the present or last build has read
-	Bytes     int64   `json:"bytes"`
+	State      string  `json:"state"`     // "building" or "ready"
+	Progress   float64 `json:"progress"`  // from 0 to 1
+	Documents  int64   `json:"documents"` // that the present or last build has read
+	Bytes      int64   `json:"bytes"`
+	Failing    bool    `json:"failing"`     // it could not be read or saved, and has saved nothing since
+	LagSeconds int64   `json:"lag_seconds"` // since it had followed every edit
 }
 
 // Ready reports whether the index can serve queries at that replica.

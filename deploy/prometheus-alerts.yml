@@ -38,6 +38,30 @@ groups:
           summary: "{{ $labels.instance }} has not read its data through for a week"
           action: Run depot scrub against it. If that never ends, it has no spare time or its disk is failing.
 
+      - alert: DepotIndexFailing
+        expr: depot_indexes_failing > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot save or read {{ $value }} of its indexes"
+          action: Its queries may be refused. depot status names the indexes, and its log has the error. Check its disk.
+
+      - alert: DepotIndexBehind
+        expr: depot_index_lag_seconds > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The indexes of {{ $labels.instance }} last had every edit {{ $value | humanizeDuration }} ago"
+          action: Its queries are refused. Give it more processor time or a faster disk, or delete an index.
+
+      - alert: DepotIndexNotBuilt
+        expr: depot_indexes{state="building"} > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been building an index for two hours"
+          action: Run depot status against it. A build stops at damaged records and on a full disk, and is slow with no spare time.
+
       - alert: DepotUnreachable
         expr: up{job="depot"} == 0
         for: 12h

@@ -59,8 +59,16 @@ func awaitIndex(ctx context.Context, t *terminal, depot *client.Client, index cl
 	return index, err
 }
 
+// indexLagShown is the lag, in seconds, from which queries may be refused.
+const indexLagShown = 10
+
 func indexState(index client.Index) string {
-	if index.Ready() {
+	switch {
+	case index.Failing:
+		return "failing"
+	case index.LagSeconds >= indexLagShown:
+		return fmt.Sprintf("behind by %d s", index.LagSeconds)
+	case index.Ready():
 		return index.State
 	}
 	return fmt.Sprintf("%s (%d%%)", index.State, int(100*index.Progress))

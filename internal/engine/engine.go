@@ -142,10 +142,11 @@ type Engine struct {
 	installed  atomic.Uint64 // the position of the last install whose entry has had to wait for room
 	dropStaged func()        // what FinishInstall has put off
 
-	watermark atomic.Pointer[causal.Clock] // never changed in place
-	putOff    atomic.Pointer[causal.Clock] // what RaiseWatermark has been given, and is yet to take
-	retained  sync.Map                     // a log position for each Subscription that has asked
-	sent      atomic.Pointer[causal.Clock] // nil until SetSent
+	watermark  atomic.Pointer[causal.Clock] // never changed in place
+	putOff     atomic.Pointer[causal.Clock] // what RaiseWatermark has been given, and is yet to take
+	retained   sync.Map                     // a log position for each Subscription that has asked
+	onUnlogged atomic.Pointer[func(Unlogged)]
+	sent       atomic.Pointer[causal.Clock] // nil until SetSent
 
 	heads   Heads
 	marks   marks

@@ -139,6 +139,7 @@ func (d *Damage) GiveUp(ctx context.Context, draft *store.Draft, last causal.Dot
 		return err
 	}
 	defer eng.lock.Unlock()
+	eng.announce(nil, draft.Ranges())
 	if err := eng.markHole(ctx); err != nil { // no edit tells a watch or a feed what goes
 		return err
 	}

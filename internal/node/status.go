@@ -214,6 +214,11 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	}
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
 	f.RecoveringEdits, f.RetriesInDoubt = current.recovery.Urgent(), current.replica.RetriesInDoubt()
+	for _, ix := range current.indexes.Statuses() {
+		if f.IndexLag = time.Duration(ix.LagSeconds) * time.Second; ix.Failing {
+			f.FailingIndexes = append(f.FailingIndexes, ix.Name)
+		}
+	}
 	f.LogDamaged = current.replica.Log().Damaged()
 	f.StrandedLogs, f.StrandedEdits = current.recovery.Stranded()
 	if f.DiskFull = f.DiskFull || current.replica.AwaitsRoom(); classify(f.Failure) == lifecycle.TimeGap { // the disk has not failed

@@ -52,6 +52,10 @@ export interface Index extends Required<IndexSpec> {
   /** How many the present or last build has read. */
   documents: number;
   bytes: number;
+  /** It could not be read or saved, and has saved nothing since. */
+  failing: boolean;
+  /** The time since it had followed every edit. */
+  lag_seconds: number;
 }
 
 /** How many documents have one value in a field. */

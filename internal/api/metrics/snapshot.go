@@ -116,15 +116,20 @@ func damage(out sink, s node.Status) {
 
 func indexes(out sink, s node.Status) {
 	byState := map[string]int{index.Building: 0, index.Ready: 0}
-	var bytes int64
+	var bytes, failing, lag int64
 	progress := 1.0
 	for _, ix := range s.Indexes {
 		byState[ix.State]++
 		bytes, progress = bytes+ix.Bytes, min(progress, ix.Progress)
+		if lag = max(lag, ix.LagSeconds); ix.Failing {
+			failing++
+		}
 	}
 	for state, n := range byState {
 		gauge(out, "indexes", "Indexes in each state, at this member.", n, "state", state)
 	}
+	gauge(out, "indexes_failing", "Indexes that could not be read or saved, and have saved nothing since.", failing)
+	gauge(out, "index_lag_seconds", "The time since the indexes had followed the whole log.", lag)
 	gauge(out, "index_bytes", "Disk used by the indexes.", bytes)
 	gauge(out, "index_build_ratio", "Roughly how much is built of the index that is furthest from ready; 1 when all are ready.", progress)
 }

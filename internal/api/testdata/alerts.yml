@@ -108,3 +108,16 @@ tests:
       - expr: count by (edge) (ALERTS{alertname="DepotEdgeWritesWaiting",alertstate="firing"})
         eval_time: 17m
         exp_samples: [{labels: '{edge="quarry"}', value: 1}]
+  - name: an index that stays in trouble is named, and one that is built again is not
+    interval: 1m
+    input_series:
+      - {series: 'depot_indexes_failing{instance="d0"}', values: '1+0x130'}
+      - {series: 'depot_index_lag_seconds{instance="d0"}', values: '0+60x130'}
+      - {series: 'depot_indexes{instance="d0",state="building"}', values: '1+0x130'}
+      - {series: 'depot_indexes_failing{instance="d1"}', values: '0+0x123 1+0x6'}
+      - {series: 'depot_index_lag_seconds{instance="d1"}', values: '1+0x130'}
+      - {series: 'depot_indexes{instance="d1",state="building"}', values: '0+0x100 1+0x29'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname=~"DepotIndex.*",alertstate="firing"})
+        eval_time: 125m
+        exp_samples: [{labels: '{instance="d0"}', value: 3}]

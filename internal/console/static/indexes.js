@@ -21,6 +21,15 @@ export const Progress = ({ index: { name, progress, documents } }) => html`<span
   <span>building, ${Math.floor(100 * progress)}% (${count(documents, "document")} read)</span>
 </span>`;
 
+// From this lag, in seconds, searches may be refused.
+const lagShown = 10;
+
+function readiness(index) {
+  if (index.failing) return "failing: check this depot's disk";
+  if (index.lag_seconds >= lagShown) return `behind by ${count(index.lag_seconds, "second")}`;
+  return index.state === "ready" ? "ready" : html`<${Progress} index=${index} />`;
+}
+
 const shellWord = (word) => (/^[\w/.=-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
 
 // Declare offers the index that a search lacks, and the command for someone who may not declare it to pass on.
@@ -52,7 +61,7 @@ export function Indexes({ api, indexes, onChanged }) {
     <th scope="row">${index.name}</th>
     <td data-field="Keys">${index.prefix || "all"}</td>
     <td data-field="Fields">${index.fields.map(label).join(", ")}</td>
-    <td data-field="State" class="readiness">${index.state === "ready" ? "ready" : html`<${Progress} index=${index} />`}</td>
+    <td data-field="State" class="readiness">${readiness(index)}</td>
     <td data-field="Size">${bytes(index.bytes)}</td>
     <td><span class="bar">
       <button onClick=${() => setDoomed(doomed === index.name ? undefined : index.name)}>

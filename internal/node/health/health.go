@@ -77,6 +77,10 @@ type Facts struct {
 	SetAside        []string // folders
 	ScrubAge        time.Duration
 
+	// FailingIndexes cannot be read or saved. IndexLag is the time since the indexes had followed the whole log.
+	FailingIndexes []string
+	IndexLag       time.Duration
+
 	// Holding names the members that trimming waits for, the longest first.
 	Holding []string
 	// Resyncing names the expired members that are back. Whoever sends one its resync holds trimming until that ends.
@@ -95,7 +99,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}

@@ -50,6 +50,8 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"retries_in_doubt warning":      func(f *Facts) { f.RetriesInDoubt = true },
 		"salvage_waits warning":         func(f *Facts) { f.RecoveringEdits = true },
 		"not_listening warning":         func(f *Facts) { f.Network.ListenError = errors.New("the port is taken") },
+		"index_failing warning":         func(f *Facts) { f.FailingIndexes = []string{"by-batch"} },
+		"index_behind warning":          func(f *Facts) { f.IndexLag = time.Minute },
 		"bbr_missing info":              func(f *Facts) { f.WithoutBBR = true },
 	} {
 		var got string

@@ -197,6 +197,9 @@ func (w *Walk) Spoil(cause error) {
 // Holes returns those that the tree had when the walk was made, and those that it has found, in key order.
 func (w *Walk) Holes() []Hole { return w.merge.holes }
 
+// End returns the key before which the walk ends, as Seek was last given it.
+func (w *Walk) End() []byte { return w.to }
+
 // Valid reports whether the walk stands at a key.
 func (w *Walk) Valid() bool { return w.valid }
 

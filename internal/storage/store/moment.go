@@ -48,7 +48,7 @@ func (m *Moment) Read(key string) (Record, error) {
 	return Record{narrow: read.record.Settle(s.stable)}, nil
 }
 
-// Records returns a walk that stands at the first record of a range, or at its last to go backward. It cannot SkipTo.
+// Records returns a walk that stands at the first record of a range, or at its last to go backward. It then cannot SkipTo.
 func (m *Moment) Records(keys Range, backward bool) *Records {
 	walk, stored := m.tree.Walk(), keys.inTree()
 	if backward {

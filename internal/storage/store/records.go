@@ -125,7 +125,7 @@ func (w *Records) Next() { w.it.Next() }
 func (w *Records) SkipTo(key string) (found bool) {
 	if w.Valid() && string(w.it.Key()[1:]) < key {
 		w.key = appendRecordKey(w.key[:0], key)
-		w.it.Seek(w.key, afterRecords)
+		w.it.Seek(w.key, w.it.End())
 	}
 	return w.Valid() && string(w.it.Key()[1:]) == key
 }

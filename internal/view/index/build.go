@@ -24,23 +24,12 @@ const (
 	buildStepTime              = 20 * time.Millisecond
 )
 
-// build checks some of the unchecked keys against their documents, and reports whether there were any that it could try.
-// The indexes must have reached the moment. Those that need the same keys next share one pass.
+// build checks some keys against their documents, and reports whether there were any that it could try. The indexes must have
+// reached the moment. Those that have been built go first, since queries count on them. Those that need the same keys next share one pass.
 func (s *Set) build(now *kv.Moment) (worked bool) {
-	var p pass
-	for _, ix := range s.all() {
-		switch keys, ok := ix.nextUnchecked(s.round); {
-		case !ok:
-		case len(p.builders) == 0 || keys.From < p.keys.From:
-			if len(p.builders) > 0 {
-				keys.To = min(keys.To, p.keys.From) // where the others will join it
-			}
-			p = pass{keys: keys, builders: []builder{{ix: ix}}}
-		case keys.From == p.keys.From:
-			p.keys.To, p.builders = min(p.keys.To, keys.To), append(p.builders, builder{ix: ix})
-		default:
-			p.keys.To = min(p.keys.To, keys.From)
-		}
+	p := s.nextPass(true)
+	if len(p.builders) == 0 {
+		p = s.nextPass(false)
 	}
 	if len(p.builders) == 0 || s.eng.Volume().Full() {
 		return false
@@ -50,16 +39,38 @@ func (s *Set) build(now *kv.Moment) (worked bool) {
 	return true
 }
 
-// nextUnchecked returns the first range of keys that a build should try.
-func (ix *index) nextUnchecked(retry time.Duration) (store.Range, bool) {
+// nextPass chooses one among the indexes that have been built, or among those that have not.
+func (s *Set) nextPass(built bool) (p pass) {
+	for _, ix := range s.all() {
+		switch table, keys, ok := ix.nextToCheck(s.round); {
+		case !ok || ix.Built != built || len(p.builders) > 0 && table != p.table:
+		case len(p.builders) == 0 || keys.From < p.keys.From:
+			if len(p.builders) > 0 {
+				keys.To = min(keys.To, p.keys.From) // where the others will join it
+			}
+			p = pass{table: table, keys: keys, builders: []builder{{ix: ix}}}
+		case keys.From == p.keys.From:
+			p.keys.To, p.builders = min(p.keys.To, keys.To), append(p.builders, builder{ix: ix})
+		default:
+			p.keys.To = min(p.keys.To, keys.From)
+		}
+	}
+	return p
+}
+
+// nextToCheck returns the first range of keys that a build should try. If it returns a table too, only that table's keys need it.
+func (ix *index) nextToCheck(retry time.Duration) (deltaTable, store.Range, bool) {
+	if len(ix.Stale) > 0 {
+		return ix.Stale[0].Table, ix.Stale[0].Keys[0], !ix.failed()
+	}
 	ranges := []store.Range(ix.Unchecked)
 	if len(ix.unreadable) > 0 && time.Since(ix.triedAt) < retry {
 		ranges = store.Subtract(ranges, ix.unreadable)
 	}
-	if len(ranges) == 0 || ix.failed() {
-		return store.Range{}, false
+	if len(ranges) == 0 {
+		return deltaTable{}, store.Range{}, false
 	}
-	return ranges[0], true
+	return deltaTable{}, ranges[0], !ix.failed()
 }
 
 // A pass is one step of a build. It walks the documents and each index's rows side by side, and writes only where they differ.
@@ -68,22 +79,33 @@ type pass struct {
 	now      *kv.Moment
 	keys     store.Range
 	builders []builder
+	// Unless table is zero, the pass checks only the keys that it lists. Those that are left are in listed.
+	table  deltaTable
+	listed []string
+	count  uint64 // of the keys that it has checked
 
 	// These stand for the version in hand.
 	stored causal.Edit
 	edit   edit
 }
 
+func (p *pass) sparse() bool { return p.table != deltaTable{} }
+
 func (p *pass) run(task *budget.Task) {
+	if p.sparse() && !p.list() {
+		return
+	}
 	for i := range p.builders {
 		b := &p.builders[i]
-		b.rows = b.ix.tree.Walk()
-		b.rows.Seek(appendRowKey(nil, p.keys.From), appendRowKey(nil, p.keys.To))
+		b.rows, b.end = b.ix.tree.Walk(), appendRowKey(nil, p.keys.To)
+		b.rows.Seek(appendRowKey(nil, p.keys.From), b.end)
 	}
 	checked, unreadable, cause := p.walk(task)
 	for i := range p.builders {
 		b := &p.builders[i]
-		b.dropRowsBefore(checked.To)
+		if !p.sparse() {
+			b.dropRowsBefore(checked.To)
+		}
 		if err := cmp.Or(b.err, b.rows.Close()); err != nil {
 			b.ix.fail(err)
 			continue
@@ -91,12 +113,36 @@ func (p *pass) run(task *budget.Task) {
 		if cause != nil {
 			b.ix.triedAt, b.ix.metDamage = time.Now(), errors.Is(p.set.eng.Explain(cause), engine.ErrDamaged)
 		}
-		b.ix.noteChecked(checked, unreadable, p.now)
-		if len(b.ix.Unchecked) == 0 {
-			b.ix.flush()
+		if p.sparse() { // a list is not kept for keys that must wait for a repair
+			b.ix.uncheck(unreadable...)
+			b.ix.dropStale(p.table, append(unlessEmpty(checked), unreadable...), p.count)
+		} else {
+			b.ix.Unchecked = store.Subtract(b.ix.Unchecked, unlessEmpty(checked))
 		}
+		b.ix.noteChecked(unreadable, p.now)
 		_ = b.ix.makeRoom(p.set.ctx, p.set.memtableBytes(len(p.set.all()))) // it fails only as the set closes
 	}
+}
+
+func unlessEmpty(keys store.Range) []store.Range {
+	if keys.From >= keys.To {
+		return nil
+	}
+	return []store.Range{keys}
+}
+
+// list reads a step's keys from the table, and reports whether it could. If not, all that the table may have are unchecked.
+func (p *pass) list() (ok bool) {
+	var err error
+	if p.listed, err = store.TableKeys(p.set.files, p.set.tablePath(p.table), p.keys, buildStepMax); err != nil {
+		for _, b := range p.builders {
+			b.ix.uncheck(p.keys)
+			b.ix.dropStale(p.table, []store.Range{p.keys}, 0)
+		}
+	} else if len(p.listed) == buildStepMax {
+		p.keys.To = only(p.listed[buildStepMax-1]).To
+	}
+	return err == nil
 }
 
 // walk returns the keys that it has checked, and those after them that cannot be read, if any, with the reason.
@@ -104,31 +150,56 @@ func (p *pass) walk(task *budget.Task) (checked store.Range, unreadable []store.
 	records, began := p.now.Records(p.keys, false), time.Now()
 	defer records.Close()
 	checked = store.Range{From: p.keys.From, To: p.keys.From}
-	for n := 1; records.Valid(); n++ {
-		key := records.Key()
+	for key, ok := p.next(records); ok; key, ok = p.next(records) {
 		if err := p.check(key, records); err != nil {
 			return store.Range{From: p.keys.From, To: key}, []store.Range{only(key)}, err
 		}
-		if checked.To = only(key).To; n%32 == 0 {
-			if task.Yield(p.set.ctx); n >= buildStepMin && (n >= buildStepMax || p.set.awaited.Load() > 0 || time.Since(began) > buildStepTime) {
+		if checked.To, p.count = only(key).To, p.count+1; p.count%32 == 0 {
+			task.Yield(p.set.ctx)
+			if p.count >= buildStepMin && (p.count >= buildStepMax || p.set.awaited.Load() > 0 || time.Since(began) > buildStepTime) {
 				return checked, nil, nil
 			}
 		}
 		if p.full() {
 			return checked, nil, nil
 		}
-		records.Next()
 	}
-	if records.Err() == nil {
+	if records.Err() == nil || p.sparse() && len(p.listed) == 0 {
 		return p.keys, nil, nil
+	} else if p.sparse() {
+		checked.To = p.listed[0]
 	}
 	rest := store.Range{From: checked.To, To: p.keys.To}
 	if hole, met := store.HoleMet(records.Err()); met {
 		if within, overlaps := hole.Within(rest); overlaps {
 			rest = within
+		} else if p.sparse() && hole.From < rest.From && checked.From < checked.To { // it has no listed key, and the next pass begins beyond it
+			return checked, nil, nil
 		}
 	}
 	return checked, []store.Range{rest}, records.Err()
+}
+
+// next returns the next key to check. The walk then stands at its record or, if it is a listed key that has none, beyond it.
+func (p *pass) next(records *store.Records) (key string, ok bool) {
+	if !p.sparse() {
+		if p.count > 0 {
+			records.Next()
+		}
+		if !records.Valid() {
+			return "", false
+		}
+		return records.Key(), true
+	}
+	if p.listed = p.listed[min(p.count, 1):]; len(p.listed) == 0 {
+		return "", false
+	}
+	key = p.listed[0]
+	records.SkipTo(key)
+	for i := range p.builders {
+		p.builders[i].skipTo(key)
+	}
+	return key, records.Err() == nil
 }
 
 // full reports whether some index's memtable should be flushed.
@@ -137,8 +208,14 @@ func (p *pass) full() bool {
 	return slices.ContainsFunc(p.builders, func(b builder) bool { return b.ix.memtableBytes >= limit })
 }
 
-// check gives each index the row of the document at which a walk stands.
+// check gives each index the row of the key that next has returned.
 func (p *pass) check(key string, records *store.Records) error {
+	if p.sparse() && (!records.Valid() || records.Key() != key) {
+		for i := range p.builders {
+			p.builders[i].dropRowsBefore(only(key).To)
+		}
+		return nil
+	}
 	record := records.Peek()
 	if err := records.Err(); err != nil {
 		return err
@@ -191,6 +268,7 @@ func (p *pass) followVersions(record *causal.Record) bool {
 type builder struct {
 	ix   *index
 	rows *lsm.Walk // as they were when the pass began
+	end  []byte    // of those
 	next row       // of the document in hand
 	err  error
 }
@@ -203,6 +281,14 @@ func (b *builder) add(key string) {
 	if b.err == nil && b.rows.Err() == nil {
 		b.ix.replace(key, &old, &b.next)
 		b.ix.Documents++
+	}
+}
+
+// skipTo passes over the rows up to a key, and leaves them as they are.
+func (b *builder) skipTo(key string) {
+	if b.rows.Valid() && string(b.rows.Key()[1:]) < key[len(document.Prefix):] {
+		b.ix.buf = appendRowKey(b.ix.buf[:0], key)
+		b.rows.Seek(b.ix.buf, b.end)
 	}
 }
 
@@ -222,25 +308,39 @@ func (b *builder) takeRow() row {
 	return r
 }
 
-// noteChecked takes in what a pass has done.
-func (ix *index) noteChecked(checked store.Range, unreadable []store.Range, now *kv.Moment) {
-	if checked.From < checked.To {
-		ix.Unchecked = store.Subtract(ix.Unchecked, []store.Range{checked})
-	}
+// noteChecked brings the rest of the index up to what a pass has done.
+func (ix *index) noteChecked(unreadable []store.Range, now *kv.Moment) {
 	ix.unreadable = store.Intersect(store.Union(append(ix.unreadable, unreadable...)), ix.Unchecked)
-	if len(ix.Unchecked) > 0 && time.Since(ix.measuredAt) >= buildStepTime*10 {
+	if ix.complete() {
+		ix.Built = true
+		ix.flush()
+	} else if time.Since(ix.measuredAt) >= buildStepTime*10 {
 		ix.measuredAt = time.Now()
 		ix.progress = max(ix.progress, ix.shareChecked(now))
 	}
 	ix.publish()
 }
 
-// shareChecked goes by the records that have been flushed, and so stays below 1.
+// shareChecked stays below 1. A first build goes by the bytes of the records that have been flushed.
 func (ix *index) shareChecked(now *kv.Moment) float64 {
 	const steps = 1000
-	all, left := now.Bytes(ix.keys)+1, int64(1)
-	for _, keys := range ix.Unchecked {
-		left += now.Bytes(keys)
+	all, left := now.Bytes(ix.keys)+1, ix.uncheckedBytes(now)+1
+	if ix.Built {
+		left = ix.keysToCheck(now) + 1
+		all = left + int64(ix.Documents)
 	}
 	return math.Floor(steps*float64(max(all-left, 0))/float64(all)) / steps
+}
+
+func (ix *index) uncheckedBytes(now *kv.Moment) (bytes int64) {
+	for _, keys := range ix.Unchecked {
+		bytes += now.Bytes(keys)
+	}
+	return bytes
+}
+
+// keysToCheck estimates how many are left.
+func (ix *index) keysToCheck(now *kv.Moment) int64 {
+	const usualRecordBytes = 128
+	return int64(ix.staleCount()) + ix.uncheckedBytes(now)/usualRecordBytes
 }

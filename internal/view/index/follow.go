@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sort"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
@@ -55,7 +56,7 @@ func (f *follower) restart() {
 func (f *follower) retain() {
 	needed := f.reached
 	for _, ix := range f.set.all() {
-		needed = min(needed, ix.saved())
+		needed = min(needed, ix.saved().Position)
 	}
 	if f.log != nil {
 		f.log.Retain(needed)
@@ -65,6 +66,11 @@ func (f *follower) retain() {
 // advance follows the log for one step, and reports whether the indexes are then at just a moment's position.
 func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, err error) {
 	indexes, seen := f.set.all(), now.Session()
+	defer func() {
+		if reached {
+			f.set.caughtUpAt.Store(int64(time.Since(f.set.opened)))
+		}
+	}()
 	if len(indexes) == 0 {
 		return true, nil
 	}
@@ -105,9 +111,14 @@ func (f *follower) follow(event *engine.Event, now *kv.Moment, indexes []*index)
 		reset = []store.Range{{}}
 	}
 	if len(reset) > 0 {
+		var listed []staleKeys
+		if event.Batch == nil && !event.Repaired && event.Position == f.reached+1 { // and so it stands for no other entry
+			reset, listed = f.set.changedAt(event.Position, now)
+		}
 		for _, ix := range indexes {
 			if event.Repaired || event.Position > ix.Position {
 				ix.uncheck(reset...)
+				ix.noteStale(listed)
 			}
 		}
 		return 0
@@ -161,7 +172,8 @@ func (f *follower) parse(e *edit) {
 
 // follows reports whether a key's row is kept right, edit by edit.
 func (ix *index) follows(key string) bool {
-	return ix.keys.Holds(key) && !slices.ContainsFunc(ix.Unchecked, func(keys store.Range) bool { return keys.Holds(key) })
+	i := sort.Search(len(ix.Unchecked), func(i int) bool { return key < ix.Unchecked[i].To })
+	return ix.keys.Holds(key) && (i == len(ix.Unchecked) || key < ix.Unchecked[i].From)
 }
 
 // applyEdit changes a document's row by an edit alone, and reports whether it could.

@@ -27,14 +27,19 @@ const layout = 1
 
 // A checkpoint says what an index's tree holds. Each flush carries one.
 type checkpoint struct {
-	Layout int
+	Layout  int
+	Opening uint64 // that saved it
 	// Position is that of the last entry of the log which the index has followed.
 	Position uint64
 	// Seen is the latest moment of which it may hold anything. A replica that has not been through that must build it again.
 	Seen engine.Session
 	// Unchecked are the keys whose rows may be wrong, in order. Their edits are not followed.
 	Unchecked store.Ranges
-	Documents uint64 // read by the latest build
+	// Stale are more of those, which state deltas have changed, oldest first.
+	Stale []staleKeys `json:",omitempty"`
+	// Built says that every key has been checked once. What is left to check was changed by a state delta or a repair.
+	Built     bool
+	Documents uint64 // read since the index was last complete
 	Version   version
 	// Digest sums the hashes of the live entries' keys. Indexes with equal entries have equal digests, at any member.
 	Digest uint64
@@ -51,6 +56,8 @@ type index struct {
 	opened  time.Time
 	leases  leases
 	status  atomic.Pointer[Status]
+	// unproven says that an earlier opening has failed, and this one has saved nothing yet.
+	unproven atomic.Bool
 
 	ctx     context.Context // ends when it fails or closes
 	fail    context.CancelCauseFunc
@@ -154,18 +161,19 @@ func (ix *index) failed() bool { return ix.ctx.Err() != nil }
 // flush begins to save the index, as it is between two entries of the log.
 func (ix *index) flush() {
 	ix.leases.expire(ix.Version)
+	ix.Opening = ix.opening
 	metadata, _ := json.Marshal(ix.checkpoint) // it has only numbers and text
 	ix.lastFlush = ix.tree.Freeze(metadata)
 	ix.memtableBytes, ix.flushedAt, ix.flushedTo = 0, time.Now(), ix.Position
 }
 
-// saved returns the log position that a restart would go on from.
-func (ix *index) saved() uint64 {
+// saved returns the checkpoint that a restart would go on from.
+func (ix *index) saved() *checkpoint {
 	saved := checkpoint{Position: ix.flushedTo}
 	if ix.tree != nil {
 		_ = json.Unmarshal(ix.tree.Metadata(), &saved) // there is none before the first flush
 	}
-	return saved.Position
+	return &saved
 }
 
 // makeRoom flushes a memtable that has reached some size. It first waits for flushes and compactions that have fallen behind.
@@ -189,14 +197,24 @@ func (ix *index) makeRoom(ctx context.Context, memtableBytes int64) error {
 	return ctx.Err()
 }
 
+// complete reports whether every row has been checked.
+func (c *checkpoint) complete() bool { return len(c.Unchecked) == 0 && len(c.Stale) == 0 }
+
+// beginCheck comes before keys are added to those that need checking.
+func (ix *index) beginCheck() {
+	if ix.complete() {
+		ix.Documents, ix.progress = 0, 0
+	}
+}
+
 // uncheck notes that the rows of some ranges, which are in order, may be wrong.
 func (ix *index) uncheck(ranges ...store.Range) {
-	// rangesMax bounds what each edit is compared with. Past it, the keys between the ranges are read again too.
-	const rangesMax = 64
+	// rangesMax bounds a checkpoint. Past it, the keys between the ranges are read again too.
+	const rangesMax = 4096
 	if ranges = store.Intersect(ranges, []store.Range{ix.keys}); len(ranges) == 0 {
 		return
-	} else if len(ix.Unchecked) == 0 || ranges[0] == ix.keys {
-		ix.Documents, ix.progress = 0, 0
+	} else if ix.beginCheck(); ranges[0] == ix.keys {
+		ix.Documents, ix.progress, ix.Stale, ix.Built = 0, 0, nil, false
 	}
 	if ix.Unchecked = store.Union(append(ix.Unchecked, ranges...)); len(ix.Unchecked) > rangesMax {
 		ix.Unchecked = store.Ranges{{From: ix.Unchecked[0].From, To: ix.Unchecked[len(ix.Unchecked)-1].To}}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,23 +29,34 @@ type history struct {
 }
 
 func TestQueriesAnswerAsScansDoOnGeneratedHistories(t *testing.T) {
+	t.Parallel()
 	seeds, reached := *histories, map[string]int{}
 	if testing.Short() {
 		seeds = 6
 	}
+	var mu sync.Mutex // guards reached
 	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := &history{random: rand.New(rand.NewPCG(seed, 0)), contexts: map[string][]causal.Context{}, reached: map[string]int{}}
 			synctest.Test(t, func(t *testing.T) {
-				h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), contexts: map[string][]causal.Context{}, reached: reached}
+				h.t = t
 				h.run()
 			})
+			mu.Lock()
+			defer mu.Unlock()
+			for rare, times := range h.reached {
+				reached[rare] += times
+			}
 		})
 	}
-	for _, rare := range []string{"an index found a conflict", "an index gave several pages", "a count came in parts", "a write was refused"} {
-		if reached[rare] == 0 && !t.Failed() {
-			t.Errorf("in no history %s: %v", rare, reached)
+	t.Cleanup(func() {
+		for _, rare := range []string{"an index found a conflict", "an index gave several pages", "a count came in parts", "a write was refused"} {
+			if reached[rare] == 0 && !t.Failed() {
+				t.Errorf("in no history %s: %v", rare, reached)
+			}
 		}
-	}
+	})
 }
 
 func (h *history) run() {

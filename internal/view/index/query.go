@@ -15,8 +15,12 @@ import (
 	"depotledger.example/depot/internal/view/selector"
 )
 
-// catchUpTime is how long a query waits for its index to reach the end of the log, as after a restart.
-const catchUpTime = 5 * time.Second
+const (
+	// catchUpTime is how long a query waits for its index to reach the end of the log, as after a restart.
+	catchUpTime = 5 * time.Second
+	// catchUpKeys is about how many keys can be checked in that time. A query waits for those of a state delta or a repair too.
+	catchUpKeys = 100_000
+)
 
 // A Query chooses documents, and says what to give of them. The caller has checked its paths.
 type Query struct {
@@ -145,6 +149,10 @@ func (s *Set) caughtUp(ctx context.Context, ix *index, contexts bool, use func()
 		now, err := s.at(ctx, contexts, func(now *kv.Moment) (err error) {
 			if reached, err = s.follower.advance(ctx, now); err != nil || !reached {
 				return cmp.Or(err, error(errBehind))
+			} else if ix.Built && !ix.complete() && ix.keysToCheck(now) <= catchUpKeys && len(ix.unreadable) == 0 && !ix.failed() && s.build(now) {
+				if reached = ix.complete(); !reached {
+					return errBehind
+				}
 			}
 			return use()
 		})

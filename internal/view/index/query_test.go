@@ -16,15 +16,18 @@ import (
 	"depotledger.example/depot/internal/view/selector"
 )
 
-// withDepot runs a test on fake time.
+// withDepot runs a test on fake time, beside the others.
 func withDepot(t *testing.T, test func(*testing.T, *depot)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) { test(t, newDepot(t, 1)) })
 }
 
 // fill makes the documents 0000, 0001 and so on. Each has its number as n, and the last digit of that as digit.
-func (d *depot) fill(documents int) {
+func (d *depot) fill(documents int) { d.fillFrom(0, documents) }
+
+func (d *depot) fillFrom(first, end int) {
 	var ops []kv.Op
-	for n := range documents {
+	for n := first; n < end; n++ {
 		ops = append(ops, d.op(fmt.Sprintf("%04d", n), fmt.Sprintf(`{"n":%d,"digit":%d}`, n, n%10)))
 	}
 	for some := range slices.Chunk(ops, 100) {

@@ -4,8 +4,8 @@
 // of its own, and follows its log to keep it right. Nothing here is on the path of a save, and nothing is sent to a peer.
 //
 // The invariant: an index's entries are exactly those of the documents at its checkpoint's log position, apart from the keys
-// that the checkpoint lists as unchecked, and the rows that say they were read later. A query takes a moment of the replica,
-// brings the index up to just that position, and refuses to answer about unchecked keys. So its answer is a scan's of that moment.
+// that the checkpoint lists as unchecked or stale, and the rows that say they were read later. A query takes a moment of the replica,
+// brings the index up to just that position, and refuses to answer about such keys. So its answer is a scan's of that moment.
 // journal/indexes.md compares the designs.
 package index
 
@@ -56,6 +56,10 @@ type Set struct {
 
 	failures rate.Sometimes // are logged
 
+	opened     time.Time
+	caughtUpAt atomic.Int64 // how long after that the follower last reached the end of the log
+
+	deltas    signal.Mutex // held to change deltasDir, and taken after lock
 	declaring signal.Mutex // held while a declaration is written
 	// lock is held to change an index, and guards the follower and swept.
 	lock     signal.Mutex
@@ -72,12 +76,13 @@ type Set struct {
 func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 	s := &Set{
 		eng: eng, db: db, logger: logger, round: eng.Options().Round, bounds: pageBounds,
-		wake: signal.NewNudge(), declaring: signal.NewMutex(), lock: signal.NewMutex(),
+		wake: signal.NewNudge(), declaring: signal.NewMutex(), lock: signal.NewMutex(), deltas: signal.NewMutex(), opened: time.Now(),
 		files: disk.Impatient(eng.Volume()), // an index never waits for room, which the log may need
 	}
 	s.indexes.Store(new([]*index))
 	s.follower.set, s.failures.Interval = s, 10*time.Minute
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	eng.OnUnlogged(s.keepDelta)
 	s.worker.Go(s.run)
 	return s
 }
@@ -185,7 +190,9 @@ func (s *Set) reconcile(now *kv.Moment) error {
 	for _, d := range declarations {
 		ix := named(old, d.Name)
 		if ix == nil || !ix.equal(d) || s.closeFailed(ix) {
+			failed := ix != nil && ix.equal(d)
 			ix = s.openIndex(d, now)
+			ix.unproven.Store(failed)
 		}
 		next = append(next, ix)
 	}
@@ -227,14 +234,14 @@ func (s *Set) closeFailed(ix *index) bool {
 	return true
 }
 
-// sweep removes every folder but those of some indexes.
+// sweep removes the folder of every index but some.
 func (s *Set) sweep(kept []*index) error {
 	if !disk.Exists(s.files, s.path()) {
 		return nil
 	}
 	folders, err := s.files.List(s.path())
 	for _, folder := range folders {
-		if !slices.ContainsFunc(kept, func(ix *index) bool { return ix.folder() == folder }) {
+		if folder != deltasDir && !slices.ContainsFunc(kept, func(ix *index) bool { return ix.folder() == folder }) {
 			err = errors.Join(err, disk.RemoveAll(s.files, s.path(folder)))
 		}
 	}
@@ -244,10 +251,14 @@ func (s *Set) sweep(kept []*index) error {
 // tend flushes the indexes whose checkpoints are old, and lets the log drop what they have all saved. It needs the lock.
 func (s *Set) tend() {
 	for _, ix := range s.all() {
-		changed := ix.memtableBytes > 0 || ix.Position != ix.flushedTo
+		if ix.unproven.Load() && !ix.failed() && ix.saved().Opening == ix.opening {
+			ix.unproven.Store(false)
+		}
+		changed := ix.memtableBytes > 0 || ix.Position != ix.flushedTo || ix.unproven.Load()
 		if changed && !ix.failed() && time.Since(ix.flushedAt) >= flushRounds*s.round && !s.eng.Volume().Full() {
 			ix.flush()
 		}
 	}
 	s.follower.retain()
+	s.sweepDeltas()
 }

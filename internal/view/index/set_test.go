@@ -8,11 +8,14 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replica/replicatest"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 	"depotledger.example/depot/internal/view/index"
@@ -88,12 +91,18 @@ func TestARestartGoesOnFromTheLogThoughItsEditsAreStable(t *testing.T) {
 }
 
 func TestAPowerCutAtAnyMomentLeavesAnIndexRight(t *testing.T) {
-	withDepot(t, func(t *testing.T, d *depot) {
+	t.Parallel()
+	var cuts []disktest.Cut
+	var options replica.Options
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1)
+		options = d.Opts
+		options.Used = true
 		d.fill(1200)
 		other := newDepot(t, 2)
 		other.Replay(d.Depot)
 		other.patch("0002", "")
-		cuts := d.Files.CutEverywhere(new(atomic.Uint64), func() {
+		cuts = d.Files.CutEverywhere(new(atomic.Uint64), func() {
 			d.declare("by-digit", "/digit")
 			d.patch("0001", `{"digit":{"$inc":3}}`)
 			d.flushIndexes()
@@ -102,15 +111,20 @@ func TestAPowerCutAtAnyMomentLeavesAnIndexRight(t *testing.T) {
 			d.WriteUnsynced(d.op("0003", `{"digit":"unsynced"}`))
 			d.flushIndexes()
 		})
-		for i, cut := range cuts {
-			if !testing.Short() || i%16 == 0 {
-				d = d.restartOn(cut.Disk)
-				if len(d.built()) > 0 {
+	})
+	for i, cut := range cuts {
+		if testing.Short() && i%16 != 0 {
+			continue
+		}
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				if d := withIndexes(t, replicatest.Start(t, options, cut.Disk)); len(d.built()) > 0 {
 					d.check(byDigit)
 				}
-			}
-		}
-	})
+			})
+		})
+	}
 }
 
 func TestAnIndexThatIsDamagedLostOrAheadOfItsDiskIsBuiltAgain(t *testing.T) {
@@ -160,19 +174,24 @@ func TestAnIndexThatIsDamagedLostOrAheadOfItsDiskIsBuiltAgain(t *testing.T) {
 	}
 }
 
+// withDamagedRecords restarts a depot of 2,000 documents with one block of them spoilt.
+func (d *depot) withDamagedRecords() *depot {
+	d.Compact()
+	files := d.Files.Crash(0, 0)
+	for _, table := range d.filesIn(storeDir, disk.TableSuffix) {
+		if info, _ := files.Stat(table); info.Size() > 50_000 {
+			disktest.Flip(d.t, files, table, 20_000)
+		}
+	}
+	return d.restartOn(files)
+}
+
 func TestAnIndexOfDamagedRecordsRefusesUntilTheyAreRepaired(t *testing.T) {
 	withDepot(t, func(t *testing.T, d *depot) {
 		d.fill(2000)
 		other := newDepot(t, 2)
 		other.Replay(d.Depot)
-		d.Compact()
-		files := d.Files.Crash(0, 0)
-		for _, table := range d.filesIn(storeDir, disk.TableSuffix) {
-			if info, _ := files.Stat(table); info.Size() > 50_000 {
-				disktest.Flip(t, files, table, 20_000)
-			}
-		}
-		d = d.restartOn(files)
+		d = d.withDamagedRecords()
 		must(t, d.indexes.Declare(t.Context(), index.Declaration{Name: "by-digit", Fields: []string{"/digit"}}))
 		time.Sleep(100 * time.Millisecond)
 		if _, err := byDigit.Pages(d.ask); !errors.Is(err, engine.ErrDamaged) {
@@ -201,9 +220,32 @@ func TestAnIndexThatCannotBeWrittenCostsNoSaveAndComesBack(t *testing.T) {
 		if time.Sleep(time.Second); d.indexes.Statuses()[0].State != index.Building {
 			t.Error("the index is ready, though it can save nothing")
 		}
+		for range 60 { // through several attempts to open it again
+			if time.Sleep(time.Second); !d.indexes.Statuses()[0].Failing {
+				t.Fatalf("the index does not say that it is failing: %+v", d.indexes.Statuses())
+			}
+		}
 		full.Store(false)
 		d.built()
 		d.check(byDigit)
+		if time.Sleep(time.Minute); d.indexes.Statuses()[0].Failing {
+			t.Error("the index still says that it is failing")
+		}
+	})
+}
+
+func TestAnIndexSaysHowFarBehindItIs(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		d.declare("by-digit", "/digit")
+		d.indexes.Paused(func() {
+			d.fill(10)
+			if time.Sleep(time.Minute); d.indexes.Statuses()[0].LagSeconds != 60 {
+				t.Errorf("after standing still for a minute, it says %+v", d.indexes.Statuses())
+			}
+		})
+		if time.Sleep(5 * time.Second); d.indexes.Statuses()[0].LagSeconds != 0 {
+			t.Errorf("with nothing left to follow, it says %+v", d.indexes.Statuses())
+		}
 	})
 }
 

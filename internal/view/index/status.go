@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"time"
 
 	"depotledger.example/depot/internal/kv"
 )
@@ -20,12 +21,16 @@ type Status struct {
 	Progress  float64 `json:"progress"`
 	Documents uint64  `json:"documents"`
 	Bytes     int64   `json:"bytes"` // on the disk
+	// Failing says that it could not be read or saved, and has saved nothing since.
+	Failing bool `json:"failing"`
+	// LagSeconds is the time since it had followed the whole log, rounded down.
+	LagSeconds int64 `json:"lag_seconds"`
 }
 
 // publish brings the index's status up to date. It needs the set's lock.
 func (ix *index) publish() {
 	status := Status{Declaration: ix.Declaration, State: Ready, Progress: 1, Documents: ix.Documents}
-	if len(ix.Unchecked) > 0 {
+	if !ix.complete() {
 		status.State, status.Progress = Building, ix.progress
 	}
 	ix.status.Store(&status)
@@ -33,13 +38,14 @@ func (ix *index) publish() {
 
 // Statuses returns those of the indexes, which may be a round behind the declarations. It waits for nothing.
 func (s *Set) Statuses() []Status {
-	statuses := []Status{}
+	statuses, lag := []Status{}, time.Since(s.opened)-time.Duration(s.caughtUpAt.Load())
 	for _, ix := range s.all() {
 		status := Status{Declaration: ix.Declaration, State: Building}
 		if !ix.failed() {
 			status = *ix.status.Load()
 			status.Bytes = ix.tree.Size()
 		}
+		status.Failing, status.LagSeconds = (ix.failed() || ix.unproven.Load()) && s.ctx.Err() == nil, int64(lag/time.Second)
 		statuses = append(statuses, status)
 	}
 	return statuses

@@ -23,6 +23,8 @@ class Index:
     progress: float  # from 0 to 1
     documents: int  # that the present or last build has read
     bytes: int
+    failing: bool  # it could not be read or saved, and has saved nothing since
+    lag_seconds: int  # since it had followed every edit
 
 
 @dataclass(frozen=True)
