@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -35,7 +34,7 @@ func (s *Set) build(now *kv.Moment) (worked bool) {
 		return false
 	}
 	p.set, p.now = s, now
-	p.run(&budget.Task{Budget: s.eng.Options().Budget, Priority: budget.Repair})
+	p.run()
 	return true
 }
 
@@ -91,7 +90,7 @@ type pass struct {
 
 func (p *pass) sparse() bool { return p.table != deltaTable{} }
 
-func (p *pass) run(task *budget.Task) {
+func (p *pass) run() {
 	if p.sparse() && !p.list() {
 		return
 	}
@@ -100,7 +99,7 @@ func (p *pass) run(task *budget.Task) {
 		b.rows, b.end = b.ix.tree.Walk(), appendRowKey(nil, p.keys.To)
 		b.rows.Seek(appendRowKey(nil, p.keys.From), b.end)
 	}
-	checked, unreadable, cause := p.walk(task)
+	checked, unreadable, cause := p.walk()
 	for i := range p.builders {
 		b := &p.builders[i]
 		if !p.sparse() {
@@ -146,8 +145,8 @@ func (p *pass) list() (ok bool) {
 }
 
 // walk returns the keys that it has checked, and those after them that cannot be read, if any, with the reason.
-func (p *pass) walk(task *budget.Task) (checked store.Range, unreadable []store.Range, _ error) {
-	records, began := p.now.Records(p.keys, false), time.Now()
+func (p *pass) walk() (checked store.Range, unreadable []store.Range, _ error) {
+	records, began, pace := p.now.Records(p.keys, false), time.Now(), p.set.db.Pace()
 	defer records.Close()
 	checked = store.Range{From: p.keys.From, To: p.keys.From}
 	for key, ok := p.next(records); ok; key, ok = p.next(records) {
@@ -155,7 +154,7 @@ func (p *pass) walk(task *budget.Task) (checked store.Range, unreadable []store.
 			return store.Range{From: p.keys.From, To: key}, []store.Range{only(key)}, err
 		}
 		if checked.To, p.count = only(key).To, p.count+1; p.count%32 == 0 {
-			task.Yield(p.set.ctx)
+			pace.Yield()
 			if p.count >= buildStepMin && (p.count >= buildStepMax || p.set.awaited.Load() > 0 || time.Since(began) > buildStepTime) {
 				return checked, nil, nil
 			}

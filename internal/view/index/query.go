@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/store"
@@ -143,7 +142,7 @@ func (s *Set) search(ctx context.Context, q *Query, p *plan, after *cursor) (Ans
 // caughtUp brings the indexes up to the present, calls use with the lock, and returns that moment as at does.
 func (s *Set) caughtUp(ctx context.Context, ix *index, contexts bool, use func() error) (*kv.Moment, error) {
 	errBehind := BuildingError{ix.Name, 0.99}
-	var task budget.Task
+	pace := s.db.Pace()
 	for began := time.Now(); ; {
 		reached := false
 		now, err := s.at(ctx, contexts, func(now *kv.Moment) (err error) {
@@ -158,9 +157,8 @@ func (s *Set) caughtUp(ctx context.Context, ix *index, contexts bool, use func()
 		})
 		if reached || err != errBehind || time.Since(began) > catchUpTime {
 			return now, err
-		} else if time.Since(began) > liveTime {
-			task.Yield(ctx)
 		}
+		pace.Yield()
 	}
 }
 
@@ -197,6 +195,3 @@ func (s *Set) scan(ctx context.Context, q *Query, after *cursor) (Answer, engine
 	pg := s.newPage(ctx, q, now, *after)
 	return pg.finish(pg.scan(keys))
 }
-
-// liveTime is how long a query follows the log as any read would run. After that it rests between slices.
-const liveTime = 5 * time.Millisecond

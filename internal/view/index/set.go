@@ -20,7 +20,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/signal"
@@ -114,8 +113,8 @@ func isDamage(err error) bool { return store.IsHole(err) || errors.Is(err, disk.
 
 // run follows the log and builds, until the set closes.
 func (s *Set) run() {
-	// Following only takes turns with live work. If it had just the spare time, a busy member's indexes would fall ever further behind.
-	var following budget.Task
+	// Following takes turns with the links. If it had just the spare time, a busy member's indexes would fall ever further behind.
+	following := s.eng.Options().Budget.Scheduler().Link()
 	var tended time.Time
 	for s.ctx.Err() == nil {
 		reached, built := true, false
@@ -137,7 +136,7 @@ func (s *Set) run() {
 		case err != nil || len(s.all()) == 0:
 			s.wake.Await(s.ctx, s.round)
 		case !reached:
-			following.Yield(s.ctx)
+			following.Yield()
 		case !built:
 			s.wake.Await(s.ctx, min(followEvery, s.round))
 		}
