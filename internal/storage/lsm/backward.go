@@ -11,10 +11,10 @@ import (
 // forward, gives them from the last to the first, and then reads the window below.
 // Damage, cuts and long values need no rules of their own that way.
 const (
-	// windowKeys is how many keys of each sorted run a window takes, for each step of its width.
-	windowKeys = 128
-	// widthMax bounds the width. It grows from 1, since most walks end within their first window.
-	widthMax = 4
+	// A window's width is how many whole blocks it takes of each table. For each, it takes windowKeys of each sorted run.
+	windowKeys = 32
+	// widthMax bounds the width. It grows fourfold from 1, since most walks want only a hundred keys.
+	widthMax = 64
 	// windowBytesMax bounds a window's memory. The lowest keys of a larger one are left for the next.
 	windowBytesMax = 2 << 20
 )
@@ -40,7 +40,7 @@ func (w *Walk) SeekBack(from, to []byte) bool {
 func (w *Walk) previous() bool {
 	win := w.window
 	for len(win.entries) == 0 && w.Err() == nil && bytes.Compare(win.unread.from, win.unread.to) < 0 {
-		win.width = min(win.width+1, widthMax)
+		win.width = min(max(4*win.width, 1), widthMax)
 		w.readWindow(w.windowStart())
 	}
 	if w.valid = false; len(win.entries) == 0 || w.Err() != nil {

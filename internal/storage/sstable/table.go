@@ -144,19 +144,27 @@ func (t *Table) BytesBefore(key []byte) int64 {
 	return parseSpan(e.Value).offset
 }
 
-// KeyBelow returns a key that lies about so many strides of blocks below key, or nil if the table begins sooner. It reads no block.
-func (t *Table) KeyBelow(key []byte, strides int) []byte {
-	keyAt := func(stride int) []byte {
-		var e entries
-		e.start(t.index.encoded[t.index.starts[stride]:])
-		e.next()
+// KeyBelow returns the start of the block that is so many before key's own, or nil if the table begins no sooner. It reads no block.
+func (t *Table) KeyBelow(key []byte, blocks int) []byte {
+	var e entries
+	// endOf returns the key that is above a block, or nil if there is no such block.
+	endOf := func(block int) []byte {
+		e.start(t.index.encoded[t.index.starts[block/stride]:])
+		for range block%stride + 1 {
+			if !e.next() {
+				return nil
+			}
+		}
 		return e.Key
 	}
-	below := sort.Search(len(t.index.starts), func(i int) bool { return bytes.Compare(keyAt(i), key) >= 0 })
-	if below < strides {
+	own := sort.Search(len(t.index.starts)*stride, func(block int) bool {
+		end := endOf(block)
+		return end == nil || bytes.Compare(end, key) >= 0
+	})
+	if own <= blocks {
 		return nil
 	}
-	return keyAt(below - strides)
+	return endOf(own - blocks - 1)
 }
 
 // BytesYounger returns the bytes in the blocks of less than that age. It reads no block.
