@@ -118,6 +118,8 @@ func (c *compactor) pick(v *version) job {
 			return paced(p, 0, urgentPace)
 		case c.worn(v, p) || c.mostlyExpired(p): // nothing may ever be written there again
 			return paced(p, 0, urgentPace)
+		case p.hasTier(c.tree.opts.TierTables):
+			return paced(p, len(p.tables)-c.tree.opts.TierTables, urgentPace)
 		case share(p) > share(fullest):
 			fullest = p
 		}
@@ -183,6 +185,18 @@ func (c *compactor) mostlyExpired(p *partition) bool {
 		}
 	}
 	return expired > p.bytes()/2
+}
+
+// hasTier reports whether so many of p's newest virtual tables are of about one size, and small beside the rest.
+func (p *partition) hasTier(tables int) bool {
+	if tables == 0 || len(p.tables) <= tables {
+		return false
+	}
+	var all, largest int64
+	for _, table := range p.tables[len(p.tables)-tables:] {
+		all, largest = all+table.bytes, max(largest, table.bytes)
+	}
+	return 2*largest*int64(tables) <= 3*all && 3*all <= p.bytes()
 }
 
 // newestTier returns the first virtual table to merge in a partition that is, or will soon be, too deep.

@@ -56,11 +56,14 @@ func (o *output) newID() uint64 {
 
 // create begins a table at a key, unless one is being written.
 func (o *output) create(key []byte) (err error) {
-	if opts := &o.tree.opts; o.writer == nil {
-		if o.style.Words = nil; opts.Worded.To != nil && opts.Worded.span().holds(key) {
-			o.style.Words = o.words
+	if opts, style := &o.tree.opts, o.style; o.writer == nil {
+		if opts.Worded.To != nil && opts.Worded.span().holds(key) {
+			style.Words = o.words
 		}
-		o.writer, err = sstable.Create(opts.FS, opts.path(tableName(o.newID())), o.style)
+		if opts.StyleOf != nil {
+			style = opts.StyleOf(key, style)
+		}
+		o.writer, err = sstable.Create(opts.FS, opts.path(tableName(o.newID())), style)
 	}
 	return err
 }

@@ -51,6 +51,11 @@ type Options struct {
 	// Fences, in order, part keys that are used so differently that they should
 	// never share a table.
 	Fences [][]byte
+	// StyleOf, if not nil, may change the style of a table that begins with a key. Its answer should change only at fences.
+	StyleOf func(key []byte, usual sstable.Style) sstable.Style
+	// TierTables, unless it is zero, is how many L0 tables of about one size are merged with each other. That suits a tree
+	// whose flushes are a tiny part of it, and whose depth would otherwise say when its base is rewritten.
+	TierTables int
 	// Replicated, whose ends must be fences, is the keys that the caller can get again from elsewhere.
 	// A hole among them leaves the tree, and its tables are set aside.
 	Replicated Range

@@ -112,7 +112,7 @@ func (s *Set) load(ix *index, now *kv.Moment) error {
 	ix.checkpoint = checkpoint{Layout: layout, Position: now.Position, Seen: now.Session(), Unchecked: store.Ranges{ix.keys}}
 	tree, err := lsm.Open(lsm.Options{
 		FS: s.files, Dir: s.path(ix.folder()), MemtableBytes: s.memtableBytes(1), Budget: s.eng.Options().Budget,
-		Fences: [][]byte{{tableEntries}, {tableRows}},
+		Fences: [][]byte{{tableEntries}, {tableRows}}, StyleOf: styleOf, TierTables: tierTables,
 		// Compaction then gives every entry to the merge operator, which forgets its past.
 		Replicated: lsm.Range{From: []byte{tableEntries}, To: []byte{tableRows}},
 		MergeOperator: func(b []byte, histories [][]byte, whole bool) ([]byte, error) {
@@ -130,6 +130,21 @@ func (s *Set) load(ix *index, now *kv.Moment) error {
 	}
 	ix.tree = tree
 	return nil
+}
+
+// tierTables keeps a tree about 15 tables deep. A flush is a 400th of a full index, so the tree's own bound of 112 would be met long
+// before a rewrite of the base was worth its cost. Each table costs a query a read, and a row's lookup a cache miss.
+const tierTables = 12
+
+// styleOf fits each table to its use. A row is looked up at every edit of its field, which reads, checks and searches one block.
+// Entries are walked, and hardly ever looked up, so filters of them would only take memory.
+func styleOf(key []byte, style sstable.Style) sstable.Style {
+	if key[0] == tableRows {
+		style.BlockBytes = 1 << 10
+	} else {
+		style.Filtered = false
+	}
+	return style
 }
 
 // resume takes a saved checkpoint, if the replica's history still leads through it.
