@@ -105,6 +105,7 @@ func (p *pass) run() {
 		if !p.sparse() {
 			b.dropRowsBefore(checked.To)
 		}
+		b.ix.commit()
 		if err := cmp.Or(b.err, b.rows.Close()); err != nil {
 			b.ix.fail(err)
 			continue
@@ -286,8 +287,7 @@ func (b *builder) add(key string) {
 // skipTo passes over the rows up to a key, and leaves them as they are.
 func (b *builder) skipTo(key string) {
 	if b.rows.Valid() && string(b.rows.Key()[1:]) < key[len(document.Prefix):] {
-		b.ix.buf = appendRowKey(b.ix.buf[:0], key)
-		b.rows.Seek(b.ix.buf, b.end)
+		b.rows.Seek(appendRowKey(nil, key), b.end)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"runtime"
-	"slices"
 	"sort"
 	"time"
 
@@ -30,7 +29,7 @@ type follower struct {
 	names   [][]byte             // the quotedName of every indexed field
 
 	batch causal.Batch
-	edit  edit
+	queue queue // is empty between two steps
 }
 
 // restart makes the follower go on from whichever of the set's indexes is furthest behind.
@@ -90,9 +89,12 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 				return false, f.set.eng.Explain(err)
 			}
 		}
-		event := &f.pending[0]
-		edits += 1 + f.follow(event, now, indexes)
-		f.reached, f.pending = event.Position, f.pending[1:]
+		for most := edits + 4*queueLookupsMax; len(f.pending) > 0 && edits < most && !f.queue.full(); {
+			event := &f.pending[0]
+			edits += max(f.follow(event, now, indexes), 1)
+			f.reached, f.pending = event.Position, f.pending[1:]
+		}
+		f.drain(now, indexes)
 		for _, ix := range indexes {
 			ix.Position = max(ix.Position, f.reached)
 		}
@@ -103,7 +105,7 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 	return f.reached == now.Position, nil
 }
 
-// follow applies one event, and returns how many edits it has.
+// follow applies or queues one event, and returns how many edits it has.
 func (f *follower) follow(event *engine.Event, now *kv.Moment, indexes []*index) int {
 	defer f.batch.Reset()
 	reset := event.Reset
@@ -111,6 +113,7 @@ func (f *follower) follow(event *engine.Event, now *kv.Moment, indexes []*index)
 		reset = []store.Range{{}}
 	}
 	if len(reset) > 0 {
+		f.drain(now, indexes)
 		var listed []staleKeys
 		if event.Batch == nil && !event.Repaired && event.Position == f.reached+1 { // and so it stands for no other entry
 			reset, listed = f.set.changedAt(event.Position, now)
@@ -124,50 +127,23 @@ func (f *follower) follow(event *engine.Event, now *kv.Moment, indexes []*index)
 		return 0
 	}
 	for i := range f.batch.Edits {
-		f.edit.Edit, f.edit.dot, f.edit.position = &f.batch.Edits[i], f.batch.Dot(i), event.Position
-		f.apply(&f.edit, now, indexes)
+		if f.queue.full() {
+			f.drain(now, indexes)
+		}
+		f.enqueue(i, event.Position, indexes)
 	}
 	return len(f.batch.Edits)
 }
 
-// A rereading is an index's row of a document that must be read.
-type rereading struct {
-	ix  *index
-	old row
-}
-
-// apply brings the indexes past one edit. It reads the document, once, if any of them cannot tell what the edit has done.
-func (f *follower) apply(e *edit, now *kv.Moment, indexes []*index) {
-	var unknown []rereading
-	parsed := false
-	for _, ix := range indexes {
-		if e.position <= ix.Position || !ix.follows(e.Key) {
-			continue
-		} else if !parsed {
-			f.parse(e)
-			parsed = true
-		}
-		if !slices.ContainsFunc(ix.anchors, e.touches) || ix.failed() {
-			continue
-		}
-		if old, err := ix.readRow(e.Key); err != nil {
-			ix.fail(err)
-		} else if e.position > old.readAt && !ix.applyEdit(e, &old) {
-			unknown = append(unknown, rereading{ix, old})
-		}
-	}
-	if len(unknown) > 0 {
-		f.reread(e.Key, now, unknown)
-	}
-}
-
-func (f *follower) parse(e *edit) {
+// parse returns the size of the decoded patch.
+func (f *follower) parse(e *edit) (bytes int) {
 	var patch []byte
 	var err error
 	if len(e.Value) > 0 {
 		patch, err = f.set.db.Decode(e.Value)
 	}
 	e.parse(patch, err != nil, f.names)
+	return len(patch)
 }
 
 // follows reports whether a key's row is kept right, edit by edit.
@@ -203,7 +179,7 @@ func (ix *index) follow(e *edit, r *row) (known bool) {
 }
 
 // reread gives a document the rows that it has at a moment, which may be later than the edit in hand.
-func (f *follower) reread(key string, now *kv.Moment, rows []rereading) {
+func (f *follower) reread(key string, now *kv.Moment, rows []*lookup) {
 	replace := func(doc *document.Document) {
 		for i := range rows {
 			next := rowOf(doc, rows[i].ix.Fields)

@@ -175,6 +175,9 @@ func (ix *index) failed() bool { return ix.ctx.Err() != nil }
 
 // flush begins to save the index, as it is between two entries of the log.
 func (ix *index) flush() {
+	if len(ix.writes) > 0 {
+		panic("flush an index whose checkpoint is ahead of its tree")
+	}
 	ix.leases.expire(ix.Version)
 	ix.Opening = ix.opening
 	metadata, _ := json.Marshal(ix.checkpoint) // it has only numbers and text
@@ -241,18 +244,17 @@ func appendRowKey(b []byte, key string) []byte {
 	return append(append(b, tableRows), key[len(document.Prefix):]...)
 }
 
+// readRow does not see what has yet to be committed. Several calls may run at once.
 func (ix *index) readRow(key string) (row, error) {
-	ix.buf = appendRowKey(ix.buf[:0], key)
-	value, err := ix.tree.Get(ix.buf)
+	value, err := ix.tree.Get(appendRowKey(make([]byte, 0, len(key)), key))
 	if err != nil {
 		return row{}, err
 	}
 	return parseRow(value, len(ix.Fields))
 }
 
-// replace gives a document its next row, and the entries of that, in one step.
+// replace gives a document its next row, and the entries of that. They reach the tree together, by the next commit.
 func (ix *index) replace(key string, old, next *row) {
-	ix.writes, ix.buf = ix.writes[:0], ix.buf[:0]
 	fields := len(ix.Fields)
 	for terms := range old.entries(fields) {
 		if _, stays := next.find(&terms, fields); !stays {
@@ -266,9 +268,18 @@ func (ix *index) replace(key string, old, next *row) {
 			ix.writeEntry(key, &terms, below[:fields])
 		}
 	}
-	ix.writeRow(key, old, next)
+	// writesMax is enough for the memtable's cache misses to overlap.
+	const writesMax = 128
+	if ix.writeRow(key, old, next); len(ix.writes) >= writesMax {
+		ix.commit()
+	}
+}
+
+// commit must come before the set's lock is let go, and before a flush.
+func (ix *index) commit() {
 	if len(ix.writes) > 0 {
 		ix.memtableBytes = ix.tree.Apply(ix.writes)
+		ix.writes, ix.buf = ix.writes[:0], ix.buf[:0]
 	}
 }
 

@@ -70,6 +70,31 @@ func TestNeitherPlainEditsNorCountsReadDocuments(t *testing.T) {
 	})
 }
 
+func TestRowsAreReadManyAtOnceFromASlowDisk(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		d.fill(200)
+		d.declare("by-digit", "/digit")
+		d.flushIndexes()
+		var reading, overlapped atomic.Int64
+		d.indexes.Paused(func() {
+			for n := range 200 { // each key twice running
+				d.patch(fmt.Sprintf("%04d", n/2), fmt.Sprintf(`{"digit":%d}`, n))
+			}
+			d.Files.Before(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, indexesDir) {
+					overlapped.Add(min(reading.Add(1)-1, 1))
+					time.Sleep(time.Millisecond)
+					reading.Add(-1)
+				}
+				return nil
+			})
+		})
+		if d.check(byDigit); overlapped.Load() < 80 {
+			t.Errorf("of the reads of 100 rows, %d began during another", overlapped.Load())
+		}
+	})
+}
+
 func TestARestartGoesOnFromTheLogThoughItsEditsAreStable(t *testing.T) {
 	withDepot(t, func(t *testing.T, d *depot) {
 		d.declare("by-digit", "/digit")

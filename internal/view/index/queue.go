@@ -1,0 +1,126 @@
+package index
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/kv"
+)
+
+// Edits are followed a few dozen at a time, in stages: all are parsed, then all their rows are read, and then all are written.
+// So each stage keeps its tables in the processor's cache, and the reads that must wait for the disk can overlap.
+const (
+	queueLookupsMax = 32
+	queueBytesMax   = 1 << 20 // of decoded patches
+	// cachedLookupTime is far more than a lookup takes in the page cache, and less than any disk's read.
+	cachedLookupTime = 20 * time.Microsecond
+)
+
+// A queue holds the edits that have been parsed, may change some index, and have yet to be applied.
+type queue struct {
+	edits   []*queuedEdit // of which those from used on are spare
+	used    int
+	lookups []lookup // in the order of their edits
+	bytes   int
+}
+
+// A queuedEdit has its own copy of what the next batch would overwrite.
+type queuedEdit struct {
+	edit
+	own causal.Edit
+}
+
+// A lookup is one index's part in an edit.
+type lookup struct {
+	ix   *index
+	edit *edit
+	// again says that an earlier edit in the queue may change the row, which must then be read after that.
+	again bool
+	old   row
+	err   error
+}
+
+func (l *lookup) read() { l.old, l.err = l.ix.readRow(l.edit.Key) }
+
+// enqueue parses the batch's i-th edit, and keeps it if any index needs it.
+func (f *follower) enqueue(i int, position uint64, indexes []*index) {
+	q := &f.queue
+	if q.used == len(q.edits) {
+		q.edits = append(q.edits, new(queuedEdit))
+	}
+	e, earlier, bytes := q.edits[q.used], q.lookups, -1
+	e.Edit, e.dot, e.position = &f.batch.Edits[i], f.batch.Dot(i), position
+	for _, ix := range indexes {
+		if position <= ix.Position || !ix.follows(e.Key) {
+			continue
+		} else if bytes < 0 {
+			bytes = f.parse(&e.edit)
+		}
+		if slices.ContainsFunc(ix.anchors, e.touches) && !ix.failed() {
+			again := false
+			for j := range earlier {
+				again = again || earlier[j].ix == ix && earlier[j].edit.Key == e.Key
+			}
+			q.lookups = append(q.lookups, lookup{ix: ix, edit: &e.edit, again: again})
+		}
+	}
+	if len(q.lookups) > len(earlier) {
+		awaits := append(e.own.Awaits[:0], e.Awaits...)
+		e.own = *e.Edit
+		e.Edit, e.own.Awaits = &e.own, awaits
+		q.used, q.bytes = q.used+1, q.bytes+bytes
+	}
+}
+
+func (q *queue) full() bool { return len(q.lookups) >= queueLookupsMax || q.bytes >= queueBytesMax }
+
+// drain brings the indexes past every queued edit. It reads an edit's document, once, if any of them cannot tell what that has done.
+func (f *follower) drain(now *kv.Moment, indexes []*index) {
+	q := &f.queue
+	q.readRows()
+	var unknown []*lookup
+	for i := range q.lookups {
+		l := &q.lookups[i]
+		if l.again {
+			l.ix.commit()
+			l.read()
+		}
+		if l.err != nil {
+			l.ix.fail(l.err)
+		} else if l.edit.position > l.old.readAt && !l.ix.applyEdit(l.edit, &l.old) {
+			unknown = append(unknown, l)
+		}
+		if len(unknown) > 0 && (i+1 == len(q.lookups) || q.lookups[i+1].edit != l.edit) {
+			f.reread(l.edit.Key, now, unknown)
+			unknown = unknown[:0]
+		}
+	}
+	for _, ix := range indexes {
+		ix.commit()
+	}
+	for _, e := range q.edits[:q.used] { // which would keep their patches and the log's buffers alive
+		clear(e.steps)
+		e.own = causal.Edit{Awaits: e.own.Awaits}
+	}
+	clear(q.lookups)
+	q.used, q.lookups, q.bytes = 0, q.lookups[:0], 0
+}
+
+// readRows reads them in turn until that proves slow, and then the rest at once. One read at a time from a disk cannot keep up with the full load.
+func (q *queue) readRows() {
+	var readers sync.WaitGroup
+	began, slow := time.Now(), false
+	for i := range q.lookups {
+		switch l := &q.lookups[i]; {
+		case l.again:
+		case slow:
+			readers.Go(l.read)
+		default:
+			l.read()
+			slow = time.Since(began) > time.Duration(i+2)*cachedLookupTime
+		}
+	}
+	readers.Wait()
+}
