@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/store"
@@ -17,7 +18,9 @@ import (
 const (
 	// catchUpTime is how long a query waits for its index to reach the end of the log, as after a restart.
 	catchUpTime = 5 * time.Second
-	// catchUpKeys is about how many keys can be checked in that time. A query waits for those of a state delta or a repair too.
+	// reachTime is how long it keeps the lock at a stretch, meanwhile.
+	reachTime = 100 * time.Millisecond
+	// catchUpKeys is about how many keys can be checked in catchUpTime. A query waits for those of a state delta or a repair too.
 	catchUpKeys = 100_000
 )
 
@@ -143,23 +146,34 @@ func (s *Set) search(ctx context.Context, q *Query, p *plan, after *cursor) (Ans
 func (s *Set) caughtUp(ctx context.Context, ix *index, contexts bool, use func() error) (*kv.Moment, error) {
 	errBehind := BuildingError{ix.Name, 0.99}
 	pace := s.db.Pace()
-	for began := time.Now(); ; {
-		reached := false
-		now, err := s.at(ctx, contexts, func(now *kv.Moment) (err error) {
-			if reached, err = s.follower.advance(ctx, now); err != nil || !reached {
+	for began := time.Now(); ; pace.Yield() {
+		behind := true
+		now, err := s.at(ctx, contexts, func(now *kv.Moment) error {
+			if reached, err := s.reach(ctx, now, &pace); !reached || ix.nearlyComplete(now) && s.build(now) && !ix.complete() {
 				return cmp.Or(err, error(errBehind))
-			} else if ix.Built && !ix.complete() && ix.keysToCheck(now) <= catchUpKeys && len(ix.unreadable) == 0 && !ix.failed() && s.build(now) {
-				if reached = ix.complete(); !reached {
-					return errBehind
-				}
 			}
+			behind = false
 			return use()
 		})
-		if reached || err != errBehind || time.Since(began) > catchUpTime {
+		if !behind || err != errBehind || time.Since(began) > catchUpTime {
 			return now, err
 		}
-		pace.Yield()
 	}
+}
+
+// reach follows the log up to one moment, unless that takes too long. A query that took a new
+// moment after each step would not be answered until a burst of edits had ended.
+func (s *Set) reach(ctx context.Context, now *kv.Moment, pace *budget.Pace) (reached bool, err error) {
+	for began := time.Now(); ; pace.Yield() {
+		if reached, err = s.follower.advance(ctx, now); reached || err != nil || time.Since(began) > reachTime {
+			return reached, err
+		}
+	}
+}
+
+// nearlyComplete reports whether there are keys left to check, and so few that a query should wait for that.
+func (ix *index) nearlyComplete(now *kv.Moment) bool {
+	return ix.Built && !ix.complete() && !ix.failed() && len(ix.unreadable) == 0 && ix.keysToCheck(now) <= catchUpKeys
 }
 
 // checkComplete passes an index that has every entry of some keys. It needs the set's lock.
