@@ -13,7 +13,7 @@ func (s *Set) ShrinkPages() { s.bounds = bounds{work: 3 * documentWork, time: ti
 // Digests returns that of each index, once it has followed the whole log, and saves them all if that is asked.
 func (s *Set) Digests(ctx context.Context, flush bool) (map[string]uint64, error) {
 	digests := map[string]uint64{}
-	now, err := s.caughtUp(ctx, &index{}, false, func() (err error) {
+	now, err := s.caughtUp(ctx, s.newPace(), &index{}, false, func() (err error) {
 		for _, ix := range s.all() {
 			if digests[ix.Name] = ix.Digest; flush && err == nil {
 				ix.flush()

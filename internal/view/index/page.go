@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
@@ -49,15 +48,15 @@ type page struct {
 	groups map[selector.Term]*int64
 
 	began                 time.Time
-	pace                  budget.Pace
+	pace                  *pace
 	work, lookedAt, bytes int
 }
 
-func (s *Set) newPage(ctx context.Context, q *Query, now *kv.Moment, from cursor) *page {
+func (s *Set) newPage(ctx context.Context, pace *pace, q *Query, now *kv.Moment, from cursor) *page {
 	from.last = slices.Clone(from.last)
 	return &page{
 		ctx: ctx, set: s, q: q, now: now, cursor: from, groups: map[selector.Term]*int64{},
-		began: time.Now(), pace: s.db.Pace(),
+		began: time.Now(), pace: pace,
 	}
 }
 
@@ -78,7 +77,7 @@ func (p *page) pass(key []byte) error {
 
 // rest gives way to crews, if the page has taken long enough for that.
 func (p *page) rest() error {
-	p.pace.Yield()
+	p.pace.yield()
 	return cmp.Or(context.Cause(p.ctx), p.set.ctx.Err()) // the replica cannot close until the page lets go of its moment
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/store"
@@ -125,7 +124,8 @@ func (s *Set) plan(ctx context.Context, q *Query, after *cursor) ([]plan, error)
 // search answers a page from an index.
 func (s *Set) search(ctx context.Context, q *Query, p *plan, after *cursor) (Answer, engine.Session, error) {
 	var from cursor
-	now, err := s.caughtUp(ctx, p.ix, q.wantsContexts(), func() (err error) {
+	pace := s.newPace()
+	now, err := s.caughtUp(ctx, pace, p.ix, q.wantsContexts(), func() (err error) {
 		if err = p.ix.checkComplete(keysWith(q.Prefix)); err != nil {
 			return err
 		} else if from, err = p.lease(after); err == nil {
@@ -137,19 +137,18 @@ func (s *Set) search(ctx context.Context, q *Query, p *plan, after *cursor) (Ans
 		return Answer{}, engine.Session{}, err
 	}
 	defer now.Close()
-	pg := s.newPage(ctx, q, now, from)
+	pg := s.newPage(ctx, pace, q, now, from)
 	pg.answer.Index = p.ix.Name
 	return pg.finish(p.walk(pg))
 }
 
 // caughtUp brings the indexes up to the present, calls use with the lock, and returns that moment as at does.
-func (s *Set) caughtUp(ctx context.Context, ix *index, contexts bool, use func() error) (*kv.Moment, error) {
+func (s *Set) caughtUp(ctx context.Context, pace *pace, ix *index, contexts bool, use func() error) (*kv.Moment, error) {
 	errBehind := BuildingError{ix.Name, 0.99}
-	pace := s.db.Pace()
-	for began := time.Now(); ; pace.Yield() {
+	for began := time.Now(); ; pace.yield() {
 		behind := true
 		now, err := s.at(ctx, contexts, func(now *kv.Moment) error {
-			if reached, err := s.reach(ctx, now, &pace); !reached || ix.nearlyComplete(now) && s.build(now) && !ix.complete() {
+			if reached, err := s.reach(ctx, now, pace); !reached || ix.nearlyComplete(now) && s.build(now) && !ix.complete() {
 				return cmp.Or(err, error(errBehind))
 			}
 			behind = false
@@ -163,8 +162,8 @@ func (s *Set) caughtUp(ctx context.Context, ix *index, contexts bool, use func()
 
 // reach follows the log up to one moment, unless that takes too long. A query that took a new
 // moment after each step would not be answered until a burst of edits had ended.
-func (s *Set) reach(ctx context.Context, now *kv.Moment, pace *budget.Pace) (reached bool, err error) {
-	for began := time.Now(); ; pace.Yield() {
+func (s *Set) reach(ctx context.Context, now *kv.Moment, pace *pace) (reached bool, err error) {
+	for began := time.Now(); ; pace.yield() {
 		if reached, err = s.follower.advance(ctx, now); reached || err != nil || time.Since(began) > reachTime {
 			return reached, err
 		}
@@ -206,6 +205,6 @@ func (s *Set) scan(ctx context.Context, q *Query, after *cursor) (Answer, engine
 	default:
 		keys.From = max(keys.From, string(after.last)+"\x00")
 	}
-	pg := s.newPage(ctx, q, now, *after)
+	pg := s.newPage(ctx, s.newPace(), q, now, *after)
 	return pg.finish(pg.scan(keys))
 }
