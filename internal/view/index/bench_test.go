@@ -14,11 +14,13 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/lab/process"
 	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/lab/seed"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/view/index"
 	"depotledger.example/depot/internal/view/selector"
@@ -76,6 +78,9 @@ func BenchmarkIndexes(tb *testing.B) {
 		slices.Sort(times)
 		fmt.Printf("100 matches, reverse %-7t p50 %v, p99 %v\n", reverse, times[500], times[990])
 	}
+	for _, oneIn := range []int{1000, 10} {
+		b.install(oneIn)
+	}
 }
 
 func (b *bench) open() {
@@ -105,6 +110,10 @@ func (b *bench) measure(what string, units int, work func()) {
 
 func (b *bench) build(fields []string) {
 	must(b, b.indexes.Declare(b.Context(), index.Declaration{Name: fields[0][1:], Fields: fields}))
+	b.awaitReady()
+}
+
+func (b *bench) awaitReady() {
 	_, err := b.indexes.List(b.Context())
 	for must(b, err); slices.ContainsFunc(b.indexes.Statuses(), func(s index.Status) bool { return s.State != index.Ready }); {
 		time.Sleep(50 * time.Millisecond)
@@ -141,6 +150,30 @@ func (b *bench) follow(what string, edits int, patch func(n int) string) {
 		must(b, b.replica.Store().Flush(b.Context()))
 	})
 	b.measure(what, edits, b.flush)
+}
+
+// install measures the indexes' checking of a state delta that patches one in so many documents.
+func (b *bench) install(oneIn int) {
+	b.indexes.Paused(func() {
+		clock, err := b.replica.BeginStaging(b.Context())
+		must(b, err)
+		defer b.replica.EndStaging()
+		path := b.replica.Path(fmt.Sprint("staged-", oneIn))
+		table, err := b.replica.Store().NewTable(path)
+		must(b, err)
+		for record := 0; record < b.catalog.Records; record += oneIn {
+			_, patch := b.patcher.Draw()
+			batch, err := causal.ParseBatch(b.patcher.Make(record, patch))
+			must(b, errors.Join(err, table.Change(batch.Edits[0].Key, batch.Change(0))))
+			clock.Raise(batch.First)
+		}
+		must(b, table.Close())
+		must(b, b.replica.Engine.Install(b.Context(), engine.Staged{
+			Tables: []string{path}, Scratch: path + "-scratch", Sender: store.Progress{Clock: clock}, Covered: clock,
+			Tombstones: func(func([]store.Queued, error) bool) {},
+		}))
+	})
+	b.measure(fmt.Sprintf("a delta of 1 key in %d", oneIn), b.catalog.Records/oneIn, b.awaitReady)
 }
 
 func (b *bench) ask(q index.Query, where string) {
