@@ -2,13 +2,10 @@ package index
 
 import (
 	"context"
-	"flag"
 	"time"
 
 	"depotledger.example/depot/internal/kv"
 )
-
-func init() { flag.BoolVar(&blind, "blind", false, "keep no rows, in BenchmarkIndexes") }
 
 // ShrinkPages makes every kind of page end after a few documents.
 func (s *Set) ShrinkPages() { s.bounds = bounds{work: 3 * documentWork, time: time.Hour, bytes: 100} }

@@ -305,7 +305,7 @@ func (ix *index) writeRow(key string, old, next *row) {
 	if empty {
 		ix.emptiedAt = max(ix.emptiedAt, next.readAt)
 	}
-	if blind || next.sameCells(old) && (empty || next.readAt == 0) {
+	if next.sameCells(old) && (empty || next.readAt == 0) {
 		return
 	}
 	keyAt := len(ix.buf)

@@ -42,15 +42,7 @@ type lookup struct {
 	err   error
 }
 
-// blind adds each edit's entries with no row, and has queries read every candidate. It halves the cost of an edit. It is off since
-// it leaves stale entries, so a range counts a document twice. Only BenchmarkIndexes turns it on. See journal/indexes.md.
-var blind bool
-
-func (l *lookup) read() {
-	if !blind {
-		l.old, l.err = l.ix.readRow(l.edit.Key)
-	}
-}
+func (l *lookup) read() { l.old, l.err = l.ix.readRow(l.edit.Key) }
 
 // enqueue parses the batch's i-th edit, and keeps it if any index needs it.
 func (f *follower) enqueue(i int, position uint64, indexes []*index) {

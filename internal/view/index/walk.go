@@ -146,7 +146,7 @@ func (w *walker) visit(entry, state []byte) error {
 
 func (w *walker) parseTerms(entry []byte) error {
 	q, rest := w.page.q, entry[1:]
-	w.possible, w.certain, w.count = true, !blind && q.counts() && w.covers && (q.Group == "" || w.group >= 0), nil
+	w.possible, w.certain, w.count = true, q.counts() && w.covers && (q.Group == "" || w.group >= 0), nil
 	for i, c := range w.conditions {
 		escaped, after, ended := bytes.Cut(rest, []byte{termEnd})
 		if !ended || len(escaped) == 0 {
