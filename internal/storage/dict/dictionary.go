@@ -25,7 +25,6 @@ type Dictionary struct {
 	// A phrase that they leave out is an escape, and is then coded by anywhere.
 	after    []odds
 	anywhere odds
-	decoding func() *decoder
 	encoding func() (*matcher, pairs) // which a dictionary that only decodes does without
 }
 
@@ -52,7 +51,6 @@ func Parse(data []byte) (*Dictionary, error) {
 		r.Fail()
 	}
 	d.encoding = sync.OnceValues(func() (*matcher, pairs) { return newMatcher(d.phrases[singles:]), newPairs(d.after) })
-	d.decoding = sync.OnceValue(d.newDecoder)
 	return d, r.Done()
 }
 
@@ -70,4 +68,26 @@ func (d *Dictionary) Encode(b, text []byte) []byte {
 		last = int(c)
 	}
 	return e.finish()
+}
+
+// Decode returns the text of that length whose codes Encode appended. Most wrong
+// codes decode to something, but none to more than length.
+func (d *Dictionary) Decode(encoded []byte, length int) ([]byte, error) {
+	text, n := make([]byte, length+phraseBytes), 0
+	r, last := newRangeDecoder(encoded), len(d.phrases)
+	for n < length {
+		c, found := d.after[last].decode(&r)
+		if !found {
+			if c, found = d.anywhere.decode(&r); !found {
+				return nil, codec.ErrMalformed
+			}
+		}
+		p := &d.phrases[c]
+		*(*phrase)(text[n:]) = *p // what is too much is overwritten
+		n, last = n+p.length(), int(c)
+	}
+	if n > length {
+		return nil, codec.ErrMalformed
+	}
+	return text[:n:n], nil
 }

@@ -11,6 +11,8 @@ type odds []share
 type share struct {
 	code code
 	end  uint16
+	// The i-th of n guides is the first share that can hold a point in the i-th n-th of certainty.
+	guide uint16
 }
 
 // A weight is how likely a code is, against the others in its odds.
@@ -45,6 +47,13 @@ func readOdds(r *codec.Reader, codes int) odds {
 	for i, w := range weights {
 		end += 1 + uint64(w.n)*spare/total
 		o[i] = share{code: w.code, end: uint16(end)}
+	}
+	first := 0
+	for i := range o {
+		for first < len(o) && int(o[first].end) <= i*certainty/len(o) {
+			first++
+		}
+		o[i].guide = uint16(first)
 	}
 	return o
 }
@@ -93,4 +102,19 @@ func (p pairs) place(last int, c code) (at int, key uint32) {
 		}
 	}
 	return at, key
+}
+
+// decode reads a code, or else an escape.
+func (o odds) decode(d *rangeDecoder) (_ code, found bool) {
+	point, i := d.point(), 0
+	if len(o) > 0 {
+		i = int(o[int(point)*len(o)>>certaintyBits].guide)
+	}
+	for i < len(o) && uint32(o[i].end) <= point {
+		i++
+	}
+	if d.narrow(o.bounds(i)); i == len(o) {
+		return 0, false
+	}
+	return o[i].code, true
 }

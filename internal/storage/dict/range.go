@@ -38,3 +38,33 @@ func (e *rangeEncoder) finish() []byte {
 	e.raise(widthMin - 1)
 	return append(e.out, byte(e.low>>24))
 }
+
+type rangeDecoder struct {
+	in            []byte
+	offset, width uint32 // of the fraction in the range, and of the range
+}
+
+func newRangeDecoder(in []byte) rangeDecoder {
+	d := rangeDecoder{in: in, width: 1<<32 - 1}
+	for range 4 {
+		d.shift()
+	}
+	return d
+}
+
+func (d *rangeDecoder) shift() {
+	if d.offset <<= 8; len(d.in) > 0 {
+		d.offset, d.in = d.offset|uint32(d.in[0]), d.in[1:]
+	}
+}
+
+// point returns a number in the share that was chosen next.
+func (d *rangeDecoder) point() uint32 { return min(d.offset/(d.width>>certaintyBits), certainty-1) }
+
+func (d *rangeDecoder) narrow(start, end uint32) {
+	unit := d.width >> certaintyBits
+	d.offset -= unit * start
+	for d.width = unit * (end - start); d.width < widthMin; d.width <<= 8 {
+		d.shift()
+	}
+}
