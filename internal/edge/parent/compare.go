@@ -78,7 +78,7 @@ func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*t
 			return nil, err
 		}
 	}
-	c.held.conclude(s.frames, c.began, func() { s.task.Yield(ctx) })
+	c.held.conclude(s.frames, c.began, s.pace.Yield)
 	c.held = nil
 	if err := c.spill(ctx); err != nil { // a sketch takes as much memory as the hashes did
 		return nil, err
@@ -102,11 +102,7 @@ func (c *comparison) sendPage(ctx context.Context) error {
 			return err
 		}
 		defer c.p.r.Leave()
-		var snapshot *engine.Snapshot
-		err := c.task.Wait(func() (err error) {
-			snapshot, err = c.p.r.Snapshot(ctx, c.next)
-			return err
-		})
+		snapshot, err := c.p.r.Snapshot(ctx, c.next)
 		if err != nil {
 			return err
 		}
@@ -116,7 +112,7 @@ func (c *comparison) sendPage(ctx context.Context) error {
 		}
 		c.pages, c.commit.Clock = append(c.pages, page{c.next, snapshot.At.Session.Position}), snapshot.Frontier.Clock.Clone()
 		c.cover = snapshot.Frontier.Cover
-		wideKey, wide, err = c.readPage(ctx, snapshot)
+		wideKey, wide, err = c.readPage(snapshot)
 		closing := snapshot.Close()
 		if hole, met := store.HoleMet(closing); met && c.following(hole.From) == "" {
 			closing = nil // it lies beyond the prefixes
@@ -148,9 +144,9 @@ func (c *comparison) following(key string) string {
 }
 
 // readPage writes the records that differ. It stops at a wide one, and returns that.
-func (c *comparison) readPage(ctx context.Context, records *engine.Snapshot) (wideKey string, wide store.Record, _ error) {
+func (c *comparison) readPage(records *engine.Snapshot) (wideKey string, wide store.Record, _ error) {
 	for read, bytes := 0, 0; records.Valid(); read++ {
-		c.task.Yield(ctx)
+		c.pace.Yield()
 		key := records.Key()
 		if c.next = c.following(key); c.next == "" || read >= pageRecords || bytes >= pageBytes {
 			return "", wide, nil
@@ -215,7 +211,7 @@ func (c *comparison) spill(ctx context.Context) error {
 	} else if c.unsent.Len() == 0 {
 		return nil
 	}
-	return c.task.Wait(func() error { return c.flush(ctx) })
+	return c.flush(ctx)
 }
 
 // replay brings all the pages to one position, and commits that.
@@ -236,5 +232,5 @@ func (c *comparison) replay(ctx context.Context) (*tail, error) {
 	if c.changed = true; err != nil {
 		return nil, err
 	}
-	return t, c.task.Wait(func() error { return c.finish(ctx, t.at) })
+	return t, c.finish(ctx, t.at)
 }

@@ -46,7 +46,7 @@ type pull struct {
 	digest   []byte   // of the prefixes. It begins each position, since that means nothing under others
 
 	keeper *engine.Subscription // keeps the log that a long comparison, or the catching up after it, has yet to read
-	task   budget.Task          // its work until it reaches the hub
+	pace   budget.Pace          // of its latest turn
 
 	answer  Answer
 	frames  *wire.Writer
@@ -90,10 +90,7 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	for err == nil {
 		var f *follower
 		if f, err = s.catchUp(ctx, t); err == nil {
-			err = s.task.Wait(func() (err error) {
-				t, err = s.follow(ctx, f)
-				return err
-			})
+			t, err = s.follow(ctx, f)
 		}
 	}
 	return err
@@ -101,7 +98,6 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 
 func (p *Parent) newPull(edge string, prefixes wire.Prefixes, answer Answer) *pull {
 	s := &pull{p: p, edge: edge, prefixes: []string{receiptsOf(edge)}, answer: answer, unstable: unstable{}, levelAt: time.Now()}
-	s.task = budget.Task{Budget: p.budget, Priority: budget.Repair}
 	for _, prefix := range prefixes {
 		s.prefixes = append(s.prefixes, document.Prefix+prefix)
 	}
@@ -157,7 +153,7 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 func (s *pull) advance(ctx context.Context, t *tail, take func(*item)) (atEnd bool, err error) {
 	err = s.inTurn(ctx, func() (err error) {
 		for i := 0; i < turnStretches && !atEnd && err == nil; i++ {
-			s.task.Yield(ctx)
+			s.pace.Yield()
 			atEnd, err = t.Advance(ctx, s.wants, take)
 		}
 		return err
@@ -178,7 +174,7 @@ func (s *pull) catchUp(ctx context.Context, t *tail) (*follower, error) {
 			return nil, err
 		} else if atEnd {
 			return s.p.hub.Join(ctx, s.prefixes, t, s.wants, s.add)
-		} else if err := s.task.Wait(func() error { return s.finish(ctx, t.at) }); err != nil {
+		} else if err := s.finish(ctx, t.at); err != nil {
 			return nil, err
 		}
 	}

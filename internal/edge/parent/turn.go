@@ -54,18 +54,15 @@ func (t *turns) change(change func()) {
 	}
 }
 
-// inTurn does a piece of work within the budget for repairs. Work of over a millisecond calls s.task.Yield between its steps.
+// inTurn does a piece of work with the time that crews and peers leave. Long work calls s.pace.Yield between its steps.
 func (s *pull) inTurn(ctx context.Context, work func() error) error {
-	var release func()
-	err := s.task.Wait(func() (err error) {
-		release, err = s.awaitTurn(ctx)
-		return err
-	})
+	release, err := s.awaitTurn(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
-	defer s.task.Yield(ctx)
+	s.pace = s.p.budget.Scheduler().Long()
+	defer s.pace.Yield()
 	return work()
 }
 
