@@ -60,7 +60,7 @@ func (b Crowd) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error
 	}
 	s := &report.Sheet{}
 	s.Add("edges", float64(b.Edges), "processes")
-	for _, name := range []string{"clock_origins", "roster", "context", "trimmed_after", "idle_traffic", "log"} {
+	for _, name := range []string{"clock_origins", "roster", "context", "trimmed_after", "idle_traffic", "idle_edits", "log"} {
 		none, with := sheets[0].Get(name), sheets[1].Get(name)
 		s.Add(name+"_with_none", none.Value, none.Unit)
 		s.Add(name+"_with_edges", with.Value, with.Unit)
@@ -88,22 +88,23 @@ func (t *crowdRun) run(ctx context.Context) (*report.Sheet, error) {
 	} else if err := load.Sleep(ctx, t.Idle); err != nil { // parents record that edges have left
 		return nil, err
 	}
-	idle, err := t.rest(ctx, t.Idle)
-	if err == nil {
-		_, err = t.conclude(ctx)
-	}
-	if err != nil {
+	before, beforeErr := t.clients[0].Status(ctx)
+	idle, idleErr := t.rest(ctx, t.Idle)
+	status, err := t.clients[0].Status(ctx)
+	if err := errors.Join(beforeErr, idleErr, err); err != nil {
+		return nil, err
+	} else if _, err := t.conclude(ctx); err != nil {
 		return nil, err
 	}
-	status, err := t.clients[0].Status(ctx)
 	contexts, contextErr := t.checkSites(ctx)
 	origins, originsErr := t.clockOrigins(ctx)
 	s.Add("clock_origins", float64(origins), "origins")
 	s.Add("roster", float64(status.Members), "members")
 	s.Add("context", contexts, "characters, on average")
 	s.Add("idle_traffic", idle.sentBytes, "bytes a second")
+	s.Add("idle_edits", float64(status.EditsTotal-before.EditsTotal), "edits")
 	s.Add("log", float64(status.LogBytes)/(1<<20), "MiB")
-	return s, errors.Join(err, contextErr, originsErr)
+	return s, errors.Join(contextErr, originsErr)
 }
 
 // eachOf calls do with each number below n, several at a time.
