@@ -3,6 +3,7 @@ package parent
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
@@ -77,7 +78,10 @@ func (p *Parent) decoded(versions []causal.Version) (live []causal.Version, _ er
 		} else if err != nil {
 			return nil, err
 		}
-		v.Value, v.Author = bytes.Clone(value), bytes.Clone(v.Author)
+		if bytes.HasSuffix(v.Value, value) { // it was not compressed, and so shares the envelope's memory
+			value = bytes.Clone(value)
+		}
+		v.Value, v.Author = value, bytes.Clone(v.Author)
 		live = append(live, v)
 	}
 	return live, nil
@@ -85,7 +89,7 @@ func (p *Parent) decoded(versions []causal.Version) (live []causal.Version, _ er
 
 // forEdge returns what an edge needs of a change. It shares no memory that a parser or a walk uses again.
 func (p *Parent) forEdge(key string, c causal.Change) (_ wire.Change, err error) {
-	c.Gone, c.Floor = nil, 0
+	c.Gone, c.Floor, c.Removes, c.Cuts = nil, 0, slices.Clone(c.Removes), slices.Clone(c.Cuts)
 	c.Adds, err = p.decoded(c.Adds)
 	return wire.Change{Key: key, Change: c}, err
 }

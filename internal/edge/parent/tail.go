@@ -5,6 +5,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
 )
@@ -44,7 +45,11 @@ type tail struct {
 	unread []engine.Event // that log has returned
 	passed uint64         // the position of the last event read
 	at     mark           // of the end of the last stretch
+
+	// These are used again for each event.
+	keys   codec.Texts
 	batch  causal.Batch
+	change causal.Change
 }
 
 func (p *Parent) tail(ctx context.Context, from mark) (*tail, error) {
@@ -93,9 +98,11 @@ func (t *tail) read(event engine.Event, wanted func(string) bool, take func(*ite
 		return 0, nil
 	} else if event.Batch == nil {
 		return 0, errCompare
+	} else if !t.wantsAny(event.Batch, wanted) {
+		return 0, nil
 	}
 	defer t.batch.Reset()
-	if err := t.batch.Parse(event.Batch); err != nil {
+	if err := t.batch.View(event.Batch, nil); err != nil {
 		return 0, err
 	}
 	for i := range t.batch.Edits {
@@ -103,7 +110,8 @@ func (t *tail) read(event engine.Event, wanted func(string) bool, take func(*ite
 		if !wanted(key) {
 			continue
 		}
-		it, change := &item{position: event.Position, dot: t.batch.Dot(i)}, t.batch.Change(i)
+		t.batch.ChangeInto(&t.change, i)
+		it, change := &item{position: event.Position, dot: t.batch.Dot(i)}, t.change
 		var err error
 		if isReceipt(key) {
 			it.receipt = new(receiptIn(key, change.Adds))
@@ -116,6 +124,15 @@ func (t *tail) read(event engine.Event, wanted func(string) bool, take func(*ite
 		bytes += memoryOf(&it.change)
 	}
 	return bytes, nil
+}
+
+func (t *tail) wantsAny(batch []byte, wanted func(string) bool) bool {
+	for key := range causal.BatchKeys(batch, &t.keys) {
+		if wanted(key) {
+			return true
+		}
+	}
+	return false
 }
 
 // At returns the end of the last stretch.
