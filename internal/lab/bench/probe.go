@@ -51,8 +51,9 @@ func (r *rig) profile(ctx context.Context) error {
 	if m == nil {
 		return nil
 	}
-	if err := r.until(ctx, r.plan.Warmup); err != nil {
+	from := max(r.plan.Warmup, r.profileFrom)
+	if err := r.until(ctx, from); err != nil {
 		return err
 	}
-	return m.Profile(ctx, min(r.plan.Duration, time.Minute), r.Profile)
+	return m.Profile(ctx, min(r.plan.End()-from, time.Minute), r.Profile)
 }

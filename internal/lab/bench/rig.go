@@ -43,6 +43,8 @@ type rig struct {
 	began   time.Time
 	undo    []func() // for close, in reverse
 
+	profileFrom time.Duration // in the plan, if a profile is to leave out the start of the timed load
+
 	depots    []*load.Depot
 	excuses   report.Excuses
 	busyCores float64 // of the machine, under the timed load
