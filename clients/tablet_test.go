@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/cdproto/storage"
 	"github.com/chromedp/chromedp"
@@ -27,7 +28,7 @@ func TestATabletInABrowser(t *testing.T) {
 		{"reopened", survivesItsTabAndBrowser}, {"restored", survivesARestoredDisk}, {"tabs", sharesTwoTabs}, {"watches", resumesWatches},
 		{"moved", movesToAnotherParent}, {"answers", survivesLostAnswers}, {"fill", resumesAComparison}, {"prefixes", changesPrefixes},
 		{"tokens", outlivesItsToken}, {"evicted", refillsAfterEviction}, {"full", survivesAFullDisk}, {"lost", outlivesItsHomesDisk},
-		{"unseen", replacesOnlyWhatItHasSeen},
+		{"unseen", replacesOnlyWhatItHasSeen}, {"guess", correctsAWrongGuess},
 	} {
 		t.Run(story.name, func(t *testing.T) { story.tell(newYard(t, s, story.name)) })
 	}
@@ -350,6 +351,31 @@ func survivesLostAnswers(y *yard) {
 	y.wantEverywhere(tab, "stock", `{"n":3}`)
 }
 
+// Deleting one of two siblings leaves no dot once its tombstone has gone, so the next parent takes the record to be held.
+func correctsAWrongGuess(y *yard) {
+	first, err := y.atYork.Put(y.t.Context(), "guess/job", []byte("goes"), "")
+	must(y.t, err)
+	_, err = y.atYork.Put(y.t.Context(), "guess/job", []byte("stays"), "")
+	must(y.t, err)
+	y.toLeeds.setUp(false)
+	tab := y.openTab()
+	tab.run(`await tablet.ready(); same((await tablet.get(P + "job")).siblings.length, 2)`)
+	y.setOnline(false)
+	_, err = y.atYork.Delete(y.t.Context(), "guess/job", first.Context)
+	must(y.t, err)
+	y.converge()
+	atLeeds, err := y.Client(y.Members()[1])
+	must(y.t, err)
+	for trimmed := false; !trimmed; time.Sleep(50 * time.Millisecond) {
+		status, err := atLeeds.Status(y.t.Context())
+		must(y.t, err)
+		trimmed = status.Tombstones == 0
+	}
+	y.toLeeds.setUp(true)
+	tab.run(`await eventually(async () => (await tablet.get(P + "job")).siblings.length, 1)`)
+	y.want("it resumed, guessed, and sent hashes", y.toLeeds.pulls.Load() >= 3, true)
+}
+
 func resumesAComparison(y *yard) {
 	const documents, pieceBytes = 4000, 64 << 10
 	noise := func(field string) func(int) string {
@@ -372,6 +398,7 @@ func resumesAComparison(y *yard) {
 	y.toLeeds.setUp(true)
 	tab.run(`await eventually(() => doc("part/003999"), null); await eventually(() => Object.values(seen.docs).filter(Boolean).length, 3999)`)
 	y.want("the move was cheap", y.toLeeds.pulledBytes.Load() < 4<<10, true)
+	y.want("the move sent no hashes", y.toLeeds.sentBytes.Load() < 4<<10, true)
 
 	// However often a comparison is cut, it shows all its records at once.
 	y.setOnline(false)

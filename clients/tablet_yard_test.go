@@ -176,6 +176,7 @@ type radio struct {
 	pullBytesMax atomic.Int64
 
 	pulledBytes, pulls, pushes atomic.Int64
+	sentBytes                  atomic.Int64 // of all requests' bodies
 }
 
 func newRadio(t *testing.T, member string) *radio {
@@ -185,6 +186,7 @@ func newRadio(t *testing.T, member string) *radio {
 	reverse.ErrorLog = log.New(io.Discard, "", 0)
 	r := &radio{}
 	r.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		r.sentBytes.Add(max(req.ContentLength, 0))
 		switch post := req.Method == http.MethodPost; {
 		case r.down.Load() || r.losesAnswers.Load() && req.URL.Path == wire.PullPath:
 			panic(http.ErrAbortHandler)

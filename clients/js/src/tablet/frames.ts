@@ -29,13 +29,14 @@ export type Frame =
   | { kind: "hello"; hello: Hello }
   | { kind: "changes"; changes: Change[] }
   | { kind: "stale"; bitmap: Uint8Array }
+  | { kind: "skipped"; sketch: BigUint64Array }
   | Commit
   | { kind: "stable"; labels: Dot[] };
 
 const frameBytesMax = 64 << 20;
 const originsMax = 1 << 16;
 
-const kinds = { hello: 1, changes: 2, stale: 3, commit: 4, stable: 5 };
+const kinds = { hello: 1, changes: 2, stale: 3, commit: 4, stable: 5, skipped: 6 };
 const commitFlags = { install: 1, lost: 2, givenUp: 8 };
 const changeFlags = { whole: 1, adds: 2, removes: 4, cuts: 8, counts: 16, bans: 32 };
 const versionFlags = { label: 1, cut: 2, remade: 4 };
@@ -89,6 +90,12 @@ export class FrameDecoder {
           receipts: r.list(() => ({ ...this.#dot(r), dot: this.#dot(r) })),
           lagMs: r.uint(),
         };
+      }
+      case kinds.skipped: {
+        this.#dots(r); // the clock for a second guess, which a tablet never makes
+        const sketch = BigUint64Array.from(r.list(() => BigInt(`0x${r.u64()}`)));
+        if (sketch.length === 0 || sketch.length % 3 !== 0) throw new Error(`a sketch has ${sketch.length} cells`);
+        return { kind: "skipped", sketch };
       }
       case kinds.stable:
         return { kind: "stable", labels: this.#dots(r) };

@@ -7,18 +7,25 @@ import type { Link } from "./link.js";
 import { samePrefixes } from "./prefixes.js";
 import { type Change, isEmpty, nothing } from "./record.js";
 import { encodePull, hashRecord } from "./requests.js";
+import { Sketch } from "./sketch.js";
 import { changeView, scanStaged } from "./view.js";
 
 /** How many records background work takes in one transaction. A save may have to wait for one of those. */
 export const recordsAtOnce = 250;
+
+export class WrongGuess extends Error {}
+
+function deletion(key: string): Change {
+  return { ...nothing, key, whole: true, cuts: [] };
+}
 
 export class Pull {
   /** Whether the parent has begun to answer. */
   answered = false;
   readonly #id = randomHex(8);
   #prefixes: string[] = [];
-  /** While a comparison lasts: the key of each hash, and which of those the parent has not sent. */
-  #comparison?: { keys: string[]; unsent: Set<string> };
+  /** While a comparison lasts: the hashes, the key of each, and which of those the parent has not sent. */
+  #comparison?: { hashes: Uint8Array; keys: string[]; unsent: Set<string> };
   /** Changes whose commit has yet to come. */
   #uncommitted: Change[][] = [];
 
@@ -32,15 +39,13 @@ export class Pull {
 
   /** Resumes if it can, unless told to compare. It ends only by throwing. */
   async run(compare: boolean): Promise<void> {
-    const { clock, position, resumes } = await this.db.write(async (tx) => {
+    const { clock, position, level } = await this.db.write(async (tx) => {
       this.signal.throwIfAborted();
       [tx.head.pull, this.#prefixes] = [this.#id, tx.head.wanted];
       const progress = await readProgress(tx);
-      return {
-        ...progress,
-        resumes: !compare && progress.position.length > 0 && samePrefixes(tx.head.held, tx.head.wanted),
-      };
+      return { ...progress, level: progress.position.length > 0 && samePrefixes(tx.head.held, tx.head.wanted) };
     });
+    const resumes = level && !compare;
     const none = new Uint8Array();
     const hashes = resumes ? none : await this.#beginComparison();
     const streams = await this.db.read(({ head }) => [...head.streams.keys()]);
@@ -50,6 +55,7 @@ export class Pull {
       streams,
       position: resumes ? position : none,
       hashes,
+      guess: level && compare, // its answer forgets the position, so a guess that fails is followed by hashes
     });
     const decoder = new FrameDecoder();
     for await (const chunk of this.link.pull(this.url, request, this.signal)) {
@@ -72,7 +78,7 @@ export class Pull {
       }
       after = entries.at(-1)?.key;
     }
-    this.#comparison = { keys, unsent: new Set(keys) };
+    this.#comparison = { hashes: hashes.written(), keys, unsent: new Set(keys) };
     return hashes.written();
   }
 
@@ -91,6 +97,8 @@ export class Pull {
         return;
       case "stale":
         return this.#stageDeletions(frame.bitmap);
+      case "skipped":
+        return this.#checkGuess(new Sketch(frame.sketch));
       case "commit":
         if (frame.install !== (this.#comparison !== undefined))
           throw new Error("an install does not match a comparison");
@@ -115,7 +123,23 @@ export class Pull {
     if (!this.#comparison) throw new Error("stale records are named outside a comparison");
     const { keys, unsent } = this.#comparison;
     const deleted = keys.filter((key, i) => (stale[i >> 3] >> (i & 7)) & 1 && unsent.has(key));
-    await this.#stage(deleted.map((key) => ({ ...nothing, key, whole: true, cuts: [] })));
+    await this.#stage(deleted.map(deletion));
+  }
+
+  /** Stages the deletion of each record that the parent has neither sent nor skipped. It throws if one that was skipped is not held. */
+  async #checkGuess(sketch: Sketch): Promise<void> {
+    if (!this.#comparison) throw new Error("records are skipped outside a comparison");
+    const { hashes, keys, unsent } = this.#comparison;
+    const view = new DataView(hashes.buffer, hashes.byteOffset);
+    const hashOf = (i: number) => view.getBigUint64(8 * i);
+    for (const [i, key] of keys.entries()) {
+      if (i % (10 * recordsAtOnce) === 0) await this.db.read((tx) => tx.head); // so that the page can run
+      if (unsent.has(key)) sketch.toggle(hashOf(i));
+    }
+    const differing = sketch.recover();
+    const deleted = keys.filter((key, i) => unsent.has(key) && (differing?.delete(hashOf(i)) || hashOf(i) === 0n));
+    if (differing?.size !== 0) throw new WrongGuess("the parent guessed wrongly what this tablet holds");
+    await this.#stage(deleted.map(deletion));
   }
 
   async #install(commit: Commit): Promise<void> {

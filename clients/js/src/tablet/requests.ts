@@ -13,6 +13,8 @@ export interface Pull {
   position: Uint8Array;
   /** Eight bytes for each record, only to compare. */
   hashes: Uint8Array;
+  /** Sends only the number of the hashes, and has the parent guess from the clock what has changed. */
+  guess?: boolean;
 }
 
 export interface Push {
@@ -58,11 +60,13 @@ class RequestWriter extends Writer {
   }
 }
 
-export function encodePull({ prefixes, clock, streams, position, hashes }: Pull): Uint8Array<ArrayBuffer> {
+export function encodePull({ prefixes, clock, streams, position, hashes, guess }: Pull): Uint8Array<ArrayBuffer> {
   const w = new RequestWriter().uint(protocolVersion);
   w.list(prefixes, (prefix) => w.bytes(prefix)).clock(clock);
   w.list(streams, (stream) => w.u64(stream)).bytes(position);
-  w.uint(hashes.length / 8).raw(hashes);
+  const held = hashes.length / 8;
+  if (guess) w.uint(0).clock(clock).uint(held).uint(0);
+  else w.uint(held).raw(hashes);
   return w.written();
 }
 

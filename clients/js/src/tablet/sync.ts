@@ -5,7 +5,7 @@ import { readProgress } from "./commit.js";
 import type { Database } from "./database.js";
 import { asDepotError, type Link, moreTelling } from "./link.js";
 import { countPending, oldestPendingMs } from "./outbox.js";
-import { Pull, recordsAtOnce } from "./pull.js";
+import { Pull, recordsAtOnce, WrongGuess } from "./pull.js";
 import { Pusher } from "./push.js";
 import type { LinkState, Tabs } from "./tabs.js";
 import { tidyView } from "./view.js";
@@ -90,7 +90,9 @@ export class Sync {
       });
       return this.#pull.run(compare);
     };
-    await run(false).catch((error) => (error?.code === "compare_required" ? run(true) : Promise.reject(error)));
+    await run(false)
+      .catch((error) => (error?.code === "compare_required" ? run(true) : Promise.reject(error)))
+      .catch((error) => (error instanceof WrongGuess ? run(true) : Promise.reject(error)));
   }
 
   async #keepReporting(): Promise<void> {
