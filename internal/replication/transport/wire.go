@@ -67,10 +67,11 @@ type wire struct {
 	// hurriesFirstByte gives that a packet of its own, since a caller that has sent nothing is not waited for, and a full packet can take longer.
 	hurriesFirstByte bool
 
-	secured atomic.Bool
-	uplink  *uplink
-	wrote   atomic.Int64 // after opened
-	window  window
+	secured    atomic.Bool
+	uplink     *uplink
+	wrote      atomic.Int64 // after opened
+	window     window
+	congestion congestion
 	// stuckSince is set while a write waits for its window. It is when bytes were last acknowledged, or a read last waited beside it.
 	stuckSince atomic.Pointer[time.Time]
 }
@@ -195,6 +196,7 @@ func (w *wire) Write(p []byte) (int, error) {
 func (w *wire) write(p []byte) (int, error) {
 	now := time.Now()
 	w.extendWrite(now)
+	w.congestion.review(w, now.Sub(w.opened))
 	n, err := w.Conn.Write(p)
 	w.wrote.Store(int64(now.Sub(w.opened)))
 	w.own.Sent.Add(uint64(n))
