@@ -1,46 +1,30 @@
 package transport
 
 import (
-	"os"
-	"syscall"
+	"net"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-var trial = os.Getenv("TRIAL_CONGESTION")
+// Ten seconds after BBR began, or last saw its least round trip, it holds a connection to four packets for over 200 ms.
+// That is to drain the queue which a bulk sender keeps, and so to measure the bare line. A link of live edits
+// keeps no queue, so it learns nothing from the probe, and every edit on it is late. Linux has no setting for that.
+// So BBR is restarted, before its probe is due, on a connection that shows no queue. One that fills its
+// line is left to probe. See journal/real-packets.md.
+const (
+	restartBBREvery = 5 * time.Second
+	// restartBBRRetry gives a connection twenty tries before the probe.
+	restartBBRRetry = 250 * time.Millisecond
+)
 
-// A congestion tries cures for the stall of BBR's probe: "cubic", "backlog" or "restart".
-type congestion struct {
-	at         time.Duration
-	bbr, began bool
-}
+// A congestion spares one connection BBR's needless probes. Only its writer uses it.
+type congestion struct{ dueAt time.Duration }
 
-func (c *congestion) review(w *wire, age time.Duration) {
-	s, ok := w.Conn.(syscall.Conn)
-	if !ok || trial == "" {
+// review is called before each write, with the connection's age.
+func (c *congestion) review(socket net.Conn, age time.Duration) {
+	if age < max(c.dueAt, restartBBREvery) {
 		return
 	}
-	raw, _ := s.SyscallConn()
-	_ = raw.Control(func(fd uintptr) {
-		use := func(name string) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) }
-		if !c.began && trial != "restart" {
-			use("cubic")
-		}
-		c.began = true
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		switch due := age-c.at > 5*time.Second; {
-		case err != nil:
-		case trial == "backlog" && !c.bbr && info.Notsent_bytes > 0:
-			use("bbr")
-			c.bbr, c.at = true, age
-		case trial == "backlog" && c.bbr && due && info.Notsent_bytes == 0:
-			use("cubic")
-			c.bbr = false
-		case trial == "restart" && due && info.Notsent_bytes == 0 && info.Rtt < info.Min_rtt*3/2:
-			use("reno")
-			use("bbr")
-			c.at = age
-		}
-	})
+	if c.dueAt = age + restartBBRRetry; restartIdleBBR(socket) {
+		c.dueAt = age + restartBBREvery
+	}
 }

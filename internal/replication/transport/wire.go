@@ -196,7 +196,7 @@ func (w *wire) Write(p []byte) (int, error) {
 func (w *wire) write(p []byte) (int, error) {
 	now := time.Now()
 	w.extendWrite(now)
-	w.congestion.review(w, now.Sub(w.opened))
+	w.congestion.review(w.Conn, now.Sub(w.opened))
 	n, err := w.Conn.Write(p)
 	w.wrote.Store(int64(now.Sub(w.opened)))
 	w.own.Sent.Add(uint64(n))
