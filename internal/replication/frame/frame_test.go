@@ -67,7 +67,7 @@ func TestAnyBatchesComeOutAsTheyWentIn(t *testing.T) {
 		b.Author, b.Edits = b.Author[:min(len(b.Author), 2)], append(b.Edits, causal.Edit{Value: text.Draw(t, "value")})
 		for i := range b.Edits {
 			e := &b.Edits[i]
-			e.Key = "k" + string(text.Draw(t, "key"))
+			e.Key, e.Making = "k"+string(text.Draw(t, "key")), e.Making%(causal.Unmaking+1)
 			awaited := rapid.SliceOfNDistinct(dot, len(e.Awaits), len(e.Awaits), rapid.ID).Draw(t, "awaited")
 			for j, d := range slices.SortedFunc(slices.Values(awaited), causal.Dot.Compare) {
 				e.Awaits[j].Dot, e.Awaits[j].Effect = d, e.Awaits[j].Effect%(1<<causal.EffectBits)
