@@ -37,7 +37,7 @@ const (
 	// roomyCores is enough that a task can have one to itself.
 	roomyCores = 3
 	// Live work is gathered once less than gatherBelow of the cores is spare, for up to gatherMax.
-	gatherBelow, gatherMax = 0.5, 15 * time.Millisecond
+	gatherBelow, gatherMax = 0.5, 5 * time.Millisecond
 )
 
 // A Budget holds an allowance for each priority. The zero value holds nothing back

@@ -13,6 +13,7 @@ type class int
 const (
 	calls class = iota // the start of each client's call, which is all of a crew's
 	peers              // links that have more edits waiting
+	tasks              // background work that has no time to rest, such as a flush that is late
 	long               // calls that have had a slice already, such as scans and large batches
 )
 
@@ -20,21 +21,22 @@ const (
 const liveSlice = Slice / 4
 
 const (
-	// Calls that come sparseGap apart, or sparseBurst at once, start without a turn while nothing else waits for one.
+	// Calls that come sparseGap apart, or sparseBurst at once, start without a turn while no other call waits for one.
 	sparseGap, sparseBurst = Slice / 2, 4
-	// A cycle of over stallMin has met something that cannot be sliced: a batch under the write lock, a page fault, or the collector.
+	// A round of over stallMin has met something that cannot be sliced: a batch under the write lock, a page fault, or the collector.
 	// Long calls then rest for as long again, up to restMost, while small calls keep coming no more than smallTime apart.
 	stallMin, restMost, smallTime = 2 * Slice, 10 * Slice, 4 * Slice
 )
 
-// quanta are how long each class may go on in one cycle. Peers have most, since a member that falls behind shows old records to all.
-var quanta = [...]time.Duration{calls: liveSlice, peers: 2 * liveSlice, long: liveSlice}
+// quanta are how long each class may go on in one round. Peers have most, since a member that falls behind shows old records to all.
+var quanta = [...]time.Duration{calls: liveSlice, peers: 2 * liveSlice, tasks: liveSlice, long: liveSlice}
 
 // A Scheduler shares the cores among work that should have all the time that is spare, but must not make a crew wait.
 //
 // Go gives each goroutine 10 ms in its turn, and looks at the sockets only that often while any can run. So a call that needs
 // the core three times, beside four scans, takes over 100 ms. Here such work queues instead, and is resumed one piece at a time.
-// A cycle gives each class its quantum, and then reads the sockets. So a crew waits for a few slices, however much else does.
+// A round serves new calls, then the next of the other classes, and then reads the sockets. So each time that a crew needs
+// the core it waits for about one slice, however much else does.
 //
 // Nothing is held while a piece runs, so one that waits for its disk or its client holds up no other.
 // A nil Scheduler holds nothing back. It is safe for concurrent use. See journal/crews-first.md.
@@ -45,6 +47,7 @@ type Scheduler struct {
 	mu      sync.Mutex
 	queues  [len(quanta)]FairQueue[chan struct{}]
 	running bool
+	last    class // that had a round, other than calls
 	// sparseAt is when the next call may start without a turn, smallAt when the last small one began, and restedAt when long calls' rest ends.
 	sparseAt, smallAt, restedAt time.Time
 	alarm                       *time.Timer // for the end of that rest
@@ -69,7 +72,7 @@ func (s *Scheduler) arrive(small bool) (sparse bool) {
 	if small {
 		s.smallAt = now
 	}
-	if sparse = !s.running && !now.Before(s.sparseAt); sparse {
+	if sparse = s.queues[calls].Len() == 0 && !now.Before(s.sparseAt); sparse {
 		s.sparseAt = now.Add(max(s.sparseAt.Sub(now), -sparseBurst*sparseGap) + sparseGap)
 	}
 	return sparse
@@ -107,19 +110,15 @@ func (s *Scheduler) run() {
 	var unqueued time.Duration // what the last look at the sockets led to, such as accepting connections
 	for polled := time.Now(); ; {
 		began := time.Now()
-		classes := s.classesDue(began)
-		if classes == 0 {
+		c, any := s.nextClass(began)
+		if !any {
 			return
 		}
-		for c, quantum := range quanta[:classes] {
-			if class(c) != long { // or a storm of connections would leave no time to serve any
-				quantum = max(quantum, unqueued)
-			}
-			for began := time.Now(); s.resume(class(c)); {
-				if runtime.Gosched(); time.Since(began) >= quantum { // Go comes back here once that waiter, and all that it has woken, has run
-					break
-				}
-			}
+		s.serve(calls, max(quanta[calls], unqueued))
+		if c == peers && unqueued > smallTime { // or a storm of connections would leave no time for edits
+			s.serve(c, unqueued)
+		} else if c != calls {
+			s.serve(c, quanta[c])
 		}
 		if time.Since(polled) >= liveSlice {
 			began := time.Now()
@@ -127,10 +126,18 @@ func (s *Scheduler) run() {
 			runtime.Gosched() // for all that the sockets have woken
 			polled, unqueued = time.Now(), time.Since(began)
 		}
-		if took := polled.Sub(began); took > stallMin && classes > long {
+		if took := polled.Sub(began); took > stallMin && c == long {
 			s.mu.Lock()
 			s.restedAt = polled.Add(min(took, restMost))
 			s.mu.Unlock()
+		}
+	}
+}
+
+func (s *Scheduler) serve(c class, quantum time.Duration) {
+	for began := time.Now(); s.resume(c); {
+		if runtime.Gosched(); time.Since(began) >= quantum { // Go comes back here once that waiter, and all that it has woken, has run
+			return
 		}
 	}
 }
@@ -146,15 +153,20 @@ func (s *Scheduler) resume(c class) bool {
 	return any
 }
 
-// classesDue returns how many of the classes the next cycle serves. If that is none, its caller must stop running.
-func (s *Scheduler) classesDue(now time.Time) class {
+// nextClass returns the class that shares the next round with new calls, or calls if no other is due.
+// If it reports that nothing is due, its caller must stop running.
+func (s *Scheduler) nextClass(now time.Time) (_ class, any bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch rest := min(s.restedAt.Sub(now), s.smallAt.Add(smallTime).Sub(now)); {
-	case s.queues[long].Len() > 0 && rest <= 0:
-		return long + 1
-	case s.queues[calls].Len()+s.queues[peers].Len() > 0:
-		return peers + 1
+	rest := min(s.restedAt.Sub(now), s.smallAt.Add(smallTime).Sub(now))
+	for range long {
+		if s.last = s.last%long + 1; s.queues[s.last].Len() > 0 && (s.last != long || rest <= 0) {
+			return s.last, true
+		}
+	}
+	switch {
+	case s.queues[calls].Len() > 0:
+		return calls, true
 	case s.queues[long].Len() == 0:
 	case s.alarm == nil:
 		s.alarm = time.AfterFunc(rest, s.start)
@@ -162,7 +174,7 @@ func (s *Scheduler) classesDue(now time.Time) class {
 		s.alarm.Reset(rest)
 	}
 	s.running = false
-	return 0
+	return 0, false
 }
 
 // A Pace cuts one goroutine's work into slices. The zero value never waits.

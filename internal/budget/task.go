@@ -56,10 +56,13 @@ func (t *Task) Due() bool {
 
 // Rest waits for d, or until ctx ends, and then begins the next slice.
 func (t *Task) Rest(ctx context.Context, d time.Duration) {
-	if d <= 0 {
+	if s := t.Budget.Scheduler(); d > 0 {
+		signal.Sleep(ctx, d)
+	} else if s != nil && t.Budget.Shared() {
+		s.wait(tasks, "")
+	} else {
 		runtime.Gosched()
 	}
-	signal.Sleep(ctx, d)
 	t.resume()
 }
 

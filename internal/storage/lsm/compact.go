@@ -272,6 +272,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
 	out := &output{tree: c.tree, ctx: ctx, style: l0Style, words: &c.words, rest: c.compactionRest(p.tables[first:], j.lasts)}
+	out.task.Budget = c.tree.opts.Budget
 	out.foldUnder(j.metadata)
 	out.seqNum, out.bottom = newestSeqNum(p.tables[first:]), first == 0
 	if first == 0 {

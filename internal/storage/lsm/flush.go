@@ -54,6 +54,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	view, v, known := t.frozen[0].view(&t.mu), t.use(), t.damage
 	t.mu.Unlock()
 	out := &output{tree: t, ctx: t.ctx, style: l0Style, words: &t.flushWords, rest: t.flushRest(view.memtable)}
+	out.task.Budget = t.opts.Budget
 	out.foldUnder(view.memtable.metadata)
 	out.seqNum = t.opts.seqNum(view.memtable.metadata)
 	err = t.writeMemtable(view, v, known, out)
