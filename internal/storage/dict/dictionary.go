@@ -50,27 +50,22 @@ func Parse(data []byte) (*Dictionary, error) {
 	if d.anywhere = readOdds(r, len(d.phrases)); len(d.anywhere) != len(d.phrases) {
 		r.Fail()
 	}
-	d.encoding = sync.OnceValues(func() (*matcher, pairs) { return newMatcher(d.phrases[singles:]), newPairs(d.after, d.anywhere) })
+	d.encoding = sync.OnceValues(func() (*matcher, pairs) { return newMatcher(d.phrases[singles:]), newPairs(d.after) })
 	return d, r.Done()
 }
 
 // Encode appends text's codes to b.
-//
-// It takes a run of codes through each step before the next, so that the cache misses of their lookups overlap.
 func (d *Dictionary) Encode(b, text []byte) []byte {
-	const run = choicesMax / 2
 	e, last := newRangeEncoder(b), len(d.phrases)
 	matcher, pairs := d.encoding()
-	var codes [run]code
-	var choices [choicesMax]span
-	for len(text) > 0 {
-		n := 0
-		for ; n < run && len(text) > 0; n++ {
-			c, length := matcher.longest(text)
-			codes[n], text = c, text[length:]
+	for c := range matcher.split(text) {
+		if at, _ := pairs.place(last, c); pairs[at].key != 0 {
+			e.narrow(uint32(pairs[at].start), uint32(pairs[at].end))
+		} else {
+			e.narrow(d.after[last].bounds(len(d.after[last])))
+			e.narrow(d.anywhere.bounds(int(c)))
 		}
-		e.narrow(choices[:pairs.choose(choices[:], last, codes[:n])])
-		last = int(codes[n-1])
+		last = int(c)
 	}
 	return e.finish()
 }

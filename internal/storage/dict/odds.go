@@ -69,70 +69,39 @@ func (o odds) bounds(i int) (start, end uint32) {
 	return start, end
 }
 
-// A span is where a share starts, and in its high half one less than how wide it is.
-type span uint32
-
-func spanOf(start, end uint32) span { return span(start | (end-start-1)<<certaintyBits) }
-
-// A pairs has the shares of all a dictionary's odds. Encoding finds a share
+// A pairs is a hash table of the shares of all a dictionary's odds. Encoding finds a share
 // there in one look, where a search of the odds took half of its time.
-type pairs struct {
-	table    []pair // by hash
-	escapes  []span // after each phrase
-	anywhere []span
+type pairs []struct {
+	key        uint32 // zero for none
+	start, end uint16
 }
 
-type pair struct {
-	key  uint32 // zero for none
-	span span
-}
-
-func newPairs(after []odds, anywhere odds) pairs {
+func newPairs(after []odds) pairs {
 	shares := 0
 	for _, o := range after {
 		shares += len(o)
 	}
-	p := pairs{table: make([]pair, 4*shares+1)}
+	p := make(pairs, 2*shares+1)
 	for last, o := range after {
 		for i := range o {
+			start, end := o.bounds(i)
 			at, key := p.place(last, o[i].code)
-			*at = pair{key, spanOf(o.bounds(i))}
+			p[at].key, p[at].start, p[at].end = key, uint16(start), uint16(end)
 		}
-		p.escapes = append(p.escapes, spanOf(o.bounds(len(o))))
-	}
-	for i := range anywhere {
-		p.anywhere = append(p.anywhere, spanOf(anywhere.bounds(i)))
 	}
 	return p
 }
 
 // place returns where the share of c after last is, or else an empty place.
-func (p *pairs) place(last int, c code) (_ *pair, key uint32) {
+func (p pairs) place(last int, c code) (at int, key uint32) {
 	const spread = 0x9e3779b1
 	key = uint32(last*codesMax) + uint32(c) + 1
-	at := int(uint64(key*spread) * uint64(len(p.table)) >> 32)
-	for min(p.table[at].key^key, p.table[at].key) != 0 {
-		if at++; at == len(p.table) {
+	for at = int(uint64(key*spread) * uint64(len(p)) >> 32); p[at].key != key && p[at].key != 0; {
+		if at++; at == len(p) {
 			at = 0
 		}
 	}
-	return &p.table[at], key
-}
-
-// choose fills choices with the one or two that spell each code, and returns how many those are.
-// Whether a code needs an escape cannot be predicted, so it does not branch on that.
-func (p *pairs) choose(choices []span, last int, codes []code) (n int) {
-	for _, c := range codes {
-		found, _ := p.place(last, c)
-		first, escape, count := found.span, p.escapes[last], 1
-		if found.key == 0 {
-			first = escape
-		}
-		count += int((found.key - 1) >> 31)
-		choices[n], choices[n+1] = first, p.anywhere[c]
-		n, last = n+count, int(c)
-	}
-	return n
+	return at, key
 }
 
 // decode reads a code, or else an escape.

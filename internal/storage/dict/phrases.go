@@ -43,9 +43,7 @@ func singleBytes() []phrase {
 
 // startBytes sorts phrases into long, middling and short. Each kind is looked up
 // by as many bytes as all of that kind have, so no two of a kind may start alike.
-var startBytes = [...]int{longStart, middlingStart, shortStart}
-
-const longStart, middlingStart, shortStart = 5, 3, 2
+var startBytes = [...]int{5, 3, 2}
 
 const slotBits = 15
 
@@ -64,33 +62,31 @@ func newMatcher(wanted []phrase) *matcher {
 		for startBytes[kind] > p.length() {
 			kind++
 		}
-		if slot := &m.slots[kind][place(binary.LittleEndian.Uint64(p[:]), startBytes[kind])]; *slot == 0 {
+		if slot := m.slot(kind, binary.LittleEndian.Uint64(p[:])); *slot == 0 {
 			*slot, m.phrases = code(len(m.phrases)), append(m.phrases, *p)
 		}
 	}
 	return m
 }
 
-// place hashes the first bytes of a phrase.
-func place(start uint64, bytes int) uint64 {
+func (m *matcher) slot(kind int, start uint64) *code {
 	const spread = 0x9e3779b97f4a7c15
-	return start << (64 - 8*bytes) * spread >> (64 - slotBits)
+	return &m.slots[kind][start<<(64-8*startBytes[kind])*spread>>(64-slotBits)]
 }
 
 // split yields the codes of phrases that spell text.
 func (m *matcher) split(text []byte) iter.Seq[code] {
 	return func(yield func(code) bool) {
 		for len(text) > 0 {
-			c, length := m.longest(text)
-			if text = text[length:]; !yield(c) {
+			c := m.longest(text)
+			if text = text[m.phrases[c].length():]; !yield(c) {
 				return
 			}
 		}
 	}
 }
 
-// longest tries a phrase of each kind. Which fits cannot be predicted, so it does not branch on that.
-func (m *matcher) longest(text []byte) (_ code, length int) {
+func (m *matcher) longest(text []byte) code {
 	var start phrase
 	if len(text) >= phraseBytes {
 		start = phrase(text)
@@ -98,18 +94,15 @@ func (m *matcher) longest(text []byte) (_ code, length int) {
 		copy(start[:], text)
 	}
 	low, high := start.words()
-	// fit returns a phrase's length and code, or else zero. A phrase of a longer kind gives a greater number.
-	fit := func(c code) uint64 {
-		first, second := m.phrases[c].words()
-		n := second >> 56 % phraseBytes
-		fit := n<<16 | uint64(c)
-		if (low^first)&masks[n].low|(high^second)&masks[n].high|(uint64(len(text))-n)>>63 != 0 {
-			fit = 0
+	for kind := range startBytes {
+		c := *m.slot(kind, low)
+		p := &m.phrases[c]
+		first, second := p.words()
+		if n := p.length(); c != 0 && n <= len(text) && (low^first)&masks[n].low|(high^second)&masks[n].high == 0 {
+			return c
 		}
-		return fit
 	}
-	best := max(fit(m.slots[0][place(low, longStart)]), fit(m.slots[1][place(low, middlingStart)]), fit(m.slots[2][place(low, shortStart)]), 1<<16|low&0xff)
-	return code(best), int(best >> 16)
+	return code(text[0])
 }
 
 // masks has, for each length, the bits of a phrase's words that count.

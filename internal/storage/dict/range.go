@@ -1,11 +1,5 @@
 package dict
 
-import (
-	"encoding/binary"
-	"math/bits"
-	"slices"
-)
-
 // A range coder writes a series of choices as one fraction. Each choice narrows
 // the range in which that may lie, by its share of certainty.
 const (
@@ -13,8 +7,6 @@ const (
 	certainty     = 1 << certaintyBits
 	// A range is kept in 32 bits, and a byte is moved whenever it is narrower than widthMin.
 	widthMin = 1 << 24
-	// choicesMax is how many choices an encoder is given at once.
-	choicesMax = 256
 )
 
 type rangeEncoder struct {
@@ -24,44 +16,27 @@ type rangeEncoder struct {
 
 func newRangeEncoder(b []byte) rangeEncoder { return rangeEncoder{out: b, width: 1<<32 - 1} }
 
-// narrow makes some choices. It keeps the last bytes that it has written in the top of low,
-// where a carry reaches them with no branch, and writes them again each time.
-func (e *rangeEncoder) narrow(choices []span) {
-	const keptBytes = 2
-	var ahead [keptBytes + 2*choicesMax + 8]byte // out's new bytes, after room for what is carried into the old ones
-	low, width, at := uint64(e.low), e.width, 0
-	for _, choice := range choices {
-		unit := width >> certaintyBits
-		if low += uint64(unit * uint32(choice%certainty)); low>>48 != 0 {
-			carry(ahead[:at])
-		}
-		binary.BigEndian.PutUint64(ahead[at:], low<<16)
-		width = unit * uint32(choice>>certaintyBits+1)
-		moved := bits.LeadingZeros32(width) & 24
-		low, width, at = low<<moved&(1<<48-1), width<<moved, at+moved/8
+func (e *rangeEncoder) narrow(start, end uint32) {
+	unit := e.width >> certaintyBits
+	e.raise(unit * start)
+	for e.width = unit * (end - start); e.width < widthMin; e.width <<= 8 {
+		e.out, e.low = append(e.out, byte(e.low>>24)), e.low<<8
 	}
-	if ahead[keptBytes-1] != 0 {
-		carry(e.out)
-	}
-	e.out, e.low, e.width = append(e.out, ahead[keptBytes:][:at]...), uint32(low), width
 }
 
-// carry adds one to a number. The fraction stays under one, so a carry ends within its bytes.
-func carry(number []byte) {
-	for i := range slices.Backward(number) {
-		if number[i]++; number[i] != 0 {
-			return
-		}
+// raise carries into the bytes already written. The fraction stays under one, so a carry ends within them.
+func (e *rangeEncoder) raise(n uint32) {
+	e.low += n
+	for i, carry := len(e.out)-1, e.low < n; carry; i-- {
+		e.out[i]++
+		carry = e.out[i] == 0
 	}
 }
 
 // finish writes the one byte that, with zeros after it, lies in the range.
 func (e *rangeEncoder) finish() []byte {
-	low, carried := bits.Add32(e.low, widthMin-1, 0)
-	if carried != 0 {
-		carry(e.out)
-	}
-	return append(e.out, byte(low>>24))
+	e.raise(widthMin - 1)
+	return append(e.out, byte(e.low>>24))
 }
 
 type rangeDecoder struct {
