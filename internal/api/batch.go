@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -140,6 +141,23 @@ func (given batchOp) condition() (cond condition, err error) {
 	return cond, err
 }
 
+// unquote returns the text of a string that has been parsed, in that string's own memory if it can.
+// In quoted JSON nearly every escape is of a quote, and the library would check each character again.
+func unquote(quoted jsontext.Value) []byte {
+	text, rest := quoted[:0], quoted[1:]
+	for {
+		i := bytes.IndexByte(rest, '\\')
+		if i < 0 {
+			return append(text, rest[:len(rest)-1]...)
+		} else if escaped := rest[i+1]; escaped == '"' || escaped == '\\' {
+			text, rest = append(append(text, rest[:i]...), escaped), rest[i+2:]
+			continue
+		}
+		text, _ = jsontext.AppendUnquote(text, append([]byte{'"'}, rest...))
+		return text
+	}
+}
+
 // contents returns each value or patch that an op has. A patch may be given as an object, or as its text.
 func (given batchOp) contents(in space) (contents [][]byte, err error) {
 	if given.Binary != nil {
@@ -152,8 +170,7 @@ func (given batchOp) contents(in space) (contents [][]byte, err error) {
 		switch kind := v.Kind(); {
 		case v == nil || kind == 'n':
 		case kind == '"':
-			text, _ := jsontext.AppendUnquote([]byte{}, v) // it has been parsed
-			contents = append(contents, text)
+			contents = append(contents, unquote(v))
 		case in == documents:
 			contents = append(contents, v)
 		default:

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 func TestABatchPutsAndDeletesTogether(t *testing.T) {
@@ -123,4 +126,17 @@ func TestContextsDoNotCountTowardsABatchsLimit(t *testing.T) {
 	body += strings.Repeat(" ", batchBytesMax+contexts-len(body))
 	d.do("POST", "/v1/batch", body+" ").refused(413, tooLarge)
 	d.do("POST", "/v1/batch", body).is(200)
+}
+
+func FuzzUnquoteAgreesWithTheLibrary(f *testing.F) {
+	for _, quoted := range []string{`""`, `"a"`, `"{\"a\":\"\\\"\"}"`, `"\"\n\u00e9\\\ud83d\ude00\""`, `"\\"`} {
+		f.Add([]byte(quoted))
+	}
+	f.Fuzz(func(t *testing.T, quoted []byte) {
+		if want, err := jsontext.AppendUnquote(nil, quoted); err == nil {
+			if got := unquote(slices.Clone(quoted)); got == nil || string(got) != string(want) {
+				t.Errorf("%s became %q, want %q", quoted, got, want)
+			}
+		}
+	})
 }

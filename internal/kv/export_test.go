@@ -36,7 +36,7 @@ func (db *DB) Reread(ctx context.Context, keys []string) (Page, error) {
 
 // CheckPreconditions returns what confirms them.
 func (db *DB) CheckPreconditions(ctx context.Context, req Request) (func() error, error) {
-	_, met, err := db.checkPreconditions(ctx, req)
+	_, met, err := db.checkPreconditions(ctx, new(db.Pace()), req)
 	return func() error { return met.confirm(db.eng) }, err
 }
 

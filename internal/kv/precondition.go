@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -76,7 +77,7 @@ func digestOfRecord(record store.Record) recordDigest {
 }
 
 // checkPreconditions returns a request as it should be made, or ErrPreconditionFailed.
-func (db *DB) checkPreconditions(ctx context.Context, req Request) (Request, metConditions, error) {
+func (db *DB) checkPreconditions(ctx context.Context, pace *budget.Pace, req Request) (Request, metConditions, error) {
 	met := metConditions{at: db.eng.Moment()}
 	if !slices.ContainsFunc(req.Ops, func(op Op) bool { return op.If != nil }) {
 		return req, met, nil
@@ -105,6 +106,9 @@ func (db *DB) checkPreconditions(ctx context.Context, req Request) (Request, met
 				document.ErrTooLarge, impliedContextBytesMax)
 		}
 		met.records[op.Key] = digest
+		if i > 0 {
+			pace.Yield()
+		}
 	}
 	req.Ops = ops
 	return req, met, nil

@@ -135,7 +135,7 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 	if err != nil {
 		return nil, 0, err
 	}
-	req, met, unmet := db.checkPreconditions(ctx, req) // which a retry need not meet
+	req, met, unmet := db.checkPreconditions(ctx, &pace, req) // which a retry need not meet
 	unmet = cmp.Or(db.checkMarks(req.Ops), unmet)
 	for i := range req.Ops {
 		unmet = cmp.Or(req.Ops[i].Refusal, unmet)

@@ -119,7 +119,16 @@ func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
 	if im.wasEmpty && im.opts.Key != nil { // and no other line has any of these keys
 		return p.write(ctx, chunk, nil)
 	}
+	// Each patch is conditional, so a wrong guess costs only a second plan.
+	if im.looksNew() && im.waiting == nil && !im.opts.DryRun && len(keysOf(chunk)) == len(chunk) {
+		return p.write(ctx, chunk, nil)
+	}
 	return p.merge(ctx, chunk)
+}
+
+// looksNew reports whether many documents have been looked up, and the replica had none.
+func (im *importer) looksNew() bool {
+	return im.docsMissing.Load() >= client.MaxBatchOps && !im.docFound.Load()
 }
 
 // merge looks up the lines' documents, and writes what those lack.

@@ -63,6 +63,9 @@ type importer struct {
 	wasEmpty bool
 	// inDoubt says that a batch went unanswered, though something else may be why the import stops.
 	inDoubt atomic.Bool
+	// What the lookups of documents have shown so far.
+	docsMissing atomic.Int64
+	docFound    atomic.Bool
 
 	mu    sync.Mutex
 	tally Tally

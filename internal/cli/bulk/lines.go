@@ -155,7 +155,7 @@ func (l *line) checkSize() error {
 // inspect returns the paths of a document's null fields, which a replica does not keep.
 // It refuses an increment, which would count again each time that the file is imported.
 func inspect(doc []byte) (nulls []jsontext.Pointer, _ error) {
-	if !bytes.ContainsAny(doc, `$\`) && !bytes.Contains(doc, []byte("null")) {
+	if bytes.IndexByte(doc, '$') < 0 && bytes.IndexByte(doc, '\\') < 0 && !bytes.Contains(doc, []byte("null")) {
 		return nil, nil
 	}
 	for decoder := jsontext.NewDecoder(bytes.NewBuffer(doc)); ; {

@@ -89,6 +89,11 @@ func (im *importer) lookUpValues(ctx context.Context, chunk []line, found func(c
 func (im *importer) lookUpDocuments(ctx context.Context, chunk []line, found func(client.Document)) error {
 	return lookUp(keysOf(chunk), found, func(keys []string) ([]client.Document, error) {
 		records, err := im.depot.Read(ctx, client.Keys{Docs: keys})
+		if slices.ContainsFunc(records.Docs, client.Document.Exists) {
+			im.docFound.Store(true)
+		} else {
+			im.docsMissing.Add(int64(len(records.Docs)))
+		}
 		return records.Docs, err
 	})
 }

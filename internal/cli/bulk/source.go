@@ -65,14 +65,14 @@ func (s *source) readLines(file io.Reader, emit func(line) bool) error {
 		}
 		defer s.seen.close()
 	}
-	for record, err := range records {
+	for record, err := range parseAll(records, s.parse) {
 		if err != nil {
 			return err
 		}
 		if record.MayBeCut {
 			s.cutAt = record.Line
 		}
-		l, err := s.parse(record)
+		err := s.note(record)
 		if _, failed := errors.AsType[scratchError](err); failed {
 			return err
 		} else if errors.Is(err, errOnlyANote) {
@@ -81,7 +81,7 @@ func (s *source) readLines(file io.Reader, emit func(line) bool) error {
 			if err := s.reject(record.Place, record.Text, err); err != nil {
 				return err
 			}
-		} else if !emit(l) {
+		} else if !emit(record.line) {
 			break
 		}
 	}
@@ -108,7 +108,10 @@ func (s *source) records(file io.Reader) (iter.Seq2[datafile.Record, error], err
 // A scratchError is a failure of a temporary file, and no fault of the record that met it.
 type scratchError struct{ error }
 
-func (s *source) parse(record datafile.Record) (l line, err error) {
+// parse may be called for several records at once.
+func (s *source) parse(record *parsed) {
+	var err error
+	l := &record.line
 	l.place = record.Place
 	switch {
 	case s.opts.Key == nil && record.Line == 1 && errors.Is(record.Err, datafile.ErrNotAnObject):
@@ -116,28 +119,33 @@ func (s *source) parse(record datafile.Record) (l line, err error) {
 	case record.Err != nil:
 		err = record.Err
 	case s.opts.Key == nil: // an export must come back whole, with any U+FFFD that was stored
-		if err = l.parseExported(record.Object); err == nil && s.firstLost == 0 && datafile.HasLostCharacter(record.Text) {
-			s.firstLost = record.Line
-		}
+		err = l.parseExported(record.Object)
 	case datafile.HasLostCharacter(record.Text):
 		err = fmt.Errorf("%w. Put the character back, or take the mark out", datafile.ErrLostCharacter)
 	default:
 		err = l.parseWhole(record.Object, s.opts.Key)
 	}
-	if err != nil || !l.isDoc {
-		return l, err
+	if record.fault = err; err == nil && l.isDoc {
+		record.nulls, record.fault = inspect(l.value)
 	}
-	nulls, err := inspect(l.value)
-	if err == nil && s.seen != nil {
-		err = s.checkUnique(l)
-	}
-	if err == nil && len(nulls) > 0 {
-		if s.nulls == 0 {
-			s.firstNull = fmt.Sprintf("%.100q on %v", nulls[0], l.place)
+}
+
+// note is given the records in their order, and returns what is wrong with each.
+func (s *source) note(record *parsed) error {
+	if record.fault != nil {
+		return record.fault
+	} else if s.seen != nil {
+		if err := s.checkUnique(record.line); err != nil {
+			return err
 		}
-		s.nulls += int64(len(nulls))
+	} else if s.firstLost == 0 && datafile.HasLostCharacter(record.Text) {
+		s.firstLost = record.Line
 	}
-	return l, err
+	if s.nulls == 0 && len(record.nulls) > 0 {
+		s.firstNull = fmt.Sprintf("%.100q on %v", record.nulls[0], record.Place)
+	}
+	s.nulls += int64(len(record.nulls))
+	return nil
 }
 
 func (s *source) checkUnique(l line) error {
