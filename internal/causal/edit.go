@@ -118,6 +118,14 @@ func (e *Edit) ReadExtras(r *codec.Reader) {
 	flags := r.Uint()
 	e.Tombstone, e.Contested, e.Versionless = flags&editTombstone != 0, flags&editContested != 0, flags&editVersionless != 0
 	e.Making = Making(flags / editMaking)
+	if flags&^(editTombstone|editContested|editVersionless) != 0 {
+		moved := *r // to the heap, which would cost every edit an allocation if r itself went there
+		e.readLists(&moved, flags)
+		*r = moved
+	}
+}
+
+func (e *Edit) readLists(r *codec.Reader, flags uint64) {
 	if flags&editSums != 0 {
 		e.Sums = ReadCounts(r)
 	}

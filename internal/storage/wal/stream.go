@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -170,6 +171,7 @@ func (s *stream) write(blocks []byte, entries []Entry) error {
 	defer s.mu.Unlock()
 	last, bytes := s.segments[len(s.segments)-1], int64(len(blocks))
 	last.bytes, s.bytes, s.reserved = last.bytes+bytes, s.bytes+bytes, max(0, s.reserved-bytes)
+	prefetch.All(last.spans[:min(len(last.spans), 8*len(entries))])
 	for _, e := range entries {
 		e.Position = last.next
 		last.add(e)
