@@ -46,7 +46,7 @@ type writer struct {
 // Write logs and applies a batch. It may be acknowledged once the log is synced up to the position,
 // which is zero if Draft declined. After an error, this call has written nothing.
 func (eng *Engine) Write(ctx context.Context, write Write) (position uint64, err error) {
-	if err := eng.lock.Lock(ctx); err != nil {
+	if err := eng.lock.LockToWrite(ctx); err != nil {
 		return 0, err
 	}
 	defer eng.lock.Unlock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
@@ -25,6 +26,18 @@ func (eng *Engine) Leave() { eng.users.Done() }
 type writeLock struct {
 	eng  *Engine
 	held chan struct{}
+	// nextWriter is held by the one local write that is waiting for the lock.
+	nextWriter signal.Mutex
+}
+
+// LockToWrite is Lock for a local write, which first waits behind the other local writes. In one queue with
+// hundreds of them, a link would deliver only one frame for all their turns, and the member would fall ever further behind.
+func (l *writeLock) LockToWrite(ctx context.Context) error {
+	if l.nextWriter.LockContext(ctx) != nil {
+		return l.eng.Explain(ctx.Err())
+	}
+	defer l.nextWriter.Unlock()
+	return l.Lock(ctx)
 }
 
 // Lock waits for the right to change the records, which Unlock gives back.
