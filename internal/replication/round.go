@@ -2,6 +2,7 @@ package replication
 
 import (
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -130,7 +131,7 @@ func (g *Gossip) round(spare float64) error {
 			g.logExpiries(g.NodeState.Get().Stability)
 			g.NodeState.Change(func(s *nodestate.State) { s.Stability = memory })
 		}
-		g.beat.review(g.core.Linger())
+		g.beat.review(time.Now(), g.core.Linger(), runtime.GOMAXPROCS(0))
 		g.tracker.Copies().NoteReach(reach(g.core))
 		g.Replica.Unsent().Sent(g.unsent().Left)
 		r := &g.rounds

@@ -1,0 +1,33 @@
+package replication
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBeatsAreNeverFarApartAndEachLongLingerEndsOnOne(t *testing.T) {
+	began := time.Unix(0, 0)
+	for linger := time.Millisecond; linger < 60*time.Millisecond; linger += 777_777 {
+		b := beat{began: began, reviewed: began}
+		b.frames.Store(1000)
+		b.review(began.Add(time.Second), linger, 1)
+		for at := time.Duration(0); at < time.Second; {
+			next := b.next(began.Add(at)).Sub(began)
+			if lingerEnds := (at/linger + 1) * linger; next <= at || next > at+beatMax || next > lingerEnds && (linger > beatMax/2 || next%linger != 0) {
+				t.Fatalf("with a linger of %v, the beat after %v is at %v", linger, at, next)
+			}
+			at = next
+		}
+	}
+}
+
+func TestOnlyABusyMemberWithOneCoreHasABeat(t *testing.T) {
+	began := time.Unix(0, 0)
+	for _, c := range []struct{ frames, cores int }{{100, 1}, {1000, 2}} {
+		b := beat{began: began, reviewed: began}
+		b.frames.Store(int64(c.frames))
+		if b.review(began.Add(time.Second), 6*time.Millisecond, c.cores); !b.next(began).IsZero() {
+			t.Errorf("%d frames a second on %d cores have a beat", c.frames, c.cores)
+		}
+	}
+}
