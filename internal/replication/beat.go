@@ -8,22 +8,29 @@ import (
 const (
 	// beatMax bounds what reading on a beat adds to an edit's last hop. A longer linger ends on a beat, so nothing is added to the others.
 	beatMax = 12 * time.Millisecond
-	// beatFrames is how many frames a beat must bring, on average, to be worth that wait.
-	beatFrames = 4
+	// A beat is worth that wait only if it brings over beatFrames on average, at a member that has over beatEdits a second.
+	beatFrames, beatEdits = 2, 10_000
 )
 
 // A beat is the times at which a member reads its busy links, so that it wakes once for them all. See journal/work-in-beats.md.
 type beat struct {
-	began    time.Time    // as lingers are counted
-	cycle    atomic.Int64 // nanoseconds in some whole lingers, which beats divide evenly; zero while frames are read as they come
-	frames   atomic.Int64 // since the last review
-	reviewed time.Time
+	began         time.Time    // as lingers are counted
+	cycle         atomic.Int64 // nanoseconds in some whole lingers, which beats divide evenly; zero while frames are read as they come
+	frames, edits atomic.Int64 // since the last review
+	reviewed      time.Time
+}
+
+// count is told of each live frame.
+func (b *beat) count(edits int) {
+	b.frames.Add(1)
+	b.edits.Add(int64(edits))
 }
 
 // review turns the beat on or off. With a second core a writer could run ahead of the readers, and leave their edits for the next linger.
 func (b *beat) review(now time.Time, linger time.Duration, cores int) {
 	cycle := linger * max(1, beatMax/linger)
-	if time.Duration(b.frames.Swap(0))*beatOf(cycle) <= beatFrames*now.Sub(b.reviewed) || cores > 1 {
+	frames, edits, since := time.Duration(b.frames.Swap(0)), time.Duration(b.edits.Swap(0)), now.Sub(b.reviewed)
+	if frames*beatOf(cycle) <= beatFrames*since || edits*time.Second <= beatEdits*since || cores > 1 {
 		cycle = 0
 	}
 	b.reviewed = now

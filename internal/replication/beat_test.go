@@ -10,6 +10,7 @@ func TestBeatsAreNeverFarApartAndEachLongLingerEndsOnOne(t *testing.T) {
 	for linger := time.Millisecond; linger < 60*time.Millisecond; linger += 777_777 {
 		b := beat{began: began, reviewed: began}
 		b.frames.Store(1000)
+		b.edits.Store(25_000)
 		b.review(began.Add(time.Second), linger, 1)
 		for at := time.Duration(0); at < time.Second; {
 			next := b.next(began.Add(at)).Sub(began)
@@ -23,11 +24,13 @@ func TestBeatsAreNeverFarApartAndEachLongLingerEndsOnOne(t *testing.T) {
 
 func TestOnlyABusyMemberWithOneCoreHasABeat(t *testing.T) {
 	began := time.Unix(0, 0)
-	for _, c := range []struct{ frames, cores int }{{100, 1}, {1000, 2}} {
+	for _, c := range []struct{ frames, edits, cores int }{{100, 25_000, 1}, {1000, 5000, 1}, {1000, 25_000, 2}} {
 		b := beat{began: began, reviewed: began}
-		b.frames.Store(int64(c.frames))
+		for range c.frames {
+			b.count(c.edits / c.frames)
+		}
 		if b.review(began.Add(time.Second), 6*time.Millisecond, c.cores); !b.next(began).IsZero() {
-			t.Errorf("%d frames a second on %d cores have a beat", c.frames, c.cores)
+			t.Errorf("%+v has a beat", c)
 		}
 	}
 }

@@ -158,12 +158,12 @@ func (l *link) hearMessage(payload []byte) error {
 }
 
 func (l *link) hearLive(payload []byte) error {
-	l.g.beat.frames.Add(1)
 	batches, err := l.live.Batches(payload)
 	if err != nil {
 		return err
 	}
 	tally, err := l.deliver(batches)
+	l.g.beat.count(tally.Delivered)
 	if lag := time.Now().UnixMilli() - tally.Oldest; tally.Delivered > 0 && lag > l.g.lag.Load() {
 		l.g.lag.Store(lag)
 	}

@@ -112,9 +112,9 @@ func (l *Log) writeAndGather() error {
 		wait = max(wait, l.opts.Budget.Gather())
 	}
 	time.Sleep(wait - time.Since(began))
-	if callers > 0 && entries >= uint64(saveEntries*callers) {
+	if callers > 0 {
 		l.mu.Lock()
-		due := l.saves.nextSync(began)
+		due := l.saves.nextSync(began, int(entries), callers)
 		l.mu.Unlock()
 		l.toHurry.Await(context.Background(), time.Until(due))
 	}
@@ -132,6 +132,7 @@ const (
 // A savePace spaces out the syncs that only saves wait for. A lone client has nobody to share with, and is never held up. It needs the log's mu.
 type savePace struct {
 	last         uint64 // the position of the latest save
+	surplus      int    // of entries over saveEntries for each caller; it is carried, since entries come in bursts
 	overlappedAt time.Time
 	due          time.Time // of the next sync; in the past, it is credit
 }
@@ -144,8 +145,9 @@ func (p *savePace) note(position, synced uint64) {
 }
 
 // nextSync counts a sync, and returns when the next may begin.
-func (p *savePace) nextSync(began time.Time) time.Time {
-	if began.Sub(p.overlappedAt) > overlapLife {
+func (p *savePace) nextSync(began time.Time, entries, callers int) time.Time {
+	p.surplus = min(max(p.surplus+entries-saveEntries*callers, 0), saveEntries*saveBurst)
+	if p.surplus == 0 || began.Sub(p.overlappedAt) > overlapLife {
 		return began
 	}
 	p.due = began.Add(saveGap - min(max(began.Sub(p.due), 0), saveBurst*saveGap))
