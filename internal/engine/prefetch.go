@@ -4,8 +4,8 @@ import (
 	"depotledger.example/depot/internal/prefetch"
 )
 
-// prefetchBatches is how many are looked at ahead. What is fetched for many more would not stay until its turn.
-const prefetchBatches = 64
+// prefetchBatches is how many are looked at ahead, and prefetchEdits how much of each. What is fetched for many more would not stay until its turn.
+const prefetchBatches, prefetchEdits = 64, 1024
 
 // prefetch brings into the processor's cache what delivering some arrivals will look up, since delivery
 // would wait for each of a dozen misses an edit in turn. It changes nothing, and needs the write lock.
@@ -16,7 +16,7 @@ const prefetchBatches = 64
 func (eng *Engine) prefetch(arrivals []arrival) (sum uint64) {
 	for i := range arrivals {
 		a := &arrivals[i]
-		for j := range a.Edits[:min(len(a.Edits), prefetchBatches)] {
+		for j := range a.Edits[:min(len(a.Edits), prefetchEdits)] {
 			e := &a.Edits[j]
 			if eng.hooks.Prefetch != nil {
 				eng.hooks.Prefetch(e.Key)

@@ -25,7 +25,7 @@ const (
 	restlessRounds = 2
 
 	// The waiting keys, and the table of recent edits, take these shares of the memory budget.
-	suspectsMemoryShare, recentEditsMemoryShare = 128, 683
+	suspectsMemoryShare, recentEditsMemoryShare = 128, 640
 	// suspectBytes is about what a waiting key takes, apart from its text.
 	suspectBytes = 56
 )
@@ -63,7 +63,7 @@ func (s *suspects) init(memory int64) {
 	s.wake, s.waiting, s.takenAt = signal.NewNudge(), map[string]*int64{}, time.Now()
 	s.calm, s.roomMax = int(min(memory/calmEditBytes, calmEditsMax)), memory/suspectsMemoryShare
 	s.room, s.allowance = s.roomMax, s.calm
-	s.recent = recentEdits{maphash.MakeSeed(), make([]recentBucket, max(memory/recentEditsMemoryShare/recentBucketBytes, 64))}
+	s.recent = recentEdits{maphash.MakeSeed(), make([]recentLine, max(memory/recentEditsMemoryShare/recentBucketBytes, 64))}
 }
 
 // notice is told of every edit, and of its origin's time for it. It needs the write lock.
@@ -150,24 +150,30 @@ func (s *suspects) unchecked(limit int) (keys []string, all bool) {
 	return slices.AppendSeq(slices.Clone(s.taken), maps.Keys(s.waiting)), !s.passedOver.Load()
 }
 
-// recentEdits remembers which keys have an edit that may still be spreading, in one bucket for each look.
+// recentEdits remembers which keys have an edit that may still be spreading, in one cache line for each look.
 type recentEdits struct {
 	seed    maphash.Seed
-	buckets []recentBucket
+	buckets []recentLine
 }
 
 // A recentBucket holds, of the keys that hash to it, those whose edits will have spread last.
-type recentBucket [8]struct {
+type recentBucket [10]struct {
 	fingerprint uint16
 	spreadBy    uint16 // in ticks, which wrap
 	writer      uint16 // a hash of the one origin of the edits that are spreading, or zero if they have several
 }
 
-const recentBucketBytes, tickMillis = 48, 256
+// A recentLine keeps a bucket within one cache line.
+type recentLine struct {
+	recentBucket
+	_ uint32
+}
+
+const recentBucketBytes, tickMillis = 64, 256
 
 func (r *recentEdits) bucket(key string) (_ *recentBucket, fingerprint uint16) {
 	hash := maphash.String(r.seed, key)
-	return &r.buckets[hash>>32*uint64(len(r.buckets))>>32], uint16(hash)
+	return &r.buckets[hash>>32*uint64(len(r.buckets))>>32].recentBucket, uint16(hash)
 }
 
 // add notes an edit that has just arrived, and will take some time to spread.
@@ -191,7 +197,7 @@ func (r *recentEdits) add(key string, origin causal.Origin, made, now int64, spr
 		}
 		oldest = max(oldest, uint32(age(i))<<16|uint32(i))
 	}
-	oldest %= uint32(len(bucket))
+	oldest &= 1<<16 - 1
 	bucket[oldest].fingerprint, bucket[oldest].spreadBy, bucket[oldest].writer = fingerprint, uint16(spreadBy/tickMillis), writer
 	return false
 }

@@ -39,7 +39,7 @@ func TestOnlyRestlessKeysAreLeftWaiting(t *testing.T) {
 }
 
 func TestARunOfEditsIsSuspectedOnlyOnceAnotherOriginHasJoinedIt(t *testing.T) {
-	recent := recentEdits{maphash.MakeSeed(), make([]recentBucket, 1)}
+	recent := recentEdits{maphash.MakeSeed(), make([]recentLine, 1)}
 	const york, leeds, start = 1 << 40, 2 << 40, 1_800_000_000_000
 	for i, edit := range []struct {
 		origin    causal.Origin
