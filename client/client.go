@@ -19,6 +19,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -89,19 +90,21 @@ func New(baseURL string, opts Options) (*Client, error) {
 		opts.AttemptTimeout = defaultAttemptTimeout
 	}
 	if opts.HTTPClient == nil {
-		if opts.HTTPClient, err = newHTTPClient(opts.CA); err != nil {
+		if opts.HTTPClient, err = newHTTPClient(opts.CA, u.Hostname()); err != nil {
 			return nil, err
 		}
 	}
 	return &Client{base: strings.TrimRight(baseURL, "/"), opts: opts}, nil
 }
 
-func newHTTPClient(ca []byte) (*http.Client, error) {
+func newHTTPClient(ca []byte, host string) (*http.Client, error) {
 	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		MaxIdleConnsPerHost: idleConnections,
 		IdleConnTimeout:     time.Minute,
 		TLSHandshakeTimeout: 10 * time.Second,
+		// With no line between, compressing a page only takes time.
+		DisableCompression: host == "localhost" || net.ParseIP(host).IsLoopback(),
 		// This turns HTTP/2 off, in which a call that is given up leaves its dead connection to the next.
 		TLSClientConfig: &tls.Config{},
 	}

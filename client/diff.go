@@ -288,6 +288,9 @@ func isNumber(value json.RawMessage) bool {
 }
 
 func hasOperator(value json.RawMessage) bool {
+	if !bytes.Contains(value, []byte(`"$`)) && !bytes.Contains(value, []byte(`"\u0024`)) {
+		return false
+	}
 	for name, member := range members(value) {
 		if name == "$inc" || name == "$max" || name == "$min" || hasOperator(member) {
 			return true
@@ -296,9 +299,14 @@ func hasOperator(value json.RawMessage) bool {
 	return slices.ContainsFunc(elements(value), hasOperator)
 }
 
+// opens spares decoding a value of another kind, which would go through all of it.
+func opens(value json.RawMessage, bracket byte) bool {
+	return bytes.HasPrefix(bytes.TrimSpace(value), []byte{bracket})
+}
+
 // members returns those of an object that are not null, or nil for any other value.
 func members(value json.RawMessage) (object map[string]json.RawMessage) {
-	if json.Unmarshal(value, &object) != nil {
+	if !opens(value, '{') || json.Unmarshal(value, &object) != nil {
 		return nil
 	}
 	for name, member := range object {
@@ -311,7 +319,7 @@ func members(value json.RawMessage) (object map[string]json.RawMessage) {
 
 // elements returns those of an array, or nil for any other value.
 func elements(value json.RawMessage) (array []json.RawMessage) {
-	if json.Unmarshal(value, &array) != nil {
+	if !opens(value, '[') || json.Unmarshal(value, &array) != nil {
 		return nil
 	}
 	return array

@@ -85,6 +85,31 @@ func (s *Sibling) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &j); err != nil {
 		return err
 	}
-	*s = Sibling{j.Dot, j.Bytes(), j.Member, j.Author, j.Time}
+	*s = j.sibling()
 	return nil
+}
+
+func (j jsonSibling) sibling() Sibling { return Sibling{j.Dot, j.Bytes(), j.Member, j.Author, j.Time} }
+
+// A jsonItem decodes an Item without [Sibling.UnmarshalJSON], which has encoding/json go through each value twice more.
+type jsonItem struct {
+	Item
+	Siblings []jsonSibling `json:"siblings"`
+}
+
+func (j jsonItem) item() Item {
+	j.Item.Siblings = convert(j.Siblings, jsonSibling.sibling)
+	return j.Item
+}
+
+// convert keeps a nil slice nil.
+func convert[A, B any](all []A, each func(A) B) []B {
+	if all == nil {
+		return nil
+	}
+	converted := make([]B, len(all))
+	for i, a := range all {
+		converted[i] = each(a)
+	}
+	return converted
 }

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 )
@@ -30,7 +32,7 @@ func (c *Client) Get(ctx context.Context, key string) (Item, error) { return c.G
 // GetFirst is Get for a key that may have more siblings than fit in memory. It reads only the first
 // so many, up to 1,000, or all of them for 0. Its context has seen only those.
 func (c *Client) GetFirst(ctx context.Context, key string, siblings int) (Item, error) {
-	var item Item
+	var item jsonItem
 	var limit string
 	if siblings != 0 {
 		limit = fmt.Sprint("limit=", siblings)
@@ -40,7 +42,7 @@ func (c *Client) GetFirst(ctx context.Context, key string, siblings int) (Item, 
 	if err = cmp.Or(err, checkAnswered(key, item.Key)); err != nil {
 		return Item{}, err
 	}
-	return item, nil
+	return item.item(), nil
 }
 
 // Put stores value in place of exactly the versions that seen had seen. With an
@@ -93,32 +95,44 @@ type jsonOp struct {
 	IfNoneMatch string  `json:"if_none_match,omitempty"`
 }
 
+func (op Op) json() jsonOp {
+	j := jsonOp{Op: "delete", Key: op.Key, Context: op.Context, IfMatch: op.ifMatch, IfNoneMatch: op.ifNoneMatch}
+	switch {
+	case op.Doc && op.Delete:
+		j.Op = "delete_doc"
+	case op.Doc:
+		j.Op, j.JSONValue = "patch", NewJSONValue(op.Value)
+	case !op.Delete:
+		j.Op, j.JSONValue = "put", NewJSONValue(op.Value)
+	}
+	return j
+}
+
 // Batch makes ops, on distinct keys, all or not at all. Every replica shows
 // them all at once.
 func (c *Client) Batch(ctx context.Context, ops []Op, opts ...WriteOption) ([]Result, error) {
-	encoded := make([]jsonOp, len(ops))
+	size := 0
+	for _, op := range ops {
+		size += 64 + len(op.Key) + len(op.Context) + len(op.Value)*4/3
+	}
+	body := bytes.NewBuffer(append(make([]byte, 0, size), `{"ops":[`...))
+	encoder := json.NewEncoder(body) // an op at a time, or it would grow a buffer of its own to the same size
+	encoder.SetEscapeHTML(false)
 	for i, op := range ops {
-		if err := checkJSONKey(op.Key); err != nil {
+		if i > 0 {
+			body.WriteByte(',')
+		}
+		if err := cmp.Or(checkJSONKey(op.Key), encoder.Encode(op.json())); err != nil {
 			return nil, err
 		}
-		encoded[i] = jsonOp{Op: "delete", Key: op.Key, Context: op.Context, IfMatch: op.ifMatch, IfNoneMatch: op.ifNoneMatch}
-		switch {
-		case op.Doc && op.Delete:
-			encoded[i].Op = "delete_doc"
-		case op.Doc:
-			encoded[i].Op, encoded[i].JSONValue = "patch", NewJSONValue(op.Value)
-		case !op.Delete:
-			encoded[i].Op, encoded[i].JSONValue = "put", NewJSONValue(op.Value)
-		}
+		body.Truncate(body.Len() - len("\n"))
 	}
-	req, err := jsonCall(http.MethodPost, "/v1/batch", map[string]any{"ops": encoded})
-	if err != nil {
-		return nil, err
-	}
+	body.WriteString("]}")
+	req := call{method: http.MethodPost, path: "/v1/batch", body: body.Bytes(), contentType: "application/json"}
 	var answer struct {
 		Results []Result `json:"results"`
 	}
-	err = c.do(ctx, req.with(opts), &answer)
+	err := c.do(ctx, req.with(opts), &answer)
 	return answer.Results, err
 }
 

@@ -31,7 +31,10 @@ func (c *Client) Read(ctx context.Context, keys Keys) (Records, error) {
 			return Records{}, err
 		}
 	}
-	var records Records
+	var records struct {
+		Docs   []Document `json:"docs"`
+		Values []jsonItem `json:"values"`
+	}
 	req, err := jsonCall(http.MethodPost, readPath, keys)
 	if err == nil {
 		err = c.do(ctx, req, &records)
@@ -39,7 +42,7 @@ func (c *Client) Read(ctx context.Context, keys Keys) (Records, error) {
 	if err != nil {
 		return Records{}, err
 	}
-	return records, nil
+	return Records{records.Docs, convert(records.Values, jsonItem.item)}, nil
 }
 
 const readPath = "/v1/read"

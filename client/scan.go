@@ -35,7 +35,8 @@ type PageOf[T any] struct {
 
 // ScanPage reads one page.
 func (c *Client) ScanPage(ctx context.Context, q Query) (Page, error) {
-	return scanPage[Item](ctx, c, "/v1/kv", q)
+	page, err := scanPage[jsonItem](ctx, c, "/v1/kv", q)
+	return Page{convert(page.Items, jsonItem.item), page.Next}, err
 }
 
 func scanPage[T any](ctx context.Context, c *Client, path string, q Query) (page PageOf[T], err error) {

@@ -84,10 +84,11 @@ func (p *valuePage) read(body io.Reader, timer *time.Timer, timeout time.Duratio
 	in := json.NewDecoder(body)
 	var key string
 	sibling := func() (err error) {
-		v := Value{Key: key}
-		if err = in.Decode(&v.Sibling); err != nil {
+		var decoded jsonSibling
+		if err = in.Decode(&decoded); err != nil {
 			return err
 		}
+		v := Value{key, decoded.sibling()}
 		const overhead = 200
 		if p.held, p.bytes = append(p.held, v), p.bytes+overhead+len(v.Sibling.Value); p.bytes > heldBytesMax {
 			timer.Stop()

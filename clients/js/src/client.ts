@@ -269,7 +269,7 @@ export class Client {
   async *#scan<T>(space: string, parse: (data: unknown) => T, options: ScanOptions, keysOnly = false): AsyncGenerator<T> {
     let { after } = options;
     do {
-      const { prefix, until, reverse, conflicts, pageSize: limit, contexts } = options;
+      const { prefix, until, reverse, conflicts, pageSize: limit = keysOnly ? 1000 : undefined, contexts } = options;
       const chosen = { prefix, after, until, reverse, conflicts, limit, contexts: contexts === false && "false", keys_only: keysOnly };
       const page = await this.#get(`/v1/${space}${query(chosen)}`, options);
       yield* page.items.map(parse);

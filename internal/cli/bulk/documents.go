@@ -72,6 +72,8 @@ func (f facts) add(path string, value json.RawMessage) {
 	var text jsontext.Value
 	if string(value) == "null" {
 		return
+	} else if !bytes.ContainsAny(value, `{[\`) {
+		text = jsontext.Value(value)
 	} else if !bytes.HasPrefix(value, []byte("{")) || json.Unmarshal(value, &members) != nil {
 		// As at the member, escapes and the order of names make no difference. The value has been parsed.
 		text = jsontext.Value(value).Clone()

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import copy
 import re
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -11,7 +10,7 @@ from urllib.parse import quote, urlencode
 
 from . import records
 from .errors import DepotError, OutcomeUnknown
-from .patch import diff, touches
+from .patch import clone, diff, touches
 from .queries import Group, Index, add_groups, index_path, parse_index, path_list
 from .records import Changes, Document, Event, Item, Json, Op, Records, Written
 from .spelling import dumps, loads
@@ -91,7 +90,7 @@ class Client:
         read = self.get_doc(key)
         if read.partial:
             raise DepotError("partial", f"{key} is too large to read whole")
-        after = copy.deepcopy(read.doc or {})
+        after = clone(read.doc or {})
         change(after)
         if not (patch := diff(read.doc or {}, after)):
             matches = (None,) if read.doc is None else (None, "*", read.etag)

@@ -27,7 +27,26 @@ def minimum(value: float | str) -> Json:
 
 def diff(before: Json, after: Json) -> Json:
     """Returns the patch that names only the fields that differ, as JSON has them: the name 3 is "3", and 1 is not True."""
+    if all(isinstance(name, str) for name in after):  # or another name might spell that of an untouched field
+        same = {name for name, new in after.items() if name in before and _untouched(before[name], new)}
+        before, after = ({name: value for name, value in doc.items() if name not in same} for doc in (before, after))
     return _diff(before, loads(dumps(after)))
+
+
+def clone(value: Any) -> Any:
+    """Copies parsed JSON. Its strings and numbers cannot change, so they are shared."""
+    if isinstance(value, dict):
+        return {name: clone(member) for name, member in value.items()}
+    return [clone(element) for element in value] if isinstance(value, list) else value
+
+
+def _untouched(old: Any, new: Any) -> bool:
+    """Reports whether ``new`` is still a :func:`clone` of ``old``, which is far quicker than writing both."""
+    if type(old) is dict is type(new):
+        return list(old) == list(new) and all(map(_untouched, old.values(), new.values()))
+    if type(old) is list is type(new):
+        return len(old) == len(new) and all(map(_untouched, old, new))
+    return old is new
 
 
 def _diff(before: Json, after: Json) -> Json:
@@ -39,7 +58,7 @@ def _diff(before: Json, after: Json) -> Json:
             if inner or not isinstance(old, dict):
                 patch[name] = inner
         elif dumps(old) != dumps(new):
-            if _operators(new) - _operators(old):
+            if (added := _operators(new)) and added - _operators(old):
                 raise DepotError("bad_request", f"{name} is an array, which is one value and cannot hold a counter, $max or $min")
             patch[name] = new
     return patch

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import math
 from json.encoder import encode_basestring
 from typing import Any
 
@@ -63,6 +64,8 @@ def dumps(value: Any) -> str:
         return encode_basestring(value)
     if type(value) is int:
         return str(value)
+    if type(value) is float and math.isfinite(value):
+        return repr(value)
     if isinstance(value, _Spelled):
         return value.text
     if isinstance(value, (list, tuple)):

@@ -112,6 +112,8 @@ class Transport:
             raise ValueError(f"{url!r} is not a URL like http://127.0.0.1:7400")
         self.base_path = quote(self.url.path.rstrip("/"), safe="/%:@!$&'()*+,;=")
         self.token = token
+        # With no line between, compressing a page only takes time.
+        self.coding = "identity" if re.fullmatch(r"localhost|::1|127(\.\d+){3}", self.url.hostname or "") else "gzip"
         self.tls = ssl.create_default_context(cafile=ca) if self.url.scheme == "https" else None
         self.retry_for = min(retry_for, RETRY_SECONDS_MAX)
         self.timeout = timeout
@@ -127,7 +129,7 @@ class Transport:
 
         ``held`` is how many seconds the replica is asked to wait, which count against no limit.
         """
-        headers, write = {"Accept-Encoding": "gzip", **(headers or {})}, method != "GET" and path not in (READ_PATH, QUERY_PATH)
+        headers, write = {"Accept-Encoding": self.coding, **(headers or {})}, method != "GET" and path not in (READ_PATH, QUERY_PATH)
         if write and not headers.get("Idempotency-Key"):
             headers["Idempotency-Key"] = uuid.uuid4().hex
             headers["Idempotency-First-Attempt"] = "true"
