@@ -8,11 +8,16 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"depotledger.example/depot/internal/signal"
 )
 
 // linesAhead bounds the lines of one read, and so those that net/http has
 // taken in ahead of the request that they belong to.
 const linesAhead = 24
+
+// listenAfter is how long a call lasts before it is worth noticing that its client has left.
+const listenAfter = 100 * time.Millisecond
 
 var errTooManyLines = errors.New("the headers have too many lines")
 
@@ -41,10 +46,20 @@ type worker struct {
 	failed    bool  // net/http has seen a read fail, and so has ended the context of all further requests
 	// mayListen says that net/http has yet to make its one read, of one byte, by which it notices a client that leaves.
 	// It is not given that byte, which would be the next request's.
-	mayListen bool
+	mayListen   bool
+	patience    *time.Timer
+	interrupted signal.Nudge // by a deadline that has passed
+}
+
+func newWorker(pool *workers) *worker {
+	return &worker{pool: pool, loans: make(chan loan, 1), patience: time.NewTimer(0), interrupted: signal.NewNudge()}
 }
 
 func (w *worker) begin(l loan) {
+	select {
+	case <-w.interrupted: // for the last loan
+	default:
+	}
 	w.conn.Store(l.conn)
 	w.started, w.mayListen, w.left = false, false, int64(l.headBytes)
 }
@@ -71,7 +86,7 @@ func (w *worker) Read(p []byte) (n int, err error) {
 		w.left -= int64(n)
 	case w.mayListen && len(p) == 1 && !w.kept:
 		w.mayListen = false
-		if _, err = c.in.Peek(1); errors.Is(err, os.ErrDeadlineExceeded) {
+		if err = w.listen(c); errors.Is(err, os.ErrDeadlineExceeded) {
 			return 0, err
 		}
 	case w.kept:
@@ -88,6 +103,19 @@ func (w *worker) Read(p []byte) (n int, err error) {
 		w.failed = true
 	}
 	return n, err
+}
+
+// listen returns nil once the next request has begun. Most calls end before it has touched the socket.
+func (w *worker) listen(c *conn) error {
+	w.patience.Reset(listenAfter)
+	defer w.patience.Stop()
+	select {
+	case <-w.interrupted:
+		return os.ErrDeadlineExceeded
+	case <-w.patience.C:
+	}
+	_, err := c.in.Peek(1)
+	return err
 }
 
 // readKept bounds the lines of each head.
@@ -154,10 +182,13 @@ func (w *worker) Write(p []byte) (int, error) {
 
 // SetReadDeadline leaves a loan's first head the deadline that it came with.
 func (w *worker) SetReadDeadline(t time.Time) error {
-	if c := w.conn.Load(); c != nil && w.started {
-		return c.socket.SetReadDeadline(t)
+	c := w.conn.Load()
+	if c == nil || !w.started {
+		return nil
+	} else if !t.IsZero() && time.Until(t) <= 0 {
+		w.interrupted.Send()
 	}
-	return nil
+	return c.socket.SetReadDeadline(t)
 }
 
 func (w *worker) SetDeadline(t time.Time) error    { return w.SetReadDeadline(t) }

@@ -29,7 +29,7 @@ func (p *workers) lend(l loan) {
 		w.loans <- l
 		return
 	}
-	w := &worker{pool: p, loans: make(chan loan, 1)}
+	w := newWorker(p)
 	w.begin(l)
 	select {
 	case p.hired <- w:
