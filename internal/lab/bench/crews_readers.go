@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -134,6 +135,8 @@ type readers struct {
 func (r *readers) play(ctx context.Context) error {
 	ctx, cancel := context.WithDeadline(ctx, r.plan.Start.Add(r.plan.End()))
 	defer cancel()
+	// Or the lab's own crews would wait 10 ms at a time for its readers, and that would count as the member's.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(r.bench.Readers)))
 	passes := map[string]script{
 		"scan":   func(ctx context.Context) error { return r.scan(ctx, false) },
 		"export": func(ctx context.Context) error { return r.scan(ctx, true) },
