@@ -23,7 +23,7 @@ const liveSlice = Slice / 4
 const (
 	// Calls that come sparseGap apart, or sparseBurst at once, start without a turn while no other call waits for one.
 	sparseGap, sparseBurst = Slice / 2, 4
-	// A round of over stallMin has met something that cannot be sliced: a batch under the write lock, a page fault, or the collector.
+	// A long call's slice of over stallMin has met something that cannot be sliced: a batch under the write lock, a page fault, or the collector.
 	// Long calls then rest for as long again, up to restMost, while small calls keep coming no more than smallTime apart.
 	stallMin, restMost, smallTime = 2 * Slice, 10 * Slice, 4 * Slice
 )
@@ -109,8 +109,7 @@ func (s *Scheduler) start() {
 func (s *Scheduler) run() {
 	var unqueued time.Duration // what the last look at the sockets led to, such as accepting connections
 	for polled := time.Now(); ; {
-		began := time.Now()
-		c, any := s.nextClass(began)
+		c, any := s.nextClass(time.Now())
 		if !any {
 			return
 		}
@@ -126,19 +125,19 @@ func (s *Scheduler) run() {
 			runtime.Gosched() // for all that the sockets have woken
 			polled, unqueued = time.Now(), time.Since(began)
 		}
-		if took := polled.Sub(began); took > stallMin && c == long {
-			s.mu.Lock()
-			s.restedAt = polled.Add(min(took, restMost))
-			s.mu.Unlock()
-		}
 	}
 }
 
 func (s *Scheduler) serve(c class, quantum time.Duration) {
-	for began := time.Now(); s.resume(c); {
-		if runtime.Gosched(); time.Since(began) >= quantum { // Go comes back here once that waiter, and all that it has woken, has run
-			return
-		}
+	began, took := time.Now(), time.Duration(0)
+	for took < quantum && s.resume(c) {
+		runtime.Gosched() // Go comes back here once that waiter, and all that it has woken, has run
+		took = time.Since(began)
+	}
+	if c == long && took > stallMin {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.restedAt = began.Add(took + min(took, restMost))
 	}
 }
 
