@@ -130,7 +130,7 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 	if h.Floor != 0 {
 		var listed []Range
 		c.Horizon, listed = f.horizon(h.Floor, r.except)
-		c.Seen = NewDotSet(append(listed, c.Seen...)...)
+		c.Seen = NewDotSet(slices.Concat(listed, c.Seen)...)
 	} else {
 		c.Except = filter(c.Except, func(left Range) bool { return left.After < c.Seen.Last(left.Origin) })
 	}

@@ -2,8 +2,10 @@ package causal
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/codec"
 )
@@ -25,6 +27,7 @@ type Frontier struct {
 	same     *Frontier // has the same clock, and works out the listables for both
 	listOnce sync.Once
 	listable []listable
+	listing  atomic.Pointer[listing] // the last that was asked for
 }
 
 // Under returns f with a later watermark.
@@ -171,17 +174,39 @@ func (f *Frontier) listables() []listable {
 	return f.listable
 }
 
-// horizon names all that f has up to a floor, apart from some versions. It returns the ranges that the context must list.
-func (f *Frontier) horizon(floor int64, except DotSet) (h Horizon, listed []Range) {
-	h.Floor = floor
+// A listing is the listables of every floor from least to most. It never changes, and contexts share its memory.
+type listing struct {
+	least, most int64
+	dots        DotSet
+	exceptions  []Origin
+}
+
+// listingFor seldom has to go through the listables: most floors lie above the members that are away, and below all the others.
+func (f *Frontier) listingFor(floor int64) *listing {
+	last := &cmp.Or(f.same, f).listing
+	if known := last.Load(); known != nil && known.least <= floor && floor <= known.most {
+		return known
+	}
+	found := &listing{least: math.MinInt64, most: math.MaxInt64}
 	for _, l := range f.listables() {
 		if l.from > floor {
+			found.most = min(found.most, l.from-1)
 			continue
 		}
-		if listed = append(listed, UpTo(l.last)); l.open {
-			h.Exceptions = append(h.Exceptions, l.last.Origin)
+		if found.least, found.dots = max(found.least, l.from), append(found.dots, UpTo(l.last)); l.open {
+			found.exceptions = append(found.exceptions, l.last.Origin)
 		}
 	}
+	slices.Sort(found.exceptions)
+	found.dots, found.exceptions = NewDotSet(found.dots...), slices.Clip(found.exceptions)
+	last.Store(found)
+	return found
+}
+
+// horizon names all that f has up to a floor, apart from some versions. It returns the ranges that the context must list.
+func (f *Frontier) horizon(floor int64, except DotSet) (h Horizon, listed []Range) {
+	shared := f.listingFor(floor) // whose lists have no room, so appending to one copies it
+	h.Floor, h.Exceptions, listed = floor, shared.exceptions, shared.dots
 	if f.Baseline == nil {
 		return h, listed
 	}
@@ -191,7 +216,9 @@ func (f *Frontier) horizon(floor int64, except DotSet) (h Horizon, listed []Rang
 			listed, h.Exceptions = append(listed, UpTo(f.lastOpen(r.Origin))), append(h.Exceptions, r.Origin)
 		}
 	}
-	slices.Sort(h.Exceptions)
-	h.Exceptions = slices.Compact(h.Exceptions)
+	if len(h.Exceptions) > len(shared.exceptions) {
+		slices.Sort(h.Exceptions)
+		h.Exceptions = slices.Compact(h.Exceptions)
+	}
 	return h, listed
 }

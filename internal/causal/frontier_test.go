@@ -1,6 +1,8 @@
 package causal_test
 
 import (
+	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -43,5 +45,33 @@ func TestAReaderThatHasLostARetirementCoversNothingThatItsOriginWroteLater(t *te
 				t.Errorf("%+v covers another version than it was shown, or bans %v", context, draft.Lacked())
 			}
 		})
+	}
+}
+
+func TestAContextIsTheSameWhateverItsFrontierWasAskedBefore(t *testing.T) {
+	baseline, clock, lives := &causal.Baseline{Clock: causal.Clock{}}, causal.Clock{}, causal.Lives{}
+	for m := range causal.MemberID(8) {
+		o := causal.NewOrigin(m+1, 1)
+		if clock[o], lives[o] = 9, (causal.Life{First: 2 * int64(m), Last: 20 - 2*int64(m)}); m < 5 {
+			baseline.Clock[o], baseline.Open = 1, append(baseline.Open, o)
+		}
+	}
+	frontier := func() *causal.Frontier {
+		return &causal.Frontier{Cover: causal.Cover{Clock: clock}, Lives: lives, Baseline: baseline}
+	}
+	shared, random := frontier(), rand.New(rand.NewPCG(1, 1))
+	var got, want []causal.Context
+	for range 1000 {
+		var reading causal.Reading
+		if random.IntN(3) == 0 {
+			reading.LeaveOut(causal.Dot{Origin: baseline.Open[random.IntN(len(baseline.Open))], Counter: 2})
+		}
+		header := causal.Header{Floor: 1 + random.Int64N(21)}
+		got, want = append(got, reading.Context(&header, shared.Under(nil))), append(want, reading.Context(&header, frontier()))
+	}
+	for i := range got { // only now, since they share memory
+		if !reflect.DeepEqual(got[i], want[i]) {
+			t.Fatalf("context %d is %+v, want %+v", i, got[i], want[i])
+		}
 	}
 }
