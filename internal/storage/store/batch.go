@@ -124,7 +124,7 @@ func (b *Batch) applied(position uint64, memtableBytes int64) {
 	}
 	if s.progress.raise(position, b.watermark); memtableBytes >= s.flushAt {
 		s.tree.Freeze(s.heads.checkpoint())
-		s.flushAt = s.memtableBytes
+		s.flushAt = s.fullMemtableBytes()
 	}
 	if len(b.watermark) > 0 || retires {
 		s.publishWatermark()

@@ -19,8 +19,8 @@ import (
 )
 
 var (
-	steadyRecords   = flag.Int("steady-records", 100_000, "records in TestSteadyEdits")
-	steadyMemory    = flag.Int64("steady-memory", 16, "bytes of the store's memory for each record; 16 is --memory 1GiB for 40 million")
+	steadyRecords   = flag.Int("steady-records", 300_000, "records in TestSteadyEdits")
+	steadyMemory    = flag.Int64("steady-memory", 40, "bytes of the store's memory for each record; 16 is --memory 1GiB for 40 million")
 	steadyEdits     = flag.Float64("steady-edits", 3, "edits for each record in the warm-up, and again in the measurement")
 	steadyRate      = flag.Int("steady-rate", 0, "edits a second of real time; zero uses fake time, in which compaction is never late")
 	steadyDocuments = flag.Bool("steady-documents", false, "patch documents, instead of replacing values")
@@ -42,7 +42,7 @@ func TestSteadyEditsWriteFewBytes(t *testing.T) {
 }
 
 func measureSteadyEdits(t *testing.T, rate int) {
-	const writtenMax, storedMax = 1000, 1000
+	const writtenMax, storedMax = 150, 215
 	files, dir := &tableMeter{FS: vfs.Default}, t.TempDir()
 	s, err := store.Open(store.Options{FS: files, Dir: dir + "/store", Memory: *steadyMemory * int64(*steadyRecords)})
 	check(t, err)

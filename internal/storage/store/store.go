@@ -78,6 +78,8 @@ type Store struct {
 const (
 	// A memtable takes a quarter of the memory, within these bounds. A start after a crash replays up to one and a half.
 	memtableBytesMin, memtableBytesMax = 256 << 10, 256 << 20
+	// Past memtableBytesSmall it also takes no more than a share of the store's size. Only a large store needs more, to keep its partitions shallow.
+	memtableBytesSmall, memtableStoreShare = 64 << 20, 24
 	// extraL0Percent makes the store about twice the size of its records, each of which is then
 	// rewritten once for every two edits. See journal/cheaper-store.md.
 	extraL0Percent = 35
@@ -91,11 +93,16 @@ func Open(opts Options) (*Store, error) {
 	s.HashHistory = HashHistory{s: s, cached: map[causal.Dot]*hashRun{}}
 	s.lastFlush <- 0
 	s.memtableBytes = min(max(opts.Memory/4, memtableBytesMin), memtableBytesMax)
-	s.flushAt = int64((1 - opts.Phase) * float64(s.memtableBytes))
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
+	s.flushAt = int64((1 - opts.Phase) * float64(s.fullMemtableBytes()))
 	return s, nil
+}
+
+// fullMemtableBytes returns the size at which a memtable that begins now is flushed.
+func (s *Store) fullMemtableBytes() int64 {
+	return min(s.memtableBytes, max(memtableBytesSmall, s.Size()/memtableStoreShare))
 }
 
 func (s *Store) open() (err error) {
