@@ -35,7 +35,7 @@ func (b Small) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error
 			return nil, err
 		}
 		o.Add("resident_after_load", float64(loaded.Resident)/(1<<20), "MiB")
-		o.Add("resident_at_start", started.residentMiB, "MiB").Targets(90, 40)
+		o.Add("resident_at_start", started.residentMiB, "MiB").Targets(60, 40)
 		return o.Sheet, nil
 	})
 }
