@@ -189,6 +189,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Read a store's format before deleting anything in it](format-before-sweep.md) | 2027-01-05 | In force |
 | [Releases are built by one Go program](packaging.md) | 2027-01-05 | In force |
 | [Make every decision about edges at the member](edge-parent.md) | 2027-01-08 | In force |
+| [Serve pulls ahead of the disk, in the scheduler's slices](edge-pulls.md) | 2027-01-08 | In force |
+| [Let the parent guess what a returning edge lacks](edge-returns.md) | 2027-01-08 | In force |
 | [Fold an edge's outbox into an overlay for each key](edge-process.md) | 2027-01-08 | In force |
 | [Let the first making of an edge's write win](first-making-wins.md) | 2027-01-08 | In force |
 | [What a second reading of the edges found](edges-review.md) | 2027-01-08 | In force |

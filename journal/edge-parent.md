@@ -48,8 +48,5 @@ Each edge below has about 500 changes a second. Fifty at 6,250 edits a second ov
 | 10 | 25,000 | 3c4ae33e | 13.6% | 14 ms | 33 ms |
 | 10 | 25,000 | 3c4ae33e | 12.9% | 15 ms | 20 ms |
 
-**Many edges that fill at once are slow, and that is not solved.** At d02b7967 and 6,250 edits a second, ten took 33 s, and a run of fifty did not finish in 110 s.
-At 25,000, one run of ten did not fill in time, and three of fifty did not finish in 130 s. The likely cause is that each pull reads the whole log by itself until it reaches the hub,
-within the budget for repairs. Those runs also charged each page's wait for a sync as work, which has since been changed. Pulls that catch up could share their reading.
-
-In a profile, decoding a value and deflating it are most of a change's cost. A thousand edges as processes were not run.
+Many edges that filled at once were slow. At d02b7967 and 6,250 edits a second, ten took 33 s, and no run of fifty finished.
+[The cause, its cure and the later figures](edge-pulls.md) have an entry of their own, and so has [a return without hashes](edge-returns.md).
