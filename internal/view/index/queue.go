@@ -10,7 +10,7 @@ import (
 )
 
 // Edits are followed a few dozen at a time, in stages: all are parsed, then all their rows are read, and then all are written.
-// So each stage keeps its tables in the processor's cache, and the reads that must wait for the disk can overlap.
+// So the reads that must wait for the disk can overlap.
 const (
 	queueLookupsMax = 32
 	queueBytesMax   = 1 << 20 // of decoded patches

@@ -56,7 +56,6 @@ func Values(v document.View, path string) []any {
 
 // Compare orders booleans, then numbers, then strings. It reports whether the two are of one of those types.
 func Compare(a, b any) (order int, comparable bool) {
-	rank := func(v any) int { return slices.Index([]string{"bool", "json.Number", "string"}, fmt.Sprintf("%T", v)) }
 	if rank(a) != rank(b) || rank(a) < 0 {
 		return cmp.Compare(rank(a), rank(b)), false
 	} else if _, isNumber := a.(json.Number); isNumber {
@@ -65,8 +64,21 @@ func Compare(a, b any) (order int, comparable bool) {
 	return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)), true
 }
 
+// rank is negative for a value that is no boolean, number or string.
+func rank(value any) int {
+	switch value.(type) {
+	case bool:
+		return 0
+	case json.Number:
+		return 1
+	case string:
+		return 2
+	}
+	return -1
+}
+
 func fraction(number any) *big.Rat {
-	r, _ := new(big.Rat).SetString(fmt.Sprint(number))
+	r, _ := new(big.Rat).SetString(string(number.(json.Number)))
 	return r
 }
 
@@ -74,8 +86,7 @@ func fraction(number any) *big.Rat {
 func Meets(value, condition any) bool {
 	operators, isObject := condition.(map[string]any)
 	if condition == nil {
-		_, scalar := Compare(value, value)
-		return scalar
+		return rank(value) >= 0
 	} else if !isObject {
 		order, comparable := Compare(value, condition)
 		return comparable && order == 0
