@@ -51,4 +51,4 @@ cursor would pin memtables, and most cursors are abandoned. So an entry keeps it
 - One stand-in makes about 3,000 edits of documents a second, so `depot-lab bench query` has not been run at the full rate. With its stand-in overloaded, on cores that other programs may have shared, it gave 57 µs an edit, which was not explained.
   With 2 million documents on cores that were shared, a build fell to about the budget's floor of a fifth, and took 76 µs a document.
 
-**Not done.** A state delta does not say which keys it changed, so each one costs a pass over the index's prefix, and queries are refused meanwhile.
+[A later entry](indexes-under-load.md) has the blind entries as built, state deltas, and the figures under load.
