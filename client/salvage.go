@@ -20,7 +20,7 @@ type SalvageRequest struct {
 	Force bool `json:"force,omitempty"`
 }
 
-// SalvageProgress is what a salvage is doing: "reading", "waiting" or "comparing".
+// SalvageProgress is what a salvage is doing: "reading", "waiting", "comparing" or "writing".
 type SalvageProgress struct {
 	Step       string   `json:"step"`
 	WaitingFor []string `json:"waiting_for"`

@@ -116,6 +116,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Keep unsent edits in the log, past its limit](spare-unsent-edits.md) | 2027-01-05 | In force |
 | [Declare an accepted loss in a record](accepted-losses.md) | 2027-01-05 | Replaced by [salvage](salvage.md) |
 | [Salvage folders by comparing records, and fence off a generation](salvage.md) | 2027-01-08 | In force |
+| [Salvage a batch whole, by replaying its log in stages](salvage-in-batches.md) | 2027-01-08 | In force |
 | [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force |
 | [Scrub everything once a day](scrubber.md) | 2027-01-05 | In force |
 | [Stamp each table, so that one cannot pass for another](table-stamps.md) | 2027-01-04 | In force |

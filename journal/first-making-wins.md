@@ -54,7 +54,7 @@ The random histories of `sim/edges` now carry contexts between members though di
 | the same | 728378045 | fail: a batch showed in part during a salvage |
 | the same | 260263979 | fail: that, and the two below |
 
-No value that was written at an edge came back. These failures have other causes, and are not fixed:
+No value that was written at an edge came back. These failures had [other causes](salvage-in-batches.md):
 
 - A salvage enters one key at a time, so a reader can see part of a lost batch while it runs.
 - Its first edit of a key makes all the cuts, so a watch can lose a value just before it gets that one's successor.

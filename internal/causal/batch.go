@@ -24,6 +24,14 @@ type Batch struct {
 // Dot returns the dot of the i-th edit.
 func (b Batch) Dot(i int) Dot { return Dot{b.First.Origin, b.First.Counter + uint64(i)} }
 
+// AuthorOf returns the author of the i-th edit's version.
+func (b *Batch) AuthorOf(i int) []byte {
+	if own := b.Edits[i].Author; own != "" {
+		return []byte(own)
+	}
+	return b.Author
+}
+
 // Last returns the dot of the last edit.
 func (b Batch) Last() Dot { return b.Dot(len(b.Edits) - 1) }
 

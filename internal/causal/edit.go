@@ -27,6 +27,8 @@ type Edit struct {
 	Sums, Offsets Counts
 	// Carried are running sums that have dots of their own: those of an edge's stream, or of other edits that a salvage has found in a folder.
 	Carried Counts
+	// Author, unless it is empty, stands in for the batch's. Only a salvage sets it, whose batch has the writes of many.
+	Author string
 }
 
 // An Effect is what an edit does to a version that it waits for.
@@ -90,6 +92,7 @@ const (
 	editCarried
 	editMaking // and the next bit
 	_
+	editAuthor
 	editFlagsEnd
 )
 
@@ -97,7 +100,7 @@ const (
 func (e *Edit) AppendExtras(b []byte) []byte {
 	b = codec.AppendUint(b, flag(e.Tombstone, editTombstone)|flag(e.Contested, editContested)|flag(e.Versionless, editVersionless)|
 		flag(len(e.Sums) > 0, editSums)|flag(len(e.Offsets) > 0, editOffsets)|flag(len(e.Bans) > 0, editBans)|
-		flag(len(e.Carried) > 0, editCarried)|uint64(e.Making)*editMaking)
+		flag(len(e.Carried) > 0, editCarried)|uint64(e.Making)*editMaking|flag(e.Author != "", editAuthor))
 	if len(e.Sums) > 0 {
 		b = e.Sums.Append(b)
 	}
@@ -110,19 +113,23 @@ func (e *Edit) AppendExtras(b []byte) []byte {
 	if len(e.Carried) > 0 {
 		b = e.Carried.Append(b)
 	}
+	if e.Author != "" {
+		b = codec.AppendBytes(b, e.Author)
+	}
 	return b
 }
 
 // HasExtras reports whether AppendExtras has anything to say.
 func (e *Edit) HasExtras() bool {
-	return e.Tombstone || e.Contested || e.Versionless || e.Making != 0 || len(e.Sums)+len(e.Offsets)+len(e.Bans)+len(e.Carried) > 0
+	return e.Tombstone || e.Contested || e.Versionless || e.Making != 0 ||
+		len(e.Sums)+len(e.Offsets)+len(e.Bans)+len(e.Carried)+len(e.Author) > 0
 }
 
 // ReadExtras reads what AppendExtras wrote.
 func (e *Edit) ReadExtras(r *codec.Reader) {
 	flags := r.Uint()
 	e.Tombstone, e.Contested, e.Versionless = flags&editTombstone != 0, flags&editContested != 0, flags&editVersionless != 0
-	e.Making = Making(flags / editMaking)
+	e.Making = Making(flags % editAuthor / editMaking)
 	if flags&editSums != 0 {
 		e.Sums = ReadCounts(r)
 	}
@@ -134,6 +141,9 @@ func (e *Edit) ReadExtras(r *codec.Reader) {
 	}
 	if flags&editCarried != 0 {
 		e.Carried = ReadCounts(r)
+	}
+	if flags&editAuthor != 0 {
+		e.Author = string(readAuthor(r))
 	}
 	// The sums all get the edit's dot, so two of one path would leave the stored table out of order.
 	if flags >= editFlagsEnd || slices.ContainsFunc(e.Sums, func(c Count) bool { return c.Dot != Dot{} }) {
@@ -195,8 +205,8 @@ func (b *Batch) ChangeInto(c *Change, i int) {
 		}
 	}
 	if e.Tombstone {
-		c.Adds = append(c.Adds, Version{Dot: dot, Time: b.Time, Author: b.Author, Tombstone: true})
+		c.Adds = append(c.Adds, Version{Dot: dot, Time: b.Time, Author: b.AuthorOf(i), Tombstone: true})
 	} else if !e.Versionless {
-		c.Adds = append(c.Adds, Version{Dot: dot, Time: b.Time, Author: b.Author, Value: e.Value})
+		c.Adds = append(c.Adds, Version{Dot: dot, Time: b.Time, Author: b.AuthorOf(i), Value: e.Value})
 	}
 }

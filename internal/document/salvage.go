@@ -26,6 +26,23 @@ func Remainder(v causal.Version, bans causal.Bans) (patch []byte, taken causal.C
 	return d.View().JSON, taken, nil
 }
 
+// CutDownTo returns the cut of those parts of a patch at whose paths another has none.
+func CutDownTo(patch, other []byte) (causal.Cut, error) {
+	v, err := parseVersion(causal.Version{Value: patch}, nil)
+	if err != nil {
+		return "", err
+	}
+	kept, err := parseVersion(causal.Version{Value: other}, nil)
+	if err != nil {
+		return "", err
+	}
+	paths := make(map[string]bool, len(kept.parts))
+	for _, p := range kept.parts {
+		paths[p.path] = true
+	}
+	return causal.CutParts(len(v.parts), func(i int) bool { return !paths[v.parts[i].path] }), nil
+}
+
 // Patches returns patches that write some of d's values, with a counter's total in place of its increments. They
 // remove nothing. chosen is given a value's path, and the edit that wrote it or last added to it.
 func (d *Document) Patches(chosen func(path string, from causal.Dot) bool) (patches [][]byte) {

@@ -8,7 +8,6 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/kv"
 	. "depotledger.example/depot/internal/replica/replicatest"
-	"depotledger.example/depot/internal/storage/store"
 )
 
 // A write of a wide record is drafted before it has its dot, and its answer covers every dot
@@ -29,9 +28,7 @@ func TestAnAnswerDoesNotCoverAValueThatWasSalvagedWhileItsWriteWaited(t *testing
 		})
 		synctest.Wait()
 		calls.Go(func() {
-			Must(t, d.Salvager().Amend(d.Context(), Wagon, func(store.Record, *causal.Frontier, causal.Origin) (*causal.Batch, error) {
-				return &causal.Batch{Edits: []causal.Edit{{Key: Wagon, Value: []byte("salvaged")}}}, nil
-			}))
+			Must(t, d.Salvager().Amend(d.Context(), []causal.Edit{{Key: Wagon, Value: []byte("salvaged")}}, func() error { return nil }))
 		})
 		synctest.Wait()
 		d.KV().RetryLookups().Release(1)

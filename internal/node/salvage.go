@@ -24,6 +24,8 @@ type SalvageRequest struct {
 	DryRun bool     `json:"dry_run"`
 	// Force goes on without the members that are out of reach.
 	Force bool `json:"force"`
+	// BatchBytes is as in salvage.Options.
+	BatchBytes int `json:"-"`
 }
 
 // Salvage enters what some folders have and the cluster lacks, and lists what it cannot be sure of. The member goes on serving.
@@ -43,6 +45,7 @@ func (n *Node) Salvage(ctx context.Context, req SalvageRequest, observer salvage
 	defer n.salvaging.Store(false)
 	opts := salvage.Options{
 		Replica: r.Salvager(), DryRun: req.DryRun, Observer: observer, Budget: &n.budget, AskKeepers: current.gossip.AskKeepers,
+		BatchBytes: req.BatchBytes,
 		AwaitOthers: func(ctx context.Context, waiting func([]string) error) error {
 			return current.gossip.AwaitOthers(ctx, req.Force, func(lacking []causal.MemberID) error {
 				var names []string

@@ -23,6 +23,9 @@ type Salvager struct{ r *Replica }
 // Salvager returns the replica as a salvage sees it.
 func (r *Replica) Salvager() Salvager { return Salvager{r} }
 
+// Member returns the replica's member.
+func (s Salvager) Member() causal.MemberID { return s.r.Options().Member }
+
 // Cover returns the edits that the replica has.
 func (s Salvager) Cover() causal.Cover { return s.r.Origins().With(s.r.Clock()) }
 
@@ -94,8 +97,8 @@ func (s Salvager) Records(from string, use func(*store.Records, *causal.Frontier
 }
 
 // Amend is kv.DB.Amend.
-func (s Salvager) Amend(ctx context.Context, key string, draft func(store.Record, *causal.Frontier, causal.Origin) (*causal.Batch, error)) error {
-	return s.r.db.Amend(ctx, key, draft)
+func (s Salvager) Amend(ctx context.Context, edits []causal.Edit, check func() error) error {
+	return s.r.db.Amend(ctx, edits, check)
 }
 
 // Sync returns once the log is on the disk.

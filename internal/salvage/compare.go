@@ -24,19 +24,26 @@ type reader struct {
 	changes *lsm.Walk
 }
 
+type readers []reader
+
+// newReaders returns one for each folder, at the first key from some key on.
+func newReaders(folders []*folder, from string) (rs readers) {
+	for _, f := range folders {
+		rd := reader{folder: f, changes: f.sorted.tree.Walk()}
+		if rd.changes.Seek([]byte(from), nil); f.store != nil {
+			rd.records = f.store.SoundRecords(from)
+		}
+		rs = append(rs, rd)
+	}
+	return rs
+}
+
 // compare goes through every key that the replica or any folder has. A key that only the replica has may have been
 // deleted in a folder.
 func (r *run) compare() (err error) {
 	r.step = StepComparing
-	var readers []reader
-	for _, f := range r.folders {
-		rd := reader{folder: f, changes: f.sorted.tree.Walk()}
-		if rd.changes.Seek([]byte(firstKey), nil); f.store != nil {
-			rd.records = f.store.SoundRecords(firstKey)
-		}
-		defer func() { err = errors.Join(err, rd.close()) }()
-		readers = append(readers, rd)
-	}
+	readers := newReaders(r.folders, firstKey)
+	defer func() { err = errors.Join(err, readers.close()) }()
 	for from := firstKey; from != "" && err == nil; {
 		err = r.Replica.Records(from, func(held *store.Records, at *causal.Frontier) (err error) {
 			from, err = r.comparePage(readers, held, at)
@@ -47,7 +54,7 @@ func (r *run) compare() (err error) {
 }
 
 // comparePage returns the key at which the next page begins, or "" after the last.
-func (r *run) comparePage(readers []reader, held *store.Records, at *causal.Frontier) (string, error) {
+func (r *run) comparePage(readers readers, held *store.Records, at *causal.Frontier) (string, error) {
 	for compared := 0; ; compared++ {
 		var next []string
 		for _, rd := range readers {
@@ -80,40 +87,45 @@ func (r *run) comparePage(readers []reader, held *store.Records, at *causal.Fron
 	}
 }
 
-// compareKey lists a key, or enters it, or finds that the replica lacks nothing of it.
-func (r *run) compareKey(key string, readers []reader, mine store.Record, at *causal.Frontier) error {
+// compareKey lists a key, or queues it, or finds that the replica lacks nothing of it.
+func (r *run) compareKey(key string, readers readers, mine store.Record, at *causal.Frontier) error {
 	k := &record{run: r, key: key}
-	for _, rd := range readers {
-		stored := rd.takeStored(key)
-		defer stored.Close()
-		c, err := rd.take(key, stored)
-		if err != nil {
-			return fmt.Errorf("read %s: %w", rd.Name, err)
-		}
-		k.add(c)
-	}
-	held, err := k.held(mine, at)
+	defer k.close()
+	held, err := k.read(readers, mine, at)
 	if err != nil {
 		return err
 	}
-	next := k.nextEdit
 	why, err := k.doubt(held)
-	if err == nil && why != "" {
+	if k.listed = why != ""; err == nil && k.listed {
 		r.report.Listed++
-		next, err = k.dropUndecodable, k.list(held, why)
+		err = k.list(held, why)
 	} else if err == nil && k.sparesSuspect(held) {
 		r.report.Listed++
 		err = k.Observer.List(k.line(noteSpared))
 	}
 	if err != nil {
 		return err
-	} else if b, err := next(held, 0); b == nil || err != nil {
+	}
+	edits, _, err := k.edits(held, batchBytesMax)
+	if len(edits) == 0 || err != nil {
 		return err
 	}
 	if r.report.Written++; r.DryRun {
 		return nil
 	}
-	return k.enter(next)
+	return k.enqueue(edits)
+}
+
+// read takes each folder's record of the key, and returns the replica's.
+func (k *record) read(readers readers, mine store.Record, at *causal.Frontier) (*held, error) {
+	for _, rd := range readers {
+		c, err := rd.take(k.key, rd.takeStored(k.key))
+		if k.add(c); err != nil {
+			return nil, fmt.Errorf("read %s: %w", rd.Name, err)
+		}
+	}
+	heads := mine.Cursor()
+	return &held{heads.Page(store.Limit{}), mine, at}, heads.Err()
 }
 
 func (rd reader) appendKeys(keys []string) []string {
@@ -151,10 +163,14 @@ func (rd reader) take(key string, stored store.Record) (*copyOf, error) {
 	}
 	heads := c.stored.Cursor()
 	folded := heads.Page(store.Limit{}).Change().Clone()
-	for ; rd.changes.Valid() && sortedKey(rd.changes) == key; rd.changes.Next() {
-		change, err := new(causal.Parser).Change(slices.Clone(rd.changes.Value()))
+	for ended := false; rd.changes.Valid() && sortedKey(rd.changes) == key; rd.changes.Next() {
+		change, dot, batched, err := sortedChange(rd.changes)
 		if err != nil {
 			return c, err
+		}
+		if ended = ended || batched && rd.stage != nil && !rd.stage.Covers(dot); ended {
+			c.seen = c.seen.Without(causal.DotSet{causal.After(dot.Origin, dot.Counter-1)})
+			continue
 		}
 		c.noteRemovals(change)
 		folded = folded.Then(change)
@@ -164,9 +180,22 @@ func (rd reader) take(key string, stored store.Record) (*copyOf, error) {
 	return c, errors.Join(heads.Err(), rd.changes.Err())
 }
 
-func (rd reader) close() error {
-	if rd.records == nil {
-		return rd.changes.Close()
+func (rs readers) skipTo(key string) {
+	for _, rd := range rs {
+		if rd.changes.Valid() && sortedKey(rd.changes) < key {
+			rd.changes.Seek([]byte(key), nil)
+		}
+		if rd.records != nil {
+			rd.records.SkipTo(key)
+		}
 	}
-	return errors.Join(rd.records.Close(), rd.changes.Close())
+}
+
+func (rs readers) close() (err error) {
+	for _, rd := range rs {
+		if err = errors.Join(err, rd.changes.Close()); rd.records != nil {
+			err = errors.Join(err, rd.records.Close())
+		}
+	}
+	return err
 }

@@ -76,8 +76,8 @@ func (r *run) withoutDictionary(stored store.Record) (lost []causal.Dot, _ error
 	return lost, c.Err()
 }
 
-// dropUndecodable returns the edit that removes those of the replica's versions, or nil if there are none.
-func (k *record) dropUndecodable(mine *held, origin causal.Origin) (*causal.Batch, error) {
+// dropUndecodable returns the edit that removes those of the replica's versions, if there are any.
+func (k *record) dropUndecodable(mine *held) ([]causal.Edit, error) {
 	lost, err := k.withoutDictionary(mine.stored)
 	if len(lost) == 0 {
 		return nil, err
@@ -86,5 +86,5 @@ func (k *record) dropUndecodable(mine *held, origin causal.Origin) (*causal.Batc
 	for _, d := range lost {
 		cuts[d] = causal.CutAll
 	}
-	return k.finish(causal.Edit{Tombstone: true}, nil, cuts, mine, origin)
+	return k.finish([]causal.Edit{{Tombstone: true}}, cuts, mine)
 }

@@ -14,6 +14,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/sim"
@@ -45,6 +46,8 @@ type history struct {
 	keys     []string
 	contexts map[string][]causal.Context
 	values   int
+	// batchBytes, unless it is zero, has writes come in batches, and is the size of the salvage's.
+	batchBytes int
 }
 
 func newHistory(c *sim.Cluster, random *rand.Rand) *history {
@@ -78,8 +81,7 @@ func (h *history) patch() string {
 	return "{" + strings.Join(members, ",") + "}"
 }
 
-// write makes one at a member, unless that is refused.
-func (h *history) write(m *sim.Member) {
+func (h *history) op(m *sim.Member) replica.Op {
 	h.values++
 	op := replica.Op{Key: pick(h, h.keys...), Value: fmt.Append(nil, "v", h.values)}
 	if document.IsKey(op.Key) {
@@ -98,9 +100,22 @@ func (h *history) write(m *sim.Member) {
 		}
 		h.contexts[op.Key] = append(h.contexts[op.Key], item.Context)
 	}
-	results, _, err := m.Node().Write(h.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{op}})
-	if h.Note("%s writes %q %.80s: %v", m, op.Key, op.Value, err); err == nil {
-		h.contexts[op.Key] = append(h.contexts[op.Key], results[0].Context)
+	return op
+}
+
+// write makes one at a member, unless that is refused.
+func (h *history) write(m *sim.Member) {
+	ops := []replica.Op{h.op(m)}
+	for h.batchBytes > 0 && h.IntN(3) > 0 {
+		if op := h.op(m); !slices.ContainsFunc(ops, func(other replica.Op) bool { return other.Key == op.Key }) {
+			ops = append(ops, op)
+		}
+	}
+	results, _, err := m.Node().Write(h.T.Context(), replica.Session{}, replica.Request{Ops: ops})
+	for i, op := range ops {
+		if h.Note("%s writes %q %.80s: %v", m, op.Key, op.Value, err); err == nil {
+			h.contexts[op.Key] = append(h.contexts[op.Key], results[i].Context)
+		}
 	}
 }
 
@@ -160,12 +175,18 @@ func freeze(c *sim.Cluster) (images []sim.Image) {
 	return images
 }
 
-// interrupt cuts a member's power at some step of a salvage's comparing, and starts it again.
+func (h *history) request(at *sim.Member, folders []sim.Folder) node.SalvageRequest {
+	req := at.Bring(folders...)
+	req.BatchBytes = h.batchBytes
+	return req
+}
+
+// interrupt cuts a member's power at some step of a salvage's comparing or writing, and starts it again.
 func interrupt(h *history, at *sim.Member, folders []sim.Folder) {
 	h.Await("it to be ready", 10*sim.ConvergeRounds, at.Node().Ready)
 	steps := h.IntN(20)
-	_, err := at.TrySalvage(at.Bring(folders...), func(p salvage.Progress) error {
-		if p.Step == salvage.StepComparing {
+	_, err := at.TrySalvage(h.request(at, folders), func(p salvage.Progress) error {
+		if p.Step == salvage.StepWriting || p.Step == salvage.StepComparing && h.batchBytes == 0 {
 			if steps--; steps == 1 {
 				h.Sleep(pick(h, 0, h.Config.Round)) // in which its edits so far are synced and sent
 			} else if steps < 0 {
@@ -184,7 +205,11 @@ func interrupt(h *history, at *sim.Member, folders []sim.Folder) {
 
 // Each history is played to its end twice: once by letting every member's edits arrive, and once by salvaging some
 // members instead.
-func TestASalvageGivesWhatDeliveryWouldHave(t *testing.T) {
+func TestASalvageGivesWhatDeliveryWouldHave(t *testing.T) { compareWithDelivery(t, 0) }
+
+func TestASalvageInStagesGivesWhatDeliveryWouldHave(t *testing.T) { compareWithDelivery(t, 2<<10) }
+
+func compareWithDelivery(t *testing.T, batchBytes int) {
 	t.Parallel()
 	eachSeed(t, func(t *testing.T, random *rand.Rand) {
 		// With a short retention, one side may trim its deletes.
@@ -194,6 +219,7 @@ func TestASalvageGivesWhatDeliveryWouldHave(t *testing.T) {
 		}
 		sim.Run(t, config, func(c *sim.Cluster) {
 			h := newHistory(c, random)
+			h.batchBytes = batchBytes
 			h.play(20 + h.IntN(200))
 			images := freeze(c)
 			for _, m := range c.Members {
@@ -219,7 +245,7 @@ func TestASalvageGivesWhatDeliveryWouldHave(t *testing.T) {
 				interrupt(h, pick(h, c.Members...), folders)
 				c.Converge()
 			}
-			if got := at.Salvage(folders...); got.Listed+int64(got.Lost) > 0 {
+			if got := at.SalvageAs(h.request(at, folders)); got.Listed+int64(got.Lost) > 0 {
 				t.Fatalf("it is unsure of %+v", got)
 			}
 			h.wantShown("after the salvage", want)

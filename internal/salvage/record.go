@@ -16,6 +16,7 @@ type record struct {
 	causal.Header
 	key    string
 	copies []*copyOf
+	listed bool // the key is in doubt
 }
 
 // A copyOf a record is one folder's. The versions of a wide one come without their values.
@@ -41,9 +42,21 @@ func (k *record) add(c *copyOf) {
 	k.Bans, k.Sums, k.Offsets = k.Bans.Union(c.Bans), k.Sums.Join(c.Sums), k.Offsets.Join(c.Offsets)
 }
 
-func (k *record) held(stored store.Record, at *causal.Frontier) (*held, error) {
-	heads := stored.Cursor()
-	return &held{heads.Page(store.Limit{}), stored, at}, heads.Err()
+func (k *record) close() {
+	for _, c := range k.copies {
+		c.stored.Close()
+	}
+}
+
+// of returns the record as only some of its copies have it.
+func (k *record) of(chosen func(*copyOf) bool) *record {
+	some := &record{run: k.run, key: k.key}
+	for _, c := range k.copies {
+		if chosen(c) {
+			some.add(c)
+		}
+	}
+	return some
 }
 
 func (c *copyOf) noteRemovals(change causal.Change) {

@@ -5,10 +5,11 @@
 // its old one. So a second run writes nothing, a run that was cut short can be finished, and an original
 // that turns up later does not show twice. What it cannot be sure of it only lists. It never changes a folder.
 //
-// Its memory grows with the siblings of one key, and not with the store. docs/protocol.md has the rules.
+// It holds one batch and the siblings of one key in memory, whatever the size of the store. docs/protocol.md has the rules.
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ var ErrRefused = errors.New("cannot salvage")
 
 // A Replica is what a salvage needs of the member at which it runs.
 type Replica interface {
+	Member() causal.MemberID
 	// Cover returns the edits that it has.
 	Cover() causal.Cover
 	// Head returns its last batch of an origin, and Judge compares heads of distinct origins with what it knows.
@@ -36,17 +38,14 @@ type Replica interface {
 	Declare(ctx context.Context, fact roster.Fact) error
 	// Records calls use with a walk from a key on, and a frontier that is no later than the walk.
 	Records(from string, use func(*store.Records, *causal.Frontier) error) error
-	// Amend makes the edit that draft returns, unless that is nil. The record cannot change in between.
-	Amend(ctx context.Context, key string, draft Draft) error
+	// Amend makes one batch of some edits, whose values are decoded, unless check refuses that between two edits.
+	Amend(ctx context.Context, edits []causal.Edit, check func() error) error
 	// Sync returns once those edits are on the disk.
 	Sync(ctx context.Context) error
 	// Dictionary finds one, and SupplyDictionary gives one a record unless it has that.
 	Dictionary(envelope.ID) (*envelope.Dictionary, error)
 	SupplyDictionary(context.Context, *envelope.Dictionary) error
 }
-
-// A Draft returns the batch that an origin is to make of a record, with its values decoded, or nil.
-type Draft = func(store.Record, *causal.Frontier, causal.Origin) (*causal.Batch, error)
 
 // An Observer follows a salvage. An error from it ends the run.
 type Observer interface {
@@ -68,6 +67,7 @@ const (
 	StepReading   = "reading"
 	StepWaiting   = "waiting"
 	StepComparing = "comparing"
+	StepWriting   = "writing"
 )
 
 // A Report is what a salvage has done, or in a dry run what it would do.
@@ -81,7 +81,7 @@ type Report struct {
 	Forked []string `json:"forked,omitempty"`
 	// Damaged are the keys that some folder could not read. A write that was only there is lost, and what it replaced may show.
 	Damaged []store.Range `json:"-"`
-	// Warnings name what could not be read.
+	// Warnings name what could not be read, or could not be entered whole.
 	Warnings []string `json:"warnings,omitempty"`
 }
 
@@ -96,6 +96,8 @@ type Options struct {
 	Forked []causal.MemberID
 	// DryRun writes nothing, and waits for nobody.
 	DryRun bool
+	// BatchBytes is where a batch ends if it can. Only tests set it.
+	BatchBytes int
 	// AwaitOthers returns once every other member has all that the replica has now, and the replica
 	// has all that they had by then. Meanwhile it calls waiting with those that it lacks.
 	AwaitOthers func(ctx context.Context, waiting func(names []string) error) error
@@ -117,31 +119,36 @@ type run struct {
 	dictionaries map[envelope.ID]*envelope.Dictionary
 	codec        *envelope.Codec
 	// suspects are the dots that may mean one edit in a folder, and another elsewhere.
-	suspects causal.DotSet
-	report   Report
+	suspects     causal.DotSet
+	queue        queue
+	scratchTrees int // that have been made
+	report       Report
 }
 
 // Run salvages the sources. It may be ended at any point, and run again.
 func Run(ctx context.Context, opts Options) (_ Report, err error) {
 	r := &run{Options: opts, ctx: ctx, task: budget.Task{Budget: opts.Budget}, step: StepReading}
 	r.dictionaries, r.codec = map[envelope.ID]*envelope.Dictionary{}, envelope.NewCodec(r.findDictionary)
+	r.BatchBytes = cmp.Or(r.BatchBytes, defaultBatchBytes)
+	if r.queue.scratchTree, err = r.newScratchTree(); err != nil {
+		return r.report, err
+	}
 	defer func() {
+		r.queue.tree.Close()
 		for _, f := range r.folders {
 			f.close()
 		}
 	}()
-	for _, step := range []func() error{r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.fence, r.compare} {
+	for _, step := range []func() error{r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.fence, r.compare, r.write} {
 		if err := step(); err != nil {
 			return r.report, err
 		}
 	}
-	had, last := r.Replica.Cover(), causal.Clock{}
 	var readable causal.DotSet
 	for _, f := range r.folders {
-		last.Join(f.last)
 		readable = readable.Union(f.had)
 	}
-	for _, gap := range beyond(had, last).Without(readable).Without(r.suspects) {
+	for _, gap := range r.lackedEdits().Without(readable).Without(r.suspects) {
 		r.report.Lost += gap.Through - gap.After
 	}
 	return r.report, r.Replica.Sync(ctx)
@@ -156,7 +163,9 @@ func (r *run) pause() error {
 }
 
 func (r *run) warn(format string, args ...any) {
-	r.report.Warnings = append(r.report.Warnings, fmt.Sprintf(format, args...))
+	if warning := fmt.Sprintf(format, args...); !slices.Contains(r.report.Warnings, warning) {
+		r.report.Warnings = append(r.report.Warnings, warning)
+	}
 }
 
 // fence revokes the folders' contexts, and waits until no member can still take a write with one, or holds such a write

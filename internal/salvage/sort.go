@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
@@ -22,24 +24,29 @@ const (
 	sortSuffixBytes = 9
 )
 
-// A sortedLog has the changes that a folder's store lacks, by key and then in the order in which they were made.
-// They stay apart, since a store would forget each removal that finds no version.
-type sortedLog struct {
+// A scratchTree sorts more than memory holds.
+type scratchTree struct {
 	tree    *lsm.Tree
-	changes uint64
+	entries uint64
+}
+
+func (r *run) newScratchTree() (*scratchTree, error) {
+	r.scratchTrees++
+	dir := r.FS.PathJoin(r.Scratch, strconv.Itoa(r.scratchTrees))
+	if err := disk.MakeDir(r.FS, dir); err != nil {
+		return nil, err
+	}
+	tree, err := lsm.Open(lsm.Options{FS: r.FS, Dir: dir, MemtableBytes: sortMemory, MergeOperator: keepLast})
+	if err != nil {
+		return nil, err
+	}
+	return &scratchTree{tree: tree}, nil
 }
 
 // sortLogs sorts what is left in each folder's holes, and then its log, past any gap.
 func (r *run) sortLogs() (err error) {
-	for i, f := range r.folders {
-		dir := r.FS.PathJoin(r.Scratch, strconv.Itoa(i))
-		opts := lsm.Options{FS: r.FS, Dir: dir, MemtableBytes: sortMemory, MergeOperator: keepLast}
-		sorted := new(sortedLog)
-		if err = disk.MakeDir(r.FS, opts.Dir); err == nil {
-			sorted.tree, err = lsm.Open(opts)
-		}
-		if err == nil {
-			f.sorted = sorted
+	for _, f := range r.folders {
+		if f.sorted, err = r.newScratchTree(); err == nil {
 			err = errors.Join(r.sortRemnants(f), r.sortLog(f))
 		}
 		if err != nil {
@@ -62,7 +69,7 @@ func (r *run) sortRemnants(f *folder) error {
 			c := records.Peek().Cursor()
 			for more := !roster.Reserved(records.Key()); more; more = c.Valid() {
 				page := c.Page(store.Limit{Bytes: sortMemory / 16, Values: store.AllValues})
-				if err := errors.Join(f.sorted.add(r.ctx, records.Key(), page.Change()), r.pause()); err != nil {
+				if err := errors.Join(f.sorted.addChange(r.ctx, records.Key(), page.Change(), causal.Dot{}, false), r.pause()); err != nil {
 					return err
 				}
 			}
@@ -92,7 +99,7 @@ func (r *run) sortLog(f *folder) error {
 		for i, e := range b.Edits {
 			if roster.Reserved(e.Key) || f.clock.Covers(b.Last()) && !within(f.unreadable, e.Key) {
 				continue
-			} else if err := f.sorted.add(r.ctx, e.Key, b.Change(i)); err != nil {
+			} else if err := f.sorted.addChange(r.ctx, e.Key, b.Change(i), b.Dot(i), len(b.Edits) > 1); err != nil {
 				return err
 			}
 		}
@@ -107,11 +114,22 @@ func (r *run) sortLog(f *folder) error {
 	return nil
 }
 
-func (s *sortedLog) add(ctx context.Context, key string, c causal.Change) error {
-	s.changes++
-	numbered := binary.BigEndian.AppendUint64(append([]byte(key), 0), s.changes)
-	entry := sstable.Entry{Key: numbered, Value: c.Append(nil), Whole: true}
-	if s.tree.Apply([]sstable.Entry{entry}) < sortMemory {
+// addChange adds the next change of a key. batched says that the edit with that dot is one of several in its batch.
+func (s *scratchTree) addChange(ctx context.Context, key string, c causal.Change, dot causal.Dot, batched bool) error {
+	numbered := binary.BigEndian.AppendUint64(append([]byte(key), 0), s.entries)
+	return s.put(ctx, numbered, append(codec.AppendBool(dot.AppendOptional(nil), batched), c.Append(nil)...))
+}
+
+// sortedChange returns what addChange was given, for the entry at which a walk stands.
+func sortedChange(w *lsm.Walk) (c causal.Change, dot causal.Dot, batched bool, err error) {
+	r := codec.NewReader(w.Value())
+	dot, batched = causal.ReadOptionalDot(r), r.Bool()
+	c, err = new(causal.Parser).Change(slices.Clone(r.Rest()))
+	return c, dot, batched, err
+}
+
+func (s *scratchTree) put(ctx context.Context, key, value []byte) error {
+	if s.entries++; s.tree.Apply([]sstable.Entry{{Key: key, Value: value, Whole: true}}) < sortMemory {
 		return nil
 	}
 	for eased, stalled := s.tree.WriteStall(); stalled; eased, stalled = s.tree.WriteStall() {
@@ -124,5 +142,5 @@ func (s *sortedLog) add(ctx context.Context, key string, c causal.Change) error 
 	return s.tree.Await(ctx, s.tree.Freeze(nil))
 }
 
-// sortedKey returns the key of the record whose change a walk of a sortedLog stands at.
+// sortedKey returns the key of the record whose change a walk of a sorted log stands at.
 func sortedKey(w *lsm.Walk) string { return string(w.Key()[:len(w.Key())-sortSuffixBytes]) }

@@ -382,17 +382,14 @@ func (d *Depot) Collapse(key string) error { return gc.Collapse(d.Engine, d.KV()
 // WriteUnsynced applies a write, and returns before the log has been asked to sync it.
 func (d *Depot) WriteUnsynced(op kv.Op) {
 	d.T.Helper()
-	Must(d.T, d.KV().Amend(d.Context(), op.Key, func(record store.Record, f *causal.Frontier, origin causal.Origin) (*causal.Batch, error) {
-		whole, _ := record.Narrow()
-		draft, err := causal.NewDraft(op.Context, &whole.Header, f, origin)
-		if err != nil {
-			return nil, err
-		}
-		for v := range whole.All() {
-			draft.Replace(v)
-		}
-		e := causal.Edit{Key: op.Key, Value: op.Value, Tombstone: op.Delete}
-		draft.FinishValue(&e)
-		return &causal.Batch{Edits: []causal.Edit{e}}, nil
-	}))
+	record, err := d.Store().Get(op.Key)
+	Must(d.T, err)
+	draft, err := causal.NewDraft(op.Context, &record.Header, d.Frontier(), 0)
+	Must(d.T, err)
+	for v := range record.All() {
+		draft.Replace(v)
+	}
+	e := causal.Edit{Key: op.Key, Value: op.Value, Tombstone: op.Delete}
+	draft.FinishValue(&e)
+	Must(d.T, d.KV().Amend(d.Context(), []causal.Edit{e}, func() error { return nil }))
 }

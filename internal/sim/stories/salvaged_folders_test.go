@@ -268,7 +268,7 @@ func TestAWriteThatRacesASalvageIsRefusedOrHolds(t *testing.T) {
 	}
 }
 
-// The salvage has already found that the key differs when a client writes it.
+// The salvage has already drafted its edit of the key when a client writes it.
 func TestAWriteAtTheSalvagingMemberIsKeptBesideWhatIsSalvaged(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
@@ -283,10 +283,11 @@ func TestAWriteAtTheSalvagingMemberIsKeptBesideWhatIsSalvaged(t *testing.T) {
 			a.Put(key(1), "unsent too", causal.Context{})
 			a.Delete(key(2), a.Get(key(2)).Context)
 		})
-		raced := false
+		drafted := 0
 		_, err := b.TrySalvage(b.Bring(folder), func(p salvage.Progress) error {
-			if p.Step == salvage.StepComparing && !raced {
-				raced = true
+			if p.Step != salvage.StepWriting {
+				return nil
+			} else if drafted++; drafted == 3 {
 				b.Patch(wagon, `{"km":{"$inc":100}}`, causal.Context{})
 				b.Put(key(1), "meanwhile", b.Get(key(1)).Context)
 				b.Put(key(2), "meanwhile", b.Get(key(2)).Context)
@@ -526,8 +527,11 @@ func TestASalvageThatFindsTheDiskFullSaysSoAndGoesOnLater(t *testing.T) {
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 		b := c.Members[1]
 		req := b.Bring(strand(c, func(a *sim.Member) { fill(a, 0, stocked) }))
-		_, err := b.TrySalvage(req, func(p salvage.Progress) error {
-			if p.Keys == stocked/2 {
+		req.BatchBytes = 64 << 10
+		full := false
+		_, err := b.TrySalvage(req, func(salvage.Progress) error {
+			if !full && b.Status().EditsWritten >= stocked/2 {
+				full = true
 				b.Disk.SetCapacity(b.Disk.Used())
 			}
 			return nil

@@ -238,7 +238,7 @@ func (p *pager) edit(b *causal.Batch, i int) (Edit, error) {
 		return Edit{}, err
 	}
 	value = bytes.Clone(value) // or a small edit would keep all that was read with it
-	version := causal.Version{Dot: b.Dot(i), Time: b.Time, Author: bytes.Clone(b.Author), Tombstone: b.Edits[i].Tombstone, Value: value}
+	version := causal.Version{Dot: b.Dot(i), Time: b.Time, Author: bytes.Clone(b.AuthorOf(i)), Tombstone: b.Edits[i].Tombstone, Value: value}
 	version.Tombstone = version.Tombstone && len(b.Edits[i].Value) == 0 // a patch that only removes is still a patch
 	unreadable := err != nil || document.IsKey(key) && !version.Tombstone && !document.Parses(value)
 	if unreadable {

@@ -121,6 +121,12 @@ func DecodeLine(text []byte) (record.Line, error) {
 	}
 	err := Decode(text, &line)
 	it := line.item()
+	for path, values := range it.Fields { // a line is a patch, so it spells the operator that a read leaves out
+		if field, operator, _ := strings.Cut(path, "/$"); operator == "max" || operator == "min" {
+			it.Fields[field] = append(it.Fields[field], values...)
+			delete(it.Fields, path)
+		}
+	}
 	if line.Value != nil {
 		it.Fields[""] = []string{nameOf(*line.Value)}
 	}
