@@ -27,6 +27,8 @@ type Edit struct {
 	Sums, Offsets Counts
 	// Carried are running sums that have dots of their own: those of an edge's stream, or of other edits that a salvage has found in a folder.
 	Carried Counts
+	// Author, unless it is empty, stands in for the batch's. Only a salvage sets it, whose batch has the writes of many.
+	Author string
 }
 
 // An Effect is what an edit does to a version that it waits for.
@@ -90,6 +92,7 @@ const (
 	editCarried
 	editMaking // and the next bit
 	_
+	editAuthor
 	editFlagsEnd
 )
 
@@ -97,7 +100,7 @@ const (
 func (e *Edit) AppendExtras(b []byte) []byte {
 	b = codec.AppendUint(b, flag(e.Tombstone, editTombstone)|flag(e.Contested, editContested)|flag(e.Versionless, editVersionless)|
 		flag(len(e.Sums) > 0, editSums)|flag(len(e.Offsets) > 0, editOffsets)|flag(len(e.Bans) > 0, editBans)|
-		flag(len(e.Carried) > 0, editCarried)|uint64(e.Making)*editMaking)
+		flag(len(e.Carried) > 0, editCarried)|uint64(e.Making)*editMaking|flag(e.Author != "", editAuthor))
 	if len(e.Sums) > 0 {
 		b = e.Sums.Append(b)
 	}
@@ -110,6 +113,9 @@ func (e *Edit) AppendExtras(b []byte) []byte {
 	if len(e.Carried) > 0 {
 		b = e.Carried.Append(b)
 	}
+	if e.Author != "" {
+		b = codec.AppendBytes(b, e.Author)
+	}
 	return b
 }
 
@@ -117,7 +123,7 @@ func (e *Edit) AppendExtras(b []byte) []byte {
 func (e *Edit) ReadExtras(r *codec.Reader) {
 	flags := r.Uint()
 	e.Tombstone, e.Contested, e.Versionless = flags&editTombstone != 0, flags&editContested != 0, flags&editVersionless != 0
-	e.Making = Making(flags / editMaking)
+	e.Making = Making(flags % editAuthor / editMaking)
 	if flags&^(editTombstone|editContested|editVersionless) != 0 {
 		moved := *r // to the heap, which would cost every edit an allocation if r itself went there
 		e.readLists(&moved, flags)
@@ -137,6 +143,9 @@ func (e *Edit) readLists(r *codec.Reader, flags uint64) {
 	}
 	if flags&editCarried != 0 {
 		e.Carried = ReadCounts(r)
+	}
+	if flags&editAuthor != 0 {
+		e.Author = string(readAuthor(r))
 	}
 	// The sums all get the edit's dot, so two of one path would leave the stored table out of order.
 	if flags >= editFlagsEnd || slices.ContainsFunc(e.Sums, func(c Count) bool { return c.Dot != Dot{} }) {
@@ -208,8 +217,8 @@ func (b *Batch) ChangeInto(c *Change, i int) {
 		}
 	}
 	if e.Tombstone {
-		c.Adds = append(c.Adds, Version{Dot: dot, Time: b.Time, Author: b.Author, Tombstone: true})
+		c.Adds = append(c.Adds, Version{Dot: dot, Time: b.Time, Author: b.AuthorOf(i), Tombstone: true})
 	} else if !e.Versionless {
-		c.Adds = append(c.Adds, Version{Dot: dot, Time: b.Time, Author: b.Author, Value: e.Value})
+		c.Adds = append(c.Adds, Version{Dot: dot, Time: b.Time, Author: b.AuthorOf(i), Value: e.Value})
 	}
 }
