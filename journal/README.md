@@ -49,6 +49,9 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Bound a cut-off member's handshakes and the frames that it holds](bound-a-cut-off-members-memory.md) | 2027-01-04 | In force |
 | [Have eight neighbours, and linger for a frame of 56 edits](linger-and-neighbours.md) | 2027-01-04 | Replaced by [tuning by simulation](tuning-by-simulation.md) |
 | [Choose the neighbours, the linger and the hedge in a model of 600 members](tuning-by-simulation.md) | 2027-01-05 | In force |
+| [Spread edits in two hops, by one route](two-hops.md) | 2027-01-08 | In force |
+| [Take a group's backlog once, and hedge at no silent link](backlogs-once.md) | 2027-01-08 | In force |
+| [Restart BBR on a link that keeps no queue](real-packets.md) | 2027-01-08 | In force |
 | [A member with a full core stops relaying](shed-relaying.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
 | [Take a silent link's edits from other neighbours](hedge-silent-links.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
 | [Take a late member's edits from one second source at a time](one-second-source.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
