@@ -119,13 +119,12 @@ func (w *ColumnWriter) dots(dots []Dot) {
 	}
 }
 
-// Each calls visit with every Delta, whose values alias c, and whose Lacked and Gone last until visit returns.
+// Each calls visit with every Delta, whose values alias c, and which lasts until visit returns.
 // It stops at the first error, which is codec.ErrMalformed if a ColumnWriter did not make c.
-func (c Columns) Each(origins []Origin, visit func(Delta) error) error {
+func (c Columns) Each(origins []Origin, visit func(*Delta) error) error {
 	r := columnReader{shapes: codec.NewReader(c.Shapes), numbers: codec.NewReader(c.Numbers), values: c.Values, origins: origins}
-	for r.shapes.More() {
-		d := r.delta()
-		if !r.sound() {
+	for d := new(Delta); r.shapes.More(); {
+		if r.delta(d); !r.sound() {
 			return codec.ErrMalformed
 		}
 		if err := visit(d); err != nil {
@@ -144,14 +143,16 @@ type columnReader struct {
 	values          []byte
 	origins         []Origin
 	key             string
+	keys            codec.Strings
 	time            int64
 	lacked          []Version // of the last Delta
 	gone            []Dropped // likewise
 }
 
-func (r *columnReader) delta() (d Delta) {
+func (r *columnReader) delta(d *Delta) {
+	*d = Delta{}
 	if shared, rest := r.shapes.Uint(), r.shapes.Bytes(); shared <= uint64(len(r.key)) {
-		d.Key = r.key[:shared] + string(rest)
+		d.Key = r.keys.Join(r.key[:shared], rest)
 	}
 	r.key = d.Key
 	flags := r.shapes.Uint()
@@ -163,18 +164,18 @@ func (r *columnReader) delta() (d Delta) {
 		r.lacked = append(r.lacked, r.version())
 	}
 	d.Lacked = tail(r.lacked, 0)
-	d.Shared, d.Cuts, d.Header = r.dots(), r.cuts(), r.header(flags)
+	d.Shared, d.Cuts = r.dots(), r.cuts()
+	r.header(&d.Header, flags)
 	ordered := inOrder(d.Lacked, d.Last(), Version.dot) && inOrder(d.Shared, d.Last(), Dot.dot) &&
 		inOrder(d.Cuts, d.Last(), VersionCut.dot) && rising(d.Gone, Dropped.compare)
 	if d.Key == "" || !ordered {
 		r.shapes.Fail()
 	}
-	return d
 }
 
 func (r *columnReader) sound() bool { return !r.shapes.Failed() && !r.numbers.Failed() }
 
-func (r *columnReader) header(flags uint64) (h Header) {
+func (r *columnReader) header(h *Header, flags uint64) {
 	if flags&headerGone != 0 {
 		r.gone = r.gone[:0]
 		for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
@@ -183,7 +184,6 @@ func (r *columnReader) header(flags uint64) (h Header) {
 		h.Gone = tail(r.gone, 0)
 	}
 	h.read(r.numbers, flags&^headerGone, r.time, nil)
-	return h
 }
 
 func (r *columnReader) version() Version {

@@ -39,12 +39,22 @@ func (h *Header) HasSumBeyond(covers func(Dot) bool) bool {
 
 // Join returns the change that brings the asker's record up to the sender's. It adds the sender's header and the versions
 // that the asker's clock lacks, and removes what the sender's clock covers and its record no longer holds. It may share d's memory.
-func (d Delta) Join(held Record, asker, sender Cover) Change {
-	c := Change{Header: d.Header, Adds: d.Lacked}
-	if covered := func(v Version) bool { return asker.Covers(v.Dot) }; slices.ContainsFunc(c.Adds, covered) {
-		c.Adds = slices.DeleteFunc(slices.Clone(c.Adds), covered)
+func (d Delta) Join(held Record, asker, sender Cover) (c Change) {
+	d.JoinInto(&c, held.Versions, asker, sender)
+	return c
+}
+
+// JoinInto is Join, in the memory of c's Removes and Cuts.
+func (d *Delta) JoinInto(c *Change, held []Version, asker, sender Cover) {
+	c.Header, c.Adds, c.Removes, c.Cuts = d.Header, d.Lacked, c.Removes[:0], c.Cuts[:0]
+	for i := range d.Lacked {
+		if asker.Covers(d.Lacked[i].Dot) {
+			c.Adds = slices.DeleteFunc(slices.Clone(d.Lacked), func(v Version) bool { return asker.Covers(v.Dot) })
+			break
+		}
 	}
-	for _, v := range held.Versions {
+	for i := range held {
+		v := &held[i]
 		cut, holds := d.cut(v.Dot)
 		if !holds && sender.Covers(v.Dot) {
 			c.Removes = append(c.Removes, v.Dot)
@@ -52,11 +62,10 @@ func (d Delta) Join(held Record, asker, sender Cover) Change {
 			c.Cuts = append(c.Cuts, VersionCut{v.Dot, cut})
 		}
 	}
-	return c
 }
 
 // cut returns what the sender's version of a dot has lost, and whether the sender holds one.
-func (d Delta) cut(dot Dot) (_ Cut, holds bool) {
+func (d *Delta) cut(dot Dot) (_ Cut, holds bool) {
 	if i, found := findCut(d.Cuts, dot); found {
 		return d.Cuts[i].Cut, true
 	} else if i, found := findVersion(d.Lacked, dot); found {

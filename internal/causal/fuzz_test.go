@@ -142,9 +142,9 @@ func FuzzColumns(f *testing.F) {
 		return w.Columns
 	}
 	read := func(c causal.Columns) (deltas []causal.Delta, err error) {
-		err = c.Each(origins, func(d causal.Delta) error {
-			d.Lacked = slices.Clone(d.Lacked)
-			deltas = append(deltas, d)
+		err = c.Each(origins, func(d *causal.Delta) error {
+			d.Lacked, d.Gone = slices.Clone(d.Lacked), slices.Clone(d.Gone)
+			deltas = append(deltas, *d)
 			return nil
 		})
 		return deltas, err

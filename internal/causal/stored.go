@@ -174,18 +174,11 @@ func (p *Parser) Reset() {
 
 // Change reads what Change.Append wrote. It lasts until Reset, and its values alias data.
 func (p *Parser) Change(data []byte) (c Change, err error) {
-	err = p.Parse(data, &c)
-	return c, err
-}
-
-// Parse is Change, without a copy of the result.
-func (p *Parser) Parse(data []byte, c *Change) error {
-	c.Reset()
 	c.Adds, c.Removes, c.Cuts, c.Gone = p.versions, p.dots, p.cuts, p.gone
-	err := c.read(data)
+	err = c.read(data)
 	c.Adds, c.Removes = added(&p.versions, c.Adds), added(&p.dots, c.Removes)
 	c.Cuts, c.Gone = added(&p.cuts, c.Cuts), added(&p.gone, c.Gone)
-	return err
+	return c, err
 }
 
 // added replaces an arena by what it has grown to, and returns the new items.

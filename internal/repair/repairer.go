@@ -238,7 +238,7 @@ func (s *spool) put(p store.Piece) error {
 			return err
 		}
 	}
-	return s.table.ChangeSome(p.Key, p.Change, p.More)
+	return s.table.ChangeSome(p.Key, &p.Change, p.More)
 }
 
 func (s *spool) finish() error {

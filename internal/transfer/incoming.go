@@ -51,6 +51,7 @@ type IncomingDelta struct {
 	joining    bool         // versions is set
 	queue      []byte       // encoded dots and keys, for the trimming queue
 	chunkBytes int
+	change     causal.Change // memory to join in
 }
 
 // IncomingState is what an IncomingDelta keeps on the disk, so that it can be resumed.
@@ -192,14 +193,14 @@ func (s *IncomingDelta) Add(part Part) error {
 	own := s.eng.Origins().With(s.eng.Clock())
 	pace, staged := s.eng.Options().Budget.Scheduler().Long(), 0
 	defer pace.Yield()
-	err := part.Deltas.Each(s.origins, func(d causal.Delta) error {
+	err := part.Deltas.Each(s.origins, func(d *causal.Delta) error {
 		if staged++; staged%stepRecords == 0 {
 			pace.Yield()
 		}
 		if d.Key <= s.Through || s.Split.Key != "" && d.Key != s.Split.Key {
 			return codec.ErrMalformed
 		}
-		if err := s.passOver(func(key string) bool { return key < d.Key }, own); err != nil {
+		if err := s.passOver(func(key []byte) bool { return string(key) < d.Key }, own); err != nil {
 			return err
 		}
 		return s.join(d, own)
@@ -210,7 +211,7 @@ func (s *IncomingDelta) Add(part Part) error {
 	if s.Split.Key != "" && (part.Last || part.Through >= s.Split.Key) {
 		return codec.ErrMalformed
 	}
-	if err := s.passOver(func(key string) bool { return part.Last || key <= part.Through }, own); err != nil {
+	if err := s.passOver(func(key []byte) bool { return part.Last || string(key) <= part.Through }, own); err != nil {
 		return err
 	}
 	s.Passed = max(s.Passed, part.Through)
@@ -231,9 +232,9 @@ func (s *IncomingDelta) Add(part Part) error {
 // passOver handles the keys that the sender skipped. In a full resync it has
 // none of them, and each counts as sent empty. Those before a split record were handled with its first piece.
 // One that has appeared since is an own write, or a tombstone whose trimming a restart undid, and may stay.
-func (s *IncomingDelta) passOver(skipped func(key string) bool, own causal.Cover) error {
-	for s.Offer.Full && s.Split.Key == "" && s.held.Valid() && skipped(s.held.Key()) {
-		if err := s.join(causal.Delta{Key: s.held.Key()}, own); err != nil {
+func (s *IncomingDelta) passOver(skipped func(key []byte) bool, own causal.Cover) error {
+	for s.Offer.Full && s.Split.Key == "" && s.held.Valid() && skipped(s.held.PeekKey()) {
+		if err := s.join(&causal.Delta{Key: s.held.Key()}, own); err != nil {
 			return err
 		}
 	}
@@ -241,7 +242,7 @@ func (s *IncomingDelta) passOver(skipped func(key string) bool, own causal.Cover
 }
 
 // join stages what one key's delta does to the record held here (R7), a page of that at a time.
-func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
+func (s *IncomingDelta) join(d *causal.Delta, own causal.Cover) error {
 	found := s.held.SkipTo(d.Key)
 	split := d.Through != causal.Dot{}
 	if !s.joining {
@@ -250,7 +251,7 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 			held = s.held.PeekNarrow()
 		}
 		if held != nil && !split && s.Split.Key == "" { // nearly always, and it needs no pages
-			err := cmp.Or(s.held.Err(), s.stage(d, *held, own, false))
+			err := cmp.Or(s.held.Err(), s.stage(d, held.Versions, own, false))
 			if err == nil {
 				s.endRecord(d.Key, found)
 			}
@@ -263,15 +264,15 @@ func (s *IncomingDelta) join(d causal.Delta, own causal.Cover) error {
 		return nil // it is being sent again
 	}
 	if s.Split.Key != "" {
-		_, d = d.SplitAfter(s.Split.Dot)
+		_, *d = d.SplitAfter(s.Split.Dot)
 	}
-	for d := d; ; {
+	for d := *d; ; {
 		held, piece := s.versions.Page(store.Limit{Through: d.Through, Bytes: PartBytesMax}), d
 		more := s.versions.Before(d.Last())
 		if more {
 			piece, d = d.SplitAfter(held.Last())
 		}
-		if err := cmp.Or(s.held.Err(), s.stage(piece, held, own, more || split)); err != nil {
+		if err := cmp.Or(s.held.Err(), s.stage(&piece, held.Versions, own, more || split)); err != nil {
 			return err
 		} else if !more {
 			break
@@ -291,15 +292,15 @@ func (s *IncomingDelta) endRecord(key string, held bool) {
 }
 
 // stage joins a delta with the versions held here that it speaks of.
-func (s *IncomingDelta) stage(d causal.Delta, held causal.Record, own causal.Cover, more bool) error {
-	change := d.Join(held, own, causal.Cover{Clock: s.offered()})
-	for _, v := range change.Adds {
+func (s *IncomingDelta) stage(d *causal.Delta, held []causal.Version, own causal.Cover, more bool) error {
+	d.JoinInto(&s.change, held, own, causal.Cover{Clock: s.offered()})
+	for i := range s.change.Adds {
 		// No watermark would come for a retired origin's tombstone, which is stable already.
-		if v.Tombstone && s.Offer.Clock[v.Dot.Origin] > 0 {
+		if v := &s.change.Adds[i]; v.Tombstone && s.Offer.Clock[v.Dot.Origin] > 0 {
 			s.enqueue(v.Dot, d.Key)
 		}
 	}
-	return s.table.ChangeSome(d.Key, change, more)
+	return s.table.ChangeSome(d.Key, &s.change, more)
 }
 
 // offered returns all that the sender covers. This replica has the retirements that the offer leaves out.

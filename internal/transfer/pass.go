@@ -6,6 +6,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wide"
@@ -51,12 +52,13 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()},
 		asked: causal.Cover{Clock: ask.Clock}, holes: s.holes, pace: s.scheduler.Long(),
 	}
+	var keys codec.Strings
 	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
 	for skip(); err == nil && records.Err() == nil && (records.Valid() || len(named) > 0); skip() {
 		var key string
 		stored, wanted := records.Valid(), full
 		if stored {
-			key = records.Key()
+			key = keys.Join("", records.PeekKey())
 		}
 		if len(named) > 0 && (!stored || named[0] <= key) {
 			stored = stored && named[0] == key

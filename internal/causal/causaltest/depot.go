@@ -190,7 +190,7 @@ func (d *Depot) JoinInPieces(sender *Depot, versions int) {
 func sent(d causal.Delta, sender *Depot) (arrived causal.Delta) {
 	w := causal.ColumnWriter{Origins: sender.Clock.Origins()}
 	w.Add(d)
-	if err := w.Each(w.Origins, func(d causal.Delta) error { arrived = d; return nil }); err != nil {
+	if err := w.Each(w.Origins, func(d *causal.Delta) error { arrived = *d; return nil }); err != nil {
 		panic(err)
 	}
 	return arrived

@@ -77,7 +77,7 @@ func (o *output) put(key string, c causal.Change, settled, more bool) (err error
 		}
 		run.paths = append(run.paths, path)
 	}
-	if err := run.open.ChangeSome(key, c, more); err != nil {
+	if err := run.open.ChangeSome(key, &c, more); err != nil {
 		return err
 	}
 	if run.bytes += storedBytes(key, c); run.bytes >= tableBytes && !more {

@@ -111,7 +111,7 @@ func (j join) joinRecord(key string, held, sent Cursor) error {
 			if split = held.Before(rest.Last()); split {
 				piece, rest = rest.SplitAfter(page.Last())
 			}
-			if err := j.out.ChangeSome(key, piece.Join(page, have, copied), split || more); err != nil {
+			if err := j.out.ChangeSome(key, new(piece.Join(page, have, copied)), split || more); err != nil {
 				return err
 			}
 		}

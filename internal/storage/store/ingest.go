@@ -31,10 +31,10 @@ func (s *Store) NewTable(path string) (*Table, error) {
 }
 
 // Change stages a change to a record. Keys must come in increasing order.
-func (t *Table) Change(key string, c causal.Change) error { return t.ChangeSome(key, c, false) }
+func (t *Table) Change(key string, c causal.Change) error { return t.ChangeSome(key, &c, false) }
 
 // ChangeSome is Change for some of a record's dots. If more is set, the next call is for higher ones.
-func (t *Table) ChangeSome(key string, c causal.Change, more bool) error {
+func (t *Table) ChangeSome(key string, c *causal.Change, more bool) error {
 	if t.wide == nil {
 		if c.Empty() {
 			return nil
@@ -45,9 +45,9 @@ func (t *Table) ChangeSome(key string, c causal.Change, more bool) error {
 		}
 		t.wide = &wide.Writer{Out: t.writer.Long(t.key)}
 	} else {
-		c.Header = causal.Header{} // a later piece only repeats some of the first's
+		c = &causal.Change{Adds: c.Adds, Removes: c.Removes, Cuts: c.Cuts} // a later piece only repeats some of the first's header
 	}
-	if err := t.wide.Add(c); err != nil || more {
+	if err := t.wide.Add(*c); err != nil || more {
 		return err
 	}
 	return t.endWide()

@@ -80,6 +80,7 @@ type Records struct {
 	known  causal.Clock
 	key    []byte
 	parser causal.Parser
+	change causal.Change // the memory of narrow
 	narrow causal.Record // the last that was peeked at
 	err    error
 }
@@ -133,6 +134,9 @@ func (w *Records) SkipTo(key string) (found bool) {
 // Key returns the current key.
 func (w *Records) Key() string { return string(w.it.Key()[1:]) }
 
+// PeekKey is Key without a copy. It lasts until the walk moves.
+func (w *Records) PeekKey() []byte { return w.it.Key()[1:] }
+
 // Peek returns the current record, which lasts only until the walk moves and needs no closing.
 // If it cannot be read, that is the walk's error or hole.
 func (w *Records) Peek() Record { return w.PeekAfter(w.PeekNarrow()) }
@@ -153,11 +157,10 @@ func (w *Records) PeekNarrow() *causal.Record {
 		long.Close()
 		return nil
 	}
-	var c causal.Change
-	w.parser.Reset()
-	if err := w.parser.Parse(w.it.Value(), &c); err != nil {
+	c := &w.change
+	if err := c.Parse(w.it.Value()); err != nil {
 		w.it.Spoil(damaged("record", err))
-		c = causal.Change{}
+		c.Reset()
 	}
 	w.narrow.Header, w.narrow.Versions = c.Header, c.Adds
 	w.narrow.SettleInPlace(w.store.stable)
