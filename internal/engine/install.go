@@ -30,6 +30,9 @@ func (eng *Engine) BeginStaging(ctx context.Context) (causal.Clock, error) {
 // ResumeStaging is BeginStaging for a state delta that an earlier incarnation began. It comes before Begin.
 func (eng *Engine) ResumeStaging() { eng.staging.Store(true) }
 
+// Staging reports whether a state delta is on its way in.
+func (eng *Engine) Staging() bool { return eng.staging.Load() }
+
 // EndStaging lets delivery and trimming go on.
 func (eng *Engine) EndStaging() {
 	eng.staging.Store(false)
