@@ -2,8 +2,10 @@ package transport
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -18,8 +20,8 @@ type uplink struct {
 
 	mu   sync.Mutex
 	open map[*wire]causal.MemberID // those that are secure
-	// suspect are the peers to which a connection has ended with much on the line, until a window has grown out.
-	suspect  map[causal.MemberID]bool
+	// suspect has when a connection to each peer ended with much on the line, until a window has grown out.
+	suspect  map[causal.MemberID]time.Time
 	patience map[causal.MemberID]*patience
 }
 
@@ -28,9 +30,9 @@ func (u *uplink) add(w *wire, peer causal.MemberID) window {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.open == nil {
-		u.open, u.suspect = map[*wire]causal.MemberID{}, map[causal.MemberID]bool{}
+		u.open, u.suspect = map[*wire]causal.MemberID{}, map[causal.MemberID]time.Time{}
 	}
-	if u.open[w] = peer; u.suspect[peer] || w.patience.slow() {
+	if u.open[w] = peer; !u.suspect[peer].IsZero() || w.patience.slow() {
 		return window{bytes: windowFirst}
 	}
 	return window{}
@@ -41,16 +43,19 @@ func (u *uplink) remove(w *wire) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if peer, open := u.open[w]; open && unacknowledged(w.Conn) >= lostBytesMin {
-		u.suspect[peer] = true
+		u.suspect[peer] = time.Now()
 	}
 	delete(u.open, w)
 }
 
-// clear is told of a connection that needs its window no more.
+// clear is told of a connection that needs its window no more. That also clears the peers which became suspect together with its own:
+// their loss was this member's line's, and an idle link would never grow out of its window.
 func (u *uplink) clear(w *wire) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	delete(u.suspect, u.open[w])
+	if lost, suspect := u.suspect[u.open[w]]; suspect {
+		maps.DeleteFunc(u.suspect, func(_ causal.MemberID, at time.Time) bool { return at.Sub(lost).Abs() <= w.timeout/queueShare })
+	}
 }
 
 // patienceWith returns what is borne from a peer.
