@@ -2,6 +2,8 @@
 
 2027-01-08. In force.
 
+[Turns](copy-in-turns.md) have since replaced the rests, and the flapping line has [a later entry](after-a-cut.md).
+
 **The problem.** A refill kept to `--repair-rate`, which was 9 MiB/s whatever the line. With that lifted, it still used only a third to a half of 500 Mbit/s, while a third of each core stood idle.
 
 ## The roofline

@@ -1,0 +1,52 @@
+# Copy in turns with crews, and parse each record once
+
+2027-01-08. In force.
+
+**The problem.** A sender whose core was 47% full [used 61% of 500 Mbit/s](copy-at-line-speed.md), and added 30 ms to its crews' saves. That was with fresh records.
+While any member is away, every edited record has a header. Such a store, which is Hollin's usual one, went at 33 to 38%.
+
+**The roofline.** Such a record is 93 bytes on the line, so 80% is 540,000 a second. A sender with 55% of a core to spare has 1 µs for each, TLS and the kernel included.
+
+## The cost of a record
+
+From `go test ./internal/lab/seed -run - -bench Copy -cpu 1 -benchtime 1x`, once each on a busy machine, where runs differ by up to a third. Each row adds to the last.
+
+| µs for a record | sender, fresh | sender, with headers | empty asker | asker that has the old records |
+| --- | --- | --- | --- | --- |
+| before | 0.49 | 1.94 | 1.02 | 1.92 |
+| a lone change is not folded and encoded again; no cursor for a narrow record; a quicker `codec.Reader` | 0.61 | 0.78 | 0.61 | 1.43 |
+| the record is parsed in place | 0.54 | 0.71 | 0.70 | 1.36 |
+| tables with a vocabulary, which came meanwhile | 0.63 | 0.73 | 0.66 | 1.48 |
+| no allocation for a key or a removal, and fewer copies of structs | 0.65 | 0.78 | 0.69 | 1.42 |
+
+The last step gained nothing that this noise lets one see. Fresh records lost their own path, and cost a little more. The profile is now flat.
+
+## Turns in place of rests
+
+A sender rested for at least as long as it had worked, and kept 15% of the core idle. Its work also counted as a full core, which spaces syncs out.
+Both ends of a state delta and of a replay now take [the scheduler's turns](crews-first.md), and the asker's rule for resting has gone.
+
+    depot-lab bench return --warmup 4s --duration 12s --audit 4 --memory 160MiB --records 5000000 --mbit 500 --after 35s
+
+Three runs each, in turn, on an otherwise idle machine of 32 cores whose memory had been touched beforehand. "After" has the turns and the first two steps above, which were not timed apart.
+
+| | line used: before | after | ms added to the sender's p99: before | after |
+| --- | --- | --- | --- | --- |
+| a state delta of every record | 33 to 38% | 58 to 67% | 41 to 45 | 2 to 9 |
+| `--empty` | 34 to 38% | 75 to 83% | 47 to 56 | 12 to 16 |
+| `--empty --mbit 100 --records 4000000 --after 48s` | 99% | 99% | 31 to 46 | 7 to 11 |
+| `--fresh --mbit 100 --records 2000000 --duration 16s`: a replay of 20 s, which takes 5.6 | | | 20 to 32 | 4 to 16 |
+| `--own-rate 1500 --records 4000000 --after 45s`: a core that is 75% full | did not finish | 36 to 48% | | 22 to 182 |
+
+The first row is limited by the asker's core. A fifth of that went to a sweep of the conflict index, which now slows down during a state delta.
+With that, the last step, and a cheaper stream, the first two rows gave 78% and 84%, adding 8 and 2 ms. That is one run: in two others the host withheld a quarter of the cores, and neither copy ended in time.
+
+**The price.** A copy always has its turn. On a core that is nearly full, it takes the slack that bursts of calls need.
+
+**Not built.** Tables as they are would serve only an empty asker, and the one that misses most is not empty. Several senders would not help an asker whose own core is the limit.
+
+## Members that return together
+
+    depot-lab bench catch-up --down 0 --records 500000 --rate 12500 --mbit 50 --own-rate 150 --after 25s --members 9 --cuts 30s,30s,30s
+
+Before this work, three of nine took 9.7 to 13.8 s, and one of seven 6.9 to 7.9. That is 1.2, 1.7 and 1.8 times as long, on a host that withheld up to 30% of the cores.
