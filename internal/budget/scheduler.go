@@ -81,6 +81,14 @@ func (s *Scheduler) arrive(small bool) (sparse bool) {
 // Long returns the pace of a part of a call that may prove long, and begins now.
 func (s *Scheduler) Long() Pace { return Pace{s: s, class: long, resumed: time.Now()} }
 
+// Copy returns the pace of a replay or a state delta. It is Long, but keeps a quarter of the time however slowly turns come,
+// as they do when other programs crowd the cores. A member that is sent less than the others write would never catch up.
+func (s *Scheduler) Copy() Pace {
+	p := s.Long()
+	p.keepsShare = true
+	return p
+}
+
 // Link returns the pace of a link's reader.
 func (s *Scheduler) Link() Pace { return Pace{s: s, class: peers, resumed: time.Now()} }
 
@@ -176,11 +184,17 @@ func (s *Scheduler) nextClass(now time.Time) (_ class, any bool) {
 	return 0, false
 }
 
+// stretchedMax bounds a slice of a Copy, and so a crew's wait for one.
+const stretchedMax = 4 * Slice
+
 // A Pace cuts one goroutine's work into slices. The zero value never waits.
 type Pace struct {
 	s       *Scheduler
 	class   class
 	resumed time.Time
+	// With keepsShare, a slice is stretched to a third of the wait before it.
+	keepsShare bool
+	stretched  time.Duration
 }
 
 // Yield is called between the work's steps, with no lock held that a crew needs. After each slice it waits for the next turn.
@@ -188,11 +202,13 @@ func (p *Pace) Yield() {
 	if p.s == nil {
 		return
 	}
-	if worked := time.Since(p.resumed); worked >= liveSlice {
+	if worked := time.Since(p.resumed); worked >= max(liveSlice, p.stretched) {
 		if p.class == long {
 			p.s.longWork.Add(int64(min(worked, Slice))) // a longer slice was waiting for something
 		}
-		p.s.wait(p.class, "")
+		if p.s.wait(p.class, ""); p.keepsShare {
+			p.stretched = min((time.Since(p.resumed)-worked)/3, stretchedMax)
+		}
 		p.resumed = time.Now()
 	}
 }

@@ -143,7 +143,7 @@ type columnReader struct {
 	values          []byte
 	origins         []Origin
 	key             string
-	keys            codec.Strings
+	keys            codec.Texts
 	time            int64
 	lacked          []Version // of the last Delta
 	gone            []Dropped // likewise

@@ -10,14 +10,19 @@ const textsBytes = 1 << 10
 type Texts struct{ chunk strings.Builder }
 
 // Of returns b as a string.
-func (t *Texts) Of(b []byte) string {
+func (t *Texts) Of(b []byte) string { return t.Join("", b) }
+
+// Join returns head followed by b.
+func (t *Texts) Join(head string, b []byte) string {
 	if t == nil {
-		return string(b)
+		return head + string(b)
 	}
-	if t.chunk.Len()+len(b) > t.chunk.Cap() {
+	n := len(head) + len(b)
+	if t.chunk.Len()+n > t.chunk.Cap() {
 		t.chunk.Reset()
-		t.chunk.Grow(max(len(b), textsBytes))
+		t.chunk.Grow(max(n, textsBytes))
 	}
+	t.chunk.WriteString(head)
 	t.chunk.Write(b)
-	return t.chunk.String()[t.chunk.Len()-len(b):]
+	return t.chunk.String()[t.chunk.Len()-n:]
 }

@@ -183,7 +183,7 @@ func (w *writer) newCatchUp(s *protocol.Subscription, urgent bool) *stream.Catch
 	opts := stream.Options{
 		Replica: g.Replica, Round: g.Round, Bandwidth: g.bandwidth, Turn: g.turns.For(w.conn.Peer), Read: &g.Counters.LogEditsRead,
 		Send: func(frame []byte) error { return w.sendOf(s.ID, kind, frame) },
-		Pace: g.Budget.Scheduler().Long(),
+		Pace: g.Budget.Scheduler().Copy(),
 	}
 	if urgent {
 		opts.Pace = g.Budget.Scheduler().Link()

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/engine"
@@ -52,6 +53,7 @@ type IncomingDelta struct {
 	queue      []byte       // encoded dots and keys, for the trimming queue
 	chunkBytes int
 	change     causal.Change // memory to join in
+	pace       budget.Pace
 }
 
 // IncomingState is what an IncomingDelta keeps on the disk, so that it can be resumed.
@@ -191,11 +193,11 @@ func (s *IncomingDelta) Add(part Part) error {
 		return err
 	}
 	own := s.eng.Origins().With(s.eng.Clock())
-	pace, staged := s.eng.Options().Budget.Scheduler().Long(), 0
-	defer pace.Yield()
+	staged := 0
+	s.pace.Yield()
 	err := part.Deltas.Each(s.origins, func(d *causal.Delta) error {
 		if staged++; staged%stepRecords == 0 {
-			pace.Yield()
+			s.pace.Yield()
 		}
 		if d.Key <= s.Through || s.Split.Key != "" && d.Key != s.Split.Key {
 			return codec.ErrMalformed
@@ -325,6 +327,7 @@ func (s *IncomingDelta) openChunk() (err error) {
 		return nil
 	}
 	s.held, s.joining, s.origins = s.eng.Store().SoundRecords(keyAfter(s.Through)), false, s.Offer.Clock.Origins()
+	s.pace = s.eng.Options().Budget.Scheduler().Copy()
 	// The chunk removes only what these records hold, so a crash must not undo a write in them.
 	if err := s.eng.Log().Sync(s.eng.Context(), s.eng.Log().Head()); err != nil {
 		return s.eng.Explain(err)

@@ -50,15 +50,15 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	named, err := s.named(ask, after)
 	p := pass{
 		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()},
-		asked: causal.Cover{Clock: ask.Clock}, holes: s.holes, pace: s.scheduler.Long(),
+		asked: causal.Cover{Clock: ask.Clock}, holes: s.holes, pace: s.scheduler.Copy(),
 	}
-	var keys codec.Strings
+	var keys codec.Texts
 	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
 	for skip(); err == nil && records.Err() == nil && (records.Valid() || len(named) > 0); skip() {
 		var key string
 		stored, wanted := records.Valid(), full
 		if stored {
-			key = keys.Join("", records.PeekKey())
+			key = keys.Of(records.PeekKey())
 		}
 		if len(named) > 0 && (!stored || named[0] <= key) {
 			stored = stored && named[0] == key

@@ -5,10 +5,10 @@ import (
 	"testing"
 )
 
-func TestStringsOutlastLaterOnesAndTheirBytes(t *testing.T) {
-	var s Strings
+func TestJoinedTextsOutlastLaterOnesAndTheirBytes(t *testing.T) {
+	var s Texts
 	var made []string
-	for n := 0; n < 2*stringsBytes; n += 97 {
+	for n := 0; n < 2*textsBytes; n += 97 {
 		tail := []byte(strings.Repeat("t", n))
 		made = append(made, s.Join("head", tail))
 		clear(tail)
