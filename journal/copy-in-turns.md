@@ -50,3 +50,24 @@ With that, the last step, and a cheaper stream, the first two rows gave 78% and 
     depot-lab bench catch-up --down 0 --records 500000 --rate 12500 --mbit 50 --own-rate 150 --after 25s --members 9 --cuts 30s,30s,30s
 
 Before this work, three of nine took 9.7 to 13.8 s, and one of seven 6.9 to 7.9. That is 1.2, 1.7 and 1.8 times as long, on a host that withheld up to 30% of the cores.
+
+The same runs found a fault in the turns. With them, and with the rest that long calls had meanwhile been given after a stall, one member took 37.9 s, and three up to 45.8.
+Their senders shared crowded cores, so turns came slowly, and the old floor of a fifth had gone. A copy's slice now stretches to a third of its last wait.
+In a small scene on three crowded cores, a replay of 42,000 edits went from 2.6 s to 0.9, once each. **The larger scene has not been run again.**
+
+## Twelve hours, in proportion
+
+    depot-lab bench return --fresh --records 625000 --memory 16MiB --log-limit 128MiB --rate 45000 --batch 4 --own-rate 50 --frames 300 --duration 373s --after 15s --mbit 180
+
+That is 27 edits a record, at a 64th of the size, on three cores of a busy machine. **Neither run reached its final check,** since the lab or the member fell behind. These figures were read from the logs and the folders.
+
+| at the member that stays | before tables had a vocabulary, at 60,000 edits a second | after |
+| --- | --- | --- |
+| bytes of store for each of the first records | 325 | 417 |
+| log, MB | 106 | 95 |
+| store, snapshot and log during the return, MB | not read | 498 |
+| resident MiB, afterwards | 61 | not read |
+| the return's state delta | installed after 7.3 s on 240 Mbit/s | not within 15 s |
+
+The load creates and deletes 1.35 keys for each record meanwhile, and no tombstone can go. By proportion, two such stores and a full log are 39 GiB, so the guide now allows 40, not 32.
+Twelve members in turn were tried with 62,500 records (`bench absence --members 14 --away 12`). No run finished: three ran out of time, and three had the fault above.
