@@ -82,7 +82,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Send by one outlet while a line is thin](one-outlet.md) | 2027-01-08 | In force |
 | [Copy at the line's speed, with the same state delta](copy-at-line-speed.md) | 2027-01-08 | In force |
 | [Copy in turns with crews, and parse each record once](copy-in-turns.md) | 2027-01-08 | In force |
-| [Find the end of a cut sooner on a thin line](after-a-cut.md) | 2027-01-08 | In force |
+| [Find the end of a cut sooner on a thin line](after-a-cut.md) | 2027-01-08 | In force, but for the spreading of calls |
 | [Keep the mechanisms for slow lines, though no story needs any one of them](slow-line-mechanisms.md) | 2027-01-08 | In force |
 | [Pace a returning depot's backlog, and take late edits from a second source](pace-backlogs.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) and [catching up](catching-up.md) |
 | [Pause live edits while a wide gap is replayed](pause-pushes-for-a-wide-gap.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |

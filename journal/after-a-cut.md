@@ -1,6 +1,6 @@
 # Find the end of a cut sooner on a thin line
 
-2027-01-08. In force.
+2027-01-08. In force, but for the spreading of calls.
 
 **The problem.** In `depot-lab bench thin --flap 10s`, a depot's own edits took up to 6.6 s to be everywhere, against 5. With `--packets` they took longer still. The backlog alone needs 4.1 s of the line.
 
@@ -18,5 +18,8 @@
 
 Each range is of three runs. [An earlier try](copy-at-line-speed.md#a-flapping-thin-line-still-misses-5-s) spread only the repeats of a connect, which the proxy takes at once.
 
-**It still misses.** In a run of 5.1 s, the first link was up after 0.2 s, and its first edit left at 0.45. Eleven more handshakes took 0.25 s of the line.
+**The spreading was taken back.** It is the commit "replication: spread the calls that replace silent links over a round". When links return one by one, `TestTheBacklogsOfMembersThatWereAwayTogetherComeAtAPace` fails:
+a group's backlog comes in 0.8 rounds, and so not at its pace. Real links can return so too. That was not traced, and must be cured first. The third change has not been timed without the second.
+
+**It missed even so.** In a run of 5.1 s, the first link was up after 0.2 s, and its first edit left at 0.45. Eleven more handshakes took 0.25 s of the line.
 The next step would be to hold back all other links until the backlog has left. That was not built. It would matter more among 600 members, whose links are more and open with more bytes.

@@ -22,7 +22,7 @@ const addressBytesMax = 512
 
 // A dialer is the state of the calls for links. Gossip.mu guards it.
 type dialer struct {
-	dialing map[causal.MemberID]*linkCall
+	dialing map[causal.MemberID]bool
 	// otherProtocol says whose last call ended in transport.ErrOtherProtocol.
 	otherProtocol map[causal.MemberID]bool
 	calledAt      time.Time
@@ -34,18 +34,11 @@ type dialer struct {
 // That lasts until the two have met, since a meeting can take many rounds, and more of them would only slow it.
 // One that stands still may have been cut, so another is then begun beside it. A slow link finds out by itself whether it is dead.
 func (g *Gossip) dial(to causal.MemberID) {
-	silent := g.links[to]
-	if g.dialer.dialing[to] != nil || silent != nil && silent.conn.Slow() || g.ctx.Err() != nil {
+	if l := g.links[to]; g.dialer.dialing[to] || l != nil && l.conn.Slow() || g.ctx.Err() != nil {
 		return
 	}
-	calling, giveUp := context.WithCancel(g.ctx)
-	call := &linkCall{g: g, to: to, began: time.Now(), giveUp: giveUp}
-	g.dialer.dialing[to], g.dialer.calledAt = call, call.began
+	g.dialer.dialing[to], g.dialer.calledAt = true, time.Now()
 	g.workers.Go(func() {
-		defer giveUp()
-		if silent != nil {
-			signal.Sleep(calling, call.phase())
-		}
 		kind := wire.KindLink
 		if g.removed() {
 			kind = wire.KindRemovedLink
@@ -53,8 +46,9 @@ func (g *Gossip) dial(to causal.MemberID) {
 		dialing, stop := context.WithCancel(g.ctx)
 		dialed := sync.OnceFunc(func() { stop(); g.change(func() { g.dialer.end(to) }) })
 		defer dialed()
+		call := &linkCall{g: g, to: to}
 		defer call.endGreeting()
-		conn, err := g.connector.Dial(calling, to, &transport.Caller{Connected: call.connected, Overdue: call.overdue})
+		conn, err := g.connector.Dial(g.ctx, to, &transport.Caller{Connected: call.connected, Overdue: call.overdue})
 		hangUp := func() {}
 		if err == nil {
 			hangUp, err = g.request(g.ctx, conn, kind, []byte(g.Endpoint.Identity.Self().Address))
@@ -92,32 +86,10 @@ func (d *dialer) end(to causal.MemberID) {
 
 // A linkCall follows one call for a link, until its handshake is over.
 type linkCall struct {
-	g     *Gossip
-	to    causal.MemberID
-	began time.Time
-	// giveUp ends it, unless its handshake is over.
-	giveUp context.CancelFunc
+	g  *Gossip
+	to causal.MemberID
 	// greeted, if set, ends a start's wait for it.
 	greeted atomic.Pointer[func()]
-}
-
-// phase returns how long to put off a call that is to replace a silent link. A cut silences all of a member's links at once,
-// and TCP repeats a call once a second. Calls that are spread over the round find the cut's end sooner, and do not crowd a thin line.
-func (c *linkCall) phase() time.Duration {
-	const golden = 0x9e3779b9 // its multiples are spread evenly, for any run of IDs
-	self := c.g.Endpoint.Identity.Self().ID
-	turn := uint32(self+c.to) * golden
-	if self < c.to {
-		turn += 1 << 31 // the two ends take turns
-	}
-	return time.Duration(float64(min(c.g.Round, time.Second)) * float64(turn) / (1 << 32))
-}
-
-// linked gives up an old call to a member whose own call has made a link. It would cost a handshake, and might replace that link.
-func (d *dialer) linked(peer causal.MemberID, round time.Duration) {
-	if call := d.dialing[peer]; call != nil && time.Since(call.began) > round {
-		call.giveUp()
-	}
 }
 
 func (c *linkCall) connected() { c.greeted.Store(new(c.g.Greeting.Connected(c.to))) }

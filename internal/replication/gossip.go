@@ -122,7 +122,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		Options: opts, self: opts.Replica.Origin().Member(), began: time.Now(), canvassing: signal.NewMutex(), bulkQueue: signal.NewMutex(),
 		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate), turns: stream.NewTurns(opts.Round),
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
-		dialer: dialer{dialing: map[causal.MemberID]*linkCall{}, otherProtocol: map[causal.MemberID]bool{}},
+		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},
 		trust:  trust{blank: len(opts.Replica.Clock()) == 0},
 		rounds: lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts), generation: opts.Replica.Roster().Epoch().Generation},
 	}

@@ -84,7 +84,6 @@ func (l *link) open(dialed bool, clock causal.Clock) (admitted bool) {
 				old.conn.Close()
 			}
 			g.links[peer] = l
-			g.dialer.linked(peer, g.Round)
 			g.core.Step(time.Now(), protocol.LinkUp{Peer: peer, Dialed: dialed, Clock: clock})
 		}
 	})
