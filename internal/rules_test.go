@@ -56,6 +56,7 @@ var layers = [][]string{
 	{"storage/lsm", "storage/wide", "view/selector", "edge/wire"},
 	{"storage/merge"},
 	{"roster", "replication/stability", "replication/progress", "storage/wal", "storage/store", "auth/signed"},
+	{"remaking"},
 	{"engine"},
 	{"system/dictionary"},
 	{"system/membership"},

@@ -28,13 +28,24 @@ Only the first and the last were built. The others lost by argument.
 
 A stream is bound to one disk of its home, so its first makings are a prefix, and one entry for each stream names them all.
 
-## What is left
+## A remaking that comes after the ban has gone
 
-The first's ban is trimmed once it is stable. A remaking can come later than that if it was lost too, and its own backup is restored. Replicas that have trimmed then show it, and the others do not.
-Two remakings of one write likewise both show, since neither knows of the other. Each case takes two lost disks of one home, and a restore.
-The home's notes end them with an ordinary edit, as soon as the home answers. No record could end it sooner without remembering every first making for good: the disk that restored the first cannot know that there was a second.
+The first's ban is trimmed once it is stable. A remaking can come later than that if it was lost too, and its own backup is restored. Two remakings of one write likewise know nothing of each other.
+At first only the home's notes ended those, with an ordinary edit, so a deleted value showed until that home answered.
 
-The context of a partial read leaves out the bans of first makings, which cannot spare the siblings that it left out. A write with it leaves a remaking, as it does those siblings.
+| option | why it lost |
+| --- | --- |
+| The remaking makes the first's ban permanent | It may be lost before any other disk hears of it, and its edge may be away. The cluster is then just as it would be with no remaking |
+| A remaking waits until such a mark is stable | An edge's writes would wait for every absent member |
+| Every read looks up the receipt of each remaking | It puts a test of every version on the path of every read |
+| **Each replica empties a needless remaking for itself** | |
+
+Only the last was built. The permanent marks were there already: a receipt for each stream, and a note for each remaking. Both objections to dropping on arrival fell away.
+The rule depends only on records that the clock fixes, so every order keeps the same making. And delivery reads only for an edit that writes a note, while a state delta, a repair and a start share one walk of the notes.
+A replica whose receipt is damaged at that moment cannot tell, and empties the remaking when that has been repaired.
+
+The context of a partial read left out the bans of first makings, which could not spare the siblings that it left out. It now has those makings and the labels to spare.
+Its write bans the other labels for good, but only at a replica that lacks the makings, so resolving a wide conflict in place leaves nothing.
 
 ## A salvage's copies
 

@@ -21,6 +21,9 @@ type Context struct {
 	Needs []Dot
 	// Bans are those of the record whose versions had yet to arrive.
 	Bans Bans
+	// Firsts stands in for the bans of first makings in a partial read, since those could not spare what it left out.
+	// Except then has the labels that were left out too.
+	Firsts []First
 	Tally
 	// Mark is the last batch of the origin that issued the context, which shows if that origin has forked.
 	Mark Head
@@ -67,9 +70,11 @@ func (c Context) Empty() bool {
 
 // A Reading gathers a read's context, from the versions of its record in dot order.
 type Reading struct {
-	shown  DotSet
-	except DotSet
-	remade []Range // the labels of the remakings that are shown
+	shown         DotSet
+	except        DotSet
+	remade        []Range // the labels of the remakings that are shown
+	spared        []Range // the labels that are left out
+	sparedStreams int     // how many ranges those took when they were last joined
 }
 
 // exceptRangesMax keeps the context of a partial read within some tens of kilobytes. Past it, one range spans all that
@@ -89,7 +94,30 @@ func (r *Reading) Show(v *Version) {
 }
 
 // LeaveOut notes a version that the reader is not given.
-func (r *Reading) LeaveOut(d Dot) {
+func (r *Reading) LeaveOut(v *Version) {
+	r.leaveOut(v.Dot)
+	if label := v.Name(); label != v.Dot {
+		r.spared = append(r.spared, Only(label))
+	}
+	if len(r.spared) > 2*r.sparedStreams+exceptRangesMax {
+		r.spared = spans(NewDotSet(r.spared...))
+		r.sparedStreams = len(r.spared)
+	}
+}
+
+// spans returns one range for each origin, which has all its dots.
+func spans(dots DotSet) (joined DotSet) {
+	for _, r := range dots {
+		if last := len(joined) - 1; last >= 0 && joined[last].Origin == r.Origin {
+			joined[last].Through = r.Through
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
+}
+
+func (r *Reading) leaveOut(d Dot) {
 	if last := len(r.except) - 1; last >= exceptRangesMax && r.except[last].Origin == d.Origin {
 		r.except[last].Through = d.Counter
 	} else {
@@ -98,7 +126,9 @@ func (r *Reading) LeaveOut(d Dot) {
 }
 
 // LeaveOutRest notes all that another reading, of later versions, has left out.
-func (r *Reading) LeaveOutRest(rest Reading) { r.except = r.except.Union(rest.except) }
+func (r *Reading) LeaveOutRest(rest Reading) {
+	r.except, r.spared = r.except.Union(rest.except), append(r.spared, rest.spared...)
+}
 
 // NeedsFrontier reports whether a context of a record with this header depends on the replica's clock.
 func (h *Header) NeedsFrontier() bool { return h.Floor != 0 || !h.Bans.OnlyFirsts() }
@@ -120,6 +150,7 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 	}
 	c := Context{Seen: NewDotSet(tops...), Except: r.except, Bans: h.Bans.toCome(f, noOrigin).within(contextBanBytesMax)}
 	if partial {
+		c.Firsts = c.Bans.At(Everything).Firsts
 		c.Bans = c.Bans.WithoutFirsts(func(Dot) bool { return true })
 	}
 	for _, seen := range c.Seen {
@@ -134,7 +165,25 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 	} else {
 		c.Except = filter(c.Except, func(left Range) bool { return left.After < c.Seen.Last(left.Origin) })
 	}
+	if len(c.Firsts) > 0 {
+		c.Except = c.Except.Union(NewDotSet(slices.Clone(r.spared)...).Of(func(label Dot) bool {
+			_, found := slices.BinarySearchFunc(c.Firsts, First{Label: label}, First.compare)
+			return found
+		}))
+	}
 	return c
+}
+
+// labelsLacked returns the labels of the first makings that a partial read has seen, and that a replica lacks. They may
+// be lost, and then remade. The write bans them as it would if it had seen the remakings, which is for good.
+func (c *Context) labelsLacked(f *Frontier) DotSet {
+	var labels []Range
+	for _, first := range c.Firsts {
+		if !f.Covers(first.Dot) {
+			labels = append(labels, UpTo(first.Label))
+		}
+	}
+	return NewDotSet(labels...).Without(c.Except)
 }
 
 // With returns c and all that more has seen, with the latter's mark and epoch. more must have no horizon, and leave nothing out.
@@ -150,7 +199,7 @@ func (c Context) With(more Context) Context {
 // Memory estimates what c holds.
 func (c Context) Memory() int {
 	const rangeBytes = 24
-	return rangeBytes*(len(c.Seen)+len(c.Except)+len(c.Needs)) + c.Bans.Size() +
+	return rangeBytes*(len(c.Seen)+len(c.Except)+len(c.Needs)+2*len(c.Firsts)) + c.Bans.Size() +
 		c.Counts.Memory() + c.Mixed.Memory() + c.Markers.Memory() + len(c.Summary)
 }
 
@@ -162,6 +211,7 @@ const (
 	contextBans
 	contextTally
 	contextEpoch
+	contextFirsts
 	contextFlagsEnd
 )
 
@@ -170,7 +220,7 @@ func (c Context) Append(b []byte) []byte {
 	tally := len(c.Counts)+len(c.Mixed)+len(c.Markers)+len(c.Summary) > 0
 	flags := flag(c.Mark.Counter > 0, contextMark) | flag(c.Horizon.Floor != 0, contextHorizon) |
 		flag(len(c.Except) > 0, contextExcept) | flag(len(c.Bans) > 0, contextBans) | flag(tally, contextTally) |
-		flag(c.Epoch != Epoch{}, contextEpoch)
+		flag(c.Epoch != Epoch{}, contextEpoch) | flag(len(c.Firsts) > 0, contextFirsts)
 	b = codec.AppendUint(c.Seen.Append(codec.AppendUint(b, flags)), len(c.Needs))
 	for _, need := range c.Needs { // each is at or a little below the end of a range
 		i := c.Seen.lastRange(need.Origin)
@@ -194,6 +244,9 @@ func (c Context) Append(b []byte) []byte {
 	}
 	if flags&contextEpoch != 0 {
 		b = codec.AppendUint(codec.AppendUint(b, c.Epoch.Generation), c.Epoch.Salvage)
+	}
+	if flags&contextFirsts != 0 {
+		b = codec.AppendList(b, c.Firsts, First.append)
 	}
 	return b
 }
@@ -241,6 +294,9 @@ func ReadContext(r *codec.Reader) (c Context) {
 	}
 	if flags&contextEpoch != 0 {
 		c.Epoch = Epoch{r.Uint(), r.Uint()}
+	}
+	if flags&contextFirsts != 0 {
+		c.Firsts = codec.ReadList(r, 2*dotBytes, readFirst)
 	}
 	if flags >= contextFlagsEnd || !rising(c.Needs, byOrigin) || !slices.IsSortedFunc(c.Horizon.Exceptions, cmp.Compare) {
 		r.Fail()

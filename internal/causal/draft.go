@@ -40,6 +40,9 @@ func NewDraft(c Context, h *Header, f *Frontier, origin Origin) (*Draft, error) 
 	if !f.Covers(c.Horizon.Baseline.Dot) || slices.ContainsFunc(c.Needs, func(need Dot) bool { return !f.Covers(need) }) {
 		return nil, ErrLacksStable
 	}
+	if len(c.Firsts) > 0 {
+		d.context.Seen = c.Seen.Union(c.labelsLacked(f))
+	}
 	if i, found := slices.BinarySearchFunc(h.Gone, Dropped{Dot: Dot{Origin: origin}}, Dropped.compare); found {
 		d.ownTop = h.Gone[i]
 	}
@@ -131,7 +134,7 @@ func (d *Draft) note(v *Version) {
 
 func (d *Draft) keep(v *Version) {
 	if !v.Tombstone && !d.Sees(v) {
-		d.unseen.LeaveOut(v.Dot)
+		d.unseen.leaveOut(v.Dot)
 		d.lastUnseen = v.Dot
 	}
 }

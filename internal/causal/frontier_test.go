@@ -27,7 +27,7 @@ func TestAReaderThatHasLostARetirementCoversNothingThatItsOriginWroteLater(t *te
 		t.Run(name, func(t *testing.T) {
 			var reading causal.Reading
 			if partial {
-				reading.LeaveOut(held.Dot)
+				reading.LeaveOut(&held)
 			} else {
 				reading.Show(&held)
 			}

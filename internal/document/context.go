@@ -13,7 +13,7 @@ func (d *Document) Context(f *causal.Frontier) causal.Context {
 		if parsed != nil || v.Tombstone {
 			reading.Show(v)
 		} else {
-			reading.LeaveOut(v.Dot)
+			reading.LeaveOut(v)
 		}
 	})
 	ctx := reading.Context(&d.record.Header, f)

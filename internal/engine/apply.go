@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -24,8 +25,9 @@ type group struct {
 	roster      bool
 	othersWrote bool
 	retires     []causal.Retirement
-	mark        causal.Head   // of its last batch that a client has written here
-	change      causal.Change // of the edit in hand
+	mark        causal.Head                 // of its last batch that a client has written here
+	change      causal.Change               // of the edit in hand
+	notes       map[string][]causal.Version // of its remakings, which the store does not have yet
 }
 
 // newGroup needs the write lock, and lasts until the next.
@@ -75,7 +77,7 @@ func (g *group) add(b causal.Batch, encoded, note []byte) {
 	g.bytes += len(encoded)
 }
 
-// record appends the merge operand of a batch's i-th edit. It reads nothing.
+// record appends the merge operand of a batch's i-th edit. It reads nothing, unless that is a remaking's note.
 func (g *group) record(b *causal.Batch, i int) {
 	e, dot := &b.Edits[i], b.Dot(i)
 	b.ChangeInto(&g.change, i)
@@ -100,6 +102,8 @@ func (g *group) record(b *causal.Batch, i int) {
 	if roster.Reserved(e.Key) && !strings.HasPrefix(e.Key, roster.EdgePrefix) {
 		g.roster = true
 		g.writes.SetRosterDigest(0)
+	} else if strings.HasPrefix(e.Key, remaking.NotePrefix) && !e.Tombstone {
+		g.checkRemaking(e, dot)
 	}
 }
 

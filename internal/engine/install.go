@@ -165,6 +165,9 @@ func (eng *Engine) takeInstalled(offer store.Progress) error {
 	eng.publishWatermark(offer.Watermark)
 	eng.origins.noteStable(offer.Retiring)
 	eng.othersWrote.Store(true)
+	if err := eng.emptyNeedlessRemakings(); err != nil {
+		return err
+	}
 	return eng.markInstall()
 }
 

@@ -70,6 +70,9 @@ func (eng *Engine) Recover(hooks Hooks) error {
 	if err := eng.inherit(); err != nil { // before Begin's flush
 		return fmt.Errorf("read the log that was set aside: %w", err)
 	}
+	if err := eng.emptyNeedlessRemakings(); err != nil {
+		return err
+	}
 	return eng.drawIncarnation()
 }
 

@@ -96,6 +96,8 @@ func (d *Damage) install(
 		return err
 	} else if err := eng.heads.Compare(heads); err != nil {
 		return err
+	} else if err := eng.emptyRemakingsIn(draft); err != nil {
+		return err
 	}
 	watermark = watermark.Clone() // by which a peer may have trimmed its copy
 	watermark.Meet(eng.Clock())
@@ -105,7 +107,7 @@ func (d *Damage) install(
 		return err
 	}
 	eng.publishWatermark(watermark)
-	return nil
+	return eng.emptyNeedlessRemakings() // the damage may have hidden a receipt or a note
 }
 
 // Requeued says that the tombstones of some records have been queued again after damage. It drops the entries that the damage

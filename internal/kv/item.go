@@ -91,7 +91,7 @@ func (i Item) First(n int) Item {
 		} else if n--; n >= 0 {
 			reading.Show(v)
 		} else {
-			reading.LeaveOut(v.Dot)
+			reading.LeaveOut(v)
 			i.Partial = true
 		}
 	}
@@ -188,7 +188,7 @@ func (i *Item) readHeads(record store.Record) error {
 			head.Author = slices.Clone(v.Author)
 			shown, values = append(shown, head), values+1
 		default:
-			i.leftOut.LeaveOut(v.Dot)
+			i.leftOut.LeaveOut(v)
 			i.Partial = true
 		}
 	}

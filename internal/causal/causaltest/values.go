@@ -32,7 +32,7 @@ func (Values) Read(d *Depot, key string, partial func(int) int) (_ causal.Contex
 	var reading causal.Reading
 	for _, v := range record.Versions {
 		if partial != nil && !v.Tombstone && partial(2) == 0 {
-			reading.LeaveOut(v.Dot)
+			reading.LeaveOut(&v)
 			leftOut = append(leftOut, v.Dot)
 		} else {
 			reading.Show(&v)

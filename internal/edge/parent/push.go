@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 )
@@ -128,7 +129,7 @@ func (p *Parent) pastOf(ctx context.Context, push wire.Push) (past past, err err
 		return past, err
 	}
 	past.giveUps, err = p.giveUpsSince(push.Clock)
-	if past.receiptGivenUp = givenUp(past.giveUps, receiptKey(push.Stream)); past.receiptGivenUp {
+	if past.receiptGivenUp = givenUp(past.giveUps, remaking.ReceiptKey(push.Stream)); past.receiptGivenUp {
 		past.shownMade, err = p.shownMade(push)
 	}
 	return past, err
@@ -205,7 +206,7 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 	if err != nil {
 		return nil, err
 	}
-	batch.Edits = append(slices.Clip(batch.Edits), replacing(receiptKey(push.Stream), record, next))
+	batch.Edits = append(slices.Clip(batch.Edits), replacing(remaking.ReceiptKey(push.Stream), record, next))
 	return nil, p.r.KV().WriteBatch(ctx, arrived, batch, func() error { return p.checkActsFor(push.Home) })
 }
 
@@ -232,7 +233,11 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 		}
 	}
 	if next.Remade && slices.ContainsFunc(batch.Edits, func(e causal.Edit) bool { return !e.Tombstone }) {
-		batch.Edits = append(batch.Edits, noteOf(op, label))
+		noted, err := p.read(remaking.NoteKey(label))
+		if err != nil {
+			return nil, next, err
+		}
+		batch.Edits = append(batch.Edits, noteOf(op, label, noted))
 	}
 	return batch, next, nil
 }

@@ -8,10 +8,8 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
-	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/remaking"
 )
-
-const receiptPrefix = roster.EdgePrefix + "receipt/"
 
 // A receipt says how many of a stream's operations have been made. The first one binds the stream to its edge and its home.
 type receipt struct {
@@ -19,11 +17,7 @@ type receipt struct {
 	Home causal.MemberID `json:"home"`
 	Made uint64          `json:"made"`
 	Hash uint64          `json:"hash,omitempty"` // of the stream so far, as its edge gave it
-	// Firsts is the number up to which every operation has its first making. Remade says that some has a remaking, as all later ones then do.
-	Firsts uint64 `json:"firsts,omitempty"`
-	Remade bool   `json:"remade,omitempty"`
-	// Rivals says that some may have several remakings.
-	Rivals bool `json:"rivals,omitempty"`
+	remaking.Makings
 	// InDoubt says that a receipt which was given up may have been later than this one.
 	InDoubt bool `json:"in_doubt,omitempty"`
 
@@ -33,39 +27,29 @@ type receipt struct {
 	dot     causal.Dot // of the edit that wrote it
 }
 
-func receiptKey(stream causal.Origin) string {
-	return fmt.Sprintf("%s%016x", receiptPrefix, uint64(stream))
-}
-
 // receiptsOf returns what the keys of an edge's receipts start with.
 func receiptsOf(edge string) string {
-	return fmt.Sprintf("%s%06x", receiptPrefix, wire.StreamTag(edge))
+	return fmt.Sprintf("%s%06x", remaking.ReceiptPrefix, wire.StreamTag(edge))
 }
 
-func isReceipt(key string) bool { return strings.HasPrefix(key, receiptPrefix) }
+func isReceipt(key string) bool { return strings.HasPrefix(key, remaking.ReceiptPrefix) }
 
 // receiptIn reads a receipt's record. That has siblings only if edits that were given up as lost have turned up.
 func receiptIn(key string, versions []causal.Version) (latest receipt) {
-	var all receipt
 	for _, v := range versions {
 		r := receipt{dot: v.Dot}
 		if json.Unmarshal(v.Value, &r) == nil && r.Made > latest.Made {
 			latest = r
 		}
-		if !r.Remade { // it is then left out
-			r.Firsts = r.Made
-		}
-		all.Rivals = all.Rivals || r.Rivals || all.Remade && r.Remade
-		all.Firsts, all.Remade = max(all.Firsts, r.Firsts), all.Remade || r.Remade
 	}
-	latest.Firsts, latest.Remade, latest.Rivals = all.Firsts, all.Remade, all.Rivals
-	stream, _ := strconv.ParseUint(key[len(receiptPrefix):], 16, 64) // receiptKey wrote it
+	latest.Makings = remaking.MakingsIn(versions)
+	stream, _ := strconv.ParseUint(key[len(remaking.ReceiptPrefix):], 16, 64) // receiptKey wrote it
 	latest.stream = causal.Origin(stream)
 	return latest
 }
 
 func (p *Parent) receipt(stream causal.Origin) (receipt, causal.Record, error) {
-	key := receiptKey(stream)
+	key := remaking.ReceiptKey(stream)
 	record, err := p.read(key)
 	r := receiptIn(key, record.Versions)
 	r.givenUp = r.Made == 0 && givenUp(p.r.Roster().Salvages(), key)

@@ -1,10 +1,7 @@
 package parent
 
 import (
-	"encoding/json"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -13,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/store"
@@ -47,7 +45,7 @@ func replacedLabels(seen, unseen []causal.Dot) (ranges []causal.Range) {
 }
 
 // bansOfEdit returns those of an edit's bans that an edge needs, given them all. Edges never trim a ban, so they get that of a
-// first making only if its stream may have a remaking. A remaking that may follow its first making therefore takes a comparison.
+// first making only if its stream may have a remaking. A remaking that may follow another making therefore takes a comparison.
 func (p *Parent) bansOfEdit(b *causal.Batch, i int, all causal.Bans) (causal.Bans, error) {
 	e := &b.Edits[i]
 	if e.Making == 0 || e.Making == causal.Unmaking {
@@ -55,7 +53,7 @@ func (p *Parent) bansOfEdit(b *causal.Batch, i int, all causal.Bans) (causal.Ban
 	}
 	label := causal.ParseByline(b.Author).Label
 	r, _, _ := p.receipt(label.Origin) // one that is damaged says nothing, like one that was given up
-	if e.Making == causal.Remaking && label.Counter <= r.Firsts {
+	if e.Making == causal.Remaking && (label.Counter <= r.Firsts || r.Rivals) {
 		return nil, errCompare
 	} else if r.Made > 0 && !r.Remade {
 		return e.Bans, nil
@@ -63,29 +61,21 @@ func (p *Parent) bansOfEdit(b *causal.Batch, i int, all causal.Bans) (causal.Ban
 	return all, nil
 }
 
-// A remaking may itself be lost, and turn up once its first making is stable and that ban has been trimmed. So each leaves
-// a note, by which the member that acts for its home drops it as soon as the stream's receipt shows the first.
-// Of several remakings with no first, it keeps that with the lowest dot. Their label's bans make them alike.
+// Every replica empties the needless remakings for itself. The member that acts for their home then drops them, with their notes.
 const (
-	notePrefix = roster.EdgePrefix + "remade/"
 	sweepEvery = 30 * time.Second
 	// notesMax bounds those that are held at once.
 	notesMax = 256
 )
 
-// A note lists the keys of a remade operation. It follows their edits in its batch, which gives their dots.
-type note []string
-
-func noteKey(label causal.Dot) string {
-	return fmt.Sprintf("%s%016x/%016x", notePrefix, uint64(label.Origin), label.Counter)
-}
-
-func noteOf(op wire.Op, label causal.Dot) causal.Edit {
-	var keys note
+// noteOf returns the edit that writes a remaking's note. Any note that the record has is of a remaking that
+// was given up or removed, and that must not be taken for a rival.
+func noteOf(op wire.Op, label causal.Dot, noted causal.Record) causal.Edit {
+	var keys []string
 	for _, w := range op.Writes {
 		keys = append(keys, w.Key)
 	}
-	return replacing(noteKey(label), causal.Record{}, keys)
+	return replacing(remaking.NoteKey(label), noted, keys)
 }
 
 // sweepRemakings looks as soon as the member answers, since a restored backup is what brings such a remaking.
@@ -110,28 +100,13 @@ func (p *Parent) outdatedNotes() (labels []causal.Dot, _ error) {
 		return nil, err
 	}
 	defer p.r.Leave()
-	notes := p.r.Store().SoundRecords(notePrefix)
-	for notes.Valid() && strings.HasPrefix(notes.Key(), notePrefix) && len(labels) < notesMax {
-		var label causal.Dot
-		_, _ = fmt.Sscanf(notes.Key()[len(notePrefix):], "%x/%x", (*uint64)(&label.Origin), &label.Counter) // noteKey wrote it
-		r, _, err := p.receipt(label.Origin)
-		if err != nil || label.Counter > r.Firsts && !r.Rivals || actingFor(p.r.Roster(), r.Home) != p.self {
-			notes.SkipTo(noteKey(causal.Dot{Origin: label.Origin, Counter: 1<<64 - 1}))
-			continue
-		} else if record, _ := notes.Peek().Whole(); len(record.Siblings()) > r.remakingsKept(label) {
+	err := remaking.EachNeedless(p.r.Store(), func(label causal.Dot, _ []causal.Version) bool {
+		if r, _, err := p.receipt(label.Origin); err == nil && actingFor(p.r.Roster(), r.Home) == p.self {
 			labels = append(labels, label)
 		}
-		notes.Next()
-	}
-	return labels, notes.Close()
-}
-
-// remakingsKept returns how many of an operation's remakings are needed.
-func (r receipt) remakingsKept(label causal.Dot) int {
-	if label.Counter <= r.Firsts {
-		return 0
-	}
-	return 1
+		return len(labels) < notesMax
+	})
+	return labels, err
 }
 
 // dropRemaking drops an operation's needless remakings, with their notes. The batch waits for the making that stays.
@@ -141,26 +116,27 @@ func (p *Parent) dropRemaking(label causal.Dot) error {
 	if err != nil {
 		return err
 	}
-	noted, err := p.read(noteKey(label))
+	noted, err := p.read(remaking.NoteKey(label))
 	if err != nil {
 		return err
 	}
-	var keys note
-	needless := noted.Siblings()
-	if needless = needless[min(r.remakingsKept(label), len(needless)):]; len(needless) == 0 {
+	var keys []string
+	drops := map[string][]causal.Awaited{}
+	for _, note := range r.Needless(label, noted.Siblings()) {
+		for _, v := range append(remaking.Versions(note), store.Queued{Dot: note.Dot, Key: remaking.NoteKey(label)}) {
+			if drops[v.Key] == nil {
+				keys = append(keys, v.Key)
+			}
+			drops[v.Key] = append(drops[v.Key], causal.Awaited{Dot: v.Dot, Effect: causal.Drops, Stamp: note.Time})
+		}
+	}
+	if len(keys) == 0 {
 		return nil
-	} else if err := json.Unmarshal(needless[0].Value, &keys); err != nil {
-		return err
 	}
 	encoder := p.r.Dictionaries().Values().Encoder()
 	batch := &causal.Batch{Needs: encoder.Needs}
-	for i, key := range append(keys, noteKey(label)) {
-		var drops []causal.Awaited
-		for _, v := range needless {
-			dot := causal.Dot{Origin: v.Dot.Origin, Counter: v.Dot.Counter - uint64(len(keys)-i)}
-			drops = append(drops, causal.Awaited{Dot: dot, Effect: causal.Drops, Stamp: v.Time})
-		}
-		e, err := p.dropping(key, drops)
+	for _, key := range keys {
+		e, err := p.dropping(key, drops[key])
 		if err != nil {
 			return err
 		} else if document.IsKey(key) {
@@ -168,7 +144,7 @@ func (p *Parent) dropRemaking(label causal.Dot) error {
 		}
 		batch.Edits = append(batch.Edits, e)
 	}
-	deletion := &batch.Edits[len(keys)]
+	deletion := &batch.Edits[len(keys)-1]
 	for _, v := range receipts.Versions {
 		deletion.Awaits = append(deletion.Awaits, causal.Awaited{Dot: v.Dot})
 	}

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/gc"
+	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -189,10 +191,22 @@ func TestARemakingThatTurnsUpAfterItsFirstMakingWasDeletedAndTrimmedIsDropped(t 
 		}
 		y.a.Restore(second)
 		y.a.Start()
+		for range 5000 { // its home's edit would come too late
+			y.Sleep(2 * time.Millisecond)
+			for _, m := range y.Members {
+				if m.Node().Ready() {
+					m.Want(wagon)
+				}
+			}
+		}
 		y.Await("its home to answer", 200, func() bool { return y.a.Node().Ready() })
 		y.Rounds(3)
 		y.settle()
 		y.everywhere(func(c crew) { c.want(wagon) })
+		y.Must(remaking.EachNeedless(y.c.Node().Replica().Store(), func(label causal.Dot, _ []causal.Version) bool {
+			y.T.Errorf("its home has not dropped the note of %s", label)
+			return false
+		}))
 	})
 }
 
@@ -245,6 +259,55 @@ func TestNoFeedListsADeleteWhenARemakingIsDropped(t *testing.T) {
 			if change.Op != "put" {
 				y.T.Errorf("the feed lists %+v", change)
 			}
+		}
+	})
+}
+
+func TestTheContextOfAPartialReadReplacesJustTheRemakingsOfWhatItSaw(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		t.Run(fmt.Sprint("early=", early), func(t *testing.T) {
+			story(t, func(y yard) {
+				var partial client.Item
+				restore := y.strand(func() {
+					y.atQuarry().put(wagon, "replaced", "")
+					y.Rounds(3)
+					y.at(y.a).replace(wagon, "checked")
+					y.atQuarry().put(wagon, "seen", "")
+					y.atQuarry().put(wagon, "unseen", "")
+					y.Rounds(3)
+					var err error
+					partial, err = y.Client(y.a).GetFirst(y.T.Context(), wagon, 2)
+					if y.Must(err); early {
+						y.at(y.c).put(wagon, "fit", y.at(y.b).put(wagon, "mending", partial.Context))
+					}
+				})
+				y.quarry.Reach(y.a)
+				if y.settle(); !early {
+					y.at(y.c).put(wagon, "fit", partial.Context)
+					y.settle()
+				}
+				y.everywhere(func(c crew) { c.want(wagon, "fit", "unseen") })
+				restore()
+				y.everywhere(func(c crew) { c.want(wagon, "fit", "unseen") })
+			})
+		})
+	}
+}
+
+func TestTheContextOfAPartialReadLeavesNoBanWhereNothingIsLost(t *testing.T) {
+	story(t, func(y yard) {
+		y.Partition(y.c)
+		y.atQuarry().put(wagon, "seen", "")
+		y.atQuarry().put(wagon, "unseen", "")
+		y.Rounds(3)
+		partial, err := y.Client(y.a).GetFirst(y.T.Context(), wagon, 1)
+		y.Must(err)
+		y.at(y.b).put(wagon, "fit", partial.Context)
+		y.Heal()
+		y.settle()
+		y.Rounds(20)
+		if y.at(y.c).want(wagon, "fit", "unseen"); y.collapse(y.c, wagon) > 0 {
+			y.T.Error("the record has a ban")
 		}
 	})
 }

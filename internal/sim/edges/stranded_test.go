@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/sim"
 )
 
 // strand has a cut-off home make some writes and lose its disk, of which there is a backup.
@@ -88,5 +89,32 @@ func TestALostValueThatAnEdgeReplacedStaysGoneThoughItIsSalvagedBeforeTheEdgeSen
 		y.atQuarry().patch(stock, `{"axle":3}`, y.atQuarry().doc(stock).Context)
 		y.settle()
 		y.everywhere(func(c crew) { c.wantDoc(stock, `{"axle":3,"fault":"none"}`) })
+	})
+}
+
+func TestALostValueThatAnEdgeReplacedStaysGoneThoughItsCopyIsLostAndSalvagedToo(t *testing.T) {
+	story(t, func(y yard) {
+		setAside := func() sim.Folder {
+			folder := y.a.SetAside()
+			y.Net.Reset(y.a, y.b)
+			y.Net.Reset(y.a, y.c)
+			y.Heal()
+			y.Converge()
+			return folder
+		}
+		y.Partition(y.a)
+		y.at(y.a).put(wagon, "stopped", "")
+		y.Rounds(3)
+		y.quarry.Reach()
+		y.atQuarry().replace(wagon, "fit")
+		req := y.a.Bring(setAside())
+		y.Partition(y.a)
+		req.Force = true
+		y.a.SalvageAs(req)
+		y.b.Salvage(setAside())
+		y.at(y.b).want(wagon, "stopped")
+		y.quarry.Reach(y.a)
+		y.settle()
+		y.everywhere(func(c crew) { c.want(wagon, "fit") })
 	})
 }

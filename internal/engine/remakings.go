@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/remaking"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// A needless remaking may meet its first making after that one's ban has been trimmed, and even its record. So a replica
+// empties it for itself, before any reader can see it. That follows from the records alone, and so needs no entry in the log.
+// The stream's home later drops the tombstone and its note, with an ordinary edit.
+
+// emptyRemakings gives change the cuts that empty some remakings.
+func emptyRemakings(notes []causal.Version, change func(key string, c causal.Change)) {
+	for _, note := range notes {
+		for _, v := range remaking.Versions(note) {
+			change(v.Key, causal.Change{Cuts: []causal.VersionCut{{Dot: v.Dot, Cut: causal.CutAll}}})
+		}
+	}
+}
+
+// checkRemaking is called for an edit that writes a note, once the edits that it lists are in the group.
+// A first making that is in the same group, or comes in a later one, brings its own ban.
+func (g *group) checkRemaking(e *causal.Edit, dot causal.Dot) {
+	label := remaking.LabelOf(e.Key)
+	// If either is damaged, its repair calls emptyNeedlessRemakings.
+	receipt, _ := g.eng.store.Get(remaking.ReceiptKey(label.Origin))
+	stored, _ := g.eng.store.Get(e.Key)
+	if g.notes == nil {
+		g.notes = map[string][]causal.Version{}
+	}
+	g.notes[e.Key] = append(g.notes[e.Key], causal.Version{Dot: dot, Value: bytes.Clone(e.Value)})
+	notes := slices.Concat(stored.Siblings(), g.notes[e.Key])
+	slices.SortFunc(notes, func(a, b causal.Version) int { return a.Dot.Compare(b.Dot) })
+	emptyRemakings(remaking.MakingsIn(receipt.Versions).Needless(label, notes), g.writes.Change)
+}
+
+// emptyNeedlessRemakings follows whatever brings records without their edits: a state delta, a repair, or a start,
+// since a crash may have come between one of those and this. It needs the write lock.
+func (eng *Engine) emptyNeedlessRemakings() error {
+	return remaking.EachNeedless(eng.store, func(_ causal.Dot, notes []causal.Version) bool {
+		eng.commitUnlogged(func(b *store.Batch) { emptyRemakings(notes, b.Change) })
+		return true
+	})
+}
+
+// emptyRemakingsIn does the same for the records that a repair has made again from older copies and the log.
+func (eng *Engine) emptyRemakingsIn(draft *store.Draft) (err error) {
+	ranges := draft.Ranges()
+	unread := remaking.EachNeedless(eng.store, func(_ causal.Dot, notes []causal.Version) bool {
+		emptyRemakings(notes, func(key string, c causal.Change) {
+			if err == nil && slices.ContainsFunc(ranges, func(r store.Range) bool { return r.Holds(key) }) {
+				err = draft.Change(key, c)
+			}
+		})
+		return err == nil
+	})
+	return cmp.Or(err, unread)
+}
