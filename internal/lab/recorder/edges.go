@@ -2,6 +2,8 @@ package recorder
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"depotledger.example/depot/internal/lab/recorder/fault"
@@ -20,14 +22,14 @@ func (r *run) drainEdges(ph *fault.Phase) bool {
 		r.c.Start(e)
 	}
 	var waiting map[*rig.Member]*rig.Status
+	unblocked := map[*rig.Member]bool{}
 	drained := func() bool {
 		waiting = map[*rig.Member]*rig.Status{}
 		for _, e := range r.c.Edges {
 			if s := r.c.Status(e); s == nil || !s.Edge.Linked || s.Edge.Comparing || s.Edge.Outbox > 0 {
-				if waiting[e] = s; s != nil && ph.MayLose.Load() && strings.Contains(fmt.Sprint(s.Edge.Waiting), "is in doubt") {
-					// Of the guide's two answers, this is the one by which no replaced value may come back.
-					r.c.Say("discard the outbox of %s: %+v", e.Name, s.Edge)
-					r.faults.DiscardOutbox(ph, e)
+				if waiting[e] = s; s != nil && !unblocked[e] && ph.MayLose.Load() && strings.Contains(fmt.Sprint(s.Edge.Waiting), "is in doubt") {
+					unblocked[e] = true
+					r.unblock(e, s)
 				}
 			} else {
 				r.c.NoteParent(e, s.Edge.Parent)
@@ -38,9 +40,7 @@ func (r *run) drainEdges(ph *fault.Phase) bool {
 	// The guide asks for an operator only once an edge's disk and a member's have both been lost.
 	if !rig.Within(settleLimit, drained) && ph.EdgeDestroyed.Load() && (ph.Destroyed.Load() || ph.Operated.Load()) {
 		for e, s := range waiting {
-			r.c.Record.Add(&record.Entry{Kind: record.KindFault, What: "unblock", Member: e.Name, Text: fmt.Sprintf("%+v", s)})
-			r.c.Say("unblock %s: %+v", e.Name, s)
-			rig.MustCommand(r.c.Binary, "edge", "outbox", "--dir", e.Dir(), "--unblock")
+			r.unblock(e, s)
 		}
 		rig.Within(settleLimit, drained)
 	}
@@ -48,6 +48,15 @@ func (r *run) drainEdges(ph *fault.Phase) bool {
 		r.c.Problem("D64 D67", "", "outbox-stays", e, fmt.Sprintf("the edge had not emptied its outbox %v after the members agreed: %+v", settleLimit, s)+r.describe())
 	}
 	return len(waiting) == 0
+}
+
+// unblock does what the guide says of writes that wait for an operator. The judge excuses nothing for it.
+func (r *run) unblock(e *rig.Member, s *rig.Status) {
+	r.c.Record.Add(&record.Entry{Kind: record.KindFault, What: "unblock", Member: e.Name, Text: fmt.Sprintf("%+v", s)})
+	r.c.Say("unblock %s: %+v", e.Name, s)
+	export := filepath.Join(r.c.Work, "outbox.jsonl")
+	defer os.Remove(export)
+	rig.MustCommand(r.c.Binary, "edge", "outbox", "--dir", e.Dir(), "--export", export, "--unblock")
 }
 
 // scanEdge reads every record of an edge, once that has had time to match a member's pages.

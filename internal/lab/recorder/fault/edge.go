@@ -1,7 +1,6 @@
 package fault
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"depotledger.example/depot/internal/lab/recorder/rig"
@@ -56,9 +55,4 @@ func wipeEdge(h *hand, e *rig.Member) {
 	h.empty(e)
 	h.c.NewLife(e, "wipe", 0)
 	h.comeBack(e)
-}
-
-// DiscardOutbox is the operator, who starts an edge on an empty disk. Its unsent writes are then lost as in any other wipe.
-func (in *Injector) DiscardOutbox(ph *Phase, e *rig.Member) {
-	wipeEdge(&hand{in, ph, rand.New(rand.NewPCG(uint64(ph.Number), 0))}, e)
 }
