@@ -57,15 +57,15 @@ func (p *Parent) shownMade(push wire.Push) (last uint64, _ error) {
 }
 
 // weighDoubt judges the edits of an operation in doubt, which its records do not show. It was surely unmade if one would count an
-// increment or remove a part. It is harmless if none leaves a value, but on a key that has been given up.
+// increment or remove a part, of a key that was kept. It is harmless if none leaves a value or counts an increment.
 func weighDoubt(edits []causal.Edit, giveUps []*roster.Salvage) (unmade, harmless bool) {
 	removes := func(a causal.Awaited) bool { return a.Effect == causal.Cuts || a.Effect == causal.Drops }
 	harmless = true
 	for _, e := range edits {
 		if !givenUp(giveUps, e.Key) {
 			unmade = unmade || len(e.Carried) > 0 || slices.ContainsFunc(e.Awaits, removes)
-			harmless = harmless && e.Tombstone
 		}
+		harmless = harmless && e.Tombstone && len(e.Carried) == 0
 	}
 	return unmade, harmless
 }

@@ -4,16 +4,19 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/edges"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // loseReceipts damages the block that has the receipts at a member, which must be cut off.
@@ -206,5 +209,24 @@ func TestAWriteWhoseMakingIsLostInAGiveUpIsMadeAgainThoughItsEdgeSawTheReceipt(t
 		y.quarry.Reach(y.b)
 		y.settle()
 		y.everywhere(func(c crew) { c.want(wagon); c.want("wagon/8", "new") })
+	})
+}
+
+func TestAWriteThatWasMadeAndDeletedStaysGoneThoughItsKeyIsGivenUpWithItsReceipt(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.unheard(func(c crew) { c.patch(stock, `{"fault":"brakes"}`, "") })
+		y.a.Delete(document.Prefix+stock, y.a.Get(document.Prefix+stock).Context)
+		y.at(y.a).fill(0, 20_000) // with no padding, so that one block has both
+		y.Rounds(10)
+		y.loseReceipts(y.a)
+		given := y.a.Salvage(y.a.GiveUp()).Damaged
+		if !slices.ContainsFunc(given, func(keys store.Range) bool { return keys.Holds(document.Prefix + stock) }) {
+			y.T.Fatalf("it gave up only %q", given)
+		}
+		y.quarry.Reach(y.a)
+		y.Rounds(200)
+		if y.at(y.a).doc(stock).Exists() || !y.inDoubt() {
+			y.T.Errorf("the document is %s, and the edge says %v", y.at(y.a).doc(stock).Doc, y.quarry.Status().Edge.Waiting)
+		}
 	})
 }
