@@ -35,7 +35,7 @@ func (n *natsKV) serve(ctx context.Context, s server, leafNodes string) (js jets
 	})
 	if err == nil {
 		n.atClose(conn.Close)
-		js, err = jetstream.New(conn, jetstream.WithPublishAsyncTimeout(patience))
+		js, err = jetstream.New(conn, jetstream.WithPublishAsyncTimeout(patience), jetstream.WithPublishAsyncMaxPending(2*clients*fillBatch))
 	}
 	return js, pid, err
 }
