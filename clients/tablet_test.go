@@ -3,9 +3,12 @@
 package clients_test
 
 import (
+	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -519,4 +522,69 @@ func outlivesItsHomesDisk(y *yard) {
 		await tablet.unblock();`)
 	y.wantEverywhere(tab, "stock", `{"n":11,"status":"low"}`)
 	y.wantEverywhere(tab, "wagon", `{"status":"replaced"}`)
+}
+
+// It has members of its own, since giving up begins a generation.
+func TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "doubt")
+	leeds := y.Members()[1]
+	y.york.Flags = append(y.york.Flags, "--keep-changes", "0s")
+	must(t, y.york.Restart(t.Context()))
+	y.fill(2000, func(int) string { return fmt.Sprintf(`{"n":%q}`, rand.Text()) }) // these part the receipts from the story's keys
+	y.converge()
+	y.toLeeds.setUp(false)
+	tab := y.openTab()
+	tab.run(`await tablet.ready()`)
+
+	y.Network.Isolate(shaper.Reset, 0) // so that both writes stay in the outbox
+	tab.run(`await tablet.patch(P + "wagon/heard", { fault: "brakes" }); await tablet.flush()`)
+	y.toYork.loseAnswers(true)
+	tab.run(`await tablet.patch(P + "wagon/unheard", { fault: "doors" })`)
+	exists := func(key string) bool {
+		doc, err := y.atYork.GetDoc(t.Context(), "doubt/wagon/"+key)
+		must(t, err)
+		return doc.Exists()
+	}
+	y.await("the write whose answer is lost", func() bool { return exists("unheard") })
+	y.setOnline(false)
+	y.toYork.loseAnswers(false)
+	tab.run(`same([await stated("pending"), await stated("kept")], [1, 2])`)
+	for _, key := range []string{"heard", "unheard"} {
+		doc, err := y.atYork.GetDoc(t.Context(), "doubt/wagon/"+key)
+		must(t, err)
+		_, err = y.atYork.DeleteDoc(t.Context(), doc.Key, doc.Context)
+		must(t, err)
+	}
+	y.Network.Heal()
+	y.await("York's log to drop the receipts", func() bool {
+		status, err := y.atYork.Status(t.Context())
+		return err == nil && status.LogBytes == 0
+	})
+
+	must(t, errors.Join(leeds.Stop(), leeds.Wipe(), y.york.Stop()))
+	tables, err := filepath.Glob(filepath.Join(y.york.DataDir(), "store", "*.sst"))
+	must(t, err)
+	for _, path := range tables {
+		table, err := os.ReadFile(path)
+		must(t, err)
+		must(t, os.WriteFile(path, bytes.ReplaceAll(table, []byte(`"made":`), []byte(`"lost":`)), 0o600))
+	}
+	_, err = y.Depot(t.Context(), "damage", "give-up", "--dir", y.york.Dir, "--data-loss")
+	must(t, err)
+	must(t, y.Start(t.Context()))
+	y.atYork.SetSession("")
+	y.converge()
+
+	y.setOnline(true)
+	tab.run(`
+		await eventually(() => doc("wagon/heard"), null); // its view is now of the new generation
+		await eventually(async () => [await stated("pending"), /is in doubt/.test(await stated("waiting"))], [1, true]);
+		same([await stated("kept"), await doc("wagon/unheard")], [1, { fault: "doors" }]);
+		await tablet.patch(P + "wagon/later", { fault: "axle" });`)
+	y.await("a later write, which does not wait", func() bool { return exists("later") })
+	y.want("the deleted documents", []bool{exists("heard"), exists("unheard")}, []bool{false, false})
+	tab.run(`await tablet.unblock()`)
+	y.wantEverywhere(tab, "wagon/unheard", `{"fault":"doors"}`)
+	y.want("the document whose receipt the tablet had", exists("heard"), false)
 }
