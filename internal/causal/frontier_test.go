@@ -64,7 +64,7 @@ func TestAContextIsTheSameWhateverItsFrontierWasAskedBefore(t *testing.T) {
 	for range 1000 {
 		var reading causal.Reading
 		if random.IntN(3) == 0 {
-			reading.LeaveOut(causal.Dot{Origin: baseline.Open[random.IntN(len(baseline.Open))], Counter: 2})
+			reading.LeaveOut(&causal.Version{Dot: causal.Dot{Origin: baseline.Open[random.IntN(len(baseline.Open))], Counter: 2}})
 		}
 		header := causal.Header{Floor: 1 + random.Int64N(21)}
 		got, want = append(got, reading.Context(&header, shared.Under(nil))), append(want, reading.Context(&header, frontier()))
