@@ -68,7 +68,9 @@ func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 	if err := f.Audit(ctx, r.clients[0], b.Audit); err != nil {
 		return nil, err
 	}
+	printCourse(log, result)
 	sheet := &report.Sheet{}
+	sheet.Add("bare_fsync_max", syncs.Millis(1), "ms")
 	sheet.Add("failed_edits", float64(result.Failed), "of its crews")
 	sheet.Add("save_p50", report.Quantile(0.5, result.Save), "ms")
 	sheet.Add("save_p99_over_fsync", report.Quantile(0.99, result.Save)-syncs.Millis(0.99), "ms").Targets(20, 5)
@@ -76,6 +78,30 @@ func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 	sheet.Add("data_folder", float64(folder)/(1<<30), "GiB")
 	addCosts(sheet, result)
 	return sheet, nil
+}
+
+// printCourse shows whether the member held its rate throughout, and its store stopped growing.
+func printCourse(w io.Writer, r *load.Result) {
+	const rows = 20
+	fmt.Fprintln(w, "  from  edits/s  cpu %  store MiB  slowest save ms")
+	step := max(r.Plan.Duration/rows, 2*load.ReadingInterval).Round(load.ReadingInterval)
+	for from := r.Plan.Warmup; from < r.Plan.End(); from += step {
+		period := report.Period{From: from, To: min(from+step, r.Plan.End())}
+		var store int64
+		var slowest time.Duration
+		for _, reading := range r.Readings {
+			if period.Holds(reading.At) {
+				store = reading.StoreMiB
+			}
+		}
+		for _, save := range r.Saves {
+			if period.Holds(save.Due) {
+				slowest = max(slowest, save.Took)
+			}
+		}
+		rates := report.RatesOf(r, period)
+		fmt.Fprintf(w, "%6s %8.0f %6.0f %10d %16d\n", from, rates.Delivered, 100*rates.Cores, store, slowest.Milliseconds())
+	}
 }
 
 // start leaves the rig with its last member alone, running and linked to a feeder. It calls prepare before any member runs.
