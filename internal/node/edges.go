@@ -27,7 +27,7 @@ func (h edgeHost) CanRead() error {
 	return nil
 }
 
-func (h edgeHost) HasOwnEdits() bool { return h.in.hasOwnEdits() && !h.n.removed() }
+func (h edgeHost) HasOwnEdits() bool { return !h.in.recovery.Unfinished() && !h.n.removed() }
 
 func (h edgeHost) Lineage() [2]uint64 { return h.n.folder.State().Get().Lineage() }
 

@@ -63,9 +63,11 @@ func (h *heir) fit(members *roster.Roster) bool {
 // checkActsFor returns nil if this member may act for a home now, and so has all that survives of its edits.
 func (p *Parent) checkActsFor(home causal.MemberID) error {
 	changed, members := p.r.Membership().RosterChanged(), p.r.Roster() // in that order, since a load may come between
-	switch name := members.Name(p.self); {
-	case p.host.CanRead() != nil || !p.host.HasOwnEdits():
-		return refuse(HomeUnreachable, "%s is catching up, or has been removed", name)
+	switch name, unready := members.Name(p.self), p.host.CanRead(); {
+	case unready != nil:
+		return unready
+	case !p.host.HasOwnEdits():
+		return refuse(HomeUnreachable, "%s is recovering its own edits, or has been removed", name)
 	case members.Leaving(p.self):
 		return refuse(HomeUnreachable, "%s is leaving, and its heir takes over once it has been removed", name)
 	case actingFor(members, home) != p.self || home != p.self && changed:

@@ -30,7 +30,7 @@ import (
 type Host interface {
 	// CanRead returns why the member may not show records now, or nil.
 	CanRead() error
-	// HasOwnEdits reports whether it holds every edit that it ever made and that survives anywhere.
+	// HasOwnEdits reports whether a member that can read holds every edit that it ever made and that survives anywhere.
 	HasOwnEdits() bool
 	// Lineage changes whenever it may have lost some of those.
 	Lineage() [2]uint64

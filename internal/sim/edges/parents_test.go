@@ -1,12 +1,15 @@
 package edges_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/edges"
 )
@@ -216,4 +219,23 @@ func TestThousandsOfEdgesLeaveClocksContextsAndTrimmingAsWithNone(t *testing.T) 
 	if t.Log(found[1]); found[0] != found[1] {
 		t.Errorf("with no edges:\n%s", found[0])
 	}
+}
+
+// A member can become unready between an edge's pull and its push, as when it is told that it has expired.
+func TestAHomeThatIsCatchingUpRefusesAPushAsItDoesAPull(t *testing.T) {
+	story(t, func(y yard) {
+		y.Partition(y.a)
+		y.a.Wipe()
+		y.a.Start()
+		y.Rounds(5)
+		push := wire.Push{Stream: wire.NewStream("quarry", 1), Home: 1, First: 1, Oldest: true}
+		push.Ops = []wire.Op{{Writes: []wire.Write{{Key: wagon, Value: []byte("early")}}}}
+		_, err := y.a.Node().Parent().Push(y.T.Context(), &token.Grant{Name: "quarry", Prefixes: held}, push)
+		if !errors.Is(err, node.ErrSyncing) {
+			t.Errorf("the push got %v, want %v", err, node.ErrSyncing)
+		}
+		y.Heal()
+		y.settle()
+		y.at(y.a).want(wagon)
+	})
 }
