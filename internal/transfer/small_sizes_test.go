@@ -28,7 +28,7 @@ var smallSizes = map[string]map[string]int{
 	"../storage/sstable": {"readAheadMax": 512, "stride": 2, "pageBytes": 64},
 	"../storage/store": {
 		"chainMax": 4, "pastBytesMax": 200, "pastBytesWhole": 60, "recentShare": 1, "gapShare": 1,
-		"memtableBytesMin": 6 << 10, "memtableBytesFair": 6 << 10, "memtableBytesMax": 6 << 10,
+		"memtableBytesMin": 6 << 10, "memtableBytesSmall": 6 << 10, "memtableBytesMax": 6 << 10,
 	},
 	"../storage/wide": {"windowBytes": 48, "NarrowBytesMax": 250},
 }
