@@ -67,3 +67,13 @@ A stand-in makes 3,000 edits of documents a second, so `seed.Patcher` makes them
 **The stall.** The lab's neighbour at first sent its edits in bursts, by mistake, and p99 was 456 ms. A query took a new moment after each millisecond of following, so in a burst it never reached one.
 With that mended and the stream made even, p90 of catching up fell from 37 ms to 8. The two were not measured apart.
 An overloaded stand-in sends in bursts too, so this may have been the 636 ms. But saves stalled for 411 ms then, which this does not explain, and one walk in 600 still took 437 ms on a machine with twice as many threads as cores.
+
+## At 40 million documents
+
+[The guide](../docs/performance.md#indexes) has the one run, which **missed every target of time.** At 2 million, with the stream in bursts, an edit had cost 8.3 µs more and the worst count 0.6 s.
+The machine's load rose from 35 in the phase with no index to over 100 in the later ones, so some of the 16.5 µs may be that. It was not run again, and the p99 of 791 ms was not traced.
+
+- Following took 11.6 µs an edit, and rows' reads 8.7, some of them in goroutines of their own. 3 µs of those went on fetching filters, which suggests trees far deeper than the tiers should leave.
+  Compaction has little time during a build, and the phase came straight after one. The depth was not recorded.
+- The build slowed from 5% a minute to 2%, as more of the edits had to be followed and more documents had patches. Early on, a third of it was decoding, and a quarter was sorting memtables, mostly for each step's walk of the rows. A first build has no rows to walk, and could skip that.
+- Saves had a p99 of 289 ms during the build, and 41 ms at 2 million. Tests and compilers were sharing the cores of the program that timed them, so this must be measured again before the scheduler's turns are trusted with builds.

@@ -132,7 +132,7 @@ func (s *Set) load(ix *index, now *kv.Moment) error {
 	return nil
 }
 
-// tierTables keeps a tree about 15 tables deep. A flush is a 400th of a full index, so the tree's own bound of 112 would be met long
+// tierTables keeps a tree shallow, while compaction has time. A flush is a 400th of a full index, so the tree's own bound of 112 would be met long
 // before a rewrite of the base was worth its cost. Each table costs a query a read, and a row's lookup a cache miss.
 const tierTables = 12
 
