@@ -157,6 +157,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Wake less often, in a second try at an edit's CPU](fewer-wakeups.md) | 2027-01-05 | In force |
 | [Overlap an edit's cache misses, in a third try at its CPU](overlap-cache-misses.md) | 2027-01-05 | In force |
 | [Serve a sync first, and sync less often, on a core that is nearly full](a-full-core.md) | 2027-01-05 | In force |
+| [Keep waiting connections in a lobby, and lend them to net/http](lobby.md) | 2027-01-08 | In force |
+| [Time the calls of each client](clients-timed.md) | 2027-01-08 | In force |
 | [Serve crews first: turns on the core, a window on the line, one reader for watches](crews-first.md) | 2027-01-08 | In force |
 | [Hand the processor on before a sync](yield-before-syncing.md) | 2027-01-04 | In force |
 | [A watch takes at once all that it is behind by](watch-takes-its-whole-lag.md) | 2027-01-04 | In force |

@@ -75,3 +75,44 @@ at a few kB each, look at their first bytes, and give out places by token. That 
 Before, 255 watches took 20% of the core, and the rest were refused. They now follow the hub that served edges' pulls, which became package `fanout`.
 A stretch touches only the followers that have items, and one timer checks all their tokens. In a profile with 5,000 watches, the hub took 1% of a core, the timer 0.3%, and the handlers 3%, opening included.
 Each watch still has a connection of `net/http`, and 5,000 added 470 MiB of resident memory with the collector's slack.
+
+## A second pass
+
+[The lobby](lobby.md) has since changed the last two sections. These are three runs each, in turn, on an otherwise idle machine of 32 cores, with five scenes sharing its disk.
+The later build also has other work on links, the log and the store.
+
+| | before | after |
+| --- | --- | --- |
+| a crew's p99 beside four scanners, ms | 16; 19; 47 | 11; 15; 17 |
+| keys that they read a second | 29,000 to 43,000 | 54,000 to 61,000 |
+| a crew's p99 beside all the readers and a peer, ms | 56; 94; 110 | 14; 19; 25 |
+| a crew's p99 beside batches, ms | 48; 50; 73 | 15; 20; 22 |
+| keys that a lone `verify` digests a second | 175,000 to 237,000 | 288,000 to 363,000 |
+
+**The scanners' 53 ms was mostly the lab's.** On three cores its crews waited behind its own scanners' decoding. With the scanners in other processes the p99 was 7 ms.
+The lab now adds a processor for each reader, which alone took one build from 50 ms to 15. Before we saw that, two changes had failed to move the figure.
+
+The changes, with single runs on the busy machine:
+
+| | what it gained |
+| --- | --- |
+| A scan reuses its page, copies no item to the heap, and makes no cipher for each context | a third of the garbage; nothing seen in the p99 |
+| A batch's records are read once, in slices and before the lock; and long calls rest after a slice of over 2 ms, while small calls keep coming | together, 56 ms to 20 beside batches |
+
+### A lasting excess from peers
+
+`depot-lab bench feed --rate 300000 --batch 50 --frames 2000 --memory 250MiB`, for 10 s. Each row adds to the one before. The lab's cores were full too, and by a trace it added about 15 ms to the median.
+
+| | a crew's p50, ms | p99 over a bare sync, ms |
+| --- | --- | --- |
+| before | 49 | 138 |
+| a lone call takes no turn even while links wait | 47 | 86 |
+| links no longer get as long as all unqueued work took | 39 | 78 |
+| syncs on a full core are 5 ms apart, not 15 | 31 | 71 |
+| the sockets are read after each class, and a late flush takes turns | 33 | 63 to 65 |
+
+On the idle machine, offered 500,000 a second, it applied 204,000 to 250,000. A crew's p50 was 17 to 18 ms, and its p99 **39 to 41 ms over a bare sync, which misses 20.**
+Both the read and the save often wait for a sync, and each sync takes several turns of the core.
+
+A real member was also given a ninth of its core for 42 s. `depot_propagation_lag_seconds` rose to 7, and was 0.06 within 5 s of the end. No edit failed.
+**The condition `falling_behind` showed in neither run,** at lags of up to 16 s. It goes by neighbours' summaries, which we think wait in the same sockets as the edits.

@@ -41,3 +41,20 @@ The member spends 90 µs on an imported document and 61 on a bare one. The comma
 Of the 90, a fifth is compression and a fifth is parsing each patch twice. Training a dictionary took an eighth of one short profile.
 
 **What failed.** The first version of this change imported no new document, and reported each as skipped. The check of counters took a line without fingerprints for one that the member had. The import's tests caught it.
+
+## A second pass, which still misses
+
+The input was another: 100,000 documents of 2.0 kB, most of whose text is drawn from 3,000 random words. Three runs each, in turn, on an otherwise idle machine of 32 cores beside two other benchmarks.
+The first two rows' exports were compared with the input.
+
+| documents a second: the median, and the worst | before | after | target |
+| --- | --- | --- | --- |
+| one core | 7,800; 7,700 | 9,400; 8,500 | 15,000 |
+| four cores | 20,400; 18,700 | 26,000; 24,500 | 45,000 |
+| four cores, with `--key` | 15,600; 15,600 | 23,400; 23,300 | |
+
+The command parses on up to four cores, and stops looking keys up once a thousand have proved new (5% of the member's profile). The member unquotes a patch in place (2%). The later build has other work too.
+
+The dictionary coder is now a third of the member's time, and training 6%. It takes 27 to 31 µs to make 447 bytes of such a document, where zstd takes 4 to make 1,947. Six hundred depots store the result, so it stays.
+Encoding in three passes with no branches (`66854890`) gave the same bytes 3 to 17% sooner, and was removed.
+The library's two checks of each patch are 9%. We kept the second, since it is all that stands between a caller's mistake and a stored patch that cannot be read.
