@@ -65,14 +65,6 @@ func (v *Version) readStateAnd(r *codec.Reader) (n uint64) {
 	return flags >> versionFlagBits
 }
 
-// firstTime returns the time from which a header's stamps are counted.
-func firstTime(versions []Version) int64 {
-	if len(versions) == 0 {
-		return 0
-	}
-	return versions[0].Time
-}
-
 func wordsFor(bytes int) int { return (bytes + wordBytes - 1) / wordBytes }
 
 // appendDot puts d's origin in the word of b at an offset, which it moves on, and appends d's counter.
