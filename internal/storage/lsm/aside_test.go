@@ -265,7 +265,10 @@ func TestSectorsThatFailAndRecoverAmongMendsAndStartsLoseNothing(t *testing.T) {
 			m := newMarginal(t, seed)
 			m.fill()
 			for range 40 {
-				switch tables := m.current.partitionOf(key(0)).tables; m.random.IntN(8) {
+				m.mu.Lock() // a compaction may be under way
+				tables := m.current.partitionOf(key(0)).tables
+				m.mu.Unlock()
+				switch m.random.IntN(8) {
 				case 0:
 					m.edit(300, 900)
 				case 1:
