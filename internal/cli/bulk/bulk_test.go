@@ -554,3 +554,21 @@ func TestALineThatMayBeDeletedIsRejected(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestDocumentsThatExistAreFoundAfterThousandsThatWereNew(t *testing.T) {
+	depot := startMember(t).client(t)
+	var lines []string
+	for i := range 3 * client.MaxBatchOps {
+		lines = append(lines, fmt.Sprintf(`{"key":"%d","doc":{"a":1}}`, i))
+	}
+	for key, patch := range map[string]string{"2500": `{"a":1}`, "2501": `{"a":2}`, "2502": `{"a":{"$inc":5}}`, "2503": `{"b":2}`} {
+		_, err := depot.Patch(t.Context(), key, json.RawMessage(patch), "")
+		must(t, err)
+	}
+	mustImport(t, depot, lines, Options{Parallel: 1}, Tally{Imported: 2998, Skipped: 2, Conflicts: 1, Counters: 1})
+	for key, want := range map[string]string{"2499": `{"a":1}`, "2501": `{}`, "2502": `{"a":5}`, "2503": `{"a":1,"b":2}`} {
+		if doc, err := depot.GetDoc(t.Context(), key); err != nil || string(doc.Doc) != want {
+			t.Errorf("%s is %s, want %s: %v", key, doc.Doc, want, err)
+		}
+	}
+}
