@@ -124,7 +124,7 @@ func (eng *Engine) install(s Staged) error {
 	if errors.Is(err, disk.ErrReadsFail) { // which has changed nothing
 		err = fmt.Errorf("%w: %w", store.ErrUnwritten, err)
 	} else if err == nil {
-		eng.announce(s.Tables, s.Unread, s.Holes)
+		eng.announce(s.Tables, s.Unread, s.Holes, eng.keysToEmpty())
 		err = eng.takeInstalled(progress)
 	}
 	if err != nil && !errors.Is(err, store.ErrUnwritten) {

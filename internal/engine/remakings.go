@@ -3,11 +3,13 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // A needless remaking may meet its first making after that one's ban has been trimmed, and even its record. So a replica
@@ -48,7 +50,59 @@ func (eng *Engine) emptyNeedlessRemakings() error {
 	})
 }
 
-// emptyRemakingsIn does the same for the records that a repair has made again from older copies and the log.
+// keysToEmpty returns those that emptyNeedlessRemakings will change, or every key if it cannot tell. No state delta or repair names them.
+func (eng *Engine) keysToEmpty() (keys []store.Range) {
+	err := remaking.EachNeedless(eng.store, func(_ causal.Dot, notes []causal.Version) bool {
+		for _, note := range notes {
+			for _, v := range remaking.Versions(note) {
+				if eng.mayShow(v) {
+					keys = append(keys, store.Range{From: v.Key, To: v.Key + "\x00"})
+				}
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return append(keys, store.Range{})
+	}
+	return keys
+}
+
+// mayShow is false if a key's record lacks a version, has only its tombstone, or is in a hole.
+func (eng *Engine) mayShow(version store.Queued) bool {
+	record, err := eng.store.Read(version.Key)
+	if err != nil {
+		return !store.IsHole(err)
+	}
+	defer record.Close()
+	versions := record.Cursor()
+	for v := range versions.All() {
+		if v.Dot == version.Dot {
+			return !v.Tombstone
+		}
+	}
+	return versions.Err() != nil
+}
+
+// emptyAfterRepair is emptyNeedlessRemakings for when damage may have hidden a receipt or a note. A repair stops no reader
+// and has no entry in the log, so if this changes a record it makes an empty entry, which resets subscribers.
+func (eng *Engine) emptyAfterRepair(ctx context.Context) error {
+	keys := eng.keysToEmpty()
+	if len(keys) == 0 {
+		return nil
+	}
+	eng.announce(nil, keys)
+	position := eng.log.Append(wal.Entry{})
+	for _, key := range keys {
+		eng.touched.slot(key.From).Store(position) // before a reader can see the change
+	}
+	eng.showing.Store(position)
+	err := eng.emptyNeedlessRemakings()
+	eng.newGroup().apply(position)
+	return cmp.Or(err, eng.log.Sync(ctx, position))
+}
+
+// emptyRemakingsIn is emptyNeedlessRemakings for the records that a repair has made again from older copies and the log.
 func (eng *Engine) emptyRemakingsIn(draft *store.Draft) (err error) {
 	ranges := draft.Ranges()
 	unread := remaking.EachNeedless(eng.store, func(_ causal.Dot, notes []causal.Version) bool {

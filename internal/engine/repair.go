@@ -107,7 +107,7 @@ func (d *Damage) install(
 		return err
 	}
 	eng.publishWatermark(watermark)
-	return eng.emptyNeedlessRemakings() // the damage may have hidden a receipt or a note
+	return eng.emptyAfterRepair(ctx)
 }
 
 // Requeued says that the tombstones of some records have been queued again after damage. It drops the entries that the damage

@@ -36,7 +36,8 @@ func (e *edit) parse(patch []byte, undecodable bool, names [][]byte) {
 		}
 	}
 	// A ban takes parts that the edit does not name, and even those of versions that have yet to come. A remaking may come under one.
-	e.opaque = undecodable || err != nil || len(e.Bans) > 0 || e.Making == causal.Remaking
+	// An unmaking drops fields that its patch does not name.
+	e.opaque = undecodable || err != nil || len(e.Bans) > 0 || e.Making == causal.Remaking || e.Making == causal.Unmaking
 }
 
 // quotedName returns the first name of a path, as a patch with no backslash would spell it.

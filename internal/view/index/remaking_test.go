@@ -1,0 +1,112 @@
+package index_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/remaking"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+var edgeWrite = causal.Dot{Origin: 1<<63 | 7, Counter: 1}
+
+// makeEdgeWrite makes the document "0005a" as an edge's home would.
+func (d *depot) makeEdgeWrite(making causal.Making) {
+	key, remade := document.Prefix+"0005a", making == causal.Remaking
+	edits := []causal.Edit{{Key: key, Value: d.Dictionaries().Values().Encoder().Append(nil, []byte(`{"digit":"stopped"}`)), Making: making}}
+	if note, _ := json.Marshal([]string{key}); remade {
+		edits = append(edits, causal.Edit{Key: remaking.NoteKey(edgeWrite), Value: note})
+	}
+	edits = append(edits, causal.Edit{Key: remaking.ReceiptKey(edgeWrite.Origin), Value: fmt.Appendf(nil, `{"made":1,"remade":%t}`, remade)})
+	batch := causal.Batch{Author: causal.Byline{Edge: "quarry", Label: edgeWrite, Remade: remade}.Encode(), Edits: edits}
+	must(d.t, d.KV().WriteBatch(d.Context(), d.Gaps(), &batch, func() error { return nil }))
+	_, err := d.DurableClock(d.Context())
+	must(d.t, err)
+}
+
+// withFirstMakingTrimmed gives a test a depot that has only the receipt of a deleted write, and another that has remade the write.
+func withFirstMakingTrimmed(t *testing.T, test func(t *testing.T, trimmed, restored *depot)) {
+	withDepot(t, func(t *testing.T, trimmed *depot) {
+		trimmed.fill(10)
+		trimmed.makeEdgeWrite(causal.FirstMaking)
+		trimmed.patch("0005a", "")
+		trimmed.Stabilise()
+		trimmed.Compact()
+		restored := newDepot(t, 2)
+		restored.makeEdgeWrite(causal.Remaking)
+		test(t, trimmed, restored)
+	})
+}
+
+func TestAnIndexDropsARemakingThatAStateDeltaEmptiesWithoutNamingItsKey(t *testing.T) {
+	for _, crashes := range []bool{false, true} {
+		t.Run(fmt.Sprint("crashes=", crashes), func(t *testing.T) {
+			withFirstMakingTrimmed(t, func(t *testing.T, trimmed, d *depot) {
+				d.declare("by-digit", "/digit")
+				d.flushIndexes()
+				if d.Transfer(trimmed.Depot); crashes {
+					d = d.crash()
+				}
+				d.built()
+				d.check(byDigit)
+			})
+		})
+	}
+}
+
+func TestAnIndexAndAReadDropARemakingThatARepairOfItsReceiptEmpties(t *testing.T) {
+	withFirstMakingTrimmed(t, func(t *testing.T, d, restored *depot) {
+		d.declare("by-digit", "/digit")
+		key := remaking.ReceiptKey(edgeWrite.Origin)
+		receipt, err := d.Store().Get(key)
+		must(t, err)
+		repairAfter := func(meanwhile func()) {
+			hole := []store.Range{{From: key, To: key + "\x00"}}
+			must(t, d.Store().Flush(d.Context()))
+			d.Store().Outdate(hole)
+			meanwhile()
+			must(t, disk.MakeDir(d.Volume(), d.Path("draft")))
+			draft := d.Damage().NewDraft(d.Path("draft"), hole)
+			defer draft.Close()
+			must(t, draft.Change(key, receipt.Change()))
+			must(t, d.Damage().Install(d.Context(), draft, causal.Clock{}, func(causal.Clock) ([]causal.Head, error) { return nil, nil }))
+		}
+		before := d.Moment()
+		repairAfter(func() {
+			d.Replay(restored.Depot)
+			d.check(byDigit)
+			before = d.Moment()
+		})
+		if d.UnchangedSince(document.Prefix+"0005a", before) || d.read("0005a").Exists() {
+			t.Error("what was read before the repair still holds")
+		}
+		d.built()
+		d.check(byDigit)
+
+		head := d.Log().Head()
+		if repairAfter(func() {}); d.Log().Head() != head {
+			t.Error("a repair that emptied nothing has reset the subscribers")
+		}
+	})
+}
+
+// A replica that could not read the receipt, or lost its power just after a repair, has only this edit to go by.
+func TestAnIndexDropsARemakingWithTheEditThatUnmakesIt(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		remade := causal.Dot{Origin: d.Origin(), Counter: d.Clock()[d.Origin()] + 1}
+		d.makeEdgeWrite(causal.Remaking)
+		d.declare("by-digit", "/digit")
+		batch := causal.Batch{Edits: []causal.Edit{{
+			Key: document.Prefix + "0005a", Value: []byte("{}"), Tombstone: true, Making: causal.Unmaking,
+			Awaits: []causal.Awaited{{Dot: remade, Effect: causal.Drops}},
+		}}}
+		if must(t, d.KV().WriteBatch(d.Context(), d.Gaps(), &batch, func() error { return nil })); d.read("0005a").Exists() {
+			t.Fatal("the document is still there")
+		}
+		d.check(byDigit)
+	})
+}
