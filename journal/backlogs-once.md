@@ -41,6 +41,7 @@ The edits that a group makes while its backlog is under way came in one burst at
 
 A backlog of about 105,000 edits in six rounds filled its relays' lines, and p99 was 750 ms for two seconds. So in a large cluster it comes at 11,000 a second at most.
 **A backlog of over about 95,000 edits therefore misses the target of 10 s.** The busiest depot makes 90,000 in five minutes.
+One of about 150,000, among 310 members, took 17 s. A third of it came twice, and the worst second had a p99 of 622 ms.
 
 ## Two slow agreements
 

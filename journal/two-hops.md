@@ -54,6 +54,25 @@ They double the bytes, and at 50,000 edits a second the busiest line is 97% full
 - Only primes are used, so 870 members have 40 links. At eight sizes, one more member changes nearly every link. The old links stay until the new ones are up.
 - About 280 lines, with the next two sections and the backlogs. Nothing could be deleted for them.
 
+## On real processes
+
+Sixty members on an otherwise idle machine of 32 cores, three runs of each commit in turn. Each cell is the median, with the worst.
+
+    depot-lab bench wide --dir /dev/shm --members 60 --records 20000 --rate 3000 --sample 50 --away 1 --idle 0 --loss 0.1 --duration 40s
+
+| | 8 neighbours on rings, `40b8b131` | a plane with 10, `185920e7` |
+| --- | --- | --- |
+| p50, ms | 128 (129) | 91 (92) |
+| p99, ms | 199 (204) | 163 (164) |
+| p99 of the worst ten seconds, ms | 204 (212) | 174 (190) |
+| wire bytes an edit | 82.4 (82.5) | 84.7 (85.3) |
+| a member's CPU, % | 14.6 (15.8) | 15.4 (16.7) |
+| the busiest uplink over the mean | 1.70 (1.87) | 1.94 (1.96) |
+
+At 150 edits a second, with `--packets`, one run of each gave a p50 of 129 and 102 ms, and a p99 of 265 and 277. Links that are nearly idle probably find a loss only by a timeout.
+
+One member under `bench feed`, at 25,000 edits a second on loopback, took 10.8 to 11.0 µs an edit with 16 links and 800 frames, and 10.6 to 11.6 with 28 and 1,200. So the frames are dear only through a tunnel.
+
 ## A relay on a line that is nearly full
 
 In the wild setting the plane first gave 1,111 ms. Six members had 25 Mbit/s, which carries the stream of 17, but not the most that a relay sends. Their messages queued for less than the second at which a link counts as slow.

@@ -128,20 +128,24 @@ func (r *repair) backlogEnded(l *link, in *intake, failed bool) {
 // forgetBacklog leaves what remains of one to the live lane and to repair. The link's next message prices it again.
 func (r *repair) forgetBacklog(l *link) { l.backlog, l.lag = nil, lag{} }
 
-// paceBacklogs gives credit to the backlogs that are being taken. It forgets the others once they have come another way, or should have.
-func (r *repair) paceBacklogs() {
+// judgeBacklog forgets one that is left to come another way, unless it has come at half its least pace in the round that ends with clock.
+func (r *repair) judgeBacklog(l *link, clock causal.Clock) {
 	c := r.c
-	for _, l := range c.links {
-		switch {
-		case l.intake.isBacklog() && !l.intake.cancelled:
+	if l.backlog == nil || l.intake.isBacklog() {
+		return
+	}
+	left := clock.Lacks(l.backlog.until)
+	slow := float64(c.round.clock.Lacks(l.backlog.until))-float64(left) < c.BacklogRate*c.Round.Seconds()/2
+	if left == 0 || slow && c.now.Sub(l.opened) > c.Round {
+		r.forgetBacklog(l)
+	}
+}
+
+func (r *repair) paceBacklogs() {
+	for _, l := range r.c.links {
+		if l.intake.isBacklog() && !l.intake.cancelled {
 			r.pace(l)
 			r.grant()
-		case l.backlog != nil && !l.intake.isBacklog():
-			c.Replica.Inspect(func(clock causal.Clock) {
-				if clock.CoversAll(l.backlog.until) || c.now.Sub(l.opened) > c.BacklogSpread*3/2 {
-					r.forgetBacklog(l)
-				}
-			})
 		}
 	}
 }

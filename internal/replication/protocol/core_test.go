@@ -278,6 +278,24 @@ func TestABacklogIsNotTakenOverABridgeOnceThereIsAnotherWay(t *testing.T) {
 	}
 }
 
+func TestABacklogThatIsLeftToAnotherRouteIsRepairedOnlyOnceItStopsComing(t *testing.T) {
+	const returning, relay = 3, 7
+	r, its := newRig(t), causal.NewOrigin(returning, 1)
+	r.connect(relay, Status{}, nil)
+	r.hear(relay, Message{Distances: []Distance{{returning, 1}}})
+	r.routes.Narrow(returning, 0.19) // the hash then shuns the direct link, and not the relay's
+	r.connect(returning, Status{Phase: CatchingUp}, causal.Clock{its: 1_000_000})
+	for range 15 {
+		r.clock[its] += uint64(r.BacklogRate)
+		if r.pass(r.Round); len(r.asked) > 0 {
+			t.Fatalf("it has asked %v for edits that are coming", r.sources())
+		}
+	}
+	if r.pass(2 * r.Round); r.asked[returning] == nil {
+		t.Error("it goes on waiting")
+	}
+}
+
 func TestTheSameEventsGiveTheSameDecisions(t *testing.T) {
 	play := func() []any {
 		r := returned(t, outage(100_000), 30, 30, 30, 30, 30, 30)

@@ -58,6 +58,7 @@ func (c *Core) endRound(e Round) {
 	for _, l := range c.links {
 		c.owe(l, clockChanges, watermarkChanges)
 		l.owed.Message.Gap = l.owed.Message.Gap || jumped
+		c.repair.judgeBacklog(l, e.Clock)
 		c.judgeLag(l, e.Clock)
 	}
 	c.arrears.endRound(e.Clock, e.Received)
