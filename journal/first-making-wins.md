@@ -72,3 +72,15 @@ No value that was written at an edge came back. These failures had [other causes
 - The judge took a `$max` for lost, though the salvage had listed it. It seems not to read a `$max` in a list.
 
 That run also showed a salvage's copy at an edge whose replacing write was still pending. The overlay now hides that copy.
+
+## A review
+
+A second model read the cure, and had the recorder's operator unblock a write in doubt, with no excuse, in place of wiping its edge. Three more values came back. Each now has a story and a mutation.
+
+| found by | fault | cure |
+| --- | --- | --- |
+| reading | a write in doubt was made unasked if its key had been given up too, though it had been made and deleted | it waits for the operator |
+| reading | the copy of a salvage's lost copy had a label that no edge knew | it keeps the label |
+| seed 102622339, `cut,loss,logloss,edgecut` | an unblocked write went ahead of another edge's that it replaced, and that was then made | it bans each label that no receipt shows |
+
+`--unblock` can still bring back a write that a member had replaced. Its receipt and its record are both gone, so nothing tells it from one that was never made.

@@ -37,3 +37,7 @@ A stage can show a value that a later batch deleted, as a replay to any other me
 | an edge showed a copy of what its pending write replaced | [cured already](first-making-wins.md#a-salvages-copies) |
 
 Both seeds pass, in one run each.
+
+## The cost
+
+A salvage of 250,000 imported keys took 10.8, 11.9 and 13.0 s, against 6.3, 7.4 and 8.1 s before. Two real members shared three cores of a busy machine. A large salvage now sorts the log twice, and reads each key three times.

@@ -18,8 +18,8 @@ import (
 type edgeOutboxCmd struct {
 	Dir    memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The edge's folder."`
 	Export string    `placeholder:"FILE" predictor:"file" help:"Save every write, with its value, as JSON lines."`
-	// Unblock ends a wait that would otherwise last for ever. It is off since the awaited write may only be late, and would then
-	// show as a conflict. Give it when another edge's disk has died with its home's. There is no gain to measure; see journal/edge-process.md.
+	// Unblock ends a wait that would otherwise last for ever. It is off since a write in doubt may have been replaced, and would then
+	// come back. Give it when another edge's disk has died with its home's. There is no gain to measure; see journal/edge-process.md.
 	Unblock bool `help:"Let the writes that are here now go, though they are in doubt, or wait for another edge's that have been lost."`
 	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
 	JSON bool `help:"Print JSON, one object a line."`

@@ -19,13 +19,14 @@ const rangeBytes = 24
 
 // draft turns an operation into a batch that lacks only its dots. It needs no lock: an operation replaces only the
 // versions that it names, so an edit that is delivered meanwhile is simply concurrent with it.
-func (p *Parent) draft(op wire.Op, by causal.Byline, ended map[causal.Origin]bool) (*causal.Batch, error) {
+// lost has the origins and streams whose versions may come later, or again.
+func (p *Parent) draft(op wire.Op, by causal.Byline, ended, lost map[causal.Origin]bool) (*causal.Batch, error) {
 	encoder := p.r.Dictionaries().Values().Encoder()
 	batch := &causal.Batch{Author: by.Encode(), Needs: encoder.Needs}
 	for _, w := range op.Writes {
 		var e causal.Edit
 		err := p.withRecord(w.Key, func(record store.Record) (err error) {
-			e, err = p.draftEdit(w, by, record, ended)
+			e, err = p.draftEdit(w, by, record, ended, lost)
 			return err
 		})
 		if err != nil {
@@ -42,7 +43,7 @@ func (p *Parent) draft(op wire.Op, by causal.Byline, ended map[causal.Origin]boo
 }
 
 // draftEdit returns a write's edit, without its value. Even one that only increments leaves a version, so that state deltas find the record.
-func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, ended map[causal.Origin]bool) (causal.Edit, error) {
+func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, ended, lost map[causal.Origin]bool) (causal.Edit, error) {
 	versions := record.Cursor()
 	within, err := p.withinSums(w.Offsets, versions.Header.Sums, by.Label, ended)
 	if err != nil {
@@ -96,7 +97,7 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 		e.Making = causal.FirstMaking
 	}
 	var fits bool
-	if e.Bans, fits = bansOf(w, effect.Scopes, replacedLabels(remade, unseen), ended, tableBytesMax-versions.Header.Memory()); !fits {
+	if e.Bans, fits = bansOf(w, effect.Scopes, replacedLabels(remade, unseen), lost, tableBytesMax-versions.Header.Memory()); !fits {
 		return causal.Edit{}, wait(fmt.Sprintf("%s replaces more lost versions than its record has room to note", by.Label))
 	}
 	e.Bans = e.Bans.Union(thinning)
@@ -145,6 +146,8 @@ func bansOf(w wire.Write, scopesOf func() []causal.Scope, replaced []causal.Rang
 func appendLost(names []causal.Range, name causal.Dot, ended map[causal.Origin]bool) []causal.Range {
 	if !ended[name.Origin] && !name.IsCopyLabel() {
 		return names
+	} else if !causal.CopyLabel(name).IsCopyLabel() { // no salvage copies an edge's write
+		return append(names, causal.Only(name))
 	}
 	return append(names, causal.Only(name), causal.Only(causal.CopyLabel(name)))
 }

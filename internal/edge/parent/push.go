@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -68,21 +69,27 @@ func unblocked(push wire.Push, i int) bool { return push.Unblock && i == 0 }
 // awaited returns, by stream, the operations that must be made before a push's i-th: those that came before it in the outbox,
 // and those that it replaces. One of the latter may have been lost with its home's disk, and would come back if it were made again later.
 func awaited(push wire.Push, i int, members *roster.Roster) causal.Clock {
-	labels := causal.Clock{}
 	if unblocked(push, i) {
-		return labels
+		return causal.Clock{}
 	}
+	labels := labelsNamed(push.Ops[i], push.Stream, members)
 	for _, label := range push.Ops[i].After {
 		labels.Raise(label)
 	}
-	for _, w := range push.Ops[i].Writes {
+	delete(labels, push.Stream)
+	return labels
+}
+
+// labelsNamed returns the last write of each other stream that an operation takes from.
+func labelsNamed(op wire.Op, own causal.Origin, members *roster.Roster) causal.Clock {
+	labels := causal.Clock{}
+	for _, w := range op.Writes {
 		for _, name := range namedBy(w) {
-			if isLabel(members, name.Origin) && !name.IsCopyLabel() {
+			if isLabel(members, name.Origin) && !name.IsCopyLabel() && name.Origin != own {
 				labels.Raise(name)
 			}
 		}
 	}
-	delete(labels, push.Stream)
 	return labels
 }
 
@@ -210,6 +217,27 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 	return nil, p.r.KV().WriteBatch(ctx, arrived, batch, func() error { return p.checkActsFor(push.Home) })
 }
 
+// withUnmadeStreams adds to some origins the other streams of which an operation replaces a write that no receipt shows.
+// It was unblocked, or that receipt was given up. The other write may yet be made, so this one must ban it.
+func (p *Parent) withUnmadeStreams(ended map[causal.Origin]bool, op wire.Op, own causal.Origin) (map[causal.Origin]bool, error) {
+	var lost map[causal.Origin]bool
+	for stream, last := range labelsNamed(op, own, p.r.Roster()) {
+		r, _, err := p.receipt(stream)
+		if err != nil {
+			return nil, err
+		} else if r.Made < last {
+			if lost == nil {
+				lost = maps.Collect(maps.All(ended))
+			}
+			lost[stream] = true
+		}
+	}
+	if lost == nil {
+		return ended, nil
+	}
+	return lost, nil
+}
+
 // making returns the batch that makes a push's i-th operation, and the receipt that is to end it.
 func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past past) (*causal.Batch, receipt, error) {
 	op, label := push.Ops[i], push.Label(i)
@@ -221,7 +249,11 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 	if next.InDoubt && label.Counter <= past.shownMade {
 		return new(causal.Batch), next, nil
 	}
-	batch, err := p.draft(op, causal.Byline{Name: op.Author, Edge: edge, Label: label, Remade: next.Remade}, past.ended)
+	lost, err := p.withUnmadeStreams(past.ended, op, push.Stream)
+	if err != nil {
+		return nil, next, err
+	}
+	batch, err := p.draft(op, causal.Byline{Name: op.Author, Edge: edge, Label: label, Remade: next.Remade}, past.ended, lost)
 	if err != nil {
 		return nil, next, err
 	}

@@ -230,3 +230,22 @@ func TestAWriteThatWasMadeAndDeletedStaysGoneThoughItsKeyIsGivenUpWithItsReceipt
 		}
 	})
 }
+
+func TestAnUnblockedWriteStillReplacesTheOneThatItDidNotWaitFor(t *testing.T) {
+	story(t, func(y yard) {
+		siding := y.AddEdge("siding", held, y.a)
+		y.strand(func() {
+			y.crew(siding.Client()).put(wagon, "stopped", "")
+			y.Rounds(3)
+			siding.Reach()
+			y.atQuarry().want(wagon, "stopped")
+			y.atQuarry().replace(wagon, "fit")
+		})
+		y.quarry.Reach(y.a)
+		y.unblock()
+		y.Await("the unblocked write", 200, func() bool { return len(y.c.Values(wagon)) > 0 })
+		siding.Reach(y.a)
+		y.settle()
+		y.everywhere(func(c crew) { c.want(wagon, "fit") })
+	})
+}
