@@ -83,4 +83,7 @@ A second model read the cure, and had the recorder's operator unblock a write in
 | reading | the copy of a salvage's lost copy had a label that no edge knew | it keeps the label |
 | seed 102622339, `cut,loss,logloss,edgecut` | an unblocked write went ahead of another edge's that it replaced, and that was then made | it bans each label that no receipt shows |
 
+That seed's next run saw a `$min` go from 284 to 568 in a range that was given up. An edge had written 284, and a later pending write seems to have cut it in favour of 69 and 240, which the give-up took.
+The judge excused the loss of 284, and yet held 568 to be gone for having been beaten by it. It now owes such a value until the next survey. Not making that cut would be worse: a reset at the edge no longer names 284.
+
 `--unblock` can still bring back a write that a member had replaced. Its receipt and its record are both gone, so nothing tells it from one that was never made.

@@ -81,6 +81,14 @@ func (j *Judge) isGivenUp(v *version, e *record.Entry) bool {
 	})
 }
 
+// isHiddenByALoss says whether a read shows a better $max or $min than a version, and a give-up may yet take that one.
+// An edge's pending write can cut it in favour of values that were given up. The version is then the best that is left.
+func (j *Judge) isHiddenByALoss(v *version, s showing, e *record.Entry) bool {
+	return slices.ContainsFunc(v.removers, func(r remover) bool {
+		return r.write.ops[0].Keep != "" && s.versions[r.by] && j.isGivenUp(r.by, e)
+	})
+}
+
 // mayBeSalvaged says whether a write may have been made again, under another dot, by the end of a call.
 func (j *Judge) mayBeSalvaged(w *write, e *record.Entry) bool {
 	return j.wasStranded(w, e.End) && j.happened(e, "", w.any.Start, record.KindSalvage)

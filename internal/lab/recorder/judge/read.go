@@ -126,7 +126,9 @@ func (j *Judge) checkRecord(key string, s showing, e *record.Entry, scopes []*kn
 			if s.versions[v] || slices.Contains(s.unread, v.field) || isDead(v) || slices.Contains(gone, v) && !e.Scan {
 				continue
 			}
-			if j.accounted(v, s, e.End, map[*version]bool{}) || j.missing(v, f, e) {
+			if j.isHiddenByALoss(v, s, e) {
+				continue // it is still owed
+			} else if j.accounted(v, s, e.End, map[*version]bool{}) || j.missing(v, f, e) {
 				gone = append(gone, v)
 			}
 		}

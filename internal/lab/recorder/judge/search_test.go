@@ -106,6 +106,17 @@ var searchStories = map[string]func(s *story){
 		s.write("b", keep("$max", "x"))
 		s.field("a", "f", or(s, "y", "x"))
 	},
+	"came-back/as-a-beaten-min": func(s *story) { // unless what beat it is among the losses
+		if !s.bad {
+			s.write("a", keep("$min", "x"))
+		}
+		s.salvage(s.giveUp("\x01", "\x02"))
+		if s.write("b", keep("$min", "y")); s.bad {
+			s.write("a", keep("$min", "x"))
+		}
+		s.field("b", "f", "x")
+		s.field("b", "f", "y")
+	},
 	"overwritten-shown/as-a-conflict-of-min": func(s *story) {
 		s.write("a", keep("$min", "y"))
 		s.write("b", keep("$min", "x"))
