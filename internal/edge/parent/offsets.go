@@ -2,9 +2,11 @@ package parent
 
 import (
 	"context"
+	"math"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/roster"
 )
 
@@ -12,6 +14,7 @@ import (
 // edge's are only its word. So a home lets none run ahead of its sum, where it would hide increments that are yet to be made.
 // The exception is an origin that has ended: its lost increments may still be salvaged, and the edge may have seen them.
 // So are the lost increments that a stream has passed, which its next sum of the field will include.
+// If its receipt has been given up, only the edge can say how far it had come.
 
 // endedOrigins returns those of the members' origins of which a push names lost edits, and that will make no more edits.
 func (p *Parent) endedOrigins(ctx context.Context, push wire.Push) (map[causal.Origin]bool, error) {
@@ -69,7 +72,9 @@ func (p *Parent) withinSums(offsets, sums causal.Counts, label causal.Dot, ended
 			if err != nil {
 				return nil, err
 			}
-			passed[origin] = r.Made
+			if passed[origin] = r.Made; givenUp(p.r.Roster().Salvages(), remaking.ReceiptKey(origin)) {
+				passed[origin] = math.MaxUint64
+			}
 		}
 		if c.Dot == sum.Dot || ahead && !ended[origin] && !passed.Covers(c.Dot) {
 			c.Dot, c.Amount = sum.Dot, sum.Amount

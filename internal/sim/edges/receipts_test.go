@@ -249,3 +249,34 @@ func TestAnUnblockedWriteStillReplacesTheOneThatItDidNotWaitFor(t *testing.T) {
 		y.everywhere(func(c crew) { c.want(wagon, "fit") })
 	})
 }
+
+func TestASetStillReplacesAnIncrementThatIsMadeAgainAfterItsReceiptWasGivenUp(t *testing.T) {
+	t.Parallel()
+	edges.Run(t, sim.Config{Members: 1, LogLimit: 1 << 20}, func(w *edges.World) {
+		y := yard{World: w, a: w.Members[0]}
+		y.quarry = w.AddEdge("quarry", held, y.a)
+		siding := w.AddEdge("siding", held, y.a)
+		setter := y.crew(siding.Client())
+		y.unheard(func(c crew) { c.add(1) })
+		y.Rounds(3)
+		siding.Reach()
+		setter.wantCount(1)
+		setter.patch(stock, `{"n":100}`, setter.doc(stock).Context)
+		y.atQuarry().add(10)
+		y.at(y.a).fill(0, 20_000) // with no padding, so that the counter goes with the receipts
+		y.Rounds(10)
+		y.loseReceipts(y.a)
+		y.a.Salvage(y.a.GiveUp())
+		outbox, err := edge.ReadOutbox(siding.Disk.FS(), sim.DataDir)
+		y.Must(err)
+		defer outbox.Close()
+		y.Must(outbox.Unblock())
+		siding.Reach(y.a)
+		siding.Settle()
+		y.unblock()
+		y.quarry.Reach(y.a)
+		y.Rounds(200)
+		y.settle()
+		y.at(y.a).wantCount(110)
+	})
+}
