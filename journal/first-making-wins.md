@@ -75,15 +75,18 @@ That run also showed a salvage's copy at an edge whose replacing write was still
 
 ## A review
 
-A second model read the cure, and had the recorder's operator unblock a write in doubt, with no excuse, in place of wiping its edge. Three more values came back. Each now has a story and a mutation.
+A second model read the cure, and had the recorder's operator unblock a write in doubt, with no excuse, in place of wiping its edge. Four more values came back. Each now has a story and a mutation.
 
 | found by | fault | cure |
 | --- | --- | --- |
 | reading | a write in doubt was made unasked if its key had been given up too, though it had been made and deleted | it waits for the operator |
 | reading | the copy of a salvage's lost copy had a label that no edge knew | it keeps the label |
 | seed 102622339, `cut,loss,logloss,edgecut` | an unblocked write went ahead of another edge's that it replaced, and that was then made | it bans each label that no receipt shows |
+| the same seed, in its third run | a home dropped an edge's offset of another stream whose receipt was given up, and that increment was then made again | it keeps the offset |
 
 That seed's next run saw a `$min` go from 284 to 568 in a range that was given up. An edge had written 284, and a later pending write seems to have cut it in favour of 69 and 240, which the give-up took.
 The judge excused the loss of 284, and yet held 568 to be gone for having been beaten by it. It now owes such a value until the next survey. Not making that cut would be worse: a reset at the edge no longer names 284.
+
+The third run also had a revoked context refused as one from a member that had gone back in time. The refusal was right, and now gives the right reason.
 
 `--unblock` can still bring back a write that a member had replaced. Its receipt and its record are both gone, so nothing tells it from one that was never made.

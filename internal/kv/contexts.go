@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -14,7 +15,7 @@ import (
 var ErrRevoked = errors.New("the context is from before a salvage, and may name other writes than it has seen: " +
 	"read the key again, and send the context that you get")
 
-// checkRevoked returns ErrRevoked if some op's context is. It needs the write lock.
+// checkRevoked returns ErrRevoked if some op's context is. Only under the write lock is a nil final.
 func checkRevoked(members *roster.Roster, ops []Op) error {
 	for _, op := range ops {
 		if !op.implied && members.Revokes(op.Context) {
@@ -24,12 +25,12 @@ func checkRevoked(members *roster.Roster, ops []Op) error {
 	return nil
 }
 
-// checkMarks returns engine.ErrOtherLife if some op's context is from one.
+// checkMarks returns engine.ErrOtherLife if some op's context is from one. If a salvage explains that, it returns ErrRevoked.
 func (db *DB) checkMarks(ops []Op) error {
 	var marks engine.MarkCheck
 	for _, op := range ops {
 		if err := marks.Check(db.eng, op.Context); err != nil {
-			return fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), err)
+			return cmp.Or(checkRevoked(db.members.Roster(), ops), fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), err))
 		}
 	}
 	return nil

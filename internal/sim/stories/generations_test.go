@@ -517,3 +517,20 @@ func TestTheOverrideHidesNoLaterGeneration(t *testing.T) {
 		staysSilent(c, 5, b)
 	})
 }
+
+func TestAMemberSaysThatItsOwnOldContextWasRevokedAndNotThatItWentBackInTime(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		a.Put(wagon, "sent", causal.Context{})
+		settle(c)
+		image := a.Disk.Image()
+		var seen causal.Context
+		a.Salvage(strand(c, func(a *sim.Member) { seen = a.Put(wagon, "unsent", a.Get(wagon).Context) }))
+		c.Converge()
+		a.RollBack(image) // so that it cannot tell that its edits were only lost
+		a.Start()
+		c.Converge()
+		wantError(c, "a write with it", tryOp(c, a, replica.Op{Key: wagon, Value: []byte("fit"), Context: seen}), replica.ErrRevoked)
+	})
+}
