@@ -22,7 +22,7 @@ The last three columns are of bare sockets on the same links, with a frame every
 | Cubic, and BBR while the socket has a backlog | 86 ms | 42 ms | 93 ms | 92 Mbit/s |
 | **BBR, restarted every 5 s unless it shows a queue** | 96 ms | 37 ms | 92 ms | 93 Mbit/s |
 
-About 90 ms is one lost packet. The last two are equal. We took the restart, since it needs no system call at each write, and thin lines keep the pacing that they were tuned with.
+Three more runs of the three members, with the final code, gave 67, 102 and 105 ms. About 90 ms is one lost packet. The last two are equal. We took the restart, since it needs no system call at each write, and thin lines keep the pacing that they were tuned with.
 A connection shows a queue if it has unsent bytes, or its round trip is half as long again as its least. So the probe is left exactly where it has something to find.
 
 **The root is in the kernel,** which probes a connection that its application limits, and has no setting for that. Only our own congestion control would remove it, and QUIC costs twice the CPU of TLS.

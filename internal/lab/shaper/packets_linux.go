@@ -44,7 +44,7 @@ func openTunnel() (*os.File, error) {
 	if err != nil {
 		return nil, err
 	} else if slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp }) {
-		return nil, errors.New("real packets need a network namespace of their own\ntry: unshare --map-root-user --net depot-lab ...")
+		return nil, errors.New("real packets need a network namespace of their own\ntry: run this as root, under unshare --net")
 	}
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
