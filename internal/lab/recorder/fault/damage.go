@@ -10,6 +10,8 @@ import (
 	"depotledger.example/depot/internal/lab/recorder/rig"
 )
 
+const flippedBit = 4
+
 func flipAt(path string, offset int64) bool {
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -20,7 +22,7 @@ func flipAt(path string, offset int64) bool {
 	if _, err := f.ReadAt(b, offset); err != nil {
 		return false
 	}
-	b[0] ^= 4
+	b[0] ^= flippedBit
 	_, err = f.WriteAt(b, offset)
 	return err == nil && f.Sync() == nil
 }
@@ -36,13 +38,13 @@ func (h *hand) flipAny(pattern string) string {
 	return ""
 }
 
-// flipTag damages each block of records that holds a key with this tag.
+// flipTag damages, in each table, the first block of records that holds a key with this tag.
 func flipTag(m *rig.Member, tag string) (flipped int) {
 	files, _ := filepath.Glob(filepath.Join(m.Data(), "store", "*.sst"))
 	for _, file := range files {
 		table, _ := os.ReadFile(file)
-		// A table begins with a few lengths and its first key. Those of records begin with "r".
-		if at := bytes.Index(table, []byte(tag)); at >= 0 && bytes.IndexByte(table[2:7], 'r') >= 0 && flipAt(file, int64(at)) {
+		at, err := findTag(table, tag)
+		if rig.Must(err); at >= 0 && flipAt(file, int64(at)) {
 			flipped++
 		}
 	}
