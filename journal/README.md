@@ -70,7 +70,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | decision | date | status |
 | --- | --- | --- |
 | [Catch up from several neighbours at once, with most of the core](catching-up.md) | 2027-01-05 | In force |
-| [Keep memtables small enough to replay in a few seconds](quick-restart.md) | 2027-01-05 | In force |
+| [Keep memtables small enough to replay in a few seconds](quick-restart.md) | 2027-01-05 | Replaced by [larger memtables and quicker flushes](cheaper-store.md) |
 | [Repair a long outage by one pass over a snapshot](state-deltas.md) | 2027-01-04 | In force |
 | [Send a state delta's records in columns](state-deltas-in-columns.md) | 2027-01-04 | In force |
 | [Keep each block's age, so that a small gap costs no pass](block-ages.md) | 2027-01-04 | In force |
@@ -139,6 +139,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Keep the tree, and do not make the log the store](keep-the-tree.md) | 2027-01-05 | In force |
 | [Compact at an even rate](even-compaction.md) | 2027-01-04 | In force |
 | [Compaction looks ahead to the limit on depth](compaction-looks-ahead.md) | 2027-01-05 | In force |
+| [Code origins in each table, and spend the saved disk on rarer compactions](cheaper-store.md) | 2027-01-08 | In force |
 | [Keep a hot record's last read, and catch it up](hot-records.md) | 2027-01-04 | In force |
 | [Compress tables with learned dictionaries](table-dictionaries.md) | 2027-01-04 | Replaced by [encoding each value once](encode-once.md) |
 | [Sync less often on a busy disk](fewer-syncs.md) | 2027-01-04 | Withdrawn |

@@ -1,6 +1,6 @@
 # Keep memtables small enough to replay in a few seconds
 
-2027-01-05. In force.
+2027-01-05. Replaced by [larger memtables and quicker flushes](cheaper-store.md#what-it-costs).
 
 **The problem.** A member that was killed for 20 s must be level within 15 s of its start, and among 60 real members it took 18 to 33 s. Their readings showed that the replay from neighbours was the lesser trouble:
 **they took 4.7 to 11.5 s to start,** nearly all of it processor time. Each second of that adds 25,000 edits to the gap, which a member then closes at only 35,000 a second.
