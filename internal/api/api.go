@@ -98,7 +98,8 @@ type server struct {
 	queries   *admission.Gate // which may take seconds, and so must not hold those of pages
 	writes    *admission.Gate
 	watchers  *admission.Budget
-	polls     *admission.Budget // calls that wait for the feed
+	reports   *admission.Turnstile // watches that read or send their changes
+	polls     *admission.Budget    // calls that wait for the feed
 	pulls     *admission.Budget
 	pushes    *admission.Budget
 	backups   *admission.Budget
@@ -132,6 +133,7 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 		queries:   admission.NewGate(max(l.reads/2, pageWeight), l.queue),
 		writes:    admission.NewGate(l.writes, l.queue),
 		watchers:  admission.NewBudget(l.watchers),
+		reports:   admission.NewTurnstile(l.reads / 2),
 		polls:     admission.NewBudget(l.streams),
 		pulls:     admission.NewBudget(l.streams),
 		pushes:    admission.NewBudget(l.streams),

@@ -45,7 +45,7 @@ func (c *call) watch() error {
 		return nil
 	}
 	s := c.openStream(watcher)
-	s.noContexts = noContexts
+	s.prefix, s.noContexts = prefix, noContexts
 	from = cmp.Or(from, at) // a client cut off before any reset must ask from the same place again
 	s.event("ready", from).raw("{}\n\n")
 	if garbled != nil { // nobody can tell what this client has missed
@@ -70,6 +70,7 @@ func later(at, after replica.Session) replica.Session {
 type stream struct {
 	answer
 	watcher Watcher
+	prefix  string
 	client  *admission.Stream
 	forget  func() // its recheck
 	sent    time.Time
@@ -102,8 +103,25 @@ func (s *stream) step() (more bool) {
 			s.close()
 		}
 	}()
-	changes, err := nextChanges(s.client.Context(), s.watcher, s.sent.Add(keepAliveEvery))
-	if s.pace = s.scheduler.Long(); !s.send(changes, cmp.Or(err, s.authenticate(), s.checkCurrent())) {
+	ctx := s.client.Context()
+	quiet, cancel := context.WithDeadline(ctx, s.sent.Add(keepAliveEvery))
+	defer cancel()
+	var changes []replica.Change
+	err := s.watcher.Await(quiet)
+	if err == nil { // the changes' size is known only once they are read, so few watches may hold theirs at once
+		turn := s.reports.Await(s.prefix)
+		defer turn.End()
+		if changes, err = readChanges(ctx, s.watcher); err == nil {
+			turn.AwaitClient()
+		} else {
+			turn.End()
+		}
+	}
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, replica.ErrOverloaded) { // there were none, or the replica was too busy to read them
+		signal.Sleep(quiet, recheckEvery)
+		err = nil
+	}
+	if s.pace = s.scheduler.Long(); !s.send(changes, cmp.Or(err, ctx.Err(), s.authenticate(), s.checkCurrent())) {
 		return false
 	}
 	if len(changes) == 0 {
@@ -123,20 +141,10 @@ func (s *stream) rest() {
 	s.buf, s.sent = nil, time.Now()
 }
 
-// nextChanges returns none if there were none until a time, or the replica was too busy to read them.
-func nextChanges(ctx context.Context, watcher Watcher, until time.Time) (changes []replica.Change, err error) {
-	quiet, cancel := context.WithDeadline(ctx, until)
+func readChanges(ctx context.Context, watcher Watcher) ([]replica.Change, error) {
+	ctx, cancel := context.WithTimeout(ctx, nodePatience)
 	defer cancel()
-	if err = watcher.Await(quiet); err == nil {
-		patient, cancel := context.WithTimeout(ctx, nodePatience)
-		defer cancel()
-		changes, err = watcher.Next(patient)
-	}
-	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, replica.ErrOverloaded) {
-		signal.Sleep(quiet, recheckEvery)
-		err = nil
-	}
-	return changes, cmp.Or(err, ctx.Err())
+	return watcher.Next(ctx)
 }
 
 // send closes the changes. It sends them unless there was an error or is no room to hold them, and reports whether it has.
