@@ -108,10 +108,13 @@ func (r *repair) backlogEnded(l *link, in *intake, failed bool) {
 	for member := range l.backlog.members {
 		r.c.resubscribe(member)
 	}
-	clock := r.clock()
-	rest := l.ahead.Beyond(clock).Of(func(m causal.MemberID) bool { return l.backlog.members[m] || l.status.Phase != Live })
+	clock, short := r.clock(), in.received < in.edits
+	// A link that returns after the group's others finds its peer live again. The rest of the group is then known by how far ahead that is.
+	rest := l.ahead.Beyond(clock).Of(func(m causal.MemberID) bool {
+		return l.backlog.members[m] || l.status.Phase != Live || short && clock.Lacks(l.ahead.OfMember(m)) > r.c.BacklogEdits
+	})
 	extend := clock.Lacks(rest) > r.c.BacklogEdits
-	if in.received < in.edits {
+	if short {
 		extend = len(rest.Of(func(m causal.MemberID) bool { return !l.backlog.members[m] })) > 0
 	}
 	switch {

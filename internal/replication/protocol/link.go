@@ -126,8 +126,8 @@ func (c *Core) receive(l *link, m *Message) {
 	if m.Summary != nil {
 		c.hearSummary(l, m.Summary)
 	}
-	if m.Gap {
-		c.repair.overdue.Join(l.ahead)
+	if m.Gap { // a returning peer says so once it has installed a state delta, and a replay would outrun its group's backlog
+		c.repair.overdue.Join(l.ahead.Of(func(member causal.MemberID) bool { return !c.repair.inBacklog(member) }))
 	}
 	c.hearSubscription(l, m)
 }

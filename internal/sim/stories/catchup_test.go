@@ -3,9 +3,11 @@ package stories
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
@@ -43,6 +45,22 @@ func TestAnOutagesGapComesFromSeveralNeighboursAtOnce(t *testing.T) {
 
 // Each has overwritten the other's edits, so neither's own can be delivered without the other's.
 func TestTheBacklogsOfMembersThatWereAwayTogetherComeAtAPace(t *testing.T) {
+	playGroupsReturn(t, func(c *sim.Cluster, _, _ []*sim.Member) { c.Heal() })
+}
+
+func TestAGroupsBacklogComesAtAPaceThoughItsLinksReturnOneByOne(t *testing.T) {
+	for _, order := range []uint64{4, 5} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			playGroupsReturn(t, func(c *sim.Cluster, stayed, away []*sim.Member) {
+				for i, path := range rand.New(rand.NewPCG(order, 0)).Perm(len(stayed) * len(away)) {
+					time.AfterFunc(time.Duration(i)*c.Config.Round/4, func() { c.Net.Mend(away[path%len(away)], stayed[path/len(away)]) })
+				}
+			})
+		})
+	}
+}
+
+func playGroupsReturn(t *testing.T, heal func(c *sim.Cluster, stayed, away []*sim.Member)) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 6, Memory: 256 << 20}, func(c *sim.Cluster) {
 		const turns, editsEach = 40, 100
@@ -60,7 +78,7 @@ func TestTheBacklogsOfMembersThatWereAwayTogetherComeAtAPace(t *testing.T) {
 				c.Await("the other to have them", 5, func() bool { return c.Level(away...) })
 			}
 		}
-		c.Heal()
+		heal(c, stayed, away)
 		live := 2 * turns * editsEach
 		arrives := func(i int) float64 {
 			return c.Await("the backlogs", 10, func() bool {
