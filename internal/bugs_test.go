@@ -34,7 +34,10 @@ func testSources(t *testing.T) (sources []byte) {
 func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {
 	sources := testSources(t)
 	open, replaced := read(t, knownIssues), strings.Split(string(read(t, "testdata/replaced-tests.txt")), "\n")
-	bugs, _ := filepath.Glob("../journal/bug-*.md")
+	bugs, _ := filepath.Glob("../journal/bugs/bug-*.md")
+	if len(bugs) == 0 {
+		t.Fatal("journal/bugs has no entries")
+	}
 	for _, file := range append(bugs, "../docs/promises.md", "../README.md", knownIssues) {
 		// The entry of a bug that has ended describes the code of its date, so it may cite a test that is listed as replaced.
 		ended := slices.Contains(bugs, file) && !bytes.Contains(open, []byte(filepath.Base(file)))

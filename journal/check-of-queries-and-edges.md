@@ -45,7 +45,7 @@ Each has five members and two edges, but for the first three, which have no edge
 | 59f4df5f | 150851448 | plain, killall, wipe, copy, expire, resync, flip, logflip, power, full, index, edges, edgepower | pass |
 | daa3834f | 978420104 | as before, with the fix of 6 | **fail: what was left of 1** |
 | a14ebdb9 | 978420104 | the same, with the fixes of 1 and 2 | fail: the judge took a write that had waited out a give-up for given up. The corrected judge passes that record |
-| a14ebdb9 | 848900437 | strand, cut, edgecut; three members, three edges | **fail: [Remade1](bug-remade1-second-making-outlives-a-delete.md)** |
+| a14ebdb9 | 848900437 | strand, cut, edgecut; three members, three edges | **fail: [Remade1](bugs/bug-remade1-second-making-outlives-a-delete.md)** |
 
 Some of these commits were rebased before they were pushed. dde3e0bf was 2da6fd97 merged with 1e2d5674.
 

@@ -24,7 +24,7 @@ The import is left to the scenes and to `give_up.txtar`. The excuses W3 to W8 an
 | A feed listed an increment after the set that replaced it (seeds 58175762 and 87157087) | A set waited for no increment, though an edit is promised to wait for what it replaces | Fixed: it waits for the unstable sums that its replica had |
 | A watch that was resumed at the member that gave up a range kept a value of it (seed 744246278) | Nothing in the log marked that | Fixed: `TestAWatchThatIsResumedAfterARangeWasGivenUpIsReset` |
 | After a range had been given up, a removed member said for ever that it might hold edits (seed 231358927) | Its peers took the frame with the generation for its request, and the request for its clock | Fixed: `TestARemovedMemberLearnsThatItsDiskMayGoInALaterGeneration` |
-| Two members that lose the same block hold back their sound edits (scene P8) | A member with a hole sends no state delta | [Fixed later](bug-p8-two-disks-damaged-alike.md). It weakened B2 and B9, and the recorder failed on it, as with seed 744246278 |
+| Two members that lose the same block hold back their sound edits (scene P8) | A member with a hole sends no state delta | [Fixed later](bugs/bug-p8-two-disks-damaged-alike.md). It weakened B2 and B9, and the recorder failed on it, as with seed 744246278 |
 | A member that has lost writes of its own refuses the contexts that it gave after them, for good | It took a lost disk for a resumed machine, at which those contexts could lose an update | Fixed: a disk that catches up after it was replaced notes its member's origins. A rollback with no trace still refuses them, which is W24. Refusing only for origins of the running process would be simpler, but a resumed machine that restarts would lose the update |
 
 Three wrong guesses were the judge's. It first took a salvage to revoke only the old folders' contexts, but it also revokes those with a floor that their members gave after the refill.

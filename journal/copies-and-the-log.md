@@ -26,7 +26,7 @@ The tree is hardly smaller: asides, cuts and drafts took the place of layers, su
 | What does the member ask for? | Every range in one call, with the first edit of each origin that is still lacking. | A copy from each peer in every search. A member that is stuck would fetch the whole hole from 18 neighbours every four rounds. |
 | How does it learn what the log lacks? | It tries the rebuild, whose first step is a seek. A failure names the missing edits. | A pass over the log, which may be gigabytes, before the first call. |
 | How is a wide record copied? | One stream from one view of the store, spooled to a table and joined a page at a time. | A call for each piece, as in 1.1. Each piece is then at another clock. |
-| Does the peer sync its log first? | No. The asker uses a copy only once it has those edits itself. | 1.1 did, and a slow disk then [stopped repairs](bug-transfers9-slow-repairs.md). |
+| Does the peer sync its log first? | No. The asker uses a copy only once it has those edits itself. | 1.1 did, and a slow disk then [stopped repairs](bugs/bug-transfers9-slow-repairs.md). |
 
 The small tables that are kept twice, and the trimming queue, are mended in place as before. They are set whole, so what is left of them is of use, and a mend must work with no room on the disk.
 

@@ -3,7 +3,7 @@
 2027-01-08. In force.
 
 A home can lose an edge's write with its disk, and make it again under a new dot. The first making lives on in backups and in clients' contexts, and members removed versions only by dot.
-So a removal of one making missed the other ([Remade1](bug-remade1-second-making-outlives-a-delete.md)). There are three cases: the first turns up after the second was replaced, a removal of the first turns up, or a context saw only the first.
+So a removal of one making missed the other ([Remade1](bugs/bug-remade1-second-making-outlives-a-delete.md)). There are three cases: the first turns up after the second was replaced, a removal of the first turns up, or a context saw only the first.
 
 ## Options
 

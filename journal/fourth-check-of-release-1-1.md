@@ -9,15 +9,15 @@ Three new testers took the promises, the clients and the operator's tools, on re
 | early: `depot-lab record`, `depot-lab check`, and a checker of its own | `888a207` to `e349ffb` | 49 | 1.7 million | 5,550 |
 | on the merged fixes: the same three | `678119a` to `c3ca78a` | 37 | 1.1 million | 3,212 |
 
-The promises that those runs still broke are B13 and D3 ([Ancestors5](bug-ancestors5-context-refused.md)), B17 ([P14](bug-p14-disk-with-no-trace.md)), D8 ([Batches1](bug-batches1-increment-of-a-lost-batch.md)),
-D11 ([Upgrade6](bug-upgrade6-retry-after-going-back.md)) and the bound, B9.
+The promises that those runs still broke are B13 and D3 ([Ancestors5](bugs/bug-ancestors5-context-refused.md)), B17 ([P14](bugs/bug-p14-disk-with-no-trace.md)), D8 ([Batches1](bugs/bug-batches1-increment-of-a-lost-batch.md)),
+D11 ([Upgrade6](bugs/bug-upgrade6-retry-after-going-back.md)) and the bound, B9.
 
-The simulated and unit tests were run over 500,000 times with Go's scheduler shuffled, the cheap ones most often. That found [Tests3](bug-tests3-unsteady-stories.md) and [Reads1](bug-reads1-hung-sync-of-another-key.md).
+The simulated and unit tests were run over 500,000 times with Go's scheduler shuffled, the cheap ones most often. That found [Tests3](bugs/bug-tests3-unsteady-stories.md) and [Reads1](bugs/bug-reads1-hung-sync-of-another-key.md).
 The 707 mutations of `6ab2e19` were each tried against the tests that were likeliest to catch them. 26 were missed, and have since been given a test that catches them. Later ones were each tried as they were written, and the whole catalogue was not run again.
 
 ## Not traced
 
-- **The bound.** Five recorded runs took 25 to 187 rounds on a loaded machine, three of them while scrubs were running: seeds 350639608, 597122116, 400967012, 1009682209 and 85509831. [Holes21](bug-holes21-a-call-for-each-range.md) may be some of it. One refill waited 49 rounds.
+- **The bound.** Five recorded runs took 25 to 187 rounds on a loaded machine, three of them while scrubs were running: seeds 350639608, 597122116, 400967012, 1009682209 and 85509831. [Holes21](bugs/bug-holes21-a-call-for-each-range.md) may be some of it. One refill waited 49 rounds.
 - Pending removals were still there three seconds after two runs with a resumed machine. The answers were right.
 - A backup fails once a table has been deleted under its running member.
 

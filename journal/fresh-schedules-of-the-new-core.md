@@ -22,7 +22,7 @@ The schedules' operator now also salvages a member that is refused for such a he
 | --- | --- |
 | mixed seed 160 | It failed once in 25 plays at the parent of `198c4551`, by showing a deleted value. The delete's author had lost its disk, and a member was then set aside with damage. That fits the limit of a removal whose last copy is in a damaged block, which the schedule now excuses. The block itself was not inspected. It passed 30 plays at `c93f803c` |
 | one schedule of documents with floors | Still not traced, since its seed was not kept. 1,450 more seeds passed |
-| a salvage that reported a fork where there was none | [Fixed](bug-salvage1-common-past-is-listed.md). A story shows that cause. The two runs that first showed it were not played again |
+| a salvage that reported a fork where there was none | [Fixed](bugs/bug-salvage1-common-past-is-listed.md). A story shows that cause. The two runs that first showed it were not played again |
 | an import that was refused at a refilled member | [Fixed](salvage.md#where-the-evidence-changed-the-design) |
 
 ## What was run after the fixes

@@ -24,7 +24,7 @@ of its own, both found by thinking it through, and both now tests:
 - Two equal siblings of one key made two equal batches, and the second would be taken for a retry. The hash now
   includes the line numbers.
 - Import, delete, and import again within ten minutes would be acknowledged and write nothing. Each batch now first asks
-  whether its name is taken. Reading a key back afterwards was [a bug](bug-clients25-import-writes-twice.md).
+  whether its name is taken. Reading a key back afterwards was [a bug](bugs/bug-clients25-import-writes-twice.md).
 
 **Figures.** One run each, of a million generated records, into one member on four cores, on a 32-core machine
 whose load average was about 200 from other work. Take the times as rough.

@@ -11,4 +11,4 @@ deleted value. Parents now have the first claim on the room, and an edit marks w
 that other replicas choose alike (`TestAWriteRemembersItsParentsBeforeTheirAncestors`). The simulation's oracle had
 excused any full line, so it could not see this.
 
-The rest of the room no longer goes [only to the oldest](bug-ancestors1-full-lines.md).
+The rest of the room no longer goes [only to the oldest](bugs/bug-ancestors1-full-lines.md).

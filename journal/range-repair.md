@@ -23,7 +23,7 @@ It cannot help when the damaged table holds the unsent edits themselves. Somethi
 | every member takes the edits, and serves the range with what it has | Wrong answers: half of a batch, or a value beside the one that replaced it. Nobody knows yet that there is no good copy. This was not built. |
 | **a sound member takes no holes** | The damaged member's edits wait until the operator accepts the loss. It serves them meanwhile, takes everyone else's, and has a critical condition. |
 
-[That choice has been replaced](bug-s8-a-hole-holds-back-edits.md) by the first, as a last resort. We chose the last, and [later made it rare](spare-unsent-edits.md), since it costs time at one depot and no answer anywhere. No repair that used to happen by itself is lost: a hole that a sound member took could only be filled
+[That choice has been replaced](bugs/bug-s8-a-hole-holds-back-edits.md) by the first, as a last resort. We chose the last, and [later made it rare](spare-unsent-edits.md), since it costs time at one depot and no answer anywhere. No repair that used to happen by itself is lost: a hole that a sound member took could only be filled
 from a copy that would have served the sender too. Members with holes still take each other's, or two of them would wait for each other.
 
 Accepting a loss could have joined remnants from members that lack the edits. But a transfer that was staged earlier might then land a different record under an equal clock.

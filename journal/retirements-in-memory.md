@@ -3,7 +3,7 @@
 2027-01-08. In force.
 
 **The problem.** [The table of retired origins](retiring-origins.md) said how far each had gone, and not which edit had retired it. So it could expand only the present clock of its own member.
-A baseline could not cover retired origins, each state delta sent two whole tables, and a lost page had to be guessed from the records. The guess could bring a deleted value back ([Disks41](bug-disks41-accepted-rebuilt-table.md)).
+A baseline could not cover retired origins, each state delta sent two whole tables, and a lost page had to be guessed from the records. The guess could bring a deleted value back ([Disks41](bugs/bug-disks41-accepted-rebuilt-table.md)).
 
 Each entry now names its retirement, so any clock can be expanded exactly (R17, `42223a00`). That one change let us delete the guessing, the partial table and its rules, `retired.json`, and the separate origins of retirements.
 

@@ -21,4 +21,4 @@ On a read-only disk `depot migrate --check` passes, and `depot serve` then stops
 
 - **Fixed: a cut edit came back.** A start cuts own entries that lie beyond a gap in the window, but left them in their file, where only the next file's name kept them out. If that file was lost, they were replayed without what they
   depend on, and stood for the second copies of later edits. Such a file is now rewritten. `TestAnEditThatAStartHasCutDoesNotComeBackWhenTheNextFileIsLost` shows it.
-- **Fixed later: [Twins1](bug-twins1-cut-of-an-acknowledged-edit.md).** It accounts for the other 22 logs that failed.
+- **Fixed later: [Twins1](bugs/bug-twins1-cut-of-an-acknowledged-edit.md).** It accounts for the other 22 logs that failed.

@@ -17,7 +17,7 @@ Each story is in `salvage_pairs_test.go`, and was seen to fail before its fix.
 | With `--force`, a deleted value came back. Without, the salvage waited for ever and named nobody | A member with a full disk answers polls, and cannot take the edit that revokes contexts. Only the watermark stood for that, and `--force` skipped it | Each member in reach must report that edit, and is named until it does | `TestASalvageWaitsForAMemberInReachWhoseDiskIsFullAndNamesIt` |
 | After any give-up, the salvage of a log entered nothing in the emptied range, and listed a value that the cluster had deleted | A log has no roster, so it seemed older than every generation | A log is of its data folder's generation, and the copy that a give-up keeps has the logs that were set aside | `TestALogFromAfterAGiveUpIsEnteredInTheEmptiedRangeToo` |
 | In a cluster of one, the salvage of a damaged log waited for a whole retention, and said nothing | That member must be told to answer, and its watermark then stands still | The salvage no longer waits for the watermark, but only for the members' reports | `TestALogFromBeforeAGiveUpStillListsWhatTheEmptiedRangeHad` |
-| The list had a value from before the fork, which the cluster had deleted | [Salvage1](bug-salvage1-common-past-is-listed.md) | made later | see there |
+| The list had a value from before the fork, which the cluster had deleted | [Salvage1](bugs/bug-salvage1-common-past-is-listed.md) | made later | see there |
 
 The second could have been fixed at the member that takes up the generation, by counting it as refused. But two such members would then fill each other with nothing, over and over.
 

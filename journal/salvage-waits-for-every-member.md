@@ -1,6 +1,6 @@
 # Salvage makes an edit again only once every member has reported
 
-2027-01-04. Replaced by [making the copies before the member answers](bug-k3-recovered-edits-hidden.md). Since [copies carry their originals](salvaged-copies.md), the wait only spares needless ones.
+2027-01-04. Replaced by [making the copies before the member answers](bugs/bug-k3-recovered-edits-hidden.md). Since [copies carry their originals](salvaged-copies.md), the wait only spares needless ones.
 
 This came from the sixth and seventh [independent reviews](independent-review.md), which followed [the fifth](review-of-client-and-commands.md).
 

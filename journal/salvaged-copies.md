@@ -48,5 +48,5 @@ That last was timed with only this change on top of `6a2452c`, and its quartiles
 - A write over a value that came as a copy does not wait for the copy (R3), so a member that has neither can show the value's grandparent beside it until they come. Waiting on the copy's dot would put
   that dot into edits, and it could be lost in its turn.
 - Such a value keeps its ancestors, 16 at most, since no watermark covers its dot.
-- Salvage still waited to hear from every member, which [hid acknowledged writes](bug-k3-recovered-edits-hidden.md).
+- Salvage still waited to hear from every member, which [hid acknowledged writes](bugs/bug-k3-recovered-edits-hidden.md).
 - Copies made before format 5 lose their tie to their originals.

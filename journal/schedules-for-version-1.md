@@ -26,7 +26,7 @@ Three more runs followed, of all 15 families and on fresh seeds each time.
 | `90195d6` | 6,000,000 | 265,928 | 7 | Three were the oracle's. One was a member that did not say `no_good_copy`, which is fixed. **Two are a folded counter's conflict with `null`, and one a lost dictionary's values.** Our script cut two families' logs short, and we found their failures by playing those seeds again. |
 | `64e8a87`, whose product is the last | 7,000,000 | 76,324 | 1 | **Three damaged members did not converge in 20 rounds.** It did not replay, and is not traced. Five machines were lost or too slow, and are not counted. |
 
-Each run has found something that the last did not, so the next probably would too. The seeds that were left open have since been traced: see [the bugs](README.md#bugs).
+Each run has found something that the last did not, so the next probably would too. The seeds that were left open have since been traced: see [the bugs](bugs/README.md).
 
 ## The mutations
 

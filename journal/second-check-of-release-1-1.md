@@ -18,14 +18,14 @@ Three runs failed for two reasons, so they are in two rows.
 
 | promise | what was seen | failed runs, second and third | seeds | now |
 | --- | --- | --- | --- | --- |
-| B7, B17, D33 | A disk that had been rolled back answered while it was cut off. No other run showed a wrong value | 2, 1 | 329521712, 18305295, 202447067 | [P14](bug-p14-disk-with-no-trace.md), open |
-| B9, B16 | A member whose disk had been rolled back had no link for 479 rounds, with `--link-mbit 10` | 1, 1 | 163416612 | [Transfers10](bug-transfers10-long-meetings.md), fixed. That seed has since passed four times of four |
+| B7, B17, D33 | A disk that had been rolled back answered while it was cut off. No other run showed a wrong value | 2, 1 | 329521712, 18305295, 202447067 | [P14](bugs/bug-p14-disk-with-no-trace.md), open |
+| B9, B16 | A member whose disk had been rolled back had no link for 479 rounds, with `--link-mbit 10` | 1, 1 | 163416612 | [Transfers10](bugs/bug-transfers10-long-meetings.md), fixed. That seed has since passed four times of four |
 | D11 | Between releases 1.0 and 1.1, identical retries got `idempotency_mismatch`. Contexts had gained a flag that 1.0 drops | 5, 0 | 305204704, 186040666, 653969245, 528811486 | Fixed in `b68ae49`. Each seed was rerun, and none showed it |
-| D3, B13 | A context that was too far ahead of a member was refused with 428 | 7, 3 | 620869710, 818440713 and others | [Ancestors5](bug-ancestors5-context-refused.md), open |
+| D3, B13 | A context that was too far ahead of a member was refused with 428 | 7, 3 | 620869710, 818440713 and others | [Ancestors5](bugs/bug-ancestors5-context-refused.md), open |
 | D3, B13 | The same, where the judge took the context for one that was read at that member. Each of the third check's had come through a patch at another | 3, 4 | 164885805, 942685483 and others | The judge was mended in `19b8454` |
-| D32 | A member that had been restored under release 1.0 was `syncing` for six seconds at its next upgrade | 1, 1 | 186040666 | [Upgrade2](bug-upgrade2-needless-wait.md), open |
+| D32 | A member that had been restored under release 1.0 was `syncing` for six seconds at its next upgrade | 1, 1 | 186040666 | [Upgrade2](bugs/bug-upgrade2-needless-wait.md), open |
 | D35, D40 | The members were level after one round, but the scrubs that the recorder asks for took 111. A linter had taken their cores a second before they began, and a scrub uses only spare time | 0, 1 | 36311787 | Put down to overload. On free cores that seed's slowest took 13 |
-| B15 | A tombstone stayed | 1, 0 | 122504898 | [Holes5](bug-holes5-uncovered-tombstone.md), fixed |
+| B15 | A tombstone stayed | 1, 0 | 122504898 | [Holes5](bugs/bug-holes5-uncovered-tombstone.md), fixed |
 
 **Ancestors5 is far commoner than that count.** `check` allows it, and the recorder's later runs excused it, so that other failures would stand out. It showed in 29 of the 29 recorded runs whose judge could name it.
 

@@ -1,6 +1,6 @@
 # Keep unsent edits in the log, past its limit
 
-2027-01-05. In force, but for short disks: [they keep unsent edits too](bug-s8-a-hole-holds-back-edits.md).
+2027-01-05. In force, but for short disks: [they keep unsent edits too](bugs/bug-s8-a-hole-holds-back-edits.md).
 
 **The problem.** `depot-lab check --seed 12 --flips --uncallable 2 --phase 10s` ended with one member in `no_good_copy`, and 404 acknowledged edits that never left it.
 Its store's manifest told the story. The damaged table was older than every unsent edit, so all seven peers had a good copy. Three parts of the range were repaired within a second, state deltas overtook the fourth,

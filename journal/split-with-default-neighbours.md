@@ -2,7 +2,7 @@
 
 2027-01-06. In force.
 
-These runs had `--serve=--neighbours=0 --serve=--linger=0`, folders in memory, and three cores of a shared host for the members and the lab together. "Before" is the code without the patience of [Transfers7](bug-transfers7-too-slow-for-a-handshake.md).
+These runs had `--serve=--neighbours=0 --serve=--linger=0`, folders in memory, and three cores of a shared host for the members and the lab together. "Before" is the code without the patience of [Transfers7](bugs/bug-transfers7-too-slow-for-a-handshake.md).
 
 | run | rounds beyond the transfer | before |
 | --- | --- | --- |

@@ -52,7 +52,7 @@ Those stamps were only in memory, and [have been replaced](durable-stamps.md).
 
 Take a disk whose last write, *w*, no peer had confirmed. In one history that disk is an image taken after *w*, which then spread, was deleted, and was trimmed. In another the machine was resumed from just before *w*, made it, and lost power.
 The disks are alike bit for bit, and *w* must be dropped in the first and kept in the second. Only a peer can tell, by whether its own edit under that dot was *w*. The dot may be any that it has delivered, so it needs at least a bit for each,
-and a bounded disk must forget. Where it has, a process that knows it was resumed keeps *w*. Any other drops it, since rolled-back disks are far the commoner. [That choice has since been reversed](bug-forks1-trail-out-of-reach.md).
+and a bounded disk must forget. Where it has, a process that knows it was resumed keeps *w*. Any other drops it, since rolled-back disks are far the commoner. [That choice has since been reversed](bugs/bug-forks1-trail-out-of-reach.md).
 
 That shows that there is a horizon, and not that ours is the furthest. Two bytes a batch would more than double it.
 

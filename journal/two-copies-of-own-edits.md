@@ -1,12 +1,12 @@
 # Write each own edit twice, and deliver it as itself or not at all
 
-2027-01-08. In force. It replaces [copies under new dots](salvaged-copies.md), and the shadow of [a disk that takes no writes](bug-s11-disk-that-takes-no-writes.md).
+2027-01-08. In force. It replaces [copies under new dots](salvaged-copies.md), and the shadow of [a disk that takes no writes](bugs/bug-s11-disk-that-takes-no-writes.md).
 
 ## The problem
 
 Release 1.1 had one copy of an own edit until the store was flushed. One bad bit took it, and an origin's edits cannot skip, so all that followed came back as *copies* under new dots.
-A copy had to say what its lost parent had replaced, which it could not always do ([Ancestors4](bug-ancestors4-recovered-over-a-lost-write.md)), and an increment carried its lost neighbour's amount ([Batches1](bug-batches1-increment-of-a-lost-batch.md)).
-Making copies takes writes, so a read-only disk ran a whole second replica in memory, the shadow ([Disks52](bug-disks52-sent-from-memory-alone.md)).
+A copy had to say what its lost parent had replaced, which it could not always do ([Ancestors4](bugs/bug-ancestors4-recovered-over-a-lost-write.md)), and an increment carried its lost neighbour's amount ([Batches1](bugs/bug-batches1-increment-of-a-lost-batch.md)).
+Making copies takes writes, so a read-only disk ran a whole second replica in memory, the shadow ([Disks52](bugs/bug-disks52-sent-from-memory-alone.md)).
 
 ## The second copy
 
@@ -32,7 +32,7 @@ So a lone save takes a third longer, and a busy member pays nothing that shows, 
 
 **A crash can leave either stream ahead,** with edits that were never acknowledged. Damage to the other's end looks the same, so a start keeps them whenever it can.
 It cannot if the own stream is ahead and the window has lost other members' edits before it. A later block of the own stream proves that the window was synced, and that is then damage. Otherwise the own stream is cut.
-To keep such an edit until its dependencies came would have held up a member after an ordinary power cut. That cut could take an acknowledged edit, and [an order between the syncs](bug-twins1-cut-of-an-acknowledged-edit.md) has replaced it.
+To keep such an edit until its dependencies came would have held up a member after an ordinary power cut. That cut could take an acknowledged edit, and [an order between the syncs](bugs/bug-twins1-cut-of-an-acknowledged-edit.md) has replaced it.
 
 **The witness is kept twice too,** 4 KiB apart in one write. The first version was not, and a flipped bit there still stopped a cut-off depot, and said that writes might be lost.
 

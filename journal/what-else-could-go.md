@@ -8,7 +8,7 @@
 | --- | --- |
 | `deadcode`, from `cmd/depot` | Nothing in the core. |
 | a count of the uses of every name | One function with no caller, now deleted, and five that serve only tests and the lab. One has moved to its tests. `Item.Whole`, `Damage.Save`, `Engine.NextOrigin` and `Table.Change` are left, with some 35 lines. |
-| coverage, by the short tests and all the stories | 95.8% of the statements are run. Of the rest, opening a read-only replica without its store could not be reached, and is deleted. Two other paths now have stories, and one of those found [Branch1](bug-branch1-log-of-another-branch-is-removed.md). |
+| coverage, by the short tests and all the stories | 95.8% of the statements are run. Of the rest, opening a read-only replica without its store could not be reached, and is deleted. Two other paths now have stories, and one of those found [Branch1](bugs/bug-branch1-log-of-another-branch-is-removed.md). |
 | a search for runs of five like lines | No logic worth sharing among the 200 largest pairs. |
 | a reading of `causal`, `document`, `lsm`, `store`, `repair`, `gc`, `roster`, `replica`, and most of `node` and `datadir` | The aliases in `replica`. The other mechanisms each serve a promise, a stated limit or a measured gain. |
 

@@ -1,6 +1,6 @@
 # A member that knows it may be wrong does not answer
 
-2027-01-05. In force, but a stale disk now [waits for every member](bug-p13-refill-without-its-write.md), and [never believes that it is alone](bug-o6-sole-founders-backup.md).
+2027-01-05. In force, but a stale disk now [waits for every member](bugs/bug-p13-refill-without-its-write.md), and [never believes that it is alone](bugs/bug-o6-sole-founders-backup.md).
 
 ## The problem
 
@@ -23,7 +23,7 @@ members that are cut off together resync from each other. The floor could be los
 
 **Freshness.** A nonce that every member echoes would be exact, but would make 600 members report at once for each refill. The second report heard since the wait began is nearly as good, and costs nothing:
 reports come only along a live route. It makes the wait at least 30 s among 600 members, which is short beside a refill.
-That was wrong, since a live route can hold any number of old reports. Format 2 [has the nonce](bug-trust24-queued-reports.md), and nobody reports sooner for it.
+That was wrong, since a live route can hold any number of old reports. Format 2 [has the nonce](bugs/bug-trust24-queued-reports.md), and nobody reports sooner for it.
 
 **The first fresh report is kept,** because under load no clock covers the latest. The latest counts too, because the first may name edits that were then lost.
 

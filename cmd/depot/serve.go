@@ -41,7 +41,7 @@ type serveCmd struct {
 	RepairRate  byteSize      `env:"DEPOT_REPAIR_RATE" default:"128MiB" help:"The most bytes a second that may go to peers that are catching up."`
 	// AcceptStaleData ends a wait that lasts as long as another depot's outage; the time gained was not measured. It is off since the member may
 	// then show deleted records and take revoked tokens. Turn it on for one start, when every disk is old or the runbook calls it reasonable. See
-	// journal/bug-p13-refill-without-its-write.md.
+	// journal/bugs/bug-p13-refill-without-its-write.md.
 	AcceptStaleData bool `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old, empty or refused replica without waiting for peers: clients may see records go back in time."`
 	// NotResumed ends the wait of a disk image whose last edits no peer can compare. It is off since only the operator knows
 	// that, and a wrong word loses writes. It names the very edits, so it answers no later doubt. See journal/forks.md.

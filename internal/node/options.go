@@ -55,7 +55,7 @@ type Options struct {
 	RetireAfter int
 	// AcceptStaleData makes an old or empty disk answer without waiting for a peer.
 	// It is off since such answers may be wrong. The flag in cmd/depot/serve.go says what it gains and when to use it; see
-	// journal/bug-p13-refill-without-its-write.md.
+	// journal/bugs/bug-p13-refill-without-its-write.md.
 	AcceptStaleData bool
 
 	// NotResumed is the operator's word that these own heads, which no peer can judge, are those of a disk image.

@@ -1,0 +1,17 @@
+# Disks51: A disk that lost only unproven edits counted as an old one
+
+2027-01-06. Withdrawn: it [cannot be cured](../two-copies-of-own-edits.md#what-cannot-be-cured-disks51), and is a stated limit. Found by the random schedules.
+
+**How it showed.** In `TestSchedulesOfFalteringDisks` at seed 722042, a member was syncing though it had lost nothing that it had acknowledged or shown. It refused clients until it had heard from all the others.
+
+**Cause.** It had started on a read-only disk, with received edits that only the system's memory held ([Disks13](bug-disks13-unproven-copy.md)). Its report vouched for none of them, but counted them.
+A power cut took them, and a peer then said that it had reported more than it had (R16).
+
+**Tried, and undone.** Peers remembered the count of the last report that had no unproven edits. An independent tester of that fix showed, on real processes, that an old disk then answered with an overwritten value: one unproven edit made a peer forget all that the report proved.
+A needless wait is the lesser bug.
+
+**Tried, and not kept.** Peers went by a count of the proven edits alone, which is what a second count in the report would give them. That lets an old disk answer too. An unproven edit may have been synced and shown, since a power cut can take
+the note of that. To a peer, a disk that is then put back to before the edit looks just like one that never synced it, so any fix must first tell those two apart on the read-only disk itself.
+The note of [pending entries](bug-disks52-sent-from-memory-alone.md) nearly does, but it can be out of date, which there costs only time, and here would cost a right answer.
+
+**Test.** `TestADiskThatLosesOnlyAnUnprovenEditIsNotTakenForAnOldOne` is expected to fail. `TestADiskThatLosesAnUnprovenEditWhichItHasShownIsTakenForAnOldOne` passes, and fails with either attempt, each of which is a mutation.
