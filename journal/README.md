@@ -3,9 +3,30 @@
 Each entry is one decision: the problem and how we knew of it, the options with their figures, what failed, and our wrong guesses. An entry describes the code of its date, and a test that it names may now be only in the history.
 [The guides](../docs) say what is true of this version.
 
+## The design in twelve decisions
+
+Read these in order.
+
+| | decision | why |
+| --- | --- | --- |
+| 1 | [A dot for each sibling, and one clock for the replica](causal-model.md) | A version vector for each key would reach 600 entries. |
+| 2 | [A bounded header in each record](headers-and-ranges.md) | A context must work at any depot, and no store may grow with every edit while one is away. |
+| 3 | [A document is its patches](document-layout.md) | Fields then merge with no second protocol. |
+| 4 | [Edits are blind merges behind a log](storage-layout.md), in [our own LSM tree](own-tree.md) | One core must apply 25,000 edits a second, so an edit reads nothing. |
+| 5 | [A value is encoded once, at its origin](encode-once.md) | Compressing it again at each step took 42% of an edit's CPU. |
+| 6 | [Edits spread in two hops, by one route](two-hops.md), as [a pure state machine](protocol-core.md) decides | Each hop costs time, and a second route doubles the bytes. |
+| 7 | [A long outage is repaired by one pass over a snapshot](state-deltas.md) | No log holds twelve hours' edits. |
+| 8 | [The watermark comes from reports, and expiry needs no vote](watermark-and-expiry.md) | Some member is always away, and a majority may be out of reach. |
+| 9 | [A member that knows it may be wrong does not answer](who-may-answer.md) | An old or empty disk would show deleted records. |
+| 10 | [Own edits are logged twice](two-copies-of-own-edits.md), and [damage is rebuilt from copies and the log](copies-and-the-log.md) | A cut-off depot holds the only copy of its writes. |
+| 11 | [A fork is only found](forks.md), and [an operator salvages it](salvage.md) | Mending it automatically took up to 25 GB a member, and still lost writes. |
+| 12 | [An edge is in no clock, and its member decides for it](edge-parent.md) | Small sites and tablets must not widen clocks or hold back trimming. |
+
+## Reading and adding entries
+
 An entry is **in force**, or was **replaced** by another, or was **withdrawn** with the target that it served. Most of the last kind were built for two benchmarks
-[that resembled no depot](stand-ins.md). To see how the design came about, start with [the causal model](causal-model.md), [the overlay](overlay.md), [state deltas](state-deltas.md),
-[the watermark](watermark-and-expiry.md) and [the storage layout](storage-layout.md). R1, R2 and so on are the rules of [the protocol](../docs/protocol.md), and `wide`, `storm`, `split`, `outage` and `hollin` are [benchmarks](../docs/lab.md#the-benchmarks).
+[that resembled no depot](stand-ins.md). R1, R2 and so on are the rules of [the protocol](../docs/protocol.md), and `wide`, `storm`, `split`, `outage` and `hollin` are [benchmarks](../docs/lab.md#the-benchmarks).
+Bugs have [a folder of their own](bugs/README.md).
 
 To add an entry, name its file and its title for the decision. After the title put its date and status, as in `2027-01-05. In force.`, `2027-01-05. Replaced by [x](x.md).` or
 `2027-01-05. Withdrawn: why.` Then give it a line here. `go test ./internal` checks both.
@@ -14,7 +35,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
-| [Keep a dot for each sibling, and one clock for the replica](causal-model.md) | 2027-01-04 | In force |
+| [Keep a dot for each sibling, and one clock for the replica](causal-model.md) | 2027-01-04 | In force, but [headers](headers-and-ranges.md) have replaced ancestors and pending removals |
 | [Give each record a header in place of lines of ancestors](headers-and-ranges.md) | 2027-01-08 | In force |
 | [Hold records to one oracle, and bound what a small context can do](testing-the-records.md) | 2027-01-08 | In force |
 | [Review the records, floors and migration from outside](review-of-the-records.md) | 2027-01-08 | In force |
@@ -27,7 +48,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Limit the bytes in a key's siblings](limit-sibling-bytes.md) | 2027-01-04 | In force |
 | [Keep pending removals on the disk, an entry for each](pending-removals-on-disk.md) | 2027-01-05 | Replaced by [headers](headers-and-ranges.md) |
 | [Stream the records that do not fit in memory](wide-records.md) | 2027-01-05 | In force |
-| [Store a document as its patches](document-layout.md) | 2027-01-05 | In force |
+| [Store a document as its patches](document-layout.md) | 2027-01-05 | In force, but counters are now [in the header](headers-and-ranges.md) |
 | [Keep a counter as a running sum for each origin, and fold those by generations](counters.md) | 2027-01-05 | Replaced by [making no more folds](undo-folding.md) |
 | [Make no more folds of counters, and let them grow](undo-folding.md) | 2027-01-05 | In force |
 | [Keep `$max` and `$min` as parts that thin their rivals](max-and-min.md) | 2027-01-08 | In force |
@@ -40,15 +61,15 @@ To add an entry, name its file and its title for the decision. After the title p
 | --- | --- | --- |
 | [Make every decision of replication in a pure state machine](protocol-core.md) | 2027-01-05 | In force |
 | [Keep routes still while edits queue all around](still-routes.md) | 2027-01-05 | In force |
-| [Give each job of a large type a type of its own](small-types.md) | 2027-01-05 | In force |
+| [Give each job of a large type a type of its own](small-types.md) | 2027-01-05 | In force, but [an engine and its packages](engine.md) have replaced the parts of `Replica` |
 | [Drop no feature to make the product smaller](where-the-lines-went.md) | 2027-01-05 | In force |
 | [Keep the core at 46,000 lines, and not 40,000](what-else-could-go.md) | 2027-01-08 | In force |
-| [Link members by hashed rings, and route by distance vectors](overlay.md) | 2027-01-04 | In force |
+| [Link members by hashed rings, and route by distance vectors](overlay.md) | 2027-01-04 | In force, but from 57 members [a plane](two-hops.md) has replaced the rings |
 | [A member that cannot be called calls back](call-back.md) | 2027-01-05 | In force |
 | [Put a link to a stranger on trial before routing by it](bridges-on-trial.md) | 2027-01-04 | In force |
 | [Bound a cut-off member's handshakes and the frames that it holds](bound-a-cut-off-members-memory.md) | 2027-01-04 | In force |
 | [Have eight neighbours, and linger for a frame of 56 edits](linger-and-neighbours.md) | 2027-01-04 | Replaced by [tuning by simulation](tuning-by-simulation.md) |
-| [Choose the neighbours, the linger and the hedge in a model of 600 members](tuning-by-simulation.md) | 2027-01-05 | In force |
+| [Choose the neighbours, the linger and the hedge in a model of 600 members](tuning-by-simulation.md) | 2027-01-05 | In force, but [a plane](two-hops.md) has replaced the 16 neighbours and the 800 frames |
 | [Spread edits in two hops, by one route](two-hops.md) | 2027-01-08 | In force |
 | [Take a group's backlog once, and hedge at no silent link](backlogs-once.md) | 2027-01-08 | In force |
 | [Restart BBR on a link that keeps no queue](real-packets.md) | 2027-01-08 | In force |
@@ -69,7 +90,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
-| [Catch up from several neighbours at once, with most of the core](catching-up.md) | 2027-01-05 | In force |
+| [Catch up from several neighbours at once, with most of the core](catching-up.md) | 2027-01-05 | In force, but a repair now [takes turns with calls](copy-in-turns.md) and [fills the line](copy-at-line-speed.md) |
 | [Keep memtables small enough to replay in a few seconds](quick-restart.md) | 2027-01-05 | Replaced by [larger memtables and quicker flushes](cheaper-store.md) |
 | [Repair a long outage by one pass over a snapshot](state-deltas.md) | 2027-01-04 | In force |
 | [Send a state delta's records in columns](state-deltas-in-columns.md) | 2027-01-04 | In force |
@@ -95,7 +116,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
-| [Ended origins retire](retiring-origins.md) | 2027-01-05 | In force |
+| [Ended origins retire](retiring-origins.md) | 2027-01-05 | In force, but retirements are now [kept in memory](retirements-in-memory.md) |
 | [Keep retirements whole in memory, and fetch the lost ones](retirements-in-memory.md) | 2027-01-08 | In force |
 | [Keep two entries of gone, and name the rest by a baseline](long-absence.md) | 2027-01-08 | In force |
 | [Find the watermark from reports, and expire members without consensus](watermark-and-expiry.md) | 2027-01-04 | In force |
@@ -114,16 +135,16 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Find a fork and stop, and leave the mending to salvage](forks.md) | 2027-01-08 | In force |
 | [Mend a dot that was used twice by renaming one branch](rename-forked-branches.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [Keep every batch's digest, and mark every removal](trails-and-marks.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
-| [Check an edit's dependencies against what its link has proved](check-dependencies-by-link.md) | 2027-01-05 | In force |
+| [Check an edit's dependencies against what its link has proved](check-dependencies-by-link.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [Stamp a session with a hash of the log, and keep that in the trails](durable-stamps.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [A member that knows it may be wrong does not answer](who-may-answer.md) | 2027-01-05 | In force |
 | [Repair a damaged range, and not the whole store](range-repair.md) | 2027-01-05 | Replaced by [copies and the log](copies-and-the-log.md) |
 | [Rebuild a damaged range from copies and the log](copies-and-the-log.md) | 2027-01-08 | In force |
 | [Keep unsent edits in the log, past its limit](spare-unsent-edits.md) | 2027-01-05 | In force |
 | [Declare an accepted loss in a record](accepted-losses.md) | 2027-01-05 | Replaced by [salvage](salvage.md) |
-| [Salvage folders by comparing records, and fence off a generation](salvage.md) | 2027-01-08 | In force |
+| [Salvage folders by comparing records, and fence off a generation](salvage.md) | 2027-01-08 | In force, but it now enters [whole batches](salvage-in-batches.md) |
 | [Salvage a batch whole, by replaying its log in stages](salvage-in-batches.md) | 2027-01-08 | In force |
-| [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force |
+| [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force, but own edits now have [two copies](two-copies-of-own-edits.md) |
 | [Scrub everything once a day](scrubber.md) | 2027-01-05 | In force |
 | [Stamp each table, so that one cannot pass for another](table-stamps.md) | 2027-01-04 | In force |
 | [A salvaged edit's copy only carries it, under its own dot](salvaged-copies.md) | 2027-01-04 | Replaced by [two copies](two-copies-of-own-edits.md) |
@@ -149,7 +170,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
-| [Keep the speed work out while known bugs lose data](speed-work-that-waits.md) | 2027-01-08 | In force |
+| [Keep the speed work out while known bugs lose data](speed-work-that-waits.md) | 2027-01-08 | Withdrawn |
 | [Fit Go's collector to `--memory`](heap-limit.md) | 2027-01-04 | In force |
 | [Ask for huge pages under the heap](huge-pages.md) | 2027-01-04 | In force |
 | [Draft a batch's patches before the write lock](draft-before-the-lock.md) | 2027-01-08 | In force |
@@ -160,7 +181,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Serve a sync first, and sync less often, on a core that is nearly full](a-full-core.md) | 2027-01-05 | In force |
 | [Keep waiting connections in a lobby, and lend them to net/http](lobby.md) | 2027-01-08 | In force |
 | [Time the calls of each client](clients-timed.md) | 2027-01-08 | In force |
-| [Serve crews first: turns on the core, a window on the line, one reader for watches](crews-first.md) | 2027-01-08 | In force |
+| [Serve crews first: turns on the core, a window on the line, one reader for watches](crews-first.md) | 2027-01-08 | In force, but [the lobby](lobby.md) has changed connections and watches |
 | [Hand the processor on before a sync](yield-before-syncing.md) | 2027-01-04 | In force |
 | [A watch takes at once all that it is behind by](watch-takes-its-whole-lag.md) | 2027-01-04 | In force |
 | [Share the time that live edits leave by one rule](one-cpu-budget.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
@@ -176,7 +197,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | decision | date | status |
 | --- | --- | --- |
 | [Keep all of a tablet's state in IndexedDB, and stage comparisons in place](tablet.md) | 2027-01-08 | In force |
-| [Bound what clients can make a member hold, and refuse the rest](admission.md) | 2027-01-04 | In force |
+| [Bound what clients can make a member hold, and refuse the rest](admission.md) | 2027-01-04 | In force, but waiting connections now have [a lobby](lobby.md) |
 | [The feed of changes is the log itself](change-feed.md) | 2027-01-05 | In force |
 | [Read many keys one by one, and only the edited ones from a pinned moment](reads-and-the-feed.md) | 2027-01-08 | In force |
 | [Make an import safe to run again, by reading before writing](import.md) | 2027-01-04 | In force |
@@ -197,6 +218,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Read and write one format](one-format.md) | 2027-01-08 | In force |
 | [One cluster format, pinned everywhere before it is used anywhere](upgrades.md) | 2027-01-05 | Replaced by [one format](one-format.md) |
 | [Read a store's format before deleting anything in it](format-before-sweep.md) | 2027-01-05 | In force |
+| [What release 1.1 fixed, and what that cost](fixes-of-release-1-1.md) | 2027-01-06 | In force, as a record of that release |
 | [Releases are built by one Go program](packaging.md) | 2027-01-05 | In force |
 | [Make every decision about edges at the member](edge-parent.md) | 2027-01-08 | In force |
 | [Serve pulls ahead of the disk, in the scheduler's slices](edge-pulls.md) | 2027-01-08 | In force |
@@ -236,9 +258,9 @@ To add an entry, name its file and its title for the decision. After the title p
 | [`split` and `storm` with the default neighbours, on three cores](split-with-default-neighbours.md) | 2027-01-06 | In force |
 | [Run the outside check on 50 members with almost no log](fifty-members-with-no-log.md) | 2027-01-04 | In force |
 | [Run the outside check on real machines, with real power cuts](real-power-cuts.md) | 2027-01-04 | In force |
-| [Try the other promises with a second recording client](second-recording-client.md) | 2027-01-04 | In force |
-| [Check documents from outside, a field at a time](documents-from-outside.md) | 2027-01-05 | In force |
-| [Flip bits in the outside check without excusing a write](flipped-bits-from-outside.md) | 2027-01-05 | In force |
+| [Try the other promises with a second recording client](second-recording-client.md) | 2027-01-04 | Replaced by [one outside checker](one-outside-checker.md) |
+| [Check documents from outside, a field at a time](documents-from-outside.md) | 2027-01-05 | Replaced by [one outside checker](one-outside-checker.md) |
+| [Flip bits in the outside check without excusing a write](flipped-bits-from-outside.md) | 2027-01-05 | Replaced by [one outside checker](one-outside-checker.md) |
 | [Repeat the checks after the last fixes: the runs before version 1](checks-before-version-1.md) | 2027-01-05 | In force |
 | [Check version 1 from outside, against a fresh list of its promises](check-of-version-1.md) | 2027-01-05 | In force |
 
@@ -274,7 +296,3 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Advise two cores, after the miss on 300 machines](advise-two-cores.md) | 2027-01-04 | Replaced by [the run of 600 members](six-hundred-members.md) |
 | [Report every run, with its misses: the results before version 1](results-before-version-1.md) | 2027-01-05 | Replaced by [the run of 600 members](six-hundred-members.md) and [the benchmarks among stand-ins](stand-ins.md) |
 | [Report every run, with its misses: version 1 on one machine](results-of-version-1.md) | 2027-01-05 | In force |
-
-## Bugs
-
-Each bug has an entry in [bugs/](bugs/README.md).

@@ -1,6 +1,6 @@
 # Bound what clients can make a member hold, and refuse the rest
 
-2027-01-04. In force.
+2027-01-04. In force, but waiting connections now have [a lobby](lobby.md).
 
 **The problem.** A member has one core and shares it with replication. With a plain `http.Server`, memory
 follows the clients: each may send a megabyte of headers before any token is checked (contexts need that

@@ -1,6 +1,6 @@
 # Keep a dot for each sibling, and one clock for the replica
 
-2027-01-04. In force.
+2027-01-04. In force, but [headers](headers-and-ranges.md) have replaced ancestors and pending removals.
 
 In this entry, to *fold* is to merge a record's stored changes.
 

@@ -1,6 +1,6 @@
 # Check an edit's dependencies against what its link has proved
 
-2027-01-05. In force.
+2027-01-05. Replaced by [finding forks](forks.md).
 
 **The problem.** Seed 1013002 of the reverted machines ended with replicas that differed under equal clocks, 18 times in 20.
 A member that held neither branch linked with holders of both, so no link had a fork to find. It took the second life's edits from one.

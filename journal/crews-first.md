@@ -1,6 +1,6 @@
 # Serve crews first: turns on the core, a window on the line, one reader for watches
 
-2027-01-08. In force.
+2027-01-08. In force, but [the lobby](lobby.md) has changed connections and watches.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Damage to the log costs one block
 
-2027-01-05. In force.
+2027-01-05. In force, but own edits now have [two copies](two-copies-of-own-edits.md).
 
 **The problem.** Recovery stopped at the first unreadable sector, and then deleted the log: a cut-off depot lost 690 of 1,000 edits for one sector.
 And a flipped bit in the last block looked like a write that a crash had torn, so an acknowledged write was dropped in silence, even after a clean stop.

@@ -1,6 +1,6 @@
 # Store a document as its patches
 
-2027-01-05. In force.
+2027-01-05. In force, but counters are now [in the header](headers-and-ranges.md).
 
 **The problem.** Siblings hand the hard part to every application. In a trial, York replaced the brake pads while Leeds, cut off, marked the wagon stopped.
 Taking the first sibling, taking the latest, and merging the two objects each lost one of those edits, and a removed part came back.

@@ -1,6 +1,6 @@
 # Check documents from outside, a field at a time
 
-2027-01-05. In force.
+2027-01-05. Replaced by [one outside checker](one-outside-checker.md).
 
 The five promises are meant to hold for each field of a document, but `depot-lab check` knew only plain values. The slow model and the
 simulator check documents from inside, and share the authors' idea of what a context is.

@@ -1,6 +1,6 @@
 # Flip bits in the outside check without excusing a write
 
-2027-01-05. In force.
+2027-01-05. Replaced by [one outside checker](one-outside-checker.md).
 
 **The problem.** Every acknowledged write with one good copy must survive a flipped bit. [The outside check](outside-check.md) cannot see where copies are, so after a flip at a random moment it cannot tell a bug from a write whose only copy was hit.
 

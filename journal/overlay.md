@@ -1,6 +1,6 @@
 # Link members by hashed rings, and route by distance vectors
 
-2027-01-04. In force.
+2027-01-04. In force, but from 57 members [a plane](two-hops.md) has replaced the rings.
 
 **Problem.** Each of 600 members must receive each edit once, at 25,000 a second, over a 100 Mbit/s link. At about
 110 bytes an edit that is 22 Mbit/s, so there is room for no duplicates and no hub. When a member dies, everything that

@@ -1,6 +1,6 @@
 # Ended origins retire
 
-2027-01-05. In force.
+2027-01-05. In force, but retirements are now [kept in memory](retirements-in-memory.md).
 
 **The problem.** Every start that makes an edit leaves an origin in every clock. [Shorter reports](reports-as-differences.md) mended the traffic, but each round still went over the whole clock.
 With a million past runs, `depot-lab bench aged` found 97% of a core in use when idle, 5.8 times the memory of a new cluster, and 26 times its p99 edit-to-everywhere.

@@ -1,6 +1,6 @@
 # Salvage folders by comparing records, and fence off a generation
 
-2027-01-08. In force. It replaces [accepted losses](accepted-losses.md).
+2027-01-08. In force, but it now enters [whole batches](salvage-in-batches.md). It replaces [accepted losses](accepted-losses.md).
 
 **The problem.** Release 1.1 mended three rare troubles in place, each in its own way: it renamed a forked origin, copied edits past a gap in the log, and merged every member's remnants of a hole. Most of its open bugs lay there.
 In one recorded run a removed counter came back for good, a second after a member was restored from a backup older than an accepted loss. One offline comparison of records now serves all three.

@@ -1,6 +1,6 @@
 # Try the other promises with a second recording client
 
-2027-01-04. In force.
+2027-01-04. Replaced by [one outside checker](one-outside-checker.md).
 
 A throwaway client tried the promises that [the outside check](outside-check.md) does not judge. [Its runs](checks-before-version-1.md#promises-that-it-does-not-judge) are listed apart, and these are the ones that failed.
 

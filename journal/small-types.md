@@ -1,6 +1,6 @@
 # Give each job of a large type a type of its own
 
-2027-01-05. In force.
+2027-01-05. In force, but [an engine and its packages](engine.md) have replaced the parts of `Replica`.
 
 **The problem.** `Replica` had grown to 104 methods, the LSM's `Tree` to 70, the API's `call` to 66, `Node` to 59 and `Store` to 54. A reader could not tell which fields a method needed, or which lock guarded them.
 

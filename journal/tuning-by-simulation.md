@@ -1,8 +1,6 @@
 # Choose the neighbours, the linger and the hedge in a model of 600 members
 
-2027-01-05. In force.
-
-[A plane](two-hops.md) has since replaced the 16 neighbours and the 800 frames.
+2027-01-05. In force, but [a plane](two-hops.md) has replaced the 16 neighbours and the 800 frames.
 
 **The problem.** A run on 600 real members takes half an hour of 200 machines, so `00cc468` had been tuned on a hundred processes that shared one. It had eight neighbours, an edit took five hops,
 and p99 was 412 ms. The aim was 200 ms, and 500 at twice the load. With the protocol a pure core, 600 of them fit in [one goroutine](../docs/fleet.md).
