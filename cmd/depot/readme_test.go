@@ -126,6 +126,9 @@ func TestTheReadmesFirstWriteIsReadBack(t *testing.T) {
 	if !strings.Contains(out, `"doc":{"pads":"worn","status":"running"},"conflicts":[]}`) {
 		t.Errorf("the read does not show the write:\n%s", out)
 	}
+	if !regexp.MustCompile(`wagon/7 +"new" +"running"`).MatchString(out) {
+		t.Errorf("the query does not show the update:\n%s", out)
+	}
 }
 
 func TestTheTutorialsTwoDepotsEndWithEveryEdit(t *testing.T) {
