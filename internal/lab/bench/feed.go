@@ -59,6 +59,9 @@ func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 	if len(result.Wrong) > 0 {
 		return nil, errors.New(result.Wrong[0])
 	}
+	if err := f.AwaitLevel(ctx, r.clients[0]); err != nil {
+		return nil, err
+	}
 	folder, killed := member.DataBytes(), time.Now()
 	if err := errors.Join(member.Restart(ctx), member.WaitReady(ctx)); err != nil {
 		return nil, err

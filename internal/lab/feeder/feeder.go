@@ -22,6 +22,9 @@ import (
 	"depotledger.example/depot/internal/roster"
 )
 
+// heartbeat is a busy link's.
+const heartbeat = time.Second / 4
+
 // Stream is the shape of what the member is sent.
 type Stream struct {
 	Frames  int `default:"1000" help:"Frames a second, on all links together."`
@@ -140,7 +143,6 @@ func (f *Feeder) hear(p *peer, b *causal.Batch) error {
 // Run makes so many edits a second, from the plan's start to its end, or as many as the member takes.
 // It returns once the member has relayed them all, and has sent all its own.
 func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *client.Client) error {
-	const heartbeat = time.Second / 4
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	writers, steps, more := f.peers[1:], make(chan []made, 1), true
@@ -217,6 +219,22 @@ func (f *Feeder) level(ctx context.Context, member *client.Client) bool {
 		}
 	}
 	return err == nil && uint64(status.EditsTotal) == f.clock.Total()
+}
+
+// AwaitLevel comes after Run, and waits for the edits of any crews that were so late as to outlast that.
+func (f *Feeder) AwaitLevel(ctx context.Context, member *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
+	defer cancel()
+	for !f.level(ctx, member) {
+		err := load.Sleep(ctx, heartbeat)
+		for _, p := range f.peers {
+			err = errors.Join(err, p.conn.Send(wire.KindPing, nil))
+		}
+		if err != nil {
+			return fmt.Errorf("wait for the member's last edits: %w", err)
+		}
+	}
+	return nil
 }
 
 // Audit compares a sample of the member's records with the model's. It comes after Run.
