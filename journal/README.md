@@ -174,6 +174,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Fit Go's collector to `--memory`](heap-limit.md) | 2027-01-04 | In force |
 | [Ask for huge pages under the heap](huge-pages.md) | 2027-01-04 | In force |
 | [Draft a batch's patches before the write lock](draft-before-the-lock.md) | 2027-01-08 | In force |
+| [Read links on a beat, and share the syncs of saves](work-in-beats.md) | 2027-01-08 | In force |
 | [Compress the log's blocks, and keep the links' own coding](compress-the-log.md) | 2027-01-08 | In force |
 | [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
 | [Wake less often, in a second try at an edit's CPU](fewer-wakeups.md) | 2027-01-05 | In force |
