@@ -133,3 +133,19 @@ With 1,000 members on one machine, the lab's 20,000 descriptors allow only 10 ne
 - *Without compression, short lingers are cheap.* Frames are the largest cost that the protocol can choose.
 - *The live path has waits to remove.* We read it from the save to the watch. Each is a linger, a sync that R5 demands, or the watch's pause of 2 ms, and we changed none.
 - *The count of a member's own edits is not needed as load, and an overload can be held for longer.* Two stories said otherwise, and both changes were undone in `b843961`.
+
+## The model against one real run
+
+One run on 600 real members is compared here with three seeds of the model, given that version's eight neighbours, linger and costs.
+
+| | measured | model |
+| --- | --- | --- |
+| edit-to-everywhere, p50 | 259 ms | 252 to 254 |
+| p99 | 412 ms; 336 to 607 in each 24 s | 341 to 366 |
+| the worst edit | 864 ms | 412 to 925 |
+| save p50; p99 | 3.7; 40 ms | about 3.1; 30 |
+| received twice | 0.85% | 0.02 to 0.05% |
+| uplink; the busiest over the mean | 23 Mbit/s; 1.41 | 21.7; 1.30 |
+
+**Trust the median, and expect a real p99 about a fifth higher than the model's.** The measured run lasted 700 s, with cuts and kills, and the model's lasted 12 s with none.
+A run of this version with a cut and a kill in 16 s received 0.84% twice. One run is all that the model has been checked against, and nothing at 50,000 edits a second.
