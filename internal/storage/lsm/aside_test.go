@@ -258,6 +258,22 @@ func TestABlockThatFailsWhileItsTableIsRewrittenComesBack(t *testing.T) {
 	})
 }
 
+func TestWhatAScrubFoundIsKnownAfterAStopThatComesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarginal(t, 1)
+		f := m.fill()
+		m.compactor.compacting.Lock() // or it would save the damage soon
+		m.failBlock(f, 0)
+		m.scrub()
+		m.stop(errClosed)
+		m.compactor.compacting.Unlock()
+		if m.restart(); len(m.Holes()) == 0 {
+			t.Error("the damage has been forgotten")
+		}
+		m.wantAllBack()
+	})
+}
+
 // Nothing here destroys a byte, so no key may stay refused.
 func TestSectorsThatFailAndRecoverAmongMendsAndStartsLoseNothing(t *testing.T) {
 	for seed := range uint64(12) {

@@ -65,6 +65,11 @@ func (t *Tree) Scrub(s *Scrub, bytesMax int64) (read int64, err error) {
 		}
 		read += int64(len(buf))
 	}
+	if !t.opts.ReadOnly && len(t.Holes()) > 0 { // the operator may stop the member now, to give them up
+		if err := t.install(change{partitions: over(nil)}); err != nil {
+			return read, err
+		}
+	}
 	s.Table, s.Offset = s.LastTable+1, 0
 	return read, nil
 }
