@@ -116,3 +116,4 @@ Both the read and the save often wait for a sync, and each sync takes several tu
 
 A real member was also given a ninth of its core for 42 s. `depot_propagation_lag_seconds` rose to 7, and was 0.06 within 5 s of the end. No edit failed.
 **The condition `falling_behind` showed in neither run,** at lags of up to 16 s. It goes by neighbours' summaries, which we think wait in the same sockets as the edits.
+That was so, and the lag now includes their wait. A member with about a twentieth of its core then said `falling_behind` after 25 s, when it was 9 s behind.

@@ -17,21 +17,23 @@ type Arrears struct {
 	Falling bool
 }
 
-// arrears works that out from summaries alone, so it needs no wall clock, and holds while nothing can be delivered.
+// arrears works that out from summaries and their delays, so it needs no wall clock, and holds while nothing can be delivered.
 type arrears struct {
 	c *Core
 	Arrears
 	// debts are what neighbours had and this member lacked at some rounds, oldest first.
 	debts []debt
+	// unread is how long summaries are waiting behind edits that this member is too slow to read.
+	unread time.Duration
 
 	// The rest is about the span that is being measured.
-	began            time.Time
-	known            causal.Clock // the edits that were known of when it began
-	lagBefore        time.Duration
-	received         uint64 // when it began
-	edits, editBytes int
-	bytesPerEdit     float64 // as of the last span that brought any
-	losing           bool    // the span before lost ground
+	began                   time.Time
+	known                   causal.Clock // the edits that were known of when it began
+	lagBefore, unreadBefore time.Duration
+	received                uint64 // when it began
+	edits, editBytes        int
+	bytesPerEdit            float64 // as of the last span that brought any
+	losing                  bool    // the span before lost ground
 }
 
 type debt struct {
@@ -49,10 +51,14 @@ func (c *Core) Arrears() Arrears { return c.arrears.Arrears }
 func (a *arrears) endRound(clock causal.Clock, received uint64) {
 	c := a.c
 	owed, heard := causal.Clock{}, false
+	a.unread = 0
 	for _, l := range c.links {
 		if l.ahead != nil && (!l.status.Thin || c.outlet.thin()) { // a thin peer is late by its own line
 			owed.Join(l.ahead.Beyond(clock))
 			heard = true
+			if !l.flow.starved && !l.quiet && l.delay.latest >= c.Round {
+				a.unread = max(a.unread, l.delay.latest)
+			}
 		}
 	}
 	for len(a.debts) > 0 {
@@ -71,6 +77,7 @@ func (a *arrears) endRound(clock causal.Clock, received uint64) {
 	if len(owed) > 0 && (len(a.debts) == 0 || c.now.Sub(a.debts[len(a.debts)-1].at) >= a.Lag/debtsApart) {
 		a.debts = append(a.debts, debt{owed.Clone(), c.now})
 	}
+	a.Lag += a.unread
 	if !heard {
 		a.known, a.Falling, a.losing = nil, false, false
 	} else if a.known == nil || c.now.Sub(a.began) >= c.Span {
@@ -88,9 +95,11 @@ func (a *arrears) endSpan(known causal.Clock, received uint64) {
 		a.bytesPerEdit = float64(a.editBytes) / float64(a.edits)
 	}
 	if seconds := c.now.Sub(a.began).Seconds(); a.known != nil {
-		a.Needs, a.Gets = a.bytesPerEdit*float64(a.known.Lacks(known))/seconds, float64(received-a.received)/seconds
-		losing := a.Lag >= c.Span/2 && (a.Lag > a.lagBefore || a.Falling) && a.Needs > marginal*a.Gets
-		a.Falling, a.losing = losing && a.losing, losing
+		told := max(seconds-(a.unread-a.unreadBefore).Seconds(), c.Round.Seconds()) // the time that the span's summaries cover
+		a.Needs, a.Gets = a.bytesPerEdit*float64(a.known.Lacks(known))/told, float64(received-a.received)/seconds
+		losing := a.Lag >= 2*c.Round && (a.Lag > a.lagBefore || a.Falling) && a.Needs > marginal*a.Gets
+		a.Falling, a.losing = losing && a.losing && a.Lag >= c.Span/2, losing
 	}
-	a.began, a.known, a.lagBefore, a.received, a.edits, a.editBytes = c.now, known, a.Lag, received, 0, 0
+	a.began, a.known, a.received, a.edits, a.editBytes = c.now, known, received, 0, 0
+	a.lagBefore, a.unreadBefore = a.Lag, a.unread
 }
