@@ -98,7 +98,7 @@ stale routes circled for most of a second while the stream stood still, and the 
 ## A split
 
 `go test ./internal/sim/stories -run HalvesOfAPlane -v -split-members 600 -timeout 0` runs 600 whole nodes with this overlay, on fake time, so that they have all the processor that they need. It takes 14 minutes and 16 GB.
-The halves made 2,400 edits, and every member needed a state delta. They agreed **1.8 rounds** after the heal. The model, with real round trips and replays of 12 s at 1,000 edits a second, took 2.7. Neither has stores of real size.
+As the story stood at `2272e34f`, the halves made 2,400 edits, and every member needed a state delta. They agreed **1.8 rounds** after the heal. The model, with real round trips and replays of 12 s at 1,000 edits a second, took 2.7. Neither has stores of real size.
 
 ## Wrong guesses
 

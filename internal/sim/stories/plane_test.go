@@ -48,7 +48,10 @@ func TestTheHalvesOfAPlaneAgreeWithinTheBound(t *testing.T) {
 		for i, m := range c.Members {
 			fill(m, each*i, each)
 		}
-		c.Rounds(3)
+		for i, m := range []*sim.Member{c.Members[0], c.Members[len(c.Members)-1]} {
+			fill(m, edits+500*i, 500) // more than even their authors' logs keep
+		}
+		c.Rounds(6)
 		c.Heal()
 		rounds := c.Converge()
 		check(c, every(c.Members, func(m *sim.Member) bool { return m.Status().Repair.StateDeltas > 0 })(), "some logs held the gap")
