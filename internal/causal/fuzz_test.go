@@ -102,6 +102,8 @@ func FuzzBatch(f *testing.F) {
 			return b, err
 		} else if first, edits, err := causal.BatchSpan(data); err != nil || first != b.First || edits != len(b.Edits) {
 			panic("BatchSpan disagrees with ParseBatch")
+		} else if !slices.EqualFunc(slices.Collect(causal.BatchKeys(data, nil)), b.Edits, func(key string, e causal.Edit) bool { return key == e.Key }) {
+			panic("BatchKeys disagrees with ParseBatch")
 		}
 		record := seed.Change(0)
 		for i := range b.Edits {

@@ -1,12 +1,11 @@
 package wal
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
-
-	"encoding/binary"
-	"hash/crc32"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/klauspost/compress/s2"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -351,10 +353,11 @@ func FuzzSegment(f *testing.F) {
 		must(f, err)
 		f.Add(uint8(i), data, uint8(1))
 		f.Add(uint8(i), appendEntry(nil, entry(own, 1)), uint8(1))
+		f.Add(uint8(128+i), s2.Encode(nil, appendEntry(nil, entry(own, 1))), uint8(1))
 	}
 	f.Fuzz(func(t *testing.T, which uint8, raw []byte, entries uint8) {
-		i := int(which) % len(paths)
-		h := header{entries: int(entries), first: segments[i].first}
+		i := int(which%128) % len(paths)
+		h := header{entries: int(entries), first: segments[i].first, compressed: which >= 128}
 		for _, data := range [][]byte{raw, appendBlock(nil, place{salt: segments[i].salt}, h, func(b []byte) []byte { return append(b, raw...) })} {
 			files := whole.Crash(0, 0)
 			must(t, disk.WriteFile(files, paths[i], slices.Clone(data)))
