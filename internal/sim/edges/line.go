@@ -1,6 +1,8 @@
 package edges
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"math"
@@ -91,6 +93,10 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 	if cut || l.refused.Load() == r.URL.Path || to.handler == nil {
 		return nil, syscall.ECONNREFUSED
 	}
+	sent, err := io.ReadAll(cmp.Or[io.Reader](r.Body, http.NoBody))
+	if err != nil { // as from net/http, the caller gets its own body's error, and no answer
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	body, pipe := io.Pipe()
 	a := &answer{header: http.Header{}, pipe: pipe, began: make(chan *http.Response, 1), budget: unlimited, takeBudget: func() int { return l.takeBudget(r.URL.Path) }, alive: to.alive, end: cancel}
@@ -103,7 +109,7 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 		cancel()
 	}
 	stop := context.AfterFunc(r.Context(), hangUp)
-	l.world.calls.Go(func() { a.serve(to.handler, incoming(ctx, r)) })
+	l.world.calls.Go(func() { a.serve(to.handler, incoming(ctx, r, sent)) })
 	l.Sent.Add(max(r.ContentLength, 0))
 	select {
 	case <-r.Context().Done():
@@ -118,9 +124,10 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // incoming returns a request as a server gets it.
-func incoming(ctx context.Context, r *http.Request) *http.Request {
-	if r = r.Clone(ctx); r.Body == nil {
-		r.Body = http.NoBody
+func incoming(ctx context.Context, r *http.Request, body []byte) *http.Request {
+	r = r.Clone(ctx)
+	if r.Body = http.NoBody; len(body) > 0 {
+		r.Body = io.NopCloser(bytes.NewReader(body))
 	}
 	return r
 }
