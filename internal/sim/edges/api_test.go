@@ -107,7 +107,7 @@ type twin struct {
 	prefix   string
 	contexts [4][]client.Context
 	tags     [4]string
-	ofAbsent []client.Context
+	ofAbsent [4][]int // the places in contexts of those that read no record
 }
 
 // mixedSum is part of the refusal of a context whose increment cannot be told from others.
@@ -132,7 +132,7 @@ func (w *twin) read(slot int) string {
 
 func (w *twin) keep(slot int, seen client.Context, tag string) {
 	if w.contexts[slot], w.tags[slot] = append(w.contexts[slot], seen), tag; tag == "" {
-		w.ofAbsent = append(w.ofAbsent, seen)
+		w.ofAbsent[slot] = append(w.ofAbsent[slot], len(w.contexts[slot])-1)
 	}
 }
 
@@ -163,7 +163,7 @@ func (w *twin) step(draw uint64) string {
 		} else if chance == 1 && w.tags[slot] != "" {
 			op, text = op.IfMatch(w.tags[slot]), text+"(if match)"
 			// The tag stands in for an empty context. That of an absent key is always empty at an edge, and at a member only if it never had a value.
-			if slices.Contains(w.ofAbsent, op.Context) {
+			if slices.Contains(w.ofAbsent[slot], len(w.contexts[slot])-1-age) {
 				op.Context = ""
 			}
 		}
