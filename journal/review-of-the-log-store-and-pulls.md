@@ -2,7 +2,7 @@
 
 2027-01-08. In force.
 
-**Problem.** [The compressed log](compress-the-log.md), [beats](work-in-beats.md), [early drafts](draft-before-the-lock.md), [the cheaper store](cheaper-store.md),
+**Problem.** [The compressed log](compress-the-log.md), reading on a beat, [early drafts](draft-before-the-lock.md), [the cheaper store](cheaper-store.md),
 [sketches](edge-returns.md) and [pulls that read ahead](edge-pulls.md) were written in one day. A model that had written none of them read the code, and tried to break it.
 Most of them begin above some size or rate that the simulation seldom reaches.
 
@@ -13,12 +13,12 @@ The first three are pairs of [the emptying of remakings](first-making-wins.md) w
 | what happened | cause | fix |
 | --- | --- | --- |
 | After a state delta, an index counted a deleted document for good | The delta brought only a receipt. The key that this emptied was in none of its tables | The install announces those keys too |
-| The same after the repair of a receipt. Nothing told watches, edges or cached reads either | A repair has no entry in the log | One that empties a remaking makes an empty entry, and marks those keys as edited |
+| The same after the repair of a receipt. Nothing told watches, edges or cached reads either | A repair has no entry in the log | One that empties a remaking makes an empty entry, and marks those keys as edited. So does a start that empties one, since the power may have failed in between |
 | The home's edit that drops a remaking did not cure the index | Its patch is `{}`, which seemed to change no field | An index reads the document again after such an edit |
 | One random history of edges in 60 got a 400 | A retry's time ran out on the simulated line, which gave the client's own failing body to the handler | The line returns that error, as net/http does |
 | An edge and a member answered differently, with seed 26 | The test compared contexts by their text, and so sent the two different requests | It goes by their places. 200 seeds pass |
 
-If the power fails between such a repair and the sync of its empty entry, an index is wrong until the home's edit comes.
+A start on a disk that takes no writes cannot make that entry. The next start that can write does.
 
 ## What found nothing
 

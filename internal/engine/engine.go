@@ -141,6 +141,7 @@ type Engine struct {
 	installs   atomic.Uint64 // odd while a state delta is being installed
 	installed  atomic.Uint64 // the position of the last install whose entry has had to wait for room
 	dropStaged func()        // what FinishInstall has put off
+	owesReset  bool          // the start has emptied a remaking, of which a crash may have kept subscribers from hearing
 
 	watermark  atomic.Pointer[causal.Clock] // never changed in place
 	putOff     atomic.Pointer[causal.Clock] // what RaiseWatermark has been given, and is yet to take

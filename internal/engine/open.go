@@ -70,6 +70,7 @@ func (eng *Engine) Recover(hooks Hooks) error {
 	if err := eng.inherit(); err != nil { // before Begin's flush
 		return fmt.Errorf("read the log that was set aside: %w", err)
 	}
+	eng.owesReset = len(eng.keysToEmpty()) > 0
 	if err := eng.emptyNeedlessRemakings(); err != nil {
 		return err
 	}
@@ -84,6 +85,11 @@ func (eng *Engine) Begin() error {
 	} else if eng.opts.ReadOnly {
 		eng.Fail(syscall.EROFS)
 		return nil
+	}
+	if eng.owesReset && eng.installed.Load() == 0 { // or else a state delta's entry is on its way, and serves for both
+		if _, err := eng.FinishInstall(func() {}); err != nil {
+			return err
+		}
 	}
 	if err := eng.beginIncarnation(); err != nil {
 		return err

@@ -2,13 +2,16 @@ package index_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/disk/disktest"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -58,25 +61,41 @@ func TestAnIndexDropsARemakingThatAStateDeltaEmptiesWithoutNamingItsKey(t *testi
 	}
 }
 
+// repairReceiptAfter makes a hole of the receipt, and later puts the record back.
+func (d *depot) repairReceiptAfter(meanwhile func()) {
+	key := remaking.ReceiptKey(edgeWrite.Origin)
+	receipt, err := d.Store().Get(key)
+	must(d.t, errors.Join(err, d.Store().Flush(d.Context()), disk.MakeDir(d.Volume(), d.Path("draft"))))
+	hole := []store.Range{{From: key, To: key + "\x00"}}
+	d.Store().Outdate(hole)
+	meanwhile()
+	draft := d.Damage().NewDraft(d.Path("draft"), hole)
+	defer draft.Close()
+	must(d.t, draft.Change(key, receipt.Change()))
+	must(d.t, d.Damage().Install(d.Context(), draft, causal.Clock{}, func(causal.Clock) ([]causal.Head, error) { return nil, nil }))
+}
+
+func TestAnIndexDropsARemakingThatAStartEmptiesAfterARepairWasCutShort(t *testing.T) {
+	withFirstMakingTrimmed(t, func(t *testing.T, d, restored *depot) {
+		var files *disktest.Disk
+		d.declare("by-digit", "/digit")
+		d.repairReceiptAfter(func() {
+			d.Replay(restored.Depot)
+			d.check(byDigit)
+			d.flushIndexes()
+			d.OnUnlogged(func(engine.Unlogged) { files = d.Files.Crash(0, 0) })
+		})
+		d = d.restartOn(files)
+		d.built()
+		d.check(byDigit)
+	})
+}
+
 func TestAnIndexAndAReadDropARemakingThatARepairOfItsReceiptEmpties(t *testing.T) {
 	withFirstMakingTrimmed(t, func(t *testing.T, d, restored *depot) {
 		d.declare("by-digit", "/digit")
-		key := remaking.ReceiptKey(edgeWrite.Origin)
-		receipt, err := d.Store().Get(key)
-		must(t, err)
-		repairAfter := func(meanwhile func()) {
-			hole := []store.Range{{From: key, To: key + "\x00"}}
-			must(t, d.Store().Flush(d.Context()))
-			d.Store().Outdate(hole)
-			meanwhile()
-			must(t, disk.MakeDir(d.Volume(), d.Path("draft")))
-			draft := d.Damage().NewDraft(d.Path("draft"), hole)
-			defer draft.Close()
-			must(t, draft.Change(key, receipt.Change()))
-			must(t, d.Damage().Install(d.Context(), draft, causal.Clock{}, func(causal.Clock) ([]causal.Head, error) { return nil, nil }))
-		}
 		before := d.Moment()
-		repairAfter(func() {
+		d.repairReceiptAfter(func() {
 			d.Replay(restored.Depot)
 			d.check(byDigit)
 			before = d.Moment()
@@ -88,13 +107,13 @@ func TestAnIndexAndAReadDropARemakingThatARepairOfItsReceiptEmpties(t *testing.T
 		d.check(byDigit)
 
 		head := d.Log().Head()
-		if repairAfter(func() {}); d.Log().Head() != head {
+		if d.repairReceiptAfter(func() {}); d.Log().Head() != head {
 			t.Error("a repair that emptied nothing has reset the subscribers")
 		}
 	})
 }
 
-// A replica that could not read the receipt, or lost its power just after a repair, has only this edit to go by.
+// A replica that could not read the receipt has only this edit to go by.
 func TestAnIndexDropsARemakingWithTheEditThatUnmakesIt(t *testing.T) {
 	withDepot(t, func(t *testing.T, d *depot) {
 		remade := causal.Dot{Origin: d.Origin(), Counter: d.Clock()[d.Origin()] + 1}
