@@ -65,7 +65,7 @@ func (c *call) recycle() {
 // mends reports whether the operator needs a request in order to end damage of which there is no good copy.
 // That waits for every member, so one that is gone must be removed.
 func mends(r *http.Request) bool {
-	return slices.Contains([]string{"/v1/status", "/v1/damage", "/v1/damage/accept"}, r.URL.Path) ||
+	return slices.Contains([]string{"/v1/status", "/v1/damage"}, r.URL.Path) ||
 		r.Method == http.MethodDelete && strings.HasPrefix(r.URL.Path, "/v1/members/")
 }
 
