@@ -71,6 +71,19 @@ and the overload falls on the stand-ins' own saves. So the real member got only 
 Both held the rate, at 7.5 and 7.2 µs and at 260 and 274 bytes an edit. The store grew to 8.6 and 7.9 GiB. In the second its growth had fallen from 320 MiB in 30 s to about 100, so compaction had nearly settled.
 Saves took 45 ms over a bare fsync at p99 there. In the first they stalled for 10 s, and 70 were given up. The machine was overloaded, and we did not find the cause.
 
+## Documents, and a replica that only applies
+
+Both are from a shared machine. The highest rate of documents is not known: the feeder could make only 61,000 a second on three cores.
+
+| `bench feed --records 2500000 --memory 256MiB`, three pairs side by side | values | `--documents` |
+| --- | --- | --- |
+| µs an edit | 15.4, 14.8, 13.6 | 16.3, 14.8, 14.2 |
+| bytes written an edit | 263, 263, 263 | 201, 197, 207 |
+| save p99 over a bare fsync, ms | 19, 20, 14 | 38, 39, 24 |
+
+In `versus --records 500000 --duration 20s` our replica took 3.4 and 3.3 µs, and a third run was stopped after 65 s. Valkey took 7.9, 8.1 and 7.6, but 6.1 in a run of 15 s, in which it wrote half as much.
+With 2 million records ours took 4.6, an hour earlier. So half of Valkey's time is not shown.
+
 ## What did not help, or was not built
 
 | | |
