@@ -147,3 +147,11 @@ func TestAGroupsBacklogComesOnceAndHoldsUpNoLiveEdit(t *testing.T) {
 		t.Errorf("%.0f edits came twice, of a backlog of %d: %+v", twice, backlog, r)
 	}
 }
+
+func TestTwoFifthsOfTheMembersReturnTogetherUnderLoadAndAllGetLevel(t *testing.T) {
+	t.Parallel()
+	r := run(t, "--members=60 --away=0 --skew=1 --save-cost=50us --warmup=2s --duration=90s --sample=20 --cut=24 --together=24 --cut-for=6s --backlog=60s", tuning())
+	if r.Level.Max > time.Minute {
+		t.Errorf("%+v", r)
+	}
+}

@@ -18,6 +18,8 @@ type member struct {
 	replica replica
 	writer  writer
 
+	receivedBytes uint64 // by all its links. Without that, a member that falls behind takes its line for thin
+
 	core    *protocol.Core // nil while it is not running
 	began   time.Duration
 	ends    []*end // of its links, by the peer's index
@@ -157,7 +159,7 @@ func (m *member) round() {
 	m.replica.noteRound()
 	m.step(protocol.Round{
 		Round: stability.Round{Wall: f.time(), Clock: clock, Claim: clock, Watermark: m.replica.watermark},
-		Spare: m.machine.review(),
+		Spare: m.machine.review(), Received: m.receivedBytes,
 	})
 	m.doAt(m.nextMultiple(f.tuning.Round), m.round)
 }

@@ -184,6 +184,7 @@ func (e *end) arrive(p *packet) {
 	f, nic, takes := e.m.f, &e.m.nic, e.m.nic.takes(p.bytes)
 	queue := func() {
 		e.carried.Received, e.carried.Waited = e.carried.Received+uint64(p.bytes), e.carried.Waited+e.silence()
+		e.m.receivedBytes += uint64(p.bytes)
 		if e.unread, e.heardAt = append(e.unread, p), f.now; len(e.unread) == 1 {
 			e.read()
 		}

@@ -15,5 +15,6 @@ func TestMain(m *testing.M) {
 		"TestASeedReplaysExactly",
 		"TestHedgesGoRoundPathsThatFallSilent",
 		"TestReturningMembersGetLevelAndNoFasterThanTheirLinks",
+		"TestTwoFifthsOfTheMembersReturnTogetherUnderLoadAndAllGetLevel",
 	)
 }
