@@ -280,6 +280,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Review the new logs, repair, forks and salvage, and their pairs](review-of-the-new-core.md) | 2027-01-08 | In force |
 | [Review the migration and the two copies of own edits](review-of-migration-and-twins.md) | 2027-01-08 | In force |
 | [Review the faster log, links, store and pulls](review-of-the-log-store-and-pulls.md) | 2027-01-08 | In force |
+| [Review the lobby, watches, remakings, indexes and the plane](review-of-the-lobby-watches-and-plane.md) | 2027-01-08 | In force |
 | [Settle what the reviews of release 1.0 only suspected](suspicions-of-release-1-0.md) | 2027-01-06 | In force |
 
 ## Measuring

@@ -19,7 +19,7 @@
 Each range is of three runs. [An earlier try](copy-at-line-speed.md#a-flapping-thin-line-still-misses-5-s) spread only the repeats of a connect, which the proxy takes at once.
 
 **The spreading was taken back.** It is the commit "replication: spread the calls that replace silent links over a round". When links return one by one, `TestTheBacklogsOfMembersThatWereAwayTogetherComeAtAPace` fails:
-a group's backlog comes in 0.8 rounds, and so not at its pace. Real links can return so too. That was not traced, and must be cured first. The third change has not been timed without the second.
+a group's backlog comes in 0.8 rounds, and so not at its pace. Real links can return so too. That has [since been cured](review-of-the-lobby-watches-and-plane.md), and the spreading has not been tried again. The third change has not been timed without the second.
 
 **It missed even so.** In a run of 5.1 s, the first link was up after 0.2 s, and its first edit left at 0.45. Eleven more handshakes took 0.25 s of the line.
 The next step would be to hold back all other links until the backlog has left. That was not built. It would matter more among 600 members, whose links are more and open with more bytes.
