@@ -42,7 +42,7 @@ At first only the home's notes ended those, with an ordinary edit, so a deleted 
 
 Only the last was built. The permanent marks were there already: a receipt for each stream, and a note for each remaking. Both objections to dropping on arrival fell away.
 The rule depends only on records that the clock fixes, so every order keeps the same making. And delivery reads only for an edit that writes a note, while a state delta, a repair and a start share one walk of the notes.
-A replica whose receipt is damaged at that moment cannot tell, and empties the remaking when that has been repaired.
+A replica whose receipt is damaged at that moment cannot tell. It refuses to read the key, and empties the remaking when that has been repaired.
 
 The context of a partial read left out the bans of first makings, which could not spare the siblings that it left out. It now has those makings and the labels to spare.
 Its write bans the other labels for good, but only at a replica that lacks the makings, so resolving a wide conflict in place leaves nothing.

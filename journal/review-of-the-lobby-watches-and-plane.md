@@ -19,6 +19,9 @@ A turn covers the send as well as the read, or the streams would still end for w
 **An index kept a remaking that had been emptied,** by a full resync, by a repair, or by its home's edit. A count then included a deleted document, for good.
 [The other review](review-of-the-log-store-and-pulls.md) found the same three cases, and its fix was kept.
 
+**A needless remaking showed while its receipt was damaged.** Reads, scans and queries now refuse a key with a live remaking whose receipt or note is in a hole.
+Holding the batch back was not built, since a repair waits for the edits that the peer's copy has. Two tests had compared an index with a scan at that moment, and now demand the refusal.
+
 **A group's backlog lost its pace when links returned one by one.** [That had been seen](after-a-cut.md), and not traced. It should take four rounds, and took about one in three of eight orders.
 
 - A peer that had installed a state delta reported a gap. The replay for that, on a second link, outran the backlog. With that cured the three took 2.2, 4.1 and 1.9 rounds.
@@ -41,5 +44,5 @@ Two guesses that blamed the protocol gained nothing: forgetting sources' failure
 ## What was left
 
 - While those 24 members return, live edits have a p99 of 10 s, and a fifth of all edits come twice.
-- While a replica's copy of a receipt is damaged, a needless remaking that arrives shows there, until the repair.
+- A read that races the end of a receipt's repair could still show a needless remaking, in the moment before that is emptied. That was reasoned, and not seen.
 - Taking in a state delta was once promised three quarters of a full core. That test went with `ChargeIntake`, and the test of `Scheduler.Copy` asks for a quarter.

@@ -115,3 +115,23 @@ func (eng *Engine) emptyRemakingsIn(draft *store.Draft) (err error) {
 	})
 	return cmp.Or(err, unread)
 }
+
+// CheckRemakings returns ErrDamaged if a record has a live remaking whose receipt or note is in a hole. It may be needless,
+// and would then bring back a deleted value. Its batch cannot be held back instead, since the repair waits for that.
+func (d *Damage) CheckRemakings(record store.Record) error {
+	holes := d.eng.store.Holes()
+	if len(holes) == 0 {
+		return nil
+	}
+	return checkRemakings(holes, record)
+}
+
+func checkRemakings(holes store.Holes, record store.Record) error {
+	versions := record.Cursor()
+	for v := range versions.All() {
+		if !v.Tombstone && v.Remade() && (holes.Hold(remaking.ReceiptKey(v.Name().Origin)) || holes.Hold(remaking.NoteKey(v.Name()))) {
+			return ErrDamaged
+		}
+	}
+	return versions.Err()
+}

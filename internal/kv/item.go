@@ -204,7 +204,9 @@ func (db *DB) item(ctx context.Context, key string, record store.Record, how rea
 			record.Close()
 		}
 	}()
-	if document.IsKey(key) {
+	if err := db.eng.Damage().CheckRemakings(record); err != nil {
+		return Item{}, err
+	} else if document.IsKey(key) {
 		return db.documents.item(ctx, key, record, how)
 	}
 	stored, _ := record.Size()

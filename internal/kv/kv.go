@@ -66,6 +66,9 @@ func (db *DB) Decode(stored []byte) ([]byte, error) { return db.values.Decode(st
 
 // Merge calls use with the document in a key's record.
 func (db *DB) Merge(ctx context.Context, key string, record store.Record, use func(*document.Document)) error {
+	if err := db.eng.Damage().CheckRemakings(record); err != nil {
+		return err
+	}
 	return db.documents.merge(ctx, Op{Key: key}, record, use)
 }
 

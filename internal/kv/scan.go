@@ -153,7 +153,7 @@ func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, pos
 	switch hole, met := store.HoleMet(err); {
 	case met && hole.From >= keys.To:
 		err = nil // it lies beyond the range
-	case p.last != "" && (met || errors.As(err, new(dictionary.Undecodable))):
+	case p.last != "" && (met || errors.Is(err, engine.ErrDamaged) || errors.As(err, new(dictionary.Undecodable))):
 		p.page.Next, err = p.last, nil // the next page meets it, unless it has been repaired by then
 	}
 	q.Until = cmp.Or(p.page.Next, q.Until) // only edits of the keys that the page has been through need be durable
@@ -233,6 +233,9 @@ func (p *pageMaker) ends() bool {
 
 // add puts a record on the page if it belongs there. It calls take if it needs one that lasts, as it always does of a wide one.
 func (p *pageMaker) add(ctx context.Context, key string, record store.Record, take func() store.Record) (err error) {
+	if err := p.db.eng.Damage().CheckRemakings(record); err != nil {
+		return err
+	}
 	how := reading{siblingsMin: 1, stored: p.q.Stored, frontier: p.frontier}
 	whole, narrow := record.Narrow()
 	if p.q.ConflictsOnly { // a record that many depots are editing takes long to merge, and may show little

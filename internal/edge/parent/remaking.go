@@ -52,8 +52,8 @@ func (p *Parent) bansOfEdit(b *causal.Batch, i int, all causal.Bans) (causal.Ban
 		return all, nil
 	}
 	label := causal.ParseByline(b.Author).Label
-	r, _, _ := p.receipt(label.Origin) // one that is damaged says nothing, like one that was given up
-	if e.Making == causal.Remaking && (label.Counter <= r.Firsts || r.Rivals) {
+	r, _, unread := p.receipt(label.Origin) // one that is damaged says nothing, like one that was given up
+	if e.Making == causal.Remaking && (unread != nil || label.Counter <= r.Firsts || r.Rivals) {
 		return nil, errCompare
 	} else if r.Made > 0 && !r.Remade {
 		return e.Bans, nil

@@ -250,6 +250,8 @@ func (p *pass) followVersions(record *causal.Record) bool {
 	for _, v := range record.Versions {
 		if v.Tombstone {
 			continue
+		} else if v.Remade() { // which a read may refuse
+			return false
 		}
 		p.stored = causal.Edit{Value: v.Value, Bans: record.Bans, Sums: record.Sums}
 		e.Edit, e.dot, followed = &p.stored, v.Dot, true

@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -75,13 +76,29 @@ func (d *depot) repairReceiptAfter(meanwhile func()) {
 	must(d.t, d.Damage().Install(d.Context(), draft, causal.Clock{}, func(causal.Clock) ([]causal.Head, error) { return nil, nil }))
 }
 
+// wantRemakingRefused checks that no kind of read shows the deleted document.
+func (d *depot) wantRemakingRefused() {
+	d.t.Helper()
+	_, _, got := d.KV().Get(d.Context(), document.Prefix+"0005a")
+	_, _, scanned := d.KV().Scan(d.Context(), kv.Query{Prefix: document.Prefix + "0005a", Limit: 1})
+	_, counted := byDigit.Pages(d.ask)
+	for read, err := range map[string]error{"a read": got, "a scan": scanned, "a count": counted} {
+		if !errors.Is(err, engine.ErrDamaged) {
+			d.t.Errorf("while the receipt is damaged, %s gets %v", read, err)
+		}
+	}
+	if !d.read("0005").Exists() {
+		d.t.Error("another document is missing")
+	}
+}
+
 func TestAnIndexDropsARemakingThatAStartEmptiesAfterARepairWasCutShort(t *testing.T) {
 	withFirstMakingTrimmed(t, func(t *testing.T, d, restored *depot) {
 		var files *disktest.Disk
 		d.declare("by-digit", "/digit")
 		d.repairReceiptAfter(func() {
 			d.Replay(restored.Depot)
-			d.check(byDigit)
+			d.wantRemakingRefused()
 			d.flushIndexes()
 			d.OnUnlogged(func(engine.Unlogged) { files = d.Files.Crash(0, 0) })
 		})
@@ -97,7 +114,7 @@ func TestAnIndexAndAReadDropARemakingThatARepairOfItsReceiptEmpties(t *testing.T
 		before := d.Moment()
 		d.repairReceiptAfter(func() {
 			d.Replay(restored.Depot)
-			d.check(byDigit)
+			d.wantRemakingRefused()
 			before = d.Moment()
 		})
 		if d.UnchangedSince(document.Prefix+"0005a", before) || d.read("0005a").Exists() {
