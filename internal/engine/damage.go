@@ -17,6 +17,9 @@ var ErrDamaged = errors.New("this member's copy of that key is damaged, and is b
 // Damage is a replica's part in finding and repairing damage to its store. The keys
 // of a hole among the records are refused, and all other holes are repaired from what this disk still has.
 type Damage struct {
+	// ending has the holes from before a repair, until that has emptied the remakings which they hid.
+	ending atomic.Pointer[store.Holes]
+
 	eng   *Engine
 	found atomic.Uint64
 	// foundBy covers all that those may have lost. It is nil for a moment after each.

@@ -120,6 +120,9 @@ func (eng *Engine) emptyRemakingsIn(draft *store.Draft) (err error) {
 // and would then bring back a deleted value. Its batch cannot be held back instead, since the repair waits for that.
 func (d *Damage) CheckRemakings(record store.Record) error {
 	holes := d.eng.store.Holes()
+	if ending := d.ending.Load(); ending != nil {
+		holes = *ending
+	}
 	if len(holes) == 0 {
 		return nil
 	}

@@ -103,6 +103,8 @@ func (d *Damage) install(
 	watermark.Meet(eng.Clock())
 	eng.commitUnlogged(eng.warnOfInstall(true))
 	d.noteRepair(draft.Ranges())
+	d.ending.Store(new(eng.store.Holes()))
+	defer d.ending.Store(nil)
 	if err := draft.Replace(eng.ctx, watermark); err != nil {
 		return err
 	}

@@ -92,6 +92,19 @@ func (d *depot) wantRemakingRefused() {
 	}
 }
 
+func TestARemakingIsRefusedBetweenTheRepairOfItsReceiptAndItsEmptying(t *testing.T) {
+	withFirstMakingTrimmed(t, func(t *testing.T, d, restored *depot) {
+		var between error
+		d.repairReceiptAfter(func() {
+			d.Replay(restored.Depot)
+			d.OnUnlogged(func(engine.Unlogged) { _, _, between = d.Get(t.Context(), document.Prefix+"0005a") })
+		})
+		if !errors.Is(between, engine.ErrDamaged) {
+			t.Errorf("a read gives %v, want ErrDamaged", between)
+		}
+	})
+}
+
 func TestAnIndexDropsARemakingThatAStartEmptiesAfterARepairWasCutShort(t *testing.T) {
 	withFirstMakingTrimmed(t, func(t *testing.T, d, restored *depot) {
 		var files *disktest.Disk
