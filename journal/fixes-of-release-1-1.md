@@ -165,3 +165,21 @@ This was its changelog. The names in brackets are those of [the bugs](bugs/READM
 - A batch over very many versions reads some of its records twice. Watches read the log, and reads merge documents of over 1 KiB, four at a time (Memory2, Memory3).
 - A cluster of one always shows unsent edits (P6). The feed lists a delete of tens of thousands of running sums more than once (D1). A token that cannot read may take a counter past 64 bits (Clients2).
 - [The protocol](../docs/protocol.md#formats) lists what format 2 changes. A data folder has a few more small files, which 1.0 ignores.
+
+## What release 1.1 costs
+
+Release 1.1 has only fixes, and was not tuned. Near the end of that work it was compared with 1.0 on one machine of 32 cores, three times each, in turn:
+
+    depot-lab bench depot --records 2000000 --memory 128MiB --duration 20s --seed 1
+
+| the median, and the worst | 1.0 | 1.1 |
+| --- | --- | --- |
+| processor time for each edit | 19.5; 21.2 µs | 23.3; 24.0 µs |
+| bytes on the wire for each edit | 76.3; 76.5 | 79.0; 79.1 |
+| bytes written to disk for each edit | 435; 436 | 500; 503, where 450 are allowed |
+| resident memory | 150; 150 MiB | 155; 155 MiB |
+| data folder | 0.41; 0.41 GiB | 0.45; 0.45 GiB |
+| p99 edit-to-everywhere | 95; 663 ms | 240; 6,203 ms |
+| save p99 | 21; 494 ms | 82; 1,819 ms |
+
+The host was shared, and the two latencies varied much from run to run, but 1.1 was the slower in each pair. The worst of each are from one pair, in which both waited long for the host's processors. These runs have a twentieth of the records, and are short. The run of 600 members was not repeated.
