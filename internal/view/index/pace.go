@@ -1,32 +1,60 @@
 package index
 
 import (
+	"sync"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
 )
 
-// A page of a hundred takes a few milliseconds. If it gave way after each slice, a slice of every background task
-// would come between, and it would take three times as long. So a query begins with a head start, in which it does not
-// give way. Those are spaced out, so a crew's save waits for one at most, however many queries there are.
-const headStart, headStartEvery = 5 * time.Millisecond, 25 * time.Millisecond
+// A page of a hundred takes 5 to 10 ms of a busy core. If it gave way after each slice, a slice of every background task
+// would come between, and it would take three times as long. So a query begins with a head start, in which it does not give way.
+// Head starts have one part in headStartShare of the time between them, and save up no more than headStartMax,
+// which so bounds a save's wait for them however many queries there are.
+const headStartMax, headStartShare = 10 * time.Millisecond, 5
+
+// headStarts is the time that queries have saved up. It is safe for concurrent use.
+type headStarts struct {
+	mu      sync.Mutex
+	emptyAt time.Time // from which the savings have grown
+}
+
+// take returns all the savings.
+func (h *headStarts) take() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	saved := min(time.Since(h.emptyAt)/headStartShare, headStartMax)
+	h.emptyAt = time.Now()
+	return saved
+}
+
+func (h *headStarts) giveBack(unused time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.emptyAt = h.emptyAt.Add(-unused * headStartShare)
+}
 
 // A pace is one query's.
 type pace struct {
 	turns         budget.Pace
+	savings       *headStarts
 	headStartEnds time.Time
 }
 
 func (s *Set) newPace() *pace {
-	p := &pace{turns: s.db.Pace()}
-	if s.headStarts.Allow() {
-		p.headStartEnds = time.Now().Add(headStart)
-	}
-	return p
+	return &pace{turns: s.db.Pace(), savings: &s.headStarts, headStartEnds: time.Now().Add(s.headStarts.take())}
 }
 
 func (p *pace) yield() {
 	if !time.Now().Before(p.headStartEnds) {
 		p.turns.Yield()
+	}
+}
+
+// endHeadStart leaves what is left of it to the next query. It may be called again.
+func (p *pace) endHeadStart() {
+	if unused := time.Until(p.headStartEnds); unused > 0 {
+		p.savings.giveBack(unused)
+		p.headStartEnds = time.Time{}
 	}
 }

@@ -160,6 +160,7 @@ func (p *page) finish(err error) (Answer, engine.Session, error) {
 	if p.q.Reverse {
 		slices.Reverse(p.answer.Groups)
 	}
+	p.pace.endHeadStart() // the wait for the disk is not work
 	session, err := p.now.Sync(p.ctx, p.answer.Items)
 	if err != nil {
 		return Answer{}, engine.Session{}, err

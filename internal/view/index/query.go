@@ -82,20 +82,22 @@ func (s *Set) Query(ctx context.Context, q Query) (Answer, engine.Session, error
 	if err != nil {
 		return Answer{}, engine.Session{}, err
 	}
+	pace := s.newPace()
+	defer pace.endHeadStart()
 	wholeDocuments := len(q.Where) == 0 && !q.counts() && q.Index == ""
 	if wholeDocuments || after != nil && after.folder == "" {
-		return s.scan(ctx, &q, after)
+		return s.scan(ctx, pace, &q, after)
 	}
 	plans, refusal := s.plan(ctx, &q, after)
 	for _, p := range plans {
-		answer, session, err := s.search(ctx, &q, &p, after)
+		answer, session, err := s.search(ctx, pace, &q, &p, after)
 		if !errors.As(err, new(BuildingError)) {
 			return answer, session, err
 		}
 		refusal = cmp.Or(refusal, err)
 	}
 	if q.Scan && after == nil && q.Index == "" {
-		return s.scan(ctx, &q, nil)
+		return s.scan(ctx, pace, &q, nil)
 	}
 	return Answer{}, engine.Session{}, refusal
 }
@@ -122,9 +124,8 @@ func (s *Set) plan(ctx context.Context, q *Query, after *cursor) ([]plan, error)
 }
 
 // search answers a page from an index.
-func (s *Set) search(ctx context.Context, q *Query, p *plan, after *cursor) (Answer, engine.Session, error) {
+func (s *Set) search(ctx context.Context, pace *pace, q *Query, p *plan, after *cursor) (Answer, engine.Session, error) {
 	var from cursor
-	pace := s.newPace()
 	now, err := s.caughtUp(ctx, pace, p.ix, q.wantsContexts(), func() (err error) {
 		if err = p.ix.checkComplete(keysWith(q.Prefix)); err != nil {
 			return err
@@ -190,7 +191,7 @@ func (ix *index) checkComplete(keys store.Range) error {
 }
 
 // scan answers a page by reading the documents in the order of their keys.
-func (s *Set) scan(ctx context.Context, q *Query, after *cursor) (Answer, engine.Session, error) {
+func (s *Set) scan(ctx context.Context, pace *pace, q *Query, after *cursor) (Answer, engine.Session, error) {
 	now, err := s.db.Moment(ctx, q.wantsContexts())
 	if err != nil {
 		return Answer{}, engine.Session{}, err
@@ -205,6 +206,6 @@ func (s *Set) scan(ctx context.Context, q *Query, after *cursor) (Answer, engine
 	default:
 		keys.From = max(keys.From, string(after.last)+"\x00")
 	}
-	pg := s.newPage(ctx, s.newPace(), q, now, *after)
+	pg := s.newPage(ctx, pace, q, now, *after)
 	return pg.finish(pg.scan(keys))
 }

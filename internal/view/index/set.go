@@ -54,7 +54,7 @@ type Set struct {
 	wake    signal.Nudge
 
 	failures   rate.Sometimes // are logged
-	headStarts *rate.Limiter
+	headStarts headStarts
 
 	opened     time.Time
 	caughtUpAt atomic.Int64 // how long after that the follower last reached the end of the log
@@ -79,7 +79,6 @@ func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 		wake: signal.NewNudge(), declaring: signal.NewMutex(), lock: signal.NewMutex(), deltas: signal.NewMutex(), opened: time.Now(),
 		files: disk.Impatient(eng.Volume()), // an index never waits for room, which the log may need
 	}
-	s.headStarts = rate.NewLimiter(rate.Every(headStartEvery), 1)
 	s.indexes.Store(new([]*index))
 	s.follower.set, s.failures.Interval = s, 10*time.Minute
 	s.ctx, s.stop = context.WithCancel(context.Background())
