@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"sort"
+	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
@@ -113,6 +114,7 @@ func (f *follower) follow(event *engine.Event, now *kv.Moment, indexes []*index)
 		reset = []store.Range{{}}
 	}
 	if len(reset) > 0 {
+		f.set.reconciled = false
 		f.drain(now, indexes)
 		var listed []staleKeys
 		if event.Batch == nil && !event.Repaired && event.Position == f.reached+1 { // and so it stands for no other entry
@@ -129,6 +131,9 @@ func (f *follower) follow(event *engine.Event, now *kv.Moment, indexes []*index)
 	for i := range f.batch.Edits {
 		if f.queue.full() {
 			f.drain(now, indexes)
+		}
+		if strings.HasPrefix(f.batch.Edits[i].Key, declarationPrefix) {
+			f.set.reconciled = false
 		}
 		f.enqueue(i, event.Position, indexes)
 	}

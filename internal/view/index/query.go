@@ -88,7 +88,7 @@ func (s *Set) Query(ctx context.Context, q Query) (Answer, engine.Session, error
 	if wholeDocuments || after != nil && after.folder == "" {
 		return s.scan(ctx, pace, &q, after)
 	}
-	plans, refusal := s.plan(ctx, &q, after)
+	plans, refusal := s.plan(ctx, pace, &q, after)
 	for _, p := range plans {
 		answer, session, err := s.search(ctx, pace, &q, &p, after)
 		if !errors.As(err, new(BuildingError)) {
@@ -103,8 +103,8 @@ func (s *Set) Query(ctx context.Context, q Query) (Answer, engine.Session, error
 }
 
 // plan returns the plans that a page may use, or why there are none.
-func (s *Set) plan(ctx context.Context, q *Query, after *cursor) ([]plan, error) {
-	indexes, unread := s.declared(ctx)
+func (s *Set) plan(ctx context.Context, pace *pace, q *Query, after *cursor) ([]plan, error) {
+	indexes, unread := s.declaredByLog(ctx, pace)
 	plans := slices.DeleteFunc(plansFor(q, indexes), func(p plan) bool {
 		return after != nil && p.ix.folder() != after.folder || q.Index != "" && p.ix.Name != q.Index
 	})

@@ -61,11 +61,13 @@ type Set struct {
 
 	deltas    signal.Mutex // held to change deltasDir, and taken after lock
 	declaring signal.Mutex // held while a declaration is written
-	// lock is held to change an index, and guards the follower and swept.
+	// lock is held to change an index, and guards the follower, swept and reconciled.
 	lock     signal.Mutex
 	awaited  atomic.Int32 // by calls, for which a build makes way
 	follower follower
 	swept    bool // no folder is left of an index that has been dropped
+	// reconciled says that the indexes are those that were last read, and no event followed since may have changed a declaration.
+	reconciled bool
 
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -176,11 +178,28 @@ func (s *Set) declared(ctx context.Context) ([]*index, error) {
 	return s.all(), err
 }
 
+// declaredByLog is declared for a query, which must follow the log anyway. It reads the declarations only
+// if the log does not show that they are unchanged, since that read seeks in every table and sorted run of the store.
+func (s *Set) declaredByLog(ctx context.Context, pace *pace) ([]*index, error) {
+	now, err := s.at(ctx, false, func(now *kv.Moment) error {
+		if all := s.all(); len(all) > 0 && !slices.ContainsFunc(all, (*index).failed) { // with no index, the log is not followed
+			if reached, _ := s.reach(ctx, now, pace); reached && s.reconciled { // the search meets any error again
+				return nil
+			}
+		}
+		return s.reconcile(now)
+	})
+	if err == nil {
+		now.Close()
+	}
+	return s.all(), err
+}
+
 // reconcile opens the indexes that are declared, opens again those that have failed, and drops the others. It needs the lock.
 func (s *Set) reconcile(now *kv.Moment) error {
 	old := s.all()
 	declarations, unread := readDeclarations(now)
-	if unread != nil { // an index is right whether or not it is still declared
+	if s.reconciled = unread == nil; unread != nil { // an index is right whether or not it is still declared
 		declarations = nil
 		for _, ix := range old {
 			declarations = append(declarations, ix.Declaration)

@@ -294,3 +294,25 @@ func TestConcurrentDeclarationsSettleAlikeAndADropFreesTheDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestAQueryKnowsOfADropAsSoonAsItHasArrived(t *testing.T) {
+	for name, bring := range map[string]func(to, from *depot){
+		"in the log":       func(to, from *depot) { to.Replay(from.Depot) },
+		"in a state delta": func(to, from *depot) { to.Transfer(from.Depot) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d, other := newDepot(t, 1, func(o *replica.Options) { o.Round = time.Hour }), newDepot(t, 2)
+				d.declare("by-digit", "/digit")
+				d.fill(10)
+				d.check(byDigit)
+				other.Replay(d.Depot)
+				must(t, other.indexes.Drop(t.Context(), "by-digit"))
+				bring(d, other)
+				if _, err := byDigit.Pages(d.ask); !errors.Is(err, index.ErrNoIndex) {
+					t.Errorf("after the drop, a query gets %v", err)
+				}
+			})
+		})
+	}
+}
