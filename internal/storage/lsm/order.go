@@ -37,13 +37,27 @@ func (o *order) sort(keys *keyList) {
 	if len(o.unsorted) == 0 {
 		return
 	}
-	kept, n := len(o.short), len(o.unsorted)
-	for ; kept > 0 && (len(o.short[kept-1]) <= runGrowth*n || o.loose == sortedRunKeys); kept-- {
-		n += len(o.short[kept-1])
-	}
-	run := slices.Concat(append(o.short[kept:], o.unsorted)...)
+	kept, run := len(o.short), slices.Clone(o.unsorted)
 	keys.sort(run)
+	for ; kept > 0 && (len(o.short[kept-1]) <= runGrowth*len(run) || o.loose == sortedRunKeys); kept-- {
+		run = keys.merge(o.short[kept-1], run)
+	}
 	o.short, o.unsorted = append(o.short[:kept], run), o.unsorted[:0]
+}
+
+// merge returns a new sorted run with the keys of two others.
+func (k *keyList) merge(a, b []keyID) []keyID {
+	const ahead = 8 // keys, which are fetched before they are compared
+	merged := make([]keyID, 0, len(a)+len(b))
+	for ; len(b) > 0; a, b = b, a {
+		for bound := k.at(b[0]); len(a) > 0 && bytes.Compare(k.at(a[0]), bound) <= 0; a = a[1:] {
+			if len(a) > ahead {
+				k.prefetch(a[ahead])
+			}
+			merged = append(merged, a[0])
+		}
+	}
+	return append(merged, a...)
 }
 
 // A rankedKey has eight bytes of its key as a number.
