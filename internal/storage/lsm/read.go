@@ -99,6 +99,7 @@ func (t *Tree) foldFound(key []byte, s *search, r Reading) (Reading, error) {
 
 // A Walk goes through the keys that have a value, as they were when it
 // was made. It ends with a HoleError when it comes to a hole. It must be closed.
+// The zero Walk has ended, and may not be moved.
 type Walk struct {
 	// Lenient makes it go on through holes. It skips the keys of those that
 	// have left the tree, and gives what is left of the keys of the others.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"math"
@@ -96,8 +97,11 @@ func (p *pass) run() {
 	}
 	for i := range p.builders {
 		b := &p.builders[i]
-		b.rows, b.end = b.ix.tree.Walk(), appendRowKey(nil, p.keys.To)
-		b.rows.Seek(appendRowKey(nil, p.keys.From), b.end)
+		b.rows, b.end = new(lsm.Walk), appendRowKey(nil, p.keys.To)
+		if from := appendRowKey(nil, p.keys.From); bytes.Compare(from, b.ix.lastRow) <= 0 { // a real walk sorts the memtable
+			b.rows = b.ix.tree.Walk()
+			b.rows.Seek(from, b.end)
+		}
 	}
 	checked, unreadable, cause := p.walk()
 	for i := range p.builders {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -69,6 +70,8 @@ type index struct {
 	leased bool
 	// A document that has no row may have been read as late as emptiedAt. See row.readAt.
 	emptiedAt uint64
+	// No row's key is above lastRow, so a build that has come further has no rows to compare with.
+	lastRow []byte
 	// unreadable are those of the Unchecked keys that the store could not give. They are tried again each round.
 	unreadable    []store.Range
 	triedAt       time.Time
@@ -128,7 +131,9 @@ func (s *Set) load(ix *index, now *kv.Moment) error {
 		tree.Close()
 		return disk.ErrDamaged
 	}
-	ix.tree = tree
+	if ix.tree = tree; tree.Entries() > 0 {
+		ix.lastRow = appendRowKey(nil, ix.keys.To)
+	}
 	return nil
 }
 
@@ -311,6 +316,9 @@ func (ix *index) writeRow(key string, old, next *row) {
 	keyAt := len(ix.buf)
 	ix.buf = appendRowKey(ix.buf, key)
 	valueAt := len(ix.buf)
+	if rowKey := ix.buf[keyAt:]; bytes.Compare(rowKey, ix.lastRow) > 0 {
+		ix.lastRow = append(ix.lastRow[:0], rowKey...)
+	}
 	if !empty {
 		ix.buf = next.append(ix.buf, len(ix.Fields))
 	}
