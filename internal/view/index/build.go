@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -22,6 +23,8 @@ import (
 const (
 	buildStepMin, buildStepMax = 128, 4096
 	buildStepTime              = 20 * time.Millisecond
+	// buildLookKeys are checked between two looks at the clock, and take under a slice.
+	buildLookKeys = 16
 )
 
 // build checks some keys against their documents, and reports whether there were any that it could try. The indexes must have
@@ -34,7 +37,7 @@ func (s *Set) build(now *kv.Moment) (worked bool) {
 	if len(p.builders) == 0 || s.eng.Volume().Full() {
 		return false
 	}
-	p.set, p.now = s, now
+	p.set, p.now, p.pace = s, now, s.db.Pace()
 	p.run()
 	return true
 }
@@ -79,6 +82,7 @@ type pass struct {
 	now      *kv.Moment
 	keys     store.Range
 	builders []builder
+	pace     budget.Pace
 	// Unless table is zero, the pass checks only the keys that it lists. Those that are left are in listed.
 	table  deltaTable
 	listed []string
@@ -101,6 +105,7 @@ func (p *pass) run() {
 		if from := appendRowKey(nil, p.keys.From); bytes.Compare(from, b.ix.lastRow) <= 0 { // a real walk sorts the memtable
 			b.rows = b.ix.tree.Walk()
 			b.rows.Seek(from, b.end)
+			p.pace.Yield()
 		}
 	}
 	checked, unreadable, cause := p.walk()
@@ -151,15 +156,15 @@ func (p *pass) list() (ok bool) {
 
 // walk returns the keys that it has checked, and those after them that cannot be read, if any, with the reason.
 func (p *pass) walk() (checked store.Range, unreadable []store.Range, _ error) {
-	records, began, pace := p.now.Records(p.keys, false), time.Now(), p.set.db.Pace()
+	records, began := p.now.Records(p.keys, false), time.Now()
 	defer records.Close()
 	checked = store.Range{From: p.keys.From, To: p.keys.From}
 	for key, ok := p.next(records); ok; key, ok = p.next(records) {
 		if err := p.check(key, records); err != nil {
 			return store.Range{From: p.keys.From, To: key}, []store.Range{only(key)}, err
 		}
-		if checked.To, p.count = only(key).To, p.count+1; p.count%32 == 0 {
-			pace.Yield()
+		if checked.To, p.count = only(key).To, p.count+1; p.count%buildLookKeys == 0 {
+			p.pace.Yield()
 			if p.count >= buildStepMin && (p.count >= buildStepMax || p.set.awaited.Load() > 0 || time.Since(began) > buildStepTime) {
 				return checked, nil, nil
 			}
@@ -226,7 +231,11 @@ func (p *pass) check(key string, records *store.Records) error {
 	}
 	if whole, narrow := record.Narrow(); narrow && p.followVersions(&whole) {
 		for i := range p.builders {
-			p.builders[i].add(key)
+			b := &p.builders[i]
+			// A commit may sort a run or grow the memtable, and indexes that are built together all do so at the same document.
+			if b.add(key); len(b.ix.writes) == 0 {
+				p.pace.Yield()
+			}
 		}
 		return nil
 	}
