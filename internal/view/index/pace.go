@@ -36,18 +36,31 @@ func (h *headStarts) giveBack(unused time.Duration) {
 
 // A pace is one query's.
 type pace struct {
-	turns         budget.Pace
-	savings       *headStarts
-	headStartEnds time.Time
+	turns, following budget.Pace
+	savings          *headStarts
+	headStartEnds    time.Time
 }
 
 func (s *Set) newPace() *pace {
-	return &pace{turns: s.db.Pace(), savings: &s.headStarts, headStartEnds: time.Now().Add(s.headStarts.take())}
+	return &pace{
+		turns: s.db.Pace(), following: s.followingPace(),
+		savings: &s.headStarts, headStartEnds: time.Now().Add(s.headStarts.take()),
+	}
 }
 
-func (p *pace) yield() {
+// followingPace takes turns with the links. If following had just the spare time, a busy member's indexes would fall ever further behind.
+func (s *Set) followingPace() budget.Pace { return s.eng.Options().Budget.Scheduler().Link() }
+
+// yield comes between the steps of the query's own work.
+func (p *pace) yield() { p.yieldAs(&p.turns) }
+
+// yieldFollowing comes between the steps of following the log. The query then has the
+// set's lock, so nobody else can follow, and it must not take a long call's rests.
+func (p *pace) yieldFollowing() { p.turns.Wait(func() { p.yieldAs(&p.following) }) }
+
+func (p *pace) yieldAs(turns *budget.Pace) {
 	if !time.Now().Before(p.headStartEnds) {
-		p.turns.Yield()
+		turns.Yield()
 	}
 }
 

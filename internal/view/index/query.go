@@ -164,7 +164,7 @@ func (s *Set) caughtUp(ctx context.Context, pace *pace, ix *index, contexts bool
 // reach follows the log up to one moment, unless that takes too long. A query that took a new
 // moment after each step would not be answered until a burst of edits had ended.
 func (s *Set) reach(ctx context.Context, now *kv.Moment, pace *pace) (reached bool, err error) {
-	for began := time.Now(); ; pace.yield() {
+	for began := time.Now(); ; pace.yieldFollowing() {
 		if reached, err = s.follower.advance(ctx, now); reached || err != nil || time.Since(began) > reachTime {
 			return reached, err
 		}

@@ -116,8 +116,7 @@ func isDamage(err error) bool { return store.IsHole(err) || errors.Is(err, disk.
 
 // run follows the log and builds, until the set closes.
 func (s *Set) run() {
-	// Following takes turns with the links. If it had just the spare time, a busy member's indexes would fall ever further behind.
-	following := s.eng.Options().Budget.Scheduler().Link()
+	following := s.followingPace()
 	var tended time.Time
 	for s.ctx.Err() == nil {
 		reached, built := true, false
