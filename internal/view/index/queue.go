@@ -14,8 +14,8 @@ import (
 const (
 	queueLookupsMax = 32
 	queueBytesMax   = 1 << 20 // of decoded patches
-	// cachedLookupTime is far more than a lookup takes in the page cache, and less than any disk's read.
-	cachedLookupTime = 20 * time.Microsecond
+	// cachedLookupTime is several times what a lookup takes in the page cache, even in a deep tree, and less than a disk's read.
+	cachedLookupTime = 50 * time.Microsecond
 )
 
 // A queue holds the edits that have been parsed, may change some index, and have yet to be applied.
@@ -24,6 +24,8 @@ type queue struct {
 	used    int
 	lookups []lookup // in the order of their edits
 	bytes   int
+	// wary is for how many more lookups a slow one would be the second of late. It lasts from one drain to the next.
+	wary int
 }
 
 // A queuedEdit has its own copy of what the next batch would overwrite.
@@ -109,6 +111,7 @@ func (f *follower) drain(now *kv.Moment, indexes []*index) {
 }
 
 // readRows reads them in turn until that proves slow, and then the rest at once. One read at a time from a disk cannot keep up with the full load.
+// A lone slow read proves nothing, since the thread may have been preempted.
 func (q *queue) readRows() {
 	var readers sync.WaitGroup
 	began, slow := time.Now(), false
@@ -119,7 +122,12 @@ func (q *queue) readRows() {
 			readers.Go(l.read)
 		default:
 			l.read()
-			slow = time.Since(began) > time.Duration(i+2)*cachedLookupTime
+			took := time.Since(began)
+			if began = began.Add(took); took > cachedLookupTime {
+				slow, q.wary = q.wary > 0, queueLookupsMax
+			} else if q.wary > 0 {
+				q.wary--
+			}
 		}
 	}
 	readers.Wait()
