@@ -118,11 +118,12 @@ func (c *compactor) pick(v *version) job {
 			return paced(p, 0, urgentPace)
 		case c.worn(v, p) || c.mostlyExpired(p): // nothing may ever be written there again
 			return paced(p, 0, urgentPace)
-		case p.hasTier(c.tree.opts.TierTables):
-			return paced(p, len(p.tables)-c.tree.opts.TierTables, urgentPace)
 		case share(p) > share(fullest):
 			fullest = p
 		}
+	}
+	if p, tables := v.longestTier(c.tree.opts.TierTables); tables > 0 { // it is not paced, since every partition soon has another
+		return job{partition: p, first: len(p.tables) - tables}
 	}
 	gathers := c.gathers(fullest)
 	in.credit = min(in.credit, gathers/4+in.bytes) // saved up, it would come out as a burst
@@ -187,16 +188,36 @@ func (c *compactor) mostlyExpired(p *partition) bool {
 	return expired > p.bytes()/2
 }
 
-// hasTier reports whether so many of p's newest virtual tables are of about one size, and small beside the rest.
-func (p *partition) hasTier(tables int) bool {
-	if tables == 0 || len(p.tables) <= tables {
-		return false
+// longestTier returns the partition with the most tables in its tier, and how many those are.
+func (v *version) longestTier(least int) (longest *partition, tables int) {
+	for i := range v.partitions {
+		if n := v.partitions[i].tier(least); n > tables {
+			longest, tables = &v.partitions[i], n
+		}
+	}
+	return longest, tables
+}
+
+// tier counts p's newest virtual tables that are of about one size, and small beside the rest. It is zero if they are too few.
+// It includes all that have gathered while the compactor was busy, since no later tier reaches what lies under a merged table.
+func (p *partition) tier(least int) (tables int) {
+	if least == 0 || len(p.tables) <= least {
+		return 0
 	}
 	var all, largest int64
-	for _, table := range p.tables[len(p.tables)-tables:] {
+	for _, table := range p.tables[len(p.tables)-least:] {
 		all, largest = all+table.bytes, max(largest, table.bytes)
 	}
-	return 2*largest*int64(tables) <= 3*all && 3*all <= p.bytes()
+	if 2*largest*int64(least) > 3*all || 3*all > p.bytes() {
+		return 0
+	}
+	for tables = least; tables < len(p.tables); tables++ {
+		next := p.tables[len(p.tables)-1-tables].bytes
+		if all += next; next > 2*largest || 3*all > p.bytes() {
+			break
+		}
+	}
+	return tables
 }
 
 // newestTier returns the first virtual table to merge in a partition that is, or will soon be, too deep.

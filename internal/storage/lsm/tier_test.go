@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,4 +50,23 @@ func TestTiersKeepATreeShallowAndLeaveItsBaseAlone(t *testing.T) {
 		wantAll(t, s.Walk(), s.want)
 		s.probe(keys)
 	})
+}
+
+func TestTheLongestTierGoesFirstAndLeavesNoLikeTableUnderIt(t *testing.T) {
+	const least, base, merged, flushed = 12, 10_000, 120, 10
+	withFlushes := func(n int) (p partition) {
+		for _, bytes := range append([]int64{base, merged}, slices.Repeat([]int64{flushed}, n)...) {
+			p.tables, p.l0Bytes = append(p.tables, virtualTable{bytes: bytes}), p.l0Bytes+bytes
+		}
+		return p
+	}
+	v := version{partitions: []partition{withFlushes(least - 1), withFlushes(least), withFlushes(40)}}
+	for i, want := range []int{0, least, 40} {
+		if got := v.partitions[i].tier(least); got != want {
+			t.Errorf("partition %d has a tier of %d tables, want %d", i, got, want)
+		}
+	}
+	if p, tables := v.longestTier(least); p != &v.partitions[2] {
+		t.Errorf("a tier of %d tables goes before that of 40", tables)
+	}
 }
