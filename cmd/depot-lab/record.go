@@ -32,6 +32,9 @@ type recordCmd struct {
 	Rate       int    `default:"500" help:"Pieces of work a second. Each is one to six calls."`
 	Binary     string `type:"existingfile" help:"The depot program. By default it is built from this module."`
 	Out        string `type:"path" help:"A folder for the record and the logs. By default it is a new one, which is kept if the run fails."`
+	// Bulk reaches the code that only a busy member runs, such as reading on a beat. It is off since it takes six cores at 24,000. Turn it on
+	// after a change to links, the log or compaction. See journal/check-of-the-speed-work.md.
+	Bulk int `help:"Edits a second in batches, on top of --rate. Each member then has one processor."`
 	// Keep leaves the evidence to look at. It is off since that takes disk. Turn it on to study a run that passes. The gain was not measured, and
 	// there is no journal entry.
 	Keep bool `help:"Keep the record and the members' folders even if the run passes."`
@@ -64,6 +67,8 @@ func (c recordCmd) Run(ctx context.Context, out io.Writer) error {
 		return c.judge(entries, out)
 	case c.Members < 3 || c.Rate <= 0 || c.Hands <= 0:
 		return errors.New("--members must be at least 3, and --rate and --hands above zero")
+	case c.Bulk != 0 && (c.Bulk < 1000 || c.Bulk > 1e6):
+		return errors.New("--bulk must be 0, or from 1,000 to 1,000,000")
 	case c.Uncallable < 0 || c.Uncallable >= c.Members:
 		return errors.New("--uncallable must leave a member that can be called")
 	case c.Work != "":
@@ -101,7 +106,7 @@ func (c recordCmd) record(faults fault.Set, out io.Writer) (err error) {
 	run := recorder.Options{
 		Binary: c.Binary, Work: c.Work, Out: c.Out, Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), Faults: faults, Keep: c.Keep,
 		Duration: c.Duration, Phase: c.Phase, Members: c.Members, Uncallable: c.Uncallable, Edges: c.Edges,
-		Hands: c.Hands, Rate: c.Rate, Progress: io.Discard,
+		Hands: c.Hands, Rate: c.Rate, Bulk: c.Bulk, Progress: io.Discard,
 	}
 	if c.Verbose {
 		run.Progress = out

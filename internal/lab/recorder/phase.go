@@ -75,6 +75,11 @@ func (r *run) phase(ph *fault.Phase) {
 	if r.opt.expires() {
 		go r.noteExpiries(healed.Load)
 	}
+	if r.bulk != nil {
+		var bulk sync.WaitGroup
+		defer bulk.Wait()
+		bulk.Go(func() { r.runBulk(healed.Load) })
+	}
 	rig.Each(len(workers), func(i int) {
 		w := workers[i]
 		for w.Stopped = healed.Load; !healed.Load(); time.Sleep(time.Duration(w.Rng.ExpFloat64() * gap)) {

@@ -34,6 +34,7 @@ type Options struct {
 	Uncallable int // how many of them can only call out
 	Edges      int
 	Rate       int // pieces of work a second
+	Bulk       int // edits a second on top of those, which are not recorded
 	Hands      int // faults that may be under way at once
 	Faults     fault.Set
 	Keep       bool      // the members' folders are copied to Out
@@ -54,9 +55,12 @@ type run struct {
 	faults  *fault.Injector
 	clients map[string]*workload.Client
 	pusher  *workload.Pusher
+	bulk    *workload.Bulk
 	revoked string // a token that was revoked before the first survey
 	surveys int
 	late    string // the members' statuses, if they have been slow to agree since the last survey
+
+	everDestroyed bool // a member's disk has been replaced
 }
 
 // Enclose runs a program that makes a record, so that no mount or member outlives it.
@@ -84,6 +88,7 @@ func Make(opt Options) ([]*record.Entry, error) {
 		ph := &fault.Phase{Number: n}
 		ph.Spare.Store(int64(1 + rng.IntN(len(r.c.Staying())-2)))
 		r.phase(ph)
+		r.everDestroyed = r.everDestroyed || ph.Destroyed.Load()
 		// A second survey follows a quiet spell, in which the members trim.
 		if ok = r.survey(ph); ok && (rng.IntN(3) > 0 || opt.Faults.Has("strand")) {
 			r.quiet()
@@ -100,7 +105,7 @@ func Make(opt Options) ([]*record.Entry, error) {
 func begin(opt *Options, rng *rand.Rand) *run {
 	config := rig.Config{
 		Binary: opt.Binary, Work: opt.Work, Out: opt.Out,
-		Founders: opt.Members, Uncallable: opt.Uncallable, Disk: opt.Faults.Disk(), Progress: opt.Progress,
+		Founders: opt.Members, Uncallable: opt.Uncallable, Disk: opt.Faults.Disk(), Progress: opt.Progress, OneCore: opt.Bulk > 0,
 	}
 	config.Delay = []time.Duration{0, 2 * time.Millisecond, 15 * time.Millisecond}[rng.IntN(3)]
 	logLimit, memory := []string{"16KiB", "128KiB", "4MiB"}[rng.IntN(3)], []string{"16MiB", "128MiB"}[rng.IntN(2)]
@@ -125,6 +130,9 @@ func begin(opt *Options, rng *rand.Rand) *run {
 	r.faults = fault.NewInjector(c, r.load, opt.Faults)
 	if opt.Edges > 0 {
 		r.pusher = r.load.NewPusher(opt.Seed)
+	}
+	if opt.Bulk > 0 {
+		r.bulk = r.load.NewBulk(opt.Seed)
 	}
 	r.prepare(logLimit)
 	return r

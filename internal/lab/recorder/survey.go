@@ -92,9 +92,13 @@ func (r *run) conclude(ph *fault.Phase, s *record.Entry, members []*rig.Member, 
 	r.c.Record.Add(s)
 	r.surveys++
 	r.c.Say("survey %d: %d members were level after %d rounds and %d bytes, and sound after %d %s", s.Survey, len(members), s.Level.Rounds, s.Level.Bytes, s.Rounds, s.What)
+	var bulkConflicts []string
+	if r.bulk != nil {
+		bulkConflicts = r.checkBulk()
+	}
 	rig.Each(len(members), func(i int) {
 		r.load.Follow(members[i]).Report(s.Survey, pages[i])
-		r.checkConflicts(members[i], pages[i])
+		r.checkConflicts(members[i], pages[i], bulkConflicts)
 		if members[i].IsEdge() {
 			return
 		}
@@ -129,12 +133,15 @@ func (r *run) queryAll(m *rig.Member, survey int) {
 }
 
 // checkConflicts compares a member's lists of conflicts with its scan, if it says that they are exact.
-func (r *run) checkConflicts(m *rig.Member, pages []*record.Entry) {
+func (r *run) checkConflicts(m *rig.Member, pages []*record.Entry, bulkConflicts []string) {
 	if s := r.c.Status(m); s == nil || s.ConflictsLag != 0 || r.faults.EverDamaged.Load() {
 		return
 	}
 	for _, docs := range []bool{false, true} {
 		var want, got []string
+		if !docs && !m.IsEdge() {
+			want = slices.Clone(bulkConflicts)
+		}
 		for _, e := range pages {
 			for _, it := range e.Items {
 				for _, values := range it.Fields {

@@ -27,6 +27,7 @@ type Config struct {
 	Disk       string        // "dir", "tmpfs" or "ext4"
 	Flags      []string      // for depot serve
 	Delay      time.Duration // of every link, each way
+	OneCore    bool          // each process runs on one processor at a time, as a depot does
 	Progress   io.Writer
 }
 

@@ -84,6 +84,9 @@ func (c *Cluster) Start(m *Member) {
 		args = m.edgeCommand()
 	}
 	cmd := exec.Command(c.Binary, append(args, "--dir", m.Dir(), "--listen", listen)...)
+	if c.OneCore {
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+	}
 	log, err := os.OpenFile(c.logFile(m), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	Must(err)
 	defer log.Close()

@@ -160,6 +160,9 @@ func (f *Follower) drain() bool {
 			f.since = f.c.Record.Now()
 		}
 		for _, change := range page.Changes {
+			if strings.HasPrefix(change.Key, BulkPrefix) {
+				continue
+			}
 			if value, ok := change.Value.(string); ok {
 				change.Name = nameOf(value)
 			}
