@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/remaking"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 )
@@ -115,11 +116,13 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 		return pushed, err
 	}
 	last, _, err := p.receipt(push.Stream)
-	if pushed.Made = last.Made; err != nil {
-		return pushed, err
+	if pushed.Made = last.Made; err == nil {
+		_, err = p.r.View(ctx, func() (uint64, error) { return p.r.Log().Head(), nil }) // one sync for them all
 	}
-	_, err = p.r.View(ctx, func() (uint64, error) { return p.r.Log().Head(), nil }) // one sync for them all
-	return pushed, err
+	if err != nil { // they are in the log, so this is no refusal
+		return pushed, fmt.Errorf("%w: %v", replica.ErrOutcomeUnknown, err)
+	}
+	return pushed, nil
 }
 
 // A past is what the cluster has lost since a push's operations were written.

@@ -1,6 +1,7 @@
 package edges_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/edges"
 )
@@ -237,5 +239,21 @@ func TestAHomeThatIsCatchingUpRefusesAPushAsItDoesAPull(t *testing.T) {
 		y.Heal()
 		y.settle()
 		y.at(y.a).want(wagon)
+	})
+}
+
+func TestAPushThatEndsAfterItWasMadeIsNotSaidToBeRefused(t *testing.T) {
+	story(t, func(y yard) {
+		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: 1, First: 1, Oldest: true}
+		push.Ops = []wire.Op{{Writes: []wire.Write{{Key: wagon, Value: []byte("made")}}}}
+		ctx, cancel := context.WithTimeout(y.T.Context(), 100*time.Millisecond)
+		defer cancel()
+		release := y.a.Disk.HangSyncs("")
+		_, err := y.a.Node().Parent().Push(ctx, &token.Grant{Name: "siding", Prefixes: held}, push)
+		if release(); !errors.Is(err, replica.ErrOutcomeUnknown) {
+			t.Errorf("the push got %v, want %v", err, replica.ErrOutcomeUnknown)
+		}
+		y.settle()
+		y.at(y.b).want(wagon, "made")
 	})
 }
