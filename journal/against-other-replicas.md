@@ -21,3 +21,9 @@ Its driver had 725 lines, and had never run against CouchDB itself. It is last i
 | bytes written | 191 | 313 | 472 | 305 |
 | bytes on the wire | 79 | 159 | 347 | 305 |
 | resident, MiB | 406 | 1,716 | 1,001 | 703 |
+
+**Release 2.0,** at d57da4c3, is in [the guide](../docs/performance.md#beside-other-systems): 2.96, 3.09 and 2.86 µs, against Valkey's 6.94, 7.16 and 6.89. That is 0.43 times, and the target is half.
+
+- Valkey costs more here than in the throwaway, 6.9 µs against 5.1, while 1.1 costs the same. It also writes 582 bytes against 305, probably because a store of half the size has its append-only file rewritten within the run. **Against the 5.1 we would be at 0.58, and miss.**
+- Forty seconds are too short for any of these stores' steady wear.
+- The backlog takes under a second, so that row is noisy.
