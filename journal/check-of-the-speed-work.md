@@ -63,6 +63,11 @@ Coverage counters showed that the runs with `--bulk` reached beats, paced saves,
 | af50cd34 | `plain,gap,oneway --hands 1 --members 4 --bulk 24000 --rate 200 --duration 60s` | 571958805 | 12,800, and 301,000 bulk edits | pass |
 | af50cd34 | `cut,loss,logloss,losskill,edgecut,edgemove --duration 90s --rate 300` | 550838200 | 53,618 | pass |
 | af50cd34 | `known,edges,wipe,restore --duration 60s --rate 250` | 201352831 | 24,996 | pass |
+| 31ce512f | `all --duration 3m` | 645208331 | 99,526 | pass |
+| f54105be | `plain,oneway,wipe,join,remove --members 57 --rate 80 --duration 60s` | 957791624 | 8,812 | pass |
+| f54105be | `all --duration 3m` | 891790635 | 89,229 | **fail:** 26 rounds |
+| f54105be | `plain --rate 300` | 968228741 | 27,114 | pass |
+| f54105be | `cut,loss,edgecut --duration 40s --rate 300` | 72111031 | 23,279 | pass |
 
 ## The judge and the promises
 
