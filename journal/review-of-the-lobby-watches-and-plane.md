@@ -44,5 +44,5 @@ Two guesses that blamed the protocol gained nothing: forgetting sources' failure
 ## What was left
 
 - While those 24 members return, live edits have a p99 of 10 s, and a fifth of all edits come twice.
-- A read that races the end of a receipt's repair could still show a needless remaking, in the moment before that is emptied. That was reasoned, and not seen.
+- A read that races the end of a receipt's repair could still show a needless remaking, in the moment before that is emptied. A test then showed it, and 86fb6039 refuses the key until it has been emptied.
 - Taking in a state delta was once promised three quarters of a full core. That test went with `ChargeIntake`, and the test of `Scheduler.Copy` asks for a quarter.
