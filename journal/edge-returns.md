@@ -28,3 +28,8 @@ The small case misses, since a clock of 600 origins crosses the line five times.
 - **Peeling the cells in one sweep failed** on 80% of full sketches. Cells have no checksum, so a false hash was toggled in and out for good. A queue lets the true ones go on meanwhile.
 - **A change that leaves no dot,** such as the deletion of one sibling, needs a second guess. Many of them overflow the sketch, and cost every hash. A tablet makes no second guess.
 - **A record with an edge's increment is always sent,** since no clock covers a label.
+
+## Small sketches
+
+With three parts, two of 21 hashes shared all their cells in 0.34% of trials, and the edge then sent every hash. A story met that. Four times the room only cut it to 0.08%.
+A sketch of under 256 cells now has six parts, and failed in none of 50,000 trials at each of six fillings. A full one just above that size still fails in 1.4%, which costs bytes and no answer.

@@ -36,3 +36,16 @@ func TestASketchGivesBackJustItsSetOrSaysThatItCannot(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallSketchThatIsFullHardlyEverFails(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for trial := range 5000 {
+		sketch := wire.NewSketch(20)
+		for range 20 {
+			sketch.Toggle(random.Uint64())
+		}
+		if set, ok := sketch.Recover(); !ok || len(set) != 20 {
+			t.Fatalf("trial %d gives back %d hashes of 20", trial, len(set))
+		}
+	}
+}
