@@ -38,7 +38,7 @@ func TestATabletInABrowser(t *testing.T) {
 }
 
 func followsTheGuide(y *yard) {
-	guide, err := os.ReadFile("../docs/tablets.md")
+	guide, err := os.ReadFile("../docs/edges.md")
 	must(y.t, err)
 	_, example, _ := strings.Cut(string(guide), "```js\n")
 	example, _, _ = strings.Cut(example, "```")

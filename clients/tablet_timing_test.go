@@ -11,7 +11,7 @@ import (
 
 var tabletDocuments = flag.Int("tablet.documents", 0, "time a tablet that holds so many")
 
-// This gives the figures in docs/tablets.md. It checks the answers, and holds no time to a limit.
+// This gives the figures in journal/tablet.md. It checks the answers, and holds no time to a limit.
 func TestTimeATablet(t *testing.T) {
 	if *tabletDocuments == 0 {
 		t.Skip("give -tablet.documents")

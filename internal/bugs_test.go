@@ -38,7 +38,8 @@ func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {
 	if len(bugs) == 0 {
 		t.Fatal("journal/bugs has no entries")
 	}
-	for _, file := range append(bugs, "../docs/promises.md", "../README.md", knownIssues) {
+	guides, _ := filepath.Glob("../docs/*.md")
+	for _, file := range slices.Concat(bugs, guides, []string{"testdata/promise-tests.txt", "../README.md"}) {
 		// The entry of a bug that has ended describes the code of its date, so it may cite a test that is listed as replaced.
 		ended := slices.Contains(bugs, file) && !bytes.Contains(open, []byte(filepath.Base(file)))
 		for _, name := range testName.FindAll(read(t, file), -1) {

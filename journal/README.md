@@ -25,7 +25,7 @@ Read these in order.
 ## Reading and adding entries
 
 An entry is **in force**, or was **replaced** by another, or was **withdrawn** with the target that it served. Most of the last kind were built for two benchmarks
-[that resembled no depot](stand-ins.md). R1, R2 and so on are the rules of [the protocol](../docs/protocol.md), and `wide`, `storm`, `split`, `outage` and `hollin` are [benchmarks](../docs/lab.md#the-benchmarks).
+[that resembled no depot](stand-ins.md). R1, R2 and so on are the rules of [the protocol](../docs/protocol.md), and `wide`, `storm`, `split`, `outage` and `hollin` are [benchmarks](../docs/testing.md#the-benchmarks).
 Bugs have [a folder of their own](bugs/README.md).
 
 To add an entry, name its file and its title for the decision. After the title put its date and status, as in `2027-01-05. In force.`, `2027-01-05. Replaced by [x](x.md).` or

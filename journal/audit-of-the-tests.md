@@ -57,4 +57,4 @@ Such a member now stops like any other: `TestTheOverrideHidesNoLaterGeneration`,
 | it is played by way of a salvage, which lists what is in doubt | Folds1, Forks10, Forks26, P4, Stranded7, Stranded12 |
 | what it needed has gone | Holes16, Upgrade1, Upgrade2, Upgrade6 |
 
-The other ten are in the README, if they have not been fixed since. What the design has made weaker is in [the changelog](../CHANGELOG.md) and among [the limits](../docs/promises.md#what-is-not-promised).
+The other ten are in the README, if they have not been fixed since. What the design has made weaker is in [the changelog](../CHANGELOG.md) and among [the limits](../docs/guarantees.md#what-is-not-promised).

@@ -3,7 +3,7 @@
 2027-01-08. In force.
 
 **The problem.** Among 600 real members, p99 was [907 ms in the seconds after a fault](hollin-for-version-1.md), and 449 otherwise. Returning depots' offline edits doubled a slow member's intake.
-[The model](../docs/fleet.md) had not shown that, since it cut members off singly and briefly. Real ones were cut off four at a time, for minutes, and overwrote each other's edits meanwhile. With `--together` and `--backlog` it shows the same.
+[The model](../docs/testing.md#the-fleet-model) had not shown that, since it cut members off singly and briefly. Real ones were cut off four at a time, for minutes, and overwrote each other's edits meanwhile. With `--together` and `--backlog` it shows the same.
 
 ## What was wrong
 
@@ -45,7 +45,7 @@ One of about 150,000, among 310 members, took 17 s. A third of it came twice, an
 
 ## Two slow agreements
 
-[The recorder](../docs/recorder.md) has rounds of 100 ms, and allows 20 for agreement.
+[The recorder](../docs/testing.md#the-recorder) has rounds of 100 ms, and allows 20 for agreement.
 
 **Seed 880026955 took 22 rounds with release 1.1, and we could not repeat that.** Its record and its faults were not kept. That release with `plain` and `known` faults took at most 4, in 25 surveys. Today's code took at most 14, in 45.
 In one that took 10, the logs of 16 KiB held no gap, and several members each had edits that the rest lacked. A member takes one state delta at a time, and each took two or three rounds, since a round is only three round trips.

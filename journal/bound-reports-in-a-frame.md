@@ -15,4 +15,4 @@ These are single runs of parsing and hearing one frame, on a link that had alrea
 | 20,000 that change an entry in each of 97 blocks | 908 | 12.9 s, 5,343 MB | refused in 7 µs |
 | 2,048 that do so in 12 blocks, about the worst that is allowed | 43 | 0.22 s, 76 MB | 0.17 s, 76 MB |
 
-The last is still much for 43 bytes, and is 402 MB after a clock of a million origins. Nothing bounds the origins that a member may name, nor how often it sends; a subverted member is [outside what we withstand](../docs/security.md).
+The last is still much for 43 bytes, and is 402 MB after a clock of a million origins. Nothing bounds the origins that a member may name, nor how often it sends; a subverted member is [outside what we withstand](../docs/deploy.md#security).

@@ -17,7 +17,7 @@ concurrent. With 600 members and 40 million records, whatever a record spends on
 | **dots in the record, one clock for the replica** | a dot for each sibling | chosen |
 
 These were reasoned, not built. An abstract model of the chosen rules ran 300,000 random schedules before any code
-was written, with none wrong; the real code is held to the same invariant by the [simulation](../docs/simulation.md).
+was written, with none wrong; the real code is held to the same invariant by the [simulation](../docs/testing.md#simulation).
 
 The price is R2 and R3: each origin's edits must be delivered in order, and an edit must wait for what it replaces. In
 return the clock is the whole summary of a replica, so finding a gap needs no scan and no Merkle tree.

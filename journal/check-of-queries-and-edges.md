@@ -2,7 +2,7 @@
 
 2027-01-08. In force.
 
-[The recorder](../docs/recorder.md) knew nothing of queries, edges or the smaller new calls. A model that wrote none of the product added D58 to D69 to [the promises](../docs/promise-list.md), and rules for all but D69.
+[The recorder](../docs/testing.md#the-recorder) knew nothing of queries, edges or the smaller new calls. A model that wrote none of the product added D58 to D69 to [the promises](../docs/guarantees.md), and rules for all but D69.
 
 ## How they are judged
 

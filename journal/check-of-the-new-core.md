@@ -2,8 +2,8 @@
 
 2027-01-08. In force.
 
-The causal core had been replaced, and the recorder still accepted losses. Someone who wrote none of the product brought [the promises](../docs/promise-list.md) up to date, had
-[the recorder](../docs/recorder.md) follow the new runbook, and played the 73 scenes of earlier bugs on real processes.
+The causal core had been replaced, and the recorder still accepted losses. Someone who wrote none of the product brought [the promises](../docs/guarantees.md) up to date, had
+[the recorder](../docs/testing.md#the-recorder) follow the new runbook, and played the 73 scenes of earlier bugs on real processes.
 
 ## How a salvage is judged
 

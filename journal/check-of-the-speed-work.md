@@ -3,7 +3,7 @@
 2027-01-08. In force.
 
 The work after a92da681 rewrote the stored form, compaction, the log's syncs, the reading of links, the routes, salvage and the handling of connections.
-A model that wrote none of it ran [the recorder](../docs/recorder.md) on fresh seeds. **No run lost a write or read a wrong value. Two pushes got a wrong error, which is fixed. Some runs missed the bound of 20 rounds, and that is not cured.**
+A model that wrote none of it ran [the recorder](../docs/testing.md#the-recorder) on fresh seeds. **No run lost a write or read a wrong value. Two pushes got a wrong error, which is fixed. Some runs missed the bound of 20 rounds, and that is not cured.**
 The runs had two to six cores of a machine of 32, whose load was 25 to 160. Other programs often shared those cores, at a higher priority than members take.
 
 ## What it found

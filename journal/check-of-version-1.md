@@ -34,7 +34,7 @@ The check was [repeated after the last changes](#the-check-repeated), and found 
 | Two releases replicate; a member can go back until it is pinned, and is then refused | upgrading | every checker, under `--upgrade` |
 | SIGTERM stops a member cleanly, and none dies by itself | deployment | the run itself |
 
-**Not judged from outside,** and so resting on [the project's own tests](../docs/promises.md):
+**Not judged from outside,** and so resting on [the project's own tests](../docs/guarantees.md):
 
 - API: `Depot-Behind`, `If-Match: *`, a write's count of `siblings`, partial reads, digests, a patch's text in the feed, how long the feed keeps edits, the status's counts, limits, and the refusal of bad requests.
 - Documents: equal values, an object beside another value, overflow, and the limits.
@@ -90,7 +90,7 @@ No disk was filled in these runs, and they are not held to the bound on rounds.
 1. **A page of the feed was not JSON.** The delete of a document whose counter has a running sum is stored as a value, to hold its offset. The feed listed it as a patch with nothing after `"value":`,
    so no reader could ever pass that position. Fixed in `57aa578`, with `TestTheFeedListsTheDeleteOfADocumentWhoseCounterHasGoneOn`.
 2. **One survey took 29 rounds, and the bound is 20.** Three members each took about 13 s to install a delta of some 40 kB, and finished within 0.3 s of each other, while their status answered in a millisecond.
-   So the shared disk had stalled, as far as the logs can show. [The bound is not promised then](../docs/promises.md#what-is-not-promised). Nothing was changed, and the run was not repeated.
+   So the shared disk had stalled, as far as the logs can show. [The bound is not promised then](../docs/guarantees.md#what-is-not-promised). Nothing was changed, and the run was not repeated.
 3. **A member said `syncing` for half a second with a sound disk.** It had been stopped 12 ms into the run, before its first edit, and R16 makes any start with no edits wait. The checker was wrong.
    It now excuses a founder that has never shown or acknowledged a write, before the first survey (`e84f535`). The same record then kept every promise.
 4. **A field showed a value beside the one that overwrote it,** at one member, for under half a second. The patch had the context of the patch before it, and a third edit had already removed the value at its replica, so it did not name it.

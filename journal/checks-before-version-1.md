@@ -62,7 +62,7 @@ Four controls, which are not in those totals, were meant to fail and did. Retrie
 `698eb23` deleted tables from a later store in 11 refusals of 12. [The journal](second-recording-client.md) lists each other run that failed, and why.
 
 Neither client tried forced removal, failed syncs, moved clocks, the expiry of tokens or certificates, TLS for clients, floods, the limits on siblings,
-the cost of repair, upgrades from before format 4 or during a salvage, export, the console or the service unit. Those rest on [the project's own tests](../docs/promises.md).
+the cost of repair, upgrades from before format 4 or during a salvage, export, the console or the service unit. Those rest on [the project's own tests](../docs/guarantees.md).
 Nor did either make a sender read all of a large store, where the term for reading would be needed.
 
 ## The simulation
@@ -75,7 +75,7 @@ So did 25,600 at `698eb23` and 44,800 at `3777c45`, in the same shares.
 No check was known to fail at `3777c45`. One failed at `698eb23`: an older binary [deletes unfinished tables](format-before-sweep.md) from a store that it then refuses, though the runbook said that it changed nothing.
 It still does, and the runbook now says so. Since `3777c45` this release leaves a later store as it is.
 
-The [outside check](#the-outside-check) kept every promise at `3777c45`. [All of 44,800 schedules](../docs/simulation.md) passed there, 25,600 at `698eb23`, 40,000 at `e1e3b1d`, and [240,000](fresh-seeds.md#two-in-399360) at `9b468cb`.
+The [outside check](#the-outside-check) kept every promise at `3777c45`. [All of 44,800 schedules](../docs/testing.md#simulation) passed there, 25,600 at `698eb23`, 40,000 at `e1e3b1d`, and [240,000](fresh-seeds.md#two-in-399360) at `9b468cb`.
 [The bound was widened](second-recording-client.md) for a case that failed. Since `a7feda0` that case keeps the old bound, and the added term is narrower.
 Before `4ed4848`, a power cut during a state delta could leave a replaced value on one replica for good. `depot verify` finds such a replica.
 

@@ -22,7 +22,7 @@ None of the losers was built. Each fell to an argument.
 Guess for speed, and sweep for truth (R26). The list is a table in the store, so it has no limit and takes no memory of its own, and a backup includes it.
 A page reads each listed record afresh, so a wrong entry costs a read and never gives a wrong answer.
 
-A member with few edits reads the record of every one. A busy member reads those that it [suspects](../docs/protocol.md#finding-conflicts), by a flag that takes a spare bit of the edit, and by a table of 1 MiB.
+A member with few edits reads the record of every one. A busy member reads those that it [suspects](../docs/protocol.md#storage), by a flag that takes a spare bit of the edit, and by a table of 1 MiB.
 The waiting keys have a 128th of the memory budget. Whatever is passed over, for any reason, leaves a sweep owed. So a bad guess costs only time, and `conflicts_lag_seconds` says how much.
 
 ## What the first version missed
@@ -77,3 +77,45 @@ Only about 600,000 of those documents had been patched, and each cost some 27 µ
 
 At first every start owed a sweep, which was simpler. The scrubber's story failed, because that sweep met a damaged block before the scrubber did.
 It was also a pass over the whole store for nothing. The table now notes the log position at which it was exact, so a quiet member is exact as soon as it starts.
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+Edits are applied without reading their records, so nothing knows at the time that one has made a conflict. Each replica keeps a table of the keys that have one, beside its records.
+
+- **R26. Every change to a record is followed by a read of it, which corrects the table: at once, or in a sweep.** A replica reads at once the records of the edits that it suspects,
+  and of all edits while it has few. Any other edit, an install and a repair each leave a sweep owed, and so does a start unless the table was exact. A sweep passes over the records whose versions an earlier one had, unless there has been a repair.
+  The table only says where to look, and a page shows what the records hold.
+
+Of two edits that conflict, a replica suspects the one that it gets second, for one of four reasons:
+
+1. Its origin had the first, saw the conflict, and flagged the edit.
+2. Its origin was cut off, catching up or lagging, and flagged every edit that it made meanwhile.
+3. It arrives over 5 seconds after it was made.
+4. It was made within 4 seconds of the first's arrival here, or within a minute if that was late, and by another origin.
+
+These go by wall clocks, so they decide only how soon a conflict is found. Suspects that find no room, like an install, are left to an *urgent* sweep, which merges only the records that changed meanwhile.
+A *routine* sweep makes up for all the other edits.
+
+## How soon a conflict is listed
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+`conflicts=true` is answered from an index, so a page costs about the same however many records there are, and whatever the prefix.
+Each record on it is read as the page is made: the list never shows one that has no conflict. The [status](../docs/monitoring.md#status) counts the index in `conflicts`.
+
+A member finds conflicts after it has applied the edits, so the list and the count can be behind.
+
+| the conflict came | it is listed and counted |
+| --- | --- |
+| while the member has under 256 edits a second (one for each MiB of `--memory`, if that is less) | listed at once, and counted within a round |
+| from two edits at once, an old context or none, a depot that wrote while it was [behind](../docs/api.md#knowing-that-a-member-is-behind), or a returning depot's edits | within seconds. A record that is edited without a pause may be counted only every 30 rounds |
+| by a state delta, a resync, a repair, a long replay or more late edits than there is room to note, or just before a restart | by an urgent sweep, which begins as soon as that is over |
+| in any other way: a depot went without an edit for over 4 seconds, or a late one for over a minute, and did not know that it was behind | by the next routine sweep, of which one begins every 600 rounds unless the last is still going |
+
+A sweep reads the whole store. It takes the time that is spare, and at a busy member at most a tenth of a core, or a hundredth for a routine one.
+For 40 million values that is 10 seconds of processor time. It also merges documents, at [about 10 seconds for each million](conflict-index.md#measured):
+an urgent sweep those that changed in the gap, and a routine one all that have changed since the last.
+`conflicts_lag_seconds` in the status is the promise: every conflict that has been here for longer than that is listed, unless the disk has been damaged. When it is 0, the list and the count are exact.
+That is so within two sweeps of the member's becoming quiet.

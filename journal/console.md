@@ -27,3 +27,21 @@ Over 500 calls each, with no edits, a status cost 0.9 ms of CPU and the list of 
 **What that shows.** The Network view's polling comes to under 0.1% of a core. The table is too noisy to price a watch:
 it rules out a doubling, and no more. The narrow watch, guessed to be the cheap one, cost more than the sampled wide
 one in all three rounds, probably because it stays open and so reads all of the log.
+
+## What it asks a member for
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+| while | it asks for |
+| --- | --- |
+| the tab is hidden | nothing |
+| any view is open | the status, every 2 s |
+| the demo's last step is shown | its wagon, twice a second |
+| Network is open | the members, every second, or every 5 s above 100 members; the edges, every 2 s, or every 15 s above 100 |
+| a record is open | that key, every 2 s |
+| Documents or Values is open | the listed page, every 6 s |
+| a word is searched for | once: a sample of up to 24 kinds of key, a few small queries for each kind and index, a page and a count |
+| Conflicts is open | up to four pages of its index for documents and four for values, every 2 s, and more only after "Keep looking" |
+| "Watch live" is on | one watch. Past 200 changes or 1 MiB in a second it is closed for 5 s, and the list says it is a sample |
+
+The live list is for looking at. To miss nothing, use `depot watch`. [The journal](console.md) has figures.

@@ -71,3 +71,43 @@ The member that repaired the second peaked at 52 MB of memory, and `depot verify
 | surveys, notes, layers, lists of what was sent, copied edits, renamed branches in a hole, a tombstone that a hole uncovers | none: they tested the inside of what is gone, and no remnant is shown |
 | going back to release 1.0 (three tests) | none: no older release opens this format |
 | scenes that ended in an accepted loss | salvage's tests |
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+Every block of a table has a checksum, which also covers its file and its place there. A block that fails it, or that the disk cannot read, leaves a **hole**:
+the range of keys that the block spanned. A table that is missing, or cannot be opened, leaves a hole over its whole range. Requests that come to a hole answer 503 `damaged`, and all else goes on.
+
+The range leaves the store. Later edits to its keys are delivered as usual, but only the log keeps them. The tables that the range had are **set aside** until the hole ends, in case the disk reads them again.
+
+**A read error says nothing of the bytes.** A read that fails is taken for a bad sector only if it fails six times, and after each the disk, past its cache, reads some other byte 32 times without fail; for a table, a byte of some table. If no table can be read but the manifest can, it writes one to read; if that write fails, the manifest must do.
+Otherwise that one request gets 503 `disk_failed`, and nothing is given up: a flush, a compaction, a scrub and the log's trimming try again later, and a start fails and sets nothing aside. A replica that cannot go on
+without the read is opened again each round until that works, read-only if the disk has turned so.
+
+- **R13. A hole ends when copies and the log make up the member's clock.** A *copy* is every record of a range, with the clock and the watermark of the member that read it. Any peer gives one of whatever it can read, and so do the tables that were set aside, here or at a peer.
+  An edit is needed in no copy if it came in a run of flushes that had no entry in the range.
+  The member joins the copies whose clocks it covers, as a state delta would, and replays its log over them. If the result has exactly the edits that its clock covers, it takes the range's place in one durable step, with the copies' watermarks.
+  A repair never raises the clock, and refuses a copy whose heads show other edits under the same dots.
+- **R14. A hole spreads only as the last way, and the log keeps what others lack.** A member with a hole takes state deltas, but sends none while it may yet repair it. It does not advance its watermark or trim its log, and does not count as a copy of the edits that it may have lost.
+  **Every member's log keeps its unsent edits, past `--log-limit` and though the disk fills,** so a replay carries them whatever happens to the store.
+
+One call asks for every damaged range, and names the edits that the log and the copies so far lack. A peer that has none of them sends nothing. A copy is streamed, and ends at the next key after two rounds' worth of `--repair-rate`, or after ten rounds on a slow line.
+A member asks its neighbours in turn, and one other member every four rounds. It tries the tables that were set aside every round. Delivery stops only while the last few edits are replayed and the result is installed.
+
+**No good copy.** After ten rounds without progress, in which every neighbour has answered, the member says `no_good_copy`. Copies that are ahead of its clock put that off to sixteen. Either the same keys are damaged on every disk in reach, or the member has had edits that are neither in its log nor on any disk that can read the range.
+Its keys stay refused there, and it goes on asking. Unless a good copy turns up, the way out is [salvage](../docs/protocol.md#salvage).
+
+**Its sound edits leave meanwhile.** A member takes a state delta with holes once every neighbour that has the edits has said `no_good_copy` for six rounds. A clock has no gaps, so the sender's holes become the asker's too.
+The asker sets its own records of those keys aside first, so no copy is spoilt. If a hole has reserved keys, the offer carries the roster and the dictionaries.
+
+**The other tables** have no copy at a peer. Idempotency records, incarnations and the roster's values are stored twice, in different files, and each copy is repaired from the other.
+If both copies of an incarnation are lost, its sessions get `session_lost`. If those of an idempotency record are, [unknown keys are refused](../docs/protocol.md#a-damaged-log). If both copies of the roster's values are lost while its records are damaged, they are written again from memory.
+After a start there is no such memory, so **until the records are repaired the member does not know its roster.** Every token gets 503 `damaged`. It sends no state delta, vouches for no edit in its reports, and declines a caller that says it was removed.
+If `roster.json` is lost too, it links only with a peer that has its watermark and every edit that its log lacks, and so would know of its own removal, and it serves ranges only to those. What it finds in its log and in `roster.json` tells it whom to call and whom to refuse, and it asks its callers for the repair too. With `--accept-stale-data` it goes by that, for links, state deltas, the status, a removal, and the list of damaged ranges. A revocation or a forced removal is written though its key is damaged.
+The revocations and forced removals in that file also outlive a store that is set aside, and are written again.
+Lost retirements are [fetched from a peer](../docs/protocol.md#trimming). The trimming queue is made again by a pass over the records. The manifest is stored twice as well. If both are lost, the store's
+folder is set aside for the operator, and the member is refilled.
+
+**The scrubber** reads every table and the log, a day after its last pass ended, and goes on where it was after a restart. It uses only spare time, and at least 1 MiB a second.
+A backup checks each block as it copies it, and fails if there is a hole.

@@ -58,4 +58,24 @@ Documents are not cheaper: a member on a fuller machine wakes less often, and th
 ## How it is checked
 
 A slow model keeps every patch and all that each had seen. The merge is held to it in `internal/document`, and real replicas are held to it in the fault schedules, of which a sixth have rotting disks.
-With one writer, the result is compared with another implementation of RFC 7396. Each of R20 to R23 has [mutations](../docs/mutations.md): all 13 were caught, 12 of them by a schedule. 3,000 schedules of documents passed, from seed 1000. And `depot-lab check` judges [each field from outside](documents-from-outside.md).
+With one writer, the result is compared with another implementation of RFC 7396. Each of R20 to R23 has [mutations](../docs/testing.md#mutations): all 13 were caught, 12 of them by a schedule. 3,000 schedules of documents passed, from seed 1000. And `depot-lab check` judges [each field from outside](documents-from-outside.md).
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+A [document](../docs/data-model.md) is an ordinary record, under a key prefix of its own. Each of its versions is one patch, with one dot, kept as it was written.
+Each field that the patch wrote is a **part** of that version. A read merges the parts that are left. So a field has no vector,
+a patch is applied without reading the record, and nothing that logs, stores or sends a document looks inside it.
+
+- **R20. An edit may cut some parts from a version, and every rule holds for each part as for a version.** Cuts of one version add up, in any order. An edit drops each version that has nothing left.
+  A state delta sends the cuts of the versions that the asker has, and the asker adds them to its own (R7).
+- **R21. A patch cuts the parts that its context had seen, at the paths that it names.** A value or a null takes all that is inside its path, and an object only what is at it.
+  A replica that holds a version names its parts by number. One that does not bans the paths (R4), and readers apply those.
+  An object with nothing inside leaves a marker, so an emptied set is still `{}`. A patch cuts all but 16 of the markers there that it has not seen. Its own then stands for those, so its context is refused if it would remove the object.
+  A `$max` or a `$min` is a part that replaces nothing by its context. Of the parts with its path, operator and type it cuts all, seen or not, but those with the best two values that beat its own. A read shows the best.
+- **R22. An origin's increments of a field are one running sum in the counter table.** An edit that only increments makes no version, and waits for nothing.
+  So a counter has one entry for each origin that has changed it, however long the watermark stalls.
+- **R23. A write that replaces a counter leaves offsets: the amounts that its context had seen.** The total adds each sum less its offset, wherever the sum is the later. The write waits for the unstable sums that its replica had, and for no others, so an offset may arrive before its sum.
+  **A write replaces just what its context saw, or is refused.** An offset cannot take one increment from a sum without the earlier ones, so the context of an increment cannot replace a sum that has others which it had not seen.
+  A context has room for some 23,000 amounts. Past that it names those that are likeliest to change, and has a **summary** of the rest: the time of each member's last, by which a write finds them in the record, and a digest that must still match.

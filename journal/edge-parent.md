@@ -50,3 +50,31 @@ Each edge below has about 500 changes a second. Fifty at 6,250 edits a second ov
 
 Many edges that filled at once were slow. At d02b7967 and 6,250 edits a second, ten took 33 s, and no run of fifty finished.
 [The cause, its cure and the later figures](edge-pulls.md) have an entry of their own, and so has [a return without hashes](edge-returns.md).
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+An [edge](../docs/edges.md) has no origin, and is in no clock, roster or watermark. [The edge protocol](../internal/edge/wire/README.md) has its side. These are the member's.
+
+- **Only a stream's home makes its operations,** each in one batch with the stream's *receipt*, which is a replicated record of the last number made.
+  The home judges only syntax and prefixes, and cuts exactly the versions that the operation names.
+- **A version from an edge carries its label** beside its author, and its increments go to a running sum that is keyed by its stream. So an operation that is
+  lost with its home's disk, and made again, is still replaced by its successors and still counts once. An increment also leaves a tombstone, by which state deltas find it.
+- **Only the disk under which a stream began gives an operation its *first making*.** Any other disk of the home, and any heir, gives it a *remaking*, since a lost one may turn up.
+- **A first making bans its remakings, until it is stable.** Contexts carry that ban like any other, so a write that has seen the first replaces a remaking too.
+  That of a partial read names labels instead, which its write bans only at a replica that lacks those makings.
+- **A write that has seen a remaking bans its label** within its scope, for good, and so replaces every other making.
+- **A remaking leaves a note of its keys, and no replica shows one that is needless:** one whose receipt shows the first making, or that has a rival with a lower dot. While its receipt or note is damaged, reads of its keys are refused.
+  Each replica empties those for itself, in the step that brings the note or the receipt. That covers one which turns up after the first's ban has been trimmed. The home then drops it.
+- **An operation is *in doubt* if its stream's receipt was given up after it was written.** It counts as made if a record has its label or a later one, and as unmade if it would
+  count an increment or remove a part. Otherwise it waits for the operator, unless it only removes.
+- **An operation waits** for its edge's clock, and for the receipts of the labels that it follows or replaces. If it is made without one, it bans that label.
+- **Only a member that has all its own edits (R16) may say that some are lost.** One that is behind an edge for two seconds asks their member, along the routes.
+- **The member with the lowest ID is the *heir* of every removed one,** and answers for its streams and its edits. After each removal it first waits until every other
+  member has its roster, and it has all their edits. An earlier heir has then stopped, and no surviving receipt is missing.
+- **A salvage only lists a key that has a write from an edge which the cluster lacks.** The edge sends that again.
+  Its copy of any other version has a label that is made from the lost dot. An edge's write that replaces a lost version bans that label too.
+
+A parent reads its log once for all its edges, five times a second, and keeps the last ten minutes of it. A comparison reads each page of keys from a brief
+snapshot of its own, and then replays the log over the pages, so a slow line pins no memory.

@@ -6,7 +6,7 @@
 for its links, in a flush, and in compaction. The target was 0.6 times the CPU of `00cc468`, within 130 wire bytes an edit.
 
 **The decision.** The origin encodes a value against a dictionary that the cluster has learned. Links, logs, tables and state deltas copy those bytes, and only a read decodes them.
-Keys and headers are coded against their neighbours on a link. [The protocol](../docs/protocol.md#values-and-dictionaries) has the rules.
+Keys and headers are coded against their neighbours on a link. [The protocol](../docs/protocol.md#storage) has the rules.
 
 **The outcome. The CPU target is missed: 0.88 times, not 0.6.** An edit takes 77 to 79 wire bytes where it took 110. We keep the design for those bytes, which are what a returning
 depot waits for, and because one coder replaces the two that had to be chosen between on every link and in every table.
@@ -120,3 +120,23 @@ The member wakes over a thousand times a second, each time with cold caches, whi
   for 320 kB more beside the dictionary in use. Choosing the longest phrase without branches lost half of that gain, and was not kept.
 - **A member that makes thousands of edits a second** pays for encoding each, and decoding what it read. In the first small run the busiest stand-in took 630% of a core where it took 500%.
 - **Random values** wrote 870 bytes an edit against 685, in the one small run above. Their dictionary saves 2%, and is the slowest to use.
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+A value is encoded once, by the member that accepts it, into an **envelope**: the shortest of the value itself, its codes under a dictionary, and zstd.
+Logs, links, tables, state deltas and backups carry those bytes untouched, and only a read decodes them. An envelope is at most one byte longer than its value.
+It declares the value's length, and an edit that declares more than 1 MiB is neither logged nor relayed. A value that does not decode to its length
+[costs only its key](../docs/api.md#errors).
+
+- **R18. A replica never holds a value without its dictionary.** A dictionary is a permanent record under a reserved key, named by its hash, and is never deleted.
+  It is declared by one edit under an origin of its own, and every batch that uses it depends on that edit (R3). So whatever brings a value, a link, a state delta
+  or a backup, has brought its dictionary. A member also copies a dictionary to a file before it encodes with it. It writes a damaged file again from the record
+  or from memory, and declares a lost record again from the file. An edit that is recovered from a damaged log then depends on the new declaration. If both copies are lost, the edit stays where it is until a peer has supplied one.
+  If a range that was given up held one, a [salvage](../docs/protocol.md#salvage) declares it again from any folder. Failing that, it lists and removes the values that need it.
+
+**One member trains:** the one with the lowest ID among those in reach, if those are at least half of the cluster. It samples 1 MiB of the values that it delivers, trains a dictionary
+on most of them, and declares that if it makes the rest 15% smaller. Every member encodes with the latest that it holds, from its next round on. Stored values are not encoded again.
+After a training that gained nothing, the next comes when values compress 15% worse than they did then, or after 600 samples. A member takes at most one sample a round,
+and each dictionary doubles the samples that must pass before the next, up to 65,536, so dictionaries stay few. One takes about 100 kB.

@@ -164,7 +164,7 @@ This was its changelog. The names in brackets are those of [the bugs](bugs/READM
 - While it has a hole, a member compacts nothing at rest, and nothing under a sector that may recover. With no good copy in reach it fetches up to 4 MiB for each range from each neighbour every 16 rounds (P4, Disks4, Holes4).
 - A batch over very many versions reads some of its records twice. Watches read the log, and reads merge documents of over 1 KiB, four at a time (Memory2, Memory3).
 - A cluster of one always shows unsent edits (P6). The feed lists a delete of tens of thousands of running sums more than once (D1). A token that cannot read may take a counter past 64 bits (Clients2).
-- [The protocol](../docs/protocol.md#formats) lists what format 2 changes. A data folder has a few more small files, which 1.0 ignores.
+- [The protocol](../docs/protocol.md#storage) lists what format 2 changes. A data folder has a few more small files, which 1.0 ignores.
 
 ## What release 1.1 costs
 

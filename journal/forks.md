@@ -39,7 +39,7 @@ The first two were found by stories, and the rest by random schedules of reverts
 
 ## What it costs
 
-The machine answers 503 until an operator comes, and a counter that both lives changed must be corrected by hand. [The limits](../docs/promises.md#what-is-not-promised) are wider than in 1.1 in two ways.
+The machine answers 503 until an operator comes, and a counter that both lives changed must be corrected by hand. [The limits](../docs/guarantees.md#what-is-not-promised) are wider than in 1.1 in two ways.
 A context of one life can remove the other's write at a member that cannot judge its mark, which only a hash beside every dot would prevent. And a state delta brings no hashes, so its asker cannot judge what it skipped.
 The schedules allow for those two losses, for an only copy in a hole, and for the removals that salvage leaves out on purpose.
 With that, 1,500 fresh schedules passed, in 647 of which a fork was salvaged.
@@ -64,3 +64,37 @@ The scenes are now tables in `sim/stories`. Each must find the fork before it sp
 | sums that two lives share (`old_names`, `counters`; Forks26) | Salvage lists such a counter and guesses nothing, which every scene above checks |
 | a call that is cut during its meeting | kept |
 | fetching trails, old names under damage, copies that follow a rename, and `replica`'s `rename`, `marks`, `pieces` and `survey` | The insides of mechanisms that have gone |
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+A machine that is resumed from a snapshot of its memory, or cloned, may go on with an origin that has gone on without it. Until it has a sign (R1), it gives
+used dots to new edits. That is a **fork**, and the origin then has two **branches**, which no clock can tell apart. Members find it and keep the branches apart.
+[The operator](../docs/runbook.md#a-machine-was-reverted-or-cloned) then salvages one side, which keeps the writes of both.
+
+Each batch has a hash that covers the hash of its origin's batch before, so one hash vouches for a whole branch. A **head** is a batch's last dot and its hash. A member can judge these:
+
+| heads | of whose origins | for how long |
+| --- | --- | --- |
+| each origin's last | all | always, retired origins too |
+| those in its log | all | until the log drops them |
+| every batch's, by four bytes of the hash | its own and those of its two neighbours on the first ring; everyone's, in a cluster of up to eight | the retention, and at least a week, within a sixteenth of the store or 4 MiB |
+
+- **R15. A link or a transfer carries nothing until its ends have compared heads, and a batch that does not follow its origin's head is refused.** The end that is ahead judges the other's.
+  If they differ, the two stay apart and say `dots_used_twice`. A member that finds a fork in an origin of its own links with nobody, and answers nothing about keys.
+
+A transfer compares heads after its sender has taken the snapshot and its asker has stopped delivery, so neither can gain a branch afterwards.
+If the end that is ahead cannot judge a head there, the asker keeps that head on its disk, and shows it to each member that keeps the origin's hashes when they next link. It drops the head once one confirms it, or once it is stable and the origin's own member cannot judge it.
+Until then its older hashes of that origin confirm nothing. But if the end whose head it is already knows of a fork in that origin, it refuses the state delta.
+If the end that is ahead should have had those hashes, the asker first gives the other members that keep them three rounds to show a fork.
+A member whose log was set aside shows that log's own heads to its peers in the same way.
+Before it removes that log, it has the log's last head of each origin judged, by its own hashes or by their keepers. If one is of another branch the log stays, and the member says `dots_used_twice`.
+A head that nobody has judged keeps the log while a keeper is out of reach or behind, or if its origin is known to have forked.
+
+**A head in doubt.** A peer may be ahead on one of a member's own origins, and unable to judge its head. That member's disk is then either an old image, which is harmless, or holds a second branch,
+and the two may be alike bit for bit. So it says `edits_in_doubt` and links with nobody, until it meets a peer that can judge the head, or has [the operator's word](../docs/runbook.md#a-member-says-edits_in_doubt).
+There is no doubt if the head is stable, or if a restore, a copied folder or damage explains what the disk lacks.
+
+**Marks.** A context and a session each carry a **mark**, the head of the last durable batch that a client wrote at their issuer. A member refuses either if the mark is its own and it lacks that batch,
+or if it knows another hash for that dot. So what a client saw in one life removes nothing that the other wrote. A context is taken all the same if, for each own origin that it covers, the member has no edit of that origin or has since had its disk or log replaced. [The limits](../docs/guarantees.md#what-is-not-promised).

@@ -5,7 +5,7 @@
 ## A fork that nobody reported
 
 Seeds 7700415 and 7700331 of the troubled reverts lost writes in every play, and no member said anything. In both, a machine has three lives, and the third loses its store and is refilled.
-It then has no hashes of its own origin, and sends a state delta to the only holder of another life. That joins two branches, which is a [stated limit](../docs/promises.md#what-is-not-promised).
+It then has no hashes of its own origin, and sends a state delta to the only holder of another life. That joins two branches, which is a [stated limit](../docs/guarantees.md#what-is-not-promised).
 
 The silence was a bug. The asker kept its unjudged head, but showed it only to the machine, and dropped it once that could not judge it. Other members had the hashes all along.
 

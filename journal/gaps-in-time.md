@@ -30,3 +30,13 @@ But a batch that was sealed before a visible gap is the same in every life, and 
 With `-rtc clock=vm` two lives used one dot, the member said `dots_used_twice`, and a salvage and an import brought both writes back.
 
 That QEMU has no VMClock device, so its marker has been tested only against a file. What the hardware clock costs a sync has not been measured: this machine has none, and the guest's is emulated.
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+A member reads the monotonic, wall and hardware clocks, and the hypervisor's VMClock marker, every 250 ms and before it writes own edits to the log. A step of two seconds, or a changed marker, is a *gap*: the machine was paused, or resumed from a snapshot.
+The writes in flight are answered `outcome_unknown`, and the next draws a new origin. Links and watches stay.
+If only the hardware shows the gap, an edit that is applied and not yet written may have another life's dot. The member then discards it, and opens its replica again.
+
+It reads `/sys/class/rtc/rtc0/since_epoch` and `/dev/vmclock0` if it may, and does without them otherwise. A resume that no clock shows is found [by hashes](../docs/protocol.md#a-dot-that-is-used-twice).

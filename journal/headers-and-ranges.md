@@ -55,3 +55,43 @@ A batch's hash is now of its encoded bytes, so that a later change can hash it o
 
 New records could not run beside renamed forks, copied edits or remnants: a range of dots cannot tell two lives apart, nor span a lost edit, and the old repair kept its removals among the pending ones.
 So those were removed first, in b7fbb58e, and their successors were built beside this. The commits between that and the last of the successors do not pass every test.
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+### Records
+
+Applying an edit appends one merge operand, and reads nothing. A record is the merge of its operands: its versions, and a **header**.
+
+| in the header | holds | merges by | goes |
+| --- | --- | --- | --- |
+| gone | each origin's highest dot that has been dropped, with its stamp | maximum | once the record is settled |
+| floor | the highest stamp that has left gone, which keeps only its newest few entries | maximum | once the record is settled |
+| bans | for each path, the dots, stamps or [labels](../docs/protocol.md#edges) that lose it on arrival | union | once those have all arrived |
+| counter table | for each field and origin, a running sum and an offset | the higher counter | never |
+
+- **R29. An operand or a record is *settled* when all its versions are stable, and a merge ignores the gone and the floor of a settled input.**
+  Every sound member has those removals already. So a record remembers a bounded amount, however many edits it takes while a member is away.
+  A version that a ban or several cuts have emptied stays as a tombstone. Compaction drops a settled record's tombstones, by a watermark that is durable,
+  and drops a ban only by the clock of the tables that it is merging.
+
+### Contexts
+
+A tablet writes *y* over *x* at a cut-off depot, travels to the next, and writes *z* with *y*'s context. That depot has *x* and has never heard of *y*.
+It must show only *z*, so a context covers all that its versions had replaced.
+
+| a context has | which is |
+| --- | --- |
+| ranges | for each origin, its dots up to the highest among the versions and gone |
+| a horizon | if the record has a floor, all that the replica had up to that stamp |
+| exceptions | the versions that a partial read left out. Past 4,096 ranges, one range spans all that an origin has left out |
+| needs | the stable part of its ranges |
+| bans | those of the record whose versions have yet to arrive. Each counts only at its own paths |
+| counts | how much of each running sum it saw |
+
+A member that lacks a context's needs has expired, or its disk has gone back in time. It answers 428 `context_required` until it has caught up.
+
+**The answer to a write** has the request's context, and the range from the origin's previous dot in the record to the write's. If the request had seen everything that lives,
+the answer has a read's context. Two clients that patch one document by turns gain a range with each patch. Past 64, an answer closes the gaps that hold only replaced patches.
+A retry's record keeps only what the answer adds to the request.

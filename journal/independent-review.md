@@ -60,7 +60,7 @@ first run: 40 s each on 8 members, and 131,733 operations in all.
 ## Left as it is
 
 - A refilled disk is only as fresh as the first ready peer that it meets, and if every disk is old nobody answers. Both
-  follow from having no quorum, and are now among [the things not promised](../docs/promises.md#what-is-not-promised).
+  follow from having no quorum, and are now among [the things not promised](../docs/guarantees.md#what-is-not-promised).
 - Siblings are bounded in number and not in bytes. A token that may write can make one record of a gigabyte, which every
   member must then hold in memory to read, or to send in a transfer. This was seen by reading, and not tried.
 - Of seven partitions that outgrew the logs, one took 73 rounds of 100 ms to heal, and two cost a member a resync though

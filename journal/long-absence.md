@@ -65,3 +65,29 @@ and a context 145 characters against 76. That run was too short and too crowded 
 - An author whose wall clock was before 1970 had stamp zero, was never open, and was put past each baseline by that baseline. With the tests' low threshold it made them for ever. The author no longer counts towards the gain.
 - A retirement that waited for someone else's sync was unwritten when time jumped, so the replica was opened again. These edits now sync at once.
 - About 1,500 schedules with floors showed no wrong answer that came from a horizon. The failures that we traced were all at an expired member, with contexts that had none.
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+While a member is away, a record's gone keeps its two newest entries, and the *floor* stands for the rest. The context of such a record must cover
+all that its replica had up to the floor. A *horizon* names that in a few bytes. Wrong wall clocks make it longer, and never wrong.
+
+- **R30. A batch's *stamp* is the wall time, raised so that it never falls within its origin.** A replica keeps each origin's first and last stamps
+  beside its clock, and a retirement keeps the last. Stamps may repeat, so an origin has *passed* a stamp only once its last is higher.
+- **R31. A horizon covers the newest stable *baseline*, and that baseline's *open* origins up to the floor.** A baseline is a permanent edit that holds
+  its author's clock, and waits for it. It marks as open the origins that seem to be in use. The context lists, each with its exact counter:
+  - an open origin that has not passed the floor here, or whose sibling a partial read left out. That is an *exception*, and is not covered by stamp;
+  - any other origin that is past the baseline, unless it began above the floor.
+
+  A write bans, up to the floor, each origin that its context covers by stamp and that has not passed the floor where it is made.
+
+Members make three kinds of edit unasked, only to keep contexts short. No feed, watch or scan shows them, and an idle cluster makes none.
+
+| edit | is made by | when |
+| --- | --- | --- |
+| baseline | the lowest member in reach, if that is half the cluster | it would save 8 entries and the last is an hour old, or it would save 64 |
+| tick, which is empty | a member whose origin is open, and idle | each minute, while others write and the watermark is a minute behind |
+| end, which passes every stamp | a member whose origin is open | at a clean stop |
+
+A baseline is an ordinary record, so state deltas carry it and a damaged one is repaired. Until then reads name an older one, or none, and a write whose context names it gets 503 `damaged`.

@@ -6,7 +6,7 @@
 What 1.0 and 1.1 stored must still open whole. Members are upgraded at different moments, at different clocks, each with edits that no other has.
 
 **The design.** `datadir/migrate` replays the old log by the old rules, converts state alone, and keeps the dots, the clock and the watermark.
-Members then catch up by ordinary state deltas. [The protocol](../docs/protocol.md#formats) has the mapping.
+Members then catch up by ordinary state deltas. [The protocol](../docs/protocol.md#storage) has the mapping.
 Converting the log's edits too would have spared those deltas, but an old edit names no unstable version to wait for, and has no stamp.
 
 The old readers are small since the tables' format has not changed. The old tree is opened by today's `lsm`, with a merge operator
@@ -109,3 +109,41 @@ Each member still takes 15 to 30 state deltas. Nothing was run with a core for e
 - The check for a build before 1.0 had never matched, since those files have another checksum. `depot serve` failed on the identity first, and called it damaged.
 - Release 1.0 folds so readily that both of its first random histories were refused. They pass after the guide's step of running 1.1.
 - One of 36 random histories differed, in one source: a fold was named as a counter's latest increment, where 1.1 names it only if there is no other. Reads now do likewise.
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+One number, the format, covers all that members send and store. Data folders, backups and handshakes name it. A member links only with its own format, and refuses a folder of a later one.
+
+- **R25. A folder of an earlier format is converted whole before it is served, or is refused and left as it is.** [Upgrading](../docs/upgrade.md) gives the operator's steps.
+
+A migration replays the old log by the old rules, and then converts state alone. It keeps the dots, the clock and the watermark, and begins an empty log, so members that were at different clocks catch up by state deltas.
+
+| in release 1.x | after the migration |
+| --- | --- |
+| lines of ancestors | dropped. A record that is not settled has the floor 1, and every old origin has stamp zero |
+| a removal that waits for its version | a ban, and a reserved record that has the member name that key when a state delta is about to bring the version |
+| running sums and offsets | entries of the counter table, one for each series |
+| the retired origins | one retirement and one baseline, under an origin of no member that depends only on them |
+| copied edits, renamed forks, accepted losses and folds | must be stable. The clock is raised over copied edits, a fold becomes one entry, and together they give the first generation |
+
+The key must be named because release 1.x left no tombstone of a version that was removed on its arrival. The sender might then have nothing to show that the version's edit had removed others.
+
+## What an upgrade costs
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+On four cores and an SSD:
+
+| records | time | memory | old store | new store |
+| --- | --- | --- | --- | --- |
+| 1 million | 1.2 s | 28 MB | 84 MiB | 82 MiB |
+| 5 million | 5.4 s | 32 MB | 423 MiB | 413 MiB |
+
+Under load, members agree about ten gossip rounds after the last is upgraded, and about five after a straggler.
+With small stores, 100 members on nine cores took 8 to 12 s, and 3 to 11 s for a straggler, in three runs.
+
+The new store is about as large as the old one would be if it were compacted. Memory is for the old store's indexes and for
+the edits that were only in its log, and so is less than the member had when it served. Each straggler that had taken writes costs every other member a state delta.
+`depot-lab cutover` [rehearses an upgrade](../docs/testing.md#the-lab), and [the journal](migration.md) has the measurements.

@@ -4,7 +4,7 @@
 
 In this entry, the *turn* is the replica's write lock; a *receipt* is an idempotency record; a *stage* is an incoming state delta, and to *land* it is to install it; to *fold* is to merge a record's stored changes.
 
-[The guide](../docs/mutations.md) says how rules are broken. All 53 took 11 minutes on 6 cores, at `698eb23`. The rows for R17 were added later, in `0cd7391`.
+[The guide](../docs/testing.md#mutations) says how rules are broken. All 53 took 11 minutes on 6 cores, at `698eb23`. The rows for R17 were added later, in `0cd7391`.
 
 In this run, on `698eb23`, all 53 were caught, 39 of them by a schedule. Which seed fails first differs from run to run. Dots are shortened.
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-Two programs judged real processes from outside: `depot-lab check` (6,500 lines, last at `884e4637`) and [the recorder](../docs/recorder.md).
+Two programs judged real processes from outside: `depot-lab check` (6,500 lines, last at `884e4637`) and [the recorder](../docs/testing.md#the-recorder).
 Each had its own clients, faults, record and rules, so a change to the store's promises had to be made in both. The recorder has more
 faults (power cuts, full disks, backups, membership), follows ancestors to any depth, and excuses less. So it stays.
 

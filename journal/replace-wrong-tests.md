@@ -10,7 +10,7 @@ These tests failed through no fault of the system, or changed with it. Each [ind
 read 16,100: a replay starts at the beginning of a segment, and that history was all in one. We thought of searching backwards
 within the segment. It reads the gap twice, and gains only when the gap is small and yet not in memory, where the default
 keeps more than a segment. So the code stayed. The test now uses a log with smaller segments, and allows the gap and one
-segment, which is what [the promises](../docs/promises.md) say. Its limits on bytes sent and records read did not change.
+segment, which is what [the promises](../docs/guarantees.md) say. Its limits on bytes sent and records read did not change.
 
 **A full disk does not recover in no time.** The story freed the space, waited for convergence and wrote. When the members were
 level already, no time passed, and a blocked flush, which looks for room every 100 ms, still held the disk full. The story now

@@ -8,7 +8,7 @@ This was the performance page until version 1, and is kept whole. Where it says 
 [This version's results](../docs/performance.md) are apart.
 
 The figure that matters is **edit-to-everywhere**: from when an edit was due until the last reachable replica shows it.
-[lab.md](../docs/lab.md) describes the workload and how each figure is taken. Every run checks its answers, and none that reached
+[lab.md](../docs/testing.md#the-lab) describes the workload and how each figure is taken. Every run checks its answers, and none that reached
 its final check lost an edit. **Several targets are missed**, and each is marked below.
 
 All machines were virtual, on shared hosts, with AMD EPYC or Intel Xeon processors; the same work took up to twice as long on some as
@@ -57,7 +57,7 @@ count as never shown; the one that we looked at had failed. Saves took 420 ms at
 
 ### On 200
 
-The commands are in [lab.md](../docs/lab.md#across-machines), with `--members 200 --skew 2.7 --warmup 20s`. That skew gives the busiest depot the 300 or so edits a second that it
+The commands are in [lab.md](../docs/testing.md#across-machines), with `--members 200 --skew 2.7 --warmup 20s`. That skew gives the busiest depot the 300 or so edits a second that it
 would have among 600. Two members were cut off for five minutes, and two other pairs for 90 s, and all went on taking edits. At 420 s a tenth of all were killed, and started 20 s later.
 From 3.5 to 5 were away or catching up on average. Compaction runs from about 290 s. These are all the runs, in order, on one set of machines.
 

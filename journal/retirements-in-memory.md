@@ -59,3 +59,25 @@ A member that is alone, and loses both copies of older ones, goes on answering, 
 | four scenes in which a lookup fails the replica | the same scenes without that failure, since a lookup reads nothing |
 | two of copies, three of format 1, and an install that completes a rebuilt table | gone with those mechanisms |
 | alone, with all its small tables lost, it accepts the loss | gone with accepting. `TestLosingBothCopiesOfTheRetiredOriginsCostsNoRecord` has its damage |
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+Every start that makes an edit leaves an origin, so clocks would grow for ever. An origin cannot simply be forgotten: an expired member may hold
+later edits of it, and an old context may name earlier ones.
+
+- **R17. A clock that covers a retirement covers what that retired, and so on back.** Once four of a member's ended origins are stable, it makes
+  a *retirement*: a permanent edit that names the last dot of each, and waits for those. The origins may then leave every clock.
+  A later edit of one puts it back.
+
+Where a retirement is delivered, its origins are *retiring*. They stay in the clock, but the member ignores them in its peers' summaries, and assumes them of a
+peer whose clock leaves them out. When the retirement is stable every member does that, and each *sweeps* them out of its clock, once its log and its trimming
+queue are done with them. No answer depends on that wait: it only saves state deltas. A removed member's last few origins stay in the clock.
+
+A member keeps all its retirements in memory, at 48 bytes an origin, or 1.5 MB for a year of weekly restarts among 600. A state delta's asker sends only its clock,
+and the offer has the retirements that this does not cover. `clock_digest` and `edits_total` count the retired origins, so they do not change at a sweep.
+
+The store has each retirement twice. Its manifest has their checksum, and also those that are recent or not yet stable. Damage that is found while a member runs is mended from memory.
+**If a start finds some lost, the member fetches them from a peer** as a link begins, and keeps those that its own clock covers. Until the checksum matches it says `retirements_lost`.
+It then answers its clients, but cannot tell a new edit from one that it has long had. So it has no links or transfers, repairs no hole, and puts back no edit of an origin outside its clock.

@@ -39,7 +39,7 @@ A member that has forked also says `stale_disk`, whose advice ends with `--accep
 
 - **The bans of a salvage get lost,** so that a second run brings back what was deleted since. They outlast a refill, a retirement, a repair, a restore and an expired image: `TestWhatWasSalvagedAndThenDeletedNeverComesBack`.
 - **A repair trims a ban that only the copy has,** before the log brings its version. One story tried that, and the ban held.
-- **Two salvages at once write a value twice.** Ten timings did not show it. The [limits](../docs/promises.md#what-is-not-promised) allow it.
+- **Two salvages at once write a value twice.** Ten timings did not show it. The [limits](../docs/guarantees.md#what-is-not-promised) allow it.
 
 Reading found nothing to try in the two streams of the log, the gap rule or the planner of repairs.
 

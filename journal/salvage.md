@@ -67,3 +67,22 @@ The imports that made those keys peaked at 151 and 158 MB. Afterwards both membe
 | a resumed machine whose log or store is damaged too; lives that do not overlap | `TestASalvageKeepsBothLivesOfAResumedMachineAndGuessesNoCounter`. Their counters are now listed, and not added |
 | holes that spread by state deltas, surveys, the audit's list of earlier losses, trails on a full disk | gone with those mechanisms |
 | `TestSchedulesOfMixedFamilies` | the same, with members set aside and giving up among the faults. It exempts the ranges that are named as damaged, as it did those of accepted losses, and a write that is listed |
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+Salvage is the one way out of a fork, of the loss of both copies of an edit, and of a hole with no good copy. It runs at a member that serves, and compares each key's record there with those of some folders that were set aside. It keeps no receipts.
+
+1. **It reads each folder.** The log is sorted by key, past any gap, and laid over the store. A log that was set aside is a folder of its own.
+2. **It finds the suspect dots.** An origin is suspect if two parties have different hashes at one dot. So is one that cannot be compared, if it is a folder's own or its member had doubted it. Its dots are suspect from where the folders' hashes part from the cluster's, which it asks of the members that keep them. Without those hashes they are suspect from the lowest watermark among the folders, or from the first if the branches may have parted under that. They stay so in later salvages.
+3. **It revokes the folders' contexts,** by a fact in the roster. Each context has an *epoch*, which says what salvages its issuer knew of. An older one is refused if it names a suspect dot, or one that only the folders had.
+   The salvage waits until every member has reported that fact, and then polls them all. So each write with such a context is either refused, or is here before any record is compared.
+4. **It lists a key that is in doubt,** and does not touch it. That is one with a suspect version or count which the cluster does not hold alike, one in a range that the cluster has given up, or one with a new version that is only a remnant of a hole.
+5. **It enters every other key.** One edit cuts what the folders had removed, and merges their counter tables. It cuts no suspect dot, and such a key is listed too. Each version that the cluster neither covers nor bans is written again under its author's name, in the same batch, which bans the old dot.
+   So a second run writes nothing, and an original that turns up later does not show twice. A folder's removals count only where it has a version that the cluster lacks, or has trimmed past the cluster.
+6. **It keeps batches whole.** All its edits go in one batch, up to 4 MiB. Past that it replays each log in *stages*: batches that bring their keys to a state which the folder had between two of its own.
+   A stage passes over a key while that holds a lost write of an edge or of another salvage. If a log has dropped some lost edits, nothing says what their batches were. Keys then go newest first, so the last write of a key never shows before the rest of its batch.
+
+**Generations.** A member that gives up a range, or lost retirements, no longer has all that its clock covers. It writes a new *generation* in the roster first, so backups and state deltas carry that. Its watermark takes in that edit, so no member replays the log from before it (R11).
+Every call between members names it, and so does every context, and neither passes between two generations. A member with no records takes up the highest that it hears of. Any other that hears of a higher one stops answering, and says `old_generation`.

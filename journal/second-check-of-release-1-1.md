@@ -48,7 +48,7 @@ Both allow for the bytes that were received, which are more than those owed if a
 
 ## The promises that had never been checked
 
-[The recorder's guide](../docs/recorder.md#what-it-cannot-see) lists their tests. These were run once besides.
+[The recorder's guide](../internal/lab/recorder/README.md#what-it-cannot-see) lists their tests. These were run once besides.
 
 | promise | what was run | result |
 | --- | --- | --- |

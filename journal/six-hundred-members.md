@@ -25,7 +25,7 @@ Profiles of eight members near the end gave flushes 22%, compaction 20%, receivi
 State deltas of 720 to 755 MB took 114 to 188 s, which is 32 to 51 Mbit/s. The run is kinder than 600 machines, since three members pool a link and a page cache, and stay in touch when their machine is cut off.
 
 So the first target was met, and crews would not notice 412 ms. They would notice a depot that stays behind for five minutes when its link needs 90 s. Edit-to-everywhere leaves that member out,
-so every report now gives [back-to-current](../docs/lab.md#what-is-measured-and-how) beside it.
+so every report now gives [back-to-current](../docs/testing.md#what-is-measured-and-how) beside it.
 
 ## What the lab took over
 

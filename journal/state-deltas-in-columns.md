@@ -1,6 +1,6 @@
 # Send a state delta's records in columns
 
-2027-01-04. In force. The columns are no longer compressed, since they hold [values as their origin encoded them](../docs/protocol.md#values-and-dictionaries).
+2027-01-04. In force. The columns are no longer compressed, since they hold [values as their origin encoded them](../docs/protocol.md#storage).
 
 This is about the bytes of a [state delta](state-deltas.md).
 

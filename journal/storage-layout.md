@@ -1,6 +1,6 @@
 # Store edits as blind merges, behind a log of our own
 
-2027-01-04. In force. Pebble has given way to [a tree of our own](own-tree.md), and the log holds [values as their origin encoded them](../docs/protocol.md#values-and-dictionaries).
+2027-01-04. In force. Pebble has given way to [a tree of our own](own-tree.md), and the log holds [values as their origin encoded them](../docs/protocol.md#storage).
 
 **Problem.** A replica applies 25,000 remote edits a second to 40 million records, on one core. 40 µs an edit is the
 whole core, and the links need their share.

@@ -36,7 +36,7 @@ The reviews that found [the bugs](bugs/README.md) also named faults that they ha
 | A sender resumes from another store | Real by reading: [Transfers4](bugs/bug-transfers4-resumed-from-a-trimmed-store.md) |
 | An offer's size goes by the average record | Real: [Transfers3](bugs/bug-transfers3-outgrown-offer.md) |
 | A user's quota strands writes and fails scans | It does not show in the free space, so a write does come to wait, as in [Disks10](bugs/bug-disks10-reads-wait-for-the-log.md). The member still sends, scans other keys and hears revocations, after a restart too: `TestAMemberAtItsQuotaAnswersSendsAndHearsRevocations` |
-| A clock that is five years fast cuts a depot off | True by reading, and meant: by that clock its peers' certificates have ended. It is a partition, which loses nothing. [Security](../docs/security.md#certificates) says so |
+| A clock that is five years fast cuts a depot off | True by reading, and meant: by that clock its peers' certificates have ended. It is a partition, which loses nothing. [Security](../docs/deploy.md#certificates) says so |
 
 ## Not settled
 

@@ -15,7 +15,7 @@ A tablet is an edge whose process can be closed, frozen or doubled at any moment
 
 ## Speed
 
-[The guide](../docs/tablets.md#speed) has the figures. A fill is bound by IndexedDB. Bare puts of 50,000 strings of 300 bytes took:
+[The guide](tablet.md#speed) has the figures. A fill is bound by IndexedDB. Bare puts of 50,000 strings of 300 bytes took:
 
 | transactions | time |
 | --- | --- |
@@ -35,3 +35,23 @@ Over 1,000 such saves of one key the median is 11 to 17 ms, against 4 to 8.
 - **A read that was in flight at an eviction failed,** and would have ended a watch. Reads are now run again on a new connection.
 
 A wrong guess: we first held back the pushes of streams that a comparison's request had not named. The parent sends all of an edge's receipts, so that went.
+
+## Speed
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+Each figure is the worst of three runs of `go test ./clients -run TimeATablet -v -tablet.documents N`, with documents of 200 bytes. Headless Chromium 156 and two members
+shared two cores of a server, over loopback. A real tablet will be slower.
+
+| | 1,000 documents | 100,000 |
+| --- | --- | --- |
+| the first fill | 0.42 s | 14.6 s |
+| what that pulls | 68 kB | 6.8 MB |
+| storage | 0.7 MB | 34 MB |
+| a read, median | 1.3 ms | 1.0 ms |
+| a read, p99 | 9.6 ms | 6.1 ms |
+| a save, median | 7.7 ms | 5.2 ms |
+| a save, p99 | 43 ms | 21 ms |
+| a scan of all | 81 ms | 7.1 s |
+| sending 3,000 saves | 3.7 s | 3.7 s |
+| a move to another parent | 0.14 s | 2.4 s |

@@ -134,7 +134,7 @@ All of these pass. Only the excuses in the first row, and the 300 writes, had be
 
 `b5f7d99` **lightened the large benchmarks after they had failed,** with 8 neighbours and a longer linger. It touches no test and not the outside check, and the lab and the guides say that it is done.
 But the overload was not all the machine's: routes kept changing and added to it, which came to light only when `storm` was run with the defaults again (`f887070`).
-It stays, since 600 members on 32 cores have a twentieth of a core each. Such a run is no evidence about the real overlay, and [the guide](../docs/lab.md) now says how to ask for that.
+It stays, since 600 members on 32 cores have a twentieth of a core each. Such a run is no evidence about the real overlay, and [the guide](../docs/testing.md#the-lab) now says how to ask for that.
 
 ### Left
 

@@ -3,7 +3,7 @@
 2027-01-05. In force, but [a plane](two-hops.md) has replaced the 16 neighbours and the 800 frames.
 
 **The problem.** A run on 600 real members takes half an hour of 200 machines, so `00cc468` had been tuned on a hundred processes that shared one. It had eight neighbours, an edit took five hops,
-and p99 was 412 ms. The aim was 200 ms, and 500 at twice the load. With the protocol a pure core, 600 of them fit in [one goroutine](../docs/fleet.md).
+and p99 was 412 ms. The aim was 200 ms, and 500 at twice the load. With the protocol a pure core, 600 of them fit in [one goroutine](../docs/testing.md#the-fleet-model).
 
 **The choice.** 16 neighbours among 600, and 18 among 1,000. At most 800 frames a second from a member, which is a linger of 20 ms. A member is overloaded from 88%, until it is under 65, and its links
 then linger twice as long. A silent link is hedged 85 ms after its linger, until it speaks again. **The model gives a p99 of about 300 ms, so we do not expect to reach 200.**
@@ -149,3 +149,26 @@ One run on 600 real members is compared here with three seeds of the model, give
 
 **Trust the median, and expect a real p99 about a fifth higher than the model's.** The measured run lasted 700 s, with cuts and kills, and the model's lasted 12 s with none.
 A run of this version with a cut and a kill in 16 s received 0.84% twice. One run is all that the model has been checked against, and nothing at 50,000 edits a second.
+
+## Where the model's numbers come from
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+Every decision is the real core's: neighbours, routes, subscriptions, hedges, lingers, load, and the sources of a repair. Package `internal/sim/fleet` models the rest. Each number has a flag.
+
+| part | model | where its numbers come from |
+| --- | --- | --- |
+| edits | counted one by one, and delivered by R3. 9% go to 1,000 hot records, and so wait for each other | the standard workload |
+| processor | one core, one job at a time: 4 µs to take in an edit, 1 µs to send it, 600 µs for a client's edit | profiles of real members, roughly |
+| frames | 60 µs to send one, and 60 to receive it | 35 to 50 µs for both together on loopback, and about 100 more where a tunnel shares the core |
+| slow machines | the slowest takes twice as long as the median | real machines |
+| compaction | a third of the core, in spells of 5 s. It gives way on a full core, down to 8% | package `budget` |
+| stolen time | pauses of 3 ms, with a p99 of 30 and at most 170. They take 3% of the median core, and 48% of the worst | **assumed,** apart from the 48% and the 170 ms |
+| fsync | 2 ms, with a p99 of 20. An edit waits for one at its origin, and for one before a member shows it | **assumed,** to give saves like the measured ones |
+| links | 60 ms round trip, and one queue each way of 100 Mbit/s for each member | the standard workload |
+| loss | 0.1% of packets. Each holds up all that follows on its link, for at least a round trip and a quarter | how Linux finds a loss |
+| outages | each path falls silent for about half a second, once in 90 minutes | a probe between real machines |
+| faults | a cut is silent until links time out. A kill closes them, and loses what was parked | |
+
+It leaves out TCP's congestion control and flow control, state deltas, the limits of the log and of the parking, reading links on a beat, clocks that disagree, and machines that change speed.
+A restarted member keeps its origin, and starts at once. So its times for catching up are the least that the protocol allows, and are too low for a gap that the logs lack.

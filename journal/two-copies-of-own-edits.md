@@ -59,7 +59,7 @@ The new file is now made under a temporary name, and a roll has its two syncs ag
 ## What cannot be cured (Disks51)
 
 After a start on a read-only disk and a power cut, a member may lack received edits that it had reported. Its disk is then bit for bit that of a member which had synced and shown them, and was put back to an earlier image.
-The second must wait, so the first does. It costs time and no answer, and is among [the limits](../docs/promises.md#what-is-not-promised).
+The second must wait, so the first does. It costs time and no answer, and is among [the limits](../docs/guarantees.md#what-is-not-promised).
 
 ## The tests of the old mechanism
 
@@ -80,3 +80,55 @@ Most scenes are played under four faults: a bit of either stream, a bit of the w
 | the log's tests of abridged and 1.0 witnesses, of stand-ins and of discarding files one by one | `TestAQuarantinedLogGivesAllThatCanBeReadAndNamesTheRest`, `TestNoFlippedBitOfAWitnessTakesItsWord` |
 
 The schedules of damaged logs now excuse a write only if its disk cannot give it as itself. They excused each write in a damaged block, and not those that followed. 600 of them passed.
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+### A damaged log
+
+The log has two streams. The *window* has every member's recent edits. The *own stream* has this member's a second time, with their idempotency records.
+
+- **R12. An own edit is acknowledged once both streams have synced it, and is delivered as itself or not at all.** It leaves either stream only when the store holds it. What one has lost is read from the other, and the damaged file is rewritten.
+
+Blocks hold up to 16 KiB, and those of many entries are compressed. A block's checksum covers its place and a random number in its file's name, so a lost or misdirected write reads as damage, like a flipped bit or an unreadable sector.
+
+| what is damaged | what follows |
+| --- | --- |
+| one copy of an own edit | nothing that a client sees |
+| every copy in the log of an edit that the store holds | The member says `log_damaged`. A peer that lacks the edit gets a state delta, and a watch that comes to it is reset |
+| every copy of an edit that the store lacks | The log is set aside, and the disk counts as an old one |
+| [both manifests](../docs/protocol.md#damage-to-the-store) of the store | The log is set aside, and the disk counts as an empty one |
+
+A start drops a write that a crash tore, so it must know that the write was never acknowledged. After each sync, and before any answer, the member notes in `log/synced`, twice, how far the log is durable.
+That file is itself synced when the log is quiet, and at a stop. Beyond the point that it names, a block counts as torn only if part of it is missing or reads as zeros. If both notes are lost, anything may have followed, and the log is set aside.
+If a crash leaves one stream ahead, the other is filled from it. An edit enters the own stream only once the window has synced the other members' edits before it, so an own copy beyond a gap proves damage.
+
+A log that is set aside is kept as `salvage-NNNN`:
+
+- **Its edits come back before the member answers.** Each is delivered once the edits that it follows and awaits have been, from that log or from a peer.
+- **What cannot be delivered stays there, and is named.** Once the member has caught up it answers without those edits, counts them as unsent, and says `log_unreadable`. They come back if the lost edit turns up, or by [salvage](../docs/runbook.md#a-member-says-log_unreadable).
+- **The new log inherits** the unstable own edits that the store has, if the disk has room, and the store takes the idempotency records.
+- **A retry never writes twice.** If an own edit may have lost both copies, so has its idempotency record. For ten minutes from that start, a write whose key is not known is not made,
+  and is answered `outcome_unknown`, unless its client says that it is a first attempt. The member says `retries_in_doubt`. The same holds if the store was set aside, or is another member's backup that has own edits, and for ten to twenty minutes if both of its copies of some records are lost,
+  or if a peer brings an own edit that no log here is known to have held. Until such an edit has come, a disk with no trace of it cannot tell.
+- **The folder goes** once the clock covers all that it is known to have held, its own edits are on another disk, and the store has no hole.
+
+### A disk that takes no writes
+
+A member whose log has failed, waits for room or hangs still opens links and ends its rounds. It waits two rounds at most for a sync, and then goes on with as much of its clock as is on the disk (R5), which has all that it acknowledged.
+The load of a changed roster goes on though no round waits for it. Until it ends, the member claims, counts reports (R10) and judges its disk (R16) by no more of its clock than the roster reflects.
+It turns away a token or a peer whose ban is in its store, synced or not. Its state delta is its store as last flushed, and its log has the rest, so a peer tries the log of a halted member first.
+
+A start needs to write nothing. On a full disk the log's next file is made by its first write, and the second manifest by the next flush. On a read-only disk, or one that turns so during the start, or whose writes get an I/O error twice running, the member starts as one whose disk has failed: it links, reports and sends, and answers
+`disk_failed` about keys, since such a disk could not record that it is old (R16). It cannot tell whether the entries beyond `log/synced` were synced. It sends them, since they may have been acknowledged, but its report does not claim them, and it does not count as a copy of them. If a power cut then takes one of its own, its peers are ahead of it, and it catches up.
+
+It does know which own entries were being written as the disk failed. Before it writes any, a member notes in `log/synced` that the positions which are not synced are *pending*, and it acknowledges none until it has noted their sync.
+A read-only start whose log ends among those treats them as not synced, so they do not leave (R5), though `unsent_edits` counts them. It sends them after ten minutes all the same, when no [retry](../docs/api.md#retries) is owed its answer any longer,
+because a power cut can bring back an old note. Its reports name them meanwhile, so a poll waits for them (R16). A change of the roster is synced alone and is never held back, since such a start acts on it.
+
+An edit is applied only once the file system has set blocks aside for it, so a write that finds no room is refused, and delays no read. A file system that copies on write sets nothing aside.
+While a write waits for room there, a read waits only for the edits to the keys that it shows, and the feed ends at what is durable. The position of an install is durable with the install, since a start gives it its entry again.
+
+A damaged log or store cannot be set aside on such a disk. The replica is then opened without it, and answers nothing about keys. The member **hands over** the edits in that log: it calls a neighbour, and sends what that lacks straight from the files.
+So does a member that is waiting for a refill, or for room. One that only lacks room opens its folder again when there is some.

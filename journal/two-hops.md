@@ -10,7 +10,7 @@ since its neighbours keep each other's hashes. Each edit still comes once, and a
 
 ## The designs
 
-All figures are [the model's](../docs/fleet.md), for 600 members and seed 1, unless they say otherwise. Each is one run of 4 to 6 s, whose p99 moves by about 25 ms between seeds. The designs that lost are in `67a1ba7b`.
+All figures are [the model's](../docs/testing.md#the-fleet-model), for 600 members and seed 1, unless they say otherwise. Each is one run of 4 to 6 s, whose p99 moves by about 25 ms between seeds. The designs that lost are in `67a1ba7b`.
 
     depot-lab simulate --edit-bytes 79 --edit-cost 2.5us --send-cost 500ns --save-cost 500us --compaction-cost 2us --warmup 2s --duration 6s
 

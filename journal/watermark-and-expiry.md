@@ -38,3 +38,37 @@ Three things make wrong decisions rare.
   would hold it expired for ever, since the member would never hear that it had to resync.
 
 A cluster of two can never expire anyone, since a majority is both.
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+Each member makes a **report**: a rising beat, and its durable clock less the entries at its watermark.
+Reports follow their author's tree. The interval is a tenth of a round for each member, so every node
+hears ten a round at any size, and a report whose claims have not changed is only its beat. A report
+counts once its author's own edits up to it have been delivered, which shows whom the author has admitted. The oldest that is still waiting for those is kept, beside the latest.
+After a restart, beats go on from a limit kept on the disk or from the wall clock, whichever is higher. If a lost disk had made higher ones, whoever holds one passes it towards the author, which overtakes it. One that is only a little higher may just have come sooner, and starts back only while the author waits (R16), whose every report then has its claims. Once started, it goes all the way.
+
+- **R10. The watermark is the least of the counted reports of all declared members, and only rises.**
+  A node may take a peer's watermark if its own clock covers it. A link tells it once, so a node that cannot take it yet keeps it until it can. No tombstone is dropped durably before
+  the watermark that allows it. A queue counts the tombstones, and brings on a compaction as they become stable. Stable
+  log entries go once the store holds them durably.
+- **R11. A node whose clock does not cover a peer's watermark is refused:** it is sent only reports and a full
+  resync. Its own edits leave meanwhile, since that may not fit on its disk. A sender tests the asked clock against its *snapshot's* watermark, and makes the
+  transfer a full one if it falls short. This needs no time and no vote.
+
+A member is **expired** once it has been silent, or behind the majority without advancing, for
+`--retention`. Only time in which this node was running, ready and hearing from a majority counts, so a
+lone depot never expires the rest. Links carry a **sighting** of each member with no route, which is its last beat and resync and the time held against it, so a member that missed its return does not count on from the outage before. The verdict travels in reports. An expired member is left out of the
+minimum, and refused until its report shows a later full resync. A wrong expiry costs a resync and
+never an answer, which is why membership needs no consensus. A refused node is `syncing` (R16), and
+still serves transfers, since two nodes may refuse each other. Reports carry each member's `--retention`, and the one in force is the shortest
+that satisfies over half of the members heard from, so one wrong setting expires nobody.
+
+**Copies are never counted from the watermark,** which says nothing of a member that has expired, or was declared after it rose. `Depot-Copies` and `unsent_edits` go by each member's own answer or report, at the moment of asking. An expired member whose disk takes no edits cannot read a report in full, so its `unsent_edits` also takes a linked neighbour's own watermark as that neighbour's word.
+
+**A newcomer is no copy.** That is a member which this one's identity does not list, and whose admission has not been reported by a *witness*: another member that is no newcomer. An empty disk here would not wait for it (R16). The witness is remembered across starts, until it is removed or says that it is waiting. If the identity lists no other member, any could vouch for that disk, so one that they all know of is its own witness. That is remembered from when all have reported its admission. A member that has yet to report is passed over only if the same origin admitted it later.
+
+**Unshared edits** are those of any author that no member in reach has reported, since it was last out of reach. An author that is in reach and whole is taken to hold those of its edits that came in the last 15 to 30 rounds, or a busy cluster would always have some.
+A report's clock leaves out what is stable, so it counts only if its author's own total of edits is enough for that clock and the watermark together. One member's report is kept on the disk, at most a minute old, for a start with no link.
+The report of a member that [may have lost records](../docs/protocol.md#damage-to-the-store) says so, and counts as no copy. Its answer counts only for the edits that came after all that it may have lost, and it tells no removed member that nothing is owed.

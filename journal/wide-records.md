@@ -12,3 +12,15 @@ With 200 readers and 8 writers of a 15 MiB key, an unrelated write now took 24 m
 
 **A way round the limit.** One write, sent with one context to several members at once, replaces a sibling at each and leaves several. A token could grow a key for ever like that.
 Past the limit a write may now add to its own member's share only by merging. Against three members, 200 s of such writes left 18 siblings.
+
+## The design in detail
+
+This is how it stood on 2027-01-08, shortly before release 2.0.
+
+Edits from other members are never refused, so a record has no bound on its size. One of over 32 KiB is **wide**.
+
+- **R19. No record has to be held whole in memory.** What a change does to one dot depends only on the header. So a wide record is stored as its header and then a stream in dot order, and is read, folded,
+  sent and repaired a page of dots at a time. Only the header is held whole. That work is done under a lock of the key's own, and holds up no other key. A read covers at most 8,192 versions, and a read whose context leaves some out says `partial`.
+
+Past the [limits on siblings](../docs/api.md#limits), a local write may not make the record grow. That alone would not bound it, since each member that takes the same write at once adds a sibling.
+So such a write may add to its own member's share of the record only by merging siblings, and only up to twice the limit.

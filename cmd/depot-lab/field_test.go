@@ -29,7 +29,7 @@ func returns(report string) (n int) {
 	return n
 }
 
-// This is the recipe of docs/lab.md, with two machines in one.
+// This is the recipe of docs/testing.md, with two machines in one.
 func TestARunAcrossMachinesIsFilledRunAndReportedInParts(t *testing.T) {
 	t.Parallel()
 	must := func(out string, err error) string {

@@ -1,5 +1,5 @@
 // Command depot-lab measures and checks Depot Ledger on real processes, sockets
-// and disks. docs/lab.md is its guide.
+// and disks. docs/testing.md is its guide.
 package main
 
 import (

@@ -149,7 +149,7 @@ func TestTheTutorialsTwoDepotsEndWithEveryEdit(t *testing.T) {
 func TestTheModellingGuidesExamplesDoWhatItSays(t *testing.T) {
 	t.Parallel()
 	start, _, _ := strings.Cut(readmeBlock(t, "cluster init"), "kill ")
-	out := follow(t, readmeBlock(t, "go build"), start, strings.Join(blocksOf(t, "docs/modelling.md"), ""), "kill $!\n")
+	out := follow(t, readmeBlock(t, "go build"), start, strings.Join(blocksOf(t, "docs/data-model.md"), ""), "kill $!\n")
 	for _, want := range []string{
 		`/wagon\npart/BP-1 +"B0042" +"2027-01-20" +"21"\nVALUE`,
 		`"fit" +1\n(.*\n)?"stopped" +1\n`,

@@ -2,6 +2,9 @@
 //
 // The files hold no data and need no token. The page gets everything from /v1
 // with its user's token, so it can do nothing that the token cannot.
+//
+// The folder static is served as it is, with no build step. update-lib.sh refreshes the libraries in static/lib.
+// The tests drive Chromium against real processes, and -screenshots DIR saves the guide's pictures.
 package console
 
 import (

@@ -3,7 +3,7 @@
 2027-01-05. Fixed. [Headers](../headers-and-ranges.md) ended it on 2027-01-08. A write bans what its replica lacks, so only a member that lacks stable edits refuses a context. Found by the promise check.
 
 **How it showed.** A counter was set at one depot and read at a second. A third, which was cut off, answered a delete with that context with 428 `context_required`.
-That breaks [D3](../../docs/promise-list.md), by which a context is good at any member, and B13 for that write. A recorded run with faults refused 10 of about 5,250 writes.
+That breaks [D3](../../docs/guarantees.md), by which a context is good at any member, and B13 for that write. A recorded run with faults refused 10 of about 5,250 writes.
 
 **The cause.** It is the price of [C14's fix](bug-c14-older-value-shows.md). The depot could hide what the context saw, but not every older value, so it changes nothing. [The protocol](../../docs/protocol.md#causality) lists the cases.
 It is also the price of [D2's](bug-d2-set-across-a-fork.md): a set or delete of a counter is refused until every increment of it that the context saw has come.

@@ -32,5 +32,5 @@ To keep refusals rare, a line grows to 128 while it is narrow, and a patch inher
 `TestADeleteThatCannotHideEveryOlderValueIsRefusedUntilTheEditsHaveCome` and `TestAnExpiredDepotRefusesADeleteOfAValueThatIsStableWithoutIt` have the refusals.
 The simulation's oracle, the slow model of documents and the recorder's judge now follow ancestors however far back.
 
-**The cost.** A context is no longer good at every member at every moment, as [D3](../../docs/promise-list.md) has it, which is [Ancestors5](bug-ancestors5-context-refused.md). [The protocol](../../docs/protocol.md#causality) lists the writes that are refused. Until it is stable, a record that is overwritten again and again has up to 128 ancestors of 19 or 20 bytes, and so has its context.
+**The cost.** A context is no longer good at every member at every moment, as [D3](../../docs/guarantees.md) has it, which is [Ancestors5](bug-ancestors5-context-refused.md). [The protocol](../../docs/protocol.md#causality) lists the writes that are refused. Until it is stable, a record that is overwritten again and again has up to 128 ancestors of 19 or 20 bytes, and so has its context.
 Once stable it has none, with 6 members or 600. In format 2 an ancestor has two more bytes. A context has one new flag, which [a retry's fingerprint leaves out](bug-upgrade5-counter-set-twice.md). Format 1 has no room for the two bytes, so a cluster has the whole fix only once its upgrade is finalized.

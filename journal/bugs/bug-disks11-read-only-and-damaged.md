@@ -6,7 +6,7 @@
 
 **Cause.** A damaged log is set aside, and its edits are recovered into a new one. Both need writes.
 
-**Fix.** The member does just that in a [shadow](../../docs/protocol.md#a-disk-that-takes-no-writes): its folder, with every change kept in memory. It then opens the shadow's replica read-only, and sends from it.
+**Fix.** The member does just that in a [shadow](../two-copies-of-own-edits.md#a-disk-that-takes-no-writes): its folder, with every change kept in memory. It then opens the shadow's replica read-only, and sends from it.
 To the other members that is a disk which may at any moment go back to an older image, so it claims nothing in its reports, and says that it is waiting.
 A way to send from a damaged log without a replica would have been a second protocol, and would not have ended [Disks19](bug-disks19-read-only-and-forked.md).
 

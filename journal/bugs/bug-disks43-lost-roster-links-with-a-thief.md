@@ -10,7 +10,7 @@ It got a link, on which logged edits could go both ways, and it could ask for ra
 **What is fixed,** since 2027-01-06. Every fact that the member has lost came by an edit that its log lacks. So if `roster.json` is damaged or missing, it links only with a peer that has all those edits, as their meeting shows, and serves ranges only to those that it has a link with.
 Such a peer would know of its own removal, and fall silent. Nothing new is sent.
 
-A thief who changes the program can claim any clock, and give an old roster. He can do that to an empty or restored disk too, as [the guide](../../docs/security.md) says: a disk that does not hold the removal has nothing to check him against.
+A thief who changes the program can claim any clock, and give an old roster. He can do that to an empty or restored disk too, as [the guide](../../docs/deploy.md#security) says: a disk that does not hold the removal has nothing to check him against.
 
 **What is left, and what was tried.** A `roster.json` that can be read is believed, though it is old if release 1.0 has run since, or its writes have failed. The first fix kept to the rule whatever that file said.
 A schedule of rotting wide records (seed 15) then left a member refusing its only peer for good, where it had mended itself before. That was in part [Holes12](bug-holes12-pass-over-an-empty-window.md), but a true member can lack an edit that the log lacks too,

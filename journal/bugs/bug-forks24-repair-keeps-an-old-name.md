@@ -14,7 +14,7 @@ An accepted loss also brought back a replaced value under its old name, since th
 That leaves an old name that nothing lies over. A repair drops it if a copy that is exact in that dot has another mark there, or if the trails have. It does so for its own remnants, and for a peer's.
 
 **Test.** `TestDamageToARenamesTableUncoversNoValueUnderItsOldName`, which first showed it, and `TestARepairPrefersTheOtherLifesWriteToAnOldName`, `TestAnAcceptedLossKeepsTheOtherLifesWriteAboveAnOldName` and `TestAnAcceptedLossBringsBackNoValueUnderItsOldName`.
-Past the trails, an accepted loss may still keep an old name that no copy contradicts. Its removal was in the damaged block, so that is [what accepting a loss means](../../docs/promises.md#what-is-not-promised).
+Past the trails, an accepted loss may still keep an old name that no copy contradicts. Its removal was in the damaged block, so that is [what accepting a loss means](../../docs/guarantees.md#what-is-not-promised).
 
 **Cost.** A repair reads the trails once for each version in its range whose dot was used twice, under the write lock, unless the good copy has that dot. It was not measured. A cluster that has had no fork pays nothing, and no format changes.
 

@@ -2,7 +2,7 @@
 
 2027-01-06. Fixed. [Headers](../headers-and-ranges.md) ended it on 2027-01-08. A patch is taken if it cuts as many live bytes as it adds.
 
-**How it shows.** Suspected by the promise check, and shown by an independent tester, on real processes, in release 1.0 too. Cut-off depots write 18 photos of 1 MB to one document. A patch of `status` from "running" to "stopped" then gets 413, though [the guide](../../docs/documents.md#limits) says that it is accepted.
+**How it shows.** Suspected by the promise check, and shown by an independent tester, on real processes, in release 1.0 too. Cut-off depots write 18 photos of 1 MB to one document. A patch of `status` from "running" to "stopped" then gets 413, though [the guide](../../docs/data-model.md#limits) says that it is accepted.
 Nothing is written or lost. A patch that shrinks the document is taken, and once it is under 16 MiB so are all.
 
 **Cause.** Past that size a patch that adds to the record must shrink what the document shows.

@@ -7,7 +7,7 @@
 **Cause.** Links and rounds waited for the head of the log to be synced, which it never could be. A state delta needed a snapshot, and a start needed new files.
 
 **Fix.** Links, rounds and the status wait a bounded time, and then take the clock as of the last sync. Nothing that holds the write lock waits for room in the log. A failed member's state delta is its store as last flushed.
-A start on a read-only folder opens the replica as a failed one, which sends. See [the protocol](../../docs/protocol.md#a-disk-that-takes-no-writes).
+A start on a read-only folder opens the replica as a failed one, which sends. See [the protocol](../two-copies-of-own-edits.md#a-disk-that-takes-no-writes).
 
 **Tests.** `TestAcknowledgedWritesLeaveADiskThatTakesNoMore`, `TestTheLogOfAHaltedMemberIsTriedBeforeItsStateDelta`, `TestSchedulesOfFalteringDisks`.
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A History is the oracle of one key. It keeps every write for ever, with all that its client had seen, and works each answer
-// out from the rules in docs/siblings.md and docs/documents.md. It knows nothing of cuts, Gone, bans, running sums or offsets.
+// out from the rules in docs/data-model.md. It knows nothing of cuts, Gone, bans, running sums or offsets.
 //
 // A read has seen every edit that its replica has had, and all that those had replaced. A write must replace all
 // of that within its paths, at once and wherever it is delivered, and nothing else. There are three excuses:

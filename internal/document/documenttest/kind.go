@@ -102,7 +102,7 @@ func (Documents) Draft(d *causaltest.Depot, op causaltest.Op) (e causal.Edit, _ 
 	return drafted.Edit, drafted.Answer, err
 }
 
-// MayRefuse has the refusals that docs/documents.md lists.
+// MayRefuse has the refusals that docs/data-model.md lists.
 func (Documents) MayRefuse(op causaltest.Op, err error) bool {
 	inexact := op.Shares || len(op.Context.Markers) > 0 || op.Context.Summary != ""
 	return errors.Is(err, document.ErrContextRequired) && op.Blind ||

@@ -1,5 +1,5 @@
 // Package wire is the protocol between an edge and a member: its messages, their encodings, and what each does to a record.
-// Both ends use it. It does no I/O beyond a reader or a writer, and docs/edge-protocol.md is its specification.
+// Both ends use it. It does no I/O beyond a reader or a writer, and README.md is its specification.
 //
 // Versions here hold their values as they were written, with no envelope, and their authors are encoded [causal.Byline]s.
 package wire

@@ -2,7 +2,7 @@
 // links on one machine, checks every answer, and gives figures only if nothing
 // was lost.
 //
-// A benchmark is a struct whose fields are its flags. docs/lab.md says what each
+// A benchmark is a struct whose fields are its flags. docs/testing.md says what each
 // figure means.
 package bench
 

@@ -3,7 +3,7 @@
 //
 // It reaches no other machine, apart from asking the first one the time. Whoever has the
 // machines copies a Kit to each, runs one command there for each step, and gathers the
-// results for package report. docs/lab.md has the recipe.
+// results for package report. docs/testing.md has the recipe.
 package field
 
 import (

@@ -1,5 +1,5 @@
 // Package recorder runs real members under load and faults, and records what their clients
-// send and get back. It knows only the guides and the public API. See docs/recorder.md.
+// send and get back. It knows only the guides and the public API. See docs/testing.md.
 package recorder
 
 import (

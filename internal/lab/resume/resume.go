@@ -2,6 +2,13 @@
 //
 // One member, york, runs in a QEMU guest, and the other, leeds, on this machine. Each life of the snapshot makes
 // a write while leeds is paused, so that only york's own clocks can tell it of the resume.
+//
+// It needs no root. On Debian 12:
+//
+//	sudo apt-get install qemu-system-x86 qemu-utils busybox-static cpio
+//	apt-get download $(apt-cache depends linux-image-cloud-amd64 | awk '/Depends/ {print $2}')
+//	dpkg -x linux-image-*.deb kernel
+//	go run ./cmd/depot-lab resume --kernel kernel/boot/vmlinuz-* --modules kernel/lib/modules
 package resume
 
 import (

@@ -1,7 +1,7 @@
 // Package fleet predicts how fast edits spread. It runs hundreds of real protocol cores in
 // one goroutine, over a model of their processors, disks and links, and a seed replays
 // exactly. Edits are only counted, so it says nothing about right answers: package sim does.
-// docs/fleet.md describes the model, and how close it comes to real machines.
+// journal/tuning-by-simulation.md describes the model, and how close it comes to real machines.
 package fleet
 
 import (

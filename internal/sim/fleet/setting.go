@@ -6,7 +6,7 @@ import (
 )
 
 // A Setting is all that a run depends on, apart from the protocol's tuning. Its tags
-// are the flags of depot-lab simulate, and docs/fleet.md says where each default came from.
+// are the flags of depot-lab simulate, and journal/tuning-by-simulation.md says where each default came from.
 type Setting struct {
 	Members  int           `default:"600" help:"Members in the cluster."`
 	Rate     float64       `default:"25000" help:"Edits a second, at all members together."`

@@ -3,7 +3,7 @@
 //
 //	go run ./internal/sim/mutate [-in PACKAGES] [REGEXP]
 //
-// It tries the mutations whose names match. See docs/mutations.md.
+// It tries the mutations whose names match. See docs/testing.md.
 package main
 
 import (

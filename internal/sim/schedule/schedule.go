@@ -1,5 +1,5 @@
 // Package schedule plays random faults against a simulated cluster while clients
-// use it, and holds every answer to the five promises. See docs/simulation.md.
+// use it, and holds every answer to the five promises. See docs/testing.md.
 //
 // A seed fixes the cluster, the faults and the clients' choices. It does not fix
 // the order of goroutines within one instant, so a failure may need a few reruns.

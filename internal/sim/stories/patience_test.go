@@ -48,7 +48,7 @@ func TestWritesCrossALineWhateverMakesItSlow(t *testing.T) {
 	}
 }
 
-// These two lines are slower than is supported with rounds of a second. docs/promises.md says to make the rounds longer.
+// These two lines are slower than is supported with rounds of a second. docs/guarantees.md says to make the rounds longer.
 const longRound = 16 * time.Second
 
 func TestAWriteCrossesALineOfAFewBytesASecond(t *testing.T) {

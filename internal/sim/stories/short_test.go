@@ -6,7 +6,7 @@ import (
 	"depotledger.example/depot/internal/tiertest"
 )
 
-// All the stories take minutes, so go test -short plays a sample: the quickest of those that docs/promises.md cites.
+// All the stories take minutes, so go test -short plays a sample: the quickest of those that internal/testdata/promise-tests.txt cites.
 func TestMain(m *testing.M) {
 	tiertest.ShortRunsOnly(m,
 		"TestABackupOfALiveNodeBringsBackAClusterThatLostEveryDisk",

@@ -10,7 +10,7 @@ import (
 
 // In these stories an ordinary line is taken for a slow one, which must not hold anything up.
 
-// These are the limits that docs/promises.md gives for a peer that has been slow, and for a very long line.
+// These are the limits that docs/guarantees.md gives for a peer that has been slow, and for a very long line.
 const slowPeerRounds, deadCallRounds = 30, 300
 
 // stallTwice has one member call another, and holds up that opening twice. Each then takes the other for slow.

@@ -4,7 +4,7 @@ import { compareValues, exponentOf, integer, isNumber, isString, sameType } from
 import { type Ban, chooses, type Version } from "./record.js";
 import { refusal } from "./refusal.js";
 
-// The limits of docs/documents.md. A home would refuse a patch beyond them, and its stream would then wait for ever.
+// The limits of docs/data-model.md. A home would refuse a patch beyond them, and its stream would then wait for ever.
 export const fieldsMax = 4096;
 const depthMax = 32;
 const pathBytesMax = 1024;

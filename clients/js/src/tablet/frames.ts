@@ -1,4 +1,4 @@
-// The answer to a pull, as docs/edge-protocol.md has it.
+// The answer to a pull, as internal/edge/wire/README.md has it.
 import { fromUtf8, Reader, Truncated, Writer } from "./codec.js";
 import { type Ban, type Change, type Count, type Dot, isDoc, type Sum, type Version } from "./record.js";
 

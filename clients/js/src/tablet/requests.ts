@@ -1,4 +1,4 @@
-// The binary requests of docs/edge-protocol.md.
+// The binary requests of internal/edge/wire/README.md.
 import { Writer } from "./codec.js";
 import type { Operation } from "./effect.js";
 import type { Clock, Count, Dot, Stored } from "./record.js";

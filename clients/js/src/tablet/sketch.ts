@@ -1,4 +1,4 @@
-// The sketch by which a tablet checks its parent's guess, as docs/edge-protocol.md has it.
+// The sketch by which a tablet checks its parent's guess, as internal/edge/wire/README.md has it.
 
 export class Sketch {
   readonly #parts: number[];

@@ -101,7 +101,7 @@ func (j *Judge) compareEdge(survey, edge *record.Entry, own, members []*record.E
 	}
 }
 
-// pushStatuses are the answers that docs/edge-protocol.md gives to each kind of push.
+// pushStatuses are the answers that internal/edge/wire/README.md gives to each kind of push.
 var pushStatuses = map[string]int{
 	record.SoundPush: 200, "truncated": 400, "bad-key": 400, "outside-prefix": 403, "foreign-stream": 403, "large-value": 413, "many-writes": 413,
 }

@@ -1,4 +1,4 @@
-// Package judge holds a record to the numbered promises of docs/promise-list.md.
+// Package judge holds a record to the numbered promises of docs/guarantees.md.
 // A failure names the promises, the rule, and the calls that contradict each other.
 package judge
 

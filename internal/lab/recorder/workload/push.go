@@ -18,7 +18,7 @@ import (
 	"depotledger.example/depot/internal/lab/recorder/rig"
 )
 
-// A Pusher is a faulty edge. It encodes its own requests, from docs/edge-protocol.md.
+// A Pusher is a faulty edge. It encodes its own requests, from internal/edge/wire/README.md.
 type Pusher struct {
 	*Client
 	token string
