@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -71,11 +72,14 @@ func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 	if err := f.Audit(ctx, r.clients[0], b.Audit); err != nil {
 		return nil, err
 	}
-	printCourse(log, result)
+	shown := feeder.Shown(result, b.Rate-b.OwnRate)
+	printCourse(log, result, shown)
 	sheet := &report.Sheet{}
 	sheet.Add("bare_fsync_max", syncs.Millis(1), "ms")
 	sheet.Add("failed_edits", float64(result.Failed), "of its crews")
-	sheet.Add("save_p50", report.Quantile(0.5, result.Save), "ms")
+	addDelays(sheet, "save", timesOf(result.Saves).Millis)
+	addDelays(sheet, "shown", timesOf(shown).Millis)
+	addDelays(sheet, "relayed", func(q float64) float64 { return report.Quantile(q, f.Relays()) })
 	sheet.Add("save_p99_over_fsync", report.Quantile(0.99, result.Save)-syncs.Millis(0.99), "ms").Targets(20, 5)
 	sheet.Add("ready_after_kill", ready.Seconds(), "s").Targets(30, 0)
 	sheet.Add("data_folder", float64(folder)/(1<<30), "GiB")
@@ -83,27 +87,47 @@ func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 	return sheet, nil
 }
 
+// addDelays goes far into the tail, since an edit waits for the slowest of hundreds of members.
+func addDelays(sheet *report.Sheet, name string, millis func(quantile float64) float64) {
+	sheet.Add(name+"_p50", millis(0.5), "ms")
+	sheet.Add(name+"_p99", millis(0.99), "ms")
+	sheet.Add(name+"_p999", millis(0.999), "ms")
+	sheet.Add(name+"_max", millis(1), "ms")
+}
+
+func timesOf(timings []load.Timing) (times report.Times) {
+	for _, t := range timings {
+		times = append(times, t.Took)
+	}
+	slices.Sort(times)
+	return times
+}
+
+// slowestIn returns the milliseconds of the slowest edit that was due in a period.
+func slowestIn(period report.Period, timings []load.Timing) (millis int64) {
+	for _, t := range timings {
+		if period.Holds(t.Due) {
+			millis = max(millis, t.Took.Milliseconds())
+		}
+	}
+	return millis
+}
+
 // printCourse shows whether the member held its rate throughout, and its store stopped growing.
-func printCourse(w io.Writer, r *load.Result) {
+func printCourse(w io.Writer, r *load.Result, shown []load.Timing) {
 	const rows = 20
-	fmt.Fprintln(w, "  from  edits/s  cpu %  store MiB  slowest save ms")
+	fmt.Fprintln(w, "  from  edits/s  cpu %  store MiB  slowest save ms  slowest shown ms")
 	step := max(r.Plan.Duration/rows, 2*load.ReadingInterval).Round(load.ReadingInterval)
 	for from := r.Plan.Warmup; from < r.Plan.End(); from += step {
 		period := report.Period{From: from, To: min(from+step, r.Plan.End())}
 		var store int64
-		var slowest time.Duration
 		for _, reading := range r.Readings {
 			if period.Holds(reading.At) {
 				store = reading.StoreMiB
 			}
 		}
-		for _, save := range r.Saves {
-			if period.Holds(save.Due) {
-				slowest = max(slowest, save.Took)
-			}
-		}
 		rates := report.RatesOf(r, period)
-		fmt.Fprintf(w, "%6s %8.0f %6.0f %10d %16d\n", from, rates.Delivered, 100*rates.Cores, store, slowest.Milliseconds())
+		fmt.Fprintf(w, "%6s %8.0f %6.0f %10d %16d %17d\n", from, rates.Delivered, 100*rates.Cores, store, slowestIn(period, r.Saves), slowestIn(period, shown))
 	}
 }
 

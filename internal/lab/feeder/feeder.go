@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/HdrHistogram/hdrhistogram-go"
+
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/lab/load"
@@ -56,6 +58,9 @@ type Feeder struct {
 
 	mu    sync.Mutex
 	clock causal.Clock // covers what has been queued for the member, or heard from it
+	// relays are the microseconds from when each timed edit was due until the member had passed it on.
+	relays    *hdrhistogram.Histogram
+	timedFrom time.Time
 }
 
 // Start links every played member to the real one. Close must follow.
@@ -65,7 +70,7 @@ func Start(ctx context.Context, config Config) (*Feeder, error) {
 	}
 	f := &Feeder{
 		Config: config, clock: config.Seeded.Clock.Clone(), failed: make(chan error, len(config.Dirs)+1),
-		outlets: map[causal.MemberID]*peer{},
+		outlets: map[causal.MemberID]*peer{}, relays: load.NewHistogram(),
 	}
 	for i := range f.models {
 		f.models[i] = newModel(config.Catalog, config.Seeded)
@@ -134,6 +139,9 @@ func (f *Feeder) hear(p *peer, b *causal.Batch) error {
 		return fmt.Errorf("%s came after its origin's edit %d", b.First, last)
 	}
 	if p.has.Raise(b.Last()); f.clock.Covers(b.First) {
+		if due := time.UnixMilli(b.Time); b.First.Origin.Member() != f.Real.ID && due.After(f.timedFrom) {
+			_ = f.relays.RecordValue(time.Since(due).Microseconds()) // a link times out long before the range ends
+		}
 		return nil
 	}
 	f.clock.Raise(b.Last())
@@ -145,6 +153,9 @@ func (f *Feeder) hear(p *peer, b *causal.Batch) error {
 func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *client.Client) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	f.mu.Lock()
+	f.timedFrom = plan.Start.Add(plan.Warmup)
+	f.mu.Unlock()
 	writers, steps, more := f.peers[1:], make(chan []made, 1), true
 	f.workers.Go(func() {
 		defer close(steps)

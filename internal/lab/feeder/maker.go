@@ -39,7 +39,7 @@ func (f *Feeder) makeStream(ctx context.Context, plan load.Plan, rate float64, s
 	const skew = 1.8 // gives the busiest of a hundred origins about ten times the median's writes
 	mix, random := plan.Mix(0), rand.New(rand.NewPCG(plan.Seed, 0))
 	clock, hashes, author, edits := f.Seeded.Clock.Clone(), map[causal.Origin]causal.Hash{}, []byte("admin"), 0
-	due := func() time.Duration { return time.Duration(float64(edits) / rate * float64(time.Second)) }
+	due := func() time.Duration { return dueAt(edits, rate) }
 	for max(due(), plan.Now()) < plan.End() {
 		step := make([]made, 0, int(rate*stepTime.Seconds())/f.Batch+1)
 		for end := due() + stepTime; due() < end; edits += f.Batch {
@@ -49,7 +49,7 @@ func (f *Feeder) makeStream(ctx context.Context, plan load.Plan, rate float64, s
 			m.Needs, m.Author, m.Edits = f.Seeded.Needs, author, make([]causal.Edit, f.Batch)
 			for len(m.jobs) < f.Batch {
 				if key, delete := mix(); !slices.ContainsFunc(m.jobs, func(j job) bool { return j.key == key }) {
-					m.jobs = append(m.jobs, job{key, records.NewID(0, edits+len(m.jobs)), delete})
+					m.jobs = append(m.jobs, job{key, records.NewID(streamWriter, edits+len(m.jobs)), delete})
 				}
 			}
 			clock.Raise(m.Last())
