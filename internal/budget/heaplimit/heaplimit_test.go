@@ -1,6 +1,9 @@
 package heaplimit
 
-import "testing"
+import (
+	"runtime"
+	"testing"
+)
 
 func TestLimit(t *testing.T) {
 	const mib = 1 << 20
@@ -23,5 +26,31 @@ func TestMemoryIsReleasedOnceWhenABurstHasEnded(t *testing.T) {
 		if got, want := a.worthReleasing(mib<<20), review == 3 || review == 8; got != want {
 			t.Errorf("review %d, after %d MiB: got %t", review, mib, got)
 		}
+	}
+}
+
+func TestTheHeapGrowsSlowlyAndKeepsItsSizeThroughFlushes(t *testing.T) {
+	const mib, step = 1 << 20, 40 << 20
+	var g goal
+	for second := range int64(300) {
+		live, before := (60+second%30*5)*mib, g.bytes
+		heap := live + live*int64(g.garbagePercent(live, uint64(second*step)))/100
+		if second > 0 && (heap < before-live/100-1 || heap > max(before+step/growthShare, live*3/2)) {
+			t.Fatalf("after %d s the heap went from %d MiB to %d, with %d live", second, before/mib, heap/mib, live/mib)
+		} else if heap < live*3/2 {
+			t.Fatalf("after %d s the heap has %d MiB, with %d live", second, heap/mib, live/mib)
+		}
+	}
+	if want := int64(3 * 205 * mib); g.bytes != want {
+		t.Errorf("the heap settled at %d MiB, want %d", g.bytes/mib, want/mib)
+	}
+}
+
+func TestEveryCollectionIsFollowedByAReview(t *testing.T) {
+	reviews := make(chan bool, 100)
+	afterCollections(t.Context(), func() { reviews <- true })
+	for range 3 {
+		runtime.GC()
+		<-reviews
 	}
 }
