@@ -27,6 +27,8 @@ const (
 	watchReadTime = 100 * time.Millisecond
 	// queueBytesMax is how far a watcher may fall behind the hub, some hundreds of keys, before it reads the log for itself.
 	queueBytesMax = 16 << 10
+	// The first few small keys of a call to Next wait for no turn. On a full core each turn takes as long as reading every link.
+	promptKeys, promptBytes = 8, 16 << 10
 )
 
 // A Change is a key as it is after one or more edits, or word that some
@@ -195,18 +197,18 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 	if err := w.eng.AwaitApplied(ctx, end); err != nil {
 		return nil, err
 	}
-	if _, err := w.eng.View(ctx, func() (uint64, error) { return end, nil }); err != nil {
-		return nil, err
-	}
 	if w.reset {
+		if _, err := w.eng.View(ctx, func() (uint64, error) { return end, nil }); err != nil {
+			return nil, err
+		}
 		w.reset, w.keys = false, nil
 		return []Change{{Reset: true, At: w.eng.SessionAt(end)}}, nil
 	}
-	// They share one sync. Keys that keep changing would otherwise each wait for their own.
+	// The keys are read first, so that one sync serves for their edits and for any that have come since.
 	shown, err := w.eng.View(ctx, func() (position uint64, err error) {
 		CloseAll(changes)
 		changes, position, err = w.read(ctx)
-		return position, err
+		return max(position, end), err
 	})
 	if err != nil {
 		CloseAll(changes)
@@ -227,7 +229,9 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, err error) {
 	began, pace := time.Now(), w.db.Pace()
 	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax && (len(changes) == 0 || time.Since(began) < watchReadTime); {
-		pace.Yield()
+		if len(changes) >= promptKeys || bytes > promptBytes {
+			pace.Yield()
+		}
 		item, touched, err := w.db.ReadItem(ctx, w.keys[len(changes)], !w.NoContexts)
 		skipped := errors.As(err, new(dictionary.Undecodable))
 		if err != nil && !skipped {
