@@ -116,6 +116,17 @@ func (b *Budget) Gather() time.Duration {
 	return b.gather
 }
 
+// Deference returns the rest after each slice that would keep a task within a priority's allowance. It charges nothing,
+// and so suits a task that has a deadline of its own, and may rest for less. b may be nil.
+func (b *Budget) Deference(p Priority) time.Duration {
+	if b == nil {
+		return 0
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(0, time.Duration(float64(Slice)/max(1-b.allowances[p].withheld, floors[p]))-Slice)
+}
+
 // Charge counts some work against a priority, and returns how long its task must now rest.
 func (b *Budget) Charge(p Priority, worked time.Duration) time.Duration {
 	return b.ChargeUrgent(p, worked, 0)

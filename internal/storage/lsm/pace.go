@@ -13,7 +13,7 @@ const (
 	restMin = 2 * budget.Slice
 	// restMax sees that they end soon although edits come slowly, or have stopped.
 	restMax = 16 * budget.Slice
-	// flushTimeMax bounds the spreading of a flush. Until it has ended, a start after a crash must replay two memtables.
+	// flushTimeMax bounds the spreading of a flush while the core has time to spare. Until it has ended, a start after a crash must replay two memtables.
 	flushTimeMax = 4 * time.Second
 	// However full the core, compaction takes up to shareMax of it as it falls behind.
 	shareMax = 0.5
@@ -70,6 +70,7 @@ func (o *Options) ifShared(rest time.Duration) time.Duration {
 // of a shared core to the edits that come meanwhile.
 func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 	tt := timetable{time.Now(), min(m.filledIn*4/5, flushTimeMax), float64(m.keys.count), t.opts.ifShared(restMin)}
+	latest := timetable{tt.began.Add(m.filledIn / 5), m.filledIn * 3 / 5, tt.entries, tt.restMin} // for a core with no time to spare
 	return func(taken int) time.Duration {
 		t.mu.RLock()
 		defer t.mu.RUnlock()
@@ -81,7 +82,7 @@ func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 		case t.active.bytes > t.opts.MemtableBytes*7/8:
 			return t.opts.ifShared(restMin)
 		}
-		return tt.rest(taken)
+		return max(tt.rest(taken), min(latest.rest(taken), t.opts.Budget.Deference(budget.Compaction)))
 	}
 }
 

@@ -148,6 +148,27 @@ func TestAnAwaitedFlushSharesItsCoreWithEditsThatCome(t *testing.T) {
 	}
 }
 
+func TestAFlushTakesLongerOnAFullCoreButEndsBeforeTheNext(t *testing.T) {
+	const slices, filledIn = 1000, 15 * time.Second
+	for idle, want := range map[float64]time.Duration{0.9: flushTimeMax, 0.05: filledIn * 4 / 5} {
+		synctest.Test(t, func(t *testing.T) {
+			opts := options(vfstest.NewMem())
+			opts.Budget = &budget.Budget{Cores: 1}
+			opts.Budget.Review(idle, time.Second)
+			m := newMemtable(&opts, 0)
+			m.filledIn, m.keys.count = filledIn, slices
+			rest, began := newSubject(t, opts, 1).flushRest(m), time.Now()
+			for taken := range slices {
+				time.Sleep(budget.Slice)
+				time.Sleep(rest(taken + 1))
+			}
+			if took := time.Since(began); (took - want).Abs() > want/100 {
+				t.Errorf("with %.2f of the core idle it took %s of fake time, want %s", idle, took, want)
+			}
+		})
+	}
+}
+
 // A member whose core is always full must not fill its disk, nor stop taking edits.
 func TestACompactionWithNoSlackTakesMoreAsItFallsBehind(t *testing.T) {
 	const keys, perFlush, flushTime, foldTime = 10_000, 500, 50 * time.Millisecond, 10 * time.Microsecond
