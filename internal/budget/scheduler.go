@@ -22,7 +22,9 @@ const liveSlice = Slice / 4
 
 const (
 	// Calls that come sparseGap apart, or sparseBurst at once, start without a turn while no other call waits for one.
-	sparseGap, sparseBurst = Slice / 2, 4
+	// Those that wait are started at that rate at least. Work that takes no turns, and other programs, can make a round
+	// last for many milliseconds, and one call in each would be fewer than a busy depot's crews make.
+	sparseGap, sparseBurst = Slice / 2, 24
 	// A long call's slice of over stallMin has met something that cannot be sliced: a batch under the write lock, a page fault, or the collector.
 	// Long calls then rest for as long again, up to restMost, while small calls keep coming no more than smallTime apart.
 	stallMin, restMost, smallTime = 2 * Slice, 10 * Slice, 4 * Slice
@@ -72,10 +74,24 @@ func (s *Scheduler) arrive(small bool) (sparse bool) {
 	if small {
 		s.smallAt = now
 	}
-	if sparse = s.queues[calls].Len() == 0 && !now.Before(s.sparseAt); sparse {
+	s.startSparse(now)
+	return s.takeSparse(now)
+}
+
+// startSparse starts as many of the waiting calls as are due by sparseGap. It needs mu.
+func (s *Scheduler) startSparse(now time.Time) {
+	for s.queues[calls].Len() > 0 && s.takeSparse(now) {
+		turn, _ := s.queues[calls].Pop()
+		close(turn)
+	}
+}
+
+// takeSparse reports whether one more call is due by sparseGap, and counts it. It needs mu.
+func (s *Scheduler) takeSparse(now time.Time) (due bool) {
+	if due = !now.Before(s.sparseAt); due {
 		s.sparseAt = now.Add(max(s.sparseAt.Sub(now), -sparseBurst*sparseGap) + sparseGap)
 	}
-	return sparse
+	return due
 }
 
 // Long returns the pace of a part of a call that may prove long, and begins now.
@@ -165,6 +181,7 @@ func (s *Scheduler) resume(c class) bool {
 func (s *Scheduler) nextClass(now time.Time) (_ class, any bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.startSparse(now)
 	rest := min(s.restedAt.Sub(now), s.smallAt.Add(smallTime).Sub(now))
 	for range long {
 		if s.last = s.last%long + 1; s.queues[s.last].Len() > 0 && (s.last != long || rest <= 0) {

@@ -129,3 +129,21 @@ func TestOnlySparseCallsDoWithoutATurn(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitingCallsStartAtTheSparseRateThoughNoRoundEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiting, gaps = 100, 10
+		s := &Scheduler{running: true} // so that no round serves them
+		for range sparseBurst + 1 + waiting {
+			go s.Begin("crew", true)
+		}
+		time.Sleep(gaps * sparseGap)
+		if s.arrive(true) {
+			t.Error("a new call passed those that wait")
+		}
+		if got := s.queues[calls].Len(); got != waiting-gaps {
+			t.Errorf("%d calls still wait, want %d", got, waiting-gaps)
+		}
+		s.run()
+	})
+}
