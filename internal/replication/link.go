@@ -20,6 +20,10 @@ import (
 
 var errReplaced = errors.New("a newer link has taken its place")
 
+// A link that has waited, for bytes or for a turn, reads at least turnBytes before it gives way: about a hundred edits.
+// That goes by bytes since time would count other programs' turns too. A frame costs as much as frameWork more.
+const turnBytes, frameWork = 8 << 10, 256
+
 // A link is a lasting connection to a peer. One goroutine reads it, one writes its messages
 // and its live lane, and a third serves its catch-up lane while the peer subscribes to that.
 type link struct {
@@ -106,14 +110,18 @@ func (l *link) step(e protocol.Event) error { return l.do(func() { l.g.core.Step
 
 func (l *link) read() error {
 	l.conn.Gather(l.g.beat.next)
-	for pace := l.g.Budget.Scheduler().Link(); ; pace.Yield() {
+	for pace, unbroken := l.g.Budget.Scheduler().Link(), 0; ; { // unbroken counts the bytes since the link last waited
 		var kind byte
 		var payload []byte
 		var err error
 		waited := l.conn.Waited()
 		if pace.Wait(func() { kind, payload, err = wire.Receive(l.conn, wire.FrameBytesMax) }); l.conn.Waited()-waited >= budget.Slice {
-			pace = l.g.Budget.Scheduler().Link() // all others have had their turn meanwhile
+			pace, unbroken = l.g.Budget.Scheduler().Link(), 0 // all others have had their turn meanwhile
+		} else if unbroken >= turnBytes {
+			pace.Yield()
+			unbroken = 0
 		}
+		unbroken += frameWork + len(payload)
 		switch {
 		case err != nil:
 		case kind == wire.KindMessage:
