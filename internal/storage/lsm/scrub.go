@@ -47,6 +47,7 @@ func (t *Tree) Scrub(s *Scrub, bytesMax int64) (read int64, err error) {
 		}
 		f := v.files[id]
 		f.Uncache(s.Offset, bytesMax) // or a good copy in memory would hide a bad one on the disk
+		f.ReadAhead(s.Offset, bytesMax)
 		for b := range f.Blocks(s.Offset) {
 			if read >= bytesMax {
 				return read, nil

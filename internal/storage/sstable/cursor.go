@@ -118,6 +118,9 @@ func (c *Cursor) load() bool {
 		if x.offset <= end && x.offset > c.offset { // it is reading straight on
 			ahead.length = max(x.length, min(4*int64(len(c.window)), readAheadMax, c.table.dataBytes-x.offset))
 		}
+		if ahead.length == readAheadMax {
+			c.table.ReadAhead(ahead.offset, 3*readAheadMax)
+		}
 		if c.window, c.err = c.table.read(c.window, ahead); c.err != nil && ahead != x {
 			c.window, c.err = c.table.read(c.window, x) // the trouble may be a later block's
 		}

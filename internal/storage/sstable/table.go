@@ -44,6 +44,10 @@ func Open(files vfs.FS, path string) (*Table, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	// Linux takes a read beside cached pages for the start of a stream, and may fetch megabytes while other reads and the log's syncs wait.
+	if p, can := f.(vfs.Prefetcher); can {
+		p.StopReadingAhead()
+	}
 	t := &Table{files: files, file: f, path: path}
 	if err := t.readSummary(); err != nil {
 		return nil, errors.Join(err, f.Close())
@@ -101,6 +105,13 @@ func (t *Table) read(buf []byte, x extent) ([]byte, error) {
 		return nil, err
 	}
 	return nil, t.damagedAt(x.offset)
+}
+
+// ReadAhead begins to read some bytes from the disk, where the system allows that. Nothing else is read ahead.
+func (t *Table) ReadAhead(offset, length int64) {
+	if p, can := t.file.(vfs.Prefetcher); can {
+		p.Prefetch(offset, length)
+	}
 }
 
 func (t *Table) damagedAt(offset int64) error {

@@ -15,3 +15,11 @@ func (f osFile) Preallocate(offset, length int64) error {
 func (f osFile) Uncache(offset, length int64) {
 	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_DONTNEED) // it is only advice
 }
+
+func (f osFile) StopReadingAhead() {
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) // it is only advice
+}
+
+func (f osFile) Prefetch(offset, length int64) {
+	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_WILLNEED) // it is only advice
+}

@@ -63,6 +63,14 @@ type Uncacher interface {
 	Uncache(offset, length int64)
 }
 
+// A Prefetcher is a File whose reader can take over the system's reading ahead.
+type Prefetcher interface {
+	// StopReadingAhead has the system read only what is asked for, through this File.
+	StopReadingAhead()
+	// Prefetch begins to bring some bytes into the system's cache.
+	Prefetch(offset, length int64)
+}
+
 // DiskUsage is the size of a disk, and what this process may still use of it.
 type DiskUsage struct {
 	AvailBytes, TotalBytes uint64
