@@ -11,6 +11,10 @@ import (
 	"depotledger.example/depot/internal/storage/disk"
 )
 
+// dropRest follows each slice of dropping segments. Removing one takes the core and the disk for some milliseconds,
+// and a flush, or a member's return, makes dozens needless at once.
+const dropRest = 25 * budget.Slice
+
 // limited returns the bytes that count against the limit.
 func (l *Log) limited() int64 {
 	if l.sparing.Load() {
@@ -48,7 +52,10 @@ func (l *Log) shed() error {
 	if err := l.repair(); err != nil && !wanting(err) && !errors.Is(err, disk.ErrReadsFail) { // or the next round does
 		return fmt.Errorf("repair the log: %w", err)
 	}
-	for task := new(budget.Task); ; task.Yield(context.Background()) {
+	for task := new(budget.Task); ; {
+		if task.Due() {
+			task.Rest(context.Background(), dropRest)
+		}
 		dropped, err := l.shedSegment()
 		if errors.Is(err, disk.ErrReadsFail) { // the segment stays for now
 			time.AfterFunc(time.Second, l.toShed.Send)
