@@ -43,7 +43,9 @@ func singleBytes() []phrase {
 
 // startBytes sorts phrases into long, middling and short. Each kind is looked up
 // by as many bytes as all of that kind have, so no two of a kind may start alike.
-var startBytes = [...]int{5, 3, 2}
+var startBytes = [...]int{longStart, middlingStart, shortStart}
+
+const longStart, middlingStart, shortStart = 5, 3, 2
 
 const slotBits = 15
 
@@ -62,47 +64,56 @@ func newMatcher(wanted []phrase) *matcher {
 		for startBytes[kind] > p.length() {
 			kind++
 		}
-		if slot := m.slot(kind, binary.LittleEndian.Uint64(p[:])); *slot == 0 {
+		if slot := &m.slots[kind][slotOf(binary.LittleEndian.Uint64(p[:]), startBytes[kind])]; *slot == 0 {
 			*slot, m.phrases = code(len(m.phrases)), append(m.phrases, *p)
 		}
 	}
 	return m
 }
 
-func (m *matcher) slot(kind int, start uint64) *code {
+// slotOf hashes the first bytes of a phrase.
+func slotOf(start uint64, bytes int) uint64 {
 	const spread = 0x9e3779b97f4a7c15
-	return &m.slots[kind][start<<(64-8*startBytes[kind])*spread>>(64-slotBits)]
+	return start << (64 - 8*bytes) * spread >> (64 - slotBits)
 }
 
 // split yields the codes of phrases that spell text.
 func (m *matcher) split(text []byte) iter.Seq[code] {
 	return func(yield func(code) bool) {
 		for len(text) > 0 {
-			c := m.longest(text)
-			if text = text[m.phrases[c].length():]; !yield(c) {
+			c, length := m.longest(text)
+			if text = text[length:]; !yield(c) {
 				return
 			}
 		}
 	}
 }
 
-func (m *matcher) longest(text []byte) code {
-	var start phrase
+// longest runs for every phrase of every value that is written, so its three lookups are spelled out, with constant shifts.
+func (m *matcher) longest(text []byte) (_ code, length int) {
+	start := new(phrase)
 	if len(text) >= phraseBytes {
-		start = phrase(text)
+		start = (*phrase)(text)
 	} else {
 		copy(start[:], text)
 	}
 	low, high := start.words()
-	for kind := range startBytes {
-		c := *m.slot(kind, low)
+	matches := func(c code) bool {
 		p := &m.phrases[c]
 		first, second := p.words()
-		if n := p.length(); c != 0 && n <= len(text) && (low^first)&masks[n].low|(high^second)&masks[n].high == 0 {
-			return c
-		}
+		length = p.length()
+		return (low^first)&masks[length].low|(high^second)&masks[length].high == 0 && length <= len(text)
 	}
-	return code(text[0])
+	long, middling, short := m.slots[0][slotOf(low, longStart)], m.slots[1][slotOf(low, middlingStart)], m.slots[2][slotOf(low, shortStart)]
+	switch {
+	case long != 0 && matches(long):
+		return long, length
+	case middling != 0 && matches(middling):
+		return middling, length
+	case short != 0 && matches(short):
+		return short, length
+	}
+	return code(byte(low)), 1
 }
 
 // masks has, for each length, the bits of a phrase's words that count.

@@ -3,6 +3,7 @@ package dict
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"depotledger.example/depot/internal/codec"
@@ -50,12 +51,17 @@ func (c *census) take(m *matcher, texts [][]byte, yield func()) {
 
 // count returns how often each code followed a phrase, in their order.
 func (c census) count(first int, counts []weight) []weight {
-	slices.Sort(c[first])
+	var uses [codesMax]uint32
+	var used [codesMax / 64]uint64 // a bit for each code
 	for _, next := range c[first] {
-		if len(counts) == 0 || counts[len(counts)-1].code != next {
-			counts = append(counts, weight{code: next})
+		uses[next]++
+		used[next/64] |= 1 << (next % 64)
+	}
+	for i, word := range used {
+		for ; word != 0; word &= word - 1 {
+			next := code(64*i + bits.TrailingZeros64(word))
+			counts = append(counts, weight{next, uses[next]})
 		}
-		counts[len(counts)-1].n++
 	}
 	return counts
 }
