@@ -8,7 +8,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -115,7 +114,7 @@ func (c writeCall) checkOp(given batchOp) (replica.Op, error) {
 		return op, tooLarge.with("the value is over %d bytes", valueBytesMax)
 	}
 	if op.Value = contents[0]; kind.space == documents {
-		op.Value, err = document.CheckPatch(op.Value)
+		err = op.SetPatch(op.Value)
 	}
 	return op, err
 }

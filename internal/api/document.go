@@ -37,7 +37,7 @@ func (c writeCall) patch() error {
 	if err != nil {
 		return err
 	}
-	if op.Value, err = document.CheckPatch(body); err != nil {
+	if err = op.SetPatch(body); err != nil {
 		return err
 	}
 	return c.writeOne(op)

@@ -9,7 +9,9 @@ import (
 
 // A Write is a client's patch or delete, and what its replica knows as it accepts that.
 type Write struct {
-	Patch   []byte // from CheckPatch; nil for a delete
+	Patch []byte // from CheckPatch; nil for a delete
+	// Checked says that Patch is just what CheckPatch returned in this process, so that its syntax need not be checked again.
+	Checked bool
 	Context causal.Context
 	// Blind says that no context came with it. That of a missing document is empty too.
 	Blind bool
@@ -91,7 +93,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	if text == nil {
 		text = []byte("null")
 	}
-	fields, _, err := parsePatch(text)
+	fields, err := fieldsOf(text, w.Checked)
 	if err != nil {
 		return Drafted{}, err
 	}

@@ -88,6 +88,19 @@ func parsePatch(text []byte) (fields []field, rest []byte, err error) {
 	return slices.Clone(p.fields), rest, err
 }
 
+// fieldsOf is parsePatch for a text that may be known to be one well-formed patch and no more.
+func fieldsOf(text []byte, checked bool) (fields []field, err error) {
+	if !checked {
+		fields, _, err = parsePatch(text)
+		return fields, err
+	}
+	p := patchParsers.Get().(*patchParser)
+	defer p.release()
+	p.text = text
+	_, err = p.value("", 0)
+	return slices.Clone(p.fields), err
+}
+
 // A patchParser has the JSON library check a patch whole, and then finds the fields in what it knows to be
 // well formed. Every read parses every patch, and taking them a token at a time was several times slower.
 type patchParser struct {

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 )
@@ -16,4 +17,20 @@ func TestWhiteSpaceIsTakenOutOfAPatchWhereverItIs(t *testing.T) {
 			}
 		}
 	}
+}
+
+func FuzzACheckedPatchHasTheSameFields(f *testing.F) {
+	f.Add(` {"a/b": [1, {"c": null}], "n": {"$inc": 2}, "m": {"$max": "x \\\\"}, "o": {}, "\u007a": null} `)
+	f.Add(`{"a":{"b":1e3}}`)
+	f.Add(`{}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		text, err := CheckPatch([]byte(body))
+		if err != nil {
+			return
+		}
+		got, gotErr := fieldsOf(text, true)
+		if want, err := fieldsOf(text, false); err != nil || gotErr != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s has the fields %v, %v; want %v, %v", text, got, gotErr, want, err)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -162,7 +163,7 @@ func (d documents) collapse(record causal.Record, f *causal.Frontier) (_ causal.
 // prepare does all the work of a write that does not need its counter. doc is of no further use.
 func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, origin causal.Origin) *prepared {
 	drafted, err := doc.Prepare(document.Write{
-		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly,
+		Patch: op.Value, Checked: op.checked != nil && bytes.Equal(op.checked, op.Value), Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly,
 		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f,
 	})
 	if errors.Is(err, document.ErrTooManyValues) {

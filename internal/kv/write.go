@@ -29,7 +29,15 @@ type Op struct {
 	// Refusal, if it is not nil, is the write's error, unless that is a retry of one that was made.
 	Refusal error
 
-	implied bool // its context is that of the read which its precondition has matched
+	implied bool   // its context is that of the read which its precondition has matched
+	checked []byte // what SetPatch made its value
+}
+
+// SetPatch makes a merge patch the op's value, or says what is wrong with it. A value that is set in any other way is checked again when it is drafted.
+func (op *Op) SetPatch(body []byte) (err error) {
+	op.Value, err = document.CheckPatch(body)
+	op.checked = op.Value
+	return err
 }
 
 // A Request is one or more ops on distinct keys, made all together or not at all.

@@ -358,3 +358,14 @@ func TestTheLogLimitCountsIdempotencyRecords(t *testing.T) {
 		}
 	})
 }
+
+func TestAPatchThatTakesThePlaceOfACheckedOneIsChecked(t *testing.T) {
+	d, op := NewDepot(t, 1), kv.Op{Key: WorldDocument, Blind: true}
+	Must(t, op.SetPatch([]byte(`{"a":1,"b":2}`)))
+	for _, bad := range []string{`{"a":1,"a":2}`, `{"a":1`} {
+		op.Value = []byte(bad)
+		if _, _, err := d.Write(d.Context(), kv.Request{Ops: []kv.Op{op}}); !errors.Is(err, document.ErrBadPatch) {
+			t.Errorf("%s gives %v", bad, err)
+		}
+	}
+}
