@@ -20,7 +20,7 @@ type stream struct {
 	has     causal.Table[uint64] // each origin's last edit that the peer has, or has been sent
 	// wants says whether an entry is to be sent.
 	wants func(*wal.Entry) bool
-	// members, if the lane has a set of them, says which entries to prefetch.
+	// members, if the lane has a set of them, says which entries to prefetch, and which to skip.
 	members *memberSet
 	// ordered says that nothing may pass an own edit.
 	ordered bool
@@ -71,6 +71,9 @@ func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
 				s.prefetch()
 			}
 		}
+		if s.members != nil {
+			scanned += s.skipOthers()
+		}
 		e := &s.unread[0]
 		if s.unread, s.read = s.unread[1:], s.read+uint64(e.Edits); len(s.unread) == 0 {
 			s.unread = nil // or it would hold a large batch while that is sent
@@ -84,6 +87,17 @@ func (s *stream) next(frame []byte, l limits) (_ []byte, more bool, err error) {
 		}
 	}
 	return s.appendSynced(frame, l), true, nil
+}
+
+// skipOthers passes the next unread entries while they are of members that the lane does not carry, and counts them.
+// Every link reads every entry, and most are another link's. It always leaves one unread.
+func (s *stream) skipOthers() (skipped int) {
+	unread, edits := s.unread, 0
+	for ; skipped < len(unread)-1 && !s.members.mayHave(unread[skipped].First.Origin.Member()); skipped++ {
+		edits += unread[skipped].Edits
+	}
+	s.unread, s.read = unread[skipped:], s.read+uint64(edits)
+	return skipped
 }
 
 // prefetch brings into the processor's cache the unread batches that may be sent, and the tables that they need.
