@@ -113,7 +113,7 @@ func (c *compactor) pick(v *version) job {
 		p := &v.partitions[i]
 		switch {
 		case len(p.tables) > depthMax && len(p.tables) == v.depth:
-			return paced(p, p.newestTier(), urgentPace)
+			return paced(p, p.firstForDepth(), urgentPace)
 		case v.depth <= depthMax && c.churns(p) && !p.isBulkOf(v):
 			return paced(p, 0, urgentPace)
 		case c.worn(v, p) || c.mostlyExpired(p): // nothing may ever be written there again
@@ -136,7 +136,7 @@ func (c *compactor) pick(v *version) job {
 		return job{partition: fullest, lasts: in.timeFor(fullest.l0Bytes * 2 / 3)}
 	case large && pace < 1:
 		in.credit = min(in.credit, 0) - min(c.gathers(deepest), deepest.l0Bytes)
-		return paced(deepest, deepest.newestTier(), max(pace, urgentPace))
+		return paced(deepest, deepest.firstForDepth(), max(pace, urgentPace))
 	case large && in.credit > 0 && c.excess(v, earlyPercent-c.tree.opts.ExtraL0Percent) > 0:
 		in.credit -= gathers
 		return job{partition: fullest, lasts: in.timeFor(gathers * 9 / 10)}
@@ -198,45 +198,44 @@ func (v *version) longestTier(least int) (longest *partition, tables int) {
 	return longest, tables
 }
 
-// tier counts p's newest virtual tables that are of about one size, and small beside the rest. It is zero if they are too few.
-// It includes all that have gathered while the compactor was busy, since no later tier reaches what lies under a merged table.
-func (p *partition) tier(least int) (tables int) {
+// tier counts the virtual tables in p's newest tier, or returns zero unless that is ripe.
+func (p *partition) tier(least int) int {
+	if tables, ripe := p.newestTier(least); ripe {
+		return tables
+	}
+	return 0
+}
+
+// newestTier is the one rule for which virtual tables are merged with each other, and not with the base. A tier is
+// the newest least tables, and then each older one of up to twice their size, while all come to no more than a third of p.
+// So it includes all that have gathered while the compactor was busy. It is ripe, and worth merging before p is
+// too deep, if those newest are of about one size and within that third.
+func (p *partition) newestTier(least int) (tables int, ripe bool) {
 	if least == 0 || len(p.tables) <= least {
-		return 0
+		return len(p.tables), false
 	}
 	var all, largest int64
 	for _, table := range p.tables[len(p.tables)-least:] {
 		all, largest = all+table.bytes, max(largest, table.bytes)
 	}
-	if 2*largest*int64(least) > 3*all || 3*all > p.bytes() {
-		return 0
-	}
+	ripe = 2*largest*int64(least) <= 3*all && 3*all <= p.bytes()
 	for tables = least; tables < len(p.tables); tables++ {
 		next := p.tables[len(p.tables)-1-tables].bytes
 		if all += next; next > 2*largest || 3*all > p.bytes() {
 			break
 		}
 	}
-	return tables
+	return tables, ripe
 }
 
-// newestTier returns the first virtual table to merge in a partition that is, or will soon be, too deep.
-// Flushes that come to much less than its base, as patches of documents do, are merged with each other and not with it.
-func (p *partition) newestTier() (first int) {
+// firstForDepth returns the first virtual table to merge in a partition that is, or will soon be, too deep.
+// Flushes that come to much less than its base, as patches of documents do, are merged as a tier.
+func (p *partition) firstForDepth() int {
 	if p.l0Bytes > 0 && p.l0Bytes >= p.baseBytes*tierPercent/100 {
 		return 0
 	}
-	var merged int64
-	for first = len(p.tables); first > 0; first-- {
-		next := p.tables[first-1]
-		// Large tiers are left as they are, since a few of them bring the base's turn.
-		left := next.bytes > merged || p.worthPacing() && (!next.file.Filtered() || next.bytes > merged/2)
-		if len(p.tables)-first >= depthMax/4 && left {
-			break
-		}
-		merged += next.bytes
-	}
-	return first
+	tables, _ := p.newestTier(depthMax / 4)
+	return len(p.tables) - tables
 }
 
 // compactOnce does the one thing that is most due, if any is.
