@@ -26,6 +26,40 @@ That is the 240: the second run has fewer records, so each is edited as often as
 
 Our first run passed with four, at 1.26 and 1.03. The small store was mostly its dictionary and the history of hashes, which are the same on both sides.
 
+## A running store
+
+Those figures are of compacted records. A real member had reached [325 and 417 bytes](copy-in-turns.md#twelve-hours-in-proportion) for each of its first records, which looked like four or five times its size. That run had no twin with all present.
+
+    DEPOT_SHOW_BUGS=1 go test ./internal/storage/store -run AnAbsenceCosts -v -timeout 1h -absence-records 1000000 -steady-memory 16
+    DEPOT_SHOW_BUGS=1 go test ./internal/storage/store -run AnAbsenceCosts -v -timeout 1h -absence-edits 400
+
+These give the same edits, of 600 origins, to two real stores that compact as they please. The test plays the engine and the collector, and no real member was measured so. Each figure is the peak of one run, in bytes for each of the first records.
+There were a million of those for 30 edits, and 50,000 for 400. With 50,000 and 30 edits, the ratios were within 0.03 of these.
+
+| load | edits a record | all present | one away | ratio | ratio once compacted |
+| --- | --- | --- | --- | --- | --- |
+| updates | 30 | 170 | 202 | 1.19 | 1.27 |
+| updates | 400 | 177 | 215 | 1.21 | 1.27 |
+| the lab's mix, without hot keys | 30 | 329 | 364 | 1.11 | 1.12 |
+| the lab's mix, without hot keys | 400 | 2,353 | 2,424 | 1.03 | 1.01 |
+| turnover: deleted keys stay deleted | 30 | 167 | 358 | **2.14** | 2.49 |
+| turnover | 400 | 183 | 2,138 | **11.7** | 17.6 |
+
+**The four times were not the absence's.** The lab's mix adds a key with one edit in 20, and nearly every key that it deletes is written again. So after 30 edits there are 2.45 live records for each of the first, and only 0.05 tombstones.
+Changes that await compaction multiply that by 1.6, and the absence by 1.11. We had blamed the tombstones.
+
+Documents with up to 30 patches each took 816 bytes against 787 (`-run SteadyEdits -steady-documents -steady-edits 15`, without and with `-steady-present`). That test collapses no document, as a member with all present would those that are read.
+
+**Turnover breaks the promise,** which is [an open bug](bugs/bug-absence1-tombstones-outgrow-the-store.md). By interpolation it passes 1.6 at 0.65 deleted keys for each live one.
+These were tried with 50,000 records and 30 edits, where all present take 183 bytes. Each was three lines at most, and neither was committed.
+
+| | one away | over 183 | its price |
+| --- | --- | --- | --- |
+| as it is | 386 | 2.11 | |
+| a tombstone keeps only a floor, and no gone | 354 | 1.93 | a salvage reads gone to learn that a version was dropped |
+| compacting sooner, with no `extraL0Percent` | 338 | 1.85 | an edit writes 174 bytes of tables, and not 145 |
+| both | 299 | 1.63 | both |
+
 ## Contexts, and what they cost
 
 Contexts, in bytes before signing and base64, measured with four entries. Two take 28 fewer.
