@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -54,6 +55,24 @@ func TestTheArchitectureNamesOnlyFilesThatExist(t *testing.T) {
 		}
 		if found, _ := filepath.Glob(name); len(found) == 0 {
 			t.Errorf("there is no internal/%s", name)
+		}
+	}
+}
+
+// Checkers cite the promises by number, so none may go missing or be stated twice.
+func TestEachNumberedPromiseIsStatedOnce(t *testing.T) {
+	stated := map[string]int{"W5": 1, "W6": 1, "W7": 1, "W8": 1, "W23": 1} // these have ended, and are never used again
+	last := map[string]int{"B": 20, "D": 69, "W": 28}
+	for _, match := range regexp.MustCompile(`(?m)^- \*\*([BDW])(\d+)\*\* `).FindAllStringSubmatch(prose(t, "../docs/guarantees.md"), -1) {
+		number, _ := strconv.Atoi(match[2])
+		last[match[1]] = max(last[match[1]], number)
+		stated[match[1]+match[2]]++
+	}
+	for kind, count := range last {
+		for i := range count {
+			if id := kind + strconv.Itoa(i+1); stated[id] != 1 {
+				t.Errorf("docs/guarantees.md states %s %d times", id, stated[id])
+			}
 		}
 	}
 }

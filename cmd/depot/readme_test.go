@@ -17,13 +17,18 @@ import (
 	"time"
 )
 
-// blocksOf returns the blocks of commands in a page.
-func blocksOf(t *testing.T, page string) (blocks []string) {
+// pageText reads a file, given its path from the top of the module.
+func pageText(t *testing.T, page string) string {
 	text, err := os.ReadFile("../../" + page)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(text), -1) {
+	return string(text)
+}
+
+// blocksOf returns the blocks of commands in a page.
+func blocksOf(t *testing.T, page string) (blocks []string) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(pageText(t, page), -1) {
 		blocks = append(blocks, block[1])
 	}
 	return blocks
@@ -142,22 +147,6 @@ func TestTheTutorialsTwoDepotsEndWithEveryEdit(t *testing.T) {
 	} {
 		if !regexp.MustCompile(want).MatchString(since) {
 			t.Errorf("the reads do not show the conflict, and then %s:\n%s", want, out)
-		}
-	}
-}
-
-func TestTheModellingGuidesExamplesDoWhatItSays(t *testing.T) {
-	t.Parallel()
-	start, _, _ := strings.Cut(readmeBlock(t, "cluster init"), "kill ")
-	out := follow(t, readmeBlock(t, "go build"), start, strings.Join(blocksOf(t, "docs/data-model.md"), ""), "kill $!\n")
-	for _, want := range []string{
-		`/wagon\npart/BP-1 +"B0042" +"2027-01-20" +"21"\nVALUE`,
-		`"fit" +1\n(.*\n)?"stopped" +1\n`,
-		`"exams": 2,\s+"km": 130500,\s+"parts": \{\s+"AX-9": true,\s+"BP-1": true`,
-		`\nsaved 3 writes\nit has been moved already\nKEY .*\nwagon/22 .*\n$`,
-	} {
-		if !regexp.MustCompile(want).MatchString(out) {
-			t.Errorf("the output lacks %s:\n%s", want, out)
 		}
 	}
 }

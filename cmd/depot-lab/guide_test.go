@@ -1,0 +1,35 @@
+package main
+
+import (
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+)
+
+// The guide's runs take minutes, or hundreds of machines. Other tests make small ones, and this checks their flags.
+func TestTheGuidesCommandsAreUnderstood(t *testing.T) {
+	guide, err := os.ReadFile("../../docs/testing.md")
+	lines := regexp.MustCompile(`(?m)^ *(?:go run \./cmd/|kit/)?depot-lab ([^#\n]+)`).FindAllStringSubmatch(string(guide), -1)
+	if len(lines) == 0 {
+		t.Fatalf("the guide has no commands: %v", err)
+	}
+	t.Chdir(t.TempDir())
+	for _, folder := range []string{"kit", "gathered", "bin"} {
+		if err := os.Mkdir(folder, 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, file := range []string{"bin/depot", "record.jsonl.gz"} {
+		if err := os.WriteFile(file, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, line := range lines {
+		if _, err := kong.Must(&commands{}).Parse(strings.Fields(line[1])); err != nil {
+			t.Errorf("depot-lab %s: %v", line[1], err)
+		}
+	}
+}
