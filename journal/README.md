@@ -50,7 +50,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Stream the records that do not fit in memory](wide-records.md) | 2027-01-05 | In force |
 | [Store a document as its patches](document-layout.md) | 2027-01-05 | In force, but counters are now [in the header](headers-and-ranges.md) |
 | [Keep a counter as a running sum for each origin, and fold those by generations](counters.md) | 2027-01-05 | Replaced by [making no more folds](undo-folding.md) |
-| [Make no more folds of counters, and let them grow](undo-folding.md) | 2027-01-05 | In force |
+| [Make no more folds of counters, and let them grow](undo-folding.md) | 2027-01-05 | In force, but counters are now [in the header](headers-and-ranges.md), and only [a migration](migration.md) reads a fold |
 | [Keep `$max` and `$min` as parts that thin their rivals](max-and-min.md) | 2027-01-08 | In force |
 | [Keep an index of conflicts, so that finding them is no scan](conflict-index.md) | 2027-01-05 | In force |
 | [Put one engine under the replica, as the only writer of records](engine.md) | 2027-01-08 | In force |
@@ -59,7 +59,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
-| [Make every decision of replication in a pure state machine](protocol-core.md) | 2027-01-05 | In force |
+| [Make every decision of replication in a pure state machine](protocol-core.md) | 2027-01-05 | In force, but a repair now [takes turns with calls](copy-in-turns.md), and neighbours follow [a plane](two-hops.md) |
 | [Keep routes still while edits queue all around](still-routes.md) | 2027-01-05 | In force |
 | [Give each job of a large type a type of its own](small-types.md) | 2027-01-05 | In force, but [an engine and its packages](engine.md) have replaced the parts of `Replica` |
 | [Drop no feature to make the product smaller](where-the-lines-went.md) | 2027-01-05 | In force |
@@ -158,7 +158,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Store edits as blind merges, behind a log of our own](storage-layout.md) | 2027-01-04 | In force |
 | [Replace Pebble with an LSM tree of our own](own-tree.md) | 2027-01-04 | In force |
 | [Keep the tree, and do not make the log the store](keep-the-tree.md) | 2027-01-05 | In force |
-| [Compact at an even rate](even-compaction.md) | 2027-01-04 | In force |
+| [Compact at an even rate](even-compaction.md) | 2027-01-04 | In force, but [compactions are now rarer](cheaper-store.md) |
 | [Compaction looks ahead to the limit on depth](compaction-looks-ahead.md) | 2027-01-05 | In force |
 | [Code origins in each table, and spend the saved disk on rarer compactions](cheaper-store.md) | 2027-01-08 | In force |
 | [Keep a hot record's last read, and catch it up](hot-records.md) | 2027-01-04 | In force |
@@ -199,7 +199,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | --- | --- | --- |
 | [Keep all of a tablet's state in IndexedDB, and stage comparisons in place](tablet.md) | 2027-01-08 | In force |
 | [Bound what clients can make a member hold, and refuse the rest](admission.md) | 2027-01-04 | In force, but waiting connections now have [a lobby](lobby.md) |
-| [The feed of changes is the log itself](change-feed.md) | 2027-01-05 | In force |
+| [The feed of changes is the log itself](change-feed.md) | 2027-01-05 | In force, but [a page no longer ends inside a batch](reads-and-the-feed.md) |
 | [Read many keys one by one, and only the edited ones from a pinned moment](reads-and-the-feed.md) | 2027-01-08 | In force |
 | [Make an import safe to run again, by reading before writing](import.md) | 2027-01-04 | In force |
 | [Read files as people save them, and guess nothing](import-files.md) | 2027-01-08 | In force |
@@ -241,9 +241,9 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Count what repair and metadata cost on fake time](costs-on-fake-time.md) | 2027-01-04 | In force |
 | [Test what the documents promise to operators](test-operators-promises.md) | 2027-01-04 | In force |
 | [Follow the guides as a newcomer, and mend what trips them](following-the-guides.md) | 2027-01-05 | In force |
-| [Break each rule on purpose, and see which test notices](mutation-run.md) | 2027-01-04 | In force |
+| [Break each rule on purpose, and see which test notices](mutation-run.md) | 2027-01-04 | In force, but [fewer mutations](test-tiers.md) have replaced these |
 | [Give the tests tiers, and keep 38 mutations](test-tiers.md) | 2027-01-08 | In force |
-| [Run a quarter of a million schedules, and every mutation, on the final code](schedules-for-version-1.md) | 2027-01-05 | In force |
+| [Run a quarter of a million schedules, and every mutation, on the final code](schedules-for-version-1.md) | 2027-01-05 | In force, as a record of that release |
 | [Check the promises from outside, on real processes](outside-check.md) | 2027-01-04 | Replaced by [one outside checker](one-outside-checker.md) |
 | [Check the new core from outside](check-of-the-new-core.md) | 2027-01-08 | In force |
 | [Check queries and edges from outside](check-of-queries-and-edges.md) | 2027-01-08 | In force |
@@ -254,18 +254,18 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Review travelling holes, the indexes and the engine](review-of-holes-indexes-and-the-engine.md) | 2027-01-08 | In force |
 | [Keep one outside checker](one-outside-checker.md) | 2027-01-08 | In force |
 | [Test migration on folders that the real programs wrote](migration-fixtures.md) | 2027-01-08 | In force |
-| [Check release 1.1 against the list of promises](check-of-release-1-1.md) | 2027-01-05 | In force |
-| [Check release 1.1 again, with cores to spare](second-check-of-release-1-1.md) | 2027-01-05 | In force |
-| [Have independent testers attack release 1.1, and each fix](third-check-of-release-1-1.md) | 2027-01-06 | In force |
-| [Have new testers attack release 1.1 again, and run every test hundreds of times](fourth-check-of-release-1-1.md) | 2027-01-06 | In force |
+| [Check release 1.1 against the list of promises](check-of-release-1-1.md) | 2027-01-05 | In force, as a record of that release |
+| [Check release 1.1 again, with cores to spare](second-check-of-release-1-1.md) | 2027-01-05 | In force, as a record of that release |
+| [Have independent testers attack release 1.1, and each fix](third-check-of-release-1-1.md) | 2027-01-06 | In force, as a record of that release |
+| [Have new testers attack release 1.1 again, and run every test hundreds of times](fourth-check-of-release-1-1.md) | 2027-01-06 | In force, as a record of that release |
 | [`split` and `storm` with the default neighbours, on three cores](split-with-default-neighbours.md) | 2027-01-06 | In force |
 | [Run the outside check on 50 members with almost no log](fifty-members-with-no-log.md) | 2027-01-04 | In force |
 | [Run the outside check on real machines, with real power cuts](real-power-cuts.md) | 2027-01-04 | In force |
 | [Try the other promises with a second recording client](second-recording-client.md) | 2027-01-04 | Replaced by [one outside checker](one-outside-checker.md) |
 | [Check documents from outside, a field at a time](documents-from-outside.md) | 2027-01-05 | Replaced by [one outside checker](one-outside-checker.md) |
 | [Flip bits in the outside check without excusing a write](flipped-bits-from-outside.md) | 2027-01-05 | Replaced by [one outside checker](one-outside-checker.md) |
-| [Repeat the checks after the last fixes: the runs before version 1](checks-before-version-1.md) | 2027-01-05 | In force |
-| [Check version 1 from outside, against a fresh list of its promises](check-of-version-1.md) | 2027-01-05 | In force |
+| [Repeat the checks after the last fixes: the runs before version 1](checks-before-version-1.md) | 2027-01-05 | In force, as a record of that release |
+| [Check version 1 from outside, against a fresh list of its promises](check-of-version-1.md) | 2027-01-05 | In force, as a record of that release |
 
 ## Independent reviews
 
@@ -277,13 +277,13 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Fourth review: a leaver hands over earlier leavers' edits too](review-of-removals.md) | 2027-01-04 | In force |
 | [Fifth review: a member that accepts stale data makes no edit again](review-of-client-and-commands.md) | 2027-01-04 | In force |
 | [Eighth review: mend announcements and the copies made by salvage](review-of-announcements.md) | 2027-01-04 | Replaced by [the leaver's own claim](edits-of-the-removed.md) and [copies that carry their originals](salvaged-copies.md) |
-| [Attack the newest code before version 1](attack-before-version-1.md) | 2027-01-05 | In force |
-| [Review the tests that changed for version 1, and restore what was weakened](tests-changed-for-version-1.md) | 2027-01-05 | In force |
+| [Attack the newest code before version 1](attack-before-version-1.md) | 2027-01-05 | In force, as a record of that release |
+| [Review the tests that changed for version 1, and restore what was weakened](tests-changed-for-version-1.md) | 2027-01-05 | In force, as a record of that release |
 | [Review the new logs, repair, forks and salvage, and their pairs](review-of-the-new-core.md) | 2027-01-08 | In force |
 | [Review the migration and the two copies of own edits](review-of-migration-and-twins.md) | 2027-01-08 | In force |
 | [Review the faster log, links, store and pulls](review-of-the-log-store-and-pulls.md) | 2027-01-08 | In force |
 | [Review the lobby, watches, remakings, indexes and the plane](review-of-the-lobby-watches-and-plane.md) | 2027-01-08 | In force |
-| [Settle what the reviews of release 1.0 only suspected](suspicions-of-release-1-0.md) | 2027-01-06 | In force |
+| [Settle what the reviews of release 1.0 only suspected](suspicions-of-release-1-0.md) | 2027-01-06 | In force, as a record of that release |
 
 ## Measuring
 
@@ -292,7 +292,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Measure edit-to-everywhere from outside, by watches](measuring-from-outside.md) | 2027-01-04 | In force |
 | [Time the system on real machines of one core](real-machines.md) | 2027-01-04 | In force |
 | [Let the lab run 600 real members, and report back-to-current](six-hundred-members.md) | 2027-01-05 | In force |
-| [Time version 1 on 60, 300 and 600 real members](hollin-for-version-1.md) | 2027-01-05 | In force |
+| [Time version 1 on 60, 300 and 600 real members](hollin-for-version-1.md) | 2027-01-05 | In force, as a record of that release |
 | [Rehearse release 2.0 on 60 real members](sixty-members-for-version-2.md) | 2027-01-08 | In force |
 | [Time release 2.0 on 600 real members](hollin-for-version-2.md) | 2027-01-08 | In force |
 | [Measure one depot among stand-ins, in place of `rate` and `deep`](stand-ins.md) | 2027-01-05 | In force |
@@ -301,4 +301,4 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Time later versions against the first that worked](first-baseline.md) | 2027-01-04 | Replaced by [the baseline among stand-ins](stand-ins.md#the-baseline) |
 | [Advise two cores, after the miss on 300 machines](advise-two-cores.md) | 2027-01-04 | Replaced by [the run of 600 members](six-hundred-members.md) |
 | [Report every run, with its misses: the results before version 1](results-before-version-1.md) | 2027-01-05 | Replaced by [the run of 600 members](six-hundred-members.md) and [the benchmarks among stand-ins](stand-ins.md) |
-| [Report every run, with its misses: version 1 on one machine](results-of-version-1.md) | 2027-01-05 | In force |
+| [Report every run, with its misses: version 1 on one machine](results-of-version-1.md) | 2027-01-05 | In force, as a record of that release |

@@ -1,6 +1,6 @@
 # Attack the newest code before version 1
 
-2027-01-05. In force.
+2027-01-05. In force, as a record of that release.
 
 The project claims that no fault of one disk, link or client loses a write or gives a wrong answer, and that nothing a member accepts can exhaust or stall it.
 Someone who had written none of the code, and had not read this journal, tried to refute that. The method was to read the newest parts for places where

@@ -1,6 +1,6 @@
 # The feed of changes is the log itself
 
-2027-01-05. In force.
+2027-01-05. In force, but [a page no longer ends inside a batch](reads-and-the-feed.md).
 
 **The problem.** Trimming keeps the disks from filling, and so nobody could ask who fitted a part last month. A watch merges changes
 to one key, and is no record of them.

@@ -1,6 +1,6 @@
 # Check release 1.1 against the list of promises
 
-2027-01-05. In force.
+2027-01-05. In force, as a record of that release.
 
 [The recorder](../docs/testing.md#the-recorder) and the outside check ran on commits `7a0d337`, `b27a0c5`, `282ef59` and `7759b72`, with each member its own process and nothing excused. All but three seeds were fresh.
 Up to nine runs shared six cores, so most were short of processor time.

@@ -1,6 +1,6 @@
 # Check version 1 from outside, against a fresh list of its promises
 
-2027-01-05. In force.
+2027-01-05. In force, as a record of that release.
 
 Someone who wrote none of the code listed the promises again from the guides, compared the list with what `depot-lab check` judged, and ran it on new seeds.
 Conditional writes, copies, the feed and authors had no checker, and no client of the check used them. Each now has one, with doctored histories that make it fail.

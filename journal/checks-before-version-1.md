@@ -1,6 +1,6 @@
 # Repeat the checks after the last fixes: the runs before version 1
 
-2027-01-05. In force.
+2027-01-05. In force, as a record of that release.
 
 A check says something only of the commit that it ran on, so each was made again after the last fixes. These records stood in the guides until version 1.
 

@@ -1,6 +1,6 @@
 # Compact at an even rate
 
-2027-01-04. In force.
+2027-01-04. In force, but [compactions are now rarer](cheaper-store.md).
 
 In this entry, `deep` was a benchmark of one member with 40 million records, fed by two writers; a *chore* is a background task; a *book* of phrases is a compression dictionary, and a *learner* trains one; to *fold* is to merge a record's stored changes; *fresh* bytes are those flushed and not yet compacted.
 

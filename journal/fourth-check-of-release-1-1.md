@@ -1,6 +1,6 @@
 # Have new testers attack release 1.1 again, and run every test hundreds of times
 
-2027-01-06. In force.
+2027-01-06. In force, as a record of that release.
 
 Three new testers took the promises, the clients and the operator's tools, on real processes, and the fixes then went to others. Every one of them found something, so there are more bugs than are known. Each bug's entry says who found it.
 

@@ -1,6 +1,6 @@
 # Time version 1 on 60, 300 and 600 real members
 
-2027-01-05. In force.
+2027-01-05. In force, as a record of that release.
 
 **The problem.** The new protocol, tuning and encoding had been timed only on one machine and in [a model](tuning-by-simulation.md). The standard run is 600 members, as for [`00cc468`](six-hundred-members.md).
 A request for 200 machines of three cores was refused, with the advice to ask later for fewer. So the first runs had at most 100 machines and 300 members. [600 members](#600-members) were run later, on 150 machines of four cores, and **p99 is missed at both loads.**

@@ -18,4 +18,4 @@ clock. So nothing may be looked up elsewhere, and little may depend on the time.
 - **Founding syncs every file.** One thousand members took 0.59, 0.68 and 0.89 s (`BenchmarkFoundAThousand`), with 64 at a time.
 
 Only these choices were built; the alternatives have no figures. The authority, the token key and the sealing secret cannot be
-rotated in a running cluster. [docs/security.md](../docs/deploy.md#security) says what follows from that.
+rotated in a running cluster. [The guide](../docs/deploy.md#security) says what follows from that.

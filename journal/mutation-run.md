@@ -1,6 +1,6 @@
 # Break each rule on purpose, and see which test notices
 
-2027-01-04. In force.
+2027-01-04. In force, but [fewer mutations](test-tiers.md) have replaced these.
 
 In this entry, the *turn* is the replica's write lock; a *receipt* is an idempotency record; a *stage* is an incoming state delta, and to *land* it is to install it; to *fold* is to merge a record's stored changes.
 

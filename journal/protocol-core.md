@@ -1,6 +1,6 @@
 # Make every decision of replication in a pure state machine
 
-2027-01-05. In force.
+2027-01-05. In force, but a repair now [takes turns with calls](copy-in-turns.md), and neighbours follow [a plane](two-hops.md).
 
 **The problem.** At `00cc468` one type, `Gossip`, decided how edits spread and how gaps were repaired. It had 116 methods, one mutex that was taken in 39 places, and 90 constants in its package.
 A repair crossed 13 files, and its phase was six booleans. Each of its 25 mechanisms came from a real incident, and nothing could say whether it still helped. With 13 of them switched off at once,

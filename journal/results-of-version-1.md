@@ -1,6 +1,6 @@
 # Report every run, with its misses: version 1 on one machine
 
-2027-01-05. In force.
+2027-01-05. In force, as a record of that release.
 
 These are the benchmarks that fit on one machine: 32 EPYC cores of a shared host, with nothing else running unless it says so. *Old* is `174ae7b`, which has the protocol and store of `00cc468`.
 *New* is `a28e78f`. After it came only fixes of defects. There were 50 minutes for them all, so **every run is shorter than the standard, and several were made fewer than three times.**

@@ -1,6 +1,6 @@
 # Run a quarter of a million schedules, and every mutation, on the final code
 
-2027-01-05. In force.
+2027-01-05. In force, as a record of that release.
 
 **The problem.** The suite plays about 1,500 schedules, on the same seeds each time. Faults that meet once in ten thousand need many more.
 

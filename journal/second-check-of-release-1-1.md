@@ -1,6 +1,6 @@
 # Check release 1.1 again, with cores to spare
 
-2027-01-05. In force.
+2027-01-05. In force, as a record of that release.
 
 [The first check](check-of-release-1-1.md) shared six cores among up to nine runs. The second and third gave each run two, and followed the fixes as they were merged.
 `depot-lab check` ran in each mode, and upgrading from release 1.0.

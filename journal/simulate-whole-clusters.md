@@ -4,7 +4,7 @@
 
 In this entry, a *stage* is an incoming state delta, and to *land* it is to install it; to *condemn* is to quarantine.
 
-[docs/simulation.md](../docs/testing.md#simulation) says how the schedules work. Each bug below is now a story in
+[The guide](../docs/testing.md#simulation) says how the schedules work. Each bug below is now a story in
 `internal/sim/found_test.go` that failed before its fix.
 
 **My wrong guess.** I expected the bugs to be in the rules: pending removals, landings, trimming. The oracle never saw a wrong

@@ -1,6 +1,6 @@
 # Settle what the reviews of release 1.0 only suspected
 
-2027-01-06. In force.
+2027-01-06. In force, as a record of that release.
 
 The reviews that found [the bugs](bugs/README.md) also named faults that they had not reproduced. This is what came of each.
 

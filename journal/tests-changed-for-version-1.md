@@ -1,6 +1,6 @@
 # Review the tests that changed for version 1, and restore what was weakened
 
-2027-01-05. In force.
+2027-01-05. In force, as a record of that release.
 
 A fault test that changes must stay [as strict](replace-wrong-tests.md), and someone else must check that. The reviewer wrote none of the changes.
 The review read every change from `00cc468` to `9b3e537` in `internal/sim`, the outside check and the lab's stories, and each changed test function elsewhere but the console's.

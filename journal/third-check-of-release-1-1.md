@@ -1,6 +1,6 @@
 # Have independent testers attack release 1.1, and each fix
 
-2027-01-06. In force.
+2027-01-06. In force, as a record of that release.
 
 Three testers took the promises, the clients and the operator's tools, on real processes, with checkers of their own. Each fix then went to another tester.
 Nearly all of those found something, and many of the finds were made by the fix itself. Each bug's entry says who found it.

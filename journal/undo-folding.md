@@ -1,6 +1,6 @@
 # Make no more folds of counters, and let them grow
 
-2027-01-05. In force.
+2027-01-05. In force, but counters are now [in the header](headers-and-ranges.md), and only [a migration](migration.md) reads a fold.
 
 **The problem.** A [fold](counters.md) put one total in place of a counter's running sums, and so forgot what each run had added. Any ended run may come back from a backup with a later sum, and the right total is then the old one,
 less that run's old amount, plus its new one. So a small fold cannot always be exact. It gave wrong totals in seven ways, two of them with no fault: D3, D4, D5, D7, D8, O13 and P12 under [bugs](bugs/README.md).
