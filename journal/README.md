@@ -142,8 +142,9 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Rebuild a damaged range from copies and the log](copies-and-the-log.md) | 2027-01-08 | In force |
 | [Keep unsent edits in the log, past its limit](spare-unsent-edits.md) | 2027-01-05 | In force |
 | [Declare an accepted loss in a record](accepted-losses.md) | 2027-01-05 | Replaced by [salvage](salvage.md) |
-| [Salvage folders by comparing records, and fence off a generation](salvage.md) | 2027-01-08 | In force, but it now enters [whole batches](salvage-in-batches.md) |
-| [Salvage a batch whole, by replaying its log in stages](salvage-in-batches.md) | 2027-01-08 | In force |
+| [Salvage folders by comparing records, and fence off a generation](salvage.md) | 2027-01-08 | In force, but it now enters [whole batches](salvage-in-one-step.md) |
+| [Salvage a batch whole, by replaying its log in stages](salvage-in-batches.md) | 2027-01-08 | Replaced by [one step](salvage-in-one-step.md) |
+| [Salvage in one step, and hold back the batches of a listed key](salvage-in-one-step.md) | 2027-01-08 | In force |
 | [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force, but own edits now have [two copies](two-copies-of-own-edits.md) |
 | [Scrub everything once a day](scrubber.md) | 2027-01-05 | In force |
 | [Stamp each table, so that one cannot pass for another](table-stamps.md) | 2027-01-04 | In force |

@@ -1,6 +1,6 @@
 # Salvage a batch whole, by replaying its log in stages
 
-2027-01-08. In force. It replaces "one edit for each version" in [salvage](salvage.md).
+2027-01-08. Replaced by [one step](salvage-in-one-step.md). It replaced "one edit for each version" in [salvage](salvage.md).
 
 **The problem.** A salvage entered one version at a time, and made a key's cuts with the first. The recorder (`cut,loss,edgecut`, seeds 260263979 and 728378045) saw a reader get half of a lost batch, and a watch lose two fields just before their successors came.
 

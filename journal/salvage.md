@@ -1,6 +1,6 @@
 # Salvage folders by comparing records, and fence off a generation
 
-2027-01-08. In force, but it now enters [whole batches](salvage-in-batches.md). It replaces [accepted losses](accepted-losses.md).
+2027-01-08. In force, but it now enters [whole batches](salvage-in-one-step.md). It replaces [accepted losses](accepted-losses.md).
 
 **The problem.** Release 1.1 mended three rare troubles in place, each in its own way: it renamed a forked origin, copied edits past a gap in the log, and merged every member's remnants of a hole. Most of its open bugs lay there.
 In one recorded run a removed counter came back for good, a second after a member was restored from a backup older than an accepted loss. One offline comparison of records now serves all three.
@@ -81,8 +81,7 @@ Salvage is the one way out of a fork, of the loss of both copies of an edit, and
 4. **It lists a key that is in doubt,** and does not touch it. That is one with a suspect version or count which the cluster does not hold alike, one in a range that the cluster has given up, or one with a new version that is only a remnant of a hole.
 5. **It enters every other key.** One edit cuts what the folders had removed, and merges their counter tables. It cuts no suspect dot, and such a key is listed too. Each version that the cluster neither covers nor bans is written again under its author's name, in the same batch, which bans the old dot.
    So a second run writes nothing, and an original that turns up later does not show twice. A folder's removals count only where it has a version that the cluster lacks, or has trimmed past the cluster.
-6. **It keeps batches whole.** All its edits go in one batch, up to 4 MiB. Past that it replays each log in *stages*: batches that bring their keys to a state which the folder had between two of its own.
-   A stage passes over a key while that holds a lost write of an edge or of another salvage. If a log has dropped some lost edits, nothing says what their batches were. Keys then go newest first, so the last write of a key never shows before the rest of its batch.
+6. **It keeps batches whole,** by making [all its edits in one step](salvage-in-one-step.md).
 
 **Generations.** A member that gives up a range, or lost retirements, no longer has all that its clock covers. It writes a new *generation* in the roster first, so backups and state deltas carry that. Its watermark takes in that edit, so no member replays the log from before it (R11).
 Every call between members names it, and so does every context, and neither passes between two generations. A member with no records takes up the highest that it hears of. Any other that hears of a higher one stops answering, and says `old_generation`.

@@ -138,6 +138,7 @@ type Engine struct {
 	earlierIncarnation atomic.Pointer[Session]
 
 	staging    atomic.Bool
+	installing signal.Mutex  // is held throughout Install
 	installs   atomic.Uint64 // odd while a state delta is being installed
 	installed  atomic.Uint64 // the position of the last install whose entry has had to wait for room
 	dropStaged func()        // what FinishInstall has put off

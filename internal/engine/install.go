@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
+	"depotledger.example/depot/internal/timegap"
 )
 
 // BeginStaging stops the delivery of peers' edits (R8) and trimming until EndStaging, and returns the clock with which
@@ -56,17 +58,31 @@ type Staged struct {
 	// Holes are the sender's, which become this replica's. If there are any, Inherit first saves what stands in for their records.
 	Holes   []store.Range
 	Inherit func(Tables) error
+	// Own is set if the tables are this member's own new edits. Those join with nothing, so delivery need not have stopped.
+	Own *OwnEdits
+}
+
+// OwnEdits has what an install needs in order to refuse them as it would a Write.
+type OwnEdits struct {
+	Arrived timegap.Gaps
+	// Check is called between two edits, and may refuse the install.
+	Check func() error
 }
 
 // Install makes a state delta part of the replica in one atomic, durable step (R9). Subscribers are reset.
 func (eng *Engine) Install(ctx context.Context, s Staged) error {
-	if !eng.staging.Load() {
+	if s.Own == nil && !eng.staging.Load() {
 		panic("install a state delta while edits are being delivered")
 	}
 	if err := eng.Enter(); err != nil {
 		return err
 	}
 	defer eng.Leave()
+	// One that fails drops every queued tombstone which the clock does not cover, so no other may be under way.
+	if err := eng.installing.LockContext(ctx); err != nil {
+		return err
+	}
+	defer eng.installing.Unlock()
 	if err := eng.queueAndInstall(ctx, s); err != nil {
 		return errors.Join(err, eng.dequeueUninstalled())
 	}
@@ -91,6 +107,11 @@ func (eng *Engine) queueAndInstall(ctx context.Context, s Staged) error {
 		return err
 	}
 	defer eng.lock.Unlock()
+	if w := &eng.writer; s.Own != nil {
+		if err := cmp.Or(w.refusal(""), w.checkGaps(s.Own.Arrived), s.Own.Check()); err != nil {
+			return err
+		}
+	}
 	return eng.install(s)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sort"
 	"strings"
@@ -99,6 +100,11 @@ func (s Salvager) Records(from string, use func(*store.Records, *causal.Frontier
 // Amend is kv.DB.Amend.
 func (s Salvager) Amend(ctx context.Context, edits []causal.Edit, check func() error) error {
 	return s.r.db.Amend(ctx, edits, check)
+}
+
+// Install is transfer.Transfers.InstallLocal.
+func (s Salvager) Install(ctx context.Context, edits iter.Seq2[causal.Edit, error], check func() error) error {
+	return s.r.transfers.InstallLocal(ctx, edits, check)
 }
 
 // Sync returns once the log is on the disk.

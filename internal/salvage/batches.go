@@ -1,279 +1,219 @@
 package salvage
 
 import (
-	"cmp"
-	"encoding/binary"
+	"bytes"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/storage/envelope"
-	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/document"
 )
 
-// This file decides which keys are entered together, so that no reader sees part of a lost batch:
+// A lost batch is entered whole or not at all. If one of its keys is listed, every other key at which it would show
+// is held back and listed too, and so on through the other batches of those keys.
 //
-//   - If all the edits fit in one batch, they go in one.
-//   - Otherwise each log that has all its folder's lost edits is replayed in stages. A stage is one batch, and brings
-//     its keys to the state that they had between two batches of that log. So batches may overlap in chains of any length.
-//   - The keys that are left go in the order of their last writes, newest first. If a log lacks some lost edits, nothing
-//     says which keys their batches wrote. But none of those keys was last written earlier than its batch.
+// Without a log, a batch is known by its origin and its stamp. Its dots are consecutive, so it is known whole unless one of
+// its versions is next to a dot that no record has. Such an open batch may also have written any record that has
+// forgotten some of its writes, or that damage has destroyed.
 
-const (
-	// defaultBatchBytes is where a batch ends, if it can. That is some thousands of edits, which the write lock is held to apply.
-	defaultBatchBytes = 4 << 20
-	// batchBytesMax is where it must end. A link carries 32 MiB.
-	batchBytesMax = 24 << 20
-	// editBytes is about what an edit takes in memory, apart from its lists.
-	editBytes = 256
-)
-
-const warnSplit = "some writes that belong together took more than one batch, and may have shown in part until the salvage ended"
-
-// errArrived says that the replica has received some of the folders' edits since a batch was drafted.
-var errArrived = errors.New("lost edits have arrived")
-
-// A job is a key that differs from the replica's.
-type job struct {
-	key   string
-	bytes int // of its edits
-	// listed says that the key is in doubt, and only loses its undecodable values.
-	listed bool
-	// direct keeps it out of the stages.
-	direct bool
-}
-
-// A queue has each job twice: by its key, and by the time of its last write.
-type queue struct {
-	*scratchTree
-	bytes int
-}
-
-const tableByKey, tableByTime = 'k', 't'
-
-func (j job) encode() []byte {
-	return codec.AppendBool(codec.AppendBool(codec.AppendUint(codec.AppendBytes(nil, j.key), j.bytes), j.listed), j.direct)
-}
-
-func parseJob(value []byte) job {
-	r := codec.NewReader(value)
-	return job{key: string(r.Bytes()), bytes: int(r.Uint()), listed: r.Bool(), direct: r.Bool()}
-}
-
-func sizeOf(edits ...causal.Edit) (bytes int) {
-	for _, e := range edits {
-		bytes += editBytes + len(e.Key) + len(e.Value) + e.Bans.Size() + e.Sums.Memory() + e.Carried.Memory() + e.Offsets.Memory()
-		for _, a := range e.Awaits {
-			bytes += causal.AwaitedBytes + len(a.Cut)
-		}
-	}
-	return bytes
-}
-
-// enqueue notes that the key needs some edits.
-func (k *record) enqueue(edits []causal.Edit) error {
-	j := job{key: k.key, bytes: sizeOf(edits...), listed: k.listed, direct: k.listed}
-	for _, c := range k.copies { // a stage would leave a value that a suspect edit has removed, and a later run would only list that
-		j.direct = j.direct || slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return k.suspects.Has(v.Dot) })
-	}
-	k.queue.bytes += j.bytes
-	newestFirst := binary.BigEndian.AppendUint64([]byte{tableByTime}, ^uint64(k.lastWritten()))
-	return errors.Join(
-		k.queue.put(k.ctx, append([]byte{tableByKey}, k.key...), j.encode()),
-		k.queue.put(k.ctx, append(newestFirst, k.key...), j.encode()),
-	)
-}
-
-// lastWritten returns the highest stamp in the folders' records. A delete that has been trimmed leaves none, and counts as the latest.
-func (k *record) lastWritten() (stamp int64) {
-	for _, sum := range k.Sums {
-		stamp = max(stamp, sum.Time)
-	}
-	for _, c := range k.copies {
-		for _, v := range c.Versions {
-			stamp = max(stamp, v.Time, c.Floor)
-		}
-		for _, gone := range c.Gone { // its successor's clock may have been behind
-			stamp = max(stamp, gone.Stamp)
-		}
-	}
-	return cmp.Or(stamp, math.MaxInt64)
-}
-
-// write enters the keys in the queue.
-func (r *run) write() error {
-	r.step = StepWriting
-	if r.queue.bytes > r.BatchBytes {
-		for _, f := range r.folders {
-			if err := r.replay(f); err != nil {
-				return fmt.Errorf("replay the log of %s: %w", f.Name, err)
+// findUnlogged sets r.unlogged.
+func (r *run) findUnlogged() error {
+	had := r.Replica.Cover()
+	var logged []causal.Range
+	for _, f := range r.folders {
+		r.unlogged = r.unlogged.Union(beyond(had, f.clock)).Union(f.Beyond)
+		runs := map[causal.Origin]int{} // where each origin's last range is in logged
+		for b, err := range r.batches(f, had) {
+			if err != nil {
+				return err
+			}
+			dots := causal.Range{Origin: b.First.Origin, After: b.First.Counter - 1, Through: b.Last().Counter}
+			if i, has := runs[dots.Origin]; has && logged[i].Through == dots.After {
+				logged[i].Through = dots.Through
+			} else {
+				runs[dots.Origin], logged = len(logged), append(logged, dots)
 			}
 		}
 	}
-	return r.enterNewestFirst()
+	r.unlogged = r.unlogged.Without(causal.NewDotSet(logged...))
+	return nil
 }
 
-// replay enters in stages the keys that a folder's batches of several edits wrote.
-func (r *run) replay(f *folder) (err error) {
-	log := &folder{Source: Source{Name: f.Name}, log: f.log, last: f.last, emptied: f.emptied, stage: causal.Clock{}}
-	if log.sorted, err = r.newScratchTree(); err != nil {
-		return err
+// hasForgottenWrites reports whether an unlogged edit may have written the key, and have left no version.
+// Of the versions that have gone, and of increments, a record keeps only each origin's last dot, or just a floor.
+func (k *record) hasForgottenWrites() bool {
+	upTo := func(last causal.Dot) bool {
+		return slices.ContainsFunc(k.unlogged, func(r causal.Range) bool { return r.Origin == last.Origin && r.After < last.Counter })
 	}
-	defer log.close()
-	if err := r.sortLog(log); err != nil {
-		return err
-	}
-	if len(beyond(r.Replica.Cover(), f.clock).Union(f.Beyond).Without(log.replayed).Without(r.suspects)) > 0 {
-		r.warn("the log of %s lacks some of its writes, so their batches are unknown, and may have shown in part until the salvage ended", f.Name)
+	return len(k.unlogged) > 0 && slices.ContainsFunc(k.copies, func(c *copyOf) bool {
+		return c.folder.hasTrimmed || c.Floor != 0 || within(c.folder.unreadable, k.key) ||
+			slices.ContainsFunc(c.Gone, func(gone causal.Dropped) bool { return upTo(gone.Dot) }) ||
+			slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return upTo(sum.Dot) })
+	})
+}
+
+// damageMayHideWrites reports whether an unlogged batch may have written a key that its folder can no longer read.
+func (r *run) damageMayHideWrites() bool {
+	return slices.ContainsFunc(r.folders, func(f *folder) bool {
+		return len(f.unreadable) > 0 && !slices.Equal(r.unlogged.Without(f.had), r.unlogged)
+	})
+}
+
+// holdBack lists the keys that cannot be entered without showing part of a batch.
+func (r *run) holdBack() error {
+	if r.report.Written == 0 || r.report.Listed == 0 && !r.damageMayHideWrites() {
 		return nil
 	}
-	jobs, bytes := map[string]job{}, 0
-	for b, err := range r.batches(log, causal.Cover{}) {
-		if err != nil {
+	tree, err := r.newScratchTree()
+	if err != nil {
+		return err
+	}
+	defer tree.tree.Close()
+	g := &batchGraph{run: r, links: tree, reached: map[string]bool{}}
+	for _, step := range []func() error{g.linkLogged, g.noteDots, g.linkUnlogged, g.search, g.markJobs} {
+		if err := step(); err != nil {
 			return err
-		} else if len(b.Edits) == 1 || !log.replayed.Has(b.First) {
-			continue
-		}
-		added, err := r.queue.addJobs(jobs, b)
-		if err != nil {
-			return err
-		}
-		log.stage.Raise(b.Last())
-		if bytes += added; bytes >= r.BatchBytes {
-			if err := r.enter(slices.Collect(maps.Values(jobs)), log); err != nil {
-				return err
-			}
-			jobs, bytes = map[string]job{}, 0
 		}
 	}
-	return r.enter(slices.Collect(maps.Values(jobs)), log)
+	return r.eachJob(heldBack, func(k *record, mine *held) error { return k.list(mine, whyBatched) })
 }
 
-// addJobs adds those of a batch's keys to a stage. It returns a bound on the bytes that this adds to the stage's edits.
-func (q *queue) addJobs(stage map[string]job, b *causal.Batch) (bytes int, _ error) {
-	for _, e := range b.Edits {
-		if _, added := stage[e.Key]; !added {
-			value, err := q.tree.Get(append([]byte{tableByKey}, e.Key...))
+// A batchGraph leads from each key in the queue to the lost batches that wrote it, and from each batch to the
+// keys at which it would show. Any node that is not a key begins with a zero, as no client's key does.
+type batchGraph struct {
+	*run
+	links *scratchTree // each entry's key is its two nodes, and its value the second
+	// reached are the nodes that some listed key leads to.
+	reached map[string]bool
+}
+
+// Three more nodes lead to the open batches, to the keys that have forgotten writes, and to the dots of the unlogged versions.
+const openBatches, forgetfulKeys, knownDots = "\x00open", "\x00forgetful", "\x00known"
+
+func linkKey(from, to string) []byte { return append(codec.AppendBytes(nil, from), to...) }
+
+func (g *batchGraph) link(from, to string) error {
+	return g.links.put(g.ctx, linkKey(from, to), []byte(to))
+}
+
+func (g *batchGraph) linkLogged() error {
+	had := g.Replica.Cover()
+	for _, f := range g.folders {
+		for b, err := range g.batches(f, causal.Cover{}) {
+			if err == nil && len(b.Edits) > 1 && (!had.Covers(b.Last()) || g.suspects.Has(b.Last())) {
+				err = g.linkBatch(b)
+			}
 			if err != nil {
-				return 0, err
-			}
-			j := parseJob(value)
-			if value == nil || j.direct {
-				continue
-			}
-			stage[e.Key], bytes = j, bytes+j.bytes
-		}
-		decoded, _ := envelope.Length(e.Value) // it was checked on its way into the log
-		bytes += sizeOf(e) - len(e.Value) + decoded
-	}
-	return bytes, nil
-}
-
-// enterNewestFirst enters what the stages have left. Keys with one stamp go together, since one batch may have written them.
-func (r *run) enterNewestFirst() (err error) {
-	const stampEnd = 9
-	w := r.queue.tree.Walk()
-	defer func() { err = errors.Join(err, w.Close()) }()
-	var jobs []job
-	bytes, lastStamp := 0, ""
-	for w.Seek([]byte{tableByTime}, nil); w.Valid(); w.Next() {
-		j, stamp := parseJob(w.Value()), string(w.Key()[:stampEnd])
-		if bytes >= r.BatchBytes && stamp != lastStamp || bytes >= batchBytesMax {
-			if err := r.enter(jobs, r.folders...); err != nil {
 				return err
 			}
-			jobs, bytes = nil, 0
-		}
-		jobs, bytes, lastStamp = append(jobs, j), bytes+j.bytes, stamp
-	}
-	if w.Err() != nil {
-		return nil // Close returns that
-	}
-	return r.enter(jobs, r.folders...)
-}
-
-// enter gives some keys what the folders have of them, in one batch unless no link could carry that.
-//
-// It drafts with no lock. An edit takes only from the versions that it names, so a client's write that
-// comes meanwhile is simply concurrent with it. Only the arrival of a lost edit makes the draft wrong.
-func (r *run) enter(jobs []job, folders ...*folder) error {
-	slices.SortFunc(jobs, func(a, b job) int { return cmp.Compare(a.key, b.key) })
-	for len(jobs) > 0 {
-		lacked := r.lackedEdits()
-		edits, rest, err := r.draft(jobs, folders)
-		if err == nil && len(edits) > 0 {
-			err = r.Replica.Amend(r.ctx, edits, func() error {
-				if !slices.Equal(lacked, r.lackedEdits()) {
-					return errArrived
-				}
-				return nil
-			})
-		}
-		if errors.Is(err, errArrived) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		if jobs = rest; len(jobs) > 0 {
-			r.warn(warnSplit)
 		}
 	}
 	return nil
 }
 
-// lackedEdits returns those that the folders are known to have held, and that the replica lacks.
-func (r *run) lackedEdits() causal.DotSet {
-	last := causal.Clock{}
-	for _, f := range r.folders {
-		last.Join(f.last)
+func (g *batchGraph) linkBatch(b *causal.Batch) error {
+	batch := string(b.Hash.Append(b.First.Append([]byte("\x00logged")))) // two lives may have used one dot
+	for i, e := range b.Edits {
+		value, err := g.queue.tree.Get([]byte(e.Key))
+		if err != nil {
+			return err
+		} else if value == nil {
+			continue
+		}
+		// A plain value that has been replaced would not show: its successor replaces all that it did.
+		_, remains := parseJob(value).stamps[b.Dot(i)]
+		if err = g.link(e.Key, batch); err == nil && (remains || e.Tombstone || document.IsKey(e.Key)) {
+			err = g.link(batch, e.Key)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return beyond(r.Replica.Cover(), last)
+	return nil
 }
 
-// draft returns one batch's edits for some jobs, which are in key order, and the jobs that it has not finished.
-func (r *run) draft(jobs []job, folders []*folder) (edits []causal.Edit, rest []job, err error) {
-	readers := newReaders(folders, jobs[0].key)
-	err = r.Replica.Records(jobs[0].key, func(held *store.Records, at *causal.Frontier) error {
-		for room := batchBytesMax; len(jobs) > 0 && room > 0; {
-			var mine store.Record
-			if held.SkipTo(jobs[0].key); held.Valid() && held.Key() == jobs[0].key {
-				mine = held.Peek()
+func (g *batchGraph) noteDots() error {
+	return g.walkQueue(func(_ string, j job) (err error) {
+		for dot := range j.stamps {
+			if g.unlogged.Has(dot) && !g.suspects.Has(dot) {
+				err = errors.Join(err, g.link(knownDots, dot.String()))
 			}
-			drafted, whole, err := r.draftKey(jobs[0], readers, mine, at, room)
-			if err = cmp.Or(err, held.Err(), r.pause()); err != nil {
-				return fmt.Errorf("salvage %q: %w", jobs[0].key, err)
-			}
-			if edits, room = append(edits, drafted...), room-sizeOf(drafted...); !whole {
-				break
-			}
-			jobs = jobs[1:]
 		}
-		return nil
+		return err
 	})
-	return edits, jobs, errors.Join(err, readers.close())
 }
 
-// draftKey is record.edits for a job.
-func (r *run) draftKey(j job, readers readers, mine store.Record, at *causal.Frontier, room int) (_ []causal.Edit, whole bool, _ error) {
-	readers.skipTo(j.key)
-	k := &record{run: r, key: j.key, listed: j.listed}
-	defer k.close()
-	held, err := k.read(readers, mine, at)
-	if err != nil {
-		return nil, false, err
-	}
-	if readers[0].stage != nil {
-		// The key is sound in the end, but an edge may have written it on the way. Or a salvage may have,
-		// and then a later stage could not tell which of the log's versions a copy stands for.
-		isLostCopy := func(v causal.Version) bool { return v.Name().IsCopyLabel() && k.isNew(v.Dot, held) }
-		if why, err := k.doubt(held); why != "" || err != nil || slices.ContainsFunc(k.copies[0].Versions, isLostCopy) {
-			r.warn(warnSplit)
-			return nil, true, err
+func (g *batchGraph) linkUnlogged() error {
+	return g.walkQueue(func(key string, j job) (err error) {
+		if j.is(forgetful) {
+			err = errors.Join(g.link(key, openBatches), g.link(forgetfulKeys, key), g.link(openBatches, forgetfulKeys))
+		}
+		for dot, stamp := range j.stamps {
+			if g.unlogged.Has(dot) {
+				batch := fmt.Sprint("\x00unlogged", dot.Origin, stamp)
+				err = errors.Join(err, g.link(key, batch), g.link(batch, key), g.linkIfOpen(batch, dot))
+			}
+		}
+		return err
+	})
+}
+
+func (g *batchGraph) linkIfOpen(batch string, dot causal.Dot) error {
+	for _, counter := range [...]uint64{dot.Counter - 1, dot.Counter + 1} {
+		neighbour := causal.Dot{Origin: dot.Origin, Counter: counter}
+		if !g.unlogged.Has(neighbour) {
+			continue
+		} else if known, err := g.links.tree.Get(linkKey(knownDots, neighbour.String())); known == nil {
+			return errors.Join(err, g.link(openBatches, batch), g.link(batch, forgetfulKeys))
 		}
 	}
-	return k.edits(held, room)
+	return nil
+}
+
+// search follows the links from every key that is listed, or is destroyed.
+func (g *batchGraph) search() error {
+	if g.damageMayHideWrites() {
+		if err := g.searchFrom(openBatches); err != nil {
+			return err
+		}
+	}
+	return g.walkQueue(func(key string, j job) error {
+		if !j.is(inDoubt|spared) || g.reached[key] {
+			return nil
+		}
+		return g.searchFrom(key)
+	})
+}
+
+func (g *batchGraph) searchFrom(start string) (err error) {
+	for pending := []string{start}; len(pending) > 0 && err == nil; {
+		pending, err = g.follow(pending[0], pending[1:])
+	}
+	return err
+}
+
+// follow appends to pending the nodes that are first reached from one.
+func (g *batchGraph) follow(from string, pending []string) ([]string, error) {
+	links, prefix := g.links.tree.Walk(), codec.AppendBytes(nil, from)
+	for links.Seek(prefix, nil); links.Valid() && bytes.HasPrefix(links.Key(), prefix); links.Next() {
+		if to := string(links.Value()); !g.reached[to] {
+			g.reached[to], pending = true, append(pending, to)
+		}
+	}
+	return pending, errors.Join(links.Close(), g.pause())
+}
+
+// markJobs holds back each key that has been reached, and was to be entered.
+func (g *batchGraph) markJobs() error {
+	return g.walkQueue(func(key string, j job) error {
+		if !j.is(differs) || j.is(inDoubt) || !g.reached[key] {
+			return nil
+		}
+		if g.report.Written--; !j.is(spared) {
+			g.report.Listed++
+		}
+		return g.enqueue(key, job{flags: heldBack})
+	})
 }

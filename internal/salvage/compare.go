@@ -95,25 +95,34 @@ func (r *run) compareKey(key string, readers readers, mine store.Record, at *cau
 	if err != nil {
 		return err
 	}
+	var j job
 	why, err := k.doubt(held)
 	if k.listed = why != ""; err == nil && k.listed {
 		r.report.Listed++
-		err = k.list(held, why)
+		j.flags, err = inDoubt, k.list(held, why)
 	} else if err == nil && k.sparesSuspect(held) {
 		r.report.Listed++
-		err = k.Observer.List(k.line(noteSpared))
+		j.flags, err = spared, k.Observer.List(k.line(noteSpared))
 	}
 	if err != nil {
 		return err
 	}
-	edits, _, err := k.edits(held, batchBytesMax)
-	if len(edits) == 0 || err != nil {
+	if err = k.edits(held, func(causal.Edit) error { return errEnough }); errors.Is(err, errEnough) {
+		j.flags |= differs
+		r.report.Written++
+	} else if err != nil || j.flags == 0 {
 		return err
 	}
-	if r.report.Written++; r.DryRun {
-		return nil
+	if k.hasForgottenWrites() {
+		j.flags |= forgetful
 	}
-	return k.enqueue(edits)
+	j.stamps = map[causal.Dot]int64{}
+	for _, c := range k.copies {
+		for _, v := range c.Versions {
+			j.stamps[v.Dot] = v.Time
+		}
+	}
+	return r.enqueue(key, j)
 }
 
 // read takes each folder's record of the key, and returns the replica's.
@@ -163,14 +172,10 @@ func (rd reader) take(key string, stored store.Record) (*copyOf, error) {
 	}
 	heads := c.stored.Cursor()
 	folded := heads.Page(store.Limit{}).Change().Clone()
-	for ended := false; rd.changes.Valid() && sortedKey(rd.changes) == key; rd.changes.Next() {
-		change, dot, batched, err := sortedChange(rd.changes)
+	for ; rd.changes.Valid() && sortedKey(rd.changes) == key; rd.changes.Next() {
+		change, err := new(causal.Parser).Change(slices.Clone(rd.changes.Value()))
 		if err != nil {
 			return c, err
-		}
-		if ended = ended || batched && rd.stage != nil && !rd.stage.Covers(dot); ended {
-			c.seen = c.seen.Without(causal.DotSet{causal.After(dot.Origin, dot.Counter-1)})
-			continue
 		}
 		c.noteRemovals(change)
 		folded = folded.Then(change)

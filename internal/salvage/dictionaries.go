@@ -76,15 +76,15 @@ func (r *run) withoutDictionary(stored store.Record) (lost []causal.Dot, _ error
 	return lost, c.Err()
 }
 
-// dropUndecodable returns the edit that removes those of the replica's versions, if there are any.
-func (k *record) dropUndecodable(mine *held) ([]causal.Edit, error) {
+// dropUndecodable emits the edit that removes those of the replica's versions, if there are any.
+func (k *record) dropUndecodable(mine *held, emit func(causal.Edit) error) error {
 	lost, err := k.withoutDictionary(mine.stored)
 	if len(lost) == 0 {
-		return nil, err
+		return err
 	}
 	cuts := map[causal.Dot]causal.Cut{}
 	for _, d := range lost {
 		cuts[d] = causal.CutAll
 	}
-	return k.finish([]causal.Edit{{Tombstone: true}}, cuts, mine)
+	return k.finish(causal.Edit{Tombstone: true}, cuts, mine, emit)
 }

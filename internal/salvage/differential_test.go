@@ -207,7 +207,7 @@ func interrupt(h *history, at *sim.Member, folders []sim.Folder) {
 // members instead.
 func TestASalvageGivesWhatDeliveryWouldHave(t *testing.T) { compareWithDelivery(t, 0) }
 
-func TestASalvageInStagesGivesWhatDeliveryWouldHave(t *testing.T) { compareWithDelivery(t, 2<<10) }
+func TestASalvageByAStateDeltaGivesWhatDeliveryWouldHave(t *testing.T) { compareWithDelivery(t, 1) }
 
 func compareWithDelivery(t *testing.T, batchBytes int) {
 	t.Parallel()

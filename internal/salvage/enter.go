@@ -1,51 +1,63 @@
 package salvage
 
 import (
+	"iter"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 )
 
-// edits returns those that give the replica what it lacks of the key, with their values decoded. They must go in one batch.
+// edits emits those that give the replica what it lacks of the key, with their values decoded.
 // Each writes again, under its author's name, one version that the replica neither covers nor bans. The first also:
 //   - cuts what the folders have removed;
 //   - brings the counts that are later than the replica's; and
-//   - bans all that the folders had and the replica lacks, but for the versions that are still to be written.
-//
-// They are not whole if the versions take more than the room. The cuts and the counts then wait for the last of those.
-func (k *record) edits(mine *held, room int) (edits []causal.Edit, whole bool, err error) {
+//   - bans all that the folders had and the replica lacks.
+func (k *record) edits(mine *held, emit func(causal.Edit) error) error {
 	if k.listed {
-		edits, err = k.dropUndecodable(mine)
-		return edits, true, err
+		return k.dropUndecodable(mine, emit)
 	}
-	lacked, err := k.lacked(mine, room)
+	cuts, err := k.removals(mine)
 	if err != nil {
-		return nil, false, err
+		return err
 	}
-	if edits = lacked.copies; len(edits) == 0 {
-		edits = []causal.Edit{{Tombstone: true, Author: lacked.author}}
+	carried := k.Sums.Keep(func(c causal.Count) bool { return !mine.Sums.Covers(c) })
+	offsets := k.Offsets.Keep(func(c causal.Count) bool { return !mine.Offsets.Covers(c) })
+	emitFirst := func(first causal.Edit) error {
+		first.Carried, first.Offsets = carried, offsets
+		first.Bans = k.bans(mine)
+		return k.finish(first, cuts, mine, emit)
 	}
-	first := &edits[0]
-	var cuts map[causal.Dot]causal.Cut
-	if whole = len(lacked.later) == 0; whole {
-		first.Carried = k.Sums.Keep(func(c causal.Count) bool { return !mine.Sums.Covers(c) })
-		first.Offsets = k.Offsets.Keep(func(c causal.Count) bool { return !mine.Offsets.Covers(c) })
-		cuts, err = k.removals(mine)
+	lacks, copied, author := false, false, ""
+	for c, v := range k.lacked(mine) {
+		left, err := k.left(c, v, mine)
+		if lacks, author = true, causal.ParseByline(v.Author).Name; err != nil {
+			return err
+		} else if !left.live() {
+			continue
+		}
+		// The copy of a copy keeps its label, since that is what edges call both.
+		by := causal.Byline{Name: author, Edge: k.members.Name(k.Replica.Member()), Label: causal.CopyLabel(v.Name())}
+		if e := (causal.Edit{Key: k.key, Value: left.value, Author: string(by.Encode()), Contested: true}); copied {
+			err = emit(e)
+		} else {
+			copied, err = true, emitFirst(e)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err != nil || !lacked.any && len(cuts)+len(first.Carried)+len(first.Offsets) == 0 {
-		return nil, whole, err
+	if copied || !lacks && len(cuts)+len(carried)+len(offsets) == 0 {
+		return nil
 	}
-	first.Bans = k.bans(mine, lacked.later)
-	edits, err = k.finish(edits, cuts, mine)
-	return edits, whole, err
+	return emitFirst(causal.Edit{Tombstone: true, Author: author})
 }
 
-// finish has the first of a key's edits make some cuts, and wait for the rest of its record as any write does.
-func (k *record) finish(edits []causal.Edit, cuts map[causal.Dot]causal.Cut, mine *held) ([]causal.Edit, error) {
+// finish emits the first of a key's edits, which makes some cuts, and waits for the rest of its record as any write does.
+func (k *record) finish(first causal.Edit, cuts map[causal.Dot]causal.Cut, mine *held, emit func(causal.Edit) error) error {
 	draft, err := causal.NewDraft(causal.Context{}, &mine.Header, mine.at, 0)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	stays := len(k.Sums) > 0 || len(mine.Sums) > 0
 	for v := range mine.All() {
@@ -59,51 +71,27 @@ func (k *record) finish(edits []causal.Edit, cuts map[causal.Dot]causal.Cut, min
 			stays = true
 		}
 	}
-	if edits[0].Awaits = draft.Awaits(); edits[0].Tombstone && stays && document.IsKey(k.key) {
-		edits[0].Value = []byte("{}") // or the feed would show a delete
+	if first.Awaits = draft.Awaits(); first.Tombstone && stays && document.IsKey(k.key) {
+		first.Value = []byte("{}") // or the feed would show a delete
 	}
-	for i := range edits {
-		edits[i].Key, edits[i].Contested = k.key, true
-	}
-	return edits, nil
+	first.Key, first.Contested = k.key, true
+	return emit(first)
 }
 
-// lackedVersions describes those of the folders' versions that the replica neither covers nor bans whole.
-type lackedVersions struct {
-	// any says that there is one, if only a tombstone, and author is the name on the last.
-	any    bool
-	author string
-	// copies write the live ones again, and later has the dots of those that may be live and found no room.
-	copies []causal.Edit
-	later  []causal.Range
-}
-
-func (k *record) lacked(mine *held, room int) (l lackedVersions, _ error) {
-	met := map[causal.Dot]bool{}
-	for _, c := range k.copies {
-		for _, v := range c.Versions {
-			if !k.isNew(v.Dot, mine) || mine.Bans.At(causal.Everything).Has(&v) || met[v.Dot] {
-				continue
-			}
-			if l.any, met[v.Dot] = true, true; room <= 0 {
-				if k.took(v.Dot) != causal.CutAll {
-					l.later = append(l.later, causal.Only(v.Dot))
+// lacked yields, once each, the folders' versions that the replica neither covers nor bans whole.
+func (k *record) lacked(mine *held) iter.Seq2[*copyOf, causal.Version] {
+	return func(yield func(*copyOf, causal.Version) bool) {
+		met := map[causal.Dot]bool{}
+		for _, c := range k.copies {
+			for _, v := range c.Versions {
+				if !k.isNew(v.Dot, mine) || mine.Bans.At(causal.Everything).Has(&v) || met[v.Dot] {
+					continue
+				} else if met[v.Dot] = true; !yield(c, v) {
+					return
 				}
-				continue
-			}
-			left, err := k.left(c, v, mine)
-			if err != nil {
-				return l, err
-			}
-			if l.author = causal.ParseByline(v.Author).Name; left.live() {
-				// The copy of a copy keeps its label, since that is what edges call both.
-				by := causal.Byline{Name: l.author, Edge: k.members.Name(k.Replica.Member()), Label: causal.CopyLabel(v.Name())}
-				e := causal.Edit{Value: left.value, Author: string(by.Encode())}
-				l.copies, room = append(l.copies, e), room-sizeOf(e)
 			}
 		}
 	}
-	return l, nil
 }
 
 // isNew reports whether the replica surely lacks an edit.
@@ -157,7 +145,7 @@ func (k *record) removal(v causal.Version, ahead *record, mine *held) (causal.Cu
 	return after.taken, err
 }
 
-// tookFromOriginal returns the parts of a copy that the folders have removed from its original. A stage or an earlier salvage
+// tookFromOriginal returns the parts of a copy that the folders have removed from its original. An earlier salvage
 // made that copy. A folder that has had a copy does not count, since the edit that wrote the copy removed the original there.
 func (k *record) tookFromOriginal(v causal.Version, mine *held) (causal.Cut, error) {
 	label := v.Name()
@@ -188,8 +176,8 @@ func (k *record) tookFromOriginal(v causal.Version, mine *held) (causal.Cut, err
 }
 
 // bans returns those that keep the folders' edits of the key from showing if they ever arrive, with the folders' own bans.
-// They spare the versions that the replica has, the suspect dots, and some more.
-func (k *record) bans(mine *held, spared []causal.Range) causal.Bans {
+// They spare the versions that the replica has, and the suspect dots.
+func (k *record) bans(mine *held) causal.Bans {
 	var whole []causal.Range
 	for _, c := range k.copies {
 		whole = append(whole, k.toCome(c.seen, mine)...)
@@ -202,7 +190,7 @@ func (k *record) bans(mine *held, spared []causal.Range) causal.Bans {
 			}
 		}
 	}
-	entered := causal.NewDotSet(whole...).Without(causal.NewDotSet(spared...))
+	entered := causal.NewDotSet(whole...)
 	var bans causal.Bans
 	for _, b := range k.Bans.Union(causal.Bans{{Scope: causal.Everything, Selection: causal.Selection{Dots: entered}}}) {
 		b.Dots = k.toCome(b.Dots, mine)

@@ -59,8 +59,6 @@ type folder struct {
 	// sorted has the changes that its store lacks, by key and then in the order in which they were made.
 	// They stay apart, since a store would forget each removal that finds no version.
 	sorted *scratchTree
-	// stage is set while a log is replayed. A key's changes then end before the first batch of several edits that it does not cover.
-	stage causal.Clock
 	// replayed are the edits that have been sorted, and had is those with all that the clock covers.
 	replayed, had causal.DotSet
 	// hasTrimmed says that it may have trimmed the tombstone of an edit that the cluster lacks.

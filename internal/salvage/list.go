@@ -28,6 +28,7 @@ const (
 	whyForked      = "a resumed machine may have written it"
 	whyDamaged     = "damage has hidden whether it was replaced"
 	whyUndecodable = "a value of it cannot be decoded"
+	whyBatched     = "it may have been written in one batch with a key that is listed or damaged"
 	whyEdge        = "an edge wrote it, and sends that write again unless its own disk is lost"
 )
 

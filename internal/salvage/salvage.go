@@ -5,7 +5,7 @@
 // its old one. So a second run writes nothing, a run that was cut short can be finished, and an original
 // that turns up later does not show twice. What it cannot be sure of it only lists. It never changes a folder.
 //
-// It holds one batch and the siblings of one key in memory, whatever the size of the store. docs/protocol.md has the rules.
+// It holds one batch, the siblings of one key and the names of the keys that it holds back in memory, whatever the size of the store. docs/protocol.md has the rules.
 package salvage
 
 import (
@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"depotledger.example/depot/internal/budget"
@@ -40,6 +41,8 @@ type Replica interface {
 	Records(from string, use func(*store.Records, *causal.Frontier) error) error
 	// Amend makes one batch of some edits, whose values are decoded, unless check refuses that between two edits.
 	Amend(ctx context.Context, edits []causal.Edit, check func() error) error
+	// Install is Amend for any number of edits, in key order. They spread as a state delta.
+	Install(ctx context.Context, edits iter.Seq2[causal.Edit, error], check func() error) error
 	// Sync returns once those edits are on the disk.
 	Sync(ctx context.Context) error
 	// Dictionary finds one, and SupplyDictionary gives one a record unless it has that.
@@ -51,7 +54,7 @@ type Replica interface {
 type Observer interface {
 	// Progress is called often.
 	Progress(Progress) error
-	// List is given each line of the list, in key order.
+	// List is given each line of the list: the keys in doubt in order, and then those that are held back with them.
 	List(Line) error
 }
 
@@ -96,7 +99,7 @@ type Options struct {
 	Forked []causal.MemberID
 	// DryRun writes nothing, and waits for nobody.
 	DryRun bool
-	// BatchBytes is where a batch ends if it can. Only tests set it.
+	// BatchBytes is the most that goes as a batch. Only tests set it.
 	BatchBytes int
 	// AwaitOthers returns once every other member has all that the replica has now, and the replica
 	// has all that they had by then. Meanwhile it calls waiting with those that it lacks.
@@ -119,9 +122,11 @@ type run struct {
 	dictionaries map[envelope.ID]*envelope.Dictionary
 	codec        *envelope.Codec
 	// suspects are the dots that may mean one edit in a folder, and another elsewhere.
-	suspects     causal.DotSet
-	queue        queue
-	scratchTrees int // that have been made
+	suspects causal.DotSet
+	// unlogged are the lost edits that some folder's store has, and no log.
+	unlogged     causal.DotSet
+	queue        *scratchTree // of jobs
+	scratchTrees int          // that have been made
 	report       Report
 }
 
@@ -130,7 +135,7 @@ func Run(ctx context.Context, opts Options) (_ Report, err error) {
 	r := &run{Options: opts, ctx: ctx, task: budget.Task{Budget: opts.Budget}, step: StepReading}
 	r.dictionaries, r.codec = map[envelope.ID]*envelope.Dictionary{}, envelope.NewCodec(r.findDictionary)
 	r.BatchBytes = cmp.Or(r.BatchBytes, defaultBatchBytes)
-	if r.queue.scratchTree, err = r.newScratchTree(); err != nil {
+	if r.queue, err = r.newScratchTree(); err != nil {
 		return r.report, err
 	}
 	defer func() {
@@ -139,7 +144,9 @@ func Run(ctx context.Context, opts Options) (_ Report, err error) {
 			f.close()
 		}
 	}()
-	for _, step := range []func() error{r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.fence, r.compare, r.write} {
+	for _, step := range []func() error{
+		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.fence, r.findUnlogged, r.compare, r.holdBack, r.write,
+	} {
 		if err := step(); err != nil {
 			return r.report, err
 		}

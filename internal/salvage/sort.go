@@ -5,11 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
@@ -69,7 +67,7 @@ func (r *run) sortRemnants(f *folder) error {
 			c := records.Peek().Cursor()
 			for more := !roster.Reserved(records.Key()); more; more = c.Valid() {
 				page := c.Page(store.Limit{Bytes: sortMemory / 16, Values: store.AllValues})
-				if err := errors.Join(f.sorted.addChange(r.ctx, records.Key(), page.Change(), causal.Dot{}, false), r.pause()); err != nil {
+				if err := errors.Join(f.sorted.addChange(r.ctx, records.Key(), page.Change()), r.pause()); err != nil {
 					return err
 				}
 			}
@@ -99,7 +97,7 @@ func (r *run) sortLog(f *folder) error {
 		for i, e := range b.Edits {
 			if roster.Reserved(e.Key) || f.clock.Covers(b.Last()) && !within(f.unreadable, e.Key) {
 				continue
-			} else if err := f.sorted.addChange(r.ctx, e.Key, b.Change(i), b.Dot(i), len(b.Edits) > 1); err != nil {
+			} else if err := f.sorted.addChange(r.ctx, e.Key, b.Change(i)); err != nil {
 				return err
 			}
 		}
@@ -114,18 +112,9 @@ func (r *run) sortLog(f *folder) error {
 	return nil
 }
 
-// addChange adds the next change of a key. batched says that the edit with that dot is one of several in its batch.
-func (s *scratchTree) addChange(ctx context.Context, key string, c causal.Change, dot causal.Dot, batched bool) error {
-	numbered := binary.BigEndian.AppendUint64(append([]byte(key), 0), s.entries)
-	return s.put(ctx, numbered, append(codec.AppendBool(dot.AppendOptional(nil), batched), c.Append(nil)...))
-}
-
-// sortedChange returns what addChange was given, for the entry at which a walk stands.
-func sortedChange(w *lsm.Walk) (c causal.Change, dot causal.Dot, batched bool, err error) {
-	r := codec.NewReader(w.Value())
-	dot, batched = causal.ReadOptionalDot(r), r.Bool()
-	c, err = new(causal.Parser).Change(slices.Clone(r.Rest()))
-	return c, dot, batched, err
+// addChange adds the next change of a key.
+func (s *scratchTree) addChange(ctx context.Context, key string, c causal.Change) error {
+	return s.put(ctx, binary.BigEndian.AppendUint64(append([]byte(key), 0), s.entries), c.Append(nil))
 }
 
 func (s *scratchTree) put(ctx context.Context, key, value []byte) error {

@@ -167,9 +167,11 @@ func (s *IncomingDelta) chunkPath(chunk int, suffix string) string {
 }
 
 // tables returns the files that have been staged.
-func (s *IncomingDelta) tables() (paths []string) {
+func (s *IncomingDelta) tables() []string { return s.chunkPaths("sst") }
+
+func (s *IncomingDelta) chunkPaths(suffix string) (paths []string) {
 	for chunk := range s.Chunks {
-		paths = append(paths, s.chunkPath(chunk, "sst"))
+		paths = append(paths, s.chunkPath(chunk, suffix))
 	}
 	return paths
 }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"iter"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -24,7 +25,7 @@ func (s *IncomingDelta) Install(ctx context.Context) error {
 	}
 	defer eng.Leave()
 	err := eng.Install(ctx, engine.Staged{
-		Tables: s.tables(), Scratch: eng.Path(IncomingDir, "retired"), Tombstones: s.tombstones,
+		Tables: s.tables(), Scratch: eng.Path(IncomingDir, "retired"), Tombstones: queuedTombstones(eng, s.chunkPaths("queue")),
 		Sender:  store.Progress{Clock: offer.Clock, Hashes: offer.Hashes, Watermark: offer.Watermark, Lives: offer.Lives, Retiring: offer.Retirements},
 		Covered: s.offered(), Full: offer.Full, Unread: s.Unread, Holes: offer.Holes,
 		Inherit: func(tables engine.Tables) error { return s.transfers.members.Inherit(tables, offer.Roster) },
@@ -41,21 +42,23 @@ func (s *IncomingDelta) Install(ctx context.Context) error {
 	return nil
 }
 
-// tombstones yields those that have been staged, a few at a time.
-func (s *IncomingDelta) tombstones(yield func([]store.Queued, error) bool) {
-	for chunk := range s.Chunks {
-		var queue []byte
-		if err := disk.Load(s.eng.Volume(), s.chunkPath(chunk, "queue"), &queue); err != nil {
-			yield(nil, err)
-			return
-		}
-		for r := codec.NewReader(queue); r.More(); {
-			var some []store.Queued
-			for len(some) < engine.TrimBatch && r.More() {
-				some = append(some, store.Queued{Dot: causal.ReadDot(r), Key: string(r.Bytes())})
-			}
-			if !yield(some, nil) {
+// queuedTombstones yields those that have been staged in some files, a few at a time.
+func queuedTombstones(eng *engine.Engine, paths []string) iter.Seq2[[]store.Queued, error] {
+	return func(yield func([]store.Queued, error) bool) {
+		for _, path := range paths {
+			var queue []byte
+			if err := disk.Load(eng.Volume(), path, &queue); err != nil {
+				yield(nil, err)
 				return
+			}
+			for r := codec.NewReader(queue); r.More(); {
+				var some []store.Queued
+				for len(some) < engine.TrimBatch && r.More() {
+					some = append(some, store.Queued{Dot: causal.ReadDot(r), Key: string(r.Bytes())})
+				}
+				if !yield(some, nil) {
+					return
+				}
 			}
 		}
 	}

@@ -14,6 +14,9 @@ func (t *Transfers) Recover() error {
 	if eng.Options().ReadOnly { // it could never be installed
 		return nil
 	}
+	if finished, err := t.recoverLocal(); finished || err != nil {
+		return err
+	}
 	s := &IncomingDelta{eng: eng, transfers: t}
 	path := eng.Path(IncomingDir, termsFile)
 	if !disk.Exists(eng.Volume(), path) {

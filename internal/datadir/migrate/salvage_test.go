@@ -19,11 +19,11 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// A list gathers the keys that a salvage only lists.
-type list map[string]bool
+// A list gathers the keys that a salvage only lists, with their notes.
+type list map[string]string
 
 func (list) Progress(salvage.Progress) error { return nil }
-func (l list) List(line salvage.Line) error  { l[line.Key] = true; return nil }
+func (l list) List(line salvage.Line) error  { l[line.Key] = line.Note; return nil }
 
 const setAside = "data.old"
 
@@ -67,7 +67,7 @@ func (m *member) showsBut(listed list) {
 	check := func(answers map[string]json.RawMessage, path func(string) string) {
 		for key, want := range answers {
 			got := content(m.t, m.call("GET", path(key), "").Body.Bytes())
-			if want := content(m.t, want); !listed[key] && !reflect.DeepEqual(got, want) {
+			if want := content(m.t, want); listed[key] == "" && !reflect.DeepEqual(got, want) {
 				m.t.Errorf("%s has %.200v for %s, which was not listed, and the old program came to %.200v", m.name, got, path(key), want)
 			}
 		}
@@ -117,7 +117,16 @@ func TestAFolderWithADamagedStoreIsSalvagedAndDeletesNothing(t *testing.T) {
 			converge(t, members...)
 			t.Logf("listed: %q", slices.Sorted(maps.Keys(listed)))
 			york.showsBut(listed)
-			if listed["wide"] || len(listed) > 5 {
+			for key, note := range listed { // the damage may have taken part of any unsent batch, so those are held back
+				path, want := valuePath(key), york.old.Agreed.Values[key]
+				if doc, isDoc := york.old.Agreed.Documents[key]; isDoc {
+					path, want = documentPath(key), doc
+				}
+				if strings.Contains(note, "in one batch") && !reflect.DeepEqual(content(t, york.call("GET", path, "").Body.Bytes()), content(t, want)) {
+					delete(listed, key)
+				}
+			}
+			if listed["wide"] != "" || len(listed) > 5 {
 				t.Error("it listed keys that the cluster has alike")
 			}
 		})
@@ -177,7 +186,7 @@ func TestADiskFromBeforeAFoldIsKeptOutAndOnlyListed(t *testing.T) {
 	old.stop()
 	old.refill()
 	converge(t, members...)
-	if listed := old.salvageOwn(); !listed["stock"] {
+	if listed := old.salvageOwn(); listed["stock"] == "" {
 		t.Errorf("the salvage listed %v, want the counter", listed)
 	}
 	converge(t, members...)

@@ -143,7 +143,16 @@ func TestASalvageFreesTheSoundEditsOfTwoMembersThatHaveLostTheSameBlock(t *testi
 		a, b, away := abc(c)
 		loseABlockAtTwo(c)
 		atA, atB := a.Node().Damaged(), b.Node().Damaged()
-		c.Salvage(away, a, b)
+		got := c.Salvage(away, a, b)
+		var keys []string
+		for i := range stocked {
+			keys = append(keys, key(i))
+		}
+		for batch := range slices.Chunk(keys, 10) { // as fill wrote them
+			allOrNone(c, batch...)(away)
+		}
+		check(c, got.Listed <= 20, "it lists %d keys, which is more than the batch at each end of the hole", got.Listed)
+		away.Import(got)
 		for i := range stocked {
 			lost := inRanges(atA, key(i)) && inRanges(atB, key(i))
 			check(c, lost || len(away.Values(key(i))) == 1, "%s has %d values", key(i), len(away.Values(key(i))))

@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/sim"
@@ -21,33 +23,29 @@ func replacingOp(m *sim.Member, key, value string) replica.Op {
 	return replica.Op{Key: key, Value: []byte(value), Delete: value == "", Context: m.Get(key).Context}
 }
 
-// salvageWatched calls look at every step of a salvage, and cuts the power after each of its first batches.
+// salvageWatched calls look at every step of a salvage, and at every member while that spreads.
 func salvageWatched(c *sim.Cluster, at *sim.Member, folder sim.Folder, batchBytes int, look func(*sim.Member)) *sim.Salvaged {
-	errCut := errors.New("the power is cut")
-	for cuts := 3; ; cuts-- {
-		req, written := at.Bring(folder), -1
-		req.BatchBytes = batchBytes
-		got, err := at.TrySalvage(req, func(p salvage.Progress) error {
-			look(at)
-			if now := int(at.Status().EditsWritten); p.Keys == 0 {
-				written = now
-			} else if cuts > 0 && now > written {
-				return errCut
-			}
-			return nil
-		})
-		if !errors.Is(err, errCut) {
+	req := at.Bring(folder)
+	req.BatchBytes = batchBytes
+	got, err := at.TrySalvage(req, func(salvage.Progress) error { look(at); return nil })
+	c.Must(err)
+	always(c, 3, look)
+	c.Converge()
+	for _, m := range c.Members {
+		look(m)
+	}
+	return got
+}
+
+// allOrNone returns a look which demands that a member shows a value of each key, or of none.
+func allOrNone(c *sim.Cluster, keys ...string) func(*sim.Member) {
+	return func(m *sim.Member) {
+		shown := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+			record, err := m.Node().Replica().Store().Get(key)
 			c.Must(err)
-			c.Converge()
-			return got
-		}
-		c.Rounds(1)
-		at.PowerCut()
-		at.Start()
-		c.Converge()
-		for _, m := range c.Members {
-			look(m)
-		}
+			return len(record.Siblings()) == 0
+		})
+		check(c, len(shown) == 0 || len(shown) == len(keys), "%s shows only %q", m, shown)
 	}
 }
 
@@ -63,7 +61,7 @@ func TestASalvageShowsOnlyWhatTheFolderShowedBetweenTwoBatches(t *testing.T) {
 		}
 		return all
 	}
-	for name, batchBytes := range map[string]int{"in one batch": 0, "in stages": 8 << 10, "batch by batch": 1} {
+	for name, batchBytes := range map[string]int{"as a batch": 0, "as a state delta": 1} {
 		t.Run(name, func(t *testing.T) {
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a, b, _ := abc(c)
@@ -86,7 +84,7 @@ func TestASalvageShowsOnlyWhatTheFolderShowedBetweenTwoBatches(t *testing.T) {
 					passed[i] = true
 				})
 				check(c, shown(b) == states[len(states)-1] && len(got.Warnings) == 0, "it warns %q, and ends with\n%s", got.Warnings, shown(b))
-				check(c, len(passed) > 2 == (batchBytes > 0), "it passed through %d states", len(passed))
+				check(c, len(passed) == 2, "it passed through %d states", len(passed))
 			})
 		})
 	}
@@ -107,18 +105,99 @@ func TestASalvageWithNoLogShowsNoValueBeforeTheRestOfItsBatch(t *testing.T) {
 			c.Rounds(5)
 			a.ShedOwnEdits()
 		})
-		got := salvageWatched(c, c.Members[0], folder, 1, func(m *sim.Member) {
-			for i := range links {
-				check(c, len(m.Values(link(i))) <= len(m.Values(link(i+1))), "%s shows %s without %s", m, link(i), link(i+1))
-			}
-			check(c, slices.Equal(m.Values(link(links-1)), m.Values(link(links))), "%s shows part of the last batch", m)
-		})
+		var chain []string
+		for i := range links + 1 {
+			chain = append(chain, link(i))
+		}
+		got := salvageWatched(c, c.Members[0], folder, 1, allOrNone(c, chain...))
 		c.Members[1].Want(link(0), "0")
-		check(c, strings.Contains(fmt.Sprint(got.Warnings), "their batches are unknown"), "it warns only %q", got.Warnings)
+		check(c, len(got.Warnings) == 0, "it warns %q", got.Warnings)
 	})
 }
 
-func TestASalvageOfMoreSiblingsThanABatchHoldsRemovesNothingBeforeTheLast(t *testing.T) {
+// The first salvage made one batch of two copies. That is lost too, with a later batch that has only one of its keys.
+func TestASalvageOfLostCopiesShowsNoPartOfABatch(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		first := strand(c, func(a *sim.Member) { a.Write(replacingOp(a, "from", "sent"), replacingOp(a, "via", "taken")) })
+		second := strand(c, func(a *sim.Member) {
+			req := a.Bring(first)
+			req.Force = true
+			a.SalvageAs(req)
+			a.Write(replica.Op{Key: "via", Value: []byte("sent")}, replacingOp(a, "to", "taken"))
+		})
+		salvageWatched(c, c.Members[0], second, 1, allOrNone(c, "from", "via", "to"))
+		c.Members[1].Want("via", "sent", "taken")
+	})
+}
+
+func TestASalvageRemovesAnEarlierOnesCopyOfWhatItsFolderHadReplaced(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, at := abc(c)
+		settle(c)
+		isolate(c, at)
+		seen := a.Put(wagon, "stopped", causal.Context{})
+		c.Converge(a, b)
+		c.Must(a.Stop())
+		b.Put(wagon, "fit", seen)
+		c.Must(b.Stop())
+		first, second := a.SetAside(), b.SetAside()
+		c.Heal()
+		c.Await("the refills", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+		at.Salvage(first)
+		at.Want(wagon, "stopped")
+		at.Salvage(second)
+		at.Want(wagon, "fit")
+	})
+}
+
+func TestAPowerCutAtAnyStepOfALargeSalvageLeavesAllOfItOrNone(t *testing.T) {
+	t.Parallel()
+	for step, cut := 0, true; cut; step++ {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			at := c.Members[1]
+			at.Put("gone", "old", causal.Context{})
+			req := at.Bring(strand(c, func(a *sim.Member) {
+				a.Write(replacingOp(a, "from", "sent"), replacingOp(a, "gone", ""), replacingOp(a, "to", "taken"))
+			}))
+			req.BatchBytes = 1
+			subscription, err := at.Node().Replica().Subscribe(t.Context(), engine.Position{})
+			c.Must(err)
+			position, err := subscription.Checkpoint(t.Context())
+			c.Must(err)
+			var writing atomic.Bool
+			var ops atomic.Int64
+			at.Disk.CutPowerAt(func(sim.Op) bool { return writing.Load() && ops.Add(1) > int64(step) }, step%3*50)
+			_, err = at.TrySalvage(req, func(p salvage.Progress) error { writing.Store(p.Step == salvage.StepWriting); return nil })
+			if writing.Store(false); ops.Load() <= int64(step) {
+				c.Must(err)
+				cut = false
+			}
+			at.PowerCut()
+			at.Disk.Mend()
+			at.Start()
+			c.Converge()
+			allOrNone(c, "from", "to")(at)
+			entered := len(at.Values("to")) > 0
+			check(c, entered == (len(at.Values("gone")) == 0) && (entered || cut), "step %d: entered is %t after %v", step, entered, err)
+
+			subscription, err = at.Node().Replica().Subscribe(t.Context(), position)
+			c.Must(err)
+			for told := !entered; !told; {
+				events, err := subscription.Next()
+				check(c, len(events) > 0, "step %d: a subscriber is not told to read again: %v", step, err)
+				told = slices.ContainsFunc(events, func(e engine.Event) bool { return e.Reset != nil })
+			}
+			at.SalvageAs(req)
+			settle(c)
+			c.Members[0].Want("to", "taken")
+			c.Members[0].Want("gone")
+		})
+	}
+}
+
+func TestASalvageOfMoreSiblingsThanABatchHoldsShowsThemAllAtOnce(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 30}, func(c *sim.Cluster) {
 		at, lost := c.Members[0], c.Members[1:]
@@ -146,7 +225,14 @@ func TestASalvageOfMoreSiblingsThanABatchHoldsRemovesNothingBeforeTheLast(t *tes
 		}
 		_, err := at.TrySalvage(at.Bring(folders...), count)
 		c.Must(errors.Join(err, count(salvage.Progress{})))
-		check(c, len(siblings) == 3 && siblings[2] == len(lost), "the key had %v siblings in turn", siblings)
+		check(c, slices.Equal(siblings, []int{1, len(lost)}), "the key had %v siblings in turn", siblings)
+		for _, m := range lost[1:] { // one more copy is enough
+			c.Must(m.Stop())
+		}
+		c.Await("the state delta", 10*sim.ConvergeRounds, func() bool { return c.Level() })
+		at = lost[0]
+		c.Must(count(salvage.Progress{}))
+		check(c, len(siblings) == 2, "another member has %d siblings", siblings[len(siblings)-1])
 	})
 }
 

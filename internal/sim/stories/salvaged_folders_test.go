@@ -528,10 +528,11 @@ func TestASalvageThatFindsTheDiskFullSaysSoAndGoesOnLater(t *testing.T) {
 		b := c.Members[1]
 		req := b.Bring(strand(c, func(a *sim.Member) { fill(a, 0, stocked) }))
 		req.BatchBytes = 64 << 10
-		full := false
-		_, err := b.TrySalvage(req, func(salvage.Progress) error {
-			if !full && b.Status().EditsWritten >= stocked/2 {
-				full = true
+		drafted := 0
+		_, err := b.TrySalvage(req, func(p salvage.Progress) error {
+			if p.Step != salvage.StepWriting {
+				return nil
+			} else if drafted++; drafted == stocked/2 {
 				b.Disk.SetCapacity(b.Disk.Used())
 			}
 			return nil
@@ -540,7 +541,7 @@ func TestASalvageThatFindsTheDiskFullSaysSoAndGoesOnLater(t *testing.T) {
 		b.Disk.Mend()
 		c.Rounds(3)
 		got := b.SalvageAs(req)
-		check(c, got.Written > 0 && got.Written <= stocked/2, "it wrote %d more", got.Written)
+		check(c, got.Written == stocked, "it had left only %d keys to write", got.Written)
 		wantRepaired(c, stocked)
 	})
 }

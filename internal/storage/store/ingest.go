@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
+	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/storage/wide"
 )
 
@@ -20,10 +21,13 @@ type Table struct {
 }
 
 // NewTable starts a table at path, which must be on the store's file system.
-func (s *Store) NewTable(path string) (*Table, error) {
+func (s *Store) NewTable(path string) (*Table, error) { return NewTableOn(s.opts.FS, path) }
+
+// NewTableOn is Store.NewTable through another handle on that file system, such as one that does not wait for room.
+func NewTableOn(files vfs.FS, path string) (*Table, error) {
 	style := lsm.BaseStyle
 	style.Words = new(sstable.Vocabulary)
-	writer, err := sstable.Create(s.opts.FS, path, style)
+	writer, err := sstable.Create(files, path, style)
 	if err != nil {
 		return nil, err
 	}
