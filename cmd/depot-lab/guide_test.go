@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -30,6 +31,28 @@ func TestTheGuidesCommandsAreUnderstood(t *testing.T) {
 	for _, line := range lines {
 		if _, err := kong.Must(&commands{}).Parse(strings.Fields(line[1])); err != nil {
 			t.Errorf("depot-lab %s: %v", line[1], err)
+		}
+	}
+}
+
+func TestTheGuidesTestCommandsFindTheirTestsAndFlags(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles other packages' tests")
+	}
+	guide, err := os.ReadFile("../../docs/testing.md")
+	lines := regexp.MustCompile(`(?m)^(?:taskset -c 0 )?go (test [^#\n]+)`).FindAllStringSubmatch(string(guide), -1)
+	if len(lines) == 0 {
+		t.Fatalf("the guide has no commands: %v", err)
+	}
+	for _, line := range lines {
+		listing := strings.Replace(line[1], "-run", "-list", 1)
+		if listing == line[1] {
+			listing += " -list ."
+		}
+		cmd := exec.CommandContext(t.Context(), "go", strings.Fields(listing)...)
+		cmd.Dir = "../.."
+		if said, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(said), "Test") {
+			t.Errorf("go %s: %v\n%s", listing, err, said)
 		}
 	}
 }
