@@ -3,9 +3,11 @@ package replication
 import (
 	"bytes"
 	"context"
+	"fmt"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 )
@@ -39,7 +41,10 @@ func (g *Gossip) ask(ctx context.Context, to causal.MemberID, hops uint64, quest
 	}
 	defer hangUp()
 	answer, err := wire.Expect(conn, wire.KindDone, wire.FrameBytesMax)
-	return bytes.Clone(answer), err
+	if err != nil { // the question may have arrived
+		return nil, fmt.Errorf("%w: %w", replica.ErrOutcomeUnknown, err)
+	}
+	return bytes.Clone(answer), nil
 }
 
 func (g *Gossip) answerQuestion(conn *transport.Conn, request []byte) (err error) {

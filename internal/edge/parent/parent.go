@@ -116,6 +116,8 @@ const (
 	CompareRequired = "compare_required"
 	Behind          = "behind"
 	HomeUnreachable = "home_unreachable"
+	// OutcomeUnknown alone does not say that nothing has changed.
+	OutcomeUnknown = "outcome_unknown"
 )
 
 func refuse(code, format string, args ...any) error {

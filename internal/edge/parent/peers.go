@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/replica"
 )
 
 // askPatience leaves the asked member time to wait for a clock.
@@ -34,7 +35,9 @@ func (p *Parent) ask(ctx context.Context, member causal.MemberID, q question) (a
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
 	text, err := p.host.Ask(ctx, member, q.Edits.Append(codec.AppendUint(codec.AppendBytes(codec.AppendBytes(nil, q.Edge), q.Push), q.Member)))
-	if err != nil || json.Unmarshal(text, &a) != nil {
+	if len(q.Push) > 0 && errors.Is(err, replica.ErrOutcomeUnknown) {
+		return answer{}, refuse(OutcomeUnknown, "%s has had no answer from %s", p.r.Roster().Name(p.self), p.r.Roster().Name(member))
+	} else if err != nil || json.Unmarshal(text, &a) != nil {
 		return answer{}, refuse(HomeUnreachable, "%s cannot reach %s", p.r.Roster().Name(p.self), p.r.Roster().Name(member))
 	} else if a.Refusal != nil {
 		return answer{}, a.Refusal
@@ -48,7 +51,9 @@ func (p *Parent) Answer(ctx context.Context, asked []byte) []byte {
 	ctx, done := p.bound(ctx)
 	defer done()
 	a, err := p.answer(ctx, asked)
-	if err != nil && !errors.As(err, &a.Refusal) {
+	if errors.Is(err, replica.ErrOutcomeUnknown) {
+		a.Refusal = &Refusal{OutcomeUnknown, p.r.Roster().Name(p.self) + " has not synced the operations"}
+	} else if err != nil && !errors.As(err, &a.Refusal) {
 		a.Refusal = &Refusal{HomeUnreachable, p.r.Roster().Name(p.self) + " cannot take writes now; its status says why"}
 	}
 	text, _ := json.Marshal(a) // an answer always has a JSON form

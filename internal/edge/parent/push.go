@@ -21,7 +21,7 @@ import (
 const receiptPatience = 2 * time.Second
 
 // Push makes an edge's operations, or has the member that acts for their home make them.
-// After an error, some may have been made all the same, and pushing them again is safe.
+// An error means that it has made none, unless that says that the outcome is unknown. Pushing them again is always safe.
 func (p *Parent) Push(ctx context.Context, edge *token.Grant, push wire.Push) (wire.Pushed, error) {
 	if err := checkPush(edge, push); err != nil {
 		return wire.Pushed{}, err
@@ -107,11 +107,18 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 		return pushed, err
 	}
 	past, err := p.pastOf(ctx, push)
+	if err != nil {
+		return pushed, err
+	}
+	before, _, err := p.receipt(push.Stream)
+	madeSome := false
 	for i, until := 0, time.Now().Add(receiptPatience); i < len(push.Ops) && err == nil; i++ {
 		err = p.makeOne(ctx, edge, push, i, past, until)
+		madeSome = madeSome || err == nil && push.Label(i).Counter > before.Made
 	}
-	if why, waits := errors.AsType[wait](err); waits {
-		pushed.Waiting = string(why)
+	// A refusal changes nothing. So once an operation is made, whatever stops the next is only a reason to wait.
+	if errors.As(err, new(wait)) || err != nil && madeSome {
+		pushed.Waiting = err.Error()
 	} else if err != nil {
 		return pushed, err
 	}

@@ -32,8 +32,18 @@ func (y yard) pad() {
 	}
 }
 
-// giveUp damages the blocks that have keys with a prefix, once the log has dropped their edits, and gives those keys up.
+// giveUp damages the keys with a prefix, and gives them up.
 func (y yard) giveUp(prefix string) {
+	y.damage(prefix)
+	y.a.Start()
+	y.a.Node().Scrub()
+	y.Rounds(10)
+	y.T.Logf("giving up %q", y.a.Node().Damaged())
+	y.a.Import(y.GiveUp(y.a))
+}
+
+// damage stops the member, and damages the blocks that have keys with a prefix, once the log has dropped their edits.
+func (y yard) damage(prefix string) {
 	y.pad()
 	y.at(y.a).fill(0, 20_000)
 	y.Rounds(10)
@@ -51,11 +61,6 @@ func (y yard) giveUp(prefix string) {
 		}
 		y.Must(table.Close())
 	}
-	y.a.Start()
-	y.a.Node().Scrub()
-	y.Rounds(10)
-	y.T.Logf("giving up %q", y.a.Node().Damaged())
-	y.a.Import(y.GiveUp(y.a))
 }
 
 func TestAnEdgeGoesOnOnceItsReceiptsHaveBeenGivenUp(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
@@ -252,6 +253,44 @@ func TestAPushThatEndsAfterItWasMadeIsNotSaidToBeRefused(t *testing.T) {
 		_, err := y.a.Node().Parent().Push(ctx, &token.Grant{Name: "siding", Prefixes: held}, push)
 		if release(); !errors.Is(err, replica.ErrOutcomeUnknown) {
 			t.Errorf("the push got %v, want %v", err, replica.ErrOutcomeUnknown)
+		}
+		y.settle()
+		y.at(y.b).want(wagon, "made")
+	})
+}
+
+func TestAPushThatStopsMidwaySaysHowFarItCame(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.at(y.a).put("damaged/1", "old", "")
+		y.damage("damaged/")
+		y.a.Start()
+		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: 1, First: 1, Oldest: true}
+		for _, key := range []string{"wagon/z", "damaged/1"} {
+			push.Ops = append(push.Ops, wire.Op{Writes: []wire.Write{{Key: key, Value: []byte("made")}}})
+		}
+		grant := &token.Grant{Name: "siding", Prefixes: []string{"wagon/", "damaged/"}}
+		if pushed, err := y.a.Node().Parent().Push(y.T.Context(), grant, push); err != nil || pushed.Made != 1 || pushed.Waiting == "" {
+			t.Errorf("the push got %+v and %v, want one operation made", pushed, err)
+		}
+		y.at(y.a).want("wagon/z", "made")
+		if _, err := y.a.Node().Parent().Push(y.T.Context(), grant, push); !errors.Is(err, replica.ErrDamaged) {
+			t.Errorf("a push that made nothing got %v, want %v", err, replica.ErrDamaged)
+		}
+	})
+}
+
+func TestAForwardedPushWhoseAnswerIsLostIsNotSaidToBeRefused(t *testing.T) {
+	story(t, func(y yard) {
+		y.Converge()
+		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: 1, First: 1, Oldest: true}
+		push.Ops = []wire.Op{{Writes: []wire.Write{{Key: wagon, Value: []byte("made")}}}}
+		ctx, cancel := context.WithTimeout(y.T.Context(), time.Second)
+		defer cancel()
+		release := y.a.Disk.HangSyncs("")
+		_, err := y.b.Node().Parent().Push(ctx, &token.Grant{Name: "siding", Prefixes: held}, push)
+		release()
+		if said, _ := errors.AsType[*parent.Refusal](err); said == nil || said.Code != "outcome_unknown" {
+			t.Errorf("the push got %#v, want outcome_unknown", err)
 		}
 		y.settle()
 		y.at(y.b).want(wagon, "made")

@@ -106,8 +106,8 @@ func TestASalvageListsWhatMayShareADroppedBatchWithAKeyInDoubt(t *testing.T) {
 			}
 			y.at(y.b).want("note/2", "logged")
 			if len(y.b.Values(numbered(1500))) != 1 {
-			t.Errorf("a batch that is known whole is not entered: %+v", got.Report)
-		}
-	})
+				t.Errorf("a batch that is known whole is not entered: %+v", got.Report)
+			}
+		})
 	}
 }
