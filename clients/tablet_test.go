@@ -610,8 +610,9 @@ func TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp(t *testing.T) {
 		same([await stated("kept"), await doc("wagon/unheard")], [1, { fault: "doors" }]);
 		await tablet.patch(P + "wagon/later", { fault: "axle" });`)
 	y.await("a later write, which does not wait", func() bool { return exists("later") })
-	y.want("the deleted documents", []bool{exists("heard"), exists("unheard")}, []bool{false, false})
 	tab.run(`await tablet.unblock()`)
+	y.want("the deleted documents", []bool{exists("heard"), exists("unheard")}, []bool{false, false})
+	tab.run(`await tablet.unblock({ remake: true })`)
 	y.wantEverywhere(tab, "wagon/unheard", `{"fault":"doors"}`)
 	y.want("the document whose receipt the tablet had", exists("heard"), false)
 }

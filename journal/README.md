@@ -144,6 +144,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Declare an accepted loss in a record](accepted-losses.md) | 2027-01-05 | Replaced by [salvage](salvage.md) |
 | [Salvage folders by comparing records, and fence off a generation](salvage.md) | 2027-01-08 | In force, but it now enters [whole batches](salvage-in-one-step.md) |
 | [Salvage a batch whole, by replaying its log in stages](salvage-in-batches.md) | 2027-01-08 | Replaced by [one step](salvage-in-one-step.md) |
+| [Unblocking an outbox leaves its writes in doubt waiting](writes-in-doubt.md) | 2027-01-08 | In force |
 | [Salvage in one step, and hold back the batches of a listed key](salvage-in-one-step.md) | 2027-01-08 | In force |
 | [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force, but own edits now have [two copies](two-copies-of-own-edits.md) |
 | [Scrub everything once a day](scrubber.md) | 2027-01-05 | In force |

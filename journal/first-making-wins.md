@@ -89,4 +89,4 @@ The judge excused the loss of 284, and yet held 568 to be gone for having been b
 
 The third run also had a revoked context refused as one from a member that had gone back in time. The refusal was right, and now gives the right reason.
 
-`--unblock` can still bring back a write that a member had replaced. Its receipt and its record are both gone, so nothing tells it from one that was never made.
+`--unblock` can still bring back a write that a member had replaced. Its receipt and its record are both gone, so nothing tells it from one that was never made. It [no longer does](writes-in-doubt.md).

@@ -18,9 +18,12 @@ import (
 type edgeOutboxCmd struct {
 	Dir    memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The edge's folder."`
 	Export string    `placeholder:"FILE" predictor:"file" help:"Save every write, with its value, as JSON lines."`
-	// Unblock ends a wait that would otherwise last for ever. It is off since a write in doubt may have been replaced, and would then
-	// come back. Give it when another edge's disk has died with its home's. There is no gain to measure; see journal/edge-process.md.
-	Unblock bool `help:"Let the writes that are here now go, though they are in doubt, or wait for another edge's that have been lost."`
+	// Unblock ends a wait that would otherwise last for ever. It is off since the awaited write usually comes. Give it when
+	// another edge's disk has died with its home's. There is no gain to measure; see journal/edge-process.md.
+	Unblock bool `help:"Let the writes that are here now go, though they wait for another edge's that have been lost."`
+	// Remake is off since a write in doubt may have been made and replaced already. Give it once you have checked their keys.
+	// There is no gain to measure; see journal/writes-in-doubt.md.
+	Remake bool `help:"Unblock, and write those in doubt again, even if they have since been replaced or deleted. Check their keys first."`
 	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
 	JSON bool `help:"Print JSON, one object a line."`
 }
@@ -91,6 +94,12 @@ func (c *edgeOutboxCmd) Run(t *terminal) error {
 			return fmt.Errorf("unblock: %w", err)
 		}
 		t.notef("they no longer wait for any other edge's")
+	}
+	if c.Remake {
+		if err := outbox.Remake(); err != nil {
+			return fmt.Errorf("remake: %w", err)
+		}
+		t.notef("those that are in doubt will be written again")
 	}
 	return tally.unreadable
 }

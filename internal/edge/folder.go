@@ -15,6 +15,7 @@ const (
 	lockFile    = "lock"
 	ownerFile   = "edge.json"
 	unblockFile = "unblock.json"
+	remakeFile  = "remake.json"
 	stageDir    = "stage"
 )
 

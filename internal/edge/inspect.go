@@ -71,20 +71,25 @@ func (o *Outbox) Entries() iter.Seq2[Entry, error] {
 	}
 }
 
-// Unblock lets the operations that are in the outbox now be made without waiting for any other edge's, and though they are in doubt.
-// It leaves a file, which the edge reads when a home next says that one of them is waiting.
-func (o *Outbox) Unblock() error {
+// Unblock lets the operations that are in the outbox now be made without waiting for any other edge's. Those in doubt still wait.
+func (o *Outbox) Unblock() error { return o.allow(unblockFile) }
+
+// Remake is Unblock, and has those in doubt made too. One that had been made and replaced then shows again.
+func (o *Outbox) Remake() error { return o.allow(remakeFile) }
+
+// allow leaves a file, which the edge reads when a home next says that an operation is waiting.
+func (o *Outbox) allow(file string) error {
 	through := causal.Clock{}
 	for id, s := range o.state.outbox {
 		through[id] = s.last
 	}
-	return disk.Save(o.files, o.files.PathJoin(o.dir, unblockFile), through)
+	return disk.Save(o.files, o.files.PathJoin(o.dir, file), through)
 }
 
-// unblocked returns the last of a stream's operations that the operator has unblocked, or zero.
-func (e *Edge) unblocked(id causal.Origin) uint64 {
+// allowed returns the last of a stream's operations that the operator has allowed in a file, or zero.
+func (e *Edge) allowed(file string, id causal.Origin) uint64 {
 	var through causal.Clock
-	if path := e.path(unblockFile); disk.Exists(e.opts.FS, path) {
+	if path := e.path(file); disk.Exists(e.opts.FS, path) {
 		if err := disk.Load(e.opts.FS, path, &through); err != nil {
 			e.opts.Logger.Error("cannot read what has been unblocked", "error", err)
 		}

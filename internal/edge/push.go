@@ -168,7 +168,8 @@ func (p *pusher) send(ctx context.Context, address, token string, request wire.P
 // its home has made, along with its idempotency record, and the client's retry would make it again.
 func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size int) (request wire.Push, token string, _ error) {
 	var position uint64
-	unblocked := d.held && e.unblocked(id) > d.sent
+	remake := d.held && e.allowed(remakeFile, id) > d.sent
+	unblocked := remake || d.held && e.allowed(unblockFile, id) > d.sent
 	err := e.db.View(ctx, func() (err error) {
 		st, g := e.state.Load(), e.grant.Load()
 		request = wire.Push{Stream: id, Home: st.outbox[id].home, Disk: st.outbox[id].disk, First: max(d.sent, st.outbox[id].made) + 1}
@@ -196,6 +197,7 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 		// The operator's word is about other edges' operations. This edge's own will come.
 		request.Oldest = request.First == st.outbox[id].released+1
 		request.Unblock = unblocked && !slices.ContainsFunc(request.Ops[0].After, st.outbox.pending)
+		request.Remake = remake
 		if token, request.Clock = g.token, e.pushClock(&request); !granted {
 			written, err := e.db.Tree.Get(tokenTable.origin(id))
 			token = string(written)

@@ -269,9 +269,9 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 	}
 	if next.InDoubt {
 		unmade, harmless := weighDoubt(batch.Edits, past.giveUps)
-		if next.InDoubt = !unmade && !unblocked(push, i); next.InDoubt && !harmless {
+		if next.InDoubt = !unmade && !(unblocked(push, i) && push.Remake); next.InDoubt && !harmless {
 			return nil, next, wait(fmt.Sprintf("%s is in doubt: its receipt was given up, so it may have been made and replaced since; "+
-				"unblock the outbox to make it and the rest of its stream, and then check their keys", label))
+				"check its keys, and if it is still wanted, have it and the rest of its stream made with depot edge outbox --remake", label))
 		}
 	}
 	if next.Remade && slices.ContainsFunc(batch.Edits, func(e causal.Edit) bool { return !e.Tombstone }) {

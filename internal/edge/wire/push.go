@@ -10,8 +10,10 @@ import (
 
 // A Push hands consecutive operations of one stream to its home.
 type Push struct {
-	// Unblock has the first operation made without waiting for those of other streams, and though it is in doubt.
+	// Unblock has the first operation made without waiting for those of other streams.
 	Unblock bool
+	// Remake, with Unblock, has it made though it is in doubt, and so perhaps a second time.
+	Remake bool
 	// Oldest says that the edge has no earlier operation of the stream left. The home does without those if no member has them.
 	Oldest bool
 	Stream causal.Origin
@@ -29,6 +31,7 @@ const (
 	pushUnblock = 1 << iota
 	pushOldest
 	pushHashes
+	pushRemake
 	pushFlagsEnd
 )
 
@@ -81,7 +84,7 @@ func (p Push) Label(i int) causal.Dot {
 
 // Encode returns the request, which is still to be deflated.
 func (p Push) Encode() []byte {
-	flags := flag(p.Unblock, pushUnblock) | flag(p.Oldest, pushOldest) | flag(len(p.Hashes) > 0, pushHashes)
+	flags := flag(p.Unblock, pushUnblock) | flag(p.Oldest, pushOldest) | flag(len(p.Hashes) > 0, pushHashes) | flag(p.Remake, pushRemake)
 	b := codec.AppendFixed(codec.AppendUint(codec.AppendUint(nil, version), flags), uint64(p.Stream))
 	b = codec.AppendList(codec.AppendUint(p.Clock.Append(codec.AppendUint(codec.AppendUint(b, p.Home), p.Disk)), p.First), p.Ops, Op.Append)
 	for _, hash := range p.Hashes {
@@ -96,7 +99,7 @@ func ParsePush(data []byte) (Push, error) {
 	r := readRequest(data)
 	flags := r.Uint()
 	p := Push{Stream: causal.Origin(r.Fixed()), Home: causal.ReadMember(r), Disk: r.Uint(), Clock: causal.ReadClock(r), First: r.Uint()}
-	p.Unblock, p.Oldest = flags&pushUnblock != 0, flags&pushOldest != 0
+	p.Unblock, p.Oldest, p.Remake = flags&pushUnblock != 0, flags&pushOldest != 0, flags&pushRemake != 0
 	if flags >= pushFlagsEnd || p.First == 0 || p.First > numberMax {
 		r.Fail()
 	}

@@ -56,7 +56,11 @@ func (r *run) unblock(e *rig.Member, s *rig.Status) {
 	r.c.Say("unblock %s: %+v", e.Name, s)
 	export := filepath.Join(r.c.Work, "outbox.jsonl")
 	defer os.Remove(export)
-	rig.MustCommand(r.c.Binary, "edge", "outbox", "--dir", e.Dir(), "--export", export, "--unblock")
+	word := "--unblock"
+	if s != nil && strings.Contains(fmt.Sprint(s.Edge.Waiting), "is in doubt") {
+		word = "--remake"
+	}
+	rig.MustCommand(r.c.Binary, "edge", "outbox", "--dir", e.Dir(), "--export", export, word)
 }
 
 // scanEdge reads every record of an edge, once that has had time to match a member's pages.

@@ -146,11 +146,14 @@ func (y yard) inDoubt() bool {
 	return strings.Contains(fmt.Sprint(y.quarry.Status().Edge.Waiting), "is in doubt")
 }
 
-func (y yard) unblock() {
+func (y yard) unblock() { y.tellOutbox((*edge.Outbox).Unblock) }
+func (y yard) remake()  { y.tellOutbox((*edge.Outbox).Remake) }
+
+func (y yard) tellOutbox(word func(*edge.Outbox) error) {
 	outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir)
 	y.Must(err)
 	defer outbox.Close()
-	y.Must(outbox.Unblock())
+	y.Must(word(outbox))
 }
 
 func TestAWriteThatMayHaveBeenMadeAndDeletedWaitsForTheOperatorOnceItsReceiptIsGivenUp(t *testing.T) {
@@ -167,6 +170,10 @@ func TestAWriteThatMayHaveBeenMadeAndDeletedWaitsForTheOperatorOnceItsReceiptIsG
 		y.at(y.a).want(wagon)
 		y.at(y.a).want("wagon/8", "later")
 		y.unblock()
+		y.Rounds(200)
+		y.at(y.a).want(wagon)
+		y.atQuarry().want(wagon, "deleted")
+		y.remake()
 		y.settle()
 		y.at(y.a).want(wagon, "deleted")
 	})
@@ -270,10 +277,10 @@ func TestASetStillReplacesAnIncrementThatIsMadeAgainAfterItsReceiptWasGivenUp(t 
 		outbox, err := edge.ReadOutbox(siding.Disk.FS(), sim.DataDir)
 		y.Must(err)
 		defer outbox.Close()
-		y.Must(outbox.Unblock())
+		y.Must(outbox.Remake())
 		siding.Reach(y.a)
 		siding.Settle()
-		y.unblock()
+		y.remake()
 		y.quarry.Reach(y.a)
 		y.Rounds(200)
 		y.settle()

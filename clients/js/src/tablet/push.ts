@@ -43,7 +43,8 @@ export async function push(
     after,
     count,
     unblock,
-  }: { stream: string; home: number; after: number; count: number; unblock: boolean },
+    remake = false,
+  }: { stream: string; home: number; after: number; count: number; unblock: boolean; remake?: boolean },
   signal: AbortSignal,
 ): Promise<{ made: number; waiting?: string }> {
   const request = await db.read(async (tx) => {
@@ -55,7 +56,7 @@ export async function push(
       .map((op) => ({ ...op, after: op.after.filter(({ origin, counter }) => counter > dropped(origin)) }));
     const oldest = next[0].label.counter === dropped(stream) + 1;
     const clock = await clockOf(tx, next[0], (await readProgress(tx)).clock);
-    return { home, disk: tx.head.streams.get(stream)?.disk ?? 0, operations, unblock, oldest, clock };
+    return { home, disk: tx.head.streams.get(stream)?.disk ?? 0, operations, unblock, remake, oldest, clock };
   });
   if (!request) return { made: after };
   const body = encodePush(request);

@@ -24,6 +24,8 @@ export interface Push {
   /** Consecutive ones of a stream, and at least one. */
   operations: Operation[];
   unblock: boolean;
+  /** With `unblock`, has the first made though it is in doubt. */
+  remake?: boolean;
   /** No earlier operation of the stream is left in the outbox. */
   oldest?: boolean;
 }
@@ -70,9 +72,9 @@ export function encodePull({ prefixes, clock, streams, position, hashes, guess }
   return w.written();
 }
 
-export function encodePush({ home, disk, clock, operations, unblock, oldest }: Push): Uint8Array<ArrayBuffer> {
+export function encodePush({ home, disk, clock, operations, unblock, remake, oldest }: Push): Uint8Array<ArrayBuffer> {
   const first = operations[0].label;
-  const w = new RequestWriter().uint(protocolVersion).uint((unblock ? 1 : 0) | (oldest ? 2 : 0));
+  const w = new RequestWriter().uint(protocolVersion).uint((unblock ? 1 : 0) | (oldest ? 2 : 0) | (remake ? 8 : 0));
   w.u64(first.origin).uint(home).uint(disk).clock(clock).uint(first.counter);
   return w.list(operations, (operation) => w.operation(operation)).written();
 }

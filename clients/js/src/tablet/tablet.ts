@@ -178,10 +178,14 @@ export class Tablet {
     });
   }
 
-  /** Has the oldest pending save made, though it is in doubt or replaces the write of another edge that has died. */
-  async unblock({ signal = new AbortController().signal }: ReadOptions = {}): Promise<void> {
+  /**
+   * Has the oldest pending save made, though it replaces the write of another edge that has died.
+   * One that is in doubt needs `remake`, and is then written again even if it has since been replaced or deleted.
+   */
+  async unblock(options: ReadOptions & { remake?: boolean } = {}): Promise<void> {
+    const { signal = new AbortController().signal, remake = false } = options;
     const first = await this.#db.read(firstPending);
-    if (first) await push(this.#db, this.#link(), { ...first, count: 1, unblock: true }, signal);
+    if (first) await push(this.#db, this.#link(), { ...first, count: 1, unblock: true, remake }, signal);
   }
 
   /** Reads a document. One that does not exist is not an error: its `doc` is null. */
