@@ -12,7 +12,7 @@ A model that wrote none of it read what was merged after c93f803c, apart from ed
 | A volume that was rolled back twice answered from the later image | The served note took the earlier image's count | The count never falls | `TestAVolumeThatIsRolledBackTwiceDoesNotAnswerWhileCutOff` |
 | Pages of groups left out a document that had matched throughout | Its entry was of the first page, and its value of the present | It counts in its entry's group | `TestADocumentThatChangesItsGroupBetweenPagesCountsOnce` |
 
-[Spread1](bugs/bug-spread1-current-copy-is-refused.md) is open. [Override1](bugs/bug-override1-refill-ends-in-doubt.md) is fixed.
+[Spread1](bugs/bug-spread1-current-copy-is-refused.md) has since been fixed. [Override1](bugs/bug-override1-refill-ends-in-doubt.md) is fixed.
 
 **Joined lives are still possible.** In seed 7700415 of the troubled reverts the keepers are cut off as the state delta begins. With the excuse for joined lives removed, that seed and 7700331 lost writes in all 20 plays,
 in all 40 with a wait of one round, and in 2 of 20 with a wait of ten. Only a wait with no end would be sure, and one absent keeper would then stop a member from catching up.

@@ -35,12 +35,38 @@ type replay struct {
 	heads map[causal.Origin]causal.Head
 }
 
-// rebuild joins some copies, replays the log over them and installs the result.
+// start returns the clock from which the log must be replayed over some ranges of a job's copies, and the edits that it lacks for that.
+func (r *Repairer) start(job *rebuild, ranges []store.Range, clock causal.Clock) (have causal.Clock, missing []causal.Dot) {
+	p := replay{have: job.clock()}
+	p.have.Extend(r.Replica.Elsewhere(ranges)) // neither a copy nor the log need have those
+	_, missing = r.Replica.Log().Seek(p.next(clock).Entries(), 0)
+	return p.have, missing
+}
+
+// narrow is start for all of a job's ranges. If only some of them lack edits, it takes those out of the job.
+func (r *Repairer) narrow(job *rebuild, clock causal.Clock) (causal.Clock, error) {
+	have, missing := r.start(job, job.ranges, clock)
+	if len(missing) == 0 {
+		return have, nil
+	}
+	if len(job.ranges) > 1 && len(job.copies) > 0 {
+		current := slices.DeleteFunc(slices.Clone(job.ranges[:min(len(job.ranges), askRangesMax)]), func(keys store.Range) bool {
+			_, lacked := r.start(job, []store.Range{keys}, clock)
+			return len(lacked) > 0
+		})
+		if have, lacked := r.start(job, current, clock); len(current) > 0 && len(lacked) == 0 {
+			job.ranges = current
+			return have, nil
+		}
+	}
+	return nil, &gapError{clockOf(missing)}
+}
+
+// rebuild joins some copies, replays the log over them and installs the result. It may leave the job with fewer ranges.
 func (r *Repairer) rebuild(ctx context.Context, job *rebuild, clock causal.Clock) (err error) {
-	p := replay{log: r.Replica.Log(), have: job.clock(), heads: map[causal.Origin]causal.Head{}}
-	p.have.Extend(r.Replica.Elsewhere(job.ranges)) // neither a copy nor the log need have those
-	if _, missing := p.log.Seek(p.next(clock).Entries(), 0); len(missing) > 0 {
-		return &gapError{clockOf(missing)}
+	p := replay{log: r.Replica.Log(), heads: map[causal.Origin]causal.Head{}}
+	if p.have, err = r.narrow(job, clock); err != nil {
+		return err
 	}
 	dir := r.FS.PathJoin(r.Dir, "draft")
 	if err := errors.Join(disk.RemoveAll(r.FS, dir), r.makeDir(dir)); err != nil {

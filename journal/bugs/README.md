@@ -372,7 +372,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Salvage1: The list of a fork has values from before it that have since been deleted](bug-salvage1-common-past-is-listed.md) | 2027-01-08 | Fixed |
 | [Twins1: A start cuts an acknowledged edit that the own stream still has](bug-twins1-cut-of-an-acknowledged-edit.md) | 2027-01-08 | Fixed |
 | [Transfers23: A resync never ends on a disk whose every sync takes 150 rounds](bug-transfers23-syncs-of-minutes.md) | 2027-01-06 | Fixed |
-| [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Open |
+| [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
 | [Override1: A disk that is refilled under an override ends in doubt](bug-override1-refill-ends-in-doubt.md) | 2027-01-08 | Fixed |
 | [Branch1: A quarantined log with another branch is removed](bug-branch1-log-of-another-branch-is-removed.md) | 2027-01-08 | Fixed |
 | [Remade1: An edge's write that is made again outlives its delete](bug-remade1-second-making-outlives-a-delete.md) | 2027-01-08 | Fixed |

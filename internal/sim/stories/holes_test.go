@@ -1,10 +1,10 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
@@ -280,26 +280,71 @@ func TestDamagedMembersThatMeetOneByOneExchangeTheirSoundEdits(t *testing.T) {
 // The damaged block is older than the gap, and no edit of the gap is in its range.
 func TestASoundMemberRefusesNoKeyWhoseCopyIsCurrent(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Spread1", `it refuses \d+ keys that it had right`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
-			damaged, partner, late := abc(c)
-			fill(damaged, 0, stocked)
-			forgetLogs(c, c.Members...)
-			isolate(c, late)
-			fill(damaged, stocked, stocked)
-			c.Converge(damaged, partner)
-			c.Rounds(10)
-			c.Partition(partner)
-			restart(c, damaged)
-			rotRecord(c, damaged, key(100))
-			scrub(c, damaged)
-			c.Net.Mend(damaged, late)
-			c.Await("the sound edits to arrive", 2*sim.ConvergeRounds, func() bool { return c.Level(damaged, late) })
-			refused := refusedKeys(c, late)
-			c.Heal()
-			c.Await("the repair", sim.ConvergeRounds, every(c.Members, sound))
-			wantRepaired(c, 2*stocked)
-			check(c, len(refused) == 0, "it refuses %d keys that it had right", len(refused))
-		})
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		damaged, partner, late := abc(c)
+		fill(damaged, 0, stocked)
+		forgetLogs(c, c.Members...)
+		isolate(c, late)
+		fill(damaged, stocked, stocked)
+		c.Converge(damaged, partner)
+		c.Rounds(10)
+		c.Partition(partner)
+		restart(c, damaged)
+		rotRecord(c, damaged, key(100))
+		scrub(c, damaged)
+		c.Net.Mend(damaged, late)
+		c.Await("the sound edits to arrive", 2*sim.ConvergeRounds, func() bool { return c.Level(damaged, late) })
+		refused := refusedKeys(c, late)
+		c.Heal()
+		c.Await("the repair", sim.ConvergeRounds, every(c.Members, sound))
+		wantRepaired(c, 2*stocked)
+		check(c, len(refused) == 0, "it refuses %d keys that it had right", len(refused))
 	})
+}
+
+// The gap changes one of two damaged blocks. A copy from before the gap may repair only the other.
+func TestACopyFromBeforeAGapRepairsOnlyTheBlocksThatTheGapLeftAlone(t *testing.T) {
+	t.Parallel()
+	const changed, unchanged = 100, 2000
+	for name, change := range map[string]func(*sim.Member, int, int){"overwritten": fill, "deleted": erase} {
+		for _, compacted := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", compacted=", compacted), func(t *testing.T) {
+				t.Parallel()
+				sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog}, func(c *sim.Cluster) {
+					damaged, partner, late := abc(c)
+					compact := func() {
+						if compacted {
+							c.Must(damaged.Node().Replica().Store().Compact(c.T.Context()))
+						}
+						restart(c, damaged)
+					}
+					fill(damaged, 0, stocked)
+					forgetLogs(c, c.Members...)
+					isolate(c, late)
+					change(damaged, changed, 1)
+					fill(damaged, stocked, stocked)
+					c.Converge(damaged, partner)
+					c.Rounds(10)
+					c.Partition(partner)
+					compact()
+					for _, i := range []int{changed, unchanged} {
+						rotBlocks(c, damaged, func(from, to []byte) bool { // but not the gap's own block, which spans both keys
+							return "r" <= string(from) && string(from) <= "r"+key(i) && "r"+key(i) < string(to) && string(to) < "r"+key(stocked)
+						})
+					}
+					scrub(c, damaged)
+					compact() // the damaged tables then leave the tree
+					c.Net.Mend(damaged, late)
+					c.Await("the sound edits to arrive", 2*sim.ConvergeRounds, func() bool { return c.Level(damaged, late) })
+					for _, m := range []*sim.Member{damaged, late} {
+						holes := m.Node().Damaged()
+						check(c, inRanges(holes, key(changed)) && !inRanges(holes, key(unchanged)), "%s refuses %q", m, holes)
+					}
+					c.Heal()
+					c.Await("the repair", sim.ConvergeRounds, every(c.Members, sound))
+					c.Converge()
+				})
+			})
+		}
+	}
 }

@@ -162,9 +162,9 @@ func TestAPowerCutAtAnyStepOfALargeSalvageLeavesAllOfItOrNone(t *testing.T) {
 				a.Write(replacingOp(a, "from", "sent"), replacingOp(a, "gone", ""), replacingOp(a, "to", "taken"))
 			}))
 			req.BatchBytes = 1
-			subscription, err := at.Node().Replica().Subscribe(t.Context(), engine.Position{})
+			subscription, err := at.Node().Replica().Subscribe(c.T.Context(), engine.Position{})
 			c.Must(err)
-			position, err := subscription.Checkpoint(t.Context())
+			position, err := subscription.Checkpoint(c.T.Context())
 			c.Must(err)
 			var writing atomic.Bool
 			var ops atomic.Int64
@@ -182,7 +182,7 @@ func TestAPowerCutAtAnyStepOfALargeSalvageLeavesAllOfItOrNone(t *testing.T) {
 			entered := len(at.Values("to")) > 0
 			check(c, entered == (len(at.Values("gone")) == 0) && (entered || cut), "step %d: entered is %t after %v", step, entered, err)
 
-			subscription, err = at.Node().Replica().Subscribe(t.Context(), position)
+			subscription, err = at.Node().Replica().Subscribe(c.T.Context(), position)
 			c.Must(err)
 			for told := !entered; !told; {
 				events, err := subscription.Next()

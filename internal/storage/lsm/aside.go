@@ -28,6 +28,15 @@ type aside struct {
 	lulls    []Lull // since it stopped, oldest first
 }
 
+// toSetAside returns the partition's tables in the form that an aside keeps.
+func (p *partition) toSetAside() []savedTable {
+	tables := p.saved(0)
+	for i, table := range p.tables {
+		tables[i].SeqNum = table.file.seqNum
+	}
+	return tables
+}
+
 // newAside sets aside what a partition's tables hold of some keys.
 func newAside(keys span, tables []savedTable, cuts []cut) *aside {
 	a := new(aside)
@@ -36,7 +45,7 @@ func newAside(keys span, tables []savedTable, cuts []cut) *aside {
 			continue
 		}
 		for _, s := range table.span().within(keys).without(cutFrom(table.Table, cuts)) {
-			a.tables = append(a.tables, savedTable{Table: table.Table, Stamp: table.Stamp, From: s.from, To: s.to})
+			a.tables = append(a.tables, savedTable{Table: table.Table, Stamp: table.Stamp, From: s.from, To: s.to, SeqNum: table.SeqNum})
 		}
 	}
 	return a
@@ -53,7 +62,7 @@ func (a *aside) after(c change, h Hole, metadata []byte) *aside {
 		return &next
 	}
 	flushed := partition{tables: c.added}
-	next.tables, next.flushes = slices.Concat(a.tables, newAside(h.span(), flushed.saved(0), nil).tables), a.flushes+1
+	next.tables, next.flushes = slices.Concat(a.tables, newAside(h.span(), flushed.toSetAside(), nil).tables), a.flushes+1
 	return &next
 }
 
@@ -143,6 +152,28 @@ func (r *AsideReader) Metadata(h Hole) []byte {
 		return h.aside.metadata
 	}
 	return r.metadata
+}
+
+// Newest returns a sequence number that is at least floor, and at least that of every entry which was set aside for a hole.
+// It needs no damaged block, since the blocks' ages are in a table's summary. It reports false if such a summary is lost.
+func (r *AsideReader) Newest(h Hole, floor uint64) (seqNum uint64, known bool) {
+	seqNum = floor
+	for _, s := range newAside(h.span(), h.aside.tables, nil).tables {
+		if s.SeqNum == 0 {
+			return 0, false
+		} else if s.SeqNum <= seqNum {
+			continue
+		}
+		f, err := r.open(s)
+		if err != nil {
+			return 0, false
+		}
+		newest := less(s.SeqNum, f.LeastAge(s.From, s.To))
+		if newest > seqNum && !(holeList{h}).missedBy([]virtualTable{newVirtualTable(f, s.span())})[h.serial] {
+			seqNum = newest
+		}
+	}
+	return seqNum, len(h.aside.tables) > 0
 }
 
 // Walk returns a walk of the keys of some holes, which are in order, as they were set aside. It must be closed before

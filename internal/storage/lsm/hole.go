@@ -150,7 +150,7 @@ func (t *Tree) AddHole(keys Range, cause error) {
 	t.damage = t.damage.clone()
 	for _, p := range t.current.partitions {
 		if p.overlaps(keys.span()) {
-			t.damage.open(keys.span().within(p.span), &t.opts, p.saved(0), t.current.cuts)
+			t.damage.open(keys.span().within(p.span), &t.opts, p.toSetAside(), t.current.cuts)
 		}
 	}
 	added := t.damage.found > before
@@ -196,7 +196,7 @@ func (t *Tree) lose(f *file, cause error) (noted bool) {
 				continue
 			}
 			for _, s := range table.live(span{block.From, block.To}, v.cuts) {
-				t.damage.open(s, &t.opts, p.saved(0), v.cuts)
+				t.damage.open(s, &t.opts, p.toSetAside(), v.cuts)
 			}
 		}
 	}

@@ -46,6 +46,8 @@ type savedTable struct {
 	Stamp    sstable.Stamp
 	Age      uint64 `json:",omitempty"` // the metadata's sequence number, less the table's
 	From, To []byte `json:",omitempty"`
+	// SeqNum is the table's own, in an aside, which outlasts the metadata. Zero means unknown.
+	SeqNum uint64 `json:",omitempty"`
 }
 
 func (s savedTable) span() span { return span{s.From, s.To} }
@@ -54,7 +56,7 @@ func (s savedTable) span() span { return span{s.From, s.To} }
 func (p *partition) saved(seqNum uint64) (tables []savedTable) {
 	for _, table := range p.tables {
 		f := table.file
-		tables = append(tables, savedTable{f.id, f.Stamp(), less(seqNum, f.seqNum), table.from, table.to})
+		tables = append(tables, savedTable{Table: f.id, Stamp: f.Stamp(), Age: less(seqNum, f.seqNum), From: table.from, To: table.to})
 	}
 	return tables
 }

@@ -167,6 +167,16 @@ func (t *Table) KeyBelow(key []byte, blocks int) []byte {
 	return endOf(own - blocks - 1)
 }
 
+// LeastAge returns the least age of the blocks that may have a key from one key up to another. It reads no block.
+func (t *Table) LeastAge(from, to []byte) uint64 {
+	var e entries
+	least := ^uint64(0)
+	for more := t.index.seek(&e, from); more; more = bytes.Compare(e.Key, to) < 0 && e.next() {
+		least = min(least, parseAge(e.Value))
+	}
+	return least
+}
+
 // BytesYounger returns the bytes in the blocks of less than that age. It reads no block.
 func (t *Table) BytesYounger(age uint64) (n int64) {
 	var e entries

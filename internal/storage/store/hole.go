@@ -113,7 +113,48 @@ func (s *Store) Elsewhere(ranges []Range) causal.DotSet {
 	r := s.tree.ReadAside()
 	defer r.Close()
 	holes := slices.DeleteFunc(r.Holes(), func(h lsm.Hole) bool { return len(Intersect(Holes{h}.Records(), ranges)) == 0 })
-	return s.elsewhere(r, holes)
+	return s.elsewhere(r, holes).Union(s.sinceLastEntry(r, holes))
+}
+
+// sinceLastEntry returns edits that came after the newest entry of some holes, and before those were set aside.
+//
+// An edit leaves an entry at its key until it is stable: a version, a tombstone or a running sum, its own or a successor's.
+// State deltas rely on that too (R6). The result leaves out the edits that may have left none: the stable ones, and
+// those of release 1.x, whose origins have no stamps.
+func (s *Store) sinceLastEntry(r *lsm.AsideReader, holes Holes) causal.DotSet {
+	if len(holes) == 0 {
+		return nil
+	}
+	metadata, past := s.tree.Past()
+	now := progressOf(metadata)
+	steps, to := parsePast(past, now.Clock), now.Clock.Clone()
+	newest := now.Clock.Total() + now.swept
+	for _, step := range steps { // no earlier clock is known, so older entries need no look
+		newest -= step.edits()
+	}
+	for i, h := range holes {
+		var known bool
+		if newest, known = r.Newest(h, newest); !known {
+			return nil
+		} else if i == 0 || !bytes.Equal(r.Metadata(h), r.Metadata(holes[i-1])) {
+			to.Meet(progressOf(r.Metadata(h)).Clock)
+		}
+	}
+	from := now.Clock
+	for _, step := range steps {
+		if from.Total()+now.swept-step.edits() < newest {
+			break
+		}
+		step.undo(from)
+	}
+	from.Join(s.Watermark())
+	var edits []causal.Range
+	for origin, last := range to {
+		if after := max(from[origin], s.Retirements().Last(origin)); after < last && now.Lives[origin].Last != 0 {
+			edits = append(edits, causal.Range{Origin: origin, After: after, Through: last})
+		}
+	}
+	return causal.NewDotSet(edits...)
 }
 
 // elsewhere returns the edits that were applied during a lull of every one of some holes.
