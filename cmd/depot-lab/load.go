@@ -29,6 +29,7 @@ type loadCmd struct {
 
 	Quiet    time.Duration `default:"70s" help:"How long the replica must hear nothing new before it is audited. A baseline may follow the load by 60 rounds."`
 	Patience time.Duration `default:"15m" help:"How long after the load to give up on the audit."`
+	Slice    int           `default:"0" enum:"0,1,2" help:"Shorten the audit: each member digests a quarter of the keys with 1, or a sixteenth with 2."`
 }
 
 func (c loadCmd) Run(ctx context.Context) error {
@@ -39,7 +40,7 @@ func (c loadCmd) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, plan.Start.Add(plan.End()+c.Patience))
 	defer cancel()
-	site := load.Site{Member: c.Member, URL: "http://" + c.API.String(), Token: c.Token, PID: c.pid, Core: c.Core}
+	site := load.Site{Member: c.Member, URL: "http://" + c.API.String(), Token: c.Token, PID: c.pid, Core: c.Core, SliceDigits: c.Slice}
 	result, err := load.RunAlone(ctx, plan, site, c.Quiet)
 	if result == nil {
 		return err
@@ -50,6 +51,8 @@ func (c loadCmd) Run(ctx context.Context) error {
 
 func (c loadCmd) check(plan load.Plan) error {
 	switch {
+	case c.Slice > 0 && plan.Members < 2<<(2*c.Slice):
+		return errors.New("each slice needs two members to compare\ntry: a smaller --slice")
 	case !c.API.Addr().IsLoopback():
 		return fmt.Errorf("%s is not on loopback: run one of these beside each member", c.API)
 	case c.Member < 0 || c.Member >= plan.Members:

@@ -53,7 +53,9 @@ func (c reportCmd) Run(out io.Writer) error {
 	run.PrintSlowest(out, spreads)
 	sheet := run.Sheet(spreads)
 	bench.SetHollinTargets(sheet, run.Plan.Rate)
-	if len(unfinished) == 0 {
+	if len(unfinished) == 0 && results[0].Final.Prefix != "" {
+		sheet.Note("verdict", "nothing lost, and %d replicas with equal clocks; each equals the others in its slice of about %d keys", len(results), results[0].Final.Keys)
+	} else if len(unfinished) == 0 {
 		sheet.Note("verdict", "nothing lost, and %d equal replicas of %d keys", len(results), results[0].Final.Keys)
 	} else {
 		sheet.Note("verdict", "PARTIAL: members %v were not checked, and %d values are gone that only they could have replaced",

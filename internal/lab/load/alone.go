@@ -40,7 +40,7 @@ func (d *Depot) conclude(ctx context.Context, quiet time.Duration) (Final, error
 		if err = d.auditOwn(ctx); err == nil {
 			var final Final
 			var steady bool
-			if final, steady, err = FinalOf(ctx, d.crews.Client, d.plan.Values); steady && final.Clock == clock {
+			if final, steady, err = finalOfPrefix(ctx, d.crews.Client, d.plan.Values, sliceOf(d.site.Member, d.site.SliceDigits)); steady && final.Clock == clock {
 				return final, nil
 			}
 		}

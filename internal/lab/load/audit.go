@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -23,6 +24,23 @@ const (
 // FinalOf digests all that a replica holds. It means something only if the
 // replica's clock is the same afterwards, which steady reports.
 func FinalOf(ctx context.Context, c *client.Client, values records.Values) (final Final, steady bool, err error) {
+	return finalOfPrefix(ctx, c, values, "")
+}
+
+// sliceOf returns the prefix that a member digests. Members take the prefixes of so many digits in turn.
+func sliceOf(member, digits int) (prefix string) {
+	for range digits {
+		prefix = cmp.Or(prefix, records.Prefix) + fmt.Sprint(member%4)
+		member /= 4
+	}
+	return prefix
+}
+
+func finalOfPrefix(ctx context.Context, c *client.Client, values records.Values, prefix string) (final Final, steady bool, err error) {
+	until := ""
+	if final.Prefix = prefix; prefix != "" {
+		until = prefix + "~" // which follows every digit
+	}
 	before, err := c.Status(ctx)
 	if err != nil {
 		return Final{}, false, err
@@ -32,8 +50,8 @@ func FinalOf(ctx context.Context, c *client.Client, values records.Values) (fina
 	if values == records.Documents {
 		digest = c.DigestDocs
 	}
-	for after := ""; ; {
-		part, err := digest(ctx, after, "", digestKeys)
+	for after := prefix; ; {
+		part, err := digest(ctx, after, until, digestKeys)
 		if err != nil {
 			return Final{}, false, fmt.Errorf("digest %s: %w", before.Name, err)
 		}

@@ -23,6 +23,8 @@ type Site struct {
 	PID        func() int                    // of its process now, or 0
 	Bytes      func() (sent, received int64) // on its links; nil takes the member's own count
 	Core       *int                          // that it is pinned to, if known
+	// SliceDigits narrows the final digest to a quarter of the keys for each digit.
+	SliceDigits int
 }
 
 // Depot is the crews and the observer at one member. It outlives any number of

@@ -139,6 +139,7 @@ func (c *Cost) Counters() []*int64 {
 type Final struct {
 	Clock, Contents string // digests
 	Keys            int
+	Prefix          string // of the keys that Contents and Keys cover
 }
 
 // NewHistogram returns an empty histogram of the kind that a Result holds.

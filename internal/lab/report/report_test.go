@@ -56,6 +56,8 @@ func TestVerifyCatchesEachWayOfBeingWrong(t *testing.T) {
 		"refused, yet present":       {writer: load.Ledger{Fates: fate(load.Present)}, want: "were refused"},
 		"refused, yet read":          {writer: load.Ledger{Fates: fate(0)}, reader: load.Ledger{Replaced: ids}, want: "were refused"},
 		"same clock, other contents": {spoil: func(r *load.Result) { r.Final.Contents = "other" }, want: "differ"},
+		"another slice":              {spoil: func(r *load.Result) { r.Final.Prefix, r.Final.Contents = "wagon/1", "other" }},
+		"another slice and clock":    {spoil: func(r *load.Result) { r.Final.Prefix, r.Final.Clock = "wagon/1", "other" }, want: "differ"},
 		"a wrong answer":             {spoil: func(r *load.Result) { r.Wrong = []string{"torn value"} }, want: "torn value"},
 	} {
 		results := threeDepots()

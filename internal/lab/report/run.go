@@ -6,6 +6,7 @@
 package report
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -74,16 +75,21 @@ func (run *Run) Unfinished() (members []int) {
 func (run *Run) Verify() (unaccounted int, err error) {
 	var faults []error
 	var first *load.Result
+	firstOfSlice := map[string]*load.Result{}
 	for r := range run.present {
 		for _, wrong := range r.Wrong {
 			faults = append(faults, fmt.Errorf("%s: %s", r.Name, wrong))
 		}
-		switch {
-		case r.Final == load.Final{}:
-		case first == nil:
-			first = r
-		case r.Final != first.Final:
-			faults = append(faults, fmt.Errorf("%s and %s differ: %+v against %+v", r.Name, first.Name, r.Final, first.Final))
+		if r.Final == (load.Final{}) {
+			continue
+		}
+		other := cmp.Or(firstOfSlice[r.Final.Prefix], r)
+		first, firstOfSlice[r.Final.Prefix] = cmp.Or(first, r), other
+		if r.Final.Clock != first.Final.Clock {
+			other = first
+		}
+		if r.Final != other.Final {
+			faults = append(faults, fmt.Errorf("%s and %s differ: %+v against %+v", r.Name, other.Name, r.Final, other.Final))
 		}
 	}
 	if first == nil {
