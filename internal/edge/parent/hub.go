@@ -24,14 +24,14 @@ func (p *Parent) newHub() *fanout.Hub[*item, mark] {
 	open := func(ctx context.Context, from mark) (fanout.Reader[*item, mark], error) {
 		return p.tailAfter(ctx, from)
 	}
-	w := &waker{p: p, pace: p.newPace()}
+	w := &waker{p: p, pace: p.budget.Scheduler().Long()}
 	return fanout.New(fanout.Options[*item, mark]{Open: open, QueueBytes: queueBytesMax, Wake: w.wake})
 }
 
 // A waker chooses when the hub's followers send. It cuts their work and the hub's into slices, between which crews are served.
 type waker struct {
 	p       *Parent
-	pace    budget.SparePace
+	pace    budget.Pace
 	wokeAll time.Time
 }
 

@@ -93,8 +93,6 @@ func (p *Parent) Close() {
 	p.workers.Wait()
 }
 
-func (p *Parent) newPace() budget.SparePace { return p.budget.Spare(p.r.Log().Syncing) }
-
 // bound returns a context that also ends when p closes.
 func (p *Parent) bound(ctx context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)

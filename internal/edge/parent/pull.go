@@ -46,7 +46,7 @@ type pull struct {
 	digest   []byte   // of the prefixes. It begins each position, since that means nothing under others
 
 	keeper *engine.Subscription // keeps the log that a long comparison, or the catching up after it, has yet to read
-	pace   budget.SparePace     // of its latest turn
+	pace   budget.Pace          // of its latest turn
 
 	answer  Answer
 	frames  *wire.Writer

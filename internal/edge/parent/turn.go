@@ -61,7 +61,7 @@ func (s *pull) inTurn(ctx context.Context, work func() error) error {
 		return err
 	}
 	defer release()
-	s.pace = s.p.newPace()
+	s.pace = s.p.budget.Scheduler().Long()
 	defer s.pace.Yield()
 	return work()
 }

@@ -41,16 +41,6 @@ func (l *Log) Hung() bool {
 	return l.syncing > l.synced && l.err == nil && time.Since(l.syncBegan) > time.Second
 }
 
-// Syncing returns a channel that is closed when the sync in progress ends, or nil if there is none.
-func (l *Log) Syncing() <-chan struct{} {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.syncing <= l.synced || l.err != nil {
-		return nil
-	}
-	return l.thisSync.Next()
-}
-
 // SyncSoon is Sync for a caller that no edit waits for. It begins no sync sooner than
 // gap after the last, and so shares somebody else's if it can.
 func (l *Log) SyncSoon(ctx context.Context, position uint64, gap time.Duration) error {

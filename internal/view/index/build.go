@@ -39,7 +39,7 @@ func (s *Set) build(now *kv.Moment) (worked bool) {
 	if len(p.builders) == 0 || s.eng.Volume().Full() {
 		return false
 	}
-	p.set, p.now, p.pace = s, now, s.eng.Options().Budget.Spare(s.eng.Log().Syncing)
+	p.set, p.now, p.pace = s, now, s.db.Pace()
 	p.run()
 	return true
 }
@@ -84,7 +84,7 @@ type pass struct {
 	now      *kv.Moment
 	keys     store.Range
 	builders []builder
-	pace     budget.SparePace
+	pace     budget.Pace
 	// Unless table is zero, the pass checks only the keys that it lists. Those that are left are in listed.
 	table  deltaTable
 	listed []string
