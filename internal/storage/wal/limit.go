@@ -25,6 +25,13 @@ func (l *Log) overLimit(roomWanted int64) bool {
 	return l.limited()+roomWanted > l.opts.Limit-4*l.window.segmentBytes
 }
 
+// windowFloor is what own edits must leave to the window. The store is flushed each time that the window
+// rolls over, so a small log keeps a larger share for it: up to half of what overLimit allows.
+func (l *Log) windowFloor() int64 {
+	const fairBytes = 8 << 10
+	return max(l.opts.Limit/8, min(l.opts.Limit/8*3, fairBytes))
+}
+
 // Trim lets the log drop what stable covers, once the store holds it durably
 // (R10). With flush set, it makes the store do so now. The log keeps stable.
 func (l *Log) Trim(stable causal.Clock, flush bool) {
@@ -86,7 +93,7 @@ func (l *Log) shedSegment() (dropped bool, err error) {
 		return l.drop(l.window, oldest, sealed, flush || overLimit)
 	case !overLimit:
 		return false, nil
-	case !own.empty() && !l.sparing.Load() && (l.window.size() <= l.opts.Limit/8 || l.own.size() > l.opts.Limit):
+	case !own.empty() && !l.sparing.Load() && (l.window.size() <= l.windowFloor() || l.own.size() > l.opts.Limit):
 		// Own edits go last, but a smaller window would flush the store too often.
 		if l.spares(own) {
 			l.sparing.Store(true)

@@ -66,6 +66,19 @@ func TestTheLimitHoldsAndOwnEditsYieldToItLast(t *testing.T) {
 	})
 }
 
+func TestOwnEditsLeaveTheSmallestLogAWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := open(t, options(disktest.New(), LimitMin))
+		for n := uint64(1); n <= 300; n++ {
+			add(t, l, own, n, n)
+			add(t, l, other, n, n)
+			if synctest.Wait(); n > 100 && l.window.size() < LimitMin/4 {
+				t.Fatalf("the window has %d bytes, and own edits %d", l.window.size(), l.own.size())
+			}
+		}
+	})
+}
+
 func TestStableEntriesGoOnceTheStoreHoldsThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := disktest.New()
