@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -55,15 +56,29 @@ func (r *Receiver) Review(ctx context.Context, peers []causal.MemberID) {
 	if leave, probe := w.Judge(w.sample, others); leave {
 		w.bark()
 	} else if probe != nil {
-		r.Go(func() {
-			faster := r.probe(ctx, *probe)
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			if faster && r.watchdog == w {
-				w.Outdone()
-				w.bark()
-			}
-		})
+		sender := w.conn.Peer
+		r.Go(func() { r.compare(ctx, w, sender, *probe) })
+	}
+}
+
+// compare runs a probe, and its control beside it, and tells the watchdog the outcome.
+func (r *Receiver) compare(ctx context.Context, w *watchdog, sender causal.MemberID, p progress.Probe) {
+	var control sync.WaitGroup
+	var matched bool
+	if p.Control > 0 {
+		control.Go(func() { matched = r.probe(ctx, progress.Probe{Peer: sender, Bytes: p.Bytes, Within: p.Control}) })
+	}
+	faster := r.probe(ctx, p)
+	control.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.watchdog != w || w.barked:
+	case matched:
+		w.Matched()
+	case faster:
+		w.Outdone()
+		w.bark()
 	}
 }
 

@@ -23,6 +23,9 @@ const (
 	slowShare, rateMax = 16, 9 << 20
 	// A change of sender must promise to be gain times better, so little work is ever thrown away.
 	gain = 4
+	// Once a change of sender has not helped, all may be starved alike. A sender whose line is
+	// not at fault is then kept for waryFactor times as long as the earlier ones have cost.
+	waryFactor = 16
 	// A probe must also come lineGain times as fast as all that the asker has been receiving.
 	lineGain = 1.5
 	// A probe takes probeRounds at most, and all but the first one part in probeShare of the time that is left.
@@ -53,8 +56,10 @@ func (s Sample) secondsLeft(pace float64) float64 {
 type Senders struct {
 	round time.Duration
 	rate  float64 // bytes a second
-	// hung doubles when one sender hangs twice, since all may only be pausing for that long.
+	// hung doubles with each hang that follows a change of sender, since all may only be pausing for that long.
 	hung time.Duration
+	// lost is how long the asker has waited for the senders that it has left.
+	lost time.Duration
 	left map[causal.MemberID]float64 // with the bytes a second that each gave
 }
 
@@ -74,7 +79,7 @@ func (s *Senders) Speed(peer causal.MemberID) float64 {
 // Forget gives every peer another chance.
 func (s *Senders) Forget() {
 	clear(s.left)
-	s.hung = hungRounds * s.round
+	s.hung, s.lost = hungRounds*s.round, 0
 }
 
 // A Watch follows one transfer.
@@ -84,10 +89,13 @@ type Watch struct {
 	last    Sample        // at the end of the last window
 	fastest float64       // records a second
 	speed   float64       // bytes a second, in the last window
+	setup   time.Duration // until the sender made its offer
 	idle    time.Duration // with nothing but pings
 	// probed has the speed that each peer was asked to outdo, and probing is the time that this has taken.
 	probed  map[causal.MemberID]float64
 	probing time.Duration
+	// matched says that the sender has passed a probe itself.
+	matched bool
 }
 
 // Watch begins to follow a transfer, of which some records may be done already.
@@ -100,6 +108,9 @@ type Probe struct {
 	Peer   causal.MemberID
 	Bytes  uint64
 	Within time.Duration
+	// Control, unless it is zero, is the time within which the sender must fail to bring the same padding. Padding
+	// measures only a line. A sender with a good one is short of processor or disk, and so may the next be.
+	Control time.Duration
 }
 
 // Judge says whether to give the transfer up for one of the others that could send it, or else which of those to probe.
@@ -108,6 +119,9 @@ type Probe struct {
 // far again, and a probe has shown that another is much faster. No probe can show that if the asker's own line is slow.
 func (w *Watch) Judge(now Sample, others []causal.MemberID) (leave bool, probe *Probe) {
 	s, waited := w.senders, now.Waited-w.last.Waited
+	if now.Total == 0 {
+		w.setup = now.Waited
+	}
 	if waited < windowRounds*s.round || waited.Seconds() < windowBytes/s.rate {
 		return false, nil
 	}
@@ -119,10 +133,10 @@ func (w *Watch) Judge(now Sample, others []causal.MemberID) (leave bool, probe *
 		if w.idle += waited; w.idle < s.hung || len(others) == 0 {
 			return false, nil
 		}
-		if s.Speed(w.sender) == 0 {
+		if s.lost > 0 {
 			s.hung *= 2
 		}
-		s.left[w.sender] = 0
+		w.leave(0)
 		return true, nil
 	}
 	w.idle = 0
@@ -131,15 +145,32 @@ func (w *Watch) Judge(now Sample, others []causal.MemberID) (leave bool, probe *
 		failedAt, probed := w.probed[peer]
 		return s.Speed(peer) > gain*w.speed && (!probed || failedAt > gain*w.speed)
 	})
-	if w.speed >= s.rate/slowShare || !early || i < 0 || probeShare*w.probing.Seconds() > now.secondsLeft(pace) {
+	// A snapshot that has been taken is progress too, which the next sender would have to make again.
+	wary := now.Waited < waryFactor*s.lost || now.Total > 0 && now.Waited < gain*w.setup
+	if w.speed >= s.rate/slowShare || !early || i < 0 || wary && w.matched || probeShare*w.probing.Seconds() > now.secondsLeft(pace) {
 		return false, nil
 	}
 	within := probeRounds * s.round
 	w.probed[others[i]], w.probing = w.speed, w.probing+within
 	// A probe wins its share of a full line from the other connections, so it must outdo them all together.
 	size := max(gain*w.speed, lineGain*line) * within.Seconds()
-	return false, &Probe{others[i], uint64(min(size, ProbeBytesMax)), within}
+	probe = &Probe{Peer: others[i], Bytes: uint64(min(size, ProbeBytesMax)), Within: within}
+	if wary {
+		probe.Control = within * gain / 2 // half of what it needs at the transfer's speed
+	}
+	return false, probe
 }
 
 // Outdone is told that a probe has come in time, and so that the sender is left.
-func (w *Watch) Outdone() { w.senders.left[w.sender] = w.speed }
+func (w *Watch) Outdone() { w.leave(w.speed) }
+
+// Matched is told that the sender has passed a probe's Control. It is kept, and no peer has failed.
+func (w *Watch) Matched() {
+	w.matched = true
+	clear(w.probed)
+}
+
+func (w *Watch) leave(speed float64) {
+	w.senders.left[w.sender] = speed
+	w.senders.lost += w.last.Waited
+}

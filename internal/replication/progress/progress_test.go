@@ -90,6 +90,41 @@ func TestASenderThatOnlyPausesIsNotLeftForEver(t *testing.T) {
 	}
 }
 
+func TestASecondSenderWithAGoodLineIsKeptForLongButNotForEver(t *testing.T) {
+	const slow = rate / 100
+	s := NewSenders(time.Second, rate)
+	first := time.Duration(play(s, 1, 0, steady(slow), 2, 3)) * time.Second
+	w, now, controls := s.Watch(2, Sample{}), Sample{Total: records}, 0
+	for now.Done < records {
+		now.Waited, now.Bytes, now.Done = now.Waited+time.Second, now.Bytes+slow, now.Done+slow/recordBytes
+		if _, probe := w.Judge(now, []causal.MemberID{1, 3}); probe != nil && probe.Control == 0 {
+			break
+		} else if probe != nil {
+			controls++
+			w.Matched()
+		}
+	}
+	if controls != 1 || now.Waited != waryFactor*first {
+		t.Errorf("it could be left after %v and %d controls, and the first after %v", now.Waited, controls, first)
+	}
+}
+
+func TestASenderThatWasLongOverItsSnapshotIsLeftOnlyForItsLine(t *testing.T) {
+	for offeredAt, wantControl := range map[time.Duration]bool{time.Second: false, 9 * time.Second: true} {
+		w, now := NewSenders(time.Second, rate).Watch(1, Sample{}), Sample{}
+		var probe *Probe
+		for range windowRounds {
+			if now.Waited += time.Second; now.Waited >= offeredAt {
+				now.Total, now.Bytes = records, now.Bytes+rate/100
+			}
+			_, probe = w.Judge(now, []causal.MemberID{2})
+		}
+		if probe == nil || probe.Control > 0 != wantControl {
+			t.Errorf("with an offer after %v, the probe is %+v", offeredAt, probe)
+		}
+	}
+}
+
 // The transfer has a tenth of the line, and a probe might win all of that. No sender may be left.
 func TestAnAskerWhoseOwnLinkIsSlowSpendsLittleOnTrials(t *testing.T) {
 	const speed, line = rate / 100, rate / 10
