@@ -45,7 +45,7 @@ One of about 150,000, among 310 members, took 17 s. A third of it came twice, an
 
 ## Two slow agreements
 
-[The recorder](../docs/testing.md#the-recorder) has rounds of 100 ms, and allows 20 for agreement.
+[The recorder](../docs/testing.md#the-recorder) has rounds of 100 ms, and allows 20 for agreement. [A later entry](twenty-rounds.md) traces and cures most of this.
 
 **Seed 880026955 took 22 rounds with release 1.1, and we could not repeat that.** Its record and its faults were not kept. That release with `plain` and `known` faults took at most 4, in 25 surveys. Today's code took at most 14, in 45.
 In one that took 10, the logs of 16 KiB held no gap, and several members each had edits that the rest lacked. A member takes one state delta at a time, and each took two or three rounds, since a round is only three round trips.

@@ -34,7 +34,7 @@ These runs repeat the first phase of seed 891990115, in which a member is away f
 | 721174d9 | 4 MiB | 3 | taken in 0.6 to 1.4 s |
 
 Seed 1 with `away,expire`, a log of 16 KiB and no ext4 passed at both a92da681 and 1e60a9db, in 9 and 5 rounds. The miss of 21 rounds was two state deltas in turn at several members.
-A member with so small a log could ask for a state delta instead of a replay that exceeds it. That was not tried.
+A member with so small a log could ask for a state delta instead of a replay that exceeds it. [That has since been built](twenty-rounds.md).
 
 ## The runs
 

@@ -136,6 +136,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	}
 	g.sender, g.receiver = delta.NewSender(deltas), delta.NewReceiver(deltas, deltaHost{g})
 	tuning := protocol.DefaultTuning(g.Round, g.Endpoint.Timeout)
+	tuning.FitLog(g.Replica.Options().LogLimit)
 	if g.Linger > 0 {
 		tuning.LingerMin, tuning.LingerMax = g.Linger, g.Linger
 	}

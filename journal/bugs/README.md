@@ -377,3 +377,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Branch1: A quarantined log with another branch is removed](bug-branch1-log-of-another-branch-is-removed.md) | 2027-01-08 | Fixed |
 | [Remade1: An edge's write that is made again outlives its delete](bug-remade1-second-making-outlives-a-delete.md) | 2027-01-08 | Fixed |
 | [Remade2: A give-up that also loses edits has an outbox made again](bug-remade2-given-up-receipts-and-lost-edits.md) | 2027-01-08 | Fixed |
+| [Bound1: State deltas in turn outlast the bound on slow disks](bug-bound1-state-deltas-in-turn.md) | 2027-01-08 | Open |

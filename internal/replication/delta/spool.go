@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/protocol"
@@ -33,6 +35,8 @@ type spool struct {
 	stop  context.CancelFunc
 	log   *wal.Log // nil if it could not be made
 	limit int64
+	began time.Time
+	bytes atomic.Int64 // of all its batches, written or not
 	turn  signal.Mutex // is held to append
 
 	mu  sync.Mutex
@@ -44,7 +48,7 @@ func (r *Receiver) startSpool(ctx context.Context, sender causal.MemberID, from 
 	limit, dir := min(spoolBytesMax, volume.Room()/4), volume.PathJoin(volume.Dir(), spoolDir)
 	// The spool's syncs are not counted as signs of life, so on such a disk they would be taken for a hang.
 	slowDisk := volume.SlowSyncTime() > spoolSyncRoundsMax*r.Round
-	s := &spool{limit: limit * 2 / 3, turn: signal.NewMutex(), has: from.Clone()}
+	s := &spool{limit: limit * 2 / 3, began: time.Now(), turn: signal.NewMutex(), has: from.Clone()}
 	if s.ctx, s.stop = context.WithCancel(ctx); limit < wal.LimitMin || slowDisk || disk.RemoveAll(volume, dir) != nil {
 		return s
 	}
@@ -85,6 +89,7 @@ func (s *spool) append(batches [][]byte) bool {
 		if first.Counter == s.has[first.Origin]+1 { // or it is of a subscription that was given up
 			e := wal.Entry{First: first, Edits: edits, Batch: b}
 			s.log.Append(e)
+			s.bytes.Add(int64(len(b)))
 			s.mu.Lock()
 			s.has.Raise(e.Last())
 			s.mu.Unlock()
@@ -93,12 +98,13 @@ func (s *spool) append(batches [][]byte) bool {
 	return true
 }
 
-// drain delivers the spool, until it has caught up with what is still arriving.
+// drain delivers the spool, until it has caught up with what is still arriving. Through a small log that
+// can take longer than the edits took to come. The rest is then left to repair, which asks for another state delta.
 func (r *Receiver) drain(s *spool, sender causal.MemberID) error {
 	if s.log == nil {
 		return nil
 	}
-	pace := r.Budget.Scheduler().Link()
+	pace, began, done := r.Budget.Scheduler().Link(), time.Now(), uint64(0)
 	for cursor := s.log.From(1); ; {
 		entries, err := cursor.Next()
 		if err != nil || len(entries) == 0 {
@@ -114,10 +120,21 @@ func (r *Receiver) drain(s *spool, sender causal.MemberID) error {
 				return err
 			}
 			r.Counters.Spooled.Add(uint64(tally.Delivered))
+			if done += uint64(len(some)); s.outlastsDelta(done, time.Since(began), r.Replica.Options().LogLimit) {
+				return nil
+			}
 			pace.Yield()
 		}
 		r.shown.Store(&Progress{"replay", sender, cursor.Position() - 1, s.log.Head()})
 	}
+}
+
+// outlastsDelta reports whether the rest of a spool exceeds the replica's log, and would take longer to
+// deliver than the state delta and the spool have taken so far. The first done batches took so long.
+func (s *spool) outlastsDelta(done uint64, took time.Duration, logLimit int64) bool {
+	all := float64(s.log.Head())
+	left := all - float64(done)
+	return float64(s.bytes.Load())*left/all > float64(logLimit) && took.Seconds()*left/float64(done) > time.Since(s.began).Seconds()
 }
 
 func (r *Receiver) closeSpool(s *spool) {

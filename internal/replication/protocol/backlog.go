@@ -58,7 +58,7 @@ func (r *repair) findBacklog(l *link) {
 	c := r.c
 	// A member of a group counts as live until it has heard a summary, but it offers the only routes to the rest.
 	until := l.ahead.Of(func(m causal.MemberID) bool { return m == l.peer || l.status.Phase != Live || c.isSource(l, m) })
-	if r.clock().Lacks(until) > c.BacklogEdits && c.Phase() == Live {
+	if edits := r.clock().Lacks(until); edits > c.BacklogEdits && !r.overflows(l, edits) && c.Phase() == Live {
 		l.backlog = newBacklog(until)
 		for member := range l.backlog.members {
 			c.heavy.add(member)

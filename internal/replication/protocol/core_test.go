@@ -439,3 +439,19 @@ func TestBridgesAreSoughtOnlyRarelyWhilePeersThatCatchUpWithholdTheirRoutes(t *t
 		}
 	}
 }
+
+func TestAGapThatOverflowsTheLogIsReplayedOnlyIfItsStateDeltasFail(t *testing.T) {
+	r := newRig(t)
+	r.FitLog(16 << 10)
+	r.connect(2, Status{}, outage(40))
+	for i, busy := range []bool{true, false, true, false} {
+		if len(r.deltas) != i+1 || len(r.asked) > 0 {
+			t.Fatalf("after %d refusals it has asked for %d state deltas, and %v for a replay", i, len(r.deltas), r.sources())
+		}
+		r.step(DeltaEnded{Sender: 2, Speed: math.Inf(1), Failed: true, Busy: busy})
+		r.pass(r.Round)
+	}
+	if len(r.deltas) != 4 || r.asked[2] == nil {
+		t.Errorf("it has asked for %d state deltas, and %v for a replay", len(r.deltas), r.sources())
+	}
+}

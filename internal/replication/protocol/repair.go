@@ -8,7 +8,7 @@ import (
 )
 
 // repair closes the gaps that the live lane has left, one at a time: by a replay from
-// neighbours' logs, or by a state delta if the logs lack the gap or it is longer than the store.
+// neighbours' logs, or by a state delta if the logs lack the gap, or it is too long for the store or this member's log.
 type repair struct {
 	c *Core
 	// overdue is what neighbours have, and the live lane is not bringing.
@@ -57,6 +57,17 @@ func (r *repair) isWide(clock, gap causal.Clock) bool {
 	return clock.Lacks(gap) > r.c.WideEdits && (r.c.joining || len(members) > max(1, r.c.members/2))
 }
 
+// overflows reports whether a peer has too many edits for this member to take through its own log. If
+// that peer's state deltas keep failing, as they do when this disk has no room for one, a slow replay is better than none.
+func (r *repair) overflows(l *link, edits uint64) bool {
+	const triesMax = 2
+	return edits > r.c.ReplayEditsMax && l.record.deltasFailed < triesMax && l.offersWholeDelta()
+}
+
+// offersWholeDelta reports whether a peer's state delta should have all of its edits.
+// A halted peer's ends at its last flush, and only its log has the rest.
+func (l *link) offersWholeDelta() bool { return l.record.withheld == 0 && l.status.Phase != Halted }
+
 func (r *repair) clock() (clock causal.Clock) {
 	r.c.Replica.Inspect(func(current causal.Clock) { clock = current.Clone() })
 	return clock
@@ -70,7 +81,7 @@ func (r *repair) meet(l *link) {
 		r.replay.reviewAt = c.now
 	}
 	// One that was cut off together with others is not joining. But a live one may only be a moment late.
-	if r.isWide(clock, l.ahead) && (c.joining || clock.Lacks(l.ahead) > uint64(c.LagRounds)*c.WideEdits) {
+	if edits := clock.Lacks(l.ahead); r.isWide(clock, l.ahead) && (c.joining || edits > uint64(c.LagRounds)*c.WideEdits) || r.overflows(l, edits) {
 		r.overdue.Join(l.ahead)
 	}
 }
@@ -120,8 +131,10 @@ func (r *repair) start(clock causal.Clock) {
 	}
 	best, logs := sources[0], slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return s.record.short })
 	r.wide = wide || r.isWide(clock, best.ahead)
-	// A halted peer's state delta ends at its last flush, and only its log has the rest.
-	long := best.edits > max(c.Replica.Records(), c.DeltaEdits) && best.record.withheld == 0 && best.status.Phase != Halted
+	long := best.edits > max(c.Replica.Records(), c.DeltaEdits) && best.offersWholeDelta()
+	if i := slices.IndexFunc(sources, func(s source) bool { return r.overflows(s.link, s.edits) }); i >= 0 && !c.nodeState.Refused {
+		best, long = sources[i], true
+	}
 	if c.nodeState.Refused || len(logs) == 0 || r.shortLogs >= c.ShortLogs || long {
 		r.startDelta(best.peer, r.mustTakeHoles(clock, best, all))
 		return
@@ -277,7 +290,9 @@ func (r *repair) stepDelta(event Event) {
 	case DeltaEnded:
 		if e.Failed {
 			r.recordOf(e.Sender).slowness = 1 / e.Speed
-			r.fail(e.Sender, e.Busy)
+			if r.fail(e.Sender, e.Busy); !e.Busy {
+				r.recordOf(e.Sender).deltasFailed++
+			}
 		}
 		if e.Withheld || e.NoGoodCopy {
 			r.doWithout(e.Sender)

@@ -11,9 +11,10 @@ import (
 // A record is how a peer has fared as a source, since this member last lacked nothing. It
 // outlasts the link, which a slow transfer may starve.
 type record struct {
-	short    bool    // its log lacks the gap
-	slowness float64 // seconds a byte, if its state delta was given up
-	withheld int     // state deltas that it has refused for its holes
+	short        bool    // its log lacks the gap
+	slowness     float64 // seconds a byte, if its state delta was given up
+	withheld     int     // state deltas that it has refused for its holes
+	deltasFailed int     // state deltas that it has not brought, unless it was only busy
 	// After a failure it is left alone until restUntil, and then asked after those that failed earlier.
 	failedAt, restUntil time.Time
 	busy                bool // it only said so

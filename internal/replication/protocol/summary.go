@@ -208,6 +208,7 @@ func (c *Core) judgeLag(l *link, clock causal.Clock) {
 		lag.oldest, lag.rounds = ahead, 0
 	}
 	failing := lag.rounds >= c.PatientRounds || lag.rounds >= c.LagRounds && !patient
+	failing = failing || c.repair.overflows(l, clock.Lacks(lag.lastRound)) && !patient
 	for origin, counter := range lag.lastRound {
 		failing = failing || counter > clock[origin] && clock[origin] == c.round.clock[origin] && !patient && !c.crawling
 	}

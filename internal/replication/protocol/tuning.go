@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Tuning is every number that the protocol's speed depends on. No promise depends on any.
 type Tuning struct {
@@ -83,6 +86,9 @@ type Tuning struct {
 	// or after ShortLogs logs have each held under a ShortShare-th of it.
 	DeltaEdits, ShortShare uint64
 	ShortLogs              int
+	// A gap of over ReplayEditsMax also comes as a state delta. A member flushes its store each time
+	// that edits fill its log, and a state delta bypasses the log. See FitLog.
+	ReplayEditsMax uint64
 
 	// More than BacklogEdits of a returning neighbour's come at BacklogRate a second while others write, or faster
 	// if that would take more than BacklogSpread. A narrow tree gets at most BacklogRateMax, which fills its busiest relay's line.
@@ -116,10 +122,16 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 
 		LagRounds: 5, PatientRounds: 30, Patience: 3 * round,
 		WideEdits: 25_000, Window: 32_000, Sources: 4, Review: 2 * round, Stall: 3 * round,
-		DeltaEdits: 100_000, ShortShare: 16, ShortLogs: 3,
+		DeltaEdits: 100_000, ShortShare: 16, ShortLogs: 3, ReplayEditsMax: math.MaxUint64,
 
 		BacklogEdits: 2000, BacklogRate: 2000, BacklogRateMax: 11_000, BacklogSpread: 6 * round,
 	}
+}
+
+// FitLog limits a replay to what would fill this member's log, of so many bytes, about twice.
+func (t *Tuning) FitLog(limit int64) {
+	const fills, editBytes = 2, 128
+	t.ReplayEditsMax = uint64(limit / editBytes * fills)
 }
 
 // heartbeat is the longest that a member leaves a link silent. An idle one's summary

@@ -1,0 +1,40 @@
+# Keep large gaps out of a small log, and stay with a starved sender
+
+2027-01-08. In force.
+
+**The problem.** Three of four runs of `depot-lab record --faults all` [missed the bound of 20 rounds](check-of-the-speed-work.md#the-missed-bound), and [a starved run took 414](backlogs-once.md#two-slow-agreements).
+We traced both with a scratch build that prints each subscription, each state delta and each round's gain.
+
+## A small log
+
+A log of 16 KiB has segments of 1 KiB, and each costs four syncs. Members took 100 to 350 edits a round through it, while a state delta brought 8,000 in about ten rounds.
+
+| cause | cure |
+| --- | --- |
+| A returning member's 8,000 offline edits were replayed, since its log keeps unsent edits past the limit | A gap that would fill the asker's log twice comes as a state delta. If two of a peer's fail, it is replayed after all |
+| Members that were taking some other state delta got those edits in their spools, and drained them for 55 rounds | A drain stops if the rest exceeds the log, and would take longer than the transfer and the drain have so far |
+| Unstable own edits left the window 2 KiB. So the store was flushed for every dozen edits, and most replays of 100 edits, and spools' feeds, found nothing. Each state delta ended too late for a replay, and led to another | The window keeps three eighths of a small log, up to 8 KiB. A log of 64 KiB or more is as it was |
+
+With the first two cures alone, runs still took 29 and 49 rounds. In the second, members made edits until about five rounds before they were level, though the clients had stopped.
+We infer that edges were emptying their outboxes through those logs. **The recorder counts from the end of its clients, and not of the edges' pushes,** so it is stricter there than the promise.
+
+A fixed limit on the spool was rejected. On a line that barely carries the stream, it would throw away edits that had taken minutes to come, again and again.
+
+## Starved senders
+
+A probe asks another peer for padding. That measures its line, and not how soon it could take a snapshot, so a starved peer always won, and then did no better.
+A hung sender's allowance doubled only when the same one hung twice, which among many peers is late.
+
+- Once a sender has been left, the next probe also goes to the present sender, as a control. If that passes too, the sender is kept for sixteen times what the earlier ones cost.
+- The same holds for a sender that has just made its offer after a long snapshot, for four times that wait.
+- Each hang after a change of sender doubles the allowance.
+
+| rounds for a resync, on fake time | with one sender | among eight: before | after |
+| --- | --- | --- | --- |
+| all seem slow | 22 | 98 | 32 |
+| all seem hung | 85 | 601 | 207 |
+
+**The price.** A second sender on a slow line is left after 14 rounds, not 10. A second with a slow disk is borne for about 160, and a third that hangs for 60, not 30.
+Overload stays outside the bound (W15): rounds are wall time, and on a seventh of a core one undisturbed resync took 50.
+
+[One miss remains](bugs/bug-bound1-state-deltas-in-turn.md), on slow disks.
