@@ -61,6 +61,8 @@ var layers = [][]string{
 	{"system/dictionary"},
 	{"system/membership"},
 	{"kv", "system/baseline", "transfer"},
+	{"system/declared"},
+	{"auth/role"},
 	{"gc", "repair", "view/conflicts", "view/feed", "view/index", "view/watch"},
 	{"replica", "salvage", "replication/nodestate", "auth/identity", "edge/db"},
 	{"datadir/migrate", "replication/transport", "replication/protocol", "node/scrub", "edge/parent"},

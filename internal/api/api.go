@@ -30,6 +30,7 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/system/declared"
 	"depotledger.example/depot/internal/view/index"
 )
 
@@ -42,6 +43,7 @@ type Node interface {
 	Indexes(ctx context.Context, after replica.Session) ([]index.Status, error)
 	DeclareIndex(ctx context.Context, after replica.Session, d index.Declaration) error
 	DropIndex(ctx context.Context, after replica.Session, name string) error
+	Declare(ctx context.Context, after replica.Session, change declared.Change) (replica.Session, error)
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 	Replica() *replica.Replica

@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 // Keys is the part of a [Backend] that a [node.Node] offers as it is.
@@ -24,6 +25,9 @@ type Keys interface {
 	Ready() bool
 	Members() []node.MemberStatus
 	Revoked(tokenID string) bool
+	// Declared returns the roles, issuers and schemas in force. With an error it returns LastDeclared, which never waits.
+	Declared(context.Context) (*declared.Snapshot, error)
+	LastDeclared() *declared.Snapshot
 }
 
 // A Backend is whatever serves keys. The handlers that read, write and watch them know nothing else.

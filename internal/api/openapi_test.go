@@ -48,6 +48,11 @@ func documentedPath(path string) string {
 	case strings.HasPrefix(path, indexPath):
 		return indexPath + "{name}"
 	}
+	for _, d := range declarables {
+		if strings.HasPrefix(path, d.listPath()+"/") {
+			return d.listPath() + "/{name}"
+		}
+	}
 	return path
 }
 

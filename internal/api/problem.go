@@ -20,6 +20,7 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/storage/envelope"
+	"depotledger.example/depot/internal/system/declared"
 	"depotledger.example/depot/internal/view/index"
 	"depotledger.example/depot/internal/view/selector"
 )
@@ -69,16 +70,16 @@ var problems = []struct {
 	causes []error
 }{
 	{outcomeUnknown, 500, []error{replica.ErrOutcomeUnknown}},
-	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, node.ErrRemoveSelf, selector.ErrBad, index.ErrBadDeclaration}},
+	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, node.ErrRemoveSelf, selector.ErrBad, index.ErrBadDeclaration, declared.ErrBadName}},
 	{badKey, 400, nil},
 	{badContext, 400, []error{signed.ErrBadContext}},
 	{noIndex, 400, []error{index.ErrNoIndex}},
 	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired, token.ErrElsewhere}},
 	{forbidden, 403, nil},
 	{memberRemoved, 403, []error{node.ErrRemoved}},
-	{notFound, 404, []error{node.ErrNoSuchMember, index.ErrNoSuchIndex}},
+	{notFound, 404, []error{node.ErrNoSuchMember, index.ErrNoSuchIndex, declared.ErrNotDeclared}},
 	{methodNotAllowed, 405, nil},
-	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany}},
+	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany, declared.ErrTooMany}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
 	{notACounter, 409, []error{document.ErrNotACounter}},
 	{notComparable, 409, []error{document.ErrNotComparable}},

@@ -43,7 +43,7 @@ var writeTerms = terms{contextHeader, copiesHeader, ifMatchHeader, ifNoneMatchHe
 
 var scanTerms = terms{"prefix", "after", "until", "limit", "conflicts", "contexts", "keys_only", "reverse"}
 
-var routes = []route{
+var routes = append([]route{
 	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get, query: terms{"limit"}},
 	{method: "PUT", path: keyPath, right: token.Write, name: "put", handle: writing(writeCall.put), headers: writeTerms},
 	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: writing(writeCall.delete), headers: writeTerms},
@@ -82,7 +82,7 @@ var routes = []route{
 	{method: "GET", path: "/readyz", handle: (*call).readyz},
 	{method: "GET", path: "/metrics", handle: (*call).scrape},
 	{method: "GET", path: "/openapi.json", handle: (*call).openAPI},
-}
+}, declarationRoutes()...)
 
 // servedAnywhere reports whether a route needs only a Backend. The others need a member.
 func (rt *route) servedAnywhere() bool {
@@ -184,9 +184,9 @@ func (c *call) operatorRevokes() bool {
 }
 
 func (c *call) match(path string) (*route, error) {
-	for _, parent := range [...]string{keyPath, docPath, memberPath, indexPath} {
-		if rest, ok := strings.CutPrefix(path, parent); ok {
-			path, c.subject = parent, strings.Clone(rest) // a cache that keeps the key must not keep the whole request line
+	if rest, ok := strings.CutPrefix(path, "/v1/"); ok {
+		if _, subject, named := strings.Cut(rest, "/"); named && c.routes[path[:len(path)-len(subject)]] != nil {
+			path, c.subject = path[:len(path)-len(subject)], strings.Clone(subject) // a cache that keeps the key must not keep the whole request line
 		}
 	}
 	if named := strings.TrimSuffix(path, "/") + "/"; c.parameters.Has(keyParameter) && (named == keyPath || named == docPath) {

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 // touchedKeys has, for each slot of keys, the last position that changed one. A read waits for the log only that far.
@@ -193,3 +195,16 @@ func (e *Edge) Revoked(tokenID string) bool { return e.state.Load().Revoked[toke
 
 // Ready reports whether the edge has a view to answer from.
 func (e *Edge) Ready() bool { return e.state.Load().Parent != 0 }
+
+// Declared is LastDeclared, once the edge has heard from a parent.
+func (e *Edge) Declared(context.Context) (*declared.Snapshot, error) {
+	if len(e.state.Load().Members) == 0 {
+		return declared.None, ErrFilling
+	}
+	return e.LastDeclared(), nil
+}
+
+// LastDeclared returns the roles, issuers and schemas that a parent last sent.
+func (e *Edge) LastDeclared() *declared.Snapshot {
+	return cmp.Or(e.state.Load().Declared, declared.None)
+}

@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 // meta is the part of the state that seldom changes. It is stored as JSON.
@@ -37,6 +38,8 @@ type meta struct {
 	Installed wire.Prefixes              `json:"installed"`
 	Members   map[causal.MemberID]string `json:"members"`
 	Revoked   map[string]bool            `json:"revoked"`
+	// Declared is the roles, issuers and schemas that a parent last sent, or nil.
+	Declared *declared.Snapshot `json:"declared,omitempty"`
 	// Rebuilding says that the overlays are yet to be worked out again. No record may be read meanwhile.
 	Rebuilding bool `json:"rebuilding"`
 	// Purging says that the prefixes have been narrowed, and that old files may still hold the other records for a thief to find.

@@ -163,6 +163,9 @@ func (g *group) apply(position uint64) {
 		slot.Store(position) // before a reader can see the change
 	}
 	g.writes.Commit(position)
+	if g.roster {
+		eng.reservedShown.Add(1)
+	}
 	if g.mark.Counter > 0 {
 		eng.marks.add(g.mark, position) // after the store can judge it
 	}

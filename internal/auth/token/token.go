@@ -50,6 +50,9 @@ type Grant struct {
 	Edge string `json:"edge,omitempty"`
 	// Prefixes are the keys that a sync token's holder may pull and push. Name is then that edge's.
 	Prefixes []string `json:"prefixes,omitempty"`
+	// Roles name the cluster's roles whose grants the bearer has. Claims fill the {placeholders} in their prefixes.
+	Roles  []string          `json:"roles,omitempty"`
+	Claims map[string]string `json:"claims,omitempty"`
 	// LetsFinish says that a call which began before Expires may run to its end, unless that is a watch, which has none.
 	LetsFinish bool `json:"-"`
 }

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -12,11 +11,11 @@ import (
 	"slices"
 	"strings"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/system/declared"
 	"depotledger.example/depot/internal/view/selector"
 )
 
@@ -24,8 +23,7 @@ const (
 	// CountMax bounds what every edit can cost. Members that declare at once may pass it together, and all of those are built.
 	CountMax = 16
 	// FieldsMax bounds the length of an entry.
-	FieldsMax    = 4
-	nameBytesMax = 64
+	FieldsMax = 4
 
 	// declarationPrefix starts the reserved key of each index's declaration.
 	declarationPrefix = roster.Prefix + "~index/"
@@ -46,11 +44,9 @@ type Declaration struct {
 	Fields []string `json:"fields"` // JSON Pointers
 }
 
-var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]*$`)
-
 func (d Declaration) check() error {
-	if len(d.Name) > nameBytesMax || !namePattern.MatchString(d.Name) {
-		return fmt.Errorf("%w: its name must be 1 to %d letters, digits, dots, dashes and underscores, and begin with a letter or a digit", ErrBadDeclaration, nameBytesMax)
+	if err := declared.CheckName(d.Name); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadDeclaration, err)
 	} else if len(d.Fields) == 0 || len(d.Fields) > FieldsMax {
 		return fmt.Errorf("%w: it must have 1 to %d fields", ErrBadDeclaration, FieldsMax)
 	}
@@ -87,21 +83,14 @@ func keysWith(prefix string) store.Range {
 // readDeclarations returns them in the order of their names. Where members have declared one name
 // concurrently, the latest by its writer's clock holds, so all that have the same edits agree.
 func readDeclarations(m *kv.Moment) (all []Declaration, _ error) {
-	records := m.Records(store.Range{From: declarationPrefix, To: declarationPrefix + "\xff"}, false)
-	for ; records.Valid(); records.Next() {
-		whole, _ := records.Peek().Whole() // the walk has any error
-		if len(whole.Siblings()) == 0 {
-			continue
-		}
-		latest := slices.MaxFunc(whole.Siblings(), func(a, b causal.Version) int {
-			return cmp.Or(cmp.Compare(a.Time, b.Time), a.Dot.Compare(b.Dot))
-		})
+	entries, err := declared.Read(m, declarationPrefix)
+	for _, e := range entries {
 		var d Declaration
-		if json.Unmarshal(latest.Value, &d) == nil && d.check() == nil && declarationPrefix+d.Name == records.Key() {
+		if json.Unmarshal(e.Latest(), &d) == nil && d.check() == nil && d.Name == e.Name {
 			all = append(all, d)
 		}
 	}
-	return all, records.Close()
+	return all, err
 }
 
 // Declare adds an index to the cluster, unless it has that one already.
@@ -170,7 +159,7 @@ var notInNames = regexp.MustCompile(`[^a-zA-Z0-9_]+`)
 // nameFor suggests a name that none of some indexes has.
 func nameFor(fields []string, indexes []*index) string {
 	stem := strings.TrimRight(notInNames.ReplaceAllString("by"+strings.Join(fields, ""), "-"), "-")
-	stem = stem[:min(len(stem), nameBytesMax-4)]
+	stem = stem[:min(len(stem), declared.NameBytesMax-4)]
 	name := stem
 	for n := 2; named(indexes, name) != nil; n++ {
 		name = fmt.Sprint(stem, "-", n)

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"context"
+
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/system/declared"
+)
+
+// Declared returns the roles, issuers and schemas, unless the disk may be an old one. With an error it returns LastDeclared.
+func (n *Node) Declared(ctx context.Context) (*declared.Snapshot, error) {
+	r, err := n.admit(replica.Session{})
+	if err != nil {
+		return n.LastDeclared(), err
+	}
+	snapshot, err := r.Declarations().Current(ctx)
+	return snapshot, syncingIfDamaged(err)
+}
+
+// LastDeclared returns the declarations as they were last read, without waiting.
+func (n *Node) LastDeclared() *declared.Snapshot { return n.Replica().Declarations().Last() }
+
+// Declare changes a role, an issuer or a schema for the whole cluster.
+func (n *Node) Declare(ctx context.Context, after replica.Session, change declared.Change) (replica.Session, error) {
+	if n.departing() {
+		return replica.Session{}, ErrRemoved
+	}
+	r, err := admitRead(n, after)
+	if err != nil {
+		return replica.Session{}, err
+	}
+	at, err := r.Declarations().Change(ctx, change)
+	return at, syncingIfDamaged(err)
+}
