@@ -25,7 +25,7 @@ Read these in order.
 ## Reading and adding entries
 
 An entry is **in force**, or was **replaced** by another, or was **withdrawn** with the target that it served. Most of the last kind were built for two benchmarks
-[that resembled no depot](stand-ins.md). R1, R2 and so on are the rules of [the protocol](../docs/protocol.md), and `wide`, `storm`, `split`, `outage` and `hollin` are [benchmarks](../docs/lab.md#the-benchmarks).
+[that resembled no depot](stand-ins.md). R1, R2 and so on are the rules of [the protocol](../docs/protocol.md), and `wide`, `storm`, `split`, `outage` and `hollin` are [benchmarks](../docs/testing.md#the-benchmarks).
 Bugs have [a folder of their own](bugs/README.md).
 
 To add an entry, name its file and its title for the decision. After the title put its date and status, as in `2027-01-05. In force.`, `2027-01-05. Replaced by [x](x.md).` or
@@ -294,6 +294,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Let the lab run 600 real members, and report back-to-current](six-hundred-members.md) | 2027-01-05 | In force |
 | [Time version 1 on 60, 300 and 600 real members](hollin-for-version-1.md) | 2027-01-05 | In force |
 | [Rehearse release 2.0 on 60 real members](sixty-members-for-version-2.md) | 2027-01-08 | In force |
+| [Time release 2.0 on 600 real members](hollin-for-version-2.md) | 2027-01-08 | In force |
 | [Measure one depot among stand-ins, in place of `rate` and `deep`](stand-ins.md) | 2027-01-05 | In force |
 | [Measure against CouchDB, in a way that anyone can repeat](against-couchdb.md) | 2027-01-05 | Replaced by [the comparison of replicas](against-other-replicas.md) |
 | [Compare a replica's cost with NATS, PostgreSQL and Valkey](against-other-replicas.md) | 2027-01-08 | In force |
