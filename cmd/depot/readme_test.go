@@ -162,6 +162,20 @@ func TestTheModellingGuidesExamplesDoWhatItSays(t *testing.T) {
 	}
 }
 
+func TestTheAccessGuidesExamplesDoWhatItSays(t *testing.T) {
+	t.Parallel()
+	start, _, _ := strings.Cut(readmeBlock(t, "cluster init"), "kill ")
+	out := follow(t, readmeBlock(t, "go build"), start, strings.Join(blocksOf(t, "docs/access.md"), ""), "kill $!\n")
+	for _, want := range []string{
+		"not York's\n",
+		`{"prefix":"stock/{depot}/","rights":["write"]}`,
+	} {
+		if !strings.Contains(out, want) {
+			t.Errorf("the output lacks %s:\n%s", want, out)
+		}
+	}
+}
+
 // withFreePorts also moves the script to a loopback address that nothing else
 // uses, where no outgoing call can take a port while its depot is down.
 func withFreePorts(t *testing.T, script string) string {

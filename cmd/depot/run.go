@@ -43,6 +43,7 @@ type commands struct {
 	Salvage salvageCmd `cmd:"" group:"Operating" help:"Enter what a data folder that was set aside has, and the cluster lacks."`
 	Member  memberCmd  `cmd:"" group:"Operating" help:"List, add, move, remove and renew members."`
 	Token   tokenCmd   `cmd:"" group:"Operating" help:"Create, list and revoke tokens."`
+	Role    roleCmd    `cmd:"" group:"Operating" help:"Declare, list and delete roles."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Copy a running member's replica to a file."`
 	Restore restoreCmd `cmd:"" group:"Operating" help:"Rebuild a stopped member's data from a backup."`
 	Migrate migrateCmd `cmd:"" group:"Operating" help:"Convert a member's data from release 1.x, or check that it can be."`

@@ -3,11 +3,14 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 type tokenCmd struct {
@@ -18,8 +21,10 @@ type tokenCmd struct {
 
 type tokenCreateCmd struct {
 	Name     string        `help:"Who holds it. This is shown as the author of its writes."`
-	Rights   []token.Right `enum:"read,write,admin" default:"read" help:"Any of ${enum}."`
-	Prefix   string        `help:"Only keys that start with this."`
+	Rights   []token.Right `enum:"read,edit,write,admin" help:"Any of ${enum}. With no --role, the default is read."`
+	Prefix   []string      `sep:"none" help:"Its --rights hold only for keys that start with this. May be repeated."`
+	Role     []string      `placeholder:"NAME" help:"It has this role's grants too. May be repeated."`
+	Claim    []string      `sep:"none" placeholder:"NAME=VALUE" help:"Fills {NAME} in its roles' prefixes. May be repeated."`
 	Edge     string        `placeholder:"NAME" help:"Make it for this edge, and no other site."`
 	Lifetime time.Duration `placeholder:"DURATION" help:"How long it lasts, if not until it is revoked."`
 	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
@@ -31,20 +36,49 @@ func (*tokenCreateCmd) Help() string {
 	return help("Signs a token that every member accepts at once, with no network. The token is shown only now. "+
 		"Its id, by which it can be revoked, stays in depot token list.",
 		"depot token create --cluster ./hollin --name j.patel --rights read,write --prefix wagon/",
+		"depot token create --cluster ./hollin --name j.patel --role fitter --claim depot=york",
 		"depot token create --cluster ./hollin --lifetime 30d --json")
 }
 
 func (c *tokenCreateCmd) Validate() error {
 	if c.Lifetime < 0 {
 		return errors.New("--lifetime must be positive")
+	} else if len(c.Prefix) > 1 && slices.Contains(c.Prefix, "") {
+		return errors.New("an empty --prefix is every key, and would undo the others")
 	}
-	return nil
+	for _, name := range c.Role {
+		if err := declared.CheckName(name); err != nil {
+			return fmt.Errorf("--role %q: %w", name, err)
+		}
+	}
+	_, err := c.claims()
+	return err
+}
+
+func (c *tokenCreateCmd) claims() (map[string]string, error) {
+	claims := map[string]string{}
+	for _, claim := range c.Claim {
+		name, value, _ := strings.Cut(claim, "=")
+		switch {
+		case name == "" || value == "":
+			return nil, fmt.Errorf("--claim %q must be a name and a value, such as depot=york", claim)
+		case claims[name] != "":
+			return nil, fmt.Errorf("--claim gives %q twice, and a claim has one value", name)
+		case strings.Contains(value, "/") || token.CheckPrefix(claim) != nil:
+			return nil, fmt.Errorf("--claim %q could fill no prefix: it must be UTF-8, and its value have no slash or control character", claim)
+		}
+		claims[name] = value
+	}
+	return claims, nil
 }
 
 func (c *tokenCreateCmd) Run(t *terminal) error {
 	authority, err := c.load()
 	if err != nil {
 		return err
+	}
+	if len(c.Rights)+len(c.Role) == 0 {
+		c.Rights = []token.Right{token.Read}
 	}
 	grant := authority.NewGrant(c.Rights...)
 	if c.Edge != "" {
@@ -54,7 +88,12 @@ func (c *tokenCreateCmd) Run(t *terminal) error {
 			return fail(exitNotFound, "depot edge add "+shellWord(c.Edge)+" --prefix PREFIX", "no edge is called %s", c.Edge)
 		}
 	}
-	grant.Name, grant.Prefix, grant.Edge = c.Name, c.Prefix, c.Edge
+	grant.Name, grant.Edge, grant.Roles = c.Name, c.Edge, c.Role
+	if grant.Claims, _ = c.claims(); len(c.Prefix) == 1 { // Validate has passed the claims
+		grant.Prefix = c.Prefix[0]
+	} else {
+		grant.Prefixes = c.Prefix
+	}
 	if c.Lifetime > 0 {
 		grant.Expires = time.Now().Add(c.Lifetime).UTC().Truncate(time.Second)
 	}

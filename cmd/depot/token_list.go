@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -69,7 +70,13 @@ func printTokens(t *terminal, tokens []listedToken) error {
 		for _, right := range listed.Rights {
 			rights = append(rights, string(right))
 		}
+		for _, role := range listed.Roles {
+			rights = append(rights, "role:"+role)
+		}
 		allowed := strings.Join(rights, ",")
+		for _, name := range slices.Sorted(maps.Keys(listed.Claims)) {
+			allowed += " " + name + "=" + listed.Claims[name]
+		}
 		if listed.Edge != "" {
 			allowed += " at " + listed.Edge
 		}

@@ -20,6 +20,7 @@ import (
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/api/metrics"
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/auth/role"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/budget"
@@ -84,6 +85,8 @@ type server struct {
 	node    Node // nil unless the backend is a member; see route.servedAnywhere
 	signer  *signed.Signer
 	tokens  *token.Verifier
+	roles   *declared.View[*role.Table]
+	noRoles *role.Table
 	console http.Handler
 	log     *slog.Logger
 	metrics *metrics.Metrics
@@ -126,6 +129,8 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 		backend:   backend,
 		signer:    id.Signer(),
 		tokens:    id.Tokens(),
+		roles:     declared.NewView(declared.Roles, role.NewTable),
+		noRoles:   role.NewTable(nil),
 		console:   opts.Console,
 		log:       opts.logger(),
 		scheduler: opts.Scheduler,

@@ -7,6 +7,7 @@ import (
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/system/declared"
@@ -44,6 +45,7 @@ type Backend interface {
 // A Watcher is an open watch. Its methods are as those of a [replica.Watcher].
 // It is an alias, so that a backend need not import this package.
 type Watcher = interface {
+	Confine(keyset.Set)
 	Await(context.Context) error
 	Next(context.Context) ([]replica.Change, error)
 	Close()

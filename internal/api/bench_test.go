@@ -53,23 +53,25 @@ func BenchmarkHandler(b *testing.B) {
 	}
 	d := found(b)
 	d.wrap = func(real Node) Node { n.Node = real; return n }
-	d.start()
+	d.start().grant("read ", "edit wagon/", "write stock/{depot}/")
 
 	for _, call := range [][3]string{{"GET", keyPath + key, ""}, {"PUT", keyPath + key, value}, {"POST", "/v1/batch", batchOf(ops...)}} {
-		b.Run(call[0], func(b *testing.B) {
-			body, w := strings.NewReader(call[2]), discard{http.Header{}}
-			r := httptest.NewRequest(call[0], call[1], body)
-			r.Header.Set("Authorization", "Bearer "+d.token)
-			r.Header.Set(sessionHeader, d.id.Signer().Session(signed.Session{Origin: dot.Origin, Position: 1}))
-			if call[0] == "PUT" {
-				r.Header.Set(contextHeader, string(d.id.Signer().AppendContext(nil, key, n.item.Context)))
-			}
-			r.Header.Set(idempotencyHeader, "once")
-			b.ReportAllocs()
-			for b.Loop() {
-				body.Seek(0, io.SeekStart)
-				d.server.ServeHTTP(w, r)
-			}
-		})
+		for name, caller := range map[string]*depot{"rights": d, "role": d.fitter()} {
+			b.Run(call[0]+"/"+name, func(b *testing.B) {
+				body, w := strings.NewReader(call[2]), discard{http.Header{}}
+				r := httptest.NewRequest(call[0], call[1], body)
+				r.Header.Set("Authorization", "Bearer "+caller.token)
+				r.Header.Set(sessionHeader, d.id.Signer().Session(signed.Session{Origin: dot.Origin, Position: 1}))
+				if call[0] == "PUT" {
+					r.Header.Set(contextHeader, string(d.id.Signer().AppendContext(nil, key, n.item.Context)))
+				}
+				r.Header.Set(idempotencyHeader, "once")
+				b.ReportAllocs()
+				for b.Loop() {
+					body.Seek(0, io.SeekStart)
+					d.server.ServeHTTP(w, r)
+				}
+			})
+		}
 	}
 }

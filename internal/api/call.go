@@ -11,6 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"depotledger.example/depot/internal/auth/role"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/budget"
@@ -39,6 +40,8 @@ type call struct {
 	parameters url.Values
 	space      space        // of that key
 	grant      *token.Grant // nil outside /v1
+	access     *role.Access // what grant allowed when it was last checked
+	right      token.Right  // that the route needs
 	held       int64        // taken from the server's bytes
 	pace       budget.Pace
 	bodyRead   bool
@@ -76,13 +79,14 @@ var (
 		"ask another member, or see \"Records are damaged\" in the runbook")
 )
 
-// authenticate checks the call's token. A call that may be long does so again at each step.
+// authenticate checks the call's token and its roles. A call that may be long does so again at each step.
 func (c *call) authenticate() error {
 	grant, err := c.verify()
-	if err == nil {
-		c.grant = grant
+	if err != nil {
+		return err
 	}
-	return err
+	c.grant = grant
+	return c.authorize(c.deadlines.next)
 }
 
 // Identify returns the ID of the token in an Authorization header, if that is good now.
@@ -166,32 +170,6 @@ func checkSpelling(what, text string) error {
 		return badKey.with("%s holds a control character", what)
 	}
 	return nil
-}
-
-// checkKey passes a well-formed key that the token may use.
-func (c *call) checkKey(key string) error {
-	if key == "" {
-		return badKey.with("the key is empty")
-	}
-	if err := checkSpelling("the key", key); err != nil {
-		return err
-	}
-	return c.checkCovered(key)
-}
-
-func (c *call) checkCovered(key string) error {
-	if !c.grant.Covers(key) {
-		return forbidden.with("the token is limited to keys that start with %q", c.grant.Prefix)
-	}
-	return nil
-}
-
-// narrow returns the part of a prefix's keys that the token may read.
-func (c *call) narrow(prefix string) (string, error) {
-	if strings.HasPrefix(c.grant.Prefix, prefix) {
-		return c.grant.Prefix, nil
-	}
-	return prefix, c.checkCovered(prefix)
 }
 
 // session returns the moment that the client has seen, or zero. A client whose overlapping calls were answered

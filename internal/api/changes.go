@@ -26,8 +26,9 @@ const (
 
 func (c *call) changes() error {
 	q := c.query()
-	prefix, outside := c.narrow(q.key("prefix"))
-	want := replica.FeedQuery{Prefix: prefix, Limit: q.limit(scanLimitDefault, scanLimitMax), Documents: q.includesDoc()}
+	asked := q.key("prefix")
+	prefix, within, outside := c.narrow(asked)
+	want := replica.FeedQuery{Prefix: prefix, Within: within, Limit: q.limit(scanLimitDefault, scanLimitMax), Documents: q.includesDoc()}
 	if text := q.values.Get("after"); text == "now" {
 		want.Now = true
 	} else if text != "" {
@@ -41,7 +42,7 @@ func (c *call) changes() error {
 	page, at, err := c.readChanges(after, want)
 	if err == nil && wait > 0 && isQuiet(page) {
 		want.After, want.Now = page.Next, false
-		page, at, err = c.awaitChanges(after, want, wait)
+		page, at, err = c.awaitChanges(after, asked, want, wait)
 	}
 	if err != nil {
 		return err
@@ -60,8 +61,8 @@ func (c *call) changes() error {
 func isQuiet(page replica.FeedPage) bool { return len(page.Edits) == 0 && !page.More }
 
 // awaitChanges returns the first page that is not quiet, or a quiet one when the wait is over or the server stops.
-// Each look checks the token, the session and the member's state again.
-func (c *call) awaitChanges(after replica.Session, q replica.FeedQuery, wait time.Duration) (replica.FeedPage, replica.Session, error) {
+// Each look checks the token, what it may read of the asked prefix, the session and the member's state again.
+func (c *call) awaitChanges(after replica.Session, asked string, q replica.FeedQuery, wait time.Duration) (replica.FeedPage, replica.Session, error) {
 	if !c.polls.Take(1) {
 		return replica.FeedPage{}, replica.Session{}, overloaded.with("too many calls are waiting for changes")
 	}
@@ -75,7 +76,11 @@ func (c *call) awaitChanges(after replica.Session, q replica.FeedQuery, wait tim
 		_ = c.node.Replica().Feed().Await(brief, q.After) // the read says if anything is wrong
 		cancel()
 		c.awaited = time.Since(began)
-		if err := c.authenticate(); err != nil {
+		err := c.authenticate()
+		if err == nil {
+			q.Prefix, q.Within, err = c.narrow(asked)
+		}
+		if err != nil {
 			return replica.FeedPage{}, replica.Session{}, err
 		}
 		c.setBehind()

@@ -43,7 +43,7 @@ func (c writeCall) headerCondition() condition {
 }
 
 // precondition returns what a condition demands, or nil.
-func (c writeCall) precondition(given condition) (*replica.Precondition, error) {
+func (c writeCall) precondition(key string, given condition) (*replica.Precondition, error) {
 	match, noneMatch := given.match, given.noneMatch
 	star := []string{"*"}
 	switch {
@@ -55,7 +55,7 @@ func (c writeCall) precondition(given condition) (*replica.Precondition, error) 
 		return nil, badRequest.with("a write understands only %s: *", given.noneMatchName)
 	case noneMatch != nil || slices.Equal(match, star):
 		return &replica.Precondition{Exists: match != nil}, nil
-	case !c.grant.Allows(token.Read): // it could try the tags of guesses
+	case !c.access.Keys(token.Read).Has(key): // it could try the tags of guesses
 		return nil, forbidden.with("%s with a tag needs the %s right", given.matchName, token.Read)
 	}
 	// A proxy that compresses an answer marks its tag as weak, or appends a suffix such as -gzip. The hash

@@ -21,7 +21,7 @@ type declarable struct {
 	settle func(declared.Entry) []byte
 }
 
-var declarables = []declarable{}
+var declarables = []declarable{roleDeclarations}
 
 func (d declarable) listPath() string { return "/v1/" + string(d.kind) }
 
@@ -39,7 +39,7 @@ func declarationRoutes() (all []route) {
 // A declaration is an entry as clients see it. A PUT takes the same form, so that what was read can be sent back.
 type declaration struct {
 	Name string         `json:"name"`
-	Body jsontext.Value `json:",inline"`
+	Body jsontext.Value `json:",embed"`
 	// Concurrent has the versions from which Body was settled, if there are several. A delete is null.
 	Concurrent []jsontext.Value `json:"concurrent,omitempty"`
 }

@@ -37,12 +37,13 @@ func (c *call) digest() error {
 	d := digest{until: q.key("until"), limit: q.limit(digestLimitDefault, digestLimitMax), pace: &c.pace, hash: sha256.New()}
 	page := replica.Page{Next: q.key("after")}
 	c.space = q.space()
+	prefix, within, outside := c.narrow("")
 	at, err := c.session()
-	if err = cmp.Or(q.err, err); err != nil {
+	if err = cmp.Or(q.err, outside, err); err != nil {
 		return err
 	}
 	for more := true; more; {
-		if page, at, err = c.readPage(at, replica.Query{Prefix: c.grant.Prefix, After: page.Next, Limit: d.pageSize(), Stored: true}); err != nil {
+		if page, at, err = c.readPage(at, replica.Query{Prefix: prefix, Within: within, After: page.Next, Limit: d.pageSize(), Stored: true}); err != nil {
 			return err
 		}
 		if last := len(page.Items) - 1; last >= 0 && page.Items[last].Rest != nil { // any other page is done with at once

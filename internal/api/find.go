@@ -75,7 +75,7 @@ func (c *call) find() error {
 
 func (c *call) readQuery() (index.Query, error) {
 	var body queryBody
-	if err := c.readJSON(queryBytesMax, &body); err != nil {
+	if err := cmp.Or(c.readJSON(queryBytesMax, &body), c.authenticate()); err != nil { // a slow body can take long
 		return index.Query{}, err
 	}
 	q := index.Query{
@@ -99,7 +99,7 @@ func (c *call) readQuery() (index.Query, error) {
 	}
 	var bad, outside error
 	q.Where, bad = selector.Parse(body.Where)
-	q.Prefix, outside = c.narrow(body.Prefix)
+	q.Prefix, q.Within, outside = c.narrow(body.Prefix)
 	return q, cmp.Or(checkSpelling("prefix", body.Prefix), bad, outside)
 }
 

@@ -75,7 +75,7 @@ var problems = []struct {
 	{badContext, 400, []error{signed.ErrBadContext}},
 	{noIndex, 400, []error{index.ErrNoIndex}},
 	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired, token.ErrElsewhere}},
-	{forbidden, 403, nil},
+	{forbidden, 403, []error{document.ErrEmptied}},
 	{memberRemoved, 403, []error{node.ErrRemoved}},
 	{notFound, 404, []error{node.ErrNoSuchMember, index.ErrNoSuchIndex, declared.ErrNotDeclared}},
 	{methodNotAllowed, 405, nil},
@@ -225,7 +225,8 @@ func (c *call) mayBeRepeat() bool {
 
 func (c *call) refuse(err error) {
 	p := c.explain(err)
-	p.InDoubt = p.passing(err) && c.mayBeRepeat()
+	rolesMayHaveChanged := p.Code == forbidden && c.grant != nil && len(c.grant.Roles) > 0
+	p.InDoubt = (p.passing(err) || rolesMayHaveChanged) && c.mayBeRepeat()
 	c.metrics.CountError(string(p.Code))
 	switch p.Status {
 	case http.StatusServiceUnavailable:

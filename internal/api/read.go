@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 )
@@ -14,7 +15,7 @@ func (c *call) get() error {
 	q := c.query()
 	most, sources := q.limit(0, siblingLimitMax), q.flag("sources")
 	after, err := c.session()
-	if err = cmp.Or(c.checkKey(c.subject), q.err, err); err != nil {
+	if err = cmp.Or(c.checkKey(c.subject, token.Read), q.err, err); err != nil {
 		return err
 	}
 	item, at, err := c.readItem(after, sources)
@@ -57,9 +58,10 @@ func (c *call) readItem(after replica.Session, sources bool) (replica.Item, repl
 
 func (c *call) scan() error {
 	q := c.query()
-	prefix, outside := c.narrow(q.key("prefix"))
+	prefix, within, outside := c.narrow(q.key("prefix"))
 	want := replica.Query{
 		Prefix:        prefix,
+		Within:        within,
 		After:         q.key("after"),
 		Until:         q.key("until"),
 		Reverse:       q.flag("reverse"),
@@ -101,7 +103,7 @@ func (c *call) readPage(after replica.Session, q replica.Query) (replica.Page, r
 		return replica.Page{}, replica.Session{}, errTooManyReads
 	}
 	defer c.pages.Leave(pageWeight)
-	q.Prefix = c.space.stored(q.Prefix)
+	q.Prefix, q.Within = c.space.stored(q.Prefix), q.Within.Prepend(string(c.space))
 	if q.After != "" {
 		q.After = c.space.stored(q.After)
 	}

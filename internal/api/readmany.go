@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replica"
 )
@@ -52,7 +54,7 @@ func (c *call) readKeys() (keys []string, docs int, err error) {
 		Docs   keyList `json:"docs"`
 		Values keyList `json:"values"`
 	}
-	if err := c.readJSON(batchBytesMax, &body); err != nil {
+	if err := cmp.Or(c.readJSON(batchBytesMax, &body), c.authenticate()); err != nil { // a slow body can take long
 		return nil, 0, err
 	} else if len(body.Docs)+len(body.Values) > readKeysMax {
 		return nil, 0, errTooManyKeys
@@ -63,7 +65,7 @@ func (c *call) readKeys() (keys []string, docs int, err error) {
 		keys  keyList
 	}{{"docs", documents, body.Docs}, {"values", values, body.Values}} {
 		for i, key := range list.keys {
-			if err := c.checkKey(key); err != nil {
+			if err := c.checkKey(key, token.Read); err != nil {
 				return nil, 0, fmt.Errorf("%s[%d]: %w", list.name, i, err)
 			}
 			keys = append(keys, list.space.stored(key))

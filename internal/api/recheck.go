@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -11,15 +12,15 @@ const recheckEvery = time.Second
 // rechecks are made for all open watches on one timer, since waking each of thousands would take much of a core.
 type rechecks struct {
 	mu     sync.Mutex
-	checks map[*func()]bool // nil unless the timer is set
+	checks map[*func(context.Context)]bool // nil unless the timer is set
 }
 
 // add has check called every recheckEvery. No call is in progress once remove has returned.
-func (r *rechecks) add(check func()) (remove func()) {
+func (r *rechecks) add(check func(context.Context)) (remove func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.checks == nil {
-		r.checks = map[*func()]bool{}
+		r.checks = map[*func(context.Context)]bool{}
 		time.AfterFunc(recheckEvery, r.run)
 	}
 	r.checks[&check] = true
@@ -37,8 +38,10 @@ func (r *rechecks) run() {
 		r.checks = nil
 		return
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), recheckEvery) // for all together
+	defer cancel()
 	for check := range r.checks {
-		(*check)()
+		(*check)(ctx)
 	}
 	time.AfterFunc(recheckEvery, r.run)
 }

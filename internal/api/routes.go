@@ -45,14 +45,14 @@ var scanTerms = terms{"prefix", "after", "until", "limit", "conflicts", "context
 
 var routes = append([]route{
 	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get, query: terms{"limit"}},
-	{method: "PUT", path: keyPath, right: token.Write, name: "put", handle: writing(writeCall.put), headers: writeTerms},
+	{method: "PUT", path: keyPath, right: token.Edit, name: "put", handle: writing(writeCall.put), headers: writeTerms},
 	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: writing(writeCall.delete), headers: writeTerms},
 	{method: "GET", path: docPath, space: documents, right: token.Read, name: "get_doc", handle: (*call).get, query: terms{"sources"}},
-	{method: "PATCH", path: docPath, space: documents, right: token.Write, name: "patch", handle: writing(writeCall.patch), headers: writeTerms},
+	{method: "PATCH", path: docPath, space: documents, right: token.Edit, name: "patch", handle: writing(writeCall.patch), headers: writeTerms},
 	{method: "DELETE", path: docPath, space: documents, right: token.Write, name: "delete_doc", handle: writing(writeCall.delete), headers: writeTerms},
 	{method: "GET", path: "/v1/docs", space: documents, right: token.Read, name: "scan_docs", handle: paged((*call).scan), query: scanTerms},
 	{method: "POST", path: readPath, right: token.Read, name: "read", handle: paged((*call).getMany)},
-	{method: "POST", path: "/v1/batch", right: token.Write, name: "batch", handle: writing(writeCall.batch), headers: terms{copiesHeader}},
+	{method: "POST", path: "/v1/batch", right: token.Edit, name: "batch", handle: writing(writeCall.batch), headers: terms{copiesHeader}},
 	{method: "GET", path: "/v1/kv", right: token.Read, name: "scan", handle: paged((*call).scan), query: scanTerms},
 	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs"}},
 	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix", "docs", "contexts"}},
@@ -154,10 +154,12 @@ func (c *call) dispatch() error {
 	if c.node == nil && !rt.servedAnywhere() {
 		return needsMember(rt.method + " " + rt.path)
 	}
-	if rt.right != "" && !c.grant.Allows(rt.right) {
-		return forbidden.with("the token lacks the %s right", rt.right)
-	} else if rt.right != token.Sync && c.grant != nil && c.grant.Allows(token.Sync) { // a thief must learn nothing beyond the edge's own records
-		return forbidden.with("an edge's token is only for syncing")
+	if c.right = rt.right; c.grant != nil {
+		if err := c.checkRight(); err != nil {
+			return err
+		} else if rt.right != token.Sync && c.access.Allows(token.Sync) { // a thief must learn nothing beyond the edge's own records
+			return forbidden.with("an edge's token is only for syncing")
+		}
 	}
 	if err := c.checkTerms(rt); err != nil {
 		return err
@@ -179,8 +181,7 @@ func (c *call) setBehind() {
 }
 
 func (c *call) operatorRevokes() bool {
-	grant, err := c.verify()
-	return c.r.URL.Path == revocationsPath && err == nil && grant.Allows(token.Admin)
+	return c.r.URL.Path == revocationsPath && c.authenticate() == nil && c.access.Allows(token.Admin)
 }
 
 func (c *call) match(path string) (*route, error) {

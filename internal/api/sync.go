@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/edge/wire"
@@ -134,7 +135,7 @@ func (c *call) edges() error {
 		return err
 	}
 	for i := range edges {
-		if c.grant.Prefix != "" { // both can name keys
+		if !c.access.Keys(token.Read).Has("") { // both can name keys
 			edges[i].Prefixes, edges[i].Waiting = nil, ""
 		}
 	}

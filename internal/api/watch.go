@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/signed"
+	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/signal"
 )
@@ -22,7 +25,8 @@ var eventStreamType = []string{"text/event-stream"}
 
 func (c *call) watch() error {
 	q := c.query()
-	prefix, outside := c.narrow(q.key("prefix"))
+	asked := q.key("prefix")
+	prefix, within, outside := c.narrow(asked)
 	prefix, noContexts := q.space().stored(prefix), q.noContexts()
 	after, err := c.session()
 	if err = cmp.Or(q.err, outside, err); err != nil {
@@ -37,6 +41,7 @@ func (c *call) watch() error {
 		c.watchers.Give(1)
 		return err
 	}
+	watcher.Confine(within.Prepend(string(q.space())))
 	c.setSession(later(at, after))
 	c.w.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
 	if c.setType(eventStreamType); c.r.Method == http.MethodHead {
@@ -44,7 +49,7 @@ func (c *call) watch() error {
 		c.watchers.Give(1)
 		return nil
 	}
-	s := c.openStream(watcher)
+	s := c.openStream(watcher, watched{asked, c.access.Keys(token.Read).Under(asked)})
 	s.prefix, s.noContexts = prefix, noContexts
 	from = cmp.Or(from, at) // a client cut off before any reset must ask from the same place again
 	s.event("ready", from).raw("{}\n\n")
@@ -65,28 +70,63 @@ func later(at, after replica.Session) replica.Session {
 	return at
 }
 
+// watched is the prefix that a watch asked for, and the part of it that its token could read then.
+type watched struct {
+	asked    string
+	readable keyset.Set
+}
+
+var errRolesChanged = forbidden.with("the token's roles have changed")
+
+// check passes a call that may read just the same part now.
+func (w watched) check(c *call) error {
+	if !slices.Equal(c.access.Keys(token.Read).Under(w.asked), w.readable) {
+		return errRolesChanged
+	}
+	return nil
+}
+
+// recheck passes a quiet watch that may go on. Only a token with roles is verified again, since nothing else can change for another.
+func (w watched) recheck(ctx context.Context, c *call) (err error) {
+	if c.grant.Expired(time.Now()) {
+		return token.ErrExpired
+	} else if err := cmp.Or(c.checkRevoked(c.grant), c.checkCurrent()); err != nil || len(c.grant.Roles) == 0 {
+		return err
+	}
+	grant, err := c.verify()
+	if err != nil {
+		return err
+	}
+	c.grant = grant
+	if err = c.authorize(func() context.Context { return ctx }); ctx.Err() != nil {
+		return nil // the member is busy, and the stream checks for itself before it sends
+	}
+	return cmp.Or(err, w.check(c))
+}
+
 // A stream is an open watch. Whenever it cannot go on it just ends: the client
 // resumes from its last event, and is then refused with a reason if there is one.
 type stream struct {
 	answer
 	watcher Watcher
 	prefix  string
+	keys    watched
 	client  *admission.Stream
 	forget  func() // its recheck
 	sent    time.Time
 }
 
 // openStream takes over the watcher, and its place among the server's.
-func (c *call) openStream(watcher Watcher) *stream {
-	client, grant := admission.OpenStream(c.w, c.r), c.grant
+func (c *call) openStream(watcher Watcher, keys watched) *stream {
+	client, grant, access := admission.OpenStream(c.w, c.r), c.grant, c.access
 	// The stream outlives the call, which is used again.
-	lasting := &call{server: c.server, grant: grant, endless: true, r: c.r.WithContext(client.Context())}
-	forget := c.rechecks.add(func() {
-		if grant.Expired(time.Now()) || cmp.Or(lasting.checkRevoked(grant), lasting.checkCurrent()) != nil {
+	lasting := &call{server: c.server, grant: grant, access: access, endless: true, r: c.r.WithContext(client.Context())}
+	forget := c.rechecks.add(func(ctx context.Context) {
+		if keys.recheck(ctx, &call{server: lasting.server, grant: grant, access: access, endless: true, r: lasting.r}) != nil { // the stream may be using lasting
 			client.Cancel()
 		}
 	})
-	return &stream{answer: answer{call: lasting, out: client}, watcher: watcher, client: client, forget: forget}
+	return &stream{answer: answer{call: lasting, out: client}, watcher: watcher, keys: keys, client: client, forget: forget}
 }
 
 func (s *stream) close() {
@@ -121,7 +161,7 @@ func (s *stream) step() (more bool) {
 		signal.Sleep(quiet, recheckEvery)
 		err = nil
 	}
-	if s.pace = s.scheduler.Long(); !s.send(changes, cmp.Or(err, ctx.Err(), s.authenticate(), s.checkCurrent())) {
+	if s.pace = s.scheduler.Long(); !s.send(changes, cmp.Or(err, ctx.Err(), s.authenticate(), s.keys.check(s.call), s.checkCurrent())) {
 		return false
 	}
 	if len(changes) == 0 {

@@ -50,10 +50,10 @@ func (c writeCall) pathOp(deletes bool) (replica.Op, error) {
 // newOp checks the parts that a put and a delete have in common.
 func (c writeCall) newOp(in space, key, context string, cond condition, deletes bool) (op replica.Op, err error) {
 	op = replica.Op{Key: in.stored(key), Delete: deletes, Blind: in == documents && context == ""}
-	if err := c.checkKey(key); err != nil {
+	if err := c.checkKey(key, rightToWrite(deletes)); err != nil {
 		return op, err
 	}
-	if op.If, err = c.precondition(cond); err != nil {
+	if op.If, err = c.precondition(key, cond); err != nil {
 		return op, err
 	}
 	if context != "" {
@@ -81,9 +81,6 @@ func (c writeCall) writeOne(op replica.Op) error {
 
 // write makes checked ops, and returns the status to answer with. Once they are made, no error may say that they were not.
 func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int, err error) {
-	for i := range ops {
-		ops[i].WriteOnly = !c.grant.Allows(token.Read)
-	}
 	request := replica.Request{Ops: ops, Author: c.grant.Name, IdempotencyKey: c.r.Header.Get(idempotencyHeader)}
 	after, sessionErr := c.session()
 	copies, copiesErr := c.copiesWanted()
@@ -126,10 +123,26 @@ func (c writeCall) save(after replica.Session, request replica.Request) ([]repli
 	defer c.writes.Leave(1)
 	if err := c.authenticate(); err != nil { // it may have waited for its turn
 		return nil, err
+	} else if err := c.confine(request.Ops); err != nil {
+		return nil, err
 	}
 	results, at, err := c.backend.Write(c.deadlines.next(), after, request)
 	c.setSession(at)
 	return results, err
+}
+
+// confine holds ops to what the token may do now. Its roles may have changed while the body came.
+func (c writeCall) confine(ops []replica.Op) error {
+	for i := range ops {
+		op, key := &ops[i], clientKey(ops[i].Key)
+		op.WriteOnly, op.EditOnly = !c.access.Keys(token.Read).Has(key), !c.access.Keys(token.Write).Has(key)
+		if right := rightToWrite(op.Delete); !c.access.Keys(right).Has(key) {
+			return outside(c.access, right)
+		} else if op.WriteOnly && op.If != nil && op.If.Tags != nil {
+			return outside(c.access, token.Read)
+		}
+	}
+	return nil
 }
 
 // holdResults charges for the contexts of a write, which can be far larger than its body, and which a slow client would keep in memory.

@@ -35,6 +35,23 @@ func TestTheConsoleCanDoOnlyWhatItsTokenCan(t *testing.T) {
 	b.await("sessionStorage.length === 0")
 }
 
+func TestTheConsoleShowsOnlyWhatARoleGrants(t *testing.T) {
+	b, d, c := start(t, 1)
+	for _, key := range []string{"order/1", "payroll/1", "stock/leeds/1", "stock/york/1"} {
+		d.add(key, "v")
+	}
+	printed, err := c.Depot(t.Context(), "token", "create", "--cluster", c.AdminDir()+"/..", "--role", "fitter", "--claim", "depot=york")
+	must(t, err)
+	b.open(d.url)
+	b.replace("#token", "", strings.TrimSpace(string(printed))+"\r")
+	b.see("body", "the token may do nothing")
+
+	_, err = c.Depot(t.Context(), "role", "set", "fitter", "--read", "order/", "--read", "stock/{depot}/", "--url", d.url)
+	must(t, err)
+	b.press("Values")
+	b.want(".keys b", "order/1", "stock/york/1")
+}
+
 func TestATokenInTheAddressIsTakenOutOfIt(t *testing.T) {
 	b, d, _ := start(t, 1)
 	b.open(d.console("view=records"))

@@ -45,5 +45,6 @@ var (
 	ErrReadAgain       = errors.New("read the document again, and send the context that you get")
 	ErrNotACounter     = errors.New("only a 64-bit integer can be incremented")
 	ErrNotComparable   = errors.New("has nothing to be compared with")
+	ErrEmptied         = errors.New("a patch that removes every field amounts to a delete, which needs the write right")
 	ErrTooManyValues   = errors.New("the field has too many conflicting values to add another")
 )

@@ -15,6 +15,8 @@ type Write struct {
 	Blind bool
 	// WriteOnly says that the writer has no right to read, so that no refusal may depend on a count.
 	WriteOnly bool
+	// EditOnly says that the writer has no right to delete, and so may not leave a document that has fields with none.
+	EditOnly  bool
 	ValuesMax int // that a field may have before another is refused
 
 	Origin   causal.Origin    // that the edit will have
@@ -194,6 +196,7 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 		slices.SortFunc(counts, causal.Count.Compare)
 	}
 	before, memory, contested := d.doc.size(d.WriteOnly), d.doc.memory, d.doc.Conflicted()
+	mustKeepField := d.EditOnly && d.doc.hasField()
 	if !d.edit.Versionless {
 		d.replace()
 		d.edit.Tombstone = !slices.ContainsFunc(d.fields, field.isPart)
@@ -210,6 +213,8 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 	d.edit.Contested = contested || d.doc.Conflicted()
 
 	switch after := d.doc.size(d.WriteOnly); {
+	case mustKeepField && !d.doc.hasField():
+		return answer, ErrEmptied
 	case after.fields > max(before.fields, FieldsMax):
 		return answer, fmt.Errorf("%w: a document may have at most %d fields", ErrTooLarge, FieldsMax)
 	case after.bytes > max(before.bytes, BytesMax) || len(d.Patch) > BytesMax:
@@ -220,6 +225,8 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 	}
 	return answer, d.checkHeader()
 }
+
+func (d *Document) hasField() bool { return slices.ContainsFunc(d.nodes[""].children, (*node).present) }
 
 // beginsSmall reports whether the document has no fields yet, and the patch is too small to take it past a limit.
 // One patch has no conflict with itself either, so the document need not be worked out with it.

@@ -3,11 +3,11 @@ package edge
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/keyset"
 )
 
 var (
@@ -74,14 +74,4 @@ func (g *grant) narrow(st *state, prefix string) (parts []string, err error) {
 }
 
 // meet returns the prefixes of the keys that two minimal lists both choose, in order.
-func meet(a, b wire.Prefixes) (both wire.Prefixes) {
-	for _, x := range a {
-		for _, y := range b {
-			if strings.HasPrefix(x, y) || strings.HasPrefix(y, x) {
-				both = append(both, max(x, y))
-			}
-		}
-	}
-	slices.Sort(both)
-	return both
-}
+func meet(a, b wire.Prefixes) wire.Prefixes { return wire.Prefixes(keyset.Set(a).Meet(keyset.Set(b))) }

@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 var errOutOfOrder = errors.New("the parent sent a frame that does not belong there")
@@ -54,6 +55,7 @@ func (p *pull) run() error {
 func (p *pull) request(request wire.Pull) error {
 	err := p.e.update(p.ctx, func() error {
 		request.Prefixes, request.Clock = p.grant.prefixes, p.e.clock.Clone()
+		request.Declared = &wire.Declared{Digest: p.e.LastDeclared().Digest(), Written: p.e.LastDeclared().Written()}
 		request.Streams = slices.Sorted(maps.Keys(p.e.state.Load().outbox))
 		return nil
 	})
@@ -121,8 +123,15 @@ func (p *pull) greet(hello wire.Hello) error {
 	for _, id := range hello.Revoked {
 		revoked[id] = true
 	}
-	if !maps.Equal(members, st.Members) || len(revoked) > len(st.Revoked) {
-		err := e.updateMeta(p.ctx, func(m *meta) { m.Members, m.Revoked = members, revoked })
+	declarations := st.Declared
+	if hello.Declared != nil {
+		declarations = new(declared.Snapshot)
+		if err := declarations.UnmarshalJSON(hello.Declared); err != nil {
+			return fmt.Errorf("read the parent's declarations: %w", err)
+		}
+	}
+	if declarations != st.Declared || !maps.Equal(members, st.Members) || len(revoked) > len(st.Revoked) {
+		err := e.updateMeta(p.ctx, func(m *meta) { m.Members, m.Revoked, m.Declared = members, revoked, declarations })
 		if err == nil {
 			err = e.db.Sync(p.ctx, e.state.Load().position) // or a crash could let a revoked token in again
 		}

@@ -20,6 +20,12 @@ func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.P
 	s := scan{q: q}
 	at, err := e.view(ctx, after, func(st moment) (uint64, error) {
 		prefixes, err := e.grant.Load().narrow(st.state, q.Prefix)
+		if q.Within != nil {
+			prefixes = q.Within.Meet(prefixes)
+		}
+		if err == nil && len(prefixes) == 0 {
+			err = e.grant.Load().notHeld(q.Within[0])
+		}
 		if s.tree, s.outbox = st.tree, st.outbox; err == nil {
 			err = s.gather(prefixes)
 		}

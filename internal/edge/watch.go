@@ -8,6 +8,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/view/watch"
 )
 
@@ -16,6 +17,7 @@ const watchKeysMax, watchBytesMax = 1 << 10, 256 << 10
 
 // A Watcher follows the keys with one prefix. Its methods are as those of a member's.
 type Watcher = interface {
+	Confine(keyset.Set)
 	Await(context.Context) error
 	Next(context.Context) ([]watch.Change, error)
 	Close()
@@ -24,6 +26,7 @@ type Watcher = interface {
 type watcher struct {
 	e      *Edge
 	prefix string
+	within keyset.Set // nil for every key with the prefix
 	feed   *db.Feed
 	reset  bool
 	keys   []string // changed before the feed's position, and not yet returned
@@ -51,6 +54,9 @@ func (e *Edge) Follow(ctx context.Context, after engine.Session, prefix string, 
 	return w, at, nil
 }
 
+// Confine leaves out the keys that are not within a set, unless that is nil.
+func (w *watcher) Confine(within keyset.Set) { w.within = within }
+
 // Close does nothing, since a feed holds nothing.
 func (w *watcher) Close() {}
 
@@ -74,7 +80,7 @@ func (w *watcher) advance(ctx context.Context, until uint64) (err error) {
 			var changed []string
 			changed, w.reset, err = w.feed.Next()
 			for _, key := range changed {
-				if strings.HasPrefix(key, w.prefix) && document.IsKey(key) == document.IsKey(w.prefix) && !seen[key] {
+				if strings.HasPrefix(key, w.prefix) && document.IsKey(key) == document.IsKey(w.prefix) && (w.within == nil || w.within.Has(key)) && !seen[key] {
 					seen[key], w.keys = true, append(w.keys, key)
 				}
 			}

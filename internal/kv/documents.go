@@ -162,7 +162,7 @@ func (d documents) collapse(record causal.Record, f *causal.Frontier) (_ causal.
 // prepare does all the work of a write that does not need its counter. doc is of no further use.
 func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, origin causal.Origin) *prepared {
 	drafted, err := doc.Prepare(document.Write{
-		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly,
+		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, EditOnly: op.EditOnly,
 		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f,
 	})
 	if errors.Is(err, document.ErrTooManyValues) {

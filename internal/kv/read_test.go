@@ -55,22 +55,26 @@ func TestAScanPagesThroughKeysThatHaveAValue(t *testing.T) {
 	d.Delete("w/3")
 	Must(t, d.Membership().Declare(t.Context(), roster.Fact{Revoked: "a token"}))
 
-	for q, want := range map[kv.Query][]string{
-		{}:                            {"a", "w/1", "w/1 ", "w/2", "w/4", "w0"},
-		{Prefix: "w/"}:                {"w/1", "w/1 ", "w/2", "w/4"},
-		{Prefix: "w/", After: "w/1"}:  {"w/1 ", "w/2", "w/4"},
-		{Prefix: "w/", After: "x"}:    nil,
-		{Prefix: "w/4", After: "a"}:   {"w/4"},
-		{Prefix: roster.Prefix + "r"}: nil,
-		{ConflictsOnly: true}:         {"w/2"},
+	for _, c := range []struct {
+		q    kv.Query
+		want []string
+	}{
+		{kv.Query{}, []string{"a", "w/1", "w/1 ", "w/2", "w/4", "w0"}},
+		{kv.Query{Prefix: "w/"}, []string{"w/1", "w/1 ", "w/2", "w/4"}},
+		{kv.Query{Prefix: "w/", After: "w/1"}, []string{"w/1 ", "w/2", "w/4"}},
+		{kv.Query{Prefix: "w/", After: "x"}, nil},
+		{kv.Query{Prefix: "w/4", After: "a"}, []string{"w/4"}},
+		{kv.Query{Prefix: roster.Prefix + "r"}, nil},
+		{kv.Query{ConflictsOnly: true}, []string{"w/2"}},
 
-		{Reverse: true}: {"w0", "w/4", "w/2", "w/1 ", "w/1", "a"},
-		{Reverse: true, Prefix: "w/", After: "x"}:    {"w/4", "w/2", "w/1 ", "w/1"},
-		{Reverse: true, After: "w/4", Until: "w/1 "}: {"w/2", "w/1 "},
-		{Reverse: true, After: "w/1", Until: "w/4"}:  nil,
-		{Reverse: true, Prefix: roster.Prefix + "r"}: nil,
-		{Reverse: true, ConflictsOnly: true}:         {"w/2"},
+		{kv.Query{Reverse: true}, []string{"w0", "w/4", "w/2", "w/1 ", "w/1", "a"}},
+		{kv.Query{Reverse: true, Prefix: "w/", After: "x"}, []string{"w/4", "w/2", "w/1 ", "w/1"}},
+		{kv.Query{Reverse: true, After: "w/4", Until: "w/1 "}, []string{"w/2", "w/1 "}},
+		{kv.Query{Reverse: true, After: "w/1", Until: "w/4"}, nil},
+		{kv.Query{Reverse: true, Prefix: roster.Prefix + "r"}, nil},
+		{kv.Query{Reverse: true, ConflictsOnly: true}, []string{"w/2"}},
 	} {
+		q, want := c.q, c.want
 		for q.Limit = 1; q.Limit < 8; q.Limit++ {
 			if got, _ := d.ScanAll(q); !slices.Equal(got, want) {
 				t.Errorf("%+v gave %q, want %q", q, got, want)

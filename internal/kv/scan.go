@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/dictionary"
 )
@@ -36,6 +37,8 @@ type Query struct {
 	Until         string // the last key that may be chosen; empty for no bound
 	Limit         int
 	ConflictsOnly bool
+	// Within, unless it is nil, is the only part of Prefix that is wanted. No page names a key outside it, even as its Next.
+	Within keyset.Set
 	// Reverse goes from the greatest key to the least. After and Until follow that order.
 	Reverse bool
 	// KeysOnly leaves each item nothing but its key.
@@ -68,6 +71,16 @@ func (q Query) Keys() store.Range {
 		keys.To = min(keys.To, q.Until+"\x00")
 	}
 	return keys
+}
+
+// Parts returns the ranges of Keys that are Within, in the scan's order. None is empty.
+func (q Query) Parts() (parts []store.Range) {
+	for _, q.Prefix = range q.Within.InOrder(q.Prefix, q.Reverse) {
+		if keys := q.Keys(); keys.From < keys.To {
+			parts = append(parts, keys)
+		}
+	}
+	return parts
 }
 
 // A Page is part of a scan, or the items of a GetMany. Next is the After of the next page, or empty at the end.
@@ -133,27 +146,19 @@ func (db *DB) viewPage(ctx context.Context, read func() (Page, uint64, error)) (
 }
 
 func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, position uint64, err error) {
-	keys := q.Keys()
-	if keys.From >= keys.To {
-		return Page{}, 0, nil
-	}
 	q.NoContexts = q.NoContexts || q.KeysOnly
 	p := pageMaker{db: db, q: q, pace: db.Pace(), copies: storedItems{values: db.values}}
-	var listed *Shortlist
-	if among != nil {
-		if listed, err = among(keys, q.Reverse); err != nil {
-			return Page{}, 0, err
-		}
+	parts := q.Parts()
+	if len(parts) == 0 {
+		return Page{}, 0, nil
+	} else if len(parts) > 1 {
+		p.moment, p.momentFrontier = db.eng.Store().MomentAtFrontier()
+		defer p.moment.Close()
 	}
-	if listed != nil {
-		position, err = p.lookUp(ctx, listed)
-	} else {
-		position, err = p.walk(ctx, keys)
+	for i := 0; i < len(parts) && err == nil && p.page.Next == ""; i++ {
+		position, err = p.fill(ctx, parts[i], among)
 	}
-	switch hole, met := store.HoleMet(err); {
-	case met && hole.From >= keys.To:
-		err = nil // it lies beyond the range
-	case p.last != "" && (met || errors.Is(err, engine.ErrDamaged) || errors.As(err, new(dictionary.Undecodable))):
+	if _, met := store.HoleMet(err); p.last != "" && (met || errors.Is(err, engine.ErrDamaged) || errors.As(err, new(dictionary.Undecodable))) {
 		p.page.Next, err = p.last, nil // the next page meets it, unless it has been repaired by then
 	}
 	q.Until = cmp.Or(p.page.Next, q.Until) // only edits of the keys that the page has been through need be durable
@@ -169,9 +174,31 @@ type pageMaker struct {
 	copies storedItems
 	// frontier fits the record in hand, unless no contexts are wanted.
 	frontier *causal.Frontier
+	// moment is nil unless the page has several ranges, which are then all walked in it.
+	moment         *store.Moment
+	momentFrontier *causal.Frontier
 
 	last          string // the last key that it has been through
 	bytes, passed int
+}
+
+// fill adds the records of a range. It returns how far the log must be synced to show the page.
+func (p *pageMaker) fill(ctx context.Context, keys store.Range, among Shortlister) (position uint64, err error) {
+	var listed *Shortlist
+	if among != nil {
+		if listed, err = among(keys, p.q.Reverse); err != nil {
+			return p.db.eng.Log().Head(), err
+		}
+	}
+	if listed != nil {
+		position, err = p.lookUp(ctx, listed)
+	} else {
+		position, err = p.walk(ctx, keys)
+	}
+	if hole, met := store.HoleMet(err); met && hole.From >= keys.To {
+		err = nil // it lies beyond the range
+	}
+	return position, err
 }
 
 // walk goes through the records of a range. It returns how far the log must be synced to show them.
@@ -193,7 +220,9 @@ func (p *pageMaker) walk(ctx context.Context, keys store.Range) (position uint64
 }
 
 func (p *pageMaker) records(keys store.Range) (*store.Records, *causal.Frontier) {
-	if p.q.Reverse {
+	if p.moment != nil {
+		return p.moment.Records(keys, p.q.Reverse), p.momentFrontier
+	} else if p.q.Reverse {
 		return p.db.eng.Store().RecordsBackAtFrontier(keys)
 	}
 	return p.db.eng.Store().RecordsAtFrontier(keys.From)

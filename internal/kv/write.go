@@ -26,6 +26,8 @@ type Op struct {
 	Blind bool
 	// WriteOnly says that its writer has no right to read.
 	WriteOnly bool
+	// EditOnly says that its writer has no right to delete.
+	EditOnly bool
 	// Refusal, if it is not nil, is the write's error, unless that is a retry of one that was made.
 	Refusal error
 

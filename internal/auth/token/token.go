@@ -21,10 +21,11 @@ import (
 // A Right is one kind of call that a token may make.
 type Right string
 
-// Read and Write are independent of each other. Admin includes both.
+// Read and Write are independent of each other. Admin includes both. Edit is Write without deletes.
 // Sync is what an edge shows to its parents. It stands alone, and Admin does not include it.
 const (
 	Read  Right = "read"
+	Edit  Right = "edit"
 	Write Right = "write"
 	Admin Right = "admin"
 	Sync  Right = "sync"
@@ -35,20 +36,20 @@ const (
 	maxPrefixBytes = 1024
 	// maxNameBytes keeps authors small, since every version stores one.
 	maxNameBytes = 64
-	// maxSyncTokenBytes keeps an edge's token, with all its prefixes, within the header that a proxy takes by default.
-	maxSyncTokenBytes = 8000
+	// maxListingBytes keeps a token, with all its prefixes, roles and claims, within the header that a proxy takes by default.
+	maxListingBytes = 8000
 )
 
 // A Grant is what a token allows its bearer to do.
 type Grant struct {
 	ID      string    `json:"id"`             // names the token in a revocation
 	Name    string    `json:"name,omitempty"` // of its holder, shown as the author of its writes
-	Rights  []Right   `json:"rights"`
+	Rights  []Right   `json:"rights,omitempty"`
 	Prefix  string    `json:"prefix,omitempty"` // only keys that start with this; empty for all
 	Expires time.Time `json:"expires,omitzero"` // zero for never
 	// Edge names the one edge that accepts the token. Members accept only tokens that name none.
 	Edge string `json:"edge,omitempty"`
-	// Prefixes are the keys that a sync token's holder may pull and push. Name is then that edge's.
+	// Prefixes take the place of Prefix if there are several. A sync token always has them, and Name is then its edge's.
 	Prefixes []string `json:"prefixes,omitempty"`
 	// Roles name the cluster's roles whose grants the bearer has. Claims fill the {placeholders} in their prefixes.
 	Roles  []string          `json:"roles,omitempty"`
@@ -62,13 +63,20 @@ func NewGrant(key ed25519.PublicKey, rights ...Right) Grant {
 	return Grant{ID: newID(key), Rights: rights}
 }
 
-// Allows reports whether the grant includes the right.
+// Allows reports whether the token's own rights include one, whatever its roles add.
 func (g *Grant) Allows(r Right) bool {
-	return slices.Contains(g.Rights, r) || r != Sync && slices.Contains(g.Rights, Admin)
+	return slices.Contains(g.Rights, r) || r != Sync && slices.Contains(g.Rights, Admin) || r == Edit && g.Allows(Write)
 }
 
-// Covers reports whether the key is within the grant's prefix.
-func (g *Grant) Covers(key string) bool { return strings.HasPrefix(key, g.Prefix) }
+// OwnPrefixes returns those of the keys to which the token's own rights apply.
+func (g *Grant) OwnPrefixes() []string {
+	if len(g.Prefixes) > 0 {
+		return g.Prefixes
+	}
+	return []string{g.Prefix}
+}
+
+func (g *Grant) limited() bool { return g.Prefix != "" || len(g.Prefixes) > 0 }
 
 // Expired reports whether the grant has run out by now.
 func (g *Grant) Expired(now time.Time) bool {
@@ -81,33 +89,40 @@ func (g *Grant) validate() error {
 		return errors.New("a token needs an id")
 	case len(g.Name) > maxNameBytes || !utf8.ValidString(g.Name) || strings.ContainsFunc(g.Name, unicode.IsControl):
 		return fmt.Errorf("a token's name must be at most %d bytes of UTF-8, with no control characters", maxNameBytes)
-	case len(g.Rights) == 0:
-		return errors.New("a token needs at least one of the rights read, write and admin")
+	case len(g.Rights)+len(g.Roles) == 0:
+		return errors.New("a token needs a role, or at least one of the rights read, edit, write and admin")
+	case len(g.Rights) == 0 && g.limited():
+		return errors.New("a prefix limits only a token's own rights, and not its roles; give it rights, or put the prefix in a role")
+	case len(g.Roles) == 0 && len(g.Claims) > 0:
+		return errors.New("claims only fill the prefixes of roles, and the token has no role")
+	case g.Prefix != "" && len(g.Prefixes) > 0:
+		return errors.New("a token has a prefix or a list of them, not both")
 	case len(g.Prefix) > maxPrefixBytes:
 		return fmt.Errorf("a token's prefix must be at most %d bytes", maxPrefixBytes)
-	case g.Prefix != "" && g.Allows(Admin):
+	case g.limited() && g.Allows(Admin):
 		return errors.New("an admin token cannot be limited to a prefix: a backup would show it every key")
 	case g.Edge != "" && g.Allows(Admin):
-		return errors.New("an edge offers no administration, so its tokens have only the rights read and write")
-	case g.Allows(Sync) || len(g.Prefixes) > 0:
-		return g.validateSync()
+		return errors.New("an edge offers no administration, so its tokens have only the rights read, edit and write")
+	case g.Allows(Sync) && (len(g.Rights) > 1 || g.Name == "" || len(g.Prefixes) == 0 || g.Edge != "" || len(g.Roles) > 0):
+		return errors.New("an edge's own token has its name, at least one prefix, and only the right sync")
 	}
 	for _, r := range g.Rights {
-		if r != Read && r != Write && r != Admin {
-			return fmt.Errorf("unknown right %q: the rights are read, write and admin", r)
+		if !slices.Contains([]Right{Read, Edit, Write, Admin, Sync}, r) {
+			return fmt.Errorf("unknown right %q: the rights are read, edit, write and admin", r)
+		}
+	}
+	for _, prefix := range g.Prefixes {
+		if err := CheckPrefix(prefix); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (g *Grant) validateSync() error {
-	if !slices.Equal(g.Rights, []Right{Sync}) || g.Name == "" || len(g.Prefixes) == 0 || g.Prefix+g.Edge != "" {
-		return errors.New("an edge's own token has its name, at least one prefix, and only the right sync")
-	}
-	for _, prefix := range g.Prefixes {
-		if len(prefix) > maxPrefixBytes || !utf8.ValidString(prefix) || strings.ContainsFunc(prefix, unicode.IsControl) {
-			return fmt.Errorf("the prefix %.80q must be at most %d bytes of UTF-8, with no control characters", prefix, maxPrefixBytes)
-		}
+// CheckPrefix passes text that a key could start with.
+func CheckPrefix(prefix string) error {
+	if len(prefix) > maxPrefixBytes || !utf8.ValidString(prefix) || strings.ContainsFunc(prefix, unicode.IsControl) {
+		return fmt.Errorf("the prefix %.80q must be at most %d bytes of UTF-8, with no control characters", prefix, maxPrefixBytes)
 	}
 	return nil
 }
@@ -116,15 +131,20 @@ func (g *Grant) validateSync() error {
 // whose clock is slow must still accept a token made a moment ago.
 type claims struct {
 	jwt.RegisteredClaims
-	Rights     []Right  `json:"rights"`
-	Prefix     string   `json:"prefix,omitempty"`
-	LetsFinish bool     `json:"lets_finish,omitempty"`
-	Edge       string   `json:"edge,omitempty"`
-	Prefixes   []string `json:"prefixes,omitempty"`
+	Rights     []Right           `json:"rights,omitempty"`
+	Prefix     string            `json:"prefix,omitempty"`
+	LetsFinish bool              `json:"lets_finish,omitempty"`
+	Edge       string            `json:"edge,omitempty"`
+	Prefixes   []string          `json:"prefixes,omitempty"`
+	Roles      []string          `json:"roles,omitempty"`
+	Claims     map[string]string `json:"claims,omitempty"`
 }
 
 func (c *claims) grant() *Grant {
 	g := &Grant{ID: c.ID, Name: c.Subject, Rights: c.Rights, Prefix: c.Prefix, LetsFinish: c.LetsFinish, Edge: c.Edge, Prefixes: c.Prefixes}
+	if g.Roles, g.Claims = c.Roles, c.Claims; len(c.Prefixes) > 0 {
+		g.Prefix = ""
+	}
 	if c.ExpiresAt != nil {
 		g.Expires = c.ExpiresAt.Time
 	}
@@ -138,12 +158,15 @@ func Sign(key ed25519.PrivateKey, g Grant) (string, error) {
 	}
 	c := claims{RegisteredClaims: jwt.RegisteredClaims{ID: g.ID, Subject: g.Name}, Rights: g.Rights, Prefix: g.Prefix}
 	c.LetsFinish, c.Edge, c.Prefixes = g.LetsFinish, g.Edge, g.Prefixes
+	if c.Roles, c.Claims = g.Roles, g.Claims; len(g.Prefixes) > 0 && !g.Allows(Sync) {
+		c.Prefix = g.Prefixes[0] // or a member that still runs release 1.1, and knows no list, would grant every key
+	}
 	if !g.Expires.IsZero() {
 		c.ExpiresAt = jwt.NewNumericDate(g.Expires)
 	}
 	text, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(key)
-	if len(g.Prefixes) > 0 && len(text) > maxSyncTokenBytes {
-		return "", fmt.Errorf("these prefixes make a token of %d bytes, and the limit is %d; use fewer, or shorter ones", len(text), maxSyncTokenBytes)
+	if len(g.Prefixes)+len(g.Roles) > 0 && len(text) > maxListingBytes {
+		return "", fmt.Errorf("these prefixes, roles and claims make a token of %d bytes, and the limit is %d; use fewer, or shorter ones", len(text), maxListingBytes)
 	}
 	return text, err
 }

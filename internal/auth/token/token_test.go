@@ -83,10 +83,25 @@ func TestSenselessGrantsAreNotSigned(t *testing.T) {
 		{ID: "x"},
 		{ID: "x", Rights: []Right{"root"}},
 		{ID: "x", Rights: []Right{Admin}, Prefix: "wagon/"},
+		{ID: "x", Rights: []Right{Admin}, Prefixes: []string{"a/", "b/"}},
+		{ID: "x", Roles: []string{"fitter"}, Prefix: "wagon/"},
+		{ID: "x", Rights: []Right{Read}, Claims: map[string]string{"depot": "york"}},
+		{ID: "x", Name: "quarry", Rights: []Right{Sync}, Prefixes: []string{"a/"}, Roles: []string{"fitter"}},
 	} {
 		if _, err := Sign(key, g); err == nil {
 			t.Errorf("signed %+v", g)
 		}
+	}
+}
+
+func TestAMemberThatKnowsOnlyOnePrefixFindsOneOfTheList(t *testing.T) {
+	text := sign(t, key, Grant{ID: "x", Rights: []Right{Read}, Prefixes: []string{"a/", "b/"}})
+	var spelled claims
+	if _, _, err := jwt.NewParser().ParseUnverified(text, &spelled); err != nil || spelled.Prefix != "a/" {
+		t.Errorf("the claim prefix is %q (%v)", spelled.Prefix, err)
+	}
+	if g, err := NewVerifier(public).Verify(text, now); err != nil || len(g.OwnPrefixes()) != 2 {
+		t.Errorf("it is verified as %+v (%v)", g, err)
 	}
 }
 

@@ -67,7 +67,7 @@ func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*t
 	}
 	accepted()
 	s.commit.Install, s.commit.Lost, s.commit.GivenUp = true, lost || gaveUp, gaveUp
-	s.greet()
+	s.greet(ctx)
 	s.ticket = ticketComparing + s.p.tickets.Add(1)
 	c := comparison{pull: s, held: newHashSet(req.Hashes), next: s.prefixes[0]}
 	if req.Guess != nil {

@@ -48,13 +48,14 @@ type pull struct {
 	keeper *engine.Subscription // keeps the log that a long comparison, or the catching up after it, has yet to read
 	pace   budget.Pace          // of its latest turn
 
-	answer  Answer
-	frames  *wire.Writer
-	unsent  bytes.Buffer
-	reveals uint64 // the last log position that the unsent frames tell of
-	sentAt  time.Time
-	members *roster.Roster // as of the last hello
-	disk    uint64         // likewise
+	answer   Answer
+	frames   *wire.Writer
+	unsent   bytes.Buffer
+	reveals  uint64 // the last log position that the unsent frames tell of
+	sentAt   time.Time
+	members  *roster.Roster // as of the last hello
+	disk     uint64         // likewise
+	declared *wire.Declared // what the edge has; nil if it wants no declarations
 
 	commit   wire.Commit // so far
 	changed  bool        // there is something to commit
@@ -70,6 +71,12 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	ctx, done := p.bound(ctx)
 	defer done()
 	s := p.newPull(edge.Name, req.Prefixes.Minimal(), answer)
+	if req.Declared != nil { // a parent that is behind must not give a role back what it has lost
+		if _, err := p.awaitClock(ctx, req.Declared.Written); err != nil {
+			return err
+		}
+		s.declared = new(*req.Declared)
+	}
 	begin := s.resume
 	if len(req.Position) == 0 {
 		begin = s.compare
@@ -131,7 +138,7 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 	}
 	t, err := s.p.tail(ctx, s.p.mark(engine.Position{Session: replica.Session(from)}))
 	if err == nil {
-		s.greet()
+		s.greet(ctx)
 		_, err = s.advance(ctx, t, s.add)
 	}
 	for i := 0; i < len(req.Streams) && err == nil; i++ {
@@ -228,9 +235,9 @@ func (s *pull) addReceipt(r receipt) {
 }
 
 // greet writes a hello, unless the last one stands.
-func (s *pull) greet() {
-	members, disk := s.p.r.Roster(), s.p.disk()
-	if members == s.members && disk == s.disk {
+func (s *pull) greet(ctx context.Context) {
+	members, disk, declarations := s.p.r.Roster(), s.p.disk(), s.newDeclarations(ctx)
+	if members == s.members && disk == s.disk && declarations == nil {
 		return
 	}
 	hello := wire.Hello{Parent: s.p.self, Edge: s.edge, StreamTag: wire.StreamTag(s.edge), Members: map[causal.MemberID]string{}, Revoked: members.Revocations()}
@@ -238,13 +245,28 @@ func (s *pull) greet() {
 		hello.Members[m.ID] = m.Name
 	}
 	hello.Disk, s.disk, s.members, s.changed = disk, disk, members, true
+	hello.Declared = declarations
 	s.frames.Hello(hello)
+}
+
+// newDeclarations returns those that the next hello must carry, or nil. While this member cannot read its own, the edge keeps what it has.
+func (s *pull) newDeclarations(ctx context.Context) []byte {
+	if s.declared == nil {
+		return nil
+	}
+	now, err := s.p.r.Declarations().Current(ctx)
+	if err != nil || now.Digest() == s.declared.Digest {
+		return nil
+	}
+	s.declared.Digest = now.Digest()
+	text, _ := now.MarshalJSON() // it never fails
+	return text
 }
 
 // finish commits all up to a mark, if there is anything to say or the edge has heard nothing for a while.
 func (s *pull) finish(ctx context.Context, at mark) error {
 	var stable wire.Stable
-	if s.greet(); len(s.unstable) > 0 {
+	if s.greet(ctx); len(s.unstable) > 0 {
 		stable = s.unstable.take(s.p.r.StableFrontier().Stable)
 	}
 	if !s.changed && len(stable) == 0 && time.Since(s.sentAt) < heartbeat {

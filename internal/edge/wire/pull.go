@@ -21,6 +21,13 @@ type Pull struct {
 	Position []byte          // of the last commit; empty to compare
 	Hashes   []uint64        // of every record held, in any order; only to compare
 	Guess    *Guess          // compares without the hashes
+	Declared *Declared       // nil for a tablet, which serves no tokens
+}
+
+// Declared names the roles, issuers and schemas that an edge has.
+type Declared struct {
+	Digest  string
+	Written causal.Clock // a parent that lacks any of this has older ones
 }
 
 // A Guess asks for the records that have changed since a clock, and for a Skipped frame by which to check the rest.
@@ -39,8 +46,11 @@ func readHashes(r *codec.Reader) []uint64 { return codec.ReadList(r, 8, (*codec.
 
 // Encode returns the request, which is still to be deflated.
 func (p Pull) Encode() []byte {
-	b := codec.AppendUint(make([]byte, 0, 8*len(p.Hashes)+16*len(p.Clock)+256), version)
-	b = codec.AppendList(b, p.Prefixes, func(s string, b []byte) []byte { return codec.AppendBytes(b, s) })
+	b := make([]byte, 0, 8*len(p.Hashes)+16*len(p.Clock)+256)
+	if p.Declared != nil {
+		b = p.Declared.Written.Append(codec.AppendBytes(append(b, versionDeclared), p.Declared.Digest))
+	}
+	b = codec.AppendList(codec.AppendUint(b, version), p.Prefixes, func(s string, b []byte) []byte { return codec.AppendBytes(b, s) })
 	b = codec.AppendList(p.Clock.Append(b), p.Streams, func(s causal.Origin, b []byte) []byte { return codec.AppendFixed(b, uint64(s)) })
 	if b = appendHashes(codec.AppendBytes(b, p.Position), p.Hashes); p.Guess != nil {
 		b = appendHashes(codec.AppendUint(p.Guess.Since.Append(b), p.Guess.Held), p.Guess.Wanted)
@@ -50,6 +60,13 @@ func (p Pull) Encode() []byte {
 
 // ParsePull reads what Pull.Encode wrote. The result does not alias data.
 func ParsePull(data []byte) (p Pull, _ error) {
+	if len(data) > 0 && data[0] == versionDeclared {
+		r := codec.NewReader(data[1:])
+		p.Declared = &Declared{Digest: string(r.Bytes()), Written: causal.ReadClock(r)}
+		if data = r.Rest(); r.Failed() {
+			return Pull{}, r.Done()
+		}
+	}
 	r := readRequest(data)
 	prefixes := r.Count(1)
 	if prefixes > PrefixesMax {

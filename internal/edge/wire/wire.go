@@ -6,6 +6,7 @@ package wire
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -18,6 +19,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/keyset"
 )
 
 // The calls, all of which are POSTs, and the type of their binary bodies.
@@ -30,6 +32,9 @@ const (
 
 // version begins every binary request.
 const version = 1
+
+// versionDeclared begins a pull that asks for the declarations. They come next, and then a pull of the usual version.
+const versionDeclared = 0x44
 
 // The limits of a request.
 const (
@@ -51,6 +56,8 @@ type Hello struct {
 	Revoked   []string                   `json:"revoked"` // the IDs of tokens
 	// Disk names the parent's disk, and changes whenever that may have lost edits. It is from 1 to 2^53.
 	Disk uint64 `json:"disk"`
+	// Declared has the roles, issuers and schemas, if the pull asked for them and the edge has others.
+	Declared json.RawMessage `json:"declared,omitempty"`
 }
 
 // A Report is an edge's own account of its state.
@@ -82,14 +89,7 @@ func (p Prefixes) Hold(key string) bool {
 }
 
 // Minimal returns the same choice in order, without any prefix that another includes.
-func (p Prefixes) Minimal() (minimal Prefixes) {
-	for _, prefix := range slices.Sorted(slices.Values(p)) {
-		if len(minimal) == 0 || !strings.HasPrefix(prefix, minimal[len(minimal)-1]) {
-			minimal = append(minimal, prefix)
-		}
-	}
-	return minimal
-}
+func (p Prefixes) Minimal() Prefixes { return Prefixes(keyset.Of(p...)) }
 
 func hash(b []byte) uint64 {
 	h := fnv.New64a()

@@ -52,18 +52,18 @@ func (e Entry) Latest() json.RawMessage { return e.Values[len(e.Values)-1] }
 
 // Read returns the entries whose keys are a prefix and a name, in the order of their names.
 func Read(m *kv.Moment, prefix string) ([]Entry, error) {
-	all, err := readWithDeleted(m, prefix)
+	all, err := readWithDeleted(m, prefix, causal.Clock{})
 	return slices.DeleteFunc(all, func(e Entry) bool { return len(e.Values) == 0 }), err
 }
 
-// readWithDeleted also returns an entry with no values for each name that has been deleted.
-func readWithDeleted(m *kv.Moment, prefix string) (all []Entry, _ error) {
+// readWithDeleted also returns an entry with no values for each name that has been deleted. It raises written to every version.
+func readWithDeleted(m *kv.Moment, prefix string, written causal.Clock) (all []Entry, _ error) {
 	records := m.Records(store.Range{From: prefix, To: prefix + "\xff"}, false)
 	for ; records.Valid(); records.Next() {
 		whole, _ := records.Peek().Whole() // the walk has any error
 		entry := Entry{Name: strings.Clone(strings.TrimPrefix(records.Key(), prefix))}
 		for _, v := range slices.SortedFunc(slices.Values(whole.Siblings()), byTime) {
-			if string(v.Value) == deletion {
+			if written.Raise(v.Dot); string(v.Value) == deletion {
 				entry.Deleted = true
 			} else {
 				entry.Values = append(entry.Values, bytes.Clone(v.Value))

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"depotledger.example/depot/internal/causal"
 )
 
 // A Kind is one sort of declaration that a Store keeps. It is spelled as in the API's paths.
@@ -23,22 +25,30 @@ const (
 
 // A Snapshot is the declarations of every Kind at one moment. It never changes, and nor may anything that it returns.
 type Snapshot struct {
-	entries map[Kind][]Entry
-	encoded []byte
-	digest  string
+	contents contents
+	encoded  []byte
+	digest   string
+}
+
+type contents struct {
+	Entries map[Kind][]Entry `json:"entries,omitempty"`
+	Written causal.Clock     `json:"written,omitempty"`
 }
 
 // None is the snapshot of a cluster that has declared nothing.
-var None, _ = newSnapshot(map[Kind][]Entry{})
+var None, _ = newSnapshot(contents{})
 
-func newSnapshot(entries map[Kind][]Entry) (*Snapshot, error) {
-	encoded, err := json.Marshal(entries)
+func newSnapshot(c contents) (*Snapshot, error) {
+	encoded, err := json.Marshal(c)
 	sum := sha256.Sum256(encoded)
-	return &Snapshot{entries, encoded, hex.EncodeToString(sum[:12])}, err
+	return &Snapshot{c, encoded, hex.EncodeToString(sum[:12])}, err
 }
 
+// Written covers the edits that made the snapshot what it is. A replica that has those has this snapshot or a later one.
+func (s *Snapshot) Written() causal.Clock { return s.contents.Written }
+
 // All returns a kind's entries, in the order of their names.
-func (s *Snapshot) All(kind Kind) []Entry { return s.entries[kind] }
+func (s *Snapshot) All(kind Kind) []Entry { return s.contents.Entries[kind] }
 
 // Named returns one entry.
 func (s *Snapshot) Named(kind Kind, name string) (_ Entry, found bool) {
@@ -57,11 +67,11 @@ func (s *Snapshot) MarshalJSON() ([]byte, error) { return s.encoded, nil }
 
 // UnmarshalJSON fills a new snapshot.
 func (s *Snapshot) UnmarshalJSON(text []byte) error {
-	entries := map[Kind][]Entry{}
-	if err := json.Unmarshal(text, &entries); err != nil {
+	var c contents
+	if err := json.Unmarshal(text, &c); err != nil {
 		return err
 	}
-	parsed, err := newSnapshot(entries)
+	parsed, err := newSnapshot(c)
 	*s = *parsed
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/roster"
@@ -92,7 +93,8 @@ func (s *Store) load(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	defer now.Close()
-	all, err := readWithDeleted(now, Prefix)
+	written := causal.Clock{}
+	all, err := readWithDeleted(now, Prefix, written)
 	if err != nil {
 		return nil, s.eng.Explain(err)
 	}
@@ -108,7 +110,7 @@ func (s *Store) load(ctx context.Context) (*Snapshot, error) {
 	if _, err := s.eng.View(ctx, func() (uint64, error) { return min(edited, now.Position), nil }); err != nil {
 		return nil, err
 	}
-	return newSnapshot(entries)
+	return newSnapshot(contents{entries, written})
 }
 
 // A Change replaces every version of a name that the replica has.

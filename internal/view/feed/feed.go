@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/envelope"
@@ -66,8 +67,9 @@ type Query struct {
 	// After is where to start. If it is zero, that is the oldest edit still kept, or with Now the newest.
 	After  Position
 	Now    bool
-	Prefix string // of the keys of values and documents alike
-	Limit  int    // is passed only by a page that is one batch
+	Prefix string     // of the keys of values and documents alike
+	Within keyset.Set // unless it is nil, the only part of Prefix that is wanted
+	Limit  int        // is passed only by a page that is one batch
 	// Documents asks for the present document of each edit of one.
 	Documents bool
 }
@@ -208,7 +210,7 @@ func (p *pager) add(ctx context.Context, e *wal.Entry) error {
 	var wanted []int
 	for i, edit := range b.Edits {
 		written := !roster.Reserved(edit.Key) && edit.Making != causal.Unmaking
-		if written && strings.HasPrefix(strings.TrimPrefix(edit.Key, document.Prefix), p.Prefix) {
+		if key := strings.TrimPrefix(edit.Key, document.Prefix); written && strings.HasPrefix(key, p.Prefix) && (p.Within == nil || p.Within.Has(key)) {
 			wanted = append(wanted, i)
 		}
 	}

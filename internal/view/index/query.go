@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/view/selector"
@@ -25,7 +26,8 @@ const (
 
 // A Query chooses documents, and says what to give of them. The caller has checked its paths.
 type Query struct {
-	Prefix  string // as clients spell it
+	Prefix  string     // as clients spell it
+	Within  keyset.Set // unless it is nil, the only part of Prefix that is wanted
 	Where   selector.Selector
 	After   []byte // the Next of the page before
 	Limit   int
@@ -197,15 +199,17 @@ func (s *Set) scan(ctx context.Context, pace *pace, q *Query, after *cursor) (An
 		return Answer{}, engine.Session{}, err
 	}
 	defer now.Close()
-	keys := keysWith(q.Prefix)
-	switch {
-	case after == nil:
-		after = new(cursor)
-	case q.Reverse:
-		keys.To = min(keys.To, string(after.last))
-	default:
-		keys.From = max(keys.From, string(after.last)+"\x00")
+	pg := s.newPage(ctx, pace, q, now, *cmp.Or(after, new(cursor)))
+	for _, prefix := range q.Within.InOrder(q.Prefix, q.Reverse) {
+		keys := keysWith(prefix)
+		if after != nil && q.Reverse {
+			keys.To = min(keys.To, string(after.last))
+		} else if after != nil {
+			keys.From = max(keys.From, string(after.last)+"\x00")
+		}
+		if err = pg.scan(keys); err != nil {
+			break
+		}
 	}
-	pg := s.newPage(ctx, pace, q, now, *after)
-	return pg.finish(pg.scan(keys))
+	return pg.finish(err)
 }

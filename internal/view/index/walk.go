@@ -124,6 +124,8 @@ func (w *walker) visit(entry, state []byte) error {
 	pg, key := w.page, entry[len(w.stem):]
 	if prefix := pg.q.Prefix; !w.possible || len(key) < len(prefix) || string(key[:len(prefix)]) != prefix {
 		return nil
+	} else if pg.q.Within != nil && !pg.q.Within.Has(string(key)) {
+		return nil
 	}
 	switch first, err := w.isFirst(key, state); {
 	case err != nil:

@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/fanout"
+	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/store"
@@ -52,6 +53,7 @@ type Watcher struct {
 
 	*Watches
 	prefix string
+	within keyset.Set // nil for every key with the prefix
 	// Exactly one of these is nil.
 	alone    *reader
 	follower *fanout.Follower[edited, position]
@@ -100,6 +102,9 @@ func (ws *Watches) Watch(ctx context.Context, prefix string, from engine.Session
 	return w, ws.eng.SessionAt(events.Passed()), nil
 }
 
+// Confine leaves out the keys that are not within a part of the prefix, unless that is nil. It must come before any other call.
+func (w *Watcher) Confine(within keyset.Set) { w.within = within }
+
 // Close gives up the watcher's place at the hub.
 func (w *Watcher) Close() {
 	if w.follower != nil {
@@ -143,7 +148,7 @@ func (w *Watcher) catchUp(ctx context.Context) error {
 	w.alone.pace = w.db.Pace()
 	atEnd, err := w.alone.Advance(ctx, w.wants, take)
 	if w.alone.pace = (budget.Pace{}); err == nil && atEnd { // the hub waits for a reader that joins it
-		if w.follower, err = w.hub.Join(ctx, []string{w.prefix}, w.alone, w.wants, take); err == nil {
+		if w.follower, err = w.hub.Join(ctx, w.within.InOrder(w.prefix, false), w.alone, w.wants, take); err == nil {
 			w.alone = nil
 		}
 	}
@@ -171,7 +176,8 @@ func (w *Watcher) follow(ctx context.Context) error {
 }
 
 func (w *Watcher) wants(key string) bool {
-	return strings.HasPrefix(key, w.prefix) && !roster.Reserved(key) && document.IsKey(key) == document.IsKey(w.prefix)
+	return strings.HasPrefix(key, w.prefix) && !roster.Reserved(key) && document.IsKey(key) == document.IsKey(w.prefix) &&
+		(w.within == nil || w.within.Has(key))
 }
 
 // note is given the next edits under the prefix, in the order of the log, once all earlier changes have been returned.

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"depotledger.example/depot/client"
+)
+
+type roleCmd struct {
+	Set    roleSetCmd    `cmd:"" help:"Declare a role, or replace its grants."`
+	Get    roleGetCmd    `cmd:"" help:"Show what one role grants."`
+	List   roleListCmd   `cmd:"" help:"List the roles, and what each grants."`
+	Delete roleDeleteCmd `cmd:"" help:"Take a role's grants from every token that names it."`
+}
+
+type roleSetCmd struct {
+	Name  string   `arg:"" help:"Letters, digits, dots, dashes and underscores."`
+	Read  []string `sep:"none" placeholder:"PREFIX" help:"It may read the keys that start with this. '' is every key."`
+	Edit  []string `sep:"none" placeholder:"PREFIX" help:"It may write those keys, but not delete them."`
+	Write []string `sep:"none" placeholder:"PREFIX" help:"It may write and delete those keys."`
+	// Admin is off since it grants everything. Give it to the role of those who run the cluster.
+	Admin bool `help:"It may do everything."`
+	remote
+}
+
+func (*roleSetCmd) Help() string {
+	return help("Gives a role just these grants, at every member and edge as the news spreads. Repeat a flag for each prefix. "+
+		"In a prefix, {depot} is the token's claim of that name.",
+		"depot role set fitter --read '' --edit order/ --write 'stock/{depot}/'")
+}
+
+func (c *roleSetCmd) Validate() error {
+	if len(c.grants()) == 0 {
+		return errors.New("give at least one of --read, --edit, --write and --admin")
+	}
+	return nil
+}
+
+// grants returns one for each prefix.
+func (c *roleSetCmd) grants() (grants []client.Grant) {
+	add := func(right string, prefixes ...string) {
+		for _, prefix := range prefixes {
+			if i := slices.IndexFunc(grants, func(g client.Grant) bool { return g.Prefix == prefix }); i >= 0 {
+				grants[i].Rights = append(grants[i].Rights, right)
+			} else {
+				grants = append(grants, client.Grant{Prefix: prefix, Rights: []string{right}})
+			}
+		}
+	}
+	add("read", c.Read...)
+	add("edit", c.Edit...)
+	if add("write", c.Write...); c.Admin {
+		add("admin", "")
+	}
+	return grants
+}
+
+func (c *roleSetCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	role, err := depot.PutRole(ctx, client.Role{Name: c.Name, Grants: c.grants()})
+	if err != nil {
+		return err
+	} else if c.JSON {
+		return t.json(role)
+	}
+	t.printf("declared the role %s\n", role.Name)
+	return nil
+}
+
+type roleListCmd struct{ remote }
+
+func (*roleListCmd) Help() string {
+	return help("Lists the roles as this member has them. One that was changed in two places at once grants only what both changes did.", "depot role list")
+}
+
+func (c *roleListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	roles, err := depot.Roles(ctx)
+	switch {
+	case err != nil:
+		return err
+	case c.JSON:
+		return t.json(map[string]any{"roles": roles})
+	case len(roles) == 0:
+		t.notef("no roles")
+		return nil
+	}
+	return printRoles(t, roles...)
+}
+
+type roleGetCmd struct {
+	Name string `arg:"" help:"The role."`
+	remote
+}
+
+func (*roleGetCmd) Help() string {
+	return help("Shows a role as this member has it.", "depot role get fitter")
+}
+
+func (c *roleGetCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	role, err := depot.GetRole(ctx, c.Name)
+	if err != nil {
+		return explainRole(c.Name, err)
+	} else if c.JSON {
+		return t.json(role)
+	}
+	return printRoles(t, role)
+}
+
+func explainRole(name string, err error) error {
+	if errors.Is(err, client.ErrNotFound) {
+		return fail(exitNotFound, "depot role list", "no role is called %s", name)
+	}
+	return err
+}
+
+func printRoles(t *terminal, roles ...client.Role) error {
+	table := t.table()
+	fmt.Fprintln(table, "NAME\tPREFIX\tRIGHTS")
+	for _, role := range roles {
+		for _, g := range role.Grants {
+			fmt.Fprintf(table, "%s\t%q\t%s\n", role.Name, g.Prefix, strings.Join(g.Rights, ","))
+		}
+		if len(role.Grants) == 0 {
+			fmt.Fprintf(table, "%s\t-\t-\n", role.Name)
+		}
+		if len(role.Concurrent) > 0 {
+			t.notef("%s was changed in %d places at once, and grants only what all of those did; settle it with depot role set %[1]s", role.Name, len(role.Concurrent))
+		}
+	}
+	return table.Flush()
+}
+
+type roleDeleteCmd struct {
+	Name string `arg:"" help:"The role."`
+	remote
+}
+
+func (*roleDeleteCmd) Help() string {
+	return help("Removes a role everywhere, as the news spreads. A depot that is cut off goes by the role until it hears.", "depot role delete fitter")
+}
+
+func (c *roleDeleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+	if err := depot.DeleteRole(ctx, c.Name); err != nil {
+		return explainRole(c.Name, err)
+	} else if c.JSON {
+		return t.json(map[string]string{"deleted": c.Name})
+	}
+	t.printf("deleted %s\n", c.Name)
+	return nil
+}

@@ -1,0 +1,92 @@
+package role
+
+import (
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/keyset"
+	"depotledger.example/depot/internal/system/declared"
+)
+
+// cachedTokens is as many as a verifier remembers.
+const cachedTokens = 4096
+
+// An Access is all that one token may do under one Table. It never changes.
+type Access struct {
+	read, edit, write keyset.Set
+	admin, sync       bool
+}
+
+// Keys returns those to which it has the right read, edit or write.
+func (a *Access) Keys(r token.Right) keyset.Set {
+	switch r {
+	case token.Read:
+		return a.read
+	case token.Edit:
+		return a.edit
+	case token.Write:
+		return a.write
+	}
+	return nil
+}
+
+// Allows reports whether it has a right to any key at all.
+func (a *Access) Allows(r token.Right) bool {
+	return len(a.Keys(r)) > 0 || r == token.Admin && a.admin || r == token.Sync && a.sync
+}
+
+// None reports whether it has no right.
+func (a *Access) None() bool { return len(a.read)+len(a.edit) == 0 && !a.sync }
+
+// A Table is the cluster's roles at one moment. It is safe for concurrent use.
+type Table struct {
+	roles    map[string]Role
+	resolved *lru.Cache[*token.Grant, *Access]
+}
+
+// NewTable settles each entry.
+func NewTable(entries []declared.Entry) *Table {
+	t := &Table{roles: map[string]Role{}}
+	t.resolved, _ = lru.New[*token.Grant, *Access](cachedTokens) // fails only for a size below one
+	for _, e := range entries {
+		t.roles[e.Name] = Settle(e)
+	}
+	return t
+}
+
+// Access returns the union of a token's own rights and its roles' grants. It remembers that by the pointer, so the token must never change.
+func (t *Table) Access(bearer *token.Grant) *Access {
+	access, known := t.resolved.Peek(bearer) // which, unlike Get, shares the lock
+	if !known {
+		access = t.resolve(bearer)
+		t.resolved.Add(bearer, access)
+	}
+	return access
+}
+
+func (t *Table) resolve(bearer *token.Grant) *Access {
+	granted := map[string]powers{}
+	for _, prefix := range bearer.OwnPrefixes() {
+		granted[prefix] = powersOf(bearer.Rights...)
+	}
+	for _, name := range bearer.Roles {
+		for _, g := range t.roles[name].Grants {
+			if prefix, filled := fill(g.Prefix, bearer.Claims); filled {
+				granted[prefix] |= powersOf(g.Rights...)
+			}
+		}
+	}
+	keysWith := func(power powers) keyset.Set {
+		var prefixes []string
+		for prefix, p := range granted {
+			if p&power != 0 {
+				prefixes = append(prefixes, prefix)
+			}
+		}
+		return keyset.Of(prefixes...)
+	}
+	return &Access{
+		read: keysWith(mayRead), edit: keysWith(mayEdit), write: keysWith(mayDelete),
+		admin: granted[""]&mayAdminister != 0, sync: bearer.Allows(token.Sync),
+	}
+}
