@@ -23,6 +23,7 @@ type group struct {
 	slots       []*atomic.Uint64
 	bytes       int
 	roster      bool
+	policy      bool
 	othersWrote bool
 	retires     []causal.Retirement
 	mark        causal.Head                 // of its last batch that a client has written here
@@ -101,6 +102,7 @@ func (g *group) record(b *causal.Batch, i int) {
 	g.slots = append(g.slots, g.eng.touched.slot(e.Key))
 	if roster.Reserved(e.Key) && !strings.HasPrefix(e.Key, roster.EdgePrefix) {
 		g.roster = true
+		g.policy = g.policy || strings.HasPrefix(e.Key, roster.PolicyPrefix)
 		g.writes.SetRosterDigest(0)
 	} else if strings.HasPrefix(e.Key, remaking.NotePrefix) && !e.Tombstone {
 		g.checkRemaking(e, dot)
@@ -163,8 +165,8 @@ func (g *group) apply(position uint64) {
 		slot.Store(position) // before a reader can see the change
 	}
 	g.writes.Commit(position)
-	if g.roster {
-		eng.reservedShown.Add(1)
+	if g.policy {
+		eng.policyChanges.Add(1)
 	}
 	if g.mark.Counter > 0 {
 		eng.marks.add(g.mark, position) // after the store can judge it

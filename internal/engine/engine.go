@@ -130,7 +130,7 @@ type Engine struct {
 	showing       atomic.Uint64    // is ahead of applied while a group is being applied
 	progressed    signal.Broadcast // sent when applied rises, an install ends or the engine stops
 	reservedEdits atomic.Uint64
-	reservedShown atomic.Uint64
+	policyChanges atomic.Uint64
 	othersWrote   atomic.Bool
 	touched       touchedKeys
 	frontier      atomic.Pointer[sharedFrontier]

@@ -75,6 +75,7 @@ func (d *Damage) Install(
 		return err
 	}
 	eng.reservedEdits.Add(1)
+	eng.policyChanges.Add(1)
 	eng.progressed.Send()
 	return nil
 }

@@ -40,8 +40,8 @@ func (eng *Engine) Installs() uint64 { return eng.installs.Load() }
 // ReservedEdits returns a count that rises when a reserved key may have changed, before the clock covers that change.
 func (eng *Engine) ReservedEdits() uint64 { return eng.reservedEdits.Load() }
 
-// ReservedShown is like ReservedEdits, but also rises once the store shows the change. So a cache that notes it before reading needs no Barrier.
-func (eng *Engine) ReservedShown() uint64 { return eng.reservedEdits.Load() + eng.reservedShown.Load() }
+// PolicyChanges returns a count that rises when a role, an issuer or a schema may have changed, once a View would show that.
+func (eng *Engine) PolicyChanges() uint64 { return eng.policyChanges.Load() + eng.installs.Load() }
 
 // OthersWrote reports whether a client's edit has come from another member since this origin's last batch.
 func (eng *Engine) OthersWrote() bool { return eng.othersWrote.Load() }

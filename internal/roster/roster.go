@@ -24,6 +24,9 @@ const Prefix = "\x00"
 // EdgePrefix starts the keys of what members record about edges. They are reserved, but are no part of the roster.
 const EdgePrefix = Prefix + "~edges/"
 
+// PolicyPrefix starts the keys of the roles, issuers and schemas.
+const PolicyPrefix = Prefix + "~policy/"
+
 // MembersMax is the most members that a cluster may have at once.
 const MembersMax = 1024
 

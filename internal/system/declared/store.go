@@ -16,7 +16,7 @@ import (
 
 const (
 	// Prefix starts the key of each declaration in a Store. The kind, a slash and the name follow.
-	Prefix = roster.Prefix + "~policy/"
+	Prefix = roster.PolicyPrefix
 
 	// CountMax and BytesMax bound one kind, which every member and edge holds in memory.
 	// Members that declare at once may pass them together, and all of those declarations hold.
@@ -39,11 +39,11 @@ type Store struct {
 	last     atomic.Pointer[loaded] // nil before the first load
 }
 
-// loaded is what a load found, and the engine's ReservedShown from before it began.
+// loaded is what a load found, and the engine's PolicyChanges from before it began.
 type loaded struct {
 	snapshot *Snapshot
 	damage   error // if the records could not be read; the snapshot is then an earlier one
-	shown    uint64
+	changes  uint64
 }
 
 // NewStore reads nothing yet.
@@ -62,20 +62,20 @@ func (s *Store) Last() *Snapshot {
 // Current returns a snapshot with every change that the replica has applied, whether by an edit, a state delta or a repair.
 // It returns the same pointer until a declaration changes. With an error it returns Last.
 func (s *Store) Current(ctx context.Context) (*Snapshot, error) {
-	wanted := s.eng.ReservedShown()
-	if last := s.last.Load(); last != nil && last.shown >= wanted {
+	wanted := s.eng.PolicyChanges()
+	if last := s.last.Load(); last != nil && last.changes >= wanted {
 		return last.snapshot, last.damage
 	}
 	if err := s.loading.LockContext(ctx); err != nil {
 		return s.Last(), s.eng.Explain(err)
 	}
 	defer s.loading.Unlock()
-	if last := s.last.Load(); last != nil && last.shown >= wanted {
+	if last := s.last.Load(); last != nil && last.changes >= wanted {
 		return last.snapshot, last.damage
 	}
-	next := &loaded{snapshot: s.Last(), shown: s.eng.ReservedShown()}
+	next := &loaded{snapshot: s.Last(), changes: s.eng.PolicyChanges()}
 	switch fresh, err := s.load(ctx); {
-	case errors.Is(err, engine.ErrDamaged): // which lasts until a repair, and that raises ReservedShown
+	case errors.Is(err, engine.ErrDamaged): // which lasts until a repair, and that raises PolicyChanges
 		next.damage = err
 	case err != nil:
 		return next.snapshot, err

@@ -17,7 +17,8 @@ var errBadEntry = fmt.Errorf("an entry of an index is malformed: %w", disk.ErrDa
 // A walker fills a page from an index's entries, as they were at the page's version.
 type walker struct {
 	*plan
-	page *page
+	page   *page
+	within string // the prefix of the query's Within that an entry last had; empty before the first
 
 	// What follows from the terms of the entry in hand. Most entries have the same as the one before.
 	stem     []byte // its key, up to the document's
@@ -124,7 +125,7 @@ func (w *walker) visit(entry, state []byte) error {
 	pg, key := w.page, entry[len(w.stem):]
 	if prefix := pg.q.Prefix; !w.possible || len(key) < len(prefix) || string(key[:len(prefix)]) != prefix {
 		return nil
-	} else if pg.q.Within != nil && !pg.q.Within.Has(string(key)) {
+	} else if pg.q.Within != nil && !w.isWithin(key) {
 		return nil
 	}
 	switch first, err := w.isFirst(key, state); {
@@ -144,6 +145,15 @@ func (w *walker) visit(entry, state []byte) error {
 	}
 	*w.count++
 	return nil
+}
+
+// isWithin reports whether the query's Within has a key. Entries with the same terms are in the order of their keys, so the last prefix mostly fits.
+func (w *walker) isWithin(key []byte) (within bool) {
+	if w.within != "" && bytes.HasPrefix(key, []byte(w.within)) {
+		return true
+	}
+	w.within, within = w.page.q.Within.PrefixOf(string(key))
+	return within
 }
 
 func (w *walker) parseTerms(entry []byte) error {
