@@ -1,0 +1,64 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/keyset"
+	"depotledger.example/depot/internal/kv"
+	. "depotledger.example/depot/internal/replica/replicatest"
+	"depotledger.example/depot/internal/system/declared"
+)
+
+func TestADamagedRoleThatHasChangedIsRefusedUntilItIsRepaired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, writer := NewDepot(t, 1, Restful), NewDepot(t, 2, Restful)
+		declare := func(value string) {
+			_, err := writer.Declarations().Change(t.Context(), declared.Change{Kind: declared.Roles, Name: "r", Value: []byte(value)})
+			Must(t, err)
+		}
+		declare(`{"v":"spoilt"}`)
+		d.Transfer(writer)
+		_, err := d.Declarations().Current(t.Context())
+		Must(t, err)
+		rot(d, "spoilt")
+		declare(`{"v":"narrower"}`)
+		d.Replay(writer)
+		_, err = d.Declarations().Current(t.Context())
+		WantError(t, "the roles", err, engine.ErrDamaged)
+
+		d.Repair(writer)
+		now, err := d.Declarations().Current(t.Context())
+		if Must(t, err); string(now.All(declared.Roles)[0].Latest()) != `{"v":"narrower"}` {
+			t.Errorf("after the repair the role is %s", now.All(declared.Roles)[0].Values)
+		}
+	})
+}
+
+func TestAScanOfSeveralPrefixesMeetsOnlyTheDamageWithinThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, writer := NewDepot(t, 1, Restful), NewDepot(t, 2, Restful)
+		writer.Put("m/1", "spoilt", causal.Context{})
+		d.Transfer(writer)
+		d.Put("a/1", "v", causal.Context{})
+		d.Put("z/1", "v", causal.Context{})
+		rot(d, "spoilt")
+		for _, reverse := range []bool{false, true} {
+			got, _ := d.ScanAll(kv.Query{Within: keyset.Of("a/", "z/"), Limit: 10, Reverse: reverse})
+			if slices.Sort(got); !slices.Equal(got, []string{"a/1", "z/1"}) {
+				t.Errorf("around the damage it gave %q", got)
+			}
+			q := kv.Query{Within: keyset.Of("a/", "m/", "z/"), Limit: 10, Reverse: reverse}
+			page, _, err := d.Scan(t.Context(), q)
+			if Must(t, err); len(page.Items) != 1 || page.Next != page.Items[0].Key {
+				t.Fatalf("the page before the damage is %+v", page)
+			}
+			q.After = page.Next
+			_, _, err = d.Scan(t.Context(), q)
+			WantError(t, "the next page", err, engine.ErrDamaged)
+		}
+	})
+}
