@@ -44,7 +44,7 @@ type call struct {
 }
 
 func (req call) writes() bool {
-	return req.method != http.MethodGet && req.path != readPath && req.path != queryPath
+	return req.method != http.MethodGet && req.path != readPath && req.path != queryPath && req.path != validatePath
 }
 
 // A deadline passes as soon as either clock says so. The monotonic one stands still
@@ -102,7 +102,7 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 		req.idempotencyKey, req.unsent = base64.RawURLEncoding.EncodeToString(key[:]), true
 	}
 	giveUp := deadline(time.Now().Add(c.opts.RetryFor + req.wait))
-	inDoubt := false
+	inDoubt, renewed := false, false
 	for failures := 0; ; failures++ {
 		err := c.attempt(ctx, req, answer)
 		if err == nil {
@@ -116,7 +116,9 @@ func (c *Client) do(ctx context.Context, req call, answer any) error {
 		if inDoubt {
 			req.sendBy, req.unsent = &giveUp, false
 		}
-		if wait := backoff(failures, err); c.shouldRetry(ctx, err) && giveUp.left() > wait {
+		renew := !renewed && c.mayRenew(ctx, err)
+		renewed = renewed || renew
+		if wait := backoff(failures, err); (renew || c.shouldRetry(ctx, err)) && giveUp.left() > wait {
 			if !sleep(ctx, wait) {
 				err = fmt.Errorf("%w, after: %w", ctx.Err(), err)
 			} else if giveUp.left() > 0 { // the program may have been paused meanwhile
@@ -219,6 +221,11 @@ func (c *Client) shouldRetry(ctx context.Context, err error) bool {
 	}
 	problem, answered := asType[*Error](err)
 	return !answered || problem.Status >= 500 && problem.Code != ErrUndecodable // which only a write can cure
+}
+
+// mayRenew reports whether asking for a token again could cure err.
+func (c *Client) mayRenew(ctx context.Context, err error) bool {
+	return c.opts.NewToken != nil && !c.opts.NoRetry && ctx.Err() == nil && errors.Is(err, ErrUnauthenticated)
 }
 
 // mayHaveLanded reports whether a write that failed with err could have been made.

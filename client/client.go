@@ -44,7 +44,9 @@ const (
 type Options struct {
 	// Token is the bearer token sent with every call.
 	Token string
-	// NewToken, if set, is asked for each attempt's token instead: for tokens that soon expire.
+	// NewToken, if set, is asked for each attempt's token instead: for tokens that soon expire. It should keep its token, and
+	// renew that shortly before it expires, as an oauth2.TokenSource does. A call whose token is refused asks once more.
+	// A watch that has begun goes on asking for RetryFor, and resumes where it was.
 	NewToken func() (string, error)
 	// CA is the cluster authority's certificate in PEM, for an https URL.
 	// Without it the system's roots are used. It is ignored with HTTPClient.

@@ -35,6 +35,7 @@ const (
 	ErrNotHeld             Code = "not_held"    // the key is outside an edge's prefixes
 	ErrMemberOnly          Code = "member_only" // an edge does not offer the call
 	ErrIdempotencyMismatch Code = "idempotency_mismatch"
+	ErrInvalid             Code = "invalid" // the document would not meet its schema
 	ErrContextRequired     Code = "context_required"
 	ErrSyncing             Code = "syncing"
 	ErrOverloaded          Code = "overloaded"
@@ -61,6 +62,9 @@ type Error struct {
 	Resume string `json:"resume,omitempty"`
 	// Declare comes with [ErrNoIndex], if any index could serve the query.
 	Declare *IndexSpec `json:"declare,omitempty"`
+	// Key and Path come with [ErrInvalid]. They are the document, and a JSON Pointer to what is wrong in it.
+	Key  string `json:"key,omitempty"`
+	Path string `json:"path,omitempty"`
 	// InDoubt says that a proxy may have sent the write before, so that it may have been made all the same.
 	InDoubt bool `json:"in_doubt,omitempty"`
 }

@@ -69,7 +69,7 @@ func (c *Client) events(ctx context.Context, from watch, opts []WatchOption) ite
 			if err == nil {
 				return
 			}
-			if !c.shouldRetry(ctx, err) || !sleep(ctx, backoff(w.failures, err)) {
+			if !c.shouldRetry(ctx, err) && !w.awaitsToken(ctx, err) || !sleep(ctx, backoff(w.failures, err)) {
 				if ctx.Err() != nil {
 					err = ctx.Err()
 				}
@@ -87,8 +87,20 @@ type watch struct {
 	prefix, lastID   string
 	docs, noContexts bool
 	yield            func(Event, error) bool
-	announced        bool // Ready has been yielded
-	failures         int  // since the last event
+	announced        bool      // Ready has been yielded
+	failures         int       // since the last event
+	refusedAt        time.Time // when its token was first refused since then
+}
+
+// awaitsToken reports whether a watch that has lost its token should go on asking for another.
+func (w *watch) awaitsToken(ctx context.Context, err error) bool {
+	if !w.client.mayRenew(ctx, err) {
+		return false
+	} else if w.refusedAt.IsZero() {
+		w.refusedAt = time.Now()
+		return true
+	}
+	return w.announced && time.Since(w.refusedAt) < w.client.opts.RetryFor
 }
 
 // follow reads one connection. It returns nil only when the consumer has had enough.
@@ -115,7 +127,7 @@ func (w *watch) follow(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("watch %s: %w", w.client.base, err)
 		}
-		w.failures = 0
+		w.failures, w.refusedAt = 0, time.Time{}
 		if event.ID != "" {
 			w.lastID = event.ID
 		}

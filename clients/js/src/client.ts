@@ -1,5 +1,6 @@
+import { AccessCalls } from "./access.js";
 import { DepotError, type OutcomeUnknown } from "./errors.js";
-import { addGroups, checkWhere, type Group, type Index, indexPath, type IndexSpec, type QueryOptions, type Selection } from "./queries.js";
+import { addGroups, checkWhere, type Group, type Index, type IndexSpec, namedPath, type QueryOptions, type Selection } from "./queries.js";
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
 import { backoff, type ClientOptions, queryPath, readPath, sleep, Transport, worthRetrying } from "./transport.js";
 import { update } from "./update.js";
@@ -66,11 +67,13 @@ export interface WatchOptions extends ReadOptions {
  * A client that is pinned to one replica. It carries the replica's session from call to call,
  * so it reads its own writes. Failed calls are retried, and a retry never makes a second version.
  */
-export class Client {
+export class Client extends AccessCalls {
   readonly #transport: Transport;
 
   constructor(url: string, options: ClientOptions) {
-    this.#transport = new Transport(url, options);
+    const transport = new Transport(url, options);
+    super(transport);
+    this.#transport = transport;
   }
 
   /** The latest session that the replica gave. After "session_lost", set it to "" and read again. */
@@ -153,7 +156,7 @@ export class Client {
 
   /** Declares an index, which every replica then builds. It needs admin rights, and may be repeated. */
   async createIndex({ name, prefix, fields }: IndexSpec, options?: ReadOptions): Promise<Index> {
-    return (await this.#transport.call({ method: "PUT", path: indexPath(name), body: encode({ prefix, fields }), signal: options?.signal })).data;
+    return (await this.#transport.call({ method: "PUT", path: namedPath("indexes", name), body: encode({ prefix, fields }), signal: options?.signal })).data;
   }
 
   /** Lists the declared indexes, and how far this replica has built each. */
@@ -163,7 +166,7 @@ export class Client {
 
   /** Removes an index from every replica. It needs admin rights. */
   async deleteIndex(name: string, options?: ReadOptions): Promise<void> {
-    await this.#transport.call({ method: "DELETE", path: indexPath(name), signal: options?.signal, noContent: true });
+    await this.#transport.call({ method: "DELETE", path: namedPath("indexes", name), signal: options?.signal, noContent: true });
   }
 
   /** Reads a key. One with no value is not an error: it has no siblings. */
@@ -279,16 +282,20 @@ export class Client {
 
   async *#watch<T>(docs: boolean, parse: (data: unknown) => T, { prefix, after = "", signal, contexts }: WatchOptions): AsyncGenerator<WatchEvent<T>> {
     const path = "/v1/watch" + query({ prefix, docs, contexts: contexts === false && "false" });
+    let refusedAt: number | undefined; // when its token was first refused, since the last event
     for (let failures = 0, announced = false; ; failures++) {
       try {
         for await (const { event, id, data } of parseEvents(this.#transport.lines({ method: "GET", path, signal, headers: { "Last-Event-ID": after } }))) {
-          [after, failures] = [id ?? after, 0];
+          [after, failures, refusedAt] = [id ?? after, 0, undefined];
           if (event === "change") yield { kind: event, id: after, record: parse(JSON.parse(data)) };
           else if (event === "reset" || (event === "ready" && !announced)) yield { kind: event, id: after };
           announced = true;
         }
       } catch (error) {
-        if (!worthRetrying(error)) throw error;
+        if (error instanceof DepotError && this.#transport.mayRenew(error)) {
+          if (refusedAt !== undefined && (!announced || performance.now() - refusedAt >= this.#transport.retryForMs)) throw error;
+          refusedAt ??= performance.now();
+        } else if (!worthRetrying(error)) throw error;
         await sleep(backoff(failures, error), signal);
       }
     }

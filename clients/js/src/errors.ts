@@ -4,6 +4,9 @@ export class DepotError extends Error {
   resume?: string;
   /** With "no_index", an index that would serve the query, if any would. */
   declare?: { name: string; prefix: string; fields: string[] };
+  /** With "invalid", the document, and a JSON Pointer to what its schema does not allow. */
+  key?: string;
+  path?: string;
 
   constructor(
     /** One of the API's codes, or "unreachable" if no answer came. */

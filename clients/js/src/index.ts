@@ -1,3 +1,4 @@
+export type { Declared, Finding, Issuer, Role, Schema } from "./access.js";
 export { Client } from "./client.js";
 export type { ChangesOptions, ReadOptions, ScanOptions, WatchOptions, WriteOptions } from "./client.js";
 export { DepotError, OutcomeUnknown } from "./errors.js";
@@ -6,4 +7,5 @@ export type { Group, Index, IndexSpec, Operators, QueryOptions, Scalar, Selectio
 export type * from "./records.js";
 export { Tablet } from "./tablet/tablet.js";
 export type { PendingSave, TabletOptions, TabletSettings, TabletStatus } from "./tablet/tablet.js";
+export type { Token } from "./token.js";
 export type { ClientOptions } from "./transport.js";

@@ -65,9 +65,9 @@ export interface Group {
 }
 
 /** Admits no name that fetch or a proxy could turn into another path. */
-export function indexPath(name: string): string {
-  if (typeof name === "string" && /^[a-zA-Z0-9][\w.-]*$/.test(name)) return `/v1/indexes/${name}`;
-  throw new DepotError("bad_request", `"${name}" is not an index's name, such as by-batch`);
+export function namedPath(kind: string, name: string): string {
+  if (typeof name === "string" && /^[a-zA-Z0-9][\w.-]*$/.test(name)) return `/v1/${kind}/${name}`;
+  throw new DepotError("bad_request", `"${name}" is not a name of letters, digits, dots, dashes and underscores`);
 }
 
 /** Refuses an undefined condition. JSON would leave it out, and the query would match more than was meant. */

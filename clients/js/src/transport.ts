@@ -1,10 +1,11 @@
 // HTTP to one replica: its session, and retries that never write twice.
 import { DepotError, OutcomeUnknown } from "./errors.js";
 import { mergeSessions } from "./session.js";
+import { currentToken, type Token } from "./token.js";
 
 export interface ClientOptions {
-  /** The bearer token sent with every call. */
-  token: string;
+  /** The bearer token sent with every call. If it is a function, a call whose token is refused asks once more, and a watch that has begun goes on asking for `retryForMs`. */
+  token: Token;
   /** How long a failing call is tried again: 30 seconds unless given, and five minutes at most. */
   retryForMs?: number;
   /** The limit on each attempt: 30 seconds unless given, two minutes at most for a write that may have been made already, and seven for any write in a browser. */
@@ -26,7 +27,7 @@ export interface Call {
 }
 
 /** The calls that are POSTs and write nothing. */
-export const [readPath, queryPath] = ["/v1/read", "/v1/query"];
+export const [readPath, queryPath, validatePath] = ["/v1/read", "/v1/query", "/v1/validate"];
 
 // A replica remembers an idempotency key for ten minutes. Retrying for half of
 // that leaves room for a last attempt that is slow to arrive.
@@ -85,6 +86,9 @@ function writeMaxMs(mayBeMade: boolean): number {
   return inBrowser() ? retryForMaxMs + repeatMaxMs : Infinity;
 }
 
+/** The application gave no token, so the request never left. */
+class NoToken extends DepotError {}
+
 /** The refusals that the replica has marked `in_doubt`. */
 const marked = new WeakSet<DepotError>();
 
@@ -102,11 +106,12 @@ function randomKey(): string {
 }
 
 export async function problem(response: Response): Promise<DepotError> {
-  const { code, detail, in_doubt, resume, declare } = (await response.json().catch(() => null)) ?? {}; // a proxy's own page is not JSON
+  const { code, detail, in_doubt, resume, declare, key, path } = (await response.json().catch(() => null)) ?? {}; // a proxy's own page is not JSON
   const waitMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
   const error = new DepotError(code ?? "http_error", detail ?? `HTTP ${response.status}`, response.status, waitMs);
   if (resume) error.resume = resume;
   if (declare) error.declare = declare;
+  if (code === "invalid") Object.assign(error, { key, path });
   if (in_doubt) marked.add(error);
   return error;
 }
@@ -154,26 +159,37 @@ export class Transport {
     this.#options = options;
   }
 
+  get retryForMs(): number {
+    return Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs);
+  }
+
+  /** Returns whether asking for a token again could cure an error. */
+  mayRenew(error: DepotError): boolean {
+    return typeof this.#options.token === "function" && error.code === "unauthenticated";
+  }
+
   /** Sends a request until it is answered, refused for good, or out of time. */
   async call(call: Call): Promise<{ data: any; text: string; headers: Headers }> {
-    const key = call.method === "GET" || [readPath, queryPath].includes(call.path) ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
+    const key = call.method === "GET" || [readPath, queryPath, validatePath].includes(call.path) ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
     const drawn = key && !call.headers?.["Idempotency-Key"];
     // A browser may send a request again by itself, so this can say only that the key is newer than the session.
     const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? this.session : undefined };
     call = { ...call, headers };
     call.signal?.throwIfAborted();
     const heldMs = Math.max(call.heldMs ?? 0, 0);
-    const left = countdown(heldMs + Math.min(this.#options.retryForMs ?? 30_000, retryForMaxMs));
-    for (let failures = 0, inDoubt = false, hidden = false; ; failures++) {
+    const left = countdown(heldMs + this.retryForMs);
+    for (let failures = 0, inDoubt = false, hidden = false, renewed = false; ; failures++) {
       try {
         return await this.#attempt(call, heldMs + Math.min(this.#options.timeoutMs ?? 30_000, key ? writeMaxMs(inDoubt || hidden) : Infinity));
       } catch (thrown) {
         const error = this.#explain(thrown);
         inDoubt ||= mayHaveLanded(error); // a refusal speaks only for its own attempt, so doubt is never cleared
-        hidden = mayHideRepeat(error) || (hidden && error.code === "http_error"); // only the replica can look for the key
+        if (!(error instanceof NoToken)) hidden = mayHideRepeat(error) || (hidden && error.code === "http_error"); // only the replica can look for the key
         if (inDoubt) headers["Idempotency-First-Attempt"] = undefined;
         const wait = backoff(failures, error);
-        if (worthRetrying(error) && wait < left()) {
+        const renew: boolean = !renewed && this.mayRenew(error);
+        renewed ||= renew;
+        if ((renew || worthRetrying(error)) && wait < left()) {
           await sleep(wait, call.signal);
           if (!call.signal?.aborted && left() > 0) continue;
         }
@@ -233,15 +249,25 @@ export class Transport {
     return Object.assign(error, { cause: thrown });
   }
 
+  async #askForToken(signal: AbortSignal): Promise<string> {
+    try {
+      return (await currentToken(this.#options.token, signal)).trim();
+    } catch (cause) {
+      throw Object.assign(new NoToken("unauthenticated", `cannot get a token: ${cause}`), { cause });
+    }
+  }
+
   async #send(call: Call, limit: AbortSignal): Promise<Response> {
+    const signal = call.signal ? AbortSignal.any([call.signal, limit]) : limit;
+    const token = typeof this.#options.token === "string" ? this.#options.token.trim() : await this.#askForToken(signal);
     const began = this.session;
-    const headers = { Authorization: `Bearer ${this.#options.token.trim()}`, "Depot-Session": began, ...call.headers };
+    const headers = { Authorization: `Bearer ${token}`, "Depot-Session": began, ...call.headers };
     checkHeaders(headers);
     const response = await (this.#options.fetch ?? fetch)(this.#url + call.path, {
       method: call.method,
       body: call.body as BodyInit | undefined,
       headers: Object.entries(headers).filter(([, value]) => value),
-      signal: call.signal ? AbortSignal.any([call.signal, limit]) : limit,
+      signal,
       redirect: "manual", // following one could read or write a different key
     });
     const absent = call.method === "GET" && response.status === 404 && response.headers.get("Content-Type")?.startsWith("application/json");

@@ -1,5 +1,6 @@
 // HTTP to the tablet's parents.
 import { DepotError } from "../errors.js";
+import { currentToken, type Token } from "../token.js";
 import { problem } from "../transport.js";
 
 /** A member may wait 30 seconds before it answers, so a longer silence is a dead connection. */
@@ -8,8 +9,6 @@ const answerMs = 45_000;
 const silenceMs = 20_000;
 /** fetch does not say how far a request has got, so it is given the time that it would take at 64 kbit/s. */
 const slowestBytesPerMs = 8;
-
-export type Token = string | (() => string | Promise<string>);
 
 export function asDepotError(thrown: unknown): DepotError {
   if (thrown instanceof DepotError) return thrown;
@@ -78,25 +77,11 @@ export class Link {
 
   async #post(url: string, body: ArrayBuffer | string, signal: AbortSignal): Promise<Response> {
     const type = typeof body === "string" ? "application/json" : "application/octet-stream";
-    const headers = { Authorization: `Bearer ${(await this.#token(signal)).trim()}`, "Content-Type": type };
+    const token = await currentToken(this.token, signal);
+    const headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": type };
     const response = await fetch(url, { method: "POST", body, headers, signal, redirect: "error" });
     if (!response.ok) throw await problem(response);
     return response;
-  }
-
-  /** The application's function may never return, as when it waits for a sign-on. */
-  async #token(signal: AbortSignal): Promise<string> {
-    const { token } = this;
-    signal.throwIfAborted();
-    if (typeof token === "string") return token;
-    return new Promise((resolve, reject) => {
-      const abort = () => reject(signal.reason);
-      signal.addEventListener("abort", abort);
-      Promise.resolve()
-        .then(token)
-        .then(resolve, reject)
-        .finally(() => signal.removeEventListener("abort", abort));
-    });
   }
 }
 

@@ -1,13 +1,14 @@
 import type { ReadOptions, ScanOptions, WatchOptions, WriteOptions } from "../client.js";
 import { DepotError, OutcomeUnknown } from "../errors.js";
 import type { Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "../records.js";
+import type { Token } from "../token.js";
 import { baseUrl } from "../transport.js";
 import { update } from "../update.js";
 import { checkCondition } from "../wire.js";
 import { Database, isStorageFailure, result, type Transaction } from "./database.js";
 import type { Hello } from "./frames.js";
 import { type Call, checkAuthor, intentsOf, keysMax, recordKey } from "./intent.js";
-import { Link, type Token } from "./link.js";
+import { Link } from "./link.js";
 import { Merged } from "./merge.js";
 import {
   closeStreams,

@@ -10,12 +10,13 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import records
+from .access import AccessCalls
 from .errors import DepotError, OutcomeUnknown
 from .patch import clone, diff, touches
-from .queries import Group, Index, add_groups, index_path, parse_index, path_list
+from .queries import Group, Index, add_groups, named_path, parse_index, path_list
 from .records import Changes, Document, Event, Item, Json, Op, Records, Written
-from .spelling import dumps, loads
-from .transport import QUERY_PATH, READ_PATH, Transport, backoff, worth_retrying
+from .spelling import encode, loads
+from .transport import QUERY_PATH, READ_PATH, Token, Transport, backoff, worth_retrying
 
 # A quiet watch carries a comment every 15 seconds, so a longer silence is a dead connection.
 WATCH_SILENCE_SECONDS = 45
@@ -25,12 +26,15 @@ WATCH_SILENCE_SECONDS = 45
 PLAIN_KEY = re.compile(r"[a-z0-9_-]+(/[a-z0-9_-]+)*")
 
 
-class Client:
+class Client(AccessCalls):
     """A client that is pinned to one replica.
 
     It carries the replica's session from call to call, so it reads its own writes. Failed calls are
     retried for ``retry_for`` seconds, and a retry never makes a second version. Threads may share it.
     ``ca`` is the path of the cluster authority's certificate, for an https URL.
+
+    ``token`` may be a function, which is asked before each request. It should keep its token, and renew that shortly before
+    it expires. A call whose token is refused asks once more. A watch that has begun goes on asking for ``retry_for``.
 
     Every write takes these options:
 
@@ -39,8 +43,8 @@ class Client:
     * ``if_match`` (a record's ``etag``) or ``if_absent`` makes it conditional, at this replica only.
     """
 
-    def __init__(self, url: str, token: str, *, ca: str | None = None, retry_for: float = 30, timeout: float = 30) -> None:
-        self._transport = Transport(url, token.strip(), ca, retry_for, timeout)
+    def __init__(self, url: str, token: Token, *, ca: str | None = None, retry_for: float = 30, timeout: float = 30) -> None:
+        self._transport = Transport(url, token, ca, retry_for, timeout)
 
     @property
     def session(self) -> str:
@@ -74,7 +78,7 @@ class Client:
 
     def patch(self, key: str, patch: Json, context: str = "", **options: Any) -> Written:
         """Applies a JSON merge patch. With no context it may only add fields, or increment."""
-        return self._write("PATCH", _path("docs", key), _encode(patch), context, **options)
+        return self._write("PATCH", _path("docs", key), encode(patch), context, **options)
 
     def update(self, key: str, change: Callable[[Json], object], **options: Any) -> Written | None:
         """Reads a document, lets ``change`` edit it in place, and sends only the fields that changed.
@@ -151,7 +155,7 @@ class Client:
 
     def create_index(self, name: str, fields: Iterable[str], *, prefix: str = "") -> Index:
         """Declares an index, which every replica then builds. It needs admin rights, and may be repeated."""
-        return parse_index(self._transport.call("PUT", index_path(name), _encode({"prefix": prefix, "fields": path_list(fields)}))[0])
+        return parse_index(self._transport.call("PUT", named_path("indexes", name), encode({"prefix": prefix, "fields": path_list(fields)}))[0])
 
     def indexes(self) -> list[Index]:
         """Lists the declared indexes, and how far this replica has built each."""
@@ -159,7 +163,7 @@ class Client:
 
     def delete_index(self, name: str) -> None:
         """Removes an index from every replica. It needs admin rights."""
-        self._transport.call("DELETE", index_path(name), parse=bytes)
+        self._transport.call("DELETE", named_path("indexes", name), parse=bytes)
 
     # Values
 
@@ -194,7 +198,7 @@ class Client:
         """Reads up to 1,000 keys at one moment, so it shows all of a batch or none."""
         if isinstance(docs, str) or isinstance(values, str):  # or each letter would be read
             raise TypeError("docs and values are lists of keys")
-        data, _ = self._transport.call("POST", READ_PATH, _encode({"docs": list(docs), "values": list(values)}))
+        data, _ = self._transport.call("POST", READ_PATH, encode({"docs": list(docs), "values": list(values)}))
         return Records(list(map(records.parse_document, data["docs"])), list(map(records.parse_item, data["values"])))
 
     def scan_keys(
@@ -207,7 +211,7 @@ class Client:
 
     def batch(self, ops: Iterable[Op], **options: Any) -> list[Written]:
         """Makes writes to distinct keys, all or none. Every replica shows them all at once."""
-        data, copies = self._send("POST", "/v1/batch", _encode({"ops": [op.encoded for op in ops]}), "", **options)
+        data, copies = self._send("POST", "/v1/batch", encode({"ops": [op.encoded for op in ops]}), "", **options)
         return [records.parse_written(result, copies) for result in data["results"]]
 
     def watch(self, prefix: str = "", *, docs: bool = False, after: str = "", contexts: bool = True) -> Iterator[Event]:
@@ -220,15 +224,21 @@ class Client:
         if docs:
             parse = records.parse_document
         announced, failures = False, 0
+        refused_at: float | None = None  # when its token was first refused, since the last event
         while True:
             try:
                 for fields in _events(self._transport.lines(path, {"Last-Event-ID": after}, WATCH_SILENCE_SECONDS)):
-                    kind, after, failures = fields["event"], fields.get("id", after), 0
+                    kind, after, failures, refused_at = fields["event"], fields.get("id", after), 0, None
                     if kind != "ready" or not announced:
                         announced = True
                         yield Event(kind, after, parse(loads(fields["data"])) if kind == "change" else None)
             except DepotError as error:
-                if not worth_retrying(error):
+                if not self._transport.may_renew(error):
+                    if not worth_retrying(error):
+                        raise
+                elif refused_at is None:
+                    refused_at = time.monotonic()
+                elif not announced or time.monotonic() - refused_at >= self._transport.retry_for:
                     raise
                 time.sleep(backoff(failures, error))
                 failures += 1
@@ -263,7 +273,7 @@ class Client:
     def _parts(self, where: Json | None, **query: Any) -> Iterator[Json]:
         query["where"] = {} if where is None else copy.deepcopy(where)  # every page must ask the same
         while True:
-            part, _ = self._transport.call("POST", QUERY_PATH, _encode(query))
+            part, _ = self._transport.call("POST", QUERY_PATH, encode(query))
             yield part
             if not part.get("next"):
                 return
@@ -318,10 +328,6 @@ def _query(**parameters: str | int | bool) -> str:
 def _unless(wanted: bool) -> str:
     """Spells a parameter that is true by default."""
     return "" if wanted else "false"
-
-
-def _encode(value: Json) -> bytes:
-    return dumps(value).encode()
 
 
 def _events(lines: Iterator[str]) -> Iterator[dict[str, str]]:

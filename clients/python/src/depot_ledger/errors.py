@@ -11,6 +11,7 @@ class DepotError(Exception):
     Branch on ``code``: it is one of the API's codes, or ``"unreachable"`` if no answer came.
     With ``"position_gone"``, ``resume`` is the first position in the feed after the gap.
     With ``"no_index"``, ``declare`` has the arguments for a ``create_index`` that would serve the query, if any would.
+    With ``"invalid"``, ``key`` is the document, and ``path`` a JSON Pointer to what its schema does not allow.
     """
 
     def __init__(self, code: str, detail: str, status: int = 0, retry_after: float = 0) -> None:
@@ -18,7 +19,7 @@ class DepotError(Exception):
         self.code = code
         self.status = status
         self.retry_after = retry_after
-        self.resume = ""
+        self.resume = self.key = self.path = ""
         self.declare: dict[str, Any] | None = None
 
 

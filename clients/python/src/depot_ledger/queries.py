@@ -39,11 +39,11 @@ def parse_index(data: Json) -> Index:
     return Index(*(data[field.name] for field in fields(Index)))
 
 
-def index_path(name: str) -> str:
+def named_path(kind: str, name: str) -> str:
     """Admits no name that a proxy could turn into another path."""
     if not fullmatch(r"[a-zA-Z0-9][a-zA-Z0-9._-]*", name):
-        raise DepotError("bad_request", f"{name!r} is not an index's name, such as by-batch")
-    return "/v1/indexes/" + name
+        raise DepotError("bad_request", f"{name!r} is not a name of letters, digits, dots, dashes and underscores")
+    return f"/v1/{kind}/{name}"
 
 
 def path_list(paths: Iterable[str]) -> list[str]:

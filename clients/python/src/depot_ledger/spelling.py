@@ -81,3 +81,7 @@ def dumps(value: Any) -> str:
 def _name(name: Any) -> str:
     """Writes a name as json does, which takes a number for its text."""
     return encode_basestring(name) if isinstance(name, str) else _encode({name: 0})[1 : -len(": 0}")]
+
+
+def encode(value: object) -> bytes:
+    return dumps(value).encode()

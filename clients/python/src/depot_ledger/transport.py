@@ -16,7 +16,7 @@ import time
 import uuid
 import zlib
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, Union
 from urllib.parse import quote, urlsplit
 
 from .errors import DepotError, OutcomeUnknown, SessionLost
@@ -31,7 +31,9 @@ RETRY_SECONDS_MAX = 300
 BROKEN = (OSError, http.client.HTTPException, ValueError, EOFError, zlib.error)
 
 # The calls that are POSTs and write nothing.
-READ_PATH, QUERY_PATH = "/v1/read", "/v1/query"
+READ_PATH, QUERY_PATH, VALIDATE_PATH = "/v1/read", "/v1/query", "/v1/validate"
+
+Token = Union[str, Callable[[], str]]
 
 
 class NotSent(DepotError):
@@ -80,6 +82,7 @@ def _problem(response: http.client.HTTPResponse) -> DepotError:
     kind = InDoubt if in_doubt else SessionLost if code == "session_lost" else DepotError
     error = kind(code, detail, response.status, int(wait) if wait.isdigit() else 0)
     error.resume, error.declare = problem.get("resume", ""), problem.get("declare")
+    error.key, error.path = problem.get("key", ""), problem.get("path", "")
     return error
 
 
@@ -106,7 +109,7 @@ def _closed_by_peer(idle: socket.socket) -> bool:
 class Transport:
     """Keeps one connection for each thread of each process."""
 
-    def __init__(self, url: str, token: str, ca: str | None, retry_for: float, timeout: float) -> None:
+    def __init__(self, url: str, token: Token, ca: str | None, retry_for: float, timeout: float) -> None:
         self.url = urlsplit(url)
         if self.url.scheme not in ("http", "https") or not self.url.netloc:
             raise ValueError(f"{url!r} is not a URL like http://127.0.0.1:7400")
@@ -129,11 +132,12 @@ class Transport:
 
         ``held`` is how many seconds the replica is asked to wait, which count against no limit.
         """
-        headers, write = {"Accept-Encoding": self.coding, **(headers or {})}, method != "GET" and path not in (READ_PATH, QUERY_PATH)
+        headers = {"Accept-Encoding": self.coding, **(headers or {})}
+        write = method != "GET" and path not in (READ_PATH, QUERY_PATH, VALIDATE_PATH)
         if write and not headers.get("Idempotency-Key"):
             headers["Idempotency-Key"] = uuid.uuid4().hex
             headers["Idempotency-First-Attempt"] = "true"
-        left, failures, in_doubt = _countdown(self.retry_for + held), 0, False
+        left, failures, in_doubt, renewed = _countdown(self.retry_for + held), 0, False, False
         while True:
             try:
                 return self._attempt(method, path, body, headers, left if in_doubt else None, held, parse)
@@ -143,7 +147,9 @@ class Transport:
                 if in_doubt:
                     headers.pop("Idempotency-First-Attempt", None)
                 wait, failures = backoff(failures, error), failures + 1
-                if worth_retrying(error) and wait < left():
+                renew = not renewed and self.may_renew(error)
+                renewed = renewed or renew
+                if (renew or worth_retrying(error)) and wait < left():
                     time.sleep(wait)
                     if left() > 0:
                         continue
@@ -151,10 +157,22 @@ class Transport:
                     raise OutcomeUnknown(f"the write may have been made: {error}", headers["Idempotency-Key"]) from error
                 raise
 
+    def may_renew(self, error: DepotError) -> bool:
+        """Returns whether asking for a token again could cure an error."""
+        return callable(self.token) and error.code == "unauthenticated"
+
+    def _authorized(self, headers: dict[str, str]) -> dict[str, str]:
+        try:
+            token = (self.token() if callable(self.token) else self.token).strip()
+        except Exception as error:
+            raise NotSent("unauthenticated", f"cannot get a token: {error}") from error
+        return {"Authorization": f"Bearer {token}", **headers}
+
     def _attempt(
         self, method: str, path: str, body: bytes | None, headers: dict[str, str], left: Callable[[], float] | None,
         held: float, parse: Callable[[bytes], Any],
     ) -> tuple[Any, http.client.HTTPMessage]:
+        headers = self._authorized(headers)  # first, since it may take long
         if getattr(self.local, "process", None) != os.getpid():  # a child that shared its parent's would read others' answers
             self.local.connection, self.local.process = self._new_connection(self.timeout), os.getpid()
         connection = self.local.connection
@@ -176,7 +194,7 @@ class Transport:
 
     def lines(self, path: str, headers: dict[str, str], silence: float) -> Iterator[str]:
         """Yields a stream's whole lines, on a connection of its own. It ends only by raising."""
-        connection = self._new_connection(silence)
+        headers, connection = self._authorized(headers), self._new_connection(silence)
         try:
             self._connect(connection)
             began = self.session
@@ -215,7 +233,7 @@ class Transport:
     def _send(
         self, connection: http.client.HTTPConnection, method: str, path: str, body: bytes | None, headers: dict[str, str]
     ) -> http.client.HTTPResponse:
-        headers = {"Authorization": f"Bearer {self.token}", **{k: v for k, v in headers.items() if v}}
+        headers = {k: v for k, v in headers.items() if v}
         _check_headers(headers)
         connection.request(method, self.base_path + path, body, headers)
         response = connection.getresponse()
