@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
-	"net/http"
 )
 
 // A Role is what the tokens that name it may do.
@@ -21,48 +19,21 @@ type Grant struct {
 }
 
 // PutRole declares a role at every replica, in place of every version that this one has. It needs admin rights, as do all calls about roles.
-func (c *Client) PutRole(ctx context.Context, role Role) (stored Role, _ error) {
-	path, err := rolePath(role.Name)
-	if err != nil {
-		return stored, err
-	}
-	req, err := jsonCall(http.MethodPut, path, Role{Grants: append([]Grant{}, role.Grants...)})
-	if err == nil {
-		err = c.do(ctx, req, &stored)
-	}
-	return stored, err
+func (c *Client) PutRole(ctx context.Context, role Role) (Role, error) {
+	return putDeclared(ctx, c, "roles", role.Name, Role{Grants: append([]Grant{}, role.Grants...)})
 }
 
 // Roles lists the roles by name.
 func (c *Client) Roles(ctx context.Context) ([]Role, error) {
-	var answer struct {
-		Roles []Role `json:"roles"`
-	}
-	err := c.get(ctx, "/v1/roles", &answer)
-	return answer.Roles, err
+	return listDeclared[Role](ctx, c, "roles")
 }
 
 // GetRole returns one role, or fails with [ErrNotFound].
-func (c *Client) GetRole(ctx context.Context, name string) (role Role, _ error) {
-	path, err := rolePath(name)
-	if err == nil {
-		err = c.get(ctx, path, &role)
-	}
-	return role, err
+func (c *Client) GetRole(ctx context.Context, name string) (Role, error) {
+	return getDeclared[Role](ctx, c, "roles", name)
 }
 
 // DeleteRole takes a role's grants from every token that names it.
 func (c *Client) DeleteRole(ctx context.Context, name string) error {
-	path, err := rolePath(name)
-	if err != nil {
-		return err
-	}
-	return c.do(ctx, call{method: http.MethodDelete, path: path}, nil)
-}
-
-func rolePath(name string) (string, error) {
-	if !indexName.MatchString(name) {
-		return "", fmt.Errorf("%w: %q is not a role's name, such as fitter", ErrBadRequest, name)
-	}
-	return "/v1/roles/" + name, nil
+	return c.deleteDeclared(ctx, "roles", name)
 }

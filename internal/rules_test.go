@@ -48,7 +48,7 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 // layers lists the server's packages from the kernel out. Each may import only
 // those of earlier layers.
 var layers = [][]string{
-	{"codec", "keyset", "signal", "prefetch", "node/health", "auth/token", "storage/vfs"},
+	{"codec", "keyset", "signal", "prefetch", "node/health", "auth/token", "storage/vfs", "schema"},
 	{"budget", "fanout", "timegap", "lifecycle"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"format"},
@@ -62,7 +62,7 @@ var layers = [][]string{
 	{"system/membership"},
 	{"kv", "system/baseline", "transfer"},
 	{"system/declared"},
-	{"auth/role"},
+	{"auth/role", "auth/issuer"},
 	{"gc", "repair", "view/conflicts", "view/feed", "view/index", "view/watch"},
 	{"replica", "salvage", "replication/nodestate", "auth/identity", "edge/db"},
 	{"datadir/migrate", "replication/transport", "replication/protocol", "node/scrub", "edge/parent"},

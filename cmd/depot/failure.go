@@ -56,6 +56,7 @@ var advice = []failure{
 	{client.ErrNotFound, exitNotFound, ""},
 	{client.ErrTooManySiblings, exitSiblings, "depot resolve KEY"},
 	{client.ErrNotACounter, exitFailed, "setting the field to a whole number first"},
+	{client.ErrInvalid, exitFailed, "a patch that leaves the whole document valid; depot schema get NAME shows the rules"},
 	{client.ErrPositionGone, exitNotFound, "depot changes --after now, then depot export for how things stand; and a longer --keep-changes at the member"},
 	{client.ErrSyncing, exitUnavailable, "depot status, which shows how far the copy has got"},
 	{client.ErrOverloaded, exitUnavailable, "again with a longer --retry-for"},

@@ -88,8 +88,15 @@ func (c *importCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 	err = c.withRejects(t, func(rejects io.Writer) (err error) {
 		bar := t.progress("importing", total, inBytes)
 		defer bar.Finish()
+		var refused func(error)
+		if c.DryRun {
+			refused = func(why error) {
+				_ = bar.Clear()
+				t.notef("%s", printable([]byte(why.Error())))
+			}
+		}
 		tally, err = bulk.Import(ctx, depot, io.TeeReader(in, bar), bulk.Options{
-			Parallel: c.Parallel, SkipExisting: c.SkipExisting, DryRun: c.DryRun, Rejects: rejects,
+			Parallel: c.Parallel, SkipExisting: c.SkipExisting, DryRun: c.DryRun, Rejects: rejects, Refused: refused,
 			Key: c.Key, Delimiter: rune(c.Delimiter), Numbers: c.Number, KeepTotals: c.KeepTotals,
 		})
 		return err

@@ -54,3 +54,14 @@ func operator() string {
 	}
 	return "admin"
 }
+
+// confirm says what has been done to something, unless doing it failed.
+func (r *remote) confirm(t *terminal, done, name string, err error) error {
+	if err != nil {
+		return err
+	} else if r.JSON {
+		return t.json(map[string]string{done: name})
+	}
+	t.printf("%s %s\n", done, name)
+	return nil
+}

@@ -29,6 +29,7 @@ type commands struct {
 	Scan      scanCmd      `cmd:"" group:"Records" help:"List keys, and their values or documents."`
 	Query     queryCmd     `cmd:"" group:"Records" help:"Find or count documents by what is in them."`
 	Index     indexCmd     `cmd:"" group:"Records" help:"Create, list and delete indexes."`
+	Schema    schemaCmd    `cmd:"" group:"Records" help:"Set, list and delete the schemas of documents."`
 	Watch     watchCmd     `cmd:"" group:"Records" help:"Print changes as they arrive."`
 	Changes   changesCmd   `cmd:"" group:"Records" help:"Print every edit, with who made it."`
 	Conflicts conflictsCmd `cmd:"" group:"Records" help:"List keys that have siblings or conflicting fields."`
@@ -44,6 +45,7 @@ type commands struct {
 	Member  memberCmd  `cmd:"" group:"Operating" help:"List, add, move, remove and renew members."`
 	Token   tokenCmd   `cmd:"" group:"Operating" help:"Create, list and revoke tokens."`
 	Role    roleCmd    `cmd:"" group:"Operating" help:"Declare, list and delete roles."`
+	Issuer  issuerCmd  `cmd:"" group:"Operating" help:"Accept a sign-on provider, and shut people out."`
 	Backup  backupCmd  `cmd:"" group:"Operating" help:"Copy a running member's replica to a file."`
 	Restore restoreCmd `cmd:"" group:"Operating" help:"Rebuild a stopped member's data from a backup."`
 	Migrate migrateCmd `cmd:"" group:"Operating" help:"Convert a member's data from release 1.x, or check that it can be."`

@@ -20,6 +20,7 @@ import (
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/api/metrics"
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/auth/issuer"
 	"depotledger.example/depot/internal/auth/role"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
@@ -30,6 +31,7 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/salvage"
+	"depotledger.example/depot/internal/schema"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/declared"
 	"depotledger.example/depot/internal/view/index"
@@ -92,6 +94,10 @@ type server struct {
 	metrics *metrics.Metrics
 	routes  map[string][]route // by path
 
+	issuers *declared.View[*issuer.Verifier]
+	blocks  *declared.View[issuer.Blocks]
+	schemas *declared.View[*schema.Rules]
+
 	deadlines  deadlines
 	rechecks   rechecks
 	diskErrors rate.Sometimes
@@ -148,6 +154,10 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 		awaiting:  admission.NewBudget(int64(l.writes)),
 
 		batchBodyMax: l.batchBody,
+
+		issuers: declared.NewView(declared.Issuers, issuer.NewVerifier),
+		blocks:  declared.NewView(declared.Blocks, issuer.ReadBlocks),
+		schemas: declared.NewView(declared.Schemas, schemaRules),
 	}
 	sources.CertificateExpiry, sources.Bytes, sources.Watchers, sources.ErrorCodes = id.Expiry, s.bytes, s.watchers, problemCodes()
 	s.metrics = metrics.New(sources)

@@ -17,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 const (
@@ -91,24 +92,24 @@ func (c *call) authenticate() error {
 
 // Identify returns the ID of the token in an Authorization header, if that is good now.
 func (s *server) Identify(authorization string) (client string, known bool) {
-	grant, err := s.grantIn(authorization)
+	grant, err := s.grantIn(authorization, func() (*declared.Snapshot, error) { return s.backend.LastDeclared(), nil })
 	if err != nil || s.node != nil && s.node.RosterLost() || s.backend.Revoked(grant.ID) {
 		return "", false
 	}
 	return grant.ID, true
 }
 
-func (s *server) grantIn(authorization string) (*token.Grant, error) {
+func (s *server) grantIn(authorization string, current func() (*declared.Snapshot, error)) (*token.Grant, error) {
 	scheme, text, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, errNoToken
 	}
-	return s.tokens.Verify(text, time.Now())
+	return s.grantOf(text, current)
 }
 
 // verify returns the grant of the call's token, if that is good now.
 func (c *call) verify() (*token.Grant, error) {
-	grant, err := c.grantIn(c.r.Header.Get("Authorization"))
+	grant, err := c.grantIn(c.r.Header.Get("Authorization"), func() (*declared.Snapshot, error) { return c.backend.Declared(c.deadlines.next()) })
 	if errors.Is(err, token.ErrExpired) && c.grant != nil && c.grant.LetsFinish && !c.endless {
 		grant, err = c.grant, nil // it was good when the call began
 	}

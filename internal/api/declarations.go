@@ -21,7 +21,7 @@ type declarable struct {
 	settle func(declared.Entry) []byte
 }
 
-var declarables = []declarable{roleDeclarations}
+var declarables = []declarable{roleDeclarations, issuerDeclarations, schemaDeclarations}
 
 func (d declarable) listPath() string { return "/v1/" + string(d.kind) }
 

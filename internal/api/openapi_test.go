@@ -45,6 +45,8 @@ func documentedPath(path string) string {
 		return docPath + "{key}"
 	case strings.HasPrefix(path, memberPath):
 		return memberPath + "{name}"
+	case strings.HasPrefix(path, blockPath):
+		return blockPath + "{person}"
 	case strings.HasPrefix(path, indexPath):
 		return indexPath + "{name}"
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"depotledger.example/depot/internal/auth/issuer"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
@@ -19,6 +20,7 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/salvage"
+	"depotledger.example/depot/internal/schema"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/system/declared"
 	"depotledger.example/depot/internal/view/index"
@@ -50,6 +52,7 @@ const (
 	notHeld             code = "not_held"
 	memberOnly          code = "member_only"
 	idempotencyMismatch code = "idempotency_mismatch"
+	invalid             code = "invalid"
 	contextRequired     code = "context_required"
 	outcomeUnknown      code = "outcome_unknown"
 	internalError       code = "internal"
@@ -70,11 +73,11 @@ var problems = []struct {
 	causes []error
 }{
 	{outcomeUnknown, 500, []error{replica.ErrOutcomeUnknown}},
-	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, node.ErrRemoveSelf, selector.ErrBad, index.ErrBadDeclaration, declared.ErrBadName}},
+	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, schema.ErrBad, issuer.ErrBad, node.ErrRemoveSelf, selector.ErrBad, index.ErrBadDeclaration, declared.ErrBadName}},
 	{badKey, 400, nil},
 	{badContext, 400, []error{signed.ErrBadContext}},
 	{noIndex, 400, []error{index.ErrNoIndex}},
-	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired, token.ErrElsewhere}},
+	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired, token.ErrElsewhere, issuer.ErrRefused}},
 	{forbidden, 403, []error{document.ErrEmptied}},
 	{memberRemoved, 403, []error{node.ErrRemoved}},
 	{notFound, 404, []error{node.ErrNoSuchMember, index.ErrNoSuchIndex, declared.ErrNotDeclared}},
@@ -86,11 +89,12 @@ var problems = []struct {
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
 	{positionGone, 410, []error{replica.ErrPositionGone, index.ErrCursorGone}},
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
-	{tooLarge, 413, []error{document.ErrTooLarge, replica.ErrTooManyBytes, selector.ErrTooLarge}},
+	{tooLarge, 413, []error{document.ErrTooLarge, replica.ErrTooManyBytes, selector.ErrTooLarge, schema.ErrTooCostly}},
 	{unsupportedEncoding, 415, nil},
 	{notHeld, 421, []error{edge.ErrNotHeld}},
 	{memberOnly, 421, nil},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
+	{invalid, 422, []error{schema.ErrInvalid}},
 	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, replica.ErrOtherLife, replica.ErrRevoked, causal.ErrLacksStable}},
 	{parent.CompareRequired, 409, nil},
 	{parent.Behind, 503, nil},
@@ -137,6 +141,9 @@ type problem struct {
 	// These let a client replace a value that cannot be decoded, or scan on after it.
 	Key     string `json:"key,omitempty"`
 	Context string `json:"context,omitempty"`
+	// Path is what the named Schema does not allow in the document at Key. It is empty for the whole document.
+	Path   *string `json:"path,omitzero"`
+	Schema string  `json:"schema,omitempty"`
 	// Resume is the first position in the feed after a gap.
 	Resume string `json:"resume,omitempty"`
 	// Declare is an index that would serve a query. Index names the one that is being built for it, and Progress is from 0 to 1.
@@ -177,6 +184,9 @@ func (c *call) explain(err error) problem {
 		u.Context.Epoch = c.node.Replica().Roster().Epoch()
 		p.Key, p.Context = clientKey(u.Key), string(c.signer.AppendContext(nil, u.Key, u.Context))
 	}
+	if v, ok := errors.AsType[*schema.Violation](err); ok {
+		p.Key, p.Path, p.Schema = v.Key, &v.Path, v.Schema
+	}
 	if gap, ok := errors.AsType[replica.FeedGap](err); ok {
 		p.Resume = c.position(gap.Resume)
 	}
@@ -201,7 +211,7 @@ func (c *call) explain(err error) problem {
 }
 
 func (c *call) onlyReads() bool {
-	return c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || c.r.URL.Path == readPath || c.r.URL.Path == queryPath
+	return c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || slices.Contains([]string{readPath, queryPath, validatePath}, c.r.URL.Path)
 }
 
 func (c *call) logFailure(err error) {

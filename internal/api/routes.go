@@ -33,6 +33,7 @@ const (
 
 	readPath        = "/v1/read"
 	queryPath       = "/v1/query"
+	validatePath    = "/v1/validate"
 	revocationsPath = "/v1/revocations"
 
 	// keyParameter names a key in place of the path, which a proxy may tidy: /v1/kv/?key=a%2F%2Fb.
@@ -74,6 +75,10 @@ var routes = append([]route{
 	{method: "POST", path: "/v1/excuse", right: token.Admin, handle: admin(adminCall.excuse)},
 	{method: "GET", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revocations)},
 	{method: "POST", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revoke)},
+	{method: "GET", path: "/v1/blocks", right: token.Admin, handle: admin(adminCall.listBlocks)},
+	{method: "PUT", path: blockPath, right: token.Admin, handle: admin(adminCall.block)},
+	{method: "DELETE", path: blockPath, right: token.Admin, handle: admin(adminCall.unblock)},
+	{method: "POST", path: validatePath, right: token.Edit, handle: (*call).validate},
 	{method: "GET", path: "/v1/backup", right: token.Admin, handle: admin(adminCall.backup)},
 	{method: "POST", path: "/v1/scrub", right: token.Admin, handle: admin(adminCall.scrub)},
 	{method: "POST", path: "/v1/salvage", right: token.Admin, handle: admin(adminCall.salvage)},
@@ -87,7 +92,7 @@ var routes = append([]route{
 // servedAnywhere reports whether a route needs only a Backend. The others need a member.
 func (rt *route) servedAnywhere() bool {
 	switch rt.path {
-	case keyPath, docPath, readPath, "/v1/batch":
+	case keyPath, docPath, readPath, validatePath, "/v1/batch":
 		return true
 	case "/v1/kv", "/v1/docs", "/v1/watch", "/v1/status", "/v1/members":
 		return rt.method == http.MethodGet

@@ -126,6 +126,7 @@ func (c writeCall) save(after replica.Session, request replica.Request) ([]repli
 	} else if err := c.confine(request.Ops); err != nil {
 		return nil, err
 	}
+	c.attachSchemas(request.Ops)
 	results, at, err := c.backend.Write(c.deadlines.next(), after, request)
 	c.setSession(at)
 	return results, err

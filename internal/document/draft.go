@@ -18,6 +18,8 @@ type Write struct {
 	// EditOnly says that the writer has no right to delete, and so may not leave a document that has fields with none.
 	EditOnly  bool
 	ValuesMax int // that a field may have before another is refused
+	// Check, unless it is nil, is given the document as the patch would leave it, and may refuse the write.
+	Check func(doc []byte) error
 
 	Origin   causal.Origin    // that the edit will have
 	Frontier *causal.Frontier // at the record's moment
@@ -197,12 +199,13 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 	}
 	before, memory, contested := d.doc.size(d.WriteOnly), d.doc.memory, d.doc.Conflicted()
 	mustKeepField := d.EditOnly && d.doc.hasField()
+	existed := d.doc.nodes[""].present()
 	if !d.edit.Versionless {
 		d.replace()
 		d.edit.Tombstone = !slices.ContainsFunc(d.fields, field.isPart)
 		answer = d.kernel.Answer(d.sawCounters() && !d.metUnseen)
 	}
-	if d.beginsSmall() {
+	if d.Check == nil && d.beginsSmall() {
 		return answer, d.checkHeader()
 	}
 	mine := versionOf(causal.Version{Value: text}, d.fields)
@@ -223,7 +226,10 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 		after.fields+after.bytes >= before.fields+before.bytes && liveMemory(mine.parts) > d.cutMemory:
 		return answer, fmt.Errorf("%w: the document is kept as too many patches; write all its fields again in one", ErrTooLarge)
 	}
-	return answer, d.checkHeader()
+	if err := d.checkHeader(); err != nil {
+		return answer, err
+	}
+	return answer, d.check(existed)
 }
 
 func (d *Document) hasField() bool { return slices.ContainsFunc(d.nodes[""].children, (*node).present) }

@@ -68,6 +68,14 @@ func (v View) Size() int {
 
 var pointerUnescaper = strings.NewReplacer("~0", "~", "~1", "/")
 
+func (n *node) nameOf(child *node) string {
+	name := child.path[len(n.path)+1:]
+	if strings.IndexByte(name, '~') >= 0 {
+		return pointerUnescaper.Replace(name)
+	}
+	return name
+}
+
 func (n *node) appendObject(b []byte) []byte {
 	b = append(b, '{')
 	start := len(b)
@@ -77,11 +85,7 @@ func (n *node) appendObject(b []byte) []byte {
 		} else if len(b) > start {
 			b = append(b, ',')
 		}
-		name := child.path[len(n.path)+1:]
-		if strings.IndexByte(name, '~') >= 0 {
-			name = pointerUnescaper.Replace(name)
-		}
-		b, _ = jsontext.AppendQuote(b, name) // it has been parsed as UTF-8
+		b, _ = jsontext.AppendQuote(b, n.nameOf(child)) // it has been parsed as UTF-8
 		if b = append(b, ':'); child.object != nil {
 			b = child.appendObject(b)
 		} else {

@@ -11,6 +11,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/schema"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wide"
@@ -161,10 +162,19 @@ func (d documents) collapse(record causal.Record, f *causal.Frontier) (_ causal.
 
 // prepare does all the work of a write that does not need its counter. doc is of no further use.
 func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, origin causal.Origin) *prepared {
-	drafted, err := doc.Prepare(document.Write{
+	write := document.Write{
 		Patch: op.Value, Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, EditOnly: op.EditOnly,
 		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f,
-	})
+	}
+	var validation *validation
+	if op.Schemas != nil {
+		validation = newValidation(op)
+		write.Check = validation.run
+	}
+	drafted, err := doc.Prepare(write)
+	if validation != nil {
+		drafted.Work += int(validation.work)
+	}
 	if errors.Is(err, document.ErrTooManyValues) {
 		err = fmt.Errorf("%w: %w", ErrTooManySiblings, err)
 	}
@@ -172,8 +182,33 @@ func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, or
 	return &prepared{edit: drafted.Edit, thinned: drafted.Thinned, answer: drafted.Answer, origin: origin, cost: cost, refusal: err}
 }
 
+// lockedValidationMax is about a millisecond. A document that costs more is validated without the write lock.
+const lockedValidationMax schema.Work = 1e6
+
+// A validation checks one draft against its key's schemas.
+type validation struct {
+	schemas     *schema.Check
+	limit, work schema.Work
+}
+
+func newValidation(op Op) *validation {
+	if op.locked {
+		return &validation{schemas: op.Schemas, limit: lockedValidationMax}
+	}
+	return &validation{schemas: op.Schemas, limit: schema.DocumentWorkMax}
+}
+
+func (v *validation) run(doc []byte) error {
+	work, err := v.schemas.Validate(doc, v.limit)
+	if v.work += work; v.limit == lockedValidationMax && errors.Is(err, schema.ErrTooCostly) {
+		return errLongDraft
+	}
+	return err
+}
+
 // prepareSmall is prepare for a document that is small enough to merge with the write lock. The record may be nil.
 func (d documents) prepareSmall(op Op, record *store.Record, f *causal.Frontier, origin causal.Origin) (p *prepared, err error) {
+	op.locked = true
 	prepare := func(doc *document.Document) { p = d.prepare(op, doc, f, origin) }
 	if doc := d.read.take(op.Key); doc != nil {
 		prepare(doc)

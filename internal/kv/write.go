@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/schema"
 	"depotledger.example/depot/internal/timegap"
 )
 
@@ -30,8 +31,11 @@ type Op struct {
 	EditOnly bool
 	// Refusal, if it is not nil, is the write's error, unless that is a retry of one that was made.
 	Refusal error
+	// Schemas, unless it is nil, must pass the document as a patch would leave it.
+	Schemas *schema.Check
 
 	implied bool // its context is that of the read which its precondition has matched
+	locked  bool // it is being drafted with the write lock
 }
 
 // A Request is one or more ops on distinct keys, made all together or not at all.
@@ -102,7 +106,7 @@ func (db *DB) refuse(ctx context.Context, req Request, why error) error {
 	telling := []error{
 		ErrPreconditionFailed, ErrTooManySiblings, causal.ErrLacksStable,
 		document.ErrContextRequired, document.ErrReadAgain, document.ErrNotACounter, document.ErrNotComparable,
-		document.ErrBadPatch, document.ErrTooLarge,
+		document.ErrBadPatch, document.ErrTooLarge, schema.ErrInvalid, schema.ErrTooCostly,
 	}
 	if !slices.ContainsFunc(telling, func(kind error) bool { return errors.Is(why, kind) }) {
 		return why

@@ -60,6 +60,9 @@ func NewEdgeVerifier(edge string, keys ...ed25519.PublicKey) *Verifier {
 	return v
 }
 
+// Edge returns the name of the edge whose tokens it accepts, or nothing at a member.
+func (v *Verifier) Edge() string { return v.edge }
+
 // Verify returns the token's grant, which the caller must not change.
 func (v *Verifier) Verify(text string, now time.Time) (*Grant, error) {
 	g, ok := v.genuine.Get(text)

@@ -35,6 +35,8 @@ type Options struct {
 	Rejects io.Writer
 	// DryRun writes nothing to the replica, and goes on past bad records. The tally says what a real run would do.
 	DryRun bool
+	// Refused, unless nil, is told of every record that is left out and is not in Rejects. The error then only counts them.
+	Refused func(why error)
 }
 
 // A Tally says what an import did.
@@ -80,6 +82,7 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 		return Tally{}, err
 	}
 	im := &importer{depot: depot, opts: opts, wasEmpty: wasEmpty && !opts.SkipExisting}
+	im.refused.tell = opts.Refused
 	if opts.Rejects != nil {
 		im.rejects = newRejectsFile(opts.Rejects)
 	}
@@ -203,19 +206,19 @@ func (im *importer) carryOut(ctx context.Context, p plan, chunk []line, lines, t
 // errCounted says that a batch has been dealt with in another way, and is in the tally.
 var errCounted = errors.New("the batch has been counted")
 
-// writeAll writes batches. It halves one that is refused for want of room or of a quiet moment, until it has found the lines that are.
+// writeAll writes batches. It halves one that is refused by a schema, or for want of room or of a quiet moment, until it has found the lines that are.
 func (im *importer) writeAll(batches [][]line, write func([]line) error) error {
 	for _, batch := range batches {
 		var err error
 		if !im.opts.DryRun {
 			err = write(batch)
 		}
-		noRoom := errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrTooManySiblings) || err == errBusy
+		forSomeLine := errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrTooManySiblings) || err == errBusy || invalid(err)
 		switch half := len(batch) / 2; {
 		case err == nil:
 			im.add(Tally{Imported: int64(len(batch))})
 		case err == errCounted:
-		case !noRoom || errors.Is(err, client.ErrOutcomeUnknown):
+		case !forSomeLine || errors.Is(err, client.ErrOutcomeUnknown):
 			return err
 		case half == 0:
 			if err := im.rejectRefused(batch[0], err); err != nil {

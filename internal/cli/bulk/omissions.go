@@ -14,12 +14,15 @@ type omissions struct {
 	mu    sync.Mutex
 	named []error
 	count int
+	tell  func(error) // unless nil, it is given each one, and none is named
 }
 
 func (o *omissions) add(why error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.count++; o.count <= namedMax {
+	if o.count++; o.tell != nil {
+		o.tell(why)
+	} else if o.count <= namedMax {
 		o.named = append(o.named, why)
 	}
 }
@@ -28,6 +31,8 @@ func (o *omissions) add(why error) {
 func (o *omissions) err(what string) error {
 	if o.count == 0 {
 		return nil
+	} else if o.named == nil {
+		return fmt.Errorf("left out %d of the %s, and no other", o.count, what)
 	}
 	return fmt.Errorf("left out %d of the %s, and no other: %w", o.count, what, errors.Join(o.named...))
 }

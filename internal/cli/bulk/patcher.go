@@ -31,6 +31,7 @@ type expectation struct {
 	facts    facts  // those that were looked up, and those that have been written since
 	etag     string // from the last read
 	outdated bool   // it may have been written since
+	tried    []byte // the fields that a dry run would have written
 }
 
 func (im *importer) newPatcher(contested map[string]bool, earlier int) *patcher {
@@ -51,8 +52,16 @@ func (p *patcher) of(key string) *expectation {
 // write writes the empty patches, and then each lacking line, with the context of its key's empty patch if it has one.
 func (p *patcher) write(ctx context.Context, lacking, empty []line) error {
 	if p.im.opts.DryRun {
-		empty = nil
+		return p.try(ctx, lacking)
+	} else if err := p.writeEmpty(ctx, empty); invalid(err) {
+		return p.writeSeeded(ctx, lacking, empty)
+	} else if err != nil {
+		return err
 	}
+	return p.writeLines(ctx, lacking)
+}
+
+func (p *patcher) writeEmpty(ctx context.Context, empty []line) error {
 	for _, batch := range batches(empty) {
 		results, err := p.im.depot.Batch(ctx, puts(batch))
 		if err != nil {
@@ -63,7 +72,7 @@ func (p *patcher) write(ctx context.Context, lacking, empty []line) error {
 			p.of(l.key).facts.merge(factsIn(l.value))
 		}
 	}
-	return p.writeLines(ctx, lacking)
+	return nil
 }
 
 func (p *patcher) writeLines(ctx context.Context, lines []line) error {
@@ -85,7 +94,9 @@ func (p *patcher) writeBatch(ctx context.Context, batch []line) error {
 			}
 			return cmp.Or(p.im.newPatcher(p.contested, p.earlier+1).merge(ctx, upset), errCounted)
 		}
-		if err = p.send(ctx, batch); !unmet(err) {
+		if err = p.send(ctx, batch); invalid(err) && len(batch) > 1 {
+			return p.writeValid(ctx, batch, err)
+		} else if !unmet(err) {
 			return err
 		}
 	}
@@ -95,6 +106,11 @@ func (p *patcher) writeBatch(ctx context.Context, batch []line) error {
 // unmet reports whether a write is known not to have been made, because of a condition.
 func unmet(err error) bool {
 	return errors.Is(err, client.ErrPreconditionFailed) && !errors.Is(err, client.ErrOutcomeUnknown)
+}
+
+// invalid reports whether a write is known not to have been made, because of a schema.
+func invalid(err error) bool {
+	return errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrOutcomeUnknown)
 }
 
 func (p *patcher) send(ctx context.Context, batch []line) error {
@@ -110,7 +126,7 @@ func (p *patcher) send(ctx context.Context, batch []line) error {
 	_, err := p.im.depot.Batch(ctx, ops)
 	for _, l := range batch {
 		e := p.of(l.key)
-		if e.outdated = true; err == nil {
+		if e.outdated = !invalid(err); err == nil {
 			e.facts.merge(l.fields)
 		}
 	}

@@ -21,6 +21,7 @@ const (
 	Roles   Kind = "roles"
 	Issuers Kind = "issuers"
 	Schemas Kind = "schemas"
+	Blocks  Kind = "blocks"
 )
 
 // A Snapshot is the declarations of every Kind at one moment. It never changes, and nor may anything that it returns.

@@ -1,0 +1,68 @@
+package issuer
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"depotledger.example/depot/internal/system/declared"
+)
+
+var errUnsettled = errors.New("concurrent changes to its issuer disagree; declare the issuer again")
+
+// versions are the concurrent declarations of one issuer. Together they accept only what each of them does.
+type versions struct {
+	latest Declaration
+	all    []*Issuer // nil if one is a delete or cannot be read, since that accepts nothing
+}
+
+func readVersions(e declared.Entry) *versions {
+	vs, void := &versions{}, e.Deleted
+	for _, value := range e.Values {
+		var d Declaration
+		unreadable := json.Unmarshal(value, &d)
+		is, err := New(d)
+		vs.latest, vs.all, void = d, append(vs.all, is), void || unreadable != nil || err != nil
+	}
+	if void {
+		vs.all = nil
+	}
+	return vs
+}
+
+// accept returns the person whom every version sees in a token, with only the roles that every version gives.
+func (vs *versions) accept(signed *jose.JSONWebSignature) (agreed person, _ error) {
+	if vs.all == nil {
+		return person{}, errUnsettled
+	}
+	for i, is := range vs.all {
+		p, err := is.accept(signed)
+		switch {
+		case err != nil:
+			return person{}, err
+		case i == 0:
+			agreed = p
+		case p.name != agreed.name || p.edge != agreed.edge: // either name may be the one that is blocked
+			return person{}, errUnsettled
+		default:
+			agreed.roles = slices.DeleteFunc(agreed.roles, func(role string) bool { return !slices.Contains(p.roles, role) })
+			agreed.endBy(p.expires)
+		}
+	}
+	return agreed, nil
+}
+
+// Settle returns an entry as clients see it: its latest version, with only the keys whose tokens every version may accept.
+func Settle(e declared.Entry) Declaration {
+	vs := readVersions(e)
+	settled := vs.latest
+	settled.JWKS.Keys = slices.DeleteFunc(append([]json.RawMessage{}, settled.JWKS.Keys...), func(text json.RawMessage) bool {
+		key, _ := ParseKey(text) // or vs.all is nil
+		return vs.all == nil || slices.ContainsFunc(vs.all, func(is *Issuer) bool {
+			return is.Issuer != settled.Issuer || !slices.ContainsFunc(is.keys, key.Same)
+		})
+	})
+	return settled
+}

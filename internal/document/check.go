@@ -1,0 +1,105 @@
+package document
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// check gives Write.Check the document as the patch leaves it. The patch must have been applied to d.doc.
+func (d *draft) check(existed bool) error {
+	root := d.doc.nodes[""]
+	switch {
+	case d.Check == nil || d.Patch == nil || !root.present():
+		return nil
+	case existed && len(d.fields) == 1 && d.fields[0].path == "": // {} changes nothing
+		return nil
+	case d.doc.partial && d.edit.Tombstone && len(d.edit.Sums) == 0: // only removals can make it small enough to judge
+		return nil
+	}
+	o := outcome{fields: d.fields, hidden: d.WriteOnly}
+	if d.WriteOnly && slices.ContainsFunc(d.fields, func(f field) bool { return f.kind == kindIncrement || f.isExtreme() }) {
+		worst := outcome{fields: d.fields, hidden: true, worst: true}
+		if err := d.Check(worst.appendObject(nil, root)); err != nil {
+			return fmt.Errorf("%w (without the right to read, $inc counts as if it had no end, and $max or $min as if it won)", err)
+		}
+	}
+	return d.Check(o.appendObject(make([]byte, 0, 256), root))
+}
+
+// An outcome spells a patched document with one value for every field. A field in conflict has
+// the patch's own value, so that a conflict hides nothing that the patch wrote, or else the newest.
+type outcome struct {
+	fields []field
+	byPath map[string]*field // made when it is first needed
+	// hidden leaves out of a value that the patch sets the increments which its context has not seen.
+	hidden bool
+	// worst makes the result of each operator independent of what the field held, so that a writer
+	// who may not read cannot find a count or an extreme by trying which operands are refused.
+	worst bool
+}
+
+// written returns the patch's field at a path, or nil.
+func (o *outcome) written(path string) *field {
+	if o.byPath == nil {
+		o.byPath = make(map[string]*field, len(o.fields))
+		for i := range o.fields {
+			o.byPath[o.fields[i].path] = &o.fields[i]
+		}
+	}
+	return o.byPath[path]
+}
+
+func (o *outcome) appendObject(b []byte, n *node) []byte {
+	b = append(b, '{')
+	start := len(b)
+	for _, child := range n.children {
+		if !child.present() {
+			continue
+		} else if len(b) > start {
+			b = append(b, ',')
+		}
+		b, _ = jsontext.AppendQuote(b, n.nameOf(child)) // it has been parsed as UTF-8
+		b = append(b, ':')
+		if value := o.value(child); value != nil {
+			b = append(b, value...)
+		} else {
+			b = o.appendObject(b, child)
+		}
+	}
+	return append(b, '}')
+}
+
+// value returns that of a field which is present, or nil if it counts as an object.
+func (o *outcome) value(n *node) []byte {
+	if o.hidden || n.conflicted() {
+		switch f := o.written(n.path); {
+		case f == nil:
+		case f.kind == kindIncrement && o.worst && f.amount < 0:
+			return strconv.AppendInt(nil, -math.MaxInt64, 10)
+		case f.kind == kindIncrement && o.worst:
+			return strconv.AppendInt(nil, math.MaxInt64, 10)
+		case f.kind == kindIncrement:
+			if i := slices.IndexFunc(n.values, func(v Value) bool { return v.counted }); i >= 0 {
+				return n.values[i].JSON
+			}
+		case f.kind == kindValue, f.isExtreme() && (o.worst || n.conflicted()):
+			return f.text
+		case (f.kind == kindObject || f.kind == kindMarker) && n.object != nil:
+			return nil
+		}
+	}
+	var newest *Value
+	for i := range n.values {
+		if newest == nil || n.values[i].From.Time > newest.From.Time {
+			newest = &n.values[i]
+		}
+	}
+	if newest == nil || n.object != nil && n.object.of.Time > newest.From.Time {
+		return nil
+	}
+	return newest.JSON
+}

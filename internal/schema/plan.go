@@ -1,0 +1,238 @@
+package schema
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"strings"
+
+	"github.com/santhosh-tekuri/jsonschema/v6"
+)
+
+const (
+	// patternBytesMax and allInstructionsMax bound the time and memory that compiling a schema's patterns takes.
+	patternBytesMax    = 1 << 10
+	allInstructionsMax = 16 << 10
+)
+
+// A load is what validation may apply to one value of a document.
+type load struct {
+	subschemas   int // a constant that is a number, an array or an object counts as one for each value in it
+	strings      int // the other constants of enum and const, and the names that are required
+	instructions int // of compiled patterns
+}
+
+// loadMax keeps the work on any one value under a millisecond, and leaves room for a oneOf of sixty references.
+var loadMax = load{subschemas: 128, strings: 4096, instructions: 2048}
+
+func (a load) plus(b load) load {
+	return load{a.subschemas + b.subschemas, a.strings + b.strings, a.instructions + b.instructions}
+}
+
+func (a load) max(b load) load {
+	return load{max(a.subschemas, b.subschemas), max(a.strings, b.strings), max(a.instructions, b.instructions)}
+}
+
+// A plan is a subschema reduced to what its cost depends on. It takes every branch to be tried.
+type plan struct {
+	own    load
+	unique bool // it has uniqueItems
+	format bool // it has a format
+
+	same      []*plan          // apply to the same value
+	named     map[string]*plan // to the member of that name
+	unnamed   *plan            // to each other member; may be nil
+	members   []*plan          // to any member
+	names     []*plan          // to each member's name
+	positions []*plan          // to the item at that position
+	items     []*plan          // to any item
+
+	// here bounds the load on the value itself, and inside that on any one value within it.
+	here, inside load
+}
+
+// A planner makes the plans of one schema's subschemas, each once.
+type planner struct {
+	plans        map[*jsonschema.Schema]*plan // nil while the plan is being made
+	patterns     map[string]*pattern
+	instructions int
+}
+
+type pattern struct {
+	*regexp.Regexp
+	instructions int
+}
+
+func newPlanner() *planner {
+	return &planner{plans: map[*jsonschema.Schema]*plan{}, patterns: map[string]*pattern{}}
+}
+
+// compilePattern is a jsonschema.RegexpEngine. A match takes at most one step for each instruction and byte.
+func (pl *planner) compilePattern(text string) (jsonschema.Regexp, error) {
+	if p := pl.patterns[text]; p != nil {
+		return p, nil
+	} else if len(text) > patternBytesMax {
+		return nil, fmt.Errorf("a pattern may have %d bytes", patternBytesMax)
+	}
+	parsed, err := syntax.Parse(text, syntax.Perl)
+	if err != nil {
+		return nil, err
+	}
+	p := &pattern{instructions: countInstructions(parsed)}
+	if pl.instructions += p.instructions; pl.instructions > allInstructionsMax {
+		return nil, fmt.Errorf("a schema's patterns may have %d instructions in all; use maxLength in place of long repeats", allInstructionsMax)
+	} else if p.Regexp, err = regexp.Compile(text); err != nil {
+		return nil, err
+	}
+	pl.patterns[text] = p
+	return p, nil
+}
+
+// countInstructions returns about how many a pattern compiles to, without the memory that compiling would take.
+func countInstructions(re *syntax.Regexp) int {
+	inner := 0
+	for _, sub := range re.Sub {
+		inner += countInstructions(sub)
+	}
+	switch re.Op {
+	case syntax.OpLiteral:
+		return len(re.Rune)
+	case syntax.OpRepeat:
+		return inner*re.Min + (inner+1)*max(re.Max-re.Min, 1)
+	}
+	return 1 + inner
+}
+
+// plan returns that of a subschema, or why it could make a write slow.
+func (pl *planner) plan(s *jsonschema.Schema) (*plan, error) {
+	refuse := func(format string, args ...any) (*plan, error) {
+		return nil, fmt.Errorf("at %.200q: %s", strings.TrimPrefix(s.Location, location+"#"), fmt.Sprintf(format, args...))
+	}
+	switch p, begun := pl.plans[s]; {
+	case p != nil:
+		return p, nil
+	case begun:
+		return refuse("a schema may not refer to itself, since its work would have no bound")
+	case s.DynamicRef != nil || s.RecursiveRef != nil:
+		return refuse("$dynamicRef and $recursiveRef are not allowed, since their work has no bound")
+	case s.Format != nil && s.Format.Name == "regex":
+		return refuse("the format regex is not allowed, since a short value can take long to compile")
+	}
+	pl.plans[s] = nil
+	p, err := pl.link(s)
+	if err != nil {
+		return nil, err
+	}
+	p.total()
+	switch most := p.here.max(p.inside); {
+	case most.subschemas > loadMax.subschemas:
+		return refuse("over %d subschemas and numeric constants could apply to one value", loadMax.subschemas)
+	case most.strings > loadMax.strings:
+		return refuse("over %d constants and required names could apply to one value", loadMax.strings)
+	case most.instructions > loadMax.instructions:
+		return refuse("patterns of over %d instructions could apply to one value; use maxLength in place of long repeats", loadMax.instructions)
+	}
+	replaceKeywords(s)
+	pl.plans[s] = p
+	return p, nil
+}
+
+// link returns a plan that has those of all the subschemas which s applies.
+func (pl *planner) link(s *jsonschema.Schema) (p *plan, err error) {
+	plans := func(subschemas ...*jsonschema.Schema) (made []*plan) {
+		for _, sub := range subschemas {
+			if sub != nil && err == nil {
+				var next *plan
+				next, err = pl.plan(sub)
+				made = append(made, next)
+			}
+		}
+		return made
+	}
+	p = &plan{own: ownLoad(s), unique: s.UniqueItems, format: s.Format != nil, named: map[string]*plan{}}
+	p.same = plans(slices.Concat(s.AllOf, s.AnyOf, s.OneOf, slices.Collect(maps.Values(s.DependentSchemas)))...)
+	p.same = append(p.same, plans(s.Ref, s.Not, s.If, s.Then, s.Else)...)
+	for _, dependency := range s.Dependencies {
+		p.same = append(p.same, plans(asSchema(dependency))...)
+	}
+	for name, property := range s.Properties {
+		for _, made := range plans(property) {
+			p.named[name] = made
+		}
+	}
+	for _, made := range plans(asSchema(s.AdditionalProperties)) {
+		p.unnamed = made
+	}
+	p.members, p.names = plans(s.UnevaluatedProperties), plans(s.PropertyNames)
+	for re, property := range s.PatternProperties {
+		match := load{instructions: re.(*pattern).instructions}
+		p.members, p.names = append(p.members, plans(property)...), append(p.names, &plan{own: match, here: match})
+	}
+	tuple, _ := s.Items.([]*jsonschema.Schema)
+	p.positions = plans(slices.Concat(s.PrefixItems, tuple)...) // a draft has only one of the two
+	p.items = plans(asSchema(s.Items), asSchema(s.AdditionalItems), s.Items2020, s.Contains, s.UnevaluatedItems)
+	return p, err
+}
+
+// asSchema returns the value of a keyword that has several forms, or nil if that is no subschema.
+func asSchema(keyword any) *jsonschema.Schema {
+	s, _ := keyword.(*jsonschema.Schema)
+	return s
+}
+
+// ownLoad returns that of a subschema's own keywords.
+func ownLoad(s *jsonschema.Schema) load {
+	l := load{subschemas: 1, strings: len(s.Required) + len(s.Dependencies) + len(s.DependentRequired)}
+	for _, names := range s.DependentRequired {
+		l.strings += len(names)
+	}
+	for _, dependency := range s.Dependencies {
+		names, _ := dependency.([]string)
+		l.strings += len(names)
+	}
+	if s.Pattern != nil {
+		l.instructions = s.Pattern.(*pattern).instructions
+	}
+	var constants []any
+	if s.Const != nil {
+		constants = append(constants, *s.Const)
+	}
+	if s.Enum != nil {
+		constants = append(constants, s.Enum.Values...)
+	}
+	for _, constant := range constants {
+		switch constant.(type) {
+		case string, bool, nil:
+			l.strings++
+		default:
+			values, _ := sizeOf(constant)
+			l.subschemas += values
+		}
+	}
+	return l
+}
+
+// total works out here and inside, from those of the plans that p links to.
+func (p *plan) total() {
+	sum := func(plans ...*plan) (l load) {
+		for _, q := range plans {
+			if q != nil {
+				l = l.plus(q.here.max(q.inside))
+			}
+		}
+		return l
+	}
+	member, item := sum(p.unnamed), load{}
+	for _, q := range p.named {
+		member = member.max(sum(q))
+	}
+	for _, q := range p.positions {
+		item = item.max(sum(q))
+	}
+	p.here, p.inside = p.own, member.plus(sum(p.members...)).max(item.plus(sum(p.items...))).max(sum(p.names...))
+	for _, q := range p.same {
+		p.here, p.inside = p.here.plus(q.here), p.inside.plus(q.inside)
+	}
+}

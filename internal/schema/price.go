@@ -1,0 +1,110 @@
+package schema
+
+import (
+	"encoding/json"
+	"strings"
+)
+
+// Work is the price of a validation, in about the nanoseconds that it takes at worst.
+// It depends only on the schema and the document, so every site refuses the same writes, however busy it is.
+type Work int64
+
+const (
+	// DocumentWorkMax also bounds memory, since the library keeps an error for each value that fails.
+	DocumentWorkMax Work = 100e6
+	requestWorkMax  Work = 1e9
+)
+
+// The prices of validation's steps. BenchmarkCostliest compares them with the time that is taken.
+const (
+	parseWork       = 30   // for each byte of a document
+	subschemaWork   = 500  // for applying a subschema to a value
+	numberWork      = 1500 // more, if the value is a number
+	longNumberWork  = 6000 // more again, if that has an exponent or over plainNumberBytes
+	missingWork     = 200  // for each name that an object may lack
+	entryWork       = 50   // more, for each of the value's members or items
+	byteWork        = 2    // more, for each byte of a string
+	formatWork      = 30   // more again, if the subschema has a format
+	stringWork      = 20   // for each constant or required name
+	instructionWork = 10   // for each instruction of a pattern and each byte of a string
+)
+
+const plainNumberBytes = 20
+
+// A meter adds up the price of a validation. It stops once that passes its limit, so pricing is cheap too.
+type meter struct{ spent, limit Work }
+
+func (m *meter) over() bool { return m.spent > m.limit }
+
+// charge adds the price of applying plans to a value.
+func (m *meter) charge(v any, plans ...*plan) {
+	for _, p := range plans {
+		if p == nil || m.over() {
+			continue
+		}
+		m.spent += subschemaWork + Work(p.own.subschemas-1)*numberWork + Work(p.own.strings)*stringWork
+		m.charge(v, p.same...)
+		switch v := v.(type) {
+		case json.Number:
+			m.spent += numberWork
+			if len(v) > plainNumberBytes || strings.ContainsAny(string(v), "eE") {
+				m.spent += Work(p.own.subschemas) * longNumberWork
+			}
+		case string:
+			m.spent += Work(len(v)) * (byteWork + Work(p.own.instructions)*instructionWork)
+			if p.format {
+				m.spent += Work(len(v)) * formatWork
+			}
+		case map[string]any:
+			m.chargeMembers(v, p)
+		case []any:
+			m.chargeItems(v, p)
+		}
+	}
+}
+
+func (m *meter) chargeMembers(object map[string]any, p *plan) {
+	m.spent += Work(p.own.strings) * missingWork
+	for name, member := range object {
+		m.spent += entryWork + Work(len(name))
+		if named := p.named[name]; named != nil {
+			m.charge(member, named)
+		} else {
+			m.charge(member, p.unnamed)
+		}
+		if m.charge(member, p.members...); p.names != nil {
+			m.charge(name, p.names...)
+		}
+	}
+}
+
+func (m *meter) chargeItems(array []any, p *plan) {
+	if m.spent += Work(len(array)) * entryWork; p.unique {
+		values, bytes := sizeOf(array)
+		m.spent += Work(values)*numberWork + Work(bytes)*byteWork
+	}
+	for i, item := range array {
+		if m.charge(item, p.items...); i < len(p.positions) {
+			m.charge(item, p.positions[i])
+		}
+	}
+}
+
+// sizeOf counts the values in a parsed one, itself included, and the bytes of its strings and names.
+func sizeOf(v any) (values, bytes int) {
+	switch v := v.(type) {
+	case string:
+		bytes = len(v)
+	case map[string]any:
+		for name, member := range v {
+			n, b := sizeOf(member)
+			values, bytes = values+n, bytes+b+len(name)
+		}
+	case []any:
+		for _, item := range v {
+			n, b := sizeOf(item)
+			values, bytes = values+n, bytes+b
+		}
+	}
+	return values + 1, bytes
+}

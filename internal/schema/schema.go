@@ -1,0 +1,133 @@
+// Package schema checks documents against JSON Schemas. It does no I/O and reads no time.
+//
+// A library does the validation. This package keeps that from fetching anything, and bounds its work:
+// [Compile] refuses a schema that could make one value costly, and a [Check] prices a document before it validates it.
+package schema
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/santhosh-tekuri/jsonschema/v6"
+)
+
+// The limits of a schema's text. Every member and edge compiles it, and compiling is quadratic in its subschemas.
+const (
+	objectsMax = 4096 // booleans count too, since each may be a subschema
+	depthMax   = 64
+)
+
+// The limits of a number, in a schema or in a document that has one. Validation does exact arithmetic,
+// in which 1e999999 has a million digits. Every float64 and every 256-bit integer is within them.
+const (
+	numberBytesMax = 100
+	exponentMax    = 400
+)
+
+// ErrBad says why a schema cannot be declared.
+var ErrBad = errors.New("bad schema")
+
+// location is the base of a schema's references. Nothing is ever loaded from it.
+const location = "depot:///schema"
+
+// A Schema is a compiled JSON Schema. It is safe for concurrent use.
+type Schema struct {
+	compiled *jsonschema.Schema
+	plan     *plan
+}
+
+// Compile reads a schema of draft 2020-12, or of the earlier draft that its $schema names. Formats are asserted.
+func Compile(text []byte) (*Schema, error) {
+	s, err := compile(text)
+	if load, ok := errors.AsType[*jsonschema.LoadURLError](err); ok {
+		return nil, fmt.Errorf("%w: it refers to %.200q, and a schema never fetches anything; copy that into $defs", ErrBad, load.URL)
+	} else if meta, ok := errors.AsType[*jsonschema.SchemaValidationError](err); ok {
+		if invalid, ok := errors.AsType[*jsonschema.ValidationError](meta.Err); ok {
+			f := firstFault(invalid)
+			return nil, fmt.Errorf("%w: at %.200q: %s", ErrBad, f.path, f.describe())
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %.500v", ErrBad, err)
+	}
+	return s, nil
+}
+
+func compile(text []byte) (*Schema, error) {
+	parsed, err := jsonschema.UnmarshalJSON(bytes.NewReader(text))
+	if err != nil {
+		return nil, fmt.Errorf("it is missing, or is not JSON: %w", err)
+	} else if objects, depth := measure(parsed); objects > objectsMax || depth > depthMax {
+		return nil, fmt.Errorf("it may have %d objects and booleans, nested %d deep", objectsMax, depthMax)
+	} else if path, found := findHugeNumber(parsed); found {
+		return nil, fmt.Errorf("at %q: %s", path, hugeNumber)
+	}
+	planner := newPlanner()
+	compiler := jsonschema.NewCompiler()
+	compiler.DefaultDraft(jsonschema.Draft2020)
+	compiler.UseLoader(jsonschema.SchemeURLLoader{}) // the default reads files
+	compiler.UseRegexpEngine(planner.compilePattern)
+	compiler.AssertFormat()
+	if err := compiler.AddResource(location, parsed); err != nil {
+		return nil, err
+	}
+	compiled, err := compiler.Compile(location)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := planner.plan(compiled)
+	return &Schema{compiled, plan}, err
+}
+
+// measure counts the objects and booleans in a parsed value, and how deeply it is nested.
+func measure(v any) (objects, depth int) {
+	add := func(inner any) {
+		n, d := measure(inner)
+		objects, depth = objects+n, max(depth, d+1)
+	}
+	switch v := v.(type) {
+	case bool:
+		objects++
+	case map[string]any:
+		objects++
+		for _, member := range v {
+			add(member)
+		}
+	case []any:
+		for _, item := range v {
+			add(item)
+		}
+	}
+	return objects, depth
+}
+
+var hugeNumber = fmt.Sprintf("a number may have %d characters, and an exponent within ±%d", numberBytesMax, exponentMax)
+
+// findHugeNumber returns the JSON Pointer of a number that is past the limits.
+func findHugeNumber(v any) (path string, found bool) {
+	switch v := v.(type) {
+	case json.Number:
+		exponent := 0
+		if i := strings.IndexAny(string(v), "eE"); i >= 0 {
+			exponent, _ = strconv.Atoi(string(v[i+1:])) // one that is out of range comes back as the greatest or least int
+		}
+		return "", len(v) > numberBytesMax || exponent > exponentMax || exponent < -exponentMax
+	case map[string]any:
+		for name, member := range v {
+			if path, found := findHugeNumber(member); found {
+				return pointer(name) + path, true
+			}
+		}
+	case []any:
+		for i, item := range v {
+			if path, found := findHugeNumber(item); found {
+				return pointer(strconv.Itoa(i)) + path, true
+			}
+		}
+	}
+	return "", false
+}
