@@ -39,7 +39,7 @@ func goClient(t *testing.T, _ *stage) driver {
 		case answered && problem.Declare != nil:
 			return answer{Error: string(problem.Code), Kind: problem.Declare.Name}
 		case answered:
-			return answer{Error: cmp.Or(string(problem.Code), "http_error"), Next: problem.Resume}
+			return answer{Error: cmp.Or(string(problem.Code), "http_error"), Next: problem.Resume, Key: problem.Key, Path: problem.Path}
 		}
 		return withError(a, err)
 	}
@@ -48,8 +48,10 @@ func goClient(t *testing.T, _ *stage) driver {
 func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 	switch q.Call {
 	case "connect":
-		d.Client, err = client.New(q.URL, client.Options{Token: q.Token, AttemptTimeout: time.Duration(q.TimeoutSeconds * float64(time.Second)),
+		d.Client, err = client.New(q.URL, client.Options{Token: q.Token, NewToken: inTurn(q.Tokens), AttemptTimeout: time.Duration(q.TimeoutSeconds * float64(time.Second)),
 			RetryFor: time.Duration(q.RetrySeconds * float64(time.Second))})
+	case "declare", "undeclare", "validate", "block", "unblock":
+		return d.access(q)
 	case "set_session":
 		d.SetSession(q.After)
 	case "state":

@@ -228,16 +228,18 @@ type request struct {
 	Where      json.RawMessage `json:"where,omitempty"`
 	Fields     []string        `json:"fields,omitempty"` // the first is also what to group by
 	Index      string          `json:"index,omitempty"`
+	Kind       string          `json:"kind,omitempty"` // of a declaration
 	Scan       bool            `json:"scan,omitempty"`
 	// Append is for an update: the element that it adds to each of these arrays.
 	Append map[string]json.RawMessage `json:"append,omitempty"`
 	// PauseSeconds stops the program for so long, when a patch first waits to try again.
 	PauseSeconds float64 `json:"pause_seconds,omitempty"`
 
-	URL            string  `json:"url,omitempty"`
-	Token          string  `json:"token,omitempty"`
-	RetrySeconds   float64 `json:"retry_seconds,omitempty"`
-	TimeoutSeconds float64 `json:"timeout_seconds,omitempty"`
+	URL            string   `json:"url,omitempty"`
+	Token          string   `json:"token,omitempty"`
+	Tokens         []string `json:"tokens,omitempty"`
+	RetrySeconds   float64  `json:"retry_seconds,omitempty"`
+	TimeoutSeconds float64  `json:"timeout_seconds,omitempty"`
 }
 
 type options struct {
@@ -249,7 +251,7 @@ type options struct {
 
 // An answer has the fields of every kind of result.
 type answer struct {
-	Error, Key, ETag, Kind, Next, Session string
+	Error, Key, ETag, Kind, Next, Session, Path string
 
 	Context                  client.Context
 	Values                   [][]byte

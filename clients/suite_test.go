@@ -35,6 +35,7 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 				{"conditional batches", conditionalBatches}, {"many reads", manyReads}, {"the feed", feed}, {"queries", queries},
 				{"claims", claims}, {"gateways", gateways}, {"tidied paths", tidiedPaths},
 				{"arrays", arrays}, {"large counts", largeCounts}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
+				{"renewals", renewals}, {"declarations", declarations},
 				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
 			} {
 				t.Run(story.name, func(t *testing.T) {

@@ -16,8 +16,19 @@ function options(q) {
   return Object.fromEntries(Object.entries(q.options ?? {}).map(([name, value]) => [camel(name), value]));
 }
 
+const inTurn = (tokens) => async () => (tokens.length > 1 ? tokens.shift() : tokens[0]) || Promise.reject(new Error("the provider is out of reach"));
+const capital = (word) => word[0].toUpperCase() + word.slice(1);
+
 const calls = {
-  connect: (q) => void (client = new Client(q.url, { token: q.token, retryForMs: 1000 * q.retry_seconds, timeoutMs: q.timeout_seconds && 1000 * q.timeout_seconds })),
+  async declare({ kind, key: name, patch }) {
+    await client[`put${capital(kind)}`]({ name, ...patch });
+    return { doc: [await client[`get${capital(kind)}`](name), await client[`${kind}s`]()] };
+  },
+  undeclare: (q) => client[`delete${capital(q.kind)}`](q.key),
+  validate: async (q) => (await client.validate([{ key: q.key, doc: q.patch }]))[0],
+  block: (q) => client.block(q.key).then(async () => ({ keys: await client.blocks() })),
+  unblock: (q) => client.unblock(q.key).then(async () => ({ keys: await client.blocks() })),
+  connect: (q) => void (client = new Client(q.url, { token: q.token ?? inTurn(q.tokens), retryForMs: 1000 * q.retry_seconds, timeoutMs: q.timeout_seconds && 1000 * q.timeout_seconds })),
   set_session: (q) => void (client.session = q.after ?? ""),
   state: () => ({ session: client.session, behind: client.behind !== undefined }),
   get: async (q) => record(await client.get(q.key)),
@@ -93,7 +104,7 @@ export async function answer(line) {
   try {
     return JSON.stringify((await calls[q.call](q)) ?? {});
   } catch (error) {
-    return JSON.stringify({ error: error instanceof DepotError ? error.code : error.stack, next: error.resume, kind: error.declare?.name });
+    return JSON.stringify({ error: error instanceof DepotError ? error.code : error.stack, key: error.key, path: error.path, next: error.resume, kind: error.declare?.name });
   }
 }
 

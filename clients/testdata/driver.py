@@ -38,11 +38,29 @@ def change(doc, assign, append):
     doc.update(numbered(assign))
 
 
+def in_turn(tokens):
+    def ask():
+        if token := tokens.pop(0) if len(tokens) > 1 else tokens[0]:
+            return token
+        raise OSError("the provider is out of reach")
+
+    return ask
+
+
 def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, after="", options={}, **q):
     global client, watch
     if call == "connect":
-        client = Client(q["url"], q["token"], retry_for=q["retry_seconds"], timeout=q.get("timeout_seconds", 30))
+        client = Client(q["url"], q.get("token") or in_turn(q["tokens"]), retry_for=q["retry_seconds"], timeout=q.get("timeout_seconds", 30))
         return {}
+    if call == "declare":
+        getattr(client, "put_" + q["kind"])(key, **patch)
+        return {"doc": [getattr(client, "get_" + q["kind"])(key), getattr(client, q["kind"] + "s")()]}
+    if call == "undeclare":
+        return getattr(client, "delete_" + q["kind"])(key) or {}
+    if call == "validate":
+        return {name: value for name, value in client.validate({key: patch})[0].items() if name != "index"}
+    if call in ("block", "unblock"):
+        return getattr(client, call)(key) or {"keys": client.blocks()}
     if call == "set_session":
         client.session = after
         return {}
@@ -98,5 +116,5 @@ for line in sys.stdin:
     try:
         reply = answer(**json.loads(line))
     except DepotError as error:
-        reply = {"error": error.code, "next": error.resume, "kind": error.declare and error.declare["name"]}
+        reply = {"error": error.code, "key": error.key, "path": error.path, "next": error.resume, "kind": error.declare and error.declare["name"]}
     print(json.dumps(reply), flush=True)

@@ -165,10 +165,13 @@ func TestTheModellingGuidesExamplesDoWhatItSays(t *testing.T) {
 func TestTheAccessGuidesExamplesDoWhatItSays(t *testing.T) {
 	t.Parallel()
 	start, _, _ := strings.Cut(readmeBlock(t, "cluster init"), "kill ")
-	out := follow(t, readmeBlock(t, "go build"), start, strings.Join(blocksOf(t, "docs/access.md"), ""), "kill $!\n")
+	out := follow(t, readmeBlock(t, "go build"), signedOn(t), start, strings.Join(blocksOf(t, "docs/access.md"), ""), "kill $!\n")
 	for _, want := range []string{
 		"not York's\n",
 		`{"prefix":"stock/{depot}/","rights":["write"]}`,
+		`"author":"j.patel@hollin.example"`,
+		"shut out\n",
+		`"path":"/inspect_due"`,
 	} {
 		if !strings.Contains(out, want) {
 			t.Errorf("the output lacks %s:\n%s", want, out)

@@ -53,6 +53,8 @@ func TestScripts(t *testing.T) {
 			"found":      verb((*stage).found),
 			"add":        verb((*stage).add),
 			"edge":       verb((*stage).edge),
+			"provider":   verb((*stage).provider),
+			"signon":     verb((*stage).signOn),
 			"start":      onMembers(func(s *stage, m *cluster.Member) error { return m.Start(s.ctx) }),
 			"ready":      onMembers(func(s *stage, m *cluster.Member) error { return m.WaitReady(s.ctx) }),
 			"term":       onMembers(func(_ *stage, m *cluster.Member) error { return m.Stop() }),
@@ -69,8 +71,9 @@ func TestScripts(t *testing.T) {
 // A stage is one script's cluster.
 type stage struct {
 	*cluster.Cluster
-	ctx   context.Context
-	edges []*cluster.Member
+	ctx    context.Context
+	edges  []*cluster.Member
+	openID *openIDProvider
 }
 
 type stageKey struct{}

@@ -56,7 +56,7 @@ func BenchmarkHandler(b *testing.B) {
 	d.start().grant("read ", "edit wagon/", "write stock/{depot}/")
 
 	for _, call := range [][3]string{{"GET", keyPath + key, ""}, {"PUT", keyPath + key, value}, {"POST", "/v1/batch", batchOf(ops...)}} {
-		for name, caller := range map[string]*depot{"rights": d, "role": d.fitter()} {
+		for name, caller := range map[string]*depot{"rights": d, "role": d.fitter(), "provider": d.signedOn("jo")} {
 			b.Run(call[0]+"/"+name, func(b *testing.B) {
 				body, w := strings.NewReader(call[2]), discard{http.Header{}}
 				r := httptest.NewRequest(call[0], call[1], body)

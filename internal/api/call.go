@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/url"
@@ -82,7 +83,7 @@ var (
 
 // authenticate checks the call's token and its roles. A call that may be long does so again at each step.
 func (c *call) authenticate() error {
-	grant, err := c.verify()
+	grant, err := c.verify(c.deadlines.next)
 	if err != nil {
 		return err
 	}
@@ -107,9 +108,9 @@ func (s *server) grantIn(authorization string, current func() (*declared.Snapsho
 	return s.grantOf(text, current)
 }
 
-// verify returns the grant of the call's token, if that is good now.
-func (c *call) verify() (*token.Grant, error) {
-	grant, err := c.grantIn(c.r.Header.Get("Authorization"), func() (*declared.Snapshot, error) { return c.backend.Declared(c.deadlines.next()) })
+// verify returns the grant of the call's token, if that is good now. It calls ctx only for a provider's token.
+func (c *call) verify(ctx func() context.Context) (*token.Grant, error) {
+	grant, err := c.grantIn(c.r.Header.Get("Authorization"), func() (*declared.Snapshot, error) { return c.backend.Declared(ctx()) })
 	if errors.Is(err, token.ErrExpired) && c.grant != nil && c.grant.LetsFinish && !c.endless {
 		grant, err = c.grant, nil // it was good when the call began
 	}

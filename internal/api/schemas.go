@@ -23,7 +23,7 @@ import (
 const schemaBytesMax = 64 << 10
 
 type schemaDeclaration struct {
-	Prefix string         `json:"prefix"`
+	Prefix *string        `json:"prefix"`
 	Schema jsontext.Value `json:"schema"`
 }
 
@@ -33,7 +33,9 @@ var schemaDeclarations = declarable{
 		var d schemaDeclaration
 		if err := parseJSON(body, &d); err != nil {
 			return nil, err
-		} else if err := checkSpelling("prefix", d.Prefix); err != nil {
+		} else if d.Prefix == nil { // a forgotten one must not refuse the writes of every key
+			return nil, badRequest.with(`a schema needs a prefix; "" is every key`)
+		} else if err := checkSpelling("prefix", *d.Prefix); err != nil {
 			return nil, err
 		} else if _, err := schema.Compile(d.Schema); err != nil {
 			return nil, err
@@ -49,9 +51,9 @@ func schemaRules(entries []declared.Entry) *schema.Rules {
 	for _, e := range entries {
 		for i, value := range e.Values {
 			if !slices.ContainsFunc(e.Values[:i], func(earlier stdjson.RawMessage) bool { return slices.Equal(earlier, value) }) {
-				var d schemaDeclaration
+				d := schemaDeclaration{Prefix: new("")}
 				_ = json.Unmarshal(value, &d) // it was checked when it was declared
-				rules.Add(e.Name, d.Prefix, d.Schema)
+				rules.Add(e.Name, *d.Prefix, d.Schema)
 			}
 		}
 	}

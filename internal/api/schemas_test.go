@@ -135,7 +135,7 @@ func TestWritersAtOneMemberCannotPassABoundTogether(t *testing.T) {
 
 func TestBadSchemasAndIssuersAreNotDeclared(t *testing.T) {
 	d := running(t)
-	for _, body := range []string{`{}`, `{"schema": null}`, `{"schema": {"$ref": "other.json"}}`, `{"schema": {"type": 1}}`, `{"schema": {}, "prefixes": []}`} {
+	for _, body := range []string{`{"schema": {}}`, `{"prefix": ""}`, `{"prefix": "", "schema": null}`, `{"prefix": "", "schema": {"$ref": "other.json"}}`} {
 		d.do("PUT", "/v1/schemas/bad", body).refused(400, badRequest)
 	}
 	for _, body := range []string{`{}`, `{"issuer": "a", "audience": "b", "jwks": {"keys": [{"kty": "oct", "k": "YQ"}]}}`} {

@@ -93,12 +93,13 @@ func (w watched) recheck(ctx context.Context, c *call) (err error) {
 	} else if err := cmp.Or(c.checkRevoked(c.grant), c.checkCurrent()); err != nil || len(c.grant.Roles) == 0 {
 		return err
 	}
-	grant, err := c.verify()
-	if err != nil {
-		return err
+	within := func() context.Context { return ctx }
+	grant, err := c.verify(within)
+	if err == nil {
+		c.grant = grant
+		err = c.authorize(within)
 	}
-	c.grant = grant
-	if err = c.authorize(func() context.Context { return ctx }); ctx.Err() != nil {
+	if ctx.Err() != nil {
 		return nil // the member is busy, and the stream checks for itself before it sends
 	}
 	return cmp.Or(err, w.check(c))
