@@ -70,9 +70,19 @@ func TestTheCommandGuidesExamplesPrintWhatItShows(t *testing.T) {
 
 func TestTheAccessGuidesExamplesDoWhatItSays(t *testing.T) {
 	t.Parallel()
-	followAtTheReadmesMember(t, "docs/access.md",
-		`not York's\n`,
-		`\{"prefix":"stock/\{depot\}/","rights":\["write"\]\}`)
+	start, _, _ := strings.Cut(readmeBlock(t, "cluster init"), "kill ")
+	out := follow(t, readmeBlock(t, "go build"), signedOn(t), start, strings.Join(blocksOf(t, "docs/access.md"), ""), "kill $!\n")
+	for _, want := range []string{
+		"not York's\n",
+		`{"prefix":"stock/{depot}/","rights":["write"]}`,
+		`"author":"j.patel@hollin.example"`,
+		"shut out\n",
+		`"path":"/inspect_due"`,
+	} {
+		if !strings.Contains(out, want) {
+			t.Errorf("the output lacks %s:\n%s", want, out)
+		}
+	}
 }
 
 // operatorsScript fills testdata/guides/operator.sh with the guides' blocks of commands, and checks that it leaves none out.

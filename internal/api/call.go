@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/url"
@@ -17,6 +18,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 const (
@@ -81,7 +83,7 @@ var (
 
 // authenticate checks the call's token and its roles. A call that may be long does so again at each step.
 func (c *call) authenticate() error {
-	grant, err := c.verify()
+	grant, err := c.verify(c.deadlines.next)
 	if err != nil {
 		return err
 	}
@@ -91,24 +93,24 @@ func (c *call) authenticate() error {
 
 // Identify returns the ID of the token in an Authorization header, if that is good now.
 func (s *server) Identify(authorization string) (client string, known bool) {
-	grant, err := s.grantIn(authorization)
+	grant, err := s.grantIn(authorization, func() (*declared.Snapshot, error) { return s.backend.LastDeclared(), nil })
 	if err != nil || s.node != nil && s.node.RosterLost() || s.backend.Revoked(grant.ID) {
 		return "", false
 	}
 	return grant.ID, true
 }
 
-func (s *server) grantIn(authorization string) (*token.Grant, error) {
+func (s *server) grantIn(authorization string, current func() (*declared.Snapshot, error)) (*token.Grant, error) {
 	scheme, text, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, errNoToken
 	}
-	return s.tokens.Verify(text, time.Now())
+	return s.grantOf(text, current)
 }
 
-// verify returns the grant of the call's token, if that is good now.
-func (c *call) verify() (*token.Grant, error) {
-	grant, err := c.grantIn(c.r.Header.Get("Authorization"))
+// verify returns the grant of the call's token, if that is good now. It calls ctx only for a provider's token.
+func (c *call) verify(ctx func() context.Context) (*token.Grant, error) {
+	grant, err := c.grantIn(c.r.Header.Get("Authorization"), func() (*declared.Snapshot, error) { return c.backend.Declared(ctx()) })
 	if errors.Is(err, token.ErrExpired) && c.grant != nil && c.grant.LetsFinish && !c.endless {
 		grant, err = c.grant, nil // it was good when the call began
 	}
