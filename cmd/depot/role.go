@@ -143,11 +143,5 @@ func (*roleDeleteCmd) Help() string {
 }
 
 func (c *roleDeleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	if err := depot.DeleteRole(ctx, c.Name); err != nil {
-		return explainRole(c.Name, err)
-	} else if c.JSON {
-		return t.json(map[string]string{"deleted": c.Name})
-	}
-	t.printf("deleted %s\n", c.Name)
-	return nil
+	return c.confirm(t, "deleted", c.Name, explainRole(c.Name, depot.DeleteRole(ctx, c.Name)))
 }

@@ -8,7 +8,7 @@ import (
 	"depotledger.example/depot/internal/keyset"
 )
 
-var errNoRole = forbidden.with("the token may do nothing: no role of its is declared here with a grant that its claims can fill")
+var errNoRole = forbidden.with("the token may do nothing: none of its roles is declared here with a grant that its claims can fill")
 
 // authorize notes what the call's token may do now, and passes it if that includes the right which its route needs.
 // It calls ctx only for a token that has roles.

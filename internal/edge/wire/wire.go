@@ -33,7 +33,7 @@ const (
 // version begins every binary request.
 const version = 1
 
-// versionDeclared begins a pull that asks for the declarations. They come next, and then a pull of the usual version.
+// versionDeclared begins a pull that asks for the declarations. A Declared comes next, and then a pull of the usual version.
 const versionDeclared = 0x44
 
 // The limits of a request.
