@@ -59,6 +59,9 @@ The figure is the member's processor time for a call, at the lower quartile of t
 A first attempt took the median of 10 longer turns, and was too noisy to judge by: 0.82 to 1.27 for the batch, and 0.97 to 1.24 for the read.
 The large count was 1.23, 1.10 and 1.05 then, when each entry searched the prefixes. It now tries the last one first.
 
+Three more runs, once sign-on and schemas were merged, gave at most 1.08 for every call but the large count. That was 1.04, 1.25 and 1.15, so **it misses the target in some runs**.
+It is the one call that checks a prefix for each entry, and an entry takes only 120 ns.
+
 ## Under load
 
 Three members took writes from 18 clients for 90 s, while one was killed every 6 s (14 in all), and the role moved to a new prefix 1,572 times.
