@@ -54,7 +54,7 @@ type Finding struct {
 }
 
 // Validate checks up to 1,000 documents against their keys' schemas, and returns a finding for each that is invalid.
-// It needs the right to write the keys, and reads and writes nothing.
+// It needs the right to read or to write the keys, and touches no record.
 func (c *Client) Validate(ctx context.Context, docs ...Candidate) ([]Finding, error) {
 	var answer struct {
 		Invalid []Finding `json:"invalid"`

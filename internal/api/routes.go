@@ -78,7 +78,7 @@ var routes = append([]route{
 	{method: "GET", path: "/v1/blocks", right: token.Admin, handle: admin(adminCall.listBlocks)},
 	{method: "PUT", path: blockPath, right: token.Admin, handle: admin(adminCall.block)},
 	{method: "DELETE", path: blockPath, right: token.Admin, handle: admin(adminCall.unblock)},
-	{method: "POST", path: validatePath, right: token.Edit, handle: (*call).validate},
+	{method: "POST", path: validatePath, handle: (*call).validate},
 	{method: "GET", path: "/v1/backup", right: token.Admin, handle: admin(adminCall.backup)},
 	{method: "POST", path: "/v1/scrub", right: token.Admin, handle: admin(adminCall.scrub)},
 	{method: "POST", path: "/v1/salvage", right: token.Admin, handle: admin(adminCall.salvage)},

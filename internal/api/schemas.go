@@ -143,7 +143,7 @@ func (c *call) findInvalid(docs candidates) ([]finding, error) {
 }
 
 func (c *call) validateOne(request *schema.Request, d candidate) error {
-	if err := c.checkKey(d.Key, token.Edit); err != nil {
+	if err := c.checkKey(d.Key, token.Edit); err != nil && c.checkKey(d.Key, token.Read) != nil {
 		return err
 	} else if d.Doc.Kind() != '{' {
 		return badRequest.with("doc must be an object")

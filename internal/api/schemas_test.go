@@ -156,6 +156,7 @@ func TestValidateFindsEachInvalidDocument(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 	d.do("POST", validatePath, `{"docs": [{"key": "x"}]}`).refused(400, badRequest)
+	d.as(d.sign(d.authority.NewGrant(token.Read))).do("POST", validatePath, `{"docs": [{"key": "x", "doc": {}}]}`).is(200)
 	narrow := d.authority.NewGrant(token.Write)
 	narrow.Prefix = "stock/"
 	d.as(d.sign(narrow)).do("POST", validatePath, `{"docs": [{"key": "part/1", "doc": {}}]}`).refused(403, forbidden)

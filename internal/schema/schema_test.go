@@ -175,14 +175,14 @@ var costliest = map[string]struct {
 	schema string
 	item   func(int) string
 }{
-	"branches":  {`{"items":{"anyOf":[` + list(127, numbered(`{"minimum":9%d,"maximum":0,"multipleOf":0.7}`)) + `]}}`, func(int) string { return "1.5" }},
-	"exponents": {`{"items":{"anyOf":[` + list(127, numbered(`{"minimum":9%de300,"maximum":0,"multipleOf":7e-400}`)) + `]}}`, numbered("1%de-400")},
-	"types":     {`{"items":{"type":"number"}}`, func(int) string { return `""` }},
+	"branches":  {`{"contains":{"anyOf":[` + list(127, numbered(`{"minimum":9%d,"maximum":0,"multipleOf":0.7}`)) + `]}}`, func(int) string { return "1.5" }},
+	"exponents": {`{"contains":{"anyOf":[` + list(127, numbered(`{"minimum":9%de300,"maximum":0,"multipleOf":7e-400}`)) + `]}}`, numbered("1%de-400")},
+	"types":     {`{"contains":{"type":"number"}}`, func(int) string { return `""` }},
 	"numbers":   {`{"items":{"type":"integer","minimum":0}}`, numbered("%d")},
-	"constants": {`{"items":{"enum":[` + list(127, numbered("%d")) + `]}}`, func(int) string { return "-1.5" }},
-	"strings":   {`{"items":{"enum":[` + list(4096, numbered(`"%04d"`)) + `]}}`, func(int) string { return `"9999"` }},
-	"required":  {`{"items":{"required":[` + list(4096, numbered(`"%04d"`)) + `]}}`, func(int) string { return `{}` }},
-	"pattern":   {`{"items":{"pattern":"\\pL{1,1000}0"}}`, func(int) string { return `"` + strings.Repeat("a", 1200) + `"` }},
+	"constants": {`{"contains":{"enum":[` + list(127, numbered("%d")) + `]}}`, func(int) string { return "-1.5" }},
+	"strings":   {`{"contains":{"enum":[` + list(4096, numbered(`"%04d"`)) + `]}}`, func(int) string { return `"9999"` }},
+	"required":  {`{"contains":{"required":[` + list(4096, numbered(`"%04d"`)) + `]}}`, func(int) string { return `{}` }},
+	"pattern":   {`{"contains":{"pattern":"\\pL{1,1000}0"}}`, func(int) string { return `"` + strings.Repeat("a", 1200) + `"` }},
 	"format":    {`{"items":{"allOf":[` + list(127, numbered(`{"format":"uri","title":"%d"}`)) + `]}}`, func(int) string { return `"a://b/` + strings.Repeat("%41", 300) + `"` }},
 	"unique": {`{"uniqueItems":true}`, func(i int) string {
 		return "[" + list(16, func(bit int) string { return fmt.Sprint(i>>bit&1*2 - 1) }) + "]"
