@@ -34,23 +34,19 @@ type Verifier struct {
 	byISS map[string][]*versions
 
 	mu      sync.Mutex
-	genuine *simplelru.LRU[string, genuine] // by tail; the oldest goes first, since it expires first
-	bytes   int                             // of the tokens in genuine
+	genuine *simplelru.LRU[string, genuine]
+	bytes   int // of the tokens in genuine
 }
 
 type genuine struct {
-	text      string
 	grant     *token.Grant
 	notBefore time.Time
 }
 
-// tail returns the end of a token's signature, which tells it from others and is far quicker to hash than the whole.
-func tail(text string) string { return text[max(len(text)-32, 0):] }
-
 // NewVerifier returns one for the entries of [declared.Issuers].
 func NewVerifier(entries []declared.Entry) *Verifier {
 	v := &Verifier{byISS: map[string][]*versions{}}
-	v.genuine, _ = simplelru.NewLRU(cachedMax, func(_ string, g genuine) { v.bytes -= len(g.text) }) // fails only for a size below one
+	v.genuine, _ = simplelru.NewLRU(cachedMax, func(text string, _ genuine) { v.bytes -= len(text) }) // fails only for a size below one
 	for _, e := range entries {
 		vs := readVersions(e)
 		v.byISS[vs.latest.Issuer] = append(v.byISS[vs.latest.Issuer], vs)
@@ -70,16 +66,16 @@ func (v *Verifier) recall(text string) (genuine, bool) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	g, found := v.genuine.Peek(tail(text))
-	return g, found && g.text == text
+	return v.genuine.Get(text)
 }
 
 func (v *Verifier) remember(text string, g genuine) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	g.text = strings.Clone(text)
-	v.genuine.Remove(tail(text)) // so that its bytes are given back
-	v.genuine.Add(tail(g.text), g)
+	if v.genuine.Contains(text) {
+		return
+	}
+	v.genuine.Add(strings.Clone(text), g)
 	for v.bytes += len(text); v.bytes > cachedBytesMax; {
 		v.genuine.RemoveOldest()
 	}

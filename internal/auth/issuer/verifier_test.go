@@ -77,7 +77,6 @@ func TestEveryPartOfATokenIsChecked(t *testing.T) {
 		must(jose.JSONWebKey{Key: rsaKey.Public(), KeyID: "enc", Use: "enc"}.MarshalJSON())))
 	with := func(changes claims) string { return sign("EdDSA", "d", edKey, changes) }
 	good, forged := strings.Split(with(nil), "."), strings.Split(with(claims{"groups": "boss"}), ".")
-	must(v.Verify(with(nil), "", now)) // so the cache has the signature that the forgery borrows
 	for name, c := range map[string]struct{ text, edge, refusal string }{
 		"RS256":             {text: sign("RS256", "r", rsaKey, nil)},
 		"PS512":             {text: sign("PS512", "r", rsaKey, nil)},
@@ -208,7 +207,7 @@ func TestTheCacheIsBoundedInBytes(t *testing.T) {
 	for i := range cachedBytesMax / 10_000 {
 		must(v.Verify(sign("EdDSA", "d", edKey, claims{"n": i, "a": strings.Repeat("a", 10_000)}), "", now))
 	}
-	if held := v.genuine.Len() * 10_000; held > v.bytes || v.bytes > cachedBytesMax || v.Knows(first) {
+	if held := len(strings.Join(v.genuine.Keys(), "")); held != v.bytes || held > cachedBytesMax || v.Knows(first) {
 		t.Errorf("it holds %d bytes, and counts %d", held, v.bytes)
 	}
 }
