@@ -1,0 +1,29 @@
+# Check a provider's token against stored keys, and every concurrent version
+
+2027-01-08. In force.
+
+**The problem.** The company's sign-on was refused. The usual verifier fetches its provider's keys, which a depot with no link cannot do.
+
+**The design.** An issuer is a replicated declaration with its keys inside, and go-jose checks the signatures. These were settled on paper.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| concurrent changes | A token must pass each version, and gets the roles that all give | Merging the versions field by field: it can pair one's keys with another's audience |
+| a sync that meets such changes | It goes on only if they differ in nothing but keys | Writing the latest back: an hourly job would undo a delete |
+| a withdrawn key | It gets an `exp`, which every site obeys by its own clock | Dropping it at a later sync: a depot that is cut off would keep it |
+| shutting a person out | A declaration of its own | A list in the issuer: a sync or a `PUT` could lose it. A revocation: it cannot be lifted |
+| edges | An audience for each | The members' audience: a stolen edge would collect tokens that work everywhere |
+| a member that is syncing | 503 | Its old disk's keys and blocks; or 401, which sends people to sign on again |
+
+**Cost.** Genuine tokens are cached, up to 4,096 and 4 MiB of text, until any issuer changes. One member ran on one core of a busy machine. Sixteen callers drew unevenly from 500 provider's tokens of 1,031 bytes, with a role, and in turn from 500 of the cluster's, with plain rights. There were 60 turns in each of three runs.
+
+| the member's CPU | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| a read of 200 bytes | +8% | +12% | +12% |
+| a patch | -1% | -2% | +2% |
+
+**So the smallest read misses the aim of a tenth.** In its profile, parsing the headers is 6% and checking the token 5%.
+
+**What failed.** The guess was that hashing a kilobyte for each look in the cache was the cost. Commit 0907ec04 keyed it by the end of the signature. The check stayed at 5%, and three runs gave +12%, +6% and +8%, which is within the noise. It was taken out.
+
+**Tested** against npm's oidc-provider, by its authorization code flow, with ID tokens, access tokens and two kinds of rotation. No other provider has been tried.
