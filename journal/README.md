@@ -200,6 +200,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
+| [Intersect the concurrent versions of a role, and write a delete as a version](roles.md) | 2027-01-08 | In force |
 | [Keep all of a tablet's state in IndexedDB, and stage comparisons in place](tablet.md) | 2027-01-08 | In force |
 | [Bound what clients can make a member hold, and refuse the rest](admission.md) | 2027-01-04 | In force, but waiting connections now have [a lobby](lobby.md) |
 | [The feed of changes is the log itself](change-feed.md) | 2027-01-05 | In force, but [a page no longer ends inside a batch](reads-and-the-feed.md) |
@@ -230,6 +231,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Let the parent guess what a returning edge lacks](edge-returns.md) | 2027-01-08 | In force |
 | [Fold an edge's outbox into an overlay for each key](edge-process.md) | 2027-01-08 | In force |
 | [Let the first making of an edge's write win](first-making-wins.md) | 2027-01-08 | In force |
+| [Validate a client's patch where it is taken, and price the work first](schemas.md) | 2027-01-08 | In force |
+| [Check a provider's token against stored keys, and every concurrent version](sign-on.md) | 2027-01-08 | In force |
 | [What a second reading of the edges found](edges-review.md) | 2027-01-08 | In force |
 
 ## Testing

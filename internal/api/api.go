@@ -20,6 +20,8 @@ import (
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/api/metrics"
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/auth/issuer"
+	"depotledger.example/depot/internal/auth/role"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/budget"
@@ -29,7 +31,9 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/salvage"
+	"depotledger.example/depot/internal/schema"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/system/declared"
 	"depotledger.example/depot/internal/view/index"
 )
 
@@ -42,6 +46,7 @@ type Node interface {
 	Indexes(ctx context.Context, after replica.Session) ([]index.Status, error)
 	DeclareIndex(ctx context.Context, after replica.Session, d index.Declaration) error
 	DropIndex(ctx context.Context, after replica.Session, name string) error
+	Declare(ctx context.Context, after replica.Session, change declared.Change) (replica.Session, error)
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 	Replica() *replica.Replica
@@ -82,10 +87,16 @@ type server struct {
 	node    Node // nil unless the backend is a member; see route.servedAnywhere
 	signer  *signed.Signer
 	tokens  *token.Verifier
+	roles   *declared.View[*role.Table]
+	noRoles *role.Table
 	console http.Handler
 	log     *slog.Logger
 	metrics *metrics.Metrics
 	routes  map[string][]route // by path
+
+	issuers *declared.View[*issuer.Verifier]
+	blocks  *declared.View[issuer.Blocks]
+	schemas *declared.View[*schema.Rules]
 
 	deadlines  deadlines
 	rechecks   rechecks
@@ -124,6 +135,8 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 		backend:   backend,
 		signer:    id.Signer(),
 		tokens:    id.Tokens(),
+		roles:     declared.NewView(declared.Roles, role.NewTable),
+		noRoles:   role.NewTable(nil),
 		console:   opts.Console,
 		log:       opts.logger(),
 		scheduler: opts.Scheduler,
@@ -141,6 +154,10 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 		awaiting:  admission.NewBudget(int64(l.writes)),
 
 		batchBodyMax: l.batchBody,
+
+		issuers: declared.NewView(declared.Issuers, issuer.NewVerifier),
+		blocks:  declared.NewView(declared.Blocks, issuer.ReadBlocks),
+		schemas: declared.NewView(declared.Schemas, schemaRules),
 	}
 	sources.CertificateExpiry, sources.Bytes, sources.Watchers, sources.ErrorCodes = id.Expiry, s.bytes, s.watchers, problemCodes()
 	s.metrics = metrics.New(sources)

@@ -45,8 +45,15 @@ func documentedPath(path string) string {
 		return docPath + "{key}"
 	case strings.HasPrefix(path, memberPath):
 		return memberPath + "{name}"
+	case strings.HasPrefix(path, blockPath):
+		return blockPath + "{person}"
 	case strings.HasPrefix(path, indexPath):
 		return indexPath + "{name}"
+	}
+	for _, d := range declarables {
+		if strings.HasPrefix(path, d.listPath()+"/") {
+			return d.listPath() + "/{name}"
+		}
 	}
 	return path
 }

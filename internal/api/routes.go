@@ -33,6 +33,7 @@ const (
 
 	readPath        = "/v1/read"
 	queryPath       = "/v1/query"
+	validatePath    = "/v1/validate"
 	revocationsPath = "/v1/revocations"
 
 	// keyParameter names a key in place of the path, which a proxy may tidy: /v1/kv/?key=a%2F%2Fb.
@@ -43,16 +44,16 @@ var writeTerms = terms{contextHeader, copiesHeader, ifMatchHeader, ifNoneMatchHe
 
 var scanTerms = terms{"prefix", "after", "until", "limit", "conflicts", "contexts", "keys_only", "reverse"}
 
-var routes = []route{
+var routes = append([]route{
 	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get, query: terms{"limit"}},
-	{method: "PUT", path: keyPath, right: token.Write, name: "put", handle: writing(writeCall.put), headers: writeTerms},
+	{method: "PUT", path: keyPath, right: token.Edit, name: "put", handle: writing(writeCall.put), headers: writeTerms},
 	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: writing(writeCall.delete), headers: writeTerms},
 	{method: "GET", path: docPath, space: documents, right: token.Read, name: "get_doc", handle: (*call).get, query: terms{"sources"}},
-	{method: "PATCH", path: docPath, space: documents, right: token.Write, name: "patch", handle: writing(writeCall.patch), headers: writeTerms},
+	{method: "PATCH", path: docPath, space: documents, right: token.Edit, name: "patch", handle: writing(writeCall.patch), headers: writeTerms},
 	{method: "DELETE", path: docPath, space: documents, right: token.Write, name: "delete_doc", handle: writing(writeCall.delete), headers: writeTerms},
 	{method: "GET", path: "/v1/docs", space: documents, right: token.Read, name: "scan_docs", handle: paged((*call).scan), query: scanTerms},
 	{method: "POST", path: readPath, right: token.Read, name: "read", handle: paged((*call).getMany)},
-	{method: "POST", path: "/v1/batch", right: token.Write, name: "batch", handle: writing(writeCall.batch), headers: terms{copiesHeader}},
+	{method: "POST", path: "/v1/batch", right: token.Edit, name: "batch", handle: writing(writeCall.batch), headers: terms{copiesHeader}},
 	{method: "GET", path: "/v1/kv", right: token.Read, name: "scan", handle: paged((*call).scan), query: scanTerms},
 	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs"}},
 	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix", "docs", "contexts"}},
@@ -74,6 +75,10 @@ var routes = []route{
 	{method: "POST", path: "/v1/excuse", right: token.Admin, handle: admin(adminCall.excuse)},
 	{method: "GET", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revocations)},
 	{method: "POST", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revoke)},
+	{method: "GET", path: "/v1/blocks", right: token.Admin, handle: admin(adminCall.listBlocks)},
+	{method: "PUT", path: blockPath, right: token.Admin, handle: admin(adminCall.block)},
+	{method: "DELETE", path: blockPath, right: token.Admin, handle: admin(adminCall.unblock)},
+	{method: "POST", path: validatePath, handle: (*call).validate},
 	{method: "GET", path: "/v1/backup", right: token.Admin, handle: admin(adminCall.backup)},
 	{method: "POST", path: "/v1/scrub", right: token.Admin, handle: admin(adminCall.scrub)},
 	{method: "POST", path: "/v1/salvage", right: token.Admin, handle: admin(adminCall.salvage)},
@@ -82,12 +87,12 @@ var routes = []route{
 	{method: "GET", path: "/readyz", handle: (*call).readyz},
 	{method: "GET", path: "/metrics", handle: (*call).scrape},
 	{method: "GET", path: "/openapi.json", handle: (*call).openAPI},
-}
+}, declarationRoutes()...)
 
 // servedAnywhere reports whether a route needs only a Backend. The others need a member.
 func (rt *route) servedAnywhere() bool {
 	switch rt.path {
-	case keyPath, docPath, readPath, "/v1/batch":
+	case keyPath, docPath, readPath, validatePath, "/v1/batch":
 		return true
 	case "/v1/kv", "/v1/docs", "/v1/watch", "/v1/status", "/v1/members":
 		return rt.method == http.MethodGet
@@ -154,10 +159,12 @@ func (c *call) dispatch() error {
 	if c.node == nil && !rt.servedAnywhere() {
 		return needsMember(rt.method + " " + rt.path)
 	}
-	if rt.right != "" && !c.grant.Allows(rt.right) {
-		return forbidden.with("the token lacks the %s right", rt.right)
-	} else if rt.right != token.Sync && c.grant != nil && c.grant.Allows(token.Sync) { // a thief must learn nothing beyond the edge's own records
-		return forbidden.with("an edge's token is only for syncing")
+	if c.right = rt.right; c.grant != nil {
+		if err := c.checkRight(); err != nil {
+			return err
+		} else if rt.right != token.Sync && c.access.Allows(token.Sync) { // a thief must learn nothing beyond the edge's own records
+			return forbidden.with("an edge's token is only for syncing")
+		}
 	}
 	if err := c.checkTerms(rt); err != nil {
 		return err
@@ -179,14 +186,13 @@ func (c *call) setBehind() {
 }
 
 func (c *call) operatorRevokes() bool {
-	grant, err := c.verify()
-	return c.r.URL.Path == revocationsPath && err == nil && grant.Allows(token.Admin)
+	return c.r.URL.Path == revocationsPath && c.authenticate() == nil && c.access.Allows(token.Admin)
 }
 
 func (c *call) match(path string) (*route, error) {
-	for _, parent := range [...]string{keyPath, docPath, memberPath, indexPath} {
-		if rest, ok := strings.CutPrefix(path, parent); ok {
-			path, c.subject = parent, strings.Clone(rest) // a cache that keeps the key must not keep the whole request line
+	if rest, ok := strings.CutPrefix(path, "/v1/"); ok {
+		if _, subject, named := strings.Cut(rest, "/"); named && c.routes[path[:len(path)-len(subject)]] != nil {
+			path, c.subject = path[:len(path)-len(subject)], strings.Clone(subject) // a cache that keeps the key must not keep the whole request line
 		}
 	}
 	if named := strings.TrimSuffix(path, "/") + "/"; c.parameters.Has(keyParameter) && (named == keyPath || named == docPath) {

@@ -17,7 +17,11 @@ type Write struct {
 	Blind bool
 	// WriteOnly says that the writer has no right to read, so that no refusal may depend on a count.
 	WriteOnly bool
+	// EditOnly says that the writer has no right to delete, and so may not leave a document that has fields with none.
+	EditOnly  bool
 	ValuesMax int // that a field may have before another is refused
+	// Check, unless it is nil, is given the document as the patch would leave it, and may refuse the write.
+	Check func(doc []byte) error
 
 	Origin   causal.Origin    // that the edit will have
 	Frontier *causal.Frontier // at the record's moment
@@ -196,12 +200,14 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 		slices.SortFunc(counts, causal.Count.Compare)
 	}
 	before, memory, contested := d.doc.size(d.WriteOnly), d.doc.memory, d.doc.Conflicted()
+	mustKeepField := d.EditOnly && d.doc.hasField()
+	existed := d.doc.nodes[""].present()
 	if !d.edit.Versionless {
 		d.replace()
 		d.edit.Tombstone = !slices.ContainsFunc(d.fields, field.isPart)
 		answer = d.kernel.Answer(d.sawCounters() && !d.metUnseen)
 	}
-	if d.beginsSmall() {
+	if d.Check == nil && d.beginsSmall() {
 		return answer, d.checkHeader()
 	}
 	mine := versionOf(causal.Version{Value: text}, d.fields)
@@ -212,6 +218,8 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 	d.edit.Contested = contested || d.doc.Conflicted()
 
 	switch after := d.doc.size(d.WriteOnly); {
+	case mustKeepField && !d.doc.hasField():
+		return answer, ErrEmptied
 	case after.fields > max(before.fields, FieldsMax):
 		return answer, fmt.Errorf("%w: a document may have at most %d fields", ErrTooLarge, FieldsMax)
 	case after.bytes > max(before.bytes, BytesMax) || len(d.Patch) > BytesMax:
@@ -220,8 +228,13 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 		after.fields+after.bytes >= before.fields+before.bytes && liveMemory(mine.parts) > d.cutMemory:
 		return answer, fmt.Errorf("%w: the document is kept as too many patches; write all its fields again in one", ErrTooLarge)
 	}
-	return answer, d.checkHeader()
+	if err := d.checkHeader(); err != nil {
+		return answer, err
+	}
+	return answer, d.check(existed)
 }
+
+func (d *Document) hasField() bool { return slices.ContainsFunc(d.nodes[""].children, (*node).present) }
 
 // beginsSmall reports whether the document has no fields yet, and the patch is too small to take it past a limit.
 // One patch has no conflict with itself either, so the document need not be worked out with it.

@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/schema"
 	"depotledger.example/depot/internal/timegap"
 )
 
@@ -26,10 +27,15 @@ type Op struct {
 	Blind bool
 	// WriteOnly says that its writer has no right to read.
 	WriteOnly bool
+	// EditOnly says that its writer has no right to delete.
+	EditOnly bool
 	// Refusal, if it is not nil, is the write's error, unless that is a retry of one that was made.
 	Refusal error
+	// Schemas, unless it is nil, must pass the document as a patch would leave it.
+	Schemas *schema.Check
 
 	implied bool   // its context is that of the read which its precondition has matched
+	locked  bool   // it is being drafted with the write lock
 	checked []byte // what SetPatch made its value
 }
 
@@ -108,7 +114,7 @@ func (db *DB) refuse(ctx context.Context, req Request, why error) error {
 	telling := []error{
 		ErrPreconditionFailed, ErrTooManySiblings, causal.ErrLacksStable,
 		document.ErrContextRequired, document.ErrReadAgain, document.ErrNotACounter, document.ErrNotComparable,
-		document.ErrBadPatch, document.ErrTooLarge,
+		document.ErrBadPatch, document.ErrTooLarge, schema.ErrInvalid, schema.ErrTooCostly,
 	}
 	if !slices.ContainsFunc(telling, func(kind error) bool { return errors.Is(why, kind) }) {
 		return why
