@@ -48,7 +48,7 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 // layers lists the server's packages from the kernel out. Each may import only
 // those of earlier layers.
 var layers = [][]string{
-	{"codec", "signal", "prefetch", "node/health", "auth/token", "storage/vfs"},
+	{"codec", "keyset", "signal", "prefetch", "node/health", "auth/token", "storage/vfs", "schema"},
 	{"budget", "fanout", "timegap", "lifecycle"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"format"},
@@ -61,6 +61,8 @@ var layers = [][]string{
 	{"system/dictionary"},
 	{"system/membership"},
 	{"kv", "system/baseline", "transfer"},
+	{"system/declared"},
+	{"auth/role", "auth/issuer"},
 	{"gc", "repair", "view/conflicts", "view/feed", "view/index", "view/watch"},
 	{"replica", "salvage", "replication/nodestate", "auth/identity", "edge/db"},
 	{"datadir/migrate", "replication/transport", "replication/protocol", "node/scrub", "edge/parent"},

@@ -68,6 +68,23 @@ func TestTheCommandGuidesExamplesPrintWhatItShows(t *testing.T) {
 	followAtTheReadmesMember(t, "docs/cli.md", shownAnswers(t, "docs/cli.md")...)
 }
 
+func TestTheAccessGuidesExamplesDoWhatItSays(t *testing.T) {
+	t.Parallel()
+	start, _, _ := strings.Cut(readmeBlock(t, "cluster init"), "kill ")
+	out := follow(t, readmeBlock(t, "go build"), signedOn(t), start, strings.Join(blocksOf(t, "docs/access.md"), ""), "kill $!\n")
+	for _, want := range []string{
+		"not York's\n",
+		`{"prefix":"stock/{depot}/","rights":["write"]}`,
+		`"author":"j.patel@hollin.example"`,
+		"shut out\n",
+		`"path":"/inspect_due"`,
+	} {
+		if !strings.Contains(out, want) {
+			t.Errorf("the output lacks %s:\n%s", want, out)
+		}
+	}
+}
+
 // operatorsScript fills testdata/guides/operator.sh with the guides' blocks of commands, and checks that it leaves none out.
 func operatorsScript(t *testing.T) string {
 	script := pageText(t, "cmd/depot/testdata/guides/operator.sh")

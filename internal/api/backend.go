@@ -7,8 +7,10 @@ import (
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 // Keys is the part of a [Backend] that a [node.Node] offers as it is.
@@ -24,6 +26,9 @@ type Keys interface {
 	Ready() bool
 	Members() []node.MemberStatus
 	Revoked(tokenID string) bool
+	// Declared returns the roles, issuers and schemas in force. With an error it returns LastDeclared, which never waits.
+	Declared(context.Context) (*declared.Snapshot, error)
+	LastDeclared() *declared.Snapshot
 }
 
 // A Backend is whatever serves keys. The handlers that read, write and watch them know nothing else.
@@ -40,6 +45,7 @@ type Backend interface {
 // A Watcher is an open watch. Its methods are as those of a [replica.Watcher].
 // It is an alias, so that a backend need not import this package.
 type Watcher = interface {
+	Confine(keyset.Set)
 	Await(context.Context) error
 	Next(context.Context) ([]replica.Change, error)
 	Close()
