@@ -119,7 +119,7 @@ func isDamage(err error) bool { return store.IsHole(err) || errors.Is(err, disk.
 // run follows the log and builds, until the set closes.
 func (s *Set) run() {
 	following := s.followingPace()
-	var tended time.Time
+	var tended, buildDue time.Time
 	for s.ctx.Err() == nil {
 		reached, built := true, false
 		now, err := s.at(s.ctx, false, func(now *kv.Moment) (err error) {
@@ -128,8 +128,10 @@ func (s *Set) run() {
 				defer s.tend()
 				_ = s.reconcile(now) // the calls that need the declarations report it
 			}
-			if reached, err = s.follower.advance(s.ctx, now); reached {
+			if reached, err = s.follower.advance(s.ctx, now); reached && !time.Now().Before(buildDue) {
+				began := time.Now()
 				built = s.build(now)
+				buildDue = time.Now().Add(s.eng.Options().Budget.GiveWay(time.Since(began)))
 			}
 			return err
 		})
