@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -153,6 +154,8 @@ func (f *Feeder) hear(p *peer, b *causal.Batch) error {
 func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *client.Client) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// Go would let the drafters keep every processor for 10 ms at a time, and the crews' wait for one would count as the member's.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(f.models)))
 	f.mu.Lock()
 	f.timedFrom = plan.Start.Add(plan.Warmup)
 	f.mu.Unlock()
