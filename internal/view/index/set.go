@@ -118,7 +118,7 @@ func isDamage(err error) bool { return store.IsHole(err) || errors.Is(err, disk.
 
 // run follows the log and builds, until the set closes.
 func (s *Set) run() {
-	following := s.followingPace()
+	following := s.eng.Options().Budget.Scheduler().View()
 	var tended, buildDue time.Time
 	for s.ctx.Err() == nil {
 		reached, built := true, false
