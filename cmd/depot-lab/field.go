@@ -24,7 +24,7 @@ type fieldFoundCmd struct {
 	Kit      string   `arg:"" type:"path" help:"A new folder."`
 	Hosts    []string `required:"" help:"The machines' names, or with --machines one pattern, as in rack%d."`
 	Machines int      `help:"How many machines the pattern names, from 0."`
-	Each     int      `default:"3" help:"Members on each machine, which needs a core for each."`
+	Each     int      `default:"3" help:"Members on each machine, which needs a core for each. Their loads run on any other cores."`
 	Port     int      `default:"7400" help:"The first port. Each member takes four more."`
 	Records  int      `default:"40000000" help:"Records at the start."`
 	Seed     uint64   `required:"" help:"What the records and the edits follow from."`

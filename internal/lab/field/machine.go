@@ -29,12 +29,14 @@ type Machine struct {
 	sites []*site
 }
 
-// A site is one member, and the core that it shares with its load.
+// A site is one member, its core, and its load.
 type site struct {
 	*cluster.Member
 	api  netip.AddrPort
 	core int
-	edge *cluster.Edge // or nil. It runs on any of the machine's cores
+	// loadCores are those that no member has, or its member's if the machine has none to spare.
+	loadCores []int
+	edge      *cluster.Edge // or nil. It runs on any of the machine's cores
 }
 
 // Machine returns the part of the machine at index, which keeps its members' folders in data.
@@ -55,6 +57,9 @@ func (k Kit) Machine(index int, data string) (*Machine, error) {
 		s := &site{api: at("127.0.0.1", apiPort), core: cores[i%len(cores)]}
 		s.Member = cluster.NewMember(k.path(depotProgram), filepath.Join(data, nameOf(place)), s.api, at("0.0.0.0", peerPort))
 		s.Index, s.Pprof, s.Cores = place, at("127.0.0.1", pprofPort), []int{s.core}
+		if s.loadCores = s.Cores; len(cores) > k.Each {
+			s.loadCores = cores[k.Each:]
+		}
 		if place < k.Edges {
 			s.edge = cluster.NewEdge(filepath.Join(data, edgeNameOf(place)), at("127.0.0.1", edgePort), s.Member)
 			s.edge.Index, s.edge.Env = place, []string{"GOMAXPROCS=1"}

@@ -152,7 +152,7 @@ func (r *runner) load(ctx context.Context, s *site, out string) error {
 	}
 	cmd := exec.CommandContext(ctx, r.path(labProgram), append(args, r.Load...)...)
 	cmd.Env = append(os.Environ(), "DEPOT_TOKEN="+r.token)
-	return runOn(s.Cores, cmd, filepath.Join(out, "load.log"))
+	return runOn(s.loadCores, cmd, filepath.Join(out, "load.log"))
 }
 
 func (r *runner) until(ctx context.Context, t time.Duration) error {
