@@ -56,6 +56,8 @@ Such flushes are now merged with each other until they are three quarters of the
 | the changes above | 292 | 627 |
 | and merging flushes first | 230 | 705 |
 
+Those flushes were later chosen by the rule for indexes' tiers, so that the tree has only one. The same run then wrote 233 bytes an edit, for 694 of disk.
+
 By arithmetic, gathering the full 185% would write 180 bytes, for 900 of disk and twice the blocks in a read. A running sum still spells out its origin and author.
 
 ## What it costs

@@ -65,6 +65,44 @@ Where over a hundred saves a second come among a stream of edits, the median sav
 so the stand-ins showed each other's edits 25 s late, while the real member showed them within about 1 s. A delivery now passes the queued writes (4b92e950). All members then show an edit at about the same time,
 and the overload falls on the stand-ins' own saves. So the real member got only 20,000 to 22,000 edits a second in the new runs, which raises its cost for each. The benchmark needs more or cheaper stand-ins.
 
+### With stand-ins that keep up
+
+The stand-ins had the real member's 80 MiB, and a thread for every core. They now get 1 GiB and four threads; we did not try either alone. The same command on the same kind of machine, with a wrapper that gave both releases those settings:
+
+| | 884e4637 | fdb2f8c4 |
+| --- | --- | --- |
+| µs an edit | 25.4, 24.1, 24.2 | 20.0, 17.5, 18.1 |
+| bytes written an edit | 486, 492, 494 | 300, 311, 313 |
+| save p99 over a bare fsync, ms | 40, 21, 19 | 68, 18, 19 |
+| edit-to-everywhere p99, ms | 211, 129, 102 | 1,121, 102, 101 |
+| edits given up | 0, 0, 0 | 0, 0, 0 |
+
+The host held the machine back during the first pair, for over three cores' time. **The ratio is still 0.75,** so the overload had not hidden a gain. The new release starts 12 hours into an absence, and 1.1 does not.
+
+### Among 49 neighbours
+
+    depot-lab bench feed --members 50 --outlets 24 --frames 1500 --records 2500000 --memory 80MiB --duration 30s --settle 0.1 --audit 2
+
+On a shared machine, under `perf`, an edit took 22 µs at f43152b8. No function of ours took over 2.2% by itself.
+
+| | share, % |
+| --- | --- |
+| 300 reads and saves a second | 27 |
+| decoding and applying frames | 12 |
+| `fdatasync` | 10 |
+| reading links | 8 |
+| writing links | 8 |
+| flushes and compaction | 7 |
+| Go's scheduler and monitor | 7 |
+| writing the log | 6 |
+| the index of conflicts | 4 |
+| the lab's watch | 4 |
+
+Each link reads every entry of the log. Passing other links' entries in one loop took that from 3.1% of the profile to 1.9%, in three pairs. Those pairs took 23.3, 24.0 and 24.0 µs before, and 22.2, 22.8 and 20.2 after,
+with a faster dictionary too. The profiles explain under 2% of that, and the rest is probably noise. The target needs a third less, which is more than the whole of applying, logging and storing.
+
+Of 314 bytes in a run with eight members, flushes wrote about 110. With the log's 113 and the syncs' 38, that is the target before any compaction. Only a smaller log would meet it.
+
 ## 100,000 edits a second
 
 `bench feed --rate 100000 --settle 0.1 --log-limit 1GiB --audit 2`, with 40 million records, ran twice for ten minutes on a shared machine. A sixteenth of the records were checked.

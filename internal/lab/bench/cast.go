@@ -17,6 +17,10 @@ import (
 // standInLog is all the log that a stand-in needs when nobody catches up from it.
 const standInLog = "256MiB"
 
+// standInMemory and standInThreads let a stand-in take thousands of saves a second, however little memory the real
+// members are given. Without them, six stand-ins fell seconds behind on 32 cores. See journal/work-in-beats.md.
+const standInMemory, standInThreads = "1GiB", "4"
+
 // Crews is the flags of a benchmark in which a few members stand in for hundreds.
 type Crews struct {
 	Depots  int     `default:"600" help:"How many origins make the edits, the real members included."`
@@ -38,6 +42,9 @@ func (r *rig) castStandIns(ctx context.Context) (err error) {
 	for i, m := range r.members[r.cast.Idle:][:r.plan.StandIns()] {
 		if m.StandIn(program, r.originsOf(i)); r.stalled {
 			m.Env = append(m.Env, "STAND_IN_SEEDED=1")
+		}
+		if r.apart != nil {
+			m.Flags, m.Env = append(m.Flags, "--memory", standInMemory), append(m.Env, "GOMAXPROCS="+standInThreads)
 		}
 	}
 	if r.apart != nil {
