@@ -228,6 +228,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Releases are built by one Go program](packaging.md) | 2027-01-05 | In force |
 | [Make every decision about edges at the member](edge-parent.md) | 2027-01-08 | In force |
 | [Serve pulls ahead of the disk, in the scheduler's slices](edge-pulls.md) | 2027-01-08 | In force |
+| [Decode values in runs, and spend the hub's linger between its slices](decode-in-runs.md) | 2027-01-08 | In force |
 | [Let the parent guess what a returning edge lacks](edge-returns.md) | 2027-01-08 | In force |
 | [Fold an edge's outbox into an overlay for each key](edge-process.md) | 2027-01-08 | In force |
 | [Let the first making of an edge's write win](first-making-wins.md) | 2027-01-08 | In force |
