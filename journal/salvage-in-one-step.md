@@ -30,6 +30,18 @@ Delivery goes on meanwhile. R8 stops that for an incoming delta since its join d
 
 **What it costs.** Past 24 MiB every member takes a state delta, its watches are reset, and its feed has a gap. A run that is cut short has entered nothing, and begins again.
 
+Three real members with `--memory 128MiB` shared three cores of a busy machine, on a memory disk. Each had a writer, and a reader of 50 random salvaged keys at a time. Each row is one run.
+
+| documents | the salvage, s | until the last member showed it, s | slowest write, ms | peak memory, MB |
+| --- | --- | --- | --- | --- |
+| 50,000, as a batch | 4.3 | 0.4 | 320 | 178 |
+| 250,000 | 10.5 | 3.3 | 30 | 148 |
+| 250,000 | 10.0 | 3.8 | 20 | 148 |
+| 250,000, after a kill midway | 14.7 | 2.5 | 30 | 149 |
+| 2,000,000 | 68.2 | 10.9 | 30 | 154 |
+
+None of 43,331 reads showed a part, and no write was lost. Stages took 10.8 to 13.0 s for 250,000 keys, with two members and no load.
+
 ## A key in doubt
 
 Entering the rest of its batch was a wrong answer, and one that lasted. Those keys are now listed too, and so on through their other batches. The chain ends at a plain value that has been overwritten, since that batch would not show there.

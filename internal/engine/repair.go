@@ -29,7 +29,9 @@ func (d *Damage) Watermark() causal.Clock { return d.eng.Watermark() }
 func (d *Damage) Log() *wal.Log { return d.eng.log }
 
 // Elsewhere is the store's.
-func (d *Damage) Elsewhere(ranges []store.Range) causal.DotSet { return d.eng.store.Elsewhere(ranges) }
+func (d *Damage) Elsewhere(ranges []store.Range, copied causal.Clock) causal.DotSet {
+	return d.eng.store.Elsewhere(ranges, copied)
+}
 
 // View is the store's. It may have edits that are not on the disk yet, which is safe for a
 // reader that uses it only once it has those edits itself.

@@ -38,7 +38,7 @@ type replay struct {
 // start returns the clock from which the log must be replayed over some ranges of a job's copies, and the edits that it lacks for that.
 func (r *Repairer) start(job *rebuild, ranges []store.Range, clock causal.Clock) (have causal.Clock, missing []causal.Dot) {
 	p := replay{have: job.clock()}
-	p.have.Extend(r.Replica.Elsewhere(ranges)) // neither a copy nor the log need have those
+	p.have.Extend(r.Replica.Elsewhere(ranges, p.have)) // neither a copy nor the log need have those
 	_, missing = r.Replica.Log().Seek(p.next(clock).Entries(), 0)
 	return p.have, missing
 }

@@ -38,7 +38,7 @@ type Replica interface {
 	// These are the store's.
 	View(ctx context.Context, use func(*store.View) error) error
 	ViewAsides(use func(*store.View) (done bool, err error)) error
-	Elsewhere(ranges []store.Range) causal.DotSet
+	Elsewhere(ranges []store.Range, copied causal.Clock) causal.DotSet
 	NewTable(path string) (*store.Table, error)
 	NewDraft(dir string, ranges []store.Range) *store.Draft
 

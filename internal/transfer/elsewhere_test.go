@@ -15,7 +15,7 @@ func TestNoEditOfAHolesKeyIsSaidToBeElsewhere(t *testing.T) {
 	keys, useful := []string{shelfKey(100), shelfKey(3000), shelfKey(5000), "z/past the others"}, 0
 	for seed := range uint64(histories) {
 		random, d := rand.New(rand.NewPCG(seed, 13)), stockedDepot(t)
-		written := map[causal.Dot]string{}
+		written, copies := map[causal.Dot]string{}, []causal.Clock{d.Clock()}
 		for range random.IntN(30) {
 			switch key, step := keys[random.IntN(len(keys))], random.IntN(10); step {
 			case 0, 1:
@@ -33,23 +33,28 @@ func TestNoEditOfAHolesKeyIsSaidToBeElsewhere(t *testing.T) {
 					d.Put(key, "over", item.Context)
 				}
 				written[causal.Dot{Origin: d.Origin(), Counter: d.Clock()[d.Origin()]}] = key
+				copies = append(copies, d.Clock())
 			}
 		}
 		Must(t, d.Store().Flush(d.Context()))
-		stable := d.Watermark()
 		d.Stop()
 		s, err := store.Open(store.Options{FS: d.Opts.FS, Dir: "/data/store", Memory: 2 << 20, MustExist: true})
 		Must(t, err)
 		for _, key := range keys {
 			hole := []store.Range{{From: key, To: key + "\x00"}}
 			s.Outdate(hole)
-			elsewhere := s.Elsewhere(hole)
-			useful += min(len(elsewhere), 1)
-			for dot, of := range written {
-				if elsewhere.Has(dot) && (of == key || stable.Covers(dot)) {
-					t.Errorf("history %d: %s wrote %q, is stable=%t, and is said to have left %q alone", seed, dot, of, stable.Covers(dot), key)
+			spared := 0
+			for _, copied := range copies {
+				elsewhere := s.Elsewhere(hole, copied)
+				for dot, of := range written {
+					if !elsewhere.Has(dot) || copied.Covers(dot) {
+						continue
+					} else if spared++; of == key {
+						t.Errorf("history %d: %s wrote %q, and a copy at %v is said not to need it", seed, dot, key, copied)
+					}
 				}
 			}
+			useful += min(spared, 1)
 		}
 		Must(t, s.Close())
 	}

@@ -108,21 +108,22 @@ func (s *Store) Outdate(ranges []Range) {
 
 var errStagedUnread = errors.New("a state delta came while this member or its sender could not read some keys")
 
-// Elsewhere returns edits that are known to change no key in some ranges, which must be within holes.
-func (s *Store) Elsewhere(ranges []Range) causal.DotSet {
+// Elsewhere returns edits that are known to change no key in some ranges, or else are covered by the clock of a copy of those.
+// The ranges must be within holes.
+func (s *Store) Elsewhere(ranges []Range, copied causal.Clock) causal.DotSet {
 	r := s.tree.ReadAside()
 	defer r.Close()
 	holes := slices.DeleteFunc(r.Holes(), func(h lsm.Hole) bool { return len(Intersect(Holes{h}.Records(), ranges)) == 0 })
-	return s.elsewhere(r, holes).Union(s.sinceLastEntry(r, holes))
+	return s.elsewhere(r, holes).Union(s.sinceLastEntry(r, holes, copied))
 }
 
 // sinceLastEntry returns edits that came after the newest entry of some holes, and before those were set aside.
 //
-// An edit leaves an entry at its key until it is stable: a version, a tombstone or a running sum, its own or a successor's.
-// State deltas rely on that too (R6). The result leaves out the edits that may have left none: the stable ones, and
-// those of release 1.x, whose origins have no stamps.
-func (s *Store) sinceLastEntry(r *lsm.AsideReader, holes Holes) causal.DotSet {
-	if len(holes) == 0 {
+// An edit leaves an entry at its key, its own or a successor's, until a stable delete is trimmed. State deltas rely on that too (R6).
+// So the copy must cover the watermark: it then has each such delete, and all that this waited for (R3).
+// An edit of release 1.x, whose origin has no stamps, may have left no entry at all.
+func (s *Store) sinceLastEntry(r *lsm.AsideReader, holes Holes, copied causal.Clock) causal.DotSet {
+	if len(holes) == 0 || !copied.CoversAll(s.Watermark()) {
 		return nil
 	}
 	metadata, past := s.tree.Past()
@@ -147,7 +148,6 @@ func (s *Store) sinceLastEntry(r *lsm.AsideReader, holes Holes) causal.DotSet {
 		}
 		step.undo(from)
 	}
-	from.Join(s.Watermark())
 	var edits []causal.Range
 	for origin, last := range to {
 		if after := max(from[origin], s.Retirements().Last(origin)); after < last && now.Lives[origin].Last != 0 {
