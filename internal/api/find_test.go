@@ -162,3 +162,25 @@ func TestTheGuidesIndexServesItsQueries(t *testing.T) {
 	d.find(string(queries[0][1])).lists("part/1").mentions(`"index":"by-batch"`)
 	d.find(string(queries[1][1])).mentions(`{"groups":[{"value":"B0042","count":1}]`)
 }
+
+// A cursor's length is not hidden. If it followed others' entries, a reader could find their values by moving one of its own.
+func TestAFullPagesCursorSaysNothingOfOthersEntries(t *testing.T) {
+	d := running(t)
+	d.declare("pay", `{"fields": ["/pay"]}`)
+	d.revise("york/a", `{"pay": 10}`)
+	d.revise("york/b", `{"pay": 30}`)
+	grant := d.authority.NewGrant(token.Read)
+	grant.Prefix = "york/"
+	lengths := func() (both [2]int) {
+		for i := range both {
+			query := fmt.Sprintf(`{"where": {"/pay": {"$gte": 0}}, "limit": 1, "reverse": %t}`, i == 1)
+			both[i] = len(d.as(d.sign(grant)).find(query).is(200).Next)
+		}
+		return both
+	}
+	alone := lengths()
+	d.revise("leeds/a-much-longer-key", `{"pay": 20}`)
+	if got := lengths(); got != alone {
+		t.Errorf("the cursors had %d bytes, and have %d with another's document between the two", alone, got)
+	}
+}

@@ -19,6 +19,9 @@ type walker struct {
 	*plan
 	page   *page
 	within string // the prefix of the query's Within that an entry last had; empty before the first
+	// lastItem is the entry that gave the page all its items. The next page begins after that, and not after the last
+	// entry that was passed: a cursor shows its entry's length, and a later one may be of a document that the token may not read.
+	lastItem []byte
 
 	// What follows from the terms of the entry in hand. Most entries have the same as the one before.
 	stem     []byte // its key, up to the document's
@@ -134,8 +137,10 @@ func (w *walker) visit(entry, state []byte) error {
 	case !first:
 		return nil
 	case pg.hasAllItems():
+		pg.cursor.last = w.lastItem
 		return errPageFull
 	case !w.certain:
+		w.lastItem = append(w.lastItem[:0], entry...)
 		stored := document.Prefix + string(key)
 		return pg.now.Document(pg.ctx, stored, func(doc *document.Document) { pg.add(stored, doc, w.groupTerm()) })
 	case w.count == nil && w.group >= 0:
