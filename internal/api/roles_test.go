@@ -212,9 +212,37 @@ func TestAWatchAndAWaitForTheFeedFollowTheirRole(t *testing.T) {
 	}
 
 	e = fitter.watch("", "Last-Event-ID", e.lastID)
+	e.expect("reset")
 	e.change("stock/york/2", "v")
 	d.do("DELETE", fitterPath, "").is(204)
 	e.expect("") // though it is quiet
+}
+
+func TestAWatchThatResumesWithOtherKeysSaysReset(t *testing.T) {
+	d := running(t)
+	d.grant("read order/", "read stock/{depot}/")
+	fitter := d.fitter()
+	e := fitter.watch("")
+	d.put("staff/1", "passed over")
+	d.put("order/1", "v")
+	e.change("order/1", "v")
+
+	d.grant("read order/", "read stock/{depot}/", "write staff/")
+	e = d.fitter().watch("", "Last-Event-ID", e.lastID) // another token, which reads the same keys
+	d.put("order/2", "v")
+	for e.expect("change").Key != "order/2" { // the last change may come again
+	}
+
+	for _, wider := range [][]string{{"read order/", "read st"}, {"read "}} {
+		d.grant(wider...)
+		e.expect("")
+		e = fitter.watch("", "Last-Event-ID", e.lastID)
+		e = fitter.watch("", "Last-Event-ID", e.lastID) // cut again, just after ready
+		e.expect("reset")
+	}
+	e = fitter.watch("", "Last-Event-ID", e.lastID)
+	d.put("staff/2", "v")
+	e.expect("change")
 }
 
 func TestACallIsRefusedIfItsRoleWasNarrowedWhileItsBodyCame(t *testing.T) {

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/signed"
@@ -32,7 +36,8 @@ func (c *call) watch() error {
 	if err = cmp.Or(q.err, outside, err); err != nil {
 		return err
 	}
-	from, garbled := c.openSession(c.r.Header.Get("Last-Event-ID"))
+	lastID, lastScope, _ := strings.Cut(c.r.Header.Get("Last-Event-ID"), scopeSeparator)
+	from, garbled := c.openSession(lastID)
 	if !c.watchers.Take(1) {
 		return errTooManyWatches
 	}
@@ -52,8 +57,12 @@ func (c *call) watch() error {
 	s := c.openStream(watcher, watched{asked, c.access.Keys(token.Read).Under(asked)})
 	s.prefix, s.noContexts = prefix, noContexts
 	from = cmp.Or(from, at) // a client cut off before any reset must ask from the same place again
+	if s.scope = s.keys.scope(); s.scope != lastScope && lastID != "" {
+		s.scope = unknownScope
+	}
 	s.event("ready", from).raw("{}\n\n")
-	if garbled != nil { // nobody can tell what this client has missed
+	if garbled != nil || s.scope == unknownScope { // nobody can tell what this client has missed
+		s.scope = s.keys.scope()
 		s.event("reset", from).raw("{}\n\n")
 	}
 	s.rest()
@@ -74,6 +83,22 @@ func later(at, after replica.Session) replica.Session {
 type watched struct {
 	asked    string
 	readable keyset.Set
+}
+
+const (
+	// scopeSeparator comes between the session and the scope in an event's ID.
+	scopeSeparator = "."
+	// unknownScope is that of no keys, so a client that resumes from it gets a reset.
+	unknownScope = "0"
+)
+
+// scope is a digest of the readable keys, or empty if those are all that were asked for.
+// A watch that resumes with another scope has passed over changes that it may now read, or has shown keys that it may not.
+func (w watched) scope() string {
+	if w.readable.Has(w.asked) {
+		return ""
+	}
+	return fmt.Sprintf("%016x", xxhash.Sum64String(strings.Join(w.readable, "\n")))
 }
 
 var errRolesChanged = forbidden.with("the token's roles have changed")
@@ -112,6 +137,7 @@ type stream struct {
 	watcher Watcher
 	prefix  string
 	keys    watched
+	scope   string // in its events' IDs
 	client  *admission.Stream
 	forget  func() // its recheck
 	sent    time.Time
@@ -211,6 +237,9 @@ func (s *stream) send(changes []replica.Change, err error) bool {
 
 // event writes all of an event up to its data.
 func (s *stream) event(name string, at replica.Session) *answer {
-	id := s.signer.Session(signed.Session(at))
-	return s.raw("event: ").raw(name).raw("\nid: ").raw(id).raw("\ndata: ")
+	s.raw("event: ").raw(name).raw("\nid: ").raw(s.signer.Session(signed.Session(at)))
+	if s.scope != "" {
+		s.raw(scopeSeparator).raw(s.scope)
+	}
+	return s.raw("\ndata: ")
 }
