@@ -85,6 +85,9 @@ func (c *call) beginValidation() (*schema.Request, error) {
 	return c.schemas.Of(now).NewRequest(), nil
 }
 
+// candidateBytesMax fits the largest document with its punctuation. Parsing one can take sixty times its size in memory.
+const candidateBytesMax = document.BytesMax * 9 / 8
+
 // A candidate is a whole document that a client might write.
 type candidate struct {
 	Key string         `json:"key"`
@@ -147,9 +150,13 @@ func (c *call) validateOne(request *schema.Request, d candidate) error {
 		return err
 	} else if d.Doc.Kind() != '{' {
 		return badRequest.with("doc must be an object")
-	} else if check := request.For(d.Key, false); check != nil {
-		_, err = check.Validate(d.Doc, schema.DocumentWorkMax)
-		return err
 	}
-	return nil
+	check := request.For(d.Key, false)
+	if check == nil {
+		return nil
+	} else if len(d.Doc) > candidateBytesMax {
+		return tooLarge.with("a document may have at most %d bytes", document.BytesMax)
+	}
+	_, err := check.Validate(d.Doc, schema.DocumentWorkMax)
+	return err
 }

@@ -155,6 +155,8 @@ func TestValidateFindsEachInvalidDocument(t *testing.T) {
 	if len(got.Invalid) != 1 || got.Invalid[0].Index != 1 || got.Invalid[0].Path != "/kind" {
 		t.Errorf("got %+v", got)
 	}
+	huge := `{"docs": [{"key": "part/1", "doc": {"x": [` + strings.Repeat(`{"":0},`, 300_000) + `0]}}]}`
+	d.do("POST", validatePath, huge).refused(413, tooLarge)
 	d.do("POST", validatePath, `{"docs": [{"key": "x"}]}`).refused(400, badRequest)
 	d.as(d.sign(d.authority.NewGrant(token.Read))).do("POST", validatePath, `{"docs": [{"key": "x", "doc": {}}]}`).is(200)
 	narrow := d.authority.NewGrant(token.Write)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/santhosh-tekuri/jsonschema/v6"
 	"github.com/santhosh-tekuri/jsonschema/v6/kind"
 	"golang.org/x/text/language"
@@ -65,10 +64,12 @@ func firstFault(e *jsonschema.ValidationError) fault {
 	return fault{pointer(e.InstanceLocation...) + pointer(names[:min(len(names), 1)]...), e.ErrorKind}
 }
 
+var tokenEscapes = strings.NewReplacer("~", "~0", "/", "~1")
+
 func pointer(tokens ...string) string {
-	var p jsontext.Pointer
+	var p []byte
 	for _, token := range tokens {
-		p = p.AppendToken(token)
+		p = append(append(p, '/'), tokenEscapes.Replace(token)...)
 	}
 	return string(p)
 }

@@ -7,6 +7,7 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 )
@@ -75,6 +76,8 @@ func (pl *planner) compilePattern(text string) (jsonschema.Regexp, error) {
 		return p, nil
 	} else if len(text) > patternBytesMax {
 		return nil, fmt.Errorf("a pattern may have %d bytes", patternBytesMax)
+	} else if pl.instructions += classInstructions(text); pl.instructions > allInstructionsMax {
+		return nil, fmt.Errorf(`a schema's patterns may have %d instructions in all; use fewer of \p, and of wide ranges that ignore case`, allInstructionsMax)
 	}
 	parsed, err := syntax.Parse(text, syntax.Perl)
 	if err != nil {
@@ -88,6 +91,28 @@ func (pl *planner) compilePattern(text string) (jsonschema.Regexp, error) {
 	}
 	pl.patterns[text] = p
 	return p, nil
+}
+
+var ignoresCase = regexp.MustCompile(`\(\?[a-zA-Z]*i`)
+
+// classInstructions prices a pattern's classes before it is parsed. Each is one instruction, but the parser
+// copies a table for each \p, and goes through every character of a range if case is ignored.
+func classInstructions(text string) int {
+	const perTable, charactersPerInstruction, lastWithCase = 16, 128, 0x1ffff
+	instructions := perTable * (strings.Count(text, `\p`) + strings.Count(text, `\P`))
+	if !ignoresCase.MatchString(text) {
+		return instructions
+	}
+	for _, after := range strings.Split(text, "-")[1:] {
+		end, size := utf8.DecodeRuneInString(after)
+		if strings.HasPrefix(after, `\x{`) {
+			end = lastWithCase
+		}
+		if size > 0 {
+			instructions += int(min(end, lastWithCase)) / charactersPerInstruction
+		}
+	}
+	return instructions
 }
 
 // countInstructions returns about how many a pattern compiles to, without the memory that compiling would take.

@@ -31,6 +31,10 @@ const (
 
 const plainNumberBytes = 20
 
+func isLong(n json.Number) bool {
+	return len(n) > plainNumberBytes || strings.ContainsAny(string(n), "eE")
+}
+
 // A meter adds up the price of a validation. It stops once that passes its limit, so pricing is cheap too.
 type meter struct{ spent, limit Work }
 
@@ -47,7 +51,7 @@ func (m *meter) charge(v any, plans ...*plan) {
 		switch v := v.(type) {
 		case json.Number:
 			m.spent += numberWork
-			if len(v) > plainNumberBytes || strings.ContainsAny(string(v), "eE") {
+			if isLong(v) {
 				m.spent += Work(p.own.subschemas) * longNumberWork
 			}
 		case string:
@@ -80,8 +84,8 @@ func (m *meter) chargeMembers(object map[string]any, p *plan) {
 
 func (m *meter) chargeItems(array []any, p *plan) {
 	if m.spent += Work(len(array)) * entryWork; p.unique {
-		values, bytes := sizeOf(array)
-		m.spent += Work(values)*numberWork + Work(bytes)*byteWork
+		values, extra := sizeOf(array)
+		m.spent += Work(values)*numberWork + extra
 	}
 	for i, item := range array {
 		if m.charge(item, p.items...); i < len(p.positions) {
@@ -90,21 +94,25 @@ func (m *meter) chargeItems(array []any, p *plan) {
 	}
 }
 
-// sizeOf counts the values in a parsed one, itself included, and the bytes of its strings and names.
-func sizeOf(v any) (values, bytes int) {
+// sizeOf counts the values in a parsed one, itself included, and the extra work of spelling its strings, names and long numbers.
+func sizeOf(v any) (values int, extra Work) {
 	switch v := v.(type) {
+	case json.Number:
+		if isLong(v) {
+			extra = longNumberWork
+		}
 	case string:
-		bytes = len(v)
+		extra = Work(len(v)) * byteWork
 	case map[string]any:
 		for name, member := range v {
-			n, b := sizeOf(member)
-			values, bytes = values+n, bytes+b+len(name)
+			n, w := sizeOf(member)
+			values, extra = values+n, extra+w+Work(len(name))*byteWork
 		}
 	case []any:
 		for _, item := range v {
-			n, b := sizeOf(item)
-			values, bytes = values+n, bytes+b
+			n, w := sizeOf(item)
+			values, extra = values+n, extra+w
 		}
 	}
-	return values + 1, bytes
+	return values + 1, extra
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,7 +19,10 @@ import (
 // The limits of a schema's text. Every member and edge compiles it, and compiling is quadratic in its subschemas.
 const (
 	objectsMax = 4096 // booleans count too, since each may be a subschema
+	numbersMax = 4096 // checking that an enum's values differ is quadratic, if they are arrays of numbers
 	depthMax   = 64
+	// allPathBytesMax bounds the paths of those together, since the library compares each with every other.
+	allPathBytesMax = 512 << 10
 )
 
 // The limits of a number, in a schema or in a document that has one. Validation does exact arithmetic,
@@ -61,8 +65,12 @@ func compile(text []byte) (*Schema, error) {
 	parsed, err := jsonschema.UnmarshalJSON(bytes.NewReader(text))
 	if err != nil {
 		return nil, fmt.Errorf("it is missing, or is not JSON: %w", err)
-	} else if objects, depth := measure(parsed); objects > objectsMax || depth > depthMax {
-		return nil, fmt.Errorf("it may have %d objects and booleans, nested %d deep", objectsMax, depthMax)
+	}
+	var size extent
+	if size.add(parsed, 0, 0); size.objects > objectsMax || size.numbers > numbersMax || size.depth > depthMax {
+		return nil, fmt.Errorf("it may have %d objects and booleans, and %d numbers, nested %d deep", objectsMax, numbersMax, depthMax)
+	} else if size.pathBytes > allPathBytesMax {
+		return nil, fmt.Errorf("the paths of its objects and booleans may have %d bytes in all; use shorter names, or move parts into $defs", allPathBytesMax)
 	} else if path, found := findHugeNumber(parsed); found {
 		return nil, fmt.Errorf("at %q: %s", path, hugeNumber)
 	}
@@ -83,51 +91,63 @@ func compile(text []byte) (*Schema, error) {
 	return &Schema{compiled, plan}, err
 }
 
-// measure counts the objects and booleans in a parsed value, and how deeply it is nested.
-func measure(v any) (objects, depth int) {
-	add := func(inner any) {
-		n, d := measure(inner)
-		objects, depth = objects+n, max(depth, d+1)
-	}
+// An extent counts the objects and booleans in a parsed schema, the bytes of their paths, its numbers, and how deeply it is nested.
+type extent struct{ objects, pathBytes, numbers, depth int }
+
+// add counts a value and all that is inside it.
+func (e *extent) add(v any, depth, pathBytes int) {
+	e.depth = max(e.depth, depth)
 	switch v := v.(type) {
+	case json.Number:
+		e.numbers++
 	case bool:
-		objects++
+		e.objects, e.pathBytes = e.objects+1, e.pathBytes+pathBytes
 	case map[string]any:
-		objects++
-		for _, member := range v {
-			add(member)
+		for _, keyword := range []string{"$id", "id"} { // it begins the URL of everything inside
+			id, _ := v[keyword].(string)
+			pathBytes += len(id)
+		}
+		e.objects, e.pathBytes = e.objects+1, e.pathBytes+pathBytes
+		for name, member := range v {
+			e.add(member, depth+1, pathBytes+1+len(name))
 		}
 	case []any:
 		for _, item := range v {
-			add(item)
+			e.add(item, depth+1, pathBytes+len("/0"))
 		}
 	}
-	return objects, depth
 }
 
 var hugeNumber = fmt.Sprintf("a number may have %d characters, and an exponent within ±%d", numberBytesMax, exponentMax)
 
 // findHugeNumber returns the JSON Pointer of a number that is past the limits.
 func findHugeNumber(v any) (path string, found bool) {
+	tokens, found := tokensOfHugeNumber(v)
+	slices.Reverse(tokens)
+	return pointer(tokens...), found
+}
+
+// tokensOfHugeNumber returns those of that pointer, from the last to the first.
+func tokensOfHugeNumber(v any) (tokens []string, found bool) {
 	switch v := v.(type) {
 	case json.Number:
 		exponent := 0
 		if i := strings.IndexAny(string(v), "eE"); i >= 0 {
 			exponent, _ = strconv.Atoi(string(v[i+1:])) // one that is out of range comes back as the greatest or least int
 		}
-		return "", len(v) > numberBytesMax || exponent > exponentMax || exponent < -exponentMax
+		return nil, len(v) > numberBytesMax || exponent > exponentMax || exponent < -exponentMax
 	case map[string]any:
 		for name, member := range v {
-			if path, found := findHugeNumber(member); found {
-				return pointer(name) + path, true
+			if tokens, found := tokensOfHugeNumber(member); found {
+				return append(tokens, name), true
 			}
 		}
 	case []any:
 		for i, item := range v {
-			if path, found := findHugeNumber(item); found {
-				return pointer(strconv.Itoa(i)) + path, true
+			if tokens, found := tokensOfHugeNumber(item); found {
+				return append(tokens, strconv.Itoa(i)), true
 			}
 		}
 	}
-	return "", false
+	return nil, false
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -98,6 +99,14 @@ func TestASchemaThatCouldBeSlowIsRefused(t *testing.T) {
 		`{"multipleOf":1e-9999999}`:                                               "exponent",
 		`{"type":"banana"}`:                                                       `at "/type"`,
 		`{"prefixItems":[{}` + strings.Repeat(",{}", objectsMax) + `]}`:           "4096 objects",
+
+		`{"$defs":{"` + strings.Repeat("n", 20_000) + `":{"$defs":{` + list(100, numbered(`"%d":{}`)) + `}}}}`:            "paths",
+		`{"$id":"a:/` + strings.Repeat("n", 20_000) + `/","$defs":{` + list(100, numbered(`"%d":{"$id":"%[1]d"}`)) + `}}`: "paths",
+		`{"pattern":"(?i)[` + strings.Repeat("B-\U0001e942", 20) + `]"}`:                                                  "instructions in all",
+		`{"pattern":"(?si:[` + strings.Repeat(`B-\\x{1e942}`, 20) + `])"}`:                                                "instructions in all",
+		`{"$defs":{` + list(4, numbered(`"%d":{"pattern":"%[1]d[`+strings.Repeat(`\\pL`, 300)+`]"}`)) + `}}`:              "instructions in all",
+		`{"$defs":{"a":{"enum":[` + list(500, numbered(`[%d,1,1,1,1,1,1,1,1]`)) + `]}}}`:                                  "4096 numbers",
+
 		``:   "missing",
 		`17`: "bad schema",
 	} {
@@ -184,6 +193,7 @@ var costliest = map[string]struct {
 	"required":  {`{"contains":{"required":[` + list(4096, numbered(`"%04d"`)) + `]}}`, func(int) string { return `{}` }},
 	"pattern":   {`{"contains":{"pattern":"\\pL{1,1000}0"}}`, func(int) string { return `"` + strings.Repeat("a", 1200) + `"` }},
 	"format":    {`{"items":{"allOf":[` + list(127, numbered(`{"format":"uri","title":"%d"}`)) + `]}}`, func(int) string { return `"a://b/` + strings.Repeat("%41", 300) + `"` }},
+	"fractions": {`{"uniqueItems":true}`, numbered("1%d1e-400")},
 	"unique": {`{"uniqueItems":true}`, func(i int) string {
 		return "[" + list(16, func(bit int) string { return fmt.Sprint(i>>bit&1*2 - 1) }) + "]"
 	}},
@@ -195,6 +205,22 @@ func TestACostlyDocumentIsRefusedUnvalidated(t *testing.T) {
 		if _, err := checkOf(t, c.schema).Validate([]byte(doc), DocumentWorkMax); !errors.Is(err, ErrTooCostly) {
 			t.Errorf("%s: %.200v", name, err)
 		}
+	}
+}
+
+func TestThePathOfADeepNumberIsSpelledOnce(t *testing.T) {
+	const depth = 2000
+	var doc any = json.Number("1e999")
+	for range depth {
+		doc = map[string]any{"name": doc}
+	}
+	allocations := testing.AllocsPerRun(1, func() {
+		if path, _ := findHugeNumber(doc); path != strings.Repeat("/name", depth) {
+			t.Errorf("the path is %.100q", path)
+		}
+	})
+	if allocations > depth/10 {
+		t.Errorf("it took %.0f allocations", allocations)
 	}
 }
 
