@@ -1,6 +1,8 @@
 package role
 
 import (
+	"sync/atomic"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"depotledger.example/depot/internal/auth/token"
@@ -8,8 +10,12 @@ import (
 	"depotledger.example/depot/internal/system/declared"
 )
 
-// cachedTokens is as many as a verifier remembers.
-const cachedTokens = 4096
+const (
+	// cachedTokens is as many as a verifier remembers.
+	cachedTokens = 4096
+	// cachedPrefixes keeps the cache to a few MiB, though one token's roles may have thousands.
+	cachedPrefixes = 128 << 10
+)
 
 // An Access is all that one token may do under one Table. It never changes.
 type Access struct {
@@ -42,6 +48,7 @@ func (a *Access) None() bool { return len(a.read)+len(a.edit) == 0 && !a.sync }
 type Table struct {
 	roles    map[string]Role
 	resolved *lru.Cache[*token.Grant, *Access]
+	prefixes atomic.Int64 // that have been added to resolved since it was last emptied
 }
 
 // NewTable settles each entry.
@@ -59,6 +66,10 @@ func (t *Table) Access(bearer *token.Grant) *Access {
 	access, known := t.resolved.Peek(bearer) // which, unlike Get, shares the lock
 	if !known {
 		access = t.resolve(bearer)
+		if t.prefixes.Add(int64(len(access.read)+len(access.edit)+len(access.write))) > cachedPrefixes {
+			t.prefixes.Store(0)
+			t.resolved.Purge()
+		}
 		t.resolved.Add(bearer, access)
 	}
 	return access

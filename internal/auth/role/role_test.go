@@ -2,6 +2,7 @@ package role
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -90,5 +91,22 @@ func TestAPlaceholderNeedsANameAndASeparator(t *testing.T) {
 		if checkTemplate(template) == nil {
 			t.Errorf("%q passed", template)
 		}
+	}
+}
+
+func TestTheCacheIsBoundedByItsPrefixes(t *testing.T) {
+	var wide Role
+	for i := range GrantsMax {
+		wide.Grants = append(wide.Grants, Grant{fmt.Sprint(i, "/{depot}/"), []token.Right{token.Read, token.Write}})
+	}
+	text, _ := json.Marshal(wide)
+	table := NewTable([]declared.Entry{{Name: "r", Values: []json.RawMessage{text}}})
+	for range 300 {
+		if !table.Access(&token.Grant{Roles: []string{"r"}, Claims: map[string]string{"depot": "york"}}).Keys(token.Write).Has("7/york/1") {
+			t.Fatal("the role does not apply")
+		}
+	}
+	if held := table.resolved.Len() * 3 * GrantsMax; held == 0 || held > cachedPrefixes+3*GrantsMax {
+		t.Errorf("it holds %d prefixes", held)
 	}
 }
