@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -17,7 +18,7 @@ func (d *draft) check(existed bool) error {
 		return nil
 	case existed && len(d.fields) == 1 && d.fields[0].path == "": // {} changes nothing
 		return nil
-	case d.doc.partial && d.edit.Tombstone && len(d.edit.Sums) == 0: // only removals can make it small enough to judge
+	case d.doc.partial && onlyRemoves(d.fields): // only removals can make it small enough to judge
 		return nil
 	}
 	o := outcome{fields: d.fields, hidden: d.WriteOnly}
@@ -28,6 +29,16 @@ func (d *draft) check(existed bool) error {
 		}
 	}
 	return d.Check(o.appendObject(make([]byte, 0, 256), root))
+}
+
+// onlyRemoves reports whether a patch has nothing but nulls, and the objects around them. An object comes straight after its last member.
+func onlyRemoves(fields []field) bool {
+	for i, f := range fields {
+		if f.kind != kindNull && (i == 0 || !strings.HasPrefix(fields[i-1].path, f.path+"/")) {
+			return false
+		}
+	}
+	return true
 }
 
 // An outcome spells a patched document with one value for every field. A field in conflict has

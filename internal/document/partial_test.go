@@ -36,6 +36,20 @@ func TestAnIncrementOfADocumentThatIsReadInPartKeepsTheEarlierOnes(t *testing.T)
 	leeds.shows(`{"n":5101}`)
 }
 
+func TestASchemaLetsFieldsBeRemovedFromADocumentThatIsReadInPart(t *testing.T) {
+	d, tooCostly := newDepot(t, 1), errors.New("too large to validate")
+	d.overfill()
+	for patch, want := range map[string]error{`{"photo":null}`: nil, `{"photo":1}`: tooCostly, `{"photo":{}}`: tooCostly, `{"photo":null,"n":{"$inc":1}}`: tooCostly} {
+		_, err := d.merge().Prepare(document.Write{
+			Patch: []byte(patch), Context: d.read(), ValuesMax: 100, Origin: d.Origin, Frontier: d.Frontier(),
+			Check: func([]byte) error { return tooCostly },
+		})
+		if !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", patch, err, want)
+		}
+	}
+}
+
 func TestADocumentThatManyDepotsOverfilledIsReadAndDeletedInPieces(t *testing.T) {
 	d := newDepot(t, 1)
 	var fields []string
