@@ -114,7 +114,7 @@ func (db *DB) refuse(ctx context.Context, req Request, why error) error {
 	telling := []error{
 		ErrPreconditionFailed, ErrTooManySiblings, causal.ErrLacksStable,
 		document.ErrContextRequired, document.ErrReadAgain, document.ErrNotACounter, document.ErrNotComparable,
-		document.ErrBadPatch, document.ErrTooLarge, schema.ErrInvalid, schema.ErrTooCostly,
+		document.ErrBadPatch, document.ErrTooLarge, document.ErrEmptied, schema.ErrInvalid, schema.ErrTooCostly,
 	}
 	if !slices.ContainsFunc(telling, func(kind error) bool { return errors.Is(why, kind) }) {
 		return why

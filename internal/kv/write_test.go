@@ -163,6 +163,20 @@ func TestACrashDoesNotTakeBackTheEditThatLeftNoRoomForAPatch(t *testing.T) {
 	}
 }
 
+func TestACrashDoesNotTakeBackTheEditThatLeftADocumentOneField(t *testing.T) {
+	d, other := NewDepot(t, 1), NewDepot(t, 2)
+	d.Patch(`{"a":1,"b":2}`, causal.Context{})
+	seen := d.MustGet(WorldDocument).Context
+	other.Replay(d)
+	other.Patch(`{"b":null}`, other.MustGet(WorldDocument).Context)
+	d.Replay(other)
+	_, _, err := d.Write(d.Context(), kv.Request{Ops: []kv.Op{{Key: WorldDocument, Value: []byte(`{"a":null}`), Context: seen, EditOnly: true}}})
+	WantError(t, "removing the last field", err, document.ErrEmptied)
+	if doc := d.Crash().MustGet(WorldDocument).Document.JSON; string(doc) != `{"a":1}` {
+		t.Errorf("the document is %s, of which a client was told that it had one field", doc)
+	}
+}
+
 func TestRequestsThatNameOneLargeIdempotencyRecordDoNotEachHoldIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := NewDepot(t, 1)
