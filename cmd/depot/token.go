@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/auth/issuer"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/system/declared"
 )
@@ -126,7 +127,9 @@ func (*tokenRevokeCmd) Help() string {
 func (c *tokenRevokeCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
 	const try = "the whole token, or the id that depot token create printed"
 	id := strings.TrimSpace(c.ID)
-	if strings.Contains(id, ".") { // no id has one. The member checks the id, whichever way it came.
+	if issuer.IsToken(id) {
+		return fail(exitUsage, "depot issuer block PERSON", "that is a provider's token, which cannot be revoked here")
+	} else if strings.Contains(id, ".") { // no id has one. The member checks the id, whichever way it came.
 		grant, err := token.Inspect(id)
 		if err != nil {
 			return fail(exitUsage, try, "not an id, and %w", err)
