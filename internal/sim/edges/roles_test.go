@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -146,5 +147,54 @@ func TestAnEdgeKeepsAMegabyteOfRoles(t *testing.T) {
 		y.quarry.Reach()
 		y.quarry.Restart()
 		y.fitterAtQuarry().want(wagon)
+	})
+}
+
+// requireKind declares a schema for the stock.
+func (y yard) requireKind() {
+	_, err := y.Client(y.a).PutSchema(y.T.Context(), client.Schema{Name: "stock", Prefix: "stock/", Schema: []byte(`{"required":["kind"]}`)})
+	y.Must(err)
+}
+
+func TestAMemberWhoseDeclarationsAreDamagedGrantsNoRoleAndGoesOnSaving(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.grant(y.a, "")
+		y.requireKind()
+		y.settle()
+		y.damage(roster.PolicyPrefix)
+		y.a.Start()
+		y.Rounds(30)
+		text, _ := y.Token(token.Grant{Roles: []string{"fitter"}})
+		a, atMember, atEdge := y.at(y.a), y.crew(y.ClientWith(y.a, client.Options{Token: text, NoRetry: true})), y.fitterAtQuarry()
+		a.refused(client.ErrDamaged)(atMember.Get(a.ctx, wagon))
+		a.patch("stock/leeds/1", `{"unchecked":true}`, "")
+		a.refused(client.ErrInvalid)(atEdge.Patch(a.ctx, "stock/quarry/1", map[string]int{"n": 1}, ""))
+		atEdge.put(wagon, "saved by the role that the edge has", "")
+
+		y.a.Node().Scrub()
+		y.Rounds(10)
+		y.a.Import(y.GiveUp(y.a))
+		y.Rounds(60)
+		a.refused(client.ErrForbidden)(y.fitterAtQuarry().Get(a.ctx, wagon))
+		y.grant(y.a, "")
+		y.Rounds(10)
+		y.fitterAtQuarry().want(wagon, "saved by the role that the edge has")
+	})
+}
+
+func TestAnEdgeThatIsCutOffKeepsToItsSchemasAndItsEarlierWritesStand(t *testing.T) {
+	story(t, func(y yard) {
+		crew := y.atQuarry()
+		y.quarry.Reach()
+		y.requireKind()
+		crew.patch("stock/quarry/1", `{"n":1}`, "")
+		y.quarry.Reach(y.a)
+		y.settle()
+		if doc, err := y.at(y.c).GetDoc(crew.ctx, "stock/quarry/1"); err != nil || string(doc.Doc) != `{"n":1}` {
+			y.T.Fatalf("the members have %s, %v", doc.Doc, err)
+		}
+		y.quarry.Reach()
+		y.quarry.Restart()
+		crew.refused(client.ErrInvalid)(y.atQuarry().Patch(crew.ctx, "stock/quarry/2", map[string]int{"n": 1}, ""))
 	})
 }

@@ -77,7 +77,12 @@ var apiOptions = api.Options{Logger: slog.New(slog.DiscardHandler)}
 // Client returns a client of a member, with every right.
 func (w *World) Client(m *sim.Member) *client.Client {
 	text, _ := w.Token(token.Grant{Name: "admin", Rights: []token.Right{token.Admin}})
-	return w.newClient(client.Options{Token: text}, func(string) server { return w.server(m) })
+	return w.ClientWith(m, client.Options{Token: text})
+}
+
+// ClientWith is Client with options, which must have the token.
+func (w *World) ClientWith(m *sim.Member, opts client.Options) *client.Client {
+	return w.newClient(opts, func(string) server { return w.server(m) })
 }
 
 func (w *World) newClient(opts client.Options, find func(host string) server) *client.Client {
