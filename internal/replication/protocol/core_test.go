@@ -455,3 +455,17 @@ func TestAGapThatOverflowsTheLogIsReplayedOnlyIfItsStateDeltasFail(t *testing.T)
 		t.Errorf("it has asked for %d state deltas, and %v for a replay", len(r.deltas), r.sources())
 	}
 }
+
+func TestASmallStateDeltaIsAskedOfThePeerThatHasMostThoughItIsBusier(t *testing.T) {
+	for each, want := range map[uint64]causal.MemberID{100: 4, 100_000: 3} {
+		r := newRig(t)
+		r.FitLog(16 << 10)
+		r.connect(2, Status{}, outage(each))
+		r.connect(3, Status{}, outage(each))
+		r.connect(4, Status{Serving: 1}, outage(each+each/5))
+		r.step(DeltaEnded{Sender: 2, Speed: math.Inf(1), Failed: true})
+		if len(r.deltas) != 2 || r.deltas[1].Peer != want {
+			t.Errorf("for %d edits of each member it has asked for %+v, want peer %d next", each, r.deltas, want)
+		}
+	}
+}

@@ -136,6 +136,7 @@ func (r *repair) start(clock causal.Clock) {
 		best, long = sources[i], true
 	}
 	if c.nodeState.Refused || len(logs) == 0 || r.shortLogs >= c.ShortLogs || long {
+		best = r.fullest(best, sources)
 		r.startDelta(best.peer, r.mustTakeHoles(clock, best, all))
 		return
 	}

@@ -78,6 +78,20 @@ func (r *repair) sources(clock causal.Clock, wanted func(*link) bool) (sources [
 	return sources
 }
 
+// fullest returns the sender for a state delta: the source with most edits among those that are as sound as the best.
+// A small one takes about as long from a busy peer as from an idle one, and whatever it leaves out may need another.
+func (r *repair) fullest(best source, sources []source) source {
+	c := r.c
+	for _, s := range sources {
+		alike := s.fitness == best.fitness && s.record.slowness == best.record.slowness && s.record.failedAt.Equal(best.record.failedAt)
+		sound := s.offersWholeDelta() && !s.slow(c.now) && !c.outlet.avoids(s.link)
+		if s.edits > best.edits && s.edits <= c.WideEdits && alike && sound {
+			best = s
+		}
+	}
+	return best
+}
+
 // rested leaves out the sources that have just failed. While one of the fittest is only
 // busy, it is worth more to wait for that than to go on to the less fit.
 func rested(sources []source, now time.Time) (ready []source) {
