@@ -3,7 +3,6 @@ package delta
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,28 +104,38 @@ func (r *Receiver) drain(s *spool, sender causal.MemberID) error {
 		return nil
 	}
 	pace, began, done := r.Budget.Scheduler().Link(), time.Now(), uint64(0)
+	logLimit := r.Replica.Options().LogLimit
 	for cursor := s.log.From(1); ; {
 		entries, err := cursor.Next()
 		if err != nil || len(entries) == 0 {
 			return err
 		}
-		batches := make([][]byte, len(entries))
-		for i, e := range entries {
-			batches[i] = e.Batch
-		}
-		for some := range slices.Chunk(batches, drainBatches) {
+		for len(entries) > 0 {
+			some := firstBatches(entries, logLimit)
+			entries = entries[len(some):]
 			tally, err := r.host.Deliver(some)
 			if err != nil {
 				return err
 			}
 			r.Counters.Spooled.Add(uint64(tally.Delivered))
-			if done += uint64(len(some)); s.outlastsDelta(done, time.Since(began), r.Replica.Options().LogLimit) {
+			if done += uint64(len(some)); s.outlastsDelta(done, time.Since(began), logLimit) {
 				return nil
 			}
 			pace.Yield()
 		}
 		r.shown.Store(&Progress{"replay", sender, cursor.Position() - 1, s.log.Head()})
 	}
+}
+
+// firstBatches returns as many as are delivered at once. They hold the write lock meanwhile, so they end once they would fill the log.
+func firstBatches(entries []wal.Entry, logLimit int64) [][]byte {
+	entries = entries[:min(len(entries), drainBatches)]
+	batches := make([][]byte, 0, len(entries))
+	for bytes := int64(0); len(batches) < len(entries) && bytes < logLimit; {
+		b := entries[len(batches)].Batch
+		batches, bytes = append(batches, b), bytes+int64(len(b))
+	}
+	return batches
 }
 
 // outlastsDelta reports whether the rest of a spool exceeds the replica's log, and would take longer to
