@@ -17,10 +17,15 @@ func TestARecordedRunKeepsThemThroughLostDisksAndExpiry(t *testing.T) {
 	recordBriefly(t, "--seed=1", "--faults=plain,oneway,wipe,copy,expire", "--members=8", "--rate=500", "--duration=30s")
 }
 
+func TestARecordedRunKeepsRolesAndSchemas(t *testing.T) {
+	report := recordBriefly(t, "--seed=1", "--faults=role,schema,kill,edgemove", "--members=3", "--rate=200", "--duration=15s")
+	wantCounts(t, report, "permissions allowed", "permissions denied", "patches taken before a schema arrived", "invalid")
+}
+
 // recordBriefly makes a run. Its rounds are too short for cores that are shared, so agreement that takes over 20 is
 // reported, and fails it at 100. Nothing else is excused. The recorder starts its own program again,
 // so it is built and not called.
-func recordBriefly(t *testing.T, flags ...string) {
+func recordBriefly(t *testing.T, flags ...string) string {
 	if testing.Short() {
 		t.Skip("starts a cluster of real processes")
 	}
@@ -35,12 +40,17 @@ func recordBriefly(t *testing.T, flags ...string) {
 	if err := run.Run(); err != nil {
 		t.Fatal(err)
 	}
-	for _, count := range []string{
+	wantCounts(t, report.String(),
 		"records judged", "conditions met", "precondition_failed", "events of watches", "edits listed by a feed",
 		"matches in conflict", "queries compared with a scan", "conditions met in batches", "reads of many keys", "pages backwards",
 		"writes with $max or $min", "writes at edges", "edges compared with a member", "pushes refused",
-	} {
-		if !strings.Contains(report.String(), count+"=") {
+	)
+	return report.String()
+}
+
+func wantCounts(t *testing.T, report string, counts ...string) {
+	for _, count := range counts {
+		if !strings.Contains(report, count+"=") {
 			t.Errorf("the run counted no %s", count)
 		}
 	}

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,7 @@ type worker struct {
 const clientsPerMember = 5
 
 // workers gives the clients of a phase. On top of the run's rate, each member has one that makes conditional writes
-// and one that searches, and each edge has two pinned ones and one that searches.
+// and one that searches, and each edge has two pinned ones and one that searches. Every site has one that probes roles and schemas.
 func (r *run) workers() (all []worker) {
 	add := func(name string, home *rig.Member, step func(*workload.Client)) {
 		if r.clients[name] == nil {
@@ -56,6 +57,9 @@ func (r *run) workers() (all []worker) {
 		add("pinned-"+e.Name+"-0", e, (*workload.Client).Step)
 		add("pinned-"+e.Name+"-1", e, (*workload.Client).Step)
 		add("searching-"+e.Name, e, (*workload.Client).SearchStep)
+	}
+	for _, site := range slices.Concat(r.c.Members(), r.c.Edges) {
+		add("probing-"+site.Name, site, (*workload.Client).ProbeStep)
 	}
 	if r.pusher != nil {
 		all = append(all, worker{r.pusher.Client, r.pusher.Step})

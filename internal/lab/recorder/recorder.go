@@ -146,6 +146,9 @@ func (r *run) prepare(logLimit string) {
 	}
 	r.revoke()
 	r.load.DeclareIndexes(r.c.Members()[0])
+	if r.opt.Faults.Has("role") {
+		r.load.Policies.DeclareRoles(r.c.Members()[0])
+	}
 	megabytes := 0
 	if r.opt.Faults.Has("shortdisk") { // a disk is short before it is full only if the store is large
 		megabytes = 48

@@ -107,6 +107,7 @@ func (r *run) conclude(ph *fault.Phase, s *record.Entry, members []*rig.Member, 
 			r.c.Problem("D49", "", "revoked-token-works", members[i], fmt.Sprintf("a token that was revoked before the first survey got %d", a.Status))
 		}
 	})
+	r.load.Policies.Survey(s.Survey, members)
 	for _, check := range ph.Checks {
 		check()
 	}

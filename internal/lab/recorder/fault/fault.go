@@ -53,6 +53,8 @@ var kinds = []Kind{
 	{"stock", "", "ten runs increment 2,000 counters in one document, and some of those are set", true, stock},
 	{"away", "", "a member is cut off while the others restart again and again, so that records get floors", true, away},
 	{"index", "", "a member's indexes are deleted, have a bit flipped, or are replaced by an older copy", false, spoilIndex},
+	{"role", "", "a role is narrowed or deleted, most often on both sides of a cut", false, narrowRole},
+	{"schema", "", "likewise, a schema is declared that the busiest documents break", false, declareSchema},
 	{"edgekill", "", "an edge is killed, stopped or paused", false, interruptEdge},
 	{"edgecut", "", "an edge is cut off, or its parents' answers are lost", false, cutEdge},
 	{"edgemove", "", "an edge is started with other parents, or loses its link to one until it moves", false, moveEdge},

@@ -37,9 +37,11 @@ func (j *Judge) checkError(e *record.Entry) {
 	case "home_unreachable": // a home may lack its own receipts, or be leaving them to its heir
 		promise, fine = "D64", e.Push != "" && (life.born.End > from || j.happened(e, e.Member, 0, "remove"))
 	case "no_index":
-		promise, fine = "D60", slices.ContainsFunc(j.losses, func(l *loss) bool {
-			return l.givenUp && l.at < e.End && e.Start <= l.until && l.ranges[0].From < record.StoreKey(true, "")
-		})
+		promise, fine = "D60", j.gaveUpDeclarations(e.Start, e.End)
+	case "invalid":
+		promise, fine = "D11 D48", j.mayBeInvalid(e)
+	case "not_found":
+		fine = e.Kind == record.KindPolicy && j.gaveUpDeclarations(0, e.End)
 	case "damaged":
 		promise = "B3 D31 D35"
 		fine = j.happened(e, "", from, record.KindDamage) || j.happened(e, "", 0, record.KindDamage) && j.happened(e, "", from, record.KindLife) ||

@@ -46,6 +46,10 @@ func (j *Judge) index() {
 			j.events = append(j.events, e)
 		case record.KindParent:
 			j.parents = append(j.parents, e)
+		case record.KindPolicy:
+			if !wasRefused(e) {
+				j.policies = append(j.policies, e)
+			}
 		case record.KindSurvey:
 			j.surveys = append(j.surveys, e)
 		case record.KindWrite:
@@ -75,7 +79,7 @@ func (j *Judge) indexWrite(e *record.Entry) {
 			}
 		}
 	}
-	if e.Status/100 != 4 && e.Status != 503 && (e.Push == "" || e.Push == record.SoundPush) {
+	if !wasRefused(e) && (e.Push == "" || e.Push == record.SoundPush) {
 		j.indexAttempt(w, e)
 	}
 	if e.Code != "" {

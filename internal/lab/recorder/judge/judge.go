@@ -28,6 +28,7 @@ type Judge struct {
 	lives    map[int]*diskLife
 	edges    map[string]bool // by name
 	parents  []*record.Entry
+	policies []*record.Entry // the changes that were not refused
 	surveys  []*record.Entry
 	losses   []*loss
 	cluster  *knowledge
@@ -55,6 +56,12 @@ func Check(entries []*record.Entry) *Judge {
 	j.replay()
 	j.compare()
 	j.checkRaces()
+	j.checkPolicies()
+	for _, change := range j.policies {
+		if change.Prefixes != nil && change.Code == "" {
+			j.checkEnforced(change)
+		}
+	}
 	for _, e := range entries {
 		if e.Kind == record.KindProblem {
 			calls := []*record.Entry{}
@@ -64,7 +71,7 @@ func Check(entries []*record.Entry) *Judge {
 			j.fail(e.Promise, e.What, e.Excuse, strconv.Itoa(e.ID), fmt.Sprintf("at %s, %s: %s", record.Seconds(e.End), cmp.Or(e.Member, "the cluster"), e.Text), calls...)
 		} else if e.Push != "" {
 			j.checkPush(e)
-		} else if e.Code != "" && (e.Kind == record.KindRead || e.Kind == record.KindWrite) {
+		} else if e.Code != "" && slices.Contains([]string{record.KindRead, record.KindWrite, record.KindPolicy, record.KindProbe}, e.Kind) {
 			j.checkError(e)
 		}
 	}

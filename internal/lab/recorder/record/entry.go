@@ -29,6 +29,8 @@ const (
 	KindEvent   = "event"   // a change that a watch reported
 	KindFeed    = "feed"    // what a feed listed, from a position taken at Start until a survey or position_gone
 	KindParent  = "parent"  // an edge has called the member named in Text, or its status has named that as its parent
+	KindPolicy  = "policy"  // an attempt to narrow the role, or declare the schema, whose path is in Key
+	KindProbe   = "probe"   // whether a site allowed the permission in Text of such a role or schema
 	KindProblem = "problem" // a broken promise that is seen directly, such as a crash
 )
 
@@ -82,7 +84,9 @@ type Entry struct {
 	Condition    *Condition `json:"condition,omitempty"`
 	Push         string     `json:"push,omitempty"` // it was sent as an edge's push: SoundPush, or what was wrong with it
 
-	Prefixes []string `json:"prefixes,omitempty"` // that a life holds, if it is an edge's
+	Prefixes []string `json:"prefixes,omitempty"` // that an edge's life holds, or that a schema covers
+	Withheld []string `json:"withheld,omitempty"` // the permissions that a change of policy takes away
+	Denied   bool     `json:"denied,omitempty"`   // a probe's outcome
 
 	From    int      `json:"from,omitempty"` // the backup that a life starts from
 	Ranges  []Range  `json:"ranges,omitempty"`

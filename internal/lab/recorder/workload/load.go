@@ -23,6 +23,8 @@ type Context struct {
 
 // Load is what the clients share.
 type Load struct {
+	Policies *Policies
+
 	c         *rig.Cluster
 	authors   map[*rig.Member][]author // by edge, and those of all members under nil
 	extremes  atomic.Int64             // writes with $max or $min
@@ -50,7 +52,7 @@ type author struct{ name, token string }
 
 // NewLoad returns a load with no clients yet.
 func NewLoad(c *rig.Cluster) *Load {
-	l := &Load{c: c, contexts: map[shelf][]Context{}, used: map[string]int{}, followers: map[*rig.Member]*Follower{}}
+	l := &Load{Policies: &Policies{c: c}, c: c, contexts: map[shelf][]Context{}, used: map[string]int{}, followers: map[*rig.Member]*Follower{}}
 	l.authors = map[*rig.Member][]author{}
 	for _, name := range []string{"fitter", "shunter", "storekeeper"} {
 		token, _ := c.NewToken(name, "read,write")
