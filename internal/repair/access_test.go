@@ -38,6 +38,30 @@ func TestADamagedRoleThatHasChangedIsRefusedUntilItIsRepaired(t *testing.T) {
 	})
 }
 
+func TestARestartOnDamagedDeclarationsKeepsTheSchemasInForce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, writer := NewDepot(t, 1, Restful), NewDepot(t, 2, Restful)
+		for _, c := range []declared.Change{
+			{Kind: declared.Schemas, Name: "deleted", Value: []byte(`{}`)},
+			{Kind: declared.Schemas, Name: "parts", Value: []byte(`{}`)},
+			{Kind: declared.Schemas, Name: "deleted"},
+			{Kind: declared.Roles, Name: "r", Value: []byte(`{"v":"spoilt"}`)},
+		} {
+			_, err := writer.Declarations().Change(t.Context(), c)
+			Must(t, err)
+			d.Transfer(writer)
+			_, err = d.Declarations().Current(t.Context())
+			Must(t, err)
+		}
+		rot(d, "spoilt")
+		now, err := d.Crash().Declarations().Current(t.Context())
+		WantError(t, "the declarations", err, engine.ErrDamaged)
+		if schemas := now.All(declared.Schemas); len(schemas) != 1 || schemas[0].Name != "parts" {
+			t.Errorf("the schemas in force are %+v", schemas)
+		}
+	})
+}
+
 func TestAScanOfSeveralPrefixesMeetsOnlyTheDamageWithinThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, writer := NewDepot(t, 1, Restful), NewDepot(t, 2, Restful)

@@ -76,11 +76,14 @@ func (s *Store) Current(ctx context.Context) (*Snapshot, error) {
 	next := &loaded{snapshot: s.Last(), changes: s.eng.PolicyChanges()}
 	switch fresh, err := s.load(ctx); {
 	case errors.Is(err, engine.ErrDamaged): // which lasts until a repair, and that raises PolicyChanges
-		next.damage = err
+		if next.damage = err; s.last.Load() == nil {
+			next.snapshot = s.snapshotOfCopy()
+		}
 	case err != nil:
 		return next.snapshot, err
-	case fresh.digest != next.snapshot.digest:
+	case fresh.digest != next.snapshot.digest || s.last.Load() == nil:
 		next.snapshot = fresh
+		s.copySchemas(fresh)
 	}
 	s.last.Store(next)
 	return next.snapshot, next.damage
