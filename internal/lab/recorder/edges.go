@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"depotledger.example/depot/internal/lab/recorder/fault"
 	"depotledger.example/depot/internal/lab/recorder/record"
@@ -27,7 +28,9 @@ func (r *run) drainEdges(ph *fault.Phase) bool {
 		waiting = map[*rig.Member]*rig.Status{}
 		for _, e := range r.c.Edges {
 			if s := r.c.Status(e); s == nil || !s.Edge.Linked || s.Edge.Comparing || s.Edge.Outbox > 0 {
-				if waiting[e] = s; s != nil && !unblocked[e] && ph.MayLose.Load() && strings.Contains(fmt.Sprint(s.Edge.Waiting), "is in doubt") {
+				if waiting[e] = s; isInDoubt(s) && r.predatesGiveUp(e) {
+					r.discardOutbox(ph, e)
+				} else if isInDoubt(s) && !unblocked[e] && ph.MayLose.Load() {
 					unblocked[e] = true
 					r.unblock(e, s)
 				}
@@ -50,6 +53,40 @@ func (r *run) drainEdges(ph *fault.Phase) bool {
 	return len(waiting) == 0
 }
 
+func isInDoubt(s *rig.Status) bool {
+	return s != nil && strings.Contains(fmt.Sprint(s.Edge.Waiting), "is in doubt")
+}
+
+// predatesGiveUp reports whether an edge has been restored, since the last survey, from a copy that is older than a give-up.
+// The copy's writes may have been made and replaced since, so the runbook has the operator empty the edge, and not remake them.
+func (r *run) predatesGiveUp(edge *rig.Member) bool {
+	var copied, gaveUp int
+	for _, e := range r.c.Record.Entries() {
+		switch {
+		case e.Kind == record.KindSurvey:
+			copied = 0
+		case e.Kind == record.KindGiveUp:
+			gaveUp = e.ID
+		case e.Kind == record.KindLife && e.Member == edge.Name:
+			copied = e.From
+		}
+	}
+	return copied != 0 && copied < gaveUp
+}
+
+// discardOutbox does what the guide says of writes in doubt that are not wanted. The edge first has 100 rounds to send all that it can.
+func (r *run) discardOutbox(ph *fault.Phase, e *rig.Member) {
+	time.Sleep(100 * rig.Round)
+	s := r.c.Status(e)
+	if !isInDoubt(s) {
+		return
+	}
+	r.c.Record.Add(&record.Entry{Kind: record.KindFault, What: "outbox discarded", Member: e.Name, Text: fmt.Sprintf("%+v", s)})
+	r.c.Say("discard the outbox of %s: %+v", e.Name, s.Edge)
+	r.faults.EmptyEdge(ph, e)
+	r.c.Start(e)
+}
+
 // unblock does what the guide says of writes that wait for an operator. The judge excuses nothing for it.
 func (r *run) unblock(e *rig.Member, s *rig.Status) {
 	r.c.Record.Add(&record.Entry{Kind: record.KindFault, What: "unblock", Member: e.Name, Text: fmt.Sprintf("%+v", s)})
@@ -57,7 +94,7 @@ func (r *run) unblock(e *rig.Member, s *rig.Status) {
 	export := filepath.Join(r.c.Work, "outbox.jsonl")
 	defer os.Remove(export)
 	word := "--unblock"
-	if s != nil && strings.Contains(fmt.Sprint(s.Edge.Waiting), "is in doubt") {
+	if isInDoubt(s) {
 		word = "--remake"
 	}
 	rig.MustCommand(r.c.Binary, "edge", "outbox", "--dir", e.Dir(), "--export", export, word)

@@ -32,8 +32,8 @@ func (h *hand) mayDestroy(m *rig.Member) bool {
 	return true
 }
 
-func (h *hand) empty(m *rig.Member) {
-	h.c.Kill(m)
+func (in *Injector) empty(m *rig.Member) {
+	in.c.Kill(m)
 	rig.Must(os.RemoveAll(m.Data()))
 }
 

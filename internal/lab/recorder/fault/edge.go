@@ -50,9 +50,14 @@ func moveEdge(h *hand, e *rig.Member) {
 }
 
 func wipeEdge(h *hand, e *rig.Member) {
-	h.EdgeDestroyed.Store(true)
 	defer h.note("wipe", e, "")()
-	h.empty(e)
-	h.c.NewLife(e, "wipe", 0)
+	h.EmptyEdge(h.Phase, e)
 	h.comeBack(e)
+}
+
+// EmptyEdge kills an edge, and gives it an empty disk.
+func (in *Injector) EmptyEdge(ph *Phase, e *rig.Member) {
+	ph.EdgeDestroyed.Store(true)
+	in.empty(e)
+	in.c.NewLife(e, "wipe", 0)
 }

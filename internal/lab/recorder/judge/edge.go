@@ -34,6 +34,12 @@ func (j *Judge) mayBeRemade(w *write) bool {
 	return j.atEdge(w.any) && j.parentMayHaveLost(w.any.Member, from, until)
 }
 
+// mayBeInOutbox says whether an edge may still hold a write during a read, and so make it again if the members lose it.
+func (j *Judge) mayBeInOutbox(w *write, e *record.Entry) bool {
+	from, _ := j.phaseOf(e.Start)
+	return j.atEdge(w.any) && w.any.Start > from && e.Survey == 0
+}
+
 // endsAncestry says whether a write that replaces a version may leave what that version had replaced.
 // An edge's write names only what it saw, so it may if the version has been lost with a disk.
 func (j *Judge) endsAncestry(w *write, v *version) bool {

@@ -110,6 +110,17 @@ var edgeStories = map[string]func(s *story){
 		pinned(s.get("e", "k="))
 		pinned(s.refuse("e", 409, "session_lost"))
 	},
+	"came-back-at-survey/from-an-outbox-after-a-give-up": func(s *story) { // only a write that is still in the outbox may
+		s.edge("found", 0)
+		s.write("e", put("k", "x", nil))
+		if s.bad {
+			s.surveyWithEdge([]string{"k=x"}, "k=x")
+		}
+		s.get("a", "k=x")
+		s.log(&record.Entry{Kind: record.KindGiveUp, Member: "a", Ranges: []record.Range{{From: "j", To: "l"}}})
+		s.get("a", "k=")
+		s.surveyWithEdge([]string{"k=x"}, "k=x")
+	},
 	"edge-differs": func(s *story) {
 		s.edge("found", 0)
 		s.write("a", put("j", "x", nil), put("k", "y", nil)).Code = "no_answer"

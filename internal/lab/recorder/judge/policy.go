@@ -30,11 +30,11 @@ func (j *Judge) checkPolicies() {
 		case e.Kind != record.KindProbe || e.Code != "":
 		case !e.Denied:
 			allowed = append(allowed, e)
+		case j.gaveUpDeclarations(0, e.End) && !j.isSchema(e.Key) && (e.Survey == 0 || !j.mayBeWithheld(p, e.End)):
+			j.Counts["excused denials by roles that were given up"]++ // such a role denies everything until a change declares it again
 		case j.mayBeWithheld(p, e.End):
 			j.Counts["check permissions denied"]++
 			denials[p] = append(denials[p], e)
-		case j.gaveUpDeclarations(0, e.End):
-			j.Counts["excused denials by roles that were given up"]++
 		default:
 			j.fail("D48", "denied-without-cause", "", e.Member, fmt.Sprintf("%s is denied, and no change withheld it", p), e)
 		}
@@ -79,7 +79,7 @@ func (j *Judge) isSchema(policy string) bool {
 // gaveUpDeclarations says whether reserved keys were given up between two times.
 func (j *Judge) gaveUpDeclarations(from, until int64) bool {
 	return slices.ContainsFunc(j.losses, func(l *loss) bool {
-		return l.givenUp && l.at < until && from <= l.until && l.ranges[0].From < record.StoreKey(true, "")
+		return l.givenUp && l.at < until && from <= l.until && l.ranges != nil && l.ranges[0].From < record.StoreKey(true, "")
 	})
 }
 

@@ -200,7 +200,7 @@ func (j *Judge) blame(promise, rule string, v *version, f fact, e *record.Entry)
 func (j *Judge) missing(v *version, f fact, e *record.Entry) bool {
 	if j.isGivenUp(v, e) {
 		j.Counts["excused versions lost in a range that was given up"]++
-		return true
+		return !j.mayBeInOutbox(v.write, e)
 	}
 	promise, rule, excuse := j.blame(map[string]string{"acked": "B1 B3", "shown": "B3 B4 D12", "batch": "D8", "copies": "D15", "sent": "D52"}[f.why], "lost-"+f.why, v, f, e)
 	j.fail(promise, rule, excuse, v.key+v.field, fmt.Sprintf("%s is missing, and no write that saw it explains that", v), v.write.first, f.evidence, e)
