@@ -9,7 +9,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// A Salvage revokes the contexts that the set-aside folders may have issued, or begins a generation.
+// A Salvage revokes the contexts that the set-aside folders may have issued, begins a generation, or names the edits that were held back.
 // Its epoch is later than any that those folders knew of.
 type Salvage struct {
 	causal.Epoch
@@ -17,6 +17,8 @@ type Salvage struct {
 	Void causal.DotSet `json:"void,omitempty"`
 	// Forked is those among them that may have been used twice.
 	Forked causal.DotSet `json:"forked,omitempty"`
+	// Withheld has the lost edits that were listed for the sake of their batches. No later salvage enters them.
+	Withheld causal.DotSet `json:"withheld,omitempty"`
 	// Members are those whose folders were salvaged.
 	Members []causal.MemberID `json:"members,omitempty"`
 	// Emptied has the encoded ranges of keys that were given up, if this begins a generation.

@@ -77,7 +77,7 @@ func (r *run) holdBack() error {
 			return err
 		}
 	}
-	return r.eachJob(heldBack, func(k *record, mine *held) error { return k.list(mine, whyBatched) })
+	return r.eachJob(heldBack, (*record).withhold)
 }
 
 // A batchGraph leads from each key in the queue to the lost batches that wrote it, and from each batch to the

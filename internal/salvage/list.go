@@ -29,6 +29,7 @@ const (
 	whyDamaged     = "damage has hidden whether it was replaced"
 	whyUndecodable = "a value of it cannot be decoded"
 	whyBatched     = "it may have been written in one batch with a key that is listed or damaged"
+	whyWithheld    = whyBatched + "; an earlier salvage listed it too, so do not import it twice"
 	whyEdge        = "an edge wrote it, and sends that write again unless its own disk is lost"
 )
 
@@ -80,6 +81,9 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 				}
 			}
 		}
+	}
+	if k.wasWithheld(mine) {
+		return whyWithheld, nil
 	}
 	return "", nil
 }

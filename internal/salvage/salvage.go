@@ -123,6 +123,9 @@ type run struct {
 	codec        *envelope.Codec
 	// suspects are the dots that may mean one edit in a folder, and another elsewhere.
 	suspects causal.DotSet
+	// withheld are the lost edits that this run holds back, and withheldBefore those that earlier runs did.
+	withheld       []causal.Range
+	withheldBefore causal.DotSet
 	// unlogged are the lost edits that some folder's store has, and no log.
 	unlogged     causal.DotSet
 	queue        *scratchTree // of jobs
@@ -145,7 +148,8 @@ func Run(ctx context.Context, opts Options) (_ Report, err error) {
 		}
 	}()
 	for _, step := range []func() error{
-		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.fence, r.findUnlogged, r.compare, r.holdBack, r.write,
+		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.fence, r.findUnlogged, r.compare, r.holdBack,
+		r.write, r.recordWithheld,
 	} {
 		if err := step(); err != nil {
 			return r.report, err

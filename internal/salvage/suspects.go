@@ -46,7 +46,7 @@ func (r *run) findSuspects() error {
 	slices.Sort(r.report.Forked)
 	r.suspects, r.report.Forked = causal.NewDotSet(suspects...), slices.Compact(r.report.Forked)
 	for _, earlier := range members.Salvages() {
-		r.suspects = r.suspects.Union(earlier.Forked)
+		r.suspects, r.withheldBefore = r.suspects.Union(earlier.Forked), r.withheldBefore.Union(earlier.Withheld)
 	}
 	return nil
 }

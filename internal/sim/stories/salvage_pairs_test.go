@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/sim"
@@ -90,6 +91,39 @@ func TestASalvageListsARemovalThatItCannotMake(t *testing.T) {
 				check(c, got.Lists(wagon) || !slices.Contains(values, "common"), "the wagon shows %q, and is not listed", values)
 				check(c, slices.Contains(values, "later") == (name == "an overwrite") && !got.Lists("first"), "it lists %v", got.Lines)
 			})
+		})
+	}
+}
+
+// The operator corrects the doubtful key by hand, which ends the doubt that held back the rest of its batch.
+func TestASecondSalvageDoesNotEnterWhatTheFirstHeldBack(t *testing.T) {
+	t.Parallel()
+	const scrap, counted = document.Prefix + "scrap", `{"n":{"$inc":1}}`
+	for _, scattered := range []int{0, 600} { // which are too many for the roster to name one by one
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			a, b, other := abc(c)
+			forkAfterUnstableWrite(c, "a", func(m *sim.Member) {
+				m.Write(replacingOp(m, "first", "y"), replacingOp(m, "note", "scrapped"), replacingOp(m, scrap, counted))
+				for i := range scattered {
+					m.Write(replacingOp(m, fmt.Sprint("held/", i), "x"), replacingOp(m, scrap, counted))
+					m.Put(fmt.Sprint("apart/", i), "x", causal.Context{})
+				}
+			})
+			req := b.Bring(a.SetAside())
+			c.Await("the refill", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+			first := b.SalvageAs(req)
+			wantReport(c, first, int64(scattered), int64(scattered)+4)
+			b.Import(first)
+			b.Put("first", "y", b.Get("first").Context)
+			b.Want("note", "scrapped")
+			b.Delete("note", b.Get("note").Context)
+			restart(c, b)
+			c.Converge()
+			second := b.SalvageAs(req)
+			c.Converge()
+			other.WantDoc("scrap", fmt.Sprintf(`{"n":%d}`, scattered+1))
+			other.Want("note")
+			wantReport(c, second, 0, first.Listed)
 		})
 	}
 }
