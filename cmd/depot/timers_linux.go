@@ -33,7 +33,6 @@ func relaxTimers() {
 	}
 	if slack() < monitorSlack {
 		setSlack(monitorSlack)
-		shortenTurns()
 		if program, err := os.Executable(); err == nil && slack() >= monitorSlack {
 			_ = unix.Exec(program, os.Args, os.Environ())
 		}
@@ -67,14 +66,3 @@ func slack() time.Duration {
 }
 
 func setSlack(d time.Duration) { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(d), 0, 0, 0) }
-
-// shortenTurns asks the kernel for short turns on the core, for this thread and those that it makes. That changes nobody's share.
-// A sync needs the core several times, and Linux would let a busy thread finish its turn of some milliseconds before each.
-// Kernels before 6.12 ignore the request. See journal/pauses.md.
-func shortenTurns() {
-	const turn = 100 * time.Microsecond // the least that Linux takes
-	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-		attr.Runtime = uint64(turn)
-		_ = unix.SchedSetAttr(0, attr, 0) // without it, syncs are only slower on a full core
-	}
-}
