@@ -58,3 +58,27 @@ The command parses on up to four cores, and stops looking keys up once a thousan
 The dictionary coder is now a third of the member's time, and training 6%. It takes 27 to 31 µs to make 447 bytes of such a document, where zstd takes 4 to make 1,947. Six hundred depots store the result, so it stays.
 Encoding in three passes with no branches (`66854890`) gave the same bytes 3 to 17% sooner, and was removed.
 The library's two checks of each patch are 9%. We kept the second, since it is all that stands between a caller's mistake and a stored patch that cannot be read.
+
+## A third pass
+
+Each run had 100,000 fresh documents of 2.0 kB and 51 fields, with words drawn from 3,000 new random ones. There were three runs of each commit in turn, on an otherwise idle machine of 32 cores, with the command on other cores.
+One more import, on a shared machine, was exported and compared with its input.
+
+| documents a second: the median, and the worst | f43152b8 | after | target |
+| --- | --- | --- | --- |
+| one core | 9,600; 7,100 | 12,800; 12,300 | 15,000 |
+| one core, `--parallel 8` | 10,400; 8,800 | 12,600; 11,800 | |
+| four cores | 26,800; 23,300 | 34,000; 33,000 | 45,000 |
+| four cores, `--parallel 8` | 34,700; 27,600 | 45,000; 44,900 | |
+
+**Both targets are still missed with the default flags.** Four batches in flight leave some of four cores idle. The default stays at four, since eight were not tried beside crews or over a thin line.
+
+| change | its gain, on a shared machine |
+| --- | --- |
+| the matcher's three lookups are spelled out | a document is encoded in 38 µs, and not 45, at the median of five |
+| training counts pairs, and does not sort them | 0.22 s, and not 0.34 |
+| a patch is checked once | about 5% of the member's time, by the profile; not timed alone |
+
+The second check still guards against a caller's mistake. It is skipped only for the very bytes that `Op.SetPatch` returned.
+
+These lost, and were not committed. A chained hash table inside each phrase's odds, in place of the one table of pairs, took 40 µs against 38. With that, matching 64 phrases before coding any took 46.
