@@ -49,4 +49,4 @@ All but the third are of 79696a51. Traffic went through tunnels on the members' 
 
 ## Before the full run
 
-Trace run 6's saves with a full store on a slow disk, and time 1.1 against this release on a core that is 90% full.
+Trace run 6's saves with a full store on a slow disk, and time 1.1 against this release on a core that is 90% full. [That has been done](pauses.md).
