@@ -19,6 +19,8 @@ var ErrDamaged = errors.New("this member's copy of that key is damaged, and is b
 type Damage struct {
 	// ending has the holes from before a repair, until that has emptied the remakings which they hid.
 	ending atomic.Pointer[store.Holes]
+	// emptied has the dots of those remakings from then on. A read that began before the repair may still find them live.
+	emptied atomic.Pointer[causal.DotSet]
 
 	eng   *Engine
 	found atomic.Uint64

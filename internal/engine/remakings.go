@@ -51,21 +51,27 @@ func (eng *Engine) emptyNeedlessRemakings() error {
 }
 
 // keysToEmpty returns those that emptyNeedlessRemakings will change, or every key if it cannot tell. No state delta or repair names them.
-func (eng *Engine) keysToEmpty() (keys []store.Range) {
+func (eng *Engine) keysToEmpty() []store.Range {
+	keys, _ := eng.remakingsToEmpty()
+	return keys
+}
+
+// remakingsToEmpty is keysToEmpty, with the dots of the versions that will go.
+func (eng *Engine) remakingsToEmpty() (keys []store.Range, dots []causal.Range) {
 	err := remaking.EachNeedless(eng.store, func(_ causal.Dot, notes []causal.Version) bool {
 		for _, note := range notes {
 			for _, v := range remaking.Versions(note) {
 				if eng.mayShow(v) {
-					keys = append(keys, store.Range{From: v.Key, To: v.Key + "\x00"})
+					keys, dots = append(keys, store.Range{From: v.Key, To: v.Key + "\x00"}), append(dots, causal.Only(v.Dot))
 				}
 			}
 		}
 		return true
 	})
 	if err != nil {
-		return append(keys, store.Range{})
+		keys = append(keys, store.Range{})
 	}
-	return keys
+	return keys, dots
 }
 
 // mayShow is false if a key's record lacks a version, has only its tombstone, or is in a hole.
@@ -87,10 +93,13 @@ func (eng *Engine) mayShow(version store.Queued) bool {
 // emptyAfterRepair is emptyNeedlessRemakings for when damage may have hidden a receipt or a note. A repair stops no reader
 // and has no entry in the log, so if this changes a record it makes an empty entry, which resets subscribers.
 func (eng *Engine) emptyAfterRepair(ctx context.Context) error {
-	keys := eng.keysToEmpty()
+	keys, dots := eng.remakingsToEmpty()
 	if len(keys) == 0 {
 		return nil
+	} else if earlier := eng.damage.emptied.Load(); earlier != nil {
+		dots = append(dots, *earlier...)
 	}
+	eng.damage.emptied.Store(new(causal.NewDotSet(dots...)))
 	eng.announce(nil, keys)
 	position := eng.log.Append(wal.Entry{})
 	for _, key := range keys {
@@ -116,23 +125,28 @@ func (eng *Engine) emptyRemakingsIn(draft *store.Draft) (err error) {
 	return cmp.Or(err, unread)
 }
 
-// CheckRemakings returns ErrDamaged if a record has a live remaking whose receipt or note is in a hole. It may be needless,
+// CheckRemakings returns ErrDamaged if a record has a live remaking whose receipt or note was in a hole when it was read. It may be needless,
 // and would then bring back a deleted value. Its batch cannot be held back instead, since the repair waits for that.
 func (d *Damage) CheckRemakings(record store.Record) error {
 	holes := d.eng.store.Holes()
 	if ending := d.ending.Load(); ending != nil {
 		holes = *ending
 	}
-	if len(holes) == 0 {
+	emptied := d.emptied.Load() // after ending, which a repair clears last
+	if len(holes) == 0 && emptied == nil {
 		return nil
 	}
-	return checkRemakings(holes, record)
+	return checkRemakings(holes, emptied, record)
 }
 
-func checkRemakings(holes store.Holes, record store.Record) error {
+func checkRemakings(holes store.Holes, emptied *causal.DotSet, record store.Record) error {
 	versions := record.Cursor()
 	for v := range versions.All() {
-		if !v.Tombstone && v.Remade() && (holes.Hold(remaking.ReceiptKey(v.Name().Origin)) || holes.Hold(remaking.NoteKey(v.Name()))) {
+		if v.Tombstone || !v.Remade() {
+			continue
+		}
+		hidden := holes.Hold(remaking.ReceiptKey(v.Name().Origin)) || holes.Hold(remaking.NoteKey(v.Name()))
+		if hidden || emptied != nil && emptied.Has(v.Dot) {
 			return ErrDamaged
 		}
 	}

@@ -159,3 +159,24 @@ func TestAnIndexDropsARemakingWithTheEditThatUnmakesIt(t *testing.T) {
 		d.check(byDigit)
 	})
 }
+
+// A scan or a query reads from one moment, and the whole repair may come between that and its look at the record.
+func TestAReadThatOutlastsTheRepairOfAReceiptShowsNoRemakingThatThisEmptied(t *testing.T) {
+	withFirstMakingTrimmed(t, func(t *testing.T, d, restored *depot) {
+		var began *kv.Moment
+		d.repairReceiptAfter(func() {
+			d.Replay(restored.Depot)
+			var err error
+			began, err = d.KV().Moment(d.Context(), false)
+			must(t, err)
+		})
+		defer began.Close()
+		if err := began.Document(d.Context(), document.Prefix+"0005a", func(*document.Document) {}); !errors.Is(err, engine.ErrDamaged) {
+			t.Errorf("the deleted document gives %v, want ErrDamaged", err)
+		}
+		must(t, began.Document(d.Context(), document.Prefix+"0005", func(*document.Document) {}))
+		if d.read("0005a").Exists() {
+			t.Error("a later read shows the deleted document")
+		}
+	})
+}
