@@ -116,6 +116,9 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 		err = p.makeOne(ctx, edge, push, i, past, until)
 		madeSome = madeSome || err == nil && push.Label(i).Counter > before.Made
 	}
+	if errors.Is(err, replica.ErrDiskFailed) && madeSome {
+		err = replica.ErrDiskFailed // the rest may name the member's files
+	}
 	// A refusal changes nothing. So once an operation is made, whatever stops the next is only a reason to wait.
 	if errors.As(err, new(wait)) || err != nil && madeSome {
 		pushed.Waiting = err.Error()

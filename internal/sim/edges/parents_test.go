@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -294,5 +295,26 @@ func TestAForwardedPushWhoseAnswerIsLostIsNotSaidToBeRefused(t *testing.T) {
 		}
 		y.settle()
 		y.at(y.b).want(wagon, "made")
+	})
+}
+
+func TestAPushThatADiskStopsMidwayIsNotToldTheDisksOwnError(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.at(y.a).put("cold/1", "old", "")
+		y.pad()
+		y.Must(y.a.Stop())
+		y.a.Start()
+		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: 1, First: 1, Oldest: true}
+		for _, key := range []string{"wagon/z", "cold/1"} {
+			push.Ops = append(push.Ops, wire.Op{Writes: []wire.Write{{Key: key, Value: []byte("made")}}})
+		}
+		log := y.a.Node().Replica().Log()
+		before := log.Head()
+		defer y.a.Disk.FailReads(func(string, int64) bool { return log.Head() > before })()
+		grant := &token.Grant{Name: "siding", Prefixes: []string{"wagon/", "cold/"}}
+		pushed, err := y.a.Node().Parent().Push(y.T.Context(), grant, push)
+		if err != nil || pushed.Made != 1 || pushed.Waiting == "" || strings.Contains(pushed.Waiting, sim.DataDir) {
+			t.Errorf("the push got %+v and %v, want one operation made, and no file named", pushed, err)
+		}
 	})
 }
