@@ -61,7 +61,7 @@ func (l *Log) shed() error {
 	}
 	for task := new(budget.Task); ; {
 		if task.Due() {
-			task.Rest(context.Background(), dropRest)
+			l.restFromDrops(task)
 		}
 		dropped, err := l.shedSegment()
 		if errors.Is(err, disk.ErrReadsFail) { // the segment stays for now
@@ -74,6 +74,18 @@ func (l *Log) shed() error {
 			return nil
 		}
 		l.progressed.Send()
+	}
+}
+
+// restFromDrops rests for dropRest, but only while the log is within its limit: past that, writers soon wait for the next drop.
+func (l *Log) restFromDrops(task *budget.Task) {
+	task.Rest(context.Background(), 0)
+	for end := time.Now().Add(dropRest); time.Now().Before(end); task.Rest(context.Background(), budget.Slice) {
+		l.mu.Lock()
+		overLimit := l.overLimit(l.roomWanted)
+		if l.mu.Unlock(); overLimit {
+			return
+		}
 	}
 }
 

@@ -220,3 +220,25 @@ func TestAPassMissesNoOwnEditThoughTheWindowIsDroppedAheadOfIt(t *testing.T) {
 		}
 	})
 }
+
+// The time is fake, and passes only in removals and rests.
+func TestAWriterWaitsForRemovalsAndNotForTheRestsBetweenThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const removalTime = 2 * time.Millisecond
+		var removals atomic.Int64
+		files := disktest.New()
+		l := open(t, options(files, LimitMin))
+		files.Before(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRemoveAll {
+				removals.Add(1)
+				time.Sleep(removalTime)
+			}
+			return nil
+		})
+		began := time.Now()
+		add(t, l, other, 1, 2000)
+		if took, needed := time.Since(began), time.Duration(removals.Load())*removalTime; needed == 0 || took > needed*3/2 {
+			t.Errorf("the writes took %s, and their removals %s", took, needed)
+		}
+	})
+}
