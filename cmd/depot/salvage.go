@@ -55,7 +55,7 @@ func (c *salvageCmd) Run(ctx context.Context, t *terminal, depot *client.Client)
 		return errors.Join(err, list.Flush())
 	})
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return fail(exitUnavailable, "again once the member is ready: it goes on from where it was",
+		return fail(exitUnavailable, "again once the member is ready: nothing is entered twice",
 			"the salvage was cut short: %w", err)
 	} else if err != nil && !errors.Is(err, errNoList) {
 		return err
