@@ -19,11 +19,17 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// A list gathers the keys that a salvage only lists, with their notes.
-type list map[string]string
+// A list gathers the keys that a salvage only lists, with the values that it gives for them.
+type list map[string][]string
 
 func (list) Progress(salvage.Progress) error { return nil }
-func (l list) List(line salvage.Line) error  { l[line.Key] = line.Note; return nil }
+
+func (l list) List(line salvage.Line) error {
+	if value := string(line.Value); !slices.Contains(l[line.Key], value) {
+		l[line.Key] = append(l[line.Key], value)
+	}
+	return nil
+}
 
 const setAside = "data.old"
 
@@ -67,7 +73,7 @@ func (m *member) showsBut(listed list) {
 	check := func(answers map[string]json.RawMessage, path func(string) string) {
 		for key, want := range answers {
 			got := content(m.t, m.call("GET", path(key), "").Body.Bytes())
-			if want := content(m.t, want); listed[key] == "" && !reflect.DeepEqual(got, want) {
+			if want := content(m.t, want); listed[key] == nil && !reflect.DeepEqual(got, want) {
 				m.t.Errorf("%s has %.200v for %s, which was not listed, and the old program came to %.200v", m.name, got, path(key), want)
 			}
 		}
@@ -115,19 +121,20 @@ func TestAFolderWithADamagedStoreIsSalvagedAndDeletesNothing(t *testing.T) {
 			converge(t, members...)
 			listed := york.salvageOwn()
 			converge(t, members...)
-			t.Logf("listed: %q", slices.Sorted(maps.Keys(listed)))
 			york.showsBut(listed)
-			for key, note := range listed { // the damage may have taken part of any unsent batch, so those are held back
-				path, want := valuePath(key), york.old.Agreed.Values[key]
-				if doc, isDoc := york.old.Agreed.Documents[key]; isDoc {
-					path, want = documentPath(key), doc
+			// A converted store does not say which writes were one batch, so york's unsent ones are held back with the keys in doubt.
+			for key, unsent := range map[string]string{
+				"stock/pads": `{"count":501}`, "wagon/1": `{"status":"unsent at york"}`, "wagon/2": `{"parts":{"york-part":true}}`, "wagon/6": "unsent at york",
+			} {
+				if !slices.Equal(listed[key], []string{unsent}) {
+					t.Errorf("it lists %q for %s, want %s", listed[key], key, unsent)
 				}
-				if strings.Contains(note, "in one batch") && !reflect.DeepEqual(content(t, york.call("GET", path, "").Body.Bytes()), content(t, want)) {
-					delete(listed, key)
-				}
+				delete(listed, key)
 			}
-			if listed["wide"] != "" || len(listed) > 5 {
-				t.Error("it listed keys that the cluster has alike")
+			for key := range listed {
+				if !slices.Contains([]string{"carried", "carried/put", "stock/bolts", "wagon/4"}, key) {
+					t.Errorf("it lists %s, which the cluster has alike", key)
+				}
 			}
 		})
 	}
@@ -186,7 +193,7 @@ func TestADiskFromBeforeAFoldIsKeptOutAndOnlyListed(t *testing.T) {
 	old.stop()
 	old.refill()
 	converge(t, members...)
-	if listed := old.salvageOwn(); listed["stock"] == "" {
+	if listed := old.salvageOwn(); listed["stock"] == nil {
 		t.Errorf("the salvage listed %v, want the counter", listed)
 	}
 	converge(t, members...)
