@@ -51,6 +51,9 @@ type Options struct {
 	// CA is the cluster authority's certificate in PEM, for an https URL.
 	// Without it the system's roots are used. It is ignored with HTTPClient.
 	CA []byte
+	// SystemRoots trusts the system's roots as well as CA. Set it where a member may show either
+	// the cluster's certificate or a company's. It is off so that CA alone says whom to trust.
+	SystemRoots bool
 	// HTTPClient replaces the default. Its Timeout would cut watches short. If it speaks HTTP/2 it must find dead connections itself, by pings.
 	HTTPClient *http.Client
 	// RetryFor is how long a failing call is tried again: 30 seconds if zero,
@@ -92,14 +95,14 @@ func New(baseURL string, opts Options) (*Client, error) {
 		opts.AttemptTimeout = defaultAttemptTimeout
 	}
 	if opts.HTTPClient == nil {
-		if opts.HTTPClient, err = newHTTPClient(opts.CA, u.Hostname()); err != nil {
+		if opts.HTTPClient, err = newHTTPClient(opts, u.Hostname()); err != nil {
 			return nil, err
 		}
 	}
 	return &Client{base: strings.TrimRight(baseURL, "/"), opts: opts}, nil
 }
 
-func newHTTPClient(ca []byte, host string) (*http.Client, error) {
+func newHTTPClient(opts Options, host string) (*http.Client, error) {
 	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		MaxIdleConnsPerHost: idleConnections,
@@ -110,9 +113,15 @@ func newHTTPClient(ca []byte, host string) (*http.Client, error) {
 		// This turns HTTP/2 off, in which a call that is given up leaves its dead connection to the next.
 		TLSClientConfig: &tls.Config{},
 	}
-	if len(ca) > 0 {
+	if len(opts.CA) > 0 {
 		roots := x509.NewCertPool()
-		if !roots.AppendCertsFromPEM(ca) {
+		if opts.SystemRoots {
+			var err error
+			if roots, err = x509.SystemCertPool(); err != nil {
+				return nil, fmt.Errorf("read the system's certificates: %w", err)
+			}
+		}
+		if !roots.AppendCertsFromPEM(opts.CA) {
 			return nil, errors.New("the authority's certificate is not in PEM form")
 		}
 		transport.TLSClientConfig.RootCAs = roots

@@ -14,7 +14,7 @@ import (
 type remote struct {
 	URL      string        `env:"DEPOT_URL" default:"http://127.0.0.1:7400" group:"Connection" help:"The member to talk to."`
 	Token    string        `env:"DEPOT_TOKEN" group:"Connection" help:"A bearer token. Without one, the authority in --cluster signs one that lasts five minutes."`
-	CA       string        `env:"DEPOT_CA" placeholder:"FILE" predictor:"file" group:"Connection" help:"The cluster authority's certificate, for https."`
+	CA       string        `env:"DEPOT_CA" placeholder:"FILE" predictor:"file" group:"Connection" help:"The cluster authority's certificate, for https without --cluster."`
 	RetryFor time.Duration `env:"DEPOT_RETRY_FOR" default:"5s" group:"Connection" help:"How long to retry a member that is busy or out of reach."`
 	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
 	JSON bool `help:"Print JSON, one object a line."`
@@ -26,16 +26,18 @@ func (r *remote) ProvideClient() (*client.Client, error) { return r.connectTo(r.
 
 func (r *remote) connectTo(url string) (*client.Client, error) {
 	opts := client.Options{Token: strings.TrimSpace(r.Token), RetryFor: r.RetryFor, NoRetry: r.RetryFor <= 0}
-	if opts.Token == "" {
-		authority, err := r.load()
-		if err != nil {
-			return nil, fail(exitDenied, "export DEPOT_TOKEN=TOKEN, or --token; on the operator's machine, --cluster DIR", "no token was given")
-		}
+	authority, err := r.load()
+	switch {
+	case opts.Token == "" && err != nil:
+		return nil, fail(exitDenied, "export DEPOT_TOKEN=TOKEN, or --token; on the operator's machine, --cluster DIR", "no token was given")
+	case opts.Token == "":
 		name := operator()
 		opts.CA, opts.NewToken = authority.Roots(), func() (string, error) { return authority.BriefToken(name) }
+	case err == nil && r.CA == "":
+		// A token needs no cluster folder, so naming one must not stop a company's certificate from being trusted.
+		opts.CA, opts.SystemRoots = authority.Roots(), true
 	}
 	if r.CA != "" {
-		var err error
 		if opts.CA, err = os.ReadFile(r.CA); err != nil {
 			return nil, fmt.Errorf("read --ca: %w", err)
 		}
