@@ -88,7 +88,7 @@ func (c *edgeOutboxCmd) Run(t *terminal) error {
 	if err != nil {
 		return err
 	}
-	t.notef("%d writes are pending, and %d more are kept until every member has them", tally.pending, tally.made)
+	t.notef("%s pending, and %d more sent but not yet known to be at every member", count(tally.pending, "write"), tally.made)
 	if c.Unblock {
 		if err := outbox.Unblock(); err != nil {
 			return fmt.Errorf("unblock: %w", err)

@@ -46,7 +46,7 @@ func fail(code int, try, format string, args ...any) error {
 var advice = []failure{
 	{client.ErrOutcomeUnknown, exitInDoubt, "read the key before writing it again: the write may have been saved"},
 	{context.Canceled, exitInterrupted, ""},
-	{client.ErrUnauthenticated, exitDenied, "export DEPOT_TOKEN=$(cat DIR/admin/token), or ask for a new token"},
+	{client.ErrUnauthenticated, exitDenied, "a new token in DEPOT_TOKEN, from your operator or depot token create"},
 	{client.ErrForbidden, exitDenied, "a token with more rights, or a wider prefix: depot token create --help"},
 	{client.ErrMemberRemoved, exitDenied, "another member's --url"},
 	{client.ErrBadContext, exitUsage, "depot get KEY --json, for this key's context"},

@@ -50,7 +50,7 @@ func printFigures(t *terminal, s client.Status) error {
 	row("format", "%d", s.Format.InUse)
 	row("edits", "%s in all; since starting, %s written here and %s received", n(s.EditsTotal), n(s.EditsWritten), n(s.EditsDelivered))
 	if unshared := max(s.UnsharedEdits, s.UnsentEdits); unshared > 0 { // release 1.0 gives only the second
-		row("unsent", "%s edits may be on this disk alone: no member in reach is known to hold them", n(unshared))
+		row("unsent", "%s may be on this disk alone: no member in reach is known to hold a copy", count(unshared, "edit"))
 	}
 	row("lag", "%s, the worst of late", span(s.PropagationLagSeconds))
 	row("clock", "%s", s.ClockDigest)
@@ -58,7 +58,7 @@ func printFigures(t *terminal, s client.Status) error {
 	row("disk", "%s of store, %s of log, %s free", size(s.StoreBytes), size(s.LogBytes), size(s.DiskFreeBytes))
 	row("traffic", "%s sent, %s received", size(s.PeerBytesSent), size(s.PeerBytesReceived))
 	if row("scrub", "%s without a whole pass", span(s.Scrub.AgeSeconds)); s.Damage.Found > 0 || s.Damage.Ranges > 0 {
-		row("damage", "found in %s places since starting; %d key ranges still to repair", n(s.Damage.Found), s.Damage.Ranges)
+		row("damage", "found in %s since starting; %s still to repair", count(s.Damage.Found, "place"), count(s.Damage.Ranges, "key range"))
 	}
 	if s.ConflictsLagSeconds < 60 {
 		row("conflicts", "%s", n(s.Conflicts))

@@ -67,7 +67,7 @@ func (f *Folder) setAsideFolder(ctx context.Context, name string, members *roste
 	case old.path() == f.path():
 		return nil, nil, refuseSalvage("%s is in use: stop the member, rename that folder, and start it again", name)
 	case err != nil:
-		return nil, nil, refuseSalvage("the member cannot read %s: %w", name, err)
+		return nil, nil, refuseSalvage("the member looks for %s in its own folder, beside its data: %w", name, err)
 	case !slices.Contains(names, replica.StoreDir) && !slices.Contains(names, replica.LogDir):
 		return nil, nil, refuseSalvage("%s is no data folder: it has neither a store nor a log", name)
 	}

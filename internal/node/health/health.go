@@ -116,7 +116,7 @@ func disk(f Facts) *Condition {
 	case f.DiskFull:
 		return &Condition{"disk_full", Critical, "the disk is full",
 			"writes are refused and edits from other members wait; reads go on",
-			"free some space, or lower --log-limit; the node recovers by itself"}
+			"free some space, or lower --log-limit; the member recovers by itself"}
 	}
 	return nil
 }
@@ -136,7 +136,7 @@ type Wait struct {
 // staleDisk says whom the member waits for, and whether that is all, since the operator may choose to do without them.
 func staleDisk(why string, w Wait) *Condition {
 	c := &Condition{"stale_disk", Warning, "this disk may lack what this member once showed: " + why,
-		"the node answers 503 about keys until it has caught up with every other member",
+		"this member answers 503 about keys until it has caught up with every other member",
 		"make sure that it can reach them, and that no disk is full; if it must answer without them, start it with --accept-stale-data"}
 	if !w.Since.IsZero() {
 		c.Problem += "; it has been waiting since " + w.Since.Format(time.RFC3339)
@@ -176,7 +176,7 @@ func syncing(f Facts) *Condition {
 			"nothing, if the resync is making progress; if it must answer with no link, start it with --accept-stale-data"}
 	case f.Incomplete:
 		return &Condition{"catching_up", Warning, "this member has heard of edits that it must have before it answers",
-			"the node answers 503 about keys until they have come",
+			"this member answers 503 about keys until they have come",
 			"make sure that it can reach a current member; if it must answer without them, start it with --accept-stale-data"}
 	}
 	return nil
@@ -187,7 +187,7 @@ func recoveringEdits(f Facts) *Condition {
 		return nil
 	}
 	return &Condition{"salvage_waits", Warning, "some of this member's edits may be only in a log that was set aside after damage",
-		"the node answers 503 about keys until it has put back all that it can read, and it cannot be drained",
+		"this member answers 503 about keys until it has put back all that it can read, and it cannot be drained",
 		"make sure that it can reach a peer, and that its disk has room; keep the salvage folder"}
 }
 
@@ -304,7 +304,7 @@ func otherProtocol(f Facts) *Condition {
 	}
 	return &Condition{"protocol_mismatch", Warning, "this member has no format in common with " + List(f.OtherProtocol),
 		"no edits pass between this member and them; both sides go on taking writes, as in a partition",
-		"install the release that the rest of the cluster runs, wherever depot version shows another"}
+		"finish the upgrade: install the later release wherever depot version shows an earlier one"}
 }
 
 func retention(f Facts) *Condition {
