@@ -247,6 +247,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Count what repair and metadata cost on fake time](costs-on-fake-time.md) | 2027-01-04 | In force |
 | [Test what the documents promise to operators](test-operators-promises.md) | 2027-01-04 | In force |
 | [Follow the guides as a newcomer, and mend what trips them](following-the-guides.md) | 2027-01-05 | In force |
+| [Follow the halved guides with the packaged release](following-the-guides-of-2-0.md) | 2027-01-08 | In force |
 | [Break each rule on purpose, and see which test notices](mutation-run.md) | 2027-01-04 | In force, but [fewer mutations](test-tiers.md) have replaced these |
 | [Give the tests tiers, and keep 38 mutations](test-tiers.md) | 2027-01-08 | In force |
 | [Run a quarter of a million schedules, and every mutation, on the final code](schedules-for-version-1.md) | 2027-01-05 | In force, as a record of that release |

@@ -125,6 +125,7 @@ test -d machines/york/data.damaged
 
 # A folder of release 1.1 is upgraded, and put back.
 rm -r machines/york && mv "$OLD_YORK" machines/york
+ln -s "$(type -P depot)" depot
 #> upgrade.md: migrate --check
 start york
 until test -d machines/york/data/before-2.0 && curl -s http://127.0.0.1:7400/healthz; do sleep 0.1; done
