@@ -14,9 +14,12 @@ A log of 16 KiB has segments of 1 KiB, and each costs four syncs. Members took 1
 | A returning member's 8,000 offline edits were replayed, since its log keeps unsent edits past the limit | A gap that would fill the asker's log twice comes as a state delta. If two of a peer's fail, it is replayed after all |
 | Members that were taking some other state delta got those edits in their spools, and drained them for 55 rounds | A drain stops if the rest exceeds the log, and would take longer than the transfer and the drain have so far |
 | Unstable own edits left the window 2 KiB. So the store was flushed for every dozen edits, and most replays of 100 edits, and spools' feeds, found nothing. Each state delta ended too late for a replay, and led to another | The window keeps three eighths of a small log, up to 8 KiB. A log of 64 KiB or more is as it was |
+| Members asked idle peers that had half the gap, and so took three state deltas in turn | A state delta of up to 25,000 edits is asked of the sound peer that has most. Its gain was not measured alone |
 
 With the first two cures alone, runs still took 29 and 49 rounds. In the second, members made edits until about five rounds before they were level, though the clients had stopped.
 We infer that edges were emptying their outboxes through those logs. **The recorder counts from the end of its clients, and not of the edges' pushes,** so it is stricter there than the promise.
+
+The first drain judged its pace only after 256 batches, which could take 15 rounds. Its story caught that.
 
 A fixed limit on the spool was rejected. On a line that barely carries the stream, it would throw away edits that had taken minutes to come, again and again.
 
@@ -37,4 +40,23 @@ A hung sender's allowance doubled only when the same one hung twice, which among
 **The price.** A second sender on a slow line is left after 14 rounds, not 10. A second with a slow disk is borne for about 160, and a third that hangs for 60, not 30.
 Overload stays outside the bound (W15): rounds are wall time, and on a seventh of a core one undisturbed resync took 50.
 
-[One miss remains](bugs/bug-bound1-state-deltas-in-turn.md), on slow disks.
+## Every run
+
+**The recorder can still miss the bound.** In each miss since the fourth cure, members were still making edits within a round of being level. [A miss with no such writes](bugs/bug-bound1-state-deltas-in-turn.md) remains too.
+The runs had four cores of a machine of 32, and the tracing build. Those marked * also had a rest of 25 ms between removals of segments, which slows a small log.
+
+| cures | faults | seed | machine's load | most rounds beyond the transfer | verdict |
+| --- | --- | --- | --- | --- | --- |
+| none | `all`, 90 s | 891990115 | 18 | 56 | **fail** |
+| two | `all`, 3 min | 891990115 | 30 | 28 | **fail** |
+| two | the same | 403743689 | | 48 | **fail** |
+| three | the same | 891990115 | 29 | 5 | pass |
+| three | the same | 403743689 | 23 | 50, and 42, both after `stock` | **missed;** the judge was stopped |
+| three | the same | 891790635 | 41 | 7 | stopped after a minute |
+| three | `stock,edgepower`, with stacks sampled | 403743689 | 41 | 33 | **missed;** stopped |
+| four* | `plain,expire,resync`, on a seventh of a core | 794320880 | 52 | 10, where no cure gave 85 | pass, but that survey had no resync |
+| four* | `all`, 3 min | 891790635 | 43 | 19 | **fail:** an edge showed a replaced write while lost ones were made again |
+| four* | the same | 932938290 | 33 | 2 | **fail:** values came back after a restored edge was unblocked |
+| four* | the same | 403743689 | 35 | 24 | **fail** |
+| four* | the sixteen that [took 21 rounds](check-of-the-speed-work.md#the-runs) | 224627910 | | 0 | pass |
+| four* | `all`, 3 min | 23420182 | 118 | 90 | **fail** |
