@@ -21,19 +21,8 @@ func Of(prefixes ...string) (s Set) {
 
 // Has reports whether a key is in the set. For a prefix, that is whether all its keys are.
 func (s Set) Has(key string) bool {
-	_, has := s.PrefixOf(key)
-	return has
-}
-
-// PrefixOf returns the set's prefix that a key starts with, if any.
-func (s Set) PrefixOf(key string) (prefix string, has bool) {
-	switch i, found := slices.BinarySearch(s, key); {
-	case found:
-		return s[i], true
-	case i > 0 && strings.HasPrefix(key, s[i-1]):
-		return s[i-1], true
-	}
-	return "", false
+	i, found := slices.BinarySearch(s, key)
+	return found || i > 0 && strings.HasPrefix(key, s[i-1])
 }
 
 // Under returns the part of the set that has a prefix. It may share the set's memory.

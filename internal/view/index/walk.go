@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/view/selector"
@@ -18,7 +19,7 @@ var errBadEntry = fmt.Errorf("an entry of an index is malformed: %w", disk.ErrDa
 type walker struct {
 	*plan
 	page   *page
-	within string // the prefix of the query's Within that an entry last had; empty before the first
+	within *keyset.Matcher // of the query's Within, or nil
 	// lastItem is the entry that gave the page all its items. The next page begins after that, and not after the last
 	// entry that was passed: a cursor shows its entry's length, and a later one may be of a document that the token may not read.
 	lastItem []byte
@@ -42,6 +43,9 @@ func (p *plan) walk(pg *page) error {
 	defer func() { pg.ctx = caller }()
 
 	w := walker{plan: p, page: pg}
+	if pg.q.Within != nil {
+		w.within = pg.q.Within.Matcher()
+	}
 	ranges := beyond(p.ranges(pg.q.Prefix), slices.Clone(pg.cursor.last), pg.q.Reverse)
 	if pg.q.Reverse {
 		return w.backward(ranges)
@@ -128,7 +132,7 @@ func (w *walker) visit(entry, state []byte) error {
 	pg, key := w.page, entry[len(w.stem):]
 	if prefix := pg.q.Prefix; !w.possible || len(key) < len(prefix) || string(key[:len(prefix)]) != prefix {
 		return nil
-	} else if pg.q.Within != nil && !w.isWithin(key) {
+	} else if w.within != nil && !w.within.Has(key) {
 		return nil
 	}
 	switch first, err := w.isFirst(key, state); {
@@ -150,15 +154,6 @@ func (w *walker) visit(entry, state []byte) error {
 	}
 	*w.count++
 	return nil
-}
-
-// isWithin reports whether the query's Within has a key. Entries with the same terms are in the order of their keys, so the last prefix mostly fits.
-func (w *walker) isWithin(key []byte) (within bool) {
-	if w.within != "" && bytes.HasPrefix(key, []byte(w.within)) {
-		return true
-	}
-	w.within, within = w.page.q.Within.PrefixOf(string(key))
-	return within
 }
 
 func (w *walker) parseTerms(entry []byte) error {
