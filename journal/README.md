@@ -234,6 +234,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Let the first making of an edge's write win](first-making-wins.md) | 2027-01-08 | In force |
 | [Validate a client's patch where it is taken, and price the work first](schemas.md) | 2027-01-08 | In force |
 | [Check a provider's token against stored keys, and every concurrent version](sign-on.md) | 2027-01-08 | In force |
+| [What a second reading of roles, sign-on and schemas found](access-review.md) | 2027-01-08 | In force |
 | [What a second reading of the edges found](edges-review.md) | 2027-01-08 | In force |
 
 ## Testing
