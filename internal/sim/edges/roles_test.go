@@ -167,7 +167,8 @@ func TestAMemberWhoseDeclarationsAreDamagedGrantsNoRoleAndGoesOnSaving(t *testin
 		text, _ := y.Token(token.Grant{Roles: []string{"fitter"}})
 		a, atMember, atEdge := y.at(y.a), y.crew(y.ClientWith(y.a, client.Options{Token: text, NoRetry: true})), y.fitterAtQuarry()
 		a.refused(client.ErrDamaged)(atMember.Get(a.ctx, wagon))
-		a.patch("stock/leeds/1", `{"unchecked":true}`, "")
+		a.refused(client.ErrInvalid)(a.Patch(a.ctx, "stock/leeds/1", map[string]int{"n": 1}, ""))
+		a.patch("stock/leeds/1", `{"kind":"pad"}`, "")
 		a.refused(client.ErrInvalid)(atEdge.Patch(a.ctx, "stock/quarry/1", map[string]int{"n": 1}, ""))
 		atEdge.put(wagon, "saved by the role that the edge has", "")
 
