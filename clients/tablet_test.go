@@ -31,7 +31,7 @@ func TestATabletInABrowser(t *testing.T) {
 		{"reopened", survivesItsTabAndBrowser}, {"restored", survivesARestoredDisk}, {"tabs", sharesTwoTabs}, {"watches", resumesWatches},
 		{"moved", movesToAnotherParent}, {"answers", survivesLostAnswers}, {"fill", resumesAComparison}, {"prefixes", changesPrefixes},
 		{"tokens", outlivesItsToken}, {"evicted", refillsAfterEviction}, {"full", survivesAFullDisk}, {"lost", outlivesItsHomesDisk},
-		{"unseen", replacesOnlyWhatItHasSeen}, {"guess", correctsAWrongGuess},
+		{"unseen", replacesOnlyWhatItHasSeen}, {"guess", correctsAWrongGuess}, {"ancestors", hidesWhatLostWritesHadReplaced},
 	} {
 		t.Run(story.name, func(t *testing.T) { story.tell(newYard(t, s, story.name)) })
 	}
@@ -549,6 +549,65 @@ func outlivesItsHomesDisk(y *yard) {
 		await tablet.unblock();`)
 	y.wantEverywhere(tab, "stock", `{"n":11,"status":"low"}`)
 	y.wantEverywhere(tab, "wagon", `{"status":"replaced"}`)
+}
+
+// Another store's writes are lost with their home, after this one has replaced them. Only its first is made again at first.
+func hidesWhatLostWritesHadReplaced(y *yard) {
+	y.patch(y.atYork, "survivor", `{"axle":2,"status":"old","n":{"$inc":3}}`)
+	y.patch(y.atYork, "revived", `{"status":"old"}`)
+	y.converge()
+	y.toLeeds.setUp(false)
+	y.Network.Isolate(shaper.Reset, 0)
+	y.patch(y.atYork, "revived", `{"status":"lost for good"}`)
+	tab := y.openTab()
+	tab.run(`
+		globalThis.openStore = (name) => Tablet.open({ ...options, name });
+		const [siding, van] = [await openStore("siding"), await openStore("van")];
+		const set = async (store, key, patch) => {
+			await store.ready();
+			await store.patch(P + key, patch, (await store.getDoc(P + key)).context);
+			for (const other of [tablet, siding, van]) {
+				await other.ready();
+				await eventually(async () => (await other.getDoc(P + key)).doc?.status, patch.status);
+			}
+		};
+		await set(tablet, "own", { status: "first" });
+		await set(siding, "remade", { status: "first" });
+		await set(van, "stop", { status: "first" });
+		await set(siding, "stop", { status: "second" }); // the siding's stream will stop here until the van is back
+		for (const key of ["own", "remade", "revived", "survivor"]) {
+			await set(siding, key, { status: "second", n: 100 });
+			await set(tablet, key, { status: "third", n: 200 });
+		}
+		await tablet.flush();
+		await Promise.all([siding.close(), van.close()]);`)
+	y.setOnline(false)
+	y.york.Kill()
+	must(y.t, y.york.Wipe())
+	y.Network.Heal()
+	must(y.t, y.york.Start(y.t.Context()))
+	y.atYork.SetSession("")
+	y.setOnline(true)
+	tab.run(`globalThis.siding = await openStore("siding")`)
+	y.await("the first writes to be made again", func() bool {
+		own, _ := y.atYork.GetDoc(y.t.Context(), "ancestors/own")
+		remade, _ := y.atYork.GetDoc(y.t.Context(), "ancestors/remade")
+		return strings.Contains(string(own.Doc), "first") && strings.Contains(string(remade.Doc), "first")
+	})
+	y.patch(y.atYork, "later", `{"n":1}`)
+	tab.run(`
+		await eventually(() => doc("later"), { n: 1 });
+		const shown = (...keys) => Promise.all(keys.map((key) => tablet.getDoc(P + key).then((r) => [r.doc, r.conflicts.length])));
+		const [third, survivor] = [[{ status: "third", n: 200 }, 0], [{ axle: 2, status: "third", n: 200 }, 0]];
+		same(await shown("own", "remade", "revived", "survivor"), [third, third, third, survivor]);
+
+		const lostAt = await stated("lostAt");
+		const van = await openStore("van");
+		await tablet.flush();
+		same(await shown("own", "remade", "survivor"), [third, third, survivor]);
+		same([(await shown("revived"))[0][1], (await stated("lostAt")) > lostAt], [1, true]);
+		await Promise.all([siding.close(), van.close()]);`)
+	y.wantEverywhere(tab, "survivor", `{"axle":2,"n":200,"status":"third"}`)
 }
 
 // It has members of its own, since giving up begins a generation.

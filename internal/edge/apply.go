@@ -54,8 +54,10 @@ func (e *Edge) apply(ctx context.Context, changes wire.Changes, c wire.Commit) e
 	})
 	if err != nil {
 		return err
+	} else if err := e.rebuildOverlays(); err != nil {
+		return err
 	}
-	return e.rebuildOverlays()
+	return e.liftMasks(ctx)
 }
 
 // revives reports whether a key's changes may bring back a lost version that a pending operation replaces.

@@ -160,7 +160,7 @@ func readOverlay(tree reader, key string) (overlay, error) {
 type layers struct {
 	view    causal.Record
 	overlay overlay
-	shown   causal.Record
+	shown   causal.Record // but for what a mask hides
 }
 
 // readLayers needs the tree and the outbox to be of one moment.

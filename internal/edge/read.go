@@ -110,11 +110,11 @@ func (r row) bytes() int {
 func (e *Edge) readRows(st moment, keys []string, bytesMax int) (rows []row, position uint64, err error) {
 	for bytes := 0; len(rows) < len(keys) && bytes <= bytesMax; {
 		key := keys[len(rows)]
-		l, err := readLayers(st.tree, st.outbox, key)
+		r, err := st.readRow(st.tree, key)
 		if err != nil {
 			return nil, 0, err
 		}
-		rows, position = append(rows, row{key, l.shown}), max(position, e.touched.slot(key).Load())
+		rows, position = append(rows, r), max(position, e.touched.slot(key).Load())
 		bytes += rows[len(rows)-1].bytes()
 	}
 	return rows, position, nil

@@ -26,7 +26,7 @@ func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.P
 		if err == nil && len(prefixes) == 0 {
 			err = e.grant.Load().notHeld(q.Within[0])
 		}
-		if s.tree, s.outbox = st.tree, st.outbox; err == nil {
+		if s.moment = st; err == nil {
 			err = s.gather(prefixes)
 		}
 		return st.changedAt, err
@@ -51,9 +51,8 @@ func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.P
 
 // A scan gathers the rows that may belong on one page.
 type scan struct {
-	tree   reader
-	outbox streams
-	q      kv.Query
+	moment
+	q kv.Query
 
 	rows          []row
 	last, next    string // the last key that it has been through, and that again once the page is full
@@ -104,8 +103,11 @@ func (s *scan) add(key string, stored, overlaid []byte) error {
 	if err = errors.Join(viewErr, overlayErr, err); err != nil {
 		return err
 	}
-	r := row{key, l.shown}
-	if sources := len(l.shown.Versions) + len(l.shown.Sums); sources > 1 || sources == 1 && !s.q.ConflictsOnly {
+	r, err := s.rowOf(s.tree, key, l)
+	if err != nil {
+		return err
+	}
+	if sources := len(r.record.Versions) + len(r.record.Sums); sources > 1 || sources == 1 && !s.q.ConflictsOnly {
 		s.rows = append(s.rows, r)
 	}
 	s.last, s.passed, s.bytes = key, s.passed+1, s.bytes+r.bytes()

@@ -103,11 +103,11 @@ func (e *Edge) meetPreconditions(ctx context.Context, st *state, ops []kv.Op) ([
 		if op.If == nil {
 			continue
 		}
-		l, err := readLayers(e.db.Tree, st.outbox, op.Key)
+		r, err := st.readRow(e.db.Tree, op.Key)
 		if err != nil {
 			return nil, e.explain(err)
 		}
-		item, err := e.item(ctx, row{op.Key, l.shown}, engine.Session{})
+		item, err := e.item(ctx, r, engine.Session{})
 		if err == nil {
 			ops[i], err = kv.MeetDetached(op, item)
 		}
@@ -191,12 +191,16 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 	if err != nil {
 		return kv.Result{}, e.explain(err)
 	}
-	done, err := e.admitMerge(ctx, row{op.Key, l.shown})
+	r, err := d.next.rowOf(e.db.Tree, op.Key, l)
+	if err != nil {
+		return kv.Result{}, e.explain(err)
+	}
+	done, err := e.admitMerge(ctx, r)
 	if err != nil {
 		return kv.Result{}, err
 	}
 	defer done()
-	verdict, err := kv.JudgeDetached(op, l.shown, label, e.opts.MaxSiblings, e.opts.Memory)
+	verdict, err := kv.JudgeDetached(op, r.record, label, e.opts.MaxSiblings, e.opts.Memory)
 	if err != nil {
 		return kv.Result{}, err
 	}

@@ -2,6 +2,7 @@
 import type { Transaction } from "./database.js";
 import type { Commit } from "./frames.js";
 import { noteChange } from "./log.js";
+import { addMasks } from "./loss.js";
 import { closeStreams, dropStable, keepClock, noteReceipts, rebase, survivingReceipt } from "./outbox.js";
 import { type Change, type Clock, type Dot, raise } from "./record.js";
 import { changeView } from "./view.js";
@@ -35,20 +36,22 @@ function raised(dots: Dot[], clock: Clock = new Map()): Clock {
 
 /** Ends a comparison, and shows all that it has staged. */
 export async function install(tx: Transaction, commit: Commit, url: string): Promise<void> {
-  await keepClock(tx, (await readProgress(tx)).clock);
-  tx.head.installs++;
-  tx.head.currentAt = Date.now() - commit.lagMs;
-  if (commit.lost) {
-    tx.head.lostAt = Date.now();
-    closeStreams(tx.head); // the view may have lost the sums that their next increments would have to continue
-  }
-  const clock = raised(commit.clock);
-  writeProgress(tx, { clock, position: commit.position, url });
+  const [before, clock] = [(await readProgress(tx)).clock, raised(commit.clock)];
   const receipts = raised(commit.receipts);
   const missing = [...tx.head.streams].filter(([id]) => commit.givenUp && !receipts.has(id));
   const givenUp = await Promise.all(missing.map(([id, stream]) => survivingReceipt(tx, id, stream, clock)));
+  raised(givenUp, receipts);
+  if (commit.lost) {
+    tx.head.lostAt = Date.now();
+    closeStreams(tx.head); // the view may have lost the sums that their next increments would have to continue
+    await addMasks(tx, before, clock, receipts);
+  }
+  await keepClock(tx, before);
+  tx.head.installs++;
+  tx.head.currentAt = Date.now() - commit.lagMs;
+  writeProgress(tx, { clock, position: commit.position, url });
   await noteReceipts(tx, commit.receipts);
-  await rebase(tx, "all", raised(givenUp, receipts));
+  await rebase(tx, "all", receipts);
   await dropStable(tx, raised(givenUp));
   noteChange(tx, "all");
 }

@@ -107,6 +107,10 @@ export function originalOf(name: Dot): Dot {
   return origin >= "4" && origin < "8" ? { origin: Number(origin[0]) - 4 + origin.slice(1), counter } : name;
 }
 
+export function covers(clock: Clock, { origin, counter }: Dot): boolean {
+  return counter <= (clock.get(origin) ?? 0);
+}
+
 export function raise(clock: Clock, { origin, counter }: Dot): void {
   if (counter > (clock.get(origin) ?? 0)) clock.set(origin, counter);
 }
@@ -151,7 +155,9 @@ function includes(ban: Ban, { path, inside, ranges, deadlines, firsts }: Ban): b
   return (
     ban.path === path &&
     ban.inside === inside &&
-    ranges.every((r) => ban.ranges.some((s) => s.origin === r.origin && s.after <= r.after && r.through <= s.through)) &&
+    ranges.every((r) =>
+      ban.ranges.some((s) => s.origin === r.origin && s.after <= r.after && r.through <= s.through),
+    ) &&
     deadlines.every((d) => ban.deadlines.some(({ origin, time }) => origin === d.origin && d.time <= time)) &&
     firsts.every(({ label }) => madeFirst(ban, label))
   );
