@@ -100,6 +100,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [A sender serves one full resync at a time](one-resync-per-sender.md) | 2027-01-04 | In force |
 | [Let a new member prove that it has never answered](first-start.md) | 2027-01-08 | In force |
 | [Keep large gaps out of a small log, and stay with a starved sender](twenty-rounds.md) | 2027-01-08 | In force |
+| [Find what slowed the returns of sixty real members](why-returns-are-slow.md) | 2027-01-08 | In force |
 | [Leave a hung or slow sender of a state delta](leave-slow-senders.md) | 2027-01-05 | In force |
 | [Send by one outlet while a line is thin](one-outlet.md) | 2027-01-08 | In force |
 | [Copy at the line's speed, with the same state delta](copy-at-line-speed.md) | 2027-01-08 | In force |
@@ -234,6 +235,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Let the first making of an edge's write win](first-making-wins.md) | 2027-01-08 | In force |
 | [Validate a client's patch where it is taken, and price the work first](schemas.md) | 2027-01-08 | In force |
 | [Check a provider's token against stored keys, and every concurrent version](sign-on.md) | 2027-01-08 | In force |
+| [What a second reading of roles, sign-on and schemas found](access-review.md) | 2027-01-08 | In force |
 | [What a second reading of the edges found](edges-review.md) | 2027-01-08 | In force |
 
 ## Testing
@@ -248,6 +250,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Count what repair and metadata cost on fake time](costs-on-fake-time.md) | 2027-01-04 | In force |
 | [Test what the documents promise to operators](test-operators-promises.md) | 2027-01-04 | In force |
 | [Follow the guides as a newcomer, and mend what trips them](following-the-guides.md) | 2027-01-05 | In force |
+| [Follow the halved guides with the packaged release](following-the-guides-of-2-0.md) | 2027-01-08 | In force |
 | [Break each rule on purpose, and see which test notices](mutation-run.md) | 2027-01-04 | In force, but [fewer mutations](test-tiers.md) have replaced these |
 | [Give the tests tiers, and keep 38 mutations](test-tiers.md) | 2027-01-08 | In force |
 | [Run a quarter of a million schedules, and every mutation, on the final code](schedules-for-version-1.md) | 2027-01-05 | In force, as a record of that release |
