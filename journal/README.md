@@ -292,6 +292,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Review the migration and the two copies of own edits](review-of-migration-and-twins.md) | 2027-01-08 | In force |
 | [Review the faster log, links, store and pulls](review-of-the-log-store-and-pulls.md) | 2027-01-08 | In force |
 | [Review the lobby, watches, remakings, indexes and the plane](review-of-the-lobby-watches-and-plane.md) | 2027-01-08 | In force |
+| [Review salvage in one step, repair by ages, pushes and the last speed work](review-of-salvage-ages-and-pushes.md) | 2027-01-08 | In force |
 | [Settle what the reviews of release 1.0 only suspected](suspicions-of-release-1-0.md) | 2027-01-06 | In force, as a record of that release |
 
 ## Measuring
