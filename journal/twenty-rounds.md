@@ -60,3 +60,4 @@ The runs had four cores of a machine of 32, and the tracing build. Those marked 
 | four* | the same | 403743689 | 35 | 24 | **fail** |
 | four* | the sixteen that [took 21 rounds](check-of-the-speed-work.md#the-runs) | 224627910 | | 0 | pass |
 | four* | `all`, 3 min | 23420182 | 118 | 90 | **fail** |
+| four | the same | 455675002 | 139 | 5, apart from a survey that needed an operator | not judged |
