@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -61,6 +62,7 @@ func isInDoubt(s *rig.Status) bool {
 // The copy's writes may have been made and replaced since, so the runbook has the operator empty the edge, and not remake them.
 func (r *run) predatesGiveUp(edge *rig.Member) bool {
 	var copied, gaveUp int
+	source := map[int]int{} // by copy, the oldest that it descends from with no survey between
 	for _, e := range r.c.Record.Entries() {
 		switch {
 		case e.Kind == record.KindSurvey:
@@ -68,7 +70,9 @@ func (r *run) predatesGiveUp(edge *rig.Member) bool {
 		case e.Kind == record.KindGiveUp:
 			gaveUp = e.ID
 		case e.Kind == record.KindLife && e.Member == edge.Name:
-			copied = e.From
+			copied = source[e.From]
+		case e.Kind == record.KindBackup && e.Member == edge.Name:
+			source[e.ID] = cmp.Or(copied, e.ID)
 		}
 	}
 	return copied != 0 && copied < gaveUp
