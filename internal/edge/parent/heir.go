@@ -1,12 +1,15 @@
 package parent
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/timegap"
 )
 
 // actingFor returns the member that makes the operations of a home, and that may call its edits lost.
@@ -60,7 +63,34 @@ func (h *heir) fit(members *roster.Roster) bool {
 	return waited == members
 }
 
+// errRosterChanged says that a batch was not made, since the roster must be loaded first.
+var errRosterChanged = errors.New("the roster has changed")
+
+// writeFor makes a batch if this member may act for a home at that moment.
+//
+// That is checked under the write lock, which a load of the roster needs too. So the check must
+// never wait for a load: it lets go of the lock, and the batch is tried again afterwards.
+func (p *Parent) writeFor(ctx context.Context, home causal.MemberID, arrived timegap.Gaps, batch *causal.Batch) error {
+	for {
+		err := p.r.KV().WriteBatch(ctx, arrived, batch, func() error {
+			if p.r.Membership().RosterChanged() {
+				return errRosterChanged
+			}
+			return p.checkActsFor(home)
+		})
+		if !errors.Is(err, errRosterChanged) {
+			return err
+		} else if home != p.self { // another member may be the heir by now, and have a later receipt
+			members := p.r.Roster()
+			return refuse(HomeUnreachable, "%s may no longer act for %s", members.Name(p.self), members.Name(home))
+		} else if _, err := p.r.Membership().CurrentRoster(ctx); err != nil {
+			return err
+		}
+	}
+}
+
 // checkActsFor returns nil if this member may act for a home now, and so has all that survives of its edits.
+// If the roster has changed, it waits for that to be loaded.
 func (p *Parent) checkActsFor(home causal.MemberID) error {
 	changed, members := p.r.Membership().RosterChanged(), p.r.Roster() // in that order, since a load may come between
 	switch name, unready := members.Name(p.self), p.host.CanRead(); {

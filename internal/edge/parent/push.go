@@ -227,7 +227,7 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 		return nil, err
 	}
 	batch.Edits = append(slices.Clip(batch.Edits), replacing(remaking.ReceiptKey(push.Stream), record, next))
-	return nil, p.r.KV().WriteBatch(ctx, arrived, batch, func() error { return p.checkActsFor(push.Home) })
+	return nil, p.writeFor(ctx, push.Home, arrived, batch)
 }
 
 // withUnmadeStreams adds to some origins the other streams of which an operation replaces a write that no receipt shows.

@@ -138,7 +138,7 @@ func (g *registry) publish(name string, own status) error {
 		}
 	case news:
 		batch := &causal.Batch{Edits: []causal.Edit{replacing(key, record, own)}}
-		err = p.r.KV().WriteBatch(p.ctx, arrived, batch, func() error { return p.checkActsFor(p.self) })
+		err = p.writeFor(p.ctx, p.self, arrived, batch)
 	}
 	return err
 }

@@ -149,7 +149,7 @@ func (p *Parent) dropRemaking(label causal.Dot) error {
 		deletion.Awaits = append(deletion.Awaits, causal.Awaited{Dot: v.Dot})
 	}
 	slices.SortFunc(deletion.Awaits, byDot)
-	return p.r.KV().WriteBatch(p.ctx, arrived, batch, func() error { return p.checkActsFor(r.Home) })
+	return p.writeFor(p.ctx, r.Home, arrived, batch)
 }
 
 // dropping returns an edit that only drops some versions, which this replica may have trimmed already.
