@@ -28,12 +28,13 @@ They had five cores, often shared with another run, on a busy machine. Two or th
 
 A program that lets the latest version of a role win failed within 8 s (`role`, seed 3913657545), so the new rules can fail.
 
-Three runs by others also failed, apart from [their misses of the bound](twenty-rounds.md):
+Four runs by others also failed, apart from [their misses of the bound](twenty-rounds.md):
 
 | seed | failure | cause |
 | --- | --- | --- |
 | 36697618 | a value came back after `--remake` | The judge's first fault, below. Its record now passes |
 | 932938290 | the same, at a restored edge | Reported as the operator's, below. It was not judged again |
+| 23420182 | a salvage did not list two fields | The judge's. Edges' writes had replaced both at the members while the salvage ran, and it leaves such values out. The record now passes |
 | 891790635 | an edge showed a replaced value while lost writes were made again | A bug, fixed in 9c4e1d8d but for [two narrower cases](bugs/bug-remade4-ancestor-that-left-no-trace.md) |
 
 The 22 scripts of proxies, hosts and clients pass. So do the 73 scenes of earlier bugs: 65 as written, on the merge of 3550a988 and 50530a42, and eight on 066b68f7, adapted to the new tables and to `damage give-up`.

@@ -121,6 +121,15 @@ var edgeStories = map[string]func(s *story){
 		s.get("a", "k=")
 		s.surveyWithEdge([]string{"k=x"}, "k=x")
 	},
+	"loss-not-listed/unless-an-edge-has-replaced-it": func(s *story) {
+		s.edge("found", 0)
+		s.write("e", put("k", "x", nil))
+		s.get("b", "k=x")
+		s.write("e", put("k", "y", or(s, s.get("e", "k=x"), nil)))
+		folders := s.giveUp("j", "l")
+		s.get("a", "k=y")
+		s.salvage(folders)
+	},
 	"edge-differs": func(s *story) {
 		s.edge("found", 0)
 		s.write("a", put("j", "x", nil), put("k", "y", nil)).Code = "no_answer"

@@ -147,6 +147,22 @@ func (j *Judge) wasGivenUp(v *version, by int64) bool {
 	})
 }
 
+// isReplacedByEdge says whether a member's disk that is in use at a time had shown an edge's write that replaced a version.
+// Such a write outlives a give-up in its outbox, and a salvage lists nothing that the cluster has replaced.
+func (j *Judge) isReplacedByEdge(v *version, by int64) bool {
+	for _, r := range v.removers {
+		if r.by == nil || !r.write.relayed {
+			continue
+		}
+		for number, since := range r.by.held {
+			if life := j.lives[number]; !life.isEdge() && life.died > by && since < by {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // checkList demands that a salvage lists what a folder could read of the keys that it does not enter.
 func (j *Judge) checkList(e, folder *record.Entry, listed map[string]showing) {
 	had := newScope()
@@ -165,6 +181,8 @@ func (j *Judge) checkList(e, folder *record.Entry, listed map[string]showing) {
 			case !givenUp && !doubted:
 			case s.versions[v] || slices.Contains(s.unread, v.field) || j.accounted(v, s, e.End, map[*version]bool{}):
 				j.Counts["check versions owed by a list"]++
+			case givenUp && j.isReplacedByEdge(v, e.End):
+				j.Counts["excused versions that an edge replaced before their salvage"]++
 			case givenUp:
 				text := fmt.Sprintf("%s was given up and is not listed, though the folder of %s could read it", v, folder.Member)
 				j.fail("D36 B19", "loss-not-listed", "", key, text, f.evidence, folder, e)
