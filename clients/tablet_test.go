@@ -613,6 +613,26 @@ func hidesWhatLostWritesHadReplaced(y *yard) {
 // It has members of its own, since giving up begins a generation.
 func TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp(t *testing.T) {
 	t.Parallel()
+	y, tab, exists := tabletInDoubt(t)
+	tab.run(`await tablet.unblock({ remake: true })`)
+	y.wantEverywhere(tab, "wagon/unheard", `{"fault":"doors"}`)
+	y.want("the document whose receipt the tablet had", exists("heard"), false)
+}
+
+func TestATabletSetsAsideItsWriteInDoubtAndSendsTheNext(t *testing.T) {
+	t.Parallel()
+	y, tab, _ := tabletInDoubt(t)
+	tab.run(`
+		await tablet.patch(P + "wagon/unheard", { axle: 2 });
+		const [inDoubt] = await tablet.outbox();
+		await tablet.setAside();
+		await tablet.flush();
+		same(await tablet.savesSetAside(), [inDoubt]);`)
+	y.wantEverywhere(tab, "wagon/unheard", `{"axle":2}`)
+}
+
+// tabletInDoubt leaves a tablet with one write in doubt, of wagon/unheard, which was made and then deleted.
+func tabletInDoubt(t *testing.T) (*yard, *tab, func(wagon string) bool) {
 	y := newYard(t, newTabletStage(t), "doubt")
 	leeds := y.Members()[1]
 	y.york.Flags = append(y.york.Flags, "--keep-changes", "0s")
@@ -671,7 +691,5 @@ func TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp(t *testing.T) {
 	y.await("a later write, which does not wait", func() bool { return exists("later") })
 	tab.run(`await tablet.unblock()`)
 	y.want("the deleted documents", []bool{exists("heard"), exists("unheard")}, []bool{false, false})
-	tab.run(`await tablet.unblock({ remake: true })`)
-	y.wantEverywhere(tab, "wagon/unheard", `{"fault":"doors"}`)
-	y.want("the document whose receipt the tablet had", exists("heard"), false)
+	return y, tab, exists
 }

@@ -26,3 +26,11 @@ The put must be dropped in the first and made in the second. Keeping every remov
 
 `--unblock` now ends only the first wait, and brings nothing back. `--remake`, flag 8 of a push, is the operator's own decision to write those values again. Until then the edge shows the write, exports it, and sends later writes of other keys.
 `TestAWriteThatMayHaveBeenMadeAndDeletedWaitsForTheOperatorOnceItsReceiptIsGivenUp` failed first.
+
+## Setting them aside
+
+An operator who did not want those writes could only empty the edge. That lost its later writes of the same keys, which wait behind them.
+Recorded runs with `--remake` brought deleted values back (seeds 932938290, 854583784 and 36697618), and emptying the edge excused all of its writes.
+
+With `--set-aside`, the edge keeps a durable copy of each operation that the home finds in doubt, and pushes it with no writes. The receipt moves on and stays in doubt, so the home weighs the next by itself.
+Nothing comes back, and no write is lost: one that was never made is in the export. The edge had shown those writes, so it ends its sessions. Each takes one push, and the copies are never deleted.

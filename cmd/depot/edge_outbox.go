@@ -23,7 +23,10 @@ type edgeOutboxCmd struct {
 	Unblock bool `help:"Let the writes that are here now go, though they wait for another edge's that have been lost."`
 	// Remake is off since a write in doubt may have been made and replaced already. Give it once you have checked their keys.
 	// There is no gain to measure; see journal/writes-in-doubt.md.
-	Remake bool `help:"Unblock, and write those in doubt again, even if they have since been replaced or deleted. Check their keys first."`
+	Remake bool `xor:"doubt" help:"Unblock, and write those in doubt again, even if they have since been replaced or deleted. Check their keys first."`
+	// SetAside is off since a write in doubt may never have been made, and someone must then enter it by hand. Give it when some are.
+	// There is no gain to measure; see journal/writes-in-doubt.md.
+	SetAside bool `xor:"doubt" help:"Keep the writes that are in doubt here for --export, without making them, so that later ones can go."`
 	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
 	JSON bool `help:"Print JSON, one object a line."`
 }
@@ -38,7 +41,7 @@ func (*edgeOutboxCmd) Help() string {
 // An outboxWrite is one write of an operation. Op and what follows are spelled as in a batch.
 type outboxWrite struct {
 	Label  string    `json:"label"`
-	State  string    `json:"state"` // "pending" or "made"
+	State  string    `json:"state"` // "pending", "made" or "set_aside"
 	Home   string    `json:"home"`
 	Time   time.Time `json:"time"`
 	Author string    `json:"author"`
@@ -54,6 +57,8 @@ func newOutboxWrite(entry edge.Entry, w wire.Write) outboxWrite {
 	out := outboxWrite{Label: entry.Label.String(), State: "made", Home: entry.Home, Time: entry.Time.UTC(), Author: entry.Author}
 	if out.Key = strings.TrimPrefix(w.Key, document.Prefix); entry.Pending {
 		out.State = "pending"
+	} else if entry.SetAside {
+		out.State = "set_aside"
 	}
 	switch isDocument := document.IsKey(w.Key); {
 	case isDocument && w.Delete:
@@ -89,6 +94,15 @@ func (c *edgeOutboxCmd) Run(t *terminal) error {
 		return err
 	}
 	t.notef("%s pending, and %d more sent but not yet known to be at every member", count(tally.pending, "write"), tally.made)
+	if tally.aside > 0 {
+		t.notef("%s set aside", count(tally.aside, "write"))
+	}
+	if c.SetAside {
+		if err := outbox.SetAside(); err != nil {
+			return fmt.Errorf("set aside: %w", err)
+		}
+		t.notef("those that are in doubt will be set aside; once none is pending, export them and check their keys")
+	}
 	if c.Unblock {
 		if err := outbox.Unblock(); err != nil {
 			return fmt.Errorf("unblock: %w", err)
@@ -106,8 +120,8 @@ func (c *edgeOutboxCmd) Run(t *terminal) error {
 
 // An outboxTally goes through an outbox, and counts its writes.
 type outboxTally struct {
-	pending, made int
-	unreadable    error // the first such operation's
+	pending, made, aside int
+	unreadable           error // the first such operation's
 }
 
 func (n *outboxTally) each(outbox *edge.Outbox, visit func(outboxWrite) error) error {
@@ -119,6 +133,8 @@ func (n *outboxTally) each(outbox *edge.Outbox, visit func(outboxWrite) error) e
 			continue
 		} else if entry.Pending {
 			n.pending += len(entry.Writes)
+		} else if entry.SetAside {
+			n.aside += len(entry.Writes)
 		} else {
 			n.made += len(entry.Writes)
 		}

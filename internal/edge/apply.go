@@ -137,6 +137,9 @@ func (e *Edge) noteCommit(b *db.Batch, next *state, c wire.Commit) error {
 			continue
 		} else if made < s.made { // its home may not know that it has lost them
 			s.disk = 0
+		} else if next.SetAside[id] > s.made { // the edge has shown a write that the view will never have
+			next.Rebuilding, next.LostBefore = true, next.position+1
+			next.meta.save(b)
 		}
 		if s.made = made; made > s.last {
 			s = e.noteOtherLife(b, next, id, s)

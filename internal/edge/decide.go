@@ -69,6 +69,7 @@ type delivery struct {
 	singly  bool   // the next push has one operation: to find the one at fault, or just to hear how far the home is
 	detour  bool   // the last push failed, so the next goes the other way: by the parent, or straight to the home
 	held    bool   // the home is waiting for some other operation
+	doubted uint64 // the operation that the home's last answer said is in doubt
 	waiting string // why the last push did not get through
 	// follows is an operation in another of the edge's streams, which the next one to push was last found to wait for.
 	follows causal.Dot
@@ -107,6 +108,7 @@ func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.
 		if pushed.Made > d.sent {
 			d.pause = 0
 		}
+		d.doubted = pushed.InDoubt
 		// What is held is not sent over and over: one operation is enough to learn that the wait is over.
 		d.sent, d.singly, d.waiting = max(pushed.Made, d.receipt), short, pushed.Waiting
 	}

@@ -16,6 +16,7 @@ const (
 	ownerFile   = "edge.json"
 	unblockFile = "unblock.json"
 	remakeFile  = "remake.json"
+	asideFile   = "set-aside.json"
 	stageDir    = "stage"
 )
 

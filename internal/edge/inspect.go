@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -30,6 +32,8 @@ type Entry struct {
 	Time  time.Time
 	// Pending says that the edge has not seen it made. Otherwise it is kept only until every member has it.
 	Pending bool
+	// SetAside says that it was in doubt, and is kept in place of being made.
+	SetAside bool
 }
 
 // ReadOutbox opens the outbox in a data folder, and changes nothing there. It must be closed.
@@ -55,7 +59,7 @@ func ReadOutbox(files vfs.FS, dir string) (o *Outbox, err error) {
 // Close lets go of the folder's files.
 func (o *Outbox) Close() { _ = o.db.Close() } // nothing was written
 
-// Entries yields the operations in the order in which they were written, and an error for each that cannot be read.
+// Entries yields the operations in the order in which they were written, then those that were set aside, and an error for each that cannot be read.
 func (o *Outbox) Entries() iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		if o.damage != nil && !yield(Entry{}, o.damage) {
@@ -63,10 +67,24 @@ func (o *Outbox) Entries() iter.Seq2[Entry, error] {
 		}
 		outbox := o.state.outbox
 		for op, err := range operations(o.db.Tree, outbox) {
+			if aside, _ := o.db.Tree.Get(asideTable.label(op.label)); aside != nil { // damage there is reported below
+				continue
+			}
 			home := o.state.memberName(outbox[op.label.Origin].home)
-			if !yield(Entry{op.Op, op.label, home, time.UnixMilli(op.time), outbox.pending(op.label)}, err) {
+			if !yield(Entry{op.Op, op.label, home, time.UnixMilli(op.time), outbox.pending(op.label), false}, err) {
 				return
 			}
+		}
+		stop := errors.New("the caller wants no more")
+		err := each(o.db.Tree, asideTable.all(), func(key, value []byte) error {
+			op, home, err := parseAside(key, bytes.Clone(value))
+			if !yield(Entry{op.Op, op.label, o.state.memberName(home), time.UnixMilli(op.time), false, true}, err) {
+				return stop
+			}
+			return nil
+		})
+		if err != nil && err != stop {
+			yield(Entry{}, err)
 		}
 	}
 }
@@ -76,6 +94,9 @@ func (o *Outbox) Unblock() error { return o.allow(unblockFile) }
 
 // Remake is Unblock, and has those in doubt made too. One that had been made and replaced then shows again.
 func (o *Outbox) Remake() error { return o.allow(remakeFile) }
+
+// SetAside has the edge keep, and not make, each operation that is in the outbox now and that its home finds in doubt.
+func (o *Outbox) SetAside() error { return o.allow(asideFile) }
 
 // allow leaves a file, which the edge reads when a home next says that an operation is waiting.
 func (o *Outbox) allow(file string) error {

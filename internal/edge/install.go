@@ -66,7 +66,7 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit, lostLabels causal.Cloc
 		return next, err
 	}
 	// After any loss, an install may bring back a version that the overlays were worked out without.
-	backwards := commit.Lost || st.LostBefore > 0 || st.Parent == 0 || len(p.comparison.holes) > 0 || !slices.Equal(st.Installed, p.grant.prefixes)
+	backwards := commit.Lost || next.LostBefore > 0 || st.Parent == 0 || len(p.comparison.holes) > 0 || !slices.Equal(st.Installed, p.grant.prefixes)
 	for id, s := range st.outbox {
 		backwards = backwards || next.outbox[id].made < s.made
 		// The operations so far need only the clock so far. The new one may have edits that their home cannot get.

@@ -23,6 +23,7 @@ const (
 
 	retryTable table = 'i' // era, idempotency key → the first answer
 
+	asideTable     table = 'j' // label → an operation that was set aside, with its home and its values
 	receiptTable   table = 'k' // label → the dot of the stream's receipt for that operation, if the view has had it
 	opTable        table = 'l' // label → an operation, without its values
 	valueTable     table = 'm' // label, key → the value or the patch of one write

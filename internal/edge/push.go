@@ -170,6 +170,13 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 	var position uint64
 	remake := d.held && e.allowed(remakeFile, id) > d.sent
 	unblocked := remake || d.held && e.allowed(unblockFile, id) > d.sent
+	aside := d.doubted == d.sent+1 && e.allowed(asideFile, id) > d.sent
+	if aside {
+		size++ // so that the answer says whether the next is in doubt too
+		if err := e.setAside(ctx, causal.Dot{Origin: id, Counter: d.doubted}); err != nil {
+			return request, "", err
+		}
+	}
 	err := e.db.View(ctx, func() (err error) {
 		st, g := e.state.Load(), e.grant.Load()
 		request = wire.Push{Stream: id, Home: st.outbox[id].home, Disk: st.outbox[id].disk, First: max(d.sent, st.outbox[id].made) + 1}
@@ -197,7 +204,9 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 		// The operator's word is about other edges' operations. This edge's own will come.
 		request.Oldest = request.First == st.outbox[id].released+1
 		request.Unblock = unblocked && !slices.ContainsFunc(request.Ops[0].After, st.outbox.pending)
-		request.Remake = remake
+		if request.Remake = remake; aside && request.First == d.doubted {
+			request.Ops[0].Writes, request.Unblock, request.Remake = nil, true, false
+		}
 		if token, request.Clock = g.token, e.pushClock(&request); !granted {
 			written, err := e.db.Tree.Get(tokenTable.origin(id))
 			token = string(written)

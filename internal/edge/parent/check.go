@@ -46,8 +46,10 @@ func checkPush(edge *token.Grant, push wire.Push) error {
 	if uint32(push.Stream.Member()) != wire.StreamTag(edge.Name) {
 		return refuse(Forbidden, "stream %s is not one of %s's", push.Stream, edge.Name)
 	}
-	for _, op := range push.Ops {
-		if err := CheckOp(edge.Prefixes, op); err != nil {
+	for i, op := range push.Ops {
+		if len(op.Writes) == 0 && unblocked(push, i) { // its edge has set it aside
+			continue
+		} else if err := CheckOp(edge.Prefixes, op); err != nil {
 			return err
 		}
 	}

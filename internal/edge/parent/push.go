@@ -99,6 +99,11 @@ type wait string
 
 func (w wait) Error() string { return string(w) }
 
+// A doubt is the wait of an operation that may have been made already.
+type doubt struct{ wait }
+
+func (d doubt) Unwrap() error { return d.wait }
+
 // make is Push at the member that acts for the home, for a push that has been checked.
 func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed wire.Pushed, err error) {
 	if err := p.checkActsFor(push.Home); err != nil {
@@ -115,6 +120,9 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 	for i, until := 0, time.Now().Add(receiptPatience); i < len(push.Ops) && err == nil; i++ {
 		err = p.makeOne(ctx, edge, push, i, past, until)
 		madeSome = madeSome || err == nil && push.Label(i).Counter > before.Made
+		if errors.As(err, new(doubt)) {
+			pushed.InDoubt = push.Label(i).Counter
+		}
 	}
 	if errors.Is(err, replica.ErrDiskFailed) && madeSome {
 		err = replica.ErrDiskFailed // the rest may name the member's files
@@ -259,7 +267,7 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 	if next.Remade = p.remakes(push, last) || next.InDoubt; next.Remade {
 		next.Firsts, next.Rivals = last.Firsts, last.Rivals
 	}
-	if next.InDoubt && label.Counter <= past.shownMade {
+	if next.InDoubt && label.Counter <= past.shownMade || len(op.Writes) == 0 {
 		return new(causal.Batch), next, nil
 	}
 	lost, err := p.withUnmadeStreams(past.ended, op, push.Stream)
@@ -273,8 +281,8 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 	if next.InDoubt {
 		unmade, harmless := weighDoubt(batch.Edits, past.giveUps)
 		if next.InDoubt = !unmade && !(unblocked(push, i) && push.Remake); next.InDoubt && !harmless {
-			return nil, next, wait(fmt.Sprintf("%s is in doubt: its receipt was given up, so it may have been made and replaced since; "+
-				"check its keys, and if it is still wanted, have it and the rest of its stream made with depot edge outbox --remake", label))
+			return nil, next, doubt{wait(fmt.Sprintf("%s is in doubt: its receipt was given up, so it may have been made and replaced since; "+
+				"let later writes go with depot edge outbox --set-aside, and check its keys", label))}
 		}
 	}
 	if next.Remade && slices.ContainsFunc(batch.Edits, func(e causal.Edit) bool { return !e.Tombstone }) {

@@ -10,7 +10,7 @@ import (
 
 // A Push hands consecutive operations of one stream to its home.
 type Push struct {
-	// Unblock has the first operation made without waiting for those of other streams.
+	// Unblock has the first operation made without waiting for those of other streams. That one may then have no write.
 	Unblock bool
 	// Remake, with Unblock, has it made though it is in doubt, and so perhaps a second time.
 	Remake bool
@@ -75,6 +75,8 @@ func (w Write) Names() []causal.Dot {
 type Pushed struct {
 	Made    uint64 `json:"made"`              // the stream's receipt at its home
 	Waiting string `json:"waiting,omitempty"` // why the next operation was not made, if the push had it
+	// InDoubt is the number of the operation that waits, if that is because nothing shows whether it has been made.
+	InDoubt uint64 `json:"in_doubt,omitzero"`
 }
 
 // Label returns that of the i-th operation.

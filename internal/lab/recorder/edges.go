@@ -1,12 +1,13 @@
 package recorder
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"depotledger.example/depot/internal/lab/recorder/fault"
 	"depotledger.example/depot/internal/lab/recorder/record"
@@ -24,16 +25,13 @@ func (r *run) drainEdges(ph *fault.Phase) bool {
 		r.c.Start(e)
 	}
 	var waiting map[*rig.Member]*rig.Status
-	unblocked := map[*rig.Member]bool{}
+	setAsideAt := map[*rig.Member]int64{}
 	drained := func() bool {
 		waiting = map[*rig.Member]*rig.Status{}
 		for _, e := range r.c.Edges {
 			if s := r.c.Status(e); s == nil || !s.Edge.Linked || s.Edge.Comparing || s.Edge.Outbox > 0 {
-				if waiting[e] = s; isInDoubt(s) && r.predatesGiveUp(e) {
-					r.discardOutbox(ph, e)
-				} else if isInDoubt(s) && !unblocked[e] && ph.MayLose.Load() {
-					unblocked[e] = true
-					r.unblock(e, s)
+				if waiting[e] = s; isInDoubt(s) && setAsideAt[e] == 0 && (ph.MayLose.Load() || r.predatesGiveUp(e)) {
+					setAsideAt[e] = r.setAside(e, s)
 				}
 			} else {
 				r.c.NoteParent(e, s.Edge.Parent)
@@ -48,6 +46,9 @@ func (r *run) drainEdges(ph *fault.Phase) bool {
 		}
 		rig.Within(settleLimit, drained)
 	}
+	for e, began := range setAsideAt {
+		r.noteAside(e, began)
+	}
 	for e, s := range waiting {
 		r.c.Problem("D64 D67", "", "outbox-stays", e, fmt.Sprintf("the edge had not emptied its outbox %v after the members agreed: %+v", settleLimit, s)+r.describe())
 	}
@@ -59,7 +60,6 @@ func isInDoubt(s *rig.Status) bool {
 }
 
 // predatesGiveUp reports whether an edge has been restored, since the last survey, from a copy that is older than a give-up.
-// The copy's writes may have been made and replaced since, so the runbook has the operator empty the edge, and not remake them.
 func (r *run) predatesGiveUp(edge *rig.Member) bool {
 	var copied, gaveUp int
 	source := map[int]int{} // by copy, the oldest that it descends from with no survey between
@@ -78,17 +78,31 @@ func (r *run) predatesGiveUp(edge *rig.Member) bool {
 	return copied != 0 && copied < gaveUp
 }
 
-// discardOutbox does what the guide says of writes in doubt that are not wanted. The edge first has 100 rounds to send all that it can.
-func (r *run) discardOutbox(ph *fault.Phase, e *rig.Member) {
-	time.Sleep(100 * rig.Round)
-	s := r.c.Status(e)
-	if !isInDoubt(s) {
-		return
+// setAside does what the guide says of writes in doubt, and returns when it began.
+func (r *run) setAside(e *rig.Member, s *rig.Status) int64 {
+	began := r.c.Record.Now()
+	r.c.Say("set aside the writes in doubt at %s: %+v", e.Name, s.Edge)
+	rig.MustCommand(r.c.Binary, "edge", "outbox", "--dir", e.Dir(), "--set-aside")
+	return began
+}
+
+// noteAside records the writes that an edge's export lists as set aside. The judge excuses no others.
+func (r *run) noteAside(e *rig.Member, began int64) {
+	export := filepath.Join(r.c.Work, "outbox.jsonl")
+	defer os.Remove(export)
+	rig.MustCommand(r.c.Binary, "edge", "outbox", "--dir", e.Dir(), "--export", export)
+	text, err := os.ReadFile(export)
+	rig.Must(err)
+	entry := &record.Entry{Kind: record.KindFault, What: record.SetAside, Member: e.Name, Life: int(e.Life.Load()), Start: began}
+	for line := range bytes.Lines(text) {
+		var w struct{ Label, State, Op, Key string }
+		if rig.Must(json.Unmarshal(line, &w)); w.State == "set_aside" {
+			listed := record.Line{Note: w.Label}
+			listed.Key, listed.Docs = w.Key, w.Op == "patch" || w.Op == "delete_doc"
+			entry.Listed = append(entry.Listed, listed)
+		}
 	}
-	r.c.Record.Add(&record.Entry{Kind: record.KindFault, What: "outbox discarded", Member: e.Name, Text: fmt.Sprintf("%+v", s)})
-	r.c.Say("discard the outbox of %s: %+v", e.Name, s.Edge)
-	r.faults.EmptyEdge(ph, e)
-	r.c.Start(e)
+	r.c.Record.Add(entry)
 }
 
 // unblock does what the guide says of writes that wait for an operator. The judge excuses nothing for it.
@@ -97,11 +111,7 @@ func (r *run) unblock(e *rig.Member, s *rig.Status) {
 	r.c.Say("unblock %s: %+v", e.Name, s)
 	export := filepath.Join(r.c.Work, "outbox.jsonl")
 	defer os.Remove(export)
-	word := "--unblock"
-	if isInDoubt(s) {
-		word = "--remake"
-	}
-	rig.MustCommand(r.c.Binary, "edge", "outbox", "--dir", e.Dir(), "--export", export, word)
+	rig.MustCommand(r.c.Binary, "edge", "outbox", "--dir", e.Dir(), "--export", export, "--unblock")
 }
 
 // scanEdge reads every record of an edge, once that has had time to match a member's pages.

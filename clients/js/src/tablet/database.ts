@@ -20,6 +20,8 @@ export interface Stream {
   stable: number;
   /** The last number that has left the outbox. */
   dropped: number;
+  /** The last number that may be set aside if its home finds it in doubt. */
+  asideThrough?: number;
 }
 
 /** The small state that every transaction reads. */

@@ -34,11 +34,7 @@ export class Link {
     return [...this.urls].sort((a, b) => Number(b === this.preferred) - Number(a === this.preferred));
   }
 
-  async push(
-    url: string,
-    request: Uint8Array<ArrayBuffer>,
-    signal: AbortSignal,
-  ): Promise<{ made: number; waiting?: string }> {
+  async push(url: string, request: Uint8Array<ArrayBuffer>, signal: AbortSignal): Promise<Pushed> {
     const body = await deflate(request);
     const limit = AbortSignal.any([signal, AbortSignal.timeout(timeFor(body))]);
     const answer = await (await this.#post(`${url}/v1/sync/push`, body, limit)).json();
@@ -91,4 +87,11 @@ function timeFor(body: ArrayBuffer): number {
 
 function deflate(request: Uint8Array<ArrayBuffer>): Promise<ArrayBuffer> {
   return new Response(new Response(request).body?.pipeThrough(new CompressionStream("deflate"))).arrayBuffer();
+}
+
+/** A push's answer. `in_doubt` is the number of an operation that waits because nothing shows whether it was made. */
+export interface Pushed {
+  made: number;
+  waiting?: string;
+  in_doubt?: number;
 }

@@ -1,9 +1,10 @@
 // Hands pending operations to their homes. A home makes each number once, so any push may be repeated.
 import type { DepotError } from "../errors.js";
 import { sleep } from "../transport.js";
+import { keepAside } from "./aside.js";
 import { readProgress } from "./commit.js";
 import type { Database, Head, Stream } from "./database.js";
-import { asDepotError, type Link, moreTelling } from "./link.js";
+import { asDepotError, type Link, moreTelling, type Pushed } from "./link.js";
 import { clockOf, madeThrough, nextOperations } from "./outbox.js";
 import { encodePush } from "./requests.js";
 import type { Tabs } from "./tabs.js";
@@ -30,6 +31,8 @@ interface Attempts {
   notBefore: number;
   /** The last push was refused, perhaps for a later operation, so the next has only one. */
   refused: boolean;
+  /** The operation that the home's last answer said is in doubt. */
+  doubted?: number;
   waiting?: string;
 }
 
@@ -44,9 +47,18 @@ export async function push(
     count,
     unblock,
     remake = false,
-  }: { stream: string; home: number; after: number; count: number; unblock: boolean; remake?: boolean },
+    aside = false,
+  }: {
+    stream: string;
+    home: number;
+    after: number;
+    count: number;
+    unblock: boolean;
+    remake?: boolean;
+    aside?: boolean;
+  },
   signal: AbortSignal,
-): Promise<{ made: number; waiting?: string }> {
+): Promise<Pushed> {
   const request = await db.read(async (tx) => {
     const next = await nextOperations(tx, stream, after, count, pushBytes);
     if (next.length === 0) return undefined;
@@ -54,6 +66,7 @@ export async function push(
     const operations = next
       .filter(({ installs }) => installs === next[0].installs)
       .map((op) => ({ ...op, after: op.after.filter(({ origin, counter }) => counter > dropped(origin)) }));
+    if (aside && next[0].label.counter === after + 1) operations[0].writes = [];
     const oldest = next[0].label.counter === dropped(stream) + 1;
     const clock = await clockOf(tx, next[0], (await readProgress(tx)).clock);
     return { home, disk: tx.head.streams.get(stream)?.disk ?? 0, operations, unblock, remake, oldest, clock };
@@ -123,18 +136,17 @@ export class Pusher {
     return attempts;
   }
 
-  async #push(id: string, { home, last, open }: Stream, attempts: Attempts): Promise<void> {
+  async #push(id: string, { home, last, open, asideThrough = 0 }: Stream, attempts: Attempts): Promise<void> {
     this.#busyHomes.add(home);
     const [after, began] = [attempts.made, performance.now()];
     try {
-      const count = attempts.refused ? 1 : operationsMax;
-      const { made, waiting } = await push(
-        this.db,
-        this.link,
-        { stream: id, home, after, count, unblock: false },
-        this.signal,
-      );
-      Object.assign(attempts, { made, waiting, refused: false });
+      const aside = attempts.doubted === after + 1 && after < asideThrough;
+      if (aside) await this.db.write((tx) => keepAside(tx, id, after + 1));
+      // One more goes with an operation that is set aside, so that the answer says whether that is in doubt too.
+      const count = attempts.refused ? 1 : aside ? 2 : operationsMax;
+      const request = { stream: id, home, after, count, unblock: aside, aside };
+      const { made, waiting, in_doubt: doubted } = await push(this.db, this.link, request, this.signal);
+      Object.assign(attempts, { made: doubted ? doubted - 1 : made, waiting, doubted, refused: false });
     } catch (thrown) {
       const error = asDepotError(thrown);
       attempts.waiting = error.message;

@@ -5,6 +5,7 @@ import type { Token } from "../token.js";
 import { baseUrl } from "../transport.js";
 import { update } from "../update.js";
 import { checkCondition } from "../wire.js";
+import { readAside } from "./aside.js";
 import { Database, isStorageFailure, result, type Transaction } from "./database.js";
 import type { Hello } from "./frames.js";
 import { type Call, checkAuthor, intentsOf, keysMax, recordKey } from "./intent.js";
@@ -187,6 +188,18 @@ export class Tablet {
     const { signal = new AbortController().signal, remake = false } = options;
     const first = await this.#db.read(firstPending);
     if (first) await push(this.#db, this.#link(), { ...first, count: 1, unblock: true, remake }, signal);
+  }
+
+  /** Has each save that is pending now kept here and not made, if its home finds it in doubt. Later ones can then go. */
+  setAside(): Promise<void> {
+    return this.#db.write(({ head }) => {
+      for (const stream of head.streams.values()) stream.asideThrough = stream.last;
+    });
+  }
+
+  /** Returns the saves that have been set aside, for someone to check. */
+  async savesSetAside(): Promise<PendingSave[]> {
+    return (await this.#db.read(readAside)).map(describe);
   }
 
   /** Reads a document. One that does not exist is not an error: its `doc` is null. */

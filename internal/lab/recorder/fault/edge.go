@@ -51,13 +51,8 @@ func moveEdge(h *hand, e *rig.Member) {
 
 func wipeEdge(h *hand, e *rig.Member) {
 	defer h.note("wipe", e, "")()
-	h.EmptyEdge(h.Phase, e)
+	h.EdgeDestroyed.Store(true)
+	h.empty(e)
+	h.c.NewLife(e, "wipe", 0)
 	h.comeBack(e)
-}
-
-// EmptyEdge kills an edge, and gives it an empty disk.
-func (in *Injector) EmptyEdge(ph *Phase, e *rig.Member) {
-	ph.EdgeDestroyed.Store(true)
-	in.empty(e)
-	in.c.NewLife(e, "wipe", 0)
 }

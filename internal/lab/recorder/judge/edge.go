@@ -51,7 +51,7 @@ func (j *Judge) endsAncestry(w *write, v *version) bool {
 func (j *Judge) edgeMayHaveGoneBack(e *record.Entry) bool {
 	for id := e.ID - 1; id > 0; id-- {
 		if last := j.entry(id); last.Session == e.Session && last.Code == "" {
-			return j.parentMayHaveLost(e.Member, j.currentAt(last), e.End)
+			return j.parentMayHaveLost(e.Member, j.currentAt(last), e.End) || j.wasSettingAside(e.Member, last.Start, e.End)
 		}
 	}
 	return false

@@ -28,6 +28,12 @@ func (s *story) surveyWithEdge(atEdge []string, texts ...string) {
 	survey.Start, survey.Lives, page.Survey = page.Start-1, append(survey.Lives, page.Life), survey.Survey
 }
 
+// listAside has the edge list one write as set aside.
+func (s *story) listAside(write *record.Entry) {
+	e := s.event(record.KindFault, record.SetAside, "e")
+	e.Life, e.Listed = write.Life, []record.Line{{Item: record.Item{Key: write.Ops[0].Key}, Note: write.Dots[0]}}
+}
+
 func (s *story) push(flaw string, status int) *record.Entry {
 	e := s.write("a", put("k", "x", nil))
 	e.Push, e.Status, e.Code = flaw, status, "pushed"
@@ -42,6 +48,19 @@ var edgeStories = map[string]func(s *story){
 		if !s.bad {
 			s.edge("wipe", 0)
 		}
+		s.surveyWithEdge(nil)
+	},
+	"lost-acked-at-survey/not-set-aside": func(s *story) {
+		s.edge("found", 0)
+		x, y := s.write("e", put("k", "x", nil)), s.write("e", put("k2", "y", nil))
+		s.listAside(or(s, x, y))
+		s.surveyWithEdge([]string{"k2=y"}, "k2=y")
+	},
+	"lost-shown-at-survey/set-aside-after-it-was-made": func(s *story) {
+		s.edge("found", 0)
+		x := s.write("e", put("k", "x", nil))
+		s.get("a", or(s, "k=", "k=x"))
+		s.listAside(x)
 		s.surveyWithEdge(nil)
 	},
 	"two-dots/made-twice-for-an-edge": func(s *story) {

@@ -146,6 +146,8 @@ func (j *Judge) learn(e *record.Entry, shown map[string]showing, gone []*version
 	scopes := j.scopes(e)
 	if _, until := j.phaseOf(e.Start); j.atEdge(e) && e.Survey == 0 && j.parentMayHaveLost(e.Member, j.currentAt(e), until) {
 		scopes = scopes[1:] // the edge may have to go back, and only the session is promised that it does not
+	} else if j.atEdge(e) && j.wasSettingAside(e.Member, e.Start, e.End) {
+		scopes = scopes[1:]
 	}
 	for _, scope := range scopes {
 		for _, v := range gone {

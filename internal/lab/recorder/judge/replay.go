@@ -50,6 +50,8 @@ func (j *Judge) replay() {
 		case e.Kind == record.KindLife && s.end && e.From != 0:
 			// What has been given up since is not owed.
 			j.lives[e.Life].facts.take(j.backups[e.From], "backup", func(v *version, _ fact) bool { return !j.wasGivenUp(v, e.End) })
+		case e.What == record.SetAside && !s.end:
+			j.forgetAside(e)
 		case e.Kind == record.KindSalvage && s.end:
 			j.checkSalvage(e)
 		case e.Kind == record.KindSurvey && !s.end:

@@ -208,3 +208,6 @@ func StoreKey(docs bool, key string) string {
 	}
 	return key
 }
+
+// SetAside is the fault whose entry lists the writes that an edge has set aside. Each line's note is its label.
+const SetAside = "set aside"

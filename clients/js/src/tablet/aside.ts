@@ -1,0 +1,14 @@
+// An operation that is set aside is kept for good in the table "meta", and is pushed without its writes.
+import { result, type Transaction } from "./database.js";
+import { operationsOf, type Queued } from "./outbox.js";
+
+export function readAside(tx: Transaction): Promise<Queued[]> {
+  return result(tx.table("meta").getAll(IDBKeyRange.bound(["aside"], ["aside", []])));
+}
+
+export async function keepAside(tx: Transaction, stream: string, number: number): Promise<void> {
+  for (const operation of await operationsOf(tx, stream, number - 1, number)) {
+    tx.table("meta").put(operation, ["aside", stream, number]);
+    tx.head.lostAt = Date.now();
+  }
+}

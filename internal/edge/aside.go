@@ -1,0 +1,47 @@
+package edge
+
+import (
+	"context"
+	"errors"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/wire"
+)
+
+// An operation that its home finds in doubt may have been made and replaced, or never made. If the operator has it set aside,
+// the edge keeps a copy for good, and pushes it without its writes. Its receipt then lets later operations go.
+
+// setAside keeps a pending operation, and returns once that is durable.
+func (e *Edge) setAside(ctx context.Context, label causal.Dot) error {
+	err := e.update(ctx, func() error {
+		b, next := &db.Batch{Own: true}, *e.state.Load()
+		if !next.outbox.pending(label) {
+			return nil
+		}
+		op, err := readOperation(e.db.Tree, label)
+		if err = errors.Join(err, op.loadValues(e.db.Tree)); err != nil {
+			return err
+		}
+		b.Put(asideTable.label(label), op.Append(codec.AppendInt(codec.AppendUint(nil, next.outbox[label.Origin].home), op.time)))
+		last := causal.Clock{label.Origin: label.Counter}
+		last.Join(next.SetAside)
+		next.SetAside = last
+		next.meta.save(b)
+		return e.commit(ctx, b, next)
+	})
+	if err != nil {
+		return err
+	}
+	return e.db.Sync(ctx, e.state.Load().position)
+}
+
+// parseAside reads what setAside stored.
+func parseAside(key, value []byte) (op operation, home causal.MemberID, err error) {
+	k, r := codec.NewReader(key), codec.NewReader(value)
+	op.label = causal.Dot{Origin: causal.Origin(k.Fixed()), Counter: k.Fixed()}
+	home, op.time = causal.MemberID(r.Uint()), r.Int()
+	op.Op, err = wire.ReadOp(r)
+	return op, home, errors.Join(err, r.Done())
+}

@@ -1,0 +1,83 @@
+package edges_test
+
+import (
+	"slices"
+	"testing"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/edge/wire"
+)
+
+func TestARestoredEdgeSetsAsideJustItsWritesInDoubtAndSendsItsLaterOnes(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.quarry.Reach()
+		q := y.atQuarry()
+		q.put(wagon, "deleted", "")
+		q.put("wagon/8", "deleted too", "")
+		q.put("wagon/9", "and this", "")
+		y.quarry.PowerCut(0)
+		image := y.quarry.Disk.Image()
+		y.quarry.Start()
+		y.quarry.Reach(y.a)
+		y.settle()
+		for _, key := range []string{wagon, "wagon/8", "wagon/9"} {
+			y.a.Delete(key, y.a.Get(key).Context)
+		}
+		y.giveUpReceipts()
+
+		y.quarry.Restore(image)
+		y.Await("the edge to say why it waits", 200, y.inDoubt)
+		y.Rounds(100)
+		q = y.atQuarry()
+		q.replace("wagon/8", "later") // which waits for the writes in doubt
+		y.Rounds(100)
+		y.at(y.a).want("wagon/8")
+		q.want(wagon, "deleted")
+
+		y.quarry.Line.BreakNext(wire.PushPath, 0)
+		y.tellOutbox((*edge.Outbox).SetAside)
+		y.Rounds(200) // its unanswered push must time out
+		y.settle()
+		q.refused(client.ErrSessionLost)(q.Get(q.ctx, wagon))
+		for _, c := range []crew{y.at(y.a), y.atQuarry()} {
+			c.want(wagon)
+			c.want("wagon/8", "later")
+			c.want("wagon/9")
+		}
+
+		y.quarry.Restart()
+		var kept []string
+		y.tellOutbox(func(o *edge.Outbox) error {
+			for entry, err := range o.Entries() {
+				if y.Must(err); entry.SetAside {
+					kept = append(kept, string(entry.Writes[0].Value))
+				}
+			}
+			return nil
+		})
+		if want := []string{"deleted", "deleted too", "and this"}; !slices.Equal(kept, want) {
+			y.T.Fatalf("it has set aside %q, want %q", kept, want)
+		}
+	})
+}
+
+func TestAWriteThatIsNotInDoubtIsNeverSetAside(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.atQuarry().put("wagon/6", "leaves a receipt", "")
+		y.settle()
+		y.quarry.Reach()
+		y.atQuarry().put(wagon, "in doubt", "")
+		y.atQuarry().add(3) // its record shows that it was never made, nor therefore the next
+		y.atQuarry().put("wagon/8", "unmade", "")
+		y.giveUpReceipts()
+		y.tellOutbox((*edge.Outbox).SetAside)
+		y.quarry.Reach(y.a)
+		y.settle()
+		for _, c := range []crew{y.at(y.a), y.atQuarry()} {
+			c.want(wagon)
+			c.wantCount(3)
+			c.want("wagon/8", "unmade")
+		}
+	})
+}
