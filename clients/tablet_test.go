@@ -627,7 +627,8 @@ func TestATabletSetsAsideItsWriteInDoubtAndSendsTheNext(t *testing.T) {
 		const [inDoubt] = await tablet.outbox();
 		await tablet.setAside();
 		await tablet.flush();
-		same(await tablet.savesSetAside(), [inDoubt]);`)
+		same(await tablet.savesSetAside(), [inDoubt]);
+		await refused("outcome_unknown", tablet.patch(P + "wagon/unheard", { fault: "doors" }, "", { idempotencyKey: "job 1" }));`)
 	y.wantEverywhere(tab, "wagon/unheard", `{"axle":2}`)
 }
 
@@ -646,7 +647,7 @@ func tabletInDoubt(t *testing.T) (*yard, *tab, func(wagon string) bool) {
 	y.Network.Isolate(shaper.Reset, 0) // so that both writes stay in the outbox
 	tab.run(`await tablet.patch(P + "wagon/heard", { fault: "brakes" }); await tablet.flush()`)
 	y.toYork.loseAnswers(true)
-	tab.run(`await tablet.patch(P + "wagon/unheard", { fault: "doors" })`)
+	tab.run(`await tablet.patch(P + "wagon/unheard", { fault: "doors" }, "", { idempotencyKey: "job 1" })`)
 	exists := func(key string) bool {
 		doc, err := y.atYork.GetDoc(t.Context(), "doubt/wagon/"+key)
 		must(t, err)

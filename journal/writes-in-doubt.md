@@ -34,3 +34,5 @@ Recorded runs with `--remake` brought deleted values back (seeds 932938290, 8545
 
 With `--set-aside`, the edge keeps a durable copy of each operation that the home finds in doubt, and pushes it with no writes. The receipt moves on and stays in doubt, so the home weighs the next by itself.
 Nothing comes back, and no write is lost: one that was never made is in the export. The edge had shown those writes, so it ends its sessions. Each takes one push, and the copies are never deleted.
+
+The first two recorded runs (seeds 36697618 and 265862739) failed `lost-acked`: a late retry of such a write got its first answer, though the edge no longer showed it. That retry now gets `outcome_unknown`.

@@ -3,11 +3,13 @@ package edge
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/engine"
 )
 
 // An operation that its home finds in doubt may have been made and replaced, or never made. If the operator has it set aside,
@@ -35,6 +37,16 @@ func (e *Edge) setAside(ctx context.Context, label causal.Dot) error {
 		return err
 	}
 	return e.db.Sync(ctx, e.state.Load().position)
+}
+
+// checkNotAside passes the retry of an operation, unless that was set aside. Its first answer would then promise a write that may be nowhere.
+func (e *Edge) checkNotAside(st *state, label causal.Dot) error {
+	if !st.SetAside.Covers(label) {
+		return nil
+	} else if kept, err := e.db.Tree.Get(asideTable.label(label)); kept == nil && err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: its first attempt was in doubt, and has been set aside", engine.ErrOutcomeUnknown)
 }
 
 // parseAside reads what setAside stored.

@@ -68,9 +68,15 @@ func (e *Edge) firstAnswer(st *state, req kv.Request) ([]kv.Result, error) {
 			return nil, kv.ErrIdempotencyMismatch
 		}
 		r := codec.NewReader(answer)
-		return codec.ReadList(r, 1, func(r *codec.Reader) kv.Result {
+		results := codec.ReadList(r, 1, func(r *codec.Reader) kv.Result {
 			return kv.Result{Dot: causal.ReadDot(r), Context: causal.ReadContext(r), Siblings: int(r.Uint())}
-		}), r.Done()
+		})
+		if err := r.Done(); err != nil {
+			return nil, err
+		} else if err := e.checkNotAside(st, results[0].Dot); err != nil {
+			return nil, err
+		}
+		return results, nil
 	}
 	if st.mayBeRetry(req) && st.retriesInDoubt() {
 		return nil, errRecordLost

@@ -62,12 +62,16 @@ func TestARestoredEdgeSetsAsideJustItsWritesInDoubtAndSendsItsLaterOnes(t *testi
 	})
 }
 
-func TestAWriteThatIsNotInDoubtIsNeverSetAside(t *testing.T) {
+func TestOnlyAWriteInDoubtIsSetAsideAndItsRetryIsNotAcknowledged(t *testing.T) {
 	loneStory(t, func(y yard) {
 		y.atQuarry().put("wagon/6", "leaves a receipt", "")
 		y.settle()
 		y.quarry.Reach()
-		y.atQuarry().put(wagon, "in doubt", "")
+		put := func() error {
+			_, err := y.atQuarry().Put(y.T.Context(), wagon, []byte("in doubt"), "", client.IdempotencyKey("job-1"))
+			return err
+		}
+		y.Must(put())
 		y.atQuarry().add(3) // its record shows that it was never made, nor therefore the next
 		y.atQuarry().put("wagon/8", "unmade", "")
 		y.giveUpReceipts()
@@ -79,5 +83,6 @@ func TestAWriteThatIsNotInDoubtIsNeverSetAside(t *testing.T) {
 			c.wantCount(3)
 			c.want("wagon/8", "unmade")
 		}
+		y.atQuarry().refused(client.ErrOutcomeUnknown)(nil, put())
 	})
 }

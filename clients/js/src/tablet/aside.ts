@@ -6,6 +6,12 @@ export function readAside(tx: Transaction): Promise<Queued[]> {
   return result(tx.table("meta").getAll(IDBKeyRange.bound(["aside"], ["aside", []])));
 }
 
+/** Reports whether the operation with a label, as the API spells that, has been set aside. */
+export async function isAside(tx: Transaction, label: string): Promise<boolean> {
+  const [stream, number] = label.split("-");
+  return (await tx.get("meta", ["aside", stream, Number(number)])) !== undefined;
+}
+
 export async function keepAside(tx: Transaction, stream: string, number: number): Promise<void> {
   for (const operation of await operationsOf(tx, stream, number - 1, number)) {
     tx.table("meta").put(operation, ["aside", stream, number]);

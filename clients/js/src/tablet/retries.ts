@@ -1,5 +1,7 @@
 // The table "retries" has the answer to each write that was given an idempotency key, stored together with that write.
+import { OutcomeUnknown } from "../errors.js";
 import type { Written } from "../records.js";
+import { isAside } from "./aside.js";
 import { byteLength, hex, Writer } from "./codec.js";
 import { result, type Transaction } from "./database.js";
 import type { Intent } from "./intent.js";
@@ -28,7 +30,10 @@ export async function once(
     throw refusal("bad_request", `an idempotency key may have at most ${keyBytesMax} bytes`);
   const fingerprint = fingerprintOf(intents);
   const first = await tx.get<Retry>("retries", key);
-  if (first?.fingerprint === fingerprint) return first.answers;
+  if (first?.fingerprint === fingerprint) {
+    if (!(await isAside(tx, first.answers[0].dot ?? ""))) return first.answers;
+    throw new OutcomeUnknown("its first attempt was in doubt, and has been set aside", key);
+  }
   if (first) throw refusal("idempotency_mismatch", "the idempotency key was used for a different write");
   const retry: Retry = { fingerprint, answers: await save(), time: Date.now() };
   const table = tx.table("retries");

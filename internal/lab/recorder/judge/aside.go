@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -24,16 +25,22 @@ func (j *Judge) forgetAside(e *record.Entry) {
 	aside := map[*write]bool{}
 	for _, w := range j.writes {
 		if w.any.Member == e.Member && w.any.Start < e.Start && j.isListed(w, keys) {
-			aside[w] = true
+			aside[w], j.aside[w] = true, cmp.Or(j.aside[w], e.Start)
 		}
 	}
-	j.Counts["excused writes in doubt that an edge set aside and exported"] += len(aside)
+	j.Counts["excused writes in doubt that an edge set aside and exported"] = len(j.aside)
 	for _, facts := range j.lives[e.Life].facts.records {
 		maps.DeleteFunc(facts.present, func(v *version, _ fact) bool { return aside[v.write] })
 		maps.DeleteFunc(facts.dead, func(v *version, f fact) bool {
 			return aside[f.cause] || f.cause == nil && slices.ContainsFunc(v.removers, func(r remover) bool { return aside[r.write] })
 		})
 	}
+}
+
+// retriesAside says whether a call repeats a write that its edge had begun to set aside.
+func (j *Judge) retriesAside(e *record.Entry) bool {
+	began, aside := j.aside[j.writes[e.Write]]
+	return aside && began < e.End
 }
 
 // isListed says whether a write has one of some labels. If its client never learned its label, only its keys can tell.

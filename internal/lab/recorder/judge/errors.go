@@ -53,7 +53,8 @@ func (j *Judge) checkError(e *record.Entry) {
 	case "internal":
 		fine = failing || j.happened(e, e.Member, e.Start, "readerr", "restart")
 	case "outcome_unknown":
-		fine = stopped || j.happened(e, e.Member, e.Start, "restart") || j.metGap(e) || j.happened(e, e.Member, from, "full", "shortdisk") || j.mayHaveForgotten(e)
+		fine = stopped || j.happened(e, e.Member, e.Start, "restart") || j.metGap(e) || j.happened(e, e.Member, from, "full", "shortdisk") ||
+			j.retriesAside(e) || j.mayHaveForgotten(e)
 	case "member_removed":
 		promise, fine = "B13 D46", j.happened(e, e.Member, 0, "remove")
 	case "undecodable":

@@ -38,6 +38,7 @@ type Judge struct {
 	touching map[string][]*write // by key, those that may have been made
 	dots     map[string]string
 	claims   map[string][]*copiesClaim // since the last survey, by key
+	aside    map[*write]int64          // when an edge first began to set each aside
 	events   []*record.Entry           // faults, damage, new disks and salvages
 
 	Failures []Failure
@@ -50,7 +51,7 @@ func Check(entries []*record.Entry) *Judge {
 	j := &Judge{entries: entries, writes: map[int]*write{}, versions: map[string]*version{}, fields: map[string][]*version{},
 		lives: map[int]*diskLife{}, cluster: newScope(), sessions: map[int]*knowledge{}, backups: map[int]*knowledge{}, dots: map[string]string{},
 		streams: map[int]*knowledge{}, touching: map[string][]*write{}, edges: map[string]bool{},
-		claims: map[string][]*copiesClaim{}, Counts: map[string]int{}, reported: map[string]bool{}}
+		aside: map[*write]int64{}, claims: map[string][]*copiesClaim{}, Counts: map[string]int{}, reported: map[string]bool{}}
 	j.index()
 	j.link()
 	j.replay()
