@@ -581,6 +581,8 @@ func hidesWhatLostWritesHadReplaced(y *yard) {
 		}
 		await tablet.flush();
 		await Promise.all([siding.close(), van.close()]);`)
+	y.patch(y.atYork, "own", `{"status":"lost for good","n":0}`)
+	tab.run(`await eventually(() => doc("own"), { status: "lost for good", n: 0 })`)
 	y.setOnline(false)
 	y.york.Kill()
 	must(y.t, y.york.Wipe())

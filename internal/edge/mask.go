@@ -1,12 +1,14 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
 )
@@ -17,15 +19,14 @@ import (
 // another edge's write and is lost, its ancestors are back in the view until that edge sends it again. The home waits for that
 // before it makes the operation. This edge shows the operation all along, so it masks the record until the operation is made.
 //
-// A mask changes only what clients are shown. It is in no overlay and no push, so it cannot remove anything from the cluster.
+// A mask changes only what clients are shown. It is in no overlay and no push.
 type mask struct {
-	gone    causal.DotSet       // names
-	cuts    []causal.VersionCut // by name, in order
+	bans    causal.Bans // by name, and only where such an operation replaces what it saw
 	offsets causal.Counts
 }
 
 func (m mask) encode() []byte {
-	return causal.Change{Cuts: m.cuts, Header: causal.Header{Offsets: m.offsets}}.Append(causal.Context{Seen: m.gone}.Append(nil))
+	return encodeRecord(causal.Record{Header: causal.Header{Bans: m.bans, Offsets: m.offsets}})
 }
 
 // readMask returns one that hides nothing if the key has none.
@@ -34,44 +35,42 @@ func (st *state) readMask(tree reader, key string) (mask, error) {
 		return mask{}, nil
 	}
 	data, err := tree.Get(maskTable.key(key))
-	if len(data) == 0 {
+	if err != nil {
 		return mask{}, err
 	}
-	r := codec.NewReader(data)
-	gone := causal.ReadContext(r).Seen
-	if r.Failed() {
-		return mask{}, codec.ErrMalformed
-	}
-	rest, err := new(causal.Parser).Change(r.Rest())
-	return mask{gone, rest.Cuts, rest.Offsets}, err
+	r, err := parseRecord(data)
+	return mask{r.Bans, r.Offsets}, err
 }
 
-// over returns a record that is known by name, less what the mask hides, and reports whether that is anything. It leaves r as it is.
-func (m mask) over(r causal.Record) (_ causal.Record, hides bool) {
-	if len(m.gone)+len(m.cuts)+len(m.offsets) == 0 {
-		return r, false
-	}
-	versions := len(r.Versions)
-	r.Versions = slices.Clone(r.Versions)
-	for _, cut := range m.cuts {
-		if v := find(r, cut.Dot); v != nil && v.Cut.With(cut.Cut) != v.Cut {
-			v.Apply(cut.Cut)
-			hides = true
+// over returns a row less what the mask hides, and reports whether that may be anything. It leaves r as it is.
+func (m mask) over(r row) (_ row, hides bool) {
+	var bans causal.Bans
+	for _, ban := range m.bans {
+		if chosen := namesOf(r.record, ban.Has); len(chosen) > 0 {
+			bans = append(bans, causal.Ban{Scope: ban.Scope, Selection: causal.Selection{Dots: chosen}})
 		}
 	}
-	r.Versions = slices.DeleteFunc(r.Versions, func(v causal.Version) bool { return v.Tombstone || m.gone.Has(v.Dot) })
 	offsets := m.offsets.Keep(func(c causal.Count) bool {
-		return !r.Offsets.Covers(c) && r.Sums.Find(c.Path, c.Dot.Origin).Dot.Counter > 0
+		return !r.record.Offsets.Covers(c) && r.record.Sums.Find(c.Path, c.Dot.Origin).Dot.Counter > 0
 	})
-	r.Offsets = r.Offsets.Join(offsets)
-	return r, hides || len(r.Versions) < versions || len(offsets) > 0
+	if len(bans)+len(offsets) == 0 {
+		return r, false
+	}
+	r.record = wire.Change{Change: causal.Change{Header: causal.Header{Bans: bans, Offsets: offsets}}}.Apply(r.record)
+	if document.IsKey(r.key) { // no context may name a version of which nothing shows
+		r.record.Versions = slices.DeleteFunc(r.record.Versions, func(v causal.Version) bool {
+			cut, _ := document.Relayed{}.Cut(v, r.record.Bans, false, "") // the merge reports one that cannot be parsed
+			return cut == causal.CutAll
+		})
+	}
+	return r, true
 }
 
 // rowOf returns a key as clients are shown it.
 func (st *state) rowOf(tree reader, key string, l layers) (row, error) {
 	m, err := st.readMask(tree, key)
-	record, _ := m.over(l.shown)
-	return row{key, record}, err
+	r, _ := m.over(row{key, l.shown})
+	return r, err
 }
 
 // readRow needs the tree and the state to be of one moment.
@@ -113,7 +112,8 @@ type loss struct {
 
 // addMasks has b mask each record in which a pending operation replaces a missing write of another edge. It needs the write lock.
 func (l loss) addMasks(b *db.Batch) error {
-	keys, until := map[string]bool{}, causal.Clock{}
+	reaches, until := map[string]*reach{}, causal.Clock{}
+	earlier := causal.Clock{} // the lost operations of this edge so far
 	until.Join(l.before.MaskedUntil)
 	for op, err := range operations(l.e.db.Tree, l.after.outbox) {
 		if err != nil && !isHole(err) {
@@ -122,9 +122,6 @@ func (l loss) addMasks(b *db.Batch) error {
 			continue
 		}
 		wasMade := !l.before.outbox.pending(op.label)
-		if wasMade {
-			l.labels.Raise(op.label)
-		}
 		for _, w := range op.Writes {
 			others := slices.DeleteFunc(w.Names(), func(name causal.Dot) bool { return !wire.IsLabel(name) || l.after.outbox.holds(name) })
 			if len(others) == 0 || !l.before.Installed.Hold(w.Key) || l.inHole(w.Key) {
@@ -134,20 +131,27 @@ func (l loss) addMasks(b *db.Batch) error {
 			if err != nil {
 				return err
 			}
-			next = byName(next)
+			next, waits := byName(next), false
 			for _, name := range others {
-				if wasMade {
+				if waits = waits || find(next, name) == nil; wasMade {
 					l.labels.Raise(name)
 				}
-				if find(next, name) == nil {
-					keys[w.Key] = true
-					until.Raise(op.label)
+			}
+			if waits {
+				until.Raise(op.label)
+				reaches[w.Key] = cmp.Or(reaches[w.Key], new(reach))
+				if err := l.extend(reaches[w.Key], w, earlier); err != nil {
+					return err
 				}
 			}
 		}
+		if wasMade {
+			earlier.Raise(op.label)
+		}
 	}
-	for key := range keys {
-		m, err := l.maskOf(key)
+	maps.DeleteFunc(l.labels, func(id causal.Origin, _ uint64) bool { return l.after.outbox[id].last > 0 }) // a reach has those
+	for key, r := range reaches {
+		m, err := l.maskOf(key, *r)
 		if err != nil {
 			return err
 		}
@@ -157,26 +161,48 @@ func (l loss) addMasks(b *db.Batch) error {
 	return nil
 }
 
-// maskOf returns what has gone from a record of the view, with whatever an earlier loss has masked.
-func (l loss) maskOf(key string) (mask, error) {
+// A reach is what the waiting writes of one key can replace. A mask hides nothing else.
+type reach struct {
+	scopes  map[causal.Scope]causal.Clock // this edge's lost operations before the last such write of each
+	offsets causal.Counts                 // the old view's, within those
+}
+
+func (l loss) extend(r *reach, w wire.Write, earlier causal.Clock) error {
+	effect, err := w.Effect()
+	if err != nil {
+		return err
+	} else if earlier = earlier.Clone(); r.scopes == nil {
+		r.scopes = map[causal.Scope]causal.Clock{}
+	}
+	for _, scope := range effect.Scopes() {
+		r.scopes[scope] = earlier
+	}
+	view, err := readView(l.e.db.Tree, w.Key)
+	if len(view.Offsets) > 0 {
+		r.offsets = r.offsets.Join(effect.Within(view.Offsets))
+	}
+	return err
+}
+
+// maskOf returns what has gone from a record of the view within a reach, with whatever an earlier loss has masked.
+func (l loss) maskOf(key string, r reach) (mask, error) {
 	m, maskErr := l.before.readMask(l.e.db.Tree, key)
 	view, viewErr := readView(l.e.db.Tree, key)
 	next, err := l.read(key)
 	if err = errors.Join(maskErr, viewErr, err); err != nil {
 		return mask{}, err
 	}
-	had := namesOf(next, l.viewHasHad)
-	for _, label := range l.labels.Dots() {
-		had = append(had, causal.UpTo(label))
-	}
-	var cuts []causal.VersionCut
-	for _, v := range byName(view).Versions {
-		if v.Cut != "" {
-			cuts = append(cuts, causal.VersionCut{Dot: v.Dot, Cut: v.Cut})
+	had, live := namesOf(next, l.viewHasHad), namesOf(view, func(*causal.Version) bool { return true })
+	for scope, earlier := range r.scopes {
+		names := slices.Clone(had)
+		for _, label := range slices.Concat(l.labels.Dots(), earlier.Dots()) {
+			names = append(names, causal.UpTo(label))
+		}
+		if gone := causal.NewDotSet(names...).Without(live); len(gone) > 0 {
+			m.bans = m.bans.Union(causal.Bans{{Scope: scope, Selection: causal.Selection{Dots: gone}}})
 		}
 	}
-	m.gone = m.gone.Union(causal.NewDotSet(had...).Without(namesOf(view, func(*causal.Version) bool { return true })))
-	m.cuts, m.offsets = causal.Change{Cuts: m.cuts}.Then(causal.Change{Cuts: cuts}).Cuts, m.offsets.Join(view.Offsets)
+	m.offsets = m.offsets.Join(r.offsets)
 	return m, nil
 }
 
@@ -199,7 +225,7 @@ func (e *Edge) liftMasks(ctx context.Context) error {
 	err := each(e.db.Tree, maskTable.all(), func(key, _ []byte) error {
 		m, maskErr := st.readMask(e.db.Tree, string(key))
 		l, err := readLayers(e.db.Tree, st.outbox, string(key))
-		_, hides := m.over(l.shown)
+		_, hides := m.over(row{string(key), l.shown})
 		b.Reset = b.Reset || hides
 		return errors.Join(maskErr, err)
 	})

@@ -380,4 +380,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Bound1: State deltas in turn outlast the bound on slow disks](bug-bound1-state-deltas-in-turn.md) | 2027-01-08 | Open |
 | [Absence1: Tombstones take a store past 1.6 times its size](bug-absence1-tombstones-outgrow-the-store.md) | 2027-01-08 | Open |
 | [Remade3: An edge shows what a lost write had replaced, beside its own later write](bug-remade3-ancestor-of-a-lost-write.md) | 2027-01-08 | Fixed |
-| [Remade4: An edge cannot mask a lost ancestor that left no trace](bug-remade4-ancestor-that-left-no-trace.md) | 2027-01-08 | Open |
+| [Remade4: An edge can only estimate what a lost write had replaced](bug-remade4-ancestor-that-left-no-trace.md) | 2027-01-08 | Open |

@@ -1,15 +1,22 @@
-# Remade4: An edge cannot mask a lost ancestor that left no trace
+# Remade4: An edge can only estimate what a lost write had replaced
 
 2027-01-08. Open.
 
 This is what [Remade3](bug-remade3-ancestor-of-a-lost-write.md)'s masks leave. An edge's pending write C replaces another edge's write B, which had replaced A, and the members have lost B.
-The first edge still shows A beside C, until B is made again, in two cases:
+Until B and C are made again, the first edge can be wrong about C's key or fields in three ways:
 
-- A was lost too, is of a third stream, and no write of that stream from A on was still in the view or named by the outbox. A then looks like a write that the edge never had. To hide all of those would tear their batches.
-- C is written after the edge has heard of the loss, with a context from before. The old record has gone by then.
+- It shows A if that was lost too, is of a third stream, and no write of that stream from A on was still in the view or named by the outbox. A then looks like a write that the edge never had.
+- It shows A if C is written after the edge has heard of the loss, with a context from before. The old record has gone by then.
+- It hides a value that is concurrent with C, if another lost edit had replaced that. Such a value had gone before the loss, just as A had.
+  If it is a field of a patch whose other fields show, a client that reads the document and sets that field replaces it.
 
-No member gives that answer, and no data is lost.
+No member gives those answers.
 
-**A cure** must record what each version had replaced. Either a pull would carry every stream's receipt and a context would keep those, or each version would carry its ancestors' names. Both change the wire.
+| cure | what it lacks |
+| --- | --- |
+| Pulls carry every stream's unstable receipt | It cures only the first. Each comparison would read every receipt in the cluster |
+| The edge keeps the names that it has seen go, and its contexts carry them | A comparison skips the versions that came and went meanwhile |
+| Refuse old contexts, or reads of such a key | The edge would no longer work alone |
+| Each version that an edge wrote keeps its ancestors' names until it is stable | This one is exact. It changes the members' records, and grows with every stream that writes the key while any member is away |
 
-**Test.** `TestAnEdgeHidesAReplacedWriteOfAStreamThatHadLeftNoTraceInItsView` has the first case, and is expected to fail.
+**Tests.** `internal/sim/edges/ancestors_test.go` has one for each way, which is expected to fail.

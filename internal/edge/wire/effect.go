@@ -65,6 +65,9 @@ func (e Effect) Scopes() []causal.Scope {
 	return []causal.Scope{causal.Everything}
 }
 
+// Within returns those of a document's counts that are where the write replaces what it has seen.
+func (e Effect) Within(counts causal.Counts) causal.Counts { return e.patch.Offsets(counts) }
+
 // Continuing returns the write with the running sums that it adds to among its offsets, given its label and its record's sums.
 func (w Write) Continuing(sums causal.Counts, label causal.Dot) Write {
 	if slices.ContainsFunc(sums, func(c causal.Count) bool { return c.Dot.Origin == label.Origin }) {

@@ -181,3 +181,68 @@ func TestAnEdgeHidesAReplacedWriteOfAStreamThatHadLeftNoTraceInItsView(t *testin
 		})
 	})
 }
+
+func TestAnEdgeHidesWhatALostWriteHadReplacedWhenAnOldContextReplacesThat(t *testing.T) {
+	bugtest.ExpectFailure(t, "Remade4", `has \["last" "old"\], want \["last"\]`, func(t *testing.T) {
+		story(t, func(y yard) {
+			siding := y.AddEdge("siding", held, y.a)
+			y.at(y.b).put(wagon, "old", "")
+			y.settle()
+			y.Partition(y.a)
+			y.relay(y.crew(siding.Client()))
+			seen := y.atQuarry().get(wagon).Context
+			y.loseHome()
+			y.relink(y.quarry)
+			y.atQuarry().put(wagon, "last", seen)
+			y.atQuarry().want(wagon, "last")
+		})
+	})
+}
+
+func TestAnEdgeShowsItsOwnWritesAgainIfOnlyALostEditHadReplacedThem(t *testing.T) {
+	story(t, func(y yard) {
+		siding := y.AddEdge("siding", held, y.a)
+		y.Partition(y.a)
+		y.relay(y.crew(siding.Client()), y.atQuarry())
+		y.atQuarry().put(wagon, "later", "")
+		y.Rounds(3)
+		y.at(y.a).replace(wagon, "lost for good")
+		y.loseHome()
+		y.relink(y.quarry)
+		y.atQuarry().want(wagon, "1", "later")
+	})
+}
+
+func TestAnEdgeShowsAConcurrentValueThatOnlyALostEditHadReplaced(t *testing.T) {
+	bugtest.ExpectFailure(t, "Remade4", `has \["1"\], want \["1" "concurrent"\]`, func(t *testing.T) {
+		story(t, func(y yard) {
+			siding, van := y.AddEdge("siding", held, y.a), y.AddEdge("van", held, y.a)
+			y.Partition(y.a)
+			y.relay(y.crew(siding.Client()), y.atQuarry())
+			y.crew(van.Client()).put(wagon, "concurrent", "")
+			y.crew(van.Client()).put(stock, "a trace of its stream", "")
+			y.Rounds(3)
+			y.at(y.a).replace(wagon, "lost for good")
+			y.loseHome()
+			y.relink(van)
+			y.relink(y.quarry)
+			y.atQuarry().want(wagon, "1", "concurrent")
+		})
+	})
+}
+
+func TestAnEdgeMasksOnlyTheFieldsThatItsOwnWriteReplaces(t *testing.T) {
+	story(t, func(y yard) {
+		siding := y.AddEdge("siding", held, y.a)
+		y.at(y.b).patch(wagon, `{"axle":2,"fault":"brakes","n":{"$inc":3}}`, "")
+		y.settle()
+		y.Partition(y.a)
+		s := y.crew(siding.Client())
+		s.patch(wagon, `{"axle":3,"fault":"doors","n":100}`, s.doc(wagon).Context)
+		y.Rounds(3)
+		y.atQuarry().patch(wagon, `{"fault":"none"}`, y.atQuarry().doc(wagon).Context)
+		y.loseHome()
+		y.relink(y.quarry)
+		y.atQuarry().wantDoc(wagon, `{"axle":2,"fault":"none","n":3}`)
+	})
+}

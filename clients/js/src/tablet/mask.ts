@@ -2,28 +2,18 @@
 // had replaced is back in the view until it is made again. A mask hides that meanwhile. internal/edge/mask.go is the same in Go.
 // Masks are kept in the table "meta".
 import type { Transaction } from "./database.js";
-import {
-  apply,
-  type Clock,
-  type Count,
-  Counts,
-  covers,
-  type Dot,
-  nameOf,
-  nothing,
-  type Stored,
-  spell,
-} from "./record.js";
+import type { Write } from "./effect.js";
+import { type Clock, type Count, Counts, covers, type Dot, nameOf, type Stored, spell } from "./record.js";
 
 /** What had gone from a record before one loss. */
 export interface Mask {
-  /** The operation that must be made before the mask is lifted. */
+  /** The operation that replaces all that too, as the tablet shows it, until it is made. */
   until: Dot;
   /** The view had had the writes that `labels` covers, and the versions with these `names`. */
   labels: Clock;
   names: Set<string>;
-  /** Those of them that the record still had, each with the parts that stayed if it was cut. */
-  live: Map<string, bigint | undefined>;
+  /** Those of them that the record still had. */
+  live: Set<string>;
   offsets: Count[];
 }
 
@@ -36,17 +26,20 @@ export function writeMasks(tx: Transaction, key: string, masks: Mask[]): void {
   else tx.table("meta").delete(["masks", key]);
 }
 
-/** Returns a record less what a mask hides, or the very same record if that is nothing. */
-export function masked(record: Stored, mask: Mask): Stored {
-  const cuts = record.versions.flatMap((version) => {
-    const name = nameOf(version);
-    const had = mask.names.has(spell(name)) || covers(mask.labels, name);
-    const stay = had && !mask.live.has(spell(name)) ? 0n : mask.live.get(spell(name));
-    const takes = stay !== undefined && (version.stay === undefined || (version.stay & stay) !== version.stay);
-    return takes ? [{ dot: version.dot, stay }] : [];
-  });
+function goneIn(record: Stored, mask: Mask): Dot[] {
+  const had = (name: Dot) => mask.names.has(spell(name)) || covers(mask.labels, name);
+  return record.versions.map(nameOf).filter((name) => had(name) && !mask.live.has(spell(name)));
+}
+
+/** Returns a write that also replaces what a mask hides of a record, within the write's own scope. */
+export function widened(write: Write, record: Stored, mask: Mask): Write {
+  const offsets = [...write.offsets, ...mask.offsets];
+  return { ...write, replaces: [...write.replaces, ...goneIn(record, mask)], offsets };
+}
+
+/** Reports whether a record has anything that had gone before the mask's loss. */
+export function revives(record: Stored, mask: Mask): boolean {
   const [sums, held] = [new Counts(record.sums), new Counts(record.offsets)];
-  const offsets = mask.offsets.filter((count) => !held.covers(count) && sums.find(count.path, count.dot.origin));
-  if (cuts.length + offsets.length === 0) return record;
-  return apply(record, { ...nothing, key: "", whole: false, cuts, offsets });
+  const revived = (count: Count) => !held.covers(count) && sums.find(count.path, count.dot.origin);
+  return goneIn(record, mask).length > 0 || mask.offsets.some(revived);
 }

@@ -8,7 +8,7 @@ import type { Hello, Receipt } from "./frames.js";
 import type { Intent } from "./intent.js";
 import { judge } from "./judge.js";
 import { noteChange } from "./log.js";
-import { type Mask, masked, readMasks, writeMasks } from "./mask.js";
+import { type Mask, readMasks, revives, widened, writeMasks } from "./mask.js";
 import { type Clock, type Dot, raise, type Stored, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodedBytes } from "./requests.js";
@@ -205,23 +205,25 @@ async function layPending(tx: Transaction, keys: string[]): Promise<void> {
     const masks = await readMasks(tx, key);
     if (pending.length + masks.length === 0) return setOverlay(tx, key, undefined);
     let record = await readView(tx, key);
-    for (const operation of pending) record = layOver(record, operation.writes[operation.keys.indexOf(key)], operation);
-    if (masks.length > 0) record = liftMasks(tx, key, record, masks);
+    for (const operation of pending) {
+      let write = operation.writes[operation.keys.indexOf(key)];
+      for (const mask of masks) if (spell(mask.until) === spell(operation.label)) write = widened(write, record, mask);
+      record = layOver(record, write, operation);
+    }
+    liftMasks(tx, key, record, masks);
     setOverlay(tx, key, pending.length > 0 ? record : undefined);
   };
   await Promise.all(keys.map(lay));
 }
 
 /**
- * Ends those of a record's masks whose operations are made, and returns the record under the rest.
+ * Ends those of a record's masks whose operations are made.
  * What a mask still hides by then was removed by an edit that has not come back, so the tablet goes back a second time.
  */
-function liftMasks(tx: Transaction, key: string, record: Stored, masks: Mask[]): Stored {
+function liftMasks(tx: Transaction, key: string, shown: Stored, masks: Mask[]): void {
   const kept = masks.filter(({ until }) => isPending(tx.head, until.origin, until.counter));
-  const shown = kept.reduce(masked, record);
   if (kept.length < masks.length) writeMasks(tx, key, kept);
-  if (masks.reduce(masked, shown) !== shown) tx.head.lostAt = Date.now();
-  return shown;
+  if (masks.some((mask) => !kept.includes(mask) && revives(shown, mask))) tx.head.lostAt = Date.now();
 }
 
 /** Notes that every member has some operations, and drops all that are both stable and in the view. */
