@@ -131,7 +131,7 @@ func (c *memberAddCmd) issue(authority *identity.Authority, members []client.Mem
 // unusedID is random, so that operators on two sides of a partition need not agree on one.
 func unusedID(members []client.Member) causal.MemberID {
 	for {
-		id := 1 + rand.N(uint32(causal.MaxMemberID))
+		id := 1 + rand.N(uint32(causal.MaxNewMemberID))
 		if !slices.ContainsFunc(members, func(m client.Member) bool { return m.ID == id }) {
 			return causal.MemberID(id)
 		}

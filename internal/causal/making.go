@@ -49,22 +49,43 @@ func readFirst(r *codec.Reader) First { return First{ReadDot(r), ReadDot(r)} }
 // Bans returns what the making adds to its record.
 func (f First) Bans() Bans { return Bans{{Everything, Selection{Firsts: []First{f}}}} }
 
-// copyBit marks the origin of a CopyLabel. A member's ID is far too low to have it, and a stream has the bit above.
-const copyBit = 1 << 62
+// The two highest bits of a label's origin say what it is: 01 for a CopyLabel, and 1x for an edge's stream.
+// A member that release 1.x added may have those bits set in its own origins. The label of a copy then keeps them
+// in its counter, and flips movedBit, so that it never has the origin of the dot that the salvage bans.
+const (
+	kindShift = 62
+	copyBit   = 1 << kindShift
+	movedBit  = copyBit >> 1
+	// movedShift is far above any origin's count of edits, and leaves the counter under counterMax.
+	movedShift = 60
+)
 
-// CopyLabel returns the label of the copy that a salvage makes of a lost version. A salvage revokes the contexts
+// MaxNewMemberID is the highest ID whose origins cannot be taken for a label's.
+const MaxNewMemberID = MaxMemberID >> (64 - kindShift)
+
+// CopyLabel returns the label of the copy that a salvage makes of the version with a lost dot. A salvage revokes the contexts
 // that saw the original, but not the writes that edges have acknowledged with those. Such a write bans this label.
-func CopyLabel(lost Dot) Dot { return Dot{lost.Origin | copyBit, lost.Counter} }
-
-// IsCopyLabel reports whether d is a CopyLabel.
-func (d Dot) IsCopyLabel() bool { return d.Origin/copyBit == 1 }
-
-// Original returns the lost dot of a CopyLabel, and any other name as it is.
-func (d Dot) Original() Dot {
-	if d.IsCopyLabel() {
-		d.Origin &^= copyBit
+func CopyLabel(lost Dot) Dot {
+	label := Dot{lost.Origin%copyBit | copyBit, lost.Counter}
+	if moved := uint64(lost.Origin >> kindShift); moved != 0 {
+		label = Dot{label.Origin ^ movedBit, label.Counter | moved<<movedShift}
 	}
-	return d
+	return label
+}
+
+// IsCopyLabel reports whether a label is a CopyLabel. It may also be true of a member's dot.
+func (d Dot) IsCopyLabel() bool { return d.Origin>>kindShift == 1 }
+
+// Original returns the lost dot of a CopyLabel. For any other name it returns that name, or a dot that no edit has.
+func (d Dot) Original() Dot {
+	if !d.IsCopyLabel() {
+		return d
+	}
+	lost := Dot{d.Origin % copyBit, d.Counter % (1 << movedShift)}
+	if moved := Origin(d.Counter >> movedShift); moved != 0 {
+		lost.Origin ^= movedBit | moved<<kindShift
+	}
+	return lost
 }
 
 // making returns the label in an author, which is zero if it has none, and whether that is of a remaking. It allocates nothing.

@@ -37,7 +37,10 @@ func (k *record) edits(mine *held, emit func(causal.Edit) error) error {
 			continue
 		}
 		// The copy of a copy keeps its label, since that is what edges call both.
-		by := causal.Byline{Name: author, Edge: k.members.Name(k.Replica.Member()), Label: causal.CopyLabel(v.Name())}
+		by := causal.Byline{Name: author, Edge: k.members.Name(k.Replica.Member()), Label: v.Name()}
+		if by.Label == v.Dot {
+			by.Label = causal.CopyLabel(v.Dot)
+		}
 		if e := (causal.Edit{Key: k.key, Value: left.value, Author: string(by.Encode()), Contested: true}); copied {
 			err = emit(e)
 		} else {

@@ -97,7 +97,7 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 		e.Making = causal.FirstMaking
 	}
 	var fits bool
-	if e.Bans, fits = bansOf(w, effect.Scopes, replacedLabels(remade, unseen), lost, tableBytesMax-versions.Header.Memory()); !fits {
+	if e.Bans, fits = bansOf(w, effect.Scopes, replacedLabels(remade, unseen), ended, lost, tableBytesMax-versions.Header.Memory()); !fits {
 		return causal.Edit{}, wait(fmt.Sprintf("%s replaces more lost versions than its record has room to note", by.Label))
 	}
 	e.Bans = e.Bans.Union(thinning)
@@ -114,14 +114,14 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 
 // bansOf returns those of a write that replaces some labels, unless they take more than the room. It also
 // bans the lost versions that it names, since a salvage or a backup may bring them back.
-func bansOf(w wire.Write, scopesOf func() []causal.Scope, replaced []causal.Range, ended map[causal.Origin]bool, room int) (bans causal.Bans, fits bool) {
+func bansOf(w wire.Write, scopesOf func() []causal.Scope, replaced []causal.Range, ended, lost map[causal.Origin]bool, room int) (bans causal.Bans, fits bool) {
 	for _, name := range w.Replaces {
-		replaced = appendLost(replaced, name, ended)
+		replaced = appendLost(replaced, name, ended, lost)
 	}
 	var whole []causal.Range // which it bans outside its scopes too
 	for _, thin := range w.Thins {
 		if thin.Cut == causal.CutAll {
-			whole = appendLost(whole, thin.Dot, ended)
+			whole = appendLost(whole, thin.Dot, ended, lost)
 		}
 	}
 	if len(replaced)+len(whole) == 0 {
@@ -143,10 +143,10 @@ func bansOf(w wire.Write, scopesOf func() []causal.Scope, replaced []causal.Rang
 }
 
 // appendLost appends the names under which a version may come back, if it may have been lost.
-func appendLost(names []causal.Range, name causal.Dot, ended map[causal.Origin]bool) []causal.Range {
-	if !ended[name.Origin] && !name.IsCopyLabel() {
+func appendLost(names []causal.Range, name causal.Dot, ended, lost map[causal.Origin]bool) []causal.Range {
+	if !lost[name.Origin] && !name.IsCopyLabel() {
 		return names
-	} else if !causal.CopyLabel(name).IsCopyLabel() { // no salvage copies an edge's write
+	} else if !ended[name.Origin] { // no salvage copies an edge's write, and a copy keeps its label
 		return append(names, causal.Only(name))
 	}
 	return append(names, causal.Only(name), causal.Only(causal.CopyLabel(name)))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/edges"
 )
@@ -30,8 +31,22 @@ type yard struct {
 
 func story(t *testing.T, tell func(yard)) {
 	t.Helper()
+	storyWithIDs(t, 0, tell)
+}
+
+// storyWithAnyIDs tells a story for each value of the IDs' two highest bits, which release 1.x drew at random for an added member.
+func storyWithAnyIDs(t *testing.T, tell func(yard)) {
+	t.Helper()
 	t.Parallel()
-	edges.Run(t, sim.Config{Members: 3, KeepChanges: 10 * time.Minute}, func(w *edges.World) {
+	for bits := range causal.MemberID(4) {
+		t.Run(fmt.Sprintf("%02b", bits), func(t *testing.T) { storyWithIDs(t, bits<<22, tell) })
+	}
+}
+
+func storyWithIDs(t *testing.T, after causal.MemberID, tell func(yard)) {
+	t.Helper()
+	t.Parallel()
+	edges.Run(t, sim.Config{Members: 3, IDsAfter: after, KeepChanges: 10 * time.Minute}, func(w *edges.World) {
 		y := yard{World: w, a: w.Members[0], b: w.Members[1], c: w.Members[2]}
 		w.Converge()
 		y.quarry = w.AddEdge("quarry", held, y.a, y.b)

@@ -64,7 +64,7 @@ func TestALostValueThatAnEdgeReplacedStaysGoneWhenItsBackupIsRestored(t *testing
 }
 
 func TestALostValueThatAnEdgeReplacedStaysGoneThoughItIsSalvagedBeforeTheEdgeSends(t *testing.T) {
-	story(t, func(y yard) {
+	storyWithAnyIDs(t, func(y yard) {
 		y.Partition(y.a)
 		y.at(y.a).put(wagon, "stopped", "")
 		y.at(y.a).patch(stock, `{"axle":2,"fault":"brakes"}`, "")
@@ -93,7 +93,7 @@ func TestALostValueThatAnEdgeReplacedStaysGoneThoughItIsSalvagedBeforeTheEdgeSen
 }
 
 func TestALostValueThatAnEdgeReplacedStaysGoneThoughItsCopyIsLostAndSalvagedToo(t *testing.T) {
-	story(t, func(y yard) {
+	storyWithAnyIDs(t, func(y yard) {
 		setAside := func() sim.Folder {
 			folder := y.a.SetAside()
 			y.Net.Reset(y.a, y.b)
