@@ -53,6 +53,8 @@ type folder struct {
 	unreadable []store.Range
 	// emptied are those that the cluster has given up and it has not.
 	emptied []store.Range
+	// emptiedIn has those that each other folder has given up and it has not.
+	emptiedIn map[*folder][]store.Range
 	// forgotten says that the cluster has since given up some retirements, and so has had stable edits that it does not cover.
 	forgotten bool
 
@@ -83,6 +85,14 @@ func (r *run) openFolders() error {
 		r.report.Damaged = store.Union(append(r.report.Damaged, f.unreadable...))
 		rival, _ := givenUp(f.roster, members)
 		f.unreadable, f.emptied = store.Union(slices.Concat(f.unreadable, rival, f.Unsure)), store.Union(append(f.emptied, f.Unsure...))
+	}
+	for _, f := range r.folders {
+		f.emptiedIn = map[*folder][]store.Range{}
+		for _, other := range r.folders {
+			if keys, _ := givenUp(r.rosterAround(other, members), r.rosterAround(f, members)); len(keys) > 0 {
+				f.emptiedIn[other] = keys
+			}
+		}
 	}
 	return nil
 }

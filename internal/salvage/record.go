@@ -147,9 +147,15 @@ func (k *record) load(v causal.Version, from store.Record) ([]byte, error) {
 
 // left returns what neither the folders nor the replica have removed of one of a folder's versions.
 // No removal by another party counts against a suspect dot, since that may have meant another edit.
+//
+// Nor does a party count that has given the key up since. Its record lacks the version whether or not anyone has
+// removed it, and its bans are of writes that came after the loss. The list is all that is left of such a version.
 func (k *record) left(c *copyOf, v causal.Version, mine *held) (remainder, error) {
 	if k.suspects.Has(v.Dot) {
 		return k.remainder(v, c.stored, "", c.Bans)
+	} else if within(c.folder.emptied, k.key) {
+		before := k.of(func(other *copyOf) bool { return !within(c.folder.emptiedIn[other.folder], k.key) })
+		return k.remainder(v, c.stored, before.took(v.Dot), before.Bans)
 	}
 	return k.remainder(v, c.stored, k.took(v.Dot), k.Bans.Union(mine.Bans))
 }

@@ -370,6 +370,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks53: a refilled member answered without a write that a read-only start held back](bug-disks53-poll-misses-what-is-held-back.md) | 2027-01-06 | Fixed |
 | [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Fixed |
 | [Salvage1: The list of a fork has values from before it that have since been deleted](bug-salvage1-common-past-is-listed.md) | 2027-01-08 | Fixed |
+| [Salvage2: A value that was given up is not listed, though a folder can read it](bug-salvage2-given-up-value-is-not-listed.md) | 2027-01-08 | Fixed |
 | [Twins1: A start cuts an acknowledged edit that the own stream still has](bug-twins1-cut-of-an-acknowledged-edit.md) | 2027-01-08 | Fixed |
 | [Transfers23: A resync never ends on a disk whose every sync takes 150 rounds](bug-transfers23-syncs-of-minutes.md) | 2027-01-06 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |

@@ -221,6 +221,33 @@ func TestTheListOfAGivenUpRangeUndoesNoRemovalThatAnyFolderKnowsOf(t *testing.T)
 	}
 }
 
+// The later folder's clock covers the value, and its store lacks it, though nobody has removed it.
+func TestAFolderFromAfterAGiveUpTakesNothingOffTheListOfOneFromBefore(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		stock(c)
+		lost := key(stocked / 2)
+		want := b.Values(lost)
+		forgetLogs(c, a, b)
+		c.Partition(a)
+		rotRecord(c, a, lost)
+		scrub(c, a)
+		a.GiveUp()
+		before := b.SetAside()
+		c.Heal()
+		c.Await("the refill", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+		b.Want(lost)
+		after := b.SetAside()
+		c.Await("the second refill", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+		for _, folders := range [][]sim.Folder{{before}, {before, after}, {after, before}} {
+			got := a.Salvage(folders...).Values(lost)
+			check(c, slices.Equal(got, want), "%d folders list %q, want %q", len(folders), got, want)
+		}
+		a.Want(lost)
+	})
+}
+
 func TestNoContextCrossesAGeneration(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
