@@ -581,6 +581,8 @@ func hidesWhatLostWritesHadReplaced(y *yard) {
 		}
 		await tablet.flush();
 		await Promise.all([siding.close(), van.close()]);`)
+	y.patch(y.atYork, "own", `{"status":"lost for good","n":0}`)
+	tab.run(`await eventually(() => doc("own"), { status: "lost for good", n: 0 })`)
 	y.setOnline(false)
 	y.york.Kill()
 	must(y.t, y.york.Wipe())
@@ -613,6 +615,27 @@ func hidesWhatLostWritesHadReplaced(y *yard) {
 // It has members of its own, since giving up begins a generation.
 func TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp(t *testing.T) {
 	t.Parallel()
+	y, tab, exists := tabletInDoubt(t)
+	tab.run(`await tablet.unblock({ remake: true })`)
+	y.wantEverywhere(tab, "wagon/unheard", `{"fault":"doors"}`)
+	y.want("the document whose receipt the tablet had", exists("heard"), false)
+}
+
+func TestATabletSetsAsideItsWriteInDoubtAndSendsTheNext(t *testing.T) {
+	t.Parallel()
+	y, tab, _ := tabletInDoubt(t)
+	tab.run(`
+		await tablet.patch(P + "wagon/unheard", { axle: 2 });
+		const [inDoubt] = await tablet.outbox();
+		await tablet.setAside();
+		await tablet.flush();
+		same(await tablet.savesSetAside(), [inDoubt]);
+		await refused("outcome_unknown", tablet.patch(P + "wagon/unheard", { fault: "doors" }, "", { idempotencyKey: "job 1" }));`)
+	y.wantEverywhere(tab, "wagon/unheard", `{"axle":2}`)
+}
+
+// tabletInDoubt leaves a tablet with one write in doubt, of wagon/unheard, which was made and then deleted.
+func tabletInDoubt(t *testing.T) (*yard, *tab, func(wagon string) bool) {
 	y := newYard(t, newTabletStage(t), "doubt")
 	leeds := y.Members()[1]
 	y.york.Flags = append(y.york.Flags, "--keep-changes", "0s")
@@ -626,7 +649,7 @@ func TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp(t *testing.T) {
 	y.Network.Isolate(shaper.Reset, 0) // so that both writes stay in the outbox
 	tab.run(`await tablet.patch(P + "wagon/heard", { fault: "brakes" }); await tablet.flush()`)
 	y.toYork.loseAnswers(true)
-	tab.run(`await tablet.patch(P + "wagon/unheard", { fault: "doors" })`)
+	tab.run(`await tablet.patch(P + "wagon/unheard", { fault: "doors" }, "", { idempotencyKey: "job 1" })`)
 	exists := func(key string) bool {
 		doc, err := y.atYork.GetDoc(t.Context(), "doubt/wagon/"+key)
 		must(t, err)
@@ -671,7 +694,5 @@ func TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp(t *testing.T) {
 	y.await("a later write, which does not wait", func() bool { return exists("later") })
 	tab.run(`await tablet.unblock()`)
 	y.want("the deleted documents", []bool{exists("heard"), exists("unheard")}, []bool{false, false})
-	tab.run(`await tablet.unblock({ remake: true })`)
-	y.wantEverywhere(tab, "wagon/unheard", `{"fault":"doors"}`)
-	y.want("the document whose receipt the tablet had", exists("heard"), false)
+	return y, tab, exists
 }

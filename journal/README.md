@@ -258,6 +258,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Check the new core from outside](check-of-the-new-core.md) | 2027-01-08 | In force |
 | [Check queries and edges from outside](check-of-queries-and-edges.md) | 2027-01-08 | In force |
 | [Check the speed work from outside](check-of-the-speed-work.md) | 2027-01-08 | In force |
+| [Check release 2.0 from outside](check-of-release-2-0.md) | 2027-01-08 | In force, as a record of that release |
 | [Check that the new core's tests are as strict as the old](audit-of-the-tests.md) | 2027-01-08 | In force |
 | [Late failures of the replica's models, and of a benchmark's verdict](late-failures-of-the-models.md) | 2027-01-08 | In force |
 | [Trace the last leads of the new core, and play fresh schedules](fresh-schedules-of-the-new-core.md) | 2027-01-08 | In force |
@@ -293,6 +294,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Review the migration and the two copies of own edits](review-of-migration-and-twins.md) | 2027-01-08 | In force |
 | [Review the faster log, links, store and pulls](review-of-the-log-store-and-pulls.md) | 2027-01-08 | In force |
 | [Review the lobby, watches, remakings, indexes and the plane](review-of-the-lobby-watches-and-plane.md) | 2027-01-08 | In force |
+| [Review salvage in one step, repair by ages, pushes and the last speed work](review-of-salvage-ages-and-pushes.md) | 2027-01-08 | In force |
 | [Settle what the reviews of release 1.0 only suspected](suspicions-of-release-1-0.md) | 2027-01-06 | In force, as a record of that release |
 
 ## Measuring
