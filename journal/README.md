@@ -307,6 +307,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Time version 1 on 60, 300 and 600 real members](hollin-for-version-1.md) | 2027-01-05 | In force, as a record of that release |
 | [Rehearse release 2.0 on 60 real members](sixty-members-for-version-2.md) | 2027-01-08 | In force |
 | [Trace a member's pauses, and its collapse on a full core](pauses.md) | 2027-01-08 | In force |
+| [Time release 2.0 against 1.1 and the first working version](three-versions-in-turn.md) | 2027-01-08 | In force |
 | [Time release 2.0 on 600 real members](hollin-for-version-2.md) | 2027-01-08 | In force |
 | [Measure one depot among stand-ins, in place of `rate` and `deep`](stand-ins.md) | 2027-01-05 | In force |
 | [Measure against CouchDB, in a way that anyone can repeat](against-couchdb.md) | 2027-01-05 | Replaced by [the comparison of replicas](against-other-replicas.md) |

@@ -96,3 +96,13 @@ None of these was more than a few lines, and none was committed.
 | A list of words for each table | It made an edit dearer, since a compaction's hundred lists were never in the cache. |
 | Prefetching a flush's entries one at a time | 9.6 s against 9.2 for 32 at once. |
 | Coding a value's dictionary ID, and the top of its time | Not built. It would save about 8 bytes an edit, but a parsed value could no longer share its entry's memory. |
+
+## In summary
+
+From [its own benchmark](../docs/testing.md#the-store-alone), on one core of a busy AMD EPYC, with a member away. The log is not counted.
+
+| | bytes written for an edit | µs an edit | most disk for a record, bytes |
+| --- | --- | --- | --- |
+| 40 million values | 133 | 1.3 | 199 |
+| a million documents, with 4 to 8 patches each | 155 | 1.6 to 2.1 | 516 |
+| the same with 12 to 24 patches each | 230 | 4.3 | 705 |

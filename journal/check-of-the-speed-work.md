@@ -81,4 +81,4 @@ Coverage counters showed that the runs with `--bulk` reached beats, paced saves,
 | A beaten `$max` or `$min` may show again if its better is in a range that was given up | looser in that case alone, until the next survey; the beaten value is owed in exchange |
 
 No B promise has changed. W27 is wider and the slowest supported line is faster, each with a line in the changelog. W29 has ended.
-D57 still says that a store stays under 1.6 times its size while a member is away. That holds for compacted records, and [a running store was measured](../docs/performance.md) at 325 and 417 bytes a record, against 86.
+D57 still says that a store stays under 1.6 times its size while a member is away. That holds for compacted records, and [a running store was measured](copy-in-turns.md#twelve-hours-in-proportion) at 325 and 417 bytes a record, against 86.

@@ -57,3 +57,14 @@ and the 1 ms slices of compaction and of the conflict index entered most cycles 
 `bench edge-crowd` ran twice on three cores. Both times the clock had 10 origins with edges or none, and a context had 67.0 characters against 66.8. Trimming took 11.1 and 10.4 s, against 10.4.
 Two things differ. A parent keeps its log for an edge that is away, here 1.3 to 1.9 MiB. And an idle member sent 2.1 kB a second against 385 bytes, with 75 edits in 20 s against none.
 Those are probably edges' statuses, which was not checked.
+
+## A crowd in figures
+
+From `depot-lab bench edge-crowd`, the worse of two runs on three cores:
+
+| at one of 8 members | with no edge | with 1,000, a tenth of them away |
+| --- | --- | --- |
+| origins in the clock | 10 | 10 |
+| characters in a context | 66.8 | 67.0 |
+| time to trim 1,000 tombstones | 10.4 s | 11.1 s |
+| bytes sent a second when idle | 385 | 2,153 |

@@ -70,10 +70,33 @@ An overloaded stand-in sends in bursts too, so this may have been the 636 ms. Bu
 
 ## At 40 million documents
 
-[The guide](../docs/performance.md#indexes) has the one run, which **missed every target of time.** At 2 million, with the stream in bursts, an edit had cost 8.3 µs more and the worst count 0.6 s.
+[The last section](#the-figures-at-40-million) has the one run, which **missed every target of time.** At 2 million, with the stream in bursts, an edit had cost 8.3 µs more and the worst count 0.6 s.
 The machine's load rose from 35 in the phase with no index to over 100 in the later ones, so some of the 16.5 µs may be that. It was not run again, and the p99 of 791 ms was not traced.
 
 - Following took 11.6 µs an edit, and rows' reads 8.7, some of them in goroutines of their own. 3 µs of those went on fetching filters, which suggests trees far deeper than the tiers should leave.
   Compaction has little time during a build, and the phase came straight after one. The depth was not recorded.
 - The build slowed from 5% a minute to 2%, as more of the edits had to be followed and more documents had patches. Early on, a third of it was decoding, and a quarter was sorting memtables, mostly for each step's walk of the rows. A first build has no rows to walk, and could skip that.
 - Saves had a p99 of 289 ms during the build, and 41 ms at 2 million. Tests and compilers were sharing the cores of the program that timed them, so this must be measured again before the scheduler's turns are trusted with builds.
+
+## The figures at 40 million
+
+One run of `depot-lab bench query --first 3 --phase 100s --log-limit 512MiB`: a member with one core and three indexes takes 25,300 edits a second, relays none, and answers through HTTP. Every answer was right.
+All its files were in the page cache. The machine, an AMD EPYC, was shared, with a load of over 100 on 32 cores during the queries.
+
+| at 40 million documents | measured | target |
+| --- | --- | --- |
+| 100 matches, at the median | 33 ms | |
+| the same at p99 | 791 ms | 20 ms (missed) |
+| the same, backwards | 783 ms | 20 ms (missed) |
+| counting a million, at the median | 0.8 s | |
+| the same, at the worst of ten | 1.4 s | 1 s (missed) |
+| more processor time for each edit, of which half name an indexed field | 16.5 µs | 5 µs (missed) |
+| building all three at once | 36 minutes | 15 minutes for one, which was not measured |
+| a save's p99 with no index | 21 ms | |
+| the same with three | 40 ms | |
+| the same while they are built | 289 ms | |
+| disk for each document, in one index | 45 to 57 bytes | |
+| more written to the disk for each edit | 315 bytes | |
+| the member's memory, at its peak | 1.2 GiB | 1.5 GiB |
+
+After a state delta, three indexes of a million documents take 28 µs for each key if a tenth have changed, and 250 µs if a thousandth have (`BenchmarkIndexes`).

@@ -230,3 +230,20 @@ It had 22 cores, and ran beside `aged` and the final check of `depot`, whose sta
 | a member's CPU, % of a core | 53; 44; 49 | 25; 23; 25 |
 | the largest member, MiB | 227; 217; 222 | 124; 118; 134 |
 | wire bytes an edit | 109; 109; 111 | 82; 82; 83 |
+
+## In summary
+
+These have not been repeated. Every run was shorter than the standard.
+
+| benchmark | target | version 1 |
+| --- | --- | --- |
+| `depot --documents`, with 40 million records at half the rate, [on a busy machine](document-layout.md#making-the-merge-cheap) | 1.5 times the CPU and disk of plain values, and no more wire bytes | 0.7 and 0.9 times the CPU, which shows the noise; 0.94 times the disk; 0.67 times the bytes |
+| `depot`, with real JSON and with random bytes | 1.5 times the earlier code's wire bytes; raw + 40 | 0.69 and 1.06 to 1.12 times; at most raw + 15 |
+| `outage`, at a twentieth of its size, once | 600 s; the sender's saves within 2 times | **668 s by proportion, and 3.1 times: missed** |
+| `aged` | within 10% of a new cluster | within 1%, or better. **Release 2.0 misses it in memory:** [8 MiB more after a year of runs, and 260 after the million](retirements-in-memory.md) |
+| `wide`, with 600 and 1,000 members | 80 MiB each; 5 kB/s idle | 66 and 69 MiB; 2.1 and, after a short rest, **5.6 kB/s: missed at 1,000** |
+| `storm`, twice | siblings level off; a resolved record is small | 42, 47 and 49 by thirds, so nearly level; 196 bytes |
+| `storm --documents`, once | an exact total | exact |
+| `split` | 20 rounds | 14 to 17 |
+
+The last four ran with 8 neighbours and a longer linger, because 600 members with 16 overload 32 cores.
