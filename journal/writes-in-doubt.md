@@ -36,3 +36,4 @@ With `--set-aside`, the edge keeps a durable copy of each operation that the hom
 Nothing comes back, and no write is lost: one that was never made is in the export. The edge had shown those writes, so it ends its sessions. Each takes one push, and the copies are never deleted.
 
 The first two recorded runs (seeds 36697618 and 265862739) failed `lost-acked`: a late retry of such a write got its first answer, though the edge no longer showed it. That retry now gets `outcome_unknown`.
+Another (891790635) failed `outbox-stays`: the pause after each short push let only 8 of its 1,100 writes go each second. A push that sets one aside now has no pause after it.

@@ -100,6 +100,7 @@ func (d delivery) size(last uint64, now time.Time) int {
 // answered is the step after a push of the operations up to last. gap is the least time between two pushes.
 func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.Duration, now time.Time) delivery {
 	short := err == nil && pushed.Made < last
+	setAside := err == nil && d.doubted > 0 && pushed.Made >= d.doubted
 	if d.held = short; err != nil {
 		status := refusalOf(err).Status
 		d.waiting, d.detour = err.Error(), !d.detour
@@ -112,7 +113,9 @@ func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.
 		// What is held is not sent over and over: one operation is enough to learn that the wait is over.
 		d.sent, d.singly, d.waiting = max(pushed.Made, d.receipt), short, pushed.Waiting
 	}
-	if err != nil || short {
+	if setAside { // each operation in doubt takes a push of its own, so the next goes at once
+		gap = 0
+	} else if err != nil || short {
 		d.pause = nextRetry(d.pause)
 	}
 	d.due = now.Add(max(gap, d.pause))

@@ -1,6 +1,7 @@
 package edges_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -84,5 +85,22 @@ func TestOnlyAWriteInDoubtIsSetAsideAndItsRetryIsNotAcknowledged(t *testing.T) {
 			c.want("wagon/8", "unmade")
 		}
 		y.atQuarry().refused(client.ErrOutcomeUnknown)(nil, put())
+	})
+}
+
+func TestALongOutboxIsSetAsideWithoutAPauseForEachWrite(t *testing.T) {
+	loneStory(t, func(y yard) {
+		q := y.atQuarry()
+		q.put(wagon, "leaves a receipt", "")
+		y.settle()
+		y.quarry.Reach()
+		for i := range 600 {
+			q.put(fmt.Sprint("stock/", i), "in doubt", "")
+		}
+		y.giveUpReceipts()
+		y.quarry.Reach(y.a)
+		y.Await("the edge to say why it waits", 200, y.inDoubt)
+		y.tellOutbox((*edge.Outbox).SetAside)
+		y.Await("all to be set aside", 20, func() bool { return y.quarry.Status().Edge.Pending == 0 })
 	})
 }
