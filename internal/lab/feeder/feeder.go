@@ -93,6 +93,7 @@ func Start(ctx context.Context, config Config) (*Feeder, error) {
 			return nil, err
 		}
 		f.workers.Go(func() { f.failed <- fmt.Errorf("the link of member %d: %w", p.id, f.read(p)) })
+		f.workers.Go(p.keepAlive)
 	}
 	return f, nil
 }
@@ -197,7 +198,7 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 				if p.queueFrame(); beats%4 == int(p.id)%4 {
 					p.queueSummary(protocol.Message{}, summary)
 				}
-				err = errors.Join(err, p.conn.Send(wire.KindPing, nil))
+				err = errors.Join(err, p.conn.Flush())
 			}
 			f.mu.Lock()
 			summary = f.clock.Clone()
@@ -240,9 +241,11 @@ func (f *Feeder) AwaitLevel(ctx context.Context, member *client.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
 	for !f.level(ctx, member) {
-		err := load.Sleep(ctx, heartbeat)
-		for _, p := range f.peers {
-			err = errors.Join(err, p.conn.Send(wire.KindPing, nil))
+		var err error
+		select {
+		case err = <-f.failed:
+		default:
+			err = load.Sleep(ctx, heartbeat)
 		}
 		if err != nil {
 			return fmt.Errorf("wait for the member's last edits: %w", err)

@@ -92,6 +92,14 @@ func (p *peer) subscribe(members []causal.MemberID, clock causal.Clock) error {
 	return p.conn.Flush()
 }
 
+// keepAlive pings until the link ends, which its reader reports. A member closes a link after seconds of silence,
+// so the pings wait for nothing else: not for the stream to begin, for the member's status, or for crews that outlast the stream.
+func (p *peer) keepAlive() {
+	for p.conn.Interject(wire.KindPing) == nil {
+		time.Sleep(heartbeat)
+	}
+}
+
 // add puts a batch in the next frame.
 func (p *peer) add(encoded []byte) {
 	const frameBytes = 16 << 10 // where a live lane cuts one
