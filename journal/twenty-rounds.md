@@ -42,7 +42,7 @@ Overload stays outside the bound (W15): rounds are wall time, and on a seventh o
 
 ## Every run
 
-**The recorder can still miss the bound.** In each miss since the fourth cure, members were still making edits within a round of being level. [A miss with no such writes](bugs/bug-bound1-state-deltas-in-turn.md) remains too.
+**The recorder can still miss the bound.** In each miss of this table since the fourth cure, members were still making edits within a round of being level. [A miss with no such writes](bugs/bug-bound1-state-deltas-in-turn.md) remains too.
 The runs had four cores of a machine of 32, and the tracing build. Those marked * also had a rest of 25 ms between removals of segments, which slows a small log.
 
 | cures | faults | seed | machine's load | most rounds beyond the transfer | verdict |
@@ -60,4 +60,56 @@ The runs had four cores of a machine of 32, and the tracing build. Those marked 
 | four* | the same | 403743689 | 35 | 24 | **fail** |
 | four* | the sixteen that [took 21 rounds](check-of-the-speed-work.md#the-runs) | 224627910 | | 0 | pass |
 | four* | `all`, 3 min | 23420182 | 118 | 90 | **fail** |
-| four | the same | 455675002 | 139 | 5, apart from a survey that needed an operator | not judged |
+| four | the same | 455675002 | 139 | 5, apart from a survey that needed an operator | pass |
+
+## A second look
+
+We took Go's execution trace and a profile at every member while the recorder waited, and printed the members' counts of edits. **One cause is cured, and the recorder still misses the bound.**
+
+### Edges' outboxes
+
+In a miss of 32 rounds, a home made about 700 edits for edges, until the last round.
+
+- **Its push waited for the roster under the write lock,** which a load of the roster needs too. Each wait timed out after a round. So after a state delta or a revocation the member did nothing for four rounds, at the default settings too.
+  The push now lets go of the lock first. `TestAChangeOfTheRosterDuringAPushHoldsUpNoWrite` took four rounds, and now takes under one.
+- It waited 11 rounds for room in its log. Larger segments would help, as below. We rejected them: no log of 64 KiB or more gains, each size fails three or four tests of the log, and a run with 4 KiB still took 21 rounds.
+
+| least segment | 1 KiB | 2 KiB | 3 KiB | 4 KiB |
+| --- | --- | --- | --- | --- |
+| rounds for 700 writes, on fake time with syncs of 2 ms; the worst of three | 11.2 | 6.5 | 5.2 | 4.0 |
+
+The recorder's check stays as it is, since one miss had no such writes.
+
+### After `stock`
+
+Nothing is quadratic, and a state delta hardly rests. The four cores are full: scans, the sweep for conflicts and the scrub run beside it, and each walk folds the 20,000 sums again.
+With `--memory 16MiB` the collector took about two fifths of the processor, and ran up to 40 times a second. Tracing adds to that, and we have no count without it.
+
+Commit fec35efb holds the heap to no less than 48 MiB. The collector then ran under five times a second, and both failing seeds passed, once each. It is not in the release, since it would pass twice the smallest `--memory` (D22).
+
+### The runs
+
+`all` now has `role` and `schema`, so a seed does not repeat its run above. Timing also changes which faults a seed meets. Runs marked * were traced or profiled, and runs are of three minutes unless they say otherwise.
+
+| build | faults | seed | machine's load | most rounds beyond the transfer | verdict |
+| --- | --- | --- | --- | --- | --- |
+| before* | `all` | 403743689 | 24 | 32 | **fail** |
+| before* | `all` | 23420182 | 24 | 14 | **fail:** a salvage did not list two given-up values |
+| before* | `all`, 50 s | 891790635 | 24 | 0 | pass |
+| before* | `stock,edgepower`, 70 s | 403743689 | 36 | 2 | pass |
+| cured, with segments of 4 KiB* | `all` | 403743689 | 15 | 21 | **fail,** and [Label1](bugs/bug-label1-copy-bans-itself.md) |
+| the same* | the earlier `all` | 403743689 | 15 | 20 | pass |
+| cured* | `all` | 403743689 | 45 | 4 | **fail:** Label1, a 428, and a salvage of six folders that got `disk_full` at every member |
+| cured | `stock,edgepower`, with `gctrace` | 23420182 | 44 | | did not start: that output spoilt a command's JSON |
+| cured* | `stock,expire,cut,edgecut,edgepower`, 50 s | 403743689 | 14 | 0 | pass |
+| cured | the same | 403743689 | 14 | 5 | pass |
+| Label1 fixed too | `all` | 403743689 | 33 | 26, after `stock` | **fail** |
+| the same | `all` | 23420182 | 40 | 19 | **fail:** writes in doubt stayed in an outbox |
+| the same | `all` | 23420182 | | 60, after `away` | **fail;** not traced |
+| the same | `all` | 363994269 | 88 | 6 | **fail:** two contexts got 428, as from before a salvage |
+| fec35efb | `all` | 403743689 | 37 | 9, with no `stock` | pass |
+| fec35efb | `all` | 23420182 | 37 | 16 | pass |
+| fec35efb | `all` | 784701245 | 88 | 3 | **fail:** `wrong-writer` (D5), and old answers after a rollback (W10) |
+| fec35efb | `all` | 375086772 | 88 | 2 | pass |
+
+This look did not diagnose the 428s, the full disks, the outbox or `wrong-writer`.
