@@ -382,3 +382,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Absence1: Tombstones take a store past 1.6 times its size](bug-absence1-tombstones-outgrow-the-store.md) | 2027-01-08 | Open |
 | [Remade3: An edge shows what a lost write had replaced, beside its own later write](bug-remade3-ancestor-of-a-lost-write.md) | 2027-01-08 | Fixed |
 | [Remade4: An edge can only estimate what a lost write had replaced](bug-remade4-ancestor-that-left-no-trace.md) | 2027-01-08 | Open |
+| [Label1: A salvage loses the writes of a member that was added later](bug-label1-copy-bans-itself.md) | 2027-01-08 | Fixed |
