@@ -21,7 +21,9 @@ import (
 const (
 	// runtimeBytes is for what no budget counts: stacks, TLS and the runtime's own tables.
 	runtimeBytes = 10 << 20
-	reviewEvery  = time.Second
+	// budgetMin is the least to which the heap is held. Under that, the collector runs dozens of times a second during a state delta.
+	budgetMin   = 48 << 20
+	reviewEvery = time.Second
 	// A member is quiet if it allocates less than quietBytes between two reviews, which is a few calls a second.
 	quietBytes = 1 << 20
 	// releasedBytesMin is too little garbage to be worth a collection of its own.
@@ -101,4 +103,4 @@ func (a *allocations) worthReleasing(total uint64) bool {
 
 func operatorDecides() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }
 
-func limit(budget, live int64) int64 { return runtimeBytes + max(budget, live+live/2) }
+func limit(budget, live int64) int64 { return runtimeBytes + max(budget, budgetMin, live+live/2) }

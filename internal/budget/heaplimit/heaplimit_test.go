@@ -13,6 +13,7 @@ func TestLimit(t *testing.T) {
 	}{
 		{name: "garbage may fill the budget", budget: 1024, live: 100, want: 1034},
 		{name: "a budget that is too small yields to what is live", budget: 32, live: 100, want: 160},
+		{name: "the smallest budget leaves room for garbage", budget: 16, live: 12, want: 58},
 	} {
 		if got := limit(c.budget*mib, c.live*mib) / mib; got != c.want {
 			t.Errorf("%s: got %d MiB, want %d", c.name, got, c.want)
