@@ -12,12 +12,13 @@ type fixturesCmd struct {
 	Prerelease string   `required:"" type:"existingfile" help:"The depot program of commit 00cc468."`
 	V10        string   `name:"v1.0" required:"" type:"existingfile" help:"That of release 1.0."`
 	V11        string   `name:"v1.1" required:"" type:"existingfile" help:"That of release 1.1, built with CGO_ENABLED=0."`
+	V20        string   `name:"v2.0" required:"" type:"existingfile" help:"That of release 2.0."`
 	Kernel     string   `required:"" type:"existingfile" help:"A Linux image, for the QEMU guest that is resumed from a snapshot."`
-	Only       []string `placeholder:"SCENE" help:"Play only some of prerelease, 1.0, 1.1, fold, copy and rename."`
+	Only       []string `placeholder:"SCENE" help:"Play only some of prerelease, 1.0, 1.1, fold, copy, rename and 2.0."`
 }
 
 func (c fixturesCmd) Run(ctx context.Context, out io.Writer) error {
 	return fixture.Make(ctx, fixture.Options{
-		Prerelease: c.Prerelease, V10: c.V10, V11: c.V11, Kernel: c.Kernel, Out: c.Out, Only: c.Only, Progress: out,
+		Prerelease: c.Prerelease, V10: c.V10, V11: c.V11, V20: c.V20, Kernel: c.Kernel, Out: c.Out, Only: c.Only, Progress: out,
 	})
 }

@@ -37,6 +37,8 @@ var claims = map[string][]feature{
 	"1.1-copy-unstable":   {madeBy("1.1.0", 2), killed, creweIsBehind, hasDocuments, hasCopies},
 	"1.1-rename":          {madeBy("1.1.0", 2), stopped, atOneClock, hasDocuments, hasRename},
 	"1.1-rename-unstable": {madeBy("1.1.0", 2), killed, creweIsBehind, hasDocuments, hasRename},
+	"2.0-stopped":         {madeBy("2.0.0", 3), stopped, atOneClock, hasDocuments, hasDictionary},
+	"2.0-killed":          {madeBy("2.0.0", 3), killed, diverged, hasDocuments, hasDictionary},
 }
 
 func TestEveryFixtureUnpacksAndHasWhatItClaims(t *testing.T) {
@@ -192,6 +194,9 @@ func hasStoresAndBackups(t *testing.T, f *fixture.Fixture) {
 
 func neverExpires(t *testing.T, f *fixture.Fixture) {
 	for _, file := range append(glob(t, f.Dir, "*", "identity", "*.crt"), glob(t, f.Dir, "admin", "*.crt")...) {
+		if filepath.Base(file) == "edge.crt" { // its lifetime is fixed, so its test issues it again
+			continue
+		}
 		block, _ := pem.Decode(read(t, file))
 		if cert, err := x509.ParseCertificate(block.Bytes); err != nil || cert.NotAfter.Year() < 2120 {
 			t.Errorf("%s does not last until 2120: %v", file, err)
@@ -244,7 +249,7 @@ func diverged(t *testing.T, f *fixture.Fixture) {
 		}
 	}
 	crewe := f.Members[2]
-	if decode[status](t, crewe.Own.Status).PendingRemovals == 0 {
+	if s := decode[status](t, crewe.Own.Status); s.Format.InUse < 3 && s.PendingRemovals == 0 { // later formats do not count them
 		t.Error("crewe has no pending removal")
 	}
 	before, after := decode[record](t, f.Members[1].Own.Values["carried/delete"]), decode[record](t, crewe.Agreed.Values["carried/delete"])

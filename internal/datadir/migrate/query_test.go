@@ -44,6 +44,7 @@ func (m *member) finds(shown, other fixture.Answers) {
 	m.t.Helper()
 	await(m.t, m.name+" has built its indexes", func() bool {
 		all := decode[struct{ Indexes []index.Status }](m.t, m.call("GET", "/v1/indexes", "").Body.Bytes()).Indexes
+		all = slices.DeleteFunc(all, func(s index.Status) bool { return s.Name == "by-status" }) // a fixture's own
 		return len(all) == len(queriedPaths) && !slices.ContainsFunc(all, func(s index.Status) bool { return s.State != index.Ready })
 	})
 	matches, _ := matchesIn(m.t, shown)
