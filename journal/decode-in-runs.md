@@ -53,3 +53,5 @@ The slow saves came where a burst of the hub met one of the conflict index. It d
 
 Two runs of the code before had 14.7 and 9.1 µs, a p99 of 314 and 35 ms, and builds of 34 and 32 s. So no gain is shown in these figures.
 Reading rows takes 3.8 µs of an edit, about half of it in the system call. Even without it the rest would exceed 5 µs on that machine.
+
+**Held back.** b31bb9ca took this out of the release, since [Remade4](bugs/bug-remade4-ancestor-that-left-no-trace.md) gives wrong answers and no speed work is merged meanwhile. Revert that commit once it is cured.

@@ -85,3 +85,5 @@ Without the scheduler's `sched_yield`, one run's p99 was 525 ms where it had bee
 - **A stall of the disk is multiplied.** The log syncs its window and then its own stream, and a caller may first wait for the pair before. While bare syncs took 280 ms, saves took up to 1.7 s and showing 1.2.
   That may be what once stalled `bench feed` for 10 s, which did not happen again. Overlapping one pair with the next was not built.
 - A memtable that outgrows its slots holds the write lock while it doubles them. We think that was one hold of 43 ms at 40 million records.
+
+**Held back.** The cure that lets an index build give way is not in the release. It [waits with the other late speed work](decode-in-runs.md).
