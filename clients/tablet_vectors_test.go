@@ -29,6 +29,12 @@ func TestATabletAgreesWithGo(t *testing.T) {
 	var vectors struct {
 		Histories [][]vector
 		Patches   map[string]string // each one's refusal, if any
+		Copies    [][2]string       // a lost dot, and the label of its copy
+	}
+	for top := range causal.Origin(16) {
+		lost := causal.Dot{Origin: top<<60 | 0xabc, Counter: 5}
+		spell := func(d causal.Dot) string { return fmt.Sprintf("%016x-%d", uint64(d.Origin), d.Counter) }
+		vectors.Copies = append(vectors.Copies, [2]string{spell(lost), spell(causal.CopyLabel(lost))})
 	}
 	for seed := range uint64(400) {
 		h := &recordHistory{t: t, Rand: rand.New(rand.NewPCG(seed, 0)), key: "wagon/é😀", counters: causal.Clock{}}

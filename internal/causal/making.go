@@ -56,8 +56,8 @@ const (
 	kindShift = 62
 	copyBit   = 1 << kindShift
 	movedBit  = copyBit >> 1
-	// movedShift is far above any origin's count of edits, and leaves the counter under counterMax.
-	movedShift = 60
+	// movedShift is far above any origin's count of edits, and leaves the counter exact as a tablet's number.
+	movedShift = 50
 )
 
 // MaxNewMemberID is the highest ID whose origins cannot be taken for a label's.

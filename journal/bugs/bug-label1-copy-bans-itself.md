@@ -17,6 +17,8 @@ Founders are numbered from 1, but `depot member add` drew any 24 bits. The simul
 **Cure.** The label moves those two bits to its counter and flips bit 61, so it never has its original's origin, and can still be turned back.
 New members get IDs under 2^22. Members that 1.x added keep theirs, so that alone would not do. Two members that are added on two sides of a partition now draw one ID once in four million times, not sixteen.
 
+The first cure put them at bit 60 of the counter, which a tablet's numbers round, and left the tablet's rule as it was. They are now at bit 50, and `TestATabletAgreesWithGo` checks the way back.
+
 **What is left.** An edge's mask takes any name with bit 63 for another edge's write. So it may also mask a key after the loss of a write by such a member of 1.x, until its own write is made. We found this by reading, and have not tested it.
 
 **Tests.** `TestALostValueThatAnEdgeReplacedStaysGoneThoughItIsSalvagedBeforeTheEdgeSends` and `TestALostValueThatAnEdgeReplacedStaysGoneThoughItsCopyIsLostAndSalvagedToo` run with all four kinds of ID, by `sim.Config.IDsAfter`. Three kinds failed in each.

@@ -10,7 +10,7 @@ const { parsePatch } = await load("fields");
 const { FrameDecoder } = await load("frames");
 const { judge } = await load("judge");
 const { Merged } = await load("merge");
-const { apply, isDoc, nothing, spell } = await load("record");
+const { apply, isDoc, nothing, originalOf, spell } = await load("record");
 const { encodePush, hashRecord } = await load("requests");
 
 const { Histories, Patches } = JSON.parse(readFileSync("vectors.json", "utf8"));
@@ -93,4 +93,10 @@ for (const view of [nothing, history[0].after]) assert.equal(shown(view, 5), '{"
 for (const [patch, code] of Object.entries(Patches)) {
   if (code) assert.throws(() => parsePatch(patch), { code }, patch.slice(0, 100));
   else parsePatch(patch);
+}
+
+for (const [lost, label] of JSON.parse(readFileSync("vectors.json", "utf8")).Copies) {
+  const [origin, counter] = label.split("-");
+  const original = originalOf({ origin, counter: Number(counter) });
+  assert.equal(`${original.origin}-${original.counter}`, lost);
 }

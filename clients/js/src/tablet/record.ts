@@ -104,7 +104,11 @@ export function nameOf(version: Version): Dot {
 /** Returns the lost dot of a salvage's copy, whose label has bit 62 set, and any other name as it is. */
 export function originalOf(name: Dot): Dot {
   const { origin, counter } = name;
-  return origin >= "4" && origin < "8" ? { origin: Number(origin[0]) - 4 + origin.slice(1), counter } : name;
+  if (origin < "4" || origin >= "8") return name;
+  // If the lost origin's two highest bits were not 00, they are in the counter, and bit 61 is flipped.
+  const moved = Math.floor(counter / 2 ** 50);
+  const first = (Number(origin[0]) - 4) ^ (moved === 0 ? 0 : moved * 4 + 2);
+  return { origin: first.toString(16) + origin.slice(1), counter: counter % 2 ** 50 };
 }
 
 export function covers(clock: Clock, { origin, counter }: Dot): boolean {
