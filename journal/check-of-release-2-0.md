@@ -80,3 +80,17 @@ W29 and W30 have new numbers, but each is narrower than the limit that it replac
 
 Two things make a pass say less than it seems to. A run of `all` for three minutes draws only about half of the kinds of fault, so the targeted runs matter.
 And `loss` often gives up most of the keys, which excuses tens of thousands of versions, so repair is best judged by runs without it.
+
+## Three later failures
+
+These are from [the runs that traced the bound](twenty-rounds.md). They were read from the records, logs and code, and none was run again.
+
+**`wrong-writer` (784701245) is the product's, and is open.** The founder m2 was removed by 114 s, and m6 was added at 129 s, during a power cut of every member.
+To the end of the run m6, and no other, showed m2 as `member-2`. A joiner's identity leaves out removed founders, so `AddMember` records their names. Why m6 had no such name is not traced.
+That run's old answers are W10 as written: m2 was rolled back in place and cut off, and the two calls had no session.
+
+**The 428s (363994269, 403743689) are the judge's, which is unchanged.** Each context came from a retry, after a salvage, of a write that was first answered before the salvage ended.
+A retry repeats the first answer, so its context is rightly revoked. `isRefusable` dates a context by the retry, and should date it by the first answer.
+
+**`disk_full` (403743689) is probably the set-up's.** The recorder's disks have 256 MiB, of which 32 are reserved, and a salvage stages its work on the member's disk.
+Each of six members refused it. Where the log was read, the disk had room again a second later. The space that the salvage needed was not measured, so waste is not ruled out.

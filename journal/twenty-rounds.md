@@ -112,4 +112,4 @@ Commit fec35efb holds the heap to no less than 48 MiB. The collector then ran un
 | fec35efb | `all` | 784701245 | 88 | 3 | **fail:** `wrong-writer` (D5), and old answers after a rollback (W10) |
 | fec35efb | `all` | 375086772 | 88 | 2 | pass |
 
-This look did not diagnose the 428s, the full disks, the outbox or `wrong-writer`.
+This look did not diagnose the outbox. The 428s, the full disks and `wrong-writer` are in [the check of the release](check-of-release-2-0.md#three-later-failures).
