@@ -38,6 +38,9 @@ const (
 	roomyCores = 3
 	// Live work is gathered once less than gatherBelow of the cores is spare, for up to gatherMax.
 	gatherBelow, gatherMax = 0.5, 5 * time.Millisecond
+	// Work that would take all the spare time begins to give way with less than giveWayBelow of the cores spare.
+	// With crowdedBelow it works only for dutyMin of the time.
+	giveWayBelow, crowdedBelow, dutyMin = 0.45, 0.25, 0.05
 )
 
 // A Budget holds an allowance for each priority. The zero value holds nothing back
@@ -53,7 +56,7 @@ type Budget struct {
 	mu         sync.Mutex
 	allowances [len(floors)]allowance
 	late       time.Duration // of what compaction has spent since the last review
-	gather     time.Duration
+	taken      float64       // the share of the cores that was not spare at the last review
 }
 
 // An allowance is the share of a core that the tasks of one priority have between them.
@@ -101,19 +104,30 @@ func (b *Budget) Review(idle float64, since time.Duration) (spare float64) {
 		a.withheld, a.spent = 1-below-(idle-idleKept[p])/(1-idleKept[p]), 0
 	}
 	spare, b.late = max(idle, spare-float64(b.late)/float64(since)), 0
-	b.gather = time.Duration(float64(gatherMax) * max(0, 1-spare/gatherBelow))
+	b.taken = 1 - spare
 	return spare
 }
 
 // Gather returns how far apart to keep live work whose cost does not grow with its size, such as
 // syncs. On a core that is nearly full, the queue that this avoids is longer than the wait. b may be nil.
 func (b *Budget) Gather() time.Duration {
+	return time.Duration(float64(gatherMax) * max(0, 1-b.spare()/gatherBelow))
+}
+
+// GiveWay returns the rest after a step of background work that takes turns as a long call, such as an index's build.
+// Turns alone leave the core no idle time, and if it is nearly full without them, live work then queues. b may be nil.
+func (b *Budget) GiveWay(step time.Duration) time.Duration {
+	duty := min(max((b.spare()-crowdedBelow)/(giveWayBelow-crowdedBelow), dutyMin), 1)
+	return time.Duration(float64(min(step, chargeMax)) * (1/duty - 1))
+}
+
+func (b *Budget) spare() float64 {
 	if b == nil {
-		return 0
+		return 1
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.gather
+	return 1 - b.taken
 }
 
 // Deference returns the rest after each slice that would keep a task within a priority's allowance. It charges nothing,

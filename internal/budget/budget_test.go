@@ -86,3 +86,13 @@ func TestAWildReadingLeavesNoLessThanNothingSpare(t *testing.T) {
 		t.Errorf("%v of a core is spare", spare)
 	}
 }
+
+func TestABuildGivesWayOnlyOnACrowdedCoreAndNeverStops(t *testing.T) {
+	const step = 10 * Slice
+	for spare, want := range map[float64]time.Duration{1: 0, 0.5: 0, 0.35: step, 0.2: 19 * step, 0: 19 * step} {
+		var b Budget
+		if b.Review(spare, time.Second); b.GiveWay(step).Round(Slice) != want {
+			t.Errorf("with %.2f of the core spare it rests for %s, want %s", spare, b.GiveWay(step), want)
+		}
+	}
+}

@@ -14,6 +14,7 @@ const (
 	calls class = iota // the start of each client's call, which is all of a crew's
 	peers              // links that have more edits waiting
 	tasks              // background work that has no time to rest, such as a flush that is late
+	views              // the upkeep of indexes, which has turns only while no link waits for one
 	long               // calls that have had a slice already, such as scans and large batches
 )
 
@@ -31,7 +32,7 @@ const (
 )
 
 // quanta are how long each class may go on in one round. Peers have most, since a member that falls behind shows old records to all.
-var quanta = [...]time.Duration{calls: liveSlice, peers: 2 * liveSlice, tasks: liveSlice, long: liveSlice}
+var quanta = [...]time.Duration{calls: liveSlice, peers: 2 * liveSlice, tasks: liveSlice, views: liveSlice, long: liveSlice}
 
 // A Scheduler shares the cores among work that should have all the time that is spare, but must not make a crew wait.
 //
@@ -107,6 +108,9 @@ func (s *Scheduler) Copy() Pace {
 
 // Link returns the pace of a link's reader.
 func (s *Scheduler) Link() Pace { return Pace{s: s, class: peers, resumed: time.Now()} }
+
+// View returns the pace of an index's upkeep. A member whose core is too slow for both shows edits in time, and lets its indexes lag.
+func (s *Scheduler) View() Pace { return Pace{s: s, class: views, resumed: time.Now()} }
 
 func (s *Scheduler) wait(c class, client string) {
 	if s == nil {
@@ -184,7 +188,7 @@ func (s *Scheduler) nextClass(now time.Time) (_ class, any bool) {
 	s.startSparse(now)
 	rest := min(s.restedAt.Sub(now), s.smallAt.Add(smallTime).Sub(now))
 	for range long {
-		if s.last = s.last%long + 1; s.queues[s.last].Len() > 0 && (s.last != long || rest <= 0) {
+		if s.last = s.last%long + 1; s.queues[s.last].Len() > 0 && (s.last != long || rest <= 0) && (s.last != views || s.queues[peers].Len() == 0) {
 			return s.last, true
 		}
 	}

@@ -147,3 +147,16 @@ func TestWaitingCallsStartAtTheSparseRateThoughNoRoundEnds(t *testing.T) {
 		s.run()
 	})
 }
+
+func TestAnIndexHasNoTurnWhileALinkWaitsForOne(t *testing.T) {
+	s := new(Scheduler)
+	for range 3 {
+		s.queues[peers].Push("", make(chan struct{}))
+		s.queues[views].Push("", make(chan struct{}))
+	}
+	for _, want := range []class{peers, peers, peers, views, views, views} {
+		if got, _ := s.nextClass(time.Now()); got != want || !s.resume(got) {
+			t.Fatalf("class %d had the turn, want %d", got, want)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
 )
 
 // A stretch of the log ends after about so many entries, or bytes of changes: about a quarter of a millisecond's work.
@@ -46,15 +47,15 @@ type tail struct {
 	passed uint64         // the position of the last event read
 	at     mark           // of the end of the last stretch
 
-	// These are used again for each event.
+	// These are used again for each run of events.
 	keys   codec.Texts
-	batch  causal.Batch
+	run    *kv.Run
 	change causal.Change
 }
 
 func (p *Parent) tail(ctx context.Context, from mark) (*tail, error) {
 	log, err := p.r.Subscribe(ctx, from.Position)
-	return &tail{p: p, log: log, passed: from.LogPosition(), at: from}, err
+	return &tail{p: p, log: log, passed: from.LogPosition(), at: from, run: p.r.KV().NewRun()}, err
 }
 
 // tailAfter returns a tail that goes on from another's mark. The engine would disown that until it is durable.
@@ -73,7 +74,7 @@ func (p *Parent) awaitDurable(ctx context.Context, position uint64) error {
 // Advance reads a stretch of the log, and gives take each edit whose key is wanted. Nothing that it gave may be
 // shown unless it returns no error. It reports whether it has reached the end.
 func (t *tail) Advance(_ context.Context, wanted func(key string) bool, take func(*item)) (atEnd bool, err error) {
-	for entries, bytes := 0, 0; entries < stretchEntries && bytes < stretchBytes; entries++ {
+	for entries, bytes := 0, 0; entries < stretchEntries && bytes < stretchBytes; {
 		if len(t.unread) == 0 {
 			if t.unread, err = t.log.Next(); err != nil {
 				return false, err
@@ -81,11 +82,11 @@ func (t *tail) Advance(_ context.Context, wanted func(key string) bool, take fun
 				break
 			}
 		}
-		size, err := t.read(t.unread[0], wanted, take)
+		events, size, err := t.readRun(t.unread[:min(len(t.unread), stretchEntries-entries)], wanted, take)
 		if err != nil {
 			return false, err
 		}
-		bytes, t.passed, t.unread = bytes+size, t.unread[0].Position, t.unread[1:]
+		entries, bytes, t.passed, t.unread = entries+events, bytes+size, t.unread[events-1].Position, t.unread[events:]
 	}
 	if at := t.p.r.SessionAt(t.passed); at != t.at.Session {
 		t.at = t.p.mark(engine.Position{Session: at})
@@ -93,29 +94,40 @@ func (t *tail) Advance(_ context.Context, wanted func(key string) bool, take fun
 	return atEnd, nil
 }
 
-func (t *tail) read(event engine.Event, wanted func(string) bool, take func(*item)) (bytes int, _ error) {
-	if event.Repaired { // no comparison gets past damaged keys, so the edge has them as they are
-		return 0, nil
-	} else if event.Batch == nil {
-		return 0, errCompare
-	} else if !t.wantsAny(event.Batch, wanted) {
-		return 0, nil
+// readRun reads at least the first of some events, and returns how many it has read, with the memory of their items.
+func (t *tail) readRun(events []engine.Event, wanted func(string) bool, take func(*item)) (read, bytes int, err error) {
+	if events[0].Repaired { // no comparison gets past damaged keys, so the edge has them as they are
+		return 1, 0, nil
+	} else if events[0].Batch == nil {
+		return 0, 0, errCompare
 	}
-	defer t.batch.Reset()
-	if err := t.batch.View(event.Batch, nil); err != nil {
-		return 0, err
+	defer t.run.Reset()
+	if read, err = t.run.Read(events, func(batch []byte) bool { return !t.wantsAny(batch, wanted) }); err != nil {
+		return 0, 0, err
 	}
-	for i := range t.batch.Edits {
-		key := t.batch.Edits[i].Key
+	t.run.Expand(wanted)
+	for i := range t.run.Batches {
+		b := &t.run.Batches[i]
+		size, err := t.read(&b.Batch, events[b.Event].Position, wanted, take)
+		if bytes += size; err != nil || bytes >= 2*stretchBytes { // small envelopes can hold large values
+			return b.Event + 1, bytes, err
+		}
+	}
+	return read, bytes, nil
+}
+
+func (t *tail) read(batch *causal.Batch, position uint64, wanted func(string) bool, take func(*item)) (bytes int, _ error) {
+	for i := range batch.Edits {
+		key := batch.Edits[i].Key
 		if !wanted(key) {
 			continue
 		}
-		t.batch.ChangeInto(&t.change, i)
-		it, change := &item{position: event.Position, dot: t.batch.Dot(i)}, t.change
+		batch.ChangeInto(&t.change, i)
+		it, change := &item{position: position, dot: batch.Dot(i)}, t.change
 		var err error
 		if isReceipt(key) {
 			it.receipt = new(receiptIn(key, change.Adds))
-		} else if change.Bans, err = t.p.bansOfEdit(&t.batch, i, change.Bans); err != nil {
+		} else if change.Bans, err = t.p.bansOfEdit(batch, i, change.Bans); err != nil {
 			return 0, err
 		} else if it.change, err = t.p.forEdge(key, change); err != nil {
 			return 0, err

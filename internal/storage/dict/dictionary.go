@@ -26,6 +26,7 @@ type Dictionary struct {
 	after    []odds
 	anywhere odds
 	encoding func() (*matcher, pairs) // which a dictionary that only decodes does without
+	machine  func() *machine          // for DecodeAll alone
 }
 
 // Parse reads what Train returned.
@@ -51,6 +52,7 @@ func Parse(data []byte) (*Dictionary, error) {
 		r.Fail()
 	}
 	d.encoding = sync.OnceValues(func() (*matcher, pairs) { return newMatcher(d.phrases[singles:]), newPairs(d.after) })
+	d.machine = sync.OnceValue(func() *machine { return newMachine(d) })
 	return d, r.Done()
 }
 

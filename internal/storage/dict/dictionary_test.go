@@ -88,6 +88,7 @@ func FuzzDictionary(f *testing.F) {
 			t.Fatalf("%d bytes came for %d", len(got), length)
 		}
 		roundTrip(t, d, text)
+		wantAsDecode(t, d, nil, Job{Encoded: text, Length: int(length)}, Job{Encoded: d.Encode(nil, text), Length: len(text)})
 	})
 }
 

@@ -35,6 +35,9 @@ func (v *Values) EncodePlain(value []byte) []byte { return v.codec.Append(nil, v
 // Decode returns the value in an envelope. It may share the envelope's memory.
 func (v *Values) Decode(stored []byte) ([]byte, error) { return v.codec.Decode(stored) }
 
+// NewExpander returns one for envelopes that are about to be decoded.
+func (v *Values) NewExpander() *envelope.Expander { return v.codec.NewExpander() }
+
 // An Undecodable is a version whose envelope does not hold a value, or in a document a patch. No sound member makes one.
 // Its key cannot be read until a write has replaced it, and every other key can.
 type Undecodable struct {

@@ -25,6 +25,8 @@ const (
 	buildStepTime              = 20 * time.Millisecond
 	// buildLookKeys are checked between two looks at the clock, and take under a slice.
 	buildLookKeys = 16
+	// waitingBytesMax bounds the encoded patches of the records that wait to be decoded together.
+	waitingBytesMax = 8 << 10
 )
 
 // build checks some keys against their documents, and reports whether there were any that it could try. The indexes must have
@@ -88,9 +90,19 @@ type pass struct {
 	listed []string
 	count  uint64 // of the keys that it has checked
 
+	// waiting are the records that have been read, and whose patches will be decoded together. It is empty after walk.
+	waiting      []waitingRecord
+	patches      [][]byte // the envelopes of all their versions
+	waitingBytes int
+
 	// These stand for the version in hand.
 	stored causal.Edit
 	edit   edit
+}
+
+type waitingRecord struct {
+	key string
+	store.Record
 }
 
 func (p *pass) sparse() bool { return p.table != deltaTable{} }
@@ -155,13 +167,26 @@ func (p *pass) list() (ok bool) {
 }
 
 // walk returns the keys that it has checked, and those after them that cannot be read, if any, with the reason.
-func (p *pass) walk() (checked store.Range, unreadable []store.Range, _ error) {
+func (p *pass) walk() (checked store.Range, unreadable []store.Range, cause error) {
+	checked, unreadable, cause = p.read()
+	if failed, err := p.checkWaiting(); err != nil {
+		return p.failedAt(failed, err)
+	}
+	return checked, unreadable, cause
+}
+
+func (p *pass) failedAt(key string, cause error) (checked store.Range, unreadable []store.Range, _ error) {
+	return store.Range{From: p.keys.From, To: key}, []store.Range{only(key)}, cause
+}
+
+// read is walk, but the last few of the keys that it calls checked may still be waiting.
+func (p *pass) read() (checked store.Range, unreadable []store.Range, _ error) {
 	records, began := p.now.Records(p.keys, false), time.Now()
 	defer records.Close()
 	checked = store.Range{From: p.keys.From, To: p.keys.From}
 	for key, ok := p.next(records); ok; key, ok = p.next(records) {
-		if err := p.check(key, records); err != nil {
-			return store.Range{From: p.keys.From, To: key}, []store.Range{only(key)}, err
+		if failed, err := p.take(key, records); err != nil {
+			return p.failedAt(failed, err)
 		}
 		if checked.To, p.count = only(key).To, p.count+1; p.count%buildLookKeys == 0 {
 			p.pace.Yield()
@@ -217,19 +242,52 @@ func (p *pass) full() bool {
 	return slices.ContainsFunc(p.builders, func(b builder) bool { return b.ix.memtableBytes >= limit })
 }
 
-// check gives each index the row of the key that next has returned.
-func (p *pass) check(key string, records *store.Records) error {
+// take checks the key that next has returned, or leaves it waiting. An error may be that of an earlier key.
+func (p *pass) take(key string, records *store.Records) (failed string, _ error) {
 	if p.sparse() && (!records.Valid() || records.Key() != key) {
 		for i := range p.builders {
 			p.builders[i].dropRowsBefore(only(key).To)
 		}
-		return nil
+		return "", nil
 	}
-	record := records.Peek()
+	record := records.Record()
 	if err := records.Err(); err != nil {
-		return err
+		record.Close()
+		return key, err
 	}
-	if whole, narrow := record.Narrow(); narrow && p.followVersions(&whole) {
+	whole, narrow := record.Narrow()
+	for i := range whole.Versions {
+		p.patches, p.waitingBytes = append(p.patches, whole.Versions[i].Value), p.waitingBytes+len(whole.Versions[i].Value)
+	}
+	// A sparse pass cannot wait, since its next key moves the walks of the rows past this one's.
+	if p.waiting = append(p.waiting, waitingRecord{key, record}); p.sparse() || !narrow || len(p.waiting) == buildLookKeys || p.waitingBytes > waitingBytesMax {
+		return p.checkWaiting()
+	}
+	return "", nil
+}
+
+// checkWaiting checks the waiting records in order, up to the first that fails, and forgets them all.
+func (p *pass) checkWaiting() (failed string, err error) {
+	for i := range p.patches {
+		p.set.expander.Add(&p.patches[i])
+	}
+	p.set.expander.Expand()
+	patches := p.patches
+	for _, w := range p.waiting {
+		whole, _ := w.Narrow()
+		if err == nil {
+			failed, err = w.key, p.check(w.key, w.Record, patches)
+		}
+		patches = patches[len(whole.Versions):]
+		w.Close()
+	}
+	p.waiting, p.patches, p.waitingBytes = p.waiting[:0], p.patches[:0], 0
+	return failed, err
+}
+
+// check gives each index the row of a record. Some envelopes begin with those of its versions.
+func (p *pass) check(key string, record store.Record, patches [][]byte) error {
+	if whole, narrow := record.Narrow(); narrow && p.followVersions(&whole, patches) {
 		for i := range p.builders {
 			b := &p.builders[i]
 			// A commit may sort a run or grow the memtable, and indexes that are built together all do so at the same document.
@@ -255,18 +313,18 @@ func (p *pass) check(key string, records *store.Records) error {
 
 // followVersions works out each index's next row by taking what is left of each of a record's patches as an edit,
 // and reports whether it could. That saves merging the document, which takes twice as long as parsing it.
-func (p *pass) followVersions(record *causal.Record) bool {
+func (p *pass) followVersions(record *causal.Record, patches [][]byte) bool {
 	for i := range p.builders {
 		p.builders[i].next = row{}
 	}
 	e, followed := &p.edit, false
-	for _, v := range record.Versions {
+	for n, v := range record.Versions {
 		if v.Tombstone {
 			continue
 		} else if v.Remade() { // which a read may refuse
 			return false
 		}
-		p.stored = causal.Edit{Value: v.Value, Bans: record.Bans, Sums: record.Sums}
+		p.stored = causal.Edit{Value: patches[n], Bans: record.Bans, Sums: record.Sums}
 		e.Edit, e.dot, followed = &p.stored, v.Dot, true
 		p.set.follower.parse(e)
 		e.steps = slices.DeleteFunc(e.steps, func(s document.Step) bool { return s.Value != nil && v.Cut.Takes(s.Number) })

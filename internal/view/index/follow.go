@@ -5,12 +5,12 @@ import (
 	"errors"
 	"math"
 	"runtime"
+	"slices"
 	"sort"
 	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
@@ -29,8 +29,9 @@ type follower struct {
 	pending []engine.Event       // read, and not yet followed
 	names   [][]byte             // the quotedName of every indexed field
 
-	batch causal.Batch
-	queue queue // is empty between two steps
+	// These are empty between two steps.
+	run   *kv.Run
+	queue queue
 }
 
 // restart makes the follower go on from whichever of the set's indexes is furthest behind.
@@ -90,12 +91,8 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 				return false, f.set.eng.Explain(err)
 			}
 		}
-		for most := edits + 4*queueLookupsMax; len(f.pending) > 0 && edits < most && !f.queue.full(); {
-			event := &f.pending[0]
-			edits += max(f.follow(event, now, indexes), 1)
-			f.reached, f.pending = event.Position, f.pending[1:]
-		}
-		f.drain(now, indexes)
+		events, followed := f.followRun(now, indexes)
+		edits, f.reached, f.pending = edits+max(followed, 1), f.pending[events-1].Position, f.pending[events:]
 		for _, ix := range indexes {
 			ix.Position = max(ix.Position, f.reached)
 		}
@@ -106,38 +103,49 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 	return f.reached == now.Position, nil
 }
 
-// follow applies or queues one event, and returns how many edits it has.
-func (f *follower) follow(event *engine.Event, now *kv.Moment, indexes []*index) int {
-	defer f.batch.Reset()
-	reset := event.Reset
-	if event.Batch != nil && f.batch.Parse(event.Batch) != nil {
-		reset = []store.Range{{}}
+// followRun applies at least the first of the pending events. It returns how many it has applied, and their edits.
+func (f *follower) followRun(now *kv.Moment, indexes []*index) (events, edits int) {
+	defer f.run.Reset()
+	if events, _ = f.run.Read(f.pending, nil); events == 0 {
+		f.followReset(&f.pending[0], now, indexes)
+		return 1, 0
 	}
-	if len(reset) > 0 {
-		f.set.reconciled = false
-		f.drain(now, indexes)
-		var listed []staleKeys
-		if event.Batch == nil && !event.Repaired && event.Position == f.reached+1 { // and so it stands for no other entry
-			reset, listed = f.set.changedAt(event.Position, now)
-		}
-		for _, ix := range indexes {
-			if event.Repaired || event.Position > ix.Position {
-				ix.uncheck(reset...)
-				ix.noteStale(listed)
+	f.run.Expand(func(key string) bool {
+		return slices.ContainsFunc(indexes, func(ix *index) bool { return ix.follows(key) })
+	})
+	for n := range f.run.Batches {
+		b := &f.run.Batches[n]
+		for i := range b.Edits {
+			if f.queue.full() {
+				f.drain(now, indexes)
 			}
+			if strings.HasPrefix(b.Edits[i].Key, declarationPrefix) {
+				f.set.reconciled = false
+			}
+			f.enqueue(&b.Batch, i, f.pending[b.Event].Position, indexes)
 		}
-		return 0
+		edits += len(b.Edits)
 	}
-	for i := range f.batch.Edits {
-		if f.queue.full() {
-			f.drain(now, indexes)
-		}
-		if strings.HasPrefix(f.batch.Edits[i].Key, declarationPrefix) {
-			f.set.reconciled = false
-		}
-		f.enqueue(i, event.Position, indexes)
+	f.drain(now, indexes) // while the run has their patches
+	return events, edits
+}
+
+// followReset applies a reset. A batch that cannot be parsed stands for a reset of every key.
+func (f *follower) followReset(event *engine.Event, now *kv.Moment, indexes []*index) {
+	f.set.reconciled = false
+	reset := event.Reset
+	var listed []staleKeys
+	if event.Batch != nil {
+		reset = []store.Range{{}}
+	} else if !event.Repaired && event.Position == f.reached+1 { // and so it stands for no other entry
+		reset, listed = f.set.changedAt(event.Position, now)
 	}
-	return len(f.batch.Edits)
+	for _, ix := range indexes {
+		if event.Repaired || event.Position > ix.Position {
+			ix.uncheck(reset...)
+			ix.noteStale(listed)
+		}
+	}
 }
 
 // parse returns the size of the decoded patch.

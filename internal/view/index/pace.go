@@ -48,7 +48,7 @@ func (s *Set) newPace() *pace {
 	}
 }
 
-// followingPace takes turns with the links. If following had just the spare time, a busy member's indexes would fall ever further behind.
+// followingPace is that of a query which finds the indexes behind. It takes turns with the links.
 func (s *Set) followingPace() budget.Pace { return s.eng.Options().Budget.Scheduler().Link() }
 
 // yield comes between the steps of the query's own work.

@@ -20,18 +20,12 @@ const (
 
 // A queue holds the edits that have been parsed, may change some index, and have yet to be applied.
 type queue struct {
-	edits   []*queuedEdit // of which those from used on are spare
+	edits   []*edit // of which those from used on are spare
 	used    int
 	lookups []lookup // in the order of their edits
 	bytes   int
 	// wary is for how many more lookups a slow one would be the second of late. It lasts from one drain to the next.
 	wary int
-}
-
-// A queuedEdit has its own copy of what the next batch would overwrite.
-type queuedEdit struct {
-	edit
-	own causal.Edit
 }
 
 // A lookup is one index's part in an edit.
@@ -47,31 +41,28 @@ type lookup struct {
 func (l *lookup) read() { l.old, l.err = l.ix.readRow(l.edit.Key) }
 
 // enqueue parses the batch's i-th edit, and keeps it if any index needs it.
-func (f *follower) enqueue(i int, position uint64, indexes []*index) {
+func (f *follower) enqueue(batch *causal.Batch, i int, position uint64, indexes []*index) {
 	q := &f.queue
 	if q.used == len(q.edits) {
-		q.edits = append(q.edits, new(queuedEdit))
+		q.edits = append(q.edits, new(edit))
 	}
 	e, earlier, bytes := q.edits[q.used], q.lookups, -1
-	e.Edit, e.dot, e.position = &f.batch.Edits[i], f.batch.Dot(i), position
+	e.Edit, e.dot, e.position = &batch.Edits[i], batch.Dot(i), position
 	for _, ix := range indexes {
 		if position <= ix.Position || !ix.follows(e.Key) {
 			continue
 		} else if bytes < 0 {
-			bytes = f.parse(&e.edit)
+			bytes = f.parse(e)
 		}
 		if slices.ContainsFunc(ix.anchors, e.touches) && !ix.failed() {
 			again := false
 			for j := range earlier {
 				again = again || earlier[j].ix == ix && earlier[j].edit.Key == e.Key
 			}
-			q.lookups = append(q.lookups, lookup{ix: ix, edit: &e.edit, again: again})
+			q.lookups = append(q.lookups, lookup{ix: ix, edit: e, again: again})
 		}
 	}
 	if len(q.lookups) > len(earlier) {
-		awaits := append(e.own.Awaits[:0], e.Awaits...)
-		e.own = *e.Edit
-		e.Edit, e.own.Awaits = &e.own, awaits
 		q.used, q.bytes = q.used+1, q.bytes+bytes
 	}
 }
@@ -102,9 +93,9 @@ func (f *follower) drain(now *kv.Moment, indexes []*index) {
 	for _, ix := range indexes {
 		ix.commit()
 	}
-	for _, e := range q.edits[:q.used] { // which would keep their patches and the log's buffers alive
+	for _, e := range q.edits[:min(q.used+1, len(q.edits))] { // which would keep their patches and the log's buffers alive
 		clear(e.steps)
-		e.own = causal.Edit{Awaits: e.own.Awaits}
+		e.Edit = nil
 	}
 	clear(q.lookups)
 	q.used, q.lookups, q.bytes = 0, q.lookups[:0], 0

@@ -24,6 +24,7 @@ import (
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -61,11 +62,12 @@ type Set struct {
 
 	deltas    signal.Mutex // held to change deltasDir, and taken after lock
 	declaring signal.Mutex // held while a declaration is written
-	// lock is held to change an index, and guards the follower, swept and reconciled.
+	// lock is held to change an index, and guards the follower, the expander, swept and reconciled.
 	lock     signal.Mutex
 	awaited  atomic.Int32 // by calls, for which a build makes way
 	follower follower
-	swept    bool // no folder is left of an index that has been dropped
+	expander *envelope.Expander // for builds
+	swept    bool               // no folder is left of an index that has been dropped
 	// reconciled says that the indexes are those that were last read, and no event followed since may have changed a declaration.
 	reconciled bool
 
@@ -82,7 +84,7 @@ func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 		files: disk.Impatient(eng.Volume()), // an index never waits for room, which the log may need
 	}
 	s.indexes.Store(new([]*index))
-	s.follower.set, s.failures.Interval = s, 10*time.Minute
+	s.follower, s.expander, s.failures.Interval = follower{set: s, run: db.NewRun()}, db.NewExpander(), 10*time.Minute
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	eng.OnUnlogged(s.keepDelta)
 	s.worker.Go(s.run)
@@ -116,8 +118,8 @@ func isDamage(err error) bool { return store.IsHole(err) || errors.Is(err, disk.
 
 // run follows the log and builds, until the set closes.
 func (s *Set) run() {
-	following := s.followingPace()
-	var tended time.Time
+	following := s.eng.Options().Budget.Scheduler().View()
+	var tended, buildDue time.Time
 	for s.ctx.Err() == nil {
 		reached, built := true, false
 		now, err := s.at(s.ctx, false, func(now *kv.Moment) (err error) {
@@ -126,8 +128,10 @@ func (s *Set) run() {
 				defer s.tend()
 				_ = s.reconcile(now) // the calls that need the declarations report it
 			}
-			if reached, err = s.follower.advance(s.ctx, now); reached {
+			if reached, err = s.follower.advance(s.ctx, now); reached && !time.Now().Before(buildDue) {
+				began := time.Now()
 				built = s.build(now)
+				buildDue = time.Now().Add(s.eng.Options().Budget.GiveWay(time.Since(began)))
 			}
 			return err
 		})
