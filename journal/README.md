@@ -118,6 +118,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
+| [Stop the roster at 1,024 members, and serve more sites as edges](ten-thousand-depots.md) | 2027-01-09 | In force |
 | [Ended origins retire](retiring-origins.md) | 2027-01-05 | In force, but retirements are now [kept in memory](retirements-in-memory.md) |
 | [Keep retirements whole in memory, and fetch the lost ones](retirements-in-memory.md) | 2027-01-08 | In force |
 | [Keep two entries of gone, and name the rest by a baseline](long-absence.md) | 2027-01-08 | In force |
