@@ -85,7 +85,7 @@ And `loss` often gives up most of the keys, which excuses tens of thousands of v
 
 These are from [the runs that traced the bound](twenty-rounds.md). They were read from the records, logs and code, and none was run again.
 
-**`wrong-writer` (784701245) is the product's, and is open.** The founder m2 was removed by 114 s, and m6 was added at 129 s, during a power cut of every member.
+**`wrong-writer` (784701245) is the product's, and has since been [fixed](bugs/bug-joiner1-removed-founder-has-no-name.md).** The founder m2 was removed by 114 s, and m6 was added at 129 s, during a power cut of every member.
 To the end of the run m6, and no other, showed m2 as `member-2`. A joiner's identity leaves out removed founders, so `AddMember` records their names. Why m6 had no such name is not traced.
 That run's old answers are W10 as written: m2 was rolled back in place and cut off, and the two calls had no session.
 

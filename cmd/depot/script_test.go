@@ -126,9 +126,17 @@ func (s *stage) found(ts *testscript.TestScript, names []string) {
 }
 
 // add runs depot member add for a member called newcomer, whose peer address goes in $ADDRESS.
-func (s *stage) add(ts *testscript.TestScript, _ []string) {
+// With the argument TOKEN, which must lack the admin right, the addition fails once the identity has been issued.
+func (s *stage) add(ts *testscript.TestScript, args []string) {
+	defer func(admin string) { s.Token = admin }(s.Token)
+	refused := len(args) > 0
+	if refused {
+		s.Token = args[0]
+	}
 	m, err := s.Add(s.ctx, s.Members()[0])
-	ts.Check(err)
+	if refused != (err != nil) {
+		ts.Fatalf("the addition ended with %v", err)
+	}
 	ts.Setenv(m.Name, m.URL)
 	ts.Setenv("ADDRESS", m.Address.String())
 }

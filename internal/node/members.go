@@ -96,7 +96,10 @@ func listUndeclared(ctx context.Context, n *Node, current *incarnation) {
 		return
 	}
 	callers := current.gossip.Undeclared.Overdue(n.roster())
-	if len(callers) > 0 && !n.departing() && admitAll(ctx, current.replica, callers) == nil { // each round tries again
+	if len(callers) == 0 || n.departing() {
+		return
+	}
+	if admitAll(ctx, current.replica, append(n.roster().Unrecorded(), callers...)) == nil { // each round tries again
 		n.opts.Logger.Warn("members that nobody had added have called, and are now listed", "members", callers, "action", "remove any that you do not know, with --force")
 	}
 }
@@ -152,12 +155,12 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	attempt := members.Attempt(m.ID)
 	switch edits, drained := members.Drained(m.ID); {
 	case force:
-		removed, err = true, r.Membership().Declare(ctx, roster.Fact{Removed: m.ID})
+		removed, err = true, r.Membership().Declare(ctx, roster.Fact{Removed: m.ID, Who: &m})
 	case members.Removed(m.ID):
 		err = r.Membership().Declare(ctx, roster.Fact{Leaving: m.ID, Attempt: attempt + 1})
 	case drained && len(delivered(r).Lacking(edits)) == 0 && len(n.Damaged()) == 0: // it may have the only good copy
 		removed, err = true, r.Membership().Declare(ctx, roster.Fact{
-			Removed: m.ID, Attempt: attempt, Edits: edits.OfMember(m.ID).Append(nil), Successors: members.Successors(m.ID),
+			Removed: m.ID, Who: &m, Attempt: attempt, Edits: edits.OfMember(m.ID).Append(nil), Successors: members.Successors(m.ID),
 		})
 	case !members.Leaving(m.ID):
 		err = r.Membership().Declare(ctx, roster.Fact{Leaving: m.ID})

@@ -52,6 +52,8 @@ type Fact struct {
 	Owing causal.MemberID `json:"owing,omitempty"`
 	// Joins says that the member which is Admitted has only now been given its identity.
 	Joins bool `json:"joins,omitempty"`
+	// Who is the member that is Removed, for those whose identities were listed without it. Removals by release 1.x lack it.
+	Who *Member `json:"who,omitempty"`
 	// Attempt counts how often an operator had reopened the subject's removal. A Leaving with a
 	// higher one reopens it again: earlier drains, debts and unforced removals are then void.
 	Attempt uint64 `json:"attempt,omitempty"`
@@ -191,6 +193,9 @@ func (r *Roster) learn(f Fact) {
 	case id != 0:
 		r.departures[id] = r.departures[id].after(f)
 		r.learnSuccessors(id, f)
+		if _, known := r.all[id]; !known && f.Who != nil {
+			r.all[id] = *f.Who
+		}
 	case f.Revoked != "":
 		r.revoked[f.Revoked] = true
 	}
@@ -233,7 +238,8 @@ func (r *Roster) All() []Member {
 	return slices.SortedFunc(maps.Values(r.all), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 }
 
-// Unrecorded returns the removed founders that no record names. A joiner's identity leaves them out too.
+// Unrecorded returns the removed founders that have no record of admission. A joiner's identity leaves them out too,
+// and release 1.x neither writes nor reads a removal's Who.
 func (r *Roster) Unrecorded() []Member {
 	return slices.DeleteFunc(r.All(), func(m Member) bool { return r.recorded[m.ID] || !r.Removed(m.ID) })
 }
