@@ -384,3 +384,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Remade4: An edge can only estimate what a lost write had replaced](bug-remade4-ancestor-that-left-no-trace.md) | 2027-01-08 | Open |
 | [Label1: A salvage loses the writes of a member that was added later](bug-label1-copy-bans-itself.md) | 2027-01-08 | Fixed |
 | [Joiner1: A member whose addition failed halfway has no name for a removed founder](bug-joiner1-removed-founder-has-no-name.md) | 2027-01-09 | Fixed |
+| [Query1: Queries answered wrongly after a large state delta](bug-query1-stale-keys-not-refused.md) | 2027-01-09 | Fixed |

@@ -10,6 +10,9 @@ import (
 // ShrinkPages makes every kind of page end after a few documents.
 func (s *Set) ShrinkPages() { s.bounds = bounds{work: 3 * documentWork, time: time.Hour, bytes: 100} }
 
+// AwaitAtMost sets how many keys a query waits for, when a state delta has left them to be checked.
+func (s *Set) AwaitAtMost(keys int64) { s.Paused(func() { s.awaitedKeys = keys }) }
+
 // Digests returns that of each index, once it has followed the whole log, and saves them all if that is asked.
 func (s *Set) Digests(ctx context.Context, flush bool) (map[string]uint64, error) {
 	digests := map[string]uint64{}

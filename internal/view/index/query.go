@@ -151,7 +151,7 @@ func (s *Set) caughtUp(ctx context.Context, pace *pace, ix *index, contexts bool
 	for began := time.Now(); ; pace.yield() {
 		behind := true
 		now, err := s.at(ctx, contexts, func(now *kv.Moment) error {
-			if reached, err := s.reach(ctx, now, pace); !reached || ix.nearlyComplete(now) && s.build(now) && !ix.complete() {
+			if reached, err := s.reach(ctx, now, pace); !reached || ix.nearlyComplete(now, s.awaitedKeys) && s.build(now) && !ix.complete() {
 				return cmp.Or(err, error(errBehind))
 			}
 			behind = false
@@ -174,8 +174,8 @@ func (s *Set) reach(ctx context.Context, now *kv.Moment, pace *pace) (reached bo
 }
 
 // nearlyComplete reports whether there are keys left to check, and so few that a query should wait for that.
-func (ix *index) nearlyComplete(now *kv.Moment) bool {
-	return ix.Built && !ix.complete() && !ix.failed() && len(ix.unreadable) == 0 && ix.keysToCheck(now) <= catchUpKeys
+func (ix *index) nearlyComplete(now *kv.Moment, keysMax int64) bool {
+	return ix.Built && !ix.complete() && !ix.failed() && len(ix.unreadable) == 0 && ix.keysToCheck(now) <= keysMax
 }
 
 // checkComplete passes an index that has every entry of some keys. It needs the set's lock.
@@ -186,7 +186,7 @@ func (ix *index) checkComplete(keys store.Range) error {
 		return BuildingError{Index: ix.Name}
 	case ix.metDamage && len(store.Intersect(ix.unreadable, wanted)) > 0:
 		return engine.ErrDamaged
-	case len(store.Intersect(ix.Unchecked, wanted)) > 0:
+	case len(store.Intersect(ix.Unchecked, wanted)) > 0 || ix.staleWithin(keys):
 		return BuildingError{ix.Name, ix.progress}
 	}
 	return nil

@@ -44,14 +44,16 @@ const (
 
 // A Set is a replica's indexes. It is safe for concurrent use.
 type Set struct {
-	eng     *engine.Engine
-	db      *kv.DB
-	logger  *slog.Logger
-	round   time.Duration
-	files   vfs.FS
-	bounds  bounds
-	indexes atomic.Pointer[[]*index] // in the order of their names; replaced with the lock
-	wake    signal.Nudge
+	eng    *engine.Engine
+	db     *kv.DB
+	logger *slog.Logger
+	round  time.Duration
+	files  vfs.FS
+	bounds bounds
+	// awaitedKeys is catchUpKeys, except in tests.
+	awaitedKeys int64
+	indexes     atomic.Pointer[[]*index] // in the order of their names; replaced with the lock
+	wake        signal.Nudge
 
 	failures   rate.Sometimes // are logged
 	headStarts headStarts
@@ -77,7 +79,7 @@ type Set struct {
 // Open starts to keep the indexes that a replica's records declare.
 func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 	s := &Set{
-		eng: eng, db: db, logger: logger, round: eng.Options().Round, bounds: pageBounds,
+		eng: eng, db: db, logger: logger, round: eng.Options().Round, bounds: pageBounds, awaitedKeys: catchUpKeys,
 		wake: signal.NewNudge(), declaring: signal.NewMutex(), lock: signal.NewMutex(), deltas: signal.NewMutex(), opened: time.Now(),
 		files: disk.Impatient(eng.Volume()), // an index never waits for room, which the log may need
 	}

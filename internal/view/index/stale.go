@@ -117,6 +117,11 @@ func (ix *index) dropStale(table deltaTable, ranges []store.Range, count uint64)
 	}
 }
 
+// staleWithin reports whether a state delta may have changed some keys, and they have yet to be checked.
+func (c *checkpoint) staleWithin(keys store.Range) bool {
+	return slices.ContainsFunc(c.Stale, func(stale staleKeys) bool { return len(store.Intersect(stale.Keys, []store.Range{keys})) > 0 })
+}
+
 func (c *checkpoint) staleCount() (count uint64) {
 	for _, stale := range c.Stale {
 		count += stale.Left

@@ -3,6 +3,7 @@ package index_test
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/view/index"
 )
 
 const deltasDir = indexesDir + "/deltas"
@@ -110,6 +112,19 @@ func TestAStateDeltaOfManyStepsLeavesAnIndexRight(t *testing.T) {
 		other.fillFrom(1500, 7000)
 		d.Transfer(other.Depot)
 		d.check(byDigit)
+	})
+}
+
+func TestAQueryThatDoesNotWaitForAStateDeltaIsRefusedOrRight(t *testing.T) {
+	withChangesElsewhere(t, func(t *testing.T, d, other *depot) {
+		other.fillFrom(2000, 15_000) // several steps of checking, between which a query gets its turn
+		d.indexes.AwaitAtMost(3)
+		d.Transfer(other.Depot)
+		early, err := byDigit.Pages(d.ask)
+		d.built()
+		if want := d.check(byDigit); !errors.Is(err, index.ErrBuilding) && !reflect.DeepEqual(early, want) {
+			t.Errorf("while the keys are being checked a count gets %+v, %v, and later %+v", early, err, want)
+		}
 	})
 }
 
