@@ -127,6 +127,16 @@ func (p *patchParser) release() {
 }
 
 func (p *patchParser) parse(text []byte) (rest []byte, err error) {
+	if p.parseFlat(text) {
+		p.text = text
+		return nil, nil
+	}
+	clear(p.fields)
+	p.fields = p.fields[:0]
+	return p.parseAny(text)
+}
+
+func (p *patchParser) parseAny(text []byte) (rest []byte, err error) {
 	p.input = *bytes.NewBuffer(text)
 	p.checker.Reset(&p.input)
 	if kind := p.checker.PeekKind(); kind != '{' && kind != 'n' {
