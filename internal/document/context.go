@@ -22,6 +22,9 @@ func (d *Document) Context(f *causal.Frontier) causal.Context {
 	return ctx
 }
 
+// NeedsFrontier reports whether its context depends on the replica's clock.
+func (d *Document) NeedsFrontier() bool { return d.record.NeedsFrontier() }
+
 // counts returns the later of each running sum and its offset. A write that replaces the counter leaves those as its offsets.
 func (d *Document) counts() causal.Counts { return d.record.Sums.Join(d.record.Offsets) }
 

@@ -15,6 +15,8 @@ type Moment struct {
 	*store.Moment
 	db       *DB
 	frontier *causal.Frontier
+	// shownFrontier says that some item's context speaks of edits to other keys.
+	shownFrontier bool
 }
 
 // Moment returns the present one. Its items have contexts only if those are asked for.
@@ -69,7 +71,7 @@ func (m *Moment) Document(ctx context.Context, key string, use func(*document.Do
 func (m *Moment) Item(key string, doc *document.Document) Item {
 	item := Item{Key: key, Document: doc.View()}
 	if m.frontier != nil {
-		item.Context = doc.Context(m.frontier)
+		item.Context, m.shownFrontier = doc.Context(m.frontier), m.shownFrontier || doc.NeedsFrontier()
 	}
 	return item
 }
@@ -77,10 +79,14 @@ func (m *Moment) Item(key string, doc *document.Document) Item {
 // Session names the moment.
 func (m *Moment) Session() engine.Session { return m.db.eng.SessionAt(m.Position) }
 
-// Sync waits until no crash can take the moment back, and completes the contexts of some of its items.
-func (m *Moment) Sync(ctx context.Context, items []Item) (engine.Session, error) {
+// Sync waits until no crash can take back what has been read, and completes the contexts of some items.
+// The caller must know that the edits after position have changed none of it. The moment's own position is always safe.
+func (m *Moment) Sync(ctx context.Context, position uint64, items []Item) (engine.Session, error) {
+	if m.shownFrontier {
+		position = m.Position
+	}
 	_, session, err := m.db.viewPage(ctx, func() (Page, uint64, error) {
-		return Page{Items: items}, m.db.eng.Narrowed(m.Position, document.IsKey), nil
+		return Page{Items: items}, m.db.eng.Narrowed(position, document.IsKey), nil
 	})
 	return session, err
 }

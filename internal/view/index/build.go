@@ -40,6 +40,7 @@ func (s *Set) build(now *kv.Moment) (worked bool) {
 		return false
 	}
 	p.set, p.now, p.pace = s, now, s.db.Pace()
+	s.unsynced.noteAll(now.Position)
 	p.run()
 	return true
 }
@@ -352,7 +353,7 @@ func (b *builder) add(key string) {
 		old = b.takeRow()
 	}
 	if b.err == nil && b.rows.Err() == nil {
-		b.ix.replace(key, &old, &b.next)
+		b.ix.replace(key, &old, &b.next, 0)
 		b.ix.Documents++
 	}
 }
@@ -369,7 +370,7 @@ func (b *builder) dropRowsBefore(key string) {
 	for b.rows.Valid() && string(b.rows.Key()[1:]) < key[len(document.Prefix):] {
 		gone := document.Prefix + string(b.rows.Key()[1:])
 		old := b.takeRow()
-		b.ix.replace(gone, &old, &row{})
+		b.ix.replace(gone, &old, &row{}, 0)
 	}
 }
 

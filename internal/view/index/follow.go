@@ -78,6 +78,7 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 	for _, ix := range indexes {
 		ix.Seen = seen
 	}
+	f.set.unsynced.forgetUpTo(f.set.eng.Log().Synced())
 	for edits, began := 0, time.Now(); edits < stepEdits && time.Since(began) < budget.Slice; {
 		if len(f.pending) == 0 {
 			if f.pending, err = f.log.NextUntil(now.Position); err != nil {
@@ -122,6 +123,7 @@ func (f *follower) followRun(now *kv.Moment, indexes []*index) (events, edits in
 			if strings.HasPrefix(b.Edits[i].Key, declarationPrefix) {
 				f.set.reconciled = false
 			}
+			f.set.unsynced.noteDocument(f.pending[b.Event].Position, b.Edits[i].Key)
 			f.enqueue(&b.Batch, i, f.pending[b.Event].Position, indexes)
 		}
 		edits += len(b.Edits)
@@ -133,6 +135,7 @@ func (f *follower) followRun(now *kv.Moment, indexes []*index) (events, edits in
 // followReset applies a reset. A batch that cannot be parsed stands for a reset of every key.
 func (f *follower) followReset(event *engine.Event, now *kv.Moment, indexes []*index) {
 	f.set.reconciled = false
+	f.set.unsynced.noteAll(now.Position)
 	reset := event.Reset
 	var listed []staleKeys
 	if event.Batch != nil {
@@ -173,7 +176,7 @@ func (ix *index) applyEdit(e *edit, old *row) bool {
 	next := row{cells: old.cells}
 	known := ix.follow(e, &next)
 	if known {
-		ix.replace(e.Key, old, &next)
+		ix.replace(e.Key, old, &next, e.position)
 	}
 	return known
 }
@@ -192,12 +195,16 @@ func (ix *index) follow(e *edit, r *row) (known bool) {
 }
 
 // reread gives a document the rows that it has at a moment, which may be later than the edit in hand.
-func (f *follower) reread(key string, now *kv.Moment, rows []*lookup) {
+func (f *follower) reread(e *edit, now *kv.Moment, rows []*lookup) {
+	key := e.Key
+	if last := f.set.eng.EditedAt(key); last > e.position { // the entries that it had in between are never listed
+		f.set.unsynced.noteAll(min(last, now.Position))
+	}
 	replace := func(doc *document.Document) {
 		for i := range rows {
 			next := rowOf(doc, rows[i].ix.Fields)
 			next.readAt = now.Position
-			rows[i].ix.replace(key, &rows[i].old, &next)
+			rows[i].ix.replace(key, &rows[i].old, &next, e.position)
 		}
 	}
 	if err := now.Document(f.set.ctx, key, replace); errors.As(err, new(dictionary.Undecodable)) {

@@ -66,6 +66,7 @@ type index struct {
 
 	// The set's lock guards the rest.
 	checkpoint
+	unsynced *unsynced // the set's
 	// leased says that a query has Version, so the next change must begin another.
 	leased bool
 	// A document that has no row may have been read as late as emptiedAt. See row.readAt.
@@ -90,7 +91,7 @@ type index struct {
 func (s *Set) openIndex(d Declaration, now *kv.Moment) *index {
 	ix := &index{Declaration: d, keys: keysWith(d.Prefix), opening: rand.Uint64(), opened: time.Now(), flushedAt: time.Now()}
 	ix.ctx, ix.fail = context.WithCancelCause(s.ctx)
-	ix.leases.held = map[version]lease{}
+	ix.unsynced, ix.leases.held = &s.unsynced, map[version]lease{}
 	for _, path := range d.Fields {
 		ix.anchors = append(ix.anchors, document.Anchor(path))
 	}
@@ -259,18 +260,19 @@ func (ix *index) readRow(key string) (row, error) {
 }
 
 // replace gives a document its next row, and the entries of that. They reach the tree together, by the next commit.
-func (ix *index) replace(key string, old, next *row) {
+// The position is that of the edit which has changed the document, or zero in a build.
+func (ix *index) replace(key string, old, next *row, position uint64) {
 	fields := len(ix.Fields)
 	for terms := range old.entries(fields) {
 		if _, stays := next.find(&terms, fields); !stays {
-			ix.Digest -= ix.writeEntry(key, &terms, nil)
+			ix.Digest -= ix.writeEntry(key, &terms, nil, position)
 		}
 	}
 	for terms, below := range next.entries(fields) {
 		if before, had := old.find(&terms, fields); !had {
-			ix.Digest += ix.writeEntry(key, &terms, below[:fields])
+			ix.Digest += ix.writeEntry(key, &terms, below[:fields], position)
 		} else if before != below {
-			ix.writeEntry(key, &terms, below[:fields])
+			ix.writeEntry(key, &terms, below[:fields], position)
 		}
 	}
 	// writesMax is enough for the memtable's cache misses to overlap.
@@ -289,7 +291,7 @@ func (ix *index) commit() {
 }
 
 // writeEntry gives an entry its links, or removes it if there are none. It returns the hash of its key.
-func (ix *index) writeEntry(key string, terms *tuple, below []selector.Term) uint64 {
+func (ix *index) writeEntry(key string, terms *tuple, below []selector.Term, position uint64) uint64 {
 	if ix.leased {
 		ix.Version, ix.leased = ix.Version+1, false
 	}
@@ -302,6 +304,7 @@ func (ix *index) writeEntry(key string, terms *tuple, below []selector.Term) uin
 	valueAt := len(ix.buf)
 	ix.buf = appendEvent(ix.buf, ix.Version, state)
 	ix.writes = append(ix.writes, sstable.Entry{Key: ix.buf[keyAt:valueAt], Value: ix.buf[valueAt:]})
+	ix.unsynced.noteEntry(position, ix, ix.buf[keyAt:valueAt])
 	return xxhash.Sum64(ix.buf[keyAt:valueAt])
 }
 

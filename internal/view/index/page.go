@@ -46,6 +46,8 @@ type page struct {
 	cursor cursor // as far as the page has come
 	answer Answer
 	groups map[selector.Term]*int64
+	// footprint is left empty by a scan.
+	footprint footprint
 
 	began                 time.Time
 	pace                  *pace
@@ -144,8 +146,8 @@ func (p *page) scan(keys store.Range) error {
 	return records.Err()
 }
 
-// finish returns the page's answer once that is durable, given how its walk ended.
-func (p *page) finish(err error) (Answer, engine.Session, error) {
+// finish returns the page's answer once that is durable, given the last position that has a part in it, and how its walk ended.
+func (p *page) finish(position uint64, err error) (Answer, engine.Session, error) {
 	switch {
 	case err == errPageFull:
 		p.answer.Next = p.cursor.encode(p.q)
@@ -161,7 +163,7 @@ func (p *page) finish(err error) (Answer, engine.Session, error) {
 		slices.Reverse(p.answer.Groups)
 	}
 	p.pace.endHeadStart() // the wait for the disk is not work
-	session, err := p.now.Sync(p.ctx, p.answer.Items)
+	session, err := p.now.Sync(p.ctx, position, p.answer.Items)
 	if err != nil {
 		return Answer{}, engine.Session{}, err
 	}

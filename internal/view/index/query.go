@@ -128,11 +128,13 @@ func (s *Set) plan(ctx context.Context, pace *pace, q *Query, after *cursor) ([]
 // search answers a page from an index.
 func (s *Set) search(ctx context.Context, pace *pace, q *Query, p *plan, after *cursor) (Answer, engine.Session, error) {
 	var from cursor
+	var changes unsynced
 	now, err := s.caughtUp(ctx, pace, p.ix, q.wantsContexts(), func() (err error) {
 		if err = p.ix.checkComplete(keysWith(q.Prefix)); err != nil {
 			return err
 		} else if from, err = p.lease(after); err == nil {
 			p.ix.queries.Add(1)
+			changes = s.unsynced
 		}
 		return err
 	})
@@ -141,8 +143,9 @@ func (s *Set) search(ctx context.Context, pace *pace, q *Query, p *plan, after *
 	}
 	defer now.Close()
 	pg := s.newPage(ctx, pace, q, now, from)
-	pg.answer.Index = p.ix.Name
-	return pg.finish(p.walk(pg))
+	pg.answer.Index, pg.footprint.ix = p.ix.Name, p.ix
+	err = p.walk(pg)
+	return pg.finish(changes.lastChange(&pg.footprint), err)
 }
 
 // caughtUp brings the indexes up to the present, calls use with the lock, and returns that moment as at does.
@@ -211,5 +214,5 @@ func (s *Set) scan(ctx context.Context, pace *pace, q *Query, after *cursor) (An
 			break
 		}
 	}
-	return pg.finish(err)
+	return pg.finish(now.Position, err)
 }

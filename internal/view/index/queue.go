@@ -86,7 +86,7 @@ func (f *follower) drain(now *kv.Moment, indexes []*index) {
 			unknown = append(unknown, l)
 		}
 		if len(unknown) > 0 && (i+1 == len(q.lookups) || q.lookups[i+1].edit != l.edit) {
-			f.reread(l.edit.Key, now, unknown)
+			f.reread(l.edit, now, unknown)
 			unknown = unknown[:0]
 		}
 	}

@@ -64,10 +64,11 @@ type Set struct {
 
 	deltas    signal.Mutex // held to change deltasDir, and taken after lock
 	declaring signal.Mutex // held while a declaration is written
-	// lock is held to change an index, and guards the follower, the expander, swept and reconciled.
+	// lock is held to change an index, and guards the follower, unsynced, the expander, swept and reconciled.
 	lock     signal.Mutex
 	awaited  atomic.Int32 // by calls, for which a build makes way
 	follower follower
+	unsynced unsynced
 	expander *envelope.Expander // for builds
 	swept    bool               // no folder is left of an index that has been dropped
 	// reconciled says that the indexes are those that were last read, and no event followed since may have changed a declaration.
@@ -223,6 +224,7 @@ func (s *Set) reconcile(now *kv.Moment) error {
 	if !slices.Equal(old, next) {
 		s.indexes.Store(&next)
 		s.follower.restart()
+		s.unsynced.noteAll(now.Position) // the log may have gone unread, or be read again
 		s.wake.Send()
 	}
 	for _, ix := range old {

@@ -23,6 +23,8 @@ type walker struct {
 	// lastItem is the entry that gave the page all its items. The next page begins after that, and not after the last
 	// entry that was passed: a cursor shows its entry's length, and a later one may be of a document that the token may not read.
 	lastItem []byte
+	// stoppedAt is the last entry that was looked at, unless the walk went through all its ranges.
+	stoppedAt []byte
 
 	// What follows from the terms of the entry in hand. Most entries have the same as the one before.
 	stem     []byte // its key, up to the document's
@@ -47,10 +49,32 @@ func (p *plan) walk(pg *page) error {
 		w.within = pg.q.Within.Matcher()
 	}
 	ranges := beyond(p.ranges(pg.q.Prefix), slices.Clone(pg.cursor.last), pg.q.Reverse)
+	var err error
 	if pg.q.Reverse {
-		return w.backward(ranges)
+		err = w.backward(ranges)
+	} else {
+		err = w.forward(ranges)
 	}
-	return w.forward(ranges)
+	if pg.footprint.entries = ranges; w.stoppedAt != nil {
+		pg.footprint.entries = upTo(ranges, w.stoppedAt, pg.q.Reverse)
+	}
+	return err
+}
+
+// upTo returns the part of some ranges that a walk has been through once it has come to a key.
+func upTo(ranges []lsm.Range, key []byte, backward bool) (passed []lsm.Range) {
+	for _, r := range ranges {
+		switch {
+		case backward && bytes.Compare(key, r.From) > 0:
+			r.From = key
+		case !backward && bytes.Compare(key, r.To) < 0:
+			r.To = append(slices.Clip(key), 0)
+		}
+		if bytes.Compare(r.From, r.To) < 0 {
+			passed = append(passed, r)
+		}
+	}
+	return passed
 }
 
 // beyond returns the part of some ranges that a walk reaches after a key, or all of them if that is empty.
@@ -98,12 +122,15 @@ func (w *walker) backward(ranges []lsm.Range) error {
 
 func (w *walker) visitAll(entries *lsm.Walk) error {
 	for ; entries.Valid(); entries.Next() {
+		var err error
 		if state := stateAt(entries.Value(), w.page.cursor.version); len(state) > 0 {
-			if err := w.visit(entries.Key(), state); err != nil {
-				return err
-			}
+			err = w.visit(entries.Key(), state)
 		}
-		if err := w.page.pass(entries.Key()); err != nil {
+		if err == nil {
+			err = w.page.pass(entries.Key())
+		}
+		if err != nil {
+			w.stoppedAt = slices.Clone(entries.Key())
 			return err
 		}
 	}
@@ -146,6 +173,7 @@ func (w *walker) visit(entry, state []byte) error {
 	case !w.certain:
 		w.lastItem = append(w.lastItem[:0], entry...)
 		stored := document.Prefix + string(key)
+		pg.footprint.addDocument(stored)
 		return pg.now.Document(pg.ctx, stored, func(doc *document.Document) { pg.add(stored, doc, w.groupTerm()) })
 	case w.count == nil && w.group >= 0:
 		w.count = pg.group(w.terms[w.group])
@@ -194,7 +222,8 @@ func (w *walker) isFirst(key, state []byte) (bool, error) {
 			} else if below < clip(c.Intervals[0].From) {
 				break
 			}
-			terms[i] = below // it lies between two values of an $in
+			terms[i] = below                                            // it lies between two values of an $in
+			w.page.footprint.addDocument(document.Prefix + string(key)) // that entry is outside the walk
 			history, err := w.ix.tree.Get(appendEntryKey(nil, &terms, key))
 			if err != nil {
 				return false, err
