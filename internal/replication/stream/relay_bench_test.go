@@ -10,9 +10,9 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/frame"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replica/replicatest"
-	"depotledger.example/depot/internal/replication/frame"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 

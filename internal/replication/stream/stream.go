@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/frame"
 	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/replication/frame"
 	"depotledger.example/depot/internal/storage/wal"
 )
 

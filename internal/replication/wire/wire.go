@@ -12,7 +12,7 @@ import (
 	"depotledger.example/depot/internal/signal"
 
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/replication/frame"
+	"depotledger.example/depot/internal/frame"
 	"depotledger.example/depot/internal/replication/transport"
 )
 
