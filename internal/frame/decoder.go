@@ -1,7 +1,6 @@
 package frame
 
 import (
-	"math/bits"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -53,7 +52,7 @@ func (d *Decoder) readBatch(plain []byte, r *codec.Reader) []byte {
 	if r.Failed() {
 		return plain
 	}
-	s := d.sources[number-1]
+	s := d.sourceOf(number)
 	if flags&batchJumps != 0 {
 		s.next = r.Uint()
 	}
@@ -78,14 +77,14 @@ func (d *Decoder) readBatch(plain []byte, r *codec.Reader) []byte {
 		plain = d.readEdit(plain, r)
 	}
 	s.next, s.hash = s.next+uint64(edits), causal.HashOf(plain[start:])
-	d.sources[number-1] = s
+	d.sources[number-1], d.latest = s, s
 	return plain
 }
 
 // readOrigin returns the number that it is given, or if that is 0 the number of the origin that follows.
 func (d *Decoder) readOrigin(r *codec.Reader, number uint64) int {
 	if number == 0 {
-		d.addOrigin(causal.Origin(r.Fixed()))
+		d.addOrigin(causal.NewOrigin(causal.MemberID(r.Uint()), r.Narrow(drawnBytes)))
 	} else if number <= uint64(len(d.sources)) {
 		return int(number)
 	} else {
@@ -113,7 +112,7 @@ func (d *Decoder) readAuthor(r *codec.Reader) int {
 
 func (d *Decoder) readEdit(plain []byte, r *codec.Reader) []byte {
 	flags := r.Uint()
-	keyRest := d.readKey(r)
+	keyStart, keyRest := d.key.read(r, flags)
 	plain = codec.AppendUint(plain, flags>>editFlagBits)
 	for n := flags >> editFlagBits; n > 0 && !r.Failed() && len(plain) <= BytesMax; n-- {
 		flags := r.Uint()
@@ -125,7 +124,7 @@ func (d *Decoder) readEdit(plain []byte, r *codec.Reader) []byte {
 	} else {
 		plain = append(plain, 0)
 	}
-	plain = append(append(codec.AppendUint(plain, d.keyBytes+len(keyRest)), d.key[:d.keyBytes]...), keyRest...)
+	plain = append(append(codec.AppendUint(plain, len(keyStart)+len(keyRest)), keyStart...), keyRest...)
 	var value []byte
 	if flags&editValue != 0 {
 		value = r.Bytes()
@@ -136,25 +135,4 @@ func (d *Decoder) readEdit(plain []byte, r *codec.Reader) []byte {
 		d.head = [headBytes]byte(value)
 	}
 	return codec.AppendBytes(plain, value)
-}
-
-// readKey leaves the start of the next key in d.key, and returns the rest.
-func (d *Decoder) readKey(r *codec.Reader) []byte {
-	length := r.Uint()
-	compared := min(length, uint64(d.keyBytes))
-	var mask uint64
-	for i, b := range r.Take((compared + 7) / 8) {
-		mask |= uint64(b) << (8 * i)
-	}
-	differing, rest := r.Take(uint64(bits.OnesCount64(mask))), r.Take(length-compared)
-	if length == 0 || mask>>compared != 0 || r.Failed() {
-		r.Fail()
-		return nil
-	}
-	for _, b := range differing {
-		d.key[bits.TrailingZeros64(mask)%maskedBytes], mask = b, mask&(mask-1)
-	}
-	kept := copy(d.key[compared:], rest)
-	d.keyBytes = int(compared) + kept
-	return rest[kept:]
 }

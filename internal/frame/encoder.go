@@ -1,9 +1,6 @@
 package frame
 
 import (
-	"encoding/binary"
-	"math/bits"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/prefetch"
@@ -35,11 +32,30 @@ func (e *Encoder) Prefetch(batches int) {
 	}
 }
 
+// Reset begins a new run, for a new Decoder. It keeps the memory of the last.
+func (e *Encoder) Reset() {
+	e.past = past{origins: e.origins[:0], sources: e.sources[:0], authors: e.authors[:0]}
+	e.originNumbers.Clear()
+	clear(e.authorNumbers)
+}
+
 // Append appends to a frame an encoded batch, which must have been parsed once, as those in a log have.
-func (e *Encoder) Append(frame, encoded []byte) []byte { return e.append(frame, encoded, false) }
+func (e *Encoder) Append(frame, encoded []byte) []byte {
+	return parsed(e.append(frame, encoded, false))
+}
+
+// Try is Append for a batch that may be malformed. It fails unless a Decoder would give back the batch, and Reset must then follow.
+func (e *Encoder) Try(frame, encoded []byte) ([]byte, error) { return e.append(frame, encoded, false) }
 
 // Lend is Append, but leaves the longer values where they are, for Pieces.
-func (e *Encoder) Lend(frame, encoded []byte) []byte { return e.append(frame, encoded, true) }
+func (e *Encoder) Lend(frame, encoded []byte) []byte { return parsed(e.append(frame, encoded, true)) }
+
+func parsed(frame []byte, err error) []byte {
+	if err != nil {
+		panic("send a batch that was never parsed: " + err.Error())
+	}
+	return frame
+}
 
 // Lending reports whether the frame lacks some values.
 func (e *Encoder) Lending() bool { return len(e.loans) > 0 }
@@ -54,26 +70,26 @@ func (e *Encoder) Pieces(frame []byte) (pieces [][]byte) {
 	return append(pieces, frame[from:])
 }
 
-func (e *Encoder) append(frame, encoded []byte, lend bool) []byte {
-	if e.authorNumbers == nil || e.full() {
-		*e = Encoder{authorNumbers: map[string]int{}, loans: e.loans}
+func (e *Encoder) append(frame, encoded []byte, lend bool) ([]byte, error) {
+	if e.full() {
+		e.Reset()
 	}
 	r := codec.NewReader(encoded)
 	frame, edits := e.appendHeader(frame, r, causal.HashOf(encoded))
 	for range edits {
 		frame = e.appendEdit(frame, r, lend)
 	}
-	if err := r.Done(); err != nil {
-		panic("send a batch that was never parsed: " + err.Error())
-	}
-	return frame
+	return frame, r.Done()
 }
 
 func (e *Encoder) appendHeader(frame []byte, r *codec.Reader, hash causal.Hash) (_ []byte, edits int) {
 	first, time, follows, needs, author := causal.ReadDot(r), int64(r.Uint()), causal.ReadHash(r), causal.ReadOptionalDot(r), r.Bytes()
 	at, edits := len(frame), r.Count(1)
+	if edits == 0 || len(author) > causal.AuthorBytesMax {
+		r.Fail()
+	}
 	frame, number := e.appendOrigin(append(frame, 0), first.Origin, 0, 0)
-	last := e.sources[number-1]
+	last := e.sourceOf(number)
 	now := source{next: first.Counter + uint64(edits), time: time, hash: hash, needs: needs, author: last.author}
 	if first.Counter != last.next {
 		frame[at] |= batchJumps
@@ -96,7 +112,7 @@ func (e *Encoder) appendHeader(frame []byte, r *codec.Reader, hash causal.Hash) 
 		frame[at] |= batchSeveral
 		frame = codec.AppendUint(frame, edits)
 	}
-	e.sources[number-1] = now
+	e.sources[number-1], e.latest = now, now
 	return frame, edits
 }
 
@@ -104,7 +120,8 @@ func (e *Encoder) appendHeader(frame []byte, r *codec.Reader, hash causal.Hash) 
 func (e *Encoder) appendOrigin(frame []byte, o causal.Origin, flags uint64, flagBits int) (_ []byte, number int) {
 	known := e.originNumbers.At(o)
 	if frame = codec.AppendUint(frame, uint64(*known)<<flagBits|flags); *known == 0 {
-		frame, *known = codec.AppendFixed(frame, uint64(o)), uint32(e.addOrigin(o))
+		frame = append(codec.AppendUint(frame, o.Member()), byte(o>>32), byte(o>>24), byte(o>>16), byte(o>>8), byte(o))
+		*known = uint32(e.addOrigin(o))
 	}
 	return frame, int(*known)
 }
@@ -120,8 +137,12 @@ func (e *Encoder) appendAuthor(frame, author []byte) (_ []byte, number int) {
 	if frame = codec.AppendUint(frame, number); number > 0 {
 		return frame, number
 	}
-	e.authors = append(e.authors, string(author))
-	e.authorNumbers[string(author)] = len(e.authors)
+	if e.authorNumbers == nil {
+		e.authorNumbers = map[string]int{}
+	}
+	name := string(author)
+	e.authors = append(e.authors, name)
+	e.authorNumbers[name] = len(e.authors)
 	return codec.AppendBytes(frame, author), len(e.authors)
 }
 
@@ -129,12 +150,18 @@ func (e *Encoder) appendEdit(frame []byte, r *codec.Reader, lend bool) []byte {
 	awaited, awaits := r.Count(1), e.awaits[:0]
 	for range awaited {
 		dot, effect := causal.ReadDot(r), r.Uint()
+		if effect >= 1<<causal.EffectBits {
+			r.Fail()
+		}
 		awaits = copyDetail(e.appendDot(awaits, dot, effect, causal.EffectBits), r, causal.Effect(effect))
 	}
 	if cap(awaits) <= loanBytesMin {
 		e.awaits = awaits
 	}
 	extras, key, value, sameHead := causal.SkipExtras(r), r.Bytes(), r.Bytes(), false
+	if len(key) == 0 {
+		r.Fail()
+	}
 	if len(value) >= headBytes {
 		if head := [headBytes]byte(value); head == e.head {
 			value, sameHead = value[headBytes:], true
@@ -143,7 +170,10 @@ func (e *Encoder) appendEdit(frame []byte, r *codec.Reader, lend bool) []byte {
 		}
 	}
 	flags := flag(len(value) > 0, editValue) | flag(sameHead, editSameHead) | flag(string(extras) != "\x00", editExtras)
-	frame = append(e.appendKey(codec.AppendUint(frame, uint64(awaited)<<editFlagBits|flags), key), awaits...)
+	at := len(frame) // of the flags' lowest bits
+	frame, keyFlags := e.key.append(codec.AppendUint(frame, uint64(awaited)<<editFlagBits|flags), key)
+	frame[at] |= keyFlags
+	frame = append(frame, awaits...)
 	if flags&editExtras != 0 {
 		frame = append(frame, extras...)
 	}
@@ -154,28 +184,4 @@ func (e *Encoder) appendEdit(frame []byte, r *codec.Reader, lend bool) []byte {
 		frame = codec.AppendBytes(frame, value)
 	}
 	return frame
-}
-
-// appendKey appends a key's length, a bit for each byte that is compared, and the
-// bytes that differ or are not compared. Keys of one kind differ only in their numbers.
-func (e *Encoder) appendKey(frame, key []byte) []byte {
-	before, compared := e.key, min(len(key), e.keyBytes)
-	e.keyBytes = copy(e.key[:], key)
-	var mask uint64
-	for i := 0; i < compared; i += 8 {
-		mask |= nonZeroBytes(binary.LittleEndian.Uint64(before[i:])^binary.LittleEndian.Uint64(e.key[i:])) << i
-	}
-	mask &= 1<<compared - 1
-	frame = codec.AppendUint(frame, len(key))
-	for frame = binary.LittleEndian.AppendUint64(frame, mask)[:len(frame)+(compared+7)/8]; mask != 0; mask &= mask - 1 {
-		frame = append(frame, key[bits.TrailingZeros64(mask)])
-	}
-	return append(frame, key[compared:]...)
-}
-
-// nonZeroBytes returns a bit for each of a word's bytes, from the lowest.
-func nonZeroBytes(word uint64) uint64 {
-	const low7, gather = 0x7f7f7f7f7f7f7f7f, 0x0102040810204080
-	tops := (word&low7 + low7 | word) &^ low7
-	return tops >> 7 * gather >> 56
 }

@@ -1,6 +1,5 @@
-// Package frame codes the batches that go one way over one connection. Values
-// are in their envelopes already, and are copied. All else is coded against what
-// came before it on that connection, and takes about half of its bytes in the log.
+// Package frame codes a run of batches: those that go one way over a connection, or those in one block of the log.
+// Values are in their envelopes already, and are copied. All else is coded against what came before it in the run.
 //
 // A frame is batches, end to end. An Encoder and its Decoder must see the same
 // frames in the same order, and neither is of use after an error.
@@ -11,7 +10,7 @@
 //
 // An origin or an author is spelt out once, and is a number from then on.
 //
-// Every member codes every edit twice, so both ends go from bytes to bytes, and make no causal.Batch. They follow the layout of its Append.
+// Every member codes every edit three times, so both ends go from bytes to bytes, and make no causal.Batch. They follow the layout of its Append.
 package frame
 
 import (
@@ -32,6 +31,8 @@ const (
 	editValue = 1 << iota
 	editSameHead
 	editExtras
+	editSameMask // its key has the last one's length and mask
+	editNibbles  // its key's differences take half a byte each
 	editFlagBits = iota
 )
 
@@ -40,8 +41,8 @@ const (
 	namesMax = 4096
 	// headBytes start a value. They are the same for all that use one dictionary.
 	headBytes = 5
-	// maskedBytes of a key are compared with those in the same places of the key before it.
-	maskedBytes = 64
+	// drawnBytes follow the member in an origin.
+	drawnBytes = 5
 )
 
 // A source is what an origin's last batch had.
@@ -60,10 +61,17 @@ type past struct {
 	origins []causal.Origin
 	sources []source // of each origin
 	authors []string
-	// key has the start of the last key, which is so many bytes.
-	key      [maskedBytes]byte
-	keyBytes int
-	head     [headBytes]byte
+	latest  source // of the last batch
+	key     lastKey
+	head    [headBytes]byte
+}
+
+// sourceOf returns what an origin's next batch is coded against. Its first is likely to resemble another origin's.
+func (p *past) sourceOf(number int) source {
+	if s := &p.sources[number-1]; s.next > 0 {
+		return *s
+	}
+	return source{time: p.latest.time, needs: p.latest.needs, author: p.latest.author}
 }
 
 func (p *past) addOrigin(o causal.Origin) (number int) {

@@ -131,6 +131,29 @@ func TestAUsualUpdateTakesFewBytesBesideItsValue(t *testing.T) {
 	}
 }
 
+func TestKeysOfAnyKindsComeOutAsTheyWentIn(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var e Encoder
+		var d Decoder
+		key := bytes.Repeat([]byte("0"), 2*maskedBytes)
+		length := rapid.OneOf(rapid.IntRange(1, len(key)), rapid.IntRange(maskedBytes-1, maskedBytes+1))
+		for n, b := length.Draw(t, "length"), update(1, 1); rapid.IntRange(0, 30).Draw(t, "more") > 0; {
+			switch rapid.IntRange(0, 9).Draw(t, "step") {
+			case 0:
+				n = length.Draw(t, "length")
+			case 1:
+				e.Reset()
+				d = Decoder{}
+			}
+			for _, at := range rapid.SliceOf(rapid.IntRange(0, n-1)).Draw(t, "places") {
+				key[at] = rapid.SampledFrom([]byte("0123456789?\x00\xff")).Draw(t, "byte")
+			}
+			b.Edits[0].Key = string(key[:n])
+			carry(t, &e, &d, b)
+		}
+	})
+}
+
 func TestBothEndsForgetTheirNamesTogether(t *testing.T) {
 	var e Encoder
 	var d Decoder
@@ -159,6 +182,11 @@ func FuzzFrames(f *testing.F) {
 		for _, encoded := range batches {
 			if b, err := causal.ParseBatch(encoded); err == nil {
 				carry(t, new(Encoder), new(Decoder), b)
+			}
+			if again, err := new(Encoder).Try(nil, encoded); err == nil {
+				if got, _ := new(Decoder).Batches(again); len(got) != 1 || !bytes.Equal(got[0], encoded) {
+					t.Fatalf("%x came as %x", encoded, got)
+				}
 			}
 		}
 	})

@@ -3,9 +3,6 @@ package wal
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -17,7 +14,7 @@ import (
 //	check   4  CRC of the segment's salt, the block's offset, and the rest of the header
 //	crc     4  of the payload
 //	length  4  of the payload
-//	entries 4  how many it holds; 0 for the index. The top bit says that the payload is compressed with S2
+//	entries 4  how many it holds; 0 for the index. The top bit says that the payload is framed (framed.go)
 //	first   8  position of the first
 //	synced  4  how much of the file had been synced when this was written
 //
@@ -35,11 +32,7 @@ const (
 	// chunkBytes is how much is read or written at a time.
 	chunkBytes = 128 << 10
 
-	compressedBit = 1 << 31
-	// Values are compressed already. Headers and keys repeat from one entry to the next, and are a third of a small edit.
-	compressedEntriesMin = 8
-	// compressedBytesMax bounds a compressed payload once it is expanded.
-	compressedBytesMax = 4 * blockBytes
+	framedBit = 1 << 31
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -50,7 +43,7 @@ type header struct {
 	length, entries int
 	first           uint64
 	synced          int64
-	compressed      bool
+	framed          bool
 }
 
 // size returns the bytes of the whole block.
@@ -81,8 +74,8 @@ func finishBlock(b []byte, start int, at place, h header) []byte {
 	binary.BigEndian.PutUint32(head[8:], crc32.Checksum(payload, castagnoli))
 	binary.BigEndian.PutUint32(head[12:], uint32(len(payload)))
 	entries := uint32(h.entries)
-	if h.compressed {
-		entries |= compressedBit
+	if h.framed {
+		entries |= framedBit
 	}
 	binary.BigEndian.PutUint32(head[16:], entries)
 	binary.BigEndian.PutUint64(head[20:], h.first)
@@ -97,12 +90,12 @@ func parseHeader(b []byte, at place) (header, bool) {
 		return header{}, false
 	}
 	return header{
-		crc:        binary.BigEndian.Uint32(b[8:]),
-		length:     int(binary.BigEndian.Uint32(b[12:])),
-		entries:    int(binary.BigEndian.Uint32(b[16:]) &^ compressedBit),
-		compressed: binary.BigEndian.Uint32(b[16:])&compressedBit != 0,
-		first:      binary.BigEndian.Uint64(b[20:]),
-		synced:     int64(binary.BigEndian.Uint32(b[28:])),
+		crc:     binary.BigEndian.Uint32(b[8:]),
+		length:  int(binary.BigEndian.Uint32(b[12:])),
+		entries: int(binary.BigEndian.Uint32(b[16:]) &^ framedBit),
+		framed:  binary.BigEndian.Uint32(b[16:])&framedBit != 0,
+		first:   binary.BigEndian.Uint64(b[20:]),
+		synced:  int64(binary.BigEndian.Uint32(b[28:])),
 	}, true
 }
 
@@ -121,45 +114,44 @@ func appendEntry(b []byte, e Entry) []byte {
 
 // parseEntries returns a block's entries, which may alias its payload.
 func parseEntries(h header, payload []byte) (entries []Entry, ok bool) {
-	if h.compressed {
-		length, err := s2.DecodedLen(payload)
-		if err != nil || length > compressedBytesMax {
-			return nil, false
-		} else if payload, err = s2.Decode(nil, payload); err != nil {
-			return nil, false
-		}
+	if h.framed {
+		entries, ok = parseFramed(h.entries, payload)
+	} else {
+		entries, ok = parsePlain(h.entries, payload)
 	}
-	entries = make([]Entry, 0, min(h.entries, len(payload)))
-	for r := codec.NewReader(payload); r.More(); {
-		e := Entry{Position: h.first + uint64(len(entries)), twin: r.Uint(), Batch: r.Bytes(), Note: r.Bytes()}
-		var err error
-		if len(e.Batch) > 0 {
+	for i := 0; i < len(entries) && ok; i++ {
+		e := &entries[i]
+		if e.Position = h.first + uint64(i); len(e.Batch) > 0 {
+			var err error
 			e.First, e.Edits, err = causal.BatchSpan(e.Batch)
+			ok = err == nil
 		}
-		if err != nil || r.Failed() {
-			return nil, false
-		}
-		entries = append(entries, e)
 	}
-	return entries, len(entries) == h.entries
+	return entries, ok && len(entries) == h.entries
+}
+
+func parsePlain(count int, payload []byte) (entries []Entry, ok bool) {
+	entries, r := make([]Entry, 0, min(count, len(payload))), codec.NewReader(payload)
+	for r.More() {
+		entries = append(entries, Entry{twin: r.Uint(), Batch: r.Bytes(), Note: r.Bytes()})
+	}
+	return entries, !r.Failed()
 }
 
 // appendEntries appends one block, with as many of the entries as fill it, and returns how many that was.
-func (s *stream) appendEntries(b []byte, at place, h header, entries []Entry) (_ []byte, taken int) {
-	for limit := s.blockBytes(); taken < len(entries) && limit > 0; taken++ {
-		limit -= int64(len(entries[taken].Batch) + len(entries[taken].Note))
+// A block that takes them all may be padded by up to so many bytes.
+func (s *stream) appendEntries(b []byte, at place, h header, entries []Entry, padding int) (_ []byte, taken int) {
+	start, limit := len(b), int(min(blockBytes, s.segmentBytes))
+	b = append(b, make([]byte, headerBytes)...)
+	if s.frames {
+		b, taken = appendFramed(b, entries, limit)
+	}
+	if h.framed = taken > 0; h.framed && taken == len(entries) {
+		b = pad(b, at.offset+int64(len(b)-start)+1, padding)
+	}
+	for ; !h.framed && taken < len(entries) && len(b)-start < limit; taken++ {
+		b = appendEntry(b, entries[taken])
 	}
 	h.entries = taken
-	start := len(b) + headerBytes
-	b = append(b, make([]byte, headerBytes)...)
-	for _, e := range entries[:taken] {
-		b = appendEntry(b, e)
-	}
-	if length := len(b) - start; s.compresses && taken >= compressedEntriesMin && length <= compressedBytesMax {
-		b = slices.Grow(b, s2.MaxEncodedLen(length))
-		if compressed := s2.Encode(b[len(b):cap(b)], b[start:]); len(compressed) < length {
-			b, h.compressed = append(b[:start], compressed...), true
-		}
-	}
-	return finishBlock(b, start-headerBytes, at, h), taken
+	return finishBlock(b, start, at, h), taken
 }

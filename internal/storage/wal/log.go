@@ -197,7 +197,7 @@ func newLog(opts Options) *Log {
 	}
 	l.window, l.own = newStream(windowDir), newStream(ownDir)
 	l.window.other, l.own.other = l.own, l.window
-	l.window.compresses = true // the own stream seldom has several entries in a block
+	l.window.frames = true // the own stream seldom has several entries in a block
 	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))
 	l.keepAfter.Store(math.MaxUint64)
 	return l

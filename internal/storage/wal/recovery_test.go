@@ -10,8 +10,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/klauspost/compress/s2"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -353,11 +351,12 @@ func FuzzSegment(f *testing.F) {
 		must(f, err)
 		f.Add(uint8(i), data, uint8(1))
 		f.Add(uint8(i), appendEntry(nil, entry(own, 1)), uint8(1))
-		f.Add(uint8(128+i), s2.Encode(nil, appendEntry(nil, entry(own, 1))), uint8(1))
+		framed, entries := appendFramed(nil, run(own, framedEntriesMin), blockBytes)
+		f.Add(uint8(128+i), framed, uint8(entries))
 	}
 	f.Fuzz(func(t *testing.T, which uint8, raw []byte, entries uint8) {
 		i := int(which%128) % len(paths)
-		h := header{entries: int(entries), first: segments[i].first, compressed: which >= 128}
+		h := header{entries: int(entries), first: segments[i].first, framed: which >= 128}
 		for _, data := range [][]byte{raw, appendBlock(nil, place{salt: segments[i].salt}, h, func(b []byte) []byte { return append(b, raw...) })} {
 			files := whole.Crash(0, 0)
 			must(t, disk.WriteFile(files, paths[i], slices.Clone(data)))

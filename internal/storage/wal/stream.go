@@ -19,7 +19,7 @@ type stream struct {
 	files        vfs.FS
 	dir          string
 	segmentBytes int64
-	compresses   bool
+	frames       bool    // its blocks may be framed
 	other        *stream // which has the twins of its own entries
 	onDamage     func(lost bool)
 	// shortBy brings the first roll forward, and so all later ones. Every member
@@ -130,13 +130,14 @@ func (s *stream) last() *segment {
 
 // append writes entries at the stream's next positions.
 func (s *stream) append(entries []Entry) error {
+	padding := paddingPerEntry * len(entries)
 	for mayRoll := true; len(entries) > 0; {
 		last, n := s.last(), 0
 		full := max(s.segmentBytes, min(s.size()/16, segmentBytesMax)) - s.shortBy // so that one which is spared has few files
 		room := min(chunkBytes, full-last.bytes)
 		for s.blocks = s.blocks[:0]; n == 0 || n < len(entries) && int64(len(s.blocks)) < room; {
 			at, h := place{last.salt, last.bytes + int64(len(s.blocks))}, header{first: last.next + uint64(n), synced: s.synced}
-			blocks, taken := s.appendEntries(s.blocks, at, h, entries[n:])
+			blocks, taken := s.appendEntries(s.blocks, at, h, entries[n:], padding)
 			s.blocks, n = blocks, n+taken
 		}
 		if err := s.write(s.blocks, entries[:n]); err != nil {
@@ -156,9 +157,6 @@ func (s *stream) append(entries []Entry) error {
 	}
 	return nil
 }
-
-// blockBytes leaves room for the entry that ends a block. From 16 KiB on, S2 clears a table four times as large.
-func (s *stream) blockBytes() int64 { return min(blockBytes*15/16, s.segmentBytes) }
 
 func (s *stream) write(blocks []byte, entries []Entry) error {
 	if err := s.awaitFile(); err != nil {

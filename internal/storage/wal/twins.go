@@ -154,7 +154,7 @@ func (s *stream) copyInto(w io.Writer, seg *segment) error {
 		var blocks []byte
 		for taken := 0; len(run) > 0; run = run[taken:] {
 			at := place{seg.salt, seg.bytes + int64(len(blocks))}
-			blocks, taken = s.appendEntries(blocks, at, header{first: run[0].Position}, run)
+			blocks, taken = s.appendEntries(blocks, at, header{first: run[0].Position}, run, 0)
 		}
 		runBytes = 0
 		return write(blocks)
