@@ -3,7 +3,7 @@
 //
 // A file is a run of data blocks, a summary block, and four bytes each of the
 // table's Stamp, the summary's size and magic. The summary holds the first key, the number of
-// entries, an index of the blocks, a filter of the keys, and perhaps a list of words.
+// entries, an index of the blocks, a filter of the keys, and perhaps lists of words and shapes.
 // It stays in memory, so finding a key takes one read, and not finding one
 // usually takes none. Blocks are not compressed, since the values in them already are.
 package sstable

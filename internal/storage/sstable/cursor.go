@@ -74,7 +74,7 @@ func (c *Cursor) decode() (ok bool) {
 	if !c.table.worded || len(c.block.Value) == 0 {
 		return true
 	}
-	c.value, ok = appendDecoded(c.value[:0], c.block.Value, c.table.words.Value())
+	c.value, ok = appendDecoded(c.value[:0], c.block.Value, c.table.words.Value(), &c.table.shapes)
 	c.block.Value, c.block.bad = c.value, !ok
 	return c.sound()
 }

@@ -24,6 +24,7 @@ type Table struct {
 	index           index
 	words           unique.Handle[string] // the list of its Vocabulary
 	worded          bool                  // it has one
+	shapes          shapes
 	first           []byte
 	files           vfs.FS
 	file            vfs.File
@@ -82,6 +83,9 @@ func (t *Table) readSummary() error {
 	t.index, t.filter = index, bytes.Clone(r.Bytes())
 	if t.worded = r.More(); t.worded {
 		t.words = unique.Make(string(r.Bytes()))
+	}
+	if r.More() {
+		t.shapes = readShapes(r)
 	}
 	if !intact || !indexed || r.Done() != nil || len(t.filter)%bucketBytes != 0 {
 		return t.damagedAt(t.dataBytes)

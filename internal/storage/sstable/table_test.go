@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/disk/disktest"
@@ -120,6 +121,35 @@ func TestRepeatedWordsTakeTwoBytesAndTheRestAreStillStored(t *testing.T) {
 			t.Errorf("with %d distinct words, %d bytes became %d", distinct, plain, coded)
 		}
 	}
+}
+
+func TestARecordsShapeTakesOneByteAndItsTimeTwo(t *testing.T) {
+	const n = 5000
+	entries := numbered(n, 0)
+	for i := range entries {
+		dot := causal.Dot{Origin: causal.NewOrigin(causal.MemberID(1+i%50), 7), Counter: uint64(1 + i)}
+		version := causal.Version{Dot: dot, Time: 1_800_000_000_000 + int64(i), Author: []byte("crew"), Value: []byte("\xfdDICT and codes")}
+		gone := []causal.Dropped{{Dot: causal.Dot{Origin: dot.Origin, Counter: 1}, Stamp: version.Time - 1}}
+		entries[i].Value = causal.Change{Header: causal.Header{Gone: gone}, Adds: []causal.Version{version}}.Append(nil)
+	}
+	plain, coded := sizeOnceRead(t, Style{BlockBytes: blockBytes}, entries), sizeOnceRead(t, Style{BlockBytes: blockBytes, Words: new(Vocabulary)}, entries)
+	const ofWords, ofShape, ofTime = 3 * 7, 7, 4
+	if saved := (plain - coded + n/2) / n; saved < ofWords+ofShape+ofTime {
+		t.Errorf("each record saves %d bytes", saved)
+	}
+}
+
+func TestAnyBytesAfterTheWordsComeBackAsTheyWere(t *testing.T) {
+	rest := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 0x7f, 0x80, 0x81, headTag, 0xff}), 0, 24)
+	rapid.Check(t, func(t *rapid.T) {
+		entries := numbered(rapid.SampledFrom([]int{10, 20 * shapesMax}).Draw(t, "entries"), 0)
+		some := append(rapid.SliceOfN(rest, 1, 20).Draw(t, "rests"), []byte{0, 1, 0x80, 1, 0, 0}, []byte{1, 1, 0x80, 1, 0, 0})
+		for i := range entries {
+			words := byte(i / len(some) % unworded) // which makes more shapes than a table can list
+			entries[i].Value = slices.Concat([]byte{words}, make([]byte, int(words)*wordBytes), some[i%len(some)])
+		}
+		sizeOnceRead(t, Style{BlockBytes: blockBytes, Words: new(Vocabulary)}, entries)
+	})
 }
 
 func TestAVocabularyLastsOnlyWhileItsWordsAreUsed(t *testing.T) {
