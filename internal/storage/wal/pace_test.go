@@ -52,3 +52,17 @@ func TestOnlySavesThatShareASyncAmidManyEditsWaitForIt(t *testing.T) {
 		})
 	}
 }
+
+func TestBurstsOfEditsDoNotSpaceOutTheSavesOfAMemberThatHasFewOnAverage(t *testing.T) {
+	const burstEvery, entriesPerSave = 8, saveEntries * 5 / 8
+	var p savePace
+	for i, now := 0, time.Unix(0, 0); i < 100*saveBurst; i, now = i+1, now.Add(saveGap/4) {
+		entries := 0
+		if i%burstEvery == 0 {
+			entries = burstEvery * entriesPerSave
+		}
+		if p.overlappedAt = now; p.nextSync(now, entries, 1).After(now) {
+			t.Fatalf("the save after sync %d must wait", i)
+		}
+	}
+}

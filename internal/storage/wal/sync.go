@@ -132,7 +132,7 @@ const (
 // A savePace spaces out the syncs that only saves wait for. A lone client has nobody to share with, and is never held up. It needs the log's mu.
 type savePace struct {
 	last         uint64 // the position of the latest save
-	surplus      int    // of entries over saveEntries for each caller; it is carried, since entries come in bursts
+	surplus      int    // of entries over saveEntries for each caller; it is carried, and so is a shortfall, since entries come in bursts
 	overlappedAt time.Time
 	due          time.Time // of the next sync; in the past, it is credit
 }
@@ -146,8 +146,9 @@ func (p *savePace) note(position, synced uint64) {
 
 // nextSync counts a sync, and returns when the next may begin.
 func (p *savePace) nextSync(began time.Time, entries, callers int) time.Time {
-	p.surplus = min(max(p.surplus+entries-saveEntries*callers, 0), saveEntries*saveBurst)
-	if p.surplus == 0 || began.Sub(p.overlappedAt) > overlapLife {
+	const carriedMax = saveEntries * saveBurst
+	p.surplus = min(max(p.surplus+entries-saveEntries*callers, -carriedMax), carriedMax)
+	if p.surplus <= 0 || began.Sub(p.overlappedAt) > overlapLife {
 		return began
 	}
 	p.due = began.Add(saveGap - min(max(began.Sub(p.due), 0), saveBurst*saveGap))
