@@ -13,7 +13,7 @@ type class int
 const (
 	calls class = iota // the start of each client's call, which is all of a crew's
 	peers              // links that have more edits waiting
-	tasks              // background work that has no time to rest, such as a flush that is late
+	tasks              // background work, such as a flush
 	views              // the upkeep of indexes, which has turns only while no link waits for one
 	long               // calls that have had a slice already, such as scans and large batches
 )
@@ -122,6 +122,19 @@ func (s *Scheduler) wait(c class, client string) {
 	s.mu.Unlock()
 	s.start()
 	<-turn
+}
+
+// queue is wait for work that a timer or a socket has woken. It needs a turn only if other work is taking turns.
+// Go runs such work ahead of the scheduler, and reads no socket until it has ended, so a few such wakings would stretch every round.
+func (s *Scheduler) queue(c class) {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	busy := s.running
+	if s.mu.Unlock(); busy {
+		s.wait(c, "")
+	}
 }
 
 func (s *Scheduler) start() {
@@ -233,6 +246,9 @@ func (p *Pace) Yield() {
 		p.resumed = time.Now()
 	}
 }
+
+// Queue is called by work that has just woken, and has a slice or more to do. It waits for a turn if other work is taking turns.
+func (p *Pace) Queue() { p.Wait(func() { p.s.queue(p.class) }) }
 
 // Wait calls wait, and does not count the time that it takes as work.
 func (p *Pace) Wait(wait func()) {

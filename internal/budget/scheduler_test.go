@@ -160,3 +160,23 @@ func TestAnIndexHasNoTurnWhileALinkWaitsForOne(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkThatHasJustWokenWaitsOnlyIfOtherWorkTakesTurns(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &Scheduler{poll: func() {}, running: busy} // no round is served until the end
+			task, link := Task{Budget: &Budget{Cores: 1, Live: s}}, s.Link()
+			var woken sync.WaitGroup
+			woken.Go(func() { task.Rest(t.Context(), Slice) })
+			woken.Go(link.Queue)
+			time.Sleep(2 * Slice)
+			s.mu.Lock()
+			waiting := s.queues[tasks].Len() + s.queues[peers].Len()
+			if s.mu.Unlock(); busy && waiting != 2 || !busy && waiting != 0 {
+				t.Errorf("with other work queued (%t), %d wait for a turn", busy, waiting)
+			}
+			s.run()
+			woken.Wait()
+		})
+	}
+}

@@ -56,11 +56,17 @@ func (t *Task) Due() bool {
 
 // Rest waits for d, or until ctx ends, and then begins the next slice.
 func (t *Task) Rest(ctx context.Context, d time.Duration) {
-	if s := t.Budget.Scheduler(); d > 0 {
+	s := t.Budget.Scheduler()
+	if !t.Budget.Shared() {
+		s = nil
+	}
+	switch {
+	case d > 0:
 		signal.Sleep(ctx, d)
-	} else if s != nil && t.Budget.Shared() {
+		s.queue(tasks)
+	case s != nil:
 		s.wait(tasks, "")
-	} else {
+	default:
 		runtime.Gosched()
 	}
 	t.resume()

@@ -117,6 +117,9 @@ func (l *link) read() error {
 		waited := l.conn.Waited()
 		if pace.Wait(func() { kind, payload, err = wire.Receive(l.conn, wire.FrameBytesMax) }); l.conn.Waited()-waited >= budget.Slice {
 			pace, unbroken = l.g.Budget.Scheduler().Link(), 0 // all others have had their turn meanwhile
+			if len(payload) >= turnBytes {
+				pace.Queue()
+			}
 		} else if unbroken >= turnBytes {
 			pace.Yield()
 			unbroken = 0
