@@ -85,7 +85,20 @@ func (eng *Engine) DeliverLocal(ctx context.Context, batches [][]byte) (Tally, e
 	return eng.deliver(ctx, batches, true)
 }
 
+// deliver applies batches, and then all the parked ones that they free. Those can be megabytes, so it gives way between pieces of them.
 func (eng *Engine) deliver(ctx context.Context, batches [][]byte, local bool) (Tally, error) {
+	d, pace := delivery{eng: eng, ctx: ctx, local: local}, eng.opts.Budget.Scheduler().Link()
+	err := d.piece(batches)
+	for err == nil && d.unfinished {
+		pace.Yield()
+		err = d.piece(nil)
+	}
+	return d.Tally, cmp.Or(err, d.refused)
+}
+
+// piece takes the write lock, and applies batches and up to releaseBytesMax of parked ones.
+func (d *delivery) piece(batches [][]byte) error {
+	eng, ctx := d.eng, d.ctx
 	parsed := parsedFrames.Get().(*parsedFrame)
 	defer parsed.recycle()
 	size, err := parsed.parse(batches)
@@ -93,29 +106,28 @@ func (eng *Engine) deliver(ctx context.Context, batches [][]byte, local bool) (T
 		err = checkLengths(&parsed.arrivals[i].Batch)
 	}
 	if err != nil {
-		return Tally{}, err
+		return err
 	}
 	if err := eng.AwaitIncarnation(ctx); err != nil || eng.frozen() {
-		return Tally{}, cmp.Or(err, ErrDiskFull)
+		return cmp.Or(err, ErrDiskFull)
 	}
 	if eng.volume.Waiting() { // an install may be holding the lock until there is room
-		return Tally{}, ErrDiskFull
+		return ErrDiskFull
 	}
 	if err := eng.lock.Lock(ctx); err != nil {
-		return Tally{}, err
+		return err
 	}
 	defer eng.lock.Unlock()
 	if eng.staging.Load() {
-		return Tally{}, ErrStaging
+		return ErrStaging
 	}
 	if eng.writer.uncheckedBytes += size; eng.writer.uncheckedBytes >= groupBytesMax || eng.volume.WasFull() {
 		if eng.volume.Full() {
-			return Tally{}, ErrDiskFull
+			return ErrDiskFull
 		}
 		eng.writer.uncheckedBytes = 0
 	}
 
-	d := delivery{eng: eng, ctx: ctx, local: local}
 	for i := range parsed.arrivals {
 		a := &parsed.arrivals[i]
 		if i%prefetchBatches == 0 {
@@ -136,12 +148,12 @@ func (eng *Engine) deliver(ctx context.Context, batches [][]byte, local bool) (T
 			eng.parked.park(a, readiness)
 		}
 	}
-	eng.parked.release(&eng.history, d.deliver)
+	d.unfinished = eng.parked.release(&eng.history, d.deliver)
 	if size > sharedBytesMax && d.group != nil && d.group.bytes < size/2 {
 		d.group.detach()
 	}
 	d.commit()
-	return d.Tally, cmp.Or(d.err, d.refused)
+	return d.err
 }
 
 // Waits returns what the parked edits are waiting for, apart from each other.
@@ -162,6 +174,8 @@ type delivery struct {
 	room    int
 	err     error
 	refused error // a batch that was dropped, which stops no other
+	// unfinished says that the last piece may have left parked batches which are ready.
+	unfinished bool
 }
 
 func (d *delivery) deliver(a *arrival) bool {

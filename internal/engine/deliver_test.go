@@ -54,6 +54,24 @@ func TestParkingIsBoundedAndAReplayBringsWhatItDropped(t *testing.T) {
 	}
 }
 
+func TestOneDeliveryFreesAllThatWasParkedHoweverManyPiecesThatTakes(t *testing.T) {
+	const parked = 12
+	a, b, c := NewDepot(t, 1), NewDepot(t, 2), NewDepot(t, 3)
+	a.Put(Wagon, "x", causal.Context{})
+	b.Replay(a)
+	b.Delete(Wagon)
+	for i := range parked - 1 {
+		b.MustWrite(kv.Op{Key: fmt.Sprint(i), Value: Noise(engine.ReleaseBytesMax / 4)})
+	}
+
+	if c.MustDeliver(b.Batches(2)...); c.ParkedBytes() <= 2*engine.ReleaseBytesMax {
+		t.Fatalf("only %d bytes are parked", c.ParkedBytes())
+	}
+	if tally := c.MustDeliver(a.Batches(1)...); tally.Delivered != 1+parked || c.ParkedBytes() != 0 {
+		t.Fatalf("%d edits were delivered, want %d, and %d bytes are still parked", tally.Delivered, 1+parked, c.ParkedBytes())
+	}
+}
+
 func TestAFewBatchesDoNotKeepALargeFrameAlive(t *testing.T) {
 	a, b, c := NewDepot(t, 1), NewDepot(t, 2), NewDepot(t, 3)
 	a.MustWrite(kv.Op{Key: "large", Value: Noise(engine.SharedBytesMax)})

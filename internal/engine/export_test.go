@@ -12,6 +12,7 @@ import (
 const (
 	IdempotencyLife = idempotencyLife
 	SharedBytesMax  = sharedBytesMax
+	ReleaseBytesMax = releaseBytesMax
 	ContendedFrom   = contendedFrom
 )
 

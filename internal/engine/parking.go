@@ -74,16 +74,32 @@ func (p *parking) park(a *arrival, readiness causal.Readiness) {
 	}
 }
 
+// releaseBytesMax is as much as a live frame holds. Every save waits while that is applied.
+const releaseBytesMax = 16 << 10
+
 // release offers deliver each batch that has become Ready, until it declines. The edits last only until it returns.
-func (p *parking) release(cover *history, deliver func(*arrival) bool) {
+// It stops after releaseBytesMax, and then reports that there may be more.
+func (p *parking) release(cover *history, deliver func(*arrival) bool) (more bool) {
+	room := releaseBytesMax
+	offer := func(a *arrival) bool {
+		if room <= 0 {
+			return false
+		}
+		room -= len(a.encoded)
+		return deliver(a)
+	}
 	for progress := true; progress; {
 		progress = false
 		for origin, q := range p.queues {
 			if cover.Covers(q.awaited) {
-				progress = p.releaseFrom(origin, cover, deliver) || progress
+				progress = p.releaseFrom(origin, cover, offer) || progress
+			}
+			if room <= 0 {
+				return true
 			}
 		}
 	}
+	return false
 }
 
 // releaseFrom reports whether any of an origin's batches have left.
