@@ -23,21 +23,46 @@ func entersyscallblock()
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
 
-// blockingCall must not grow the stack between its first line and its last. It sets
-// *ended to one more than the error's number before it has a processor again.
+// blockingCall must not grow the stack between its first line and its last.
 //
 //go:nosplit
 //go:noinline
 //go:norace
-func blockingCall(trap, fd, a, b, c uintptr, ended *uint32) syscall.Errno {
+func blockingCall(trap, fd, a, b, c uintptr) syscall.Errno {
 	entersyscallblock()
 	_, _, errno := syscall.RawSyscall6(trap, fd, a, b, c, 0, 0)
-	*ended = uint32(errno) + 1
 	exitsyscall()
 	return errno
 }
 
-// promptCall is blockingCall for a call that clients wait for. Go puts a goroutine that
+// briefCall is blockingCall for a call that sleeps several times, and needs the core for some microseconds after each.
+// Linux would first let a busy thread end its turn of some milliseconds, so the thread asks for short turns meanwhile.
+// That changes nobody's share of the core. If the kernel refuses, or is older than 6.12, the call is only slower.
+// It sets *ended to one more than the error's number before it has a processor again. See journal/prompt-saves.md.
+//
+//go:nosplit
+//go:noinline
+//go:norace
+func briefCall(trap, fd uintptr, ended *uint32) {
+	const turn = 100 * time.Microsecond // the least that Linux takes
+	var usual unix.SchedAttr
+	entersyscallblock()
+	_, _, unknown := syscall.RawSyscall6(unix.SYS_SCHED_GETATTR, 0, uintptr(unsafe.Pointer(&usual)), unix.SizeofSchedAttr, 0, 0, 0)
+	shorten := unknown == 0 && usual.Policy == unix.SCHED_NORMAL
+	if shorten {
+		brief := usual
+		brief.Runtime = uint64(turn)
+		syscall.RawSyscall6(unix.SYS_SCHED_SETATTR, 0, uintptr(unsafe.Pointer(&brief)), 0, 0, 0, 0)
+	}
+	_, _, errno := syscall.RawSyscall6(trap, fd, 0, 0, 0, 0, 0)
+	*ended = uint32(errno) + 1
+	if shorten {
+		syscall.RawSyscall6(unix.SYS_SCHED_SETATTR, 0, uintptr(unsafe.Pointer(&usual)), 0, 0, 0, 0)
+	}
+	exitsyscall()
+}
+
+// promptCall makes a call that clients wait for. Go puts a goroutine that
 // returns from a call at the back of a queue which it seldom looks at, but one whose timer
 // is due at the front. On a full core that made a sync seem to take 50 to 200 ms. So
 // another goroutine makes the call, and this one looks for its end. See journal/a-full-core.md.
@@ -46,7 +71,7 @@ func promptCall(trap, fd uintptr) syscall.Errno {
 	var ended uint32
 	back := make(chan struct{})
 	go func() {
-		blockingCall(trap, fd, 0, 0, 0, &ended)
+		briefCall(trap, fd, &ended)
 		close(back)
 	}()
 	for atomic.LoadUint32(&ended) == 0 {
@@ -104,7 +129,7 @@ func (f osFile) sync(name string, trap uintptr) error {
 
 func (f osFile) StartSync(length int64) error {
 	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE
-	switch errno := blockingCall(unix.SYS_SYNC_FILE_RANGE, f.Fd(), 0, uintptr(length), flags, new(uint32)); errno {
+	switch errno := blockingCall(unix.SYS_SYNC_FILE_RANGE, f.Fd(), 0, uintptr(length), flags); errno {
 	case 0, unix.ENOSYS, unix.EINTR:
 		return nil
 	default: // the kernel reports a failed write once, so this must not be dropped

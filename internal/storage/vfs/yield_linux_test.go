@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package vfs_test
 
 import (
@@ -49,9 +51,13 @@ func TestASyncLeavesItsThreadAsItFoundIt(t *testing.T) {
 	if err != nil {
 		t.Skip("the scheduler cannot be asked here:", err)
 	}
-	dir := t.TempDir()
-	if err := disk.WriteFile(disk.NewVolume(t.Context(), vfs.Default, dir), filepath.Join(dir, "log"), []byte("edit")); err != nil {
+	f, err := vfs.Default.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
 		t.Fatal(err)
+	}
+	defer f.Close()
+	if errno := vfs.SyncOnThisThread(f); errno != 0 {
+		t.Fatal(errno)
 	}
 	if after, err := unix.SchedGetAttr(0, 0); err != nil || *after != *before {
 		t.Errorf("it was scheduled by %+v, and now by %+v: %v", before, after, err)
