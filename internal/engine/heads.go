@@ -104,11 +104,17 @@ func (h *Heads) check(b *causal.Batch) error {
 }
 
 // Judge says what the replica knows of a head, without reading the log.
+// A closed replica says Lacked of every head, so Lacked is no proof that the disk lacks it.
 func (h *Heads) Judge(head causal.Head) causal.Finding {
 	if h.eng.Enter() != nil {
 		return causal.Lacked
 	}
 	defer h.eng.Leave()
+	return h.judge(head)
+}
+
+// judge is Judge for a caller that has entered the engine. Its finding is true even if Close has begun since.
+func (h *Heads) judge(head causal.Head) causal.Finding {
 	finding := h.eng.store.HashHistory.Judge(head)
 	if end := h.Retired(head.Origin); finding <= causal.Unknown && head.Dot == end.Dot {
 		return end.Digest.Judge(head.Digest)

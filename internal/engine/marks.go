@@ -48,13 +48,13 @@ func (m *marks) current() causal.Head {
 }
 
 // ofOtherLife reports whether a mark is an own one that the replica lacks, or one whose dot it knows by another hash.
-// Either proves a resume if the mark is of the present origin, which then ends.
+// Either proves a resume if the mark is of the present origin, which then ends. The caller must have entered the engine.
 func (m *marks) ofOtherLife(mark causal.Head) bool {
 	if mark.Counter == 0 || m.isRecent(mark) {
 		return false
 	}
 	eng := m.eng
-	finding := eng.heads.Judge(mark)
+	finding := eng.heads.judge(mark)
 	other := finding == causal.Forked || finding == causal.Lacked && mark.Origin.Member() == eng.opts.Member
 	if other && mark.Origin == eng.Origin() {
 		eng.Renew()
@@ -73,7 +73,7 @@ func (m *marks) isRecent(mark causal.Head) bool {
 // The mark's origin alone does not tell, since a life that has been reverted may have restarted before it gave the context.
 func (m *marks) isOnlyLost(c causal.Context) bool {
 	eng := m.eng
-	if eng.heads.Judge(c.Mark) != causal.Lacked {
+	if eng.heads.judge(c.Mark) != causal.Lacked {
 		return false
 	}
 	origins := c.Origins()
@@ -112,7 +112,8 @@ type MarkCheck struct {
 	passed causal.Head // the contexts of one page share their mark
 }
 
-// Check returns ErrOtherLife if a context was issued by a life of this member that has been reverted. It may read the store.
+// Check returns ErrOtherLife if a context was issued by a life of this member that has been reverted.
+// It may read the store, so the caller must have entered the engine.
 func (c *MarkCheck) Check(eng *Engine, context causal.Context) error {
 	if mark := context.Mark; mark == c.passed || !eng.marks.ofOtherLife(mark) {
 		c.passed = mark

@@ -43,9 +43,13 @@ func (m *Member) EverExpired() bool {
 // A diarist is the slog.Handler of one run.
 type diarist struct{ run *run }
 
-func (d diarist) Enabled(context.Context, slog.Level) bool { return !d.run.dead.Load() }
-func (d diarist) WithAttrs([]slog.Attr) slog.Handler       { return d }
-func (d diarist) WithGroup(string) slog.Handler            { return d }
+// Enabled keeps the warnings of a clean stop, since what that finds is saved for the next start.
+func (d diarist) Enabled(_ context.Context, level slog.Level) bool {
+	return !d.run.dead.Load() || d.run.stopping.Load() && level >= slog.LevelWarn
+}
+
+func (d diarist) WithAttrs([]slog.Attr) slog.Handler { return d }
+func (d diarist) WithGroup(string) slog.Handler      { return d }
 
 func (d diarist) Handle(_ context.Context, r slog.Record) error {
 	line := fmt.Sprintf("    %s: %s", d.run.member, r.Message)
