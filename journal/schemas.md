@@ -42,3 +42,24 @@
 | `--dry-run`, 1% invalid | 1.0 s | 1.6 s |
 
 **Import.** A dry run cannot read the schemas without `admin`, so `POST /v1/validate` does it. A real import uses the same call to find all the bad rows of a refused batch. An import began a document of several lines with `{}`, which `required` refuses; it now begins with those lines merged.
+
+## Later: a limit in proportion to the document
+
+2027-01-09. A flat limit of 100 ms let a schema spend all of it on 1.5 KB. It is now 10 ms and 80 ns a byte, and a schema is refused if one value of each of its properties would pass 10 ms.
+That alone would have refused ordinary documents, so two prices were brought nearer the truth:
+
+- An item whose subschema has only a type and bounds is compared as a float, where that is sure to be right. An array could have 45,000 checked numbers, and can now have 200,000 or more.
+- An anchored pattern is priced by the threads that it can have. `^.{1,1000}$` on 1,000 bytes had cost 20 ms.
+
+Compiling is quadratic in the library, so the limits on a schema's text were cut to a quarter, and those on patterns to a half. A change to one schema no longer compiles the others again.
+
+`go test ./internal/schema -bench 'Costliest|Compile'`, on two cores of a busy machine:
+
+| the worst of the benchmark's schemas | before | after |
+| --- | --- | --- |
+| a document of under 2 KB | 189 ms | 17 ms |
+| 75 KB | not measured | 26 ms |
+| the largest allowed | 189 ms | 125 ms, at 1 MiB |
+| compiling | 1,057 ms | 94 ms |
+
+A schema with 1,025 to 4,096 objects is no longer taken, and nor is an array of over about 4,000 numbers that need exact arithmetic, as for `multipleOf`.

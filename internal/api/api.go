@@ -157,7 +157,7 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 
 		issuers: declared.NewView(declared.Issuers, issuer.NewVerifier),
 		blocks:  declared.NewView(declared.Blocks, issuer.ReadBlocks),
-		schemas: declared.NewView(declared.Schemas, schemaRules),
+		schemas: declared.NewView(declared.Schemas, new(schemaCompiler).rules),
 	}
 	sources.CertificateExpiry, sources.Bytes, sources.Watchers, sources.ErrorCodes = id.Expiry, s.bytes, s.watchers, problemCodes()
 	s.metrics = metrics.New(sources)

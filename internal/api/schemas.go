@@ -45,18 +45,22 @@ var schemaDeclarations = declarable{
 	settle: func(e declared.Entry) []byte { return e.Latest() },
 }
 
-// schemaRules makes a rule of every concurrent version, whatever delete was concurrent with it, so that together they allow only what each did.
-func schemaRules(entries []declared.Entry) *schema.Rules {
+// A schemaCompiler keeps the rules that it last made, so that a change to one schema does not compile the others again.
+type schemaCompiler struct{ last *schema.Rules }
+
+// rules makes a rule of every concurrent version, whatever delete was concurrent with it, so that together they allow only what each did.
+func (sc *schemaCompiler) rules(entries []declared.Entry) *schema.Rules {
 	rules := &schema.Rules{}
 	for _, e := range entries {
 		for i, value := range e.Values {
 			if !slices.ContainsFunc(e.Values[:i], func(earlier stdjson.RawMessage) bool { return slices.Equal(earlier, value) }) {
 				d := schemaDeclaration{Prefix: new("")}
 				_ = json.Unmarshal(value, &d) // it was checked when it was declared
-				rules.Add(e.Name, *d.Prefix, d.Schema)
+				rules.Add(e.Name, *d.Prefix, d.Schema, cmp.Or(sc.last, rules))
 			}
 		}
 	}
+	sc.last = rules
 	return rules
 }
 

@@ -66,7 +66,7 @@ func TestASchemaJudgesTheDocumentThatAPatchWouldLeave(t *testing.T) {
 	d.amend("part/1", log(5000, "1")).is(200)
 	d.amend("part/1", log(40_000, "1")).is(200)
 	d.amend("part/1", `{"kind": 17}`).invalidAt("/kind")
-	d.amend("part/1", log(100_000, "1")).refused(413, tooLarge)
+	d.amend("part/1", log(400_000, "1")).refused(413, tooLarge)
 }
 
 func TestAnInvalidDocumentCanBeMendedOrDeletedAndARetryIsAnswered(t *testing.T) {

@@ -17,6 +17,7 @@ var ErrTooCostly = errors.New("too large to validate")
 type Rules struct {
 	byPrefix map[string][]rule
 	lengths  []int // that the prefixes have, in order
+	byText   map[string]func() (*Schema, error)
 }
 
 type rule struct {
@@ -25,12 +26,16 @@ type rule struct {
 	compiled func() (*Schema, error)
 }
 
-// Add adds a schema that has passed [Compile].
-func (rs *Rules) Add(name, prefix string, text []byte) {
+// Add adds a schema that has passed [Compile]. It is not compiled again if earlier has the same text.
+func (rs *Rules) Add(name, prefix string, text []byte, earlier *Rules) {
 	if rs.byPrefix == nil {
-		rs.byPrefix = map[string][]rule{}
+		rs.byPrefix, rs.byText = map[string][]rule{}, map[string]func() (*Schema, error){}
 	}
-	rs.byPrefix[prefix] = append(rs.byPrefix[prefix], rule{name, sync.OnceValues(func() (*Schema, error) { return Compile(text) })})
+	compiled := earlier.byText[string(text)]
+	if compiled == nil {
+		compiled = sync.OnceValues(func() (*Schema, error) { return Compile(text) })
+	}
+	rs.byPrefix[prefix], rs.byText[string(text)] = append(rs.byPrefix[prefix], rule{name, compiled}), compiled
 	if i, found := slices.BinarySearch(rs.lengths, len(prefix)); !found {
 		rs.lengths = slices.Insert(rs.lengths, i, len(prefix))
 	}
@@ -40,6 +45,7 @@ func (rs *Rules) Add(name, prefix string, text []byte) {
 type Request struct {
 	rules *Rules
 	spent Work
+	bytes int // of its documents
 }
 
 // NewRequest returns nil, which passes every document, if there are no rules.
@@ -56,7 +62,9 @@ type Check struct {
 	key     string
 	rules   []rule
 	hidden  bool
-	spent   Work // by the last validation. A write may be drafted again, and is charged to its request once
+	// These are of the last validation. A write may be drafted again, and is charged to its request once.
+	spent Work
+	bytes int
 }
 
 // For returns the check of every rule whose prefix a key has, or nil if there is none. If hidden is set, its errors quote no value.
@@ -79,9 +87,10 @@ func (r *Request) For(key string, hidden bool) *Check {
 	return &Check{request: r, key: key, rules: rules, hidden: hidden}
 }
 
-// Validate returns a *Violation if a document is invalid, or ErrTooCostly if finding that out would take more work than limit.
+// Validate returns a *Violation if a document is invalid, or ErrTooCostly if finding that out would take more work than limit,
+// or than its size allows.
 func (c *Check) Validate(doc []byte, limit Work) (Work, error) {
-	m := meter{spent: Work(len(doc)) * parseWork, limit: limit}
+	m := meter{spent: Work(len(doc)) * parseWork, limit: min(limit, smallDocumentWorkMax+Work(len(doc))*workPerByte)}
 	if m.over() {
 		return 0, ErrTooCostly
 	}
@@ -98,7 +107,8 @@ func (c *Check) Validate(doc []byte, limit Work) (Work, error) {
 		}
 	}
 	c.request.spent, c.spent = c.request.spent-c.spent+m.spent, m.spent
-	if c.request.spent > requestWorkMax {
+	c.request.bytes, c.bytes = c.request.bytes-c.bytes+len(doc), len(doc)
+	if c.request.spent > min(requestWorkMax, smallRequestWorkMax+Work(c.request.bytes)*workPerByte) {
 		return 0, fmt.Errorf("%w: send fewer documents at once", ErrTooCostly)
 	} else if path, found := findHugeNumber(parsed); found {
 		return m.spent, &Violation{c.key, c.rules[0].name, path, hugeNumber}

@@ -14,7 +14,7 @@ import (
 )
 
 // replaceKeywords swaps three of a compiled subschema's keywords for extensions that accept the same documents.
-func replaceKeywords(s *jsonschema.Schema) {
+func replaceKeywords(s *jsonschema.Schema, p *plan) {
 	if s.UniqueItems {
 		s.UniqueItems, s.Extensions = false, append(s.Extensions, uniqueItems{})
 	}
@@ -23,20 +23,23 @@ func replaceKeywords(s *jsonschema.Schema) {
 	}
 	if each := cmp.Or(s.Items2020, asSchema(s.Items)); each != nil {
 		s.Items, s.Items2020, s.AdditionalItems = nil, nil, nil // the last means nothing beside this form of items
-		s.Extensions = append(s.Extensions, items{each, len(s.PrefixItems)})
+		s.Extensions = append(s.Extensions, items{each, len(s.PrefixItems), p.each.numbers})
 	}
 }
 
 // items stops at the first item that fails. The library's own keeps an error for each, which is a hundred times the array's size.
 type items struct {
-	each *jsonschema.Schema
-	from int
+	each    *jsonschema.Schema
+	from    int
+	numbers *numberRange // that each passes
 }
 
 func (k items) Validate(ctx *jsonschema.ValidatorContext, v any) {
 	array, _ := v.([]any)
 	for i := k.from; i < len(array); i++ {
-		if err := ctx.Validate(k.each, array[i], []string{strconv.Itoa(i)}); err != nil {
+		if k.numbers.surelyHas(array[i]) {
+			continue
+		} else if err := ctx.Validate(k.each, array[i], []string{strconv.Itoa(i)}); err != nil {
 			ctx.AddErr(err)
 			return
 		}

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -15,7 +16,7 @@ import (
 const (
 	// patternBytesMax and allInstructionsMax bound the time and memory that compiling a schema's patterns takes.
 	patternBytesMax    = 1 << 10
-	allInstructionsMax = 16 << 10
+	allInstructionsMax = 8 << 10
 )
 
 // A load is what validation may apply to one value of a document.
@@ -41,6 +42,10 @@ type plan struct {
 	own    load
 	unique bool // it has uniqueItems
 	format bool // it has a format
+	exact  int  // steps of exact arithmetic on a number
+	live   int  // the most instructions of its pattern that one byte can meet
+
+	numbers *numberRange // that it passes; may be nil
 
 	same      []*plan          // apply to the same value
 	named     map[string]*plan // to the member of that name
@@ -48,10 +53,13 @@ type plan struct {
 	members   []*plan          // to any member
 	names     []*plan          // to each member's name
 	positions []*plan          // to the item at that position
-	items     []*plan          // to any item
+	each      *plan            // to each item, by the keyword items; may be nil
+	items     []*plan          // to any item, by the other keywords
 
 	// here bounds the load on the value itself, and inside that on any one value within it.
 	here, inside load
+	// once is the price of a document that has one short value at each place that the subschema names.
+	once Work
 }
 
 // A planner makes the plans of one schema's subschemas, each once.
@@ -63,7 +71,7 @@ type planner struct {
 
 type pattern struct {
 	*regexp.Regexp
-	instructions int
+	instructions, live int
 }
 
 func newPlanner() *planner {
@@ -83,7 +91,7 @@ func (pl *planner) compilePattern(text string) (jsonschema.Regexp, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &pattern{instructions: countInstructions(parsed)}
+	p := &pattern{instructions: countInstructions(parsed), live: countLive(parsed)}
 	if pl.instructions += p.instructions; pl.instructions > allInstructionsMax {
 		return nil, fmt.Errorf("a schema's patterns may have %d instructions in all; use maxLength in place of long repeats", allInstructionsMax)
 	} else if p.Regexp, err = regexp.Compile(text); err != nil {
@@ -130,6 +138,31 @@ func countInstructions(re *syntax.Regexp) int {
 	return 1 + inner
 }
 
+// countLive returns about how many instructions one byte of a string can meet. That is all of them, unless the pattern
+// is anchored: each repeat of one character then has one thread, until some part of the pattern varies in length.
+func countLive(re *syntax.Regexp) int {
+	if re.Op != syntax.OpConcat || re.Sub[0].Op != syntax.OpBeginText {
+		return countInstructions(re)
+	}
+	const perThread = 4
+	rest := re.Sub[1:]
+	for len(rest) > 0 {
+		part := rest[0]
+		repeat := part.Op == syntax.OpRepeat && isCharacters(part.Sub[0])
+		if !repeat && !isCharacters(part) {
+			break
+		} else if rest = rest[1:]; repeat && part.Min != part.Max {
+			break
+		}
+	}
+	return perThread + countInstructions(&syntax.Regexp{Op: syntax.OpConcat, Sub: rest})
+}
+
+// isCharacters reports whether a pattern is a literal, or one class of characters.
+func isCharacters(re *syntax.Regexp) bool {
+	return slices.Contains([]syntax.Op{syntax.OpLiteral, syntax.OpCharClass, syntax.OpAnyChar, syntax.OpAnyCharNotNL}, re.Op)
+}
+
 // plan returns that of a subschema, or why it could make a write slow.
 func (pl *planner) plan(s *jsonschema.Schema) (*plan, error) {
 	refuse := func(format string, args ...any) (*plan, error) {
@@ -158,8 +191,10 @@ func (pl *planner) plan(s *jsonschema.Schema) (*plan, error) {
 		return refuse("over %d constants and required names could apply to one value", loadMax.strings)
 	case most.instructions > loadMax.instructions:
 		return refuse("patterns of over %d instructions could apply to one value; use maxLength in place of long repeats", loadMax.instructions)
+	case p.once > smallDocumentWorkMax:
+		return refuse("a document with one value of each property could take over %d ms to check; use fewer branches and constants", smallDocumentWorkMax/1e6)
 	}
-	replaceKeywords(s)
+	replaceKeywords(s, p)
 	pl.plans[s] = p
 	return p, nil
 }
@@ -176,7 +211,10 @@ func (pl *planner) link(s *jsonschema.Schema) (p *plan, err error) {
 		}
 		return made
 	}
-	p = &plan{own: ownLoad(s), unique: s.UniqueItems, format: s.Format != nil, named: map[string]*plan{}}
+	p = &plan{own: ownLoad(s), unique: s.UniqueItems, format: s.Format != nil, exact: exactSteps(s), named: map[string]*plan{}}
+	if s.Pattern != nil {
+		p.live = s.Pattern.(*pattern).live
+	}
 	p.same = plans(slices.Concat(s.AllOf, s.AnyOf, s.OneOf, slices.Collect(maps.Values(s.DependentSchemas)))...)
 	p.same = append(p.same, plans(s.Ref, s.Not, s.If, s.Then, s.Else)...)
 	for _, dependency := range s.Dependencies {
@@ -193,11 +231,14 @@ func (pl *planner) link(s *jsonschema.Schema) (p *plan, err error) {
 	p.members, p.names = plans(s.UnevaluatedProperties), plans(s.PropertyNames)
 	for re, property := range s.PatternProperties {
 		match := load{instructions: re.(*pattern).instructions}
-		p.members, p.names = append(p.members, plans(property)...), append(p.names, &plan{own: match, here: match})
+		p.members, p.names = append(p.members, plans(property)...), append(p.names, &plan{own: match, here: match, live: re.(*pattern).live})
 	}
 	tuple, _ := s.Items.([]*jsonschema.Schema)
 	p.positions = plans(slices.Concat(s.PrefixItems, tuple)...) // a draft has only one of the two
-	p.items = plans(asSchema(s.Items), asSchema(s.AdditionalItems), s.Items2020, s.Contains, s.UnevaluatedItems)
+	for _, made := range plans(cmp.Or(s.Items2020, asSchema(s.Items))) {
+		p.each = made
+	}
+	p.items, p.numbers = plans(asSchema(s.AdditionalItems), s.Contains, s.UnevaluatedItems), rangeOf(s, p)
 	return p, err
 }
 
@@ -239,7 +280,7 @@ func ownLoad(s *jsonschema.Schema) load {
 	return l
 }
 
-// total works out here and inside, from those of the plans that p links to.
+// total works out here, inside and once, from those of the plans that p links to.
 func (p *plan) total() {
 	sum := func(plans ...*plan) (l load) {
 		for _, q := range plans {
@@ -256,8 +297,14 @@ func (p *plan) total() {
 	for _, q := range p.positions {
 		item = item.max(sum(q))
 	}
-	p.here, p.inside = p.own, member.plus(sum(p.members...)).max(item.plus(sum(p.items...))).max(sum(p.names...))
+	p.here, p.inside = p.own, member.plus(sum(p.members...)).max(item.plus(sum(p.each)).plus(sum(p.items...))).max(sum(p.names...))
 	for _, q := range p.same {
 		p.here, p.inside = p.here.plus(q.here), p.inside.plus(q.inside)
+	}
+	p.once = p.ownWork() + p.numberWork()
+	for _, q := range slices.Concat(p.same, slices.Collect(maps.Values(p.named)), []*plan{p.unnamed, p.each}, p.members, p.names, p.positions, p.items) {
+		if q != nil {
+			p.once += q.once
+		}
 	}
 }

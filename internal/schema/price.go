@@ -9,8 +9,13 @@ import (
 // It depends only on the schema and the document, so every site refuses the same writes, however busy it is.
 type Work int64
 
+// A write may take work in proportion to its documents' size, so no schema can make a small one slow.
 const (
-	// DocumentWorkMax also bounds memory, since the library keeps an error for each value that fails.
+	smallDocumentWorkMax Work = 10e6
+	smallRequestWorkMax  Work = 100e6
+	workPerByte          Work = 80 // more than those, which lets ordinary documents be as large as the store allows
+
+	// DocumentWorkMax is more than the largest document is allowed.
 	DocumentWorkMax Work = 100e6
 	requestWorkMax  Work = 1e9
 )
@@ -19,8 +24,9 @@ const (
 const (
 	parseWork       = 30   // for each byte of a document
 	subschemaWork   = 500  // for applying a subschema to a value
-	numberWork      = 1500 // more, if the value is a number
+	numberWork      = 1200 // more, for each step of exact arithmetic on a number
 	longNumberWork  = 6000 // more again, if that has an exponent or over plainNumberBytes
+	rangeWork       = 100  // in place of those, for an item that a numberRange passes
 	missingWork     = 200  // for each name that an object may lack
 	entryWork       = 50   // more, for each of the value's members or items
 	byteWork        = 2    // more, for each byte of a string
@@ -40,22 +46,29 @@ type meter struct{ spent, limit Work }
 
 func (m *meter) over() bool { return m.spent > m.limit }
 
+// ownWork is the price of applying a subschema's own keywords to any value, and numberWork what a number adds.
+func (p *plan) ownWork() Work {
+	return subschemaWork + Work(p.own.subschemas-1)*numberWork + Work(p.own.strings)*stringWork
+}
+
+func (p *plan) numberWork() Work { return Work(p.exact) * numberWork }
+
 // charge adds the price of applying plans to a value.
 func (m *meter) charge(v any, plans ...*plan) {
 	for _, p := range plans {
 		if p == nil || m.over() {
 			continue
 		}
-		m.spent += subschemaWork + Work(p.own.subschemas-1)*numberWork + Work(p.own.strings)*stringWork
+		m.spent += p.ownWork()
 		m.charge(v, p.same...)
 		switch v := v.(type) {
 		case json.Number:
-			m.spent += numberWork
+			m.spent += p.numberWork()
 			if isLong(v) {
 				m.spent += Work(p.own.subschemas) * longNumberWork
 			}
 		case string:
-			m.spent += Work(len(v)) * (byteWork + Work(p.own.instructions)*instructionWork)
+			m.spent += Work(len(v)) * (byteWork + Work(p.live)*instructionWork)
 			if p.format {
 				m.spent += Work(len(v)) * formatWork
 			}
@@ -88,6 +101,11 @@ func (m *meter) chargeItems(array []any, p *plan) {
 		m.spent += Work(values)*numberWork + extra
 	}
 	for i, item := range array {
+		if p.each != nil && p.each.numbers.surelyHas(item) {
+			m.spent += rangeWork
+		} else {
+			m.charge(item, p.each)
+		}
 		if m.charge(item, p.items...); i < len(p.positions) {
 			m.charge(item, p.positions[i])
 		}

@@ -1,7 +1,7 @@
 // Package schema checks documents against JSON Schemas. It does no I/O and reads no time.
 //
 // A library does the validation. This package keeps that from fetching anything, and bounds its work:
-// [Compile] refuses a schema that could make one value costly, and a [Check] prices a document before it validates it.
+// [Compile] refuses a schema that could make one value or a small document costly, and a [Check] prices a document before it validates it.
 package schema
 
 import (
@@ -18,11 +18,11 @@ import (
 
 // The limits of a schema's text. Every member and edge compiles it, and compiling is quadratic in its subschemas.
 const (
-	objectsMax = 4096 // booleans count too, since each may be a subschema
-	numbersMax = 4096 // checking that an enum's values differ is quadratic, if they are arrays of numbers
+	objectsMax = 1024 // booleans count too, since each may be a subschema
+	numbersMax = 1024 // checking that an enum's values differ is quadratic, if they are arrays of numbers
 	depthMax   = 64
 	// allPathBytesMax bounds the paths of those together, since the library compares each with every other.
-	allPathBytesMax = 512 << 10
+	allPathBytesMax = 128 << 10
 )
 
 // The limits of a number, in a schema or in a document that has one. Validation does exact arithmetic,

@@ -30,7 +30,7 @@ func checkOf(t testing.TB, text string) *Check {
 		t.Fatal(err)
 	}
 	var rules Rules
-	rules.Add("parts", "", []byte(text))
+	rules.Add("parts", "", []byte(text), &Rules{})
 	return rules.NewRequest().For("k", false)
 }
 
@@ -98,14 +98,17 @@ func TestASchemaThatCouldBeSlowIsRefused(t *testing.T) {
 		`{"format":"regex"}`:                                                      "format regex",
 		`{"multipleOf":1e-9999999}`:                                               "exponent",
 		`{"type":"banana"}`:                                                       `at "/type"`,
-		`{"prefixItems":[{}` + strings.Repeat(",{}", objectsMax) + `]}`:           "4096 objects",
+		`{"prefixItems":[{}` + strings.Repeat(",{}", objectsMax) + `]}`:           "1024 objects",
 
 		`{"$defs":{"` + strings.Repeat("n", 20_000) + `":{"$defs":{` + list(100, numbered(`"%d":{}`)) + `}}}}`:            "paths",
 		`{"$id":"a:/` + strings.Repeat("n", 20_000) + `/","$defs":{` + list(100, numbered(`"%d":{"$id":"%[1]d"}`)) + `}}`: "paths",
 		`{"pattern":"(?i)[` + strings.Repeat("B-\U0001e942", 20) + `]"}`:                                                  "instructions in all",
 		`{"pattern":"(?si:[` + strings.Repeat(`B-\\x{1e942}`, 20) + `])"}`:                                                "instructions in all",
 		`{"$defs":{` + list(4, numbered(`"%d":{"pattern":"%[1]d[`+strings.Repeat(`\\pL`, 300)+`]"}`)) + `}}`:              "instructions in all",
-		`{"$defs":{"a":{"enum":[` + list(500, numbered(`[%d,1,1,1,1,1,1,1,1]`)) + `]}}}`:                                  "4096 numbers",
+		`{"$defs":{"a":{"enum":[` + list(500, numbered(`[%d,1,1,1,1,1,1,1,1]`)) + `]}}}`:                                  "1024 numbers",
+
+		`{"$defs":{"a":{"enum":[` + list(120, numbered("%d")) + `]}},"properties":{` + list(100, numbered(`"%d":{"$ref":"#/$defs/a"}`)) + `}}`: "over 10 ms",
+		doubling(`{"properties":{"a":NEXT,"b":NEXT}}`): "over 10 ms",
 
 		``:   "missing",
 		`17`: "bad schema",
@@ -151,8 +154,8 @@ func TestNothingIsFetched(t *testing.T) {
 
 func TestEveryRuleWhosePrefixMatchesApplies(t *testing.T) {
 	var rules Rules
-	rules.Add("b", "part/pad/", []byte(`{"properties":{"b":{"maximum":1}}}`))
-	rules.Add("a", "part/", []byte(`{"properties":{"a":{"maximum":1}}}`))
+	rules.Add("b", "part/pad/", []byte(`{"properties":{"b":{"maximum":1}}}`), &Rules{})
+	rules.Add("a", "part/", []byte(`{"properties":{"a":{"maximum":1}}}`), &Rules{})
 	r := rules.NewRequest()
 	if r.For("par", false) != nil {
 		t.Error("a key with no schema has a check")
@@ -169,9 +172,9 @@ func TestEveryRuleWhosePrefixMatchesApplies(t *testing.T) {
 
 func TestARequestIsChargedOnceForEachDocument(t *testing.T) {
 	first := checkOf(t, part)
-	doc := []byte(`{"kind":"pad","sizes":[` + list(1000, numbered("%d")) + `]}`)
+	doc := []byte(`{"kind":"pad","sizes":[` + list(1000, numbered("%de0")) + `]}`)
 	work, _ := first.Validate(doc, DocumentWorkMax)
-	first.request.spent += requestWorkMax - work
+	first.request.spent += smallRequestWorkMax + Work(len(doc))*workPerByte - work
 	if _, err := first.Validate(doc, DocumentWorkMax); err != nil {
 		t.Errorf("a second draft: %v", err)
 	} else if _, err := first.request.For("other", false).Validate(doc, DocumentWorkMax); !errors.Is(err, ErrTooCostly) {
@@ -187,7 +190,8 @@ var costliest = map[string]struct {
 	"branches":  {`{"contains":{"anyOf":[` + list(127, numbered(`{"minimum":9%d,"maximum":0,"multipleOf":0.7}`)) + `]}}`, func(int) string { return "1.5" }},
 	"exponents": {`{"contains":{"anyOf":[` + list(127, numbered(`{"minimum":9%de300,"maximum":0,"multipleOf":7e-400}`)) + `]}}`, numbered("1%de-400")},
 	"types":     {`{"contains":{"type":"number"}}`, func(int) string { return `""` }},
-	"numbers":   {`{"items":{"type":"integer","minimum":0}}`, numbered("%d")},
+	"numbers":   {`{"items":{"type":"integer","minimum":0}}`, numbered("%d.0")},
+	"anchored":  {`{"contains":{"pattern":"^a{10}\\pL{1,400}\\pL{1,400}0"}}`, func(int) string { return `"` + strings.Repeat("a", 800) + `"` }},
 	"constants": {`{"contains":{"enum":[` + list(127, numbered("%d")) + `]}}`, func(int) string { return "-1.5" }},
 	"strings":   {`{"contains":{"enum":[` + list(4096, numbered(`"%04d"`)) + `]}}`, func(int) string { return `"9999"` }},
 	"required":  {`{"contains":{"required":[` + list(4096, numbered(`"%04d"`)) + `]}}`, func(int) string { return `{}` }},
@@ -208,6 +212,42 @@ func TestACostlyDocumentIsRefusedUnvalidated(t *testing.T) {
 	}
 }
 
+func TestASmallDocumentIsNeverCostly(t *testing.T) {
+	for name, c := range costliest {
+		check := checkOf(t, c.schema)
+		for items := 1; items*len(c.item(0)) < 8<<10; items *= 2 {
+			if work, _ := check.Validate([]byte("["+list(items, c.item)+"]"), DocumentWorkMax); work > 12e6 {
+				t.Errorf("%s: %d items were validated at a price of %d", name, items, work)
+			}
+		}
+	}
+}
+
+func TestLargeOrdinaryDocumentsAreValidated(t *testing.T) {
+	check := checkOf(t, `{"properties":{
+		"readings":{"items":{"type":"number","minimum":0,"maximum":1000}}, "notes":{"items":{"type":"string","pattern":"^.{1,1000}$"}},
+		"log":{"items":{"required":["by"],"properties":{"by":{"type":"string"},"on":{"format":"date"},"km":{"type":"integer","minimum":0},"did":{"maxLength":99}}}}}}`)
+	for _, doc := range []string{
+		`{"readings":[` + list(200_000, func(i int) string { return fmt.Sprint(float64(i%1000) / 4) }) + `]}`,
+		`{"notes":[` + list(100, func(int) string { return `"` + strings.Repeat("worn ", 200) + `"` }) + `]}`,
+		`{"log":[` + list(5000, numbered(`{"by":"j.patel@hollin.example","on":"2027-02-28","km":%d,"did":"replaced the pads"}`)) + `]}`,
+	} {
+		if _, err := check.Validate([]byte(doc), DocumentWorkMax); err != nil {
+			t.Errorf("%.20s: %v", doc, err)
+		}
+	}
+}
+
+func TestASchemaIsCompiledOnceThoughAnotherChanges(t *testing.T) {
+	var earlier, later Rules
+	earlier.Add("parts", "", []byte(part), &Rules{})
+	later.Add("parts", "", []byte(part), &earlier)
+	first, _ := earlier.byPrefix[""][0].compiled()
+	if second, _ := later.byPrefix[""][0].compiled(); first != second {
+		t.Error("it was compiled again")
+	}
+}
+
 func TestThePathOfADeepNumberIsSpelledOnce(t *testing.T) {
 	const depth = 2000
 	var doc any = json.Number("1e999")
@@ -224,22 +264,27 @@ func TestThePathOfADeepNumberIsSpelledOnce(t *testing.T) {
 	}
 }
 
-// BenchmarkCostliest validates the largest document that each of those schemas is allowed.
+// BenchmarkCostliest validates the most items that each of those schemas is allowed: alone, and padded to the largest document.
 func BenchmarkCostliest(b *testing.B) {
 	for name, c := range costliest {
-		b.Run(name, func(b *testing.B) {
-			check := checkOf(b, c.schema)
-			items := sort.Search(1<<20/len(c.item(0)), func(n int) bool {
-				_, err := check.Validate([]byte("["+list(n+1, c.item)+"]"), DocumentWorkMax)
-				return errors.Is(err, ErrTooCostly)
+		for _, padded := range []int{0, 1 << 20} {
+			b.Run(fmt.Sprint(name, "/", padded), func(b *testing.B) {
+				check := checkOf(b, `{"properties":{"items":`+c.schema+`}}`)
+				docOf := func(items int) []byte {
+					text := list(items, c.item)
+					return fmt.Appendf(nil, `{"items":[%s],"pad":"%s"}`, text, strings.Repeat("x", max(padded-len(text), 0)))
+				}
+				doc := docOf(sort.Search(1<<20/len(c.item(0)), func(n int) bool {
+					_, err := check.Validate(docOf(n+1), DocumentWorkMax)
+					return errors.Is(err, ErrTooCostly)
+				}))
+				b.ReportAllocs()
+				for b.Loop() {
+					_, _ = check.Validate(doc, DocumentWorkMax)
+				}
+				b.ReportMetric(float64(len(doc)), "bytes")
 			})
-			doc := []byte("[" + list(items, c.item) + "]")
-			b.ReportAllocs()
-			for b.Loop() {
-				_, _ = check.Validate(doc, DocumentWorkMax)
-			}
-			b.ReportMetric(float64(items), "items")
-		})
+		}
 	}
 }
 
@@ -249,5 +294,32 @@ func BenchmarkPart(b *testing.B) {
 		if _, err := check.Validate(doc, DocumentWorkMax); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+// BenchmarkCompile compiles schemas that are just within the limits of their text.
+func BenchmarkCompile(b *testing.B) {
+	const objects = objectsMax - 6
+	longName := strings.Repeat("n", allPathBytesMax/objectsMax-50)
+	for name, text := range map[string]string{
+		"part":       part,
+		"properties": `{"properties":{` + list(objects, numbered(`"f%d":{"type":"string"}`)) + `}}`,
+		"paths":      `{"properties":{"` + longName + `":{"$defs":{` + list(objects/2, numbered(`"%d":{}`)) + `},"properties":{` + list(objects/2, numbered(`"%d":{}`)) + `}}}}`,
+		"ids":        `{"properties":{` + list(objects, numbered(`"%d":{"$id":"a:/`+longName[:30]+`%[1]d"}`)) + `}}`,
+		"references": `{"$defs":{` + list(objects/2, numbered(`"%d":{}`)) + `},"properties":{` + list(objects/2, numbered(`"%d":{"$ref":"#/$defs/%[1]d"}`)) + `}}`,
+		"outside":    `{"x":{` + list(objects/2, numbered(`"%d":{}`)) + `},"properties":{` + list(objects/2, numbered(`"%d":{"$ref":"#/x/%[1]d"}`)) + `}}`,
+		"enum": `{"$schema":"http://json-schema.org/draft-07/schema#","definitions":{"a":{"enum":[` + list(numbersMax/9, func(i int) string {
+			return "[" + list(9, func(bit int) string { return fmt.Sprint(i>>bit&1*2 - 1) }) + "]"
+		}) + `]}}}`,
+		"patterns": `{"properties":{` + list(allInstructionsMax/1030, numbered(`"%d":{"pattern":"(?i)[B-\\x{1e942}]%[1]d"}`)) + `}}`,
+		"repeats":  `{"properties":{` + list(allInstructionsMax/1000, numbered(`"%d":{"pattern":"^\\pL{1,480}%[1]d$"}`)) + `}}`,
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := Compile([]byte(text)); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }
