@@ -148,6 +148,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Salvage folders by comparing records, and fence off a generation](salvage.md) | 2027-01-08 | In force, but it now enters [whole batches](salvage-in-one-step.md) |
 | [Salvage a batch whole, by replaying its log in stages](salvage-in-batches.md) | 2027-01-08 | Replaced by [one step](salvage-in-one-step.md) |
 | [Unblocking an outbox leaves its writes in doubt waiting](writes-in-doubt.md) | 2027-01-08 | In force |
+| [Salvage a declaration as a concurrent version, and suspend sign-on if blocks are given up](lost-declarations.md) | 2027-01-09 | In force |
 | [Salvage in one step, and hold back the batches of a listed key](salvage-in-one-step.md) | 2027-01-08 | In force |
 | [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force, but own edits now have [two copies](two-copies-of-own-edits.md) |
 | [Scrub everything once a day](scrubber.md) | 2027-01-05 | In force |

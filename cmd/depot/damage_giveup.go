@@ -51,6 +51,9 @@ func (c *damageGiveUpCmd) Run(ctx context.Context, t *terminal) error {
 	} else if given.RosterLost {
 		t.notef("the roster was damaged too: afterwards, check depot member list and depot token list")
 	}
+	if given.BlocksLost {
+		t.notef("the list of people who are shut out was damaged too, so nobody can sign on: afterwards, check depot issuer list, and set each issuer again")
+	}
 	t.printf(`gave up %s, and began a new generation. Next:
 
   1. Start %s.

@@ -26,6 +26,8 @@ type GivenUp struct {
 	// RosterLost says that members and revoked tokens may have been forgotten too.
 	RosterLost      bool
 	RetirementsLost bool
+	// BlocksLost says that the cluster may forget who is shut out, and so accepts no provider's token until its issuer is declared again.
+	BlocksLost bool
 }
 
 // GiveUp empties the damaged ranges of a member that is stopped, and begins a new generation of the cluster. Every
@@ -49,7 +51,7 @@ func GiveUp(ctx context.Context, opts Options, replicaOpts replica.Options, dryR
 		return given, fmt.Errorf("%w; start the member, which deals with that, and stop it again", err)
 	}
 	defer func() { err = errors.Join(err, r.Close()) }()
-	given.Ranges, given.RosterLost = r.Damage().Ranges(), r.Membership().RosterLost()
+	given.Ranges, given.RosterLost, given.BlocksLost = r.Damage().Ranges(), r.Membership().RosterLost(), r.Salvager().BlocksDamaged()
 	if given.RetirementsLost = r.Origins().Lost(); len(given.Ranges) == 0 && !given.RetirementsLost {
 		return given, fmt.Errorf("%s: %w", opts.Dir, ErrNothingToGiveUp)
 	} else if dryRun {

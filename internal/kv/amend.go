@@ -6,6 +6,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/timegap"
 )
 
@@ -13,7 +14,7 @@ import (
 func (db *DB) Amend(ctx context.Context, edits []causal.Edit, check func() error) error {
 	encoder := db.values.Encoder()
 	for i := range edits {
-		if e := &edits[i]; !e.Tombstone || e.Value != nil {
+		if e := &edits[i]; (!e.Tombstone || e.Value != nil) && !roster.Reserved(e.Key) {
 			e.Value = encoder.Append(nil, e.Value)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 // A Salvager is a replica as a salvage.Replica.
@@ -144,6 +145,11 @@ func (s Salvager) GiveUp(ctx context.Context, generation uint64) error {
 			edits = append(edits, causal.Edit{Key: key, Value: value})
 		}
 	}
+	suspensions, err := s.suspendIssuers()
+	if err != nil {
+		return err
+	}
+	edits = append(suspensions, edits...) // first, so that no crash can keep the generation without them
 	dot, err := r.Announce(ctx, edits...)
 	if err == nil {
 		err = r.Store().Flush(ctx)
@@ -168,6 +174,26 @@ func (s Salvager) GiveUp(ctx context.Context, generation uint64) error {
 		return err
 	}
 	return r.Damage().GiveUp(ctx, draft, causal.Dot{Origin: dot.Origin, Counter: dot.Counter - 1}, fact.Forgot)
+}
+
+// BlocksDamaged reports whether a give-up could forget that a person has been shut out.
+func (s Salvager) BlocksDamaged() bool {
+	blocks := declared.Blocks.Keys()
+	return slices.ContainsFunc(s.r.Damage().Ranges(), func(keys store.Range) bool { return keys.Holds(blocks.From) || blocks.Holds(keys.From) })
+}
+
+// suspendIssuers returns a delete for each issuer that would outlast some block. The delete is concurrent with
+// the issuer's versions, so those can still be read, and accept no token until the issuer is declared again.
+func (s Salvager) suspendIssuers() (edits []causal.Edit, _ error) {
+	if !s.BlocksDamaged() {
+		return nil, nil
+	}
+	issuers := declared.Issuers.Keys()
+	records := s.r.Store().SoundRecords(issuers.From)
+	for ; records.Valid() && issuers.Holds(records.Key()); records.Next() {
+		edits = append(edits, causal.Edit{Key: strings.Clone(records.Key()), Value: []byte(declared.Deletion)})
+	}
+	return edits, records.Close()
 }
 
 // loggedReceipts returns the last version that the log has of each chosen record about edges. Those are the receipts

@@ -149,7 +149,7 @@ func Run(ctx context.Context, opts Options) (_ Report, err error) {
 	}()
 	for _, step := range []func() error{
 		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.fence, r.findUnlogged, r.compare, r.holdBack,
-		r.write, r.recordWithheld,
+		r.enterDeclarations, r.write, r.recordWithheld,
 	} {
 		if err := step(); err != nil {
 			return r.report, err

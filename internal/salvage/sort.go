@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
@@ -65,7 +64,7 @@ func (r *run) sortRemnants(f *folder) error {
 	return f.store.Remnants(func(records *store.Records) error {
 		for ; records.Valid(); records.Next() {
 			c := records.Peek().Cursor()
-			for more := !roster.Reserved(records.Key()); more; more = c.Valid() {
+			for more := isSalvaged(records.Key()); more; more = c.Valid() {
 				page := c.Page(store.Limit{Bytes: sortMemory / 16, Values: store.AllValues})
 				if err := errors.Join(f.sorted.addChange(r.ctx, records.Key(), page.Change()), r.pause()); err != nil {
 					return err
@@ -95,7 +94,7 @@ func (r *run) sortLog(f *folder) error {
 			runs[origin] = append(runs[origin], dots)
 		}
 		for i, e := range b.Edits {
-			if roster.Reserved(e.Key) || f.clock.Covers(b.Last()) && !within(f.unreadable, e.Key) {
+			if !isSalvaged(e.Key) || f.clock.Covers(b.Last()) && !within(f.unreadable, e.Key) {
 				continue
 			} else if err := f.sorted.addChange(r.ctx, e.Key, b.Change(i)); err != nil {
 				return err

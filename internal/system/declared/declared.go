@@ -21,8 +21,8 @@ import (
 const (
 	// NameBytesMax bounds a declaration's name.
 	NameBytesMax = 64
-	// deletion is the value that a Store's delete writes. A tombstone would leave no trace beside a concurrent change.
-	deletion = "null"
+	// Deletion is the value that a Store's delete writes. A tombstone would leave no trace beside a concurrent change.
+	Deletion = "null"
 )
 
 // ErrBadName is the error of CheckName.
@@ -63,7 +63,7 @@ func readWithDeleted(m *kv.Moment, prefix string, written causal.Clock) (all []E
 		whole, _ := records.Peek().Whole() // the walk has any error
 		entry := Entry{Name: strings.Clone(strings.TrimPrefix(records.Key(), prefix))}
 		for _, v := range slices.SortedFunc(slices.Values(whole.Siblings()), byTime) {
-			if written.Raise(v.Dot); string(v.Value) == deletion {
+			if written.Raise(v.Dot); string(v.Value) == Deletion {
 				entry.Deleted = true
 			} else {
 				entry.Values = append(entry.Values, bytes.Clone(v.Value))

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // A Kind is one sort of declaration that a Store keeps. It is spelled as in the API's paths.
@@ -23,6 +24,20 @@ const (
 	Schemas Kind = "schemas"
 	Blocks  Kind = "blocks"
 )
+
+// Grants reports whether a declaration of the kind allows something. The others only forbid.
+func (k Kind) Grants() bool { return k != Schemas && k != Blocks }
+
+// Keys returns the range of the kind's records.
+func (k Kind) Keys() store.Range {
+	return store.Range{From: Prefix + string(k) + "/", To: Prefix + string(k) + "/\xff"}
+}
+
+// SplitKey returns what a declaration's key names.
+func SplitKey(key string) (_ Kind, name string) {
+	kind, name, _ := strings.Cut(strings.TrimPrefix(key, Prefix), "/")
+	return Kind(kind), name
+}
 
 // A Snapshot is the declarations of every Kind at one moment. It never changes, and nor may anything that it returns.
 type Snapshot struct {

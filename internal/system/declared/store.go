@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -105,9 +104,9 @@ func (s *Store) load(ctx context.Context) (*Snapshot, error) {
 	entries := map[Kind][]Entry{}
 	for _, e := range all {
 		edited = max(edited, s.eng.EditedAt(Prefix+e.Name))
-		kind, name, _ := strings.Cut(e.Name, "/")
+		kind, name := SplitKey(Prefix + e.Name)
 		if e.Name = name; len(e.Values) > 0 {
-			entries[Kind(kind)] = append(entries[Kind(kind)], e)
+			entries[kind] = append(entries[kind], e)
 		}
 	}
 	if _, err := s.eng.View(ctx, func() (uint64, error) { return min(edited, now.Position), nil }); err != nil {
@@ -132,7 +131,7 @@ func (s *Store) Change(ctx context.Context, c Change) (engine.Session, error) {
 		return engine.Session{}, s.eng.Explain(err)
 	}
 	defer s.changing.Unlock()
-	item, _, err := s.db.Get(ctx, Prefix+string(c.Kind)+"/"+c.Name)
+	item, _, err := s.db.Get(ctx, c.Kind.Keys().From+c.Name)
 	if err != nil {
 		return engine.Session{}, err
 	}
@@ -146,7 +145,7 @@ func (s *Store) Change(ctx context.Context, c Change) (engine.Session, error) {
 	}
 	op := kv.Op{Key: item.Key, Context: item.Context, Value: c.Value}
 	if c.Value == nil {
-		op.Value = []byte(deletion)
+		op.Value = []byte(Deletion)
 	}
 	_, at, err := s.db.Write(ctx, kv.Request{Ops: []kv.Op{op}, Author: c.Author})
 	return at, err
