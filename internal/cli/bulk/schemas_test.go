@@ -21,7 +21,7 @@ func TestADryRunListsTheLinesThatASchemaThenRefuses(t *testing.T) {
 		doc("p/bad", `"kind":17`),
 		doc("p/old", `"note":"still no kind"`),
 		doc("p/never", `"km":1`), doc("p/never", `"km":2`),
-		doc("p/long", `"kind":"pad","log":[0`+strings.Repeat(",0", 100_000)+`]`),
+		doc("p/long", `"kind":"pad","log":[0`+strings.Repeat(",0e0", 100_000)+`]`),
 		doc("p/half", `"km":-1`), doc("p/half", `"kind":"pad"`),
 		doc("p/held", `"km":5`), doc("p/mended", `"kind":"pad"`), doc("other", `"kind":17`),
 		doc("p/torn", `"km":1`), doc("p/torn", `"kind":"pad"`), doc("p/torn", `"kind":"wheel"`), // as an export has a conflict
