@@ -6,7 +6,9 @@ import (
 	"math"
 	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"github.com/alecthomas/kong"
@@ -121,6 +123,23 @@ func checkRepeats(command *kong.Context) error {
 			return fail(exitUsage, command.Selected().FullPath()+" --help", "--%s is given twice, and takes one value", flag.Name)
 		}
 		given[flag] = true
+	}
+	return nil
+}
+
+// neverEmpty are the flags that would allow more if they were left out: the command would act as the authority, or make a token
+// that reads everything, or one for the members.
+var neverEmpty = []string{"token", "role", "edge"}
+
+// checkEmpty refuses such a flag with no value, as a script gives it from a variable that was never set.
+func checkEmpty(command *kong.Context) error {
+	for _, step := range command.Path {
+		flag := step.Flag
+		if flag == nil || step.Resolved || !slices.Contains(neverEmpty, flag.Name) {
+			continue
+		} else if value := flag.Target; value.Len() == 0 || strings.TrimSpace(value.String()) == "" {
+			return fail(exitUsage, "a value after --"+flag.Name+", or leave that out", "--%s is empty", flag.Name)
+		}
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
-	"github.com/alecthomas/kong"
 )
 
 // remote is the flags of every command that talks to a member.
@@ -48,16 +47,6 @@ func (r *remote) connectTo(url string) (*client.Client, error) {
 		return nil, &failure{err: err, code: exitUsage}
 	}
 	return c, nil
-}
-
-// checkEmptyToken refuses --token "$unset". The command would go on as the authority, which may do anything.
-func checkEmptyToken(command *kong.Context) error {
-	for _, step := range command.Path {
-		if flag := step.Flag; flag != nil && !step.Resolved && flag.Name == "token" && strings.TrimSpace(flag.Target.String()) == "" {
-			return fail(exitUsage, "a token after --token; or leave that out, to use DEPOT_TOKEN or --cluster", "--token is empty")
-		}
-	}
-	return nil
 }
 
 // operator returns the name that the authority's own writes are made under.

@@ -91,7 +91,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if err := checkSettings(parser.Model); err != nil {
 		return report(stderr, err)
 	}
-	if err := cmp.Or(checkRepeats(command), checkEmptyToken(command)); err != nil {
+	if err := cmp.Or(checkRepeats(command), checkEmpty(command)); err != nil {
 		return report(stderr, err)
 	}
 	out := &output{to: stdout}
