@@ -554,7 +554,8 @@ func outlivesItsHomesDisk(y *yard) {
 // Another store's writes are lost with their home, after this one has replaced them. Only its first is made again at first.
 func hidesWhatLostWritesHadReplaced(y *yard) {
 	y.patch(y.atYork, "survivor", `{"axle":2,"status":"old","n":{"$inc":3}}`)
-	y.patch(y.atYork, "revived", `{"status":"old"}`)
+	y.patch(y.atYork, "stale", `{"axle":2,"status":"old","n":{"$inc":3}}`)
+	y.patch(y.leeds, "revived", `{"status":"old"}`)
 	y.converge()
 	y.toLeeds.setUp(false)
 	y.Network.Isolate(shaper.Reset, 0)
@@ -579,6 +580,8 @@ func hidesWhatLostWritesHadReplaced(y *yard) {
 			await set(siding, key, { status: "second", n: 100 });
 			await set(tablet, key, { status: "third", n: 200 });
 		}
+		await set(siding, "stale", { status: "second", n: 100 });
+		globalThis.staleContext = (await tablet.getDoc(P + "stale")).context;
 		await tablet.flush();
 		await Promise.all([siding.close(), van.close()]);`)
 	y.patch(y.atYork, "own", `{"status":"lost for good","n":0}`)
@@ -601,15 +604,23 @@ func hidesWhatLostWritesHadReplaced(y *yard) {
 		await eventually(() => doc("later"), { n: 1 });
 		const shown = (...keys) => Promise.all(keys.map((key) => tablet.getDoc(P + key).then((r) => [r.doc, r.conflicts.length])));
 		const [third, survivor] = [[{ status: "third", n: 200 }, 0], [{ axle: 2, status: "third", n: 200 }, 0]];
-		same(await shown("own", "remade", "revived", "survivor"), [third, third, third, survivor]);
+		same(await shown("own", "remade", "survivor"), [third, third, survivor]);
+		same((await shown("revived"))[0][1], 1); // only a member's lost edit had replaced its first value
+		await tablet.patch(P + "stale", { status: "third", n: 200 }, staleContext);
+		same(await shown("stale"), [survivor]);
 
 		const lostAt = await stated("lostAt");
 		const van = await openStore("van");
 		await tablet.flush();
-		same(await shown("own", "remade", "survivor"), [third, third, survivor]);
-		same([(await shown("revived"))[0][1], (await stated("lostAt")) > lostAt], [1, true]);
+		await van.flush();
+		await siding.flush();
+		await siding.patch(P + "last", { n: 1 });
+		await eventually(() => doc("last"), { n: 1 });
+		same(await shown("own", "remade", "stale", "survivor"), [third, third, survivor, survivor]);
+		same([(await shown("revived"))[0][1], await stated("lostAt")], [1, lostAt]);
 		await Promise.all([siding.close(), van.close()]);`)
 	y.wantEverywhere(tab, "survivor", `{"axle":2,"n":200,"status":"third"}`)
+	y.wantEverywhere(tab, "stale", `{"axle":2,"n":200,"status":"third"}`)
 }
 
 // It has members of its own, since giving up begins a generation.

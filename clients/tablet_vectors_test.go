@@ -173,7 +173,11 @@ func (h *recordHistory) change() wire.Change {
 		by.Edge, by.Remade, by.Label.Origin = "quarry", h.IntN(2) == 0, wire.NewStream("quarry", uint64(origin))
 	}
 	if c.Sums, c.Offsets = effect.Counts(&h.record.Header, by, now); !effect.Tombstone() {
-		c.Adds = []causal.Version{{Dot: dot, Time: now, Author: by.Encode(), Value: w.Value}}
+		var ancestry causal.Ancestry
+		for _, origin := range otherOrigins[:h.IntN(3)] {
+			ancestry.Known = append(ancestry.Known, causal.UpTo(causal.Dot{Origin: origin, Counter: 1 + h.counters[origin]}))
+		}
+		c.Adds = []causal.Version{{Dot: dot, Time: now, Author: by.EncodeWith(ancestry), Value: w.Value}}
 	}
 	switch h.IntN(12) {
 	case 0, 3:
@@ -181,6 +185,9 @@ func (h *recordHistory) change() wire.Change {
 	case 1, 2: // a comparison, after the parent has trimmed the bans
 		c = wire.Change{Key: h.key, Whole: true, Change: c.Apply(h.record).Change()}
 		c.Bans = nil
+		for v := range c.Record().All() { // a parent has no hearsay
+			v.Author = causal.ParseByline(v.Author).EncodeWith(causal.Ancestry{Known: v.Ancestry().Known})
+		}
 	}
 	return c
 }
@@ -216,6 +223,7 @@ func (h *recordHistory) write() *vectorWrite {
 		for _, version := range h.record.Versions {
 			w.Replaces = append(w.Replaces, version.Name())
 		}
+		w.Ancestry = causal.AncestryOf(h.record.Versions, nil)
 	}
 	if document.IsKey(h.key) {
 		at := causaltest.NewDepot(9)
@@ -228,7 +236,7 @@ func (h *recordHistory) write() *vectorWrite {
 			w.Thins = append(w.Thins, causal.VersionCut{Dot: h.record.Versions[i].Name(), Cut: thin.Cut})
 		}
 		if patch, _ := document.Relay(w.Value); !v.Blind {
-			w.Offsets = patch.Offsets(h.record.Sums).Keep(func(c causal.Count) bool { return !h.record.Offsets.Covers(c) })
+			w.Offsets = patch.Offsets(h.record.Sums.Join(h.record.Offsets))
 		}
 	}
 	w = w.Continuing(h.record.Sums, label)

@@ -235,6 +235,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Let the parent guess what a returning edge lacks](edge-returns.md) | 2027-01-08 | In force |
 | [Fold an edge's outbox into an overlay for each key](edge-process.md) | 2027-01-08 | In force |
 | [Let the first making of an edge's write win](first-making-wins.md) | 2027-01-08 | In force |
+| [Have an edge's version list its ancestors](ancestors.md) | 2027-01-09 | In force |
 | [Validate a client's patch where it is taken, and price the work first](schemas.md) | 2027-01-08 | In force |
 | [Check a provider's token against stored keys, and every concurrent version](sign-on.md) | 2027-01-08 | In force |
 | [What a second reading of roles, sign-on and schemas found](access-review.md) | 2027-01-08 | In force |

@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"bytes"
 	"strings"
 
 	"depotledger.example/depot/internal/codec"
@@ -10,7 +11,7 @@ import (
 const NameBytesMax = 64
 
 // AuthorBytesMax bounds an encoded Byline, which is stored with every version.
-const AuthorBytesMax = 2*(NameBytesMax+1) + 18
+const AuthorBytesMax = 2*(NameBytesMax+1) + 18 + ancestryBytesMax
 
 // A Byline says who made an edit. Batches, versions and running sums hold its encoding as their Author,
 // of which the kernel reads only the label. For a member's own client, that is just the name.
@@ -27,14 +28,19 @@ type Byline struct {
 }
 
 // Encode returns b as an Author.
-func (b Byline) Encode() []byte {
+func (b Byline) Encode() []byte { return b.EncodeWith(Ancestry{}) }
+
+// EncodeWith is Encode for one version of an edge's write, whose ancestry comes last.
+func (b Byline) EncodeWith(ancestry Ancestry) []byte {
 	if b.Edge == "" && b.Name == "" {
 		return nil
 	} else if b.Edge == "" {
 		return []byte(b.Name)
 	}
 	author := b.Label.Append(codec.AppendBytes(append([]byte(b.Name), 0), b.Edge))
-	if b.Remade {
+	if !ancestry.Empty() {
+		return ancestry.Append(codec.AppendBool(author, b.Remade))
+	} else if b.Remade {
 		return codec.AppendBool(author, true)
 	}
 	return author
@@ -46,17 +52,25 @@ func ParseByline[S ~string | ~[]byte](author S) Byline {
 	if !labelled {
 		return Byline{Name: name}
 	}
-	edge, label, remade := parseLabelled([]byte(rest))
+	edge, label, remade, _ := parseLabelled([]byte(rest))
 	return Byline{name, string(edge), label, remade}
 }
 
 // parseLabelled reads what follows the name. It returns nothing if that is malformed.
-func parseLabelled(rest []byte) (edge []byte, label Dot, remade bool) {
+func parseLabelled(rest []byte) (edge []byte, label Dot, remade bool, ancestry []byte) {
 	r := codec.NewReader(rest)
-	if edge, label, remade = r.Bytes(), ReadDot(r), r.More() && r.Bool(); r.Done() != nil || len(edge) == 0 {
-		return nil, Dot{}, false
+	if edge, label, remade = r.Bytes(), ReadDot(r), r.More() && r.Bool(); r.Failed() || len(edge) == 0 {
+		return nil, Dot{}, false, nil
 	}
-	return edge, label, remade
+	return edge, label, remade, r.Rest()
+}
+
+// ancestryIn returns the encoded Ancestry of an author, which most lack.
+func ancestryIn(author []byte) (ancestry []byte) {
+	if _, rest, labelled := bytes.Cut(author, []byte{0}); labelled {
+		_, _, _, ancestry = parseLabelled(rest)
+	}
+	return ancestry
 }
 
 // Name returns what an edge calls v: its label if it has one, and otherwise its dot.

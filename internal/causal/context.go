@@ -29,6 +29,8 @@ type Context struct {
 	Mark Head
 	// Epoch shows whether a salvage has revoked it.
 	Epoch Epoch
+	// Ancestry is an encoded [Ancestry]. Only an edge's context has one, since Seen then names just the versions shown.
+	Ancestry string
 }
 
 // A Tally is what a context has seen of a document's counters. Package document gives it its meaning.
@@ -200,7 +202,7 @@ func (c Context) With(more Context) Context {
 func (c Context) Memory() int {
 	const rangeBytes = 24
 	return rangeBytes*(len(c.Seen)+len(c.Except)+len(c.Needs)+2*len(c.Firsts)) + c.Bans.Size() +
-		c.Counts.Memory() + c.Mixed.Memory() + c.Markers.Memory() + len(c.Summary)
+		c.Counts.Memory() + c.Mixed.Memory() + c.Markers.Memory() + len(c.Summary) + len(c.Ancestry)
 }
 
 // A context's flags say which of its rarer parts follow.
@@ -212,6 +214,7 @@ const (
 	contextTally
 	contextEpoch
 	contextFirsts
+	contextAncestry
 	contextFlagsEnd
 )
 
@@ -220,7 +223,7 @@ func (c Context) Append(b []byte) []byte {
 	tally := len(c.Counts)+len(c.Mixed)+len(c.Markers)+len(c.Summary) > 0
 	flags := flag(c.Mark.Counter > 0, contextMark) | flag(c.Horizon.Floor != 0, contextHorizon) |
 		flag(len(c.Except) > 0, contextExcept) | flag(len(c.Bans) > 0, contextBans) | flag(tally, contextTally) |
-		flag(c.Epoch != Epoch{}, contextEpoch) | flag(len(c.Firsts) > 0, contextFirsts)
+		flag(c.Epoch != Epoch{}, contextEpoch) | flag(len(c.Firsts) > 0, contextFirsts) | flag(c.Ancestry != "", contextAncestry)
 	b = codec.AppendUint(c.Seen.Append(codec.AppendUint(b, flags)), len(c.Needs))
 	for _, need := range c.Needs { // each is at or a little below the end of a range
 		i := c.Seen.lastRange(need.Origin)
@@ -247,6 +250,9 @@ func (c Context) Append(b []byte) []byte {
 	}
 	if flags&contextFirsts != 0 {
 		b = codec.AppendList(b, c.Firsts, First.append)
+	}
+	if flags&contextAncestry != 0 {
+		b = codec.AppendBytes(b, c.Ancestry)
 	}
 	return b
 }
@@ -297,6 +303,9 @@ func ReadContext(r *codec.Reader) (c Context) {
 	}
 	if flags&contextFirsts != 0 {
 		c.Firsts = codec.ReadList(r, 2*dotBytes, readFirst)
+	}
+	if flags&contextAncestry != 0 {
+		c.Ancestry = string(r.Bytes())
 	}
 	if flags >= contextFlagsEnd || !rising(c.Needs, byOrigin) || !slices.IsSortedFunc(c.Horizon.Exceptions, cmp.Compare) {
 		r.Fail()

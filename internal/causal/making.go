@@ -68,7 +68,7 @@ const MaxNewMemberID = MaxMemberID >> (64 - kindShift)
 func CopyLabel(lost Dot) Dot {
 	label := Dot{lost.Origin%copyBit | copyBit, lost.Counter}
 	if moved := uint64(lost.Origin >> kindShift); moved != 0 {
-		label = Dot{label.Origin ^ movedBit, label.Counter | moved<<movedShift}
+		label = Dot{label.Origin ^ movedBit, label.Counter%(1<<movedShift) | moved<<movedShift}
 	}
 	return label
 }
@@ -94,7 +94,7 @@ func making(author []byte) (label Dot, remade bool) {
 	if end < 0 {
 		return Dot{}, false
 	}
-	_, label, remade = parseLabelled(author[end+1:])
+	_, label, remade, _ = parseLabelled(author[end+1:])
 	return label, remade
 }
 

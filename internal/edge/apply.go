@@ -54,10 +54,8 @@ func (e *Edge) apply(ctx context.Context, changes wire.Changes, c wire.Commit) e
 	})
 	if err != nil {
 		return err
-	} else if err := e.rebuildOverlays(); err != nil {
-		return err
 	}
-	return e.liftMasks(ctx)
+	return e.rebuildOverlays()
 }
 
 // revives reports whether a key's changes may bring back a lost version that a pending operation replaces.

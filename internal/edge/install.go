@@ -23,17 +23,8 @@ func (p *pull) install(commit wire.Commit) error {
 	if err := c.export(load, b); err != nil { // the slow part, for which no client waits
 		return fmt.Errorf("write out what was staged: %w", err)
 	}
-	var lostLabels causal.Clock
-	if commit.Lost {
-		if lostLabels, err = c.lostLabels(commit.Clock); err != nil {
-			return fmt.Errorf("find the writes that are lost: %w", err)
-		}
-	}
 	err = e.update(p.ctx, func() error {
-		if err := e.clearLiftedMasks(); err != nil {
-			return err
-		}
-		next, err := p.installed(b, commit, lostLabels)
+		next, err := p.installed(b, commit)
 		if err != nil {
 			return err
 		}
@@ -44,10 +35,8 @@ func (p *pull) install(commit wire.Commit) error {
 		})
 		if err != nil {
 			return err
-		} else if err := e.rebuildOverlays(); err != nil {
-			return err
 		}
-		return e.liftMasks(p.ctx)
+		return e.rebuildOverlays()
 	})
 	if err != nil {
 		return fmt.Errorf("install what was staged: %w", err)
@@ -59,7 +48,7 @@ func (p *pull) install(commit wire.Commit) error {
 }
 
 // installed returns the state after an install, and has b store it. It needs the write lock.
-func (p *pull) installed(b *db.Batch, commit wire.Commit, lostLabels causal.Clock) (state, error) {
+func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 	e, st := p.e, p.e.state.Load()
 	next := *st
 	if err := e.noteCommit(b, &next, commit); err != nil {
@@ -85,10 +74,6 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit, lostLabels causal.Cloc
 		e.opts.Logger.Warn("edits that this edge has shown are lost at every member, so earlier sessions are refused")
 		next.LostBefore = st.position + 1
 		clear(e.open) // the view may have lost the sums that their next increments would have to continue
-		lost := loss{comparison: p.comparison, before: st, after: &next, clock: commit.Clock, labels: lostLabels}
-		if err := lost.addMasks(b); err != nil {
-			return next, err
-		}
 	}
 	next.Parent, next.Disk, next.Address, next.Installed = p.parent, p.disk, p.address, p.grant.prefixes
 	next.Rebuilding, next.installs = backwards && len(next.outbox) > 0, st.installs+1

@@ -31,7 +31,6 @@ const (
 	pushClockTable table = 'o' // label → a clock that is enough for the stream's operations up to that one
 
 	overlayTable table = 'p' // key → what the outbox does to the record
-	maskTable    table = 'q' // key → what had gone from the record before a loss
 	viewTable    table = 'v' // key → the record, as the parent had it
 )
 

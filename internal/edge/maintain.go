@@ -56,9 +56,6 @@ func (e *Edge) repair() (err error) {
 	if len(overlayTable.holes(e.db.Tree)) > 0 {
 		err = cmp.Or(e.updateMeta(e.ctx, func(m *meta) { m.Rebuilding = true }), e.update(e.ctx, func() error { return nil }))
 	}
-	if len(maskTable.holes(e.db.Tree)) > 0 && err == nil {
-		err = e.update(e.ctx, func() error { return cmp.Or(e.liftMasks(e.ctx), e.clearLiftedMasks()) })
-	}
 	if len(retryTable.holes(e.db.Tree)) > 0 && err == nil {
 		if err = e.updateMeta(e.ctx, func(m *meta) { m.DoubtUntil = m.Era + erasKept }); err == nil {
 			err = e.db.Tree.Mend(retryTable.all(), nil, e.db.Tree.Holes())

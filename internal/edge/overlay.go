@@ -18,7 +18,7 @@ type overlay struct {
 	last causal.Clock
 	// latest is the last of those to be written. It is made after all the others, so the next need wait for no more than that.
 	latest causal.Dot
-	// absent covers the versions that the operations replace, and that the record lacked. One that was lost may be made again.
+	// absent covers the versions that the operations replace, and that the record may lack. One that was lost may be made again.
 	absent causal.Clock
 	// touched has the versions that the operations have added or cut. Any of those that kept lacks is gone.
 	touched causal.DotSet
@@ -107,6 +107,11 @@ func (l layers) then(label causal.Dot, w wire.Write, shown causal.Record, outbox
 			next.absent.Raise(name)
 		}
 	}
+	for _, r := range w.Ancestry.Known {
+		if outbox.pending(label) && !outbox.holds(r.Last()) {
+			next.absent.Raise(r.Last())
+		}
+	}
 	for _, last := range append(o.last.Dots(), label) {
 		if outbox.holds(last) {
 			next.last.Raise(last)
@@ -160,7 +165,7 @@ func readOverlay(tree reader, key string) (overlay, error) {
 type layers struct {
 	view    causal.Record
 	overlay overlay
-	shown   causal.Record // but for what a mask hides
+	shown   causal.Record
 }
 
 // readLayers needs the tree and the outbox to be of one moment.

@@ -96,12 +96,18 @@ type row struct {
 	record causal.Record
 }
 
+// readRow needs the tree and the state to be of one moment.
+func (st *state) readRow(tree reader, key string) (row, error) {
+	l, err := readLayers(tree, st.outbox, key)
+	return row{key, l.shown}, err
+}
+
 // bytes returns about how much memory the row holds.
 func (r row) bytes() int {
 	const versionBytes = 100
 	bytes := len(r.key) + r.record.Header.Memory()
 	for v := range r.record.All() {
-		bytes += versionBytes + len(v.Value)
+		bytes += versionBytes + len(v.Author) + len(v.Value)
 	}
 	return bytes
 }

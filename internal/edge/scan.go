@@ -103,10 +103,7 @@ func (s *scan) add(key string, stored, overlaid []byte) error {
 	if err = errors.Join(viewErr, overlayErr, err); err != nil {
 		return err
 	}
-	r, err := s.rowOf(s.tree, key, l)
-	if err != nil {
-		return err
-	}
+	r := row{key, l.shown}
 	if sources := len(r.record.Versions) + len(r.record.Sums); sources > 1 || sources == 1 && !s.q.ConflictsOnly {
 		s.rows = append(s.rows, r)
 	}

@@ -23,8 +23,6 @@ type meta struct {
 	Began uint64 `json:"began"`
 	// LostBefore is the position at which the view last went backwards. Earlier sessions are lost.
 	LostBefore uint64 `json:"lost_before"`
-	// MaskedUntil has the operations that must be made before the masks are lifted. While it is empty, no mask counts.
-	MaskedUntil causal.Clock `json:"masked_until,omitempty"`
 	// SetAside has each stream's last operation that was set aside.
 	SetAside causal.Clock `json:"set_aside,omitempty"`
 	// Forks have yet to be moved. MovedAt is the position at which the last was found: earlier contexts have the old labels.

@@ -191,22 +191,19 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 	if err != nil {
 		return kv.Result{}, e.explain(err)
 	}
-	r, err := d.next.rowOf(e.db.Tree, op.Key, l)
-	if err != nil {
-		return kv.Result{}, e.explain(err)
-	}
-	done, err := e.admitMerge(ctx, r)
+	done, err := e.admitMerge(ctx, row{op.Key, l.shown})
 	if err != nil {
 		return kv.Result{}, err
 	}
 	defer done()
-	verdict, err := kv.JudgeDetached(op, r.record, label, e.opts.MaxSiblings, e.opts.Memory)
+	verdict, err := kv.JudgeDetached(op, l.shown, label, e.opts.MaxSiblings, e.opts.Memory)
 	if err != nil {
 		return kv.Result{}, err
 	}
 	w := wire.Write{Key: op.Key, Delete: op.Delete, Value: op.Value}
 	if !verdict.OnlyIncrements {
 		w.Replaces, w.Offsets, w.Thins = dotsOf(op.Context.Seen), verdict.Offsets, verdict.Thinned
+		w = w.Inheriting(op.Context)
 	}
 	w = w.Continuing(l.shown.Sums, label)
 	shown, err := w.Over(l.shown, d.op.byline(e.opts.Name), d.op.time)
@@ -225,10 +222,25 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 	d.op.Writes, d.batch.Changed = append(d.op.Writes, w), append(d.batch.Changed, op.Key)
 	d.batch.Put(overlayTable.key(op.Key), l.then(label, w, shown, d.next.outbox).encode())
 
-	// The answer names only the write and the versions that still show, so a chain of writes with no read keeps a small context.
-	seen := namesOf(shown, func(v *causal.Version) bool { return op.Context.Seen.Has(v.Dot) }).Union(causal.DotSet{causal.Only(label)})
-	answer := causal.Context{Seen: seen, Tally: verdict.Tally, Mark: markOf(d.next.sessionAt(d.op.position))}
+	answer := answerTo(op.Context, shown, label, d.next.outbox)
+	answer.Tally, answer.Mark = verdict.Tally, markOf(d.next.sessionAt(d.op.position))
+	if verdict.Siblings > 0 { // the verdict counts the ancestors that are back
+		verdict.Siblings = len(shown.Versions)
+	}
 	return kv.Result{Dot: label, Context: answer, Siblings: verdict.Siblings}, nil
+}
+
+// answerTo returns what a client has seen after its write. That names only the write and the versions that still show, so a chain
+// of writes with no read keeps a small context. The others become ancestors, but for those that the outbox keeps in order.
+func answerTo(request causal.Context, shown causal.Record, label causal.Dot, outbox streams) causal.Context {
+	seen := namesOf(shown, func(v *causal.Version) bool { return request.Seen.Has(v.Dot) })
+	gone := request.Seen.Without(seen).Of(func(name causal.Dot) bool { return name.Origin != label.Origin && !outbox.holds(name) })
+	ancestry := causal.ParseAncestry(request.Ancestry)
+	ancestry.Known = causal.Ancestors{}.With(gone...).With(ancestry.Known...)
+	if own := find(shown, label); own != nil {
+		ancestry.Hearsay = own.Ancestry().Hearsay
+	}
+	return causal.Context{Seen: seen.Union(causal.DotSet{causal.Only(label)}), Ancestry: ancestry.Encode()}
 }
 
 // dotsOf lists a set that the edge has made of some versions' names.
@@ -244,7 +256,7 @@ func dotsOf(names causal.DotSet) (dots []causal.Dot) {
 // writeBytes returns no less than a write takes in a push, which spells out the path of each count.
 func writeBytes(w wire.Write) int {
 	const countBytes = 48
-	bytes := len(w.Key) + len(w.Value) + causal.AwaitedBytes*(1+len(w.Replaces))
+	bytes := len(w.Key) + len(w.Value) + causal.AwaitedBytes*(1+len(w.Replaces)+2*len(w.Ancestry.Known)+2*len(w.Ancestry.Hearsay))
 	for _, c := range w.Offsets {
 		bytes += countBytes + len(c.Path)
 	}

@@ -12,7 +12,7 @@ import (
 // This file reads and judges detached records: whole ones, with decoded values and no tombstones, that no replica holds.
 // An edge has those, and so answers its clients by the very rules that a member does.
 //
-// With no clock behind it, a context can speak only of the versions that it was shown. So it names exactly those.
+// With no clock behind it, a context can speak only of the versions that it was shown. So it names exactly those, and their ancestors.
 
 // detachedFrontier lacks nothing, so a draft against it makes no ban and waits for nothing.
 var detachedFrontier = &causal.Frontier{Cover: causal.Cover{Retired: everyDot{}}}
@@ -23,13 +23,16 @@ func (everyDot) Last(causal.Origin) uint64 { return 1 << 61 }
 
 // exactContext narrows a read's context to the versions of its record.
 func exactContext(c causal.Context, record causal.Record) causal.Context {
-	shown := make([]causal.Range, 0, len(record.Versions))
+	shown, leftOut := make([]causal.Range, 0, len(record.Versions)), []causal.Range(nil)
 	for v := range record.All() {
 		if c.Seen.Has(v.Dot) && !c.Except.Has(v.Dot) {
 			shown = append(shown, causal.Only(v.Dot))
+		} else {
+			leftOut = append(leftOut, causal.Only(v.Dot))
 		}
 	}
-	return causal.Context{Seen: causal.NewDotSet(shown...), Tally: c.Tally, Mark: c.Mark}
+	ancestry := causal.AncestryOf(record.Versions, causal.NewDotSet(leftOut...))
+	return causal.Context{Seen: causal.NewDotSet(shown...), Tally: c.Tally, Mark: c.Mark, Ancestry: ancestry.Encode()}
 }
 
 func mergeDetached(record causal.Record) (*document.Document, error) {

@@ -19,6 +19,9 @@ New members get IDs under 2^22. Members that 1.x added keep theirs, so that alon
 
 The first cure put them at bit 60 of the counter, which a tablet's numbers round, and left the tablet's rule as it was. They are now at bit 50, and `TestATabletAgreesWithGo` checks the way back.
 
-**What is left.** An edge's mask takes any name with bit 63 for another edge's write. So it may also mask a key after the loss of a write by such a member of 1.x, until its own write is made. We found this by reading, and have not tested it.
+**What was left.** An edge's mask took any name with bit 63 for another edge's write, so it also masked a key after the loss of a write by such a member of 1.x. A tablet likewise dropped the offset of such a member's lost increment.
+Both tests of that bit went with [the masks](../ancestors.md). `TestAnEdgeGoesBackOnlyOnceWhenTheMembersWriteThatItReplacedIsLost` covers the first.
+
+Six tests of `sim/edges` failed with such IDs, because they pushed to member 1 by its number. One story used an ID as an index. Those were faults of the tests.
 
 **Tests.** `TestALostValueThatAnEdgeReplacedStaysGoneThoughItIsSalvagedBeforeTheEdgeSends` and `TestALostValueThatAnEdgeReplacedStaysGoneThoughItsCopyIsLostAndSalvagedToo` run with all four kinds of ID, by `sim.Config.IDsAfter`. Three kinds failed in each.

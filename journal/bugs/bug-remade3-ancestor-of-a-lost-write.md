@@ -1,6 +1,6 @@
 # Remade3: An edge shows what a lost write had replaced, beside its own later write
 
-2027-01-08. Fixed, but for [Remade4](bug-remade4-ancestor-that-left-no-trace.md).
+2027-01-08. Fixed. The masks below left [Remade4](bug-remade4-ancestor-that-left-no-trace.md), and [lists of ancestors](../ancestors.md) have replaced them.
 
 **How it showed.** `depot-lab record --faults all --seed 891790635 --duration 3m` failed B5 and B10 once. Edge e2 wrote A and replaced it with B, and edge e1 replaced B with C.
 Their home lost all three. When e1 compared, A had been made again and B had not, so a scan at e1 showed A beside C. No data was lost, and it ended when B was made again.

@@ -31,6 +31,7 @@ function write(record, { Key: key, Text, Stream, Number: counter, Time: time, Bl
   const push = encodePush({ home: 300, disk: 9, clock: new Map([[Stream, 2 ** 40]]), operations, unblock: false });
   assert.equal(hex(push), hex(Buffer.from(Push, "base64")));
   if (verdict.write.thins.length > 0) reached.add("thins");
+  for (const [what, list] of Object.entries(verdict.write.ancestry)) if (list.length > 0) reached.add(what);
   return verdict.after;
 }
 
@@ -66,7 +67,8 @@ for (const [seed, history] of Histories.entries()) {
   }
 }
 const refusals = ["bad_request", "context_required", "not_a_counter", "not_comparable"];
-assert.deepEqual(reached, new Set([...refusals, "bans", "conflicts", "offsets", "sums", "thins", "versions"]));
+const lists = ["bans", "conflicts", "hearsay", "known", "offsets", "sums", "thins", "versions"];
+assert.deepEqual(reached, new Set([...refusals, ...lists]));
 
 // A home would make these wait for good.
 const [key, dot] = ["\x01stock", { origin: "f000000000000001", counter: 2 }];

@@ -2,12 +2,15 @@ package parent
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -23,10 +26,11 @@ const rangeBytes = 24
 func (p *Parent) draft(op wire.Op, by causal.Byline, ended, lost map[causal.Origin]bool) (*causal.Batch, error) {
 	encoder := p.r.Dictionaries().Values().Encoder()
 	batch := &causal.Batch{Author: by.Encode(), Needs: encoder.Needs}
+	at := p.reachOf(op, by.Label)
 	for _, w := range op.Writes {
 		var e causal.Edit
 		err := p.withRecord(w.Key, func(record store.Record) (err error) {
-			e, err = p.draftEdit(w, by, record, ended, lost)
+			e, err = p.draftEdit(w, by, record, at, ended, lost)
 			return err
 		})
 		if err != nil {
@@ -43,7 +47,7 @@ func (p *Parent) draft(op wire.Op, by causal.Byline, ended, lost map[causal.Orig
 }
 
 // draftEdit returns a write's edit, without its value. Even one that only increments leaves a version, so that state deltas find the record.
-func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, ended, lost map[causal.Origin]bool) (causal.Edit, error) {
+func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, at reach, ended, lost map[causal.Origin]bool) (causal.Edit, error) {
 	versions := record.Cursor()
 	within, err := p.withinSums(w.Offsets, versions.Header.Sums, by.Label, ended)
 	if err != nil {
@@ -51,18 +55,20 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 	}
 	w.Offsets = within
 	effect, err := w.Effect()
-	kernel, drafting := causal.NewDraft(causal.Context{}, &versions.Header, p.r.StableFrontier(), 0)
+	frontier := p.r.StableFrontier()
+	kernel, drafting := causal.NewDraft(causal.Context{}, &versions.Header, frontier, 0)
 	if err = cmp.Or(err, drafting); err != nil {
 		return causal.Edit{}, err
 	}
-	live, kept := 0, 0
+	kept, settled := 0, true
+	live := map[causal.Dot]bool{} // by name, whether the write takes anything from it
 	var remade, unseen []causal.Dot
 	var thinning causal.Bans
 	for versions.Valid() {
 		v, cut, taken := *versions.Head(), causal.CutAll, false
-		if !v.Tombstone {
+		if settled = settled && frontier.Stable(v.Dot); !v.Tombstone {
 			seen, thinned := effect.Names(v.Name())
-			if live++; !seen {
+			if !seen {
 				unseen = append(unseen, v.Name())
 			} else if v.Remade() {
 				remade = append(remade, v.Name())
@@ -73,6 +79,10 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 				taken, thinning = true, thinning.Union(document.Thinning(whole, thinned))
 				return whole.Value, err
 			})
+			if errors.Is(err, envelope.ErrUndecodable) && !errors.Is(err, replica.ErrDamaged) { // no edge has been shown it
+				cut, err = "", nil
+			}
+			live[v.Name()] = cut != ""
 		}
 		if err != nil {
 			return causal.Edit{}, cmp.Or(versions.Err(), err)
@@ -90,14 +100,19 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 		}
 		kept++
 	}
-	e := causal.Edit{Key: w.Key, Tombstone: effect.Tombstone(), Awaits: kernel.Awaits(), Contested: kept > 0 || live > 1}
+	e := causal.Edit{Key: w.Key, Tombstone: effect.Tombstone(), Awaits: kernel.Awaits(), Contested: kept > 0 || len(live) > 1}
 	if !e.Tombstone && by.Remade {
 		e.Making = causal.Remaking
 	} else if !e.Tombstone {
 		e.Making = causal.FirstMaking
 	}
+	// The removals that came before a settled record's versions are stable too, so only this write's own can be lost.
+	if ancestors := at.listed(w.Lineage(live, !settled), live, !document.IsKey(w.Key)); len(ancestors) > 0 && !e.Tombstone {
+		e.Author = string(by.EncodeWith(causal.Ancestry{Known: ancestors}))
+	}
 	var fits bool
-	if e.Bans, fits = bansOf(w, effect.Scopes, replacedLabels(remade, unseen), ended, lost, tableBytesMax-versions.Header.Memory()); !fits {
+	replaced := append(replacedLabels(remade, unseen), at.lacked(w.Ancestry.Known, ended)...)
+	if e.Bans, fits = bansOf(w, effect.Scopes, replaced, ended, lost, tableBytesMax-versions.Header.Memory()); !fits {
 		return causal.Edit{}, wait(fmt.Sprintf("%s replaces more lost versions than its record has room to note", by.Label))
 	}
 	e.Bans = e.Bans.Union(thinning)

@@ -3,11 +3,13 @@ package parent
 import (
 	"context"
 	"math"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // An offset hides all of an origin's increments up to its dot. A member takes its clients' offsets from signed contexts, but an
@@ -22,7 +24,11 @@ func (p *Parent) endedOrigins(ctx context.Context, push wire.Push) (map[causal.O
 	for _, op := range push.Ops {
 		named := causal.Clock{}
 		for _, w := range op.Writes {
-			for _, name := range namedBy(w) {
+			names := namedBy(w)
+			for _, r := range w.Ancestry.Known {
+				names = append(names, r.Last())
+			}
+			for _, name := range names {
 				if !isLabel(members, name.Origin) {
 					named.Raise(name)
 				}
@@ -44,6 +50,25 @@ func (p *Parent) endedOrigins(ctx context.Context, push wire.Push) (map[causal.O
 		}
 	}
 	return ended, nil
+}
+
+// withoutHeldOffsets returns a push less the offsets that its records have already. An edge sends every offset
+// that its client saw, in case the write that left it is lost. Any other needs no wait, and no question to its origin's member.
+func (p *Parent) withoutHeldOffsets(push wire.Push) wire.Push {
+	push.Ops = slices.Clone(push.Ops)
+	for i, op := range push.Ops {
+		push.Ops[i].Writes = slices.Clone(op.Writes)
+		for j, w := range op.Writes {
+			if slices.ContainsFunc(w.Offsets, func(c causal.Count) bool { return c.Dot.Origin != push.Stream }) {
+				_ = p.withRecord(w.Key, func(record store.Record) error { // the draft reports an error, after the operations before it
+					held := record.Cursor().Header.Offsets
+					push.Ops[i].Writes[j].Offsets = w.Offsets.Keep(func(c causal.Count) bool { return !held.Covers(c) })
+					return nil
+				})
+			}
+		}
+	}
+	return push
 }
 
 // namedBy returns the names of the versions and the increments that a write replaces.

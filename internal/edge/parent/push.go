@@ -111,6 +111,7 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 	} else if _, err := p.awaitClock(ctx, push.Clock); err != nil {
 		return pushed, err
 	}
+	push = p.withoutHeldOffsets(push)
 	past, err := p.pastOf(ctx, push)
 	if err != nil {
 		return pushed, err

@@ -99,7 +99,7 @@ func memoryOf(c *wire.Change) int {
 	const changeBytes, versionBytes = 320, 112
 	size := changeBytes + len(c.Key) + c.Header.Memory() + causal.AwaitedBytes*(len(c.Removes)+len(c.Cuts))
 	for i := range c.Adds {
-		size += versionBytes + len(c.Adds[i].Value)
+		size += versionBytes + len(c.Adds[i].Author) + len(c.Adds[i].Value)
 	}
 	return size
 }

@@ -14,6 +14,9 @@ type Effect struct {
 	replaces []causal.Dot // in order
 	thins    map[causal.Dot]causal.Cut
 	patch    document.Relayed
+	// pending has it take the copies of its ancestors too. The home bans those instead, and only if it lacks their originals,
+	// since after a fork a range may span the dot of a version that nobody has seen.
+	pending bool
 }
 
 // Effect fails only if w is to a document, and is no patch.
@@ -41,7 +44,8 @@ func (e Effect) Tombstone() bool {
 func (e Effect) Names(name causal.Dot) (seen bool, thinned causal.Cut) {
 	_, seen = slices.BinarySearchFunc(e.replaces, name, causal.Dot.Compare)
 	_, seenOriginal := slices.BinarySearchFunc(e.replaces, name.Original(), causal.Dot.Compare)
-	return seen || seenOriginal, e.thins[name] // a copy's parts may have other numbers
+	ancestor := e.write.Ancestry.Known.Has(name) || e.pending && e.write.Ancestry.Known.Has(name.Original())
+	return seen || seenOriginal || ancestor, e.thins[name] // a copy's parts may have other numbers
 }
 
 // Cut returns what the write takes from a live version. It calls value only if it must look inside that.
@@ -65,8 +69,15 @@ func (e Effect) Scopes() []causal.Scope {
 	return []causal.Scope{causal.Everything}
 }
 
-// Within returns those of a document's counts that are where the write replaces what it has seen.
-func (e Effect) Within(counts causal.Counts) causal.Counts { return e.patch.Offsets(counts) }
+// Inheriting returns the write with all that its context had seen go: the ancestors, and the offsets that its record has already.
+// The writes that removed those may be lost.
+func (w Write) Inheriting(seen causal.Context) Write {
+	if w.Ancestry = causal.ParseAncestry(seen.Ancestry); len(seen.Counts) > 0 {
+		e, _ := w.Effect() // what is no patch replaces no count
+		w.Offsets = w.Offsets.Join(e.patch.Offsets(seen.Counts))
+	}
+	return w
+}
 
 // Continuing returns the write with the running sums that it adds to among its offsets, given its label and its record's sums.
 func (w Write) Continuing(sums causal.Counts, label causal.Dot) Write {
@@ -95,16 +106,19 @@ func (w Write) Over(r causal.Record, by causal.Byline, time int64) (causal.Recor
 	if err != nil {
 		return r, err
 	}
-	var c Change
+	e.pending = true
+	c, live := Change{}, make(map[causal.Dot]bool, len(r.Versions))
 	for _, v := range r.Versions {
-		if cut, err := e.Cut(v, r.Bans, func() ([]byte, error) { return v.Value, nil }); err != nil {
+		cut, err := e.Cut(v, r.Bans, func() ([]byte, error) { return v.Value, nil })
+		if live[v.Name()] = cut != ""; err != nil {
 			return r, err
 		} else if cut != "" {
 			c.Cuts = append(c.Cuts, causal.VersionCut{Dot: v.Dot, Cut: cut})
 		}
 	}
 	if c.Sums, c.Offsets = e.Counts(&r.Header, by, time); !e.Tombstone() {
-		c.Adds = []causal.Version{{Dot: by.Label, Time: time, Author: by.Encode(), Value: w.Value}}
+		author := by.EncodeWith(causal.Ancestry{Hearsay: w.Lineage(live, true)})
+		c.Adds = []causal.Version{{Dot: by.Label, Time: time, Author: author, Value: w.Value}}
 	}
 	return c.Apply(r), nil
 }

@@ -162,6 +162,7 @@ const (
 	versionLabel = 1 << iota
 	versionCut
 	versionRemade
+	versionAncestors
 	versionFlagsEnd
 )
 

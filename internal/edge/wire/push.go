@@ -60,6 +60,34 @@ type Write struct {
 	// Thins has, by their versions' names, the extremes and markers that a patch makes needless. The edge chooses them,
 	// since only it knows which it had. If the home cut one that is concurrent, the edge's next write would replace that unseen.
 	Thins []causal.VersionCut
+	// Ancestry is its context's.
+	Ancestry causal.Ancestry
+}
+
+const (
+	writeDelete = 1 << iota
+	writeAncestry
+	writeFlagsEnd
+)
+
+// Lineage returns the ancestors of w's version. live has the names in its record, and says whether w takes anything from each.
+// Unless inherited is set, it leaves out what had gone before w.
+func (w Write) Lineage(live map[causal.Dot]bool, inherited bool) (lineage causal.Ancestors) {
+	var direct []causal.Range
+	for name, taken := range live {
+		if taken {
+			direct = append(direct, causal.Through(name))
+		}
+	}
+	for _, name := range w.Names() {
+		if _, held := live[name]; inherited && !held {
+			direct = append(direct, causal.Through(name))
+		}
+	}
+	if lineage = lineage.With(causal.NewDotSet(direct...)...); !inherited {
+		return lineage
+	}
+	return lineage.With(w.Ancestry.Hearsay...).With(w.Ancestry.Known...)
 }
 
 // Names returns those of the versions from which w may take something.
@@ -141,20 +169,31 @@ func ReadOp(r *codec.Reader) (Op, error) {
 }
 
 func (w Write) append(b []byte) []byte {
-	b = codec.AppendBytes(codec.AppendBool(codec.AppendBytes(b, w.Key), w.Delete), w.Value)
+	flags := flag(w.Delete, writeDelete) | flag(!w.Ancestry.Empty(), writeAncestry)
+	b = codec.AppendBytes(codec.AppendUint(codec.AppendBytes(b, w.Key), flags), w.Value)
 	b = codec.AppendList(codec.AppendList(b, w.Replaces, causal.Dot.Append), w.Offsets, func(c causal.Count, b []byte) []byte {
 		return appendAmount(c.Dot.Append(codec.AppendBytes(b, c.Path)), c.Amount)
 	})
-	return codec.AppendList(b, w.Thins, func(c causal.VersionCut, b []byte) []byte { return codec.AppendBytes(c.Dot.Append(b), c.Cut) })
+	b = codec.AppendList(b, w.Thins, func(c causal.VersionCut, b []byte) []byte { return codec.AppendBytes(c.Dot.Append(b), c.Cut) })
+	if flags&writeAncestry != 0 {
+		b = w.Ancestry.Append(b)
+	}
+	return b
 }
 
 func readWrite(r *codec.Reader) Write {
-	w := Write{Key: string(r.Bytes()), Delete: r.Bool(), Value: r.Bytes(), Replaces: codec.ReadList(r, dotBytes, causal.ReadDot)}
+	key, flags := string(r.Bytes()), r.Uint()
+	w := Write{Key: key, Delete: flags&writeDelete != 0, Value: r.Bytes(), Replaces: codec.ReadList(r, dotBytes, causal.ReadDot)}
 	w.Offsets = codec.ReadList(r, dotBytes+3, func(r *codec.Reader) causal.Count {
 		return causal.Count{Path: string(r.Bytes()), Dot: causal.ReadDot(r), Amount: readAmount(r)}
 	})
 	w.Thins = codec.ReadList(r, dotBytes+1, func(r *codec.Reader) causal.VersionCut {
 		return causal.VersionCut{Dot: causal.ReadDot(r), Cut: causal.Cut(r.Bytes())}
 	})
+	if flags >= writeFlagsEnd {
+		r.Fail()
+	} else if flags&writeAncestry != 0 {
+		w.Ancestry = causal.ReadAncestry(r)
+	}
 	return w
 }

@@ -169,8 +169,18 @@ func (d *Reader) version(r *codec.Reader) causal.Version {
 	if flags&versionCut != 0 {
 		v.Cut = causal.Cut(r.Bytes())
 	}
-	v.Author, v.Value = by.Encode(), r.Bytes()
+	var ancestry causal.Ancestry
+	if flags&versionAncestors != 0 {
+		if ancestry.Known = codec.ReadList(r, 3, d.span); len(ancestry.Known) > causal.AncestorsMax {
+			r.Fail()
+		}
+	}
+	v.Author, v.Value = by.EncodeWith(ancestry), r.Bytes()
 	return v
+}
+
+func (d *Reader) span(r *codec.Reader) causal.Range {
+	return causal.Range{Origin: d.origin(r), After: r.Uint(), Through: r.Uint()}
 }
 
 func (d *Reader) offset(r *codec.Reader) causal.Count {
@@ -186,9 +196,7 @@ func (d *Reader) sum(r *codec.Reader) causal.Count {
 
 func (d *Reader) ban(r *codec.Reader) (ban causal.Ban) {
 	ban.Path, ban.Inside = string(r.Bytes()), r.Bool()
-	ban.Dots = codec.ReadList(r, 3, func(r *codec.Reader) causal.Range {
-		return causal.Range{Origin: d.origin(r), After: r.Uint(), Through: r.Uint()}
-	})
+	ban.Dots = codec.ReadList(r, 3, d.span)
 	ban.Until = codec.ReadList(r, 2, func(r *codec.Reader) causal.Deadline {
 		return causal.Deadline{Origin: d.origin(r), Stamp: int64(r.Uint())}
 	})

@@ -79,9 +79,6 @@ func NewStream(edge string, random uint64) causal.Origin {
 	return causal.NewOrigin(causal.MemberID(StreamTag(edge)), random)
 }
 
-// IsLabel reports whether a name is that of an edge's write. Only a stream has its highest bit set.
-func IsLabel(name causal.Dot) bool { return name.Origin>>63 == 1 }
-
 // Prefixes choose the values and the documents whose keys start with any of them.
 type Prefixes []string
 

@@ -12,10 +12,11 @@ import (
 )
 
 var (
-	york   = causal.NewOrigin(7, 0xabcdef0123)
-	stream = wire.NewStream("quarry", 5)
-	remade = causal.Byline{Name: "j.patel", Edge: "quarry", Label: dot(stream, 3), Remade: true}
-	patel  = causal.Byline{Name: "j.patel", Edge: "quarry", Label: dot(stream, 3)}
+	york     = causal.NewOrigin(7, 0xabcdef0123)
+	stream   = wire.NewStream("quarry", 5)
+	remade   = causal.Byline{Name: "j.patel", Edge: "quarry", Label: dot(stream, 3), Remade: true}
+	ancestry = causal.Ancestry{Known: causal.Ancestors{causal.UpTo(dot(stream, 2)), causal.Only(dot(york, 4))}}
+	patel    = causal.Byline{Name: "j.patel", Edge: "quarry", Label: dot(stream, 3)}
 )
 
 func dot(o causal.Origin, n uint64) causal.Dot { return causal.Dot{Origin: o, Counter: n} }
@@ -34,7 +35,7 @@ func TestAnAnswerIsReadAsItWasWritten(t *testing.T) {
 	changes := wire.Changes{
 		{Key: "wagon/1", Whole: true, Change: causal.Change{Adds: []causal.Version{{Dot: dot(york, 1), Time: 900, Author: []byte("a"), Value: []byte("x")}}}},
 		{Key: "wagon/2", Change: causal.Change{
-			Adds:    []causal.Version{{Dot: dot(york, 9), Time: 800, Author: remade.Encode(), Value: []byte(`{"a":1,"b":2}`), Cut: "\x01"}},
+			Adds:    []causal.Version{{Dot: dot(york, 9), Time: 800, Author: remade.EncodeWith(ancestry), Value: []byte(`{"a":1,"b":2}`), Cut: "\x01"}},
 			Removes: []causal.Dot{dot(york, 2)},
 			Cuts:    []causal.VersionCut{{Dot: dot(york, 3), Cut: "\x02"}},
 			Header: causal.Header{
@@ -75,7 +76,9 @@ var (
 	pull = wire.Pull{Prefixes: wire.Prefixes{"a", "b"}, Clock: causal.Clock{york: 4}, Streams: []causal.Origin{stream}, Hashes: []uint64{1, 1 << 63}}
 	push = wire.Push{Stream: stream, Home: 7, Clock: causal.Clock{york: 4}, First: 3, Oldest: true, Hashes: []uint64{5, 7}, Ops: []wire.Op{{
 		Author: "j.patel", After: []causal.Dot{dot(stream+1, 1)},
-		Writes: []wire.Write{{Key: "\x01a", Value: []byte(`{"n":1}`), Replaces: []causal.Dot{dot(york, 2)}, Offsets: causal.Counts{{Path: "/n", Dot: dot(york, 3)}}}},
+		Writes: []wire.Write{{Key: "\x01a", Value: []byte(`{"n":1}`), Replaces: []causal.Dot{dot(york, 2)}, Offsets: causal.Counts{{Path: "/n", Dot: dot(york, 3)}}}, {
+			Key: "b", Delete: true, Ancestry: causal.Ancestry{Known: ancestry.Known, Hearsay: ancestry.Known[:1]},
+		}},
 	}}}
 )
 

@@ -181,7 +181,8 @@ func (w *Writer) stamp(b []byte, time int64) []byte {
 
 func (w *Writer) version(b []byte, v *causal.Version) []byte {
 	labelled := bytes.IndexByte(v.Author, 0) >= 0
-	flags := flag(labelled, versionLabel) | flag(v.Cut != "", versionCut) | flag(labelled && v.Remade(), versionRemade)
+	ancestors := v.Ancestry().Known
+	flags := flag(labelled, versionLabel) | flag(v.Cut != "", versionCut) | flag(labelled && v.Remade(), versionRemade) | flag(len(ancestors) > 0, versionAncestors)
 	b = w.stamp(w.dot(codec.AppendUint(b, flags), v.Dot), v.Time)
 	if labelled {
 		by := causal.ParseByline(v.Author)
@@ -192,7 +193,14 @@ func (w *Writer) version(b []byte, v *causal.Version) []byte {
 	if v.Cut != "" {
 		b = codec.AppendBytes(b, v.Cut)
 	}
+	if len(ancestors) > 0 {
+		b = codec.AppendList(b, ancestors, w.span)
+	}
 	return codec.AppendBytes(b, v.Value)
+}
+
+func (w *Writer) span(r causal.Range, b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(w.origin(b, r.Origin), r.After), r.Through)
 }
 
 func (w *Writer) offset(c causal.Count, b []byte) []byte {
@@ -205,9 +213,7 @@ func (w *Writer) sum(c causal.Count, b []byte) []byte {
 }
 
 func (w *Writer) ban(ban causal.Ban, b []byte) []byte {
-	b = codec.AppendList(codec.AppendBool(codec.AppendBytes(b, ban.Path), ban.Inside), ban.Dots, func(r causal.Range, b []byte) []byte {
-		return codec.AppendUint(codec.AppendUint(w.origin(b, r.Origin), r.After), r.Through)
-	})
+	b = codec.AppendList(codec.AppendBool(codec.AppendBytes(b, ban.Path), ban.Inside), ban.Dots, w.span)
 	b = codec.AppendList(b, ban.Until, func(d causal.Deadline, b []byte) []byte {
 		return codec.AppendUint(w.origin(b, d.Origin), d.Stamp)
 	})

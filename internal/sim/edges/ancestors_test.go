@@ -4,8 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim/edges"
@@ -41,7 +40,7 @@ func (y yard) relay(crews ...crew) {
 func TestAnEdgeHidesAnEarlierWriteOfTheStreamThatItReplacedWhileThatIsHalfMadeAgain(t *testing.T) {
 	for _, remade := range []string{"before the comparison", "after the comparison"} {
 		t.Run(remade, func(t *testing.T) {
-			story(t, func(y yard) {
+			storyWithAnyIDs(t, func(y yard) {
 				siding, van := y.AddEdge("siding", held, y.a), y.AddEdge("van", held, y.a)
 				s := y.crew(siding.Client())
 				y.Partition(y.a)
@@ -79,7 +78,7 @@ func TestAnEdgeHidesAnEarlierWriteOfTheStreamThatItReplacedWhileThatIsHalfMadeAg
 func TestAnEdgeHidesASurvivingValueThatALostWriteWhichItReplacedHadReplaced(t *testing.T) {
 	for name, refused := range map[string]string{"its own write was made": "", "its own write was unsent": wire.PushPath} {
 		t.Run(name, func(t *testing.T) {
-			story(t, func(y yard) {
+			storyWithAnyIDs(t, func(y yard) {
 				siding := y.AddEdge("siding", held, y.a)
 				y.at(y.b).put(wagon, "old", "")
 				y.settle()
@@ -110,7 +109,7 @@ func TestAnEdgeHidesASurvivingValueThatALostWriteWhichItReplacedHadReplaced(t *t
 }
 
 func TestAnEdgeHidesItsOwnLostWriteThatItReplacedByWayOfAnothers(t *testing.T) {
-	story(t, func(y yard) {
+	storyWithAnyIDs(t, func(y yard) {
 		siding := y.AddEdge("siding", held, y.a)
 		y.Partition(y.a)
 		y.relay(y.atQuarry(), y.crew(siding.Client()), y.atQuarry())
@@ -128,7 +127,7 @@ func TestAnEdgeHidesItsOwnLostWriteThatItReplacedByWayOfAnothers(t *testing.T) {
 }
 
 func TestAnEdgeHidesJustTheFieldsAndIncrementsThatALostPatchHadReplaced(t *testing.T) {
-	story(t, func(y yard) {
+	storyWithAnyIDs(t, func(y yard) {
 		siding := y.AddEdge("siding", held, y.a)
 		y.at(y.b).patch(stock, `{"axle":2,"fault":"brakes","n":{"$inc":3}}`, "")
 		y.settle()
@@ -149,8 +148,8 @@ func TestAnEdgeHidesJustTheFieldsAndIncrementsThatALostPatchHadReplaced(t *testi
 	})
 }
 
-func TestAHiddenValueWhoseRemovalIsLostForGoodComesBackOnlyInANewSession(t *testing.T) {
-	story(t, func(y yard) {
+func TestAValueWhoseRemovalIsLostForGoodComesBackWithTheLossAndNotLater(t *testing.T) {
+	storyWithAnyIDs(t, func(y yard) {
 		siding := y.AddEdge("siding", held, y.a)
 		y.at(y.b).put(wagon, "old", "")
 		y.settle()
@@ -159,48 +158,44 @@ func TestAHiddenValueWhoseRemovalIsLostForGoodComesBackOnlyInANewSession(t *test
 		y.loseHome()
 		y.relink(y.quarry)
 		q := y.atQuarry()
-		q.want(wagon, "2")
+		q.want(wagon, "2", "old")
 
 		siding.Reach(y.a)
 		y.settle()
-		q.refused(client.ErrSessionLost)(q.Get(q.ctx, wagon))
+		q.want(wagon, "2", "old") // in the same session
 		y.everywhere(func(c crew) { c.want(wagon, "2", "old") })
 	})
 }
 
 func TestAnEdgeHidesAReplacedWriteOfAStreamThatHadLeftNoTraceInItsView(t *testing.T) {
-	bugtest.ExpectFailure(t, "Remade4", `has \["0" "2"\], want \["2"\]`, func(t *testing.T) {
-		story(t, func(y yard) {
-			siding, van := y.AddEdge("siding", held, y.a), y.AddEdge("van", held, y.a)
-			y.Partition(y.a)
-			y.relay(y.crew(van.Client()), y.crew(siding.Client()), y.atQuarry())
-			y.loseHome()
-			y.relink(van)
-			y.relink(y.quarry)
-			y.atQuarry().want(wagon, "2")
-		})
+	storyWithAnyIDs(t, func(y yard) {
+		siding, van := y.AddEdge("siding", held, y.a), y.AddEdge("van", held, y.a)
+		y.Partition(y.a)
+		y.relay(y.crew(van.Client()), y.crew(siding.Client()), y.atQuarry())
+		y.loseHome()
+		y.relink(van)
+		y.relink(y.quarry)
+		y.atQuarry().want(wagon, "2")
 	})
 }
 
 func TestAnEdgeHidesWhatALostWriteHadReplacedWhenAnOldContextReplacesThat(t *testing.T) {
-	bugtest.ExpectFailure(t, "Remade4", `has \["last" "old"\], want \["last"\]`, func(t *testing.T) {
-		story(t, func(y yard) {
-			siding := y.AddEdge("siding", held, y.a)
-			y.at(y.b).put(wagon, "old", "")
-			y.settle()
-			y.Partition(y.a)
-			y.relay(y.crew(siding.Client()))
-			seen := y.atQuarry().get(wagon).Context
-			y.loseHome()
-			y.relink(y.quarry)
-			y.atQuarry().put(wagon, "last", seen)
-			y.atQuarry().want(wagon, "last")
-		})
+	storyWithAnyIDs(t, func(y yard) {
+		siding := y.AddEdge("siding", held, y.a)
+		y.at(y.b).put(wagon, "old", "")
+		y.settle()
+		y.Partition(y.a)
+		y.relay(y.crew(siding.Client()))
+		seen := y.atQuarry().get(wagon).Context
+		y.loseHome()
+		y.relink(y.quarry)
+		y.atQuarry().put(wagon, "last", seen)
+		y.atQuarry().want(wagon, "last")
 	})
 }
 
 func TestAnEdgeShowsItsOwnWritesAgainIfOnlyALostEditHadReplacedThem(t *testing.T) {
-	story(t, func(y yard) {
+	storyWithAnyIDs(t, func(y yard) {
 		siding := y.AddEdge("siding", held, y.a)
 		y.Partition(y.a)
 		y.relay(y.crew(siding.Client()), y.atQuarry())
@@ -214,25 +209,23 @@ func TestAnEdgeShowsItsOwnWritesAgainIfOnlyALostEditHadReplacedThem(t *testing.T
 }
 
 func TestAnEdgeShowsAConcurrentValueThatOnlyALostEditHadReplaced(t *testing.T) {
-	bugtest.ExpectFailure(t, "Remade4", `has \["1"\], want \["1" "concurrent"\]`, func(t *testing.T) {
-		story(t, func(y yard) {
-			siding, van := y.AddEdge("siding", held, y.a), y.AddEdge("van", held, y.a)
-			y.Partition(y.a)
-			y.relay(y.crew(siding.Client()), y.atQuarry())
-			y.crew(van.Client()).put(wagon, "concurrent", "")
-			y.crew(van.Client()).put(stock, "a trace of its stream", "")
-			y.Rounds(3)
-			y.at(y.a).replace(wagon, "lost for good")
-			y.loseHome()
-			y.relink(van)
-			y.relink(y.quarry)
-			y.atQuarry().want(wagon, "1", "concurrent")
-		})
+	storyWithAnyIDs(t, func(y yard) {
+		siding, van := y.AddEdge("siding", held, y.a), y.AddEdge("van", held, y.a)
+		y.Partition(y.a)
+		y.relay(y.crew(siding.Client()), y.atQuarry())
+		y.crew(van.Client()).put(wagon, "concurrent", "")
+		y.crew(van.Client()).put(stock, "a trace of its stream", "")
+		y.Rounds(3)
+		y.at(y.a).replace(wagon, "lost for good")
+		y.loseHome()
+		y.relink(van)
+		y.relink(y.quarry)
+		y.atQuarry().want(wagon, "1", "concurrent")
 	})
 }
 
-func TestAnEdgeMasksOnlyTheFieldsThatItsOwnWriteReplaces(t *testing.T) {
-	story(t, func(y yard) {
+func TestAnEdgeHidesOnlyTheFieldsThatItsOwnWriteReplaces(t *testing.T) {
+	storyWithAnyIDs(t, func(y yard) {
 		siding := y.AddEdge("siding", held, y.a)
 		y.at(y.b).patch(wagon, `{"axle":2,"fault":"brakes","n":{"$inc":3}}`, "")
 		y.settle()
@@ -245,4 +238,99 @@ func TestAnEdgeMasksOnlyTheFieldsThatItsOwnWriteReplaces(t *testing.T) {
 		y.relink(y.quarry)
 		y.atQuarry().wantDoc(wagon, `{"axle":2,"fault":"none","n":3}`)
 	})
+}
+
+func TestAWriteOfOneFieldKeepsWhatItsContextHadSeenOfALostPatchForTheNext(t *testing.T) {
+	storyWithAnyIDs(t, func(y yard) {
+		siding := y.AddEdge("siding", held, y.a)
+		y.at(y.b).patch(wagon, `{"axle":2,"fault":"brakes","note":"old"}`, "")
+		y.settle()
+		y.Partition(y.a)
+		s := y.crew(siding.Client())
+		s.patch(wagon, `{"axle":3,"fault":"doors","note":null}`, s.doc(wagon).Context)
+		y.Rounds(3)
+		seen := y.atQuarry().doc(wagon).Context
+		y.loseHome()
+		y.relink(y.quarry)
+
+		q := y.atQuarry()
+		for _, patch := range []string{`{"fault":"none"}`, `{"axle":4}`, `{"note":"new"}`} {
+			seen = q.patch(wagon, patch, seen)
+		}
+		const want = `{"axle":4,"fault":"none","note":"new"}`
+		q.wantDoc(wagon, want)
+		siding.Reach(y.a)
+		y.settle()
+		y.everywhere(func(c crew) { c.wantDoc(wagon, want) })
+	})
+}
+
+// The quarry's patch takes nothing from the siding's, and so does not wait for it.
+func TestAnAncestorThatIsMadeAgainAfterAWriteThatDidNotWaitStaysGone(t *testing.T) {
+	storyWithAnyIDs(t, func(y yard) {
+		siding, van := y.AddEdge("siding", held, y.a), y.AddEdge("van", held, y.a)
+		y.Partition(y.a)
+		for i, patch := range []string{`{"note":"old"}`, `{"axle":3,"note":null}`, `{"note":"new"}`} {
+			c := y.crew([]*edges.Edge{van, siding, y.quarry}[i].Client())
+			c.patch(wagon, patch, c.doc(wagon).Context)
+			y.Rounds(3)
+		}
+		y.loseHome()
+		y.relink(y.quarry)
+		y.relink(van)
+		y.at(y.a).wantDoc(wagon, `{"note":"new"}`)
+		y.atQuarry().wantDoc(wagon, `{"note":"new"}`)
+	})
+}
+
+// The ID of a member that release 1.x added can look like a stream's.
+func TestAnEdgeGoesBackOnlyOnceWhenTheMembersWriteThatItReplacedIsLost(t *testing.T) {
+	storyWithAnyIDs(t, func(y yard) {
+		y.at(y.b).put(wagon, "old", "")
+		y.settle()
+		y.Partition(y.a)
+		y.relay(y.at(y.a), y.atQuarry())
+		y.loseHome()
+		y.quarry.Line.Refuse(wire.PushPath)
+		y.relink(y.quarry)
+		q := y.atQuarry()
+		q.want(wagon, "1", "old")
+		y.quarry.Line.Refuse("")
+		y.settle()
+		q.want(wagon, "1", "old") // in the same session
+	})
+}
+
+func TestAVersionListsItsLatestAncestorsAndOnlyItsParentOnceThatIsStable(t *testing.T) {
+	story(t, func(y yard) {
+		var labels []causal.Dot
+		write := func() causal.Ancestors {
+			y.quarry.Restart() // for a new stream
+			q := y.atQuarry()
+			result, err := q.Put(q.ctx, wagon, []byte("x"), q.get(wagon).Context)
+			y.Must(err)
+			label, _ := causal.ParseDot(result.Dot)
+			labels = append(labels, label)
+			y.quarry.Await("hand its write over", func(s edge.SyncStatus) bool { return s.Pending == 0 })
+			record, err := y.a.Node().Replica().Store().Get(wagon)
+			y.Must(err)
+			return record.Siblings()[0].Ancestry().Known
+		}
+		y.Partition(y.a) // so that nothing becomes stable
+		for n := range causal.AncestorsMax + 5 {
+			listed := write()
+			if latest := labels[max(0, n-causal.AncestorsMax):n]; len(listed) != len(latest) || !all(latest, listed.Has) {
+				y.T.Fatalf("write %d lists %v, want %v", n, listed, latest)
+			}
+		}
+		y.Heal()
+		y.settle()
+		if listed := write(); len(listed) != 1 {
+			y.T.Fatalf("a write over a stable one lists %v", listed)
+		}
+	})
+}
+
+func all(names []causal.Dot, test func(causal.Dot) bool) bool {
+	return !slices.ContainsFunc(names, func(name causal.Dot) bool { return !test(name) })
 }

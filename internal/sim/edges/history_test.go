@@ -44,6 +44,7 @@ func (s *site) String() string {
 type reading struct {
 	facts    []fact
 	contexts map[string]client.Context
+	deeds    int // that there had been by then
 }
 
 // A history is random writes to a few keys at every site, among random faults. One goroutine makes them all.
@@ -92,6 +93,13 @@ func (h *history) play() {
 		h.Sleep(time.Duration(h.dice.IntN(1<<h.dice.IntN(16))) * time.Millisecond)
 	}
 	h.mend()
+	h.end()
+}
+
+// end judges what every site shows, once all faults have ended.
+func (h *history) end() {
+	h.Converge()
+	h.Rounds(2)
 	for _, s := range h.sites {
 		h.read(s) // which may find the session lost
 		if !h.read(s) {
@@ -125,7 +133,7 @@ func (h *history) read(s *site) bool {
 		if err != nil {
 			return err
 		}
-		now := reading{factsIn(read.Values, read.Docs), map[string]client.Context{}}
+		now := reading{factsIn(read.Values, read.Docs), map[string]client.Context{}, len(h.deeds)}
 		for i := range read.Values {
 			now.contexts[read.Values[i].Key], now.contexts[read.Docs[i].Key] = read.Values[i].Context, read.Docs[i].Context
 		}
@@ -144,6 +152,7 @@ func (h *history) write(s *site) {
 		basis = other.last
 	}
 	var ops []client.Op
+	d.basis = basis.deeds
 	for _, i := range h.dice.Perm(4)[:1+h.dice.IntN(2)] {
 		op := client.Op{Key: slices.Concat(contested.Values, contested.Docs)[i], Doc: i >= 2}
 		op.Context = basis.contexts[op.Key]
@@ -153,7 +162,7 @@ func (h *history) write(s *site) {
 	d.sure = h.call(s, func(ctx context.Context) error {
 		results, err := s.Batch(ctx, ops)
 		if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Status < 500 {
-			d.adds, d.replaces = nil, nil
+			d.adds, d.replaces, d.ancestors, d.scopes = nil, nil, nil, nil
 		} else if err == nil {
 			d.dot, err = causal.ParseDot(results[0].Dot)
 			s.memory = memory{append(s.memory.live, d.adds...), append(s.memory.gone, d.replaces...)}
@@ -185,6 +194,7 @@ func (h *history) draw(op client.Op, seen []fact, d *deed) client.Op {
 		op.Value, d.adds = patchOf(path, `"`+name+`"`), append(d.adds, fact{op.Key, path, name})
 	}
 	d.replaces = append(d.replaces, within(seen, op.Key, path)...)
+	h.inherit(d, op.Key, path, seen)
 	return op
 }
 
@@ -235,7 +245,7 @@ func (h *history) strikeEdge(s *site) {
 func (h *history) restoreEdge(s *site) {
 	h.Note("%s is restored to before deed %d", s, s.imaged)
 	for _, d := range h.deeds[s.imaged:] {
-		d.sure = d.sure && (d.site != s || d.safe)
+		d.sure, d.forgotten = d.sure && (d.site != s || d.safe), d.forgotten || d.site == s
 	}
 	if s.image == nil {
 		s.image = new(sim.NewDisk().Image())
@@ -307,8 +317,6 @@ func (h *history) mend() {
 	for _, e := range h.Edges {
 		e.Settle()
 	}
-	h.Converge()
-	h.Rounds(2)
 }
 
 // unblock plays the operator, but only if an edge waits for a write that has died with both its edge's disk and its home's.

@@ -22,10 +22,17 @@ type deed struct {
 	site           *site
 	dot            causal.Dot // at a member
 	adds, replaces []fact
+	// scopes has the keys and paths at which it replaces, and basis counts the deeds that there were when its contexts were read.
+	scopes []fact
+	basis  int
+	// ancestors are what it replaces, and what the edges' writes that it had seen had replaced there, and so on back.
+	ancestors []fact
 	// sure says that it was acknowledged, and that no disk which may have had its only copy has been lost since.
 	sure bool
 	// safe says that it no longer depends on one disk.
 	safe bool
+	// forgotten says that its edge has been restored to before it.
+	forgotten bool
 }
 
 // An oracle knows every deed, and nothing of clocks, streams or receipts.
@@ -83,19 +90,63 @@ func (o *oracle) mayBeReplaced(f fact) bool {
 	return o.any(func(d *deed) bool { return slices.Contains(d.replaces, f) })
 }
 
+// writerOf returns the deed that adds a fact, or nil.
+func (o *oracle) writerOf(f fact) *deed {
+	if at := slices.IndexFunc(o.deeds, func(d *deed) bool { return slices.Contains(d.adds, f) }); at >= 0 {
+		return o.deeds[at]
+	}
+	return nil
+}
+
+// inherit gives a deed its ancestors at one path, given the facts that its context had seen. An increment replaces nothing.
+func (o *oracle) inherit(d *deed, key, path string, seen []fact) {
+	d.scopes, d.ancestors = append(d.scopes, fact{key, path, ""}), append(d.ancestors, within(seen, key, path)...)
+	for _, f := range within(seen, key, "") {
+		if writer := o.writerOf(f); writer.site.edge != nil {
+			for _, ancestor := range within(writer.ancestors, key, path) {
+				if !slices.Contains(d.ancestors, ancestor) {
+					d.ancestors = append(d.ancestors, ancestor)
+				}
+			}
+		}
+	}
+}
+
+// judgeHidden checks that an edge hides none of its parent's facts, but for those that its own writes had seen, or had seen go.
+func (o *oracle) judgeHidden(s *site, shown, atParent []fact) {
+	for _, f := range atParent {
+		replaces := func(d *deed) bool { return slices.Contains(d.replaces, f) }
+		hides := func(d *deed) bool {
+			inScope := slices.ContainsFunc(d.scopes, func(at fact) bool { return len(within([]fact{f}, at.key, at.path)) > 0 })
+			return d.site == s && (replaces(d) || inScope && slices.ContainsFunc(o.deeds[:d.basis], replaces))
+		}
+		if !slices.Contains(shown, f) && !o.any(hides) {
+			o.t.Fatalf("%s hides %v, which none of its writes had seen or seen go", s, f)
+		}
+	}
+}
+
 // A memory is what one session has been shown.
 type memory struct{ live, gone []fact }
 
 // judge checks one read of all the keys. Nothing shows twice or unwritten, no batch is torn, and the session does not go backwards.
-func (o *oracle) judge(who fmt.Stringer, m *memory, shown []fact) {
+// Nothing shows beside a write of which it is an ancestor, nor at the edge that has acknowledged such a write, in any session.
+func (o *oracle) judge(who *site, m *memory, shown []fact) {
 	for i, f := range shown {
-		at := slices.IndexFunc(o.deeds, func(d *deed) bool { return slices.Contains(d.adds, f) })
-		if at < 0 || slices.Contains(shown[:i], f) {
+		writer := o.writerOf(f)
+		if writer == nil || slices.Contains(shown[:i], f) {
 			o.t.Fatalf("%s shows %v more often than it was written", who, f)
 		} else if slices.Contains(m.gone, f) {
 			o.t.Fatalf("%s shows %v again, in a session that saw it go", who, f)
 		}
-		for _, beside := range o.deeds[at].adds {
+		for _, d := range o.deeds {
+			known := d.site == who && who.edge != nil && d.sure && !d.forgotten || slices.ContainsFunc(d.adds, func(g fact) bool { return slices.Contains(shown, g) })
+			mayBePending := who.edge != nil && writer.site.String() == who.String() && d.site != who // W28
+			if known && !mayBePending && slices.Contains(d.ancestors, f) {
+				o.t.Fatalf("%s shows %v, which is an ancestor of %s's write %s of %v", who, f, d.site, d.dot, d.adds)
+			}
+		}
+		for _, beside := range writer.adds {
 			if !slices.Contains(shown, beside) && !o.mayBeReplaced(beside) {
 				o.t.Fatalf("%s shows %v without %v, of the same batch", who, f, beside)
 			}
@@ -119,7 +170,7 @@ func (o *oracle) judgeEnd(shown []fact) {
 				o.t.Errorf("%v, which %s acknowledged, is lost", f, d.site)
 			}
 		}
-		for _, f := range d.replaces {
+		for _, f := range d.ancestors {
 			if d.sure && slices.Contains(shown, f) {
 				o.t.Errorf("%v is still there, though %s acknowledged that %v replaced it", f, d.site, d.adds)
 			}

@@ -20,7 +20,10 @@ import (
 	"depotledger.example/depot/internal/sim/edges"
 )
 
-var seedCount = flag.Uint64("seeds", 0, "how many random histories to play, if not the usual few")
+var (
+	seedCount = flag.Uint64("seeds", 0, "how many random histories to play, if not the usual few")
+	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first random history")
+)
 
 func seeds(usual uint64) iter.Seq[uint64] {
 	if *seedCount > 0 {
@@ -29,7 +32,7 @@ func seeds(usual uint64) iter.Seq[uint64] {
 		usual = 1
 	}
 	return func(yield func(uint64) bool) {
-		for seed := uint64(0); seed < usual && yield(seed); seed++ {
+		for seed := *firstSeed; seed < *firstSeed+usual && yield(seed); seed++ {
 		}
 	}
 }

@@ -146,7 +146,7 @@ type Limit struct {
 // AllValues is for a Limit.
 func AllValues(causal.Dot) bool { return true }
 
-// headBytes is about what a version takes in memory, apart from its value and its cut.
+// headBytes is about what a version takes in memory, apart from its author, its value and its cut.
 const headBytes = 160
 
 // Page takes versions up to a limit. Every page has the header.
@@ -158,7 +158,7 @@ func (c *Cursor) Page(l Limit) (page causal.Record) {
 	page.Header = c.Header
 	for size := 0; c.Before(l.Through) && (l.Versions == 0 || n < l.Versions) && (l.Bytes == 0 || size < l.Bytes); n++ {
 		v, ok := c.Take(l.Values != nil && l.Values(c.Head().Dot))
-		if size += headBytes + len(v.Value) + len(v.Cut); ok && c.reader != nil {
+		if size += headBytes + len(v.Author) + len(v.Value) + len(v.Cut); ok && c.reader != nil {
 			page.Versions = append(page.Versions, v)
 		}
 	}

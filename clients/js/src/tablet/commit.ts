@@ -2,7 +2,6 @@
 import type { Transaction } from "./database.js";
 import type { Commit } from "./frames.js";
 import { noteChange } from "./log.js";
-import { addMasks } from "./loss.js";
 import { closeStreams, dropStable, keepClock, noteReceipts, rebase, survivingReceipt } from "./outbox.js";
 import { type Change, type Clock, type Dot, raise } from "./record.js";
 import { changeView } from "./view.js";
@@ -44,7 +43,6 @@ export async function install(tx: Transaction, commit: Commit, url: string): Pro
   if (commit.lost) {
     tx.head.lostAt = Date.now();
     closeStreams(tx.head); // the view may have lost the sums that their next increments would have to continue
-    await addMasks(tx, before, clock, receipts);
   }
   await keepClock(tx, before);
   tx.head.installs++;

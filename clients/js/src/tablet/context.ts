@@ -1,12 +1,14 @@
 // A tablet's contexts, which are good only at the store that gave them.
 import { decodeBase64, encodeBase64 } from "../base64.js";
+import { ancestryOf, hasAncestors, noAncestry, readAncestry, writeAncestry } from "./ancestry.js";
 import { Reader, Writer } from "./codec.js";
-import { type Count, Counts, type Dot, nameOf, type Stored } from "./record.js";
+import { type Ancestry, type Count, Counts, type Dot, nameOf, type Stored } from "./record.js";
 import { refusal } from "./refusal.js";
 
 export interface Context {
   /** The names of the versions that it has seen. */
   names: Dot[];
+  ancestry: Ancestry;
   counts: Count[];
   /** Its own increments that went into one sum with others which it has not seen. */
   mixed: Count[];
@@ -22,12 +24,13 @@ export interface Moment {
   sequence: number;
 }
 
-export const blind: Context = { names: [], counts: [], mixed: [], standIns: [] };
+export const blind: Context = { names: [], ancestry: noAncestry, counts: [], mixed: [], standIns: [] };
 
 /** Returns what a reader of a record has seen. */
 export function contextOf(record: Stored): Context {
   return {
     names: record.versions.map(nameOf),
+    ancestry: ancestryOf(record.versions),
     counts: new Counts<Count>(record.sums, record.offsets).sorted(),
     mixed: [],
     standIns: [],
@@ -39,12 +42,14 @@ function checksum(store: string, key: string, body: Uint8Array): Uint8Array {
   return new Writer().u64(store).bytes(key).raw(body).hash();
 }
 
-export function encodeContext({ names, counts, mixed, standIns }: Context, key: string, at: Moment): string {
+export function encodeContext(context: Context, key: string, at: Moment): string {
+  const { names, ancestry, counts, mixed, standIns } = context;
   const w = new Writer().uint(at.sequence);
   const writeDot = ({ origin, counter }: Dot) => w.u64(origin).uint(counter);
   const writeCount = ({ path, dot, amount }: Count) => writeDot(dot).bytes(path).int(amount);
   w.list(names, writeDot).list(counts, writeCount).list(mixed, writeCount);
   w.list(standIns, (path) => w.bytes(path));
+  if (hasAncestors(ancestry)) writeAncestry(w, ancestry);
   return encodeBase64(w.raw(checksum(at.store, key, w.written())).written());
 }
 
@@ -57,5 +62,6 @@ export function decodeContext(text: string, key: string, now: Moment): Context {
   const readDot = () => ({ origin: r.u64(), counter: r.uint() });
   const readCount = () => ({ dot: readDot(), path: r.text(), amount: r.int() });
   const [names, counts, mixed] = [r.list(readDot), r.list(readCount), r.list(readCount)];
-  return { names, counts, mixed, standIns: r.list(() => r.text()) };
+  const standIns = r.list(() => r.text());
+  return { names, counts, mixed, standIns, ancestry: r.left > 0 ? readAncestry(r) : noAncestry };
 }

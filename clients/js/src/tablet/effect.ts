@@ -1,7 +1,9 @@
 // What an operation does to a record: the same while it is pending here as when its home makes it.
+import { joined, noAncestry, through } from "./ancestry.js";
 import { byteLength } from "./codec.js";
 import { type Field, isPart, type Part, parsePatch, partsOf, Scope } from "./fields.js";
 import {
+  type Ancestry,
   apply,
   type Byline,
   type Change,
@@ -15,6 +17,7 @@ import {
   type Stored,
   spell,
   type Version,
+  within,
 } from "./record.js";
 
 /** A put, a patch or a delete whose context has been resolved. */
@@ -28,6 +31,8 @@ export interface Write {
   offsets: Count[];
   /** The extremes and markers that it makes needless: by each version's name, a bitmap of the other parts. */
   thins: { dot: Dot; stay: bigint }[];
+  /** Its context's. */
+  ancestry?: Ancestry;
 }
 
 /** Who wrote an operation, and its name. */
@@ -60,14 +65,21 @@ export function continuedBy(fields: Field[], counts: Count[], label: Dot): Count
 
 /** Returns a record with a pending write laid over it. The write's version has its label as its dot. */
 export function layOver(record: Stored, write: Write, { label, time, author, edge }: Signature): Stored {
-  const { key, value } = write;
+  const { key, value, ancestry = noAncestry } = write;
   const seen = new Set(write.replaces.map(spell));
-  const sees = (version: Version) => seen.has(spell(nameOf(version))) || seen.has(spell(originalOf(nameOf(version))));
-  const versions = value === undefined ? [] : [{ dot: label, label, time, author, edge, value }];
-  const change: Change = { ...nothing, key, whole: false, versions, cuts: [] };
+  const names = (name: Dot) => seen.has(spell(name)) || within(ancestry.known, name);
+  const sees = (version: Version) => names(nameOf(version)) || names(originalOf(nameOf(version)));
+  const change: Change = { ...nothing, key, whole: false, cuts: [] };
+  const ownVersion = (): Version[] => {
+    const taken = new Set(change.cuts.map(({ dot }) => dot));
+    const direct = through(record.versions.filter(({ dot }) => taken.has(dot)).map(nameOf));
+    const hearsay = joined([...direct, ...ancestry.hearsay, ...ancestry.known]);
+    if (value === undefined) return [];
+    return [{ dot: label, label, time, author, edge, value, ancestry: { known: [], hearsay } }];
+  };
   if (!isDoc(key)) {
     change.cuts = record.versions.filter(sees).map(({ dot }) => ({ dot, stay: 0n }));
-    return apply(record, change);
+    return apply(record, { ...change, versions: ownVersion() });
   }
 
   const fields = parsePatch((value as string | undefined) ?? "null");
@@ -96,7 +108,7 @@ export function layOver(record: Stored, write: Write, { label, time, author, edg
   // A label names the same amount for good. If the record has lost a whole sum, an offset keeps the lost increments out.
   const lost = continued.filter(({ path }) => !held.find(path, label.origin));
   change.offsets = [...write.offsets.filter(({ path }) => scope.covers(path)), ...lost];
-  if (!fields.some(isPart)) change.versions = [];
+  if (fields.some(isPart)) change.versions = ownVersion();
   return apply(record, change);
 }
 

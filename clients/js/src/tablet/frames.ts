@@ -1,6 +1,6 @@
 // The answer to a pull, as internal/edge/wire/README.md has it.
 import { fromUtf8, Reader, Truncated, Writer } from "./codec.js";
-import { type Ban, type Change, type Count, type Dot, isDoc, type Sum, type Version } from "./record.js";
+import { type Ban, type Change, type Count, type Dot, isDoc, type Range, type Sum, type Version } from "./record.js";
 
 export interface Hello {
   parent: number;
@@ -39,7 +39,7 @@ const originsMax = 1 << 16;
 const kinds = { hello: 1, changes: 2, stale: 3, commit: 4, stable: 5, skipped: 6 };
 const commitFlags = { install: 1, lost: 2, givenUp: 8 };
 const changeFlags = { whole: 1, adds: 2, removes: 4, cuts: 8, counts: 16, bans: 32 };
-const versionFlags = { label: 1, cut: 2, remade: 4 };
+const versionFlags = { label: 1, cut: 2, remade: 4, ancestors: 8 };
 
 /** Decodes one answer. Origins, keys and times refer to earlier ones in it. */
 export class FrameDecoder {
@@ -128,6 +128,7 @@ export class FrameDecoder {
     if (flags & versionFlags.label) [version.label, version.edge] = [this.#dot(r), r.text()];
     if (flags & versionFlags.remade) version.remade = true;
     if (flags & versionFlags.cut) version.stay = readCut(r);
+    if (flags & versionFlags.ancestors) version.ancestry = { known: this.#ranges(r), hearsay: [] };
     version.value = isDoc(key) ? r.text() : r.bytes().slice();
     return version;
   }
@@ -144,10 +145,14 @@ export class FrameDecoder {
     return {
       path: r.text(),
       inside: r.uint() === 1,
-      ranges: r.list(() => ({ origin: this.#origin(r), after: r.uint(), through: r.uint() })),
+      ranges: this.#ranges(r),
       deadlines: r.list(() => ({ origin: this.#origin(r), time: r.uint() })),
       firsts: r.list(() => ({ label: this.#dot(r), dot: this.#dot(r) })),
     };
+  }
+
+  #ranges(r: Reader): Range[] {
+    return r.list(() => ({ origin: this.#origin(r), after: r.uint(), through: r.uint() }));
   }
 
   #origin(r: Reader): string {

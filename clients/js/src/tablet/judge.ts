@@ -1,4 +1,5 @@
 // Judges a write against its record as a member would, since its home can no longer refuse it.
+import { joined, noAncestry, only } from "./ancestry.js";
 import { byteLength } from "./codec.js";
 import { blind, type Context, contextOf, decodeContext, type Moment } from "./context.js";
 import { continuedBy, layOver, type Signature, type Write } from "./effect.js";
@@ -7,15 +8,16 @@ import { type Intent, valueBytesMax } from "./intent.js";
 import { Merged, type Node } from "./merge.js";
 import { fits64Bits, integer, sameType } from "./order.js";
 import {
+  type Ancestry,
   type Count,
   Counts,
   clientKey,
   compareDots,
   type Dot,
   isDoc,
-  isLabel,
   nameOf,
   type Stored,
+  sameEdge,
   spell,
 } from "./record.js";
 import { refusal } from "./refusal.js";
@@ -44,14 +46,15 @@ export function judge(intent: Intent, before: Stored, signature: Signature, now:
   const context = matchesTag(intent, etagOf(before, merged)) ? (given ?? contextOf(before)) : given;
   if (!context && value === undefined) throw refusal("context_required", "a delete needs the context of a read");
 
-  // A version that has gone needs no replacing, and the home would wait for one that will never come.
+  // A version that has gone counts as an ancestor, since the home would wait for one that will never come.
   const write: Write = { key, value, replaces: stillIn(before, context?.names ?? []), offsets: [], thins: [] };
+  write.ancestry = context ? ancestryAfter(context, before, signature.label) : noAncestry;
   const standIns = new Set(context?.standIns);
   if (merged) {
     const fields = parsePatch((value as string | undefined) ?? "null");
     const scope = new Scope(fields);
     checkStandIns(standIns, scope);
-    const replaced = context ? offsetsOf(context, scope, before) : [];
+    const replaced = context ? offsetsOf(context, scope, before, signature.label) : [];
     write.offsets = new Counts(replaced, continuedBy(fields, before.sums, signature.label)).sorted();
     const seen = context && new Set(write.replaces.map(spell));
     for (const field of fields) checkField(field, merged.nodes.get(field.path), seen);
@@ -87,18 +90,28 @@ function stillIn(record: Stored, names: Dot[]): Dot[] {
   return record.versions.map(nameOf).filter((name) => seen.has(spell(name)));
 }
 
-/** Returns how much of each running sum a write replaces, which must be just what its context had seen. */
-function offsetsOf(context: Context, scope: Scope, record: Stored): Count[] {
+/** Adds the names that a record lacks to a context's ancestry, but for those of the write's own stream, which is made in order. */
+function ancestryAfter({ names, ancestry }: Context, record: Stored, label: Dot): Ancestry {
+  const live = new Set(record.versions.map((version) => spell(nameOf(version))));
+  const gone = names.filter((name) => !live.has(spell(name)) && name.origin !== label.origin);
+  return { ...ancestry, known: joined([...gone.map(only), ...ancestry.known]) };
+}
+
+/**
+ * Returns how much of each running sum a write replaces, which must be just what its context had seen.
+ * That includes the offsets which the record has already, since the writes that left those may be lost.
+ */
+function offsetsOf(context: Context, scope: Scope, record: Stored, label: Dot): Count[] {
   const [sums, offsets] = [new Counts(record.sums), new Counts(record.offsets)];
-  const replaced = (count: Count) => scope.covers(count.path) && !offsets.covers(count);
-  const mixed = context.mixed.find(replaced);
+  const replaced = (count: Count) => scope.covers(count.path);
+  const mixed = context.mixed.find((count) => replaced(count) && !offsets.covers(count));
   if (mixed) {
     const why = `the context's increment of "${mixed.path}" went into one sum with others that it has not seen`;
     throw refusal("context_required", `${why}: read the document again`);
   }
-  // A context from before a restore may name an operation that nobody has, and for which the home would wait.
+  // A context from before a restore may name an operation of this tablet that nobody has, and for which the home would wait.
   const shown = (count: Count) =>
-    !isLabel(count.dot) || sums.covers(count) ? count : (sums.find(count.path, count.dot.origin) ?? []);
+    !sameEdge(count.dot, label) || sums.covers(count) ? count : (sums.find(count.path, count.dot.origin) ?? []);
   return context.counts.flatMap(shown).filter(replaced);
 }
 
@@ -185,8 +198,10 @@ function answerTo(request: Context, before: Stored, after: Stored, label: Dot): 
     const previous = earlier.find(sum.path, label.origin);
     (!previous || seen.covers(previous) ? exact : mixed).push(sum);
   }
+  const own = after.versions.find((version) => compareDots(version.dot, label) === 0)?.ancestry;
   return {
     names: stillIn(after, [...request.names, label]),
+    ancestry: { ...ancestryAfter(request, after, label), hearsay: (own ?? request.ancestry).hearsay },
     counts: new Counts(request.counts, exact).sorted(),
     mixed: new Counts(request.mixed, mixed).sorted(),
   };

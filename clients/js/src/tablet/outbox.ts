@@ -8,8 +8,7 @@ import type { Hello, Receipt } from "./frames.js";
 import type { Intent } from "./intent.js";
 import { judge } from "./judge.js";
 import { noteChange } from "./log.js";
-import { type Mask, readMasks, revives, widened, writeMasks } from "./mask.js";
-import { type Clock, type Dot, raise, type Stored, spell } from "./record.js";
+import { type Clock, type Dot, raise, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodedBytes } from "./requests.js";
 import { readShown, readView, setOverlay } from "./view.js";
@@ -202,28 +201,12 @@ async function layPending(tx: Transaction, keys: string[]): Promise<void> {
   const lay = async (key: string) => {
     const places = await result<Place[]>(outbox.index("keys").getAllKeys(key));
     const pending = await Promise.all(places.filter(([, id, number]) => isPending(tx.head, id, number)).map(load));
-    const masks = await readMasks(tx, key);
-    if (pending.length + masks.length === 0) return setOverlay(tx, key, undefined);
+    if (pending.length === 0) return setOverlay(tx, key, undefined);
     let record = await readView(tx, key);
-    for (const operation of pending) {
-      let write = operation.writes[operation.keys.indexOf(key)];
-      for (const mask of masks) if (spell(mask.until) === spell(operation.label)) write = widened(write, record, mask);
-      record = layOver(record, write, operation);
-    }
-    liftMasks(tx, key, record, masks);
-    setOverlay(tx, key, pending.length > 0 ? record : undefined);
+    for (const operation of pending) record = layOver(record, operation.writes[operation.keys.indexOf(key)], operation);
+    setOverlay(tx, key, record);
   };
   await Promise.all(keys.map(lay));
-}
-
-/**
- * Ends those of a record's masks whose operations are made.
- * What a mask still hides by then was removed by an edit that has not come back, so the tablet goes back a second time.
- */
-function liftMasks(tx: Transaction, key: string, shown: Stored, masks: Mask[]): void {
-  const kept = masks.filter(({ until }) => isPending(tx.head, until.origin, until.counter));
-  if (kept.length < masks.length) writeMasks(tx, key, kept);
-  if (masks.some((mask) => !kept.includes(mask) && revives(shown, mask))) tx.head.lostAt = Date.now();
 }
 
 /** Notes that every member has some operations, and drops all that are both stable and in the view. */

@@ -22,6 +22,21 @@ export interface Dot {
 /** The highest counter of each origin. */
 export type Clock = Map<string, number>;
 
+/** The names of one origin or stream with after < counter ≤ through. */
+export interface Range {
+  origin: string;
+  after: number;
+  through: number;
+}
+
+/** The ancestors of one version, or of all that a context has seen. */
+export interface Ancestry {
+  /** Those of versions that have been made. A write replaces them as it does the versions that it has seen. */
+  known: Range[];
+  /** Those of pending writes, which the view may lack. They only go on to a write's own list. */
+  hearsay: Range[];
+}
+
 export interface Byline {
   time: number;
   author: string;
@@ -34,6 +49,7 @@ export interface Version extends Byline {
   label?: Dot;
   /** Its home may have made the same write before, and lost that. */
   remade?: boolean;
+  ancestry?: Ancestry;
   /** A bitmap of the parts that stay. All do if it is undefined. */
   stay?: bigint;
   /** A document's patch is text, and a plain value is bytes. */
@@ -53,7 +69,7 @@ export type Sum = Count & Byline;
 export interface Ban {
   path: string;
   inside: boolean;
-  ranges: { origin: string; after: number; through: number }[];
+  ranges: Range[];
   deadlines: { origin: string; time: number }[];
   /** Each chooses the remade versions of its stream, up to its label. */
   firsts: { label: Dot; dot: Dot }[];
@@ -86,9 +102,13 @@ export function compareDots(a: Dot, b: Dot): number {
   return compareText(a.origin, b.origin) || a.counter - b.counter;
 }
 
-/** A stream has its highest bit set, and a member's origin has not. */
-export function isLabel({ origin }: Dot): boolean {
-  return origin >= "8";
+/** Reports whether two names begin with one tag, as all of an edge's labels do. */
+export function sameEdge(a: Dot, b: Dot): boolean {
+  return a.origin.startsWith(b.origin.slice(0, 6));
+}
+
+export function within(ranges: Range[], { origin, counter }: Dot): boolean {
+  return ranges.some((range) => range.origin === origin && range.after < counter && counter <= range.through);
 }
 
 /** Spells a dot as the API does. */
@@ -109,10 +129,6 @@ export function originalOf(name: Dot): Dot {
   const moved = Math.floor(counter / 2 ** 50);
   const first = (Number(origin[0]) - 4) ^ (moved === 0 ? 0 : moved * 4 + 2);
   return { origin: first.toString(16) + origin.slice(1), counter: counter % 2 ** 50 };
-}
-
-export function covers(clock: Clock, { origin, counter }: Dot): boolean {
-  return counter <= (clock.get(origin) ?? 0);
 }
 
 export function raise(clock: Clock, { origin, counter }: Dot): void {
@@ -145,12 +161,10 @@ function madeFirst(ban: Ban, { origin, counter }: Dot): boolean {
 }
 
 export function chooses(ban: Ban, { dot, label, remade, time }: Version): boolean {
-  const inRanges = ({ origin, counter }: Dot) =>
-    ban.ranges.some((range) => range.origin === origin && range.after < counter && counter <= range.through);
   return (
-    inRanges(dot) ||
+    within(ban.ranges, dot) ||
     ban.deadlines.some((deadline) => deadline.origin === dot.origin && time <= deadline.time) ||
-    (label !== undefined && (inRanges(label) || (remade === true && madeFirst(ban, label))))
+    (label !== undefined && (within(ban.ranges, label) || (remade === true && madeFirst(ban, label))))
   );
 }
 

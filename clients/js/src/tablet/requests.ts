@@ -1,4 +1,5 @@
 // The binary requests of internal/edge/wire/README.md.
+import { hasAncestors, noAncestry, writeAncestry } from "./ancestry.js";
 import { Writer } from "./codec.js";
 import type { Operation } from "./effect.js";
 import type { Clock, Count, Dot, Stored } from "./record.js";
@@ -53,11 +54,12 @@ class RequestWriter extends Writer {
 
   operation({ author, after, writes }: Operation): this {
     this.bytes(author).list(after, (label) => this.dot(label));
-    return this.list(writes, ({ key, value, replaces, offsets, thins }) => {
-      this.bytes(key).uint(value === undefined ? 1 : 0);
+    return this.list(writes, ({ key, value, replaces, offsets, thins, ancestry = noAncestry }) => {
+      this.bytes(key).uint((value === undefined ? 1 : 0) | (hasAncestors(ancestry) ? 2 : 0));
       this.bytes(value ?? "");
       this.list(replaces, (name) => this.dot(name)).list(offsets, (offset) => this.count(offset));
       this.list(thins, ({ dot, stay }) => this.dot(dot).cut(stay));
+      if (hasAncestors(ancestry)) writeAncestry(this, ancestry);
     });
   }
 }

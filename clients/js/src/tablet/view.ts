@@ -29,24 +29,6 @@ export async function readView(tx: Transaction, key: string): Promise<Stored> {
   return installed(tx, await tx.get<Row>("view", utf8(key)));
 }
 
-/** Returns a record of the view as the next install will leave it. */
-export async function readStaged(tx: Transaction, key: string): Promise<Stored> {
-  return (await tx.get<Row>("view", utf8(key)))?.record ?? nothing;
-}
-
-/** Visits the records of the view that the next install will replace. */
-export async function eachReplaced(tx: Transaction, visit: (record: Stored) => void): Promise<void> {
-  const request = tx
-    .table("view")
-    .index("untidy")
-    .openCursor(tx.head.installs + 1);
-  const next = () => result<IDBCursorWithValue | null>(request);
-  for (let cursor = await next(); cursor; cursor = await next()) {
-    visit(installed(tx, cursor.value));
-    cursor.continue();
-  }
-}
-
 /** Returns a record as the tablet shows it. */
 export async function readShown(tx: Transaction, key: string): Promise<Stored> {
   const overlaid = tx.head.streams.size > 0 ? tx.get<Entry>("overlay", utf8(key)) : undefined;

@@ -1,0 +1,51 @@
+// A version that an edge wrote lists its ancestors, and a write that has seen it replaces those too. So they stay hidden
+// if the members lose the version, until it is made again. internal/causal/ancestry.go is the same in Go.
+import type { Reader, Writer } from "./codec.js";
+import { type Ancestry, compareDots, type Dot, originalOf, type Range, type Version } from "./record.js";
+
+const ancestorsMax = 64;
+
+export const noAncestry: Ancestry = { known: [], hearsay: [] };
+
+export function only({ origin, counter }: Dot): Range {
+  return { origin, after: counter - 1, through: counter };
+}
+
+/** Returns the ranges that stand for some names. Origins and streams are delivered in order, but a salvage's copies are not. */
+export function through(names: Dot[]): Range[] {
+  const isCopy = (name: Dot) => originalOf(name) !== name;
+  return [...names].sort(compareDots).map((name) => (isCopy(name) ? only(name) : { ...only(name), after: 0 }));
+}
+
+/** Joins ranges, the most recently replaced first, and keeps as many as there is room for. */
+export function joined(ranges: Range[]): Range[] {
+  const kept: Range[] = [];
+  for (const r of ranges) {
+    const s = kept.find((k) => k.origin === r.origin && k.after <= r.through && r.after <= k.through);
+    if (s) [s.after, s.through] = [Math.min(s.after, r.after), Math.max(s.through, r.through)];
+    else if (kept.length < ancestorsMax) kept.push({ ...r });
+  }
+  return kept;
+}
+
+/** Returns what a reader learns from a record's versions. */
+export function ancestryOf(versions: Version[]): Ancestry {
+  const heirs = versions.filter(({ ancestry }) => ancestry).sort((a, b) => b.time - a.time);
+  return {
+    known: joined(heirs.flatMap(({ ancestry }) => ancestry?.known ?? [])),
+    hearsay: joined(heirs.flatMap(({ ancestry }) => ancestry?.hearsay ?? [])),
+  };
+}
+
+export function hasAncestors({ known, hearsay }: Ancestry): boolean {
+  return known.length + hearsay.length > 0;
+}
+
+export function writeAncestry(w: Writer, { known, hearsay }: Ancestry): void {
+  for (const ranges of [known, hearsay]) w.list(ranges, (r) => w.u64(r.origin).uint(r.through).uint(r.after));
+}
+
+export function readAncestry(r: Reader): Ancestry {
+  const ranges = () => r.list(() => ({ origin: r.u64(), through: r.uint(), after: r.uint() }));
+  return { known: ranges(), hearsay: ranges() };
+}
