@@ -33,7 +33,7 @@ func (y yard) resumeUnawares(others, cutAt int) {
 	y.settle()
 	y.quarry.Reach()
 	label, _ := causal.ParseDot(shared.Dot)
-	push := wire.Push{Stream: label.Origin, Home: 1, First: 2, Unblock: true, Oldest: true} // since it cannot know the hash
+	push := wire.Push{Stream: label.Origin, Home: y.a.ID, First: 2, Unblock: true, Oldest: true} // since it cannot know the hash
 	for range others {
 		push.Ops = append(push.Ops, wire.Op{Writes: []wire.Write{{Key: document.Prefix + stock, Value: []byte(`{"n":{"$inc":1000}}`)}}})
 	}

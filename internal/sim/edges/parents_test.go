@@ -232,7 +232,7 @@ func TestAHomeThatIsCatchingUpRefusesAPushAsItDoesAPull(t *testing.T) {
 		y.a.Wipe()
 		y.a.Start()
 		y.Rounds(5)
-		push := wire.Push{Stream: wire.NewStream("quarry", 1), Home: 1, First: 1, Oldest: true}
+		push := wire.Push{Stream: wire.NewStream("quarry", 1), Home: y.a.ID, First: 1, Oldest: true}
 		push.Ops = []wire.Op{{Writes: []wire.Write{{Key: wagon, Value: []byte("early")}}}}
 		_, err := y.a.Node().Parent().Push(y.T.Context(), &token.Grant{Name: "quarry", Prefixes: held}, push)
 		if !errors.Is(err, node.ErrSyncing) {
@@ -246,7 +246,7 @@ func TestAHomeThatIsCatchingUpRefusesAPushAsItDoesAPull(t *testing.T) {
 
 func TestAPushThatEndsAfterItWasMadeIsNotSaidToBeRefused(t *testing.T) {
 	story(t, func(y yard) {
-		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: 1, First: 1, Oldest: true}
+		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: y.a.ID, First: 1, Oldest: true}
 		push.Ops = []wire.Op{{Writes: []wire.Write{{Key: wagon, Value: []byte("made")}}}}
 		ctx, cancel := context.WithTimeout(y.T.Context(), 100*time.Millisecond)
 		defer cancel()
@@ -265,7 +265,7 @@ func TestAPushThatStopsMidwaySaysHowFarItCame(t *testing.T) {
 		y.at(y.a).put("damaged/1", "old", "")
 		y.damage("damaged/")
 		y.a.Start()
-		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: 1, First: 1, Oldest: true}
+		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: y.a.ID, First: 1, Oldest: true}
 		for _, key := range []string{"wagon/z", "damaged/1"} {
 			push.Ops = append(push.Ops, wire.Op{Writes: []wire.Write{{Key: key, Value: []byte("made")}}})
 		}
@@ -283,7 +283,7 @@ func TestAPushThatStopsMidwaySaysHowFarItCame(t *testing.T) {
 func TestAForwardedPushWhoseAnswerIsLostIsNotSaidToBeRefused(t *testing.T) {
 	story(t, func(y yard) {
 		y.Converge()
-		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: 1, First: 1, Oldest: true}
+		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: y.a.ID, First: 1, Oldest: true}
 		push.Ops = []wire.Op{{Writes: []wire.Write{{Key: wagon, Value: []byte("made")}}}}
 		ctx, cancel := context.WithTimeout(y.T.Context(), time.Second)
 		defer cancel()
@@ -304,7 +304,7 @@ func TestAPushThatADiskStopsMidwayIsNotToldTheDisksOwnError(t *testing.T) {
 		y.pad()
 		y.Must(y.a.Stop())
 		y.a.Start()
-		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: 1, First: 1, Oldest: true}
+		push := wire.Push{Stream: wire.NewStream("siding", 1), Home: y.a.ID, First: 1, Oldest: true}
 		for _, key := range []string{"wagon/z", "cold/1"} {
 			push.Ops = append(push.Ops, wire.Op{Writes: []wire.Write{{Key: key, Value: []byte("made")}}})
 		}

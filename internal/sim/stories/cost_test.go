@@ -139,7 +139,7 @@ func TestMembersWithNoOverlayLinkBetweenThemStillConverge(t *testing.T) {
 		c.Rounds(5)
 		for _, m := range c.Members {
 			for _, neighbour := range neighbours(m.ID, ids) {
-				c.Net.Cut(m, c.Members[neighbour-1])
+				c.Net.Cut(m, c.Members[slices.Index(ids, neighbour)])
 			}
 			m.Put(wagon, m.Name, causal.Context{})
 		}
