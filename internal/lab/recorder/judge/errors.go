@@ -87,7 +87,7 @@ func (j *Judge) checkError(e *record.Entry) {
 func (j *Judge) isRefusable(e *record.Entry) bool {
 	from, until := j.phaseOf(e.Start)
 	predates := func(op record.Op) bool {
-		return op.Context != 0 && j.happened(e, "", j.entry(op.Context).Start, record.KindGiveUp, record.KindSalvage)
+		return op.Context != 0 && j.happened(e, "", j.firstGiven(j.entry(op.Context)).Start, record.KindGiveUp, record.KindSalvage)
 	}
 	switch {
 	case strings.Contains(e.Text, "before a salvage") && slices.ContainsFunc(e.Ops, predates):
@@ -98,6 +98,21 @@ func (j *Judge) isRefusable(e *record.Entry) bool {
 		return false
 	}
 	return true
+}
+
+// firstGiven returns the earliest call that may have made an answer. A retry repeats what its member answered
+// to an earlier attempt, contexts and all, whether or not that answer arrived (D11).
+func (j *Judge) firstGiven(answer *record.Entry) *record.Entry {
+	first := answer
+	if w := j.writes[answer.Write]; w != nil {
+		for _, attempt := range w.makers {
+			repeated := attempt.Code != "" || attempt.ContextsHash == answer.ContextsHash && slices.Equal(attempt.Dots, answer.Dots)
+			if repeated && attempt.Member == answer.Member && attempt.Start < first.Start {
+				first = attempt
+			}
+		}
+	}
+	return first
 }
 
 // isFromLostDisk says whether a write has a context that its member gave with an earlier disk.

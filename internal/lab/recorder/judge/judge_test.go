@@ -266,6 +266,27 @@ var stories = map[string]func(s *story){
 		e := s.write("a", put("k", "y", or(s, seen, s.get("b", "k=x"))))
 		e.Status, e.Code, e.Text = 428, "context_required", "the context is from before a salvage"
 	},
+	"error-context_required/repeated-by-a-retry": func(s *story) {
+		salvage := func() { s.salvage([]*record.Entry{s.setAside("c")}) }
+		if s.bad {
+			salvage()
+		}
+		retry := *s.write("b", put("k", "x", nil))
+		if !s.bad {
+			salvage()
+		}
+		e := s.write("a", put("k", "y", s.log(&retry)))
+		e.Status, e.Code, e.Text = 428, "context_required", "the context is from before a salvage"
+	},
+	"error-context_required/retry-of-an-attempt-elsewhere": func(s *story) {
+		first := s.write("b", put("k", "x", nil))
+		retry := *first
+		first.Member, first.Life = or(s, "b", "a"), s.lives[or(s, "b", "a")]
+		first.Status, first.Code, first.Dots = 0, "no_answer", nil
+		s.salvage([]*record.Entry{s.setAside("c")})
+		e := s.write("a", put("k", "y", s.log(&retry)))
+		e.Status, e.Code, e.Text = 428, "context_required", "the context is from before a salvage"
+	},
 	"error-context_required/expired": func(s *story) {
 		s.event(record.KindFault, record.ListedAsExpired, or(s, "a", "c"))
 		e := s.write("a", put("k", "y", s.write("b", put("k", "x", nil))))
