@@ -190,7 +190,7 @@ func TestABatchIsDeliveredOnceAndOnlyAfterWhatItNeeds(t *testing.T) {
 func (b bare) stage(sender bare, key string) engine.Staged {
 	record, err := sender.Store().Get(key)
 	Must(b.t, err)
-	table, err := b.Store().NewTable(b.Path("delta.sst"))
+	table, err := store.NewTableOn(b.Volume(), b.Path("delta.sst"))
 	Must(b.t, err)
 	Must(b.t, errors.Join(table.Change(key, record.Change()), table.Close()))
 	return engine.Staged{

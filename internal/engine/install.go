@@ -14,6 +14,9 @@ import (
 	"depotledger.example/depot/internal/timegap"
 )
 
+// briefFlushBytes are written in less time than a flush's syncs take, so flushing them ahead of an install would spare writers nothing.
+const briefFlushBytes = 256 << 10
+
 // BeginStaging stops the delivery of peers' edits (R8) and trimming until EndStaging, and returns the clock with which
 // to ask for a state delta. Own reads and writes go on. It returns ErrStaging if another has begun.
 func (eng *Engine) BeginStaging(ctx context.Context) (causal.Clock, error) {
@@ -100,8 +103,10 @@ func (eng *Engine) queueAndInstall(ctx context.Context, s Staged) error {
 		}
 	}
 	// Most of the flush that the ingest needs is done before anyone has to wait.
-	if err := eng.flushIncarnation(); err != nil {
-		return err
+	if eng.store.Unflushed() > briefFlushBytes || eng.frozen() {
+		if err := eng.flushIncarnation(); err != nil {
+			return err
+		}
 	}
 	if err := eng.lock.Lock(ctx); err != nil {
 		return err

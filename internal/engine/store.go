@@ -33,7 +33,6 @@ type Store interface {
 	RosterLost() (bool, error)
 	Conflicts() store.ConflictTable
 
-	NewTable(path string) (*store.Table, error)
 	Checkpoint(ctx context.Context, files vfs.FS, dir string) error
 	Flush(ctx context.Context) error
 	Compact(ctx context.Context) error

@@ -26,7 +26,7 @@ const (
 	// The terms hold three clocks, so they are not written again with each chunk.
 	termsFile, progressFile = "stage.json", "progress.json"
 	// A chunk is what a restart can lose: a 32nd of the transfer, within these bounds.
-	// It takes five syncs to keep, so a small transfer has fewer than 32.
+	// It takes two syncs in a row to keep, so a small transfer has fewer than 32.
 	chunkBytesMin, chunkBytesFair, chunkBytesMax = 8 << 10, 4 << 20, 64 << 20
 )
 
@@ -46,6 +46,7 @@ type IncomingDelta struct {
 	asking    atomic.Bool     // no offer has been accepted yet
 
 	// The chunk being written. All of it is lost in a crash, and sent again.
+	chunk      *disk.Group
 	table      *store.Table
 	held       *store.Records
 	versions   store.Cursor // in the record that held stands at, while that is split
@@ -153,10 +154,14 @@ func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 	offer.Dictionaries = nil
 	s.asking.Store(false)
 	s.Offer, s.AcceptedAt = offer, s.eng.Session()
-	if err := disk.MakeDir(s.eng.Volume(), s.eng.Path(IncomingDir)); err != nil {
+	if err := s.eng.Volume().MkdirAll(s.eng.Path(IncomingDir), 0o700); err != nil {
 		return err
 	}
-	return disk.Save(s.eng.Volume(), s.eng.Path(IncomingDir, termsFile), s.IncomingTerms)
+	terms := disk.NewGroup(s.eng.Volume())
+	terms.Write(s.eng.Path(IncomingDir, termsFile), s.IncomingTerms) // a start drops an incoming delta whose terms are torn
+	terms.AddDir(s.eng.Path(IncomingDir))
+	terms.AddDir(s.eng.Path())
+	return terms.Commit()
 }
 
 // Asking reports whether it has yet to accept an offer. Any goroutine may call it.
@@ -334,18 +339,23 @@ func (s *IncomingDelta) openChunk() (err error) {
 	if err := s.eng.Log().Sync(s.eng.Context(), s.eng.Log().Head()); err != nil {
 		return s.eng.Explain(err)
 	}
-	s.table, err = s.eng.Store().NewTable(s.chunkPath(s.Chunks, "sst"))
+	s.chunk = disk.NewGroup(s.eng.Volume())
+	s.table, err = store.NewTableOn(s.chunk, s.chunkPath(s.Chunks, "sst"))
 	return err
 }
 
 func (s *IncomingDelta) closeChunk() error {
 	s.Unread = store.Union(append(s.Unread, s.held.Holes().Records()...))
-	err := errors.Join(s.table.Close(), s.held.Close(), disk.Save(s.eng.Volume(), s.chunkPath(s.Chunks, "queue"), s.queue))
+	defer s.chunk.Abandon()
+	err := errors.Join(s.table.Close(), s.held.Close())
+	s.chunk.Write(s.chunkPath(s.Chunks, "queue"), s.queue)
 	if s.table, s.held, s.queue, s.chunkBytes = nil, nil, s.queue[:0], 0; err != nil {
 		return err
 	}
 	s.Chunks, s.StagedAt = s.Chunks+1, s.eng.Session()
-	return disk.Save(s.eng.Volume(), s.eng.Path(IncomingDir, progressFile), s.IncomingProgress)
+	s.chunk.AddDir(s.eng.Path(IncomingDir))
+	s.chunk.Save(s.eng.Path(IncomingDir, progressFile), s.IncomingProgress)
+	return s.chunk.Commit()
 }
 
 // Pause keeps what has been staged so far, for when the sender is back.
@@ -367,6 +377,7 @@ func (s *IncomingDelta) release() {
 	}
 	if s.table != nil {
 		_ = s.table.Close()
+		s.chunk.Abandon()
 	}
 	s.table, s.held = nil, nil
 }
@@ -392,10 +403,10 @@ func (s *IncomingDelta) Discard() error {
 	return nil
 }
 
-// dropStaged removes an incoming delta's files, its terms first, or else stops the replica.
+// dropStaged removes an incoming delta's files, or else stops the replica. Once its terms have durably gone, a start removes whatever is left.
 func (t *Transfers) dropStaged() error {
 	eng := t.eng
-	err := errors.Join(disk.RemoveAll(eng.Volume(), eng.Path(IncomingDir, termsFile)), disk.RemoveAll(eng.Volume(), eng.Path(IncomingDir)))
+	err := errors.Join(disk.RemoveAll(eng.Volume(), eng.Path(IncomingDir, termsFile)), eng.Volume().RemoveAll(eng.Path(IncomingDir)))
 	if err != nil {
 		eng.Fail(err)
 	}

@@ -98,7 +98,10 @@ func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (err error) {
 	dir := eng.Path(SnapshotsDir, name)
 	// Unlike an edit that was accepted, a snapshot must not wait for space.
 	files := disk.Impatient(eng.Volume())
-	if err = disk.MakeDir(files, eng.Path(SnapshotsDir)); err == nil {
+	if !disk.Exists(files, eng.Path(SnapshotsDir)) {
+		err = disk.MakeDir(files, eng.Path(SnapshotsDir))
+	}
+	if err == nil {
 		err = eng.Store().Checkpoint(ctx, files, dir)
 	}
 	if disk.NoSpace(err) || err != nil && disk.NoSpace(context.Cause(ctx)) {
@@ -112,7 +115,7 @@ func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (err error) {
 	if err != nil {
 		return errors.Join(err, t.DropSnapshot(name))
 	}
-	return disk.SyncDir(files, eng.Path(SnapshotsDir))
+	return nil
 }
 
 // Snapshots returns the names of the snapshots on the disk. One that was being

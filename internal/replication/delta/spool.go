@@ -48,11 +48,11 @@ func (r *Receiver) startSpool(ctx context.Context, sender causal.MemberID, from 
 	// The spool's syncs are not counted as signs of life, so on such a disk they would be taken for a hang.
 	slowDisk := volume.SlowSyncTime() > spoolSyncRoundsMax*r.Round
 	s := &spool{limit: limit * 2 / 3, began: time.Now(), turn: signal.NewMutex(), has: from.Clone()}
-	if s.ctx, s.stop = context.WithCancel(ctx); limit < wal.LimitMin || slowDisk || disk.RemoveAll(volume, dir) != nil {
+	if s.ctx, s.stop = context.WithCancel(ctx); limit < wal.LimitMin || slowDisk || volume.RemoveAll(dir) != nil {
 		return s
 	}
 	s.log, _ = wal.Open(wal.Options{
-		FS: disk.Impatient(volume), Dir: dir, Limit: limit, Memory: spoolMemory, First: 1, Scratch: true,
+		FS: disk.Volatile(disk.Impatient(volume)), Dir: dir, Limit: limit, Memory: spoolMemory, First: 1, Scratch: true,
 		Stored:    func(bool) (uint64, error) { return math.MaxUint64, nil },
 		OnFailure: func(error) { s.stop() },
 	})
@@ -158,5 +158,5 @@ func (r *Receiver) closeSpool(s *spool) {
 }
 
 func removeSpool(volume *disk.Volume) {
-	_ = disk.RemoveAll(volume, volume.PathJoin(volume.Dir(), spoolDir)) // or the next start does
+	_ = volume.RemoveAll(volume.PathJoin(volume.Dir(), spoolDir)) // or the next start does
 }

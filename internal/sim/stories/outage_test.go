@@ -262,7 +262,7 @@ func TestALargeGapIsSoughtInOnlyAFewLogs(t *testing.T) {
 func TestATransferLeavesNothingBehindWhereverThePowerIsCut(t *testing.T) {
 	t.Parallel()
 	for name, when := range map[string]func(sim.Op) bool{
-		"while staging":            sim.Nth(2, sim.On("rename", ".queue")),
+		"while staging":            sim.Nth(2, sim.On("rename", "/stage/progress.json")),
 		"while installing":         sim.On("link", "/store/"),
 		"while draining the spool": sim.Nth(2, sim.On("remove", "/stage")),
 	} {

@@ -121,7 +121,7 @@ func TestAStartOnAFullDiskNeedsToWriteNothing(t *testing.T) {
 	for name, before := range map[string]func(*sim.Cluster, *sim.Member){
 		"not even an empty file can be made": func(_ *sim.Cluster, m *sim.Member) { m.Disk.UseUpInodes() },
 		"the manifests differ": func(c *sim.Cluster, m *sim.Member) {
-			m.Disk.CutPowerAt(sim.On("write", "MANIFEST.copy"), 0)
+			m.Disk.CutPowerAt(sim.On("rename", "MANIFEST.copy"), 100)
 			m.Node().Scrub() // which writes them
 			c.Rounds(2)
 		},

@@ -27,3 +27,27 @@ func Scratch(files vfs.FS, dir string, bytes int) vfs.File {
 	_ = files.Remove(path) // or the next of that name does
 	return f
 }
+
+// Volatile returns files for what no later start will read, on which it costs no sync to make or remove a file.
+func Volatile(files vfs.FS) vfs.FS { return volatileFS{files} }
+
+type volatileFS struct{ vfs.FS }
+
+func (v volatileFS) Create(name string) (vfs.File, error)  { return volatile(v.FS.Create(name)) }
+func (v volatileFS) OpenDir(name string) (vfs.File, error) { return volatile(v.FS.OpenDir(name)) }
+
+func (v volatileFS) OpenReadWrite(name string) (vfs.File, error) {
+	return volatile(v.FS.OpenReadWrite(name))
+}
+
+func volatile(f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return volatileFile{f}, nil
+}
+
+// A volatileFile keeps SyncData, by which a writer that appends bounds the pages that it has left dirty.
+type volatileFile struct{ vfs.File }
+
+func (volatileFile) Sync() error { return nil }

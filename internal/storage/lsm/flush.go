@@ -13,6 +13,10 @@ import (
 // read would have to visit them all, so a flush writes it whole.
 const hotEntries = 8
 
+// smallFlushBytes take no longer to sync than a manifest does. So the tables of such
+// a memtable are synced beside the manifest, although other installs wait for that.
+const smallFlushBytes = 1 << 20
+
 // A Flush is a memtable on its way to the disk. The zero Flush is long done.
 type Flush uint64
 
@@ -54,6 +58,10 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	view, v, known := t.frozen[0].view(&t.mu), t.use(), t.damage
 	t.mu.Unlock()
 	out := &output{tree: t, ctx: t.ctx, style: l0Style, words: &t.flushWords, rest: t.flushRest(view.memtable)}
+	if view.memtable.contentBytes() <= smallFlushBytes {
+		out.group = disk.NewGroup(t.opts.FS)
+		defer out.group.Abandon()
+	}
 	out.task.Budget = t.opts.Budget
 	out.foldUnder(view.memtable.metadata)
 	out.seqNum = t.opts.seqNum(view.memtable.metadata)
@@ -68,7 +76,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	t.compactor.tookIn(out.tables, view.memtable.filledIn)
 	return true, t.install(change{
 		partitions: over(out.tables), metadata: view.memtable.metadata, flushed: true,
-		added: out.tables, missed: holeList(t.Holes()).missedBy(out.tables),
+		unsynced: out.group, added: out.tables, missed: holeList(t.Holes()).missedBy(out.tables),
 	})
 }
 

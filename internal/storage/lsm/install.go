@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ type change struct {
 	ingested   bool                                  // it changes keys by no flush
 	replaced   []span                                // are cut from the tables up to lastTable, and their holes end
 	lastTable  uint64
+	unsynced   *disk.Group // if not nil, has new tables that are to be synced beside the manifest
 }
 
 // install makes a change durable, and then shows it to readers. After an error
@@ -48,7 +50,7 @@ func (t *Tree) installLocked(c change) error {
 	}
 	err := context.Cause(t.ctx)
 	if next.sequence = old.sequence + 1; err == nil {
-		err = next.manifest(known.after(c, old, next, flushed), flushed).save(t.opts.FS, t.opts.Dir)
+		err = next.manifest(known.after(c, old, next, flushed), flushed).save(cmp.Or(c.unsynced, disk.NewGroup(t.opts.FS)), t.opts.Dir)
 	}
 	if err != nil {
 		next.release()
@@ -145,7 +147,7 @@ func (t *Tree) ingest(paths []string, c change) error {
 	return t.installLocked(c)
 }
 
-// Checkpoint makes dir a tree that holds what has been flushed. Its tables are
+// Checkpoint makes dir, whose parent must be durable, a tree that holds what has been flushed. Its tables are
 // links, so it is quick, and it outlives a restart. It is written through files,
 // which must be a view of the tree's own file system. It has the tree's holes, with the tables that were set aside for them.
 func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
@@ -156,7 +158,7 @@ func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 		return err
 	}
 	defer t.installing.Unlock()
-	if err := disk.MakeDir(files, dir); err != nil {
+	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	t.mu.RLock()
@@ -168,7 +170,9 @@ func (t *Tree) Checkpoint(ctx context.Context, files vfs.FS, dir string) error {
 			return err
 		}
 	}
-	return t.current.manifest(known, flushed).save(files, dir)
+	group := disk.NewGroup(files)
+	group.AddDir(files.PathDir(dir))
+	return t.current.manifest(known, flushed).save(group, dir)
 }
 
 // checkTails keeps a checkpoint from losing the whole of a table that the tree can still read.

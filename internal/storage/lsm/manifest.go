@@ -12,7 +12,6 @@ import (
 
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
-	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // manifestFormat must rise with that of the tables, or an older binary takes them for damage.
@@ -75,16 +74,13 @@ func (v *version) manifest(known *damage, flushed Flush) manifest {
 	return m
 }
 
-// save makes m what dir holds. Its tables must be there, and synced.
-func (m manifest) save(files vfs.FS, dir string) error {
-	// The manifest must not outlive, in a power cut, the names of its tables.
-	err := disk.SyncDir(files, dir)
+// save makes m what dir holds, and commits a group. Its tables must be there, and be synced or in that group.
+func (m manifest) save(group *disk.Group, dir string) error {
+	group.AddDir(dir) // the manifest must not outlive, in a power cut, the names of its tables
 	for _, name := range manifestNames {
-		if err == nil {
-			err = disk.SaveAs(files, files.PathJoin(dir, name), manifestFormat, m)
-		}
+		group.SaveAs(group.PathJoin(dir, name), manifestFormat, m)
 	}
-	return err
+	return group.Commit()
 }
 
 // readManifest returns the later of the copies that can be read, and whether they are both that.
@@ -179,7 +175,7 @@ func (t *Tree) create(missing error) (*version, error) {
 	} else if err := disk.MakeDir(t.opts.FS, t.opts.Dir); err != nil {
 		return nil, err
 	}
-	return v, v.manifest(t.damage, 0).save(t.opts.FS, t.opts.Dir)
+	return v, v.manifest(t.damage, 0).save(disk.NewGroup(t.opts.FS), t.opts.Dir)
 }
 
 func isTable(name string) bool { return strings.HasSuffix(name, disk.TableSuffix) }
@@ -202,7 +198,7 @@ func (t *Tree) sweep() error {
 	// The manifest that was read may not yet be the one that a power cut would leave.
 	err := disk.SyncDir(t.opts.FS, t.opts.Dir)
 	if err == nil && t.oneManifest {
-		err = t.current.manifest(t.damage, 0).save(disk.Impatient(t.opts.FS), t.opts.Dir)
+		err = t.current.manifest(t.damage, 0).save(disk.NewGroup(disk.Impatient(t.opts.FS)), t.opts.Dir)
 	}
 	if err != nil && !disk.NoSpace(err) { // or the next flush writes both
 		return err

@@ -30,6 +30,7 @@ type output struct {
 	seqNum       uint64                        // of the newest that it may hold
 	bytesMax     int64                         // of a table, if not zero
 	rest         func(taken int) time.Duration // after a slice of work
+	group        *disk.Group                   // if not nil, is left to sync the tables
 
 	writer *sstable.Writer
 	ids    []uint64
@@ -63,7 +64,11 @@ func (o *output) create(key []byte) (err error) {
 		if opts.StyleOf != nil {
 			style = opts.StyleOf(key, style)
 		}
-		o.writer, err = sstable.Create(opts.FS, opts.path(tableName(o.newID())), style)
+		files := opts.FS
+		if o.group != nil {
+			files = o.group
+		}
+		o.writer, err = sstable.Create(files, opts.path(tableName(o.newID())), style)
 	}
 	return err
 }

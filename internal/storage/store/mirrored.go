@@ -58,8 +58,10 @@ func Sides(path string) []string {
 
 // stage writes entries, which are in order, to both of Sides(path).
 func (m *mirrored) stage(path string, entries []sstable.Entry) error {
+	group := disk.NewGroup(m.s.opts.FS)
+	defer group.Abandon()
 	for i, path := range Sides(path) {
-		t, err := m.s.NewTable(path)
+		t, err := NewTableOn(group, path)
 		if err != nil {
 			return err
 		}
@@ -70,7 +72,7 @@ func (m *mirrored) stage(path string, entries []sstable.Entry) error {
 			return err
 		}
 	}
-	return nil
+	return group.Commit()
 }
 
 // MendTables fills the holes on each side from the other, and reports whether there were any.

@@ -114,7 +114,9 @@ func (s *stream) install(files vfs.FS, seg *segment) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(file.Sync(), disk.SyncDir(s.files, s.dir)); err != nil {
+	named := make(chan error, 1)
+	go func() { named <- disk.SyncDir(s.files, s.dir) }() // at once, so that the file system can commit both together
+	if err := errors.Join(file.Sync(), <-named); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

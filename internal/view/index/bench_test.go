@@ -159,7 +159,7 @@ func (b *bench) install(oneIn int) {
 		must(b, err)
 		defer b.replica.EndStaging()
 		path := b.replica.Path(fmt.Sprint("staged-", oneIn))
-		table, err := b.replica.Store().NewTable(path)
+		table, err := store.NewTableOn(b.replica.Volume(), path)
 		must(b, err)
 		for record := 0; record < b.catalog.Records; record += oneIn {
 			_, patch := b.patcher.Draw()
