@@ -77,7 +77,7 @@ func Start(opts Options) (*Node, error) {
 		Identity: opts.Identity, Network: opts.Network,
 		NewSpill:       func(bytes int) transport.Spill { return disk.Scratch(opts.FS, opts.Dir, bytes) },
 		ConnectTimeout: connectTimeout,
-		ConnectEvery:   connectTimeout.Truncate(opts.GossipInterval) + opts.GossipInterval,
+		ConnectEvery:   2 * opts.GossipInterval, // the bound on convergence is in rounds, however short
 		AnswerTimeout:  max(5*opts.GossipInterval, time.Second),
 		Timeout:        max(5*opts.GossipInterval, 3*time.Second),
 	}

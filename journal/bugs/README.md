@@ -378,7 +378,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Branch1: A quarantined log with another branch is removed](bug-branch1-log-of-another-branch-is-removed.md) | 2027-01-08 | Fixed |
 | [Remade1: An edge's write that is made again outlives its delete](bug-remade1-second-making-outlives-a-delete.md) | 2027-01-08 | Fixed |
 | [Remade2: A give-up that also loses edits has an outbox made again](bug-remade2-given-up-receipts-and-lost-edits.md) | 2027-01-08 | Fixed |
-| [Bound1: State deltas in turn outlast the bound on slow disks](bug-bound1-state-deltas-in-turn.md) | 2027-01-08 | Open |
+| [Bound1: State deltas in turn outlast the bound on slow disks](bug-bound1-state-deltas-in-turn.md) | 2027-01-08 | Fixed |
 | [Absence1: Tombstones take a store past 1.6 times its size](bug-absence1-tombstones-outgrow-the-store.md) | 2027-01-08 | Open |
 | [Remade3: An edge shows what a lost write had replaced, beside its own later write](bug-remade3-ancestor-of-a-lost-write.md) | 2027-01-08 | Fixed |
 | [Remade4: An edge can only estimate what a lost write had replaced](bug-remade4-ancestor-that-left-no-trace.md) | 2027-01-08 | Fixed |

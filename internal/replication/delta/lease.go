@@ -35,6 +35,8 @@ type lease struct {
 	// While the snapshot is being sent, stop ends that and stopped says it has.
 	stop    context.CancelFunc
 	stopped chan struct{}
+	// passed says that every part has been sent on that connection, which only waits for the asker's install.
+	passed bool
 	// wanted is when the asker may last have been receiving it.
 	wanted time.Time
 }
@@ -151,7 +153,7 @@ func (s *Sender) begin(asker causal.MemberID, snapshot string, resync bool, stop
 	}
 	sending, kept, resyncing := 0, 0, false
 	for _, other := range s.leases {
-		if other.stop != nil {
+		if other.stop != nil && !other.passed {
 			sending, resyncing = sending+1, resyncing || other.resync
 		}
 		if other.snapshot != "" && other != l {
@@ -174,8 +176,15 @@ func (s *Sender) begin(asker causal.MemberID, snapshot string, resync bool, stop
 		l = &lease{snapshot: fmt.Sprintf("%d-%s", asker, rand.Text()), resync: resync, clock: s.Replica.Clock()}
 		s.leases[asker] = l
 	}
-	l.stop, l.stopped, l.wanted = stop, make(chan struct{}), time.Now()
+	l.stop, l.stopped, l.passed, l.wanted = stop, make(chan struct{}), false, time.Now()
 	return l, replaced, ""
+}
+
+// endPass makes room for another asker.
+func (s *Sender) endPass(l *lease) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l.passed = true
 }
 
 // end notes that a connection is over. The snapshot is kept only if the asker

@@ -76,6 +76,7 @@ func (s *Sender) Serve(ctx context.Context, conn *transport.Conn, resumed string
 		}
 		return err
 	}
+	s.endPass(l)
 	stopPings()
 	if err := awaitDone(); err != nil {
 		return err

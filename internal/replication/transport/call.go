@@ -93,8 +93,10 @@ func (c *call) connect(ctx context.Context) (net.Conn, error) {
 	tries.Go(func() { c.try(ctx, patienceMax*c.Timeout, ends) })
 	tries.Go(func() {
 		defer end()
-		for signal.Sleep(ctx, c.ConnectTimeout) && c.goesOn() && signal.Sleep(ctx, c.every(c.ConnectEvery)-c.ConnectTimeout) {
-			tries.Go(func() { c.try(ctx, c.ConnectTimeout, ends) })
+		for wait := c.ConnectTimeout; signal.Sleep(ctx, wait) && c.goesOn(); wait = min(c.ConnectTimeout, c.ConnectEvery) {
+			if signal.Sleep(ctx, max(0, c.every(c.ConnectEvery)-wait)) {
+				tries.Go(func() { c.try(ctx, c.ConnectTimeout, ends) })
+			}
 		}
 	})
 	select {
@@ -171,7 +173,7 @@ func (e *Endpoint) overtakenAt(ctx context.Context, address func() string) bool 
 }
 
 // knockEvery is such that a cut's end is found as soon as by calling afresh.
-func (e *Endpoint) knockEvery() time.Duration { return e.AnswerTimeout * 3 / 5 }
+func (e *Endpoint) knockEvery() time.Duration { return min(e.AnswerTimeout*3/5, e.ConnectEvery*3/2) }
 
 // knock reports whether it is taken, and whether anything comes back as soon as a prompt handshake would, if only a refusal. It goes through a proxy, and costs a tenth of a handshake.
 func (e *Endpoint) knock(ctx context.Context, address string) (taken, answered bool) {

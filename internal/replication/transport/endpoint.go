@@ -39,7 +39,7 @@ type Endpoint struct {
 	// follows: a proxy may take a call and pass nothing on. Timeout bounds a
 	// caller's handshake, and the silence on a connection. All give way to a slow line.
 	ConnectTimeout, AnswerTimeout, Timeout time.Duration
-	// ConnectEvery is how often a call that has not connected is tried afresh. It is above ConnectTimeout.
+	// ConnectEvery is how often a call that has not connected is tried afresh. If it is under ConnectTimeout, the tries overlap.
 	ConnectEvery time.Duration
 	Traffic      Traffic
 	// NewSpill, if set, returns a file for a frame of some size, or nil if the disk cannot take one.

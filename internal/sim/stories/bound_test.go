@@ -5,14 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
 // These stories count the rounds to agreement where syncs take time. With the smallest log, each kilobyte
-// of edits then costs four syncs, while a state delta of any size costs a few dozen.
+// of edits then costs three syncs in a row, while a state delta of any size costs about twenty.
 
 // smallLogs is the recorder's hardest setting.
 var smallLogs = sim.Config{Members: 5, Round: 100 * time.Millisecond, LogLimit: wal.LimitMin, Memory: 16 << 20}
@@ -129,7 +128,20 @@ func TestMembersWithSmallLogsThatWereAllApartAgreeWithinTheBound(t *testing.T) {
 
 func TestMembersWithSmallLogsAndSlowDisksAgreeWithinTheBound(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Bound1", `waited 20 rounds for the members to converge`, func(t *testing.T) {
-		healAllApart(t, smallLogs.Round/8)
+	healAllApart(t, smallLogs.Round/8)
+}
+
+// A try to connect may take half a second, which is several short rounds. The next does not wait for it.
+func TestLinksReturnWithinFourShortRoundsWheneverACutEnds(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, smallLogs, func(c *sim.Cluster) {
+		away := c.Members[0]
+		for rounds := 60; rounds < 66; rounds++ {
+			settle(c)
+			c.Partition(away)
+			c.Rounds(rounds)
+			c.Heal()
+			c.Await("its links", 4, func() bool { return away.Status().Neighbours == len(c.Members)-1 })
+		}
 	})
 }
