@@ -100,6 +100,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [A sender serves one full resync at a time](one-resync-per-sender.md) | 2027-01-04 | In force |
 | [Let a new member prove that it has never answered](first-start.md) | 2027-01-08 | In force |
 | [Keep large gaps out of a small log, and stay with a starved sender](twenty-rounds.md) | 2027-01-08 | In force |
+| [Run a state delta's syncs at once, and call again every two rounds](syncs-at-once.md) | 2027-01-09 | In force |
 | [Find what slowed the returns of sixty real members](why-returns-are-slow.md) | 2027-01-08 | In force |
 | [Leave a hung or slow sender of a state delta](leave-slow-senders.md) | 2027-01-05 | In force |
 | [Send by one outlet while a line is thin](one-outlet.md) | 2027-01-08 | In force |
@@ -148,6 +149,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Salvage folders by comparing records, and fence off a generation](salvage.md) | 2027-01-08 | In force, but it now enters [whole batches](salvage-in-one-step.md) |
 | [Salvage a batch whole, by replaying its log in stages](salvage-in-batches.md) | 2027-01-08 | Replaced by [one step](salvage-in-one-step.md) |
 | [Unblocking an outbox leaves its writes in doubt waiting](writes-in-doubt.md) | 2027-01-08 | In force |
+| [Salvage a declaration as a concurrent version, and suspend sign-on if blocks are given up](lost-declarations.md) | 2027-01-09 | In force |
 | [Salvage in one step, and hold back the batches of a listed key](salvage-in-one-step.md) | 2027-01-08 | In force |
 | [Damage to the log costs one block](damaged-logs.md) | 2027-01-05 | In force, but own edits now have [two copies](two-copies-of-own-edits.md) |
 | [Scrub everything once a day](scrubber.md) | 2027-01-05 | In force |
@@ -234,6 +236,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Let the parent guess what a returning edge lacks](edge-returns.md) | 2027-01-08 | In force |
 | [Fold an edge's outbox into an overlay for each key](edge-process.md) | 2027-01-08 | In force |
 | [Let the first making of an edge's write win](first-making-wins.md) | 2027-01-08 | In force |
+| [Have an edge's version list its ancestors](ancestors.md) | 2027-01-09 | In force |
 | [Validate a client's patch where it is taken, and price the work first](schemas.md) | 2027-01-08 | In force |
 | [Check a provider's token against stored keys, and every concurrent version](sign-on.md) | 2027-01-08 | In force |
 | [What a second reading of roles, sign-on and schemas found](access-review.md) | 2027-01-08 | In force |
