@@ -1,6 +1,7 @@
 package document
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -97,7 +98,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	if text == nil {
 		text = []byte("null")
 	}
-	fields, err := fieldsOf(text, w.Checked)
+	fields, err := d.fieldsToDraft(w, text)
 	if err != nil {
 		return Drafted{}, err
 	}
@@ -120,6 +121,20 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	}
 	answer, err := dr.finish(text)
 	return Drafted{Edit: dr.edit, Work: work, Thinned: dr.thinnedCuts, answer: answer, own: dr.own}, err
+}
+
+// firstBytesMax is too short for any patch to take a new document past a limit.
+const firstBytesMax = 8 << 10
+
+// fieldsToDraft returns the fields of a write's patch. The first patch of a document, if it has seen nothing and has no operator,
+// replaces nothing and meets nothing. Its edit is then that of an empty object, so it is not parsed.
+func (d *Document) fieldsToDraft(w Write, text []byte) ([]field, error) {
+	first := d.record.Empty() && w.Context.Empty() && len(w.Context.Markers) == 0
+	if first && w.Checked && w.Check == nil && w.Patch != nil && len(text) <= firstBytesMax &&
+		bytes.IndexByte(text, '$') < 0 && !bytes.Contains(text, []byte(`\u0024`)) {
+		return []field{{kind: kindMarker}}, nil
+	}
+	return fieldsOf(text, w.Checked)
 }
 
 // scope returns the patch's. That of a new document is seldom needed.

@@ -3,42 +3,73 @@ package document
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 )
 
-// flatFieldsMax keeps the search for a repeated name short.
+// flatFieldsMax bounds the table in which a repeated name is looked for.
 const flatFieldsMax = 64
 
 // parseFlat checks and parses the commonest kind of patch in one pass, which takes a third of the time of parse's two.
 // That is an object of strings, numbers, booleans and nulls, with no white space, escape or operator, and nothing after it.
 // For any other text, well formed or not, it returns false, and its fields must be thrown away.
 func (p *patchParser) parseFlat(text []byte) bool {
+	root := field{kind: kindMarker}
+	flat := walkFlat(text, func(name []byte, start, end int) {
+		f := field{path: p.pathOf("", name), kind: kindNull}
+		if text[start] != 'n' {
+			f.kind, f.text, f.end, root.kind = kindValue, text[start:end], end, kindObject
+		}
+		p.fields = append(p.fields, f)
+	})
+	p.fields = append(p.fields, root)
+	return flat
+}
+
+// walkFlat reports whether a text is a flat patch. As it goes it gives visit, unless that is nil, each name and the place of its value.
+func walkFlat(text []byte, visit func(name []byte, start, end int)) bool {
 	if len(text) == 0 || text[0] != '{' {
 		return false
 	}
-	root := field{kind: kindMarker}
-	var seen uint64 // a Bloom filter of the names
-	for at := 1; len(p.fields) < flatFieldsMax; {
+	var names nameSet
+	for at := 1; names.count < flatFieldsMax; {
 		colon := plainStringEnd(text, at)
 		if colon-at <= len(`""`) || text[colon] != ':' || text[at+1] == '$' {
 			return false
 		}
 		name, end := text[at+1:colon-1], scalarEnd(text, colon+1)
-		f := field{path: p.pathOf("", name), kind: kindNull}
-		bit := uint64(1) << ((5*uint(len(name)) + 3*uint(name[0]) + uint(name[len(name)-1])) % 64)
-		if end == 0 || len(f.path) > PathBytesMax || seen&bit != 0 && slices.ContainsFunc(p.fields, func(g field) bool { return g.path == f.path }) {
+		if end == 0 || 1+2*len(name) > PathBytesMax || !names.add(name) { // each byte may be escaped in the path
 			return false
+		} else if visit != nil {
+			visit(name, colon+1, end)
 		}
-		if seen |= bit; text[colon+1] != 'n' {
-			f.kind, f.text, f.end, root.kind = kindValue, text[colon+1:end], end, kindObject
-		}
-		if p.fields, at = append(p.fields, f), end+1; text[end] != ',' {
-			p.fields = append(p.fields, root)
+		if at = end + 1; text[end] != ',' {
 			return text[end] == '}' && at == len(text)
 		}
 	}
 	return false
+}
+
+// A nameSet holds the hashes of up to flatFieldsMax names. The rare text in which two hash alike is left to the other parser.
+type nameSet struct {
+	count int
+	slots [2 * flatFieldsMax]uint32 // zero for none
+}
+
+// add reports whether a name is certainly new.
+func (s *nameSet) add(name []byte) bool {
+	hash := xxhash.Sum64(name)
+	mark := uint32(hash>>32) | 1
+	for at := hash; ; at++ {
+		switch slot := &s.slots[at%uint64(len(s.slots))]; *slot {
+		case mark:
+			return false
+		case 0:
+			*slot, s.count = mark, s.count+1
+			return true
+		}
+	}
 }
 
 // scalarEnd returns where the value that begins at an offset ends. It returns zero if that is not well formed,

@@ -11,7 +11,9 @@ import (
 // checkFlat compares the two parsers, and reports whether the flat one took the text.
 func checkFlat(t interface{ Fatalf(string, ...any) }, text []byte) bool {
 	var flat, general patchParser
-	if !flat.parseFlat(text) {
+	if parsed := flat.parseFlat(text); parsed != walkFlat(text, nil) {
+		t.Fatalf("%q is flat to only one of the parser and the check", text)
+	} else if !parsed {
 		return false
 	}
 	if rest, err := general.parseAny(text); err != nil || len(rest) > 0 || general.spaced || !reflect.DeepEqual(flat.fields, general.fields) {

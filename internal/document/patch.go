@@ -39,9 +39,12 @@ func (f field) isPart() bool { return f.kind < kindIncrement }
 
 // CheckPatch returns a merge patch without its white space, or says what is wrong with it.
 func CheckPatch(body []byte) ([]byte, error) {
+	if walkFlat(body, nil) {
+		return bytes.Clone(body), nil
+	}
 	p := patchParsers.Get().(*patchParser)
 	defer p.release()
-	rest, err := p.parse(body)
+	rest, err := p.parseAny(body)
 	switch {
 	case err != nil:
 		return nil, err
