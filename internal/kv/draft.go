@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -132,6 +133,7 @@ func encode(e *dictionary.Encoder, req Request, pace *budget.Pace) (causal.Batch
 		return causal.Batch{}, fmt.Errorf("an author's name may have %d bytes at most", causal.AuthorBytesMax)
 	}
 	b := causal.Batch{Needs: e.Needs, Author: []byte(req.Author), Edits: make([]causal.Edit, len(req.Ops))}
+	var scratch []byte // several times as long as an envelope
 	for i, op := range req.Ops {
 		if i > 0 {
 			pace.Yield()
@@ -140,8 +142,11 @@ func encode(e *dictionary.Encoder, req Request, pace *budget.Pace) (causal.Batch
 		case op.Delete:
 		case roster.Reserved(op.Key): // text, which must be readable before any dictionary is
 			b.Edits[i].Value = op.Value
+		case i == len(req.Ops)-1:
+			b.Edits[i].Value = e.Append(scratch[:0], op.Value)
 		default:
-			b.Edits[i].Value = e.Append(nil, op.Value)
+			scratch = e.Append(scratch[:0], op.Value)
+			b.Edits[i].Value = bytes.Clone(scratch)
 		}
 	}
 	return b, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -67,6 +68,8 @@ type metConditions struct {
 
 // A recordDigest tells whether a record is still the same, with no merge. A wide record's is zero, and matches none.
 type recordDigest [sha256.Size]byte
+
+var emptyRecordDigest recordDigest = sha256.Sum256(causal.Record{}.Change().Append(nil))
 
 func digestOfRecord(record store.Record) recordDigest {
 	whole, narrow := record.Narrow()
@@ -131,6 +134,8 @@ func (db *DB) readExpected(ctx context.Context, key string) (Item, recordDigest,
 	record, err := db.shapes.readAndRemember(key, at)
 	if err != nil {
 		return Item{}, recordDigest{}, err
+	} else if whole, narrow := record.Narrow(); narrow && whole.Empty() {
+		return Item{Key: key}, emptyRecordDigest, nil
 	}
 	record, frontier, _, err := db.eng.FrontierFor(key, record, at)
 	if err != nil {
