@@ -29,7 +29,7 @@ type importCmd struct {
 	// SkipExisting keeps an old file from bringing back, as siblings, values that crews have since replaced; that gain was not measured. It is off
 	// since it leaves lines out. Turn it on to repeat an import into a cluster that is in use. See journal/import.md.
 	SkipExisting bool `help:"Leave alone any key that has a value which is not in the file, or only part of a line."`
-	Parallel     int  `default:"4" help:"How many batches to send at once."`
+	Parallel     int  `default:"8" help:"How many batches to send at once."`
 	remote
 }
 
@@ -55,7 +55,7 @@ func (*importCmd) Help() string {
 		"depot import records.jsonl.gz",
 		"depot import parts.csv --key 'part/{serial}' --number km --dry-run",
 		"depot import parts.json --key 'part/{serial}' --rejects bad.jsonl",
-		"zstdcat records.jsonl.zst | depot import --parallel 8")
+		"zstdcat records.jsonl.zst | depot import --parallel 16")
 }
 
 func (c *importCmd) Validate() error {

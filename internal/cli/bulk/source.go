@@ -17,7 +17,8 @@ const (
 
 	// A chunk ends where the key changes, so that one worker sees all of a key's
 	// siblings. Only a key with more than maxChunkBytes of them is split.
-	chunkBytes    = 1 << 20
+	// All the chunks in flight must cross the line within one attempt's timeout, which eight of these do at 1.3 Mbit/s.
+	chunkBytes    = 512 << 10
 	maxChunkBytes = 32 << 20
 )
 
