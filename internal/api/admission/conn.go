@@ -37,6 +37,7 @@ type conn struct {
 
 // A call is how a request was admitted.
 type call struct {
+	known     bool // it has a good token
 	overLimit bool
 	counted   bool // among the listener's lobbyCalls
 }
@@ -111,10 +112,18 @@ func (c *conn) arrived() []byte {
 func (c *conn) serve() {
 	for first := true; c.awaitRequest(); first = false {
 		head, err := c.awaitHead(first)
-		if c.socket.inHeaders = head == nil; err != nil || head != nil && !c.awaitTurn(head.authorization()) {
+		authorization, start, end := head.authorization()
+		if c.socket.inHeaders = head == nil; err != nil || head != nil && !c.awaitTurn(authorization) {
 			break
 		}
-		c.listener.workers.lend(loan{c, len(head)})
+		l := loan{conn: c, headBytes: len(head)}
+		if head != nil && c.call.known {
+			// A provider's token is most of a head, and net/http would check each of its bytes twice. So it goes round that.
+			copy(head[end-start:], head[:start])
+			c.in.Discard(end - start)
+			l.headBytes, l.authorization = len(head)-(end-start), authorization
+		}
+		c.listener.workers.lend(l)
 		if then := <-c.returned; then == nextListen {
 			if _, err := c.in.Peek(1); err != nil {
 				c.socket.abandon()
@@ -168,6 +177,7 @@ func (c *conn) awaitTurn(authorization string) (open bool) {
 		return false
 	}
 	c.call, open = l.admit(c)
+	c.call.known = known
 	return open
 }
 

@@ -23,6 +23,13 @@ func (r recital) Read(p []byte) (int, error)  { return r.text.Read(p) }
 func (r recital) Write(p []byte) (int, error) { return len(p), nil }
 func (r recital) Close() error                { r.closed(); return nil }
 
+// forBearers is a handler that knows one token.
+type forBearers struct{ http.Handler }
+
+func (forBearers) Identify(authorization string) (string, bool) {
+	return "", authorization == "Bearer a"
+}
+
 // heard returns the requests that a server finds in text.
 func heard(text string, serve func(net.Listener, http.Handler)) (requests []string) {
 	open, closed := context.WithCancel(context.Background())
@@ -32,7 +39,7 @@ func heard(text string, serve func(net.Listener, http.Handler)) (requests []stri
 	defer ln.Close()
 	ln.conns <- recital{unused, strings.NewReader(text), closed}
 	go serve(ln, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		request := fmt.Sprintf("%s %q", r.Method, r.URL.Path)
+		request := fmt.Sprintf("%s %q %q", r.Method, r.URL.Path, r.Header)
 		if r.URL.Path == "/echo" {
 			body, err := io.ReadAll(r.Body)
 			request += fmt.Sprintf(" %q whole=%v", body, err == nil)
@@ -46,6 +53,7 @@ func heard(text string, serve func(net.Listener, http.Handler)) (requests []stri
 // Either server may give up first, but they must never part the bytes differently.
 func FuzzWhereRequestsEnd(f *testing.F) {
 	const head, chunked = " HTTP/1.1\r\nHost: a\r\n", "Transfer-Encoding: chunked\r\n"
+	const bearer = "Authorization: Bearer a\r\n"
 	for _, text := range []string{
 		"PUT /" + head + "Content-Length: 3\r\n\r\nabc",
 		"PUT /" + head + chunked + "Content-Length: 2\r\n\r\n1\r\nx\r\n0\r\n\r\n",
@@ -53,13 +61,20 @@ func FuzzWhereRequestsEnd(f *testing.F) {
 		"PUT /echo" + head + "Expect: 100-continue\r\nContent-Length: 1\r\n\r\nx",
 		"POST /echo HTTP/1.0\r\nConnection: keep-alive\r\n" + chunked + "\r\n",
 		"HEAD /" + head + "A: b\r\n c\r\n\r\n",
+		"PUT /echo" + head + bearer + "Content-Length: 3\r\n\r\nabc",
+		"PUT /echo" + head + bearer + chunked + "\r\n1\r\nx\r\n0\r\n\r\n",
+		"GET /" + head + bearer + "authorization: Bearer b\r\n\r\n",
+		"GET /" + head + "Authorization:\n" + bearer + "\r\n",
+		"GET /" + head + "A: b\r\n" + bearer + " c\r\n\r\n",
+		"GET / HTTP/1.0\n" + bearer + "\n",
+		bearer + "GET /" + head + "\r\n",
 	} {
 		f.Add(text + "GET /next" + head + "\r\n")
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		var logged strings.Builder
 		got := heard(text, func(ln net.Listener, h http.Handler) {
-			Server{Handler: forStrangers{h}, Connections: 1, LargeHeaders: 1, Logger: slog.New(slog.NewTextHandler(&logged, nil))}.Serve(t.Context(), ln)
+			Server{Handler: forBearers{h}, Connections: 1, LargeHeaders: 1, Logger: slog.New(slog.NewTextHandler(&logged, nil))}.Serve(t.Context(), ln)
 		})
 		want := heard(text, func(ln net.Listener, h http.Handler) {
 			(&http.Server{Handler: h, DisableGeneralOptionsHandler: true}).Serve(ln)

@@ -26,15 +26,19 @@ func findHead(text []byte) (_ head, decided bool) {
 	return nil, len(text) >= shortHeadBytes
 }
 
-// authorization returns that header's value, for choosing a queue. The handler checks what net/http makes of it.
-func (h head) authorization() string {
+// authorization returns the value of the first such header, and where its line is. It returns nothing if that is folded over several lines.
+func (h head) authorization() (value string, start, end int) {
 	const name = "Authorization:"
 	for line := range bytes.Lines(h) {
-		if len(line) > len(name) && bytes.EqualFold(line[:len(name)], []byte(name)) {
-			return string(bytes.Trim(line[len(name):], " \t\r\n"))
+		start, end = end, end+len(line)
+		if start == 0 || len(line) <= len(name) || !bytes.EqualFold(line[:len(name)], []byte(name)) {
+			continue
+		} else if h[end] == ' ' || h[end] == '\t' { // the empty line is still to come
+			break
 		}
+		return string(bytes.Trim(line[len(name):], " \t\r\n")), start, end
 	}
-	return ""
+	return "", 0, 0
 }
 
 // firstLines measures text up to the end of its first few lines, or to its own end.

@@ -23,8 +23,9 @@ var errTooManyLines = errors.New("the headers have too many lines")
 
 // A loan is a connection on which a request has begun.
 type loan struct {
-	conn      *conn
-	headBytes int // zero unless the head is short, and has had its turn
+	conn          *conn
+	headBytes     int    // zero unless the head is short, and has had its turn
+	authorization string // that header, if it has been taken out of the head
 }
 
 // A worker is what [http.Server] takes for a connection, and keeps a handler's stack and buffers for. It carries one request
@@ -37,6 +38,8 @@ type worker struct {
 	pool  *workers
 	loans chan loan
 	conn  atomic.Pointer[conn] // nil between loans
+
+	authorization string // the loan's, until its first request has it
 
 	kept      bool
 	started   bool  // the loan's first request has been parsed
@@ -61,7 +64,7 @@ func (w *worker) begin(l loan) {
 	default:
 	}
 	w.conn.Store(l.conn)
-	w.started, w.mayListen, w.left = false, false, int64(l.headBytes)
+	w.started, w.mayListen, w.left, w.authorization = false, false, int64(l.headBytes), l.authorization
 }
 
 // keep reports whether the connection has the place that it now needs.
@@ -133,6 +136,9 @@ func (w *worker) readKept(c *conn, p []byte) (int, error) {
 // serve is given each request that net/http has read from the worker.
 func (w *worker) serve(answer http.ResponseWriter, r *http.Request) {
 	c := w.conn.Load()
+	if w.authorization != "" {
+		r.Header["Authorization"] = append([]string{w.authorization}, r.Header["Authorization"]...)
+	}
 	if r.ContentLength > 0 && !w.kept {
 		w.left = r.ContentLength
 	}
@@ -157,6 +163,7 @@ func (w *worker) enter(state http.ConnState) {
 		w.needsTurn, c.socket.inHeaders = c.socket.inHeaders, false
 		c.socket.SetReadDeadline(time.Time{})
 	case state == http.StateIdle:
+		w.authorization = ""
 		c.endCall()
 		c.socket.expectHeaders(c.authenticated)
 		if w.lines = 0; !c.listener.end(c) || !w.kept && (w.failed || w.left > 0) {
