@@ -36,6 +36,9 @@ type Verifier struct {
 	mu      sync.Mutex
 	genuine *simplelru.LRU[string, genuine]
 	bytes   int // of the tokens in genuine
+	// A call asks about its token several times, and comparing a string with itself is free where hashing it is not.
+	lastText string
+	last     genuine
 }
 
 type genuine struct {
@@ -66,7 +69,14 @@ func (v *Verifier) recall(text string) (genuine, bool) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.genuine.Get(text)
+	if text == v.lastText && text != "" {
+		return v.last, true
+	}
+	g, known := v.genuine.Get(text)
+	if known {
+		v.lastText, v.last = text, g
+	}
+	return g, known
 }
 
 func (v *Verifier) remember(text string, g genuine) {
