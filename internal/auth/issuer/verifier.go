@@ -85,7 +85,8 @@ func (v *Verifier) remember(text string, g genuine) {
 	if v.genuine.Contains(text) {
 		return
 	}
-	v.genuine.Add(strings.Clone(text), g)
+	v.lastText, v.last = strings.Clone(text), g
+	v.genuine.Add(v.lastText, g)
 	for v.bytes += len(text); v.bytes > cachedBytesMax; {
 		v.genuine.RemoveOldest()
 	}
