@@ -27,3 +27,18 @@
 **What failed.** The guess was that hashing a kilobyte for each look in the cache was the cost. Commit 0907ec04 keyed it by the end of the signature. The check stayed at 5%, and three runs gave +12%, +6% and +8%, which is within the noise. It was taken out.
 
 **Tested** against npm's oidc-provider, by its authorization code flow, with ID tokens, access tokens and two kinds of rotation. No other provider has been tried.
+
+## Later: the token goes round net/http
+
+2027-01-09. Admission has read and verified a token before net/http sees the head, and net/http then checked each of its bytes twice. Now a known token's line is cut from the head, and put into the parsed request. A folded line, or a head of over 3 KiB, goes the old way. The verifier also remembers the last token, since one call asks about it four times.
+
+One member on one core of a busy machine, with 50,000 documents. Sixteen callers read unevenly, checked each answer, and drew from 500 provider's tokens of 1,012 bytes with a role, or 500 plain ones of 242 bytes. The figure is the median ratio of the member's processor time, over 60 or 100 turns in random order. Each changed program ran alternately with the old.
+
+| program | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| old | 1.15 | 1.08 | 1.14 |
+| the line is cut | 1.11 | 1.06 | 1.10 |
+| old, again | 1.08 | 1.07 | 1.13 |
+| that, and the last token is remembered | 1.04 | 1.03 | 1.09 |
+
+So the smallest read is now within a tenth, though not by much. The second change's own gain is within the noise. The cluster's token with a role cost 0.96 to 1.04 in these runs.
