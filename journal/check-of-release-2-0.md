@@ -89,8 +89,8 @@ These are from [the runs that traced the bound](twenty-rounds.md). They were rea
 To the end of the run m6, and no other, showed m2 as `member-2`. A joiner's identity leaves out removed founders, so `AddMember` records their names. Why m6 had no such name is not traced.
 That run's old answers are W10 as written: m2 was rolled back in place and cut off, and the two calls had no session.
 
-**The 428s (363994269, 403743689) are the judge's, which is unchanged.** Each context came from a retry, after a salvage, of a write that was first answered before the salvage ended.
-A retry repeats the first answer, so its context is rightly revoked. `isRefusable` dates a context by the retry, and should date it by the first answer.
+**The 428s (363994269, 403743689) were the judge's.** Each context came from a retry, after a salvage, of a write that was first answered before the salvage ended.
+A retry repeats the first answer, so its context is rightly revoked. `isRefusable` dated a context by the retry, and now dates it by the first attempt at that member.
 
-**`disk_full` (403743689) is probably the set-up's.** The recorder's disks have 256 MiB, of which 32 are reserved, and a salvage stages its work on the member's disk.
-Each of six members refused it. Where the log was read, the disk had room again a second later. The space that the salvage needed was not measured, so waste is not ruled out.
+**`disk_full` (403743689) was probably [a waste of disk](bugs/bug-salvage3-remnants-are-copied.md), since fixed.** The recorder's disks have 256 MiB, of which 32 are reserved, and a salvage stages its work on the member's disk.
+Each of six members refused it. Where the log was read, the disk had room again a second later.

@@ -214,6 +214,6 @@ func (g *batchGraph) markJobs() error {
 		if g.report.Written--; !j.is(spared) {
 			g.report.Listed++
 		}
-		return g.enqueue(key, job{flags: heldBack})
+		return g.enqueue(key, job{flags: heldBack, remnants: j.remnants})
 	})
 }

@@ -7,7 +7,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -17,32 +16,14 @@ const pageKeys = 4096
 // firstKey is the lowest that is not reserved.
 const firstKey = document.Prefix
 
-// A reader walks one folder's records and its sorted log together.
-type reader struct {
-	*folder
-	records *store.Records // nil if it has no store
-	changes *lsm.Walk
-}
-
-type readers []reader
-
-// newReaders returns one for each folder, at the first key from some key on.
-func newReaders(folders []*folder, from string) (rs readers) {
-	for _, f := range folders {
-		rd := reader{folder: f, changes: f.sorted.tree.Walk()}
-		if rd.changes.Seek([]byte(from), nil); f.store != nil {
-			rd.records = f.store.SoundRecords(from)
-		}
-		rs = append(rs, rd)
-	}
-	return rs
-}
-
 // compare goes through every key that the replica or any folder has. A key that only the replica has may have been
 // deleted in a folder.
 func (r *run) compare() (err error) {
 	r.step = StepComparing
-	readers := newReaders(r.folders, firstKey)
+	readers, err := newReaders(r.folders, firstKey)
+	if err != nil {
+		return err
+	}
 	defer func() { err = errors.Join(err, readers.close()) }()
 	for from := firstKey; from != "" && err == nil; {
 		err = r.Replica.Records(from, func(held *store.Records, at *causal.Frontier) (err error) {
@@ -116,7 +97,7 @@ func (r *run) compareKey(key string, readers readers, mine store.Record, at *cau
 	if k.hasForgottenWrites() {
 		j.flags |= forgetful
 	}
-	j.stamps = map[causal.Dot]int64{}
+	j.remnants, j.stamps = k.remnants, map[causal.Dot]int64{}
 	for _, c := range k.copies {
 		for _, v := range c.Versions {
 			j.stamps[v.Dot] = v.Time
@@ -135,72 +116,4 @@ func (k *record) read(readers readers, mine store.Record, at *causal.Frontier) (
 	}
 	heads := mine.Cursor()
 	return &held{heads.Page(store.Limit{}), mine, at}, heads.Err()
-}
-
-func (rd reader) appendKeys(keys []string) []string {
-	if rd.changes.Valid() {
-		keys = append(keys, sortedKey(rd.changes))
-	}
-	if rd.records != nil && rd.records.Valid() {
-		keys = append(keys, rd.records.Key())
-	}
-	return keys
-}
-
-// takeStored returns the store's record of a key, which may be empty, and moves past it.
-func (rd reader) takeStored(key string) store.Record {
-	if rd.records == nil || !rd.records.Valid() || rd.records.Key() != key {
-		return store.Record{}
-	}
-	defer rd.records.Next()
-	return rd.records.Record()
-}
-
-// take returns the folder's record of a key: the stored one, with the changes in its log, which it moves past.
-func (rd reader) take(key string, stored store.Record) (*copyOf, error) {
-	c := &copyOf{folder: rd.folder, stored: stored, seen: rd.had}
-	damaged := within(rd.unreadable, key)
-	if damaged {
-		c.seen = rd.replayed
-	}
-	if rd.records != nil {
-		if err := rd.records.Err(); err != nil {
-			return c, err
-		} else if !damaged && rd.records.Holes().Hold(key) { // it would seem to have been deleted
-			return c, errors.New("its disk has failed a read that it had passed: run the salvage again")
-		}
-	}
-	heads := c.stored.Cursor()
-	folded := heads.Page(store.Limit{}).Change().Clone()
-	for ; rd.changes.Valid() && sortedKey(rd.changes) == key; rd.changes.Next() {
-		change, err := new(causal.Parser).Change(slices.Clone(rd.changes.Value()))
-		if err != nil {
-			return c, err
-		}
-		c.noteRemovals(change)
-		folded = folded.Then(change)
-		folded.Removes, folded.Cuts = nil, nil
-	}
-	c.Record = folded.Record()
-	return c, errors.Join(heads.Err(), rd.changes.Err())
-}
-
-func (rs readers) skipTo(key string) {
-	for _, rd := range rs {
-		if rd.changes.Valid() && sortedKey(rd.changes) < key {
-			rd.changes.Seek([]byte(key), nil)
-		}
-		if rd.records != nil {
-			rd.records.SkipTo(key)
-		}
-	}
-}
-
-func (rs readers) close() (err error) {
-	for _, rd := range rs {
-		if err = errors.Join(err, rd.changes.Close()); rd.records != nil {
-			err = errors.Join(err, rd.records.Close())
-		}
-	}
-	return err
 }

@@ -23,7 +23,10 @@ func isSalvaged(key string) bool {
 
 // enterDeclarations goes through those that any folder has.
 func (r *run) enterDeclarations() (err error) {
-	readers := newReaders(r.folders, declared.Prefix)
+	readers, err := newReaders(r.folders, declared.Prefix)
+	if err != nil {
+		return err
+	}
 	defer func() { err = errors.Join(err, readers.close()) }()
 	for {
 		var next []string

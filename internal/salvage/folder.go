@@ -58,7 +58,7 @@ type folder struct {
 	// forgotten says that the cluster has since given up some retirements, and so has had stable edits that it does not cover.
 	forgotten bool
 
-	// sorted has the changes that its store lacks, by key and then in the order in which they were made.
+	// sorted has the changes in its log that its store lacks, by key and then in the order in which they were made.
 	// They stay apart, since a store would forget each removal that finds no version.
 	sorted *scratchTree
 	// replayed are the edits that have been sorted, and had is those with all that the clock covers.

@@ -13,6 +13,8 @@ import (
 // A job says what is to be done about a key. The queue has one, under that key, for each that is listed or differs.
 type job struct {
 	flags flags
+	// remnants are the record's when it was judged. A failing disk may give others, for which that does not hold.
+	remnants uint64
 	// stamps are those of the folders' versions.
 	stamps map[causal.Dot]int64
 }
@@ -31,7 +33,7 @@ const (
 func (j job) is(some flags) bool { return j.flags&some != 0 }
 
 func (r *run) enqueue(key string, j job) error {
-	value := []byte{byte(j.flags)}
+	value := codec.AppendUint([]byte{byte(j.flags)}, j.remnants)
 	for dot, stamp := range j.stamps {
 		value = codec.AppendInt(dot.Append(value), stamp)
 	}
@@ -39,8 +41,9 @@ func (r *run) enqueue(key string, j job) error {
 }
 
 func parseJob(value []byte) job {
-	j := job{flags(value[0]), map[causal.Dot]int64{}}
-	for r := codec.NewReader(value[1:]); r.More(); {
+	r := codec.NewReader(value[1:])
+	j := job{flags(value[0]), r.Uint(), map[causal.Dot]int64{}}
+	for r.More() {
 		dot := causal.ReadDot(r)
 		j.stamps[dot] = r.Int()
 	}
@@ -58,13 +61,17 @@ func (r *run) walkQueue(visit func(key string, j job) error) (err error) {
 
 // eachJob reads the keys whose jobs have a flag, in order, and calls use with the folders' record and the replica's.
 func (r *run) eachJob(flag flags, use func(*record, *held) error) (err error) {
-	readers, jobs := newReaders(r.folders, firstKey), r.queue.tree.Walk()
+	readers, err := newReaders(r.folders, firstKey)
+	if err != nil {
+		return err
+	}
+	jobs := r.queue.tree.Walk()
 	for jobs.Seek([]byte(firstKey), nil); jobs.Valid() && err == nil; {
 		err = r.Replica.Records(string(jobs.Key()), func(records *store.Records, at *causal.Frontier) error {
 			for n := 0; n < pageKeys && jobs.Valid(); n++ {
 				if j := parseJob(jobs.Value()); j.is(flag) {
 					k := &record{run: r, key: string(jobs.Key()), listed: j.is(inDoubt)}
-					if err := k.revisit(readers, records, at, use); err != nil {
+					if err := k.revisit(j, readers, records, at, use); err != nil {
 						return err
 					}
 				}
@@ -77,7 +84,7 @@ func (r *run) eachJob(flag flags, use func(*record, *held) error) (err error) {
 }
 
 // revisit reads the key again, with walks that have not passed it, and calls use with the replica's record.
-func (k *record) revisit(readers readers, records *store.Records, at *causal.Frontier, use func(*record, *held) error) error {
+func (k *record) revisit(j job, readers readers, records *store.Records, at *causal.Frontier, use func(*record, *held) error) error {
 	var stored store.Record
 	if records.SkipTo(k.key) {
 		stored = records.Peek()
@@ -85,7 +92,9 @@ func (k *record) revisit(readers readers, records *store.Records, at *causal.Fro
 	readers.skipTo(k.key)
 	defer k.close()
 	mine, err := k.read(readers, stored, at)
-	if err = cmp.Or(err, records.Err()); err == nil {
+	if err = cmp.Or(err, records.Err()); err == nil && k.remnants != j.remnants {
+		err = errReadsDiffer
+	} else if err == nil {
 		err = use(k, mine)
 	}
 	if err != nil {

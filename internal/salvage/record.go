@@ -14,9 +14,10 @@ import (
 type record struct {
 	*run
 	causal.Header
-	key    string
-	copies []*copyOf
-	listed bool // the key is in doubt
+	key      string
+	copies   []*copyOf
+	listed   bool   // the key is in doubt
+	remnants uint64 // the sum of its copies'
 }
 
 // A copyOf a record is one folder's. The versions of a wide one come without their values.
@@ -28,6 +29,8 @@ type copyOf struct {
 	seen causal.DotSet
 	// taken is what its log has cut from other versions, which lie in a gap or a hole.
 	taken map[causal.Dot]causal.Cut
+	// remnants is a hash of what was read of it in a hole, or zero.
+	remnants uint64
 }
 
 // A held record is the replica's, at a frontier.
@@ -38,7 +41,7 @@ type held struct {
 }
 
 func (k *record) add(c *copyOf) {
-	k.copies = append(k.copies, c)
+	k.copies, k.remnants = append(k.copies, c), k.remnants+c.remnants
 	k.Bans, k.Sums, k.Offsets = k.Bans.Union(c.Bans), k.Sums.Join(c.Sums), k.Offsets.Join(c.Offsets)
 }
 

@@ -3,7 +3,6 @@ package salvage
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"strconv"
 
@@ -11,7 +10,6 @@ import (
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
-	"depotledger.example/depot/internal/storage/store"
 )
 
 const (
@@ -40,11 +38,11 @@ func (r *run) newScratchTree() (*scratchTree, error) {
 	return &scratchTree{tree: tree}, nil
 }
 
-// sortLogs sorts what is left in each folder's holes, and then its log, past any gap.
+// sortLogs sorts each folder's log, past any gap.
 func (r *run) sortLogs() (err error) {
 	for _, f := range r.folders {
 		if f.sorted, err = r.newScratchTree(); err == nil {
-			err = errors.Join(r.sortRemnants(f), r.sortLog(f))
+			err = r.sortLog(f)
 		}
 		if err != nil {
 			return fmt.Errorf("sort the log of %s: %w", f.Name, err)
@@ -55,24 +53,6 @@ func (r *run) sortLogs() (err error) {
 
 func keepLast(b []byte, changes [][]byte, _ bool) ([]byte, error) {
 	return append(b, changes[len(changes)-1]...), nil
-}
-
-func (r *run) sortRemnants(f *folder) error {
-	if f.store == nil || len(f.unreadable) == 0 {
-		return nil
-	}
-	return f.store.Remnants(func(records *store.Records) error {
-		for ; records.Valid(); records.Next() {
-			c := records.Peek().Cursor()
-			for more := isSalvaged(records.Key()); more; more = c.Valid() {
-				page := c.Page(store.Limit{Bytes: sortMemory / 16, Values: store.AllValues})
-				if err := errors.Join(f.sorted.addChange(r.ctx, records.Key(), page.Change()), r.pause()); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
 }
 
 func (r *run) sortLog(f *folder) error {

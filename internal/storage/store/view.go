@@ -79,18 +79,17 @@ func (s *Store) ViewAsides(use func(*View) (done bool, err error)) error {
 	return nil
 }
 
-// Remnants calls use with what can still be read in the tables that were set aside for the holes.
+// Remnants is SoundRecords for what can still be read in the tables that were set aside for the holes.
 // Those records may lack any version, and may have versions that were replaced.
-func (s *Store) Remnants(use func(*Records) error) error {
+func (s *Store) Remnants(from string) (*Records, error) {
 	r := s.tree.ReadAside()
-	defer r.Close()
+	defer r.Close() // the walk has its files
 	it, err := r.Walk(r.Holes(), true)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	it.Lenient = true
-	records := s.walk(it, "")
-	return errors.Join(use(records), records.Close())
+	return s.walk(it, from), nil
 }
 
 // A Piece is a record, as the change that makes it from nothing. A wide one takes several, in dot order.
