@@ -18,6 +18,7 @@ type benchCmd struct {
 	Outage  bench.Outage     `kong:"cmd,help='That depot is away for a while, and catches up.',set='members=4',set='records=40000000',set='rate=25000',set='duration=30s',set='sample=30',set='patience=30m'"`
 	Refill  bench.Refill     `kong:"cmd,help='An empty depot copies every record from a busy one.',set='members=5',set='records=8000000',set='rate=25000',set='duration=15s',set='sample=30',set='patience=30m'"`
 	Return  bench.Return     `kong:"cmd,help='A depot returns after 12 hours, or empty, to one that is fed the full load.',set='members=8',set='records=8000000',set='rate=25000',set='duration=15s',set='sample=30',set='patience=30m'"`
+	Rejoin  bench.Rejoin     `kong:"cmd,help='A depot returns from a cut or a kill to several that are fed the full load.',set='members=4',set='records=2000000',set='rate=25000',set='duration=90s',set='sample=250',set='memory=512MiB'"`
 	Absence bench.Absence    `kong:"cmd,help='Twelve hours with a member away, at a hundredth of their size.',set='members=3',set='records=400000',set='rate=10000',set='duration=60s',set='sample=30',set='memory=32MiB',set='log_limit=82MiB'"`
 	CatchUp bench.CatchUp    `kong:"cmd,help='Depots return at the full rate: after 20 s down, a 90 s cut and a 300 s cut.',set='members=7',set='records=10000000',set='rate=25000',set='duration=5s',set='memory=400MiB',set='patience=30m'"`
 	Small   bench.Small      `kong:"cmd,help='The memory of a small cluster that has just started.',set='members=3',set='records=200000',set='rate=300',set='duration=15s'"`

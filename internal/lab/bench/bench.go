@@ -52,6 +52,9 @@ type Setting struct {
 	Serve    []string      `sep:"none" placeholder:"FLAG" group:"Members" help:"One more flag for depot serve, as in --serve=--log-level=debug."`
 	Pin      bool          `default:"true" negatable:"" group:"Members" help:"Give one-core members cores of their own, if there are enough."`
 
+	Steal      float64       `group:"Members" help:"Take this share of the last member's core during the timed load, as a crowded host does."`
+	StealBurst time.Duration `default:"20ms" group:"Members" help:"How long the host keeps that core at a time."`
+
 	Dir string `type:"existingdir" help:"Where to make the members' folders (default: the temporary folder)."`
 	// Keep leaves the evidence to look at, which otherwise goes even if the run fails. It is off since that takes disk. Turn it on to study a run.
 	// The gain was not measured, and there is no journal entry.

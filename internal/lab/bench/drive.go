@@ -57,7 +57,7 @@ func (r *rig) site(m *cluster.Member) load.Site {
 // together runs scripts at once, with those that every run has.
 func (r *rig) together(ctx context.Context, scripts []script) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, s := range append(scripts, r.weighMachine, r.profile) {
+	for _, s := range append(scripts, r.weighMachine, r.profile, r.steal) {
 		group.Go(func() error { return s(ctx) })
 	}
 	return group.Wait()

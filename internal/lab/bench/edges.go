@@ -63,7 +63,7 @@ func (b Edges) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error
 	l := layout{oneCore: 1, cast: load.Cast{Real: 1, RealRate: b.OwnRate}, origins: b.Depots}
 	return b.measureOn(ctx, log, l, func(r *rig) (*report.Sheet, error) {
 		run := &edgesRun{Edges: b, rig: r}
-		r.profileFrom = r.plan.End() - b.Steady
+		r.profileIn.From = r.plan.End() - b.Steady
 		if err := run.issue(ctx); err != nil {
 			return nil, err
 		} else if err := r.drive(ctx, run.follow); err != nil {

@@ -28,7 +28,10 @@ type Feed struct {
 	// Audit saves the half minute that a million records take to check. It is off since a figure counts only if every value was right.
 	// Turn it on between two profiles.
 	Audit records.Sample `default:"0" help:"Check one record in 4 to this power at the end."`
+	Index bool           `help:"Keep an index at every member. The values must be documents."`
 }
+
+func (b Feed) extras() Extras { return Extras{Index: b.Index} }
 
 // Measure runs the benchmark.
 func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error) {
@@ -69,7 +72,7 @@ func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 	}
 	ready := time.Since(killed)
 	r.say("checking the records")
-	if err := f.Audit(ctx, r.clients[0], b.Audit); err != nil {
+	if err := errors.Join(f.Audit(ctx, r.clients[0], b.Audit), b.extras().Verify(ctx, r.clients[0], nil, r.plan)); err != nil {
 		return nil, err
 	}
 	shown := feeder.Shown(result, b.Rate-b.OwnRate)
@@ -133,7 +136,7 @@ func printCourse(w io.Writer, r *load.Result, shown []load.Timing) {
 
 // start leaves the rig with its last member alone, running and linked to a feeder. It calls prepare before any member runs.
 func (b Feed) start(ctx context.Context, r *rig, prepare func() error) (*feeder.Feeder, error) {
-	if err := r.plan.Check(); err != nil {
+	if err := errors.Join(r.plan.Check(), b.extras().Check(b.Members, r.plan.Values)); err != nil {
 		return nil, err
 	} else if b.Audit < 0 || b.Audit > records.MaxSampleDigits {
 		return nil, fmt.Errorf("--audit must be from 0 to %d", records.MaxSampleDigits)
@@ -167,5 +170,12 @@ func (b Feed) start(ctx context.Context, r *rig, prepare func() error) (*feeder.
 		return nil, err
 	}
 	r.say("the member is process %d", member.PID())
-	return feeder.Start(ctx, config)
+	f, err := feeder.Start(ctx, config)
+	if err != nil {
+		return nil, err
+	} else if err := cmp.Or(b.extras().Declare(ctx, r.clients[0]), b.extras().Verify(ctx, r.clients[0], nil, r.plan)); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"depotledger.example/depot/internal/lab/cluster"
 	"depotledger.example/depot/internal/lab/load"
+	"depotledger.example/depot/internal/lab/process"
 	"depotledger.example/depot/internal/lab/report"
 )
 
@@ -40,6 +42,8 @@ func (r *rig) bareSyncs(ctx context.Context) (times report.Times, err error) {
 func (r *rig) profiled() *cluster.Member {
 	if r.Profile == "" {
 		return nil
+	} else if r.subject != nil {
+		return r.subject
 	}
 	n := len(r.members)
 	return r.members[(r.ProfileMember%n+n)%n]
@@ -51,9 +55,30 @@ func (r *rig) profile(ctx context.Context) error {
 	if m == nil {
 		return nil
 	}
-	from := max(r.plan.Warmup, r.profileFrom)
+	from, to := max(r.plan.Warmup, r.profileIn.From), cmp.Or(r.profileIn.To, r.plan.End())
 	if err := r.until(ctx, from); err != nil {
 		return err
 	}
-	return m.Profile(ctx, min(r.plan.End()-from, time.Minute), r.Profile)
+	for !m.Running() || r.subject != nil && m.WaitReady(ctx) != nil { // it may be on its way back
+		if err := load.Sleep(ctx, refillPoll); err != nil {
+			return err
+		}
+	}
+	return m.Profile(ctx, min(to-from, time.Minute), r.Profile)
+}
+
+// steal takes a part of the last member's core.
+func (r *rig) steal(ctx context.Context) error {
+	if r.Steal <= 0 {
+		return nil
+	}
+	m, p := cmp.Or(r.subject, r.members[len(r.members)-1]), cmp.Or(r.stolen, report.Period{From: r.plan.Warmup, To: r.plan.End()})
+	if len(m.Cores) != 1 || r.Steal >= 1 || r.StealBurst <= 0 {
+		return errors.New("--steal needs a share under 1, a burst, and a member with a core of its own")
+	} else if err := r.until(ctx, p.From); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.To-p.From)
+	defer cancel()
+	return process.Steal(ctx, m.Cores[0], r.Steal, r.StealBurst)
 }

@@ -43,7 +43,10 @@ type rig struct {
 	began   time.Time
 	undo    []func() // for close, in reverse
 
-	profileFrom time.Duration // in the plan, if a profile is to leave out the start of the timed load
+	// subject, if not nil, alone has a core of its own, and is the one that is profiled.
+	subject   *cluster.Member
+	stolen    report.Period // in which Steal applies, if that is not all the timed load
+	profileIn report.Period // if a profile is to leave out the start or the end of the timed load
 
 	depots    []*load.Depot
 	excuses   report.Excuses
@@ -235,7 +238,9 @@ func (r *rig) confine(members []*cluster.Member) error {
 	if err != nil {
 		return err
 	}
-	if r.newcomer != nil {
+	if r.subject != nil {
+		members = []*cluster.Member{r.subject}
+	} else if r.newcomer != nil {
 		members = append(slices.Clone(members), r.newcomer)
 	}
 	// The core that serves every member's disk is not a whole one, so the load gets it.
