@@ -70,12 +70,13 @@ func (o *outlet) look(traffic func(causal.MemberID) Traffic) {
 	o.lookedAt = c.now
 	var overdue int
 	var carried uint64
-	var moving, crawlsIn bool
+	var moving, late, unread bool
 	for _, l := range c.links {
 		f, now := &l.flow, traffic(l.peer)
-		f.starved = now.Waited-f.Waited > elapsed/2
+		// A look that is late shows that the process was held up, and its readers may have waited for the core and not for bytes.
+		f.starved = now.Waited-f.Waited > elapsed/2 && elapsed < 2*c.Round/looksPerRound
 		carried += now.Received - f.Received
-		crawlsIn = crawlsIn || f.starved && l.delay.latest > c.LateAfter
+		late, unread = late || l.delay.latest > c.LateAfter, unread || !f.starved && c.now.Sub(l.opened) > elapsed
 		if f.Traffic = now; f.Received >= f.told+ackBytes {
 			l.woken, f.busyUntil = true, c.now.Add(c.Round)
 		}
@@ -93,7 +94,8 @@ func (o *outlet) look(traffic func(causal.MemberID) Traffic) {
 	case moving: // or else the line is cut
 		o.strikes++
 	}
-	if o.strikes >= strikesMax || crawlsIn && c.arrears.Falling && c.arrears.Gets < c.ThinRate {
+	// On a thin line every reader waits. One that does not is what holds the edits up, for want of the core or the disk.
+	if o.strikes >= strikesMax || late && !unread && c.arrears.Falling && c.arrears.Gets < c.ThinRate {
 		if !o.thin() {
 			o.reset()
 		}
