@@ -73,6 +73,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Spread edits in two hops, by one route](two-hops.md) | 2027-01-08 | In force |
 | [Take a group's backlog once, and hedge at no silent link](backlogs-once.md) | 2027-01-08 | In force |
 | [Restart BBR on a link that keeps no queue](real-packets.md) | 2027-01-08 | In force |
+| [Serve the link with the oldest edits first, and do not take a slow core for a thin line](starved-members.md) | 2027-01-09 | In force |
 | [A member with a full core stops relaying](shed-relaying.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
 | [Take a silent link's edits from other neighbours](hedge-silent-links.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
 | [Take a late member's edits from one second source at a time](one-second-source.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |

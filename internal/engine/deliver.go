@@ -68,6 +68,8 @@ type Tally struct {
 	Duplicates int
 	// Oldest is the earliest of their origins' times among those delivered.
 	Oldest int64
+	// Last is the origin's time of the last batch that was given, whatever became of it.
+	Last int64
 }
 
 // Deliver applies encoded batches, in order, and keeps their bytes.
@@ -130,7 +132,7 @@ func (d *delivery) piece(batches [][]byte) error {
 
 	for i := range parsed.arrivals {
 		a := &parsed.arrivals[i]
-		if i%prefetchBatches == 0 {
+		if d.Last = a.Time; i%prefetchBatches == 0 {
 			eng.prefetch(parsed.arrivals[i:min(i+prefetchBatches, len(parsed.arrivals))])
 		}
 		switch readiness, _ := a.Readiness(eng.history.Last); {

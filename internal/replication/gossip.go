@@ -93,6 +93,7 @@ type Gossip struct {
 	sender     *delta.Sender
 	receiver   *delta.Receiver
 	beat       beat
+	lineup     lineup
 	lag        atomic.Int64 // the worst in this round, in milliseconds
 	ready      atomic.Bool
 	level      atomic.Bool   // as of the last look: see Behind

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -40,6 +41,7 @@ type link struct {
 	clocks        causal.Abridger
 	live, catchUp frame.Decoder
 	catchUpID     uint64
+	reached       int64 // its place in the lineup
 }
 
 // runLink carries a link until it fails. It calls opened once the link is up.
@@ -117,11 +119,11 @@ func (l *link) read() error {
 		waited := l.conn.Waited()
 		if pace.Wait(func() { kind, payload, err = wire.Receive(l.conn, wire.FrameBytesMax) }); l.conn.Waited()-waited >= budget.Slice {
 			pace, unbroken = l.g.Budget.Scheduler().Link(), 0 // all others have had their turn meanwhile
-			if len(payload) >= turnBytes {
-				pace.Queue()
+			if len(payload) >= turnBytes || l.g.lineup.busy() {
+				l.g.lineup.pass(l.reached, pace.Queue)
 			}
 		} else if unbroken >= turnBytes {
-			pace.Yield()
+			l.g.lineup.pass(l.reached, pace.Yield)
 			unbroken = 0
 		}
 		unbroken += frameWork + len(payload)
@@ -221,6 +223,7 @@ func (l *link) deliver(batches [][]byte) (replica.Tally, error) {
 		return replica.Tally{}, nil
 	}
 	tally, err := g.deliver(batches)
+	l.reached = cmp.Or(tally.Last, l.reached)
 	if errors.Is(err, codec.ErrMalformed) {
 		return tally, err
 	} else if forked, ok := errors.AsType[replica.ForkError](err); ok {
