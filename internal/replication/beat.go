@@ -9,7 +9,7 @@ const (
 	// beatMax bounds what reading on a beat adds to an edit's last hop. A longer linger ends on a beat, so nothing is added to the others.
 	beatMax = 12 * time.Millisecond
 	// A beat is worth that wait only if it brings over beatFrames on average, at a member that has over beatEdits a second.
-	beatFrames, beatEdits = 2, 10_000
+	beatFrames, beatEdits = 2, 5000
 )
 
 // A beat is the times at which a member reads its busy links, so that it wakes once for them all. See journal/work-in-beats.md.
@@ -35,6 +35,11 @@ func (b *beat) review(now time.Time, linger time.Duration, cores int) {
 	}
 	b.reviewed = now
 	b.cycle.Store(int64(cycle))
+}
+
+// stretch returns a linger that is no shorter than a beat. Frames that left sooner would only wait at a peer that is as busy.
+func (b *beat) stretch(linger time.Duration) time.Duration {
+	return max(linger, time.Duration(b.cycle.Load()))
 }
 
 func beatOf(cycle time.Duration) time.Duration {

@@ -12,6 +12,9 @@ func TestBeatsAreNeverFarApartAndEachLongLingerEndsOnOne(t *testing.T) {
 		b.frames.Store(1000)
 		b.edits.Store(25_000)
 		b.review(began.Add(time.Second), linger, 1)
+		if stretched := b.stretch(linger); stretched%linger != 0 || stretched > max(linger, beatMax) || stretched <= beatMax/2 {
+			t.Fatalf("a linger of %v became %v", linger, stretched)
+		}
 		for at := time.Duration(0); at < time.Second; {
 			next := b.next(began.Add(at)).Sub(began)
 			if lingerEnds := (at/linger + 1) * linger; next <= at || next > at+beatMax || next > lingerEnds && (linger > beatMax/2 || next%linger != 0) {
@@ -29,7 +32,7 @@ func TestOnlyABusyMemberWithOneCoreHasABeat(t *testing.T) {
 		for range c.frames {
 			b.count(c.edits / c.frames)
 		}
-		if b.review(began.Add(time.Second), 6*time.Millisecond, c.cores); !b.next(began).IsZero() {
+		if b.review(began.Add(time.Second), 6*time.Millisecond, c.cores); !b.next(began).IsZero() || b.stretch(time.Millisecond) != time.Millisecond {
 			t.Errorf("%+v has a beat", c)
 		}
 	}

@@ -97,7 +97,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		return false, p, err
 	}
 	w.serve(ctx, out)
-	w.linger, w.live.Thin = out.Linger, out.Message.Thin
+	w.linger, w.live.Thin = w.g.beat.stretch(out.Linger), out.Message.Thin
 	question, answer := w.acks.take() // before the edits, so that a question follows its own
 	m := &out.Message
 	m.Gap = w.live.Subscribe(out.Live, out.Paused) || m.Gap
