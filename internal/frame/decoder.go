@@ -13,6 +13,7 @@ const BytesMax = 32 << 20
 
 // A Decoder reads frames. The zero value is ready.
 type Decoder struct {
+	Short bool // as its Encoder
 	past
 	plain []byte // the frame's batches
 	ends  []int
@@ -21,6 +22,9 @@ type Decoder struct {
 // reusedBytesMax keeps the buffers of one large frame from being held for good.
 const reusedBytesMax = 512 << 10
 
+// Reset is Encoder.Reset.
+func (d *Decoder) Reset() { d.reset() }
+
 // Batches returns a frame's batches, encoded as they were given to Append. The caller
 // may keep them, and must parse them: the decoder checks only the frame.
 func (d *Decoder) Batches(frame []byte) ([][]byte, error) {
@@ -28,7 +32,7 @@ func (d *Decoder) Batches(frame []byte) ([][]byte, error) {
 	r, plain, ends := codec.NewReader(frame), d.plain[:0], d.ends[:0]
 	for r.More() {
 		if d.full() {
-			d.past = past{}
+			d.Reset()
 		}
 		if plain = d.readBatch(plain, r); r.Failed() || len(plain) > BytesMax {
 			return nil, codec.ErrMalformed
@@ -76,7 +80,7 @@ func (d *Decoder) readBatch(plain []byte, r *codec.Reader) []byte {
 	for i := 0; i < edits && !r.Failed() && len(plain) <= BytesMax; i++ {
 		plain = d.readEdit(plain, r)
 	}
-	s.next, s.hash = s.next+uint64(edits), causal.HashOf(plain[start:])
+	s.next, s.hash = s.next+uint64(edits), hashOf(plain[start:], d.Short)
 	d.sources[number-1], d.latest = s, s
 	return plain
 }

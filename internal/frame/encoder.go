@@ -8,6 +8,8 @@ import (
 
 // An Encoder makes frames. The zero value is ready.
 type Encoder struct {
+	// Short is for a run in which few origins come twice. It spells out each batch's link, so neither end need hash any.
+	Short bool
 	past
 	originNumbers causal.Table[uint32]
 	authorNumbers map[string]int
@@ -34,7 +36,7 @@ func (e *Encoder) Prefetch(batches int) {
 
 // Reset begins a new run, for a new Decoder. It keeps the memory of the last.
 func (e *Encoder) Reset() {
-	e.past = past{origins: e.origins[:0], sources: e.sources[:0], authors: e.authors[:0]}
+	e.reset()
 	e.originNumbers.Clear()
 	clear(e.authorNumbers)
 }
@@ -75,7 +77,7 @@ func (e *Encoder) append(frame, encoded []byte, lend bool) ([]byte, error) {
 		e.Reset()
 	}
 	r := codec.NewReader(encoded)
-	frame, edits := e.appendHeader(frame, r, causal.HashOf(encoded))
+	frame, edits := e.appendHeader(frame, r, hashOf(encoded, e.Short))
 	for range edits {
 		frame = e.appendEdit(frame, r, lend)
 	}

@@ -66,6 +66,19 @@ type past struct {
 	head    [headBytes]byte
 }
 
+// reset forgets all, and keeps the memory.
+func (p *past) reset() {
+	*p = past{origins: p.origins[:0], sources: p.sources[:0], authors: p.authors[:0]}
+}
+
+// hashOf returns what the next batch of an origin is expected to follow.
+func hashOf(encoded []byte, short bool) causal.Hash {
+	if short {
+		return 0
+	}
+	return causal.HashOf(encoded)
+}
+
 // sourceOf returns what an origin's next batch is coded against. Its first is likely to resemble another origin's.
 func (p *past) sourceOf(number int) source {
 	if s := &p.sources[number-1]; s.next > 0 {

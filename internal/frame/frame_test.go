@@ -81,8 +81,8 @@ func TestAnyBatchesComeOutAsTheyWentIn(t *testing.T) {
 		return b
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		var e Encoder
-		var d Decoder
+		short := rapid.Bool().Draw(t, "short")
+		e, d := Encoder{Short: short}, Decoder{Short: short}
 		for range 3 {
 			carry(t, &e, &d, rapid.SliceOfN(batch, 0, 4).Draw(t, "batches")...)
 		}

@@ -22,7 +22,10 @@ const (
 	pageBytes, paddingMax, paddingPerEntry = 4 << 10, 3 << 10, entryBytes / 4
 )
 
-var encoders = sync.Pool{New: func() any { return new(frame.Encoder) }}
+var (
+	encoders = sync.Pool{New: func() any { return &frame.Encoder{Short: true} }}
+	decoders = sync.Pool{New: func() any { return &frame.Decoder{Short: true} }}
+)
 
 // appendFramed appends a payload of about limit bytes at most, and returns how many entries it has.
 // It appends nothing unless that gains.
@@ -77,7 +80,10 @@ func pad(b []byte, end int64, reach int) []byte {
 // parseFramed returns the batches, notes and twins of a payload that should have so many entries.
 func parseFramed(count int, payload []byte) (entries []Entry, ok bool) {
 	r := codec.NewReader(payload)
-	batches, err := new(frame.Decoder).Batches(r.Take(r.Narrow(4)))
+	decoder := decoders.Get().(*frame.Decoder)
+	defer decoders.Put(decoder)
+	decoder.Reset()
+	batches, err := decoder.Batches(r.Take(r.Narrow(4)))
 	if err != nil || count > len(payload) {
 		return nil, false
 	}
