@@ -49,10 +49,14 @@ func NewReader(b []byte) *Reader { return &Reader{data: b} }
 
 // Uint reads what AppendUint wrote.
 func (r *Reader) Uint() uint64 {
-	if r.at < len(r.data) && r.data[r.at] < 0x80 { // as most counts, lengths and flags are
+	if at := uint(r.at); at < uint(len(r.data)) && r.data[at] < 0x80 { // as most counts, lengths and flags are
 		r.at++
-		return uint64(r.data[r.at-1])
+		return uint64(r.data[at])
 	}
+	return r.longUint()
+}
+
+func (r *Reader) longUint() uint64 {
 	rest := r.Rest()
 	if len(rest) >= 8 { // one load, and no branch on the number's length
 		word := binary.LittleEndian.Uint64(rest)
@@ -96,7 +100,14 @@ func (r *Reader) Narrow(bytes uint64) (n uint64) {
 }
 
 // Bytes reads what AppendBytes wrote, without copying it.
-func (r *Reader) Bytes() []byte { return r.Take(r.Uint()) }
+func (r *Reader) Bytes() []byte {
+	if rest := r.Rest(); len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		r.at += end
+		return rest[1:end:end]
+	}
+	return r.Take(r.Uint())
+}
 
 // Bool reads what AppendBool wrote.
 func (r *Reader) Bool() bool { return r.Uint() != 0 }
@@ -107,7 +118,7 @@ func (r *Reader) Count(itemBytes int) int { return r.Fitting(r.Uint(), itemBytes
 
 // Fitting is Count for a length that has been read already.
 func (r *Reader) Fitting(n uint64, itemBytes int) int {
-	if n > uint64((len(r.data)-r.at)/itemBytes) {
+	if left := uint64(len(r.data) - r.at); n > left || n*uint64(itemBytes) > left {
 		r.Fail()
 		return 0
 	}
