@@ -46,7 +46,7 @@ func TestOnlySavesThatShareASyncAmidManyEditsWaitForIt(t *testing.T) {
 					t.Fatalf("%s: the saves were answered at %d of %d", c.story, l.Synced(), l.Head())
 				}
 			}
-			if took := time.Since(began); (took > 0) != c.spaced || took > rounds*saveGap {
+			if took := time.Since(began); (took > 0) != c.spaced || took > rounds*saveWait {
 				t.Errorf("%s: %d syncs took %v", c.story, rounds, took)
 			}
 		})
@@ -61,8 +61,29 @@ func TestBurstsOfEditsDoNotSpaceOutTheSavesOfAMemberThatHasFewOnAverage(t *testi
 		if i%burstEvery == 0 {
 			entries = burstEvery * entriesPerSave
 		}
-		if p.overlappedAt = now; p.nextSync(now, entries, 1).After(now) {
-			t.Fatalf("the save after sync %d must wait", i)
+		if p.note(now, uint64(i)+2, 0, 0); p.heldUntil.After(now) {
+			t.Fatalf("save %d must wait", i)
+		}
+		p.count(now, entries, 1)
+	}
+}
+
+func TestOnlySavesThatComeTooOftenWaitAndNoneForLong(t *testing.T) {
+	const saves = 1000
+	for every, wantSyncs := range map[time.Duration]int{saveGap: saves, saveWait * 3 / 4: saves/2 + saveBurst} {
+		var p savePace
+		var longest time.Duration
+		syncs := 0
+		for i, now := 0, time.Unix(0, 0); i < saves; i, now = i+1, now.Add(every) {
+			if !p.heldUntil.IsZero() && !p.heldUntil.After(now) {
+				p.count(p.heldUntil, 10*saveEntries, 2)
+				syncs++
+			}
+			p.note(now, uint64(i)+2, 0, 0)
+			longest = max(longest, p.heldUntil.Sub(now))
+		}
+		if syncs > wantSyncs || longest > saveWait || (longest > 0) != (every < saveGap) {
+			t.Errorf("saves %v apart had %d syncs, and waited for up to %v", every, syncs, longest)
 		}
 	}
 }

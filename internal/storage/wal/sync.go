@@ -15,7 +15,7 @@ import (
 // wait at the same time share one sync.
 func (l *Log) Sync(ctx context.Context, position uint64) error { return l.sync(ctx, position, false) }
 
-// SyncSave is Sync for a client's write. Where those are many, it may wait up to saveGap for others to share its sync.
+// SyncSave is Sync for a client's write. Where those are many, it may wait up to saveWait for others to share its sync.
 func (l *Log) SyncSave(ctx context.Context, position uint64) error {
 	return l.sync(ctx, position, true)
 }
@@ -72,7 +72,7 @@ func (l *Log) wantSync(position uint64, save bool) (ended <-chan struct{}, err e
 	case l.err != nil:
 		return nil, l.err
 	case save:
-		l.saves.note(position, l.synced)
+		l.saves.note(time.Now(), position, l.synced, l.syncing)
 	case l.syncing < position:
 		l.toHurry.Send()
 	}
@@ -93,14 +93,23 @@ func (l *Log) wantSync(position uint64, save bool) (ended <-chan struct{}, err e
 func (l *Log) writeAndGather() error {
 	const crowd, crowdWait, streamEntries = 3, 2 * time.Millisecond, 8
 	l.mu.Lock()
+	heldUntil := l.saves.heldUntil
+	l.mu.Unlock()
+	l.toHurry.Await(context.Background(), time.Until(heldUntil))
+
+	began := time.Now()
+	l.mu.Lock()
 	callers, entries := l.syncCallers, l.head-l.synced
-	l.syncCallers = 0
-	select {
-	case <-l.toHurry: // this sync serves that caller
-	default:
+	if l.syncCallers = 0; callers > 0 {
+		l.saves.count(began, int(entries), callers)
+	}
+	for _, served := range [...]signal.Nudge{l.toHurry, l.toWrite} { // by this write
+		select {
+		case <-served:
+		default:
+		}
 	}
 	l.mu.Unlock()
-	began := time.Now()
 	if err := l.write(); err != nil {
 		return err
 	}
@@ -112,47 +121,7 @@ func (l *Log) writeAndGather() error {
 		wait = max(wait, l.opts.Budget.Gather())
 	}
 	time.Sleep(wait - time.Since(began))
-	if callers > 0 {
-		l.mu.Lock()
-		due := l.saves.nextSync(began, int(entries), callers)
-		l.mu.Unlock()
-		l.toHurry.Await(context.Background(), time.Until(due))
-	}
 	return nil
-}
-
-const (
-	// A sync costs as much CPU as a hundred of other members' edits, and as many bytes as fifty. So while there are saveEntries
-	// of those for each save, saves get one sync in saveGap, after a first saveBurst. See journal/work-in-beats.md.
-	saveEntries, saveGap, saveBurst = 32, 9 * time.Millisecond, 16
-	// overlapLife is how long saves are taken to come from several clients, after two have waited together.
-	overlapLife = 250 * time.Millisecond
-)
-
-// A savePace spaces out the syncs that only saves wait for. A lone client has nobody to share with, and is never held up. It needs the log's mu.
-type savePace struct {
-	last         uint64 // the position of the latest save
-	surplus      int    // of entries over saveEntries for each caller; it is carried, and so is a shortfall, since entries come in bursts
-	overlappedAt time.Time
-	due          time.Time // of the next sync; in the past, it is credit
-}
-
-func (p *savePace) note(position, synced uint64) {
-	if p.last > synced {
-		p.overlappedAt = time.Now()
-	}
-	p.last = max(p.last, position)
-}
-
-// nextSync counts a sync, and returns when the next may begin.
-func (p *savePace) nextSync(began time.Time, entries, callers int) time.Time {
-	const carriedMax = saveEntries * saveBurst
-	p.surplus = min(max(p.surplus+entries-saveEntries*callers, -carriedMax), carriedMax)
-	if p.surplus <= 0 || began.Sub(p.overlappedAt) > overlapLife {
-		return began
-	}
-	p.due = began.Add(saveGap - min(max(began.Sub(p.due), 0), saveBurst*saveGap))
-	return p.due
 }
 
 // write puts the unwritten entries in the streams, and syncs those if anyone waits.
