@@ -104,14 +104,15 @@ func (c *call) readQuery() (index.Query, error) {
 }
 
 // runQuery gives up if the client does, since a count may take seconds.
-func (c *call) runQuery(after replica.Session, q index.Query) (index.Answer, replica.Session, error) {
+func (c *call) runQuery(after replica.Session, q index.Query) (found index.Answer, at replica.Session, err error) {
 	if !c.queries.Enter(c.r.Context(), pageWeight) {
 		return index.Answer{}, replica.Session{}, overloaded.with("too many queries are in progress")
 	}
 	defer c.queries.Leave(pageWeight)
 	ctx, cancel := context.WithTimeout(c.r.Context(), nodePatience)
 	defer cancel()
-	return c.node.Query(ctx, after, q)
+	c.pace.Wait(func() { found, at, err = c.node.Query(ctx, after, q) }) // a query has a pace of its own
+	return found, at, err
 }
 
 // found opens the answer's object, and writes its first member.

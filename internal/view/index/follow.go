@@ -84,6 +84,9 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 			if f.pending, err = f.log.NextUntil(now.Position); err != nil {
 				return false, err
 			} else if len(f.pending) == 0 {
+				if f.reached != now.Position {
+					runtime.Gosched() // the moment's last edit has yet to be announced
+				}
 				break
 			}
 		}
@@ -97,9 +100,6 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 		for _, ix := range indexes {
 			ix.Position = max(ix.Position, f.reached)
 		}
-	}
-	if f.reached != now.Position && len(f.pending) == 0 {
-		runtime.Gosched() // the moment's last edit may have yet to be announced
 	}
 	return f.reached == now.Position, nil
 }

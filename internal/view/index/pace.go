@@ -59,8 +59,17 @@ func (p *pace) yield() { p.yieldAs(&p.turns) }
 func (p *pace) yieldFollowing() { p.turns.Wait(func() { p.yieldAs(&p.following) }) }
 
 func (p *pace) yieldAs(turns *budget.Pace) {
-	if !time.Now().Before(p.headStartEnds) {
+	if !p.hasHeadStart() {
 		turns.Yield()
+	}
+}
+
+func (p *pace) hasHeadStart() bool { return time.Now().Before(p.headStartEnds) }
+
+// waited is told of a wait that has just ended. Others had the core meanwhile, so it has used none of the head start.
+func (p *pace) waited(wait time.Duration) {
+	if time.Now().Add(-wait).Before(p.headStartEnds) {
+		p.headStartEnds = p.headStartEnds.Add(wait)
 	}
 }
 

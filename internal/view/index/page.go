@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -65,13 +66,12 @@ func (s *Set) newPage(ctx context.Context, pace *pace, q *Query, now *kv.Moment,
 // pass notes that the page is done with an entry or a document. It returns errPageFull if it should not begin another.
 func (p *page) pass(key []byte) error {
 	p.cursor.last = append(p.cursor.last[:0], key...)
-	bounds := &p.set.bounds
-	if p.work++; p.bytes >= bounds.bytes || p.work >= bounds.work && (!p.q.counts() || p.answer.Index == "") {
+	if p.work++; p.isFull() || p.work >= p.set.bounds.work && (!p.q.counts() || p.answer.Index == "") {
 		return errPageFull
 	} else if p.work-p.lookedAt < lookWork {
 		return nil
 	}
-	if p.lookedAt = p.work; time.Since(p.began) > bounds.time {
+	if p.lookedAt = p.work; time.Since(p.began) > p.set.bounds.time {
 		return errPageFull
 	}
 	return p.rest()
@@ -83,12 +83,21 @@ func (p *page) rest() error {
 	return cmp.Or(context.Cause(p.ctx), p.set.ctx.Err()) // the replica cannot close until the page lets go of its moment
 }
 
-func (p *page) hasAllItems() bool { return !p.q.counts() && len(p.answer.Items) >= max(p.q.Limit, 1) }
+func (p *page) isFull() bool { return p.bytes >= p.set.bounds.bytes }
+
+func (p *page) hasAllItems() bool { return p.itemsLacked() <= 0 }
+
+func (p *page) itemsLacked() int {
+	if p.q.counts() {
+		return math.MaxInt
+	}
+	return max(p.q.Limit, 1) - len(p.answer.Items)
+}
 
 // add puts a document in the answer if it matches. It counts only in the groups that an entry's term stands for.
 func (p *page) add(key string, doc *document.Document, entry selector.Term) {
 	const bytesPerWork = 128
-	p.work += max(documentWork, doc.Memory()/bytesPerWork)
+	p.work += max(doc.Memory()/bytesPerWork-documentWork, 0) // its read has counted for that
 	switch q := p.q; {
 	case !q.Where.Matches(doc):
 	case q.Group != "" && !inexact(entry): // its group as of the first page, since no other entry would count it in a later one
@@ -136,6 +145,7 @@ func (p *page) scan(keys store.Range) error {
 			return errPageFull
 		}
 		key := records.Key()
+		p.work += documentWork
 		err := p.now.Merge(p.ctx, key, records.Peek(), func(doc *document.Document) { p.add(key, doc, termAny) })
 		if err = cmp.Or(records.Err(), err); err != nil {
 			return err

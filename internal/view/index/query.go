@@ -153,7 +153,7 @@ func (s *Set) caughtUp(ctx context.Context, pace *pace, ix *index, contexts bool
 	errBehind := BuildingError{ix.Name, 0.99}
 	for began := time.Now(); ; pace.yield() {
 		behind := true
-		now, err := s.at(ctx, contexts, func(now *kv.Moment) error {
+		now, err := s.atPace(ctx, pace, contexts, func(now *kv.Moment) error {
 			if reached, err := s.reach(ctx, now, pace); !reached || ix.nearlyComplete(now, s.awaitedKeys) && s.build(now) && !ix.complete() {
 				return cmp.Or(err, error(errBehind))
 			}
@@ -170,7 +170,9 @@ func (s *Set) caughtUp(ctx context.Context, pace *pace, ix *index, contexts bool
 // moment after each step would not be answered until a burst of edits had ended.
 func (s *Set) reach(ctx context.Context, now *kv.Moment, pace *pace) (reached bool, err error) {
 	for began := time.Now(); ; pace.yieldFollowing() {
-		if reached, err = s.follower.advance(ctx, now); reached || err != nil || time.Since(began) > reachTime {
+		waited := s.follower.queue.waited
+		reached, err = s.follower.advance(ctx, now)
+		if pace.waited(s.follower.queue.waited - waited); reached || err != nil || time.Since(began) > reachTime {
 			return reached, err
 		}
 	}

@@ -159,6 +159,22 @@ func TestADocumentThatChangesItsGroupBetweenPagesCountsOnce(t *testing.T) {
 	})
 }
 
+// A long value's document is read, and waits for others. A short one is counted from its entry.
+func TestAPageThatEndsAtADocumentHasCountedNothingBeyondIt(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		for n := range 12 {
+			d.patch(fmt.Sprint(n), fmt.Sprintf(`{"text":"%02d%s"}`, n, strings.Repeat("x", 300*(n%3/2))))
+		}
+		d.declare("by-text", "/text")
+		d.indexes.ShrinkPages()
+		for _, reverse := range []bool{false, true} {
+			if pages := d.check(indextest.Case{Where: "{}", Query: index.Query{Group: "/text", Reverse: reverse}}); len(pages) < 4 {
+				t.Errorf("four long values fit %d pages", len(pages))
+			}
+		}
+	})
+}
+
 func TestAQueryGoesOnElsewhereOnlyIfNothingCanHaveMoved(t *testing.T) {
 	withDepot(t, func(t *testing.T, d *depot) {
 		d.fill(30)

@@ -2,7 +2,6 @@ package index
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -14,8 +13,6 @@ import (
 const (
 	queueLookupsMax = 32
 	queueBytesMax   = 1 << 20 // of decoded patches
-	// cachedLookupTime is several times what a lookup takes in the page cache, even in a deep tree, and less than a disk's read.
-	cachedLookupTime = 50 * time.Microsecond
 )
 
 // A queue holds the edits that have been parsed, may change some index, and have yet to be applied.
@@ -24,8 +21,7 @@ type queue struct {
 	used    int
 	lookups []lookup // in the order of their edits
 	bytes   int
-	// wary is for how many more lookups a slow one would be the second of late. It lasts from one drain to the next.
-	wary int
+	waited  time.Duration // for rows from the disk, ever
 }
 
 // A lookup is one index's part in an edit.
@@ -101,25 +97,11 @@ func (f *follower) drain(now *kv.Moment, indexes []*index) {
 	q.used, q.lookups, q.bytes = 0, q.lookups[:0], 0
 }
 
-// readRows reads them in turn until that proves slow, and then the rest at once. One read at a time from a disk cannot keep up with the full load.
-// A lone slow read proves nothing, since the thread may have been preempted.
+// readRows overlaps the reads, since one at a time from a disk cannot keep up with the full load.
 func (q *queue) readRows() {
-	var readers sync.WaitGroup
-	began, slow := time.Now(), false
-	for i := range q.lookups {
-		switch l := &q.lookups[i]; {
-		case l.again:
-		case slow:
-			readers.Go(l.read)
-		default:
+	q.waited += overlap(len(q.lookups), func(i int) {
+		if l := &q.lookups[i]; !l.again {
 			l.read()
-			took := time.Since(began)
-			if began = began.Add(took); took > cachedLookupTime {
-				slow, q.wary = q.wary > 0, queueLookupsMax
-			} else if q.wary > 0 {
-				q.wary--
-			}
 		}
-	}
-	readers.Wait()
+	})
 }

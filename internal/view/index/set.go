@@ -175,6 +175,15 @@ func (s *Set) at(ctx context.Context, contexts bool, use func(now *kv.Moment) er
 	return now, nil
 }
 
+// atPace is at for a query, whose wait for the lock uses none of its head start.
+func (s *Set) atPace(ctx context.Context, pace *pace, contexts bool, use func(now *kv.Moment) error) (*kv.Moment, error) {
+	began := time.Now()
+	return s.at(ctx, contexts, func(now *kv.Moment) error {
+		pace.waited(time.Since(began))
+		return use(now)
+	})
+}
+
 // declared returns the indexes that are declared now. With an error, it returns those that were when that could last be read.
 func (s *Set) declared(ctx context.Context) ([]*index, error) {
 	now, err := s.at(ctx, false, s.reconcile)
@@ -187,7 +196,7 @@ func (s *Set) declared(ctx context.Context) ([]*index, error) {
 // declaredByLog is declared for a query, which must follow the log anyway. It reads the declarations only
 // if the log does not show that they are unchanged, since that read seeks in every table and sorted run of the store.
 func (s *Set) declaredByLog(ctx context.Context, pace *pace) ([]*index, error) {
-	now, err := s.at(ctx, false, func(now *kv.Moment) error {
+	now, err := s.atPace(ctx, pace, false, func(now *kv.Moment) error {
 		if all := s.all(); len(all) > 0 && !slices.ContainsFunc(all, (*index).failed) { // with no index, the log is not followed
 			if reached, _ := s.reach(ctx, now, pace); reached && s.reconciled { // the search meets any error again
 				return nil

@@ -95,6 +95,27 @@ func TestRowsAreReadManyAtOnceFromASlowDisk(t *testing.T) {
 	})
 }
 
+func TestAPageWaitsOnceForASlowDisk(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		const readTime = time.Second / 8
+		d.fill(1000)
+		d.declare("by-digit", "/digit")
+		d.Compact()
+		time.Sleep(time.Second) // which saves up a head start
+		d.Files.Before(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, storeDir) {
+				time.Sleep(readTime)
+			}
+			return nil
+		})
+		began := time.Now() // of the fake clock
+		page, err := d.ask(where(`{"/digit":7}`, index.Query{Limit: 100}))
+		if must(t, err); len(page.Items) != 100 || time.Since(began) < readTime || time.Since(began) > 5*readTime {
+			t.Errorf("%d documents took as long as %d reads", len(page.Items), time.Since(began)/readTime)
+		}
+	})
+}
+
 func TestARestartGoesOnFromTheLogThoughItsEditsAreStable(t *testing.T) {
 	withDepot(t, func(t *testing.T, d *depot) {
 		d.declare("by-digit", "/digit")

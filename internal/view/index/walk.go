@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/view/selector"
 )
@@ -25,6 +27,9 @@ type walker struct {
 	lastItem []byte
 	// stoppedAt is the last entry that was looked at, unless the walk went through all its ranges.
 	stoppedAt []byte
+	// candidates wait to be read together.
+	candidates []candidate
+	expander   *envelope.Expander
 
 	// What follows from the terms of the entry in hand. Most entries have the same as the one before.
 	stem     []byte // its key, up to the document's
@@ -44,7 +49,7 @@ func (p *plan) walk(pg *page) error {
 	pg.ctx = ctx
 	defer func() { pg.ctx = caller }()
 
-	w := walker{plan: p, page: pg}
+	w := walker{plan: p, page: pg, expander: pg.set.db.NewExpander()}
 	if pg.q.Within != nil {
 		w.within = pg.q.Within.Matcher()
 	}
@@ -57,6 +62,9 @@ func (p *plan) walk(pg *page) error {
 	}
 	if pg.footprint.entries = ranges; w.stoppedAt != nil {
 		pg.footprint.entries = upTo(ranges, w.stoppedAt, pg.q.Reverse)
+	}
+	if err == nil || err == errPageFull {
+		return cmp.Or(w.addCandidates(), err)
 	}
 	return err
 }
@@ -171,13 +179,15 @@ func (w *walker) visit(entry, state []byte) error {
 		pg.cursor.last = w.lastItem
 		return errPageFull
 	case !w.certain:
-		w.lastItem = append(w.lastItem[:0], entry...)
-		stored := document.Prefix + string(key)
-		pg.footprint.addDocument(stored)
-		return pg.now.Document(pg.ctx, stored, func(doc *document.Document) { pg.add(stored, doc, w.groupTerm()) })
-	case w.count == nil && w.group >= 0:
+		return w.enlist(entry, key)
+	case len(w.candidates) > 0: // the page may end at one of those, and must then have counted nothing beyond it
+		if err := w.addCandidates(); err != nil {
+			return err
+		}
+	}
+	if w.count == nil && w.group >= 0 {
 		w.count = pg.group(w.terms[w.group])
-	case w.count == nil:
+	} else if w.count == nil {
 		w.count = &pg.answer.Count
 	}
 	*w.count++
