@@ -54,4 +54,16 @@ The slow saves came where a burst of the hub met one of the conflict index. It d
 Two runs of the code before had 14.7 and 9.1 µs, a p99 of 314 and 35 ms, and builds of 34 and 32 s. So no gain is shown in these figures.
 Reading rows takes 3.8 µs of an edit, about half of it in the system call. Even without it the rest would exceed 5 µs on that machine.
 
-**Held back.** b31bb9ca took this out of the release, since [Remade4](bugs/bug-remade4-ancestor-that-left-no-trace.md) gives wrong answers and no speed work is merged meanwhile. Revert that commit once it is cured.
+## Held back, and brought back
+
+b31bb9ca took this out of the release, since [Remade4](bugs/bug-remade4-ancestor-that-left-no-trace.md) gave wrong answers and no speed work is merged meanwhile. 4f80aa16 brought it back.
+
+Ten edges were then measured again, with no change to the parent, by the command above with `--steady 12s`. A second lab ran on the machine's other 14 cores.
+
+| three runs of each | core without edges, % | more with ten | `edge/` in the profile, % of the core | a save's p99 without, ms | with |
+| --- | --- | --- | --- | --- | --- |
+| `--warmup 6s`, as before | 43.7, 39.3, 40.4 | 6.9, 7.4, 5.9 | 5.7, 5.0, 4.8 | 29, 28, 30 | 50, 32, 28 |
+| `--warmup 45s` | 49.8, 47.1, 49.0 | −0.3, −0.9, −3.8 | 4.5, 5.8, 4.9 | 33, 25, 26 | 27, 26, 30 |
+
+**So ten edges cost about 5%, and the earlier 8.8% was no measure of them alone.** The benchmark subtracts an early period from a late one, and the store's own work differs between those by several points, either way.
+On the shared machine a fed member took 36% of its core before ten edges came, 45% with them, and 42% after they had gone. Of the edges' 4.8%, deflating was 1.6, decoding 1.5, and skimming the log 0.8. None of those was changed.
