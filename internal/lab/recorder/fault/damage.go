@@ -161,6 +161,9 @@ func logLoss(h *hand, m *rig.Member) {
 	logs, _ := filepath.Glob(filepath.Join(m.Data(), "log", "*", "*.log"))
 	for _, file := range logs {
 		log, _ := os.ReadFile(file)
+		if filepath.Base(filepath.Dir(file)) == "own" && sharesBlock(log, key) {
+			continue // or other writes would lose both copies too, and nothing excuses that
+		}
 		if at := bytes.Index(log, []byte(key)); at >= 0 && flipAt(file, int64(at)) {
 			flipped++
 		}
