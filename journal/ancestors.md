@@ -12,6 +12,7 @@ The edge and the home use one `Effect` for that, so nothing comes back when the 
 
 - **The lists have no scopes.** A home lists only what it has had, and R3 gives that to every replica that has the version. So each part of an ancestor was either shown to the reader or had gone, which is just what a member's context covers.
 - **A pending write's list is only *hearsay*,** since its edge may lack those ancestors. It takes nothing, and goes on to the next write's list, where the home cuts it down to what it has had.
+- **Hearsay that the outbox has replaced whole counts as known.** That changes nothing unless the pending write in between is set aside, as below.
 - **An edge sends every offset that its client saw,** and not only those that its record lacks. The home drops those that it holds before it looks at what to wait for.
 - **A write's answer keeps the names that have gone,** as ancestors. A tablet used to drop them from the write itself, so a lost value that it had seen came back beside that write for good.
 - **A write to a settled record lists only what it takes itself.**
@@ -51,4 +52,7 @@ All are in W28, or are as they were. Each can only show a replaced value until t
 The oracle of `sim/edges` had no rule for this bug. It now follows each write's ancestors, and fails if one shows beside the write, or at the write's edge in any session. It also fails if an edge hides what none of its writes had seen, or seen go.
 Its first form failed 3 of 166 histories, by its own fault: it left out a restored edge (W26), and an edge's pending write beside a member's ban of it (W28).
 
-`TestEdgesThatShareALostHomeShowJustWhatTheirWritesHaveNotReplaced` aims random writes at this loss, with all four kinds of member ID.
+`TestEdgesThatShareALostHomeShowJustWhatTheirWritesHaveNotReplaced` aims random writes at this loss, with all four kinds of member ID. With the masks, 27 of 40 seeds failed. With this design, 450 fresh seeds passed, as did 300 of the histories with every fault.
+
+The recorder then found a case that both designs had missed (`--faults all --seed 577087042`). An edge's pending writes replaced each other, and after a give-up the operator set the middle one aside.
+The first and the last were made, and stayed side by side for good: the last had relied on the outbox's order. `TestAWriteReplacesWhatTheOneBeforeItHadReplacedThoughThatIsSetAside` tells that story.

@@ -118,6 +118,19 @@ func (m mover) rename(name causal.Dot) causal.Dot {
 	return causal.Dot{Origin: m.To, Counter: name.Counter - m.old.made}
 }
 
+func (m mover) renameAll(ancestors causal.Ancestors) (renamed causal.Ancestors) {
+	for _, r := range ancestors {
+		if made := m.old.made; r.Origin == m.From && r.Through > made {
+			renamed = renamed.With(causal.Range{Origin: m.To, After: max(r.After, made) - made, Through: r.Through - made})
+			r.Through = made
+		}
+		if r.After < r.Through {
+			renamed = renamed.With(r)
+		}
+	}
+	return renamed
+}
+
 func (m mover) moved(op operation) operation {
 	op.label = m.rename(op.label)
 	for i := range op.After {
@@ -133,6 +146,7 @@ func (m mover) moved(op operation) operation {
 		for j := range w.Thins {
 			w.Thins[j].Dot = m.rename(w.Thins[j].Dot)
 		}
+		op.Writes[i].Ancestry = causal.Ancestry{Known: m.renameAll(w.Ancestry.Known), Hearsay: m.renameAll(w.Ancestry.Hearsay)}
 		op.Writes[i].Offsets = m.split(w.Key, w.Offsets)
 		if effect, err := w.Effect(); err == nil && op.label.Origin == m.To { // it was parsed when it was written
 			sums, _ := effect.Counts(&causal.Header{Sums: m.sums[w.Key]}, causal.Byline{Label: op.label}, 0)

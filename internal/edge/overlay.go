@@ -135,6 +135,20 @@ func (l layers) then(label causal.Dot, w wire.Write, shown causal.Record, outbox
 	return next
 }
 
+// replacedHere returns the hearsay that the outbox has replaced whole, or that a context has seen. A write replaces that too,
+// in case the pending write in between is set aside. Any other version that it covers may have parts which nobody here has seen.
+func (l layers) replacedHere(hearsay causal.Ancestors, seen causal.DotSet, outbox streams) causal.DotSet {
+	if len(hearsay) == 0 {
+		return nil
+	}
+	had := namesOf(l.view, func(v *causal.Version) bool { return find(l.shown, v.Dot) == nil && hearsay.Has(v.Dot) })
+	for _, r := range hearsay {
+		s := outbox[r.Origin]
+		had = append(had, causal.Range{Origin: r.Origin, After: max(r.After, s.made), Through: min(r.Through, s.last)})
+	}
+	return causal.NewDotSet(had...).Without(namesOf(l.shown, func(v *causal.Version) bool { return !seen.Has(v.Dot) }))
+}
+
 func (o overlay) encode() []byte {
 	return o.kept.Change().Append(causal.Context{Seen: o.touched}.Append(o.absent.Append(o.latest.Append(o.last.Append(nil)))))
 }

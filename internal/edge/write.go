@@ -204,6 +204,7 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 	if !verdict.OnlyIncrements {
 		w.Replaces, w.Offsets, w.Thins = dotsOf(op.Context.Seen), verdict.Offsets, verdict.Thinned
 		w = w.Inheriting(op.Context)
+		w.Ancestry.Known = w.Ancestry.Known.With(l.replacedHere(w.Ancestry.Hearsay, op.Context.Seen, d.next.outbox)...)
 	}
 	w = w.Continuing(l.shown.Sums, label)
 	shown, err := w.Over(l.shown, d.op.byline(e.opts.Name), d.op.time)
@@ -231,14 +232,20 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 }
 
 // answerTo returns what a client has seen after its write. That names only the write and the versions that still show, so a chain
-// of writes with no read keeps a small context. The others become ancestors, but for those that the outbox keeps in order.
+// of writes with no read keeps a small context. The others become ancestors, and those in the outbox only hearsay.
 func answerTo(request causal.Context, shown causal.Record, label causal.Dot, outbox streams) causal.Context {
 	seen := namesOf(shown, func(v *causal.Version) bool { return request.Seen.Has(v.Dot) })
-	gone := request.Seen.Without(seen).Of(func(name causal.Dot) bool { return name.Origin != label.Origin && !outbox.holds(name) })
-	ancestry := causal.ParseAncestry(request.Ancestry)
-	ancestry.Known = causal.Ancestors{}.With(gone...).With(ancestry.Known...)
+	gone, ancestry := request.Seen.Without(seen), causal.ParseAncestry(request.Ancestry)
+	others := gone.Of(func(name causal.Dot) bool { return name.Origin != label.Origin && !outbox.holds(name) })
+	ancestry.Known = causal.Ancestors{}.With(others...).With(ancestry.Known...)
 	if own := find(shown, label); own != nil {
 		ancestry.Hearsay = own.Ancestry().Hearsay
+	} else {
+		var hearsay causal.Ancestors
+		for _, r := range gone {
+			hearsay = hearsay.With(causal.Through(r.Last()))
+		}
+		ancestry.Hearsay = hearsay.With(ancestry.Hearsay...)
 	}
 	return causal.Context{Seen: seen.Union(causal.DotSet{causal.Only(label)}), Ancestry: ancestry.Encode()}
 }

@@ -92,6 +92,20 @@ const shown = (view, through) =>
 assert.equal(shown(nothing, 4), '{"n":1100}');
 for (const view of [nothing, history[0].after]) assert.equal(shown(view, 5), '{"n":51000}');
 
+// A write replaces what the outbox has replaced before it, but no unseen sibling, if the write in between is set aside.
+const puts = [];
+for (const [value, answered] of [["unseen"], ["first"], ["aside", 1], ["last", 2]]) {
+  const by = { ...signature, label: { ...signature.label, counter: puts.length + 1 } };
+  const intent = { key: "k", value: utf8(value), context: answered && encodeContext(puts[answered].answer, "k", now) };
+  const pending = [{ origin: by.label.origin, after: 0, through: by.label.counter }];
+  puts.push({ by, ...judge(intent, puts.at(-1)?.after ?? nothing, by, now, pending) });
+}
+const left = [0, 1, 3].reduce((record, i) => layOver(record, puts[i].write, puts[i].by), nothing);
+assert.deepEqual(
+  left.versions.map(({ dot }) => dot.counter),
+  [1, 4],
+);
+
 for (const [patch, code] of Object.entries(Patches)) {
   if (code) assert.throws(() => parsePatch(patch), { code }, patch.slice(0, 100));
   else parsePatch(patch);

@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/roster"
 )
 
 func TestARestoredEdgeSetsAsideJustItsWritesInDoubtAndSendsItsLaterOnes(t *testing.T) {
@@ -103,4 +105,44 @@ func TestALongOutboxIsSetAsideWithoutAPauseForEachWrite(t *testing.T) {
 		y.tellOutbox((*edge.Outbox).SetAside)
 		y.Await("all to be set aside", 20, func() bool { return y.quarry.Status().Edge.Pending == 0 })
 	})
+}
+
+// Only the middle one of three patches is in doubt, since the others each remove a value of a key that was kept.
+func TestAWriteReplacesWhatTheOneBeforeItHadReplacedThoughThatIsSetAside(t *testing.T) {
+	for _, from := range []string{"a read", "an answer"} {
+		t.Run(from, func(t *testing.T) {
+			loneStory(t, func(y yard) {
+				// The siding's tag is lower, so the range that is given up begins before all the quarry's receipts.
+				y.crew(y.AddEdge("siding", held, y.a).Client()).patch(stock, `{}`, "")
+				y.atQuarry().put("wagon/y", "kept", "")
+				y.atQuarry().put("wagon/z", "kept", "")
+				y.settle()
+				y.quarry.Reach()
+				patchAndDelete := func(patch string, seen client.Context, key string) client.Context {
+					q := y.atQuarry()
+					results, err := q.Batch(q.ctx, []client.Op{
+						{Key: stock, Doc: true, Value: []byte(patch), Context: seen}, {Key: key, Delete: true, Context: q.get(key).Context},
+					})
+					y.Must(err)
+					return results[0].Context
+				}
+				seen := patchAndDelete(`{"note":"first"}`, "", "wagon/y")
+				y.quarry.Restart() // for a stream that is still in doubt
+				q := y.atQuarry()
+				if seen = q.patch(stock, `{"note":"set aside"}`, seen); from == "a read" {
+					seen = q.doc(stock).Context
+				}
+				patchAndDelete(`{"note":"last"}`, seen, "wagon/z")
+				y.giveUp(roster.EdgePrefix+"receipt/", document.Prefix+stock)
+
+				y.quarry.Reach(y.a)
+				y.Await("the edge to say why it waits", 200, y.inDoubt)
+				y.at(y.a).wantDoc(stock, `{"note":"first"}`)
+				y.tellOutbox((*edge.Outbox).SetAside)
+				y.settle()
+				y.at(y.a).wantDoc(stock, `{"note":"last"}`)
+				y.atQuarry().wantDoc(stock, `{"note":"last"}`)
+			})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package edges_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,9 +33,9 @@ func (y yard) pad() {
 	}
 }
 
-// giveUp damages the keys with a prefix, and gives them up.
-func (y yard) giveUp(prefix string) {
-	y.damage(prefix)
+// giveUp damages the keys with some prefixes, and gives them up.
+func (y yard) giveUp(prefixes ...string) {
+	y.damage(prefixes...)
 	y.a.Start()
 	y.a.Node().Scrub()
 	y.Rounds(10)
@@ -42,8 +43,8 @@ func (y yard) giveUp(prefix string) {
 	y.a.Import(y.GiveUp(y.a))
 }
 
-// damage stops the member, and damages the blocks that have keys with a prefix, once the log has dropped their edits.
-func (y yard) damage(prefix string) {
+// damage stops the member, and damages the blocks that have keys with some prefixes, once the log has dropped their edits.
+func (y yard) damage(prefixes ...string) {
 	y.pad()
 	y.at(y.a).fill(0, 20_000)
 	y.Rounds(10)
@@ -55,7 +56,8 @@ func (y yard) damage(prefix string) {
 		table, err := sstable.Open(y.a.Disk.FS(), f.Path)
 		y.Must(err)
 		for b := range table.Blocks(0) {
-			if "r" <= string(b.From) && string(b.From) < "r"+prefix+"\xff" && "r"+prefix < string(b.To) {
+			has := func(prefix string) bool { return string(b.From) < "r"+prefix+"\xff" && "r"+prefix < string(b.To) }
+			if "r" <= string(b.From) && slices.ContainsFunc(prefixes, has) {
 				y.a.Disk.Flip(f.Path, b.Offset+3)
 			}
 		}

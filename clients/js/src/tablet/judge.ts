@@ -1,5 +1,5 @@
 // Judges a write against its record as a member would, since its home can no longer refuse it.
-import { joined, noAncestry, only } from "./ancestry.js";
+import { common, joined, noAncestry, only, through } from "./ancestry.js";
 import { byteLength } from "./codec.js";
 import { blind, type Context, contextOf, decodeContext, type Moment } from "./context.js";
 import { continuedBy, layOver, type Signature, type Write } from "./effect.js";
@@ -17,6 +17,7 @@ import {
   isDoc,
   nameOf,
   type Stored,
+  type Range,
   sameEdge,
   spell,
 } from "./record.js";
@@ -38,8 +39,17 @@ export interface Verdict {
   answer: Context;
 }
 
-/** Resolves a write against the record that the tablet shows, or throws why it is refused. */
-export function judge(intent: Intent, before: Stored, signature: Signature, now: Moment): Verdict {
+/**
+ * Resolves a write against the record that the tablet shows, or throws why it is refused.
+ * `overlaid` has the pending labels, and the view's versions that those have replaced whole.
+ */
+export function judge(
+  intent: Intent,
+  before: Stored,
+  signature: Signature,
+  now: Moment,
+  overlaid: Range[] = [],
+): Verdict {
   const { key, value } = intent;
   const merged = isDoc(key) ? new Merged(before) : undefined;
   const given = intent.context ? decodeContext(intent.context, key, now) : undefined;
@@ -48,7 +58,14 @@ export function judge(intent: Intent, before: Stored, signature: Signature, now:
 
   // A version that has gone counts as an ancestor, since the home would wait for one that will never come.
   const write: Write = { key, value, replaces: stillIn(before, context?.names ?? []), offsets: [], thins: [] };
-  write.ancestry = context ? ancestryAfter(context, before, signature.label) : noAncestry;
+  write.ancestry = noAncestry;
+  if (context) {
+    // Hearsay that the outbox has replaced counts too, in case the pending write in between is set aside.
+    const { known, hearsay } = ancestryAfter(context, before, signature.label);
+    const seen = new Set(context.names.map(spell));
+    const unseen = before.versions.map(nameOf).filter((name) => !seen.has(spell(name)));
+    write.ancestry = { known: joined([...known, ...common(hearsay, overlaid, unseen)]), hearsay };
+  }
   const standIns = new Set(context?.standIns);
   if (merged) {
     const fields = parsePatch((value as string | undefined) ?? "null");
@@ -90,11 +107,15 @@ function stillIn(record: Stored, names: Dot[]): Dot[] {
   return record.versions.map(nameOf).filter((name) => seen.has(spell(name)));
 }
 
-/** Adds the names that a record lacks to a context's ancestry, but for those of the write's own stream, which is made in order. */
+/** Adds the names that a record lacks to a context's ancestry. Those of the write's own stream are only hearsay. */
 function ancestryAfter({ names, ancestry }: Context, record: Stored, label: Dot): Ancestry {
   const live = new Set(record.versions.map((version) => spell(nameOf(version))));
-  const gone = names.filter((name) => !live.has(spell(name)) && name.origin !== label.origin);
-  return { ...ancestry, known: joined([...gone.map(only), ...ancestry.known]) };
+  const gone = names.filter((name) => !live.has(spell(name)));
+  const isOwn = (name: Dot) => name.origin === label.origin;
+  return {
+    known: joined([...gone.filter((name) => !isOwn(name)).map(only), ...ancestry.known]),
+    hearsay: joined([...through(gone.filter(isOwn)), ...ancestry.hearsay]),
+  };
 }
 
 /**
@@ -199,9 +220,10 @@ function answerTo(request: Context, before: Stored, after: Stored, label: Dot): 
     (!previous || seen.covers(previous) ? exact : mixed).push(sum);
   }
   const own = after.versions.find((version) => compareDots(version.dot, label) === 0)?.ancestry;
+  const { known, hearsay } = ancestryAfter(request, after, label);
   return {
     names: stillIn(after, [...request.names, label]),
-    ancestry: { ...ancestryAfter(request, after, label), hearsay: (own ?? request.ancestry).hearsay },
+    ancestry: { known, hearsay: own?.hearsay ?? hearsay },
     counts: new Counts(request.counts, exact).sorted(),
     mixed: new Counts(request.mixed, mixed).sorted(),
   };

@@ -1,5 +1,6 @@
 // The table "outbox" has each operation from when it is acknowledged until every member has it.
 import type { Written } from "../records.js";
+import { only } from "./ancestry.js";
 import { randomHex } from "./codec.js";
 import { encodeContext } from "./context.js";
 import { type Head, result, type Stream, type Transaction } from "./database.js";
@@ -8,7 +9,7 @@ import type { Hello, Receipt } from "./frames.js";
 import type { Intent } from "./intent.js";
 import { judge } from "./judge.js";
 import { noteChange } from "./log.js";
-import { type Clock, type Dot, raise, spell } from "./record.js";
+import { type Clock, type Dot, nameOf, type Range, raise, type Stored, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodedBytes } from "./requests.js";
 import { readShown, readView, setOverlay } from "./view.js";
@@ -51,9 +52,10 @@ export function closeStreams(head: Head): void {
 export async function enqueue(tx: Transaction, intents: Intent[], author: string): Promise<Written[]> {
   const { head } = tx;
   const keys = intents.map(({ key }) => key);
-  const [hello, records, places] = await Promise.all([
+  const [hello, records, views, places] = await Promise.all([
     tx.get<Hello>("meta", "hello"),
     Promise.all(keys.map((key) => readShown(tx, key))),
+    Promise.all(keys.map((key) => readView(tx, key))),
     Promise.all(keys.map((key) => latestOn(tx, key))),
   ]);
   if (!hello) throw new Error("a tablet that holds records has had no hello");
@@ -63,7 +65,9 @@ export async function enqueue(tx: Transaction, intents: Intent[], author: string
   const { home, disk } = followed && followed.home !== hello.parent ? followed : { ...hello, home: hello.parent };
   const label = nextLabel(head, home, disk, hello.stream_tag);
   const signature = { label, author, edge: hello.edge, time: Date.now() };
-  const verdicts = intents.map((intent, i) => judge(intent, records[i], signature, head));
+  const verdicts = intents.map((intent, i) =>
+    judge(intent, records[i], signature, head, overlaid(head, views[i], records[i])),
+  );
 
   const latest: Clock = new Map();
   for (const [, origin, counter] of earlier) if (origin !== label.origin) raise(latest, { origin, counter });
@@ -89,6 +93,14 @@ export async function enqueue(tx: Transaction, intents: Intent[], author: string
     const written = { dot: spell(label), context: encodeContext(answer, write.key, head), copies: 1 };
     return write.value instanceof Uint8Array ? { ...written, siblings: record.versions.length } : written;
   });
+}
+
+/** Returns the pending labels, and the names in a record of the view that no longer show. */
+function overlaid(head: Head, view: Stored, shown: Stored): Range[] {
+  const live = new Set(shown.versions.map((version) => spell(nameOf(version))));
+  const hidden = view.versions.map(nameOf).filter((name) => !live.has(spell(name)));
+  const pending = [...head.streams].map(([origin, s]) => ({ origin, after: madeThrough(s), through: s.last }));
+  return [...pending, ...hidden.map(only)];
 }
 
 async function latestOn(tx: Transaction, key: string): Promise<Place | undefined> {
