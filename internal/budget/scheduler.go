@@ -46,6 +46,8 @@ var quanta = [...]time.Duration{calls: liveSlice, peers: 2 * liveSlice, tasks: l
 type Scheduler struct {
 	poll     func()       // returns once Go has looked at the sockets
 	longWork atomic.Int64 // nanoseconds so far
+	// longSlice is a liveSlice for each core, up to a Slice. A crew needs only the first core that comes free, and each turn idles one for a moment.
+	longSlice time.Duration
 
 	mu      sync.Mutex
 	queues  [len(quanta)]FairQueue[chan struct{}]
@@ -57,7 +59,9 @@ type Scheduler struct {
 }
 
 // NewScheduler returns one for this process, which needs no more.
-func NewScheduler() *Scheduler { return &Scheduler{poll: newPoller()} }
+func NewScheduler() *Scheduler {
+	return &Scheduler{poll: newPoller(), longSlice: min(liveSlice*time.Duration(runtime.GOMAXPROCS(0)), Slice)}
+}
 
 // Begin waits for the turn of a new call. Those of different clients take turns, however many each has waiting.
 // A small call is one whose request could be a crew's.
@@ -236,7 +240,11 @@ func (p *Pace) Yield() {
 	if p.s == nil {
 		return
 	}
-	if worked := time.Since(p.resumed); worked >= max(liveSlice, p.stretched) {
+	slice := max(liveSlice, p.stretched)
+	if p.class == long {
+		slice = max(slice, p.s.longSlice)
+	}
+	if worked := time.Since(p.resumed); worked >= slice {
 		if p.class == long {
 			p.s.longWork.Add(int64(min(worked, Slice))) // a longer slice was waiting for something
 		}
