@@ -183,6 +183,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Ask for huge pages under the heap](huge-pages.md) | 2027-01-04 | In force |
 | [Draft a batch's patches before the write lock](draft-before-the-lock.md) | 2027-01-08 | In force |
 | [Read links on a beat, and share the syncs of saves](work-in-beats.md) | 2027-01-08 | In force |
+| [Keep a save's steps from waiting behind other work](prompt-saves.md) | 2027-01-09 | In force |
 | [Compress the log's blocks, and keep the links' own coding](compress-the-log.md) | 2027-01-08 | In force |
 | [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
 | [Wake less often, in a second try at an edit's CPU](fewer-wakeups.md) | 2027-01-05 | In force |

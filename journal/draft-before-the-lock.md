@@ -82,3 +82,25 @@ One more import, on a shared machine, was exported and compared with its input.
 The second check still guards against a caller's mistake. It is skipped only for the very bytes that `Op.SetPatch` returned.
 
 These lost, and were not committed. A chained hash table inside each phrase's odds, in place of the one table of pairs, took 40 µs against 38. With that, matching 64 phrases before coding any took 46.
+
+## A fourth pass
+
+Each run had 100,000 fresh documents of 2.0 kB and 51 fields, on an otherwise idle machine of 32 cores, with the command on other cores. Two imports on a shared machine were exported, and compared with their input.
+
+| documents a second, at bc29089e | | target |
+| --- | --- | --- |
+| one core | 16,600; 17,700; 16,600 | 15,000 |
+| four cores | 42,100; 54,600; 41,300 | 45,000 (missed) |
+
+These documents are not the third pass's, so the gain is from a shared machine: one core took 6.1 to 8.1 s, where it had taken 8.0 to 11.7. We did not find why one run on four cores was so quick.
+
+| change | its gain, on a shared machine |
+| --- | --- |
+| A flat patch is checked without making its paths, and repeated names are found by their hashes. The old filter was quadratic for names such as `field_07`. | checking fell from 13% of the member's profile to 4% |
+| A document's first patch is not parsed again, if it has no operator, context or schema. | drafting fell from 9% to 2% |
+| A batch is encoded in one buffer, and a condition on an absent record merges nothing. | about 2% each, by the profile; not timed alone |
+| Eight batches of 512 KiB are in flight, and not four of 1 MiB. Eight of the old size would time out on a line of 2 Mbit/s. | the member used 2.4 to 2.5 of three cores, and not 2.3. A crew's p99 was 6 to 7 ms beside four batches or eight |
+| A long call's slice is a quarter of a millisecond for each core, up to one. **This came after the runs above.** | 11 to 14% more on four cores that the command shared, in three pairs. On three cores a crew's p99 rose from 7 to 9 ms to 9 or 10 |
+
+The dictionary's coder is now over a third of the member's time. Two more tries at it gave the same bytes, and were not committed.
+Matching four quarters of a text at once, with no branches, took 39 µs against 38. A cuckoo table of pairs and a coder with no branches took 26 µs against 29 to 33, but a third longer for a short value.
