@@ -112,6 +112,11 @@ func (n *Network) carry(in net.Conn, caller, callee, inner string, delay time.Du
 	pump := func(to, from net.Conn, sender, receiver string) {
 		defer func() { done <- true }()
 		buf := make([]byte, 64<<10)
+		// The judge prices a transfer at one full buffer in each delay. A socket of the usual size holds under
+		// two, and is not refilled until both have been read, so every second read would be short.
+		if socket, ok := from.(*net.TCPConn); ok {
+			_ = socket.SetReadBuffer(4 * len(buf))
+		}
 		for {
 			size, err := from.Read(buf[:n.burst(caller, callee, len(buf))])
 			time.Sleep(delay)
