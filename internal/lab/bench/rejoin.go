@@ -27,6 +27,7 @@ type Rejoin struct {
 	Feed      `embed:""`
 	Relays    int           `default:"3" help:"Members that stay, beside the one that is fed."`
 	Returning int           `default:"1" help:"Members that go away, and return together."`
+	InTurn    bool          `help:"They go away in turn, each before the last is back."`
 	Fault     string        `default:"cut" enum:"cut,down,none" help:"How they go away: cut, down or none. With none, --steal applies meanwhile, and otherwise afterwards."`
 	After     time.Duration `default:"1m" help:"Load after they return. It must outlast the catch-up."`
 }
@@ -35,6 +36,7 @@ type Rejoin struct {
 type rejoiner struct {
 	*cluster.Member
 	client *client.Client
+	away   report.Period
 	// These run from its return until it was current.
 	took, cpu    time.Duration
 	edits, bytes int64
@@ -77,8 +79,14 @@ func (b Rejoin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 		}
 		return err
 	}}
-	for _, j := range rejoiners {
-		scripts = append(scripts, func(ctx context.Context) error { return b.play(ctx, r, j, away) })
+	var peak footprint
+	scripts = append(scripts, func(ctx context.Context) error { return peak.raise(ctx, r, r.plan.End()) })
+	for i, j := range rejoiners {
+		if j.away = away; b.InTurn {
+			step := b.Duration / time.Duration(b.Returning+1)
+			j.away = report.Period{From: away.From + time.Duration(i)*step, To: away.From + time.Duration(i+2)*step}
+		}
+		scripts = append(scripts, func(ctx context.Context) error { return b.play(ctx, r, j, rejoiners) })
 	}
 	if err := r.drive(ctx, scripts...); err != nil {
 		return nil, err
@@ -102,7 +110,8 @@ func (b Rejoin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 	if b.Fault == "none" {
 		addDelays(sheet, "shown", timesOf(shown).Millis)
 	}
-	addReturns(sheet, rejoiners, sender, away)
+	peak.add(sheet, sender, "", away)
+	addReturns(sheet, rejoiners, sender)
 	return sheet, nil
 }
 
@@ -142,8 +151,14 @@ func (b Rejoin) startAll(ctx context.Context, r *rig) (f *feeder.Feeder, rejoine
 }
 
 // play takes one member away, and times its return until it has as many edits as the fed one had a poll earlier.
-func (b Rejoin) play(ctx context.Context, r *rig, j *rejoiner, away report.Period) error {
+func (b Rejoin) play(ctx context.Context, r *rig, j *rejoiner, all []*rejoiner) error {
 	var before client.Status
+	away, reachable := j.away, indexes(0, all[0].Index)
+	for _, other := range all {
+		if other != j && (other.away.To <= away.To || other.away.From > away.To) { // one that is still away opens its own paths
+			reachable = append(reachable, other.Index)
+		}
+	}
 	leave := func() {
 		before, _ = j.client.Status(ctx) // without it, a figure is plainly wrong
 		switch b.Fault {
@@ -156,7 +171,8 @@ func (b Rejoin) play(ctx context.Context, r *rig, j *rejoiner, away report.Perio
 	return r.during(away, leave, func(ctx context.Context) error {
 		began, _ := process.UsageOf(j.PID()) // which is nothing if it is down
 		_, received := r.Network.Bytes(j.Index)
-		if r.Network.Heal(); !j.Running() {
+		r.Network.Partition(shaper.Open, []int{j.Index}, reachable)
+		if !j.Running() {
 			if err := j.Start(ctx); err != nil {
 				return err
 			}
@@ -180,13 +196,15 @@ func (b Rejoin) play(ctx context.Context, r *rig, j *rejoiner, away report.Perio
 	})(ctx)
 }
 
-func addReturns(sheet *report.Sheet, rejoiners []*rejoiner, sender *load.Result, away report.Period) {
+func addReturns(sheet *report.Sheet, rejoiners []*rejoiner, sender *load.Result) {
 	last := rejoiners[len(rejoiners)-1]
+	away := last.away
 	slowest := slices.MaxFunc(rejoiners, func(a, b *rejoiner) int { return cmp.Compare(a.took, b.took) })
 	sending := report.Period{From: away.To, To: away.To + max(slowest.took, load.ReadingInterval)}
 	sheet.Add("sender_save_p99_added", report.SaveTimes(sender, sending).Millis(0.99)-report.SaveTimes(sender, away).Millis(0.99), "ms")
 	sheet.Add("taken_in", float64(last.edits)/last.took.Seconds(), "edits a second")
 	sheet.Add("wire_bytes_per_edit", float64(last.bytes)/float64(last.edits), "bytes")
+	sheet.Add("return_bytes", float64(last.bytes)/float64(sender.Plan.Records), "bytes a record")
 	sheet.Add("returning_cpu", 100*last.cpu.Seconds()/last.took.Seconds(), "% of a core")
 	sheet.Add("cpu_per_edit", float64(last.cpu.Microseconds())/float64(last.edits), "µs")
 	sheet.Add(report.BackToCurrent(away.To-away.From), slowest.took.Seconds(), "s")
