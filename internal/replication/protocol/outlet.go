@@ -34,8 +34,6 @@ type flow struct {
 	// starved says that the reader spent most of the last look waiting for bytes, and busy that many came in this round.
 	starved   bool
 	busyUntil time.Time
-	// unread says that the link was open throughout the last look, and its reader was not starved. So its bytes wait for this member.
-	unread bool
 
 	acked, ackedBefore uint64 // by the peer: now, and at the last look
 	peerStarved        bool
@@ -78,8 +76,7 @@ func (o *outlet) look(traffic func(causal.MemberID) Traffic) {
 		// A look that is late shows that the process was held up, and its readers may have waited for the core and not for bytes.
 		f.starved = now.Waited-f.Waited > elapsed/2 && elapsed < 2*c.Round/looksPerRound
 		carried += now.Received - f.Received
-		f.unread = !f.starved && c.now.Sub(l.opened) > elapsed
-		late, unread = late || l.delay.latest > c.LateAfter, unread || f.unread
+		late, unread = late || l.delay.latest > c.LateAfter, unread || !f.starved && c.now.Sub(l.opened) > elapsed
 		if f.Traffic = now; f.Received >= f.told+ackBytes {
 			l.woken, f.busyUntil = true, c.now.Add(c.Round)
 		}

@@ -194,18 +194,12 @@ func (r *repair) watch() {
 		p.reviewAt = c.now.Add(c.jitter(c.Review))
 		clock := r.clock()
 		sources := rested(r.sources(clock, func(l *link) bool { return r.helps(l, clock) && !l.record.short }), c.now)
-		if len(sources) > 0 && clock.Lacks(p.gap) > c.BacklogEdits && !r.outpaced(p) {
+		if len(sources) > 0 && clock.Lacks(p.gap) > c.BacklogEdits {
 			if _, shares := r.deal(clock, sources, r.mostSources(sources[0])); r.costOf(shares) < r.costOf(p.shares)*3/4 {
 				r.interrupt()
 			}
 		}
 	}
-}
-
-// outpaced reports whether a replay is as divided as it may be, and every source sends faster than this member reads.
-// Other sources would then gain nothing, and each change leaves the core idle for some round trips.
-func (r *repair) outpaced(p *replay) bool {
-	return len(p.shares) == r.c.Sources && !slices.ContainsFunc(p.shares, func(s share) bool { return !s.flow.unread })
 }
 
 // hasPromptRival reports whether another peer has all that a link's replay is to bring, and its messages show no queue on this member's line.
