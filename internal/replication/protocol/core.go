@@ -165,7 +165,7 @@ func (c *Core) Take(now time.Time, peer causal.MemberID) Outbound {
 	}
 	l.statusTold = m.Status
 	out.Paused = l.status.Phase.Paused() || c.refuses(peer)
-	out.Heartbeat, out.Linger = c.heartbeat(c.status), c.lingerOf(l)
+	out.Heartbeat, out.Linger = c.heartbeat(c.status), c.lingerTo(l)
 	return out
 }
 

@@ -152,3 +152,14 @@ func TestOnlyALinkWithAnOverloadedEndLingersLonger(t *testing.T) {
 		t.Errorf("with a full core, the linger is %d times the usual", stretch(sound))
 	}
 }
+
+func TestALinkLingersLongestForALivePeerWhoseEditsQueueForItsCore(t *testing.T) {
+	r := newRig(t)
+	for i, s := range []Status{{Load: Saturated}, {Load: Saturated, Thin: true}, {Load: Saturated, Phase: CatchingUp}, {Load: Saturated - 1}} {
+		peer := causal.MemberID(2 + i)
+		r.connect(peer, s, nil)
+		if linger := r.Take(r.at, peer).Linger; linger > r.LingerSaturated || (linger > r.LingerMax) != (i == 0) {
+			t.Errorf("for a peer that is %+v the linger is %s", s, linger)
+		}
+	}
+}

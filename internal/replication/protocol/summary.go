@@ -114,6 +114,15 @@ func (c *Core) lingerOf(l *link) time.Duration {
 	return linger * max(1, min(time.Duration(c.LingerStretch), c.longestLinger()/linger))
 }
 
+// lingerTo is lingerOf for what this member sends. A peer whose edits are queueing shows none the later for a long
+// linger, and a few large frames cost it least. See journal/starved-members.md.
+func (c *Core) lingerTo(l *link) time.Duration {
+	if s := l.status; s.Load == Saturated && s.Phase == Live && !s.Thin {
+		return max(c.lingerOf(l), c.LingerSaturated/c.Linger()*c.Linger())
+	}
+	return c.lingerOf(l)
+}
+
 func (c *Core) longestLinger() time.Duration {
 	return min(c.LingerMax, c.LingerMin+c.LingerPerMember*time.Duration(c.members))
 }

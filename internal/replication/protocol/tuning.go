@@ -39,6 +39,8 @@ type Tuning struct {
 	LingerMin, LingerMax, LingerPerMember time.Duration
 	// A link with an overloaded end lingers LingerStretch times as long, if that is within the same bounds.
 	LingerStretch int
+	// A link to a saturated peer lingers for about LingerSaturated.
+	LingerSaturated time.Duration
 
 	// A member's edits are also taken from a second neighbour, for HedgeFor, once others have
 	// waited for them for BlockedAfter, or while their link is silent for SilentAfter beyond its linger.
@@ -111,6 +113,7 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 		SearchRounds: 12, IdleSearchRounds: 16,
 
 		FrameEdits: 16, FramesMax: 1200, LingerMin: min(5*ms, round/4), LingerMax: min(50*ms, round/4), LingerPerMember: ms / 10, LingerStretch: 2,
+		LingerSaturated: min(125*ms, round/8),
 
 		BlockedAfter: 75 * ms, SilentAfter: 85 * ms, HedgeFor: round, HedgeTick: min(25*ms, round/looksPerRound), SteadyBatches: 200,
 
