@@ -24,3 +24,16 @@ Three details came from working through histories:
 - **`$min` after `$max` is refused.** Its result depends on their order, which the parts do not record.
 
 The slow model keeps every leaf, and says which ones a write may and must outdo. Its one objection was to itself: a writer that reads a document in part cannot cut rivals that it has not read.
+
+## At an edge
+
+2027-01-09. An edge thinned as a member does, and [that lost acknowledged writes](bugs/bug-extreme1-edge-cuts-for-a-lost-value.md). A member's edit waits for the better values, and shares their disk. An edge's write outlives them.
+
+| option | why not, or why |
+| --- | --- |
+| also spare the outbox's best | built. Another edge's value was still cut |
+| also spare the best that any edge wrote | built. Another member's was still cut, when a one-way link had brought it |
+| the home skips the cut if the better values are lost | not built. A later reset at the edge no longer names that value |
+| **spare every better value of a member, count only edges' values, and spare the outbox's best** | chosen. Members' writes thin each other, so an edge's add at most four values to theirs |
+
+What is left takes more than members' disks: an edge's value can be cut for two better ones of edges that are then lost with their own disks too, or set aside.

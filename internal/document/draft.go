@@ -25,6 +25,8 @@ type Write struct {
 
 	Origin   causal.Origin    // that the edit will have
 	Frontier *causal.Frontier // at the record's moment
+	// InOutbox is nil at a member. At an edge it says whether a version would be sent again if the members lost it.
+	InOutbox func(causal.Dot) bool
 }
 
 // A Drafted write lacks only its counter, so a large document can be drafted while its origin goes on with other keys.

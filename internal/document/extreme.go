@@ -3,6 +3,8 @@ package document
 import (
 	"fmt"
 	"slices"
+
+	"depotledger.example/depot/internal/causal"
 )
 
 // An extreme is a part that {"$max": v} or {"$min": v} left. It replaces nothing by its context. A read shows the best
@@ -134,18 +136,35 @@ const betterValuesMax = 2
 
 // thinExtremes cuts the extremes that f competes with, but for the few best that beat it, whether or not the context has seen them.
 // A part is cut only for one that is strictly better or causally later, so concurrent writes never cut all of the best between them.
+//
+// An edge's write outlives its member's disk, and the better values may not. So it leaves those that members wrote,
+// which members thin, and the best in its own outbox.
 func (d *draft) thinExtremes(n *node, f field) {
 	if n == nil {
 		return
 	}
-	rivals := slices.DeleteFunc(slices.Clone(n.parts), func(p *part) bool { return p.dead || !f.competes(p.field) })
-	slices.SortFunc(rivals, func(a, b *part) int { return b.rank(a.text) })
+	var better []*part
+	for _, p := range n.parts {
+		if p.dead || !f.competes(p.field) {
+			continue
+		}
+		d.metUnseen = d.metUnseen || !d.sees(p)
+		if d.thinned[p] = p.rank(f.text) <= 0; !d.thinned[p] && (d.InOutbox == nil || p.isEdges()) {
+			better = append(better, p)
+		}
+	}
+	slices.SortStableFunc(better, func(a, b *part) int { return b.rank(a.text) })
+	own := slices.IndexFunc(better, func(p *part) bool { return d.InOutbox != nil && d.InOutbox(p.of.Dot) })
 	values := 0
-	for i, p := range rivals {
-		if i == 0 || p.rank(rivals[i-1].text) != 0 {
+	for i, p := range better {
+		if i == 0 || p.rank(better[i-1].text) != 0 {
 			values++
 		}
-		d.thinned[p] = values > betterValuesMax || p.rank(f.text) <= 0
-		d.metUnseen = d.metUnseen || !d.sees(p)
+		d.thinned[p] = values > betterValuesMax && i != own
 	}
+}
+
+func (p *part) isEdges() bool {
+	label := causal.ParseByline(p.of.Author).Label
+	return label.Counter > 0 && !label.IsCopyLabel()
 }

@@ -37,6 +37,8 @@ type documents struct {
 	large *semaphore.Weighted // held while a large one is merged, after its key's lock and never with the write lock
 	small *semaphore.Weighted // for reads that merge a small one
 	read  *mergedDocuments
+
+	inOutbox func(causal.Dot) bool // as in a [document.Write]
 }
 
 // documentBytes returns the length of a record's patches, which for a wide one is only known to be large.
@@ -166,7 +168,7 @@ func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, or
 	write := document.Write{
 		Patch: op.Value, Checked: op.checked != nil && bytes.Equal(op.checked, op.Value),
 		Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, EditOnly: op.EditOnly,
-		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f,
+		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f, InOutbox: d.inOutbox,
 	}
 	var validation *validation
 	if op.Schemas != nil {

@@ -54,7 +54,7 @@ func New(eng *engine.Engine, values *dictionary.Values, members *membership.Memb
 		seed: maphash.MakeSeed(), wideKeys: newKeyLocks(eng.Options().Memory), retryLookups: semaphore.NewWeighted(turnsMax),
 	}
 	db.shapes.db = db
-	db.documents = documents{db, semaphore.NewWeighted(1), semaphore.NewWeighted(turnsMax), &mergedDocuments{db: db}}
+	db.documents = documents{db: db, large: semaphore.NewWeighted(1), small: semaphore.NewWeighted(turnsMax), read: &mergedDocuments{db: db}}
 	return db
 }
 

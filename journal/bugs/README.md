@@ -386,3 +386,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Joiner1: A member whose addition failed halfway has no name for a removed founder](bug-joiner1-removed-founder-has-no-name.md) | 2027-01-09 | Fixed |
 | [Query1: Queries answered wrongly after a large state delta](bug-query1-stale-keys-not-refused.md) | 2027-01-09 | Fixed |
 | [Salvage3: A salvage copies all that is left in each folder's holes](bug-salvage3-remnants-are-copied.md) | 2027-01-09 | Fixed |
+| [Extreme1: An edge's losing `$max` cuts the best value that survives](bug-extreme1-edge-cuts-for-a-lost-value.md) | 2027-01-09 | Fixed |

@@ -1,6 +1,7 @@
 package edges_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -57,6 +58,48 @@ func TestALostMaxThatAnEdgeBeatAndResetStaysGoneWhenItsBackupIsRestored(t *testi
 		y.at(y.c).wantDoc(wagon, `{"km":0}`)
 		y.atQuarry().wantDoc(wagon, `{"km":0}`)
 	})
+}
+
+func TestAnEdgesLosingMaxLeavesTheBestThatOutlivesItsParentsDisk(t *testing.T) {
+	for _, writer := range []string{"the edge", "another edge", "another member", "the edge, behind another that is lost too"} {
+		t.Run(writer, func(t *testing.T) {
+			story(t, func(y yard) {
+				siding := y.AddEdge("siding", held, y.a)
+				raise := func(c crew, values ...int) {
+					for _, km := range values {
+						c.patch(wagon, fmt.Sprintf(`{"km":{"$max":%d}}`, km), "")
+						y.Rounds(1)
+					}
+				}
+				y.settle()
+				y.strand(func() {
+					y.Net.Mend(y.c, y.a)
+					y.Net.CutOneWay(y.a, y.c)
+					raise(y.at(y.a), 900, 800)
+					switch writer {
+					case "the edge":
+						raise(y.atQuarry(), 700)
+					case "another edge":
+						raise(y.crew(siding.Client()), 700)
+					case "another member":
+						raise(y.at(y.c), 700)
+					default:
+						raise(y.crew(siding.Client()), 760, 750)
+						raise(y.atQuarry(), 700)
+					}
+					siding.Reach()
+					raise(y.atQuarry(), 100)
+				})
+				if writer == "another edge" {
+					siding.Reach(y.a)
+				}
+				y.quarry.Reach(y.a)
+				y.Rounds(40)
+				y.at(y.c).wantDoc(wagon, `{"km":700}`)
+				y.atQuarry().wantDoc(wagon, `{"km":700}`)
+			})
+		})
+	}
 }
 
 func TestALostSetReplacesTheIncrementsThatWereMadeAgainWhenItsBackupIsRestored(t *testing.T) {
