@@ -169,6 +169,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Compact at an even rate](even-compaction.md) | 2027-01-04 | In force, but [compactions are now rarer](cheaper-store.md) |
 | [Compaction looks ahead to the limit on depth](compaction-looks-ahead.md) | 2027-01-05 | In force |
 | [Code origins in each table, and spend the saved disk on rarer compactions](cheaper-store.md) | 2027-01-08 | In force |
+| [Store a record's flags and dictionary as one byte](shapes-of-records.md) | 2027-01-09 | In force |
 | [Keep a hot record's last read, and catch it up](hot-records.md) | 2027-01-04 | In force |
 | [Compress tables with learned dictionaries](table-dictionaries.md) | 2027-01-04 | Replaced by [encoding each value once](encode-once.md) |
 | [Sync less often on a busy disk](fewer-syncs.md) | 2027-01-04 | Withdrawn |
@@ -184,7 +185,9 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Draft a batch's patches before the write lock](draft-before-the-lock.md) | 2027-01-08 | In force |
 | [Read links on a beat, and share the syncs of saves](work-in-beats.md) | 2027-01-08 | In force |
 | [Keep a save's steps from waiting behind other work](prompt-saves.md) | 2027-01-09 | In force |
-| [Compress the log's blocks, and keep the links' own coding](compress-the-log.md) | 2027-01-08 | In force |
+| [Compress the log's blocks, and keep the links' own coding](compress-the-log.md) | 2027-01-08 | Replaced by [frames in the log](frames-in-the-log.md) |
+| [Code the log's blocks as frames, and end large writes on a page](frames-in-the-log.md) | 2027-01-09 | In force |
+| [Read on a beat from 5,000 edits a second, and send on it](a-beat-for-fewer-edits.md) | 2027-01-09 | In force |
 | [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
 | [Wake less often, in a second try at an edit's CPU](fewer-wakeups.md) | 2027-01-05 | In force |
 | [Overlap an edit's cache misses, in a third try at its CPU](overlap-cache-misses.md) | 2027-01-05 | In force |

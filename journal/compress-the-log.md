@@ -1,6 +1,6 @@
 # Compress the log's blocks, and keep the links' own coding
 
-2027-01-08. In force.
+2027-01-08. Replaced by [frames in the log](frames-in-the-log.md).
 
 **The problem.** An edit writes about 495 bytes at every depot, and the log has 146 of those. A relayed batch is also decoded from its frame, encoded, parsed to be applied, and parsed again to be sent.
 
