@@ -3,7 +3,7 @@
 2027-01-09. In force.
 
 **The problem.** An edit took 0.70 to 0.84 times the processor time of release 1.1, against a target of half. Among 20 members at 8,000 edits a second, a member used more of its core than in 1.1.
-**The second is mended, and the first is still missed.**
+**The second is now level with 1.1. The first is still missed, and has not moved.**
 
 ## Where the time goes
 
@@ -63,6 +63,24 @@ Each cell has two pairs, [side by side](frames-in-the-log.md).
 | back to current, s | 2, 2, 2 | 3, 3, 3 |
 
 The last row is in whole seconds, and [had been 2](three-versions-in-turn.md). We did not trace that.
+
+## One depot
+
+`bench depot --records 2500000 --memory 80MiB --duration 30s`, in turn on the same kind of machine. A wrapper gave 1.1's stand-ins 1 GiB and four threads. No edit failed.
+
+| | 884e4637 | cbcdc4ce |
+| --- | --- | --- |
+| µs an edit | 24.6, 24.3, 25.2 | 18.5, 20.1, 17.6 |
+| bytes written an edit | 497, 490, 488 | 277, 280, 281 |
+| wire bytes an edit | 79.5, 79.3, 79.3 | 73.2, 74.8, 74.3 |
+| the store, MiB | 373, 361, 366 | 314, 315, 315 |
+| edit-to-everywhere p50, ms | 77, 78, 82 | 84, 87, 82 |
+| its p99 | 109, 96, 110 | 103, 107, 99 |
+| save p99 over a bare fsync, ms | 18.6, 15.5, 21.0 | 18.0, 19.5, 15.7 |
+| read p99, ms | 9.7, 8.2, 12.4 | 8.9, 10.8, 7.8 |
+| ready after SIGKILL, s | 0.64, 0.92, 0.61 | 0.53, 0.50, 0.48 |
+
+The pairs give 0.75, 0.83 and 0.70 times the processor time. **The bytes miss 260 too,** though they have fallen from 310. They are 15 above `bench feed`'s, and we did not find why.
 
 ## What half would take
 

@@ -36,4 +36,5 @@ Four minutes of `bench feed` with 2.5 million records wrote 260 bytes an edit.
 | idempotency records, the queue of tombstones and the history of hashes | 15 |
 | the log, its syncs and the manifests (not counted apart) | 132 |
 
-[Quicker saves](prompt-saves.md) have since added about 7.
+[Quicker saves](prompt-saves.md) have since added about 7. With those, one pair of three minutes with 10 million records and `--memory 256MiB` wrote 296 before both changes and 262 after,
+and a million documents 201 and 167. [`bench depot`](a-beat-for-fewer-edits.md#one-depot) writes 280, so the target of 260 is missed.
