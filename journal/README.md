@@ -257,6 +257,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Follow the halved guides with the packaged release](following-the-guides-of-2-0.md) | 2027-01-08 | In force |
 | [Break each rule on purpose, and see which test notices](mutation-run.md) | 2027-01-04 | In force, but [fewer mutations](test-tiers.md) have replaced these |
 | [Give the tests tiers, and keep 38 mutations](test-tiers.md) | 2027-01-08 | In force |
+| [Run the race detector beside the tests, and shard its slow packages](overlap-the-checks.md) | 2027-01-09 | In force |
 | [Run a quarter of a million schedules, and every mutation, on the final code](schedules-for-version-1.md) | 2027-01-05 | In force, as a record of that release |
 | [Check the promises from outside, on real processes](outside-check.md) | 2027-01-04 | Replaced by [one outside checker](one-outside-checker.md) |
 | [Check the new core from outside](check-of-the-new-core.md) | 2027-01-08 | In force |
