@@ -29,7 +29,35 @@ Most of those syncs needed no order among themselves. A `disk.Group` writes seve
 | --- | --- |
 | before | over 20 in every run |
 | syncs at once | 17.2 to 20.0 in 15 runs, and over 20 in 5 |
-| and the calls and the sender's places | 12.8 to 16.5 in 60 runs |
+| and the calls and the sender's places | 12.8 to 16.5 in 60 runs, and at most 18.0 in 974 more |
+
+## Recorded runs
+
+Each is `depot-lab record --faults all --duration 3m`, on four cores of a machine of 32 whose load was 25 to 65, with a build that printed each round. Every run since the change is listed.
+
+| seed | links | `--memory` | most rounds beyond the transfer | verdict |
+| --- | --- | --- | --- | --- |
+| 577087042 | 0 ms | 128 MiB | 0 | **fail:** an edge's writes stayed beside its later ones, after writes in doubt were set aside |
+| 724430825 | 0 ms | 16 MiB | 4 | pass |
+| 742875314 | 2 ms | 16 MiB | 5 | pass |
+| 882470096 | 0 ms | 128 MiB | 2 | **fail:** a 428, and an edge's `$min` after a give-up, which was not traced |
+| 903063257 | 15 ms | 16 MiB | 7 | pass |
+| 23420182, which had taken 60 and 90 | 15 ms | 16 MiB | 8 | pass |
+| 114393495 | 15 ms | 128 MiB | 3 | pass |
+| 650852734 | 15 ms | 128 MiB | 25 | **fail,** by the rig's relay |
+| the same, with the relay mended | 15 ms | 128 MiB | 5 | pass |
+| 77770505 | 0 ms | 128 MiB | 0 | pass |
+| 614456024 | 15 ms | 16 MiB | 2 | **fail:** an edge left out siblings while no member could decode them |
+
+Five shorter runs chose their faults to be hard on the bound, and passed. The worst took 14 rounds after `stock`, and 17 with the relay as it was.
+One run of the old build, on seed 403743689, passed too. So these runs show no miss, but only the story measures the gain.
+
+**The relay.** The judge prices a transfer at 64 KiB in 15 ms. In three refills of six, every second read by the rig's relay was short, since its socket held under two. Those took 14.4 to 15.1 s in place of 12.4, with the relay asleep for 98% of it.
+With a larger socket, all seven refills took 12.4 s. The judge's limits are as they were.
+
+**The 428** was at a member whose log had lost an edit. A peer that was restored from that member's own stranded backup then held more of its edits, which it cannot tell from a resume. So it refused its earlier contexts, as in W24.
+
+**What is left.** After `stock` the four cores are full. Over a quarter of the time goes to folding the document's 20,000 sums, for scans, watches, indexes and the sweep for conflicts, and a fifth to the collector. A state delta then takes 7 to 15 rounds, of which little is its own work.
 
 ## Not built
 

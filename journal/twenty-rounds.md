@@ -42,7 +42,7 @@ Overload stays outside the bound (W15): rounds are wall time, and on a seventh o
 
 ## Every run
 
-**The recorder can still miss the bound.** In each miss of this table since the fourth cure, members were still making edits within a round of being level. [A miss with no such writes](bugs/bug-bound1-state-deltas-in-turn.md) remains too.
+**The recorder could still miss the bound,** until [syncs ran at once](syncs-at-once.md). In each miss of this table since the fourth cure, members were still making edits within a round of being level. [A miss with no such writes](bugs/bug-bound1-state-deltas-in-turn.md) remained too.
 The runs had four cores of a machine of 32, and the tracing build. Those marked * also had a rest of 25 ms between removals of segments, which slows a small log.
 
 | cures | faults | seed | machine's load | most rounds beyond the transfer | verdict |
