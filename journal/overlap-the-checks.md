@@ -25,7 +25,10 @@ Under the detector `sim/edges` took 1,237 processor seconds, in one process, whi
 The three sharded packages ran together, as 24 processes on the five cores. The edges' stories are sharded too, and the detector still runs them all.
 
 All that does not keep real time now runs at once: about 6,000 processor seconds, or a little over three minutes of 32 cores, before compiling. That is also the length of its longest test.
-The simulations run under `nice`, so the unit tests that use real sockets come first. **The whole was not timed on 32 cores for this entry.**
+The simulations run under `nice`, so the unit tests that use real sockets come first.
+
+One run of the whole took **597 s** on the 32 cores, with its tools installed, a warm build cache and other work beside it: 43 s for the short tier, 14 s for the linters, 183 s for the real processes, and 356 s for the rest.
+It used 9,900 processor seconds, so the last part is now bound by the cores. A new machine will take over ten minutes.
 
 ## What was not done
 
