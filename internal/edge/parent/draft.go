@@ -9,7 +9,6 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
-	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -75,11 +74,11 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 			}
 			cut, err = effect.Cut(v, versions.Header.Bans, func() (_ []byte, err error) {
 				whole, _ := versions.Take(true)
-				whole.Value, err = p.r.KV().Decode(whole.Value)
+				whole.Value, err = p.decode(whole.Value)
 				taken, thinning = true, thinning.Union(document.Thinning(whole, thinned))
 				return whole.Value, err
 			})
-			if errors.Is(err, envelope.ErrUndecodable) && !errors.Is(err, replica.ErrDamaged) { // no edge has been shown it
+			if errors.Is(err, envelope.ErrUndecodable) { // no edge has been shown it
 				cut, err = "", nil
 			}
 			live[v.Name()] = cut != ""

@@ -12,6 +12,7 @@ package envelope
 
 import (
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 
@@ -42,6 +43,9 @@ const (
 
 // ErrUndecodable says that an envelope does not hold the value that it declares.
 var ErrUndecodable = errors.New("the value cannot be decoded")
+
+// ErrNoDictionary is the ErrUndecodable of a sound envelope whose dictionary is lost.
+var ErrNoDictionary = fmt.Errorf("%w without dictionary", ErrUndecodable)
 
 // A Codec makes and opens envelopes. It is safe for concurrent use.
 type Codec struct {

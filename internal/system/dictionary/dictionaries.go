@@ -81,9 +81,9 @@ func (d *Dictionaries) Find(id envelope.ID) (*envelope.Dictionary, error) {
 	}
 	found, err := envelope.ParseDictionary(record)
 	if err != nil && slices.ContainsFunc(d.eng.Damage().Ranges(), func(keys store.Range) bool { return keys.Holds(Key(id)) }) {
-		return nil, fmt.Errorf("%w: %w without dictionary %s", engine.ErrDamaged, envelope.ErrUndecodable, id)
+		return nil, fmt.Errorf("%w: %w %s", engine.ErrDamaged, envelope.ErrNoDictionary, id)
 	} else if err != nil {
-		return nil, fmt.Errorf("%w without dictionary %s", envelope.ErrUndecodable, id)
+		return nil, fmt.Errorf("%w %s", envelope.ErrNoDictionary, id)
 	}
 	d.parsed.Store(id, found)
 	return found, nil
