@@ -226,6 +226,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Keep indexes exact, by a row that names each field's part](indexes.md) | 2027-01-08 | In force |
 | [Keep the rows though they miss 5 µs, and recheck only what a state delta changed](indexes-under-load.md) | 2027-01-08 | In force |
 | [Give queries a share of head starts, and merge whole tiers](tail-of-a-query.md) | 2027-01-08 | In force |
+| [Answer a page without a sync, and overlap its reads](queries-without-a-sync.md) | 2027-01-09 | In force |
 | [Send a key in the query unless it is plain](keys-in-the-query.md) | 2027-01-08 | In force |
 | [Start and serve whatever the network does](start-whatever-the-network-does.md) | 2027-01-08 | In force |
 | [Use identities and tokens that can be checked with no link](identity.md) | 2027-01-04 | In force |
