@@ -59,9 +59,11 @@ None of this has run on 600 real members.
 | --- | --- | --- | --- |
 | 20 s down, on the idle machine | `--index --records 500000 --fault down --duration 20s` | 7.3; 6.3; 5.3. Before: 8.7; 7.1; 5.9 | 8 to 10, with the index |
 | a cut of 20 s, with two fifths of a core | `--records 1000000 --duration 20s --steal 0.6` | 8.6; 10.1; 8.4. Before: 10.1; 9.8; 11.9 | 4.3; 4.8; 4.3. Before: 4.8; 4.8; 5.6 |
+| a cut of 90 s, once, on the busy machine | `--records 3000000 --duration 90s` | 21.8 | 5.9 |
 | a cut of 300 s, once, on the busy machine | `--records 8000000 --duration 300s` | about 80, read from its course | about 6.3 |
 
-That last run took in 126,000 to 131,000 edits a second, and its feeder fell 14 s behind. **It was not checked:** a page of the fed member's digest outlasted the client's 30 s, as in our one cut of 90 s.
+That last run took in 126,000 to 131,000 edits a second, and its feeder fell 14 s behind. **It was not checked:** a page of the fed member's digest outlasted the client's 30 s, as in three other runs.
+That member had one thread and three cores, so its background work probably took no rests. It now has all its threads, and only the cut of 90 s ran so. An earlier try of that, beside a full test run, had not caught up in 36 s.
 
 Reading and applying take three fifths of that time, the log and the flushes a sixth, and the lab's watch a sixth. Freeing parked edits took a tenth to a sixth, and the lineup, which orders a replay's shares too, left 8%.
 An index has only the time that is left over.

@@ -120,7 +120,7 @@ func (b Rejoin) startAll(ctx context.Context, r *rig) (f *feeder.Feeder, rejoine
 	var others []*cluster.Member
 	f, err = b.start(ctx, r, func() error {
 		others = r.Cluster.Members()[b.Members:][:b.Relays+b.Returning]
-		for _, m := range slices.Concat(others, r.members) {
+		for _, m := range others {
 			if err := seed.Share(r.members[0].DataDir(), m.DataDir()); err != nil {
 				return err
 			}
