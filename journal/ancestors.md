@@ -56,3 +56,8 @@ Its first form failed 3 of 166 histories, by its own fault: it left out a restor
 
 The recorder then found a case that both designs had missed (`--faults all --seed 577087042`). An edge's pending writes replaced each other, and after a give-up the operator set the middle one aside.
 The first and the last were made, and stayed side by side for good: the last had relied on the outbox's order. `TestAWriteReplacesWhatTheOneBeforeItHadReplacedThoughThatIsSetAside` tells that story.
+
+## What a review left
+
+- **A forged push can ban another edge's writes before they are made,** by naming that edge's running stream in its ancestors, or with *unblock*. A home cannot tell that from a real loss. The token may already delete those keys, but this ban outlasts its revocation, until the other edge starts a new stream. The guide now says so.
+- **By reading:** hearsay includes an origin's earlier names. So a write can remove a pending sibling that it never saw, if another acknowledged write had replaced that and is then set aside. W27 now says so.
