@@ -170,6 +170,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Compaction looks ahead to the limit on depth](compaction-looks-ahead.md) | 2027-01-05 | In force |
 | [Code origins in each table, and spend the saved disk on rarer compactions](cheaper-store.md) | 2027-01-08 | In force |
 | [Store a record's flags and dictionary as one byte](shapes-of-records.md) | 2027-01-09 | In force |
+| [Do not compact a fresh copy](keep-a-fresh-copy.md) | 2027-01-09 | In force |
 | [Keep a hot record's last read, and catch it up](hot-records.md) | 2027-01-04 | In force |
 | [Compress tables with learned dictionaries](table-dictionaries.md) | 2027-01-04 | Replaced by [encoding each value once](encode-once.md) |
 | [Sync less often on a busy disk](fewer-syncs.md) | 2027-01-04 | Withdrawn |

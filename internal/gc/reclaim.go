@@ -8,9 +8,25 @@ import (
 
 // restState is what Reclaim remembers from round to round.
 type restState struct {
-	changes   uint64 // edits and trims, as of the last round
-	rounds    int    // for which that has stood still
-	compacted uint64 // changes as of the last compaction
+	changes           uint64 // edits and trims, as of the last round
+	rounds            int    // for which that has stood still
+	churn             uint64 // the changes since the last compaction that may have left garbage
+	installs, entries uint64 // the engine's and the store's counts, as of the last round
+}
+
+// count is told of the totals at each round.
+//
+// A state delta raises the clock by every edit that it stands for, but brings each record once. So it leaves no more
+// garbage than the store had entries, and an empty member need not rewrite its copy. See journal/keep-a-fresh-copy.md.
+func (r *restState) count(changes, installs, entries uint64) {
+	added := changes - r.changes
+	if added > 0 {
+		r.rounds = 0
+	}
+	if installs != r.installs {
+		added = min(added, r.entries)
+	}
+	*r = restState{changes: changes, rounds: r.rounds + 1, churn: r.churn + added, installs: installs, entries: entries}
 }
 
 // Reclaim gives back disk space. Under load, flushes and compactions do so as
@@ -21,11 +37,8 @@ func (c *Collector) Reclaim(keepAfter uint64) {
 	const roundsToRest, changesMin = 3, 64
 	stable := eng.Watermark()
 	clock := eng.Clock()
-	changes, allStable := eng.Origins().Total(clock), stable.CoversAll(clock)
-	if changes += c.removed.Load(); changes != rest.changes {
-		rest.changes, rest.rounds = changes, 0
-	}
-	rest.rounds++
+	allStable := stable.CoversAll(clock)
+	rest.count(eng.Origins().Total(clock)+c.removed.Load(), eng.Installs(), eng.Store().Entries())
 	resting := rest.rounds >= roundsToRest && !eng.Volume().Full()
 	if err := eng.Log().Relieve(); err != nil {
 		eng.Fail(err)
@@ -36,8 +49,8 @@ func (c *Collector) Reclaim(keepAfter uint64) {
 	eng.TrimLog(keepAfter, resting && allStable && logBytes > 0 && worthFlush)
 
 	sound := !eng.Damage().Any() // or a damaged block may yet be read
-	if churn := changes - rest.compacted; resting && allStable && sound && churn >= max(changesMin, eng.Store().Entries()/4) {
-		rest.compacted = changes
+	if resting && allStable && sound && rest.churn >= max(changesMin, eng.Store().Entries()/4) {
+		rest.churn = 0
 		if err := eng.Store().Compact(eng.Context()); err != nil && !errors.Is(err, disk.ErrReadsFail) {
 			eng.Fail(err)
 		}

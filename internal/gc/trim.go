@@ -41,7 +41,8 @@ type Collector struct {
 // New returns the collector of an engine that has recovered.
 func New(eng *engine.Engine, db *kv.DB) *Collector {
 	eng.Garbage().Due().Send()
-	return &Collector{eng: eng, db: db, done: causal.Clock{}, rest: restState{compacted: eng.Origins().Total(eng.Clock())}}
+	rest := restState{changes: eng.Origins().Total(eng.Clock()), installs: eng.Installs(), entries: eng.Store().Entries()}
+	return &Collector{eng: eng, db: db, done: causal.Clock{}, rest: rest}
 }
 
 // Run drops stable tombstones and collapses records, until the replica stops.
