@@ -23,6 +23,8 @@ const (
 	// The table may take a share of the store, or this much. At 25,000 edits a second
 	// among 600 members, a week of three members' hashes is 380 MB of a store of some 9 GB.
 	hashBytesMin, hashStoreShare = 4 << 20, 16
+	// pruneBatch runs are dropped in one hold of the write lock, which is then about 50 µs.
+	pruneBatch = 512
 )
 
 // A HashHistory keeps four bytes of the hash of each batch of a few members, for long after the log has dropped it.
@@ -213,41 +215,71 @@ func (t *HashHistory) Overgrown() bool {
 }
 
 // Prune drops the hashes that were saved before some time, and the oldest of the rest while the table is over its size.
-// It reads the whole table, and commits its batch with commit, which is not called if there is nothing to drop.
+// It reads the whole table, and gives way throughout. It gives commit a batch for every pruneBatch runs that it drops.
 func (t *HashHistory) Prune(ctx context.Context, before time.Time, commit func(*Batch) error) error {
 	t.s.mu.Lock()
 	t.unpruned = 0
 	t.s.mu.Unlock()
 
-	type stored struct {
-		first causal.Dot
-		saved time.Time
-		bytes int64
-	}
-	var runs []stored
-	var total int64
 	var task budget.Task
+	yield := func() { task.Yield(ctx) }
+	var runs []storedRun
+	excess := -t.bytesMax()
 	w := lenientWalk(t.s.tree)
 	for w.Seek([]byte{tableHashes}, []byte{tableHashes + 1}); w.Valid() && ctx.Err() == nil; w.Next() {
 		run, saved := parseHashRun(w.Key(), w.Value())
 		bytes := int64(len(w.Key()) + len(w.Value()))
-		runs, total = append(runs, stored{run.first, saved, bytes}), total+bytes
-		task.Yield(ctx)
+		runs, excess = append(runs, storedRun{run.first, saved.Unix(), bytes}), excess+bytes
+		yield()
 	}
 	if err := errors.Join(w.Close(), ctx.Err()); err != nil {
 		return err
 	}
-	slices.SortStableFunc(runs, func(a, b stored) int { return a.saved.Compare(b.saved) })
-	b, limit := t.s.NewBatch(), t.bytesMax()
-	for _, run := range runs {
-		if total <= limit && !run.saved.Before(before) {
-			break
+	last, ofLast := lastToDrop(runs, excess, yield)
+	b := t.s.NewBatch()
+	for i, run := range runs {
+		if run.saved < last || run.saved == last && ofLast > 0 || time.Unix(run.saved, 0).Before(before) {
+			b.setOnce(dotKey(tableHashes, run.first), nil)
 		}
-		b.setOnce(dotKey(tableHashes, run.first), nil)
-		total -= run.bytes
+		if run.saved == last {
+			ofLast -= run.bytes
+		}
+		if len(b.entries) == pruneBatch || len(b.entries) > 0 && i == len(runs)-1 {
+			if err := commit(b); err != nil {
+				return err
+			}
+			b = t.s.NewBatch()
+		}
+		yield()
 	}
-	if len(b.entries) == 0 {
-		return nil
+	return nil
+}
+
+// A storedRun is what Prune needs of a hashRun in the table.
+type storedRun struct {
+	first        causal.Dot
+	saved, bytes int64 // saved is in Unix seconds
+}
+
+// lastToDrop returns the second in which the oldest runs reach excess bytes, and how many bytes of that second's it takes.
+// It bisects the time, since a sort could not give way.
+func lastToDrop(runs []storedRun, excess int64, yield func()) (second, bytes int64) {
+	if excess <= 0 {
+		return 0, 0
 	}
-	return commit(b)
+	const secondBits = 34 // until the year 2514
+	bytes = excess
+	for step := int64(1) << (secondBits - 1); step > 0; step /= 2 {
+		left := excess
+		for i := range runs {
+			if runs[i].saved < second+step {
+				left -= runs[i].bytes
+			}
+		}
+		if left > 0 {
+			second, bytes = second+step, left
+		}
+		yield()
+	}
+	return second, bytes
 }
