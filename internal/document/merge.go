@@ -61,7 +61,12 @@ type Value struct {
 func (p *part) value() Value { return Value{JSON: p.text, From: p.of.source(), kind: p.kind} }
 
 // Merge reads a record. decode returns a version's value as it was written.
-func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_ *Document, err error) {
+func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (*Document, error) {
+	return new(Scratch).Merge(record, decode)
+}
+
+// Merge is [Merge] for a document that lasts until Release.
+func (s *Scratch) Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_ *Document, err error) {
 	d := &Document{record: record, versions: make([]*version, 0, len(record.Versions))}
 	fields := 0
 	for _, v := range record.Versions {
@@ -74,15 +79,16 @@ func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_
 		if v.Value, err = decode(v); err != nil {
 			return nil, err
 		}
-		parsed, err := parseVersion(v, record.Bans)
+		parsed, err := s.parseVersion(v, record.Bans)
 		if err != nil {
 			return nil, err
 		}
 		d.versions, d.memory, fields = append(d.versions, parsed), d.memory+parsed.memory(), max(fields, len(parsed.parts))
 	}
 	fields++ // the longest patch is the best guess, and a later one may add another
-	d.nodes, d.spare = make(map[string]*node, fields+1), make([]node, fields)
-	d.nodes[""] = &node{children: make([]*node, 0, fields)}
+	d.nodes, d.spare = s.newMap(fields+1), s.nodes.take(fields)
+	root := &s.nodes.take(1)[0]
+	d.nodes[""], root.children = root, s.children.take(fields)[:0]
 	for _, v := range d.versions {
 		d.place(v)
 	}

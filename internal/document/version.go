@@ -33,6 +33,10 @@ func Parses(value []byte) bool {
 
 // parseVersion marks as dead the parts that have been cut, and those that a record's bans take.
 func parseVersion(v causal.Version, bans causal.Bans) (*version, error) {
+	return new(Scratch).parseVersion(v, bans)
+}
+
+func (s *Scratch) parseVersion(v causal.Version, bans causal.Bans) (*version, error) {
 	parser := patchParsers.Get().(*patchParser)
 	defer parser.release()
 	rest, err := parser.parse(v.Value)
@@ -42,7 +46,7 @@ func parseVersion(v causal.Version, bans causal.Bans) (*version, error) {
 	if err != nil {
 		return nil, fmt.Errorf("version %s of a document: %w: %v", v.Dot, ErrUnparsable, err)
 	}
-	parsed := versionOf(v, parser.fields)
+	parsed := s.versionOf(v, parser.fields)
 	for i := range parsed.parts {
 		p := &parsed.parts[i]
 		p.cut = v.Cut.Takes(i)
@@ -51,8 +55,11 @@ func parseVersion(v causal.Version, bans causal.Bans) (*version, error) {
 	return parsed, nil
 }
 
-func versionOf(v causal.Version, fields []field) *version {
-	parsed := &version{Version: v, parts: make([]part, 0, len(fields))}
+func versionOf(v causal.Version, fields []field) *version { return new(Scratch).versionOf(v, fields) }
+
+func (s *Scratch) versionOf(v causal.Version, fields []field) *version {
+	parsed := &s.versions.take(1)[0]
+	parsed.Version, parsed.parts = v, s.parts.take(len(fields))[:0]
 	for _, f := range fields {
 		if f.isPart() {
 			parsed.parts = append(parsed.parts, part{field: f, of: parsed})

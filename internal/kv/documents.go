@@ -74,6 +74,10 @@ func (d documents) dismiss(bytes int) {
 // merge calls use with the document in a record. It loads only the patches that the merge has room for.
 // One that cannot be decoded or parsed counts as empty if op is a delete that has seen it, or nothing could remove it.
 func (d documents) merge(ctx context.Context, op Op, record store.Record, use func(*document.Document)) error {
+	return d.mergeIn(ctx, new(document.Scratch), op, record, use)
+}
+
+func (d documents) mergeIn(ctx context.Context, scratch *document.Scratch, op Op, record store.Record, use func(*document.Document)) error {
 	bytes := documentBytes(record)
 	if err := d.admit(ctx, bytes); err != nil {
 		return err
@@ -85,7 +89,7 @@ func (d documents) merge(ctx context.Context, op Op, record store.Record, use fu
 		first = first.Settle(d.db.eng.StableFrontier().Stable)
 	}
 	var last causal.Version
-	doc, err := document.Merge(first, func(v causal.Version) ([]byte, error) {
+	doc, err := scratch.Merge(first, func(v causal.Version) ([]byte, error) {
 		for patches.Valid() && patches.Head().Dot != v.Dot {
 			patches.Next()
 		}

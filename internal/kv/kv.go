@@ -64,12 +64,14 @@ func (db *DB) Pace() budget.Pace { return db.eng.Options().Budget.Scheduler().Lo
 // Decode returns the value in an envelope. It may share the envelope's memory.
 func (db *DB) Decode(stored []byte) ([]byte, error) { return db.values.Decode(stored) }
 
-// Merge calls use with the document in a key's record.
+// Merge calls use with the document in a key's record. The document lasts only until use returns.
 func (db *DB) Merge(ctx context.Context, key string, record store.Record, use func(*document.Document)) error {
 	if err := db.eng.Damage().CheckRemakings(record); err != nil {
 		return err
 	}
-	return db.documents.merge(ctx, Op{Key: key}, record, use)
+	scratch := document.NewScratch()
+	defer scratch.Release()
+	return db.documents.mergeIn(ctx, scratch, Op{Key: key}, record, use)
 }
 
 // Collapse returns a document's record in less room, and whether that is worth storing. f is of the record's moment.
