@@ -10,10 +10,11 @@ import (
 // It returns how long it has waited for those, after it had begun the last.
 //
 // One spare goroutine is always ready to go on with the rest. On one core it runs only if another blocks, so reads of cached pages cost no more than in a loop.
+// It does not wait for a spare that has taken no read, since the collector and all else that is ready would have the core first.
 func overlap(n int, read func(i int)) (waited time.Duration) {
 	var (
 		next      atomic.Int64
-		readers   sync.WaitGroup
+		reads     sync.WaitGroup
 		lastBegan time.Time
 		work      func()
 	)
@@ -25,15 +26,17 @@ func overlap(n int, read func(i int)) (waited time.Duration) {
 			} else if i == n-1 {
 				lastBegan = time.Now()
 			} else if !spare {
-				readers.Go(work)
+				go work()
 			}
 			read(i)
+			reads.Done()
 		}
 	}
 	if n == 0 {
 		return 0
 	}
+	reads.Add(n)
 	work()
-	readers.Wait()
+	reads.Wait()
 	return time.Since(lastBegan)
 }
