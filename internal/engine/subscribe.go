@@ -109,10 +109,11 @@ func (s *Subscription) Await(ctx context.Context) error {
 
 // Next returns the next few events in the order of the log, or none if it has caught up. The store already
 // shows them, but they may not be durable until Checkpoint has returned.
-func (s *Subscription) Next() ([]Event, error) { return s.NextUntil(math.MaxUint64) }
+func (s *Subscription) Next() ([]Event, error) { return s.NextUntil(math.MaxUint64, nil) }
 
 // NextUntil is Next, but returns no batch that is past a log position.
-func (s *Subscription) NextUntil(until uint64) ([]Event, error) {
+// It puts the events in room if they fit, and so overwrites what that holds.
+func (s *Subscription) NextUntil(until uint64, room []Event) ([]Event, error) {
 	eng := s.eng
 	if err := eng.Enter(); err != nil {
 		return nil, err
@@ -138,7 +139,7 @@ func (s *Subscription) NextUntil(until uint64) ([]Event, error) {
 	if s.Passed() > until {
 		entries, s.cursor = entries[:until+1-from], eng.log.From(until+1)
 	}
-	events := make([]Event, len(entries))
+	events := append(room[:0], make([]Event, len(entries))...)
 	for i := range entries {
 		if events[i].Position = entries[i].Position; entries[i].Hole() {
 			events[i].Reset = []store.Range{{}}

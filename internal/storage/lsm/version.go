@@ -141,7 +141,7 @@ func (v *version) partitionOf(key []byte) *partition {
 
 // find adds key's entries to s.
 func (v *version) find(key []byte, s *stack, cursor *sstable.Cursor, known *damage) error {
-	hash, tables := sstable.HashOf(key), v.partitionOf(key).tables
+	hash, tables := new(sstable.HashOf(key)), v.partitionOf(key).tables
 	for i := 0; i < len(tables) && !s.whole; i++ {
 		tables[i].file.Prefetch(hash)
 	}

@@ -13,7 +13,7 @@ type Hash struct {
 }
 
 // HashOf returns a key's Hash.
-func HashOf(key []byte) *Hash { return new(spread(xxhash.Sum64(key))) }
+func HashOf(key []byte) Hash { return spread(xxhash.Sum64(key)) }
 
 // spread takes five bits for each word of a bucket.
 func spread(sum uint64) (h Hash) {

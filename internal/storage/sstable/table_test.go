@@ -74,7 +74,7 @@ func TestATableGivesBackWhatWasWritten(t *testing.T) {
 			key := aKey.Draw(t, "sought")
 			i, held := slices.BinarySearchFunc(entries, key, func(e Entry, key []byte) int { return bytes.Compare(e.Key, key) })
 			found, err := finder.Find(table, key)
-			if must(t, err); held != (found != nil) || held && !(same(found, entries[i]) && table.MayHold(HashOf(key))) {
+			if must(t, err); held != (found != nil) || held && !(same(found, entries[i]) && table.MayHold(new(HashOf(key)))) {
 				t.Fatalf("looking for %v found %v", key, found)
 			}
 			if rapid.IntRange(0, 9).Draw(t, "move") == 9 {
@@ -232,7 +232,7 @@ func TestAFilterPassesFewKeysThatItLacks(t *testing.T) {
 	must(t, err)
 	passed := 0
 	for i := range n {
-		if table.MayHold(HashOf(fmt.Appendf(nil, "%07d", n+i))) {
+		if table.MayHold(new(HashOf(fmt.Appendf(nil, "%07d", n+i)))) {
 			passed++
 		}
 	}
@@ -258,7 +258,7 @@ func readThrough(files vfs.FS) error {
 	var c Cursor
 	c.Reset(table)
 	for ok := c.Seek(nil); ok; ok = c.Next() {
-		table.MayHold(HashOf(c.Entry().Key))
+		table.MayHold(new(HashOf(c.Entry().Key)))
 	}
 	return c.Err()
 }

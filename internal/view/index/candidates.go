@@ -24,7 +24,9 @@ type candidate struct {
 // enlist leaves a document waiting for others, unless those that wait could give the page all its items.
 func (w *walker) enlist(entry, key []byte) error {
 	pg, c := w.page, candidate{entry: slices.Clone(entry), key: document.Prefix + string(key), term: w.groupTerm()}
-	pg.footprint.addDocument(c.key)
+	if pg.footprint.addDocument(c.key); w.candidates == nil && !pg.q.counts() {
+		w.candidates = make([]candidate, 0, min(pg.itemsLacked(), candidatesMax))
+	}
 	w.candidates, w.lastItem, pg.work = append(w.candidates, c), c.entry, pg.work+documentWork
 	if n := len(w.candidates); n >= min(pg.itemsLacked(), candidatesMax) || n >= candidatesMin && !pg.pace.hasHeadStart() {
 		return w.addCandidates()
@@ -36,6 +38,9 @@ func (w *walker) enlist(entry, key []byte) error {
 func (w *walker) addCandidates() error {
 	pg, all := w.page, w.candidates
 	pg.pace.waited(overlap(len(all), func(i int) { all[i].record, all[i].err = pg.now.Read(all[i].key) }))
+	if !pg.q.counts() {
+		pg.answer.Items = slices.Grow(pg.answer.Items, len(all))
+	}
 	defer func() {
 		for i := range all {
 			all[i].record.Close()

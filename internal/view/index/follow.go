@@ -21,13 +21,17 @@ import (
 // One hold of the lock follows edits for a budget.Slice, or until it has followed stepEdits.
 const stepEdits = 4096
 
+// roomEvents is twice what the full load brings in followEvery.
+const roomEvents = 512
+
 // A follower applies the log's entries to all the indexes. The set's lock guards it.
 type follower struct {
 	set     *Set
-	log     *engine.Subscription // nil while there is no index
-	reached uint64               // the position of the last event that every index has followed
-	pending []engine.Event       // read, and not yet followed
-	names   [][]byte             // the quotedName of every indexed field
+	log     *engine.Subscription     // nil while there is no index
+	reached uint64                   // the position of the last event that every index has followed
+	pending []engine.Event           // read, and not yet followed
+	room    [roomEvents]engine.Event // for those
+	names   [][]byte                 // the quotedName of every indexed field
 
 	// These are empty between two steps.
 	run   *kv.Run
@@ -81,7 +85,7 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 	f.set.unsynced.forgetUpTo(f.set.eng.Log().Synced())
 	for edits, began := 0, time.Now(); edits < stepEdits && time.Since(began) < budget.Slice; {
 		if len(f.pending) == 0 {
-			if f.pending, err = f.log.NextUntil(now.Position); err != nil {
+			if f.pending, err = f.log.NextUntil(now.Position, f.room[:]); err != nil {
 				return false, err
 			} else if len(f.pending) == 0 {
 				if f.reached != now.Position {
@@ -96,7 +100,9 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 			}
 		}
 		events, followed := f.followRun(now, indexes)
-		edits, f.reached, f.pending = edits+max(followed, 1), f.pending[events-1].Position, f.pending[events:]
+		edits, f.reached = edits+max(followed, 1), f.pending[events-1].Position
+		clear(f.pending[:events]) // which would keep the log's buffers alive
+		f.pending = f.pending[events:]
 		for _, ix := range indexes {
 			ix.Position = max(ix.Position, f.reached)
 		}

@@ -62,7 +62,7 @@ func (r *reader) Advance(_ context.Context, wanted func(key string) bool, take f
 	}
 	var texts codec.Texts
 	for keys := 0; keys < watchKeysMax; {
-		events, err := r.events.NextUntil(until)
+		events, err := r.events.NextUntil(until, nil)
 		if err != nil || len(events) == 0 {
 			return until == end, err
 		}
