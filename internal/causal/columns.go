@@ -161,13 +161,15 @@ func (r *columnReader) delta(d *Delta) {
 	}
 	r.lacked = r.lacked[:0]
 	for n := flags >> deltaFlagBits; n > 0 && r.sound(); n-- {
-		r.lacked = append(r.lacked, r.version())
+		r.lacked = append(r.lacked, Version{})
+		r.version(&r.lacked[len(r.lacked)-1])
 	}
 	d.Lacked = tail(r.lacked, 0)
 	d.Shared, d.Cuts = r.dots(), r.cuts()
 	r.header(&d.Header, flags)
-	ordered := inOrder(d.Lacked, d.Last(), Version.dot) && inOrder(d.Shared, d.Last(), Dot.dot) &&
-		inOrder(d.Cuts, d.Last(), VersionCut.dot) && rising(d.Gone, Dropped.compare)
+	last := d.Last()
+	ordered := inOrder(d.Lacked, last, Version.dot) && inOrder(d.Shared, last, Dot.dot) &&
+		inOrder(d.Cuts, last, VersionCut.dot) && rising(d.Gone, Dropped.compare)
 	if d.Key == "" || !ordered {
 		r.shapes.Fail()
 	}
@@ -186,17 +188,16 @@ func (r *columnReader) header(h *Header, flags uint64) {
 	h.read(r.numbers, flags&^headerGone, r.time, nil)
 }
 
-func (r *columnReader) version() Version {
-	v := Version{Dot: r.dot()}
+func (r *columnReader) version(v *Version) {
+	v.Dot = r.dot()
 	v.readState(r.shapes)
 	v.Author = readAuthor(r.shapes)
 	step, length := r.numbers.Int(), r.numbers.Uint()
 	if r.time += step; length > uint64(len(r.values)) {
 		r.shapes.Fail()
-		return v
+		return
 	}
 	v.Time, v.Value, r.values = r.time, r.values[:length:length], r.values[length:]
-	return v
 }
 
 func (r *columnReader) origin() Origin {
