@@ -201,7 +201,7 @@ func (r *columnReader) version(v *Version) {
 }
 
 func (r *columnReader) origin() Origin {
-	switch place := r.shapes.Uint(); {
+	switch place := r.shapes.LongUint(); {
 	case place == 0:
 		return Origin(r.shapes.Fixed())
 	case place <= uint64(len(r.origins)):
@@ -212,7 +212,7 @@ func (r *columnReader) origin() Origin {
 }
 
 func (r *columnReader) dot() Dot {
-	d := Dot{r.origin(), r.numbers.Uint()}
+	d := Dot{r.origin(), r.numbers.LongUint()}
 	if !d.valid() {
 		r.shapes.Fail()
 	}
