@@ -2,8 +2,6 @@ package causal
 
 import (
 	"cmp"
-	"encoding/binary"
-	"math/bits"
 	"slices"
 	"strings"
 
@@ -265,19 +263,11 @@ func readPath(r *codec.Reader, before string, shared uint64) string {
 }
 
 func sharedPrefix(a, b string) (n int) {
-	end := min(len(a), len(b))
-	for ; n+wordBytes <= end; n += wordBytes {
-		if differ := wordAt(a, n) ^ wordAt(b, n); differ != 0 {
-			return n + bits.TrailingZeros64(differ)/8
-		}
-	}
-	for n < end && a[n] == b[n] {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
 		n++
 	}
 	return n
 }
-
-func wordAt(s string, at int) uint64 { return binary.LittleEndian.Uint64([]byte(s[at : at+wordBytes])) }
 
 func flag(set bool, bit uint64) uint64 {
 	if set {

@@ -66,7 +66,7 @@ func (d Delta) SplitAfter(last Dot) (upTo, rest Delta) {
 }
 
 // Last returns the highest dot that d speaks of.
-func (d *Delta) Last() Dot {
+func (d Delta) Last() Dot {
 	if d.Through == (Dot{}) {
 		return LastDot
 	}

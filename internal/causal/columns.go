@@ -161,15 +161,13 @@ func (r *columnReader) delta(d *Delta) {
 	}
 	r.lacked = r.lacked[:0]
 	for n := flags >> deltaFlagBits; n > 0 && r.sound(); n-- {
-		r.lacked = append(r.lacked, Version{})
-		r.version(&r.lacked[len(r.lacked)-1])
+		r.lacked = append(r.lacked, r.version())
 	}
 	d.Lacked = tail(r.lacked, 0)
 	d.Shared, d.Cuts = r.dots(), r.cuts()
 	r.header(&d.Header, flags)
-	last := d.Last()
-	ordered := inOrder(d.Lacked, last, Version.dot) && inOrder(d.Shared, last, Dot.dot) &&
-		inOrder(d.Cuts, last, VersionCut.dot) && rising(d.Gone, Dropped.compare)
+	ordered := inOrder(d.Lacked, d.Last(), Version.dot) && inOrder(d.Shared, d.Last(), Dot.dot) &&
+		inOrder(d.Cuts, d.Last(), VersionCut.dot) && rising(d.Gone, Dropped.compare)
 	if d.Key == "" || !ordered {
 		r.shapes.Fail()
 	}
@@ -188,20 +186,21 @@ func (r *columnReader) header(h *Header, flags uint64) {
 	h.read(r.numbers, flags&^headerGone, r.time, nil)
 }
 
-func (r *columnReader) version(v *Version) {
-	v.Dot = r.dot()
+func (r *columnReader) version() Version {
+	v := Version{Dot: r.dot()}
 	v.readState(r.shapes)
 	v.Author = readAuthor(r.shapes)
 	step, length := r.numbers.Int(), r.numbers.Uint()
 	if r.time += step; length > uint64(len(r.values)) {
 		r.shapes.Fail()
-		return
+		return v
 	}
 	v.Time, v.Value, r.values = r.time, r.values[:length:length], r.values[length:]
+	return v
 }
 
 func (r *columnReader) origin() Origin {
-	switch place := r.shapes.LongUint(); {
+	switch place := r.shapes.Uint(); {
 	case place == 0:
 		return Origin(r.shapes.Fixed())
 	case place <= uint64(len(r.origins)):
@@ -212,7 +211,7 @@ func (r *columnReader) origin() Origin {
 }
 
 func (r *columnReader) dot() Dot {
-	d := Dot{r.origin(), r.numbers.LongUint()}
+	d := Dot{r.origin(), r.numbers.Uint()}
 	if !d.valid() {
 		r.shapes.Fail()
 	}

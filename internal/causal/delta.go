@@ -66,9 +66,6 @@ func (d *Delta) JoinInto(c *Change, held []Version, asker, sender Cover) {
 
 // cut returns what the sender's version of a dot has lost, and whether the sender holds one.
 func (d *Delta) cut(dot Dot) (_ Cut, holds bool) {
-	if len(d.Lacked) == 1 && len(d.Shared)+len(d.Cuts) == 0 && d.Lacked[0].Dot != dot { // nearly always, and it needs no search
-		return "", false
-	}
 	if i, found := findCut(d.Cuts, dot); found {
 		return d.Cuts[i].Cut, true
 	} else if i, found := findVersion(d.Lacked, dot); found {

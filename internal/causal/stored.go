@@ -131,7 +131,7 @@ func (r *changeReader) start(data []byte) uint64 {
 
 func (r *changeReader) dot() (d Dot) {
 	if len(r.words) >= wordBytes {
-		d, r.words = Dot{Origin(binary.BigEndian.Uint64(r.words)), r.LongUint()}, r.words[wordBytes:]
+		d, r.words = Dot{Origin(binary.BigEndian.Uint64(r.words)), r.Uint()}, r.words[wordBytes:]
 	}
 	if !d.valid() {
 		r.Fail()

@@ -53,11 +53,10 @@ func (r *Reader) Uint() uint64 {
 		r.at++
 		return uint64(r.data[at])
 	}
-	return r.LongUint()
+	return r.longUint()
 }
 
-// LongUint is Uint for a number that often takes several bytes, such as a counter or a time.
-func (r *Reader) LongUint() uint64 {
+func (r *Reader) longUint() uint64 {
 	rest := r.Rest()
 	if len(rest) >= 8 { // one load, and no branch on the number's length
 		word := binary.LittleEndian.Uint64(rest)
@@ -80,7 +79,7 @@ func (r *Reader) LongUint() uint64 {
 
 // Int reads what AppendInt wrote.
 func (r *Reader) Int() int64 {
-	n := r.LongUint()
+	n := r.Uint()
 	return int64(n>>1) ^ -int64(n&1)
 }
 

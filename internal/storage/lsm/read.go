@@ -161,7 +161,7 @@ func (w *Walk) next() bool {
 				continue
 			}
 			w.value, w.err = w.merge.stack.fold(w.operator, true)
-			spoilt := w.err != nil && errors.Is(w.err, disk.ErrDamaged)
+			spoilt := errors.Is(w.err, disk.ErrDamaged)
 			if spoilt {
 				w.Spoil(w.err)
 			}

@@ -40,7 +40,7 @@ func (t *Table) Change(key string, c causal.Change) error { return t.ChangeSome(
 // ChangeSome is Change for some of a record's dots. If more is set, the next call is for higher ones.
 func (t *Table) ChangeSome(key string, c *causal.Change, more bool) error {
 	if t.wide == nil {
-		if len(c.Adds) == 0 && c.Empty() { // the first test spares most changes a copy
+		if c.Empty() {
 			return nil
 		}
 		t.key, t.value = appendRecordKey(t.key[:0], key), c.Append(t.value[:0])

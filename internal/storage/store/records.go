@@ -124,11 +124,7 @@ func (w *Records) Next() { w.it.Next() }
 
 // SkipTo moves forward to the first key at or after key, and reports whether it is that one.
 func (w *Records) SkipTo(key string) (found bool) {
-	if !w.Valid() {
-		return false
-	} else if at := w.PeekKey(); string(at) == key {
-		return true
-	} else if string(at) < key {
+	if w.Valid() && string(w.it.Key()[1:]) < key {
 		w.key = appendRecordKey(w.key[:0], key)
 		w.it.Seek(w.key, w.it.End())
 	}
