@@ -71,3 +71,46 @@ That is 27 edits a record, at a 64th of the size, on three cores of a busy machi
 
 The load creates and deletes 1.35 keys for each record meanwhile, and no tombstone can go. By proportion, two such stores and a full log are 39 GiB, so the guide now allows 40, not 32.
 Twelve members in turn were tried with 62,500 records (`bench absence --members 14 --away 12`). No run finished: three ran out of time, and three had the fault above.
+
+## At e831609d
+
+2027-01-09. The scenes were run again, and two trims were tried and taken back.
+
+    depot-lab bench return --dir /dev/shm --warmup 3s --duration 8s --audit 4 --memory 160MiB --after 26s --records 5000000 --mbit 500
+
+Three runs of each build, in turn, on the idle machine. The four scenes ran at once, on eight cores each, and the last two had `--after 30s`.
+In all 24, the two ends held the same records afterwards, and one record in 256 was also checked against the load. The asker has no crews.
+
+| | line used, %: e831609d | trimmed | ms added to the sender's p99: e831609d | trimmed |
+| --- | --- | --- | --- | --- |
+| a state delta of every record | 89; 83; 81 | 75; 81; 86 | 2; 10; 4 | 13; 8; 6 |
+| `--empty` | 93; 86; 86 | 92; 94; 93 | 5; 12; 9 | 5; 2; 5 |
+| `--empty --mbit 100 --records 2000000` | 99; 99; 99 | 98; 99; 99 | 4; 0; -1 | 0; 2; 2 |
+| `--own-rate 1500 --records 3000000` | 53; 50; 41 | 48; 63; 60 | 19; 34; 23 | 25; 35; 18 |
+
+The load took 27 to 35% of the sender's core, and 60 to 71% in the last row. In the first runs it took 40 to 45%, and 75%. So some of the gain since then may be the host's.
+
+**The roofline.** At 80% of the line a record comes every 1.86 µs. In a profile of real members on a busy machine, the sender spent 1.13 µs on each, and an asker that had the old records 1.51.
+So the sender needs 61% of its core, and the last row cannot reach the target unless its cost falls by a third to a half. The asker needs 81%, beside its spool, and its core was 91 to 97% full in the first row.
+
+| µs for a record | sender | asker |
+| --- | --- | --- |
+| walking its store | 0.45 | 0.40 |
+| parsing its own record | 0.21 | 0.10 |
+| writing or reading the columns | 0.28 | 0.26 |
+| joining, and writing the table | | 0.53 |
+| TLS and the socket | 0.13 | 0.10 |
+
+Apart from system calls, no function had over 6% of either end to itself.
+
+**The trims,** by `BenchmarkCopy/return`. Each row adds to the last, and each figure is a median.
+
+| µs for a record | busy machine, 18 runs: sender | asker | idle machine, 3 runs: sender | asker |
+| --- | --- | --- | --- | --- |
+| e831609d | 0.74 | 1.30 | 0.81 | 1.29 |
+| fewer copies of structs, no search for a lone version, and keys compared by words | 0.75 | 1.30 | | |
+| counters and times read without the test for one byte | 0.74 | 1.24 | 0.78 | 1.22 |
+
+That is 5% at most. The second and fourth scenes may have gained, but the ranges overlap, and the state delta that they were for did not. So their special cases were not kept.
+
+**Not built.** A large gain needs less work, not quicker work: a sent form that is the stored one, so that the sender need not parse a record, nor the asker encode it again. That needs a new format.
