@@ -40,6 +40,25 @@ In a round with a state delta, the changes count for no more than the entries th
 
 Having the benchmark wait for a quiet replica would have hidden the waste, so the benchmark is unchanged.
 
+## Afterwards
+
+Three rounds on the same kind of machine. Each ran one old replica, three new ones and Valkey at once.
+
+| | first round | second | third |
+| --- | --- | --- | --- |
+| Valkey, µs an edit | 8.90 | 7.83 | 7.25 |
+| e831609d, which happened not to rewrite | 4.78 | 3.72 | 2.94 |
+| c23ef780 | 4.91, 4.76, 4.62 | 3.73, 3.73, 3.65 | 3.17, 3.23, 3.28 |
+| that, over Valkey's | **0.55, 0.53, 0.52** | 0.48, 0.48, 0.47 | 0.44, 0.45, 0.45 |
+| its bytes written | 172, 174, 160 | 172, 170, 170 | 160, 161, 161 |
+
+None rewrote its copy, but only three copies took 4.2 s, so the test in `gc` is the better proof. **The median meets the target with little to spare, and the first round misses it.**
+
+- A machine's first round had twice the time in the kernel, in both sets. We think that is [memory which the host has yet to supply](warm-memory.md): clearing the growing heap's pages was 15% of one profile.
+- Seven of the nine copies took 79 to 83 MB and then 73 to 75 bytes an edit on the wire, where e831609d mostly had 71 and 69. **We did not trace that.** The writer's dictionary may differ: 5fe901af's copies varied from 83 to 96 MB.
+- In three pairs of `bench feed --records 2500000 --memory 80MiB --duration 30s` on a busy machine, an edit took 15.9 → 14.4, 16.3 → 16.3 and 15.4 → 12.3 µs, and wrote 302 → 303, 298 → 298 and 305 → 309 bytes. It installs no delta, so we take that for noise.
+  Of 301 bytes in another run, the store had 151, the log 112, and pages that were written again the other 38.
+
 ## Wrong guesses
 
 - [The log's frames and padding](frames-in-the-log.md), or [the tables' shapes](shapes-of-records.md). Without the rewrite, the commit that has them is no dearer. Writing the log is 3% of this replica's profile.
