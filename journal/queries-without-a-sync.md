@@ -3,7 +3,7 @@
 2027-01-09. In force.
 
 **The problem.** [Queries](tail-of-a-query.md) missed every target of time, and nothing had been run at 40 million documents since their pacing was changed.
-All figures here are from the shared machine, a Xeon of 2.1 GHz with a load of 25 to 65 on 32 cores. Its kernel evicts idle pages, so 2 to 4% of the tables were not cached.
+Unless another is named, the figures here are from the shared machine, a Xeon of 2.1 GHz with a load of 25 to 65 on 32 cores. Its kernel evicts idle pages, so 2 to 4% of the tables were not cached.
 
 ## The sync
 
@@ -65,10 +65,48 @@ In an earlier run the worst counts were 0.4 and 0.7 s.
 All 910 answers of the run were right, and those after the restart were not checked. **The last check, of every group, failed.** The change to the benchmark let about one edit a second through its pause without noting it in the truth,
 as the member's count of edits showed. With the load stopped, the groups of `/depot` were those of a fresh build for all 40 million documents, and those of a scan for a sixteenth. The other two indexes were not checked again.
 
+## Less garbage
+
+In a trace at 2 million documents, the five slowest of 560 pages came during a collection or just after one. In three of them Go's sweeper had more of the core than anything else, 28 to 39 ms.
+It is always ready to run, so Go then looks at its sockets only every 10 ms, and the scheduler's turns wait for such a look.
+
+| change | what it gained by itself |
+| --- | --- |
+| `HashHistory.Prune` bisects the time and drops 512 runs a batch, where it sorted and made one batch (78bd63c3) | a timer's longest wait in `BenchmarkPrune` fell from 13 ms to 5.1, at the worst of three |
+| queries and the search for conflicts merge documents in reused memory (843cd980) | merging fell from 28% of all that is allocated to 5% |
+| overlapped reads do not wait for an idle spare goroutine (90eb19f1) | not measured apart. Waits there had been 5 to 7 ms of each of those three pages |
+| a key's hash, the follower's events and a page's lists allocate less (358a683c) | not measured apart. They had been 9% of what is allocated |
+
+With all four, a trace of 28 s had two collections where it had had four, and each marked for 33 to 43 ms where it had taken 73 to 94.
+
+The runs below are `bench query --records 2000000 --first 3 --queries 20 --log-limit 512MiB`, with e831609d and these changes in turn. Every answer was checked, and was right. A page's figure is the worse of the two directions.
+On an idle AMD EPYC of 32 cores, there were three rounds of four runs side by side, with seeds 7 to 10 and phases of 8 to 11 s.
+
+| the median of twelve, and the range | before | after |
+| --- | --- | --- |
+| a page at p99, ms | 48 (11 to 85) | 14 (12 to 22) |
+| more for each edit, µs | 7.8 (4.9 to 10.7) | 6.7 (4.8 to 13.6) |
+| a save's p99 beside queries, ms | 18 (15 to 21) | 17 (15 to 18) |
+
+**That overstates the gain.** With about a hundred pages in each direction, p99 is the slowest or the next, and so short a phase may have no collection. These two pairs had phases of 30 s and seeds 7 and 8, on a shared EPYC with a load of about 30.
+
+| | before | after |
+| --- | --- | --- |
+| a page at p99, ms | 19.8, 20.3 | 19.3, 14.5 |
+| the slowest page, ms | 49, 78 | 31, 120 |
+| an edit with no index, µs | 12.4, 14.7 | 11.7, 11.0 |
+| more for each edit, µs | 8.0, 6.8 | 8.0, 4.6 |
+| the worst count, s | 1.6, 0.7 | 1.6, 0.5 |
+| a save's p99 beside queries, ms | 22, 22 | 21, 15 |
+| the slowest of those saves, ms | 32, 49 | 36, 129 |
+
+The stall of 120 ms was not traced. An edit's cost has not moved beyond the noise, and **5 µs is still missed.**
+A third pair, with seed 9, was stopped before its queries: the old code's build took 330 s, where the others took 28 to 50. The core was 79% full, so `GiveWay` may have held the build to its least share. That was not traced either.
+
 ## What is left
 
-- **The slowest pages all meet a collection.** One came every 7 s and lasted about 130 ms with its sweep, which is 2% of the time. The core is then full, so the follower falls behind, and a query spends its head start on catching up.
-  A third of all that is allocated is in `document.Merge`, mostly not for queries. Halving the garbage, or the 25 ms of marking, is the next step.
+- **A page that meets a collection is still slow.** At 40 million one came every 7 s and lasted about 130 ms with its sweep. That size has not been run since the garbage was cut.
+  The largest parts left are memtables, the log's tail and copies of frames. A turn that does not wait for the sockets during a sweep was not tried: it would lengthen the sweep, and so the time in which saves are read late.
 - **An edit's 14 µs** is 7.3 of following, half of it reading rows, and up to 6 of flushes and compactions. Those include the store's own, which the early phase with no index hardly has, so the figure is somewhat high.
   The profile has no other peak, and [the designs without rows](indexes-under-load.md#an-edits-cost) are not exact. Blocks of 512 bytes might save 0.5 µs for 50 MB of memory, and were not tried.
 - A count costs 0.23 µs a match on a quiet core, spread over the whole merge. It has under half of a loaded one.
