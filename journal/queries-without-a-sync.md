@@ -101,7 +101,7 @@ On an idle AMD EPYC of 32 cores, there were three rounds of four runs side by si
 | the slowest of those saves, ms | 32, 49 | 36, 129 |
 
 The stall of 120 ms was not traced. An edit's cost has not moved beyond the noise, and **5 µs is still missed.**
-A third pair, with seed 9, was stopped before its queries: the old code's build took 330 s, where the others took 28 to 50. The core was 79% full, so `GiveWay` may have held the build to its least share. That was not traced either.
+A third pair, with seed 9, was not completed: the old code's build took 330 s, where the others took 28 to 50. The core was 79% full, so `GiveWay` may have held the build to its least share. That was not traced either.
 
 ## What is left
 
