@@ -27,6 +27,9 @@ A long head or a chunked body binds the worker to its connection for good. A fuz
 Capacity is taken in 4 s on 256 connections, so the share is rough. The member reached 560 MiB.
 A first run had 18,000 broken calls and a slow prober. Both went once the lab dialled from many addresses, so we blame the kernel's search for a free port.
 
+The builds as released were later run three times each, in turn, on 10,500 connections and an idle machine. `5fe901af` served 88% of its capacity at the median, and 78% at worst.
+`c23d56bf` served 99%, and 88% at worst, which misses the 90%. Its crew's p99 was 272 ms, and 327 at worst, and no probe failed. Only these summaries of the runs were kept.
+
 ## What lost
 
 **A server loop of our own** (`cc5b2900`) had the same lobby, and framed answers itself. Its capacity was 11,000 to 16,000 calls a second, against 8,500 to 11,400, on the busy machine at different times.
