@@ -86,7 +86,7 @@ func (r *refillRun) compareEnds(ctx context.Context) error {
 	}
 	var finals [2]load.Final
 	ends := []*client.Client{r.clients[0], r.client}
-	err := atOnce(ctx, len(ends), func(ctx context.Context, i int) (err error) {
+	err := eachOf(ctx, len(ends), func(ctx context.Context, i int) (err error) {
 		finals[i], _, err = load.FinalOf(ctx, ends[i], r.plan.Values)
 		return err
 	})

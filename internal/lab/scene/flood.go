@@ -1,4 +1,4 @@
-package bench
+package scene
 
 import (
 	"bufio"
@@ -33,10 +33,13 @@ const (
 // floodShares are each token's part of the calls and of the connections. Each asks for more than its fair share.
 var floodShares = [...]float64{0.7, 0.1, 0.1, 0.1}
 
-// A flood is more calls than the member can serve. Each connection writes a key and reads it back, in turn.
+// A Flood is more calls than the member can serve. Each connection writes a key and reads it back, in turn.
 // A call that finds all its token's connections busy is dropped.
-type flood struct {
-	*stage
+type Flood struct {
+	*Stage
+	Connections int
+	ClusterDir  string // from which its tokens are made
+
 	tokens [len(floodShares)]string
 	served [len(floodShares)]atomic.Int64
 	// Of all calls, and of writes.
@@ -48,21 +51,22 @@ type flood struct {
 	probesFailed int
 }
 
-func (f *flood) play(ctx context.Context) error {
+// Play finds the member's capacity, and then exceeds it.
+func (f *Flood) Play(ctx context.Context) error {
 	for i := range f.tokens {
-		out, err := f.Cluster.Depot(ctx, "token", "create", "--cluster", f.Dir+"/cluster", "--rights", "read,write")
+		out, err := f.Cluster.Depot(ctx, "token", "create", "--cluster", f.ClusterDir, "--rights", "read,write")
 		if f.tokens[i] = strings.TrimSpace(string(out)); err != nil {
 			return err
 		}
 	}
-	rates, err := f.offer(ctx, flatOut, calmConnections, f.plan.Now()+calmTime)
+	rates, err := f.offer(ctx, FlatOut, calmConnections, f.Plan.Now()+calmTime)
 	if f.capacity = sum(rates); err != nil {
 		return err
 	}
 	var prober sync.WaitGroup
 	defer prober.Wait()
 	prober.Go(func() { f.probe(ctx) })
-	f.rates, err = f.offer(ctx, floodFactor*f.capacity, f.bench.Connections, f.plan.End())
+	f.rates, err = f.offer(ctx, floodFactor*f.capacity, f.Connections, f.Plan.End())
 	return err
 }
 
@@ -74,24 +78,24 @@ func sum(rates []float64) (total float64) {
 }
 
 // offer makes calls at a rate until a time, and returns how many a second each token was served.
-func (f *flood) offer(ctx context.Context, rate float64, connections int, until time.Duration) ([]float64, error) {
-	began, rates := f.plan.Now(), make([]float64, len(floodShares))
+func (f *Flood) offer(ctx context.Context, rate float64, connections int, until time.Duration) ([]float64, error) {
+	began, rates := f.Plan.Now(), make([]float64, len(floodShares))
 	return rates, atOnce(ctx, len(floodShares), func(ctx context.Context, token int) error {
 		share, before := floodShares[token], f.served[token].Load()
 		due := make(chan struct{}, calmConnections)
 		go func() {
 			defer close(due)
 			for last := began; load.Sleep(ctx, time.Millisecond) == nil && last < until; {
-				now := f.plan.Now()
+				now := f.Plan.Now()
 				for range min(int(share*rate*(now-last).Seconds()+rand.Float64()), cap(due)-len(due)) {
 					due <- struct{}{}
 				}
 				last = now
 			}
-			rates[token] = float64(f.served[token].Load()-before) / (f.plan.Now() - began).Seconds()
+			rates[token] = float64(f.served[token].Load()-before) / (f.Plan.Now() - began).Seconds()
 		}()
 		return atOnce(ctx, int(share*float64(connections)), func(context.Context, int) error {
-			c := floodConn{flood: f, token: token}
+			c := floodConn{Flood: f, token: token}
 			defer c.close()
 			for range due {
 				if err := c.call(); err != nil {
@@ -105,7 +109,7 @@ func (f *flood) offer(ctx context.Context, rate float64, connections int, until 
 
 // A floodConn speaks HTTP by hand, since the lab must make calls faster than the member can refuse them.
 type floodConn struct {
-	*flood
+	*Flood
 	token   int
 	conn    net.Conn
 	in      *bufio.Reader
@@ -147,7 +151,7 @@ func (c *floodConn) exchange(method, key, body string) (status int, answer []byt
 	if c.conn == nil {
 		// From one address, the kernel's search for a free port would fill the lab's cores.
 		dialer := net.Dialer{Timeout: callPatience, KeepAlive: -1, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 255, 0, byte(1+rand.N(250)))}}
-		if c.conn, err = dialer.Dial("tcp", strings.TrimPrefix(c.member.URL, "http://")); err != nil {
+		if c.conn, err = dialer.Dial("tcp", strings.TrimPrefix(c.Member.URL, "http://")); err != nil {
 			return 0, nil, err
 		}
 		c.in = bufio.NewReaderSize(c.conn, 1<<10)
@@ -168,21 +172,21 @@ func (c *floodConn) exchange(method, key, body string) (status int, answer []byt
 }
 
 // probe asks whether the member is alive, each time on a new connection.
-func (f *flood) probe(ctx context.Context) {
+func (f *Flood) probe(ctx context.Context) {
 	prober := http.Client{Timeout: probePatience, Transport: &http.Transport{DisableKeepAlives: true}}
 	for load.Sleep(ctx, probePatience/4) == nil && f.playing(ctx) {
 		began := time.Now()
-		resp, err := prober.Get(f.member.URL + "/healthz")
+		resp, err := prober.Get(f.Member.URL + "/healthz")
 		if f.probes = append(f.probes, time.Since(began)); err != nil || resp.Body.Close() != nil || resp.StatusCode != http.StatusOK {
 			f.probesFailed++
 		}
 	}
 }
 
-// conclude checks that as many keys were made as writes were acknowledged.
-func (f *flood) conclude(ctx context.Context, o outcome) error {
+// Conclude checks that as many keys were made as writes were acknowledged.
+func (f *Flood) Conclude(ctx context.Context, o Outcome) error {
 	var keys int64
-	for _, err := range f.client.Scan(ctx, client.Query{Prefix: "flood/", PageSize: pageKeys, KeysOnly: true}) {
+	for _, err := range f.Client.Scan(ctx, client.Query{Prefix: "flood/", PageSize: pageKeys, KeysOnly: true}) {
 		if keys++; err != nil {
 			return err
 		}
