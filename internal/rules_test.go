@@ -51,7 +51,7 @@ var layers = [][]string{
 	{"codec", "keyset", "signal", "prefetch", "node/health", "auth/token", "storage/vfs", "schema"},
 	{"budget", "fanout", "timegap", "lifecycle"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
-	{"format"},
+	{"format", "causal/abridge"},
 	{"frame", "storage/sstable", "document", "storage/envelope"},
 	{"storage/lsm", "storage/wide", "view/selector", "edge/wire"},
 	{"storage/merge"},
@@ -125,7 +125,7 @@ func TestTheKernelAndTheWatermarkDoNoIOAndReadNoClock(t *testing.T) {
 	pure := []string{"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings"}
 	all := packages(t)
 	for name, also := range map[string][]string{
-		"internal/codec": nil, "internal/lifecycle": nil,
+		"internal/codec": nil, "internal/lifecycle": nil, "internal/causal/abridge": nil,
 		"internal/causal": {"sync", "sync/atomic", "github.com/cespare/xxhash/v2"}, "internal/replication/stability": {"time"}, "internal/replication/progress": {"time"},
 		"internal/replication/protocol": {"time", "math/rand/v2", "github.com/cespare/xxhash/v2", module + "internal/replication/stability"},
 	} {

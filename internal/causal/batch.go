@@ -84,7 +84,7 @@ func (b *Batch) View(data []byte, keys *codec.Texts) error {
 	for range n {
 		b.AddEdit().read(r, b.Time, keys)
 	}
-	if n == 0 || !b.Last().valid() { // no record could hold that dot
+	if n == 0 || !b.Last().Valid() { // no record could hold that dot
 		r.Fail()
 	}
 	return r.Done()

@@ -212,7 +212,7 @@ func (r *columnReader) origin() Origin {
 
 func (r *columnReader) dot() Dot {
 	d := Dot{r.origin(), r.numbers.Uint()}
-	if !d.valid() {
+	if !d.Valid() {
 		r.shapes.Fail()
 	}
 	return d

@@ -65,7 +65,7 @@ func ParseDot(text string) (Dot, error) {
 	origin, counter, _ := strings.Cut(text, "-")
 	o, originErr := strconv.ParseUint(origin, 16, 64)
 	n, counterErr := strconv.ParseUint(counter, 10, 64)
-	if d := (Dot{Origin(o), n}); originErr == nil && counterErr == nil && d.valid() {
+	if d := (Dot{Origin(o), n}); originErr == nil && counterErr == nil && d.Valid() {
 		return d, nil
 	}
 	return Dot{}, fmt.Errorf("%q is not a dot, such as 1a2b3c4d5e6-42", text)
@@ -85,6 +85,8 @@ func (d Dot) Compare(e Dot) int {
 	return cmp.Compare(d.Counter, e.Counter)
 }
 
+func byOrigin(a, b Dot) int { return cmp.Compare(a.Origin, b.Origin) }
+
 func (d Dot) before(e Dot) bool {
 	return d.Origin < e.Origin || d.Origin == e.Origin && d.Counter < e.Counter
 }
@@ -97,7 +99,7 @@ func (d Dot) Append(b []byte) []byte {
 // ReadDot reads what Dot.Append wrote.
 func ReadDot(r *codec.Reader) Dot {
 	d := Dot{Origin(r.Fixed()), r.Uint()}
-	if !d.valid() {
+	if !d.Valid() {
 		r.Fail()
 	}
 	return d
@@ -119,7 +121,8 @@ func ReadOptionalDot(r *codec.Reader) Dot {
 	return ReadDot(r)
 }
 
-func (d Dot) valid() bool { return d.Counter > 0 && d.Counter <= counterMax }
+// Valid reports whether an edit could have d's counter.
+func (d Dot) Valid() bool { return d.Counter > 0 && d.Counter <= counterMax }
 
 // appendDots is codec.AppendList without its indirect calls, which would move b to the heap.
 func appendDots(b []byte, dots []Dot) []byte {

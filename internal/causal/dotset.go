@@ -136,7 +136,7 @@ func readDotSet(r *codec.Reader) DotSet {
 			inOrder = last.Through == 0 || next.Origin > last.Origin
 		}
 		next.Through = next.After + r.Uint()
-		if !inOrder || next.Through <= next.After || !next.Last().valid() {
+		if !inOrder || next.Through <= next.After || !next.Last().Valid() {
 			r.Fail()
 		}
 		last = next

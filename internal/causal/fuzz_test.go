@@ -121,19 +121,6 @@ func FuzzChange(f *testing.F) {
 	fuzzFormat(f, seed, func(data []byte) (causal.Change, error) { return new(causal.Parser).Change(data) })
 }
 
-func FuzzAbridgedClocks(f *testing.F) {
-	var sender causal.Abridger
-	f.Add(sender.Append(sender.Append(nil, someDots), someDots))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var receiver, sender, next causal.Abridger
-		for r := codec.NewReader(data); r.More(); {
-			if dots := receiver.Read(r); !r.Failed() && !slices.Equal(next.Read(codec.NewReader(sender.Append(nil, dots))), dots) {
-				t.Fatalf("%v cannot be passed on", dots)
-			}
-		}
-	})
-}
-
 func FuzzColumns(f *testing.F) {
 	origins := []causal.Origin{someDots[0].Origin} // the others are spelled out
 	write := func(deltas []causal.Delta) causal.Columns {

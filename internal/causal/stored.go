@@ -133,7 +133,7 @@ func (r *changeReader) dot() (d Dot) {
 	if len(r.words) >= wordBytes {
 		d, r.words = Dot{Origin(binary.BigEndian.Uint64(r.words)), r.Uint()}, r.words[wordBytes:]
 	}
-	if !d.valid() {
+	if !d.Valid() {
 		r.Fail()
 	}
 	return d

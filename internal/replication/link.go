@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/frame"
 	"depotledger.example/depot/internal/replica"
@@ -38,7 +39,7 @@ type link struct {
 	sent atomic.Uint64
 
 	// The reader's.
-	clocks        causal.Abridger
+	clocks        abridge.Abridger
 	live, catchUp frame.Decoder
 	catchUpID     uint64
 	reached       int64 // its place in the lineup

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/protocol"
@@ -24,7 +25,7 @@ type writer struct {
 	// turn is held to use the connection.
 	turn signal.Mutex
 
-	clocks         causal.Abridger
+	clocks         abridge.Abridger
 	forks          fork.Watch
 	live           *stream.Live
 	toldSightings  map[causal.MemberID]stability.Sighting

@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/frame"
 	"depotledger.example/depot/internal/replication/protocol"
@@ -29,7 +30,7 @@ type peer struct {
 	// The sender's.
 	encoder frame.Encoder
 	frame   []byte
-	clocks  causal.Abridger
+	clocks  abridge.Abridger
 	told    causal.Clock
 
 	// The receiver's. has is guarded by Feeder.mu.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
@@ -16,8 +17,8 @@ import (
 // reencoders parse each kind of message, a link's too, and encode what they found.
 var reencoders = map[byte]func([]byte) ([]byte, error){
 	wire.KindMessage: func(b []byte) ([]byte, error) {
-		n, err := protocol.ParseMessage(b, new(causal.Abridger))
-		return n.Append(nil, new(causal.Abridger)), err
+		n, err := protocol.ParseMessage(b, new(abridge.Abridger))
+		return n.Append(nil, new(abridge.Abridger)), err
 	},
 	wire.KindAsk: func(b []byte) ([]byte, error) { a, after, err := parseAsk(b); return appendAsk(nil, a, after), err },
 	wire.KindProceed: func(b []byte) ([]byte, error) {
@@ -40,7 +41,7 @@ func samples() map[byte][]byte {
 		Subscribe: &protocol.Subscription{ID: 1, From: lower, Until: clock, Whole: true}, Grant: protocol.Grant{Edits: 300, Cancel: true},
 	}
 	return map[byte][]byte{
-		wire.KindMessage: n.Append(nil, new(causal.Abridger)),
+		wire.KindMessage: n.Append(nil, new(abridge.Abridger)),
 		wire.KindAsk:     appendAsk(nil, replica.Ask{Clock: clock, Full: true}, "after"),
 		wire.KindProceed: appendAcceptance(nil, true, []string{"k", "l"}),
 		wire.KindOffer:   appendOffer(nil, replica.Offer{Snapshot: "s", Clock: clock, Hashes: store.Hashes{1: 1 << 40, 2: 1 << 50}, Watermark: lower, Full: true, Records: 1, Bytes: 2}),

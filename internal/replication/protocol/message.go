@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/stability"
 )
@@ -102,7 +103,7 @@ func (m *Message) empty() bool {
 func (m *Message) flags() []*bool { return []*bool{&m.Ready, &m.Busy, &m.Thin, &m.Spare, &m.Starved} }
 
 // Append appends m's encoding to b. Each direction of a link has its own Abridger.
-func (m *Message) Append(b []byte, clocks *causal.Abridger) []byte {
+func (m *Message) Append(b []byte, clocks *abridge.Abridger) []byte {
 	var flags uint64
 	for i, set := range m.flags() {
 		if *set {
@@ -130,7 +131,7 @@ func (m *Message) Append(b []byte, clocks *causal.Abridger) []byte {
 }
 
 // ParseMessage reads what Append wrote.
-func ParseMessage(payload []byte, clocks *causal.Abridger) (m Message, err error) {
+func ParseMessage(payload []byte, clocks *abridge.Abridger) (m Message, err error) {
 	r := codec.NewReader(payload)
 	m.Phase = Phase(r.Uint())
 	flags := r.Uint()
@@ -163,7 +164,7 @@ func ParseMessage(payload []byte, clocks *causal.Abridger) (m Message, err error
 
 // readReports holds the sender to the bounds of takeReports, since a few bytes
 // can make this member copy much of a long clock.
-func readReports(r *codec.Reader, clocks *causal.Abridger) (reports []stability.Report) {
+func readReports(r *codec.Reader, clocks *abridge.Abridger) (reports []stability.Report) {
 	count, entries := r.Count(4), 0
 	for range count {
 		if count > namedMax || entries > reportEntriesMax {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/replication/stability"
 )
 
@@ -25,7 +26,7 @@ func TestAShortFrameCannotRepeatALongClockWithoutEnd(t *testing.T) {
 	} {
 		for reports, refused := range map[int]bool{c.most: false, c.most + 1: true} {
 			m := Message{Reports: slices.Repeat([]stability.Report{{Member: 1, Claims: &stability.Claims{Clock: c.clock}}}, reports)}
-			if _, err := ParseMessage(m.Append(nil, new(causal.Abridger)), new(causal.Abridger)); (err != nil) != refused {
+			if _, err := ParseMessage(m.Append(nil, new(abridge.Abridger)), new(abridge.Abridger)); (err != nil) != refused {
 				t.Errorf("%d reports of a clock %s gave: %v", reports, story, err)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
 )
 
@@ -163,7 +164,7 @@ func ReadStamp(r *codec.Reader) Stamp {
 }
 
 // Append appends r's encoding to b.
-func (r Report) Append(b []byte, clocks *causal.Abridger) []byte {
+func (r Report) Append(b []byte, clocks *abridge.Abridger) []byte {
 	b = codec.AppendBool(r.Stamp.Append(codec.AppendUint(b, r.Member)), r.Claims != nil)
 	if r.Claims == nil {
 		return b
@@ -176,7 +177,7 @@ func (r Report) Append(b []byte, clocks *causal.Abridger) []byte {
 }
 
 // ReadReport reads what Report.Append wrote.
-func ReadReport(r *codec.Reader, clocks *causal.Abridger) Report {
+func ReadReport(r *codec.Reader, clocks *abridge.Abridger) Report {
 	report := Report{Member: causal.ReadMember(r), Stamp: ReadStamp(r)}
 	if r.Bool() {
 		report.Claims = &Claims{summary: readSummary(r), Clock: Difference{clocks.Read(r), clocks.Read(r)}}

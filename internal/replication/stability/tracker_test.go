@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
 )
 
@@ -60,7 +61,7 @@ func (d *depot) hear(from *depot, now time.Time) {
 // A link goes one way.
 type link struct {
 	sent, heard             Series
-	clocksSent, clocksHeard causal.Abridger
+	clocksSent, clocksHeard abridge.Abridger
 	bytes                   int
 }
 
@@ -289,12 +290,12 @@ func FuzzReport(f *testing.F) {
 	c.depots[1].clock[c.depots[0].origin()] = 9
 	c.run(time.Second, c.depots)
 	report, _ := c.depots[1].Report(2, Stamp{}, new(Series))
-	f.Add(report.Append(nil, new(causal.Abridger)))
+	f.Add(report.Append(nil, new(abridge.Abridger)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := newCluster(2)
 		d := c.depots[0]
 		d.clock[d.origin()] = 5
-		d.Hear(ReadReport(codec.NewReader(data), new(causal.Abridger)), new(Series), c.now)
+		d.Hear(ReadReport(codec.NewReader(data), new(abridge.Abridger)), new(Series), c.now)
 		if d.step(c.now); !d.clock.CoversAll(d.watermark) {
 			t.Fatalf("%v is stable", d.watermark)
 		}

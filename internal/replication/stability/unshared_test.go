@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
 )
 
@@ -18,7 +19,7 @@ func reportOf(round Round) (author *Tracker, own causal.Clock) {
 	holder.Hurry()
 	holder.Step(round)
 	report, _ := holder.Report(2, Stamp{}, new(Series))
-	author.Hear(ReadReport(codec.NewReader(report.Append(nil, new(causal.Abridger))), new(causal.Abridger)), new(Series), c.now)
+	author.Hear(ReadReport(codec.NewReader(report.Append(nil, new(abridge.Abridger))), new(abridge.Abridger)), new(Series), c.now)
 	return author, own
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/replication/protocol"
 )
 
@@ -63,7 +64,7 @@ func traceOf(t *testing.T, flags string) (trace []string) {
 		var event any = e
 		switch e := e.(type) { // these hold pointers
 		case protocol.Received:
-			event = fmt.Sprintf("%d %x", e.Peer, e.Message.Append(nil, new(causal.Abridger)))
+			event = fmt.Sprintf("%d %x", e.Peer, e.Message.Append(nil, new(abridge.Abridger)))
 		case protocol.Tick:
 			event = e.Blocked
 		}

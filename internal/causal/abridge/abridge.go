@@ -1,9 +1,11 @@
-package causal
+// Package abridge shortens the clocks that members send each other, by what the same connection has carried before.
+package abridge
 
 import (
 	"cmp"
 	"slices"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 )
 
@@ -14,13 +16,13 @@ import (
 // Each end has one, and both must see the same clocks in the same order. The zero
 // value is ready to use.
 type Abridger struct {
-	known []Dot // by origin, with the counter that each had last
+	known []causal.Dot // by origin, with the counter that each had last
 }
 
-func byOrigin(a, b Dot) int { return cmp.Compare(a.Origin, b.Origin) }
+func byOrigin(a, b causal.Dot) int { return cmp.Compare(a.Origin, b.Origin) }
 
 // Append appends a clock's entries to b. They are shortest if in order.
-func (a *Abridger) Append(b []byte, dots []Dot) []byte {
+func (a *Abridger) Append(b []byte, dots []causal.Dot) []byte {
 	p := pass{rest: a.known}
 	b = codec.AppendUint(slices.Grow(b, 3*len(dots)), len(dots))
 	for _, d := range dots {
@@ -31,7 +33,7 @@ func (a *Abridger) Append(b []byte, dots []Dot) []byte {
 }
 
 // Read reads what the other end's Append wrote.
-func (a *Abridger) Read(r *codec.Reader) []Dot {
+func (a *Abridger) Read(r *codec.Reader) []causal.Dot {
 	p := pass{rest: a.known}
 	dots := codec.ReadList(r, 2, p.read)
 	a.learn(p.fresh)
@@ -39,9 +41,9 @@ func (a *Abridger) Read(r *codec.Reader) []Dot {
 }
 
 // A pass goes through the known origins once, for one clock.
-type pass struct{ rest, fresh []Dot }
+type pass struct{ rest, fresh []causal.Dot }
 
-func (p *pass) append(b []byte, d Dot) []byte {
+func (p *pass) append(b []byte, d causal.Dot) []byte {
 	skip := 0
 	if len(p.rest) > 0 && p.rest[0].Origin != d.Origin {
 		skip, _ = slices.BinarySearchFunc(p.rest, d, byOrigin)
@@ -55,17 +57,17 @@ func (p *pass) append(b []byte, d Dot) []byte {
 	return codec.AppendInt(codec.AppendUint(b, skip+1), moved)
 }
 
-func (p *pass) read(r *codec.Reader) Dot {
+func (p *pass) read(r *codec.Reader) causal.Dot {
 	place := r.Uint()
 	if place == 0 {
-		p.fresh = append(p.fresh, ReadDot(r))
+		p.fresh = append(p.fresh, causal.ReadDot(r))
 		return p.fresh[len(p.fresh)-1]
 	} else if place > uint64(len(p.rest)) {
 		r.Fail()
-		return Dot{}
+		return causal.Dot{}
 	}
 	d := &p.rest[place-1]
-	if d.Counter += uint64(r.Int()); !d.valid() {
+	if d.Counter += uint64(r.Int()); !d.Valid() {
 		r.Fail()
 	}
 	p.rest = p.rest[place:]
@@ -73,17 +75,17 @@ func (p *pass) read(r *codec.Reader) Dot {
 }
 
 // learn merges from the back, since a few origins are new and thousands may be known.
-func (a *Abridger) learn(fresh []Dot) {
+func (a *Abridger) learn(fresh []causal.Dot) {
 	if len(fresh) == 0 {
 		return
 	}
-	slices.SortFunc(fresh, Dot.Compare)
+	slices.SortFunc(fresh, causal.Dot.Compare)
 	old := len(a.known)
 	a.known = append(a.known, fresh...)
 	for i, d := range slices.Backward(fresh) {
-		at, _ := slices.BinarySearchFunc(a.known[:old], d, Dot.Compare)
+		at, _ := slices.BinarySearchFunc(a.known[:old], d, causal.Dot.Compare)
 		copy(a.known[at+i+1:], a.known[at:old])
 		a.known[at+i], old = d, at
 	}
-	a.known = slices.CompactFunc(a.known, func(d, e Dot) bool { return d.Origin == e.Origin })
+	a.known = slices.CompactFunc(a.known, func(d, e causal.Dot) bool { return d.Origin == e.Origin })
 }
