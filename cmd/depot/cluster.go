@@ -11,6 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -30,28 +34,28 @@ type clusterInitCmd struct {
 }
 
 func (*clusterInitCmd) Help() string {
-	return help("Needs no network. Copy each DIR/NAME to its machine before its first start. Keep DIR/admin safe, "+
+	return display.Help("Needs no network. Copy each DIR/NAME to its machine before its first start. Keep DIR/admin safe, "+
 		"and off those machines: it issues members and tokens.",
 		`printf 'york 10.0.0.1:7401\nleeds 10.0.0.2:7401\n' > members.txt`,
 		"depot cluster init ./hollin --members members.txt")
 }
 
-func (c *clusterInitCmd) Run(ctx context.Context, t *terminal) error {
-	in, _, err := t.open(ctx, c.Members)
+func (c *clusterInitCmd) Run(ctx context.Context, t *terminal.Terminal) error {
+	in, _, err := t.Open(ctx, c.Members)
 	if err != nil {
 		return err
 	}
 	defer in.Close()
 	members, err := readMembers(in)
 	if err != nil {
-		return fail(exitUsage, `one "name host:port" a line`, "%s: %w", c.Members, err)
+		return exit.Fail(exit.Usage, `one "name host:port" a line`, "%s: %w", c.Members, err)
 	}
 	if err := c.found(members); err != nil {
 		return err
 	}
-	t.printf("founded a cluster of %s in %s. Start each on its machine, and talk to one:\n\n", count(len(members), "member"), c.Dir)
-	t.printf("  depot serve --dir %s\n", shellWord(filepath.Join(c.Dir, members[0].Name)))
-	t.printf("  export DEPOT_TOKEN=$(cat %s)\n  depot status\n", shellWord(filepath.Join(c.Dir, identity.AdminDir, identity.TokenFile)))
+	t.Printf("founded a cluster of %s in %s. Start each on its machine, and talk to one:\n\n", display.Count(len(members), "member"), c.Dir)
+	t.Printf("  depot serve --dir %s\n", display.ShellWord(filepath.Join(c.Dir, members[0].Name)))
+	t.Printf("  export DEPOT_TOKEN=$(cat %s)\n  depot status\n", display.ShellWord(filepath.Join(c.Dir, identity.AdminDir, identity.TokenFile)))
 	return nil
 }
 
@@ -62,7 +66,7 @@ func (c *clusterInitCmd) found(members []roster.Member) error {
 	}
 	for _, folder := range folders {
 		if entries, _ := os.ReadDir(folder); len(entries) > 0 {
-			return fail(exitFailed, "another folder, or depot member add to grow the cluster that is there", "%s already exists", folder)
+			return exit.Fail(exit.Failed, "another folder, or depot member add to grow the cluster that is there", "%s already exists", folder)
 		}
 	}
 	if err := identity.Found(c.Dir, members); err != nil {
@@ -75,7 +79,7 @@ func (c *clusterInitCmd) found(members []roster.Member) error {
 		found = datadir.Found
 	}
 	for _, folder := range folders[1:] {
-		group.Go(func() error { return found(vfs.Default, memberDir(folder).data()) })
+		group.Go(func() error { return found(vfs.Default, target.MemberDir(folder).Data()) })
 	}
 	return group.Wait()
 }

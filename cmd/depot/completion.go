@@ -4,6 +4,9 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/posener/complete"
 	"github.com/willabides/kongplete"
+
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 // Each script has the shell ask depot itself, so completions never go stale.
@@ -18,14 +21,14 @@ type completionCmd struct {
 }
 
 func (*completionCmd) Help() string {
-	return help("Put one of these in your shell's start-up file.",
+	return display.Help("Put one of these in your shell's start-up file.",
 		`eval "$(depot completion bash)"`,
 		`eval "$(depot completion zsh)"`,
 		"depot completion fish | source")
 }
 
-func (c *completionCmd) Run(t *terminal) error {
-	t.printf("%s", completionScripts[c.Shell])
+func (c *completionCmd) Run(t *terminal.Terminal) error {
+	t.Printf("%s", completionScripts[c.Shell])
 	return nil
 }
 

@@ -5,6 +5,9 @@ import (
 	"strconv"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 type damageCmd struct {
@@ -12,33 +15,33 @@ type damageCmd struct {
 	GiveUp damageGiveUpCmd `cmd:"" help:"Empty the ranges of which no member has a good copy."`
 }
 
-type damageListCmd struct{ remote }
+type damageListCmd struct{ target.Remote }
 
 func (*damageListCmd) Help() string {
-	return help("Keys in the damaged ranges answer 503 damaged at this member, until it has copied them from a peer.", "depot damage list")
+	return display.Help("Keys in the damaged ranges answer 503 damaged at this member, until it has copied them from a peer.", "depot damage list")
 }
 
-func (c *damageListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *damageListCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	ranges, err := depot.Damaged(ctx)
 	if err != nil {
 		return err
 	}
 	if c.JSON {
-		return t.json(map[string]any{"ranges": ranges})
+		return t.JSON(map[string]any{"ranges": ranges})
 	}
 	printRanges(t, ranges)
 	return nil
 }
 
-func printRanges(t *terminal, ranges []client.KeyRange) {
+func printRanges(t *terminal.Terminal, ranges []client.KeyRange) {
 	if len(ranges) == 0 {
-		t.printf("no key is damaged\n")
+		t.Printf("no key is damaged\n")
 	}
 	for _, r := range ranges {
 		end := "the end"
 		if r.To != "" {
 			end = strconv.Quote(r.To)
 		}
-		t.printf("damaged: from %q up to %s\n", r.From, end)
+		t.Printf("damaged: from %q up to %s\n", r.From, end)
 	}
 }

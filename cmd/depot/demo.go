@@ -1,6 +1,10 @@
 package main
 
-import "errors"
+import (
+	"errors"
+
+	"depotledger.example/depot/internal/cli/display"
+)
 
 type demoCmd struct {
 	Depots  int `default:"5" help:"How many depots, from 2 to 12."`
@@ -12,7 +16,7 @@ type demoCmd struct {
 }
 
 func (*demoCmd) Help() string {
-	return help("Runs each depot as a process of its own, 60 ms from the others, and one edge, until Ctrl-C, and then deletes everything. "+
+	return display.Help("Runs each depot as a process of its own, 60 ms from the others, and one edge, until Ctrl-C, and then deletes everything. "+
 		"In its console you can cut a depot's link, make a conflict, heal the link and resolve it. It needs Linux.",
 		"depot demo",
 		"depot demo --depots 12 --records 100000 --rate 100")

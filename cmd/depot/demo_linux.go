@@ -11,34 +11,36 @@ import (
 	"syscall"
 
 	"depotledger.example/depot/internal/cli/demo"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-func (c *demoCmd) Run(ctx context.Context, t *terminal) error {
+func (c *demoCmd) Run(ctx context.Context, t *terminal.Terminal) error {
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP) // Closing the window cleans up too.
 	defer stop()
 	binary, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	t.notef("Starting %d depots with %s…", c.Depots, count(c.Records, "record"))
+	t.Notef("Starting %d depots with %s…", c.Depots, display.Count(c.Records, "record"))
 	d, err := demo.Start(ctx, demo.Config{Binary: binary, Depots: c.Depots, Records: c.Records, EditsPerSecond: c.Rate, Port: c.Port})
 	if err != nil {
 		return err
 	}
 	if err = c.welcome(t, d, binary); err == nil {
 		<-ctx.Done()
-		t.notef("\nStopping, and deleting %s", d.Dir())
+		t.Notef("\nStopping, and deleting %s", d.Dir())
 	}
 	return errors.Join(err, d.Close())
 }
 
-func (c *demoCmd) welcome(t *terminal, d *demo.Demo, binary string) error {
+func (c *demoCmd) welcome(t *terminal.Terminal, d *demo.Demo, binary string) error {
 	depots := d.Depots()
 	here, there := depots[0], depots[1]
 	console := here.URL + "/#token=" + d.Token()
 	edgeConsole := d.Edge().URL + "/#token=" + d.EdgeToken()
 	if c.JSON {
-		return t.json(map[string]any{"console": console, "token": d.Token(), "dir": d.Dir(), "depots": depots, "edge_console": edgeConsole})
+		return t.JSON(map[string]any{"console": console, "token": d.Token(), "dir": d.Dir(), "depots": depots, "edge_console": edgeConsole})
 	}
 	var b strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
@@ -50,9 +52,9 @@ func (c *demoCmd) welcome(t *terminal, d *demo.Demo, binary string) error {
 	line("\nThat of %s, an edge of %s that holds a few of the wagons:\n\n  %s", d.Edge().Name, here.Name, edgeConsole)
 	line("\nOr, in another terminal:\n")
 	if _, err := exec.LookPath("depot"); err != nil { // as under go run
-		line("  alias depot=%s", shellWord(binary))
+		line("  alias depot=%s", display.ShellWord(binary))
 	}
-	line("  export DEPOT_URL=%s DEPOT_TOKEN=$(cat %s/admin/token)\n", here.URL, shellWord(d.Dir()))
+	line("  export DEPOT_URL=%s DEPOT_TOKEN=$(cat %s/admin/token)\n", here.URL, display.ShellWord(d.Dir()))
 	line("  depot status")
 	line(`  depot patch %s '{"brake_pads":"new","inspections":{"$inc":1}}'`, demo.SampleKey)
 	line("  depot get %s --url %s   # saved at %s, read at %s", demo.SampleKey, there.URL, here.Name, there.Name)
@@ -61,6 +63,6 @@ func (c *demoCmd) welcome(t *terminal, d *demo.Demo, binary string) error {
 	line("  depot resolve %s", demo.ConflictKey)
 	line("  depot watch")
 	line("\nCtrl-C stops the depots and deletes them.")
-	t.printf("%s", b.String())
+	t.Printf("%s", b.String())
 	return nil
 }

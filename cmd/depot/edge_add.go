@@ -4,6 +4,10 @@ import (
 	"path/filepath"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 type edgeAddCmd struct {
@@ -12,17 +16,17 @@ type edgeAddCmd struct {
 	Host   []string `help:"A name or IP address by which clients reach the edge."`
 	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
 	JSON bool `help:"Print JSON."`
-	authorityDir
+	target.AuthorityDir
 }
 
 func (*edgeAddCmd) Help() string {
-	return help("Issues an identity in DIR/NAME, with no network. Copy that folder to the edge's machine. A tablet needs only its token. "+
+	return display.Help("Issues an identity in DIR/NAME, with no network. Copy that folder to the edge's machine. A tablet needs only its token. "+
 		"To change the prefixes, run this again with all that the edge should hold, and copy identity/ over the old one.",
 		"depot edge add quarry --cluster ./hollin --prefix wagon/12 --prefix stock/quarry/ --host quarry.example")
 }
 
-func (c *edgeAddCmd) Run(t *terminal) error {
-	authority, err := c.load()
+func (c *edgeAddCmd) Run(t *terminal.Terminal) error {
+	authority, err := c.Load()
 	if err != nil {
 		return err
 	}
@@ -30,24 +34,24 @@ func (c *edgeAddCmd) Run(t *terminal) error {
 	if err != nil {
 		return err
 	}
-	dir, text := c.member(c.Name), ""
+	dir, text := c.Member(c.Name), ""
 	grant, err := authority.NewEdgeGrant(c.Name, c.Prefix)
 	if err == nil {
-		text, err = authority.IssueEdge(dir.identity(), grant, c.Host)
+		text, err = authority.IssueEdge(dir.Identity(), grant, c.Host)
 	}
 	if err != nil {
-		return &failure{err: err, code: settingExit(err), try: "depot edge add --help"}
+		return &exit.Failure{Err: err, Code: settingExit(err), Try: "depot edge add --help"}
 	}
 	if c.JSON {
-		return t.json(map[string]any{"name": c.Name, "dir": dir.String(), "prefixes": grant.Prefixes, "id": grant.ID, "token": text})
+		return t.JSON(map[string]any{"name": c.Name, "dir": dir.String(), "prefixes": grant.Prefixes, "id": grant.ID, "token": text})
 	}
 	if len(earlier) > 0 {
-		t.printf("%s now holds %q. Copy %s over the one on its machine.\n", c.Name, grant.Prefixes, dir.identity())
-		t.notef("once its earlier writes have been sent: depot token revoke %s", earlier[len(earlier)-1].ID)
+		t.Printf("%s now holds %q. Copy %s over the one on its machine.\n", c.Name, grant.Prefixes, dir.Identity())
+		t.Notef("once its earlier writes have been sent: depot token revoke %s", earlier[len(earlier)-1].ID)
 		return nil
 	}
-	t.printf("added %s. Copy %s to its machine, and start it:\n\n  depot edge serve --dir %s --parent https://MEMBER:7400\n\n", c.Name, dir, shellWord(dir.String()))
-	t.printf("A tablet needs only %s.\n", filepath.Join(dir.identity(), identity.TokenFile))
-	t.notef("to shut it out: depot token revoke %s", grant.ID)
+	t.Printf("added %s. Copy %s to its machine, and start it:\n\n  depot edge serve --dir %s --parent https://MEMBER:7400\n\n", c.Name, dir, display.ShellWord(dir.String()))
+	t.Printf("A tablet needs only %s.\n", filepath.Join(dir.Identity(), identity.TokenFile))
+	t.Notef("to shut it out: depot token revoke %s", grant.ID)
 	return nil
 }

@@ -7,23 +7,26 @@ import (
 	"strings"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type edgeListCmd struct{ remote }
+type edgeListCmd struct{ target.Remote }
 
 func (*edgeListCmd) Help() string {
-	return help("Lists every edge that has called any member, until its token is revoked. A silent edge's unsent writes are as it last said.",
+	return display.Help("Lists every edge that has called any member, until its token is revoked. A silent edge's unsent writes are as it last said.",
 		"depot edge list")
 }
 
-func (c *edgeListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *edgeListCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	edges, err := depot.Edges(ctx)
 	if err != nil {
 		return err
 	} else if c.JSON {
-		return t.json(map[string]any{"edges": edges})
+		return t.JSON(map[string]any{"edges": edges})
 	}
-	table := t.table()
+	table := t.Table()
 	fmt.Fprintln(table, "NAME\tPARENT\tSTATE\tLAG\tUNSENT\tOLDEST UNSENT\tPREFIXES\tWAITING")
 	for _, e := range edges {
 		state, oldest := "silent", "-"
@@ -31,10 +34,10 @@ func (c *edgeListCmd) Run(ctx context.Context, t *terminal, depot *client.Client
 			state = "connected"
 		}
 		if e.UnsentWrites > 0 {
-			oldest = span(e.OldestUnsentSeconds).String()
+			oldest = display.Span(e.OldestUnsentSeconds).String()
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\n", printable([]byte(e.Name)), e.Parent, state, span(e.LagSeconds), e.UnsentWrites, oldest,
-			cmp.Or(printable([]byte(strings.Join(e.Prefixes, " "))), "-"), cmp.Or(printable([]byte(strings.Join(strings.Fields(e.Waiting), " "))), "-"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\n", display.Printable([]byte(e.Name)), e.Parent, state, display.Span(e.LagSeconds), e.UnsentWrites, oldest,
+			cmp.Or(display.Printable([]byte(strings.Join(e.Prefixes, " "))), "-"), cmp.Or(display.Printable([]byte(strings.Join(strings.Fields(e.Waiting), " "))), "-"))
 	}
 	return table.Flush()
 }

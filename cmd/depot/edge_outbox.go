@@ -9,6 +9,10 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/wire"
@@ -16,8 +20,8 @@ import (
 )
 
 type edgeOutboxCmd struct {
-	Dir    memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The edge's folder."`
-	Export string    `placeholder:"FILE" predictor:"file" help:"Save every write, with its value, as JSON lines."`
+	Dir    target.MemberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The edge's folder."`
+	Export string           `placeholder:"FILE" predictor:"file" help:"Save every write, with its value, as JSON lines."`
 	// Unblock ends a wait that would otherwise last for ever. It is off since the awaited write usually comes. Give it when
 	// another edge's disk has died with its home's. There is no gain to measure; see journal/edge-process.md.
 	Unblock bool `help:"Let the writes that are here now go, though they wait for another edge's that have been lost."`
@@ -32,7 +36,7 @@ type edgeOutboxCmd struct {
 }
 
 func (*edgeOutboxCmd) Help() string {
-	return help("Reads the edge's folder, whether or not the edge is running. A write is pending until the edge has seen it made, "+
+	return display.Help("Reads the edge's folder, whether or not the edge is running. A write is pending until the edge has seen it made, "+
 		"and is then kept until every member has it. depot status says why writes are waiting.",
 		"depot edge outbox --dir ./hollin/quarry",
 		"depot edge outbox --dir ./hollin/quarry --export unsent.jsonl")
@@ -75,45 +79,45 @@ func newOutboxWrite(entry edge.Entry, w wire.Write) outboxWrite {
 	return out
 }
 
-func (c *edgeOutboxCmd) Run(t *terminal) error {
-	outbox, err := edge.ReadOutbox(vfs.Default, c.Dir.data())
+func (c *edgeOutboxCmd) Run(t *terminal.Terminal) error {
+	outbox, err := edge.ReadOutbox(vfs.Default, c.Dir.Data())
 	if err != nil {
-		return &failure{err: err, code: exitFailed, try: "--dir DIR/NAME, the folder that depot edge serve is given"}
+		return &exit.Failure{Err: err, Code: exit.Failed, Try: "--dir DIR/NAME, the folder that depot edge serve is given"}
 	}
 	defer outbox.Close()
 	var tally outboxTally
 	switch {
 	case c.Export != "":
-		err = t.save(c.Export, func(w io.Writer) error { return tally.export(outbox, w) })
+		err = t.Save(c.Export, func(w io.Writer) error { return tally.export(outbox, w) })
 	case c.JSON:
-		err = tally.export(outbox, t.out)
+		err = tally.export(outbox, t.Out)
 	default:
 		err = tally.print(outbox, t)
 	}
 	if err != nil {
 		return err
 	}
-	t.notef("%s pending, and %d more sent but not yet known to be at every member", count(tally.pending, "write"), tally.made)
+	t.Notef("%s pending, and %d more sent but not yet known to be at every member", display.Count(tally.pending, "write"), tally.made)
 	if tally.aside > 0 {
-		t.notef("%s set aside", count(tally.aside, "write"))
+		t.Notef("%s set aside", display.Count(tally.aside, "write"))
 	}
 	if c.SetAside {
 		if err := outbox.SetAside(); err != nil {
 			return fmt.Errorf("set aside: %w", err)
 		}
-		t.notef("those that are in doubt will be set aside; once none is pending, export them and check their keys")
+		t.Notef("those that are in doubt will be set aside; once none is pending, export them and check their keys")
 	}
 	if c.Unblock {
 		if err := outbox.Unblock(); err != nil {
 			return fmt.Errorf("unblock: %w", err)
 		}
-		t.notef("they no longer wait for any other edge's")
+		t.Notef("they no longer wait for any other edge's")
 	}
 	if c.Remake {
 		if err := outbox.Remake(); err != nil {
 			return fmt.Errorf("remake: %w", err)
 		}
-		t.notef("those that are in doubt will be written again")
+		t.Notef("those that are in doubt will be written again")
 	}
 	return tally.unreadable
 }
@@ -154,20 +158,20 @@ func (n *outboxTally) export(outbox *edge.Outbox, to io.Writer) error {
 }
 
 // print shows only the oldest writes, which are those that hold up the rest.
-func (n *outboxTally) print(outbox *edge.Outbox, t *terminal) error {
+func (n *outboxTally) print(outbox *edge.Outbox, t *terminal.Terminal) error {
 	const rowsMax = 100
-	table, rows := t.table(), 0
+	table, rows := t.Table(), 0
 	err := n.each(outbox, func(w outboxWrite) error {
 		if rows++; rows == 1 {
 			fmt.Fprintln(table, "LABEL\tSTATE\tHOME\tWRITTEN\tAUTHOR\tOP\tKEY")
 		}
 		if rows <= rowsMax {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", w.Label, w.State, w.Home, timestamp(w.Time), w.Author, w.Op, w.Key)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", w.Label, w.State, w.Home, display.Timestamp(w.Time), w.Author, w.Op, w.Key)
 		}
 		return nil
 	})
 	if err = errors.Join(err, table.Flush()); rows > rowsMax {
-		t.notef("those are the oldest %d; --json lists all", rowsMax)
+		t.Notef("those are the oldest %d; --json lists all", rowsMax)
 	}
 	return err
 }

@@ -20,6 +20,10 @@ import (
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/budget/heaplimit"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/timegap"
 )
@@ -28,8 +32,8 @@ import (
 const dialWait = 10 * time.Second
 
 type edgeServeCmd struct {
-	Dir    memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The edge's folder, which holds identity/ and data/."`
-	Parent []string  `env:"DEPOT_PARENT" required:"" placeholder:"URL" help:"A member's API, such as https://york:7400. Give several, and the edge moves when one fails."`
+	Dir    target.MemberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The edge's folder, which holds identity/ and data/."`
+	Parent []string         `env:"DEPOT_PARENT" required:"" placeholder:"URL" help:"A member's API, such as https://york:7400. Give several, and the edge moves when one fails."`
 	// ParentCA lets the edge trust a parent that has --tls-cert. It is off since the cluster's own authority is always trusted, and
 	// any other could pass for a parent. Set it for such a parent, or a proxy in front of one. There is no gain to measure, and no journal entry.
 	ParentCA    string   `env:"DEPOT_PARENT_CA" name:"parent-ca" placeholder:"FILE" predictor:"file" help:"Another authority to trust, for parents that have --tls-cert."`
@@ -40,7 +44,7 @@ type edgeServeCmd struct {
 }
 
 func (*edgeServeCmd) Help() string {
-	return help("Serves the API for the edge's prefixes, link or no link, and only dials out. SIGKILL and power loss are as safe as Ctrl-C.",
+	return display.Help("Serves the API for the edge's prefixes, link or no link, and only dials out. SIGKILL and power loss are as safe as Ctrl-C.",
 		"depot edge serve --dir ./hollin/quarry --parent https://york:7400 --parent https://leeds:7400")
 }
 
@@ -60,15 +64,15 @@ func (c *edgeServeCmd) Validate() error {
 
 func (c *edgeServeCmd) options() edge.Options {
 	return edge.Options{
-		Dir: c.Dir.data(), Parents: c.Parent, Memory: int64(c.Memory), LogLimit: int64(c.LogLimit), MaxSiblings: c.MaxSiblings, Version: version(),
+		Dir: c.Dir.Data(), Parents: c.Parent, Memory: int64(c.Memory), LogLimit: int64(c.LogLimit), MaxSiblings: c.MaxSiblings, Version: version(),
 	}
 }
 
-func (c *edgeServeCmd) Run(ctx context.Context, t *terminal) error {
+func (c *edgeServeCmd) Run(ctx context.Context, t *terminal.Terminal) error {
 	signal.Ignore(syscall.SIGPIPE) // or Go would end the program when the log's reader goes
-	id, err := identity.LoadEdge(c.Dir.identity())
+	id, err := identity.LoadEdge(c.Dir.Identity())
 	if err != nil {
-		return &failure{err: err, code: settingExit(err), try: "--dir DIR/NAME, a folder made by depot edge add"}
+		return &exit.Failure{Err: err, Code: settingExit(err), Try: "--dir DIR/NAME, a folder made by depot edge add"}
 	}
 	custom, customErr := c.customTLS()
 	transport, err := c.transport(id)
@@ -93,7 +97,7 @@ func (c *edgeServeCmd) Run(ctx context.Context, t *terminal) error {
 	case err != nil && ctx.Err() != nil:
 		return nil // a signal is a clean stop, however early it comes
 	case errors.Is(err, edge.ErrForeignFolder):
-		return fail(exitUsage, "", "start %s: %w", id.Name(), err)
+		return exit.Fail(exit.Usage, "", "start %s: %w", id.Name(), err)
 	case err != nil:
 		return fmt.Errorf("start %s: %w", id.Name(), err)
 	}
@@ -109,9 +113,9 @@ func (c *edgeServeCmd) transport(id *identity.Edge) (*http.Transport, error) {
 	roots := id.Roots()
 	if c.ParentCA != "" {
 		if text, err := os.ReadFile(c.ParentCA); err != nil {
-			return nil, fail(settingExit(err), "", "read --parent-ca: %w", err)
+			return nil, exit.Fail(settingExit(err), "", "read --parent-ca: %w", err)
 		} else if !roots.AppendCertsFromPEM(text) {
-			return nil, fail(exitUsage, "", "--parent-ca: %s holds no certificate", c.ParentCA)
+			return nil, exit.Fail(exit.Usage, "", "--parent-ca: %s holds no certificate", c.ParentCA)
 		}
 	}
 	return &http.Transport{

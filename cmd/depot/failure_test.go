@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,7 +12,7 @@ import (
 	"syscall"
 	"testing"
 
-	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/exit"
 )
 
 // These exit codes need a member that misbehaves, or an interrupt at one moment.
@@ -113,7 +111,7 @@ func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
 func TestACommandFailsIfItsOutputCannotBeWritten(t *testing.T) {
 	url := holding(t, oldRecord, saved)
 	for _, args := range [][]string{{"get", "k"}, {"put", "k", "v"}} {
-		if code := run(t.Context(), append(args, "--url", url), nil, fullDisk{}, io.Discard); code != exitFailed {
+		if code := run(t.Context(), append(args, "--url", url), nil, fullDisk{}, io.Discard); code != exit.Failed {
 			t.Errorf("%s exited with %d", args, code)
 		}
 	}
@@ -121,23 +119,5 @@ func TestACommandFailsIfItsOutputCannotBeWritten(t *testing.T) {
 
 func TestADeleteOfPartOfADocumentSaysThatSomeIsLeft(t *testing.T) {
 	url := holding(t, `{"key":"k","context":"c","doc":{"pads":"worn"},"partial":true}`, saved)
-	wantExit(t.Context(), t, exitFailed, nil, "delete", "k", "--docs", "--url", url)
-}
-
-// A patch of a field replaces the other values of the object around it.
-func TestResolveLeavesAConflictThatIsInsideAnother(t *testing.T) {
-	patches := make(chan string, 2)
-	depot, err := client.New(holding(t, "", func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		patches <- string(body)
-		saved(w, r)
-	}), client.Options{})
-	var doc client.Document
-	if err = errors.Join(err, json.Unmarshal([]byte(`{"conflicts":[{"path":"/brakes","values":[{"value":"removed"},{"value":{}}]},
-		{"path":"/brakes/pads","values":[{"value":1},{"value":2}]}]}`), &doc)); err == nil {
-		err = (&resolveCmd{Key: "k"}).settle(t.Context(), &terminal{in: strings.NewReader("1\n1\n"), out: io.Discard, err: io.Discard}, depot, doc, nil)
-	}
-	if err != nil || len(patches) != 1 || <-patches != `{"brakes":"removed"}` {
-		t.Errorf("it returned %v, and made a patch other than the first", err)
-	}
+	wantExit(t.Context(), t, exit.Failed, nil, "delete", "k", "--docs", "--url", url)
 }

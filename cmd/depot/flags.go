@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/cli/exit"
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"github.com/xhit/go-str2duration/v2"
@@ -120,7 +121,7 @@ func checkRepeats(command *kong.Context) error {
 		if flag == nil || step.Resolved || flag.IsCumulative() {
 			continue
 		} else if given[flag] {
-			return fail(exitUsage, command.Selected().FullPath()+" --help", "--%s is given twice, and takes one value", flag.Name)
+			return exit.Fail(exit.Usage, command.Selected().FullPath()+" --help", "--%s is given twice, and takes one value", flag.Name)
 		}
 		given[flag] = true
 	}
@@ -138,7 +139,7 @@ func checkEmpty(command *kong.Context) error {
 		if flag == nil || step.Resolved || !slices.Contains(neverEmpty, flag.Name) {
 			continue
 		} else if value := flag.Target; value.Len() == 0 || strings.TrimSpace(value.String()) == "" {
-			return fail(exitUsage, "a value after --"+flag.Name+", or leave that out", "--%s is empty", flag.Name)
+			return exit.Fail(exit.Usage, "a value after --"+flag.Name+", or leave that out", "--%s is empty", flag.Name)
 		}
 	}
 	return nil

@@ -3,6 +3,8 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"depotledger.example/depot/internal/cli/exit"
 )
 
 func TestSizesAreReadOrRefusedAndNeverGuessed(t *testing.T) {
@@ -39,7 +41,7 @@ func TestFlagsThatCouldBeMisreadAreRefused(t *testing.T) {
 	} {
 		var said strings.Builder
 		code := run(t.Context(), strings.Fields(line), nil, &said, &said)
-		if !strings.Contains(said.String(), want) || (code == exitUsage) == (want == parsed) {
+		if !strings.Contains(said.String(), want) || (code == exit.Usage) == (want == parsed) {
 			t.Errorf("%s: exit code %d, and %s", line, code, said.String())
 		}
 	}

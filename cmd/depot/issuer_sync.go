@@ -14,7 +14,11 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/issuer"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
 	"depotledger.example/depot/internal/cli/provider"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 // keySource is the flags that say how to get a provider's keys.
@@ -25,14 +29,14 @@ type keySource struct {
 }
 
 // published returns the provider's present keys, of which there is at least one.
-func (s *keySource) published(ctx context.Context, t *terminal, iss string) ([]json.RawMessage, error) {
+func (s *keySource) published(ctx context.Context, t *terminal.Terminal, iss string) ([]json.RawMessage, error) {
 	set, err := s.read(ctx, iss)
 	if err != nil { // not wrapped, or the advice would be about the member
-		return nil, fail(exitFailed, "--provider-ca for a private authority, or --jwks with a file of the keys", "read the keys of %s: %v", iss, err)
+		return nil, exit.Fail(exit.Failed, "--provider-ca for a private authority, or --jwks with a file of the keys", "read the keys of %s: %v", iss, err)
 	}
 	keys, leftOut := provider.Usable(set)
 	for _, why := range leftOut {
-		t.notef("left out %v", why)
+		t.Notef("left out %v", why)
 	}
 	if len(keys) == 0 {
 		return nil, fmt.Errorf("%s has no key that can check a signature, so nothing was changed", iss)
@@ -67,15 +71,15 @@ type issuerSetCmd struct {
 	RolesClaim string `default:"groups" help:"The claim that lists a person's roles, or a JSON Pointer to it."`
 	NameClaim  string `default:"sub" help:"The claim that names a person, and becomes the author."`
 	keySource
-	remote
+	target.Remote
 }
 
 func (*issuerSetCmd) Help() string {
-	return help("Declares an issuer, in place of any of that name, with the keys that its provider has now.",
+	return display.Help("Declares an issuer, in place of any of that name, with the keys that its provider has now.",
 		"depot issuer set hollin --issuer https://login.hollin.example --audience depot --name-claim email")
 }
 
-func (c *issuerSetCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *issuerSetCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	keys, err := c.published(ctx, t, c.Issuer)
 	if err != nil {
 		return err
@@ -91,17 +95,17 @@ func (c *issuerSetCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 	if err != nil {
 		return err
 	}
-	return c.printKeys(t, stored, true)
+	return printKeys(t, stored, true, c.JSON)
 }
 
 type issuerSyncCmd struct {
 	Name string `arg:"" optional:"" help:"The issuer. With none, all of them."`
 	keySource
-	remote
+	target.Remote
 }
 
 func (*issuerSyncCmd) Help() string {
-	return help("Members fetch nothing, so run this every hour on one machine that can reach the provider. It writes only if the keys have changed.",
+	return display.Help("Members fetch nothing, so run this every hour on one machine that can reach the provider. It writes only if the keys have changed.",
 		"depot issuer sync", "depot issuer sync hollin --keep-old 0")
 }
 
@@ -112,7 +116,7 @@ func (c *issuerSyncCmd) Validate() error {
 	return nil
 }
 
-func (c *issuerSyncCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *issuerSyncCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	if c.Name != "" {
 		is, err := depot.GetIssuer(ctx, c.Name)
 		if err != nil {
@@ -122,7 +126,7 @@ func (c *issuerSyncCmd) Run(ctx context.Context, t *terminal, depot *client.Clie
 	}
 	issuers, err := depot.Issuers(ctx)
 	if err == nil && len(issuers) == 0 {
-		t.notef("no issuers")
+		t.Notef("no issuers")
 	}
 	for _, is := range issuers {
 		err = errors.Join(err, c.sync(ctx, t, depot, is))
@@ -130,7 +134,7 @@ func (c *issuerSyncCmd) Run(ctx context.Context, t *terminal, depot *client.Clie
 	return err
 }
 
-func (c *issuerSyncCmd) sync(ctx context.Context, t *terminal, depot *client.Client, before client.Issuer) error {
+func (c *issuerSyncCmd) sync(ctx context.Context, t *terminal.Terminal, depot *client.Client, before client.Issuer) error {
 	keys, err := c.published(ctx, t, before.Issuer)
 	if err != nil {
 		return err
@@ -143,7 +147,7 @@ func (c *issuerSyncCmd) sync(ctx context.Context, t *terminal, depot *client.Cli
 		return v == nil || v.Issuer != is.Issuer || v.Audience != is.Audience || v.RolesClaim != is.RolesClaim || v.NameClaim != is.NameClaim
 	}
 	if is.Issuer != before.Issuer || slices.ContainsFunc(is.Concurrent, differs) { // to choose one would accept what another refuses
-		return fail(exitFailed, "depot issuer list --json, and then depot issuer set", "%s has concurrent changes to more than its keys", is.Name)
+		return exit.Fail(exit.Failed, "depot issuer list --json, and then depot issuer set", "%s has concurrent changes to more than its keys", is.Name)
 	}
 	keys = issuer.Rotate(is.JWKS.Keys, keys, time.Now(), c.KeepOld)
 	changed := is.Concurrent != nil || !slices.Equal(canonicalKeys(keys), canonicalKeys(is.JWKS.Keys))
@@ -152,7 +156,7 @@ func (c *issuerSyncCmd) sync(ctx context.Context, t *terminal, depot *client.Cli
 			return err
 		}
 	}
-	return c.printKeys(t, is, changed)
+	return printKeys(t, is, changed, c.JSON)
 }
 
 // canonicalKeys spells equal sets alike, since a provider may list its keys in any order.
@@ -166,14 +170,14 @@ func canonicalKeys(keys []json.RawMessage) (texts []string) {
 	return texts
 }
 
-func (r *remote) printKeys(t *terminal, is client.Issuer, changed bool) error {
-	switch keys := count(int64(len(is.JWKS.Keys)), "key"); {
-	case r.JSON:
-		return t.json(map[string]any{"name": is.Name, "keys": len(is.JWKS.Keys), "changed": changed})
+func printKeys(t *terminal.Terminal, is client.Issuer, changed, asJSON bool) error {
+	switch keys := display.Count(int64(len(is.JWKS.Keys)), "key"); {
+	case asJSON:
+		return t.JSON(map[string]any{"name": is.Name, "keys": len(is.JWKS.Keys), "changed": changed})
 	case changed:
-		t.printf("%s now has %s\n", is.Name, keys)
+		t.Printf("%s now has %s\n", is.Name, keys)
 	default:
-		t.printf("%s is unchanged, with %s\n", is.Name, keys)
+		t.Printf("%s is unchanged, with %s\n", is.Name, keys)
 	}
 	return nil
 }

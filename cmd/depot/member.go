@@ -9,6 +9,10 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 type memberCmd struct {
@@ -23,16 +27,16 @@ type memberCmd struct {
 
 type memberListCmd struct {
 	State []string `enum:"current,behind,away,expired,leaving,removed" help:"Only members in these states: ${enum}."`
-	remote
+	target.Remote
 }
 
 func (*memberListCmd) Help() string {
-	return help("Lists the cluster as the member at --url sees it.",
+	return display.Help("Lists the cluster as the member at --url sees it.",
 		"depot member list",
 		"depot member list --state away,expired")
 }
 
-func (c *memberListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *memberListCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	members, err := depot.Members(ctx)
 	if err != nil {
 		return err
@@ -41,14 +45,14 @@ func (c *memberListCmd) Run(ctx context.Context, t *terminal, depot *client.Clie
 		return len(c.State) > 0 && !slices.Contains(c.State, m.State)
 	})
 	if c.JSON {
-		return t.json(map[string]any{"members": members})
+		return t.JSON(map[string]any{"members": members})
 	}
-	table := t.table()
+	table := t.Table()
 	fmt.Fprintln(table, "NAME\tADDRESS\tSTATE\tEDITS BEHIND\tHOLDING BACK TRIMMING\tVERSION\tLINK")
 	for _, m := range members {
 		holding := "-"
 		if m.HoldingBackSeconds >= 1 {
-			holding = span(m.HoldingBackSeconds).String()
+			holding = display.Span(m.HoldingBackSeconds).String()
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", m.Name, m.Address, m.State, humanize.Comma(m.BehindEdits), holding, cmp.Or(m.Version, "-"), link(m))
 	}
@@ -66,5 +70,5 @@ func link(m client.Member) string {
 }
 
 func noMember(name string) error {
-	return fail(exitNotFound, "depot member list", "there is no member called %s", name)
+	return exit.Fail(exit.NotFound, "depot member list", "there is no member called %s", name)
 }

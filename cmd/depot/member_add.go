@@ -13,6 +13,10 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/roster"
 )
@@ -20,22 +24,22 @@ import (
 type memberAddCmd struct {
 	Name    string `arg:"" help:"The new member's name."`
 	Address string `arg:"" help:"The host:port at which peers will reach it."`
-	remote
+	target.Remote
 }
 
 func (*memberAddCmd) Help() string {
-	return help("Issues an identity in DIR/NAME, and declares the member to the cluster. Copy that folder to its machine "+
+	return display.Help("Issues an identity in DIR/NAME, and declares the member to the cluster. Copy that folder to its machine "+
 		"and start it: it fills from a peer. From now on trimming waits for it. If this fails halfway, run it again. "+
 		"It also brings up to date the list of members in every identity in DIR, so that a machine which is rebuilt from there waits for them all.",
 		"depot member add d004 d004.example:7401 --cluster ./hollin")
 }
 
-func (c *memberAddCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *memberAddCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	members, err := depot.Members(ctx)
 	if err != nil {
 		return err
 	}
-	authority, err := c.load()
+	authority, err := c.Load()
 	if err != nil {
 		return err
 	}
@@ -49,11 +53,11 @@ func (c *memberAddCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 	if err := c.tellFolders(authority, m, members); err != nil {
 		return fmt.Errorf("%s has been added, but not noted in the other members' folders: %w", m.Name, err)
 	}
-	dir := c.member(m.Name)
+	dir := c.Member(m.Name)
 	if c.JSON {
-		return t.json(map[string]any{"name": m.Name, "id": m.ID, "address": m.Address, "dir": dir.String()})
+		return t.JSON(map[string]any{"name": m.Name, "id": m.ID, "address": m.Address, "dir": dir.String()})
 	}
-	t.printf("added %s. Copy %s to its machine, and start it:\n\n  depot serve --dir %s\n", m.Name, dir, shellWord(dir.String()))
+	t.Printf("added %s. Copy %s to its machine, and start it:\n\n  depot serve --dir %s\n", m.Name, dir, display.ShellWord(dir.String()))
 	return nil
 }
 
@@ -73,11 +77,11 @@ func (c *memberAddCmd) tellFolders(authority *identity.Authority, added roster.M
 	var group errgroup.Group
 	group.SetLimit(foundingWorkers)
 	for _, m := range members {
-		group.Go(func() error { return datadir.NoteGrowth(c.member(m.Name).data()) })
+		group.Go(func() error { return datadir.NoteGrowth(c.Member(m.Name).Data()) })
 	}
 	for _, m := range known {
 		group.Go(func() error {
-			dir := c.member(m.Name).identity()
+			dir := c.Member(m.Name).Identity()
 			if id, err := identity.Load(dir); err != nil || id.Self().ID != m.ID {
 				return nil // no machine can be rebuilt as this member from here
 			}
@@ -91,9 +95,9 @@ func (c *memberAddCmd) tellFolders(authority *identity.Authority, added roster.M
 func (c *memberAddCmd) issue(authority *identity.Authority, members []client.Member) (roster.Member, error) {
 	m := roster.Member{ID: unusedID(members), Name: c.Name, Address: c.Address}
 	if err := identity.CheckMember(m); err != nil {
-		return m, &failure{err: err, code: exitUsage, try: "depot member add --help"}
+		return m, &exit.Failure{Err: err, Code: exit.Usage, Try: "depot member add --help"}
 	}
-	dir := c.member(c.Name).identity()
+	dir := c.Member(c.Name).Identity()
 	earlier, err := identity.Load(dir)
 	if err == nil {
 		m = earlier.Self()
@@ -111,17 +115,17 @@ func (c *memberAddCmd) issue(authority *identity.Authority, members []client.Mem
 		case other.State == "removed":
 			stale = stale || o.ID == m.ID
 		case o.Name == m.Name && (o != m || o.Address != c.Address):
-			return m, fail(exitFailed, "another name", "the name %s is taken, by the member at %s", o.Name, o.Address)
+			return m, exit.Fail(exit.Failed, "another name", "the name %s is taken, by the member at %s", o.Name, o.Address)
 		default:
 			known = append(known, o)
 		}
 	}
 	if err := roster.CheckAddress(m, known); err != nil {
-		return m, &failure{err: err, code: exitFailed, try: "another address, or depot member set-address for the member that has this one"}
+		return m, &exit.Failure{Err: err, Code: exit.Failed, Try: "another address, or depot member set-address for the member that has this one"}
 	}
 	switch {
 	case stale:
-		return m, fail(exitFailed, "another name, or moving that folder aside", "%s belongs to an earlier %s", c.member(c.Name), m.Name)
+		return m, exit.Fail(exit.Failed, "another name, or moving that folder aside", "%s belongs to an earlier %s", c.Member(c.Name), m.Name)
 	case earlier != nil:
 		return m, authority.CheckIssued(dir)
 	}

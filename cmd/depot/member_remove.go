@@ -8,6 +8,10 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 const drainPoll = 250 * time.Millisecond
@@ -18,17 +22,17 @@ type memberRemoveCmd struct {
 	// Turn it on if it is gone for good, or its key is stolen. See journal/edits-of-the-removed.md.
 	Force bool          `help:"Do not wait for it. Edits that only it holds will never reach the others."`
 	Wait  time.Duration `default:"2m" help:"How long to wait for it to hand over its edits."`
-	remote
+	target.Remote
 }
 
 func (*memberRemoveCmd) Help() string {
-	return help("The member stops taking writes and hands over its edits; then its certificate is refused, and "+
+	return display.Help("The member stops taking writes and hands over its edits; then its certificate is refused, and "+
 		"trimming no longer waits for it. This cannot be undone. Give the --url of a member that is staying.",
 		"depot member remove d204",
 		"depot member remove d204 --force    # its disk is gone for good")
 }
 
-func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	err := c.remove(ctx, t, depot)
 	if c.Force && errors.Is(err, client.ErrNotFound) {
 		err = c.removeUnlisted(ctx, t, depot)
@@ -39,21 +43,21 @@ func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal, depot *client.Cl
 		return err
 	}
 	if c.Force {
-		t.notef("Any edit that %s accepted and had not passed on is stranded on its disk. "+
+		t.Notef("Any edit that %s accepted and had not passed on is stranded on its disk. "+
 			"If it is started with --accept-stale-data, depot export can read its copy.", c.Name)
 	} else {
-		t.notef("Keep %s running until its own status says member_removed, and names no edits still to hand over.", c.Name)
+		t.Notef("Keep %s running until its own status says member_removed, and names no edits still to hand over.", c.Name)
 	}
 	if c.JSON {
-		return t.json(map[string]any{"name": c.Name, "state": "removed"})
+		return t.JSON(map[string]any{"name": c.Name, "state": "removed"})
 	}
-	t.printf("removed %s\n", c.Name)
+	t.Printf("removed %s\n", c.Name)
 	return nil
 }
 
 // removeUnlisted declares a member from its identity, and removes it. Its admission may have been lost with a disk, while later identities list it.
-func (c *memberRemoveCmd) removeUnlisted(ctx context.Context, t *terminal, depot *client.Client) error {
-	issued, err := identity.Load(c.member(c.Name).identity())
+func (c *memberRemoveCmd) removeUnlisted(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	issued, err := identity.Load(c.Member(c.Name).Identity())
 	if err != nil || issued.Self().Name != c.Name { // a path such as "hull/" leads to an identity too
 		return client.ErrNotFound
 	}
@@ -64,21 +68,21 @@ func (c *memberRemoveCmd) removeUnlisted(ctx context.Context, t *terminal, depot
 	return c.remove(ctx, t, depot)
 }
 
-func (c *memberRemoveCmd) remove(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *memberRemoveCmd) remove(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	giveUp := time.After(c.Wait)
 	for first := true; ; first = false {
 		if removed, err := depot.RemoveMember(ctx, c.Name, c.Force); removed || err != nil {
 			return err
 		}
 		if first {
-			t.notef("waiting for %s to hand over its edits", c.Name)
+			t.Notef("waiting for %s to hand over its edits", c.Name)
 		}
 		select {
 		case <-time.After(drainPoll):
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-giveUp:
-			return fail(exitUnavailable, "again once it is in reach of half of the others and the member that you ask has no damage, or with --force if it is gone for good",
+			return exit.Fail(exit.Unavailable, "again once it is in reach of half of the others and the member that you ask has no damage, or with --force if it is gone for good",
 				"%s is leaving, and has not yet handed over its edits", c.Name)
 		}
 	}

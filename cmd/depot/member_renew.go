@@ -9,6 +9,9 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 type memberRenewCmd struct {
@@ -18,11 +21,11 @@ type memberRenewCmd struct {
 	All      bool          `help:"Every member that has a folder in --cluster, apart from those that the member at --url lists as removed."`
 	Lifetime time.Duration `placeholder:"DURATION" help:"How long the certificates last, if not as long as the first."`
 	Host     []string      `help:"Another name or IP address by which clients reach the member."`
-	remote
+	target.Remote
 }
 
 func (*memberRenewCmd) Help() string {
-	return help("Rewrites DIR/NAME/identity/member.crt, and needs no network. Copy that one file, which is not secret, over "+
+	return display.Help("Rewrites DIR/NAME/identity/member.crt, and needs no network. Copy that one file, which is not secret, over "+
 		"the old one on the member's machine. The member picks it up with no restart. During a rotation, copy the whole identity and restart it.",
 		"depot member renew d001 d002 --cluster ./hollin",
 		"depot member renew --all --cluster ./hollin --lifetime 365d",
@@ -38,8 +41,8 @@ func (c *memberRenewCmd) Validate() error {
 	return nil
 }
 
-func (c *memberRenewCmd) Run(ctx context.Context, t *terminal) error {
-	authority, err := c.load()
+func (c *memberRenewCmd) Run(ctx context.Context, t *terminal.Terminal) error {
+	authority, err := c.Load()
 	if err != nil {
 		return err
 	}
@@ -53,7 +56,7 @@ func (c *memberRenewCmd) Run(ctx context.Context, t *terminal) error {
 		c.Lifetime = identity.Lifetime
 	}
 	for _, name := range c.Names {
-		dir := c.member(name).identity()
+		dir := c.Member(name).Identity()
 		if err := authority.Renew(dir, c.Lifetime, c.Host...); err != nil {
 			return fmt.Errorf("renew %s: %w", name, err)
 		}
@@ -63,8 +66,8 @@ func (c *memberRenewCmd) Run(ctx context.Context, t *terminal) error {
 			step = fmt.Sprintf("a rotation is under way, so copy every file in %s to its machine, and restart it", dir)
 		}
 		if !c.JSON {
-			t.printf("renewed %s until %s: %s\n", name, until.Format(time.DateOnly), step)
-		} else if err := t.json(map[string]any{"name": name, "expires": until, "rotating": authority.Rotating()}); err != nil {
+			t.Printf("renewed %s until %s: %s\n", name, until.Format(time.DateOnly), step)
+		} else if err := t.JSON(map[string]any{"name": name, "expires": until, "rotating": authority.Rotating()}); err != nil {
 			return err
 		}
 	}
@@ -73,20 +76,20 @@ func (c *memberRenewCmd) Run(ctx context.Context, t *terminal) error {
 
 // removed returns the test of whether a folder is a removed member's. Certificates that have run out can
 // put every member out of reach, so without an answer it takes none to be.
-func (c *memberRenewCmd) removed(ctx context.Context, t *terminal) func(name string) bool {
+func (c *memberRenewCmd) removed(ctx context.Context, t *terminal.Terminal) func(name string) bool {
 	var members []client.Member
 	depot, err := c.ProvideClient()
 	if err == nil {
 		members, err = depot.Members(ctx)
 	}
 	if err != nil {
-		t.notef("Removed members are renewed too, since none could be asked which they are: %v", err)
+		t.Notef("Removed members are renewed too, since none could be asked which they are: %v", err)
 	}
 	return func(name string) bool {
-		id, err := identity.Load(c.member(name).identity()) // a name may have been given again
+		id, err := identity.Load(c.Member(name).Identity()) // a name may have been given again
 		gone := err == nil && slices.ContainsFunc(members, func(m client.Member) bool { return m.State == "removed" && m.ID == uint32(id.Self().ID) })
 		if gone {
-			t.notef("left out %s, which has been removed", name)
+			t.Notef("left out %s, which has been removed", name)
 		}
 		return gone
 	}

@@ -6,20 +6,23 @@ import (
 	"net"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 type memberTargetsCmd struct {
 	Port int `default:"7400" help:"The port of the members' client API."`
-	remote
+	target.Remote
 }
 
 func (*memberTargetsCmd) Help() string {
-	return help("Prints a file for Prometheus's file_sd_configs. Each target is the host of a member's peer address, "+
+	return display.Help("Prints a file for Prometheus's file_sd_configs. Each target is the host of a member's peer address, "+
 		"and its instance label is the member's name. Removed members are left out.",
 		"depot member targets > /etc/prometheus/depots.json")
 }
 
-func (c *memberTargetsCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *memberTargetsCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	members, err := depot.Members(ctx)
 	if err != nil {
 		return err
@@ -33,5 +36,5 @@ func (c *memberTargetsCmd) Run(ctx context.Context, t *terminal, depot *client.C
 			})
 		}
 	}
-	return t.json(groups)
+	return t.JSON(groups)
 }

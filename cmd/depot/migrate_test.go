@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"depotledger.example/depot/internal/cli/exit"
 	"depotledger.example/depot/internal/lab/fixture"
 )
 
@@ -31,7 +32,7 @@ func TestOldFoldersAreCheckedMigratedRestoredOrRefused(t *testing.T) {
 	says(0, `"generation":"0"`, "migrate", "--check", "--json", "--dir", york)
 	says(0, filepath.Join(york, "data", "before-2.0"), "migrate", "--dir", york)
 	says(0, "york needs no migration", "migrate", "--check", "--dir", york)
-	says(exitFailed, "already holds a replica", "restore", f.Backup("york"), "--dir", leeds)
+	says(exit.Failed, "already holds a replica", "restore", f.Backup("york"), "--dir", leeds)
 	if err := os.RemoveAll(filepath.Join(leeds, "data")); err != nil {
 		t.Fatal(err)
 	}
@@ -39,7 +40,7 @@ func TestOldFoldersAreCheckedMigratedRestoredOrRefused(t *testing.T) {
 
 	for name, step := range map[string]string{"1.1-rename-unstable": "until every member has caught up", "prerelease": "depot export"} {
 		york := unpack(name).MemberDir("york")
-		says(exitFailed, step, "migrate", "--check", "--dir", york)
-		says(exitUsage, step, "serve", "--dir", york, "--listen", "127.0.0.1:0") // so that its service is not restarted
+		says(exit.Failed, step, "migrate", "--check", "--dir", york)
+		says(exit.Usage, step, "serve", "--dir", york, "--listen", "127.0.0.1:0") // so that its service is not restarted
 	}
 }

@@ -8,6 +8,10 @@ import (
 	"strings"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 type roleCmd struct {
@@ -24,11 +28,11 @@ type roleSetCmd struct {
 	Write []string `sep:"none" placeholder:"PREFIX" help:"It may write and delete those keys."`
 	// Admin is off since it grants everything. Give it to the role of those who run the cluster.
 	Admin bool `help:"It may do everything."`
-	remote
+	target.Remote
 }
 
 func (*roleSetCmd) Help() string {
-	return help("Gives a role just these grants, at every member and edge as the news spreads. Repeat a flag for each prefix. "+
+	return display.Help("Gives a role just these grants, at every member and edge as the news spreads. Repeat a flag for each prefix. "+
 		"In a prefix, {depot} is the token's claim of that name.",
 		"depot role set fitter --read '' --edit order/ --write 'stock/{depot}/'")
 }
@@ -59,32 +63,32 @@ func (c *roleSetCmd) grants() (grants []client.Grant) {
 	return grants
 }
 
-func (c *roleSetCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *roleSetCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	role, err := depot.PutRole(ctx, client.Role{Name: c.Name, Grants: c.grants()})
 	if err != nil {
 		return err
 	} else if c.JSON {
-		return t.json(role)
+		return t.JSON(role)
 	}
-	t.printf("declared the role %s\n", role.Name)
+	t.Printf("declared the role %s\n", role.Name)
 	return nil
 }
 
-type roleListCmd struct{ remote }
+type roleListCmd struct{ target.Remote }
 
 func (*roleListCmd) Help() string {
-	return help("Lists the roles as this member has them. One that was changed in two places at once grants only what both changes did.", "depot role list")
+	return display.Help("Lists the roles as this member has them. One that was changed in two places at once grants only what both changes did.", "depot role list")
 }
 
-func (c *roleListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *roleListCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	roles, err := depot.Roles(ctx)
 	switch {
 	case err != nil:
 		return err
 	case c.JSON:
-		return t.json(map[string]any{"roles": roles})
+		return t.JSON(map[string]any{"roles": roles})
 	case len(roles) == 0:
-		t.notef("no roles")
+		t.Notef("no roles")
 		return nil
 	}
 	return printRoles(t, roles...)
@@ -92,32 +96,32 @@ func (c *roleListCmd) Run(ctx context.Context, t *terminal, depot *client.Client
 
 type roleGetCmd struct {
 	Name string `arg:"" help:"The role."`
-	remote
+	target.Remote
 }
 
 func (*roleGetCmd) Help() string {
-	return help("Shows a role as this member has it.", "depot role get fitter")
+	return display.Help("Shows a role as this member has it.", "depot role get fitter")
 }
 
-func (c *roleGetCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *roleGetCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	role, err := depot.GetRole(ctx, c.Name)
 	if err != nil {
 		return explainRole(c.Name, err)
 	} else if c.JSON {
-		return t.json(role)
+		return t.JSON(role)
 	}
 	return printRoles(t, role)
 }
 
 func explainRole(name string, err error) error {
 	if errors.Is(err, client.ErrNotFound) {
-		return fail(exitNotFound, "depot role list", "no role is called %s", name)
+		return exit.Fail(exit.NotFound, "depot role list", "no role is called %s", name)
 	}
 	return err
 }
 
-func printRoles(t *terminal, roles ...client.Role) error {
-	table := t.table()
+func printRoles(t *terminal.Terminal, roles ...client.Role) error {
+	table := t.Table()
 	fmt.Fprintln(table, "NAME\tPREFIX\tRIGHTS")
 	for _, role := range roles {
 		for _, g := range role.Grants {
@@ -127,7 +131,7 @@ func printRoles(t *terminal, roles ...client.Role) error {
 			fmt.Fprintf(table, "%s\t-\t-\n", role.Name)
 		}
 		if len(role.Concurrent) > 0 {
-			t.notef("%s was changed in %d places at once, and grants only what all of those did; settle it with depot role set %[1]s", role.Name, len(role.Concurrent))
+			t.Notef("%s was changed in %d places at once, and grants only what all of those did; settle it with depot role set %[1]s", role.Name, len(role.Concurrent))
 		}
 	}
 	return table.Flush()
@@ -135,13 +139,13 @@ func printRoles(t *terminal, roles ...client.Role) error {
 
 type roleDeleteCmd struct {
 	Name string `arg:"" help:"The role."`
-	remote
+	target.Remote
 }
 
 func (*roleDeleteCmd) Help() string {
-	return help("Removes a role everywhere, as the news spreads. A depot that is cut off goes by the role until it hears.", "depot role delete fitter")
+	return display.Help("Removes a role everywhere, as the news spreads. A depot that is cut off goes by the role until it hears.", "depot role delete fitter")
 }
 
-func (c *roleDeleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	return c.confirm(t, "deleted", c.Name, explainRole(c.Name, depot.DeleteRole(ctx, c.Name)))
+func (c *roleDeleteCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	return c.Confirm(t, "deleted", c.Name, explainRole(c.Name, depot.DeleteRole(ctx, c.Name)))
 }

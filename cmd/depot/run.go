@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"reflect"
-	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/records"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 // commands is the grammar of the command line. Each command has a file of its own.
@@ -20,22 +22,22 @@ type commands struct {
 	Serve   serveCmd   `cmd:"" group:"Running" help:"Run one member."`
 	Edge    edgeCmd    `cmd:"" group:"Running" help:"Add, run and list small sites that hold part of the records."`
 
-	Get       getCmd       `cmd:"" group:"Records" help:"Show a key's values, or its document."`
-	Read      readCmd      `cmd:"" group:"Records" help:"Show several keys at one moment."`
-	Put       putCmd       `cmd:"" group:"Records" help:"Save a value."`
-	Patch     patchCmd     `cmd:"" group:"Records" help:"Change some fields of a document."`
-	Delete    deleteCmd    `cmd:"" group:"Records" help:"Delete a key's value, or its document."`
-	Batch     batchCmd     `cmd:"" group:"Records" help:"Make several writes as one, on conditions."`
-	Scan      scanCmd      `cmd:"" group:"Records" help:"List keys, and their values or documents."`
-	Query     queryCmd     `cmd:"" group:"Records" help:"Find or count documents by what is in them."`
-	Index     indexCmd     `cmd:"" group:"Records" help:"Create, list and delete indexes."`
-	Schema    schemaCmd    `cmd:"" group:"Records" help:"Set, list and delete the schemas of documents."`
-	Watch     watchCmd     `cmd:"" group:"Records" help:"Print changes as they arrive."`
-	Changes   changesCmd   `cmd:"" group:"Records" help:"Print every edit, with who made it."`
-	Conflicts conflictsCmd `cmd:"" group:"Records" help:"List keys that have siblings or conflicting fields."`
-	Resolve   resolveCmd   `cmd:"" group:"Records" help:"Settle a key's siblings, or a document's conflicts."`
-	Import    importCmd    `cmd:"" group:"Records" help:"Load records from JSON or CSV."`
-	Export    exportCmd    `cmd:"" group:"Records" help:"Write records as JSON lines."`
+	Get       records.GetCmd       `cmd:"" group:"Records" help:"Show a key's values, or its document."`
+	Read      records.ReadCmd      `cmd:"" group:"Records" help:"Show several keys at one moment."`
+	Put       records.PutCmd       `cmd:"" group:"Records" help:"Save a value."`
+	Patch     records.PatchCmd     `cmd:"" group:"Records" help:"Change some fields of a document."`
+	Delete    records.DeleteCmd    `cmd:"" group:"Records" help:"Delete a key's value, or its document."`
+	Batch     records.BatchCmd     `cmd:"" group:"Records" help:"Make several writes as one, on conditions."`
+	Scan      records.ScanCmd      `cmd:"" group:"Records" help:"List keys, and their values or documents."`
+	Query     records.QueryCmd     `cmd:"" group:"Records" help:"Find or count documents by what is in them."`
+	Index     records.IndexCmd     `cmd:"" group:"Records" help:"Create, list and delete indexes."`
+	Schema    records.SchemaCmd    `cmd:"" group:"Records" help:"Set, list and delete the schemas of documents."`
+	Watch     records.WatchCmd     `cmd:"" group:"Records" help:"Print changes as they arrive."`
+	Changes   records.ChangesCmd   `cmd:"" group:"Records" help:"Print every edit, with who made it."`
+	Conflicts records.ConflictsCmd `cmd:"" group:"Records" help:"List keys that have siblings or conflicting fields."`
+	Resolve   records.ResolveCmd   `cmd:"" group:"Records" help:"Settle a key's siblings, or a document's conflicts."`
+	Import    records.ImportCmd    `cmd:"" group:"Records" help:"Load records from JSON or CSV."`
+	Export    records.ExportCmd    `cmd:"" group:"Records" help:"Write records as JSON lines."`
 
 	Status  statusCmd  `cmd:"" group:"Operating" help:"Show how a member is doing."`
 	Verify  verifyCmd  `cmd:"" group:"Operating" help:"Compare the contents of two replicas."`
@@ -86,17 +88,17 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	}
 	command, err := parser.Parse(args)
 	if err != nil {
-		return report(stderr, usageFailure(err))
+		return exit.Report(stderr, usageFailure(err))
 	}
 	if err := checkSettings(parser.Model); err != nil {
-		return report(stderr, err)
+		return exit.Report(stderr, err)
 	}
 	if err := cmp.Or(checkRepeats(command), checkEmpty(command)); err != nil {
-		return report(stderr, err)
+		return exit.Report(stderr, err)
 	}
-	out := &output{to: stdout}
-	err = command.Run(&terminal{in: stdin, out: out, err: stderr})
-	return report(stderr, cmp.Or(err, out.failure()))
+	out := &terminal.Output{To: stdout}
+	err = command.Run(&terminal.Terminal{In: stdin, Out: out, Err: stderr})
+	return exit.Report(stderr, cmp.Or(err, out.Failure()))
 }
 
 func usageFailure(err error) error {
@@ -104,10 +106,5 @@ func usageFailure(err error) error {
 	if parse, ok := errors.AsType[*kong.ParseError](err); ok && parse.Context != nil && parse.Context.Selected() != nil {
 		help = parse.Context.Selected().FullPath() + " --help"
 	}
-	return &failure{err: err, code: exitUsage, try: help}
-}
-
-// help lays out a command's longer description, and its examples.
-func help(description string, examples ...string) string {
-	return fmt.Sprintf("%s\n\nExamples:\n\n\t%s", description, strings.Join(examples, "\n\t"))
+	return &exit.Failure{Err: err, Code: exit.Usage, Try: help}
 }

@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/signal"
 )
 
@@ -14,16 +18,16 @@ const scrubPoll = 100 * time.Millisecond
 
 type scrubCmd struct {
 	Wait time.Duration `default:"30s" help:"How long to wait afterwards for what it found to be repaired."`
-	remote
+	target.Remote
 }
 
 func (*scrubCmd) Help() string {
-	return help("Has the member read and check all that it has stored, in its spare time, and waits for that. "+
+	return display.Help("Has the member read and check all that it has stored, in its spare time, and waits for that. "+
 		"The member repairs what it finds from its peers. It does the same by itself every day.",
 		"depot scrub")
 }
 
-func (c *scrubCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *scrubCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	before, err := depot.Status(ctx)
 	if err == nil {
 		err = depot.StartScrub(ctx)
@@ -40,18 +44,18 @@ func (c *scrubCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 	case err != nil:
 		return err
 	case now.Scrub.Passes <= before.Scrub.Passes:
-		return fail(exitFailed, "depot status, and the member's log", "the scrub stopped before its end")
+		return exit.Fail(exit.Failed, "depot status, and the member's log", "the scrub stopped before its end")
 	case now.Damage.Ranges > 0:
-		return fail(exitUnavailable, "depot damage list", "the keys in %s are damaged, and have not been repaired yet", count(now.Damage.Ranges, "range"))
+		return exit.Fail(exit.Unavailable, "depot damage list", "the keys in %s are damaged, and have not been repaired yet", display.Count(now.Damage.Ranges, "range"))
 	case slices.ContainsFunc(now.Conditions, func(c client.Condition) bool { return c.Code == "log_damaged" }):
 		// An earlier pass may have found it, and it stays until those entries are trimmed.
-		return fail(exitFailed, "check the disk", "some entries of the log are damaged; nothing is lost, since the store holds them")
+		return exit.Fail(exit.Failed, "check the disk", "some entries of the log are damaged; nothing is lost, since the store holds them")
 	case c.JSON:
-		return t.json(map[string]any{"bytes": read, "found": found})
+		return t.JSON(map[string]any{"bytes": read, "found": found})
 	case found > 0:
-		t.printf("read %s; the damage found in %s has been repaired\n", size(read), count(found, "place"))
+		t.Printf("read %s; the damage found in %s has been repaired\n", display.Size(read), display.Count(found, "place"))
 	default:
-		t.printf("read %s, and found no damage\n", size(read))
+		t.Printf("read %s, and found no damage\n", display.Size(read))
 	}
 	return nil
 }

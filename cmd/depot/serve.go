@@ -16,6 +16,10 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/budget/heaplimit"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/datadir/migrate"
 	"depotledger.example/depot/internal/format"
@@ -24,7 +28,7 @@ import (
 )
 
 type serveCmd struct {
-	Dir memberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The member's folder, which holds identity/ and data/."`
+	Dir target.MemberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The member's folder, which holds identity/ and data/."`
 	// PeerListen replaces the address that follows from the declared one. It is off since that is right unless a port is
 	// translated. Set it then, or to keep peers to one interface. See journal/start-whatever-the-network-does.md.
 	PeerListen     string        `env:"DEPOT_PEER_LISTEN" placeholder:"HOST:PORT" help:"Where to bind for peers, if not at the declared port: as behind a proxy."`
@@ -50,7 +54,7 @@ type serveCmd struct {
 }
 
 func (*serveCmd) Help() string {
-	return help("Runs until SIGTERM or Ctrl-C. SIGKILL and power loss are just as safe.",
+	return display.Help("Runs until SIGTERM or Ctrl-C. SIGKILL and power loss are just as safe.",
 		"depot serve --dir ./hollin/york",
 		"depot serve --dir /var/lib/depot --listen :7400 --memory 1GiB")
 }
@@ -69,7 +73,7 @@ func (c *serveCmd) nodeOptions() node.Options {
 		notResumed = append(notResumed, causal.Dot(d))
 	}
 	return node.Options{
-		Dir:             c.Dir.data(),
+		Dir:             c.Dir.Data(),
 		PeerListen:      c.PeerListen,
 		GossipInterval:  c.GossipInterval,
 		Retention:       c.Retention,
@@ -87,11 +91,11 @@ func (c *serveCmd) nodeOptions() node.Options {
 	}
 }
 
-func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
+func (c *serveCmd) Run(ctx context.Context, t *terminal.Terminal) error {
 	signal.Ignore(syscall.SIGPIPE) // or Go would end the program when the log's reader goes
-	id, err := c.Dir.load()
+	id, err := c.Dir.Load()
 	if err != nil {
-		return &failure{err: err, code: settingExit(err), try: explain(err).try}
+		return &exit.Failure{Err: err, Code: settingExit(err), Try: exit.Explain(err).Try}
 	}
 	custom, err := c.customTLS()
 	if err != nil {
@@ -113,7 +117,7 @@ func (c *serveCmd) Run(ctx context.Context, t *terminal) error {
 		return nil // a signal is a clean stop, however early it comes
 	}
 	if errors.Is(err, datadir.ErrForeignFolder) || errors.Is(err, format.ErrUnreadable) || errors.As(err, new(*migrate.Refusal)) {
-		return fail(exitUsage, "", "start %s: %w", id.Self().Name, err)
+		return exit.Fail(exit.Usage, "", "start %s: %w", id.Self().Name, err)
 	} else if err != nil {
 		return fmt.Errorf("start %s: %w", id.Self().Name, err)
 	}

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -38,7 +40,7 @@ func checkListenAddress(address string) error {
 
 // listenWhenUp binds an address, and waits for as long as the machine lacks it or cannot look it up.
 // The member goes on exchanging edits meanwhile.
-func listenWhenUp(ctx context.Context, address string, dir memberDir, log *slog.Logger) (net.Listener, error) {
+func listenWhenUp(ctx context.Context, address string, dir target.MemberDir, log *slog.Logger) (net.Listener, error) {
 	for tries := 0; ; tries++ {
 		listener, err := listenAsBefore(ctx, address, dir)
 		if err == nil && onLoopback(listener) && isMachineName(address) {
@@ -63,7 +65,7 @@ const lookupWait = 2 * time.Second
 
 // listenAsBefore binds an address. If that has a name which cannot be looked up, it binds what the name last meant,
 // since the name server may be beyond a link that is down. A file in the member's folder remembers that.
-func listenAsBefore(ctx context.Context, address string, dir memberDir) (net.Listener, error) {
+func listenAsBefore(ctx context.Context, address string, dir target.MemberDir) (net.Listener, error) {
 	if !isMachineName(address) {
 		return new(net.ListenConfig).Listen(ctx, "tcp", address)
 	}
@@ -97,13 +99,13 @@ func listenExit(err error, address string, own ...string) int {
 	_, port, _ := net.SplitHostPort(address)
 	switch errno, _ := errors.AsType[syscall.Errno](err); errno {
 	case 0, syscall.EACCES, syscall.EADDRNOTAVAIL, syscall.EAFNOSUPPORT, syscall.EINVAL:
-		return exitUsage
+		return exit.Usage
 	case syscall.EADDRINUSE:
 		if slices.ContainsFunc(own, func(other string) bool { return strings.HasSuffix(other, ":"+port) }) {
-			return exitUsage
+			return exit.Usage
 		}
 	}
-	return exitFailed
+	return exit.Failed
 }
 
 func onLoopback(listener net.Listener) bool { return listener.Addr().(*net.TCPAddr).IP.IsLoopback() }

@@ -16,6 +16,9 @@ import (
 	"depotledger.example/depot/internal/api"
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/console"
 )
 
@@ -62,18 +65,18 @@ func (c *serving) customTLS() (*tls.Config, error) {
 	}
 	custom, err := identity.CustomTLS(c.TLSCert, c.TLSKey)
 	if err != nil {
-		return nil, fail(settingExit(err), "", "read --tls-cert and --tls-key: %w", err)
+		return nil, exit.Fail(settingExit(err), "", "read --tls-cert and --tls-key: %w", err)
 	}
 	return custom, nil
 }
 
-func (c *serving) logger(t *terminal) *slog.Logger {
-	return slog.New(slog.NewTextHandler(&logWriter{to: t.err}, &slog.HandlerOptions{Level: c.LogLevel}))
+func (c *serving) logger(t *terminal.Terminal) *slog.Logger {
+	return slog.New(slog.NewTextHandler(&logWriter{to: t.Err}, &slog.HandlerOptions{Level: c.LogLevel}))
 }
 
 // A site is a running member or edge, as serveClients needs it.
 type site struct {
-	dir               memberDir
+	dir               target.MemberDir
 	log               *slog.Logger
 	ownTLS, customTLS *tls.Config
 	peerAddress       string // empty for an edge
@@ -87,7 +90,7 @@ func (c *serving) serveClients(ctx context.Context, s site) error {
 	if err != nil && ctx.Err() != nil {
 		return nil
 	} else if err != nil {
-		return fail(listenExit(err, c.Listen, s.peerAddress, c.Pprof), "another --listen", "listen for clients: %w", err)
+		return exit.Fail(listenExit(err, c.Listen, s.peerAddress, c.Pprof), "another --listen", "listen for clients: %w", err)
 	}
 	opts, scheme := api.Options{Memory: int64(s.memory), Scheduler: s.scheduler, Logger: s.log, Console: console.Handler(), CORSOrigins: c.CORSOrigin}, "https://"
 	switch {
@@ -109,11 +112,11 @@ func (c *serving) servePprof(ctx context.Context, background *errgroup.Group) er
 	}
 	listener, err := net.Listen("tcp", c.Pprof)
 	if err != nil {
-		return fail(listenExit(err, c.Pprof), "another --pprof", "listen for the profiler: %w", err)
+		return exit.Fail(listenExit(err, c.Pprof), "another --pprof", "listen for the profiler: %w", err)
 	}
 	if !onLoopback(listener) {
 		listener.Close()
-		return fail(exitUsage, "--pprof 127.0.0.1:6060", "the profiler takes no token, so it must stay on loopback")
+		return exit.Fail(exit.Usage, "--pprof 127.0.0.1:6060", "the profiler takes no token, so it must stay on loopback")
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("/debug/pprof/", pprof.Index)

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"depotledger.example/depot/internal/cli/exit"
 )
 
 // serviceLink matches what Kubernetes sets in every pod for a Service whose name begins with depot.
@@ -34,7 +36,7 @@ func checkSettings(grammar *kong.Application) error {
 	for _, setting := range os.Environ() {
 		name, _, _ := strings.Cut(setting, "=")
 		if strings.HasPrefix(name, "DEPOT_") && !known[name] && !serviceLink.MatchString(setting) {
-			return fail(exitUsage, "unset "+name+"; a command's --help names its settings", "no command knows the setting %s", name)
+			return exit.Fail(exit.Usage, "unset "+name+"; a command's --help names its settings", "no command knows the setting %s", name)
 		}
 	}
 	return nil
@@ -45,9 +47,9 @@ func checkSettings(grammar *kong.Application) error {
 func settingExit(err error) int {
 	switch errno, _ := errors.AsType[syscall.Errno](err); errno {
 	case 0, syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR, syscall.EACCES, syscall.ELOOP, syscall.ENAMETOOLONG:
-		return exitUsage
+		return exit.Usage
 	}
-	return exitFailed
+	return exit.Failed
 }
 
 // originHost matches a name as a browser sends it, with at most one wildcard.

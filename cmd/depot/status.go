@@ -9,36 +9,39 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type statusCmd struct{ remote }
+type statusCmd struct{ target.Remote }
 
 func (*statusCmd) Help() string {
-	return help("Shows the member's state, and each trouble that it knows of: what is wrong, what follows and what to do.",
+	return display.Help("Shows the member's state, and each trouble that it knows of: what is wrong, what follows and what to do.",
 		"depot status",
 		"depot status --json | jq -r .clock_digest")
 }
 
-func (c *statusCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *statusCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	s, err := depot.Status(ctx)
 	if err != nil {
 		return err
 	}
 	if c.JSON {
-		return t.json(s.Document)
+		return t.JSON(s.Document)
 	}
-	t.printf("%s is %s (version %s, up %s)\n\n", s.Name, s.State, s.Version, span(s.UptimeSeconds))
+	t.Printf("%s is %s (version %s, up %s)\n\n", s.Name, s.State, s.Version, display.Span(s.UptimeSeconds))
 	if err := printFigures(t, s); err != nil {
 		return err
 	}
 	for _, condition := range s.Conditions {
-		t.printf("\n%s: %s (%s)\n  %s\n  %s\n", condition.Severity, condition.Problem, condition.Code, condition.Consequence, condition.Action)
+		t.Printf("\n%s: %s (%s)\n  %s\n  %s\n", condition.Severity, condition.Problem, condition.Code, condition.Consequence, condition.Action)
 	}
 	return nil
 }
 
-func printFigures(t *terminal, s client.Status) error {
-	table, n := t.table(), humanize.Comma
+func printFigures(t *terminal.Terminal, s client.Status) error {
+	table, n := t.Table(), humanize.Comma
 	row := func(name, format string, args ...any) {
 		fmt.Fprintf(table, "%s\t%s\n", name, fmt.Sprintf(format, args...))
 	}
@@ -50,30 +53,30 @@ func printFigures(t *terminal, s client.Status) error {
 	row("format", "%d", s.Format.InUse)
 	row("edits", "%s in all; since starting, %s written here and %s received", n(s.EditsTotal), n(s.EditsWritten), n(s.EditsDelivered))
 	if unshared := max(s.UnsharedEdits, s.UnsentEdits); unshared > 0 { // release 1.0 gives only the second
-		row("unsent", "%s may be on this disk alone: no member in reach is known to hold a copy", count(unshared, "edit"))
+		row("unsent", "%s may be on this disk alone: no member in reach is known to hold a copy", display.Count(unshared, "edit"))
 	}
-	row("lag", "%s, the worst of late", span(s.PropagationLagSeconds))
+	row("lag", "%s, the worst of late", display.Span(s.PropagationLagSeconds))
 	row("clock", "%s", s.ClockDigest)
-	row("records", "%s, of which %s is still to be flushed from the log", size(s.StoreBytes+s.UnflushedBytes), size(s.UnflushedBytes))
-	row("disk", "%s of store, %s of log, %s free", size(s.StoreBytes), size(s.LogBytes), size(s.DiskFreeBytes))
-	row("traffic", "%s sent, %s received", size(s.PeerBytesSent), size(s.PeerBytesReceived))
-	if row("scrub", "%s without a whole pass", span(s.Scrub.AgeSeconds)); s.Damage.Found > 0 || s.Damage.Ranges > 0 {
-		row("damage", "found in %s since starting; %s still to repair", count(s.Damage.Found, "place"), count(s.Damage.Ranges, "key range"))
+	row("records", "%s, of which %s is still to be flushed from the log", display.Size(s.StoreBytes+s.UnflushedBytes), display.Size(s.UnflushedBytes))
+	row("disk", "%s of store, %s of log, %s free", display.Size(s.StoreBytes), display.Size(s.LogBytes), display.Size(s.DiskFreeBytes))
+	row("traffic", "%s sent, %s received", display.Size(s.PeerBytesSent), display.Size(s.PeerBytesReceived))
+	if row("scrub", "%s without a whole pass", display.Span(s.Scrub.AgeSeconds)); s.Damage.Found > 0 || s.Damage.Ranges > 0 {
+		row("damage", "found in %s since starting; %s still to repair", display.Count(s.Damage.Found, "place"), display.Count(s.Damage.Ranges, "key range"))
 	}
 	if s.ConflictsLagSeconds < 60 {
 		row("conflicts", "%s", n(s.Conflicts))
 	} else {
-		row("conflicts", "%s; one from the last %s may be missing", n(s.Conflicts), span(s.ConflictsLagSeconds))
+		row("conflicts", "%s; one from the last %s may be missing", n(s.Conflicts), display.Span(s.ConflictsLagSeconds))
 	}
 	row("tombstones", "%s", n(s.Tombstones))
 	if len(s.Awaits) > 0 && !s.AwaitsSince.IsZero() {
-		row("awaits", "%s, since %s", some(s.Awaits), s.AwaitsSince.Format(time.RFC3339))
+		row("awaits", "%s, since %s", display.Some(s.Awaits), s.AwaitsSince.Format(time.RFC3339))
 	}
 	if len(s.WaitingFor) > 0 {
-		row("waiting for", "%s", some(s.WaitingFor))
+		row("waiting for", "%s", display.Some(s.WaitingFor))
 	}
 	if len(s.Expired) > 0 {
-		row("expired", "%s", some(s.Expired))
+		row("expired", "%s", display.Some(s.Expired))
 	}
 	if up := s.CatchUp; up != nil {
 		row("catching up", "%s from %s, about %.0f%% done", strings.ReplaceAll(up.Kind, "_", " "), up.Peer, 100*min(up.Done/max(up.Total, 1), 1))
@@ -91,12 +94,12 @@ func printEdge(row func(name, format string, args ...any), s client.Status) {
 	default:
 		row("parent", "none in reach; calling %s", e.Address)
 	}
-	row("lag", "%s", span(e.LagSeconds))
+	row("lag", "%s", display.Span(e.LagSeconds))
 	if row("outbox", "%s pending, of %s kept", n(e.Pending), n(e.Outbox)); e.Pending > 0 {
-		row("oldest", "pending for %s", span(e.OldestPendingSeconds))
+		row("oldest", "pending for %s", display.Span(e.OldestPendingSeconds))
 	}
 	row("edits", "since starting, %s written here and %s received", n(s.EditsWritten), n(s.EditsDelivered))
-	row("disk", "%s of store, %s of log, %s free", size(s.StoreBytes), size(s.LogBytes), size(s.DiskFreeBytes))
-	row("traffic", "%s sent, %s received", size(s.PeerBytesSent), size(s.PeerBytesReceived))
+	row("disk", "%s of store, %s of log, %s free", display.Size(s.StoreBytes), display.Size(s.LogBytes), display.Size(s.DiskFreeBytes))
+	row("traffic", "%s sent, %s received", display.Size(s.PeerBytesSent), display.Size(s.PeerBytesReceived))
 	row("conflicts", "%s", n(s.Conflicts))
 }

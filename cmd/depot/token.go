@@ -11,6 +11,10 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/issuer"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/system/declared"
 )
 
@@ -30,11 +34,11 @@ type tokenCreateCmd struct {
 	Lifetime time.Duration `placeholder:"DURATION" help:"How long it lasts, if not until it is revoked."`
 	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
 	JSON bool `help:"Print JSON."`
-	authorityDir
+	target.AuthorityDir
 }
 
 func (*tokenCreateCmd) Help() string {
-	return help("Signs a token that every member accepts at once, with no network. The token is shown only now. "+
+	return display.Help("Signs a token that every member accepts at once, with no network. The token is shown only now. "+
 		"Its id, by which it can be revoked, stays in depot token list.",
 		"depot token create --cluster ./hollin --name j.patel --rights read,write --prefix wagon/",
 		"depot token create --cluster ./hollin --name j.patel --role fitter --claim depot=york",
@@ -73,8 +77,8 @@ func (c *tokenCreateCmd) claims() (map[string]string, error) {
 	return claims, nil
 }
 
-func (c *tokenCreateCmd) Run(t *terminal) error {
-	authority, err := c.load()
+func (c *tokenCreateCmd) Run(t *terminal.Terminal) error {
+	authority, err := c.Load()
 	if err != nil {
 		return err
 	}
@@ -86,7 +90,7 @@ func (c *tokenCreateCmd) Run(t *terminal) error {
 		if known, err := authority.EdgeGrants(c.Edge); err != nil {
 			return err
 		} else if len(known) == 0 {
-			return fail(exitNotFound, "depot edge add "+shellWord(c.Edge)+" --prefix PREFIX", "no edge is called %s", c.Edge)
+			return exit.Fail(exit.NotFound, "depot edge add "+display.ShellWord(c.Edge)+" --prefix PREFIX", "no edge is called %s", c.Edge)
 		}
 	}
 	grant.Name, grant.Edge, grant.Roles = c.Name, c.Edge, c.Role
@@ -100,50 +104,50 @@ func (c *tokenCreateCmd) Run(t *terminal) error {
 	}
 	text, err := authority.Token(grant)
 	if err != nil {
-		return &failure{err: err, code: exitUsage, try: "depot token create --help"}
+		return &exit.Failure{Err: err, Code: exit.Usage, Try: "depot token create --help"}
 	}
 	if c.JSON {
-		return t.json(struct {
+		return t.JSON(struct {
 			Token string `json:"token"`
 			token.Grant
 		}{text, grant})
 	}
-	t.printf("%s\n", text)
-	t.notef("to take it back: depot token revoke %s", grant.ID)
+	t.Printf("%s\n", text)
+	t.Notef("to take it back: depot token revoke %s", grant.ID)
 	return nil
 }
 
 type tokenRevokeCmd struct {
 	ID string `arg:"" name:"id-or-token" help:"The token's id, or the token itself."`
-	remote
+	target.Remote
 }
 
 func (*tokenRevokeCmd) Help() string {
-	return help("The revocation spreads like an edit, and is permanent. A depot that is cut off accepts the token until it hears.",
+	return display.Help("The revocation spreads like an edit, and is permanent. A depot that is cut off accepts the token until it hears.",
 		"depot token revoke 5k2xq7mzr4h6tcw3yd7bnfj2ae",
 		`depot token revoke "$(cat tablet.token)"`)
 }
 
-func (c *tokenRevokeCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *tokenRevokeCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	const try = "the whole token, or the id that depot token create printed"
 	id := strings.TrimSpace(c.ID)
 	if issuer.IsToken(id) {
-		return fail(exitUsage, "depot issuer block PERSON", "that is a provider's token, which cannot be revoked here")
+		return exit.Fail(exit.Usage, "depot issuer block PERSON", "that is a provider's token, which cannot be revoked here")
 	} else if strings.Contains(id, ".") { // no id has one. The member checks the id, whichever way it came.
 		grant, err := token.Inspect(id)
 		if err != nil {
-			return fail(exitUsage, try, "not an id, and %w", err)
+			return exit.Fail(exit.Usage, try, "not an id, and %w", err)
 		}
 		id = grant.ID
 	}
 	if err := depot.RevokeToken(ctx, id); errors.Is(err, client.ErrBadRequest) {
-		return &failure{err: err, code: exitUsage, try: try}
+		return &exit.Failure{Err: err, Code: exit.Usage, Try: try}
 	} else if err != nil {
 		return err
 	}
 	if c.JSON {
-		return t.json(map[string]any{"id": id, "revoked": true})
+		return t.JSON(map[string]any{"id": id, "revoked": true})
 	}
-	t.printf("revoked %s\n", id)
+	t.Printf("revoked %s\n", id)
 	return nil
 }

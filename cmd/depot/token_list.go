@@ -11,12 +11,15 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type tokenListCmd struct{ remote }
+type tokenListCmd struct{ target.Remote }
 
 func (*tokenListCmd) Help() string {
-	return help("Lists the tokens that were made with the authority in --cluster, and asks the member at --url which are revoked.",
+	return display.Help("Lists the tokens that were made with the authority in --cluster, and asks the member at --url which are revoked.",
 		"depot token list --cluster ./hollin")
 }
 
@@ -28,8 +31,8 @@ type listedToken struct {
 	State string `json:"state"`
 }
 
-func (c *tokenListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	authority, err := c.load()
+func (c *tokenListCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	authority, err := c.Load()
 	if err != nil {
 		return err
 	}
@@ -39,7 +42,7 @@ func (c *tokenListCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 	}
 	revoked, unanswered := depot.Revocations(ctx)
 	if unanswered != nil {
-		t.notef("cannot tell which are revoked: %v", unanswered)
+		t.Notef("cannot tell which are revoked: %v", unanswered)
 	}
 	var tokens []listedToken
 	for i, g := range slices.Concat(old, current) {
@@ -57,13 +60,13 @@ func (c *tokenListCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 		tokens = append(tokens, listedToken{g, state})
 	}
 	if c.JSON {
-		return t.json(map[string]any{"tokens": tokens})
+		return t.JSON(map[string]any{"tokens": tokens})
 	}
 	return printTokens(t, tokens)
 }
 
-func printTokens(t *terminal, tokens []listedToken) error {
-	table := t.table()
+func printTokens(t *terminal.Terminal, tokens []listedToken) error {
+	table := t.Table()
 	fmt.Fprintln(table, "ID\tNAME\tRIGHTS\tPREFIX\tEXPIRES\tSTATE")
 	for _, listed := range tokens {
 		var rights []string
@@ -82,7 +85,7 @@ func printTokens(t *terminal, tokens []listedToken) error {
 		}
 		expires := "never"
 		if !listed.Expires.IsZero() {
-			expires = timestamp(listed.Expires)
+			expires = display.Timestamp(listed.Expires)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", listed.ID, cmp.Or(listed.Name, "-"), allowed,
 			cmp.Or(listed.Prefix, strings.Join(listed.Prefixes, " "), "-"), expires, listed.State)

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"strings"
 
+	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/format"
 )
 
@@ -42,14 +43,14 @@ type versionCmd struct {
 	JSON bool `help:"Print JSON."`
 }
 
-func (c *versionCmd) Run(t *terminal) error {
+func (c *versionCmd) Run(t *terminal.Terminal) error {
 	platform := runtime.GOOS + "/" + runtime.GOARCH
 	if c.JSON {
-		return t.json(map[string]any{
+		return t.JSON(map[string]any{
 			"version": version(), "go": runtime.Version(), "platform": platform,
 			"oldest_format": format.Current, "newest_format": format.Current,
 		})
 	}
-	t.printf("depot %s (%s, %s)\n", version(), runtime.Version(), platform)
+	t.Printf("depot %s (%s, %s)\n", version(), runtime.Version(), platform)
 	return nil
 }

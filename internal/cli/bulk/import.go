@@ -22,7 +22,7 @@ type Options struct {
 	Parallel int // chunks in flight, at least 1
 	// SkipExisting leaves alone a key that has a value which the input lacks, and a document that has only part of a line.
 	// Without it, the input's value joins that one as a sibling.
-	// The flag in cmd/depot/import.go says why it is off, and when to use it; see journal/import.md.
+	// The flag in cli/records/import.go says why it is off, and when to use it; see journal/import.md.
 	SkipExisting bool
 
 	// Key makes a document of each row of a CSV, or of each JSON object. If it is nil, the input has the form of an export.

@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"cmp"
@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 const (
@@ -14,7 +17,8 @@ const (
 	changesWait = 30 * time.Second
 )
 
-type changesCmd struct {
+// ChangesCmd is depot changes.
+type ChangesCmd struct {
 	Prefix string `arg:"" optional:"" help:"Only keys that start with this."`
 	After  string `placeholder:"POSITION" help:"Start after a position that an earlier run printed, or after now. Otherwise the oldest edit still kept comes first."`
 	// Follow shows edits as they come. It is off since the command then never ends. Give it to watch the feed. The gain was not measured; see
@@ -23,17 +27,17 @@ type changesCmd struct {
 	// IncludeDocs saves a read for each edit. It is off since it makes a page larger. Give it to keep a copy of the documents.
 	// See journal/reads-and-the-feed.md.
 	IncludeDocs bool `help:"Print each edited document too, as it is now."`
-	remote
+	target.Remote
 }
 
-func (*changesCmd) Help() string {
-	return help("Prints every edit in the order that this member delivered them, and then the position to go on from. "+
+func (*ChangesCmd) Help() string {
+	return display.Help("Prints every edit in the order that this member delivered them, and then the position to go on from. "+
 		"The member keeps edits for as long as its --keep-changes says.",
 		"depot changes wagon/7",
 		"depot changes --after now --follow --json")
 }
 
-func (c *changesCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *ChangesCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	var opts []client.ChangesOption
 	if c.IncludeDocs {
 		opts = append(opts, client.IncludeDocs())
@@ -41,24 +45,24 @@ func (c *changesCmd) Run(ctx context.Context, t *terminal, depot *client.Client)
 	for waits := false; ; {
 		page, err := depot.Changes(ctx, c.After, c.Prefix, changesPage, opts...)
 		if gap, refused := errors.AsType[*client.Error](err); refused && gap.Resume != "" {
-			t.notef("to go on after the gap: --after %s", gap.Resume)
+			t.Notef("to go on after the gap: --after %s", gap.Resume)
 		}
 		if err != nil && !(c.Follow && ctx.Err() != nil) {
 			return err
 		}
 		for _, e := range page.Edits {
 			if !c.JSON {
-				t.printf("%s  %s  %s  %s  %s  %s\n", timestamp(e.Time), e.Member, cmp.Or(e.Author, "-"), e.Op, e.Key, preview(e.Value()))
+				t.Printf("%s  %s  %s  %s  %s  %s\n", display.Timestamp(e.Time), e.Member, cmp.Or(e.Author, "-"), e.Op, e.Key, display.Preview(e.Value()))
 				if e.Doc != nil {
-					t.printf("  now: %s\n", previewDocument(client.Document{Doc: e.Doc, Conflicts: e.Conflicts}))
+					t.Printf("  now: %s\n", previewDocument(client.Document{Doc: e.Doc, Conflicts: e.Conflicts}))
 				}
-			} else if err := t.json(e); err != nil {
+			} else if err := t.JSON(e); err != nil {
 				return err
 			}
 		}
 		c.After = cmp.Or(page.Next, c.After)
 		if ctx.Err() != nil || !page.More && !c.Follow {
-			t.notef("to go on from here: --after %s", c.After)
+			t.Notef("to go on from here: --after %s", c.After)
 			return nil
 		}
 		if c.Follow && !waits { // from the second call, so that Ctrl-C has a position to print

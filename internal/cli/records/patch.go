@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"bytes"
@@ -13,17 +13,22 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/datafile"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type patchCmd struct {
+// PatchCmd is depot patch.
+type PatchCmd struct {
 	Key     string      `arg:"" help:"The document's key."`
 	Patch   string      `arg:"" name:"json" default:"-" help:"A JSON merge patch. With - or none, standard input."`
 	Context contextFlag `help:"Replace exactly what this context, from depot get, had seen."`
-	remote
+	target.Remote
 }
 
-func (*patchCmd) Help() string {
-	return help(`Changes the fields that the patch names, and leaves the rest. A null removes a field, {"$inc": N} adds to one, `+
+func (*PatchCmd) Help() string {
+	return display.Help(`Changes the fields that the patch names, and leaves the rest. A null removes a field, {"$inc": N} adds to one, `+
 		`and {"$max": V} or {"$min": V} keeps the greater or the lesser. `+
 		"It prints the values that it replaced. If one of the fields is in conflict, it refuses, unless --context shows that you have seen that.",
 		`depot patch wagon/7 '{"status":"stopped","brakes":{"pads":"new"}}'`,
@@ -31,7 +36,7 @@ func (*patchCmd) Help() string {
 		`depot patch wagon/7 '{"status":"fit"}' --context "$context"`)
 }
 
-func (c *patchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *PatchCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	patch, err := c.read(ctx, t)
 	if err != nil {
 		return err
@@ -44,7 +49,7 @@ func (c *patchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 		}
 		for _, conflict := range doc.Conflicts {
 			if overwrites(patch, conflict.Path) {
-				return hasConflicts(doc, "the patch would discard the values of "+printable([]byte(conflict.Path)))
+				return hasConflicts(doc, "the patch would discard the values of "+display.Printable([]byte(conflict.Path)))
 			}
 		}
 		if seen = doc.Context; doc.Exists() {
@@ -53,7 +58,7 @@ func (c *patchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 	}
 	done.Result, err = depot.Patch(ctx, c.Key, json.RawMessage(patch), seen)
 	if errors.Is(err, client.ErrBadRequest) {
-		return &failure{err: err, code: exitUsage}
+		return &exit.Failure{Err: err, Code: exit.Usage}
 	} else if err != nil {
 		return done.failed(t, err)
 	}
@@ -61,17 +66,17 @@ func (c *patchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 }
 
 // read returns the one object in the argument or on standard input, without its white space.
-func (c *patchCmd) read(ctx context.Context, t *terminal) (patch []byte, err error) {
+func (c *PatchCmd) read(ctx context.Context, t *terminal.Terminal) (patch []byte, err error) {
 	var in io.Reader = strings.NewReader(c.Patch)
-	if c.Patch == standardStream {
-		typed := t.typedValue(ctx)
+	if c.Patch == terminal.StandardStream {
+		typed := t.TypedValue(ctx)
 		defer typed.Close()
 		in = typed
 	}
 	if patch, err = onlyObject(in); err != nil && ctx.Err() == nil {
-		return nil, fail(exitUsage, `depot patch KEY '{"field": "value"}'`, "cannot read the patch: %w", err)
+		return nil, exit.Fail(exit.Usage, `depot patch KEY '{"field": "value"}'`, "cannot read the patch: %w", err)
 	} else if datafile.HasLostCharacter(patch) {
-		t.notef("check the patch: %v", datafile.ErrLostCharacter)
+		t.Notef("check the patch: %v", datafile.ErrLostCharacter)
 	}
 	return patch, ctx.Err()
 }
@@ -99,7 +104,7 @@ func onlyObject(file io.Reader) (object []byte, _ error) {
 		var compact bytes.Buffer
 		_ = json.Compact(&compact, record.Object) // it has been parsed
 		if object = compact.Bytes(); len(object) > client.MaxValueBytes {
-			return nil, fmt.Errorf("it is over the limit of %s", size(client.MaxValueBytes))
+			return nil, fmt.Errorf("it is over the limit of %s", display.Size(client.MaxValueBytes))
 		}
 	}
 	if object == nil {

@@ -1,4 +1,5 @@
-package main
+// Package target opens what a command acts on: a running member, a member's folder, or the cluster's authority.
+package target
 
 import (
 	"fmt"
@@ -8,28 +9,31 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-// remote is the flags of every command that talks to a member.
-type remote struct {
+// Remote is the flags of every command that talks to a member.
+type Remote struct {
 	URL      string        `env:"DEPOT_URL" default:"http://127.0.0.1:7400" group:"Connection" help:"The member to talk to."`
 	Token    string        `env:"DEPOT_TOKEN" group:"Connection" help:"A bearer token. Without one, the authority in --cluster signs one that lasts five minutes."`
 	CA       string        `env:"DEPOT_CA" placeholder:"FILE" predictor:"file" group:"Connection" help:"The cluster authority's certificate, for https without --cluster."`
 	RetryFor time.Duration `env:"DEPOT_RETRY_FOR" default:"5s" group:"Connection" help:"How long to retry a member that is busy or out of reach."`
 	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
 	JSON bool `help:"Print JSON, one object a line."`
-	authorityDir
+	AuthorityDir
 }
 
 // ProvideClient is called by the parser, for a command whose Run takes a client.
-func (r *remote) ProvideClient() (*client.Client, error) { return r.connectTo(r.URL) }
+func (r *Remote) ProvideClient() (*client.Client, error) { return r.ConnectTo(r.URL) }
 
-func (r *remote) connectTo(url string) (*client.Client, error) {
+// ConnectTo returns a client of the member at url, with r's token and certificates.
+func (r *Remote) ConnectTo(url string) (*client.Client, error) {
 	opts := client.Options{Token: strings.TrimSpace(r.Token), RetryFor: r.RetryFor, NoRetry: r.RetryFor <= 0}
-	authority, err := r.load()
+	authority, err := r.Load()
 	switch {
 	case opts.Token == "" && err != nil:
-		return nil, fail(exitDenied, "export DEPOT_TOKEN=TOKEN, or --token; on the operator's machine, --cluster DIR", "no token was given")
+		return nil, exit.Fail(exit.Denied, "export DEPOT_TOKEN=TOKEN, or --token; on the operator's machine, --cluster DIR", "no token was given")
 	case opts.Token == "":
 		name := operator()
 		opts.CA, opts.NewToken = authority.Roots(), func() (string, error) { return authority.BriefToken(name) }
@@ -44,7 +48,7 @@ func (r *remote) connectTo(url string) (*client.Client, error) {
 	}
 	c, err := client.New(url, opts)
 	if err != nil {
-		return nil, &failure{err: err, code: exitUsage}
+		return nil, &exit.Failure{Err: err, Code: exit.Usage}
 	}
 	return c, nil
 }
@@ -57,13 +61,13 @@ func operator() string {
 	return "admin"
 }
 
-// confirm says what has been done to something, unless doing it failed.
-func (r *remote) confirm(t *terminal, done, name string, err error) error {
+// Confirm says what has been done to something, unless doing it failed.
+func (r *Remote) Confirm(t *terminal.Terminal, done, name string, err error) error {
 	if err != nil {
 		return err
 	} else if r.JSON {
-		return t.json(map[string]string{done: name})
+		return t.JSON(map[string]string{done: name})
 	}
-	t.printf("%s %s\n", done, name)
+	t.Printf("%s %s\n", done, name)
 	return nil
 }

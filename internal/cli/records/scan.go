@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"cmp"
@@ -6,6 +6,9 @@ import (
 	"fmt"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 // listPage is how many keys are fetched, and aligned in a table, at a time.
@@ -20,7 +23,7 @@ type listing struct {
 	Reverse bool   `help:"Go from the greatest key to the least. --after and --until follow that order."`
 	contexts
 	space
-	remote
+	target.Remote
 }
 
 // contexts is the flag of the commands that print many records.
@@ -30,19 +33,20 @@ type contexts struct {
 	NoContexts bool `help:"With --json, leave the contexts empty."`
 }
 
-type scanCmd struct {
+// ScanCmd is depot scan.
+type ScanCmd struct {
 	// KeysOnly makes a page a tenth of the size. It is off since a scan is mostly read by a person. Give it in a pipe. See journal/reads-and-the-feed.md.
 	KeysOnly bool `help:"Print only the keys, one to a line."`
 	listing
 }
 
-func (*scanCmd) Help() string {
-	return help("Lists keys in byte order, with a row for each sibling and each document. The table shortens values, and --json does not.",
+func (*ScanCmd) Help() string {
+	return display.Help("Lists keys in byte order, with a row for each sibling and each document. The table shortens values, and --json does not.",
 		"depot scan wagon/7/ --limit 20",
 		"depot scan wagon/ --json | jq -r .key")
 }
 
-func (c *scanCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *ScanCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	if c.KeysOnly {
 		return c.listKeys(ctx, t, depot)
 	}
@@ -53,7 +57,7 @@ const recordsHeader = "KEY\tMEMBER\tTIME\tVALUE"
 
 func siblingRows(item client.Item) (rows string) {
 	for _, s := range item.Siblings {
-		rows += fmt.Sprintf("%s\t%s\t%s\t%s\n", item.Key, s.Member, timestamp(s.Time), preview(s.Value))
+		rows += fmt.Sprintf("%s\t%s\t%s\t%s\n", item.Key, s.Member, display.Timestamp(s.Time), display.Preview(s.Value))
 	}
 	return rows
 }
@@ -63,7 +67,7 @@ func documentRow(doc client.Document) string {
 }
 
 // listKeys prints each key once, though it has both a value and a document.
-func (c *scanCmd) listKeys(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *ScanCmd) listKeys(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	var last string
 	var listed uint
 	for found, err := range c.scan(ctx, depot, c.bounded(client.Query{KeysOnly: true})) {
@@ -77,9 +81,9 @@ func (c *scanCmd) listKeys(ctx context.Context, t *terminal, depot *client.Clien
 		case key == last:
 			continue
 		case c.JSON:
-			err = t.json(map[string]string{"key": key})
+			err = t.JSON(map[string]string{"key": key})
 		default:
-			_, err = fmt.Fprintln(t.out, key)
+			_, err = fmt.Fprintln(t.Out, key)
 		}
 		if last, listed = key, listed+1; err != nil || listed == c.Limit {
 			return err
@@ -95,10 +99,10 @@ func (l *listing) bounded(q client.Query) client.Query {
 	return q
 }
 
-func (l *listing) list(ctx context.Context, t *terminal, depot *client.Client, q client.Query, none, header string,
+func (l *listing) list(ctx context.Context, t *terminal.Terminal, depot *client.Client, q client.Query, none, header string,
 	valueRows func(client.Item) string, documentRows func(client.Document) string,
 ) error {
-	table := t.table()
+	table := t.Table()
 	defer table.Flush()
 	var listed uint
 	var valued string // the last key that had a value; its document comes next, and --after would pass that too
@@ -116,7 +120,7 @@ func (l *listing) list(ctx context.Context, t *terminal, depot *client.Client, q
 		case another && listed > 0 && listed == l.Limit:
 			return nil
 		case l.JSON:
-			err = t.json(item)
+			err = t.JSON(item)
 		case listed == 0:
 			_, err = fmt.Fprint(table, header, "\n", rows(item))
 		default:
@@ -135,7 +139,7 @@ func (l *listing) list(ctx context.Context, t *terminal, depot *client.Client, q
 		}
 	}
 	if listed == 0 && !l.JSON {
-		t.notef("%s", none)
+		t.Notef("%s", none)
 	}
 	return nil
 }

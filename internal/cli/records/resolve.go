@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"bufio"
@@ -10,20 +10,25 @@ import (
 	"strings"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type resolveCmd struct {
+// ResolveCmd is depot resolve.
+type ResolveCmd struct {
 	Key     string         `arg:"" help:"The key."`
 	Keep    string         `xor:"choice" placeholder:"DOT" help:"Keep the sibling with this dot."`
 	Value   *string        `xor:"choice" help:"Save this merged value. With -, standard input."`
 	Context client.Context `help:"The context that was printed with the siblings. Needed with --keep and --value."`
 	First   int            `placeholder:"N" help:"Show and replace only the first N siblings, of a key that has too many to read at once."`
 	space
-	remote
+	target.Remote
 }
 
-func (*resolveCmd) Help() string {
-	return help("Shows the key's siblings, and asks which to keep or for a merged value. Only the siblings that were "+
+func (*ResolveCmd) Help() string {
+	return display.Help("Shows the key's siblings, and asks which to keep or for a merged value. Only the siblings that were "+
 		"shown are replaced: one that arrives meanwhile stays. For a document it asks about each conflicting field; "+
 		"a script settles those with depot patch --context.",
 		"depot resolve wagon/7",
@@ -31,7 +36,7 @@ func (*resolveCmd) Help() string {
 		`depot resolve wagon/7 --context "$context" --value - < merged.json`)
 }
 
-func (c *resolveCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *ResolveCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	c.first = c.First
 	item, doc, err := c.read(ctx, depot, c.Key)
 	if err != nil {
@@ -47,7 +52,7 @@ func (c *resolveCmd) Run(ctx context.Context, t *terminal, depot *client.Client)
 	case len(item.Siblings) == 0:
 		return noValue(c.Key)
 	case !chosen && len(item.Siblings) == 1 && !item.Partial:
-		t.notef("%s has one value: there is nothing to resolve", c.Key)
+		t.Notef("%s has one value: there is nothing to resolve", c.Key)
 		return nil
 	case chosen || c.JSON:
 		return c.showAndRefuse(t, item)
@@ -63,45 +68,45 @@ func (c *resolveCmd) Run(ctx context.Context, t *terminal, depot *client.Client)
 		return err
 	}
 	if item.Partial {
-		t.notef("%s has more siblings than that context had seen: resolve it again", c.Key)
+		t.Notef("%s has more siblings than that context had seen: resolve it again", c.Key)
 	} else if now, err := depot.GetFirst(ctx, c.Key, c.First); err == nil && len(now.Siblings) > 1 {
-		t.notef("%s was edited meanwhile, and still has %d siblings", c.Key, len(now.Siblings))
+		t.Notef("%s was edited meanwhile, and still has %d siblings", c.Key, len(now.Siblings))
 	}
 	return receipt{Key: c.Key, Result: result}.print(t, "saved", c.JSON)
 }
 
-func (c *resolveCmd) chosenValue(ctx context.Context, t *terminal, item client.Item) ([]byte, error) {
+func (c *ResolveCmd) chosenValue(ctx context.Context, t *terminal.Terminal, item client.Item) ([]byte, error) {
 	if c.Value != nil {
 		return readValue(ctx, t, *c.Value)
 	}
 	i := slices.IndexFunc(item.Siblings, func(s client.Sibling) bool { return s.Dot == c.Keep })
 	if i < 0 {
-		return nil, fail(exitNotFound, "depot get "+shellWord(c.Key), "%s has no sibling with the dot %s", c.Key, c.Keep)
+		return nil, exit.Fail(exit.NotFound, "depot get "+display.ShellWord(c.Key), "%s has no sibling with the dot %s", c.Key, c.Keep)
 	}
 	return item.Siblings[i].Value, nil
 }
 
-func (c *resolveCmd) showAndRefuse(t *terminal, item client.Item) error {
+func (c *ResolveCmd) showAndRefuse(t *terminal.Terminal, item client.Item) error {
 	if !c.JSON {
-		showSiblings(t.out, item)
-	} else if err := t.json(item); err != nil {
+		showSiblings(t.Out, item)
+	} else if err := t.JSON(item); err != nil {
 		return err
 	}
 	return unresolved(item)
 }
 
 func unresolved(item client.Item) error {
-	try := fmt.Sprintf("depot resolve %s --context=%s --keep DOT (or --value MERGED)", shellWord(item.Key), shellWord(string(item.Context)))
-	return fail(exitSiblings, try, "%s is unchanged", item.Key)
+	try := fmt.Sprintf("depot resolve %s --context=%s --keep DOT (or --value MERGED)", display.ShellWord(item.Key), display.ShellWord(string(item.Context)))
+	return exit.Fail(exit.Siblings, try, "%s is unchanged", item.Key)
 }
 
 // ask shows the siblings and returns the value that the user settles on.
-func ask(ctx context.Context, t *terminal, item client.Item) ([]byte, error) {
-	showSiblings(t.out, item)
-	if !isTerminal(t.in) { // Piped answers were written before the siblings were shown.
+func ask(ctx context.Context, t *terminal.Terminal, item client.Item) ([]byte, error) {
+	showSiblings(t.Out, item)
+	if !terminal.IsTerminal(t.In) { // Piped answers were written before the siblings were shown.
 		return nil, unresolved(item)
 	}
-	in := t.input(ctx)
+	in := t.Input(ctx)
 	defer in.Close()
 	if value, chosen := choose(t, bufio.NewReader(in), "Keep which", item.Values()); chosen {
 		return value, nil
@@ -110,9 +115,9 @@ func ask(ctx context.Context, t *terminal, item client.Item) ([]byte, error) {
 }
 
 // choose asks for one of some values that have been shown, or for a new one.
-func choose(t *terminal, lines *bufio.Reader, question string, values [][]byte) (value []byte, chosen bool) {
+func choose(t *terminal.Terminal, lines *bufio.Reader, question string, values [][]byte) (value []byte, chosen bool) {
 	prompt := func(question string) string {
-		fmt.Fprint(t.err, question)
+		fmt.Fprint(t.Err, question)
 		line, _ := lines.ReadString('\n') // No answer changes nothing.
 		return strings.TrimSpace(line)
 	}

@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"cmp"
@@ -9,9 +9,14 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/datafile"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type queryCmd struct {
+// QueryCmd is depot query.
+type QueryCmd struct {
 	Where   string   `arg:"" default:"{}" help:"A JSON object, with a condition for each path."`
 	Prefix  string   `help:"Only documents whose keys start with this."`
 	Count   bool     `help:"Print only how many match."`
@@ -23,28 +28,28 @@ type queryCmd struct {
 	// Scan is off since it takes minutes among millions of documents. Give it for a question that is asked once.
 	Scan bool `help:"Read every document if no index is ready."`
 	contexts
-	remote
+	target.Remote
 }
 
-func (*queryCmd) Help() string {
-	return help("Finds documents by what is in them. A condition is a value, or an object of $lt, $lte, $gt, $gte, $in, $prefix and $contains. "+
+func (*QueryCmd) Help() string {
+	return display.Help("Finds documents by what is in them. A condition is a value, or an object of $lt, $lte, $gt, $gte, $in, $prefix and $contains. "+
 		"A field in conflict matches by every one of its values.",
 		`depot query --prefix part/ '{"/batch": "B0042"}'`,
 		`depot query --prefix part/ '{"/due": {"$lt": "2027-02-01"}}' --fields /due,/wagon`,
 		"depot query --prefix wagon/ --group /status")
 }
 
-func (c *queryCmd) Validate() error {
+func (c *QueryCmd) Validate() error {
 	if (c.Count || c.Group != nil) && (len(c.Fields) > 0 || c.Limit > 0 || c.Reverse) {
 		return errors.New("--fields, --limit and --reverse are for a list of documents, and not for --count or --group")
 	}
 	return nil
 }
 
-func (c *queryCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *QueryCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	where, err := parseWhere(c.Where)
 	if err != nil {
-		return fail(exitUsage, `depot query --prefix part/ '{"/batch": "B0042"}'`, "cannot read the conditions: %w", err)
+		return exit.Fail(exit.Usage, `depot query --prefix part/ '{"/batch": "B0042"}'`, "cannot read the conditions: %w", err)
 	}
 	search := client.Search{
 		Prefix: c.Prefix, Where: where, Index: c.Index, Scan: c.Scan, Fields: c.Fields, Reverse: c.Reverse,
@@ -75,39 +80,39 @@ func parseWhere(text string) (client.Where, error) {
 	return where, err
 }
 
-func (c *queryCmd) count(ctx context.Context, t *terminal, depot *client.Client, search client.Search) error {
+func (c *QueryCmd) count(ctx context.Context, t *terminal.Terminal, depot *client.Client, search client.Search) error {
 	n, err := depot.Count(ctx, search)
 	if err != nil {
 		return err
 	} else if c.JSON {
-		return t.json(map[string]int64{"count": n})
+		return t.JSON(map[string]int64{"count": n})
 	}
-	t.printf("%d\n", n)
+	t.Printf("%d\n", n)
 	return nil
 }
 
-func (c *queryCmd) group(ctx context.Context, t *terminal, depot *client.Client, search client.Search) error {
+func (c *QueryCmd) group(ctx context.Context, t *terminal.Terminal, depot *client.Client, search client.Search) error {
 	groups, err := depot.Groups(ctx, search, *c.Group)
 	if err != nil {
 		return err
 	} else if c.JSON {
-		return t.json(map[string]any{"groups": groups})
+		return t.JSON(map[string]any{"groups": groups})
 	}
-	table := t.table()
+	table := t.Table()
 	fmt.Fprintln(table, "VALUE\tCOUNT")
 	for _, g := range groups {
-		fmt.Fprintf(table, "%s\t%d\n", preview(g.Value), g.Count)
+		fmt.Fprintf(table, "%s\t%d\n", display.Preview(g.Value), g.Count)
 	}
 	return table.Flush()
 }
 
-func (c *queryCmd) list(ctx context.Context, t *terminal, depot *client.Client, search client.Search) (err error) {
+func (c *QueryCmd) list(ctx context.Context, t *terminal.Terminal, depot *client.Client, search client.Search) (err error) {
 	table := newFieldTable(t, search)
 	var listed uint
 	var doc client.Document
 	for doc, err = range depot.Query(ctx, search) {
 		if err == nil && c.JSON {
-			err = t.json(doc)
+			err = t.JSON(doc)
 		} else if err == nil {
 			err = table.add(doc)
 		}
@@ -118,9 +123,9 @@ func (c *queryCmd) list(ctx context.Context, t *terminal, depot *client.Client, 
 	switch err = cmp.Or(err, table.flush()); {
 	case err != nil || c.JSON:
 	case listed > 0 && listed == c.Limit:
-		t.notef("stopped at %s", count(int(listed), "document"))
+		t.Notef("stopped at %s", display.Count(int(listed), "document"))
 	default:
-		t.notef("%s", count(int(listed), "document"))
+		t.Notef("%s", display.Count(int(listed), "document"))
 	}
 	return err
 }
@@ -130,17 +135,17 @@ func explainQuery(err error) error {
 	refusal, _ := errors.AsType[*client.Error](err)
 	switch {
 	case errors.Is(err, client.ErrNoIndex) && refusal.Declare != nil:
-		create := "depot index create " + refusal.Declare.Name + " --wait --prefix=" + shellWord(refusal.Declare.Prefix)
+		create := "depot index create " + refusal.Declare.Name + " --wait --prefix=" + display.ShellWord(refusal.Declare.Prefix)
 		for _, field := range refusal.Declare.Fields {
-			create += " " + shellWord(field)
+			create += " " + display.ShellWord(field)
 		}
-		return fail(exitUsage, create, "no index serves this query: declare one, or give --scan to read every document (no_index)")
+		return exit.Fail(exit.Usage, create, "no index serves this query: declare one, or give --scan to read every document (no_index)")
 	case errors.Is(err, client.ErrNoIndex):
-		return fail(exitUsage, "--scan, which reads every document", "no index serves this query (no_index)")
+		return exit.Fail(exit.Usage, "--scan, which reads every document", "no index serves this query (no_index)")
 	case errors.Is(err, client.ErrIndexBuilding):
-		return &failure{err, exitUnavailable, "again when depot index list says that it is ready, or --scan"}
+		return &exit.Failure{Err: err, Code: exit.Unavailable, Try: "again when depot index list says that it is ready, or --scan"}
 	case errors.Is(err, client.ErrBadRequest):
-		return &failure{err: err, code: exitUsage}
+		return &exit.Failure{Err: err, Code: exit.Usage}
 	}
 	return err
 }

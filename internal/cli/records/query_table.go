@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"cmp"
@@ -11,6 +11,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 
 // A fieldTable prints documents with a column for each field. The first documents choose the columns.
 type fieldTable struct {
-	terminal *terminal
+	terminal *terminal.Terminal
 	columns  []string // JSON Pointers
 	fixed    bool     // the user has chosen the columns
 	begun    bool
@@ -30,7 +32,7 @@ type fieldTable struct {
 	bytes    int
 }
 
-func newFieldTable(t *terminal, search client.Search) *fieldTable {
+func newFieldTable(t *terminal.Terminal, search client.Search) *fieldTable {
 	if len(search.Fields) > 0 {
 		return &fieldTable{terminal: t, columns: search.Fields, fixed: true}
 	}
@@ -46,7 +48,7 @@ func (f *fieldTable) add(doc client.Document) error {
 }
 
 func (f *fieldTable) flush() error {
-	table := f.terminal.table()
+	table := f.terminal.Table()
 	row := func(first string, cell func(path string) string) {
 		cells := []string{first}
 		for _, path := range f.columns {
@@ -58,12 +60,12 @@ func (f *fieldTable) flush() error {
 		if f.begun = true; !f.fixed {
 			f.chooseColumns()
 		}
-		row("KEY", func(path string) string { return preview([]byte(path)) })
+		row("KEY", func(path string) string { return display.Preview([]byte(path)) })
 	}
 	for _, doc := range f.held {
 		key, fields := doc.Key, members(doc.Doc)
 		if len(doc.Conflicts) > 0 {
-			key += " (" + count(len(doc.Conflicts), "conflict") + ")"
+			key += " (" + display.Count(len(doc.Conflicts), "conflict") + ")"
 		}
 		row(key, func(path string) string { return fieldCell(fields, doc.Conflicts, path) })
 	}
@@ -87,7 +89,7 @@ func (f *fieldTable) chooseColumns() {
 		if slices.Contains(f.columns, path) {
 			continue
 		} else if len(f.columns) >= columnsMax {
-			f.terminal.notef("some fields are not shown: choose them with --fields, or give --json")
+			f.terminal.Notef("some fields are not shown: choose them with --fields, or give --json")
 			return
 		}
 		f.columns = append(f.columns, path)
@@ -99,7 +101,7 @@ func fieldCell(fields map[string]json.RawMessage, conflicts []client.Conflict, p
 	var shown []string
 	show := func(value json.RawMessage) {
 		if value != nil {
-			shown = append(shown, preview(value))
+			shown = append(shown, display.Preview(value))
 		}
 	}
 	show(valueAt(fields, path))

@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"cmp"
@@ -8,9 +8,14 @@ import (
 	"io"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type schemaCmd struct {
+// SchemaCmd is depot schema.
+type SchemaCmd struct {
 	Set    schemaSetCmd    `cmd:"" help:"Declare what the documents under a prefix must look like."`
 	Get    schemaGetCmd    `cmd:"" help:"Print a schema."`
 	List   schemaListCmd   `cmd:"" help:"List the schemas."`
@@ -21,16 +26,16 @@ type schemaSetCmd struct {
 	Name   string `arg:"" help:"Letters, digits, dots, dashes and underscores."`
 	File   string `arg:"" default:"-" predictor:"file" help:"A JSON Schema. With - or none, standard input."`
 	Prefix string `required:"" help:"Only documents whose keys start with this. Give '' for all."`
-	remote
+	target.Remote
 }
 
 func (*schemaSetCmd) Help() string {
-	return help("Declares a schema, in place of any of that name. Each member and edge then refuses a patch that would leave its document invalid. "+
+	return display.Help("Declares a schema, in place of any of that name. Each member and edge then refuses a patch that would leave its document invalid. "+
 		"No stored document changes.", "depot schema set parts --prefix part/ part.schema.json")
 }
 
-func (c *schemaSetCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	in, _, err := t.open(ctx, c.File)
+func (c *schemaSetCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	in, _, err := t.Open(ctx, c.File)
 	if err != nil {
 		return err
 	}
@@ -39,54 +44,54 @@ func (c *schemaSetCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 	if text, err := io.ReadAll(io.LimitReader(in, client.MaxBatchBytes)); err != nil {
 		return err
 	} else if err := json.Unmarshal(text, &schema.Schema); err != nil {
-		return fail(exitUsage, "", "the schema is not one JSON value: %w", err)
+		return exit.Fail(exit.Usage, "", "the schema is not one JSON value: %w", err)
 	}
 	_, err = depot.PutSchema(ctx, schema)
-	return c.confirm(t, "declared", c.Name, err)
+	return c.Confirm(t, "declared", c.Name, err)
 }
 
 type schemaGetCmd struct {
 	Name string `arg:"" help:"The schema."`
-	remote
+	target.Remote
 }
 
 func (*schemaGetCmd) Help() string {
-	return help("Prints a schema as depot schema set takes it. --json adds its prefix, and any concurrent versions.", "depot schema get parts")
+	return display.Help("Prints a schema as depot schema set takes it. --json adds its prefix, and any concurrent versions.", "depot schema get parts")
 }
 
-func (c *schemaGetCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *schemaGetCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	schema, err := depot.GetSchema(ctx, c.Name)
 	if err != nil {
 		return err
 	} else if c.JSON {
-		return t.json(schema)
+		return t.JSON(schema)
 	} else if schema.Concurrent != nil {
-		t.notef("this is the latest of %d concurrent versions, which all apply: see --json", len(schema.Concurrent))
+		t.Notef("this is the latest of %d concurrent versions, which all apply: see --json", len(schema.Concurrent))
 	}
-	encoder := json.NewEncoder(t.out)
+	encoder := json.NewEncoder(t.Out)
 	encoder.SetEscapeHTML(false)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(schema.Schema)
 }
 
-type schemaListCmd struct{ remote }
+type schemaListCmd struct{ target.Remote }
 
 func (*schemaListCmd) Help() string {
-	return help("Lists the schemas that this member has.", "depot schema list")
+	return display.Help("Lists the schemas that this member has.", "depot schema list")
 }
 
-func (c *schemaListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *schemaListCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	schemas, err := depot.Schemas(ctx)
 	switch {
 	case err != nil:
 		return err
 	case c.JSON:
-		return t.json(map[string]any{"schemas": schemas})
+		return t.JSON(map[string]any{"schemas": schemas})
 	case len(schemas) == 0:
-		t.notef("no schemas")
+		t.Notef("no schemas")
 		return nil
 	}
-	table := t.table()
+	table := t.Table()
 	fmt.Fprintln(table, "NAME\tPREFIX\tVERSIONS")
 	for _, schema := range schemas {
 		fmt.Fprintf(table, "%s\t%s\t%d\n", schema.Name, cmp.Or(schema.Prefix, "-"), max(len(schema.Concurrent), 1))
@@ -96,13 +101,13 @@ func (c *schemaListCmd) Run(ctx context.Context, t *terminal, depot *client.Clie
 
 type schemaDeleteCmd struct {
 	Name string `arg:"" help:"The schema."`
-	remote
+	target.Remote
 }
 
 func (*schemaDeleteCmd) Help() string {
-	return help("Removes a schema everywhere, as the news spreads. No document changes.", "depot schema delete parts")
+	return display.Help("Removes a schema everywhere, as the news spreads. No document changes.", "depot schema delete parts")
 }
 
-func (c *schemaDeleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	return c.confirm(t, "deleted", c.Name, depot.DeleteSchema(ctx, c.Name))
+func (c *schemaDeleteCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	return c.Confirm(t, "deleted", c.Name, depot.DeleteSchema(ctx, c.Name))
 }

@@ -1,4 +1,4 @@
-package main
+package terminal
 
 import (
 	"errors"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"depotledger.example/depot/internal/cli/exit"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -19,16 +20,16 @@ import (
 // linksMax is how many symbolic links Linux follows in one path.
 const linksMax = 40
 
-// save lets write fill what path leads to, and returns once that is on disk.
+// Save lets write fill what path leads to, and returns once that is on disk.
 //
 // A regular file is private, and appears or is replaced only once it is whole. Standard output,
 // a pipe, a device and a descriptor such as /dev/fd/3 cannot be replaced, so they are written in place.
-func (t *terminal) save(path string, write func(io.Writer) error) error {
-	if t.isOutput(path) {
-		if err := write(t.out); err != nil {
+func (t *Terminal) Save(path string, write func(io.Writer) error) error {
+	if t.IsOutput(path) {
+		if err := write(t.Out); err != nil {
 			return err
 		}
-		return syncStream(fileOf(t.out))
+		return syncStream(fileOf(t.Out))
 	}
 	target, err := followLinks(path)
 	if err != nil {
@@ -36,7 +37,7 @@ func (t *terminal) save(path string, write func(io.Writer) error) error {
 	}
 	switch info, err := os.Stat(path); {
 	case err == nil && info.IsDir():
-		return fail(exitUsage, "the name of a file in it", "%s is a folder", path)
+		return exit.Fail(exit.Usage, "the name of a file in it", "%s is a folder", path)
 	case err == nil && !info.Mode().IsRegular():
 		return writeInPlace(path, 0, write)
 	case isDescriptor(target):
@@ -45,11 +46,11 @@ func (t *terminal) save(path string, write func(io.Writer) error) error {
 	return replaceFile(target, write)
 }
 
-// isOutput reports whether path is standard output, by any name. A summary must not be printed into it.
-func (t *terminal) isOutput(path string) bool { return path == standardStream || isFile(t.out, path) }
+// IsOutput reports whether path is standard output, by any name. A summary must not be printed into it.
+func (t *Terminal) IsOutput(path string) bool { return path == StandardStream || IsFile(t.Out, path) }
 
-// isFile reports whether path leads to the file that a stream reads or writes.
-func isFile(stream any, path string) bool {
+// IsFile reports whether path leads to the file that a stream reads or writes.
+func IsFile(stream any, path string) bool {
 	open, openErr := fileOf(stream).Stat()
 	named, namedErr := os.Stat(path)
 	return openErr == nil && namedErr == nil && os.SameFile(open, named)

@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"cmp"
@@ -6,22 +6,27 @@ import (
 	"fmt"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type readCmd struct {
+// ReadCmd is depot read.
+type ReadCmd struct {
 	Keys []string `arg:"" name:"key" sep:"none" help:"Up to 500 keys, or 1,000 with --docs or --values."`
 	space
-	remote
+	target.Remote
 }
 
-func (*readCmd) Help() string {
-	return help("Lists several keys as they were at one moment, in the order given, with the rows that scan has. "+
+func (*ReadCmd) Help() string {
+	return display.Help("Lists several keys as they were at one moment, in the order given, with the rows that scan has. "+
 		"Exits with 3 if a key has neither a value nor a document.",
 		"depot read wagon/7 wagon/8 part/4471",
 		"depot read --docs wagon/7 wagon/8 --json | jq .doc")
 }
 
-func (c *readCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *ReadCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	var keys client.Keys
 	if !c.Values {
 		keys.Docs = c.Keys
@@ -30,14 +35,14 @@ func (c *readCmd) Run(ctx context.Context, t *terminal, depot *client.Client) er
 		keys.Values = c.Keys
 	}
 	if len(keys.Docs)+len(keys.Values) > client.MaxReadKeys {
-		return fail(exitUsage, "fewer keys at a time", "one read takes %d keys, or %d with --docs or --values",
+		return exit.Fail(exit.Usage, "fewer keys at a time", "one read takes %d keys, or %d with --docs or --values",
 			client.MaxReadKeys/2, client.MaxReadKeys)
 	}
 	records, err := depot.Read(ctx, keys)
 	if err != nil {
 		return err
 	}
-	table := t.table()
+	table := t.Table()
 	defer table.Flush()
 	if !c.JSON {
 		fmt.Fprintln(table, recordsHeader)
@@ -45,7 +50,7 @@ func (c *readCmd) Run(ctx context.Context, t *terminal, depot *client.Client) er
 	var missing []string
 	show := func(record any, rows string) {
 		if c.JSON {
-			err = cmp.Or(err, t.json(record))
+			err = cmp.Or(err, t.JSON(record))
 		} else {
 			fmt.Fprint(table, rows)
 		}
@@ -63,7 +68,7 @@ func (c *readCmd) Run(ctx context.Context, t *terminal, depot *client.Client) er
 		}
 	}
 	if err == nil && len(missing) > 0 {
-		return fail(exitNotFound, "depot scan, to see which keys there are", "there is no value for %s", some(missing))
+		return exit.Fail(exit.NotFound, "depot scan, to see which keys there are", "there is no value for %s", display.Some(missing))
 	}
 	return err
 }

@@ -1,27 +1,31 @@
-package main
+package records
 
 import (
 	"context"
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type watchCmd struct {
+// WatchCmd is depot watch.
+type WatchCmd struct {
 	Prefix string `arg:"" optional:"" help:"Only keys that start with this."`
 	Limit  uint   `placeholder:"N" help:"Stop after this many changes."`
 	contexts
 	space
-	remote
+	target.Remote
 }
 
-func (*watchCmd) Help() string {
-	return help("Prints values and documents as they change at this member, until Ctrl-C. If the connection drops, it resumes where it was.",
+func (*WatchCmd) Help() string {
+	return display.Help("Prints values and documents as they change at this member, until Ctrl-C. If the connection drops, it resumes where it was.",
 		"depot watch wagon/7/",
 		`depot watch --json | jq 'select(.siblings | length > 1)'`)
 }
 
-func (c *watchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *WatchCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	// A watch waits for ever for its member, which would hide a mistyped address.
 	if _, err := depot.Status(ctx); err != nil {
 		return err
@@ -50,33 +54,33 @@ func (c *watchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 	return nil
 }
 
-func (c *watchCmd) print(t *terminal, event client.Event) error {
+func (c *WatchCmd) print(t *terminal.Terminal, event client.Event) error {
 	item, now := event.Item, time.Now().Format(time.TimeOnly)
 	switch doc := event.Document; {
 	case c.JSON && doc.Key != "":
-		return t.json(struct {
+		return t.JSON(struct {
 			Event client.EventKind `json:"event"`
 			client.Document
 		}{event.Kind, doc})
 	case doc.Key != "":
-		t.printf("%s  %s  %s\n", now, doc.Key, previewDocument(doc))
+		t.Printf("%s  %s  %s\n", now, doc.Key, previewDocument(doc))
 	case c.JSON && event.Kind == client.Change:
-		return t.json(struct {
+		return t.JSON(struct {
 			Event client.EventKind `json:"event"`
 			client.Item
 		}{event.Kind, item})
 	case c.JSON:
-		return t.json(map[string]any{"event": event.Kind})
+		return t.JSON(map[string]any{"event": event.Kind})
 	case event.Kind == client.Ready:
-		t.notef("watching; Ctrl-C stops")
+		t.Notef("watching; Ctrl-C stops")
 	case event.Kind == client.Reset:
-		t.printf("%s  some changes were skipped; depot scan shows how things stand\n", now)
+		t.Printf("%s  some changes were skipped; depot scan shows how things stand\n", now)
 	case len(item.Siblings) == 0:
-		t.printf("%s  %s  deleted\n", now, item.Key)
+		t.Printf("%s  %s  deleted\n", now, item.Key)
 	case len(item.Siblings) == 1:
-		t.printf("%s  %s  %s  %s\n", now, item.Key, item.Siblings[0].Member, preview(item.Siblings[0].Value))
+		t.Printf("%s  %s  %s  %s\n", now, item.Key, item.Siblings[0].Member, display.Preview(item.Siblings[0].Value))
 	default:
-		t.printf("%s  %s  %d siblings\n", now, item.Key, len(item.Siblings))
+		t.Printf("%s  %s  %d siblings\n", now, item.Key, len(item.Siblings))
 	}
 	return nil
 }

@@ -1,23 +1,25 @@
-package main
+package records
 
 import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type conflictsCmd struct{ listing }
+// ConflictsCmd is depot conflicts.
+type ConflictsCmd struct{ listing }
 
-func (*conflictsCmd) Help() string {
-	return help("Lists the keys that were edited concurrently, and that nobody has merged yet, and each conflicting field of a document. depot resolve settles one.",
+func (*ConflictsCmd) Help() string {
+	return display.Help("Lists the keys that were edited concurrently, and that nobody has merged yet, and each conflicting field of a document. depot resolve settles one.",
 		"depot conflicts",
 		"depot conflicts wagon/ --json")
 }
 
-func (c *conflictsCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *ConflictsCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	c.bare = !c.JSON // the keys that it is for may have more values than fit in memory
 	return c.list(ctx, t, depot, client.Query{ConflictsOnly: true}, "no conflicts", "KEY\tSIBLINGS\tFROM", func(item client.Item) string {
 		var members []string
@@ -31,7 +33,7 @@ func (c *conflictsCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 			for _, v := range conflict.Values {
 				members = append(members, v.Member)
 			}
-			rows += conflictRow(doc.Key+" "+preview([]byte(conflict.Path)), members)
+			rows += conflictRow(doc.Key+" "+display.Preview([]byte(conflict.Path)), members)
 		}
 		return rows
 	})
@@ -40,14 +42,5 @@ func (c *conflictsCmd) Run(ctx context.Context, t *terminal, depot *client.Clien
 // conflictRow takes the member of each value.
 func conflictRow(what string, members []string) string {
 	slices.Sort(members)
-	return fmt.Sprintf("%s\t%d\t%s\n", what, len(members), some(slices.Compact(members)))
-}
-
-// some lists names, or the first few of many.
-func some(names []string) string {
-	const shown = 8
-	if len(names) > shown {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
-	}
-	return strings.Join(names, ", ")
+	return fmt.Sprintf("%s\t%d\t%s\n", what, len(members), display.Some(slices.Compact(members)))
 }

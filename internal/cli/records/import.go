@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"bufio"
@@ -13,12 +13,17 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/bulk"
 	"depotledger.example/depot/internal/cli/datafile"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
 // importPatience lets a long import ride out a restart of its member.
 const importPatience = 2 * time.Minute
 
-type importCmd struct {
+// ImportCmd is depot import.
+type ImportCmd struct {
 	File       string            `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
 	Key        *bulk.KeyTemplate `placeholder:"TEMPLATE" help:"Make a document of each row or object, under a key such as 'part/{serial}'."`
 	Number     []string          `placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
@@ -30,7 +35,7 @@ type importCmd struct {
 	// since it leaves lines out. Turn it on to repeat an import into a cluster that is in use. See journal/import.md.
 	SkipExisting bool `help:"Leave alone any key that has a value which is not in the file, or only part of a line."`
 	Parallel     int  `default:"8" help:"How many batches to send at once."`
-	remote
+	target.Remote
 }
 
 // A delimiter is a flag of one character, or the word tab.
@@ -48,8 +53,8 @@ func (d *delimiter) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func (*importCmd) Help() string {
-	return help(`Reads {"key", "value"} and {"key", "doc"} objects, or with --key a CSV or any JSON objects. `+
+func (*ImportCmd) Help() string {
+	return display.Help(`Reads {"key", "value"} and {"key", "doc"} objects, or with --key a CSV or any JSON objects. `+
 		"It replaces nothing: a value that its key already has is skipped, "+
 		"and a different one becomes a sibling, or a conflict. So after an interruption, however long, run it again.",
 		"depot import records.jsonl.gz",
@@ -58,7 +63,7 @@ func (*importCmd) Help() string {
 		"zstdcat records.jsonl.zst | depot import --parallel 16")
 }
 
-func (c *importCmd) Validate() error {
+func (c *ImportCmd) Validate() error {
 	if c.Parallel < 1 || c.Parallel > 64 {
 		return errors.New("--parallel must be from 1 to 64")
 	} else if c.Key == nil && (len(c.Number) > 0 || c.Delimiter != 0 || c.KeepTotals) {
@@ -67,32 +72,32 @@ func (c *importCmd) Validate() error {
 	return nil
 }
 
-func (c *importCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	if _, err := depot.Status(ctx); err != nil { // A wrong address deserves no patience.
 		return err
 	}
 	c.RetryFor = max(c.RetryFor, importPatience)
-	depot, err := c.connectTo(c.URL)
+	depot, err := c.ConnectTo(c.URL)
 	if err != nil {
 		return err
 	}
-	in, total, err := t.open(ctx, c.File)
+	in, total, err := t.Open(ctx, c.File)
 	if err != nil {
 		return err
 	}
 	defer in.Close()
-	if isFile(in, c.Rejects) || c.File == standardStream && isFile(t.in, c.Rejects) {
-		return fail(exitUsage, "another name for --rejects", "%s is the file that is being imported", c.Rejects)
+	if terminal.IsFile(in, c.Rejects) || c.File == terminal.StandardStream && terminal.IsFile(t.In, c.Rejects) {
+		return exit.Fail(exit.Usage, "another name for --rejects", "%s is the file that is being imported", c.Rejects)
 	}
 	var tally bulk.Tally
 	err = c.withRejects(t, func(rejects io.Writer) (err error) {
-		bar := t.progress("importing", total, inBytes)
+		bar := t.Progress("importing", total, terminal.InBytes)
 		defer bar.Finish()
 		var refused func(error)
 		if c.DryRun {
 			refused = func(why error) {
 				_ = bar.Clear()
-				t.notef("%s", printable([]byte(why.Error())))
+				t.Notef("%s", display.Printable([]byte(why.Error())))
 			}
 		}
 		tally, err = bulk.Import(ctx, depot, io.TeeReader(in, bar), bulk.Options{
@@ -104,30 +109,30 @@ func (c *importCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 	c.noteOmissions(t, tally)
 	switch {
 	case errors.Is(err, bulk.ErrNumbersInJSON):
-		return &failure{err: err, code: exitUsage}
+		return &exit.Failure{Err: err, Code: exit.Usage}
 	case err != nil && c.DryRun:
-		return fmt.Errorf("nothing was written. The trial passed %s, and found faults: %w", count(tally.Imported, "value"), err)
+		return fmt.Errorf("nothing was written. The trial passed %s, and found faults: %w", display.Count(tally.Imported, "value"), err)
 	case err != nil:
 		const try = "running it again once that is put right: what is already in will be skipped"
-		return fail(explain(err).code, try, "import stopped after saving %s: %w", count(tally.Imported, "value"), err)
+		return exit.Fail(exit.Explain(err).Code, try, "import stopped after saving %s: %w", display.Count(tally.Imported, "value"), err)
 	case tally.Rejected > 0 && tally.Imported+tally.Skipped == 0:
-		return fail(exitFailed, "the causes in "+c.Rejects, "every record was rejected")
+		return exit.Fail(exit.Failed, "the causes in "+c.Rejects, "every record was rejected")
 	case tally == bulk.Tally{}:
-		t.notef("the file has no records")
+		t.Notef("the file has no records")
 	}
-	if c.Rejects != "" && t.isOutput(c.Rejects) {
-		t = &terminal{out: t.err, err: t.err}
+	if c.Rejects != "" && t.IsOutput(c.Rejects) {
+		t = &terminal.Terminal{Out: t.Err, Err: t.Err}
 	}
 	return c.print(t, tally)
 }
 
 // withRejects keeps the file of rejects even if the import stops, since that has gone past those records.
-func (c *importCmd) withRejects(t *terminal, run func(rejects io.Writer) error) error {
+func (c *ImportCmd) withRejects(t *terminal.Terminal, run func(rejects io.Writer) error) error {
 	if c.Rejects == "" {
 		return run(nil)
 	}
 	var runErr error
-	saveErr := t.save(c.Rejects, func(w io.Writer) error {
+	saveErr := t.Save(c.Rejects, func(w io.Writer) error {
 		buffered := bufio.NewWriter(w)
 		runErr = run(buffered)
 		return buffered.Flush()
@@ -136,36 +141,36 @@ func (c *importCmd) withRejects(t *terminal, run func(rejects io.Writer) error) 
 }
 
 // noteOmissions says what the file has that the replica was not given, whether or not the import ended well.
-func (c *importCmd) noteOmissions(t *terminal, tally bulk.Tally) {
+func (c *ImportCmd) noteOmissions(t *terminal.Terminal, tally bulk.Tally) {
 	if tally.Rejected > 0 {
-		t.notef("rejected %s: see %s", count(tally.Rejected, "record"), c.Rejects)
+		t.Notef("rejected %s: see %s", display.Count(tally.Rejected, "record"), c.Rejects)
 	}
 	if tally.Nulls > 0 {
-		t.notef("left out %s, since a document holds no null and no empty number. The first is %s",
-			count(tally.Nulls, "null field"), tally.FirstNull)
+		t.Notef("left out %s, since a document holds no null and no empty number. The first is %s",
+			display.Count(tally.Nulls, "null field"), tally.FirstNull)
 	}
 	if tally.CutAt > 0 {
-		t.notef("line %d: the file ends with no line break. Some programs save it so, but if it was cut short, so is its last cell", tally.CutAt)
+		t.Notef("line %d: the file ends with no line break. Some programs save it so, but if it was cut short, so is its last cell", tally.CutAt)
 	}
 	if tally.FirstLost > 0 {
-		t.notef("line %d: %v", tally.FirstLost, datafile.ErrLostCharacter)
+		t.Notef("line %d: %v", tally.FirstLost, datafile.ErrLostCharacter)
 	}
 	if tally.Counters > 0 {
-		t.notef("left %s unchanged, though the file has another count: set a counter with depot patch", count(tally.Counters, "counter"))
+		t.Notef("left %s unchanged, though the file has another count: set a counter with depot patch", display.Count(tally.Counters, "counter"))
 	}
 }
 
-func (c *importCmd) print(t *terminal, tally bulk.Tally) error {
+func (c *ImportCmd) print(t *terminal.Terminal, tally bulk.Tally) error {
 	summary, conflicts := "imported %s, skipped %s\n", "%s already had another value, which was kept: see depot conflicts"
 	if c.DryRun {
 		summary, conflicts = "would import %s, and skip %s; nothing was written\n", "%s would be in conflict with the member's value"
 	}
 	if c.JSON {
-		return t.json(tally)
+		return t.JSON(tally)
 	}
-	t.printf(summary, count(tally.Imported, "value"), count(tally.Skipped, "value"))
+	t.Printf(summary, display.Count(tally.Imported, "value"), display.Count(tally.Skipped, "value"))
 	if tally.Conflicts > 0 {
-		t.notef(conflicts, count(tally.Conflicts, "key"))
+		t.Notef(conflicts, display.Count(tally.Conflicts, "key"))
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"cmp"
@@ -8,13 +8,17 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/signal"
 )
 
 // buildPoll is how often a build's progress is asked for.
 const buildPoll = 200 * time.Millisecond
 
-type indexCmd struct {
+// IndexCmd is depot index.
+type IndexCmd struct {
 	Create indexCreateCmd `cmd:"" help:"Declare an index, which every member builds."`
 	List   indexListCmd   `cmd:"" help:"List the indexes, and how far this member has built each."`
 	Delete indexDeleteCmd `cmd:"" help:"Remove an index from every member."`
@@ -26,15 +30,15 @@ type indexCreateCmd struct {
 	Prefix string   `help:"Only documents whose keys start with this."`
 	// Wait is off since a build among millions of documents takes minutes. Give it in a script that goes on to query.
 	Wait bool `help:"Wait until this member has built it."`
-	remote
+	target.Remote
 }
 
 func (*indexCreateCmd) Help() string {
-	return help("Declares an index at one member. Each member builds its own in its spare time. Safe to run again.",
+	return display.Help("Declares an index at one member. Each member builds its own in its spare time. Safe to run again.",
 		"depot index create by-batch --prefix part/ /batch /kind --wait")
 }
 
-func (c *indexCreateCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *indexCreateCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	index, err := depot.CreateIndex(ctx, client.IndexSpec{Name: c.Name, Prefix: c.Prefix, Fields: c.Fields})
 	if err == nil && c.Wait {
 		index, err = awaitIndex(ctx, t, depot, index)
@@ -42,14 +46,14 @@ func (c *indexCreateCmd) Run(ctx context.Context, t *terminal, depot *client.Cli
 	if err != nil {
 		return explainQuery(err)
 	} else if c.JSON {
-		return t.json(index)
+		return t.JSON(index)
 	}
-	t.printf("%s is declared, and is %s\n", index.Name, indexState(index))
+	t.Printf("%s is declared, and is %s\n", index.Name, indexState(index))
 	return nil
 }
 
-func awaitIndex(ctx context.Context, t *terminal, depot *client.Client, index client.Index) (_ client.Index, err error) {
-	bar := t.progress("building", 100, inKeys)
+func awaitIndex(ctx context.Context, t *terminal.Terminal, depot *client.Client, index client.Index) (_ client.Index, err error) {
+	bar := t.Progress("building", 100, terminal.InKeys)
 	defer bar.Finish()
 	for err == nil && !index.Ready() {
 		_ = bar.Set(int(100 * index.Progress))
@@ -74,47 +78,47 @@ func indexState(index client.Index) string {
 	return fmt.Sprintf("%s (%d%%)", index.State, int(100*index.Progress))
 }
 
-type indexListCmd struct{ remote }
+type indexListCmd struct{ target.Remote }
 
 func (*indexListCmd) Help() string {
-	return help("Lists the cluster's indexes. Their states and sizes are this member's.", "depot index list")
+	return display.Help("Lists the cluster's indexes. Their states and sizes are this member's.", "depot index list")
 }
 
-func (c *indexListCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *indexListCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	indexes, err := depot.Indexes(ctx)
 	switch {
 	case err != nil:
 		return err
 	case c.JSON:
-		return t.json(map[string]any{"indexes": indexes})
+		return t.JSON(map[string]any{"indexes": indexes})
 	case len(indexes) == 0:
-		t.notef("no indexes")
+		t.Notef("no indexes")
 		return nil
 	}
-	table := t.table()
+	table := t.Table()
 	fmt.Fprintln(table, "NAME\tPREFIX\tFIELDS\tSTATE\tSIZE")
 	for _, index := range indexes {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", index.Name, cmp.Or(index.Prefix, "-"),
-			printable([]byte(strings.Join(index.Fields, " "))), indexState(index), size(index.Bytes))
+			display.Printable([]byte(strings.Join(index.Fields, " "))), indexState(index), display.Size(index.Bytes))
 	}
 	return table.Flush()
 }
 
 type indexDeleteCmd struct {
 	Name string `arg:"" help:"The index."`
-	remote
+	target.Remote
 }
 
 func (*indexDeleteCmd) Help() string {
-	return help("Removes an index everywhere, as the news spreads. No document changes.", "depot index delete by-batch")
+	return display.Help("Removes an index everywhere, as the news spreads. No document changes.", "depot index delete by-batch")
 }
 
-func (c *indexDeleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *indexDeleteCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	if err := depot.DeleteIndex(ctx, c.Name); err != nil {
 		return explainQuery(err)
 	} else if c.JSON {
-		return t.json(map[string]string{"deleted": c.Name})
+		return t.JSON(map[string]string{"deleted": c.Name})
 	}
-	t.printf("deleted %s\n", c.Name)
+	t.Printf("deleted %s\n", c.Name)
 	return nil
 }

@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"context"
@@ -11,23 +11,28 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/datafile"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type batchCmd struct {
+// BatchCmd is depot batch.
+type BatchCmd struct {
 	File string `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
-	remote
+	target.Remote
 }
 
-func (*batchCmd) Help() string {
-	return help("Makes up to 1,000 writes, all or none. Each is a JSON object, as in the API's batch: "+
+func (*BatchCmd) Help() string {
+	return display.Help("Makes up to 1,000 writes, all or none. Each is a JSON object, as in the API's batch: "+
 		`{"op", "key"}, a "value" or a "patch", and any of "context", "if_match" and "if_none_match". `+
 		"Exits with 4 if a condition is not met.",
 		`echo '{"op": "patch", "key": "bay/3", "patch": {"wagon": 7}, "if_none_match": "*"}' | depot batch`,
 		"depot batch move.json")
 }
 
-func (c *batchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
-	in, _, err := t.open(ctx, c.File)
+func (c *BatchCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	in, _, err := t.Open(ctx, c.File)
 	if err != nil {
 		return err
 	}
@@ -36,18 +41,18 @@ func (c *batchCmd) Run(ctx context.Context, t *terminal, depot *client.Client) e
 	if ctx.Err() != nil {
 		return ctx.Err()
 	} else if err != nil {
-		return fail(exitUsage, "depot batch --help", "cannot read the batch: %w", err)
+		return exit.Fail(exit.Usage, "depot batch --help", "cannot read the batch: %w", err)
 	}
 	results, err := depot.Batch(ctx, ops)
 	switch {
 	case errors.Is(err, client.ErrPreconditionFailed) && !errors.Is(err, client.ErrOutcomeUnknown):
-		return fail(exitSiblings, "depot read KEY... --json, for the records as they are now", "nothing was saved: %w", err)
+		return exit.Fail(exit.Siblings, "depot read KEY... --json, for the records as they are now", "nothing was saved: %w", err)
 	case err != nil:
 		return err
 	case c.JSON:
-		return t.json(map[string]any{"results": results})
+		return t.JSON(map[string]any{"results": results})
 	}
-	t.printf("saved %s\n", count(len(results), "write"))
+	t.Printf("saved %s\n", display.Count(len(results), "write"))
 	return nil
 }
 
@@ -66,7 +71,7 @@ func readOps(file io.Reader) (ops []client.Op, _ error) {
 			return nil, fmt.Errorf("%v: %w", record.Place, err)
 		}
 		if ops, held = append(ops, op), held+len(record.Object); len(ops) > client.MaxBatchOps || held > client.MaxBatchBytes {
-			return nil, fmt.Errorf("it is over the limit of %s, or %s", count(client.MaxBatchOps, "write"), size(client.MaxBatchBytes))
+			return nil, fmt.Errorf("it is over the limit of %s, or %s", display.Count(client.MaxBatchOps, "write"), display.Size(client.MaxBatchBytes))
 		}
 	}
 	if len(ops) == 0 {

@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"context"
@@ -7,27 +7,32 @@ import (
 	"io"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type putCmd struct {
+// PutCmd is depot put.
+type PutCmd struct {
 	Key     string      `arg:"" help:"The key."`
 	Value   string      `arg:"" default:"-" help:"The value. With - or none, standard input."`
 	Context contextFlag `xor:"replacing" help:"Replace exactly what this context, from depot get, had seen."`
 	// Add saves without reading, and replaces nothing. It is off since it makes a conflict. Give it to keep another value beside the rest. The
 	// gain was not measured, and there is no journal entry.
 	Add bool `xor:"replacing" help:"Replace nothing: add the value as a sibling."`
-	remote
+	target.Remote
 }
 
-func (*putCmd) Help() string {
-	return help("Replaces the key's one value, and prints the value that it replaced. If the key has siblings, "+
+func (*PutCmd) Help() string {
+	return display.Help("Replaces the key's one value, and prints the value that it replaced. If the key has siblings, "+
 		"it refuses, unless --context shows that you have seen them.",
 		`depot put wagon/7 '{"status":"in service"}'`,
 		"depot put wagon/7/photo < photo.jpg",
 		`depot put wagon/7 "$edited" --context "$context"`)
 }
 
-func (c *putCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *PutCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	value, err := readValue(ctx, t, c.Value)
 	if err != nil {
 		return err
@@ -59,15 +64,15 @@ func (f *contextFlag) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func readValue(ctx context.Context, t *terminal, arg string) ([]byte, error) {
-	if arg != standardStream {
+func readValue(ctx context.Context, t *terminal.Terminal, arg string) ([]byte, error) {
+	if arg != terminal.StandardStream {
 		return []byte(arg), nil
 	}
-	in := t.typedValue(ctx)
+	in := t.TypedValue(ctx)
 	defer in.Close()
 	value, err := io.ReadAll(io.LimitReader(in, client.MaxValueBytes+1))
 	if len(value) > client.MaxValueBytes {
-		return nil, fail(exitUsage, "splitting it across keys", "the value is over the limit of %s", size(client.MaxValueBytes))
+		return nil, exit.Fail(exit.Usage, "splitting it across keys", "the value is over the limit of %s", display.Size(client.MaxValueBytes))
 	}
 	return value, err
 }
@@ -94,23 +99,23 @@ type receipt struct {
 }
 
 // failed returns a write's error. If it may have been made, it first notes what that has replaced.
-func (r receipt) failed(t *terminal, err error) error {
+func (r receipt) failed(t *terminal.Terminal, err error) error {
 	if errors.Is(err, client.ErrOutcomeUnknown) && (r.Fields != nil || len(r.Replaced) > 0) {
-		_ = r.print(&terminal{out: t.err}, "may have changed", false) // only JSON can fail
+		_ = r.print(&terminal.Terminal{Out: t.Err}, "may have changed", false) // only JSON can fail
 	}
 	return err
 }
 
-func (r receipt) print(t *terminal, did string, asJSON bool) error {
+func (r receipt) print(t *terminal.Terminal, did string, asJSON bool) error {
 	if asJSON {
-		return t.json(r)
+		return t.JSON(r)
 	}
-	t.printf("%s %s\n", did, r.Key)
+	t.Printf("%s %s\n", did, r.Key)
 	if r.Fields != nil {
-		t.printf("it had: %s\n", printable(r.Fields))
+		t.Printf("it had: %s\n", display.Printable(r.Fields))
 	}
 	for _, s := range r.Replaced {
-		t.printf("it was (from %s at %s): %s\n", s.Member, timestamp(s.Time), printable(s.Value))
+		t.Printf("it was (from %s at %s): %s\n", s.Member, display.Timestamp(s.Time), display.Printable(s.Value))
 	}
 	return nil
 }

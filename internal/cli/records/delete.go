@@ -1,4 +1,4 @@
-package main
+package records
 
 import (
 	"cmp"
@@ -6,24 +6,29 @@ import (
 	"errors"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
 )
 
-type deleteCmd struct {
+// DeleteCmd is depot delete.
+type DeleteCmd struct {
 	Key     string      `arg:"" help:"The key."`
 	Context contextFlag `help:"Delete exactly what this context, from depot get, had seen."`
 	space
-	remote
+	target.Remote
 }
 
-func (*deleteCmd) Help() string {
-	return help("Deletes the key's one value, and prints it. If the key has siblings, it refuses, unless --context "+
+func (*DeleteCmd) Help() string {
+	return display.Help("Deletes the key's one value, and prints it. If the key has siblings, it refuses, unless --context "+
 		"shows that you have seen them. A value saved concurrently at another depot survives. "+
 		"If the key has no value, all this goes for its document.",
 		"depot delete wagon/7",
 		`depot delete wagon/7 --context "$context"`)
 }
 
-func (c *deleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) error {
+func (c *DeleteCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	done, seen, partial := receipt{Key: c.Key}, client.Context(c.Context), false
 	if seen == "" {
 		item, doc, err := c.read(ctx, depot, c.Key)
@@ -53,7 +58,7 @@ func (c *deleteCmd) Run(ctx context.Context, t *terminal, depot *client.Client) 
 	if err != nil {
 		return done.failed(t, err)
 	} else if partial {
-		left := fail(exitFailed, "the same command again", "%s was too large to read whole, so some of it is left", c.Key)
+		left := exit.Fail(exit.Failed, "the same command again", "%s was too large to read whole, so some of it is left", c.Key)
 		return cmp.Or(done.print(t, "deleted part of", c.JSON), left)
 	}
 	return done.print(t, "deleted", c.JSON)

@@ -1,0 +1,50 @@
+package records
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/bulk"
+	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/target"
+	"depotledger.example/depot/internal/cli/terminal"
+)
+
+// ExportCmd is depot export.
+type ExportCmd struct {
+	File   string `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard output."`
+	Prefix string `help:"Only keys that start with this."`
+	target.Remote
+}
+
+func (*ExportCmd) Help() string {
+	return display.Help(`Writes one {"key", "value"} a line, in key order, with a line for each sibling, and then a {"key", "doc"} for each document. `+
+		"Keys are read a page at a time; for a copy of one moment, use depot backup.",
+		"depot export records.jsonl",
+		"depot export --prefix wagon/7/ | jq -r .value")
+}
+
+func (c *ExportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	var values int64
+	err := t.Save(c.File, func(w io.Writer) (err error) {
+		if !terminal.IsTerminal(w) {
+			bar := t.Progress("exporting", -1, terminal.InBytes)
+			defer bar.Finish()
+			w = io.MultiWriter(w, bar)
+		}
+		values, err = bulk.Export(ctx, depot, c.Prefix, w)
+		return err
+	})
+	switch {
+	case t.IsOutput(c.File):
+		return err
+	case err != nil:
+		return fmt.Errorf("%s was not written: %w", c.File, err)
+	case c.JSON:
+		return t.JSON(map[string]any{"file": c.File, "exported": values})
+	}
+	t.Printf("exported %s to %s\n", display.Count(values, "value"), c.File)
+	return nil
+}
