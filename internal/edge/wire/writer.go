@@ -37,9 +37,6 @@ func NewWriter(w io.Writer) *Writer {
 	return &Writer{out: out, origins: map[causal.Origin]uint64{}}
 }
 
-// Err returns the first error of the underlying writer.
-func (w *Writer) Err() error { return w.err }
-
 // Flush lets the reader decode all that has been written.
 func (w *Writer) Flush() error {
 	if w.endChanges(); w.err == nil {
