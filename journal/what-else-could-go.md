@@ -37,3 +37,16 @@ The cheapest comes first. Lines are those of the named files, so they are rough.
 ## The decision
 
 The first seven come to under 1,500 lines, and all of them to under 8,000. So 40,000 means giving up most of the last six, which protect data or bound memory, disk and links. They stay.
+
+## No package over 4,500 lines
+
+2027-01-09. At `52ea46f1` the core has 51,510 lines. That counts `causal`, `document`, `roster`, `format`, `storage`, `engine`, `system`, `kv`, `transfer`, `gc`, `repair`, `replica`, `replication`, `datadir`, `lifecycle` and `node`.
+It leaves out the newer `frame`, `fanout`, `keyset` and `remaking`, with 1,084 more. `deadcode` again found nothing in it. Three packages had grown too large:
+
+| package | before | after | what moved out |
+| --- | --- | --- | --- |
+| `cmd/depot` | 6,127 | 3,652 | the commands on records, to `cli/records`; and what all commands share, to `cli/exit`, `terminal`, `display` and `target` |
+| `lab/bench` | 4,855 | 4,300 | the clients that compete with the crews, to `lab/scene` |
+| `causal` | 4,560 | 4,474 | the shortening of clocks on one connection, to `causal/abridge` |
+
+We considered two other moves, and built neither. Every benchmark uses the rig's fields, so moving that would change them all. `causal.Table` uses nothing private, and could go next.
