@@ -228,7 +228,7 @@ func (h *recordHistory) write() *vectorWrite {
 	if document.IsKey(h.key) {
 		at := causaltest.NewDepot(9)
 		drafted, err := documenttest.Merge(h.record).Prepare(document.Write{
-			Patch: w.Value, Blind: v.Blind, ValuesMax: 1024, Origin: at.Origin, Frontier: at.Frontier(), InOutbox: func(causal.Dot) bool { return false },
+			Patch: w.Value, Blind: v.Blind, ValuesMax: 1024, Origin: at.Origin, Frontier: at.Frontier(), AtEdge: true,
 		})
 		if v.Refusal = codeOf(h.t, err); err != nil {
 			return v

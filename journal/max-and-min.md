@@ -34,6 +34,10 @@ The slow model keeps every leaf, and says which ones a write may and must outdo.
 | also spare the outbox's best | built. Another edge's value was still cut |
 | also spare the best that any edge wrote | built. Another member's was still cut, when a one-way link had brought it |
 | the home skips the cut if the better values are lost | not built. A later reset at the edge no longer names that value |
-| **spare every better value of a member, count only edges' values, and spare the outbox's best** | chosen. Members' writes thin each other, so an edge's add at most four values to theirs |
+| spare every better value of a member, count only edges' values, and spare the outbox's best | built. Edges added at most four values to the members'. But one edge's value was still cut for two of another, which was then lost with their home |
+| **spare every better value of a member, and the best two of each stream** | chosen. A stream is made in order, so a value cannot come back without the two that it was cut for. The outbox need not be asked |
 
-What is left takes more than members' disks: an edge's value can be cut for two better ones of edges that are then lost with their own disks too, or set aside.
+It costs up to three values for each stream, which is one start of an edge, where the last option kept four in all. That takes a field to which every write is worse than the one before,
+since a write cuts all that it equals or beats. Any member's write cuts them down to three.
+
+What is left takes an operator: a value can be cut for two better ones of its own stream that are then set aside.

@@ -26,8 +26,8 @@ type Write struct {
 
 	Origin   causal.Origin    // that the edit will have
 	Frontier *causal.Frontier // at the record's moment
-	// InOutbox is nil at a member. At an edge it says whether a version would be sent again if the members lost it.
-	InOutbox func(causal.Dot) bool
+	// AtEdge says that an edge accepts it, and so will send it again if the members lose it.
+	AtEdge bool
 }
 
 // A Drafted write lacks only its counter, so a large document can be drafted while its origin goes on with other keys.

@@ -137,34 +137,45 @@ const betterValuesMax = 2
 // thinExtremes cuts the extremes that f competes with, but for the few best that beat it, whether or not the context has seen them.
 // A part is cut only for one that is strictly better or causally later, so concurrent writes never cut all of the best between them.
 //
-// An edge's write outlives its member's disk, and the better values may not. So it leaves those that members wrote,
-// which members thin, and the best in its own outbox.
+// An edge's write outlives its member's disk, and the better values may not. So it leaves those that members wrote, which members thin,
+// and it counts each stream's apart: a stream is made in order, so its earlier values come back before its later ones do.
 func (d *draft) thinExtremes(n *node, f field) {
 	if n == nil {
 		return
 	}
-	var better []*part
+	better := map[causal.Origin][]*part{}
 	for _, p := range n.parts {
 		if p.dead || !f.competes(p.field) {
 			continue
 		}
 		d.metUnseen = d.metUnseen || !d.sees(p)
-		if d.thinned[p] = p.rank(f.text) <= 0; !d.thinned[p] && (d.InOutbox == nil || p.isEdges()) {
-			better = append(better, p)
+		if p.rank(f.text) <= 0 {
+			d.thinned[p] = true
+		} else if !d.AtEdge {
+			better[0] = append(better[0], p)
+		} else if stream, isEdges := p.stream(); isEdges {
+			better[stream] = append(better[stream], p)
 		}
 	}
-	slices.SortStableFunc(better, func(a, b *part) int { return b.rank(a.text) })
-	own := slices.IndexFunc(better, func(p *part) bool { return d.InOutbox != nil && d.InOutbox(p.of.Dot) })
-	values := 0
-	for i, p := range better {
-		if i == 0 || p.rank(better[i-1].text) != 0 {
-			values++
-		}
-		d.thinned[p] = values > betterValuesMax && i != own
+	for _, rivals := range better {
+		d.keepBest(rivals)
 	}
 }
 
-func (p *part) isEdges() bool {
+// keepBest cuts the rivals that are behind betterValuesMax different values.
+func (d *draft) keepBest(rivals []*part) {
+	slices.SortFunc(rivals, func(a, b *part) int { return b.rank(a.text) })
+	values := 0
+	for i, p := range rivals {
+		if i == 0 || p.rank(rivals[i-1].text) != 0 {
+			values++
+		}
+		d.thinned[p] = values > betterValuesMax
+	}
+}
+
+// stream returns that of a part which an edge wrote.
+func (p *part) stream() (_ causal.Origin, isEdges bool) {
 	label := causal.ParseByline(p.of.Author).Label
-	return label.Counter > 0 && !label.IsCopyLabel()
+	return label.Origin, label.Counter > 0 && !label.IsCopyLabel()
 }

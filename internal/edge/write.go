@@ -196,7 +196,7 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 		return kv.Result{}, err
 	}
 	defer done()
-	verdict, err := kv.JudgeDetached(op, l.shown, label, d.next.outbox.holds, e.opts.MaxSiblings, e.opts.Memory)
+	verdict, err := kv.JudgeDetached(op, l.shown, label, e.opts.MaxSiblings, e.opts.Memory)
 	if err != nil {
 		return kv.Result{}, err
 	}

@@ -84,7 +84,7 @@ type Verdict struct {
 }
 
 // JudgeDetached checks an op, whose precondition has been met, against a detached record. dot is what its version will be called.
-func JudgeDetached(op Op, record causal.Record, dot causal.Dot, inOutbox func(causal.Dot) bool, maxSiblings int, memory int64) (Verdict, error) {
+func JudgeDetached(op Op, record causal.Record, dot causal.Dot, maxSiblings int, memory int64) (Verdict, error) {
 	db := &DB{self: dot.Origin.Member(), siblingsMax: maxSiblings, siblingBytesMax: SiblingBytesMax(memory)}
 	var p *prepared
 	if document.IsKey(op.Key) {
@@ -92,7 +92,7 @@ func JudgeDetached(op Op, record causal.Record, dot causal.Dot, inOutbox func(ca
 		if err != nil {
 			return Verdict{}, err
 		}
-		p = documents{db: db, inOutbox: inOutbox}.prepare(op, doc, detachedFrontier, dot.Origin)
+		p = documents{db: db, atEdge: true}.prepare(op, doc, detachedFrontier, dot.Origin)
 	} else {
 		versions := func(yield func(*causal.Version, int) bool) {
 			record.All()(func(v *causal.Version) bool { return yield(v, len(v.Value)) })

@@ -38,7 +38,7 @@ type documents struct {
 	small *semaphore.Weighted // for reads that merge a small one
 	read  *mergedDocuments
 
-	inOutbox func(causal.Dot) bool // as in a [document.Write]
+	atEdge bool // as in a [document.Write]
 }
 
 // documentBytes returns the length of a record's patches, which for a wide one is only known to be large.
@@ -168,7 +168,7 @@ func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, or
 	write := document.Write{
 		Patch: op.Value, Checked: op.checked != nil && bytes.Equal(op.checked, op.Value),
 		Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, EditOnly: op.EditOnly,
-		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f, InOutbox: d.inOutbox,
+		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f, AtEdge: d.atEdge,
 	}
 	var validation *validation
 	if op.Schemas != nil {

@@ -7,6 +7,6 @@ The 700 was lost as well if another edge or another member had written it (B19).
 
 **Cause.** The write of 100 cut 700 for being behind two better values. It was sent again after the loss, and those were not.
 
-**Cure.** An edge or a tablet [no longer counts or cuts members' better values](../max-and-min.md#at-an-edge), and spares the best in its outbox. Nothing stored or sent has a new form.
+**Cure.** An edge or a tablet [no longer counts or cuts members' better values](../max-and-min.md#at-an-edge), and counts each stream's apart. The first cure counted all edges' together, and so still lost 700 if an edge that never came back had written 900 and 800. Nothing stored or sent has a new form.
 
-**Test.** `TestAnEdgesLosingMaxLeavesTheBestThatOutlivesItsParentsDisk`.
+**Tests.** `TestAnEdgesLosingMaxLeavesTheBestThatOutlivesItsParentsDisk` and `TestAnEdgesLosingMaxLeavesAValueThatIsBehindThoseOfALostEdge`.

@@ -106,18 +106,18 @@ assert.deepEqual(
   [1, 4],
 );
 
-// Of the values that beat a $max it leaves all the members', the best two of edges', and the outbox's best.
+// Of the values that beat a $max it leaves all the members', and the best two of each stream.
 const [member, van, own] = ["0000010000000001", "e000000000000001", signature.label.origin];
-const rivals = [member, member, member, van, van, van, own, own].map((origin, i) => {
+const rivals = [member, member, member, van, own, van, van, own, own].map((origin, i) => {
   const dot = { origin, counter: i + 1 };
   return { dot, label: origin === member ? undefined : dot, time: 0, author: "", value: `{"km":{"$max":${9 - i}}}` };
 });
 const least = { key, value: '{"km":{"$max":0}}' };
-const ninth = { ...signature, label: { origin: own, counter: 9 } };
-const { thins } = judge(least, { ...nothing, versions: rivals }, ninth, now, [], ({ origin }) => origin === own).write;
+const tenth = { ...signature, label: { origin: own, counter: 10 } };
+const { thins } = judge(least, { ...nothing, versions: rivals }, tenth, now).write;
 assert.deepEqual(
   thins.map(({ dot }) => dot.counter),
-  [6, 8],
+  [7, 9],
 );
 
 for (const [patch, code] of Object.entries(Patches)) {

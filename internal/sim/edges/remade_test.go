@@ -65,30 +65,24 @@ func TestAnEdgesLosingMaxLeavesTheBestThatOutlivesItsParentsDisk(t *testing.T) {
 		t.Run(writer, func(t *testing.T) {
 			story(t, func(y yard) {
 				siding := y.AddEdge("siding", held, y.a)
-				raise := func(c crew, values ...int) {
-					for _, km := range values {
-						c.patch(wagon, fmt.Sprintf(`{"km":{"$max":%d}}`, km), "")
-						y.Rounds(1)
-					}
-				}
 				y.settle()
 				y.strand(func() {
 					y.Net.Mend(y.c, y.a)
 					y.Net.CutOneWay(y.a, y.c)
-					raise(y.at(y.a), 900, 800)
+					y.raise(y.at(y.a), 900, 800)
 					switch writer {
 					case "the edge":
-						raise(y.atQuarry(), 700)
+						y.raise(y.atQuarry(), 700)
 					case "another edge":
-						raise(y.crew(siding.Client()), 700)
+						y.raise(y.crew(siding.Client()), 700)
 					case "another member":
-						raise(y.at(y.c), 700)
+						y.raise(y.at(y.c), 700)
 					default:
-						raise(y.crew(siding.Client()), 760, 750)
-						raise(y.atQuarry(), 700)
+						y.raise(y.crew(siding.Client()), 760, 750)
+						y.raise(y.atQuarry(), 700)
 					}
 					siding.Reach()
-					raise(y.atQuarry(), 100)
+					y.raise(y.atQuarry(), 100)
 				})
 				if writer == "another edge" {
 					siding.Reach(y.a)
@@ -99,6 +93,32 @@ func TestAnEdgesLosingMaxLeavesTheBestThatOutlivesItsParentsDisk(t *testing.T) {
 				y.atQuarry().wantDoc(wagon, `{"km":700}`)
 			})
 		})
+	}
+}
+
+func TestAnEdgesLosingMaxLeavesAValueThatIsBehindThoseOfALostEdge(t *testing.T) {
+	story(t, func(y yard) {
+		siding, van := y.AddEdge("siding", held, y.a), y.AddEdge("van", held, y.a)
+		y.settle()
+		y.strand(func() {
+			y.raise(y.crew(van.Client()), 900, 800)
+			y.raise(y.crew(siding.Client()), 700)
+			siding.Reach()
+			van.PowerCut(0) // for good
+			y.raise(y.atQuarry(), 100)
+		})
+		siding.Reach(y.a)
+		y.quarry.Reach(y.a)
+		y.settle()
+		y.at(y.c).wantDoc(wagon, `{"km":700}`)
+		y.atQuarry().wantDoc(wagon, `{"km":700}`)
+	})
+}
+
+func (y yard) raise(c crew, values ...int) {
+	for _, km := range values {
+		c.patch(wagon, fmt.Sprintf(`{"km":{"$max":%d}}`, km), "")
+		y.Rounds(1)
 	}
 }
 

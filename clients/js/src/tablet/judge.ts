@@ -23,7 +23,7 @@ import {
 } from "./record.js";
 import { refusal } from "./refusal.js";
 import { etagOf } from "./show.js";
-import { type InOutbox, thin } from "./thin.js";
+import { thin } from "./thin.js";
 
 // How many values a key or a field may have, and how large a key's may be together, as at a small member.
 const siblingsMax = 1024;
@@ -49,7 +49,6 @@ export function judge(
   signature: Signature,
   now: Moment,
   overlaid: Range[] = [],
-  inOutbox: InOutbox = () => false,
 ): Verdict {
   const { key, value } = intent;
   const merged = isDoc(key) ? new Merged(before) : undefined;
@@ -76,7 +75,7 @@ export function judge(
     write.offsets = new Counts(replaced, continuedBy(fields, before.sums, signature.label)).sorted();
     const seen = context && new Set(write.replaces.map(spell));
     for (const field of fields) checkField(field, merged.nodes.get(field.path), seen);
-    const thinning = thin(fields, merged, inOutbox, seen);
+    const thinning = thin(fields, merged, seen);
     write.thins = thinning.thins;
     for (const path of thinning.standIns) standIns.add(path);
   }

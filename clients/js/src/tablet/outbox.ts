@@ -43,10 +43,6 @@ export function isPending(head: Head, id: string, number: number): boolean {
   return stream !== undefined && number > madeThrough(stream);
 }
 
-function holds(head: Head, { origin, counter }: Dot): boolean {
-  return counter > (head.streams.get(origin)?.dropped ?? Infinity);
-}
-
 /** Has later operations begin new streams. */
 export function closeStreams(head: Head): void {
   for (const stream of head.streams.values()) stream.open = false;
@@ -70,7 +66,7 @@ export async function enqueue(tx: Transaction, intents: Intent[], author: string
   const label = nextLabel(head, home, disk, hello.stream_tag);
   const signature = { label, author, edge: hello.edge, time: Date.now() };
   const verdicts = intents.map((intent, i) =>
-    judge(intent, records[i], signature, head, overlaid(head, views[i], records[i]), (name) => holds(head, name)),
+    judge(intent, records[i], signature, head, overlaid(head, views[i], records[i])),
   );
 
   const latest: Clock = new Map();

@@ -4,15 +4,12 @@
 import { staying, type Write } from "./effect.js";
 import { beats, competes, type Field, isExtreme, type Part } from "./fields.js";
 import type { Merged } from "./merge.js";
-import { type Dot, nameOf, originalOf, spell } from "./record.js";
+import { nameOf, originalOf, spell } from "./record.js";
 
 /** How many different values an extreme leaves that are better than its own. */
 const betterValuesMax = 2;
 /** How many unseen markers a marker leaves at its path. */
 const markersMax = 16;
-
-/** Says whether a version would be sent again if the members lost it. */
-export type InOutbox = (name: Dot) => boolean;
 
 export interface Thinning {
   thins: Write["thins"];
@@ -21,12 +18,12 @@ export interface Thinning {
 }
 
 /** `seen` has the names that the patch's context has seen. */
-export function thin(fields: Field[], merged: Merged, inOutbox: InOutbox, seen?: Set<string>): Thinning {
+export function thin(fields: Field[], merged: Merged, seen?: Set<string>): Thinning {
   const [needless, standIns] = [new Set<Part>(), [] as string[]];
   for (const field of fields) {
     const here = merged.nodes.get(field.path)?.parts ?? (field.path === "" ? merged.root.parts : []);
     if (isExtreme(field)) {
-      for (const part of outdone(field, here, inOutbox)) needless.add(part);
+      for (const part of outdone(field, here)) needless.add(part);
     } else if (field.kind === "marker") {
       const unseen = here.filter((part) => part.kind === "marker" && !seen?.has(spell(nameOf(part.of))));
       for (const part of unseen.slice(markersMax)) needless.add(part);
@@ -42,17 +39,19 @@ export function thin(fields: Field[], merged: Merged, inOutbox: InOutbox, seen?:
 
 /**
  * Returns an extreme's rivals, but for the few best that beat it. A member may yet lose those,
- * so it leaves all the better ones that members wrote, and the best in the outbox.
+ * so it leaves all the better ones that members wrote, and counts each stream's apart.
  */
-function outdone(extreme: Field, parts: Part[], inOutbox: InOutbox): Part[] {
+function outdone(extreme: Field, parts: Part[]): Part[] {
   const rivals = parts.filter((part) => competes(extreme, part));
   const better = rivals.filter((part) => beats(part, extreme.text) && isEdges(part));
   better.sort((a, b) => Number(beats(b, a.text)) - Number(beats(a, b.text)));
-  const own = better.find((part) => inOutbox(nameOf(part.of)));
-  let values = 0;
-  const behind = better.filter((part, i) => {
-    if (i === 0 || beats(better[i - 1], part.text)) values++;
-    return values > betterValuesMax && part !== own;
+  const streams = new Map<string, { last: Part; values: number }>();
+  const behind = better.filter((part) => {
+    const { origin } = nameOf(part.of);
+    const ahead = streams.get(origin);
+    const values = ahead ? ahead.values + Number(beats(ahead.last, part.text)) : 1;
+    streams.set(origin, { last: part, values });
+    return values > betterValuesMax;
   });
   return [...rivals.filter((part) => !beats(part, extreme.text)), ...behind];
 }
