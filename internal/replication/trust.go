@@ -102,9 +102,9 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 		g.noteResumed(g.roster.Name(p.ID))
 	}
 	logHeld := g.NodeState.Get().LogHeld // which the disk is known to have lost
-	if !logHeld.CoversAll(p.Ahead.OfMember(g.self)) {
+	if lacked := p.Ahead.OfMember(g.self).Beyond(logHeld); len(lacked) > 0 {
 		g.guard.NoteBehind()
-		g.markStale(nodestate.PeerAhead) // own edits leave only once they are on this disk, so it has lost some
+		g.markStale(whyBehind(g, lacked)) // own edits leave only once they are on this disk, so it has lost some
 	}
 	if len(p.Ahead) > 0 && g.NodeState.Get().Stale == nodestate.Founding {
 		g.NodeState.Change(func(disk *nodestate.State) { disk.Stale = nodestate.Overtaken })
@@ -120,6 +120,14 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 		g.NodeState.Change(func(disk *nodestate.State) { disk.Await(p.Ahead) })
 	}
 	g.Greeting.Heard(p.ID)
+}
+
+// whyBehind returns why the disk is stale, given some own edits that a peer holds and that its log never did.
+func whyBehind(g *Gossip, lacked causal.Clock) string {
+	if !g.trust.resumed && g.NodeState.Get().OnlyLogWasLost(lacked, g.Replica.Origins().With(g.Replica.Clock())) {
+		return nodestate.DamagedLog
+	}
+	return nodestate.PeerAhead
 }
 
 // newNonce names a poll. It is random, since a lost disk takes every counter with it, and the wall clock may have gone back.

@@ -21,6 +21,18 @@ func (s State) Replaced() bool {
 	return !slices.Contains([]string{"", PeerAhead, PeerHeard, ClientSeen}, s.Stale)
 }
 
+// OnlyLogWasLost reports whether a damaged log still explains all that this disk has lost, though a peer holds
+// own edits that the log never did. It does if those are an earlier disk's: this one has no edit of their origins,
+// or has them as Explained. More edits of any other origin show that this disk has gone back too, perhaps by a resume.
+func (s State) OnlyLogWasLost(lacked causal.Clock, has causal.Cover) bool {
+	for o := range lacked {
+		if max(has.Last(o), s.LogHeld[o]) > 0 && !slices.Contains(s.Explained, o) {
+			return false
+		}
+	}
+	return s.Stale == DamagedLog
+}
+
 // uncheckedMax bounds the heads that wait to be shown to their authors. The oldest are forgotten.
 const uncheckedMax = 2048
 

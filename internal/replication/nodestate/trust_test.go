@@ -72,3 +72,18 @@ func TestRunsAreOrderedAcrossALostDiskWhateverTheWallClockSays(t *testing.T) {
 		t.Errorf("the lost run does not come before the next: %+v", s)
 	}
 }
+
+func TestADamagedLogExplainsNoEditThatThisDiskMayHaveMade(t *testing.T) {
+	stored, logged, explained, unknown := causal.NewOrigin(1, 1), causal.NewOrigin(1, 2), causal.NewOrigin(1, 3), causal.NewOrigin(1, 4)
+	has := causal.Cover{Clock: causal.Clock{stored: 5, explained: 5}}
+	for origin, want := range map[causal.Origin]bool{stored: false, logged: false, explained: true, unknown: true} {
+		s := State{Stale: DamagedLog, LogHeld: causal.Clock{logged: 5}, Explained: []causal.Origin{explained}}
+		lacked := causal.Clock{unknown: 9, origin: 9}
+		if got := s.OnlyLogWasLost(lacked, has); got != want {
+			t.Errorf("a peer holds %v, and only the log was lost: %t", lacked, got)
+		}
+		if s.Stale = ""; s.OnlyLogWasLost(lacked, has) {
+			t.Errorf("a peer holds %v, and a sound log explains that", lacked)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/node"
@@ -240,6 +241,82 @@ func TestAMemberTakesTheContextsThatItGaveBeforeItLostWritesWithItsDisk(t *testi
 			})
 		})
 	}
+}
+
+// The backup holds unsent edits of the member's previous disk. They are beyond all that the damaged log held, but are no sign of a resume.
+func TestAMemberWithADamagedLogTakesItsContextsThoughAPeerIsRestoredFromItsOldBackup(t *testing.T) {
+	t.Parallel()
+	for name, partlySent := range map[string]bool{"the previous disk sent some edits": true, "it sent none": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, Memory: unflushed, LogLimit: 1 << 20}, func(c *sim.Cluster) {
+				a, b, other := abc(c)
+				b.Put(wagon, "old", causal.Context{})
+				if restart(c, a); partlySent {
+					a.Put("sent", "x", causal.Context{})
+				}
+				c.Converge()
+				isolate(c, a)
+				a.Put("unsent", "x", causal.Context{})
+				backup := a.Backup()
+				a.Wipe()
+				c.Heal()
+				a.Start()
+				c.Converge()
+
+				isolate(c, a)
+				a.Put("kept", "x", causal.Context{})
+				a.Backup() // which flushes, so that the origin outlives the log
+				lost := noise()
+				a.Write(replica.Op{Key: "lost", Value: lost})
+				fill(a, 0, 500) // which seals the segment, whose index then says what it held
+				seen := a.Get(wagon).Context
+				a.PowerCut()
+				loseEntryWith(c, a, lost[:32])
+				b.Restore(backup)
+				c.Heal()
+				b.Start()
+				a.Start()
+				c.Converge()
+				a.Want("unsent", "x")
+				a.Want("lost")
+
+				a.Put(wagon, "unseen", causal.Context{})
+				a.Put(wagon, "new", seen)
+				c.Converge()
+				other.Want(wagon, "new", "unseen")
+			})
+		})
+	}
+}
+
+func TestAMemberTakesItsLostDisksContextsThoughABackupBringsBackPartOfTheirOrigin(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Marks2", `write "wagon/7" at a: .*the context has seen writes that were lost`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			a, b, other := abc(c)
+			b.Put(wagon, "old", causal.Context{})
+			c.Converge()
+			isolate(c, a)
+			restart(c, a)
+			a.Put("unsent", "x", causal.Context{})
+			backup := a.Backup()
+			a.Put("lost", "x", causal.Context{})
+			seen := a.Get(wagon).Context
+			a.Wipe()
+			c.Heal()
+			a.Start()
+			c.Converge()
+
+			b.Restore(backup)
+			b.Start()
+			c.Converge()
+			a.Want("unsent", "x")
+			a.Put(wagon, "new", seen)
+			c.Converge()
+			other.Want(wagon, "new")
+		})
+	})
 }
 
 // The context's mark is then of an origin that the second life has never heard of, but its ranges are of the one that both share.
