@@ -391,3 +391,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Decode1: An edge dropped the values whose dictionary every member had lost](bug-decode1-edge-drops-undecodable-values.md) | 2027-01-09 | Fixed |
 | [Marks1: A member with a damaged log refused its own contexts once a peer was restored](bug-marks1-damaged-log-taken-for-a-resume.md) | 2027-01-09 | Fixed |
 | [Marks2: A member refuses its lost disk's contexts once a backup brings back part of an origin](bug-marks2-origin-that-a-backup-brings-back.md) | 2027-01-09 | Open |
+| [Holes24: A compaction that could not fit kept a member damaged and full](bug-holes24-compaction-takes-the-room-of-a-repair.md) | 2027-01-09 | Fixed |

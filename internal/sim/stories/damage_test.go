@@ -438,6 +438,31 @@ func TestUnsentEditsStayInTheLogThoughTheDiskFills(t *testing.T) {
 	})
 }
 
+// The log gives back less than a second copy of the store would take, so no compaction of its one large partition can end.
+// Members' IDs shift their compactions, and with them the tables that the damage finds.
+func TestAMemberRepairsAndTakesWritesThoughItsDiskHasNoRoomForACompaction(t *testing.T) {
+	t.Parallel()
+	for after := range causal.MemberID(5) {
+		sim.Run(t, sim.Config{Members: 2, IDsAfter: after, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			settle(c)
+			c.Partition(a)
+			fill(a, 0, stocked)
+			c.Rounds(5)
+			a.Disk.SetCapacity(a.Disk.Used())
+			c.Rounds(5)
+			rotAt(a, 50)
+			check(c, len(refusedKeys(c, a)) > 0, "it did not notice")
+			c.Heal()
+			c.Await("the log to keep to its limit", sim.ConvergeRounds, func() bool { return a.Status().LogBytes <= tinyLog })
+			wantRepaired(c, stocked)
+			c.Rounds(10) // at rest
+			_, err := tryWrite(c, a, wagon)
+			c.Must(err)
+		})
+	}
+}
+
 func TestANewMemberKnowsOfARemovalWhoseRecordIsInItsSendersHole(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"math"
 	"syscall"
 
 	"depotledger.example/depot/internal/storage/vfs"
@@ -23,13 +24,40 @@ type tableFile struct {
 
 func (f *tableFile) Write(p []byte) (int, error) {
 	if f.allowance -= int64(len(p)); f.allowance < 0 {
-		if usage, err := f.volume.GetDiskUsage(f.volume.dir); err == nil {
-			spare := int64(usage.AvailBytes) - min(reserve(usage), ballastBytes)/2 - int64(len(p))
-			if spare < 0 {
-				return 0, syscall.ENOSPC
-			}
-			f.allowance = min(spare/4, allowanceBytesMax) // a few tables may be growing at once
+		spare := RoomForTables(f.volume) - int64(len(p))
+		if spare < 0 {
+			return 0, syscall.ENOSPC
 		}
+		f.allowance = min(spare/4, allowanceBytesMax) // a few tables may be growing at once
 	}
 	return f.File.Write(p)
+}
+
+// RoomForTables returns how many bytes of tables can be written before one waits for space.
+// It knows no bound unless files is a Volume whose disk says how full it is.
+func RoomForTables(files vfs.FS) int64 {
+	if v, ok := files.(*Volume); ok {
+		if usage, err := v.GetDiskUsage(v.dir); err == nil {
+			return int64(usage.AvailBytes) - min(reserve(usage), ballastBytes)/2
+		}
+	}
+	return math.MaxInt64
+}
+
+// IfRoom returns files such that a new table fails where it would have waited for space. Unlike
+// Impatient, it still leaves room for the log.
+func IfRoom(files vfs.FS) vfs.FS {
+	if v, ok := files.(*Volume); ok {
+		return ifRoom{v}
+	}
+	return files
+}
+
+type ifRoom struct{ *Volume }
+
+func (v ifRoom) Create(name string) (f vfs.File, err error) {
+	if err = v.withDescriptor(func() error { f, err = v.FS.Create(name); return err }); err != nil {
+		return nil, err
+	}
+	return &tableFile{File: f, volume: v.Volume}, nil
 }

@@ -3,11 +3,13 @@ package lsm
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
 )
 
@@ -94,10 +96,13 @@ type job struct {
 	first    int           // of the virtual tables to merge
 	lasts    time.Duration // if there is no hurry
 	metadata []byte        // of the version that the partition is from
+	optional bool          // it is given up if the disk has no room for it
 }
 
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
-func (c *compactor) pick(v *version) job {
+// Wear alone makes a partition due only if it fits in room. A compaction that waits for space keeps all that
+// it has taken, which would leave none for the repair of the very hole that it is for.
+func (c *compactor) pick(v *version, room int64) job {
 	share := func(p *partition) float64 { return float64(p.l0Bytes) / float64(p.baseBytes+1) }
 	c.tree.mu.Lock()
 	defer c.tree.mu.Unlock()
@@ -116,7 +121,7 @@ func (c *compactor) pick(v *version) job {
 			return paced(p, p.firstForDepth(), urgentPace)
 		case v.depth <= depthMax && c.churns(p) && !p.isBulkOf(v):
 			return paced(p, 0, urgentPace)
-		case c.worn(v, p) || c.mostlyExpired(p): // nothing may ever be written there again
+		case c.worn(v, p) && p.bytes() <= room || c.mostlyExpired(p): // nothing may ever be written there again
 			return paced(p, 0, urgentPace)
 		case share(p) > share(fullest):
 			fullest = p
@@ -249,8 +254,9 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 	bytesMax := c.partitionBytesMax(v)
 	reshaped := !slices.EqualFunc(v.partitions, c.reshape(v.partitions, bytesMax), func(p, q partition) bool { return bytes.Equal(p.from, q.from) })
 	var due job
+	worn := c.anyWorn(v)
 	if !reshaped {
-		due = c.pick(v)
+		due = c.pick(v, disk.RoomForTables(c.tree.opts.FS))
 		due.metadata = v.metadata
 	}
 	v.release() // only a compaction takes virtual tables away
@@ -259,11 +265,14 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 		return true, c.tree.install(change{partitions: func(current []partition) []partition { return c.reshape(current, bytesMax) }})
 	case due.partition != nil:
 		return true, c.compact(c.tree.ctx, due, bytesMax)
+	case worn:
+		return false, errNoRoom
 	}
 	return false, nil
 }
 
 // Compact rewrites every partition, giving back the space of all that is dead.
+// It passes over one that the disk has no room for: to wait for that would keep the disk full for good.
 func (t *Tree) Compact(ctx context.Context) error {
 	t.compactor.queued.Add(1)
 	defer t.compactor.queued.Add(-1)
@@ -277,10 +286,10 @@ func (t *Tree) Compact(ctx context.Context) error {
 		var err error
 		if len(p.tables) > 0 {
 			_, err = retried(func() (bool, error) {
-				return true, t.compactor.compact(ctx, job{partition: p, metadata: v.metadata}, bytesMax)
+				return true, t.compactor.compact(ctx, job{partition: p, metadata: v.metadata, optional: true}, bytesMax)
 			})
 		}
-		if t.compactor.compacting.Unlock(); err != nil {
+		if t.compactor.compacting.Unlock(); err != nil && !errors.Is(err, errNoRoom) {
 			return err
 		}
 		from = p.to
@@ -292,7 +301,7 @@ func (t *Tree) Compact(ctx context.Context) error {
 func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
 	out := &output{tree: c.tree, ctx: ctx, style: l0Style, words: &c.words, rest: c.compactionRest(p.tables[first:], j.lasts)}
-	out.task.Budget = c.tree.opts.Budget
+	out.task.Budget, out.optional = c.tree.opts.Budget, j.optional
 	out.foldUnder(j.metadata)
 	out.seqNum, out.bottom = newestSeqNum(p.tables[first:]), first == 0
 	if first == 0 {
@@ -303,7 +312,9 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 	c.tree.mu.RUnlock()
 	began := m
 	if err := c.writeMerged(&m, p.tables[first:], first == 0, out); err != nil {
-		out.discard()
+		if out.discard(); j.optional && disk.NoSpace(err) {
+			return errNoRoom
+		}
 		return err
 	}
 	c.tree.installing.Lock()
@@ -361,6 +372,12 @@ func (c *compactor) worn(v *version, p *partition) bool {
 	known := c.tree.damage
 	return slices.ContainsFunc(v.cuts, p.isCutBy) && len(known.holes.overlapping(p.span)) == 0 ||
 		slices.ContainsFunc(p.tables, func(table virtualTable) bool { return len(known.lost[table.file.id]) > 0 })
+}
+
+func (c *compactor) anyWorn(v *version) bool {
+	c.tree.mu.RLock()
+	defer c.tree.mu.RUnlock()
+	return slices.ContainsFunc(v.partitions, func(p partition) bool { return c.worn(v, &p) })
 }
 
 // replaces reports whether a compaction is being installed in the place of some of a table. It needs mu.

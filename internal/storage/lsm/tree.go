@@ -93,6 +93,7 @@ type Options struct {
 var (
 	errClosed   = errors.New("the tree is closed")
 	errReadOnly = errors.New("the tree is read-only")
+	errNoRoom   = errors.New("the disk has no room to rewrite a partition")
 	// ErrUnwritten says that nothing has changed, because a new table was damaged on its way to the disk.
 	ErrUnwritten = errors.New("a table that was just written cannot be read")
 )
@@ -157,7 +158,7 @@ func Open(opts Options) (_ *Tree, err error) {
 	return t, nil
 }
 
-// readRetry is how long a flush or a compaction rests while the disk is failing its reads.
+// readRetry is how long a flush or a compaction rests while the disk is failing its reads, or has no room for it.
 const readRetry = time.Second
 
 // work repeats step after each nudge, for as long as it finds something to do.
@@ -166,7 +167,7 @@ func (t *Tree) work(nudge signal.Nudge, step func() (bool, error)) {
 		select {
 		case <-t.ctx.Done():
 		case <-nudge:
-			if worked, err := retried(step); errors.Is(err, disk.ErrReadsFail) { // which has changed nothing
+			if worked, err := retried(step); errors.Is(err, disk.ErrReadsFail) || errors.Is(err, errNoRoom) { // which has changed nothing
 				signal.Sleep(t.ctx, readRetry)
 				nudge.Send()
 			} else if err != nil {
