@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/api/admission"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // The limits of the public interface.
@@ -62,7 +63,7 @@ type limits struct {
 // the largest batch needs. It leaves half of the process's descriptors to the store and the peers, up to ownDescriptors.
 func limitsFor(memory int64) limits {
 	bytes := max(cmp.Or(memory, 1<<30)/4, (bodyCopies+1)*batchBytesMax)
-	descriptors := max(descriptorLimit()/2, descriptorLimit()-ownDescriptors)
+	descriptors := max(vfs.DescriptorLimit()/2, vfs.DescriptorLimit()-ownDescriptors)
 	connections := min(max(bytes/(64<<10), 1024), admission.ConnectionsWithin(descriptors*7/8))
 	lobby := min(bytes/lobbyBytes, descriptors-connections*5/4)
 	return limits{

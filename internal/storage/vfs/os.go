@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -14,6 +15,15 @@ import (
 var Default FS = osFS{}
 
 type osFS struct{}
+
+// DescriptorLimit returns how many files and connections the process may have open.
+func DescriptorLimit() int64 {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int64(min(limit.Cur, math.MaxInt32))
+}
 
 // An osFile is a real file. What differs between systems is in the os_ files.
 type osFile struct{ *os.File }

@@ -13,6 +13,15 @@ func (s *Set) ShrinkPages() { s.bounds = bounds{work: 3 * documentWork, time: ti
 // AwaitAtMost sets how many keys a query waits for, when a state delta has left them to be checked.
 func (s *Set) AwaitAtMost(keys int64) { s.Paused(func() { s.awaitedKeys = keys }) }
 
+// WithholdDescriptors leaves the indexes only so many more, until end.
+func (s *Set) WithholdDescriptors(left int64) (end func()) {
+	withheld := s.files.left.Swap(left) - left
+	return func() { s.files.left.Add(withheld) }
+}
+
+// DescriptorsLeft returns how many more files the indexes may open.
+func (s *Set) DescriptorsLeft() int64 { return s.files.left.Load() }
+
 // Digests returns that of each index, once it has followed the whole log, and saves them all if that is asked.
 func (s *Set) Digests(ctx context.Context, flush bool) (map[string]uint64, error) {
 	digests := map[string]uint64{}

@@ -49,7 +49,7 @@ type Set struct {
 	db     *kv.DB
 	logger *slog.Logger
 	round  time.Duration
-	files  vfs.FS
+	files  *rationedFS
 	bounds bounds
 	// awaitedKeys is catchUpKeys, except in tests.
 	awaitedKeys int64
@@ -84,7 +84,7 @@ func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 	s := &Set{
 		eng: eng, db: db, logger: logger, round: eng.Options().Round, bounds: pageBounds, awaitedKeys: catchUpKeys,
 		wake: signal.NewNudge(), declaring: signal.NewMutex(), lock: signal.NewMutex(), deltas: signal.NewMutex(), opened: time.Now(),
-		files: disk.Impatient(eng.Volume()), // an index never waits for room, which the log may need
+		files: newRationedFS(disk.Impatient(eng.Volume()), vfs.DescriptorLimit()/descriptorShare), // an index never waits for room, which the log may need
 	}
 	s.indexes.Store(new([]*index))
 	s.follower, s.expander, s.failures.Interval = follower{set: s, run: db.NewRun()}, db.NewExpander(), 10*time.Minute

@@ -280,6 +280,30 @@ func TestAnIndexThatCannotBeWrittenCostsNoSaveAndComesBack(t *testing.T) {
 	})
 }
 
+func TestIndexesFailRatherThanPassTheirShareOfDescriptors(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		share := d.indexes.DescriptorsLeft()
+		d.fill(1000)
+		d.declare("by-digit", "/digit")
+		d.flushIndexes()
+		end := d.indexes.WithholdDescriptors(d.indexes.DescriptorsLeft() - share + 1) // one in all, and a tree has two tables or more
+		d.patch("0001", `{"digit":7}`)
+		if time.Sleep(time.Minute); !d.indexes.Statuses()[0].Failing {
+			t.Fatalf("the index does not say that it is failing: %+v", d.indexes.Statuses())
+		}
+		d.patch("0002", `{"digit":7}`)
+		if _, err := d.ask(where(`{"/digit":7}`, index.Query{Limit: 100})); !errors.Is(err, index.ErrBuilding) {
+			t.Errorf("a query got %v", err)
+		}
+		end()
+		d.built()
+		d.check(byDigit)
+		if d.stop(); d.indexes.DescriptorsLeft() != share {
+			t.Errorf("of %d descriptors, %d came back", share, d.indexes.DescriptorsLeft())
+		}
+	})
+}
+
 func TestAnIndexSaysHowFarBehindItIs(t *testing.T) {
 	withDepot(t, func(t *testing.T, d *depot) {
 		d.declare("by-digit", "/digit")
