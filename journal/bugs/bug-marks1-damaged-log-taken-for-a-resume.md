@@ -15,4 +15,5 @@ Leeds held edits of York's that the damaged log never had, so York replaced the 
 **Tests.** `TestAMemberWithADamagedLogTakesItsContextsThoughAPeerIsRestoredFromItsOldBackup` failed in both its cases. It was made from the account of the run, which was not recorded again.
 `TestADamagedLogExplainsNoEditThatThisDiskMayHaveMade` has the rule.
 
-**What is left.** [Marks2](bug-marks2-origin-that-a-backup-brings-back.md).
+**What is left.** [Marks2](bug-marks2-origin-that-a-backup-brings-back.md). And once it has heard the restored peer, the member forgets what its log held, so a second peer's sign of a resume no longer changes the reason.
+That was already so of a damaged log that cannot say what it held. A fork that a peer's hashes prove is still found. This comes from reading the code, and has no test.
