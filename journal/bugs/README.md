@@ -385,7 +385,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Label1: A salvage loses the writes of a member that was added later](bug-label1-copy-bans-itself.md) | 2027-01-08 | Fixed |
 | [Joiner1: A member whose addition failed halfway has no name for a removed founder](bug-joiner1-removed-founder-has-no-name.md) | 2027-01-09 | Fixed |
 | [Query1: Queries answered wrongly after a large state delta](bug-query1-stale-keys-not-refused.md) | 2027-01-09 | Fixed |
+| [Query2: Indexes took every descriptor, and the member stopped saving](bug-query2-indexes-took-every-descriptor.md) | 2027-01-09 | Fixed |
 | [Salvage3: A salvage copies all that is left in each folder's holes](bug-salvage3-remnants-are-copied.md) | 2027-01-09 | Fixed |
 | [Extreme1: An edge's losing `$max` cuts the best value that survives](bug-extreme1-edge-cuts-for-a-lost-value.md) | 2027-01-09 | Fixed |
 | [Stop1: A session that met a clean stop made the disk stale](bug-stop1-a-stop-spoils-a-session.md) | 2027-01-09 | Fixed |
 | [Decode1: An edge dropped the values whose dictionary every member had lost](bug-decode1-edge-drops-undecodable-values.md) | 2027-01-09 | Fixed |
+| [Marks1: A member with a damaged log refused its own contexts once a peer was restored](bug-marks1-damaged-log-taken-for-a-resume.md) | 2027-01-09 | Fixed |
+| [Marks2: A member refuses its lost disk's contexts once a backup brings back part of an origin](bug-marks2-origin-that-a-backup-brings-back.md) | 2027-01-09 | Open |
+| [Holes24: A compaction that could not fit kept a member damaged and full](bug-holes24-compaction-takes-the-room-of-a-repair.md) | 2027-01-09 | Fixed |
