@@ -23,6 +23,9 @@ func (p *pull) install(commit wire.Commit) error {
 	if err := c.export(load, b); err != nil { // the slow part, for which no client waits
 		return fmt.Errorf("write out what was staged: %w", err)
 	}
+	if err := e.release(p.ctx, e.givenUpReceipts(commit)); err != nil {
+		return fmt.Errorf("release the writes whose receipts were given up: %w", err)
+	}
 	err = e.update(p.ctx, func() error {
 		next, err := p.installed(b, commit)
 		if err != nil {
@@ -45,6 +48,20 @@ func (p *pull) install(commit wire.Commit) error {
 	e.link.began.Send()
 	c.release()
 	return nil
+}
+
+// givenUpReceipts returns, for each stream whose receipt the cluster has given up, the last operation that is known to stay made.
+//
+// Those operations must leave the outbox before the install, which makes all earlier commits durable. A parent reports a give-up
+// only until the edge's clock covers it, so if a crash left them behind the install, the next one would take them for pending.
+func (e *Edge) givenUpReceipts(commit wire.Commit) causal.Clock {
+	made := causal.Clock{}
+	for id := range e.state.Load().outbox {
+		if commit.GivenUp && commit.Receipts[id] == 0 {
+			made.Raise(e.survivingReceipt(id, commit.Clock))
+		}
+	}
+	return made
 }
 
 // installed returns the state after an install, and has b store it. It needs the write lock.

@@ -167,13 +167,6 @@ func (p *pull) stage(changes wire.Changes) error {
 }
 
 func (p *pull) commit(c wire.Commit) (err error) {
-	for id := range p.e.state.Load().outbox {
-		if c.GivenUp && c.Receipts[id] == 0 {
-			made := p.e.survivingReceipt(id, c.Clock)
-			c.Receipts.Raise(made)
-			p.stable.Raise(made)
-		}
-	}
 	if len(c.Receipts) > 0 {
 		err = p.e.update(p.ctx, func() error { return p.e.leaveForks(p.ctx, c) })
 	}

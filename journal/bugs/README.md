@@ -382,6 +382,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Absence1: Tombstones take a store past 1.6 times its size](bug-absence1-tombstones-outgrow-the-store.md) | 2027-01-08 | Open |
 | [Remade3: An edge shows what a lost write had replaced, beside its own later write](bug-remade3-ancestor-of-a-lost-write.md) | 2027-01-08 | Fixed |
 | [Remade4: An edge can only estimate what a lost write had replaced](bug-remade4-ancestor-that-left-no-trace.md) | 2027-01-08 | Fixed |
+| [Remade5: An edge that crashes just after a give-up shows its deleted writes again](bug-remade5-crash-while-learning-of-a-give-up.md) | 2027-01-09 | Fixed |
 | [Label1: A salvage loses the writes of a member that was added later](bug-label1-copy-bans-itself.md) | 2027-01-08 | Fixed |
 | [Joiner1: A member whose addition failed halfway has no name for a removed founder](bug-joiner1-removed-founder-has-no-name.md) | 2027-01-09 | Fixed |
 | [Query1: Queries answered wrongly after a large state delta](bug-query1-stale-keys-not-refused.md) | 2027-01-09 | Fixed |

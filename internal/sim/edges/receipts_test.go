@@ -133,6 +133,56 @@ func TestAReplacedWriteStaysGoneWhenItsReceiptIsGivenUpAndOtherEditsAreLost(t *t
 	})
 }
 
+// Only an edge's first install after a give-up is told that receipts may be missing, so a crash must not undo what it concluded.
+func TestADeletedWriteStaysGoneThoughItsEdgeLosesPowerWhileItLearnsOfAGiveUp(t *testing.T) {
+	for name, nextParent := range map[string]string{"resumes": "a", "moves": "b"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			edges.Run(t, sim.Config{Members: 3, LogLimit: 1 << 20}, func(w *edges.World) {
+				y := yard{World: w, a: w.Members[0], b: w.Members[1], c: w.Members[2]}
+				y.Converge()
+				y.quarry = w.AddEdge("quarry", []string{"stock/"}, y.a, y.b) // without the filler, so that installs are quick
+
+				y.Must(y.c.Stop()) // so that the write is made, and stays in the outbox
+				y.atQuarry().put(stock, "deleted", "")
+				y.Rounds(3)
+				y.a.Delete(stock, y.a.Get(stock).Context)
+				y.Rounds(3)
+				y.atQuarry().want(stock)
+				y.quarry.Reach()
+				y.pad()
+				y.at(y.a).fill(0, 20_000) // so that the receipt leaves the log
+				y.Rounds(10)
+				y.loseReceipts(y.a)
+				y.Must(y.b.Stop())
+				y.a.Salvage(y.a.GiveUp(), y.b.SetAside(), y.c.SetAside())
+
+				image := y.quarry.Disk.Image()
+				for step, ended := 1, false; !ended; step++ {
+					y.quarry.Restore(image)
+					y.quarry.Disk.CutPowerAt(sim.Nth(step, sim.On("sync", "")), 0)
+					y.quarry.Reach(y.a)
+					y.Await("a power cut or an empty outbox", 200, func() bool {
+						s := y.quarry.Status().Edge
+						return !y.quarry.Up() || s.Linked && !s.Comparing && s.Outbox == 0
+					})
+					ended = y.quarry.Up()
+					y.quarry.Reach()
+					y.quarry.Disk.Mend()
+					y.quarry.Restart()
+					y.atQuarry().want(stock)
+					y.quarry.MoveTo(y.Member(nextParent))
+					y.quarry.Await("end its comparison", func(s edge.SyncStatus) bool { return s.Linked && !s.Comparing })
+					y.atQuarry().want(stock)
+					y.quarry.Settle()
+					y.at(y.a).want(stock)
+					y.quarry.Reach()
+				}
+			})
+		})
+	}
+}
+
 // giveUpReceipts has a lone member lose its receipts, once they have left its log.
 func (y yard) giveUpReceipts() {
 	y.pad()
