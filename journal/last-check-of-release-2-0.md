@@ -90,7 +90,7 @@ The other excuses also limit what a pass shows:
 | pending writes that a member had replaced | 5 |
 | unknown outcomes at a member that was damaged | 86,817 |
 | unknown outcomes at a member whose disk was replaced | 41,862 |
-| sightings of a version lost in a range that was given up | 703,030 |
+| times that a read lacked a version in a range that was given up | 703,030 |
 | writes in doubt that an edge set aside and exported | 4,895 |
 
 ## The scenes of earlier bugs
