@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry is one bug of release 1.0, or of a fix since: how it showed, what caused it, how it was fixed, and which test shows it. The letter and number are only its name, and are not a rule of the protocol.
-Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has gone. To add one, name its file `bug-NAME.md`, begin it as [any entry](../README.md), and give it a line here.
+Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has gone. A finding that proved to be no bug of the store is `In force`. To add one, name its file `bug-NAME.md`, begin it as [any entry](../README.md), and give it a line here.
 
 | bug | date | status |
 | --- | --- | --- |
@@ -394,3 +394,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Marks1: A member with a damaged log refused its own contexts once a peer was restored](bug-marks1-damaged-log-taken-for-a-resume.md) | 2027-01-09 | Fixed |
 | [Marks2: A member refuses its lost disk's contexts once a backup brings back part of an origin](bug-marks2-origin-that-a-backup-brings-back.md) | 2027-01-09 | Open |
 | [Holes24: A compaction that could not fit kept a member damaged and full](bug-holes24-compaction-takes-the-room-of-a-repair.md) | 2027-01-09 | Fixed |
+| [Bound2: The recorder counts an edge's outbox against the bound](bug-bound2-outbox-counted-against-the-bound.md) | 2027-01-09 | In force |

@@ -57,3 +57,33 @@ func TestAChangeOfTheRosterDuringAPushHoldsUpNoWrite(t *testing.T) {
 		}
 	})
 }
+
+// A home's entries of an outbox are new writes, so the bound counts from the last.
+func TestMembersAreLevelWithinTheBoundOfALongOutboxsLastWrite(t *testing.T) {
+	t.Parallel()
+	const bound, slowSync = 20, 8 * crowdedSync
+	edges.Run(t, sim.Config{Members: 5, Round: 100 * time.Millisecond, LogLimit: wal.LimitMin}, func(w *edges.World) {
+		home := w.Members[0]
+		w.Converge()
+		quarry := w.AddEdge("quarry", held, home)
+		quarry.Reach()
+		crew := yard{World: w}.crew(quarry.Client())
+		for i := range longOutbox {
+			crew.put(numbered(i), "pad replaced", "")
+		}
+		for _, m := range w.Members {
+			m.Disk.SlowSyncs("/", slowSync)
+		}
+		quarry.Reach(home)
+		entered := func(i int) func() bool { return func() bool { return len(home.Values(numbered(i))) > 0 } }
+		w.Await("the first write", edges.SettleRounds, entered(0))
+		push := w.Await("the last write", 10*bound, entered(longOutbox-1))
+		level := w.Await("one clock", bound, func() bool { return w.Level(w.Members...) })
+		w.T.Logf("the outbox took %.1f rounds, and the members were level %.1f later", push, level)
+		if push <= bound {
+			w.T.Error("the outbox did not outlast the bound, so nothing was shown")
+		}
+		quarry.Settle()
+		w.Converge()
+	})
+}
