@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -55,9 +56,14 @@ func inRanges(ranges []record.Range, key string) bool {
 
 // lossOf finds the latest loss that may have taken a write's effect on a key. It is no earlier than the phase of a time.
 func (j *Judge) lossOf(w *write, key string, by int64) *loss {
+	return j.lossBefore(w, key, by, math.MaxInt64)
+}
+
+// lossBefore is lossOf among the losses that came before a moment.
+func (j *Judge) lossBefore(w *write, key string, by, moment int64) *loss {
 	_, until := j.phaseOf(by)
 	for _, l := range slices.Backward(j.losses) {
-		if l.until <= until && w.any.Start < l.at && (l.givenUp || j.wasStranded(w, l.at)) && inRanges(l.ranges, key) {
+		if l.until <= until && w.any.Start < l.at && l.at < moment && (l.givenUp || j.wasStranded(w, l.at)) && inRanges(l.ranges, key) {
 			return l
 		}
 	}

@@ -76,8 +76,10 @@ func (j *Judge) apply(scope *knowledge, w *write, why string, e *record.Entry) {
 	}
 	scope.applied[w] = true
 	lost := func(key string) bool {
-		l := j.lossOf(w, key, e.End)
-		return l != nil && (why != "acked" || e.Start > l.at)
+		if why == "acked" { // a retry gets the first answer, even if a loss has taken the write since
+			return j.lossBefore(w, key, e.End, e.Start) != nil
+		}
+		return j.lossOf(w, key, e.End) != nil
 	}
 	for _, v := range w.versions {
 		if !lost(v.key) {
