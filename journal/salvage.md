@@ -49,6 +49,8 @@ The imports that made those keys peaked at 151 and 158 MB. Afterwards both membe
 - A salvage of one folder at two members at once writes its values twice.
 - A second life whose every overlapping edit is lost, in a folder whose store is lost too, may look like unsent edits, unless the operator gives `--forked`.
 - The lost batch's increment still counts if a later running sum includes it. Taking it off would guess.
+  The judge does not know this, and fails a run in which a peer's disk and then the writer's store are lost (`all`, seed 372424898: `minority`, then `manifests`).
+  There 133 edits had no copy left. One's increment counted without its batch, and two values that they had replaced came back. `TestASalvageEntersWhatFollowsEditsThatWereLostWithTwoDisks`
 
 ## The old tests
 
