@@ -76,7 +76,7 @@ func (st *state) admit(tree reader, after engine.Session) error {
 // explain turns an error of the storage, or of a wait, into one for a client.
 func (e *Edge) explain(err error) error {
 	switch gaveUp := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled); {
-	case errors.Is(err, ErrNotHeld), err == ErrFilling, err == engine.ErrSessionLost, err == kv.ErrTooManyBytes:
+	case errors.Is(err, ErrNotHeld), err == ErrFilling, errors.Is(err, engine.ErrSessionLost), err == kv.ErrTooManyBytes:
 		return err
 	case errors.Is(err, db.ErrClosed):
 		return engine.ErrClosed
