@@ -7,6 +7,7 @@ and ran [the recorder](../docs/testing.md#the-recorder) with every kind of fault
 
 **In 33 runs and 3.1 million calls, no write was lost beyond the judge's excuses. Six runs failed:** one on a wrong answer at an edge, which is fixed, two on stated limits, and three on time alone.
 After the last fix, four runs of five passed, and one of `all` missed the bound on rounds.
+[Five more runs](#five-more-runs-with-cores-of-their-own) followed, and three of those failed.
 
 ## The runs
 
@@ -69,6 +70,31 @@ Writes at five members took over 4 s, and the next survey took 492 rounds. Retri
 
 **169802721 missed the bound,** with 52 rounds at the survey after `stock`. The suite shared its cores, and the load of the 32 was over 100. W15 excepts overload, which is the likely cause. No run of `all` at this commit had cores to itself.
 The other, 473180362, spent most of its time in one `away`, and so drew few kinds of fault.
+
+## Five more runs, with cores of their own
+
+We wanted to know whether overload explained the three failures on time. So we ran those seeds once more, with the bug's seed and a fresh one, on the code of dbf8dd61. Each had eight cores to itself.
+Models that wrote none of the code traced the failures.
+
+| `--faults` | seed | outcome |
+| --- | --- | --- |
+| `all --duration 3m` | 169802721 | pass, in at most 9 rounds |
+| `all --duration 3m` | 106132274 | pass |
+| `all --duration 3m` | 752706319 | **fail:** 32 rounds, at another survey than before |
+| `loss,losskill,edgecopy,edgecut,edgemove,cut,wipe,role --duration 150s` | 392574120 | **fail:** a false alarm of the judge |
+| `all --duration 3m` | 372424898 | **fail:** edits that were lost with two disks |
+
+The two passes fit overload, but do not prove it, since a seed does not fix the timing.
+
+**752706319.** A member was still [entering an edge's outbox](bugs/bug-bound2-outbox-counted-against-the-bound.md) for 31 or 32 of the rounds. Counted from the edge's last answer, that misses the bound. We changed neither W15 nor the judge.
+
+**392574120.** A write's range was given up, and its retry then got the first answer. The judge looked only at the phase's latest give-up, which came after the retry, and so demanded the write again.
+It now looks for one before the retry, and passes that record. W3 now says what a retry gets, and that it holds for an edge's writes too.
+
+**372424898.** Only one peer had a member's latest edits. That peer was wiped, and then the member's own store was destroyed. With a log of 16 KiB, 133 edits had no copy left, which the salvage reported.
+One's increment [counted without its batch](salvage.md), and W29 now says so. The judge has no excuse for this pair of faults, so `all` can fail on it again.
+
+An edge's log also called a lost session a failed disk, though its client got the right answer. That is fixed.
 
 ## Refused contexts
 
