@@ -89,7 +89,7 @@ The two passes fit overload, but do not prove it, since a seed does not fix the 
 **752706319.** A member was still [entering an edge's outbox](bugs/bug-bound2-outbox-counted-against-the-bound.md) for 31 or 32 of the rounds. Counted from the edge's last answer, that misses the bound. We changed neither W15 nor the judge.
 
 **392574120.** A write's range was given up, and its retry then got the first answer. The judge looked only at the phase's latest give-up, which came after the retry, and so demanded the write again.
-It now looks for one before the retry, and passes that record. W3 now says what a retry gets, and that it holds for an edge's writes too.
+It now looks for one before the retry, and passes that record. A reviewer found that our first cure also excused a write whose first attempt was refused, and closed that gap, which the old judge had too unless a give-up followed. W3 now says what a retry gets, and that it holds for an edge's writes too.
 
 **372424898.** Only one peer had a member's latest edits. That peer was wiped, and then the member's own store was destroyed. With a log of 16 KiB, 133 edits had no copy left, which the salvage reported.
 One's increment [counted without its batch](salvage.md), and W29 now says so. The judge has no excuse for this pair of faults, so `all` can fail on it again.

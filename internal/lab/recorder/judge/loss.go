@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -63,7 +64,7 @@ func (j *Judge) lossOf(w *write, key string, by int64) *loss {
 func (j *Judge) lossBefore(w *write, key string, by, moment int64) *loss {
 	_, until := j.phaseOf(by)
 	for _, l := range slices.Backward(j.losses) {
-		if l.until <= until && w.any.Start < l.at && l.at < moment && (l.givenUp || j.wasStranded(w, l.at)) && inRanges(l.ranges, key) {
+		if l.until <= until && cmp.Or(w.first, w.any).Start < l.at && l.at < moment && (l.givenUp || j.wasStranded(w, l.at)) && inRanges(l.ranges, key) {
 			return l
 		}
 	}

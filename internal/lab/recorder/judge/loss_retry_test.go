@@ -22,3 +22,29 @@ func TestARetryOwesItsWriteUnlessAGiveUpCameBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+// The first attempt was refused, so the retry makes the write, after the give-up. W3 does not cover it.
+func TestAWriteFirstMadeAfterAGiveUpIsOwed(t *testing.T) {
+	for _, later := range []bool{false, true} {
+		s := newStory(false)
+		s.disk("a", "refill", 0)
+		first := s.write("a", put("k", "x", nil))
+		retry := *first
+		first.Status, first.Code, first.Dots = 503, "syncing", nil
+		s.salvage(s.giveUp("j", "z"))
+		s.survey()
+		retry.Life = 0
+		s.log(&retry)
+		s.get("a", "k=")
+		if later {
+			s.salvage(s.giveUp("j", "z"))
+			s.survey()
+		} else {
+			s.survey("k=x")
+		}
+		failures := Check(s.entries).Failures
+		if len(failures) == 0 {
+			t.Errorf("later give-up %v: a lost write is excused", later)
+		}
+	}
+}
