@@ -5,9 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -24,33 +22,21 @@ import (
 // ErrPositionGone says that the feed cannot go on from a position without missing an edit.
 var ErrPositionGone = errors.New("this replica no longer has every edit after that position")
 
-const (
-	// These bound the time and the memory of one page of the feed.
-	feedEntriesMax, feedBytesMax = 64 << 10, 4 << 20
-	// readerKeep is the least time for which edits are kept while somebody reads the feed.
-	readerKeep = time.Minute
-	// keepMarks is how finely the time for which edits are kept is divided.
-	keepMarks = 64
-)
+// These bound the time and the memory of one page of the feed.
+const feedEntriesMax, feedBytesMax = 64 << 10, 4 << 20
 
 // A Feed gives every edit that a replica has delivered, in the order of its log.
 type Feed struct {
-	eng    *engine.Engine
-	db     *kv.DB
-	keep   time.Duration
-	readAt atomic.Pointer[time.Time]
-	marks  []mark // oldest first; only housekeeping uses them
+	eng     *engine.Engine
+	db      *kv.DB
+	keep    time.Duration
+	readers *readers
+	marks   []mark // oldest first; only housekeeping uses them
 }
 
 // New returns a feed that has the log keep edits for some time, within its limit.
 func New(eng *engine.Engine, db *kv.DB, keep time.Duration) *Feed {
-	return &Feed{eng: eng, db: db, keep: keep}
-}
-
-// A mark says that the log had come no further than a position at some time.
-type mark struct {
-	at       time.Time
-	position uint64
+	return &Feed{eng: eng, db: db, keep: keep, readers: loadReaders(eng.Volume(), eng.Options().Dir)}
 }
 
 // A Position is the place after an entry of the log. An entry is one batch.
@@ -95,11 +81,11 @@ type Page struct {
 
 // Read returns a page of edits, once they are on the disk, or else a Gap.
 func (f *Feed) Read(ctx context.Context, q Query) (page Page, session engine.Session, err error) {
-	f.readAt.Store(new(time.Now()))
+	f.readers.note()
 	if q.After != (Position{}) {
-		if held, err := f.eng.Holds(q.After.Session); err != nil {
+		if held, err := f.eng.Holds(q.After.Session); err != nil && !errors.Is(err, engine.ErrSessionLost) {
 			return Page{}, engine.Session{}, err
-		} else if !held { // its number means nothing in this log
+		} else if !held { // its number may mean nothing in this log
 			return Page{}, engine.Session{}, f.gapAfter(ctx, 0)
 		}
 	}
@@ -118,7 +104,7 @@ func (f *Feed) Read(ctx context.Context, q Query) (page Page, session engine.Ses
 	if err != nil {
 		return Page{}, engine.Session{}, err
 	} else if gone {
-		return Page{}, engine.Session{}, f.gapAfter(ctx, q.After.Position)
+		return Page{}, engine.Session{}, f.gapAfter(ctx, page.Next.Position) // past the entries that the reader does not want
 	}
 	page.Next, page.More = positionIn(session, page.Next.Position), page.Next.Position < end
 	return page, session, nil
@@ -268,27 +254,4 @@ func (p *pager) document(ctx context.Context, key string) (*document.View, error
 	}
 	p.Memory += view.Size()
 	return view, nil
-}
-
-// KeepAfter returns the position after which the log should keep even stable edits.
-// It is called each round. Edits from before this incarnation count as made when it began.
-func (f *Feed) KeepAfter(now time.Time, head uint64) uint64 {
-	keep := f.keep
-	if read := f.readAt.Load(); read != nil && now.Sub(*read) < readerKeep {
-		keep = max(keep, readerKeep)
-	}
-	if keep == 0 {
-		f.marks = nil
-		return math.MaxUint64
-	}
-	if last := len(f.marks) - 1; last < 0 || now.Sub(f.marks[last].at) >= keep/keepMarks {
-		f.marks = append(f.marks, mark{now, head})
-	}
-	for len(f.marks) > 1 && now.Sub(f.marks[1].at) >= keep {
-		f.marks = f.marks[1:]
-	}
-	if now.Sub(f.marks[0].at) < keep {
-		return 0
-	}
-	return f.marks[0].position
 }

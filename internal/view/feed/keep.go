@@ -1,0 +1,85 @@
+package feed
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+const (
+	// readerKeep is the least time for which edits are kept while somebody reads the feed.
+	readerKeep = time.Minute
+	// keepMarks is how finely the time for which edits are kept is divided.
+	keepMarks = 64
+	// readersFile is an empty file in the data folder, which exists while somebody reads the feed.
+	readersFile = "feed-has-readers"
+)
+
+// readers knows whether the feed has been read within readerKeep. If it had been when the replica stopped, the next start counts as a read.
+type readers struct {
+	files vfs.FS
+	path  string
+
+	mu     sync.Mutex
+	readAt time.Time
+	saved  bool // the file exists
+}
+
+func loadReaders(files vfs.FS, dir string) *readers {
+	r := &readers{files: disk.Impatient(files), path: files.PathJoin(dir, readersFile)}
+	if r.saved = disk.Exists(files, r.path); r.saved {
+		r.readAt = time.Now()
+	}
+	return r
+}
+
+// note is told of each read. A disk that takes no writes still serves the feed, and the next read tries to save the file again.
+func (r *readers) note() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.readAt = time.Now()
+	r.saved = r.saved || disk.WriteFile(r.files, r.path, nil) == nil
+}
+
+// present reports whether the feed is being read, and removes the file once it is not.
+func (r *readers) present(now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now.Sub(r.readAt) < readerKeep {
+		return true
+	}
+	r.saved = r.saved && disk.RemoveAll(r.files, r.path) != nil
+	return false
+}
+
+// A mark says that the log had come no further than a position at some time.
+type mark struct {
+	at       time.Time
+	position uint64
+}
+
+// KeepAfter returns the position after which the log should keep even stable edits.
+// It is called each round. Edits from before this incarnation count as made when it began.
+func (f *Feed) KeepAfter(now time.Time, head uint64) uint64 {
+	keep := f.keep
+	if f.readers.present(now) {
+		keep = max(keep, readerKeep)
+	}
+	if keep == 0 {
+		f.marks = nil
+		return math.MaxUint64
+	}
+	if last := len(f.marks) - 1; last < 0 || now.Sub(f.marks[last].at) >= keep/keepMarks {
+		f.marks = append(f.marks, mark{now, head})
+	}
+	for len(f.marks) > 1 && now.Sub(f.marks[1].at) >= keep {
+		f.marks = f.marks[1:]
+	}
+	if now.Sub(f.marks[0].at) < keep {
+		return 0
+	}
+	return f.marks[0].position
+}
