@@ -55,9 +55,10 @@ type Conflicts struct {
 }
 
 type conflictState struct {
-	// The routine sweeps answer for every change that has not been read. The urgent ones go first, and answer
-	// only for those that are likely to have made conflicts, so they pass over all but a few records.
+	// The routine sweeps answer for every change that has not been read, and merge every record that has two values.
+	// The urgent ones only list likely conflicts sooner: they pass over the records that have no edit beyond checked.
 	urgent, routine sweeps
+	checked         causal.Clock
 	exactAt         time.Time // when the table was last known to be right
 
 	sweptAt, savedAt time.Time // when the last routine sweep began, and the checkpoint was last saved
@@ -65,9 +66,8 @@ type conflictState struct {
 
 // sweeps is the state of one kind of them.
 type sweeps struct {
-	checked causal.Clock // covers the edits that need none
-	sweep   *sweep       // in progress
-	owed    bool         // something has changed unchecked since that began
+	sweep *sweep // in progress
+	owed  bool   // something has changed unchecked since that began
 
 	restsUntil time.Time // is the goroutine's own
 }
@@ -78,7 +78,7 @@ func (s *conflictState) behind() bool { return s.urgent.behind() || s.routine.be
 
 func (s *conflictState) kinds() []*sweeps { return []*sweeps{&s.urgent, &s.routine} }
 
-// A sweep is a pass over the records. When it ends, its clock is checked.
+// A sweep is a pass over the records. When an urgent one ends, its clock is checked.
 type sweep struct {
 	clock causal.Clock
 	from  string // the first key that it has yet to reach
@@ -129,13 +129,11 @@ func (c *Conflicts) Lag() time.Duration {
 func (c *Conflicts) Installing(b engine.Tables, oldToo bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.behind() {
+	if _, none := c.suspects.unchecked(0); none && !c.behind() {
 		c.exactAt = time.Now()
 	}
 	if b.SetConflictsExact(0); oldToo {
-		for _, kind := range c.kinds() {
-			kind.checked, kind.sweep = nil, nil
-		}
+		c.checked, c.urgent.sweep, c.routine.sweep = nil, nil, nil
 		c.save(b)
 	}
 	c.urgent.owed, c.routine.owed = true, true
@@ -272,7 +270,7 @@ func (c *Conflicts) checkSuspects(all bool) (h haul) {
 		due := !h.busy || time.Since(c.sweptAt) >= routineRounds*c.eng.Options().Round
 		if urgent.owed && urgent.sweep == nil && !h.flooded {
 			urgent.sweep, urgent.owed = new(now), false
-			if routine.sweep == nil && routine.checked.CoversAll(urgent.checked) { // one pass does for both
+			if routine.sweep == nil && (!h.busy || len(c.checked) == 0) { // one pass does for both
 				routine.sweep, routine.owed, c.sweptAt = urgent.sweep, false, now.began
 			}
 		}
@@ -286,9 +284,10 @@ func (c *Conflicts) checkSuspects(all bool) (h haul) {
 	err = c.check(h.keys)
 	_ = c.locked(func(b engine.Tables) {
 		for _, kind := range c.kinds() {
-			if kind.owed = kind.owed || err != nil; !kind.behind() && !h.partial {
-				kind.checked = now.clock
-			}
+			kind.owed = kind.owed || err != nil
+		}
+		if !c.urgent.behind() && !h.partial {
+			c.checked = now.clock
 		}
 		if !c.behind() && !h.partial {
 			c.exactAt = now.began
@@ -366,12 +365,13 @@ func (c *Conflicts) conflicted(key string, record store.Record) (has bool, err e
 // step takes a sweep some way further, if there is one, and reports whether there is more to do.
 func (c *Conflicts) step(kind *sweeps) (more bool) {
 	c.mu.Lock()
-	s, checked := kind.sweep, kind.checked
+	s, checked := kind.sweep, c.checked
+	thorough := s == c.routine.sweep
 	c.mu.Unlock()
 	if s == nil {
 		return false
 	}
-	found, next, err := c.search(s.from, checked)
+	found, next, err := c.search(s.from, func(r *causal.Record) bool { return thorough || editedSince(r, checked) })
 	var doubtful []string
 	if err == nil { // what is listed there may have been resolved
 		err = c.table().Each(store.Range{From: s.from, To: next}, func(key string) bool {
@@ -403,9 +403,12 @@ func (c *Conflicts) step(kind *sweeps) (more bool) {
 		} else if c.routine.sweep == s {
 			c.exactAt = s.began
 		}
+		if c.urgent.sweep == s {
+			c.checked = s.clock
+		}
 		for _, kind := range c.kinds() {
 			if kind.sweep == s {
-				kind.checked, kind.sweep = s.clock, nil
+				kind.sweep = nil
 			}
 		}
 		if _, none := c.suspects.unchecked(0); none && !c.behind() {
@@ -416,21 +419,27 @@ func (c *Conflicts) step(kind *sweeps) (more bool) {
 	return next != "" && err == nil
 }
 
+// editedSince reports whether a record has a version or an increment that a clock lacks. A record with neither
+// may still have a new conflict, since a removal can uncover one and its tombstone can then be trimmed.
+func editedSince(r *causal.Record, clock causal.Clock) bool {
+	return r.HasSumBeyond(clock.Covers) || slices.ContainsFunc(r.Versions, func(v causal.Version) bool { return !clock.Covers(v.Dot) })
+}
+
 // search returns the next keys that have a conflict, and where it stopped unless that is the end.
-// Only a new version or increment makes a conflict, so it passes over the records that have none.
-func (c *Conflicts) search(from string, checked causal.Clock) (keys map[string]bool, next string, err error) {
+// It passes over the narrow records that are not wanted.
+func (c *Conflicts) search(from string, wanted func(*causal.Record) bool) (keys map[string]bool, next string, err error) {
 	keys = map[string]bool{}
 	records, worked := c.eng.Store().SoundRecords(from), c.work()
-	isNew := func(v causal.Version) bool { return !checked.Covers(v.Dot) }
+	var whole causal.Record
 	for read, tired := 1, false; records.Valid() && err == nil; records.Next() {
 		if tired {
 			next = records.Key()
 			break
 		}
 		record := records.Peek()
-		whole, narrow := record.Narrow()
-		suspect := !narrow || len(whole.Versions)+len(whole.Sums) > 1 &&
-			(slices.ContainsFunc(whole.Versions, isNew) || whole.HasSumBeyond(checked.Covers))
+		var narrow bool
+		whole, narrow = record.Narrow()
+		suspect := !narrow || len(whole.Versions)+len(whole.Sums) > 1 && wanted(&whole)
 		if suspect {
 			var has bool
 			if has, err = c.conflicted(records.Key(), record); has {
@@ -458,36 +467,4 @@ func (c *Conflicts) recount() {
 		c.count.Store(n)
 	}
 	c.counted.Store(err == nil)
-}
-
-// save adds the checkpoint to a batch. It needs mu.
-func (c *Conflicts) save(b engine.Tables) {
-	appendTime := func(b []byte, at time.Time) []byte { return codec.AppendUint(b, max(0, at.UnixMilli())) }
-	checkpoint := appendTime(nil, c.exactAt)
-	for _, kind := range c.kinds() {
-		s := kind.sweep
-		if checkpoint = codec.AppendBool(kind.checked.Append(checkpoint), s != nil); s != nil {
-			checkpoint = codec.AppendBytes(appendTime(s.clock.Append(checkpoint), s.began), s.from)
-		}
-	}
-	b.SetConflictCheckpoint(checkpoint)
-	c.savedAt = time.Now()
-}
-
-// load goes on from the checkpoint, or from nothing if that cannot be read. It comes before the log is replayed.
-func (c *Conflicts) load() {
-	owed := !c.table().Exact() // the last incarnation's suspects are lost
-	checkpoint, _ := c.table().Checkpoint()
-	r := codec.NewReader(checkpoint)
-	exactAt := time.UnixMilli(int64(r.Uint()))
-	for _, kind := range c.kinds() {
-		if *kind = (sweeps{checked: causal.ReadClock(r), owed: owed}); r.Bool() {
-			kind.sweep = &sweep{clock: causal.ReadClock(r), began: time.UnixMilli(int64(r.Uint())), from: string(r.Bytes())}
-		}
-	}
-	if r.Done() != nil { // nothing suggests that the whole store is urgent
-		c.urgent, c.routine = sweeps{}, sweeps{owed: owed}
-	} else if owed {
-		c.exactAt = exactAt
-	}
 }
