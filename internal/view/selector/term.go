@@ -2,7 +2,6 @@ package selector
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"strconv"
 	"strings"
@@ -82,11 +81,6 @@ func appendTerm(b, value []byte) []byte {
 // A number is 0.DIGITS times ten to an exponent, with no zero at either end of the digits. Its term has the exponent,
 // and then two digits to a byte. A negative number has all that inverted, and then negativeEnd.
 const (
-	// An exponent of up to shortExponentMax either way takes one byte. Any other takes a marker and eight bytes.
-	shortExponentMax, exponentBias = 100, 128
-	lowExponent, highExponent      = 0x02, 0xfd
-	// exponentMax is where exponents stop being told apart.
-	exponentMax = 1e18
 	// pairBias keeps the digits clear of the bytes that an index must escape.
 	pairBias = 2
 	// negativeEnd is above every inverted pair, so that -1.2 comes after -1.23.
@@ -95,20 +89,19 @@ const (
 
 func appendNumber(b, text []byte) []byte {
 	text, negative := bytes.CutPrefix(text, []byte("-"))
-	var exponent int64
+	var exponent []byte
 	if e := bytes.IndexAny(text, "eE"); e >= 0 {
-		exponent, _ = strconv.ParseInt(string(text[e+1:]), 10, 64) // one that is out of range comes back as the nearest
-		text, exponent = text[:e], min(max(exponent, -exponentMax), exponentMax)
+		text, exponent = text[:e], text[e+1:]
 	}
 	whole, fraction, _ := bytes.Cut(text, []byte("."))
 	all := append(append(make([]byte, 0, 32), whole...), fraction...)
 	digits := bytes.TrimLeft(all, "0")
-	exponent += int64(len(digits) - len(fraction))
+	shift := int64(len(digits) - len(fraction))
 	if digits = bytes.TrimRight(digits, "0"); len(digits) == 0 {
 		return append(b, kindZero)
 	}
 	start := len(b)
-	b = appendExponent(append(b, kindPositive), exponent)
+	b = appendExponent(append(b, kindPositive), exponent, shift)
 	for digits = append(digits, '0'); len(digits) > 1; digits = digits[2:] {
 		b = append(b, pairBias+10*(digits[0]-'0')+digits[1]-'0')
 	}
@@ -118,16 +111,6 @@ func appendNumber(b, text []byte) []byte {
 		b = append(b, negativeEnd)
 	}
 	return b
-}
-
-func appendExponent(b []byte, exponent int64) []byte {
-	switch {
-	case exponent < -shortExponentMax:
-		return binary.BigEndian.AppendUint64(append(b, lowExponent), uint64(exponent))
-	case exponent > shortExponentMax:
-		return binary.BigEndian.AppendUint64(append(b, highExponent), uint64(exponent))
-	}
-	return append(b, byte(exponent+exponentBias))
 }
 
 func invert(b []byte) {
@@ -157,10 +140,8 @@ func (t Term) JSON() []byte {
 // spellMagnitude writes a number in full, unless that takes more than zerosMax zeros.
 func spellMagnitude(encoded []byte) string {
 	const zerosMax = 20
-	exponent, pairs := int64(encoded[0])-exponentBias, encoded[1:]
-	if encoded[0] == lowExponent || encoded[0] == highExponent {
-		exponent, pairs = int64(binary.BigEndian.Uint64(pairs)), pairs[8:]
-	}
+	spelled, pairs := cutExponent(encoded)
+	exponent, _ := strconv.ParseInt(string(spelled), 10, 32) // one that is out of range comes back as the nearest
 	var all []byte
 	for _, pair := range pairs {
 		all = append(all, '0'+(pair-pairBias)/10, '0'+(pair-pairBias)%10)
@@ -168,7 +149,7 @@ func spellMagnitude(encoded []byte) string {
 	digits := strings.TrimRight(string(all), "0")
 	switch zeros := exponent - int64(len(digits)); {
 	case zeros > zerosMax || exponent < -zerosMax:
-		return strings.TrimSuffix(digits[:1]+"."+digits[1:], ".") + "e" + strconv.FormatInt(exponent-1, 10)
+		return strings.TrimSuffix(digits[:1]+"."+digits[1:], ".") + "e" + string(addDecimal(spelled, -1))
 	case zeros >= 0:
 		return digits + strings.Repeat("0", int(zeros))
 	case exponent > 0:
