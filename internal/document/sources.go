@@ -16,7 +16,11 @@ type Source struct {
 
 // Sources returns one for each such field, in the order of their paths, and then one for each counter that is in or under a conflict.
 func (d *Document) Sources() []Source {
-	return d.nodes[""].appendContestedCounters(d.nodes[""].appendSources([]Source{}), false)
+	sources := d.nodes[""].appendContestedCounters(d.nodes[""].appendSources([]Source{}), false)
+	for i := range sources {
+		sources[i].From = detached(sources[i].From)
+	}
+	return sources
 }
 
 func (n *node) appendContestedCounters(sources []Source, contested bool) []Source {

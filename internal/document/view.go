@@ -29,6 +29,12 @@ type Conflict struct {
 	Values []Value
 }
 
+// detached returns a source that a View can keep, though the memory of its record is reused.
+func detached(source causal.Version) causal.Version {
+	source.Author = slices.Clone(source.Author)
+	return source
+}
+
 // View returns what a reader sees. Replicas that have delivered the same edits return the same.
 func (d *Document) View() View {
 	v := View{Partial: d.partial}
@@ -100,10 +106,10 @@ func (n *node) appendConflicts(conflicts []Conflict) []Conflict {
 	if n.conflicted() {
 		c := Conflict{Path: n.path}
 		for _, v := range n.values {
-			c.Values = append(c.Values, Value{JSON: append([]byte(nil), v.JSON...), From: v.From})
+			c.Values = append(c.Values, Value{JSON: append([]byte(nil), v.JSON...), From: detached(v.From)})
 		}
 		if n.object != nil {
-			c.Values = append(c.Values, Value{JSON: n.appendObject(nil), From: n.object.of.source()})
+			c.Values = append(c.Values, Value{JSON: n.appendObject(nil), From: detached(n.object.of.source())})
 		}
 		conflicts = append(conflicts, c)
 	}
