@@ -19,6 +19,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [A14: Clients gave part of a document as the whole](bug-a14-partial-was-hidden.md) | 2027-01-05 | Fixed |
 | [A15: A token that expired during a slow body still wrote](bug-a15-expired-token-writes.md) | 2027-01-05 | Fixed |
 | [A16: The console counted an increment twice](bug-a16-console-counts-twice.md) | 2027-01-05 | Fixed |
+| [Access1: One batch of indexed arrays took every member past its memory](bug-access1-one-batch-fills-an-index-memtable.md) | 2027-01-09 | Fixed |
 | [C1: A resumed full resync brought a deleted record back](bug-c1-resumed-resync.md) | 2027-01-05 | Fixed |
 | [C2: A full resync removed a sibling that nobody had replaced](bug-c2-key-before-split-record.md) | 2027-01-05 | Fixed |
 | [C3: A log that was set aside was never replayed, so its good copies were given up](bug-c3-set-aside-log-never-replayed.md) | 2027-01-05 | Fixed |
@@ -36,8 +37,12 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [C15 P10: Ranges that were given up were never listed](bug-c15-losses-not-listed.md) | 2027-01-05 | Fixed |
 | [C16: A run that had failed still declared the loss](bug-c16-loss-declared-after-failure.md) | 2027-01-05 | Fixed |
 | [C17: A holder of the start of a renamed branch keeps it under both names](bug-c17-start-of-a-branch.md) | 2027-01-05 | Fixed |
+| [Core9: A scan gave a conflict the authors of the next document](bug-core9-authors-of-the-next-document.md) | 2027-01-09 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Fixed |
+| [Promise2: After a resync, a conflict with an edge's increment was not listed](bug-promise2-sweep-passes-over-a-conflict.md) | 2027-01-09 | Fixed |
+| [Promise4: A document that crossed the limit of entries was missed or repeated](bug-promise4-limit-of-entries-between-pages.md) | 2027-01-09 | Fixed |
+| [Promise6: After a resync, a conflict that a delete had uncovered was not listed](bug-promise6-delete-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
 | [Sets1: The offset of a recovered sum is renamed with the other life](bug-sets1-offset-of-a-copy.md) | 2027-01-05 | Fixed |
 | [D3 P11: A sum that went on after its fold counted twice](bug-d3-sum-after-its-fold.md) | 2027-01-05 | Fixed |
 | [D4: A lost increment was taken off a stocktake](bug-d4-lost-increment.md) | 2027-01-05 | Fixed |
@@ -395,3 +400,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Marks2: A member refuses its lost disk's contexts once a backup brings back part of an origin](bug-marks2-origin-that-a-backup-brings-back.md) | 2027-01-09 | Open |
 | [Holes24: A compaction that could not fit kept a member damaged and full](bug-holes24-compaction-takes-the-room-of-a-repair.md) | 2027-01-09 | Fixed |
 | [Bound2: The recorder counts an edge's outbox against the bound](bug-bound2-outbox-counted-against-the-bound.md) | 2027-01-09 | In force |
+| [View1: The feed's resume was the position that it had refused](bug-view1-resume-before-the-gap.md) | 2027-01-09 | Fixed |
+| [View2: A restart forgot that the feed was being read](bug-view2-restart-forgets-readers.md) | 2027-01-09 | Fixed |
+| [View3: Declaring an equal index wrote nothing](bug-view3-equal-declaration-not-written.md) | 2027-01-09 | Fixed |
+| [View4: A removed $max uncovered a conflict that a resynced member did not list](bug-view4-removed-max-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
+| [View7: Pages of groups missed a document whose long value changed](bug-view7-groups-miss-long-values.md) | 2027-01-09 | Fixed |
+| [View12: Numbers with exponents past 10^18 matched wrongly](bug-view12-exponents-past-18-digits.md) | 2027-01-09 | Fixed |
+| [View13: The feed answered session_lost, with no resume](bug-view13-feed-says-session-lost.md) | 2027-01-09 | Fixed |

@@ -1,11 +1,11 @@
 package index
 
 import (
+	"cmp"
 	"slices"
 
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/storage/store"
-	"depotledger.example/depot/internal/view/selector"
 )
 
 // Documents are decoded candidatesMin at a time, which takes a third as long as one by one. As many
@@ -14,16 +14,16 @@ const candidatesMin, candidatesMax = 16, 128
 
 // A candidate is a document that a walk must read.
 type candidate struct {
-	entry  []byte // the key at which it was met
-	key    string
-	term   selector.Term // the groupTerm of that entry
-	record store.Record
-	err    error
+	entry        []byte // the key at which it was met
+	key          string
+	terms, links tuple // of that entry
+	record       store.Record
+	err          error
 }
 
 // enlist leaves a document waiting for others, unless those that wait could give the page all its items.
-func (w *walker) enlist(entry, key []byte) error {
-	pg, c := w.page, candidate{entry: slices.Clone(entry), key: document.Prefix + string(key), term: w.groupTerm()}
+func (w *walker) enlist(entry, key, state []byte) error {
+	pg, c := w.page, candidate{entry: slices.Clone(entry), key: document.Prefix + string(key), terms: w.terms, links: linksOf(state)}
 	if pg.footprint.addDocument(c.key); w.candidates == nil && !pg.q.counts() {
 		w.candidates = make([]candidate, 0, min(pg.itemsLacked(), candidatesMax))
 	}
@@ -67,10 +67,14 @@ func (w *walker) addDecoded(some []candidate) error {
 		}
 	}
 	w.expander.Expand()
-	for _, c := range some {
+	for i := range some {
+		c := &some[i]
 		if c.err != nil {
 			return c.err
-		} else if err := pg.now.Merge(pg.ctx, c.key, c.record, func(doc *document.Document) { pg.add(c.key, doc, c.term) }); err != nil {
+		}
+		var unplaced error
+		err := pg.now.Merge(pg.ctx, c.key, c.record, func(doc *document.Document) { unplaced = w.add(c, doc) })
+		if err = cmp.Or(err, unplaced); err != nil {
 			return err
 		} else if pg.isFull() {
 			pg.cursor.last = c.entry

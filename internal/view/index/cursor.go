@@ -70,8 +70,11 @@ func (p *plan) lease(after *cursor) (cursor, error) {
 		return *after, nil
 	}
 	c := cursor{folder: ix.folder(), opening: ix.opening, version: ix.Version, digest: ix.Digest}
+	if p.inKeyOrder() {
+		c.digest = ix.AnyDigest
+	}
 	if after != nil {
-		if c.last = after.last; after.digest != ix.Digest && !p.inKeyOrder() {
+		if c.last = after.last; after.digest != c.digest {
 			return cursor{}, ErrCursorGone
 		}
 	}

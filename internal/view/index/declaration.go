@@ -93,18 +93,16 @@ func readDeclarations(m *kv.Moment) (all []Declaration, _ error) {
 	return all, err
 }
 
-// Declare adds an index to the cluster, unless it has that one already.
+// Declare adds an index to the cluster. One that it has already is written again, so that it survives a concurrent Drop, but is not built again.
 func (s *Set) Declare(ctx context.Context, d Declaration) error {
 	if err := d.check(); err != nil {
 		return err
 	}
 	return s.redeclare(ctx, d.Name, func(old *index, count int) (*kv.Op, error) {
 		switch {
-		case old != nil && old.equal(d):
-			return nil, nil
-		case old != nil:
+		case old != nil && !old.equal(d):
 			return nil, ErrNameTaken
-		case count >= CountMax:
+		case old == nil && count >= CountMax:
 			return nil, ErrTooMany
 		}
 		return &kv.Op{Value: d.encode()}, nil
@@ -121,7 +119,7 @@ func (s *Set) Drop(ctx context.Context, name string) error {
 	})
 }
 
-// redeclare replaces a name's declarations with the op that decide returns, if any. decide is given the index of that name or nil, and how many there are.
+// redeclare replaces a name's declarations with the op that decide returns. decide is given the index of that name or nil, and how many there are.
 func (s *Set) redeclare(ctx context.Context, name string, decide func(old *index, count int) (*kv.Op, error)) error {
 	if err := s.declaring.LockContext(ctx); err != nil {
 		return s.eng.Explain(err)
@@ -137,7 +135,7 @@ func (s *Set) redeclare(ctx context.Context, name string, decide func(old *index
 		return err
 	}
 	op, err := decide(named(indexes, name), len(indexes))
-	if op == nil {
+	if err != nil {
 		return err
 	}
 	op.Key, op.Context = item.Key, item.Context

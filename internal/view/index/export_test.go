@@ -57,3 +57,11 @@ func (s *Set) Paused(do func()) {
 		now.Close()
 	}
 }
+
+// FollowOneStep needs Paused. It follows one run of the log, and returns the size of the first index's memtable, and its limit.
+func (s *Set) FollowOneStep() (held, limit int64) {
+	now, _ := s.db.Moment(s.ctx, false)
+	defer now.Close()
+	_, _ = s.follower.advance(s.ctx, now)
+	return s.all()[0].memtableBytes, s.memtableBytes(1)
+}

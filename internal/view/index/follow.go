@@ -176,7 +176,7 @@ func (ix *index) follows(key string) bool {
 
 // applyEdit changes a document's row by an edit alone, and reports whether it could.
 func (ix *index) applyEdit(e *edit, old *row) bool {
-	if e.position <= ix.emptiedAt && old.sameCells(&row{}) {
+	if e.position <= ix.rereadTo || e.position <= ix.emptiedAt && old.sameCells(&row{}) {
 		return false // the row may have this edit already, and a later one that removed its value
 	}
 	next := row{cells: old.cells}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,8 +24,8 @@ import (
 	"depotledger.example/depot/internal/view/selector"
 )
 
-// layout numbers the encodings of terms, entries and rows. An index of any other is built again.
-const layout = 1
+// layout numbers the encodings of terms, entries, rows and checkpoints. An index of any other is built again.
+const layout = 2
 
 // A checkpoint says what an index's tree holds. Each flush carries one.
 type checkpoint struct {
@@ -32,6 +33,8 @@ type checkpoint struct {
 	Opening uint64 // that saved it
 	// Position is that of the last entry of the log which the index has followed.
 	Position uint64
+	// Begun is the last position whose edits the rows may have. It is past Position only if the index was saved in the midst of a run.
+	Begun uint64
 	// Seen is the latest moment of which it may hold anything. A replica that has not been through that must build it again.
 	Seen engine.Session
 	// Unchecked are the keys whose rows may be wrong, in order. Their edits are not followed.
@@ -44,6 +47,8 @@ type checkpoint struct {
 	Version   version
 	// Digest sums the hashes of the live entries' keys. Indexes with equal entries have equal digests, at any member.
 	Digest uint64
+	// AnyDigest is Digest for only the entries that have termAny.
+	AnyDigest uint64
 }
 
 // An index is this member's copy of one, from its opening until it is dropped or fails.
@@ -71,6 +76,8 @@ type index struct {
 	leased bool
 	// A document that has no row may have been read as late as emptiedAt. See row.readAt.
 	emptiedAt uint64
+	// A row may have the edits up to rereadTo already, from before this opening.
+	rereadTo uint64
 	// No row's key is above lastRow, so a build that has come further has no rows to compare with.
 	lastRow []byte
 	// unreadable are those of the Unchecked keys that the store could not give. They are tried again each round.
@@ -80,6 +87,7 @@ type index struct {
 	progress      float64 // of the build, as of measuredAt
 	measuredAt    time.Time
 	memtableBytes int64
+	memtableLimit func() int64
 	lastFlush     lsm.Flush
 	flushedAt     time.Time
 	flushedTo     uint64 // the Position of the last flush that was begun
@@ -92,6 +100,7 @@ func (s *Set) openIndex(d Declaration, now *kv.Moment) *index {
 	ix := &index{Declaration: d, keys: keysWith(d.Prefix), opening: rand.Uint64(), opened: time.Now(), flushedAt: time.Now()}
 	ix.ctx, ix.fail = context.WithCancelCause(s.ctx)
 	ix.unsynced, ix.leases.held = &s.unsynced, map[version]lease{}
+	ix.memtableLimit = func() int64 { return s.memtableBytes(len(s.all())) }
 	for _, path := range d.Fields {
 		ix.anchors = append(ix.anchors, document.Anchor(path))
 	}
@@ -164,7 +173,7 @@ func (s *Set) resume(ix *index, metadata []byte) error {
 	} else if held, _ := s.eng.Holds(saved.Seen); !held { // in doubt too
 		return fmt.Errorf("it is of a history that this disk lacks: %w", disk.ErrDamaged)
 	}
-	ix.checkpoint, ix.emptiedAt = saved, saved.Seen.Position
+	ix.checkpoint, ix.emptiedAt, ix.rereadTo = saved, saved.Seen.Position, saved.Begun
 	return nil
 }
 
@@ -179,7 +188,7 @@ func (ix *index) close() {
 
 func (ix *index) failed() bool { return ix.ctx.Err() != nil }
 
-// flush begins to save the index, as it is between two entries of the log.
+// flush begins to save the index, as it is between two documents.
 func (ix *index) flush() {
 	if len(ix.writes) > 0 {
 		panic("flush an index whose checkpoint is ahead of its tree")
@@ -261,16 +270,19 @@ func (ix *index) readRow(key string) (row, error) {
 
 // replace gives a document its next row, and the entries of that. They reach the tree together, by the next commit.
 // The position is that of the edit which has changed the document, or zero in a build.
+//
+// One batch can make millions of entries, so a memtable that reaches twice its limit is flushed here, without waiting for the step to end.
 func (ix *index) replace(key string, old, next *row, position uint64) {
 	fields := len(ix.Fields)
+	ix.Begun = max(ix.Begun, position)
 	for terms := range old.entries(fields) {
 		if _, stays := next.find(&terms, fields); !stays {
-			ix.Digest -= ix.writeEntry(key, &terms, nil, position)
+			ix.addToDigests(&terms, -ix.writeEntry(key, &terms, nil, position))
 		}
 	}
 	for terms, below := range next.entries(fields) {
 		if before, had := old.find(&terms, fields); !had {
-			ix.Digest += ix.writeEntry(key, &terms, below[:fields], position)
+			ix.addToDigests(&terms, ix.writeEntry(key, &terms, below[:fields], position))
 		} else if before != below {
 			ix.writeEntry(key, &terms, below[:fields], position)
 		}
@@ -279,6 +291,13 @@ func (ix *index) replace(key string, old, next *row, position uint64) {
 	const writesMax = 128
 	if ix.writeRow(key, old, next); len(ix.writes) >= writesMax {
 		ix.commit()
+		_ = ix.makeRoom(ix.ctx, 2*ix.memtableLimit()) // it fails only as the index does
+	}
+}
+
+func (ix *index) addToDigests(terms *tuple, hash uint64) {
+	if ix.Digest += hash; slices.Contains(terms[:], termAny) {
+		ix.AnyDigest += hash
 	}
 }
 

@@ -118,7 +118,7 @@ func (h *history) write(d *depot) {
 		}
 		ops = append(ops, op)
 	}
-	if _, _, err := d.Write(h.t.Context(), kv.Request{Ops: ops}); err != nil { // such as an increment of a string
+	if _, _, err := d.Write(h.t.Context(), kv.Request{Author: fmt.Sprint("fitter-", d.Clock().Total()), Ops: ops}); err != nil { // such as an increment of a string
 		h.reached["a write was refused"]++
 	}
 	must(h.t, d.Failure())

@@ -94,31 +94,48 @@ func (p *page) itemsLacked() int {
 	return max(p.q.Limit, 1) - len(p.answer.Items)
 }
 
-// add puts a document in the answer if it matches. It counts only in the groups that an entry's term stands for.
-func (p *page) add(key string, doc *document.Document, entry selector.Term) {
+// matches reports whether the query chooses a document, and counts the work of that.
+func (p *page) matches(doc *document.Document) bool {
 	const bytesPerWork = 128
 	p.work += max(doc.Memory()/bytesPerWork-documentWork, 0) // its read has counted for that
-	switch q := p.q; {
-	case !q.Where.Matches(doc):
-	case q.Group != "" && !inexact(entry): // its group as of the first page, since no other entry would count it in a later one
-		*p.group(entry)++
-	case q.Group != "":
-		condition := q.Where.At(q.Group)
-		for _, t := range selector.Terms(doc.Field(q.Group)) {
-			if (condition == nil || condition.Admits(t)) && (entry == termAny || entry == clip(t)) {
-				*p.group(t)++
-			}
-		}
-	case q.Count:
+	return p.q.Where.Matches(doc)
+}
+
+// addItem puts a match in the answer of a query that has no groups.
+func (p *page) addItem(key string, doc *document.Document) {
+	item := kv.Item{Key: key}
+	switch {
+	case p.q.Count:
 		p.answer.Count++
+		return
+	case p.q.Fields == nil:
+		item = p.now.Item(key, doc)
 	default:
-		item := kv.Item{Key: key}
-		if q.Fields == nil {
-			item = p.now.Item(key, doc)
-		} else {
-			item.Document = doc.ViewOf(q.Fields)
-		}
-		p.answer.Items, p.bytes = append(p.answer.Items, item), p.bytes+item.Memory()
+		item.Document = doc.ViewOf(p.q.Fields)
+	}
+	p.answer.Items, p.bytes = append(p.answer.Items, item), p.bytes+item.Memory()
+}
+
+// groupsOf returns the terms that a document now has in the field that the query groups by, if they meet the condition on it.
+func (q *Query) groupsOf(doc *document.Document) []selector.Term {
+	condition := q.Where.At(q.Group)
+	return slices.DeleteFunc(selector.Terms(doc.Field(q.Group)), func(t selector.Term) bool { return condition != nil && !condition.Admits(t) })
+}
+
+func (p *page) addToGroups(terms []selector.Term) {
+	for _, t := range terms {
+		*p.group(t)++
+	}
+}
+
+// addScanned puts a document in the answer if it matches.
+func (p *page) addScanned(key string, doc *document.Document) {
+	switch {
+	case !p.matches(doc):
+	case p.q.Group == "":
+		p.addItem(key, doc)
+	default:
+		p.addToGroups(p.q.groupsOf(doc))
 	}
 }
 
@@ -146,7 +163,7 @@ func (p *page) scan(keys store.Range) error {
 		}
 		key := records.Key()
 		p.work += documentWork
-		err := p.now.Merge(p.ctx, key, records.Peek(), func(doc *document.Document) { p.add(key, doc, termAny) })
+		err := p.now.Merge(p.ctx, key, records.Peek(), func(doc *document.Document) { p.addScanned(key, doc) })
 		if err = cmp.Or(records.Err(), err); err != nil {
 			return err
 		} else if err := p.pass([]byte(key)); err != nil {
@@ -161,7 +178,7 @@ func (p *page) finish(position uint64, err error) (Answer, engine.Session, error
 	switch {
 	case err == errPageFull:
 		p.answer.Next = p.cursor.encode(p.q)
-	case errors.As(err, new(BuildingError)):
+	case errors.As(err, new(BuildingError)) || errors.Is(err, ErrCursorGone):
 		return Answer{}, engine.Session{}, err
 	case err != nil:
 		return Answer{}, engine.Session{}, p.set.eng.Explain(err)

@@ -98,7 +98,7 @@ func (p *plan) merit(q *Query) []int {
 	return []int{narrowing, unread, filtering, len(p.ix.Prefix), -len(p.ix.Fields)}
 }
 
-// inKeyOrder reports whether the query gives every field one value. No edit can then move a match, so its pages need no common moment.
+// inKeyOrder reports whether the query gives every field one value. An edit can then move a match only to or from termAny.
 func (p *plan) inKeyOrder() bool {
 	return !slices.ContainsFunc(p.conditions, func(c *selector.Condition) bool { return c == nil || len(c.Intervals) != 1 || !c.IsPoints() })
 }

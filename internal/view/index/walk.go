@@ -179,7 +179,7 @@ func (w *walker) visit(entry, state []byte) error {
 		pg.cursor.last = w.lastItem
 		return errPageFull
 	case !w.certain:
-		return w.enlist(entry, key)
+		return w.enlist(entry, key, state)
 	case len(w.candidates) > 0: // the page may end at one of those, and must then have counted nothing beyond it
 		if err := w.addCandidates(); err != nil {
 			return err
@@ -210,12 +210,12 @@ func (w *walker) parseTerms(entry []byte) error {
 	return nil
 }
 
-// groupTerm returns the term of the entry in hand for the field that the query groups by, or termAny if the index lacks that field.
-func (w *walker) groupTerm() selector.Term {
-	if w.group < 0 {
-		return termAny
-	}
-	return w.terms[w.group]
+// stateOf returns the state, at the page's version, of a document's entry that differs from another in one field's term.
+func (w *walker) stateOf(key string, terms tuple, field int, term selector.Term) ([]byte, error) {
+	terms[field], w.page.work = term, w.page.work+documentWork
+	w.page.footprint.addDocument(document.Prefix + key) // that entry may be outside the walk
+	history, err := w.ix.tree.Get(appendEntryKey(nil, &terms, key))
+	return stateAt(history, w.page.cursor.version), err
 }
 
 // isFirst reports whether the entry in hand is the least of its document's that may meet the conditions, among those of its group.
@@ -226,19 +226,17 @@ func (w *walker) isFirst(key, state []byte) (bool, error) {
 	}
 	links := linksOf(state)
 	for i, c := range w.conditions {
-		for terms, below := w.terms, links[i]; below != "" && i != w.group; {
+		for below := links[i]; below != "" && i != w.group; {
 			if mayAdmit(c, below) {
 				return false, nil
 			} else if below < clip(c.Intervals[0].From) {
 				break
 			}
-			terms[i] = below                                            // it lies between two values of an $in
-			w.page.footprint.addDocument(document.Prefix + string(key)) // that entry is outside the walk
-			history, err := w.ix.tree.Get(appendEntryKey(nil, &terms, key))
+			state, err := w.stateOf(string(key), w.terms, i, below) // it lies between two values of an $in
 			if err != nil {
 				return false, err
 			}
-			below, w.page.work = linksOf(stateAt(history, w.page.cursor.version))[i], w.page.work+documentWork
+			below = linksOf(state)[i]
 		}
 	}
 	return true, nil

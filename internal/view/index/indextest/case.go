@@ -3,6 +3,7 @@ package indextest
 import (
 	"fmt"
 	"maps"
+	"reflect"
 
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/kv"
@@ -73,8 +74,8 @@ func (c Case) Check(pages []index.Answer, scanned []kv.Item) error {
 	}
 	for _, page := range pages {
 		for _, item := range page.Items {
-			if got, want := item.Document, views[item.Key]; string(got.JSON) != string(want.JSON) || len(got.Conflicts) != len(want.Conflicts) {
-				return fmt.Errorf("the query %+v shows %q as %s, and a scan as %s", c, item.Key, got.JSON, want.JSON)
+			if got, want := item.Document, views[item.Key]; string(got.JSON) != string(want.JSON) || !reflect.DeepEqual(got.Conflicts, want.Conflicts) {
+				return fmt.Errorf("the query %+v shows %q as %s %v, and a scan as %s %v", c, item.Key, got.JSON, got.Conflicts, want.JSON, want.Conflicts)
 			}
 		}
 	}
