@@ -10,7 +10,8 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
-// A Frontier is how far a replica has come at one moment. It must not change while it is in use.
+// A Frontier is how far a replica has come at one moment. It never changes once a context has been made from it,
+// since it keeps what it has worked out for that.
 type Frontier struct {
 	Cover
 	Watermark Clock
@@ -36,6 +37,14 @@ func (f *Frontier) Under(watermark Clock) *Frontier {
 		Cover: f.Cover, Watermark: watermark, Retirements: f.Retirements, Lives: f.Lives,
 		Baseline: f.Baseline, Baselines: f.Baselines, same: cmp.Or(f.same, f),
 	}
+}
+
+// Naming returns f with a baseline, unless f lacks that, and with the means to find others. It leaves f as it is.
+func (f *Frontier) Naming(b *Baseline, find func(BaselineName) (*Baseline, error)) *Frontier {
+	if b != nil && !f.Covers(b.Name.Dot) {
+		b = nil
+	}
+	return &Frontier{Cover: f.Cover, Watermark: f.Watermark, Retirements: f.Retirements, Lives: f.Lives, Baseline: b, Baselines: find}
 }
 
 // A Life is the stamps of an origin's first batch, and of the last that a replica has. Zero is always safe for either,

@@ -98,8 +98,8 @@ type Hooks struct {
 	Prefetch func(key string)
 	// Installing is called, with the write lock held, before a state delta or a repair changes records.
 	Installing func(tables Tables, repair bool)
-	// Complete adds the baselines to one of the store's frontiers.
-	Complete func(*causal.Frontier)
+	// Complete returns one of the store's frontiers with the baselines.
+	Complete func(*causal.Frontier) *causal.Frontier
 	// Closing is called when every call has ended, just before the store is closed.
 	Closing func()
 }

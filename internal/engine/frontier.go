@@ -28,10 +28,10 @@ func (eng *Engine) StableFrontier() *causal.Frontier {
 	return &causal.Frontier{Cover: causal.Cover{Retired: eng.store.Retirements()}, Watermark: eng.store.Watermark()}
 }
 
-// Completed adds to one of the store's frontiers what the store does not know.
+// Completed returns one of the store's frontiers with what the store does not know. It leaves f as it is.
 func (eng *Engine) Completed(f *causal.Frontier) *causal.Frontier {
 	if eng.hooks.Complete != nil {
-		eng.hooks.Complete(f)
+		return eng.hooks.Complete(f)
 	}
 	return f
 }

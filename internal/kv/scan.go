@@ -146,7 +146,7 @@ func (db *DB) viewPage(ctx context.Context, read func() (Page, uint64, error)) (
 }
 
 func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, position uint64, err error) {
-	q.NoContexts = q.NoContexts || q.KeysOnly
+	q.NoContexts = q.NoContexts || q.KeysOnly || q.Stored
 	p := pageMaker{db: db, q: q, pace: db.Pace(), copies: storedItems{values: db.values}}
 	parts := q.Parts()
 	if len(parts) == 0 {
@@ -154,6 +154,7 @@ func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, pos
 	} else if len(parts) > 1 {
 		p.moment, p.momentFrontier = db.eng.Store().MomentAtFrontier()
 		defer p.moment.Close()
+		p.momentFrontier = db.eng.Completed(p.momentFrontier)
 	}
 	for i := 0; i < len(parts) && err == nil && p.page.Next == ""; i++ {
 		position, err = p.fill(ctx, parts[i], among)
@@ -204,8 +205,8 @@ func (p *pageMaker) fill(ctx context.Context, keys store.Range, among Shortliste
 // walk goes through the records of a range. It returns how far the log must be synced to show them.
 func (p *pageMaker) walk(ctx context.Context, keys store.Range) (position uint64, err error) {
 	records, frontier := p.records(keys)
-	if !p.q.Stored && !p.q.NoContexts {
-		p.frontier = p.db.eng.Completed(frontier)
+	if !p.q.NoContexts {
+		p.frontier = frontier
 	}
 	position = p.db.eng.Log().Head()
 	for ; records.Valid(); records.Next() {
@@ -219,13 +220,15 @@ func (p *pageMaker) walk(ctx context.Context, keys store.Range) (position uint64
 	return position, errors.Join(err, records.Close())
 }
 
-func (p *pageMaker) records(keys store.Range) (*store.Records, *causal.Frontier) {
+func (p *pageMaker) records(keys store.Range) (records *store.Records, f *causal.Frontier) {
 	if p.moment != nil {
 		return p.moment.Records(keys, p.q.Reverse), p.momentFrontier
 	} else if p.q.Reverse {
-		return p.db.eng.Store().RecordsBackAtFrontier(keys)
+		records, f = p.db.eng.Store().RecordsBackAtFrontier(keys)
+	} else {
+		records, f = p.db.eng.Store().RecordsAtFrontier(keys.From)
 	}
-	return p.db.eng.Store().RecordsAtFrontier(keys.From)
+	return records, p.db.eng.Completed(f)
 }
 
 // lookUp is walk for a shortlist. It reads each record by itself, which is several times as quick as seeking to it.

@@ -37,6 +37,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [C15 P10: Ranges that were given up were never listed](bug-c15-losses-not-listed.md) | 2027-01-05 | Fixed |
 | [C16: A run that had failed still declared the loss](bug-c16-loss-declared-after-failure.md) | 2027-01-05 | Fixed |
 | [C17: A holder of the start of a renamed branch keeps it under both names](bug-c17-start-of-a-branch.md) | 2027-01-05 | Fixed |
+| [Core1: A scan's context removed a write that it had not seen](bug-core1-scan-across-a-baseline.md) | 2027-01-09 | Fixed |
 | [Core9: A scan gave a conflict the authors of the next document](bug-core9-authors-of-the-next-document.md) | 2027-01-09 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Fixed |

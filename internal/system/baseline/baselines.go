@@ -59,11 +59,8 @@ func New(eng *engine.Engine, members *membership.Membership) *Baselines {
 }
 
 // Complete is engine.Hooks.Complete.
-func (b *Baselines) Complete(f *causal.Frontier) {
-	if named := b.Named(); named != nil && f.Covers(named.Name.Dot) { // it may have come since
-		f.Baseline = named
-	}
-	f.Baselines = b.finder
+func (b *Baselines) Complete(f *causal.Frontier) *causal.Frontier {
+	return f.Naming(b.Named(), b.finder)
 }
 
 // Named returns the baseline that contexts name now, or nil.
