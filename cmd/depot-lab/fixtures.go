@@ -14,7 +14,7 @@ type fixturesCmd struct {
 	V11        string   `name:"v1.1" required:"" type:"existingfile" help:"That of release 1.1, built with CGO_ENABLED=0."`
 	V20        string   `name:"v2.0" required:"" type:"existingfile" help:"That of release 2.0."`
 	Kernel     string   `required:"" type:"existingfile" help:"A Linux image, for the QEMU guest that is resumed from a snapshot."`
-	Only       []string `placeholder:"SCENE" help:"Play only some of prerelease, 1.0, 1.1, fold, copy, rename and 2.0."`
+	Only       []string `placeholder:"SCENE" help:"Play only some of prerelease, 1.0, 1.1, fold, copy, rename, 2.0 and edge."`
 }
 
 func (c fixturesCmd) Run(ctx context.Context, out io.Writer) error {
