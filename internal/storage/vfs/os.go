@@ -28,6 +28,14 @@ func DescriptorLimit() int64 {
 // An osFile is a real file. What differs between systems is in the os_ files.
 type osFile struct{ *os.File }
 
+func (f osFile) ReleaseUnused() error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	return f.Truncate(info.Size())
+}
+
 func open(name string, flags int) (File, error) {
 	f, err := os.OpenFile(name, flags, 0o666)
 	if err != nil {

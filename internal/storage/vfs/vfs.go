@@ -56,6 +56,8 @@ type File interface {
 	StartSync(length int64) error
 	// Preallocate reserves space, and leaves the file's size as it is.
 	Preallocate(offset, length int64) error
+	// ReleaseUnused gives back the space that is reserved beyond the file's end.
+	ReleaseUnused() error
 }
 
 // An Uncacher is a File that can drop some of its clean pages from the system's cache.

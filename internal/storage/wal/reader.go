@@ -71,7 +71,7 @@ func (s *stream) entries(first, next uint64) iter.Seq2[Entry, error] {
 			if err != nil {
 				yield(Entry{}, err)
 			}
-			if len(entries) == 0 {
+			if err != nil || len(entries) == 0 {
 				return
 			}
 			for _, e := range entries {

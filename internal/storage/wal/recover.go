@@ -281,6 +281,7 @@ func (s *stream) finish(end streamEnd) error {
 		n, _ := f.WriteAt(seg.appendIndex(nil, end.end), end.end)
 		seg.bytes, s.bytes = seg.bytes+int64(n), s.bytes+int64(n)
 	}
+	_ = f.ReleaseUnused() // as in seal
 	return errors.Join(err, f.Close())
 }
 

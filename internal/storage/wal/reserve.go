@@ -85,7 +85,7 @@ func (s *stream) promised() int64 {
 	return room
 }
 
-// ahead returns how much to allocate in advance, in a file of some size. What a sealed file has not used is wasted.
+// ahead returns how much to allocate in advance, in a file of some size.
 func (s *stream) ahead(written int64) int64 {
 	return min(aheadBytes, max(s.segmentBytes-written, s.segmentBytes/32))
 }

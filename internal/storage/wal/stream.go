@@ -243,6 +243,7 @@ func (s *stream) seal(seg *segment) error {
 	s.mu.Lock()
 	seg.bytes, s.bytes = seg.bytes+int64(n), s.bytes+int64(n)
 	s.mu.Unlock()
+	_ = s.file.ReleaseUnused() // a failure only wastes room until the segment is dropped
 	return s.file.SyncData()
 }
 

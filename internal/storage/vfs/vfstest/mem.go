@@ -64,3 +64,4 @@ func adaptFile(f pebble.File, err error) (vfs.File, error) {
 
 func (f adaptedFile) Stat() (fs.FileInfo, error) { return f.File.Stat() }
 func (adaptedFile) StartSync(int64) error        { return nil }
+func (adaptedFile) ReleaseUnused() error         { return nil }
