@@ -273,10 +273,25 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 
 // Compact rewrites every partition, giving back the space of all that is dead.
 // It passes over one that the disk has no room for: to wait for that would keep the disk full for good.
-func (t *Tree) Compact(ctx context.Context) error {
+func (t *Tree) Compact(ctx context.Context) error { return t.CompactBelow(ctx, nil) }
+
+// SizeBelow returns the bytes of the tables below a fence.
+func (t *Tree) SizeBelow(fence []byte) (size int64) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, p := range t.current.partitions {
+		if isBelow(p.from, fence) {
+			size += p.bytes()
+		}
+	}
+	return size
+}
+
+// CompactBelow is Compact for the partitions below a fence, or all if that is nil.
+func (t *Tree) CompactBelow(ctx context.Context, fence []byte) error {
 	t.compactor.queued.Add(1)
 	defer t.compactor.queued.Add(-1)
-	for from := []byte{}; from != nil; {
+	for from := []byte{}; from != nil && isBelow(from, fence); {
 		if err := t.compactor.compacting.LockContext(ctx); err != nil {
 			return err
 		}
