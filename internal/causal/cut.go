@@ -1,5 +1,7 @@
 package causal
 
+import "math/bits"
+
 // A Cut names some of a version's parts, so that an edit can remove those and leave the rest.
 // A document's patch has a part for each field. A plain value is one part.
 //
@@ -31,6 +33,17 @@ func cutOf(stay []byte) Cut {
 // Takes reports whether c removes a part.
 func (c Cut) Takes(part int) bool {
 	return c != "" && (part/8 >= len(c) || c[part/8]&(1<<(part%8)) == 0)
+}
+
+// Leaves returns the most parts that c leaves of so many.
+func (c Cut) Leaves(parts int) (left int) {
+	if c == "" {
+		return parts
+	}
+	for i := range len(c) {
+		left += bits.OnesCount8(c[i])
+	}
+	return min(left, parts)
 }
 
 // With returns the cut of all that c and other take.

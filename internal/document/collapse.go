@@ -2,64 +2,131 @@ package document
 
 import (
 	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/internal/causal"
 )
 
-// wasteBytesMin is the least of replaced values for which a patch is worth rewriting.
-const wasteBytesMin = 1 << 10
+// wasteBytesMin is the least saving for which a patch is worth rewriting. Only tests change it.
+var wasteBytesMin = 1 << 10
 
-// Collapsible reports whether Collapse would change a version.
+// Collapsible reports whether Collapse would change one of the versions that were read.
 func (d *Document) Collapsible() bool {
-	return slices.ContainsFunc(d.versions, func(v *version) bool { return v.wasteful() || v.banned() })
+	return slices.ContainsFunc(d.versions, func(v *version) bool { return v.wasteful || v.banned })
 }
 
-// HasBans reports whether the record has any, which Collapse drops once their versions have all arrived.
+// HasBans reports whether the record has any, which a collapse drops once their versions have all arrived.
 // Those of first makings do not count: every write from an edge has one, and a compaction drops it.
 func (d *Document) HasBans() bool { return !d.record.Bans.OnlyFirsts() }
 
-// Collapse returns the record in less room: banned parts are cut by their numbers, and replaced values are dropped.
-// No reader can tell it from the one before, and nor can a peer, so each replica collapses when it likes.
-// f is the frontier at the record's moment, and encode makes the stored form of a value.
-func (d *Document) Collapse(f *causal.Frontier, encode func([]byte) []byte) causal.Record {
-	collapsed := causal.Record{Header: d.record.Header.Clone()}
-	d.each(func(head *causal.Version, v *version) {
-		stored := *head
-		if v != nil && v.banned() {
-			stored.Apply(causal.CutParts(len(v.parts), func(i int) bool { return v.parts[i].dead }))
-		}
-		if v != nil && v.wasteful() && !stored.Tombstone {
-			stored.Value = encode(v.shrunk())
-		}
-		collapsed.Versions = append(collapsed.Versions, stored)
-	})
-	collapsed.TrimBans(f, func(causal.Origin) bool { return d.partial })
-	return collapsed
+// Collapse returns a version, whose value is decoded, in less room: banned parts are cut by their numbers, and all that is dead is
+// dropped. No reader can tell it from the one before, and nor can a peer, so each replica collapses when it likes.
+// The value is shorter, or else it is the same.
+func Collapse(v causal.Version, bans causal.Bans) (causal.Version, error) {
+	parsed, err := parseVersion(v, bans)
+	if err != nil {
+		return v, err
+	}
+	if parsed.banned {
+		v.Apply(parsed.cutOfDead())
+	}
+	if parsed.wasteful && !v.Tombstone {
+		v.Value = parsed.shrunk()
+	}
+	return v, nil
 }
 
-// banned reports whether v has a part that only a ban has removed.
-func (v *version) banned() bool {
-	return slices.ContainsFunc(v.parts, func(p part) bool { return p.dead && !p.cut })
+// Shrink drops from a decoded value what the version's cut has taken. It leaves a plain value, which has no cut, as it is.
+func Shrink(v *causal.Version) {
+	if v.Cut != "" && len(v.Value) >= wasteBytesMin {
+		*v, _ = Collapse(*v, nil) // a read reports the error
+	}
 }
 
-// wasteful reports whether most of v is values that have been replaced.
-func (v *version) wasteful() bool {
-	waste := 0
+// wastes reports whether most of v's value, which has so many bytes, is dead.
+func (v *version) wastes(bytes int) bool {
+	worthwhile, least := bytes-max(wasteBytesMin, bytes/2), 0
 	for i := range v.parts {
-		if v.parts[i].dead {
-			waste += max(len(v.parts[i].text)-1, 0)
-		}
+		least += len(v.parts[i].text) + len(v.parts[i].path) - len(parent(v.parts[i].path))
 	}
-	return waste >= max(wasteBytesMin, len(v.Value)/2)
+	if len(v.parts) == 0 || least+len(`"":`)*v.parts[len(v.parts)-1].number > worthwhile {
+		return false
+	}
+	shrunk := v.shrunk()
+	return len(shrunk) <= worthwhile && Parses(shrunk) // the longest paths leave no room for a placeholder's name
 }
 
-// shrunk returns v's value with 0 for each that has been replaced, so that the parts keep their numbers.
-func (v *version) shrunk() (b []byte) {
-	from := 0
-	for _, p := range v.parts {
-		if p.dead && p.kind != kindMarker {
-			b, from = append(append(b, v.Value[from:p.end-len(p.text)]...), '0'), p.end
+// shrunk returns a patch of just v's parts. Each keeps its number, since a short placeholder stands for each dead part before it.
+func (v *version) shrunk() []byte {
+	w := patchWriter{text: []byte("{"), used: map[string]bool{}}
+	for i := range v.parts {
+		for path := v.parts[i].path; !w.used[path]; path = parent(path) {
+			w.used[path] = true
 		}
 	}
-	return append(b, v.Value[from:]...)
+	number := 0
+	for _, p := range v.parts {
+		if p.path == "" { // the marker of a patch that has no other part
+			break
+		}
+		w.closeUpTo(parent(p.path))
+		for ; number < p.number; number++ {
+			w.placeholder()
+		}
+		w.part(p.field)
+		number++
+	}
+	w.closeUpTo("")
+	return append(w.text, '}')
+}
+
+// A patchWriter spells parts, which come in the order of their patch.
+type patchWriter struct {
+	text  []byte
+	open  string          // the path of the object that it is in
+	used  map[string]bool // the paths that no placeholder may have
+	names int             // that placeholders have had
+}
+
+// closeUpTo ends the open objects that a path is not within.
+func (w *patchWriter) closeUpTo(path string) {
+	for ; !Within(path, w.open); w.open = parent(w.open) {
+		w.text = append(w.text, '}')
+	}
+}
+
+func (w *patchWriter) name(name string) {
+	if w.text[len(w.text)-1] != '{' {
+		w.text = append(w.text, ',')
+	}
+	w.text, _ = jsontext.AppendQuote(w.text, name) // it has been parsed as UTF-8
+	w.text = append(w.text, ':')
+}
+
+func (w *patchWriter) part(f field) {
+	for i, step := range strings.Split(f.path[len(w.open)+1:], "/") {
+		if i > 0 {
+			w.text = append(w.text, '{')
+		}
+		w.name(pointerUnescaper.Replace(step))
+	}
+	if w.open = parent(f.path); f.kind == kindMarker {
+		f.text = []byte("{}")
+	}
+	w.text = append(w.text, f.spelled().text...)
+}
+
+func (w *patchWriter) placeholder() {
+	const letters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	var name []byte
+	for len(name) == 0 || w.used[w.open+"/"+string(name)] {
+		name, w.names = name[:0], w.names+1
+		for n := w.names; n > 0; n = (n - 1) / len(letters) {
+			name = append(name, letters[(n-1)%len(letters)])
+		}
+	}
+	w.name(string(name))
+	w.text = append(w.text, '0')
 }

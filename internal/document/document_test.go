@@ -113,7 +113,9 @@ func FuzzVersion(f *testing.F) {
 			t.Fatalf("it shows %s", v.JSON)
 		}
 		at := &causal.Frontier{Cover: causal.Cover{Clock: causal.Clock{1: 9}}}
-		doc.Collapse(at, func(b []byte) []byte { return b })
+		if after := documenttest.Merge(documenttest.Documents{}.Collapse(record, at)).View(); string(after.JSON) != string(doc.View().JSON) {
+			t.Fatalf("a collapse changes it to %s", after.JSON)
+		}
 		_, _ = doc.Prepare(document.Write{Patch: []byte(`{"a":{"n":{"$inc":1}}}`), Context: doc.Context(at), Origin: 1, Frontier: at})
 	})
 }

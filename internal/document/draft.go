@@ -87,8 +87,6 @@ type draft struct {
 	// metUnseen says that an extreme competed with one that the context has not seen. The answer
 	// then takes that one to be live, so that it does not tell a writer who may not read which of them won.
 	metUnseen bool
-	// cutMemory is that of the live parts which the edit takes.
-	cutMemory int
 
 	edit causal.Edit
 	own  causal.Tally // what the edit adds to its writer's context
@@ -114,7 +112,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	if err := dr.checkExact(!whole); err != nil {
 		return Drafted{}, err
 	}
-	work := d.Memory() + len(text)
+	work := d.Memory() + d.parsed + len(text)
 	for _, f := range fields {
 		if err := dr.add(f); err != nil {
 			return Drafted{}, err
@@ -227,9 +225,8 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 	if d.Check == nil && d.beginsSmall() {
 		return answer, d.checkHeader()
 	}
-	mine := versionOf(causal.Version{Value: text}, d.fields)
 	if !d.edit.Versionless {
-		d.doc.add(mine)
+		d.doc.add(versionOf(d.fields))
 	}
 	d.recount()
 	d.edit.Contested = contested || d.doc.Conflicted()
@@ -241,9 +238,8 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 		return answer, fmt.Errorf("%w: a document may have at most %d fields", ErrTooLarge, FieldsMax)
 	case after.bytes > max(before.bytes, BytesMax) || len(d.Patch) > BytesMax:
 		return answer, fmt.Errorf("%w: a document may have at most %d bytes", ErrTooLarge, BytesMax)
-	case d.Patch != nil && d.doc.memory > max(memory, ownMemoryMax) &&
-		after.fields+after.bytes >= before.fields+before.bytes && liveMemory(mine.parts) > d.cutMemory:
-		return answer, fmt.Errorf("%w: the document is kept as too many patches; write all its fields again in one", ErrTooLarge)
+	case d.Patch != nil && d.doc.memory > max(memory, ownMemoryMax) && after.fields+after.bytes >= before.fields+before.bytes:
+		return answer, fmt.Errorf("%w: the document's fields hold too many concurrent values; read it, and write them again", ErrTooLarge)
 	}
 	if err := d.checkHeader(); err != nil {
 		return answer, err
@@ -269,8 +265,12 @@ func (d *draft) beginsSmall() bool {
 // checkHeader refuses a patch that adds entries to a header which is too large already. The limits on fields do not
 // bound a header, which is always held whole: removing a counter frees no sum, and a ban may be of any path.
 func (d *draft) checkHeader() error {
-	h := &d.doc.record.Header
+	h := d.doc.record.Header
 	if d.Patch == nil || len(d.edit.Sums)+len(d.edit.Bans) == 0 || h.Memory() <= ownMemoryMax {
+		return nil
+	}
+	h.TrimBans(d.Frontier, func(causal.Origin) bool { return d.doc.partial }) // as a collapse would have
+	if h.Memory() <= ownMemoryMax {
 		return nil
 	} else if slices.ContainsFunc(d.edit.Sums, func(c causal.Count) bool { return h.Sums.Find(c.Path, d.Origin).Dot.Counter == 0 }) {
 		return fmt.Errorf("%w: the document has too many running sums; move its fields to a new document, and delete this one", ErrTooLarge)
@@ -309,26 +309,23 @@ func (d *draft) replace() {
 // cut takes from v the parts that the write replaces, and drops v if none is left.
 func (d *draft) cut(v *version) {
 	seen, took, left, thins := d.kernel.Sees(&v.Version), false, false, false
-	cut := causal.CutParts(len(v.parts), func(i int) bool {
+	for i := range v.parts {
 		p := &v.parts[i]
-		chosen := d.thinned[p] || (seen || p.bannedBy(d.Context.Bans)) && d.scope().covers(p.path)
-		if chosen && !p.dead {
-			p.dead, took, d.cutMemory = true, true, d.cutMemory+p.memory()
+		if p.dead = d.thinned[p] || (seen || p.bannedBy(d.Context.Bans)) && d.scope().covers(p.path); p.dead {
+			d.doc.memory -= p.memory()
 		}
-		left, thins = left || !p.dead, thins || d.thinned[p]
-		return chosen
-	})
+		took, left, thins = took || p.dead, left || !p.dead, thins || d.thinned[p]
+	}
 	if thins {
-		thinned := causal.CutParts(len(v.parts), func(i int) bool { return d.thinned[&v.parts[i]] })
+		thinned := v.cutOf(false, func(p *part) bool { return d.thinned[p] })
 		d.thinnedCuts = append(d.thinnedCuts, causal.VersionCut{Dot: v.Dot, Cut: thinned})
 		d.thinnedBans = d.thinnedBans.Union(v.thinning(thinned))
 	}
 	switch {
 	case !left:
 		d.kernel.Drop(&v.Version)
-		d.doc.memory -= v.memory()
 	case took:
-		d.kernel.Cut(&v.Version, cut)
+		d.kernel.Cut(&v.Version, v.cutOfDead())
 	default:
 		d.kernel.Leave(&v.Version)
 	}
@@ -357,13 +354,4 @@ func (d *draft) recount() {
 		d.doc.count(d.doc.record.Sums.Join(sums), d.doc.record.Offsets.Join(d.edit.Offsets))
 	}
 	d.doc.nodes[""].settle()
-}
-
-func (p *part) memory() int { return partBytes + len(p.path) + len(p.text) }
-
-func liveMemory(parts []part) (bytes int) {
-	for i := range parts {
-		bytes += parts[i].memory()
-	}
-	return bytes
 }

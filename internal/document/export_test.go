@@ -9,3 +9,10 @@ func ShrinkLimits(t *testing.T, tallyBytes, markers int) {
 	t.Cleanup(func() { tallyBytesMax, markersMax = oldBytes, oldMarkers })
 	tallyBytesMax, markersMax = tallyBytes, markers
 }
+
+// ShrinkMemory makes a merge stop after so many bytes, and any saving worth a collapse. It lasts as ShrinkLimits does.
+func ShrinkMemory(t *testing.T, bytes int) {
+	oldMax, oldOwn, oldWaste := memoryMax, ownMemoryMax, wasteBytesMin
+	t.Cleanup(func() { memoryMax, ownMemoryMax, wasteBytesMin = oldMax, oldOwn, oldWaste })
+	memoryMax, ownMemoryMax, wasteBytesMin = bytes, bytes/2, 1
+}

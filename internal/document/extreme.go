@@ -46,7 +46,6 @@ func (p *patchParser) extreme(f *field, depth int) (err error) {
 	if f.text, err = p.leaf(depth); err != nil {
 		return err
 	}
-	f.end = p.at
 	switch name := f.kind.operator(); {
 	case !isString(f.text) && !isNumber(f.text):
 		return fmt.Errorf("%w: the %s of %q must be a number or a string, and is %.40s", ErrBadPatch, name, f.path, f.text)

@@ -19,7 +19,7 @@ func (p *patchParser) parseFlat(text []byte) bool {
 	flat := walkFlat(text, func(name []byte, start, end int) {
 		f := field{path: p.pathOf("", name), kind: kindNull}
 		if text[start] != 'n' {
-			f.kind, f.text, f.end, root.kind = kindValue, text[start:end], end, kindObject
+			f.kind, f.text, root.kind = kindValue, text[start:end], kindObject
 		}
 		p.fields = append(p.fields, f)
 	})

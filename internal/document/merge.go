@@ -13,14 +13,15 @@ import (
 )
 
 const (
-	// MemoryMax bounds the versions that one Merge reads. Hundreds of replicas can each
+	// MemoryMax bounds the live parts that one Merge reads. Hundreds of replicas can each
 	// add a megabyte at once, and then the document is read, and mended, a piece at a time.
 	MemoryMax = 32 << 20
-	// ownMemoryMax is how far the patches at one replica may take it.
-	ownMemoryMax = MemoryMax / 2
 	// partBytes is about the memory that a part and its node take, apart from their text.
 	partBytes = 256
 )
+
+// memoryMax is MemoryMax, and ownMemoryMax is how far the patches at one replica may take a document. Only tests change them.
+var memoryMax, ownMemoryMax = MemoryMax, MemoryMax / 2
 
 // A Document is a record, read as the merge of its patches.
 type Document struct {
@@ -29,6 +30,7 @@ type Document struct {
 	nodes    map[string]*node
 	spare    []node // are allocated together
 	memory   int
+	parsed   int // as in a Scratch
 	partial  bool
 	rest     iter.Seq[*causal.Version] // the record's other versions, if Merge was not given all
 }
@@ -73,9 +75,6 @@ func (s *Scratch) Merge(record causal.Record, decode func(causal.Version) ([]byt
 		if v.Tombstone {
 			continue
 		}
-		if d.partial = d.memory > MemoryMax; d.partial {
-			break
-		}
 		if v.Value, err = decode(v); err != nil {
 			return nil, err
 		}
@@ -83,8 +82,12 @@ func (s *Scratch) Merge(record causal.Record, decode func(causal.Version) ([]byt
 		if err != nil {
 			return nil, err
 		}
+		if d.partial = d.memory > memoryMax && len(parsed.parts) > 0; d.partial {
+			break
+		}
 		d.versions, d.memory, fields = append(d.versions, parsed), d.memory+parsed.memory(), max(fields, len(parsed.parts))
 	}
+	d.parsed = s.parsed
 	fields++ // the longest patch is the best guess, and a later one may add another
 	d.nodes, d.spare = s.newMap(fields+1), s.nodes.take(fields)
 	root := &s.nodes.take(1)[0]

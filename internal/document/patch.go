@@ -31,7 +31,6 @@ type field struct {
 	path   string // a JSON Pointer
 	kind   kind
 	text   []byte // of a value, or of the operand of $max or $min
-	end    int    // where that ends in the patch
 	amount int64  // of an increment
 }
 
@@ -172,7 +171,6 @@ func (p *patchParser) value(path string, depth int) (hasPart bool, err error) {
 		f.kind, p.at = kindNull, p.at+len("null")
 	default:
 		f.text, err = p.leaf(depth)
-		f.end = p.at
 	}
 	if p.fields = append(p.fields, f); err == nil && len(p.fields) > FieldsMax+1 {
 		err = fmt.Errorf("%w: a patch may have at most %d fields", ErrTooLarge, FieldsMax)

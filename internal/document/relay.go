@@ -33,18 +33,17 @@ func (r Relayed) Cut(v causal.Version, bans causal.Bans, seen bool, thinned caus
 		return "", err
 	}
 	took, left := false, false
-	cut := causal.CutParts(len(parsed.parts), func(i int) bool {
+	for i := range parsed.parts {
 		p := &parsed.parts[i]
-		chosen := seen && r.scope.covers(p.path) || thinned.Takes(i)
-		took, left = took || chosen && !p.dead, left || !chosen && !p.dead
-		return chosen
-	})
+		p.dead = seen && r.scope.covers(p.path) || thinned.Takes(p.number)
+		took, left = took || p.dead, left || !p.dead
+	}
 	if !left {
 		return causal.CutAll, nil
 	} else if !took {
 		return "", nil
 	}
-	return cut, nil
+	return parsed.cutOfDead(), nil
 }
 
 // Thinning returns the bans that a write needs beside those of its scopes, if it thins some parts from a decoded version.

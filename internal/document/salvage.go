@@ -16,8 +16,8 @@ func Remainder(v causal.Version, bans causal.Bans) (patch []byte, taken causal.C
 		return nil, causal.CutAll, err
 	}
 	parts := d.versions[0].parts
-	if slices.ContainsFunc(parts, func(p part) bool { return p.dead }) {
-		taken = causal.CutParts(len(parts), func(i int) bool { return parts[i].dead })
+	if v.Cut != "" || d.versions[0].banned {
+		taken = d.versions[0].cutOfDead()
 	}
 	for i := range parts {
 		parts[i].field = parts[i].spelled()
@@ -26,7 +26,7 @@ func Remainder(v causal.Version, bans causal.Bans) (patch []byte, taken causal.C
 	return d.View().JSON, taken, nil
 }
 
-// CutDownTo returns the cut of those parts of a patch at whose paths another has none.
+// CutDownTo returns the cut of those parts of a patch at whose paths another has none. It is empty if there are none.
 func CutDownTo(patch, other []byte) (causal.Cut, error) {
 	v, err := parseVersion(causal.Version{Value: patch}, nil)
 	if err != nil {
@@ -40,7 +40,10 @@ func CutDownTo(patch, other []byte) (causal.Cut, error) {
 	for _, p := range kept.parts {
 		paths[p.path] = true
 	}
-	return causal.CutParts(len(v.parts), func(i int) bool { return !paths[v.parts[i].path] }), nil
+	if !slices.ContainsFunc(v.parts, func(p part) bool { return !paths[p.path] }) {
+		return "", nil
+	}
+	return v.cutOf(true, func(p *part) bool { return !paths[p.path] }), nil
 }
 
 // Patches returns patches that write some of d's values, with a counter's total in place of its increments. They
@@ -54,7 +57,7 @@ func (d *Document) Patches(chosen func(path string, from causal.Dot) bool) (patc
 		if byEdit[from] == nil {
 			byEdit[from] = &Document{nodes: map[string]*node{"": {}}}
 		}
-		byEdit[from].add(versionOf(causal.Version{}, []field{f}))
+		byEdit[from].add(versionOf([]field{f}))
 	}
 	for path, n := range d.nodes {
 		for _, v := range n.values {

@@ -13,6 +13,7 @@ type Scratch struct {
 	nodes    slab[node]
 	children slab[*node]
 	byPath   map[string]*node
+	parsed   int // about how much memory the merge has gone through, and has not kept
 }
 
 var scratches = sync.Pool{New: func() any {
@@ -35,6 +36,7 @@ func (s *Scratch) Release() {
 	s.nodes.reset()
 	s.children.reset()
 	clear(s.byPath)
+	s.parsed = 0
 	scratches.Put(s)
 }
 

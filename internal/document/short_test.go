@@ -14,6 +14,7 @@ func TestMain(m *testing.M) {
 		"TestAPartialReadHasNotSeenTheRestOfAPatchThatItsOwnHadCut",
 		"TestAnIncrementOfADocumentThatIsReadInPartKeepsTheEarlierOnes",
 		"TestBansOfHundredsOfDepotsLeaveAContextThatFitsAHeader",
+		"TestLongHistoriesGiveTheSameAnswersWithACollapseAlwaysAndNever",
 		"TestOneClientCannotGrowAHeaderForEver",
 		"TestADocumentThatIsPatchedForEverStaysSmall",
 		"TestADocumentThatManyDepotsOverfilledIsReadAndDeletedInPieces",

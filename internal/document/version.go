@@ -1,8 +1,10 @@
 package document
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -11,15 +13,19 @@ import (
 // A part is a value or a marker that a patch left at one path. Parts are numbered in the order of the patch's fields.
 type part struct {
 	field
-	of *version
-	// cut says that an edit has removed the part by its number. One that is cut or banned is dead.
-	cut, dead bool
+	of     *version
+	number int
+	dead   bool // the write that is being drafted takes it
 }
 
-// A version is a patch as a record holds it, with its value decoded.
+// A version is what is left of a patch. It has neither its value nor its dead parts, which are those that have been
+// cut or banned. So nothing that is worked out from it depends on whether the patch has been collapsed.
 type version struct {
 	causal.Version
 	parts []part
+	count int // of the parts in its value, dead or alive
+	// banned says that some part is dead only by a ban, and wasteful that most of the value is dead.
+	banned, wasteful bool
 }
 
 // ErrUnparsable says that a stored version is no patch. No sound replica makes one.
@@ -31,7 +37,7 @@ func Parses(value []byte) bool {
 	return err == nil
 }
 
-// parseVersion marks as dead the parts that have been cut, and those that a record's bans take.
+// parseVersion leaves out the parts that have been cut, and those that a record's bans take.
 func parseVersion(v causal.Version, bans causal.Bans) (*version, error) {
 	return new(Scratch).parseVersion(v, bans)
 }
@@ -46,26 +52,59 @@ func (s *Scratch) parseVersion(v causal.Version, bans causal.Bans) (*version, er
 	if err != nil {
 		return nil, fmt.Errorf("version %s of a document: %w: %v", v.Dot, ErrUnparsable, err)
 	}
-	parsed := s.versionOf(v, parser.fields)
-	for i := range parsed.parts {
-		p := &parsed.parts[i]
-		p.cut = v.Cut.Takes(i)
-		p.dead = p.cut || p.bannedBy(bans)
+	parsed := s.versionOf(v, parser.fields, bans)
+	parsed.wasteful = len(parsed.parts)+1 < len(parser.fields) && parsed.wastes(len(v.Value))
+	if len(v.Value) > 2*parsed.memory() { // which its parts must not keep in memory
+		for i := range parsed.parts {
+			p := &parsed.parts[i]
+			p.path, p.text = strings.Clone(p.path), bytes.Clone(p.text)
+		}
 	}
+	s.parsed += len(v.Value) + partBytes*(len(parser.fields)-1-len(parsed.parts))
 	return parsed, nil
 }
 
-func versionOf(v causal.Version, fields []field) *version { return new(Scratch).versionOf(v, fields) }
+func versionOf(fields []field) *version { return new(Scratch).versionOf(causal.Version{}, fields, nil) }
 
-func (s *Scratch) versionOf(v causal.Version, fields []field) *version {
+func (s *Scratch) versionOf(v causal.Version, fields []field, bans causal.Bans) *version {
 	parsed := &s.versions.take(1)[0]
-	parsed.Version, parsed.parts = v, s.parts.take(len(fields))[:0]
+	v.Value = nil
+	parsed.Version, parsed.parts = v, s.parts.take(v.Cut.Leaves(len(fields)))[:0]
 	for _, f := range fields {
-		if f.isPart() {
-			parsed.parts = append(parsed.parts, part{field: f, of: parsed})
+		if !f.isPart() {
+			continue
 		}
+		switch p := (part{field: f, of: parsed, number: parsed.count}); {
+		case v.Cut.Takes(p.number):
+		case p.bannedBy(bans):
+			parsed.banned = true
+		default:
+			parsed.parts = append(parsed.parts, p)
+		}
+		parsed.count++
+	}
+	const spareMax = 8
+	if cap(parsed.parts) > 2*len(parsed.parts)+spareMax {
+		parsed.parts = append([]part(nil), parsed.parts...)
 	}
 	return parsed
+}
+
+// cutOfDead returns the cut that leaves only v's live parts. An edit may make it, since it waits for those that took the others.
+func (v *version) cutOfDead() causal.Cut {
+	return v.cutOf(true, func(p *part) bool { return p.dead })
+}
+
+// cutOf returns the cut of the chosen parts. It also takes those that v no longer has, if gone is set.
+func (v *version) cutOf(gone bool, chosen func(*part) bool) causal.Cut {
+	next := 0
+	return causal.CutParts(v.count, func(number int) bool {
+		if next == len(v.parts) || v.parts[next].number != number {
+			return gone
+		}
+		next++
+		return chosen(&v.parts[next-1])
+	})
 }
 
 // bannedBy reports whether a ban at the part's path, or over it, chooses its version.
@@ -91,8 +130,8 @@ func (v *version) thinning(thinned causal.Cut) (bans causal.Bans) {
 		return nil
 	}
 	label := causal.Selection{Dots: causal.DotSet{causal.Only(v.Name())}}
-	for i, p := range v.parts {
-		if thinned.Takes(i) {
+	for _, p := range v.parts {
+		if thinned.Takes(p.number) {
 			bans = append(bans, causal.Ban{Scope: causal.Scope{Path: p.path}, Selection: label})
 		}
 	}
@@ -105,10 +144,11 @@ func (v *version) source() causal.Version {
 	return causal.Version{Dot: v.Dot, Time: v.Time, Author: v.Author}
 }
 
-func (v *version) memory() int {
-	memory := len(v.Value)
+func (v *version) memory() (memory int) {
 	for i := range v.parts {
-		memory += partBytes + len(v.parts[i].path)
+		memory += v.parts[i].memory()
 	}
 	return memory
 }
+
+func (p *part) memory() int { return partBytes + len(p.path) + len(p.text) }

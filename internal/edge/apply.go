@@ -70,8 +70,8 @@ func (e *Edge) revives(key string, changes wire.Changes) bool {
 func (e *Edge) storeChanges(b *db.Batch, key string, changes wire.Changes) {
 	if rand.N(foldEvery) < len(changes) {
 		// A record that cannot be read is in a hole, which the next comparison repairs.
-		if view, err := readView(e.db.Tree, key); err == nil && rand.N(row{key, view}.bytes()+1) < foldBytes*len(changes) {
-			b.Put(viewTable.key(key), encodeRecord(changed(view, changes)))
+		if view, err := readView(e.db.Tree, key); err == nil && rand.N(row{key, view}.bytes()+1) < foldAllowance(changes) {
+			b.Put(viewTable.key(key), encodeRecord(shrink(changed(view, changes))))
 			return
 		}
 	}
@@ -82,6 +82,17 @@ func (e *Edge) storeChanges(b *db.Batch, key string, changes wire.Changes) {
 			b.Merge(viewTable.key(key), change.Append(nil))
 		}
 	}
+}
+
+// foldAllowance returns the size of record that some changes pay for rewriting. Large ones pay for more, or what they replace would pile up.
+func foldAllowance(changes wire.Changes) (bytes int) {
+	for _, c := range changes {
+		bytes += foldBytes
+		for i := range c.Adds {
+			bytes += foldEvery * len(c.Adds[i].Value)
+		}
+	}
+	return bytes
 }
 
 func changed(r causal.Record, changes wire.Changes) causal.Record {

@@ -5,6 +5,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
 )
 
@@ -89,6 +90,7 @@ func (o overlay) over(view causal.Record, outbox streams, value func(label causa
 			if v.Value, err = value(v.Dot); err != nil {
 				return causal.Record{}, err
 			}
+			document.Shrink(&v)
 			shown.Versions = append(shown.Versions, v)
 		}
 	}

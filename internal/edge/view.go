@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/storage/disk"
 )
@@ -15,12 +16,16 @@ func foldChanges(b []byte, changes [][]byte, whole bool) (_ []byte, damage error
 	}
 	var parser causal.Parser
 	var folded causal.Change
+	cuts := false
 	for _, encoded := range changes {
 		if change, err := parser.Change(encoded); err != nil {
 			damage = fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 		} else {
-			folded = folded.Then(change)
+			folded, cuts = folded.Then(change), cuts || len(change.Cuts) > 0
 		}
+	}
+	if cuts {
+		shrink(folded.Record())
 	}
 	if whole {
 		folded = wire.Change{Change: folded}.Apply(causal.Record{}).Change()
@@ -29,6 +34,14 @@ func foldChanges(b []byte, changes [][]byte, whole bool) (_ []byte, damage error
 		return b, damage
 	}
 	return folded.Append(b), damage
+}
+
+// shrink drops from a record's patches, in place, what has been cut from them. It returns the record.
+func shrink(r causal.Record) causal.Record {
+	for v := range r.All() {
+		document.Shrink(v)
+	}
+	return r
 }
 
 // parseRecord reads a whole record, whose values alias data. No data is an empty record.

@@ -22,6 +22,8 @@ const (
 	toCollapseMax = 256
 	// collapseEveryBytes is how much is written to a document, on average, between two looks for what to collapse.
 	collapseEveryBytes = 256 << 10
+	// catchUpBytesMax is some milliseconds' worth of new versions, each of which counts as catchUpVersionBytes beside its value.
+	catchUpBytesMax, catchUpVersionBytes = 16 << 20, 4 << 10
 )
 
 // Garbage is what the engine offers a collector: the queue of tombstones, and the records that are
@@ -119,11 +121,11 @@ func (g *Garbage) Rewrite(key string, whole causal.Record, at Moment, f *causal.
 	eng := g.eng
 	_ = eng.update(eng.ctx, func(b *store.Batch) { // which fails only if the engine has stopped
 		if !eng.UnchangedSince(key, at) {
-			var record store.Record
-			var narrow bool
-			record, err = eng.store.ReadToRewrite(key)
-			record.Close()
-			if whole, narrow = record.Narrow(); err != nil || !narrow {
+			if eng.installs.Load() != at.installs || at.installs%2 != 0 { // a repair may have taken back a cut
+				whole = causal.Record{}
+			}
+			var caughtUp bool
+			if whole, caughtUp, err = g.catchUp(key, whole); err != nil || !caughtUp {
 				return
 			}
 		}
@@ -132,6 +134,29 @@ func (g *Garbage) Rewrite(key string, whole causal.Record, at Moment, f *causal.
 		b.Put(key, trimmed.Record())
 	})
 	return err
+}
+
+// catchUp returns a key's present record, with the values and cuts of an earlier one that has been collapsed. It needs the write lock,
+// so it gives up if too much is new. To begin again instead would never collapse a document that is always being edited.
+func (g *Garbage) catchUp(key string, earlier causal.Record) (now causal.Record, caughtUp bool, _ error) {
+	record, err := g.eng.store.ReadToRewrite(key)
+	if err != nil {
+		return now, false, err
+	}
+	defer record.Close()
+	cursor, known, room := record.Cursor(), earlier.Versions, catchUpBytesMax
+	for now.Header = cursor.Header; cursor.Valid() && room > 0; {
+		i, found := slices.BinarySearchFunc(known, cursor.Head().Dot, func(v causal.Version, d causal.Dot) int { return v.Dot.Compare(d) })
+		v, _ := cursor.Take(!found)
+		if !found {
+			room -= catchUpVersionBytes + len(v.Value)
+		} else if !v.Tombstone {
+			v.Value, v.Tombstone = known[i].Value, known[i].Tombstone
+			v.Apply(known[i].Cut)
+		}
+		now.Versions = append(now.Versions, v)
+	}
+	return now, !cursor.Valid(), cursor.Err()
 }
 
 // dequeueBeyondClock drops those of the queue's entries that the clock does not cover and that

@@ -116,19 +116,19 @@ func Collapse(eng *engine.Engine, db *kv.DB, key string) error {
 	if err != nil {
 		return err
 	}
-	cursor, limit := record.Cursor(), store.Limit{Bytes: kv.ItemBytesMax, Values: store.AllValues}
-	if document.IsKey(key) {
-		limit.Bytes = document.MemoryMax
-	}
-	whole := cursor.Page(limit)
-	if record.Close(); cursor.Valid() || cursor.Err() != nil {
-		return cursor.Err()
-	}
-	if document.IsKey(key) {
-		var worthwhile bool
-		if whole, worthwhile = db.Collapse(whole, frontier); !worthwhile {
-			return nil
-		}
+	defer record.Close()
+	whole, worthwhile, err := collapsed(db, key, record, frontier)
+	if err != nil || !worthwhile {
+		return err
 	}
 	return eng.Garbage().Rewrite(key, whole, at, frontier)
+}
+
+func collapsed(db *kv.DB, key string, record store.Record, f *causal.Frontier) (_ causal.Record, worthwhile bool, _ error) {
+	if document.IsKey(key) {
+		return db.Collapse(record, f)
+	}
+	cursor := record.Cursor()
+	whole := cursor.Page(store.Limit{Bytes: kv.ItemBytesMax, Values: store.AllValues})
+	return whole, !cursor.Valid(), cursor.Err()
 }

@@ -152,21 +152,6 @@ func (d documents) item(ctx context.Context, key string, record store.Record, ho
 	return item, err
 }
 
-// collapse returns a document's record in less room, and whether that is worth storing. f is of the record's moment.
-func (d documents) collapse(record causal.Record, f *causal.Frontier) (_ causal.Record, worthwhile bool) {
-	bytes := patchBytes(record)
-	if d.admit(d.db.eng.Context(), bytes) != nil {
-		return record, false
-	}
-	defer d.dismiss(bytes)
-	doc, err := document.Merge(record, func(v causal.Version) ([]byte, error) { return d.db.values.Decode(v.Value) })
-	if err != nil || !doc.Collapsible() && !doc.HasBans() { // a read reports the error
-		return record, bytes <= ItemBytesMax
-	}
-	collapsed := doc.Collapse(f, func(value []byte) []byte { return d.db.values.EncodePlain(value) })
-	return collapsed, doc.Collapsible() || len(collapsed.Bans) < len(record.Bans) || bytes <= ItemBytesMax
-}
-
 // prepare does all the work of a write that does not need its counter. doc is of no further use.
 func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, origin causal.Origin) *prepared {
 	write := document.Write{

@@ -74,11 +74,6 @@ func (db *DB) Merge(ctx context.Context, key string, record store.Record, use fu
 	return db.documents.mergeIn(ctx, scratch, Op{Key: key}, record, use)
 }
 
-// Collapse returns a document's record in less room, and whether that is worth storing. f is of the record's moment.
-func (db *DB) Collapse(record causal.Record, f *causal.Frontier) (_ causal.Record, worthwhile bool) {
-	return db.documents.collapse(record, f)
-}
-
 // Issue completes the context of an item that was read in a session.
 func (db *DB) Issue(item *Item, session engine.Session) {
 	item.Context.Mark, item.Context.Epoch = session.Mark, db.members.Roster().Epoch()

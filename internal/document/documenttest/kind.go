@@ -121,5 +121,15 @@ func (Documents) Show(r causal.Record) (facts []string, all any) {
 
 // Collapse collapses.
 func (Documents) Collapse(r causal.Record, f *causal.Frontier) causal.Record {
-	return Merge(r).Collapse(f, func(value []byte) []byte { return value })
+	r = r.Change().Clone().Record()
+	for v := range r.All() {
+		if !v.Tombstone {
+			var err error
+			if *v, err = document.Collapse(*v, r.Bans); err != nil {
+				panic(err)
+			}
+		}
+	}
+	r.TrimBans(f, func(causal.Origin) bool { return false })
+	return r
 }
