@@ -10,7 +10,7 @@ import (
 // and repairs are since its last start, except EditsTotal.
 type Status struct {
 	Name          string  `json:"name"`
-	State         string  `json:"state"` // "ready" or "syncing"
+	State         string  `json:"state"` // "ready", "syncing" or "removed"
 	Version       string  `json:"version"`
 	Format        Format  `json:"format"`
 	UptimeSeconds float64 `json:"uptime_seconds"`

@@ -133,6 +133,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [A removed member says that it holds edits, and an operator lets it in](edits-of-the-removed.md) | 2027-01-04 | In force |
 | [Drain a leaver only once half of the others know](drain-after-half-know.md) | 2027-01-05 | In force |
 | [Announce each refill, so that a forgotten drain is void](announce-refills.md) | 2027-01-04 | Replaced by [the leaver's own claim](edits-of-the-removed.md) |
+| [Keep the evidence, and derive the status](evidence-for-a-status.md) | 2027-01-09 | In force |
 
 ## Damaged and old disks
 

@@ -32,7 +32,7 @@ func (c *call) healthz() error {
 
 func (c *call) readyz() error {
 	if !c.backend.Ready() {
-		return syncing.with("this member is copying from a peer; /v1/status shows its progress")
+		return syncing.with("this member is catching up, or has been removed; /v1/status says which")
 	}
 	c.sendJSON(http.StatusOK, jsonType, map[string]string{"state": "ready"})
 	return nil

@@ -18,14 +18,7 @@ type edgeHost struct {
 	in *incarnation
 }
 
-func (h edgeHost) CanRead() error {
-	if h.n.Withdrawn() {
-		return ErrRemoved
-	} else if !h.in.gossip.Greeting.Over() || !h.in.ready() {
-		return h.in.whyUnready()
-	}
-	return nil
-}
+func (h edgeHost) CanRead() error { return h.n.mayServe(h.in) }
 
 func (h edgeHost) HasOwnEdits() bool { return !h.in.recovery.Unfinished() && !h.n.removed() }
 

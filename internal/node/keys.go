@@ -33,8 +33,8 @@ func (n *Node) admit(after replica.Session) (*replica.Replica, error) {
 // admitRead is admit for a call that shows records.
 func admitRead(n *Node, after replica.Session) (*replica.Replica, error) {
 	r, err := n.admit(after)
-	if n.Withdrawn() {
-		return nil, ErrRemoved
+	if refusal := n.mayServe(n.incarnation.Load()); refusal != nil {
+		return nil, refusal
 	}
 	return r, err
 }

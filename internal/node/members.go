@@ -159,7 +159,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	case members.Removed(m.ID):
 		err = r.Membership().Declare(ctx, roster.Fact{Leaving: m.ID, Attempt: attempt + 1})
 	case drained && len(delivered(r).Lacking(edits)) == 0 && len(n.Damaged()) == 0: // it may have the only good copy
-		removed, err = true, r.Membership().Declare(ctx, roster.Fact{
+		removed, err = r.Membership().DeclareHandedOver(ctx, roster.Fact{
 			Removed: m.ID, Who: &m, Attempt: attempt, Edits: edits.OfMember(m.ID).Append(nil), Successors: members.Successors(m.ID),
 		})
 	case !members.Leaving(m.ID):
@@ -243,10 +243,12 @@ func sayStopped(ctx context.Context, current *incarnation, self causal.MemberID,
 	return err
 }
 
-// knownToHalf reports whether half of the other members hold this one's word that it is leaving. A disk that takes this one's
+// knownToHalf reports whether half of the staying members hold this one's word that it is leaving. A disk that takes this one's
 // place must wait for them (R16), so it learns that too, and takes no write that the drain would leave out.
 func knownToHalf(current *incarnation) bool {
-	return current.stopped.Counter > 0 && 2*(current.gossip.Copies(current.stopped)-1) >= len(unexpiredPeers(current))
+	members := current.replica.Roster()
+	staying := slices.DeleteFunc(unexpiredPeers(current), func(m roster.Member) bool { return members.Leaving(m.ID) })
+	return current.stopped.Counter > 0 && 2*(current.gossip.Copies(current.stopped)-1) >= len(staying)
 }
 
 func unexpiredPeers(current *incarnation) (peers []roster.Member) {

@@ -164,9 +164,16 @@ func (n *Node) Self() roster.Member { return n.opts.Identity.Self() }
 func (n *Node) Replica() *replica.Replica { return n.incarnation.Load().replica }
 
 // Ready reports whether the node answers about keys.
-func (n *Node) Ready() bool {
-	current := n.incarnation.Load()
-	return current.gossip.Greeting.Over() && current.ready()
+func (n *Node) Ready() bool { return n.mayServe(n.incarnation.Load()) == nil }
+
+// mayServe returns why an incarnation must show no records now, if it must not. Reads, edges and the status all go by it.
+func (n *Node) mayServe(in *incarnation) error {
+	if n.Withdrawn() {
+		return ErrRemoved
+	} else if !in.gossip.Greeting.Over() || !in.ready() {
+		return in.whyUnready()
+	}
+	return nil
 }
 
 // AwaitGreeting returns once a start has asked the peers in reach about its disk, which

@@ -110,6 +110,8 @@ func (n *Node) Status() Status {
 	state := "syncing"
 	if n.Ready() { // before the clock, which a ready node's must be at least
 		state = "ready"
+	} else if n.Withdrawn() {
+		state = "removed"
 	}
 	clock := r.SyncedClock(ctx, true)
 	facts := n.facts(current, view)
@@ -151,7 +153,7 @@ func (n *Node) Status() Status {
 func (in *incarnation) unshared(facts health.Facts) uint64 {
 	outside := in.recovery.OthersOutside() // first, so that one which is put back meanwhile is not missed
 	if facts.Removed && !facts.Owes && !facts.Forced {
-		return outside // it has no member in reach, but the last to refuse it held all
+		return outside // it has no member in reach, but one that is staying has lately said that it holds all
 	}
 	return outside + max(facts.Unsent, replication.Unshared(in.gossip))
 }
@@ -202,10 +204,10 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Isolated: view.Links == 0 && len(view.Peers) > 0,
 		Leaving:  members.Leaving(self), NoneStays: members.NoneStays(), Removed: members.Removed(self) || disk.Removed,
 		Forced: disk.Forced || members.Forced(self),
-		Owes:   disk.Owes || (!disk.Removed || view.Links > 0) && !disk.Forced && !members.Forced(self), // only a refusal says what the others hold, and a link may bring more
 		Owing:  members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
 	}
+	f.Owes = !f.Forced && !current.gossip.HandedOver()
 	f.DamagedRanges, f.SetAside = len(n.Damaged()), n.folder.QuarantinedStores()
 	f.NoGoodCopy, f.RetirementsLost = current.upkeep.repairer.Stuck(), current.replica.Origins().Lost()
 	f.Wait, f.Superseded = waitOf(view, members, disk.Stale), disk.Stale == nodestate.Superseded

@@ -25,7 +25,6 @@ type dialer struct {
 	dialing map[causal.MemberID]bool
 	// otherProtocol says whose last call ended in transport.ErrOtherProtocol.
 	otherProtocol map[causal.MemberID]bool
-	calledAt      time.Time
 	// awaited is the one stranger whose call may be overdue, or zero. A search would otherwise leave one to each member that is cut off.
 	awaited causal.MemberID
 }
@@ -37,7 +36,7 @@ func (g *Gossip) dial(to causal.MemberID) {
 	if l := g.links[to]; g.dialer.dialing[to] || l != nil && l.conn.Slow() || g.ctx.Err() != nil {
 		return
 	}
-	g.dialer.dialing[to], g.dialer.calledAt = true, time.Now()
+	g.dialer.dialing[to] = true
 	g.workers.Go(func() {
 		kind := wire.KindLink
 		if g.removed() {
@@ -64,6 +63,7 @@ func (g *Gossip) dial(to causal.MemberID) {
 			}
 		})
 		if err == nil {
+			g.custody.forget() // the peer knows nothing of a removal
 			g.workers.Go(func() { conn.AwaitStandstill(dialing); dialed() })
 			err = g.runLink(conn, true, "", dialed)
 		} else if errors.Is(err, wire.RefusedRemoved) {
@@ -72,7 +72,9 @@ func (g *Gossip) dial(to causal.MemberID) {
 		} else if errors.Is(err, wire.RefusedGeneration) {
 			g.hearRefusedGeneration(to, detail)
 		} else if errors.Is(err, wire.RefusedStale) && kind == wire.KindRemovedLink {
-			removal{g}.hearStale()
+			g.custody.forget()
+		} else {
+			g.custody.doubt(to)
 		}
 		g.Logger.Debug("no link", "to", g.name(to), "error", err)
 	})
@@ -107,7 +109,7 @@ func (c *linkCall) overdue() bool {
 	g.Greeting.Missed(to)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l := g.links[to]; l != nil && (l.conn.Slow() || !g.core.Peer(to).Quiet) || g.roster.Removed(to) || g.removed() && !g.NodeState.Get().Owes {
+	if l := g.links[to]; l != nil && (l.conn.Slow() || !g.core.Peer(to).Quiet) || g.roster.Removed(to) || g.custody.holds(nil, custodyRounds*g.Round) {
 		return false
 	}
 	if slices.Contains(g.core.Neighbours(), to) {

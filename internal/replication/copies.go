@@ -91,13 +91,26 @@ func (g *Gossip) Copies(edit causal.Dot) int {
 func (g *Gossip) countCopies(edit causal.Dot, since time.Time, ask bool) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	holders := g.tracker.Copies().Holders(edit)
+	holders := map[causal.MemberID]bool{}
+	for id := range g.tracker.Copies().Holders(causal.Clock{edit.Origin: edit.Counter}) {
+		holders[id] = true
+	}
 	for peer, l := range g.links {
 		if !holders[peer] && g.tracker.Copies().Established(peer) && l.holds(edit, g.tracker.Copies().Damaged(peer), since, ask) {
 			holders[peer] = true
 		}
 	}
 	return 1 + len(holders)
+}
+
+// Holder returns another member that is staying, and has reported all of some edits as on its disk, whoever made them.
+func (g *Gossip) Holder(edits causal.Clock) (_ causal.MemberID, found bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for id := range g.tracker.Copies().Holders(edits) {
+		return id, true
+	}
+	return 0, false
 }
 
 // unsent describes the own edits that no other member is known to hold at this moment, whether or not rounds are running. It needs mu.
@@ -171,7 +184,7 @@ func (l *link) answerHeld(origin causal.Origin) {
 	l.g.Replica.Inspect(func(all causal.Clock) { clock[origin] = all[origin] })
 	log.LeaveOutUnproven(clock)
 	held := ack{Dot: causal.Dot{Origin: origin, Counter: clock[origin]}}
-	if held.Counter == 0 || log.Sync(l.g.ctx, log.Head()) != nil {
+	if held.Counter == 0 || log.Sync(l.g.ctx, log.Head()) != nil || l.g.departing() {
 		return
 	}
 	held.doubted, held.damaged = l.g.Replica.Damage().Doubted(origin)

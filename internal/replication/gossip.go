@@ -94,6 +94,7 @@ type Gossip struct {
 	receiver   *delta.Receiver
 	beat       beat
 	lineup     lineup
+	custody    custody
 	lag        atomic.Int64 // the worst in this round, in milliseconds
 	ready      atomic.Bool
 	level      atomic.Bool   // as of the last look: see Behind

@@ -35,6 +35,8 @@ type link struct {
 	// address is where the peer said it can be called, if it made this call.
 	address string
 	acks    acks
+	// floor is the peer's, as it last said. Gossip.mu guards it.
+	floor causal.Clock
 	// sent is the log position up to which the live lane has written to the connection.
 	sent atomic.Uint64
 
@@ -118,7 +120,7 @@ func (l *link) read() error {
 		var payload []byte
 		var err error
 		waited := l.conn.Waited()
-		if pace.Wait(func() { kind, payload, err = wire.Receive(l.conn, wire.FrameBytesMax) }); l.conn.Waited()-waited >= budget.Slice {
+		if pace.Wait(func() { kind, payload, err = wire.ReceiveOnLink(l.conn) }); l.conn.Waited()-waited >= budget.Slice {
 			pace, unbroken = l.g.Budget.Scheduler().Link(), 0 // all others have had their turn meanwhile
 			if len(payload) >= turnBytes || l.g.lineup.busy() {
 				l.g.lineup.pass(l.reached, pace.Queue)
@@ -132,6 +134,8 @@ func (l *link) read() error {
 		case err != nil:
 		case kind == wire.KindMessage:
 			err = l.hearMessage(payload)
+		case kind == wire.KindPing:
+			err = l.hearNotice(payload[0], payload[1:])
 		case kind == wire.KindHeads:
 			err = l.g.guard.Hear(l.conn.Peer, payload)
 		case kind == wire.KindEdits:
@@ -152,6 +156,13 @@ func (l *link) read() error {
 			return err
 		}
 	}
+}
+
+func (l *link) hearNotice(notice byte, body []byte) error {
+	if notice == wire.NoticeFloor {
+		return l.hearFloor(body)
+	}
+	return nil
 }
 
 func (l *link) hearMessage(payload []byte) error {

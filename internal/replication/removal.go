@@ -3,7 +3,6 @@ package replication
 import (
 	"context"
 	"math/rand/v2"
-	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -14,12 +13,8 @@ import (
 	"depotledger.example/depot/internal/signal"
 )
 
-const (
-	// removedCallRounds is how often a drained member that owes nothing asks whether it is still removed.
-	removedCallRounds = 8
-	// owedBytesMax holds a clock of twenty origins for each member of the largest cluster.
-	owedBytesMax = 256 << 10
-)
+// owedBytesMax holds a clock of twenty origins for each member of the largest cluster.
+const owedBytesMax = 256 << 10
 
 // A removal is both ends of a call by a member that has been removed.
 type removal struct{ *Gossip }
@@ -50,11 +45,14 @@ func (g removal) turnAway(conn *transport.Conn) {
 	if len(owed) > 0 {
 		g.noteOwed(ctx, conn.Peer, owed)
 	}
-	// With no answer, it goes on saying that it owes. So it should, if it may have the only good copy of some records.
-	if !g.Replica.Damage().Any() {
+	if g.mayKeep() { // with no answer, the caller does not count on this member
 		_ = conn.Send(wire.KindOwed, owed.Append(nil))
 	}
 }
+
+// mayKeep reports whether another member's disk may be destroyed on this one's word.
+// A waiting disk may have forgotten that it is leaving, and a damaged one may lack what its clock covers.
+func (g removal) mayKeep() bool { return g.Ready() && !g.departing() && !g.Replica.Damage().Any() }
 
 // lacking returns the part of a clock that is not on this disk.
 func (g removal) lacking(ctx context.Context, held causal.Clock) causal.Clock {
@@ -94,34 +92,36 @@ func (g removal) refuseRemoved(conn *transport.Conn) error {
 // hearRemoved stops this member's writes for good, and finds out whether the peer lacks any edit that it holds.
 func (g removal) hearRemoved(conn *transport.Conn, detail []byte) {
 	forced := len(detail) == 0
-	owes := !forced && (g.Replica.StopWrites(g.ctx) != nil || g.owes(conn))
-	disk := g.NodeState.Get()
-	if !disk.Removed || disk.Owes != owes || forced && !disk.Forced {
-		g.NodeState.Change(func(s *nodestate.State) {
-			s.Removed, s.Forced = true, s.Forced || forced
-			s.Owes = owes && !s.Forced
-		})
+	if disk := g.NodeState.Get(); !disk.Removed || forced && !disk.Forced {
+		g.NodeState.Change(func(s *nodestate.State) { s.Removed, s.Forced = true, s.Forced || forced })
 		g.saveNodeState()
+	}
+	if forced || g.Replica.StopWrites(g.ctx) != nil {
+		return
+	}
+	held := g.holdings()
+	switch lacks, err := askLacking(conn, held); {
+	case err != nil:
+		g.custody.doubt(conn.Peer)
+	case lacks:
+		g.custody.forget()
+	default:
+		g.custody.confirm(conn.Peer, held)
 	}
 }
 
-// hearStale notes that a peer knows nothing of the removal, and may have lost what was handed over.
-func (g removal) hearStale() {
-	if disk := g.NodeState.Get(); !disk.Owes && !disk.Forced {
-		g.NodeState.Change(func(s *nodestate.State) { s.Owes = !s.Forced })
-		g.saveNodeState()
+// askLacking tells a peer that has refused this member what it holds, and reports whether the peer lacks any of that.
+func askLacking(conn *transport.Conn, held causal.Clock) (lacks bool, err error) {
+	if err := conn.Send(wire.KindOwed, held.Append(nil)); err != nil {
+		return false, err
 	}
-}
-
-// owes tells a peer that has refused this member what it holds, and reports whether the peer lacks any of that.
-func (g removal) owes(conn *transport.Conn) bool {
-	recoveringEdits, held := g.RecoveringEdits(), g.Replica.Clock()
-	if recoveringEdits { // the clock does not show those, so it names its next edit, which no peer has
-		held[g.Replica.Origin()]++
+	payload, err := wire.Expect(conn, wire.KindOwed, owedBytesMax)
+	if err != nil {
+		return false, err
 	}
-	err := conn.Send(wire.KindOwed, held.Append(nil))
-	lacking, answerErr := wire.Expect(conn, wire.KindOwed, owedBytesMax)
-	return err != nil || answerErr != nil || len(causal.ReadClock(codec.NewReader(lacking))) > 0
+	r := codec.NewReader(payload)
+	lacking := causal.ReadClock(r)
+	return len(lacking) > 0, r.Done()
 }
 
 // anyOf returns one entry of a clock that has some.
@@ -132,6 +132,9 @@ func (g *Gossip) removed() bool {
 	return g.NodeState.Get().Removed || g.Replica.Roster().Removed(g.self)
 }
 
+// departing reports whether this member knows that it is leaving or removed.
+func (g *Gossip) departing() bool { return g.removed() || g.Replica.Roster().Leaving(g.self) }
+
 // callsIn reports whether this member dials now. Only a forced removal silences it:
 // any other may be reopened, or be lost with the disk that took it. It needs mu.
 func (g *Gossip) callsIn() bool {
@@ -139,7 +142,7 @@ func (g *Gossip) callsIn() bool {
 	if disk.Forced || g.roster.Forced(g.self) {
 		return false
 	}
-	return !disk.Removed || disk.Owes || len(g.links) > 0 || time.Since(g.dialer.calledAt) >= removedCallRounds*g.Round-g.Round/2
+	return !disk.Removed || !g.custody.holds(nil, removedCallRounds*g.Round-g.Round/2)
 }
 
 // servesWhenRemoved reports whether a removed member takes a call. An empty disk would take its copy

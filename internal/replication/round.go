@@ -116,7 +116,8 @@ func (g *Gossip) round(spare float64) error {
 		Release: g.Release, NewNonce: newNonce, Unproven: !proven.CoversAll(clock),
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(), Undelivered: undelivered,
 		Waiting: !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.AwaitsRoom() || g.Replica.Failure() != nil,
-		Damaged: g.Replica.Damage().Any(), // after the clock, whose edits it may have lost
+		Damaged:   g.Replica.Damage().Any(), // after the clock, whose edits it may have lost
+		Departing: g.departing(),
 	}
 	round.Echoes = g.NodeState.Durable().Debuts.Testify(echoes, round.Stopped)
 	if g.Replica.Log().HoldsBack() {

@@ -88,14 +88,6 @@ func (g *Gossip) markStale(why string) {
 	g.Logger.Warn("this disk is older than it should be, so the node is syncing", "because", why)
 }
 
-// refuse notes that this member needs a full resync, and what it lacks of a watermark (R11).
-func (g *Gossip) refuse(lacking causal.Clock) {
-	if disk := g.NodeState.Get(); !disk.Refused || !disk.Floor.CoversAll(lacking) {
-		g.NodeState.Change(func(disk *nodestate.State) { disk.Refuse(lacking) })
-		g.toTell.Send()
-	}
-}
-
 // hearClock takes in a peer's summary, with how many edits it has heard this member report.
 func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 	if p.Ahead[g.Replica.Origin()] > 0 {

@@ -29,6 +29,7 @@ type writer struct {
 	forks          fork.Watch
 	live           *stream.Live
 	toldSightings  map[causal.MemberID]stability.Sighting
+	toldFloor      causal.Clock
 	toldRevoked    map[string]bool
 	revokedAt      time.Time // when those were last reviewed
 	liveTurn       *stream.Turn
@@ -108,6 +109,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 	sends := out.Send || m.Gap || len(w.frame) > 0 || question.Counter+answer.Counter > 0
 	if now := time.Now(); sends || now.Sub(w.sentAt) >= out.Heartbeat {
 		w.turn.Lock()
+		w.queueFloor()
 		if m.Summary != nil { // first, so that no summary from another branch is heard
 			if heads := w.forks.Tell(w.g.Replica, m.Summary.Clock); heads != nil {
 				w.conn.Queue(wire.KindHeads, heads)

@@ -91,11 +91,9 @@ type State struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Marker is the file that tells this folder from a copy of it.
 	Marker Marker `json:"marker,omitzero"`
-	// Removed says that a peer has refused this member as removed, Forced that this is
-	// final, and Owes that the last to refuse it may have lacked some of its edits.
+	// Removed says that a peer has refused this member as removed, and Forced that this is final.
 	Removed   bool             `json:"removed,omitempty"`
 	Forced    bool             `json:"forced,omitempty"`
-	Owes      bool             `json:"owes,omitempty"`
 	Stability stability.Memory `json:"stability"`
 }
 

@@ -51,10 +51,10 @@ func (s *State) NoteUnchecked(heads []causal.Head) {
 func (s State) NeedsResync() bool { return s.Refill || s.Refused }
 
 // Refuse notes that the others have stopped waiting for this member (R11). It is
-// given the part of a peer's watermark that the member lacks, which may be nothing.
-func (s *State) Refuse(lacking causal.Clock) {
+// given what they are known to hold as stable, which may be nothing.
+func (s *State) Refuse(stable causal.Clock) {
 	s.Refused = true
-	s.Await(lacking)
+	s.Await(stable)
 }
 
 // Await makes the member wait until it has delivered some edits.

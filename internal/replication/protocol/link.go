@@ -126,6 +126,9 @@ func (c *Core) receive(l *link, m *Message) {
 	if m.Summary != nil {
 		c.hearSummary(l, m.Summary)
 	}
+	if c.Tracker.DeclaredExpired() {
+		c.refuse(l.watermark)
+	}
 	if m.Gap { // a returning peer says so once it has installed a state delta, and a replay would outrun its group's backlog
 		c.repair.overdue.Join(l.ahead.Of(func(member causal.MemberID) bool { return !c.repair.inBacklog(member) }))
 	}

@@ -154,7 +154,4 @@ func (c *Core) hearReports(l *link, reports []stability.Report) {
 			}
 		}
 	}
-	if c.Tracker.DeclaredExpired() {
-		c.refuse(nil)
-	}
 }

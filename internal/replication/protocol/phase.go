@@ -53,11 +53,11 @@ func (c *Core) Refused() bool { return c.nodeState.Refused }
 // refuses reports whether a peer is sent no edits, for the same reason.
 func (c *Core) refuses(peer causal.MemberID) bool { return c.Tracker.View(peer).Expired }
 
-// refuse notes that this member needs a full resync, and what it lacks of a watermark.
-func (c *Core) refuse(lacking causal.Clock) {
+// refuse notes that this member needs a full resync, and must then cover a watermark.
+func (c *Core) refuse(watermark causal.Clock) {
 	c.nodeState.Refused = true
 	c.ready.Refuse = c.ready.Refuse.Clone()
-	c.ready.Refuse.Join(lacking)
+	c.ready.Refuse.Join(watermark)
 }
 
 // review derives the status from the state, and tells the links of any change.

@@ -192,7 +192,7 @@ func (c *Core) hearSummary(l *link, s *Summary) {
 // checkWatermark refuses this member if it has been trimmed past (R11).
 func (c *Core) checkWatermark(l *link, clock causal.Clock) {
 	if !clock.CoversAll(l.watermark) {
-		c.refuse(l.watermark.Beyond(clock))
+		c.refuse(l.watermark) // all of it, since a member that is told of it may lack another part
 	}
 }
 

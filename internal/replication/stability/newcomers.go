@@ -113,15 +113,15 @@ func (t Copies) knownToAll(id causal.MemberID) bool {
 	return true
 }
 
-// shows reports whether a member's report has an admission. A damaged one will do, since it keeps the roster apart from its records too.
-func (t Copies) shows(m *member, admission causal.Dot) bool {
+// shows reports whether a member's report has an edit. For an admission a damaged member will do, since it keeps the roster apart from its records too.
+func (t Copies) shows(m *member, edit causal.Dot) bool {
 	if !m.holds.reported {
 		return false
-	} else if t.origins.isStable(admission) {
+	} else if t.origins.isStable(edit) {
 		return t.holdingOf(m.statement).reported // afresh, since the watermark may have passed a member that is expired
 	}
 	for d := range t.origins.onDisk(m.statement) {
-		if d.Origin == admission.Origin && d.Counter >= admission.Counter {
+		if d.Origin == edit.Origin && d.Counter >= edit.Counter {
 			return true
 		}
 	}

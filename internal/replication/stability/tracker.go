@@ -282,10 +282,14 @@ type Round struct {
 	Echoes []Echo
 	// Damaged says that it may have lost some of the edits in Clock (R14).
 	Damaged bool
-	Release string
+	// Departing says that it is leaving or removed. It is reported as Damaged is, since neither disk is to be counted on.
+	Departing bool
+	Release   string
 	// StableAt has the watermark of each neighbour, if this member cannot take that up until its disk is mended.
 	StableAt map[causal.MemberID]causal.Clock
 }
+
+func (r Round) noCopy() bool { return r.Damaged || r.Departing }
 
 // unstable returns what this member claims beyond the watermark.
 func (o *origins) unstable(r Round) packed {
@@ -299,7 +303,7 @@ func (t *Tracker) Step(r Round) (raised causal.Clock, reported bool) {
 	t.origins.retired, t.retiredEdits = r.Retired, r.RetiredEdits
 	t.untaken, t.undelivered = r.Untaken, r.Undelivered
 	t.noteWaiting(r)
-	t.urgent = t.urgent || r.Damaged != t.own.claims.damaged
+	t.urgent = t.urgent || r.noCopy() != t.own.claims.damaged
 	t.Copies().reviewNewcomers()
 	t.reviewUnsent(r)
 	t.arrivals.note(r, strandedRounds*t.round)
@@ -351,7 +355,7 @@ func (t *Tracker) report(r Round) {
 		nonce:     t.nonce,
 		echoes:    r.Echoes,
 		stranded:  t.sending.stranded,
-		damaged:   r.Damaged,
+		damaged:   r.noCopy(),
 		retention: t.setting,
 		release:   r.Release,
 	}

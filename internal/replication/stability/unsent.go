@@ -1,6 +1,7 @@
 package stability
 
 import (
+	"iter"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -8,7 +9,8 @@ import (
 
 // This file says which other disks hold this member's edits. People destroy disks on its word, so it goes only by what each
 // member has said of itself. The watermark says nothing of a member that is expired, or was declared after it rose.
-// Nor does a damaged member count, since its clock covers what its holes have lost (R14), or a newcomer.
+// Nor does a damaged member count, since its clock covers what its holes have lost (R14), or a newcomer, or one that is leaving.
+// A leaver that does not know it yet still counts, since its drain will hand over all that it holds.
 
 const (
 	// strandedRounds is how long own edits may wait with none of them leaving. Some
@@ -130,17 +132,26 @@ func (t *Tracker) takeFullestReceipt() (taken bool) {
 	return taken
 }
 
-// Holders returns the other members whose reports show an edit of this one's.
-func (t Copies) Holders(own causal.Dot) map[causal.MemberID]bool {
-	holders := map[causal.MemberID]bool{}
-	retired := t.origins.retired != nil && own.Counter <= t.origins.retired.Last(own.Origin)
-	for id, m := range t.members {
-		if !m.Expired && m.isCopy() && m.holds.reported && (retired || m.holds.own.Covers(own)) {
-			holders[id] = true
+// Holders yields the other members that are staying, and whose own reports show all of some edits, whoever made them.
+func (t Copies) Holders(edits causal.Clock) iter.Seq[causal.MemberID] {
+	dots := causal.Cover{Retired: t.origins.retired}.Lacking(edits).Dots() // a report that adds up has the retired origins
+	return func(yield func(causal.MemberID) bool) {
+		for id, m := range t.members {
+			if !m.Expired && m.isCopy() && t.holdsAll(m, dots) && !yield(id) {
+				return
+			}
 		}
 	}
-	return holders
 }
 
-// Damaged reports whether a member has said that it may have lost some of the edits that it covers.
+func (t Copies) holdsAll(m *member, edits []causal.Dot) bool {
+	for _, d := range edits {
+		if own := d.Origin.Member() == t.self; own && !m.holds.own.Covers(d) || !own && !t.shows(m, d) {
+			return false
+		}
+	}
+	return m.holds.reported
+}
+
+// Damaged reports whether a member has said that it may have lost some of the edits that it covers, or is leaving.
 func (t Copies) Damaged(id causal.MemberID) bool { return t.latest(id).claims.damaged }

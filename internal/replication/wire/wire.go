@@ -95,7 +95,11 @@ func (r Refusal) SendWith(conn *transport.Conn, detail []byte) error {
 
 // Receive returns the next frame that is not a ping. A refusal is an error, and its payload the detail.
 func Receive(conn *transport.Conn, bytesMax int) (kind byte, payload []byte, err error) {
-	for kind = KindPing; kind == KindPing && err == nil; {
+	return receive(conn, bytesMax, false)
+}
+
+func receive(conn *transport.Conn, bytesMax int, notices bool) (kind byte, payload []byte, err error) {
+	for kind = KindPing; kind == KindPing && err == nil && (!notices || len(payload) == 0); {
 		kind, payload, err = conn.Receive(bytesMax)
 	}
 	if kind == KindRefusal {

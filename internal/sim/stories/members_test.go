@@ -453,7 +453,8 @@ func TestARemovedMemberSaysThatItHoldsAnEarlierLeaversWrites(t *testing.T) {
 		for i := range 400 {
 			fill(first, i, 1)
 		}
-		c.Await("the first removal", 200, remove(c, second, first, false))
+		c.Await("the first leaver's writes", 200, func() bool { return c.Level(second, first) })
+		remove(c, second, first, true)() // by force, or that record would wait for those writes
 		c.Must(first.Stop())
 		c.Heal()
 		c.Await("its own edits to arrive", 200, func() bool { return staying.Clock().CoversAll(second.Clock().OfMember(second.ID)) })

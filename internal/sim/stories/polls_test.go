@@ -40,6 +40,12 @@ func resyncFromAnExpiredMember(c *sim.Cluster, m *sim.Member, home ...*sim.Membe
 	m.Want(wagon)
 }
 
+// answerAllTheSame overrides the wait of a member that has heard of its expiry from a refilled disk, which must stay silent meanwhile.
+func answerAllTheSame(c *sim.Cluster, expired, refilled *sim.Member) {
+	staysSilent(c, 2*sim.ConvergeRounds, refilled)
+	override(c, expired)
+}
+
 func TestARefilledDiskDoesNotCountAnExpiredMembersEditsForTheStableOnesThatItLacks(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
@@ -69,6 +75,7 @@ func TestARefilledDiskWaitsThoughTheMemberThatItCopiedExpiresTheHolder(t *testin
 			c.Await("it to be refused", sim.ConvergeRounds, func() bool { return a.Status().CatchUp != nil })
 			staysSilent(c, 8, a)
 			c.Partition(home)
+			answerAllTheSame(c, away, a)
 			staysSilent(c, 100, a)
 			check(c, hasExpired(home, a), "the holder has not expired")
 		}
@@ -99,6 +106,7 @@ func TestARefilledDiskWaitsThoughTheHolderThatItsWatermarkPassesHasBeenResynced(
 		c.Await("the holder's resync", sim.ConvergeRounds, func() bool { return !hasExpired(home, a) })
 		staysSilent(c, 4, a)
 		c.Partition(home)
+		answerAllTheSame(c, away, a)
 		fill(away, 5000, 6000)
 		staysSilent(c, 100, a)
 		c.Net.Shape(a, home, 0, 0)

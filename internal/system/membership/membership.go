@@ -379,6 +379,28 @@ func (m *Membership) Declare(ctx context.Context, fact roster.Fact) error {
 	return err
 }
 
+// DeclareHandedOver writes the removal of a member that has drained, unless a state delta is on its way in.
+//
+// The edit waits for all that this replica has (R3), so a member that lacks some of the leaver's edits goes on taking them from it.
+// It has an origin of its own, so that this member's later edits, such as revocations, do not wait with it.
+func (m *Membership) DeclareHandedOver(ctx context.Context, removal roster.Fact) (written bool, err error) {
+	var e causal.Edit
+	e.Key, e.Value = removal.Record()
+	clock, err := m.eng.DurableClock(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, d := range clock.Dots() {
+		e.Awaits = append(e.Awaits, causal.Awaited{Dot: d})
+	}
+	if _, err = m.eng.Announce(ctx, e); errors.Is(err, engine.ErrStaging) {
+		return false, nil
+	} else if err == nil {
+		_, err = m.CurrentRoster(ctx) // which syncs the log
+	}
+	return err == nil, err
+}
+
 // Facts returns the values of the current roster, for whoever cannot have their records. They must not be changed.
 func (m *Membership) Facts(ctx context.Context) ([][]byte, error) {
 	if _, err := m.CurrentRoster(ctx); err != nil {

@@ -1,0 +1,18 @@
+package wire
+
+import "depotledger.example/depot/internal/replication/transport"
+
+// A notice is a frame of a link that the peer need not understand. It travels as a ping whose payload begins with one of these.
+const (
+	NoticeFloor byte = iota + 1 // the edits that the sender must have before it answers
+)
+
+// QueueNotice queues a notice on a link.
+func QueueNotice(conn *transport.Conn, notice byte, body []byte) {
+	conn.Queue(KindPing, []byte{notice}, body)
+}
+
+// ReceiveOnLink is Receive, but returns the pings that carry notices.
+func ReceiveOnLink(conn *transport.Conn) (kind byte, payload []byte, err error) {
+	return receive(conn, FrameBytesMax, true)
+}
