@@ -30,7 +30,7 @@ type edgeOutboxCmd struct {
 	Remake bool `xor:"doubt" help:"Unblock, and write those in doubt again, even if they have since been replaced or deleted. Check their keys first."`
 	// SetAside is off since a write in doubt may never have been made, and someone must then enter it by hand. Give it when some are.
 	// There is no gain to measure; see journal/writes-in-doubt.md.
-	SetAside bool `xor:"doubt" help:"Keep the writes that are in doubt here for --export, without making them, so that later ones can go."`
+	SetAside bool `xor:"doubt" help:"Keep the writes that are in doubt here for --export, without making them, so that later ones can go. Also accept the loss of any that are damaged."`
 	// JSON is for scripts to parse, and is off since people read the plain form. The gain was not measured, and there is no journal entry.
 	JSON bool `help:"Print JSON, one object a line."`
 }
@@ -119,21 +119,22 @@ func (c *edgeOutboxCmd) Run(t *terminal.Terminal) error {
 		}
 		t.Notef("those that are in doubt will be written again")
 	}
-	return tally.unreadable
+	if len(tally.unreadable) > 0 {
+		return fmt.Errorf("some writes may be left out:\n%w", errors.Join(tally.unreadable...))
+	}
+	return nil
 }
 
 // An outboxTally goes through an outbox, and counts its writes.
 type outboxTally struct {
 	pending, made, aside int
-	unreadable           error // the first such operation's
+	unreadable           []error
 }
 
 func (n *outboxTally) each(outbox *edge.Outbox, visit func(outboxWrite) error) error {
 	for entry, err := range outbox.Entries() {
 		if err != nil {
-			if n.unreadable == nil {
-				n.unreadable = errors.Join(errors.New("some writes are left out"), err)
-			}
+			n.unreadable = append(n.unreadable, err)
 			continue
 		} else if entry.Pending {
 			n.pending += len(entry.Writes)

@@ -18,7 +18,7 @@ import (
 // setAside keeps a pending operation, and returns once that is durable.
 func (e *Edge) setAside(ctx context.Context, label causal.Dot) error {
 	err := e.update(ctx, func() error {
-		b, next := &db.Batch{Own: true}, *e.state.Load()
+		b, next := new(db.Batch), *e.state.Load()
 		if !next.outbox.pending(label) {
 			return nil
 		}
@@ -26,17 +26,22 @@ func (e *Edge) setAside(ctx context.Context, label causal.Dot) error {
 		if err = errors.Join(err, op.loadValues(e.db.Tree)); err != nil {
 			return err
 		}
-		b.Put(asideTable.label(label), op.Append(codec.AppendInt(codec.AppendUint(nil, next.outbox[label.Origin].home), op.time)))
-		last := causal.Clock{label.Origin: label.Counter}
-		last.Join(next.SetAside)
-		next.SetAside = last
-		next.meta.save(b)
+		next.keepAside(b, op)
 		return e.commit(ctx, b, next)
 	})
 	if err != nil {
 		return err
 	}
 	return e.db.Sync(ctx, e.state.Load().position)
+}
+
+// keepAside adds an operation, with its values, to those that are set aside.
+func (st *state) keepAside(b *db.Batch, op operation) {
+	b.Put(asideTable.label(op.label), op.Append(codec.AppendInt(codec.AppendUint(nil, st.outbox[op.label.Origin].home), op.time)))
+	last := causal.Clock{op.label.Origin: op.label.Counter}
+	last.Join(st.SetAside)
+	st.SetAside = last
+	st.meta.save(b)
 }
 
 // checkNotAside passes the retry of an operation, unless that was set aside. Its first answer would then promise a write that may be nowhere.
@@ -49,10 +54,10 @@ func (e *Edge) checkNotAside(st *state, label causal.Dot) error {
 	return fmt.Errorf("%w: its first attempt was in doubt, and has been set aside", engine.ErrOutcomeUnknown)
 }
 
-// parseAside reads what setAside stored.
+// parseAside reads what keepAside stored.
 func parseAside(key, value []byte) (op operation, home causal.MemberID, err error) {
-	k, r := codec.NewReader(key), codec.NewReader(value)
-	op.label = causal.Dot{Origin: causal.Origin(k.Fixed()), Counter: k.Fixed()}
+	r := codec.NewReader(value)
+	op.label = parseLabel(key)
 	home, op.time = causal.MemberID(r.Uint()), r.Int()
 	op.Op, err = wire.ReadOp(r)
 	return op, home, errors.Join(err, r.Done())

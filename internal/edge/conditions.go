@@ -15,7 +15,8 @@ type facts struct {
 	sync                              SyncStatus
 	failure                           error
 	diskFull, retriesInDoubt, filling bool
-	holes, viewHoles                  int
+	outboxDamaged                     bool
+	viewHoles                         int
 }
 
 // judge returns the conditions that hold, the most urgent first.
@@ -32,9 +33,9 @@ func judge(f facts) []health.Condition {
 		"repair the disk and restart the edge; if the disk must be replaced, first run depot edge outbox --export")
 	add(f.diskFull, "disk_full", health.Critical,
 		"the disk is full", "this edge refuses writes", "free some space; it then recovers by itself")
-	add(f.holes > f.viewHoles, "outbox_damaged", health.Critical,
-		"some of the outbox cannot be read", "writes that have not been sent may be lost, and later ones wait behind them",
-		"save the rest with depot edge outbox --export, and start the edge on an empty data folder")
+	add(f.outboxDamaged, "outbox_damaged", health.Critical,
+		"every copy of part of the outbox was damaged", "writes that had not been sent may be lost; the others are sent as usual",
+		"check the disk, list what is lost with depot edge outbox --export, and then end this with depot edge outbox --set-aside")
 	add(f.viewHoles > 0, "records_damaged", health.Warning,
 		fmt.Sprintf("%d ranges of keys cannot be read", f.viewHoles), "those keys are refused until a parent has sent them again", "check the disk")
 	add(!f.sync.Linked && f.sync.Failure != "", "no_peers", health.Warning,

@@ -20,10 +20,10 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/timegap"
 )
@@ -47,6 +47,7 @@ type Edge struct {
 	// These need the write lock.
 	open      map[lane]causal.Dot // the last label of each lane's stream
 	gapsAtRun timegap.Gaps
+	runBegun  bool // by this process
 
 	link   link
 	pusher pusher
@@ -76,11 +77,10 @@ func Open(opts Options) (_ *Edge, err error) {
 		return nil, err
 	}
 	e.db, err = db.Open(db.Options{
-		FS: opts.FS, Dir: opts.Dir, LogLimit: opts.LogLimit,
+		FS: opts.FS, Dir: opts.Dir, LogLimit: opts.LogLimit, KeptBelow: overlayTable.all().From,
 		Tree: lsm.Options{
 			MemtableBytes: opts.memtableBytes(), Fences: fences, MergeOperator: foldChanges, Expired: e.retryExpired, OnDamage: e.noteDamage,
 		},
-		Recovered: func(b *db.Batch, intact uint64) { b.Put(recoveredKey, codec.AppendUint(nil, intact)) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, e.lock.Close())
@@ -99,23 +99,16 @@ func Open(opts Options) (_ *Edge, err error) {
 	return e, nil
 }
 
-// start loads the state, and begins a run.
+// start loads the state, and begins a run. On a full disk that is left to the first update, so the edge still reads and pushes.
 func (e *Edge) start() error {
 	st, clock, err := loadState(e.db)
 	recovered, recoveredErr := e.db.Tree.Get(recoveredKey)
 	if err = cmp.Or(err, recoveredErr); err != nil {
 		return err
-	} else if err := e.db.Lock(e.ctx); err != nil {
-		return err
 	}
-	defer e.db.Unlock()
-	b, end := new(db.Batch), st.position
-	if e.clock = clock; recovered != nil {
-		e.opts.Logger.Error("the log was damaged; no write is lost, but records are refused until a parent has been reached")
-		end, b.Reset = codec.NewReader(recovered).Uint(), true
-		// The era may have moved on in the lost part of the log, and the view is older than clients have seen.
-		st.Parent, st.DoubtUntil, st.Rebuilding = 0, st.Era+erasKept, true
-		b.Delete(recoveredKey)
+	if e.clock = clock; (recovered != nil || e.db.Loss() != db.NoLoss) && st.Parent != 0 {
+		e.opts.Logger.Error("the data folder was damaged, so records are refused until a parent has been reached")
+		st.dropView()
 	}
 	folder, err := datadir.Identify(e.opts.FS, e.path(ownerFile))
 	if err != nil {
@@ -124,11 +117,18 @@ func (e *Edge) start() error {
 		e.opts.Logger.Warn("the data folder is a copy, and may lack the records of recent writes")
 		st.doubtRetries()
 	}
-	st.Folder = folder
-	if err := e.beginRun(e.ctx, b, *st, end); err != nil {
-		return err
+	st.Folder, st.Owner = folder, owner{e.opts.Name, e.opts.Cluster}
+	e.state.Store(st)
+	roomy, cancel := e.db.Volume.UnlessFull(e.ctx)
+	defer cancel()
+	err = e.store(roomy, func(b *db.Batch) error {
+		b.Delete(recoveredKey)
+		return nil
+	})
+	if errors.Is(err, db.ErrFull) || disk.NoSpace(context.Cause(roomy)) {
+		return nil
 	}
-	return e.rebuildOverlays()
+	return err
 }
 
 // closeWait bounds the wait for a last sync, which only saves asking a parent for the same changes again.

@@ -5,19 +5,26 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // The files of a data folder, beside those of package db.
 const (
-	lockFile    = "lock"
-	ownerFile   = "edge.json"
-	unblockFile = "unblock.json"
-	remakeFile  = "remake.json"
-	asideFile   = "set-aside.json"
-	stageDir    = "stage"
+	lockFile     = "lock"
+	ownerFile    = "edge.json"
+	unblockFile  = "unblock.json"
+	remakeFile   = "remake.json"
+	asideFile    = "set-aside.json"
+	acceptedFile = "loss-accepted.json"
+	stageDir     = "stage"
 )
 
 // ErrForeignFolder says that a data folder is a member's or another edge's.
@@ -42,17 +49,54 @@ func claimFolder(opts Options) (io.Closer, error) {
 	var found owner
 	self := owner{opts.Name, opts.Cluster}
 	switch err = disk.Load(files, path, &found); {
-	case errors.Is(err, fs.ErrNotExist) && disk.Exists(files, files.PathJoin(opts.Dir, db.StoreDir)):
-		err = fmt.Errorf("%s has no %s: %w", opts.Dir, ownerFile, ErrForeignFolder)
-	case errors.Is(err, fs.ErrNotExist):
-		err = disk.Save(files, path, self)
-	case err == nil && found != self:
-		err = fmt.Errorf("%s belongs to %s of %s: %w", opts.Dir, found.Name, found.Cluster, ErrForeignFolder)
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged):
+		if err = self.checkContents(files, opts.Dir); err == nil {
+			err = disk.Save(files, path, self)
+		}
+	case err == nil:
+		err = self.check(opts.Dir, found)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+func (want owner) check(dir string, found owner) error {
+	if found != want {
+		return fmt.Errorf("%s belongs to %s of %s: %w", dir, found.Name, found.Cluster, ErrForeignFolder)
+	}
+	return nil
+}
+
+// checkContents passes a folder with no sound ownerFile, unless what it holds is somebody else's.
+func (want owner) checkContents(files vfs.FS, dir string) error {
+	if used, err := usedByEdge(files, dir); !used {
+		return err
+	}
+	o, err := ReadOutbox(files, dir)
+	if err != nil {
+		return err
+	}
+	defer o.Close()
+	if o.state.Owner != (owner{}) {
+		return want.check(dir, o.state.Owner)
+	}
+	return eachOrigin(o.db.Tree, streamTable, func(id causal.Origin, _ []byte) error { // release 2.0 stored no Owner
+		if uint32(id.Member()) != wire.StreamTag(want.Name) {
+			return fmt.Errorf("%s has the writes of another edge: %w", dir, ErrForeignFolder)
+		}
+		return nil
+	})
+}
+
+// usedByEdge reports whether a folder has any of an edge's storage. It refuses a member's, whose folders have the same names.
+func usedByEdge(files vfs.FS, dir string) (bool, error) {
+	names, err := files.List(dir)
+	if !slices.Contains(names, ownerFile) && (format.Marked(names) > 0 || slices.Contains(names, nodestate.FileName)) {
+		return false, fmt.Errorf("%s is a member's: %w", dir, ErrForeignFolder)
+	}
+	return slices.Contains(names, db.StoreDir) || slices.Contains(names, db.LogDir), err
 }
 
 func (e *Edge) path(name string) string { return e.opts.FS.PathJoin(e.opts.Dir, name) }

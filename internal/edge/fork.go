@@ -44,7 +44,7 @@ func (e *Edge) leaveForks(ctx context.Context, c wire.Commit) error {
 	e.opts.Logger.Error("this process was resumed from a snapshot of its memory, or has a clone, so its pending writes are sent under new labels",
 		"action", "stop any clone, and check any write that was unsent when the snapshot was taken: it may be made twice")
 	next.Rebuilding, next.LostBefore, next.MovedAt = true, next.position+1, next.position+1
-	if err := e.beginRun(ctx, b, next, next.position); err != nil {
+	if err := e.beginRun(ctx, b, next); err != nil {
 		return err
 	}
 	return e.rebuildOverlays()
@@ -57,7 +57,7 @@ func (e *Edge) hasForked(outbox streams, receipt causal.Dot, hash uint64) bool {
 		return slices.ContainsFunc(slices.Collect(maps.Values(e.open)), func(last causal.Dot) bool { return last.Origin == receipt.Origin })
 	}
 	op, err := readOperation(e.db.Tree, receipt)
-	return err == nil && op.hash != hash
+	return err == nil && len(op.Writes) > 0 && op.hash != hash // a lost one's hash may be unknown
 }
 
 // finishForks is the first part of rebuildOverlays. A crash only makes it begin the fork in hand again.
@@ -65,11 +65,11 @@ func (e *Edge) finishForks() error {
 	for st := e.state.Load(); len(st.Forks) > 0; st = e.state.Load() {
 		m := mover{fork: st.Forks[0], old: st.outbox[st.Forks[0].From], sums: map[string]causal.Counts{}, amounts: map[countOf]causal.Amount{}}
 		for op, err := range operations(e.db.Tree, st.outbox) {
-			if b := (&db.Batch{Own: true}); err == nil && st.outbox.pending(op.label) {
+			if b := new(db.Batch); err == nil && st.outbox.pending(op.label) {
 				m.moved(op).save(b)
 				err = e.commit(e.ctx, b, *e.state.Load())
 			}
-			if err != nil && !isHole(err) {
+			if err != nil {
 				return err
 			}
 		}
@@ -77,7 +77,7 @@ func (e *Edge) finishForks() error {
 		if err != nil {
 			return err
 		}
-		b, next, left := &db.Batch{Own: true}, *e.state.Load(), m.old
+		b, next, left := new(db.Batch), *e.state.Load(), m.old
 		b.Put(tokenTable.origin(m.To), token)
 		for ; left.last > left.made; left.last-- {
 			op, _ := readOperation(e.db.Tree, causal.Dot{Origin: m.From, Counter: left.last}) // damage leaves only garbage

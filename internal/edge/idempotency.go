@@ -18,6 +18,8 @@ import (
 const (
 	eraLength = 10 * time.Minute
 	erasKept  = 2
+	// eraStepMax bounds the running time that a restart leaves uncounted.
+	eraStepMax = 8 * maintainEvery
 )
 
 // errRecordLost answers an idempotency key that is not known while some may have been forgotten.
@@ -31,6 +33,31 @@ func retryKey(era uint64, idempotencyKey string) []byte {
 // retryExpired lets a compaction drop the records of old eras.
 func (e *Edge) retryExpired(key []byte) bool {
 	return len(key) > 8 && table(key[0]) == retryTable && codec.NewReader(key[1:]).Fixed()+erasKept <= e.state.Load().Era
+}
+
+// ageEra adds to the era's stored age once the process has run for some time, and begins the next era when that is due.
+// The steps double up to eraStepMax, so that short runs count too.
+func (e *Edge) ageEra(ran time.Duration) error {
+	step := maintainEvery
+	for 2*step < ran && step < eraStepMax {
+		step *= 2
+	}
+	if ran == 0 || ran%step != 0 {
+		return nil
+	}
+	return e.update(e.ctx, func() error {
+		stored, err := e.db.Tree.Get(eraAgeKey)
+		if err != nil {
+			return err
+		}
+		b, next, age := new(db.Batch), *e.state.Load(), time.Duration(codec.NewReader(stored).Int())+step
+		if age >= eraLength {
+			next.Era, age = next.Era+1, 0
+			next.meta.save(b)
+		}
+		b.Put(eraAgeKey, codec.AppendInt(nil, int64(age)))
+		return e.commit(e.ctx, b, next)
+	})
 }
 
 func (m *meta) doubtRetries() { m.DoubtUntil = m.Era + erasKept }

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -38,21 +39,28 @@ type Entry struct {
 
 // ReadOutbox opens the outbox in a data folder, and changes nothing there. It must be closed.
 func ReadOutbox(files vfs.FS, dir string) (o *Outbox, err error) {
-	if err := disk.Load(files, files.PathJoin(dir, ownerFile), new(owner)); err != nil {
-		return nil, fmt.Errorf("%s is not the data folder of an edge that has run: %w", dir, err)
+	if used, err := usedByEdge(files, dir); !used {
+		return nil, errors.Join(fmt.Errorf("%s is not the data folder of an edge that has run", dir), err)
 	}
 	o = &Outbox{files: files, dir: dir}
-	opts := db.Options{FS: files, Dir: dir, LogLimit: 64 << 20, ReadOnly: true, Tree: lsm.Options{MemtableBytes: 4 << 20, Fences: fences, MergeOperator: foldChanges}}
-	const attempts = 5 // a running edge may replace a file between the listing and the reading
-	for range attempts {
-		if o.db, err = db.Open(opts); err == nil {
+	opts := db.Options{
+		FS: files, Dir: dir, LogLimit: 64 << 20, ReadOnly: true, KeptBelow: overlayTable.all().From,
+		Tree: lsm.Options{MemtableBytes: 4 << 20, Fences: fences, MergeOperator: foldChanges},
+	}
+	const attempts = 5 // a running edge may replace files between the listing and the reading, which looks like damage
+	for attempt := 1; ; attempt++ {
+		if o.db, err = db.Open(opts); attempt == attempts || err == nil && o.db.Loss() < db.KeptLost {
 			break
+		} else if err == nil {
+			o.Close()
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	o.state, _, o.damage = loadState(o.db)
+	if o.state, _, o.damage = loadState(o.db); o.db.Loss() == db.KeptLost || o.state.DamagedAt > 0 {
+		o.damage = errors.Join(o.damage, errors.New("every copy of part of the outbox is damaged"), o.state.recount(o.db.Tree))
+	}
 	return o, nil
 }
 
@@ -62,9 +70,6 @@ func (o *Outbox) Close() { _ = o.db.Close() } // nothing was written
 // Entries yields the operations in the order in which they were written, then those that were set aside, and an error for each that cannot be read.
 func (o *Outbox) Entries() iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		if o.damage != nil && !yield(Entry{}, o.damage) {
-			return
-		}
 		outbox := o.state.outbox
 		for op, err := range operations(o.db.Tree, outbox) {
 			if aside, _ := o.db.Tree.Get(asideTable.label(op.label)); aside != nil { // damage there is reported below
@@ -83,7 +88,15 @@ func (o *Outbox) Entries() iter.Seq2[Entry, error] {
 			}
 			return nil
 		})
-		if err != nil && err != stop {
+		if err == nil {
+			err = each(o.db.Tree, lostTable.all(), func(key, _ []byte) error {
+				if label := parseLabel(key); !yield(Entry{Label: label}, fmt.Errorf("read operation %s: %w", label, errOperationLost)) {
+					return stop
+				}
+				return nil
+			})
+		}
+		if err = cmp.Or(err, o.damage); err != nil && err != stop {
 			yield(Entry{}, err)
 		}
 	}
@@ -96,7 +109,10 @@ func (o *Outbox) Unblock() error { return o.allow(unblockFile) }
 func (o *Outbox) Remake() error { return o.allow(remakeFile) }
 
 // SetAside has the edge keep, and not make, each operation that is in the outbox now and that its home finds in doubt.
-func (o *Outbox) SetAside() error { return o.allow(asideFile) }
+// It also accepts the loss of those that the edge has found damaged.
+func (o *Outbox) SetAside() error {
+	return errors.Join(o.allow(asideFile), disk.Save(o.files, o.files.PathJoin(o.dir, acceptedFile), o.state.DamagedAt))
+}
 
 // allow leaves a file, which the edge reads when a home next says that an operation is waiting.
 func (o *Outbox) allow(file string) error {

@@ -33,7 +33,7 @@ func (p *pull) install(commit wire.Commit) error {
 		}
 		err = e.db.Ingest(p.ctx, load, b, func(position uint64) {
 			e.clock, next.floor = commit.Clock, position
-			_ = e.db.Tree.Mend(viewTable.all(), nil, c.holes) // any later damage takes another comparison
+			_ = e.db.EndHoles(viewTable.all(), c.holes) // any later damage takes another comparison
 			e.publish(b, next, position)
 		})
 		if err != nil {
@@ -75,9 +75,10 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 	backwards := commit.Lost || next.LostBefore > 0 || st.Parent == 0 || len(p.comparison.holes) > 0 || !slices.Equal(st.Installed, p.grant.prefixes)
 	for id, s := range st.outbox {
 		backwards = backwards || next.outbox[id].made < s.made
-		// The operations so far need only the clock so far. The new one may have edits that their home cannot get.
+		// The operations so far need only the clock so far. The new one may have edits that their home cannot get, or hide a give-up.
+		// But if damage has taken the clock back, only a give-up is worth that.
 		key := pushClockTable.label(causal.Dot{Origin: id, Counter: s.last})
-		if saved, err := e.db.Tree.Get(key); saved == nil && err == nil && st.Parent != 0 {
+		if saved, err := e.db.Tree.Get(key); saved == nil && err == nil && (st.DamagedAt == 0 || st.Parent != 0 || commit.GivenUp) {
 			b.Put(key, e.clock.Append(nil))
 		}
 	}

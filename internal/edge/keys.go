@@ -12,7 +12,7 @@ type reader interface {
 	Walk() *lsm.Walk
 }
 
-// A table is the first byte of some of the tree's keys.
+// A table is the first byte of some of the tree's keys. Those before overlayTable cannot be had again, so package db keeps them twice.
 type table byte
 
 const (
@@ -20,6 +20,7 @@ const (
 	metaTable   table = 'b' // the keys below
 	runTable    table = 'c' // run → its last position
 	streamTable table = 'd' // stream → how far it has been written, made and released
+	lostTable   table = 'e' // label → a mark that every copy of the operation was damaged
 
 	retryTable table = 'i' // era, idempotency key → the first answer
 
@@ -35,8 +36,10 @@ const (
 )
 
 var (
-	metaKey      = metaTable.key("meta")
-	cursorKey    = metaTable.key("cursor")
+	metaKey   = metaTable.key("meta")
+	cursorKey = metaTable.key("cursor")
+	eraAgeKey = metaTable.key("era")
+	// recoveredKey is left by release 2.0, if it was killed while it recovered from a damaged log.
 	recoveredKey = metaTable.key("recovered")
 )
 
@@ -50,6 +53,15 @@ func (t table) key(key string) []byte {
 func (t table) origin(o causal.Origin) []byte { return codec.AppendFixed([]byte{byte(t)}, uint64(o)) }
 
 func (t table) label(d causal.Dot) []byte { return codec.AppendFixed(t.origin(d.Origin), d.Counter) }
+
+// labelBytes is the size of a label in a key.
+const labelBytes = 16
+
+// parseLabel reads the label that a key has after its table.
+func parseLabel(key []byte) causal.Dot {
+	r := codec.NewReader(key)
+	return causal.Dot{Origin: causal.Origin(r.Fixed()), Counter: r.Fixed()}
+}
 
 func (t table) all() lsm.Range { return lsm.Range{From: []byte{byte(t)}, To: []byte{byte(t) + 1}} }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/signal"
 )
 
@@ -12,32 +13,44 @@ const (
 	maintainEvery = time.Second
 	// syncEvery bounds how much a crash makes the edge pull again, when no client has read it.
 	syncEvery = 5 * time.Second
+	// scrubEvery bounds how long the outbox has one good copy, after damage to the other that no reader has met.
+	scrubEvery = time.Hour
 )
 
 // maintain does the background tasks. It counts rounds and not time, so a pause does not age the idempotency records.
 func (e *Edge) maintain() {
 	var logged string
-	for ran := maintainEvery; signal.Sleep(e.ctx, maintainEvery); ran += maintainEvery {
-		e.db.Volume.KeepBallast()
-		err := errors.Join(e.refreshGrant(), e.repair(), e.purge())
-		if ran%syncEvery == 0 {
-			err = errors.Join(err, e.db.Sync(e.ctx, e.state.Load().position))
+	for ran := time.Duration(0); ; ran += maintainEvery {
+		if err := e.maintainOnce(ran); e.ctx.Err() == nil {
+			if err = cmp.Or(e.db.Failure(), err); err != nil && err.Error() != logged {
+				logged = err.Error()
+				e.opts.Logger.Error("a background task failed", "error", err)
+			}
 		}
-		if ran%eraLength == 0 {
-			err = errors.Join(err, e.updateMeta(e.ctx, func(m *meta) { m.Era++ }))
-		}
-		if err = cmp.Or(e.db.Failure(), err); err != nil && err.Error() != logged && e.ctx.Err() == nil {
-			logged = err.Error()
-			e.opts.Logger.Error("a background task failed", "error", err)
+		if !signal.Sleep(e.ctx, maintainEvery) {
+			return
 		}
 	}
+}
+
+// maintainOnce does the tasks that are due once the process has run for some time.
+func (e *Edge) maintainOnce(ran time.Duration) (err error) {
+	if ran%scrubEvery == 0 {
+		err = e.db.Scrub(e.ctx)
+	}
+	err = errors.Join(err, e.refreshGrant(), e.repair(), e.purge(), e.db.Reclaim(e.ctx, e.store), e.ageEra(ran))
+	e.db.Volume.KeepBallast()
+	if ran%syncEvery == 0 {
+		err = errors.Join(err, e.db.Sync(e.ctx, e.state.Load().position))
+	}
+	return errors.Join(err, e.forgetAcceptedLoss())
 }
 
 func (e *Edge) purge() error {
 	st := e.state.Load()
 	if !st.Purging {
 		return nil
-	} else if err := e.db.Purge(e.ctx); err != nil {
+	} else if err := e.db.Purge(e.ctx, e.store); err != nil {
 		return err
 	}
 	return e.updateMeta(e.ctx, func(m *meta) { m.Purging = e.state.Load().installs != st.installs })
@@ -48,18 +61,18 @@ func (e *Edge) noteDamage(err error) {
 	e.opts.Logger.Error("stored data is damaged", "error", err)
 }
 
-// repair ends the holes that damage has left in what can be had again. Only the outbox's own operations cannot.
-func (e *Edge) repair() (err error) {
-	if len(viewTable.holes(e.db.Tree)) > 0 && e.link.state().following {
+// repair ends the holes that damage has left: in the view by a comparison, and elsewhere by an update.
+func (e *Edge) repair() error {
+	st := e.state.Load()
+	if (st.Parent == 0 || len(viewTable.holes(e.db.Tree)) > 0) && e.link.state().following {
 		e.link.restart() // the next pull compares
 	}
 	if len(overlayTable.holes(e.db.Tree)) > 0 {
-		err = cmp.Or(e.updateMeta(e.ctx, func(m *meta) { m.Rebuilding = true }), e.update(e.ctx, func() error { return nil }))
-	}
-	if len(retryTable.holes(e.db.Tree)) > 0 && err == nil {
-		if err = e.updateMeta(e.ctx, func(m *meta) { m.DoubtUntil = m.Era + erasKept }); err == nil {
-			err = e.db.Tree.Mend(retryTable.all(), nil, e.db.Tree.Holes())
+		if err := e.updateMeta(e.ctx, func(m *meta) { m.Rebuilding = true }); err != nil {
+			return err
 		}
+	} else if !st.Rebuilding && !e.db.KeptDamaged() && e.db.Loss() == db.NoLoss {
+		return nil
 	}
-	return err
+	return e.update(e.ctx, func() error { return nil })
 }

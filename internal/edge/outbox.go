@@ -26,7 +26,12 @@ type operation struct {
 	time     int64  // Unix milliseconds
 	// follows and hash are its stream's hash before it and after it.
 	follows, hash uint64
+	// values counts those that are stored, so that a lost one cannot pass for an empty one.
+	values int
 }
+
+// errOperationLost says that the outbox lacks all or part of an operation that it should have.
+var errOperationLost = errors.New("every copy of it is damaged")
 
 func (op operation) byline(edge string) causal.Byline {
 	return causal.Byline{Name: op.Author, Edge: edge, Label: op.label}
@@ -34,14 +39,15 @@ func (op operation) byline(edge string) causal.Byline {
 
 // save stores each value under a key of its own, so that a read of one key need not load a whole batch.
 func (op operation) save(b *db.Batch) {
-	op.Writes = slices.Clone(op.Writes)
+	op.Writes, op.values = slices.Clone(op.Writes), 0
 	for i, w := range op.Writes {
 		if op.Writes[i].Value = nil; len(w.Value) > 0 {
 			b.Put(valueKey(op.label, w.Key), w.Value)
+			op.values++
 		}
 	}
 	head := codec.AppendInt(codec.AppendUint(nil, op.position), op.time)
-	b.Put(opTable.label(op.label), op.Append(codec.AppendFixed(codec.AppendFixed(head, op.follows), op.hash)))
+	b.Put(opTable.label(op.label), codec.AppendUint(op.Append(codec.AppendFixed(codec.AppendFixed(head, op.follows), op.hash)), op.values))
 }
 
 // readOperation returns an operation of the outbox, without its values.
@@ -49,8 +55,13 @@ func readOperation(tree *lsm.Tree, label causal.Dot) (operation, error) {
 	data, err := tree.Get(opTable.label(label))
 	r := codec.NewReader(data)
 	op := operation{label: label, position: r.Uint(), time: r.Int(), follows: r.Fixed(), hash: r.Fixed()}
-	if err == nil {
+	if err == nil && data == nil {
+		err = errOperationLost
+	} else if err == nil {
 		op.Op, err = wire.ReadOp(r)
+	}
+	if r.More() { // release 2.0 stored no count
+		op.values = int(r.Uint())
 	}
 	if err = cmp.Or(err, r.Done()); err != nil {
 		return operation{label: label}, fmt.Errorf("read operation %s: %w", label, err)
@@ -63,7 +74,12 @@ func (op operation) loadValues(tree *lsm.Tree) (err error) {
 	for i, w := range op.Writes {
 		if op.Writes[i].Value, err = tree.Get(valueKey(op.label, w.Key)); err != nil {
 			return fmt.Errorf("read operation %s: %w", op.label, err)
+		} else if op.Writes[i].Value != nil {
+			op.values--
 		}
+	}
+	if op.values > 0 {
+		return fmt.Errorf("read a value of operation %s: %w", op.label, errOperationLost)
 	}
 	return nil
 }
@@ -118,7 +134,7 @@ func (e *Edge) releaseSome(ctx context.Context, id causal.Origin, stable uint64)
 	for s.released < min(stable, s.made) && b.Len() < batchKeysMax {
 		s.released++
 		op, err := readOperation(e.db.Tree, causal.Dot{Origin: id, Counter: s.released})
-		if err != nil && !isHole(err) { // the members have it, so damage to it is no loss
+		if err != nil {
 			return err
 		}
 		b.Delete(opTable.label(op.label))
@@ -158,7 +174,7 @@ func (e *Edge) rebuildOverlays() error {
 		if err == nil {
 			err = e.layOver(op)
 		}
-		if err != nil && !isHole(err) { // the status tells of that
+		if err != nil {
 			return err
 		}
 	}
@@ -177,7 +193,7 @@ func (e *Edge) layOver(op operation) error {
 		if err == nil && st.outbox.pending(op.label) {
 			shown, err = w.Over(l.shown, op.byline(e.opts.Name), op.time)
 		}
-		if isHole(err) { // the key is refused until the view is repaired, and that rebuilds the overlays again
+		if isHole(err) && !e.db.KeptDamaged() { // the key is refused until the view is repaired, and that rebuilds the overlays again
 			continue
 		} else if err != nil {
 			return err
@@ -204,5 +220,5 @@ func (e *Edge) clearTable(t table) error {
 	if err := walk.Err(); err != nil {
 		return err
 	}
-	return e.db.Tree.Mend(t.all(), nil, e.db.Tree.Holes())
+	return e.db.EndHoles(t.all(), t.holes(e.db.Tree))
 }

@@ -14,13 +14,13 @@ import (
 // runMember makes all of an edge's runs those of one member, whose sessions' positions can then be compared.
 const runMember = 1
 
-// beginRun ends the last run at a position, and draws a new run and new streams. It needs the write lock.
+// beginRun ends the last run, and draws a new run and new streams. It needs the write lock.
 //
 // Nothing shows that a disk or a machine has been restored. But its other life went on in the last run and its streams,
 // so from here on no label names two operations, and no moment of that life passes for one of this.
-func (e *Edge) beginRun(ctx context.Context, b *db.Batch, next state, end uint64) error {
+func (e *Edge) beginRun(ctx context.Context, b *db.Batch, next state) error {
 	if next.Run != 0 {
-		b.Put(runTable.origin(next.Run), codec.AppendUint(nil, end))
+		b.Put(runTable.origin(next.Run), codec.AppendUint(nil, next.position))
 	}
 	next.Run, next.Began = causal.NewOrigin(runMember, e.opts.Random()), max(next.Began+1, uint64(time.Now().UnixMicro()))
 	next.floor = next.position + 1
@@ -29,15 +29,15 @@ func (e *Edge) beginRun(ctx context.Context, b *db.Batch, next state, end uint64
 	return e.commit(ctx, b, next)
 }
 
-// beginRunAfterGap begins a run if time has jumped, as it does when a machine is resumed from a snapshot of its memory.
-func (e *Edge) beginRunAfterGap(ctx context.Context) error {
+// beginRunIfDue begins a run after a start, and if time has jumped, as it does when a machine is resumed from a snapshot of its memory.
+func (e *Edge) beginRunIfDue(ctx context.Context) error {
 	gaps, st := e.gaps.Glance(), e.state.Load()
-	if gaps == e.gapsAtRun {
+	if e.runBegun && gaps == e.gapsAtRun {
 		return nil
-	} else if err := e.beginRun(ctx, new(db.Batch), *st, st.position); err != nil {
+	} else if err := e.beginRun(ctx, new(db.Batch), *st); err != nil {
 		return err
 	}
-	e.gapsAtRun = gaps
+	e.runBegun, e.gapsAtRun = true, gaps
 	return nil
 }
 

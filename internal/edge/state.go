@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,6 +27,10 @@ type meta struct {
 	// Forks have yet to be moved. MovedAt is the position at which the last was found: earlier contexts have the old labels.
 	Forks   []fork `json:"forks,omitempty"`
 	MovedAt uint64 `json:"moved_at"`
+	// DamagedAt is the position at which every copy of some change was last found damaged, until an operator accepts that.
+	DamagedAt uint64 `json:"damaged_at,omitempty"`
+	// Owner is a second copy of the ownerFile.
+	Owner owner `json:"owner"`
 	// Folder is the identity of the folder's ownerFile, which no copy of that file has.
 	Folder string `json:"folder"`
 
@@ -79,6 +82,8 @@ type state struct {
 	// changedAt is the last position that changed some key.
 	changedAt uint64
 	installs  int // since the start
+	// lastParent is the Parent from before damage took the view.
+	lastParent causal.MemberID
 }
 
 // loadState reads the state, and the view's clock.
@@ -116,10 +121,25 @@ func (e *Edge) update(ctx context.Context, change func() error) error {
 		return err
 	}
 	defer e.db.Unlock()
-	if err := cmp.Or(e.beginRunAfterGap(ctx), e.rebuildOverlays()); err != nil {
+	if err := e.recoverFromLoss(); err != nil {
+		return err
+	} else if err := e.beginRunIfDue(ctx); err != nil {
+		return err
+	} else if err := e.rebuildOverlays(); err != nil {
 		return err
 	}
 	return change()
+}
+
+// store commits a batch that changes nothing in the state. It is a db.Writer.
+func (e *Edge) store(ctx context.Context, fill func(*db.Batch) error) error {
+	return e.update(ctx, func() error {
+		b := new(db.Batch)
+		if err := fill(b); err != nil || b.Len() == 0 {
+			return err
+		}
+		return e.commit(ctx, b, *e.state.Load())
+	})
 }
 
 // commit makes a batch, and the state that goes with it, visible in one step. It needs update.

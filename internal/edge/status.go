@@ -128,8 +128,8 @@ func (e *Edge) Status() Status {
 
 		Conditions: judge(facts{
 			sync: sync, failure: e.db.Failure(), diskFull: e.db.Volume.Full(), retriesInDoubt: st.retriesInDoubt(),
-			filling: st.Parent == 0 || !slices.Equal(meet(sync.Prefixes, st.Installed), sync.Prefixes),
-			holes:   len(e.db.Tree.Holes()), viewHoles: len(viewTable.holes(e.db.Tree)),
+			filling:       st.Parent == 0 || !slices.Equal(meet(sync.Prefixes, st.Installed), sync.Prefixes),
+			outboxDamaged: st.DamagedAt > 0, viewHoles: len(viewTable.holes(e.db.Tree)),
 		}),
 	}
 	s.Damage.Found, s.Damage.Ranges = e.damageFound.Load(), len(e.db.Tree.Holes())

@@ -149,7 +149,7 @@ func (e *Edge) beginDraft(st *state, req kv.Request) (*draft, error) {
 	if !begun {
 		label.Origin = wire.NewStream(e.opts.Name, e.opts.Random())
 	}
-	d := &draft{e: e, lane: chosen, batch: &db.Batch{Own: true}, next: *st}
+	d := &draft{e: e, lane: chosen, batch: new(db.Batch), next: *st}
 	s, held := st.outbox[label.Origin]
 	if !held {
 		stored, err := readStream(e.db.Tree, label.Origin)

@@ -10,13 +10,13 @@ import (
 
 // A Batch is changes to the tree that are made, and survive a crash, all together or not at all.
 type Batch struct {
-	// Own says that the batch holds a client's write, which may be nowhere else. The log keeps two copies of it.
-	Own bool
 	// Changed has the records that a watch should show again. Reset says that any other may have changed too.
 	Changed []string
 	Reset   bool
 
 	entries []sstable.Entry
+	// unchanged says that the tree has the entries already, so they are only logged.
+	unchanged bool
 }
 
 // Put gives a key a value, which must not be empty.

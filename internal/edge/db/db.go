@@ -2,21 +2,26 @@
 //
 // A writer holds Lock, and commits batches one at a time. Each has the next position in the log, is readable at once,
 // and is durable after Sync. After any crash the tree is as it was at some position no earlier than the last Sync.
+//
+// Every batch is logged twice. The keys that cannot be had again, which are called kept, then stay in the log as well as
+// in the tree (checkpoint.go), and each copy is repaired from the other (restore.go). So no one file is their only copy.
 package db
 
 import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/sstable"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
@@ -27,19 +32,12 @@ var (
 	ErrFull = errors.New("the disk is full")
 )
 
-// The log knows its entries by dots, and keeps two copies of its own member's.
-// So batches are numbered under these two origins, which mean nothing outside this package.
-var ownOrigin, otherOrigin = causal.NewOrigin(1, 0), causal.NewOrigin(2, 0)
+// The log knows its entries by dots, and keeps two copies of its own member's. So a batch's dot is
+// its position under this origin, which means nothing outside this package.
+var origin = causal.NewOrigin(1, 1)
 
-// A progress is how much of the log the tree holds. It is the tree's checkpoint metadata.
-type progress struct {
-	position uint64
-	own      uint64 // how many of those batches were Own
-}
-
-func (p progress) encode() []byte {
-	return codec.AppendUint(codec.AppendUint([]byte{formatVersion}, p.position), p.own)
-}
+// format1Origins are those of the batches that format 1 logged twice, and once.
+var format1Origins = [2]causal.Origin{causal.NewOrigin(1, 0), causal.NewOrigin(2, 0)}
 
 // allReaders is the weight that shuts every reader out.
 const allReaders = math.MaxInt32
@@ -59,18 +57,29 @@ type DB struct {
 
 	applying sync.Mutex // keeps a flush from coming between a batch and its progress
 	applied  progress
+	// unlogged has the entries of an ingest that a crash kept from the log. The next batch logs them. It needs writing.
+	unlogged []sstable.Entry
+
+	checkpoint    atomic.Uint64 // as checkpointKey says, once that is durable
+	keptBytes     atomic.Int64  // about what the next would take
+	checkpointDue bool          // the log has lost part of the last, or of the batches since
+	windowDropped uint64        // watches need no batch up to this position
 
 	ctx    context.Context // ends when the DB closes or fails
 	stop   context.CancelCauseFunc
 	closed bool // needs writing or readers
 }
 
-// Lock waits for the right to commit, and for the tree to have room. Unlock must follow, unless it fails.
+// Lock waits for the right to commit, and for the tree to have room. It mends any kept keys that are damaged.
+// Unlock must follow, unless it fails.
 func (d *DB) Lock(ctx context.Context) error {
 	if err := d.writing.LockContext(ctx); err != nil {
 		return err
 	}
 	err := d.Failure()
+	for err == nil && d.KeptDamaged() {
+		err = d.mend(d.log)
+	}
 	for err == nil {
 		eased, stalled := d.Tree.WriteStall()
 		if !stalled {
@@ -144,11 +153,15 @@ func (d *DB) exclusively(ctx context.Context, change func() error) error {
 // Commit logs and applies a batch. It needs Lock. No View sees the batch until publish has been
 // called with its position, so the caller's memory can change in the same step. After an error nothing has changed.
 func (d *DB) Commit(ctx context.Context, b *Batch, publish func(position uint64)) error {
+	if len(d.unlogged) > 0 {
+		b.entries, b.unchanged = slices.Concat(d.unlogged, b.entries), false
+	}
 	note := b.encode()
 	if err := d.reserve(ctx, len(note)); err != nil {
 		return err
 	}
 	return d.exclusively(ctx, func() error {
+		d.unlogged = nil
 		publish(d.append(b, note))
 		return nil
 	})
@@ -172,25 +185,27 @@ func (d *DB) reserve(ctx context.Context, bytes int) error {
 func (d *DB) append(b *Batch, note []byte) (position uint64) {
 	d.applying.Lock()
 	defer d.applying.Unlock()
-	wrapper := causal.Batch{First: causal.Dot{Origin: otherOrigin, Counter: d.applied.position - d.applied.own + 1}, Edits: []causal.Edit{{Key: "-"}}}
-	if b.Own {
-		wrapper.First = causal.Dot{Origin: ownOrigin, Counter: d.applied.own + 1}
-	}
+	wrapper := causal.Batch{First: causal.Dot{Origin: origin, Counter: d.applied.position + 1}, Edits: []causal.Edit{{Key: "-"}}}
 	position = d.log.Append(wal.Entry{First: wrapper.First, Edits: 1, Batch: wrapper.Append(nil), Note: note})
-	if d.apply(b); position != d.applied.position {
+	if position != wrapper.First.Counter {
 		panic("the log and the tree disagree about a batch's position")
+	}
+	if b.unchanged {
+		d.apply(nil, position)
+	} else {
+		d.keptBytes.Store(max(0, d.keptBytes.Load()+d.growth(b.entries)))
+		d.apply(b.entries, position)
 	}
 	return position
 }
 
-// apply needs applying.
-func (d *DB) apply(b *Batch) {
-	if d.applied.position++; b.Own {
-		d.applied.own++
+// apply brings the tree to a position, and returns any flush that this begins. It needs applying.
+func (d *DB) apply(entries []sstable.Entry, position uint64) lsm.Flush {
+	d.applied.position = position
+	if d.Tree.Apply(entries) < d.opts.Tree.MemtableBytes || d.opts.ReadOnly {
+		return 0
 	}
-	if d.Tree.Apply(b.entries) >= d.opts.Tree.MemtableBytes && !d.opts.ReadOnly {
-		d.Tree.Freeze(d.applied.encode())
-	}
+	return d.Tree.Freeze(d.applied.encode())
 }
 
 // Sync waits until the batches up to a position are durable.
@@ -215,19 +230,16 @@ func (d *DB) Position() uint64 {
 func (d *DB) LogBytes() int64 { return d.log.Size() }
 
 // Flush makes the tree durable without the log.
-func (d *DB) Flush(ctx context.Context) error {
-	d.applying.Lock()
-	flush := d.Tree.Freeze(d.applied.encode())
-	d.applying.Unlock()
-	return d.Tree.Await(ctx, flush)
-}
+func (d *DB) Flush(ctx context.Context) error { return d.Tree.Await(ctx, d.freeze()) }
 
-// Purge rewrites the tree and drops the log so far, so that no file holds what has been deleted.
-func (d *DB) Purge(ctx context.Context) error {
+// freeze begins a flush, unless the DB is only to be read.
+func (d *DB) freeze() lsm.Flush {
 	d.applying.Lock()
-	d.log.Trim(causal.Clock{ownOrigin: d.applied.own, otherOrigin: d.applied.position - d.applied.own}, true)
-	d.applying.Unlock()
-	return d.Tree.Compact(ctx)
+	defer d.applying.Unlock()
+	if d.opts.ReadOnly {
+		return 0
+	}
+	return d.Tree.Freeze(d.applied.encode())
 }
 
 // Close drops what has not been synced. Whoever uses the Tree outside View and Lock must have finished.

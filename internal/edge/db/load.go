@@ -51,19 +51,6 @@ func (l *Load) endTable() error {
 	return table.Close()
 }
 
-// addBatch lays a batch that has no merge operand over the load, as one more table.
-func (l *Load) addBatch(b *Batch) error {
-	entries, err := slices.Clone(b.entries), l.endTable()
-	slices.Reverse(entries) // so that the last entry of a key is the one that stays
-	slices.SortStableFunc(entries, func(a, b sstable.Entry) int { return bytes.Compare(a.Key, b.Key) })
-	for _, e := range slices.CompactFunc(entries, func(a, b sstable.Entry) bool { return bytes.Equal(a.Key, b.Key) }) {
-		if err == nil {
-			err = l.Put(e.Key, e.Value)
-		}
-	}
-	return errors.Join(err, l.endTable())
-}
-
 // Close removes the load's own links to its tables. The next load removes any that this cannot.
 func (l *Load) Close() {
 	if l.table != nil {
@@ -72,16 +59,24 @@ func (l *Load) Close() {
 	_ = disk.RemoveAll(l.db.Volume, l.db.path(loadDir))
 }
 
-// Ingest is Commit for a load and a batch together. The batch must have no merge operand.
+// ingestKey makes an ingest's tables and its batch one step. The log first gives it the value ingestBegun,
+// the tables then give it the encoded batch, and the batch deletes it.
+var ingestKey, ingestBegun = []byte("\x00ingest"), []byte("?")
+
+// Ingest is Commit for a load and a batch together. The load must have no kept key, and the batch no merge operand.
 func (d *DB) Ingest(ctx context.Context, l *Load, b *Batch, publish func(position uint64)) error {
-	notice, empty := &Batch{Changed: b.Changed, Reset: b.Reset}, new(Batch)
-	note := notice.encode()
-	if err := errors.Join(l.addBatch(b), d.Flush(ctx), d.reserve(ctx, len(note))); err != nil { // readers need not wait for this flush
+	notice, rest := &Batch{Changed: b.Changed, Reset: b.Reset, entries: slices.Clip(d.unlogged)}, &Batch{entries: slices.Clip(b.entries)}
+	notice.Put(ingestKey, ingestBegun)
+	rest.Delete(ingestKey)
+	note, restNote := notice.encode(), rest.encode()
+	err := errors.Join(l.endTable(), l.Put(ingestKey, restNote), l.endTable())
+	if err := errors.Join(err, d.Flush(ctx), d.reserve(ctx, len(note)+len(restNote))); err != nil { // readers need not wait for this flush
 		return err
 	}
 	return d.exclusively(ctx, func() error {
-		// The notice is durable before the tables, so no watch misses them. The empty batch comes
+		// The notice is durable before the tables, so no watch misses them. The rest comes
 		// after them, so only a disk that has the tables has been through the position that is published.
+		d.unlogged = nil
 		d.append(notice, note)
 		err := d.Flush(d.ctx)
 		if err == nil {
@@ -91,7 +86,29 @@ func (d *DB) Ingest(ctx context.Context, l *Load, b *Batch, publish func(positio
 			d.stop(err) // nobody knows which the disk holds
 			return err
 		}
-		publish(d.append(empty, empty.encode()))
+		publish(d.append(rest, restNote))
 		return nil
 	})
 }
+
+// finishIngest applies the batch of an ingest whose tables are all that a crash has left of it.
+// If the kept keys have just been mended from the log, nothing shows whether the tables are there.
+func (d *DB) finishIngest(mended bool) error {
+	note, err := d.Tree.Get(ingestKey)
+	if note == nil || err != nil {
+		return err
+	}
+	b := new(Batch)
+	if !bytes.Equal(note, ingestBegun) {
+		if b, err = parseBatch(note); err != nil {
+			return err
+		}
+	} else if b.Delete(ingestKey); mended {
+		d.noteLoss(OthersLost)
+	}
+	d.unlogged = b.entries
+	return d.reapply(d.unloggedChanges(), d.Position())
+}
+
+// unloggedChanges leaves out the deletion of ingestKey, which must outlast any flush that comes before they are logged.
+func (d *DB) unloggedChanges() []sstable.Entry { return d.unlogged[:max(len(d.unlogged), 1)-1] }

@@ -1,20 +1,16 @@
 package edges_test
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
-	"strings"
 	"testing"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
-	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim"
-	"depotledger.example/depot/internal/storage/disk"
 )
 
 // The test plays the life that went on after the snapshot, and the running edge is the one that was resumed from it.
@@ -87,43 +83,6 @@ func TestAnEdgeWithNoLinkDoubtsRetriesOnceAnythingShowsThatItsDiskIsOld(t *testi
 			})
 		})
 	}
-}
-
-func TestADamagedOutboxIsReportedAndTheRestOfItCanBeExported(t *testing.T) {
-	story(t, func(y yard) {
-		const batches = 30
-		y.quarry.Reach()
-		y.atQuarry().fill(0, 100*batches)
-		y.Rounds(30)
-		if waiting := y.quarry.Status().Edge.Waiting; len(waiting) != 1 || !strings.HasPrefix(waiting[0].Reason, "no parent is answering") {
-			t.Errorf("the writes wait because %+v", waiting)
-		}
-		value := y.atQuarry().get(numbered(1050)).Siblings[0].Value
-		y.quarry.PowerCut(100)
-		for _, table := range y.quarry.Disk.Files(disk.TableSuffix) {
-			data, err := disk.ReadFile(y.quarry.Disk.FS(), table.Path)
-			if y.Must(err); bytes.Contains(data, value) {
-				y.quarry.Disk.Flip(table.Path, int64(bytes.Index(data, value)))
-			}
-		}
-		y.quarry.Start()
-		y.quarry.Reach(y.a)
-		y.Rounds(60)
-		outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir)
-		y.Must(err)
-		defer outbox.Close()
-		sent, exported, unreadable := len(y.at(y.b).contents("wagon/")), 0, 0
-		for entry, err := range outbox.Entries() {
-			if err != nil {
-				unreadable++
-			} else {
-				exported += len(entry.Writes)
-			}
-		}
-		if !y.quarry.Says("outbox_damaged") || unreadable == 0 || unreadable > 2 || sent == 0 || sent+exported != 100*(batches-unreadable) {
-			t.Errorf("%d writes were sent, %d exported and %d batches unreadable, under %+v", sent, exported, unreadable, y.quarry.Status().Conditions)
-		}
-	})
 }
 
 func TestAnEdgeSendsNoHashesToAMemberThatWillRefuseThem(t *testing.T) {

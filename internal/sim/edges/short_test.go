@@ -21,6 +21,7 @@ func TestMain(m *testing.M) {
 		"TestAnEdgeRefusesWhatItDoesNotHoldOrOffer",
 		"TestAnEdgeThatIsCutOffGoesByTheRolesThatItHas",
 		"TestAnEdgeThatIsCutOffKeepsToItsSchemasAndItsEarlierWritesStand",
+		"TestAnEdgeThatLosesAWholeFolderLosesNoWrite",
 		"TestAnOfflineChainSurvivesPowerCutsAndLostAnswers",
 		"TestAnOfflineWriteConflictsWithWhatItHadNotSeen",
 		"TestRandomFaultsLoseNothingRepeatNothingAndShowNothingOlder",

@@ -387,9 +387,8 @@ func TestADamagedLogLosesNoWrite(t *testing.T) {
 		y.quarry.PowerCut(0)
 		y.quarry.Disk.Flip(y.quarry.Disk.Files("log/window")[0].Path, 8000)
 		y.quarry.Start()
-		if y.quarry.Status().State != "syncing" {
-			y.T.Fatal("the edge answers from a view that has gone backwards")
-		}
+		q.wantSameAs(y.at(y.b), "wagon/")
+		q.wantCount(4)
 		y.quarry.Restart()
 		y.quarry.Reach(y.a)
 		y.settle()

@@ -49,7 +49,7 @@ func (s *stream) withTwinsFrom(position uint64) (segments []segment) {
 	defer s.mu.Unlock()
 	for _, seg := range s.segments {
 		if seg.lastTwin >= position {
-			segments = append(segments, segment{first: seg.first, next: seg.next, salt: seg.salt})
+			segments = append(segments, segment{first: seg.first, next: seg.next, salt: seg.salt, bytes: seg.bytes})
 		}
 	}
 	return segments
