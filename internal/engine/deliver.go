@@ -124,7 +124,7 @@ func (d *delivery) piece(batches [][]byte) error {
 		return ErrStaging
 	}
 	if eng.writer.uncheckedBytes += size; eng.writer.uncheckedBytes >= groupBytesMax || eng.volume.WasFull() {
-		if eng.volume.Full() {
+		if !eng.volume.Claim(2 * int64(size)) { // for the log, and then for the store
 			return ErrDiskFull
 		}
 		eng.writer.uncheckedBytes = 0

@@ -121,7 +121,7 @@ func (w *writer) commitOwn(ctx context.Context, batch causal.Batch, makeNote fun
 	if makeNote != nil {
 		note = makeNote(causal.Head{Dot: batch.Last(), Digest: batch.Hash})
 	}
-	if err := eng.lock.reserve(ctx, len(encoded)+len(note)); err != nil {
+	if err := eng.lock.reserveOwn(ctx, len(encoded)+len(note)); err != nil {
 		return 0, eng.Explain(err)
 	}
 	if err := w.checkSealed(); err != nil {

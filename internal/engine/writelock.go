@@ -96,6 +96,22 @@ func (l *writeLock) reserve(ctx context.Context, size int) error {
 	return err
 }
 
+// reserveOwn is reserve for a client's write, which unlike a peer's edit may never come again.
+// So a large one that does not fit must leave no claim on the disk, or it would keep out the small ones that do.
+func (l *writeLock) reserveOwn(ctx context.Context, size int) error {
+	const footprint = 3 // the log sets aside half as much again, for each of two copies
+	if size < groupBytesMax {
+		return l.reserve(ctx, size)
+	} else if footprint*int64(size) > l.eng.volume.Room() {
+		return ErrDiskFull
+	}
+	err := l.reserve(ctx, size)
+	if err != nil { // as under a quota, which the free space does not show
+		_, _ = l.eng.log.TryReserve(0) // the log seeks room only for the last reservation
+	}
+	return err
+}
+
 // Barrier waits for whoever holds the lock now. An edit raises the clock before it changes
 // the store, so only after this does the store hold all that the clock covered.
 func (eng *Engine) Barrier(ctx context.Context) error {

@@ -11,6 +11,7 @@ type restState struct {
 	changes           uint64 // edits and trims, as of the last round
 	rounds            int    // for which that has stood still
 	churn             uint64 // the changes since the last compaction that may have left garbage
+	compactedFull     uint64 // changes, as of the last compaction that a full disk asked for
 	installs, entries uint64 // the engine's and the store's counts, as of the last round
 }
 
@@ -26,11 +27,11 @@ func (r *restState) count(changes, installs, entries uint64) {
 	if installs != r.installs {
 		added = min(added, r.entries)
 	}
-	*r = restState{changes: changes, rounds: r.rounds + 1, churn: r.churn + added, installs: installs, entries: entries}
+	r.changes, r.rounds, r.churn, r.installs, r.entries = changes, r.rounds+1, r.churn+added, installs, entries
 }
 
 // Reclaim gives back disk space. Under load, flushes and compactions do so as
-// they come. At rest none would come, so it asks for those that are worth it.
+// they come. At rest none would come, so it asks for those that are worth it. On a full disk, any is.
 // It is called each round, with the log position after which even stable edits should be kept.
 func (c *Collector) Reclaim(keepAfter uint64) {
 	eng, rest := c.eng, &c.rest
@@ -39,20 +40,32 @@ func (c *Collector) Reclaim(keepAfter uint64) {
 	clock := eng.Clock()
 	allStable := stable.CoversAll(clock)
 	rest.count(eng.Origins().Total(clock)+c.removed.Load(), eng.Installs(), eng.Store().Entries())
-	resting := rest.rounds >= roundsToRest && !eng.Volume().Full()
+	resting, full := rest.rounds >= roundsToRest, eng.Volume().Full()
 	if err := eng.Log().Relieve(); err != nil {
 		eng.Fail(err)
 	}
 	logBytes := eng.Log().Size()
 	// A retiring origin cannot leave the clock while the log has its edits, however few.
 	worthFlush := logBytes >= eng.Store().Size()/256 || len(eng.Store().Retiring()) > 0
-	eng.TrimLog(keepAfter, resting && allStable && logBytes > 0 && worthFlush)
+	eng.TrimLog(keepAfter, logBytes > 0 && (full || resting && allStable && worthFlush))
 
 	sound := !eng.Damage().Any() // or a damaged block may yet be read
-	if resting && allStable && sound && rest.churn >= max(changesMin, eng.Store().Entries()/4) {
+	switch {
+	case !resting || !sound:
+		return
+	case allStable && rest.churn >= max(changesMin, eng.Store().Entries()/4):
 		rest.churn = 0
-		if err := eng.Store().Compact(eng.Context()); err != nil && !errors.Is(err, disk.ErrReadsFail) {
-			eng.Fail(err)
-		}
+	case full && rest.churn > 0 && rest.compactedFull != rest.changes: // a few changes may have left much garbage
+		rest.compactedFull = rest.changes
+	default:
+		return
+	}
+	// The flush that comes first may have to wait for room, and the next rounds must go on.
+	roomy, cancel := eng.Volume().UnlessFull(eng.Context())
+	defer cancel()
+	if err := eng.Store().Compact(roomy); err != nil && roomy.Err() != nil {
+		rest.churn, rest.compactedFull = max(rest.churn, 1), 0
+	} else if err != nil && !errors.Is(err, disk.ErrReadsFail) {
+		eng.Fail(err)
 	}
 }

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"math"
 	"syscall"
 
 	"depotledger.example/depot/internal/storage/vfs"
@@ -24,24 +23,13 @@ type tableFile struct {
 
 func (f *tableFile) Write(p []byte) (int, error) {
 	if f.allowance -= int64(len(p)); f.allowance < 0 {
-		spare := RoomForTables(f.volume) - int64(len(p))
+		spare := RoomFor(f.volume, Frees) - int64(len(p))
 		if spare < 0 {
 			return 0, syscall.ENOSPC
 		}
 		f.allowance = min(spare/4, allowanceBytesMax) // a few tables may be growing at once
 	}
 	return f.File.Write(p)
-}
-
-// RoomForTables returns how many bytes of tables can be written before one waits for space.
-// It knows no bound unless files is a Volume whose disk says how full it is.
-func RoomForTables(files vfs.FS) int64 {
-	if v, ok := files.(*Volume); ok {
-		if usage, err := v.GetDiskUsage(v.dir); err == nil {
-			return int64(usage.AvailBytes) - min(reserve(usage), ballastBytes)/2
-		}
-	}
-	return math.MaxInt64
 }
 
 // IfRoom returns files such that a new table fails where it would have waited for space. Unlike

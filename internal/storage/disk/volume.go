@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -15,15 +14,11 @@ import (
 )
 
 const (
-	// reserveBytesMax is kept free for flushes and compactions, which must go
-	// on after writes are refused. A small disk keeps an eighth of itself.
-	reserveBytesMax = 256 << 20
 	// ballastBytes is held in a file and given up if something else fills the
 	// disk, so that edits already accepted can still be synced.
 	ballastBytes = 4 << 20
 	ballastName  = "ballast"
 	trialName    = "trial-write"
-	spentBytes   = 64 << 10
 	roomRetry    = 100 * time.Millisecond
 	// slowSync is from where a sync is slow: many times what a sound disk takes.
 	slowSync = time.Second
@@ -40,6 +35,8 @@ type Volume struct {
 	waiting   atomic.Int32
 	ballasted atomic.Bool
 	wasFull   atomic.Bool
+	unflushed atomic.Pointer[func() int64]
+	claimed   atomic.Int64 // by the last Claim, if that was refused
 	slowSyncs atomic.Uint64
 	slowTime  atomic.Int64 // of the last of those
 }
@@ -51,37 +48,6 @@ func NewVolume(ctx context.Context, files vfs.FS, dir string) *Volume {
 
 // Dir returns the folder that the volume was made for.
 func (v *Volume) Dir() string { return v.dir }
-
-// Room returns how many bytes may be added before the volume is Full.
-func (v *Volume) Room() int64 {
-	if v.waiting.Load() > 0 {
-		return 0
-	}
-	usage, err := v.GetDiskUsage(v.dir)
-	if err != nil {
-		return math.MaxInt64 // a write that fails will still say so
-	}
-	return max(0, int64(usage.AvailBytes)-reserve(usage))
-}
-
-func reserve(usage vfs.DiskUsage) int64 { return int64(min(reserveBytesMax, usage.TotalBytes/8)) }
-
-// Full reports whether new edits should be refused.
-func (v *Volume) Full() bool {
-	full := v.Room() == 0
-	v.wasFull.Store(full)
-	return full
-}
-
-// Spent reports whether even the reserve is gone, so that a small write might
-// wait for ever.
-func (v *Volume) Spent() bool {
-	usage, err := v.GetDiskUsage(v.dir)
-	return err != nil || usage.AvailBytes < spentBytes
-}
-
-// WasFull reports whether the volume is known to be Full, without asking the kernel.
-func (v *Volume) WasFull() bool { return v.wasFull.Load() || v.waiting.Load() > 0 }
 
 // KeepBallast sets the ballast aside, unless it is there or there is no room.
 // A volume works without one, so a failure is only tried again next time.

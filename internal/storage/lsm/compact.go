@@ -3,7 +3,6 @@ package lsm
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,6 +29,8 @@ const (
 	// depthMax bounds the virtual tables in a partition: a read asks the filter of each,
 	// and a walk reads a block of each.
 	depthMax = 112
+	// stallDepth is where writes wait for compactions.
+	stallDepth = 2 * depthMax
 	// Where flushes are small, all of a large tree's partitions would meet that bound together. So
 	// they begin in time to be rewritten over roundFlushes, and if late take half of that at least.
 	roundFlushes, urgentPace = depthMax * 3 / 4, 0.5
@@ -61,6 +62,7 @@ type compactor struct {
 	replacing signal.Mutex
 	replaced  []virtualTable     // by that install; it needs the tree's mu
 	words     sstable.Vocabulary // it needs compacting
+	misfits   misfits            // it needs compacting
 	intake    intake
 	queued    atomic.Int32 // calls to Compact
 	fellDue   atomic.Bool  // for its L0 bytes, since the tree was opened
@@ -96,12 +98,10 @@ type job struct {
 	first    int           // of the virtual tables to merge
 	lasts    time.Duration // if there is no hurry
 	metadata []byte        // of the version that the partition is from
-	optional bool          // it is given up if the disk has no room for it
 }
 
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
-// Wear alone makes a partition due only if it fits in room. A compaction that waits for space keeps all that
-// it has taken, which would leave none for the repair of the very hole that it is for.
+// Wear alone makes a partition due only if it fits in room: an attempt that failed would take the room from the repair of the very hole that it is for.
 func (c *compactor) pick(v *version, room int64) job {
 	share := func(p *partition) float64 { return float64(p.l0Bytes) / float64(p.baseBytes+1) }
 	c.tree.mu.Lock()
@@ -254,9 +254,12 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 	bytesMax := c.partitionBytesMax(v)
 	reshaped := !slices.EqualFunc(v.partitions, c.reshape(v.partitions, bytesMax), func(p, q partition) bool { return bytes.Equal(p.from, q.from) })
 	var due job
-	worn := c.anyWorn(v)
+	wantsRoom := c.anyWorn(v)
 	if !reshaped {
-		due = c.pick(v, disk.RoomForTables(c.tree.opts.FS))
+		room := disk.RoomFor(c.tree.opts.FS, disk.Frees)
+		if due = c.pick(v, room); due.partition != nil && c.misfits.has(due, room) {
+			due, wantsRoom = c.insteadOfMisfit(v, room), true
+		}
 		due.metadata = v.metadata
 	}
 	v.release() // only a compaction takes virtual tables away
@@ -265,7 +268,9 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 		return true, c.tree.install(change{partitions: func(current []partition) []partition { return c.reshape(current, bytesMax) }})
 	case due.partition != nil:
 		return true, c.compact(c.tree.ctx, due, bytesMax)
-	case worn:
+	case wantsRoom && v.depth > stallDepth: // so that writes are refused, and do not wait
+		return false, disk.ErrNoRoom
+	case wantsRoom:
 		return false, errNoRoom
 	}
 	return false, nil
@@ -301,10 +306,10 @@ func (t *Tree) CompactBelow(ctx context.Context, fence []byte) error {
 		var err error
 		if len(p.tables) > 0 {
 			_, err = retried(func() (bool, error) {
-				return true, t.compactor.compact(ctx, job{partition: p, metadata: v.metadata, optional: true}, bytesMax)
+				return true, t.compactor.compact(ctx, job{partition: p, metadata: v.metadata}, bytesMax)
 			})
 		}
-		if t.compactor.compacting.Unlock(); err != nil && !errors.Is(err, errNoRoom) {
+		if t.compactor.compacting.Unlock(); err != nil {
 			return err
 		}
 		from = p.to
@@ -312,11 +317,11 @@ func (t *Tree) CompactBelow(ctx context.Context, fence []byte) error {
 	return nil
 }
 
-// compact needs c.compacting.
+// compact needs c.compacting. If the disk has no room for j, it gives back what it has written, notes the misfit, and returns nil.
 func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
 	out := &output{tree: c.tree, ctx: ctx, style: l0Style, words: &c.words, rest: c.compactionRest(p.tables[first:], j.lasts)}
-	out.task.Budget, out.optional = c.tree.opts.Budget, j.optional
+	out.task.Budget, out.ifRoom = c.tree.opts.Budget, true
 	out.foldUnder(j.metadata)
 	out.seqNum, out.bottom = newestSeqNum(p.tables[first:]), first == 0
 	if first == 0 {
@@ -327,8 +332,9 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 	c.tree.mu.RUnlock()
 	began := m
 	if err := c.writeMerged(&m, p.tables[first:], first == 0, out); err != nil {
-		if out.discard(); j.optional && disk.NoSpace(err) {
-			return errNoRoom
+		if out.discard(); disk.NoSpace(err) {
+			c.misfits.note(j, disk.RoomFor(c.tree.opts.FS, disk.Frees))
+			return nil
 		}
 		return err
 	}

@@ -57,7 +57,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	}
 	view, v, known := t.frozen[0].view(&t.mu), t.use(), t.damage
 	t.mu.Unlock()
-	out := &output{tree: t, ctx: t.ctx, style: l0Style, words: &t.flushWords, rest: t.flushRest(view.memtable)}
+	out := &output{tree: t, ctx: t.ctx, style: l0Style, words: &t.flushWords, rest: t.flushRest(view.memtable), ifRoom: true}
 	if view.memtable.contentBytes() <= smallFlushBytes {
 		out.group = disk.NewGroup(t.opts.FS)
 		defer out.group.Abandon()
@@ -66,12 +66,17 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 	out.foldUnder(view.memtable.metadata)
 	out.seqNum = t.opts.seqNum(view.memtable.metadata)
 	err = t.writeMemtable(view, v, known, out)
-	if v.release(); err == nil && t.opts.BeforeFlushed != nil {
-		err = t.opts.BeforeFlushed()
-	}
-	if err != nil {
-		out.discard()
+	if v.release(); err != nil {
+		if out.discard(); disk.NoSpace(err) {
+			return false, disk.ErrNoRoom
+		}
 		return false, err
+	}
+	if t.opts.BeforeFlushed != nil {
+		if err := t.opts.BeforeFlushed(); err != nil {
+			out.discard()
+			return false, err
+		}
 	}
 	t.compactor.tookIn(out.tables, view.memtable.filledIn)
 	return true, t.install(change{

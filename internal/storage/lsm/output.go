@@ -31,7 +31,7 @@ type output struct {
 	bytesMax     int64                         // of a table, if not zero
 	rest         func(taken int) time.Duration // after a slice of work
 	group        *disk.Group                   // if not nil, is left to sync the tables
-	optional     bool                          // it fails where it would have waited for space
+	ifRoom       bool                          // it fails where it would have waited for space
 
 	writer *sstable.Writer
 	ids    []uint64
@@ -68,7 +68,7 @@ func (o *output) create(key []byte) (err error) {
 		files := opts.FS
 		if o.group != nil {
 			files = o.group
-		} else if o.optional {
+		} else if o.ifRoom {
 			files = disk.IfRoom(files)
 		}
 		o.writer, err = sstable.Create(files, opts.path(tableName(o.newID())), style)

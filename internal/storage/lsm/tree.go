@@ -133,7 +133,7 @@ func Open(opts Options) (_ *Tree, err error) {
 		opts: opts, epoch: 1, damage: new(damage).clone(), setAside: map[uint64]*file{}, installing: signal.NewMutex(),
 		active: newMemtable(&opts, 0), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
 	}
-	t.compactor = compactor{tree: t, compacting: signal.NewMutex(), replacing: signal.NewMutex()}
+	t.compactor = compactor{tree: t, compacting: signal.NewMutex(), replacing: signal.NewMutex(), misfits: misfits{}}
 	if t.current, err = t.load(); err != nil {
 		return nil, err
 	}
@@ -167,7 +167,9 @@ func (t *Tree) work(nudge signal.Nudge, step func() (bool, error)) {
 		select {
 		case <-t.ctx.Done():
 		case <-nudge:
-			if worked, err := retried(step); errors.Is(err, disk.ErrReadsFail) || errors.Is(err, errNoRoom) { // which has changed nothing
+			var worked bool
+			err := disk.UntilItFits(t.ctx, t.opts.FS, func() (err error) { worked, err = retried(step); return err })
+			if errors.Is(err, disk.ErrReadsFail) || errors.Is(err, errNoRoom) { // which has changed nothing
 				signal.Sleep(t.ctx, readRetry)
 				nudge.Send()
 			} else if err != nil {
@@ -250,7 +252,7 @@ func (t *Tree) WriteStall() (eased <-chan struct{}, stalled bool) {
 	if t.opts.ReadOnly { // nothing would end it
 		return eased, false
 	}
-	return eased, len(t.frozen) > 0 && t.memtablesBytes() > t.opts.MemtableBytes*5/2 || t.current.depth > 2*depthMax
+	return eased, len(t.frozen) > 0 && t.memtablesBytes() > t.opts.MemtableBytes*5/2 || t.current.depth > stallDepth
 }
 
 // memtablesBytes needs mu.

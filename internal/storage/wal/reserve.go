@@ -42,7 +42,19 @@ func (l *Log) TryReserve(size int) (bool, error) {
 	if windowLow || ownLow {
 		l.toAllocate.Send()
 	}
-	return inWindow && inOwn, nil
+	if !inWindow || !inOwn { // a promise that nobody will use would keep a full disk from rolling its log, and so from dropping it
+		l.window.reserve(l.unwritten)
+		l.own.reserve(l.unwritten)
+		return false, nil
+	}
+	return true, nil
+}
+
+// Unwritten returns the bytes that have been appended, and are in no file yet.
+func (l *Log) Unwritten() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.unwritten
 }
 
 // allocate gets the blocks that the last reservation wanted, and some more. While it waits for them the
@@ -76,11 +88,11 @@ func (s *stream) reserve(need int64) (granted, low bool) {
 }
 
 // promised returns the room that the next file must have, and lets no more than that be promised in the last.
-func (s *stream) promised() int64 {
+func (s *stream) promised(extra int64) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	written := s.segments[len(s.segments)-1].bytes
-	room := max(s.reserved, min(s.allocated-written, s.ahead(written))) // so that writers go on during the roll
+	room := max(s.reserved, min(s.allocated-written, s.ahead(written), extra)) // so that writers go on during the roll
 	s.allocated = min(s.allocated, written+room)
 	return room
 }

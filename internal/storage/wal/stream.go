@@ -213,7 +213,10 @@ func (s *stream) roll() error {
 	s.growing.Lock()
 	defer s.growing.Unlock()
 	next := newSegment(last.next)
-	allocated, err := s.prepare(next, s.promised())
+	allocated, err := s.prepare(next, s.promised(aheadBytes))
+	if disk.NoSpace(err) { // the roll may be what lets the log be dropped, so it asks for no more than it must
+		allocated, err = s.prepare(next, s.promised(0))
+	}
 	if wanting(err) {
 		_ = disk.Impatient(s.files).Remove(s.path(next) + disk.TempSuffix) // or the next start does
 		return errors.Join(errRollPutOff, err)

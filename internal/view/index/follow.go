@@ -50,7 +50,7 @@ func (f *follower) restart() {
 	}
 	if len(f.names) > 0 {
 		f.log = f.set.eng.SubscribeAfter(f.reached)
-		f.retain()
+		f.retain(false)
 	}
 	if old != nil {
 		old.Release()
@@ -58,10 +58,12 @@ func (f *follower) restart() {
 }
 
 // retain has the log keep what any index would need after a restart.
-func (f *follower) retain() {
+func (f *follower) retain(full bool) {
 	needed := f.reached
 	for _, ix := range f.set.all() {
-		needed = min(needed, ix.saved().Position)
+		if !full || !ix.failed() { // one that has no room for its checkpoint is built again
+			needed = min(needed, ix.saved().Position)
+		}
 	}
 	if f.log != nil {
 		f.log.Retain(needed)

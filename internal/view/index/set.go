@@ -285,15 +285,16 @@ func (s *Set) sweep(kept []*index) error {
 
 // tend flushes the indexes whose checkpoints are old, and lets the log drop what they have all saved. It needs the lock.
 func (s *Set) tend() {
+	full := len(s.all()) > 0 && s.eng.Volume().Full() // and then the log's room is wanted now
 	for _, ix := range s.all() {
 		if ix.unproven.Load() && !ix.failed() && ix.saved().Opening == ix.opening {
 			ix.unproven.Store(false)
 		}
 		changed := ix.memtableBytes > 0 || ix.Position != ix.flushedTo || ix.unproven.Load()
-		if changed && !ix.failed() && time.Since(ix.flushedAt) >= flushRounds*s.round && !s.eng.Volume().Full() {
+		if changed && !ix.failed() && (full || time.Since(ix.flushedAt) >= flushRounds*s.round) {
 			ix.flush()
 		}
 	}
-	s.follower.retain()
+	s.follower.retain(full)
 	s.sweepDeltas()
 }
