@@ -43,9 +43,12 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Core9: A scan gave a conflict the authors of the next document](bug-core9-authors-of-the-next-document.md) | 2027-01-09 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Fixed |
+| [Disk5: One refused batch kept a member full](bug-disk5-refused-batch-keeps-its-claim.md) | 2027-01-09 | Fixed |
+| [Disk6: A full member never trimmed its stable log](bug-disk6-full-member-keeps-its-log.md) | 2027-01-09 | Fixed |
 | [Edge7: An edge kept every replaced value of a document](bug-edge7-replaced-values.md) | 2027-01-09 | Fixed |
 | [Edge9: A member that caught up never collapsed a document](bug-edge9-never-collapsed.md) | 2027-01-09 | Fixed |
 | [Known12: A removal overtook the leaver's edits](bug-known12-removal-overtakes-the-leavers-edits.md) | 2027-01-09 | Fixed |
+| [Known15: A compaction that did not fit blocked repair](bug-known15-compaction-holds-the-reserve.md) | 2027-01-09 | Fixed |
 | [Lead8: A removed member vouched that another's disk may go](bug-lead8-leavers-vouch-for-each-other.md) | 2027-01-09 | Fixed |
 | [Net1: A removed member said that its disk may go while it held the only copy](bug-net1-removed-member-holds-the-only-copy.md) | 2027-01-09 | Fixed |
 | [Net3: A removed member was `ready`](bug-net3-removed-member-is-ready.md) | 2027-01-09 | Fixed |
@@ -415,5 +418,6 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View3: Declaring an equal index wrote nothing](bug-view3-equal-declaration-not-written.md) | 2027-01-09 | Fixed |
 | [View4: A removed $max uncovered a conflict that a resynced member did not list](bug-view4-removed-max-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
 | [View7: Pages of groups missed a document whose long value changed](bug-view7-groups-miss-long-values.md) | 2027-01-09 | Fixed |
+| [View8: An index kept the log of a full member for good](bug-view8-index-holds-a-full-log.md) | 2027-01-09 | Fixed |
 | [View12: Numbers with exponents past 10^18 matched wrongly](bug-view12-exponents-past-18-digits.md) | 2027-01-09 | Fixed |
 | [View13: The feed answered session_lost, with no resume](bug-view13-feed-says-session-lost.md) | 2027-01-09 | Fixed |

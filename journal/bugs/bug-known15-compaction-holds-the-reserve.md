@@ -1,0 +1,13 @@
+# Known15: A compaction that did not fit blocked repair
+
+2027-01-09. Fixed. Found by an independent tester of release 2.0, a model, in the area of known issues.
+
+**How it showed.** On a nearly full disk, half-written tables held all the reserve, and a damaged record answered 503 for good.
+
+**Cause.** A compaction that flushes had made due waited for room, and kept what it had written meanwhile.
+
+**Fix.** Every compaction that runs out of room gives its tables back, and the others go first. See [one reserve](../one-reserve.md).
+
+**Test.** `TestACompactionThatDoesNotFitLeavesTheReserveToARepair`.
+
+**Cost.** The attempt is repeated each minute, or when the partition or the room has changed, and writes may be refused while it lasts.
