@@ -34,6 +34,52 @@ func TestAFolderOfFormat3OpensUnconvertedWithItsDeclarations(t *testing.T) {
 	}
 }
 
+func TestTheRetryKeysAndSessionsOfFormat3StillHold(t *testing.T) {
+	for _, name := range []string{"2.0-stopped", "2.0-killed"} {
+		f, members := unpack(t, name)
+		for i, m := range members {
+			m.start()
+			p := f.Keyed[i]
+			got := m.call("PATCH", p.Path, p.Patch, "Idempotency-Key", p.IdempotencyKey, "Depot-Session", p.Session)
+			if got.Code != 200 || text(withoutContext(t, got.Body.Bytes())) != text(withoutContext(t, p.Answer)) {
+				t.Errorf("%s: %s answers the retry with %s, and first answered %s", name, m.name, got.Body, p.Answer)
+			}
+			m.shows(m.old.Own)
+			m.stop()
+		}
+	}
+}
+
+func TestTheContextsAndTagsOfFormat3StandForWhatTheirReadsShowed(t *testing.T) {
+	_, members := unpack(t, "2.0-killed")
+	york := members[0]
+	york.start()
+	remove := func(path string, read []byte) {
+		old := decode[struct{ Context, ETag string }](t, read)
+		if now := decode[struct{ ETag string }](t, york.call("GET", path, "").Body.Bytes()); now.ETag != old.ETag {
+			t.Errorf("the tag of %s was %q, and is %q", path, old.ETag, now.ETag)
+		}
+		deleted := york.call("DELETE", path, "", "Depot-Context", old.Context)
+		if left := york.call("GET", path, ""); deleted.Code != 200 || left.Code != 404 {
+			t.Errorf("deleting %s got %s, and left %s", path, deleted.Body, left.Body)
+		}
+	}
+	for key, read := range york.old.Own.Values {
+		remove(valuePath(key), read)
+	}
+	for key, read := range york.old.Own.Documents {
+		remove(documentPath(key), read)
+	}
+	members[1].start()
+	members[2].start()
+	converge(t, members...)
+	for _, m := range members { // each had an unsent value of this key
+		if got := decode[record](t, m.call("GET", valuePath("wagon/6"), "").Body.Bytes()); len(got.Siblings) != 2 {
+			t.Errorf("%s has %+v, want the two values that York had not seen", m.name, got.Siblings)
+		}
+	}
+}
+
 func TestAnEdgesFolderOfFormat3HasItsRecordsAndItsUnsentWrite(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds the program")
