@@ -88,7 +88,7 @@ func TestBrowseCreateEditAndDeleteDocuments(t *testing.T) {
 	b.see("button:disabled", "Save")
 	b.replace(field("/serial"), "1x", "1")
 	b.replace(field("/brakes/pads"), "worn", "42")
-	b.press("Remove parts/a~1b~0")
+	b.press(`Remove parts/"a/b~"`)
 	b.press("Add to stock")
 	b.replace(field("/stock"), "", "-4")
 	b.press("Save 4 fields")

@@ -37,6 +37,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [C15 P10: Ranges that were given up were never listed](bug-c15-losses-not-listed.md) | 2027-01-05 | Fixed |
 | [C16: A run that had failed still declared the loss](bug-c16-loss-declared-after-failure.md) | 2027-01-05 | Fixed |
 | [C17: A holder of the start of a renamed branch keeps it under both names](bug-c17-start-of-a-branch.md) | 2027-01-05 | Fixed |
+| [Console1: A double click deleted a record with no question](bug-console1-double-click-deletes.md) | 2027-01-09 | Fixed |
+| [Console2: Typing went nowhere after another depot's edit](bug-console2-typing-goes-nowhere.md) | 2027-01-09 | Fixed |
+| [Console3: A tilde in a new field's name was read as an escape](bug-console3-tilde-in-a-name.md) | 2027-01-09 | Fixed |
+| [Console4: A double click discarded two drafts](bug-console4-double-click-discards-two.md) | 2027-01-09 | Fixed |
 | [Core1: A scan's context removed a write that it had not seen](bug-core1-scan-across-a-baseline.md) | 2027-01-09 | Fixed |
 | [Core2: One client made a small document read wrongly](bug-core2-dead-parts.md) | 2027-01-09 | Fixed |
 | [Core7: A small document of peak readings refused its patches](bug-core7-peak-readings.md) | 2027-01-09 | Fixed |

@@ -6,12 +6,12 @@
 //   - "amount", for an increment;
 //   - "choice", where typed is one value of a conflict; or
 //   - "removal".
-import { inside, isInteger, label, rowsOf } from "./fields.js";
+import { inside, isInteger, label, namesOf, pathOfLabel, rowsOf } from "./fields.js";
 import { compact, fields, isJSON, looksLikeJSON, syntaxError } from "./json.js";
 
 export const emptyForm = { edits: [], added: [] };
 export const formOrNull = (form) => (form.edits.length + form.added.length > 0 ? form : null);
-export const editOfAdded = ({ name, typed }) => ({ path: `/${name}`, as: "either", typed });
+export const editOfAdded = ({ name, typed }) => ({ path: pathOfLabel(name), as: "either", typed });
 
 // changeOf returns what a save would send for an edit: {path, value} or {path, amount}. Or it returns {path, problem}.
 export const changeOf = ({ path, as, typed }) => ({ path, ...meanings[as](typed, label(path) || "The new field") });
@@ -57,7 +57,7 @@ const reservedName = "A field's name cannot begin with $.";
 
 // nameProblem says why a new field cannot have its path: above all, that it would replace a value without saying so.
 export function nameProblem(addition, additions, rows, conflicts, edits) {
-  const names = label(addition.path).split("/");
+  const names = namesOf(addition.path);
   if (addition.path === "/") return "Give the new field a name.";
   if (names.includes("")) return "A slash goes between two names, as in brakes/pads.";
   if (names.some((name) => name.startsWith("$"))) return reservedName;

@@ -1,10 +1,15 @@
 // A document as a list of fields, and the patch that changes some of them. Values stay JSON text throughout.
-import { compact, elements, fields } from "./json.js";
+import { compact, elements, fields, isJSON } from "./json.js";
 
 export const pointer = (names) => names.map((name) => "/" + name.replaceAll("~", "~0").replaceAll("/", "~1")).join("");
-const namesOf = (path) => path.split("/").slice(1).map((name) => name.replaceAll("~1", "/").replaceAll("~0", "~"));
-export const label = (path) => path.slice(1);
+export const namesOf = (path) => path.split("/").slice(1).map((name) => name.replaceAll("~1", "/").replaceAll("~0", "~"));
 export const inside = (path, outer) => path.startsWith(outer + "/");
+
+// A label is a path as people read and type it: its names as they are, between slashes.
+// A name that has a slash, or begins with a quotation mark, is written as a JSON string.
+export const label = (path) => namesOf(path).map((name) => (/^"|\//.test(name) ? JSON.stringify(name) : name)).join("/");
+export const pathOfLabel = (text) =>
+  pointer(Array.from(`${text}/`.matchAll(/("(?:[^"\\]|\\.)*"|[^/]*)\//g), ([, name]) => (name.startsWith('"') && isJSON(name) ? JSON.parse(name) : name)));
 
 // valueAt returns what some JSON has at a path, if anything.
 export const valueAt = (json, path) => namesOf(path).reduce((value, name) => fields(value)?.get(name), json);

@@ -1,6 +1,6 @@
 // Queries as people type them, and the calls that answer them. A query is {under, where}: a prefix of keys,
 // and conditions, each [field, operator, text]. Numbers stay text throughout, so that none is rounded.
-import { readDocument } from "./fields.js";
+import { pathOfLabel, readDocument } from "./fields.js";
 import { compact, elements, fields, isJSON } from "./json.js";
 
 export const operators = {
@@ -15,7 +15,7 @@ export const operators = {
 
 export const pageItems = 50;
 
-export const pathOf = (field) => (field.startsWith("/") ? field : `/${field}`);
+export const pathOf = (field) => (field.startsWith("/") ? field : pathOfLabel(field));
 const isQuoted = (text) => text.startsWith('"') && isJSON(text);
 export const isNumber = (text) => /^-?\d/.test(text) && isJSON(text);
 const asString = (text) => (isQuoted(text) ? text : JSON.stringify(text));

@@ -24,7 +24,8 @@ export function Record({ api, route, docs, onRead, onWritten }) {
   const { value: read, error } = usePoll(load, rereadEveryMs, [reload]);
   useEffect(() => onRead(read?.item), [read]);
 
-  // held is the read that the user is working from, before they have a draft. Until then, the screen follows the replica.
+  // held is the read that the user is working from, before they have a draft: entering a box is enough, since a newer read
+  // builds the form again. Until then, the screen follows the replica.
   const [held, setHeld] = useState(null);
   const mayRead = read || (error && error.status !== 403); // the draft may be from before another token signed in
   const item = mayRead ? draft?.base ?? held ?? read?.item : undefined;
@@ -108,7 +109,8 @@ export function Record({ api, route, docs, onRead, onWritten }) {
       </p>`}
       ${draft && !draftsSurviveReload() && html`<p class="notice warning">The browser has no room to keep this typing through a reload.</p>`}
     </div>
-    ${item && html`<fieldset key=${state(item) + reloaded.times} disabled=${Boolean(write || reload)}>
+    ${item && html`<fieldset key=${state(item) + reloaded.times} disabled=${Boolean(write || reload)}
+      onfocusin=${(event) => event.target.matches("textarea, input") && setHeld(item)}>
       <${docs ? Document : isConflicted(item) ? Conflict : Single} item=${item} siblings=${item.siblings} form=${draft?.form} setForm=${setForm} write=${save}>
         ${exists(item) && html`<${Delete} siblings=${item.siblings?.length} onAsk=${() => setHeld(item)} onDelete=${() => save(null)} />`}
       <//>

@@ -1,4 +1,5 @@
 // Finding documents: what a typed word may mean, and the form that says exactly what to find.
+import { label } from "./fields.js";
 import { interpret } from "./meanings.js";
 import { describe, operators, queryOf, routeOf } from "./query.js";
 import { Results } from "./results.js";
@@ -80,7 +81,7 @@ function Conditions({ query, indexes, route, open }) {
         <button type="button" onClick=${() => setRows([...rows, blank])}>Add a condition</button>
       </div>
       <datalist id="prefixes">${options(indexes.map((index) => index.prefix))}</datalist>
-      <datalist id="indexed">${options(indexes.flatMap((index) => index.fields.map((path) => path.slice(1))))}</datalist>
+      <datalist id="indexed">${options(indexes.flatMap((index) => index.fields.map(label)))}</datalist>
     </form>
   </details>`;
 }

@@ -61,6 +61,13 @@ export function takeFromRoute(name) {
   return value;
 }
 
+// The first click of a double click may bring another button under the pointer, so the second presses none.
+addEventListener("click", (event) => {
+  if (event.detail < 2 || !event.target.closest("button")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}, { capture: true });
+
 export const Problem = ({ error }) => error && html`<p class="notice critical" role="alert">${error.message}</p>`;
 
 export const Figure = ({ name, value, note }) => html`<div class="card"><dt>${name}</dt><dd class="value">${value}</dd><dd class="quiet">${note}</dd></div>`;
