@@ -87,5 +87,25 @@ func inOrder[T any](items []T, last Dot, dotOf func(T) Dot) bool {
 // A piece may be stored as a change of its own, and a merge ignores the Gone of one that is settled.
 func (h Header) ForLaterPiece() Header { return Header{Gone: h.Gone, Floor: h.Floor} }
 
+// SplitLists parts h into about so many bytes of its bans, sums and offsets, with their paths spelled out, and the rest.
+// The lists merge by union, so the two may be sent apart.
+func (h Header) SplitLists(bytes int) (first, rest Header) {
+	const entryBytes = 48
+	count := func(c Count) int { return entryBytes + len(c.Path) + len(c.Author) }
+	first.Bans, h.Bans = splitAt(h.Bans, &bytes, func(b Ban) int { return len(b.Path) + entryBytes*b.entries() })
+	first.Sums, h.Sums = splitAt(h.Sums, &bytes, count)
+	first.Offsets, h.Offsets = splitAt(h.Offsets, &bytes, count)
+	return first, h
+}
+
+// splitAt takes items until they have used up the room.
+func splitAt[T any](items []T, room *int, size func(T) int) (first, rest []T) {
+	n := 0
+	for ; n < len(items) && *room > 0; n++ {
+		*room -= size(items[n])
+	}
+	return items[:n:n], items[n:]
+}
+
 // Last returns the dot of the last version. There must be one.
 func (r Record) Last() Dot { return r.Versions[len(r.Versions)-1].Dot }

@@ -61,11 +61,8 @@ const sharedFrontierLife = time.Second
 // A horizon speaks of edits to other keys. It must not be shown before the log is synced up to position, or a
 // crash could take back edits that it covers, and a write with it would leave a ban of those for good.
 func (eng *Engine) FrontierFor(key string, record store.Record, at Moment) (_ store.Record, _ *causal.Frontier, position uint64, _ error) {
-	header, err := record.Header()
-	if err != nil {
-		record.Close()
-		return store.Record{}, nil, 0, err
-	} else if !header.NeedsFrontier() {
+	// A wide record's header may take many megabytes to parse, and the caller has yet to take its turn for that.
+	if whole, narrow := record.Narrow(); narrow && !whole.NeedsFrontier() {
 		return record, eng.StableFrontier(), 0, nil
 	}
 	shared := eng.frontier.Load()

@@ -22,6 +22,9 @@ const pageRecords, pageBytes = 16384, 1 << 20
 // pieceBytes is about how much of a wide record is read at once.
 const pieceBytes = 128 << 10
 
+// headerPieceBytes keeps a piece of a header well within a frame. An edge stores its whole record again for each.
+const headerPieceBytes = 16 << 20
+
 // A comparison brings an edge's records to one position in the log, without holding a snapshot for as long as a slow line takes.
 // It reads each page of keys from a brief snapshot of its own. Then it reads the log from the first snapshot
 // to beyond the last, and sends each edit that came after the snapshot of its key's page.
@@ -183,11 +186,12 @@ func (c *comparison) sendWide(ctx context.Context, key string, record store.Reco
 	if all.Bans = c.forEdges(all.Bans); !heads.Valid() && heads.Err() == nil && c.held.holds(key, all) {
 		return nil
 	}
-	for first := true; first || versions.Valid(); first = false {
+	lists := causal.Header{Bans: all.Bans, Sums: all.Sums, Offsets: all.Offsets}
+	for first := true; first || !lists.Empty() || versions.Valid(); first = false {
 		err := c.inTurn(ctx, func() error {
-			piece := versions.Page(store.Limit{Bytes: pieceBytes, Values: store.AllValues})
-			if piece.Bans = all.Bans; !first {
-				piece.Header = causal.Header{}
+			var piece causal.Record
+			if piece.Header, lists = lists.SplitLists(headerPieceBytes); lists.Empty() {
+				piece.Versions = versions.Page(store.Limit{Bytes: pieceBytes, Values: store.AllValues}).Versions
 			}
 			change, err := c.p.forEdge(key, piece.Change())
 			change.Whole = first

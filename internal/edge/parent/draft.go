@@ -111,14 +111,14 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 	}
 	var fits bool
 	replaced := append(replacedLabels(remade, unseen), at.lacked(w.Ancestry.Known, ended)...)
-	if e.Bans, fits = bansOf(w, effect.Scopes, replaced, ended, lost, tableBytesMax-versions.Header.Memory()); !fits {
+	if e.Bans, fits = bansOf(w, effect.Scopes, replaced, ended, lost, tableBytesMax-versions.Header.Bans.Size()); !fits {
 		return causal.Edit{}, wait(fmt.Sprintf("%s replaces more lost versions than its record has room to note", by.Label))
 	}
 	e.Bans = e.Bans.Union(thinning)
 	if document.IsKey(w.Key) {
 		e.Carried, e.Offsets = effect.Counts(&versions.Header, by, time.Now().UnixMilli())
-		if outgrows(&versions.Header, e) {
-			return causal.Edit{}, wait(fmt.Sprintf("%s adds to a document that has too many running sums", by.Label))
+		if outgrows(&versions.Header, e, by.Edge) {
+			return causal.Edit{}, wait(fmt.Sprintf("%s adds to a document that has too many running sums of this edge", by.Label))
 		}
 		kernel.AwaitIncrements(e.Offsets)
 		e.Awaits, e.Contested = kernel.Awaits(), p.mayConflict(w, by, record)

@@ -111,14 +111,20 @@ func (p *Parent) withinSums(offsets, sums causal.Counts, label causal.Dot, ended
 	return within, nil
 }
 
-// tableBytesMax bounds a record's counter table, which every member holds whole and must be able to send. A sound edge refuses
-// new sums from 16 MiB on, as a member does, so the rest is room for those that are made concurrently.
+// tableBytesMax bounds what one edge adds to a record's counter table, which every member holds whole, and likewise a record's bans.
+// A sound edge refuses new sums from 16 MiB on. What others add meanwhile does not count, since it could not know of that.
 const tableBytesMax = 28 << 20
 
-// outgrows reports whether an edit adds entries to a counter table, and takes it past that bound.
-func outgrows(h *causal.Header, e causal.Edit) bool {
+// outgrows reports whether an edge's edit adds entries to a counter table, and takes that edge's share past the bound.
+// An offset has no author, so one that has no sum counts for every edge.
+func outgrows(h *causal.Header, e causal.Edit, edge string) bool {
 	added := e.Carried.Join(e.Offsets).Keep(func(c causal.Count) bool {
 		return h.Sums.Find(c.Path, c.Dot.Origin).Dot.Counter+h.Offsets.Find(c.Path, c.Dot.Origin).Dot.Counter == 0
 	})
-	return len(added) > 0 && h.Sums.Join(h.Offsets).Join(added).Memory() > tableBytesMax
+	if len(added) == 0 || h.Memory()+added.Memory() <= tableBytesMax {
+		return false
+	}
+	own := h.Sums.Keep(func(c causal.Count) bool { return causal.ParseByline(c.Author).Edge == edge })
+	bare := h.Offsets.Keep(func(c causal.Count) bool { return h.Sums.Find(c.Path, c.Dot.Origin).Dot.Counter == 0 })
+	return own.Join(bare).Join(added).Memory() > tableBytesMax
 }

@@ -116,8 +116,8 @@ func memoryOf(c *wire.Change) int {
 
 // explain returns what an edge is told of an error from the store.
 func (p *Parent) explain(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.As(err, new(wait)) {
+		return err
 	}
 	return p.r.Explain(err)
 }

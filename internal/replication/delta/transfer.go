@@ -350,7 +350,7 @@ func (in *inbound) receivePart() (replica.Part, error) {
 	if err != nil {
 		return replica.Part{}, connError{err}
 	}
-	payload, err := wire.Expect(in.Conn, wire.KindPart, wire.FrameBytesMax)
+	payload, err := wire.Expect(in.Conn, wire.KindPart, wire.RecordsBytesMax)
 	if err != nil {
 		return replica.Part{}, connError{err}
 	}

@@ -55,7 +55,7 @@ func Serve(ctx, pinging context.Context, conn *transport.Conn, r repair.Replica,
 func Receive(conn *transport.Conn, put func(store.Piece) error) (_ repair.Label, bytes int64, _ error) {
 	pieces := pieceReader{put: put}
 	for {
-		kind, payload, err := wire.Receive(conn, wire.FrameBytesMax)
+		kind, payload, err := wire.Receive(conn, wire.RecordsBytesMax)
 		switch bytes += int64(len(payload)); {
 		case errors.As(err, new(wire.Refusal)):
 			return repair.Label{}, bytes, nil

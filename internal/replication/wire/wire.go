@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -58,6 +59,10 @@ const (
 
 // FrameBytesMax holds the largest batch, with its contexts.
 const FrameBytesMax = frame.BytesMax
+
+// RecordsBytesMax is for the frames of a state delta or a repair, which the receiver has asked for. Those carry a record's header
+// whole, and concurrent edits can take that past any limit on a write. So it has room for whatever a member could hold.
+const RecordsBytesMax = math.MaxInt32
 
 // A Refusal is a peer's reason for saying no.
 type Refusal string
