@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -72,7 +71,7 @@ func (m *meta) mayBeRetry(req kv.Request) bool {
 // rememberAnswer puts a request's idempotency record in the batch of its operation, so the two are durable together.
 func rememberAnswer(b *db.Batch, st *state, req kv.Request, results []kv.Result) {
 	if req.IdempotencyKey != "" {
-		b.Put(retryKey(st.Era, req.IdempotencyKey), codec.AppendList(req.Fingerprint[:], results, func(r kv.Result, b []byte) []byte {
+		b.Put(retryKey(st.Era, req.IdempotencyKey), codec.AppendList(req.StoredFingerprint(), results, func(r kv.Result, b []byte) []byte {
 			return codec.AppendUint(r.Context.Append(r.Dot.Append(b)), r.Siblings)
 		}))
 	}
@@ -90,11 +89,10 @@ func (e *Edge) firstAnswer(st *state, req kv.Request) ([]kv.Result, error) {
 		} else if record == nil {
 			continue
 		}
-		answer, same := bytes.CutPrefix(record, req.Fingerprint[:])
-		if !same {
+		r := codec.NewReader(record)
+		if !req.Repeats(r.Take(uint64(len(req.Fingerprint)))) {
 			return nil, kv.ErrIdempotencyMismatch
 		}
-		r := codec.NewReader(answer)
 		results := codec.ReadList(r, 1, func(r *codec.Reader) kv.Result {
 			return kv.Result{Dot: causal.ReadDot(r), Context: causal.ReadContext(r), Siblings: int(r.Uint())}
 		})

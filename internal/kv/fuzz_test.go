@@ -9,7 +9,7 @@ import (
 func FuzzIdempotencyRecord(f *testing.F) {
 	dot := causal.Dot{Origin: causal.NewOrigin(1, 7), Counter: 2}
 	seen := causal.Context{Seen: causal.DotSet{causal.Only(dot)}, Mark: causal.Head{Dot: dot, Digest: 9}}
-	seed := &idempotencyRecord{id: make([]byte, idempotencyIDBytes), head: seen.Mark, answers: []answer{{causal.Answer{Context: seen}, 1}}, ops: 1}
+	seed := &idempotencyRecord{id: make([]byte, idempotencyIDBytes), head: seen.Mark, answers: []answer{{causal.Answer{Context: seen}, 1}}}
 	f.Add(seed.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if c, err := parseIdempotencyRecord(data); err == nil {

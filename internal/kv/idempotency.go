@@ -28,7 +28,6 @@ type idempotencyRecord struct {
 	fingerprint []byte
 	head        causal.Head // of the write's batch
 	answers     []answer    // one for each op
-	ops         int         // in the request
 	note        []byte      // all of that, encoded
 }
 
@@ -37,8 +36,19 @@ func newIdempotencyRecord(req Request) *idempotencyRecord {
 		return &idempotencyRecord{}
 	}
 	both := sha256.Sum256([]byte(req.IdempotencyKey))
-	copy(both[idempotencyIDBytes:], req.Fingerprint[:])
-	return &idempotencyRecord{id: both[:idempotencyIDBytes], fingerprint: both[idempotencyIDBytes:], ops: len(req.Ops)}
+	copy(both[idempotencyIDBytes:], req.StoredFingerprint())
+	return &idempotencyRecord{id: both[:idempotencyIDBytes], fingerprint: both[idempotencyIDBytes:]}
+}
+
+// StoredFingerprint returns what a request's idempotency record keeps of it. The same ops by another author are another request.
+func (req *Request) StoredFingerprint() []byte {
+	sum := sha256.Sum256(append(req.Fingerprint[:], req.Author...))
+	return sum[:len(req.Fingerprint)]
+}
+
+// Repeats reports whether req is the request whose record has that fingerprint. Those that release 2.0 stored have no author.
+func (req *Request) Repeats(stored []byte) bool {
+	return bytes.Equal(stored, req.StoredFingerprint()) || bytes.Equal(stored, req.Fingerprint[:])
 }
 
 // An answer is an op's Result, less what a retry brings again and what the batch's head says.
@@ -81,13 +91,13 @@ func parseIdempotencyRecord(data []byte) (*idempotencyRecord, error) {
 	return c, r.Done()
 }
 
-// first returns the idempotency record of the write that c's is a retry of, if any, given what lookForRetry found.
-func (c *idempotencyRecord) first(found []*idempotencyRecord) (*idempotencyRecord, error) {
+// first returns the idempotency record of the write that req is a retry of, if any, given what lookForRetry found.
+func (req *Request) first(found []*idempotencyRecord) (*idempotencyRecord, error) {
 	if len(found) == 0 || found[0] == nil {
 		return nil, nil
 	}
 	migrated := len(found[0].fingerprint) == 0
-	if !migrated && !bytes.Equal(found[0].fingerprint, c.fingerprint) || len(found[0].answers) != c.ops {
+	if !migrated && !req.Repeats(found[0].fingerprint) || len(found[0].answers) != len(req.Ops) {
 		return nil, ErrIdempotencyMismatch
 	}
 	return found[0], nil

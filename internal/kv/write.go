@@ -182,7 +182,7 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 		if err := earlier.refresh(db.eng); err != nil {
 			return false, db.eng.Explain(err)
 		}
-		if first, err := idempotency.first(earlier.records); first != nil || err != nil {
+		if first, err := req.first(earlier.records); first != nil || err != nil {
 			idempotency = first
 			return true, err
 		}
