@@ -63,20 +63,33 @@ const impliedContextBytesMax = 24 << 20
 // metConditions are the keys whose preconditions held when they were read, before the write lock was taken.
 type metConditions struct {
 	at      engine.Moment // before the first was read
-	records map[string]recordDigest
+	records map[string]metCondition
 }
 
-// A recordDigest tells whether a record is still the same, with no merge. A wide record's is zero, and matches none.
+type metCondition struct {
+	digest recordDigest // of the record that met it
+	// anyValue says that it only asks for the key to exist.
+	anyValue bool
+}
+
+// A recordDigest tells whether a record is still the same, with no merge and no values.
 type recordDigest [sha256.Size]byte
 
-var emptyRecordDigest recordDigest = sha256.Sum256(causal.Record{}.Change().Append(nil))
+var emptyRecordDigest, _, _ = survey(store.Record{})
 
-func digestOfRecord(record store.Record) recordDigest {
-	whole, narrow := record.Narrow()
-	if !narrow {
-		return recordDigest{}
+// survey returns a record's digest, and whether its heads alone show that its key exists.
+func survey(record store.Record) (_ recordDigest, surelyExists bool, _ error) {
+	heads, hash := record.Cursor(), sha256.New()
+	h := &heads.Header
+	surelyExists = slices.ContainsFunc(h.Sums, func(sum causal.Count) bool { return !h.Offsets.Covers(sum) })
+	b := causal.Change{Header: *h}.Append(nil)
+	hash.Write(b)
+	for v := range heads.All() {
+		b = codec.AppendBytes(codec.AppendBool(v.Dot.Append(b[:0]), v.Tombstone), v.Cut)
+		hash.Write(b)
+		surelyExists = surelyExists || !v.Tombstone && !slices.ContainsFunc(h.Bans, func(ban causal.Ban) bool { return ban.Has(v) })
 	}
-	return sha256.Sum256(whole.Change().Append(nil))
+	return recordDigest(hash.Sum(b[:0])), surelyExists, heads.Err()
 }
 
 // checkPreconditions returns a request as it should be made, or ErrPreconditionFailed.
@@ -85,7 +98,7 @@ func (db *DB) checkPreconditions(ctx context.Context, pace *budget.Pace, req Req
 	if !slices.ContainsFunc(req.Ops, func(op Op) bool { return op.If != nil }) {
 		return req, met, nil
 	}
-	met.records = map[string]recordDigest{}
+	met.records = map[string]metCondition{}
 	ops, impliedBytes := slices.Clone(req.Ops), 0
 	for i := range ops {
 		op := &ops[i]
@@ -108,7 +121,7 @@ func (db *DB) checkPreconditions(ctx context.Context, pace *budget.Pace, req Req
 			return req, met, fmt.Errorf("%w: the tags stand for over %d bytes of contexts; send fewer ops",
 				document.ErrTooLarge, impliedContextBytesMax)
 		}
-		met.records[op.Key] = digest
+		met.records[op.Key] = metCondition{digest, op.If.Exists && op.If.Tags == nil}
 		if i > 0 {
 			pace.Yield()
 		}
@@ -141,29 +154,33 @@ func (db *DB) readExpected(ctx context.Context, key string) (Item, recordDigest,
 	if err != nil {
 		return Item{}, recordDigest{}, err
 	}
-	digest := digestOfRecord(record)
+	digest, _, err := survey(record)
+	if err != nil {
+		record.Close()
+		return Item{}, recordDigest{}, err
+	}
 	item, err := db.item(ctx, key, record, reading{at: &at, frontier: frontier})
 	item.Close()
 	return item, digest, err
 }
 
-// confirm returns errRecordChanged unless each record is as it was checked. It needs the write lock.
+// confirm returns errRecordChanged unless each condition surely still holds. It needs the write lock.
 //
 // Keys share their slots in touchedKeys, so at a busy member some of a large batch's always seem touched.
-// Those are read again and compared. To begin again for them would starve the batch.
+// Those are read again and compared. To begin again for them would starve the batch, as would a busy key that need only exist.
 func (m metConditions) confirm(eng *engine.Engine) error {
 	for key, checked := range m.records {
 		if eng.UnchangedSince(key, m.at) {
 			continue
-		} else if checked == (recordDigest{}) {
-			return errRecordChanged
 		}
 		record, err := eng.Store().Read(key)
 		if err != nil {
 			return eng.Explain(err)
 		}
-		now := digestOfRecord(record)
-		if record.Close(); now != checked {
+		now, exists, err := survey(record)
+		if record.Close(); err != nil {
+			return eng.Explain(err)
+		} else if stillMet := now == checked.digest || checked.anyValue && exists; !stillMet {
 			return errRecordChanged
 		}
 	}

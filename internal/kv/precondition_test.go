@@ -1,6 +1,7 @@
 package kv_test
 
 import (
+	"fmt"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -23,4 +24,25 @@ func TestAMetConditionOutlivesAnEditOfAnotherKeyInItsSlotAndNoneOfItsOwn(t *test
 	}
 	d.Put(Wagon, "booked again", causal.Context{})
 	WantError(t, "after an edit of the key", confirm(), kv.ErrRecordChanged)
+}
+
+func TestAConditionOnALargeDocumentIsAskedAgainOnlyIfItMayHaveFailed(t *testing.T) {
+	d := NewDepot(t, 1, Restful)
+	d.Patch(fmt.Sprintf(`{"photo":"%x"}`, WideValue()), causal.Context{})
+	check := func(tags ...kv.Tag) func() error {
+		confirm, err := d.KV().CheckPreconditions(d.Context(), kv.Request{Ops: []kv.Op{{Key: WorldDocument, If: &kv.Precondition{Exists: true, Tags: tags}}}})
+		Must(t, err)
+		return confirm
+	}
+	tag, _ := d.MustGet(WorldDocument).Tag()
+	exists, matches := check(), check(tag)
+	for from, at := 0, d.Moment(); d.UnchangedSince(WorldDocument, at); from += 1000 {
+		d.PutRange(from, from+1000)
+	}
+	WantError(t, "its tag, after an edit of another key", matches(), nil)
+	d.Patch(`{"n":{"$inc":1}}`, causal.Context{})
+	WantError(t, "its tag, after an increment", matches(), kv.ErrRecordChanged)
+	WantError(t, "that it exists, after an increment", exists(), nil)
+	d.Delete(WorldDocument)
+	WantError(t, "that it exists, after a delete", exists(), kv.ErrRecordChanged)
 }
