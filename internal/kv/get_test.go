@@ -20,3 +20,17 @@ func TestAWideRecordsHeaderIsNotParsedToFindItsFrontier(t *testing.T) {
 		t.Errorf("it makes %.0f allocations: %v", allocations, err)
 	}
 }
+
+func TestManyKeysWithLargeSiblingsAreReadTogether(t *testing.T) {
+	d := NewDepot(t, 1, Roomy)
+	var keys []string
+	for i := range 12 {
+		keys = append(keys, Numbered(i))
+		for range 2 {
+			d.MustWrite(kv.Op{Key: keys[i], Value: Noise(300_000)})
+		}
+	}
+	page, _, err := d.KV().GetMany(t.Context(), keys)
+	Must(t, err)
+	page.Close()
+}

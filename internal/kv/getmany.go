@@ -98,7 +98,7 @@ func (m *manyReader) rereadTouched(ctx context.Context, isTouched func(key strin
 // replace reads the page's ith item in place of what was there, if there is room and time.
 func (m *manyReader) replace(ctx context.Context, i int, read func() (Item, error)) (err error) {
 	item := &m.page.Items[i]
-	m.bytes -= item.Memory()
+	m.bytes -= item.held()
 	item.Close()
 	if *item = (Item{}); m.bytes > ManyBytesMax {
 		return ErrTooManyBytes
@@ -106,6 +106,6 @@ func (m *manyReader) replace(ctx context.Context, i int, read func() (Item, erro
 		return err
 	}
 	*item, err = read()
-	m.bytes += item.Memory()
+	m.bytes += item.held()
 	return err
 }

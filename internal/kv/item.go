@@ -130,14 +130,25 @@ func (i Item) Close() {
 }
 
 // Memory estimates what an item holds until it has been sent.
-func (i Item) Memory() int {
+func (i Item) Memory() int { return i.held() + i.buffer() }
+
+// buffer returns the memory that an item needs only while it is being sent: one value of its Rest, as stored and decoded.
+func (i Item) buffer() int {
+	if i.Rest == nil {
+		return 0
+	}
+	return 2 * envelope.BytesMax
+}
+
+// held is Memory, less the buffer.
+func (i Item) held() int {
 	size := len(i.Key) + i.Document.Size() + i.Context.Memory() + SiblingBytes*max(len(i.Siblings), len(i.shown.Versions))/2
 	for _, v := range i.Siblings {
 		size += len(v.Value)
 	}
 	if i.Rest != nil {
 		_, held := i.Rest.record.Size()
-		size += int(held) + 2*envelope.BytesMax // a value, as stored and decoded
+		size += int(held)
 	}
 	return size
 }

@@ -109,10 +109,11 @@ func (p Page) Recycle() {
 
 // Memory estimates what the items hold until they have been sent.
 func (p Page) Memory() (bytes int) {
+	buffer := 0 // they are sent one at a time
 	for _, item := range p.Items {
-		bytes += item.Memory()
+		bytes, buffer = bytes+item.held(), max(buffer, item.buffer())
 	}
-	return bytes
+	return bytes + buffer
 }
 
 // Scan returns keys that have a value, in order, as they were at one moment.
