@@ -117,7 +117,7 @@ func (c *call) readChanges(after replica.Session, q replica.FeedQuery) (replica.
 }
 
 func (a *answer) change(e *replica.FeedEdit, withDocument bool) {
-	a.raw(`{"key":`).quote(clientKey(e.Key)).raw(",").dot(e.Dot)
+	a.buf = append(e.AppendID(a.raw(`{"key":`).quote(clientKey(e.Key)).raw(`,"dot":"`).buf), '"')
 	switch patch := document.IsKey(e.Key); {
 	case patch && e.Tombstone:
 		a.raw(`,"op":"delete_doc"`)
@@ -133,7 +133,7 @@ func (a *answer) change(e *replica.FeedEdit, withDocument bool) {
 		a.raw(`,"op":"put"`).value(e.Value)
 	}
 	a.source(&e.Version)
-	a.buf = append(e.Batch.AppendString(a.raw(`,"batch":"`).buf), '"')
+	a.buf = append(e.AppendBatchID(a.raw(`,"batch":"`).buf), '"')
 	if e.Document != nil {
 		a.document(*e.Document)
 	} else if withDocument && document.IsKey(e.Key) {

@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/wal"
 	"depotledger.example/depot/internal/system/dictionary"
@@ -31,12 +32,13 @@ type Feed struct {
 	db      *kv.DB
 	keep    time.Duration
 	readers *readers
+	repeats *repeats
 	marks   []mark // oldest first; only housekeeping uses them
 }
 
 // New returns a feed that has the log keep edits for some time, within its limit.
 func New(eng *engine.Engine, db *kv.DB, keep time.Duration) *Feed {
-	return &Feed{eng: eng, db: db, keep: keep, readers: loadReaders(eng.Volume(), eng.Options().Dir)}
+	return &Feed{repeats: &repeats{mu: signal.NewMutex(), streams: map[causal.Origin]made{}}, eng: eng, db: db, keep: keep, readers: loadReaders(eng.Volume(), eng.Options().Dir)}
 }
 
 // A Position is the place after an entry of the log. An entry is one batch.
@@ -94,7 +96,7 @@ func (f *Feed) Read(ctx context.Context, q Query) (page Page, session engine.Ses
 	}
 	gone, end := false, f.eng.End()
 	session, err = f.eng.View(ctx, func() (uint64, error) {
-		p := pager{Query: q, eng: f.eng, db: f.db, documents: map[string]*document.View{}}
+		p := pager{Query: q, eng: f.eng, db: f.db, repeats: f.repeats, documents: map[string]*document.View{}}
 		err := p.fill(ctx)
 		if page, gone = p.Page, errors.Is(err, wal.ErrDropped); gone {
 			return 0, nil
@@ -148,6 +150,7 @@ type pager struct {
 	Page
 	eng       *engine.Engine
 	db        *kv.DB
+	repeats   *repeats
 	closed    bool // the next batch would take it past its limit
 	documents map[string]*document.View
 	shown     uint64 // how far the log must be synced to show the documents
@@ -198,6 +201,13 @@ func (p *pager) add(ctx context.Context, e *wal.Entry) error {
 		written := !roster.Reserved(edit.Key) && edit.Making != causal.Unmaking
 		if key := strings.TrimPrefix(edit.Key, document.Prefix); written && strings.HasPrefix(key, p.Prefix) && (p.Within == nil || p.Within.Has(key)) {
 			wanted = append(wanted, i)
+		}
+	}
+	if len(wanted) > 0 {
+		if repeat, err := p.isRepeat(ctx, &b, e.Position); err != nil {
+			return err
+		} else if repeat {
+			wanted = nil
 		}
 	}
 	if p.closed = len(p.Edits) > 0 && len(p.Edits)+len(wanted) > p.Limit; p.closed {
