@@ -43,6 +43,9 @@ func (e *Edge) apply(ctx context.Context, changes wire.Changes, c wire.Commit) e
 			next.meta.save(b)
 		}
 	}
+	if receipted {
+		e.noteEnded(b, keys, st.outbox, next.outbox)
+	}
 	raised := c.Clock.Beyond(e.clock)
 	for o, n := range raised {
 		b.Put(clockTable.origin(o), codec.AppendUint(nil, n))
@@ -111,8 +114,8 @@ func (e *Edge) echoes(key string, changes wire.Changes, before, after streams) b
 	}
 	noValue := func(causal.Dot) ([]byte, error) { return nil, nil }
 	view, err := readView(e.db.Tree, key)
-	was, _ := o.over(byName(view), before, noValue)
-	is, _ := o.over(byName(changed(view, changes)), after, noValue)
+	was, _ := o.over(byName(view, before), before, noValue)
+	is, _ := o.over(byName(changed(view, changes), after), after, noValue)
 	return err == nil && lookAlike(was, is)
 }
 

@@ -81,7 +81,7 @@ func (d delivery) observed(receipt uint64, installed bool, now time.Time) delive
 		d.receipt, d.movedAt = receipt, now
 	}
 	if installed || receipt > d.sent || now.Sub(d.movedAt) >= receiptWait {
-		d.sent, d.singly = receipt, receipt < d.sent
+		d.sent, d.singly, d.detour = receipt, receipt < d.sent, false
 	}
 	return d
 }
@@ -103,13 +103,16 @@ func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.
 	setAside := err == nil && d.doubted > 0 && pushed.Made >= d.doubted
 	if d.held = short; err != nil {
 		status := refusalOf(err).Status
-		d.waiting, d.detour = err.Error(), !d.detour
+		if status != 0 || !d.detour { // the parent's reason says more than a home's silence
+			d.waiting = err.Error()
+		}
+		d.detour = !d.detour
 		d.singly = status >= http.StatusBadRequest && status < http.StatusInternalServerError
 	} else {
 		if pushed.Made > d.sent {
 			d.pause = 0
 		}
-		d.doubted = pushed.InDoubt
+		d.doubted, d.detour = pushed.InDoubt, d.detour && !short
 		// What is held is not sent over and over: one operation is enough to learn that the wait is over.
 		d.sent, d.singly, d.waiting = max(pushed.Made, d.receipt), short, pushed.Waiting
 	}

@@ -78,8 +78,7 @@ func TestTheFreeStreamTakesNoOperationThatWouldWaitForAnother(t *testing.T) {
 	const former, parent causal.MemberID = 1, 2
 	outbox := streams{10: {home: former, last: 5, made: 3}, 20: {home: parent, last: 5}, 30: {home: parent, last: 5}}
 	for want, cases := range map[lane][]causal.Clock{
-		{former, 0, true}:  {{10: 4}, {10: 5, 20: 1, 30: 1}},
-		{parent, 0, true}:  {{30: 1}, {10: 3, 20: 1, 30: 5}},
+		{parent, 0, true}:  {{10: 4}, {10: 5, 20: 1, 30: 1}, {30: 1}, {10: 3, 20: 1, 30: 5}},
 		{parent, 0, false}: {{}, {10: 3}, {20: 5}, {40: 1}},
 	} {
 		for _, earlier := range cases {

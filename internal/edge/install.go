@@ -71,6 +71,7 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 	if err := e.noteCommit(b, &next, commit); err != nil {
 		return next, err
 	}
+	e.noteEnded(b, b.Changed, st.outbox, next.outbox)
 	// After any loss, an install may bring back a version that the overlays were worked out without.
 	backwards := commit.Lost || next.LostBefore > 0 || st.Parent == 0 || len(p.comparison.holes) > 0 || !slices.Equal(st.Installed, p.grant.prefixes)
 	for id, s := range st.outbox {

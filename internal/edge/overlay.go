@@ -6,6 +6,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
 )
 
@@ -28,14 +29,15 @@ type overlay struct {
 }
 
 // byName returns a record of the view with each version's name as its dot. Those stay the same when an operation is made,
-// so clients' contexts and tags do too. Bans then choose exactly the versions that they did, by name.
-func byName(r causal.Record) causal.Record {
+// so clients' contexts and tags do too. Bans then choose exactly the versions that they did, by name, and the pending
+// ones whose makings they would.
+func byName(r causal.Record, outbox streams) causal.Record {
 	if len(r.Bans) == 0 && !slices.ContainsFunc(r.Versions, func(v causal.Version) bool { return v.Name() != v.Dot }) {
 		return r
 	}
 	named := causal.Record{Header: causal.Header{Sums: r.Sums, Offsets: r.Offsets}, Versions: slices.Clone(r.Versions)}
 	for _, ban := range r.Bans {
-		if chosen := namesOf(r, ban.Has); len(chosen) > 0 {
+		if chosen := namesOf(r, ban.Has).Union(outbox.chosen(ban)); len(chosen) > 0 {
 			named.Bans = append(named.Bans, causal.Ban{Scope: ban.Scope, Selection: causal.Selection{Dots: chosen}})
 		}
 	}
@@ -86,7 +88,7 @@ func (o overlay) over(view causal.Record, outbox streams, value func(label causa
 		}
 	}
 	for _, v := range o.kept.Versions {
-		if outbox.pending(v.Dot) && find(view, v.Dot) == nil {
+		if outbox.pending(v.Dot) && find(view, v.Dot) == nil && !view.Bans.At(causal.Everything).Dots.Has(v.Dot) {
 			if v.Value, err = value(v.Dot); err != nil {
 				return causal.Record{}, err
 			}
@@ -199,7 +201,7 @@ func readLayers(tree reader, outbox streams, key string) (layers, error) {
 
 // stack lays an overlay over a record of the view.
 func stack(tree reader, outbox streams, key string, view causal.Record, o overlay) (l layers, err error) {
-	l = layers{view: byName(view), overlay: o}
+	l = layers{view: byName(view, outbox), overlay: o}
 	l.shown, err = o.over(l.view, outbox, func(label causal.Dot) ([]byte, error) { return tree.Get(valueKey(label, key)) })
 	return l, err
 }
@@ -210,4 +212,26 @@ func lookAlike(a, b causal.Record) bool {
 	return len(a.Bans)+len(b.Bans) == 0 &&
 		slices.EqualFunc(a.Versions, b.Versions, func(a, b causal.Version) bool { return a.Dot == b.Dot && a.Cut == b.Cut }) &&
 		slices.EqualFunc(a.Sums, b.Sums, sameCount) && slices.EqualFunc(a.Offsets, b.Offsets, sameCount)
+}
+
+// noteEnded tells b's watches of the keys that show otherwise once some operations are no longer pending, given the outbox before
+// their receipts and after. A write that was made and then deleted can end with no change to the view. It needs the write lock.
+// changed has the keys whose records b changes.
+func (e *Edge) noteEnded(b *db.Batch, changed []string, before, after streams) {
+	told, limit := make(map[string]bool, len(changed)), len(b.Changed)+watchKeysMax
+	for _, key := range changed {
+		told[key] = true
+	}
+	for id, s := range before {
+		for n := s.made + 1; n <= after[id].made && !b.Reset; n++ {
+			op, err := readOperation(e.db.Tree, causal.Dot{Origin: id, Counter: n})
+			for _, w := range op.Writes {
+				if !told[w.Key] && !e.echoes(w.Key, nil, before, after) {
+					b.Changed = append(b.Changed, w.Key)
+				}
+				told[w.Key] = true
+			}
+			b.Reset = err != nil || len(b.Changed) > limit
+		}
+	}
 }

@@ -58,17 +58,14 @@ func (g *grant) notHeld(key string) error {
 	return fmt.Errorf("%q: %w, but only those that start with one of %q; ask a member", strings.TrimPrefix(key, document.Prefix), ErrNotHeld, []string(g.prefixes))
 }
 
-// narrow returns the parts of a scan's or a watch's prefix that the edge serves, in order. It refuses a prefix that has none.
-func (g *grant) narrow(st *state, prefix string) (parts []string, err error) {
+// narrow returns the parts of a scan's or a watch's prefix that the edge is to hold, in order. It refuses a prefix that has none.
+func (g *grant) narrow(prefix string) (parts []string, err error) {
 	bare := strings.TrimPrefix(prefix, document.Prefix)
-	space, granted := prefix[:len(prefix)-len(bare)], meet(wire.Prefixes{bare}, g.prefixes)
-	for _, part := range meet(granted, st.Installed) {
-		parts = append(parts, space+part)
+	for _, part := range meet(wire.Prefixes{bare}, g.prefixes) {
+		parts = append(parts, prefix[:len(prefix)-len(bare)]+part)
 	}
-	if len(granted) == 0 {
+	if len(parts) == 0 {
 		return nil, g.notHeld(prefix)
-	} else if len(parts) == 0 {
-		return nil, ErrFilling
 	}
 	return parts, nil
 }

@@ -33,6 +33,7 @@ type pull struct {
 	comparison *comparison  // until its install
 	changes    wire.Changes // since the last commit, outside a comparison
 	stable     causal.Clock // by stream, what the parent has said may leave the outbox
+	replaced   causal.Clock // by stream, the last of the edge's labels that a ban or an offset has named since the last commit
 	committed  bool
 	worked     bool // some frame of records, or a commit, has been taken
 }
@@ -68,7 +69,7 @@ func (p *pull) request(request wire.Pull) error {
 	}
 	defer body.Close()
 	frames, err := wire.NewReader(body)
-	for p.stable = (causal.Clock{}); err == nil; {
+	for p.stable, p.replaced = (causal.Clock{}), (causal.Clock{}); err == nil; {
 		var frame wire.Frame
 		if frame, err = frames.Next(); err == nil {
 			err = p.take(frame)
@@ -153,7 +154,7 @@ func (p *pull) greet(hello wire.Hello) error {
 
 // stage holds changes until their commit.
 func (p *pull) stage(changes wire.Changes) error {
-	if len(changes) > 0 && p.e.db.Volume.Spent() {
+	if p.noteReplaced(changes); len(changes) > 0 && p.e.db.Volume.Spent() {
 		return db.ErrFull
 	} else if p.comparison == nil {
 		p.changes = append(p.changes, changes...)
@@ -166,8 +167,35 @@ func (p *pull) stage(changes wire.Changes) error {
 	return p.comparison.stage(changes)
 }
 
+func (p *pull) noteReplaced(changes wire.Changes) {
+	tag := causal.MemberID(wire.StreamTag(p.e.opts.Name))
+	note := func(name causal.Dot) {
+		if name.Origin.Member() == tag {
+			p.replaced.Raise(name)
+		}
+	}
+	for i := range changes {
+		for _, ban := range changes[i].Bans {
+			for _, r := range ban.Dots {
+				note(r.Last())
+			}
+		}
+		for _, offset := range changes[i].Offsets {
+			note(offset.Dot)
+		}
+	}
+}
+
 func (p *pull) commit(c wire.Commit) (err error) {
-	if len(c.Receipts) > 0 {
+	// Only a forged push replaces a label that has yet to be used. And once a new parent has stood in for a stream's home,
+	// all its later operations would be remakings.
+	if moved := p.parent != p.e.state.Load().Parent; moved || len(p.replaced) > 0 {
+		err = p.e.endStreams(p.ctx, func(last causal.Dot) bool {
+			return p.replaced[last.Origin] > last.Counter || moved && p.e.state.Load().outbox.pending(last)
+		})
+		clear(p.replaced)
+	}
+	if len(c.Receipts) > 0 && err == nil {
 		err = p.e.update(p.ctx, func() error { return p.e.leaveForks(p.ctx, c) })
 	}
 	switch {

@@ -201,8 +201,9 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 		if len(request.Ops) == 0 {
 			return nil
 		}
+		// A home that is cut off may lack what another member has made in its place. The parent cannot.
+		request.Oldest = request.First == st.outbox[id].released+1 && !d.detour
 		// The operator's word is about other edges' operations. This edge's own will come.
-		request.Oldest = request.First == st.outbox[id].released+1
 		request.Unblock = unblocked && !slices.ContainsFunc(request.Ops[0].After, st.outbox.pending)
 		if request.Remake = remake; aside && request.First == d.doubted {
 			request.Ops[0].Writes, request.Unblock, request.Remake = nil, true, false

@@ -19,7 +19,7 @@ const pageBytesMax, pageRecordsMax = 2 << 20, 10_000
 func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.Page, engine.Session, error) {
 	s := scan{q: q}
 	at, err := e.view(ctx, after, func(st moment) (uint64, error) {
-		prefixes, err := e.grant.Load().narrow(st.state, q.Prefix)
+		prefixes, err := e.grant.Load().narrow(q.Prefix)
 		if q.Within != nil {
 			prefixes = q.Within.Meet(prefixes)
 		}
@@ -66,7 +66,13 @@ func (s *scan) gather(prefixes []string) error {
 	for _, prefix := range prefixes {
 		part := s.q
 		part.Prefix = prefix
-		err := s.walk(part.Keys())
+		keys := part.Keys()
+		if keys.From >= keys.To {
+			continue
+		} else if !s.Installed.Hold(prefix) {
+			return ErrFilling
+		}
+		err := s.walk(keys)
 		if errors.As(err, new(*lsm.HoleError)) && s.last != "" {
 			s.next, err = s.last, nil // the next page meets the hole, unless it has been repaired by then
 		}
@@ -79,9 +85,6 @@ func (s *scan) gather(prefixes []string) error {
 
 // walk goes through the view's and the overlays' keys in a range together.
 func (s *scan) walk(keys store.Range) error {
-	if keys.From >= keys.To {
-		return nil
-	}
 	both := pair{lower: s.tree.Walk(), upper: s.tree.Walk(), reverse: s.q.Reverse}
 	defer both.close()
 	both.seek(viewTable, overlayTable, keys)

@@ -1,14 +1,16 @@
 package edge
 
 import (
+	"context"
 	"maps"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/edge/db"
 )
 
-// A stream is the operations that one run of the edge has bound to one member, its home. Only the home makes them.
+// A stream is the operations that one run of the edge has bound to one member, its home. Others make them only if that cannot.
 // They are numbered from 1, and released <= made <= last.
 type stream struct {
 	home     causal.MemberID
@@ -83,15 +85,28 @@ type lane struct {
 // that follows no other, and freeStream its stream.
 //
 // A stream is made in order, so an operation that waits holds up every later one. The free stream therefore takes none that would
-// wait for another stream, which may be stuck. If that one's home is a former parent, the operation goes there too.
+// wait for another stream, which may be stuck.
 func (all streams) laneFor(earlier causal.Clock, free lane, freeStream causal.Origin) lane {
-	chosen := free
-	for _, label := range earlier.Dots() {
-		if all.pending(label) && label.Origin != freeStream && chosen.home == free.home {
-			if chosen.follows = true; all[label.Origin].home != free.home {
-				chosen.home, chosen.disk = all[label.Origin].home, all[label.Origin].disk
-			}
-		}
+	free.follows = slices.ContainsFunc(earlier.Dots(), func(label causal.Dot) bool { return all.pending(label) && label.Origin != freeStream })
+	return free
+}
+
+// chosen returns the pending labels whose remakings a ban chooses.
+func (all streams) chosen(ban causal.Ban) causal.DotSet {
+	ranges := slices.Clone(ban.Dots)
+	for _, first := range ban.Firsts {
+		ranges = append(ranges, causal.UpTo(first.Label))
 	}
-	return chosen
+	for i, r := range ranges {
+		ranges[i].After, ranges[i].Through = max(r.After, all[r.Origin].made), min(r.Through, all[r.Origin].last)
+	}
+	return causal.NewDotSet(ranges...)
+}
+
+// endStreams adds no more operations to the chosen streams, which are given by their last labels.
+func (e *Edge) endStreams(ctx context.Context, chosen func(last causal.Dot) bool) error {
+	return e.update(ctx, func() error {
+		maps.DeleteFunc(e.open, func(_ lane, last causal.Dot) bool { return chosen(last) })
+		return nil
+	})
 }

@@ -37,8 +37,10 @@ type watcher struct {
 func (e *Edge) Follow(ctx context.Context, after engine.Session, prefix string, from engine.Session, _ bool) (Watcher, engine.Session, error) {
 	w := &watcher{e: e, prefix: prefix}
 	at, err := e.view(ctx, after, func(st moment) (uint64, error) {
-		if _, err := e.grant.Load().narrow(st.state, prefix); err != nil {
+		if parts, err := e.grant.Load().narrow(prefix); err != nil {
 			return 0, err
+		} else if !slices.ContainsFunc(parts, st.Installed.Hold) { // the install of any other part is a reset
+			return 0, ErrFilling
 		}
 		w.done, w.reset = st.position, st.checkSession(st.tree, from) != nil
 		if !w.reset && from != (engine.Session{}) {

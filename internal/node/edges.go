@@ -24,6 +24,8 @@ func (h edgeHost) HasOwnEdits() bool { return !h.in.recovery.Unfinished() && !h.
 
 func (h edgeHost) Lineage() [2]uint64 { return h.n.folder.State().Get().Lineage() }
 
+func (h edgeHost) HeardRevoked() []string { return h.n.folder.State().Get().Revoked }
+
 func (h edgeHost) Behind() (time.Duration, bool) { return h.in.gossip.Behind() }
 
 func (h edgeHost) Reaches(member causal.MemberID) bool { return h.in.gossip.Reaches(member) }

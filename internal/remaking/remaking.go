@@ -14,6 +14,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -72,10 +73,21 @@ func (m Makings) Needless(label causal.Dot, notes []causal.Version) []causal.Ver
 	return notes[1:]
 }
 
+// Note returns the value of a note. That is a JSON list, unless its escapes would make it too long.
+// Each key then follows a zero byte instead, which leaves room for the most keys that an operation can have.
+func Note(keys []string) []byte {
+	if text, _ := json.Marshal(keys); len(text) <= envelope.BytesMax { // strings always have a JSON form
+		return text
+	}
+	return []byte("\x00" + strings.Join(keys, "\x00"))
+}
+
 // Versions returns the key and the dot of each edit that a note lists.
 func Versions(note causal.Version) (versions []store.Queued) {
 	var keys []string
-	_ = json.Unmarshal(note.Value, &keys) // a member wrote it
+	if json.Unmarshal(note.Value, &keys) != nil {
+		keys = strings.Split(string(note.Value), "\x00")[1:]
+	}
 	for i, key := range keys {
 		dot := causal.Dot{Origin: note.Dot.Origin, Counter: note.Dot.Counter - uint64(len(keys)-i)}
 		versions = append(versions, store.Queued{Dot: dot, Key: key})

@@ -3,6 +3,8 @@ package parent
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -47,7 +49,9 @@ func checkPush(edge *token.Grant, push wire.Push) error {
 		return refuse(Forbidden, "stream %s is not one of %s's", push.Stream, edge.Name)
 	}
 	for i, op := range push.Ops {
-		if len(op.Writes) == 0 && unblocked(push, i) { // its edge has set it aside
+		if inexact(push.Label(i)) {
+			return refuse(BadRequest, "a stream may have %d operations", wire.CounterMax)
+		} else if len(op.Writes) == 0 && unblocked(push, i) { // its edge has set it aside
 			continue
 		} else if err := CheckOp(edge.Prefixes, op); err != nil {
 			return err
@@ -87,6 +91,8 @@ func CheckOp(granted wire.Prefixes, op wire.Op) error {
 	return nil
 }
 
+func inexact(d causal.Dot) bool { return d.Counter > wire.CounterMax }
+
 // checkWrite returns about how many bytes the write's sums and offsets take.
 func checkWrite(w wire.Write) (counted int, _ error) {
 	if w.Delete && len(w.Value) > 0 {
@@ -99,9 +105,13 @@ func checkWrite(w wire.Write) (counted int, _ error) {
 		}
 	}
 	for i, c := range w.Offsets {
-		if !strings.HasPrefix(c.Path, "/") || len(c.Path) > causal.PathBytesMax || i > 0 && w.Offsets[i-1].Compare(c) >= 0 {
+		if !strings.HasPrefix(c.Path, "/") || !utf8.ValidString(c.Path) || len(c.Path) > causal.PathBytesMax || i > 0 && w.Offsets[i-1].Compare(c) >= 0 {
 			return 0, errors.New("offsets must be of fields, and in order")
 		}
+	}
+	if slices.ContainsFunc(namedBy(w), inexact) ||
+		slices.ContainsFunc(slices.Concat(w.Ancestry.Known, w.Ancestry.Hearsay), func(r causal.Range) bool { return inexact(r.Last()) }) {
+		return 0, fmt.Errorf("no dot has a counter over %d", wire.CounterMax)
 	}
 	effect, err := w.Effect()
 	sums, offsets := effect.Counts(&causal.Header{}, causal.Byline{Label: causal.Dot{Counter: 1}}, 0)

@@ -21,15 +21,15 @@ const rangeBytes = 24
 
 // draft turns an operation into a batch that lacks only its dots. It needs no lock: an operation replaces only the
 // versions that it names, so an edit that is delivered meanwhile is simply concurrent with it.
-// lost has the origins and streams whose versions may come later, or again.
-func (p *Parent) draft(op wire.Op, by causal.Byline, ended, lost map[causal.Origin]bool) (*causal.Batch, error) {
+// lost has the origins and streams whose versions may come later, or again. fresh says that the operation's home has never made it.
+func (p *Parent) draft(op wire.Op, by causal.Byline, ended, lost map[causal.Origin]bool, fresh bool) (*causal.Batch, error) {
 	encoder := p.r.Dictionaries().Values().Encoder()
 	batch := &causal.Batch{Author: by.Encode(), Needs: encoder.Needs}
 	at := p.reachOf(op, by.Label)
 	for _, w := range op.Writes {
 		var e causal.Edit
 		err := p.withRecord(w.Key, func(record store.Record) (err error) {
-			e, err = p.draftEdit(w, by, record, at, ended, lost)
+			e, err = p.draftEdit(w, by, record, at, ended, lost, fresh)
 			return err
 		})
 		if err != nil {
@@ -46,13 +46,12 @@ func (p *Parent) draft(op wire.Op, by causal.Byline, ended, lost map[causal.Orig
 }
 
 // draftEdit returns a write's edit, without its value. Even one that only increments leaves a version, so that state deltas find the record.
-func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, at reach, ended, lost map[causal.Origin]bool) (causal.Edit, error) {
+func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, at reach, ended, lost map[causal.Origin]bool, fresh bool) (causal.Edit, error) {
 	versions := record.Cursor()
-	within, err := p.withinSums(w.Offsets, versions.Header.Sums, by.Label, ended)
-	if err != nil {
-		return causal.Edit{}, err
+	if fresh && forestalled(&versions.Header, by.Label) {
+		return causal.Edit{}, doubtful("%s was replaced before its home had made it: a member that is cut off has made it, or a push was forged", by.Label)
 	}
-	w.Offsets = within
+	w.Offsets = withinSums(w.Offsets, versions.Header.Sums, by.Label, ended, p.r.Roster())
 	effect, err := w.Effect()
 	frontier := p.r.StableFrontier()
 	kernel, drafting := causal.NewDraft(causal.Context{}, &versions.Header, frontier, 0)
@@ -158,7 +157,7 @@ func bansOf(w wire.Write, scopesOf func() []causal.Scope, replaced []causal.Rang
 
 // appendLost appends the names under which a version may come back, if it may have been lost.
 func appendLost(names []causal.Range, name causal.Dot, ended, lost map[causal.Origin]bool) []causal.Range {
-	if !lost[name.Origin] && !name.IsCopyLabel() {
+	if _, isMembers := ended[name.Origin]; !lost[name.Origin] && (isMembers || !name.IsCopyLabel()) {
 		return names
 	} else if !ended[name.Origin] { // no salvage copies an edge's write, and a copy keeps its label
 		return append(names, causal.Only(name))

@@ -2,12 +2,10 @@ package parent
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
-	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -16,7 +14,7 @@ import (
 // edge's are only its word. So a home lets none run ahead of its sum, where it would hide increments that are yet to be made.
 // The exception is an origin that has ended: its lost increments may still be salvaged, and the edge may have seen them.
 // So are the lost increments that a stream has passed, which its next sum of the field will include.
-// If its receipt has been given up, only the edge can say how far it had come.
+// An operation has waited for those of other streams, unless they may be lost: see claims.go.
 
 // endedOrigins returns those of the members' origins of which a push names lost edits, and that will make no more edits.
 func (p *Parent) endedOrigins(ctx context.Context, push wire.Push) (map[causal.Origin]bool, error) {
@@ -87,28 +85,18 @@ func isLabel(members *roster.Roster, origin causal.Origin) bool {
 }
 
 // withinSums returns the offsets of the operation that has some label, with none that could hide an increment which is yet to be made.
-func (p *Parent) withinSums(offsets, sums causal.Counts, label causal.Dot, ended map[causal.Origin]bool) (within causal.Counts, _ error) {
-	passed := causal.Clock{label.Origin: label.Counter - 1}
+func withinSums(offsets, sums causal.Counts, label causal.Dot, ended map[causal.Origin]bool, members *roster.Roster) (within causal.Counts) {
 	for _, c := range offsets {
 		origin, sum := c.Dot.Origin, sums.Find(c.Path, c.Dot.Origin)
-		ahead := c.Dot.Counter > sum.Dot.Counter
-		if _, known := passed[origin]; ahead && !known && isLabel(p.r.Roster(), origin) {
-			r, _, err := p.receipt(origin)
-			if err != nil {
-				return nil, err
-			}
-			if passed[origin] = r.Made; givenUp(p.r.Roster().Salvages(), remaking.ReceiptKey(origin)) {
-				passed[origin] = math.MaxUint64
-			}
-		}
-		if c.Dot == sum.Dot || ahead && !ended[origin] && !passed.Covers(c.Dot) {
+		passed := ended[origin] || ofOtherStream(c.Dot, label.Origin, members) || origin == label.Origin && c.Dot.Counter < label.Counter
+		if c.Dot == sum.Dot || c.Dot.Counter > sum.Dot.Counter && !passed {
 			c.Dot, c.Amount = sum.Dot, sum.Amount
 		}
 		if c.Dot.Counter > 0 {
 			within = append(within, c)
 		}
 	}
-	return within, nil
+	return within
 }
 
 // tableBytesMax bounds what one edge adds to a record's counter table, which every member holds whole, and likewise a record's bans.

@@ -5,8 +5,8 @@
 // replicated records under reserved keys: a receipt for each stream, a status for each edge, and a note of each remaking.
 //
 // Two invariants carry its promises:
-//   - At most one member makes a stream's operations at a time, each in one batch with its receipt. So none is made twice,
-//     unless a disk has lost that batch. remaking.go deals with that.
+//   - Only a stream's home gives its operations their first makings, each in one batch with its receipt. If a disk has lost that
+//     batch, or another member stands in for the home, there are remakings too. remaking.go has them all count as one.
 //   - Every commit gives an edge its records as they were at one durable position in this member's log, at which the
 //     member had all that the edge had shown, apart from edits that are lost everywhere. So no edge goes backwards unawares.
 package parent
@@ -36,6 +36,8 @@ type Host interface {
 	Lineage() [2]uint64
 	// Behind reports whether it is cut off or catching up, and for how long it has been.
 	Behind() (time.Duration, bool)
+	// HeardRevoked returns the IDs of the revoked tokens that its roster lacks. Each stays until that has it.
+	HeardRevoked() []string
 	// Reaches reports whether it has a route to another member.
 	Reaches(causal.MemberID) bool
 	// Ask returns what another member's Parent.Answer says to a question.
@@ -60,6 +62,7 @@ type Parent struct {
 	hub      *fanout.Hub[*item, mark]
 	heir     heir
 	registry registry
+	outages  outages
 	turns    turns
 	tickets  atomic.Uint64
 	streams  [64]signal.Mutex // a stream's is held from reading its receipt until the next is written
@@ -69,7 +72,7 @@ type Parent struct {
 func New(host Host, r *replica.Replica, signer *signed.Signer, b *budget.Budget) *Parent {
 	p := &Parent{host: host, r: r, self: r.Incarnation().Member(), signer: signer, budget: b, started: make(chan struct{})}
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	p.hub = p.newHub()
+	p.hub, p.outages.homes = p.newHub(), map[causal.MemberID]outage{}
 	p.heir = heir{p: p, wanted: signal.NewNudge()}
 	p.registry = registry{p: p, edges: map[string]*entry{}}
 	for i := range p.streams {
@@ -111,6 +114,7 @@ func (r *Refusal) Error() string { return r.Detail }
 // The codes of refusals.
 const (
 	BadRequest      = "bad_request"
+	Unauthenticated = "unauthenticated"
 	Forbidden       = "forbidden"
 	TooLarge        = "too_large"
 	CompareRequired = "compare_required"

@@ -17,7 +17,7 @@ const askPatience = clockPatience + 20*time.Second
 
 // A question is what one member asks another for an edge: to make a push, or else which of a member's edits survive.
 type question struct {
-	Edge string
+	From sender
 	Push []byte // which the asker has checked
 
 	Member causal.MemberID
@@ -28,13 +28,18 @@ type answer struct {
 	Pushed    wire.Pushed   `json:"pushed"`
 	Survivors causal.Clock  `json:"survivors"`
 	Running   causal.Origin `json:"running"` // with Survivors: the origin of the answerer's next edit
+	Disk      uint64        `json:"disk"`    // likewise: its disk
 	Refusal   *Refusal      `json:"refusal"`
 }
 
 func (p *Parent) ask(ctx context.Context, member causal.MemberID, q question) (a answer, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	text, err := p.host.Ask(ctx, member, q.Edits.Append(codec.AppendUint(codec.AppendBytes(codec.AppendBytes(nil, q.Edge), q.Push), q.Member)))
+	asked := q.Edits.Append(codec.AppendUint(codec.AppendBytes(codec.AppendBytes(nil, q.From.edge), q.Push), q.Member))
+	if q.From.token != "" {
+		asked = codec.AppendBytes(asked, q.From.token)
+	}
+	text, err := p.host.Ask(ctx, member, asked)
 	if len(q.Push) > 0 && errors.Is(err, replica.ErrOutcomeUnknown) {
 		return answer{}, refuse(OutcomeUnknown, "%s has had no answer from %s", p.r.Roster().Name(p.self), p.r.Roster().Name(member))
 	} else if err != nil || json.Unmarshal(text, &a) != nil {
@@ -62,7 +67,10 @@ func (p *Parent) Answer(ctx context.Context, asked []byte) []byte {
 
 func (p *Parent) answer(ctx context.Context, asked []byte) (a answer, err error) {
 	r := codec.NewReader(asked)
-	q := question{string(r.Bytes()), r.Bytes(), causal.MemberID(r.Uint()), causal.ReadClock(r)}
+	q := question{sender{edge: string(r.Bytes())}, r.Bytes(), causal.MemberID(r.Uint()), causal.ReadClock(r)}
+	if r.More() {
+		q.From.token = string(r.Bytes())
+	}
 	if err := r.Done(); err != nil {
 		return a, err
 	} else if len(q.Push) == 0 {
@@ -70,7 +78,7 @@ func (p *Parent) answer(ctx context.Context, asked []byte) (a answer, err error)
 	}
 	push, err := wire.ParsePush(q.Push)
 	if err == nil {
-		a.Pushed, err = p.make(ctx, q.Edge, push)
+		a.Pushed, err = p.make(ctx, q.From, push)
 	}
 	return a, err
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/remaking"
@@ -20,20 +19,8 @@ import (
 // receiptPatience is how long a push waits for the receipts of other streams.
 const receiptPatience = 2 * time.Second
 
-// Push makes an edge's operations, or has the member that acts for their home make them.
-// An error means that it has made none, unless that says that the outcome is unknown. Pushing them again is always safe.
-func (p *Parent) Push(ctx context.Context, edge *token.Grant, push wire.Push) (wire.Pushed, error) {
-	if err := checkPush(edge, push); err != nil {
-		return wire.Pushed{}, err
-	}
-	ctx, done := p.bound(ctx)
-	defer done()
-	if maker := actingFor(p.r.Roster(), push.Home); maker != p.self {
-		answer, err := p.ask(ctx, maker, question{Edge: edge.Name, Push: push.Encode()})
-		return answer.Pushed, err
-	}
-	return p.make(ctx, edge.Name, push)
-}
+// A sender is the edge that a push is from, and the ID of its token.
+type sender struct{ edge, token string }
 
 // A verdict is what a home does with one operation.
 type verdict int
@@ -69,11 +56,12 @@ func unblocked(push wire.Push, i int) bool { return push.Unblock && i == 0 }
 
 // awaited returns, by stream, the operations that must be made before a push's i-th: those that came before it in the outbox,
 // and those that it replaces. One of the latter may have been lost with its home's disk, and would come back if it were made again later.
-func awaited(push wire.Push, i int, members *roster.Roster) causal.Clock {
-	if unblocked(push, i) {
-		return causal.Clock{}
+func awaited(push wire.Push, i int, members *roster.Roster, intact map[causal.Origin]bool) causal.Clock {
+	labels := labelsClaimed(push.Ops[i], push.Stream, members)
+	if maps.DeleteFunc(labels, func(stream causal.Origin, _ uint64) bool { return !intact[stream] }); unblocked(push, i) {
+		return labels
 	}
-	labels := labelsNamed(push.Ops[i], push.Stream, members)
+	labels.Join(labelsNamed(push.Ops[i], push.Stream, members))
 	for _, label := range push.Ops[i].After {
 		labels.Raise(label)
 	}
@@ -86,7 +74,7 @@ func labelsNamed(op wire.Op, own causal.Origin, members *roster.Roster) causal.C
 	labels := causal.Clock{}
 	for _, w := range op.Writes {
 		for _, name := range namedBy(w) {
-			if isLabel(members, name.Origin) && !name.IsCopyLabel() && name.Origin != own {
+			if ofOtherStream(name, own, members) {
 				labels.Raise(name)
 			}
 		}
@@ -99,14 +87,18 @@ type wait string
 
 func (w wait) Error() string { return string(w) }
 
-// A doubt is the wait of an operation that may have been made already.
+// A doubt is the wait of an operation that an operator may set aside, since to make it could do harm.
 type doubt struct{ wait }
 
 func (d doubt) Unwrap() error { return d.wait }
 
-// make is Push at the member that acts for the home, for a push that has been checked.
-func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed wire.Pushed, err error) {
-	if err := p.checkActsFor(push.Home); err != nil {
+func doubtful(format string, args ...any) error {
+	return doubt{wait(fmt.Sprintf(format, args...) + "; let later writes go with depot edge outbox --set-aside, and check its keys")}
+}
+
+// make makes the operations of a push that has been checked.
+func (p *Parent) make(ctx context.Context, from sender, push wire.Push) (pushed wire.Pushed, err error) {
+	if err := p.checkSound(); err != nil {
 		return pushed, err
 	} else if _, err := p.awaitClock(ctx, push.Clock); err != nil {
 		return pushed, err
@@ -119,7 +111,7 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 	before, _, err := p.receipt(push.Stream)
 	madeSome := false
 	for i, until := 0, time.Now().Add(receiptPatience); i < len(push.Ops) && err == nil; i++ {
-		err = p.makeOne(ctx, edge, push, i, past, until)
+		err = p.makeOne(ctx, from, push, i, past, until)
 		madeSome = madeSome || err == nil && push.Label(i).Counter > before.Made
 		if errors.As(err, new(doubt)) {
 			pushed.InDoubt = push.Label(i).Counter
@@ -147,6 +139,7 @@ func (p *Parent) make(ctx context.Context, edge string, push wire.Push) (pushed 
 // A past is what the cluster has lost since a push's operations were written.
 type past struct {
 	ended   map[causal.Origin]bool // as endedOrigins returns
+	intact  map[causal.Origin]bool // as intactStreams returns
 	giveUps []*roster.Salvage
 	// receiptGivenUp says that one of those took the stream's receipt, and shownMade how far that had surely come.
 	receiptGivenUp bool
@@ -157,6 +150,7 @@ func (p *Parent) pastOf(ctx context.Context, push wire.Push) (past past, err err
 	if past.ended, err = p.endedOrigins(ctx, push); err != nil {
 		return past, err
 	}
+	past.intact = p.intactStreams(ctx, push)
 	past.giveUps, err = p.giveUpsSince(push.Clock)
 	if past.receiptGivenUp = givenUp(past.giveUps, remaking.ReceiptKey(push.Stream)); past.receiptGivenUp {
 		past.shownMade, err = p.shownMade(push)
@@ -164,11 +158,13 @@ func (p *Parent) pastOf(ctx context.Context, push wire.Push) (past past, err err
 	return past, err
 }
 
-func (p *Parent) makeOne(ctx context.Context, edge string, push wire.Push, i int, past past, until time.Time) error {
-	for labels := awaited(push, i, p.r.Roster()).Dots(); ; {
+func (p *Parent) makeOne(ctx context.Context, from sender, push wire.Push, i int, past past, until time.Time) error {
+	for labels := awaited(push, i, p.r.Roster(), past.intact).Dots(); ; {
 		var err error
-		if labels, err = p.tryToMake(ctx, edge, push, i, past, labels); len(labels) == 0 || err != nil {
+		if labels, err = p.tryToMake(ctx, from, push, i, past, labels); len(labels) == 0 || err != nil {
 			return err
+		} else if unblocked(push, i) {
+			return doubtful("%s replaces %s, which has not reached %s, and whose home has not said that it is lost", push.Label(i), labels[0], p.r.Roster().Name(p.self))
 		} else if time.Now().After(until) || !signal.Sleep(ctx, pollEvery) {
 			return wait(fmt.Sprintf("%s follows or replaces %s, which has not reached %s", push.Label(i), labels[0], p.r.Roster().Name(p.self)))
 		}
@@ -201,7 +197,7 @@ func (p *Parent) unmade(op wire.Op, labels []causal.Dot) ([]causal.Dot, error) {
 }
 
 // tryToMake makes an operation, unless that has been made or some labels have not. It returns those from the first that has not.
-func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i int, past past, labels []causal.Dot) ([]causal.Dot, error) {
+func (p *Parent) tryToMake(ctx context.Context, from sender, push wire.Push, i int, past past, labels []causal.Dot) ([]causal.Dot, error) {
 	lock := p.streams[uint64(push.Stream)%uint64(len(p.streams))]
 	if err := lock.LockContext(ctx); err != nil {
 		return nil, err
@@ -213,7 +209,7 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 	if err != nil {
 		return nil, err
 	}
-	switch judge(edge, push, i, last) {
+	switch judge(from.edge, push, i, last) {
 	case foreign:
 		return nil, refuse(Forbidden, "stream %s has another edge or another home", push.Stream)
 	case madeBefore:
@@ -231,12 +227,12 @@ func (p *Parent) tryToMake(ctx context.Context, edge string, push wire.Push, i i
 	if labels, err = p.unmade(push.Ops[i], labels); len(labels) > 0 || err != nil {
 		return labels, err
 	}
-	batch, next, err := p.making(edge, push, i, last, past)
+	batch, next, err := p.making(from.edge, push, i, last, past)
 	if err != nil {
 		return nil, err
 	}
 	batch.Edits = append(slices.Clip(batch.Edits), replacing(remaking.ReceiptKey(push.Stream), record, next))
-	return nil, p.writeFor(ctx, push.Home, arrived, batch)
+	return nil, p.write(ctx, from.token, arrived, batch)
 }
 
 // withUnmadeStreams adds to some origins the other streams of which an operation replaces a write that no receipt shows.
@@ -263,9 +259,9 @@ func (p *Parent) withUnmadeStreams(ended map[causal.Origin]bool, op wire.Op, own
 // making returns the batch that makes a push's i-th operation, and the receipt that is to end it.
 func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past past) (*causal.Batch, receipt, error) {
 	op, label := push.Ops[i], push.Label(i)
-	next := receipt{Edge: edge, Home: push.Home, Made: label.Counter, Hash: push.Hash(i + 1)}
+	next := receipt{Edge: edge, Home: push.Home, Disk: push.Disk, Made: label.Counter, Hash: push.Hash(i + 1)}
 	next.InDoubt = past.receiptGivenUp && (last.Made == 0 || last.InDoubt)
-	if next.Remade = p.remakes(push, last) || next.InDoubt; next.Remade {
+	if next.Remade = p.remakes(push, i, last) || next.InDoubt; next.Remade {
 		next.Firsts, next.Rivals = last.Firsts, last.Rivals
 	}
 	if next.InDoubt && label.Counter <= past.shownMade || len(op.Writes) == 0 {
@@ -275,15 +271,14 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 	if err != nil {
 		return nil, next, err
 	}
-	batch, err := p.draft(op, causal.Byline{Name: op.Author, Edge: edge, Label: label, Remade: next.Remade}, past.ended, lost)
+	batch, err := p.draft(op, causal.Byline{Name: op.Author, Edge: edge, Label: label, Remade: next.Remade}, past.ended, lost, push.Disk == p.disk() && !next.InDoubt)
 	if err != nil {
 		return nil, next, err
 	}
 	if next.InDoubt {
 		unmade, harmless := weighDoubt(batch.Edits, past.giveUps)
 		if next.InDoubt = !unmade && !(unblocked(push, i) && push.Remake); next.InDoubt && !harmless {
-			return nil, next, doubt{wait(fmt.Sprintf("%s is in doubt: its receipt was given up, so it may have been made and replaced since; "+
-				"let later writes go with depot edge outbox --set-aside, and check its keys", label))}
+			return nil, next, doubtful("%s is in doubt: its receipt was given up, so it may have been made and replaced since", label)
 		}
 	}
 	if next.Remade && slices.ContainsFunc(batch.Edits, func(e causal.Edit) bool { return !e.Tombstone }) {

@@ -17,6 +17,7 @@ type receipt struct {
 	Home causal.MemberID `json:"home"`
 	Made uint64          `json:"made"`
 	Hash uint64          `json:"hash,omitempty"` // of the stream so far, as its edge gave it
+	Disk uint64          `json:"disk,omitempty"` // as in its last push
 	remaking.Makings
 	// InDoubt says that a receipt which was given up may have been later than this one.
 	InDoubt bool `json:"in_doubt,omitempty"`
@@ -34,7 +35,7 @@ func receiptsOf(edge string) string {
 
 func isReceipt(key string) bool { return strings.HasPrefix(key, remaking.ReceiptPrefix) }
 
-// receiptIn reads a receipt's record. That has siblings only if edits that were given up as lost have turned up.
+// receiptIn reads a receipt's record. That has siblings only if two members have made its operations, or lost edits have turned up.
 func receiptIn(key string, versions []causal.Version) (latest receipt) {
 	for _, v := range versions {
 		r := receipt{dot: v.Dot}

@@ -138,7 +138,7 @@ func (g *registry) publish(name string, own status) error {
 		}
 	case news:
 		batch := &causal.Batch{Edits: []causal.Edit{replacing(key, record, own)}}
-		err = p.writeFor(p.ctx, p.self, arrived, batch)
+		err = p.write(p.ctx, "", arrived, batch)
 	}
 	return err
 }

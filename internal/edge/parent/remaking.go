@@ -24,10 +24,11 @@ func (p *Parent) disk() uint64 {
 	return xxhash.Sum64(codec.AppendFixed(codec.AppendFixed(codec.AppendUint(make([]byte, 0, 24), p.self), lineage[0]), lineage[1]))>>12 + 1
 }
 
-// remakes reports whether a stream's next operation may have a making that its receipt does not show.
-// Only the disk that the stream began under can be sure that it has none.
-func (p *Parent) remakes(push wire.Push, last receipt) bool {
-	return push.Disk != p.disk() || last.Remade
+// remakes reports whether a push's i-th operation may have a making that its receipt does not show.
+// Only the disk that the stream began under can be sure that it has none. A stream's first makings have no gap,
+// so they end at an operation that is skipped or set aside, which another member may have made.
+func (p *Parent) remakes(push wire.Push, i int, last receipt) bool {
+	return push.Disk != p.disk() || last.Remade || push.Label(i).Counter > last.Made+1 || len(push.Ops[i].Writes) == 0
 }
 
 // replacedLabels returns what a write bans for the remakings that it has seen, given the names of the live versions that it has not.
@@ -75,7 +76,9 @@ func noteOf(op wire.Op, label causal.Dot, noted causal.Record) causal.Edit {
 	for _, w := range op.Writes {
 		keys = append(keys, w.Key)
 	}
-	return replacing(remaking.NoteKey(label), noted, keys)
+	e := replacing(remaking.NoteKey(label), noted, nil)
+	e.Value = remaking.Note(keys)
+	return e
 }
 
 // sweepRemakings looks as soon as the member answers, since a restored backup is what brings such a remaking.
@@ -149,7 +152,7 @@ func (p *Parent) dropRemaking(label causal.Dot) error {
 		deletion.Awaits = append(deletion.Awaits, causal.Awaited{Dot: v.Dot})
 	}
 	slices.SortFunc(deletion.Awaits, byDot)
-	return p.writeFor(p.ctx, r.Home, arrived, batch)
+	return p.write(p.ctx, "", arrived, batch)
 }
 
 // dropping returns an edit that only drops some versions, which this replica may have trimmed already.

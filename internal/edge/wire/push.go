@@ -125,12 +125,11 @@ func (p Push) Encode() []byte {
 
 // ParsePush reads what Push.Encode wrote. The values alias data.
 func ParsePush(data []byte) (Push, error) {
-	const numberMax = 1 << 53
 	r := readRequest(data)
 	flags := r.Uint()
 	p := Push{Stream: causal.Origin(r.Fixed()), Home: causal.ReadMember(r), Disk: r.Uint(), Clock: causal.ReadClock(r), First: r.Uint()}
 	p.Unblock, p.Oldest, p.Remake = flags&pushUnblock != 0, flags&pushOldest != 0, flags&pushRemake != 0
-	if flags >= pushFlagsEnd || p.First == 0 || p.First > numberMax {
+	if flags >= pushFlagsEnd || p.First == 0 || p.First > CounterMax {
 		r.Fail()
 	}
 	ops := r.Count(3)

@@ -141,8 +141,7 @@ func (o *oracle) judge(who *site, m *memory, shown []fact) {
 		}
 		for _, d := range o.deeds {
 			known := d.site == who && who.edge != nil && d.sure && !d.forgotten || slices.ContainsFunc(d.adds, func(g fact) bool { return slices.Contains(shown, g) })
-			mayBePending := who.edge != nil && writer.site.String() == who.String() && d.site != who // W28
-			if known && !mayBePending && slices.Contains(d.ancestors, f) {
+			if known && slices.Contains(d.ancestors, f) {
 				o.t.Fatalf("%s shows %v, which is an ancestor of %s's write %s of %v", who, f, d.site, d.dot, d.adds)
 			}
 		}

@@ -32,7 +32,7 @@ func (y yard) madeUnheard(n int) {
 	}
 }
 
-func TestAnHeirWaitsForTheMemberThatHasTheOnlyReceipt(t *testing.T) {
+func TestARemovedHomesWriteCountsOnceThoughTheOnlyReceiptIsOutOfReach(t *testing.T) {
 	story(t, func(y yard) {
 		y.Partition(y.b)
 		y.madeUnheard(1)
@@ -43,12 +43,13 @@ func TestAnHeirWaitsForTheMemberThatHasTheOnlyReceipt(t *testing.T) {
 		y.Must(err)
 		y.quarry.MoveTo(y.b)
 		y.Rounds(60)
-		y.at(y.b).wantDoc(stock, "null")
+		y.at(y.b).wantCount(11)
 		y.Heal()
 		y.settle()
-		y.at(y.c).wantCount(11)
-		if made := y.b.Status().EditsWritten; made != 2 {
-			t.Errorf("the heir made %d edits, want one increment and its receipt", made)
+		for _, m := range []*sim.Member{y.b, y.c} {
+			if y.at(m).wantCount(11); len(y.feed(m)) != 2 {
+				t.Errorf("%s lists %q, want each increment once", m, y.feed(m))
+			}
 		}
 	})
 }
@@ -157,11 +158,13 @@ func TestEveryMemberListsEveryEdgeAndOneThatIsWellCostsNoEdits(t *testing.T) {
 			t.Errorf("the list has %+v, and %d edits became %d", e, edits, y.c.Clock().Total())
 		}
 		y.a.PowerCut()
+		y.quarry.Line.Refuse(wire.PushPath)
 		y.atQuarry().add(1)
 		if e := listed(120); e.Parent != "b" || e.UnsentWrites != 1 || e.OldestUnsentSeconds < 119 || e.Waiting == "" {
 			t.Errorf("with its home down, the list has %+v", e)
 		}
 		y.a.Start()
+		y.quarry.Line.Refuse("")
 		if e := listed(90); e.Parent != "b" || e.UnsentWrites != 0 || len(y.a.Node().Parent().OwnEdges()) > 0 {
 			t.Errorf("with its home back, the list has %+v", e)
 		}

@@ -92,13 +92,6 @@ func (j *Judge) isOldEdge(e *record.Entry) bool {
 	return j.atEdge(e) && born.From != 0 && born.End > from && e.Survey == 0
 }
 
-// mayBePending says whether an edge shows a write of its own beside a member's that replaced it, before it has seen its own made.
-func (j *Judge) mayBePending(v *version, f fact, e *record.Entry) bool {
-	from, _ := j.phaseOf(e.Start)
-	return j.atEdge(e) && e.Survey == 0 && v.write.any.Member == e.Member && v.write.any.Start > from &&
-		f.cause != nil && f.cause.any.Member != e.Member && f.cause.ops[0].Keep == ""
-}
-
 // compareEdge demands that an edge has, at a survey, exactly a member's records under its prefixes.
 func (j *Judge) compareEdge(survey, edge *record.Entry, own, members []*record.Entry) {
 	j.Counts["check edges compared with a member"]++

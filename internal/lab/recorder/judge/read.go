@@ -211,10 +211,6 @@ func (j *Judge) missing(v *version, f fact, e *record.Entry) bool {
 
 func (j *Judge) returned(v *version, f fact, e *record.Entry) {
 	promise, rule, text, cause := "B7 B10", "came-back", "%s is shown again after it had gone", (*record.Entry)(nil)
-	if j.mayBePending(v, f, e) {
-		j.Counts["excused pending writes that a member had replaced"]++
-		return
-	}
 	if f.cause != nil {
 		promise, rule, text, cause = "B5 B10", "overwritten-shown", "%s is shown beside or after a write that removed it", f.cause.first
 	}

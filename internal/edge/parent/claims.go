@@ -1,0 +1,63 @@
+package parent
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/roster"
+)
+
+// An operation may name a label that no receipt covers. Its edge may have seen a making that has since been lost, and the
+// operation then bans the label. But a forged push could ban labels that are yet to be used, and so erase later writes.
+// Hence a label is taken for lost only if its home may have lost edits. Otherwise the operation waits for it, even if it is unblocked.
+
+// vouchPatience bounds the wait for other homes' word on their disks.
+const vouchPatience = 10 * time.Second
+
+// labelsClaimed returns the last write of each other stream that an operation could ban.
+func labelsClaimed(op wire.Op, own causal.Origin, members *roster.Roster) causal.Clock {
+	labels := labelsNamed(op, own, members)
+	for _, w := range op.Writes {
+		for _, r := range w.Ancestry.Known {
+			if ofOtherStream(r.Last(), own, members) {
+				labels.Raise(r.Last())
+			}
+		}
+	}
+	return labels
+}
+
+func ofOtherStream(name causal.Dot, own causal.Origin, members *roster.Roster) bool {
+	return isLabel(members, name.Origin) && !name.IsCopyLabel() && name.Origin != own
+}
+
+// intactStreams returns those of which a push claims more than has been made, though their homes are not known to have lost anything.
+func (p *Parent) intactStreams(ctx context.Context, push wire.Push) map[causal.Origin]bool {
+	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
+	defer cancel()
+	members, claimed := p.r.Roster(), causal.Clock{}
+	for _, op := range push.Ops {
+		claimed.Join(labelsClaimed(op, push.Stream, members))
+	}
+	intact, disks := map[causal.Origin]bool{}, map[causal.MemberID]uint64{}
+	for stream, last := range claimed {
+		r, _, _ := p.receipt(stream) // one that is damaged says nothing, like one that was given up
+		if r.Made >= last || r.Disk == 0 || isGone(members, r.Home) {
+			continue
+		} else if _, asked := disks[r.Home]; !asked {
+			a, _ := p.survivors(ctx, r.Home, nil) // no answer has no disk
+			disks[r.Home] = a.Disk
+		}
+		intact[stream] = disks[r.Home] == 0 || disks[r.Home] == r.Disk
+	}
+	return intact
+}
+
+// forestalled reports whether a record already bans a label, or has an offset that would hide its increments.
+func forestalled(h *causal.Header, label causal.Dot) bool {
+	return slices.ContainsFunc(h.Bans, func(b causal.Ban) bool { return b.Dots.Has(label) }) ||
+		slices.ContainsFunc(h.Offsets, func(c causal.Count) bool { return c.Dot.Origin == label.Origin && c.Dot.Counter >= label.Counter })
+}
