@@ -20,6 +20,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [A15: A token that expired during a slow body still wrote](bug-a15-expired-token-writes.md) | 2027-01-05 | Fixed |
 | [A16: The console counted an increment twice](bug-a16-console-counts-twice.md) | 2027-01-05 | Fixed |
 | [Access1: One batch of indexed arrays took every member past its memory](bug-access1-one-batch-fills-an-index-memtable.md) | 2027-01-09 | Fixed |
+| [Access6: One malformed push stopped every tablet](bug-access6-path-not-utf8.md) | 2027-01-09 | Fixed |
+| [Access8: A waiting push was made after its token was revoked](bug-access8-waiting-push-outlives-its-token.md) | 2027-01-09 | Fixed |
 | [C1: A resumed full resync brought a deleted record back](bug-c1-resumed-resync.md) | 2027-01-05 | Fixed |
 | [C2: A full resync removed a sibling that nobody had replaced](bug-c2-key-before-split-record.md) | 2027-01-05 | Fixed |
 | [C3: A log that was set aside was never replayed, so its good copies were given up](bug-c3-set-aside-log-never-replayed.md) | 2027-01-05 | Fixed |
@@ -52,14 +54,24 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Fixed |
 | [Disk5: One refused batch kept a member full](bug-disk5-refused-batch-keeps-its-claim.md) | 2027-01-09 | Fixed |
 | [Disk6: A full member never trimmed its stable log](bug-disk6-full-member-keeps-its-log.md) | 2027-01-09 | Fixed |
+| [Edge1: A watch missed the delete of the edge's own write](bug-edge1-watch-misses-a-delete.md) | 2027-01-09 | Fixed |
+| [Edge2: A scan left out the records that were yet to be copied](bug-edge2-scan-skips-unfilled-keys.md) | 2027-01-09 | Fixed |
+| [Edge5: After its parent's removal, an edge's writes waited for any absent member](bug-edge5-heir-waits-for-everyone.md) | 2027-01-09 | Fixed |
 | [Edge7: An edge kept every replaced value of a document](bug-edge7-replaced-values.md) | 2027-01-09 | Fixed |
 | [Edge9: A member that caught up never collapsed a document](bug-edge9-never-collapsed.md) | 2027-01-09 | Fixed |
+| [Edge16: A batch with long keys could never be remade](bug-edge16-note-too-long.md) | 2027-01-09 | Fixed |
+| [Known1: One push erased another edge's later writes](bug-known1-forged-bans.md) | 2027-01-09 | Fixed |
+| [Known4: An edge's write waited for its dead home](bug-known4-write-waits-for-a-dead-home.md) | 2027-01-09 | Fixed |
+| [Known5: An edge showed its pending write beside the one that replaced it](bug-known5-pending-beside-its-replacement.md) | 2027-01-09 | Fixed |
 | [Known12: A removal overtook the leaver's edits](bug-known12-removal-overtakes-the-leavers-edits.md) | 2027-01-09 | Fixed |
 | [Known14: One token's idempotency key swallowed another's write](bug-known14-anothers-idempotency-key.md) | 2027-01-09 | Fixed |
 | [Known15: A compaction that did not fit blocked repair](bug-known15-compaction-holds-the-reserve.md) | 2027-01-09 | Fixed |
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
 | [Lead8: A removed member vouched that another's disk may go](bug-lead8-leavers-vouch-for-each-other.md) | 2027-01-09 | Fixed |
+| [Lead10: A busy key kept a former parent as its home](bug-lead10-busy-key-keeps-its-home.md) | 2027-01-09 | Fixed |
+| [Lead11: After an unblock, a replaced increment counted again](bug-lead11-unblock-drops-offsets.md) | 2027-01-09 | Fixed |
 | [Lead12: One deleted document stopped the repair of damage](bug-lead12-large-header.md) | 2027-01-09 | Fixed |
+| [Lead18: A label past 2^53 blocked a tablet's outbox](bug-lead18-counter-past-2-to-the-53.md) | 2027-01-09 | Fixed |
 | [Lead22: Edits of other keys starved a batch that asked for existence](bug-lead22-condition-and-other-keys.md) | 2027-01-09 | Fixed |
 | [Net1: A removed member said that its disk may go while it held the only copy](bug-net1-removed-member-holds-the-only-copy.md) | 2027-01-09 | Fixed |
 | [Net3: A removed member was `ready`](bug-net3-removed-member-is-ready.md) | 2027-01-09 | Fixed |
@@ -431,6 +443,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View4: A removed $max uncovered a conflict that a resynced member did not list](bug-view4-removed-max-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
 | [View7: Pages of groups missed a document whose long value changed](bug-view7-groups-miss-long-values.md) | 2027-01-09 | Fixed |
 | [View8: An index kept the log of a full member for good](bug-view8-index-holds-a-full-log.md) | 2027-01-09 | Fixed |
+| [View9: The feed listed an edge's write twice](bug-view9-feed-lists-both-makings.md) | 2027-01-09 | Fixed |
 | [View11: A read of eight keys and five megabytes was refused](bug-view11-many-large-siblings.md) | 2027-01-09 | Fixed |
 | [View12: Numbers with exponents past 10^18 matched wrongly](bug-view12-exponents-past-18-digits.md) | 2027-01-09 | Fixed |
 | [View13: The feed answered session_lost, with no resume](bug-view13-feed-says-session-lost.md) | 2027-01-09 | Fixed |
