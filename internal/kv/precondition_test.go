@@ -12,7 +12,8 @@ import (
 func TestAMetConditionOutlivesAnEditOfAnotherKeyInItsSlotAndNoneOfItsOwn(t *testing.T) {
 	d := NewDepot(t, 1)
 	d.Put(Wagon, "booked", causal.Context{})
-	confirm, err := d.KV().CheckPreconditions(d.Context(), kv.Request{Ops: []kv.Op{{Key: Wagon, If: &kv.Precondition{Exists: true}}}})
+	tag, _ := d.MustGet(Wagon).Tag()
+	confirm, err := d.KV().CheckPreconditions(d.Context(), kv.Request{Ops: []kv.Op{{Key: Wagon, If: &kv.Precondition{Exists: true, Tags: []kv.Tag{tag}}}}})
 	if err != nil {
 		t.Fatal(err)
 	}
