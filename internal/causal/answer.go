@@ -33,21 +33,19 @@ func (d *Draft) Answer(sawCounters bool) Answer {
 		a := Answer{after: d.ownTop.Dot.Counter, alone: d.header.Floor != 0 && d.ownTop.Stamp <= d.header.Floor}
 		if joined := d.joinFragments(); joined != nil {
 			a.Context, a.Whole = *request, true
-			a.Seen, a.Tally = joined, Tally{}
+			a.Seen, a.Bans, a.Tally = joined, a.Bans.abridged(), Tally{}
 		}
 		return a
 	case d.header.Floor != 0 && request.Horizon.Floor != 0: // a second horizon would only fill the retry's record
 		header := Header{Gone: d.header.Gone, Bans: d.header.Bans}
 		read := d.reading.Context(&header, d.at)
-		if read.Bans = read.Bans.beyond(request.Bans); request.Bans.Size() > contextBanBytesMax {
-			read.Bans = nil
-		}
+		read.Bans = read.Bans.beyond(request.Bans)
 		return Answer{Context: read}
 	}
 	// What the request has seen and this replica lacks is in no read here.
 	read := d.reading.Context(d.header, d.at)
 	read.Seen = read.Seen.Union(request.Seen.Without(request.Except).Of(func(last Dot) bool { return !d.at.Covers(last) }))
-	read.Bans = read.Bans.Union(request.Bans.toCome(d.at, noOrigin)).within(contextBanBytesMax)
+	read.Bans = read.Bans.Union(request.Bans.toCome(d.at, noOrigin)).abridged()
 	if until := d.Lacked().Until; len(until) > 0 {
 		read.Bans = read.Bans.Union(Bans{{Everything, Selection{Until: until}}})
 	}
@@ -90,7 +88,9 @@ func (a Answer) To(request Context) Context {
 		a.Tally = tally
 		return a.Context
 	}
-	return request.With(a.Context)
+	written := request.With(a.Context)
+	written.Bans = written.Bans.abridged()
+	return written
 }
 
 // Append appends the encoding of an Answer that At has returned.

@@ -140,6 +140,20 @@ func (bans Bans) within(bytes int) Bans {
 	return bans
 }
 
+// sorted puts a list in order, with one ban for each scope. It reuses the list's memory.
+func (bans Bans) sorted() Bans {
+	slices.SortStableFunc(bans, Ban.compare)
+	merged := bans[:0]
+	for _, b := range bans {
+		if last := len(merged) - 1; last >= 0 && merged[last].Scope == b.Scope {
+			merged[last].Selection = merged[last].union(b.Selection)
+		} else {
+			merged = append(merged, b)
+		}
+	}
+	return merged
+}
+
 // Union returns the bans of both lists.
 func (bans Bans) Union(other Bans) Bans {
 	var a, b, both Selection

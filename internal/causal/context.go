@@ -83,10 +83,6 @@ type Reading struct {
 // an origin has left out. The context then misses what has gone from between those, which may show until its removal arrives.
 const exceptRangesMax = 4096
 
-// contextBanBytesMax keeps a context within an HTTP header, whatever has been banned. A write with one that lacks a ban loses nothing.
-// If it is carried to a replica that lacks the ban too, the banned version may show there until the ban arrives.
-const contextBanBytesMax = 128 << 10
-
 // Show notes a version that the reader is given, or a tombstone.
 func (r *Reading) Show(v *Version) {
 	r.shown = r.shown.extend(UpTo(v.Dot))
@@ -150,7 +146,7 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 		}
 		tops = append(tops, label)
 	}
-	c := Context{Seen: NewDotSet(tops...), Except: r.except, Bans: h.Bans.toCome(f, noOrigin).within(contextBanBytesMax)}
+	c := Context{Seen: NewDotSet(tops...), Except: r.except, Bans: h.Bans.toCome(f, noOrigin).abridged()}
 	if partial {
 		c.Firsts = c.Bans.At(Everything).Firsts
 		c.Bans = c.Bans.WithoutFirsts(func(Dot) bool { return true })

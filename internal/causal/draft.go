@@ -163,21 +163,12 @@ func (d *Draft) Bans(scopes []Scope, meet func(Scope) []Scope) (bans Bans) {
 		inherited = d.context.Bans
 	}
 	var met Bans
-	for _, b := range inherited.beyond(d.header.Bans) {
+	for _, b := range inherited.spelled().beyond(d.header.Bans) {
 		for _, scope := range meet(b.Scope) {
 			met = append(met, Ban{scope, b.Selection})
 		}
 	}
-	slices.SortStableFunc(met, Ban.compare)
-	merged := met[:0]
-	for _, b := range met {
-		if last := len(merged) - 1; last >= 0 && merged[last].Scope == b.Scope {
-			merged[last].Selection = merged[last].union(b.Selection)
-		} else {
-			merged = append(merged, b)
-		}
-	}
-	return bans.Union(merged).beyond(d.header.Bans)
+	return bans.Union(met.sorted()).beyond(d.header.Bans)
 }
 
 // AwaitIncrements has the edit wait for the increments that its offsets replace, so that no feed lists them after it.

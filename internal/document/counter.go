@@ -111,7 +111,7 @@ func (d *draft) checkExact(summarized bool) error {
 			return fmt.Errorf("the context's increment of %q went into one sum with others that it has not seen: %w", m.Path, ErrReadAgain)
 		}
 	}
-	if summarized && d.scope().replaces() {
+	if summarized && parseSummary(d.Context.Summary).paths.meets(d.scope()) {
 		return fmt.Errorf("the context had no room for all the running sums that it saw, and this replica does not hold just those; "+
 			"if that keeps happening, pause the document's other writers: %w", ErrReadAgain)
 	}

@@ -36,7 +36,7 @@ func (d *depot) try(patch string, ctx causal.Context) (b causal.Batch, written c
 		return b, written, err
 	}
 	b = d.Make(e)
-	return b, causaltest.Answered(answer(b.First), ctx), nil
+	return b, document.Bounded(causaltest.Answered(answer(b.First), ctx)), nil
 }
 
 func (d *depot) take(others ...*depot) {

@@ -2,6 +2,7 @@ package document
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -105,11 +106,12 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 	counts, whole := d.expand(w.Context.Tally)
 	dr := &draft{Write: w, doc: d, fields: fields, counts: counts, thinned: map[*part]bool{}}
 	if dr.edit.Versionless = dr.onlyIncrements(fields); !dr.edit.Versionless {
-		if dr.kernel, err = causal.NewDraft(w.Context, &d.record.Header, w.Frontier, w.Origin); err != nil {
+		dr.spellOutBans()
+		if dr.kernel, err = causal.NewDraft(dr.Context, &d.record.Header, w.Frontier, w.Origin); err != nil {
 			return Drafted{}, err
 		}
 	}
-	if err := dr.checkExact(!whole); err != nil {
+	if err := cmp.Or(dr.checkExact(!whole), dr.checkUnknownBans()); err != nil {
 		return Drafted{}, err
 	}
 	work := d.Memory() + d.parsed + len(text)

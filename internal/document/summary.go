@@ -23,6 +23,7 @@ const countBytes = 22
 type summary struct {
 	latest map[causal.MemberID]int64 // the latest time among each member's
 	digest uint64
+	paths  pathFilter
 }
 
 // summarize returns as many counts as a context has room for, and the encoded summary of any others.
@@ -41,7 +42,7 @@ func summarize(counts causal.Counts) (named causal.Counts, encoded string) {
 		return counts, ""
 	}
 	var rest causal.Counts
-	s := summary{latest: map[causal.MemberID]int64{}}
+	s := summary{latest: map[causal.MemberID]int64{}, paths: newPathFilter()}
 	for i, c := range counts {
 		if left[i] {
 			member := c.Dot.Origin.Member()
@@ -51,7 +52,39 @@ func summarize(counts causal.Counts) (named causal.Counts, encoded string) {
 		}
 	}
 	s.digest = digest(rest)
+	s.paths.add(rest)
 	return named, s.encode()
+}
+
+// Bounded returns the context of a write's answer with no more counts than a request can carry. Each write may add thousands.
+// The others go into a summary that no record matches, so a write must read again before it replaces one of those.
+func Bounded(c causal.Context) causal.Context {
+	room := tallyBytesMax + tallyBytesMax/16 // so that a full read's context outlasts some increments
+	if lists := len(c.Markers) + len(c.Mixed) + len(c.Counts); lists*(countBytes+PathBytesMax) <= room {
+		return c
+	}
+	var rest causal.Counts
+	for _, counts := range []*causal.Counts{&c.Markers, &c.Mixed, &c.Counts} {
+		for i, count := range *counts {
+			if room -= countBytes; i == 0 || count.Path != (*counts)[i-1].Path {
+				room -= len(count.Path)
+			}
+			if room < 0 {
+				*counts, rest = (*counts)[:i:i], append(rest, (*counts)[i:]...)
+				break
+			}
+		}
+	}
+	if len(rest) == 0 {
+		return c
+	}
+	s := summary{digest: ^digest(nil), paths: newPathFilter()}
+	if c.Summary != "" {
+		s.paths = parseSummary(c.Summary).paths
+	}
+	s.paths.add(rest)
+	c.Summary = s.encode()
+	return c
 }
 
 // likeliestToChange returns the places of some counts. First come the offsets whose sums have yet to arrive, which have
@@ -86,14 +119,19 @@ func (s summary) encode() string {
 	for _, m := range slices.Sorted(maps.Keys(s.latest)) {
 		b = codec.AppendInt(codec.AppendUint(b, m), s.latest[m])
 	}
-	return string(b)
+	return string(append(append(b, 0), s.paths...)) // no member has the ID 0
 }
 
 func parseSummary(encoded string) summary {
 	r := codec.NewReader([]byte(encoded))
-	s := summary{map[causal.MemberID]int64{}, r.Fixed()}
+	s := summary{latest: map[causal.MemberID]int64{}, digest: r.Fixed()}
 	for r.More() {
-		s.latest[causal.MemberID(r.Uint())] = r.Int()
+		member := causal.MemberID(r.Uint())
+		if member == 0 {
+			s.paths = r.Rest()
+			break
+		}
+		s.latest[member] = r.Int()
 	}
 	return s
 }

@@ -97,8 +97,11 @@ func TestAnObjectReplacesAValueThatItsContextHasNoRoomForOrIsRefused(t *testing.
 	york.write(`{"brakes":"none"}`, causal.Context{})
 	york.hearFrom(27_000, `{"n":{"$inc":1}}`)
 	ctx := york.readShort()
-	leeds.mustReadAgain(`{"brakes":{"pads":{"$inc":4}}}`, ctx)
+	leeds.write(`{"brakes":{"pads":{"$inc":4}}}`, ctx)
+	leeds.mustReadAgain(`{"n":{"pads":{"$inc":4}}}`, ctx)
 	leeds.write(`{"n":{"$inc":1}}`, ctx)
+	leeds.take(york)
+	leeds.shows(`{"brakes":{"pads":4},"n":27001}`)
 	york.write(`{"brakes":{"pads":{"$inc":4}}}`, ctx)
 	york.shows(`{"brakes":{"pads":4},"n":27000}`)
 }

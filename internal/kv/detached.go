@@ -102,5 +102,5 @@ func JudgeDetached(op Op, record causal.Record, dot causal.Dot, maxSiblings int,
 	if p.refusal != nil {
 		return Verdict{}, fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), p.refusal)
 	}
-	return Verdict{p.edit.Versionless, p.edit.Offsets, p.thinned, p.answer(dot).To(op.Context).Tally, p.siblings}, nil
+	return Verdict{p.edit.Versionless, p.edit.Offsets, p.thinned, document.Bounded(p.answer(dot).To(op.Context)).Tally, p.siblings}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 )
 
@@ -62,7 +63,7 @@ func (c *idempotencyRecord) resultsFor(ops []Op) []Result {
 	results := make([]Result, len(c.answers))
 	for i, a := range c.answers {
 		dot := causal.Dot{Origin: c.head.Origin, Counter: c.head.Counter - uint64(len(c.answers)-1-i)}
-		results[i] = Result{Dot: dot, Context: a.To(ops[i].Context), Siblings: a.siblings}
+		results[i] = Result{Dot: dot, Context: document.Bounded(a.To(ops[i].Context)), Siblings: a.siblings}
 		results[i].Context.Mark = c.head
 	}
 	return results

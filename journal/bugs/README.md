@@ -47,6 +47,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Core2: One client made a small document read wrongly](bug-core2-dead-parts.md) | 2027-01-09 | Fixed |
 | [Core3: A conditional write to a busy document never ended](bug-core3-condition-on-a-busy-document.md) | 2027-01-09 | Fixed |
 | [Core4: One deleted document stopped every refill](bug-core4-large-header.md) | 2027-01-09 | Fixed |
+| [Core5: A write returned a context that no request could carry](bug-core5-context-too-long.md) | 2027-01-09 | Fixed |
+| [Core6: One increment spoiled a context for every other field](bug-core6-summary-refuses-all.md) | 2027-01-09 | Fixed |
 | [Core7: A small document of peak readings refused its patches](bug-core7-peak-readings.md) | 2027-01-09 | Fixed |
 | [Core8: Reads of one document of counters exhausted the memory](bug-core8-header-parsed-early.md) | 2027-01-09 | Fixed |
 | [Core9: A scan gave a conflict the authors of the next document](bug-core9-authors-of-the-next-document.md) | 2027-01-09 | Fixed |
@@ -63,6 +65,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known1: One push erased another edge's later writes](bug-known1-forged-bans.md) | 2027-01-09 | Fixed |
 | [Known4: An edge's write waited for its dead home](bug-known4-write-waits-for-a-dead-home.md) | 2027-01-09 | Fixed |
 | [Known5: An edge showed its pending write beside the one that replaced it](bug-known5-pending-beside-its-replacement.md) | 2027-01-09 | Fixed |
+| [Known7: A context dropped its bans past 128 kB](bug-known7-dropped-bans.md) | 2027-01-09 | Fixed |
 | [Known12: A removal overtook the leaver's edits](bug-known12-removal-overtakes-the-leavers-edits.md) | 2027-01-09 | Fixed |
 | [Known14: One token's idempotency key swallowed another's write](bug-known14-anothers-idempotency-key.md) | 2027-01-09 | Fixed |
 | [Known15: A compaction that did not fit blocked repair](bug-known15-compaction-holds-the-reserve.md) | 2027-01-09 | Fixed |

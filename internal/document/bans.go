@@ -1,0 +1,32 @@
+package document
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// spellOutBans finds the paths that the context's bans have only as hashes, among those of the document and the patch.
+func (d *draft) spellOutBans() {
+	if d.Context.Bans.Abridged() {
+		d.Context.Bans = d.Context.Bans.SpellOut(slices.AppendSeq(slices.Collect(maps.Keys(d.doc.nodes)), maps.Keys(d.scope())))
+	}
+}
+
+// checkUnknownBans refuses a write over a part that its context may have seen replaced, and had no room to say so.
+func (d *draft) checkUnknownBans() error {
+	if d.edit.Versionless || !d.Context.Bans.Abridged() {
+		return nil
+	}
+	for _, v := range d.doc.versions {
+		if !d.Context.Bans.MayTakeFrom(&v.Version) {
+			continue
+		}
+		for i := range v.parts {
+			if p := &v.parts[i]; d.scope().covers(p.path) && !d.sees(p) {
+				return fmt.Errorf("the context had no room to say whether it saw %q replaced: %w", p.path, ErrReadAgain)
+			}
+		}
+	}
+	return nil
+}

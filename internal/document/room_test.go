@@ -1,0 +1,58 @@
+package document_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+)
+
+// unlike returns a patch that gives one value to some fields, whose long names share little.
+func unlike(first, fields int, value string) string {
+	var members []string
+	for i := range fields {
+		members = append(members, fmt.Sprintf(`"%d-%0100d":%s`, first+i, 0, value))
+	}
+	return "{" + strings.Join(members, ",") + "}"
+}
+
+func TestAContextCarriesTheBansOfEveryFieldOfADocument(t *testing.T) {
+	york, leeds, crewe, hull := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3), newDepot(t, 4)
+	york.write(unlike(0, document.FieldsMax, "1"), causal.Context{})
+	crewe.take(york)
+	leeds.write(unlike(0, document.FieldsMax, "2"), york.read())
+	for _, d := range []*depot{crewe, hull} { // Hull has York's patch only after its own
+		if size := len(d.write(unlike(0, document.FieldsMax, "3"), leeds.read()).Append(nil)); size > 180<<10 {
+			t.Errorf("a context has %d bytes", size)
+		}
+		d.take(york)
+		d.wantField(fmt.Sprintf("999-%0100d", 0), "3")
+	}
+}
+
+func TestAContextWithMoreBansThanHashesIsRefusedOnlyOverWhatTheyMayTake(t *testing.T) {
+	york, leeds, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+	york.write(unlike(20_000, 4000, "1"), causal.Context{})
+	crewe.take(york)
+	for first := 10_000; first <= 20_000; first += 5000 {
+		leeds.write(unlike(first, 4000, "null"), york.read())
+	}
+	crewe.mustReadAgain(unlike(20_000, 4000, "3"), leeds.read())
+	crewe.mustReadAgain("", crewe.write(`{"status":"fit"}`, leeds.read()))
+	crewe.write("", crewe.read())
+	crewe.shows("")
+}
+
+func TestASummaryThatNoLongerMatchesRefusesOnlyWritesOverItsCounters(t *testing.T) {
+	document.ShrinkLimits(t, 2000, 16)
+	d, increments := newDepot(t, 1), fmt.Sprintf(`{"stock":%s}`, eachPart(100, `{"$inc":1}`))
+	d.write(increments, causal.Context{})
+	seen := d.read()
+	d.write(increments, causal.Context{})
+	seen = d.write(`{"status":"fit","stock":{"note":"low"}}`, seen)
+	for _, patch := range []string{"", `{"stock":null}`, `{"stock":{"brake-pad-0099":0}}`, `{"stock":{"brake-pad-0099":{}}}`} {
+		d.mustReadAgain(patch, seen)
+	}
+}
