@@ -39,7 +39,7 @@ func (c *Conflicts) load() {
 	}
 	if !known || r.Done() != nil { // nothing suggests that the whole store is urgent
 		c.checked, c.urgent, c.routine = nil, sweeps{}, sweeps{owed: true}
-	} else if owed {
+	} else { // even if the table is exact, since the edits that the log replays may be as old as that
 		c.exactAt = exactAt
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -54,4 +55,21 @@ func TestTheListAgreesWithReadsHoweverARemovalArrives(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheLagAfterARestartCoversTheEditsThatWereReplayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := NewDepot(t, 1)
+		justChecked(d)
+		Must(t, d.Store().Flush(d.Context()))
+		d.Put(Wagon, "one", causal.Context{})
+		d.Put(Wagon, "two", causal.Context{})
+		made := time.Now()
+		rounds(d, 3, 0)
+		d.Opts.ReadOnly = true // so that nothing checks the replayed keys before the test looks
+		d = d.Crash()
+		if count, lag := d.Conflicts().Count(), d.Conflicts().Lag(); count != 0 || lag < time.Since(made) {
+			t.Errorf("it counts %d with a lag of %v, and the conflict is %v old", count, lag, time.Since(made))
+		}
+	})
 }
