@@ -164,12 +164,13 @@ func (n *node) pruned(paths []string) *node {
 	kept := *n
 	kept.children = nil
 	for _, child := range n.children {
-		if slices.Contains(paths, child.path) {
+		leads := slices.ContainsFunc(paths, func(path string) bool { return Within(path, child.path) })
+		if slices.Contains(paths, child.path) || leads && child.conflicted() {
 			kept.children = append(kept.children, child)
-		} else if slices.ContainsFunc(paths, func(path string) bool { return Within(path, child.path) }) {
+		} else if leads {
 			above := child.pruned(paths)
 			isArray := len(above.values) == 1 && bytes.HasPrefix(above.values[0].JSON, []byte("["))
-			if len(above.children) > 0 || above.conflicted() || isArray {
+			if len(above.children) > 0 || isArray {
 				kept.children = append(kept.children, above)
 			}
 		}

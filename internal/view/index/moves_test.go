@@ -91,3 +91,16 @@ func TestAScanGivesEachConflictItsOwnAuthors(t *testing.T) {
 		}
 	})
 }
+
+func TestAConflictAboveAWantedFieldIsGivenWhole(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		one, other := d.op("w", `{"brakes":"isolated"}`), d.op("w", `{"brakes":{"pads":"worn"}}`)
+		d.MustWrite(one)
+		d.MustWrite(other)
+		answer, err := d.ask(index.Query{Limit: 1, Fields: []string{"/brakes/checked"}})
+		must(t, err)
+		if got, want := answer.Items[0].Document.Conflicts, d.read("w").Document.Conflicts; len(want) != 1 || !reflect.DeepEqual(got, want) {
+			t.Errorf("the query gives %+v, and a read gives %+v", got, want)
+		}
+	})
+}
