@@ -46,6 +46,7 @@ type Backend interface {
 // It is an alias, so that a backend need not import this package.
 type Watcher = interface {
 	Confine(keyset.Set)
+	Rewind(positions uint64)
 	Await(context.Context) error
 	Next(context.Context) ([]replica.Change, error)
 	Close()

@@ -36,8 +36,8 @@ func (c *call) watch() error {
 	if err = cmp.Or(q.err, outside, err); err != nil {
 		return err
 	}
-	lastID, lastScope, _ := strings.Cut(c.r.Header.Get("Last-Event-ID"), scopeSeparator)
-	from, garbled := c.openSession(lastID)
+	last, misspelled := parseEventID(c.r.Header.Get("Last-Event-ID"))
+	from, garbled := c.openSession(last.session)
 	if !c.watchers.Take(1) {
 		return errTooManyWatches
 	}
@@ -47,6 +47,7 @@ func (c *call) watch() error {
 		return err
 	}
 	watcher.Confine(within.Prepend(string(q.space())))
+	watcher.Rewind(min(last.owed, from.Position))
 	c.setSession(later(at, after))
 	c.w.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
 	if c.setType(eventStreamType); c.r.Method == http.MethodHead {
@@ -57,11 +58,12 @@ func (c *call) watch() error {
 	s := c.openStream(watcher, watched{asked, c.access.Keys(token.Read).Under(asked)})
 	s.prefix, s.noContexts = prefix, noContexts
 	from = cmp.Or(from, at) // a client cut off before any reset must ask from the same place again
-	if s.scope = s.keys.scope(); s.scope != lastScope && lastID != "" {
+	s.shown, from.Position = from.Position, from.Position-min(last.owed, from.Position)
+	if s.scope = s.keys.scope(); s.scope != last.scope && last.session != "" {
 		s.scope = unknownScope
 	}
 	s.event("ready", from).raw("{}\n\n")
-	if garbled != nil || s.scope == unknownScope { // nobody can tell what this client has missed
+	if misspelled != nil || garbled != nil || s.scope == unknownScope { // nobody can tell what this client has missed
 		s.scope = s.keys.scope()
 		s.event("reset", from).raw("{}\n\n")
 	}
@@ -85,12 +87,8 @@ type watched struct {
 	readable keyset.Set
 }
 
-const (
-	// scopeSeparator comes between the session and the scope in an event's ID.
-	scopeSeparator = "."
-	// unknownScope is that of no keys, so a client that resumes from it gets a reset.
-	unknownScope = "0"
-)
+// unknownScope is that of no keys, so a client that resumes from it gets a reset.
+const unknownScope = "0"
 
 // scope is a digest of the readable keys, or empty if those are all that were asked for.
 // A watch that resumes with another scope has passed over changes that it may now read, or has shown keys that it may not.
@@ -138,6 +136,7 @@ type stream struct {
 	prefix  string
 	keys    watched
 	scope   string // in its events' IDs
+	shown   uint64 // the last position whose state its client may hold
 	client  *admission.Stream
 	forget  func() // its recheck
 	sent    time.Time
@@ -225,7 +224,8 @@ func (s *stream) send(changes []replica.Change, err error) bool {
 		return false
 	}
 	for _, change := range changes {
-		if change.Reset {
+		if s.shown = max(s.shown, change.Shown); change.Reset {
+			s.shown = change.At.Position // an earlier one may be of another disk
 			s.event("reset", change.At).raw("{}")
 		} else {
 			s.event("change", change.At).item(change.Item, 0)
@@ -237,9 +237,8 @@ func (s *stream) send(changes []replica.Change, err error) bool {
 
 // event writes all of an event up to its data.
 func (s *stream) event(name string, at replica.Session) *answer {
-	s.raw("event: ").raw(name).raw("\nid: ").raw(s.signer.Session(signed.Session(at)))
-	if s.scope != "" {
-		s.raw(scopeSeparator).raw(s.scope)
-	}
-	return s.raw("\ndata: ")
+	id := eventID{scope: s.scope, owed: s.shown - at.Position}
+	at.Position = s.shown
+	id.session = s.signer.Session(signed.Session(at))
+	return s.raw("event: ").raw(name).raw("\nid: ").raw(id.String()).raw("\ndata: ")
 }

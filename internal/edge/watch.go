@@ -18,6 +18,7 @@ const watchKeysMax, watchBytesMax = 1 << 10, 256 << 10
 // A Watcher follows the keys with one prefix. Its methods are as those of a member's.
 type Watcher = interface {
 	Confine(keyset.Set)
+	Rewind(positions uint64)
 	Await(context.Context) error
 	Next(context.Context) ([]watch.Change, error)
 	Close()
@@ -58,6 +59,13 @@ func (e *Edge) Follow(ctx context.Context, after engine.Session, prefix string, 
 
 // Confine leaves out the keys that are not within a set, unless that is nil.
 func (w *watcher) Confine(within keyset.Set) { w.within = within }
+
+// Rewind begins so many positions earlier, unless the watcher must begin with a reset.
+func (w *watcher) Rewind(positions uint64) {
+	if !w.reset {
+		w.feed = w.e.db.FeedAfter(w.done - positions)
+	}
+}
 
 // Close does nothing, since a feed holds nothing.
 func (w *watcher) Close() {}
@@ -120,7 +128,7 @@ func (w *watcher) Next(ctx context.Context) ([]watch.Change, error) {
 		if changes[i].Item, err = w.e.item(ctx, r, at); err != nil {
 			return nil, err
 		}
-		changes[i].At, changes[i].At.Position = at, w.done
+		changes[i].At, changes[i].At.Position, changes[i].Shown = at, w.done, at.Position
 	}
 	if w.keys = w.keys[len(rows):]; len(w.keys) == 0 {
 		changes[len(changes)-1].At.Position = end

@@ -78,6 +78,13 @@ func (eng *Engine) SubscribeAfter(position uint64) *Subscription {
 // Passed returns the log position of the last event, or the one that the subscription began after.
 func (s *Subscription) Passed() uint64 { return s.cursor.Position() - 1 }
 
+// Rewind goes back by some of the positions that have been passed, unless the subscription begins with a reset.
+func (s *Subscription) Rewind(positions uint64) {
+	if !s.lost {
+		s.cursor = s.eng.log.From(s.cursor.Position() - positions)
+	}
+}
+
 // noteHoles adds to unread every range that has been damaged since the last call, and returns those that still are.
 func (s *Subscription) noteHoles() (holes []store.Range) {
 	holes = s.eng.damage.Ranges() // first, since a repair is noted before its hole ends

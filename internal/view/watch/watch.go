@@ -38,6 +38,8 @@ type Change struct {
 	Item  kv.Item
 	Reset bool
 	At    engine.Session
+	// Shown is the position whose state the Item has. That is past At while other changes of the same stretch have yet to be returned.
+	Shown uint64
 }
 
 // CloseAll closes the items of some changes. Only the last can have a Rest, which counts for over watchBytesMax.
@@ -106,6 +108,9 @@ func (ws *Watches) Watch(ctx context.Context, prefix string, from engine.Session
 
 // Confine leaves out the keys that are not within a part of the prefix, unless that is nil. It must come before any other call.
 func (w *Watcher) Confine(within keyset.Set) { w.within = within }
+
+// Rewind begins so many positions before the session that Watch was given. It must come before Await and Next.
+func (w *Watcher) Rewind(positions uint64) { w.alone.events.Rewind(positions) }
 
 // Close gives up the watcher's place at the hub.
 func (w *Watcher) Close() {
@@ -222,7 +227,7 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 	}
 	for i := range changes {
 		w.db.Issue(&changes[i].Item, shown)
-		changes[i].At.Mark = shown.Mark
+		changes[i].At.Mark, changes[i].Shown = shown.Mark, shown.Position
 	}
 	if w.keys = w.keys[len(changes):]; len(w.keys) == 0 {
 		last := &changes[len(changes)-1]
