@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/datadir/migrate"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
@@ -76,7 +77,7 @@ func (f *Folder) setAsideFolder(ctx context.Context, name string, members *roste
 	}
 	source := salvage.Source{
 		Name: name, Store: old.path(replica.StoreDir), Log: old.path(replica.LogDir),
-		Dictionaries: old.path(replica.DictionariesDir),
+		Dictionaries: old.path(replica.DictionariesDir), Vouched: f.vouchedBy(old.path(migrate.OldDir)),
 	}
 	if source.Member = ownerIn(names, f.opts.Identity.Cluster()); source.Member == 0 {
 		return nil, nil, refuseSalvage("%s has no owner file that names this cluster", name)
@@ -88,6 +89,11 @@ func (f *Folder) setAsideFolder(ctx context.Context, name string, members *roste
 		source.Forked = state.Get().Forked
 	}
 	return append([]salvage.Source{source}, old.setAsideLogs(source)...), lock, nil
+}
+
+// vouchedBy returns a salvage.Source.Vouched that reads a folder of release 1.x, if there is one.
+func (f *Folder) vouchedBy(dir string) func([]causal.Head) ([]causal.Head, error) {
+	return func(heads []causal.Head) ([]causal.Head, error) { return migrate.Vouched(f.opts.FS, dir, heads) }
 }
 
 // setAsideLogs returns those in a data folder. Each is a source of its own, since it may be of another life than the store.
@@ -112,16 +118,10 @@ func (f *Folder) oldFolder(ctx context.Context, name string, old *Folder, member
 	} else if lock, err = takeLock(files, old.path()); err != nil {
 		return nil, nil, refuseSalvage("%w", err)
 	}
-	var generation uint64
-	for _, s := range members.Salvages() {
-		if s.Salvage == 0 { // so a migration declared it
-			generation = s.Generation
-		}
-	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	scratch := f.path(convertedDir, rand.Text())
-	converted, err := migrate.Scratch(ctx, files, old.path(), scratch, generation, func(_, _ int64) {
+	converted, err := migrate.Scratch(ctx, files, old.path(), scratch, salvage.MigratedWith(members), func(_, _ int64) {
 		if err := observer.Progress(salvage.Progress{Step: salvage.StepReading}); err != nil {
 			stop(err)
 		}
@@ -134,7 +134,7 @@ func (f *Folder) oldFolder(ctx context.Context, name string, old *Folder, member
 	}
 	return []salvage.Source{{
 		Name: name, Member: cmp.Or(owner, converted.Member), Forked: converted.Forked, Unsure: converted.Suspect,
-		Beyond: converted.Beyond,
-		Store:  files.PathJoin(scratch, replica.StoreDir), Log: files.PathJoin(scratch, replica.LogDir), Dictionaries: old.path(replica.DictionariesDir),
+		Beyond: converted.Beyond, Converted: true, Vouched: f.vouchedBy(old.path()),
+		Store: files.PathJoin(scratch, replica.StoreDir), Log: files.PathJoin(scratch, replica.LogDir), Dictionaries: old.path(replica.DictionariesDir),
 	}}, lock, nil
 }

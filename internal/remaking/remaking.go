@@ -65,6 +65,20 @@ func MakingsIn(receipts []causal.Version) (all Makings) {
 	return all
 }
 
+// LastMade returns the label of the last operation that has any making, by a stream's receipt.
+func LastMade(receiptKey string, receipts []causal.Version) (label causal.Dot) {
+	_, _ = fmt.Sscanf(receiptKey[len(ReceiptPrefix):], "%x", (*uint64)(&label.Origin)) // ReceiptKey wrote it
+	for _, v := range receipts {
+		var r struct {
+			Made uint64 `json:"made"`
+		}
+		if json.Unmarshal(v.Value, &r) == nil {
+			label.Counter = max(label.Counter, r.Made)
+		}
+	}
+	return label
+}
+
 // Needless returns those of an operation's notes whose remakings must go. They are in dot order.
 func (m Makings) Needless(label causal.Dot, notes []causal.Version) []causal.Version {
 	if label.Counter <= m.Firsts || len(notes) == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
@@ -86,5 +87,9 @@ func (k *record) dropUndecodable(mine *held, emit func(causal.Edit) error) error
 	for _, d := range lost {
 		cuts[d] = causal.CutAll
 	}
-	return k.finish(causal.Edit{Tombstone: true}, cuts, mine, emit)
+	e := causal.Edit{Tombstone: true}
+	if document.IsKey(k.key) && k.stays(mine, cuts) {
+		e.Value = emptyPatch
+	}
+	return k.finish(e, cuts, mine, emit)
 }

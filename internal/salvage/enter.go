@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -13,6 +14,8 @@ import (
 //   - cuts what the folders have removed;
 //   - brings the counts that are later than the replica's; and
 //   - bans all that the folders had and the replica lacks.
+//
+// Edits that spell out a document's removals come before the copies, and those that spell out its increments after.
 func (k *record) edits(mine *held, emit func(causal.Edit) error) error {
 	if k.listed {
 		return k.dropUndecodable(mine, emit)
@@ -23,37 +26,79 @@ func (k *record) edits(mine *held, emit func(causal.Edit) error) error {
 	}
 	carried := k.Sums.Keep(func(c causal.Count) bool { return !mine.Sums.Covers(c) })
 	offsets := k.Offsets.Keep(func(c causal.Count) bool { return !mine.Offsets.Covers(c) })
-	emitFirst := func(first causal.Edit) error {
-		first.Carried, first.Offsets = carried, offsets
-		first.Bans = k.bans(mine)
-		return k.finish(first, cuts, mine, emit)
+	begun := false
+	next := func(e causal.Edit) error {
+		if e.Key, e.Contested = k.key, true; begun {
+			return emit(e)
+		}
+		begun, e.Carried, e.Offsets, e.Bans = true, carried, offsets, k.bans(mine)
+		return k.finish(e, cuts, mine, emit)
 	}
-	lacks, copied, author := false, false, ""
+	removed, err := k.removedPaths(mine, cuts, offsets)
+	if err == nil {
+		removed, err = k.withoutRewritten(removed, mine)
+	}
+	if err != nil {
+		return err
+	}
+	// The removals are spelled once something is known to stay. If nothing does, the key's one edit is a delete.
+	afterRemovals := func(e causal.Edit) error {
+		if !begun {
+			if err := k.spell(k.remover(mine), document.Removals(removed), next); err != nil {
+				return err
+			}
+		}
+		return next(e)
+	}
+	lacks, err := k.copyVersions(mine, afterRemovals)
+	added := k.increments(mine, carried)
+	for _, author := range slices.Sorted(maps.Keys(added)) {
+		if err == nil {
+			err = k.spell(author, added[author], afterRemovals)
+		}
+	}
+	switch last := (causal.Edit{Tombstone: true, Author: k.remover(mine)}); {
+	case err != nil || begun || !lacks && len(cuts)+len(carried)+len(offsets) == 0:
+		return err
+	case !document.IsKey(k.key) || !k.stays(mine, cuts):
+		return next(last)
+	case len(removed) > 0:
+		return k.spell(last.Author, document.Removals(removed), next)
+	default:
+		last.Value = emptyPatch
+		return next(last)
+	}
+}
+
+// emptyPatch is the value of an edit that changes no field. With none, the feed would show a delete.
+var emptyPatch = []byte("{}")
+
+// copyVersions emits an edit for each lacked version that is still live, and reports whether any is lacked.
+func (k *record) copyVersions(mine *held, emit func(causal.Edit) error) (lacks bool, _ error) {
 	for c, v := range k.lacked(mine) {
 		left, err := k.left(c, v, mine)
-		if lacks, author = true, causal.ParseByline(v.Author).Name; err != nil {
-			return err
+		if lacks = true; err != nil {
+			return lacks, err
 		} else if !left.live() {
 			continue
 		}
 		// The copy of a copy keeps its label, since that is what edges call both.
-		by := causal.Byline{Name: author, Edge: k.members.Name(k.Replica.Member()), Label: v.Name()}
+		by := causal.Byline{Name: causal.ParseByline(v.Author).Name, Edge: k.members.Name(k.Replica.Member()), Label: v.Name()}
 		if by.Label == v.Dot {
 			by.Label = causal.CopyLabel(v.Dot)
 		}
-		if e := (causal.Edit{Key: k.key, Value: left.value, Author: string(by.Encode()), Contested: true}); copied {
-			err = emit(e)
-		} else {
-			copied, err = true, emitFirst(e)
-		}
-		if err != nil {
-			return err
+		if err := emit(causal.Edit{Value: left.value, Author: string(by.Encode())}); err != nil {
+			return lacks, err
 		}
 	}
-	if copied || !lacks && len(cuts)+len(carried)+len(offsets) == 0 {
-		return nil
-	}
-	return emitFirst(causal.Edit{Tombstone: true, Author: author})
+	return lacks, nil
+}
+
+// stays reports whether the replica's record has any value or counter left, after some cuts and the folders' offsets.
+func (k *record) stays(mine *held, cuts map[causal.Dot]causal.Cut) bool {
+	counts := func(sum causal.Count) bool { return !mine.Offsets.Covers(sum) && (k.listed || !k.Offsets.Covers(sum)) }
+	return slices.ContainsFunc(mine.Sums, counts) ||
+		slices.ContainsFunc(mine.Versions, func(v causal.Version) bool { return !v.Tombstone && cuts[v.Dot] != causal.CutAll })
 }
 
 // finish emits the first of a key's edits, which makes some cuts, and waits for the rest of its record as any write does.
@@ -62,32 +107,27 @@ func (k *record) finish(first causal.Edit, cuts map[causal.Dot]causal.Cut, mine 
 	if err != nil {
 		return err
 	}
-	stays := len(k.Sums) > 0 || len(mine.Sums) > 0
 	for v := range mine.All() {
 		switch cut := cuts[v.Dot]; cut {
 		case causal.CutAll:
 			draft.Drop(v)
 		case "":
-			stays = !draft.Replace(v) || stays // its context has seen nothing, so it drops only a tombstone
+			draft.Replace(v) // its context has seen nothing, so it drops only a tombstone
 		default:
 			draft.Cut(v, cut)
-			stays = true
 		}
 	}
-	if first.Awaits = draft.Awaits(); first.Tombstone && stays && document.IsKey(k.key) {
-		first.Value = []byte("{}") // or the feed would show a delete
-	}
-	first.Key, first.Contested = k.key, true
+	first.Key, first.Contested, first.Awaits = k.key, true, draft.Awaits()
 	return emit(first)
 }
 
-// lacked yields, once each, the folders' versions that the replica neither covers nor bans whole.
+// lacked yields, once each, the folders' versions that the replica neither covers nor bans whole, but for edges' writes.
 func (k *record) lacked(mine *held) iter.Seq2[*copyOf, causal.Version] {
 	return func(yield func(*copyOf, causal.Version) bool) {
 		met := map[causal.Dot]bool{}
 		for _, c := range k.copies {
 			for _, v := range c.Versions {
-				if !k.isNew(v.Dot, mine) || mine.Bans.At(causal.Everything).Has(&v) || met[v.Dot] {
+				if !k.isNew(v.Dot, mine) || isEdgeWrite(v) || mine.Bans.At(causal.Everything).Has(&v) || met[v.Dot] {
 					continue
 				} else if met[v.Dot] = true; !yield(c, v) {
 					return
@@ -137,7 +177,11 @@ func (k *record) removal(v causal.Version, ahead *record, mine *held) (causal.Cu
 	if cut = cut.With(ahead.took(v.Dot)); err != nil || v.Cut.With(cut) == v.Cut && len(ahead.Bans) == 0 {
 		return "", err
 	}
-	after, err := k.remainder(v, mine.stored, cut, ahead.Bans.Union(mine.Bans))
+	bans := ahead.Bans
+	if _, lost := k.lostMakingOf(v, mine); lost != nil {
+		bans = k.withoutLostFirsts(bans, mine)
+	}
+	after, err := k.remainder(v, mine.stored, cut, bans.Union(mine.Bans))
 	var before remainder
 	if err == nil && after.live() {
 		before, err = k.remainder(v, mine.stored, "", mine.Bans)
@@ -150,9 +194,16 @@ func (k *record) removal(v causal.Version, ahead *record, mine *held) (causal.Cu
 
 // tookFromOriginal returns the parts of a copy that the folders have removed from its original. An earlier salvage
 // made that copy. A folder that has had a copy does not count, since the edit that wrote the copy removed the original there.
+// An edge's write that has been made again is a copy too.
 func (k *record) tookFromOriginal(v causal.Version, mine *held) (causal.Cut, error) {
 	label := v.Name()
-	if !label.IsCopyLabel() || k.suspects.Has(label.Original()) {
+	if c, lost := k.lostMakingOf(v, mine); lost != nil {
+		unaware := k.of(func(c *copyOf) bool { return !c.folder.last.Covers(v.Dot) })
+		if !slices.Contains(unaware.copies, c) { // it may have dropped its own making as needless
+			return "", nil
+		}
+		return unaware.cutDownTo(c, *lost, v, mine)
+	} else if !label.IsCopyLabel() || k.suspects.Has(label.Original()) {
 		return "", nil
 	}
 	dot := label.Original()
@@ -167,8 +218,13 @@ func (k *record) tookFromOriginal(v causal.Version, mine *held) (causal.Cut, err
 	if original == nil {
 		return causal.CutAll, nil
 	}
-	left, err := k.remainder(*original, unaware.copies[i].stored, unaware.took(dot), unaware.Bans)
-	if err != nil || left.taken == "" || !left.live() {
+	return unaware.cutDownTo(unaware.copies[i], *original, v, mine)
+}
+
+// cutDownTo returns the cut that leaves of the replica's version v only what the folders have left of its original.
+func (k *record) cutDownTo(c *copyOf, original, v causal.Version, mine *held) (causal.Cut, error) {
+	left, err := k.remainder(original, c.stored, k.took(original.Dot), k.Bans)
+	if err != nil || !left.live() || !document.IsKey(k.key) {
 		return left.taken, err
 	}
 	patch, err := k.load(v, mine.stored)
@@ -181,11 +237,13 @@ func (k *record) tookFromOriginal(v causal.Version, mine *held) (causal.Cut, err
 // bans returns those that keep the folders' edits of the key from showing if they ever arrive, with the folders' own bans.
 // They spare the versions that the replica has, and the suspect dots.
 func (k *record) bans(mine *held) causal.Bans {
-	var whole []causal.Range
+	var whole, makings []causal.Range
 	for _, c := range k.copies {
 		whole = append(whole, k.toCome(c.seen, mine)...)
 		for _, v := range c.Versions {
-			whole = append(whole, causal.Only(v.Dot))
+			if whole = append(whole, causal.Only(v.Dot)); k.isLostMaking(v, mine) && !v.Tombstone {
+				makings = append(makings, causal.Only(v.Dot))
+			}
 		}
 		for d, cut := range c.taken {
 			if cut == causal.CutAll {
@@ -193,9 +251,13 @@ func (k *record) bans(mine *held) causal.Bans {
 			}
 		}
 	}
-	entered := causal.NewDotSet(whole...)
+	// A lost making has no copy but the replica's own making, which must stay until the lost one turns up and takes its place.
+	entered, own := causal.NewDotSet(whole...).Without(causal.NewDotSet(makings...)), k.Bans
+	if len(makings) > 0 {
+		own = k.withoutLostFirsts(own, mine)
+	}
 	var bans causal.Bans
-	for _, b := range k.Bans.Union(causal.Bans{{Scope: causal.Everything, Selection: causal.Selection{Dots: entered}}}) {
+	for _, b := range own.Union(causal.Bans{{Scope: causal.Everything, Selection: causal.Selection{Dots: entered}}}) {
 		b.Dots = k.toCome(b.Dots, mine)
 		b.Until = slices.DeleteFunc(slices.Clone(b.Until), func(d causal.Deadline) bool { return k.suspects.Last(d.Origin) > 0 })
 		if !b.Empty() {
@@ -203,6 +265,10 @@ func (k *record) bans(mine *held) causal.Bans {
 		}
 	}
 	return bans
+}
+
+func (k *record) withoutLostFirsts(bans causal.Bans, mine *held) causal.Bans {
+	return bans.WithoutFirsts(func(d causal.Dot) bool { return !mine.at.Covers(d) })
 }
 
 // toCome returns those of some dots that are new.

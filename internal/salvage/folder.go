@@ -28,6 +28,10 @@ type Source struct {
 	Unsure []store.Range
 	// Beyond are edits that such a store has, and that its clock does not cover.
 	Beyond causal.DotSet
+	// Converted says that the store was converted for this salvage, so that Unsure allows for its generation.
+	Converted bool
+	// Vouched, if not nil, returns those of some heads that the folder's log of release 1.x has alike.
+	Vouched func([]causal.Head) ([]causal.Head, error)
 }
 
 // storeMemory is for the indexes of one folder's store, which is read once, in order.
@@ -81,6 +85,9 @@ func (r *run) openFolders() error {
 		} else if f.roster.Epoch().Generation > members.Epoch().Generation {
 			r.warn("%s is of a later generation than the cluster: never start a member on a copy of it", f.Name)
 		}
+		if f.store != nil && !f.Converted && MigratedWith(f.roster) != MigratedWith(members) {
+			f.Unsure = []store.Range{{}} // it may have any record that release 1.x has since lost or folded
+		}
 		f.emptied, f.forgotten = givenUp(members, r.rosterAround(f, members))
 		r.report.Damaged = store.Union(append(r.report.Damaged, f.unreadable...))
 		rival, _ := givenUp(f.roster, members)
@@ -95,6 +102,16 @@ func (r *run) openFolders() error {
 		}
 	}
 	return nil
+}
+
+// MigratedWith returns the generation that the migration from release 1.x began, or zero.
+func MigratedWith(members *roster.Roster) (generation uint64) {
+	for _, s := range members.Salvages() {
+		if s.Salvage == 0 { // so a migration declared it
+			generation = s.Generation
+		}
+	}
+	return generation
 }
 
 // rosterAround returns the roster that says what generation a folder is of.

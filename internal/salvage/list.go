@@ -30,7 +30,8 @@ const (
 	whyUndecodable = "a value of it cannot be decoded"
 	whyBatched     = "it may have been written in one batch with a key that is listed or damaged"
 	whyWithheld    = whyBatched + "; an earlier salvage listed it too, so do not import it twice"
-	whyEdge        = "an edge wrote it, and sends that write again unless its own disk is lost"
+	whyEdge        = "an edge has yet to send its write of this key again: salvage once more when it has, and import only if its disk is lost"
+	whyConverted   = "release 1.x may have folded or lost some of it since this folder was in use"
 )
 
 // noteSpared is for a key that is entered, all but the removal of a suspect version.
@@ -56,7 +57,7 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 		if lost, err := k.withoutDictionary(c.stored); len(lost) > 0 || err != nil {
 			return whyUndecodable, err
 		} else if len(k.unsureCounts(c, mine, false)) > 0 {
-			return doubtOf(emptied), nil
+			return k.doubtOf(c), nil
 		} else if k.lacksEdgeWrite(c, mine) {
 			return whyEdge, nil
 		}
@@ -77,7 +78,7 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 				}
 			case left.live() || k.suspects.Has(v.Dot) && len(mine.Siblings())+len(mine.Sums) > 0: // a delete may have removed those
 				if alike, err := k.holdsAlike(mine, v, left); err != nil || !alike {
-					return doubtOf(emptied), err
+					return k.doubtOf(c), err
 				}
 			}
 		}
@@ -88,18 +89,11 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 	return "", nil
 }
 
-// lacksEdgeWrite reports whether a folder has a write from an edge that the replica lacks. Only the home of its
-// stream may make that, together with its receipt, or it could be made twice.
-func (k *record) lacksEdgeWrite(c *copyOf, mine *held) bool {
-	lacked := func(v causal.Version) bool {
-		return v.Name() != v.Dot && !v.Name().IsCopyLabel() && k.isNew(v.Dot, mine)
-	}
-	return slices.ContainsFunc(c.Versions, lacked) ||
-		slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return sum.OfStream() && !mine.Sums.Covers(sum) })
-}
-
-func doubtOf(emptied bool) string {
-	if emptied {
+// doubtOf returns why a folder's version or count cannot be compared with the replica's.
+func (k *record) doubtOf(c *copyOf) string {
+	if within(c.folder.Unsure, k.key) {
+		return whyConverted
+	} else if within(c.folder.emptied, k.key) {
 		return whyEmptied
 	}
 	return whyForked
@@ -140,9 +134,14 @@ func (k *record) unsureCounts(c *copyOf, mine *held, orLater bool) (paths []stri
 func (k *record) list(mine *held, why string) error {
 	listed := false
 	line := k.line("")
+	unlisted, err := k.unlisted(mine)
+	if err != nil {
+		return err
+	}
 	for _, c := range k.copies {
-		line.Note = c.folder.Name + ": " + why
-		line.MayBeDeleted = slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return k.mayBeCommon(c, v, mine) })
+		line.Note = c.folder.Name + ": " + why + unlisted
+		line.MayBeDeleted = slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return k.mayBeCommon(c, v, mine) }) ||
+			within(c.folder.Unsure, k.key) && slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return !k.isLost(sum.Dot, mine) })
 		emit := func(value []byte) error {
 			line.Value, listed = append([]byte{}, value...), true
 			return k.Observer.List(line)
@@ -160,14 +159,15 @@ func (k *record) list(mine *held, why string) error {
 	}
 	line.MayBeDeleted = false
 	if line.Note = why + "; the folders have nothing of it to import, and may have deleted it"; line.Document {
-		line.Note += ", or some of its fields"
+		line.Note += ", or some of its fields" + unlisted
 	}
 	return k.Observer.List(line)
 }
 
-// mayBeCommon reports whether a suspect version that is to be listed may be from before the fork.
+// mayBeCommon reports whether a suspect version that is to be listed may be from before the fork,
+// or a converted one is of an edit that the cluster has had.
 func (k *record) mayBeCommon(c *copyOf, v causal.Version, mine *held) bool {
-	if !k.suspects.Has(v.Dot) || !mine.at.Covers(v.Dot) || c.folder.diverged.Has(v.Dot) {
+	if !k.suspects.Has(v.Dot) && !within(c.folder.Unsure, k.key) || !mine.at.Covers(v.Dot) || c.folder.diverged.Has(v.Dot) {
 		return false
 	}
 	_, unsure, _ := k.unsure(c, v, mine) // the listing meets any error again

@@ -128,6 +128,7 @@ type run struct {
 	withheldBefore causal.DotSet
 	// unlogged are the lost edits that some folder's store has, and no log.
 	unlogged     causal.DotSet
+	made         causal.Clock // the labels of the edges' writes that the replica has had in some making
 	queue        *scratchTree // of jobs
 	scratchTrees int          // that have been made
 	report       Report
@@ -148,7 +149,7 @@ func Run(ctx context.Context, opts Options) (_ Report, err error) {
 		}
 	}()
 	for _, step := range []func() error{
-		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.fence, r.findUnlogged, r.compare, r.holdBack,
+		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.fence, r.readReceipts, r.findUnlogged, r.compare, r.holdBack,
 		r.enterDeclarations, r.write, r.recordWithheld,
 	} {
 		if err := step(); err != nil {

@@ -203,6 +203,14 @@ func (r *run) judge(f *folder, heads []causal.Head) (map[causal.Head]causal.Find
 	}
 	if len(sought) == 0 {
 		return findings, nil
+	} else if f.Vouched != nil {
+		same, err := f.Vouched(slices.Concat(slices.Collect(maps.Values(sought))...))
+		if err != nil {
+			return nil, err
+		}
+		for _, head := range same {
+			findings[head] = causal.Same
+		}
 	}
 	skip := f.last.Clone()
 	maps.DeleteFunc(skip, func(origin causal.Origin, _ uint64) bool { return sought[origin] != nil })

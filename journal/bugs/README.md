@@ -77,9 +77,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead12: One deleted document stopped the repair of damage](bug-lead12-large-header.md) | 2027-01-09 | Fixed |
 | [Lead18: A label past 2^53 blocked a tablet's outbox](bug-lead18-counter-past-2-to-the-53.md) | 2027-01-09 | Fixed |
 | [Lead22: Edits of other keys starved a batch that asked for existence](bug-lead22-condition-and-other-keys.md) | 2027-01-09 | Fixed |
+| [Lead25: A salvage listed deleted values as given up](bug-lead25-deleted-values-listed-as-given-up.md) | 2027-01-09 | Fixed |
 | [Net1: A removed member said that its disk may go while it held the only copy](bug-net1-removed-member-holds-the-only-copy.md) | 2027-01-09 | Fixed |
 | [Net3: A removed member was `ready`](bug-net3-removed-member-is-ready.md) | 2027-01-09 | Fixed |
 | [Net7: An expired member ended its refusal by copying another](bug-net7-resync-from-an-expired-member.md) | 2027-01-09 | Fixed |
+| [Ops1: A converted backup's increments were counted twice](bug-ops1-converted-backup-counted-twice.md) | 2027-01-09 | Fixed |
+| [Ops2: A salvage took a sound folder of release 1.1 for a fork](bug-ops2-old-folder-taken-for-a-fork.md) | 2027-01-09 | Fixed |
+| [Ops9: The feed gave salvaged removals and increments as empty patches](bug-ops9-salvage-feed-has-empty-patches.md) | 2027-01-09 | Fixed |
+| [Ops11: An edge's write kept a crew's removal out of a salvage](bug-ops11-edge-write-hides-a-crews-removal.md) | 2027-01-09 | Fixed |
 | [Promise2: After a resync, a conflict with an edge's increment was not listed](bug-promise2-sweep-passes-over-a-conflict.md) | 2027-01-09 | Fixed |
 | [Promise4: A document that crossed the limit of entries was missed or repeated](bug-promise4-limit-of-entries-between-pages.md) | 2027-01-09 | Fixed |
 | [Promise6: After a resync, a conflict that a delete had uncovered was not listed](bug-promise6-delete-uncovers-a-conflict.md) | 2027-01-09 | Fixed |

@@ -243,7 +243,8 @@ func (record oldRecord) inOrder(list []oldVersion) []oldVersion {
 
 // An oldBatch is all of one but its edits.
 type oldBatch struct {
-	first causal.Dot
+	follows causal.Hash // the hash of the batch before, or zero
+	first   causal.Dot
 	// original is the dot that its first edit was made as. It differs from first in a copy.
 	original causal.Dot
 	time     int64
@@ -295,7 +296,7 @@ func parseOldBatch(encoded []byte) (b *oldBatch, edits [][]byte, _ error) {
 		edits = append(edits, rest[:len(rest)-len(r.Rest())])
 	}
 	if follows >= hashMin {
-		b.hash = max(causal.Hash(h>>(64-8*oldHashBytes)), hashMin)
+		b.follows, b.hash = causal.Hash(follows), max(causal.Hash(h>>(64-8*oldHashBytes)), hashMin)
 	}
 	if len(edits) == 0 {
 		r.Fail()

@@ -155,33 +155,44 @@ func TestAFoldIsNotCountedTwiceByASalvage(t *testing.T) {
 	crewe.shows(crewe.old.Agreed)
 }
 
+// foldPastADisk has so many members add to a counter until release 1.0 has folded it so often. The last member's disk is from before that.
+func foldPastADisk(t *testing.T, writers, folds int) []*member {
+	c := foundOld(t, cluster.Release10, 3)
+	var early string
+	generations := map[string]uint64{}
+	for range folds {
+		for range 3 {
+			for _, m := range c.members[:writers] {
+				c.write(m, "PATCH", documentPath("stock"), `{"count":{"$inc":7}}`, "")
+			}
+			if cluster.KillAll(c.members); early == "" {
+				early = filepath.Join(t.TempDir(), "data")
+				must(t, os.CopyFS(early, os.DirFS(c.members[2].DataDir())))
+			}
+			c.run(c.members...)
+		}
+		for _, m := range c.members {
+			before := generations[m.Name]
+			await(t, m.Name+" has a stable fold", func() bool {
+				c.call(m, "GET", documentPath("stock"), "") // a read has it look at the record
+				c.call(m, "GET", "/v1/backup", "")
+				plan, err := migrate.Check(t.Context(), vfs.Default, m.DataDir(), nil)
+				generations[m.Name] = plan.Generation
+				return err == nil && plan.Generation != before
+			})
+		}
+	}
+	members := c.kill()
+	members[2].disk = disktest.New()
+	members[2].load(early)
+	return members
+}
+
 // A disk from before a fold has the sums that went into it, and takes a write before it meets the others. It must neither add them
 // to the fold, nor stop the cluster.
 func TestADiskFromBeforeAFoldIsKeptOutAndOnlyListed(t *testing.T) {
-	c := foundOld(t, cluster.Release10, 3)
-	var early string
-	for run := range 3 {
-		for _, m := range c.members {
-			c.write(m, "PATCH", documentPath("stock"), `{"count":{"$inc":7}}`, "")
-		}
-		if cluster.KillAll(c.members); run == 0 {
-			early = filepath.Join(t.TempDir(), "data")
-			must(t, os.CopyFS(early, os.DirFS(c.members[2].DataDir())))
-		}
-		c.run(c.members...)
-	}
-	for _, m := range c.members {
-		await(t, m.Name+" has a stable fold", func() bool {
-			c.call(m, "GET", documentPath("stock"), "") // a read has it look at the record
-			c.call(m, "GET", "/v1/backup", "")
-			plan, err := migrate.Check(t.Context(), vfs.Default, m.DataDir(), nil)
-			return err == nil && plan.Generation != 0
-		})
-	}
-	members := c.kill()
+	members := foldPastADisk(t, 3, 1)
 	old := members[2]
-	old.disk = disktest.New()
-	old.load(early)
 	old.start()
 	if answer := old.call("PATCH", documentPath("stock"), `{"count":{"$inc":100}}`); answer.Code != http.StatusOK {
 		t.Fatal(answer.Body)

@@ -1,0 +1,66 @@
+package migrate_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/salvage"
+)
+
+// convert has the member convert its folder, with no peer running.
+func (m *member) convert() {
+	m.start()
+	m.stop()
+}
+
+// The cluster has some of the folder's own edits that are not stable, and only the old log has their hash.
+func TestASalvageEntersTheUnsentEditsOfRelease11(t *testing.T) {
+	for _, converted := range []bool{false, true} {
+		t.Run(fmt.Sprint("converted=", converted), func(t *testing.T) {
+			t.Parallel()
+			_, members := unpack(t, "1.1-killed")
+			york := members[0]
+			if converted {
+				york.convert()
+			}
+			members[1].start()
+			members[2].start()
+			york.refill()
+			converge(t, members...)
+			if listed := york.salvageOwn(); len(listed) > 0 {
+				t.Errorf("it only lists %q", listed)
+			}
+			converge(t, members...)
+			york.showsBut(nil)
+		})
+	}
+}
+
+// lines gathers all that a salvage lists.
+type lines []salvage.Line
+
+func (*lines) Progress(salvage.Progress) error { return nil }
+
+func (l *lines) List(line salvage.Line) error {
+	*l = append(*l, line)
+	return nil
+}
+
+// The folder's own member has written nothing, so no doubt about a fork hides the mistake.
+func TestAConvertedFolderFromBeforeAFoldBringsNothingBack(t *testing.T) {
+	members := foldPastADisk(t, 2, 2) // the second fold drops the offsets of the first sums
+	old := members[2]
+	old.convert()
+	members[0].start()
+	members[1].start()
+	old.refill()
+	converge(t, members...)
+	var listed lines
+	_, err := old.node.Salvage(t.Context(), node.SalvageRequest{Folders: []string{setAside}}, &listed)
+	if must(t, err); len(listed) != 1 || !listed[0].MayBeDeleted || strings.Contains(listed[0].Note, "given up") {
+		t.Errorf("it lists %+v, want the counter, as one that an import refuses", listed)
+	}
+	old.shows(old.old.Agreed)
+}

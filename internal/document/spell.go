@@ -1,0 +1,82 @@
+package document
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// spelledBytes ends a patch that Spell makes, well short of the largest value.
+const spelledBytes = 64 << 10
+
+// A Setting is what a patch has at one path.
+type Setting struct {
+	Path string
+	JSON jsontext.Value
+}
+
+// Removals returns the settings that remove some fields.
+func Removals(paths []string) (settings []Setting) {
+	for _, path := range paths {
+		settings = append(settings, Setting{path, jsontext.Value("null")})
+	}
+	return settings
+}
+
+// IncrementBetween returns the setting that takes a running sum from one count, which may be zero, to a later.
+func IncrementBetween(from, to causal.Count) Setting {
+	amount := bigOf(to.Amount, new(big.Int))
+	return Setting{to.Path, fmt.Appendf(nil, `{"$inc":%s}`, amount.Sub(amount, bigOf(from.Amount, new(big.Int))))}
+}
+
+// Spell returns patches that make some settings, in order. It begins another where one is long, or has that path already.
+func Spell(settings []Setting) (patches [][]byte, _ error) {
+	for len(settings) > 0 {
+		root := map[string]any{}
+		for bytes := 0; len(settings) > 0 && bytes < spelledBytes && settings[0].addTo(root); settings = settings[1:] {
+			bytes += len(settings[0].Path) + len(settings[0].JSON)
+		}
+		patch, err := json.Marshal(root, json.Deterministic(true), jsontext.AllowInvalidUTF8(true))
+		if err != nil {
+			return nil, err
+		}
+		patches = append(patches, patch)
+	}
+	return patches, nil
+}
+
+// addTo reports false, and changes nothing, if the object has a setting at s's path, above it or inside it.
+func (s Setting) addTo(object map[string]any) bool {
+	names := slices.Collect(jsontext.Pointer(s.Path).Tokens())
+	for i, name := range names {
+		if last := i == len(names)-1; object[name] == nil && last {
+			object[name] = s.JSON
+			return true
+		} else if object[name] == nil {
+			object[name] = map[string]any{}
+		}
+		if object, _ = object[name].(map[string]any); object == nil {
+			break
+		}
+	}
+	return len(names) == 0 // no patch sets the document itself
+}
+
+// PathsTaken returns the paths of the live parts that a cut would take from a version, whose value is decoded.
+func PathsTaken(v causal.Version, bans causal.Bans, cut causal.Cut) (paths []string, _ error) {
+	parsed, err := parseVersion(v, bans)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range parsed.parts {
+		if p.path != "" && cut.Takes(p.number) { // the marker of an empty document is no field
+			paths = append(paths, p.path)
+		}
+	}
+	return paths, nil
+}
