@@ -165,6 +165,7 @@ func foldPastADisk(t *testing.T, writers, folds int) []*member {
 			for _, m := range c.members[:writers] {
 				c.write(m, "PATCH", documentPath("stock"), `{"count":{"$inc":7}}`, "")
 			}
+			must(t, c.Converge(t.Context(), c.members))
 			if cluster.KillAll(c.members); early == "" {
 				early = filepath.Join(t.TempDir(), "data")
 				must(t, os.CopyFS(early, os.DirFS(c.members[2].DataDir())))
