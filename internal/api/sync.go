@@ -129,6 +129,20 @@ func (c *call) report() error {
 	return nil
 }
 
+func (c *call) policy() error {
+	const bytesMax = 1 << 20 // for two clocks of the largest cluster
+	var known wire.Known
+	if err := c.readJSON(bytesMax, &known); err != nil {
+		return err
+	}
+	policy, err := c.node.Parent().Policy(c.deadlines.next(), known)
+	if err != nil {
+		return err
+	}
+	c.sendJSON(http.StatusOK, jsonType, policy)
+	return nil
+}
+
 func (c *call) edges() error {
 	edges, err := c.node.Parent().Edges()
 	if err != nil {

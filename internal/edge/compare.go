@@ -26,11 +26,12 @@ var everyKey = store.Range{To: "\xff"}
 // The stage outlives a cut or a crash, and needs no log. Whatever it holds, the next comparison
 // hashes the view with that on top, and so corrects it.
 type comparison struct {
-	e        *Edge
-	ctx      context.Context
-	prefixes wire.Prefixes
-	staged   *lsm.Tree // nil once it is closed
-	attempt  []byte
+	e         *Edge
+	ctx       context.Context
+	prefixes  wire.Prefixes
+	staged    *lsm.Tree // nil once it is closed
+	attempt   []byte
+	hashesMax int // any further records are fetched again
 	// hashed is the records at the moment of their hashes, by whose order the parent names the stale ones.
 	hashed pair
 	holes  []lsm.Hole // in the view at that moment. Their keys count as stale, so the install repairs them
@@ -46,7 +47,7 @@ func (e *Edge) beginComparison(ctx context.Context, prefixes wire.Prefixes) (*co
 	if err != nil { // it holds nothing that cannot be fetched again
 		return nil, errors.Join(fmt.Errorf("open what was staged: %w", err), disk.RemoveAll(opts.FS, opts.Dir))
 	}
-	c := &comparison{e: e, ctx: ctx, prefixes: prefixes, staged: staged, attempt: codec.AppendFixed(nil, e.opts.Random())}
+	c := &comparison{e: e, ctx: ctx, prefixes: prefixes, staged: staged, hashesMax: wire.HashesMax, attempt: codec.AppendFixed(nil, e.opts.Random())}
 	c.holes, c.hashed = viewTable.holes(e.db.Tree), c.records()
 	return c, nil
 }
@@ -96,7 +97,7 @@ func (c *comparison) eachRecord(both *pair, visit func(key string, r causal.Reco
 		} else if r.Empty() {
 			continue
 		}
-		hashed := c.prefixes.Hold(key) && !c.inHole(key) && hashes < wire.HashesMax
+		hashed := c.prefixes.Hold(key) && !c.inHole(key) && hashes < c.hashesMax
 		if hashed {
 			hashes++
 		}

@@ -17,6 +17,10 @@ const (
 	movePatience = 10 * time.Second
 	// receiptWait is how long a receipt may stay behind what the home has said, before the edge suspects a loss and pushes again.
 	receiptWait = 30 * time.Second
+	// pushBytesMax is about four seconds of a 2 Mbit/s line, and pushBytesMin two of the slowest. One operation may have more.
+	pushBytesMin, pushBytesMax = 1 << 10, 1 << 20
+	// pushTime is how long a push should take. A member ends a slow request after three times that.
+	pushTime = 5 * time.Second
 )
 
 func nextRetry(last time.Duration) time.Duration { return min(max(2*last, retryMin), retryMax) }
@@ -66,6 +70,7 @@ type delivery struct {
 
 	due     time.Time // no push begins before this
 	pause   time.Duration
+	bytes   int    // about how many a push may have
 	singly  bool   // the next push has one operation: to find the one at fault, or just to hear how far the home is
 	detour  bool   // the last push failed, so the next goes the other way: by the parent, or straight to the home
 	held    bool   // the home is waiting for some other operation
@@ -124,6 +129,21 @@ func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.
 	d.due = now.Add(max(gap, d.pause))
 	return d
 }
+
+// sized is the step after a push of some bytes. The limit falls after a failure, which a slow line or a proxy's limit
+// may have caused, and otherwise rises towards what the line carries in pushTime.
+func (d delivery) sized(sent int, took time.Duration, failed bool) delivery {
+	const growthMax = 16
+	if failed {
+		d.bytes = sent / 2
+	} else {
+		d.bytes = max(d.bytes, int(float64(sent)*float64(pushTime)/float64(max(took, pushTime/growthMax))))
+	}
+	return d
+}
+
+// bytesMax returns where the next push ends.
+func (d delivery) bytesMax() int { return min(max(d.bytes, pushBytesMin), pushBytesMax) }
 
 // pushGap spaces out the pushes of a busy stream, since each carries a clock. Among 600 members that is 7 kB, twice a second.
 func pushGap(clockEntries int) time.Duration {

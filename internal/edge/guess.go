@@ -2,6 +2,7 @@ package edge
 
 import (
 	"errors"
+	"net/http"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -128,5 +129,11 @@ func (p *pull) compareOnce(guess *wire.Guess) (err error) {
 	if err != nil {
 		return err
 	}
-	return p.request(wire.Pull{Hashes: hashes})
+	for { // a proxy may take less than a member does
+		if err := p.request(wire.Pull{Hashes: hashes}); refusalOf(err).Status != http.StatusRequestEntityTooLarge || len(hashes) == 0 {
+			return err
+		}
+		c.hashesMax = len(hashes) * 3 / 4
+		hashes = hashes[:c.hashesMax]
+	}
 }

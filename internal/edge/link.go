@@ -1,11 +1,13 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -33,6 +35,7 @@ type link struct {
 	now       linkState
 	addresses map[causal.MemberID]string // of the parents that have said hello
 	endPull   context.CancelCauseFunc
+	policy    atomic.Pointer[policy] // which is read without mu
 }
 
 // A linkState is what the status shows of the link.
@@ -42,13 +45,15 @@ type linkState struct {
 	following bool            // the pull has had a commit
 	lag       time.Duration   // as the last of those said
 	comparing bool
-	staged    uint64 // changes, by the comparison in progress
-	failure   string // why the last pull ended
+	staged    uint64    // changes, by the comparison in progress
+	failure   string    // why the last pull ended
+	stalledAt time.Time // when the parent began to say that it takes no edits, if it still does
 }
 
 func (l *link) init(e *Edge) {
 	st := e.state.Load()
 	l.transport, l.began, l.addresses, l.endPull = e.opts.Transport, signal.NewNudge(), map[causal.MemberID]string{}, func(error) {}
+	l.policy.Store(&policy{st.Revoked, st.Declared})
 	l.greeting, l.endGreeting = context.WithTimeout(e.ctx, greetingWait)
 	if l.now.address = e.opts.Parents[0]; slices.Contains(e.opts.Parents, st.Address) {
 		l.now.address, l.addresses[st.Parent] = st.Address, st.Address
@@ -86,11 +91,26 @@ func (l *link) restart() {
 	l.endPull(errRestart)
 }
 
+// A move is why a pull ends that is to go on at another parent.
+type move struct{ to string }
+
+func (m move) Error() string { return "the parent takes no edits, so the edge is moving to " + m.to }
+
+func (l *link) move(to string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.endPull(move{to})
+}
+
 // follow keeps one pull going, from whichever parent will have it.
 func (e *Edge) follow() {
 	parents := e.opts.Parents
 	for r := (route{at: slices.Index(parents, e.link.state().address)}); ; {
-		worked := e.pullOnce(parents[r.at])
+		worked, err := e.pullOnce(parents[r.at])
+		if m, moving := errors.AsType[move](err); moving {
+			r = route{at: slices.Index(parents, m.to)}
+			continue
+		}
 		next, probe := r.pullEnded(worked, time.Now())
 		// The pause is spread, so that a parent's edges do not all come back at once.
 		if r = next; !signal.Sleep(e.ctx, r.pause/2+time.Duration(e.opts.Random()%uint64(r.pause/2))) {
@@ -102,7 +122,7 @@ func (e *Edge) follow() {
 }
 
 // pullOnce follows one parent for as long as that lasts, and reports whether it got anything.
-func (e *Edge) pullOnce(address string) (worked bool) {
+func (e *Edge) pullOnce(address string) (worked bool, ended error) {
 	ctx, cancel := context.WithCancelCause(e.ctx)
 	defer cancel(nil)
 	e.link.note(func(s *linkState) { s.address, e.link.endPull = address, cancel })
@@ -118,7 +138,7 @@ func (e *Edge) pullOnce(address string) (worked bool) {
 	if idle, ok := e.opts.Transport.(interface{ CloseIdleConnections() }); ok && errors.Is(err, errSilent) {
 		idle.CloseIdleConnections() // which have probably gone the same way
 	}
-	return p.worked
+	return p.worked, cmp.Or(context.Cause(ctx), err)
 }
 
 func (e *Edge) probeParents() []bool {

@@ -12,7 +12,6 @@ import (
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/system/declared"
 )
 
 var errOutOfOrder = errors.New("the parent sent a frame that does not belong there")
@@ -30,6 +29,7 @@ type pull struct {
 
 	parent     causal.MemberID
 	disk       uint64
+	declared   string       // the digest of the declarations that the parent takes the edge to have
 	comparison *comparison  // until its install
 	changes    wire.Changes // since the last commit, outside a comparison
 	stable     causal.Clock // by stream, what the parent has said may leave the outbox
@@ -56,7 +56,8 @@ func (p *pull) run() error {
 func (p *pull) request(request wire.Pull) error {
 	err := p.e.update(p.ctx, func() error {
 		request.Prefixes, request.Clock = p.grant.prefixes, p.e.clock.Clone()
-		request.Declared = &wire.Declared{Digest: p.e.LastDeclared().Digest(), Written: p.e.LastDeclared().Written()}
+		request.Declared = p.e.namedDeclarations()
+		p.declared = request.Declared.Digest
 		request.Streams = slices.Sorted(maps.Keys(p.e.state.Load().outbox))
 		return nil
 	})
@@ -111,35 +112,33 @@ func (p *pull) take(frame wire.Frame) error {
 	return p.e.release(p.ctx, p.stable)
 }
 
-// greet keeps what a hello says. Names and revocations are permanent, so a parent that is behind takes none away.
+// greet keeps what a hello says. Names are permanent, so a parent that is behind takes none away.
 func (p *pull) greet(hello wire.Hello) error {
 	e, st := p.e, p.e.state.Load()
 	if hello.Edge != e.opts.Name || hello.Parent == 0 {
 		return fmt.Errorf("the parent takes this edge for %q", hello.Edge)
 	}
-	members, revoked := map[causal.MemberID]string{}, map[string]bool{}
-	maps.Copy(members, st.Members)
-	maps.Copy(members, hello.Members)
-	maps.Copy(revoked, st.Revoked)
-	for _, id := range hello.Revoked {
-		revoked[id] = true
+	declarations, err := e.adopt(hello.Revoked, hello.Declared, p.declared)
+	if p.declared = declarations; err != nil {
+		return err
+	} else if hello.Declared != nil && declarations != e.LastDeclared().Digest() { // others have come meanwhile, and may be later or not
+		return errRestart
+	} else if err := e.savePolicy(p.ctx); err != nil {
+		return err
 	}
-	declarations := st.Declared
-	if hello.Declared != nil {
-		declarations = new(declared.Snapshot)
-		if err := declarations.UnmarshalJSON(hello.Declared); err != nil {
-			return fmt.Errorf("read the parent's declarations: %w", err)
-		}
-	}
-	if declarations != st.Declared || !maps.Equal(members, st.Members) || len(revoked) > len(st.Revoked) {
-		err := e.updateMeta(p.ctx, func(m *meta) { m.Members, m.Revoked, m.Declared = members, revoked, declarations })
-		if err == nil {
-			err = e.db.Sync(p.ctx, e.state.Load().position) // or a crash could let a revoked token in again
-		}
-		if err != nil {
+	members := maps.Collect(maps.All(st.Members))
+	if maps.Copy(members, hello.Members); !maps.Equal(members, st.Members) {
+		if err := e.updateMeta(p.ctx, func(m *meta) { m.Members = members }); err != nil {
 			return err
 		}
 	}
+	e.link.note(func(s *linkState) {
+		if !hello.Stalled {
+			s.stalledAt = time.Time{}
+		} else if s.stalledAt.IsZero() {
+			s.stalledAt = time.Now()
+		}
+	})
 	if p.parent == 0 {
 		e.opts.Logger.Info("linked to a parent", "parent", hello.Members[hello.Parent], "comparing", p.comparison != nil)
 		e.link.note(func(s *linkState) { s.parent, s.comparing, s.failure = hello.Parent, p.comparison != nil, "" })
@@ -214,7 +213,7 @@ func (p *pull) commit(c wire.Commit) (err error) {
 	if p.committed = true; err == nil {
 		p.changes, p.comparison, p.worked = nil, nil, true
 		p.e.link.note(func(s *linkState) {
-			*s = linkState{address: s.address, parent: s.parent, following: true, lag: time.Duration(c.LagMS) * time.Millisecond}
+			*s = linkState{address: s.address, parent: s.parent, stalledAt: s.stalledAt, following: true, lag: time.Duration(c.LagMS) * time.Millisecond}
 		})
 	}
 	return err

@@ -16,12 +16,8 @@ import (
 	"depotledger.example/depot/internal/signal"
 )
 
-const (
-	// pushBytesMax is about four seconds of a 2 Mbit/s line, so a link that keeps dropping still gets something through.
-	pushBytesMax = 1 << 20
-	// pushesMax bounds the streams of one home that are pushed at once. A push may wait at its home for another stream's.
-	pushesMax = 4
-)
+// pushesMax bounds the streams of one home that are pushed at once. A push may wait at its home for another stream's.
+const pushesMax = 4
 
 // errNoAnswer leaves out the cause, which the status gives with the link.
 var errNoAnswer = errors.New("no parent is answering")
@@ -130,6 +126,7 @@ func (p *pusher) noteLink() {
 func (p *pusher) push(ctx context.Context, id causal.Origin, d delivery, size int) {
 	var pushed wire.Pushed
 	request, token, err := p.e.assemble(ctx, id, d, size)
+	began := time.Now()
 	if p.holdBack(&request); err == nil && len(request.Ops) > 0 {
 		pushed, err = p.send(ctx, p.e.link.addressFor(request.Home, d.detour), token, request)
 	}
@@ -137,7 +134,7 @@ func (p *pusher) push(ctx context.Context, id causal.Origin, d delivery, size in
 	defer p.mu.Unlock()
 	if err != nil || len(request.Ops) > 0 {
 		last := request.First + uint64(len(request.Ops)) - 1
-		next := p.deliveries[id].answered(last, pushed, err, pushGap(len(request.Clock)), time.Now())
+		next := p.deliveries[id].sized(bytesOf(request), time.Since(began), err != nil).answered(last, pushed, err, pushGap(len(request.Clock)), time.Now())
 		if p.deliveries[id] = next; next.waiting != "" && next.waiting != d.waiting && ctx.Err() == nil {
 			p.e.opts.Logger.Info("writes are waiting", "stream", id, "why", next.waiting)
 		}
@@ -145,6 +142,15 @@ func (p *pusher) push(ctx context.Context, id causal.Origin, d delivery, size in
 	p.running[id].cancel()
 	delete(p.running, id)
 	p.wake.Send()
+}
+
+func bytesOf(request wire.Push) (bytes int) {
+	for _, op := range request.Ops {
+		for _, w := range op.Writes {
+			bytes += writeBytes(w)
+		}
+	}
+	return bytes
 }
 
 func (p *pusher) send(ctx context.Context, address, token string, request wire.Push) (pushed wire.Pushed, _ error) {
@@ -181,7 +187,7 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 		st, g := e.state.Load(), e.grant.Load()
 		request = wire.Push{Stream: id, Home: st.outbox[id].home, Disk: st.outbox[id].disk, First: max(d.sent, st.outbox[id].made) + 1}
 		granted := true
-		for bytes := 0; len(request.Ops) < size && bytes < pushBytesMax && st.outbox.holds(request.Label(len(request.Ops))); {
+		for bytes := 0; len(request.Ops) < size && bytes < d.bytesMax() && st.outbox.holds(request.Label(len(request.Ops))); {
 			op, err := readOperation(e.db.Tree, request.Label(len(request.Ops)))
 			if err = errors.Join(err, op.loadValues(e.db.Tree)); err != nil && len(request.Ops) == 0 {
 				return err

@@ -197,7 +197,7 @@ func (m *meta) memberName(id causal.MemberID) string {
 }
 
 // Revoked reports whether a parent has said that a token is revoked.
-func (e *Edge) Revoked(tokenID string) bool { return e.state.Load().Revoked[tokenID] }
+func (e *Edge) Revoked(tokenID string) bool { return e.link.policy.Load().revoked[tokenID] }
 
 // Ready reports whether the edge has a view to answer from.
 func (e *Edge) Ready() bool { return e.state.Load().Parent != 0 }
@@ -212,5 +212,5 @@ func (e *Edge) Declared(context.Context) (*declared.Snapshot, error) {
 
 // LastDeclared returns the roles, issuers and schemas that a parent last sent.
 func (e *Edge) LastDeclared() *declared.Snapshot {
-	return cmp.Or(e.state.Load().Declared, declared.None)
+	return cmp.Or(e.link.policy.Load().declared, declared.None)
 }

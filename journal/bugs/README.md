@@ -20,6 +20,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [A15: A token that expired during a slow body still wrote](bug-a15-expired-token-writes.md) | 2027-01-05 | Fixed |
 | [A16: The console counted an increment twice](bug-a16-console-counts-twice.md) | 2027-01-05 | Fixed |
 | [Access1: One batch of indexed arrays took every member past its memory](bug-access1-one-batch-fills-an-index-memtable.md) | 2027-01-09 | Fixed |
+| [Access2: An edge of a full parent accepted a revoked token](bug-access2-full-parent-hides-revocations.md) | 2027-01-09 | Fixed |
 | [Access6: One malformed push stopped every tablet](bug-access6-path-not-utf8.md) | 2027-01-09 | Fixed |
 | [Access8: A waiting push was made after its token was revoked](bug-access8-waiting-push-outlives-its-token.md) | 2027-01-09 | Fixed |
 | [App10: A restored edge resumed a watch with no reset](bug-app10-edge-event-id-before-its-state.md) | 2027-01-09 | Fixed |
@@ -60,7 +61,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Edge1: A watch missed the delete of the edge's own write](bug-edge1-watch-misses-a-delete.md) | 2027-01-09 | Fixed |
 | [Edge2: A scan left out the records that were yet to be copied](bug-edge2-scan-skips-unfilled-keys.md) | 2027-01-09 | Fixed |
 | [Edge5: After its parent's removal, an edge's writes waited for any absent member](bug-edge5-heir-waits-for-everyone.md) | 2027-01-09 | Fixed |
+| [Edge6: An edge never left a parent whose disk was full](bug-edge6-stays-with-a-full-parent.md) | 2027-01-09 | Fixed |
 | [Edge7: An edge kept every replaced value of a document](bug-edge7-replaced-values.md) | 2027-01-09 | Fixed |
+| [Edge8: A backlog hardly crossed a slow line](bug-edge8-backlog-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Edge9: A member that caught up never collapsed a document](bug-edge9-never-collapsed.md) | 2027-01-09 | Fixed |
 | [Edge16: A batch with long keys could never be remade](bug-edge16-note-too-long.md) | 2027-01-09 | Fixed |
 | [Known1: One push erased another edge's later writes](bug-known1-forged-bans.md) | 2027-01-09 | Fixed |
@@ -78,6 +81,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead18: A label past 2^53 blocked a tablet's outbox](bug-lead18-counter-past-2-to-the-53.md) | 2027-01-09 | Fixed |
 | [Lead22: Edits of other keys starved a batch that asked for existence](bug-lead22-condition-and-other-keys.md) | 2027-01-09 | Fixed |
 | [Lead25: A salvage listed deleted values as given up](bug-lead25-deleted-values-listed-as-given-up.md) | 2027-01-09 | Fixed |
+| [Lead26: A revocation waited for an edge's comparison](bug-lead26-revocation-behind-records.md) | 2027-01-09 | Fixed |
 | [Net1: A removed member said that its disk may go while it held the only copy](bug-net1-removed-member-holds-the-only-copy.md) | 2027-01-09 | Fixed |
 | [Net3: A removed member was `ready`](bug-net3-removed-member-is-ready.md) | 2027-01-09 | Fixed |
 | [Net7: An expired member ended its refusal by copying another](bug-net7-resync-from-an-expired-member.md) | 2027-01-09 | Fixed |
@@ -88,6 +92,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Promise2: After a resync, a conflict with an edge's increment was not listed](bug-promise2-sweep-passes-over-a-conflict.md) | 2027-01-09 | Fixed |
 | [Promise4: A document that crossed the limit of entries was missed or repeated](bug-promise4-limit-of-entries-between-pages.md) | 2027-01-09 | Fixed |
 | [Promise6: After a resync, a conflict that a delete had uncovered was not listed](bug-promise6-delete-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
+| [Public2: A large edge behind nginx never compared again](bug-public2-hashes-over-a-proxys-limit.md) | 2027-01-09 | Fixed |
 | [Record1: After a restart the lag of conflicts was too small](bug-record1-lag-after-a-restart.md) | 2027-01-09 | Fixed |
 | [Record2: A query's fields cut a conflict's object down](bug-record2-fields-cut-a-conflict-down.md) | 2027-01-09 | Fixed |
 | [Record5: A watch resumed in mid-batch got no reset after a restore](bug-record5-event-id-before-its-state.md) | 2027-01-09 | Fixed |

@@ -55,6 +55,8 @@ type pull struct {
 	sentAt   time.Time
 	members  *roster.Roster // as of the last hello
 	disk     uint64         // likewise
+	stalled  bool           // likewise
+	heard    int            // likewise, how many revocations its roster lacked
 	declared *wire.Declared // what the edge has; nil if it wants no declarations
 
 	commit   wire.Commit // so far
@@ -236,31 +238,18 @@ func (s *pull) addReceipt(r receipt) {
 
 // greet writes a hello, unless the last one stands.
 func (s *pull) greet(ctx context.Context) {
-	members, disk, declarations := s.p.r.Roster(), s.p.disk(), s.newDeclarations(ctx)
-	if members == s.members && disk == s.disk && declarations == nil {
+	heard, stalled := s.p.host.HeardRevoked(), s.p.stalled()
+	members, disk, declarations := s.p.r.Roster(), s.p.disk(), s.p.newDeclarations(ctx, s.declared)
+	if members == s.members && disk == s.disk && declarations == nil && len(heard) == s.heard && stalled == s.stalled {
 		return
 	}
-	hello := wire.Hello{Parent: s.p.self, Edge: s.edge, StreamTag: wire.StreamTag(s.edge), Members: map[causal.MemberID]string{}, Revoked: members.Revocations()}
+	hello := wire.Hello{Parent: s.p.self, Edge: s.edge, StreamTag: wire.StreamTag(s.edge), Members: map[causal.MemberID]string{}, Revoked: revocations(heard, members)}
 	for _, m := range members.All() {
 		hello.Members[m.ID] = m.Name
 	}
 	hello.Disk, s.disk, s.members, s.changed = disk, disk, members, true
-	hello.Declared = declarations
+	hello.Declared, hello.Stalled, s.stalled, s.heard = declarations, stalled, stalled, len(heard)
 	s.frames.Hello(hello)
-}
-
-// newDeclarations returns those that the next hello must carry, or nil. While this member cannot read its own, the edge keeps what it has.
-func (s *pull) newDeclarations(ctx context.Context) []byte {
-	if s.declared == nil {
-		return nil
-	}
-	now, err := s.p.r.Declarations().Current(ctx)
-	if err != nil || now.Digest() == s.declared.Digest {
-		return nil
-	}
-	s.declared.Digest = now.Digest()
-	text, _ := now.MarshalJSON() // it never fails
-	return text
 }
 
 // finish commits all up to a mark, if there is anything to say or the edge has heard nothing for a while.

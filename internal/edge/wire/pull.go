@@ -26,8 +26,8 @@ type Pull struct {
 
 // Declared names the roles, issuers and schemas that an edge has.
 type Declared struct {
-	Digest  string
-	Written causal.Clock // a parent that lacks any of this has older ones
+	Digest  string       `json:"digest"`
+	Written causal.Clock `json:"written"` // a parent that lacks any of this has older ones
 }
 
 // A Guess asks for the records that have changed since a clock, and for a Skipped frame by which to check the rest.

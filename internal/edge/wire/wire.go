@@ -27,6 +27,7 @@ const (
 	PullPath    = "/v1/sync/pull"
 	PushPath    = "/v1/sync/push"
 	ReportPath  = "/v1/sync/report"
+	PolicyPath  = "/v1/sync/policy"
 	ContentType = "application/octet-stream"
 )
 
@@ -60,6 +61,8 @@ type Hello struct {
 	Disk uint64 `json:"disk"`
 	// Declared has the roles, issuers and schemas, if the pull asked for them and the edge has others.
 	Declared json.RawMessage `json:"declared,omitempty"`
+	// Stalled says that the parent takes no edits, as when its disk is full.
+	Stalled bool `json:"stalled,omitempty"`
 }
 
 // A Report is an edge's own account of its state.

@@ -35,6 +35,8 @@ type Line struct {
 	find  func(host string) server
 
 	refused atomic.Value // a path
+	rate    atomic.Int64 // in bytes a second; zero for no limit
+	limit   atomic.Pointer[bodyLimit]
 
 	mu     sync.Mutex
 	cut    map[string]bool // by host
@@ -67,6 +69,25 @@ func (l *Line) BreakNext(path string, bytes int) {
 // Refuse keeps every call of one path from arriving, until it is given another.
 func (l *Line) Refuse(path string) { l.refused.Store(path) }
 
+// SetRate gives each call so many bytes a second.
+func (l *Line) SetRate(bytes int64) { l.rate.Store(bytes) }
+
+// crossing returns how long some bytes take.
+func (l *Line) crossing(bytes int64) time.Duration {
+	if rate := l.rate.Load(); rate > 0 {
+		return time.Duration(bytes) * time.Second / time.Duration(rate)
+	}
+	return 0
+}
+
+type bodyLimit struct {
+	bytes  int64
+	status int
+}
+
+// SetBodyLimit answers any longer request with a status, as a proxy would, or breaks its connection if that is zero.
+func (l *Line) SetBodyLimit(bytes int64, status int) { l.limit.Store(&bodyLimit{bytes, status}) }
+
 func (l *Line) state(host string) (cut bool, cuts int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -85,8 +106,13 @@ func (l *Line) takeBudget(path string) int {
 
 // RoundTrip implements http.RoundTripper.
 func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
-	if !signal.Sleep(r.Context(), lineDelay) {
+	if !signal.Sleep(r.Context(), lineDelay+l.crossing(r.ContentLength)) {
 		return nil, r.Context().Err()
+	} else if limit := l.limit.Load(); limit != nil && r.ContentLength > limit.bytes {
+		if limit.status == 0 {
+			return nil, syscall.ECONNRESET
+		}
+		return &http.Response{StatusCode: limit.status, Body: http.NoBody}, nil
 	}
 	cut, cuts := l.state(r.URL.Host)
 	to := l.find(r.URL.Host)
@@ -118,7 +144,7 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 		if response == nil {
 			return nil, syscall.ECONNRESET
 		}
-		response.Request, response.Body = r, &countedBody{body, &l.Received, func() { stop(); hangUp() }}
+		response.Request, response.Body = r, &countedBody{body, l, func() { stop(); hangUp() }}
 		return response, nil
 	}
 }
@@ -134,13 +160,14 @@ func incoming(ctx context.Context, r *http.Request, body []byte) *http.Request {
 
 type countedBody struct {
 	io.Reader
-	count  *atomic.Int64
+	line   *Line
 	hangUp func()
 }
 
 func (b *countedBody) Read(p []byte) (int, error) {
 	n, err := b.Reader.Read(p)
-	b.count.Add(int64(n))
+	time.Sleep(b.line.crossing(int64(n)))
+	b.line.Received.Add(int64(n))
 	return n, err
 }
 

@@ -1,0 +1,120 @@
+package edges_test
+
+import (
+	"net/http"
+	"testing"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/sim"
+)
+
+// leak returns a client of the quarry's, and what revokes its token at a member.
+func (y yard) leak() (_ crew, revoke func(at *sim.Member)) {
+	text, id := y.Token(token.Grant{Name: "crew", Rights: []token.Right{token.Read, token.Write}, Edge: "quarry"})
+	thief := y.crew(y.quarry.ClientWith(client.Options{Token: text}))
+	thief.get(wagon)
+	return thief, func(at *sim.Member) { y.Must(at.Node().Revoke(y.T.Context(), id)) }
+}
+
+func (y yard) fillDisk(m *sim.Member) {
+	m.Disk.SetCapacity(m.Disk.Used())
+	y.Await("the disk to be full", 30, func() bool { return m.Says("disk_full") })
+}
+
+func TestAnEdgeLeavesAParentWhoseDiskIsFull(t *testing.T) {
+	story(t, func(y yard) {
+		y.fillDisk(y.a)
+		y.atQuarry().put(wagon, "before the move", "")
+		y.at(y.b).put("wagon/8", "stopped", "")
+		y.Rounds(30)
+		y.atQuarry().want("wagon/8", "stopped")
+		y.awaitValue(y.c, wagon, "before the move")
+	})
+}
+
+func TestAnEdgeStaysWithAFullParentIfTheOtherIsBehindIt(t *testing.T) {
+	story(t, func(y yard) {
+		y.Partition(y.b)
+		y.at(y.a).put(wagon, "seen", "")
+		y.Rounds(3)
+		y.fillDisk(y.a)
+		for range 12 {
+			if y.Rounds(5); !y.quarry.Status().Edge.Linked {
+				y.T.Fatalf("the status is %+v", y.quarry.Status().Edge)
+			}
+		}
+	})
+}
+
+func TestARevocationReachesAnEdgeInEveryState(t *testing.T) {
+	for name, bring := range map[string]func(yard){
+		"its only parent is full": func(y yard) { y.quarry.Reach(y.a); y.fillDisk(y.a) },
+		"its own disk has failed": func(y yard) { y.quarry.Disk.FailWrites() },
+		"its pull is refused": func(y yard) {
+			y.quarry.Line.Refuse(wire.PullPath)
+			y.quarry.Restart()
+		},
+		"it is catching up": func(y yard) {
+			y.quarry.Line.SetRate(2 << 10)
+			y.at(y.a).fill(0, 3000)
+		},
+		"it is comparing": func(y yard) {
+			y.quarry.Reach()
+			y.at(y.a).fill(0, 3000)
+			y.quarry.Line.SetRate(2 << 10)
+			y.quarry.Reach(y.b)
+			y.quarry.Await("compare", func(s edge.SyncStatus) bool { return s.Comparing })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(y yard) {
+				y.grant(y.c, "wagon/")
+				y.settle()
+				thief, revoke := y.leak()
+				fitter := y.fitterAtQuarry()
+				fitter.get(wagon)
+				bring(y)
+				y.Rounds(2)
+				revoke(y.c)
+				y.grant(y.c, "stock/")
+				y.Rounds(15)
+				if thief.refused(client.ErrUnauthenticated)(thief.Get(thief.ctx, wagon)); !y.a.Says("disk_full") {
+					fitter.refused(client.ErrForbidden)(fitter.Get(fitter.ctx, wagon))
+				}
+			})
+		})
+	}
+}
+
+func TestABacklogCrossesALineThatEndsEveryLargeRequest(t *testing.T) {
+	story(t, func(y yard) {
+		y.quarry.Reach()
+		for i := range 400 {
+			y.atQuarry().fill(i, 1)
+		}
+		y.quarry.Line.SetRate(500)
+		y.quarry.Line.SetBodyLimit(4<<10, 0)
+		y.quarry.Reach(y.a)
+		y.settle()
+		y.atQuarry().wantSameAs(y.at(y.c), held...)
+	})
+}
+
+func TestAnEdgeComparesBehindAProxyThatRefusesItsHashes(t *testing.T) {
+	story(t, func(y yard) {
+		y.at(y.a).fill(0, 2000)
+		y.settle()
+		y.quarry.Reach()
+		y.at(y.a).remove(numbered(5))
+		y.at(y.a).remove(numbered(1995))
+		y.quarry.Line.SetBodyLimit(4<<10, http.StatusRequestEntityTooLarge)
+		y.quarry.SetPrefixes("wagon/", "part/")
+		y.Rounds(3)
+		y.quarry.Reach(y.a)
+		y.settle()
+		y.atQuarry().wantSameAs(y.at(y.a), "wagon/")
+	})
+}
