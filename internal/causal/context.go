@@ -19,6 +19,9 @@ type Context struct {
 	// Needs is the stable part of Seen, in the order of the origins. Stable versions may have been trimmed, and nothing then
 	// names what they replaced, so a replica that lacks these refuses the context. A sound one never does.
 	Needs []Dot
+	// Witnesses are stable edits of any key, which a replica needs likewise. A context has some only while a member is expired,
+	// since a record that has been trimmed whole no longer names the delete which that member lacks.
+	Witnesses []Dot
 	// Bans are those of the record whose versions had yet to arrive.
 	Bans Bans
 	// Firsts stands in for the bans of first makings in a partial read, since those could not spare what it left out.
@@ -184,10 +187,10 @@ func (c *Context) labelsLacked(f *Frontier) DotSet {
 	return NewDotSet(labels...).Without(c.Except)
 }
 
-// With returns c and all that more has seen, with the latter's mark and epoch. more must have no horizon, and leave nothing out.
+// With returns c and all that more has seen, with the latter's mark, epoch and witnesses. more must have no horizon, and leave nothing out.
 func (c Context) With(more Context) Context {
 	c.Seen, c.Bans, c.Mark = c.Seen.Union(more.Seen), c.Bans.Union(more.Bans), more.Mark
-	c.Except, c.Epoch = c.Except.Without(more.Seen), more.Epoch
+	c.Except, c.Epoch, c.Witnesses = c.Except.Without(more.Seen), more.Epoch, more.Witnesses
 	c.Needs = mergeSorted(c.Needs, more.Needs, byOrigin, func(a, b Dot) Dot { return Dot{a.Origin, max(a.Counter, b.Counter)} })
 	c.Counts, c.Markers = c.Counts.Join(more.Counts), c.Markers.Join(more.Markers)
 	c.Mixed = c.Mixed.Join(more.Mixed).Keep(func(m Count) bool { return !c.Counts.Covers(m) })
@@ -211,6 +214,7 @@ const (
 	contextEpoch
 	contextFirsts
 	contextAncestry
+	contextWitnesses
 	contextFlagsEnd
 )
 
@@ -219,7 +223,8 @@ func (c Context) Append(b []byte) []byte {
 	tally := len(c.Counts)+len(c.Mixed)+len(c.Markers)+len(c.Summary) > 0
 	flags := flag(c.Mark.Counter > 0, contextMark) | flag(c.Horizon.Floor != 0, contextHorizon) |
 		flag(len(c.Except) > 0, contextExcept) | flag(len(c.Bans) > 0, contextBans) | flag(tally, contextTally) |
-		flag(c.Epoch != Epoch{}, contextEpoch) | flag(len(c.Firsts) > 0, contextFirsts) | flag(c.Ancestry != "", contextAncestry)
+		flag(c.Epoch != Epoch{}, contextEpoch) | flag(len(c.Firsts) > 0, contextFirsts) | flag(c.Ancestry != "", contextAncestry) |
+		flag(len(c.Witnesses) > 0, contextWitnesses)
 	b = codec.AppendUint(c.Seen.Append(codec.AppendUint(b, flags)), len(c.Needs))
 	for _, need := range c.Needs { // each is at or a little below the end of a range
 		i := c.Seen.lastRange(need.Origin)
@@ -249,6 +254,9 @@ func (c Context) Append(b []byte) []byte {
 	}
 	if flags&contextAncestry != 0 {
 		b = codec.AppendBytes(b, c.Ancestry)
+	}
+	if flags&contextWitnesses != 0 {
+		b = codec.AppendList(b, c.Witnesses, Dot.Append)
 	}
 	return b
 }
@@ -302,6 +310,9 @@ func ReadContext(r *codec.Reader) (c Context) {
 	}
 	if flags&contextAncestry != 0 {
 		c.Ancestry = string(r.Bytes())
+	}
+	if flags&contextWitnesses != 0 {
+		c.Witnesses = codec.ReadList(r, dotBytes, ReadDot)
 	}
 	if flags >= contextFlagsEnd || !rising(c.Needs, byOrigin) || !slices.IsSortedFunc(c.Horizon.Exceptions, cmp.Compare) {
 		r.Fail()

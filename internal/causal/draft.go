@@ -37,7 +37,8 @@ type Draft struct {
 // f is the replica's frontier at the record's moment.
 func NewDraft(c Context, h *Header, f *Frontier, origin Origin) (*Draft, error) {
 	d := &Draft{context: c, at: f, header: h, origin: origin}
-	if !f.Covers(c.Horizon.Baseline.Dot) || slices.ContainsFunc(c.Needs, func(need Dot) bool { return !f.Covers(need) }) {
+	lacks := func(need Dot) bool { return !f.Covers(need) }
+	if lacks(c.Horizon.Baseline.Dot) || slices.ContainsFunc(c.Needs, lacks) || slices.ContainsFunc(c.Witnesses, lacks) {
 		return nil, ErrLacksStable
 	}
 	if len(c.Firsts) > 0 {

@@ -102,6 +102,18 @@ func (f *Frontier) stableUpTo(o Origin) uint64 {
 	return Cover{Clock: f.Watermark, Retired: f.Retired}.Last(o)
 }
 
+// witnessesMax is about 100 bytes of a context. See journal/bugs/bug-known3-trimmed-delete.md.
+const witnessesMax = 8
+
+// Witnesses returns the last stable dots of the origins that have written latest. A member that is cut off lacks those first.
+func (f *Frontier) Witnesses() []Dot {
+	dots := f.Watermark.Dots()
+	slices.SortStableFunc(dots, func(a, b Dot) int { // an origin that has ended has no stamp left, and comes last
+		return cmp.Compare(f.LastStamp(b.Origin)%Ended, f.LastStamp(a.Origin)%Ended)
+	})
+	return slices.Clone(dots[:min(len(dots), witnessesMax)])
+}
+
 // LastStamp returns that of the last batch which the replica has of an origin, whether or not that has left the clock.
 func (f *Frontier) LastStamp(o Origin) int64 {
 	if life, inClock := f.Lives[o]; inClock {

@@ -169,7 +169,7 @@ func (d *draft) add(f field) error {
 		return fmt.Errorf("%q exists, and %w: read the document, and send the context that you get", f.path, ErrContextRequired)
 	case f.kind == kindMarker:
 		d.thinMarkers(n)
-	case f.kind == kindValue && d.crowded(n):
+	case f.kind == kindValue && d.crowded(n, f):
 		return fmt.Errorf("%q: %w", f.path, ErrTooManyValues)
 	}
 	return nil
@@ -180,17 +180,22 @@ func (d *draft) sees(p *part) bool {
 	return d.kernel.Sees(&p.of.Version) || p.bannedBy(d.Context.Bans)
 }
 
-// crowded reports whether a value would only add to too many.
-func (d *draft) crowded(n *node) bool {
-	unseen := 0
+// crowded reports whether a value would only add to too many different ones.
+func (d *draft) crowded(n *node, f field) bool {
+	if len(n.parts) < d.ValuesMax {
+		return false
+	}
+	var unseen distinctValues
 	for _, p := range n.parts {
-		if !p.dead && p.kind == kindValue {
-			if unseen++; d.sees(p) {
+		if p.kind == kindValue {
+			if unseen.add(p.value()); d.sees(p) {
 				return false
 			}
 		}
 	}
-	return unseen >= d.ValuesMax
+	before := len(unseen.values)
+	unseen.add(Value{JSON: f.text})
+	return len(unseen.values) > max(before, d.ValuesMax)
 }
 
 // markersMax is how many unseen markers a write leaves at one path. Only the slow model changes it.

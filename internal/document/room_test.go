@@ -1,6 +1,7 @@
 package document_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -54,5 +55,18 @@ func TestASummaryThatNoLongerMatchesRefusesOnlyWritesOverItsCounters(t *testing.
 	seen = d.write(`{"status":"fit","stock":{"note":"low"}}`, seen)
 	for _, patch := range []string{"", `{"stock":null}`, `{"stock":{"brake-pad-0099":0}}`, `{"stock":{"brake-pad-0099":{}}}`} {
 		d.mustReadAgain(patch, seen)
+	}
+}
+
+func TestEqualValuesDoNotCountTowardsAFieldsLimit(t *testing.T) {
+	d := newDepot(t, 1)
+	old := d.write(`{"mass":1}`, causal.Context{})
+	for i, status := range []string{"fit", "fit", "fit", "fit", "stopped", "stopped", "scrapped"} {
+		patch := fmt.Sprintf(`{"status":%q}`, status)
+		_, err := d.merge().Prepare(document.Write{Patch: []byte(patch), Context: old, ValuesMax: 2, Origin: d.Origin, Frontier: d.Frontier()})
+		if errors.Is(err, document.ErrTooManyValues) != (status == "scrapped") {
+			t.Fatalf("patch %d: %v", i, err)
+		}
+		d.write(patch, old)
 	}
 }

@@ -134,6 +134,7 @@ type Engine struct {
 	othersWrote   atomic.Bool
 	touched       touchedKeys
 	frontier      atomic.Pointer[sharedFrontier]
+	anyExpired    atomic.Bool
 	outdated      atomic.Uint64 // counts the calls of OutdateFrontiers
 	// earlierIncarnation is the end of the incarnation before, until the store durably knows of this one.
 	earlierIncarnation atomic.Pointer[Session]

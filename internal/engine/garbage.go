@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wide"
 )
 
 const (
@@ -69,7 +70,7 @@ func (g *Garbage) CollapseSoon(key string) {
 func (g *Garbage) notice(dot causal.Dot, e *causal.Edit) {
 	const spread = 0x9e3779b97f4a7c15
 	lot := (uint64(dot.Origin) + dot.Counter) * spread >> 32 % collapseEveryBytes
-	if document.IsKey(e.Key) && len(e.Awaits)+len(e.Bans) > 0 && lot < uint64(len(e.Value)) {
+	if document.IsKey(e.Key) && len(e.Awaits)+len(e.Bans) > 0 && lot < uint64(wide.Length(e.Value)) {
 		g.CollapseSoon(strings.Clone(e.Key))
 	}
 }

@@ -13,12 +13,17 @@ import (
 // aheadBytesMin is the least patch text that repays a copy of the frontier.
 const aheadBytesMin = 4 << 10
 
+// aheadWorkEach is how much work each op may take, beyond lockedWorkMax for all. It is that of a document with some hundred fields.
+const aheadWorkEach = 64 << 10
+
 // draftAhead drafts a request's small patches before it takes the write lock, so that several cores can share that work.
 //
 // It takes no lock on their keys. A draft is kept in its record's shape, so it goes when the
 // lookahead finds that the key may have been edited since. The patch is then drafted again under the lock.
 // So is one that fails or is refused here: only what is found under the lock may refuse a write.
-func (db *DB) draftAhead(ctx context.Context, pace *budget.Pace, ops []Op, held []shape) {
+//
+// It returns errLongDraft if the work proves great. Such requests must take turns, or in a flood all would run out of time together.
+func (db *DB) draftAhead(ctx context.Context, pace *budget.Pace, ops []Op, held []shape) error {
 	var places []int
 	bytes := 0
 	for i, op := range ops {
@@ -27,20 +32,24 @@ func (db *DB) draftAhead(ctx context.Context, pace *budget.Pace, ops []Op, held 
 		}
 	}
 	if bytes < aheadBytesMin || engine.StandsIn() { // whose next origin is drawn by lot
-		return
+		return nil
 	}
 	frontier, origin := db.eng.Frontier(), db.eng.Origin()
 	room := quickShapesMax + bytes // so that a request which waits holds little more than its body
-	for _, i := range places {
+	work := 0
+	for drafted, i := range places {
 		p, memory := db.documents.prepareUnlocked(ctx, ops[i], held[i].document, frontier, origin)
 		if p == nil || p.refusal != nil {
-			return
+			return nil
+		} else if work += p.cost.work; work > lockedWorkMax+drafted*aheadWorkEach {
+			return errLongDraft
 		} else if room -= memory; room < 0 {
-			return
+			return nil
 		}
 		held[i].ahead = p
 		pace.Yield()
 	}
+	return nil
 }
 
 // prepareUnlocked returns an op's draft and about how much memory that holds, or nil if it cannot make one. The record may be nil.

@@ -86,3 +86,20 @@ func TestEarlyDraftsDoNotEachHoldTheManyVersionsOfTheirKeys(t *testing.T) {
 		clients.Wait()
 	})
 }
+
+func TestABatchOnManyLargeDocumentsQueuesBeforeItHasMergedThemAll(t *testing.T) {
+	d := NewDepot(t, 1, Roomy)
+	var increments []kv.Op
+	for i := range 30 {
+		key := document.Prefix + Numbered(i)
+		patch := []byte(`{"n":0`)
+		for field := range 2000 {
+			patch = fmt.Appendf(patch, `,"%d":1`, field)
+		}
+		d.MustWrite(kv.Op{Key: key, Value: append(patch, '}')})
+		increments = append(increments, kv.Op{Key: key, Value: fmt.Appendf(nil, `{"%0200d":{"$inc":1}}`, 0)})
+	}
+	WantError(t, "a few", d.KV().DraftAhead(t.Context(), increments[:1]), nil)
+	WantError(t, "all", d.KV().DraftAhead(t.Context(), increments), kv.ErrLongDraft)
+	d.MustWrite(increments...)
+}

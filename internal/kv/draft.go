@@ -70,7 +70,7 @@ func (db *DB) draft(b *causal.Batch, req Request, held []shape, frontier *causal
 		if op.implied { // a retry will not have that context
 			answers[i].Answer = causal.Answer{Context: answers[i].To(op.Context), Whole: true}
 		}
-		answers[i].Epoch = members.Epoch()
+		answers[i].Epoch, answers[i].Witnesses = members.Epoch(), db.eng.Witnesses()
 	}
 	return answers, nil
 }

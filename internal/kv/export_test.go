@@ -40,4 +40,8 @@ func (db *DB) CheckPreconditions(ctx context.Context, req Request) (func() error
 	return func() error { return met.confirm(db.eng) }, err
 }
 
-var ErrRecordChanged = errRecordChanged
+func (db *DB) DraftAhead(ctx context.Context, ops []Op) error {
+	return db.draftAhead(ctx, new(db.Pace()), ops, make([]shape, len(ops)))
+}
+
+var ErrRecordChanged, ErrLongDraft = errRecordChanged, errLongDraft

@@ -100,7 +100,7 @@ func (i Item) First(n int) Item {
 		reading.LeaveOutRest(i.leftOut)
 		issued := i.Context
 		i.Context = reading.Context(&i.shown.Header, i.frontier)
-		i.Context.Mark, i.Context.Epoch = issued.Mark, issued.Epoch
+		i.Context.Mark, i.Context.Epoch, i.Context.Witnesses = issued.Mark, issued.Epoch, issued.Witnesses
 	}
 	if i.frontier == detachedFrontier {
 		i.Context = exactContext(i.Context, i.shown)

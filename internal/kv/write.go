@@ -59,6 +59,8 @@ type Request struct {
 	Fingerprint [16]byte
 	// Behind says that this member may lack edits which others have long had (R26).
 	Behind bool
+	// InDoubt says that an earlier attempt may have been made on another disk of this member.
+	InDoubt bool
 
 	begun bool
 	gaps  timegap.Gaps // in time, when it arrived
@@ -169,7 +171,9 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 	if wide.shapes != nil { // it holds keys that a crew may need
 		pace = budget.Pace{}
 	}
-	db.draftAhead(ctx, &pace, req.Ops, held.records)
+	if err := db.draftAhead(ctx, &pace, req.Ops, held.records); err != nil {
+		return nil, 0, err
+	}
 	idempotency := newIdempotencyRecord(req)
 	earlier, done, err := db.lookForRetry(ctx, idempotency)
 	if err != nil {
@@ -187,7 +191,7 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 			return true, err
 		}
 		fresh := req.FirstAttempt || req.DrawnAfter.Origin == db.eng.Incarnation()
-		if len(idempotency.id) > 0 && !fresh && db.eng.RetriesInDoubt() { // before any refusal, which would say that it was never made
+		if len(idempotency.id) > 0 && !fresh && (req.InDoubt || db.eng.RetriesInDoubt()) { // before any refusal, which would say that it was never made
 			return false, errRecordLost
 		}
 		return false, nil

@@ -109,6 +109,7 @@ func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Req
 		return nil, replica.Session{}, err
 	}
 	_, req.Behind = n.Behind()
+	req.InDoubt = req.IdempotencyKey != "" && n.incarnation.Load().gossip.RetriesInDoubt()
 	results, session, err := r.Write(ctx, req)
 	return results, session, syncingIfDamaged(err)
 }

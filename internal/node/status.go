@@ -215,7 +215,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		f.Wait.Since = time.Unix(disk.WaitingSince, 0).UTC()
 	}
 	f.ScrubAge = time.Duration(current.upkeep.scrubber.Status().AgeSeconds * float64(time.Second))
-	f.RecoveringEdits, f.RetriesInDoubt = current.recovery.Urgent(), current.replica.RetriesInDoubt()
+	f.RecoveringEdits, f.RetriesInDoubt = current.recovery.Urgent(), current.gossip.RetriesInDoubt()
 	for _, ix := range current.indexes.Statuses() {
 		if f.IndexLag = time.Duration(ix.LagSeconds) * time.Second; ix.Failing {
 			f.FailingIndexes = append(f.FailingIndexes, ix.Name)

@@ -131,6 +131,7 @@ func (g *Gossip) round(spare float64) error {
 		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {
 			g.logExpiries(g.NodeState.Get().Stability)
 			g.NodeState.Change(func(s *nodestate.State) { s.Stability = memory })
+			g.Replica.SetAnyExpired(memory.AnyExpired())
 		}
 		g.beat.review(time.Now(), g.core.Linger(), runtime.GOMAXPROCS(0))
 		g.tracker.Copies().NoteReach(reach(g.core))
@@ -140,6 +141,7 @@ func (g *Gossip) round(spare float64) error {
 			r.watermarkMoved = time.Now()
 		}
 		r.clock, r.stable, r.lag = clock, round.Watermark.Total()+round.RetiredEdits, time.Duration(g.lag.Swap(0))*time.Millisecond
+		g.countDoubt()
 		g.judgeDisk(rostered)
 		g.judgeLevel()
 	})

@@ -15,7 +15,7 @@ import (
 )
 
 // This file brings what peers and clients say to package nodestate, which decides
-// whether the member answers (R16). All but Ready, RosterUnknown, Distrust, Excuse, saveNodeState and newNonce need Gossip.mu.
+// whether the member answers (R16). All but Ready, RetriesInDoubt, RosterUnknown, Distrust, Excuse, saveNodeState and newNonce need Gossip.mu.
 
 // listeningTimeouts, in connect timeouts, is enough for a neighbour's call to time out, and for its next to bring its clock
 // over the slowest link on which a call connects at all.
@@ -28,6 +28,7 @@ type trust struct {
 	caughtUp bool              // it has been stale in this incarnation, and no longer is
 	poll     stability.Poll    // as of the last round, while it waits
 	excused  []causal.MemberID // from this wait, by the operator
+	counted  time.Time         // when the present minute of the doubt about retries began
 }
 
 // Ready reports whether this member may answer clients about keys.
@@ -145,6 +146,21 @@ func (g *Gossip) reviewDebuts(disk nodestate.State) {
 	if debuts, changed := g.tracker.ReviewDebuts(disk.Debuts, g.roster.Joined(), disk.Stale != ""); changed {
 		g.NodeState.Change(func(disk *nodestate.State) { disk.Debuts = debuts })
 		g.toTell.Send()
+	}
+}
+
+// RetriesInDoubt reports whether an idempotency key that this member does not know may be that of a write which it has made.
+func (g *Gossip) RetriesInDoubt() bool {
+	return g.NodeState.Get().DoubtMinutes > 0 || g.Replica.RetriesInDoubt()
+}
+
+// countDoubt is due each round. A pause of any length counts as one minute at most.
+func (g *Gossip) countDoubt() {
+	if g.NodeState.Get().DoubtMinutes == 0 || g.trust.counted.IsZero() {
+		g.trust.counted = time.Now()
+	} else if time.Since(g.trust.counted) >= time.Minute {
+		g.trust.counted = time.Now()
+		g.NodeState.Change(func(disk *nodestate.State) { disk.DoubtMinutes-- })
 	}
 }
 

@@ -73,6 +73,8 @@ type State struct {
 	LevelAt int64 `json:"level_at,omitempty"`
 	// WaitingSince is when the node began to wait with a stale disk, in Unix seconds.
 	WaitingSince int64 `json:"waiting_since,omitempty"`
+	// DoubtMinutes is how much more running time must pass before an idempotency key that this disk lacks is surely no retry.
+	DoubtMinutes int `json:"doubt_minutes,omitempty"`
 	// Debuts is its record of when other members were first ready to answer.
 	Debuts stability.Debuts `json:"debuts,omitempty"`
 	// Revoked lists, in order, the tokens that peers have said are revoked, until the records of that have come.

@@ -71,6 +71,7 @@ func (s *State) Accept(retention time.Duration) {
 	if s.Stale != "" {
 		s.Stability.Wary = retention
 	}
+	s.doubtRetries()
 	s.WaitingSince, s.Overridden = 0, s.Overridden || s.Replaced()
 	s.Stale, s.LogHeld, s.Refill, s.Refused, s.Floor, s.Mended = "", nil, false, false, nil, s.Began
 }
@@ -138,6 +139,20 @@ func (s *State) Review(e Evidence) {
 		if s.Stale != Founding { // which has only assumed that it has no past, so an earlier session must still stop it
 			s.Mended, s.MendedIn = max(s.Mended, s.Began, e.Beat), s.Began
 		}
+		if debut := s.Stale == Empty && e.Witnesses > 0 && !p.Later; !debut {
+			s.doubtRetries()
+		}
 		s.Stale, s.LogHeld, s.WaitingSince = "", nil, 0
+	}
+}
+
+// doubtMinutes outlasts the ten for which a retry is owed its first answer, though the first may be counted early.
+const doubtMinutes = 11
+
+// doubtRetries is part of the end of a wait. If another disk may have taken writes in this one's place, a salvage may yet
+// bring those, so their retries must not be made here. The engine judges a damaged disk, whose log says what it held.
+func (s *State) doubtRetries() {
+	if slices.Contains([]string{Empty, Restored, Copied, PutBack, RolledBack, PeerAhead, PeerHeard, ClientSeen}, s.Stale) {
+		s.DoubtMinutes = doubtMinutes
 	}
 }

@@ -148,7 +148,7 @@ func (p *play) lacksStable(v visit, w *write) bool {
 		}
 	}
 	return slices.ContainsFunc(w.Ops, func(op replica.Op) bool {
-		needs := append(slices.Clip(op.Context.Needs), op.Context.Horizon.Baseline.Dot)
+		needs := append(slices.Concat(op.Context.Needs, op.Context.Witnesses), op.Context.Horizon.Baseline.Dot)
 		return slices.ContainsFunc(needs, func(need causal.Dot) bool { return !v.before.Covers(need) && stable.Covers(need) })
 	})
 }

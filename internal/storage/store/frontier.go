@@ -71,3 +71,19 @@ func (s *Store) Watermark() causal.Clock { return *s.watermark.Load() }
 
 // publishWatermark lets reads go by the progress's watermark. It needs the store's mu.
 func (s *Store) publishWatermark() { s.watermark.Store(new(s.progress.Watermark.Clone())) }
+
+// witnesses are those of one watermark.
+type witnesses struct {
+	of   *causal.Clock
+	dots []causal.Dot
+}
+
+// Witnesses returns those of the present frontier. They must not be changed.
+func (s *Store) Witnesses() []causal.Dot {
+	known := s.witnesses.Load()
+	if known == nil || known.of != s.watermark.Load() {
+		known = &witnesses{s.watermark.Load(), s.Frontier().Witnesses()}
+		s.witnesses.Store(known)
+	}
+	return known.dots
+}

@@ -66,6 +66,8 @@ type Store struct {
 	mirrored      mirrored
 	watermark     atomic.Pointer[causal.Clock] // the progress's, and never changed in place
 
+	witnesses atomic.Pointer[witnesses]
+
 	retirements     atomic.Pointer[causal.Retirements] // replaced only with mu
 	retirementsLost atomic.Bool
 

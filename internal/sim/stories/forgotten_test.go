@@ -1,0 +1,70 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/causaltest"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+)
+
+func TestAnExpiredDepotRefusesAContextThatHasSeenADeleteWhichIsTrimmed(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		a.Put(wagon, "fit to run", causal.Context{})
+		settle(c)
+		isolate(c, away)
+		a.Delete(wagon, a.Get(wagon).Context)
+		c.Await("the delete to be trimmed", 200, func() bool { return len(a.Get(wagon).Context.Seen) == 0 })
+		for range 2 {
+			write := replica.Op{Key: wagon, Value: []byte("scrapped"), Context: causaltest.Carried(a.Get(wagon).Context)}
+			_, _, err := away.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{write}})
+			wantError(c, "the write", err, causal.ErrLacksStable)
+			restartAndAwait(c, a)
+		}
+		seen := b.Put(wagon, "scrapped", a.Get(wagon).Context)
+		c.Heal()
+		settle(c)
+		away.Put(wagon, "sold", seen)
+		away.Want(wagon, "sold")
+		c.Await("contexts to be short again", 200, func() bool { return len(a.Get(wagon).Context.Witnesses) == 0 })
+	})
+}
+
+// The first attempt never left its disk, so no peer shows that anything was forgotten.
+func TestARetryIsNotMadeAgainOnADiskThatReplacedTheOneWhichMadeIt(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"restored", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, _ := abc(c)
+				backup := a.Backup()
+				c.Partition(a)
+				_, err := keyedWrite(c, a, "17", []byte("booked"))
+				c.Must(err)
+				if a.PowerCut(); disk == "empty" {
+					a.Wipe()
+				} else {
+					a.Restore(backup)
+				}
+				c.Heal()
+				a.Start()
+				c.Await("it to answer", sim.ConvergeRounds, a.Node().Ready)
+				restartAndAwait(c, a)
+				c.Sleep(10 * time.Minute)
+				_, err = keyedWrite(c, a, "17", []byte("booked"))
+				wantError(c, "the retry", err, replica.ErrOutcomeUnknown)
+				check(c, has(a, "retries_in_doubt"), "it does not say why")
+				c.Await("the doubt to end", 3*60, func() bool { return !has(a, "retries_in_doubt") })
+
+				newcomer := c.Join(b)
+				c.Await("a new member to answer", sim.ConvergeRounds, newcomer.Node().Ready)
+				_, err = keyedWrite(c, newcomer, "18", []byte("booked"))
+				c.Must(err)
+			})
+		})
+	}
+}
