@@ -27,11 +27,12 @@ type Field struct {
 	// An edit then changes it only by cutting that part, or by writing at its Anchor or inside that.
 	Plain  bool
 	Holder PartID
+	// Unknown says that the field has too many concurrent values to be read at once. It is then empty.
+	Unknown bool
 }
 
-// Field returns what d has at a path, which may lead into an array.
-func (d *Document) Field(path string) Field {
-	f := Field{Plain: !d.partial && !d.HasBans() && !slices.ContainsFunc(d.versions, (*version).Remade)}
+func (d *Document) field(path string) Field {
+	f := Field{Plain: !d.HasBans() && !slices.ContainsFunc(d.versions, (*version).Remade)}
 	if n := d.nodes[path]; n.present() {
 		for _, v := range n.values {
 			f.Values = append(f.Values, v.JSON)

@@ -32,6 +32,8 @@ type Document struct {
 	memory   int
 	parsed   int // as in a Scratch
 	partial  bool
+	refocus  func(*Scratch, func(*Document)) // as in FocusBy
+	unsure   bool
 	rest     iter.Seq[*causal.Version] // the record's other versions, if Merge was not given all
 }
 

@@ -13,7 +13,8 @@ type Scratch struct {
 	nodes    slab[node]
 	children slab[*node]
 	byPath   map[string]*node
-	parsed   int // about how much memory the merge has gone through, and has not kept
+	focus    string // as in ScratchFor
+	parsed   int    // about how much memory the merge has gone through, and has not kept
 }
 
 var scratches = sync.Pool{New: func() any {

@@ -75,7 +75,7 @@ func (s *Scratch) versionOf(v causal.Version, fields []field, bans causal.Bans) 
 			continue
 		}
 		switch p := (part{field: f, of: parsed, number: parsed.count}); {
-		case v.Cut.Takes(p.number):
+		case v.Cut.Takes(p.number) || !s.keeps(p.path):
 		case p.bannedBy(bans):
 			parsed.banned = true
 		default:

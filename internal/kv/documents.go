@@ -83,6 +83,20 @@ func (d documents) mergeIn(ctx context.Context, scratch *document.Scratch, op Op
 		return err
 	}
 	defer d.dismiss(bytes)
+	var focusing error
+	err := d.mergeAdmitted(scratch, op, record, func(doc *document.Document) {
+		if doc.Partial() {
+			key := op.Key
+			doc.FocusBy(func(s *document.Scratch, use func(*document.Document)) {
+				focusing = cmp.Or(focusing, ctx.Err(), d.mergeAdmitted(s, Op{Key: key}, record, use))
+			})
+		}
+		use(doc)
+	})
+	return cmp.Or(err, focusing)
+}
+
+func (d documents) mergeAdmitted(scratch *document.Scratch, op Op, record store.Record, use func(*document.Document)) error {
 	heads, patches := record.Cursor(), record.Cursor()
 	first := heads.Page(store.Limit{Versions: documentVersionsMax})
 	if !heads.Valid() { // the store leaves a wide record's tombstones to its compaction

@@ -73,7 +73,7 @@ func (w *walker) addDecoded(some []candidate) error {
 			return c.err
 		}
 		var unplaced error
-		err := pg.now.Merge(pg.ctx, c.key, c.record, func(doc *document.Document) { unplaced = w.add(c, doc) })
+		err := pg.merge(c.key, c.record, func(doc *document.Document) { unplaced = w.add(c, doc) })
 		if err = cmp.Or(err, unplaced); err != nil {
 			return err
 		} else if pg.isFull() {

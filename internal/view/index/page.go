@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -94,6 +95,18 @@ func (p *page) itemsLacked() int {
 	return max(p.q.Limit, 1) - len(p.answer.Items)
 }
 
+// merge calls use with a document. It fails if the query has asked for a field that cannot be read at once.
+func (p *page) merge(key string, record store.Record, use func(*document.Document)) error {
+	var unsure error
+	err := p.now.Merge(p.ctx, key, record, func(doc *document.Document) {
+		if use(doc); doc.Unsure() {
+			unsure = fmt.Errorf("%w: a field of %q has too many concurrent values to be queried; overwrite or remove that field",
+				engine.ErrOverloaded, key[len(document.Prefix):])
+		}
+	})
+	return cmp.Or(err, unsure)
+}
+
 // matches reports whether the query chooses a document, and counts the work of that.
 func (p *page) matches(doc *document.Document) bool {
 	const bytesPerWork = 128
@@ -163,7 +176,7 @@ func (p *page) scan(keys store.Range) error {
 		}
 		key := records.Key()
 		p.work += documentWork
-		err := p.now.Merge(p.ctx, key, records.Peek(), func(doc *document.Document) { p.addScanned(key, doc) })
+		err := p.merge(key, records.Peek(), func(doc *document.Document) { p.addScanned(key, doc) })
 		if err = cmp.Or(records.Err(), err); err != nil {
 			return err
 		} else if err := p.pass([]byte(key)); err != nil {

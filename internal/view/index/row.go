@@ -34,11 +34,14 @@ type cell struct {
 // rowOf returns the row of a merged document, which is nil if it cannot be decoded. Every query that could match it then meets that error.
 func rowOf(doc *document.Document, fields []string) (r row) {
 	for i, path := range fields {
-		if doc == nil {
+		f := document.Field{Unknown: true}
+		if doc != nil {
+			f = doc.Field(path)
+		}
+		if f.Unknown {
 			r.cells[i] = cell{terms: []selector.Term{termAny}, intricate: true}
 			continue
 		}
-		f := doc.Field(path)
 		r.cells[i] = cell{terms: clipped(selector.Terms(f)), intricate: !f.Plain, holder: f.Holder}
 	}
 	r.bound(len(fields))
