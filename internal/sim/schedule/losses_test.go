@@ -131,7 +131,7 @@ func (l *losses) request(m *sim.Member) {
 	w.request, w.wipes = replica.Request{Ops: []replica.Op{op}, IdempotencyKey: fmt.Sprint(len(l.writes))}, l.wipes
 	first := w.request
 	first.FirstAttempt = true
-	ahead := slices.ContainsFunc(v.context.Needs, func(need causal.Dot) bool { return !m.Clock().Covers(need) })
+	ahead := slices.ContainsFunc(slices.Concat(v.context.Needs, v.context.Witnesses), func(need causal.Dot) bool { return !m.Clock().Covers(need) })
 	results, _, err := m.Node().Write(ctx, replica.Session{}, first)
 	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] || ahead && errors.Is(err, causal.ErrLacksStable) {
 		return
