@@ -57,7 +57,7 @@ func TestARunAcrossMachinesIsFilledRunAndReportedInParts(t *testing.T) {
 	var machines sync.WaitGroup
 	defer machines.Wait()
 	defer stop()
-	line := fmt.Sprint("field run --rate 100 --warmup 4s --duration 8s --kill-at 5s --down 2s --load=--quiet=3s --start ", time.Now().Unix()+3)
+	line := "field run --rate 100 --warmup 4s --duration 8s --kill-at 5s --down 2s --load=--quiet=3s"
 	for machine := range 2 {
 		args := append(append(strings.Fields(line), on(machine)...), "--out", filepath.Join(results, fmt.Sprint(machine)))
 		machines.Go(func() {
@@ -67,9 +67,18 @@ func TestARunAcrossMachinesIsFilledRunAndReportedInParts(t *testing.T) {
 			}
 		})
 	}
-	for done := []string{}; len(done) < 2 && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		done, _ = filepath.Glob(filepath.Join(results, "*", field.DoneFile))
+	awaitBoth := func(file string) (found []string) {
+		for ; len(found) < 2 && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			found, _ = filepath.Glob(filepath.Join(results, "*", file))
+		}
+		return found
 	}
+	serving := awaitBoth(field.ServingFile) // which may take any time on a busy machine
+	start := fmt.Appendln(nil, time.Now().Unix()+3)
+	for _, file := range serving {
+		must("", os.WriteFile(filepath.Join(filepath.Dir(file), field.StartFile), start, 0o644))
+	}
+	awaitBoth(field.DoneFile)
 
 	out := must(lab(t, "report --away d001=0s-1s", results))
 	wantFigures(t, out, "everywhere_p99 everywhere_p99_worst_10s wire_bytes back_to_current_max clock_offset_max core_idle_min")

@@ -66,6 +66,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Edge8: A backlog hardly crossed a slow line](bug-edge8-backlog-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Edge9: A member that caught up never collapsed a document](bug-edge9-never-collapsed.md) | 2027-01-09 | Fixed |
 | [Edge16: A batch with long keys could never be remade](bug-edge16-note-too-long.md) | 2027-01-09 | Fixed |
+| [Field1: The test of a run across machines failed on a starved machine](bug-field1-start-chosen-too-soon.md) | 2027-01-09 | Fixed |
 | [Known1: One push erased another edge's later writes](bug-known1-forged-bans.md) | 2027-01-09 | Fixed |
 | [Known3: An expired member showed a deleted value beside its successor](bug-known3-trimmed-delete.md) | 2027-01-09 | Fixed |
 | [Known4: An edge's write waited for its dead home](bug-known4-write-waits-for-a-dead-home.md) | 2027-01-09 | Fixed |

@@ -27,7 +27,7 @@ const (
 
 // A Run is one run's settings, which must be the same on every machine. Its fields are flags.
 type Run struct {
-	Start    int64         `required:"" placeholder:"UNIX-SECONDS" help:"When the load starts. Leave a minute for the members to start and find each other."`
+	Start    int64         `placeholder:"UNIX-SECONDS" help:"When the load starts. Leave a minute for the members to start and find each other. Without it, write the time to OUT/start once every machine has OUT/serving."`
 	Rate     float64       `default:"25000" help:"Edits a second, at all members together."`
 	Warmup   time.Duration `default:"20s" help:"Load before the timing starts."`
 	Duration time.Duration `default:"700s" help:"Timed load."`
@@ -63,17 +63,22 @@ func (m *Machine) Run(ctx context.Context, run Run, out string, log io.Writer) e
 		return nil
 	})
 
-	r := &runner{Machine: m, Run: run, out: out, start: time.Unix(run.Start, 0), clock: &clockWatch{}}
+	r := &runner{Machine: m, Run: run, out: out, clock: &clockWatch{}}
 	if run.KillAt > 0 && run.KillAt+run.Down >= run.Warmup+run.Duration {
 		return errors.New("the killed members must be back before the load ends\ntry: an earlier --kill-at, or 0")
 	}
-	if err := errors.Join(os.MkdirAll(out, 0o755), os.RemoveAll(filepath.Join(out, DoneFile))); err != nil {
+	for _, stale := range []string{ServingFile, StartFile, DoneFile} {
+		if err := os.RemoveAll(filepath.Join(out, stale)); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(out, 0o755); err != nil {
 		return err
 	}
 	token, err := os.ReadFile(r.path(clusterFolder, "admin", "token"))
 	r.token = strings.TrimSpace(string(token))
 	if err = errors.Join(err, r.keepTime(ctx, &background)); err == nil {
-		err = m.each(func(s *site) error { return r.play(ctx, s) })
+		err = r.playAll(ctx)
 	}
 	outcome := "every result is here\n"
 	if err != nil {
@@ -85,8 +90,18 @@ func (m *Machine) Run(ctx context.Context, run Run, out string, log io.Writer) e
 	return err
 }
 
-// play is one member's whole part.
-func (r *runner) play(ctx context.Context, s *site) error {
+// playAll starts every member, and then loads them.
+func (r *runner) playAll(ctx context.Context) error {
+	if err := r.each(func(s *site) error { return r.prepare(ctx, s) }); err != nil {
+		return err
+	} else if err := r.awaitStart(ctx); err != nil {
+		return err
+	}
+	return r.each(func(s *site) error { return r.play(ctx, s) })
+}
+
+// prepare starts one member and its edge.
+func (r *runner) prepare(ctx context.Context, s *site) error {
 	if err := os.Remove(filepath.Join(s.Dir, freshMark)); err != nil {
 		return fmt.Errorf("a run needs a replica that has just been filled: %w", err)
 	}
@@ -107,9 +122,17 @@ func (r *runner) play(ctx context.Context, s *site) error {
 	if s.Index == 0 {
 		err = r.Declare(ctx, member)
 	}
-	if err := errors.Join(err, s.startEdge(ctx)); err != nil {
+	return errors.Join(err, s.startEdge(ctx))
+}
+
+// play is one member's part in the load.
+func (r *runner) play(ctx context.Context, s *site) error {
+	member, err := client.New(s.URL, client.Options{Token: r.token})
+	if err != nil {
 		return err
 	}
+	defer member.Close()
+	out := filepath.Join(r.out, s.Name)
 	placement := load.Placement{Machine: r.index, HasEdge: s.edge != nil, HasIndex: r.Extras.Index}
 	var beside sync.WaitGroup
 	var besideErr error
