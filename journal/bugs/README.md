@@ -102,6 +102,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Record3: A linked member read a well-compressed document without its newest fields](bug-record3-compressed-patches.md) | 2027-01-09 | Fixed |
 | [Record4: A collapse left the index and the list of conflicts wrong](bug-record4-collapse-and-views.md) | 2027-01-09 | Fixed |
 | [Record5: A watch resumed in mid-batch got no reset after a restore](bug-record5-event-id-before-its-state.md) | 2027-01-09 | Fixed |
+| [Record6: A replayed removal uncovered a conflict that was never listed](bug-record6-replayed-removal-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
 | [Sets1: The offset of a recovered sum is renamed with the other life](bug-sets1-offset-of-a-copy.md) | 2027-01-05 | Fixed |
 | [D3 P11: A sum that went on after its fold counted twice](bug-d3-sum-after-its-fold.md) | 2027-01-05 | Fixed |
 | [D4: A lost increment was taken off a stocktake](bug-d4-lost-increment.md) | 2027-01-05 | Fixed |
