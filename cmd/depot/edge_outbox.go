@@ -45,7 +45,7 @@ func (*edgeOutboxCmd) Help() string {
 // An outboxWrite is one write of an operation. Op and what follows are spelled as in a batch.
 type outboxWrite struct {
 	Label  string    `json:"label"`
-	State  string    `json:"state"` // "pending", "made" or "set_aside"
+	State  string    `json:"state"` // "pending", "made", "set_aside" or "orphan"
 	Home   string    `json:"home"`
 	Time   time.Time `json:"time"`
 	Author string    `json:"author"`
@@ -55,6 +55,7 @@ type outboxWrite struct {
 	Value  *string         `json:"value,omitempty"`
 	Binary []byte          `json:"value_base64,omitempty"`
 	Patch  json.RawMessage `json:"patch,omitempty"`
+	Sums   json.RawMessage `json:"sums,omitempty"`
 }
 
 func newOutboxWrite(entry edge.Entry, w wire.Write) outboxWrite {
@@ -101,6 +102,9 @@ func (c *edgeOutboxCmd) Run(t *terminal.Terminal) error {
 	if tally.aside > 0 {
 		t.Notef("%s set aside", display.Count(tally.aside, "write"))
 	}
+	if tally.orphans > 0 {
+		t.Notef("%s kept that the members no longer have", display.Count(tally.orphans, "write"))
+	}
 	if c.SetAside {
 		if err := outbox.SetAside(); err != nil {
 			return fmt.Errorf("set aside: %w", err)
@@ -127,8 +131,8 @@ func (c *edgeOutboxCmd) Run(t *terminal.Terminal) error {
 
 // An outboxTally goes through an outbox, and counts its writes.
 type outboxTally struct {
-	pending, made, aside int
-	unreadable           []error
+	pending, made, aside, orphans int
+	unreadable                    []error
 }
 
 func (n *outboxTally) each(outbox *edge.Outbox, visit func(outboxWrite) error) error {
@@ -149,7 +153,14 @@ func (n *outboxTally) each(outbox *edge.Outbox, visit func(outboxWrite) error) e
 			}
 		}
 	}
-	return nil
+	return outbox.EachOrphan(func(o edge.Orphan) error {
+		n.orphans++
+		w := newOutboxWrite(edge.Entry{Op: wire.Op{Author: o.Author}, Label: o.Name, Time: o.Time}, o.Write)
+		if w.State = "orphan"; o.Sums {
+			w.Op, w.Sums, w.Patch = "sums", w.Patch, nil
+		}
+		return visit(w)
+	})
 }
 
 func (n *outboxTally) export(outbox *edge.Outbox, to io.Writer) error {

@@ -68,14 +68,6 @@ func (c *comparison) release() {
 	c.staged = nil
 }
 
-// checkRoom passes a comparison whose install, which writes what is staged once more, would leave room for clients' writes.
-func (c *comparison) checkRoom() error {
-	if staged := c.staged.Size() + 2*c.staged.Unflushed(); c.e.db.Volume.Room() <= staged {
-		return fmt.Errorf("the disk has no room to install the parent's records, of which %d bytes have come", staged)
-	}
-	return nil
-}
-
 // records returns a walk of the view, with the stage on top.
 func (c *comparison) records() pair {
 	both := pair{lower: c.e.db.Tree.Walk(), upper: c.staged.Walk()}

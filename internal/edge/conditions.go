@@ -15,7 +15,7 @@ type facts struct {
 	sync                              SyncStatus
 	failure                           error
 	diskFull, retriesInDoubt, filling bool
-	outboxDamaged                     bool
+	stale, orphans, outboxDamaged     bool
 	viewHoles                         int
 }
 
@@ -36,6 +36,12 @@ func judge(f facts) []health.Condition {
 	add(f.outboxDamaged, "outbox_damaged", health.Critical,
 		"every copy of part of the outbox was damaged", "writes that had not been sent may be lost; the others are sent as usual",
 		"check the disk, list what is lost with depot edge outbox --export, and then end this with depot edge outbox --set-aside")
+	add(f.stale, "stale_disk", health.Critical,
+		"the records here lack some of this edge's own writes, as when its data folder is a copy", "every key is refused until this edge has caught up with a parent",
+		"restore the link; or, if the folder was only moved, start once with --accept-stale-data")
+	add(f.orphans, "orphans_kept", health.Warning,
+		"the members have lost writes that this edge had", "those no longer show here, and their only copies may be on this disk",
+		"save them with depot edge outbox --export, enter again those that are wanted, and then end this with depot edge outbox --set-aside")
 	add(f.viewHoles > 0, "records_damaged", health.Warning,
 		fmt.Sprintf("%d ranges of keys cannot be read", f.viewHoles), "those keys are refused until a parent has sent them again", "check the disk")
 	add(!f.sync.Linked && f.sync.Failure != "", "no_peers", health.Warning,

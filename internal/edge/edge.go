@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
@@ -53,7 +52,10 @@ type Edge struct {
 	pusher pusher
 	census atomic.Pointer[census]
 
-	heeded atomic.Bool // a session has shown that the disk was restored
+	lastRunBegan uint64      // as the disk had it at the start
+	heeded       atomic.Bool // a session has shown that the disk was restored
+	caughtUp     atomic.Bool // some pull has had a commit
+	cramped      atomic.Bool // the last pull lacked room
 
 	written, delivered, damageFound atomic.Uint64
 
@@ -110,14 +112,14 @@ func (e *Edge) start() error {
 		e.opts.Logger.Error("the data folder was damaged, so records are refused until a parent has been reached")
 		st.dropView()
 	}
-	folder, err := datadir.Identify(e.opts.FS, e.path(ownerFile))
-	if err != nil {
+	if copied, err := e.isCopy(st); err != nil {
 		return err
-	} else if st.Folder != "" && st.Folder != folder {
-		e.opts.Logger.Warn("the data folder is a copy, and may lack the records of recent writes")
-		st.doubtRetries()
+	} else if copied {
+		e.opts.Logger.Warn("the data folder is a copy, and may lack recent writes", "answering", e.opts.AcceptStaleData)
+		st.distrustDisk()
 	}
-	st.Folder, st.Owner = folder, owner{e.opts.Name, e.opts.Cluster}
+	st.Stale, st.Owner = st.Stale && !e.opts.AcceptStaleData, owner{e.opts.Name, e.opts.Cluster}
+	e.lastRunBegan = st.Began
 	e.state.Store(st)
 	roomy, cancel := e.db.Volume.UnlessFull(e.ctx)
 	defer cancel()
@@ -125,7 +127,10 @@ func (e *Edge) start() error {
 		b.Delete(recoveredKey)
 		return nil
 	})
-	if errors.Is(err, db.ErrFull) || disk.NoSpace(context.Cause(roomy)) {
+	if err == nil {
+		err = e.renewMarker(roomy)
+	}
+	if errors.Is(err, db.ErrFull) || disk.NoSpace(err) || disk.NoSpace(context.Cause(roomy)) {
 		return nil
 	}
 	return err
@@ -139,6 +144,7 @@ func (e *Edge) Close() error {
 	e.stop()
 	brief, cancel := context.WithTimeout(context.Background(), closeWait)
 	defer cancel()
+	_ = e.renewMarker(brief)
 	_ = e.db.Sync(brief, e.state.Load().position)
 	e.db.Interrupt()
 	e.workers.Wait()

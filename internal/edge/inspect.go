@@ -102,6 +102,17 @@ func (o *Outbox) Entries() iter.Seq2[Entry, error] {
 	}
 }
 
+// EachOrphan visits the writes that the edge has kept since the members lost them.
+func (o *Outbox) EachOrphan(visit func(Orphan) error) error {
+	return each(o.db.Tree, orphanTable.all(), func(key, value []byte) error {
+		orphan, err := parseOrphan(key, value)
+		if err != nil {
+			return err
+		}
+		return visit(orphan)
+	})
+}
+
 // Unblock lets the operations that are in the outbox now be made without waiting for any other edge's. Those in doubt still wait.
 func (o *Outbox) Unblock() error { return o.allow(unblockFile) }
 
@@ -109,9 +120,9 @@ func (o *Outbox) Unblock() error { return o.allow(unblockFile) }
 func (o *Outbox) Remake() error { return o.allow(remakeFile) }
 
 // SetAside has the edge keep, and not make, each operation that is in the outbox now and that its home finds in doubt.
-// It also accepts the loss of those that the edge has found damaged.
+// It also accepts the loss of those that the edge has found damaged, and ends its report of orphans.
 func (o *Outbox) SetAside() error {
-	return errors.Join(o.allow(asideFile), disk.Save(o.files, o.files.PathJoin(o.dir, acceptedFile), o.state.DamagedAt))
+	return errors.Join(o.allow(asideFile), disk.Save(o.files, o.files.PathJoin(o.dir, acceptedFile), o.state.lastLoss()))
 }
 
 // allow leaves a file, which the edge reads when a home next says that an operation is waiting.

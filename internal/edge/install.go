@@ -23,7 +23,13 @@ func (p *pull) install(commit wire.Commit) error {
 	if err := c.export(load, b); err != nil { // the slow part, for which no client waits
 		return fmt.Errorf("write out what was staged: %w", err)
 	}
-	if err := e.release(p.ctx, e.givenUpReceipts(commit)); err != nil {
+	givenUp := e.givenUpReceipts(commit)
+	if commit.Lost {
+		if err := p.keepOrphans(commit, givenUp); err != nil {
+			return fmt.Errorf("keep what the members have lost: %w", err)
+		}
+	}
+	if err := e.release(p.ctx, givenUp); err != nil {
 		return fmt.Errorf("release the writes whose receipts were given up: %w", err)
 	}
 	err = e.update(p.ctx, func() error {
@@ -73,7 +79,7 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 	}
 	e.noteEnded(b, b.Changed, st.outbox, next.outbox)
 	// After any loss, an install may bring back a version that the overlays were worked out without.
-	backwards := commit.Lost || next.LostBefore > 0 || st.Parent == 0 || len(p.comparison.holes) > 0 || !slices.Equal(st.Installed, p.grant.prefixes)
+	backwards := commit.Lost || next.LostBefore > 0 || st.unready() != nil || len(p.comparison.holes) > 0 || !slices.Equal(st.Installed, p.grant.prefixes)
 	for id, s := range st.outbox {
 		backwards = backwards || next.outbox[id].made < s.made
 		// The operations so far need only the clock so far. The new one may have edits that their home cannot get, or hide a give-up.
@@ -95,6 +101,8 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 		clear(e.open) // the view may have lost the sums that their next increments would have to continue
 	}
 	next.Parent, next.Disk, next.Address, next.Installed = p.parent, p.disk, p.address, p.grant.prefixes
+	next.Stale = false
+	next.keepSpares(b, nil)
 	next.Rebuilding, next.installs = backwards && len(next.outbox) > 0, st.installs+1
 	next.Purging = next.Purging || !slices.Equal(meet(st.Installed, next.Installed), st.Installed)
 	b.Reset = b.Reset || commit.Lost || !slices.Equal(st.Installed, next.Installed)

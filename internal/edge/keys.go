@@ -21,6 +21,7 @@ const (
 	runTable    table = 'c' // run → its last position
 	streamTable table = 'd' // stream → how far it has been written, made and released
 	lostTable   table = 'e' // label → a mark that every copy of the operation was damaged
+	orphanTable table = 'f' // name, kind, key → a write that the members no longer have
 
 	retryTable table = 'i' // era, idempotency key → the first answer
 
@@ -39,6 +40,8 @@ var (
 	metaKey   = metaTable.key("meta")
 	cursorKey = metaTable.key("cursor")
 	eraAgeKey = metaTable.key("era")
+	markerKey = metaTable.key("marker")
+	spareKey  = metaTable.key("spare")
 	// recoveredKey is left by release 2.0, if it was killed while it recovered from a damaged log.
 	recoveredKey = metaTable.key("recovered")
 )

@@ -18,7 +18,7 @@ import (
 // reportEvery is how often a parent is told of the edge's state, for its operators.
 const reportEvery = 10 * time.Second
 
-// greetingWait bounds the first word from a parent after a start, as far as writes wait for it.
+// greetingWait bounds the first word from a parent after a start, as far as calls wait for it.
 const greetingWait = 5 * time.Second
 
 var errRestart = errors.New("the pull must begin again")
@@ -27,9 +27,9 @@ var errRestart = errors.New("the pull must begin again")
 type link struct {
 	caller
 	began signal.Nudge // a pull has
-	// greeting ends when the first pull has had a commit, or has failed.
-	greeting    context.Context
-	endGreeting context.CancelFunc
+	// greeting ends when the first pull has had the edge's receipts or a commit, or has failed. briefGreeting lasts greetingWait at most.
+	greeting, briefGreeting context.Context
+	endGreeting             context.CancelFunc
 
 	mu        sync.Mutex
 	now       linkState
@@ -54,7 +54,9 @@ func (l *link) init(e *Edge) {
 	st := e.state.Load()
 	l.transport, l.began, l.addresses, l.endPull = e.opts.Transport, signal.NewNudge(), map[causal.MemberID]string{}, func(error) {}
 	l.policy.Store(&policy{st.Revoked, st.Declared})
-	l.greeting, l.endGreeting = context.WithTimeout(e.ctx, greetingWait)
+	greeting, end := context.WithCancel(e.ctx)
+	brief, endBrief := context.WithTimeout(greeting, greetingWait)
+	l.greeting, l.briefGreeting, l.endGreeting = greeting, brief, func() { end(); endBrief() }
 	if l.now.address = e.opts.Parents[0]; slices.Contains(e.opts.Parents, st.Address) {
 		l.now.address, l.addresses[st.Parent] = st.Address, st.Address
 	}

@@ -38,10 +38,13 @@ func (e *Edge) maintainOnce(ran time.Duration) (err error) {
 	if ran%scrubEvery == 0 {
 		err = e.db.Scrub(e.ctx)
 	}
-	err = errors.Join(err, e.refreshGrant(), e.repair(), e.purge(), e.db.Reclaim(e.ctx, e.store), e.ageEra(ran))
+	err = errors.Join(err, e.refreshGrant(), e.repair(), e.releaseSpares(), e.purge(), e.db.Reclaim(e.ctx, e.store), e.ageEra(ran))
 	e.db.Volume.KeepBallast()
 	if ran%syncEvery == 0 {
 		err = errors.Join(err, e.db.Sync(e.ctx, e.state.Load().position))
+	}
+	if ran > 0 && ran%markerEvery == 0 {
+		err = errors.Join(err, e.renewMarker(e.ctx))
 	}
 	return errors.Join(err, e.forgetAcceptedLoss())
 }
@@ -64,7 +67,7 @@ func (e *Edge) noteDamage(err error) {
 // repair ends the holes that damage has left: in the view by a comparison, and elsewhere by an update.
 func (e *Edge) repair() error {
 	st := e.state.Load()
-	if (st.Parent == 0 || len(viewTable.holes(e.db.Tree)) > 0) && e.link.state().following {
+	if (st.unready() != nil || len(viewTable.holes(e.db.Tree)) > 0) && e.link.state().following {
 		e.link.restart() // the next pull compares
 	}
 	if len(overlayTable.holes(e.db.Tree)) > 0 {

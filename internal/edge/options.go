@@ -25,8 +25,10 @@ type Options struct {
 	Memory      int64 // the budget for caches and buffers
 	LogLimit    int64 // disk for the write-ahead log, which is also how far behind a watch may fall
 	MaxSiblings int
-	Version     string
-	Logger      *slog.Logger
+	// AcceptStaleData has the edge answer from a folder that is a copy, without first catching up.
+	AcceptStaleData bool
+	Version         string
+	Logger          *slog.Logger
 
 	FS        vfs.FS
 	Transport http.RoundTripper

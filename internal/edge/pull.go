@@ -27,15 +27,17 @@ type pull struct {
 	address string
 	grant   *grant
 
-	parent     causal.MemberID
-	disk       uint64
-	declared   string       // the digest of the declarations that the parent takes the edge to have
-	comparison *comparison  // until its install
-	changes    wire.Changes // since the last commit, outside a comparison
-	stable     causal.Clock // by stream, what the parent has said may leave the outbox
-	replaced   causal.Clock // by stream, the last of the edge's labels that a ban or an offset has named since the last commit
-	committed  bool
-	worked     bool // some frame of records, or a commit, has been taken
+	declared     string // the digest of the declarations that the parent takes the edge to have
+	parent       causal.MemberID
+	disk         uint64
+	comparison   *comparison  // until its install
+	changes      wire.Changes // since the last commit, outside a comparison
+	changesBytes int64
+	stable       causal.Clock // by stream, what the parent has said may leave the outbox
+	replaced     causal.Clock // by stream, the last of the edge's labels that a ban or an offset has named since the last commit
+	alone        bool         // the parent is the only member
+	committed    bool
+	worked       bool // some frame of records, or a commit, has been taken
 }
 
 // run resumes if it can, and compares otherwise. It always ends with an error.
@@ -43,7 +45,7 @@ func (p *pull) run() error {
 	e, st := p.e, p.e.state.Load()
 	position := st.cursor.resume
 	wasLevel := st.Parent != 0 && slices.Equal(st.Installed, p.grant.prefixes) && len(viewTable.holes(e.db.Tree)) == 0
-	if !wasLevel {
+	if !wasLevel || st.Stale {
 		position = nowhere
 	}
 	if err := p.request(wire.Pull{Position: position}); refusalOf(err).Code != "compare_required" {
@@ -82,7 +84,11 @@ func (p *pull) request(request wire.Pull) error {
 // take is the step for one frame.
 func (p *pull) take(frame wire.Frame) error {
 	if hello, ok := frame.(wire.Hello); ok {
-		return p.greet(hello)
+		if err := p.greet(hello); err != nil {
+			return err
+		}
+		p.alone = hello.Alone
+		return p.takeReceipts(hello.Receipts)
 	} else if p.parent == 0 {
 		return errOutOfOrder
 	}
@@ -109,7 +115,7 @@ func (p *pull) take(frame wire.Frame) error {
 	if p.comparison != nil { // the view's receipts are not yet this parent's
 		return nil
 	}
-	return p.e.release(p.ctx, p.stable)
+	return p.e.settle(p.ctx, p.stable, p.alone)
 }
 
 // greet keeps what a hello says. Names are permanent, so a parent that is behind takes none away.
@@ -151,9 +157,25 @@ func (p *pull) greet(hello wire.Hello) error {
 	return nil
 }
 
+// takeReceipts acts on those of a hello, which come ahead of the records.
+func (p *pull) takeReceipts(receipts []wire.Receipt) error {
+	if receipts == nil {
+		return nil
+	} else if err := p.e.heedReceipts(p.ctx, receipts); err != nil {
+		return err
+	}
+	p.e.link.endGreeting()
+	if err := p.e.makeRoom(p.ctx, receipts); err != nil {
+		return err
+	} else if p.e.state.Load().Stale && p.comparison == nil {
+		return errRestart
+	}
+	return nil
+}
+
 // stage holds changes until their commit.
 func (p *pull) stage(changes wire.Changes) error {
-	if p.noteReplaced(changes); len(changes) > 0 && p.e.db.Volume.Spent() {
+	if p.noteReplaced(changes); len(changes) > 0 && !p.hasRoomFor(changes) {
 		return db.ErrFull
 	} else if p.comparison == nil {
 		p.changes = append(p.changes, changes...)
@@ -208,6 +230,7 @@ func (p *pull) commit(c wire.Commit) (err error) {
 	}
 	if err == nil && !p.committed { // whatever has been staged is now either installed or out of date
 		err = disk.RemoveAll(p.e.opts.FS, p.e.path(stageDir))
+		p.e.caughtUp.Store(true)
 		p.e.link.endGreeting()
 	}
 	if p.committed = true; err == nil {

@@ -47,6 +47,9 @@ func (e *Edge) pin(ctx context.Context) (m moment, _ error) {
 // view calls read with one moment, then waits until the position that it returns is durable.
 // So no crash can take back what a client is shown, and the session covers it.
 func (e *Edge) view(ctx context.Context, after engine.Session, read func(moment) (position uint64, err error)) (engine.Session, error) {
+	if err := e.awaitGreeting(ctx, false); err != nil {
+		return engine.Session{}, e.explain(err)
+	}
 	st, err := e.pin(ctx)
 	if err != nil {
 		return engine.Session{}, e.explain(err)
@@ -56,7 +59,7 @@ func (e *Edge) view(ctx context.Context, after engine.Session, read func(moment)
 		position, err = read(st)
 	}
 	st.tree.Close()
-	if e.heed(ctx, err); err == nil {
+	if e.heed(ctx, after, err); err == nil {
 		err = e.db.Sync(ctx, max(position, st.floor))
 	}
 	if err != nil {
@@ -67,8 +70,8 @@ func (e *Edge) view(ctx context.Context, after engine.Session, read func(moment)
 
 // admit passes a client whose last answer came at the moment after, if the edge has records to show it.
 func (st *state) admit(tree reader, after engine.Session) error {
-	if st.Parent == 0 {
-		return ErrFilling
+	if err := st.unready(); err != nil {
+		return err
 	}
 	return st.checkSession(tree, after)
 }
@@ -76,7 +79,7 @@ func (st *state) admit(tree reader, after engine.Session) error {
 // explain turns an error of the storage, or of a wait, into one for a client.
 func (e *Edge) explain(err error) error {
 	switch gaveUp := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled); {
-	case errors.Is(err, ErrNotHeld), err == ErrFilling, errors.Is(err, engine.ErrSessionLost), err == kv.ErrTooManyBytes:
+	case errors.Is(err, ErrNotHeld), errors.Is(err, ErrFilling), errors.Is(err, engine.ErrSessionLost), err == kv.ErrTooManyBytes:
 		return err
 	case errors.Is(err, db.ErrClosed):
 		return engine.ErrClosed
@@ -200,7 +203,7 @@ func (m *meta) memberName(id causal.MemberID) string {
 func (e *Edge) Revoked(tokenID string) bool { return e.link.policy.Load().revoked[tokenID] }
 
 // Ready reports whether the edge has a view to answer from.
-func (e *Edge) Ready() bool { return e.state.Load().Parent != 0 }
+func (e *Edge) Ready() bool { return e.state.Load().unready() == nil }
 
 // Declared is LastDeclared, once the edge has heard from a parent.
 func (e *Edge) Declared(context.Context) (*declared.Snapshot, error) {

@@ -133,20 +133,22 @@ func endBeforeLost(request *wire.Push) {
 	}
 }
 
-// forgetAcceptedLoss ends the reports of damage, once an operator has accepted it.
+func (m *meta) lastLoss() uint64 { return max(m.DamagedAt, m.OrphanedAt) }
+
+// forgetAcceptedLoss ends the reports of damage and of orphans, once an operator has accepted those.
 func (e *Edge) forgetAcceptedLoss() error {
 	var accepted uint64
-	if e.state.Load().DamagedAt == 0 || disk.Load(e.opts.FS, e.path(acceptedFile), &accepted) != nil {
+	if e.state.Load().lastLoss() == 0 || disk.Load(e.opts.FS, e.path(acceptedFile), &accepted) != nil {
 		return nil
 	}
 	return e.update(e.ctx, func() error {
-		if e.state.Load().DamagedAt != accepted {
+		if e.state.Load().lastLoss() != accepted {
 			return nil
 		} else if err := e.clearTable(lostTable); err != nil {
 			return err
 		}
 		b, next := new(db.Batch), *e.state.Load()
-		next.DamagedAt = 0
+		next.DamagedAt, next.OrphanedAt = 0, 0
 		next.meta.save(b)
 		return e.commit(e.ctx, b, next)
 	})

@@ -66,13 +66,6 @@ func (st *state) checkSession(tree reader, after engine.Session) error {
 
 var errSessionAhead = fmt.Errorf("%w", engine.ErrSessionLost)
 
-// heed puts retries in doubt if a call's error shows that the disk has been restored. Once after each start is enough.
-func (e *Edge) heed(ctx context.Context, err error) {
-	if err == errSessionAhead && !e.heeded.Load() {
-		e.heeded.Store(e.updateMeta(ctx, (*meta).doubtRetries) == nil)
-	}
-}
-
 // CheckSession returns the error that a call would get from a client whose last answer came at the moment after.
 func (e *Edge) CheckSession(after engine.Session) error {
 	_, err := e.view(e.ctx, after, func(moment) (uint64, error) { return 0, nil })

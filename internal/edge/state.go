@@ -29,14 +29,18 @@ type meta struct {
 	MovedAt uint64 `json:"moved_at"`
 	// DamagedAt is the position at which every copy of some change was last found damaged, until an operator accepts that.
 	DamagedAt uint64 `json:"damaged_at,omitempty"`
+	// OrphanedAt is likewise the position at which orphans were last kept.
+	OrphanedAt uint64 `json:"orphaned_at,omitempty"`
 	// Owner is a second copy of the ownerFile.
 	Owner owner `json:"owner"`
-	// Folder is the identity of the folder's ownerFile, which no copy of that file has.
+	// Folder is the identity of the folder's ownerFile, which release 2.0 used for a marker.
 	Folder string `json:"folder"`
 
 	// Parent is the member that the view was installed from, and Address where that was. Parent is zero while there is no view.
 	Parent  causal.MemberID `json:"parent"`
 	Address string          `json:"address"`
+	// Stale says that the view lacks writes that the edge has acknowledged. No record may be read before the next install.
+	Stale bool `json:"stale,omitempty"`
 	// Disk is that of the parent's last hello.
 	Disk uint64 `json:"disk"`
 	// Installed has the prefixes whose records are in the view.
@@ -75,6 +79,7 @@ type state struct {
 	meta
 	cursor cursor
 	outbox streams
+	spare  causal.Clock // each stream's last operation that is kept only as a spare
 
 	position uint64
 	// floor is the last position that changed what any key shows, or how sessions are spelled. Every read waits for it to be durable.
@@ -108,7 +113,9 @@ func loadState(d *db.DB) (*state, causal.Clock, error) {
 		}
 		return err
 	})
-	return st, clock, errors.Join(metaErr, cursorErr, clockErr, streamErr)
+	spare, spareErr := d.Tree.Get(spareKey)
+	st.spare = causal.ReadClock(codec.NewReader(spare))
+	return st, clock, errors.Join(spareErr, metaErr, cursorErr, clockErr, streamErr)
 }
 
 func eachOrigin(tree *lsm.Tree, t table, visit func(causal.Origin, []byte) error) error {

@@ -79,9 +79,10 @@ func (e *Edge) syncStatus() SyncStatus {
 	}
 	e.pusher.mu.Lock()
 	defer e.pusher.mu.Unlock()
+	spare := st.sparesWith(nil)
 	for _, id := range slices.Sorted(maps.Keys(st.outbox)) {
 		stream := st.outbox[id]
-		s.Outbox, s.Pending = s.Outbox+stream.last-stream.released, s.Pending+stream.last-stream.made
+		s.Outbox, s.Pending = s.Outbox+stream.last-max(stream.released, spare[id]), s.Pending+stream.last-stream.made
 		if reason := e.pusher.deliveries[id].waiting; reason != "" && stream.made < stream.last {
 			s.Waiting = append(s.Waiting, Wait{st.memberName(stream.home), stream.last - stream.made, reason})
 		}
@@ -128,13 +129,14 @@ func (e *Edge) Status() Status {
 
 		Conditions: judge(facts{
 			sync: sync, failure: e.db.Failure(), diskFull: e.db.Volume.Full(), retriesInDoubt: st.retriesInDoubt(),
-			filling:       st.Parent == 0 || !slices.Equal(meet(sync.Prefixes, st.Installed), sync.Prefixes),
+			stale: st.Stale, orphans: st.OrphanedAt > 0,
+			filling:       st.unready() != nil || !slices.Equal(meet(sync.Prefixes, st.Installed), sync.Prefixes),
 			outboxDamaged: st.DamagedAt > 0, viewHoles: len(viewTable.holes(e.db.Tree)),
 		}),
 	}
 	s.Damage.Found, s.Damage.Ranges = e.damageFound.Load(), len(e.db.Tree.Holes())
 	e.peek(func() { s.ClockDigest, s.EditsTotal = e.clock.Digest(), e.clock.Total() })
-	if st.Parent != 0 {
+	if st.unready() == nil {
 		s.State = "ready"
 	}
 	if sync.Linked {

@@ -27,8 +27,11 @@ var errGapInFlight = fmt.Errorf("%w: %v", engine.ErrOutcomeUnknown, engine.ErrTi
 // On any error but ErrOutcomeUnknown, this call has written nothing.
 func (e *Edge) Write(ctx context.Context, after engine.Session, req kv.Request) (results []kv.Result, _ engine.Session, refusal error) {
 	arrived := e.gaps.Look()
-	if e.state.Load().mayBeRetry(req) {
-		<-e.link.greeting.Done() // whose receipts show whether the disk has been restored, and so lacks the record of the first attempt
+	// A restored disk lacks the record of a retry's first attempt, and would judge a condition by old records.
+	if retry := e.state.Load().mayBeRetry(req); retry || slices.ContainsFunc(req.Ops, func(op kv.Op) bool { return op.If != nil }) {
+		if err := e.awaitGreeting(ctx, retry); err != nil {
+			return nil, engine.Session{}, e.explain(err)
+		}
 	}
 	var st *state
 	err := e.update(ctx, func() error {
@@ -39,7 +42,7 @@ func (e *Edge) Write(ctx context.Context, after engine.Session, req kv.Request) 
 		st = e.state.Load()
 		return nil
 	})
-	if e.heed(ctx, err); err != nil {
+	if e.heed(ctx, after, err); err != nil {
 		return nil, engine.Session{}, e.explain(err)
 	}
 	// A refusal waits too, since it may tell of what a key holds.

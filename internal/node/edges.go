@@ -28,6 +28,11 @@ func (h edgeHost) HeardRevoked() []string { return h.n.folder.State().Get().Revo
 
 func (h edgeHost) Behind() (time.Duration, bool) { return h.in.gossip.Behind() }
 
+func (h edgeHost) HeldElsewhere(edit causal.Dot) bool {
+	_, held := h.in.gossip.Holder(causal.Clock{edit.Origin: edit.Counter})
+	return held
+}
+
 func (h edgeHost) Reaches(member causal.MemberID) bool { return h.in.gossip.Reaches(member) }
 
 func (h edgeHost) Ask(ctx context.Context, member causal.MemberID, question []byte) ([]byte, error) {

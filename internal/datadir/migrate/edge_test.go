@@ -71,6 +71,7 @@ func startQuarry(t *testing.T, f *fixture.Fixture, parent string) (_ *edge.Edge,
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	quarry, err := edge.Open(edge.Options{
 		Dir: filepath.Join(f.MemberDir("quarry"), "data"), Name: id.Name(), Cluster: id.Cluster(), Token: id.SyncToken, Parents: []string{parent}, Logger: logger,
+		AcceptStaleData: true, // unpacked files are copies
 	})
 	must(t, err)
 	server := httptest.NewServer(api.NewEdge(quarry, id, api.Options{Memory: 64 << 20, Logger: logger}))

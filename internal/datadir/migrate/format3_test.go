@@ -107,6 +107,7 @@ func TestAnEdgesFolderOfFormat3HasItsRecordsAndItsUnsentWrite(t *testing.T) {
 	depot("edge", "add", "quarry", "--cluster", f.Dir, "--prefix", "siding/")
 	edge := cluster.NewEdge(f.MemberDir("quarry"), netip.AddrPortFrom(netip.MustParseAddr("127.0.0.3"), port.Port()), cluster.NewMember(program, t.TempDir(), parent, parent))
 	edge.Token = depot("token", "create", "--cluster", f.Dir, "--edge", "quarry")
+	edge.Flags = []string{"--accept-stale-data"} // unpacked files are copies
 	must(t, edge.Start(t.Context()))
 	defer edge.Kill()
 	got := depot("get", "siding/1", "--json", "--url", edge.URL, "--token", edge.Token)

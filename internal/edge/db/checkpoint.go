@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
 )
@@ -41,6 +42,9 @@ func (d *DB) trimLog(window uint64) {
 		d.log.Trim(causal.Clock{origin: checkpoint - 1, format1Origins[0]: math.MaxUint64, format1Origins[1]: math.MaxUint64}, true)
 	}
 }
+
+// KeptBytes returns about what one copy of the kept keys takes.
+func (d *DB) KeptBytes() int64 { return d.keptBytes.Load() }
 
 // bytesOf returns what a key adds to a checkpoint.
 func (d *DB) bytesOf(key, value []byte) int64 {
@@ -124,7 +128,7 @@ func (d *DB) Purge(ctx context.Context, write Writer) error {
 // takeCheckpoint does not begin one that would not fit, since half a checkpoint frees nothing.
 func (d *DB) takeCheckpoint(ctx context.Context, write Writer, dropWindow bool) error {
 	kept := d.keptBytes.Load()
-	if usage, err := d.Volume.GetDiskUsage(d.opts.Dir); err == nil && int64(usage.AvailBytes) < kept+min(kept, d.opts.LogLimit)+fullSlackBytes {
+	if disk.RoomFor(d.Volume, disk.Frees) < kept+min(kept, d.opts.LogLimit)+fullSlackBytes {
 		return ErrFull
 	}
 	var first uint64

@@ -49,6 +49,7 @@ func Open(opts Options) (*DB, error) {
 	} else if err := d.recover(); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
+	d.Volume.ReserveForFlush(d.Tree.Unflushed)
 	return d, nil
 }
 

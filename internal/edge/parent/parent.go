@@ -38,6 +38,8 @@ type Host interface {
 	Behind() (time.Duration, bool)
 	// HeardRevoked returns the IDs of the revoked tokens that its roster lacks. Each stays until that has it.
 	HeardRevoked() []string
+	// HeldElsewhere reports whether another member, which is staying, has said that an edit is on its disk.
+	HeldElsewhere(causal.Dot) bool
 	// Reaches reports whether it has a route to another member.
 	Reaches(causal.MemberID) bool
 	// Ask returns what another member's Parent.Answer says to a question.

@@ -58,6 +58,7 @@ type pull struct {
 	stalled  bool           // likewise
 	heard    int            // likewise, how many revocations its roster lacked
 	declared *wire.Declared // what the edge has; nil if it wants no declarations
+	receipts []wire.Receipt // for the first hello
 
 	commit   wire.Commit // so far
 	changed  bool        // there is something to commit
@@ -79,6 +80,7 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 		}
 		s.declared = new(*req.Declared)
 	}
+	s.receipts = p.receiptsFor(ctx, edge.Name, req)
 	begin := s.resume
 	if len(req.Position) == 0 {
 		begin = s.compare
@@ -249,6 +251,7 @@ func (s *pull) greet(ctx context.Context) {
 	}
 	hello.Disk, s.disk, s.members, s.changed = disk, disk, members, true
 	hello.Declared, hello.Stalled, s.stalled, s.heard = declarations, stalled, stalled, len(heard)
+	hello.Alone, hello.Receipts, s.receipts = s.p.alone(), s.receipts, nil
 	s.frames.Hello(hello)
 }
 
@@ -256,7 +259,7 @@ func (s *pull) greet(ctx context.Context) {
 func (s *pull) finish(ctx context.Context, at mark) error {
 	var stable wire.Stable
 	if s.greet(ctx); len(s.unstable) > 0 {
-		stable = s.unstable.take(s.p.r.StableFrontier().Stable)
+		stable = s.unstable.take(s.p.safe())
 	}
 	if !s.changed && len(stable) == 0 && time.Since(s.sentAt) < heartbeat {
 		return nil

@@ -63,6 +63,19 @@ type Hello struct {
 	Declared json.RawMessage `json:"declared,omitempty"`
 	// Stalled says that the parent takes no edits, as when its disk is full.
 	Stalled bool `json:"stalled,omitempty"`
+	// Alone says that the parent is the cluster's only member.
+	Alone bool `json:"alone,omitempty"`
+	// Receipts, in the first hello, has those that the pull's clock lacks, and those of the streams that it named. Nil says nothing.
+	Receipts []Receipt `json:"receipts,omitzero"`
+}
+
+// A Receipt says how far a stream has been made, ahead of the changes that bring that to the view.
+type Receipt struct {
+	Stream causal.Origin `json:"stream,string"`
+	Made   uint64        `json:"made"`
+	Hash   uint64        `json:"hash,string"`
+	// Stable is as in a Stable frame.
+	Stable bool `json:"stable,omitempty"`
 }
 
 // A Report is an edge's own account of its state.

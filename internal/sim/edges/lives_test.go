@@ -75,6 +75,9 @@ func TestAnEdgeWithNoLinkDoubtsRetriesOnceAnythingShowsThatItsDiskIsOld(t *testi
 					y.quarry.Restore(image)
 					q.refused(client.ErrSessionLost)(q.Get(q.ctx, wagon))
 				}
+				q.refused(client.ErrSyncing)(retry(y.atQuarry()))
+				y.quarry.Options.AcceptStaleData = true
+				y.quarry.Restart()
 				q.refused(client.ErrOutcomeUnknown)(retry(y.atQuarry()))
 				y.atQuarry().add(1)
 				y.quarry.Reach(y.a)

@@ -1,0 +1,127 @@
+package edge
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/wire"
+)
+
+// When the members have lost edits, an install takes those from the view, which may have had their last copies. The edge
+// first keeps them for an operator, as orphans. It never writes them again by itself, since a lost delete may have followed.
+
+// An Orphan is a write that the members no longer have. They may have lost it, or it may only have been replaced.
+type Orphan struct {
+	wire.Write
+	Name   causal.Dot
+	Author string
+	Time   time.Time
+	// Sums says that Value is no patch, but a JSON object of one writer's running sums, by their paths.
+	Sums bool
+}
+
+func (o Orphan) save(b *db.Batch) {
+	key := append(codec.AppendBool(orphanTable.label(o.Name), o.Sums), o.Key...)
+	b.Put(key, append(codec.AppendBool(codec.AppendBytes(codec.AppendInt(nil, o.Time.UnixMilli()), o.Author), o.Delete), o.Value...))
+}
+
+func parseOrphan(key, value []byte) (Orphan, error) {
+	k, r := codec.NewReader(key[labelBytes:]), codec.NewReader(value)
+	o := Orphan{Name: parseLabel(key), Sums: k.Bool(), Time: time.UnixMilli(r.Int()), Author: string(r.Bytes())}
+	o.Write = wire.Write{Key: string(k.Rest()), Delete: r.Bool(), Value: slices.Clone(r.Rest())}
+	if k.Failed() || r.Failed() {
+		return o, codec.ErrMalformed
+	}
+	return o, nil
+}
+
+// An orphanage stores orphans, a batch at a time.
+type orphanage struct {
+	*pull
+	batch db.Batch
+	bytes int
+}
+
+func (o *orphanage) add(orphan Orphan) error {
+	const batchBytes = 256 << 10
+	orphan.save(&o.batch)
+	if o.bytes += writeBytes(orphan.Write); o.bytes < batchBytes {
+		return nil
+	}
+	return o.flush()
+}
+
+func (o *orphanage) flush() error {
+	b := o.batch
+	if o.batch, o.bytes = (db.Batch{}), 0; b.Len() == 0 {
+		return nil
+	}
+	return o.e.update(o.ctx, func() error {
+		next := *o.e.state.Load()
+		next.OrphanedAt = next.position + 1
+		next.meta.save(&b)
+		return o.e.commit(o.ctx, &b, next)
+	})
+}
+
+// keepOrphans comes before the install of a commit that says Lost. givenUp has the operations that are about to be released for it.
+func (p *pull) keepOrphans(commit wire.Commit, givenUp causal.Clock) error {
+	kept, outbox, staged := orphanage{pull: p}, p.e.state.Load().outbox, p.comparison.staged
+	err := each(staged, viewTable.all(), func(key, value []byte) error {
+		if !p.grant.prefixes.Hold(string(key)) || p.comparison.inHole(string(key)) {
+			return nil
+		}
+		was, viewErr := readView(p.e.db.Tree, string(key))
+		is, err := parseRecord(value[attemptBytes:])
+		err = errors.Join(viewErr, err)
+		for _, orphan := range orphansOf(string(key), was, is, commit) {
+			if err == nil && !outbox.holds(orphan.Name) {
+				err = kept.add(orphan)
+			}
+		}
+		return err
+	})
+	leaving := streams{}
+	for id, last := range givenUp {
+		leaving[id] = stream{released: outbox[id].released, last: last}
+	}
+	for op, opErr := range operations(p.e.db.Tree, leaving) {
+		err = errors.Join(err, opErr)
+		for i := 0; i < len(op.Writes) && err == nil; i++ {
+			var changed []byte
+			if changed, err = staged.Get(viewTable.key(op.Writes[i].Key)); changed != nil {
+				err = kept.add(Orphan{Write: op.Writes[i], Name: op.label, Author: op.Author, Time: time.UnixMilli(op.time)})
+			}
+		}
+	}
+	return errors.Join(err, kept.flush())
+}
+
+// orphansOf returns what an install takes from a record, unless the parent is known to have had that, and so to have replaced it.
+// After a give-up, its clock shows nothing.
+func orphansOf(key string, was, is causal.Record, commit wire.Commit) (orphans []Orphan) {
+	left := namesOf(is, func(*causal.Version) bool { return true })
+	for v := range was.All() {
+		if !v.Tombstone && !left.Has(v.Name()) && (commit.GivenUp || !commit.Clock.Covers(v.Dot)) {
+			write := wire.Write{Key: key, Value: v.Value}
+			orphans = append(orphans, Orphan{Write: write, Name: v.Name(), Author: causal.ParseByline(v.Author).Name, Time: time.UnixMilli(v.Time)})
+		}
+	}
+	sums := map[causal.Dot]map[string]int64{}
+	for _, sum := range was.Sums.Keep(func(c causal.Count) bool { return !is.Sums.Covers(c) && !was.Offsets.Covers(c) }) {
+		if sums[sum.Dot] == nil {
+			sums[sum.Dot] = map[string]int64{}
+		}
+		sums[sum.Dot][sum.Path] = sum.Amount.Low
+	}
+	for name, amounts := range sums {
+		text, _ := json.Marshal(amounts) // it always has a JSON form
+		orphans = append(orphans, Orphan{Write: wire.Write{Key: key, Value: text}, Name: name, Time: time.Now(), Sums: true})
+	}
+	return orphans
+}

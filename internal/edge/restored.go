@@ -1,0 +1,138 @@
+package edge
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"depotledger.example/depot/internal/datadir"
+	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/storage/disk"
+)
+
+// An edge whose disk is old catches up before it answers. Three things can show that it is: the marker,
+// a client's session from the disk's other life, and a parent's receipts for that life's writes.
+
+const (
+	// markerPrefix begins the name of an empty file whose identity no copy has. As at a member, it is replaced
+	// at each start and stop, and every markerEvery between, since rsync leaves an unchanged file in place.
+	markerPrefix = "marker-"
+	markerEvery  = time.Minute
+)
+
+var errStale = fmt.Errorf("%w, since those on its disk are out of date", ErrFilling)
+
+// unready returns why the edge has no records to show, or nil.
+func (m *meta) unready() error {
+	if m.Parent == 0 {
+		return ErrFilling
+	} else if m.Stale {
+		return errStale
+	}
+	return nil
+}
+
+// distrustDisk notes that the disk may lack writes, and the idempotency records of those.
+func (m *meta) distrustDisk() {
+	m.Stale = true
+	m.doubtRetries()
+}
+
+// isCopy reports whether the folder's files are not those that the edge last used.
+func (e *Edge) isCopy(st *state) (bool, error) {
+	stored, err := e.db.Tree.Get(markerKey)
+	name, want, marked := strings.Cut(string(stored), " ")
+	if !marked {
+		name, want = ownerFile, st.Folder
+	}
+	if err != nil || want == "" {
+		return false, err
+	}
+	identity, err := datadir.Identify(e.opts.FS, e.path(name))
+	if errors.Is(err, fs.ErrNotExist) || disk.Unreadable(err) {
+		return true, nil
+	}
+	return identity != want, err
+}
+
+// renewMarker removes the old marker only once the state names the new one. If it fails, the old one still serves.
+func (e *Edge) renewMarker(ctx context.Context) error {
+	return e.update(ctx, func() error {
+		b, files, name := new(db.Batch), e.opts.FS, markerPrefix+rand.Text()
+		if err := disk.WriteFile(files, e.path(name), nil); err != nil {
+			return err
+		}
+		identity, err := datadir.Identify(files, e.path(name))
+		if err != nil {
+			return err
+		}
+		b.Put(markerKey, []byte(name+" "+identity))
+		if err := e.commit(ctx, b, *e.state.Load()); err != nil {
+			return err
+		} else if err := e.db.Sync(ctx, e.state.Load().position); err != nil {
+			return err
+		}
+		names, err := files.List(e.opts.Dir)
+		for _, old := range names {
+			if strings.HasPrefix(old, markerPrefix) && old != name {
+				err = errors.Join(err, disk.RemoveAll(files, e.path(old)))
+			}
+		}
+		return err
+	})
+}
+
+// heed acts on a call's error, if that shows that its session is from another life of the disk. Once after each start is enough.
+// A session that is older than the disk's last run says nothing new of the records, and nor does any once a parent has answered.
+func (e *Edge) heed(ctx context.Context, session engine.Session, err error) {
+	if err != errSessionAhead || e.heeded.Load() {
+		return
+	}
+	change := (*meta).doubtRetries
+	if session.Began >= e.lastRunBegan && !e.caughtUp.Load() && !e.opts.AcceptStaleData {
+		change = (*meta).distrustDisk
+	}
+	e.heeded.Store(e.updateMeta(ctx, change) == nil)
+}
+
+// heedReceipts distrusts the disk if a hello has a receipt for operations that it never wrote.
+func (e *Edge) heedReceipts(ctx context.Context, receipts []wire.Receipt) error {
+	return e.update(ctx, func() error {
+		for _, r := range receipts {
+			if s, err := readStream(e.db.Tree, r.Stream); err != nil {
+				return err
+			} else if r.Made > s.last {
+				e.opts.Logger.Warn("the cluster has writes of this edge that its disk lacks, so records are refused until it has caught up", "stream", r.Stream)
+				b, next := new(db.Batch), *e.state.Load()
+				next.distrustDisk()
+				next.meta.save(b)
+				return e.commit(ctx, b, next)
+			}
+		}
+		return nil
+	})
+}
+
+// awaitGreeting holds up a call just after a start, until a parent has had the time to say whether the disk is old.
+// If patient is set, it waits for as long as a parent is answering.
+func (e *Edge) awaitGreeting(ctx context.Context, patient bool) error {
+	for _, wait := range []context.Context{e.link.briefGreeting, e.link.greeting} {
+		if wait.Err() == nil {
+			select {
+			case <-wait.Done():
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if answered := e.link.sent.Load() > 0; !patient || !answered {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package edge
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/db"
+)
+
+// In a cluster of one, an operation that every member has is on one other disk. So the edge keeps it for a while longer as
+// a spare, which the status does not count. If that member is restored from a backup, it is pending again like any other.
+
+const (
+	// spareLife outlasts the gap between any sensible backups.
+	spareLife = 7 * 24 * time.Hour
+	// spareStreamsMax bounds what spares add to each pull's request.
+	spareStreamsMax = 1000
+)
+
+// settle takes a parent's word that some operations may leave the outbox.
+func (e *Edge) settle(ctx context.Context, stable causal.Clock, parentIsAlone bool) error {
+	if !parentIsAlone {
+		return e.release(ctx, stable)
+	} else if st := e.state.Load(); maps.Equal(st.spare, st.sparesWith(stable)) {
+		return nil
+	}
+	return e.update(ctx, func() error {
+		b, next := new(db.Batch), *e.state.Load()
+		next.keepSpares(b, stable)
+		return e.commit(ctx, b, next)
+	})
+}
+
+// sparesWith returns the spares and some more, less any that have left the outbox or are pending again.
+func (st *state) sparesWith(more causal.Clock) causal.Clock {
+	spare := causal.Clock{}
+	for id, s := range st.outbox {
+		if last := min(max(st.spare[id], more[id]), s.made); last > s.released {
+			spare[id] = last
+		}
+	}
+	return spare
+}
+
+func (st *state) keepSpares(b *db.Batch, more causal.Clock) {
+	st.spare = st.sparesWith(more)
+	b.Put(spareKey, st.spare.Append(nil))
+}
+
+// releaseSpares drops the oldest spares, for as long as they are too old or too many, or the disk is full.
+func (e *Edge) releaseSpares() error {
+	st, excess, due := e.state.Load(), e.db.KeptBytes()-e.opts.LogLimit, causal.Clock{}
+	spares, all := streams{}, st.Purging || e.db.Volume.Full()
+	for id, last := range st.sparesWith(nil) {
+		spares[id] = stream{released: st.outbox[id].released, last: last}
+	}
+	for op, err := range operations(e.db.Tree, spares) {
+		if err != nil { // a pull has just released it, or the next update will mend it
+			continue
+		} else if !all && excess <= 0 && len(spares)-len(due) < spareStreamsMax && time.Since(time.UnixMilli(op.time)) < spareLife {
+			break
+		}
+		due.Raise(op.label)
+		for _, w := range op.Writes {
+			excess -= int64(writeBytes(w))
+		}
+	}
+	return e.release(e.ctx, due)
+}

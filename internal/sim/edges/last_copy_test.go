@@ -1,0 +1,131 @@
+package edges_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/sim/edges"
+)
+
+func (y yard) wantOrphans(want ...string) {
+	y.T.Helper()
+	y.Rounds(10) // for a sync
+	outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir)
+	y.Must(err)
+	defer outbox.Close()
+	var got []string
+	y.Must(outbox.EachOrphan(func(o edge.Orphan) error {
+		got = append(got, fmt.Sprintf("%s %s", strings.TrimPrefix(o.Key, document.Prefix), o.Value))
+		return nil
+	}))
+	if slices.Sort(got); !slices.Equal(got, want) || y.quarry.Says("orphans_kept") != (len(want) > 0) {
+		y.T.Errorf("the orphans are %.80q, and should be %q, under %+v", got, want, y.quarry.Status().Conditions)
+	}
+}
+
+func TestAnEdgeKeepsAWriteThatOnlyItsParentHoldsThoughTheOthersHaveExpired(t *testing.T) {
+	t.Parallel()
+	edges.Run(t, sim.Config{Members: 3, Retention: time.Minute}, func(w *edges.World) {
+		y := yard{World: w, a: w.Members[0], b: w.Members[1], c: w.Members[2]}
+		y.quarry = w.AddEdge("quarry", held, y.a)
+		y.c.PowerCut()
+		y.at(y.a).put("wagon/8", "unseen", "")
+		y.Sleep(5 * time.Minute)
+		_, err := y.a.Node().RemoveMember(y.T.Context(), y.b.Name, false)
+		y.Must(err)
+		y.Rounds(60)
+		y.b.PowerCut()
+		y.atQuarry().put(wagon, "hot axle box", "")
+		y.Rounds(60)
+		if s := y.quarry.Status().Edge; s.Pending != 0 || s.Outbox != 1 {
+			y.T.Fatalf("the status is %+v", s)
+		}
+		y.c.Start()
+		y.quarry.Settle()
+	})
+}
+
+func TestAnEdgeSendsItsRecentWritesAgainToAnOnlyMemberThatIsRestored(t *testing.T) {
+	loneStory(t, func(y yard) {
+		q := y.atQuarry()
+		seen := q.put("wagon/8", "deleted later", "")
+		q.add(1)
+		y.settle()
+		backup := y.a.Backup()
+		_, err := q.Delete(q.ctx, "wagon/8", seen)
+		y.Must(err)
+		q.add(10)
+		q.put(wagon, "pads changed", "")
+		y.settle()
+		y.quarry.Restart()
+		y.a.PowerCut()
+		y.a.Restore(backup)
+		y.a.Options.AcceptStaleData = true
+		y.a.Start()
+		y.Rounds(60)
+		for _, reader := range []crew{y.at(y.a), y.atQuarry()} {
+			reader.want("wagon/8")
+			reader.want(wagon, "pads changed")
+			reader.wantCount(11)
+		}
+		y.wantOrphans()
+	})
+}
+
+func TestAnEdgesSpareWritesKeepToItsLogLimit(t *testing.T) {
+	loneStory(t, func(y yard) {
+		for range 40 {
+			y.atQuarry().putPhoto(wagon)
+		}
+		y.settle()
+		y.Rounds(10)
+		if spares, err := y.export(); err != nil || len(spares) != 20 {
+			y.T.Errorf("%d are kept: %v", len(spares), err)
+		}
+	})
+}
+
+func TestAnEdgeKeepsTheLastCopiesOfWhatItsParentLost(t *testing.T) {
+	story(t, func(y yard) {
+		a := y.at(y.a)
+		a.put("wagon/8", "replaced", "")
+		y.settle()
+		y.Partition(y.a)
+		a.put(wagon, "lost", "")
+		a.add(4)
+		y.at(y.b).replace("wagon/8", "new")
+		y.Rounds(3)
+		y.a.Wipe()
+		y.Net.Reset(y.a, y.b) // or the edits that the cut has held up could still arrive
+		y.Net.Reset(y.a, y.c)
+		y.Heal()
+		y.a.Start()
+		y.Rounds(60)
+		y.settle()
+		y.atQuarry().want(wagon)
+		y.wantOrphans(stock+` {"/n":4}`, wagon+" lost")
+	})
+}
+
+func TestAnEdgeKeepsItsWriteWhoseKeyIsGivenUp(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.atQuarry().patch(stock, `{"fault":"brakes"}`, "")
+		y.settle()
+		y.quarry.Reach()
+		for i := range 30 { // so that the log cannot repair the hole
+			y.at(y.a).putPhoto(fmt.Sprint("yard/", i))
+		}
+		y.Rounds(10)
+		y.loseReceipts(y.a)
+		y.a.Salvage(y.a.GiveUp())
+		y.quarry.Reach(y.a)
+		y.Rounds(100)
+		y.wantOrphans(stock + ` {"fault":"brakes"}`)
+	})
+}

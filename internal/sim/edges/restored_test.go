@@ -1,0 +1,84 @@
+package edges_test
+
+import (
+	"testing"
+	"time"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
+)
+
+func TestAnEdgeWhoseFolderIsACopyAnswersNothingUntilItHasCaughtUp(t *testing.T) {
+	story(t, func(y yard) {
+		q := y.atQuarry()
+		seen := q.put(wagon, "deleted later", "")
+		y.settle()
+		image := y.quarry.Disk.Image().Copied()
+		_, err := q.Delete(q.ctx, wagon, seen)
+		y.Must(err)
+		y.settle()
+		y.quarry.Reach()
+		y.quarry.Restore(image)
+		y.quarry.Restart() // which finds no copy
+		q = y.atQuarry()
+		q.refused(client.ErrSyncing)(q.Get(q.ctx, wagon))
+		y.quarry.Reach(y.a)
+		y.settle()
+		q.want(wagon)
+	})
+}
+
+// A tool that restores a folder in place keeps the identity of any file that it finds unchanged.
+func TestNoMarkerOfAnEdgeOutlastsAStartOrAMinute(t *testing.T) {
+	story(t, func(y yard) {
+		files := y.quarry.Disk.FS
+		for _, pass := range []func(){y.quarry.Restart, func() { y.Sleep(70 * time.Second) }} {
+			names, err := files().List(sim.DataDir)
+			y.Must(err)
+			pass()
+			gone := 0
+			for _, name := range names {
+				if !disk.Exists(files(), sim.DataDir+"/"+name) {
+					gone++
+				}
+			}
+			if gone != 1 {
+				y.T.Errorf("%d of %q have gone", gone, names)
+			}
+		}
+	})
+}
+
+func TestAnEdgeOnAnOldImageLearnsSoFromItsParentsFirstWord(t *testing.T) {
+	story(t, func(y yard) {
+		y.at(y.a).put(wagon, "old", "")
+		y.settle()
+		y.atQuarry().want(wagon, "old")
+		image := y.quarry.Disk.Image()
+		y.at(y.a).fill(0, 3000)
+		_, err := y.atQuarry().addOnce("job")
+		y.Must(err)
+		y.settle()
+		y.quarry.Line.BreakNext(wire.PullPath, 100_000) // well before the receipt
+		y.quarry.Restore(image)
+		q := y.atQuarry()
+		q.refused(client.ErrOutcomeUnknown)(q.addOnce("job"))
+		y.quarry.Restore(image)
+		y.atQuarry().wantCount(1)
+	})
+}
+
+func TestRetriesLeaveDoubtThoughAnEdgeNeverRunsForAnEra(t *testing.T) {
+	story(t, func(y yard) {
+		y.quarry.Restore(y.quarry.Disk.Image().Copied())
+		for minutes := 3; minutes <= 24; minutes += 3 {
+			y.Sleep(3 * time.Minute)
+			y.quarry.Restart()
+			if doubt := y.quarry.Says("retries_in_doubt"); minutes < 10 && !doubt || minutes > 21 && doubt {
+				y.T.Fatalf("after %d minutes, retries are in doubt: %t", minutes, doubt)
+			}
+		}
+	})
+}
