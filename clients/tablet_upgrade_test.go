@@ -1,0 +1,80 @@
+//go:build linux
+
+package clients_test
+
+import (
+	"flag"
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+)
+
+var tabletRecord = flag.String("tablet.record", "", "the dist folder of release 2.0's client, with which to write its fixture again")
+
+const storeOfRelease2 = "testdata/tablet/store-2.0.json"
+
+// keyedSaves is run by both releases.
+const keyedSaves = `const keyed = [
+	await tablet.patch(P + "stock", { pads: inc(-4) }, "", { idempotencyKey: "job 1" }),
+	await tablet.batch([{ op: "put", key: P + "photo", value: Uint8Array.of(255, 0) }, { op: "patch", key: P + "stock", patch: { pads: inc(-1) } }], { idempotencyKey: "job 2" }),
+];`
+
+// everythingShown leaves out the ETags, which a release may change.
+const everythingShown = `const shown = [...await Array.fromAsync(tablet.scanDocs()), ...await Array.fromAsync(tablet.scan())].map(({ etag, ...rest }) => rest);`
+
+func TestRecordATabletsStore(t *testing.T) {
+	if *tabletRecord == "" {
+		t.Skip("it needs -tablet.record")
+	}
+	y := newYard(t, newTabletStage(t), "old")
+	y.pages.Handle("/old/", http.StripPrefix("/old/", http.FileServer(http.Dir(*tabletRecord))))
+	y.patch(y.atYork, "wagon", `{"status":"fit","booked":true}`)
+	y.patch(y.atYork, "scrap", `{"n":{"$inc":3}}`)
+	y.patch(y.atYork, "untouched", `{"a":1,"b":2,"n":{"$inc":3}}`)
+	y.patch(y.atYork, "untouched", `{"a":null,"n":7}`)
+	page := &tab{t: t, ctx: y.browser}
+	page.run(fmt.Sprintf(`
+		globalThis.P = "old/";
+		globalThis.tablet = await (await import("/old/index.js")).Tablet.open({ parents: [%q], token: %q, prefixes: [P], author: "fitter" });
+		await tablet.ready();`, y.toYork.URL, y.grant.Token))
+	y.setOnline(false)
+	must(t, os.WriteFile(storeOfRelease2, append(page.run(keyedSaves+`
+		await tablet.patch(P + "wagon", { status: "stopped", booked: null, km: max(130), first: min("b"), notes: {} }, (await tablet.getDoc(P + "wagon")).context);
+		await tablet.patch(P + "wagon", { km: max(140) });
+		await tablet.deleteDoc(P + "scrap", (await tablet.getDoc(P + "scrap")).context);
+		await tablet.delete(P + "gone", (await tablet.put(P + "gone", "x")).context);
+		const { context } = await tablet.put(P + "note", "one");`+everythingShown+`
+		const outbox = await tablet.outbox();
+		await tablet.close();
+		return { time: Date.now(), keyed, context, shown, outbox, store: await (await import("/tablet/dump.mjs")).dump("depot-ledger/default") };`), '\n'), 0o644))
+}
+
+// The members are new, so that no certificate can expire. To the tablet they are its old ones, after the loss of all their edits.
+func TestATabletOpensTheStoreOfRelease2(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "old")
+	const load = `const old = await (await fetch("/tablet/store-2.0.json")).json();`
+	(&tab{t: t, ctx: y.browser}).run(load + `await (await import("/tablet/dump.mjs")).restore(old.store)`)
+	y.setOnline(false)
+	tab := y.openTab()
+	tab.run(load + everythingShown + `
+		Date.now = () => old.time + Math.round(performance.now()); // or its idempotency keys would expire
+		same([shown, await tablet.outbox(), await stated("pending")], [old.shown, old.outbox, 8]);
+		await tablet.put(P + "note", "two", old.context, { idempotencyKey: "job 3" });` + keyedSaves + `
+		same([keyed, await stated("pending")], [old.keyed, 9]);`)
+	y.setOnline(true)
+	tab.run(`await tablet.flush(); await eventually(() => stated("kept"), 0);` + keyedSaves)
+	y.wantEverywhere(tab, "stock", `{"pads":-5}`)
+	y.wantEverywhere(tab, "wagon", `{"status":"stopped","km":140,"first":"b","notes":{}}`)
+	y.wantEverywhere(tab, "scrap", `null`)
+	for key, want := range map[string][][]byte{"note": {[]byte("two")}, "photo": {{255, 0}}, "gone": nil} {
+		item, err := y.leeds.Get(t.Context(), "old/"+key)
+		must(t, err)
+		var got [][]byte
+		for _, sibling := range item.Siblings {
+			got = append(got, sibling.Value)
+		}
+		y.want(key, got, want)
+	}
+}
