@@ -32,7 +32,7 @@ It answered once a majority had its debut on record, or once all had echoed it, 
 
 One member that knows of an earlier debut, or has heard the member answer, is a veto. So is an edit of its own among its records.
 
-**What is left.** An override or an excuse answers with no majority on record, and a rollback that leaves no trace can take a witness's record. If every member that knows better is then away, a replaced disk is taken for a new one.
+**What is left.** An override answers with no majority on record, and a rollback that leaves no trace can take a witness's record. If every member that knows better is then away, a replaced disk is taken for a new one.
 A restart in the seconds between the debut and the first answer loses the proof, and the member waits as before. So does every new member once half of all the members that there have ever been are removed.
 A replaced disk of a member that once joined polls once more after its copy, which can take a minute among 600.
 

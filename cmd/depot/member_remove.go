@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/identity"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/cli/display"
 	"depotledger.example/depot/internal/cli/exit"
 	"depotledger.example/depot/internal/cli/target"
 	"depotledger.example/depot/internal/cli/terminal"
+	"depotledger.example/depot/internal/roster"
 )
 
 const drainPoll = 250 * time.Millisecond
@@ -33,10 +36,11 @@ func (*memberRemoveCmd) Help() string {
 }
 
 func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
-	err := c.remove(ctx, t, depot)
-	if c.Force && errors.Is(err, client.ErrNotFound) {
-		err = c.removeUnlisted(ctx, t, depot)
+	remove := c.remove
+	if c.Force {
+		remove = c.force
 	}
+	err := remove(ctx, t, depot)
 	if errors.Is(err, client.ErrNotFound) {
 		return noMember(c.Name)
 	} else if err != nil {
@@ -53,6 +57,51 @@ func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal.Terminal, depot *
 	}
 	t.Printf("removed %s\n", c.Name)
 	return nil
+}
+
+// force also notes the removal in the identities on this machine. A disk that is rebuilt from one could otherwise copy the removed member before it had heard.
+func (c *memberRemoveCmd) force(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	before, err := depot.Members(ctx)
+	if err != nil {
+		return err
+	}
+	if err = c.remove(ctx, t, depot); errors.Is(err, client.ErrNotFound) {
+		err = c.removeUnlisted(ctx, t, depot)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.tellFolders(ctx, t, depot, before); err != nil {
+		return fmt.Errorf("%s has been removed, but that is not noted in the other members' folders: %w", c.Name, err)
+	}
+	return nil
+}
+
+// tellFolders is given the members from before the removal, since several may have had the name.
+func (c *memberRemoveCmd) tellFolders(ctx context.Context, t *terminal.Terminal, depot *client.Client, before []client.Member) error {
+	after, err := depot.Members(ctx)
+	if err != nil {
+		return err
+	}
+	var banned roster.Member
+	for _, m := range after {
+		if m.State != "removed" || c.Name != m.Name && c.Name != fmt.Sprint(m.Name, "@", m.ID) {
+			continue
+		}
+		banned = roster.Member{ID: causal.MemberID(m.ID), Name: m.Name, Address: m.Address}
+		if !slices.ContainsFunc(before, func(was client.Member) bool { return was.ID == m.ID && was.State == "removed" }) {
+			break
+		}
+	}
+	if banned.ID == 0 {
+		return errors.New("it is not listed as removed")
+	}
+	authority, err := c.Load()
+	if err != nil {
+		t.Notef("A member with a new disk could still copy %s. To stop that, run this where the cluster's folder is: depot member remove %[1]s@%d --force --cluster DIR", banned.Name, banned.ID)
+		return nil
+	}
+	return authority.Ban(c.Cluster, banned)
 }
 
 // removeUnlisted declares a member from its identity, and removes it. Its admission may have been lost with a disk, while later identities list it.

@@ -18,6 +18,5 @@ func (n *Node) Excuse(names []string) error {
 		}
 		ids[i] = m.ID
 	}
-	n.incarnation.Load().gossip.Excuse(ids)
-	return nil
+	return n.incarnation.Load().gossip.Excuse(ids)
 }

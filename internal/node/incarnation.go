@@ -98,7 +98,7 @@ func (n *Node) replicaOptions() replica.Options {
 		},
 		OnWrite: func(edits int) { n.written.Add(uint64(edits)) },
 	}
-	return replica.Options{Options: opts, Founders: n.opts.Identity.Founders(), MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges}
+	return replica.Options{Options: opts, Founders: n.opts.Identity.Founders(), Banned: n.opts.Identity.Banned(), MaxSiblings: n.opts.MaxSiblings, KeepChanges: n.opts.KeepChanges}
 }
 
 func (in *incarnation) close() error {

@@ -28,12 +28,13 @@ import (
 
 // What a client can be told, beside the replica's errors.
 var (
-	ErrSyncing      = errors.New("this member is catching up, and cannot answer about keys yet")
-	ErrRemoved      = replica.ErrLeaving
-	ErrNoSuchMember = errors.New("there is no such member")
-	ErrMemberExists = errors.New("that member's name or ID is taken")
-	ErrClusterFull  = fmt.Errorf("the cluster has all the %d members that it can", roster.MembersMax)
-	ErrRemoveSelf   = errors.New("a member cannot vouch for its own removal: ask another member")
+	ErrSyncing         = errors.New("this member is catching up, and cannot answer about keys yet")
+	ErrRemoved         = replica.ErrLeaving
+	ErrNoSuchMember    = errors.New("there is no such member")
+	ErrMemberExists    = errors.New("that member's name or ID is taken")
+	ErrClusterFull     = fmt.Errorf("the cluster has all the %d members that it can", roster.MembersMax)
+	ErrExcusesMajority = replication.ErrExcusesMajority
+	ErrRemoveSelf      = errors.New("a member cannot vouch for its own removal: ask another member")
 )
 
 // A Node is safe for concurrent use.

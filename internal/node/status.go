@@ -129,7 +129,7 @@ func (n *Node) Status() Status {
 
 		Awaits: append(append([]string{}, facts.Wait.Unheard...), facts.Wait.Ahead...), AwaitsSince: facts.Wait.Since,
 
-		WaitingFor: append(facts.Holding, facts.Resyncing...), Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
+		WaitingFor: waitingFor(facts), Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
 		Tombstones: r.Tombstones(),
 		LogBytes:   r.Log().Size(), StoreBytes: flushed, UnflushedBytes: unflushed, DiskFreeBytes: usage.AvailBytes,
 
@@ -156,6 +156,14 @@ func (in *incarnation) unshared(facts health.Facts) uint64 {
 		return outside // it has no member in reach, but one that is staying has lately said that it holds all
 	}
 	return outside + max(facts.Unsent, replication.Unshared(in.gossip))
+}
+
+// waitingFor names the members that trimming waits for. Only its sender knows of a transfer that was cut, so the others name that sender.
+func waitingFor(f health.Facts) []string {
+	if names := slices.Concat(f.Holding, f.Resyncing); len(names) > 0 {
+		return names
+	}
+	return append([]string{}, f.Withholding...)
 }
 
 // holdsBack reports whether trimming is waiting for a peer for longer than
@@ -208,6 +216,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
 	}
 	f.Owes = !f.Forced && !current.gossip.HandedOver()
+	f.Wary = view.Wary
 	f.DamagedRanges, f.SetAside = len(n.Damaged()), n.folder.QuarantinedStores()
 	f.NoGoodCopy, f.RetirementsLost = current.upkeep.repairer.Stuck(), current.replica.Origins().Lost()
 	f.Wait, f.Superseded = waitOf(view, members, disk.Stale), disk.Stale == nodestate.Superseded
@@ -242,11 +251,13 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	var holding []replication.Peer
 	for _, p := range view.Peers {
 		if p.Expired {
-			if f.Expired = append(f.Expired, p.Name); p.Hops > 0 && p.Waiting && view.WatermarkStalled {
+			if f.Expired = append(f.Expired, p.Name); (p.Leased || p.Hops > 0 && p.Waiting) && view.WatermarkStalled {
 				f.Resyncing = append(f.Resyncing, p.Name)
 			}
 		} else if holdsBack(p) {
 			holding = append(holding, p)
+		} else if p.Withholds && view.WatermarkStalled {
+			f.Withholding = append(f.Withholding, p.Name)
 		}
 	}
 	slices.SortStableFunc(holding, func(a, b replication.Peer) int { return cmp.Compare(b.Held, a.Held) })

@@ -11,7 +11,7 @@ const levelSavedEvery = 10 * time.Minute
 
 // Behind reports whether this member is cut off or catching up, and for how long it has been.
 func (g *Gossip) Behind() (since time.Duration, behind bool) {
-	if g.level.Load() {
+	if time.Since(g.began) < time.Duration(g.levelUntil.Load()) {
 		return 0, false
 	}
 	g.mu.Lock()
@@ -22,11 +22,13 @@ func (g *Gossip) Behind() (since time.Duration, behind bool) {
 
 // judgeLevel asks the core whether this member is level, and notes when it last was. It needs mu.
 func (g *Gossip) judgeLevel() bool {
-	level := g.core.Level()
-	if g.level.Store(level); !level {
+	at, level := g.core.CaughtUpAt(time.Now(), g.Endpoint.Timeout)
+	if !level {
+		g.levelUntil.Store(0)
 		return false
 	}
-	g.rounds.levelAt = time.Now()
+	g.rounds.levelAt = at
+	g.levelUntil.Store(int64(at.Sub(g.began) + g.Endpoint.Timeout))
 	if wall := g.WallClock(); wall.Sub(time.Unix(g.NodeState.Get().LevelAt, 0)).Abs() > levelSavedEvery {
 		g.NodeState.Change(func(s *nodestate.State) { s.LevelAt = wall.Unix() })
 	}

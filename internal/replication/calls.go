@@ -13,7 +13,6 @@ import (
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
-	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 )
 
@@ -25,6 +24,8 @@ type dialer struct {
 	dialing map[causal.MemberID]bool
 	// otherProtocol says whose last call ended in transport.ErrOtherProtocol.
 	otherProtocol map[causal.MemberID]bool
+	// issued says whom to call at the address in the identity, and not the roster's.
+	issued map[causal.MemberID]bool
 	// awaited is the one stranger whose call may be overdue, or zero. A search would otherwise leave one to each member that is cut off.
 	awaited causal.MemberID
 }
@@ -45,11 +46,13 @@ func (g *Gossip) dial(to causal.MemberID) {
 		dialing, stop := context.WithCancel(g.ctx)
 		dialed := sync.OnceFunc(func() { stop(); g.change(func() { g.dialer.end(to) }) })
 		defer dialed()
-		call := &linkCall{g: g, to: to}
+		call := &linkCall{g: g, to: to, receivedBefore: g.Endpoint.Traffic.Received.Load()}
 		defer call.endGreeting()
 		conn, err := g.connector.Dial(g.ctx, to, &transport.Caller{Connected: call.connected, Overdue: call.overdue})
 		hangUp := func() {}
-		if err == nil {
+		if err != nil {
+			g.change(func() { g.tryOtherAddress(to) })
+		} else {
 			hangUp, err = g.request(g.ctx, conn, kind, []byte(g.Endpoint.Identity.Self().Address))
 		}
 		var detail []byte
@@ -90,11 +93,17 @@ func (d *dialer) end(to causal.MemberID) {
 type linkCall struct {
 	g  *Gossip
 	to causal.MemberID
+	// receivedBefore is what had come from all peers when it began.
+	receivedBefore uint64
 	// greeted, if set, ends a start's wait for it.
 	greeted atomic.Pointer[func()]
+	traffic atomic.Pointer[transport.Traffic] // once it has connected
 }
 
-func (c *linkCall) connected() { c.greeted.Store(new(c.g.Greeting.Connected(c.to))) }
+func (c *linkCall) connected(traffic *transport.Traffic) {
+	c.traffic.Store(traffic)
+	c.greeted.Store(new(c.g.Greeting.Connected(c.to, traffic.Received.Load)))
+}
 
 func (c *linkCall) endGreeting() {
 	if ended := c.greeted.Swap(nil); ended != nil {
@@ -102,13 +111,23 @@ func (c *linkCall) endGreeting() {
 	}
 }
 
-// overdue reports whether the call is to go on all the same. A start does not wait for it any longer.
+// overdue reports whether the call is to go on all the same. A start goes on waiting for it only if the answer may be arriving slowly.
 func (c *linkCall) overdue() bool {
 	g, to := c.g, c.to
-	c.endGreeting()
+	traffic := c.traffic.Load()
 	g.Greeting.Missed(to)
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	answered := traffic != nil && traffic.Received.Load() > 0
+	queued := len(g.links) == 0 && g.Endpoint.Traffic.Received.Load() > c.receivedBefore // behind other handshakes
+	if answered || queued {
+		c.greeted.Store(nil) // the peer may give it up, and the start then waits for the next call
+	} else {
+		c.endGreeting()
+	}
+	if traffic == nil && g.hasOtherAddress(to) {
+		return false
+	}
 	if l := g.links[to]; l != nil && (l.conn.Slow() || !g.core.Peer(to).Quiet) || g.roster.Removed(to) || g.custody.holds(nil, custodyRounds*g.Round) {
 		return false
 	}
@@ -124,7 +143,7 @@ func (g *Gossip) acceptLink(conn *transport.Conn, address []byte) error {
 		return codec.ErrMalformed
 	}
 	g.Undeclared.note(g.Replica.Roster(), conn, string(address))
-	defer g.Greeting.Connected(conn.Peer)()
+	defer g.Greeting.Connected(conn.Peer, conn.Traffic().Received.Load)()
 	if err := conn.Send(wire.KindProceed, nil); err != nil {
 		return err
 	}
@@ -260,20 +279,6 @@ func (g *Gossip) request(ctx context.Context, conn *transport.Conn, kind byte, r
 		return nil, err
 	}
 	return hangUp, nil
-}
-
-// locate finds a member in the roster, or else by its link. An empty disk knows
-// only the members that it was issued with, and those may all have left.
-func (g *Gossip) locate(id causal.MemberID) (roster.Member, bool) {
-	if member, known := g.Replica.Roster().Member(id); known {
-		return member, true
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if l := g.links[id]; l != nil && l.address != "" {
-		return roster.Member{ID: id, Address: l.address}, true
-	}
-	return roster.Member{}, false
 }
 
 // track is Conn.CloseWith, and also closes conn if its peer is removed.

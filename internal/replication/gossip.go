@@ -97,7 +97,7 @@ type Gossip struct {
 	custody    custody
 	lag        atomic.Int64 // the worst in this round, in milliseconds
 	ready      atomic.Bool
-	level      atomic.Bool   // as of the last look: see Behind
+	levelUntil atomic.Int64  // after began, by the last look: see Behind
 	adopted    atomic.Uint64 // the generation of its peers, while it is being refilled
 	canvassing signal.Mutex
 	acked      signal.Broadcast
@@ -124,7 +124,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		Options: opts, self: opts.Replica.Origin().Member(), began: time.Now(), canvassing: signal.NewMutex(), bulkQueue: signal.NewMutex(),
 		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate), turns: stream.NewTurns(opts.Round),
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
-		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}},
+		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}, issued: map[causal.MemberID]bool{}},
 		trust:  trust{blank: len(opts.Replica.Clock()) == 0},
 		rounds: lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts), generation: opts.Replica.Roster().Epoch().Generation},
 	}

@@ -126,6 +126,7 @@ func (g *Gossip) round(spare float64) error {
 	g.change(func() {
 		g.setRoster(roster)
 		g.reviewGeneration()
+		round.Founding = g.NodeState.Get().Stale == nodestate.Founding
 		round.Debut = g.NodeState.Get().Stale != "" && slices.Contains(roster.Joined(), g.self)
 		g.core.Step(time.Now(), protocol.Round{Round: round, Spare: spare, Sending: sending, Received: g.Endpoint.Traffic.Received.Load()})
 		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {

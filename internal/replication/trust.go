@@ -3,6 +3,7 @@ package replication
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -94,8 +95,8 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 	if p.Ahead[g.Replica.Origin()] > 0 {
 		g.noteResumed(g.roster.Name(p.ID))
 	}
-	logHeld := g.NodeState.Get().LogHeld // which the disk is known to have lost
-	if lacked := p.Ahead.OfMember(g.self).Beyond(logHeld); len(lacked) > 0 {
+	disk := g.NodeState.Get()
+	if lacked := disk.Unexplained(p.Ahead.OfMember(g.self)); len(lacked) > 0 {
 		g.guard.NoteBehind()
 		g.markStale(whyBehind(g, lacked)) // own edits leave only once they are on this disk, so it has lost some
 	}
@@ -106,7 +107,7 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 		return
 	}
 	had := g.Replica.Clock()
-	if had.Join(logHeld); reported > g.Replica.Origins().Total(had) {
+	if had.Join(disk.LogHeld); reported > g.Replica.Origins().Total(had) {
 		g.markStale(nodestate.PeerHeard)
 	}
 	if g.trust.blank && !g.AcceptStale && !g.Greeting.Over() && len(p.Ahead) > 0 {
@@ -131,14 +132,31 @@ func newNonce() uint64 {
 	return binary.LittleEndian.Uint64(b[:]) | 1<<63
 }
 
+// ErrExcusesMajority refuses an excuse after which this member's next disk could pass for a new member's.
+var ErrExcusesMajority = errors.New("a member that may never have answered cannot do without a majority of the others, since they must record its first answer: bring more of them within reach")
+
 // Excuse lets the wait of a stale disk end without word from some members.
-func (g *Gossip) Excuse(members []causal.MemberID) {
+func (g *Gossip) Excuse(members []causal.MemberID) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.NodeState.Get().Stale != "" {
-		g.trust.excused = slices.Compact(slices.Sorted(slices.Values(append(g.trust.excused, members...))))
-		g.toTell.Send()
+	if g.NodeState.Get().Stale == "" {
+		return nil
 	}
+	excused := slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.trust.excused, members))))
+	if _, allowed := g.trust.poll.Excusing(excused, g.witnesses(g.rounds.clock)); !allowed {
+		return ErrExcusesMajority
+	}
+	g.trust.excused = excused
+	g.toTell.Send()
+	return nil
+}
+
+// witnesses is nodestate.Evidence.Witnesses.
+func (g *Gossip) witnesses(clock causal.Clock) int {
+	if slices.Contains(g.roster.Joined(), g.self) && len(clock.OfMember(g.self)) == 0 {
+		return len(g.roster.All()) - 1
+	}
+	return 0
 }
 
 // reviewDebuts puts on record the debuts that have been heard. They are echoed once a round has saved that.
@@ -182,11 +200,8 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 	for p := range g.core.Peers {
 		e.LacksOwn = e.LacksOwn || !clock.CoversAll(p.Ahead.OfMember(g.self))
 	}
-	if slices.Contains(g.roster.Joined(), g.self) && len(clock.OfMember(g.self)) == 0 {
-		e.Witnesses = len(g.roster.All()) - 1
-	}
-	excused := func(id causal.MemberID) bool { return slices.Contains(g.trust.excused, id) }
-	e.Poll.Unheard, e.Poll.Ahead = slices.DeleteFunc(e.Poll.Unheard, excused), slices.DeleteFunc(e.Poll.Ahead, excused)
+	e.Witnesses = g.witnesses(clock)
+	e.Poll, _ = e.Poll.Excusing(g.trust.excused, e.Witnesses) // an excuse may have come before the records that show a debut
 	g.trust.poll = e.Poll
 	after := before
 	if after.Review(e); after.Whole() {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -33,7 +34,8 @@ type View struct {
 	Clock causal.Clock
 	// WatermarkAge is how long unstable edits have waited for it to move.
 	WatermarkAge     time.Duration
-	WatermarkStalled bool // that is longer than reports take
+	WatermarkStalled bool          // that is longer than reports take
+	Wary             time.Duration // as stability.Tracker.Wary gives it
 	// Lag is the longest that a pushed edit took in the last round, by wall clocks, or the lag of the Arrears if that is more.
 	Lag     time.Duration
 	Arrears protocol.Arrears
@@ -65,11 +67,13 @@ type Peer struct {
 	roster.Member
 	stability.View
 	Linked bool
-	Hops   int // zero if there is no route to it
+	Leased bool // this member is keeping a snapshot for it
+	Hops   int  // zero if there is no route to it
 }
 
 // View returns the cluster as this member sees it now.
 func (g *Gossip) View() View {
+	askers := g.sender.Askers() // first, since the sender takes mu under its own lock
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	v := View{
@@ -77,7 +81,7 @@ func (g *Gossip) View() View {
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
 		Forks: g.guard.Forks(), Doubts: g.guard.Doubts(), Unsent: g.unsent(), Poll: g.trust.poll,
 	}
-	v.Arrears = g.core.Arrears()
+	v.Arrears, v.Wary = g.core.Arrears(), g.tracker.Wary()
 	v.Lag = max(v.Lag, v.Arrears.Lag)
 	if outlet := g.core.Outlet(); outlet != 0 {
 		v.Outlet = g.name(outlet)
@@ -91,7 +95,7 @@ func (g *Gossip) View() View {
 			v.OtherProtocol = append(v.OtherProtocol, m.Name)
 		}
 		if m.ID != g.self {
-			v.Peers = append(v.Peers, Peer{Member: m, View: g.tracker.View(m.ID), Linked: g.links[m.ID] != nil, Hops: route.Hops})
+			v.Peers = append(v.Peers, Peer{Member: m, View: g.tracker.View(m.ID), Linked: g.links[m.ID] != nil, Leased: slices.Contains(askers, m.ID), Hops: route.Hops})
 		}
 	}
 	return v

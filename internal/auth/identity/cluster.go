@@ -27,6 +27,8 @@ type cluster struct {
 	Secret    []byte              `json:"secret"`
 	TokenKeys []ed25519.PublicKey `json:"token_keys"` // two during a rotation
 	Members   []roster.Member     `json:"members"`
+	// Banned are the members that have been removed by force, so that an empty or old disk knows of that before its first link.
+	Banned []roster.Member `json:"banned,omitempty"`
 }
 
 func (c cluster) encode() ([]byte, error) {

@@ -31,6 +31,7 @@ import (
 type Identity struct {
 	self     roster.Member
 	founders []roster.Member
+	banned   []roster.Member
 	roots    *x509.CertPool
 	signer   *signed.Signer
 	tokens   *token.Verifier
@@ -51,7 +52,7 @@ func load(dir string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := &Identity{founders: c.Members, signer: signed.New(c.Secret), tokens: token.NewVerifier(c.TokenKeys...)}
+	id := &Identity{founders: c.Members, banned: c.Banned, signer: signed.New(c.Secret), tokens: token.NewVerifier(c.TokenKeys...)}
 	if id.roots, err = readRoots(filepath.Join(dir, authorityCertFile)); err != nil {
 		return nil, err
 	}
@@ -85,6 +86,9 @@ func (id *Identity) Cluster() string { return id.keyPair.current().Leaf.Issuer.C
 // Founders returns the member list that the identity was issued with, itself
 // included. Later changes to the membership are replicated records.
 func (id *Identity) Founders() []roster.Member { return slices.Clone(id.founders) }
+
+// Banned returns the members that were known to be removed by force when the identity was copied from the operator's folder.
+func (id *Identity) Banned() []roster.Member { return slices.Clone(id.banned) }
 
 // Expiry returns when the member's certificate runs out, unless it is renewed.
 func (id *Identity) Expiry() time.Time { return id.keyPair.current().Leaf.NotAfter }

@@ -30,6 +30,11 @@ type Condition struct {
 
 // Facts are what conditions are judged from.
 type Facts struct {
+	// Withholding names the members that hold back trimming for another's sake.
+	Withholding []string
+	// Wary is how much longer a lone member trims nothing, since its disk may have forgotten others.
+	Wary time.Duration
+
 	Now time.Time
 	// Retention is the one in force, and RetentionSetting the one that this member was given.
 	Retention, RetentionSetting time.Duration
@@ -319,6 +324,11 @@ func retention(f Facts) *Condition {
 const longAbsence = 6 * time.Hour
 
 func holding(f Facts) *Condition {
+	if f.Wary > 0 && f.Stale == "" {
+		return &Condition{"trimming_waits", Info, "this disk was old, and knows of no other member; trimming is waiting for any that it has forgotten",
+			"tombstones and own edits are kept for another " + rough(f.Wary),
+			"nothing; to end that sooner, add a member"}
+	}
 	if len(f.Holding) == 0 || f.Isolated {
 		return nil
 	}
@@ -343,7 +353,7 @@ func expired(f Facts) *Condition {
 	}
 	if len(f.Resyncing) > 0 {
 		return &Condition{"members_expired", Warning, "past the retention limit: " + List(f.Expired),
-			"each must complete a full resync; " + List(f.Resyncing) + " is making one, and trimming waits until that ends",
+			"each must complete a full resync; " + List(f.Resyncing) + " has begun one, and trimming waits until that ends or is given up",
 			"if it takes too long, give that depot a faster line, or restore a recent backup there"}
 	}
 	return &Condition{"members_expired", Warning, "past the retention limit: " + List(f.Expired),

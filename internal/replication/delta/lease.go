@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -92,6 +94,13 @@ func (s *Sender) Limit(clock causal.Clock) causal.Clock {
 		clock.Meet(l.clock)
 	}
 	return clock
+}
+
+// Askers returns the members for which this one is holding back trimming.
+func (s *Sender) Askers() []causal.MemberID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.leases))
 }
 
 // Review is due each round. It ends the leases whose time is up, and shortens those whose askers have

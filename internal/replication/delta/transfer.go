@@ -255,8 +255,11 @@ func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.Incomin
 // fillIncoming receives parts until the incoming delta is complete, calling the sender again
 // whenever the connection is cut. It returns the connection that brought the last, if there was one.
 func (r *Receiver) fillIncoming(ctx context.Context, incoming *replica.IncomingDelta, in *inbound) (_ *inbound, err error) {
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	othersAnswered := r.timeOtherLinks(watching, incoming.Sender)
 	for hopeful := time.Now(); !incoming.Complete; in = nil {
-		through, split := incoming.Through, incoming.Split
+		through, split, began := incoming.Through, incoming.Split, time.Now()
 		if in == nil {
 			in, err = r.resumeTransfer(ctx, incoming)
 		}
@@ -282,7 +285,8 @@ func (r *Receiver) fillIncoming(ctx context.Context, incoming *replica.IncomingD
 			hopeful = time.Now()
 		}
 		rounds := min(stalledRoundsMin+incoming.Read/recordsPerRound, stalledRoundsMax)
-		if time.Since(hopeful) > time.Duration(rounds)*r.Round || !signal.Sleep(ctx, r.Round/2) {
+		stalled := min(time.Since(hopeful), othersAnswered()) > time.Duration(rounds)*r.Round
+		if stalled && othersAnswered() >= time.Since(began) || !signal.Sleep(ctx, r.Round/2) {
 			return nil, fmt.Errorf("no progress while other peers answer: %w", err)
 		}
 	}
@@ -297,6 +301,11 @@ func (r *Receiver) resumeTransfer(ctx context.Context, incoming *replica.Incomin
 	r.follow(in.Conn, incoming.Read)
 	ask := incoming.Ask
 	ask.Full, ask.Split = incoming.Offer.Full, incoming.Split
+	// A resumed call compares no heads, which is how the sender first learnt of the origins that have been swept here.
+	ask.Clock = ask.Clock.Clone()
+	for origin, offered := range incoming.Offer.Clock {
+		ask.Clock.Raise(causal.Dot{Origin: origin, Counter: min(offered, r.Replica.Origins().Last(origin))})
+	}
 	var offer replica.Offer
 	if err = in.ask(ask, incoming.Passed); err == nil {
 		offer, err = in.hearOffer()

@@ -20,6 +20,9 @@ type watchdog struct {
 	*progress.Watch
 	sample progress.Sample
 	barked bool
+	line   line
+	// cut says that this member's line has been cut, and that the transfer has brought nothing since.
+	cut bool
 
 	conn *transport.Conn
 	// These are the connection's, as of the last look.
@@ -47,10 +50,14 @@ func (r *Receiver) Review(ctx context.Context, peers []causal.MemberID) {
 		return
 	}
 	waited, bytes := w.conn.Waited(), w.conn.Traffic().Received.Load()
+	w.cut = w.line.isCut(&r.Options) || w.cut && bytes == w.bytes
 	w.sample.Waited, w.sample.Bytes = w.sample.Waited+max(0, waited-w.waited), w.sample.Bytes+bytes-w.bytes
 	w.waited, w.bytes, w.sample.Line = max(waited, w.waited), bytes, r.Traffic.Received.Load()
 	if up := r.Progress(); up != nil && up.Kind != "replay" {
 		w.sample.Done, w.sample.Total = up.Done, up.Total
+	}
+	if w.cut {
+		w.Skip(w.sample)
 	}
 	others := slices.DeleteFunc(peers, func(peer causal.MemberID) bool { return peer == w.conn.Peer })
 	if leave, probe := w.Judge(w.sample, others); leave {

@@ -21,6 +21,16 @@ func (s State) Replaced() bool {
 	return !slices.Contains([]string{"", PeerAhead, PeerHeard, ClientSeen}, s.Stale)
 }
 
+// Unexplained returns those of some own edits, which this disk lacks, that no known loss accounts for.
+// Later edits of an Explained origin are an earlier disk's, and can turn up at any time, as from a backup.
+func (s State) Unexplained(lacked causal.Clock) causal.Clock {
+	lacked = lacked.Beyond(s.LogHeld)
+	for _, o := range s.Explained {
+		delete(lacked, o)
+	}
+	return lacked
+}
+
 // OnlyLogWasLost reports whether a damaged log still explains all that this disk has lost, though a peer holds
 // own edits that the log never did. It does if those are an earlier disk's: this one has no edit of their origins,
 // or has them as Explained. More edits of any other origin show that this disk has gone back too, perhaps by a resume.

@@ -56,7 +56,7 @@ func (s Sample) secondsLeft(pace float64) float64 {
 type Senders struct {
 	round time.Duration
 	rate  float64 // bytes a second
-	// hung doubles with each hang that follows a change of sender, since all may only be pausing for that long.
+	// hung doubles with each hang once every sender has been left, since all may only be pausing for that long.
 	hung time.Duration
 	// lost is how long the asker has waited for the senders that it has left.
 	lost time.Duration
@@ -133,7 +133,7 @@ func (w *Watch) Judge(now Sample, others []causal.MemberID) (leave bool, probe *
 		if w.idle += waited; w.idle < s.hung || len(others) == 0 {
 			return false, nil
 		}
-		if s.lost > 0 {
+		if !slices.ContainsFunc(others, func(peer causal.MemberID) bool { return math.IsInf(s.Speed(peer), 1) }) {
 			s.hung *= 2
 		}
 		w.leave(0)
@@ -160,6 +160,9 @@ func (w *Watch) Judge(now Sample, others []causal.MemberID) (leave bool, probe *
 	}
 	return false, probe
 }
+
+// Skip begins a new window, since the sender is not to blame for the last.
+func (w *Watch) Skip(now Sample) { w.last = now }
 
 // Outdone is told that a probe has come in time, and so that the sender is left.
 func (w *Watch) Outdone() { w.leave(w.speed) }

@@ -147,3 +147,12 @@ func TestAnAskerWhoseOwnLinkIsSlowSpendsLittleOnTrials(t *testing.T) {
 		}
 	}
 }
+
+func TestEachHungSenderCostsTheSameWhileAnotherIsUntried(t *testing.T) {
+	s := NewSenders(time.Second, rate)
+	for sender := causal.MemberID(1); sender < 6; sender++ {
+		if left := play(s, sender, 0, steady(0), sender+1); left != hungRounds {
+			t.Errorf("sender %d was left after %d s", sender, left)
+		}
+	}
+}

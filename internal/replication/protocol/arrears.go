@@ -47,6 +47,9 @@ const debtsApart = 8
 // Arrears returns them as of the last round.
 func (c *Core) Arrears() Arrears { return c.arrears.Arrears }
 
+// overdue is how long this member has known of an edit that it still lacks.
+func (a *arrears) overdue() time.Duration { return a.Lag - a.unread }
+
 // endRound is given the durable clock, and the bytes received so far.
 func (a *arrears) endRound(clock causal.Clock, received uint64) {
 	c := a.c

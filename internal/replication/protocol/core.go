@@ -70,6 +70,7 @@ type Core struct {
 
 	nodeState       NodeState
 	joining, halted bool
+	absence         *absence // nil unless it may lack what it missed in one
 
 	dialer  dialer
 	hedges  hedges

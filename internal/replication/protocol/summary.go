@@ -90,7 +90,7 @@ func (c *Core) forgetRetired() {
 	}
 	awaited := []causal.Clock{c.repair.overdue, c.round.installed, c.round.untaken}
 	for _, l := range c.links {
-		awaited = append(awaited, l.ahead, l.watermark, l.level, l.lag.lastRound, l.lag.oldest)
+		awaited = append(awaited, l.ahead, l.watermark, l.level, l.missed, l.lag.lastRound, l.lag.oldest)
 	}
 	for _, d := range c.arrears.debts {
 		awaited = append(awaited, d.edits)

@@ -53,17 +53,3 @@ func (c *Core) Replaying() (source causal.MemberID, done, total uint64) {
 	main := slices.MaxFunc(p.shares, func(a, b share) int { return cmp.Compare(a.edits, b.edits) })
 	return main.peer, p.edits - c.repair.clock().Lacks(p.gap), p.edits
 }
-
-// Level reports whether this member is in touch with most of the cluster, and has no gap to close.
-func (c *Core) Level() bool {
-	if c.members <= 1 {
-		return true
-	}
-	inTouch := 1
-	for member := range c.routes.Reachable {
-		if route, _ := c.routes.To(member); member != c.Self && !c.Peer(route.Via).Quiet {
-			inTouch++
-		}
-	}
-	return c.Phase() == Live && !c.repair.running() && 2*inTouch > c.members
-}

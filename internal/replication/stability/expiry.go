@@ -93,6 +93,8 @@ type View struct {
 	Held    time.Duration
 	// Uncounted says that its reports have long been waiting for its own edits.
 	Uncounted bool
+	// Withholds says that it has edits which it does not yet let be trimmed, as while it keeps a snapshot for another.
+	Withholds bool
 	// Delivered and Behind count the edits it had and lacked at its last report.
 	Delivered, Behind uint64
 	Release           string
@@ -107,6 +109,7 @@ func (t *Tracker) View(id causal.MemberID) View {
 	return View{
 		Expired: m.Expired, Waiting: m.claims.waiting, Stranded: m.claims.stranded, Stalled: m.Held > t.patience(), Held: m.Held,
 		Uncounted: m.oldest != nil && t.reviewedAt.Sub(m.countedAt) > t.patience(),
+		Withholds: len(m.claims.withheld) > 0,
 		Delivered: m.claims.delivered, Behind: m.behind, Release: m.claims.release,
 	}
 }

@@ -27,6 +27,20 @@ type Poll struct {
 	Unrecorded int
 }
 
+// Excusing returns the poll without some members. If it is a debut before so many witnesses, it is
+// left as it is rather than have a majority with no record of that, who would take the next disk for a new one.
+func (p Poll) Excusing(members []causal.MemberID, witnesses int) (_ Poll, allowed bool) {
+	without := func(ids []causal.MemberID) []causal.MemberID {
+		return slices.DeleteFunc(slices.Clone(ids), func(id causal.MemberID) bool { return slices.Contains(members, id) })
+	}
+	rest := p
+	rest.Unheard, rest.Ahead = without(p.Unheard), without(p.Ahead)
+	if unheard := len(p.Unheard) - len(rest.Unheard); witnesses > 0 && 2*(unheard+p.Unrecorded) > witnesses {
+		return p, false
+	}
+	return rest, true
+}
+
 // A ballot is one member's part in a poll.
 type ballot struct {
 	fresh bool // some report was made since the poll opened

@@ -1,6 +1,7 @@
 package stability
 
 import (
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -179,6 +180,8 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	m := t.members[r.Member]
 	if m == nil && r.Claims != nil {
 		t.hearStranger(r.Member, r.Claims.nonce)
+		// An expired member is sent no edits, so the admission of its judge cannot come first.
+		t.hearVerdicts(slices.DeleteFunc(slices.Clone(r.Claims.verdicts), func(v verdict) bool { return v.member != t.self }))
 	}
 	if m == nil || r.Beat <= m.stamp.Beat {
 		return false
@@ -276,6 +279,8 @@ type Round struct {
 	Waiting, Stopped bool
 	// Debut says that it has joined a running cluster, and that its disk is stale (debut.go).
 	Debut bool
+	// Founding says that it waits only because its folder is a fresh copy of the one that it was founded with.
+	Founding bool
 	// NewNonce returns a number that is not zero, and that no poll has had.
 	NewNonce func() uint64
 	// Echoes is what Tracker.Echoes returned before Clock was read.

@@ -1,7 +1,9 @@
 package stability
 
 import (
+	"iter"
 	"slices"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -9,11 +11,20 @@ import (
 // knowsTheMembers reports whether the roster can be relied on to name all who must be waited
 // for. A stale disk may have forgotten some. If its roster names no other, nobody can correct
 // it, so it waits for a retention: by then any forgotten member would have expired.
+// A fresh founding folder is exempt, since adding a member marks it.
 func (t *Tracker) knowsTheMembers(r Round) bool {
-	if t.wary = max(0, t.wary-t.round); r.Waiting && len(t.members) == 0 {
+	if t.wary = max(0, t.wary-t.round); r.Waiting && !r.Founding && len(t.members) == 0 {
 		t.wary = t.retention
 	}
 	return !r.Waiting && (t.wary == 0 || len(t.members) > 0)
+}
+
+// Wary returns how much longer that wait lasts.
+func (t *Tracker) Wary() time.Duration {
+	if len(t.members) > 0 {
+		return 0
+	}
+	return t.wary
 }
 
 // minimum returns what every member that is not expired has, beyond the
@@ -64,6 +75,19 @@ func (t *Tracker) disowns(id causal.MemberID, m *member, clock causal.Clock) boo
 		obtainable.Raise(d)
 	}
 	return !t.authorDelivered(id, m.oldest.clock, obtainable)
+}
+
+// Authored returns the unstable edits that some members have made, by their own latest reports.
+func (t *Tracker) Authored(members iter.Seq[causal.MemberID]) causal.Clock {
+	edits := causal.Clock{}
+	for id := range members {
+		for d := range t.origins.dots(t.latest(id).clock) {
+			if d.Origin.Member() == id {
+				edits.Raise(d)
+			}
+		}
+	}
+	return edits
 }
 
 // authorDelivered reports whether clock has all that is claimed of one author's edits.

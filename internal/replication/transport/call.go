@@ -18,8 +18,8 @@ const knockBytes = "\x80\x00\x00\x00\x00"
 
 // A Caller follows one call for a link. Such a call may outlast its timeouts, since only its end can show that its line is slow and not cut.
 type Caller struct {
-	// Connected is told before the handshake that something has taken the call.
-	Connected func()
+	// Connected is told before the handshake that something has taken the call, and is given the count of its bytes.
+	Connected func(*Traffic)
 	// Overdue is told when the call has taken too long, and again every so often. It reports whether the call is to go on.
 	Overdue func() bool
 }
@@ -45,12 +45,13 @@ func (e *Endpoint) Dial(ctx context.Context, to roster.Member, caller *Caller) (
 	if err != nil {
 		return nil, err
 	}
+	w := c.newWire(socket)
 	if caller != nil {
-		caller.Connected()
+		caller.Connected(&w.own)
 	}
 	e.calling.begin(socket, callingMax)
 	defer e.calling.end(socket)
-	conn, err := e.secure(ctx, c.newWire(socket), tls.Client, e.Identity.PeerClientTLS(to.ID), e.AnswerTimeout, c.overtime)
+	conn, err := e.secure(ctx, w, tls.Client, e.Identity.PeerClientTLS(to.ID), e.AnswerTimeout, c.overtime)
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil { // the handshake was overdue
 		c.note(os.ErrDeadlineExceeded)
 	} else {

@@ -167,3 +167,22 @@ func TestAReplacedDiskNamesWhomItAwaitsAndAnswersOnceTheyAreExcused(t *testing.T
 		}
 	})
 }
+
+// The first excuse comes before the copy that shows the member to be new.
+func TestNoExcuseLetsANewMemberAnswerWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		sponsor, b, d := abc(c)
+		settle(c)
+		joiner := c.Recruit()
+		c.Must(sponsor.Node().AddMember(c.T.Context(), joiner.Member))
+		c.Converge()
+		c.Partition(sponsor, joiner)
+		joiner.Start()
+		c.Must(joiner.Node().Excuse([]string{b.Name, d.Name}))
+		staysSyncing(c, joiner)
+		check(c, joiner.Node().Excuse([]string{b.Name, d.Name}) != nil, "the operator is not told")
+		c.Net.Mend(joiner, b)
+		c.Await("it to answer", sim.ConvergeRounds, joiner.Node().Ready)
+	})
+}

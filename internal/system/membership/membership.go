@@ -26,6 +26,7 @@ import (
 type Membership struct {
 	eng          *engine.Engine
 	founders     []roster.Member
+	bans         [][]byte // the facts of the forced removals that the identity names
 	overwrite    Overwrite
 	roster       atomic.Pointer[rosterAt]
 	loading      atomic.Pointer[rosterLoad] // nil unless one is running
@@ -62,8 +63,13 @@ const rosterFile = "roster.json"
 type Overwrite func(ctx context.Context, key string, value []byte) error
 
 // New comes before the engine's log is replayed. CurrentRoster must succeed before any other call.
-func New(eng *engine.Engine, founders []roster.Member, overwrite Overwrite) *Membership {
-	return &Membership{eng: eng, founders: founders, overwrite: overwrite, storedDigest: eng.Store().Progress().RosterDigest}
+func New(eng *engine.Engine, founders, banned []roster.Member, overwrite Overwrite) *Membership {
+	m := &Membership{eng: eng, founders: founders, overwrite: overwrite, storedDigest: eng.Store().Progress().RosterDigest}
+	for _, who := range banned {
+		_, value := roster.Fact{Removed: who.ID, Who: &who}.Record()
+		m.bans = append(m.bans, value)
+	}
+	return m
 }
 
 // A rosterAt is a roster, and the count of reserved edits at which it was read.
@@ -234,7 +240,7 @@ func (m *Membership) load(ctx context.Context, last *rosterAt) (_ *rosterAt, err
 	if lost {
 		values, lost = withCopy(values, rosterCopy(last.values)), last.lost
 	}
-	unrecorded := roster.BansBeyond(last.values, values)
+	unrecorded := roster.BansBeyond(slices.Concat(last.values, m.bans), values)
 	values = append(values, unrecorded...)
 	restored := copyLost && !lost
 	var digest uint64

@@ -1,0 +1,44 @@
+package delta
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/signal"
+)
+
+// This file notices cuts of this member's own line, which say nothing about the sender of a state delta.
+
+// cutRounds is a silence that no working link leaves, since each brings a summary in every round.
+const cutRounds = 2
+
+// A line follows the count of bytes from all peers.
+type line struct {
+	received uint64
+	heardAt  time.Time
+}
+
+// isCut takes a look, and reports whether nothing has come for some time.
+func (l *line) isCut(o *Options) bool {
+	if received := o.Traffic.Received.Load(); received != l.received {
+		l.received, l.heardAt = received, time.Now()
+	}
+	return time.Since(l.heardAt) >= cutRounds*o.Round
+}
+
+// timeOtherLinks returns a function that says for how long some other peer than the sender has been answering without a break.
+// It looks until ctx ends, since a cut may begin and end within one failed call.
+func (r *Receiver) timeOtherLinks(ctx context.Context, sender causal.MemberID) func() time.Duration {
+	var aloneAt atomic.Pointer[time.Time]
+	aloneAt.Store(new(time.Now()))
+	r.Go(func() {
+		for own := (line{}); signal.Sleep(ctx, r.Round/2); {
+			if own.isCut(&r.Options) || !r.host.HasLinkOtherThan(sender) {
+				aloneAt.Store(new(time.Now()))
+			}
+		}
+	})
+	return func() time.Duration { return time.Since(*aloneAt.Load()) }
+}

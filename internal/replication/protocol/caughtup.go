@@ -1,0 +1,102 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// reportRounds is how long the reports of members that are back in reach take to follow their routes.
+const reportRounds = 3
+
+// An absence is a spell out of touch with the majority. It is kept until this member has what it missed.
+type absence struct {
+	endedAt time.Time
+	// reported is what the members in reach had made by then, less any that they no longer claimed at reviewedAt.
+	reported   causal.Clock
+	reviewedAt time.Time
+}
+
+// CaughtUpAt returns a recent time at which this member had all that most of the cluster had. It returns
+// false if there is none within some age, or if a gap is being closed. It goes by when the links' messages
+// were sent, so it is right after a pause, and while they queue on a slow line.
+func (c *Core) CaughtUpAt(now time.Time, age time.Duration) (at time.Time, recent bool) {
+	if c.members <= 1 {
+		return now, true
+	}
+	if at = c.majorityHeardAt(); now.Sub(at) > age {
+		c.absence = &absence{endedAt: now}
+		for _, l := range c.links {
+			l.missed = nil
+		}
+		return at, false
+	}
+	if owedAt := now.Add(-c.arrears.overdue()); owedAt.Before(at) {
+		at = owedAt
+	}
+	if c.absence != nil && !c.lacksMissed() && !c.lacksReported(now) {
+		c.absence = nil
+	}
+	return at, c.absence == nil && c.Phase() == Live && !c.repair.running() && now.Sub(at) <= age
+}
+
+// majorityHeardAt returns the latest time since which the links that lead to a majority have all sent a message that has arrived.
+func (c *Core) majorityHeardAt() time.Time {
+	behind := map[causal.MemberID]int{}
+	for member := range c.routes.Reachable {
+		if route, _ := c.routes.To(member); member != c.Self {
+			behind[route.Via]++
+		}
+	}
+	sentAt := func(l *link) time.Time { return l.heardAt.Add(-l.delay.latest) }
+	inTouch := 1
+	for _, l := range slices.SortedFunc(slices.Values(c.links), func(a, b *link) int { return sentAt(b).Compare(sentAt(a)) }) {
+		if l.quiet {
+			continue
+		}
+		if inTouch += behind[l.peer]; 2*inTouch > c.members {
+			return sentAt(l)
+		}
+	}
+	return time.Time{}
+}
+
+// lacksMissed reports whether this member still lacks some of what its links had when it was back in touch.
+func (c *Core) lacksMissed() (lacks bool) {
+	c.Replica.Inspect(func(clock causal.Clock) {
+		for _, l := range c.links {
+			if l.missed == nil && l.ahead != nil {
+				l.missed = l.ahead.Clone()
+			}
+			lacks = lacks || !l.quiet && !clock.CoversAll(l.missed)
+		}
+	})
+	return lacks
+}
+
+// lacksReported is lacksMissed for the members that it reaches through others, which may have been cut off with it.
+func (c *Core) lacksReported(now time.Time) (lacks bool) {
+	a, direct := c.absence, 1
+	for _, l := range c.links {
+		if !l.quiet && l.missed != nil {
+			direct++
+		}
+	}
+	if 2*direct > c.members {
+		return false
+	} else if now.Sub(a.endedAt) < reportRounds*c.Round {
+		return true
+	}
+	if now.Sub(a.reviewedAt) >= reportRounds*c.Round {
+		reported := c.Tracker.Authored(c.routes.Reachable)
+		if a.reported != nil {
+			reported.Meet(a.reported)
+		}
+		a.reported, a.reviewedAt = reported, now
+	}
+	c.Replica.Inspect(func(clock causal.Clock) {
+		lacks = len(causal.Cover{Clock: clock, Retired: c.Retired}.Lacking(a.reported)) > 0
+	})
+	return lacks
+}

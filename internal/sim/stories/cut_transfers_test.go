@@ -1,0 +1,54 @@
+package stories
+
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/sim"
+)
+
+func TestAStateDeltaFromAnExpiredMemberResumesThoughAnOriginWasRetiredMeanwhile(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention, LogLimit: tinyLog, Memory: tinyMemory, RepairRate: 32 << 10}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		first := a.Put("first", "x", causal.Context{}).Mark.Dot.Origin
+		deleteBehindTheirBacks(c, away)
+		fill(away, 0, 5000)
+		for i := 0; a.Node().Replica().Clock()[first] > 0; i++ {
+			check(c, i < 20, "the origin has not left the clock")
+			restart(c, a)
+			fill(a, 5000+i, 1)
+			c.Rounds(10)
+		}
+		b.PowerCut()
+		c.Heal()
+		c.Await("part of the state delta", 5*sim.ConvergeRounds, func() bool {
+			up := a.Status().CatchUp
+			return up != nil && up.Kind == "state_delta" && up.Done > up.Total/3
+		})
+		c.Net.Reset(a, away)
+		c.Await("the rest", 5*sim.ConvergeRounds, func() bool { return a.Status().Repair.StateDeltas > 0 })
+		check(c, a.Status().Repair.Resumes > 0, "it began again")
+	})
+}
+
+func TestShortCutsOfItsOwnLineCostAMemberBehindNATNoneOfItsResync(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, hidden := abc(c)
+		fill(a, 0, 20_000)
+		settle(c)
+		c.Net.SetUncallable(hidden, true)
+		c.Net.ShareDownlink(hidden, []*sim.Member{a, b}, 16<<10)
+		hidden.Wipe()
+		hidden.Start()
+		for cut := 5 * c.Config.Round; cut < 10*c.Config.Round; cut += c.Config.Round / 4 {
+			c.Rounds(8)
+			c.Partition(hidden)
+			c.Sleep(cut)
+			c.Heal()
+		}
+		c.Rounds(8)
+		check(c, hidden.Status().CatchUp != nil && !c.Said("gave up a state delta"), "it began again, or ended too soon")
+	})
+}
