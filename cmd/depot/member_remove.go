@@ -65,8 +65,9 @@ func (c *memberRemoveCmd) force(ctx context.Context, t *terminal.Terminal, depot
 	if err != nil {
 		return err
 	}
-	if err = c.remove(ctx, t, depot); errors.Is(err, client.ErrNotFound) {
-		err = c.removeUnlisted(ctx, t, depot)
+	err = c.remove(ctx, t, depot)
+	if m, found := c.unlisted(before); found && (err == nil || errors.Is(err, client.ErrNotFound)) {
+		err = c.removeUnlisted(ctx, t, depot, m)
 	}
 	if err != nil {
 		return err
@@ -83,34 +84,43 @@ func (c *memberRemoveCmd) tellFolders(ctx context.Context, t *terminal.Terminal,
 	if err != nil {
 		return err
 	}
-	var banned roster.Member
-	for _, m := range after {
-		if m.State != "removed" || c.Name != m.Name && c.Name != fmt.Sprint(m.Name, "@", m.ID) {
-			continue
-		}
-		banned = roster.Member{ID: causal.MemberID(m.ID), Name: m.Name, Address: m.Address}
-		if !slices.ContainsFunc(before, func(was client.Member) bool { return was.ID == m.ID && was.State == "removed" }) {
-			break
-		}
-	}
-	if banned.ID == 0 {
+	named := slices.DeleteFunc(after, func(m client.Member) bool { return m.State != "removed" || c.Name != m.Name && c.Name != exactName(m) })
+	if len(named) == 0 {
 		return errors.New("it is not listed as removed")
 	}
-	authority, err := c.Load()
-	if err != nil {
-		t.Notef("A member with a new disk could still copy %s. To stop that, run this where the cluster's folder is: depot member remove %[1]s@%d --force --cluster DIR", banned.Name, banned.ID)
-		return nil
+	banned := slices.DeleteFunc(slices.Clone(named), func(m client.Member) bool {
+		return slices.ContainsFunc(before, func(was client.Member) bool { return was.ID == m.ID && was.State == "removed" })
+	})
+	if len(banned) == 0 {
+		banned = named[len(named)-1:] // as the roster chooses among removed namesakes
+		t.Notef("%s had been removed before. If you mean a later member of that name, ask a member that lists it.", exactName(banned[0]))
 	}
-	return authority.Ban(c.Cluster, banned)
+	authority, noFolder := c.Load()
+	for _, m := range banned {
+		if noFolder != nil {
+			t.Notef("A member with a new disk could still copy %s. To stop that, run this where the cluster's folder is: depot member remove %s --force --cluster DIR", m.Name, exactName(m))
+		} else if err := authority.Ban(c.Cluster, roster.Member{ID: causal.MemberID(m.ID), Name: m.Name, Address: m.Address}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// removeUnlisted declares a member from its identity, and removes it. Its admission may have been lost with a disk, while later identities list it.
-func (c *memberRemoveCmd) removeUnlisted(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+func exactName(m client.Member) string { return fmt.Sprint(m.Name, "@", m.ID) }
+
+// unlisted returns the member whose identity has the name here, if the member that is asked does not know it. Its admission may have
+// been lost with a disk, or be beyond a cut. The name would then mean nobody there, or an earlier member.
+func (c *memberRemoveCmd) unlisted(listed []client.Member) (_ roster.Member, found bool) {
 	issued, err := identity.Load(c.Member(c.Name).Identity())
 	if err != nil || issued.Self().Name != c.Name { // a path such as "hull/" leads to an identity too
-		return client.ErrNotFound
+		return roster.Member{}, false
 	}
 	m := issued.Self()
+	return m, !slices.ContainsFunc(listed, func(other client.Member) bool { return other.ID == uint32(m.ID) })
+}
+
+// removeUnlisted declares a member, and removes it.
+func (c *memberRemoveCmd) removeUnlisted(ctx context.Context, t *terminal.Terminal, depot *client.Client, m roster.Member) error {
 	if err := depot.AddMember(ctx, m.Name, uint32(m.ID), m.Address); err != nil {
 		return fmt.Errorf("declare %s: %w", m.Name, err)
 	}

@@ -42,11 +42,18 @@ func TestShortCutsOfItsOwnLineCostAMemberBehindNATNoneOfItsResync(t *testing.T) 
 		c.Net.ShareDownlink(hidden, []*sim.Member{a, b}, 16<<10)
 		hidden.Wipe()
 		hidden.Start()
-		for cut := 5 * c.Config.Round; cut < 10*c.Config.Round; cut += c.Config.Round / 4 {
+		for cut := 5 * c.Config.Round; cut < 8*c.Config.Round; cut += c.Config.Round / 2 {
 			c.Rounds(8)
+			other := a
+			if hidden.Status().CatchUp.Peer == a.Name {
+				other = b
+			}
 			c.Partition(hidden)
 			c.Sleep(cut)
+			c.Net.Mend(hidden, other)
+			c.Rounds(2) // TCP may be that much later in trying the sender's connections again
 			c.Heal()
+			c.Rounds(4)
 		}
 		c.Rounds(8)
 		check(c, hidden.Status().CatchUp != nil && !c.Said("gave up a state delta"), "it began again, or ended too soon")

@@ -1,0 +1,13 @@
+# Tool4: A forced removal found an earlier member of the same name
+
+2027-01-09. Fixed. Found in this round by an independent tester, a model, in the area of the operator's tools.
+
+**How it showed.** Asked at a member that had not heard of the new Derby, `depot member remove derby --force` succeeded and wrote nothing. The thief stayed a member.
+
+**Cause.** The command looked at the identity in the operator's folder only if the name was unknown.
+
+**Fix.** It declares and removes that member whenever its ID is not listed. If it removes nobody new, it says which member it found.
+
+**Test.** `cmd/depot/testdata/removed_namesake.txtar`.
+
+**Cost.** None. Without the folder the command cannot know of the later member, and only gives that note.
