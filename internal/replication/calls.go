@@ -47,7 +47,7 @@ func (g *Gossip) dial(to causal.MemberID) {
 		dialed := sync.OnceFunc(func() { stop(); g.change(func() { g.dialer.end(to) }) })
 		defer dialed()
 		call := &linkCall{g: g, to: to, receivedBefore: g.Endpoint.Traffic.Received.Load()}
-		defer call.endGreeting()
+		defer call.end()
 		conn, err := g.connector.Dial(g.ctx, to, &transport.Caller{Connected: call.connected, Overdue: call.overdue})
 		hangUp := func() {}
 		if err != nil {
@@ -98,11 +98,21 @@ type linkCall struct {
 	// greeted, if set, ends a start's wait for it.
 	greeted atomic.Pointer[func()]
 	traffic atomic.Pointer[transport.Traffic] // once it has connected
+	slow    atomic.Bool                       // its handshake was overdue, and a start went on waiting for it
 }
 
 func (c *linkCall) connected(traffic *transport.Traffic) {
 	c.traffic.Store(traffic)
 	c.greeted.Store(new(c.g.Greeting.Connected(c.to, traffic.Received.Load)))
+}
+
+// end leaves time for the next call to take this one's place in a start's wait, if the peer has given up a slow handshake.
+func (c *linkCall) end() {
+	if c.slow.Load() {
+		time.AfterFunc(2*c.g.Round, c.endGreeting)
+	} else {
+		c.endGreeting()
+	}
 }
 
 func (c *linkCall) endGreeting() {
@@ -120,9 +130,7 @@ func (c *linkCall) overdue() bool {
 	defer g.mu.Unlock()
 	answered := traffic != nil && traffic.Received.Load() > 0
 	queued := len(g.links) == 0 && g.Endpoint.Traffic.Received.Load() > c.receivedBefore // behind other handshakes
-	if answered || queued {
-		c.greeted.Store(nil) // the peer may give it up, and the start then waits for the next call
-	} else {
+	if c.slow.Store(answered || queued); !c.slow.Load() {
 		c.endGreeting()
 	}
 	if traffic == nil && g.hasOtherAddress(to) {

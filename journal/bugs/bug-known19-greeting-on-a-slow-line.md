@@ -13,3 +13,4 @@
 **Cost.** A restart on such a line serves later, by the time that its first link takes.
 
 **First try.** Counting only the call's own bytes passed on real processes, and failed in the simulation. There the answer queued behind the peer's own hello, and the peer gave up the first handshake.
+Waiting for such a peer until it gave a clock let its refused calls keep a sound member silent, in `TestASecondLifeThatNoPeerCanJudgeWaitsAndSpreadsToNobody`. So a slow call that fails leaves two rounds for the next.
