@@ -94,7 +94,7 @@ func (c *edgeServeCmd) Run(ctx context.Context, t *terminal.Terminal) error {
 	devices := timegap.OpenDevices()
 	defer devices.Close()
 	opts := c.options()
-	opts.Name, opts.Cluster, opts.Token = id.Name(), id.Cluster(), id.SyncToken
+	opts.Name, opts.Cluster, opts.Token, opts.Expiry = id.Name(), id.Cluster(), id.SyncToken, id.Expiry
 	opts.Logger, opts.Transport, opts.Hardware = c.logger(t).With("edge", id.Name()), transport, devices
 	e, err := startUnlessStopped(ctx, func() (*edge.Edge, error) { return edge.Open(opts) })
 	switch {

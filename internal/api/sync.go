@@ -8,6 +8,9 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/codec"
@@ -120,8 +123,10 @@ func (c *call) push() error {
 
 func (c *call) report() error {
 	var report wire.Report
-	if err := c.readJSON(adminBytesMax, &report); err != nil {
+	if body, err := c.readBody(adminBytesMax); err != nil {
 		return err
+	} else if err := json.Unmarshal(body, &report, jsontext.AllowInvalidUTF8(true)); err != nil { // its reason may have been cut anywhere
+		return badRequest.with("bad JSON: %.300s", describeJSONError(err))
 	} else if err := c.node.Parent().Report(c.grant, report); err != nil {
 		return forEdge(err)
 	}
@@ -135,7 +140,7 @@ func (c *call) policy() error {
 	if err := c.readJSON(bytesMax, &known); err != nil {
 		return err
 	}
-	policy, err := c.node.Parent().Policy(c.deadlines.next(), known)
+	policy, err := c.node.Parent().Policy(c.deadlines.next(), c.grant.Name, known)
 	if err != nil {
 		return err
 	}

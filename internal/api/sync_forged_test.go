@@ -109,3 +109,7 @@ func TestAMemberMakesNoPushThatATabletCouldNotRead(t *testing.T) {
 }
 
 func oneOf[T any](dice *rand.Rand, choices ...T) T { return choices[dice.IntN(len(choices))] }
+
+func TestAReportIsTakenThoughItsReasonEndsInHalfACharacter(t *testing.T) {
+	running(t).asEdge("quarry", "q/").do("POST", wire.ReportPath, `{"pending":1,"waiting":"\ud83d"}`).is(204)
+}

@@ -29,7 +29,8 @@ func Through(name Dot) Range {
 	return UpTo(name)
 }
 
-// With returns a, and after it as many of some older ranges as there is room for.
+// With returns a, and after it as many of some older ranges as there is room for. The last place is for the oldest of all,
+// which was stable, and so is the one that comes back if all the others are lost.
 func (a Ancestors) With(older ...Range) Ancestors {
 	if len(older) == 0 {
 		return a
@@ -41,6 +42,8 @@ func (a Ancestors) With(older ...Range) Ancestors {
 			a[i].After, a[i].Through = min(a[i].After, r.After), max(a[i].Through, r.Through)
 		} else if len(a) < AncestorsMax {
 			a = append(a, r)
+		} else {
+			a[len(a)-1] = r
 		}
 	}
 	return a

@@ -64,8 +64,10 @@ func (r route) probed(ready []bool) route {
 
 // A delivery is how far one stream has been pushed. It is not stored: to push an operation again is always safe.
 type delivery struct {
-	receipt uint64    // the view's
-	sent    uint64    // the last that the home has said it made; the next push begins after it
+	receipt uint64 // the view's
+	sent    uint64 // the last that the home has said it made; the next push begins after it
+	// stuckAt is when the first pending operation was seen to be so, by a clock that is never set. It is zero if there is none.
+	stuckAt time.Time
 	movedAt time.Time // when receipt last rose, or was last level with sent
 
 	due     time.Time // no push begins before this
@@ -87,6 +89,16 @@ func (d delivery) observed(receipt uint64, installed bool, now time.Time) delive
 	}
 	if installed || receipt > d.sent || now.Sub(d.movedAt) >= receiptWait {
 		d.sent, d.singly, d.detour = receipt, receipt < d.sent, false
+	}
+	return d
+}
+
+// aged is the step before observed.
+func (d delivery) aged(s stream, now time.Time) delivery {
+	if s.made == s.last {
+		d.stuckAt = time.Time{}
+	} else if s.made != d.receipt || d.stuckAt.IsZero() {
+		d.stuckAt = now
 	}
 	return d
 }

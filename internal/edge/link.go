@@ -96,7 +96,7 @@ func (l *link) restart() {
 // A move is why a pull ends that is to go on at another parent.
 type move struct{ to string }
 
-func (m move) Error() string { return "the parent takes no edits, so the edge is moving to " + m.to }
+func (m move) Error() string { return "the parent is not up to date, so the edge is moving to " + m.to }
 
 func (l *link) move(to string) {
 	l.mu.Lock()

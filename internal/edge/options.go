@@ -29,6 +29,7 @@ type Options struct {
 	AcceptStaleData bool
 	Version         string
 	Logger          *slog.Logger
+	Expiry          func() time.Time // of the edge's certificate
 
 	FS        vfs.FS
 	Transport http.RoundTripper

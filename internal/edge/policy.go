@@ -1,8 +1,10 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -10,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/system/declared"
@@ -84,37 +87,69 @@ func (e *Edge) keepPolicy() {
 			}
 		}
 		leaving := !link.stalledAt.IsZero() && time.Since(link.stalledAt) >= movePatience
-		var calls sync.WaitGroup
-		for _, address := range asked {
-			calls.Go(func() {
-				if sound := e.askPolicy(address, leaving); sound && leaving && address != link.address {
-					e.link.move(address)
-				}
-			})
+		var known wire.Known
+		if leaving {
+			e.peek(func() { known.Clock = e.clock.Clone() })
 		}
-		calls.Wait()
+		e.askPolicies(e.ctx, asked, known, func(i int, said wire.Policy) {
+			if leaving && !said.Stalled && asked[i] != link.address {
+				e.link.move(asked[i])
+			}
+		})
 		brief, cancel := context.WithTimeout(e.ctx, time.Second)
 		_ = e.savePolicy(brief) // the next round tries again
 		cancel()
 	}
 }
 
-// askPolicy adopts a parent's policy, and reports whether that parent takes edits. With toMove, it must also have all that the view does.
-func (e *Edge) askPolicy(address string, toMove bool) (sound bool) {
-	known := wire.Known{Revoked: wire.RevokedDigest(slices.Sorted(maps.Keys(e.link.policy.Load().revoked))), Declared: e.namedDeclarations()}
-	if toMove {
-		e.peek(func() { known.Clock = e.clock.Clone() })
+// askPolicies adopts some parents' policies, and gives each to heard as it comes. It returns once all have answered or failed.
+func (e *Edge) askPolicies(ctx context.Context, addresses []string, known wire.Known, heard func(i int, said wire.Policy)) {
+	var calls sync.WaitGroup
+	for i, address := range addresses {
+		calls.Go(func() {
+			if len(addresses) > 1 && e.link.probe(ctx, address) != nil { // or one silent parent would delay the next question to the others
+				return
+			} else if said, err := e.askPolicy(ctx, address, known); err == nil {
+				heard(i, said)
+			}
+		})
 	}
+	calls.Wait()
+}
+
+func (e *Edge) askPolicy(ctx context.Context, address string, known wire.Known) (said wire.Policy, _ error) {
+	known.Revoked, known.Declared = wire.RevokedDigest(slices.Sorted(maps.Keys(e.link.policy.Load().revoked))), e.namedDeclarations()
 	body, _ := json.Marshal(known) // it always has a JSON form
-	answer, err := e.link.post(e.ctx, address, wire.PolicyPath, e.grant.Load().token, "application/json", body)
+	answer, err := e.link.post(ctx, address, wire.PolicyPath, e.grant.Load().token, "application/json", body)
 	if err != nil {
-		return false
+		return said, err
 	}
 	defer answer.Close()
-	var said wire.Policy
-	if text, err := io.ReadAll(io.LimitReader(answer, wire.RequestBytesMax)); err != nil || json.Unmarshal(text, &said) != nil {
-		return false
+	text, err := io.ReadAll(io.LimitReader(answer, wire.RequestBytesMax))
+	if err = cmp.Or(err, json.Unmarshal(text, &said)); err == nil {
+		_, err = e.adopt(said.Revoked, said.Declared, known.Declared.Digest)
 	}
-	_, err = e.adopt(said.Revoked, said.Declared, known.Declared.Digest)
-	return err == nil && !said.Stalled
+	return said, err
+}
+
+// checkSource passes a parent from which an edge with no view may fill: it lacks none of the edge's writes that another in reach has.
+func (p *pull) checkSource() error {
+	parents := p.e.opts.Parents
+	if p.e.state.Load().Parent != 0 || len(parents) == 1 {
+		return nil
+	}
+	answers, all := make([]*wire.Policy, len(parents)), causal.Clock{}
+	p.e.askPolicies(p.ctx, parents, wire.Known{Empty: true}, func(i int, said wire.Policy) { answers[i] = &said })
+	for _, said := range answers {
+		if said != nil {
+			all.Join(said.Receipts)
+		}
+	}
+	hasAll := func(said *wire.Policy) bool { return len(all) == 0 || said != nil && said.Receipts.CoversAll(all) }
+	if hasAll(answers[slices.Index(parents, p.address)]) {
+		return nil
+	} else if i := slices.IndexFunc(answers, hasAll); i >= 0 {
+		return move{parents[i]}
+	}
+	return errors.New("each parent lacks writes of this edge that another has")
 }

@@ -42,6 +42,9 @@ type pull struct {
 
 // run resumes if it can, and compares otherwise. It always ends with an error.
 func (p *pull) run() error {
+	if err := p.checkSource(); err != nil {
+		return err
+	}
 	e, st := p.e, p.e.state.Load()
 	position := st.cursor.resume
 	wasLevel := st.Parent != 0 && slices.Equal(st.Installed, p.grant.prefixes) && len(viewTable.holes(e.db.Tree)) == 0
@@ -215,6 +218,9 @@ func (p *pull) commit(c wire.Commit) (err error) {
 			return p.replaced[last.Origin] > last.Counter || moved && p.e.state.Load().outbox.pending(last)
 		})
 		clear(p.replaced)
+	}
+	if c.GivenUp && p.e.state.Load().LostBefore > 0 && err == nil { // the operator's word may have been about an earlier give-up
+		err = disk.RemoveAll(p.e.opts.FS, p.e.path(remakeFile))
 	}
 	if len(c.Receipts) > 0 && err == nil {
 		err = p.e.update(p.ctx, func() error { return p.e.leaveForks(p.ctx, c) })

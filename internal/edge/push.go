@@ -56,7 +56,7 @@ func (p *pusher) step(now time.Time) (wait time.Duration) {
 	st, wait, busy := p.e.state.Load(), time.Second, map[causal.MemberID]int{}
 	maps.DeleteFunc(p.deliveries, func(id causal.Origin, _ delivery) bool { return st.outbox[id].last == 0 })
 	for id, s := range st.outbox {
-		p.deliveries[id] = p.deliveries[id].observed(s.made, st.installs != p.installs, now)
+		p.deliveries[id] = p.deliveries[id].aged(s, now).observed(s.made, st.installs != p.installs, now)
 	}
 	for _, push := range p.running {
 		busy[push.home]++
@@ -174,9 +174,14 @@ func (p *pusher) send(ctx context.Context, address, token string, request wire.P
 // its home has made, along with its idempotency record, and the client's retry would make it again.
 func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size int) (request wire.Push, token string, _ error) {
 	var position uint64
-	remake := d.held && e.allowed(remakeFile, id) > d.sent
+	// A give-up ends the operator's word, and only an edge that is following knows of them all.
+	remake := d.held && e.link.state().following && e.allowed(remakeFile, id) > d.sent
 	unblocked := remake || d.held && e.allowed(unblockFile, id) > d.sent
-	aside := d.doubted == d.sent+1 && e.allowed(asideFile, id) > d.sent
+	var doubtful uint64 // the last operation that was written before any was set aside
+	if d.doubted > 0 || len(e.state.Load().SetAside) > 0 {
+		doubtful = e.allowed(asideFile, id)
+	}
+	aside := d.doubted == d.sent+1 && doubtful > d.sent
 	if aside {
 		size++ // so that the answer says whether the next is in doubt too
 		if err := e.setAside(ctx, causal.Dot{Origin: id, Counter: d.doubted}); err != nil {
@@ -196,7 +201,10 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 			}
 			// One that has left the outbox is made everywhere, whatever has become of its receipt.
 			op.After = slices.DeleteFunc(op.After, func(label causal.Dot) bool { return !st.outbox.holds(label) })
-			for _, w := range op.Writes {
+			for i, w := range op.Writes {
+				if op.label.Counter <= doubtful { // it may have thinned a value for better ones of that stream which will never be made
+					op.Writes[i].Thins = slices.DeleteFunc(w.Thins, func(thin causal.VersionCut) bool { return st.SetAside[thin.Dot.Origin] > 0 })
+				}
 				bytes, granted = bytes+writeBytes(w), granted && g.prefixes.Hold(w.Key)
 			}
 			if len(request.Ops) == 0 {

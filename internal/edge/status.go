@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/node/health"
 )
 
 const (
@@ -83,6 +84,9 @@ func (e *Edge) syncStatus() SyncStatus {
 	for _, id := range slices.Sorted(maps.Keys(st.outbox)) {
 		stream := st.outbox[id]
 		s.Outbox, s.Pending = s.Outbox+stream.last-max(stream.released, spare[id]), s.Pending+stream.last-stream.made
+		if at := e.pusher.deliveries[id].stuckAt; !at.IsZero() && stream.made < stream.last { // the wall clock may have been set back
+			s.OldestPendingSeconds = max(s.OldestPendingSeconds, time.Since(at).Seconds())
+		}
 		if reason := e.pusher.deliveries[id].waiting; reason != "" && stream.made < stream.last {
 			s.Waiting = append(s.Waiting, Wait{st.memberName(stream.home), stream.last - stream.made, reason})
 		}
@@ -105,7 +109,7 @@ func (e *Edge) oldestPending() (age time.Duration) {
 	e.peek(func() {
 		for id, s := range e.state.Load().outbox {
 			if op, err := readOperation(e.db.Tree, causal.Dot{Origin: id, Counter: s.made + 1}); err == nil {
-				age = max(age, time.Since(time.UnixMilli(op.time)))
+				age = max(age, e.opts.WallClock().Sub(time.UnixMilli(op.time)))
 			}
 		}
 	})
@@ -133,6 +137,11 @@ func (e *Edge) Status() Status {
 			filling:       st.unready() != nil || !slices.Equal(meet(sync.Prefixes, st.Installed), sync.Prefixes),
 			outboxDamaged: st.DamagedAt > 0, viewHoles: len(viewTable.holes(e.db.Tree)),
 		}),
+	}
+	if e.opts.Expiry != nil {
+		if c := health.EdgeCertificate(e.opts.Expiry(), e.opts.WallClock()); c != nil {
+			s.Conditions = append(s.Conditions, *c)
+		}
 	}
 	s.Damage.Found, s.Damage.Ranges = e.damageFound.Load(), len(e.db.Tree.Holes())
 	e.peek(func() { s.ClockDigest, s.EditsTotal = e.clock.Digest(), e.clock.Total() })

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -166,7 +165,7 @@ func (e *Edge) beginDraft(st *state, req kv.Request) (*draft, error) {
 	s.last = label.Counter
 	d.next.outbox = st.outbox.with(new(db.Batch), label.Origin, s) // it is stored once it has its hash
 	after := slices.DeleteFunc(earlier.Dots(), func(other causal.Dot) bool { return other.Origin == label.Origin || !st.outbox.holds(other) })
-	d.op = operation{label: label, position: st.position + 1, time: time.Now().UnixMilli(), Op: wire.Op{Author: req.Author, After: after}}
+	d.op = operation{label: label, position: st.position + 1, time: e.opts.WallClock().UnixMilli(), Op: wire.Op{Author: req.Author, After: after}}
 	return d, nil
 }
 
@@ -226,7 +225,7 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 	d.op.Writes, d.batch.Changed = append(d.op.Writes, w), append(d.batch.Changed, op.Key)
 	d.batch.Put(overlayTable.key(op.Key), l.then(label, w, shown, d.next.outbox).encode())
 
-	answer := answerTo(op.Context, shown, label, d.next.outbox)
+	answer := l.answerTo(op.Context, shown, label, d.next.outbox)
 	answer.Tally, answer.Mark = verdict.Tally, markOf(d.next.sessionAt(d.op.position))
 	if verdict.Siblings > 0 { // the verdict counts the ancestors that are back
 		verdict.Siblings = len(shown.Versions)
@@ -235,11 +234,19 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 }
 
 // answerTo returns what a client has seen after its write. That names only the write and the versions that still show, so a chain
-// of writes with no read keeps a small context. The others become ancestors, and those in the outbox only hearsay.
-func answerTo(request causal.Context, shown causal.Record, label causal.Dot, outbox streams) causal.Context {
+// of writes with no read keeps a small context. The others become ancestors, and the edge's own only hearsay if nothing
+// but the outbox has taken from them. Another site's edit may be lost, and leave them to be replaced again.
+func (l layers) answerTo(request causal.Context, shown causal.Record, label causal.Dot, outbox streams) causal.Context {
 	seen := namesOf(shown, func(v *causal.Version) bool { return request.Seen.Has(v.Dot) })
 	gone, ancestry := request.Seen.Without(seen), causal.ParseAncestry(request.Ancestry)
-	others := gone.Of(func(name causal.Dot) bool { return name.Origin != label.Origin && !outbox.holds(name) })
+	var others []causal.Range
+	for _, name := range dotsOf(gone) {
+		made := find(l.view, name)
+		untouched := (outbox.pending(name) || made != nil && made.Cut == "") && !slices.ContainsFunc(l.view.Bans, func(b causal.Ban) bool { return b.Dots.Has(name) })
+		if name.Origin != label.Origin && !outbox.holds(name) || !untouched {
+			others = append(others, causal.Only(name))
+		}
+	}
 	ancestry.Known = causal.Ancestors{}.With(others...).With(ancestry.Known...)
 	if own := find(shown, label); own != nil {
 		ancestry.Hearsay = own.Ancestry().Hearsay

@@ -24,6 +24,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Access6: One malformed push stopped every tablet](bug-access6-path-not-utf8.md) | 2027-01-09 | Fixed |
 | [Access8: A waiting push was made after its token was revoked](bug-access8-waiting-push-outlives-its-token.md) | 2027-01-09 | Fixed |
 | [App10: A restored edge resumed a watch with no reset](bug-app10-edge-event-id-before-its-state.md) | 2027-01-09 | Fixed |
+| [App12: An edge on a new disk answered without its own confirmed write](bug-app12-empty-edge-fills-from-a-stale-parent.md) | 2027-01-09 | Fixed |
+| [App13: An edge's removal of its own value was undone by a lost disk](bug-app13-own-value-taken-for-hearsay.md) | 2027-01-09 | Fixed |
 | [C1: A resumed full resync brought a deleted record back](bug-c1-resumed-resync.md) | 2027-01-05 | Fixed |
 | [C2: A full resync removed a sibling that nobody had replaced](bug-c2-key-before-split-record.md) | 2027-01-05 | Fixed |
 | [C3: A log that was set aside was never replayed, so its good copies were given up](bug-c3-set-aside-log-never-replayed.md) | 2027-01-05 | Fixed |
@@ -81,11 +83,16 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known17: A new disk copied a member that was removed by force](bug-known17-a-new-disk-copies-a-thief.md) | 2027-01-09 | Fixed |
 | [Known19: An old image answered while its slow line was connecting](bug-known19-greeting-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
+| [Lead1: Setting writes aside lost a reading that was made](bug-lead1-thinned-for-values-set-aside.md) | 2027-01-09 | Fixed |
+| [Lead2: An old --remake brought back a deleted value](bug-lead2-old-remake.md) | 2027-01-09 | Fixed |
 | [Lead8: A removed member vouched that another's disk may go](bug-lead8-leavers-vouch-for-each-other.md) | 2027-01-09 | Fixed |
 | [Lead10: A busy key kept a former parent as its home](bug-lead10-busy-key-keeps-its-home.md) | 2027-01-09 | Fixed |
 | [Lead11: After an unblock, a replaced increment counted again](bug-lead11-unblock-drops-offsets.md) | 2027-01-09 | Fixed |
 | [Lead12: One deleted document stopped the repair of damage](bug-lead12-large-header.md) | 2027-01-09 | Fixed |
+| [Lead15: After a give-up, a made write passed for unmade](bug-lead15-dead-version-taken-for-proof.md) | 2027-01-09 | Fixed |
+| [Lead16: After a set-aside, a write had removed a value that it never saw](bug-lead16-hearsay-of-an-unseen-version.md) | 2027-01-09 | Fixed |
 | [Lead18: A label past 2^53 blocked a tablet's outbox](bug-lead18-counter-past-2-to-the-53.md) | 2027-01-09 | Fixed |
+| [Lead19: After 64 starts, an edge showed a replaced value beside its own](bug-lead19-oldest-ancestor-dropped.md) | 2027-01-09 | Open |
 | [Lead22: Edits of other keys starved a batch that asked for existence](bug-lead22-condition-and-other-keys.md) | 2027-01-09 | Fixed |
 | [Lead25: A salvage listed deleted values as given up](bug-lead25-deleted-values-listed-as-given-up.md) | 2027-01-09 | Fixed |
 | [Lead26: A revocation waited for an edge's comparison](bug-lead26-revocation-behind-records.md) | 2027-01-09 | Fixed |
@@ -110,6 +117,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Promise4: A document that crossed the limit of entries was missed or repeated](bug-promise4-limit-of-entries-between-pages.md) | 2027-01-09 | Fixed |
 | [Promise6: After a resync, a conflict that a delete had uncovered was not listed](bug-promise6-delete-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
 | [Public2: A large edge behind nginx never compared again](bug-public2-hashes-over-a-proxys-limit.md) | 2027-01-09 | Fixed |
+| [Public3: A former parent's fast clock hid an edge's unsent writes](bug-public3-fast-clock-hides-an-edge.md) | 2027-01-09 | Fixed |
+| [Public11: A stuck write had no age once the clock was set back](bug-public11-stuck-write-has-no-age.md) | 2027-01-09 | Fixed |
+| [Public12: An edge never said that its certificate was expiring](bug-public12-edge-certificate.md) | 2027-01-09 | Fixed |
 | [Record1: After a restart the lag of conflicts was too small](bug-record1-lag-after-a-restart.md) | 2027-01-09 | Fixed |
 | [Record2: A query's fields cut a conflict's object down](bug-record2-fields-cut-a-conflict-down.md) | 2027-01-09 | Fixed |
 | [Record3: A linked member read a well-compressed document without its newest fields](bug-record3-compressed-patches.md) | 2027-01-09 | Fixed |

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/store"
@@ -56,16 +57,50 @@ func (p *Parent) shownMade(push wire.Push) (last uint64, _ error) {
 	return last, nil
 }
 
-// weighDoubt judges the edits of an operation in doubt, which its records do not show. It was surely unmade if one would count an
-// increment or remove a part, of a key that was kept. It is harmless if none leaves a value or counts an increment.
-func weighDoubt(edits []causal.Edit, giveUps []*roster.Salvage) (unmade, harmless bool) {
-	removes := func(a causal.Awaited) bool { return a.Effect == causal.Cuts || a.Effect == causal.Drops }
-	harmless = true
-	for _, e := range edits {
-		if !givenUp(giveUps, e.Key) {
-			unmade = unmade || len(e.Carried) > 0 || slices.ContainsFunc(e.Awaits, removes)
+// shownUnmade reports whether a key that was kept proves that an operation in doubt was never made:
+// it lacks one of the operation's increments, or still shows something that the operation removes.
+func (p *Parent) shownUnmade(op wire.Op, edits []causal.Edit, giveUps []*roster.Salvage) (unmade bool, err error) {
+	for i := 0; i < len(op.Writes) && !unmade && err == nil; i++ {
+		if w := op.Writes[i]; givenUp(giveUps, w.Key) {
+			continue
+		} else if unmade = len(edits[i].Carried) > 0; !unmade {
+			err = p.withRecord(w.Key, func(record store.Record) (err error) {
+				unmade, err = p.removesLivePart(w, record)
+				return err
+			})
 		}
-		harmless = harmless && e.Tombstone && len(e.Carried) == 0
 	}
-	return unmade, harmless
+	return unmade, err
+}
+
+func (p *Parent) removesLivePart(w wire.Write, record store.Record) (removes bool, _ error) {
+	effect, _ := w.Effect() // it has been checked
+	versions := record.Cursor()
+	for versions.Valid() && !removes {
+		v, _ := versions.Take(true)
+		var err error
+		if v.Value, err = p.decode(v.Value); err == nil {
+			removes = hasSurvived(v, versions.Header.Bans, w.Key, effect)
+		}
+	}
+	return removes, versions.Err()
+}
+
+// hasSurvived reports whether a decoded version shows something that any making of a write would have taken.
+// A remaking or a salvage's copy may have come after the write, and so proves nothing.
+func hasSurvived(v causal.Version, bans causal.Bans, key string, write wire.Effect) bool {
+	if v.Tombstone || v.Remade() || v.Name() != v.Dot && v.Name().IsCopyLabel() {
+		return false
+	} else if document.IsKey(key) {
+		if cut, _ := new(document.Relayed).Cut(v, bans, false, ""); cut != "" { // it has no live part, so any write drops it
+			return false
+		}
+	}
+	cut, _ := write.Cut(v, bans, func() ([]byte, error) { return v.Value, nil })
+	return cut != ""
+}
+
+// harmless reports whether some edits may be made twice: none leaves a value or counts an increment.
+func harmless(edits []causal.Edit) bool {
+	return !slices.ContainsFunc(edits, func(e causal.Edit) bool { return !e.Tombstone || len(e.Carried) > 0 })
 }

@@ -4,12 +4,13 @@ import (
 	"context"
 	"slices"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/roster"
 )
 
 // Policy returns what an edge lacks of this member's revocations and declarations. It waits for no edit.
-func (p *Parent) Policy(ctx context.Context, known wire.Known) (wire.Policy, error) {
+func (p *Parent) Policy(ctx context.Context, edge string, known wire.Known) (_ wire.Policy, err error) {
 	if err := p.host.CanRead(); err != nil {
 		return wire.Policy{}, err
 	}
@@ -20,7 +21,15 @@ func (p *Parent) Policy(ctx context.Context, known wire.Known) (wire.Policy, err
 	if known.Declared != nil && len(p.lacking(known.Declared.Written)) == 0 { // otherwise this member's may be older
 		policy.Declared = p.newDeclarations(ctx, known.Declared)
 	}
-	return policy, nil
+	if known.Empty {
+		policy.Receipts = causal.Clock{}
+		err = p.eachRecord(receiptsOf(edge), func(key string, record causal.Record) {
+			if r := receiptIn(key, record.Versions); r.Edge == edge {
+				policy.Receipts[r.stream] = r.Made
+			}
+		})
+	}
+	return policy, err
 }
 
 // stalled reports whether this member takes no edits.

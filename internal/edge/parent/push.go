@@ -276,8 +276,10 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 		return nil, next, err
 	}
 	if next.InDoubt {
-		unmade, harmless := weighDoubt(batch.Edits, past.giveUps)
-		if next.InDoubt = !unmade && !(unblocked(push, i) && push.Remake); next.InDoubt && !harmless {
+		unmade, err := p.shownUnmade(op, batch.Edits, past.giveUps)
+		if err != nil {
+			return nil, next, err
+		} else if next.InDoubt = !unmade && !(unblocked(push, i) && push.Remake); next.InDoubt && !harmless(batch.Edits) {
 			return nil, next, doubtful("%s is in doubt: its receipt was given up, so it may have been made and replaced since", label)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"depotledger.example/depot/internal/causal"
@@ -34,6 +35,21 @@ func (p *Parent) read(key string) (whole causal.Record, err error) {
 		return err
 	})
 	return whole, err
+}
+
+// eachRecord visits the sound records under a reserved prefix.
+func (p *Parent) eachRecord(prefix string, visit func(key string, record causal.Record)) error {
+	if err := p.r.Enter(); err != nil {
+		return err
+	}
+	defer p.r.Leave()
+	records := p.r.Store().SoundRecords(prefix)
+	for ; records.Valid() && strings.HasPrefix(records.Key(), prefix); records.Next() {
+		if record, err := records.Peek().Whole(); err == nil {
+			visit(records.Key(), record)
+		}
+	}
+	return p.explain(records.Close())
 }
 
 // beyondRecords returns those of some names that are later than every version and sum of their origin in an operation's records.

@@ -48,14 +48,26 @@ func (g *registry) change(edge string, change func(*entry)) {
 	change(g.edges[edge])
 }
 
-func (e *entry) hear(edge *token.Grant) {
-	e.Seen, e.Token, e.Expires = time.Now(), edge.ID, edge.Expires
+// hear is change for when an edge calls.
+func (g *registry) hear(edge *token.Grant, change func(*entry)) {
+	record, _ := g.p.read(statusPrefix + edge.Name) // one that is damaged says nothing
+	visit := uint64(1)
+	for _, v := range record.Siblings() {
+		var s status
+		if json.Unmarshal(v.Value, &s) == nil && s.Parent != g.p.self {
+			s.Visit++
+		}
+		visit = max(visit, s.Visit)
+	}
+	g.change(edge.Name, func(e *entry) {
+		e.Seen, e.Token, e.Expires, e.Visit = time.Now(), edge.ID, edge.Expires, max(e.Visit, visit)
+		change(e)
+	})
 }
 
 func (g *registry) connect(edge *token.Grant, prefixes []string) (disconnect func()) {
 	const listedMax = 16
-	g.change(edge.Name, func(e *entry) {
-		e.hear(edge)
+	g.hear(edge, func(e *entry) {
 		e.Prefixes, e.pulls = prefixes[:min(len(prefixes), listedMax)], e.pulls+1
 	})
 	return func() { g.change(edge.Name, func(e *entry) { e.Seen, e.pulls = time.Now(), e.pulls-1 }) }
@@ -67,8 +79,7 @@ func (p *Parent) Report(edge *token.Grant, r wire.Report) error {
 	if r.Pending < 0 || min(r.LagMS, r.OldestPendingMS) < 0 || max(r.LagMS, r.OldestPendingMS) > ageMax {
 		return refuse(BadRequest, "a report's numbers must be from 0 to %d", ageMax)
 	}
-	p.registry.change(edge.Name, func(e *entry) {
-		e.hear(edge)
+	p.registry.hear(edge, func(e *entry) {
 		e.Pending, e.Lag, e.Oldest = r.Pending, time.Duration(r.LagMS)*time.Millisecond, time.Time{}
 		if e.Waiting = strings.ToValidUTF8(r.Waiting[:min(len(r.Waiting), waitingBytesMax)], ""); r.Pending > 0 {
 			e.Oldest = e.Seen.Add(-time.Duration(r.OldestPendingMS) * time.Millisecond)
@@ -154,17 +165,8 @@ func statusIn(record causal.Record) (latest status) {
 
 // statuses returns those that all parents have recorded.
 func (p *Parent) statuses() (map[string]status, error) {
-	if err := p.r.Enter(); err != nil {
-		return nil, err
-	}
-	defer p.r.Leave()
-	all, records := map[string]status{}, p.r.Store().SoundRecords(statusPrefix)
-	for ; records.Valid() && strings.HasPrefix(records.Key(), statusPrefix); records.Next() {
-		if record, err := records.Peek().Whole(); err == nil {
-			all[records.Key()[len(statusPrefix):]] = statusIn(record)
-		}
-	}
-	return all, p.explain(records.Close())
+	all := map[string]status{}
+	return all, p.eachRecord(statusPrefix, func(key string, record causal.Record) { all[key[len(statusPrefix):]] = statusIn(record) })
 }
 
 // Edges lists every edge that has called any member, apart from those whose tokens have been revoked or have expired.

@@ -26,7 +26,8 @@ type Edge struct {
 // A status is what a parent knows of an edge.
 type status struct {
 	Parent    causal.MemberID `json:"parent"`
-	Token     string          `json:"token"` // its ID
+	Visit     uint64          `json:"visit,omitempty"` // is higher than that of any other parent's status which this parent had when it last heard the edge
+	Token     string          `json:"token"`           // its ID
 	Expires   time.Time       `json:"expires,omitzero"`
 	Prefixes  []string        `json:"prefixes"`
 	Connected bool            `json:"connected"`
@@ -41,6 +42,14 @@ type status struct {
 func (s status) outranks(other status) bool {
 	if s.Connected != other.Connected {
 		return s.Connected
+	}
+	return s.after(other)
+}
+
+// after reports whether an account is the later. Two members' clocks decide only if neither had the other's account.
+func (s status) after(other status) bool {
+	if s.Visit != other.Visit && min(s.Visit, other.Visit) > 0 {
+		return s.Visit > other.Visit
 	}
 	return s.Seen.After(other.Seen)
 }
@@ -65,7 +74,7 @@ const (
 func weigh(own, recorded status, now time.Time) weight {
 	const refreshEvery = 5 * time.Minute // while it is in trouble
 	switch {
-	case recorded.Parent != own.Parent && recorded.Seen.After(own.Seen):
+	case recorded.Parent != own.Parent && recorded.after(own):
 		return superseded
 	case recorded.Parent != own.Parent, recorded.Token != own.Token, !slices.Equal(recorded.Prefixes, own.Prefixes),
 		recorded.Connected != own.Connected, recorded.stuck() != own.stuck(), recorded.lagging() != own.lagging(),

@@ -16,6 +16,7 @@ type Known struct {
 	Revoked  string       `json:"revoked,omitempty"` // a RevokedDigest
 	Declared *Declared    `json:"declared,omitempty"`
 	Clock    causal.Clock `json:"clock,omitempty"` // of its view, if it would like to move to this member
+	Empty    bool         `json:"empty,omitempty"` // it has no view, and asks for its receipts
 }
 
 // A Policy has what an edge lacks of a member's revocations and declarations, as in a Hello.
@@ -24,6 +25,8 @@ type Policy struct {
 	Declared json.RawMessage `json:"declared,omitempty"`
 	// Stalled says that the member takes no edits, or lacks some in the edge's clock.
 	Stalled bool `json:"stalled,omitempty"`
+	// Receipts has the last number made in each of the edge's streams.
+	Receipts causal.Clock `json:"receipts,omitempty"`
 }
 
 // RevokedDigest stands for some tokens' IDs, which are in order.

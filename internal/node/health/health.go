@@ -303,6 +303,16 @@ func certificate(f Facts) *Condition {
 	return &Condition{"certificate_expiring", severity, problem, consequence, "run depot member renew; no restart is needed"}
 }
 
+// EdgeCertificate returns the condition of an edge whose certificate ends soon, or nil.
+func EdgeCertificate(expiry, now time.Time) *Condition {
+	c := certificate(Facts{CertificateExpiry: expiry, Now: now})
+	if c != nil {
+		c.Problem = "this edge's certificate is valid until " + expiry.UTC().Format(time.DateOnly)
+		c.Consequence, c.Action = "after that its clients refuse it", "run depot edge add again, and copy identity/ over the old one"
+	}
+	return c
+}
+
 func otherProtocol(f Facts) *Condition {
 	if len(f.OtherProtocol) == 0 {
 		return nil

@@ -1,6 +1,7 @@
 package edges_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -319,7 +320,8 @@ func TestAVersionListsItsLatestAncestorsAndOnlyItsParentOnceThatIsStable(t *test
 		y.Partition(y.a) // so that nothing becomes stable
 		for n := range causal.AncestorsMax + 5 {
 			listed := write()
-			if latest := labels[max(0, n-causal.AncestorsMax):n]; len(listed) != len(latest) || !all(latest, listed.Has) {
+			latest := slices.Clone(labels[max(0, n-causal.AncestorsMax):n])
+			if copy(latest, labels[:1]); len(listed) != len(latest) || !all(latest, listed.Has) {
 				y.T.Fatalf("write %d lists %v, want %v", n, listed, latest)
 			}
 		}
@@ -333,4 +335,24 @@ func TestAVersionListsItsLatestAncestorsAndOnlyItsParentOnceThatIsStable(t *test
 
 func all(names []causal.Dot, test func(causal.Dot) bool) bool {
 	return !slices.ContainsFunc(names, func(name causal.Dot) bool { return !test(name) })
+}
+
+func TestAnEdgeHidesTheSurvivorOfAChainThatWasLostWholeHoweverLong(t *testing.T) {
+	story(t, func(y yard) {
+		van := y.AddEdge("van", held, y.a)
+		y.at(y.a).put(wagon, "fit", "")
+		y.settle()
+		y.Partition(y.a)
+		for n := range causal.AncestorsMax + 5 {
+			van.Restart()
+			y.crew(van.Client()).replace(wagon, fmt.Sprint(n))
+			van.Await("hand its write over", func(s edge.SyncStatus) bool { return s.Pending == 0 })
+		}
+		y.Rounds(3)
+		y.quarry.Reach()
+		y.atQuarry().replace(wagon, "scrapped")
+		y.loseHome()
+		y.relink(y.quarry)
+		y.atQuarry().want(wagon, "scrapped")
+	})
 }

@@ -1,10 +1,17 @@
 package edges_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/signal"
 
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
@@ -156,5 +163,54 @@ func TestAPushThatIsWaitingWhenItsTokenIsRevokedMakesNothing(t *testing.T) {
 				y.at(y.a).want(wagon)
 			})
 		})
+	}
+}
+
+// The workers of the random faults judge every read, while a thief claims the next labels of each stream that a feed shows.
+func TestForgedPushesAndNeedlessUnblocksLoseNothingAndNoFeedListsAWriteTwice(t *testing.T) {
+	for seed := range seeds(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			story(t, func(y yard) {
+				stop, end := context.WithCancel(y.T.Context())
+				var meddling sync.WaitGroup
+				defer meddling.Wait()
+				defer end()
+				meddling.Go(func() { y.meddle(stop, rand.New(rand.NewPCG(seed, 98))) })
+				playRandomly(y, 2*seed) // in which no member loses its disk
+				for _, m := range y.Members {
+					if listed := y.feed(m); len(slices.Compact(slices.Clone(listed))) < len(listed) {
+						y.T.Errorf("%s's feed lists a write twice", m)
+					}
+				}
+			})
+		})
+	}
+}
+
+func (y yard) meddle(stop context.Context, dice *rand.Rand) {
+	for signal.Sleep(stop, 5*time.Second) {
+		if outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir); err == nil {
+			_ = outbox.Unblock() // the disk may be failing
+			outbox.Close()
+		}
+		m := y.Members[dice.IntN(len(y.Members))]
+		page, _ := y.Client(m).Changes(stop, "", "", 1000) // the member may be down
+		n, up := m.Running()
+		if !up || len(page.Edits) == 0 {
+			continue
+		}
+		edit := page.Edits[len(page.Edits)-1-dice.IntN(min(len(page.Edits), 8))]
+		label, _ := causal.ParseDot(edit.Batch)
+		pushes := forgeries(m, label)
+		push := pushes[dice.IntN(len(pushes))]
+		w := &push.Ops[0].Writes[0]
+		if w.Key = edit.Key; edit.Op == "patch" {
+			w.Key = document.Prefix + edit.Key
+		}
+		w.Ancestry.Known = causal.Ancestors{causal.UpTo(causal.Dot{Origin: label.Origin, Counter: 1_000_000})} // so that it never comes true
+		push.Stream = wire.NewStream("van", dice.Uint64())
+		if pushed, _ := n.Parent().Push(stop, &token.Grant{Name: "van", Prefixes: held}, push); pushed.Made > 0 {
+			y.T.Errorf("%s has made %+v", m, push)
+		}
 	}
 }

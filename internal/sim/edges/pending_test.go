@@ -80,3 +80,24 @@ func TestAScanSkipsNoRecordThatIsYetToBeCopied(t *testing.T) {
 		v.wantSameAs(y.at(y.a), "part/")
 	})
 }
+
+func TestAnEdgesRemovalOfItsOwnValueHoldsThoughALostEditHadReplacedThatFirst(t *testing.T) {
+	for name, first := range map[string]string{"whole": `{"status":"fit"}`, "in part": `{"note":"old","status":"fit"}`} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(y yard) {
+				q := y.atQuarry()
+				q.patch(wagon, first, "")
+				y.settle()
+				seen := q.doc(wagon).Context
+				y.strand(func() {
+					y.at(y.a).patch(wagon, `{"status":"due"}`, y.at(y.a).doc(wagon).Context)
+					y.Rounds(3)
+					q.patch(wagon, `{"status":null}`, q.patch(wagon, `{"note":"new"}`, seen))
+				})
+				y.quarry.Reach(y.a)
+				y.settle()
+				y.everywhere(func(c crew) { c.wantDoc(wagon, `{"note":"new"}`) })
+			})
+		})
+	}
+}

@@ -118,3 +118,16 @@ func TestAnEdgeComparesBehindAProxyThatRefusesItsHashes(t *testing.T) {
 		y.atQuarry().wantSameAs(y.at(y.a), "wagon/")
 	})
 }
+
+func TestAnEdgeOnANewDiskFillsFromAParentThatHasItsWrites(t *testing.T) {
+	story(t, func(y yard) {
+		y.Partition(y.a)
+		y.quarry.MoveTo(y.b)
+		y.atQuarry().put(wagon, "hot axle box", "")
+		y.Rounds(3)
+		y.quarry.Reach(y.a, y.b)
+		y.quarry.Restore(sim.NewDisk().Image())
+		y.quarry.Settle()
+		y.atQuarry().want(wagon, "hot axle box")
+	})
+}

@@ -24,12 +24,15 @@ func (y yard) awaitValue(m *sim.Member, key, value string) {
 // feed returns the edits that a member's feed lists, in the order of their dots.
 func (y yard) feed(m *sim.Member) (edits []string) {
 	page, err := y.Client(m).Changes(y.T.Context(), "", "", 1000)
-	y.Must(err)
-	for _, e := range page.Edits {
-		edits = append(edits, fmt.Sprint(e.Dot, " of ", e.Key, " in ", e.Batch))
+	for ; ; page, err = y.Client(m).Changes(y.T.Context(), page.Next, "", 1000) {
+		y.Must(err)
+		for _, e := range page.Edits {
+			edits = append(edits, fmt.Sprint(e.Dot, " of ", e.Key, " in ", e.Batch))
+		}
+		if !page.More {
+			return slices.Sorted(slices.Values(edits))
+		}
 	}
-	slices.Sort(edits)
-	return edits
 }
 
 func TestWritesLeaveThroughAnotherParentWhileTheirHomeIsDown(t *testing.T) {

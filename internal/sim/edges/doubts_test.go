@@ -1,0 +1,85 @@
+package edges_test
+
+import (
+	"fmt"
+	"testing"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/roster"
+)
+
+// setAsideAfterGiveUp has the quarry, which is cut off, return to find its receipts given up, and set aside what is in doubt.
+func (y yard) setAsideAfterGiveUp(alsoGivenUp ...string) {
+	y.giveUp(append(alsoGivenUp, roster.EdgePrefix+"receipt/")...)
+	y.quarry.Reach(y.a)
+	y.Await("the edge to say why it waits", 200, y.inDoubt)
+	y.tellOutbox((*edge.Outbox).SetAside)
+	y.settle()
+}
+
+func TestAnExtremeIsNotThinnedForBetterOnesThatAreSetAside(t *testing.T) {
+	for want, last := range map[string]string{`{"exams":1,"km":100}`: `{}`, `{"exams":1,"km":0}`: `{"km":0}`} {
+		t.Run(last, func(t *testing.T) {
+			loneStory(t, func(y yard) {
+				q := y.atQuarry()
+				q.put("wagon/y", "for a receipt", "")
+				y.settle()
+				y.quarry.Reach()
+				y.raise(q, 120, 110)
+				q.patch(wagon, `{"km":{"$max":100},"exams":{"$inc":1}}`, "")
+				y.raise(q, 90)
+				q.patch(wagon, last, q.doc(wagon).Context)
+				y.setAsideAfterGiveUp()
+				y.at(y.a).wantDoc(wagon, want)
+			})
+		})
+	}
+}
+
+func TestAWriteLeavesAnUnseenValueWhoseSuccessorIsSetAside(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.crew(y.AddEdge("siding", held, y.a).Client()).patch(stock, `{}`, "")
+		for _, note := range []string{"cracked", "empty", "loaded", "fit"} {
+			y.atQuarry().put("wagon/z"+note, "kept", "")
+		}
+		y.settle()
+		y.quarry.Reach()
+		sure := func(note string, seen client.Context) client.Context { // its delete shows that it is unmade
+			kept := y.atQuarry().get("wagon/z" + note)
+			results, err := y.quarry.Client().Batch(y.T.Context(), []client.Op{
+				{Key: stock, Doc: true, Value: fmt.Appendf(nil, `{"note":%q}`, note), Context: seen}, {Key: kept.Key, Delete: true, Context: kept.Context},
+			})
+			y.Must(err)
+			return results[0].Context
+		}
+		none := y.atQuarry().doc(stock).Context
+		fitter, shunter := sure("cracked", none), sure("empty", none)
+		y.quarry.Restart()
+		y.atQuarry().patch(stock, `{"note":"set aside"}`, fitter)
+		sure("fit", sure("loaded", shunter))
+		y.setAsideAfterGiveUp(document.Prefix + stock)
+		y.at(y.a).wantDoc(stock, `{} /note="cracked"|"fit"`)
+	})
+}
+
+func TestAnOperatorsRemakeDoesNotOutlastTheNextGiveUp(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.atQuarry().put("wagon/y", "for a receipt", "")
+		y.settle()
+		y.giveUpReceipts()
+		y.relink(y.quarry)
+		y.unheard(func(q crew) { q.put(wagon, "deleted", "") })
+		y.remake() // as for some other write
+		y.at(y.a).remove(wagon)
+		y.at(y.a).fill(0, 20_000)
+		y.Rounds(10)
+		y.loseReceipts(y.a)
+		y.a.Salvage(y.a.GiveUp())
+		y.relink(y.quarry)
+		if y.at(y.a).want(wagon); !y.inDoubt() {
+			y.T.Errorf("the status is %+v", y.quarry.Status().Edge)
+		}
+	})
+}

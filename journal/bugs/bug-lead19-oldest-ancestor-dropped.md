@@ -1,0 +1,13 @@
+# Lead19: After 64 starts, an edge showed a replaced value beside its own
+
+2027-01-09. Open. Found by an independent tester of release 2.0, a model, in the area of edges.
+
+**How it showed.** A van replaced a value in each of 70 starts, at a cut-off home that then lost its disk. Another edge showed the first value beside its own write (B5).
+
+**Cause.** A list of ancestors kept the latest 64.
+
+**Fix.** Partly. The last place now keeps the oldest, which was stable, and so is what comes back when a whole chain is lost. A value from the middle of a chain still shows if it had not reached every member, and 63 later ones are lost.
+
+**Test.** `TestAnEdgeHidesTheSurvivorOfAChainThatWasLostWholeHoweverLong`.
+
+**What failed.** To keep every ancestor until its removal is stable would let a key's metadata grow without bound (B20).
