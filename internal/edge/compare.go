@@ -31,7 +31,8 @@ type comparison struct {
 	prefixes  wire.Prefixes
 	staged    *lsm.Tree // nil once it is closed
 	attempt   []byte
-	hashesMax int // any further records are fetched again
+	gathered  wire.Change // the latest changes of one key, which are not yet staged
+	hashesMax int         // any further records are fetched again
 	// hashed is the records at the moment of their hashes, by whose order the parent names the stale ones.
 	hashed pair
 	holes  []lsm.Hole // in the view at that moment. Their keys count as stale, so the install repairs them
@@ -142,20 +143,34 @@ func (c *comparison) dropStale(stale wire.Stale) error {
 	})
 }
 
-// stage applies changes on top of the view and of what is staged.
-func (c *comparison) stage(changes wire.Changes) (err error) {
+// stage applies changes on top of the view and of what is staged. It gathers those of one key until flush
+// or another key, so a large record that comes in pieces is written once.
+func (c *comparison) stage(changes wire.Changes) error {
 	for _, change := range changes {
-		var r causal.Record
-		if !change.Whole {
-			if r, err = c.read(change.Key); err != nil {
-				return err
-			}
-		}
-		if err := c.put(change.Key, change.Apply(r)); err != nil {
+		if change.Key == c.gathered.Key && !change.Whole {
+			c.gathered.Change = c.gathered.Then(change.Change)
+		} else if err := c.flush(); err != nil {
 			return err
+		} else {
+			change.Change = change.Clone() // since Then reuses its memory
+			c.gathered = change
 		}
 	}
 	return nil
+}
+
+// flush stages what has been gathered.
+func (c *comparison) flush() (err error) {
+	var r causal.Record
+	change := c.gathered
+	if c.gathered = (wire.Change{}); change.Key == "" {
+		return nil
+	} else if !change.Whole {
+		if r, err = c.read(change.Key); err != nil {
+			return err
+		}
+	}
+	return c.put(change.Key, change.Apply(r))
 }
 
 func (c *comparison) read(key string) (causal.Record, error) {

@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/signal"
@@ -39,6 +41,7 @@ type Edge struct {
 	committed signal.Broadcast // a new state has been published
 	touched   touchedKeys
 	grant     atomic.Pointer[grant] // changes only with the write lock
+	reading   *semaphore.Weighted   // held to read records, each of which is whole in memory before its size is known
 	merging   signal.Mutex          // held while a large document is merged
 
 	clock causal.Clock // the view's; it changes with a commit, and is read as the tree is
@@ -67,7 +70,7 @@ type Edge struct {
 // Open opens or makes the edge's data folder, and begins to call its parents. It needs no link.
 func Open(opts Options) (_ *Edge, err error) {
 	opts.setDefaults()
-	e := &Edge{opts: opts, started: time.Now(), merging: signal.NewMutex(), open: map[lane]causal.Dot{}}
+	e := &Edge{opts: opts, started: time.Now(), reading: semaphore.NewWeighted(opts.readersMax()), merging: signal.NewMutex(), open: map[lane]causal.Dot{}}
 	g, err := opts.readGrant()
 	if err = cmp.Or(opts.Check(), err); err != nil {
 		return nil, err

@@ -76,3 +76,6 @@ func (o Options) Check() error {
 
 // memtableBytes allows for two trees during a comparison, each with a memtable or two on their way to the disk.
 func (o Options) memtableBytes() int64 { return o.Memory / 16 }
+
+// readersMax allows for the copies that are made of a large record as it is read.
+func (o Options) readersMax() int64 { return max(2, o.Memory/(32<<20)) }

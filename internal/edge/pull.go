@@ -95,6 +95,11 @@ func (p *pull) take(frame wire.Frame) error {
 	} else if p.parent == 0 {
 		return errOutOfOrder
 	}
+	if _, more := frame.(wire.Changes); !more && p.comparison != nil {
+		if err := p.comparison.flush(); err != nil {
+			return err
+		}
+	}
 	switch frame := frame.(type) {
 	case wire.Changes:
 		return p.stage(frame)

@@ -56,7 +56,10 @@ func (e *Edge) view(ctx context.Context, after engine.Session, read func(moment)
 	}
 	var position uint64
 	if err = st.admit(st.tree, after); err == nil {
-		position, err = read(st)
+		if err = e.reading.Acquire(ctx, 1); err == nil {
+			position, err = read(st)
+			e.reading.Release(1)
+		}
 	}
 	st.tree.Close()
 	if e.heed(ctx, after, err); err == nil {

@@ -14,6 +14,13 @@ import (
 // An operation usually leaves the outbox only once its records are in the view. If the outbox has filled the disk, those
 // cannot come. So the edge then lets the operations go on its parent's word, and refuses records until it has compared.
 
+const (
+	// copiesOnDisk is how often a change is stored at first: in both streams of the log, and in the tree.
+	copiesOnDisk = 3
+	// largeBytes is from where one write could take much of the reserve, and so must fit without it.
+	largeBytes = 64 << 10
+)
+
 // roomForRecords returns what a pull may take. It has half of the reserve, and leaves the rest for giving room back.
 func (e *Edge) roomForRecords() int64 {
 	return disk.RoomFor(e.db.Volume, disk.Adds)/2 + disk.RoomFor(e.db.Volume, disk.Frees)/2
@@ -26,7 +33,6 @@ func (e *Edge) outboxIsInTheWay() bool {
 
 // hasRoomFor reports whether some more changes would leave the room that is needed to empty the outbox.
 func (p *pull) hasRoomFor(changes wire.Changes) bool {
-	const copies = 3 // both streams of the log, and the tree
 	if len(p.changes) == 0 {
 		p.changesBytes = 0
 	}
@@ -34,7 +40,7 @@ func (p *pull) hasRoomFor(changes wire.Changes) bool {
 		p.changesBytes += int64(row{change.Key, causal.Record{Header: change.Header, Versions: change.Adds}}.bytes())
 	}
 	e := p.e
-	cramped := e.db.Volume.Spent() || e.outboxIsInTheWay() && e.roomForRecords() <= copies*p.changesBytes
+	cramped := e.db.Volume.Spent() || e.outboxIsInTheWay() && e.roomForRecords() <= copiesOnDisk*p.changesBytes
 	e.cramped.Store(cramped)
 	return !cramped
 }

@@ -49,10 +49,10 @@ func (st *state) keepSpares(b *db.Batch, more causal.Clock) {
 	b.Put(spareKey, st.spare.Append(nil))
 }
 
-// releaseSpares drops the oldest spares, for as long as they are too old or too many, or the disk is full.
+// releaseSpares drops the oldest spares, for as long as they are too old or too many, or the disk is nearly full.
 func (e *Edge) releaseSpares() error {
 	st, excess, due := e.state.Load(), e.db.KeptBytes()-e.opts.LogLimit, causal.Clock{}
-	spares, all := streams{}, st.Purging || e.db.Volume.Full()
+	spares, all := streams{}, st.Purging || e.db.Volume.Room() < e.opts.LogLimit/2
 	for id, last := range st.sparesWith(nil) {
 		spares[id] = stream{released: st.outbox[id].released, last: last}
 	}

@@ -84,6 +84,9 @@ func (e *Edge) accept(ctx context.Context, req kv.Request, arrived timegap.Gaps)
 	if err := parent.CheckOp(e.grant.Load().prefixes, d.op.Op); err != nil {
 		return nil, err
 	}
+	if d.bytes >= largeBytes && copiesOnDisk*int64(d.bytes) > e.db.Volume.Room() {
+		return nil, engine.ErrDiskFull
+	}
 	s := d.next.outbox[d.op.label.Origin]
 	d.op.follows, d.op.hash = s.hash, chained(s.hash, d.op, req.IdempotencyKey)
 	s.hash = d.op.hash

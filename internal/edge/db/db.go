@@ -176,6 +176,7 @@ func (d *DB) reserve(ctx context.Context, bytes int) error {
 	defer cancel()
 	err := d.log.Reserve(roomy, bytes+wrapperBytes)
 	if err != nil && disk.NoSpace(context.Cause(roomy)) {
+		_, _ = d.log.TryReserve(0) // or the log would go on asking for that room, and keep the disk full
 		return ErrFull
 	}
 	return err

@@ -2,6 +2,7 @@ package db
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -49,7 +50,6 @@ func Open(opts Options) (*DB, error) {
 	} else if err := d.recover(); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
-	d.Volume.ReserveForFlush(d.Tree.Unflushed)
 	return d, nil
 }
 
@@ -74,8 +74,17 @@ func (d *DB) openTree() (err error) {
 	return err
 }
 
+// discard removes a folder, or else frees its name, if it has a damaged inode that cannot be unlinked.
+func (d *DB) discard(name string) error {
+	err := disk.RemoveAll(d.Volume, d.path(name))
+	if disk.Unreadable(err) {
+		return d.Volume.Rename(d.path(name), d.path(name+"-"+rand.Text()))
+	}
+	return err
+}
+
 func (d *DB) moveAside(name, aside string) error {
-	if err := disk.RemoveAll(d.Volume, d.path(aside)); err != nil {
+	if err := d.discard(aside); err != nil {
 		return err
 	}
 	return errors.Join(d.Volume.Rename(d.path(name), d.path(aside)), disk.SyncDir(d.Volume, d.opts.Dir))
@@ -100,10 +109,11 @@ func (d *DB) recover() (err error) {
 	if err != nil || d.opts.ReadOnly {
 		return err
 	}
+	d.Volume.ReserveForFlush(func() int64 { return d.log.Unwritten() + d.Tree.Unflushed() })
 	if d.trimLog(0); d.Loss() == OthersLost {
-		err = disk.RemoveAll(d.Volume, d.path(damagedStoreDir))
+		err = d.discard(damagedStoreDir)
 	}
-	return errors.Join(err, disk.RemoveAll(d.Volume, d.path(damagedLogDir)))
+	return errors.Join(err, d.discard(damagedLogDir))
 }
 
 // openLog fails with disk.ErrDamaged if the log cannot take the tree's next batch.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -15,12 +16,15 @@ import (
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // export describes each write in the quarry's outbox, and joins the errors of those that cannot be read.
-func (y yard) export() (writes []string, unreadable error) {
+func (y yard) export() (writes []string, unreadable error) { return y.exportFrom(y.quarry.Disk.FS()) }
+
+func (y yard) exportFrom(files vfs.FS) (writes []string, unreadable error) {
 	y.T.Helper()
-	outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir)
+	outbox, err := edge.ReadOutbox(files, sim.DataDir)
 	y.Must(err)
 	defer outbox.Close()
 	for entry, err := range outbox.Entries() {
@@ -151,26 +155,37 @@ func (s outage) wantDelivery(what string) {
 	s.q.want(wagon, "last")
 }
 
-func TestNoDamageToOneFileOfAnEdgeCostsAWriteThoughItsRecoveryIsCutAtEveryStep(t *testing.T) {
+// eachHarm tells a story once for each harm to each file of some disk. The story calls harm, which says what it has done.
+func eachHarm(t *testing.T, tell func(y yard, harm func(*sim.Disk) string)) {
 	const filesMax = 28
-	for harm, do := range harms {
+	t.Parallel()
+	for name, do := range harms {
 		for i := range filesMax {
-			t.Run(fmt.Sprint(harm, "/", i), func(t *testing.T) {
+			t.Run(fmt.Sprint(name, "/", i), func(t *testing.T) {
 				story(t, func(y yard) {
-					s := y.stopOffline()
-					files := y.quarry.Disk.Files("")
-					if slices.SortFunc(files, func(a, b sim.File) int { return strings.Compare(a.Path, b.Path) }); len(files) > filesMax {
-						y.T.Fatalf("the edge has %d files", len(files))
-					} else if i >= len(files) {
-						return
-					}
-					y.Must(do(y.quarry.Disk, files[i]))
-					s.survives(harm+" of "+files[i].Path, !strings.HasSuffix(harm, "byte"))
-					s.wantDelivery(harm + " of " + files[i].Path)
+					tell(y, func(d *sim.Disk) string {
+						files := d.Files("")
+						if slices.SortFunc(files, func(a, b sim.File) int { return strings.Compare(a.Path, b.Path) }); len(files) > filesMax {
+							y.T.Fatalf("the disk has %d files", len(files))
+						} else if i >= len(files) {
+							y.T.Skip("the disk has no more files")
+						}
+						y.Must(do(d, files[i]))
+						return name + " of " + files[i].Path
+					})
 				})
 			})
 		}
 	}
+}
+
+func TestNoDamageToOneFileOfAnEdgeCostsAWriteThoughItsRecoveryIsCutAtEveryStep(t *testing.T) {
+	eachHarm(t, func(y yard, harm func(*sim.Disk) string) {
+		s := y.stopOffline()
+		what := harm(y.quarry.Disk)
+		s.survives(what, !strings.Contains(what, "byte")) // one flip of each file is enough for the cuts
+		s.wantDelivery(what)
+	})
 }
 
 func TestAnEdgeThatLosesAWholeFolderLosesNoWrite(t *testing.T) {
@@ -284,5 +299,88 @@ func TestAnEdgeRefusesAnothersFolderThoughItsOwnerFileIsGone(t *testing.T) {
 				y.T.Error("it was not refused")
 			}
 		}
+	})
+}
+
+func TestAnEdgeThatHasLostItsViewKeepsItsWritesInDoubt(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.unheard(func(c crew) { c.put(wagon, "deleted", "") })
+		y.a.Delete(wagon, y.a.Get(wagon).Context)
+		y.giveUpReceipts()
+		y.quarry.PowerCut(100)
+		y.remove("store")
+		y.quarry.Start()
+		y.quarry.Reach(y.a)
+		y.Await("the edge to say why it waits", 200, y.inDoubt)
+		y.at(y.a).want(wagon)
+	})
+}
+
+func TestRecordsThatAnEdgeHasRepairedStaySoThroughARestart(t *testing.T) {
+	story(t, func(y yard) {
+		y.at(y.a).fill(0, 1000)
+		y.settle()
+		value := y.atQuarry().get(numbered(5)).Siblings[0].Value
+		y.quarry.PowerCut(100)
+		if y.flipText("store", value) == 0 {
+			y.T.Fatal("no table has the value")
+		}
+		y.quarry.Start()
+		y.atQuarry().want(numbered(5), string(value))
+		y.settle()
+		y.quarry.Reach()
+		y.quarry.Restart()
+		y.atQuarry().want(numbered(5), string(value))
+	})
+}
+
+// vanishing files are those of a running edge, which removes some just before they are opened.
+type vanishing struct {
+	vfs.FS
+	suffix string
+	left   *int
+}
+
+func (v vanishing) Open(name string) (vfs.File, error) {
+	if strings.HasSuffix(name, v.suffix) && *v.left > 0 {
+		*v.left--
+		return nil, fs.ErrNotExist
+	}
+	return v.FS.Open(name)
+}
+
+func TestAnExportIsWholeThoughFilesAreReplacedUnderIt(t *testing.T) {
+	story(t, func(y yard) {
+		s := y.stopOffline()
+		for _, suffix := range []string{disk.TableSuffix, ".log"} {
+			files := vanishing{y.quarry.Disk.FS(), suffix, new(len(y.quarry.Disk.Files(suffix)))}
+			if writes, err := y.exportFrom(files); err != nil || !slices.Equal(writes, s.writes) {
+				y.T.Errorf("%s: the export has %d of %d writes: %v", suffix, len(writes), len(s.writes), err)
+			}
+		}
+	})
+}
+
+func TestNoDamageToOneFileOfAMemberCostsItsUnsentEdits(t *testing.T) {
+	eachHarm(t, func(y yard, harm func(*sim.Disk) string) {
+		y.quarry.PowerCut(0)
+		y.Partition(y.a)
+		a := y.at(y.a)
+		a.put(wagon, "flushed", "")
+		y.Must(y.a.Stop())
+		y.a.Start()
+		a.put("wagon/8", "logged", "")
+		a.add(1)
+		y.a.PowerCut()
+		y.Net.Reset(y.a, y.b) // or the edits that the cut has held up could still arrive
+		y.Net.Reset(y.a, y.c)
+		y.T.Log(harm(y.a.Disk))
+		y.Heal()
+		y.a.Start()
+		y.Converge()
+		b := y.at(y.b)
+		b.want(wagon, "flushed")
+		b.want("wagon/8", "logged")
+		b.wantCount(1)
 	})
 }

@@ -18,7 +18,7 @@ type scanner struct {
 	place // of the next block
 	files vfs.FS
 	path  string
-	file  vfs.File // nil if it is missing, which is to be empty
+	file  vfs.File // nil if it is missing or unreadable, which is to be empty
 	size  int64
 	err   error // a failure that is not damage
 
@@ -31,7 +31,10 @@ type scanner struct {
 // scan opens a segment's file. The scanner must be closed.
 func scan(files vfs.FS, path string, from place) *scanner {
 	s := &scanner{place: from, files: files, path: path}
-	if s.file, s.err = files.Open(path); errors.Is(s.err, fs.ErrNotExist) {
+	s.err = disk.Insist(files, path, func() (err error) { s.file, err = files.Open(path); return err })
+	if disk.Unreadable(s.err) { // its inode is damaged
+		s.err, s.unreadable = nil, []int64{0}
+	} else if errors.Is(s.err, fs.ErrNotExist) {
 		s.err = nil
 	} else if s.err == nil {
 		var info fs.FileInfo

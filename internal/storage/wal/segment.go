@@ -42,6 +42,8 @@ type span struct {
 const (
 	segmentSuffix = ".log"
 	segmentName   = "%016x-%08x" + segmentSuffix
+	// removedSuffix, after a segment's name, names an empty file that stands for its removal. A damaged inode cannot be unlinked.
+	removedSuffix = ".removed"
 )
 
 func newSegment(first uint64) *segment {
@@ -55,6 +57,9 @@ func listSegments(files vfs.FS, dir string) (segments []*segment, err error) {
 	names, err := files.List(dir)
 	slices.Sort(names)
 	for _, name := range names {
+		if _, removed := slices.BinarySearch(names, name+removedSuffix); removed {
+			continue
+		}
 		s := new(segment)
 		if _, err := fmt.Sscanf(name, segmentName, &s.first, &s.salt); err == nil && s.name() == name {
 			s.next, segments = s.first, append(segments, s)

@@ -87,7 +87,13 @@ func (s *stream) isUnmade() bool {
 // remove syncs each removal, so that no crash leaves a gap between segments.
 func (s *stream) remove(segments []*segment) error {
 	for _, seg := range segments {
-		if err := disk.RemoveAll(s.files, s.path(seg)); err != nil {
+		err := disk.RemoveAll(s.files, s.path(seg))
+		if disk.Unreadable(err) {
+			if _, inode := s.files.Stat(s.path(seg)); disk.Unreadable(inode) {
+				err = disk.WriteFile(s.files, s.path(seg)+removedSuffix, nil)
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
