@@ -37,12 +37,13 @@ func TestAnEdgeKeepsAWriteThatOnlyItsParentHoldsThoughTheOthersHaveExpired(t *te
 		y.c.PowerCut()
 		y.at(y.a).put("wagon/8", "unseen", "")
 		y.Sleep(5 * time.Minute)
-		_, err := y.a.Node().RemoveMember(y.T.Context(), y.b.Name, false)
+		_, err := y.a.Node().RemoveMember(y.T.Context(), y.b.Name, true)
 		y.Must(err)
-		y.Rounds(60)
+		y.Await("b to leave", 600, func() bool { return y.a.Node().Status().Members == 2 })
+		y.Rounds(10)
 		y.b.PowerCut()
 		y.atQuarry().put(wagon, "hot axle box", "")
-		y.Rounds(60)
+		y.Sleep(5 * time.Minute)
 		if s := y.quarry.Status().Edge; s.Pending != 0 || s.Outbox != 1 {
 			y.T.Fatalf("the status is %+v", s)
 		}

@@ -89,9 +89,13 @@ func TestAStreamYieldsNothingAfterAnError(t *testing.T) {
 	must(t, l.Close())
 	l.own.files = failingBeyond{opts.FS}
 	var last error
-	for _, last = range l.own.entries(1, 3) {
+	for _, err := range l.own.entries(1, 3) {
+		if last != nil {
+			t.Fatalf("it went on after %v", last)
+		}
+		last = err
 	}
 	if last == nil {
-		t.Error("the error was not the last word")
+		t.Error("no read failed")
 	}
 }
