@@ -26,7 +26,7 @@ type operation struct {
 	time     int64  // Unix milliseconds
 	// follows and hash are its stream's hash before it and after it.
 	follows, hash uint64
-	// values counts those that are stored, so that a lost one cannot pass for an empty one.
+	// values counts those that are stored, so that a lost one cannot pass for an empty one. It is -1 if release 2.0 stored them.
 	values int
 }
 
@@ -60,7 +60,7 @@ func readOperation(tree *lsm.Tree, label causal.Dot) (operation, error) {
 	} else if err == nil {
 		op.Op, err = wire.ReadOp(r)
 	}
-	if r.More() { // release 2.0 stored no count
+	if op.values = -1; r.More() {
 		op.values = int(r.Uint())
 	}
 	if err = cmp.Or(err, r.Done()); err != nil {

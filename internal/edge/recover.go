@@ -84,6 +84,9 @@ func (e *Edge) replaceLostOperations() error {
 				after, _ := readOperation(e.db.Tree, causal.Dot{Origin: id, Counter: label.Counter + 1})
 				op.position, op.time, op.follows, op.hash = before.position, cmp.Or(before.time, after.time, time.Now().UnixMilli()), before.hash, after.follows
 			} else if err == nil {
+				if op.values < 0 { // so any empty value may be a lost one
+					op.values = len(slices.DeleteFunc(slices.Clone(op.Writes), func(w wire.Write) bool { return w.Delete }))
+				}
 				err = op.loadValues(e.db.Tree)
 			}
 			if errors.Is(err, errOperationLost) {
@@ -97,14 +100,15 @@ func (e *Edge) replaceLostOperations() error {
 	return nil
 }
 
-// replaceLost sets aside any values that are left of an operation, and lists it as lost.
+// replaceLost sets aside what is left of an operation, and lists it as lost.
 func (e *Edge) replaceLost(op operation) error {
 	b, next, remains := new(db.Batch), *e.state.Load(), op
-	remains.Writes = slices.DeleteFunc(remains.Writes, func(w wire.Write) bool { return !w.Delete })
 	values := lsm.Range{From: valueTable.label(op.label), To: append(valueTable.label(op.label), 0xff)}
 	err := each(e.db.Tree, values, func(key, value []byte) error {
 		w := wire.Write{Key: string(key[labelBytes:]), Value: bytes.Clone(value)}
-		remains.Writes = append(remains.Writes, w)
+		if len(op.Writes) == 0 {
+			remains.Writes = append(remains.Writes, w)
+		}
 		b.Delete(valueKey(op.label, w.Key))
 		return nil
 	})

@@ -1,11 +1,14 @@
 package migrate_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -61,6 +64,34 @@ func TestAnEdgesFolderOfRelease2OpensWholeAndEachWriteArrivesOnce(t *testing.T) 
 			wantQuarrysWrites(t, atYork, "third")
 			wantQuarrysWrites(t, crew, "third")
 		})
+	}
+}
+
+func TestAValueThatRelease2HadLostIsNotSentAsAnEmptyOne(t *testing.T) {
+	f, _ := unpack(t, "2.0-edge-stopped")
+	data := filepath.Join(f.MemberDir("quarry"), "data")
+	must(t, filepath.WalkDir(data, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.WriteFile(path, bytes.Replace(read(t, path), []byte("ballast ballast"), []byte("ballast bellast"), 1), 0o600)
+	}))
+	nobody := httptest.NewServer(http.NotFoundHandler())
+	defer nobody.Close()
+	_, _, stop := startQuarry(t, f, nobody.URL)
+	stop()
+	outbox, err := edge.ReadOutbox(vfs.Default, data)
+	must(t, err)
+	defer outbox.Close()
+	pending, reported := map[string]bool{}, false
+	for entry, err := range outbox.Entries() {
+		for _, w := range entry.Writes {
+			pending[w.Key] = pending[w.Key] || entry.Pending
+		}
+		reported = reported || err != nil
+	}
+	if pending["wagon/large"] || !pending["wagon/batch"] || !pending["wagon/binary"] || !reported {
+		t.Errorf("the loss is reported: %t; pending: %v", reported, pending)
 	}
 }
 
