@@ -58,24 +58,44 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Core9: A scan gave a conflict the authors of the next document](bug-core9-authors-of-the-next-document.md) | 2027-01-09 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Fixed |
+| [Disk1: One bad bit in a sealed segment stopped every start of an edge](bug-disk1-sealed-segment-stops-an-edge.md) | 2027-01-09 | Fixed |
+| [Disk2: An edge acknowledged writes into a hole](bug-disk2-writes-into-a-hole.md) | 2027-01-09 | Fixed |
+| [Disk3: A damaged edge.json stopped the edge and its export](bug-disk3-owner-file-strands-the-outbox.md) | 2027-01-09 | Fixed |
+| [Disk4: An edge that lost one log file ignored the second copy](bug-disk4-lost-window-file.md) | 2027-01-09 | Fixed |
 | [Disk5: One refused batch kept a member full](bug-disk5-refused-batch-keeps-its-claim.md) | 2027-01-09 | Fixed |
 | [Disk6: A full member never trimmed its stable log](bug-disk6-full-member-keeps-its-log.md) | 2027-01-09 | Fixed |
 | [Disk7: A lone founder trimmed nothing for a week](bug-disk7-lone-founder-trims-nothing.md) | 2027-01-09 | Fixed |
+| [Disk8: A kill during an edge's recovery made every start panic](bug-disk8-kill-during-recovery-panics.md) | 2027-01-09 | Fixed |
+| [Disk9: One bad bit made an edge count a retry twice](bug-disk9-retry-table-counts-twice.md) | 2027-01-09 | Fixed |
+| [Disk10: A bad inode in one copy of the log stopped every start](bug-disk10-bad-inode-stops-a-start.md) | 2027-01-09 | Fixed |
+| [Disk12: Large batches took the log past its limit](bug-disk12-large-batches-pass-the-log-limit.md) | 2027-01-09 | Fixed |
+| [Disk13: A restart undid an edge's repair](bug-disk13-restart-undoes-a-repair.md) | 2027-01-09 | Fixed |
+| [Disk15: Failing reads panicked a member that was mending its log](bug-disk15-read-error-panics-the-log.md) | 2027-01-09 | Fixed |
 | [Edge1: A watch missed the delete of the edge's own write](bug-edge1-watch-misses-a-delete.md) | 2027-01-09 | Fixed |
 | [Edge2: A scan left out the records that were yet to be copied](bug-edge2-scan-skips-unfilled-keys.md) | 2027-01-09 | Fixed |
+| [Edge3: An emptied outbox gave no room back](bug-edge3-emptied-outbox-keeps-its-room.md) | 2027-01-09 | Fixed |
+| [Edge4: An edge that its outbox had filled could not compare](bug-edge4-full-edge-cannot-compare.md) | 2027-01-09 | Fixed |
 | [Edge5: After its parent's removal, an edge's writes waited for any absent member](bug-edge5-heir-waits-for-everyone.md) | 2027-01-09 | Fixed |
 | [Edge6: An edge never left a parent whose disk was full](bug-edge6-stays-with-a-full-parent.md) | 2027-01-09 | Fixed |
 | [Edge7: An edge kept every replaced value of a document](bug-edge7-replaced-values.md) | 2027-01-09 | Fixed |
 | [Edge8: A backlog hardly crossed a slow line](bug-edge8-backlog-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Edge9: A member that caught up never collapsed a document](bug-edge9-never-collapsed.md) | 2027-01-09 | Fixed |
+| [Edge10: One bad byte in an edge's log ended its sessions](bug-edge10-bad-byte-ends-sessions.md) | 2027-01-09 | Fixed |
+| [Edge11: The export of a running edge found damage that was not there](bug-edge11-export-finds-false-damage.md) | 2027-01-09 | Fixed |
+| [Edge12: An edge could not start on a full disk](bug-edge12-no-start-on-a-full-disk.md) | 2027-01-09 | Fixed |
+| [Edge13: An export dropped the writes after a damaged one, and exited with 0](bug-edge13-export-drops-later-writes.md) | 2027-01-09 | Fixed |
+| [Edge14: An edge deleted its own write when its only member was restored](bug-edge14-lone-member-restored.md) | 2027-01-09 | Fixed |
+| [Edge15: One bad bit in the state stopped an edge, and emptied its export](bug-edge15-state-table-strands-the-outbox.md) | 2027-01-09 | Fixed |
 | [Edge16: A batch with long keys could never be remade](bug-edge16-note-too-long.md) | 2027-01-09 | Fixed |
 | [Field1: The test of a run across machines failed on a starved machine](bug-field1-start-chosen-too-soon.md) | 2027-01-09 | Fixed |
 | [Known1: One push erased another edge's later writes](bug-known1-forged-bans.md) | 2027-01-09 | Fixed |
+| [Known2: An edge answered from a folder that it knew was a copy](bug-known2-copied-edge-answers.md) | 2027-01-09 | Fixed |
 | [Known3: An expired member showed a deleted value beside its successor](bug-known3-trimmed-delete.md) | 2027-01-09 | Fixed |
 | [Known4: An edge's write waited for its dead home](bug-known4-write-waits-for-a-dead-home.md) | 2027-01-09 | Fixed |
 | [Known5: An edge showed its pending write beside the one that replaced it](bug-known5-pending-beside-its-replacement.md) | 2027-01-09 | Fixed |
 | [Known6: A lost disk passed for a new member](bug-known6-excused-debut.md) | 2027-01-09 | Fixed |
 | [Known7: A context dropped its bans past 128 kB](bug-known7-dropped-bans.md) | 2027-01-09 | Fixed |
+| [Known11: One bad bit in an outbox stranded every later write](bug-known11-one-bit-strands-the-outbox.md) | 2027-01-09 | Fixed |
 | [Known12: A removal overtook the leaver's edits](bug-known12-removal-overtakes-the-leavers-edits.md) | 2027-01-09 | Fixed |
 | [Known13: A retry counted twice across a new disk](bug-known13-retry-across-a-new-disk.md) | 2027-01-09 | Fixed |
 | [Known14: One token's idempotency key swallowed another's write](bug-known14-anothers-idempotency-key.md) | 2027-01-09 | Fixed |
@@ -85,6 +105,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
 | [Lead1: Setting writes aside lost a reading that was made](bug-lead1-thinned-for-values-set-aside.md) | 2027-01-09 | Fixed |
 | [Lead2: An old --remake brought back a deleted value](bug-lead2-old-remake.md) | 2027-01-09 | Fixed |
+| [Lead4: An edge deleted the last copies of a member's lost writes](bug-lead4-edge-deletes-last-copies.md) | 2027-01-09 | Fixed |
+| [Lead6: An edge that had recovered its log remade writes in doubt](bug-lead6-recovery-forgets-doubt.md) | 2027-01-09 | Fixed |
+| [Lead7: An edge that restarted often kept its retries in doubt for ever](bug-lead7-doubt-outlasts-restarts.md) | 2027-01-09 | Fixed |
 | [Lead8: A removed member vouched that another's disk may go](bug-lead8-leavers-vouch-for-each-other.md) | 2027-01-09 | Fixed |
 | [Lead10: A busy key kept a former parent as its home](bug-lead10-busy-key-keeps-its-home.md) | 2027-01-09 | Fixed |
 | [Lead11: After an unblock, a replaced increment counted again](bug-lead11-unblock-drops-offsets.md) | 2027-01-09 | Fixed |
@@ -93,7 +116,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead16: After a set-aside, a write had removed a value that it never saw](bug-lead16-hearsay-of-an-unseen-version.md) | 2027-01-09 | Fixed |
 | [Lead18: A label past 2^53 blocked a tablet's outbox](bug-lead18-counter-past-2-to-the-53.md) | 2027-01-09 | Fixed |
 | [Lead19: After 64 starts, an edge showed a replaced value beside its own](bug-lead19-oldest-ancestor-dropped.md) | 2027-01-09 | Open |
+| [Lead20: An edge that was restored with its link up doubled a retry](bug-lead20-restored-edge-doubles-a-retry.md) | 2027-01-09 | Fixed |
 | [Lead22: Edits of other keys starved a batch that asked for existence](bug-lead22-condition-and-other-keys.md) | 2027-01-09 | Fixed |
+| [Lead23: After a give-up, an edge discarded its write's only copy](bug-lead23-give-up-discards-only-copy.md) | 2027-01-09 | Fixed |
 | [Lead25: A salvage listed deleted values as given up](bug-lead25-deleted-values-listed-as-given-up.md) | 2027-01-09 | Fixed |
 | [Lead26: A revocation waited for an edge's comparison](bug-lead26-revocation-behind-records.md) | 2027-01-09 | Fixed |
 | [Lead27: A slow line hid how far a member was behind](bug-lead27-slow-line-hides-lag.md) | 2027-01-09 | Fixed |
@@ -114,6 +139,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ops9: The feed gave salvaged removals and increments as empty patches](bug-ops9-salvage-feed-has-empty-patches.md) | 2027-01-09 | Fixed |
 | [Ops11: An edge's write kept a crew's removal out of a salvage](bug-ops11-edge-write-hides-a-crews-removal.md) | 2027-01-09 | Fixed |
 | [Promise2: After a resync, a conflict with an edge's increment was not listed](bug-promise2-sweep-passes-over-a-conflict.md) | 2027-01-09 | Fixed |
+| [Promise3: An edge dropped a write that only its parent held](bug-promise3-write-held-by-one-member.md) | 2027-01-09 | Fixed |
 | [Promise4: A document that crossed the limit of entries was missed or repeated](bug-promise4-limit-of-entries-between-pages.md) | 2027-01-09 | Fixed |
 | [Promise6: After a resync, a conflict that a delete had uncovered was not listed](bug-promise6-delete-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
 | [Public2: A large edge behind nginx never compared again](bug-public2-hashes-over-a-proxys-limit.md) | 2027-01-09 | Fixed |
@@ -196,6 +222,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [S12: A member on a full disk forgot that it must not answer](bug-s12-full-disk-forgets-its-wait.md) | 2027-01-05 | Fixed |
 | [S13: a mend during an install forgets retired origins](bug-s13-mend-during-an-install.md) | 2027-01-05 | Fixed |
 | [Stress1: Edits of other keys starved a batch with tags](bug-stress1-condition-and-other-keys.md) | 2027-01-09 | Fixed |
+| [Stress2: Restarts took a member's log past its limit](bug-stress2-restarts-pass-the-log-limit.md) | 2027-01-09 | Fixed |
+| [Stress3: An edge kept 2 MiB for each restart](bug-stress3-edge-keeps-room-for-each-start.md) | 2027-01-09 | Fixed |
+| [Stress5: Readers of one large record exhausted an edge's memory](bug-stress5-readers-exhaust-an-edge.md) | 2027-01-09 | Fixed |
+| [Stress6: An edge wrote the square of a large record's size to fetch it](bug-stress6-quadratic-fill.md) | 2027-01-09 | Fixed |
 | [Stress8: A flood of batches got few of them made](bug-stress8-flood-of-batches.md) | 2027-01-09 | Fixed |
 | [T1: A patch after a read spun on a core](bug-t1-patch-spins.md) | 2027-01-05 | Fixed |
 | [T2: One document with large cuts made every state delta fail](bug-t2-large-cuts.md) | 2027-01-05 | Fixed |

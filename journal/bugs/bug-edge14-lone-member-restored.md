@@ -1,0 +1,13 @@
+# Edge14: An edge deleted its own write when its only member was restored
+
+2027-01-09. Fixed. Found by an independent tester of release 2.0, a model, in the area of edges.
+
+**How it showed.** The write was then nowhere.
+
+**Cause.** With one member, a stable write is on one other disk, and the edge had let it go.
+
+**Fix.** Under such a parent it keeps sent operations as spares, which go again under their old labels. Older ones are kept as orphans. See [last copies at edges](../last-copies-at-edges.md).
+
+**Test.** `TestAnEdgeSendsItsRecentWritesAgainToAnOnlyMemberThatIsRestored`.
+
+**Cost.** Up to `--log-limit` of spares, twice. A delete that is older than the spares, or lost with every member of a larger cluster, leaves nothing to keep. Tablets keep no spares.
