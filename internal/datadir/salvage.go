@@ -27,7 +27,7 @@ func refuseSalvage(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", salvage.ErrRefused, fmt.Errorf(format, args...))
 }
 
-// Salvage runs a salvage of some data folders that are beside this one, and of the logs that this one has set aside.
+// Salvage runs a salvage of some data folders that are beside this one, and of the logs and stores that this one has set aside.
 // It fills in the options that say where files are.
 func (f *Folder) Salvage(ctx context.Context, names []string, members *roster.Roster, opts salvage.Options) (_ salvage.Report, err error) {
 	if err := f.removeScratch(); err != nil { // as a crash has left it
@@ -44,8 +44,8 @@ func (f *Folder) Salvage(ctx context.Context, names []string, members *roster.Ro
 		opts.Sources = append(opts.Sources, sources...)
 	}
 	own := salvage.Source{Name: filepath.Base(f.opts.Dir), Member: f.opts.Identity.Self().ID, Forked: f.nodeState.Get().Forked}
-	if opts.Sources = append(opts.Sources, f.setAsideLogs(own)...); len(opts.Sources) == 0 {
-		return salvage.Report{}, refuseSalvage("no folder is named, and this member has set no log aside")
+	if opts.Sources = append(opts.Sources, f.setAsideParts(own)...); len(opts.Sources) == 0 {
+		return salvage.Report{}, refuseSalvage("no folder is named, and this member has set no log or store aside")
 	}
 	return salvage.Run(ctx, opts)
 }
@@ -88,7 +88,7 @@ func (f *Folder) setAsideFolder(ctx context.Context, name string, members *roste
 	if state, err := nodestate.Load(files, opts.Dir); err == nil { // without it, hashes still show a fork
 		source.Forked = state.Get().Forked
 	}
-	return append([]salvage.Source{source}, old.setAsideLogs(source)...), lock, nil
+	return append([]salvage.Source{source}, old.setAsideParts(source)...), lock, nil
 }
 
 // vouchedBy returns a salvage.Source.Vouched that reads a folder of release 1.x, if there is one.
@@ -96,12 +96,18 @@ func (f *Folder) vouchedBy(dir string) func([]causal.Head) ([]causal.Head, error
 	return func(heads []causal.Head) ([]causal.Head, error) { return migrate.Vouched(f.opts.FS, dir, heads) }
 }
 
-// setAsideLogs returns those in a data folder. Each is a source of its own, since it may be of another life than the store.
-func (f *Folder) setAsideLogs(in salvage.Source) (sources []salvage.Source) {
+// setAsideParts returns the logs and stores that a data folder has set aside. Each is a source of its own, since it may be of another life than the store.
+func (f *Folder) setAsideParts(in salvage.Source) (sources []salvage.Source) {
 	for _, name := range f.quarantined(quarantinedLogPrefix) {
 		sources = append(sources, salvage.Source{
 			Name: filepath.Join(in.Name, name), Within: in.Name, Member: in.Member, Forked: in.Forked,
 			Log: f.path(name), Dictionaries: f.path(replica.DictionariesDir),
+		})
+	}
+	for _, name := range f.quarantined(quarantinedStorePrefix) {
+		sources = append(sources, salvage.Source{
+			Name: filepath.Join(in.Name, name), Member: in.Member, Forked: in.Forked,
+			Store: f.path(name), Dictionaries: f.path(replica.DictionariesDir),
 		})
 	}
 	return sources

@@ -40,6 +40,9 @@ func (d *Damage) CatchingUp() bool {
 	return incoming != nil && !incoming.Asking()
 }
 
+// Spares is transfer.Transfers.Spares.
+func (d *Damage) Spares() []transfer.Spare { return d.transfers.Spares() }
+
 // Install is the engine's, and then queues the tombstones of the repaired records.
 func (d *Damage) Install(ctx context.Context, draft *store.Draft, watermark causal.Clock, finish Finish) error {
 	if err := d.eng.Enter(); err != nil {

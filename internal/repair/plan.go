@@ -27,7 +27,7 @@ const (
 	askRangesMax = 2048
 )
 
-// Aside is the source that stands for the tables which this member has set aside. No member has that ID.
+// Aside is the source that stands for the copies on this member's own disk. No member has that ID.
 const Aside causal.MemberID = 0
 
 // Observed is what a planner is told of the world at each step.

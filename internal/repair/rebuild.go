@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
+	"depotledger.example/depot/internal/transfer"
 )
 
 // errOtherEdits says that a copy and this replica mean different edits by some dot, as after a fork.
@@ -33,6 +34,13 @@ type replay struct {
 	draft *store.Draft
 	have  causal.Clock
 	heads map[causal.Origin]causal.Head
+	// spares are those that the draft lacks. Each is applied once the draft has all that it follows, and so before any edit that has seen it.
+	spares []pendingSpare
+}
+
+type pendingSpare struct {
+	transfer.Spare
+	follows causal.Clock
 }
 
 // start returns the clock from which the log must be replayed over some ranges of a job's copies, and the edits that it lacks for that.
@@ -40,6 +48,9 @@ func (r *Repairer) start(job *rebuild, ranges []store.Range, clock causal.Clock)
 	p := replay{have: job.clock()}
 	p.have.Extend(r.Replica.Elsewhere(ranges, p.have)) // neither a copy nor the log need have those
 	_, missing = r.Replica.Log().Seek(p.next(clock).Entries(), 0)
+	for _, s := range r.Replica.Spares() {
+		missing = slices.DeleteFunc(missing, func(d causal.Dot) bool { return d.Origin == s.Last.Origin })
+	}
 	return p.have, missing
 }
 
@@ -91,6 +102,18 @@ func (r *Repairer) rebuild(ctx context.Context, job *rebuild, clock causal.Clock
 				p.heads[head.Origin] = head
 			}
 		}
+	}
+	for _, s := range r.Replica.Spares() {
+		if !p.have.Covers(s.Last) {
+			follows, err := s.Follows()
+			if err != nil {
+				return unreadSpare(s, err)
+			}
+			p.spares = append(p.spares, pendingSpare{s, follows})
+		}
+	}
+	if err := p.applySpares(); err != nil {
+		return err
 	}
 	// Most of the replay is done while edits go on, so that they wait only for the last few.
 	if clock, err = r.Replica.Clock(); err == nil {
@@ -166,5 +189,29 @@ func (p *replay) apply(e *wal.Entry) error {
 	}
 	p.have.Raise(b.Last())
 	p.heads[origin] = causal.Head{Dot: b.Last(), Digest: b.Hash}
-	return nil
+	return p.applySpares()
+}
+
+// applySpares applies those whose turn has come.
+func (p *replay) applySpares() error {
+	for {
+		i := slices.IndexFunc(p.spares, func(s pendingSpare) bool { return p.have.CoversAll(s.follows) })
+		if i < 0 {
+			return nil
+		}
+		s := p.spares[i]
+		if err := s.Replay(p.draft.Ranges(), p.draft.Change); err != nil {
+			return unreadSpare(s.Spare, err)
+		}
+		p.have.Raise(s.Last)
+		p.spares = slices.Delete(p.spares, i, i+1)
+	}
+}
+
+// unreadSpare has the planner look to its peers for the edits of a spare that is damaged too.
+func unreadSpare(s transfer.Spare, err error) error {
+	if errors.Is(err, disk.ErrDamaged) {
+		return &gapError{clockOf([]causal.Dot{s.Last})}
+	}
+	return err
 }

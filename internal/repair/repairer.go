@@ -21,6 +21,7 @@ import (
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
+	"depotledger.example/depot/internal/transfer"
 )
 
 // Replica is what repair needs of a replica. Its clocks have the retired origins too.
@@ -34,6 +35,8 @@ type Replica interface {
 	// CatchingUp reports whether a state delta is on its way in.
 	CatchingUp() bool
 	Log() *wal.Log
+	// Spares returns the second copies of own edits that no log has had.
+	Spares() []transfer.Spare
 
 	// These are the store's.
 	View(ctx context.Context, use func(*store.View) error) error
@@ -70,6 +73,8 @@ type Counters struct{ Parts, Bytes atomic.Uint64 }
 type Options struct {
 	Replica Replica
 	Peers   Peers
+	// Original, if not nil, may call use with some ranges as they were before the log began, if that has any of the lacking edits.
+	Original func(ctx context.Context, ranges []store.Range, lacking causal.Clock, scratch string, use func(*store.View) error) error
 	// FS and Dir are where copies are kept. That folder is the repairer's own, on the store's file system.
 	FS       *disk.Volume
 	Dir      string
@@ -193,11 +198,7 @@ func (r *Repairer) fetch(ctx context.Context, f *fetch) (_ *heldCopy, bytes int6
 	}
 	var label Label
 	if f.from == Aside {
-		err = r.Replica.ViewAsides(func(v *store.View) (done bool, err error) {
-			s.discard() // what an earlier view began
-			label, err = copyFrom(ctx, v, f.ask, r.Round, s.put)
-			return len(label.Ranges) > 0, err
-		})
+		label, err = r.copyLocally(ctx, f.ask, &s)
 	} else {
 		label, bytes, err = r.Peers.Fetch(ctx, f.from, f.ask, s.put)
 	}
@@ -208,6 +209,33 @@ func (r *Repairer) fetch(ctx context.Context, f *fetch) (_ *heldCopy, bytes int6
 	}
 	s.discard()
 	return nil, bytes, err
+}
+
+// copyLocally tries the tables that were set aside, and then the folder as it was before its migration.
+func (r *Repairer) copyLocally(ctx context.Context, ask Ask, s *spool) (label Label, err error) {
+	copyView := func(v *store.View) (err error) {
+		s.discard() // what an earlier view began
+		label, err = copyFrom(ctx, v, ask, r.Round, s.put)
+		return err
+	}
+	err = r.Replica.ViewAsides(func(v *store.View) (done bool, err error) {
+		err = copyView(v)
+		return len(label.Ranges) > 0, err
+	})
+	if err != nil || len(label.Ranges) > 0 || r.Original == nil {
+		return label, err
+	}
+	var ranges []store.Range
+	lacking := causal.Clock{}
+	for _, w := range ask.Wants {
+		ranges = append(ranges, w.Ranges...)
+		lacking.Join(w.Lacking)
+	}
+	if !r.FS.Full() {
+		ask.BytesMax = copyBytesMax // each copy takes a pass over the whole folder
+	}
+	err = r.Original(ctx, store.Union(ranges), lacking, r.FS.PathJoin(r.Dir, "original"), copyView)
+	return label, err
 }
 
 // A spool writes a copy to a table. It makes no file until there is something to write.

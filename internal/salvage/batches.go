@@ -24,6 +24,9 @@ func (r *run) findUnlogged() error {
 	var logged []causal.Range
 	for _, f := range r.folders {
 		r.unlogged = r.unlogged.Union(beyond(had, f.clock)).Union(f.Beyond)
+		if f.loose {
+			r.unlogged = r.unlogged.Union(beyond(had, f.last))
+		}
 		runs := map[causal.Origin]int{} // where each origin's last range is in logged
 		for b, err := range r.batches(f, had) {
 			if err != nil {

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -18,7 +19,7 @@ import (
 type Source struct {
 	Name   string // for the operator
 	Member causal.MemberID
-	// These are paths. Store is empty for a log that was set aside alone.
+	// These are paths. Store is empty for a log that was set aside alone, and Log for such a store.
 	Store, Log, Dictionaries string
 	// Within is the Name of the data folder that such a log lies in. Unless that is an earlier source, it is the replica's.
 	Within string
@@ -40,7 +41,9 @@ const storeMemory = 16 << 20
 // A folder is an open Source.
 type folder struct {
 	Source
-	store  *store.Store // nil if there is none
+	store *store.Store // nil if there is none
+	// loose says that the store has lost its manifests. It then has no clock, and all its records are remnants.
+	loose  bool
 	log    *wal.Quarantined
 	roster *roster.Roster
 
@@ -78,18 +81,21 @@ func (r *run) openFolders() error {
 	}
 	r.members = members
 	for _, source := range r.Sources {
-		f := &folder{Source: source, clock: causal.Clock{}, watermark: causal.Clock{}, tips: map[causal.Origin]causal.Head{}}
+		f := &folder{Source: source, clock: causal.Clock{}, watermark: causal.Clock{}, last: causal.Clock{}, tips: map[causal.Origin]causal.Head{}}
 		r.folders = append(r.folders, f)
 		if err := r.open(f); err != nil {
 			return fmt.Errorf("read %s: %w", f.Name, err)
 		} else if f.roster.Epoch().Generation > members.Epoch().Generation {
 			r.warn("%s is of a later generation than the cluster: never start a member on a copy of it", f.Name)
 		}
-		if f.store != nil && !f.Converted && MigratedWith(f.roster) != MigratedWith(members) {
+		if f.store != nil && (!f.loose || f.store.Entries() > 0) && !f.Converted && MigratedWith(f.roster) != MigratedWith(members) {
 			f.Unsure = []store.Range{{}} // it may have any record that release 1.x has since lost or folded
 		}
 		f.emptied, f.forgotten = givenUp(members, r.rosterAround(f, members))
 		r.report.Damaged = store.Union(append(r.report.Damaged, f.unreadable...))
+		if f.loose {
+			f.unreadable = []store.Range{{}}
+		}
 		rival, _ := givenUp(f.roster, members)
 		f.unreadable, f.emptied = store.Union(slices.Concat(f.unreadable, rival, f.Unsure)), store.Union(append(f.emptied, f.Unsure...))
 	}
@@ -128,21 +134,19 @@ func (r *run) rosterAround(f *folder, members *roster.Roster) *roster.Roster {
 func (r *run) open(f *folder) (err error) {
 	var facts [][]byte
 	if f.Store != "" {
-		f.store, err = store.Open(store.Options{FS: r.FS, Dir: f.Store, Memory: storeMemory, MustExist: true, ReadOnly: true})
-		if errors.Is(err, disk.ErrDamaged) {
-			r.warn("the store of %s cannot be opened, so only its log was salvaged", f.Name)
-		} else if err != nil {
+		if err := r.openStore(f); err != nil {
 			return err
 		} else if facts, err = r.readStore(f); err != nil {
 			return err
 		}
 	}
-	if f.log, err = wal.OpenQuarantined(r.FS, f.Log, f.Member); err != nil {
+	if f.log, err = wal.OpenQuarantined(r.FS, cmp.Or(f.Log, r.FS.PathJoin(f.Store, "no-log")), f.Member); err != nil {
 		return err
-	} else if f.log.EndUnknown {
+	} else if f.log.EndUnknown && f.Log != "" {
 		r.warn("the end of the log of %s is lost, and nothing says what it held", f.Name)
 	}
-	f.last, f.certain = f.clock.Clone(), f.watermark.Clone()
+	f.certain = f.watermark.Clone()
+	f.last.Join(f.clock)
 	f.last.Join(f.log.Last)
 	for _, dots := range f.Beyond {
 		f.last.Raise(dots.Last())
@@ -151,7 +155,7 @@ func (r *run) open(f *folder) (err error) {
 		if err != nil {
 			return err
 		}
-		if _, seen := f.tips[b.First.Origin]; !seen && f.store == nil {
+		if _, seen := f.tips[b.First.Origin]; !seen && (f.store == nil || f.loose) {
 			f.certain[b.First.Origin] = b.First.Counter - 1
 		}
 		f.tips[b.First.Origin] = causal.Head{Dot: b.Last(), Digest: b.Hash}
@@ -164,6 +168,16 @@ func (r *run) open(f *folder) (err error) {
 	f.roster = roster.New(nil, facts)
 	r.readDictionaries(f)
 	return nil
+}
+
+func (r *run) openStore(f *folder) (err error) {
+	opts := store.Options{FS: r.FS, Dir: f.Store, Memory: storeMemory, MustExist: true, ReadOnly: true}
+	if f.store, err = store.Open(opts); errors.Is(err, disk.ErrDamaged) {
+		r.warn("the store of %s cannot be opened, so its tables were read one by one, and what only they have is listed", f.Name)
+		f.loose, opts.Loose = true, true
+		f.store, err = store.Open(opts)
+	}
+	return err
 }
 
 // readStore goes through all the records, so that every hole is known before a key is judged. It returns the roster's values.
@@ -187,8 +201,12 @@ func (r *run) readStore(f *folder) (facts [][]byte, err error) {
 	for ; err == nil && records.Valid(); records.Next() {
 		key := records.Key()
 		for c := records.Peek().Cursor(); c.Valid(); {
-			if v, _ := c.Take(true); roster.Reserved(key) {
+			v, _ := c.Take(true)
+			if roster.Reserved(key) {
 				facts = r.noteReserved(facts, key, v.Value)
+			}
+			if f.loose {
+				f.last.Raise(v.Dot)
 			}
 		}
 		err = r.pause()

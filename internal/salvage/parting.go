@@ -92,7 +92,7 @@ func (r *run) findParting(f *folder, origin causal.Origin) (common uint64, _ err
 // The folder had those one after another, so a hash that the cluster shares vouches for all before it.
 // Past a gap none would: a state delta may have moved the folder to another branch there.
 func (r *run) chain(f *folder, after causal.Dot) (slots []uint32, _ error) {
-	if f.store != nil {
+	if f.store != nil && !f.loose {
 		slots = f.store.HashHistory.After(after)
 	}
 	skip := f.last.Clone()

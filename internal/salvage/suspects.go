@@ -57,7 +57,7 @@ func (r *run) checkWatermarks() {
 	for _, f := range r.folders {
 		for _, origin := range f.Forked {
 			head := causal.Head{Dot: causal.Dot{Origin: origin, Counter: f.certain[origin]}}
-			if head.Counter == 0 || f.store == nil {
+			if head.Counter == 0 || f.store == nil || f.loose {
 				continue
 			}
 			atTip := f.tips[origin].Dot == head.Dot

@@ -96,6 +96,7 @@ type Transfers struct {
 	dictionaries *dictionary.Dictionaries
 	incoming     atomic.Pointer[IncomingDelta]
 	outgrown     atomic.Pointer[outgrown]
+	spares       spareList
 }
 
 // Incoming returns the state delta on its way in, if there is one.

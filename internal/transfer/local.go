@@ -11,6 +11,8 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/sstable"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -20,6 +22,8 @@ const (
 	localDir = "stage-local"
 	// installingFile is in that folder from just before the install until the log has the install's entry.
 	installingFile = "installing"
+	// spareFile is the Spare, while it is written there.
+	spareFile = "spare"
 )
 
 // A localDelta is a state delta that this member makes of its own edits, when they are too many for one batch and must
@@ -31,6 +35,7 @@ type localDelta struct {
 	// batch is the last edit, as a batch of one. Its hash vouches for all the edits before it.
 	batch causal.Batch
 
+	spare          *sstable.Writer
 	tables, queues []string
 	table          *store.Table
 	queue          []byte // the table's tombstones
@@ -67,6 +72,9 @@ func (t *Transfers) InstallLocal(ctx context.Context, edits iter.Seq2[causal.Edi
 	if err := disk.MakeDir(d.files, eng.Path(localDir)); err != nil {
 		return err
 	}
+	if d.spare, err = sstable.Create(d.files, eng.Path(localDir, spareFile), lsm.BaseStyle); err != nil {
+		return err
+	}
 	for e, err := range edits {
 		if err != nil {
 			return err
@@ -80,6 +88,14 @@ func (t *Transfers) InstallLocal(ctx context.Context, edits iter.Seq2[causal.Edi
 	if d.table == nil {
 		return nil
 	} else if err := errors.Join(d.table.Change(d.key, d.change), d.closeChunk()); err != nil {
+		return err
+	}
+	defer func() {
+		if eng.Context().Err() == nil { // or only a start can tell whether the edits were installed
+			err = errors.Join(err, t.adoptSpare(d.batch.First))
+		}
+	}()
+	if err := d.finishSpare(t.sparePath(d.batch.First)); err != nil {
 		return err
 	} else if err := disk.WriteFile(d.files, eng.Path(localDir, installingFile), nil); err != nil {
 		return err
@@ -100,7 +116,9 @@ func (d *localDelta) add(e causal.Edit) error {
 	encoded := d.batch.Append(nil)
 	d.batch.Hash = causal.HashOf(encoded)
 	change := d.batch.Change(0)
-	if e.Key == d.key {
+	if err := d.spare.Add(spareEntry(e.Key, d.batch.First, change)); err != nil {
+		return err
+	} else if e.Key == d.key {
 		d.change.Adds = append(d.change.Adds, change.Adds...)
 	} else if err := d.beginKey(e.Key, change); err != nil {
 		return err
@@ -151,10 +169,25 @@ func (d *localDelta) closeChunk() error {
 	return err
 }
 
+// finishSpare durably puts the spare at a path.
+func (d *localDelta) finishSpare(path string) error {
+	spare := d.spare
+	d.spare = nil
+	if err := errors.Join(spare.Add(sstable.Entry{Key: []byte(spareHeaderKey), Value: d.eng.Clock().Append(nil)}), spare.Close()); err != nil {
+		return err
+	} else if err := d.files.Rename(d.eng.Path(localDir, spareFile), path); err != nil {
+		return err
+	}
+	return disk.SyncDir(d.files, d.eng.Path())
+}
+
 // discard removes the files, unless the engine has stopped: only a start can then finish the install.
 func (d *localDelta) discard() error {
 	if d.table != nil {
 		_ = d.table.Close()
+	}
+	if d.spare != nil {
+		d.spare.Abandon()
 	}
 	if d.eng.Context().Err() != nil {
 		return nil

@@ -13,6 +13,8 @@ func (t *Transfers) Recover() error {
 	eng := t.eng
 	if eng.Options().ReadOnly { // it could never be installed
 		return nil
+	} else if err := t.recoverSpares(); err != nil {
+		return err
 	}
 	if finished, err := t.recoverLocal(); finished || err != nil {
 		return err

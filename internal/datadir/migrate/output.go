@@ -52,10 +52,12 @@ func (s *source) build(ctx context.Context, dir string, report func(records int6
 	if err := disk.MakeDir(s.files, out.staged()); err != nil {
 		return 0, err
 	}
-	if records, err = s.convert(ctx, out, report); err != nil {
-		return 0, err
+	if s.only != nil {
+		records, err = s.convert(ctx, rangeSink{out, s.only}, report)
+	} else if records, err = s.convert(ctx, out, report); err == nil {
+		err = s.copyLocalTables(out)
 	}
-	if err := s.copyLocalTables(out); err != nil {
+	if err != nil {
 		return 0, err
 	}
 	return records, out.finish(s)

@@ -28,6 +28,8 @@ type source struct {
 	hasLog bool
 	// salvaging makes it go on past each reason for a refusal.
 	salvaging bool
+	// only, unless it is nil, has the keys whose records are wanted. The local tables are then left out too.
+	only []store.Range
 	// suspect has the keys that cannot be converted exactly, if it is salvaging.
 	suspect []store.Range
 	// events has all that the member has been through, and stableEvents those that every member is known to have.

@@ -2,11 +2,15 @@ package migrate_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/salvage"
+	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/storage/sstable"
 )
 
 // convert has the member convert its folder, with no peer running.
@@ -63,4 +67,40 @@ func TestAConvertedFolderFromBeforeAFoldBringsNothingBack(t *testing.T) {
 		t.Errorf("it lists %+v, want the counter, as one that an import refuses", listed)
 	}
 	old.shows(old.old.Agreed)
+}
+
+// Every block of every table of records is damaged, whether or not it has an unsent edit.
+func TestAMigratedMemberRepairsItsUnsentEditsFromItsOldFolder(t *testing.T) {
+	for _, name := range []string{"1.0-killed", "1.1-killed", "1.1-format-1"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, members := unpack(t, name)
+			york := members[0]
+			york.convert()
+			for name := range contents(t, york.disk, dataDir+"/store") {
+				if path := dataDir + "/store/" + name; strings.HasSuffix(name, disk.TableSuffix) {
+					table, err := sstable.Open(york.disk, path)
+					must(t, err)
+					for b := range table.Blocks(0) {
+						if b.From[0] == 'r' {
+							disktest.Flip(t, york.disk, path, int(b.Offset)+3)
+						}
+					}
+					must(t, table.Close())
+				}
+			}
+			for _, m := range members {
+				m.start()
+			}
+			york.node.Scrub()
+			await(t, "york has repaired its store", func() bool {
+				listed := york.call("GET", "/v1/kv?limit=1000", "").Code == http.StatusOK && york.call("GET", "/v1/docs?limit=1000", "").Code == http.StatusOK
+				return listed && york.node.Status().Damage.RepairedParts > 0 && len(york.node.Damaged()) == 0
+			})
+			converge(t, members...)
+			for _, m := range members {
+				m.shows(m.old.Agreed)
+			}
+		})
+	}
 }

@@ -38,7 +38,7 @@ func setAside(f Facts) *Condition {
 	}
 	return &Condition{"store_set_aside", Warning, "a store that could not be opened has been kept as " + List(f.SetAside) + " in the data folder",
 		"it takes space, and may hold this member's edits that had left its log before they reached a peer",
-		"once this member is ready and nothing is missing, delete that folder"}
+		"once this member is ready, run depot salvage here and check its list, and then delete that folder"}
 }
 
 func scrubbing(f Facts) *Condition {

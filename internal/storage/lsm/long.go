@@ -40,12 +40,14 @@ type longEntry struct {
 // pushStored adds the entry at which a cursor in f stands.
 func (s *stack) pushStored(t *Tree, f *file, c *sstable.Cursor) {
 	e := c.Entry()
-	if e.Long {
+	if t.opts.Loose && len(e.Value) == 0 && !e.Long {
+		return
+	} else if e.Long {
 		long := c.Long()
 		s.longs = append(s.longs, longEntry{len(s.values), io.NewSectionReader(watchedRead{t, f, long}, 0, long.Size()), f})
 	}
 	s.copies = append(s.copies, e.Value...)
-	s.push(s.copies[len(s.copies)-len(e.Value):], e.Whole)
+	s.push(s.copies[len(s.copies)-len(e.Value):], e.Whole && !t.opts.Loose)
 }
 
 // A watchedRead makes a hole of the damage that it meets.

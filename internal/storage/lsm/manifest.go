@@ -110,6 +110,9 @@ func (t *Tree) readManifest() (latest manifest, both bool, err error) {
 
 // load returns the version on the disk, or makes the first. A table that cannot be opened becomes a hole.
 func (t *Tree) load() (_ *version, err error) {
+	if t.opts.Loose {
+		return t.loadLoose()
+	}
 	m, both, err := t.readManifest()
 	if errors.Is(err, fs.ErrNotExist) {
 		return t.create(err)

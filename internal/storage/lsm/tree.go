@@ -48,6 +48,8 @@ type Options struct {
 	// MustExist makes a missing tree an error that wraps disk.ErrDamaged.
 	MustExist bool
 	ReadOnly  bool
+	// Loose reads a ReadOnly tree without its manifest. It has no metadata, and a value may have parts that were replaced.
+	Loose bool
 	// Fences, in order, part keys that are used so differently that they should
 	// never share a table.
 	Fences [][]byte

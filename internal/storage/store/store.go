@@ -33,6 +33,8 @@ type Options struct {
 	// MustExist makes a missing store an error that wraps disk.ErrDamaged.
 	MustExist bool
 	ReadOnly  bool
+	// Loose is lsm.Options.Loose. Such a store has an empty clock, and only its records may be read.
+	Loose bool
 	// BeforeFlushed is called before a flush becomes durable. It must sync the
 	// edit log, so that the store is never durable ahead of it.
 	BeforeFlushed func() error
@@ -114,7 +116,7 @@ func (s *Store) open() (err error) {
 		return wrongFormat(1)
 	}
 	s.tree, err = lsm.Open(lsm.Options{
-		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly,
+		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly, Loose: o.Loose,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: s.readOperator().fold,
 		Long:          s.longForm(),
 		OperatorUnder: func(metadata []byte) lsm.MergeOperator { return s.operatorUnder(metadata).fold }, Expired: s.expired,
@@ -128,6 +130,9 @@ func (s *Store) open() (err error) {
 	})
 	if err != nil {
 		return err
+	} else if o.Loose {
+		s.retirements.Store(new(causal.Retirements))
+		return nil
 	}
 	if err = s.loadRetirements(); err == nil {
 		err = s.Idempotency.load()
