@@ -80,3 +80,19 @@ func PathsTaken(v causal.Version, bans causal.Bans, cut causal.Cut) (paths []str
 	}
 	return paths, nil
 }
+
+// Increments returns what a patch adds at each path.
+func Increments(patch []byte) (map[string]int64, error) {
+	parser := patchParsers.Get().(*patchParser)
+	defer parser.release()
+	if _, err := parser.parse(patch); err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrUnparsable, err)
+	}
+	added := map[string]int64{}
+	for _, f := range parser.fields {
+		if f.kind == kindIncrement {
+			added[f.path] = f.amount
+		}
+	}
+	return added, nil
+}

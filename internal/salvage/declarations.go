@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/declared"
+	"depotledger.example/depot/internal/view/index"
 )
 
 // A salvage never allows more than the cluster did, since a later change to a role, an issuer, a block or a schema
@@ -18,12 +19,22 @@ import (
 
 // isSalvaged reports whether a key is a client's, or a declaration's.
 func isSalvaged(key string) bool {
-	return !roster.Reserved(key) || strings.HasPrefix(key, declared.Prefix)
+	return !roster.Reserved(key) || strings.HasPrefix(key, declared.Prefix) || strings.HasPrefix(key, index.DeclarationPrefix)
 }
 
 // enterDeclarations goes through those that any folder has.
-func (r *run) enterDeclarations() (err error) {
-	readers, err := newReaders(r.folders, declared.Prefix)
+func (r *run) enterDeclarations() error {
+	if err := r.enterUnder(declared.Prefix, (*record).declarationEdits); err != nil {
+		return err
+	}
+	return r.enterUnder(index.DeclarationPrefix, (*record).indexEdits)
+}
+
+// A drafter returns the edits of one reserved key.
+type drafter func(*record, *held) ([]causal.Edit, error)
+
+func (r *run) enterUnder(prefix string, draft drafter) (err error) {
+	readers, err := newReaders(r.folders, prefix)
 	if err != nil {
 		return err
 	}
@@ -33,17 +44,17 @@ func (r *run) enterDeclarations() (err error) {
 		for _, rd := range readers {
 			next = rd.appendKeys(next)
 		}
-		if len(next) == 0 || !strings.HasPrefix(slices.Min(next), declared.Prefix) {
+		if len(next) == 0 || !strings.HasPrefix(slices.Min(next), prefix) {
 			return nil
 		}
 		key := slices.Min(next)
-		if err := errors.Join(r.enterDeclaration(key, readers), r.pause()); err != nil {
-			return fmt.Errorf("salvage %s: %w", key[len(declared.Prefix):], err)
+		if err := errors.Join(r.enterDeclaration(key, readers, draft), r.pause()); err != nil {
+			return fmt.Errorf("salvage %s: %w", key[len(prefix):], err)
 		}
 	}
 }
 
-func (r *run) enterDeclaration(key string, readers readers) error {
+func (r *run) enterDeclaration(key string, readers readers, draft drafter) error {
 	k := &record{run: r, key: key}
 	defer k.close()
 	var edits []causal.Edit
@@ -54,7 +65,7 @@ func (r *run) enterDeclaration(key string, readers readers) error {
 		}
 		mine, err := k.read(readers, stored, at)
 		if err == nil {
-			edits, err = k.declarationEdits(mine)
+			edits, err = draft(k, mine)
 		}
 		return err
 	})
@@ -63,7 +74,7 @@ func (r *run) enterDeclaration(key string, readers readers) error {
 	} else if r.report.Written++; r.DryRun {
 		return nil
 	}
-	return r.Replica.Amend(r.ctx, edits, func() error { return nil })
+	return r.Replica.Amend(r.ctx, edits, r.checkClaims)
 }
 
 // declarationEdits returns those that write the versions which the replica lacks, unless they could grant something.

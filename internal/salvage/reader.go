@@ -85,6 +85,7 @@ func (rd reader) take(key string, stored store.Record) (*copyOf, error) {
 	}
 	heads := c.stored.Cursor()
 	folded := heads.Page(store.Limit{}).Change().Clone()
+	c.storedSums = folded.Sums
 	changes, err := rd.takeRemnants(key)
 	if err != nil {
 		return c, err

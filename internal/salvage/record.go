@@ -25,6 +25,8 @@ type copyOf struct {
 	causal.Record
 	folder *folder
 	stored store.Record
+	// storedSums are the running sums of its store alone.
+	storedSums causal.Counts
 	// seen are the edits that it reflects: a version among those is gone if it is not here.
 	seen causal.DotSet
 	// taken is what its log has cut from other versions, which lie in a gap or a hole.

@@ -127,10 +127,14 @@ type run struct {
 	withheld       []causal.Range
 	withheldBefore causal.DotSet
 	// unlogged are the lost edits that some folder's store has, and no log.
-	unlogged     causal.DotSet
-	made         causal.Clock // the labels of the edges' writes that the replica has had in some making
-	queue        *scratchTree // of jobs
-	scratchTrees int          // that have been made
+	unlogged causal.DotSet
+	made     causal.Clock // the labels of the edges' writes that the replica has had in some making
+	queue    *scratchTree // of jobs
+	claims   []string     // their keys
+	// gaps are the lost edits that nothing can give. If there are any, pastGaps has the logs' increments.
+	gaps         causal.DotSet
+	pastGaps     *scratchTree
+	scratchTrees int // that have been made
 	report       Report
 }
 
@@ -143,24 +147,22 @@ func Run(ctx context.Context, opts Options) (_ Report, err error) {
 		return r.report, err
 	}
 	defer func() {
-		r.queue.tree.Close()
+		if r.queue.tree.Close(); r.pastGaps != nil {
+			r.pastGaps.tree.Close()
+		}
 		for _, f := range r.folders {
 			f.close()
 		}
 	}()
 	for _, step := range []func() error{
-		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.fence, r.readReceipts, r.findUnlogged, r.compare, r.holdBack,
+		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.claim, r.fence, r.readReceipts, r.findUnlogged, r.findGaps, r.compare, r.holdBack,
 		r.enterDeclarations, r.write, r.recordWithheld,
 	} {
 		if err := step(); err != nil {
 			return r.report, err
 		}
 	}
-	var readable causal.DotSet
-	for _, f := range r.folders {
-		readable = readable.Union(f.had)
-	}
-	for _, gap := range r.lackedEdits().Without(readable).Without(r.suspects) {
+	for _, gap := range r.unreadEdits() {
 		r.report.Lost += gap.Through - gap.After
 	}
 	return r.report, r.Replica.Sync(ctx)

@@ -44,7 +44,7 @@ func (r *run) write() error {
 			if !slices.Equal(lacked, r.lackedEdits()) {
 				return errArrived
 			}
-			return nil
+			return r.checkClaims()
 		})
 		if !errors.Is(err, errArrived) {
 			return err

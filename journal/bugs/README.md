@@ -95,11 +95,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known5: An edge showed its pending write beside the one that replaced it](bug-known5-pending-beside-its-replacement.md) | 2027-01-09 | Fixed |
 | [Known6: A lost disk passed for a new member](bug-known6-excused-debut.md) | 2027-01-09 | Fixed |
 | [Known7: A context dropped its bans past 128 kB](bug-known7-dropped-bans.md) | 2027-01-09 | Fixed |
+| [Known9: Whole tables were written off with their manifests](bug-known9-tables-without-a-manifest.md) | 2027-01-09 | Fixed |
+| [Known10: A salvage showed half a batch](bug-known10-salvaged-sum-has-half-a-batch.md) | 2027-01-09 | Fixed |
 | [Known11: One bad bit in an outbox stranded every later write](bug-known11-one-bit-strands-the-outbox.md) | 2027-01-09 | Fixed |
 | [Known12: A removal overtook the leaver's edits](bug-known12-removal-overtakes-the-leavers-edits.md) | 2027-01-09 | Fixed |
 | [Known13: A retry counted twice across a new disk](bug-known13-retry-across-a-new-disk.md) | 2027-01-09 | Fixed |
 | [Known14: One token's idempotency key swallowed another's write](bug-known14-anothers-idempotency-key.md) | 2027-01-09 | Fixed |
 | [Known15: A compaction that did not fit blocked repair](bug-known15-compaction-holds-the-reserve.md) | 2027-01-09 | Fixed |
+| [Known16: Two salvages at once doubled every value](bug-known16-two-salvages-at-once.md) | 2027-01-09 | Fixed |
 | [Known17: A new disk copied a member that was removed by force](bug-known17-a-new-disk-copies-a-thief.md) | 2027-01-09 | Fixed |
 | [Known19: An old image answered while its slow line was connecting](bug-known19-greeting-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
@@ -109,6 +112,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead6: An edge that had recovered its log remade writes in doubt](bug-lead6-recovery-forgets-doubt.md) | 2027-01-09 | Fixed |
 | [Lead7: An edge that restarted often kept its retries in doubt for ever](bug-lead7-doubt-outlasts-restarts.md) | 2027-01-09 | Fixed |
 | [Lead8: A removed member vouched that another's disk may go](bug-lead8-leavers-vouch-for-each-other.md) | 2027-01-09 | Fixed |
+| [Lead9: One bit after a large salvage damaged every member](bug-lead9-large-salvage-has-one-copy.md) | 2027-01-09 | Fixed |
 | [Lead10: A busy key kept a former parent as its home](bug-lead10-busy-key-keeps-its-home.md) | 2027-01-09 | Fixed |
 | [Lead11: After an unblock, a replaced increment counted again](bug-lead11-unblock-drops-offsets.md) | 2027-01-09 | Fixed |
 | [Lead12: One deleted document stopped the repair of damage](bug-lead12-large-header.md) | 2027-01-09 | Fixed |
@@ -135,7 +139,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Net10: A paused member answered without `Depot-Behind`](bug-net10-pause-hides-depot-behind.md) | 2027-01-09 | Fixed |
 | [Ops1: A converted backup's increments were counted twice](bug-ops1-converted-backup-counted-twice.md) | 2027-01-09 | Fixed |
 | [Ops2: A salvage took a sound folder of release 1.1 for a fork](bug-ops2-old-folder-taken-for-a-fork.md) | 2027-01-09 | Fixed |
+| [Ops3: A salvage dropped index declarations in silence](bug-ops3-salvage-drops-indexes.md) | 2027-01-09 | Fixed |
+| [Ops6: A migration left unsent edits with one copy](bug-ops6-migrated-edit-has-one-copy.md) | 2027-01-09 | Fixed |
 | [Ops7: Restoring a backup stopped a sound peer](bug-ops7-backup-stops-a-sound-peer.md) | 2027-01-09 | Fixed |
+| [Ops8: One unsent edit stopped every repair at an upgraded member](bug-ops8-migrated-member-cannot-repair.md) | 2027-01-09 | Fixed |
 | [Ops9: The feed gave salvaged removals and increments as empty patches](bug-ops9-salvage-feed-has-empty-patches.md) | 2027-01-09 | Fixed |
 | [Ops11: An edge's write kept a crew's removal out of a salvage](bug-ops11-edge-write-hides-a-crews-removal.md) | 2027-01-09 | Fixed |
 | [Promise2: After a resync, a conflict with an edge's increment was not listed](bug-promise2-sweep-passes-over-a-conflict.md) | 2027-01-09 | Fixed |

@@ -134,7 +134,8 @@ func TestAllThatFollowsALostEditIsSalvagedWithoutARefill(t *testing.T) {
 		settle(c)
 		isolate(c, a)
 		lost := noise()
-		a.Write(replica.Op{Key: "lost", Value: lost}, replica.Op{Key: document.Prefix + wagon, Value: []byte(`{"km":{"$inc":-100}}`)})
+		a.Write(replica.Op{Key: "lost", Value: lost}, replica.Op{Key: document.Prefix + "van", Value: []byte(`{"km":{"$inc":-100}}`)})
+		a.Patch("van", `{"km":{"$inc":-1}}`, causal.Context{})
 		a.Delete("deleted", a.Get("deleted").Context)
 		a.Patch(wagon, `{"km":{"$inc":-1},"status":"mended","note":null}`, a.Doc(wagon).Context)
 		for i := range 300 {
@@ -147,13 +148,13 @@ func TestAllThatFollowsALostEditIsSalvagedWithoutARefill(t *testing.T) {
 		c.Await("it to say so", 3*sim.ConvergeRounds, func() bool { return a.Node().Ready() && has(a, "log_unreadable") })
 
 		got := a.Salvage()
-		wantReport(c, got, 3, 0)
+		wantReport(c, got, 3, 1)
 		c.Converge()
 		b.Want("deleted")
 		b.Want("hot", "299")
 		b.Want("lost")
-		// A running sum includes every earlier increment of its run, so the lost batch's counts.
-		b.WantDoc(wagon, `{"km":899,"status":"mended"}`)
+		b.WantDoc(wagon, `{"km":999,"status":"mended"}`)
+		check(c, got.Lists("van") && b.Doc("van").Document.JSON == nil, "a running sum that includes the lost batch's increment is entered")
 		check(c, got.Lost == 2, "it counts %d lost edits", got.Lost)
 		check(c, len(b.Get("hot").Context.Append(nil)) < 100, "the bans of the overwrites have not merged: %v", b.Get("hot").Context)
 		c.Must(disk.RemoveAll(a.Disk.FS(), sim.DataDir+"/salvage-0000"))

@@ -25,8 +25,8 @@ const (
 	// FieldsMax bounds the length of an entry.
 	FieldsMax = 4
 
-	// declarationPrefix starts the reserved key of each index's declaration.
-	declarationPrefix = roster.Prefix + "~index/"
+	// DeclarationPrefix starts the reserved key of each index's declaration.
+	DeclarationPrefix = roster.Prefix + "~index/"
 )
 
 // Why a declaration, or its removal, is refused.
@@ -83,7 +83,7 @@ func keysWith(prefix string) store.Range {
 // readDeclarations returns them in the order of their names. Where members have declared one name
 // concurrently, the latest by its writer's clock holds, so all that have the same edits agree.
 func readDeclarations(m *kv.Moment) (all []Declaration, _ error) {
-	entries, err := declared.Read(m, declarationPrefix)
+	entries, err := declared.Read(m, DeclarationPrefix)
 	for _, e := range entries {
 		var d Declaration
 		if json.Unmarshal(e.Latest(), &d) == nil && d.check() == nil && d.Name == e.Name {
@@ -125,7 +125,7 @@ func (s *Set) redeclare(ctx context.Context, name string, decide func(old *index
 		return s.eng.Explain(err)
 	}
 	defer s.declaring.Unlock()
-	item, _, err := s.db.Get(ctx, declarationPrefix+name) // first, so that it replaces none that decide has not been shown
+	item, _, err := s.db.Get(ctx, DeclarationPrefix+name) // first, so that it replaces none that decide has not been shown
 	if err != nil {
 		return err
 	}

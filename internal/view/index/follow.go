@@ -128,7 +128,7 @@ func (f *follower) followRun(now *kv.Moment, indexes []*index) (events, edits in
 			if f.queue.full() {
 				f.drain(now, indexes)
 			}
-			if strings.HasPrefix(b.Edits[i].Key, declarationPrefix) {
+			if strings.HasPrefix(b.Edits[i].Key, DeclarationPrefix) {
 				f.set.reconciled = false
 			}
 			f.set.unsynced.noteDocument(f.pending[b.Event].Position, b.Edits[i].Key)
