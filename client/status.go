@@ -28,6 +28,7 @@ type Status struct {
 	WaitingFor          []string `json:"waiting_for"` // members that hold back trimming
 	Expired             []string `json:"expired"`
 	Tombstones          int64    `json:"tombstones"`
+	DeletedCounters     int64    `json:"deleted_counters"` // deleted documents that are kept for their running sums
 	UnsentEdits         int64    `json:"unsent_edits"`
 	UnsharedEdits       int64    `json:"unshared_edits"`
 	WatermarkAgeSeconds float64  `json:"watermark_age_seconds"`

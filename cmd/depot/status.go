@@ -69,6 +69,9 @@ func printFigures(t *terminal.Terminal, s client.Status) error {
 		row("conflicts", "%s; one from the last %s may be missing", n(s.Conflicts), display.Span(s.ConflictsLagSeconds))
 	}
 	row("tombstones", "%s", n(s.Tombstones))
+	if s.DeletedCounters > 0 {
+		row("kept for good", "%s deleted documents that had counters", n(s.DeletedCounters))
+	}
 	if len(s.Awaits) > 0 && !s.AwaitsSince.IsZero() {
 		row("awaits", "%s, since %s", display.Some(s.Awaits), s.AwaitsSince.Format(time.RFC3339))
 	}

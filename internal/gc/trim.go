@@ -26,11 +26,11 @@ const (
 
 // A Collector drops tombstones, rewrites records whole, and gives back disk space.
 type Collector struct {
-	eng        *engine.Engine
-	db         *kv.DB
-	removed    atomic.Uint64 // queue entries dealt with in this incarnation
-	tombstones tombstoneCount
-	rest       restState // Reclaim's
+	eng                         *engine.Engine
+	db                          *kv.DB
+	removed                     atomic.Uint64 // queue entries dealt with in this incarnation
+	tombstones, deletedCounters lazyCount
+	rest                        restState // Reclaim's
 
 	// These are Run's. The queue holds nothing that done covers, unless it has been refilled since.
 	done    causal.Clock

@@ -62,6 +62,7 @@ type Status struct {
 	Expired             []string `json:"expired"`
 	WatermarkAgeSeconds float64  `json:"watermark_age_seconds"`
 	Tombstones          int      `json:"tombstones"`
+	DeletedCounters     *int     `json:"deleted_counters,omitempty"`
 	LogBytes            int64    `json:"log_bytes"`
 	StoreBytes          int64    `json:"store_bytes"`
 	UnflushedBytes      int64    `json:"unflushed_bytes"`
@@ -130,8 +131,8 @@ func (n *Node) Status() Status {
 		Awaits: append(append([]string{}, facts.Wait.Unheard...), facts.Wait.Ahead...), AwaitsSince: facts.Wait.Since,
 
 		WaitingFor: waitingFor(facts), Expired: facts.Expired, WatermarkAgeSeconds: view.WatermarkAge.Seconds(),
-		Tombstones: r.Tombstones(),
-		LogBytes:   r.Log().Size(), StoreBytes: flushed, UnflushedBytes: unflushed, DiskFreeBytes: usage.AvailBytes,
+		Tombstones: r.Tombstones(), DeletedCounters: ifKnown(r.DeletedCounters()),
+		LogBytes: r.Log().Size(), StoreBytes: flushed, UnflushedBytes: unflushed, DiskFreeBytes: usage.AvailBytes,
 
 		ConflictsLagSeconds: r.Conflicts().Lag().Seconds(), Conflicts: r.Conflicts().Count(), // in this order, since no lag vouches for the count
 		SiblingLimits: SiblingLimits{n.opts.MaxSiblings, replica.SiblingBytesMax(n.opts.Memory)},
@@ -265,4 +266,11 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		f.Holding, f.HeldFor = append(f.Holding, p.Name), max(f.HeldFor, p.Held)
 	}
 	return f
+}
+
+func ifKnown(n int, known bool) *int {
+	if !known {
+		return nil
+	}
+	return &n
 }

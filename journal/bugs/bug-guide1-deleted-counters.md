@@ -1,0 +1,15 @@
+# Guide1: Deleted documents that had counters are never trimmed
+
+2027-01-09. Open. Found by an independent tester of release 2.0, a model, in the area of the guides.
+
+**How it showed.** After 300,000 work orders with one increment each were deleted, the store kept about 90 bytes for each, while `tombstones` said 0.
+
+**Cause.** A record keeps its running sums and their offsets for good, since an old disk may bring a later sum.
+
+**Fix.** Only the status is mended: `deleted_counters` counts those records. The bytes are still kept.
+
+**Test.** `TestADeletedDocumentThatIsKeptForItsSumsIsCounted`, for the count.
+
+**Cost.** A pass over the documents when the status is asked for, which in a large store takes about a thousandth of the time.
+
+**Why the sums are not simply dropped.** An expired member may return with a sum whose offset has gone, and the deleted count is back. Or a backup brings a later sum, and replicas differ by when they compacted. A cure must drop only the sums of origins that their own disk has retired, and have a resync ignore a covered sum that the table lacks. That changes the merge, and has not been modelled yet.
