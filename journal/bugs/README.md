@@ -88,6 +88,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Edge15: One bad bit in the state stopped an edge, and emptied its export](bug-edge15-state-table-strands-the-outbox.md) | 2027-01-09 | Fixed |
 | [Edge16: A batch with long keys could never be remade](bug-edge16-note-too-long.md) | 2027-01-09 | Fixed |
 | [Field1: The test of a run across machines failed on a starved machine](bug-field1-start-chosen-too-soon.md) | 2027-01-09 | Fixed |
+| [Guide1: Deleted documents that had counters are never trimmed](bug-guide1-deleted-counters.md) | 2027-01-09 | Open |
 | [Known1: One push erased another edge's later writes](bug-known1-forged-bans.md) | 2027-01-09 | Fixed |
 | [Known2: An edge answered from a folder that it knew was a copy](bug-known2-copied-edge-answers.md) | 2027-01-09 | Fixed |
 | [Known3: An expired member showed a deleted value beside its successor](bug-known3-trimmed-delete.md) | 2027-01-09 | Fixed |
