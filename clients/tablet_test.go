@@ -13,9 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/storage"
-	"github.com/chromedp/chromedp"
-
 	"depotledger.example/depot/internal/lab/shaper"
 )
 
@@ -435,7 +432,9 @@ func changesPrefixes(y *yard) {
 		await refused("syncing", tablet.patch(P + "b/new", { n: 0 }));
 		same([await stated("ready"), await stated("pending")], [false, 1]);`)
 
-	// The new token is refused for the old write, which waits and holds up no other.
+	// The new token is refused for the old write, and its own is revoked. So it waits, and holds up no other.
+	must(y.t, y.atYork.RevokeToken(y.t.Context(), y.grant.ID))
+	y.converge()
 	tab.run(fmt.Sprintf(`await tablet.configure({ token: %q })`, y.addEdge("prefixes/b/").Token))
 	y.setOnline(true)
 	tab.run(`
@@ -447,7 +446,7 @@ func changesPrefixes(y *yard) {
 		same([await keys({ docs: true }), await doc("b/new")], [["b/new"], { n: 22 }]);
 		await tablet.configure({ prefixes: [P] });
 		await eventually(async () => (await stated("error"))?.code, "forbidden");
-		await tablet.configure(options);
+		await tablet.configure({ ...options, token: "` + y.addEdge("prefixes/").Token + `" });
 		await tablet.ready();`)
 	y.wantEverywhere(tab, "a/old", `{"n":11}`)
 }
@@ -475,8 +474,7 @@ func refillsAfterEviction(y *yard) {
 		globalThis.lost = await tablet.patch(P + "stock", { n: inc(10), status: "unsent" });
 		globalThis.flushed = refused("evicted", tablet.flush());
 		await eventually(() => seen.docs.stock?.n, 11);`)
-	_, err := chromedp.Call(tab.ctx, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: y.site.URL, StorageTypes: "indexeddb"})
-	must(y.t, err)
+	y.evict()
 	tab.run(`await flushed; same([await stated("ready"), (await stated("lostAt")) instanceof Date], [false, true])`)
 	y.setOnline(true)
 	tab.run(`
@@ -487,11 +485,7 @@ func refillsAfterEviction(y *yard) {
 }
 
 func survivesAFullDisk(y *yard) {
-	setQuota := func(bytes float64) {
-		_, err := chromedp.Call(y.browser, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: y.site.URL, QuotaSize: &bytes})
-		must(y.t, err)
-	}
-	setQuota(2 << 20)
+	y.setQuota(2 << 20)
 	tab := y.openTab()
 	tab.run(`await tablet.ready()`)
 	y.setOnline(false)
@@ -515,7 +509,7 @@ func survivesAFullDisk(y *yard) {
 		doc, _ := y.atYork.GetDoc(y.t.Context(), "full/stock")
 		return string(doc.Doc) == `{"n":`+saved+`}`
 	})
-	setQuota(1 << 30)
+	y.setQuota(1 << 30)
 	y.wantEverywhere(tab, "stock", `{"n":`+saved+`}`)
 	tab.run(`await tablet.put(P + "more", new Uint8Array(30_000)); await eventually(() => stated("kept"), 0)`)
 }
@@ -639,7 +633,8 @@ func TestATabletSetsAsideItsWriteInDoubtAndSendsTheNext(t *testing.T) {
 		await tablet.patch(P + "wagon/unheard", { axle: 2 });
 		const [inDoubt] = await tablet.outbox();
 		await tablet.setAside();
-		await tablet.flush();
+		await refused("set_aside", tablet.flush());
+		same(await stated("pending"), 0);
 		same(await tablet.savesSetAside(), [inDoubt]);
 		await refused("outcome_unknown", tablet.patch(P + "wagon/unheard", { fault: "doors" }, "", { idempotencyKey: "job 1" }));`)
 	y.wantEverywhere(tab, "wagon/unheard", `{"axle":2}`)

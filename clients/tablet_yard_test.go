@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/storage"
 	"github.com/chromedp/chromedp"
 
 	"depotledger.example/depot/client"
@@ -96,6 +97,16 @@ func (y *yard) killBrowser() {
 func (y *yard) setOnline(online bool) {
 	y.toYork.setUp(online)
 	y.toLeeds.setUp(online)
+}
+
+func (y *yard) evict() {
+	_, err := chromedp.Call(y.browser, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: y.site.URL, StorageTypes: "indexeddb"})
+	must(y.t, err)
+}
+
+func (y *yard) setQuota(bytes float64) {
+	_, err := chromedp.Call(y.browser, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: y.site.URL, QuotaSize: &bytes})
+	must(y.t, err)
 }
 
 // patch changes a document of the tablet's at a member, with the context of a read there.

@@ -70,6 +70,7 @@ var routes = append([]route{
 	{method: "POST", path: "/v1/sync/push", right: token.Sync, handle: (*call).push},
 	{method: "POST", path: "/v1/sync/report", right: token.Sync, handle: (*call).report},
 	{method: "POST", path: "/v1/sync/policy", right: token.Sync, handle: (*call).policy},
+	{method: "POST", path: "/v1/sync/retries", right: token.Sync, handle: (*call).retries},
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: admin(adminCall.addMember)},
 	{method: "PATCH", path: memberPath, right: token.Admin, handle: admin(adminCall.setAddress)},
 	{method: "DELETE", path: memberPath, right: token.Admin, handle: admin(adminCall.removeMember), query: terms{"force"}},

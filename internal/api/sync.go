@@ -148,6 +148,20 @@ func (c *call) policy() error {
 	return nil
 }
 
+func (c *call) retries() error {
+	const bytesMax = 1 << 10
+	var req wire.RetriesRequest
+	if err := c.readJSON(bytesMax, &req); err != nil {
+		return err
+	}
+	page, err := c.node.Parent().Retries(c.deadlines.next(), c.grant, req)
+	if err != nil {
+		return err
+	}
+	c.sendJSON(http.StatusOK, jsonType, page)
+	return nil
+}
+
 func (c *call) edges() error {
 	edges, err := c.node.Parent().Edges()
 	if err != nil {

@@ -23,6 +23,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Access2: An edge of a full parent accepted a revoked token](bug-access2-full-parent-hides-revocations.md) | 2027-01-09 | Fixed |
 | [Access6: One malformed push stopped every tablet](bug-access6-path-not-utf8.md) | 2027-01-09 | Fixed |
 | [Access8: A waiting push was made after its token was revoked](bug-access8-waiting-push-outlives-its-token.md) | 2027-01-09 | Fixed |
+| [App9: After an eviction, a repeated save was made twice](bug-app9-keys-after-eviction.md) | 2027-01-09 | Fixed |
 | [App10: A restored edge resumed a watch with no reset](bug-app10-edge-event-id-before-its-state.md) | 2027-01-09 | Fixed |
 | [App12: An edge on a new disk answered without its own confirmed write](bug-app12-empty-edge-fills-from-a-stale-parent.md) | 2027-01-09 | Fixed |
 | [App13: An edge's removal of its own value was undone by a lost disk](bug-app13-own-value-taken-for-hearsay.md) | 2027-01-09 | Fixed |
@@ -124,6 +125,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead20: An edge that was restored with its link up doubled a retry](bug-lead20-restored-edge-doubles-a-retry.md) | 2027-01-09 | Fixed |
 | [Lead22: Edits of other keys starved a batch that asked for existence](bug-lead22-condition-and-other-keys.md) | 2027-01-09 | Fixed |
 | [Lead23: After a give-up, an edge discarded its write's only copy](bug-lead23-give-up-discards-only-copy.md) | 2027-01-09 | Fixed |
+| [Lead24: A watch missed a change when a prefix was dropped and restored](bug-lead24-watch-and-prefixes.md) | 2027-01-09 | Fixed |
 | [Lead25: A salvage listed deleted values as given up](bug-lead25-deleted-values-listed-as-given-up.md) | 2027-01-09 | Fixed |
 | [Lead26: A revocation waited for an edge's comparison](bug-lead26-revocation-behind-records.md) | 2027-01-09 | Fixed |
 | [Lead27: A slow line hid how far a member was behind](bug-lead27-slow-line-hides-lag.md) | 2027-01-09 | Fixed |
@@ -335,6 +337,13 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Refusals1: Two refusals told of an edit that a crash could take back](bug-refusals1-before-the-sync.md) | 2027-01-05 | Fixed |
 | [Removals1: A removal shut out the only good copy of damaged records](bug-removals1-only-good-copy.md) | 2027-01-05 | Fixed |
 | [Repairs1: A neighbour that could not be called held up repairs from the rest](bug-repairs1-uncallable-neighbour.md) | 2027-01-05 | Fixed |
+| [Tablet1: flush() succeeded for saves that were gone](bug-tablet1-flush-after-eviction.md) | 2027-01-09 | Fixed |
+| [Tablet2: With another edge's token, a tablet showed its old saves again](bug-tablet2-another-edges-token.md) | 2027-01-09 | Fixed |
+| [Tablet3: An outbox that had filled the quota never emptied](bug-tablet3-full-outbox.md) | 2027-01-09 | Fixed |
+| [Tablet4: One save under a dropped prefix held up all the others](bug-tablet4-dropped-prefix.md) | 2027-01-09 | Fixed |
+| [Tablet5: Two documents had one ETag](bug-tablet5-one-etag.md) | 2027-01-09 | Fixed |
+| [Tablet6: The repeat of a save that was made was refused](bug-tablet6-refused-repeat.md) | 2027-01-09 | Fixed |
+| [Tablet10: A corrected clock expired a tablet's idempotency keys](bug-tablet10-corrected-clock.md) | 2027-01-09 | Fixed |
 | [Tokens1: A restart forgot a revocation that had come without its record](bug-tokens1-restart-forgets-revocation.md) | 2027-01-05 | Fixed |
 | [Tool4: A forced removal found an earlier member of the same name](bug-tool4-forced-removal-of-a-namesake.md) | 2027-01-09 | Fixed |
 | [Transfers1: An expired member was refused again by its own slow resync](bug-transfers1-refused-by-own-resync.md) | 2027-01-05 | Fixed |

@@ -74,6 +74,9 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	ctx, done := p.bound(ctx)
 	defer done()
 	s := p.newPull(edge.Name, req.Prefixes.Minimal(), answer)
+	if err := s.followInherited(req.Streams); err != nil {
+		return err
+	}
 	if req.Declared != nil { // a parent that is behind must not give a role back what it has lost
 		if _, err := p.awaitClock(ctx, req.Declared.Written); err != nil {
 			return err
@@ -147,7 +150,7 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 	}
 	for i := 0; i < len(req.Streams) && err == nil; i++ {
 		var last receipt
-		if last, _, err = s.p.receipt(req.Streams[i]); last.Edge == s.edge {
+		if last, _, err = s.p.receipt(req.Streams[i]); s.hears(last) {
 			s.unstable.note(last)
 		}
 	}
@@ -227,7 +230,7 @@ func (s *pull) add(it *item) {
 }
 
 func (s *pull) addReceipt(r receipt) {
-	if r.Edge != s.edge { // two edges may have one tag
+	if !s.hears(r) {
 		return
 	} else if r.Made > s.commit.Receipts[r.stream] {
 		if s.commit.ReceiptDots[r.stream] = r.dot; r.Hash != 0 {

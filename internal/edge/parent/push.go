@@ -126,6 +126,9 @@ func (p *Parent) make(ctx context.Context, from sender, push wire.Push) (pushed 
 	} else if err != nil {
 		return pushed, err
 	}
+	if madeSome && len(push.Retries) > 0 {
+		_ = p.expireRetries(ctx, from, min(4*len(push.Ops), wire.WritesMax)) // the next push tries again
+	}
 	last, _, err := p.receipt(push.Stream)
 	if pushed.Made = last.Made; err == nil {
 		_, err = p.r.View(ctx, func() (uint64, error) { return p.r.Log().Head(), nil }) // one sync for them all
@@ -231,7 +234,7 @@ func (p *Parent) tryToMake(ctx context.Context, from sender, push wire.Push, i i
 	if err != nil {
 		return nil, err
 	}
-	batch.Edits = append(slices.Clip(batch.Edits), replacing(remaking.ReceiptKey(push.Stream), record, next))
+	batch.Edits = append(slices.Concat(batch.Edits, retryEdits(from.edge, push, i)), replacing(remaking.ReceiptKey(push.Stream), record, next))
 	return nil, p.write(ctx, from.token, arrived, batch)
 }
 

@@ -3,6 +3,7 @@ package parent
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,6 +32,30 @@ type receipt struct {
 // receiptsOf returns what the keys of an edge's receipts start with.
 func receiptsOf(edge string) string {
 	return fmt.Sprintf("%s%06x", remaking.ReceiptPrefix, wire.StreamTag(edge))
+}
+
+// followInherited adds the receipts of those streams in an outbox that were written under another edge's token.
+// Without them it would take their operations to be pending for ever. Each costs the pull as much as a prefix.
+func (s *pull) followInherited(streams []causal.Origin) error {
+	inherited := slices.DeleteFunc(slices.Clone(streams), s.hasOwnTag)
+	if len(inherited) > wire.PrefixesMax {
+		return refuse(TooLarge, "a pull may list %d streams of other edges at most", wire.PrefixesMax)
+	}
+	for _, stream := range inherited {
+		s.prefixes = append(s.prefixes, remaking.ReceiptKey(stream))
+	}
+	slices.Sort(s.prefixes)
+	s.prefixes = slices.Compact(s.prefixes)
+	return nil
+}
+
+func (s *pull) hasOwnTag(stream causal.Origin) bool {
+	return uint32(stream.Member()) == wire.StreamTag(s.edge)
+}
+
+// hears reports whether a receipt that the pull has read is for its edge. Two edges may have one tag.
+func (s *pull) hears(r receipt) bool {
+	return r.Edge == s.edge || r.Made > 0 && !s.hasOwnTag(r.stream)
 }
 
 func isReceipt(key string) bool { return strings.HasPrefix(key, remaking.ReceiptPrefix) }

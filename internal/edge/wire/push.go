@@ -25,6 +25,8 @@ type Push struct {
 	Ops   []Op
 	// Hashes, if there are any, are the stream's before the first operation and after each. They tell two lives of one machine apart.
 	Hashes []uint64
+	// Retries, if there are any, have each operation's digest, which is empty if it has no idempotency key. Only a tablet sends them.
+	Retries [][]byte
 }
 
 const (
@@ -32,6 +34,7 @@ const (
 	pushOldest
 	pushHashes
 	pushRemake
+	pushRetries
 	pushFlagsEnd
 )
 
@@ -114,11 +117,15 @@ func (p Push) Label(i int) causal.Dot {
 
 // Encode returns the request, which is still to be deflated.
 func (p Push) Encode() []byte {
-	flags := flag(p.Unblock, pushUnblock) | flag(p.Oldest, pushOldest) | flag(len(p.Hashes) > 0, pushHashes) | flag(p.Remake, pushRemake)
+	flags := flag(p.Unblock, pushUnblock) | flag(p.Oldest, pushOldest) | flag(len(p.Hashes) > 0, pushHashes) | flag(p.Remake, pushRemake) |
+		flag(len(p.Retries) > 0, pushRetries)
 	b := codec.AppendFixed(codec.AppendUint(codec.AppendUint(nil, version), flags), uint64(p.Stream))
 	b = codec.AppendList(codec.AppendUint(p.Clock.Append(codec.AppendUint(codec.AppendUint(b, p.Home), p.Disk)), p.First), p.Ops, Op.Append)
 	for _, hash := range p.Hashes {
 		b = codec.AppendFixed(b, hash)
+	}
+	for _, digest := range p.Retries {
+		b = codec.AppendBytes(b, digest)
 	}
 	return b
 }
@@ -145,6 +152,12 @@ func ParsePush(data []byte) (Push, error) {
 	}
 	for i := 0; flags&pushHashes != 0 && i <= ops; i++ {
 		p.Hashes = append(p.Hashes, r.Fixed())
+	}
+	for i := 0; flags&pushRetries != 0 && i < ops; i++ {
+		digest := r.Bytes()
+		if p.Retries = append(p.Retries, digest); len(digest) != 0 && len(digest) != RetryDigestBytes {
+			r.Fail()
+		}
 	}
 	return p, r.Done()
 }

@@ -28,6 +28,7 @@ const (
 	PushPath    = "/v1/sync/push"
 	ReportPath  = "/v1/sync/report"
 	PolicyPath  = "/v1/sync/policy"
+	RetriesPath = "/v1/sync/retries"
 	ContentType = "application/octet-stream"
 )
 

@@ -2,8 +2,16 @@
 import { result, type Transaction } from "./database.js";
 import { operationsOf, type Queued } from "./outbox.js";
 
+function asideRange(): IDBKeyRange {
+  return IDBKeyRange.bound(["aside"], ["aside", []]);
+}
+
 export function readAside(tx: Transaction): Promise<Queued[]> {
-  return result(tx.table("meta").getAll(IDBKeyRange.bound(["aside"], ["aside", []])));
+  return result(tx.table("meta").getAll(asideRange()));
+}
+
+export function countAside(tx: Transaction): Promise<number> {
+  return result(tx.table("meta").count(asideRange()));
 }
 
 /** Reports whether the operation with a label, as the API spells that, has been set aside. */

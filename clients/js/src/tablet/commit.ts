@@ -2,8 +2,9 @@
 import type { Transaction } from "./database.js";
 import type { Commit } from "./frames.js";
 import { noteChange } from "./log.js";
-import { closeStreams, dropStable, keepClock, noteReceipts, rebase, survivingReceipt } from "./outbox.js";
+import { dropStable, keepClock, noteReceipts, rebase, survivingReceipt } from "./outbox.js";
 import { type Change, type Clock, type Dot, raise } from "./record.js";
+import { closeStreams } from "./streams.js";
 import { changeView } from "./view.js";
 
 /** How far the view has come. It is kept apart from the head, since the clock is large and no read needs it. */

@@ -5,13 +5,17 @@ import { randomHex } from "./codec.js";
 import type { Moment } from "./context.js";
 import { refusal } from "./refusal.js";
 
-/** A numbered run of operations, which only its home makes. */
+/** A numbered run of operations, which are made in order. */
 export interface Stream {
   home: number;
   /** The home's disk when the stream began, or 0 once its receipt has gone back. */
   disk: number;
-  /** Whether new operations may join it. Each home has at most one that is open. */
+  /** Whether new operations may join it. */
   open: boolean;
+  /** Its operations may wait for pending ones in other streams. */
+  follows?: boolean;
+  /** The token under which it was written, for when the present one is refused for its keys or is another edge's. */
+  token?: string;
   /** The number of its latest operation. */
   last: number;
   /** The last number whose effect the view has. Later operations are pending. */
@@ -35,6 +39,10 @@ export interface Head extends Moment {
   streams: Map<string, Stream>;
   /** The pull that began last. No other may change the view. */
   pull?: string;
+  /** The token of the last pull that was answered. */
+  token?: string;
+  /** How far a new store has read the members' list of its edge's idempotency keys. */
+  recalled?: string;
   /** When the view was last current, by this device's clock. */
   currentAt?: number;
   /** When edits that the tablet had shown were last found to be lost. */
@@ -62,7 +70,7 @@ export function result<T>(request: IDBRequest): Promise<T> {
 export class Transaction {
   constructor(
     readonly raw: IDBTransaction,
-    /** A transaction that writes stores this at its end. */
+    /** A transaction that writes stores this at its end, if it has changed. */
     readonly head: Head,
   ) {}
 
@@ -120,9 +128,10 @@ export class Database {
     });
     try {
       const tx = new Transaction(raw, await result(raw.objectStore("meta").get("head")));
+      if (mode === "readonly") return await body(tx);
+      const before = spellHead(tx.head);
       const value = await body(tx);
-      if (mode === "readonly") return value;
-      tx.table("meta").put(tx.head, "head");
+      if (spellHead(tx.head) !== before) tx.table("meta").put(tx.head, "head"); // full storage refuses any put
       raw.commit();
       if (await committed) return value;
       throw new DOMException("the transaction was aborted", "AbortError");
@@ -179,6 +188,10 @@ export class Database {
     created.outbox.createIndex("keys", "keys", { multiEntry: true });
     created.retries.createIndex("time", "time");
   }
+}
+
+function spellHead(head: Head): string {
+  return JSON.stringify([head, ...head.streams]);
 }
 
 function explain(error: unknown): unknown {

@@ -45,6 +45,8 @@ export interface Operation extends Signature {
   /** The labels of the outbox's latest earlier operations on its keys, in other streams. */
   after: Dot[];
   writes: Write[];
+  /** Its digest, in hexadecimal, if it has an idempotency key. */
+  retry?: string;
 }
 
 /** Returns what a home reckons that a write's sums and offsets take. Those spell out their whole paths. */

@@ -10,7 +10,7 @@ import { refusal } from "./refusal.js";
 // The limits of docs/api.md.
 export const valueBytesMax = 1 << 20;
 export const keysMax = 1000;
-const keyBytesMax = 1024;
+export const keyBytesMax = 1024;
 const authorBytesMax = 64;
 const batchBytesMax = 8 << 20;
 

@@ -2,9 +2,10 @@
 import { DepotError } from "../errors.js";
 import { currentToken, type Token } from "../token.js";
 import { problem } from "../transport.js";
+import type { Recalled } from "./retries.js";
 
 /** A member may wait 30 seconds before it answers, so a longer silence is a dead connection. */
-const answerMs = 45_000;
+export const answerMs = 45_000;
 /** A pull has a frame at least every 5 seconds. */
 const silenceMs = 20_000;
 /** fetch does not say how far a request has got, so it is given the time that it would take at 64 kbit/s. */
@@ -34,9 +35,15 @@ export class Link {
     return [...this.urls].sort((a, b) => Number(b === this.preferred) - Number(a === this.preferred));
   }
 
-  async push(url: string, request: Uint8Array<ArrayBuffer>, signal: AbortSignal): Promise<Pushed> {
+  /** Returns a link to the same parents with another token. */
+  as(token: string): Link {
+    return new Link(this.parents(), token);
+  }
+
+  /** `slowness` multiplies the time that the push is given. */
+  async push(url: string, request: Uint8Array<ArrayBuffer>, slowness: number, signal: AbortSignal): Promise<Pushed> {
     const body = await deflate(request);
-    const limit = AbortSignal.any([signal, AbortSignal.timeout(timeFor(body))]);
+    const limit = AbortSignal.any([signal, AbortSignal.timeout(slowness * timeFor(body))]);
     const answer = await (await this.#post(`${url}/v1/sync/push`, body, limit)).json();
     if (!Number.isSafeInteger(answer?.made)) throw new Error("the answer to a push is not a member's");
     return answer;
@@ -45,6 +52,11 @@ export class Link {
   async report(url: string, report: object, signal: AbortSignal): Promise<void> {
     const limit = AbortSignal.any([signal, AbortSignal.timeout(silenceMs)]);
     await this.#post(`${url}/v1/sync/report`, JSON.stringify(report), limit);
+  }
+
+  async retries(url: string, after: string, signal: AbortSignal): Promise<Recalled> {
+    const limit = AbortSignal.any([signal, AbortSignal.timeout(answerMs)]);
+    return (await this.#post(`${url}/v1/sync/retries`, JSON.stringify({ after }), limit)).json();
   }
 
   /** Yields the inflated answer. It ends only by throwing. */

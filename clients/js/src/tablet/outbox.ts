@@ -1,7 +1,6 @@
 // The table "outbox" has each operation from when it is acknowledged until every member has it.
 import type { Written } from "../records.js";
 import { only } from "./ancestry.js";
-import { randomHex } from "./codec.js";
 import { encodeContext } from "./context.js";
 import { type Head, result, type Stream, type Transaction } from "./database.js";
 import { countedBytes, layOver, type Operation } from "./effect.js";
@@ -12,6 +11,7 @@ import { noteChange } from "./log.js";
 import { type Clock, type Dot, nameOf, type Range, raise, type Stored, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodedBytes } from "./requests.js";
+import { countPending, isPending, madeThrough, nextLabel } from "./streams.js";
 import { readShown, readView, setOverlay } from "./view.js";
 
 /** It is half of what a push may have, and all that a home allows for an operation's counters. */
@@ -29,27 +29,8 @@ export interface Queued extends Operation {
 /** An operation's key sorts in the order of writing, and says enough that most lookups need not load the operation. */
 type Place = [sequence: number, stream: string, number: number, bytes: number];
 
-/** Returns the number after which a stream's operations are pending. */
-export function madeThrough(stream: Stream): number {
-  return Math.min(Math.max(stream.receipt, stream.dropped), stream.last);
-}
-
-export function countPending(head: Head): number {
-  return [...head.streams.values()].reduce((sum, stream) => sum + stream.last - madeThrough(stream), 0);
-}
-
-export function isPending(head: Head, id: string, number: number): boolean {
-  const stream = head.streams.get(id);
-  return stream !== undefined && number > madeThrough(stream);
-}
-
-/** Has later operations begin new streams. */
-export function closeStreams(head: Head): void {
-  for (const stream of head.streams.values()) stream.open = false;
-}
-
 /** Judges some writes, and unless one is refused, adds them to the outbox as one operation. */
-export async function enqueue(tx: Transaction, intents: Intent[], author: string): Promise<Written[]> {
+export async function enqueue(tx: Transaction, intents: Intent[], author: string, retry?: string): Promise<Written[]> {
   const { head } = tx;
   const keys = intents.map(({ key }) => key);
   const [hello, records, views, places] = await Promise.all([
@@ -59,22 +40,20 @@ export async function enqueue(tx: Transaction, intents: Intent[], author: string
     Promise.all(keys.map((key) => latestOn(tx, key))),
   ]);
   if (!hello) throw new Error("a tablet that holds records has had no hello");
-  const earlier = places.filter((place) => place !== undefined);
-  const waitingIn = earlier.find(([, id, number]) => isPending(head, id, number))?.[1] ?? "";
-  const followed = head.streams.get(waitingIn);
-  const { home, disk } = followed && followed.home !== hello.parent ? followed : { ...hello, home: hello.parent };
-  const label = nextLabel(head, home, disk, hello.stream_tag);
+  const earlier = places.filter((place) => place !== undefined).map(([, origin, counter]) => ({ origin, counter }));
+  const label = nextLabel(head, hello, earlier);
   const signature = { label, author, edge: hello.edge, time: Date.now() };
   const verdicts = intents.map((intent, i) =>
     judge(intent, records[i], signature, head, overlaid(head, views[i], records[i])),
   );
 
   const latest: Clock = new Map();
-  for (const [, origin, counter] of earlier) if (origin !== label.origin) raise(latest, { origin, counter });
+  for (const other of earlier) if (other.origin !== label.origin) raise(latest, other);
   const after = [...latest].map(([origin, counter]) => ({ origin, counter }));
   const operation: Queued = {
     ...signature,
     after,
+    retry,
     writes: verdicts.map(({ write }) => write),
     keys,
     installs: head.installs,
@@ -108,17 +87,6 @@ async function latestOn(tx: Transaction, key: string): Promise<Place | undefined
   return cursor?.primaryKey as Place | undefined;
 }
 
-function nextLabel(head: Head, home: number, disk: number, tag: number): Dot {
-  const start = tag.toString(16).padStart(6, "0");
-  for (const [origin, stream] of head.streams) {
-    if (stream.home === home && stream.disk !== disk) stream.open = false;
-    if (stream.open && stream.home === home && origin.startsWith(start)) return { origin, counter: ++stream.last };
-  }
-  const origin = start + randomHex(5);
-  head.streams.set(origin, { home, disk, open: true, last: 1, receipt: 0, stable: 0, dropped: 0 });
-  return { origin, counter: 1 };
-}
-
 function labelRange(stream: string, after: number, through: number): IDBKeyRange {
   return IDBKeyRange.bound([stream, after + 1], [stream, through]);
 }
@@ -146,7 +114,20 @@ async function placesOf(tx: Transaction, stream: string, after: number, through:
     : [];
 }
 
-/** Returns a stream's next operations after a number, up to a count, and up to the one that passes a size. */
+/** Returns the number of a stream's first operation in the table, or of its next if it has none. */
+export async function firstKept(tx: Transaction, id: string, { dropped, last }: Stream): Promise<number> {
+  if (dropped === last) return last + 1;
+  const labels = tx.table("outbox").index("label");
+  return (await result<Place | undefined>(labels.getKey(labelRange(id, dropped, last))))?.[2] ?? last + 1;
+}
+
+/** Deletes a stream's operations up to a number, and leaves the head as it is. */
+export async function deleteOperations(tx: Transaction, id: string, through: number): Promise<void> {
+  const dropped = tx.head.streams.get(id)?.dropped ?? through;
+  for (const place of await placesOf(tx, id, dropped, through)) tx.table("outbox").delete(place);
+}
+
+/** Returns a stream's next operations after a number, up to a count and a size. The first may be larger. */
 export async function nextOperations(
   tx: Transaction,
   stream: string,
@@ -156,19 +137,18 @@ export async function nextOperations(
 ): Promise<Queued[]> {
   let [through, room] = [after, bytes];
   for (const [, , number, size] of await placesOf(tx, stream, after, after + count)) {
-    if (room > 0) [through, room] = [number, room - size];
+    room -= size;
+    if (room >= 0 || through === after) through = number;
   }
   return operationsOf(tx, stream, after, through);
 }
 
 /** Returns where the oldest pending operation is. It follows no other pending one, though it may be in a later stream. */
-export async function firstPending(
-  tx: Transaction,
-): Promise<{ stream: string; home: number; after: number } | undefined> {
+export async function firstPending(tx: Transaction): Promise<{ stream: string; after: number } | undefined> {
   const firsts = [...tx.head.streams].map(async ([id, stream]) => {
     const after = madeThrough(stream);
     const places = await placesOf(tx, id, after, after + 1);
-    return places.map(([sequence]) => ({ sequence, stream: id, home: stream.home, after }));
+    return places.map(([sequence]) => ({ sequence, stream: id, after }));
   });
   return (await Promise.all(firsts)).flat().sort((a, b) => a.sequence - b.sequence)[0];
 }
@@ -198,6 +178,7 @@ export async function rebase(tx: Transaction, changed: string[] | "all", receipt
       for (const key of operation.keys) keys.add(key);
     }
   }
+  if (changed === "all") tx.table("overlay").clear(); // it may show operations that have been shed
   if (hadPending || countPending(tx.head) > 0) await layPending(tx, [...keys]);
   return [...keys];
 }
@@ -226,7 +207,7 @@ export async function dropStable(tx: Transaction, stable: Clock): Promise<void> 
   for (const [id, stream] of tx.head.streams) {
     stream.stable = Math.max(stream.stable, stable.get(id) ?? 0);
     const through = Math.min(stream.stable, madeThrough(stream));
-    for (const place of await placesOf(tx, id, stream.dropped, through)) tx.table("outbox").delete(place);
+    await deleteOperations(tx, id, through);
     stream.dropped = Math.max(stream.dropped, through);
     if (!stream.open && stream.dropped === stream.last) tx.head.streams.delete(id);
   }

@@ -1,14 +1,18 @@
 // One pull: a comparison if need be, and then the parent's changes for as long as the connection lasts.
+import { currentToken } from "../token.js";
 import { randomHex, Writer } from "./codec.js";
 import { advance, forgetPosition, install, type Run, readProgress } from "./commit.js";
 import type { Database, Transaction } from "./database.js";
-import { type Commit, type Frame, FrameDecoder } from "./frames.js";
-import type { Link } from "./link.js";
+import { type Commit, type Frame, FrameDecoder, type Hello } from "./frames.js";
+import { answerMs, type Link } from "./link.js";
 import { samePrefixes } from "./prefixes.js";
 import { type Change, isEmpty, nothing } from "./record.js";
 import { encodePull, hashRecord } from "./requests.js";
+import { rememberRecalled } from "./retries.js";
+import { noteShed } from "./shed.js";
 import { Sketch } from "./sketch.js";
-import { changeView, scanStaged } from "./view.js";
+import { greetStreams, tagOf } from "./streams.js";
+import { changeView, scanStaged, takeOverShed } from "./view.js";
 
 /** How many records background work takes in one transaction. A save may have to wait for one of those. */
 export const recordsAtOnce = 250;
@@ -24,6 +28,8 @@ export class Pull {
   answered = false;
   readonly #id = randomHex(8);
   #prefixes: string[] = [];
+  #streams: string[] = [];
+  #token = "";
   /** While a comparison lasts: the hashes, the key of each, and which of those the parent has not sent. */
   #comparison?: { hashes: Uint8Array; keys: string[]; unsent: Set<string> };
   /** Changes whose commit has yet to come. */
@@ -42,28 +48,55 @@ export class Pull {
     const { clock, position, level } = await this.db.write(async (tx) => {
       this.signal.throwIfAborted();
       [tx.head.pull, this.#prefixes] = [this.#id, tx.head.wanted];
+      await noteShed(tx);
       const progress = await readProgress(tx);
       return { ...progress, level: progress.position.length > 0 && samePrefixes(tx.head.held, tx.head.wanted) };
     });
     const resumes = level && !compare;
     const none = new Uint8Array();
     const hashes = resumes ? none : await this.#beginComparison();
-    const streams = await this.db.read(({ head }) => [...head.streams.keys()]);
+    await this.#recallRetries();
+    this.#streams = await this.db.read(({ head }) => [...head.streams.keys()]);
     const request = encodePull({
       prefixes: this.#prefixes,
       clock,
-      streams,
+      streams: this.#streams,
       position: resumes ? position : none,
       hashes,
       guess: level && compare, // its answer forgets the position, so a guess that fails is followed by hashes
     });
     const decoder = new FrameDecoder();
-    for await (const chunk of this.link.pull(this.url, request, this.signal)) {
+    this.#token = await currentToken(this.link.token, AbortSignal.any([this.signal, AbortSignal.timeout(answerMs)]));
+    for await (const chunk of this.link.as(this.#token).pull(this.url, request, this.signal)) {
       // The commits that have come together share a transaction, so a slow disk does not fall behind.
       const run: Run = { changes: [], commits: [], stable: [] };
       for (const frame of decoder.take(chunk)) await this.#take(frame, run);
       if (run.commits.length + run.stable.length > 0) await this.#write((tx) => advance(tx, run, this.url));
     }
+  }
+
+  /** Learns the idempotency keys of any store that this one replaces, before its first install lets it take saves. */
+  async #recallRetries(): Promise<void> {
+    for (;;) {
+      const { installs, recalled = "" } = await this.db.read(({ head }) => head);
+      if (installs > 0) return;
+      const page = await this.link.retries(this.url, recalled, this.signal);
+      if (page.retries.length === 0) return;
+      await this.#write((tx) => rememberRecalled(tx, page));
+    }
+  }
+
+  async #greet(hello: Hello): Promise<void> {
+    const unlisted = await this.#write(async (tx) => {
+      tx.table("meta").put(hello, "hello");
+      greetStreams(tx.head, hello, this.#token);
+      if (this.#comparison) await forgetPosition(tx);
+      return [...tx.head.streams.keys()].some((id) => !id.startsWith(tagOf(hello)) && !this.#streams.includes(id));
+    });
+    if (unlisted)
+      throw new Error("a stream of the former edge began after the request, so its receipts would not come");
+    this.answered = true;
+    this.onAnswer();
   }
 
   async #beginComparison(): Promise<Uint8Array> {
@@ -85,12 +118,7 @@ export class Pull {
   async #take(frame: Frame, run: Run): Promise<void> {
     switch (frame.kind) {
       case "hello":
-        await this.#write(async (tx) => {
-          tx.table("meta").put(frame.hello, "hello");
-          if (this.#comparison) await forgetPosition(tx);
-        });
-        this.answered = true;
-        return this.onAnswer();
+        return this.#greet(frame.hello);
       case "changes":
         if (this.#comparison) return this.#stage(frame.changes);
         this.#uncommitted.push(frame.changes);
@@ -115,7 +143,11 @@ export class Pull {
     for (const { key } of changes) this.#comparison?.unsent.delete(key);
     for (let i = 0; i < changes.length; i += recordsAtOnce) {
       const some = changes.slice(i, i + recordsAtOnce);
-      await this.#write((tx) => changeView(tx, some, true));
+      await this.#write(async (tx) => {
+        const shown = await takeOverShed(tx, some);
+        const rest = some.filter((change) => !shown.has(change));
+        await changeView(tx, rest, true);
+      });
     }
   }
 
@@ -150,9 +182,10 @@ export class Pull {
     this.#comparison = undefined;
   }
 
-  #write(body: (tx: Transaction) => Promise<unknown>): Promise<unknown> {
-    return this.db.write((tx) => {
+  #write<T>(body: (tx: Transaction) => Promise<T>): Promise<T> {
+    return this.db.write(async (tx) => {
       if (tx.head.pull !== this.#id) throw new Error("another pull has begun, or the store has been evicted");
+      if (await noteShed(tx)) throw new Error("another tab has shed operations since the pull began");
       return body(tx);
     });
   }

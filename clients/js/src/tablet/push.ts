@@ -3,15 +3,22 @@ import type { DepotError } from "../errors.js";
 import { sleep } from "../transport.js";
 import { keepAside } from "./aside.js";
 import { readProgress } from "./commit.js";
-import type { Database, Head, Stream } from "./database.js";
-import { asDepotError, type Link, moreTelling, type Pushed } from "./link.js";
-import { clockOf, madeThrough, nextOperations } from "./outbox.js";
-import { encodePush } from "./requests.js";
+import type { Database, Head, Stream, Transaction } from "./database.js";
+import { answerMs, asDepotError, type Link, moreTelling, type Pushed } from "./link.js";
+import { clockOf, nextOperations } from "./outbox.js";
+import type { Dot } from "./record.js";
+import { encodedBytes, encodePush, type Push } from "./requests.js";
+import { isPending, madeThrough } from "./streams.js";
 import type { Tabs } from "./tabs.js";
 
 const operationsMax = 1000;
-/** A push ends with the operation that passes this, so that a thin or broken line still gets some through. */
-const pushBytes = 256 << 10;
+/** A stream's pushes begin at the least size, which is two seconds of the slowest line. One operation may be larger. */
+const [pushBytesMin, pushBytesMax] = [1 << 10, 256 << 10];
+/** How long a push should take. A member ends a slow request after three times that. */
+const pushMs = 5000;
+const growthMax = 16;
+/** The slowest line, of 4 kbit/s, takes so many times as long as a push is given at first. */
+const slownessMax = 16;
 /** Each push carries a clock of several kilobytes, so saves that come faster than this share one. */
 const pushEveryMs = 500;
 /** The longest wait before a stream that got nowhere is tried again. */
@@ -29,6 +36,11 @@ interface Attempts {
   since: number;
   failures: number;
   notBefore: number;
+  /** The most that the next push may have, and how many times the usual time it is given. */
+  bytes: number;
+  slowness: number;
+  /** An operation of another stream, which the next one to push was last found to wait for. */
+  follows?: Dot;
   /** The last push was refused, perhaps for a later operation, so the next has only one. */
   refused: boolean;
   /** The operation that the home's last answer said is in doubt. */
@@ -36,52 +48,76 @@ interface Attempts {
   waiting?: string;
 }
 
-/** Pushes a stream's operations after a number, through the first parent that answers. */
-export async function push(
-  db: Database,
-  link: Link,
-  {
-    stream,
-    home,
-    after,
-    count,
-    unblock,
-    remake = false,
-    aside = false,
-  }: {
-    stream: string;
-    home: number;
-    after: number;
-    count: number;
-    unblock: boolean;
-    remake?: boolean;
-    aside?: boolean;
-  },
-  signal: AbortSignal,
-): Promise<Pushed> {
-  const request = await db.read(async (tx) => {
-    const next = await nextOperations(tx, stream, after, count, pushBytes);
-    if (next.length === 0) return undefined;
-    const dropped = (id: string) => tx.head.streams.get(id)?.dropped ?? Number.POSITIVE_INFINITY;
-    const operations = next
-      .filter(({ installs }) => installs === next[0].installs)
-      .map((op) => ({ ...op, after: op.after.filter(({ origin, counter }) => counter > dropped(origin)) }));
-    if (aside && next[0].label.counter === after + 1) operations[0].writes = [];
-    const oldest = next[0].label.counter === dropped(stream) + 1;
-    const clock = await clockOf(tx, next[0], (await readProgress(tx)).clock);
-    return { home, disk: tx.head.streams.get(stream)?.disk ?? 0, operations, unblock, remake, oldest, clock };
-  });
-  if (!request) return { made: after };
-  const body = encodePush(request);
+/** Which of a stream's operations to push: those after a number, up to a count and a size. */
+interface Choice {
+  stream: string;
+  after: number;
+  count: number;
+  bytes?: number;
+  unblock: boolean;
+  remake?: boolean;
+  /** The first goes without its writes. */
+  aside?: boolean;
+}
+
+interface Prepared extends Push {
+  /** The token under which the stream was written. */
+  token?: string;
+  /** The address of the view's parent. */
+  parent?: string;
+}
+
+/** Returns undefined if there is no such operation. */
+export async function prepare(tx: Transaction, choice: Choice): Promise<Prepared | undefined> {
+  const { stream: id, after, count, bytes = 0, unblock, remake, aside } = choice;
+  const [stream, next] = [tx.head.streams.get(id), await nextOperations(tx, id, after, count, bytes)];
+  if (!stream || next.length === 0) return undefined;
+  const isKept = ({ origin, counter }: Dot) => counter > (tx.head.streams.get(origin)?.dropped ?? counter);
+  const operations = next
+    .filter(({ installs }) => installs === next[0].installs)
+    .map((op) => ({ ...op, after: op.after.filter(isKept) }));
+  if (aside && next[0].label.counter === after + 1) operations[0].writes = [];
+  const { home, disk, token, dropped } = stream;
+  const progress = await readProgress(tx);
+  const [oldest, clock] = [next[0].label.counter === dropped + 1, await clockOf(tx, next[0], progress.clock)];
+  return { home, disk, operations, unblock, remake, oldest, clock, token, parent: progress.url };
+}
+
+/** Pushes with the present token, or if that is forbidden with the stream's own. */
+export async function push(link: Link, request: Prepared, signal: AbortSignal, slowness = 1): Promise<Pushed> {
+  try {
+    return await pushToAny(link, request, signal, slowness);
+  } catch (refused) {
+    if (asDepotError(refused).status !== 403 || !request.token) throw refused;
+    return pushToAny(link.as(request.token), request, signal, slowness).catch((error) => {
+      throw error.status === 401 ? refused : error;
+    });
+  }
+}
+
+async function pushToAny(link: Link, request: Prepared, signal: AbortSignal, slowness: number): Promise<Pushed> {
   let failure: DepotError | undefined;
   for (const url of link.parents()) {
     try {
-      return await link.push(url, body, signal);
+      const body = encodePush({ ...request, oldest: request.oldest && url === request.parent });
+      return await link.push(url, body, slowness, signal);
     } catch (thrown) {
       failure = moreTelling(failure, asDepotError(thrown));
     }
   }
   throw failure;
+}
+
+/**
+ * Sizes a stream's next push. That halves after a failure, which a slow line or a proxy's limit may have caused, and
+ * otherwise rises towards what the line carries in good time. internal/edge/decide.go is the same in Go.
+ */
+function resize(attempts: Attempts, sent: number, tookMs: number, failed: boolean): void {
+  const bytes = failed ? sent / 2 : Math.max(attempts.bytes, (sent * pushMs) / Math.max(tookMs, pushMs / growthMax));
+  attempts.bytes = Math.min(Math.max(bytes, pushBytesMin), pushBytesMax);
+  if (tookMs < answerMs && !failed) attempts.slowness = 1;
+  else if (tookMs >= answerMs && failed && sent > pushBytesMin)
+    attempts.slowness = Math.min(2 * attempts.slowness, slownessMax);
 }
 
 /** Pushes to each home by itself, so that one which is cut off delays no other. */
@@ -96,16 +132,20 @@ export class Pusher {
     readonly signal: AbortSignal,
   ) {}
 
-  /** Begins whichever pushes are due. A home's streams go in order, since later ones may wait for earlier. */
+  /** Begins whichever pushes are due. A home's turn goes to its stream that has been due for longest. */
   start(head: Head): void {
     for (const id of this.#attempts.keys()) {
       const stream = head.streams.get(id);
       if (!stream || madeThrough(stream) === stream.last) this.#attempts.delete(id);
     }
-    for (const [id, stream] of head.streams) {
-      if (madeThrough(stream) === stream.last || this.#busyHomes.has(stream.home)) continue;
-      const attempts = this.#review(id, stream, head.installs);
-      if (attempts.made < stream.last && attempts.notBefore <= performance.now()) void this.#push(id, stream, attempts);
+    const unsent = [...head.streams]
+      .filter(([, stream]) => madeThrough(stream) < stream.last && !this.#busyHomes.has(stream.home))
+      .map(([id, stream]) => ({ id, stream, attempts: this.#review(id, stream, head.installs) }))
+      .sort((a, b) => a.attempts.notBefore - b.attempts.notBefore);
+    for (const { id, stream, attempts } of unsent) {
+      const held = this.#busyHomes.has(stream.home) || (attempts.follows && this.#isUnmade(head, attempts.follows));
+      const due = attempts.made < stream.last && attempts.notBefore <= performance.now();
+      if (due && !held) void this.#push(head, id, stream, attempts);
     }
     const waiting = [...this.#attempts.values()].find((attempts) => attempts.waiting)?.waiting;
     if (waiting !== this.tabs.state.waiting) this.tabs.announce({ waiting });
@@ -114,6 +154,10 @@ export class Pusher {
   /** Ends every wait, since a parent has answered. */
   retryNow(): void {
     for (const attempts of this.#attempts.values()) [attempts.failures, attempts.notBefore] = [0, 0];
+  }
+
+  #isUnmade(head: Head, { origin, counter }: Dot): boolean {
+    return isPending(head, origin, counter) && counter > (this.#attempts.get(origin)?.made ?? 0);
   }
 
   #review(id: string, stream: Stream, installs: number): Attempts {
@@ -125,6 +169,8 @@ export class Pusher {
       since,
       failures: 0,
       notBefore: 0,
+      bytes: pushBytesMin,
+      slowness: 1,
       refused: false,
     };
     if (attempts.installs !== installs || (attempts.receipt === receipt && since - attempts.since > doubtAfterMs)) {
@@ -136,28 +182,39 @@ export class Pusher {
     return attempts;
   }
 
-  async #push(id: string, { home, last, open, asideThrough = 0 }: Stream, attempts: Attempts): Promise<void> {
+  async #push(head: Head, id: string, stream: Stream, attempts: Attempts): Promise<void> {
+    const { home, last, open, asideThrough = 0 } = stream;
     this.#busyHomes.add(home);
     const [after, began] = [attempts.made, performance.now()];
+    let [sent, failed] = [0, false];
     try {
       const aside = attempts.doubted === after + 1 && after < asideThrough;
       if (aside) await this.db.write((tx) => keepAside(tx, id, after + 1));
       // One more goes with an operation that is set aside, so that the answer says whether that is in doubt too.
       const count = attempts.refused ? 1 : aside ? 2 : operationsMax;
-      const request = { stream: id, home, after, count, unblock: aside, aside };
-      const { made, waiting, in_doubt: doubted } = await push(this.db, this.link, request, this.signal);
-      Object.assign(attempts, { made: doubted ? doubted - 1 : made, waiting, doubted, refused: false });
+      const choice = { stream: id, after, count, bytes: attempts.bytes, unblock: aside, aside };
+      const request = await this.db.read((tx) => prepare(tx, choice));
+      const operations = request?.operations ?? [];
+      // The home would only spend this turn waiting for an operation that is still here.
+      const awaited = operations.map((op) => op.after.find((label) => this.#isUnmade(head, label)));
+      if (awaited.some(Boolean)) operations.length = awaited.findIndex(Boolean);
+      attempts.follows = awaited[0];
+      if (request && operations.length > 0) {
+        sent = operations.reduce((sum, op) => sum + encodedBytes(op), 0);
+        const { made, waiting, in_doubt: doubted } = await push(this.link, request, this.signal, attempts.slowness);
+        Object.assign(attempts, { made: doubted ? doubted - 1 : made, waiting, doubted, refused: false });
+      }
     } catch (thrown) {
       const error = asDepotError(thrown);
-      attempts.waiting = error.message;
+      [attempts.waiting, failed] = [error.message, true];
       attempts.refused = [400, 403, 413].includes(error.status);
       if (attempts.refused && open) await this.#close(id);
     }
-    attempts.failures = attempts.made > after ? 0 : attempts.failures + 1;
+    if (sent > 0) resize(attempts, sent, performance.now() - began, failed);
+    attempts.failures = attempts.made > after || (attempts.follows && !failed) ? 0 : attempts.failures + 1;
+    attempts.notBefore = performance.now() + Math.min(pushEveryMs * attempts.failures, retryMaxMs);
     // A backlog goes without a pause.
-    if (attempts.failures > 0)
-      attempts.notBefore = performance.now() + Math.min(pushEveryMs * attempts.failures, retryMaxMs);
-    else if (open && attempts.made >= last) await sleep(began + pushEveryMs - performance.now(), this.signal);
+    if (open && attempts.made >= last) await sleep(began + pushEveryMs - performance.now(), this.signal);
     this.#busyHomes.delete(home);
     this.tabs.announce();
   }

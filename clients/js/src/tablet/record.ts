@@ -121,6 +121,16 @@ export function nameOf(version: Version): Dot {
   return version.label ?? version.dot;
 }
 
+/** Reports whether two records show the same, as one does before and after its pending writes are made. */
+export function lookAlike(a: Stored, b: Stored): boolean {
+  const facts = ({ versions, sums, offsets }: Stored) =>
+    JSON.stringify([
+      versions.map((version) => `${spell(nameOf(version))} ${version.stay}`).sort(),
+      [sums, offsets].map((counts) => counts.map(({ path, dot }) => [path, spell(dot)])),
+    ]);
+  return a.bans.length + b.bans.length === 0 && facts(a) === facts(b);
+}
+
 /** Returns the lost dot of a salvage's copy, whose label has bit 62 set, and any other name as it is. */
 export function originalOf(name: Dot): Dot {
   const { origin, counter } = name;

@@ -76,9 +76,16 @@ export function encodePull({ prefixes, clock, streams, position, hashes, guess }
 
 export function encodePush({ home, disk, clock, operations, unblock, remake, oldest }: Push): Uint8Array<ArrayBuffer> {
   const first = operations[0].label;
-  const w = new RequestWriter().uint(protocolVersion).uint((unblock ? 1 : 0) | (oldest ? 2 : 0) | (remake ? 8 : 0));
+  const keyed = operations.some(({ retry }) => retry);
+  const flags = (unblock ? 1 : 0) | (oldest ? 2 : 0) | (remake ? 8 : 0) | (keyed ? 16 : 0);
+  const w = new RequestWriter().uint(protocolVersion).uint(flags);
   w.u64(first.origin).uint(home).uint(disk).clock(clock).uint(first.counter);
-  return w.list(operations, (operation) => w.operation(operation)).written();
+  w.list(operations, (operation) => w.operation(operation));
+  for (const { retry } of keyed ? operations : []) {
+    if (retry) w.uint(16).u64(retry).u64(retry.slice(16));
+    else w.uint(0);
+  }
+  return w.written();
 }
 
 export function encodedBytes(operation: Operation): number {

@@ -1,4 +1,5 @@
 // The table "retries" has the answer to each write that was given an idempotency key, stored together with that write.
+// The members keep a digest of each too, from which a store that replaces an evicted one learns what was made.
 import { OutcomeUnknown } from "../errors.js";
 import type { Written } from "../records.js";
 import { isAside } from "./aside.js";
@@ -9,44 +10,86 @@ import { refusal } from "./refusal.js";
 
 /** A page that was closed before its answer may not be opened again for weeks. */
 const keptForMs = 30 * 24 * 3600_000;
+/** The most by which one entry is later than the last, so that a clock which is put right expires none. */
+const stepMaxMs = 6 * 3600_000;
 /** Each new entry clears more than one that has expired, so the table shrinks. */
 const clearedAtOnce = 4;
 const keyBytesMax = 255;
+/** Stands for a context of an evicted store. Like that, it gets "bad_context". */
+const evictedContext = "evicted";
 
+/** A write that has an idempotency key. */
+export interface Keyed {
+  key: string;
+  /** Sixteen hexadecimal digits each: the hashes of the key and of the write. Together they are its digest. */
+  keyHash: string;
+  fingerprint: string;
+  writes: number;
+}
+
+/** An entry is under its idempotency key. One that a member supplied is under [keyHash], and has a dot for its answers. */
 interface Retry {
   fingerprint: string;
-  answers: Written[];
+  answers?: Written[];
+  dot?: string;
+  /** By the table's own clock, which follows the device's in bounded steps. */
   time: number;
+  /** By the device's clock. It is `time` if undefined. */
+  wallTime?: number;
 }
 
-/** Calls `save` unless a write with that key has been saved, and then repeats its answer. */
-export async function once(
-  tx: Transaction,
-  key: string,
-  intents: Intent[],
-  save: () => Promise<Written[]>,
-): Promise<Written[]> {
+/** A page of the digests that the members keep. */
+export interface Recalled {
+  retries: { digest: string; dot: string }[];
+  /** Where the next page begins. */
+  after: string;
+}
+
+export function keyed(key: string, intents: Intent[]): Keyed {
   if (byteLength(key) > keyBytesMax)
     throw refusal("bad_request", `an idempotency key may have at most ${keyBytesMax} bytes`);
-  const fingerprint = fingerprintOf(intents);
-  const first = await tx.get<Retry>("retries", key);
-  if (first?.fingerprint === fingerprint) {
-    if (!(await isAside(tx, first.answers[0].dot ?? ""))) return first.answers;
-    throw new OutcomeUnknown("its first attempt was in doubt, and has been set aside", key);
-  }
-  if (first) throw refusal("idempotency_mismatch", "the idempotency key was used for a different write");
-  const retry: Retry = { fingerprint, answers: await save(), time: Date.now() };
-  const table = tx.table("retries");
-  const expired = table.index("time").getAllKeys(IDBKeyRange.upperBound(retry.time - keptForMs), clearedAtOnce);
-  for (const old of await result<string[]>(expired)) table.delete(old);
-  table.put(retry, key);
-  return retry.answers;
-}
-
-function fingerprintOf(intents: Intent[]): string {
   const w = new Writer();
   for (const { key, value, context, ifMatch, ifAbsent } of intents) {
     w.bytes(JSON.stringify([key, value === undefined, context || "", ifMatch, Boolean(ifAbsent)])).bytes(value ?? "");
   }
-  return hex(w.hash());
+  const keyHash = hex(new Writer().bytes(JSON.stringify(key)).hash());
+  return { key, keyHash, fingerprint: hex(w.hash()), writes: intents.length };
+}
+
+/** Returns the answer to the first attempt, or undefined if there has been none. */
+export async function firstAnswer(tx: Transaction, write: Keyed): Promise<Written[] | undefined> {
+  const first = (await tx.get<Retry>("retries", write.key)) ?? (await tx.get<Retry>("retries", [write.keyHash]));
+  if (!first) return undefined;
+  if (first.fingerprint !== write.fingerprint)
+    throw refusal("idempotency_mismatch", "the idempotency key was used for a different write");
+  const answers =
+    first.answers ??
+    Array.from({ length: write.writes }, () => ({ dot: first.dot, context: evictedContext, copies: 1 }));
+  if (await isAside(tx, answers[0].dot ?? ""))
+    throw new OutcomeUnknown("its first attempt was in doubt, and has been set aside", write.key);
+  return answers;
+}
+
+export async function rememberAnswer(tx: Transaction, { key, fingerprint }: Keyed, answers: Written[]): Promise<void> {
+  const retry: Retry = { fingerprint, answers, ...(await now(tx)) };
+  const table = tx.table("retries");
+  const expired = table.index("time").getAllKeys(IDBKeyRange.upperBound(retry.time - keptForMs), clearedAtOnce);
+  for (const old of await result<IDBValidKey[]>(expired)) table.delete(old);
+  table.put(retry, key);
+}
+
+export async function rememberRecalled(tx: Transaction, { retries, after }: Recalled): Promise<void> {
+  const times = await now(tx);
+  for (const { digest, dot } of retries) {
+    tx.table("retries").put({ fingerprint: digest.slice(16), dot, ...times } satisfies Retry, [digest.slice(0, 16)]);
+  }
+  tx.head.recalled = after;
+}
+
+async function now(tx: Transaction): Promise<Pick<Retry, "time" | "wallTime">> {
+  const cursor = await result<IDBCursorWithValue | null>(tx.table("retries").index("time").openCursor(null, "prev"));
+  const wallTime = Date.now();
+  const last: Pick<Retry, "time" | "wallTime"> = cursor?.value ?? { time: wallTime };
+  const step = wallTime - (last.wallTime ?? last.time);
+  return { time: last.time + Math.min(Math.max(step, 1), stepMaxMs), wallTime };
 }

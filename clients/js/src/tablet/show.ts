@@ -4,16 +4,19 @@ import { parseDocument } from "../wire.js";
 import { fromUtf8, hex, Writer } from "./codec.js";
 import { contextOf, encodeContext, type Moment } from "./context.js";
 import { Merged, type Source } from "./merge.js";
+import { canonical } from "./order.js";
 import { clientKey, nameOf, type Stored, spell, type Version } from "./record.js";
 
 /**
  * Returns a record's tag, or undefined if it shows nothing. The tag stays the same when a pending write is made.
- * As at a member, a counter goes into it by its total.
+ * As at a member, a document's values go into it too, since a patch of nulls and increments adds no version.
  */
 export function etagOf(record: Stored, merged?: Merged): string | undefined {
   if (merged ? !merged.exists : record.versions.length === 0) return undefined;
   const facts = record.versions.map((version) => spell(nameOf(version)));
-  for (const { path, counter } of merged?.nodes.values() ?? []) if (counter) facts.push(`${path}=${counter.total}`);
+  for (const { path, values, object } of merged?.nodes.values() ?? []) {
+    facts.push(JSON.stringify([path, Boolean(object), values.map(({ text }) => canonical(text)).sort()]));
+  }
   return `"${hex(new Writer().bytes(JSON.stringify(facts.sort())).hash())}"`;
 }
 

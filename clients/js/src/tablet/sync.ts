@@ -4,9 +4,11 @@ import { backoff, sleep } from "../transport.js";
 import { readProgress } from "./commit.js";
 import type { Database } from "./database.js";
 import { asDepotError, type Link, moreTelling } from "./link.js";
-import { countPending, oldestPendingMs } from "./outbox.js";
+import { oldestPendingMs } from "./outbox.js";
 import { Pull, recordsAtOnce, WrongGuess } from "./pull.js";
 import { Pusher } from "./push.js";
+import { shed } from "./shed.js";
+import { countPending } from "./streams.js";
 import type { LinkState, Tabs } from "./tabs.js";
 import { tidyView } from "./view.js";
 
@@ -74,6 +76,8 @@ export class Sync {
       const error = asDepotError(await this.#pullFrom(url).catch((thrown) => thrown));
       const answered = this.#pull?.answered;
       this.#pull = undefined;
+      // If this fails, the next pull leads here again.
+      if (error.code === "disk_full") await shed(this.db, this.link, url, this.signal).catch(() => undefined);
       if (answered) return error;
       failure = moreTelling(failure, error);
     }
@@ -81,7 +85,8 @@ export class Sync {
   }
 
   async #pullFrom(url: string): Promise<void> {
-    await this.#report(url); // which also spares hashing every record for a parent that is out of reach
+    // This also spares hashing every record for a parent that is out of reach, or that refuses the token.
+    await this.#report(url).catch((error) => (error?.status === 400 ? undefined : Promise.reject(error)));
     const run = (compare: boolean) => {
       this.#pull = new Pull(this.db, this.link, url, this.signal, () => {
         this.link.preferred = url;
@@ -105,7 +110,7 @@ export class Sync {
       pending: countPending(tx.head),
       oldest_pending_ms: await oldestPendingMs(tx),
       lag_ms: Math.max(0, Date.now() - (tx.head.currentAt ?? Date.now())),
-      waiting: this.tabs.state.waiting?.slice(0, 200) ?? "",
+      waiting: this.tabs.state.waiting?.slice(0, 200).replace(/\p{Surrogate}/gu, "") ?? "",
     }));
     await this.link.report(url, report, this.signal);
   }

@@ -5,27 +5,21 @@ import type { Token } from "../token.js";
 import { baseUrl } from "../transport.js";
 import { update } from "../update.js";
 import { checkCondition } from "../wire.js";
-import { readAside } from "./aside.js";
+import { countAside, readAside } from "./aside.js";
 import { Database, isStorageFailure, result, type Transaction } from "./database.js";
 import type { Hello } from "./frames.js";
 import { type Call, checkAuthor, intentsOf, keysMax, recordKey } from "./intent.js";
 import { Link } from "./link.js";
+import { noteChange } from "./log.js";
 import { Merged } from "./merge.js";
-import {
-  closeStreams,
-  countPending,
-  enqueue,
-  firstPending,
-  isPending,
-  oldestPendingMs,
-  type Queued,
-} from "./outbox.js";
+import { enqueue, firstPending, oldestPendingMs, type Queued } from "./outbox.js";
 import { holds, minimal, samePrefixes } from "./prefixes.js";
-import { push } from "./push.js";
+import { prepare, push } from "./push.js";
 import { documents, Reads, values } from "./reads.js";
 import { clientKey, isDoc, spell } from "./record.js";
 import { refusal } from "./refusal.js";
-import { once } from "./retries.js";
+import { firstAnswer, keyed, rememberAnswer } from "./retries.js";
+import { closeStreams, countPending, isPending } from "./streams.js";
 import { Sync } from "./sync.js";
 import { type LinkState, Tabs } from "./tabs.js";
 
@@ -86,6 +80,8 @@ export class Tablet {
   readonly #reads: Reads;
   /** The store may be a restored or cloned one, so this start's first save must not go on with any stream in it. */
   #hasOwnStreams = false;
+  /** The store, and how many saves it had set aside, when it was opened or flush() last told of a loss. */
+  #told = { store: "", aside: 0 };
 
   private constructor(options: TabletOptions) {
     const name = `depot-ledger/${options.name ?? "default"}`;
@@ -106,6 +102,7 @@ export class Tablet {
     }
     const tablet = new Tablet(options);
     try {
+      tablet.#told = await tablet.#db.read(async (tx) => ({ store: tx.head.store, aside: await countAside(tx) }));
       await tablet.configure(options);
     } catch (error) {
       await tablet.close();
@@ -121,9 +118,10 @@ export class Tablet {
     const { prefixes } = checked({ ...this.#settings, ...change });
     const { wanted } = await this.#db.read(({ head }) => head);
     if (change.prefixes && !samePrefixes(wanted, prefixes)) {
-      await this.#db.write(({ head }) => {
-        head.wanted = prefixes;
-        closeStreams(head); // a new token may be refused for the earlier writes, and later ones must not wait behind those
+      await this.#db.write((tx) => {
+        tx.head.wanted = prefixes;
+        noteChange(tx, "all"); // a watch skips the changes of keys that are not wanted when it reads them
+        closeStreams(tx.head); // a new token may be refused for the earlier writes, and later ones must not wait behind those
       });
     }
     this.#settings = checked({ ...this.#settings, ...change });
@@ -143,12 +141,24 @@ export class Tablet {
     await this.#tabs.until(() => this.#db.read(({ head }) => holds(head, head.wanted)), options?.signal);
   }
 
-  /** Waits until a member has made every write that has been saved so far. It throws "evicted" if the store goes first. */
+  /**
+   * Waits until a member has made every write that has been saved so far. It throws "evicted" if the store has gone, or
+   * "set_aside" if saves have been, since the tablet was opened or this call last said so.
+   */
   async flush(options?: ReadOptions): Promise<void> {
+    const told = this.#told;
     const began = await this.#db.read(({ head }) => head);
-    const made = ({ head }: Transaction) => {
-      if (head.store !== began.store) throw new DepotError("evicted", "the browser has deleted the tablet's store");
-      return [...began.streams].every(([id, { last }]) => !isPending(head, id, last));
+    const made = async (tx: Transaction) => {
+      const { store } = tx.head;
+      if (store !== told.store) {
+        this.#told = { store, aside: 0 };
+        throw new DepotError("evicted", "the browser has deleted the tablet's store, with any saves that were unsent");
+      }
+      if ([...began.streams].some(([id, { last }]) => isPending(tx.head, id, last))) return false;
+      const aside = await countAside(tx);
+      if (aside === told.aside) return true;
+      this.#told = { store, aside };
+      throw new DepotError("set_aside", "every save has been made, except those that savesSetAside() lists");
     };
     await this.#tabs.until(() => this.#db.read(made), options?.signal);
   }
@@ -186,8 +196,11 @@ export class Tablet {
    */
   async unblock(options: ReadOptions & { remake?: boolean } = {}): Promise<void> {
     const { signal = new AbortController().signal, remake = false } = options;
-    const first = await this.#db.read(firstPending);
-    if (first) await push(this.#db, this.#link(), { ...first, count: 1, unblock: true, remake }, signal);
+    const request = await this.#db.read(async (tx) => {
+      const first = await firstPending(tx);
+      return first && prepare(tx, { ...first, count: 1, unblock: true, remake });
+    });
+    if (request) await push(this.#link(), request, signal);
   }
 
   /** Has each save that is pending now kept here and not made, if its home finds it in doubt. Later ones can then go. */
@@ -301,21 +314,30 @@ export class Tablet {
     if (copies !== 1) throw refusal("bad_request", "a tablet cannot wait for copies: call flush() after the write");
     const [intents, { author }] = [intentsOf(calls), this.#settings];
     const keys = intents.map(({ key }) => clientKey(key));
-    const save = (tx: Transaction) => {
+    const retry = idempotencyKey ? keyed(idempotencyKey, intents) : undefined;
+    // Until the store has shown that there was no earlier attempt, no failure may say that the write was not made.
+    let isNew = !retry;
+    const save = async (tx: Transaction) => {
+      const first = retry && (await firstAnswer(tx, retry));
+      isNew = !first && !(retry && tx.head.installs === 0);
+      if (first) return first;
       // Throwing aborts the transaction. A commit would count as a change, and end the wait for one at once.
       if (!holds(tx.head, keys)) throw refusal("syncing", "the keys have yet to be filled");
       if (!this.#hasOwnStreams) closeStreams(tx.head);
-      const add = () => enqueue(tx, intents, author);
-      return idempotencyKey ? once(tx, idempotencyKey, intents, add) : add();
+      const answers = await enqueue(tx, intents, author, retry && retry.keyHash + retry.fingerprint);
+      if (retry) await rememberAnswer(tx, retry, answers);
+      return answers;
     };
     const attempt = () =>
-      this.#db.write(save).catch((error): false => {
-        if (error.code === "syncing") return false;
-        throw isStorageFailure(error) ? new OutcomeUnknown(error, idempotencyKey ?? "") : error;
-      });
-    const answers = await this.#reads.onceFilled(attempt, signal);
-    this.#hasOwnStreams = true;
-    return answers;
+      this.#db.write(save).catch((error) => (error.code === "syncing" ? (false as const) : Promise.reject(error)));
+    try {
+      const answers = await this.#reads.onceFilled(attempt, signal);
+      this.#hasOwnStreams ||= isNew;
+      return answers;
+    } catch (error) {
+      const unsure = !isNew && ["disk_full", "syncing"].includes((error as DepotError)?.code);
+      throw unsure || isStorageFailure(error) ? new OutcomeUnknown(error, idempotencyKey ?? "") : error;
+    }
   }
 
   #link(): Link {

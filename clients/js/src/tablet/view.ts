@@ -2,7 +2,7 @@
 // operations, those records with the operations laid over them. Both are keyed by UTF-8, which sorts as a scan must.
 import { compareText, utf8 } from "./codec.js";
 import { result, type Transaction } from "./database.js";
-import { apply, type Change, isEmpty, nothing, type Stored } from "./record.js";
+import { apply, type Change, isEmpty, lookAlike, nothing, type Stored } from "./record.js";
 
 export interface Entry {
   key: string;
@@ -89,6 +89,24 @@ export async function changeView(tx: Transaction, changes: Change[], staged: boo
     store(tx, row);
   });
   return [...byKey.keys()];
+}
+
+/**
+ * Puts a comparison's records in the place of overlays that show the same and have outlived their operations.
+ * It returns those changes. They need no staging, so a store that has shed its outbox does not hold them twice.
+ */
+export async function takeOverShed(tx: Transaction, changes: Change[]): Promise<Set<Change>> {
+  const shed = [...tx.head.streams.values()].some(({ receipt, dropped }) => receipt < dropped);
+  const taken = new Set<Change>();
+  for (const change of shed ? changes.filter(({ whole }) => whole) : []) {
+    const overlay = await tx.get<Entry>("overlay", utf8(change.key));
+    if (!overlay || !lookAlike(overlay.record, change)) continue;
+    if (await result(tx.table("outbox").index("keys").getKey(change.key))) continue;
+    setOverlay(tx, change.key, undefined);
+    store(tx, { key: change.key, record: apply(nothing, change) });
+    taken.add(change);
+  }
+  return taken;
 }
 
 /** Drops some of the records that installs have replaced, and reports whether there may be more. */

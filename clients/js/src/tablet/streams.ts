@@ -1,0 +1,63 @@
+// Which stream an operation joins. internal/edge/stream.go is the same in Go.
+import { randomHex } from "./codec.js";
+import type { Head, Stream } from "./database.js";
+import type { Hello } from "./frames.js";
+import type { Dot } from "./record.js";
+
+/** Returns the number after which a stream's operations are pending. */
+export function madeThrough(stream: Stream): number {
+  return Math.min(Math.max(stream.receipt, stream.dropped), stream.last);
+}
+
+export function countPending(head: Head): number {
+  return [...head.streams.values()].reduce((sum, stream) => sum + stream.last - madeThrough(stream), 0);
+}
+
+export function isPending(head: Head, id: string, number: number): boolean {
+  const stream = head.streams.get(id);
+  return stream !== undefined && number > madeThrough(stream);
+}
+
+/** Has later operations begin new streams. */
+export function closeStreams(head: Head): void {
+  for (const stream of head.streams.values()) stream.open = false;
+}
+
+/** Returns what the streams of a hello's edge begin with. */
+export function tagOf(hello: Hello): string {
+  return hello.stream_tag.toString(16).padStart(6, "0");
+}
+
+/**
+ * Gives a new operation its label, in a stream of the parent. `earlier` has the outbox's latest operations on its keys.
+ * A stream is made in order, so those that would wait for another stream, which may be stuck, are kept apart from the rest.
+ */
+export function nextLabel(head: Head, hello: Hello, earlier: Dot[]): Dot {
+  const lane = (follows: boolean) =>
+    [...head.streams].find(([id, stream]) => takes(hello, id, stream) && Boolean(stream.follows) === follows);
+  const free = lane(false)?.[0];
+  const follows = earlier.some(({ origin, counter }) => origin !== free && isPending(head, origin, counter));
+  const empty = { open: true, last: 0, receipt: 0, stable: 0, dropped: 0 };
+  const [origin, stream] = lane(follows) ?? [
+    tagOf(hello) + randomHex(5),
+    { home: hello.parent, disk: hello.disk, follows, token: head.token, ...empty },
+  ];
+  head.streams.set(origin, stream);
+  return { origin, counter: ++stream.last };
+}
+
+function takes(hello: Hello, id: string, { open, home, disk }: Stream): boolean {
+  return open && home === hello.parent && disk === hello.disk && id.startsWith(tagOf(hello));
+}
+
+/** Notes the token with which a parent has begun to serve the wanted prefixes, and closes the streams that its hello outdates. */
+export function greetStreams(head: Head, hello: Hello, token: string): void {
+  head.token = token;
+  for (const [id, stream] of head.streams) {
+    const own = id.startsWith(tagOf(hello));
+    // Another member may make the pending operations of a former home, and every later one would be a remaking too.
+    const outdated = stream.home === hello.parent ? stream.disk !== hello.disk : isPending(head, id, stream.last);
+    if (outdated || !own) stream.open = false;
+    if (own && (stream.open || !stream.token)) stream.token = token;
+  }
+}

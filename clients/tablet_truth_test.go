@@ -1,0 +1,195 @@
+//go:build linux
+
+package clients_test
+
+import (
+	"fmt"
+	"testing"
+
+	"depotledger.example/depot/internal/lab/shaper"
+)
+
+// In each story a tablet's store, token or prefixes change under it, and its answers stay true.
+func TestATabletTellsTheTruth(t *testing.T) {
+	t.Parallel()
+	s := newTabletStage(t)
+	for _, story := range []struct {
+		name string
+		tell func(*yard)
+	}{
+		{"flush", tellsOfAnEarlierEviction}, {"recalled", knowsItsKeysAfterAnEviction}, {"repeated", repeatsBeforeItRefuses},
+		{"clock", keepsItsKeysWhenItsClockIsPutRight}, {"renamed", takesAnotherEdgesToken}, {"narrowed", sendsUnderItsOldToken},
+		{"lanes", keepsWaitingSavesApart}, {"etag", tagsWhatItShows}, {"watch", resetsWatchesWithItsPrefixes},
+		{"shed", shedsAFullOutbox(`"photo"`)}, {"shed-all", shedsAFullOutbox(`n`)},
+	} {
+		t.Run(story.name, func(t *testing.T) { story.tell(newYard(t, s, story.name)) })
+	}
+}
+
+// offlineTab returns a tab whose tablet has been filled, and has then lost its links.
+func (y *yard) offlineTab() *tab {
+	tab := y.openTab()
+	tab.run(`await tablet.ready()`)
+	y.setOnline(false)
+	return tab
+}
+
+const drawPads = `tablet.patch(P + "a/stock", { pads: inc(-4) }, "", { idempotencyKey: "job" })`
+
+func tellsOfAnEarlierEviction(y *yard) {
+	tab := y.offlineTab()
+	tab.run(`await tablet.put(P + "defect", "brakes")`)
+	y.evict()
+	tab.run(`await eventually(() => stated("ready"), false)`)
+	y.setOnline(true)
+	tab.run(`await tablet.put(P + "next", ""); await refused("evicted", tablet.flush()); await tablet.flush()`)
+}
+
+func knowsItsKeysAfterAnEviction(y *yard) {
+	const jobs = `const job = async (i, n = 1) => (await tablet.patch(P + "stock", { n: inc(n) }, "", { idempotencyKey: "job " + i })).dot;
+		const dots = await Array.fromAsync({ length: 150 }, (_, i) => job(i));`
+	tab := y.openTab()
+	first := tab.run(jobs + `await tablet.flush(); return dots`)
+	y.converge()
+	y.setOnline(false)
+	tab.run(jobs + `await job("unsent")`)
+	y.evict()
+	tab.run(`
+		await refused("evicted", tablet.flush());
+		const hasty = await Tablet.open({ ...options, retryForMs: 0 });
+		await refused("outcome_unknown", hasty.patch(P + "stock", { n: inc(1) }, "", { idempotencyKey: "job 0" }));
+		await hasty.close();`)
+	y.setOnline(true)
+	tab.run(jobs + `same(dots, ` + string(first) + `); await refused("idempotency_mismatch", job(0, 2)); await job("unsent"); await job("new")`)
+	y.wantEverywhere(tab, "stock", `{"n":152}`)
+}
+
+func repeatsBeforeItRefuses(y *yard) {
+	y.setQuota(1 << 20)
+	tab := y.offlineTab()
+	tab.run(`
+		const first = await ` + drawPads + `;
+		await tablet.configure({ prefixes: [P + "b/"] });
+		same(await ` + drawPads + `, first);
+		let n = 0;
+		const fill = async (size) => { for (;;) await tablet.put(P + "b/" + n++, crypto.getRandomValues(new Uint8Array(size))) };
+		for (const size of [20_000, 2000, 1]) await refused("disk_full", fill(size));
+		same(await ` + drawPads + `, first);`)
+}
+
+func keepsItsKeysWhenItsClockIsPutRight(y *yard) {
+	y.offlineTab().run(`
+		let now = Date.now();
+		Date.now = () => now;
+		const after = (hours) => { now += hours * 3600e3; return tablet.patch(P + "n", { n: inc(1) }, "", { idempotencyKey: "at " + now }) };
+		const first = await ` + drawPads + `;
+		for (const hours of [40 * 24, -80 * 24, ...Array(29 * 4).fill(6)]) await after(hours);
+		same(await ` + drawPads + `, first);
+		for (let i = 0; i < 4; i++) await after(6);
+		same((await ` + drawPads + `).dot === first.dot, false); // keys do expire`)
+}
+
+func takesAnotherEdgesToken(y *yard) {
+	y.toLeeds.setUp(false)
+	tab := y.openTab()
+	y.Network.Isolate(shaper.Reset, 0) // so that the tablet keeps what it has sent
+	defer y.Network.Heal()
+	tab.run(`await tablet.patch(P + "wagon", { status: "fit" }); await tablet.flush()`)
+	y.patch(y.atYork, "wagon", `{"status":"stopped"}`)
+	y.setOnline(false)
+	tab.run(`await tablet.patch(P + "stock", { n: inc(1) })`)
+	other := *y
+	other.name = "another"
+	tab.run(fmt.Sprintf(`await tablet.configure({ token: %q })`, other.addEdge("renamed/").Token))
+	y.toYork.setUp(true)
+	tab.run(`
+		await tablet.flush();
+		same([await doc("wagon"), await stated("kept")], [{ status: "stopped" }, 2]);
+		await tablet.patch(P + "stock", { n: inc(10) });`)
+	y.Network.Heal()
+	y.wantEverywhere(tab, "stock", `{"n":11}`)
+	tab.run(`await eventually(() => stated("kept"), 0)`)
+}
+
+// narrowed leaves an offline tablet with saves behind one that its new token does not allow.
+func narrowed(y *yard) *tab {
+	tab := y.offlineTab()
+	tab.run(fmt.Sprintf(`
+		await `+drawPads+`;
+		await tablet.patch(P + "b/wagon", { n: inc(1) });
+		await tablet.close();
+		tablet = await Tablet.open({ ...options, token: %q, prefixes: [P + "b/"] });
+		await tablet.patch(P + "b/wagon", { n: inc(10) });
+		await tablet.patch(P + "b/other", { n: 1 });`, y.addEdge(y.name+"/b/").Token))
+	return tab
+}
+
+func sendsUnderItsOldToken(y *yard) {
+	tab := narrowed(y)
+	y.setOnline(true)
+	y.wantEverywhere(tab, "b/wagon", `{"n":11}`)
+	stock, err := y.leeds.GetDoc(y.t.Context(), "narrowed/a/stock")
+	must(y.t, err)
+	y.want("the stock", stock.Doc, raw(`{"pads":-4}`))
+}
+
+func keepsWaitingSavesApart(y *yard) {
+	tab := narrowed(y)
+	must(y.t, y.atYork.RevokeToken(y.t.Context(), y.grant.ID))
+	y.converge()
+	y.setOnline(true)
+	tab.run(`
+		await eventually(async () => (await tablet.outbox()).map(({ ops }) => ops[0].key.slice(P.length)), ["a/stock", "b/wagon", "b/wagon"]);
+		await eventually(async () => /a\/stock.*forbidden/.test(await stated("waiting")));`)
+}
+
+func tagsWhatItShows(y *yard) {
+	y.patch(y.atYork, "stock", `{"shelf":"B4","booked":true,"n":{"$inc":10}}`)
+	tab := y.openTab()
+	tab.run(`globalThis.read = await tablet.getDoc(P + "stock")`)
+	y.patch(y.atYork, "stock", `{"booked":null,"n":{"$inc":-4}}`)
+	y.patch(y.atYork, "stock", `{"n":{"$inc":4}}`)
+	tab.run(`
+		await eventually(() => doc("stock"), { shelf: "B4", n: 10 });
+		await refused("precondition_failed", tablet.patch(P + "stock", { n: inc(-4) }, "", { ifMatch: read.etag }));`)
+}
+
+func resetsWatchesWithItsPrefixes(y *yard) {
+	y.offlineTab().run(`
+		const watch = tablet.watch(), next = async () => (await watch.next()).value;
+		await next();
+		await tablet.put(P + "a/1", "");
+		await tablet.configure({ prefixes: [P + "b/"] });
+		await tablet.put(P + "b/1", "");
+		await next();
+		await tablet.configure({ prefixes: [P] });
+		await tablet.put(P + "b/2", "");
+		same((await next()).kind, "reset");`)
+}
+
+// The quota is never raised. key is an expression for where the n-th photo goes.
+func shedsAFullOutbox(key string) func(*yard) {
+	return func(y *yard) {
+		y.setQuota(8 << 20)
+		tab := y.offlineTab()
+		saved := string(tab.run(`
+			let n = 0;
+			globalThis.photo = async () => {
+				const [key, value] = [P + ` + key + `, new Uint8Array(200_000)];
+				for (let i = 0; i < value.length; i += 50_000) crypto.getRandomValues(value.subarray(i, i + 50_000));
+				await tablet.batch([{ op: "put", key, value, context: (await tablet.get(key)).context }, { op: "patch", key: P + "count", patch: { n: inc(1) } }]);
+				n++;
+			};
+			await refused("disk_full", (async () => { for (;;) await photo() })());
+			globalThis.shown = async () => [await doc("count"), await keys()];
+			globalThis.before = await shown();
+			return n;`))
+		y.patch(y.atYork, "news", `{"n":1}`)
+		y.setOnline(true)
+		tab.run(`await eventually(async () => { same(await shown(), before); return [await stated("kept"), await doc("news")] }, [0, { n: 1 }])`)
+		y.wantEverywhere(tab, "count", `{"n":`+saved+`}`)
+		y.patch(y.atYork, "count", `{"n":0}`)
+		y.wantEverywhere(tab, "count", `{"n":0}`)
+		tab.run(`await eventually(() => photo().then(() => true, ({ code }) => code))`)
+	}
+}
