@@ -27,7 +27,8 @@ Flushes of up to 1 MiB, manifests and a repair's draft still wait in place.
 | Let the log roll without the 1 MiB that it sets aside in advance. It cannot drop its last file until it has rolled | 6 |
 | Withdraw a promise that only one of the log's streams had made. This was a wrong guess at those six, but is needed for large batches | 6 |
 | Admit peers' edits by their size, and stay full until a refused frame fits | 4 |
-| Count the log's entries that are still in memory. A catch-up appends up to 4 MiB before the free space moves | 0 |
+| Count the log's entries that are still in memory. A catch-up appends up to 4 MiB before the free space moves | one, in a sixth of its runs |
+| Withdraw, once entries are written, what was promised for them and not used. The own stream is promised room for peers' edits too | 0 |
 
 Removing the two guards alone passes the reproductions of Disk6 and View8, but not this test.
 

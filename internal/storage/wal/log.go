@@ -141,6 +141,7 @@ type Log struct {
 	syncCallers           int                  // since the last sync began
 	saves                 savePace
 	roomWanted            int64 // within the limit
+	granted               int64 // the part of the last reservation that has yet to be appended
 	blocksWanted          int64 // of the file system, beyond what is written
 	stable                causal.Clock
 	flushToTrim           bool
@@ -262,7 +263,7 @@ func (l *Log) Append(entries ...Entry) uint64 {
 			e.twin, l.unwritten = l.ownHead, l.unwritten+e.size()
 		}
 		l.tail.add(e)
-		l.unwritten += e.size()
+		l.unwritten, l.granted = l.unwritten+e.size(), max(0, l.granted-e.size()*3/2)
 	}
 	head, blockFull := l.head, l.unwritten >= 2*chunkBytes
 	l.mu.Unlock()

@@ -42,12 +42,22 @@ func (l *Log) TryReserve(size int) (bool, error) {
 	if windowLow || ownLow {
 		l.toAllocate.Send()
 	}
-	if !inWindow || !inOwn { // a promise that nobody will use would keep a full disk from rolling its log, and so from dropping it
-		l.window.reserve(l.unwritten)
-		l.own.reserve(l.unwritten)
-		return false, nil
+	if l.granted = 0; inWindow && inOwn {
+		l.granted = l.blocksWanted - l.unwritten
+		return true, nil
 	}
-	return true, nil
+	l.withdrawPromises()
+	return false, nil
+}
+
+// withdrawPromises takes back the room that no entry will use, such as the own stream's for peers' edits. A roll must
+// find all that is promised, so that would keep a full disk from rolling its log, and so from dropping it. It needs mu.
+func (l *Log) withdrawPromises() {
+	for _, s := range [...]*stream{l.window, l.own} {
+		s.mu.Lock()
+		s.reserved = min(s.reserved, l.unwritten+l.granted)
+		s.mu.Unlock()
+	}
 }
 
 // Unwritten returns the bytes that have been appended, and are in no file yet.

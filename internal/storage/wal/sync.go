@@ -161,6 +161,7 @@ func (l *Log) write() error {
 
 	l.mu.Lock()
 	l.written, l.unwritten = head, l.unwritten-bytes
+	l.withdrawPromises()
 	if sync {
 		l.synced = head
 		l.firstUnsynced.Clear()
