@@ -13,3 +13,5 @@
 **Cost.** A retry under a token of another name gets 422, though the write was made.
 
 **Not chosen.** With the name in the record's ID, a retry across the upgrade, or under a renamed token, would count twice.
+
+**What it broke.** The recorder sent each retry under another name, to see which attempt had made the write. It now changes the name only while every attempt has been refused.

@@ -171,9 +171,10 @@ func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
 	if p == nil || p.Life != r.life {
 		return nil, Context{}
 	}
-	// A retry has another token than the attempt before it, so that an author shows which one made the write.
+	// While every attempt has been refused, the next has another author, so that it gets 422 if one of those was made after all.
+	// Once one may have been made, a retry must keep its author.
 	authors := cl.authors[cl.edge()]
-	author, header := authors[(r.Number+r.attempts)%len(authors)], r.header()
+	author, header := authors[(r.Number+r.refusals)%len(authors)], r.header()
 	header["Authorization"] = "Bearer " + author.token
 	r.attempts++
 	e := &record.Entry{
@@ -182,6 +183,9 @@ func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
 	}
 	a := cl.send(p, e, r.method, r.path, r.body, header)
 	r.marked = r.marked && a.Status == 503
+	if refused := a.Status == 503 || a.Status/100 == 4; refused && r.refusals == r.attempts-1 {
+		r.refusals++
+	}
 	type result struct{ Dot, Context string }
 	var answer struct {
 		result
