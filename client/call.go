@@ -14,6 +14,7 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,6 +23,9 @@ import (
 const (
 	firstBackoff = 25 * time.Millisecond
 	maxBackoff   = 2 * time.Second
+
+	// readBytesMax bounds one timed read, since net/http returns from a read of a chunk only when the buffer is full.
+	readBytesMax = 64 << 10
 )
 
 // A call is one request, kept in a form that can be sent again.
@@ -143,16 +147,30 @@ func (c *Client) attempt(ctx context.Context, req call, answer any) error {
 	}
 	defer resp.Body.Close()
 	var body []byte
+	arriving := timedReader{resp.Body, timer, c.opts.AttemptTimeout}
 	if page, streamed := answer.(*valuePage); streamed {
-		err = page.read(resp.Body, timer, c.opts.AttemptTimeout)
-		_, _ = io.CopyN(io.Discard, resp.Body, 2) // the line's end, so that the connection is used again
-	} else if body, err = io.ReadAll(resp.Body); err == nil && answer != nil {
+		err = page.read(arriving)
+		_, _ = io.CopyN(io.Discard, arriving, 2) // the line's end, so that the connection is used again
+	} else if body, err = io.ReadAll(arriving); err == nil && answer != nil {
 		err = json.Unmarshal(body, answer)
 	}
 	if err != nil {
-		return fmt.Errorf("read the answer of %s: %w", c.base, err)
+		return noAnswer{fmt.Errorf("read the answer of %s: %w", c.base, err)}
 	}
 	return nil
+}
+
+// A timedReader runs a timer only while it waits for bytes, so that neither a slow consumer nor a long answer is taken for silence.
+type timedReader struct {
+	io.Reader
+	silence *time.Timer
+	limit   time.Duration
+}
+
+func (r timedReader) Read(p []byte) (int, error) {
+	r.silence.Reset(r.limit)
+	defer r.silence.Stop()
+	return r.Reader.Read(p[:min(len(p), readBytesMax)])
 }
 
 // send makes one request. The caller closes the body of a successful answer.
@@ -197,13 +215,11 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 	}
 	resp, err := c.opts.HTTPClient.Do(r)
 	if err != nil {
-		return nil, err
+		return nil, noAnswer{err}
 	}
-	absent := req.absentOK && resp.StatusCode == http.StatusNotFound &&
-		strings.HasPrefix(resp.Header.Get("Content-Type"), "application/json") && resp.Header.Get("Depot-Session") != ""
-	if resp.StatusCode/100 != 2 && !absent {
-		defer resp.Body.Close()
-		return nil, readProblem(resp)
+	if err := c.checkAnswer(req, resp); err != nil {
+		resp.Body.Close()
+		return nil, err
 	}
 	if session := resp.Header.Get("Depot-Session"); session != "" {
 		keepSession(&c.session, began, session)
@@ -220,6 +236,9 @@ func (c *Client) shouldRetry(ctx context.Context, err error) bool {
 		return false
 	}
 	problem, answered := asType[*Error](err)
+	if answered && problem.Code == ErrUnreachable { // a redirect, or a proxy's refusal of this very request, would only come again
+		return problem.Status < 300 || problem.Status >= 500 || slices.Contains([]int{404, 408, 429}, problem.Status)
+	}
 	return !answered || problem.Status >= 500 && problem.Code != ErrUndecodable // which only a write can cure
 }
 
@@ -231,8 +250,7 @@ func (c *Client) mayRenew(ctx context.Context, err error) bool {
 // mayHaveLanded reports whether a write that failed with err could have been made.
 func mayHaveLanded(err error) bool {
 	if problem, ok := asType[*Error](err); ok {
-		refused := problem.Status == http.StatusServiceUnavailable && problem.Code != ""
-		return problem.InDoubt || problem.Status >= 500 && !refused
+		return problem.InDoubt || problem.Code == ErrUnreachable || problem.Status >= 500 && problem.Status != http.StatusServiceUnavailable
 	}
 	if op, ok := asType[*net.OpError](err); ok && (op.Op == "dial" || op.Op == "proxyconnect") {
 		return false

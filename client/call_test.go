@@ -64,7 +64,7 @@ func refuse(status int, code client.Code) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/problem+json")
 		w.WriteHeader(status)
-		fmt.Fprintf(w, `{"code":%q}`, string(code))
+		fmt.Fprintf(w, `{"status":%d,"code":%q}`, status, string(code))
 	}
 }
 
@@ -96,7 +96,7 @@ func TestAFailedWriteSaysWhetherItMayHaveBeenMade(t *testing.T) {
 		"busy, then refused":          {answers{refuse(503, client.ErrOverloaded), forbidden}, false},
 		"unanswered, then refused":    {answers{hangUp, forbidden}, true},
 		"a proxy's 503, then refused": {answers{refuse(503, ""), forbidden}, true},
-		"cut short, then refused":     {answers{answer("", `{"dot":`), forbidden}, true},
+		"cut short, then refused":     {answers{answer("s", `{"dot":`), forbidden}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			// The first call leaves a connection to reuse, on which net/http would retry unasked.
@@ -164,7 +164,7 @@ func TestTheSessionIsCarriedUntilItIsDropped(t *testing.T) {
 }
 
 func TestAStrangers404IsNotAnAbsentKey(t *testing.T) {
-	c, _ := play(t, client.Options{}, http.NotFound)
+	c, _ := play(t, client.Options{NoRetry: true}, http.NotFound)
 	if item, err := c.Get(context.Background(), "k"); err == nil {
 		t.Errorf("got %+v and no error", item)
 	}
@@ -172,7 +172,7 @@ func TestAStrangers404IsNotAnAbsentKey(t *testing.T) {
 
 func TestScanGoesOnPastAnEmptyPage(t *testing.T) {
 	c, _ := play(t, client.Options{},
-		answer("", `{"items":[{"key":"a"}],"next":"a"}`), answer("", `{"items":[],"next":"m"}`), answer("", `{"items":[{"key":"z"}]}`))
+		answer("s", `{"items":[{"key":"a"}],"next":"a"}`), answer("s", `{"items":[],"next":"m"}`), answer("s", `{"items":[{"key":"z"}]}`))
 	var keys string
 	for item, err := range c.Scan(context.Background(), client.Query{}) {
 		if err != nil {
@@ -201,10 +201,10 @@ func TestAWriteThatAnotherCallsFailureCutsShortIsInDoubt(t *testing.T) {
 
 func TestWatchResumesAfterItsLastWholeEvent(t *testing.T) {
 	c, s := play(t, client.Options{},
-		answer("", "event: ready\ndata: {}\n\n"),
-		answer("", "event: ready\nid: 1\ndata: {}\n\n: keep-alive\n\nevent: change\nid: 2\ndata: {\"key\":\"a\"}\n\nevent: change\nid: 3\ndata: {\"ke"),
+		answer("s", "event: ready\ndata: {}\n\n"),
+		answer("s", "event: ready\nid: 1\ndata: {}\n\n: keep-alive\n\nevent: change\nid: 2\ndata: {\"key\":\"a\"}\n\nevent: change\nid: 3\ndata: {\"ke"),
 		refuse(503, client.ErrSyncing),
-		answer("", "event: ready\nid: 2\ndata: {}\n\nevent: change\nid: 3\ndata: {\"key\":\"b\"}\n\n"),
+		answer("s", "event: ready\nid: 2\ndata: {}\n\nevent: change\nid: 3\ndata: {\"key\":\"b\"}\n\n"),
 		refuse(401, client.ErrUnauthenticated))
 	var got []string
 	var last error
@@ -222,8 +222,8 @@ func TestWatchResumesAfterItsLastWholeEvent(t *testing.T) {
 
 func TestUpdateRereadsACrowdedKey(t *testing.T) {
 	c, s := play(t, client.Options{},
-		answer("", `{"context":"c1","siblings":[{"value":"1"}]}`), refuse(409, client.ErrTooManySiblings),
-		answer("", `{"context":"c2","siblings":[{"value":"7"},{"value":"3"}]}`), saved)
+		answer("s", `{"context":"c1","siblings":[{"value":"1"}]}`), refuse(409, client.ErrTooManySiblings),
+		answer("s", `{"context":"c2","siblings":[{"value":"7"},{"value":"3"}]}`), saved)
 	got, err := client.Update(context.Background(), c, "k", func(a, b int) int { return max(a, b) }, func(n *int) error { *n++; return nil })
 	if contexts := s.sent("Depot-Context"); got != 8 || err != nil || !slices.Equal(contexts, []string{"", "c1", "", "c2"}) {
 		t.Errorf("got %d and %v, with the contexts %q", got, err, contexts)
@@ -231,7 +231,7 @@ func TestUpdateRereadsACrowdedKey(t *testing.T) {
 }
 
 func TestUpdateNeverDropsASiblingItCannotRead(t *testing.T) {
-	c, s := play(t, client.Options{}, answer("", `{"context":"c1","siblings":[{"value":"1"},{"value":"pad replaced"}]}`), saved)
+	c, s := play(t, client.Options{}, answer("s", `{"context":"c1","siblings":[{"value":"1"},{"value":"pad replaced"}]}`), saved)
 	_, err := client.Update(context.Background(), c, "k", func(a, b int) int { return a }, func(*int) error { return nil })
 	if calls := len(s.sent("")); err == nil || calls != 1 {
 		t.Errorf("got %v after %d calls", err, calls)
@@ -256,9 +256,24 @@ func TestAWriteInDoubtIsNotSentOnAConnectionThatWasMadeTooLate(t *testing.T) {
 // A map's values have no address, so a method that needs one is not found.
 func TestUpdateStoresNothingThatItCouldNotReadAgain(t *testing.T) {
 	type loads = map[string]big.Int
-	c, s := play(t, client.Options{}, answer("", `{"context":"c1","siblings":[{"value":"{\"coal\":12345}"}]}`), saved)
+	c, s := play(t, client.Options{}, answer("s", `{"context":"c1","siblings":[{"value":"{\"coal\":12345}"}]}`), saved)
 	_, err := client.Update(context.Background(), c, "k", func(a, _ loads) loads { return a }, func(*loads) error { return nil })
 	if calls := len(s.sent("")); err == nil || calls != 1 {
 		t.Errorf("got %v after %d calls", err, calls)
+	}
+}
+
+func TestAnAnswerMayOutlastTheTimeoutWhileItKeepsComing(t *testing.T) {
+	const timeout, pieces = time.Second, 30
+	c, _ := play(t, client.Options{NoRetry: true, AttemptTimeout: timeout}, func(w http.ResponseWriter, r *http.Request) {
+		for range pieces {
+			answer("s", " ")(w, r)
+			http.NewResponseController(w).Flush()
+			time.Sleep(timeout / (pieces - 5))
+		}
+		io.WriteString(w, `{"items":[]}`)
+	})
+	if _, err := c.ScanDocsPage(context.Background(), client.Query{}); err != nil {
+		t.Error(err)
 	}
 }

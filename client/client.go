@@ -59,7 +59,7 @@ type Options struct {
 	// RetryFor is how long a failing call is tried again: 30 seconds if zero,
 	// five minutes at most.
 	RetryFor time.Duration
-	// AttemptTimeout bounds each attempt: 30 seconds if zero.
+	// AttemptTimeout bounds the wait for each answer, and each pause within one: 30 seconds if zero.
 	AttemptTimeout time.Duration
 	// NoRetry makes each call a single attempt, with an idempotency key only
 	// when the caller gives one, and ends a watch at its first failure.

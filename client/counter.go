@@ -15,7 +15,7 @@ type Counter struct {
 	// field names the field that it was read from, and is empty if the caller made it. Its count cannot
 	// show that it has moved: that of a field in conflict reads as zero, like a new one's.
 	field string
-	// shownAsNew is set only in a copy that asRead has made.
+	// shownAsNew is set only in a copy that asRead or withoutZeroCounts has made.
 	shownAsNew bool
 }
 
@@ -68,6 +68,11 @@ func asRead(v reflect.Value) reflect.Value {
 		c.shownAsNew = c.field != field && c.read == 0 && c.added != 0
 		c.added = 0
 	})
+}
+
+// withoutZeroCounts returns a copy of v in which no Counter outside an array is spelled 0.
+func withoutZeroCounts(v reflect.Value) reflect.Value {
+	return editedCopy(v, "/", func(c *Counter, _ string) { c.shownAsNew = true })
 }
 
 func editedCopy(v reflect.Value, field string, edit func(*Counter, string)) reflect.Value {

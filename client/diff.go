@@ -32,7 +32,15 @@ func (d differ) diff(f field) (any, error) {
 	if bytes.Equal(f.before, f.after) {
 		return nil, nil
 	}
-	is := members(f.after)
+	is := allMembers(f.after)
+	for name, value := range is {
+		if string(value) != "null" {
+			continue
+		} else if strings.HasPrefix(name, "$") { // dropping it would leave {}, which replaces the field
+			return nil, fmt.Errorf("%s: %s has no operand: %w", f.path, name, ErrBadRequest)
+		}
+		delete(is, name)
+	}
 	if added := is["$inc"]; added != nil {
 		total, sets := f.total(added)
 		if !sets && (string(f.read) != newCount || f.stored == nil && !d.conflicted(f.path)) {
@@ -305,14 +313,20 @@ func opens(value json.RawMessage, bracket byte) bool {
 }
 
 // members returns those of an object that are not null, or nil for any other value.
-func members(value json.RawMessage) (object map[string]json.RawMessage) {
-	if !opens(value, '{') || json.Unmarshal(value, &object) != nil {
-		return nil
-	}
+func members(value json.RawMessage) map[string]json.RawMessage {
+	object := allMembers(value)
 	for name, member := range object {
 		if string(member) == "null" {
 			delete(object, name)
 		}
+	}
+	return object
+}
+
+// allMembers is members, with the nulls too.
+func allMembers(value json.RawMessage) (object map[string]json.RawMessage) {
+	if !opens(value, '{') || json.Unmarshal(value, &object) != nil {
+		return nil
 	}
 	return object
 }

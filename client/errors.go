@@ -1,10 +1,7 @@
 package client
 
 import (
-	"encoding/json"
 	"errors"
-	"io"
-	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -49,6 +46,10 @@ const (
 	// ErrOutcomeUnknown means that a write may or may not have been made. The
 	// client adds it too, when an attempt was sent and no answer came back.
 	ErrOutcomeUnknown Code = "outcome_unknown"
+
+	// ErrUnreachable is the client's own. No whole answer came from a replica: there was none, or it was
+	// cut short, or a proxy sent a page of its own, whose status is then in the [Error].
+	ErrUnreachable Code = "unreachable"
 )
 
 // An Error is a replica's refusal: an RFC 9457 problem document.
@@ -82,22 +83,6 @@ func (e *Error) Error() string {
 
 // Is reports whether target is e's code.
 func (e *Error) Is(target error) bool { return target == error(e.Code) }
-
-// maxProblemBytes keeps a proxy's error page from filling memory.
-const maxProblemBytes = 64 << 10
-
-func readProblem(resp *http.Response) *Error {
-	problem := &Error{}
-	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxProblemBytes))
-	if json.Unmarshal(body, problem) != nil || problem.Title == "" {
-		problem.Title = http.StatusText(resp.StatusCode)
-	}
-	problem.Status = resp.StatusCode
-	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
-		problem.RetryAfter = time.Duration(seconds) * time.Second
-	}
-	return problem
-}
 
 // asType is errors.AsType, which Go has only from 1.26.
 func asType[E error](err error) (target E, ok bool) {

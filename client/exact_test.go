@@ -19,6 +19,7 @@ import (
 func sends(answer string, use func(*client.Client) error) (string, error) {
 	sent := make(chan string, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Depot-Session", "s")
 		if body, _ := io.ReadAll(r.Body); r.Method != http.MethodGet {
 			sent <- string(body)
 			io.WriteString(w, "{}")

@@ -45,6 +45,7 @@ func TestUpdateDocRefusesToMoveAZeroCounterOntoAConflict(t *testing.T) {
 	type stock struct{ Spare, Pads client.Counter }
 	for _, doc := range []string{`{"Spare":0}`, `{}`} {
 		member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Depot-Session", "s")
 			io.WriteString(w, `{"context":"c","doc":`+doc+`,"conflicts":[{"path":"/Pads"}]}`)
 		}))
 		defer member.Close()

@@ -64,8 +64,9 @@ func (c *Client) Salvage(
 		}
 		switch err = events.Decode(&event); {
 		case errors.Is(err, io.EOF):
-			err = io.ErrUnexpectedEOF
+			err = noAnswer{io.ErrUnexpectedEOF}
 		case err != nil:
+			err = noAnswer{err}
 		case event.Report != nil:
 			return *event.Report, nil
 		case event.Problem != nil:

@@ -50,3 +50,6 @@ func moment(session string) (position, incarnation []byte) {
 	}
 	return decoded[9:17], decoded[17:25]
 }
+
+// sessionOfEvent returns the session with which an event's ID begins. It covers the state that the event shows.
+func sessionOfEvent(id string) string { return id[:strings.IndexAny(id+".", ".~")] }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"iter"
 	"net/http"
-	"time"
 )
 
 // A Value is one sibling of one key.
@@ -78,8 +77,7 @@ func (p *valuePage) flush() error {
 	return nil
 }
 
-// read gives the member the whole of timeout for each sibling, and none of the consumer's time counts.
-func (p *valuePage) read(body io.Reader, timer *time.Timer, timeout time.Duration) error {
+func (p *valuePage) read(body io.Reader) error {
 	p.held, p.bytes, p.next = nil, 0, ""
 	in := json.NewDecoder(body)
 	var key string
@@ -91,10 +89,8 @@ func (p *valuePage) read(body io.Reader, timer *time.Timer, timeout time.Duratio
 		v := Value{key, decoded.sibling()}
 		const overhead = 200
 		if p.held, p.bytes = append(p.held, v), p.bytes+overhead+len(v.Sibling.Value); p.bytes > heldBytesMax {
-			timer.Stop()
 			p.yielded, err = true, p.flush()
 		}
-		timer.Reset(timeout)
 		return err
 	}
 	var fields map[string]func() error

@@ -14,6 +14,7 @@ import (
 // crowded answers with one key of so many values of a megabyte, and then does something else.
 func crowded(values int, then func(w http.ResponseWriter)) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Depot-Session", "s")
 		io.WriteString(w, `{"items":[{"key":"k","context":"c","siblings":[{"dot":"first","value":""}`)
 		for i := range values {
 			fmt.Fprintf(w, `,{"dot":"%d","value":"%s"}`, i, strings.Repeat("v", 1<<20))

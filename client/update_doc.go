@@ -15,6 +15,7 @@ var (
 	// conflicting values the caller was not shown. [Conflict.Patch] resolves one.
 	ErrUnseenConflict = errors.New("the field has conflicting values")
 	// ErrUnseenField says that it would have lost a field that the type does not declare, or a number that it rounds.
+	// It also says that the type cannot tell a missing value from a zero.
 	// A field whose stored name differs only in case from the type's is not declared either.
 	ErrUnseenField = errors.New("the change would lose a part of the value that its type does not hold")
 	// ErrPartial says that the caller would have been shown a part of the document as the whole.
@@ -31,7 +32,13 @@ var (
 // So is editing one in an update that gives another object some of its values. Make such changes in two updates.
 //
 // A field that is in conflict is left at its zero value, and changing it is refused with
-// [ErrUnseenConflict]. For a quantity that several writers add to, declare a [Counter].
+// [ErrUnseenConflict].
+//
+// Declare a field that may be absent or in conflict, or an element that may be null, as a pointer. Or tag it omitempty, if its zero means
+// that there is none. Otherwise nothing shows whether change set it to false, 0 or "", or left it alone, and an update that
+// leaves it so is refused with [ErrUnseenField] or [ErrUnseenConflict].
+//
+// For a quantity that several writers add to, declare a [Counter].
 // If nothing changed, nothing is written, and the result has only the read's context.
 // No [Copies] are awaited then, but [IfMatch] and [IfAbsent] must still hold.
 //
@@ -41,52 +48,83 @@ func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T
 	doc, err := c.GetDoc(ctx, key)
 	if err != nil {
 		return Result{}, err
-	} else if doc.Partial {
-		return Result{}, fmt.Errorf("%s: %w", key, ErrPartial)
 	}
-	var value T
-	if err := json.Unmarshal(doc.Doc, &value); err != nil {
-		return Result{}, fmt.Errorf("decode the document %s: %w", key, err)
-	}
-	markRead(reflect.ValueOf(&value).Elem())
-	whole := field{stored: doc.Doc}
-	if whole.before, err = marshal(&value); err != nil {
-		return Result{}, err
-	}
-	if err := change(&value); err != nil {
-		return Result{}, err
-	}
-	if whole.after, err = marshal(&value); err != nil {
-		return Result{}, err
-	}
-	if hasOperator(whole.after) {
-		if whole.read, err = marshal(asRead(reflect.ValueOf(&value)).Interface()); err != nil {
-			return Result{}, err
-		}
-	}
-	for _, encoded := range []json.RawMessage{whole.after, whole.read} {
-		if encoded != nil && !hasOperator(encoded) && recode[T](encoded) == nil { // as when a map's values marshal by a pointer
-			return Result{}, fmt.Errorf("the type %T cannot read what it writes of %s", value, key)
-		}
-	}
-	patch, err := differ{whole, appendChanges(nil, whole), doc.Conflicts, recode[T]}.diff(whole)
-	if err != nil || patch == nil && doc.Exists() && doc.meets(opts) {
-		return Result{Context: doc.Context}, err
-	} else if patch == nil && doc.Exists() { // the replica refuses this, and knows whether an earlier attempt was made
-		patch, opts = struct{}{}, append(slices.Clip(opts), matchNothing)
-	} else if patch == nil {
-		patch = struct{}{}
+	var stopped error
+	patch, refusal := patchFor(doc, func(value *T) error { stopped = change(value); return stopped })
+	switch {
+	case stopped != nil:
+		return Result{}, stopped
+	case refusal != nil && (call{}).with(opts).idempotencyKey == "", refusal == nil && patch == nil && doc.meets(opts):
+		return Result{Context: doc.Context}, refusal
+	case patch == nil: // the replica refuses this, and knows whether an earlier attempt was made
+		patch, opts = json.RawMessage("{}"), append(slices.Clip(opts), matchNothing)
 	}
 	result, err := c.Patch(ctx, key, patch, doc.Context, opts...)
-	if errors.Is(err, ErrIdempotencyMismatch) {
+	if refusal != nil && errors.Is(err, ErrPreconditionFailed) && !errors.Is(err, ErrOutcomeUnknown) {
+		return Result{Context: doc.Context}, refusal
+	} else if errors.Is(err, ErrIdempotencyMismatch) {
 		err = fmt.Errorf("%w: a write with this idempotency key has been made, so if that was this update, do not send it again: %w", ErrOutcomeUnknown, err)
 	}
 	return result, err
 }
 
-// meets reports whether a document that exists meets the preconditions among some options.
+// patchFor returns the patch that makes the caller's change to a document, or nil if there is none.
+func patchFor[T any](doc Document, change func(*T) error) (_ json.RawMessage, err error) {
+	if doc.Partial {
+		return nil, fmt.Errorf("%s: %w", doc.Key, ErrPartial)
+	}
+	var value T
+	if err := json.Unmarshal(doc.Doc, &value); err != nil {
+		return nil, fmt.Errorf("decode the document %s: %w", doc.Key, err)
+	}
+	markRead(reflect.ValueOf(&value).Elem())
+	whole := field{stored: doc.Doc}
+	if whole.before, err = marshal(&value); err != nil {
+		return nil, err
+	}
+	if err := change(&value); err != nil {
+		return nil, err
+	}
+	if whole.after, err = marshal(&value); err != nil {
+		return nil, err
+	}
+	if hasOperator(whole.after) {
+		if whole.read, err = marshal(asRead(reflect.ValueOf(&value)).Interface()); err != nil {
+			return nil, err
+		}
+	}
+	for _, encoded := range []json.RawMessage{whole.after, whole.read} {
+		if encoded != nil && !hasOperator(encoded) && recode[T](encoded) == nil { // as when a map's values marshal by a pointer
+			return nil, fmt.Errorf("the type %T cannot read what it writes of %s", value, doc.Key)
+		}
+	}
+	d := differ{whole, appendChanges(nil, whole), doc.Conflicts, recode[T]}
+	changed, err := d.diff(whole)
+	if err != nil {
+		return nil, err
+	}
+	marked, err := marshal(withoutZeroCounts(reflect.ValueOf(&value)).Interface())
+	if err != nil {
+		return nil, err
+	}
+	if err := d.checkZeros(field{stored: whole.stored, before: whole.before, after: marked}); err != nil || changed == nil {
+		return nil, err
+	}
+	patch, err := marshal(changed)
+	if err != nil || string(patch) == "{}" { // as when a nil map has only been made
+		return nil, err
+	} else if keepsRounded(whole.stored, whole.before, patch) {
+		return nil, fmt.Errorf("%s: a number would be stored rounded: %w", doc.Key, ErrUnseenField)
+	}
+	return patch, nil
+}
+
+// meets reports whether a document meets the preconditions among some options.
 func (d Document) meets(opts []WriteOption) bool {
 	header := call{}.with(opts).header
+	if !d.Exists() {
+		return header.Get("If-Match") == ""
+	}
 	return header.Get("If-None-Match") == "" && slices.Contains([]string{"", "*", d.ETag}, header.Get("If-Match"))
 }
 

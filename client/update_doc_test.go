@@ -20,9 +20,9 @@ type brakes struct {
 }
 
 type wagon struct {
-	Status string          `json:"status"`
+	Status string          `json:"status,omitempty"`
 	Note   string          `json:"note,omitempty"`
-	Mass   int64           `json:"mass"`
+	Mass   int64           `json:"mass,omitempty"`
 	Brakes *brakes         `json:"brakes"`
 	Parts  map[string]bool `json:"parts"`
 	Stock  client.Counter  `json:"stock"`
@@ -47,6 +47,7 @@ func TestUpdateDocSendsOnlyWhatChanged(t *testing.T) {
 	} {
 		sent := make(chan string, 1)
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Depot-Session", "s")
 			if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPatch && r.Header.Get("Depot-Context") == "seen" {
 				sent <- string(body)
 			}
@@ -123,6 +124,7 @@ func TestUpdateDocKeepsWhatItsTypeDoesNotHoldOrRefuses(t *testing.T) {
 	} {
 		sent := make(chan string, 1)
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Depot-Session", "s")
 			if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPatch {
 				sent <- string(body)
 			}
@@ -142,6 +144,7 @@ func TestUpdateDocKeepsWhatItsTypeDoesNotHoldOrRefuses(t *testing.T) {
 func patchSent[T any](stored string, change func(*T)) (string, error) {
 	sent := make(chan string, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Depot-Session", "s")
 		if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPatch {
 			sent <- string(body)
 		}
@@ -194,7 +197,7 @@ func TestUpdateDocRefusesToMoveAValueWithMoreFieldsThoughItIsEditedToo(t *testin
 		List, Scrap []fitted
 		Log         struct{ By string }
 		Spare       fitted `json:",omitzero"`
-		Kind        string
+		Kind        string `json:",omitempty"`
 		Changes     client.Counter
 	}
 	const stored = `{"Front":{"Kind":"disc","serial":1},"Rear":{"Kind":"drum","serial":2},"Bays":{"a":{"Kind":"axle","serial":3}},
@@ -229,6 +232,7 @@ func TestUpdateStoresAFieldThatMarshalsByAPointer(t *testing.T) {
 	type load struct{ Tonnes big.Int }
 	sent := make(chan string, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Depot-Session", "s")
 		if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPut {
 			sent <- string(body)
 			saved(w, r)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"iter"
 	"net/http"
 	"net/url"
@@ -122,14 +121,15 @@ func (w *watch) follow(ctx context.Context) error {
 		return err
 	}
 	defer resp.Body.Close()
-	for stream := bufio.NewReader(timedReader{resp.Body, silence}); ; {
+	for stream := bufio.NewReader(timedReader{resp.Body, silence, silenceMax}); ; {
 		event, err := readEvent(stream, w.docs)
 		if err != nil {
-			return fmt.Errorf("watch %s: %w", w.client.base, err)
+			return noAnswer{fmt.Errorf("watch %s: %w", w.client.base, err)}
 		}
 		w.failures, w.refusedAt = 0, time.Time{}
 		if event.ID != "" {
 			w.lastID = event.ID
+			keepSession(&w.client.session, "", sessionOfEvent(event.ID))
 		}
 		if event.Kind == Ready && w.announced {
 			if resumed {
@@ -142,18 +142,6 @@ func (w *watch) follow(ctx context.Context) error {
 			return nil
 		}
 	}
-}
-
-// A timedReader runs a timer only while it waits for bytes, so that neither a slow consumer nor a long event is taken for silence.
-type timedReader struct {
-	io.Reader
-	silence *time.Timer
-}
-
-func (r timedReader) Read(p []byte) (int, error) {
-	r.silence.Reset(silenceMax)
-	defer r.silence.Stop()
-	return r.Reader.Read(p)
 }
 
 // readEvent returns the next whole server-sent event of a kind that we know.

@@ -16,7 +16,7 @@ import (
 )
 
 func TestAWatchLeavesASilentStreamAndNoOther(t *testing.T) {
-	const head = "HTTP/1.1 200 OK\r\n\r\nevent: ready\nid: 1\ndata: {}\n\n"
+	const head = "HTTP/1.1 200 OK\r\nDepot-Session: s\r\n\r\nevent: ready\nid: 1\ndata: {}\n\n"
 	change := func(key string) string { return "event: change\nid: " + key + "\ndata: {\"key\":\"" + key + "\"}\n\n" }
 	// Each connection sends its pieces 15 seconds apart, and then stays open in silence.
 	connections := [][]string{

@@ -3,7 +3,6 @@
 package clients_test
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -39,7 +38,7 @@ func goClient(t *testing.T, _ *stage) driver {
 		case answered && problem.Declare != nil:
 			return answer{Error: string(problem.Code), Kind: problem.Declare.Name}
 		case answered:
-			return answer{Error: cmp.Or(string(problem.Code), "http_error"), Next: problem.Resume, Key: problem.Key, Path: problem.Path}
+			return answer{Error: string(problem.Code), Next: problem.Resume, Key: problem.Key, Path: problem.Path}
 		}
 		return withError(a, err)
 	}

@@ -45,7 +45,9 @@ func overlap(t *testing.T, slow, quick string, kept ...string) {
 			}
 			answered := make(chan struct{})
 			go func() { get("slow"); close(answered) }()
-			get("quick", "release")
+			get("quick")
+			_, err = depot.Fork().Get(t.Context(), "release")
+			must(t, err)
 			<-answered
 			get("last", "afresh")
 		},
@@ -81,9 +83,7 @@ func overlap(t *testing.T, slow, quick string, kept ...string) {
 				default:
 					sent <- r.Header.Get("Depot-Session")
 				}
-				if session := sessions[key]; session != "" {
-					w.Header().Set("Depot-Session", session)
-				}
+				w.Header().Set("Depot-Session", cmp.Or(sessions[key], sessions["last"]))
 				io.WriteString(w, `{"key":"`+key+`","context":"c","siblings":[]}`)
 			}))
 			defer member.Close()

@@ -6,8 +6,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -165,8 +167,9 @@ func loseAnswer(member http.Handler, w http.ResponseWriter, r *http.Request) {
 }
 
 func cutAnswerShort(member http.Handler, w http.ResponseWriter, r *http.Request) {
-	member.ServeHTTP(httptest.NewRecorder(), r)
-	w.Header().Set("Access-Control-Allow-Origin", "*")
+	whole := httptest.NewRecorder()
+	member.ServeHTTP(whole, r)
+	maps.Copy(w.Header(), whole.Header())
 	io.WriteString(w, `{"dot":`)
 	http.NewResponseController(w).Flush()
 	panic(http.ErrAbortHandler)
@@ -179,20 +182,26 @@ func unavailable(w http.ResponseWriter, code string) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
 	w.Header().Set("Retry-After", "1")
-	http.Error(w, `{"status":503,"code":"`+code+`"}`, http.StatusServiceUnavailable)
+	problem(http.StatusServiceUnavailable, code)(nil, w, nil)
 }
 
 // answerWith stands in for a member in a state that is slow to reach.
 func answerWith(status int, body string) fault {
-	return func(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
+	return func(_ http.Handler, w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
+		if status >= 400 {
+			w.Header().Set("Content-Type", "application/problem+json")
+		} else {
+			w.Header().Set("Access-Control-Expose-Headers", "Depot-Session")
+			w.Header().Set("Depot-Session", r.Header.Get("Depot-Session"))
+		}
 		w.WriteHeader(status)
 		io.WriteString(w, body)
 	}
 }
 
 func problem(status int, code string) fault {
-	return answerWith(status, `{"code":"`+code+`"}`)
+	return answerWith(status, fmt.Sprintf(`{"status":%d,"code":%q}`, status, code))
 }
 
 func revoke(member http.Handler, w http.ResponseWriter, r *http.Request) {

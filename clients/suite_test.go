@@ -5,6 +5,7 @@
 package clients_test
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -35,7 +36,8 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 				{"conditional batches", conditionalBatches}, {"many reads", manyReads}, {"the feed", feed}, {"queries", queries},
 				{"claims", claims}, {"gateways", gateways}, {"tidied paths", tidiedPaths},
 				{"arrays", arrays}, {"large counts", largeCounts}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
-				{"renewals", renewals}, {"declarations", declarations},
+				{"missing operands", missingOperands}, {"updates beside a conflict", updatesBesideAConflict}, {"foreign answers", foreignAnswers},
+				{"watched sessions", watchedSessions}, {"renewals", renewals}, {"declarations", declarations},
 				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
 			} {
 				t.Run(story.name, func(t *testing.T) {
@@ -78,6 +80,7 @@ func TestPythonKeepsNoSessionFromAnAnswerThatIsCutInItsHeaders(t *testing.T) {
 	need(t, "Python", "python3", "--version")
 	var answered atomic.Bool
 	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Depot-Session", "s")
 		if session := r.Header.Get("Depot-Session"); session != "" {
 			t.Errorf("it sent the session %q", session)
 		}
@@ -92,12 +95,24 @@ func TestPythonKeepsNoSessionFromAnAnswerThatIsCutInItsHeaders(t *testing.T) {
 	run(t, ".", "env", "PYTHONPATH=python/src", "python3", "-B", "-c", `import sys, depot_ledger; depot_ledger.Client(sys.argv[1], "token").get("k")`, member.URL)
 }
 
+func TestAPythonErrorCanBeHandedToAnotherProcess(t *testing.T) {
+	t.Parallel()
+	need(t, "Python", "python3", "--version")
+	run(t, ".", "env", "PYTHONPATH=python/src", "python3", "-B", "-c", `
+import pickle
+from depot_ledger import DepotError, OutcomeUnknown, SessionLost
+for error in DepotError("invalid", "no", 422), OutcomeUnknown("lost", "key"), SessionLost("session_lost", "gone"):
+    copy = pickle.loads(pickle.dumps(error))
+    assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))`)
+}
+
 // Processes that share a connection read each other's answers.
 func TestAPythonProcessLeavesItsParentsConnectionAlone(t *testing.T) {
 	t.Parallel()
 	need(t, "Python", "python3", "--version")
 	callers := make(chan string, 3)
 	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Depot-Session", "s")
 		callers <- r.RemoteAddr
 		io.WriteString(w, `{"key":"`+path.Base(r.URL.Path)+`","context":"c","siblings":[]}`)
 	}))
@@ -350,6 +365,7 @@ func claims(u *user) {
 
 // In gateways, a proxy that has no route to the member answers in JSON.
 func gateways(u *user) {
+	u.connect(u.Token, impatience)
 	u.proxy.onReads(func(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		w.Header().Set("Content-Type", "application/json")
@@ -357,8 +373,8 @@ func gateways(u *user) {
 		io.WriteString(w, `{"message":"no route"}`)
 	})
 	defer u.proxy.onReads(nil)
-	u.refused("http_error", request{Call: "get", Key: "wagon/1"})
-	u.refused("http_error", request{Call: "get_doc", Key: "wagon/1"})
+	u.refused("unreachable", request{Call: "get", Key: "wagon/1"})
+	u.refused("unreachable", request{Call: "get_doc", Key: "wagon/1"})
 }
 
 // In retries, increments are made and their answers lost. Each must count once.
@@ -385,6 +401,10 @@ func largeCounts(u *user) {
 func retries(u *user) {
 	add := request{Call: "patch", Key: "stock", Patch: raw(`{"n":{"$inc":1}}`)}
 	inBrowser, first := strings.Contains(u.t.Name(), "/browser/"), "true"
+	if !inBrowser {
+		u.do(request{Call: "put", Key: "first"})
+		u.want("what a client with no session says of its key", u.proxy.lastFirsts(1), []string{"true"})
+	}
 	if inBrowser || strings.Contains(u.t.Name(), "/node/") { // the JavaScript client cannot give its word
 		u.do(request{Call: "get_doc", Key: "stock"})
 		first = "its session"
@@ -459,6 +479,26 @@ func watches(u *user) {
 	u.want("which events have a context", []any{event.Context != "", bare.Key, bare.Context}, []any{true, "watched/4", ""})
 }
 
+// In watchedSessions, a client learns of an edit only from its watch. Its session must be as late as a read's.
+func watchedSessions(u *user) {
+	u.do(request{Call: "watch", Key: "shown/"})
+	began := u.do(request{Call: "state"}).Session
+	york, err := u.Client(u.york)
+	must(u.t, err)
+	_, err = york.Put(u.t.Context(), "shown/1", nil, "")
+	must(u.t, err)
+	u.want("the event", u.do(request{Call: "next"}).Key, "shown/1")
+	position := func(session string) string {
+		decoded, err := base64.RawURLEncoding.DecodeString(session)
+		must(u.t, err)
+		return string(decoded[9:17])
+	}
+	if now := u.do(request{Call: "state"}).Session; position(now) < position(york.Session()) {
+		u.t.Errorf("the session went from %s to %s, and the write's is %s", began, now, york.Session())
+	}
+	u.do(request{Call: "get", Key: "shown/1"}) // the member accepts it
+}
+
 func refusals(u *user) {
 	u.refused("bad_context", request{Call: "put", Key: "k", Context: "forged"})
 	u.refused("bad_key", request{Call: "get", Key: strings.Repeat("k", 1025)})
@@ -480,6 +520,10 @@ func refusals(u *user) {
 	u.connect("not.a.token", patience)
 	u.refused("unauthenticated", request{Call: "get", Key: "k"})
 	u.refused("unauthenticated", request{Call: "watch"})
+	if strings.Contains(u.t.Name(), "/python/") { // the member hangs up while this is being sent
+		u.do(request{Call: "connect", URL: u.york.URL, Token: "not.a.token", RetrySeconds: impatience.Seconds()})
+		u.refused("unauthenticated", request{Call: "batch", Ops: slices.Repeat([]request{{Call: "put", Key: "k", Value: make([]byte, 1<<20)}}, 5)})
+	}
 }
 
 func sessions(u *user) {

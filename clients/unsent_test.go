@@ -19,6 +19,7 @@ func TestPythonDoesNotDoubtAWriteThatNeverLeft(t *testing.T) {
 	need(t, "Python", "python3", "--version")
 	var member *httptest.Server
 	member = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Depot-Session", "s")
 		if r.Method != http.MethodGet {
 			t.Errorf("it sent %s %s", r.Method, r.URL)
 		}

@@ -1,4 +1,4 @@
-"""Makes one call that overlaps two others, and then two more."""
+"""Makes one call that overlaps another, and then two more."""
 
 import sys
 import threading
@@ -9,7 +9,7 @@ depot = Client(sys.argv[1], "token")
 slow = threading.Thread(target=depot.get, args=["slow"])
 slow.start()
 depot.get("quick")
-depot.get("release")
+Client(sys.argv[1], "token").get("release")
 slow.join()
 depot.get("last")
 depot.get("afresh")

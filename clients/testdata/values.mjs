@@ -3,8 +3,9 @@ import assert from "node:assert/strict";
 import { Client } from "depot-ledger";
 
 const answer = '{"results":[{}],"changes":[{"value":{"serial":9007199254740993}},{"value":{"serial":1}}]}';
+const fromMember = (body) => new Response(body, { headers: { "Depot-Session": "s" } });
 let sent;
-const client = new Client("http://depot", { token: "t", fetch: async (_, { body }) => ((sent = body), new Response(answer)) });
+const client = new Client("http://depot", { token: "t", fetch: async (_, { body }) => ((sent = body), fromMember(answer)) });
 
 for (const value of [undefined, [1, 2], new Uint16Array([256]), { a: 1 }]) {
   await assert.rejects(client.put("k", value), TypeError);
@@ -23,7 +24,7 @@ const depot = new Client("http://depot", {
   token: "t",
   fetch: async (_, { method, body }) => {
     if (method !== "GET") writes.push(body);
-    return new Response(stored);
+    return fromMember(stored);
   },
 });
 const half = "ok \u{1F600}".slice(0, 4);
@@ -65,7 +66,7 @@ const base64 = Buffer.from(bytes).toString("base64");
 await depot.batch([{ op: "put", key: "k", value: bytes }]);
 assert.equal(JSON.parse(writes.pop()).ops[0].value_base64, base64);
 const item = JSON.stringify({ key: "k", siblings: [{ value_base64: base64 }] });
-const reader = new Client("http://depot", { token: "t", fetch: async () => new Response(item) });
+const reader = new Client("http://depot", { token: "t", fetch: async () => fromMember(item) });
 assert.deepEqual((await reader.get("k")).siblings[0].bytes, bytes);
 await depot.put("k", bytes);
 bytes.fill(0);
@@ -75,3 +76,21 @@ assert.equal(Buffer.from(writes.pop()).toString("base64"), base64);
 for (const condition of [undefined, { $gte: "B", $lt: undefined }]) {
   await assert.rejects(depot.count({ where: { "/batch": condition } }), { code: "bad_request" });
 }
+
+// An option that is not understood is refused, since to ignore it would widen a scan or drop a condition.
+for (const options of ["draft/", ["draft/"], 7, { prefx: "draft/" }, { if_match: '"tag"' }]) {
+  for (const call of ["scan", "scanDocs", "scanKeys", "watch", "watchDocs"]) assert.throws(() => depot[call](options), TypeError);
+  await assert.rejects(depot.changes("now", options), TypeError);
+  await assert.rejects(depot.getDoc("k", options), TypeError);
+  await assert.rejects(depot.put("k", "v", "", options), TypeError);
+  await assert.rejects(depot.deleteDoc("k", "c", options), TypeError);
+  await assert.rejects(depot.update("k", () => {}, options), TypeError);
+}
+for (const condition of [{ if_match: '"tag"' }, { if_none_match: "*" }]) {
+  await assert.rejects(depot.batch([{ op: "patch", key: "k", patch: {}, ...condition }]), TypeError);
+}
+for (const field of [{ $inc: undefined }, { $max: undefined }, { $min: undefined }]) {
+  await assert.rejects(depot.patch("k", { field }, "c"), { code: "bad_request" });
+  await assert.rejects(depot.update("k", (doc) => Object.assign(doc, { field })), { code: "bad_request" });
+}
+assert.deepEqual(writes, []);

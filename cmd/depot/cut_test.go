@@ -28,6 +28,7 @@ func TestAnAnswerThatEndsEarlyNeverReplacesAGoodFile(t *testing.T) {
 	} {
 		for cut := 0; cut <= len(c.answer); cut += c.step {
 			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Depot-Session", "s")
 				if r.URL.Path == c.path {
 					io.WriteString(w, c.answer[:cut])
 				} else {

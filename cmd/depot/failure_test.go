@@ -70,6 +70,7 @@ func TestReplicasThatDifferExitWith8IfTheirClocksAreEqualAndElseWith9(t *testing
 	// One document answers the status, the digest, the scan and the read.
 	replica := func(name, clock string) string {
 		return fakeMember(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Depot-Session", "s")
 			item := fmt.Sprintf(`"key":"k","siblings":[{"dot":"1-1","value":%q}]`, name)
 			fmt.Fprintf(w, `{"name":%q,"clock_digest":%q,"digest":%[1]q,"count":1,%[3]s,"items":[{%[3]s}]}`, name, clock, item)
 		})
@@ -82,6 +83,7 @@ func TestReplicasThatDifferExitWith8IfTheirClocksAreEqualAndElseWith9(t *testing
 // holding returns a member whose one answer serves for any read. It passes writes on.
 func holding(t *testing.T, answer string, write http.HandlerFunc) (url string) {
 	return fakeMember(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Depot-Session", "s")
 		if r.Method == http.MethodGet {
 			io.WriteString(w, answer)
 		} else {
@@ -120,4 +122,22 @@ func TestACommandFailsIfItsOutputCannotBeWritten(t *testing.T) {
 func TestADeleteOfPartOfADocumentSaysThatSomeIsLeft(t *testing.T) {
 	url := holding(t, `{"key":"k","context":"c","doc":{"pads":"worn"},"partial":true}`, saved)
 	wantExit(t.Context(), t, exit.Failed, nil, "delete", "k", "--docs", "--url", url)
+}
+
+func TestAProxysPageExitsAsNoAnswerDoes(t *testing.T) {
+	for _, status := range []int{200, 404, 502, 503} {
+		url := fakeMember(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(status)
+			w.Write([]byte(`{"id":"7","code":"maintenance"}`))
+		})
+		for code, commands := range map[int][][]string{
+			7: {{"put", "k", "v", "--add"}, {"token", "revoke", "an-id"}, {"issuer", "block", "fitter"}, {"role", "delete", "crew"}},
+			5: {{"get", "k"}, {"scan"}, {"export"}, {"status"}, {"member", "list"}, {"backup", "-"}},
+		} {
+			for _, words := range commands {
+				wantExit(t.Context(), t, code, nil, append(words, "--url", url)...)
+			}
+		}
+	}
 }

@@ -5,6 +5,7 @@ package console_test
 import (
 	"context"
 	"flag"
+	"fmt"
 	"log"
 	"net/http"
 	"net/http/httptest"
@@ -94,6 +95,13 @@ func (d *depot) behind(handle func(w http.ResponseWriter, r *http.Request, depot
 		server.Close()
 	})
 	d.url = server.URL
+}
+
+// refuse answers as a depot does that refuses a call. The fields are those of its problem document.
+func refuse(w http.ResponseWriter, status int, fields string) {
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(status)
+	fmt.Fprintf(w, `{"status":%d,%s}`, status, fields)
 }
 
 // add writes each value with no context, so that each becomes a sibling.

@@ -216,6 +216,10 @@ func TestASaveInDoubtIsSentAgainOnlyAsItWasAndOnlyInTime(t *testing.T) {
 			depot.ServeHTTP(httptest.NewRecorder(), r)
 		}
 		number, _ := strconv.Atoi(status)
+		if code != "" {
+			refuse(w, number, `"code":"`+code+`"`)
+			return
+		}
 		w.Header().Set("Content-Type", "application/json") // as some gateways' errors are
 		w.WriteHeader(number)
 		fmt.Fprintf(w, `{"code":%q}`, code)

@@ -58,3 +58,21 @@ func TestTheConsoleWorksUnderAPathBehindAProxyThatTidiesPaths(t *testing.T) {
 	b.press("Watch live")
 	b.see(".notice", "Watching")
 }
+
+func TestTheConsoleTakesNoProxysPageForASave(t *testing.T) {
+	b, d, _ := start(t, 1)
+	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
+		if r.URL.Path != "/v1/batch" {
+			depot.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		w.Write([]byte(`{"status":"maintenance"}`))
+	})
+	b.open(d.url + "/console/#token=" + d.token)
+	b.see(".figures", "1 of 1")
+	b.open(d.console("view=records&key=wagon"))
+	b.see(".record", "This key has no value")
+	b.replace("textarea", "", "stopped\r")
+	b.see(".record", "Something else answered 200")
+}

@@ -4,7 +4,6 @@ package console_test
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -80,8 +79,7 @@ func TestALostSessionIsSaidUntilItIsDismissed(t *testing.T) {
 	var wentBack atomic.Bool
 	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
 		if strings.HasPrefix(r.URL.Path, "/v1/kv/") && wentBack.CompareAndSwap(true, false) {
-			w.WriteHeader(http.StatusConflict)
-			io.WriteString(w, `{"code":"session_lost"}`)
+			refuse(w, http.StatusConflict, `"code":"session_lost"`)
 			return
 		}
 		depot.ServeHTTP(w, r)
@@ -107,8 +105,7 @@ func TestASaveIsNotConfirmedIfTheReadThatFollowsItLosesTheSession(t *testing.T) 
 	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
 		reads := r.Method == http.MethodGet
 		if reads && strings.HasPrefix(r.URL.Path, "/v1/kv/") && written.CompareAndSwap(true, false) {
-			w.WriteHeader(http.StatusConflict)
-			io.WriteString(w, `{"code":"session_lost"}`)
+			refuse(w, http.StatusConflict, `"code":"session_lost"`)
 			return
 		}
 		if depot.ServeHTTP(w, r); !reads {
@@ -202,7 +199,7 @@ func refuseTheRepeatOfASave(t *testing.T, code string) {
 			depot.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
 		} else {
-			http.Error(w, `{"code":"`+code+`"}`, http.StatusServiceUnavailable)
+			refuse(w, http.StatusServiceUnavailable, `"code":"`+code+`"`)
 		}
 	})
 	b.open(d.console("view=records&key=k"))
@@ -241,7 +238,7 @@ func TestASaveIsInDoubtThoughItsMemberSaysThatItIsRemoved(t *testing.T) {
 	b, d, _ := start(t, 1)
 	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
 		if r.Method == http.MethodPost {
-			http.Error(w, `{"code":"member_removed","in_doubt":true}`, http.StatusForbidden)
+			refuse(w, http.StatusForbidden, `"code":"member_removed","in_doubt":true`)
 		} else {
 			depot.ServeHTTP(w, r)
 		}
@@ -316,6 +313,7 @@ func TestALongSearchForConflictsGoesOnOnlyWhenAsked(t *testing.T) {
 	var scans atomic.Int32
 	d.behind(func(w http.ResponseWriter, r *http.Request, depot http.Handler) {
 		if r.URL.Path == "/v1/kv" && scans.Add(1) <= 6 { // as a node answers after 50,000 records with no conflict
+			w.Header().Set("Depot-Session", d.Session())
 			fmt.Fprintf(w, `{"items":[],"next":"a%d"}`, scans.Load())
 			return
 		}

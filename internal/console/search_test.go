@@ -107,9 +107,9 @@ func TestASearchThatHasNotReadEverythingSaysSo(t *testing.T) {
 		body, _ := io.ReadAll(r.Body)
 		switch has := func(text string) bool { return bytes.Contains(body, []byte(text)) }; {
 		case has("/status") && has(`"scan":false`):
-			w.WriteHeader(http.StatusServiceUnavailable)
-			io.WriteString(w, `{"code":"index_building","index":"by-status"}`)
+			refuse(w, http.StatusServiceUnavailable, `"code":"index_building","index":"by-status"`)
 		case has("/status") && !has(`"after"`):
+			w.Header().Set("Depot-Session", d.Session())
 			io.WriteString(w, `{"items":[],"count":0,"next":"half"}`)
 		default:
 			body = bytes.Replace(body, []byte(`"half"`), []byte(`""`), 1)

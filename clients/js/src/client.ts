@@ -1,7 +1,9 @@
 import { AccessCalls } from "./access.js";
 import { DepotError, type OutcomeUnknown } from "./errors.js";
+import { understood } from "./options.js";
 import { addGroups, checkWhere, type Group, type Index, type IndexSpec, namedPath, type QueryOptions, type Selection } from "./queries.js";
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
+import { mergeSessions } from "./session.js";
 import { backoff, type ClientOptions, queryPath, readPath, sleep, Transport, worthRetrying } from "./transport.js";
 import { update } from "./update.js";
 import { bytesOf, wellFormed } from "./values.js";
@@ -71,7 +73,7 @@ export class Client extends AccessCalls {
   readonly #transport: Transport;
 
   constructor(url: string, options: ClientOptions) {
-    const transport = new Transport(url, options);
+    const transport = new Transport(url, understood("client", options));
     super(transport);
     this.#transport = transport;
   }
@@ -113,7 +115,7 @@ export class Client extends AccessCalls {
    * {@link OutcomeUnknown} whose cause is "idempotency_mismatch", which says that the first write with that key was made.
    */
   async update<T = JsonObject>(key: string, change: (doc: T) => unknown, options?: WriteOptions): Promise<Written | undefined> {
-    const { data, text } = await this.#getRecord("docs", key, options);
+    const { data, text } = await this.#getRecord("docs", key, understood("write", options));
     const read = parseDocument(data);
     return update(read, text, change, options, (body, how) => this.#write("PATCH", keyPath("docs", key), body, read.context, how));
   }
@@ -125,12 +127,12 @@ export class Client extends AccessCalls {
 
   /** Yields documents as {@link scan} does values. */
   scanDocs(options: ScanOptions = {}): AsyncGenerator<Document> {
-    return this.#scan("docs", parseDocument, options);
+    return this.#scan("docs", parseDocument, understood("scan", options));
   }
 
   /** Yields changes to documents as {@link watch} does for values. */
   watchDocs(options: WatchOptions = {}): AsyncGenerator<WatchEvent<Document>> {
-    return this.#watch(true, parseDocument, options);
+    return this.#watch(true, parseDocument, understood("watch", options));
   }
 
   /**
@@ -187,12 +189,12 @@ export class Client extends AccessCalls {
 
   /** Yields keys in byte order, fetching pages as they are needed. It is not a snapshot. */
   scan(options: ScanOptions = {}): AsyncGenerator<Item> {
-    return this.#scan("kv", parseItem, options);
+    return this.#scan("kv", parseItem, understood("scan", options));
   }
 
   /** Yields changes until the signal aborts or the loop is left. It reconnects and resumes by itself. */
   watch(options: WatchOptions = {}): AsyncGenerator<WatchEvent<Item>> {
-    return this.#watch(false, parseItem, options);
+    return this.#watch(false, parseItem, understood("watch", options));
   }
 
   /** Reads up to 1,000 keys at one moment, so it shows all of a batch or none. */
@@ -203,7 +205,7 @@ export class Client extends AccessCalls {
 
   /** Yields only the keys of what {@link scan} would, or with `docs` {@link scanDocs}. */
   scanKeys(options: ScanOptions & { docs?: boolean } = {}): AsyncGenerator<string> {
-    return this.#scan(options.docs ? "docs" : "kv", (item) => (item as { key: string }).key, options, true);
+    return this.#scan(options.docs ? "docs" : "kv", (item) => (item as { key: string }).key, understood("scanKeys", options), true);
   }
 
   /** Makes writes to distinct keys, all or none. Every replica shows them all at once. */
@@ -213,7 +215,8 @@ export class Client extends AccessCalls {
   }
 
   /** Returns a page of every edit after a position. An empty position is the oldest edit still kept. */
-  async changes(after = "now", { prefix, limit, waitMs, includeDocs, signal }: ChangesOptions = {}): Promise<Changes> {
+  async changes(after = "now", options: ChangesOptions = {}): Promise<Changes> {
+    const { prefix, limit, waitMs, includeDocs, signal } = understood("changes", options);
     const path = `/v1/changes${query({ after, prefix, limit, wait: waitMs && `${waitMs}ms`, include: includeDocs && "doc" })}`;
     return parseChanges((await this.#transport.call({ method: "GET", path, signal, heldMs: waitMs })).data);
   }
@@ -237,11 +240,11 @@ export class Client extends AccessCalls {
   }
 
   async #read<T>(space: string, key: string, parse: (data: unknown) => T, options?: ReadOptions): Promise<T> {
-    return parse((await this.#getRecord(space, key, options)).data);
+    return parse((await this.#getRecord(space, key, understood("read", options))).data);
   }
 
   async #write(method: string, path: string, body: string | Uint8Array | undefined, context?: string, options: WriteOptions = {}) {
-    checkCondition(options);
+    checkCondition(understood("write", options));
     const { data, headers } = await this.#transport.call({
       method,
       path,
@@ -287,6 +290,8 @@ export class Client extends AccessCalls {
       try {
         for await (const { event, id, data } of parseEvents(this.#transport.lines({ method: "GET", path, signal, headers: { "Last-Event-ID": after } }))) {
           [after, failures, refusedAt] = [id ?? after, 0, undefined];
+          // An ID begins with a session that covers what the event shows.
+          if (id) this.session = mergeSessions(this.session, "", id.split(/[.~]/)[0]);
           if (event === "change") yield { kind: event, id: after, record: parse(JSON.parse(data)) };
           else if (event === "reset" || (event === "ready" && !announced)) yield { kind: event, id: after };
           announced = true;

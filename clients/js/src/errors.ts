@@ -9,7 +9,7 @@ export class DepotError extends Error {
   path?: string;
 
   constructor(
-    /** One of the API's codes, or "unreachable" if no answer came. */
+    /** One of the API's codes, or "unreachable" if no answer came from a replica, though a proxy may have sent its own. */
     readonly code: string,
     detail: string,
     readonly status = 0,

@@ -2,7 +2,7 @@
 import { DepotError } from "./errors.js";
 import { Numbers, write } from "./numbers.js";
 import type { Json, JsonObject } from "./records.js";
-import { toJson } from "./values.js";
+import { operators, toJson } from "./values.js";
 
 /** Returns a field's value in a patch that adds to it. Increments never conflict. An array cannot hold one. */
 export function inc(amount: number): JsonObject {
@@ -39,7 +39,7 @@ function diffObject(before: JsonObject, spellings: any, after: JsonObject, numbe
     const [was, is] = [field(before, name), field(after, name)];
     if (write(was) === write(is)) continue;
     let text;
-    if (isObject(is)) text = diffObject(isObject(was) ? was : {}, spellings?.[name], is, numbers);
+    if (isObject(is) && !isOperator(is)) text = diffObject(isObject(was) ? was : {}, spellings?.[name], is, numbers);
     else if (Array.isArray(is)) text = writeArray(Array.isArray(was) ? was : [], spellings?.[name], is, numbers);
     else text = write(is, numbers.spell);
     if (text !== "{}" || !isObject(was)) patch.push(`${JSON.stringify(name)}:${text}`);
@@ -68,9 +68,14 @@ function writeArray(before: Json[], spellings: any, after: Json[], numbers: Numb
   return `[${elements}]`;
 }
 
+/** An operator is sent as it is, so that the replica refuses a bad operand. */
+function isOperator(value: object): boolean {
+  return operators.some((name) => Object.hasOwn(value, name));
+}
+
 function hasOperator(value: Json): boolean {
   if (typeof value !== "object" || value === null) return false;
-  return ["$inc", "$max", "$min"].some((name) => Object.hasOwn(value, name)) || Object.values(value).some(hasOperator);
+  return isOperator(value) || Object.values(value).some(hasOperator);
 }
 
 /** Reports whether a patch names the field at a JSON pointer, or replaces an object around it. */

@@ -1,4 +1,5 @@
 // HTTP to one replica: its session, and retries that never write twice.
+import { marked, problem, succeeded } from "./answers.js";
 import { DepotError, OutcomeUnknown } from "./errors.js";
 import { mergeSessions } from "./session.js";
 import { currentToken, type Token } from "./token.js";
@@ -8,7 +9,7 @@ export interface ClientOptions {
   token: Token;
   /** How long a failing call is tried again: 30 seconds unless given, and five minutes at most. */
   retryForMs?: number;
-  /** The limit on each attempt: 30 seconds unless given, two minutes at most for a write that may have been made already, and seven for any write in a browser. */
+  /** The limit on the wait for each answer, and on each pause within one: 30 seconds unless given, two minutes at most for a write that may have been made already, and seven for any write in a browser. */
   timeoutMs?: number;
   /** Replaces the global fetch, for instance with one that trusts the cluster's authority. */
   fetch?: typeof fetch;
@@ -52,7 +53,11 @@ function countdown(ms: number): () => number {
 }
 
 export function worthRetrying(error: unknown): error is DepotError {
-  return error instanceof DepotError && (error.code === "unreachable" || (error.status >= 500 && error.code !== "undecodable"));
+  if (!(error instanceof DepotError)) return false;
+  const { code, status } = error;
+  // A redirect, or a proxy's refusal of this very request, would only come again.
+  if (code === "unreachable") return status < 300 || status >= 500 || [404, 408, 429].includes(status);
+  return status >= 500 && code !== "undecodable";
 }
 
 /** Returns a wait with jitter, so that clients refused together do not return together. */
@@ -75,7 +80,7 @@ export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
 
 /** Only the replica's own refusal shows that a write was not made. fetch does not say whether a request left. */
 function mayHaveLanded(error: DepotError): boolean {
-  return worthRetrying(error) && !(error.status === 503 && error.code !== "http_error");
+  return error.code === "unreachable" || (error.status >= 500 && error.status !== 503);
 }
 
 const inBrowser = () => "document" in globalThis || "WorkerGlobalScope" in globalThis;
@@ -89,9 +94,6 @@ function writeMaxMs(mayBeMade: boolean): number {
 /** The application gave no token, so the request never left. */
 class NoToken extends DepotError {}
 
-/** The refusals that the replica has marked `in_doubt`. */
-const marked = new WeakSet<DepotError>();
-
 /**
  * A proxy or a browser sends a request again by itself if its connection closes, and the replica can make some refusals
  * without looking for the first. It marks those, but release 1.0 does not, so in a browser they are known by their codes too.
@@ -103,17 +105,6 @@ function mayHideRepeat(error: DepotError): boolean {
 /** crypto.randomUUID is missing from pages that are served over plain HTTP. */
 function randomKey(): string {
   return Array.from(crypto.getRandomValues(new Uint32Array(4)), (n) => n.toString(36)).join("-");
-}
-
-export async function problem(response: Response): Promise<DepotError> {
-  const { code, detail, in_doubt, resume, declare, key, path } = (await response.json().catch(() => null)) ?? {}; // a proxy's own page is not JSON
-  const waitMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
-  const error = new DepotError(code ?? "http_error", detail ?? `HTTP ${response.status}`, response.status, waitMs);
-  if (resume) error.resume = resume;
-  if (declare) error.declare = declare;
-  if (code === "invalid") Object.assign(error, { key, path });
-  if (in_doubt) marked.add(error);
-  return error;
 }
 
 type SystemError = Error & { code?: string };
@@ -139,6 +130,16 @@ function checkHeaders(headers: Record<string, string>): void {
     if (/[^\t\x20-\x7e\x80-\xff]/.test(value ?? "")) {
       throw new DepotError("bad_request", `the header ${name} cannot hold a control character, or one beyond Latin-1`);
     }
+  }
+}
+
+/** Reads a body, and reports each piece as it arrives. */
+async function readText(response: Response, arrived: () => void): Promise<string> {
+  const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
+  for (let text = ""; ; arrived()) {
+    const piece = (await reader?.read())?.value;
+    if (!piece) return text + decoder.decode();
+    text += decoder.decode(piece, { stream: true });
   }
 }
 
@@ -173,7 +174,9 @@ export class Transport {
     const key = call.method === "GET" || [readPath, queryPath, validatePath].includes(call.path) ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
     const drawn = key && !call.headers?.["Idempotency-Key"];
     // A browser may send a request again by itself, so this can say only that the key is newer than the session.
-    const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? this.session : undefined };
+    // Node's own fetch repeats nothing, so there a client that has no session yet can give its word.
+    const first = this.session || (inBrowser() || this.#options.fetch ? undefined : "true");
+    const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? first : undefined };
     call = { ...call, headers };
     call.signal?.throwIfAborted();
     const heldMs = Math.max(call.heldMs ?? 0, 0);
@@ -184,7 +187,7 @@ export class Transport {
       } catch (thrown) {
         const error = this.#explain(thrown);
         inDoubt ||= mayHaveLanded(error); // a refusal speaks only for its own attempt, so doubt is never cleared
-        if (!(error instanceof NoToken)) hidden = mayHideRepeat(error) || (hidden && error.code === "http_error"); // only the replica can look for the key
+        if (!(error instanceof NoToken)) hidden = mayHideRepeat(error); // only the replica can look for the key
         if (inDoubt) headers["Idempotency-First-Attempt"] = undefined;
         const wait = backoff(failures, error);
         const renew: boolean = !renewed && this.mayRenew(error);
@@ -202,11 +205,12 @@ export class Transport {
 
   /** Makes one attempt. A timer stands still while a tablet sleeps, so it would let a connection that is made after that carry the write. */
   async #attempt(call: Call, timeoutMs: number) {
-    const [left, limit] = [countdown(timeoutMs), new AbortController()];
+    const limit = new AbortController();
+    let left = countdown(timeoutMs);
     const clock = setInterval(() => left() > 0 || limit.abort(new Error("the attempt timed out")), clockCheckMs);
     try {
       const response = await this.#send(call, limit.signal);
-      const text = await response.text();
+      const text = await readText(response, () => (left = countdown(timeoutMs)));
       return { data: response.status === 204 && call.noContent ? {} : JSON.parse(text), text, headers: response.headers };
     } finally {
       clearInterval(clock);
@@ -270,11 +274,10 @@ export class Transport {
       signal,
       redirect: "manual", // following one could read or write a different key
     });
-    const absent = call.method === "GET" && response.status === 404 && response.headers.get("Content-Type")?.startsWith("application/json");
     const [session, behind] = [response.headers.get("Depot-Session"), response.headers.get("Depot-Behind")];
     // A replica that has lost some keys gives one with a refusal too, so that it can take the next write.
     if (session) this.session = mergeSessions(this.session, began, session);
-    if (!response.ok && !(absent && session)) throw await problem(response); // a gateway's 404 has no session
+    if (!(await succeeded(call.method, call.path, response))) throw await problem(response);
     if (session) this.behind = behind === null ? undefined : Number(behind);
     return response;
   }

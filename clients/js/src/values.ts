@@ -2,6 +2,8 @@
 import { DepotError } from "./errors.js";
 import type { Json } from "./records.js";
 
+export const operators = ["$inc", "$max", "$min"];
+
 /** Returns text that UTF-8 can hold. Half of a surrogate pair, as from cutting an emoji, would become U+FFFD. */
 export function wellFormed(text: string, what: string, code = "bad_request"): string {
   if (/\p{Surrogate}/u.test(text)) throw new DepotError(code, `${what} is not valid Unicode: it has half a character`);
@@ -36,6 +38,8 @@ export function toJson(value: unknown, path = ""): Json {
   if (typeof value !== "object") throw refuse(`of the type ${typeof value}`);
   if (Array.isArray(value)) return Array.from(value, (element, i) => toJson(element, `${path}/${i}`));
   if (hidesContents(value)) throw refuse(`an instance of ${value.constructor?.name}`);
+  const bare = operators.find((name) => Object.hasOwn(value, name) && Reflect.get(value, name) === undefined);
+  if (bare) throw new DepotError("bad_request", `${path}/${bare} has no operand`); // what is left would replace the field
   const members = Object.entries(value).filter(([, member]) => member !== undefined);
   return Object.fromEntries(
     members.map(([name, member]) => [wellFormed(name, `a name in ${path}/`), toJson(member, `${path}/${name}`)]),

@@ -1,5 +1,6 @@
 import { decodeBase64, encodeBase64 } from "./base64.js";
 import { DepotError } from "./errors.js";
+import { understood } from "./options.js";
 import type { Changes, Condition, Document, Item, Op } from "./records.js";
 import { bytesOf, toJson, wellFormed } from "./values.js";
 
@@ -33,7 +34,7 @@ export function checkCondition(condition: Condition): void {
 }
 
 export function encodeOp(given: Op): object {
-  checkCondition(given);
+  checkCondition(understood("op", given));
   const { ifMatch, ifAbsent, ...op } = given;
   const condition = { if_match: ifMatch, if_none_match: ifAbsent ? "*" : undefined };
   if (op.op !== "put" || typeof op.value === "string") return { ...op, ...condition };

@@ -430,8 +430,10 @@ func TestEverySiblingThatExportWritesCanBeImported(t *testing.T) {
 		real := startMember(t)
 		source := member{token: real.token, API: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == c.scan {
+				w.Header().Set("Depot-Session", "s")
 				io.WriteString(w, `{"items":[{"key":"crowded",`+c.record+`}]}`)
 			} else {
+				r.Header.Del("Depot-Session")
 				real.API.ServeHTTP(w, r)
 			}
 		})}

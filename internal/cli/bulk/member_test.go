@@ -45,7 +45,12 @@ func startMember(t *testing.T) member {
 }
 
 func (m member) client(t *testing.T) *client.Client {
-	server := httptest.NewServer(m.API)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if m.token == "" { // it is only a stand-in
+			w.Header().Set("Depot-Session", "s")
+		}
+		m.API.ServeHTTP(w, r)
+	}))
 	t.Cleanup(server.Close)
 	c, err := client.New(server.URL, client.Options{Token: m.token})
 	must(t, err)

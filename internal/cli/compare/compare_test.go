@@ -83,7 +83,10 @@ func (m *model) answer(r *http.Request) any {
 }
 
 func (m *model) client(t *testing.T) *client.Client {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { json.NewEncoder(w).Encode(m.answer(r)) }))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Depot-Session", "s")
+		json.NewEncoder(w).Encode(m.answer(r))
+	}))
 	t.Cleanup(server.Close)
 	c, _ := client.New(server.URL, client.Options{})
 	return c

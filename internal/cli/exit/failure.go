@@ -82,7 +82,7 @@ func Explain(err error) Failure {
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return Failure{Code: Unavailable, Try: "--ca DIR/admin/ca.crt, and a host in --url that the member's certificate names"}
 	}
-	if _, ok := errors.AsType[*url.Error](err); ok {
+	if _, ok := errors.AsType[*url.Error](err); ok || errors.Is(err, client.ErrUnreachable) {
 		return Failure{Code: Unavailable, Try: "checking that depot serve is running there, or another --url (or DEPOT_URL)"}
 	}
 	return Failure{Code: Failed}

@@ -17,6 +17,7 @@ import (
 func TestResolveLeavesAConflictThatIsInsideAnother(t *testing.T) {
 	patches := make(chan string, 2)
 	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Depot-Session", "s")
 		body, _ := io.ReadAll(r.Body)
 		patches <- string(body)
 		io.WriteString(w, `{"dot":"1-2","context":"c"}`)

@@ -1,4 +1,5 @@
 // The console's client of /v1: one token, pinned to the replica that served the page.
+import { problemOf, succeeded } from "./answers.js";
 import { readDocument } from "./fields.js";
 import { compact, elements, fields } from "./json.js";
 import { mergeSessions } from "./session.js";
@@ -91,9 +92,9 @@ export class Client {
     const session = response.headers.get("Depot-Session");
     if (session) this.#session = mergeSessions(this.#session, began, session);
     if (path === "v1/status") this.behindSeconds = response.headers.get("Depot-Behind");
-    const absent = response.status === 404 && !options.method && response.headers.get("Content-Type") === "application/json";
-    if (response.ok || absent) return response;
-    const problem = await response.json().catch(() => ({}));
+    if (await succeeded(options.method ?? "GET", path, response)) return response;
+    const problem = await problemOf(response);
+    if (!problem) throw new Refusal("unreachable", `This depot is not answering. Something else answered ${response.status} in its place.`, response.status, true);
     const refusal = new Refusal(problem.code, `The depot answered ${response.status}: ${problem.detail ?? response.statusText}`, response.status, problem.in_doubt);
     Object.assign(refusal, { declare: problem.declare, index: problem.index }); // what a query lacks
     if (refusal.code === "unauthenticated") this.onUnauthenticated(this.#withDoubts(refusal));

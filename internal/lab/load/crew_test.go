@@ -25,6 +25,7 @@ func TestACrewCatchesAReplicaThatLies(t *testing.T) {
 		"twice":                          {value, value},
 	} {
 		liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Depot-Session", "s")
 			if r.Method == http.MethodPut {
 				io.WriteString(w, `{"siblings": 1}`)
 				return

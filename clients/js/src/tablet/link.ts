@@ -1,7 +1,7 @@
 // HTTP to the tablet's parents.
+import { problem } from "../answers.js";
 import { DepotError } from "../errors.js";
 import { currentToken, type Token } from "../token.js";
-import { problem } from "../transport.js";
 import type { Recalled } from "./retries.js";
 
 /** A member may wait 30 seconds before it answers, so a longer silence is a dead connection. */

@@ -1,5 +1,6 @@
 import type { ReadOptions, ScanOptions, WatchOptions, WriteOptions } from "../client.js";
 import { DepotError, OutcomeUnknown } from "../errors.js";
+import { understood } from "../options.js";
 import type { Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "../records.js";
 import type { Token } from "../token.js";
 import { baseUrl } from "../transport.js";
@@ -246,12 +247,12 @@ export class Tablet {
 
   /** Yields documents as {@link scan} does values. */
   scanDocs(options: ScanOptions = {}): AsyncGenerator<Document> {
-    return this.#reads.scan(documents, options);
+    return this.#reads.scan(documents, understood("scan", options));
   }
 
   /** Yields changes to documents as {@link watch} does for values. */
   watchDocs(options: WatchOptions = {}): AsyncGenerator<WatchEvent<Document>> {
-    return this.#reads.watch(documents, options);
+    return this.#reads.watch(documents, understood("watch", options));
   }
 
   /** Reads a key. One with no value is not an error: it has no siblings. */
@@ -271,16 +272,18 @@ export class Tablet {
 
   /** Yields the keys that the tablet holds, in byte order. It is not a snapshot. */
   scan(options: ScanOptions = {}): AsyncGenerator<Item> {
-    return this.#reads.scan(values, options);
+    return this.#reads.scan(values, understood("scan", options));
   }
 
   /** Yields changes, whether saved in any tab or pulled from a parent, until the signal aborts or the loop is left. */
   watch(options: WatchOptions = {}): AsyncGenerator<WatchEvent<Item>> {
-    return this.#reads.watch(values, options);
+    return this.#reads.watch(values, understood("watch", options));
   }
 
   /** Reads up to 1,000 keys at one moment, so it shows all of a batch or none. */
   async read(keys: { docs?: string[]; values?: string[] }, options?: ReadOptions): Promise<Records> {
+    understood("keys", keys);
+    understood("read", options);
     const docs = (keys.docs ?? []).map((key) => recordKey(key, true));
     const all = [...docs, ...(keys.values ?? []).map((key) => recordKey(key, false))];
     if (all.length > keysMax) throw refusal("too_large", `a read may have at most ${keysMax} keys`);
@@ -293,19 +296,20 @@ export class Tablet {
 
   /** Yields only the keys of what {@link scan} would, or with `docs` {@link scanDocs}. */
   async *scanKeys(options: ScanOptions & { docs?: boolean } = {}): AsyncGenerator<string> {
-    const bare = { ...options, contexts: false };
-    for await (const { key } of options.docs ? this.scanDocs(bare) : this.scan(bare)) yield key;
+    const { docs, ...bare } = { ...understood("scanKeys", options), contexts: false };
+    for await (const { key } of docs ? this.scanDocs(bare) : this.scan(bare)) yield key;
   }
 
   /** Makes writes to distinct keys, all or none. Every replica shows them all at once. */
   async batch(ops: Op[], options: WriteOptions = {}): Promise<Written[]> {
     if ("ifMatch" in options || options.ifAbsent)
       throw refusal("bad_request", "a batch takes its conditions on its ops");
-    return this.#save(ops, options);
+    for (const op of ops) understood("op", op);
+    return this.#save(ops, understood("write", options));
   }
 
   async #saveOne(call: Call, options: WriteOptions = {}): Promise<Written> {
-    checkCondition(options);
+    checkCondition(understood("write", options));
     const { ifMatch, ifAbsent } = options;
     return (await this.#save([{ ...call, ifAbsent, ...(ifMatch && { ifMatch }) }], options))[0];
   }

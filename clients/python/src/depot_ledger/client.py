@@ -12,7 +12,7 @@ from urllib.parse import quote, urlencode
 from . import records
 from .access import AccessCalls
 from .errors import DepotError, OutcomeUnknown
-from .patch import clone, diff, touches
+from .patch import clone, diff, sets, touches
 from .queries import Group, Index, add_groups, named_path, parse_index, path_list
 from .records import Changes, Document, Event, Item, Json, Op, Records, Written
 from .spelling import encode, loads
@@ -93,22 +93,27 @@ class Client(AccessCalls):
         :class:`OutcomeUnknown` whose cause is ``idempotency_mismatch``, which says that the first write with that key was made.
         """
         read = self.get_doc(key)
-        if read.partial:
-            raise DepotError("partial", f"{key} is too large to read whole")
         after = clone(read.doc or {})
-        change(after)
-        if not (patch := diff(read.doc or {}, after)):
+        if not read.partial:
+            change(after)
+        refusal = None
+        try:
+            patch = _patch_for(read, after)
+        except DepotError as error:
+            if not options.get("idempotency_key"):
+                raise
+            patch, refusal = {}, error
+        if not patch:
             matches = (None,) if read.doc is None else (None, "*", read.etag)
-            if options.get("if_match") in matches and (read.doc is None or not options.get("if_absent")):
+            if not refusal and options.get("if_match") in matches and (read.doc is None or not options.get("if_absent")):
                 return None
             # The replica refuses this, and knows whether an earlier attempt was made.
             options = {**options, "if_match": '""', "if_absent": False}
-        for conflict in read.conflicts:
-            if touches(patch, conflict.path):
-                raise DepotError("unseen_conflict", f"{conflict.path} of {key} has values that were not shown")
         try:
             return self.patch(key, patch, read.context, **options)
         except DepotError as error:
+            if refusal and error.code == "precondition_failed":
+                raise refusal from None
             if error.code != "idempotency_mismatch":
                 raise
             detail = "a write with this idempotency key has been made, so if that was this update, do not send it again"
@@ -229,6 +234,8 @@ class Client(AccessCalls):
             try:
                 for fields in _events(self._transport.lines(path, {"Last-Event-ID": after}, WATCH_SILENCE_SECONDS)):
                     kind, after, failures, refused_at = fields["event"], fields.get("id", after), 0, None
+                    if fields.get("id"):  # it begins with a session that covers what the event shows
+                        self._transport.merge_session(re.split(r"[.~]", after)[0])
                     if kind != "ready" or not announced:
                         announced = True
                         yield Event(kind, after, parse(loads(fields["data"])) if kind == "change" else None)
@@ -314,6 +321,19 @@ class Client(AccessCalls):
             "If-None-Match": "*" if if_absent else "",
         })
         return data, int(headers.get("Depot-Copies", 1))
+
+
+def _patch_for(read: Document, after: Json) -> Json:
+    """Returns the patch that turns a document into ``after``, unless that would replace something that was not shown."""
+    if read.partial:
+        raise DepotError("partial", f"{read.key} is too large to read whole")
+    before = read.doc or {}
+    patch = diff(before, after)
+    spelled = loads(encode(after)) if read.conflicts else {}  # with the name 3 as "3"
+    for conflict in read.conflicts:
+        if touches(patch, conflict.path) or sets(before, spelled, conflict.path):
+            raise DepotError("unseen_conflict", f"{conflict.path} of {read.key} has values that were not shown")
+    return patch
 
 
 def _path(space: str, key: str) -> str:

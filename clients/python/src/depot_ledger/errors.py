@@ -8,7 +8,7 @@ from typing import Any
 class DepotError(Exception):
     """A call failed. A write that raises this was not made, unless it is an :class:`OutcomeUnknown`.
 
-    Branch on ``code``: it is one of the API's codes, or ``"unreachable"`` if no answer came.
+    Branch on ``code``: it is one of the API's codes, or ``"unreachable"`` if no answer came from a replica, though a proxy may have sent its own.
     With ``"position_gone"``, ``resume`` is the first position in the feed after the gap.
     With ``"no_index"``, ``declare`` has the arguments for a ``create_index`` that would serve the query, if any would.
     With ``"invalid"``, ``key`` is the document, and ``path`` a JSON Pointer to what its schema does not allow.
@@ -21,6 +21,10 @@ class DepotError(Exception):
         self.retry_after = retry_after
         self.resume = self.key = self.path = ""
         self.declare: dict[str, Any] | None = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Lets a worker process hand the error to its parent. The default would call ``__init__`` with only the message."""
+        return type(self).__new__, (type(self), *self.args), self.__dict__
 
 
 class OutcomeUnknown(DepotError):

@@ -9,6 +9,8 @@ from .errors import DepotError
 from .records import Json
 from .spelling import dumps, loads
 
+OPERATORS = {"$inc", "$max", "$min"}
+
 
 def inc(amount: int) -> Json:
     """Returns a field's value in a patch that adds to it. Increments never conflict. An array cannot hold one."""
@@ -53,7 +55,9 @@ def _diff(before: Json, after: Json) -> Json:
     patch: Json = {name: None for name in before if name not in after}
     for name, new in after.items():
         old = before.get(name)
-        if isinstance(new, dict):
+        if isinstance(new, dict) and new.keys() & OPERATORS:
+            patch[name] = new  # as it is, so that the replica refuses a bad operand
+        elif isinstance(new, dict):
             inner = _diff(old if isinstance(old, dict) else {}, new)
             if inner or not isinstance(old, dict):
                 patch[name] = inner
@@ -66,10 +70,15 @@ def _diff(before: Json, after: Json) -> Json:
 
 def _operators(value: Any) -> Counter[str]:
     """Counts what looks like an operator inside a value. An array may hold such text as data."""
-    if isinstance(value, dict) and value.keys() & {"$inc", "$max", "$min"}:
+    if isinstance(value, dict) and value.keys() & OPERATORS:
         return Counter([dumps(value)])
     inner = value.values() if isinstance(value, dict) else value if isinstance(value, list) else ()
     return Counter(text for element in inner for text in _operators(element).elements())
+
+
+def sets(before: Json, after: Json, pointer: str) -> bool:
+    """Reports whether a field that a document lacked has been given a value, even None, which no patch would show."""
+    return not touches(before, pointer) and touches(after, pointer)
 
 
 def touches(patch: Json, pointer: str) -> bool:

@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-import gzip
 import http.client
-import json
 import os
 import random
 import re
@@ -19,7 +17,8 @@ from collections.abc import Callable, Iterator
 from typing import Any, Union
 from urllib.parse import quote, urlsplit
 
-from .errors import DepotError, OutcomeUnknown, SessionLost
+from .answers import InDoubt, check_session_answer, read_answer
+from .errors import DepotError, OutcomeUnknown
 from .session import merge_sessions
 from .spelling import loads
 
@@ -40,10 +39,6 @@ class NotSent(DepotError):
     """The request never left."""
 
 
-class InDoubt(DepotError):
-    """The replica refused a write that a proxy may have sent before."""
-
-
 def backoff(failures: int, error: DepotError) -> float:
     """Returns a wait with jitter, so that clients refused together do not return together."""
     return error.retry_after + min(0.025 * 2.0 ** min(failures, 16), 2) * random.uniform(0.5, 1)
@@ -59,31 +54,15 @@ def _countdown(seconds: float) -> Callable[[], float]:
 
 
 def worth_retrying(error: DepotError) -> bool:
-    return error.code == "unreachable" or (error.status >= 500 and error.code != "undecodable")
+    if error.code == "unreachable":  # a redirect, or a proxy's refusal of this very request, would only come again
+        return not 300 <= error.status < 500 or error.status in (404, 408, 429)
+    return error.status >= 500 and error.code != "undecodable"
 
 
 def _may_have_landed(error: DepotError) -> bool:
-    refused = error.status == 503 and error.code != "http_error"
-    return isinstance(error, InDoubt) or (worth_retrying(error) and not refused and not isinstance(error, NotSent))
-
-
-def _body(response: http.client.HTTPResponse, most: int | None = None) -> bytes:
-    body = response.read(most)
-    return gzip.decompress(body) if response.headers.get("Content-Encoding") == "gzip" else body
-
-
-def _problem(response: http.client.HTTPResponse) -> DepotError:
-    try:
-        problem = json.loads(_body(response, 64 << 10))
-        code, detail, in_doubt = problem["code"], problem.get("detail") or response.reason, problem.get("in_doubt")
-    except (*BROKEN, KeyError, TypeError):  # a proxy's own page, perhaps
-        code, detail, in_doubt, problem = "http_error", f"HTTP {response.status} {response.reason}", False, {}
-    wait = response.headers.get("Retry-After", "")
-    kind = InDoubt if in_doubt else SessionLost if code == "session_lost" else DepotError
-    error = kind(code, detail, response.status, int(wait) if wait.isdigit() else 0)
-    error.resume, error.declare = problem.get("resume", ""), problem.get("declare")
-    error.key, error.path = problem.get("key", ""), problem.get("path", "")
-    return error
+    if error.code == "unreachable":
+        return not isinstance(error, NotSent)
+    return isinstance(error, InDoubt) or (error.status >= 500 and error.status != 503)
 
 
 # Held while a session is compared and replaced. A child process must not inherit it held.
@@ -183,7 +162,7 @@ class Transport:
                 raise NotSent("unreachable", "it is too late to send the write again")
             began = self.session
             response = self._send(connection, method, path, body, {"Depot-Session": began, **headers})
-            data = parse(_body(response))
+            data = parse(read_answer(method, path, response))
             self._keep_session(began, response)
             return data, response.headers
         except BaseException as error:
@@ -199,6 +178,7 @@ class Transport:
             self._connect(connection)
             began = self.session
             response = self._send(connection, "GET", path, None, {"Depot-Session": began, **headers})
+            check_session_answer("GET", response)
             for number, line in enumerate(response):
                 if number == 0:
                     self._keep_session(began, response)
@@ -235,17 +215,19 @@ class Transport:
     ) -> http.client.HTTPResponse:
         headers = {k: v for k, v in headers.items() if v}
         _check_headers(headers)
-        connection.request(method, self.base_path + path, body, headers)
-        response = connection.getresponse()
-        absent = method == "GET" and response.status == 404 and response.headers.get_content_type() == "application/json"
-        if response.status // 100 != 2 and not (absent and "Depot-Session" in response.headers):  # a gateway's 404 has none
-            raise _problem(response)
-        return response
+        try:
+            connection.request(method, self.base_path + path, body, headers)
+        except (ConnectionError, ssl.SSLEOFError):
+            pass  # a replica that refuses a token hangs up without reading the body, and its answer is waiting
+        return connection.getresponse()
 
     def _keep_session(self, began: str, response: http.client.HTTPResponse) -> None:
         """Needs some of the body to have come, since http.client takes a connection's end for that of the headers."""
         if session := response.headers.get("Depot-Session"):
             behind = response.headers.get("Depot-Behind")
             self.behind = None if behind is None else float(behind)
-            with _keeping:
-                self.session = merge_sessions(self.session, began, session)
+            self.merge_session(session, began)
+
+    def merge_session(self, given: str, sent: str = "") -> None:
+        with _keeping:
+            self.session = merge_sessions(self.session, sent, given)

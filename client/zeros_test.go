@@ -1,0 +1,58 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/client"
+)
+
+func wantSent[T any](t *testing.T, stored string, change func(*T), want string, wantErr error) {
+	t.Helper()
+	if got, err := patchSent(stored, change); got != want || !errors.Is(err, wantErr) {
+		t.Errorf("of %s it sent %s, and returned %v; want %s and %v", stored, got, err, want, wantErr)
+	}
+}
+
+func TestUpdateDocSavesAZeroOrRefuses(t *testing.T) {
+	const contested = `{},"conflicts":[{"path":"/Fit"}]`
+	type plain struct{ Fit bool }
+	fail := func(w *plain) { w.Fit = false }
+	wantSent(t, `{"Fit":true}`, fail, `{"Fit":false}`, nil)
+	wantSent(t, `{"Fit":false,"other":1}`, fail, ``, nil)
+	wantSent(t, `{}`, fail, ``, client.ErrUnseenField)
+	wantSent(t, `null`, fail, ``, client.ErrUnseenField)
+	wantSent(t, contested, fail, ``, client.ErrUnseenConflict)
+	wantSent(t, `{}`, func(w *struct{ Brakes plain }) { fail(&w.Brakes) }, ``, client.ErrUnseenField)
+	wantSent(t, `{"Axles":[{}]}`, func(w *struct{ Axles []plain }) { fail(&w.Axles[0]) }, ``, client.ErrUnseenField)
+
+	type clear struct {
+		Fit   *bool
+		Note  string `json:",omitempty"`
+		Exams client.Counter
+		Due   time.Time
+	}
+	failClearly := func(w *clear) { w.Fit = new(bool) }
+	wantSent(t, `{}`, failClearly, `{"Fit":false}`, nil)
+	wantSent(t, contested, failClearly, ``, client.ErrUnseenConflict)
+	wantSent(t, contested, func(w *clear) { w.Note = "seen" }, `{"Note":"seen"}`, nil)
+	wantSent(t, `null`, func(*clear) {}, ``, nil)
+}
+
+func TestUpdateDocNeverSwapsAZeroAndANull(t *testing.T) {
+	type plain struct{ Wear []float64 }
+	wantSent(t, `{"Wear":[null,0,3]}`, func(w *plain) { w.Wear[0] = 2 }, ``, client.ErrUnseenField)
+	wantSent(t, `{"Wear":[1.5,null,3]}`, func(w *plain) { w.Wear[0] = 0 }, ``, client.ErrUnseenField)
+	wantSent(t, `{"Wear":[1.5,null,3]}`, func(w *plain) { w.Wear[0], w.Wear[1] = 0, 2 }, ``, client.ErrUnseenField)
+	wantSent(t, `{"Wear":[1.5,null,3]}`, func(w *plain) { w.Wear[1] = 2 }, `{"Wear":[1.5,2,3]}`, nil)
+	wantSent(t, `{"Wear":[1.5,null,3]}`, func(w *struct{ Wear []*float64 }) { *w.Wear[0] = 0 }, `{"Wear":[0,null,3]}`, nil)
+}
+
+func TestUpdateDocCopiesNoRoundedInteger(t *testing.T) {
+	const stored = `{"sim":8944501234567890123,"history":[]}`
+	type doc = map[string]any
+	wantSent(t, stored, func(d *doc) { (*d)["first"] = (*d)["sim"] }, ``, client.ErrUnseenField)
+	wantSent(t, stored, func(d *doc) { (*d)["history"] = []any{(*d)["sim"]} }, ``, client.ErrUnseenField)
+	wantSent(t, stored, func(d *doc) { (*d)["first"] = 7 }, `{"first":7}`, nil)
+}

@@ -1,0 +1,28 @@
+// The names that each call's options may have. Plain JavaScript has no type checker to catch a slip.
+
+const read = ["signal"];
+const scan = [...read, "prefix", "after", "until", "reverse", "conflicts", "pageSize", "contexts"];
+
+const known = {
+  read,
+  scan,
+  scanKeys: [...scan, "docs"],
+  write: [...read, "idempotencyKey", "copies", "ifMatch", "ifAbsent"],
+  watch: [...read, "prefix", "after", "contexts"],
+  changes: [...read, "prefix", "limit", "waitMs", "includeDocs"],
+  keys: ["docs", "values"],
+  op: ["op", "key", "value", "patch", "context", "ifMatch", "ifAbsent"],
+  client: ["token", "retryForMs", "timeoutMs", "fetch"],
+};
+
+/** Returns options that are all understood. To ignore one could widen a scan, or drop a write's condition. */
+export function understood<T extends object | undefined>(kind: keyof typeof known, options: T): T {
+  if (options === undefined || options === null) return options;
+  const names = known[kind];
+  if (Object.prototype.toString.call(options) !== "[object Object]") {
+    throw new TypeError(`expected an object with some of these names: ${names.join(", ")}`);
+  }
+  const unknown = Object.keys(options).find((name) => !names.includes(name));
+  if (unknown !== undefined) throw new TypeError(`"${unknown}" is not one of these names: ${names.join(", ")}`);
+  return options;
+}
