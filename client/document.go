@@ -78,20 +78,30 @@ func (c *Client) GetDoc(ctx context.Context, key string) (Document, error) {
 	return doc, nil
 }
 
+// A Field says how one field of a document merges with a concurrent value.
+type Field struct {
+	Path    string `json:"path"`    // a JSON Pointer
+	Counter bool   `json:"counter"` // its value includes increments
+	Extreme bool   `json:"extreme"` // it has a $max or $min
+}
+
+// Fields lists those of a document. Of the ones in conflict, it has only counters and extremes.
+func (c *Client) Fields(ctx context.Context, key string) ([]Field, error) {
+	var doc struct {
+		Key     string  `json:"key"`
+		Sources []Field `json:"sources"`
+	}
+	err := c.do(ctx, call{method: http.MethodGet, path: recordPath("docs", key, "sources=true"), absentOK: true}, &doc)
+	return doc.Sources, cmp.Or(err, checkAnswered(key, doc.Key))
+}
+
 // Counters returns the paths of the fields of a document whose values include increments, as JSON Pointers.
 func (c *Client) Counters(ctx context.Context, key string) (paths []string, err error) {
-	var doc struct {
-		Key     string `json:"key"`
-		Sources []struct {
-			Path    string `json:"path"`
-			Counter bool   `json:"counter"`
-		} `json:"sources"`
-	}
-	err = c.do(ctx, call{method: http.MethodGet, path: recordPath("docs", key, "sources=true"), absentOK: true}, &doc)
-	if err = cmp.Or(err, checkAnswered(key, doc.Key)); err != nil {
+	fields, err := c.Fields(ctx, key)
+	if err != nil {
 		return nil, err
 	}
-	for _, s := range doc.Sources {
+	for _, s := range fields {
 		if s.Counter {
 			paths = append(paths, s.Path)
 		}

@@ -141,3 +141,29 @@ func TestAProxysPageExitsAsNoAnswerDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAListFailsIfItsDocumentsCannotBeRead(t *testing.T) {
+	url := fakeMember(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/docs" {
+			panic(http.ErrAbortHandler)
+		}
+		w.Header().Set("Depot-Session", "s")
+		io.WriteString(w, `{"items":[`+oldRecord+`,`+oldRecord+`]}`)
+	})
+	wantExit(t.Context(), t, 5, nil, "scan", "--reverse", "--limit", "1", "--url", url)
+	wantExit(t.Context(), t, 5, nil, "scan", "--reverse", "--limit", "1", "--keys-only", "--url", url)
+}
+
+func TestAReaderOfTheFeedIsGivenItsPositionThoughTheMemberGoesDown(t *testing.T) {
+	url := fakeMember(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("after") != "now" {
+			panic(http.ErrAbortHandler)
+		}
+		w.Header().Set("Depot-Session", "s")
+		io.WriteString(w, `{"changes":[],"next":"p1"}`)
+	})
+	var said strings.Builder
+	if code := run(t.Context(), []string{"changes", "--after", "now", "--follow", "--url", url}, nil, &said, &said); code != 5 || !strings.Contains(said.String(), "--after p1") {
+		t.Errorf("it exited with %d, and said %s", code, &said)
+	}
+}

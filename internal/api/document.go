@@ -61,6 +61,9 @@ func (a *answer) document(v document.View) {
 	if v.Sources != nil {
 		a.raw(`,"sources":`).list(len(v.Sources), func(i int) {
 			a.raw(`{"path":`).quote(v.Sources[i].Path).source(&v.Sources[i].From)
+			if v.Sources[i].Extreme {
+				a.raw(`,"extreme":true`)
+			}
 			if v.Sources[i].Counter {
 				a.raw(`,"counter":true`)
 			}

@@ -12,24 +12,27 @@ type Source struct {
 	Path    string // a JSON Pointer
 	From    causal.Version
 	Counter bool // increments have gone into the value
+	Extreme bool // a $max or $min is there, which merges with any value of its type
 }
 
-// Sources returns one for each such field, in the order of their paths, and then one for each counter that is in or under a conflict.
+// Sources returns one for each such field, in the order of their paths, and then one for each counter, $max or $min that is in or under a conflict.
 func (d *Document) Sources() []Source {
-	sources := d.nodes[""].appendContestedCounters(d.nodes[""].appendSources([]Source{}), false)
+	sources := d.nodes[""].appendContested(d.nodes[""].appendSources([]Source{}), false)
 	for i := range sources {
 		sources[i].From = detached(sources[i].From)
 	}
 	return sources
 }
 
-func (n *node) appendContestedCounters(sources []Source, contested bool) []Source {
+func (n *node) appendContested(sources []Source, contested bool) []Source {
 	contested = contested || n.conflicted()
 	if contested && n.counter != nil {
-		sources = append(sources, Source{n.path, n.counter.newest.of.source(), true})
+		sources = append(sources, Source{n.path, n.counter.newest.of.source(), true, n.hasExtreme()})
+	} else if contested && len(n.values) > 0 && n.hasExtreme() {
+		sources = append(sources, Source{n.path, n.values[0].From, false, true})
 	}
 	for _, child := range n.children {
-		sources = child.appendContestedCounters(sources, contested)
+		sources = child.appendContested(sources, contested)
 	}
 	return sources
 }
@@ -44,7 +47,7 @@ func (n *node) appendSources(sources []Source) []Source {
 	switch {
 	case n.path == "" || len(sources) > before:
 	case len(n.values) == 1:
-		source := Source{n.path, n.values[0].From, n.values[0].counted}
+		source := Source{n.path, n.values[0].From, n.values[0].counted, n.hasExtreme()}
 		if source.Counter {
 			source.From = n.counter.newest.of.source()
 		}

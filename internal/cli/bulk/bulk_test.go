@@ -308,8 +308,13 @@ func TestSkipExistingKnowsTheValuesOfOtherChunks(t *testing.T) {
 		t.Run("the member has "+name, func(t *testing.T) {
 			depot, held := startMember(t).client(t), slices.Concat(crews, already)
 			mustImport(t, depot, held, parallel, Tally{Imported: int64(len(held))})
-			mustImport(t, depot, slices.Concat(first, wagons(1000), last), Options{Parallel: 1, SkipExisting: true},
-				Tally{Imported: int64(1004 - len(already)), Skipped: int64(4 + len(already))})
+			lines, opts := slices.Concat(first, wagons(1000), last), Options{Parallel: 1, SkipExisting: true, Rejects: io.Discard}
+			if already != nil { // a crew may have removed the others
+				mustImport(t, depot, lines, opts, Tally{Imported: 1000, Skipped: 6, Rejected: 2})
+				wantExport(t, depot, slices.Concat(held, wagons(1000)))
+				return
+			}
+			mustImport(t, depot, lines, opts, Tally{Imported: 1004, Skipped: 4})
 			wantExport(t, depot, slices.Concat(crews, wagons(1000), []string{first[0], last[0], `{"key":"a","doc":{"axle":"cracked","pads":"new"}}`}))
 		})
 	}
@@ -329,16 +334,19 @@ func TestSkipExistingLooksUpKeysThoughTheMemberWasEmpty(t *testing.T) {
 	wantExport(t, crew, append(wagons(1000), `{"key":"z","value":"the crew's"}`))
 }
 
-func TestSkipExistingTellsARemovedFieldFromAnInterruptedRun(t *testing.T) {
+func TestSkipExistingBringsNoRemovedFieldBack(t *testing.T) {
 	const fit, bay = `{"status":"fit","parts":{"axle":true,"pad":true}}`, `{"status":"fit","bay":1}`
 	const both = `{"bay":1,"parts":{"axle":true,"pad":true},"status":"fit"}`
 	of := func(doc string) []string { return []string{`{"key":"k","doc":` + doc + `}`} }
-	for name, c := range map[string]struct{ held, removal, want string }{
-		"a field was removed":       {both, `{"parts":{"pad":null}}`, `{"bay":1,"parts":{"axle":true},"status":"fit"}`},
-		"an object was emptied":     {both, `{"parts":{"pad":null,"axle":null}}`, `{"bay":1,"parts":{},"status":"fit"}`},
-		"no line had been written":  {`{}`, `{}`, both},
-		"one line had been written": {fit, `{}`, both},
-		"the other had been":        {bay, `{}`, both},
+	for name, c := range map[string]struct {
+		held, removal, want string
+		err                 error
+	}{
+		"a field was removed":   {both, `{"parts":{"pad":null}}`, `{"bay":1,"parts":{"axle":true},"status":"fit"}`, nil},
+		"an object was emptied": {both, `{"parts":{"pad":null,"axle":null}}`, `{"bay":1,"parts":{},"status":"fit"}`, nil},
+		"no line is there":      {`{}`, `{}`, `{}`, errPartlyThere},
+		"one line is there":     {both, `{"bay":null}`, `{"parts":{"axle":true,"pad":true},"status":"fit"}`, errPartlyThere},
+		"the other is there":    {bay, `{}`, `{"bay":1,"status":"fit"}`, errPartlyThere},
 	} {
 		for _, apart := range []int{0, 1000} {
 			t.Run(fmt.Sprint(name, ", of lines ", apart, " apart"), func(t *testing.T) {
@@ -350,7 +358,9 @@ func TestSkipExistingTellsARemovedFieldFromAnInterruptedRun(t *testing.T) {
 				_, err = depot.Patch(t.Context(), "k", json.RawMessage(c.removal), doc.Context)
 				must(t, err)
 				_, err = Import(t.Context(), depot, file(slices.Concat(of(fit), wagons(apart), of(bay))), Options{Parallel: 4, SkipExisting: true})
-				must(t, err)
+				if !errors.Is(err, c.err) {
+					t.Errorf("it returned %v, want %v", err, c.err)
+				}
 				if doc, err = depot.GetDoc(t.Context(), "k"); err != nil || string(doc.Doc) != c.want {
 					t.Errorf("got %s and %v, want %s", doc.Doc, err, c.want)
 				}
@@ -506,12 +516,14 @@ func TestACounterIsSparedThoughItIsMadeAfterItsDocumentWasLookedUp(t *testing.T)
 	}{
 		"one line":      {[]string{pads}, 2, parallel, `{"bay":1,"pads":5}`, Tally{Skipped: 1, Counters: 1}},
 		"a later line":  {[]string{`{"key":"k","doc":{"a":1}}`, pads}, 3, parallel, `{"a":1,"bay":1,"pads":5}`, Tally{Imported: 1, Skipped: 1, Counters: 1}},
-		"skip existing": {[]string{bay, `{"key":"k","doc":{"a":1}}`}, 2, Options{Parallel: 1, SkipExisting: true}, `{"bay":1,"pads":5}`, Tally{Skipped: 2}},
+		"skip existing": {[]string{bay, `{"key":"k","doc":{"a":1}}`}, 2, Options{Parallel: 1, SkipExisting: true}, `{"pads":5}`, Tally{Skipped: 2}},
 	} {
 		for before := 1; before <= c.batches; before++ {
 			t.Run(fmt.Sprint(name, ", before batch ", before), func(t *testing.T) {
 				m := startMember(t)
-				mustImport(t, m.client(t), []string{bay}, parallel, Tally{Imported: 1})
+				if !c.opts.SkipExisting { // which would write no batch for a document that exists
+					mustImport(t, m.client(t), []string{bay}, parallel, Tally{Imported: 1})
+				}
 				depot := withCrew(t, m, func(crew *client.Client, batch int) (err error) {
 					if batch == before {
 						_, err = crew.Patch(t.Context(), "k", json.RawMessage(`{"pads":{"$inc":5}}`), "")

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -37,7 +38,7 @@ func patchesOf(doc client.Document) ([]json.RawMessage, error) {
 	if doc.Partial {
 		return nil, fmt.Errorf("the document %s is too large to read whole: remove some of its fields, or take a backup", doc.Key)
 	}
-	patches := []json.RawMessage{doc.Doc}
+	patches := split(doc.Doc)
 	for _, c := range doc.Conflicts {
 		for _, v := range c.Values {
 			if string(v.Value) == "null" { // an import would show the estimate beside it as certain
@@ -53,12 +54,43 @@ func patchesOf(doc client.Document) ([]json.RawMessage, error) {
 	return patches, nil
 }
 
+// split returns patches that together make an object. A member counts a document without its punctuation, so a full one needs two.
+func split(object json.RawMessage) (patches []json.RawMessage) {
+	var members map[string]json.RawMessage
+	if len(object) <= document.BytesMax || json.Unmarshal(object, &members) != nil {
+		return []json.RawMessage{object}
+	}
+	room := document.BytesMax / 2
+	first := takeFields(members, &room)
+	return []json.RawMessage{spell(first), spell(members)}
+}
+
+// takeFields moves out of an object those of its fields, at any depth, for which there is room.
+func takeFields(members map[string]json.RawMessage, room *int) map[string]json.RawMessage {
+	taken := map[string]json.RawMessage{}
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		var inner map[string]json.RawMessage
+		if size := len(name) + len(members[name]); size <= *room {
+			taken[name], *room = members[name], *room-size
+			delete(members, name)
+		} else if json.Unmarshal(members[name], &inner) == nil {
+			if some := takeFields(inner, room); len(some) > 0 {
+				taken[name], members[name] = spell(some), spell(inner)
+			}
+		}
+	}
+	return taken
+}
+
 // facts are the values that a document's fields have, by a fingerprint of the
 // field's path. That a field is an object is one of them.
 type facts map[fingerprint][]fingerprint
 
 // root is the field that is the document itself.
 var root fingerprint = sha256.Sum256(nil)
+
+// isObject is the value of a field that is an object.
+var isObject fingerprint = sha256.Sum256(nil)
 
 // factsIn returns those of a patch that has been checked.
 func factsIn(patch json.RawMessage) facts {
@@ -84,6 +116,27 @@ func (f facts) add(path string, value json.RawMessage) {
 	for name, member := range members {
 		f.add(path+strconv.Quote(name), member)
 	}
+}
+
+// lacking returns the part of a value that f does not have, less its nulls, or nil if there is none.
+func (f facts) lacking(path string, value json.RawMessage) json.RawMessage {
+	var members map[string]json.RawMessage
+	if !bytes.HasPrefix(value, []byte("{")) || json.Unmarshal(value, &members) != nil {
+		own := facts{}
+		if own.add(path, value); f.has(own) {
+			return nil
+		}
+		return value
+	}
+	for name, member := range members {
+		if members[name] = f.lacking(path+strconv.Quote(name), member); members[name] == nil {
+			delete(members, name)
+		}
+	}
+	if len(members) == 0 && slices.Contains(f[sha256.Sum256([]byte(path))], isObject) {
+		return nil
+	}
+	return spell(members)
 }
 
 func (f facts) merge(other facts) {
@@ -135,7 +188,7 @@ func (im *importer) looksNew() bool {
 
 // merge looks up the lines' documents, and writes what those lack.
 func (p *patcher) merge(ctx context.Context, chunk []line) error {
-	im, contested := p.im, p.contested
+	im := p.im
 	if len(chunk) == 0 {
 		return nil
 	}
@@ -155,19 +208,16 @@ func (p *patcher) merge(ctx context.Context, chunk []line) error {
 	}
 	// The only line of a new document has nothing to be compared with.
 	isNew := func(l line) bool { return held[l.key] == nil && lines[l.key] == 1 && im.waiting == nil }
-	// A line is written whole. So a document has been edited if it has more than the lines that it has whole.
-	given, whole := map[string]facts{}, map[string]facts{}
+	given := map[string]facts{}
 	for i := range chunk {
 		l := &chunk[i]
 		if isNew(*l) {
 			continue
 		}
 		if l.fields = factsIn(l.value); given[l.key] == nil {
-			given[l.key], whole[l.key] = facts{}, facts{root: l.fields[root]}
+			given[l.key] = facts{}
 		}
-		if given[l.key].merge(l.fields); held[l.key].has(l.fields) {
-			whole[l.key].merge(l.fields)
-		}
+		given[l.key].merge(l.fields)
 	}
 	var present, lacking, waiting []line
 	for _, l := range chunk {
@@ -176,16 +226,17 @@ func (p *patcher) merge(ctx context.Context, chunk []line) error {
 			lacking = append(lacking, l)
 		case held[l.key].has(l.fields):
 			present = append(present, l)
-		case im.waiting != nil && !whole[l.key].has(held[l.key]):
+		case im.waiting != nil && held[l.key] != nil:
 			waiting = append(waiting, l)
 		default:
 			lacking = append(lacking, l)
 		}
 	}
 	if im.waiting != nil {
-		im.waiting.note(append(present, lacking...))
+		im.waiting.note(present) // a line is written whole, so a crew has edited a document that has only part of one
+		im.waiting.noteWritten(lacking)
 	}
-	if lacking, err = im.spareCounters(ctx, lacking, held); err == nil && len(waiting) > 0 {
+	if lacking, err = im.reduce(ctx, lacking, held); err == nil && len(waiting) > 0 {
 		err = im.waiting.add(waiting, func(key string) []fingerprint { return held[key].marks(key) })
 	}
 	if err != nil {
@@ -196,14 +247,11 @@ func (p *patcher) merge(ctx context.Context, chunk []line) error {
 	// A patch without a context may not name a field that exists. That of an
 	// empty patch has seen nothing else, so a patch with it replaces nothing.
 	var empty []line
-	for _, l := range lacking {
+	for i, l := range lacking {
 		if lines[l.key] > 1 || lines[l.key] == 1 && held[l.key] != nil {
 			empty, lines[l.key] = append(empty, line{key: l.key, value: []byte("{}"), isDoc: true}), 0
 		}
-		if held[l.key].contradicts(l.fields) && !given[l.key].has(held[l.key]) && !contested[l.key] {
-			contested[l.key] = true
-			im.add(Tally{Conflicts: 1})
-		}
+		lacking[i].contests = held[l.key].contradicts(l.fields) && !given[l.key].has(held[l.key])
 	}
 	return p.write(ctx, lacking, empty)
 }

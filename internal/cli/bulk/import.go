@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,10 +21,12 @@ import (
 // Options tunes an import.
 type Options struct {
 	Parallel int // chunks in flight, at least 1
-	// SkipExisting leaves alone a key that has a value which the input lacks, and a document that has only part of a line.
-	// Without it, the input's value joins that one as a sibling.
+	// SkipExisting leaves alone a key that had any value before this run.
+	// Without it, the input's value joins any other as a sibling.
 	// The flag in cli/records/import.go says why it is off, and when to use it; see journal/import.md.
 	SkipExisting bool
+	// BehindFor is how long to wait for a replica that says it is behind. The import then stops with [ErrBehind].
+	BehindFor time.Duration
 
 	// Key makes a document of each row of a CSV, or of each JSON object. If it is nil, the input has the form of an export.
 	Key        *KeyTemplate
@@ -45,6 +48,7 @@ type Tally struct {
 	Skipped   int64  `json:"skipped"`                       // values that were not
 	Conflicts int64  `json:"conflicts"`                     // keys that were given a sibling of a value they already had
 	Counters  int64  `json:"counters"`                      // counters that were left alone, though the input has another count
+	Extremes  int64  `json:"extremes,omitempty"`            // likewise, fields that have a $max or $min
 	Rejected  int64  `json:"rejected"`                      // records that went to Options.Rejects
 	Nulls     int64  `json:"nulls"`                         // fields that were left out for being null, which a document cannot hold
 	FirstNull string `json:"-"`                             // the path and place of the first of them
@@ -81,7 +85,11 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 	if err != nil {
 		return Tally{}, err
 	}
-	im := &importer{depot: depot, opts: opts, wasEmpty: wasEmpty && !opts.SkipExisting}
+	im := &importer{depot: depot, opts: opts}
+	im.wasEmpty = wasEmpty && !opts.SkipExisting && !im.behind()
+	if err := im.awaitCurrent(ctx); err != nil {
+		return Tally{}, err
+	}
 	im.refused.tell = opts.Refused
 	if opts.Rejects != nil {
 		im.rejects = newRejectsFile(opts.Rejects)
@@ -128,14 +136,23 @@ func isEmpty(ctx context.Context, depot *client.Client, template *KeyTemplate) (
 	return len(first.Items) == 0 && first.Next == "", err
 }
 
-// importWaiting imports the lines that waited, if their keys' other values have all turned up in the input.
+var errPartlyThere = errors.New("the key has only some of its lines: a crew has removed this one, or an earlier import was interrupted. " +
+	"If it should be there, import it without --skip-existing")
+
+// importWaiting imports the lines that waited, if this run has written all that their keys had.
 func (im *importer) importWaiting(ctx context.Context) error {
 	waiting, conflicts := im.waiting, im.tally.Conflicts
 	im.waiting = nil
 	defer func() { im.tally.Conflicts = conflicts }() // those values are the input's own
-	return waiting.settle(func(lines []line, wanted bool) error {
-		if wanted {
+	return waiting.settle(func(lines []line, v verdict) (err error) {
+		switch v {
+		case fromThisRun:
 			return im.importChunk(ctx, lines)
+		case fromEither:
+			for _, l := range lines {
+				err = cmp.Or(err, im.rejectRefused(l, errPartlyThere))
+			}
+			return err
 		}
 		im.add(Tally{Skipped: int64(len(lines))})
 		return nil
@@ -143,6 +160,9 @@ func (im *importer) importWaiting(ctx context.Context) error {
 }
 
 func (im *importer) importChunk(ctx context.Context, chunk []line) error {
+	if err := im.awaitCurrent(ctx); err != nil {
+		return err
+	}
 	var values, documents []line
 	for _, l := range chunk {
 		if !l.isDoc {
@@ -171,10 +191,10 @@ func (im *importer) importValues(ctx context.Context, chunk []line) (err error) 
 	}
 	p := plan{lacking: chunk}
 	if !im.wasEmpty {
-		p, err = im.plan(ctx, chunk)
+		p, err = im.plan(ctx, chunk, false)
 	}
 	if err == nil && len(p.lacking) > 0 && len(p.lacking) < len(chunk) {
-		p, err = im.plan(ctx, chunk)
+		p, err = im.plan(ctx, chunk, false)
 	}
 	if err != nil {
 		return err
@@ -184,7 +204,8 @@ func (im *importer) importValues(ctx context.Context, chunk []line) (err error) 
 
 // carryOut does what is planned for so many of a chunk's lines.
 func (im *importer) carryOut(ctx context.Context, p plan, chunk []line, lines, turn int) error {
-	if len(p.waiting) > 0 {
+	if im.waiting != nil {
+		im.waiting.noteWritten(p.lacking)
 		if err := im.waiting.add(p.waiting, p.others.marks); err != nil {
 			return err
 		}
@@ -254,7 +275,7 @@ func (im *importer) write(ctx context.Context, chunk, batch []line, turn int) er
 
 // planAgain deals with a batch as if its keys had not been looked up before. It returns errCounted if all goes well.
 func (im *importer) planAgain(ctx context.Context, chunk, batch []line, turn int) error {
-	p, err := im.plan(ctx, chunk) // or a key's other lines would be taken for this one, or for a crew's
+	p, err := im.plan(ctx, chunk, true) // or a key's other lines would be taken for this one, or for a crew's
 	if err != nil {
 		return err
 	}
@@ -301,6 +322,7 @@ func (im *importer) add(t Tally) {
 	im.tally.Skipped += t.Skipped
 	im.tally.Conflicts += t.Conflicts
 	im.tally.Counters += t.Counters
+	im.tally.Extremes += t.Extremes
 	im.tally.Rejected += t.Rejected
 }
 

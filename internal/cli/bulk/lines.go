@@ -26,7 +26,11 @@ type line struct {
 	place datafile.Place
 	key   string
 	value []byte
+	// whole is the value as the file has it, if some fields have been taken out.
+	whole []byte
 	isDoc bool
+	// contests says that a document's line would conflict with a value that the input lacks.
+	contests bool
 	// ifAbsent says that a value may be written only while its key has none.
 	ifAbsent bool
 	// fields are a document's. They are found only if it must be compared with the replica's.

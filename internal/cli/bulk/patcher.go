@@ -31,7 +31,7 @@ type expectation struct {
 	facts    facts  // those that were looked up, and those that have been written since
 	etag     string // from the last read
 	outdated bool   // it may have been written since
-	tried    []byte // the fields that a dry run would have written
+	tried    []byte // the fields that a rehearsal would have written so far
 }
 
 func (im *importer) newPatcher(contested map[string]bool, earlier int) *patcher {
@@ -50,12 +50,33 @@ func (p *patcher) of(key string) *expectation {
 }
 
 // write writes the empty patches, and then each lacking line, with the context of its key's empty patch if it has one.
+// An empty patch would outlive a line that is refused, so the lines are screened first.
 func (p *patcher) write(ctx context.Context, lacking, empty []line) error {
+	if len(empty) == 0 && !p.im.opts.DryRun {
+		return p.writeLines(ctx, lacking)
+	}
+	lacking, seeds, err := p.rehearse(ctx, lacking)
+	if err != nil {
+		return err
+	}
+	for _, l := range lacking {
+		if l.contests && !p.contested[l.key] {
+			p.contested[l.key] = true
+			p.im.add(Tally{Conflicts: 1})
+		}
+	}
 	if p.im.opts.DryRun {
-		return p.try(ctx, lacking)
-	} else if err := p.writeEmpty(ctx, empty); invalid(err) {
-		return p.writeSeeded(ctx, lacking, empty)
-	} else if err != nil {
+		p.im.add(Tally{Imported: int64(len(lacking))})
+		return nil
+	}
+	keys := keysOf(lacking)
+	rejected := func(l line) bool { _, kept := slices.BinarySearch(keys, l.key); return !kept }
+	for _, batch := range batches(slices.DeleteFunc(seeds, func(l line) bool { return rejected(l) || string(l.value) == "{}" })) {
+		if err := p.writeSeeds(ctx, batch); err != nil {
+			return err
+		}
+	}
+	if err := p.writeEmpty(ctx, slices.DeleteFunc(empty, rejected)); err != nil {
 		return err
 	}
 	return p.writeLines(ctx, lacking)

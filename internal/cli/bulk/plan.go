@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"slices"
 
 	"depotledger.example/depot/client"
@@ -47,26 +48,30 @@ func (h holdings) marks(key string) (marks []fingerprint) {
 type plan struct {
 	lacking   []line
 	conflicts int64
-	// waiting are lacking too, but their keys have the other values, which the chunk has not.
+	// waiting are lacking too, but their keys have some values already, which are the others.
 	waiting []line
 	others  holdings
 }
 
-func (im *importer) plan(ctx context.Context, chunk []line) (plan, error) {
+// plan looks up a chunk. If it has been planned before, those of its values that the replica has may be this run's own.
+func (im *importer) plan(ctx context.Context, chunk []line, again bool) (plan, error) {
 	held := holdings{}
 	if err := im.lookUpValues(ctx, chunk, held.add); err != nil {
 		return plan{}, err
 	}
-	absent := map[string]bool{}
+	absent, others := map[string]bool{}, holdings{}
+	for key, values := range held {
+		others[key] = maps.Clone(values)
+	}
 	for _, l := range chunk {
 		absent[l.key] = len(held[l.key]) == 0
 	}
 	lacking := slices.DeleteFunc(slices.Clone(chunk), held.take)
 	// What is left in held is not in the chunk.
-	p, contested := plan{others: held}, map[string]bool{}
+	p, contested := plan{others: others}, map[string]bool{}
 	for _, l := range lacking {
 		other := len(held[l.key]) > 0
-		if other && im.waiting != nil {
+		if (other || !again && len(others[l.key]) > 0) && im.waiting != nil {
 			p.waiting = append(p.waiting, l)
 			continue
 		} else if other {
@@ -81,14 +86,14 @@ func (im *importer) plan(ctx context.Context, chunk []line) (plan, error) {
 
 func (im *importer) lookUpValues(ctx context.Context, chunk []line, found func(client.Item)) error {
 	return lookUp(keysOf(chunk), found, func(keys []string) ([]client.Item, error) {
-		records, err := im.depot.Read(ctx, client.Keys{Values: keys})
+		records, err := im.read(ctx, client.Keys{Values: keys})
 		return records.Values, err
 	})
 }
 
 func (im *importer) lookUpDocuments(ctx context.Context, chunk []line, found func(client.Document)) error {
 	return lookUp(keysOf(chunk), found, func(keys []string) ([]client.Document, error) {
-		records, err := im.depot.Read(ctx, client.Keys{Docs: keys})
+		records, err := im.read(ctx, client.Keys{Docs: keys})
 		if slices.ContainsFunc(records.Docs, client.Document.Exists) {
 			im.docFound.Store(true)
 		} else {

@@ -62,6 +62,9 @@ func (im *importer) rejectRefused(l line, why error) error {
 		im.refused.add(fmt.Errorf("%v, of %s: %w", l.place, l.key, why))
 		return nil
 	}
+	if l.whole != nil {
+		l.value = l.whole
+	}
 	text := l.value // its own text is not kept, so it is spelled as this import would read it
 	if !l.isDoc {
 		text = spell(valueLine{l.key, client.NewJSONValue(l.value)})

@@ -111,11 +111,10 @@ func (p *patcher) writeValid(ctx context.Context, batch []line, refusal error) e
 	return cmp.Or(p.writeLines(ctx, valid), errCounted)
 }
 
-// try is write for a dry run.
-func (p *patcher) try(ctx context.Context, lacking []line) error {
-	lacking, seeds, err := p.chooseSeeds(ctx, lacking)
-	if err != nil {
-		return err
+// rehearse rejects the lines that a schema would refuse, and writes nothing. It returns the others, and the seeds that they need.
+func (p *patcher) rehearse(ctx context.Context, lacking []line) (passed, seeds []line, err error) {
+	if lacking, seeds, err = p.chooseSeeds(ctx, lacking); err != nil {
+		return nil, nil, err
 	}
 	for _, seed := range seeds {
 		p.of(seed.key).tried = seed.value
@@ -123,14 +122,17 @@ func (p *patcher) try(ctx context.Context, lacking []line) error {
 	for _, batch := range batches(lacking) {
 		valid, err := p.screen(ctx, batch)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		for _, l := range valid {
 			p.of(l.key).tried = overlay(p.of(l.key).tried, l.value)
 		}
-		p.im.add(Tally{Imported: int64(len(valid))})
+		passed = append(passed, valid...)
 	}
-	return nil
+	for _, l := range lacking {
+		p.of(l.key).tried = nil
+	}
+	return passed, seeds, nil
 }
 
 // chooseSeeds returns a valid first patch for each new document that has several lines, and rejects the lines of one that has none.
@@ -168,25 +170,6 @@ func (p *patcher) chooseSeeds(ctx context.Context, lacking []line) (rest, seeds 
 		choices, refusals = choices[n:], refusals[n:]
 	}
 	return slices.DeleteFunc(slices.Clone(lacking), func(l line) bool { return byKey[l.key] == nil }), seeds, err
-}
-
-// writeSeeded is write for when a schema has refused an empty document.
-func (p *patcher) writeSeeded(ctx context.Context, lacking, empty []line) error {
-	lacking, seeds, err := p.chooseSeeds(ctx, lacking)
-	if err != nil {
-		return err
-	}
-	for _, batch := range batches(seeds) {
-		if err := p.writeSeeds(ctx, batch); err != nil {
-			return err
-		}
-	}
-	keys := keysOf(lacking)
-	empty = slices.DeleteFunc(empty, func(l line) bool { _, kept := slices.BinarySearch(keys, l.key); return !kept })
-	if err := p.writeEmpty(ctx, empty); err != nil {
-		return err
-	}
-	return p.writeLines(ctx, lacking)
 }
 
 // writeSeeds leaves alone a document that a crew has made meanwhile. The review of its lines then plans them again.

@@ -129,6 +129,9 @@ func (s *source) parse(record *parsed) {
 	if record.fault = err; err == nil && l.isDoc {
 		record.nulls, record.fault = inspect(l.value)
 	}
+	if len(record.nulls) > 0 { // or a schema would be asked about them
+		l.value = facts{}.lacking("", l.value)
+	}
 }
 
 // note is given the records in their order, and returns what is wrong with each.

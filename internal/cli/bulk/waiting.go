@@ -14,8 +14,8 @@ import (
 	"depotledger.example/depot/internal/cli/datafile"
 )
 
-// A waitingList holds the lines whose keys have a value that their chunk lacks. Whether the input lacks it
-// too is known only at its end, since a key's lines may lie anywhere. It is kept in files, to bound memory.
+// A waitingList holds the lines whose keys have some values already. Whether those are the input's
+// is known only at its end, since a key's lines may lie anywhere. It is kept in files, to bound memory.
 type waitingList struct {
 	given, waiting *os.File
 
@@ -24,7 +24,7 @@ type waitingList struct {
 	encoder     *gob.Encoder
 }
 
-// A waiter is the lines that one key lacks, and the marks of its values that were not among the chunk's.
+// A waiter is the lines that one key lacks, and the marks of the values that it had.
 type waiter struct {
 	Key      string
 	Document bool
@@ -38,12 +38,8 @@ func mark(key string, field, value fingerprint) fingerprint {
 	return sha256.Sum256(slices.Concat(field[:], value[:], []byte(key)))
 }
 
-// marks leaves out that the document exists, since an interrupted run may have made it empty.
 func (f facts) marks(key string) (marks []fingerprint) {
 	for field, values := range f {
-		if field == root {
-			continue
-		}
 		for _, value := range values {
 			marks = append(marks, mark(key, field, value))
 		}
@@ -74,16 +70,37 @@ func (w *waitingList) close() {
 	_, _ = w.given.Close(), w.waiting.Close()
 }
 
-// note records that the values of these lines are no sign of a crew's edit.
+// asWritten turns a value's mark into the one which says that this run has written it.
+func asWritten(m fingerprint) fingerprint { return sha256.Sum256(m[:]) }
+
+// note records that the input has the values of these lines.
 func (w *waitingList) note(lines []line) {
+	w.record(lines, func(m fingerprint) fingerprint { return m })
+}
+
+// noteWritten records that this run is about to write these lines.
+func (w *waitingList) noteWritten(lines []line) { w.record(lines, asWritten) }
+
+func (w *waitingList) record(lines []line, as func(fingerprint) fingerprint) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, l := range lines {
 		for _, m := range l.marks() {
+			m = as(m)
 			_, _ = w.givenBuffer.Write(m[:]) // its flush reports a failure
 		}
 	}
 }
+
+// A verdict says where the values that a waiter's key had have come from.
+type verdict int
+
+const (
+	fromThisRun verdict = iota
+	fromACrew           // the input lacks one of them
+	// fromEither is for some of the input's own. An earlier run was interrupted, or a crew has removed the others.
+	fromEither
+)
 
 // add puts lines on the list, with the marks that others gives for each of their keys.
 func (w *waitingList) add(lines []line, others func(key string) []fingerprint) error {
@@ -107,8 +124,8 @@ func (w *waitingList) add(lines []line, others func(key string) []fingerprint) e
 	return nil
 }
 
-// settle calls decided with each waiter's lines, and whether the input has all the values that their key had.
-func (w *waitingList) settle(decided func(lines []line, wanted bool) error) error {
+// settle calls decided with each waiter's lines, and the verdict on their key.
+func (w *waitingList) settle(decided func(lines []line, v verdict) error) error {
 	_, err := w.waiting.Seek(0, io.SeekStart)
 	if err = errors.Join(err, w.givenBuffer.Flush()); err != nil {
 		return err
@@ -123,12 +140,23 @@ func (w *waitingList) settle(decided func(lines []line, wanted bool) error) erro
 			return err
 		}
 		for _, entry := range waiters {
-			wanted := !slices.ContainsFunc(entry.Others, func(m fingerprint) bool { return foreign[m] })
-			if err := decided(entry.lines(), wanted); err != nil {
+			if err := decided(entry.lines(), entry.judge(foreign)); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+func (entry waiter) judge(foreign map[fingerprint]bool) verdict {
+	v := fromThisRun
+	for _, m := range entry.Others {
+		if foreign[asWritten(m)] && foreign[m] {
+			return fromACrew
+		} else if foreign[asWritten(m)] {
+			v = fromEither
+		}
+	}
+	return v
 }
 
 // nextWaiters reads as many as a chunk has room for.
@@ -148,13 +176,14 @@ func nextWaiters(decoder *gob.Decoder) (waiters []waiter, _ error) {
 	return waiters, nil
 }
 
-// foreign returns those of the waiters' other values that the input does not have.
+// foreign returns those marks of the waiters' other values that have not been noted.
 func (w *waitingList) foreign(waiters []waiter) (map[fingerprint]bool, error) {
 	foreign := map[fingerprint]bool{}
 	for _, entry := range waiters {
 		for _, m := range entry.Others {
-			foreign[m] = true
+			foreign[m], foreign[asWritten(m)] = true, true
 		}
+		delete(foreign, mark(entry.Key, root, isObject)) // every line of a document has that
 	}
 	if _, err := w.given.Seek(0, io.SeekStart); err != nil {
 		return nil, err

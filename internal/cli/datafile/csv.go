@@ -20,7 +20,7 @@ import (
 type CSVOptions struct {
 	Delimiter  rune     // a comma, if zero
 	Required   []string // columns that the header must have
-	Numbers    []string // columns whose cells are numbers. An empty one is null
+	Numbers    []string // columns whose cells are numbers, or lists of them with commas between. An empty cell is null
 	KeepTotals bool     // takes a row that looks like a spreadsheet's totals for a record
 }
 
@@ -62,7 +62,7 @@ type column struct {
 func (r *csvReader) row() (Record, []string, error) {
 	for {
 		cells, err := r.rows.Read()
-		malformed, isMalformed := errors.AsType[*csv.ParseError](err)
+		_, isMalformed := errors.AsType[*csv.ParseError](err)
 		if err == io.EOF {
 			return Record{}, nil, err
 		} else if err != nil && !isMalformed {
@@ -73,6 +73,18 @@ func (r *csvReader) row() (Record, []string, error) {
 		start := Place{Line: r.tape.line - int64(bytes.Count(text, []byte("\n")))}
 		record := Record{Place: start, Text: bytes.TrimRight(text, "\r\n")}
 		record.MayBeCut = !bytes.ContainsAny(text[max(len(text)-1, 0):], "\r\n\"")
+		if bytes.HasPrefix(text[len(record.Text):], []byte("\r\r")) { // the parser takes only one CR for a part of the line's end
+			cells, err = r.parse(record.Text, r.rows.TrimLeadingSpace)
+		}
+		if rest, marked := bytes.CutPrefix(record.Text, []byte("\ufeff")); marked && err != nil { // a joined file's quoted header
+			cells, err = r.parse(rest, r.rows.TrimLeadingSpace)
+		}
+		if err != nil && r.columns == nil && !unicode.IsSpace(r.rows.Comma) { // a header such as "id", "kind"
+			cells, err = r.parse(record.Text, true)
+			r.rows.TrimLeadingSpace = true
+		}
+		malformed, isMalformed := errors.AsType[*csv.ParseError](err)
+		restoreCRs(cells, record.Text)
 		if record.Err = CheckText(record.Text); record.Err == nil && isMalformed {
 			record.Err = fmt.Errorf(`%w: a cell that has a quote must be in quotes, with that one doubled, as in "5"" pipe"`, malformed.Err)
 		}
@@ -82,6 +94,33 @@ func (r *csvReader) row() (Record, []string, error) {
 		if record.Err != nil || slices.ContainsFunc(cells, isFilled) {
 			return record, cells, nil
 		}
+	}
+}
+
+// parse reads the text of one row again.
+func (r *csvReader) parse(text []byte, trimSpace bool) ([]string, error) {
+	if len(text) == 0 {
+		return nil, nil
+	}
+	row := csv.NewReader(bytes.NewReader(text))
+	row.Comma, row.TrimLeadingSpace = r.rows.Comma, trimSpace
+	return row.Read()
+}
+
+// restoreCRs puts back the CR of each CR LF inside a row's quoted cells, which the parser drops.
+func restoreCRs(cells []string, text []byte) {
+	if !bytes.Contains(text, []byte("\r\n")) {
+		return
+	}
+	for i, cell := range cells {
+		lines := strings.Split(cell, "\n")
+		for j := range len(lines) - 1 {
+			var line []byte
+			if line, text, _ = bytes.Cut(text, []byte("\n")); bytes.HasSuffix(line, []byte("\r")) {
+				lines[j] += "\r"
+			}
+		}
+		cells[i] = strings.Join(lines, "\n")
 	}
 }
 
@@ -136,7 +175,8 @@ func (r *csvReader) otherDelimiter(header []byte) string {
 func (r *csvReader) nameColumns(names []string, opts CSVOptions) error {
 	// In a file that is typed as "id, kind", the space belongs to the delimiter. The parser would take a tab for one too.
 	isTight := func(name string) bool { return !strings.HasPrefix(name, " ") }
-	r.rows.TrimLeadingSpace = len(names) > 1 && !slices.ContainsFunc(names[1:], isTight) && !unicode.IsSpace(r.rows.Comma)
+	r.rows.TrimLeadingSpace = r.rows.TrimLeadingSpace || len(names) > 1 && !slices.ContainsFunc(names[1:], isTight) && !unicode.IsSpace(r.rows.Comma)
+	opts.Numbers = splitLists(opts.Numbers, names)
 	numbered := map[string]int{}
 	for i := range names {
 		name := strings.TrimSpace(names[i])
@@ -156,10 +196,25 @@ func (r *csvReader) nameColumns(names []string, opts CSVOptions) error {
 	return nil
 }
 
+// splitLists splits at its commas each of some texts that is not a column's whole name.
+func splitLists(lists, header []string) (names []string) {
+	for _, list := range lists {
+		if slices.ContainsFunc(header, func(name string) bool { return strings.TrimSpace(name) == list }) {
+			names = append(names, list)
+		} else {
+			names = append(names, strings.Split(list, ",")...)
+		}
+	}
+	return names
+}
+
 func (r *csvReader) next() (Record, error) {
 	record, cells, err := r.row()
 	if err == nil && record.Err == nil {
 		record.Object, record.Err = r.objectOf(cells)
+	}
+	if record.Err == errReordered {
+		return Record{}, atLine(record.Line, record.Err)
 	}
 	return record, err
 }
@@ -167,8 +222,10 @@ func (r *csvReader) next() (Record, error) {
 func (r *csvReader) objectOf(cells []string) (_ []byte, err error) {
 	if len(cells) != len(r.columns) {
 		return nil, fmt.Errorf("the header has %d columns, and this row has %d", len(r.columns), len(cells))
-	} else if len(cells) > 1 && slices.EqualFunc(cells, r.columns, isNameOf) {
+	} else if slices.EqualFunc(cells, r.columns, isNameOf) {
 		return nil, errors.New("the row repeats the header, as when files are joined")
+	} else if r.hasEveryName(cells) {
+		return nil, errReordered
 	} else if label, ok := totalsLabel(cells); ok && !r.keepTotals {
 		return nil, fmt.Errorf("%q and numbers look like a row of totals: remove it, or give --keep-totals if it is a record", label)
 	}
@@ -193,7 +250,21 @@ func (r *csvReader) objectOf(cells []string) (_ []byte, err error) {
 	return r.object, nil
 }
 
-func isNameOf(cell string, c column) bool { return strings.Trim(cell, "\ufeff \t") == c.name }
+// errReordered ends a file, since every later row would have its cells under the wrong names.
+var errReordered = errors.New("the row repeats the header in another order, as when files are joined: import each by itself")
+
+func isNameOf(cell string, c column) bool {
+	return strings.EqualFold(strings.Trim(cell, "\ufeff \t"), c.name)
+}
+
+func (r *csvReader) hasEveryName(cells []string) bool {
+	for _, c := range r.columns {
+		if !slices.ContainsFunc(cells, func(cell string) bool { return isNameOf(cell, c) }) {
+			return false
+		}
+	}
+	return true
+}
 
 var (
 	wordForTotal = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum):?$`)

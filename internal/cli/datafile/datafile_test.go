@@ -133,7 +133,7 @@ func TestCSVIsReadExactlyOrItsFaultIsNamed(t *testing.T) {
 		{"", 0, nil},
 		{"id,n\n", 0, nil},
 		{"\r\nid, n,\r\n007, 1.50 ,\r\n,,\r\n\r\n\"a,\"\"b\"\"\r\nc\",,\r\n x ,-2e3,", 0,
-			[]string{`line 3: {"id":"007","n":1.50}`, `line 6: {"id":"a,\"b\"\nc","n":null}`, `line 8: {"id":" x ","n":-2e3}`}},
+			[]string{`line 3: {"id":"007","n":1.50}`, `line 6: {"id":"a,\"b\"\r\nc","n":null}`, `line 8: {"id":" x ","n":-2e3}`}},
 		{"id;n\na,b;1.25\nc;1,5\nd;1.250\n", ';',
 			[]string{`line 2: {"id":"a,b","n":1.25}`, `line 3: bad <c;1,5>: the column "n" has "1,5"`, `line 4: bad <d;1.250>: the column "n" has "1.250", whose point`}},
 		{"id,n\na\nb,1,2\nc,007\n5\" pipe,1\nZo\xeb,1\n\ufeffid,n\nz,1", 0, []string{
@@ -142,7 +142,12 @@ func TestCSVIsReadExactlyOrItsFaultIsNamed(t *testing.T) {
 			"line 7: bad <\ufeffid,n>: the row repeats the header", `line 8: {"id":"z","n":1}`}},
 		{"n, id\n1, \"a, b\"\n2, c", 0, []string{`line 2: {"n":1,"id":"a, b"}`, `line 3: {"n":2,"id":"c"}`}},
 		{"id,n,\na,1,lost", 0, []string{`line 2: bad <a,1,lost>: column 3 has "lost", and no name`}},
+		{"n,id\r\r\n1,a\r\r\n\r\r\n2,\"b\nc\r\n\"\r\r\n", 0, []string{`line 2: {"n":1,"id":"a"}`, `line 4: {"n":2,"id":"b\nc\r\n"}`}},
+		{"\"n\", \"id\"\n1, \"a, b\"\n", 0, []string{`line 2: {"n":1,"id":"a, b"}`}},
+		{"id,n\nID,N\n", 0, []string{"line 2: bad <ID,N>: the row repeats the header"}},
 
+		{"id,n\nn,id\n1,2\n", 0, []string{"stop at line 2: the row repeats the header in another order"}},
+		{"id,n\n\ufeff\"n\",\"id\"\n1,2\n", 0, []string{"stop at line 2: the row repeats the header in another order"}},
 		{"id;n\na;1", 0, []string{"stop at line 1: the header's cells are separated by semicolons"}},
 		{"\"id\";\"n\"\n", 0, []string{"stop at line 1: the header's cells are separated by semicolons"}},
 		{"id\tn\n", 0, []string{"stop at line 1: the header's cells are separated by tabs"}},

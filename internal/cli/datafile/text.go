@@ -87,7 +87,8 @@ func StartsAsJSON(text *bufio.Reader) bool {
 		if err != nil {
 			return false
 		} else if c := start[n-1]; bytes.IndexByte([]byte(space), c) < 0 {
-			return c == '{' || c == '['
+			start, _ = text.Peek(n + 1)
+			return c == '{' || c == '[' && len(bytes.Trim(start[n:], space+`{[]"`)) == 0 // and not a column's name, as in [No]
 		}
 	}
 }

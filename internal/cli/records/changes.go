@@ -42,12 +42,15 @@ func (c *ChangesCmd) Run(ctx context.Context, t *terminal.Terminal, depot *clien
 	if c.IncludeDocs {
 		opts = append(opts, client.IncludeDocs())
 	}
-	for waits := false; ; {
+	for begun := false; ; begun = true {
 		page, err := depot.Changes(ctx, c.After, c.Prefix, changesPage, opts...)
 		if gap, refused := errors.AsType[*client.Error](err); refused && gap.Resume != "" {
 			t.Notef("to go on after the gap: --after %s", gap.Resume)
 		}
 		if err != nil && !(c.Follow && ctx.Err() != nil) {
+			if begun && !errors.Is(err, client.ErrPositionGone) {
+				t.Notef("to go on from here: --after %s", c.After)
+			}
 			return err
 		}
 		for _, e := range page.Edits {
@@ -65,8 +68,8 @@ func (c *ChangesCmd) Run(ctx context.Context, t *terminal.Terminal, depot *clien
 			t.Notef("to go on from here: --after %s", c.After)
 			return nil
 		}
-		if c.Follow && !waits { // from the second call, so that Ctrl-C has a position to print
-			opts, waits = append(opts, client.Wait(changesWait)), true
+		if c.Follow && !begun { // from the second call, so that Ctrl-C has a position to print
+			opts = append(opts, client.Wait(changesWait))
 		}
 	}
 }

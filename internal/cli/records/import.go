@@ -26,14 +26,14 @@ const importPatience = 2 * time.Minute
 type ImportCmd struct {
 	File       string            `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
 	Key        *bulk.KeyTemplate `placeholder:"TEMPLATE" help:"Make a document of each row or object, under a key such as 'part/{serial}'."`
-	Number     []string          `placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
+	Number     []string          `sep:"none" placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
 	Delimiter  delimiter         `placeholder:"CHAR" help:"What separates a CSV's cells, if not a comma: ';', '|' or tab."`
 	KeepTotals bool              `help:"Import a CSV's row of 'Total' and numbers, which is otherwise a bad record."`
 	Rejects    string            `placeholder:"FILE" predictor:"file" help:"Go on past bad records, and write each here, with its line and the cause."`
 	DryRun     bool              `help:"Check the whole file, and say what would be imported. Write nothing."`
 	// SkipExisting keeps an old file from bringing back, as siblings, values that crews have since replaced; that gain was not measured. It is off
 	// since it leaves lines out. Turn it on to repeat an import into a cluster that is in use. See journal/import.md.
-	SkipExisting bool `help:"Leave alone any key that has a value which is not in the file, or only part of a line."`
+	SkipExisting bool `help:"Leave alone any key that has a value already."`
 	Parallel     int  `default:"8" help:"How many batches to send at once."`
 	target.Remote
 }
@@ -76,6 +76,7 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 	if _, err := depot.Status(ctx); err != nil { // A wrong address deserves no patience.
 		return err
 	}
+	behindFor := c.RetryFor
 	c.RetryFor = max(c.RetryFor, importPatience)
 	depot, err := c.ConnectTo(c.URL)
 	if err != nil {
@@ -101,7 +102,7 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 			}
 		}
 		tally, err = bulk.Import(ctx, depot, io.TeeReader(in, bar), bulk.Options{
-			Parallel: c.Parallel, SkipExisting: c.SkipExisting, DryRun: c.DryRun, Rejects: rejects, Refused: refused,
+			Parallel: c.Parallel, BehindFor: behindFor, SkipExisting: c.SkipExisting, DryRun: c.DryRun, Rejects: rejects, Refused: refused,
 			Key: c.Key, Delimiter: rune(c.Delimiter), Numbers: c.Number, KeepTotals: c.KeepTotals,
 		})
 		return err
@@ -110,6 +111,9 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 	switch {
 	case errors.Is(err, bulk.ErrNumbersInJSON):
 		return &exit.Failure{Err: err, Code: exit.Usage}
+	case errors.Is(err, bulk.ErrBehind) && !errors.Is(err, client.ErrOutcomeUnknown):
+		const try = "again once depot status shows that it has caught up, or a longer --retry-for"
+		return exit.Fail(exit.Unavailable, try, "import stopped after saving %s: %w", display.Count(tally.Imported, "value"), err)
 	case err != nil && c.DryRun:
 		return fmt.Errorf("nothing was written. The trial passed %s, and found faults: %w", display.Count(tally.Imported, "value"), err)
 	case err != nil:
@@ -154,6 +158,9 @@ func (c *ImportCmd) noteOmissions(t *terminal.Terminal, tally bulk.Tally) {
 	}
 	if tally.FirstLost > 0 {
 		t.Notef("line %d: %v", tally.FirstLost, datafile.ErrLostCharacter)
+	}
+	if tally.Extremes > 0 {
+		t.Notef("left %s with a $max or $min unchanged, though the file has another value: set one with depot patch", display.Count(tally.Extremes, "field"))
 	}
 	if tally.Counters > 0 {
 		t.Notef("left %s unchanged, though the file has another count: set a counter with depot patch", display.Count(tally.Counters, "counter"))

@@ -46,7 +46,7 @@ func (s space) scan(ctx context.Context, depot *client.Client, q client.Query) i
 			doc, docErr, more = nextDoc()
 		}
 		docsBefore := func(key string) bool {
-			for ; more && (key == "" || doc.Key != key && (doc.Key > key) == q.Reverse); doc, docErr, more = nextDoc() {
+			for ; more && (docErr != nil || key == "" || doc.Key != key && (doc.Key > key) == q.Reverse); doc, docErr, more = nextDoc() {
 				if !yield(doc, docErr) {
 					return false
 				}
