@@ -11,6 +11,6 @@
 **What it cannot tell.** A line of which nothing is left looks like one that an interrupted run never wrote, as a deleted key does, and is imported again. A document from an older file, to whose line the new file only adds fields, looks like one that lost them, and is now skipped.
 Without the flag, a first load still looks nothing up, so its count of conflicts leaves out values that crews write meanwhile. Those are kept, and `depot conflicts` lists them.
 
-**Tests.** `TestSkipExistingLooksUpKeysThoughTheMemberWasEmpty`, `TestSkipExistingTellsARemovedFieldFromAnInterruptedRun`.
+**Tests.** `TestSkipExistingLooksUpKeysThoughTheMemberWasEmpty`, `TestSkipExistingBringsNoRemovedFieldBack`.
 
 **Cost.** With the flag, a first load reads as a second run does: two calls for a thousand keys in order, or else one for each.

@@ -10,4 +10,4 @@
 
 **Test.** `TestNothingIsImportedWhileTheMemberIsBehind`.
 
-**Cost.** A depot that is cut off cannot import. One that has not yet noticed its cut still can.
+**Cost.** A depot that is cut off needs `--allow-behind`, without which a member that had lost its only peer could never import. One that has not yet noticed its cut is not refused.

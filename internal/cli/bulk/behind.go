@@ -30,7 +30,7 @@ func (im *importer) awaitCurrent(ctx context.Context) error {
 
 func (im *importer) behind() bool {
 	_, behind := im.depot.Behind()
-	return behind && !im.opts.DryRun
+	return behind && !im.opts.DryRun && !im.opts.AllowBehind
 }
 
 // read looks up keys while the replica is current.

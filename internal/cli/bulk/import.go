@@ -27,6 +27,8 @@ type Options struct {
 	SkipExisting bool
 	// BehindFor is how long to wait for a replica that says it is behind. The import then stops with [ErrBehind].
 	BehindFor time.Duration
+	// AllowBehind imports there all the same.
+	AllowBehind bool
 
 	// Key makes a document of each row of a CSV, or of each JSON object. If it is nil, the input has the form of an export.
 	Key        *KeyTemplate

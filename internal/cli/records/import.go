@@ -34,7 +34,10 @@ type ImportCmd struct {
 	// SkipExisting keeps an old file from bringing back, as siblings, values that crews have since replaced; that gain was not measured. It is off
 	// since it leaves lines out. Turn it on to repeat an import into a cluster that is in use. See journal/import.md.
 	SkipExisting bool `help:"Leave alone any key that has a value already."`
-	Parallel     int  `default:"8" help:"How many batches to send at once."`
+	// AllowBehind lets a depot that is cut off load new records. It is off since counts that exist elsewhere would be doubled.
+	// See journal/bugs/bug-lead5-import-at-a-member-that-is-behind.md.
+	AllowBehind bool `help:"Import at a member that is cut off or catching up. Give it only for records that no other depot has."`
+	Parallel    int  `default:"8" help:"How many batches to send at once."`
 	target.Remote
 }
 
@@ -102,7 +105,8 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 			}
 		}
 		tally, err = bulk.Import(ctx, depot, io.TeeReader(in, bar), bulk.Options{
-			Parallel: c.Parallel, BehindFor: behindFor, SkipExisting: c.SkipExisting, DryRun: c.DryRun, Rejects: rejects, Refused: refused,
+			Parallel: c.Parallel, BehindFor: behindFor, AllowBehind: c.AllowBehind,
+			SkipExisting: c.SkipExisting, DryRun: c.DryRun, Rejects: rejects, Refused: refused,
 			Key: c.Key, Delimiter: rune(c.Delimiter), Numbers: c.Number, KeepTotals: c.KeepTotals,
 		})
 		return err
@@ -112,7 +116,7 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 	case errors.Is(err, bulk.ErrNumbersInJSON):
 		return &exit.Failure{Err: err, Code: exit.Usage}
 	case errors.Is(err, bulk.ErrBehind) && !errors.Is(err, client.ErrOutcomeUnknown):
-		const try = "again once depot status shows that it has caught up, or a longer --retry-for"
+		const try = "again once depot status shows that it has caught up; or --allow-behind, if no other depot has these records"
 		return exit.Fail(exit.Unavailable, try, "import stopped after saving %s: %w", display.Count(tally.Imported, "value"), err)
 	case err != nil && c.DryRun:
 		return fmt.Errorf("nothing was written. The trial passed %s, and found faults: %w", display.Count(tally.Imported, "value"), err)
