@@ -23,8 +23,17 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Access2: An edge of a full parent accepted a revoked token](bug-access2-full-parent-hides-revocations.md) | 2027-01-09 | Fixed |
 | [Access6: One malformed push stopped every tablet](bug-access6-path-not-utf8.md) | 2027-01-09 | Fixed |
 | [Access8: A waiting push was made after its token was revoked](bug-access8-waiting-push-outlives-its-token.md) | 2027-01-09 | Fixed |
+| [App1: Go's UpdateDoc did not save false, 0 or an empty string](bug-app1-a-zero-was-not-saved.md) | 2027-01-09 | Fixed |
+| [App2: A Go update that changed nothing brought a deleted document back](bug-app2-an-empty-update-wrote.md) | 2027-01-09 | Fixed |
+| [App3: Go's UpdateDoc stored a copied integer rounded](bug-app3-a-copied-integer-was-rounded.md) | 2027-01-09 | Fixed |
+| [App4: import --skip-existing brought back values that crews had removed](bug-app4-skip-existing-reopened-conflicts.md) | 2027-01-09 | Fixed |
+| [App5: A rejected record was left as an empty document](bug-app5-a-rejected-record-left-empty.md) | 2027-01-09 | Fixed |
+| [App6: The archive did not find a part whose entry was in conflict](bug-app6-the-archive-and-conflicts.md) | 2027-01-09 | Fixed |
+| [App7: A JavaScript scan that was given a prefix as text listed everything](bug-app7-a-prefix-given-as-text.md) | 2027-01-09 | Fixed |
+| [App8: An export over a slow link never finished](bug-app8-an-export-over-a-slow-link.md) | 2027-01-09 | Fixed |
 | [App9: After an eviction, a repeated save was made twice](bug-app9-keys-after-eviction.md) | 2027-01-09 | Fixed |
 | [App10: A restored edge resumed a watch with no reset](bug-app10-edge-event-id-before-its-state.md) | 2027-01-09 | Fixed |
+| [App11: One bad row made import reject good rows with empty numbers](bug-app11-nulls-and-a-schema.md) | 2027-01-09 | Fixed |
 | [App12: An edge on a new disk answered without its own confirmed write](bug-app12-empty-edge-fills-from-a-stale-parent.md) | 2027-01-09 | Fixed |
 | [App13: An edge's removal of its own value was undone by a lost disk](bug-app13-own-value-taken-for-hearsay.md) | 2027-01-09 | Fixed |
 | [C1: A resumed full resync brought a deleted record back](bug-c1-resumed-resync.md) | 2027-01-05 | Fixed |
@@ -44,6 +53,26 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [C15 P10: Ranges that were given up were never listed](bug-c15-losses-not-listed.md) | 2027-01-05 | Fixed |
 | [C16: A run that had failed still declared the loss](bug-c16-loss-declared-after-failure.md) | 2027-01-05 | Fixed |
 | [C17: A holder of the start of a renamed branch keeps it under both names](bug-c17-start-of-a-branch.md) | 2027-01-05 | Fixed |
+| [Client1: A proxy's error page made a saved write look unmade](bug-client1-a-proxys-error-page.md) | 2027-01-09 | Fixed |
+| [Client2: An import replaced a $max reading](bug-client2-import-replaced-a-reading.md) | 2027-01-09 | Fixed |
+| [Client3: A Python error in a worker hung its pool](bug-client3-a-python-error-hung-a-pool.md) | 2027-01-09 | Fixed |
+| [Client4: A reverse scan left out every document, and exited with 0](bug-client4-a-reverse-scan-dropped-documents.md) | 2027-01-09 | Fixed |
+| [Client5: Python's update stored {} for inc(None)](bug-client5-an-operator-with-no-operand.md) | 2027-01-09 | Fixed |
+| [Client6: JavaScript's batch dropped if_match and if_none_match](bug-client6-a-batch-dropped-its-conditions.md) | 2027-01-09 | Fixed |
+| [Client7: Reloading a sheet undid a crew's removal](bug-client7-import-rewrote-unchanged-cells.md) | 2027-01-09 | Fixed |
+| [Client8: CR CR LF put a CR in each last cell](bug-client8-doubled-carriage-returns.md) | 2027-01-09 | Fixed |
+| [Client9: A joined file's header was imported as a record](bug-client9-a-repeated-header.md) | 2027-01-09 | Fixed |
+| [Client10: Import refused three sound CSVs with false causes](bug-client10-sound-csvs-refused.md) | 2027-01-09 | Fixed |
+| [Client11: A proxy's 502, or a cut answer, exited with 1](bug-client11-exit-code-behind-a-proxy.md) | 2027-01-09 | Fixed |
+| [Client12: depot changes --follow ended without its position](bug-client12-follow-lost-its-position.md) | 2027-01-09 | Fixed |
+| [Client13: A session did not cover what a watch had shown](bug-client13-watched-edits-and-the-session.md) | 2027-01-09 | Fixed |
+| [Client14: An update that was made was refused as unmade when it was sent again](bug-client14-a-made-update-refused-as-unmade.md) | 2027-01-09 | Fixed |
+| [Client15: Go's UpdateDoc swapped a zero and a null in an array](bug-client15-a-zero-and-a-null-swapped.md) | 2027-01-09 | Fixed |
+| [Client16: One full document stopped every export](bug-client16-a-full-document-stopped-export.md) | 2027-01-09 | Fixed |
+| [Client17: A new Node client could not write for minutes after a refill](bug-client17-a-first-write-after-a-new-disk.md) | 2027-01-09 | Fixed |
+| [Client18: A proxy's 200 passed for the member's answer](bug-client18-a-proxys-200.md) | 2027-01-09 | Fixed |
+| [Client19: Setting a field in conflict to null was ignored](bug-client19-null-over-a-conflict.md) | 2027-01-09 | Fixed |
+| [Client20: Python took a refused token for an unreachable member](bug-client20-a-refused-token-as-unreachable.md) | 2027-01-09 | Fixed |
 | [Console1: A double click deleted a record with no question](bug-console1-double-click-deletes.md) | 2027-01-09 | Fixed |
 | [Console2: Typing went nowhere after another depot's edit](bug-console2-typing-goes-nowhere.md) | 2027-01-09 | Fixed |
 | [Console3: A tilde in a new field's name was read as an escape](bug-console3-tilde-in-a-name.md) | 2027-01-09 | Fixed |
@@ -111,6 +140,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead1: Setting writes aside lost a reading that was made](bug-lead1-thinned-for-values-set-aside.md) | 2027-01-09 | Fixed |
 | [Lead2: An old --remake brought back a deleted value](bug-lead2-old-remake.md) | 2027-01-09 | Fixed |
 | [Lead4: An edge deleted the last copies of a member's lost writes](bug-lead4-edge-deletes-last-copies.md) | 2027-01-09 | Fixed |
+| [Lead5: An import at a member that was behind doubled a counter](bug-lead5-import-at-a-member-that-is-behind.md) | 2027-01-09 | Fixed |
 | [Lead6: An edge that had recovered its log remade writes in doubt](bug-lead6-recovery-forgets-doubt.md) | 2027-01-09 | Fixed |
 | [Lead7: An edge that restarted often kept its retries in doubt for ever](bug-lead7-doubt-outlasts-restarts.md) | 2027-01-09 | Fixed |
 | [Lead8: A removed member vouched that another's disk may go](bug-lead8-leavers-vouch-for-each-other.md) | 2027-01-09 | Fixed |
@@ -152,8 +182,12 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Promise3: An edge dropped a write that only its parent held](bug-promise3-write-held-by-one-member.md) | 2027-01-09 | Fixed |
 | [Promise4: A document that crossed the limit of entries was missed or repeated](bug-promise4-limit-of-entries-between-pages.md) | 2027-01-09 | Fixed |
 | [Promise6: After a resync, a conflict that a delete had uncovered was not listed](bug-promise6-delete-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
+| [Public1: Behind the guide's nginx, a backup was cut after 1 GiB](bug-public1-a-large-backup-behind-nginx.md) | 2027-01-09 | Fixed |
 | [Public2: A large edge behind nginx never compared again](bug-public2-hashes-over-a-proxys-limit.md) | 2027-01-09 | Fixed |
 | [Public3: A former parent's fast clock hid an edge's unsent writes](bug-public3-fast-clock-hides-an-edge.md) | 2027-01-09 | Fixed |
+| [Public4: A maintenance page passed for a revocation](bug-public4-a-maintenance-page.md) | 2027-01-09 | Fixed |
+| [Public6: The guide's nginx refused long tokens and contexts](bug-public6-long-headers-behind-nginx.md) | 2027-01-09 | Fixed |
+| [Public7: Behind two of the guide's nginx, streams were held back](bug-public7-two-nginx-held-streams-back.md) | 2027-01-09 | Fixed |
 | [Public11: A stuck write had no age once the clock was set back](bug-public11-stuck-write-has-no-age.md) | 2027-01-09 | Fixed |
 | [Public12: An edge never said that its certificate was expiring](bug-public12-edge-certificate.md) | 2027-01-09 | Fixed |
 | [Record1: After a restart the lag of conflicts was too small](bug-record1-lag-after-a-restart.md) | 2027-01-09 | Fixed |
@@ -343,6 +377,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tablet4: One save under a dropped prefix held up all the others](bug-tablet4-dropped-prefix.md) | 2027-01-09 | Fixed |
 | [Tablet5: Two documents had one ETag](bug-tablet5-one-etag.md) | 2027-01-09 | Fixed |
 | [Tablet6: The repeat of a save that was made was refused](bug-tablet6-refused-repeat.md) | 2027-01-09 | Fixed |
+| [Tablet8: JavaScript stored {} for max(undefined) or inc(null)](bug-tablet8-an-operator-with-no-operand.md) | 2027-01-09 | Fixed |
 | [Tablet10: A corrected clock expired a tablet's idempotency keys](bug-tablet10-corrected-clock.md) | 2027-01-09 | Fixed |
 | [Tokens1: A restart forgot a revocation that had come without its record](bug-tokens1-restart-forgets-revocation.md) | 2027-01-05 | Fixed |
 | [Tool4: A forced removal found an earlier member of the same name](bug-tool4-forced-removal-of-a-namesake.md) | 2027-01-09 | Fixed |
@@ -537,6 +572,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View2: A restart forgot that the feed was being read](bug-view2-restart-forgets-readers.md) | 2027-01-09 | Fixed |
 | [View3: Declaring an equal index wrote nothing](bug-view3-equal-declaration-not-written.md) | 2027-01-09 | Fixed |
 | [View4: A removed $max uncovered a conflict that a resynced member did not list](bug-view4-removed-max-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
+| [View5: After a gap, the archive skipped edits that the feed still had](bug-view5-the-archive-skipped-edits.md) | 2027-01-09 | Fixed |
+| [View6: The archive named a remover of a part that was never removed](bug-view6-the-archive-named-a-remover.md) | 2027-01-09 | Fixed |
 | [View7: Pages of groups missed a document whose long value changed](bug-view7-groups-miss-long-values.md) | 2027-01-09 | Fixed |
 | [View8: An index kept the log of a full member for good](bug-view8-index-holds-a-full-log.md) | 2027-01-09 | Fixed |
 | [View9: The feed listed an edge's write twice](bug-view9-feed-lists-both-makings.md) | 2027-01-09 | Fixed |
