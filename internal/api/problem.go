@@ -99,7 +99,7 @@ var problems = []struct {
 	{parent.CompareRequired, 409, nil},
 	{parent.Behind, 503, nil},
 	{parent.HomeUnreachable, 503, nil},
-	{syncing, 503, []error{node.ErrSyncing, edge.ErrFilling}},
+	{syncing, 503, []error{node.ErrSyncing, node.ErrPolicyBehind, edge.ErrFilling}},
 	{indexBuilding, 503, []error{index.ErrBuilding}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
 	{damaged, 503, []error{replica.ErrDamaged}},

@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/schema"
 	"depotledger.example/depot/internal/system/declared"
@@ -80,10 +81,10 @@ func (c *call) attachSchemas(ops []replica.Op) {
 	}
 }
 
-// beginValidation returns nil if no schema is declared. While the declarations' records are damaged, crews save by the last that were read.
+// beginValidation returns nil if no schema is declared. While the declarations' records are damaged or late, crews save by the last that were read.
 func (c *call) beginValidation() (*schema.Request, error) {
 	now, err := c.backend.Declared(c.deadlines.next())
-	if err != nil && !errors.Is(err, replica.ErrDamaged) {
+	if old := errors.Is(err, replica.ErrDamaged) || errors.Is(err, node.ErrPolicyBehind); err != nil && (!old || now == declared.Unknown) {
 		return nil, err
 	}
 	return c.schemas.Of(now).NewRequest(), nil

@@ -129,9 +129,9 @@ func (c Clock) Digest() string {
 // Append appends c's encoding to b. Equal clocks have equal encodings.
 func (c Clock) Append(b []byte) []byte { return appendDots(b, c.Dots()) }
 
-// MarshalText is for files of JSON, in which a map of thousands of origins is slow.
+// MarshalText is for files of JSON, in which a map of thousands of origins is slow. Equal clocks have equal texts.
 func (c Clock) MarshalText() ([]byte, error) {
-	return hex.AppendEncode(nil, appendDots(nil, c.Entries())), nil
+	return hex.AppendEncode(nil, c.Append(nil)), nil
 }
 
 // UnmarshalText reads what MarshalText wrote.

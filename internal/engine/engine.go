@@ -100,6 +100,8 @@ type Hooks struct {
 	Installing func(tables Tables, repair bool)
 	// Complete returns one of the store's frontiers with the baselines.
 	Complete func(*causal.Frontier) *causal.Frontier
+	// Flushing is called before a flush becomes durable, once the log has been synced. It must not wait for the write lock.
+	Flushing func()
 	// Closing is called when every call has ended, just before the store is closed.
 	Closing func()
 }

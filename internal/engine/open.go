@@ -192,7 +192,11 @@ func (eng *Engine) syncLogFirst() error {
 	}
 	select {
 	case <-eng.opened:
-		return eng.log.Sync(eng.ctx, eng.log.Head())
+		err := eng.log.Sync(eng.ctx, eng.log.Head())
+		if err == nil && eng.hooks.Flushing != nil {
+			eng.hooks.Flushing()
+		}
+		return err
 	default:
 		return nil // nothing has been applied yet
 	}

@@ -37,6 +37,9 @@ func (eng *Engine) EditedAt(key string) uint64 { return eng.touched.slot(key).Lo
 // Installs returns a count that rises with each state delta.
 func (eng *Engine) Installs() uint64 { return eng.installs.Load() }
 
+// Installing reports whether a View would have to wait for an install.
+func (eng *Engine) Installing() bool { return eng.installs.Load()%2 == 1 }
+
 // ReservedEdits returns a count that rises when a reserved key may have changed, before the clock covers that change.
 func (eng *Engine) ReservedEdits() uint64 { return eng.reservedEdits.Load() }
 

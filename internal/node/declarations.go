@@ -2,10 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/system/declared"
 )
+
+// ErrPolicyBehind refuses a token that needs the declarations, at a member that knows its own to be old.
+var ErrPolicyBehind = errors.New("this member's link has yet to bring a change of the roles, issuers or blocks; try again, or ask another member")
 
 // Declared returns the roles, issuers and schemas, unless the disk may be an old one. With an error it returns LastDeclared.
 func (n *Node) Declared(ctx context.Context) (*declared.Snapshot, error) {
@@ -14,6 +18,9 @@ func (n *Node) Declared(ctx context.Context) (*declared.Snapshot, error) {
 		return n.LastDeclared(), err
 	}
 	snapshot, err := r.Declarations().Current(ctx)
+	if err == nil && n.incarnation.Load().gossip.PolicyBehind() {
+		err = ErrPolicyBehind
+	}
 	return snapshot, syncingIfDamaged(err)
 }
 

@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/kv"
 	. "depotledger.example/depot/internal/replica/replicatest"
+	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/system/declared"
 )
 
@@ -58,6 +59,27 @@ func TestARestartOnDamagedDeclarationsKeepsTheSchemasInForce(t *testing.T) {
 		WantError(t, "the declarations", err, engine.ErrDamaged)
 		if schemas := now.All(declared.Schemas); len(schemas) != 1 || schemas[0].Name != "parts" {
 			t.Errorf("the schemas in force are %+v", schemas)
+		}
+	})
+}
+
+func TestASchemaThatNoCallHasUsedIsCopiedBeforeItIsFlushed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, writer := NewDepot(t, 1, Restful), NewDepot(t, 2, Restful)
+		synctest.Wait()
+		_, err := writer.Declarations().Change(t.Context(), declared.Change{Kind: declared.Schemas, Name: "parts", Value: []byte(`{"v":"spoilt"}`)})
+		Must(t, err)
+		d.Replay(writer)
+		rot(d, "spoilt")
+		d = d.Crash()
+		now, err := d.Declarations().Current(t.Context())
+		if WantError(t, "the declarations", err, engine.ErrDamaged); len(now.All(declared.Schemas)) != 1 {
+			t.Errorf("the schemas in force are %+v", now.All(declared.Schemas))
+		}
+
+		Must(t, disk.WriteFile(d.Files, d.Path("schemas.json"), []byte("spoilt too")))
+		if now, _ = d.Crash().Declarations().Current(t.Context()); now != declared.Unknown {
+			t.Error("a damaged copy was taken for one of no schemas")
 		}
 	})
 }

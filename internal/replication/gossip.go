@@ -102,6 +102,8 @@ type Gossip struct {
 	canvassing signal.Mutex
 	acked      signal.Broadcast
 
+	policyBehind atomic.Bool
+
 	// mu guards the rest. Nothing waits for the network or a sync under it.
 	mu        sync.Mutex
 	core      *protocol.Core
@@ -157,6 +159,8 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.workers.Go(func() { g.connector.Serve(g.ctx, ln, g.answer) })
 	g.workers.Go(g.keepRounds)
 	g.workers.Go(g.keepTicking)
+	g.workers.Go(g.keepPolicy)
+	g.workers.Go(g.forgetLostPolicy)
 	if len(g.Replica.Quarantined().Logs) > 0 {
 		g.workers.Go(g.keepHandingOver)
 	}

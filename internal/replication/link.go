@@ -35,6 +35,7 @@ type link struct {
 	// address is where the peer said it can be called, if it made this call.
 	address string
 	acks    acks
+	policy  policyTalk
 	// floor is the peer's, as it last said. Gossip.mu guards it.
 	floor causal.Clock
 	// sent is the log position up to which the live lane has written to the connection.
@@ -159,8 +160,11 @@ func (l *link) read() error {
 }
 
 func (l *link) hearNotice(notice byte, body []byte) error {
-	if notice == wire.NoticeFloor {
+	switch notice {
+	case wire.NoticeFloor:
 		return l.hearFloor(body)
+	case wire.NoticePolicyOffer, wire.NoticePolicyQuestion, wire.NoticePolicyNews:
+		return l.hearPolicy(notice, body)
 	}
 	return nil
 }

@@ -30,6 +30,7 @@ type writer struct {
 	live           *stream.Live
 	toldSightings  map[causal.MemberID]stability.Sighting
 	toldFloor      causal.Clock
+	toldPolicy     causal.Clock
 	toldRevoked    map[string]bool
 	revokedAt      time.Time // when those were last reviewed
 	liveTurn       *stream.Turn
@@ -125,6 +126,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 			w.conn.Queue(wire.KindPing, nil)
 		}
 		w.queueRevoked(now)
+		w.queuePolicy()
 		w.queueAck(wire.KindHolds, ack{Dot: question})
 		w.queueAck(wire.KindHeld, answer)
 		w.sentAt, err = now, w.conn.Flush()

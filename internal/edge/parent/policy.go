@@ -18,7 +18,7 @@ func (p *Parent) Policy(ctx context.Context, edge string, known wire.Known) (_ w
 	if ids := revocations(p.host.HeardRevoked(), p.r.Roster()); wire.RevokedDigest(ids) != known.Revoked {
 		policy.Revoked = ids
 	}
-	if known.Declared != nil && len(p.lacking(known.Declared.Written)) == 0 { // otherwise this member's may be older
+	if known.Declared != nil && len(p.lacking(p.r.Declarations().Lacking(known.Declared.Written))) == 0 { // otherwise this member's may be older
 		policy.Declared = p.newDeclarations(ctx, known.Declared)
 	}
 	if known.Empty {

@@ -78,7 +78,7 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 		return err
 	}
 	if req.Declared != nil { // a parent that is behind must not give a role back what it has lost
-		if _, err := p.awaitClock(ctx, req.Declared.Written); err != nil {
+		if _, err := p.awaitClock(ctx, p.r.Declarations().Lacking(req.Declared.Written)); err != nil {
 			return err
 		}
 		s.declared = new(*req.Declared)

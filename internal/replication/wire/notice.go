@@ -7,6 +7,13 @@ const (
 	NoticeFloor byte = iota + 1 // the edits that the sender must have before it answers
 )
 
+// The notices by which declarations travel ahead of their records.
+const (
+	NoticePolicyOffer    byte = iota + 10 // the edits that made the declarations by which the sender goes
+	NoticePolicyQuestion                  // the edits that the sender's declarations reflect
+	NoticePolicyNews                      // the answer: the declarations that those lack
+)
+
 // QueueNotice queues a notice on a link.
 func QueueNotice(conn *transport.Conn, notice byte, body []byte) {
 	conn.Queue(KindPing, []byte{notice}, body)

@@ -81,9 +81,8 @@ func TestARevocationReachesAnEdgeInEveryState(t *testing.T) {
 				revoke(y.c)
 				y.grant(y.c, "stock/")
 				y.Rounds(15)
-				if thief.refused(client.ErrUnauthenticated)(thief.Get(thief.ctx, wagon)); !y.a.Says("disk_full") {
-					fitter.refused(client.ErrForbidden)(fitter.Get(fitter.ctx, wagon))
-				}
+				thief.refused(client.ErrUnauthenticated)(thief.Get(thief.ctx, wagon))
+				fitter.refused(client.ErrForbidden)(fitter.Get(fitter.ctx, wagon))
 			})
 		})
 	}

@@ -2,36 +2,86 @@ package declared
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
+	"io/fs"
 
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
-// schemasFile holds a copy of the schemas that were last read. Clients go on saving while the declarations' records are damaged,
-// so a member that starts on such damage needs it to validate their patches. Roles and issuers have no copy, since calls that need them are refused.
-const schemasFile = "schemas.json"
+const (
+	// schemasFile holds a copy of the schemas in force. Clients go on saving while the declarations' records are damaged,
+	// so a member that starts on such damage needs it to validate their patches. Roles and issuers have no copy, since calls that need them are refused.
+	schemasFile = "schemas.json"
+	// heardFile holds what has been heard, for as long as the records lack some of it.
+	heardFile = "heard.json"
+)
 
-// copiedSchemas returns the file's entries as JSON, which is null if the file is missing or damaged.
-func (s *Store) copiedSchemas() []byte {
-	var text json.RawMessage
-	if disk.Load(s.eng.Volume(), s.eng.Path(schemasFile), &text) != nil {
-		return []byte("null")
-	}
-	return text
-}
-
-// copySchemas brings the file up to date. It writes nothing in a cluster that has never had a schema.
-func (s *Store) copySchemas(from *Snapshot) {
-	if text, err := json.Marshal(from.All(Schemas)); err == nil && !bytes.Equal(text, s.copiedSchemas()) {
-		_ = disk.Save(disk.Impatient(s.eng.Volume()), s.eng.Path(schemasFile), json.RawMessage(text)) // a full disk must still serve reads
+// Run keeps the files up to date until the replica closes.
+func (s *Store) Run() {
+	for s.keep(); signal.Sleep(s.eng.Context(), s.eng.Options().Round); {
+		s.keep()
 	}
 }
 
-// snapshotOfCopy returns a snapshot that has only the file's schemas.
+// BeforeFlush is engine.Hooks.Flushing. A start replays no edit that has been flushed, so by then a schema must have its copy.
+func (s *Store) BeforeFlush() {
+	if s.last.Load() != nil && !s.eng.Installing() { // nothing can be read while the replica opens, or an install waits for this flush
+		s.keep()
+	}
+}
+
+// keep reads any change to the declarations, and brings the files up to date. It gives the disk a round, and the next call tries again.
+func (s *Store) keep() {
+	ctx, cancel := context.WithTimeout(s.eng.Context(), s.eng.Options().Round)
+	defer cancel()
+	if s.loading.LockContext(ctx) == nil {
+		defer s.loading.Unlock()
+		_ = s.refresh(ctx, s.eng.PolicyChanges()) // a call that needs the declarations meets the same error
+	}
+}
+
+// saveFiles needs the loading lock.
+func (s *Store) saveFiles() {
+	now := s.last.Load()
+	if now != s.saved && now.sound() && errors.Join(s.save(schemasFile, now.snapshot.All(Schemas)), s.save(heardFile, now.heard)) == nil {
+		s.saved = now
+	}
+}
+
+// save writes nothing if the file has that state already.
+func (s *Store) save(file string, state any) error {
+	text, err := json.Marshal(state)
+	if had, unread := s.readFile(file); err != nil || unread == nil && bytes.Equal(text, had) {
+		return err
+	}
+	return disk.Save(disk.Impatient(s.eng.Volume()), s.eng.Path(file), json.RawMessage(text)) // a full disk must still serve reads
+}
+
+// readFile returns null for a file that has never been needed.
+func (s *Store) readFile(file string) (text json.RawMessage, _ error) {
+	err := disk.Load(s.eng.Volume(), s.eng.Path(file), &text)
+	if errors.Is(err, fs.ErrNotExist) {
+		return []byte("null"), nil
+	}
+	return text, err
+}
+
+// savedHeard returns nil if the file is damaged. The neighbours then tell it all again.
+func (s *Store) savedHeard() (heard *ledger) {
+	if text, err := s.readFile(heardFile); err != nil || json.Unmarshal(text, &heard) != nil {
+		return nil
+	}
+	return heard
+}
+
+// snapshotOfCopy returns a snapshot that has only the file's schemas, or Unknown.
 func (s *Store) snapshotOfCopy() *Snapshot {
 	var schemas []Entry
-	if json.Unmarshal(s.copiedSchemas(), &schemas) != nil || schemas == nil {
-		return None
+	if text, err := s.readFile(schemasFile); err != nil || json.Unmarshal(text, &schemas) != nil {
+		return Unknown
 	}
 	snapshot, _ := newSnapshot(contents{Entries: map[Kind][]Entry{Schemas: schemas}}) // they have just been JSON
 	return snapshot

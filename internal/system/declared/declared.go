@@ -6,14 +6,12 @@ package declared
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -52,28 +50,20 @@ func (e Entry) Latest() json.RawMessage { return e.Values[len(e.Values)-1] }
 
 // Read returns the entries whose keys are a prefix and a name, in the order of their names.
 func Read(m *kv.Moment, prefix string) ([]Entry, error) {
-	all, err := readWithDeleted(m, prefix, causal.Clock{})
-	return slices.DeleteFunc(all, func(e Entry) bool { return len(e.Values) == 0 }), err
+	all, err := readVersions(m, prefix)
+	return all.entries(), err
 }
 
-// readWithDeleted also returns an entry with no values for each name that has been deleted. It raises written to every version.
-func readWithDeleted(m *kv.Moment, prefix string, written causal.Clock) (all []Entry, _ error) {
-	records := m.Records(store.Range{From: prefix, To: prefix + "\xff"}, false)
+func readVersions(m *kv.Moment, prefix string) (versions, error) {
+	all, records := versions{}, m.Records(store.Range{From: prefix, To: prefix + "\xff"}, false)
 	for ; records.Valid(); records.Next() {
 		whole, _ := records.Peek().Whole() // the walk has any error
-		entry := Entry{Name: strings.Clone(strings.TrimPrefix(records.Key(), prefix))}
-		for _, v := range slices.SortedFunc(slices.Values(whole.Siblings()), byTime) {
-			if written.Raise(v.Dot); string(v.Value) == Deletion {
-				entry.Deleted = true
-			} else {
-				entry.Values = append(entry.Values, bytes.Clone(v.Value))
-			}
+		var of []version
+		for _, v := range whole.Siblings() {
+			of = append(of, version{v.Dot.Origin, v.Dot.Counter, v.Time, bytes.Clone(v.Value)})
 		}
-		all = append(all, entry)
+		slices.SortFunc(of, byTime)
+		all[strings.Clone(strings.TrimPrefix(records.Key(), prefix))] = of
 	}
 	return all, records.Close()
-}
-
-func byTime(a, b causal.Version) int {
-	return cmp.Or(cmp.Compare(a.Time, b.Time), a.Dot.Compare(b.Dot))
 }

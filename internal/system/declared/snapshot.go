@@ -54,6 +54,9 @@ type contents struct {
 // None is the snapshot of a cluster that has declared nothing.
 var None, _ = newSnapshot(contents{})
 
+// Unknown is empty too. It comes with the error of a member that can read neither its schemas nor their copy.
+var Unknown, _ = newSnapshot(contents{})
+
 func newSnapshot(c contents) (*Snapshot, error) {
 	encoded, err := json.Marshal(c)
 	sum := sha256.Sum256(encoded)

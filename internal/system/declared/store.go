@@ -1,9 +1,11 @@
 package declared
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
@@ -33,17 +35,27 @@ var (
 type Store struct {
 	eng      *engine.Engine
 	db       *kv.DB
-	loading  signal.Mutex
 	changing signal.Mutex
+	updating sync.Mutex             // is held to replace last
 	last     atomic.Pointer[loaded] // nil before the first load
+
+	loading signal.Mutex // guards saved
+	saved   *loaded      // that the files have
 }
 
-// loaded is what a load found, and the engine's PolicyChanges from before it began.
+// loaded is what a load found, and what has been heard since.
 type loaded struct {
-	snapshot *Snapshot
-	damage   error // if the records could not be read; the snapshot is then an earlier one
-	changes  uint64
+	changes uint64 // the engine's PolicyChanges from before the load began
+	own     ledger
+	damage  error        // if the records could not be read; the rest is then from an earlier load
+	heard   *ledger      // nil unless own lacks some of it
+	lost    causal.Clock // edits that were heard of, and have been given up
+
+	merged   ledger    // of own and heard
+	snapshot *Snapshot // of that
 }
+
+func (l *loaded) sound() bool { return l != nil && l.damage == nil }
 
 // NewStore reads nothing yet.
 func NewStore(eng *engine.Engine, db *kv.DB) *Store {
@@ -58,7 +70,7 @@ func (s *Store) Last() *Snapshot {
 	return None
 }
 
-// Current returns a snapshot with every change that the replica has applied, whether by an edit, a state delta or a repair.
+// Current returns a snapshot with every change that the replica has applied, whether by an edit, a state delta or a repair, or has heard of.
 // It returns the same pointer until a declaration changes. With an error it returns Last.
 func (s *Store) Current(ctx context.Context) (*Snapshot, error) {
 	wanted := s.eng.PolicyChanges()
@@ -69,50 +81,88 @@ func (s *Store) Current(ctx context.Context) (*Snapshot, error) {
 		return s.Last(), s.eng.Explain(err)
 	}
 	defer s.loading.Unlock()
-	if last := s.last.Load(); last != nil && last.changes >= wanted {
-		return last.snapshot, last.damage
+	if err := s.refresh(ctx, wanted); err != nil {
+		return s.Last(), err
 	}
-	next := &loaded{snapshot: s.Last(), changes: s.eng.PolicyChanges()}
-	switch fresh, err := s.load(ctx); {
-	case errors.Is(err, engine.ErrDamaged): // which lasts until a repair, and that raises PolicyChanges
-		if next.damage = err; s.last.Load() == nil {
-			next.snapshot = s.snapshotOfCopy()
+	last := s.last.Load()
+	return last.snapshot, last.damage
+}
+
+// refresh loads the records, unless it has since there were so many changes. It needs the loading lock.
+func (s *Store) refresh(ctx context.Context, wanted uint64) error {
+	defer s.saveFiles()
+	last := s.last.Load()
+	if last != nil && last.changes >= wanted {
+		return nil
+	}
+	changes := s.eng.PolicyChanges()
+	own, err := s.load(ctx)
+	if err != nil && !errors.Is(err, engine.ErrDamaged) { // which lasts until a repair, and that raises PolicyChanges
+		return err
+	}
+	return s.update(func(next *loaded) {
+		if last == nil {
+			next.heard, next.snapshot = s.savedHeard(), s.snapshotOfCopy()
 		}
-	case err != nil:
-		return next.snapshot, err
-	case fresh.digest != next.snapshot.digest || s.last.Load() == nil:
-		next.snapshot = fresh
-		s.copySchemas(fresh)
+		if next.changes, next.damage = changes, err; err == nil {
+			next.own = own
+		}
+	})
+}
+
+// update changes a copy of what was last loaded, and puts that in force.
+func (s *Store) update(change func(*loaded)) error {
+	s.updating.Lock()
+	defer s.updating.Unlock()
+	next := *cmp.Or(s.last.Load(), &loaded{})
+	if change(&next); next.sound() {
+		if err := next.merge(); err != nil {
+			return err
+		}
 	}
-	s.last.Store(next)
-	return next.snapshot, next.damage
+	s.last.Store(&next)
+	return nil
+}
+
+func (l *loaded) merge() error {
+	if l.heard != nil && len(l.heard.beyond(l.own.cover())) > 0 {
+		l.merged = l.own.join(*l.heard)
+	} else {
+		l.merged, l.heard = l.own, nil
+	}
+	fresh, err := l.merged.snapshot()
+	if l.snapshot == Unknown || fresh.digest != l.snapshot.digest {
+		l.snapshot = fresh
+	}
+	return err
 }
 
 // load reads the records, and waits until no crash can take them back.
-func (s *Store) load(ctx context.Context) (*Snapshot, error) {
+func (s *Store) load(ctx context.Context) (ledger, error) {
+	if err := s.eng.Enter(); err != nil {
+		return ledger{}, err
+	}
+	defer s.eng.Leave()
+	own := ledger{Seen: s.eng.Store().Progress().Clock.Clone(), retired: s.eng.Store().Retirements()} // first, so that it covers no more than was read
 	now, err := s.db.Moment(ctx, false)
 	if err != nil {
-		return nil, err
+		return own, err
 	}
 	defer now.Close()
-	written := causal.Clock{}
-	all, err := readWithDeleted(now, Prefix, written)
-	if err != nil {
-		return nil, s.eng.Explain(err)
+	if own.Versions, err = readVersions(now, Prefix); err != nil {
+		return own, s.eng.Explain(err)
 	}
 	var edited uint64
-	entries := map[Kind][]Entry{}
-	for _, e := range all {
-		edited = max(edited, s.eng.EditedAt(Prefix+e.Name))
-		kind, name := SplitKey(Prefix + e.Name)
-		if e.Name = name; len(e.Values) > 0 {
-			entries[kind] = append(entries[kind], e)
+	for name, of := range own.Versions {
+		edited = max(edited, s.eng.EditedAt(Prefix+name))
+		for _, v := range of {
+			if !own.cover().Covers(v.dot()) {
+				own.Seen.Raise(v.dot())
+			}
 		}
 	}
-	if _, err := s.eng.View(ctx, func() (uint64, error) { return min(edited, now.Position), nil }); err != nil {
-		return nil, err
-	}
-	return newSnapshot(contents{entries, written})
+	_, err = s.eng.View(ctx, func() (uint64, error) { return min(edited, now.Position), nil })
+	return own, err
 }
 
 // A Change replaces every version of a name that the replica has.
@@ -148,6 +198,9 @@ func (s *Store) Change(ctx context.Context, c Change) (engine.Session, error) {
 		op.Value = []byte(Deletion)
 	}
 	_, at, err := s.db.Write(ctx, kv.Request{Ops: []kv.Op{op}, Author: c.Author})
+	if err == nil {
+		s.keep()
+	}
 	return at, err
 }
 
