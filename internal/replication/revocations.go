@@ -12,6 +12,7 @@ import (
 
 // A revocation is a record, which does not reach a member that is taking no edits, nor pass through it. Whoever has stolen
 // a token can bring that about, by filling the disks. So on such links the IDs also go by themselves, and are kept in the node state.
+// A new one goes so on every link, since its record may be behind a long backlog.
 
 // revokedPerFrame keeps a long list from holding up a link.
 const revokedPerFrame = 1024
@@ -22,14 +23,18 @@ func (w *writer) queueRevoked(now time.Time) {
 		return
 	}
 	w.revokedAt = now
-	g, members, untold := w.g, w.g.Replica.Roster(), map[string]bool{}
+	g, members, untold := w.g, w.g.Replica.Roster(), w.untoldRevoked
 	g.mu.Lock()
 	paused := g.core.Phase().Paused() || g.core.Peer(w.conn.Peer).Phase.Paused()
-	if g.mu.Unlock(); paused {
+	g.mu.Unlock()
+	if behind := paused || w.replaying(); behind || members != w.reviewed {
 		for _, id := range members.Revocations() {
-			untold[id] = true
+			if behind || !w.reviewed.Revoked(id) {
+				untold[id] = true
+			}
 		}
 	}
+	w.reviewed = members
 	for _, id := range g.NodeState.Get().Revoked {
 		untold[id] = true
 	}
@@ -40,6 +45,16 @@ func (w *writer) queueRevoked(now time.Time) {
 	}
 	if payload != nil {
 		w.conn.Queue(wire.KindRevoked, payload)
+	}
+}
+
+// replaying reports whether the catch-up lane is in use.
+func (w *writer) replaying() bool {
+	select {
+	case <-w.served:
+		return false
+	default:
+		return true
 	}
 }
 

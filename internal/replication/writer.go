@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/stream"
 	"depotledger.example/depot/internal/replication/wire"
+	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 )
 
@@ -32,7 +33,9 @@ type writer struct {
 	toldFloor      causal.Clock
 	toldPolicy     causal.Clock
 	toldRevoked    map[string]bool
-	revokedAt      time.Time // when those were last reviewed
+	untoldRevoked  map[string]bool
+	reviewed       *roster.Roster // for its revocations
+	revokedAt      time.Time      // when those were last reviewed
 	liveTurn       *stream.Turn
 	frame          []byte
 	linger         time.Duration
@@ -48,6 +51,7 @@ func (l *link) write(ctx context.Context) error {
 	w := &writer{link: l, turn: signal.NewMutex(), liveTurn: l.g.turns.For(l.conn.Peer), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
 	w.live = stream.NewLive(l.g.Replica, w.liveTurn)
 	w.toldRevoked, w.toldSightings = map[string]bool{}, map[causal.MemberID]stability.Sighting{}
+	w.untoldRevoked, w.reviewed = map[string]bool{}, l.g.Replica.Roster()
 	close(w.served)
 	defer func() {
 		l.conn.Close()

@@ -6,7 +6,7 @@
 
 **Cause.** Declarations were only records, and a member that is full or catching up neither takes nor relays new edits.
 
-**Fix.** They also travel by themselves, and are merged with the member's own: see [the design](../declarations-ahead-of-records.md). The generated test also found that a snapshot's digest depended on the order of a map, so that edges were sent the same declarations again.
+**Fix.** They also travel by themselves, and are merged with the member's own: see [the design](../declarations-ahead-of-records.md). The generated test also found that a snapshot's digest depended on the order of a map, so that edges were sent the same declarations again. The table test found that a revocation waited behind a slow replay, so its ID now goes ahead on those links too.
 
 **Test.** `TestEachBanHoldsAtEachLinkedSiteInEachState`, `TestWhatIsHeardIsWhatTheEditsWouldHaveMade`, `TestADeclarationThatWasOnlyHeardOfOutlivesARestartAndEndsOnceItIsLost` and `TestAMemberThatCannotGetTheDeclarationsRefusesRolesOnlyWhileItIsLinked`.
 
