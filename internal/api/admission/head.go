@@ -13,13 +13,13 @@ const (
 // A head is a request's text up to the end of its first empty line. Only net/http judges whether it is well formed.
 type head []byte
 
-// findHead returns the head that text begins with, or nil if that is too long. It does not decide if more text could end it.
+// findHead returns the head that text begins with, or nil if that is too long or announces trailers. It does not decide if more text could end it.
 func findHead(text []byte) (_ head, decided bool) {
 	length, lines := 0, 0
 	for line := range bytes.Lines(text) {
 		if length, lines = length+len(line), lines+1; string(line) == "\r\n" || string(line) == "\n" {
 			return text[:length], true
-		} else if lines > headerLinesMax {
+		} else if hasName(line, trailerName) || lines > headerLinesMax { // a lineCounter must see those
 			return nil, true
 		}
 	}
@@ -31,7 +31,7 @@ func (h head) authorization() (value string, start, end int) {
 	const name = "Authorization:"
 	for line := range bytes.Lines(h) {
 		start, end = end, end+len(line)
-		if start == 0 || len(line) <= len(name) || !bytes.EqualFold(line[:len(name)], []byte(name)) {
+		if start == 0 || !hasName(line, name) {
 			continue
 		} else if h[end] == ' ' || h[end] == '\t' { // the empty line is still to come
 			break
@@ -41,14 +41,37 @@ func (h head) authorization() (value string, start, end int) {
 	return "", 0, 0
 }
 
-// firstLines measures text up to the end of its first few lines, or to its own end.
-func firstLines(text []byte, few int) (length, lines int) {
-	for ; lines < few; lines++ {
-		end := bytes.IndexByte(text[length:], '\n')
-		if end < 0 {
-			return len(text), lines
+func hasName(line []byte, name string) bool {
+	return len(line) > len(name) && bytes.EqualFold(line[:len(name)], []byte(name))
+}
+
+const trailerName = "trailer:"
+
+// A lineCounter counts the lines of a text that comes in pieces. Each name in a Trailer header counts as one, since it costs net/http as much.
+type lineCounter struct {
+	column    int
+	otherName bool // the line does not begin as a Trailer header does
+	inTrailer bool
+}
+
+// first measures text up to the end of its first few lines, or to its own end.
+func (c *lineCounter) first(text []byte, few int) (length, lines int) {
+	const lowerCase = 0x20
+	for ; length < len(text) && lines < few; length++ {
+		b := text[length]
+		if c.column == 0 {
+			c.otherName, c.inTrailer = false, c.inTrailer && (b == ' ' || b == '\t') // a header may be folded
 		}
-		length += end + 1
+		if c.column < len(trailerName) {
+			c.otherName = c.otherName || b|lowerCase != trailerName[c.column]
+		} else if !c.otherName {
+			c.inTrailer = true
+		}
+		if c.column++; b == '\n' {
+			c.column, lines = 0, lines+1
+		} else if b == ',' && c.inTrailer {
+			lines++
+		}
 	}
 	return length, lines
 }

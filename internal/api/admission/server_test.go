@@ -375,6 +375,22 @@ func TestHeadersAreBoundedInLinesToo(t *testing.T) {
 	})
 }
 
+func TestEachTrailerThatIsAnnouncedCountsAsALine(t *testing.T) {
+	for header, want := range map[string]int{
+		"Trailer: a, b": 200,
+		"Trailer: a\r\nOther: " + strings.Repeat("a,", 3700): 200,
+		"Trailer: " + strings.Repeat("a,", 1000):             400,
+		"tRAILER:" + strings.Repeat("a,", 3700):              400,
+		"Trailer: a\r\n\t" + strings.Repeat(",a", 3700):      400,
+	} {
+		withSite(t, func(t *testing.T, s *site) {
+			if got := s.send("PUT /upload HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n" + header + "\r\n\r\n0\r\n\r\n").status(); got != want {
+				t.Errorf("%.30q got %d, want %d", header, got, want)
+			}
+		})
+	}
+}
+
 func TestAStopEndsStreamsAndLetsAnswersFinish(t *testing.T) {
 	withSite(t, func(t *testing.T, s *site) {
 		stream, busy := s.send(request("/stream", 0)), s.send(request("/busy", 0))

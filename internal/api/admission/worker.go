@@ -46,7 +46,8 @@ type worker struct {
 	needsTurn bool  // the request has not had one in the lobby
 	left      int64 // that net/http may read, unless the connection is kept
 	lines     int   // of the head that is being read, if it is kept
-	failed    bool  // net/http has seen a read fail, and so has ended the context of all further requests
+	counter   lineCounter
+	failed    bool // net/http has seen a read fail, and so has ended the context of all further requests
 	// mayListen says that net/http has yet to make its one read, of one byte, by which it notices a client that leaves.
 	// It is not given that byte, which would be the next request's.
 	mayListen   bool
@@ -128,7 +129,7 @@ func (w *worker) readKept(c *conn, p []byte) (int, error) {
 	} else if _, err := c.in.Peek(1); err != nil {
 		return 0, err
 	}
-	n, lines := firstLines(c.arrived()[:min(len(p), c.in.Buffered())], linesAhead)
+	n, lines := w.counter.first(c.arrived()[:min(len(p), c.in.Buffered())], linesAhead)
 	w.lines += lines
 	return c.in.Read(p[:n])
 }
