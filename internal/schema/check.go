@@ -2,10 +2,10 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 )
@@ -17,25 +17,24 @@ var ErrTooCostly = errors.New("too large to validate")
 type Rules struct {
 	byPrefix map[string][]rule
 	lengths  []int // that the prefixes have, in order
-	byText   map[string]func() (*Schema, error)
+	byText   map[string]*source
+	cache    *cache
 }
 
 type rule struct {
 	name string
-	// compiled waits for a first write under the prefix, so that a change to one schema does not hold up the writes of other keys.
-	compiled func() (*Schema, error)
+	// source is compiled at a first write under the prefix, so that a change to one schema does not hold up the writes of other keys.
+	source *source
 }
 
 // Add adds a schema that has passed [Compile]. It is not compiled again if earlier has the same text.
 func (rs *Rules) Add(name, prefix string, text []byte, earlier *Rules) {
 	if rs.byPrefix == nil {
-		rs.byPrefix, rs.byText = map[string][]rule{}, map[string]func() (*Schema, error){}
+		rs.byPrefix, rs.byText = map[string][]rule{}, map[string]*source{}
+		rs.cache = cmp.Or(earlier.cache, newCache())
 	}
-	compiled := earlier.byText[string(text)]
-	if compiled == nil {
-		compiled = sync.OnceValues(func() (*Schema, error) { return Compile(text) })
-	}
-	rs.byPrefix[prefix], rs.byText[string(text)] = append(rs.byPrefix[prefix], rule{name, compiled}), compiled
+	from := cmp.Or(rs.byText[string(text)], earlier.byText[string(text)], &source{text})
+	rs.byPrefix[prefix], rs.byText[string(text)] = append(rs.byPrefix[prefix], rule{name, from}), from
 	if i, found := slices.BinarySearch(rs.lengths, len(prefix)); !found {
 		rs.lengths = slices.Insert(rs.lengths, i, len(prefix))
 	}
@@ -46,6 +45,16 @@ type Request struct {
 	rules *Rules
 	spent Work
 	bytes int // of its documents
+
+	used      []*source
+	usedBytes int // of those, compiled
+}
+
+// use compiles a schema, unless the request has used too many.
+func (r *Request) use(s *source) {
+	if r.usedBytes <= requestBytesMax && !slices.Contains(r.used, s) {
+		r.used, r.usedBytes = append(r.used, s), r.usedBytes+r.rules.cache.compile(s).bytes
+	}
 }
 
 // NewRequest returns nil, which passes every document, if there are no rules.
@@ -82,7 +91,7 @@ func (r *Request) For(key string, hidden bool) *Check {
 		return nil
 	}
 	for _, rule := range rules {
-		_, _ = rule.compiled() // now, since Validate may be called under a lock
+		r.use(rule.source) // now, since Validate may be called under a lock
 	}
 	return &Check{request: r, key: key, rules: rules, hidden: hidden}
 }
@@ -93,16 +102,19 @@ func (c *Check) Validate(doc []byte, limit Work) (Work, error) {
 	m := meter{spent: Work(len(doc)) * parseWork, limit: min(limit, smallDocumentWorkMax+Work(len(doc))*workPerByte)}
 	if m.over() {
 		return 0, ErrTooCostly
+	} else if c.request.usedBytes > requestBytesMax {
+		return 0, fmt.Errorf("%w: the schemas of one write may take %d MiB once compiled; send fewer kinds of document at once", ErrTooCostly, requestBytesMax>>20)
 	}
+	cache := c.request.rules.cache
 	parsed, err := jsonschema.UnmarshalJSON(bytes.NewReader(doc))
 	if err != nil {
 		return 0, err
 	}
 	for _, rule := range c.rules {
-		s, err := rule.compiled()
-		if err != nil { // another release may allow more
-			return 0, &Violation{c.key, rule.name, "", "this site cannot compile it: " + err.Error()}
-		} else if m.charge(parsed, s.plan); m.over() {
+		made := cache.compile(rule.source)
+		if made.err != nil { // another release may allow more
+			return 0, &Violation{c.key, rule.name, "", "this site cannot compile it: " + made.err.Error()}
+		} else if m.charge(parsed, made.schema.plan); m.over() {
 			return 0, fmt.Errorf("%w against the schema %s: use shorter arrays and strings, or fewer rules for them", ErrTooCostly, rule.name)
 		}
 	}
@@ -114,8 +126,7 @@ func (c *Check) Validate(doc []byte, limit Work) (Work, error) {
 		return m.spent, &Violation{c.key, c.rules[0].name, path, hugeNumber}
 	}
 	for _, rule := range c.rules {
-		s, _ := rule.compiled()
-		if err := s.compiled.Validate(parsed); err != nil {
+		if err := cache.compile(rule.source).schema.compiled.Validate(parsed); err != nil {
 			f := firstFault(err.(*jsonschema.ValidationError))
 			if c.hidden {
 				return m.spent, &Violation{c.key, rule.name, f.path, f.keyword()}

@@ -5,10 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
+	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/santhosh-tekuri/jsonschema/v6"
 	"github.com/santhosh-tekuri/jsonschema/v6/kind"
 )
@@ -25,6 +29,38 @@ func replaceKeywords(s *jsonschema.Schema, p *plan) {
 		s.Items, s.Items2020, s.AdditionalItems = nil, nil, nil // the last means nothing beside this form of items
 		s.Extensions = append(s.Extensions, items{each, len(s.PrefixItems), p.each.numbers})
 	}
+}
+
+// widenBounds mends each bound on a length or a count that is beyond 63 bits. The library keeps only its low ones.
+func widenBounds(s *jsonschema.Schema, whole any) {
+	spelled := spellingOf(s, whole)
+	for keyword, bound := range map[string]*int{
+		"minLength": s.MinLength, "maxLength": s.MaxLength, "minItems": s.MinItems, "maxItems": s.MaxItems,
+		"minProperties": s.MinProperties, "maxProperties": s.MaxProperties, "minContains": s.MinContains, "maxContains": s.MaxContains,
+	} {
+		number, _ := spelled[keyword].(json.Number)
+		if n, _ := number.Float64(); bound != nil && n > math.MaxInt32 { // which no document reaches
+			*bound = math.MaxInt32
+		}
+	}
+}
+
+// spellingOf returns the object from which a subschema was compiled, or nil.
+func spellingOf(s *jsonschema.Schema, v any) map[string]any {
+	_, fragment, _ := strings.Cut(s.Location, "#")
+	path, _ := url.PathUnescape(fragment)
+	for token := range jsontext.Pointer(path).Tokens() {
+		switch parent := v.(type) {
+		case map[string]any:
+			v = parent[token]
+		case []any:
+			if i, _ := strconv.Atoi(token); i >= 0 && i < len(parent) {
+				v = parent[i]
+			}
+		}
+	}
+	object, _ := v.(map[string]any)
+	return object
 }
 
 // items stops at the first item that fails. The library's own keeps an error for each, which is a hundred times the array's size.

@@ -67,15 +67,26 @@ type planner struct {
 	plans        map[*jsonschema.Schema]*plan // nil while the plan is being made
 	patterns     map[string]*pattern
 	instructions int
+	patternBytes int
+	parsed       any // the whole schema
 }
 
 type pattern struct {
 	*regexp.Regexp
+	text               string
 	instructions, live int
 }
 
-func newPlanner() *planner {
-	return &planner{plans: map[*jsonschema.Schema]*plan{}, patterns: map[string]*pattern{}}
+func (p *pattern) String() string { return p.text }
+
+// noOnePass changes no pattern's meaning. It keeps regexp from making the "one-pass" form of
+// a pattern that begins with ^, in which each repeat of a class has its own copy of the class's table.
+const noOnePass = "()"
+
+func countTables(text string) int { return strings.Count(text, `\p`) + strings.Count(text, `\P`) }
+
+func newPlanner(parsed any) *planner {
+	return &planner{plans: map[*jsonschema.Schema]*plan{}, patterns: map[string]*pattern{}, parsed: parsed}
 }
 
 // compilePattern is a jsonschema.RegexpEngine. A match takes at most one step for each instruction and byte.
@@ -91,12 +102,13 @@ func (pl *planner) compilePattern(text string) (jsonschema.Regexp, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &pattern{instructions: countInstructions(parsed), live: countLive(parsed)}
+	p := &pattern{text: text, instructions: countInstructions(parsed), live: countLive(parsed)}
 	if pl.instructions += p.instructions; pl.instructions > allInstructionsMax {
 		return nil, fmt.Errorf("a schema's patterns may have %d instructions in all; use maxLength in place of long repeats", allInstructionsMax)
-	} else if p.Regexp, err = regexp.Compile(text); err != nil {
+	} else if p.Regexp, err = regexp.Compile(noOnePass + text); err != nil {
 		return nil, err
 	}
+	pl.patternBytes += p.instructions*instructionBytes + countTables(text)*tableBytes
 	pl.patterns[text] = p
 	return p, nil
 }
@@ -107,7 +119,7 @@ var ignoresCase = regexp.MustCompile(`\(\?[a-zA-Z]*i`)
 // copies a table for each \p, and goes through every character of a range if case is ignored.
 func classInstructions(text string) int {
 	const perTable, charactersPerInstruction, lastWithCase = 16, 128, 0x1ffff
-	instructions := perTable * (strings.Count(text, `\p`) + strings.Count(text, `\P`))
+	instructions := perTable * countTables(text)
 	if !ignoresCase.MatchString(text) {
 		return instructions
 	}
@@ -177,7 +189,11 @@ func (pl *planner) plan(s *jsonschema.Schema) (*plan, error) {
 		return refuse("$dynamicRef and $recursiveRef are not allowed, since their work has no bound")
 	case s.Format != nil && s.Format.Name == "regex":
 		return refuse("the format regex is not allowed, since a short value can take long to compile")
+	case s.MultipleOf != nil && s.MultipleOf.Sign() <= 0: // a reference can lead where the metaschema has not looked
+		return refuse("multipleOf must be above 0")
 	}
+	s.Format = tighten(s.Format)
+	widenBounds(s, pl.parsed)
 	pl.plans[s] = nil
 	p, err := pl.link(s)
 	if err != nil {

@@ -42,7 +42,16 @@ const location = "depot:///schema"
 type Schema struct {
 	compiled *jsonschema.Schema
 	plan     *plan
+	bytes    int // that it takes, at most
 }
+
+// What each part of a schema takes once it is compiled, at most.
+const (
+	objectBytes      = 2 << 10
+	textByteBytes    = 32
+	instructionBytes = 128
+	tableBytes       = 12 << 10 // of a \p
+)
 
 // Compile reads a schema of draft 2020-12, or of the earlier draft that its $schema names. Formats are asserted.
 func Compile(text []byte) (*Schema, error) {
@@ -74,12 +83,13 @@ func compile(text []byte) (*Schema, error) {
 	} else if path, found := findHugeNumber(parsed); found {
 		return nil, fmt.Errorf("at %q: %s", path, hugeNumber)
 	}
-	planner := newPlanner()
+	planner := newPlanner(parsed)
 	compiler := jsonschema.NewCompiler()
 	compiler.DefaultDraft(jsonschema.Draft2020)
 	compiler.UseLoader(jsonschema.SchemeURLLoader{}) // the default reads files
 	compiler.UseRegexpEngine(planner.compilePattern)
 	compiler.AssertFormat()
+	addFormats(compiler)
 	if err := compiler.AddResource(location, parsed); err != nil {
 		return nil, err
 	}
@@ -88,7 +98,8 @@ func compile(text []byte) (*Schema, error) {
 		return nil, err
 	}
 	plan, err := planner.plan(compiled)
-	return &Schema{compiled, plan}, err
+	memory := size.objects*objectBytes + size.pathBytes + len(text)*textByteBytes + planner.patternBytes
+	return &Schema{compiled, plan, memory}, err
 }
 
 // An extent counts the objects and booleans in a parsed schema, the bytes of their paths, its numbers, and how deeply it is nested.

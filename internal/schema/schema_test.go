@@ -110,6 +110,8 @@ func TestASchemaThatCouldBeSlowIsRefused(t *testing.T) {
 		`{"$defs":{"a":{"enum":[` + list(120, numbered("%d")) + `]}},"properties":{` + list(100, numbered(`"%d":{"$ref":"#/$defs/a"}`)) + `}}`: "over 10 ms",
 		doubling(`{"properties":{"a":NEXT,"b":NEXT}}`): "over 10 ms",
 
+		`{"additionalItems":{"multipleOf":0},"properties":{"n":{"$ref":"#/additionalItems"}}}`: "multipleOf",
+
 		``:   "missing",
 		`17`: "bad schema",
 	} {
@@ -242,8 +244,7 @@ func TestASchemaIsCompiledOnceThoughAnotherChanges(t *testing.T) {
 	var earlier, later Rules
 	earlier.Add("parts", "", []byte(part), &Rules{})
 	later.Add("parts", "", []byte(part), &earlier)
-	first, _ := earlier.byPrefix[""][0].compiled()
-	if second, _ := later.byPrefix[""][0].compiled(); first != second {
+	if earlier.cache.compile(earlier.byText[part]).schema != later.cache.compile(later.byText[part]).schema {
 		t.Error("it was compiled again")
 	}
 }
