@@ -28,7 +28,21 @@ func (d *draft) check(existed bool) error {
 			return fmt.Errorf("%w (without the right to read, $inc counts as if it had no end, and $max or $min as if it won)", err)
 		}
 	}
+	if d.WriteOnly && slices.ContainsFunc(d.fields, func(f field) bool { return keepsIncrements(&f, d.doc.nodes[f.path]) }) {
+		for _, end := range []int64{-math.MaxInt64, math.MaxInt64} {
+			worst := outcome{fields: d.fields, hidden: true, worst: true, unseen: end}
+			if err := d.Check(worst.appendObject(nil, root)); err != nil {
+				return fmt.Errorf("%w (without the right to read, increments that the context has not seen count as if they had no end)", err)
+			}
+		}
+	}
 	return d.Check(o.appendObject(make([]byte, 0, 256), root))
+}
+
+// keepsIncrements reports whether a field that has been applied sets a count to which unseen increments still add.
+func keepsIncrements(f *field, n *node) bool {
+	_, isInteger := integer(f.text)
+	return f.kind == kindValue && isInteger && n != nil && n.counter != nil
 }
 
 // onlyRemoves reports whether a patch has nothing but nulls, and the objects around them. An object comes straight after its last member.
@@ -51,6 +65,8 @@ type outcome struct {
 	// worst makes the result of each operator independent of what the field held, so that a writer
 	// who may not read cannot find a count or an extreme by trying which operands are refused.
 	worst bool
+	// unseen, unless it is zero, stands for a value that the patch sets together with those increments.
+	unseen int64
 }
 
 // written returns the patch's field at a path, or nil.
@@ -97,6 +113,8 @@ func (o *outcome) value(n *node) []byte {
 			if i := slices.IndexFunc(n.values, func(v Value) bool { return v.counted }); i >= 0 {
 				return n.values[i].JSON
 			}
+		case o.unseen != 0 && keepsIncrements(f, n):
+			return strconv.AppendInt(nil, o.unseen, 10)
 		case f.kind == kindValue, f.isExtreme() && (o.worst || n.conflicted()):
 			return f.text
 		case (f.kind == kindObject || f.kind == kindMarker) && n.object != nil:

@@ -229,7 +229,8 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 		d.edit.Tombstone = !slices.ContainsFunc(d.fields, field.isPart)
 		answer = d.kernel.Answer(d.sawCounters() && !d.metUnseen)
 	}
-	if d.Check == nil && d.beginsSmall() {
+	mayEmptyElsewhere := d.EditOnly && d.removesElsewhere()
+	if d.Check == nil && !mayEmptyElsewhere && d.beginsSmall() {
 		return answer, d.checkHeader()
 	}
 	if !d.edit.Versionless {
@@ -241,6 +242,8 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 	switch after := d.doc.size(d.WriteOnly); {
 	case mustKeepField && !d.doc.hasField():
 		return answer, ErrEmptied
+	case mayEmptyElsewhere && !d.doc.hasField():
+		return answer, fmt.Errorf("%w; this site has yet to get the fields that the context has seen, and cannot tell whether any would be left", ErrEmptied)
 	case after.fields > max(before.fields, FieldsMax):
 		return answer, fmt.Errorf("%w: a document may have at most %d fields", ErrTooLarge, FieldsMax)
 	case after.bytes > max(before.bytes, BytesMax) || len(d.Patch) > BytesMax:
@@ -252,6 +255,11 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 		return answer, err
 	}
 	return answer, d.check(existed)
+}
+
+// removesElsewhere reports whether the patch may remove fields that have yet to arrive.
+func (d *draft) removesElsewhere() bool {
+	return len(d.edit.Bans)+len(d.edit.Offsets) > 0 && slices.ContainsFunc(d.fields, func(f field) bool { return f.kind == kindNull })
 }
 
 func (d *Document) hasField() bool { return slices.ContainsFunc(d.nodes[""].children, (*node).present) }

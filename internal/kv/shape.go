@@ -137,6 +137,7 @@ func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err e
 		if err := w.db.wideKeys.lock(ctx, ops[i].Key); err != nil {
 			return err
 		}
+		w.shapes[ops[i].Key] = shape{} // so that even a panic gives back the lock
 		if refusal == nil || !document.IsKey(ops[i].Key) {
 			held[i], err = w.measureOne(ctx, ops[i])
 		} else {

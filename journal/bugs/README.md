@@ -21,8 +21,15 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [A16: The console counted an increment twice](bug-a16-console-counts-twice.md) | 2027-01-05 | Fixed |
 | [Access1: One batch of indexed arrays took every member past its memory](bug-access1-one-batch-fills-an-index-memtable.md) | 2027-01-09 | Fixed |
 | [Access2: An edge of a full parent accepted a revoked token](bug-access2-full-parent-hides-revocations.md) | 2027-01-09 | Fixed |
+| [Access3: A full member served a blocked person and a deleted role](bug-access3-full-member-keeps-old-policy.md) | 2027-01-09 | Fixed |
 | [Access6: One malformed push stopped every tablet](bug-access6-path-not-utf8.md) | 2027-01-09 | Fixed |
+| [Access7: A schema made a patch panic, and its key stayed locked](bug-access7-schema-panics.md) | 2027-01-09 | Fixed |
 | [Access8: A waiting push was made after its token was revoked](bug-access8-waiting-push-outlives-its-token.md) | 2027-01-09 | Fixed |
+| [Access9: Several formats passed values that are not of that format](bug-access9-loose-formats.md) | 2027-01-09 | Fixed |
+| [Access12: Strangers exhausted a member by announcing trailers](bug-access12-announced-trailers.md) | 2027-01-09 | Fixed |
+| [Access13: A few kB of schemas took hundreds of MiB](bug-access13-compiled-patterns.md) | 2027-01-09 | Fixed |
+| [Access14: A token without read set a counter below its minimum](bug-access14-unread-counter-is-set.md) | 2027-01-09 | Fixed |
+| [Access15: A token with only edit emptied a document through a member that lacked it](bug-access15-edit-empties-through-another-member.md) | 2027-01-09 | Fixed |
 | [App1: Go's UpdateDoc did not save false, 0 or an empty string](bug-app1-a-zero-was-not-saved.md) | 2027-01-09 | Fixed |
 | [App2: A Go update that changed nothing brought a deleted document back](bug-app2-an-empty-update-wrote.md) | 2027-01-09 | Fixed |
 | [App3: Go's UpdateDoc stored a copied integer rounded](bug-app3-a-copied-integer-was-rounded.md) | 2027-01-09 | Fixed |
@@ -136,6 +143,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known16: Two salvages at once doubled every value](bug-known16-two-salvages-at-once.md) | 2027-01-09 | Fixed |
 | [Known17: A new disk copied a member that was removed by force](bug-known17-a-new-disk-copies-a-thief.md) | 2027-01-09 | Fixed |
 | [Known19: An old image answered while its slow line was connecting](bug-known19-greeting-on-a-slow-line.md) | 2027-01-09 | Fixed |
+| [Known20: One flipped bit turned off a schema that had not been used](bug-known20-unused-schema-has-no-copy.md) | 2027-01-09 | Fixed |
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
 | [Lead1: Setting writes aside lost a reading that was made](bug-lead1-thinned-for-values-set-aside.md) | 2027-01-09 | Fixed |
 | [Lead2: An old --remake brought back a deleted value](bug-lead2-old-remake.md) | 2027-01-09 | Fixed |
@@ -178,6 +186,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ops8: One unsent edit stopped every repair at an upgraded member](bug-ops8-migrated-member-cannot-repair.md) | 2027-01-09 | Fixed |
 | [Ops9: The feed gave salvaged removals and increments as empty patches](bug-ops9-salvage-feed-has-empty-patches.md) | 2027-01-09 | Fixed |
 | [Ops11: An edge's write kept a crew's removal out of a salvage](bug-ops11-edge-write-hides-a-crews-removal.md) | 2027-01-09 | Fixed |
+| [Promise1: A damaged member ignored a schema that it had not yet used](bug-promise1-damaged-member-ignores-schema.md) | 2027-01-09 | Fixed |
 | [Promise2: After a resync, a conflict with an edge's increment was not listed](bug-promise2-sweep-passes-over-a-conflict.md) | 2027-01-09 | Fixed |
 | [Promise3: An edge dropped a write that only its parent held](bug-promise3-write-held-by-one-member.md) | 2027-01-09 | Fixed |
 | [Promise4: A document that crossed the limit of entries was missed or repeated](bug-promise4-limit-of-entries-between-pages.md) | 2027-01-09 | Fixed |
