@@ -22,3 +22,4 @@ placeholder, such as `"ab":0`. Dead parts after the last live one go, and so do 
 
 - We took parts for the only dead weight. The generated test found that bans which had done their work also counted towards the limit on a header, until a collapse. They no longer do.
 - We took any cut for a sign that something had been cut. A salvage made one that took nothing, and a second salvage then wrote keys again.
+- We missed one place that took a part's place in its list for its number. An index then watched the wrong part, and missed matches. The short tests passed, and the recorder and the index's generated histories did not.

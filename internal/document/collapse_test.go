@@ -101,3 +101,12 @@ func TestADocumentIsNotChargedForWhatItsPatchesOnceHad(t *testing.T) {
 		d.wantField("day0", "true")
 	}
 }
+
+// An index follows an edit by whether its cut takes that number.
+func TestAFieldsHolderKeepsItsNumberWhenEarlierPartsHaveGone(t *testing.T) {
+	d := newDepot(t, 1)
+	d.write(`{"a":2}`, d.write(`{"a":1,"b":1}`, d.read()))
+	if holder := d.merge().Field("/b").Holder; holder.Number != 1 {
+		t.Errorf("its holder is %v", holder)
+	}
+}

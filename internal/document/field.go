@@ -59,13 +59,7 @@ func (d *Document) field(path string) Field {
 	return f
 }
 
-func (p *part) id() PartID {
-	number := 0
-	for &p.of.parts[number] != p {
-		number++
-	}
-	return PartID{p.of.Dot, number}
-}
+func (p *part) id() PartID { return PartID{p.of.Dot, p.number} }
 
 // Anchor returns a path up to its first step that could be into an array, or all of it. The path must not be empty.
 // Only a patch that writes at a path's anchor, above it or inside it can change what is at the path.
