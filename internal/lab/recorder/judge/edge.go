@@ -85,7 +85,7 @@ func (j *Judge) hasPassed(disk, answer *record.Entry) bool {
 }
 
 // isOldEdge says whether a read went to an edge whose disk has been restored since the last survey.
-// It answers from that disk at once, so it owes only what the disk and the session had.
+// Unless that is a copied folder, it may answer from it, and so owes only what the disk and the session had.
 func (j *Judge) isOldEdge(e *record.Entry) bool {
 	born := j.lives[e.Life].born
 	from, _ := j.phaseOf(e.Start)

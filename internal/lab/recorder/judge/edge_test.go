@@ -95,7 +95,7 @@ var edgeStories = map[string]func(s *story){
 		image := s.event(record.KindBackup, "copy", "e")
 		pinned(s.write("e", put("k", "x", nil)))
 		s.surveyWithEdge([]string{"k=x"}, "k=x")
-		s.edge("copy", image.ID)
+		s.edge("rollback", image.ID)
 		pinned(s.get("e", "k=")).Session = or(s, 10, 9)
 	},
 	"error-session_lost/at-an-edge": func(s *story) {

@@ -93,7 +93,7 @@ func (j *Judge) checkRead(e *record.Entry) func() {
 		}
 	}
 	scopes := j.scopes(e)
-	if !j.isOldEdge(e) {
+	if !j.isOldEdge(e) || j.lives[e.Life].born.What == "copy" {
 		scopes = append(scopes, j.cluster)
 	}
 	if e.Query != nil {
