@@ -104,7 +104,8 @@ func (c *Connector) dial(ctx context.Context, to causal.MemberID) (*Conn, error)
 func (c *Connector) Call(ctx context.Context, to causal.MemberID) (*Conn, error) {
 	first, second := c.dial, c.awaitCallBack
 	c.mu.Lock()
-	if c.uncallable[to] {
+	// A cut fails a dial and silences the link too. Only a fresh dial finds its end at once.
+	if l := c.links[to]; c.uncallable[to] && l != nil && l.conn.Silence() < c.endpoint.ConnectTimeout {
 		first, second = second, first
 	}
 	c.mu.Unlock()

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,4 +50,35 @@ func TestAPeerThatBecomesSlowDuringACallIsAskedToCallBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+// countingNetwork counts the calls that it drops.
+type countingNetwork struct {
+	natNetwork
+	dials atomic.Int32
+}
+
+func (n *countingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	n.dials.Add(1)
+	return n.natNetwork.Dial(ctx, address)
+}
+
+func TestACallDoesNotBeginByWaitingOnASilentLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := &countingNetwork{}
+		e := &Endpoint{Network: network, ConnectTimeout: timeout / 5, ConnectEvery: timeout / 2, AnswerTimeout: timeout / 2, Timeout: timeout}
+		c := NewConnector(e, func(id causal.MemberID) (roster.Member, bool) { return roster.Member{ID: id}, true })
+		link, _ := e.pipe(t)
+		defer link.Close()
+		defer c.Link(link)()
+		go func() { _, _, _ = link.Receive(1) }()
+		time.Sleep(e.ConnectTimeout + timeout/10)
+		c.noteUncallable(link.Peer, true)
+		ctx, cancel := context.WithTimeout(t.Context(), e.ConnectTimeout)
+		defer cancel()
+		go func() { _, _ = c.Call(ctx, link.Peer) }()
+		if synctest.Wait(); network.dials.Load() == 0 {
+			t.Error("it has not dialled")
+		}
+	})
 }
