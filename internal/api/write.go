@@ -59,7 +59,7 @@ func (c writeCall) newOp(in space, key, context string, cond condition, deletes 
 	if context != "" {
 		op.Context, err = c.signer.OpenContext(op.Key, context)
 		if errors.Is(err, signed.ErrOldContext) && c.r.Header.Get(idempotencyHeader) != "" { // the old release may have made the write
-			op.Refusal, err = err, nil
+			op.Refusal, op.OldContext, err = err, true, nil
 		}
 	} else if deletes && (op.If == nil || op.If.Tags == nil) { // a matching tag serves as one
 		err = contextRequired.with("a delete removes what its context has seen: read the key, and send the context that you get")

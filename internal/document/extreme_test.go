@@ -164,7 +164,7 @@ func TestASalvageKeepsTheOperatorOfAnExtreme(t *testing.T) {
 	d.write(patch, causal.Context{})
 	left, _, err := document.Remainder(d.Record(key).Versions[0], nil)
 	listed := d.merge().Patches(func(string, causal.Dot) bool { return true })
-	if err != nil || string(left) != patch || fmt.Sprintf("%s", listed) != "["+patch+"]" {
+	if err != nil || string(left) != patch || fmt.Sprintf("%s", listed) != `[{"a":{"at":"x"},"km":130}]` {
 		t.Errorf("it writes %s again (%v), and lists %s", left, err, listed)
 	}
 }

@@ -46,8 +46,9 @@ func CutDownTo(patch, other []byte) (causal.Cut, error) {
 	return v.cutOf(true, func(p *part) bool { return !paths[p.path] }), nil
 }
 
-// Patches returns patches that write some of d's values, with a counter's total in place of its increments. They
-// remove nothing. chosen is given a value's path, and the edit that wrote it or last added to it.
+// Patches returns patches that write some of d's values, with a counter's total in place of its increments, and
+// a $max or $min as its plain value: an import takes no operator. They remove nothing.
+// chosen is given a value's path, and the edit that wrote it or last added to it.
 func (d *Document) Patches(chosen func(path string, from causal.Dot) bool) (patches [][]byte) {
 	byEdit := map[causal.Dot]*Document{}
 	add := func(from causal.Dot, f field) {
@@ -61,7 +62,7 @@ func (d *Document) Patches(chosen func(path string, from causal.Dot) bool) (patc
 	}
 	for path, n := range d.nodes {
 		for _, v := range n.values {
-			add(v.From.Dot, field{path: path, kind: v.kind, text: v.JSON}.spelled())
+			add(v.From.Dot, field{path: path, kind: kindValue, text: v.JSON})
 		}
 		for _, p := range n.parts {
 			if !p.dead && p.kind == kindMarker {

@@ -151,6 +151,9 @@ func (d *Damage) GiveUp(ctx context.Context, draft *store.Draft, last causal.Dot
 		return err
 	}
 	if len(draft.Ranges()) > 0 {
+		if err := eng.store.DisownPast(); err != nil { // which Replace flushes first
+			return err
+		}
 		// A member that lacks these edits is then refused. The log still has what the ranges have lost, and a replay would bring it.
 		err = draft.Replace(ctx, causal.Clock{last.Origin: last.Counter})
 	}

@@ -97,9 +97,11 @@ func (req *Request) first(found []*idempotencyRecord) (*idempotencyRecord, error
 	if len(found) == 0 || found[0] == nil {
 		return nil, nil
 	}
-	migrated := len(found[0].fingerprint) == 0
+	migrated := isEarlier(found[0].fingerprint)
 	if !migrated && !req.Repeats(found[0].fingerprint) || len(found[0].answers) != len(req.Ops) {
 		return nil, ErrIdempotencyMismatch
+	} else if migrated && !req.repeatsEarlier(found[0].fingerprint) {
+		return nil, errEarlierRequest
 	}
 	return found[0], nil
 }
@@ -136,9 +138,8 @@ type EarlierAnswer struct {
 }
 
 // EarlierRecord returns the idempotency record of a write whose last edit is at head, for a retry under the key with that ID.
-// The record has no fingerprint, since this release spells a request otherwise, so it answers any request of as many ops.
-func EarlierRecord(id []byte, head causal.Head, answers []EarlierAnswer) []byte {
-	record := idempotencyRecord{id: id, head: head}
+func EarlierRecord(id, fingerprint []byte, head causal.Head, answers []EarlierAnswer) []byte {
+	record := idempotencyRecord{id: id, fingerprint: append([]byte(earlierTag), fingerprint...), head: head}
 	for _, a := range answers {
 		record.answers = append(record.answers, answer{causal.Answer{Context: a.Context, Whole: true}, a.Siblings})
 	}

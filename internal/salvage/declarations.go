@@ -98,7 +98,7 @@ func (k *record) declarationEdits(mine *held) ([]causal.Edit, error) {
 		k.warn("%s/%s is different in the folders, so it allows only what every version does: check it, and declare it again", kind, name)
 	case live < 0:
 		return nil, nil
-	case kind.Grants():
+	case kind.Grants() || edits[live].Bans == nil && k.givenUp(): // the cluster has had that version, and may have deleted it since
 		k.warn("%s/%s is only in the folders, and was left out: declare it again if it should hold: %.2000s", kind, name, edits[live].Value)
 		return nil, nil
 	}
@@ -106,6 +106,11 @@ func (k *record) declarationEdits(mine *held) ([]causal.Edit, error) {
 		edits[0] = first
 		return nil
 	})
+}
+
+// givenUp reports whether the cluster has given the key up since some folder was in use.
+func (k *record) givenUp() bool {
+	return slices.ContainsFunc(k.copies, func(c *copyOf) bool { return within(c.folder.emptied, k.key) })
 }
 
 // lackedDeclarations returns an edit for each of the folders' live versions that the replica lacks.

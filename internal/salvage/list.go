@@ -213,29 +213,41 @@ func (k *record) listValues(c *copyOf, mine *held, emit func([]byte) error) erro
 func (k *record) listFields(c *copyOf, mine *held, emit func([]byte) error) error {
 	whole, unsureVersions := causal.Record{}, map[causal.Dot]bool{}
 	whole.Sums, whole.Offsets = c.Sums, c.Offsets
+	copies := []*copyOf{c}
+	counters := k.unsureCounts(c, mine, true)
 	if !slices.ContainsFunc(slices.Concat(k.Sums, k.Offsets), func(count causal.Count) bool { return k.suspects.Has(count.Dot) }) {
 		whole.Sums, whole.Offsets = k.Sums, k.Offsets
+		for _, other := range k.copies { // an offset means nothing without the value that its write set
+			if len(counters) > 0 && slices.ContainsFunc(other.Offsets, func(offset causal.Count) bool { return !c.Offsets.Covers(offset) }) {
+				copies = append(copies, other)
+			}
+		}
 	}
 	memory := 0
-	for _, v := range c.Versions {
-		left, unsure, err := k.unsure(c, v, mine)
-		if err != nil {
-			return err
-		} else if memory += len(left.value); memory > document.MemoryMax/8 && unsure { // as it is, without any increments
-			err = emit(left.value)
-		} else if left.live() && memory <= document.MemoryMax/8 {
-			unsureVersions[v.Dot] = unsure && !k.listedEarlier(c, v.Dot)
-			whole.Versions = append(whole.Versions, causal.Version{Dot: v.Dot, Value: left.value})
-		}
-		if err != nil {
-			return err
+	for _, from := range copies {
+		for _, v := range from.Versions {
+			if _, met := unsureVersions[v.Dot]; met {
+				continue
+			}
+			left, unsure, err := k.unsure(from, v, mine)
+			if unsure = unsure && from == c; err != nil {
+				return err
+			} else if memory += len(left.value); memory > document.MemoryMax/8 && unsure { // as it is, without any increments
+				err = emit(left.value)
+			} else if left.live() && memory <= document.MemoryMax/8 {
+				unsureVersions[v.Dot] = unsure && !k.listedEarlier(c, v.Dot)
+				whole.Versions = append(whole.Versions, causal.Version{Dot: v.Dot, Value: left.value})
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
+	slices.SortFunc(whole.Versions, func(a, b causal.Version) int { return a.Dot.Compare(b.Dot) })
 	doc, err := document.Merge(whole, func(v causal.Version) ([]byte, error) { return v.Value, nil })
 	if err != nil {
 		return err
 	}
-	counters := k.unsureCounts(c, mine, true)
 	for _, patch := range doc.Patches(func(path string, from causal.Dot) bool {
 		_, counted := slices.BinarySearch(counters, path)
 		return counted || unsureVersions[from]

@@ -30,7 +30,9 @@ func (r *run) findSuspects() error {
 	var suspects []causal.Range
 	for origin, parties := range origins {
 		finding, named := verdict(parties), slices.Contains(r.Forked, origin.Member())
-		doubted := finding == causal.Unknown && r.isFolders(origin) || len(parties) > 0 && r.foundForked(origin)
+		// Another member's folder that nobody can judge is no sign of a fork, as it would be none if it were salvaged alone.
+		own := slices.DeleteFunc(slices.Clone(parties), func(p party) bool { return p.member != 0 && p.member != origin.Member() })
+		doubted := finding == causal.Unknown && verdict(own) == causal.Unknown && r.isFolders(origin) || len(parties) > 0 && r.foundForked(origin)
 		if !named && !doubted && finding != causal.Forked {
 			continue
 		}
@@ -117,7 +119,8 @@ func (r *run) certain(origin causal.Origin) uint64 {
 
 // A party is a folder, or the cluster, that has dots of an origin which are not certain.
 type party struct {
-	tip causal.Head
+	member causal.MemberID // whose folder it is, or zero
+	tip    causal.Head
 	// findings has what it says of each tip that is no further than its own.
 	findings map[causal.Head]causal.Finding
 }
@@ -165,7 +168,7 @@ func (r *run) compareTips() (map[causal.Origin][]party, error) {
 	var tips []causal.Head
 	for origin := range origins {
 		if head := r.Replica.Head(origin); head.Counter > r.certain(origin) {
-			origins[origin], tips = []party{{head, cluster}}, append(tips, head)
+			origins[origin], tips = []party{{0, head, cluster}}, append(tips, head)
 		}
 		for _, f := range r.folders {
 			if tip := f.tips[origin]; tip.Counter > r.certain(origin) {
@@ -181,7 +184,7 @@ func (r *run) compareTips() (map[causal.Origin][]party, error) {
 		}
 		for origin, tip := range f.tips {
 			if tip.Counter > r.certain(origin) {
-				origins[origin] = append(origins[origin], party{tip, findings})
+				origins[origin] = append(origins[origin], party{f.Member, tip, findings})
 			}
 		}
 	}

@@ -105,8 +105,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disk8: A kill during an edge's recovery made every start panic](bug-disk8-kill-during-recovery-panics.md) | 2027-01-09 | Fixed |
 | [Disk9: One bad bit made an edge count a retry twice](bug-disk9-retry-table-counts-twice.md) | 2027-01-09 | Fixed |
 | [Disk10: A bad inode in one copy of the log stopped every start](bug-disk10-bad-inode-stops-a-start.md) | 2027-01-09 | Fixed |
+| [Disk11: A table with a bad inode stopped its member for good](bug-disk11-table-that-cannot-be-removed.md) | 2027-01-09 | Fixed |
 | [Disk12: Large batches took the log past its limit](bug-disk12-large-batches-pass-the-log-limit.md) | 2027-01-09 | Fixed |
 | [Disk13: A restart undid an edge's repair](bug-disk13-restart-undoes-a-repair.md) | 2027-01-09 | Fixed |
+| [Disk14: A scrub read the log from the cache](bug-disk14-scrub-reads-the-cache.md) | 2027-01-09 | Fixed |
 | [Disk15: Failing reads panicked a member that was mending its log](bug-disk15-read-error-panics-the-log.md) | 2027-01-09 | Fixed |
 | [Edge1: A watch missed the delete of the edge's own write](bug-edge1-watch-misses-a-delete.md) | 2027-01-09 | Fixed |
 | [Edge2: A scan left out the records that were yet to be copied](bug-edge2-scan-skips-unfilled-keys.md) | 2027-01-09 | Fixed |
@@ -133,6 +135,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known5: An edge showed its pending write beside the one that replaced it](bug-known5-pending-beside-its-replacement.md) | 2027-01-09 | Fixed |
 | [Known6: A lost disk passed for a new member](bug-known6-excused-debut.md) | 2027-01-09 | Fixed |
 | [Known7: A context dropped its bans past 128 kB](bug-known7-dropped-bans.md) | 2027-01-09 | Fixed |
+| [Known8: Sessions and retries vouched for a write that was given up](bug-known8-give-up-keeps-sessions.md) | 2027-01-09 | Fixed |
 | [Known9: Whole tables were written off with their manifests](bug-known9-tables-without-a-manifest.md) | 2027-01-09 | Fixed |
 | [Known10: A salvage showed half a batch](bug-known10-salvaged-sum-has-half-a-batch.md) | 2027-01-09 | Fixed |
 | [Known11: One bad bit in an outbox stranded every later write](bug-known11-one-bit-strands-the-outbox.md) | 2027-01-09 | Fixed |
@@ -147,6 +150,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
 | [Lead1: Setting writes aside lost a reading that was made](bug-lead1-thinned-for-values-set-aside.md) | 2027-01-09 | Fixed |
 | [Lead2: An old --remake brought back a deleted value](bug-lead2-old-remake.md) | 2027-01-09 | Fixed |
+| [Lead3: A migrated idempotency key answered another request](bug-lead3-migrated-key-answers-any-request.md) | 2027-01-09 | Fixed |
 | [Lead4: An edge deleted the last copies of a member's lost writes](bug-lead4-edge-deletes-last-copies.md) | 2027-01-09 | Fixed |
 | [Lead5: An import at a member that was behind doubled a counter](bug-lead5-import-at-a-member-that-is-behind.md) | 2027-01-09 | Fixed |
 | [Lead6: An edge that had recovered its log remade writes in doubt](bug-lead6-recovery-forgets-doubt.md) | 2027-01-09 | Fixed |
@@ -185,6 +189,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ops7: Restoring a backup stopped a sound peer](bug-ops7-backup-stops-a-sound-peer.md) | 2027-01-09 | Fixed |
 | [Ops8: One unsent edit stopped every repair at an upgraded member](bug-ops8-migrated-member-cannot-repair.md) | 2027-01-09 | Fixed |
 | [Ops9: The feed gave salvaged removals and increments as empty patches](bug-ops9-salvage-feed-has-empty-patches.md) | 2027-01-09 | Fixed |
+| [Ops10: A migration asked for room by the square of the counters](bug-ops10-check-asks-too-much-room.md) | 2027-01-09 | Fixed |
 | [Ops11: An edge's write kept a crew's removal out of a salvage](bug-ops11-edge-write-hides-a-crews-removal.md) | 2027-01-09 | Fixed |
 | [Promise1: A damaged member ignored a schema that it had not yet used](bug-promise1-damaged-member-ignores-schema.md) | 2027-01-09 | Fixed |
 | [Promise2: After a resync, a conflict with an edge's increment was not listed](bug-promise2-sweep-passes-over-a-conflict.md) | 2027-01-09 | Fixed |
@@ -197,6 +202,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Public4: A maintenance page passed for a revocation](bug-public4-a-maintenance-page.md) | 2027-01-09 | Fixed |
 | [Public6: The guide's nginx refused long tokens and contexts](bug-public6-long-headers-behind-nginx.md) | 2027-01-09 | Fixed |
 | [Public7: Behind two of the guide's nginx, streams were held back](bug-public7-two-nginx-held-streams-back.md) | 2027-01-09 | Fixed |
+| [Public9: The package's script failed if its group existed](bug-public9-group-exists.md) | 2027-01-09 | Fixed |
 | [Public11: A stuck write had no age once the clock was set back](bug-public11-stuck-write-has-no-age.md) | 2027-01-09 | Fixed |
 | [Public12: An edge never said that its certificate was expiring](bug-public12-edge-certificate.md) | 2027-01-09 | Fixed |
 | [Record1: After a restart the lag of conflicts was too small](bug-record1-lag-after-a-restart.md) | 2027-01-09 | Fixed |
@@ -389,7 +395,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tablet8: JavaScript stored {} for max(undefined) or inc(null)](bug-tablet8-an-operator-with-no-operand.md) | 2027-01-09 | Fixed |
 | [Tablet10: A corrected clock expired a tablet's idempotency keys](bug-tablet10-corrected-clock.md) | 2027-01-09 | Fixed |
 | [Tokens1: A restart forgot a revocation that had come without its record](bug-tokens1-restart-forgets-revocation.md) | 2027-01-05 | Fixed |
+| [Tool1: An import refused a salvage's list](bug-tool1-list-has-operators.md) | 2027-01-09 | Fixed |
+| [Tool2: An old backup brought back a deleted schema and a lifted block](bug-tool2-old-backup-declares-again.md) | 2027-01-09 | Fixed |
+| [Tool3: An older folder made a sound one pass for a fork](bug-tool3-older-folder-makes-a-fork.md) | 2027-01-09 | Fixed |
 | [Tool4: A forced removal found an earlier member of the same name](bug-tool4-forced-removal-of-a-namesake.md) | 2027-01-09 | Fixed |
+| [Tool5: A salvage listed a total that no member had](bug-tool5-listed-total-never-held.md) | 2027-01-09 | Fixed |
 | [Transfers1: An expired member was refused again by its own slow resync](bug-transfers1-refused-by-own-resync.md) | 2027-01-05 | Fixed |
 | [Transfers2: Peers' large batches took a member past its memory](bug-transfers2-memory-of-large-batches.md) | 2027-01-05 | Fixed |
 | [Transfers3: A state delta that outgrew its offer filled the disk over and over](bug-transfers3-outgrown-offer.md) | 2027-01-05 | Fixed |

@@ -27,8 +27,10 @@ func (s *source) copyRetries(out *output) error {
 	out.store.Idempotency.BeginEra(era)
 	var unsaved error
 	save := func(era uint64, note []byte) {
-		if id, head, answers, ok := parseOldRetry(note); ok && unsaved == nil {
-			unsaved = out.commit(func(b *store.Batch) { b.SaveIdempotencyRecord(era, id, kv.EarlierRecord(id, head, answers)) })
+		if id, fingerprint, head, answers, ok := parseOldRetry(note); ok && unsaved == nil {
+			unsaved = out.commit(func(b *store.Batch) {
+				b.SaveIdempotencyRecord(era, id, kv.EarlierRecord(id, fingerprint, head, answers))
+			})
 		}
 	}
 	err := errors.Join(eraErr, doubtErr, s.each(oldRetries, func(key, note []byte) {
@@ -50,9 +52,9 @@ func (s *source) copyRetries(out *output) error {
 const unknownCounts = "migrated"
 
 // parseOldRetry reads the record of a write that had an idempotency key. Each answer's context begins with the op's own edit.
-func parseOldRetry(note []byte) (id []byte, head causal.Head, answers []kv.EarlierAnswer, ok bool) {
+func parseOldRetry(note []byte) (id, fingerprint []byte, head causal.Head, answers []kv.EarlierAnswer, ok bool) {
 	r := codec.NewReader(note)
-	id, _ = r.Bytes(), r.Bytes() // the second is a hash of the request, as only the old program could spell it
+	id, fingerprint = r.Bytes(), r.Bytes()
 	answers = codec.ReadList(r, 1, func(r *codec.Reader) (a kv.EarlierAnswer) {
 		var seen []causal.Range
 		see := func(d causal.Dot) { seen = append(seen, causal.Only(d)) }
@@ -69,7 +71,7 @@ func parseOldRetry(note []byte) (id []byte, head causal.Head, answers []kv.Earli
 		a.Context.Seen, a.Siblings = causal.NewDotSet(seen...), int(r.Uint())
 		return a
 	})
-	return id, head, answers, len(id) > 0 && r.Done() == nil
+	return id, fingerprint, head, answers, len(id) > 0 && r.Done() == nil
 }
 
 // copyIncarnations keeps the position at which each of the member's runs ended, and which was the last. If damage has taken some,

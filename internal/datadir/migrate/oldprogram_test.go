@@ -477,6 +477,7 @@ func TestRetriesSessionsAndRevocationsOutliveAMigration(t *testing.T) {
 			}
 			problem("bad_context", "Depot-Context", writes[0].answer.context)
 			problem("bad_context", "Depot-Context", writes[0].answer.context, "Idempotency-Key", "new")
+			problem("outcome_unknown", "Idempotency-Key", "0") // with another value
 			problem("unauthenticated", "Authorization", "Bearer "+stolen.Token)
 			m.shows(m.old.Own)
 			problem("syncing", "Depot-Session", unseen)

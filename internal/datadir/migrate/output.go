@@ -195,9 +195,16 @@ func (o *output) putReserved(key string, dot causal.Dot, value []byte) error {
 }
 
 // A tally is a sink that only counts bytes.
-type tally struct{ bytes int64 }
+type tally struct {
+	bytes int64
+	begun bool // the next piece is of the same record, whose header is stored once
+}
 
-func (t *tally) put(key string, c causal.Change, _, _ bool) error {
+func (t *tally) put(key string, c causal.Change, _, more bool) error {
+	if t.begun {
+		key, c.Header = "", causal.Header{}
+	}
+	t.begun = more
 	t.bytes += int64(storedBytes(key, c))
 	return nil
 }

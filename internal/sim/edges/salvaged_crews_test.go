@@ -6,6 +6,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 // loseACrewsPatch loses a folder in which a crew has changed a document after the edge did.
@@ -41,6 +42,31 @@ func TestTheListNamesTheRemovalsAndIncrementsOfAListedDocument(t *testing.T) {
 		note := y.b.Salvage(y.loseACrewsPatch()).Lines[0].Note
 		if !strings.Contains(note, `"/parts/A"`) || !strings.Contains(note, `{"$inc":5} at "/exams"`) {
 			t.Errorf("the note is: %s", note)
+		}
+	})
+}
+
+func TestAFolderFromBeforeAGiveUpDoesNotBringBackALiftedBlock(t *testing.T) {
+	loneStory(t, func(y yard) {
+		ctx := y.T.Context()
+		y.Must(y.Client(y.a).Block(ctx, "jo"))
+		old := y.a.Disk.Image()
+		y.Must(y.Client(y.a).Unblock(ctx, "jo"))
+		y.damage(declared.Blocks.Keys().From)
+		y.a.Start()
+		y.a.Node().Scrub()
+		y.Rounds(10)
+		y.a.GiveUp()
+		current := y.a.Disk.Image()
+		y.a.RollBack(old)
+		y.a.Start()
+		folder := y.a.SetAside()
+		y.a.RollBack(current)
+		y.a.Options.AcceptStaleData = true
+		y.a.Start()
+		got := y.a.Salvage(folder)
+		if blocks, err := y.Client(y.a).Blocks(ctx); err != nil || len(blocks) > 0 || !strings.Contains(strings.Join(got.Warnings, ""), `"jo"`) {
+			t.Errorf("%v are shut out (%v), and the warnings are %q", blocks, err, got.Warnings)
 		}
 	})
 }

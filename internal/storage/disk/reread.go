@@ -31,6 +31,9 @@ func Unreadable(err error) bool {
 		runtime.GOOS == "linux" && errors.Is(err, euclean)
 }
 
+// BadInode reports whether err says that the file system's own record of a file is damaged. Only a check of the file system can remove that file.
+func BadInode(err error) bool { return Unreadable(err) && !errors.Is(err, syscall.EIO) }
+
 // Insist calls read, which reads from path, until a failure can be judged. Its error is Unreadable only if
 // read has failed again and again while the disk read other bytes without fail. Otherwise it is ErrReadsFail.
 func Insist(files vfs.FS, path string, read func() error) (err error) {

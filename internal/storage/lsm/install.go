@@ -85,7 +85,7 @@ func (t *Tree) installLocked(c change) error {
 // remove durably removes tables. Readers keep them open.
 func (t *Tree) remove(ids []uint64) error {
 	for _, id := range ids {
-		if err := t.opts.FS.Remove(t.opts.path(tableName(id))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := t.opts.FS.Remove(t.opts.path(tableName(id))); err != nil && !errors.Is(err, fs.ErrNotExist) && !disk.BadInode(err) {
 			return err
 		}
 	}

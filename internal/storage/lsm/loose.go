@@ -5,8 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"strconv"
-	"strings"
 
 	"depotledger.example/depot/internal/storage/disk"
 )
@@ -22,8 +20,8 @@ func (t *Tree) loadLoose() (*version, error) {
 	}
 	var tables []virtualTable
 	for i := 0; i < len(names) && err == nil; i++ {
-		id, malformed := strconv.ParseUint(strings.TrimSuffix(names[i], disk.TableSuffix), 10, 64)
-		if malformed != nil || !isTable(names[i]) {
+		id, numbered := tableID(names[i])
+		if !numbered {
 			continue
 		}
 		var f *file

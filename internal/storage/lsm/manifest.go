@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"depotledger.example/depot/internal/storage/disk"
@@ -216,9 +217,19 @@ func (t *Tree) sweep() error {
 	}
 	names, err := t.opts.FS.List(t.opts.Dir)
 	for _, name := range names {
-		if isTable(name) && !used[name] {
-			err = errors.Join(err, t.opts.FS.Remove(t.opts.path(name)))
+		if !isTable(name) || used[name] {
+			continue
+		} else if failure := t.opts.FS.Remove(t.opts.path(name)); !disk.BadInode(failure) {
+			err = errors.Join(err, failure)
+		} else if id, numbered := tableID(name); numbered { // which no new table may take
+			t.lastID.Store(max(t.lastID.Load(), id))
 		}
 	}
 	return err
+}
+
+// tableID undoes tableName.
+func tableID(name string) (id uint64, ok bool) {
+	id, err := strconv.ParseUint(strings.TrimSuffix(name, disk.TableSuffix), 10, 64)
+	return id, err == nil && isTable(name)
 }

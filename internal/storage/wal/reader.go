@@ -3,6 +3,8 @@ package wal
 import (
 	"context"
 	"iter"
+
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // A reader walks one stream's files, remembering where the next block starts.
@@ -10,6 +12,8 @@ type reader struct {
 	stream   *stream
 	position uint64 // of the block at at
 	at       place
+	// uncached makes it read the disk, or a good copy in memory would hide a bad one there.
+	uncached bool
 }
 
 // read returns some entries from position on. Those that are damaged come from the other stream, or else as Lost holes.
@@ -45,6 +49,9 @@ func (r *reader) readFile(seg *segment, position uint64) (entries []Entry, resum
 		r.at = place{salt: seg.salt}
 	}
 	file := scan(r.stream.files, r.stream.path(seg), r.at)
+	if f, can := file.file.(vfs.Uncacher); can && r.uncached && r.at.offset == 0 {
+		f.Uncache(0, file.size)
+	}
 	resumes = seg.next
 	for r.position = position; r.position < seg.next; {
 		b, found := file.next(r.position)
@@ -87,7 +94,7 @@ func (s *stream) entries(first, next uint64) iter.Seq2[Entry, error] {
 // calls rest after each part, with about how many bytes that was.
 func (l *Log) Scrub(ctx context.Context, rest func(bytes int)) error {
 	for _, s := range []*stream{l.own, l.window} {
-		r := reader{stream: s}
+		r := reader{stream: s, uncached: true}
 		last, _ := s.containing(unknown)
 		for r.position < last.next && ctx.Err() == nil {
 			r.position = max(r.position, s.first())
