@@ -14,7 +14,8 @@ Only the last option was built. The others were rejected by argument.
 | send the keys in the hello | a line that is often cut might never carry it whole |
 | **one reserved record for each keyed save, read in pages** | chosen |
 
-The record is written in the operation's own batch, so a member has both or neither. Its value is 16 bytes: hashes of the key and of the request.
+The record is written in the operation's own batch, so a member has both or neither. Its value is 32 hexadecimal digits: hashes of the key and of the request.
+Raw bytes were a mistake: a few digests began like an envelope, and their streams never left.
 Its key has about 55 bytes and the edge's name, and begins with the maker's time. Each keyed push deletes a few that are over 30 days old.
 A repeat gets the first `dot`, and a context that is refused as any of the evicted store's is.
 

@@ -17,7 +17,8 @@ import (
 // record that is written in one batch with its operation, and a new store reads those before it takes a save.
 
 const (
-	// retryPrefix is followed by an edge's name, a zero byte, the time and the label. The value is the digest.
+	// retryPrefix is followed by an edge's name, a zero byte, the time and the label.
+	// The value is the digest in hexadecimal, since text is its own envelope.
 	retryPrefix = roster.EdgePrefix + "retry/"
 	// retriesKeptFor is how long a tablet's page may wait before it repeats a save.
 	retriesKeptFor = 30 * 24 * time.Hour
@@ -37,7 +38,7 @@ func retryEdits(edge string, push wire.Push, i int) []causal.Edit {
 		return nil
 	}
 	key := fmt.Sprintf("%s/%s", retriesAt(edge, time.Now()), push.Label(i))
-	return []causal.Edit{{Key: key, Value: push.Retries[i]}}
+	return []causal.Edit{{Key: key, Value: hex.AppendEncode(nil, push.Retries[i])}}
 }
 
 // Retries returns a page of an edge's digests.
@@ -50,7 +51,7 @@ func (p *Parent) Retries(ctx context.Context, edge *token.Grant, req wire.Retrie
 		for _, v := range record.Siblings() {
 			page.After = key[len(prefix):]
 			_, label, _ := strings.Cut(page.After, "/")
-			page.Retries = append(page.Retries, wire.Retry{Digest: hex.EncodeToString(v.Value), Label: label})
+			page.Retries = append(page.Retries, wire.Retry{Digest: string(v.Value), Label: label})
 		}
 		return len(page.Retries) < retriesAtOnce
 	})

@@ -2,6 +2,8 @@ package edges_test
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/hex"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,29 @@ import (
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim"
 )
+
+func TestARetryDigestMayHaveAnyBytes(t *testing.T) {
+	story(t, func(y yard) {
+		push := wire.Push{Stream: wire.NewStream("van", 1), Home: y.a.ID, First: 1}
+		for b := range 256 {
+			push.Ops = append(push.Ops, wire.Op{Writes: []wire.Write{{Key: wagon, Delete: true}}})
+			push.Retries = append(push.Retries, bytes.Repeat([]byte{byte(b)}, wire.RetryDigestBytes))
+		}
+		_, err := y.pushAsVan(y.a, push)
+		y.Must(err)
+		var got []wire.Retry
+		for page := (wire.Retries{}); page.After == "" || len(page.Retries) > 0; got = append(got, page.Retries...) {
+			page, err = y.a.Node().Parent().Retries(y.T.Context(), &token.Grant{Name: "van"}, wire.RetriesRequest{After: page.After})
+			if y.Must(err); page.After == "" {
+				break
+			}
+		}
+		slices.SortFunc(got, func(a, b wire.Retry) int { return cmp.Compare(a.Digest, b.Digest) })
+		if !slices.EqualFunc(got, push.Retries, func(r wire.Retry, digest []byte) bool { return r.Digest == hex.EncodeToString(digest) }) {
+			t.Errorf("the member lists %d digests, which are not the 256 that were pushed", len(got))
+		}
+	})
+}
 
 func TestMembersKeepATabletsKeysForThirtyDays(t *testing.T) {
 	story(t, func(y yard) {
