@@ -540,3 +540,11 @@ func sessions(u *user) {
 }
 
 func raw(text string) json.RawMessage { return json.RawMessage(text) }
+
+func TestSixWatchesInABrowserStarveNoSave(t *testing.T) {
+	t.Parallel()
+	s := newStage(t)
+	u := &user{t, s, browser(t, s)}
+	u.do(request{Call: "connect", URL: s.york.URL, Token: s.Token, RetrySeconds: patience.Seconds()})
+	u.want("the events", u.do(request{Call: "put_among_watches", Key: "k"}).Keys, slices.Repeat([]string{"k"}, 6))
+}

@@ -93,6 +93,15 @@ const calls = {
     watch = client[q.docs ? "watchDocs" : "watch"]({ prefix: q.key, contexts: !q.no_contexts });
     return calls.next();
   },
+  async put_among_watches(q) {
+    const watches = Array.from({ length: 6 }, () => client.watch({ prefix: q.key }));
+    await Promise.all(watches.map((w) => w.next()));
+    const events = Promise.all(watches.map((w) => w.next()));
+    await client.put(q.key, "");
+    const keys = (await events).map((event) => event.value.record?.key);
+    await Promise.all(watches.map((w) => w.return()));
+    return { keys };
+  },
   async next() {
     const { value: event } = await watch.next();
     return { kind: event.kind, ...(event.record && record(event.record)) };

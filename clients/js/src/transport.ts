@@ -1,5 +1,6 @@
 // HTTP to one replica: its session, and retries that never write twice.
 import { marked, problem, succeeded } from "./answers.js";
+import { askingForRoom, offerRoom } from "./connections.js";
 import { DepotError, OutcomeUnknown } from "./errors.js";
 import { mergeSessions } from "./session.js";
 import { currentToken, type Token } from "./token.js";
@@ -226,6 +227,7 @@ export class Transport {
     };
     try {
       const response = await unlessSilent(this.#send(call, hangUp.signal));
+      if (inBrowser()) offerRoom(this.#url, hangUp);
       const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       for (let rest = ""; ; ) {
         const { value, done } = await unlessSilent(reader.read());
@@ -267,13 +269,14 @@ export class Transport {
     const began = this.session;
     const headers = { Authorization: `Bearer ${token}`, "Depot-Session": began, ...call.headers };
     checkHeaders(headers);
-    const response = await (this.#options.fetch ?? fetch)(this.#url + call.path, {
+    const answer = (this.#options.fetch ?? fetch)(this.#url + call.path, {
       method: call.method,
       body: call.body as BodyInit | undefined,
       headers: Object.entries(headers).filter(([, value]) => value),
       signal,
       redirect: "manual", // following one could read or write a different key
     });
+    const response = await (inBrowser() ? askingForRoom(this.#url, answer) : answer);
     const [session, behind] = [response.headers.get("Depot-Session"), response.headers.get("Depot-Behind")];
     // A replica that has lost some keys gives one with a refusal too, so that it can take the next write.
     if (session) this.session = mergeSessions(this.session, began, session);

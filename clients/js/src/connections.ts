@@ -1,0 +1,37 @@
+// Keeps watches from starving other calls in a browser.
+//
+// A browser opens six connections to a member, over all its tabs, and each watch holds one. So a call that has waited
+// says so to every tab. Each watch answers, and one that hears enough others hangs up. It then resumes behind the call.
+
+const connectionsMax = 6;
+
+/** How often a call asks for a connection, while it waits for the start of its answer. */
+const askAfterMs = 500;
+
+type Message = { waiting: number } | { holding: number };
+
+const channelOf = (url: string) => new BroadcastChannel(`depot-ledger/connections/${new URL(url).origin}`);
+
+/** Awaits the start of an answer, and asks the watches to make room if that takes long. */
+export async function askingForRoom<T>(url: string, answer: Promise<T>): Promise<T> {
+  const timer = setInterval(() => {
+    const channel = channelOf(url);
+    channel.postMessage({ waiting: Math.random() } satisfies Message);
+    channel.close();
+  }, askAfterMs);
+  return answer.finally(() => clearInterval(timer));
+}
+
+/** Has a watch hang up if a call waits while watches hold every connection, or all but one. */
+export function offerRoom(url: string, hangUp: AbortController): void {
+  const channel = channelOf(url);
+  const holders = new Map<number, number>(); // the other watches that have answered each call
+  channel.onmessage = ({ data }: MessageEvent<Message>) => {
+    if ("waiting" in data) return channel.postMessage({ holding: data.waiting } satisfies Message);
+    const others = (holders.get(data.holding) ?? 0) + 1;
+    holders.set(data.holding, others);
+    setTimeout(() => holders.delete(data.holding), askAfterMs * 10);
+    if (others + 1 >= connectionsMax - 1) hangUp.abort();
+  };
+  hangUp.signal.addEventListener("abort", () => channel.close());
+}
