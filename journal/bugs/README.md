@@ -203,6 +203,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Public4: A maintenance page passed for a revocation](bug-public4-a-maintenance-page.md) | 2027-01-09 | Fixed |
 | [Public6: The guide's nginx refused long tokens and contexts](bug-public6-long-headers-behind-nginx.md) | 2027-01-09 | Fixed |
 | [Public7: Behind two of the guide's nginx, streams were held back](bug-public7-two-nginx-held-streams-back.md) | 2027-01-09 | Fixed |
+| [Public8: Six watches in one browser stopped every save](bug-public8-six-watches-in-a-browser.md) | 2027-01-09 | Fixed |
 | [Public9: The package's script failed if its group existed](bug-public9-group-exists.md) | 2027-01-09 | Fixed |
 | [Public11: A stuck write had no age once the clock was set back](bug-public11-stuck-write-has-no-age.md) | 2027-01-09 | Fixed |
 | [Public12: An edge never said that its certificate was expiring](bug-public12-edge-certificate.md) | 2027-01-09 | Fixed |

@@ -137,11 +137,16 @@ func (m *member) call(method, path, body string, headers ...string) *httptest.Re
 func valuePath(key string) string    { return "/v1/kv/" + url.PathEscape(key) }
 func documentPath(key string) string { return "/v1/docs/" + url.PathEscape(key) }
 
-// withoutContext returns all else that an answer says, but for the tag, which the old programs gave only in a header.
+// withoutContext returns all else that an answer says, but for the tag, which the old programs gave only in a header,
+// and for the sources' mark of a $max or $min, which they did not give.
 func withoutContext(t *testing.T, answer []byte) map[string]any {
 	body := decode[map[string]any](t, answer)
 	delete(body, "context")
 	delete(body, "etag")
+	sources, _ := body["sources"].([]any)
+	for _, source := range sources {
+		delete(source.(map[string]any), "extreme")
+	}
 	return body
 }
 
