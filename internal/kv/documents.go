@@ -139,7 +139,7 @@ func (d documents) item(ctx context.Context, key string, record store.Record, ho
 	bytes := documentBytes(record)
 	small := bytes <= SmallDocumentBytes
 	if !small {
-		if err := d.db.wideKeys.lock(ctx, key); err != nil {
+		if err := d.db.lockToRead(ctx, key, how); err != nil {
 			return Item{}, err
 		}
 		defer d.db.wideKeys.unlock(key)

@@ -24,6 +24,15 @@ func (db *DB) Get(ctx context.Context, key string) (item Item, session engine.Se
 
 // ReadItem returns a key, and how far the log must be synced to show it. It is for use inside engine.View.
 func (db *DB) ReadItem(ctx context.Context, key string, withContext bool) (item Item, position uint64, err error) {
+	return db.readItem(ctx, key, withContext, reading{})
+}
+
+// ReadWatched is ReadItem for a watch, which waits for a large record without keeping other calls from it.
+func (db *DB) ReadWatched(ctx context.Context, key string, withContext bool) (item Item, position uint64, err error) {
+	return db.readItem(ctx, key, withContext, reading{watched: true})
+}
+
+func (db *DB) readItem(ctx context.Context, key string, withContext bool, how reading) (item Item, position uint64, err error) {
 	at := db.eng.Moment()
 	record, err := db.shapes.readAndRemember(key, at)
 	if err != nil {
@@ -36,6 +45,7 @@ func (db *DB) ReadItem(ctx context.Context, key string, withContext bool) (item 
 		}
 	}
 	position = db.eng.Narrowed(max(position, db.eng.EditedAt(key)), func(edited string) bool { return edited == key })
-	item, err = db.item(ctx, key, record, reading{at: &at, frontier: frontier})
+	how.at, how.frontier = &at, frontier
+	item, err = db.item(ctx, key, record, how)
 	return item, position, err
 }

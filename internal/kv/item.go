@@ -179,6 +179,7 @@ type reading struct {
 	stored      bool             // as in a Query
 	frontier    *causal.Frontier // as frontierFor gives it, unless no context is wanted
 	at          *engine.Moment   // before the record was read, if a write may follow
+	watched     bool             // by a watch, whose number the API bounds
 }
 
 // readHeads notes the versions that the item's context covers, and those that it leaves out. Tombstones
@@ -222,7 +223,7 @@ func (db *DB) item(ctx context.Context, key string, record store.Record, how rea
 	}
 	stored, _ := record.Size()
 	if stored > heavyBytes {
-		if err := db.wideKeys.lock(ctx, key); err != nil {
+		if err := db.lockToRead(ctx, key, how); err != nil {
 			return Item{}, err
 		}
 		defer db.wideKeys.unlock(key)

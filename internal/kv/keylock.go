@@ -54,6 +54,17 @@ func (k *keyLocks) lock(ctx context.Context, key string) error {
 	return err
 }
 
+// lockToRead takes a key's lock. Watches first queue by themselves, so that any number of them take one of its places.
+func (db *DB) lockToRead(ctx context.Context, key string, how reading) error {
+	if how.watched {
+		if err := db.watchedKeys.lock(ctx, key); err != nil {
+			return err
+		}
+		defer db.watchedKeys.unlock(key)
+	}
+	return db.wideKeys.lock(ctx, key)
+}
+
 // busy reports whether any call has key's lock, or is waiting for it.
 func (k *keyLocks) busy(key string) bool {
 	k.mu.Lock()

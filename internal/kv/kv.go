@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"math"
 
 	"golang.org/x/sync/semaphore"
 
@@ -42,6 +43,7 @@ type DB struct {
 	seed         maphash.Seed // of the tables that hash keys
 	documents    documents
 	wideKeys     *keyLocks
+	watchedKeys  *keyLocks
 	shapes       shapeCache
 	retryLookups *semaphore.Weighted
 }
@@ -51,7 +53,8 @@ func New(eng *engine.Engine, values *dictionary.Values, members *membership.Memb
 	db := &DB{
 		eng: eng, values: values, members: members,
 		self: eng.Options().Member, siblingsMax: siblingsMax, siblingBytesMax: SiblingBytesMax(eng.Options().Memory),
-		seed: maphash.MakeSeed(), wideKeys: newKeyLocks(eng.Options().Memory), retryLookups: semaphore.NewWeighted(turnsMax),
+		watchedKeys: newKeyLocks(math.MaxInt32 * waiterMemoryShare),
+		seed:        maphash.MakeSeed(), wideKeys: newKeyLocks(eng.Options().Memory), retryLookups: semaphore.NewWeighted(turnsMax),
 	}
 	db.shapes.db = db
 	db.documents = documents{db: db, large: semaphore.NewWeighted(1), small: semaphore.NewWeighted(turnsMax), read: &mergedDocuments{db: db}}

@@ -243,7 +243,7 @@ func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, 
 		if len(changes) >= promptKeys || bytes > promptBytes {
 			pace.Yield()
 		}
-		item, touched, err := w.db.ReadItem(ctx, w.keys[len(changes)], !w.NoContexts)
+		item, touched, err := w.db.ReadWatched(ctx, w.keys[len(changes)], !w.NoContexts)
 		skipped := errors.As(err, new(dictionary.Undecodable))
 		if err != nil && !skipped {
 			if len(changes) > 0 {
