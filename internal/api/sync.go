@@ -63,6 +63,10 @@ func (c *call) pull() error {
 	}
 	defer c.pulls.Give(1)
 	request, err := readSync(c, 2, wire.ParsePull)
+	const usualItems, itemBytes = 10_000, 160
+	if err == nil {
+		err = c.holdAnswer((request.Items() - usualItems) * itemBytes)
+	}
 	if err == nil && request.Guess != nil { // the parent holds a hash and at most 1.3 cells for each record
 		err = c.holdAnswer(19*request.Guess.Held + 16*len(request.Guess.Wanted))
 	}

@@ -61,13 +61,13 @@ func (p Pull) Encode() []byte {
 // ParsePull reads what Pull.Encode wrote. The result does not alias data.
 func ParsePull(data []byte) (p Pull, _ error) {
 	if len(data) > 0 && data[0] == versionDeclared {
-		r := codec.NewReader(data[1:])
-		p.Declared = &Declared{Digest: string(r.Bytes()), Written: causal.ReadClock(r)}
+		r := boundedReader{Reader: codec.NewReader(data[1:]), most: pullItemsMax}
+		p.Declared = &Declared{Digest: string(r.Bytes()), Written: causal.ReadClock(r.list(1))}
 		if data = r.Rest(); r.Failed() {
 			return Pull{}, r.Done()
 		}
 	}
-	r := readRequest(data)
+	r := readRequest(data, pullItemsMax)
 	prefixes := r.Count(1)
 	if prefixes > PrefixesMax {
 		return Pull{}, fmt.Errorf("%w: a pull may have %d prefixes at most", ErrTooLarge, PrefixesMax)
@@ -75,15 +75,15 @@ func ParsePull(data []byte) (p Pull, _ error) {
 	for range prefixes {
 		p.Prefixes = append(p.Prefixes, string(r.Bytes()))
 	}
-	p.Clock = causal.ReadClock(r)
-	p.Streams = codec.ReadList(r, 8, func(r *codec.Reader) causal.Origin { return causal.Origin(r.Fixed()) })
+	p.Clock = causal.ReadClock(r.list(1))
+	p.Streams = codec.ReadList(r.list(1), 8, func(r *codec.Reader) causal.Origin { return causal.Origin(r.Fixed()) })
 	p.Position = append(p.Position, r.Bytes()...)
-	if p.Hashes = readHashes(r); len(p.Position) > 0 && len(p.Hashes) > 0 {
+	if p.Hashes = readHashes(r.Reader); len(p.Position) > 0 && len(p.Hashes) > 0 {
 		r.Fail()
 	}
 	if len(p.Position)+len(p.Hashes) == 0 && r.More() {
-		since, held := causal.ReadClock(r), r.Uint()
-		if p.Guess = (&Guess{Since: since, Held: int(held), Wanted: readHashes(r)}); held > HashesMax {
+		since, held := causal.ReadClock(r.list(1)), r.Uint()
+		if p.Guess = (&Guess{Since: since, Held: int(held), Wanted: readHashes(r.Reader)}); held > HashesMax {
 			return Pull{}, fmt.Errorf("%w: a pull may compare %d records at most", ErrTooLarge, HashesMax)
 		}
 	}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -132,9 +133,9 @@ func (p Push) Encode() []byte {
 
 // ParsePush reads what Push.Encode wrote. The values alias data.
 func ParsePush(data []byte) (Push, error) {
-	r := readRequest(data)
+	r := readRequest(data, pushItemsMax)
 	flags := r.Uint()
-	p := Push{Stream: causal.Origin(r.Fixed()), Home: causal.ReadMember(r), Disk: r.Uint(), Clock: causal.ReadClock(r), First: r.Uint()}
+	p := Push{Stream: causal.Origin(r.Fixed()), Home: causal.ReadMember(r.Reader), Disk: r.Uint(), Clock: causal.ReadClock(r.list(1)), First: r.Uint()}
 	p.Unblock, p.Oldest, p.Remake = flags&pushUnblock != 0, flags&pushOldest != 0, flags&pushRemake != 0
 	if flags >= pushFlagsEnd || p.First == 0 || p.First > CounterMax {
 		r.Fail()
@@ -144,7 +145,7 @@ func ParsePush(data []byte) (Push, error) {
 		return Push{}, fmt.Errorf("%w: a push may have %d operations at most", ErrTooLarge, OperationsMax)
 	}
 	for range ops {
-		op, err := ReadOp(r)
+		op, err := readOp(r)
 		if err != nil {
 			return Push{}, err
 		}
@@ -168,9 +169,11 @@ func (op Op) Append(b []byte) []byte {
 }
 
 // ReadOp reads what Op.Append wrote. Its only error is ErrTooLarge: r keeps any other.
-func ReadOp(r *codec.Reader) (Op, error) {
-	op := Op{Author: string(r.Bytes()), After: codec.ReadList(r, dotBytes, causal.ReadDot)}
-	writes := r.Count(5)
+func ReadOp(r *codec.Reader) (Op, error) { return readOp(&boundedReader{Reader: r, most: math.MaxInt}) }
+
+func readOp(r *boundedReader) (Op, error) {
+	op := Op{Author: string(r.Bytes()), After: codec.ReadList(r.list(1), dotBytes, causal.ReadDot)}
+	writes := r.list(1).Count(5)
 	if writes > WritesMax {
 		return Op{}, fmt.Errorf("%w: an operation may have %d writes at most", ErrTooLarge, WritesMax)
 	}
@@ -193,19 +196,19 @@ func (w Write) append(b []byte) []byte {
 	return b
 }
 
-func readWrite(r *codec.Reader) Write {
+func readWrite(r *boundedReader) Write {
 	key, flags := string(r.Bytes()), r.Uint()
-	w := Write{Key: key, Delete: flags&writeDelete != 0, Value: r.Bytes(), Replaces: codec.ReadList(r, dotBytes, causal.ReadDot)}
-	w.Offsets = codec.ReadList(r, dotBytes+3, func(r *codec.Reader) causal.Count {
+	w := Write{Key: key, Delete: flags&writeDelete != 0, Value: r.Bytes(), Replaces: codec.ReadList(r.list(1), dotBytes, causal.ReadDot)}
+	w.Offsets = codec.ReadList(r.list(2), dotBytes+3, func(r *codec.Reader) causal.Count {
 		return causal.Count{Path: string(r.Bytes()), Dot: causal.ReadDot(r), Amount: readAmount(r)}
 	})
-	w.Thins = codec.ReadList(r, dotBytes+1, func(r *codec.Reader) causal.VersionCut {
+	w.Thins = codec.ReadList(r.list(1), dotBytes+1, func(r *codec.Reader) causal.VersionCut {
 		return causal.VersionCut{Dot: causal.ReadDot(r), Cut: causal.Cut(r.Bytes())}
 	})
 	if flags >= writeFlagsEnd {
 		r.Fail()
 	} else if flags&writeAncestry != 0 {
-		w.Ancestry = causal.ReadAncestry(r)
+		w.Ancestry = causal.ReadAncestry(r.Reader)
 	}
 	return w
 }

@@ -149,8 +149,8 @@ func Inflate(body io.Reader, reserve func(bytes int) error) ([]byte, error) {
 	return request, nil
 }
 
-func readRequest(data []byte) *codec.Reader {
-	r := codec.NewReader(data)
+func readRequest(data []byte, itemsMax int) *boundedReader {
+	r := &boundedReader{Reader: codec.NewReader(data), most: itemsMax}
 	if r.Uint() != version {
 		r.Fail()
 	}

@@ -140,3 +140,20 @@ func ExampleHash() {
 	}), wire.StreamTag("quarry"))
 	// Output: cea268f1359b6318 9853381
 }
+
+func TestARequestOfTooManyDotsIsRefusedUnread(t *testing.T) {
+	clock := causal.Clock{}
+	for i := range causal.Origin(300_001) {
+		clock[1<<40+i] = 1
+	}
+	dots := clock.Entries()
+	for _, pull := range []wire.Pull{{Clock: clock}, {Streams: clock.Origins()}, {Guess: &wire.Guess{Since: clock}}, {Declared: &wire.Declared{Written: clock}}} {
+		if _, err := wire.ParsePull(pull.Encode()); !errors.Is(err, wire.ErrTooLarge) {
+			t.Errorf("a pull: %v", err)
+		}
+	}
+	op := wire.Op{After: dots, Writes: []wire.Write{{Key: "k", Replaces: dots}}}
+	if _, err := wire.ParsePush(wire.Push{Home: 1, First: 1, Ops: []wire.Op{op, op}}.Encode()); !errors.Is(err, wire.ErrTooLarge) {
+		t.Errorf("a push: %v", err)
+	}
+}
