@@ -31,7 +31,9 @@ func (r *Remote) ProvideClient() (*client.Client, error) { return r.ConnectTo(r.
 func (r *Remote) ConnectTo(url string) (*client.Client, error) {
 	opts := client.Options{Token: strings.TrimSpace(r.Token), RetryFor: r.RetryFor, NoRetry: r.RetryFor <= 0}
 	authority, err := r.Load()
-	switch {
+	switch _, set := os.LookupEnv("DEPOT_TOKEN"); {
+	case opts.Token == "" && set: // a script meant to give a token, which may have had few rights
+		return nil, exit.Fail(exit.Denied, "a token in it; or unset DEPOT_TOKEN, to act as the authority in --cluster", "DEPOT_TOKEN is empty")
 	case opts.Token == "" && err != nil:
 		return nil, exit.Fail(exit.Denied, "export DEPOT_TOKEN=TOKEN, or --token; on the operator's machine, --cluster DIR", "no token was given")
 	case opts.Token == "":
