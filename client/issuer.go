@@ -18,6 +18,8 @@ type Issuer struct {
 	// Each of these is a claim's name, or a JSON Pointer. They are groups and sub if empty.
 	RolesClaim string `json:"roles_claim"`
 	NameClaim  string `json:"name_claim"`
+	// AdminRoles are the roles with the admin right that its tokens may have.
+	AdminRoles []string `json:"admin_roles,omitempty"`
 	// Concurrent has every version after concurrent changes, with nil for a delete. A token must pass them all.
 	Concurrent []*Issuer `json:"concurrent,omitempty"`
 }

@@ -65,11 +65,12 @@ func (s *keySource) read(ctx context.Context, iss string) (set issuer.KeySet, _ 
 }
 
 type issuerSetCmd struct {
-	Name       string `arg:"" help:"Letters, digits, dots, dashes and underscores."`
-	Issuer     string `required:"" placeholder:"URL" help:"The provider, exactly as its tokens have it in iss."`
-	Audience   string `required:"" help:"What its tokens for this cluster have in aud."`
-	RolesClaim string `default:"groups" help:"The claim that lists a person's roles, or a JSON Pointer to it."`
-	NameClaim  string `default:"sub" help:"The claim that names a person, and becomes the author."`
+	Name       string   `arg:"" help:"Letters, digits, dots, dashes and underscores."`
+	Issuer     string   `required:"" placeholder:"URL" help:"The provider, exactly as its tokens have it in iss."`
+	Audience   string   `required:"" help:"What its tokens for this cluster have in aud."`
+	RolesClaim string   `default:"groups" help:"The claim that lists a person's roles, or a JSON Pointer to it."`
+	NameClaim  string   `default:"sub" help:"The claim that names a person, and becomes the author."`
+	AdminRole  []string `placeholder:"ROLE" help:"A role with the admin right that this provider may give. By default it gives none."`
 	keySource
 	target.Remote
 }
@@ -91,6 +92,7 @@ func (c *issuerSetCmd) Run(ctx context.Context, t *terminal.Terminal, depot *cli
 	}
 	stored, err := depot.PutIssuer(ctx, client.Issuer{
 		Name: c.Name, Issuer: c.Issuer, Audience: c.Audience, RolesClaim: c.RolesClaim, NameClaim: c.NameClaim, JWKS: client.KeySet{Keys: keys},
+		AdminRoles: c.AdminRole,
 	})
 	if err != nil {
 		return err
@@ -144,7 +146,8 @@ func (c *issuerSyncCmd) sync(ctx context.Context, t *terminal.Terminal, depot *c
 		return err
 	}
 	differs := func(v *client.Issuer) bool {
-		return v == nil || v.Issuer != is.Issuer || v.Audience != is.Audience || v.RolesClaim != is.RolesClaim || v.NameClaim != is.NameClaim
+		return v == nil || v.Issuer != is.Issuer || v.Audience != is.Audience || v.RolesClaim != is.RolesClaim || v.NameClaim != is.NameClaim ||
+			!slices.Equal(v.AdminRoles, is.AdminRoles)
 	}
 	if is.Issuer != before.Issuer || slices.ContainsFunc(is.Concurrent, differs) { // to choose one would accept what another refuses
 		return exit.Fail(exit.Failed, "depot issuer list --json, and then depot issuer set", "%s has concurrent changes to more than its keys", is.Name)

@@ -12,6 +12,8 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/golang-jwt/jwt/v5"
+
+	"depotledger.example/depot/internal/system/declared"
 )
 
 // signedOn declares an issuer with a new key, and returns a caller that has a fitter's token of the usual length from it.
@@ -62,4 +64,15 @@ func TestAMemberThatHasLostItsDiskDoesNotJudgeAProvidersToken(t *testing.T) {
 	text := d.signedOn("jo").token
 	d.loseDisk()
 	d.start().as(text).get("k").refused(503, syncing)
+}
+
+func TestAnIssuerGivesARoleWithAdminOnlyIfItIsToldTo(t *testing.T) {
+	d := running(t)
+	d.grant("admin ")
+	jo := d.signedOn("jo")
+	jo.do("GET", "/v1/roles", "").refused(403, forbidden)
+	jo.get("k").refused(403, forbidden)
+	stored, _ := d.server.backend.LastDeclared().Named(declared.Issuers, "hollin")
+	d.do("PUT", "/v1/issuers/hollin", `{"admin_roles":["fitter"],`+string(stored.Latest()[1:])).is(200)
+	jo.do("GET", "/v1/roles", "").is(200)
 }

@@ -23,6 +23,8 @@ export interface Issuer {
   roles_claim?: string;
   /** Likewise, for the author: "sub" unless given. */
   name_claim?: string;
+  /** The roles with the admin right that its tokens may have: none unless given. */
+  admin_roles?: string[];
 }
 
 export interface Schema {

@@ -36,9 +36,10 @@ var algorithms = []jose.SignatureAlgorithm{
 type person struct {
 	name   string
 	roles  []string
-	claims map[string]string // those at the top level that are strings or numbers
+	claims map[string]string // those at the top level that are strings
 	edge   string            // the one site that accepts the token; empty for the members
 
+	adminRoles         []string // its issuer's
 	notBefore, expires time.Time
 }
 
@@ -70,6 +71,7 @@ func (is *Issuer) accept(signed *jose.JSONWebSignature) (person, error) {
 	p := person{roles: stringsIn(find(all, is.RolesClaim)), claims: textsIn(all), expires: registered.Expiry.Time()}
 	p.notBefore = slices.MaxFunc([]time.Time{registered.NotBefore.Time(), registered.IssuedAt.Time()}, time.Time.Compare)
 	p.endBy(key.expires)
+	p.adminRoles = is.AdminRoles
 	p.name, _ = find(all, is.NameClaim).(string)
 	if p.edge, err = is.siteIn(registered.Audience); err != nil {
 		return person{}, err
@@ -158,11 +160,8 @@ func stringsIn(claim any) (texts []string) {
 func textsIn(claims map[string]any) map[string]string {
 	texts := map[string]string{}
 	for name, claim := range claims {
-		switch claim := claim.(type) {
-		case string:
-			texts[name] = claim
-		case json.Number:
-			texts[name] = claim.String()
+		if text, isString := claim.(string); isString {
+			texts[name] = text
 		}
 	}
 	return texts

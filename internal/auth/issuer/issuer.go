@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"depotledger.example/depot/internal/system/declared"
 )
 
 // KeysMax has room for the old and the new keys of a provider that publishes a dozen.
@@ -25,9 +27,11 @@ type Declaration struct {
 	// Each of these is a claim's name, or a JSON Pointer to one that is nested.
 	RolesClaim string `json:"roles_claim"` // groups if empty
 	NameClaim  string `json:"name_claim"`  // sub if empty
+	// AdminRoles are the roles with the admin right that its tokens may have. Any other such role gives them nothing.
+	AdminRoles []string `json:"admin_roles,omitempty"`
 }
 
-// A KeySet is a JWKS (RFC 7517), with each key as its provider spelled it.
+// A KeySet is a JWKS (RFC 7517), with each key as TrimKey leaves it.
 type KeySet struct {
 	Keys []json.RawMessage `json:"keys"`
 }
@@ -51,14 +55,19 @@ func New(d Declaration) (*Issuer, error) {
 			return nil, fmt.Errorf("%w: the claim %.80q begins with a slash, and is no JSON Pointer", ErrBad, claim)
 		}
 	}
+	for _, role := range d.AdminRoles {
+		if err := declared.CheckName(role); err != nil {
+			return nil, fmt.Errorf("%w: the admin role %.80q: %w", ErrBad, role, err)
+		}
+	}
 	is := &Issuer{Declaration: d}
+	is.JWKS.Keys = []json.RawMessage{} // so that none are spelled [], and not null
 	for i, text := range d.JWKS.Keys {
 		key, err := ParseKey(text)
 		if err != nil {
 			return nil, fmt.Errorf("%w: keys[%d]: %w", ErrBad, i, err)
 		}
-		is.keys = append(is.keys, key)
+		is.keys, is.JWKS.Keys = append(is.keys, key), append(is.JWKS.Keys, TrimKey(text))
 	}
-	is.JWKS.Keys = append([]json.RawMessage{}, d.JWKS.Keys...) // so that none are spelled [], and not null
 	return is, nil
 }

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -23,8 +25,26 @@ type Key struct {
 	expires time.Time
 }
 
+// TrimKey leaves out of a JWK what nothing here uses, and some reader might refuse: its certificate, and any unknown member that is nested.
+func TrimKey(text []byte) json.RawMessage {
+	var members map[string]json.RawMessage
+	if json.Unmarshal(text, &members) != nil {
+		return text
+	}
+	before := len(members)
+	maps.DeleteFunc(members, func(name string, value json.RawMessage) bool {
+		nested := value[0] == '{' || value[0] == '[' && json.Unmarshal(value, new([]string)) != nil
+		return nested || strings.HasPrefix(name, "x5")
+	})
+	if len(members) < before {
+		text, _ = json.Marshal(members) // they have just been JSON
+	}
+	return text
+}
+
 // ParseKey reads a JWK.
 func ParseKey(text []byte) (Key, error) {
+	text = TrimKey(text)
 	var jwk jose.JSONWebKey
 	var extra struct {
 		Expires *jwt.NumericDate `json:"exp"`

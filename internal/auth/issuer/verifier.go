@@ -101,7 +101,7 @@ func (v *Verifier) Verify(text, edge string, now time.Time) (*token.Grant, error
 			return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 		}
 		g.grant = &token.Grant{ID: "person:" + p.name, Name: p.name, Roles: p.roles, Claims: p.claims, Expires: p.expires, Edge: p.edge}
-		g.notBefore = p.notBefore
+		g.grant.FromProvider, g.grant.AdminRoles, g.notBefore = true, p.adminRoles, p.notBefore
 		v.remember(text, g)
 	}
 	switch {

@@ -121,11 +121,30 @@ func TestEveryPartOfATokenIsChecked(t *testing.T) {
 	}
 }
 
+func TestAKeyIsKeptWithoutItsCertificateOrAnyNestedMember(t *testing.T) {
+	for _, member := range []string{`"x5c":["AAAA"]`, `"x5t":"padded=="`, `"note":` + strings.Repeat("[", 9992) + strings.Repeat("]", 9992)} {
+		is, err := New(hollin(json.RawMessage("{" + member + "," + string(public("d", edKey)[1:]))))
+		if err != nil || len(is.JWKS.Keys[0]) != len(public("d", edKey)) {
+			t.Fatalf("%.20s was refused or kept: %v", member, err)
+		}
+		must(verifierOf(is.Declaration).Verify(sign("EdDSA", "d", edKey, nil), "", now))
+	}
+}
+
+func TestConcurrentVersionsGiveOnlyTheAdminRolesOfAll(t *testing.T) {
+	a, b := hollin(public("d", edKey)), hollin(public("d", edKey))
+	a.AdminRoles, b.AdminRoles = []string{"clerk", "fitter"}, []string{"fitter", "boss"}
+	g := must(verifierOf(a, b).Verify(sign("EdDSA", "d", edKey, nil), "", now))
+	if want := []string{"fitter"}; !slices.Equal(g.AdminRoles, want) || !slices.Equal(Settle(entryOf(a, b)).AdminRoles, want) {
+		t.Errorf("got %+v", g)
+	}
+}
+
 func TestATokenGivesOnlyRolesAndClaims(t *testing.T) {
 	d := hollin(public("d", edKey))
 	d.RolesClaim = "/realm_access/roles"
-	g := must(verifierOf(d).Verify(sign("EdDSA", "d", edKey, claims{"realm_access": claims{"roles": "driver"}, "rights": []string{"admin"}, "depot": 204}), "", now))
-	if !slices.Equal(g.Roles, []string{"driver"}) || g.Claims["depot"] != "204" || g.Rights != nil {
+	g := must(verifierOf(d).Verify(sign("EdDSA", "d", edKey, claims{"realm_access": claims{"roles": "driver"}, "rights": []string{"admin"}, "depot": "204", "grade": 7}), "", now))
+	if !slices.Equal(g.Roles, []string{"driver"}) || g.Claims["depot"] != "204" || g.Claims["grade"] != "" || g.Rights != nil {
 		t.Errorf("got %+v", g)
 	}
 }

@@ -47,17 +47,25 @@ func (vs *versions) accept(signed *jose.JSONWebSignature) (agreed person, _ erro
 		case p.name != agreed.name || p.edge != agreed.edge: // either name may be the one that is blocked
 			return person{}, errUnsettled
 		default:
-			agreed.roles = slices.DeleteFunc(agreed.roles, func(role string) bool { return !slices.Contains(p.roles, role) })
+			agreed.roles, agreed.adminRoles = inBoth(agreed.roles, p.roles), inBoth(agreed.adminRoles, p.adminRoles)
 			agreed.endBy(p.expires)
 		}
 	}
 	return agreed, nil
 }
 
-// Settle returns an entry as clients see it: its latest version, with only the keys whose tokens every version may accept.
+func inBoth(a, b []string) []string {
+	return slices.DeleteFunc(slices.Clone(a), func(role string) bool { return !slices.Contains(b, role) })
+}
+
+// Settle returns an entry as clients see it: its latest version, with only the keys whose tokens every version may accept,
+// and the admin roles that all have.
 func Settle(e declared.Entry) Declaration {
 	vs := readVersions(e)
 	settled := vs.latest
+	for _, is := range vs.all {
+		settled.AdminRoles = inBoth(settled.AdminRoles, is.AdminRoles)
+	}
 	settled.JWKS.Keys = slices.DeleteFunc(append([]json.RawMessage{}, settled.JWKS.Keys...), func(text json.RawMessage) bool {
 		key, _ := ParseKey(text) // or vs.all is nil
 		return vs.all == nil || slices.ContainsFunc(vs.all, func(is *Issuer) bool {

@@ -1,6 +1,7 @@
 package role
 
 import (
+	"slices"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -75,12 +76,19 @@ func (t *Table) Access(bearer *token.Grant) *Access {
 	return access
 }
 
+func (r Role) administers() bool {
+	return slices.ContainsFunc(r.Grants, func(g Grant) bool { return slices.Contains(g.Rights, token.Admin) })
+}
+
 func (t *Table) resolve(bearer *token.Grant) *Access {
 	granted := map[string]powers{}
 	for _, prefix := range bearer.OwnPrefixes() {
 		granted[prefix] = powersOf(bearer.Rights...)
 	}
 	for _, name := range bearer.Roles {
+		if bearer.FromProvider && t.roles[name].administers() && !slices.Contains(bearer.AdminRoles, name) {
+			continue
+		}
 		for _, g := range t.roles[name].Grants {
 			if prefix, filled := fill(g.Prefix, bearer.Claims); filled {
 				granted[prefix] |= powersOf(g.Rights...)

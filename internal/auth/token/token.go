@@ -56,6 +56,9 @@ type Grant struct {
 	Claims map[string]string `json:"claims,omitempty"`
 	// LetsFinish says that a call which began before Expires may run to its end, unless that is a watch, which has none.
 	LetsFinish bool `json:"-"`
+	// FromProvider says that an issuer named the Roles. One that has the admin right then counts only if it is among AdminRoles.
+	FromProvider bool     `json:"-"`
+	AdminRoles   []string `json:"-"`
 }
 
 // NewGrant returns a grant of the given rights, under a fresh id of the cluster that has that token key.
@@ -97,8 +100,6 @@ func (g *Grant) validate() error {
 		return errors.New("claims only fill the prefixes of roles, and the token has no role")
 	case g.Prefix != "" && len(g.Prefixes) > 0:
 		return errors.New("a token has a prefix or a list of them, not both")
-	case len(g.Prefix) > maxPrefixBytes:
-		return fmt.Errorf("a token's prefix must be at most %d bytes", maxPrefixBytes)
 	case g.limited() && g.Allows(Admin):
 		return errors.New("an admin token cannot be limited to a prefix: a backup would show it every key")
 	case g.Edge != "" && g.Allows(Admin):
@@ -111,7 +112,7 @@ func (g *Grant) validate() error {
 			return fmt.Errorf("unknown right %q: the rights are read, edit, write and admin", r)
 		}
 	}
-	for _, prefix := range g.Prefixes {
+	for _, prefix := range g.OwnPrefixes() {
 		if err := CheckPrefix(prefix); err != nil {
 			return err
 		}

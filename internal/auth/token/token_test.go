@@ -146,3 +146,14 @@ func BenchmarkVerify(b *testing.B) {
 		}
 	})
 }
+
+func TestATokenWhoseOnePrefixCouldStartNoKeyIsRefused(t *testing.T) {
+	c := claims{RegisteredClaims: jwt.RegisteredClaims{ID: "old"}, Rights: []Right{Read}, Prefix: "\x01"}
+	if _, err := Sign(key, *c.grant()); err == nil {
+		t.Error("it was signed")
+	}
+	text, _ := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(key)
+	if _, err := NewVerifier(public).Verify(text, now); !errors.Is(err, ErrInvalid) {
+		t.Errorf("one that release 2.0 signed: %v", err)
+	}
+}

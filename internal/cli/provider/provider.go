@@ -79,7 +79,7 @@ func Usable(set issuer.KeySet) (keys []json.RawMessage, leftOut []error) {
 		if key, err := issuer.ParseKey(text); err != nil {
 			leftOut = append(leftOut, fmt.Errorf("keys[%d]: %w", i, err))
 		} else if key.Signs() {
-			keys = append(keys, text)
+			keys = append(keys, issuer.TrimKey(text))
 		}
 	}
 	return keys, leftOut

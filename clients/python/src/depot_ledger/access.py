@@ -31,10 +31,23 @@ class AccessCalls:
         self._transport.call("DELETE", named_path("roles", name), parse=bytes)
 
     def put_issuer(
-        self, name: str, *, issuer: str, audience: str, jwks: Json, roles_claim: str = "groups", name_claim: str = "sub"
+        self,
+        name: str,
+        *,
+        issuer: str,
+        audience: str,
+        jwks: Json,
+        roles_claim: str = "groups",
+        name_claim: str = "sub",
+        admin_roles: list[str] | None = None,
     ) -> Json:
-        """Accepts the tokens of an OpenID provider, in place of any issuer of that name."""
-        claims = {"roles_claim": roles_claim, "name_claim": name_claim}
+        """Accepts the tokens of an OpenID provider, in place of any issuer of that name.
+
+        A role with the admin right gives its tokens nothing, unless it is among admin_roles.
+        """
+        claims: Json = {"roles_claim": roles_claim, "name_claim": name_claim}
+        if admin_roles:
+            claims["admin_roles"] = admin_roles
         return self._declare("issuers", name, {"issuer": issuer, "audience": audience, "jwks": jwks, **claims})
 
     def get_issuer(self, name: str) -> Json:
