@@ -26,6 +26,8 @@ type Keys interface {
 	Ready() bool
 	Members() []node.MemberStatus
 	Revoked(tokenID string) bool
+	// Now returns the time by which tokens expire.
+	Now() time.Time
 	// Declared returns the roles, issuers and schemas in force. With an error it returns LastDeclared, which never waits.
 	Declared(context.Context) (*declared.Snapshot, error)
 	LastDeclared() *declared.Snapshot

@@ -3,7 +3,6 @@ package api
 import (
 	"encoding/json"
 	"errors"
-	"time"
 
 	"depotledger.example/depot/internal/auth/issuer"
 	"depotledger.example/depot/internal/auth/token"
@@ -34,7 +33,7 @@ var issuerDeclarations = declarable{
 
 // grantOf verifies a token of the cluster's or of a provider's. current returns the declarations to judge the latter by.
 func (s *server) grantOf(text string, current func() (*declared.Snapshot, error)) (*token.Grant, error) {
-	now := time.Now()
+	now := s.backend.Now()
 	if !s.issuers.Of(s.backend.LastDeclared()).Knows(text) { // or the cluster's verifier would parse it in every call
 		if grant, err := s.tokens.Verify(text, now); !errors.Is(err, token.ErrInvalid) || !issuer.IsToken(text) {
 			return grant, err

@@ -171,6 +171,9 @@ func (c *call) dispatch() error {
 	if err := c.checkTerms(rt); err != nil {
 		return err
 	}
+	if rt.right == token.Sync { // an edge whose clock has been reset goes by this
+		c.w.Header().Set("Date", c.backend.Now().UTC().Format(http.TimeFormat))
+	}
 	c.space = rt.space
 	start := time.Now()
 	if err = rt.handle(c); err == nil && rt.latency != nil {

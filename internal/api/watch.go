@@ -111,7 +111,7 @@ func (w watched) check(c *call) error {
 
 // recheck passes a quiet watch that may go on. Only a token with roles is verified again, since nothing else can change for another.
 func (w watched) recheck(ctx context.Context, c *call) (err error) {
-	if c.grant.Expired(time.Now()) {
+	if c.grant.Expired(c.backend.Now()) {
 		return token.ErrExpired
 	} else if err := cmp.Or(c.checkRevoked(c.grant), c.checkCurrent()); err != nil || len(c.grant.Roles) == 0 {
 		return err

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"depotledger.example/depot/internal/timegap"
 )
 
 const (
@@ -45,6 +47,7 @@ func refusalOf(err error) refusal {
 
 // A caller makes the edge's requests, and counts their bytes. It follows no redirect, so the token goes only to a parent.
 type caller struct {
+	calendar       timegap.Calendar
 	transport      http.RoundTripper
 	sent, received atomic.Uint64
 }
@@ -64,6 +67,9 @@ func (c *caller) post(ctx context.Context, address, path, token, contentType str
 		return nil, errors.Join(a.why(err), a.Close())
 	}
 	c.sent.Add(uint64(len(body)))
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		c.calendar.Hear(date)
+	}
 	if a.body = response.Body; response.StatusCode/100 == 2 {
 		return a, nil
 	}

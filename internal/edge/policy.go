@@ -56,6 +56,12 @@ func (e *Edge) adopt(revoked []string, declarations []byte, over string) (digest
 	return sent.Digest(), nil
 }
 
+// Now returns the time by which tokens expire.
+func (e *Edge) Now() time.Time {
+	now, _ := e.link.calendar.Correct(e.opts.WallClock())
+	return now
+}
+
 // savePolicy makes the policy durable, or a crash could let a revoked token in again.
 func (e *Edge) savePolicy(ctx context.Context) error {
 	if now, st := e.link.policy.Load(), e.state.Load(); now.declared == st.Declared && len(now.revoked) == len(st.Revoked) {

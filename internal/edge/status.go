@@ -138,6 +138,9 @@ func (e *Edge) Status() Status {
 			outboxDamaged: st.DamagedAt > 0, viewHoles: len(viewTable.holes(e.db.Tree)),
 		}),
 	}
+	if _, wrong := e.link.calendar.Correct(e.opts.WallClock()); wrong {
+		s.Conditions = append(s.Conditions, health.ClockWrong)
+	}
 	if e.opts.Expiry != nil {
 		if c := health.EdgeCertificate(e.opts.Expiry(), e.opts.WallClock()); c != nil {
 			s.Conditions = append(s.Conditions, *c)

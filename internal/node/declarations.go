@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/system/declared"
@@ -22,6 +23,12 @@ func (n *Node) Declared(ctx context.Context) (*declared.Snapshot, error) {
 		err = ErrPolicyBehind
 	}
 	return snapshot, syncingIfDamaged(err)
+}
+
+// Now returns the time by which tokens expire.
+func (n *Node) Now() time.Time {
+	now, _ := n.incarnation.Load().gossip.Now()
+	return now
 }
 
 // LastDeclared returns the declarations as they were last read, without waiting.

@@ -218,6 +218,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	}
 	f.Owes = !f.Forced && !current.gossip.HandedOver()
 	f.Wary = view.Wary
+	_, f.ClockWrong = current.gossip.Now()
 	f.DamagedRanges, f.SetAside = len(n.Damaged()), n.folder.QuarantinedStores()
 	f.NoGoodCopy, f.RetirementsLost = current.upkeep.repairer.Stuck(), current.replica.Origins().Lost()
 	f.Wait, f.Superseded = waitOf(view, members, disk.Stale), disk.Stale == nodestate.Superseded

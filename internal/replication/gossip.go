@@ -25,6 +25,7 @@ import (
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/timegap"
 )
 
 // Options is what a Gossip works with.
@@ -103,6 +104,7 @@ type Gossip struct {
 	acked      signal.Broadcast
 
 	policyBehind atomic.Bool
+	calendar     timegap.Calendar
 
 	// mu guards the rest. Nothing waits for the network or a sync under it.
 	mu        sync.Mutex
@@ -131,6 +133,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		rounds: lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts), generation: opts.Replica.Roster().Epoch().Generation},
 	}
 	g.beat.began, g.beat.reviewed = g.began, g.began
+	g.calendar.Hear(time.Unix(g.NodeState.Get().RanAt, 0))
 	g.ctx, g.stop = context.WithCancel(context.Background())
 	g.connector, g.guard = transport.NewConnector(g.Endpoint, g.locate), g.newGuard()
 	deltas := delta.Options{

@@ -67,6 +67,7 @@ func (g *Gossip) keepRounds() {
 			g.step(protocol.Halt{})
 		}
 		noteRevoked(g, nil)
+		g.noteTime()
 		g.saveNodeState()
 		if !g.toTell.Await(g.ctx, time.Until(due)) {
 			return

@@ -31,6 +31,7 @@ type writer struct {
 	live           *stream.Live
 	toldSightings  map[causal.MemberID]stability.Sighting
 	toldFloor      causal.Clock
+	toldTime       bool
 	toldPolicy     causal.Clock
 	toldRevoked    map[string]bool
 	untoldRevoked  map[string]bool
@@ -114,6 +115,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 	sends := out.Send || m.Gap || len(w.frame) > 0 || question.Counter+answer.Counter > 0
 	if now := time.Now(); sends || now.Sub(w.sentAt) >= out.Heartbeat {
 		w.turn.Lock()
+		w.queueTime()
 		w.queueFloor()
 		if m.Summary != nil { // first, so that no summary from another branch is heard
 			if heads := w.forks.Tell(w.g.Replica, m.Summary.Clock); heads != nil {

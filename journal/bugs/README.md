@@ -22,10 +22,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Access1: One batch of indexed arrays took every member past its memory](bug-access1-one-batch-fills-an-index-memtable.md) | 2027-01-09 | Fixed |
 | [Access2: An edge of a full parent accepted a revoked token](bug-access2-full-parent-hides-revocations.md) | 2027-01-09 | Fixed |
 | [Access3: A full member served a blocked person and a deleted role](bug-access3-full-member-keeps-old-policy.md) | 2027-01-09 | Fixed |
+| [Access4: One push or pull exhausted a member](bug-access4-requests-of-many-dots.md) | 2027-01-09 | Fixed |
+| [Access5: A deeply nested key cut off every edge](bug-access5-nested-provider-key.md) | 2027-01-09 | Fixed |
 | [Access6: One malformed push stopped every tablet](bug-access6-path-not-utf8.md) | 2027-01-09 | Fixed |
 | [Access7: A schema made a patch panic, and its key stayed locked](bug-access7-schema-panics.md) | 2027-01-09 | Fixed |
 | [Access8: A waiting push was made after its token was revoked](bug-access8-waiting-push-outlives-its-token.md) | 2027-01-09 | Fixed |
 | [Access9: Several formats passed values that are not of that format](bug-access9-loose-formats.md) | 2027-01-09 | Fixed |
+| [Access10: A numeric claim filled a grant](bug-access10-numeric-claim.md) | 2027-01-09 | Fixed |
+| [Access11: A token whose prefix was the byte 1 read every document](bug-access11-control-character-prefix.md) | 2027-01-09 | Fixed |
 | [Access12: Strangers exhausted a member by announcing trailers](bug-access12-announced-trailers.md) | 2027-01-09 | Fixed |
 | [Access13: A few kB of schemas took hundreds of MiB](bug-access13-compiled-patterns.md) | 2027-01-09 | Fixed |
 | [Access14: A token without read set a counter below its minimum](bug-access14-unread-counter-is-set.md) | 2027-01-09 | Fixed |
@@ -160,11 +164,13 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead10: A busy key kept a former parent as its home](bug-lead10-busy-key-keeps-its-home.md) | 2027-01-09 | Fixed |
 | [Lead11: After an unblock, a replaced increment counted again](bug-lead11-unblock-drops-offsets.md) | 2027-01-09 | Fixed |
 | [Lead12: One deleted document stopped the repair of damage](bug-lead12-large-header.md) | 2027-01-09 | Fixed |
+| [Lead14: An empty DEPOT_TOKEN had every right](bug-lead14-empty-token.md) | 2027-01-09 | Fixed |
 | [Lead15: After a give-up, a made write passed for unmade](bug-lead15-dead-version-taken-for-proof.md) | 2027-01-09 | Fixed |
 | [Lead16: After a set-aside, a write had removed a value that it never saw](bug-lead16-hearsay-of-an-unseen-version.md) | 2027-01-09 | Fixed |
 | [Lead18: A label past 2^53 blocked a tablet's outbox](bug-lead18-counter-past-2-to-the-53.md) | 2027-01-09 | Fixed |
 | [Lead19: After 64 starts, an edge showed a replaced value beside its own](bug-lead19-oldest-ancestor-dropped.md) | 2027-01-09 | Open |
 | [Lead20: An edge that was restored with its link up doubled a retry](bug-lead20-restored-edge-doubles-a-retry.md) | 2027-01-09 | Fixed |
+| [Lead21: Any issuer could make an administrator](bug-lead21-any-issuer-gives-admin.md) | 2027-01-09 | Fixed |
 | [Lead22: Edits of other keys starved a batch that asked for existence](bug-lead22-condition-and-other-keys.md) | 2027-01-09 | Fixed |
 | [Lead23: After a give-up, an edge discarded its write's only copy](bug-lead23-give-up-discards-only-copy.md) | 2027-01-09 | Fixed |
 | [Lead24: A watch missed a change when a prefix was dropped and restored](bug-lead24-watch-and-prefixes.md) | 2027-01-09 | Fixed |
@@ -201,10 +207,12 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Public2: A large edge behind nginx never compared again](bug-public2-hashes-over-a-proxys-limit.md) | 2027-01-09 | Fixed |
 | [Public3: A former parent's fast clock hid an edge's unsent writes](bug-public3-fast-clock-hides-an-edge.md) | 2027-01-09 | Fixed |
 | [Public4: A maintenance page passed for a revocation](bug-public4-a-maintenance-page.md) | 2027-01-09 | Fixed |
+| [Public5: A good key was left out for its unused certificate](bug-public5-key-with-odd-certificate.md) | 2027-01-09 | Fixed |
 | [Public6: The guide's nginx refused long tokens and contexts](bug-public6-long-headers-behind-nginx.md) | 2027-01-09 | Fixed |
 | [Public7: Behind two of the guide's nginx, streams were held back](bug-public7-two-nginx-held-streams-back.md) | 2027-01-09 | Fixed |
 | [Public8: Six watches in one browser stopped every save](bug-public8-six-watches-in-a-browser.md) | 2027-01-09 | Fixed |
 | [Public9: The package's script failed if its group existed](bug-public9-group-exists.md) | 2027-01-09 | Fixed |
+| [Public10: A clock that was reset revived expired tokens](bug-public10-reset-clock-revives-tokens.md) | 2027-01-09 | Fixed |
 | [Public11: A stuck write had no age once the clock was set back](bug-public11-stuck-write-has-no-age.md) | 2027-01-09 | Fixed |
 | [Public12: An edge never said that its certificate was expiring](bug-public12-edge-certificate.md) | 2027-01-09 | Fixed |
 | [Record1: After a restart the lag of conflicts was too small](bug-record1-lag-after-a-restart.md) | 2027-01-09 | Fixed |
@@ -285,6 +293,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stress1: Edits of other keys starved a batch with tags](bug-stress1-condition-and-other-keys.md) | 2027-01-09 | Fixed |
 | [Stress2: Restarts took a member's log past its limit](bug-stress2-restarts-pass-the-log-limit.md) | 2027-01-09 | Fixed |
 | [Stress3: An edge kept 2 MiB for each restart](bug-stress3-edge-keeps-room-for-each-start.md) | 2027-01-09 | Fixed |
+| [Stress4: Watches of one large document got its writer refused](bug-stress4-watches-crowd-out-calls.md) | 2027-01-09 | Fixed |
 | [Stress5: Readers of one large record exhausted an edge's memory](bug-stress5-readers-exhaust-an-edge.md) | 2027-01-09 | Fixed |
 | [Stress6: An edge wrote the square of a large record's size to fetch it](bug-stress6-quadratic-fill.md) | 2027-01-09 | Fixed |
 | [Stress8: A flood of batches got few of them made](bug-stress8-flood-of-batches.md) | 2027-01-09 | Fixed |

@@ -35,7 +35,8 @@ type Facts struct {
 	// Wary is how much longer a lone member trims nothing, since its disk may have forgotten others.
 	Wary time.Duration
 
-	Now time.Time
+	Now        time.Time
+	ClockWrong bool
 	// Retention is the one in force, and RetentionSetting the one that this member was given.
 	Retention, RetentionSetting time.Duration
 	CertificateExpiry           time.Time
@@ -104,7 +105,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -311,6 +312,18 @@ func EdgeCertificate(expiry, now time.Time) *Condition {
 		c.Consequence, c.Action = "after that its clients refuse it", "run depot edge add again, and copy identity/ over the old one"
 	}
 	return c
+}
+
+// ClockWrong is the condition of a member or an edge whose clock is plainly wrong.
+var ClockWrong = Condition{"clock_wrong", Warning, "this machine's clock has been reset to a time before 2026",
+	"its edits show that time; tokens expire by the last time that it has heard or saved, which is late if it has had no link since it started",
+	"set the clock, and check its battery"}
+
+func clock(f Facts) *Condition {
+	if !f.ClockWrong {
+		return nil
+	}
+	return &ClockWrong
 }
 
 func otherProtocol(f Facts) *Condition {

@@ -22,6 +22,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 	for want, change := range map[string]func(*Facts){
 		"":                              func(*Facts) {},
 		"disk_failed critical":          func(f *Facts) { f.Failure, f.DiskFull = errors.New("I/O error"), true },
+		"clock_wrong warning":           func(f *Facts) { f.ClockWrong = true },
 		"disk_full critical":            func(f *Facts) { f.DiskFull = true },
 		"stale_disk warning":            func(f *Facts) { f.Stale, f.Refused = "it was empty", true },
 		"resync_needed warning":         func(f *Facts) { f.Refused = true },

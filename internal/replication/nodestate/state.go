@@ -71,6 +71,8 @@ type State struct {
 	MendedIn uint64 `json:"mended_in,omitempty"`
 	// LevelAt is about when the node was last neither cut off nor catching up, in Unix seconds.
 	LevelAt int64 `json:"level_at,omitempty"`
+	// RanAt is likewise about when it last ran. A clock that is plainly wrong does not set it.
+	RanAt int64 `json:"ran_at,omitempty"`
 	// WaitingSince is when the node began to wait with a stale disk, in Unix seconds.
 	WaitingSince int64 `json:"waiting_since,omitempty"`
 	// DoubtMinutes is how much more running time must pass before an idempotency key that this disk lacks is surely no retry.

@@ -14,6 +14,9 @@ const (
 	NoticePolicyNews                      // the answer: the declarations that those lack
 )
 
+// NoticeTime has the sender's wall clock, in Unix milliseconds.
+const NoticeTime byte = 13
+
 // QueueNotice queues a notice on a link.
 func QueueNotice(conn *transport.Conn, notice byte, body []byte) {
 	conn.Queue(KindPing, []byte{notice}, body)
