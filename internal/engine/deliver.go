@@ -124,7 +124,7 @@ func (d *delivery) piece(batches [][]byte) error {
 		return ErrStaging
 	}
 	if eng.writer.uncheckedBytes += size; eng.writer.uncheckedBytes >= groupBytesMax || eng.volume.WasFull() {
-		if !eng.volume.Claim(2 * int64(size)) { // for the log, and then for the store
+		if bytes := 2 * int64(size); !eng.volume.Claim(bytes) && !eng.lendsToRepair(bytes) { // for the log, and then for the store
 			return ErrDiskFull
 		}
 		eng.writer.uncheckedBytes = 0
@@ -222,3 +222,11 @@ func checkLengths(b *causal.Batch) error {
 	}
 	return nil
 }
+
+// lendsToRepair lets a full member with a hole take some more edits, since it can use a peer's copy only once its clock covers that (R13).
+func (eng *Engine) lendsToRepair(bytes int64) bool {
+	return eng.damage.Any() && eng.volume.CanLend(bytes)
+}
+
+// FullForEdits reports whether the disk has no room for peers' edits.
+func (eng *Engine) FullForEdits() bool { return eng.volume.Full() && !eng.lendsToRepair(0) }

@@ -116,7 +116,7 @@ func (g *Gossip) round(spare float64) error {
 		Wall: g.WallClock(), Clock: clock, Rostered: rostered, Claim: g.sender.Limit(claim), Watermark: g.Replica.Watermark(),
 		Release: g.Release, NewNonce: newNonce, Unproven: !proven.CoversAll(clock),
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(), Undelivered: undelivered,
-		Waiting: !g.Ready(), Stopped: g.Replica.Volume().Full() || g.Replica.AwaitsRoom() || g.Replica.Failure() != nil,
+		Waiting: !g.Ready(), Stopped: g.Replica.FullForEdits() || g.Replica.AwaitsRoom() || g.Replica.Failure() != nil,
 		Damaged:   g.Replica.Damage().Any(), // after the clock, whose edits it may have lost
 		Departing: g.departing(),
 	}

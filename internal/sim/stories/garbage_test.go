@@ -131,3 +131,21 @@ func TestACompactionThatDoesNotFitLeavesTheReserveToARepair(t *testing.T) {
 		c.Await("it to take a write", 5, func() bool { return tryReplace(c, a, wagon, 1) == nil })
 	})
 }
+
+// A peer's copy of the range can be used only once the clock covers it.
+func TestAFullMemberTakesTheEditsThatItsRepairWaitsFor(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		stock(c)
+		a.Disk.SetCapacity(a.Disk.Used() * 8 / 7)
+		c.Rounds(5)
+		a.Disk.SetCapacity(a.Disk.Used()*8/7 - 1<<10)
+		fill(b, stocked, 10)
+		c.Rounds(5)
+		check(c, has(a, "disk_full") && !c.Level(), "it is not full and behind")
+		rotAt(a, 50)
+		scrub(c, a)
+		c.Await("the repair", sim.ConvergeRounds, func() bool { return a.Status().Damage.RepairedParts > 0 && sound(a) })
+	})
+}

@@ -92,6 +92,12 @@ func (v *Volume) Claim(bytes int64) bool {
 	return bytes == 0
 }
 
+// CanLend reports whether so many bytes can be added for the sake of work that frees room. They may take a quarter of the reserve.
+func (v *Volume) CanLend(bytes int64) bool {
+	usage, err := v.GetDiskUsage(v.dir)
+	return err == nil && !v.Waiting() && RoomFor(v, Adds)+reserve(usage)/4 > max(bytes, v.claimed.Load())
+}
+
 // WasFull reports whether the volume is known to be Full, without asking the kernel.
 func (v *Volume) WasFull() bool { return v.wasFull.Load() || v.Waiting() }
 
