@@ -24,8 +24,11 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
+// edgeFixtures have none of a member's claims. The test below holds them to the old program's export instead.
+var edgeFixtures = []string{"2.0-edge-stopped", "2.0-edge-killed"}
+
 func TestAnEdgesFolderOfRelease2OpensWholeAndEachWriteArrivesOnce(t *testing.T) {
-	for _, name := range []string{"2.0-edge-stopped", "2.0-edge-killed"} {
+	for _, name := range edgeFixtures {
 		t.Run(name, func(t *testing.T) {
 			f, members := unpack(t, name)
 			var linked atomic.Bool

@@ -63,7 +63,7 @@ func TestTheFixturesAreAllClaimedAndDescribedAndSmall(t *testing.T) {
 	readme, size := string(read(t, "testdata/README.md")), 0
 	for _, archive := range glob(t, "testdata", "*"+fixture.Suffix) {
 		name := strings.TrimSuffix(filepath.Base(archive), fixture.Suffix)
-		if claims[name] == nil || !strings.Contains(readme, "`"+name+"`") {
+		if claims[name] == nil && !slices.Contains(edgeFixtures, name) || !strings.Contains(readme, "`"+name+"`") {
 			t.Errorf("%s needs claims, and a row in the README", name)
 		}
 		size += len(read(t, archive))
