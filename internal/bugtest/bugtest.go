@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 )
 
@@ -16,12 +17,17 @@ import (
 // there is no journal entry.
 const showBugs = "DEPOT_SHOW_BUGS"
 
+// showing says that showBugs was set.
+var showing atomic.Bool
+
 // ExpectFailure runs a test that asserts the right behaviour, which the named bug denies. It passes only if
 // that test fails with output that matches the regular expression reason. A failure cannot be taken back,
 // so the test runs in a process of its own, and the caller should do nothing else.
 func ExpectFailure(t *testing.T, bug, reason string, test func(t *testing.T)) {
 	t.Helper()
-	if os.Getenv(showBugs) != "" {
+	if os.Getenv(showBugs) != "" || showing.Load() {
+		showing.Store(true)
+		os.Unsetenv(showBugs) // the test may run depot, which refuses a setting that it does not know
 		test(t)
 		return
 	}
@@ -39,7 +45,7 @@ func only(name string) string {
 	return "^" + strings.ReplaceAll(regexp.QuoteMeta(name), "/", "$/^") + "$"
 }
 
-var errGone = errors.New("its test passed; if it is fixed, make the test an ordinary one, and take it from docs/known-issues.md")
+var errGone = errors.New("its test passed; if it is fixed, make the test an ordinary one, and take it from the README's known issues")
 
 // judge returns nil if a test's process failed, and only for the reason.
 func judge(output []byte, exit error, reason *regexp.Regexp) error {
