@@ -113,6 +113,14 @@ func TestTheTourDoesNotSayThatADiscardedEditWasKept(t *testing.T) {
 	b.await(`!/kept|lost/.test(document.querySelector(".demo").textContent)`)
 }
 
+func TestTheTourBeginsAgainAtAPageThatItHasLeftBehind(t *testing.T) {
+	b, d := startTour(t, demo.Config{Depots: 4, Records: 5})
+	b.press("Heal leeds's link")
+	b.see(".outcome .good", "it is 14")
+	b.open(d.Depots()[0].URL)
+	b.see(".tour", "step 1")
+}
+
 func TestTheDemoTakesAnyTokenThatItsDepotsDo(t *testing.T) {
 	b, d := startDemo(t, demo.Config{Depots: 2, Records: 1})
 	program, err := binary()

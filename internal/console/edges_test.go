@@ -68,6 +68,7 @@ func TestOfThousandsOfEdgesTheMostUrgentAreListed(t *testing.T) {
 	})
 	b.open(d.console(""))
 	b.see(".edges", "4,999 of 5,000 connected")
+	b.see(".conditions .warning", "The edge e4000 is silent")
 	b.want(".edges tr:nth-child(-n+3) th[scope]", "stuck", "e4000", "e0000")
 	b.want(".edges tbody tr:first-child td", "d001", "connectedIts <b>home</b> is down.", "0 ms", "3", "2 h 0 min")
 	b.fitsAPhone("many-edges-phone")

@@ -88,6 +88,16 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Console2: Typing went nowhere after another depot's edit](bug-console2-typing-goes-nowhere.md) | 2027-01-09 | Fixed |
 | [Console3: A tilde in a new field's name was read as an escape](bug-console3-tilde-in-a-name.md) | 2027-01-09 | Fixed |
 | [Console4: A double click discarded two drafts](bug-console4-double-click-discards-two.md) | 2027-01-09 | Fixed |
+| [Console5: Find took every word for a prefix while watching](bug-console5-find-while-watching.md) | 2027-01-09 | Fixed |
+| [Console6: Apply did not search again](bug-console6-apply-again.md) | 2027-01-09 | Fixed |
+| [Console7: A search guesses between a number and text](bug-console7-number-or-text.md) | 2027-01-09 | Open |
+| [Console8: Two conditions of one kind gave a raw error](bug-console8-two-conditions-of-a-kind.md) | 2027-01-09 | Fixed |
+| [Console9: A save after another's delete said only that it was saved](bug-console9-save-after-a-delete.md) | 2027-01-09 | Fixed |
+| [Console10: The notice was untrue of counters](bug-console10-typing-over-a-counter.md) | 2027-01-09 | Fixed |
+| [Console11: Loading the latest mishandled three kinds of edit](bug-console11-load-the-latest.md) | 2027-01-09 | Fixed |
+| [Console12: A trailing space made an invisible twin](bug-console12-invisible-space.md) | 2027-01-09 | Fixed |
+| [Console13: A silent edge stood beside "Nothing is wrong."](bug-console13-silent-edge.md) | 2027-01-09 | Fixed |
+| [Console14: The tour waited for ever after Back](bug-console14-tour-after-back.md) | 2027-01-09 | Fixed |
 | [Core1: A scan's context removed a write that it had not seen](bug-core1-scan-across-a-baseline.md) | 2027-01-09 | Fixed |
 | [Core2: One client made a small document read wrongly](bug-core2-dead-parts.md) | 2027-01-09 | Fixed |
 | [Core3: A conditional write to a busy document never ended](bug-core3-condition-on-a-busy-document.md) | 2027-01-09 | Fixed |

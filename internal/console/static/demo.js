@@ -24,8 +24,13 @@ export function useDemo(api, here) {
   useEffect(() => void (depots && remember("tour", JSON.stringify(progress))), [progress, !depots]);
   const absent = useRef(false);
   useTask(async (signal) => {
-    while (!signal.aborted && !absent.current) {
-      await api.call("demo/depots", { signal }).then(setSites, (error) => (absent.current = error.status === 404));
+    // Each depot's page remembers its own place in the tour, which is out of date if the link was healed at another.
+    const resume = (sites) => {
+      setSites(sites);
+      if (!sites.depots[1].cut) setProgress((now) => (now.step < healLink ? start : now));
+    };
+    for (let take = resume; !signal.aborted && !absent.current; take = setSites) {
+      await api.call("demo/depots", { signal }).then(take, (error) => (absent.current = error.status === 404));
       await sleep(depotsEveryMs);
     }
   }, []);

@@ -14,8 +14,8 @@ export function Document({ item, form = emptyForm, setForm, write, children }) {
     update({ edits: edit ? [...others, { path, overtaken: edits.get(path)?.overtaken, ...edit }] : others });
   };
   const changeAdded = (i) => (field) => update({ added: field ? added.with(i, field) : added.toSpliced(i, 1) });
-  const additions = added.map(editOfAdded).map(changeOf).map((change, _, all) =>
-    ({ ...change, problem: change.problem ?? nameProblem(change, all, rows, item.conflicts, edits) }));
+  const additions = added.map(editOfAdded).map(changeOf).map((change, i, all) =>
+    ({ ...change, problem: change.problem ?? nameProblem(change, added[i].name, all, rows, item.conflicts, edits) }));
   const changes = [...form.edits.map(changeOf), ...additions];
   const faulty = changes.filter((change) => change.problem).map(({ path }) => label(path) || "the new field");
   return html`<form class="editor" onSubmit=${submitted(() => write({ value: patchOf(changes), changes }))}>

@@ -1,6 +1,6 @@
 // Edges: the cluster's, as a member lists them, and an edge's own standing with its parent.
 import { count, duration, number, sentence } from "./format.js";
-import { Figure, html, Problem, usePoll, useState } from "./ui.js";
+import { Figure, html, Problem, useEffect, usePoll, useState } from "./ui.js";
 
 // A cluster may have thousands, so only the most urgent are drawn, and a long list is asked for less often.
 const rowsMax = 100;
@@ -11,7 +11,20 @@ const byUrgency = (a, b) =>
   a.connected - b.connected ||
   Math.floor(b.lag_seconds) - Math.floor(a.lag_seconds);
 
-export function Edges({ api }) {
+// silenceOf returns, in the shape of a status's conditions, what to say of the edges that are silent.
+function silenceOf(edges) {
+  const silent = edges.filter((e) => !e.connected);
+  const condition = {
+    code: "edges_silent",
+    severity: "warning",
+    problem: silent.length === 1 ? `the edge ${silent[0].name} is silent` : `${number(silent.length)} edges are silent`,
+    consequence: "what is saved at a silent edge is on its disk alone, and it gets no newer edits",
+    action: "check its link and its power, and keep its folder until it is connected again",
+  };
+  return silent.length > 0 ? [condition] : [];
+}
+
+export function Edges({ api, onConditions }) {
   const [many, setMany] = useState(false);
   const [wanted, setWanted] = useState("");
   const load = async (signal) => {
@@ -20,6 +33,7 @@ export function Edges({ api }) {
     return edges;
   };
   const { value: edges, error } = usePoll(load, many ? manyEveryMs : fewEveryMs);
+  useEffect(() => onConditions(silenceOf(edges ?? [])), [edges]);
   if (!edges?.length) return null;
   const listed = edges.filter((e) => e.name.includes(wanted) || e.parent.includes(wanted)).sort(byUrgency);
   return html`<section class="card edges">

@@ -6,7 +6,7 @@
 //   - "amount", for an increment;
 //   - "choice", where typed is one value of a conflict; or
 //   - "removal".
-import { inside, isInteger, label, namesOf, pathOfLabel, rowsOf } from "./fields.js";
+import { inside, isInteger, label, namesOf, patchOf, pathOfLabel, rowsOf } from "./fields.js";
 import { compact, fields, isJSON, looksLikeJSON, syntaxError } from "./json.js";
 
 export const emptyForm = { edits: [], added: [] };
@@ -56,11 +56,14 @@ function misreading(value, name, depth = 0) {
 const reservedName = "A field's name cannot begin with $.";
 
 // nameProblem says why a new field cannot have its path: above all, that it would replace a value without saying so.
-export function nameProblem(addition, additions, rows, conflicts, edits) {
+export function nameProblem(addition, typedName, additions, rows, conflicts, edits) {
   const names = namesOf(addition.path);
   if (addition.path === "/") return "Give the new field a name.";
   if (names.includes("")) return "A slash goes between two names, as in brakes/pads.";
   if (names.some((name) => name.startsWith("$"))) return reservedName;
+  if (names.some((name) => name !== name.trim()) && typedName !== label(addition.path)) {
+    return `The name begins or ends with a space. If you mean that, type ${label(addition.path)}.`;
+  }
   const isOpen = (other) => rows.includes(other) && other.value === "{}" && !edits.has(other.path);
   const overlaps = (other) =>
     other.path === addition.path ||
@@ -91,13 +94,20 @@ export function rebaseDocument(form, base, latest, inDoubt) {
     const values = now.get(path) ?? [];
     const [was, is] = [before.get(path) ?? [], values].map((some) => some.join(" and ") || "absent");
     const { value } = changeOf(edit);
-    const isSaved = as === "removal" ? values.length === 0 : values.length === 1 && values[0] === value;
+    const isObject = [...now.keys()].some((other) => inside(other, path));
+    const holds = (row) => now.get(row.path)?.length === 1 && now.get(row.path)[0] === row.value;
+    const isSaved =
+      as === "removal"
+        ? values.length === 0 && !isObject
+        : value !== undefined && rowsOf({ doc: patchOf([{ path, value }]) }).every(holds);
     const isLocked = values.length > 1 && latest.conflicts.some((outer) => inside(path, outer.path));
     if (isSaved) continue;
     if (as === "amount" && (inDoubt || !isInteger(is))) {
       notes.push(`You were adding ${typed} to ${name}, which was ${was} and is ${is}. Add it again if it is missing.`);
-    } else if (as === "removal" && values.length > 1) {
-      notes.push(`You were removing ${name}, which is now in conflict.`);
+    } else if (as === "removal" && values.length !== 1) {
+      notes.push(`You were removing ${name}, which is now ${values.length > 1 ? "in conflict" : "an object"}.`);
+    } else if (typed === "" && values.length > 1) {
+      notes.push(`You had cleared ${name}, which is now in conflict.`);
     } else if (isLocked || (as === "choice" && was !== is)) {
       notes.push(`${name} has changed since you gave it ${typed}. Choose again if you need to.`);
     } else if (values.length === 0) {

@@ -6,8 +6,8 @@ export const namesOf = (path) => path.split("/").slice(1).map((name) => name.rep
 export const inside = (path, outer) => path.startsWith(outer + "/");
 
 // A label is a path as people read and type it: its names as they are, between slashes.
-// A name that has a slash, or begins with a quotation mark, is written as a JSON string.
-export const label = (path) => namesOf(path).map((name) => (/^"|\//.test(name) ? JSON.stringify(name) : name)).join("/");
+// A name that has a slash, begins with a quotation mark, or has a space at either end, is written as a JSON string.
+export const label = (path) => namesOf(path).map((name) => (/^["\s]|\/|\s$/.test(name) ? JSON.stringify(name) : name)).join("/");
 export const pathOfLabel = (text) =>
   pointer(Array.from(`${text}/`.matchAll(/("(?:[^"\\]|\\.)*"|[^/]*)\//g), ([, name]) => (name.startsWith('"') && isJSON(name) ? JSON.parse(name) : name)));
 

@@ -1,5 +1,5 @@
 // The network at a glance, as this one node sees it.
-import { Figure, html, Problem, usePoll } from "./ui.js";
+import { Figure, html, Problem, usePoll, useState } from "./ui.js";
 import { bytes, count, duration, number, sentence } from "./format.js";
 import { Edges, ThisEdge } from "./edges.js";
 import { Members } from "./members.js";
@@ -15,6 +15,7 @@ function Cluster({ api, status, silence, rates }) {
   // The list grows with the cluster, so a large one is asked for less often.
   const { value, error } = usePoll((signal) => api.call("v1/members", { signal }), status.members > 100 ? 5000 : 1000);
   const members = value?.members, rate = rates.at(-1) ?? {};
+  const [ofEdges, setOfEdges] = useState([]);
   const measured = rate.all != null;
   return html`
     <dl class="figures">
@@ -29,10 +30,10 @@ function Cluster({ api, status, silence, rates }) {
       <div>
         <${Problem} error=${error?.code !== "unreachable" && error} />
         ${members && html`<${Members} members=${members} />`}
-        <${Edges} api=${api} />
+        <${Edges} api=${api} onConditions=${setOfEdges} />
       </div>
       <div>
-        <${Conditions} conditions=${status.conditions} silence=${silence} />
+        <${Conditions} conditions=${[...status.conditions, ...ofEdges]} silence=${silence} />
         <section class="card">
           <header><h2>Edits a second</h2><span class="quiet key"><i></i>all <i class="dashed"></i>saved here</span></header>
           <${RateChart} rates=${rates} />

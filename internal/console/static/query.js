@@ -33,6 +33,8 @@ function conditionOf(operator, text) {
 export async function ask(api, { under, where }, options, signal) {
   const byPath = Map.groupBy(where, ([field]) => pathOf(field));
   const conditions = Array.from(byPath, ([path, all]) => {
+    const twice = all.find(([, operator], i) => all.findIndex(([, other]) => other === operator) < i);
+    if (twice) throw new Error(`${twice[0]} has “${operators[twice[1]]}” twice. Drop one of those conditions.`);
     return `${JSON.stringify(path)}:{${all.map(([, operator, text]) => conditionOf(operator, text))}}`;
   });
   const rest = JSON.stringify({ prefix: under, contexts: false, ...options });

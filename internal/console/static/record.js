@@ -68,7 +68,7 @@ export function Record({ api, route, docs, onRead, onWritten }) {
     } catch (error) {
       return conclude(attempt.inDoubt ? { error, write: { attempt, value } } : { error, refused: value ? "saved" : "deleted" });
     }
-    conclude({ reload: { made: { value } } });
+    conclude({ reload: { made: { value, base: item } } });
     onWritten(item, value);
   };
   const save = (value) => send(api.newWrite(item, value), value);
@@ -82,7 +82,7 @@ export function Record({ api, route, docs, onRead, onWritten }) {
     setDraft(docs, key, form && { base: item, form });
   };
 
-  const made = reload?.made ?? reloaded.made, outcome = made && verdict(made.value, reload ? undefined : read.item);
+  const made = reload?.made ?? reloaded.made, outcome = made && verdict(made, reload ? undefined : read.item);
   const doubt = write && !write.busy && !reload;
   const mayResend = doubt && write.attempt?.client === api && !write.attempt.forgotten;
   const isOvertaken = item && read && !reload && !write?.busy && state(item) !== state(read.item);
@@ -94,6 +94,7 @@ export function Record({ api, route, docs, onRead, onWritten }) {
     </header>
     <div class="remarks" role="status">
       <${Problem} error=${failure ?? error} />
+      ${key !== key.trim() && html`<p class="notice warning">The key “${key}” begins or ends with a space, so it is not “${key.trim()}”.</p>`}
       ${outcome && html`<p class="notice ${outcome.tone}">${outcome.text}</p>`}
       ${reloaded.notes?.map((note) => html`<p class="notice warning">${note}</p>`)}
       ${doubt && html`<p class="notice warning bar">
@@ -103,7 +104,7 @@ export function Record({ api, route, docs, onRead, onWritten }) {
       </p>`}
       ${!doubt && draft?.error?.code === "context_required" && html`<p class="bar"><button onClick=${loadLatest}>Read it again</button></p>`}
       ${isOvertaken && html`<p class="notice warning bar">
-        <span>This record has changed since you opened it. If you save now, ${docs ? "only the fields that you changed are written, and a newer value of one stays beside yours." : "any newer value stays beside yours, as a sibling."}
+        <span>${overtaking(read.item)}
           ${draft?.form && " Loading the latest keeps your typing."}</span>
         ${!doubt && html`<button onClick=${loadLatest}>Load the latest</button>`}
       </p>`}
@@ -115,6 +116,15 @@ export function Record({ api, route, docs, onRead, onWritten }) {
         ${exists(item) && html`<${Delete} siblings=${item.siblings?.length} onAsk=${() => setHeld(item)} onDelete=${() => save(null)} />`}
       <//>
     </fieldset>`}`;
+}
+
+// overtaking says what a save would do, now that there is a later read than the one on the screen.
+function overtaking(latest) {
+  if (!exists(latest)) return "This record has been deleted since you opened it. If you save now, it is made again with only what you changed.";
+  const changed = "This record has changed since you opened it. If you save now,";
+  if (latest.siblings) return `${changed} any newer value stays beside yours, as a sibling.`;
+  const counts = latest.sources?.some((source) => source.counter) ? " A newer increment is added to the number that you type." : "";
+  return `${changed} only the fields that you changed are written, and a newer value of one stays beside yours.${counts}`;
 }
 
 // Path is the key, with each leading part a link to the records under it.

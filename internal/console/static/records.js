@@ -36,7 +36,8 @@ export function Records({ api, route, status, onWritten, onCounted }) {
   const submit = async ({ prefix }) => {
     const hasKeys = () => api.scan({ docs, prefix, limit: 1 }).then(({ items, next }) => items.length > 0 || next, () => false);
     const from = location.hash;
-    const lists = !searches || (live && !searching) || !prefix.trim() || prefix.endsWith("/") || (prefix.includes("/") && (await hasKeys()));
+    const watching = live && !searching, slashed = prefix.includes("/");
+    const lists = !searches || !prefix.trim() || prefix.endsWith("/") || (watching && slashed) || ((watching || slashed) && (await hasKeys()));
     if (location.hash !== from) return; // the user has moved on
     go({ view, ...(lists ? { prefix } : { find: prefix.trim() }), key: lists && key, docs: route.docs });
     relist();

@@ -11,6 +11,7 @@ const offersMax = 20;
 export function Search({ api, route, indexes, listing }) {
   const { find } = route;
   const [meaning, setMeaning] = useState();
+  const [applied, setApplied] = useState(0); // the same conditions again change no route
   useTask(
     async (signal) => {
       const found = find && (await interpret(api, find, signal).catch((error) => ({ error })));
@@ -43,14 +44,14 @@ export function Search({ api, route, indexes, listing }) {
         <p class="chips">${others.map((q) => Choice(q, `${q.where[0][0]}${q.under && ` in ${q.under}`}`))}</p>
       </details>`
     }
-    ${(!find || meaning) && html`<${Conditions} key=${`form ${name}`} query=${query} indexes=${indexes} route=${route} open=${!find} />`}
-    ${query && html`<${Results} key=${name} api=${api} query=${query} route=${route} indexes=${indexes} listing=${listing} />`}`;
+    ${(!find || meaning) && html`<${Conditions} key=${`form ${name}`} query=${query} indexes=${indexes} route=${route} open=${!find} onApply=${() => setApplied(applied + 1)} />`}
+    ${query && html`<${Results} key=${name} api=${api} query=${query} route=${route} indexes=${indexes} listing=${listing + applied} />`}`;
 }
 
 const blank = ["", "is", ""];
 const plainText = { spellcheck: false, autocomplete: "off", autocapitalize: "off" };
 
-function Conditions({ query, indexes, route, open }) {
+function Conditions({ query, indexes, route, open, onApply }) {
   const [under, setUnder] = useState(query?.under ?? "");
   const [rows, setRows] = useState(query?.where.length > 0 ? query.where : [blank]);
   const edit = (i, part) => (event) => setRows(rows.with(i, rows[i].with(part, event.target.value)));
@@ -58,6 +59,7 @@ function Conditions({ query, indexes, route, open }) {
     event.preventDefault();
     const where = rows.map((row) => row.map((part) => part.trim())).filter(([field]) => field);
     go({ view: route.view, key: route.key, ...routeOf({ under, where }) });
+    onApply();
   };
   const options = (values) => Array.from(new Set(values), (value) => html`<option value=${value} />`);
   return html`<details class="refine" open=${open}>
