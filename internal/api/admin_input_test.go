@@ -1,0 +1,26 @@
+package api
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestTheOperatorsCallsRefuseMalformedInput(t *testing.T) {
+	d := running(t)
+	before := d.server.node.Replica().Roster().Members()
+	for _, call := range []string{"POST /v1/members", "PATCH /v1/members/york", "POST /v1/salvage"} {
+		method, path, _ := strings.Cut(call, " ")
+		for _, body := range []string{"", "[]", "{", `{"name":7}`, `{"address":"\u0000"}`, `{"other":1}`, "\xff", strings.Repeat("[", 4000)} {
+			t.Logf("%s %.20q", call, body)
+			d.do(method, path, body).refused(400, badRequest)
+		}
+	}
+	for _, call := range []string{"POST /v1/scrub?other=1", "GET /v1/backup?other=1", "GET /v1/backup?%zz", "DELETE /v1/members/york?force=banana"} {
+		method, path, _ := strings.Cut(call, " ")
+		t.Log(call)
+		d.do(method, path, "").refused(400, badRequest)
+	}
+	if after := d.server.node.Replica().Roster().Members(); len(after) != len(before) {
+		t.Errorf("the members are now %v", after)
+	}
+}
