@@ -109,10 +109,10 @@ func (c *call) openPosition(q *query, text string) replica.FeedPosition {
 }
 
 func (c *call) readChanges(after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error) {
-	if !c.pages.Enter(c.r.Context(), pageWeight) {
+	if !c.pages.Enter(c.r.Context(), feedWeight) {
 		return replica.FeedPage{}, replica.Session{}, errTooManyReads
 	}
-	defer c.pages.Leave(pageWeight)
+	defer c.pages.Leave(feedWeight)
 	return c.node.Changes(c.deadlines.next(), after, q)
 }
 

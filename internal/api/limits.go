@@ -36,6 +36,8 @@ const (
 	bodyCopies = 3
 	// pageWeight is how many reads of one key a page of a scan counts as.
 	pageWeight = 8
+	// feedWeight is the same for a page of the feed, which never splits a batch, and holds it as logged, decoded and copied.
+	feedWeight = bodyCopies * batchBytesMax / valueBytesMax
 	// ownDescriptors is several times what the store and the peers of a full-size member use.
 	ownDescriptors = 8192
 	// refusalPause slows clients that are refused a connection. They call again at once, and a refusal costs as much as an answer.

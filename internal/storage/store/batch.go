@@ -48,6 +48,9 @@ func (b *Batch) setOnce(key, value []byte) {
 }
 
 func (b *Batch) record(key string, c causal.Change, whole bool) {
+	if len(b.bytes) > reusedBytesMax/2 { // the entries keep every buffer that it outgrows, so growing a large one would hold five times the bytes
+		b.bytes = nil
+	}
 	start := len(b.bytes)
 	b.bytes = appendRecordKey(b.bytes, key)
 	middle := len(b.bytes)

@@ -1,0 +1,13 @@
+# Stress7: Peers' large batches took a small member past twice its memory
+
+2027-01-09. Fixed. Found by an independent tester of release 2.0, a model, in the area of stress.
+
+**How it showed.** Batches of 8 MB from seven peers, with twenty readers of the feed, took a member of 128 MiB to 293 to 320 MiB.
+
+**Cause.** A heap profile showed two things. A store's batch grew one buffer, and its entries kept every outgrown copy, which is five times the values. And four pages of the feed were read at once, each holding a batch three times.
+
+**Fix.** A batch begins a new buffer in place of growing a large one: 276 to 280 MiB by itself. A page of the feed counts for 24 MiB at its gate: 294 MiB by itself. Together they gave 245 to 248 MiB in three runs, which is little slack under 256.
+
+**Test.** `TestALargeBatchHoldsItsValuesAboutOnce`. The feed's part was measured only on real processes.
+
+**Cost.** A member of 128 MiB reads one page of the feed at a time, and one of 1 GiB ten, where they read 4 and 32.
