@@ -233,6 +233,9 @@ func (h *recordHistory) write() *vectorWrite {
 		if v.Refusal = codeOf(h.t, err); err != nil {
 			return v
 		}
+		if drafted.Edit.Versionless && strings.Count(v.Text, "{") == 1+strings.Count(v.Text, "$inc") { // no object inside replaces a value
+			w.Replaces, w.Ancestry = nil, causal.Ancestry{}
+		}
 		for _, thin := range drafted.Thinned {
 			i := slices.IndexFunc(h.record.Versions, func(v causal.Version) bool { return v.Dot == thin.Dot })
 			w.Thins = append(w.Thins, causal.VersionCut{Dot: h.record.Versions[i].Name(), Cut: thin.Cut})
@@ -245,6 +248,9 @@ func (h *recordHistory) write() *vectorWrite {
 	var err error
 	h.record, err = w.Over(h.record, causal.Byline{Name: "j.patel", Edge: "van", Label: label}, v.Time)
 	must(h.t, err)
+	w.Replaces = slices.DeleteFunc(w.Replaces, func(name causal.Dot) bool { // as an edge does, so that its home waits for no more
+		return len(h.record.Bans) == 0 && slices.ContainsFunc(h.record.Versions, func(v causal.Version) bool { return v.Name() == name && v.Cut == "" })
+	})
 	h.counters.Raise(label)
 	op := wire.Op{Author: "j.patel", After: []causal.Dot{label}, Writes: []wire.Write{w}}
 	v.Push = wire.Push{Stream: ownStream, Home: 300, Disk: 9, Clock: causal.Clock{ownStream: 1 << 40}, First: label.Counter, Ops: []wire.Op{op}}.Encode()

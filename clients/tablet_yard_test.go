@@ -13,6 +13,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -185,6 +186,8 @@ type radio struct {
 	losesAnswers atomic.Bool
 	// pullBytesMax, unless it is zero, is where every pull's answer is cut.
 	pullBytesMax atomic.Int64
+	// faults has a fault for some paths, which answers their POSTs.
+	faults sync.Map
 
 	pulledBytes, pulls, pushes atomic.Int64
 	sentBytes                  atomic.Int64 // of all requests' bodies
@@ -209,6 +212,10 @@ func newRadio(t *testing.T, member string) *radio {
 			if r.losesAnswers.Load() {
 				hangUp(reverse, w, req)
 			}
+		}
+		if f, found := r.faults.Load(req.URL.Path); found && req.Method == http.MethodPost {
+			f.(fault)(reverse, w, req)
+			return
 		}
 		reverse.ServeHTTP(w, req)
 	}))

@@ -6,7 +6,7 @@ const load = (name) => import(`./node_modules/depot-ledger/dist/tablet/${name}.j
 const { hex, utf8 } = await load("codec");
 const { contextOf, encodeContext } = await load("context");
 const { layOver } = await load("effect");
-const { parsePatch } = await load("fields");
+const { parsePatch, shrink } = await load("fields");
 const { FrameDecoder } = await load("frames");
 const { judge } = await load("judge");
 const { Merged } = await load("merge");
@@ -44,6 +44,11 @@ function check(key, record, { Hash, Doc, Conflicts }) {
     .conflicts()
     .flatMap(({ path, values }) => values.map(({ text, from }) => `${path} ${text} ${spell(from.dot)}`));
   assert.deepEqual(conflicts, Conflicts ?? []);
+  // Only long patches are shrunk.
+  const versions = record.versions.map((v) => shrink({ ...v, value: v.value.padEnd(1024) }));
+  const live = ({ parts }) =>
+    [...parts.values()].flat().map(({ dead, path, kind, text }) => dead || [path, kind, text]);
+  assert.deepEqual(live(new Merged({ ...record, versions })), live(new Merged(record)));
   for (const [what, list] of Object.entries({ ...record, conflicts })) if (list.length > 0) reached.add(what);
 }
 
@@ -105,6 +110,34 @@ assert.deepEqual(
   left.versions.map(({ dot }) => dot.counter),
   [1, 4],
 );
+
+// Nor does it replace what an unseen sibling had replaced, if that is set aside.
+const crews = [];
+for (const answered of [undefined, undefined, 0, 1, 3]) {
+  const by = { ...signature, label: { ...signature.label, counter: crews.length + 1 } };
+  const intent = {
+    key: "k",
+    value: utf8(""),
+    context: crews[answered] && encodeContext(crews[answered].answer, "k", now),
+  };
+  const pending = [{ origin: by.label.origin, after: 0, through: by.label.counter }];
+  crews.push({ by, ...judge(intent, crews.at(-1)?.after ?? nothing, by, now, pending) });
+}
+const kept = [0, 1, 3, 4].reduce((record, i) => layOver(record, crews[i].write, crews[i].by), nothing);
+assert.deepEqual(
+  kept.versions.map(({ dot }) => dot.counter),
+  [1, 5],
+);
+
+// A delete replaces the tablet's own value that it had seen, though an edit that may yet be lost has removed that.
+const [first, second] = puts;
+const deletion = judge({ key: "k", context: encodeContext(first.answer, "k", now) }, nothing, second.by, now);
+assert.deepEqual(layOver(first.after, deletion.write, second.by).versions, []);
+assert.equal(deletion.answer.ancestry.known.length, 1);
+
+// The ban of a first making chooses the write while it is pending too.
+const ban = { path: "", inside: true, ranges: [], deadlines: [], firsts: [{ label: first.by.label, dot }] };
+assert.deepEqual(layOver({ ...nothing, bans: [ban] }, first.write, first.by).versions, []);
 
 // Of the values that beat a $max it leaves all the members', and the best two of each stream.
 const [member, van, own] = ["0000010000000001", "e000000000000001", signature.label.origin];

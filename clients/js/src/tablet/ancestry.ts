@@ -1,7 +1,7 @@
 // A version that an edge wrote lists its ancestors, and a write that has seen it replaces those too. So they stay hidden
 // if the members lose the version, until it is made again. internal/causal/ancestry.go is the same in Go.
 import type { Reader, Writer } from "./codec.js";
-import { type Ancestry, compareDots, type Dot, originalOf, type Range, type Version, within } from "./record.js";
+import { type Ancestry, compareDots, type Dot, originalOf, type Range, type Version } from "./record.js";
 
 const ancestorsMax = 64;
 
@@ -38,15 +38,18 @@ export function ancestryOf(versions: Version[]): Ancestry {
 }
 
 /** Returns the names that are in both lists of ranges, less some. */
-export function common(a: Range[], b: Range[], except: Dot[]): Range[] {
-  const sorted = [...except].sort(compareDots);
+export function common(a: Range[], b: Range[], except: Range[]): Range[] {
+  const sorted = [...except].sort((r, s) => r.after - s.after);
   return a.flatMap(({ origin, ...r }) =>
     b.flatMap((s) => {
       if (s.origin !== origin) return [];
-      const [after, last] = [Math.max(r.after, s.after), Math.min(r.through, s.through)];
-      const gaps = sorted.filter((name) => within([{ origin, after, through: last }], name)).map(({ counter }) => counter);
-      const pieces = [after, ...gaps].map((from, i) => ({ origin, after: from, through: (gaps[i] ?? last + 1) - 1 }));
-      return pieces.filter((piece) => piece.after < piece.through);
+      const [pieces, last]: [Range[], number] = [[], Math.min(r.through, s.through)];
+      let after = Math.max(r.after, s.after);
+      for (const gap of sorted.filter((gap) => gap.origin === origin)) {
+        pieces.push({ origin, after, through: Math.min(gap.after, last) });
+        after = Math.max(after, gap.through);
+      }
+      return [...pieces, { origin, after, through: last }].filter((piece) => piece.after < piece.through);
     }),
   );
 }

@@ -14,6 +14,12 @@ export function countAside(tx: Transaction): Promise<number> {
   return result(tx.table("meta").count(asideRange()));
 }
 
+/** Returns the streams that have had operations set aside. */
+export async function streamsAside(tx: Transaction): Promise<Set<string>> {
+  const keys = await result<string[][]>(tx.table("meta").getAllKeys(asideRange()));
+  return new Set(keys.map(([, stream]) => stream));
+}
+
 /** Reports whether the operation with a label, as the API spells that, has been set aside. */
 export async function isAside(tx: Transaction, label: string): Promise<boolean> {
   const [stream, number] = label.split("-");

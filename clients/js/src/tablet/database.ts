@@ -4,6 +4,7 @@ import { sleep } from "../transport.js";
 import { randomHex } from "./codec.js";
 import type { Moment } from "./context.js";
 import { refusal } from "./refusal.js";
+import { isFull, Reserve } from "./reserve.js";
 
 /** A numbered run of operations, which are made in order. */
 export interface Stream {
@@ -84,6 +85,7 @@ export class Transaction {
 }
 
 export class Database {
+  readonly reserve: Reserve;
   #connection?: Promise<IDBDatabase>;
   #opened = false;
   #closed = false;
@@ -93,7 +95,9 @@ export class Database {
     readonly name: string,
     readonly prefixes: () => string[],
     readonly onChange: () => void,
-  ) {}
+  ) {
+    this.reserve = new Reserve(name);
+  }
 
   /** The body may await only the transaction's own requests. It is run again if the connection is lost, as at an eviction. */
   async read<T>(body: (tx: Transaction) => T | Promise<T>): Promise<T> {
@@ -148,7 +152,11 @@ export class Database {
 
   async #begin(mode: IDBTransactionMode): Promise<IDBTransaction> {
     if (this.#closed) throw new DepotError("closed", "the tablet has been closed");
-    this.#connection ??= this.#connect();
+    this.#connection ??= this.#connect().catch(async (error) => {
+      if (!isFull(error)) throw error;
+      await this.reserve.release().catch(() => undefined); // another tab may have been first
+      return this.#connect();
+    });
     try {
       return (await this.#connection).transaction([...tables], mode, { durability: "strict" });
     } catch (error) {
@@ -166,6 +174,7 @@ export class Database {
     db.onclose = db.onversionchange = () => {
       db.close();
       this.#connection = undefined;
+      this.reserve.doubt();
       this.onChange();
     };
     return db;
@@ -196,9 +205,8 @@ function spellHead(head: Head): string {
 
 function explain(error: unknown): unknown {
   if (!(error instanceof DOMException)) return error;
-  const explained =
-    error.name === "QuotaExceededError"
-      ? refusal("disk_full", "the browser has no more storage for this site")
-      : new DepotError("storage_failed", `the browser's storage failed: ${error.message}`);
+  const explained = isFull(error)
+    ? refusal("disk_full", "the browser has no more storage for this site")
+    : new DepotError("storage_failed", `the browser's storage failed: ${error.message}`);
   return Object.assign(explained, { cause: error });
 }

@@ -11,6 +11,9 @@ const pathBytesMax = 1024;
 const operandBytesMax = 1024;
 const exponentMax = 999_999_999;
 
+/** A smaller patch is not worth parsing for its dead parts. */
+const shrinkBytesMin = 1024;
+
 /** A marker is an object with nothing inside but nulls, which shows that the object exists. */
 type Kind = "value" | "marker" | "$max" | "$min" | "$inc" | "object" | "null";
 
@@ -21,6 +24,8 @@ export interface Field {
   kind: Kind;
   /** The JSON of a value, or of an operator's operand. */
   text: string;
+  /** Where that ends in the patch. */
+  end?: number;
 }
 
 export interface Part extends Field {
@@ -68,6 +73,18 @@ export function partsOf(version: Version, bans: Ban[]): Part[] {
     }));
 }
 
+/** Returns a version with 0 for the value of each part that has been cut, so that those take no room. */
+export function shrink(version: Version): Version {
+  const { value } = version;
+  if (version.stay === undefined || typeof value !== "string" || value.length < shrinkBytesMin) return version;
+  const stay = version.stay.toString(2);
+  let [shrunk, from] = ["", 0];
+  for (const [i, { text, end }] of parsePatch(value).filter(isPart).entries()) {
+    if (end && stay.at(-1 - i) !== "1") [shrunk, from] = [`${shrunk}${value.slice(from, end - text.length)}0`, end];
+  }
+  return { ...version, value: shrunk + value.slice(from) };
+}
+
 /** The paths at which a patch replaces what its context had seen. */
 export class Scope {
   /** True where all that is inside the path goes too. */
@@ -106,7 +123,8 @@ class PatchParser {
     const token = this.#next();
     const field: Field = { path, kind: "null", text: "" };
     if (token === "{") this.#object(field, depth + 1);
-    else if (token !== "null") [field.kind, field.text] = ["value", this.#leaf(token, depth)];
+    else if (token !== "null")
+      [field.kind, field.text, field.end] = ["value", this.#leaf(token, depth), this.#tokens.lastIndex];
     if (this.fields.push(field) > fieldsMax + 1)
       throw refusal("too_large", `a patch may have at most ${fieldsMax} fields`);
     return field.kind;
@@ -150,6 +168,7 @@ class PatchParser {
       throw bad("is unknown: only $inc, $max and $min may begin with $");
     if (!first || field.path === "") throw bad("must be alone in a field's object");
     const text = this.#leaf(this.#next(), depth);
+    field.end = this.#tokens.lastIndex;
     if (name === "$inc" && integer(text) === undefined) throw bad("must be a 64-bit integer");
     if (!isNumber(text) && !isString(text)) throw bad("must be a number or a string");
     if (byteLength(text) > operandBytesMax)

@@ -8,6 +8,8 @@ export interface Hello {
   stream_tag: number;
   disk: number;
   members: Record<number, string>;
+  /** The parent takes no edits, as when its disk is full. */
+  stalled?: boolean;
 }
 
 /** The label of the last operation made, with the dot of the edit that says so. */

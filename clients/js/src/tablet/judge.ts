@@ -11,15 +11,19 @@ import {
   type Ancestry,
   type Count,
   Counts,
+  chooses,
   clientKey,
   compareDots,
   type Dot,
   isDoc,
   nameOf,
-  type Stored,
+  nothing,
   type Range,
+  type Stored,
   sameEdge,
   spell,
+  type Version,
+  within,
 } from "./record.js";
 import { refusal } from "./refusal.js";
 import { etagOf } from "./show.js";
@@ -41,31 +45,24 @@ export interface Verdict {
 
 /**
  * Resolves a write against the record that the tablet shows, or throws why it is refused.
- * `overlaid` has the pending labels, and the view's versions that those have replaced whole.
+ * `pending` has the pending labels, and `view` is the record without them.
  */
 export function judge(
   intent: Intent,
   before: Stored,
   signature: Signature,
   now: Moment,
-  overlaid: Range[] = [],
+  pending: Range[] = [],
+  view: Stored = nothing,
 ): Verdict {
   const { key, value } = intent;
   const merged = isDoc(key) ? new Merged(before) : undefined;
   const given = intent.context ? decodeContext(intent.context, key, now) : undefined;
   const context = matchesTag(intent, etagOf(before, merged)) ? (given ?? contextOf(before)) : given;
-  if (!context && value === undefined) throw refusal("context_required", "a delete needs the context of a read");
 
   // A version that has gone counts as an ancestor, since the home would wait for one that will never come.
   const write: Write = { key, value, replaces: stillIn(before, context?.names ?? []), offsets: [], thins: [] };
-  write.ancestry = noAncestry;
-  if (context) {
-    // Hearsay that the outbox has replaced counts too, in case the pending write in between is set aside.
-    const { known, hearsay } = ancestryAfter(context, before, signature.label);
-    const seen = new Set(context.names.map(spell));
-    const unseen = before.versions.map(nameOf).filter((name) => !seen.has(spell(name)));
-    write.ancestry = { known: joined([...known, ...common(hearsay, overlaid, unseen)]), hearsay };
-  }
+  write.ancestry = context ? ancestryToReplace(context, before, pending, view) : noAncestry;
   const standIns = new Set(context?.standIns);
   if (merged) {
     const fields = parsePatch((value as string | undefined) ?? "null");
@@ -77,13 +74,21 @@ export function judge(
     for (const field of fields) checkField(field, merged.nodes.get(field.path), seen);
     const thinning = thin(fields, merged, seen);
     write.thins = thinning.thins;
+    // Increments at the top of a document replace nothing.
+    if (fields.every(({ kind, path }) => kind === (path === "" ? "object" : "$inc")))
+      [write.replaces, write.ancestry] = [[], noAncestry];
     for (const path of thinning.standIns) standIns.add(path);
   }
   const after = layOver(before, write, signature);
   if (merged) checkDocumentSize(merged, new Merged(after));
   else checkSiblings(before, after);
   if (after.sums.length > before.sums.length) checkTableSize(before);
-  const answer = { ...answerTo(context ?? blind, before, after, signature.label), standIns: [...standIns] };
+  // The home would take nothing from a version that is whole after the write, so it need not wait for that.
+  const whole = after.versions.filter(({ stay }) => stay === undefined && after.bans.length === 0);
+  const spared = new Set(whole.map(nameOf).map(spell));
+  write.replaces = write.replaces.filter((name) => !spared.has(spell(name)));
+  const isHearsay = (name: Dot) => name.origin === signature.label.origin && isUntouched(name, pending, view);
+  const answer = { ...answerTo(context ?? blind, before, after, signature.label, isHearsay), standIns: [...standIns] };
   return { write, after, answer };
 }
 
@@ -92,6 +97,17 @@ function checkStandIns(standIns: Set<string>, scope: Scope): void {
   if (path === undefined) return;
   const why = `the context's empty object at "${path}" stands for others that it has not seen`;
   throw refusal("context_required", `${why}: read the document again`);
+}
+
+/** Throws those refusals of a call that outrank any other of its writes', as at a member. */
+export function checkCall(intents: Intent[], records: Stored[]): void {
+  if (intents.some(({ value, context, ifMatch = "*" }) => value === undefined && !context && ifMatch === "*"))
+    throw refusal("context_required", "a delete needs the context of a read");
+  for (const [i, intent] of intents.entries()) {
+    if (i > 0 && (intent.ifMatch || intent.ifAbsent))
+      // judge begins with the first one's
+      matchesTag(intent, etagOf(records[i], isDoc(intent.key) ? new Merged(records[i]) : undefined));
+  }
 }
 
 /** Throws unless the write's conditions hold. It reports whether one has shown that the writer read this very record. */
@@ -107,14 +123,36 @@ function stillIn(record: Stored, names: Dot[]): Dot[] {
   return record.versions.map(nameOf).filter((name) => seen.has(spell(name)));
 }
 
-/** Adds the names that a record lacks to a context's ancestry. Those of the write's own stream are only hearsay. */
-function ancestryAfter({ names, ancestry }: Context, record: Stored, label: Dot): Ancestry {
+/** Hearsay that the outbox has replaced counts as known, in case the pending write in between is set aside. */
+function ancestryToReplace(context: Context, shown: Stored, pending: Range[], view: Stored): Ancestry {
+  const { known, hearsay } = ancestryAfter(context, shown, () => false);
+  const [seen, live] = [context.names, shown.versions.map(nameOf)].map((names) => new Set(names.map(spell)));
+  const hidden = view.versions.map(nameOf).filter((name) => !live.has(spell(name)));
+  // The versions that the context has not seen are spared, with whatever those may have replaced.
+  const spared = shown.versions
+    .filter((version) => !seen.has(spell(nameOf(version))))
+    .flatMap((version) => [only(nameOf(version)), ...(version.ancestry?.hearsay ?? [])]);
+  return { known: joined([...known, ...common(hearsay, [...pending, ...hidden.map(only)], spared)]), hearsay };
+}
+
+/** Reports whether nothing but the outbox has taken from one of the tablet's own versions. */
+function isUntouched(name: Dot, pending: Range[], view: Stored): boolean {
+  const version: Version | undefined = within(pending, name)
+    ? { dot: name, label: name, time: 0, author: "", value: "" }
+    : view.versions.find((made) => compareDots(nameOf(made), name) === 0);
+  return version !== undefined && version.stay === undefined && !view.bans.some((ban) => chooses(ban, version));
+}
+
+/**
+ * Adds the names that a record lacks to a context's ancestry. One may be mere hearsay if nothing but the outbox has
+ * taken from it. Another site's edit may be lost, and leave it to be replaced again.
+ */
+function ancestryAfter({ names, ancestry }: Context, record: Stored, isHearsay: (name: Dot) => boolean): Ancestry {
   const live = new Set(record.versions.map((version) => spell(nameOf(version))));
   const gone = names.filter((name) => !live.has(spell(name)));
-  const isOwn = (name: Dot) => name.origin === label.origin;
   return {
-    known: joined([...gone.filter((name) => !isOwn(name)).map(only), ...ancestry.known]),
-    hearsay: joined([...through(gone.filter(isOwn)), ...ancestry.hearsay]),
+    known: joined([...gone.filter((name) => !isHearsay(name)).map(only), ...ancestry.known]),
+    hearsay: joined([...through(gone.filter(isHearsay)), ...ancestry.hearsay]),
   };
 }
 
@@ -211,7 +249,13 @@ function checkSiblings(before: Stored, after: Stored): void {
 }
 
 /** Returns a context that has seen the write and all that the request had, and nothing else. */
-function answerTo(request: Context, before: Stored, after: Stored, label: Dot): Omit<Context, "standIns"> {
+function answerTo(
+  request: Context,
+  before: Stored,
+  after: Stored,
+  label: Dot,
+  isHearsay: (name: Dot) => boolean,
+): Omit<Context, "standIns"> {
   const [seen, earlier] = [new Counts(request.counts), new Counts(before.sums)];
   const [exact, mixed]: Count[][] = [[], []];
   for (const sum of after.sums) {
@@ -220,7 +264,7 @@ function answerTo(request: Context, before: Stored, after: Stored, label: Dot): 
     (!previous || seen.covers(previous) ? exact : mixed).push(sum);
   }
   const own = after.versions.find((version) => compareDots(version.dot, label) === 0)?.ancestry;
-  const { known, hearsay } = ancestryAfter(request, after, label);
+  const { known, hearsay } = ancestryAfter(request, after, isHearsay);
   return {
     names: stillIn(after, [...request.names, label]),
     ancestry: { known, hearsay: own?.hearsay ?? hearsay },

@@ -8,6 +8,8 @@ import type { Recalled } from "./retries.js";
 export const answerMs = 45_000;
 /** A pull has a frame at least every 5 seconds. */
 const silenceMs = 20_000;
+/** How long a parent may take to say how it stands. */
+const probeMs = 5000;
 /** fetch does not say how far a request has got, so it is given the time that it would take at 64 kbit/s. */
 const slowestBytesPerMs = 8;
 
@@ -52,6 +54,12 @@ export class Link {
   async report(url: string, report: object, signal: AbortSignal): Promise<void> {
     const limit = AbortSignal.any([signal, AbortSignal.timeout(silenceMs)]);
     await this.#post(`${url}/v1/sync/report`, JSON.stringify(report), limit);
+  }
+
+  async policy(url: string, question: object, signal: AbortSignal): Promise<Policy> {
+    const body = JSON.stringify(question);
+    const limit = AbortSignal.any([signal, AbortSignal.timeout(probeMs + Math.ceil(body.length / slowestBytesPerMs))]);
+    return (await this.#post(`${url}/v1/sync/policy`, body, limit)).json();
   }
 
   async retries(url: string, after: string, signal: AbortSignal): Promise<Recalled> {
@@ -99,6 +107,12 @@ function timeFor(body: ArrayBuffer): number {
 
 function deflate(request: Uint8Array<ArrayBuffer>): Promise<ArrayBuffer> {
   return new Response(new Response(request).body?.pipeThrough(new CompressionStream("deflate"))).arrayBuffer();
+}
+
+/** What a parent says of itself. `receipts` is a clock in hexadecimal. */
+export interface Policy {
+  stalled?: boolean;
+  receipts?: string;
 }
 
 /** A push's answer. `in_doubt` is the number of an operation that waits because nothing shows whether it was made. */

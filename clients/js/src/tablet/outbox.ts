@@ -1,14 +1,13 @@
 // The table "outbox" has each operation from when it is acknowledged until every member has it.
 import type { Written } from "../records.js";
-import { only } from "./ancestry.js";
 import { encodeContext } from "./context.js";
-import { type Head, result, type Stream, type Transaction } from "./database.js";
+import { result, type Stream, type Transaction } from "./database.js";
 import { countedBytes, layOver, type Operation } from "./effect.js";
 import type { Hello, Receipt } from "./frames.js";
 import type { Intent } from "./intent.js";
-import { judge } from "./judge.js";
+import { checkCall, judge } from "./judge.js";
 import { noteChange } from "./log.js";
-import { type Clock, type Dot, nameOf, type Range, raise, type Stored, spell } from "./record.js";
+import { type Clock, type Dot, raise, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodedBytes } from "./requests.js";
 import { countPending, isPending, madeThrough, nextLabel } from "./streams.js";
@@ -40,12 +39,12 @@ export async function enqueue(tx: Transaction, intents: Intent[], author: string
     Promise.all(keys.map((key) => latestOn(tx, key))),
   ]);
   if (!hello) throw new Error("a tablet that holds records has had no hello");
+  checkCall(intents, records);
   const earlier = places.filter((place) => place !== undefined).map(([, origin, counter]) => ({ origin, counter }));
   const label = nextLabel(head, hello, earlier);
   const signature = { label, author, edge: hello.edge, time: Date.now() };
-  const verdicts = intents.map((intent, i) =>
-    judge(intent, records[i], signature, head, overlaid(head, views[i], records[i])),
-  );
+  const pending = [...head.streams].map(([origin, s]) => ({ origin, after: madeThrough(s), through: s.last }));
+  const verdicts = intents.map((intent, i) => judge(intent, records[i], signature, head, pending, views[i]));
 
   const latest: Clock = new Map();
   for (const other of earlier) if (other.origin !== label.origin) raise(latest, other);
@@ -72,14 +71,6 @@ export async function enqueue(tx: Transaction, intents: Intent[], author: string
     const written = { dot: spell(label), context: encodeContext(answer, write.key, head), copies: 1 };
     return write.value instanceof Uint8Array ? { ...written, siblings: record.versions.length } : written;
   });
-}
-
-/** Returns the pending labels, and the names in a record of the view that no longer show. */
-function overlaid(head: Head, view: Stored, shown: Stored): Range[] {
-  const live = new Set(shown.versions.map((version) => spell(nameOf(version))));
-  const hidden = view.versions.map(nameOf).filter((name) => !live.has(spell(name)));
-  const pending = [...head.streams].map(([origin, s]) => ({ origin, after: madeThrough(s), through: s.last }));
-  return [...pending, ...hidden.map(only)];
 }
 
 async function latestOn(tx: Transaction, key: string): Promise<Place | undefined> {

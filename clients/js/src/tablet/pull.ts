@@ -26,12 +26,18 @@ function deletion(key: string): Change {
 export class Pull {
   /** Whether the parent has begun to answer. */
   answered = false;
+  /** Since when its hellos have said that it takes no edits. */
+  stalledAt?: number;
+  /** Whether the request had hashes. */
+  hashed = false;
   readonly #id = randomHex(8);
   #prefixes: string[] = [];
   #streams: string[] = [];
   #token = "";
   /** While a comparison lasts: the hashes, the key of each, and which of those the parent has not sent. */
   #comparison?: { hashes: Uint8Array; keys: string[]; unsent: Set<string> };
+  /** How many of those hashes were sent. */
+  #listed = 0;
   /** Changes whose commit has yet to come. */
   #uncommitted: Change[][] = [];
 
@@ -43,8 +49,11 @@ export class Pull {
     readonly onAnswer: () => void,
   ) {}
 
-  /** Resumes if it can, unless told to compare. It ends only by throwing. */
-  async run(compare: boolean): Promise<void> {
+  /**
+   * Resumes if it can, unless told to compare. It ends only by throwing.
+   * A comparison sends a share of its hashes, and fetches the other records again.
+   */
+  async run(compare: boolean, share: number): Promise<void> {
     const { clock, position, level } = await this.db.write(async (tx) => {
       this.signal.throwIfAborted();
       [tx.head.pull, this.#prefixes] = [this.#id, tx.head.wanted];
@@ -57,13 +66,16 @@ export class Pull {
     const hashes = resumes ? none : await this.#beginComparison();
     await this.#recallRetries();
     this.#streams = await this.db.read(({ head }) => [...head.streams.keys()]);
+    const guess = level && compare; // its answer forgets the position, so a guess that fails is followed by hashes
+    this.#listed = Math.ceil((hashes.length / 8) * (guess ? 1 : share));
+    this.hashed = !guess && this.#listed > 0;
     const request = encodePull({
       prefixes: this.#prefixes,
       clock,
       streams: this.#streams,
       position: resumes ? position : none,
-      hashes,
-      guess: level && compare, // its answer forgets the position, so a guess that fails is followed by hashes
+      hashes: hashes.subarray(0, 8 * this.#listed),
+      guess,
     });
     const decoder = new FrameDecoder();
     this.#token = await currentToken(this.link.token, AbortSignal.any([this.signal, AbortSignal.timeout(answerMs)]));
@@ -96,6 +108,7 @@ export class Pull {
     if (unlisted)
       throw new Error("a stream of the former edge began after the request, so its receipts would not come");
     this.answered = true;
+    this.stalledAt = hello.stalled ? (this.stalledAt ?? performance.now()) : undefined;
     this.onAnswer();
   }
 
@@ -154,7 +167,7 @@ export class Pull {
   async #stageDeletions(stale: Uint8Array): Promise<void> {
     if (!this.#comparison) throw new Error("stale records are named outside a comparison");
     const { keys, unsent } = this.#comparison;
-    const deleted = keys.filter((key, i) => (stale[i >> 3] >> (i & 7)) & 1 && unsent.has(key));
+    const deleted = keys.filter((key, i) => (i >= this.#listed || (stale[i >> 3] >> (i & 7)) & 1) && unsent.has(key));
     await this.#stage(deleted.map(deletion));
   }
 

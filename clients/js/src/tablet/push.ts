@@ -1,7 +1,7 @@
 // Hands pending operations to their homes. A home makes each number once, so any push may be repeated.
 import type { DepotError } from "../errors.js";
 import { sleep } from "../transport.js";
-import { keepAside } from "./aside.js";
+import { keepAside, streamsAside } from "./aside.js";
 import { readProgress } from "./commit.js";
 import type { Database, Head, Stream, Transaction } from "./database.js";
 import { answerMs, asDepotError, type Link, moreTelling, type Pushed } from "./link.js";
@@ -76,6 +76,11 @@ export async function prepare(tx: Transaction, choice: Choice): Promise<Prepared
   const operations = next
     .filter(({ installs }) => installs === next[0].installs)
     .map((op) => ({ ...op, after: op.after.filter(isKept) }));
+  // A write may have thinned a value for better ones of a stream, which will now never be made.
+  const unsure = stream.asideThrough ? await streamsAside(tx) : new Set();
+  for (const { writes } of operations.filter(({ label }) => label.counter <= (stream.asideThrough ?? 0))) {
+    for (const write of writes) write.thins = write.thins.filter(({ dot }) => !unsure.has(dot.origin));
+  }
   if (aside && next[0].label.counter === after + 1) operations[0].writes = [];
   const { home, disk, token, dropped } = stream;
   const progress = await readProgress(tx);

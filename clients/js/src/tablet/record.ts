@@ -170,11 +170,13 @@ function madeFirst(ban: Ban, { origin, counter }: Dot): boolean {
   return ban.firsts.some(({ label }) => label.origin === origin && counter <= label.counter);
 }
 
+/** A pending version, whose dot is its label, is chosen as its remaking would be. */
 export function chooses(ban: Ban, { dot, label, remade, time }: Version): boolean {
+  const mayBeRemade = remade === true || dot.origin === label?.origin;
   return (
     within(ban.ranges, dot) ||
     ban.deadlines.some((deadline) => deadline.origin === dot.origin && time <= deadline.time) ||
-    (label !== undefined && (within(ban.ranges, label) || (remade === true && madeFirst(ban, label))))
+    (label !== undefined && (within(ban.ranges, label) || (mayBeRemade && madeFirst(ban, label))))
   );
 }
 

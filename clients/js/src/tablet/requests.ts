@@ -1,6 +1,6 @@
 // The binary requests of internal/edge/wire/README.md.
 import { hasAncestors, noAncestry, writeAncestry } from "./ancestry.js";
-import { Writer } from "./codec.js";
+import { fromHex, Writer } from "./codec.js";
 import type { Operation } from "./effect.js";
 import type { Clock, Count, Dot, Stored } from "./record.js";
 
@@ -81,11 +81,12 @@ export function encodePush({ home, disk, clock, operations, unblock, remake, old
   const w = new RequestWriter().uint(protocolVersion).uint(flags);
   w.u64(first.origin).uint(home).uint(disk).clock(clock).uint(first.counter);
   w.list(operations, (operation) => w.operation(operation));
-  for (const { retry } of keyed ? operations : []) {
-    if (retry) w.uint(16).u64(retry).u64(retry.slice(16));
-    else w.uint(0);
-  }
+  if (keyed) for (const { retry = "" } of operations) w.bytes(fromHex(retry));
   return w.written();
+}
+
+export function encodeClock(clock: Clock): Uint8Array {
+  return new RequestWriter().clock(clock).written();
 }
 
 export function encodedBytes(operation: Operation): number {

@@ -5,6 +5,7 @@ import { readProgress } from "./commit.js";
 import type { Database } from "./database.js";
 import { asDepotError, type Link, moreTelling } from "./link.js";
 import { oldestPendingMs } from "./outbox.js";
+import { soundParent, sources } from "./parents.js";
 import { Pull, recordsAtOnce, WrongGuess } from "./pull.js";
 import { Pusher } from "./push.js";
 import { shed } from "./shed.js";
@@ -15,10 +16,16 @@ import { tidyView } from "./view.js";
 const reportEveryMs = 10_000;
 /** The wait after a failure that trying again is unlikely to cure, such as a refused token or a full disk. */
 const refusedWaitMs = 3000;
+/** How long a parent may take no edits before the tablet looks for another. */
+const stalledMaxMs = 10_000;
+/** A page cannot see a proxy's 413. So after so many requests with hashes in a row have had no answer, each has a quarter fewer. */
+const unansweredMax = 2;
 
 export class Sync {
   readonly #pusher: Pusher;
   #pull?: Pull;
+  #leave = new AbortController();
+  #unanswered = 0;
   /** Names the latest install, as of the last look for pushes, so that tidying needs no read of its own after each save. */
   #install = "";
 
@@ -38,6 +45,7 @@ export class Sync {
       this.#persist(() => this.#keepPulling()),
       this.#persist(() => this.tabs.until(() => this.#startPushes(), this.signal)),
       this.#persist(() => this.#keepReporting()),
+      this.#persist(() => this.#leaveIfStalled()),
       this.#persist(() => this.#keepTidy()),
     ]);
   }
@@ -61,7 +69,7 @@ export class Sync {
     this.link.preferred = (await this.db.read(readProgress)).url;
     for (let failures = 0; !this.signal.aborted; failures++) {
       const began = performance.now();
-      const error = await this.#pullFromAny();
+      const error = await this.#pullFromAny().catch(asDepotError);
       if (performance.now() - began > reportEveryMs) failures = 0;
       this.#announce({ connected: false, error: { code: error.code, message: error.message } });
       const refused = error.code === "disk_full" || (error.code !== "unreachable" && error.status < 500);
@@ -72,9 +80,12 @@ export class Sync {
   /** Follows the first parent that answers, and returns why that ended, or why none did. */
   async #pullFromAny(): Promise<DepotError> {
     let failure: DepotError | undefined;
-    for (const url of this.link.parents()) {
+    const isNew = await this.db.read(({ head }) => head.installs === 0);
+    for (const url of isNew ? await sources(this.link, this.signal) : this.link.parents()) {
       const error = asDepotError(await this.#pullFrom(url).catch((thrown) => thrown));
       const answered = this.#pull?.answered;
+      if (answered) this.#unanswered = 0;
+      else if (this.#pull?.hashed && (error.code === "unreachable" || error.status === 413)) this.#unanswered++;
       this.#pull = undefined;
       // If this fails, the next pull leads here again.
       if (error.code === "disk_full") await shed(this.db, this.link, url, this.signal).catch(() => undefined);
@@ -87,13 +98,14 @@ export class Sync {
   async #pullFrom(url: string): Promise<void> {
     // This also spares hashing every record for a parent that is out of reach, or that refuses the token.
     await this.#report(url).catch((error) => (error?.status === 400 ? undefined : Promise.reject(error)));
+    this.#leave = new AbortController();
     const run = (compare: boolean) => {
-      this.#pull = new Pull(this.db, this.link, url, this.signal, () => {
+      this.#pull = new Pull(this.db, this.link, url, AbortSignal.any([this.signal, this.#leave.signal]), () => {
         this.link.preferred = url;
         this.#pusher.retryNow();
         this.#announce({ connected: true, error: undefined });
       });
-      return this.#pull.run(compare);
+      return this.#pull.run(compare, 0.75 ** Math.max(0, this.#unanswered - unansweredMax));
     };
     await run(false)
       .catch((error) => (error?.code === "compare_required" ? run(true) : Promise.reject(error)))
@@ -103,6 +115,16 @@ export class Sync {
   async #keepReporting(): Promise<void> {
     await sleep(reportEveryMs, this.signal);
     if (this.#pull?.answered) await this.#report(this.#pull.url);
+  }
+
+  async #leaveIfStalled(): Promise<void> {
+    await sleep(stalledMaxMs / 2, this.signal);
+    const pull = this.#pull;
+    if (pull?.stalledAt === undefined || performance.now() - pull.stalledAt < stalledMaxMs) return;
+    const sound = await soundParent(this.link, (await this.db.read(readProgress)).clock, this.signal);
+    if (!sound || sound === pull.url || pull !== this.#pull) return;
+    this.link.preferred = sound;
+    this.#leave.abort(new Error("it takes no edits"));
   }
 
   async #report(url: string): Promise<void> {

@@ -104,6 +104,7 @@ export class Tablet {
     const tablet = new Tablet(options);
     try {
       tablet.#told = await tablet.#db.read(async (tx) => ({ store: tx.head.store, aside: await countAside(tx) }));
+      await tablet.#db.reserve.keep(); // so that a save begins its transaction before any later call does
       await tablet.configure(options);
     } catch (error) {
       await tablet.close();
@@ -321,12 +322,14 @@ export class Tablet {
     const retry = idempotencyKey ? keyed(idempotencyKey, intents) : undefined;
     // Until the store has shown that there was no earlier attempt, no failure may say that the write was not made.
     let isNew = !retry;
+    const hasRoom = this.#db.reserve.settled || (await this.#db.reserve.keep());
     const save = async (tx: Transaction) => {
       const first = retry && (await firstAnswer(tx, retry));
       isNew = !first && !(retry && tx.head.installs === 0);
       if (first) return first;
       // Throwing aborts the transaction. A commit would count as a change, and end the wait for one at once.
       if (!holds(tx.head, keys)) throw refusal("syncing", "the keys have yet to be filled");
+      if (!hasRoom) throw refusal("disk_full", "the device has no more room");
       if (!this.#hasOwnStreams) closeStreams(tx.head);
       const answers = await enqueue(tx, intents, author, retry && retry.keyHash + retry.fingerprint);
       if (retry) await rememberAnswer(tx, retry, answers);

@@ -2,6 +2,7 @@
 // operations, those records with the operations laid over them. Both are keyed by UTF-8, which sorts as a scan must.
 import { compareText, utf8 } from "./codec.js";
 import { result, type Transaction } from "./database.js";
+import { shrink } from "./fields.js";
 import { apply, type Change, isEmpty, lookAlike, nothing, type Stored } from "./record.js";
 
 export interface Entry {
@@ -38,7 +39,7 @@ export async function readShown(tx: Transaction, key: string): Promise<Stored> {
 
 /** Shows a record in place of the view's, or with undefined the view's again. */
 export function setOverlay(tx: Transaction, key: string, record?: Stored): void {
-  if (record) tx.table("overlay").put({ key, record } satisfies Entry, utf8(key));
+  if (record) tx.table("overlay").put({ key, record: shrunk(record) } satisfies Entry, utf8(key));
   else tx.table("overlay").delete(utf8(key));
 }
 
@@ -120,5 +121,9 @@ export async function tidyView(tx: Transaction, limit: number): Promise<boolean>
 
 function store(tx: Transaction, row: Row): void {
   if (isEmpty(row.record) && !row.prior) tx.table("view").delete(utf8(row.key));
-  else tx.table("view").put(row, utf8(row.key));
+  else tx.table("view").put({ ...row, record: shrunk(row.record) }, utf8(row.key));
+}
+
+function shrunk(record: Stored): Stored {
+  return { ...record, versions: record.versions.map(shrink) };
 }

@@ -1,0 +1,13 @@
+# Tablet12: A tablet refused a call for another reason than a member
+
+2027-01-09. Fixed. Found by the generated test that compares a member, an edge and a tablet.
+
+**How it showed.** A batch with two faults got `context_required` where the others gave `precondition_failed`, or the reverse. No call was made that should have been refused.
+
+**Cause.** The tablet judged each write in turn. A member first refuses a delete with no context, then checks every condition, and then the rest.
+
+**Fix.** `checkCall` keeps that order.
+
+**Test.** `TestAMemberAnEdgeAndATabletAnswerAlike`.
+
+**Cost.** A batch works out some tags twice.
