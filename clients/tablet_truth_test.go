@@ -106,6 +106,8 @@ func takesAnotherEdgesToken(y *yard) {
 		await tablet.flush();
 		same([await doc("wagon"), await stated("kept")], [{ status: "stopped" }, 2]);
 		await tablet.patch(P + "stock", { n: inc(10) });`)
+	must(y.t, y.atYork.RevokeToken(y.t.Context(), y.grant.ID))
+	y.toYork.CloseClientConnections()
 	y.Network.Heal()
 	y.wantEverywhere(tab, "stock", `{"n":11}`)
 	tab.run(`await eventually(() => stated("kept"), 0)`)

@@ -63,7 +63,12 @@ func TestATabletOpensTheStoreOfRelease2(t *testing.T) {
 		same([shown, await tablet.outbox(), await stated("pending")], [old.shown, old.outbox, 8]);
 		await tablet.put(P + "note", "two", old.context, { idempotencyKey: "job 3" });` + keyedSaves + `
 		same([keyed, await stated("pending")], [old.keyed, 9]);`)
+	other := *y
+	other.name = "another"
+	tab.run(fmt.Sprintf(`await tablet.configure({ token: %q })`, other.addEdge("old/").Token))
 	y.setOnline(true)
+	// That store has no token by which to show whose its saves are.
+	tab.run(`await eventually(async () => /another edge/.test((await stated("error"))?.message)); await tablet.configure(options)`)
 	tab.run(`await tablet.flush(); await eventually(() => stated("kept"), 0);` + keyedSaves)
 	y.wantEverywhere(tab, "stock", `{"pads":-5}`)
 	y.wantEverywhere(tab, "wagon", `{"status":"stopped","km":140,"first":"b","notes":{}}`)

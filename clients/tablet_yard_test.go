@@ -96,6 +96,9 @@ func (y *yard) killBrowser() {
 }
 
 func (y *yard) setOnline(online bool) {
+	if !online {
+		y.toLeeds.down.Store(true) // or the tablet may move there when York goes
+	}
 	y.toYork.setUp(online)
 	y.toLeeds.setUp(online)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -17,6 +18,7 @@ import (
 	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 var syncType = []string{wire.ContentType}
@@ -77,10 +79,22 @@ func (c *call) pull() error {
 	defer cancel()
 	c.endless = true
 	answer := pullAnswer{call: c}
-	if err := c.node.Parent().Pull(ctx, c.grant, &request, &answer); !answer.begun {
+	if err := c.node.Parent().Pull(ctx, c.grant, &request, &answer, c.formerEdges(ctx, request.FormerTokens)...); !answer.begun {
 		return forEdge(err)
 	}
 	return nil // the edge calls again, and is then refused with a reason if there is one
+}
+
+// formerEdges returns the edges for which some tokens were issued. A revoked one counts: it only shows who the caller has been,
+// and gives a caller with a good token no more than how far those edges' streams have come.
+func (c *call) formerEdges(ctx context.Context, tokens []string) (names []string) {
+	for _, text := range tokens {
+		grant, err := c.grantIn("Bearer "+text, func() (*declared.Snapshot, error) { return c.backend.Declared(ctx) })
+		if err == nil && grant.Name != "" && slices.Contains(grant.Rights, token.Sync) {
+			names = append(names, grant.Name)
+		}
+	}
+	return names
 }
 
 // A pullAnswer is a call as a [parent.Answer].

@@ -109,6 +109,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Core9: A scan gave a conflict the authors of the next document](bug-core9-authors-of-the-next-document.md) | 2027-01-09 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [D2: A set of a counter across a fork gives a wrong total](bug-d2-set-across-a-fork.md) | 2027-01-05 | Fixed |
+| [Design1: On a slow line a tablet delivered one save in twenty seconds](bug-design1-tablet-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Disk1: One bad bit in a sealed segment stopped every start of an edge](bug-disk1-sealed-segment-stops-an-edge.md) | 2027-01-09 | Fixed |
 | [Disk2: An edge acknowledged writes into a hole](bug-disk2-writes-into-a-hole.md) | 2027-01-09 | Fixed |
 | [Disk3: A damaged edge.json stopped the edge and its export](bug-disk3-owner-file-strands-the-outbox.md) | 2027-01-09 | Fixed |
@@ -174,9 +175,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead10: A busy key kept a former parent as its home](bug-lead10-busy-key-keeps-its-home.md) | 2027-01-09 | Fixed |
 | [Lead11: After an unblock, a replaced increment counted again](bug-lead11-unblock-drops-offsets.md) | 2027-01-09 | Fixed |
 | [Lead12: One deleted document stopped the repair of damage](bug-lead12-large-header.md) | 2027-01-09 | Fixed |
+| [Lead13: Four waiting streams starved the rest](bug-lead13-starved-streams.md) | 2027-01-09 | Fixed |
 | [Lead14: An empty DEPOT_TOKEN had every right](bug-lead14-empty-token.md) | 2027-01-09 | Fixed |
 | [Lead15: After a give-up, a made write passed for unmade](bug-lead15-dead-version-taken-for-proof.md) | 2027-01-09 | Fixed |
 | [Lead16: After a set-aside, a write had removed a value that it never saw](bug-lead16-hearsay-of-an-unseen-version.md) | 2027-01-09 | Fixed |
+| [Lead17: Half a character in a report stopped a tablet's pulls](bug-lead17-split-surrogate.md) | 2027-01-09 | Fixed |
 | [Lead18: A label past 2^53 blocked a tablet's outbox](bug-lead18-counter-past-2-to-the-53.md) | 2027-01-09 | Fixed |
 | [Lead19: After 64 starts, an edge showed a replaced value beside its own](bug-lead19-oldest-ancestor-dropped.md) | 2027-01-09 | Open |
 | [Lead20: An edge that was restored with its link up doubled a retry](bug-lead20-restored-edge-doubles-a-retry.md) | 2027-01-09 | Fixed |
@@ -225,6 +228,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Public10: A clock that was reset revived expired tokens](bug-public10-reset-clock-revives-tokens.md) | 2027-01-09 | Fixed |
 | [Public11: A stuck write had no age once the clock was set back](bug-public11-stuck-write-has-no-age.md) | 2027-01-09 | Fixed |
 | [Public12: An edge never said that its certificate was expiring](bug-public12-edge-certificate.md) | 2027-01-09 | Fixed |
+| [Public13: A tablet could not see a proxy's 413](bug-public13-unseen-413.md) | 2027-01-09 | Fixed |
 | [Record1: After a restart the lag of conflicts was too small](bug-record1-lag-after-a-restart.md) | 2027-01-09 | Fixed |
 | [Record2: A query's fields cut a conflict's object down](bug-record2-fields-cut-a-conflict-down.md) | 2027-01-09 | Fixed |
 | [Record3: A linked member read a well-compressed document without its newest fields](bug-record3-compressed-patches.md) | 2027-01-09 | Fixed |
@@ -414,8 +418,12 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tablet4: One save under a dropped prefix held up all the others](bug-tablet4-dropped-prefix.md) | 2027-01-09 | Fixed |
 | [Tablet5: Two documents had one ETag](bug-tablet5-one-etag.md) | 2027-01-09 | Fixed |
 | [Tablet6: The repeat of a save that was made was refused](bug-tablet6-refused-repeat.md) | 2027-01-09 | Fixed |
+| [Tablet7: A frozen tab kept the lead](bug-tablet7-frozen-leader.md) | 2027-01-09 | Fixed |
 | [Tablet8: JavaScript stored {} for max(undefined) or inc(null)](bug-tablet8-an-operator-with-no-operand.md) | 2027-01-09 | Fixed |
+| [Tablet9: A save waited for a lost write that it did not replace](bug-tablet9-needless-wait.md) | 2027-01-09 | Fixed |
 | [Tablet10: A corrected clock expired a tablet's idempotency keys](bug-tablet10-corrected-clock.md) | 2027-01-09 | Fixed |
+| [Tablet11: On a full device, a tablet stopped reading and sending](bug-tablet11-full-device.md) | 2027-01-09 | Fixed |
+| [Tablet12: A tablet refused a call for another reason than a member](bug-tablet12-order-of-refusals.md) | 2027-01-09 | Fixed |
 | [Tokens1: A restart forgot a revocation that had come without its record](bug-tokens1-restart-forgets-revocation.md) | 2027-01-05 | Fixed |
 | [Tool1: An import refused a salvage's list](bug-tool1-list-has-operators.md) | 2027-01-09 | Fixed |
 | [Tool2: An old backup brought back a deleted schema and a lifted block](bug-tool2-old-backup-declares-again.md) | 2027-01-09 | Fixed |

@@ -41,6 +41,7 @@ type Answer interface {
 type pull struct {
 	p        *Parent
 	edge     string
+	former   []string // the other edges whose receipts it has
 	ticket   uint64   // its place in the queue for turns
 	prefixes []string // of the records' keys that it wants: receipts, documents and values, in order
 	digest   []byte   // of the prefixes. It begins each position, since that means nothing under others
@@ -67,16 +68,15 @@ type pull struct {
 }
 
 // Pull serves an edge until ctx ends or something fails. If it has written nothing by then, the error is a refusal.
-func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, answer Answer) error {
+// former has the edges that the request's former tokens name.
+func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, answer Answer, former ...string) error {
 	if err := cmp.Or(checkPull(edge, *req), p.host.CanRead()); err != nil {
 		return err
 	}
 	ctx, done := p.bound(ctx)
 	defer done()
 	s := p.newPull(edge.Name, req.Prefixes.Minimal(), answer)
-	if err := s.followInherited(req.Streams); err != nil {
-		return err
-	}
+	s.inherit(former)
 	if req.Declared != nil { // a parent that is behind must not give a role back what it has lost
 		if _, err := p.awaitClock(ctx, p.r.Declarations().Lacking(req.Declared.Written)); err != nil {
 			return err
@@ -251,6 +251,9 @@ func (s *pull) greet(ctx context.Context) {
 	hello := wire.Hello{Parent: s.p.self, Edge: s.edge, StreamTag: wire.StreamTag(s.edge), Members: map[causal.MemberID]string{}, Revoked: revocations(heard, members)}
 	for _, m := range members.All() {
 		hello.Members[m.ID] = m.Name
+	}
+	for _, edge := range s.former {
+		hello.FormerTags = append(hello.FormerTags, wire.StreamTag(edge))
 	}
 	hello.Disk, s.disk, s.members, s.changed = disk, disk, members, true
 	hello.Declared, hello.Stalled, s.stalled, s.heard = declarations, stalled, stalled, len(heard)

@@ -34,29 +34,18 @@ func receiptsOf(edge string) string {
 	return fmt.Sprintf("%s%06x", remaking.ReceiptPrefix, wire.StreamTag(edge))
 }
 
-// followInherited adds the receipts of those streams in an outbox that were written under another edge's token.
-// Without them it would take their operations to be pending for ever. Each costs the pull as much as a prefix.
-func (s *pull) followInherited(streams []causal.Origin) error {
-	inherited := slices.DeleteFunc(slices.Clone(streams), s.hasOwnTag)
-	if len(inherited) > wire.PrefixesMax {
-		return refuse(TooLarge, "a pull may list %d streams of other edges at most", wire.PrefixesMax)
-	}
-	for _, stream := range inherited {
-		s.prefixes = append(s.prefixes, remaking.ReceiptKey(stream))
+// inherit adds the receipts of the edges that a tablet has been. Without them it would take their operations to be pending for ever.
+func (s *pull) inherit(former []string) {
+	s.former = former
+	for _, edge := range former {
+		s.prefixes = append(s.prefixes, receiptsOf(edge))
 	}
 	slices.Sort(s.prefixes)
 	s.prefixes = slices.Compact(s.prefixes)
-	return nil
 }
 
-func (s *pull) hasOwnTag(stream causal.Origin) bool {
-	return uint32(stream.Member()) == wire.StreamTag(s.edge)
-}
-
-// hears reports whether a receipt that the pull has read is for its edge. Two edges may have one tag.
-func (s *pull) hears(r receipt) bool {
-	return r.Edge == s.edge || r.Made > 0 && !s.hasOwnTag(r.stream)
-}
+// hears reports whether a receipt is for the pull's edge. Two edges may have one tag.
+func (s *pull) hears(r receipt) bool { return r.Edge == s.edge || slices.Contains(s.former, r.Edge) }
 
 func isReceipt(key string) bool { return strings.HasPrefix(key, remaking.ReceiptPrefix) }
 

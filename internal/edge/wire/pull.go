@@ -22,6 +22,8 @@ type Pull struct {
 	Hashes   []uint64        // of every record held, in any order; only to compare
 	Guess    *Guess          // compares without the hashes
 	Declared *Declared       // nil for a tablet, which serves no tokens
+	// FormerTokens show that a tablet has been other edges, under whose names its outbox still has streams.
+	FormerTokens []string
 }
 
 // Declared names the roles, issuers and schemas that an edge has.
@@ -47,6 +49,9 @@ func readHashes(r *codec.Reader) []uint64 { return codec.ReadList(r, 8, (*codec.
 // Encode returns the request, which is still to be deflated.
 func (p Pull) Encode() []byte {
 	b := make([]byte, 0, 8*len(p.Hashes)+16*len(p.Clock)+256)
+	if len(p.FormerTokens) > 0 {
+		b = codec.AppendList(append(b, versionFormer), p.FormerTokens, func(s string, b []byte) []byte { return codec.AppendBytes(b, s) })
+	}
 	if p.Declared != nil {
 		b = p.Declared.Written.Append(codec.AppendBytes(append(b, versionDeclared), p.Declared.Digest))
 	}
@@ -60,6 +65,19 @@ func (p Pull) Encode() []byte {
 
 // ParsePull reads what Pull.Encode wrote. The result does not alias data.
 func ParsePull(data []byte) (p Pull, _ error) {
+	if len(data) > 0 && data[0] == versionFormer {
+		r := codec.NewReader(data[1:])
+		tokens := r.Count(1)
+		if tokens > FormerTokensMax {
+			return Pull{}, fmt.Errorf("%w: a pull may have %d former tokens at most", ErrTooLarge, FormerTokensMax)
+		}
+		for range tokens {
+			p.FormerTokens = append(p.FormerTokens, string(r.Bytes()))
+		}
+		if data = r.Rest(); r.Failed() {
+			return Pull{}, r.Done()
+		}
+	}
 	if len(data) > 0 && data[0] == versionDeclared {
 		r := boundedReader{Reader: codec.NewReader(data[1:]), most: pullItemsMax}
 		p.Declared = &Declared{Digest: string(r.Bytes()), Written: causal.ReadClock(r.list(1))}

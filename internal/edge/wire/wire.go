@@ -38,6 +38,12 @@ const version = 1
 // versionDeclared begins a pull that asks for the declarations. A Declared comes next, and then a pull of the usual version.
 const versionDeclared = 0x44
 
+// versionFormer begins a pull that has former tokens. Those come next, and then any other pull.
+const versionFormer = 0x54
+
+// FormerTokensMax bounds the signatures that one pull has a member check.
+const FormerTokensMax = 64
+
 // The limits of a request.
 const (
 	// RequestBytesMax is its inflated size. It has room for 4 million hashes, or for the largest batch that the API takes.
@@ -64,6 +70,8 @@ type Hello struct {
 	Declared json.RawMessage `json:"declared,omitempty"`
 	// Stalled says that the parent takes no edits, as when its disk is full.
 	Stalled bool `json:"stalled,omitempty"`
+	// FormerTags are the stream tags of the pull's good former tokens. It has those edges' receipts too.
+	FormerTags []uint32 `json:"former_tags,omitempty"`
 	// Alone says that the parent is the cluster's only member.
 	Alone bool `json:"alone,omitempty"`
 	// Receipts, in the first hello, has those that the pull's clock lacks, and those of the streams that it named. Nil says nothing.

@@ -40,8 +40,8 @@ export interface Head extends Moment {
   streams: Map<string, Stream>;
   /** The pull that began last. No other may change the view. */
   pull?: string;
-  /** The token of the last pull that was answered. */
-  token?: string;
+  /** The token of the last pull that was answered, by the tag of each edge that has streams here or is the present one. */
+  tokens?: Record<string, string>;
   /** How far a new store has read the members' list of its edge's idempotency keys. */
   recalled?: string;
   /** When the view was last current, by this device's clock. */

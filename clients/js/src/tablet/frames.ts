@@ -6,6 +6,8 @@ export interface Hello {
   parent: number;
   edge: string;
   stream_tag: number;
+  /** Those of the other edges whose receipts the pull has. */
+  former_tags?: number[];
   disk: number;
   members: Record<number, string>;
   /** The parent takes no edits, as when its disk is full. */

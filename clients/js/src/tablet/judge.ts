@@ -58,7 +58,7 @@ export function judge(
   const { key, value } = intent;
   const merged = isDoc(key) ? new Merged(before) : undefined;
   const given = intent.context ? decodeContext(intent.context, key, now) : undefined;
-  const context = matchesTag(intent, etagOf(before, merged)) ? (given ?? contextOf(before)) : given;
+  const context = matchesTag(intent, etagOf(before, merged)) && !hasSeen(given) ? contextOf(before) : given;
 
   // A version that has gone counts as an ancestor, since the home would wait for one that will never come.
   const write: Write = { key, value, replaces: stillIn(before, context?.names ?? []), offsets: [], thins: [] };
@@ -90,6 +90,10 @@ export function judge(
   const isHearsay = (name: Dot) => name.origin === signature.label.origin && isUntouched(name, pending, view);
   const answer = { ...answerTo(context ?? blind, before, after, signature.label, isHearsay), standIns: [...standIns] };
   return { write, after, answer };
+}
+
+function hasSeen({ names, counts, mixed }: Context = blind): boolean {
+  return names.length + counts.length + mixed.length > 0;
 }
 
 function checkStandIns(standIns: Set<string>, scope: Scope): void {

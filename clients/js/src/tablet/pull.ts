@@ -11,7 +11,7 @@ import { encodePull, hashRecord } from "./requests.js";
 import { rememberRecalled } from "./retries.js";
 import { noteShed } from "./shed.js";
 import { Sketch } from "./sketch.js";
-import { greetStreams, tagOf } from "./streams.js";
+import { formerTokens, greetStreams } from "./streams.js";
 import { changeView, scanStaged, takeOverShed } from "./view.js";
 
 /** How many records background work takes in one transaction. A save may have to wait for one of those. */
@@ -32,7 +32,6 @@ export class Pull {
   hashed = false;
   readonly #id = randomHex(8);
   #prefixes: string[] = [];
-  #streams: string[] = [];
   #token = "";
   /** While a comparison lasts: the hashes, the key of each, and which of those the parent has not sent. */
   #comparison?: { hashes: Uint8Array; keys: string[]; unsent: Set<string> };
@@ -65,20 +64,21 @@ export class Pull {
     const none = new Uint8Array();
     const hashes = resumes ? none : await this.#beginComparison();
     await this.#recallRetries();
-    this.#streams = await this.db.read(({ head }) => [...head.streams.keys()]);
+    this.#token = await currentToken(this.link.token, AbortSignal.any([this.signal, AbortSignal.timeout(answerMs)]));
+    const head = await this.db.read((tx) => tx.head);
     const guess = level && compare; // its answer forgets the position, so a guess that fails is followed by hashes
     this.#listed = Math.ceil((hashes.length / 8) * (guess ? 1 : share));
     this.hashed = !guess && this.#listed > 0;
     const request = encodePull({
       prefixes: this.#prefixes,
       clock,
-      streams: this.#streams,
+      streams: [...head.streams.keys()],
+      formerTokens: formerTokens(head, this.#token),
       position: resumes ? position : none,
       hashes: hashes.subarray(0, 8 * this.#listed),
       guess,
     });
     const decoder = new FrameDecoder();
-    this.#token = await currentToken(this.link.token, AbortSignal.any([this.signal, AbortSignal.timeout(answerMs)]));
     for await (const chunk of this.link.as(this.#token).pull(this.url, request, this.signal)) {
       // The commits that have come together share a transaction, so a slow disk does not fall behind.
       const run: Run = { changes: [], commits: [], stable: [] };
@@ -99,14 +99,11 @@ export class Pull {
   }
 
   async #greet(hello: Hello): Promise<void> {
-    const unlisted = await this.#write(async (tx) => {
+    await this.#write(async (tx) => {
       tx.table("meta").put(hello, "hello");
       greetStreams(tx.head, hello, this.#token);
       if (this.#comparison) await forgetPosition(tx);
-      return [...tx.head.streams.keys()].some((id) => !id.startsWith(tagOf(hello)) && !this.#streams.includes(id));
     });
-    if (unlisted)
-      throw new Error("a stream of the former edge began after the request, so its receipts would not come");
     this.answered = true;
     this.stalledAt = hello.stalled ? (this.stalledAt ?? performance.now()) : undefined;
     this.onAnswer();

@@ -5,11 +5,14 @@ import type { Operation } from "./effect.js";
 import type { Clock, Count, Dot, Stored } from "./record.js";
 
 const protocolVersion = 1;
+const versionFormer = 0x54;
 
 export interface Pull {
   prefixes: string[];
   clock: Clock;
   streams: string[];
+  /** Of the other edges that some of those may belong to. */
+  formerTokens: string[];
   /** That of the last commit. It is empty to compare. */
   position: Uint8Array;
   /** Eight bytes for each record, only to compare. */
@@ -64,8 +67,18 @@ class RequestWriter extends Writer {
   }
 }
 
-export function encodePull({ prefixes, clock, streams, position, hashes, guess }: Pull): Uint8Array<ArrayBuffer> {
-  const w = new RequestWriter().uint(protocolVersion);
+export function encodePull({
+  prefixes,
+  clock,
+  streams,
+  position,
+  hashes,
+  guess,
+  formerTokens,
+}: Pull): Uint8Array<ArrayBuffer> {
+  const w = new RequestWriter();
+  if (formerTokens.length > 0) w.uint(versionFormer).list(formerTokens, (token) => w.bytes(token.trim()));
+  w.uint(protocolVersion);
   w.list(prefixes, (prefix) => w.bytes(prefix)).clock(clock);
   w.list(streams, (stream) => w.u64(stream)).bytes(position);
   const held = hashes.length / 8;

@@ -9,10 +9,12 @@ import { keyBytesMax } from "./intent.js";
 import type { Link } from "./link.js";
 import { deleteOperations, firstKept } from "./outbox.js";
 import { encodePull } from "./requests.js";
+import { formerTokens } from "./streams.js";
 
 /** Asks a parent which operations are stable, with a pull of next to no records, and deletes those. */
 export async function shed(db: Database, link: Link, url: string, signal: AbortSignal): Promise<void> {
-  const { wanted, streams } = await db.read(({ head }) => head);
+  const head = await db.read((tx) => tx.head);
+  const { wanted, streams } = head;
   if ([...streams.values()].every(({ dropped, last }) => dropped === last)) return;
   const none = new Uint8Array();
   const prefixes = [wanted[0] + "~".repeat(keyBytesMax - byteLength(wanted[0]))];
@@ -20,6 +22,7 @@ export async function shed(db: Database, link: Link, url: string, signal: AbortS
     prefixes,
     clock: new Map(),
     streams: [...streams.keys()],
+    formerTokens: formerTokens(head),
     position: none,
     hashes: none,
   });

@@ -1,4 +1,5 @@
 // Which stream an operation joins. internal/edge/stream.go is the same in Go.
+import { DepotError } from "../errors.js";
 import { randomHex } from "./codec.js";
 import type { Head, Stream } from "./database.js";
 import type { Hello } from "./frames.js";
@@ -23,9 +24,25 @@ export function closeStreams(head: Head): void {
   for (const stream of head.streams.values()) stream.open = false;
 }
 
-/** Returns what the streams of a hello's edge begin with. */
-export function tagOf(hello: Hello): string {
-  return hello.stream_tag.toString(16).padStart(6, "0");
+/** Returns what an edge's streams begin with. */
+function spellTag(tag: number): string {
+  return tag.toString(16).padStart(6, "0");
+}
+
+function tagOf(hello: Hello): string {
+  return spellTag(hello.stream_tag);
+}
+
+/** Returns the tags of the streams that have operations in the outbox. */
+function keptTags(head: Head): string[] {
+  return [...new Set([...head.streams].filter(([, s]) => s.dropped < s.last).map(([id]) => id.slice(0, 6)))];
+}
+
+/** Returns the tokens by which a pull with another one gets all the receipts that the outbox needs. */
+export function formerTokens(head: Head, present?: string): string[] {
+  return keptTags(head)
+    .flatMap((tag) => head.tokens?.[tag] ?? [])
+    .filter((token) => token !== present);
 }
 
 /**
@@ -40,7 +57,7 @@ export function nextLabel(head: Head, hello: Hello, earlier: Dot[]): Dot {
   const empty = { open: true, last: 0, receipt: 0, stable: 0, dropped: 0 };
   const [origin, stream] = lane(follows) ?? [
     tagOf(hello) + randomHex(5),
-    { home: hello.parent, disk: hello.disk, follows, token: head.token, ...empty },
+    { home: hello.parent, disk: hello.disk, follows, token: head.tokens?.[tagOf(hello)], ...empty },
   ];
   head.streams.set(origin, stream);
   return { origin, counter: ++stream.last };
@@ -52,7 +69,13 @@ function takes(hello: Hello, id: string, { open, home, disk }: Stream): boolean 
 
 /** Notes the token with which a parent has begun to serve the wanted prefixes, and closes the streams that its hello outdates. */
 export function greetStreams(head: Head, hello: Hello, token: string): void {
-  head.token = token;
+  const [kept, heard] = [keptTags(head), [hello.stream_tag, ...(hello.former_tags ?? [])].map(spellTag)];
+  if (kept.some((tag) => !heard.includes(tag))) {
+    const why = `the tablet keeps saves of another edge than ${hello.edge}, and has no good token of that one`;
+    throw new DepotError("forbidden", `${why}: connect with one first`, 403);
+  }
+  const former = Object.entries(head.tokens ?? {}).filter(([tag]) => kept.includes(tag));
+  head.tokens = Object.fromEntries([...former, [tagOf(hello), token]]);
   for (const [id, stream] of head.streams) {
     const own = id.startsWith(tagOf(hello));
     // Another member may make the pending operations of a former home, and every later one would be a remaking too.
