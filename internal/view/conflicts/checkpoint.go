@@ -11,6 +11,9 @@ import (
 // layout begins a checkpoint. A table that has a checkpoint of any other is not trusted until it has been swept.
 const layout = 1
 
+// unknownLag is the lag of such a table until then.
+const unknownLag = 365 * 24 * time.Hour
+
 // save adds the checkpoint to a batch. It needs mu.
 func (c *Conflicts) save(b engine.Tables) {
 	appendTime := func(b []byte, at time.Time) []byte { return codec.AppendUint(b, max(0, at.UnixMilli())) }
@@ -39,7 +42,9 @@ func (c *Conflicts) load() {
 	}
 	if !known || r.Done() != nil { // nothing suggests that the whole store is urgent
 		c.checked, c.urgent, c.routine = nil, sweeps{}, sweeps{owed: true}
-	} else { // even if the table is exact, since the edits that the log replays may be as old as that
+		exactAt = time.Now().Add(-unknownLag)
+	}
+	if len(checkpoint) > 0 { // even if the table is exact, since the edits that the log replays may be as old as that
 		c.exactAt = exactAt
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
 	. "depotledger.example/depot/internal/replica/replicatest"
 )
@@ -70,6 +71,20 @@ func TestTheLagAfterARestartCoversTheEditsThatWereReplayed(t *testing.T) {
 		d = d.Crash()
 		if count, lag := d.Conflicts().Count(), d.Conflicts().Lag(); count != 0 || lag < time.Since(made) {
 			t.Errorf("it counts %d with a lag of %v, and the conflict is %v old", count, lag, time.Since(made))
+		}
+	})
+}
+
+func TestATableWhoseCheckpointHasAnotherLayoutHasNeverBeenExact(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := NewDepot(t, 1)
+		d.Put(Wagon, "one", causal.Context{})
+		rounds(d, 3, 0)
+		Must(t, d.UpdateTables(d.Context(), func(b engine.Tables) { b.SetConflictCheckpoint([]byte{0}) }))
+		Must(t, d.Store().Flush(d.Context()))
+		d.Opts.ReadOnly = true // so that nothing sweeps before the test looks
+		if lag := d.Crash().Conflicts().Lag(); lag < 3*d.Opts.Round {
+			t.Errorf("its lag is %v, which is less than the age of its record", lag)
 		}
 	})
 }
