@@ -27,10 +27,11 @@ func (*clusterRotateCmd) Help() string {
 }
 
 func (c *clusterRotateCmd) Run(t *terminal.Terminal) error {
-	authority, err := c.Load()
+	authority, lock, err := c.LoadToChange()
 	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	identities := c.Member("NAME").Identity()
 	if !c.Finish {
 		if err := identity.BeginRotation(c.Cluster); err != nil {

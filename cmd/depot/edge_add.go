@@ -26,10 +26,11 @@ func (*edgeAddCmd) Help() string {
 }
 
 func (c *edgeAddCmd) Run(t *terminal.Terminal) error {
-	authority, err := c.Load()
+	authority, lock, err := c.LoadToChange()
 	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	earlier, err := authority.EdgeGrants(c.Name)
 	if err != nil {
 		return err

@@ -39,10 +39,11 @@ func (c *memberAddCmd) Run(ctx context.Context, t *terminal.Terminal, depot *cli
 	if err != nil {
 		return err
 	}
-	authority, err := c.Load()
+	authority, lock, err := c.LoadToChange()
 	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	m, err := c.issue(authority, members)
 	if err != nil {
 		return err

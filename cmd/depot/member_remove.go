@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"depotledger.example/depot/client"
@@ -95,10 +96,16 @@ func (c *memberRemoveCmd) tellFolders(ctx context.Context, t *terminal.Terminal,
 		banned = named[len(named)-1:] // as the roster chooses among removed namesakes
 		t.Notef("%s had been removed before. If you mean a later member of that name, ask a member that lists it.", exactName(banned[0]))
 	}
-	authority, noFolder := c.Load()
+	authority, lock, noFolder := c.LoadToChange()
+	if noFolder == nil {
+		defer lock.Close()
+	}
+	// The folder may be another cluster's, in which the same ID is a sound member's. With no token given, its authority signed these calls.
+	given := strings.TrimSpace(c.Token)
+	ours := noFolder == nil && (given == "" || authority.HasSigned(given))
 	for _, m := range banned {
-		if noFolder != nil {
-			t.Notef("A member with a new disk could still copy %s. To stop that, run this where the cluster's folder is: depot member remove %s --force --cluster DIR", m.Name, exactName(m))
+		if !ours {
+			t.Notef("A member with a new disk could still copy %s. To stop that, run this where the cluster's folder is, with no token: depot member remove %s --force --cluster DIR", m.Name, exactName(m))
 		} else if err := authority.Ban(c.Cluster, roster.Member{ID: causal.MemberID(m.ID), Name: m.Name, Address: m.Address}); err != nil {
 			return err
 		}

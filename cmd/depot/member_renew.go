@@ -42,10 +42,11 @@ func (c *memberRenewCmd) Validate() error {
 }
 
 func (c *memberRenewCmd) Run(ctx context.Context, t *terminal.Terminal) error {
-	authority, err := c.Load()
+	authority, lock, err := c.LoadToChange()
 	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	if c.All {
 		if c.Names, err = identity.Issued(c.Cluster); err != nil {
 			return err

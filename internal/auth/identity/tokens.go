@@ -71,3 +71,9 @@ func (a *Authority) Grants() (current, old []token.Grant, err error) {
 	}
 	return current, old, err
 }
+
+// HasSigned reports whether a token is one of this cluster's.
+func (a *Authority) HasSigned(text string) bool {
+	_, err := token.NewVerifier(a.cluster.TokenKeys...).Verify(text, time.Now())
+	return err == nil
+}

@@ -1,8 +1,10 @@
 package target
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 
 	"depotledger.example/depot/internal/auth/identity"
@@ -43,4 +45,17 @@ func (a AuthorityDir) Load() (*identity.Authority, error) {
 		return nil, &exit.Failure{Err: err, Code: exit.Failed, Try: "--cluster DIR (or DEPOT_CLUSTER), the folder that holds admin/"}
 	}
 	return authority, nil
+}
+
+// LoadToChange is Load for a command that rewrites identities. Other such commands wait until the lock is closed.
+func (a AuthorityDir) LoadToChange() (*identity.Authority, io.Closer, error) {
+	lock, notLocked := identity.Lock(filepath.Join(a.Cluster, identity.AdminDir))
+	authority, err := a.Load()
+	if notLocked != nil {
+		return nil, nil, cmp.Or(err, fmt.Errorf("lock %s: %w", a.Cluster, notLocked))
+	} else if err != nil {
+		lock.Close()
+		return nil, nil, err
+	}
+	return authority, lock, nil
 }
