@@ -3,6 +3,7 @@ package causal
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/codec"
 )
@@ -214,17 +215,22 @@ const (
 	contextEpoch
 	contextFirsts
 	contextAncestry
-	contextWitnesses
 	contextFlagsEnd
 )
 
+// witnessesTag begins no encoded [Ancestry]. Witnesses follow it in that part of the encoding,
+// which a member of release 2.0 ignores. It would refuse a new flag.
+const witnessesTag = "\x00\x00"
+
 // Append appends c's encoding to b. Its length does not depend on the amounts, which its holder may have no right to read.
 func (c Context) Append(b []byte) []byte {
+	if len(c.Witnesses) > 0 {
+		c.Ancestry = string(codec.AppendList([]byte(witnessesTag), c.Witnesses, Dot.Append)) + c.Ancestry
+	}
 	tally := len(c.Counts)+len(c.Mixed)+len(c.Markers)+len(c.Summary) > 0
 	flags := flag(c.Mark.Counter > 0, contextMark) | flag(c.Horizon.Floor != 0, contextHorizon) |
 		flag(len(c.Except) > 0, contextExcept) | flag(len(c.Bans) > 0, contextBans) | flag(tally, contextTally) |
-		flag(c.Epoch != Epoch{}, contextEpoch) | flag(len(c.Firsts) > 0, contextFirsts) | flag(c.Ancestry != "", contextAncestry) |
-		flag(len(c.Witnesses) > 0, contextWitnesses)
+		flag(c.Epoch != Epoch{}, contextEpoch) | flag(len(c.Firsts) > 0, contextFirsts) | flag(c.Ancestry != "", contextAncestry)
 	b = codec.AppendUint(c.Seen.Append(codec.AppendUint(b, flags)), len(c.Needs))
 	for _, need := range c.Needs { // each is at or a little below the end of a range
 		i := c.Seen.lastRange(need.Origin)
@@ -254,9 +260,6 @@ func (c Context) Append(b []byte) []byte {
 	}
 	if flags&contextAncestry != 0 {
 		b = codec.AppendBytes(b, c.Ancestry)
-	}
-	if flags&contextWitnesses != 0 {
-		b = codec.AppendList(b, c.Witnesses, Dot.Append)
 	}
 	return b
 }
@@ -311,8 +314,12 @@ func ReadContext(r *codec.Reader) (c Context) {
 	if flags&contextAncestry != 0 {
 		c.Ancestry = string(r.Bytes())
 	}
-	if flags&contextWitnesses != 0 {
-		c.Witnesses = codec.ReadList(r, dotBytes, ReadDot)
+	if rest, found := strings.CutPrefix(c.Ancestry, witnessesTag); found {
+		inner := codec.NewReader([]byte(rest))
+		c.Witnesses, c.Ancestry = codec.ReadList(inner, dotBytes, ReadDot), string(inner.Rest())
+		if inner.Failed() || len(c.Witnesses) == 0 {
+			r.Fail()
+		}
 	}
 	if flags >= contextFlagsEnd || !rising(c.Needs, byOrigin) || !slices.IsSortedFunc(c.Horizon.Exceptions, cmp.Compare) {
 		r.Fail()

@@ -10,7 +10,7 @@
 
 **Test.** `TestAnExpiredDepotRefusesAContextThatHasSeenADeleteWhichIsTrimmed`.
 
-**Cost.** Meanwhile a context has about 100 bytes more, the expired member refuses nearly all that come from others, and a member of release 2.0 answers 400 to them.
+**Cost.** Meanwhile a context has about 100 bytes more, and the expired member refuses nearly all that come from others. At first a member of release 2.0 answered 400 to them ([Merge4](bug-merge4-contexts-beside-2-0.md)).
 
 **What is left.** It is exact for a clock of up to eight origins. With more, it misses a member that has all that those eight have written, and still lacks an earlier delete: the cluster must have been idle since the cut. It also misses while the issuer has taken a peer's watermark, and has yet to expire the member itself.
 
