@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
 )
@@ -108,7 +109,10 @@ func orphansOf(key string, was, is causal.Record, commit wire.Commit) (orphans [
 	left := namesOf(is, func(*causal.Version) bool { return true })
 	for v := range was.All() {
 		if !v.Tombstone && !left.Has(v.Name()) && (commit.GivenUp || !commit.Clock.Covers(v.Dot)) {
-			write := wire.Write{Key: key, Value: v.Value}
+			write := wire.Write{Key: key, Value: liveValue(v)}
+			if v.Cut != "" && write.Value == nil {
+				continue
+			}
 			orphans = append(orphans, Orphan{Write: write, Name: v.Name(), Author: causal.ParseByline(v.Author).Name, Time: time.UnixMilli(v.Time)})
 		}
 	}
@@ -124,4 +128,16 @@ func orphansOf(key string, was, is causal.Record, commit wire.Commit) (orphans [
 		orphans = append(orphans, Orphan{Write: wire.Write{Key: key, Value: text}, Name: name, Time: time.Now(), Sums: true})
 	}
 	return orphans
+}
+
+// liveValue leaves out the parts that have been cut from a patch, since the view may have only placeholders for them.
+func liveValue(v *causal.Version) []byte {
+	if v.Cut == "" {
+		return v.Value
+	}
+	patch, _, err := document.Remainder(*v, nil)
+	if err != nil { // so it has never been shrunk
+		return v.Value
+	}
+	return patch
 }
