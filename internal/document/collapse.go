@@ -2,6 +2,7 @@ package document
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -78,8 +79,21 @@ func (v *version) shrunk() []byte {
 		w.part(p.field)
 		number++
 	}
-	w.closeUpTo("")
+	if w.closeUpTo(""); 0 < number && number < v.count {
+		w.noteCount(v.count)
+	}
 	return append(w.text, '}')
+}
+
+// notedCount returns the number that noteCount wrote, or zero. A client's null that looks like the note does no harm:
+// a cut then leaves some parts that never were, and that the version's own cut has taken.
+func notedCount(fields []field) int {
+	last := fields[max(0, len(fields)-2)] // before the whole patch
+	if last.kind != kindNull || !strings.HasPrefix(last.path, countPath) {
+		return 0
+	}
+	count, _ := strconv.Atoi(last.path[len(countPath):])
+	return min(count, FieldsMax)
 }
 
 // A patchWriter spells parts, which come in the order of their patch.
@@ -116,6 +130,20 @@ func (w *patchWriter) part(f field) {
 		f.text = []byte("{}")
 	}
 	w.text = append(w.text, f.spelled().text...)
+}
+
+// countPath begins the path of a field whose name begins with a tilde.
+const countPath = "/~0"
+
+// noteCount ends a patch with a null such as "~12":null, which leaves no part. A cut takes all the parts after
+// those that it has bits for, so a write must know how many there were.
+func (w *patchWriter) noteCount(count int) {
+	digits := strconv.Itoa(count)
+	for w.used[countPath+digits] {
+		digits = "0" + digits
+	}
+	w.name("~" + digits)
+	w.text = append(w.text, "null"...)
 }
 
 func (w *patchWriter) placeholder() {

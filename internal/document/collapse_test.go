@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 )
 
@@ -32,10 +33,31 @@ func drawObject(r *rand.Rand, depth int) map[string]any {
 	return object
 }
 
+func cutsOf(b causal.Batch) map[causal.Dot]causal.Cut {
+	cuts := map[causal.Dot]causal.Cut{}
+	for _, e := range b.Edits {
+		for _, a := range e.Awaits {
+			cuts[a.Dot] = a.Cut
+		}
+	}
+	return cuts
+}
+
+// takenByBoth returns the first of so many parts that both cuts take, or -1. If the earlier edit is lost, a salvage of the later would remove that part.
+func takenByBoth(earlier, later causal.Cut, parts int) int {
+	for part := range parts {
+		if earlier.Takes(part) && later.Takes(part) {
+			return part
+		}
+	}
+	return -1
+}
+
 // playHistory returns every answer that three depots give in one drawn history, and the bytes that they store at its end.
 func playHistory(t *testing.T, seed uint64, collapse bool) (answers []any, stored int) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	depots := []*depot{newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)}
+	parts := map[causal.Dot]int{}
 	for step := range 250 {
 		d, other := depots[r.IntN(3)], depots[r.IntN(3)]
 		object, seen := drawObject(r, 0), d.read()
@@ -46,7 +68,15 @@ func playHistory(t *testing.T, seed uint64, collapse bool) (answers []any, store
 		if r.IntN(60) == 0 {
 			patch = nil
 		}
-		_, _, err := d.try(string(patch), seen)
+		before := d.Record(key)
+		made, _, err := d.try(string(patch), seen)
+		cuts := cutsOf(made)
+		for _, v := range before.Versions {
+			if part := takenByBoth(v.Cut, cuts[v.Dot], parts[v.Dot]); part >= 0 {
+				t.Fatalf("seed %d, step %d: part %d of %s is cut again", seed, step, part, v.Dot)
+			}
+		}
+		parts[made.First] = document.CountParts(patch)
 		if r.IntN(12) == 0 {
 			d.take(depots...)
 		}
@@ -56,7 +86,7 @@ func playHistory(t *testing.T, seed uint64, collapse bool) (answers []any, store
 			}
 		}
 		doc := d.merge()
-		answers = append(answers, []any{fmt.Sprint(err), doc.View(), doc.Sources()})
+		answers = append(answers, []any{fmt.Sprint(err), doc.View(), doc.Sources(), cuts})
 	}
 	for _, d := range depots {
 		stored += d.storedBytes()
@@ -108,5 +138,20 @@ func TestAFieldsHolderKeepsItsNumberWhenEarlierPartsHaveGone(t *testing.T) {
 	d.write(`{"a":2}`, d.write(`{"a":1,"b":1}`, d.read()))
 	if holder := d.merge().Field("/b").Holder; holder.Number != 1 {
 		t.Errorf("its holder is %v", holder)
+	}
+}
+
+func TestARelayedPatchCutsOnlyTheFieldsThatItNames(t *testing.T) {
+	only := func(number int) causal.Cut { return causal.CutParts(5, func(part int) bool { return part == number }) }
+	whole := causal.Version{Value: fmt.Appendf(nil, `{"defect":1,"km":1,"~5":1,"owner":1,"report":"%09000d"}`, 0), Cut: only(0).With(only(4))}
+	shrunk := whole
+	if document.Shrink(&shrunk); len(shrunk.Value) > 100 {
+		t.Fatal("the patch has not shrunk")
+	}
+	write, _ := document.Relay([]byte(`{"km":2}`))
+	for _, v := range []causal.Version{whole, shrunk} {
+		if cut, err := write.Cut(v, nil, true, ""); err != nil || cut != only(1) {
+			t.Errorf("of %.60s it leaves %05b (%v)", v.Value, []byte(cut), err)
+		}
 	}
 }

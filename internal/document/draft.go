@@ -340,7 +340,7 @@ func (d *draft) cut(v *version) {
 	case !left:
 		d.kernel.Drop(&v.Version)
 	case took:
-		d.kernel.Cut(&v.Version, v.cutOfDead())
+		d.kernel.Cut(&v.Version, v.cutOfWrite())
 	default:
 		d.kernel.Leave(&v.Version)
 	}

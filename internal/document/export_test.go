@@ -16,3 +16,9 @@ func ShrinkMemory(t *testing.T, bytes int) {
 	t.Cleanup(func() { memoryMax, ownMemoryMax, wasteBytesMin = oldMax, oldOwn, oldWaste })
 	memoryMax, ownMemoryMax, wasteBytesMin = bytes, bytes/2, 1
 }
+
+// CountParts returns how many parts a patch leaves.
+func CountParts(patch []byte) int {
+	fields, _, _ := parsePatch(patch)
+	return len(versionOf(fields).parts)
+}

@@ -43,7 +43,7 @@ func (r Relayed) Cut(v causal.Version, bans causal.Bans, seen bool, thinned caus
 	} else if !took {
 		return "", nil
 	}
-	return parsed.cutOfDead(), nil
+	return parsed.cutOfWrite(), nil
 }
 
 // Thinning returns the bans that a write needs beside those of its scopes, if it thins some parts from a decoded version.

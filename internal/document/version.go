@@ -23,7 +23,7 @@ type part struct {
 type version struct {
 	causal.Version
 	parts []part
-	count int // of the parts in its value, dead or alive
+	count int // of the parts that it was written with, dead or alive
 	// banned says that some part is dead only by a ban, and wasteful that most of the value is dead.
 	banned, wasteful bool
 }
@@ -53,6 +53,9 @@ func (s *Scratch) parseVersion(v causal.Version, bans causal.Bans) (*version, er
 		return nil, fmt.Errorf("version %s of a document: %w: %v", v.Dot, ErrUnparsable, err)
 	}
 	parsed := s.versionOf(v, parser.fields, bans)
+	if v.Cut != "" {
+		parsed.count = max(parsed.count, notedCount(parser.fields))
+	}
 	parsed.wasteful = len(parsed.parts)+1 < len(parser.fields) && parsed.wastes(len(v.Value))
 	if len(v.Value) > 2*parsed.memory() { // which its parts must not keep in memory
 		for i := range parsed.parts {
@@ -90,9 +93,12 @@ func (s *Scratch) versionOf(v causal.Version, fields []field, bans causal.Bans) 
 	return parsed
 }
 
-// cutOfDead returns the cut that leaves only v's live parts. An edit may make it, since it waits for those that took the others.
-func (v *version) cutOfDead() causal.Cut {
-	return v.cutOf(true, func(p *part) bool { return p.dead })
+// cutOfDead returns the cut that leaves only the parts which v was read with.
+func (v *version) cutOfDead() causal.Cut { return v.cutOf(true, func(*part) bool { return false }) }
+
+// cutOfWrite returns what the write that is being drafted takes. It repeats no other edit's cut, since a salvage may enter it without that edit.
+func (v *version) cutOfWrite() causal.Cut {
+	return v.cutOf(false, func(p *part) bool { return p.dead })
 }
 
 // cutOf returns the cut of the chosen parts. It also takes those that v no longer has, if gone is set.
