@@ -11,3 +11,5 @@
 **Test.** `TestAnEdgeOnANewDiskFillsFromAParentThatHasItsWrites`.
 
 **Cost.** A first fill waits up to five seconds for a silent parent.
+
+**Tablets.** They had the same fault, and now have the same rule: `source` in `TestATabletKeepsSyncing`.

@@ -11,3 +11,5 @@
 **Test.** `TestAnEdgesRemovalOfItsOwnValueHoldsThoughALostEditHadReplacedThatFirst`.
 
 **Cost.** A long chain of patches with no read may carry up to 64 ancestors.
+
+**Tablets.** They had the same fault, and now have the same rule: `TestATabletAgreesWithGo`.

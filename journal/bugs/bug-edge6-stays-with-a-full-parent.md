@@ -11,3 +11,5 @@
 **Test.** `TestAnEdgeLeavesAParentWhoseDiskIsFull` and `TestAnEdgeStaysWithAFullParentIfTheOtherIsBehindIt`.
 
 **What failed.** To end a full member's pulls would be simpler, but its edges would then hear of no revocation. To move on any lag would take an edge from a cut-off parent to one that must refuse it. Neither was built.
+
+**Tablets.** They had the same fault, and now have the same rule: `stalled` in `TestATabletKeepsSyncing`.

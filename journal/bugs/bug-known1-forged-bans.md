@@ -16,3 +16,5 @@ One case is left. If a stream's home has lost its disk or been removed, nothing 
 **Cost.** About 25 bytes in each receipt. A write that replaces a remaking which was lost with a stand-in's disk cannot be unblocked, but only set aside.
 
 **What failed.** To ban only remakings passes the reproduction, but a backup brings back first makings: `TestAnUnblockedWriteReplacesAFirstMakingThatABackupBringsBack`. Signed labels would strand existing outboxes. The check at the home alone would hold up every offline victim until an operator came.
+
+**Tablets.** They had the same fault, and now have the same rule: `TestATabletAgreesWithGo`.

@@ -13,3 +13,5 @@
 **Cost.** None. Nothing more is sent.
 
 **What failed.** To drop the whole pending version would hide fields that nobody replaced: `TestAPendingPatchLosesJustTheFieldsThatWereReplaced`.
+
+**Tablets.** They had the same fault, and now have the same rule: `TestATabletAgreesWithGo`.

@@ -11,3 +11,5 @@
 **Test.** `TestAnExtremeIsNotThinnedForBetterOnesThatAreSetAside`.
 
 **What failed.** To thin only for values in the view would let falling readings pile up at an offline edge, until it refused them. That was not built.
+
+**Tablets.** They had the same fault, and now have the same rule: `thins` in `TestATabletKeepsSyncing`.

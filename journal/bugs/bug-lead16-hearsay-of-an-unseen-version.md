@@ -9,3 +9,5 @@
 **Fix.** It spares the hearsay of each version that its context has not seen. That may spare too much, and a value whose successor is set aside then shows as a sibling.
 
 **Test.** `TestAWriteLeavesAnUnseenValueWhoseSuccessorIsSetAside`.
+
+**Tablets.** They had the same fault, and now have the same rule: `TestATabletAgreesWithGo`.

@@ -9,3 +9,5 @@
 **Fix.** After a 413 it sends a quarter fewer hashes, until they pass. The other records are fetched again.
 
 **Test.** `TestAnEdgeComparesBehindAProxyThatRefusesItsHashes`.
+
+**Tablets.** They had the same fault, and now have the same rule: `hashes` in `TestATabletKeepsSyncing`.

@@ -12,6 +12,7 @@ const { judge } = await load("judge");
 const { Merged } = await load("merge");
 const { apply, isDoc, nothing, originalOf, spell } = await load("record");
 const { encodePush, hashRecord } = await load("requests");
+const { closeClaimed } = await load("streams");
 
 const { Histories, Patches } = JSON.parse(readFileSync("vectors.json", "utf8"));
 const now = { store: "0123456789abcdef", sequence: 1 };
@@ -138,6 +139,16 @@ assert.equal(deletion.answer.ancestry.known.length, 1);
 // The ban of a first making chooses the write while it is pending too.
 const ban = { path: "", inside: true, ranges: [], deadlines: [], firsts: [{ label: first.by.label, dot }] };
 assert.deepEqual(layOver({ ...nothing, bans: [ban] }, first.write, first.by).versions, []);
+
+// A stream takes no more once a ban or an offset names a label that it has yet to use.
+for (const counter of [2, 3]) {
+  const bans = [{ ranges: [{ origin: dot.origin, after: 0, through: counter }] }];
+  for (const claim of [{ bans }, { offsets: [{ dot: { ...dot, counter } }] }]) {
+    const stream = { open: true, last: 2 };
+    closeClaimed({ streams: new Map([[dot.origin, stream]]) }, { ...nothing, ...claim });
+    assert.equal(stream.open, counter === 2);
+  }
+}
 
 // Of the values that beat a $max it leaves all the members', and the best two of each stream.
 const [member, van, own] = ["0000010000000001", "e000000000000001", signature.label.origin];

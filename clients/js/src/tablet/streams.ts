@@ -3,7 +3,7 @@ import { DepotError } from "../errors.js";
 import { randomHex } from "./codec.js";
 import type { Head, Stream } from "./database.js";
 import type { Hello } from "./frames.js";
-import type { Dot } from "./record.js";
+import type { Dot, Stored } from "./record.js";
 
 /** Returns the number after which a stream's operations are pending. */
 export function madeThrough(stream: Stream): number {
@@ -82,5 +82,14 @@ export function greetStreams(head: Head, hello: Hello, token: string): void {
     const outdated = stream.home === hello.parent ? stream.disk !== hello.disk : isPending(head, id, stream.last);
     if (outdated || !own) stream.open = false;
     if (own && (stream.open || !stream.token)) stream.token = token;
+  }
+}
+
+/** Closes each stream of which a ban or an offset names an unused label. That is forged, and would take a later write. */
+export function closeClaimed(head: Head, { bans, offsets }: Stored): void {
+  const banned = bans.flatMap(({ ranges }) => ranges.map(({ origin, through }) => ({ origin, counter: through })));
+  for (const { origin, counter } of [...banned, ...offsets.map(({ dot }) => dot)]) {
+    const stream = head.streams.get(origin);
+    if (stream && counter > stream.last) stream.open = false;
   }
 }

@@ -4,6 +4,7 @@ import { compareText, utf8 } from "./codec.js";
 import { result, type Transaction } from "./database.js";
 import { shrink } from "./fields.js";
 import { apply, type Change, isEmpty, lookAlike, nothing, type Stored } from "./record.js";
+import { closeClaimed } from "./streams.js";
 
 export interface Entry {
   key: string;
@@ -76,6 +77,7 @@ export function scanStaged(tx: Transaction, after: string, limit: number): Promi
 export async function changeView(tx: Transaction, changes: Change[], staged: boolean): Promise<string[]> {
   const byKey = new Map<string, Change[]>();
   for (const change of changes) {
+    closeClaimed(tx.head, change);
     if (!byKey.get(change.key)?.push(change)) byKey.set(change.key, [change]);
   }
   const keepsPrior = staged && tx.head.installs > 0;
