@@ -82,6 +82,7 @@ func Start(opts Options) (*Node, error) {
 		AnswerTimeout:  max(5*opts.GossipInterval, time.Second),
 		Timeout:        max(5*opts.GossipInterval, 3*time.Second),
 	}
+	n.endpoint.FitMemory(opts.Memory)
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop, n.gaps = stop, timegap.New(opts.WallClock, opts.Hardware)
 	n.keeper.Go(func() {

@@ -6,8 +6,8 @@
 
 **Cause.** A heap profile showed two things. A store's batch grew one buffer, and its entries kept every outgrown copy, which is five times the values. And four pages of the feed were read at once, each holding a batch three times.
 
-**Fix.** A batch begins a new buffer in place of growing a large one: 276 to 280 MiB by itself. A page of the feed counts for 24 MiB at its gate: 294 MiB by itself. Together they gave 245 to 248 MiB in three runs, which is little slack under 256.
+**Fix.** A batch begins a new buffer in place of growing a large one: 276 to 280 MiB by itself. A page of the feed counts for 24 MiB at its gate: 294 MiB by itself. Together they gave 245 to 258 MiB in four runs, which was not enough. A member of under 256 MiB therefore also holds one huge frame at a time, and not two: 215 to 231 MiB in six runs.
 
-**Test.** `TestALargeBatchHoldsItsValuesAboutOnce`. The feed's part was measured only on real processes.
+**Test.** `TestALargeBatchHoldsItsValuesAboutOnce`. The other two parts were measured only on real processes.
 
 **Cost.** A member of 128 MiB reads one page of the feed at a time, and one of 1 GiB ten, where they read 4 and 32.

@@ -25,13 +25,24 @@ type Spill interface {
 
 // A room keeps down the memory that one member's huge frames take, since each is held whole, and twice while it is decoded.
 type room struct {
+	single bool // it has one place
 	once   sync.Once
 	places chan struct{}
 }
 
+// FitMemory has a small member hold one huge frame at a time. It must be called before any connection is made.
+func (e *Endpoint) FitMemory(memory int64) {
+	const memoryPerPlace = 128 << 20
+	e.room.single = memory < hugeMax*memoryPerPlace
+}
+
 // enter waits for a place. That is given up by leave, or else after stay, so that no slow peer keeps the others out.
 func (r *room) enter(stay time.Duration) (leave func()) {
-	r.once.Do(func() { r.places = make(chan struct{}, hugeMax) })
+	r.once.Do(func() {
+		if r.places = make(chan struct{}, hugeMax); r.single {
+			r.places = make(chan struct{}, 1)
+		}
+	})
 	r.places <- struct{}{}
 	lapse := time.AfterFunc(stay, func() { <-r.places })
 	return func() {
