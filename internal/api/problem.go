@@ -236,7 +236,7 @@ func (c *call) mayBeRepeat() bool {
 func (c *call) refuse(err error) {
 	p := c.explain(err)
 	rolesMayHaveChanged := p.Code == forbidden && c.grant != nil && len(c.grant.Roles) > 0
-	p.InDoubt = (p.passing(err) || rolesMayHaveChanged) && c.mayBeRepeat()
+	p.InDoubt = (p.passing(err) || rolesMayHaveChanged) && c.mayBeRepeat() || errors.Is(err, replica.ErrOtherSender)
 	c.metrics.CountError(string(p.Code))
 	switch p.Status {
 	case http.StatusServiceUnavailable:

@@ -81,7 +81,7 @@ func (c writeCall) writeOne(op replica.Op) error {
 
 // write makes checked ops, and returns the status to answer with. Once they are made, no error may say that they were not.
 func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int, err error) {
-	request := replica.Request{Ops: ops, Author: c.grant.Name, IdempotencyKey: c.r.Header.Get(idempotencyHeader)}
+	request := replica.Request{Ops: ops, Author: c.grant.Name, TokenID: c.grant.ID, IdempotencyKey: c.r.Header.Get(idempotencyHeader)}
 	after, sessionErr := c.session()
 	copies, copiesErr := c.copiesWanted()
 	if err := cmp.Or(sessionErr, copiesErr); err != nil {

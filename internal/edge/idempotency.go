@@ -90,8 +90,8 @@ func (e *Edge) firstAnswer(st *state, req kv.Request) ([]kv.Result, error) {
 			continue
 		}
 		r := codec.NewReader(record)
-		if !req.Repeats(r.Take(uint64(len(req.Fingerprint)))) {
-			return nil, kv.ErrIdempotencyMismatch
+		if err := req.CheckRepeats(r.Take(uint64(len(req.Fingerprint)))); err != nil {
+			return nil, err
 		}
 		results := codec.ReadList(r, 1, func(r *codec.Reader) kv.Result {
 			return kv.Result{Dot: causal.ReadDot(r), Context: causal.ReadContext(r), Siblings: int(r.Uint())}

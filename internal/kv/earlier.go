@@ -18,7 +18,7 @@ var errEarlierRequest = fmt.Errorf("%w: that key was used before the upgrade, pe
 // isEarlier reports whether a stored fingerprint is of a migrated record. Those that release 2.0 migrated have none.
 func isEarlier(stored []byte) bool { return len(stored) != len(Request{}.Fingerprint) }
 
-// repeatsEarlier is Repeats for a migrated record. A request with a context of release 1.x, which can no longer
+// repeatsEarlier compares req with a migrated record. A request with a context of release 1.x, which can no longer
 // be read, cannot be compared. It is taken for the retry, since this release would never make it.
 func (req *Request) repeatsEarlier(stored []byte) bool {
 	if slices.ContainsFunc(req.Ops, func(op Op) bool { return op.OldContext }) {

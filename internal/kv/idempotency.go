@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -22,6 +23,10 @@ const smallRecordBytes = 64 << 10
 // errRecordLost answers a key that is not known while some may have been forgotten.
 var errRecordLost = fmt.Errorf("%w: the record of an earlier attempt may have been lost", engine.ErrOutcomeUnknown)
 
+// ErrOtherSender answers the ops of a write that was made, under its key, from another sender. They may be a retry
+// with a new token, or another program's write, so the answer may say neither that they were made nor that they were not.
+var ErrOtherSender = fmt.Errorf("%w, or for this one with another token: if that was yours, the write has been made, and if not, choose another key", ErrIdempotencyMismatch)
+
 // An idempotencyRecord keeps the answer to a local write, for a retry. It is in the write's own log entry,
 // so the two are durable together.
 type idempotencyRecord struct {
@@ -41,15 +46,25 @@ func newIdempotencyRecord(req Request) *idempotencyRecord {
 	return &idempotencyRecord{id: both[:idempotencyIDBytes], fingerprint: both[idempotencyIDBytes:]}
 }
 
-// StoredFingerprint returns what a request's idempotency record keeps of it. The same ops by another author are another request.
+// opsPrintBytes is how much of a stored fingerprint depends on the ops alone. The rest depends on their sender too.
+const opsPrintBytes = 8
+
+// StoredFingerprint returns what a request's idempotency record keeps of it. Its sender is its author, or its token if that has no name.
 func (req *Request) StoredFingerprint() []byte {
-	sum := sha256.Sum256(append(req.Fingerprint[:], req.Author...))
+	sum := sha256.Sum256(append(req.Fingerprint[:], cmp.Or(req.Author, req.TokenID)...))
+	copy(sum[:], req.Fingerprint[:opsPrintBytes])
 	return sum[:len(req.Fingerprint)]
 }
 
-// Repeats reports whether req is the request whose record has that fingerprint. Those that release 2.0 stored have no author.
-func (req *Request) Repeats(stored []byte) bool {
-	return bytes.Equal(stored, req.StoredFingerprint()) || bytes.Equal(stored, req.Fingerprint[:])
+// CheckRepeats returns nil if req is the request whose record has that fingerprint. Those that release 2.0 stored have no sender.
+func (req *Request) CheckRepeats(stored []byte) error {
+	switch {
+	case bytes.Equal(stored, req.StoredFingerprint()), bytes.Equal(stored, req.Fingerprint[:]):
+		return nil
+	case bytes.HasPrefix(stored, req.Fingerprint[:opsPrintBytes]):
+		return ErrOtherSender
+	}
+	return ErrIdempotencyMismatch
 }
 
 // An answer is an op's Result, less what a retry brings again and what the batch's head says.
@@ -97,10 +112,14 @@ func (req *Request) first(found []*idempotencyRecord) (*idempotencyRecord, error
 	if len(found) == 0 || found[0] == nil {
 		return nil, nil
 	}
-	migrated := isEarlier(found[0].fingerprint)
-	if !migrated && !req.Repeats(found[0].fingerprint) || len(found[0].answers) != len(req.Ops) {
+	switch stored := found[0].fingerprint; {
+	case len(found[0].answers) != len(req.Ops):
 		return nil, ErrIdempotencyMismatch
-	} else if migrated && !req.repeatsEarlier(found[0].fingerprint) {
+	case !isEarlier(stored):
+		if err := req.CheckRepeats(stored); err != nil {
+			return nil, err
+		}
+	case !req.repeatsEarlier(stored):
 		return nil, errEarlierRequest
 	}
 	return found[0], nil

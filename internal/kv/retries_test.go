@@ -19,8 +19,8 @@ func TestTheSameOpsByAnotherAuthorAreNoRetry(t *testing.T) {
 	}
 	request.Author = "shunter"
 	_, _, err := d.Write(t.Context(), request)
-	WantError(t, "another author's write", err, kv.ErrIdempotencyMismatch)
-	if !request.Repeats(request.Fingerprint[:]) {
+	WantError(t, "another author's write", err, kv.ErrOtherSender)
+	if request.CheckRepeats(request.Fingerprint[:]) != nil {
 		t.Error("a record of release 2.0 does not answer its retry")
 	}
 }

@@ -52,6 +52,7 @@ func (op *Op) SetPatch(body []byte) (err error) {
 type Request struct {
 	Ops            []Op
 	Author         string // at most causal.AuthorBytesMax
+	TokenID        string
 	IdempotencyKey string
 	// FirstAttempt is the client's word that no earlier attempt under that key can have been made.
 	FirstAttempt bool

@@ -86,6 +86,7 @@ var (
 	ErrTooManyBytes        = kv.ErrTooManyBytes
 	ErrPreconditionFailed  = kv.ErrPreconditionFailed
 	ErrIdempotencyMismatch = kv.ErrIdempotencyMismatch
+	ErrOtherSender         = kv.ErrOtherSender
 	SiblingBytesMax        = kv.SiblingBytesMax
 	ErrPositionGone        = feed.ErrPositionGone
 	ErrNoRoom              = transfer.ErrNoRoom

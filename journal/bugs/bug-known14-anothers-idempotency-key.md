@@ -10,8 +10,8 @@
 
 **Test.** `TestTheSameOpsByAnotherAuthorAreNoRetry`.
 
-**Cost.** A retry under a token of another name gets 422, though the write was made.
+**Cost.** A retry under a token of another name gets 422, though the write was made. Since [Merge5](bug-merge5-retry-under-another-name.md) that says `in_doubt`.
 
 **Not chosen.** With the name in the record's ID, a retry across the upgrade, or under a renamed token, would count twice.
 
-**What it broke.** The recorder sent each retry under another name, to see which attempt had made the write. It now changes the name only while every attempt has been refused.
+**What it broke.** The recorder sent each retry under another name, to see which attempt had made the write. Until Merge5 was fixed, it changed the name only while every attempt had been refused.
