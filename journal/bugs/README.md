@@ -195,8 +195,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Member5: Forced removals that ran at once corrupted identities](bug-member5-removals-at-once.md) | 2027-01-09 | Fixed |
 | [Member6: Contexts were refused during a rolling upgrade](bug-member6-contexts-in-a-rolling-upgrade.md) | 2027-01-09 | Fixed |
 | [Merge1: An edge's export of orphans had fields that nobody wrote](bug-merge1-placeholders-in-orphans.md) | 2027-01-09 | Fixed |
+| [Merge2: A nameless token's idempotency key swallowed another's write](bug-merge2-nameless-tokens.md) | 2027-01-09 | Fixed |
 | [Merge3: A salvage removed a field that no salvaged write named](bug-merge3-repeated-cut.md) | 2027-01-09 | Fixed |
 | [Merge4: A sound member of release 2.0 refused an upgraded member's contexts](bug-merge4-contexts-beside-2-0.md) | 2027-01-09 | Fixed |
+| [Merge5: The retry of a write that was made got a sure refusal](bug-merge5-retry-under-another-name.md) | 2027-01-09 | Fixed |
 | [Merge6: The lag of conflicts was too small at the first start on a folder of 2.0](bug-merge6-lag-after-the-upgrade.md) | 2027-01-09 | Fixed |
 | [Net1: A removed member said that its disk may go while it held the only copy](bug-net1-removed-member-holds-the-only-copy.md) | 2027-01-09 | Fixed |
 | [Net2: A returning pair dropped `Depot-Behind` too soon](bug-net2-pair-drops-depot-behind.md) | 2027-01-09 | Fixed |

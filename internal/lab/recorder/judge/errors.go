@@ -73,13 +73,24 @@ func (j *Judge) checkError(e *record.Entry) {
 	case "precondition_failed":
 		promise, fine = "D14", e.Condition != nil && j.mayHaveChanged(e)
 	case "idempotency_mismatch":
-		promise, fine = "D11", e.Reuses != 0
+		promise, fine = "D11", !e.InDoubt && e.Reuses != 0 || e.InDoubt && j.mayBeAnothers(e)
 	case "bad_context":
 		promise = "D3"
 	}
 	if !fine {
 		j.fail(promise, "error-"+e.Code, excuse, e.Member, "nothing that was done to the member allows this answer", e)
 	}
+}
+
+// mayBeAnothers says whether an earlier attempt at the same write may have made it under another name, and none is known to have under this one.
+func (j *Judge) mayBeAnothers(e *record.Entry) bool {
+	w := j.writes[e.Write]
+	if w.acked != nil && w.acked.End <= e.Start && w.acked.Author == e.Author {
+		return false
+	}
+	return slices.ContainsFunc(w.makers, func(m *record.Entry) bool {
+		return m.Member == e.Member && m.Start <= e.Start && m.Author != e.Author
+	})
 }
 
 // isRefusable says whether a write's contexts may be refused for the reason that its answer gives. Either an operator has

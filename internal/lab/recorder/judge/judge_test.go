@@ -427,6 +427,16 @@ var stories = map[string]func(s *story){
 		first, e := s.write("a", put("k", "x", nil)), s.write("a", put("k", "y", nil))
 		e.Reuses, e.Status, e.Code = or(s, first.Write, 0), 422, "idempotency_mismatch"
 	},
+	"error-idempotency_mismatch/a sure refusal of a retry": func(s *story) {
+		retry := *s.write("a", put("k", "x", nil))
+		e := s.log(&retry)
+		e.Author, e.Status, e.Code, e.InDoubt = "shunter", 422, "idempotency_mismatch", or(s, true, false)
+	},
+	"error-idempotency_mismatch/a retry by the same author": func(s *story) {
+		retry := *s.write("a", put("k", "x", nil))
+		e := s.log(&retry)
+		e.Author, e.Status, e.Code, e.InDoubt = or(s, "shunter", e.Author), 422, "idempotency_mismatch", true
+	},
 	"status-against-copies": func(s *story) {
 		e := s.write("a", put("k", "x", nil))
 		e.CopiesWanted, e.Copies, e.Status = 2, 1, or(s, 202, 200)

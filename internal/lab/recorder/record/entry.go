@@ -77,7 +77,8 @@ type Entry struct {
 	Copies int      `json:"copies,omitempty"`
 	First  bool     `json:"first,omitempty"` // it said that no earlier attempt can have been made
 
-	Author       string     `json:"author,omitempty"` // the name in this attempt's token
+	InDoubt      bool       `json:"in_doubt,omitempty"` // its refusal said that an earlier attempt may have been made
+	Author       string     `json:"author,omitempty"`   // the name in this attempt's token
 	CopiesWanted int        `json:"copies_wanted,omitempty"`
 	ContextsHash uint32     `json:"contexts_hash,omitempty"` // of the contexts in the answer
 	Reuses       int        `json:"reuses,omitempty"`        // the answered write whose idempotency key it took

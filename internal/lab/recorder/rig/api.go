@@ -17,7 +17,10 @@ type Answer struct {
 	Status  int
 	Header  http.Header
 	Body    []byte
-	Problem struct{ Code, Detail, Key string }
+	Problem struct {
+		Code, Detail, Key string
+		InDoubt           bool `json:"in_doubt"`
+	}
 }
 
 // Call makes one request, and never repeats it.

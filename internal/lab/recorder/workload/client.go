@@ -165,16 +165,25 @@ func (cl *Client) readMany(p *rig.Process) {
 	cl.c.Record.Add(e)
 }
 
-// Attempt sends a write once. It returns nil if the member is down.
-func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
+// Attempt sends a write, and again with the next token while it is told that another has made it. It returns nil if the member is down.
+func (cl *Client) Attempt(r *Request) (e *record.Entry, c Context) {
+	for range cl.authors[cl.edge()] {
+		if e, c = cl.attemptOnce(r); e == nil || !e.InDoubt || e.Code != "idempotency_mismatch" {
+			return e, c
+		}
+	}
+	cl.c.Problem("D11", "", "no-first-answer", r.member, fmt.Sprintf("every author of write %d is told that another has made it", r.Number))
+	return e, c
+}
+
+func (cl *Client) attemptOnce(r *Request) (*record.Entry, Context) {
 	p := r.member.Process.Load()
 	if p == nil || p.Life != r.life {
 		return nil, Context{}
 	}
-	// While every attempt has been refused, the next has another author, so that it gets 422 if one of those was made after all.
-	// Once one may have been made, a retry must keep its author.
+	// A retry has another token than the attempt before it, so that an author shows which one made the write.
 	authors := cl.authors[cl.edge()]
-	author, header := authors[(r.Number+r.refusals)%len(authors)], r.header()
+	author, header := authors[(r.Number+r.attempts)%len(authors)], r.header()
 	header["Authorization"] = "Bearer " + author.token
 	r.attempts++
 	e := &record.Entry{
@@ -183,9 +192,7 @@ func (cl *Client) Attempt(r *Request) (*record.Entry, Context) {
 	}
 	a := cl.send(p, e, r.method, r.path, r.body, header)
 	r.marked = r.marked && a.Status == 503
-	if refused := a.Status == 503 || a.Status/100 == 4; refused && r.refusals == r.attempts-1 {
-		r.refusals++
-	}
+	e.InDoubt = a.Problem.InDoubt
 	type result struct{ Dot, Context string }
 	var answer struct {
 		result

@@ -28,7 +28,6 @@ type Request struct {
 	marked       bool // the next attempt says that it is the first
 	first        time.Time
 	attempts     int
-	refusals     int // how many of the first attempts were refused
 	reuses       int // the write whose idempotency key it takes, if not its own
 	condition    *record.Condition
 	tag          string // for If-Match
