@@ -40,12 +40,16 @@ func TestScripts(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", partslist, root+"/examples/partslist").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	runScripts(t, "testdata", "ROOT="+root, "PARTSLIST="+partslist)
+}
+
+// runScripts runs each script in a folder, with some more variables.
+func runScripts(t *testing.T, dir string, variables ...string) {
 	testscript.Run(t, testscript.Params{
-		Dir: "testdata",
+		Dir: dir,
 		Setup: func(env *testscript.Env) error {
 			env.Values[stageKey{}] = &stage{}
-			env.Setenv("ROOT", root)
-			env.Setenv("PARTSLIST", partslist)
+			env.Vars = append(env.Vars, variables...)
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			return nil
 		},

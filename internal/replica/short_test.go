@@ -10,6 +10,8 @@ import (
 func TestMain(m *testing.M) {
 	tiertest.ShortSkips(m,
 		"TestRacingWritesReplaceJustWhatTheirContextsSaw",
+		"TestTheListOfConflictsHasOneThatAPartialReadLeavesOut",
+		"TestAPartialReadShowsACountersExactTotalOrNone",
 		// This one is quick, but demands a rare step that the fewer and shorter cases of -short may not reach.
 		"TestRealReplicasThatRetireOriginsShowWhatTheSlowModelDoes",
 	)

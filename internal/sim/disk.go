@@ -51,6 +51,7 @@ type Disk struct {
 	looking       atomic.Int32
 	noDescriptors atomic.Bool
 	noInodes      atomic.Bool
+	badInode      atomic.Value // a path
 }
 
 // An Op is a change that is about to be made to a disk.
@@ -211,6 +212,9 @@ func (d *Disk) Look() (done func()) {
 // EveryRead chooses all reads, as a disk fails them while its link is reset.
 func EveryRead(string, int64) bool { return true }
 
+// SpoilInode makes it fail to open, replace or remove one file, as ext4 does when an inode's checksum is wrong.
+func (d *Disk) SpoilInode(path string) { d.badInode.Store(path) }
+
 // UseUpDescriptors makes it fail to open any file or folder, until end or Mend.
 func (d *Disk) UseUpDescriptors() (end func()) {
 	d.noDescriptors.Store(true)
@@ -300,6 +304,9 @@ func (m *mount) cutPower(keepPercent int) {
 
 // do makes a change that needs some more bytes, unless a fault gets in its way.
 func (m *mount) do(op Op, bytes int, change func() error) error {
+	if m.disk.badInode.Load() == op.Path {
+		return syscall.EBADMSG
+	}
 	d := m.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()

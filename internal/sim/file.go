@@ -40,6 +40,8 @@ func (m *mount) OpenDir(name string) (vfs.File, error) { return m.openToRead(nam
 func (m *mount) openToRead(name string, open func(string) (vfs.File, error)) (vfs.File, error) {
 	if m.disk.noDescriptors.Load() {
 		return nil, syscall.EMFILE
+	} else if m.disk.badInode.Load() == name {
+		return nil, syscall.EBADMSG
 	}
 	f, err := open(name)
 	if err != nil {

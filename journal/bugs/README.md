@@ -39,6 +39,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [App3: Go's UpdateDoc stored a copied integer rounded](bug-app3-a-copied-integer-was-rounded.md) | 2027-01-09 | Fixed |
 | [App4: import --skip-existing brought back values that crews had removed](bug-app4-skip-existing-reopened-conflicts.md) | 2027-01-09 | Fixed |
 | [App5: A rejected record was left as an empty document](bug-app5-a-rejected-record-left-empty.md) | 2027-01-09 | Fixed |
+| [App5b: An interrupted import leaves an empty document](bug-app5b-interrupted-import-leaves-empty.md) | 2027-01-09 | Open |
 | [App6: The archive did not find a part whose entry was in conflict](bug-app6-the-archive-and-conflicts.md) | 2027-01-09 | Fixed |
 | [App7: A JavaScript scan that was given a prefix as text listed everything](bug-app7-a-prefix-given-as-text.md) | 2027-01-09 | Fixed |
 | [App8: An export over a slow link never finished](bug-app8-an-export-over-a-slow-link.md) | 2027-01-09 | Fixed |
@@ -81,6 +82,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Client15: Go's UpdateDoc swapped a zero and a null in an array](bug-client15-a-zero-and-a-null-swapped.md) | 2027-01-09 | Fixed |
 | [Client16: One full document stopped every export](bug-client16-a-full-document-stopped-export.md) | 2027-01-09 | Fixed |
 | [Client17: A new Node client could not write for minutes after a refill](bug-client17-a-first-write-after-a-new-disk.md) | 2027-01-09 | Fixed |
+| [Client17b: A new client in a browser, or with its own fetch, cannot write first after a refill](bug-client17b-first-write-with-own-fetch.md) | 2027-01-09 | Open |
 | [Client18: A proxy's 200 passed for the member's answer](bug-client18-a-proxys-200.md) | 2027-01-09 | Fixed |
 | [Client19: Setting a field in conflict to null was ignored](bug-client19-null-over-a-conflict.md) | 2027-01-09 | Fixed |
 | [Client20: Python took a refused token for an unreachable member](bug-client20-a-refused-token-as-unreachable.md) | 2027-01-09 | Fixed |
@@ -121,6 +123,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disk9: One bad bit made an edge count a retry twice](bug-disk9-retry-table-counts-twice.md) | 2027-01-09 | Fixed |
 | [Disk10: A bad inode in one copy of the log stopped every start](bug-disk10-bad-inode-stops-a-start.md) | 2027-01-09 | Fixed |
 | [Disk11: A table with a bad inode stopped its member for good](bug-disk11-table-that-cannot-be-removed.md) | 2027-01-09 | Fixed |
+| [Disk11b: A bad inode of a manifest or of standing.json stops a start](bug-disk11b-bad-inode-of-a-small-file.md) | 2027-01-09 | Open |
 | [Disk12: Large batches took the log past its limit](bug-disk12-large-batches-pass-the-log-limit.md) | 2027-01-09 | Fixed |
 | [Disk13: A restart undid an edge's repair](bug-disk13-restart-undoes-a-repair.md) | 2027-01-09 | Fixed |
 | [Disk14: A scrub read the log from the cache](bug-disk14-scrub-reads-the-cache.md) | 2027-01-09 | Fixed |
@@ -144,28 +147,36 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Field1: The test of a run across machines failed on a starved machine](bug-field1-start-chosen-too-soon.md) | 2027-01-09 | Fixed |
 | [Guide1: Deleted documents that had counters are never trimmed](bug-guide1-deleted-counters.md) | 2027-01-09 | Open |
 | [Known1: One push erased another edge's later writes](bug-known1-forged-bans.md) | 2027-01-09 | Fixed |
+| [Known1b: A forged push erases another edge's unsent writes once their home cannot vouch for them](bug-known1b-forged-bans-without-a-home.md) | 2027-01-09 | Open |
 | [Known2: An edge answered from a folder that it knew was a copy](bug-known2-copied-edge-answers.md) | 2027-01-09 | Fixed |
 | [Known3: An expired member showed a deleted value beside its successor](bug-known3-trimmed-delete.md) | 2027-01-09 | Fixed |
+| [Known3b: An expired member shows a deleted value if it has all of a context's witnesses](bug-known3b-delete-before-eight-witnesses.md) | 2027-01-09 | Open |
 | [Known4: An edge's write waited for its dead home](bug-known4-write-waits-for-a-dead-home.md) | 2027-01-09 | Fixed |
 | [Known5: An edge showed its pending write beside the one that replaced it](bug-known5-pending-beside-its-replacement.md) | 2027-01-09 | Fixed |
 | [Known6: A lost disk passed for a new member](bug-known6-excused-debut.md) | 2027-01-09 | Fixed |
 | [Known7: A context dropped its bans past 128 kB](bug-known7-dropped-bans.md) | 2027-01-09 | Fixed |
+| [Known7b: Replaced fields show for a while inside a removed object](bug-known7b-hashed-bans-in-a-removed-object.md) | 2027-01-09 | Open |
 | [Known8: Sessions and retries vouched for a write that was given up](bug-known8-give-up-keeps-sessions.md) | 2027-01-09 | Fixed |
 | [Known9: Whole tables were written off with their manifests](bug-known9-tables-without-a-manifest.md) | 2027-01-09 | Fixed |
 | [Known10: A salvage showed half a batch](bug-known10-salvaged-sum-has-half-a-batch.md) | 2027-01-09 | Fixed |
 | [Known11: One bad bit in an outbox stranded every later write](bug-known11-one-bit-strands-the-outbox.md) | 2027-01-09 | Fixed |
 | [Known12: A removal overtook the leaver's edits](bug-known12-removal-overtakes-the-leavers-edits.md) | 2027-01-09 | Fixed |
 | [Known13: A retry counted twice across a new disk](bug-known13-retry-across-a-new-disk.md) | 2027-01-09 | Fixed |
+| [Known13b: A retry is made twice on a founder's folder that is installed again](bug-known13b-retry-on-a-founding-folder.md) | 2027-01-09 | Open |
 | [Known14: One token's idempotency key swallowed another's write](bug-known14-anothers-idempotency-key.md) | 2027-01-09 | Fixed |
 | [Known15: A compaction that did not fit blocked repair](bug-known15-compaction-holds-the-reserve.md) | 2027-01-09 | Fixed |
+| [Known15b: A full member that is far behind cannot repair, and says that no copy is good](bug-known15b-full-and-far-behind.md) | 2027-01-09 | Open |
 | [Known16: Two salvages at once doubled every value](bug-known16-two-salvages-at-once.md) | 2027-01-09 | Fixed |
+| [Known16b: Forced salvages on both sides of a cut double the values](bug-known16b-forced-salvages-across-a-cut.md) | 2027-01-09 | Open |
 | [Known17: A new disk copied a member that was removed by force](bug-known17-a-new-disk-copies-a-thief.md) | 2027-01-09 | Fixed |
+| [Known17b: A restored disk passes on the edits of a member that was removed by force](bug-known17b-a-restored-disk-copies-a-thief.md) | 2027-01-09 | Open |
 | [Known19: An old image answered while its slow line was connecting](bug-known19-greeting-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Known20: One flipped bit turned off a schema that had not been used](bug-known20-unused-schema-has-no-copy.md) | 2027-01-09 | Fixed |
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
 | [Lead1: Setting writes aside lost a reading that was made](bug-lead1-thinned-for-values-set-aside.md) | 2027-01-09 | Fixed |
 | [Lead2: An old --remake brought back a deleted value](bug-lead2-old-remake.md) | 2027-01-09 | Fixed |
 | [Lead3: A migrated idempotency key answered another request](bug-lead3-migrated-key-answers-any-request.md) | 2027-01-09 | Fixed |
+| [Lead3b: A migrated idempotency key answers another request that has an old context](bug-lead3b-old-context-under-a-migrated-key.md) | 2027-01-09 | Open |
 | [Lead4: An edge deleted the last copies of a member's lost writes](bug-lead4-edge-deletes-last-copies.md) | 2027-01-09 | Fixed |
 | [Lead5: An import at a member that was behind doubled a counter](bug-lead5-import-at-a-member-that-is-behind.md) | 2027-01-09 | Fixed |
 | [Lead6: An edge that had recovered its log remade writes in doubt](bug-lead6-recovery-forgets-doubt.md) | 2027-01-09 | Fixed |
@@ -179,6 +190,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead14: An empty DEPOT_TOKEN had every right](bug-lead14-empty-token.md) | 2027-01-09 | Fixed |
 | [Lead15: After a give-up, a made write passed for unmade](bug-lead15-dead-version-taken-for-proof.md) | 2027-01-09 | Fixed |
 | [Lead16: After a set-aside, a write had removed a value that it never saw](bug-lead16-hearsay-of-an-unseen-version.md) | 2027-01-09 | Fixed |
+| [Lead16b: After a set-aside, a replaced value shows beside a later one](bug-lead16b-spared-hearsay-shows.md) | 2027-01-09 | Open |
 | [Lead17: Half a character in a report stopped a tablet's pulls](bug-lead17-split-surrogate.md) | 2027-01-09 | Fixed |
 | [Lead18: A label past 2^53 blocked a tablet's outbox](bug-lead18-counter-past-2-to-the-53.md) | 2027-01-09 | Fixed |
 | [Lead19: After 64 starts, an edge showed a replaced value beside its own](bug-lead19-oldest-ancestor-dropped.md) | 2027-01-09 | Open |
@@ -212,10 +224,12 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Net10: A paused member answered without `Depot-Behind`](bug-net10-pause-hides-depot-behind.md) | 2027-01-09 | Fixed |
 | [Ops1: A converted backup's increments were counted twice](bug-ops1-converted-backup-counted-twice.md) | 2027-01-09 | Fixed |
 | [Ops2: A salvage took a sound folder of release 1.1 for a fork](bug-ops2-old-folder-taken-for-a-fork.md) | 2027-01-09 | Fixed |
+| [Ops2b: A salvage only lists the unsent edits of a sound folder of release 1.0](bug-ops2b-format-1-taken-for-a-fork.md) | 2027-01-09 | Open |
 | [Ops3: A salvage dropped index declarations in silence](bug-ops3-salvage-drops-indexes.md) | 2027-01-09 | Fixed |
 | [Ops4: The upgrade after going back to 1.0 left every member syncing](bug-ops4-second-upgrade-waits.md) | 2027-01-09 | Open |
 | [Ops6: A migration left unsent edits with one copy](bug-ops6-migrated-edit-has-one-copy.md) | 2027-01-09 | Fixed |
 | [Ops7: Restoring a backup stopped a sound peer](bug-ops7-backup-stops-a-sound-peer.md) | 2027-01-09 | Fixed |
+| [Ops7b: A backup that holds a peer's unknown origin stops that peer](bug-ops7b-backup-with-an-unknown-origin.md) | 2027-01-09 | Open |
 | [Ops8: One unsent edit stopped every repair at an upgraded member](bug-ops8-migrated-member-cannot-repair.md) | 2027-01-09 | Fixed |
 | [Ops9: The feed gave salvaged removals and increments as empty patches](bug-ops9-salvage-feed-has-empty-patches.md) | 2027-01-09 | Fixed |
 | [Ops10: A migration asked for room by the square of the counters](bug-ops10-check-asks-too-much-room.md) | 2027-01-09 | Fixed |
@@ -229,6 +243,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Public2: A large edge behind nginx never compared again](bug-public2-hashes-over-a-proxys-limit.md) | 2027-01-09 | Fixed |
 | [Public3: A former parent's fast clock hid an edge's unsent writes](bug-public3-fast-clock-hides-an-edge.md) | 2027-01-09 | Fixed |
 | [Public4: A maintenance page passed for a revocation](bug-public4-a-maintenance-page.md) | 2027-01-09 | Fixed |
+| [Public4b: A proxy's bare 204 passes for an administrator's delete](bug-public4b-a-proxys-204.md) | 2027-01-09 | Open |
 | [Public5: A good key was left out for its unused certificate](bug-public5-key-with-odd-certificate.md) | 2027-01-09 | Fixed |
 | [Public6: The guide's nginx refused long tokens and contexts](bug-public6-long-headers-behind-nginx.md) | 2027-01-09 | Fixed |
 | [Public7: Behind two of the guide's nginx, streams were held back](bug-public7-two-nginx-held-streams-back.md) | 2027-01-09 | Fixed |
@@ -438,6 +453,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tool2: An old backup brought back a deleted schema and a lifted block](bug-tool2-old-backup-declares-again.md) | 2027-01-09 | Fixed |
 | [Tool3: An older folder made a sound one pass for a fork](bug-tool3-older-folder-makes-a-fork.md) | 2027-01-09 | Fixed |
 | [Tool4: A forced removal found an earlier member of the same name](bug-tool4-forced-removal-of-a-namesake.md) | 2027-01-09 | Fixed |
+| [Tool4b: Away from the cluster's folder, a forced removal succeeds though it has missed a later namesake](bug-tool4b-namesake-without-the-folder.md) | 2027-01-09 | Open |
 | [Tool5: A salvage listed a total that no member had](bug-tool5-listed-total-never-held.md) | 2027-01-09 | Fixed |
 | [Transfers1: An expired member was refused again by its own slow resync](bug-transfers1-refused-by-own-resync.md) | 2027-01-05 | Fixed |
 | [Transfers2: Peers' large batches took a member past its memory](bug-transfers2-memory-of-large-batches.md) | 2027-01-05 | Fixed |
@@ -635,7 +651,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View7: Pages of groups missed a document whose long value changed](bug-view7-groups-miss-long-values.md) | 2027-01-09 | Fixed |
 | [View8: An index kept the log of a full member for good](bug-view8-index-holds-a-full-log.md) | 2027-01-09 | Fixed |
 | [View9: The feed listed an edge's write twice](bug-view9-feed-lists-both-makings.md) | 2027-01-09 | Fixed |
+| [View9b: The feed lists an edge's write again once its first making has left the log](bug-view9b-second-making-after-the-log.md) | 2027-01-09 | Open |
 | [View10: A query missed a partial document](bug-view10-query-of-a-partial-document.md) | 2027-01-09 | Fixed |
+| [View10b: The list of conflicts misses one that a partial read leaves out](bug-view10b-conflict-of-a-partial-document.md) | 2027-01-09 | Open |
+| [View10c: A partial read shows a counter without its base](bug-view10c-counter-of-a-partial-document.md) | 2027-01-09 | Open |
 | [View11: A read of eight keys and five megabytes was refused](bug-view11-many-large-siblings.md) | 2027-01-09 | Fixed |
 | [View12: Numbers with exponents past 10^18 matched wrongly](bug-view12-exponents-past-18-digits.md) | 2027-01-09 | Fixed |
 | [View13: The feed answered session_lost, with no resume](bug-view13-feed-says-session-lost.md) | 2027-01-09 | Fixed |

@@ -11,3 +11,5 @@
 **Test.** `TestARejectedRecordLeavesNothing`.
 
 **Cost.** One more read and one validation for each batch that changes existing documents.
+
+**Still open.** [App5b](bug-app5b-interrupted-import-leaves-empty.md).

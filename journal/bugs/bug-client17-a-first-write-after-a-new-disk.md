@@ -11,3 +11,5 @@
 **Test.** `retries` in `TestEveryClientPassesTheSuite`.
 
 **Cost.** None.
+
+**Still open.** [Client17b](bug-client17b-first-write-with-own-fetch.md).

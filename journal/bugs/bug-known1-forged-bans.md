@@ -18,3 +18,5 @@ One case is left. If a stream's home has lost its disk or been removed, nothing 
 **What failed.** To ban only remakings passes the reproduction, but a backup brings back first makings: `TestAnUnblockedWriteReplacesAFirstMakingThatABackupBringsBack`. Signed labels would strand existing outboxes. The check at the home alone would hold up every offline victim until an operator came.
 
 **Tablets.** They had the same fault, and now have the same rule: `TestATabletAgreesWithGo`.
+
+**Still open.** [Known1b](bug-known1b-forged-bans-without-a-home.md).

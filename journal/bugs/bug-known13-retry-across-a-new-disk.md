@@ -15,3 +15,5 @@
 **What is left.** A founder's unused folder that is installed a second time looks like its first start. It doubts retries only if one of its edits had spread.
 
 **Not chosen.** The store's own note of doubt is durable only after a flush, so a crash could keep the end of the wait and lose the doubt.
+
+**Still open.** [Known13b](bug-known13b-retry-on-a-founding-folder.md).

@@ -13,3 +13,5 @@
 **Cost.** One small record for each member whose edits have been salvaged. Two runs with `--force` on either side of a cut can still both write.
 
 **What else was tried or weighed.** Giving the edits to the first member for good was built first. It refused to finish an interrupted salvage at another member, which the differential test does.
+
+**Still open.** [Known16b](bug-known16b-forced-salvages-across-a-cut.md).

@@ -15,3 +15,5 @@
 **What is left.** It is exact for a clock of up to eight origins. With more, it misses a member that has all that those eight have written, and still lacks an earlier delete: the cluster must have been idle since the cut. It also misses while the issuer has taken a peer's watermark, and has yet to expire the member itself.
 
 **Not chosen.** Another key's dot in `Needs` must be in `Seen` too, where it could remove an unseen write. A reserved record for each expiry would make trimming wait for a write, which a full disk cannot make. The whole watermark is exact, but takes 7 kB among 600 members.
+
+**Still open.** [Known3b](bug-known3b-delete-before-eight-witnesses.md). The case of an issuer that has yet to expire the member could not be made to show. It was tried with an issuer that had a longer retention, was cut off, was down, was refilled or had just joined: each had adopted its peers' verdict by the time it trimmed.

@@ -13,3 +13,5 @@
 **Cost.** Up to 52 kB more in such a context. A write that removes a whole object cannot match the hashes inside it, if its member lacks those fields too. They may then show there between their arrival and the ban's.
 
 **Not chosen.** Putting the banning edits in the context's needs makes a sound member refuse it, and for good if those edits are lost. Widening a ban's scope would remove fields that nobody had replaced.
+
+**Still open.** [Known7b](bug-known7b-hashed-bans-in-a-removed-object.md).

@@ -11,3 +11,5 @@
 **Test.** `TestAWriteLeavesAnUnseenValueWhoseSuccessorIsSetAside`.
 
 **Tablets.** They had the same fault, and now have the same rule: `TestATabletAgreesWithGo`.
+
+**Still open.** [Lead16b](bug-lead16b-spared-hearsay-shows.md).

@@ -8,6 +8,8 @@
 
 **Fix.** Partly. The last place now keeps the oldest, which was stable, and so is what comes back when a whole chain is lost. A value from the middle of a chain still shows if it had not reached every member, and 63 later ones are lost.
 
-**Test.** `TestAnEdgeHidesTheSurvivorOfAChainThatWasLostWholeHoweverLong`.
+**To avoid it.** After a member has lost its disk, resolve any conflict that an edge shows by reading the key there and writing it again.
+
+**Test.** `TestAnEdgeHidesASurvivorFromTheMiddleOfALongChain` is expected to fail. `TestAnEdgeHidesTheSurvivorOfAChainThatWasLostWholeHoweverLong` shows the part that is fixed.
 
 **What failed.** To keep every ancestor until its removal is stable would let a key's metadata grow without bound (B20).

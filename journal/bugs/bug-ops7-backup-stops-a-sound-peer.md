@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What is left.** If no edit of that origin had ever left the lost disk, the new one does not know the origin. That looks just like a rollback, so it still waits for every member, and a cluster of two needs the override.
+
+**Still open.** [Ops7b](bug-ops7b-backup-with-an-unknown-origin.md).

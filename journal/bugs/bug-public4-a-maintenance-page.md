@@ -11,3 +11,5 @@
 **Test.** `TestAProxysPageExitsAsNoAnswerDoes`.
 
 **Cost.** Those small answers are parsed twice.
+
+**Still open.** [Public4b](bug-public4b-a-proxys-204.md).

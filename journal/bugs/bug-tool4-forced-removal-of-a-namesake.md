@@ -11,3 +11,5 @@
 **Test.** `cmd/depot/testdata/removed_namesake.txtar`.
 
 **Cost.** None. Without the folder the command cannot know of the later member, and only gives that note.
+
+**Still open.** [Tool4b](bug-tool4b-namesake-without-the-folder.md).

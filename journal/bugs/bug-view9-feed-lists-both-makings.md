@@ -13,3 +13,5 @@
 **Cost.** A read of a receipt for each batch of an edge's, and one pass over the log when there are two makings. The feed's `dot` of such an edit is no longer that of its version.
 
 **What failed.** The name alone still lists the write twice. Leaving it out alone fails a reader that changes members.
+
+**Still open.** [View9b](bug-view9b-second-making-after-the-log.md).

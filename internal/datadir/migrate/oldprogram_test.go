@@ -65,12 +65,17 @@ type oldCluster struct {
 	answers fixture.Answers // has each key that has been written, and no answer
 }
 
-func foundOld(t *testing.T, commit string, members int) *oldCluster {
+// needHistory skips a test that cannot build an earlier release, or has no time to.
+func needHistory(t *testing.T, commit string) {
 	if testing.Short() {
 		t.Skip("it builds and runs an earlier release")
 	} else if exec.Command("git", "cat-file", "-e", commit).Run() != nil && os.Getenv("CI") != "true" {
 		t.Skip("it needs the repository's history")
 	}
+}
+
+func foundOld(t *testing.T, commit string, members int) *oldCluster {
+	needHistory(t, commit)
 	t.Parallel()
 	var err error
 	c := &oldCluster{t: t, dir: filepath.Join(t.TempDir(), "cluster")}

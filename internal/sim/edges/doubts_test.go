@@ -40,20 +40,7 @@ func TestAnExtremeIsNotThinnedForBetterOnesThatAreSetAside(t *testing.T) {
 
 func TestAWriteLeavesAnUnseenValueWhoseSuccessorIsSetAside(t *testing.T) {
 	loneStory(t, func(y yard) {
-		y.crew(y.AddEdge("siding", held, y.a).Client()).patch(stock, `{}`, "")
-		for _, note := range []string{"cracked", "empty", "loaded", "fit"} {
-			y.atQuarry().put("wagon/z"+note, "kept", "")
-		}
-		y.settle()
-		y.quarry.Reach()
-		sure := func(note string, seen client.Context) client.Context { // its delete shows that it is unmade
-			kept := y.atQuarry().get("wagon/z" + note)
-			results, err := y.quarry.Client().Batch(y.T.Context(), []client.Op{
-				{Key: stock, Doc: true, Value: fmt.Appendf(nil, `{"note":%q}`, note), Context: seen}, {Key: kept.Key, Delete: true, Context: kept.Context},
-			})
-			y.Must(err)
-			return results[0].Context
-		}
+		sure := y.cutOffWithSureNotes("cracked", "empty", "loaded", "fit")
 		none := y.atQuarry().doc(stock).Context
 		fitter, shunter := sure("cracked", none), sure("empty", none)
 		y.quarry.Restart()
@@ -62,6 +49,24 @@ func TestAWriteLeavesAnUnseenValueWhoseSuccessorIsSetAside(t *testing.T) {
 		y.setAsideAfterGiveUp(document.Prefix + stock)
 		y.at(y.a).wantDoc(stock, `{} /note="cracked"|"fit"`)
 	})
+}
+
+// cutOffWithSureNotes cuts the quarry off, and returns a way to write each note so that a give-up leaves it in no doubt.
+func (y yard) cutOffWithSureNotes(notes ...string) func(note string, seen client.Context) client.Context {
+	y.crew(y.AddEdge("siding", held, y.a).Client()).patch(stock, `{}`, "")
+	for _, note := range notes {
+		y.atQuarry().put("wagon/z"+note, "kept", "")
+	}
+	y.settle()
+	y.quarry.Reach()
+	return func(note string, seen client.Context) client.Context { // its delete shows that it is unmade
+		kept := y.atQuarry().get("wagon/z" + note)
+		results, err := y.quarry.Client().Batch(y.T.Context(), []client.Op{
+			{Key: stock, Doc: true, Value: fmt.Appendf(nil, `{"note":%q}`, note), Context: seen}, {Key: kept.Key, Delete: true, Context: kept.Context},
+		})
+		y.Must(err)
+		return results[0].Context
+	}
 }
 
 func TestAnOperatorsRemakeDoesNotOutlastTheNextGiveUp(t *testing.T) {

@@ -1,0 +1,162 @@
+package edges_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/replica/replicatest"
+)
+
+// These stories are the cases that a fix has left open. Each is expected to fail.
+
+const writeIsNowhere = `the acknowledged write is neither at b nor in the outbox`
+
+// wantKept lets the quarry reach b. Its write must arrive, or wait for an operator.
+func (y yard) wantKept(value string) {
+	y.quarry.MoveTo(y.b)
+	y.Sleep(3 * time.Minute)
+	if y.quarry.Status().Edge.Pending == 0 && !slices.Contains(y.b.Values(wagon), value) {
+		y.T.Fatalf("%s: b has %q", writeIsNowhere, y.b.Values(wagon))
+	}
+}
+
+// forgeAfter bans a write that is waiting at the quarry, once something has befallen its home.
+func (y yard) forgeAfter(mishap func()) {
+	y.atQuarry().put(wagon, "in service", "")
+	y.settle()
+	y.quarry.Reach()
+	y.atQuarry().replace(wagon, "hot axle box")
+	mishap()
+	for _, push := range forgeries(y.b, y.b.Get(wagon).Siblings[0].Name()) {
+		_, err := y.pushAsVan(y.b, push)
+		y.Must(err)
+	}
+	y.Converge()
+}
+
+func TestNoPushRemovesTheUnsentWritesOfAHomeThatHasLostItsDisk(t *testing.T) {
+	bugtest.ExpectFailure(t, "Known1b", writeIsNowhere, func(t *testing.T) {
+		story(t, func(y yard) {
+			y.forgeAfter(func() {
+				y.a.Wipe()
+				y.a.Start()
+				y.Converge()
+			})
+			y.wantKept("hot axle box")
+		})
+	})
+}
+
+func TestNoPushRemovesTheUnsentWritesOfARemovedHome(t *testing.T) {
+	bugtest.ExpectFailure(t, "Known1b", writeIsNowhere, func(t *testing.T) {
+		story(t, func(y yard) {
+			y.forgeAfter(func() {
+				y.a.PowerCut()
+				_, err := y.b.Node().RemoveMember(y.T.Context(), "a", true)
+				y.Must(err)
+				y.Rounds(10)
+			})
+			y.wantKept("hot axle box")
+		})
+	})
+}
+
+func TestAStandInKeepsAWriteWhoseLabelWasBannedAcrossACut(t *testing.T) {
+	bugtest.ExpectFailure(t, "Known1b", writeIsNowhere, func(t *testing.T) {
+		story(t, func(y yard) {
+			y.forgeAcrossACut()
+			y.atQuarry().replace(wagon, "hot axle box")
+			y.a.PowerCut()
+			y.wantKept("hot axle box")
+		})
+	})
+}
+
+func TestAnEdgeHidesASurvivorFromTheMiddleOfALongChain(t *testing.T) {
+	bugtest.ExpectFailure(t, "Lead19", `wagon/7 has \["middle" "scrapped"\]`, func(t *testing.T) {
+		story(t, func(y yard) {
+			van := y.AddEdge("van", held, y.a)
+			y.at(y.a).put(wagon, "fit", "")
+			y.settle()
+			replaceInANewStart := func(value string) {
+				van.Restart()
+				y.crew(van.Client()).replace(wagon, value)
+				van.Await("hand its write over", func(s edge.SyncStatus) bool { return s.Pending == 0 })
+			}
+			y.Partition(y.c)
+			for _, value := range []string{"first", "second", "middle"} {
+				replaceInANewStart(value)
+			}
+			y.Converge(y.a, y.b)
+			y.Partition(y.a)
+			for n := range causal.AncestorsMax + 5 {
+				replaceInANewStart(fmt.Sprint(n))
+			}
+			y.Rounds(3)
+			y.quarry.Reach()
+			y.atQuarry().replace(wagon, "scrapped")
+			y.loseHome()
+			y.relink(y.quarry)
+			y.atQuarry().want(wagon, "scrapped")
+		})
+	})
+}
+
+func TestAReaderOfTheFeedGetsAWriteOnceThoughItsFirstMakingHasLeftTheLog(t *testing.T) {
+	bugtest.ExpectFailure(t, "View9b", `the reader has had the write 2 times`, func(t *testing.T) {
+		story(t, func(y yard) {
+			y.a.Options.KeepChanges, y.a.Options.LogLimit = 0, 1<<20
+			y.Must(y.a.Stop())
+			y.a.Start()
+			y.relink(y.quarry)
+			position, times := "", 0
+			read := func() {
+				page, err := y.Client(y.a).Changes(y.T.Context(), position, "", 1000)
+				y.Must(err)
+				position = page.Next
+				for _, e := range page.Edits {
+					if e.Key == wagon {
+						times++
+					}
+				}
+			}
+			y.Partition(y.b)
+			y.unheard(func(q crew) { q.put(wagon, "stopped", "") })
+			y.quarry.MoveTo(y.b)
+			y.awaitValue(y.b, wagon, "stopped")
+			for n := range 100 { // which are more than the log holds
+				read()
+				y.a.Put(fmt.Sprint("photo/", n), string(replicatest.Noise(30<<10)), causal.Context{})
+				y.Rounds(1)
+			}
+			y.Heal()
+			y.settle()
+			if read(); times != 1 {
+				y.T.Fatalf("the reader has had the write %d times", times)
+			}
+		})
+	})
+}
+
+func TestAWriteReplacesItsCrewsValueWhoseSuccessorIsSetAsideBesideAnotherCrews(t *testing.T) {
+	bugtest.ExpectFailure(t, "Lead16b", `is \{\} /note="cracked"\|"fit"\|"mended", want`, func(t *testing.T) {
+		loneStory(t, func(y yard) {
+			sure := y.cutOffWithSureNotes("cracked", "empty", "fit", "mended")
+			none := y.atQuarry().doc(stock).Context
+			fitter, shunter := sure("cracked", none), sure("empty", none)
+			y.quarry.Restart()
+			inDoubt, err := y.quarry.Client().Patch(y.T.Context(), stock, map[string]string{"note": "set aside"}, fitter)
+			y.Must(err)
+			sure("fit", shunter)
+			sure("mended", inDoubt.Context)
+			y.setAsideAfterGiveUp(document.Prefix + stock)
+			y.at(y.a).wantDoc(stock, `{} /note="fit"|"mended"`)
+		})
+	})
+}

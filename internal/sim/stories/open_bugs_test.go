@@ -1,0 +1,177 @@
+package stories
+
+import (
+	"path"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/causaltest"
+	"depotledger.example/depot/internal/datadir"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/sim"
+)
+
+// These stories are the cases that a fix has left open. Each is expected to fail.
+
+func TestARestoredDiskPassesOnNothingOfAMemberThatWasRemovedByForce(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Known17b", `"wagon/7" at b is \[\], want \["hot axle box"\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			a, b, thief := abc(c)
+			a.Put(wagon, "hot axle box", causal.Context{})
+			settle(c)
+			backup := a.Backup()
+			isolate(c, thief)
+			c.Await("the removal", sim.ConvergeRounds, remove(c, a, thief, true))
+			c.Converge(a, b)
+			thief.Delete(wagon, thief.Get(wagon).Context)
+			a.Restore(backup)
+			c.Repartition(b)
+			a.Start()
+			c.Rounds(sim.ConvergeRounds)
+			c.Heal()
+			c.Converge(a, b)
+			b.Want(wagon, "hot axle box")
+		})
+	})
+}
+
+// The retention is so short that no tick or baseline comes during the stall. One of those would be a witness.
+func TestAnExpiredDepotShowsNoValueWhoseDeleteCameBeforeEightOthersWrites(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Known3b", `is \["fit to run" "scrapped"\], want \["scrapped"\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 10, Retention: 20 * time.Second}, func(c *sim.Cluster) {
+			a, away := c.Members[0], c.Members[9]
+			a.Put(wagon, "fit to run", causal.Context{})
+			settle(c)
+			c.Partition(a)
+			deleteWagon(a)
+			c.Rounds(1)
+			for _, m := range c.Members[1:9] {
+				m.Put(m.Name, "later", causal.Context{})
+			}
+			c.Converge(c.Members[1:]...)
+			c.Repartition(away)
+			c.Await("the delete to be trimmed", 200, func() bool { return len(a.Get(wagon).Context.Seen) == 0 })
+			seen := causaltest.Carried(a.Get(wagon).Context)
+			if err := tryOp(c, away, replica.Op{Key: wagon, Value: []byte("scrapped"), Context: seen}); err != nil {
+				wantError(c, "the write", err, causal.ErrLacksStable)
+			} else {
+				away.Want(wagon, "scrapped")
+			}
+		})
+	})
+}
+
+func TestARetryIsNotMadeAgainOnAFoundingFolderThatIsInstalledTwice(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Known13b", `"job/17" at a is \["booked" "booked"\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			c.Rounds(10)
+			isolate(c, a)
+			_, err := keyedWrite(c, a, "17", []byte("booked"))
+			c.Must(err)
+			folder := a.SetAside()
+			a.Wipe()
+			c.Must(datadir.FoundLocal(a.Disk.FS(), sim.DataDir))
+			c.Heal()
+			a.Start()
+			c.Converge()
+			if _, err = keyedWrite(c, a, "17", []byte("booked")); err != nil {
+				wantError(c, "the retry", err, replica.ErrOutcomeUnknown)
+			}
+			a.Salvage(folder)
+			a.Want("job/17", "booked")
+		})
+	})
+}
+
+func TestAFolderThatIsSalvagedByForceOnBothSidesOfACutIsEnteredOnce(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Known16b", `"wagon/7" at a is \["x" "x"\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			folder := strand(c, func(a *sim.Member) { a.Put(wagon, "x", causal.Context{}) })
+			isolate(c, c.Members[0])
+			for _, m := range c.Members {
+				req := m.Bring(folder)
+				req.Force = true
+				m.SalvageAs(req)
+			}
+			c.Heal()
+			c.Converge()
+			c.Members[0].Want(wagon, "x")
+		})
+	})
+}
+
+func TestABackupThatHoldsAPeersUnknownOriginDoesNotStopThatPeer(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Ops7b", `the sound member has stopped`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			b.Put("spread", "x", causal.Context{})
+			c.Converge()
+			isolate(c, a)
+			restartAndAwait(c, a)
+			a.Put(wagon, "only in the backup", causal.Context{})
+			backup := a.Backup()
+			a.Wipe()
+			c.Heal()
+			a.Start()
+			c.Converge()
+			b.Restore(backup)
+			b.Start()
+			c.Rounds(3 * sim.ConvergeRounds)
+			check(c, a.Node().Ready(), "the sound member has stopped")
+			c.Converge()
+			a.Want(wagon, "only in the backup")
+		})
+	})
+}
+
+func TestAFullMemberThatIsFarBehindDoesNotDenyThatAPeerHasAGoodCopy(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Known15b", `it says no_good_copy, though b is sound`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			stock(c)
+			a.Disk.SetCapacity(a.Disk.Used() * 8 / 7)
+			c.Rounds(5)
+			a.Disk.SetCapacity(a.Disk.Used()*8/7 - 1<<10)
+			fill(b, stocked, stocked)
+			c.Rounds(5)
+			check(c, has(a, "disk_full") && !c.Level(), "it is not full and behind")
+			rotAt(a, 50)
+			scrub(c, a)
+			for range 3 * sim.ConvergeRounds {
+				c.Rounds(1)
+				check(c, !has(a, "no_good_copy"), "it says no_good_copy, though b is sound")
+			}
+			a.Disk.SetCapacity(4 * b.Disk.Used())
+			c.Await("the repair", 3*sim.ConvergeRounds, func() bool { return sound(a) })
+		})
+	})
+}
+
+func TestAMemberStartsThoughOneOfItsSmallFilesHasABadInode(t *testing.T) {
+	t.Parallel()
+	for _, file := range []string{"standing.json", "store/MANIFEST"} {
+		t.Run(path.Base(file), func(t *testing.T) {
+			bugtest.ExpectFailure(t, "Disk11b", `start a: .*bad message`, func(t *testing.T) {
+				sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+					a := c.Members[0]
+					a.Put(wagon, "x", causal.Context{})
+					settle(c)
+					c.Must(a.Stop())
+					a.Disk.SpoilInode(path.Join(sim.DataDir, file))
+					a.Start()
+					c.Converge()
+					a.Want(wagon, "x")
+				})
+			})
+		})
+	}
+}
