@@ -6,7 +6,7 @@
 
 **Cause.** The time of the last read was only in memory.
 
-**Fix.** The empty file `feed-has-readers` exists while the feed is read, and a start that finds it counts as a read. Counting every start as one needs no file, but would keep the stable log of every member for a minute, on a full disk too.
+**Fix.** The empty file `feed-idle` exists while nobody reads the feed, and a start that lacks it counts as a read. Counting every start as one needs no file, but would keep the stable log of every member for a minute, on a full disk too.
 
 **Test.** `TestARestartKeepsStableEditsOnlyIfTheFeedWasBeingRead`.
 

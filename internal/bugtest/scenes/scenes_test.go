@@ -38,7 +38,7 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(dir)
 	programs["DEPOT"] = sync.OnceValues(func() (string, error) { return cluster.Build(context.Background(), dir) })
-	for variable, commit := range map[string]string{"DEPOT_1_0": "12efe16", "DEPOT_1_1": "884e4637"} {
+	for variable, commit := range map[string]string{"DEPOT_1_0": "12efe16", "DEPOT_1_1": "884e4637", "DEPOT_2_0": "55192c84"} {
 		programs[variable] = sync.OnceValues(func() (string, error) { return cluster.BuildRelease(context.Background(), dir, commit) })
 	}
 	m.Run()
@@ -122,7 +122,7 @@ func programsFor(t *testing.T, scene string) (variables []string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	upgrades := regexp.MustCompile(`ops_rig|DEPOT_1_`).Match(source)
+	upgrades := regexp.MustCompile(`ops_rig|DEPOT_\d`).Match(source)
 	for variable, build := range programs {
 		if variable == "DEPOT" || upgrades {
 			program, err := build()

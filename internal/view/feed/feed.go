@@ -38,7 +38,7 @@ type Feed struct {
 
 // New returns a feed that has the log keep edits for some time, within its limit.
 func New(eng *engine.Engine, db *kv.DB, keep time.Duration) *Feed {
-	return &Feed{repeats: &repeats{mu: signal.NewMutex(), streams: map[causal.Origin]made{}}, eng: eng, db: db, keep: keep, readers: loadReaders(eng.Volume(), eng.Options().Dir)}
+	return &Feed{repeats: &repeats{mu: signal.NewMutex(), streams: map[causal.Origin]made{}}, eng: eng, db: db, keep: keep, readers: loadReaders(eng.Volume(), eng.Options().Dir, eng.Options().Used)}
 }
 
 // A Position is the place after an entry of the log. An entry is one batch.

@@ -14,44 +14,45 @@ const (
 	readerKeep = time.Minute
 	// keepMarks is how finely the time for which edits are kept is divided.
 	keepMarks = 64
-	// readersFile is an empty file in the data folder, which exists while somebody reads the feed.
-	readersFile = "feed-has-readers"
+	// idleFile is an empty file in the data folder, which exists while nobody reads the feed.
+	idleFile = "feed-idle"
 )
 
-// readers knows whether the feed has been read within readerKeep. If it had been when the replica stopped, the next start counts as a read.
+// readers knows whether the feed has been read within readerKeep. A start on a used folder counts as a read, unless it finds the idleFile.
 type readers struct {
 	files vfs.FS
 	path  string
 
 	mu     sync.Mutex
 	readAt time.Time
-	saved  bool // the file exists
+	idle   bool // the file exists
 }
 
-func loadReaders(files vfs.FS, dir string) *readers {
-	r := &readers{files: disk.Impatient(files), path: files.PathJoin(dir, readersFile)}
-	if r.saved = disk.Exists(files, r.path); r.saved {
+func loadReaders(files vfs.FS, dir string, used bool) *readers {
+	r := &readers{files: disk.Impatient(files), path: files.PathJoin(dir, idleFile)}
+	if r.idle = disk.Exists(files, r.path); used && !r.idle {
 		r.readAt = time.Now()
 	}
+	r.present(time.Now())
 	return r
 }
 
-// note is told of each read. A disk that takes no writes still serves the feed, and the next read tries to save the file again.
+// note is told of each read. A disk that takes no writes still serves the feed, and the next read tries to remove the file again.
 func (r *readers) note() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.readAt = time.Now()
-	r.saved = r.saved || disk.WriteFile(r.files, r.path, nil) == nil
+	r.idle = r.idle && disk.RemoveAll(r.files, r.path) != nil
 }
 
-// present reports whether the feed is being read, and removes the file once it is not.
+// present reports whether the feed is being read, and makes the file once it is not.
 func (r *readers) present(now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if now.Sub(r.readAt) < readerKeep {
 		return true
 	}
-	r.saved = r.saved && disk.RemoveAll(r.files, r.path) != nil
+	r.idle = r.idle || disk.WriteFile(r.files, r.path, nil) == nil
 	return false
 }
 
