@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/cli/display"
 	"depotledger.example/depot/internal/cli/exit"
@@ -37,17 +35,31 @@ func (*memberRemoveCmd) Help() string {
 }
 
 func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
-	remove := c.remove
-	if c.Force {
-		remove = c.force
+	listed, err := depot.Members(ctx)
+	if err != nil {
+		return err
 	}
-	err := remove(ctx, t, depot)
-	if errors.Is(err, client.ErrNotFound) {
+	m, err := c.meant(listed)
+	if err != nil {
+		return err
+	}
+	if c.Force && m.State == unlisted {
+		if err := depot.AddMember(ctx, m.Name, m.ID, m.Address); err != nil {
+			return fmt.Errorf("%s cannot be declared here, so ask a member that lists it: %w", exactName(m), err)
+		}
+	}
+	if err := c.remove(ctx, t, depot, m); errors.Is(err, client.ErrNotFound) {
 		return noMember(c.Name)
 	} else if err != nil {
 		return err
 	}
+	if m.State == "removed" {
+		t.Notef("%s had been removed before. If you mean a later member of that name, ask a member that lists it.", exactName(m))
+	}
 	if c.Force {
+		if err := c.tellFolders(t, m); err != nil {
+			return fmt.Errorf("%s has been removed, but that is not noted in the other members' folders: %w", c.Name, err)
+		}
 		t.Notef("Any edit that %s accepted and had not passed on is stranded on its disk. "+
 			"If it is started with --accept-stale-data, depot export can read its copy.", c.Name)
 	} else {
@@ -60,84 +72,25 @@ func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal.Terminal, depot *
 	return nil
 }
 
-// force also notes the removal in the identities on this machine. A disk that is rebuilt from one could otherwise copy the removed member before it had heard.
-func (c *memberRemoveCmd) force(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
-	before, err := depot.Members(ctx)
-	if err != nil {
-		return err
-	}
-	err = c.remove(ctx, t, depot)
-	if m, found := c.unlisted(before); found && (err == nil || errors.Is(err, client.ErrNotFound)) {
-		err = c.removeUnlisted(ctx, t, depot, m)
-	}
-	if err != nil {
-		return err
-	}
-	if err := c.tellFolders(ctx, t, depot, before); err != nil {
-		return fmt.Errorf("%s has been removed, but that is not noted in the other members' folders: %w", c.Name, err)
-	}
-	return nil
-}
-
-// tellFolders is given the members from before the removal, since several may have had the name.
-func (c *memberRemoveCmd) tellFolders(ctx context.Context, t *terminal.Terminal, depot *client.Client, before []client.Member) error {
-	after, err := depot.Members(ctx)
-	if err != nil {
-		return err
-	}
-	named := slices.DeleteFunc(after, func(m client.Member) bool { return m.State != "removed" || c.Name != m.Name && c.Name != exactName(m) })
-	if len(named) == 0 {
-		return errors.New("it is not listed as removed")
-	}
-	banned := slices.DeleteFunc(slices.Clone(named), func(m client.Member) bool {
-		return slices.ContainsFunc(before, func(was client.Member) bool { return was.ID == m.ID && was.State == "removed" })
-	})
-	if len(banned) == 0 {
-		banned = named[len(named)-1:] // as the roster chooses among removed namesakes
-		t.Notef("%s had been removed before. If you mean a later member of that name, ask a member that lists it.", exactName(banned[0]))
-	}
+// tellFolders notes a forced removal in the identities on this machine. A disk that is rebuilt from one could otherwise copy the removed member before it had heard.
+func (c *memberRemoveCmd) tellFolders(t *terminal.Terminal, m client.Member) error {
 	authority, lock, noFolder := c.LoadToChange()
 	if noFolder == nil {
 		defer lock.Close()
 	}
 	// The folder may be another cluster's, in which the same ID is a sound member's. With no token given, its authority signed these calls.
 	given := strings.TrimSpace(c.Token)
-	ours := noFolder == nil && (given == "" || authority.HasSigned(given))
-	for _, m := range banned {
-		if !ours {
-			t.Notef("A member with a new disk could still copy %s. To stop that, run this where the cluster's folder is, with no token: depot member remove %s --force --cluster DIR", m.Name, exactName(m))
-		} else if err := authority.Ban(c.Cluster, roster.Member{ID: causal.MemberID(m.ID), Name: m.Name, Address: m.Address}); err != nil {
-			return err
-		}
+	if noFolder == nil && (given == "" || authority.HasSigned(given)) {
+		return authority.Ban(c.Cluster, roster.Member{ID: causal.MemberID(m.ID), Name: m.Name, Address: m.Address})
 	}
+	t.Notef("A member with a new disk could still copy %s. To stop that, run this where the cluster's folder is, with no token: depot member remove %s --force --cluster DIR", m.Name, exactName(m))
 	return nil
 }
 
-func exactName(m client.Member) string { return fmt.Sprint(m.Name, "@", m.ID) }
-
-// unlisted returns the member whose identity has the name here, if the member that is asked does not know it. Its admission may have
-// been lost with a disk, or be beyond a cut. The name would then mean nobody there, or an earlier member.
-func (c *memberRemoveCmd) unlisted(listed []client.Member) (_ roster.Member, found bool) {
-	issued, err := identity.Load(c.Member(c.Name).Identity())
-	if err != nil || issued.Self().Name != c.Name { // a path such as "hull/" leads to an identity too
-		return roster.Member{}, false
-	}
-	m := issued.Self()
-	return m, !slices.ContainsFunc(listed, func(other client.Member) bool { return other.ID == uint32(m.ID) })
-}
-
-// removeUnlisted declares a member, and removes it.
-func (c *memberRemoveCmd) removeUnlisted(ctx context.Context, t *terminal.Terminal, depot *client.Client, m roster.Member) error {
-	if err := depot.AddMember(ctx, m.Name, uint32(m.ID), m.Address); err != nil {
-		return fmt.Errorf("declare %s: %w", m.Name, err)
-	}
-	return c.remove(ctx, t, depot)
-}
-
-func (c *memberRemoveCmd) remove(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+func (c *memberRemoveCmd) remove(ctx context.Context, t *terminal.Terminal, depot *client.Client, m client.Member) error {
 	giveUp := time.After(c.Wait)
 	for first := true; ; first = false {
-		if removed, err := depot.RemoveMember(ctx, c.Name, c.Force); removed || err != nil {
+		if removed, err := depot.RemoveMember(ctx, exactName(m), c.Force); removed || err != nil {
 			return err
 		}
 		if first {

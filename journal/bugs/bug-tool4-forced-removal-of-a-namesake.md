@@ -6,7 +6,7 @@
 
 **Cause.** The command looked at the identity in the operator's folder only if the name was unknown.
 
-**Fix.** It declares and removes that member whenever its ID is not listed. If it removes nobody new, it says which member it found.
+**Fix.** It refuses the name, and asks for `NAME@ID`. The first fix removed that member whenever its ID was not listed, which caused [Member1](bug-member1-forced-removal-of-a-replacement.md). If it removes nobody new, it says which member it found.
 
 **Test.** `cmd/depot/testdata/removed_namesake.txtar`.
 
