@@ -8,7 +8,7 @@
 
 **Fix.** A sender is given up only after a call that began and failed while others were answering. A window of speed begins afresh once a cut is over (`delta/line.go`). A call dials first while the link is silent.
 
-**Test.** `TestShortCutsOfItsOwnLineCostAMemberBehindNATNoneOfItsResync` and `TestACallDoesNotBeginByWaitingOnASilentLink`.
+**Test.** `TestShortCutsOfItsOwnLineCostAMemberBehindNATNoneOfItsResync`, `TestAResyncBehindNATGoesOnThoughAnotherLinkReturnsBeforeItsSenders` and `TestACallDoesNotBeginByWaitingOnASilentLink`.
 
 **Cost.** None measured.
 

@@ -42,6 +42,27 @@ func TestShortCutsOfItsOwnLineCostAMemberBehindNATNoneOfItsResync(t *testing.T) 
 		c.Net.ShareDownlink(hidden, []*sim.Member{a, b}, 16<<10)
 		hidden.Wipe()
 		hidden.Start()
+		for cut := 5 * c.Config.Round; cut < 10*c.Config.Round; cut += c.Config.Round / 4 {
+			c.Rounds(8)
+			c.Partition(hidden)
+			c.Sleep(cut)
+			c.Heal()
+		}
+		c.Rounds(8)
+		check(c, hidden.Status().CatchUp != nil && !c.Said("gave up a state delta"), "it began again, or ended too soon")
+	})
+}
+
+func TestAResyncBehindNATGoesOnThoughAnotherLinkReturnsBeforeItsSenders(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, hidden := abc(c)
+		fill(a, 0, 20_000)
+		settle(c)
+		c.Net.SetUncallable(hidden, true)
+		c.Net.ShareDownlink(hidden, []*sim.Member{a, b}, 16<<10)
+		hidden.Wipe()
+		hidden.Start()
 		for cut := 5 * c.Config.Round; cut < 8*c.Config.Round; cut += c.Config.Round / 2 {
 			c.Rounds(8)
 			other := a
