@@ -28,6 +28,8 @@ type dialer struct {
 	issued map[causal.MemberID]bool
 	// awaited is the one stranger whose call may be overdue, or zero. A search would otherwise leave one to each member that is cut off.
 	awaited causal.MemberID
+	// receivedBefore is Traffic.Lasting at the start of this incarnation.
+	receivedBefore uint64
 }
 
 // dial starts a link to a member, unless that is already under way. It needs mu.
@@ -46,7 +48,7 @@ func (g *Gossip) dial(to causal.MemberID) {
 		dialing, stop := context.WithCancel(g.ctx)
 		dialed := sync.OnceFunc(func() { stop(); g.change(func() { g.dialer.end(to) }) })
 		defer dialed()
-		call := &linkCall{g: g, to: to, receivedBefore: g.Endpoint.Traffic.Received.Load()}
+		call := &linkCall{g: g, to: to}
 		defer call.end()
 		conn, err := g.connector.Dial(g.ctx, to, &transport.Caller{Connected: call.connected, Overdue: call.overdue})
 		hangUp := func() {}
@@ -93,8 +95,6 @@ func (d *dialer) end(to causal.MemberID) {
 type linkCall struct {
 	g  *Gossip
 	to causal.MemberID
-	// receivedBefore is what had come from all peers when it began.
-	receivedBefore uint64
 	// greeted, if set, ends a start's wait for it.
 	greeted atomic.Pointer[func()]
 	traffic atomic.Pointer[transport.Traffic] // once it has connected
@@ -129,7 +129,7 @@ func (c *linkCall) overdue() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	answered := traffic != nil && traffic.Received.Load() > 0
-	queued := len(g.links) == 0 && g.Endpoint.Traffic.Received.Load() > c.receivedBefore // behind other handshakes
+	queued := len(g.links) == 0 && g.Endpoint.Traffic.Lasting() > g.dialer.receivedBefore // behind other handshakes
 	if c.slow.Store(answered || queued); !c.slow.Load() {
 		c.endGreeting()
 	}

@@ -157,6 +157,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	})
 	g.change(func() {
 		g.setRoster(g.Replica.Roster())
+		g.dialer.receivedBefore = g.Endpoint.Traffic.Lasting()
 		g.Greeting = nodestate.NewGreeting(g.ctx, g.core.Neighbours(), linkSteps*g.Endpoint.Timeout)
 	})
 	g.workers.Go(func() { g.connector.Serve(g.ctx, ln, g.answer) })

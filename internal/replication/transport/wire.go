@@ -37,7 +37,17 @@ func (s *strain) felt() bool {
 }
 
 // Traffic counts bytes on the wire, encryption included.
-type Traffic struct{ Sent, Received atomic.Uint64 }
+type Traffic struct {
+	Sent, Received atomic.Uint64
+	// brief is the part of Received that came on connections which were closed within half a timeout.
+	brief atomic.Uint64
+}
+
+// Lasting is Received without the calls that were soon over, which are no sign of a slow line. It falls when such a call ends.
+func (t *Traffic) Lasting() uint64 {
+	brief := t.brief.Load() // first, so that Received includes it
+	return t.Received.Load() - brief
+}
 
 // A wire is a socket that counts its bytes, and fails if it stands still.
 type wire struct {
@@ -210,6 +220,9 @@ func (w *wire) wroteAt() time.Time { return w.opened.Add(time.Duration(w.wrote.L
 func (w *wire) Close() error {
 	if w.closed.Swap(true) {
 		return net.ErrClosed
+	}
+	if time.Since(w.opened) < w.timeout/2 {
+		w.total.brief.Add(w.own.Received.Load())
 	}
 	if w.uplink.remove(w); w.leaveRemains() {
 		return nil

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
@@ -64,6 +65,29 @@ func TestAnOldImageWaitsForAnAnswerThatIsArrivingSlowly(t *testing.T) {
 			check(c, !a.Node().Ready(), "at %d bytes a second it answers from the old image", rate)
 		})
 	}
+}
+
+func TestARemovedMembersCallsDoNotProlongARestartsWait(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, silent, removed := abc(c)
+		settle(c)
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, removed, false))
+		c.Converge(a, silent)
+		c.Net.SetMute(silent, true)
+		for down := range 10 {
+			c.Must(a.Stop())
+			c.Rounds(down)
+			c.Net.Mend(a, silent)
+			began := time.Now()
+			a.Start()
+			c.Sleep(5 * sim.Delay / 2) // its own call is taken, and the neighbour's brings nothing
+			c.Net.Cut(a, silent)
+			a.Node().AwaitGreeting()
+			// A call that is under way after five rounds may be a slow one, until the next look.
+			check(c, a.Node().Ready() && time.Since(began) <= 7*c.Config.Round+4*sim.Delay, "after %d rounds down it answered in %v", down, time.Since(began))
+		}
+	})
 }
 
 func TestALoneFounderThatWasInstalledFromACopyTrims(t *testing.T) {
