@@ -78,7 +78,7 @@ func (n *Node) AddMember(ctx context.Context, m roster.Member) error {
 	if err := admitAll(ctx, r, members.Unrecorded()); err != nil {
 		return err
 	}
-	return r.Membership().Declare(ctx, roster.Fact{Admitted: &m, Joins: true})
+	return r.Membership().Declare(ctx, roster.Fact{Admitted: &m, Joins: true, Rank: len(members.All())})
 }
 
 func admitAll(ctx context.Context, r *replica.Replica, members []roster.Member) error {

@@ -133,7 +133,7 @@ func newNonce() uint64 {
 }
 
 // ErrExcusesMajority refuses an excuse after which this member's next disk could pass for a new member's.
-var ErrExcusesMajority = errors.New("a member that may never have answered cannot do without a majority of the others, since they must record its first answer: bring more of them within reach")
+var ErrExcusesMajority = errors.New("a member that may never have answered cannot do without a majority of the others, or of those added before it, since they must record its first answer: bring more of them within reach")
 
 // Excuse lets the wait of a stale disk end without word from some members.
 func (g *Gossip) Excuse(members []causal.MemberID) error {
@@ -143,7 +143,7 @@ func (g *Gossip) Excuse(members []causal.MemberID) error {
 		return nil
 	}
 	excused := slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.trust.excused, members))))
-	if _, allowed := g.trust.poll.Excusing(excused, g.witnesses(g.rounds.clock)); !allowed {
+	if _, allowed := g.trust.poll.Excusing(excused, g.witnesses(g.rounds.clock), g.roster.JoinedSince(g.self)); !allowed {
 		return ErrExcusesMajority
 	}
 	g.trust.excused = excused
@@ -201,7 +201,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 		e.LacksOwn = e.LacksOwn || !clock.CoversAll(p.Ahead.OfMember(g.self))
 	}
 	e.Witnesses = g.witnesses(clock)
-	e.Poll, _ = e.Poll.Excusing(g.trust.excused, e.Witnesses) // an excuse may have come before the records that show a debut
+	e.Poll, _ = e.Poll.Excusing(g.trust.excused, e.Witnesses, g.roster.JoinedSince(g.self)) // an excuse may have come before the records that show a debut
 	g.trust.poll = e.Poll
 	after := before
 	if after.Review(e); after.Whole() {

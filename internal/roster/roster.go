@@ -52,6 +52,8 @@ type Fact struct {
 	Owing causal.MemberID `json:"owing,omitempty"`
 	// Joins says that the member which is Admitted has only now been given its identity.
 	Joins bool `json:"joins,omitempty"`
+	// Rank counts the members that there had been before one that Joins. Admissions by release 2.0 and earlier lack it.
+	Rank int `json:"rank,omitempty"`
 	// Who is the member that is Removed, for those whose identities were listed without it. Removals by release 1.x lack it.
 	Who *Member `json:"who,omitempty"`
 	// Attempt counts how often an operator had reopened the subject's removal. A Leaving with a
@@ -138,6 +140,7 @@ type Roster struct {
 	anchored   map[causal.MemberID]bool
 	members    []Member
 	joined     []causal.MemberID
+	ranks      map[causal.MemberID]int // of those that have joined
 	salvages   []*Salvage
 	epoch      causal.Epoch
 }
@@ -155,6 +158,7 @@ func New(founders []Member, values [][]byte) *Roster {
 	r := &Roster{
 		all: map[causal.MemberID]Member{}, recorded: map[causal.MemberID]bool{}, departures: map[causal.MemberID]departure{},
 		revoked: map[string]bool{}, moves: map[causal.MemberID]Move{}, successors: map[causal.MemberID][]Member{}, anchored: map[causal.MemberID]bool{},
+		ranks: map[causal.MemberID]int{},
 	}
 	for _, m := range founders {
 		r.all[m.ID] = m
@@ -182,6 +186,7 @@ func (r *Roster) learn(f Fact) {
 	case f.Admitted != nil:
 		if f.Joins {
 			r.joined = append(r.joined, f.Admitted.ID)
+			r.ranks[f.Admitted.ID] = f.Rank
 		}
 		if r.recorded[f.Admitted.ID] = true; f.Admitted.Address != "" || r.all[f.Admitted.ID].Address == "" { // a caller may be listed with none
 			r.all[f.Admitted.ID] = *f.Admitted
@@ -232,6 +237,16 @@ func (r *Roster) Members() []Member { return r.members }
 
 // Joined returns those of the Members that an operator has added to the running cluster. The caller must not change the slice.
 func (r *Roster) Joined() []causal.MemberID { return r.joined }
+
+// JoinedSince returns the members, removed or not, that may be unknown to one which has heard of a member's admission.
+func (r *Roster) JoinedSince(id causal.MemberID) (later []causal.MemberID) {
+	for other, rank := range r.ranks {
+		if other != id && rank > 0 && rank >= r.ranks[id] {
+			later = append(later, other)
+		}
+	}
+	return later
+}
 
 // All returns every member there has ever been, in ID order.
 func (r *Roster) All() []Member {

@@ -203,9 +203,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead26: A revocation waited for an edge's comparison](bug-lead26-revocation-behind-records.md) | 2027-01-09 | Fixed |
 | [Lead27: A slow line hid how far a member was behind](bug-lead27-slow-line-hides-lag.md) | 2027-01-09 | Fixed |
 | [Lead28: Equal values were refused as too many conflicts](bug-lead28-equal-values.md) | 2027-01-09 | Fixed |
+| [Member1: A forced removal also removed the replacement of the same name](bug-member1-forced-removal-of-a-replacement.md) | 2027-01-09 | Fixed |
+| [Member2: A removed member's calls tripled a restart's wait](bug-member2-refused-calls-prolong-a-start.md) | 2027-01-09 | Fixed |
+| [Member3: No `Depot-Behind` beyond a neighbour's slow line](bug-member3-behind-a-neighbours-slow-line.md) | 2027-01-09 | Open |
 | [Member4: A forced removal was noted in another cluster's folder](bug-member4-ban-in-another-cluster.md) | 2027-01-09 | Fixed |
 | [Member5: Forced removals that ran at once corrupted identities](bug-member5-removals-at-once.md) | 2027-01-09 | Fixed |
 | [Member6: Contexts were refused during a rolling upgrade](bug-member6-contexts-in-a-rolling-upgrade.md) | 2027-01-09 | Fixed |
+| [Member7: A second newcomer let an excused disk pass for new](bug-member7-later-newcomer-as-a-witness.md) | 2027-01-09 | Fixed |
+| [Member8: An unforced removal found an earlier member of the same name](bug-member8-unforced-removal-of-a-namesake.md) | 2027-01-09 | Fixed |
 | [Merge1: An edge's export of orphans had fields that nobody wrote](bug-merge1-placeholders-in-orphans.md) | 2027-01-09 | Fixed |
 | [Merge2: A nameless token's idempotency key swallowed another's write](bug-merge2-nameless-tokens.md) | 2027-01-09 | Fixed |
 | [Merge3: A salvage removed a field that no salvaged write named](bug-merge3-repeated-cut.md) | 2027-01-09 | Fixed |

@@ -29,14 +29,21 @@ type Poll struct {
 
 // Excusing returns the poll without some members. If it is a debut before so many witnesses, it is
 // left as it is rather than have a majority with no record of that, who would take the next disk for a new one.
-func (p Poll) Excusing(members []causal.MemberID, witnesses int) (_ Poll, allowed bool) {
-	without := func(ids []causal.MemberID) []causal.MemberID {
-		return slices.DeleteFunc(slices.Clone(ids), func(id causal.MemberID) bool { return slices.Contains(members, id) })
+// That disk may count only the witnesses that the excused know of, so the same must hold without those that joined later.
+func (p Poll) Excusing(members []causal.MemberID, witnesses int, later []causal.MemberID) (_ Poll, allowed bool) {
+	without := func(ids, some []causal.MemberID) []causal.MemberID {
+		return slices.DeleteFunc(slices.Clone(ids), func(id causal.MemberID) bool { return slices.Contains(some, id) })
 	}
 	rest := p
-	rest.Unheard, rest.Ahead = without(p.Unheard), without(p.Ahead)
-	if unheard := len(p.Unheard) - len(rest.Unheard); witnesses > 0 && 2*(unheard+p.Unrecorded) > witnesses {
-		return p, false
+	rest.Unheard, rest.Ahead = without(p.Unheard, members), without(p.Ahead, members)
+	if witnesses == 0 || len(members) == 0 {
+		return rest, true
+	}
+	unheard := without(p.Unheard, rest.Unheard)
+	for _, unknown := range [][]causal.MemberID{nil, later} {
+		if 2*(len(without(unheard, unknown))+p.Unrecorded) > witnesses-len(unknown) {
+			return p, false
+		}
 	}
 	return rest, true
 }

@@ -168,6 +168,28 @@ func TestAReplacedDiskNamesWhomItAwaitsAndAnswersOnceTheyAreExcused(t *testing.T
 	})
 }
 
+// The two that are cut off know of three witnesses only, so their word would make the joiner's next disk a new one.
+func TestALaterNewcomerDoesNotMakeUpTheMajorityThatAnExcuseNeeds(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		sponsor, b, d := abc(c)
+		settle(c)
+		joiner, later := c.Recruit(), c.Recruit()
+		c.Must(sponsor.Node().AddMember(c.T.Context(), joiner.Member))
+		c.Converge()
+		c.Partition(b, d)
+		c.Net.Cut(b, d)
+		c.Must(sponsor.Node().AddMember(c.T.Context(), later.Member))
+		later.Start()
+		joiner.Start()
+		c.Must(joiner.Node().Excuse([]string{b.Name, d.Name}))
+		staysSyncing(c, joiner)
+		check(c, joiner.Node().Excuse([]string{b.Name, d.Name}) != nil, "the operator is not told")
+		c.Net.Mend(joiner, b)
+		c.Await("it to answer", sim.ConvergeRounds, joiner.Node().Ready)
+	})
+}
+
 // The first excuse comes before the copy that shows the member to be new.
 func TestNoExcuseLetsANewMemberAnswerWithoutAMajority(t *testing.T) {
 	t.Parallel()
