@@ -12,7 +12,8 @@ import (
 
 // A context must fit in an HTTP header, whatever has been banned. So it spells out only its first bans. It has hashes for the paths
 // of the next, which a write matches with the paths that it meets. Of any others it says only which versions they choose.
-// Such bans are abridged. They are only ever in contexts, and come last, since a JSON Pointer begins with a slash.
+// Such bans are abridged. They come last, since a JSON Pointer begins with a slash. Their paths are ASCII,
+// because a delete at a member of release 2.0 copies them into its record, and tablets read paths as text.
 const (
 	// hashedBanBytesMax has room for every field of a document.
 	spelledBanBytesMax, hashedBanBytesMax = 128 << 10, 52 << 10
@@ -21,11 +22,11 @@ const (
 	unknownPath = "~"
 	// A hashed path goes on with a byte that keeps the bans of one selection together, and then the hash.
 	hashedPathBytes = len(unknownPath) + 1 + pathHashBytes
-	pathHashBytes   = 7
+	pathHashBytes   = 8
 )
 
 func pathHash(path string) string {
-	return string(codec.AppendFixed(nil, xxhash.Sum64String(path))[:pathHashBytes])
+	return string(codec.AppendFixed(nil, xxhash.Sum64String(path)&0x7f7f7f7f7f7f7f7f))
 }
 
 // spelled returns the bans that are not abridged.
@@ -43,7 +44,7 @@ func (bans Bans) abridged() Bans {
 	rest, group := slices.Clone(bans[len(spelled):]), byte(0)
 	for i := range rest {
 		if i > 0 && !rest[i].equal(rest[i-1].Selection) {
-			group++
+			group = (group + 1) & 0x7f
 		}
 		if b := &rest[i]; !strings.HasPrefix(b.Path, unknownPath) {
 			b.Path = unknownPath + string([]byte{group}) + pathHash(b.Path)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -68,5 +69,20 @@ func TestEqualValuesDoNotCountTowardsAFieldsLimit(t *testing.T) {
 			t.Fatalf("patch %d: %v", i, err)
 		}
 		d.write(patch, old)
+	}
+}
+
+// A delete at a member of release 2.0 stores all its context's bans, and a tablet refuses a path that is not UTF-8.
+func TestTheHashedPathsOfAContextAreText(t *testing.T) {
+	york, leeds := newDepot(t, 1), newDepot(t, 2)
+	leeds.write(unlike(0, 2000, "2"), york.write(unlike(0, 2000, "1"), causal.Context{}))
+	bans := leeds.read().Bans
+	for _, b := range bans {
+		if !utf8.ValidString(b.Path) {
+			t.Fatalf("a ban has the path %q", b.Path)
+		}
+	}
+	if !bans.Abridged() {
+		t.Error("no path is hashed")
 	}
 }

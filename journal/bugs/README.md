@@ -218,6 +218,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Merge5: The retry of a write that was made got a sure refusal](bug-merge5-retry-under-another-name.md) | 2027-01-09 | Fixed |
 | [Merge6: The lag of conflicts was too small at the first start on a folder of 2.0](bug-merge6-lag-after-the-upgrade.md) | 2027-01-09 | Fixed |
 | [Merge8: The upgrade's restart forgot that the feed was being read](bug-merge8-upgrade-forgets-readers.md) | 2027-01-09 | Fixed |
+| [Merge9: Hashed bans that release 2.0 had stored stopped a tablet](bug-merge9-hashed-paths.md) | 2027-01-09 | Fixed |
 | [Net1: A removed member said that its disk may go while it held the only copy](bug-net1-removed-member-holds-the-only-copy.md) | 2027-01-09 | Fixed |
 | [Net2: A returning pair dropped `Depot-Behind` too soon](bug-net2-pair-drops-depot-behind.md) | 2027-01-09 | Fixed |
 | [Net3: A removed member was `ready`](bug-net3-removed-member-is-ready.md) | 2027-01-09 | Fixed |

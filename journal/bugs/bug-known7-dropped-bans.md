@@ -6,7 +6,7 @@
 
 **Cause.** A context left out the bans that it had no room for, and did not say so.
 
-**Fix.** Past 128 kB a context has a 7-byte hash for each ban's path, with room for every field of a document. A write matches those with the paths of its patch and its document. Beyond that it keeps only which versions the rest choose, and a write over a live part of one of those gets 428. The hashes are ordinary bans at paths that no field has, so release 2.0 ignores them.
+**Fix.** Past 128 kB a context has a 56-bit hash for each ban's path, with room for every field of a document. A write matches those with the paths of its patch and its document. Beyond that it keeps only which versions the rest choose, and a write over a live part of one of those gets 428. The hashes are ordinary bans at paths that no field has, so release 2.0 ignores them.
 
 **Test.** `TestAContextCarriesTheBansOfEveryFieldOfADocument`, and `TestAContextWithMoreBansThanHashesIsRefusedOnlyOverWhatTheyMayTake`.
 
