@@ -49,6 +49,7 @@ type losses struct {
 	pretends   map[*sim.Member]bool // its disk has said that it synced a write which it had not
 	wipes      int
 	overridden []*sim.Member
+	stable     causal.Clock // by the watermarks of the members that have given contexts
 }
 
 type written struct {
@@ -115,7 +116,7 @@ func (l *losses) request(m *sim.Member) {
 			}
 			l.wantOwnWrites(m, v)
 			v.context = item.Context
-			l.views = append(l.views, v)
+			l.hold(m, v)
 		}
 		return
 	}
@@ -131,7 +132,9 @@ func (l *losses) request(m *sim.Member) {
 	w.request, w.wipes = replica.Request{Ops: []replica.Op{op}, IdempotencyKey: fmt.Sprint(len(l.writes))}, l.wipes
 	first := w.request
 	first.FirstAttempt = true
-	ahead := slices.ContainsFunc(slices.Concat(v.context.Needs, v.context.Witnesses), func(need causal.Dot) bool { return !m.Clock().Covers(need) })
+	ahead := slices.ContainsFunc(slices.Concat(v.context.Needs, v.context.Witnesses), func(need causal.Dot) bool {
+		return l.stable.Covers(need) && !m.Clock().Covers(need)
+	})
 	results, _, err := m.Node().Write(ctx, replica.Session{}, first)
 	if errors.Is(err, node.ErrSyncing) || errors.Is(err, node.ErrRemoved) && l.dismissed[m] || ahead && errors.Is(err, causal.ErrLacksStable) {
 		return
@@ -143,7 +146,16 @@ func (l *losses) request(m *sim.Member) {
 	l.Must(err)
 	w.dot = results[0].Dot
 	l.Note("%s writes %s=%q as %s, over %v", m, w.key, w.value, w.dot, w.saw)
-	l.writes, l.views = append(l.writes, w), append(l.views, view{w.key, results[0].Context, []string{w.value}})
+	l.writes = append(l.writes, w)
+	l.hold(m, view{w.key, results[0].Context, []string{w.value}})
+}
+
+// hold keeps a view that a member has just given.
+func (l *losses) hold(from *sim.Member, v view) {
+	if l.views = append(l.views, v); l.stable == nil {
+		l.stable = causal.Clock{}
+	}
+	l.stable.Join(from.Watermark())
 }
 
 // retry sends one of a member's recent writes again. It must get its first answer, or none. A disk that
