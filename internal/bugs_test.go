@@ -10,11 +10,12 @@ import (
 	"testing"
 )
 
-const knownIssues = "../docs/known-issues.md"
-
 var (
-	testName        = regexp.MustCompile(`\bTest[A-Z]\w+`)
-	expectedFailure = regexp.MustCompile(`(?s)\A(Test\w+)\(.*bugtest\.ExpectFailure\(`)
+	testName = regexp.MustCompile(`\bTest[A-Z]\w+`)
+	// These capture the name of a bug.
+	expectedFailure = regexp.MustCompile(`bugtest\.ExpectFailure\(t, "(\w+)"`)
+	openEntry       = regexp.MustCompile(`\A# (\w+): .+\n\n\S+\. Open[.,]`)
+	knownIssue      = regexp.MustCompile(`([A-Z][a-z]+\d+[a-z]?)(?:,| \|)`)
 )
 
 // testSources returns the text of every test.
@@ -33,7 +34,7 @@ func testSources(t *testing.T) (sources []byte) {
 
 func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {
 	sources := testSources(t)
-	open, replaced := read(t, knownIssues), strings.Split(string(read(t, "testdata/replaced-tests.txt")), "\n")
+	replaced := strings.Split(string(read(t, "testdata/replaced-tests.txt")), "\n")
 	bugs, _ := filepath.Glob("../journal/bugs/bug-*.md")
 	if len(bugs) == 0 {
 		t.Fatal("journal/bugs has no entries")
@@ -41,7 +42,7 @@ func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {
 	guides, _ := filepath.Glob("../docs/*.md")
 	for _, file := range slices.Concat(bugs, guides, []string{"testdata/promise-tests.txt", "../README.md"}) {
 		// The entry of a bug that has ended describes the code of its date, so it may cite a test that is listed as replaced.
-		ended := slices.Contains(bugs, file) && !bytes.Contains(open, []byte(filepath.Base(file)))
+		ended := slices.Contains(bugs, file) && !openEntry.Match(read(t, file))
 		for _, name := range testName.FindAll(read(t, file), -1) {
 			if !bytes.Contains(sources, fmt.Appendf(nil, "func %s(", name)) && !(ended && slices.Contains(replaced, string(name))) {
 				t.Errorf("%s cites %s, which does not exist", strings.TrimPrefix(file, "../"), name)
@@ -51,19 +52,30 @@ func TestTheGuidesCiteOnlyTestsThatExist(t *testing.T) {
 }
 
 func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
-	listed := testName.FindAllString(string(read(t, knownIssues)), -1)
-	var expected []string
-	for function := range strings.SplitSeq(string(testSources(t)), "\nfunc ") {
-		if match := expectedFailure.FindStringSubmatch(function); match != nil {
-			expected = append(expected, match[1])
-			if !slices.Contains(listed, match[1]) {
-				t.Errorf("%s is expected to fail, and is not among the known issues", match[1])
-			}
+	namesIn := func(text []byte, pattern *regexp.Regexp) (names []string) {
+		for _, match := range pattern.FindAllSubmatch(text, -1) {
+			names = append(names, string(match[1]))
 		}
+		return names
 	}
-	for _, name := range listed {
-		if !slices.Contains(expected, name) {
-			t.Errorf("the known issues list %s, which is not expected to fail", name)
+	_, section, _ := bytes.Cut(read(t, "../README.md"), []byte("\n## Known issues\n"))
+	listed, tested := namesIn(section, knownIssue), namesIn(testSources(t), expectedFailure)
+	scenes, _ := filepath.Glob("bugtest/scenes/testdata/open/*.py")
+	for _, scene := range scenes {
+		name, _, _ := strings.Cut(filepath.Base(scene), "-")
+		tested = append(tested, name)
+	}
+	var open []string
+	entries, _ := filepath.Glob("../journal/bugs/bug-*.md")
+	for _, entry := range entries {
+		open = append(open, namesIn(read(t, entry), openEntry)...)
+	}
+	places := map[string][]string{"a place in the README's known issues": listed, "a test that is expected to fail": tested, "an open entry in the journal": open}
+	for _, bug := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, tested, open)))) {
+		for place, names := range places {
+			if !slices.Contains(names, bug) {
+				t.Errorf("the bug %s lacks %s", bug, place)
+			}
 		}
 	}
 }

@@ -3,7 +3,7 @@
 2027-01-08. Withdrawn: the work was brought in by `f87c39c8`.
 
 **The problem.** No speed work may be merged while a known bug loses data or answers wrongly. When this work began, none was open. The checks of edges and of quarantined logs then found
-[new ones](../docs/known-issues.md), and not all were cured in time. So the work is in the history, as a merge that takes none of its content, and not in the product.
+[new ones](../README.md#known-issues), and not all were cured in time. So the work is in the history, as a merge that takes none of its content, and not in the product.
 
 **To bring it in,** once those bugs have ended:
 

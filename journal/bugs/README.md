@@ -172,6 +172,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known17b: A restored disk passes on the edits of a member that was removed by force](bug-known17b-a-restored-disk-copies-a-thief.md) | 2027-01-09 | Open |
 | [Known19: An old image answered while its slow line was connecting](bug-known19-greeting-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Known20: One flipped bit turned off a schema that had not been used](bug-known20-unused-schema-has-no-copy.md) | 2027-01-09 | Fixed |
+| [Known21: With 1,024 open files, saves hang](bug-known21-tables-take-every-descriptor.md) | 2027-01-09 | Open |
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
 | [Lead1: Setting writes aside lost a reading that was made](bug-lead1-thinned-for-values-set-aside.md) | 2027-01-09 | Fixed |
 | [Lead2: An old --remake brought back a deleted value](bug-lead2-old-remake.md) | 2027-01-09 | Fixed |
@@ -234,6 +235,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ops2b: A salvage only lists the unsent edits of a sound folder of release 1.0](bug-ops2b-format-1-taken-for-a-fork.md) | 2027-01-09 | Open |
 | [Ops3: A salvage dropped index declarations in silence](bug-ops3-salvage-drops-indexes.md) | 2027-01-09 | Fixed |
 | [Ops4: The upgrade after going back to 1.0 left every member syncing](bug-ops4-second-upgrade-waits.md) | 2027-01-09 | Open |
+| [Ops5: A write at an empty disk never spreads in a generation other than 0](bug-ops5-empty-disk-in-a-later-generation.md) | 2027-01-09 | Open |
 | [Ops6: A migration left unsent edits with one copy](bug-ops6-migrated-edit-has-one-copy.md) | 2027-01-09 | Fixed |
 | [Ops7: Restoring a backup stopped a sound peer](bug-ops7-backup-stops-a-sound-peer.md) | 2027-01-09 | Fixed |
 | [Ops7b: A backup that holds a peer's unknown origin stops that peer](bug-ops7b-backup-with-an-unknown-origin.md) | 2027-01-09 | Open |
@@ -245,6 +247,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Promise2: After a resync, a conflict with an edge's increment was not listed](bug-promise2-sweep-passes-over-a-conflict.md) | 2027-01-09 | Fixed |
 | [Promise3: An edge dropped a write that only its parent held](bug-promise3-write-held-by-one-member.md) | 2027-01-09 | Fixed |
 | [Promise4: A document that crossed the limit of entries was missed or repeated](bug-promise4-limit-of-entries-between-pages.md) | 2027-01-09 | Fixed |
+| [Promise5: A document is ordered by a value that does not match](bug-promise5-ordered-by-a-value-that-does-not-match.md) | 2027-01-09 | Open |
 | [Promise6: After a resync, a conflict that a delete had uncovered was not listed](bug-promise6-delete-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
 | [Public1: Behind the guide's nginx, a backup was cut after 1 GiB](bug-public1-a-large-backup-behind-nginx.md) | 2027-01-09 | Fixed |
 | [Public2: A large edge behind nginx never compared again](bug-public2-hashes-over-a-proxys-limit.md) | 2027-01-09 | Fixed |
@@ -462,6 +465,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tool4: A forced removal found an earlier member of the same name](bug-tool4-forced-removal-of-a-namesake.md) | 2027-01-09 | Fixed |
 | [Tool4b: Away from the cluster's folder, a forced removal succeeds though it has missed a later namesake](bug-tool4b-namesake-without-the-folder.md) | 2027-01-09 | Open |
 | [Tool5: A salvage listed a total that no member had](bug-tool5-listed-total-never-held.md) | 2027-01-09 | Fixed |
+| [Tool6: A scrub finds no damage in a damaged index](bug-tool6-scrub-skips-indexes.md) | 2027-01-09 | Open |
+| [Tool7: A salvage that is repeated across a lost disk doubles values](bug-tool7-salvage-repeated-across-a-lost-disk.md) | 2027-01-09 | Open |
 | [Transfers1: An expired member was refused again by its own slow resync](bug-transfers1-refused-by-own-resync.md) | 2027-01-05 | Fixed |
 | [Transfers2: Peers' large batches took a member past its memory](bug-transfers2-memory-of-large-batches.md) | 2027-01-05 | Fixed |
 | [Transfers3: A state delta that outgrew its offer filled the disk over and over](bug-transfers3-outgrown-offer.md) | 2027-01-05 | Fixed |

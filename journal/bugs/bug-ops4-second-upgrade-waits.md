@@ -8,7 +8,7 @@
 
 **Fix.** None in the program. The guide's steps for going back now remove the note, which avoids it.
 
-**Test.** None.
+**Test.** This bug's scene in `TestEachOpenBugStillShows`.
 
 **Cost.** None.
 
