@@ -69,7 +69,7 @@ func TestAPushThatIsRepeatedOrOutOfOrderMakesNothingTwice(t *testing.T) {
 	d := running(t)
 	increment := wire.Write{Key: document.Prefix + "q/stock", Value: []byte(`{"n":{"$inc":2}}`)}
 	edge, push := d.asEdge("quarry", "q/"), quarryPush(increment, increment, wire.Write{Key: "q/note", Value: []byte("x")})
-	for range 2 {
+	for _, push := range []wire.Push{push, push, quarryPush(increment)} { // to make the last again would take the receipt back
 		if got := edge.pushed(push); got != (wire.Pushed{Made: 3}) {
 			t.Errorf("the push was answered %+v", got)
 		}
