@@ -138,10 +138,10 @@ func (e *Edge) askPolicy(ctx context.Context, address string, known wire.Known) 
 	return said, err
 }
 
-// checkSource passes a parent from which an edge with no view may fill: it lacks none of the edge's writes that another in reach has.
+// checkSource passes a parent from which an edge whose view is missing or stale may fill: it lacks none of the edge's writes that another in reach has.
 func (p *pull) checkSource() error {
 	parents := p.e.opts.Parents
-	if p.e.state.Load().Parent != 0 || len(parents) == 1 {
+	if p.refilling = p.e.state.Load().unready() != nil; !p.refilling || len(parents) == 1 {
 		return nil
 	}
 	answers, all := make([]*wire.Policy, len(parents)), causal.Clock{}

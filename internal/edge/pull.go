@@ -36,6 +36,7 @@ type pull struct {
 	stable       causal.Clock // by stream, what the parent has said may leave the outbox
 	replaced     causal.Clock // by stream, the last of the edge's labels that a ban or an offset has named since the last commit
 	alone        bool         // the parent is the only member
+	refilling    bool         // the edge had no records to show when the pull began
 	committed    bool
 	worked       bool // some frame of records, or a commit, has been taken
 }
@@ -175,7 +176,7 @@ func (p *pull) takeReceipts(receipts []wire.Receipt) error {
 	p.e.link.endGreeting()
 	if err := p.e.makeRoom(p.ctx, receipts); err != nil {
 		return err
-	} else if p.e.state.Load().Stale && p.comparison == nil {
+	} else if p.e.state.Load().Stale && !p.refilling {
 		return errRestart
 	}
 	return nil

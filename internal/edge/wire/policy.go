@@ -16,7 +16,7 @@ type Known struct {
 	Revoked  string       `json:"revoked,omitempty"` // a RevokedDigest
 	Declared *Declared    `json:"declared,omitempty"`
 	Clock    causal.Clock `json:"clock,omitempty"` // of its view, if it would like to move to this member
-	Empty    bool         `json:"empty,omitempty"` // it has no view, and asks for its receipts
+	Empty    bool         `json:"empty,omitempty"` // its view is missing or stale, and it asks for its receipts
 }
 
 // A Policy has what an edge lacks of a member's revocations and declarations, as in a Hello.

@@ -130,3 +130,19 @@ func TestAnEdgeOnANewDiskFillsFromAParentThatHasItsWrites(t *testing.T) {
 		y.atQuarry().want(wagon, "hot axle box")
 	})
 }
+
+func TestARestoredEdgeCatchesUpFromAParentThatHasItsWrites(t *testing.T) {
+	story(t, func(y yard) {
+		y.at(y.a).put(wagon, "fit", "")
+		y.settle()
+		image := y.quarry.Disk.Image().Copied()
+		y.Partition(y.a)
+		y.quarry.MoveTo(y.b)
+		y.atQuarry().replace(wagon, "hot axle box")
+		y.awaitValue(y.c, wagon, "hot axle box")
+		y.quarry.Reach(y.a, y.b)
+		y.quarry.Restore(image)
+		y.quarry.Settle()
+		y.atQuarry().want(wagon, "hot axle box")
+	})
+}
