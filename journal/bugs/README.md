@@ -670,3 +670,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View11: A read of eight keys and five megabytes was refused](bug-view11-many-large-siblings.md) | 2027-01-09 | Fixed |
 | [View12: Numbers with exponents past 10^18 matched wrongly](bug-view12-exponents-past-18-digits.md) | 2027-01-09 | Fixed |
 | [View13: The feed answered session_lost, with no resume](bug-view13-feed-says-session-lost.md) | 2027-01-09 | Fixed |
+| [Yard1: A restored edge answered without its own confirmed write](bug-yard1-restored-edge-and-a-cut-off-parent.md) | 2027-01-09 | Fixed |
+| [Yard2: A write waited for as long as its home was full](bug-yard2-nobody-stands-in-for-a-full-home.md) | 2027-01-09 | Fixed |
+| [Yard3: An honest ban put a write in doubt](bug-yard3-honest-ban-taken-for-a-forgery.md) | 2027-01-09 | Fixed |
+| [Yard4: No parent stood in for a home whose disk hung](bug-yard4-nobody-stands-in-for-a-hung-home.md) | 2027-01-09 | Fixed |

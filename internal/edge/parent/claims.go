@@ -2,8 +2,11 @@ package parent
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
@@ -54,6 +57,42 @@ func (p *Parent) intactStreams(ctx context.Context, push wire.Push) map[causal.O
 		intact[stream] = disks[r.Home] == 0 || disks[r.Home] == r.Disk
 	}
 	return intact
+}
+
+// claimKey returns that of the record which says that some push has replaced, in a key, labels that its maker had no receipt for.
+// Any other ban comes from a making that a member has seen.
+func claimKey(key string) string {
+	return fmt.Sprintf("%sclaimed/%016x", roster.EdgePrefix, xxhash.Sum64String(key))
+}
+
+// claimEdits returns the edits that mark the keys in which an operation may ban a label on its edge's word alone.
+func (p *Parent) claimEdits(op wire.Op, own causal.Origin) (edits []causal.Edit, _ error) {
+	members, made := p.r.Roster(), causal.Clock{}
+	for stream := range labelsClaimed(op, own, members) {
+		r, _, _ := p.receipt(stream) // one that is damaged says nothing, like one that was given up
+		made.Raise(causal.Dot{Origin: stream, Counter: r.Made})
+	}
+	var keys []string
+	for i, w := range op.Writes {
+		if !made.CoversAll(labelsClaimed(wire.Op{Writes: op.Writes[i : i+1]}, own, members)) {
+			keys = append(keys, claimKey(w.Key))
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) { // two may have one hash
+		old, err := p.read(key)
+		if err != nil {
+			return nil, err
+		}
+		edits = append(edits, replacing(key, old, struct{}{}))
+	}
+	return edits, nil
+}
+
+// claimed reports whether a key may have such a ban.
+func (p *Parent) claimed(key string) bool {
+	record, err := p.read(claimKey(key))
+	return err != nil || len(record.Versions) > 0 || givenUp(p.r.Roster().Salvages(), claimKey(key))
 }
 
 // forestalled reports whether a record already bans a label, or has an offset that would hide its increments.

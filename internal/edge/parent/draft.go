@@ -48,7 +48,7 @@ func (p *Parent) draft(op wire.Op, by causal.Byline, ended, lost map[causal.Orig
 // draftEdit returns a write's edit, without its value. Even one that only increments leaves a version, so that state deltas find the record.
 func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, at reach, ended, lost map[causal.Origin]bool, fresh bool) (causal.Edit, error) {
 	versions := record.Cursor()
-	if fresh && forestalled(&versions.Header, by.Label) {
+	if fresh && forestalled(&versions.Header, by.Label) && p.claimed(w.Key) {
 		return causal.Edit{}, doubtful("%s was replaced before its home had made it: a member that is cut off has made it, or a push was forged", by.Label)
 	}
 	w.Offsets = withinSums(w.Offsets, versions.Header.Sums, by.Label, ended, p.r.Roster())

@@ -12,8 +12,8 @@ import (
 	"depotledger.example/depot/internal/replica"
 )
 
-// askPatience leaves the asked member time to wait for a clock.
-const askPatience = clockPatience + 20*time.Second
+// askPatience leaves the asked member time to wait for a clock, and ends before an edge or a tablet gives up its call.
+const askPatience = clockPatience + 10*time.Second
 
 // A question is what one member asks another for an edge: to make a push, or else which of a member's edits survive.
 type question struct {

@@ -120,6 +120,9 @@ func (p *Parent) make(ctx context.Context, from sender, push wire.Push) (pushed 
 	if errors.Is(err, replica.ErrDiskFailed) && madeSome {
 		err = replica.ErrDiskFailed // the rest may name the member's files
 	}
+	if errors.As(err, new(wait)) && !madeSome && p.stalled() { // what it waits for cannot come here, so another member must stand in
+		err = refuse(HomeUnreachable, "%s cannot take writes now; its status says why", p.r.Roster().Name(p.self))
+	}
 	// A refusal changes nothing. So once an operation is made, whatever stops the next is only a reason to wait.
 	if errors.As(err, new(wait)) || err != nil && madeSome {
 		pushed.Waiting = err.Error()
@@ -230,11 +233,15 @@ func (p *Parent) tryToMake(ctx context.Context, from sender, push wire.Push, i i
 	if labels, err = p.unmade(push.Ops[i], labels); len(labels) > 0 || err != nil {
 		return labels, err
 	}
+	claims, err := p.claimEdits(push.Ops[i], push.Stream) // before the draft, which may find later receipts
+	if err != nil {
+		return nil, err
+	}
 	batch, next, err := p.making(from.edge, push, i, last, past)
 	if err != nil {
 		return nil, err
 	}
-	batch.Edits = append(slices.Concat(batch.Edits, retryEdits(from.edge, push, i)), replacing(remaking.ReceiptKey(push.Stream), record, next))
+	batch.Edits = append(slices.Concat(batch.Edits, claims, retryEdits(from.edge, push, i)), replacing(remaking.ReceiptKey(push.Stream), record, next))
 	return nil, p.write(ctx, from.token, arrived, batch)
 }
 

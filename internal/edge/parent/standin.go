@@ -21,6 +21,8 @@ const (
 	homePatience = time.Minute
 	// failureMemory outlasts the pause between two pushes of one stream.
 	failureMemory = 2 * time.Minute
+	// lastChance is how long each push still waits for a home after that minute. It leaves the stand-in most of the edge's call.
+	lastChance = 5 * time.Second
 )
 
 // outages has the homes that have failed every push which this member has lately forwarded.
@@ -30,6 +32,16 @@ type outages struct {
 }
 
 type outage struct{ began, latest time.Time }
+
+// patience returns how long a push that is forwarded now may wait for its home.
+func (o *outages) patience(home causal.MemberID) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if known, failing := o.homes[home]; failing && time.Since(known.latest) <= failureMemory {
+		return max(homePatience-time.Since(known.began), lastChance)
+	}
+	return homePatience
+}
 
 // note takes the outcome of a push that was forwarded at some time, and returns how long its home has been failing.
 func (o *outages) note(home causal.MemberID, asked time.Time, failed bool) time.Duration {
@@ -60,7 +72,9 @@ func (p *Parent) Push(ctx context.Context, edge *token.Grant, push wire.Push) (w
 	if push.Home == p.self || isGone(p.r.Roster(), push.Home) {
 		return p.make(ctx, from, push)
 	}
-	a, failure := p.ask(ctx, push.Home, question{From: from, Push: push.Encode()})
+	asking, cancel := context.WithTimeout(ctx, p.outages.patience(push.Home))
+	defer cancel()
+	a, failure := p.ask(asking, push.Home, question{From: from, Push: push.Encode()})
 	if p.outages.note(push.Home, asked, hasCode(failure, HomeUnreachable, OutcomeUnknown, Behind)) < homePatience {
 		return a.Pushed, failure
 	}

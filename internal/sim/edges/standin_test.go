@@ -203,3 +203,61 @@ func TestTheLargestBatchOfKeysThatJSONEscapesIsMadeAgain(t *testing.T) {
 		y.everywhere(func(c crew) { c.want(ops[len(ops)-1].Key, "v") })
 	})
 }
+
+// A home that takes no edits never hears of what its stand-in makes, in the same stream or in one that this follows.
+func TestAParentStandsInForEveryWriteHoweverItsHomeHasFailed(t *testing.T) {
+	for name, fail := range map[string]func(yard){
+		"down":           func(y yard) { y.a.PowerCut() },
+		"cut off":        func(y yard) { y.Partition(y.a) },
+		"full":           func(y yard) { y.fillDisk(y.a) },
+		"its disk fails": func(y yard) { y.a.Disk.FailWrites() },
+		"its syncs hang": func(y yard) { y.a.Disk.HangSyncs("") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(y yard) {
+				defer y.a.Disk.Mend()
+				y.Rounds(20)
+				y.quarry.Reach()
+				y.Converge()
+				for range 3 {
+					y.atQuarry().add(1)
+					y.atQuarry().replace(wagon, strings.Repeat("more than one push takes", 4000))
+					y.atQuarry().replace(wagon, "fit")
+					y.quarry.Restart()
+				}
+				fail(y)
+				y.quarry.MoveTo(y.b)
+				y.atQuarry().replace(wagon, "stopped")
+				y.Sleep(time.Minute)
+				y.awaitValue(y.c, wagon, "stopped")
+				y.at(y.c).want(wagon, "stopped")
+				y.at(y.c).wantCount(3)
+			})
+		})
+	}
+}
+
+func TestAWriteWhoseLostRemakingWasReplacedAtAMemberIsNotInDoubt(t *testing.T) {
+	story(t, func(y yard) {
+		y.Rounds(20)
+		y.quarry.Reach()
+		y.Converge()
+		y.Partition(y.b)
+		y.atQuarry().put(wagon, "hot axle box", "")
+		y.atQuarry().put("wagon/8", "pads replaced", "")
+		unsent := y.quarry.Disk.Image()
+		y.quarry.MoveTo(y.b)
+		y.awaitValue(y.b, wagon, "hot axle box")
+		y.quarry.PowerCut(0)
+		y.at(y.a).put(wagon, "axle box changed", y.at(y.b).get(wagon).Context)
+		y.b.PowerCut()
+		y.b.Wipe()
+		y.Heal()
+		y.b.Start()
+		y.Converge()
+		y.quarry.Reach(y.a)
+		y.quarry.Restore(unsent)
+		y.settle()
+		y.everywhere(func(c crew) { c.want(wagon, "axle box changed"); c.want("wagon/8", "pads replaced") })
+	})
+}
