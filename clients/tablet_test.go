@@ -672,10 +672,13 @@ func tabletInDoubt(t *testing.T) (*yard, *tab, func(wagon string) bool) {
 		must(t, err)
 	}
 	y.Network.Heal()
+	// A parent keeps ten minutes of its log for an edge, unless it hears that the edge has moved.
+	tab.run(fmt.Sprintf(`globalThis.moved = await Tablet.open({ ...options, name: "moved", parents: [%q], prefixes: [P + "none/"] })`, leeds.URL))
 	y.await("York's log to drop the receipts", func() bool {
 		status, err := y.atYork.Status(t.Context())
 		return err == nil && status.LogBytes == 0
 	})
+	tab.run(`await moved.close()`)
 
 	must(t, errors.Join(leeds.Stop(), leeds.Wipe(), y.york.Stop()))
 	tables, err := filepath.Glob(filepath.Join(y.york.DataDir(), "store", "*.sst"))

@@ -6,7 +6,7 @@
 
 **Cause.** The tablet judged each write in turn. A member first refuses a delete with no context, then checks every condition, and then the rest.
 
-**Fix.** `checkCall` keeps that order.
+**Fix.** `checkCall` keeps that order. The same test showed that at a member a matching tag stands in for a context that has seen nothing, and now it does here too. A first try took a delete's answer for such a context.
 
 **Test.** `TestAMemberAnEdgeAndATabletAnswerAlike`.
 

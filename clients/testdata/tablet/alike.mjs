@@ -33,6 +33,8 @@ class Site {
     const etag = answers.find((answer) => "key" in answer)?.etag;
     const op = { key: this.prefix + Key, context: answers[Context]?.context, ifAbsent: IfAbsent };
     if (IfMatch) op.ifMatch = etag ?? "*";
+    // A tag stands in for an empty context. Whether a member's read of a deleted key gives one depends on when it trims.
+    if (IfMatch && answers[Context]?.key && !answers[Context].etag) op.context = undefined;
     if (Text === "") return { ...op, op: Doc ? "delete_doc" : "delete" };
     return Doc ? { ...op, op: "patch", patch: JSON.parse(Text) } : { ...op, op: "put", value: Text };
   }

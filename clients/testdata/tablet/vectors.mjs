@@ -12,6 +12,7 @@ const { judge } = await load("judge");
 const { Merged } = await load("merge");
 const { apply, isDoc, nothing, originalOf, spell } = await load("record");
 const { encodePush, hashRecord } = await load("requests");
+const { etagOf } = await load("show");
 const { closeClaimed } = await load("streams");
 
 const { Histories, Patches } = JSON.parse(readFileSync("vectors.json", "utf8"));
@@ -135,6 +136,13 @@ const [first, second] = puts;
 const deletion = judge({ key: "k", context: encodeContext(first.answer, "k", now) }, nothing, second.by, now);
 assert.deepEqual(layOver(first.after, deletion.write, second.by).versions, []);
 assert.equal(deletion.answer.ancestry.known.length, 1);
+
+// A matching tag stands in for a context that has seen nothing, and for no other.
+const tagged = (context) => ({ key: "k", ifMatch: etagOf(first.after), context: encodeContext(context, "k", now) });
+assert.equal(judge(tagged(contextOf(nothing)), first.after, second.by, now).after.versions.length, 0);
+const other = judge({ key: "k", value: utf8("") }, nothing, second.by, now);
+const { answer } = judge({ key: "k", context: encodeContext(other.answer, "k", now) }, other.after, puts[2].by, now);
+assert.equal(judge(tagged(answer), first.after, puts[3].by, now).after.versions.length, 1);
 
 // The ban of a first making chooses the write while it is pending too.
 const ban = { path: "", inside: true, ranges: [], deadlines: [], firsts: [{ label: first.by.label, dot }] };

@@ -1,5 +1,5 @@
 // Judges a write against its record as a member would, since its home can no longer refuse it.
-import { common, joined, noAncestry, only, through } from "./ancestry.js";
+import { common, hasAncestors, joined, noAncestry, only, through } from "./ancestry.js";
 import { byteLength } from "./codec.js";
 import { blind, type Context, contextOf, decodeContext, type Moment } from "./context.js";
 import { continuedBy, layOver, type Signature, type Write } from "./effect.js";
@@ -92,8 +92,8 @@ export function judge(
   return { write, after, answer };
 }
 
-function hasSeen({ names, counts, mixed }: Context = blind): boolean {
-  return names.length + counts.length + mixed.length > 0;
+function hasSeen({ names, counts, mixed, ancestry }: Context = blind): boolean {
+  return names.length + counts.length + mixed.length > 0 || hasAncestors(ancestry);
 }
 
 function checkStandIns(standIns: Set<string>, scope: Scope): void {
