@@ -22,6 +22,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Access1: One batch of indexed arrays took every member past its memory](bug-access1-one-batch-fills-an-index-memtable.md) | 2027-01-09 | Fixed |
 | [Access2: An edge of a full parent accepted a revoked token](bug-access2-full-parent-hides-revocations.md) | 2027-01-09 | Fixed |
 | [Access3: A full member served a blocked person and a deleted role](bug-access3-full-member-keeps-old-policy.md) | 2027-01-09 | Fixed |
+| [Access3b: A full member that restarts while it is cut off forgets a block](bug-access3b-restart-with-no-room-forgets-a-block.md) | 2027-01-09 | Open |
 | [Access4: One push or pull exhausted a member](bug-access4-requests-of-many-dots.md) | 2027-01-09 | Fixed |
 | [Access5: A deeply nested key cut off every edge](bug-access5-nested-provider-key.md) | 2027-01-09 | Fixed |
 | [Access6: One malformed push stopped every tablet](bug-access6-path-not-utf8.md) | 2027-01-09 | Fixed |
@@ -37,6 +38,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [App1: Go's UpdateDoc did not save false, 0 or an empty string](bug-app1-a-zero-was-not-saved.md) | 2027-01-09 | Fixed |
 | [App2: A Go update that changed nothing brought a deleted document back](bug-app2-an-empty-update-wrote.md) | 2027-01-09 | Fixed |
 | [App3: Go's UpdateDoc stored a copied integer rounded](bug-app3-a-copied-integer-was-rounded.md) | 2027-01-09 | Fixed |
+| [App3b: Go's UpdateDoc stores a copied fraction rounded](bug-app3b-a-copied-fraction-is-rounded.md) | 2027-01-09 | Open |
 | [App4: import --skip-existing brought back values that crews had removed](bug-app4-skip-existing-reopened-conflicts.md) | 2027-01-09 | Fixed |
 | [App5: A rejected record was left as an empty document](bug-app5-a-rejected-record-left-empty.md) | 2027-01-09 | Fixed |
 | [App5b: An interrupted import leaves an empty document](bug-app5b-interrupted-import-leaves-empty.md) | 2027-01-09 | Open |
@@ -44,6 +46,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [App7: A JavaScript scan that was given a prefix as text listed everything](bug-app7-a-prefix-given-as-text.md) | 2027-01-09 | Fixed |
 | [App8: An export over a slow link never finished](bug-app8-an-export-over-a-slow-link.md) | 2027-01-09 | Fixed |
 | [App9: After an eviction, a repeated save was made twice](bug-app9-keys-after-eviction.md) | 2027-01-09 | Fixed |
+| [App9b: A repeated save is made twice if an evicted tablet fills from a member that lacks it](bug-app9b-repeat-after-a-refill-across-a-cut.md) | 2027-01-09 | Open |
 | [App10: A restored edge resumed a watch with no reset](bug-app10-edge-event-id-before-its-state.md) | 2027-01-09 | Fixed |
 | [App11: One bad row made import reject good rows with empty numbers](bug-app11-nulls-and-a-schema.md) | 2027-01-09 | Fixed |
 | [App12: An edge on a new disk answered without its own confirmed write](bug-app12-empty-edge-fills-from-a-stale-parent.md) | 2027-01-09 | Fixed |
@@ -136,12 +139,15 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Edge6: An edge never left a parent whose disk was full](bug-edge6-stays-with-a-full-parent.md) | 2027-01-09 | Fixed |
 | [Edge7: An edge kept every replaced value of a document](bug-edge7-replaced-values.md) | 2027-01-09 | Fixed |
 | [Edge8: A backlog hardly crossed a slow line](bug-edge8-backlog-on-a-slow-line.md) | 2027-01-09 | Fixed |
+| [Edge8b: An edge's large write never crosses a line under 4 kB/s](bug-edge8b-large-write-on-a-slow-line.md) | 2027-01-09 | Open |
 | [Edge9: A member that caught up never collapsed a document](bug-edge9-never-collapsed.md) | 2027-01-09 | Fixed |
 | [Edge10: One bad byte in an edge's log ended its sessions](bug-edge10-bad-byte-ends-sessions.md) | 2027-01-09 | Fixed |
 | [Edge11: The export of a running edge found damage that was not there](bug-edge11-export-finds-false-damage.md) | 2027-01-09 | Fixed |
 | [Edge12: An edge could not start on a full disk](bug-edge12-no-start-on-a-full-disk.md) | 2027-01-09 | Fixed |
 | [Edge13: An export dropped the writes after a damaged one, and exited with 0](bug-edge13-export-drops-later-writes.md) | 2027-01-09 | Fixed |
 | [Edge14: An edge deleted its own write when its only member was restored](bug-edge14-lone-member-restored.md) | 2027-01-09 | Fixed |
+| [Edge14b: A tablet drops its own save when its only member is restored](bug-edge14b-tablet-drops-a-save-after-a-restore.md) | 2027-01-09 | Open |
+| [Edge14c: An edge's delete is undone when every member is restored](bug-edge14c-delete-lost-with-every-member.md) | 2027-01-09 | Open |
 | [Edge15: One bad bit in the state stopped an edge, and emptied its export](bug-edge15-state-table-strands-the-outbox.md) | 2027-01-09 | Fixed |
 | [Edge16: A batch with long keys could never be remade](bug-edge16-note-too-long.md) | 2027-01-09 | Fixed |
 | [Field1: The test of a run across machines failed on a starved machine](bug-field1-start-chosen-too-soon.md) | 2027-01-09 | Fixed |
@@ -180,6 +186,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead3b: A migrated idempotency key answers another request that has an old context](bug-lead3b-old-context-under-a-migrated-key.md) | 2027-01-09 | Open |
 | [Lead4: An edge deleted the last copies of a member's lost writes](bug-lead4-edge-deletes-last-copies.md) | 2027-01-09 | Fixed |
 | [Lead5: An import at a member that was behind doubled a counter](bug-lead5-import-at-a-member-that-is-behind.md) | 2027-01-09 | Fixed |
+| [Lead5b: An import just after a cut doubles a counter](bug-lead5b-import-just-after-a-cut.md) | 2027-01-09 | Open |
 | [Lead6: An edge that had recovered its log remade writes in doubt](bug-lead6-recovery-forgets-doubt.md) | 2027-01-09 | Fixed |
 | [Lead7: An edge that restarted often kept its retries in doubt for ever](bug-lead7-doubt-outlasts-restarts.md) | 2027-01-09 | Fixed |
 | [Lead8: A removed member vouched that another's disk may go](bug-lead8-leavers-vouch-for-each-other.md) | 2027-01-09 | Fixed |
@@ -194,6 +201,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead16b: After a set-aside, a replaced value shows beside a later one](bug-lead16b-spared-hearsay-shows.md) | 2027-01-09 | Open |
 | [Lead17: Half a character in a report stopped a tablet's pulls](bug-lead17-split-surrogate.md) | 2027-01-09 | Fixed |
 | [Lead18: A label past 2^53 blocked a tablet's outbox](bug-lead18-counter-past-2-to-the-53.md) | 2027-01-09 | Fixed |
+| [Lead18b: A label past 2^53 that release 2.0 stored still blocks a tablet](bug-lead18b-a-stored-label-blocks-a-tablet.md) | 2027-01-09 | Open |
 | [Lead19: After 64 starts, an edge showed a replaced value beside its own](bug-lead19-oldest-ancestor-dropped.md) | 2027-01-09 | Open |
 | [Lead20: An edge that was restored with its link up doubled a retry](bug-lead20-restored-edge-doubles-a-retry.md) | 2027-01-09 | Fixed |
 | [Lead21: Any issuer could make an administrator](bug-lead21-any-issuer-gives-admin.md) | 2027-01-09 | Fixed |
@@ -206,6 +214,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead28: Equal values were refused as too many conflicts](bug-lead28-equal-values.md) | 2027-01-09 | Fixed |
 | [Member1: A forced removal also removed the replacement of the same name](bug-member1-forced-removal-of-a-replacement.md) | 2027-01-09 | Fixed |
 | [Member2: A removed member's calls tripled a restart's wait](bug-member2-refused-calls-prolong-a-start.md) | 2027-01-09 | Fixed |
+| [Member2b: A removed member's slow calls prolong a restart's wait](bug-member2b-slow-refused-calls-prolong-a-start.md) | 2027-01-09 | Open |
 | [Member3: No `Depot-Behind` beyond a neighbour's slow line](bug-member3-behind-a-neighbours-slow-line.md) | 2027-01-09 | Open |
 | [Member4: A forced removal was noted in another cluster's folder](bug-member4-ban-in-another-cluster.md) | 2027-01-09 | Fixed |
 | [Member5: Forced removals that ran at once corrupted identities](bug-member5-removals-at-once.md) | 2027-01-09 | Fixed |
@@ -237,6 +246,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ops4: The upgrade after going back to 1.0 left every member syncing](bug-ops4-second-upgrade-waits.md) | 2027-01-09 | Open |
 | [Ops5: A write at an empty disk never spreads in a generation other than 0](bug-ops5-empty-disk-in-a-later-generation.md) | 2027-01-09 | Open |
 | [Ops6: A migration left unsent edits with one copy](bug-ops6-migrated-edit-has-one-copy.md) | 2027-01-09 | Fixed |
+| [Ops6b: A member that is restored from a backup of 1.x spreads its damage](bug-ops6b-restored-old-backup-cannot-repair.md) | 2027-01-09 | Open |
 | [Ops7: Restoring a backup stopped a sound peer](bug-ops7-backup-stops-a-sound-peer.md) | 2027-01-09 | Fixed |
 | [Ops7b: A backup that holds a peer's unknown origin stops that peer](bug-ops7b-backup-with-an-unknown-origin.md) | 2027-01-09 | Open |
 | [Ops8: One unsent edit stopped every repair at an upgraded member](bug-ops8-migrated-member-cannot-repair.md) | 2027-01-09 | Fixed |

@@ -11,3 +11,5 @@
 **Test.** `TestAWriterWhoMayNotDeleteCannotEmptyADocumentThatHasYetToArrive`.
 
 **Cost.** Removing only some fields is refused too, until the document has arrived. Each site judges by its own copy, so two removals at two sites can still together take the last two fields.
+
+**What is left.** No program could keep two sites from emptying a document together, since each removal is allowed by itself, must be accepted with no link (B13), and must then take effect (B5).

@@ -9,3 +9,5 @@
 **Fix.** The push is refused. A parent leaves out any such offset that is stored already, since it hides no increment.
 
 **Test.** `TestAMemberMakesNoPushThatATabletCouldNotRead` draws 600 odd pushes, and checks all that a pull then sends.
+
+**What is left.** [Lead18b](bug-lead18b-a-stored-label-blocks-a-tablet.md) is open.

@@ -11,3 +11,5 @@
 **Test.** `TestUpdateDocCopiesNoRoundedInteger`.
 
 **Cost.** That refusal. A copied fraction is still stored as the type holds it.
+
+**What is left.** [App3b](bug-app3b-a-copied-fraction-is-rounded.md) is open.

@@ -11,3 +11,5 @@
 **Test.** `TestAnEdgeSendsItsRecentWritesAgainToAnOnlyMemberThatIsRestored`.
 
 **Cost.** Up to `--log-limit` of spares, twice. A delete that is older than the spares, or lost with every member of a larger cluster, leaves nothing to keep. Tablets keep no spares.
+
+**What is left.** [Edge14b](bug-edge14b-tablet-drops-a-save-after-a-restore.md) is open. [Edge14c](bug-edge14c-delete-lost-with-every-member.md) is open.

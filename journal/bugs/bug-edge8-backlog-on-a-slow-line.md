@@ -11,3 +11,5 @@
 **Test.** `TestABacklogCrossesALineThatEndsEveryLargeRequest`.
 
 **Cost.** About three more pushes at the start of a backlog.
+
+**What is left.** [Edge8b](bug-edge8b-large-write-on-a-slow-line.md) is open.

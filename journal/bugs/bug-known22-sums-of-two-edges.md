@@ -11,3 +11,5 @@
 **Test.** `TestOnlyAnEdgesOwnSumsCountTowardsItsBound`.
 
 **Cost.** Several edges can together take a header past 28 MiB, as several members could already.
+
+**What is left.** A header past 28 MiB breaks no further promise, since it is still sent to members and edges, and its growth is the limit that W20 states.

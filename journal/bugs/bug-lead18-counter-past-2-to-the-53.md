@@ -9,3 +9,5 @@
 **Fix.** A push is refused if any of its labels, or of the names in its writes, has a counter of 2^53 or more. One that is stored already stays.
 
 **Test.** `TestAMemberMakesNoPushThatATabletCouldNotRead` draws 600 odd pushes, and checks all that a pull then sends.
+
+**What is left.** [Lead18b](bug-lead18b-a-stored-label-blocks-a-tablet.md) is open.

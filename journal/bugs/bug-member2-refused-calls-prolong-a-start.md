@@ -13,3 +13,5 @@
 **Cost.** A brief call that is under way just as the five rounds end adds two rounds. A removed member whose own calls take over two and a half rounds still causes the 17 s.
 
 **Rejected.** Counting a connection only once it is old. A slow hello that has just begun would be missed, and an old image would answer.
+
+**What is left.** [Member2b](bug-member2b-slow-refused-calls-prolong-a-start.md) is open.

@@ -13,3 +13,5 @@
 **Cost.** As for Ops6.
 
 **What else was tried or weighed.** Letting the ages speak for old origins would cure only this case, and is unsound where release 1.x left no trace of an edit.
+
+**What is left.** [Ops6b](bug-ops6b-restored-old-backup-cannot-repair.md) is open.

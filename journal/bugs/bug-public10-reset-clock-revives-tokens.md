@@ -13,3 +13,5 @@
 **Cost.** One small frame on each link. Until it has a link, such a site is late by its time switched off and up to ten minutes. A clock that is slow but after 2026 is still believed.
 
 **Rejected.** Never letting the time go back. One start with a clock in the future would then refuse every token that expires, for good. Refusing such tokens while the clock is wrong would stop a cut-off depot from saving.
+
+**What is left.** No program could tell a slow but plausible clock from a right one at a site with no link, or know whose is wrong when two differ, so the deployment guide asks for a clock that is roughly right.

@@ -11,3 +11,5 @@
 **Test.** `TestAnOlderFolderThatNobodyCanJudgeMakesNoForkOfASoundOne`.
 
 **Cost.** A second life that only another member's folder has, and that no hash shows, now needs `--forked`, as it does when that folder is salvaged alone.
+
+**What is left.** No program could do without `--forked` there, since with no hash a second life's write looks exactly like one that the cluster has had and deleted, and the folder keeps it for the run that the runbook asks for.

@@ -69,6 +69,22 @@ func TestAConvertedFolderFromBeforeAFoldBringsNothingBack(t *testing.T) {
 	old.shows(old.old.Agreed)
 }
 
+// damageRecords flips a bit in each block of records.
+func (m *member) damageRecords() {
+	for name := range contents(m.t, m.disk, dataDir+"/store") {
+		if path := dataDir + "/store/" + name; strings.HasSuffix(name, disk.TableSuffix) {
+			table, err := sstable.Open(m.disk, path)
+			must(m.t, err)
+			for b := range table.Blocks(0) {
+				if b.From[0] == 'r' {
+					disktest.Flip(m.t, m.disk, path, int(b.Offset)+3)
+				}
+			}
+			must(m.t, table.Close())
+		}
+	}
+}
+
 // Every block of every table of records is damaged, whether or not it has an unsent edit.
 func TestAMigratedMemberRepairsItsUnsentEditsFromItsOldFolder(t *testing.T) {
 	for _, name := range []string{"1.0-killed", "1.1-killed", "1.1-format-1"} {
@@ -77,18 +93,7 @@ func TestAMigratedMemberRepairsItsUnsentEditsFromItsOldFolder(t *testing.T) {
 			_, members := unpack(t, name)
 			york := members[0]
 			york.convert()
-			for name := range contents(t, york.disk, dataDir+"/store") {
-				if path := dataDir + "/store/" + name; strings.HasSuffix(name, disk.TableSuffix) {
-					table, err := sstable.Open(york.disk, path)
-					must(t, err)
-					for b := range table.Blocks(0) {
-						if b.From[0] == 'r' {
-							disktest.Flip(t, york.disk, path, int(b.Offset)+3)
-						}
-					}
-					must(t, table.Close())
-				}
-			}
+			york.damageRecords()
 			for _, m := range members {
 				m.start()
 			}

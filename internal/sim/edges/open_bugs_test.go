@@ -1,13 +1,18 @@
 package edges_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/cli/bulk"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/replica/replicatest"
@@ -157,6 +162,108 @@ func TestAWriteReplacesItsCrewsValueWhoseSuccessorIsSetAsideBesideAnotherCrews(t
 			sure("mended", inDoubt.Context)
 			y.setAsideAfterGiveUp(document.Prefix + stock)
 			y.at(y.a).wantDoc(stock, `{} /note="fit"|"mended"`)
+		})
+	})
+}
+
+func TestAnEdgesDeleteOutlivesTheRestoreOfEveryMember(t *testing.T) {
+	bugtest.ExpectFailure(t, "Edge14c", `wagon/7 has \["deleted later"\], want \[\]`, func(t *testing.T) {
+		story(t, func(y yard) {
+			q := y.atQuarry()
+			seen := q.put(wagon, "deleted later", "")
+			y.settle()
+			backup := y.a.Backup()
+			_, err := q.Delete(q.ctx, wagon, seen)
+			y.Must(err)
+			y.settle()
+			for _, m := range y.Members {
+				m.Restore(backup)
+			}
+			for _, m := range y.Members {
+				m.Options.AcceptStaleData = true
+				m.Start()
+			}
+			y.relink(y.quarry)
+			y.settle()
+			y.atQuarry().want(wagon)
+		})
+	})
+}
+
+func TestABlockOutlivesTheRestartOfAMemberThatHasNoRoom(t *testing.T) {
+	bugtest.ExpectFailure(t, "Access3b", `after the restart, the blocked person can read`, func(t *testing.T) {
+		story(t, func(y yard) {
+			y.declareIssuer()
+			y.grant(y.a, "")
+			y.settle()
+			y.fillDisk(y.a)
+			y.a.Disk.SetCapacity(1) // as if another program took all the room that the member frees
+			y.Must(y.Client(y.c).Block(y.T.Context(), "jo"))
+			y.Rounds(30)
+			jo := y.signedOn(y.a, "jo", "fitter")
+			jo.refused(client.ErrUnauthenticated)(jo.Get(jo.ctx, wagon))
+			y.Partition(y.a)
+			y.a.PowerCut()
+			y.a.Start()
+			y.Rounds(200)
+			y.at(y.a).want(wagon)
+			if _, err := jo.Get(jo.ctx, wagon); err == nil {
+				y.T.Fatal("after the restart, the blocked person can read")
+			}
+		})
+	})
+}
+
+// A simulated line has no server that times a request, so it ends those that the server would.
+func TestALargeWriteCrossesASlowLine(t *testing.T) {
+	bugtest.ExpectFailure(t, "Edge8b", `after ten minutes, 2 of the 2 writes are unsent`, func(t *testing.T) {
+		story(t, func(y yard) {
+			const rate = 28_000 / 8
+			y.quarry.Line.SetRate(rate)
+			y.quarry.Line.SetBodyLimit(rate*int64(admission.Stall/time.Second), 0)
+			y.atQuarry().put("wagon/photo", string(replicatest.Noise(100<<10)), "")
+			y.atQuarry().put(wagon, "hot axle box", "")
+			y.Sleep(10 * time.Minute)
+			if unsent := y.quarry.Status().Edge.Pending; unsent > 0 {
+				y.T.Fatalf("after ten minutes, %d of the 2 writes are unsent", unsent)
+			}
+			y.at(y.c).want(wagon, "hot axle box")
+		})
+	})
+}
+
+func TestAnImportJustAfterACutDoublesNoCounter(t *testing.T) {
+	bugtest.ExpectFailure(t, "Lead5b", `stock/pads is \{"n":20\}, want \{"n":10\}`, func(t *testing.T) {
+		story(t, func(y yard) {
+			y.Partition(y.b)
+			y.at(y.a).add(10)
+			var file bytes.Buffer
+			_, err := bulk.Export(y.T.Context(), y.Client(y.a), "", &file)
+			y.Must(err)
+			if _, err := bulk.Import(y.T.Context(), y.Client(y.b), &file, bulk.Options{Parallel: 1}); !errors.Is(err, bulk.ErrBehind) {
+				y.Must(err)
+			}
+			y.Heal()
+			y.settle()
+			y.at(y.a).wantCount(10)
+		})
+	})
+}
+
+func TestUpdateDocCopiesNoRoundedFraction(t *testing.T) {
+	bugtest.ExpectFailure(t, "App3b", `stock/pads is \{"first":0\.12345678901234568,`, func(t *testing.T) {
+		loneStory(t, func(y yard) {
+			const long = "0.12345678901234567890123"
+			a := y.at(y.a)
+			a.patch(stock, `{"rate":`+long+`}`, "")
+			_, err := client.UpdateDoc(a.ctx, a.Client, stock, func(doc *map[string]any) error {
+				(*doc)["first"] = (*doc)["rate"]
+				return nil
+			})
+			if !errors.Is(err, client.ErrUnseenField) {
+				y.Must(err)
+				a.wantDoc(stock, `{"first":`+long+`,"rate":`+long+`}`)
+			}
 		})
 	})
 }

@@ -76,16 +76,9 @@ func TestARemovedMembersCallsDoNotProlongARestartsWait(t *testing.T) {
 		c.Converge(a, silent)
 		c.Net.SetMute(silent, true)
 		for down := range 10 {
-			c.Must(a.Stop())
-			c.Rounds(down)
-			c.Net.Mend(a, silent)
-			began := time.Now()
-			a.Start()
-			c.Sleep(5 * sim.Delay / 2) // its own call is taken, and the neighbour's brings nothing
-			c.Net.Cut(a, silent)
-			a.Node().AwaitGreeting()
+			waited := restartBesideSilence(c, a, silent, down)
 			// A call that is under way after five rounds may be a slow one, until the next look.
-			check(c, a.Node().Ready() && time.Since(began) <= 7*c.Config.Round+4*sim.Delay, "after %d rounds down it answered in %v", down, time.Since(began))
+			check(c, a.Node().Ready() && waited <= 7*c.Config.Round+4*sim.Delay, "after %d rounds down it answered in %v", down, waited)
 		}
 	})
 }
@@ -124,4 +117,17 @@ func TestTwoRestoredDisksThatEachHoldAnOnlyCopyFillEachOther(t *testing.T) {
 		c.Converge()
 		c.Members[2].Want(wagon, "a", "b")
 	})
+}
+
+// restartBesideSilence stops a member for some rounds, and returns how long its start waits for a neighbour that says nothing.
+func restartBesideSilence(c *sim.Cluster, a, silent *sim.Member, down int) time.Duration {
+	c.Must(a.Stop())
+	c.Rounds(down)
+	c.Net.Mend(a, silent)
+	began := time.Now()
+	a.Start()
+	c.Sleep(5 * sim.Delay / 2) // its own call is taken, and the neighbour's brings nothing
+	c.Net.Cut(a, silent)
+	a.Node().AwaitGreeting()
+	return time.Since(began)
 }
