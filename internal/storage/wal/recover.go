@@ -268,6 +268,8 @@ func (s *stream) finish(end streamEnd) error {
 	unsynced := file.bytes(end.synced, int(end.end-end.synced))
 	if err := file.close(); err != nil { // so these are not its bytes, and must not be written over them
 		return err
+	} else if file.file == nil { // its inode is damaged, so it is repaired under another name
+		return nil
 	}
 	f, err := disk.Impatient(s.files).OpenReadWrite(s.path(seg))
 	if err != nil {

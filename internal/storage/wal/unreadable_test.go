@@ -25,6 +25,13 @@ func (b badInode) Open(name string) (vfs.File, error) {
 	return b.FS.Open(name)
 }
 
+func (b badInode) OpenReadWrite(name string) (vfs.File, error) {
+	if name == b.path {
+		return nil, syscall.EBADMSG
+	}
+	return b.FS.OpenReadWrite(name)
+}
+
 func (b badInode) Stat(name string) (fs.FileInfo, error) {
 	if name == b.path {
 		return nil, syscall.EBADMSG
