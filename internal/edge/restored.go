@@ -80,8 +80,10 @@ func (e *Edge) renewMarker(ctx context.Context) error {
 		}
 		names, err := files.List(e.opts.Dir)
 		for _, old := range names {
-			if strings.HasPrefix(old, markerPrefix) && old != name {
-				err = errors.Join(err, disk.RemoveAll(files, e.path(old)))
+			if !strings.HasPrefix(old, markerPrefix) || old == name {
+				continue
+			} else if failure := disk.RemoveAll(files, e.path(old)); !disk.BadInode(failure) { // such a file vouches for no folder
+				err = errors.Join(err, failure)
 			}
 		}
 		return err

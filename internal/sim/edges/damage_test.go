@@ -384,3 +384,20 @@ func TestNoDamageToOneFileOfAMemberCostsItsUnsentEdits(t *testing.T) {
 		b.wantCount(1)
 	})
 }
+
+func TestAnEdgeStartsThoughItsMarkerOrItsOwnerFileHasABadInode(t *testing.T) {
+	for _, name := range []string{"marker-", "edge.json"} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(y yard) {
+				s := y.stopOffline()
+				names, err := y.quarry.Disk.FS().List(sim.DataDir)
+				y.Must(err)
+				i := slices.IndexFunc(names, func(found string) bool { return strings.HasPrefix(found, name) })
+				y.quarry.Disk.SpoilInode(path.Join(sim.DataDir, names[i]))
+				y.quarry.Start()
+				y.quarry.Restart()
+				s.wantDelivery("a bad inode")
+			})
+		})
+	}
+}
