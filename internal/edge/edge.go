@@ -58,7 +58,8 @@ type Edge struct {
 	lastRunBegan uint64      // as the disk had it at the start
 	heeded       atomic.Bool // a session has shown that the disk was restored
 	caughtUp     atomic.Bool // some pull has had a commit
-	cramped      atomic.Bool // the last pull lacked room
+	cramped      atomic.Bool // a pull has lacked room since the last round of maintenance
+	skipReplay   atomic.Bool // the next pull is to compare, though it could resume
 
 	written, delivered, damageFound atomic.Uint64
 
@@ -82,7 +83,7 @@ func Open(opts Options) (_ *Edge, err error) {
 		return nil, err
 	}
 	e.db, err = db.Open(db.Options{
-		FS: opts.FS, Dir: opts.Dir, LogLimit: opts.LogLimit, KeptBelow: overlayTable.all().From,
+		FS: opts.FS, Dir: opts.Dir, LogLimit: opts.LogLimit, KeptBelow: overlayTable.all().From, Refilled: outboxRefilled,
 		Tree: lsm.Options{
 			MemtableBytes: opts.memtableBytes(), Fences: fences, MergeOperator: foldChanges, Expired: e.retryExpired, OnDamage: e.noteDamage,
 		},

@@ -44,7 +44,7 @@ func ReadOutbox(files vfs.FS, dir string) (o *Outbox, err error) {
 	}
 	o = &Outbox{files: files, dir: dir}
 	opts := db.Options{
-		FS: files, Dir: dir, LogLimit: 64 << 20, ReadOnly: true, KeptBelow: overlayTable.all().From,
+		FS: files, Dir: dir, LogLimit: 64 << 20, ReadOnly: true, KeptBelow: overlayTable.all().From, Refilled: outboxRefilled,
 		Tree: lsm.Options{MemtableBytes: 4 << 20, Fences: fences, MergeOperator: foldChanges},
 	}
 	const attempts = 5 // a running edge may replace files between the listing and the reading, which looks like damage

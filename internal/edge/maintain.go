@@ -38,7 +38,7 @@ func (e *Edge) maintainOnce(ran time.Duration) (err error) {
 	if ran%scrubEvery == 0 {
 		err = e.db.Scrub(e.ctx)
 	}
-	err = errors.Join(err, e.refreshGrant(), e.repair(), e.releaseSpares(), e.purge(), e.db.Reclaim(e.ctx, e.store), e.ageEra(ran))
+	err = errors.Join(err, e.refreshGrant(), e.repair(), e.releaseSpares(), e.purge(), e.db.Reclaim(e.ctx, e.store, e.cramped.Swap(false)), e.ageEra(ran))
 	e.db.Volume.KeepBallast()
 	if ran%syncEvery == 0 {
 		err = errors.Join(err, e.db.Sync(e.ctx, e.state.Load().position))

@@ -52,7 +52,11 @@ func (op operation) save(b *db.Batch) {
 
 // readOperation returns an operation of the outbox, without its values.
 func readOperation(tree *lsm.Tree, label causal.Dot) (operation, error) {
-	data, err := tree.Get(opTable.label(label))
+	return getOperation(tree.Get, label)
+}
+
+func getOperation(get func(key []byte) ([]byte, error), label causal.Dot) (operation, error) {
+	data, err := get(opTable.label(label))
 	r := codec.NewReader(data)
 	op := operation{label: label, position: r.Uint(), time: r.Int(), follows: r.Fixed(), hash: r.Fixed()}
 	if err == nil && data == nil {

@@ -49,7 +49,7 @@ func (p *pull) run() error {
 	e, st := p.e, p.e.state.Load()
 	position := st.cursor.resume
 	wasLevel := st.Parent != 0 && slices.Equal(st.Installed, p.grant.prefixes) && len(viewTable.holes(e.db.Tree)) == 0
-	if !wasLevel || st.Stale {
+	if e.skipReplay.Swap(false) || !wasLevel || st.Stale {
 		position = nowhere
 	}
 	if err := p.request(wire.Pull{Position: position}); refusalOf(err).Code != "compare_required" {
@@ -174,9 +174,7 @@ func (p *pull) takeReceipts(receipts []wire.Receipt) error {
 		return err
 	}
 	p.e.link.endGreeting()
-	if err := p.e.makeRoom(p.ctx, receipts); err != nil {
-		return err
-	} else if p.e.state.Load().Stale && !p.refilling {
+	if p.e.state.Load().Stale && !p.refilling {
 		return errRestart
 	}
 	return nil

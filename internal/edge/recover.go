@@ -47,6 +47,29 @@ func (e *Edge) recoverFromLoss() error {
 	return err
 }
 
+// outboxRefilled is db.Options.Refilled. It can vouch only for operations and their values: the streams say
+// which there must be, and none is rewritten unless it has been lost, which sets it aside.
+func outboxRefilled(d *db.DB, holes []lsm.Hole) bool {
+	st, _, err := loadState(d)
+	if err != nil || len(st.SetAside) > 0 || slices.ContainsFunc(holes, func(h lsm.Hole) bool {
+		return bytes.Compare(h.From, opTable.all().From) < 0 || h.To == nil || bytes.Compare(h.To, valueTable.all().To) > 0
+	}) {
+		return false
+	}
+	for id, s := range st.outbox {
+		for label := (causal.Dot{Origin: id, Counter: s.released + 1}); label.Counter <= s.last; label.Counter++ {
+			op, err := getOperation(d.Left, label)
+			if err != nil || slices.ContainsFunc(op.Writes, func(w wire.Write) bool {
+				_, err := d.Left(valueKey(label, w.Key))
+				return err != nil && !w.Delete
+			}) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // dropView has the edge refuse all records until its next comparison.
 func (st *state) dropView() {
 	st.lastParent, st.Parent, st.Rebuilding = cmp.Or(st.Parent, st.lastParent), 0, true

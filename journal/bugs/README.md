@@ -135,6 +135,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Edge2: A scan left out the records that were yet to be copied](bug-edge2-scan-skips-unfilled-keys.md) | 2027-01-09 | Fixed |
 | [Edge3: An emptied outbox gave no room back](bug-edge3-emptied-outbox-keeps-its-room.md) | 2027-01-09 | Fixed |
 | [Edge4: An edge that its outbox had filled could not compare](bug-edge4-full-edge-cannot-compare.md) | 2027-01-09 | Fixed |
+| [Edge4b: An edge that writes to many keys have filled stays full](bug-edge4b-full-edge-with-many-keys.md) | 2027-01-09 | Open |
 | [Edge5: After its parent's removal, an edge's writes waited for any absent member](bug-edge5-heir-waits-for-everyone.md) | 2027-01-09 | Fixed |
 | [Edge6: An edge never left a parent whose disk was full](bug-edge6-stays-with-a-full-parent.md) | 2027-01-09 | Fixed |
 | [Edge7: An edge kept every replaced value of a document](bug-edge7-replaced-values.md) | 2027-01-09 | Fixed |
@@ -348,6 +349,13 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
 | [S12: A member on a full disk forgot that it must not answer](bug-s12-full-disk-forgets-its-wait.md) | 2027-01-05 | Fixed |
 | [S13: a mend during an install forgets retired origins](bug-s13-mend-during-an-install.md) | 2027-01-05 | Fixed |
+| [Store1: A bad inode of the log's newest window file stopped every start](bug-store1-bad-inode-of-the-last-window-file.md) | 2027-01-09 | Fixed |
+| [Store2: A bad inode of an edge's marker stopped every start](bug-store2-bad-inode-of-a-marker.md) | 2027-01-09 | Fixed |
+| [Store3: A catch-up filled an edge's disk with log for good](bug-store3-catch-up-fills-an-edge.md) | 2027-01-09 | Fixed |
+| [Store4: A full edge dropped its outbox, and refused every key for good](bug-store4-full-edge-refuses-every-key.md) | 2027-01-09 | Fixed |
+| [Store5: An edge that was cut off while it made room hid its own writes](bug-store5-full-edge-hides-its-writes.md) | 2027-01-09 | Fixed |
+| [Store6: One bad bit in a folder of 2.0 passed for the loss of both copies](bug-store6-false-loss-after-an-upgrade.md) | 2027-01-09 | Fixed |
+| [Store7: A member that is full of garbage cannot compact](bug-store7-member-full-of-garbage.md) | 2027-01-09 | Open |
 | [Stress1: Edits of other keys starved a batch with tags](bug-stress1-condition-and-other-keys.md) | 2027-01-09 | Fixed |
 | [Stress2: Restarts took a member's log past its limit](bug-stress2-restarts-pass-the-log-limit.md) | 2027-01-09 | Fixed |
 | [Stress3: An edge kept 2 MiB for each restart](bug-stress3-edge-keeps-room-for-each-start.md) | 2027-01-09 | Fixed |

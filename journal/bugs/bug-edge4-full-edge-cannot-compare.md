@@ -6,8 +6,8 @@
 
 **Cause.** Writes leave the outbox once their records are in the view, and a comparison would not begin on a full disk.
 
-**Fix.** A pull may use half of the reserve. That is too little when the writes are of different keys. So if a pull lacks room, the edge releases what the next hello calls stable, and refuses records until it has compared. A first version checked each frame and not the whole commit, and filled the reserve.
+**Fix.** A pull may use half of the reserve. That is too little when the writes are of different keys. For those, the edge at first released its writes before it had their records, which caused [Store4](bug-store4-full-edge-refuses-every-key.md) and was undone. A first version checked each frame and not the whole commit, and filled the reserve.
 
 **Test.** `TestAnEdgeThatItsOutboxHasFilledEmptiesItAndTakesWritesAgain`.
 
-**Cost.** Reads get 503 during that comparison. It still needs room for the differing records twice over.
+**Cost.** It still needs room for the differing records twice over: see [Edge4b](bug-edge4b-full-edge-with-many-keys.md).

@@ -98,6 +98,29 @@ func TestAValueThatRelease2HadLostIsNotSentAsAnEmptyOne(t *testing.T) {
 	}
 }
 
+func TestOneDamagedCopyOfAValueOfRelease2IsNoLoss(t *testing.T) {
+	f, _ := unpack(t, "2.0-edge-stopped")
+	tables, err := filepath.Glob(filepath.Join(f.MemberDir("quarry"), "data", "store", "*"))
+	must(t, err)
+	value, damaged := []byte("ballast ballast"), false
+	for _, path := range tables {
+		data := read(t, path)
+		damaged = damaged || bytes.Contains(data, value)
+		must(t, os.WriteFile(path, bytes.Replace(data, value, []byte("ballast bellast"), 1), 0o600))
+	}
+	if !damaged {
+		t.Fatal("no table has the value")
+	}
+	nobody := httptest.NewServer(http.NotFoundHandler())
+	defer nobody.Close()
+	for range 2 {
+		wantOldExport(t, f)
+		_, crew, stop := startQuarry(t, f, nobody.URL)
+		wantQuarrysWrites(t, crew, "second")
+		stop()
+	}
+}
+
 // startQuarry opens a fixture's edge, and returns a client that has the old program's session.
 func startQuarry(t *testing.T, f *fixture.Fixture, parent string) (_ *edge.Edge, _ *client.Client, stop func()) {
 	id, err := identity.LoadEdge(filepath.Join(f.MemberDir("quarry"), identity.MemberDir))

@@ -37,6 +37,8 @@ type Options struct {
 	Tree lsm.Options
 	// KeptBelow is the fence that ends the kept keys, which are always on the disk twice. No key may begin with a zero byte.
 	KeptBelow []byte
+	// Refilled reports whether Left has every value that is needed in some holes. It is asked only of a mend from part of a log.
+	Refilled func(d *DB, holes []lsm.Hole) bool
 }
 
 // Open opens or makes the DB in opts.Dir. Damage does not stop it: Loss says what could not be repaired.

@@ -131,7 +131,7 @@ func (d *DB) KeptDamaged() bool {
 }
 
 // mend ends the holes among the kept keys, with their values in the log. Nothing may be committed meanwhile.
-// If the log has no whole checkpoint, it makes do with what is left in both places, and notes the loss.
+// If the log has no whole checkpoint, it makes do with what is left in both places, and notes any loss.
 func (d *DB) mend(log source) error {
 	holes := slices.DeleteFunc(slices.Clone(d.Tree.Holes()), func(h lsm.Hole) bool { return !d.kept(h.From) })
 	sound := func(e sstable.Entry) bool {
@@ -139,9 +139,6 @@ func (d *DB) mend(log source) error {
 		return !found && (i == 0 || bytes.Compare(e.Key, holes[i-1].To) >= 0)
 	}
 	checkpoint, err := findCheckpoint(log)
-	if err == nil && checkpoint == 0 {
-		d.noteLoss(KeptLost)
-	}
 	// An older table may have a key whose deletion was in the damaged block, and came before the checkpoint.
 	for i := 0; i < len(holes) && err == nil && checkpoint > 0 && log.Head() >= d.Position(); i++ {
 		err = d.eachLeft(holes[i].Range, func(key, _ []byte) error {
@@ -156,7 +153,7 @@ func (d *DB) mend(log source) error {
 	})
 	if err = errors.Join(err, d.reapply(d.unloggedChanges(), d.Position())); err != nil {
 		return err
-	} else if lastLost >= checkpoint {
+	} else if lastLost >= checkpoint && !d.opts.Refilled(d, holes) {
 		d.noteLoss(KeptLost)
 	}
 	if err := d.EndHoles(lsm.Range{From: []byte{}, To: d.opts.KeptBelow}, holes); err != lsm.ErrMoreDamage { // which the caller goes on to mend
@@ -172,6 +169,19 @@ func (d *DB) EndHoles(keys lsm.Range, known []lsm.Hole) error {
 		d.freeze()
 	}
 	return err
+}
+
+// Left is the tree's Get, but for a key in a hole it returns any value that can still be read. That may not be the latest.
+func (d *DB) Left(key []byte) ([]byte, error) {
+	value, err := d.Tree.Get(key)
+	if !errors.As(err, new(*lsm.HoleError)) {
+		return value, err
+	}
+	walkErr := d.eachLeft(lsm.Range{From: key, To: append(slices.Clip(key), 0)}, func(_, left []byte) error {
+		value, err = bytes.Clone(left), nil
+		return nil
+	})
+	return value, errors.Join(err, walkErr)
 }
 
 // eachLeft visits what can be read of some keys. The tree notes any damage that it meets.

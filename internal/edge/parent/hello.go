@@ -25,12 +25,12 @@ func (p *Parent) receiptsFor(ctx context.Context, edge string, req *wire.Pull) [
 	if err != nil {
 		return nil
 	}
-	safe, held := p.safe(), slices.Sorted(slices.Values(req.Streams))
+	held := slices.Sorted(slices.Values(req.Streams))
 	for ; records.Valid() && strings.HasPrefix(records.Key(), prefix) && len(receipts) < helloReceiptsMax; records.Next() {
 		record, _ := records.Peek().Narrow() // as a receipt always is
 		r := receiptIn(records.Key(), record.Versions)
 		if _, asked := slices.BinarySearch(held, r.stream); r.Edge == edge && (asked || !p.r.Store().Retirements().Implies(req.Clock, r.dot)) {
-			receipts = append(receipts, wire.Receipt{Stream: r.stream, Made: r.Made, Hash: r.Hash, Stable: safe(r.dot)})
+			receipts = append(receipts, wire.Receipt{Stream: r.stream, Made: r.Made, Hash: r.Hash})
 		}
 	}
 	if records.Close() != nil {

@@ -83,8 +83,6 @@ type Receipt struct {
 	Stream causal.Origin `json:"stream,string"`
 	Made   uint64        `json:"made"`
 	Hash   uint64        `json:"hash,string"`
-	// Stable is as in a Stable frame.
-	Stable bool `json:"stable,omitempty"`
 }
 
 // A Report is an edge's own account of its state.

@@ -2,10 +2,11 @@ package edges_test
 
 import (
 	"crypto/rand"
-	"fmt"
+	"slices"
 	"testing"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/bugtest"
 )
 
 func (c crew) putPhoto(key string) {
@@ -15,32 +16,56 @@ func (c crew) putPhoto(key string) {
 	c.replace(key, string(photo))
 }
 
-func TestAnEdgeThatItsOutboxHasFilledEmptiesItAndTakesWritesAgain(t *testing.T) {
-	for _, keys := range []int{1, 90} { // twice the reserve; more would not fit, since a simulated disk counts each link to a file
-		for _, how := range []string{"resumes", "compares"} {
-			t.Run(fmt.Sprint(keys, " keys/", how), func(t *testing.T) {
-				story(t, func(y yard) {
-					q := y.atQuarry()
-					y.quarry.Reach()
-					y.quarry.Disk.SetCapacity(16 << 20)
-					for i := 0; !y.quarry.Says("disk_full"); y.Rounds(3) {
-						for ; !y.quarry.Says("disk_full"); i++ {
-							q.putPhoto(numbered(i % keys))
-						}
-					}
-					if y.quarry.Restart(); how == "resumes" {
-						y.quarry.Reach(y.a)
-					} else {
-						y.quarry.Reach(y.b)
-					}
-					y.settle()
-					q.add(1)
-					y.settle()
-					q.wantSameAs(y.at(y.c), held...)
-				})
-			})
+// fillOutbox has the quarry take photos under some keys, offline, until its disk stays full.
+func (y yard) fillOutbox(q crew, keys int) {
+	y.quarry.Reach()
+	y.quarry.Disk.SetCapacity(16 << 20)
+	for i := 0; !y.quarry.Says("disk_full"); y.Rounds(3) {
+		for ; !y.quarry.Says("disk_full"); i++ {
+			q.putPhoto(numbered(i % keys))
 		}
 	}
+	y.quarry.Restart()
+}
+
+// eachReturn tells a story twice: relink brings back the old parent, or one that needs a comparison.
+func eachReturn(t *testing.T, tell func(y yard, relink func())) {
+	t.Run("resumes", func(t *testing.T) { story(t, func(y yard) { tell(y, func() { y.quarry.Reach(y.a) }) }) })
+	t.Run("compares", func(t *testing.T) { story(t, func(y yard) { tell(y, func() { y.quarry.Reach(y.b) }) }) })
+}
+
+func wantFullOutboxToEmpty(t *testing.T, keys int) {
+	eachReturn(t, func(y yard, relink func()) {
+		q := y.atQuarry()
+		y.fillOutbox(q, keys)
+		relink()
+		y.settle()
+		q.add(1)
+		y.settle()
+		q.wantSameAs(y.at(y.c), held...)
+	})
+}
+
+func TestAnEdgeThatItsOutboxHasFilledEmptiesItAndTakesWritesAgain(t *testing.T) {
+	wantFullOutboxToEmpty(t, 1)
+}
+
+func TestAFullEdgeShowsItsOwnWritesUntilItHasRoomForTheirRecords(t *testing.T) {
+	eachReturn(t, func(y yard, relink func()) {
+		q := y.atQuarry()
+		y.fillOutbox(q, 1000)
+		shown := q.contents(held...)
+		for step, next := range []func(){relink, func() { y.quarry.Reach() }, func() { y.quarry.Restart() }, relink} {
+			next()
+			if y.Rounds(20); !slices.Equal(q.contents(held...), shown) {
+				y.T.Fatalf("after step %d the edge shows other records", step)
+			}
+		}
+		q.wantSameAs(y.at(y.c), held...)
+		y.quarry.Disk.SetCapacity(64 << 20)
+		y.settle()
+		q.add(1)
+	})
 }
 
 func TestAWriteThatWaitsKeepsNoSentOneOnTheDisk(t *testing.T) {
@@ -79,5 +104,29 @@ func TestAnEdgeStartsOnAFullDiskAndSendsItsWrites(t *testing.T) {
 		q.add(1)
 		y.settle()
 		y.at(y.b).wantCount(2)
+	})
+}
+
+func TestACatchUpLeavesAnEdgeTheRoomToDropItsLog(t *testing.T) {
+	story(t, func(y yard) {
+		q, a := y.atQuarry(), y.at(y.a)
+		y.quarry.Reach()
+		y.quarry.Options.LogLimit = 64 << 20
+		y.quarry.Disk.SetCapacity(16 << 20)
+		y.quarry.Restart()
+		for i := range 250 {
+			a.putPhoto(numbered(i % 5))
+		}
+		y.quarry.Reach(y.a)
+		y.settle()
+		q.add(1)
+		y.settle()
+		q.wantSameAs(a, held...)
+	})
+}
+
+func TestAFullEdgeEmptiesItsOutboxThoughItsRecordsExceedTheReserve(t *testing.T) {
+	bugtest.ExpectFailure(t, "Edge4b", `disk_full|no room|disk is full`, func(t *testing.T) {
+		wantFullOutboxToEmpty(t, 90) // twice the reserve
 	})
 }
