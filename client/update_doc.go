@@ -35,7 +35,7 @@ var (
 // [ErrUnseenConflict].
 //
 // Declare a field that may be absent or in conflict, or an element that may be null, as a pointer. Or tag it omitempty, if its zero means
-// that there is none. Otherwise nothing shows whether change set it to false, 0 or "", or left it alone, and an update that
+// that there is none. Otherwise nothing shows whether change set it to its zero, such as false or an enum's first value, or left it alone, and an update that
 // leaves it so is refused with [ErrUnseenField] or [ErrUnseenConflict].
 //
 // For a quantity that several writers add to, declare a [Counter].

@@ -11,7 +11,7 @@ import (
 
 // checkZeros refuses an update in which an assignment could have gone unnoticed.
 //
-// A plain bool, number or string reads as zero where the document has no value: the field is absent or in conflict, or the element
+// A plain field reads as zero, however its type spells that, where the document has no value: the field is absent or in conflict, or the element
 // is null. If it is still zero afterwards, the caller may have set it so, or left it. Sending it could invent a value, and
 // leaving it out could lose one. A counter is never in doubt, so f.after must show none as 0.
 func (d differ) checkZeros(f field) error {
@@ -24,13 +24,18 @@ func (d differ) checkZeros(f field) error {
 		return d.checkZeroElements(f, is)
 	}
 	switch {
-	case f.stored != nil && string(f.stored) != "null", !bytes.Equal(f.before, f.after), !slices.Contains([]string{`false`, `0`, `""`}, string(f.after)):
+	case f.stored != nil && string(f.stored) != "null", !bytes.Equal(f.before, f.after), meansNone(f.after):
 		return nil
 	case slices.ContainsFunc(d.conflicts, func(c Conflict) bool { return within(f.path, c.Path) }):
 		return fmt.Errorf("%s: %w", f.path, ErrUnseenConflict)
 	}
-	return fmt.Errorf("%s has no stored value, and its type cannot say whether it was set to %s: make it a pointer, or tag it omitempty if %[2]s means none: %w",
+	return fmt.Errorf("%s has no stored value, and its type cannot say whether it was set to %s: make it a pointer, or tag it omitempty or omitzero if %[2]s means none: %w",
 		f.path, f.after, ErrUnseenField)
+}
+
+// meansNone reports whether a value is null, or a zero time.Time.
+func meansNone(value json.RawMessage) bool {
+	return string(value) == "null" || string(value) == `"0001-01-01T00:00:00Z"`
 }
 
 func (d differ) checkZeroMembers(f field, is map[string]json.RawMessage) error {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -38,6 +39,21 @@ func TestUpdateDocSavesAZeroOrRefuses(t *testing.T) {
 	wantSent(t, contested, failClearly, ``, client.ErrUnseenConflict)
 	wantSent(t, contested, func(w *clear) { w.Note = "seen" }, `{"Note":"seen"}`, nil)
 	wantSent(t, `null`, func(*clear) {}, ``, nil)
+}
+
+func TestUpdateDocKnowsAZeroHoweverItIsSpelled(t *testing.T) {
+	type named struct{ Level slog.Level } // whose zero is "INFO"
+	inform := func(w *named) { w.Level = slog.LevelInfo }
+	wantSent(t, `{"Level":"WARN"}`, inform, `{"Level":"INFO"}`, nil)
+	wantSent(t, `{}`, inform, ``, client.ErrUnseenField)
+	wantSent(t, `{},"conflicts":[{"path":"/Level"}]`, inform, ``, client.ErrUnseenConflict)
+	wantSent(t, `{}`, func(w *struct{ Level *slog.Level }) { w.Level = new(slog.Level) }, `{"Level":"INFO"}`, nil)
+
+	type quoted struct {
+		MM int64 `json:",string"`
+	}
+	wantSent(t, `{}`, func(w *quoted) { w.MM = 0 }, ``, client.ErrUnseenField)
+	wantSent(t, `{}`, func(w *quoted) { w.MM = 9 }, `{"MM":"9"}`, nil)
 }
 
 func TestUpdateDocNeverSwapsAZeroAndANull(t *testing.T) {
