@@ -10,4 +10,4 @@
 
 **Test.** `TestCSVIsReadExactlyOrItsFaultIsNamed`.
 
-**Cost.** A sheet with CR LF in a cell that was imported by 2.0 gives that cell a conflict if it is imported again.
+**Cost.** A sheet with CR LF in a cell that was imported by 2.0 gave that cell a conflict if it was imported again, until [User3](bug-user3-two-line-cells-after-the-upgrade.md) was fixed.

@@ -54,6 +54,22 @@ func TestAFieldThatIsThereAlreadyIsNotWrittenAgain(t *testing.T) {
 	wantExport(t, depot, ofK(`{"pad":{"price":7,"status":"cracked"},"tags":{}}`))
 }
 
+func TestACellThatWasStoredWithoutItsCRsIsThereAlready(t *testing.T) {
+	depot := startMember(t).client(t)
+	opts := Options{Parallel: 1, Key: &KeyTemplate{}}
+	must(t, opts.Key.UnmarshalText([]byte("{id}")))
+	patchK(t, depot, `{"id":"k","note":"worn\nC:\\r\\n"}`, "")
+	const row = "k,\"worn\r\nC:\\r\\n\""
+	for _, opts.SkipExisting = range []bool{true, false} {
+		mustImport(t, depot, []string{"id,note", row}, opts, Tally{Skipped: 1})
+	}
+	for _, want := range []Tally{{Imported: 1}, {Skipped: 1}} {
+		mustImport(t, depot, []string{"id,note,plan", row + ",\"a\r\nb\""}, opts, want)
+	}
+	wantExport(t, depot, ofK(`{"id":"k","note":"worn\nC:\\r\\n","plan":"a\r\nb"}`))
+	mustImport(t, depot, []string{`{"id":"k","note":"worn\r\nC:\\r\\n"}`}, opts, Tally{Imported: 1, Conflicts: 1}) // JSON is compared exactly
+}
+
 func TestSkipExistingReopensNoConflict(t *testing.T) {
 	depot := startMember(t).client(t)
 	lines := append(ofK(`{"kind":"hopper"}`, `{"status":"fit"}`, `{"status":"stopped"}`), `{"key":"v","value":"open"}`, `{"key":"v","value":"closed"}`)

@@ -214,6 +214,7 @@ func (p *patcher) merge(ctx context.Context, chunk []line) error {
 		if isNew(*l) {
 			continue
 		}
+		l.adoptLineEnds(held[l.key])
 		if l.fields = factsIn(l.value); given[l.key] == nil {
 			given[l.key] = facts{}
 		}

@@ -29,6 +29,8 @@ type line struct {
 	// whole is the value as the file has it, if some fields have been taken out.
 	whole []byte
 	isDoc bool
+	// isRow says that it is of a CSV.
+	isRow bool
 	// contests says that a document's line would conflict with a value that the input lacks.
 	contests bool
 	// ifAbsent says that a value may be written only while its key has none.

@@ -29,6 +29,7 @@ type source struct {
 	reject func(place datafile.Place, text []byte, why error) error
 
 	seen             *seenKeys // only with a template, where a key may come once
+	isCSV            bool
 	nulls            int64
 	firstNull        string
 	firstLost, cutAt int64 // as in a Tally
@@ -99,6 +100,7 @@ func (s *source) records(file io.Reader) (iter.Seq2[datafile.Record, error], err
 		return nil, err
 	case s.opts.Key != nil && (s.opts.Delimiter != 0 || !datafile.StartsAsJSON(text)):
 		csv := datafile.CSVOptions{Delimiter: s.opts.Delimiter, Required: s.opts.Key.fields, Numbers: s.opts.Numbers, KeepTotals: s.opts.KeepTotals}
+		s.isCSV = true
 		return datafile.CSV(text, maxLineBytes, csv), nil
 	case len(s.opts.Numbers) > 0:
 		return nil, ErrNumbersInJSON
@@ -113,7 +115,7 @@ type scratchError struct{ error }
 func (s *source) parse(record *parsed) {
 	var err error
 	l := &record.line
-	l.place = record.Place
+	l.place, l.isRow = record.Place, s.isCSV
 	switch {
 	case s.opts.Key == nil && record.Line == 1 && errors.Is(record.Err, datafile.ErrNotAnObject):
 		err = fmt.Errorf("%w. For a CSV, give --key, as in --key 'part/{serial}'", record.Err)
