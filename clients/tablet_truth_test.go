@@ -20,7 +20,7 @@ func TestATabletTellsTheTruth(t *testing.T) {
 		{"flush", tellsOfAnEarlierEviction}, {"recalled", knowsItsKeysAfterAnEviction}, {"repeated", repeatsBeforeItRefuses},
 		{"clock", keepsItsKeysWhenItsClockIsPutRight}, {"renamed", takesAnotherEdgesToken}, {"narrowed", sendsUnderItsOldToken},
 		{"lanes", keepsWaitingSavesApart}, {"etag", tagsWhatItShows}, {"watch", resetsWatchesWithItsPrefixes},
-		{"shed", shedsAFullOutbox(`"photo"`)}, {"shed-all", shedsAFullOutbox(`n`)},
+		{"shed", shedsAFullOutbox(`"photo"`)}, {"shed-all", shedsAFullOutbox(`n`)}, {"authors", confirmsNoOtherAuthorsSave},
 	} {
 		t.Run(story.name, func(t *testing.T) { story.tell(newYard(t, s, story.name)) })
 	}
@@ -62,6 +62,20 @@ func knowsItsKeysAfterAnEviction(y *yard) {
 	y.setOnline(true)
 	tab.run(jobs + `same(dots, ` + string(first) + `); await refused("idempotency_mismatch", job(0, 2)); await job("unsent"); await job("new")`)
 	y.wantEverywhere(tab, "stock", `{"n":152}`)
+}
+
+func confirmsNoOtherAuthorsSave(y *yard) {
+	const repeats = `
+		await tablet.configure({ author: "next shift" });
+		await refused("outcome_unknown", ` + drawPads + `);
+		await tablet.configure({ author: options.author });
+		same((await ` + drawPads + `).dot, first.dot);`
+	tab := y.openTab()
+	tab.run(`globalThis.first = await ` + drawPads + `;` + repeats + `await tablet.flush()`)
+	y.converge()
+	y.evict()
+	tab.run(`await refused("evicted", tablet.flush()); await tablet.ready();` + repeats)
+	y.wantEverywhere(tab, "a/stock", `{"pads":-4}`)
 }
 
 func repeatsBeforeItRefuses(y *yard) {

@@ -21,15 +21,20 @@ const evictedContext = "evicted";
 /** A write that has an idempotency key. */
 export interface Keyed {
   key: string;
-  /** Sixteen hexadecimal digits each: the hashes of the key and of the write. Together they are its digest. */
+  /** Sixteen hexadecimal digits each: the hashes of the key and of the write. */
   keyHash: string;
   fingerprint: string;
+  /** Eight digits of the hash of its author. */
+  sender: string;
   writes: number;
 }
 
 /** An entry is under its idempotency key. One that a member supplied is under [keyHash], and has a dot for its answers. */
 interface Retry {
+  /** A member supplies only its first eight digits. */
   fingerprint: string;
+  /** Release 2.0 stored none. */
+  sender?: string;
   answers?: Written[];
   dot?: string;
   /** By the table's own clock, which follows the device's in bounded steps. */
@@ -45,23 +50,31 @@ export interface Recalled {
   after: string;
 }
 
-export function keyed(key: string, intents: Intent[]): Keyed {
+export function keyed(key: string, intents: Intent[], author: string): Keyed {
   if (byteLength(key) > keyBytesMax)
     throw refusal("bad_request", `an idempotency key may have at most ${keyBytesMax} bytes`);
   const w = new Writer();
   for (const { key, value, context, ifMatch, ifAbsent } of intents) {
     w.bytes(JSON.stringify([key, value === undefined, context || "", ifMatch, Boolean(ifAbsent)])).bytes(value ?? "");
   }
-  const keyHash = hex(new Writer().bytes(JSON.stringify(key)).hash());
-  return { key, keyHash, fingerprint: hex(w.hash()), writes: intents.length };
+  const hash = (text: string) => hex(new Writer().bytes(JSON.stringify(text)).hash());
+  return { key, keyHash: hash(key), fingerprint: hex(w.hash()), sender: hash(author).slice(0, 8), writes: intents.length };
+}
+
+/** Returns the 32 digits that the members keep. */
+export function digestOf({ keyHash, fingerprint, sender }: Keyed): string {
+  return keyHash + fingerprint.slice(0, 8) + sender;
 }
 
 /** Returns the answer to the first attempt, or undefined if there has been none. */
 export async function firstAnswer(tx: Transaction, write: Keyed): Promise<Written[] | undefined> {
   const first = (await tx.get<Retry>("retries", write.key)) ?? (await tx.get<Retry>("retries", [write.keyHash]));
   if (!first) return undefined;
-  if (first.fingerprint !== write.fingerprint)
+  if (!write.fingerprint.startsWith(first.fingerprint))
     throw refusal("idempotency_mismatch", "the idempotency key was used for a different write");
+  // This may be a repeat after a change of shift, or another person's own save.
+  if (first.sender && first.sender !== write.sender)
+    throw new OutcomeUnknown("the same write was saved under its idempotency key by another author", write.key);
   const answers =
     first.answers ??
     Array.from({ length: write.writes }, () => ({ dot: first.dot, context: evictedContext, copies: 1 }));
@@ -70,8 +83,9 @@ export async function firstAnswer(tx: Transaction, write: Keyed): Promise<Writte
   return answers;
 }
 
-export async function rememberAnswer(tx: Transaction, { key, fingerprint }: Keyed, answers: Written[]): Promise<void> {
-  const retry: Retry = { fingerprint, answers, ...(await now(tx)) };
+export async function rememberAnswer(tx: Transaction, write: Keyed, answers: Written[]): Promise<void> {
+  const { key, fingerprint, sender } = write;
+  const retry: Retry = { fingerprint, sender, answers, ...(await now(tx)) };
   const table = tx.table("retries");
   const expired = table.index("time").getAllKeys(IDBKeyRange.upperBound(retry.time - keptForMs), clearedAtOnce);
   for (const old of await result<IDBValidKey[]>(expired)) table.delete(old);
@@ -81,7 +95,8 @@ export async function rememberAnswer(tx: Transaction, { key, fingerprint }: Keye
 export async function rememberRecalled(tx: Transaction, { retries, after }: Recalled): Promise<void> {
   const times = await now(tx);
   for (const { digest, dot } of retries) {
-    tx.table("retries").put({ fingerprint: digest.slice(16), dot, ...times } satisfies Retry, [digest.slice(0, 16)]);
+    const retry: Retry = { fingerprint: digest.slice(16, 24), sender: digest.slice(24), dot, ...times };
+    tx.table("retries").put(retry, [digest.slice(0, 16)]);
   }
   tx.head.recalled = after;
 }

@@ -19,7 +19,7 @@ import { prepare, push } from "./push.js";
 import { documents, Reads, values } from "./reads.js";
 import { clientKey, isDoc, spell } from "./record.js";
 import { refusal } from "./refusal.js";
-import { firstAnswer, keyed, rememberAnswer } from "./retries.js";
+import { digestOf, firstAnswer, keyed, rememberAnswer } from "./retries.js";
 import { closeStreams, countPending, isPending } from "./streams.js";
 import { Sync } from "./sync.js";
 import { type LinkState, Tabs } from "./tabs.js";
@@ -319,7 +319,7 @@ export class Tablet {
     if (copies !== 1) throw refusal("bad_request", "a tablet cannot wait for copies: call flush() after the write");
     const [intents, { author }] = [intentsOf(calls), this.#settings];
     const keys = intents.map(({ key }) => clientKey(key));
-    const retry = idempotencyKey ? keyed(idempotencyKey, intents) : undefined;
+    const retry = idempotencyKey ? keyed(idempotencyKey, intents, author) : undefined;
     // Until the store has shown that there was no earlier attempt, no failure may say that the write was not made.
     let isNew = !retry;
     const hasRoom = this.#db.reserve.settled || (await this.#db.reserve.keep());
@@ -331,7 +331,7 @@ export class Tablet {
       if (!holds(tx.head, keys)) throw refusal("syncing", "the keys have yet to be filled");
       if (!hasRoom) throw refusal("disk_full", "the device has no more room");
       if (!this.#hasOwnStreams) closeStreams(tx.head);
-      const answers = await enqueue(tx, intents, author, retry && retry.keyHash + retry.fingerprint);
+      const answers = await enqueue(tx, intents, author, retry && digestOf(retry));
       if (retry) await rememberAnswer(tx, retry, answers);
       return answers;
     };
