@@ -129,6 +129,8 @@ func (w *watch) follow(ctx context.Context) error {
 		w.failures, w.refusedAt = 0, time.Time{}
 		if event.ID != "" {
 			w.lastID = event.ID
+		}
+		if event.Kind == Change && event.ID != "" { // the others may only echo the ID that was asked for, which may be of a lost disk
 			keepSession(&w.client.session, "", sessionOfEvent(event.ID))
 		}
 		if event.Kind == Ready && w.announced {

@@ -114,9 +114,9 @@ func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 		if q.NoContexts {
 			opts = append(opts, client.NoContexts())
 		}
-		events := d.Watch(d.ctx, q.Key, opts...)
+		events := d.WatchFrom(d.ctx, q.Key, q.After, opts...)
 		if q.Docs {
-			events = d.WatchDocs(d.ctx, q.Key, "", opts...)
+			events = d.WatchDocs(d.ctx, q.Key, q.After, opts...)
 		}
 		var stop func()
 		d.event, stop = iter.Pull2(events)
@@ -125,7 +125,7 @@ func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 	case "next":
 		event, err, _ := d.event()
 		a = ofItem(event.Item)
-		a.Kind, a.Doc = string(event.Kind), event.Document.Doc
+		a.Kind, a.Next, a.Doc = string(event.Kind), event.ID, event.Document.Doc
 		return a, err
 	default:
 		return d.write(q)

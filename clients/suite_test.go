@@ -58,6 +58,13 @@ func TestJavaScriptEndsARetryThatSleptWhateverItsTimeout(t *testing.T) {
 	run(t, project, "node", "sleep.mjs")
 }
 
+func TestAWatchFinishesItsEventBeforeItMakesRoom(t *testing.T) {
+	t.Parallel()
+	project := installPackage(t)
+	run(t, ".", "cp", "testdata/room.mjs", project)
+	run(t, project, "node", "room.mjs")
+}
+
 func TestJavaScriptSaysWhenItWouldChangeAValue(t *testing.T) {
 	t.Parallel()
 	project := installPackage(t)
@@ -529,12 +536,19 @@ func refusals(u *user) {
 func sessions(u *user) {
 	u.do(request{Call: "put", Key: "kept", Value: []byte("v"), Options: options{Copies: 2}})
 	session := u.do(request{Call: "state"}).Session
+	saved := u.do(request{Call: "watch", Key: "kept"}).Next
 	u.york.Kill()
 	must(u.t, u.york.Wipe())
 	must(u.t, u.york.Start(u.t.Context()))
 	u.refused("session_lost", request{Call: "get", Key: "kept"})
 	u.do(request{Call: "set_session"})
 	u.wantValues(u.do(request{Call: "get", Key: "kept"}), "v")
+
+	// A watch that resumes from the lost disk gives its client no session of that disk.
+	u.do(request{Call: "watch", Key: "kept", After: saved})
+	u.want("the resumed watch's event", u.do(request{Call: "next"}).Kind, "reset")
+	u.wantValues(u.do(request{Call: "get", Key: "kept"}), "v")
+
 	u.do(request{Call: "set_session", After: session})
 	u.refused("session_lost", request{Call: "get", Key: "kept"})
 }

@@ -28,9 +28,25 @@ func TestATabletKeepsSyncing(t *testing.T) {
 		{"pushes", shrinksItsPushes}, {"hashes", sendsFewerHashes}, {"turns", givesEachStreamATurn}, {"report", pullsAfterARefusedReport},
 		{"frozen", takesTheLeadFromASilentTab}, {"reserve", reopensOnAFullDevice}, {"stalled", leavesAStalledParent},
 		{"source", fillsFromAParentWithItsWrites}, {"thins", thinsNothingForSavesSetAside}, {"dead", storesNoDeadParts},
+		{"watches", sendsAmongWatches},
 	} {
 		t.Run(story.name, func(t *testing.T) { story.tell(newYard(t, s, story.name)) })
 	}
+}
+
+// The tablet's pull and five watches hold all of the browser's connections to York.
+func sendsAmongWatches(y *yard) {
+	y.openTab().run(fmt.Sprintf(`
+		const [york, token] = [%q, %q];
+		await tablet.configure({ parents: [york] });
+		await tablet.put(P + "first", "");
+		await tablet.flush();
+		const client = new (await import("depot-ledger")).Client(york, { token });
+		const watches = Array.from({ length: 5 }, () => client.watch({ prefix: "elsewhere/" }));
+		await Promise.all(watches.map((watch) => watch.next()));
+		await tablet.put(P + "second", "");
+		await tablet.flush();
+		await Promise.all(watches.map((watch) => watch.return()));`, y.york.URL, y.Token))
 }
 
 // hangUpOver is all that a page sees of a proxy's limit, or of a line too slow for a request.

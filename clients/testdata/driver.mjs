@@ -90,7 +90,7 @@ const calls = {
   },
   async watch(q) {
     await watch?.return();
-    watch = client[q.docs ? "watchDocs" : "watch"]({ prefix: q.key, contexts: !q.no_contexts });
+    watch = client[q.docs ? "watchDocs" : "watch"]({ prefix: q.key, after: q.after, contexts: !q.no_contexts });
     return calls.next();
   },
   async put_among_watches(q) {
@@ -104,7 +104,7 @@ const calls = {
   },
   async next() {
     const { value: event } = await watch.next();
-    return { kind: event.kind, ...(event.record && record(event.record)) };
+    return { kind: event.kind, next: event.id, ...(event.record && record(event.record)) };
   },
 };
 

@@ -107,9 +107,9 @@ def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, a
         page = client.changes(after, prefix=key, wait=30, include_docs=True)
         return {"records": [{"key": c.key, "kind": c.batch, "doc": c.document.doc} for c in page.changes]}
     if call == "watch":
-        watch = client.watch(key, docs=docs, contexts=not q.get("no_contexts"))
+        watch = client.watch(key, after=after, docs=docs, contexts=not q.get("no_contexts"))
     event = next(watch)
-    return {"kind": event.kind, **(record(event.record) if event.record else {})}
+    return {"kind": event.kind, "next": event.id, **(record(event.record) if event.record else {})}
 
 
 for line in sys.stdin:

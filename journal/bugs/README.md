@@ -672,6 +672,13 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Marks2: A member refuses its lost disk's contexts once a backup brings back part of an origin](bug-marks2-origin-that-a-backup-brings-back.md) | 2027-01-09 | Open |
 | [Holes24: A compaction that could not fit kept a member damaged and full](bug-holes24-compaction-takes-the-room-of-a-repair.md) | 2027-01-09 | Fixed |
 | [Bound2: The recorder counts an edge's outbox against the bound](bug-bound2-outbox-counted-against-the-bound.md) | 2027-01-09 | In force |
+| [User1: Resuming a watch after a lost disk ended a new client's session](bug-user1-resumed-watch-ends-a-session.md) | 2027-01-09 | Fixed |
+| [User2: Go's UpdateDoc dropped a zero that is spelled otherwise](bug-user2-zero-spelled-otherwise.md) | 2027-01-09 | Fixed |
+| [User3: A sheet imported again after the upgrade put its two-line cells in conflict](bug-user3-two-line-cells-after-the-upgrade.md) | 2027-01-09 | Fixed |
+| [User4: A tablet swallowed another author's save under the same key](bug-user4-anothers-key-on-a-tablet.md) | 2027-01-09 | Fixed |
+| [User5: Five watches kept a tablet's saves unsent](bug-user5-watches-keep-a-tablets-saves-unsent.md) | 2027-01-09 | Fixed |
+| [User6: A long poll kept a large event from five watches](bug-user6-long-poll-starves-watches.md) | 2027-01-09 | Fixed |
+| [User7: An evicted tablet repeats a save that it made as another edge](bug-user7-former-edges-keys-after-eviction.md) | 2027-01-09 | Open |
 | [View1: The feed's resume was the position that it had refused](bug-view1-resume-before-the-gap.md) | 2027-01-09 | Fixed |
 | [View2: A restart forgot that the feed was being read](bug-view2-restart-forgets-readers.md) | 2027-01-09 | Fixed |
 | [View3: Declaring an equal index wrote nothing](bug-view3-equal-declaration-not-written.md) | 2027-01-09 | Fixed |

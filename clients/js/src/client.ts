@@ -290,8 +290,8 @@ export class Client extends AccessCalls {
       try {
         for await (const { event, id, data } of parseEvents(this.#transport.lines({ method: "GET", path, signal, headers: { "Last-Event-ID": after } }))) {
           [after, failures, refusedAt] = [id ?? after, 0, undefined];
-          // An ID begins with a session that covers what the event shows.
-          if (id) this.session = mergeSessions(this.session, "", id.split(/[.~]/)[0]);
+          // A change's ID begins with a session that covers it. Another event's may only echo `after`, which may be of a lost disk.
+          if (event === "change" && id) this.session = mergeSessions(this.session, "", id.split(/[.~]/)[0]);
           if (event === "change") yield { kind: event, id: after, record: parse(JSON.parse(data)) };
           else if (event === "reset" || (event === "ready" && !announced)) yield { kind: event, id: after };
           announced = true;

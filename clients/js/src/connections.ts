@@ -5,7 +5,7 @@
 
 const connectionsMax = 6;
 
-/** How often a call asks for a connection, while it waits for the start of its answer. */
+/** When a call first asks for a connection. It may have one, and be held by the member, so each later wait is twice as long. */
 const askAfterMs = 500;
 
 type Message = { waiting: number } | { holding: number };
@@ -14,16 +14,18 @@ const channelOf = (url: string) => new BroadcastChannel(`depot-ledger/connection
 
 /** Awaits the start of an answer, and asks the watches to make room if that takes long. */
 export async function askingForRoom<T>(url: string, answer: Promise<T>): Promise<T> {
-  const timer = setInterval(() => {
+  let timer = setTimeout(() => ask(2 * askAfterMs), askAfterMs);
+  const ask = (nextMs: number) => {
     const channel = channelOf(url);
     channel.postMessage({ waiting: Math.random() } satisfies Message);
     channel.close();
-  }, askAfterMs);
-  return answer.finally(() => clearInterval(timer));
+    timer = setTimeout(() => ask(2 * nextMs), nextMs);
+  };
+  return answer.finally(() => clearTimeout(timer));
 }
 
-/** Has a watch hang up if a call waits while watches hold every connection, or all but one. */
-export function offerRoom(url: string, hangUp: AbortController): void {
+/** Counts a stream until it has ended. Calls `makeRoom` if a call waits while streams hold every connection, or all but one. */
+export function offerRoom(url: string, ended: AbortSignal, makeRoom?: () => void): void {
   const channel = channelOf(url);
   const holders = new Map<number, number>(); // the other watches that have answered each call
   channel.onmessage = ({ data }: MessageEvent<Message>) => {
@@ -31,7 +33,7 @@ export function offerRoom(url: string, hangUp: AbortController): void {
     const others = (holders.get(data.holding) ?? 0) + 1;
     holders.set(data.holding, others);
     setTimeout(() => holders.delete(data.holding), askAfterMs * 10);
-    if (others + 1 >= connectionsMax - 1) hangUp.abort();
+    if (others + 1 >= connectionsMax - 1) makeRoom?.();
   };
-  hangUp.signal.addEventListener("abort", () => channel.close());
+  ended.addEventListener("abort", () => channel.close());
 }

@@ -227,7 +227,13 @@ export class Transport {
     };
     try {
       const response = await unlessSilent(this.#send(call, hangUp.signal));
-      if (inBrowser()) offerRoom(this.#url, hangUp);
+      // It makes room only between events, or one that is slow to arrive might never be finished.
+      let [inEvent, asked] = [false, false];
+      const makeRoom = () => {
+        asked = true;
+        if (!inEvent) hangUp.abort();
+      };
+      if (inBrowser()) offerRoom(this.#url, hangUp.signal, makeRoom);
       const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       for (let rest = ""; ; ) {
         const { value, done } = await unlessSilent(reader.read());
@@ -235,7 +241,12 @@ export class Transport {
         const lines = value.split("\n");
         lines[0] = rest + lines[0];
         rest = lines.pop()!;
-        yield* lines;
+        for (const line of lines) {
+          inEvent = line !== "";
+          if (asked) makeRoom();
+          yield line;
+        }
+        inEvent ||= rest !== "";
       }
     } catch (thrown) {
       call.signal?.throwIfAborted();

@@ -1,5 +1,6 @@
 // HTTP to the tablet's parents.
 import { problem } from "../answers.js";
+import { askingForRoom, offerRoom } from "../connections.js";
 import { DepotError } from "../errors.js";
 import { currentToken, type Token } from "../token.js";
 import type { Recalled } from "./retries.js";
@@ -80,6 +81,7 @@ export class Link {
         timeFor(body),
         this.#post(`${url}/v1/sync/pull`, body, AbortSignal.any([signal, hangUp.signal])),
       );
+      offerRoom(url, hangUp.signal); // it is counted, but stays, since a comparison would have to begin again
       const reader = response.body?.pipeThrough(new DecompressionStream("deflate")).getReader();
       for (let limit = answerMs; ; limit = silenceMs) {
         const chunk = reader && (await within(limit, reader.read())).value;
@@ -95,7 +97,7 @@ export class Link {
     const type = typeof body === "string" ? "application/json" : "application/octet-stream";
     const token = await currentToken(this.token, signal);
     const headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": type };
-    const response = await fetch(url, { method: "POST", body, headers, signal, redirect: "error" });
+    const response = await askingForRoom(url, fetch(url, { method: "POST", body, headers, signal, redirect: "error" }));
     if (!response.ok) throw await problem(response);
     return response;
   }

@@ -234,7 +234,8 @@ class Client(AccessCalls):
             try:
                 for fields in _events(self._transport.lines(path, {"Last-Event-ID": after}, WATCH_SILENCE_SECONDS)):
                     kind, after, failures, refused_at = fields["event"], fields.get("id", after), 0, None
-                    if fields.get("id"):  # it begins with a session that covers what the event shows
+                    # A change's ID begins with a session that covers it. Another event's may only echo one of a lost disk.
+                    if kind == "change" and fields.get("id"):
                         self._transport.merge_session(re.split(r"[.~]", after)[0])
                     if kind != "ready" or not announced:
                         announced = True
