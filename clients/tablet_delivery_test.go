@@ -27,6 +27,7 @@ func TestATabletKeepsSyncing(t *testing.T) {
 	}{
 		{"pushes", shrinksItsPushes}, {"hashes", sendsFewerHashes}, {"turns", givesEachStreamATurn}, {"report", pullsAfterARefusedReport},
 		{"frozen", takesTheLeadFromASilentTab}, {"reserve", reopensOnAFullDevice}, {"stalled", leavesAStalledParent},
+		{"last", fillsFromItsLastParent},
 		{"source", fillsFromAParentWithItsWrites}, {"thins", thinsNothingForSavesSetAside}, {"dead", storesNoDeadParts},
 		{"watches", sendsAmongWatches},
 	} {
@@ -208,6 +209,22 @@ func fillsFromAParentWithItsWrites(y *yard) {
 	y.evict()
 	y.setOnline(true)
 	y.openTab().run(`same(await doc("a/stock"), { pads: -4 })`)
+}
+
+func fillsFromItsLastParent(y *yard) {
+	y.toYork.setUp(false)
+	y.Network.Isolate(shaper.Reset, 0)
+	defer y.Network.Heal()
+	y.openTab().run(`await tablet.ready(); await tablet.close()`)
+	y.evict()
+	var pulls atomic.Int32
+	y.toYork.faults.Store(wire.PullPath, fault(func(member http.Handler, w http.ResponseWriter, r *http.Request) {
+		pulls.Add(1)
+		member.ServeHTTP(w, r)
+	}))
+	y.setOnline(true)
+	y.openTab().run(`await tablet.ready()`)
+	y.want("the pulls from the parent that is cut off", int(pulls.Load()), 0)
 }
 
 func thinsNothingForSavesSetAside(y *yard) {

@@ -138,7 +138,8 @@ func (e *Edge) askPolicy(ctx context.Context, address string, known wire.Known) 
 	return said, err
 }
 
-// checkSource passes a parent from which an edge whose view is missing or stale may fill: it lacks none of the edge's writes that another in reach has.
+// checkSource passes a parent from which an edge whose view is missing or stale may fill:
+// no other in reach has been its parent since, or has writes of the edge that this one lacks.
 func (p *pull) checkSource() error {
 	parents := p.e.opts.Parents
 	if p.refilling = p.e.state.Load().unready() != nil; !p.refilling || len(parents) == 1 {
@@ -151,11 +152,15 @@ func (p *pull) checkSource() error {
 			all.Join(said.Receipts)
 		}
 	}
-	hasAll := func(said *wire.Policy) bool { return len(all) == 0 || said != nil && said.Receipts.CoversAll(all) }
+	hasAll := func(said *wire.Policy) bool {
+		said = cmp.Or(said, new(wire.Policy))
+		outranks := func(other *wire.Policy) bool { return other != nil && other.Outranks(said) }
+		return said.Receipts.CoversAll(all) && !slices.ContainsFunc(answers, outranks)
+	}
 	if hasAll(answers[slices.Index(parents, p.address)]) {
 		return nil
 	} else if i := slices.IndexFunc(answers, hasAll); i >= 0 {
 		return move{parents[i]}
 	}
-	return errors.New("each parent lacks writes of this edge that another has")
+	return errors.New("its last parent lacks writes of this edge that another has")
 }

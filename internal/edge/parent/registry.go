@@ -88,6 +88,29 @@ func (p *Parent) Report(edge *token.Grant, r wire.Report) error {
 	return nil
 }
 
+// rank returns this member's [wire.Policy.Rank] and AwayMS for an edge.
+func (g *registry) rank(edge string) (rank uint64, awayMS int64) {
+	take := func(s status) {
+		if s.Parent != g.p.self && 2*s.Visit > rank {
+			rank, awayMS = 2*s.Visit, 0
+		} else if s.Parent == g.p.self && 2*s.Visit+1 >= rank {
+			rank, awayMS = 2*s.Visit+1, time.Since(s.Seen).Milliseconds()
+		}
+	}
+	record, _ := g.p.read(statusPrefix + edge) // one that is damaged says nothing
+	for _, v := range record.Siblings() {
+		if s := (status{}); json.Unmarshal(v.Value, &s) == nil {
+			take(s)
+		}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if e := g.edges[edge]; e != nil {
+		take(e.status)
+	}
+	return rank, awayMS
+}
+
 // own returns the statuses that this member has first-hand.
 func (g *registry) own() map[string]status {
 	g.mu.Lock()

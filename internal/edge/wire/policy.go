@@ -27,6 +27,15 @@ type Policy struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// Receipts has the last number made in each of the edge's streams.
 	Receipts causal.Clock `json:"receipts,omitempty"`
+	// Rank is twice the number of the edge's latest visit that the member knows of, and one more if that was to this member.
+	Rank uint64 `json:"rank,omitempty"`
+	// AwayMS is then how long ago the edge left.
+	AwayMS int64 `json:"away_ms,omitempty"`
+}
+
+// Outranks reports whether a member has later news of the edge than another. Only its last parent surely has all that it has shown.
+func (p *Policy) Outranks(other *Policy) bool {
+	return p.Rank > other.Rank || p.Rank == other.Rank && p.AwayMS < other.AwayMS
 }
 
 // RevokedDigest stands for some tokens' IDs, which are in order.

@@ -1,6 +1,7 @@
 package edges_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -145,4 +146,31 @@ func TestARestoredEdgeCatchesUpFromAParentThatHasItsWrites(t *testing.T) {
 		y.quarry.Settle()
 		y.atQuarry().want(wagon, "hot axle box")
 	})
+}
+
+func TestARefilledEdgeShowsNoRecordThatItHadShownDeleted(t *testing.T) {
+	for i := range 8 {
+		restored, recorded, lastIsCutOff := i&1 > 0, i&2 > 0, i&4 > 0
+		t.Run(fmt.Sprint("restored=", restored, ",recorded=", recorded, ",lastIsCutOff=", lastIsCutOff), func(t *testing.T) {
+			story(t, func(y yard) {
+				y.at(y.a).put(wagon, "fit", "")
+				if y.Converge(); recorded { // as a's edge, at every member
+					y.Rounds(20)
+				}
+				image := map[bool]sim.Image{false: sim.NewDisk().Image(), true: y.quarry.Disk.Image().Copied()}[restored]
+				y.quarry.Reach()
+				y.Converge()
+				y.Partition(map[bool]*sim.Member{false: y.a, true: y.b}[lastIsCutOff])
+				y.at(y.a).put("wagon/8", "so that neither parent has all that the other has", "")
+				y.quarry.MoveTo(y.b)
+				y.at(y.b).remove(wagon)
+				y.quarry.Settle()
+				y.atQuarry().want(wagon)
+				y.quarry.Reach(y.a, y.b)
+				y.quarry.Restore(image)
+				y.quarry.Settle()
+				y.atQuarry().want(wagon)
+			})
+		})
+	}
 }

@@ -10,18 +10,23 @@ function askAll(link: Link, question: object, signal: AbortSignal): Promise<{ ur
   return Promise.all(link.parents().map(ask));
 }
 
-/** Returns the parents from which a new store may fill: they lack none of its edge's writes that another in reach has. */
+/** Returns the parents from which a new store may fill: no other in reach has been its parent since, or has more of its writes. */
 export async function sources(link: Link, signal: AbortSignal): Promise<string[]> {
   if (link.urls.length === 1) return link.urls;
   const answers = await askAll(link, { empty: true }, signal);
   const all = answers.flatMap(({ said }) => receiptsIn(said));
   const whole = answers.filter(({ said }) => {
+    if (answers.some((other) => outranks(other.said, said))) return false;
     const own: Clock = new Map();
     for (const receipt of receiptsIn(said)) raise(own, receipt);
     return all.every(({ origin, counter }) => counter <= (own.get(origin) ?? 0));
   });
-  if (whole.length === 0) throw refusal("syncing", "each parent lacks writes of this tablet that another has");
+  if (whole.length === 0) throw refusal("syncing", "its last parent lacks writes of this tablet that another has");
   return whole.map(({ url }) => url);
+}
+
+function outranks(one?: Policy, other?: Policy): boolean {
+  return ((one?.rank ?? 0) - (other?.rank ?? 0) || (other?.away_ms ?? 0) - (one?.away_ms ?? 0)) > 0;
 }
 
 function receiptsIn(said?: Policy): Dot[] {

@@ -1,0 +1,18 @@
+# Yard5: An edge on a new disk showed a record that it had shown deleted
+
+2027-01-09. Fixed. Found by a new independent tester, a model, that was trying to break this round's fixes in the area of edges.
+
+**How it showed.** It filled from a cut-off parent, though the parent that it had been following was in reach (B17).
+
+**Cause.** It chose among the parents by the receipts of its own writes alone. Those say nothing of the members' edits that it had shown.
+
+**Fix.** Each parent also says what it knows of the edge's latest visit. The edge fills from its last parent, which has all that it had shown, since no member takes on an edge that is ahead of it.
+Visits have numbers. If two have the same, because of a cut, the one that ended later wins. Restored edges and tablets have the same rule.
+
+One case is left. If the last parent is out of reach too, or has lost its note of the visit, the edge fills from another, which may be behind. To wait would stop every refill for one dead member.
+
+**Test.** `TestARefilledEdgeShowsNoRecordThatItHadShownDeleted`, and `last` in `TestATabletKeepsSyncing`.
+
+**Cost.** A refill waits while its last parent answers but cannot serve a pull, or lacks a receipt that another has.
+
+**What failed.** The first plan was to demand every parent's clock. But both sides of a cut go on writing, so no edge could then fill until it healed, not even a new one. It was not built.
