@@ -10,6 +10,7 @@ package remaking
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"depotledger.example/depot/internal/causal"
@@ -63,6 +64,16 @@ func MakingsIn(receipts []causal.Version) (all Makings) {
 		all.Firsts, all.Remade = max(all.Firsts, r.Firsts), all.Remade || r.Remade
 	}
 	return all
+}
+
+// MadeByRelease2 reports whether a batch has a receipt as release 2.0 wrote them, which has no disk.
+func MadeByRelease2(b *causal.Batch) bool {
+	return slices.ContainsFunc(b.Edits, func(e causal.Edit) bool {
+		var r struct {
+			Disk *uint64 `json:"disk"`
+		}
+		return strings.HasPrefix(e.Key, ReceiptPrefix) && json.Unmarshal(e.Value, &r) == nil && r.Disk == nil
+	})
 }
 
 // LastMade returns the label of the last operation that has any making, by a stream's receipt.

@@ -228,6 +228,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Merge4: A sound member of release 2.0 refused an upgraded member's contexts](bug-merge4-contexts-beside-2-0.md) | 2027-01-09 | Fixed |
 | [Merge5: The retry of a write that was made got a sure refusal](bug-merge5-retry-under-another-name.md) | 2027-01-09 | Fixed |
 | [Merge6: The lag of conflicts was too small at the first start on a folder of 2.0](bug-merge6-lag-after-the-upgrade.md) | 2027-01-09 | Fixed |
+| [Merge7: The upgrade renamed edges' writes in the feed](bug-merge7-feed-names-across-the-upgrade.md) | 2027-01-09 | Fixed |
 | [Merge8: The upgrade's restart forgot that the feed was being read](bug-merge8-upgrade-forgets-readers.md) | 2027-01-09 | Fixed |
 | [Merge9: Hashed bans that release 2.0 had stored stopped a tablet](bug-merge9-hashed-paths.md) | 2027-01-09 | Fixed |
 | [Net1: A removed member said that its disk may go while it held the only copy](bug-net1-removed-member-holds-the-only-copy.md) | 2027-01-09 | Fixed |
@@ -699,3 +700,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Yard2: A write waited for as long as its home was full](bug-yard2-nobody-stands-in-for-a-full-home.md) | 2027-01-09 | Fixed |
 | [Yard3: An honest ban put a write in doubt](bug-yard3-honest-ban-taken-for-a-forgery.md) | 2027-01-09 | Fixed |
 | [Yard4: No parent stood in for a home whose disk hung](bug-yard4-nobody-stands-in-for-a-hung-home.md) | 2027-01-09 | Fixed |
+| [Yard5: An edge on a new disk showed a record that it had shown deleted](bug-yard5-refilled-edge-shows-a-deleted-record.md) | 2027-01-09 | Fixed |

@@ -18,7 +18,7 @@ type receipt struct {
 	Home causal.MemberID `json:"home"`
 	Made uint64          `json:"made"`
 	Hash uint64          `json:"hash,omitempty"` // of the stream so far, as its edge gave it
-	Disk uint64          `json:"disk,omitempty"` // as in its last push
+	Disk uint64          `json:"disk"`           // as in its last push; never left out, for remaking.MadeByRelease2
 	remaking.Makings
 	// InDoubt says that a receipt which was given up may have been later than this one.
 	InDoubt bool `json:"in_doubt,omitempty"`

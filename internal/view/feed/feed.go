@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/envelope"
@@ -71,6 +72,8 @@ type Edit struct {
 	Batch      causal.Dot // the first of its batch
 	// Document is nil unless it was asked for. It is nil too if it cannot be decoded, or a large batch has left it no room.
 	Document *document.View
+
+	keepsDot bool // release 2.0 made it for an edge, so readers may have saved it under its dot
 }
 
 // A Page is part of the feed.
@@ -213,9 +216,10 @@ func (p *pager) add(ctx context.Context, e *wal.Entry) error {
 	if p.closed = len(p.Edits) > 0 && len(p.Edits)+len(wanted) > p.Limit; p.closed {
 		return nil
 	}
-	edits := p.Edits
+	edits, keepsDots := p.Edits, len(wanted) > 0 && remaking.MadeByRelease2(&b)
 	for _, i := range wanted {
 		edit, err := p.edit(&b, i)
+		edit.keepsDot = keepsDots
 		if err == nil && p.Documents && document.IsKey(edit.Key) {
 			edit.Document, err = p.document(ctx, edit.Key)
 		}

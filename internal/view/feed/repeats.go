@@ -25,7 +25,7 @@ func labelIn(author []byte) (_ causal.Dot, ofEdge bool) {
 
 // AppendID appends what names the edit at every member.
 func (e *Edit) AppendID(b []byte) []byte {
-	if label, ofEdge := labelIn(e.Author); ofEdge {
+	if label, ofEdge := labelIn(e.Author); ofEdge && !e.keepsDot {
 		return strconv.AppendUint(append(label.AppendString(b), '-'), e.Dot.Counter-e.Batch.Counter, 10)
 	}
 	return e.Dot.AppendString(b)
@@ -33,7 +33,7 @@ func (e *Edit) AppendID(b []byte) []byte {
 
 // AppendBatchID appends what names its batch at every member.
 func (e *Edit) AppendBatchID(b []byte) []byte {
-	if label, ofEdge := labelIn(e.Author); ofEdge {
+	if label, ofEdge := labelIn(e.Author); ofEdge && !e.keepsDot {
 		return label.AppendString(b)
 	}
 	return e.Batch.AppendString(b)
