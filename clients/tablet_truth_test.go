@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/lab/shaper"
 )
 
@@ -208,4 +209,24 @@ func shedsAFullOutbox(key string) func(*yard) {
 		y.wantEverywhere(tab, "count", `{"n":0}`)
 		tab.run(`await eventually(() => photo().then(() => true, ({ code }) => code))`)
 	}
+}
+
+func TestAnEvictedTabletKnowsTheKeysOfItsFormerEdge(t *testing.T) {
+	t.Parallel()
+	need(t, "Node and npm", "npm", "--version")
+	bugtest.ExpectFailure(t, "User7", `Error: got -8, want -4`, func(t *testing.T) {
+		y := newYard(t, newTabletStage(t), "former")
+		tab := y.openTab()
+		tab.run(`await ` + drawPads + `; await tablet.flush()`)
+		y.converge()
+		other := *y
+		other.name = "another"
+		tab.run(fmt.Sprintf(`await tablet.configure({ token: %q })`, other.addEdge("former/").Token))
+		y.evict()
+		tab.run(`
+			await refused("evicted", tablet.flush());
+			await tablet.ready();
+			await ` + drawPads + `;
+			same((await doc("a/stock")).pads, -4);`)
+	})
 }

@@ -14,4 +14,4 @@
 | List every edge's digests | It shows an edge what others have saved, and two tablets that choose one key lose a save. |
 | Have the members note, at the first pull with the new token, which edge the tablet was and until when | This looks right, but needs a new reserved record and a change to the pull. |
 
-**Test.** None yet.
+**Test.** `TestAnEvictedTabletKnowsTheKeysOfItsFormerEdge`, which is expected to fail.
