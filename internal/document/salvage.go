@@ -1,8 +1,10 @@
 package document
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -44,6 +46,51 @@ func CutDownTo(patch, other []byte) (causal.Cut, error) {
 		return "", nil
 	}
 	return v.cutOf(true, func(p *part) bool { return !paths[p.path] }), nil
+}
+
+// Mentions has, for each place that some numbered patches name, the number of the last that does.
+type Mentions map[mention]int
+
+type mention struct {
+	causal.Scope
+	extreme bool // a $max or $min, which takes only others of its kind
+}
+
+// Add notes a patch, which is nil for a delete. Numbers are positive, and rise.
+func (m Mentions) Add(number int, patch []byte) error {
+	if patch == nil {
+		patch = []byte("null")
+	}
+	parser := patchParsers.Get().(*patchParser)
+	defer parser.release()
+	if _, err := parser.parse(patch); err != nil {
+		return fmt.Errorf("%w: %v", ErrUnparsable, err)
+	}
+	for path, inside := range scopeOf(parser.fields) {
+		m[mention{Scope: causal.Scope{Path: strings.Clone(path), Inside: inside}}] = number
+	}
+	for _, f := range parser.fields {
+		if f.isExtreme() {
+			m[mention{causal.Scope{Path: strings.Clone(f.path)}, true}] = number
+		}
+	}
+	return nil
+}
+
+// CutAfter returns the cut of those parts of a version, whose value is decoded, that the patches after some number name.
+func (m Mentions) CutAfter(number int, v causal.Version) (causal.Cut, error) {
+	parsed, err := parseVersion(v, nil)
+	if err != nil {
+		return "", err
+	}
+	return parsed.cutOf(false, func(p *part) bool {
+		at := causal.Scope{Path: p.path}
+		last := max(m[mention{Scope: at}], m[mention{at, p.isExtreme()}], m[mention{Scope: causal.Everything}])
+		for path := p.path; path != ""; path = parent(path) {
+			last = max(last, m[mention{Scope: causal.Scope{Path: path, Inside: true}}])
+		}
+		return last > number
+	}), nil
 }
 
 // Patches returns patches that write some of d's values, with a counter's total in place of its increments, and

@@ -110,10 +110,16 @@ func (r *run) compareKey(key string, readers readers, mine store.Record, at *cau
 func (k *record) read(readers readers, mine store.Record, at *causal.Frontier) (*held, error) {
 	for _, rd := range readers {
 		c, err := rd.take(k.key, rd.takeStored(k.key))
-		if k.add(c); err != nil {
+		if k.copies = append(k.copies, c); err != nil {
 			return nil, fmt.Errorf("read %s: %w", rd.Name, err)
 		}
 	}
 	heads := mine.Cursor()
-	return &held{heads.Page(store.Limit{}), mine, at}, heads.Err()
+	own := &held{heads.Page(store.Limit{}), mine, at}
+	err := errors.Join(heads.Err(), k.narrowDrops(own))
+	for _, c := range k.copies {
+		c.replay()
+		k.join(c)
+	}
+	return own, err
 }

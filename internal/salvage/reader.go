@@ -69,7 +69,7 @@ func (rd reader) takeStored(key string) store.Record {
 	return rd.records.Record()
 }
 
-// take returns the folder's record of a key: the stored one, with its remnants and the changes in its log, which it moves past.
+// take begins the folder's record of a key: the stored one with its remnants, and the changes in its log, which it moves past.
 func (rd reader) take(key string, stored store.Record) (*copyOf, error) {
 	c := &copyOf{folder: rd.folder, stored: stored, seen: rd.had}
 	damaged := within(rd.unreadable, key)
@@ -84,29 +84,42 @@ func (rd reader) take(key string, stored store.Record) (*copyOf, error) {
 		}
 	}
 	heads := c.stored.Cursor()
-	folded := heads.Page(store.Limit{}).Change().Clone()
-	c.storedSums = folded.Sums
-	changes, err := rd.takeRemnants(key)
+	c.folded = heads.Page(store.Limit{}).Change().Clone()
+	c.storedSums = c.folded.Sums
+	pages, err := rd.takeRemnants(key)
 	if err != nil {
 		return c, err
 	}
-	for _, page := range changes {
+	for _, page := range pages {
 		c.remnants += xxhash.Sum64(page)
-	}
-	for ; rd.changes.Valid() && sortedKey(rd.changes) == key; rd.changes.Next() {
-		changes = append(changes, slices.Clone(rd.changes.Value()))
-	}
-	for _, encoded := range changes {
-		change, err := new(causal.Parser).Change(encoded)
+		change, err := new(causal.Parser).Change(page)
 		if err != nil {
 			return c, err
 		}
-		c.noteRemovals(change)
-		folded = folded.Then(change)
-		folded.Removes, folded.Cuts = nil, nil
+		c.fold(change)
 	}
-	c.Record = folded.Record()
+	for ; rd.changes.Valid() && sortedKey(rd.changes) == key; rd.changes.Next() {
+		change, err := parseLogged(slices.Clone(rd.changes.Value()))
+		if err != nil {
+			return c, err
+		}
+		c.logged = append(c.logged, change)
+	}
 	return c, errors.Join(heads.Err(), rd.changes.Err())
+}
+
+func (c *copyOf) fold(change causal.Change) {
+	c.noteRemovals(change)
+	c.folded.Merge(&change)
+	c.folded.Removes, c.folded.Cuts = nil, nil
+}
+
+// replay completes the record that take has begun.
+func (c *copyOf) replay() {
+	for _, change := range c.logged {
+		c.fold(change.Change)
+	}
+	c.Record, c.logged = c.folded.Record(), nil
 }
 
 // takeRemnants returns what is left of a key in a hole, as encoded changes, and moves past it.

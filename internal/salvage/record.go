@@ -25,6 +25,9 @@ type copyOf struct {
 	causal.Record
 	folder *folder
 	stored store.Record
+	// Until replay makes the record, folded has what its store gave, and logged the changes in its log.
+	folded causal.Change
+	logged []loggedChange
 	// storedSums are the running sums of its store alone.
 	storedSums causal.Counts
 	// seen are the edits that it reflects: a version among those is gone if it is not here.
@@ -42,8 +45,9 @@ type held struct {
 	at     *causal.Frontier
 }
 
-func (k *record) add(c *copyOf) {
-	k.copies, k.remnants = append(k.copies, c), k.remnants+c.remnants
+// join takes in the header of one of its copies.
+func (k *record) join(c *copyOf) {
+	k.remnants += c.remnants
 	k.Bans, k.Sums, k.Offsets = k.Bans.Union(c.Bans), k.Sums.Join(c.Sums), k.Offsets.Join(c.Offsets)
 }
 
@@ -58,7 +62,8 @@ func (k *record) of(chosen func(*copyOf) bool) *record {
 	some := &record{run: k.run, key: k.key}
 	for _, c := range k.copies {
 		if chosen(c) {
-			some.add(c)
+			some.copies = append(some.copies, c)
+			some.join(c)
 		}
 	}
 	return some

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/sstable"
@@ -76,7 +77,7 @@ func (r *run) sortLog(f *folder) error {
 		for i, e := range b.Edits {
 			if !isSalvaged(e.Key) || f.clock.Covers(b.Last()) && !within(f.unreadable, e.Key) {
 				continue
-			} else if err := f.sorted.addChange(r.ctx, e.Key, b.Change(i)); err != nil {
+			} else if err := f.sorted.addChange(r.ctx, &e, b.Change(i)); err != nil {
 				return err
 			}
 		}
@@ -91,9 +92,33 @@ func (r *run) sortLog(f *folder) error {
 	return nil
 }
 
-// addChange adds the next change of a key.
-func (s *scratchTree) addChange(ctx context.Context, key string, c causal.Change) error {
-	return s.put(ctx, binary.BigEndian.AppendUint64(append([]byte(key), 0), s.entries), c.Append(nil))
+// addChange adds the next change of a key, which an edit makes.
+func (s *scratchTree) addChange(ctx context.Context, e *causal.Edit, c causal.Change) error {
+	return s.put(ctx, binary.BigEndian.AppendUint64(append([]byte(e.Key), 0), s.entries), encodeLogged(e, c))
+}
+
+// A loggedChange is one edit's.
+type loggedChange struct {
+	causal.Change
+	making causal.Making
+	value  []byte // as it is stored; empty if the edit deletes, or only increments
+}
+
+func encodeLogged(e *causal.Edit, c causal.Change) []byte {
+	var removal []byte // a patch that only removes is not in its change
+	if e.Tombstone {
+		removal = e.Value
+	}
+	return c.Append(codec.AppendBytes([]byte{byte(e.Making)}, removal))
+}
+
+func parseLogged(encoded []byte) (c loggedChange, err error) {
+	r := codec.NewReader(encoded[1:])
+	c.making, c.value = causal.Making(encoded[0]), r.Bytes()
+	if c.Change, err = new(causal.Parser).Change(r.Rest()); len(c.value) == 0 && len(c.Adds) > 0 {
+		c.value = c.Adds[0].Value
+	}
+	return c, err
 }
 
 func (s *scratchTree) put(ctx context.Context, key, value []byte) error {

@@ -231,6 +231,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Merge7: The upgrade renamed edges' writes in the feed](bug-merge7-feed-names-across-the-upgrade.md) | 2027-01-09 | Fixed |
 | [Merge8: The upgrade's restart forgot that the feed was being read](bug-merge8-upgrade-forgets-readers.md) | 2027-01-09 | Fixed |
 | [Merge9: Hashed bans that release 2.0 had stored stopped a tablet](bug-merge9-hashed-paths.md) | 2027-01-09 | Fixed |
+| [Merge10: A salvage dropped a whole version past a lost batch](bug-merge10-drop-past-a-lost-batch.md) | 2027-01-09 | Fixed |
 | [Net1: A removed member said that its disk may go while it held the only copy](bug-net1-removed-member-holds-the-only-copy.md) | 2027-01-09 | Fixed |
 | [Net2: A returning pair dropped `Depot-Behind` too soon](bug-net2-pair-drops-depot-behind.md) | 2027-01-09 | Fixed |
 | [Net3: A removed member was `ready`](bug-net3-removed-member-is-ready.md) | 2027-01-09 | Fixed |

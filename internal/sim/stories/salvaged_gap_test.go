@@ -76,3 +76,61 @@ func TestASalvageListsACounterOnlyIfItGrewInALostBatch(t *testing.T) {
 		check(c, got.Lists("pads") && shown == `{"n":100}{"n":5}`, "it shows %s, and lists %v", shown, got.Lines)
 	})
 }
+
+// A lost batch rewrites one field of a version. A later patch takes the only other, and so drops that version whole.
+func TestASalvagePastALostBatchRemovesOnlyFieldsThatAreNamed(t *testing.T) {
+	t.Parallel()
+	const first, km, remove = `{"defect":"hot","km":1}`, `{"km":2}`, ""
+	for name, story := range map[string]struct {
+		first string
+		later []string
+		want  string
+	}{
+		"a value":            {first, []string{km}, `{"defect":"hot","km":2}`},
+		"a null":             {first, []string{`{"km":null}`}, `{"defect":"hot"}`},
+		"an object":          {`{"defect":"hot","km":{"a":1,"b":{}}}`, []string{km}, `{"defect":"hot","km":2}`},
+		"a maximum":          {`{"defect":"hot","km":{"$max":1}}`, []string{`{"km":{"$max":2}}`}, `{"defect":"hot","km":2}`},
+		"then an increment":  {first, []string{km, `{"n":{"$inc":1}}`}, `{"defect":"hot","km":2,"n":1}`},
+		"then a delete":      {first, []string{km, remove}, ""},
+		"then the other":     {first, []string{km, `{"defect":"none"}`}, `{"defect":"none","km":2}`},
+		"the other is first": {first, []string{`{"defect":null}`, km}, km},
+	} {
+		for where, sent := range map[string]bool{"sent": true, "unsent": false} {
+			t.Run(name+"/"+where, func(t *testing.T) {
+				t.Parallel()
+				sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+					const card = document.Prefix + "card"
+					a := c.Members[0]
+					if sent {
+						a.Write(replacingOp(a, card, story.first))
+					}
+					settle(c)
+					if isolate(c, a); !sent {
+						a.Write(replacingOp(a, card, story.first))
+					}
+					photo := noise()
+					a.Write(replacingOp(a, card, `{"defect":"hot, left rear"}`), replacingOp(a, wagon, string(photo)))
+					for _, patch := range story.later {
+						op := replacingOp(a, card, patch)
+						if patch == remove {
+							op.Value, op.Delete = nil, true
+						}
+						a.Write(op)
+					}
+					a.PowerCut()
+					loseEntryWith(c, a, photo)
+					c.Heal()
+					a.Start()
+					c.Await("the loss to be reported", 5*sim.ConvergeRounds, func() bool { return has(a, "log_unreadable") })
+					got := a.Salvage()
+					c.Converge()
+					check(c, got.Lost == 2 && got.Listed == 0, "the salvage reports %+v", got)
+					for _, m := range c.Members {
+						doc := m.Get(card).Document
+						check(c, string(doc.JSON) == story.want && len(doc.Conflicts) == 0, "%s shows %s, with %d conflicts", m, doc.JSON, len(doc.Conflicts))
+					}
+				})
+			})
+		}
+	}
+}
