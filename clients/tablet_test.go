@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -671,13 +672,19 @@ func tabletInDoubt(t *testing.T) (*yard, *tab, func(wagon string) bool) {
 		_, err = y.atYork.DeleteDoc(t.Context(), doc.Key, doc.Context)
 		must(t, err)
 	}
+	logHasReceipts := func() bool {
+		segments, err := filepath.Glob(filepath.Join(y.york.DataDir(), "log", "*", "*.log"))
+		must(t, err)
+		return slices.ContainsFunc(segments, func(path string) bool {
+			segment, _ := os.ReadFile(path) // it may just have been dropped
+			return bytes.Contains(segment, []byte(`"made":`))
+		})
+	}
+	y.want("York's log has the receipts at first", logHasReceipts(), true)
 	y.Network.Heal()
 	// A parent keeps ten minutes of its log for an edge, unless it hears that the edge has moved.
 	tab.run(fmt.Sprintf(`globalThis.moved = await Tablet.open({ ...options, name: "moved", parents: [%q], prefixes: [P + "none/"] })`, leeds.URL))
-	y.await("York's log to drop the receipts", func() bool {
-		status, err := y.atYork.Status(t.Context())
-		return err == nil && status.LogBytes == 0
-	})
+	y.await("York's log to drop the receipts", func() bool { return !logHasReceipts() })
 	tab.run(`await moved.close()`)
 
 	must(t, errors.Join(leeds.Stop(), leeds.Wipe(), y.york.Stop()))
