@@ -10,6 +10,7 @@
 
 **Test.** `TestAParentStandsInForEveryWriteHoweverItsHomeHasFailed`.
 
-**Cost.** Each push for a hung home takes five seconds. A home that is back, but slower than that, is still stood in for.
+**Cost.** An edge that can still reach its hung home spends two silent pulls there first. In one run it moved after about 100 seconds, and the write left 169 seconds later.
+Each push for a hung home takes five seconds. A home that is back, but slower than that, is still stood in for.
 
 **What failed.** Not to ask at all after the minute would be faster, but nothing would then notice the home's return. It was not built.
