@@ -302,6 +302,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Flip bits in the outside check without excusing a write](flipped-bits-from-outside.md) | 2027-01-05 | Replaced by [one outside checker](one-outside-checker.md) |
 | [Repeat the checks after the last fixes: the runs before version 1](checks-before-version-1.md) | 2027-01-05 | In force, as a record of that release |
 | [Check version 1 from outside, against a fresh list of its promises](check-of-version-1.md) | 2027-01-05 | In force, as a record of that release |
+| [Keep the fixes of release 2.0, at what they cost](cost-of-the-fixes.md) | 2027-01-09 | In force |
 
 ## Independent reviews
 

@@ -181,6 +181,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known20: One flipped bit turned off a schema that had not been used](bug-known20-unused-schema-has-no-copy.md) | 2027-01-09 | Fixed |
 | [Known21: With 1,024 open files, saves hang](bug-known21-tables-take-every-descriptor.md) | 2027-01-09 | Open |
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
+| [Late2: An edge on a small disk fills with its own garbage](bug-late2-edge-full-of-garbage.md) | 2027-01-09 | Open |
+| [Late4: A heading with CR LF names another field than it did in 2.0](bug-late4-heading-with-a-line-break.md) | 2027-01-09 | Open |
 | [Lead1: Setting writes aside lost a reading that was made](bug-lead1-thinned-for-values-set-aside.md) | 2027-01-09 | Fixed |
 | [Lead2: An old --remake brought back a deleted value](bug-lead2-old-remake.md) | 2027-01-09 | Fixed |
 | [Lead3: A migrated idempotency key answered another request](bug-lead3-migrated-key-answers-any-request.md) | 2027-01-09 | Fixed |
@@ -229,6 +231,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Merge5: The retry of a write that was made got a sure refusal](bug-merge5-retry-under-another-name.md) | 2027-01-09 | Fixed |
 | [Merge6: The lag of conflicts was too small at the first start on a folder of 2.0](bug-merge6-lag-after-the-upgrade.md) | 2027-01-09 | Fixed |
 | [Merge7: The upgrade renamed edges' writes in the feed](bug-merge7-feed-names-across-the-upgrade.md) | 2027-01-09 | Fixed |
+| [Merge7b: During an upgrade, two feeds give an edge's write different dots](bug-merge7b-two-dots-during-an-upgrade.md) | 2027-01-09 | Open |
 | [Merge8: The upgrade's restart forgot that the feed was being read](bug-merge8-upgrade-forgets-readers.md) | 2027-01-09 | Fixed |
 | [Merge9: Hashed bans that release 2.0 had stored stopped a tablet](bug-merge9-hashed-paths.md) | 2027-01-09 | Fixed |
 | [Merge10: A salvage dropped a whole version past a lost batch](bug-merge10-drop-past-a-lost-batch.md) | 2027-01-09 | Fixed |
@@ -702,3 +705,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Yard3: An honest ban put a write in doubt](bug-yard3-honest-ban-taken-for-a-forgery.md) | 2027-01-09 | Fixed |
 | [Yard4: No parent stood in for a home whose disk hung](bug-yard4-nobody-stands-in-for-a-hung-home.md) | 2027-01-09 | Fixed |
 | [Yard5: An edge on a new disk showed a record that it had shown deleted](bug-yard5-refilled-edge-shows-a-deleted-record.md) | 2027-01-09 | Fixed |
+| [Yard5b: An empty edge that reaches only a cut-off parent shows a deleted record](bug-yard5b-last-parent-out-of-reach.md) | 2027-01-09 | Open |

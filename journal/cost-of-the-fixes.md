@@ -1,0 +1,27 @@
+# Keep the fixes of release 2.0, at what they cost
+
+2027-01-09. In force.
+
+The fixes were timed together against release 2.0 (55192c84), old and new in turn, three times each, on an otherwise idle machine with 32 cores. No fix was timed by itself.
+The first three rows are of cf9346a5, and the rest of e1658415. No run of `bench depot` lost an edit.
+
+| | 2.0 | with the fixes |
+| --- | --- | --- |
+| values: CPU for an edit, µs | 19.1, 17.8, 17.2 | 18.0, 17.6, 18.3 |
+| values: p99 until an edit shows everywhere, ms | 128, 105, 106 | 106, 102, 111 |
+| values: p99 of a save, ms | 43, 25, 21 | 25, 24, 31 |
+| documents: CPU for an edit, µs | 33.3, 29.2, 30.3 | 30.2, 30.2, 33.2 |
+| documents: p99 until an edit shows everywhere, ms | 109, 96, 96 | 100, 97, 137 |
+| documents: p99 of a save, ms | 27, 13, 16 | 15, 23, 71 |
+| an edge's first fill, s | 4.03, 4.00, 4.05 | 4.21, 4.23, 4.25 |
+| an edge's memory, MiB | 87, 83, 87 | 83, 90, 91 |
+| p99 from edge to edge, ms | 590, 585, 584 | 525, 589, 587 |
+
+Only the first fill is worse in every run, by 5%. In the last run of documents the machine waited 115 s for its host's processors, against 22 s at most in the others, which may explain its latencies.
+
+    depot-lab bench depot --records 500000 --rate 25000 --duration 20s
+    depot-lab bench depot --documents --records 200000 --rate 15000 --duration 12s
+    depot-lab bench edges --records 200000 --rate 2000 --steady 8s --duration 25s --line-mbit 50
+
+Not measured: the sweep of conflicts and the rebuilding of indexes at full size, `Depot-Behind` among 600 members, and an edge's start with a large outbox.
+Each bug's entry has its cost in disk and availability.
