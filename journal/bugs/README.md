@@ -239,6 +239,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Net2: A returning pair dropped `Depot-Behind` too soon](bug-net2-pair-drops-depot-behind.md) | 2027-01-09 | Fixed |
 | [Net3: A removed member was `ready`](bug-net3-removed-member-is-ready.md) | 2027-01-09 | Fixed |
 | [Net4: A short cut of the asker's line threw a transfer away](bug-net4-own-cut-restarts-a-transfer.md) | 2027-01-09 | Fixed |
+| [Net4b: A cut that had not yet been noticed threw a transfer away](bug-net4b-cut-not-yet-noticed.md) | 2027-01-09 | Fixed |
 | [Net5: An expired member ignored the verdict of one that had joined meanwhile](bug-net5-verdict-of-a-stranger.md) | 2027-01-09 | Fixed |
 | [Net6: A restored member called its peer's old address for ever](bug-net6-backup-overrides-an-address.md) | 2027-01-09 | Fixed |
 | [Net7: An expired member ended its refusal by copying another](bug-net7-resync-from-an-expired-member.md) | 2027-01-09 | Fixed |

@@ -42,3 +42,15 @@ func (r *Receiver) timeOtherLinks(ctx context.Context, sender causal.MemberID) f
 	})
 	return func() time.Duration { return time.Since(*aloneAt.Load()) }
 }
+
+// lineWorks waits for the next byte from any peer, and reports whether it came within cutRounds.
+// A call can fail sooner than a cut is noticed, so what came before its failure proves nothing.
+func (r *Receiver) lineWorks(ctx context.Context) bool {
+	before := r.Traffic.Received.Load()
+	for own := (line{before, time.Now()}); signal.Sleep(ctx, r.Round/8) && !own.isCut(&r.Options); {
+		if own.received != before {
+			return true
+		}
+	}
+	return false
+}

@@ -286,7 +286,7 @@ func (r *Receiver) fillIncoming(ctx context.Context, incoming *replica.IncomingD
 		}
 		rounds := min(stalledRoundsMin+incoming.Read/recordsPerRound, stalledRoundsMax)
 		stalled := min(time.Since(hopeful), othersAnswered()) > time.Duration(rounds)*r.Round
-		if stalled && othersAnswered() >= time.Since(began) || !signal.Sleep(ctx, r.Round/2) {
+		if stalled && othersAnswered() >= time.Since(began) && r.lineWorks(ctx) || !signal.Sleep(ctx, r.Round/2) {
 			return nil, fmt.Errorf("no progress while other peers answer: %w", err)
 		}
 	}

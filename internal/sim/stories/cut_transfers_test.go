@@ -1,7 +1,9 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
@@ -79,4 +81,38 @@ func TestAResyncBehindNATGoesOnThoughAnotherLinkReturnsBeforeItsSenders(t *testi
 		c.Rounds(8)
 		check(c, hidden.Status().CatchUp != nil && !c.Said("gave up a state delta"), "it began again, or ended too soon")
 	})
+}
+
+// A cut takes some rounds to notice, and a call may fail sooner than that.
+func TestAResyncIsNotGivenUpAsItsOwnLineIsCutAgain(t *testing.T) {
+	t.Parallel()
+	for halfRounds := 12; halfRounds < 15; halfRounds++ {
+		t.Run(fmt.Sprint(halfRounds), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, hidden := abc(c)
+				fill(a, 0, 3000)
+				settle(c)
+				c.Net.SetUncallable(hidden, true)
+				c.Net.ShareDownlink(hidden, []*sim.Member{a, b}, 16<<10)
+				hidden.Wipe()
+				hidden.Start()
+				c.Rounds(8)
+				other := a
+				if hidden.Status().CatchUp.Peer == a.Name {
+					other = b
+				}
+				c.Partition(hidden)
+				c.Rounds(7)
+				c.Net.Mend(hidden, other)
+				c.Sleep(time.Duration(halfRounds) * c.Config.Round / 2)
+				c.Partition(hidden)
+				check(c, !c.Said("gave up a state delta"), "it gave up before the second cut")
+				c.Rounds(7)
+				c.Heal()
+				c.Rounds(8)
+				check(c, !c.Said("gave up a state delta"), "it began again")
+			})
+		})
+	}
 }
