@@ -179,7 +179,7 @@ func (r *csvReader) nameColumns(names []string, opts CSVOptions) error {
 	opts.Numbers = splitLists(opts.Numbers, names)
 	numbered := map[string]int{}
 	for i := range names {
-		name := strings.TrimSpace(names[i])
+		name := nameOf(names[i])
 		if numbered[name] != 0 && name != "" {
 			return fmt.Errorf("the header has a duplicate: columns %d and %d are both called %.100q", numbered[name], i+1, name)
 		}
@@ -196,10 +196,15 @@ func (r *csvReader) nameColumns(names []string, opts CSVOptions) error {
 	return nil
 }
 
+// nameOf returns the name of a heading's field, which does not depend on how the file's lines end.
+func nameOf(heading string) string {
+	return strings.ReplaceAll(strings.TrimSpace(heading), "\r\n", "\n")
+}
+
 // splitLists splits at its commas each of some texts that is not a column's whole name.
 func splitLists(lists, header []string) (names []string) {
 	for _, list := range lists {
-		if slices.ContainsFunc(header, func(name string) bool { return strings.TrimSpace(name) == list }) {
+		if slices.ContainsFunc(header, func(name string) bool { return nameOf(name) == list }) {
 			names = append(names, list)
 		} else {
 			names = append(names, strings.Split(list, ",")...)
@@ -254,7 +259,7 @@ func (r *csvReader) objectOf(cells []string) (_ []byte, err error) {
 var errReordered = errors.New("the row repeats the header in another order, as when files are joined: import each by itself")
 
 func isNameOf(cell string, c column) bool {
-	return strings.EqualFold(strings.Trim(cell, "\ufeff \t"), c.name)
+	return strings.EqualFold(nameOf(strings.Trim(cell, "\ufeff \t")), c.name)
 }
 
 func (r *csvReader) hasEveryName(cells []string) bool {
