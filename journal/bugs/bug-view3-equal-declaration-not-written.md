@@ -11,3 +11,5 @@
 **Test.** `TestDeclaringAnIndexAgainSurvivesAConcurrentDelete`.
 
 **Cost.** One small edit for each declaration. A member with a full disk now refuses it, as it does any write.
+
+The recorder declared its indexes before each try at a survey that followed a give-up, so the clocks never stood still, and `--faults all` failed on seed 131130550. It now declares only those that are missing, which makes the edits that it made before.

@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
 	"depotledger.example/depot/internal/lab/recorder/rig"
@@ -22,9 +23,14 @@ var Indexes = []Index{
 	{"once", "e/", []string{"/f0"}},
 }
 
-// DeclareIndexes declares them all at one member.
+// DeclareIndexes declares those that a member lacks. Each declaration is an edit, which would spoil a survey.
 func (l *Load) DeclareIndexes(m *rig.Member) {
+	var listed struct{ Indexes []struct{ Name string } }
+	_ = json.Unmarshal(l.c.Call(m.Process.Load(), "GET", "/v1/indexes", nil, nil).Body, &listed) // a refusal lists none
 	for _, index := range Indexes {
+		if slices.Contains(listed.Indexes, struct{ Name string }{index.Name}) {
+			continue
+		}
 		body, _ := json.Marshal(index)
 		if a := l.c.Call(m.Process.Load(), "PUT", "/v1/indexes/"+index.Name, body, nil); a.Status/100 != 2 {
 			rig.Must(fmt.Errorf("declare index %s: %d %s", index.Name, a.Status, a.Body))
