@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -108,8 +109,10 @@ func (e *Edge) keepPolicy() {
 	}
 }
 
-// askPolicies adopts some parents' policies, and gives each to heard as it comes. It returns once all have answered or failed.
-func (e *Edge) askPolicies(ctx context.Context, addresses []string, known wire.Known, heard func(i int, said wire.Policy)) {
+// askPolicies adopts some parents' policies, and gives each to heard as it comes. It returns once all have answered or failed,
+// with which of them have no such call.
+func (e *Edge) askPolicies(ctx context.Context, addresses []string, known wire.Known, heard func(i int, said wire.Policy)) (mute []bool) {
+	mute = make([]bool, len(addresses))
 	var calls sync.WaitGroup
 	for i, address := range addresses {
 		calls.Go(func() {
@@ -117,10 +120,13 @@ func (e *Edge) askPolicies(ctx context.Context, addresses []string, known wire.K
 				return
 			} else if said, err := e.askPolicy(ctx, address, known); err == nil {
 				heard(i, said)
+			} else {
+				mute[i] = refusalOf(err).Status == http.StatusNotFound
 			}
 		})
 	}
 	calls.Wait()
+	return mute
 }
 
 func (e *Edge) askPolicy(ctx context.Context, address string, known wire.Known) (said wire.Policy, _ error) {
@@ -139,27 +145,30 @@ func (e *Edge) askPolicy(ctx context.Context, address string, known wire.Known) 
 }
 
 // checkSource passes a parent from which an edge whose view is missing or stale may fill:
-// no other in reach has been its parent since, or has writes of the edge that this one lacks.
+// no other in reach has been its parent since, or has writes of the edge that this one lacks. One that cannot be asked is not known to lack anything.
 func (p *pull) checkSource() error {
 	parents := p.e.opts.Parents
 	if p.refilling = p.e.state.Load().unready() != nil; !p.refilling || len(parents) == 1 {
 		return nil
 	}
 	answers, all := make([]*wire.Policy, len(parents)), causal.Clock{}
-	p.e.askPolicies(p.ctx, parents, wire.Known{Empty: true}, func(i int, said wire.Policy) { answers[i] = &said })
+	known := wire.Known{Empty: true}
+	p.e.peek(func() { known.Clock = p.e.clock.Clone() })
+	mute := p.e.askPolicies(p.ctx, parents, known, func(i int, said wire.Policy) { answers[i] = &said })
 	for _, said := range answers {
 		if said != nil {
 			all.Join(said.Receipts)
 		}
 	}
-	hasAll := func(said *wire.Policy) bool {
+	fit := make([]bool, len(parents))
+	for i, said := range answers {
 		said = cmp.Or(said, new(wire.Policy))
 		outranks := func(other *wire.Policy) bool { return other != nil && other.Outranks(said) }
-		return said.Receipts.CoversAll(all) && !slices.ContainsFunc(answers, outranks)
+		fit[i] = mute[i] || said.Receipts.CoversAll(all) && !slices.ContainsFunc(answers, outranks)
 	}
-	if hasAll(answers[slices.Index(parents, p.address)]) {
+	if fit[slices.Index(parents, p.address)] {
 		return nil
-	} else if i := slices.IndexFunc(answers, hasAll); i >= 0 {
+	} else if i := slices.Index(fit, true); i >= 0 {
 		return move{parents[i]}
 	}
 	return errors.New("its last parent lacks writes of this edge that another has")

@@ -181,8 +181,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known20: One flipped bit turned off a schema that had not been used](bug-known20-unused-schema-has-no-copy.md) | 2027-01-09 | Fixed |
 | [Known21: With 1,024 open files, saves hang](bug-known21-tables-take-every-descriptor.md) | 2027-01-09 | Open |
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
+| [Late1: A refilled edge left its parent of release 2.0 for a cut-off one](bug-late1-refilled-edge-leaves-an-older-parent.md) | 2027-01-09 | Fixed |
 | [Late2: An edge on a small disk fills with its own garbage](bug-late2-edge-full-of-garbage.md) | 2027-01-09 | Open |
+| [Late3: A refilled edge took a cut-off parent for its last](bug-late3-cut-off-parent-taken-for-the-last.md) | 2027-01-09 | Fixed |
 | [Late4: A heading with CR LF names another field than it did in 2.0](bug-late4-heading-with-a-line-break.md) | 2027-01-09 | Fixed |
+| [Late5: A copied edge insisted on a parent that refused it](bug-late5-copied-edge-insists-on-a-parent-behind-it.md) | 2027-01-09 | Fixed |
 | [Lead1: Setting writes aside lost a reading that was made](bug-lead1-thinned-for-values-set-aside.md) | 2027-01-09 | Fixed |
 | [Lead2: An old --remake brought back a deleted value](bug-lead2-old-remake.md) | 2027-01-09 | Fixed |
 | [Lead3: A migrated idempotency key answered another request](bug-lead3-migrated-key-answers-any-request.md) | 2027-01-09 | Fixed |

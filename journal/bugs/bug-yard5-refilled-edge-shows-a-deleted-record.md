@@ -7,7 +7,7 @@
 **Cause.** It chose among the parents by the receipts of its own writes alone. Those say nothing of the members' edits that it had shown.
 
 **Fix.** Each parent also says what it knows of the edge's latest visit. The edge fills from its last parent, which has all that it had shown, since no member takes on an edge that is ahead of it.
-Visits have numbers. If two have the same, because of a cut, the one that ended later wins. Restored edges and tablets have the same rule.
+Visits were first ranked by number, which [was wrong across a cut](bug-late3-cut-off-parent-taken-for-the-last.md), and now go by time. Restored edges and tablets have the same rule.
 
 One case is left. If the last parent is out of reach too, or has lost its note of the visit, the edge fills from another, which may be behind. To wait would stop every refill for one dead member.
 

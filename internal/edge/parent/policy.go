@@ -22,7 +22,9 @@ func (p *Parent) Policy(ctx context.Context, edge string, known wire.Known) (_ w
 		policy.Declared = p.newDeclarations(ctx, known.Declared)
 	}
 	if known.Empty {
-		policy.Rank, policy.AwayMS = p.registry.rank(edge)
+		if len(p.lacking(known.Clock)) == 0 { // or it would draw an edge that it then refuses
+			policy.AwayMS = p.registry.away(edge)
+		}
 		policy.Receipts = causal.Clock{}
 		err = p.eachRecord(receiptsOf(edge), func(key string, record causal.Record) {
 			if r := receiptIn(key, record.Versions); r.Edge == edge {

@@ -36,7 +36,8 @@ type registry struct {
 
 type entry struct {
 	status
-	pulls int
+	pulls  int
+	called bool // since this member started
 }
 
 func (g *registry) change(edge string, change func(*entry)) {
@@ -61,6 +62,7 @@ func (g *registry) hear(edge *token.Grant, change func(*entry)) {
 	}
 	g.change(edge.Name, func(e *entry) {
 		e.Seen, e.Token, e.Expires, e.Visit = time.Now(), edge.ID, edge.Expires, max(e.Visit, visit)
+		e.Heard, e.called = e.Seen, true
 		change(e)
 	})
 }
@@ -88,27 +90,40 @@ func (p *Parent) Report(edge *token.Grant, r wire.Report) error {
 	return nil
 }
 
-// rank returns this member's [wire.Policy.Rank] and AwayMS for an edge.
-func (g *registry) rank(edge string) (rank uint64, awayMS int64) {
-	take := func(s status) {
-		if s.Parent != g.p.self && 2*s.Visit > rank {
-			rank, awayMS = 2*s.Visit, 0
-		} else if s.Parent == g.p.self && 2*s.Visit+1 >= rank {
-			rank, awayMS = 2*s.Visit+1, time.Since(s.Seen).Milliseconds()
+// away returns this member's [wire.Policy.AwayMS] for an edge. Visits' numbers cannot serve, since each side of a cut counts its own.
+func (g *registry) away(edge string) *[2]int64 {
+	var surely, perhaps time.Time
+	raise := func(t *time.Time, to time.Time) {
+		if to.After(*t) {
+			*t = to
 		}
 	}
+	own := status{Seen: time.Now()}
+	g.mu.Lock()
+	e := g.edges[edge]
+	called := e != nil && e.called
+	if e != nil {
+		own = e.status
+	}
+	g.mu.Unlock()
+	raise(&surely, own.Heard)
 	record, _ := g.p.read(statusPrefix + edge) // one that is damaged says nothing
 	for _, v := range record.Siblings() {
-		if s := (status{}); json.Unmarshal(v.Value, &s) == nil {
-			take(s)
+		if s := (status{}); json.Unmarshal(v.Value, &s) != nil {
+			continue
+		} else if s.Parent != g.p.self {
+			raise(&perhaps, s.Seen.Add(-time.Second)) // that parent's own word comes first
+		} else if !called {
+			raise(&surely, s.Heard)
+			if raise(&perhaps, s.Seen); s.Connected { // it may have stayed until this member's restart
+				raise(&perhaps, own.Seen)
+			}
 		}
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if e := g.edges[edge]; e != nil {
-		take(e.status)
+	if raise(&perhaps, surely); perhaps.IsZero() {
+		return nil
 	}
-	return rank, awayMS
+	return &[2]int64{time.Since(perhaps).Milliseconds(), min(time.Since(surely).Milliseconds(), wire.NeverMS)}
 }
 
 // own returns the statuses that this member has first-hand.

@@ -36,6 +36,8 @@ type status struct {
 	Pending   int             `json:"pending"`
 	Oldest    time.Time       `json:"oldest,omitzero"` // when the oldest pending write was made
 	Waiting   string          `json:"waiting,omitempty"`
+	// Heard is the time of its last call. Unlike Seen, neither the end of a pull nor a restart moves it.
+	Heard time.Time `json:"heard,omitzero"`
 }
 
 // outranks chooses between two parents' accounts of one edge.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/json"
 	"strconv"
 	"strings"
@@ -27,15 +28,17 @@ type Policy struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// Receipts has the last number made in each of the edge's streams.
 	Receipts causal.Clock `json:"receipts,omitempty"`
-	// Rank is twice the number of the edge's latest visit that the member knows of, and one more if that was to this member.
-	Rank uint64 `json:"rank,omitempty"`
-	// AwayMS is then how long ago the edge left.
-	AwayMS int64 `json:"away_ms,omitempty"`
+	// AwayMS is how long ago the edge last called this member, at least and at most. News of a call to another lowers only the first.
+	AwayMS *[2]int64 `json:"away_ms,omitempty"`
 }
 
-// Outranks reports whether a member has later news of the edge than another. Only its last parent surely has all that it has shown.
+// NeverMS is how long an edge has been away from a member that it has never called.
+const NeverMS = 1 << 42
+
+// Outranks reports whether the edge has surely called a member since another. Only its last parent surely has all that it has shown.
 func (p *Policy) Outranks(other *Policy) bool {
-	return p.Rank > other.Rank || p.Rank == other.Rank && p.AwayMS < other.AwayMS
+	never := &[2]int64{NeverMS, NeverMS}
+	return cmp.Or(p.AwayMS, never)[1] < cmp.Or(other.AwayMS, never)[0]
 }
 
 // RevokedDigest stands for some tokens' IDs, which are in order.

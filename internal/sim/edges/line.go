@@ -38,11 +38,15 @@ type Line struct {
 	rate    atomic.Int64 // in bytes a second; zero for no limit
 	limit   atomic.Pointer[bodyLimit]
 
-	mu     sync.Mutex
-	cut    map[string]bool // by host
-	cuts   map[string]int  // how often each has been cut
-	budget map[string]int  // by path, the bytes after which its next answer is broken off
+	mu      sync.Mutex
+	cut     map[string]bool // by host
+	cuts    map[string]int  // how often each has been cut
+	budget  map[string]int  // by path, the bytes after which its next answer is broken off
+	missing atomic.Value    // a host and a path
 }
+
+// SetMissing makes a host answer 404 to a path, as an older release would.
+func (l *Line) SetMissing(host, path string) { l.missing.Store(host + path) }
 
 // SetCut makes a black hole of the way to a host, or ends that. The calls in progress are never heard of again.
 func (l *Line) SetCut(host string, cut bool) {
@@ -118,6 +122,8 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 	to := l.find(r.URL.Host)
 	if cut || l.refused.Load() == r.URL.Path || to.handler == nil {
 		return nil, syscall.ECONNREFUSED
+	} else if l.missing.Load() == r.URL.Host+r.URL.Path {
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
 	}
 	sent, err := io.ReadAll(cmp.Or[io.Reader](r.Body, http.NoBody))
 	if err != nil { // as from net/http, the caller gets its own body's error, and no answer

@@ -115,8 +115,7 @@ function deflate(request: Uint8Array<ArrayBuffer>): Promise<ArrayBuffer> {
 export interface Policy {
   stalled?: boolean;
   receipts?: string;
-  rank?: number;
-  away_ms?: number;
+  away_ms?: [least: number, most: number];
 }
 
 /** A push's answer. `in_doubt` is the number of an operation that waits because nothing shows whether it was made. */

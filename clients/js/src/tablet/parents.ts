@@ -5,8 +5,17 @@ import { type Clock, type Dot, raise } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodeClock } from "./requests.js";
 
-function askAll(link: Link, question: object, signal: AbortSignal): Promise<{ url: string; said?: Policy }[]> {
-  const ask = async (url: string) => ({ url, said: await link.policy(url, question, signal).catch(() => undefined) });
+const neverMs = 2 ** 42;
+
+/** A parent is `mute` if it has no such call, and so is not known to lack anything. */
+type Answer = { url: string; said?: Policy; mute?: boolean };
+
+function askAll(link: Link, question: object, signal: AbortSignal): Promise<Answer[]> {
+  const ask = (url: string) =>
+    link.policy(url, question, signal).then(
+      (said) => ({ url, said }),
+      (thrown) => ({ url, mute: thrown?.status === 404 }),
+    );
   return Promise.all(link.parents().map(ask));
 }
 
@@ -15,7 +24,8 @@ export async function sources(link: Link, signal: AbortSignal): Promise<string[]
   if (link.urls.length === 1) return link.urls;
   const answers = await askAll(link, { empty: true }, signal);
   const all = answers.flatMap(({ said }) => receiptsIn(said));
-  const whole = answers.filter(({ said }) => {
+  const whole = answers.filter(({ said, mute }) => {
+    if (mute) return true;
     if (answers.some((other) => outranks(other.said, said))) return false;
     const own: Clock = new Map();
     for (const receipt of receiptsIn(said)) raise(own, receipt);
@@ -26,7 +36,7 @@ export async function sources(link: Link, signal: AbortSignal): Promise<string[]
 }
 
 function outranks(one?: Policy, other?: Policy): boolean {
-  return ((one?.rank ?? 0) - (other?.rank ?? 0) || (other?.away_ms ?? 0) - (one?.away_ms ?? 0)) > 0;
+  return (one?.away_ms?.[1] ?? neverMs) < (other?.away_ms?.[0] ?? neverMs);
 }
 
 function receiptsIn(said?: Policy): Dot[] {
