@@ -50,11 +50,28 @@ func (f *feed) wasWritten(c record.Change) bool {
 func (f *feed) wasSalvaged(c record.Change) bool {
 	key := record.StoreKey(c.Op == "patch" || c.Op == "delete_doc", c.Key)
 	since, _ := f.phaseOf(f.list.Start) // the edit may arrive after the salvage has ended, but not after a survey
-	return f.happened(f.list, c.Member, since, record.KindSalvage) && slices.ContainsFunc(f.touching[key], func(w *write) bool {
+	if !f.happened(f.list, c.Member, since, record.KindSalvage) {
+		return false
+	} else if len(f.touching[key]) == 0 { // the writes that trained the dictionary are not in the record
+		return c.Op == "delete" && f.happened(f.list, "", 0, "dictionary") && f.listedAsUndecodable(c)
+	}
+	return slices.ContainsFunc(f.touching[key], func(w *write) bool {
 		writes := func(v *version) bool { return v.key == key && v.name == c.Name }
 		removesUndecodable := f.happened(f.list, "", 0, "dictionary") && c.Name == ""
 		return removesUndecodable || f.mayBeSalvaged(w, f.list) && (c.Name == "" || slices.ContainsFunc(w.versions, writes))
 	})
+}
+
+// listedAsUndecodable says whether a salvage at a change's member has told the operator that its key's value cannot be decoded.
+func (f *feed) listedAsUndecodable(c record.Change) bool {
+	for _, e := range f.events {
+		for _, line := range e.Listed {
+			if e.Kind == record.KindSalvage && e.Member == c.Member && !line.Docs && line.Key == c.Key && strings.Contains(line.Note, "cannot be decoded") {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkOrder demands that an edit comes after those that it replaces, if its own disk had shown them.
