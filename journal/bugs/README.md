@@ -263,6 +263,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ops9: The feed gave salvaged removals and increments as empty patches](bug-ops9-salvage-feed-has-empty-patches.md) | 2027-01-09 | Fixed |
 | [Ops10: A migration asked for room by the square of the counters](bug-ops10-check-asks-too-much-room.md) | 2027-01-09 | Fixed |
 | [Ops11: An edge's write kept a crew's removal out of a salvage](bug-ops11-edge-write-hides-a-crews-removal.md) | 2027-01-09 | Fixed |
+| [Preload1: The judge took a salvage's delete for an invented edit](bug-preload1-salvage-of-an-unrecorded-key.md) | 2027-01-09 | In force |
 | [Promise1: A damaged member ignored a schema that it had not yet used](bug-promise1-damaged-member-ignores-schema.md) | 2027-01-09 | Fixed |
 | [Promise2: After a resync, a conflict with an edge's increment was not listed](bug-promise2-sweep-passes-over-a-conflict.md) | 2027-01-09 | Fixed |
 | [Promise3: An edge dropped a write that only its parent held](bug-promise3-write-held-by-one-member.md) | 2027-01-09 | Fixed |

@@ -9,3 +9,5 @@
 **Fix.** None yet. Waiting for every parent would keep a new edge from filling while one is down.
 
 **Test.** This bug's scene in `TestEachOpenBugStillShows`.
+
+The same happens if the last parent restarts before it has recorded the edge's return, which takes five seconds. By reading, release 2.0 would then have chosen rightly if that parent was first in the list. That variant has no test of its own.
