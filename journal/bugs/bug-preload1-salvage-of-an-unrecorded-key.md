@@ -6,6 +6,6 @@
 
 **Cause.** Every member had lost the dictionary, so a salvage listed that value and removed it, as it should. The judge allowed such a delete only of a key with a recorded write, and the writes that train the dictionary are not recorded.
 
-**Fix.** For a key with no recorded write, the judge demands that a salvage at that member listed it as undecodable.
+**Fix.** For a key with no recorded write, the judge demands that a salvage at that member listed it as undecodable. A second reader, a model, agreed on the cause, and had the rule narrowed to those keys and to a salvage of the same phase.
 
 **Test.** The kept record passes when it is judged again. The judge's own stories have no such case yet.

@@ -53,7 +53,7 @@ func (f *feed) wasSalvaged(c record.Change) bool {
 	if !f.happened(f.list, c.Member, since, record.KindSalvage) {
 		return false
 	} else if len(f.touching[key]) == 0 { // the writes that trained the dictionary are not in the record
-		return c.Op == "delete" && f.happened(f.list, "", 0, "dictionary") && f.listedAsUndecodable(c)
+		return c.Op == "delete" && strings.HasPrefix(c.Key, "b/") && f.happened(f.list, "", 0, "dictionary") && f.listedAsUndecodable(c, since)
 	}
 	return slices.ContainsFunc(f.touching[key], func(w *write) bool {
 		writes := func(v *version) bool { return v.key == key && v.name == c.Name }
@@ -63,10 +63,13 @@ func (f *feed) wasSalvaged(c record.Change) bool {
 }
 
 // listedAsUndecodable says whether a salvage at a change's member has told the operator that its key's value cannot be decoded.
-func (f *feed) listedAsUndecodable(c record.Change) bool {
+func (f *feed) listedAsUndecodable(c record.Change, since int64) bool {
 	for _, e := range f.events {
+		if e.Kind != record.KindSalvage || e.Member != c.Member || e.Start > f.list.End || e.End < since {
+			continue
+		}
 		for _, line := range e.Listed {
-			if e.Kind == record.KindSalvage && e.Member == c.Member && !line.Docs && line.Key == c.Key && strings.Contains(line.Note, "cannot be decoded") {
+			if !line.Docs && line.Key == c.Key && strings.Contains(line.Note, "cannot be decoded") {
 				return true
 			}
 		}
