@@ -515,6 +515,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Transfers18: A sound peer that was taken for slow held up convergence](bug-transfers18-stalled-peer-held-repair.md) | 2027-01-06 | Fixed |
 | [Transfers19: An asker waits up to 60 rounds for a dead sender to acknowledge a ping](bug-transfers19-asker-waits-for-its-ping.md) | 2027-01-06 | Fixed |
 | [Transfers20: A peer that became slow during a call was not asked to call back](bug-transfers20-slow-during-a-call.md) | 2027-01-06 | Fixed |
+| [Trimmed1: A test of salvage raced the trimming of a tombstone](bug-trimmed1-salvage-test-races-a-trim.md) | 2027-01-09 | In force |
 | [Trimming1: A member on a full disk forgot a peer's watermark](bug-trimming1-forgotten-watermark.md) | 2027-01-05 | Fixed |
 | [Trust1: An old session stopped a depot that was refilled under a clock that was behind](bug-trust1-refill-with-a-slow-clock.md) | 2027-01-05 | Fixed |
 | [Trust2: A member that cannot be called could never be refilled once its first peers had moved](bug-trust2-outdated-addresses.md) | 2027-01-05 | Fixed |

@@ -11,3 +11,5 @@
 **Test.** `TestOnlyAFewCallsReadRecordsAtOnce`.
 
 **Cost.** Other reads queue behind those. A reader that waits for a sync still holds its record meanwhile.
+
+On a loaded machine the scene later failed in one run of two, with a peak of 267 MiB. That has not been traced, and no test shows it.

@@ -56,6 +56,18 @@ func (m *member) salvageOwn() list {
 	return listed
 }
 
+func (m *member) holdsTombstone(key string) bool {
+	stored, err := m.node.Replica().Store().Read(key)
+	must(m.t, err)
+	defer stored.Close()
+	for versions := stored.Cursor(); versions.Valid(); versions.Next() {
+		if versions.Head().Tombstone {
+			return true
+		}
+	}
+	return false
+}
+
 // content returns what a client would make of an answer. Salvaged versions have new dots, and so another order.
 func content(t *testing.T, answer json.RawMessage) (all []any) {
 	r := decode[record](t, answer)
@@ -120,6 +132,10 @@ func TestAFolderWithADamagedStoreIsSalvagedAndDeletesNothing(t *testing.T) {
 			york.refill()
 			converge(t, members...)
 			listed := york.salvageOwn()
+			// Once the cluster has trimmed york's delete of wagon/5, it no longer has that key alike. The list may then name it, with no value.
+			if slices.Equal(listed["wagon/5"], []string{""}) && !york.holdsTombstone("wagon/5") {
+				delete(listed, "wagon/5")
+			}
 			converge(t, members...)
 			york.showsBut(listed)
 			// A converted store does not say which writes were one batch, so york's unsent ones are held back with the keys in doubt.
