@@ -3,6 +3,7 @@ package document
 import (
 	"fmt"
 	"math/big"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -37,6 +38,37 @@ func (d *Document) count(sums, offsets causal.Counts) {
 			n.counter.newest.of.Version = causal.Version{Dot: sum.Dot, Time: sum.Time, Author: []byte(sum.Author)}
 		}
 	}
+}
+
+// findBases gives each counter of a partial document the number that it was set to, if the merge has left that out.
+// The increments alone would be a count that the field never had. Of several such numbers it takes the first.
+func (d *Document) findBases() {
+	if !d.partial {
+		return
+	}
+	baseless := map[string]*node{}
+	for path, n := range d.nodes {
+		if n.counter != nil && !slices.ContainsFunc(n.parts, (*part).isBase) {
+			baseless[path] = n
+		}
+	}
+	if len(baseless) == 0 {
+		return
+	}
+	for p := range d.allParts {
+		if n := baseless[p.path]; n != nil && p.isBase() {
+			n.parts = append(n.parts, p.alone(string(p.text)))
+			if delete(baseless, p.path); len(baseless) == 0 {
+				break
+			}
+		}
+	}
+	d.nodes[""].settle()
+}
+
+func (p *part) isBase() bool {
+	_, isInteger := integer(p.text)
+	return p.kind == kindValue && isInteger
 }
 
 // FoldOrigin returns the origin under which a table has the sums that a member folded into one, with release 1.0.

@@ -221,7 +221,7 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 	for _, counts := range []causal.Counts{d.edit.Sums, d.own.Counts, d.own.Mixed, d.own.Markers} {
 		slices.SortFunc(counts, causal.Count.Compare)
 	}
-	before, memory, contested := d.doc.size(d.WriteOnly), d.doc.memory, d.doc.Conflicted()
+	before, memory, contested := d.doc.size(d.WriteOnly), d.doc.memory, d.doc.mayConflict()
 	mustKeepField := d.EditOnly && d.doc.hasField()
 	existed := d.doc.nodes[""].present()
 	if !d.edit.Versionless {
@@ -237,7 +237,7 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 		d.doc.add(versionOf(d.fields))
 	}
 	d.recount()
-	d.edit.Contested = contested || d.doc.Conflicted()
+	d.edit.Contested = contested || d.doc.mayConflict()
 
 	switch after := d.doc.size(d.WriteOnly); {
 	case mustKeepField && !d.doc.hasField():

@@ -22,3 +22,10 @@ func CountParts(patch []byte) int {
 	fields, _, _ := parsePatch(patch)
 	return len(versionOf(fields).parts)
 }
+
+// WithMemory calls do while merges stop after so many bytes. Its test must not be parallel.
+func WithMemory(bytes int, do func()) {
+	defer func(old int) { memoryMax = old }(memoryMax)
+	memoryMax = bytes
+	do()
+}

@@ -150,6 +150,7 @@ func (d *Document) ViewOf(paths []string) View {
 	if !d.Exists() {
 		return View{}
 	}
+	d.findBases()
 	root := d.nodes[""].pruned(paths)
 	return View{JSON: root.appendObject(nil), Conflicts: root.appendConflicts(nil), Partial: d.partial}
 }

@@ -32,7 +32,8 @@ type Document struct {
 	memory   int
 	parsed   int // as in a Scratch
 	partial  bool
-	refocus  func(*Scratch, func(*Document)) // as in FocusBy
+	patches  Patches // all the record's, if it is partial
+	err      error   // as in Err
 	unsure   bool
 	rest     iter.Seq[*causal.Version] // the record's other versions, if Merge was not given all
 }
@@ -64,20 +65,40 @@ type Value struct {
 
 func (p *part) value() Value { return Value{JSON: p.text, From: p.of.source(), kind: p.kind} }
 
-// Merge reads a record. decode returns a version's value as it was written.
+// Merge reads a record. decode returns a version's value as it was written, and a partial document may ask it again.
 func Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (*Document, error) {
-	return new(Scratch).Merge(record, decode)
+	patches := patchesOf(record.Versions, decode)
+	d, err := new(Scratch).merge(record, patches)
+	if err == nil {
+		d.RereadBy(patches)
+	}
+	return d, err
 }
 
-// Merge is [Merge] for a document that lasts until Release.
-func (s *Scratch) Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (_ *Document, err error) {
+// Merge is [Merge] for a document that lasts until Release. If that is partial, it needs RereadBy before it is read.
+func (s *Scratch) Merge(record causal.Record, decode func(causal.Version) ([]byte, error)) (*Document, error) {
+	return s.merge(record, patchesOf(record.Versions, decode))
+}
+
+func patchesOf(versions []causal.Version, decode func(causal.Version) ([]byte, error)) Patches {
+	return func(yield func(causal.Version, error) bool) {
+		for _, v := range versions {
+			if v.Tombstone {
+				continue
+			}
+			var err error
+			if v.Value, err = decode(v); !yield(v, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (s *Scratch) merge(record causal.Record, patches Patches) (*Document, error) {
 	d := &Document{record: record, versions: make([]*version, 0, len(record.Versions))}
 	fields := 0
-	for _, v := range record.Versions {
-		if v.Tombstone {
-			continue
-		}
-		if v.Value, err = decode(v); err != nil {
+	for v, err := range patches {
+		if err != nil {
 			return nil, err
 		}
 		parsed, err := s.parseVersion(v, record.Bans)

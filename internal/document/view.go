@@ -37,6 +37,7 @@ func detached(source causal.Version) causal.Version {
 
 // View returns what a reader sees. Replicas that have delivered the same edits return the same.
 func (d *Document) View() View {
+	d.findBases()
 	v := View{Partial: d.partial}
 	if root := d.nodes[""]; root.present() || d.partial {
 		v.JSON = root.appendObject(make([]byte, 0, 256))
@@ -50,8 +51,16 @@ func (d *Document) View() View {
 	return v
 }
 
-// Conflicted reports whether the view would have a conflict.
-func (d *Document) Conflicted() bool { return d.nodes[""].holdsConflict() }
+// Conflicted reports whether the view would have a conflict, if it had room for every patch.
+func (d *Document) Conflicted() bool {
+	if d.partial {
+		return d.hasConflictAnywhere()
+	}
+	return d.nodes[""].holdsConflict()
+}
+
+// mayConflict is Conflicted, but takes a partial document to have one rather than read it again.
+func (d *Document) mayConflict() bool { return d.partial || d.Conflicted() }
 
 func (n *node) holdsConflict() bool {
 	return n.conflicted() || slices.ContainsFunc(n.children, (*node).holdsConflict)

@@ -57,7 +57,8 @@ func DetachedItem(ctx context.Context, key string, record causal.Record) (Item, 
 	if document.WantsSources(ctx) {
 		item.Document.Sources = doc.Sources()
 	}
-	return item, nil
+	item.survey(doc)
+	return item, doc.Err()
 }
 
 // MeetDetached returns a conditional op as it should be made, or ErrPreconditionFailed.

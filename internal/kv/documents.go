@@ -83,20 +83,6 @@ func (d documents) mergeIn(ctx context.Context, scratch *document.Scratch, op Op
 		return err
 	}
 	defer d.dismiss(bytes)
-	var focusing error
-	err := d.mergeAdmitted(scratch, op, record, func(doc *document.Document) {
-		if doc.Partial() {
-			key := op.Key
-			doc.FocusBy(func(s *document.Scratch, use func(*document.Document)) {
-				focusing = cmp.Or(focusing, ctx.Err(), d.mergeAdmitted(s, Op{Key: key}, record, use))
-			})
-		}
-		use(doc)
-	})
-	return cmp.Or(err, focusing)
-}
-
-func (d documents) mergeAdmitted(scratch *document.Scratch, op Op, record store.Record, use func(*document.Document)) error {
 	heads, patches := record.Cursor(), record.Cursor()
 	first := heads.Page(store.Limit{Versions: documentVersionsMax})
 	if !heads.Valid() { // the store leaves a wide record's tombstones to its compaction
@@ -130,8 +116,29 @@ func (d documents) mergeAdmitted(scratch *document.Scratch, op Op, record store.
 	if heads.Valid() {
 		doc.LeaveOut(heads.All())
 	}
+	if doc.Partial() {
+		return cmp.Or(d.usePartial(ctx, op.Key, record, doc, use), heads.Err())
+	}
 	use(doc)
 	return heads.Err()
+}
+
+// usePartial calls use with a document that may read all its record's patches again.
+func (d documents) usePartial(ctx context.Context, key string, record store.Record, doc *document.Document, use func(*document.Document)) error {
+	var last causal.Version
+	doc.RereadBy(func(yield func(causal.Version, error) bool) {
+		for rest := (Rest{key: key, record: record, cursor: record.Cursor(), db: d.db}); rest.more(); {
+			var err error
+			last, err = rest.next()
+			if err = cmp.Or(ctx.Err(), err); !yield(last, err) || err != nil {
+				return
+			}
+		}
+	})
+	if use(doc); errors.Is(doc.Err(), document.ErrUnparsable) {
+		return dictionary.UndecodableVersion(key, last)
+	}
+	return doc.Err()
 }
 
 // item returns a document as a client reads it.
@@ -152,6 +159,9 @@ func (d documents) item(ctx context.Context, key string, record store.Record, ho
 	err = d.merge(ctx, Op{Key: key}, record, func(doc *document.Document) {
 		if item = (Item{Key: key, Document: doc.View()}); how.frontier != nil {
 			item.Context = doc.Context(how.frontier)
+		}
+		if how.siblingsMin > 1 {
+			item.survey(doc)
 		}
 		if document.WantsSources(ctx) {
 			item.Document.Sources = doc.Sources()

@@ -40,6 +40,8 @@ type Item struct {
 	// leftOut has the rest, and frontier is that of the record's moment.
 	leftOut  causal.Reading
 	frontier *causal.Frontier
+	// surveyed says that all the patches of a partial document have been searched for a conflict, and conflicted that one was found.
+	surveyed, conflicted bool
 }
 
 // Values counts the siblings that the item's context covers.
@@ -50,7 +52,17 @@ func (i Item) Exists() bool { return len(i.Siblings) > 0 || i.Document.JSON != n
 
 // Conflicted reports whether the key has several values, or a field of its document has.
 func (i Item) Conflicted() bool {
+	if i.surveyed {
+		return i.conflicted
+	}
 	return len(i.Siblings) > 1 || i.Rest != nil || len(i.Document.Conflicts) > 0
+}
+
+// survey makes Conflicted exact for the item of a partial document, whose view may lack the conflict.
+func (i *Item) survey(doc *document.Document) {
+	if doc.Partial() {
+		i.surveyed, i.conflicted = true, doc.Conflicted()
+	}
 }
 
 // A Rest is the siblings that an item has no room for.

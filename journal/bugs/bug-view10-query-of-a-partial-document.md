@@ -12,6 +12,4 @@
 
 **Cost.** One more pass over such a record for each path. Queries of an overfull field are refused until somebody overwrites it.
 
-**What is left.** The list of conflicts still goes by the part that was read.
-
-**Still open.** [View10b](bug-view10b-conflict-of-a-partial-document.md) and [View10c](bug-view10c-counter-of-a-partial-document.md).
+**Fixed later.** [View10b](bug-view10b-conflict-of-a-partial-document.md) and [View10c](bug-view10c-counter-of-a-partial-document.md).

@@ -35,6 +35,9 @@ func (c *ConflictsCmd) Run(ctx context.Context, t *terminal.Terminal, depot *cli
 			}
 			rows += conflictRow(doc.Key+" "+display.Preview([]byte(conflict.Path)), members)
 		}
+		if doc.Partial && rows == "" {
+			return doc.Key + "\t?\t(a read leaves it out: remove large fields)\n"
+		}
 		return rows
 	})
 }

@@ -62,6 +62,9 @@ func (c *ResolveCmd) resolveDocument(ctx context.Context, t *terminal.Terminal, 
 	switch {
 	case !doc.Exists():
 		return noValue(c.Key)
+	case len(doc.Conflicts) == 0 && doc.Partial:
+		return exit.Fail(exit.Siblings, "depot get --docs "+display.ShellWord(doc.Key),
+			"%s is too large to read whole, and the rest may have a conflict: remove its large fields first", doc.Key)
 	case len(doc.Conflicts) == 0:
 		t.Notef("%s has no conflict: there is nothing to resolve", c.Key)
 		return nil

@@ -17,13 +17,14 @@ type candidate struct {
 	entry        []byte // the key at which it was met
 	key          string
 	terms, links tuple // of that entry
+	first        bool  // it is the least of the document's that may meet the conditions
 	record       store.Record
 	err          error
 }
 
 // enlist leaves a document waiting for others, unless those that wait could give the page all its items.
-func (w *walker) enlist(entry, key, state []byte) error {
-	pg, c := w.page, candidate{entry: slices.Clone(entry), key: document.Prefix + string(key), terms: w.terms, links: linksOf(state)}
+func (w *walker) enlist(entry, key, state []byte, first bool) error {
+	pg, c := w.page, candidate{entry: slices.Clone(entry), key: document.Prefix + string(key), terms: w.terms, links: linksOf(state), first: first}
 	if pg.footprint.addDocument(c.key); w.candidates == nil && !pg.q.counts() {
 		w.candidates = make([]candidate, 0, min(pg.itemsLacked(), candidatesMax))
 	}

@@ -11,7 +11,13 @@ import (
 //
 // A clipped term does not say which value it stood for at the query's first page, so the document's present values decide.
 func (w *walker) add(c *candidate, doc *document.Document) error {
-	if !w.page.matches(doc) {
+	if !w.page.q.counts() {
+		belongs, err := w.belongs(c, doc)
+		if belongs {
+			w.page.addItem(c.key, doc)
+		}
+		return err
+	} else if !w.page.matches(doc) {
 		return nil
 	} else if w.page.q.Group == "" {
 		w.page.addItem(c.key, doc)

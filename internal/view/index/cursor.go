@@ -24,10 +24,19 @@ type cursor struct {
 	opening, version, digest uint64
 	// last is the key of the last entry that has been passed or, in a scan, of the last document.
 	last []byte
+	// shifted is as in walker.belongs.
+	shifted []uint64
 }
 
 func (c *cursor) encode(q *Query) []byte {
-	b := codec.AppendBytes(codec.AppendFixed(nil, q.hash()), c.folder)
+	b := codec.AppendFixed(nil, q.hash())
+	if len(c.shifted) > 0 { // which the hash's complement announces
+		b = codec.AppendUint(codec.AppendFixed(nil, ^q.hash()), len(c.shifted))
+		for _, shift := range c.shifted {
+			b = codec.AppendFixed(b, shift)
+		}
+	}
+	b = codec.AppendBytes(b, c.folder)
 	if c.folder != "" {
 		b = codec.AppendFixed(codec.AppendUint(codec.AppendFixed(b, c.opening), c.version), c.digest)
 	}
@@ -41,8 +50,14 @@ func parseCursor(q *Query) (*cursor, error) {
 	}
 	r := codec.NewReader(q.After)
 	hash := r.Fixed()
-	c := &cursor{folder: string(r.Bytes())}
-	if c.folder != "" {
+	c := new(cursor)
+	if hash == ^q.hash() {
+		hash = ^hash
+		for range r.Fitting(r.Uint(), 8) {
+			c.shifted = append(c.shifted, r.Fixed())
+		}
+	}
+	if c.folder = string(r.Bytes()); c.folder != "" {
 		c.opening, c.version, c.digest = r.Fixed(), r.Uint(), r.Fixed()
 	}
 	if c.last = r.Rest(); r.Failed() || len(c.last) == 0 || hash != q.hash() {

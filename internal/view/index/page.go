@@ -57,7 +57,7 @@ type page struct {
 }
 
 func (s *Set) newPage(ctx context.Context, pace *pace, q *Query, now *kv.Moment, from cursor) *page {
-	from.last = slices.Clone(from.last)
+	from.last, from.shifted = slices.Clone(from.last), slices.Clone(from.shifted)
 	return &page{
 		ctx: ctx, set: s, q: q, now: now, cursor: from, groups: map[selector.Term]*int64{},
 		began: time.Now(), pace: pace,

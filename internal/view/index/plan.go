@@ -143,3 +143,12 @@ func mayAdmit(c *selector.Condition, t selector.Term) bool {
 	i := sort.Search(len(c.Intervals), func(i int) bool { return t < c.Intervals[i].To })
 	return i < len(c.Intervals) && clip(c.Intervals[i].From) <= t
 }
+
+// mustAdmit is mayAdmit, but passes a clipped term only if every term that it may stand for meets the condition.
+func mustAdmit(c *selector.Condition, t selector.Term) bool {
+	if c == nil || len(t) < termBytesMax {
+		return mayAdmit(c, t)
+	}
+	i := sort.Search(len(c.Intervals), func(i int) bool { return t < c.Intervals[i].To })
+	return i < len(c.Intervals) && c.Intervals[i].From <= t && clip(c.Intervals[i].To) != t
+}

@@ -170,16 +170,21 @@ func (w *walker) visit(entry, state []byte) error {
 	} else if w.within != nil && !w.within.Has(key) {
 		return nil
 	}
-	switch first, err := w.isFirst(key, state); {
+	first, err := w.isLeast(key, &w.terms, state, mayAdmit)
+	wanted := first
+	if !first && err == nil {
+		wanted, err = w.mayBeShiftedTo(key, state)
+	}
+	switch {
 	case err != nil:
 		return w.blame(err)
-	case !first:
+	case !wanted:
 		return nil
 	case pg.hasAllItems():
 		pg.cursor.last = w.lastItem
 		return errPageFull
 	case !w.certain:
-		return w.enlist(entry, key, state)
+		return w.enlist(entry, key, state, first)
 	case len(w.candidates) > 0: // the page may end at one of those, and must then have counted nothing beyond it
 		if err := w.addCandidates(); err != nil {
 			return err
@@ -218,21 +223,21 @@ func (w *walker) stateOf(key string, terms tuple, field int, term selector.Term)
 	return stateAt(history, w.page.cursor.version), err
 }
 
-// isFirst reports whether the entry in hand is the least of its document's that may meet the conditions, among those of its group.
-// A document has an entry for every way to choose its terms, so that is so if no field has a lesser term which may meet its condition.
-func (w *walker) isFirst(key, state []byte) (bool, error) {
+// isLeast reports whether the conditions admit none of a document's entries below one, among those of its group.
+// A document has an entry for every way to choose its terms, so that is so if no field has a lesser term which its condition admits.
+func (w *walker) isLeast(key []byte, terms *tuple, state []byte, admits func(*selector.Condition, selector.Term) bool) (bool, error) {
 	if len(state) == len(w.conditions) { // every link is empty
 		return true, nil
 	}
 	links := linksOf(state)
 	for i, c := range w.conditions {
 		for below := links[i]; below != "" && i != w.group; {
-			if mayAdmit(c, below) {
+			if admits(c, below) {
 				return false, nil
 			} else if below < clip(c.Intervals[0].From) {
 				break
 			}
-			state, err := w.stateOf(string(key), w.terms, i, below) // it lies between two values of an $in
+			state, err := w.stateOf(string(key), *terms, i, below) // it lies between two values of an $in
 			if err != nil {
 				return false, err
 			}

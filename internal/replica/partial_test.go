@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/kv"
@@ -32,21 +31,17 @@ func withPatchLeftOut(t *testing.T, first, last string) *replicatest.Depot {
 }
 
 func TestTheListOfConflictsHasOneThatAPartialReadLeavesOut(t *testing.T) {
-	bugtest.ExpectFailure(t, "View10b", `the conflicts are \[\]`, func(t *testing.T) {
-		d := withPatchLeftOut(t, `{"status":"fit"}`, `{"status":"stopped"}`)
-		if keys, _ := d.ScanAll(kv.Query{Prefix: document.Prefix, ConflictsOnly: true, Limit: 10}); len(keys) != 1 {
-			t.Errorf("the conflicts are %q, want the wagon", keys)
-		}
-	})
+	d := withPatchLeftOut(t, `{"status":"fit"}`, `{"status":"stopped"}`)
+	if keys, _ := d.ScanAll(kv.Query{Prefix: document.Prefix, ConflictsOnly: true, Limit: 10}); len(keys) != 1 {
+		t.Errorf("the conflicts are %q, want the wagon", keys)
+	}
 }
 
-func TestAPartialReadShowsACountersExactTotalOrNone(t *testing.T) {
-	bugtest.ExpectFailure(t, "View10c", `it counts 1 pads, want 101`, func(t *testing.T) {
-		d := withPatchLeftOut(t, `{"pads":{"$inc":1}}`, `{"pads":100}`)
-		var doc struct{ Pads *int }
-		replicatest.Must(t, json.Unmarshal(d.MustGet(overfull).Document.JSON, &doc))
-		if doc.Pads != nil && *doc.Pads != 101 {
-			t.Errorf("it counts %d pads, want 101", *doc.Pads)
-		}
-	})
+func TestAPartialReadShowsACountersExactTotal(t *testing.T) {
+	d := withPatchLeftOut(t, `{"pads":{"$inc":1}}`, `{"pads":100}`)
+	var doc struct{ Pads int }
+	replicatest.Must(t, json.Unmarshal(d.MustGet(overfull).Document.JSON, &doc))
+	if doc.Pads != 101 {
+		t.Errorf("it counts %d pads, want 101", doc.Pads)
+	}
 }
