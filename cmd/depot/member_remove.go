@@ -57,8 +57,11 @@ func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal.Terminal, depot *
 		t.Notef("%s had been removed before. If you mean a later member of that name, ask a member that lists it.", exactName(m))
 	}
 	if c.Force {
-		if err := c.tellFolders(t, m); err != nil {
+		if told, err := c.tellFolders(t, m); err != nil {
 			return fmt.Errorf("%s has been removed, but that is not noted in the other members' folders: %w", c.Name, err)
+		} else if !told && m.State == "removed" && c.Name != exactName(m) { // only the folder knows of a later member of that name
+			return exit.Fail(exit.Usage, "NAME@ID, or run this where the cluster's folder is",
+				"%s is shut out, but nothing here shows that no later member has its name", exactName(m))
 		}
 		t.Notef("Any edit that %s accepted and had not passed on is stranded on its disk. "+
 			"If it is started with --accept-stale-data, depot export can read its copy.", c.Name)
@@ -73,7 +76,7 @@ func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal.Terminal, depot *
 }
 
 // tellFolders notes a forced removal in the identities on this machine. A disk that is rebuilt from one could otherwise copy the removed member before it had heard.
-func (c *memberRemoveCmd) tellFolders(t *terminal.Terminal, m client.Member) error {
+func (c *memberRemoveCmd) tellFolders(t *terminal.Terminal, m client.Member) (told bool, _ error) {
 	authority, lock, noFolder := c.LoadToChange()
 	if noFolder == nil {
 		defer lock.Close()
@@ -81,10 +84,10 @@ func (c *memberRemoveCmd) tellFolders(t *terminal.Terminal, m client.Member) err
 	// The folder may be another cluster's, in which the same ID is a sound member's. With no token given, its authority signed these calls.
 	given := strings.TrimSpace(c.Token)
 	if noFolder == nil && (given == "" || authority.HasSigned(given)) {
-		return authority.Ban(c.Cluster, roster.Member{ID: causal.MemberID(m.ID), Name: m.Name, Address: m.Address})
+		return true, authority.Ban(c.Cluster, roster.Member{ID: causal.MemberID(m.ID), Name: m.Name, Address: m.Address})
 	}
 	t.Notef("A member with a new disk could still copy %s. To stop that, run this where the cluster's folder is, with no token: depot member remove %s --force --cluster DIR", m.Name, exactName(m))
-	return nil
+	return false, nil
 }
 
 func (c *memberRemoveCmd) remove(ctx context.Context, t *terminal.Terminal, depot *client.Client, m client.Member) error {

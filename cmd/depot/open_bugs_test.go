@@ -7,15 +7,6 @@ import (
 	"depotledger.example/depot/internal/bugtest"
 )
 
-func TestAForcedRemovalAwayFromTheFolderDoesNotPassForThatOfALaterNamesake(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts a cluster of real processes")
-	}
-	bugtest.ExpectFailure(t, "Tool4b", `(?s)had been removed before.*unexpected command success`, func(t *testing.T) {
-		runScripts(t, "testdata/namesake")
-	})
-}
-
 func TestAProxysBare204DoesNotPassForADelete(t *testing.T) {
 	bugtest.ExpectFailure(t, "Public4b", `depot role exited with 0, want 7`, func(t *testing.T) {
 		url := fakeMember(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })

@@ -12,4 +12,4 @@
 
 **Cost.** None. Without the folder the command cannot know of the later member, and only gives that note.
 
-**Still open.** [Tool4b](bug-tool4b-namesake-without-the-folder.md).
+**Fixed later.** [Tool4b](bug-tool4b-namesake-without-the-folder.md).
