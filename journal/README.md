@@ -163,6 +163,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Write each own edit twice, and deliver it as itself or not at all](two-copies-of-own-edits.md) | 2027-01-08 | In force |
 | [Salvage makes an edit again only once every member has reported](salvage-waits-for-every-member.md) | 2027-01-04 | Replaced by [making the copies before the member answers](bugs/bug-k3-recovered-edits-hidden.md) |
 | [One reserve, and two classes of work](one-reserve.md) | 2027-01-09 | In force |
+| [Room to compact](room-to-compact.md) | 2027-01-09 | In force |
 | [An edge deletes nothing that may be a last copy](last-copies-at-edges.md) | 2027-01-09 | In force |
 | [An edge with an old disk catches up before it answers](restored-edges.md) | 2027-01-09 | In force |
 | [An edge keeps its outbox and its state twice](two-copies-of-the-outbox.md) | 2027-01-09 | In force |

@@ -225,7 +225,7 @@ func (eng *Engine) openLog(stored uint64) (err error) {
 		return err
 	}
 	close(eng.opened)
-	eng.volume.ReserveForFlush(func() int64 { return eng.log.Unwritten() + eng.store.Unflushed() })
+	eng.volume.ReserveFor(func(room int64) int64 { return eng.log.Unwritten() + eng.store.RoomNeeded(room) })
 	if head := eng.log.Head(); head < stored {
 		return fmt.Errorf("the log ends at %d, before the store at %d: %w", head, stored, disk.ErrDamaged)
 	}

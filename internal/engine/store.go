@@ -36,6 +36,7 @@ type Store interface {
 	Checkpoint(ctx context.Context, files vfs.FS, dir string) error
 	Flush(ctx context.Context) error
 	Compact(ctx context.Context) error
+	FreeRoom()
 }
 
 // Store may be used inside View, in a task that Go runs, or between Enter and Leave.

@@ -48,6 +48,9 @@ func (c *Collector) Reclaim(keepAfter uint64) {
 	// A retiring origin cannot leave the clock while the log has its edits, however few.
 	worthFlush := logBytes >= eng.Store().Size()/256 || len(eng.Store().Retiring()) > 0
 	eng.TrimLog(keepAfter, logBytes > 0 && (full || resting && allStable && worthFlush))
+	if full {
+		eng.Store().FreeRoom()
+	}
 
 	sound := !eng.Damage().Any() // or a damaged block may yet be read
 	switch {

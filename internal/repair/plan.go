@@ -39,6 +39,8 @@ type Observed struct {
 	Linked, Strangers []causal.MemberID
 	// CatchingUp says that a state delta is on its way in, so that the clock will jump.
 	CatchingUp bool
+	// Full says that the disk has no room for the edits that the clock lacks.
+	Full bool
 }
 
 // An action is what to do next: a fetch, a rebuild, or else a rest.
@@ -337,6 +339,8 @@ func (p *planner) judgeStuck(o Observed, ahead []*heldCopy) {
 	switch {
 	case len(o.Linked) == 0 && len(o.Strangers) > 0:
 		p.progress(o.Now)
+	case o.Full && len(ahead)+len(p.fellShort) > 0: // a peer has a copy, and only room is lacking
+		p.stuck = false
 	case unheard == 0 && (heard > 0 || len(o.Linked) == 0) && !hopeful:
 		p.stuck = p.stuck || o.Now.Sub(p.progressed) >= p.rounds(stuckRounds)
 	}

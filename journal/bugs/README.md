@@ -341,7 +341,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known13b: A retry is made twice on a founder's folder that is installed again](bug-known13b-retry-on-a-founding-folder.md) | 2027-01-09 | Open |
 | [Known14: One token's idempotency key swallowed another's write](bug-known14-anothers-idempotency-key.md) | 2027-01-09 | Fixed |
 | [Known15: A compaction that did not fit blocked repair](bug-known15-compaction-holds-the-reserve.md) | 2027-01-09 | Fixed |
-| [Known15b: A full member that is far behind cannot repair, and says that no copy is good](bug-known15b-full-and-far-behind.md) | 2027-01-09 | Open |
+| [Known15b: A full member that is far behind cannot repair, and says that no copy is good](bug-known15b-full-and-far-behind.md) | 2027-01-09 | Fixed |
 | [Known16: Two salvages at once doubled every value](bug-known16-two-salvages-at-once.md) | 2027-01-09 | Fixed |
 | [Known16b: Forced salvages on both sides of a cut double the values](bug-known16b-forced-salvages-across-a-cut.md) | 2027-01-09 | Open |
 | [Known17: A new disk copied a member that was removed by force](bug-known17-a-new-disk-copies-a-thief.md) | 2027-01-09 | Fixed |
@@ -350,7 +350,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known1b: A forged push erases another edge's unsent writes once their home cannot vouch for them](bug-known1b-forged-bans-without-a-home.md) | 2027-01-09 | Open |
 | [Known2: An edge answered from a folder that it knew was a copy](bug-known2-copied-edge-answers.md) | 2027-01-09 | Fixed |
 | [Known20: One flipped bit turned off a schema that had not been used](bug-known20-unused-schema-has-no-copy.md) | 2027-01-09 | Fixed |
-| [Known21: With 1,024 open files, saves hang](bug-known21-tables-take-every-descriptor.md) | 2027-01-09 | Open |
+| [Known21: With 1,024 open files, saves hang](bug-known21-tables-take-every-descriptor.md) | 2027-01-09 | Fixed |
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
 | [Known3: An expired member showed a deleted value beside its successor](bug-known3-trimmed-delete.md) | 2027-01-09 | Fixed |
 | [Known3b: An expired member shows a deleted value if it has all of a context's witnesses](bug-known3b-delete-before-eight-witnesses.md) | 2027-01-09 | Open |
@@ -364,7 +364,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
 | [Label1: A salvage loses the writes of a member that was added later](bug-label1-copy-bans-itself.md) | 2027-01-08 | Fixed |
 | [Late1: A refilled edge left its parent of release 2.0 for a cut-off one](bug-late1-refilled-edge-leaves-an-older-parent.md) | 2027-01-09 | Fixed |
-| [Late2: An edge on a small disk fills with its own garbage](bug-late2-edge-full-of-garbage.md) | 2027-01-09 | Open |
+| [Late2: An edge on a small disk fills with its own garbage](bug-late2-edge-full-of-garbage.md) | 2027-01-09 | Fixed |
 | [Late3: A refilled edge took a cut-off parent for its last](bug-late3-cut-off-parent-taken-for-the-last.md) | 2027-01-09 | Fixed |
 | [Late4: A heading with CR LF names another field than it did in 2.0](bug-late4-heading-with-a-line-break.md) | 2027-01-09 | Fixed |
 | [Late5: A copied edge insisted on a parent that refused it](bug-late5-copied-edge-insists-on-a-parent-behind-it.md) | 2027-01-09 | Fixed |
@@ -567,7 +567,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Store4: A full edge dropped its outbox, and refused every key for good](bug-store4-full-edge-refuses-every-key.md) | 2027-01-09 | Fixed |
 | [Store5: An edge that was cut off while it made room hid its own writes](bug-store5-full-edge-hides-its-writes.md) | 2027-01-09 | Fixed |
 | [Store6: One bad bit in a folder of 2.0 passed for the loss of both copies](bug-store6-false-loss-after-an-upgrade.md) | 2027-01-09 | Fixed |
-| [Store7: A member that is full of garbage cannot compact](bug-store7-member-full-of-garbage.md) | 2027-01-09 | Open |
+| [Store7: A member that is full of garbage cannot compact](bug-store7-member-full-of-garbage.md) | 2027-01-09 | Fixed |
 | [Stranded1: edits wait in a log that was set aside, on a disk that takes no writes](bug-stranded1-recovery-needs-room.md) | 2027-01-05 | Fixed |
 | [Stranded10: a sound member on a full disk answers no reads for a whole outage](bug-stranded10-shadow-with-no-link.md) | 2027-01-05 | Fixed |
 | [Stranded11: a shadow takes more memory than the guides allow](bug-stranded11-memory-of-a-shadow.md) | 2027-01-05 | Fixed |
@@ -615,7 +615,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tool2: An old backup brought back a deleted schema and a lifted block](bug-tool2-old-backup-declares-again.md) | 2027-01-09 | Fixed |
 | [Tool3: An older folder made a sound one pass for a fork](bug-tool3-older-folder-makes-a-fork.md) | 2027-01-09 | Fixed |
 | [Tool4: A forced removal found an earlier member of the same name](bug-tool4-forced-removal-of-a-namesake.md) | 2027-01-09 | Fixed |
-| [Tool4b: Away from the cluster's folder, a forced removal succeeds though it has missed a later namesake](bug-tool4b-namesake-without-the-folder.md) | 2027-01-09 | Open |
+| [Tool4b: Away from the cluster's folder, a forced removal succeeds though it has missed a later namesake](bug-tool4b-namesake-without-the-folder.md) | 2027-01-09 | Fixed |
 | [Tool5: A salvage listed a total that no member had](bug-tool5-listed-total-never-held.md) | 2027-01-09 | Fixed |
 | [Tool6: A scrub finds no damage in a damaged index](bug-tool6-scrub-skips-indexes.md) | 2027-01-09 | Open |
 | [Tool7: A salvage that is repeated across a lost disk doubles values](bug-tool7-salvage-repeated-across-a-lost-disk.md) | 2027-01-09 | Open |

@@ -12,4 +12,4 @@
 
 **Cost.** The attempt is repeated each minute, or when the partition or the room has changed, and writes may be refused while it lasts. A member that is full of live records, and further behind than that quarter, still needs room before it can repair, and wrongly says `no_good_copy` meanwhile.
 
-**Still open.** [Known15b](bug-known15b-full-and-far-behind.md).
+**Fixed later.** [Known15b](bug-known15b-full-and-far-behind.md).

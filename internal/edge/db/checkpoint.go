@@ -97,13 +97,19 @@ func (d *DB) Scrub(ctx context.Context) error {
 }
 
 // Reclaim gives back the room of kept keys that have been deleted, once that is half of either copy.
-// If the disk is full, or the owner wants room, the log that only watches need goes too.
+// If the disk is full, or the owner wants room, the log that only watches need goes too, and so does the other keys' garbage.
 // It must not run beside another Reclaim, Scrub or Purge.
 func (d *DB) Reclaim(ctx context.Context, write Writer, roomWanted bool) error {
 	full, slack := d.Volume.Full() || roomWanted, d.opts.LogLimit/8
 	if full {
 		slack, d.windowDropped = fullSlackBytes, max(d.checkpoint.Load(), 1)-1
 		d.trimLog(d.windowDropped)
+		if d.Tree.Unflushed() > 0 && !d.Volume.Spent() { // a few bytes of deletes may free many
+			if err := d.Flush(ctx); err != nil && !errors.Is(err, ErrFull) {
+				return err
+			}
+		}
+		d.Tree.FreeRoom()
 	}
 	wasteful := func(size int64) bool { return size > 2*d.keptBytes.Load()+slack }
 	if checkpoint := d.checkpoint.Load(); checkpoint == 0 || d.checkpointDue || wasteful(d.log.OwnBytesAfter(checkpoint-1)) {

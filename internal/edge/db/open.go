@@ -111,7 +111,7 @@ func (d *DB) recover() (err error) {
 	if err != nil || d.opts.ReadOnly {
 		return err
 	}
-	d.Volume.ReserveForFlush(func() int64 { return d.log.Unwritten() + d.Tree.Unflushed() })
+	d.Volume.ReserveFor(func(room int64) int64 { return d.log.Unwritten() + d.Tree.RoomNeeded(room) })
 	if d.trimLog(0); d.Loss() == OthersLost {
 		err = d.discard(damagedStoreDir)
 	}

@@ -125,6 +125,25 @@ func TestACatchUpLeavesAnEdgeTheRoomToDropItsLog(t *testing.T) {
 	})
 }
 
+func TestAnEdgeGivesBackTheRoomOfRecordsThatOthersHaveDeleted(t *testing.T) {
+	story(t, func(y yard) {
+		q, a := y.atQuarry(), y.at(y.a)
+		y.quarry.Options.Memory = 256 << 20
+		y.quarry.Disk.SetCapacity(8 << 20)
+		y.quarry.Restart()
+		const live = 24
+		for i := range 300 {
+			if a.putPhoto(numbered(i)); i >= live {
+				a.remove(numbered(i - live))
+			}
+		}
+		y.settle()
+		q.add(1)
+		y.settle()
+		q.wantSameAs(a, held...)
+	})
+}
+
 func TestAFullEdgeEmptiesItsOutboxThoughItsRecordsExceedTheReserve(t *testing.T) {
 	bugtest.ExpectFailure(t, "Edge4b", `disk_full|no room|disk is full`, func(t *testing.T) {
 		wantFullOutboxToEmpty(t, 90) // twice the reserve

@@ -149,3 +149,51 @@ func TestAFullMemberTakesTheEditsThatItsRepairWaitsFor(t *testing.T) {
 		c.Await("the repair", sim.ConvergeRounds, func() bool { return a.Status().Damage.RepairedParts > 0 && sound(a) })
 	})
 }
+
+// Each seed draws a disk and a memory. The live records take up to three times the reserve, and a catch-up replaces them again and again.
+func TestAMemberCompactsThoughItsLiveRecordsExceedTheReserve(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			capacity, bytes, memory := 4<<(20+random.IntN(2)), 16<<10, int64(8)<<(20+3*random.IntN(2))
+			keys := capacity / bytes * (20 + random.IntN(18)) / 100
+			sim.Run(t, sim.Config{Members: 2, Memory: memory}, func(c *sim.Cluster) {
+				small, writer := c.Members[0], c.Members[1]
+				settle(c)
+				if small.Disk.SetCapacity(int64(capacity)); seed&1 > 0 {
+					c.Partition(small)
+				}
+				for range 2 * capacity / bytes {
+					c.Must(tryReplace(c, writer, key(random.IntN(keys)), bytes))
+				}
+				c.Heal()
+				c.Await("it to catch up, and to take a write", 120, func() bool { return c.Level() && tryReplace(c, small, wagon, bytes) == nil })
+				c.Converge()
+			})
+		})
+	}
+}
+
+func TestAFullMemberThatIsFarBehindDoesNotDenyThatAPeerHasAGoodCopy(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		stock(c)
+		a.Disk.SetCapacity(a.Disk.Used() * 8 / 7)
+		c.Rounds(5)
+		a.Disk.SetCapacity(a.Disk.Used()*8/7 - 1<<10)
+		fill(b, stocked, stocked)
+		c.Rounds(5)
+		check(c, has(a, "disk_full") && !c.Level(), "it is not full and behind")
+		rotAt(a, 50)
+		scrub(c, a)
+		for range 3 * sim.ConvergeRounds {
+			c.Rounds(1)
+			check(c, !has(a, "no_good_copy"), "it says no_good_copy, though b is sound")
+		}
+		a.Disk.SetCapacity(4 * b.Disk.Used())
+		c.Await("the repair", 3*sim.ConvergeRounds, func() bool { return sound(a) })
+	})
+}

@@ -132,30 +132,6 @@ func TestABackupThatHoldsAPeersUnknownOriginDoesNotStopThatPeer(t *testing.T) {
 	})
 }
 
-func TestAFullMemberThatIsFarBehindDoesNotDenyThatAPeerHasAGoodCopy(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Known15b", `it says no_good_copy, though b is sound`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			a, b := c.Members[0], c.Members[1]
-			stock(c)
-			a.Disk.SetCapacity(a.Disk.Used() * 8 / 7)
-			c.Rounds(5)
-			a.Disk.SetCapacity(a.Disk.Used()*8/7 - 1<<10)
-			fill(b, stocked, stocked)
-			c.Rounds(5)
-			check(c, has(a, "disk_full") && !c.Level(), "it is not full and behind")
-			rotAt(a, 50)
-			scrub(c, a)
-			for range 3 * sim.ConvergeRounds {
-				c.Rounds(1)
-				check(c, !has(a, "no_good_copy"), "it says no_good_copy, though b is sound")
-			}
-			a.Disk.SetCapacity(4 * b.Disk.Used())
-			c.Await("the repair", 3*sim.ConvergeRounds, func() bool { return sound(a) })
-		})
-	})
-}
-
 func TestAMemberStartsThoughOneOfItsSmallFilesHasABadInode(t *testing.T) {
 	t.Parallel()
 	for _, file := range []string{"standing.json", "store/MANIFEST"} {

@@ -36,9 +36,19 @@ const (
 
 func reserve(usage vfs.DiskUsage) int64 { return int64(min(reserveBytesMax, usage.TotalBytes/8)) }
 
-// ReserveForFlush keeps the reserve at no less than what unflushed returns. The log can be dropped only after
-// a flush, so a disk that had no room for that flush would stay full for good.
-func (v *Volume) ReserveForFlush(unflushed func() int64) { v.unflushed.Store(&unflushed) }
+// ReserveFor keeps the reserve at no less than what needed returns, which is told the room that work of class Frees has.
+// The log can be dropped only after a flush, and garbage only by a compaction, so a disk that had no room for those would stay full for good.
+func (v *Volume) ReserveFor(needed func(room int64) int64) { v.needed.Store(&needed) }
+
+// Size returns the bytes of the disk. Like RoomFor, it may know no bound.
+func Size(files vfs.FS) int64 {
+	if v, ok := files.(*Volume); ok {
+		if usage, err := v.GetDiskUsage(v.dir); err == nil {
+			return int64(min(usage.TotalBytes, math.MaxInt64))
+		}
+	}
+	return math.MaxInt64
+}
 
 // RoomFor returns how many bytes work of a class may take, which is negative if it has taken too many.
 // It knows no bound unless files is a Volume whose disk says how full it is: a write that fails will still say so.
@@ -52,12 +62,13 @@ func RoomFor(files vfs.FS, class Class) int64 {
 		return math.MaxInt64
 	}
 	forSyncs := min(reserve(usage), ballastBytes) / 2
+	forFreeing := int64(usage.AvailBytes) - forSyncs
 	if class == Frees {
-		return int64(usage.AvailBytes) - forSyncs
+		return forFreeing
 	}
 	kept := reserve(usage)
-	if unflushed := v.unflushed.Load(); unflushed != nil {
-		kept = max(kept, kept/2+forSyncs+(*unflushed)()) // the half is for the last write, and for the tables' indexes
+	if needed := v.needed.Load(); needed != nil {
+		kept = max(kept, kept/2+forSyncs+(*needed)(forFreeing)) // the half is for the last write, and for the tables' indexes
 	}
 	return int64(usage.AvailBytes) - kept
 }
@@ -79,6 +90,12 @@ func (v *Volume) Full() bool {
 	full := v.Room() == 0
 	v.wasFull.Store(full)
 	return full
+}
+
+// Full reports whether files is a Volume that is Full.
+func Full(files vfs.FS) bool {
+	v, ok := files.(*Volume)
+	return ok && v.Full()
 }
 
 // Claim reports whether so many bytes can be added without touching the reserve. It is for data that will

@@ -35,7 +35,7 @@ type Volume struct {
 	waiting   atomic.Int32
 	ballasted atomic.Bool
 	wasFull   atomic.Bool
-	unflushed atomic.Pointer[func() int64]
+	needed    atomic.Pointer[func(room int64) int64]
 	claimed   atomic.Int64 // by the last Claim, if that was refused
 	slowSyncs atomic.Uint64
 	slowTime  atomic.Int64 // of the last of those

@@ -66,10 +66,12 @@ type compactor struct {
 	intake    intake
 	queued    atomic.Int32 // calls to Compact
 	fellDue   atomic.Bool  // for its L0 bytes, since the tree was opened
+	pressed   atomic.Bool  // FreeRoom has been called, and there may be more to do for it
 }
 
 func (c *compactor) partitionBytesMax(v *version) int64 {
-	return max(c.tree.opts.MemtableBytes/2, c.smallSlack(), max(v.baseBytes, v.l0Bytes)/partitionsMin)
+	least := min(max(c.tree.opts.MemtableBytes/2, c.smallSlack()), c.tree.opts.diskShare())
+	return max(least, max(v.baseBytes, v.l0Bytes)/partitionsMin)
 }
 
 func (c *compactor) smallSlack() int64 { return min(c.tree.opts.MemtableBytes*3/2, smallSlackBytes) }
@@ -112,6 +114,9 @@ func (c *compactor) pick(v *version, room int64) job {
 			return job{partition: p, first: first}
 		}
 		return job{partition: p, first: first, lasts: time.Duration(float64(in.took) * v.flushesFor(p) * pace)}
+	}
+	if v.l0Tables > c.tree.opts.L0TablesMax {
+		return job{partition: new(slices.MaxFunc(v.partitions, func(p, q partition) int { return p.l0Tables - q.l0Tables }))}
 	}
 	fullest := &v.partitions[0]
 	for i := range v.partitions {
@@ -260,6 +265,11 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 		if due = c.pick(v, room); due.partition != nil && c.misfits.has(due, room) {
 			due, wantsRoom = c.insteadOfMisfit(v, room), true
 		}
+		if due.lasts > 0 && c.pressed.Load() {
+			due.lasts = 0
+		} else if due.partition == nil {
+			due = c.forRoom(v, room)
+		}
 		due.metadata = v.metadata
 	}
 	v.release() // only a compaction takes virtual tables away
@@ -268,7 +278,7 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 		return true, c.tree.install(change{partitions: func(current []partition) []partition { return c.reshape(current, bytesMax) }})
 	case due.partition != nil:
 		return true, c.compact(c.tree.ctx, due, bytesMax)
-	case wantsRoom && v.depth > stallDepth: // so that writes are refused, and do not wait
+	case wantsRoom && v.stallsWrites(): // so that writes are refused, and do not wait
 		return false, disk.ErrNoRoom
 	case wantsRoom:
 		return false, errNoRoom

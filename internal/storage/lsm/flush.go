@@ -62,7 +62,7 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 		out.group = disk.NewGroup(t.opts.FS)
 		defer out.group.Abandon()
 	}
-	out.task.Budget = t.opts.Budget
+	out.task.Budget, out.bytesMax = t.opts.Budget, t.opts.diskShare() // so that a partition has places to be split
 	out.foldUnder(view.memtable.metadata)
 	out.seqNum = t.opts.seqNum(view.memtable.metadata)
 	err = t.writeMemtable(view, v, known, out)

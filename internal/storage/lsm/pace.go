@@ -99,11 +99,11 @@ func (c *compactor) compactionRest(tables []virtualTable, lasts time.Duration) f
 		v, rest := c.tree.current, tt.rest(taken)
 		behind := c.behind(v)
 		switch {
-		case behind >= 1:
+		case behind >= 1 || v.stallsWrites():
 			return 0
 		case c.excess(v, l0Percent*3/2) > c.intake.bytes:
 			rest = c.tree.opts.ifShared(restMin / 4)
-		case c.excess(v, l0Percent) > c.intake.bytes || c.queued.Load() > 0:
+		case c.excess(v, l0Percent) > c.intake.bytes || c.queued.Load() > 0 || c.pressed.Load():
 			rest = c.tree.opts.ifShared(restMin)
 		}
 		if v.depth > depthMax || c.excess(v, l0Percent) > c.intake.bytes {

@@ -15,6 +15,7 @@
 package lsm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -45,6 +46,9 @@ type Options struct {
 	Phase float64
 	// ExtraL0Percent of the base may lie in L0, beyond the usual. That disk buys rarer compactions, and reads visit more tables.
 	ExtraL0Percent int64
+	// L0TablesMax is how many tables L0 may have before that alone makes a compaction due, since each is an open file.
+	// Writes stall at half as many again. Zero means an eighth of the process's limit.
+	L0TablesMax int
 	// MustExist makes a missing tree an error that wraps disk.ErrDamaged.
 	MustExist bool
 	ReadOnly  bool
@@ -131,6 +135,7 @@ type Tree struct {
 
 // Open opens or makes the tree in opts.Dir.
 func Open(opts Options) (_ *Tree, err error) {
+	opts.L0TablesMax = cmp.Or(opts.L0TablesMax, int(vfs.DescriptorLimit()/8))
 	t := &Tree{
 		opts: opts, epoch: 1, damage: new(damage).clone(), setAside: map[uint64]*file{}, installing: signal.NewMutex(),
 		active: newMemtable(&opts, 0), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
@@ -254,7 +259,11 @@ func (t *Tree) WriteStall() (eased <-chan struct{}, stalled bool) {
 	if t.opts.ReadOnly { // nothing would end it
 		return eased, false
 	}
-	return eased, len(t.frozen) > 0 && t.memtablesBytes() > t.opts.MemtableBytes*5/2 || t.current.depth > stallDepth
+	return eased, len(t.frozen) > 0 && t.memtablesBytes() > t.opts.MemtableBytes*5/2 || t.current.stallsWrites()
+}
+
+func (v *version) stallsWrites() bool {
+	return v.depth > stallDepth || v.l0Tables > v.tree.opts.L0TablesMax*3/2
 }
 
 // memtablesBytes needs mu.

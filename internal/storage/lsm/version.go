@@ -44,6 +44,8 @@ type partition struct {
 	// memory. The others are the base.
 	baseBytes, l0Bytes int64
 	l0Tables           int
+	// fileBytes counts its tables whole, since one that it shares with a neighbour is freed only when both have been rewritten.
+	fileBytes int64
 }
 
 // with returns p with whatever it spans of some newer virtual tables.
@@ -61,7 +63,7 @@ func (p partition) with(tables ...virtualTable) partition {
 		} else {
 			p.baseBytes += added.bytes
 		}
-		p.tables = append(p.tables, added)
+		p.tables, p.fileBytes = append(p.tables, added), p.fileBytes+added.file.Size()
 	}
 	return p
 }
@@ -80,6 +82,7 @@ type version struct {
 
 	fileBytes, baseBytes, l0Bytes int64
 	depth                         int // the most virtual tables in a partition
+	l0Tables                      int
 }
 
 // newVersion returns a version with one user.
@@ -89,6 +92,7 @@ func (t *Tree) newVersion(partitions []partition, cuts []cut, history flushHisto
 	v.users.Store(1)
 	for _, p := range partitions {
 		v.baseBytes, v.l0Bytes, v.depth = v.baseBytes+p.baseBytes, v.l0Bytes+p.l0Bytes, max(v.depth, len(p.tables))
+		v.l0Tables += p.l0Tables
 		for _, table := range p.tables {
 			if f := table.file; v.files[f.id] == nil {
 				v.files[f.id], v.fileBytes = f, v.fileBytes+f.Size()

@@ -203,5 +203,11 @@ func (s *Store) Size() int64 { return s.tree.Size() }
 // Unflushed returns the bytes of the changes that are in no table yet.
 func (s *Store) Unflushed() int64 { return s.tree.Unflushed() }
 
+// RoomNeeded is as lsm.Tree.RoomNeeded.
+func (s *Store) RoomNeeded(room int64) int64 { return s.tree.RoomNeeded(room) }
+
+// FreeRoom is as lsm.Tree.FreeRoom.
+func (s *Store) FreeRoom() { s.tree.FreeRoom() }
+
 // Entries estimates how many entries a pass over the store would read.
 func (s *Store) Entries() uint64 { return s.tree.Entries() }

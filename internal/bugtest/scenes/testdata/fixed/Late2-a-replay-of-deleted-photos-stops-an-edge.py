@@ -46,7 +46,7 @@ def main():
             return bool(
                 held
             ), "the edge answers {} for York's last write, with {} MB in its store and {} MB free; it says {}".format(
-                quarry.get("wagon/rules")[0],
+                quarry.get("wagon/rules-11")[0],
                 sum(f.stat().st_size for f in os.scandir(store)) >> 20,
                 shutil.disk_usage(quarry.data).free >> 20,
                 quarry.conditions(),
