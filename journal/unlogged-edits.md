@@ -9,7 +9,7 @@ Until they had spread, one bad block could not be repaired, and the hole went to
 
 ## The options
 
-Only the last two were built.
+Only the last three were built.
 
 | option | verdict |
 |---|---|
@@ -18,3 +18,4 @@ Only the last two were built.
 | Copy the unsettled tables at a migration | It would not help a folder that release 2.0 has converted, and an old edit may have left no record there. |
 | Convert the range from `before-2.0` again | Chosen. That folder has exactly the clock at which the log begins, so it is an ordinary copy. It is not used in a later generation, which may have given the range up. |
 | Write a salvage's changes to a table of their own | Chosen. The table has the clock that they follow. A replay applies it as soon as the draft covers that clock, and so before any edit that has seen them. |
+| Copy a restored store | Chosen, since a restore begins an empty log too. Copying only its unsettled records would take less room, but a repair needs whole ranges at one clock. |

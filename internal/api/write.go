@@ -11,6 +11,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/datadir/migrate"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -59,7 +60,9 @@ func (c writeCall) newOp(in space, key, context string, cond condition, deletes 
 	if context != "" {
 		op.Context, err = c.signer.OpenContext(op.Key, context)
 		if errors.Is(err, signed.ErrOldContext) && c.r.Header.Get(idempotencyHeader) != "" { // the old release may have made the write
-			op.Refusal, op.OldContext, err = err, true, nil
+			if old := c.signer.OpenOldContext(op.Key, context); old != nil {
+				op.Refusal, op.OldContext, err = err, migrate.FingerprintedContext(old), nil
+			}
 		}
 	} else if deletes && (op.If == nil || op.If.Tags == nil) { // a matching tag serves as one
 		err = contextRequired.with("a delete removes what its context has seen: read the key, and send the context that you get")

@@ -20,7 +20,6 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -95,6 +94,8 @@ func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Read
 		return err
 	} else if slices.Contains(names, replica.StoreDir) || slices.Contains(names, replica.LogDir) {
 		return fmt.Errorf("%s already holds a replica, which may have edits that no other does; move it away first", dataDir)
+	} else if found != format.Current && slices.Contains(names, migrate.OldDir) {
+		return fmt.Errorf("%s is left from an earlier migration; move it away first", files.PathJoin(dataDir, migrate.OldDir))
 	}
 	if old { // and without a replica, as a founder's that was never served
 		if _, err := migrateFolder(context.Background(), Options{FS: files, Dir: dataDir, Identity: id}, nil); err != nil {
@@ -109,13 +110,16 @@ func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Read
 	if err := file.Save(); err != nil {
 		return err
 	}
-	for _, name := range []string{replica.IncomingDir, replica.SnapshotsDir} { // of the store that was moved away
+	for _, name := range []string{replica.IncomingDir, replica.SnapshotsDir, restoredDir} { // of the store that was moved away
 		if err := disk.RemoveAll(files, files.PathJoin(dataDir, name)); err != nil {
 			return err
 		}
 	}
 	if err = unpackAny(files, dataDir, archive, found, progress); err == nil {
 		err = readThrough(files, storeDir)
+	}
+	if err == nil && found == format.Current {
+		err = keepRestored(files, dataDir)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("read the backup: %w", err), disk.RemoveAll(files, storeDir))
@@ -156,7 +160,7 @@ func readFormat(archive *tar.Reader) (int, error) {
 }
 
 // unpackAny gives a data folder the store of a backup, which it migrates if that has an earlier format.
-// The old store is unpacked where a start would clear it away after a crash.
+// The old store is unpacked where a start would clear it away after a crash, and is then kept as a migration keeps it.
 func unpackAny(files vfs.FS, dataDir string, archive *tar.Reader, found int, progress migrate.Progress) error {
 	storeDir, oldDir := files.PathJoin(dataDir, replica.StoreDir), files.PathJoin(dataDir, replica.IncomingDir)
 	if found == format.Current {
@@ -166,7 +170,10 @@ func unpackAny(files vfs.FS, dataDir string, archive *tar.Reader, found int, pro
 	if err == nil {
 		err = migrate.Backup(context.Background(), files, oldDir, storeDir, progress)
 	}
-	return errors.Join(err, disk.RemoveAll(files, oldDir))
+	if err != nil {
+		return errors.Join(err, disk.RemoveAll(files, oldDir))
+	}
+	return errors.Join(files.Rename(oldDir, files.PathJoin(dataDir, migrate.OldDir)), disk.SyncDir(files, dataDir))
 }
 
 func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
@@ -196,7 +203,7 @@ func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
 
 // readThrough checks every byte of a store that has been unpacked.
 func readThrough(files vfs.FS, dir string) error {
-	s, err := store.Open(store.Options{FS: files, Dir: dir, Memory: 8 << 20, MustExist: true, ReadOnly: true})
+	s, err := openToRead(files, dir)
 	if err != nil {
 		return err
 	}

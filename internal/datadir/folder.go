@@ -45,6 +45,8 @@ type Folder struct {
 	full, acceptLater bool
 	// lastOld, if it is not nil, is the last incarnation of a store that has yet to be migrated.
 	lastOld *causal.Origin
+	// restored, once it has been read, has the edits for whose sake restoredDir is kept.
+	restored causal.Clock
 	// roomPause is the rounds from one try at a full disk to the next, and roomWait those that are left.
 	roomPause, roomWait int
 }

@@ -60,6 +60,10 @@ func GiveUp(ctx context.Context, opts Options, replicaOpts replica.Options, dryR
 	if given.Kept, err = f.keepCopy(ctx, r); err != nil {
 		return given, fmt.Errorf("keep a copy of %s: %w", opts.Dir, err)
 	}
+	// No repair may bring back what is given up.
+	if err := errors.Join(disk.RemoveAll(opts.FS, f.path(restoredDir)), disk.SyncDir(opts.FS, f.path())); err != nil {
+		return given, err
+	}
 	return given, r.Salvager().GiveUp(ctx, nextGeneration(r.Roster().Epoch().Generation))
 }
 

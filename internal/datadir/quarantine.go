@@ -34,7 +34,7 @@ func (f *Folder) QuarantinedStores() []string { return f.quarantined(quarantined
 func replicaFolders(withStore bool) []string {
 	folders := []string{replica.LogDir, replica.IncomingDir, replica.SnapshotsDir}
 	if withStore {
-		folders = append(folders, replica.StoreDir)
+		folders = append(folders, replica.StoreDir, restoredDir)
 	}
 	return folders
 }

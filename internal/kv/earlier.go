@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/engine"
@@ -18,12 +17,8 @@ var errEarlierRequest = fmt.Errorf("%w: that key was used before the upgrade, pe
 // isEarlier reports whether a stored fingerprint is of a migrated record. Those that release 2.0 migrated have none.
 func isEarlier(stored []byte) bool { return len(stored) != len(Request{}.Fingerprint) }
 
-// repeatsEarlier compares req with a migrated record. A request with a context of release 1.x, which can no longer
-// be read, cannot be compared. It is taken for the retry, since this release would never make it.
+// repeatsEarlier compares req with a migrated record, by hashing it as release 1.x did.
 func (req *Request) repeatsEarlier(stored []byte) bool {
-	if slices.ContainsFunc(req.Ops, func(op Op) bool { return op.OldContext }) {
-		return true
-	}
 	hash := sha256.New()
 	for _, op := range req.Ops {
 		if p := op.If; p != nil {
@@ -37,7 +32,11 @@ func (req *Request) repeatsEarlier(stored []byte) bool {
 		} else if op.Blind {
 			kind = 'b'
 		}
-		hash.Write(codec.AppendUint(append(codec.AppendBytes([]byte{kind}, op.Key), 0), len(op.Value))) // the zero is an empty context
+		seen := op.OldContext
+		if seen == nil {
+			seen = []byte{0} // an empty context
+		}
+		hash.Write(codec.AppendUint(append(codec.AppendBytes([]byte{kind}, op.Key), seen...), len(op.Value)))
 		hash.Write(op.Value)
 	}
 	return bytes.Equal(stored, hash.Sum([]byte(earlierTag))[:len(earlierTag)+len(req.Fingerprint)])

@@ -31,8 +31,8 @@ type Op struct {
 	EditOnly bool
 	// Refusal, if it is not nil, is the write's error, unless that is a retry of one that was made.
 	Refusal error
-	// OldContext says that it came with a context of release 1.x.
-	OldContext bool
+	// OldContext is the context of release 1.x that it came with, if any, as that release's fingerprint covers it.
+	OldContext []byte
 	// Schemas, unless it is nil, must pass the document as a patch would leave it.
 	Schemas *schema.Check
 

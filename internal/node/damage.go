@@ -4,12 +4,10 @@ import (
 	"context"
 	"sync"
 
-	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/datadir/migrate"
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node/scrub"
 	"depotledger.example/depot/internal/repair"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -26,14 +24,11 @@ func (n *Node) startUpkeep(current *incarnation) {
 	u, o := &current.upkeep, n.opts
 	u.scrubber = scrub.New(scrub.Options{Replica: current.replica, Interval: o.ScrubInterval, Budget: &n.budget, Logger: o.Logger})
 	volume := current.replica.Volume()
-	original := &migrate.Original{FS: disk.Impatient(volume), Dir: volume.PathJoin(volume.Dir(), migrate.OldDir)}
 	u.repairer.Options = repair.Options{
 		Replica: current.replica.Damage(), Peers: current.gossip.RangePeers(),
 		FS: volume, Dir: volume.PathJoin(volume.Dir(), replica.RepairDir),
 		Counters: &n.repairs, Logger: o.Logger, Round: o.GossipInterval, Rate: o.RepairRate,
-		Original: func(ctx context.Context, ranges []store.Range, lacking causal.Clock, scratch string, use func(*store.View) error) error {
-			return original.View(ctx, ranges, lacking, current.replica.Roster().Epoch().Generation, scratch, use)
-		},
+		Original: datadir.OriginalOf(current.replica).View,
 	}
 	u.ctx, u.stop = context.WithCancel(context.Background())
 	u.workers.Go(func() { u.scrubber.Run(u.ctx) })

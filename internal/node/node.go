@@ -131,6 +131,7 @@ func (n *Node) keep(ctx context.Context) {
 		case lifecycle.SendOnly: // the gossip does the sending
 			current.recovery.Survey(ctx)
 		case lifecycle.CatchUp:
+			n.folder.ReleaseRestored(current.replica)
 			current.recoverEdits(ctx)
 		case lifecycle.Serve:
 			current.recoverEdits(ctx)
@@ -139,6 +140,7 @@ func (n *Node) keep(ctx context.Context) {
 			drain(ctx, n, current)
 			n.train(ctx, current)
 			n.tendOrigins(ctx, current)
+			n.folder.ReleaseRestored(current.replica)
 		}
 		if err != nil {
 			n.opts.Logger.Error("cannot open the replica again, and will go on trying", "error", err)

@@ -392,7 +392,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead27: A slow line hid how far a member was behind](bug-lead27-slow-line-hides-lag.md) | 2027-01-09 | Fixed |
 | [Lead28: Equal values were refused as too many conflicts](bug-lead28-equal-values.md) | 2027-01-09 | Fixed |
 | [Lead3: A migrated idempotency key answered another request](bug-lead3-migrated-key-answers-any-request.md) | 2027-01-09 | Fixed |
-| [Lead3b: A migrated idempotency key answers another request that has an old context](bug-lead3b-old-context-under-a-migrated-key.md) | 2027-01-09 | Open |
+| [Lead3b: A migrated idempotency key answers another request that has an old context](bug-lead3b-old-context-under-a-migrated-key.md) | 2027-01-09 | Fixed |
 | [Lead4: An edge deleted the last copies of a member's lost writes](bug-lead4-edge-deletes-last-copies.md) | 2027-01-09 | Fixed |
 | [Lead5: An import at a member that was behind doubled a counter](bug-lead5-import-at-a-member-that-is-behind.md) | 2027-01-09 | Fixed |
 | [Lead5b: An import just after a cut doubles a counter](bug-lead5b-import-just-after-a-cut.md) | 2027-01-09 | Open |
@@ -475,7 +475,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ops4: The upgrade after going back to 1.0 left every member syncing](bug-ops4-second-upgrade-waits.md) | 2027-01-09 | Open |
 | [Ops5: A write at an empty disk never spreads in a generation other than 0](bug-ops5-empty-disk-in-a-later-generation.md) | 2027-01-09 | Open |
 | [Ops6: A migration left unsent edits with one copy](bug-ops6-migrated-edit-has-one-copy.md) | 2027-01-09 | Fixed |
-| [Ops6b: A member that is restored from a backup of 1.x spreads its damage](bug-ops6b-restored-old-backup-cannot-repair.md) | 2027-01-09 | Open |
+| [Ops6b: A member that is restored from a backup of 1.x spreads its damage](bug-ops6b-restored-old-backup-cannot-repair.md) | 2027-01-09 | Fixed |
 | [Ops7: Restoring a backup stopped a sound peer](bug-ops7-backup-stops-a-sound-peer.md) | 2027-01-09 | Fixed |
 | [Ops7b: A backup that holds a peer's unknown origin stops that peer](bug-ops7b-backup-with-an-unknown-origin.md) | 2027-01-09 | Open |
 | [Ops8: One unsent edit stopped every repair at an upgraded member](bug-ops8-migrated-member-cannot-repair.md) | 2027-01-09 | Fixed |

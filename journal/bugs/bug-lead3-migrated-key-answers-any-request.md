@@ -10,6 +10,6 @@
 
 **Test.** The test of retries across a migration, in `internal/datadir/migrate/oldprogram_test.go`.
 
-**Cost.** A request that carries a context of 1.x still cannot be compared, and gets the first answer. In a folder that 2.0 migrated, any other retry gets `outcome_unknown`.
+**Cost.** In a folder that 2.0 migrated, a retry gets `outcome_unknown`.
 
-**Still open.** [Lead3b](bug-lead3b-old-context-under-a-migrated-key.md).
+**What it left.** [Lead3b](bug-lead3b-old-context-under-a-migrated-key.md).

@@ -10,6 +10,6 @@
 
 **Test.** `TestAMigratedMemberRepairsItsUnsentEditsFromItsOldFolder`.
 
-**Cost.** A pass over the old store for each such copy. A member that was restored from a backup of 1.x has no `before-2.0`, so the backup itself is the only second copy there.
+**Cost.** A pass over the old store for each such copy.
 
-**What is left.** [Ops6b](bug-ops6b-restored-old-backup-cannot-repair.md) is open.
+**What it left.** [Ops6b](bug-ops6b-restored-old-backup-cannot-repair.md).

@@ -18,6 +18,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
+	"slices"
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
@@ -43,6 +44,9 @@ func (oldContextError) Unwrap() error { return ErrBadContext }
 // half. The MAC covers it, so one kind never opens as the other.
 const (
 	formatContext = 0x13
+	// Release 1.x issued these two.
+	formatOldContext, formatOldEncrypted = 0x11, 0x12
+
 	formatSession = 0x21
 )
 
@@ -113,7 +117,7 @@ func (s *Signer) OpenContext(key, text string) (causal.Context, error) {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
 	raw := m.decode(text)
-	if raw != nil && raw[0] > formatContext&0xf0 && raw[0] < formatContext {
+	if raw != nil && (raw[0] == formatOldContext || raw[0] == formatOldEncrypted) {
 		return causal.Context{}, ErrOldContext
 	} else if raw != nil {
 		s.crypt(m, raw)
@@ -127,6 +131,21 @@ func (s *Signer) OpenContext(key, text string) (causal.Context, error) {
 		return causal.Context{}, ErrBadContext
 	}
 	return c, nil
+}
+
+// OpenOldContext returns the encoded context in text, if release 1.x signed that for key, and otherwise nil.
+func (s *Signer) OpenOldContext(key, text string) []byte {
+	m := s.macs.Get().(*mac)
+	defer s.macs.Put(m)
+	raw, format := m.decode(text), byte(formatOldContext)
+	if raw != nil && raw[0] == formatOldEncrypted {
+		s.crypt(m, raw)
+		format = formatOldEncrypted
+	}
+	if payload, ok := m.open(format, key, raw); ok {
+		return slices.Clone(payload)
+	}
+	return nil
 }
 
 // Session signs a moment in one replica's history. The origin names the member.

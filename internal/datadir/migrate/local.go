@@ -74,6 +74,20 @@ func parseOldRetry(note []byte) (id, fingerprint []byte, head causal.Head, answe
 	return id, fingerprint, head, answers, len(id) > 0 && r.Done() == nil
 }
 
+// FingerprintedContext changes an encoded context of release 1.x into what a request's fingerprint covered of it.
+// That left out one flag, which release 1.0 does not know.
+func FingerprintedContext(context []byte) []byte {
+	r := codec.NewReader(context)
+	for range r.Count(1) {
+		if readMarked(r); r.More() {
+			r.Rest()[0] &^= oldTruncated
+		}
+		readFlags(r)
+		readLine(r, func(causal.Dot) {})
+	}
+	return context
+}
+
 // copyIncarnations keeps the position at which each of the member's runs ended, and which was the last. If damage has taken some,
 // a session that names one makes the member check its disk against the others'.
 func (s *source) copyIncarnations(to *store.Store) error {

@@ -24,6 +24,7 @@ const (
 	oldInherited = 1 << 2
 	oldHasCut    = 1 << 3
 	oldHasHash   = 1 << 5
+	oldTruncated = 1 << 6
 )
 
 // An oldCut names parts of a patch: by number, in a bitmap of those that stay, or by descriptions of their paths.

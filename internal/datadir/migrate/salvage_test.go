@@ -31,6 +31,19 @@ func (l list) List(line salvage.Line) error {
 	return nil
 }
 
+// A sifter leaves some lines out of a list. It decides as each is given, while the member is as the salvage has just seen it.
+type sifter struct {
+	list
+	excused func(salvage.Line) bool
+}
+
+func (s sifter) List(line salvage.Line) error {
+	if s.excused(line) {
+		return nil
+	}
+	return s.list.List(line)
+}
+
 const setAside = "data.old"
 
 // refill sets a stopped member's folder aside, and starts it empty.
@@ -42,9 +55,14 @@ func (m *member) refill() {
 // salvageOwn salvages the folder that the member has set aside, and checks that a second run writes nothing and that neither changes it.
 func (m *member) salvageOwn() list {
 	m.t.Helper()
+	return m.salvageOwnBut(func(salvage.Line) bool { return false })
+}
+
+func (m *member) salvageOwnBut(excused func(salvage.Line) bool) list {
+	m.t.Helper()
 	listed, before := list{}, contents(m.t, m.disk, "/"+setAside)
 	for run := range 2 {
-		report, err := m.node.Salvage(m.t.Context(), node.SalvageRequest{Folders: []string{setAside}}, listed)
+		report, err := m.node.Salvage(m.t.Context(), node.SalvageRequest{Folders: []string{setAside}}, sifter{listed, excused})
 		must(m.t, err)
 		if len(report.Warnings) > 0 || run == 1 && report.Written > 0 {
 			m.t.Errorf("run %d of %s's salvage: %+v", run, m.name, report)
@@ -131,11 +149,10 @@ func TestAFolderWithADamagedStoreIsSalvagedAndDeletesNothing(t *testing.T) {
 			members[2].start()
 			york.refill()
 			converge(t, members...)
-			listed := york.salvageOwn()
 			// Once the cluster has trimmed york's delete of wagon/5, it no longer has that key alike. The list may then name it, with no value.
-			if slices.Equal(listed["wagon/5"], []string{""}) && !york.holdsTombstone("wagon/5") {
-				delete(listed, "wagon/5")
-			}
+			listed := york.salvageOwnBut(func(line salvage.Line) bool {
+				return line.Key == "wagon/5" && line.Value == nil && !york.holdsTombstone(line.Key)
+			})
 			converge(t, members...)
 			york.showsBut(listed)
 			// A converted store does not say which writes were one batch, so york's unsent ones are held back with the keys in doubt.

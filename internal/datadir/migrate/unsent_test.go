@@ -1,11 +1,13 @@
 package migrate_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
+	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/storage/disk"
@@ -106,6 +108,45 @@ func TestAMigratedMemberRepairsItsUnsentEditsFromItsOldFolder(t *testing.T) {
 			for _, m := range members {
 				m.shows(m.old.Agreed)
 			}
+		})
+	}
+}
+
+func TestARestoredMemberRepairsTheUnsentEditsOfItsBackup(t *testing.T) {
+	for _, converted := range []bool{false, true} {
+		t.Run(fmt.Sprint("converted=", converted), func(t *testing.T) {
+			t.Parallel()
+			f, members := unpack(t, "1.1-killed")
+			york := members[0]
+			backup := read(t, f.Backup(york.name))
+			restore := func() {
+				york.disk = disktest.New()
+				must(t, datadir.Restore(york.disk, dataDir, york.id, bytes.NewReader(backup), nil))
+				must(t, york.tryStart(true))
+			}
+			if restore(); converted {
+				backup = york.call("GET", "/v1/backup", "").Body.Bytes()
+				york.stop()
+				restore()
+			}
+			restored := york.node.Replica().Clock()
+			york.stop()
+			york.damageRecords()
+			members[1].start()
+			members[2].start()
+			converge(t, members[1:]...)
+			if members[1].node.Replica().Clock().CoversAll(restored) {
+				t.Fatal("the backup has no unsent edit")
+			}
+			york.start()
+			york.node.Scrub()
+			converge(t, members...)
+			for _, m := range members {
+				await(t, m.name+" can read every record", func() bool {
+					return m.call("GET", "/v1/kv?limit=1000", "").Code == http.StatusOK && m.call("GET", "/v1/docs?limit=1000", "").Code == http.StatusOK
+				})
+			}
+			await(t, "the second copy has gone", func() bool { return !disk.Exists(york.disk, dataDir+"/restored") })
 		})
 	}
 }
