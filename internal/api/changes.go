@@ -5,11 +5,9 @@ import (
 	"context"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/api/admission"
-	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/signal"
@@ -20,8 +18,6 @@ const (
 	waitMax = time.Minute
 	// looksApart keeps a reader that waits for a quiet prefix from reading a busy member's log at every commit.
 	looksApart = 10 * time.Millisecond
-	// positionSuffix tells a position from a session.
-	positionSuffix = "0"
 )
 
 func (c *call) changes() error {
@@ -29,14 +25,15 @@ func (c *call) changes() error {
 	asked := q.key("prefix")
 	prefix, within, outside := c.narrow(asked)
 	want := replica.FeedQuery{Prefix: prefix, Within: within, Limit: q.limit(scanLimitDefault, scanLimitMax), Documents: q.includesDoc()}
+	var had reach
 	if text := q.values.Get("after"); text == "now" {
 		want.Now = true
 	} else if text != "" {
-		want.After = c.openPosition(q, text)
+		want.After, had = c.openPosition(q, text)
 	}
 	wait := q.wait(waitMax)
 	after, err := c.session()
-	if err = cmp.Or(q.err, outside, err); err != nil {
+	if err = cmp.Or(q.err, outside, err, c.checkReach(had, asked, want.After)); err != nil {
 		return err
 	}
 	page, at, err := c.readChanges(after, want)
@@ -76,9 +73,11 @@ func (c *call) awaitChanges(after replica.Session, asked string, q replica.FeedQ
 		_ = c.node.Replica().Feed().Await(brief, q.After) // the read says if anything is wrong
 		cancel()
 		c.awaited = time.Since(began)
+		had := c.reach()
 		err := c.authenticate()
 		if err == nil {
 			q.Prefix, q.Within, err = c.narrow(asked)
+			err = cmp.Or(err, c.checkReach(had, asked, q.After))
 		}
 		if err != nil {
 			return replica.FeedPage{}, replica.Session{}, err
@@ -90,22 +89,6 @@ func (c *call) awaitChanges(after replica.Session, asked string, q replica.FeedQ
 		}
 		q.After = page.Next
 	}
-}
-
-func (c *call) position(p replica.FeedPosition) string {
-	return c.signer.Session(signed.Session(p.Session)) + "." + positionSuffix
-}
-
-func (c *call) openPosition(q *query, text string) replica.FeedPosition {
-	signedSession, suffix, _ := strings.Cut(text, ".")
-	session, signErr := c.openSession(signedSession)
-	unread, countErr := strconv.ParseUint(suffix, 10, 16)
-	if signedSession == "" || signErr != nil || countErr != nil {
-		q.fail(badRequest.with(`after must be "now", or the next of an earlier answer`))
-	} else if unread > 0 && session.Position > 0 { // release 1.x ended pages inside a batch, which is given again whole
-		session.Position--
-	}
-	return replica.FeedPosition{Session: session}
 }
 
 func (c *call) readChanges(after replica.Session, q replica.FeedQuery) (replica.FeedPage, replica.Session, error) {

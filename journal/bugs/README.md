@@ -49,6 +49,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ancestors7: A recovered patch and its original left different documents](bug-ancestors7-copy-cuts-too-much.md) | 2027-01-05 | Fixed |
 | [Ancestors8: A patch left an older field at a machine that had used its dots twice](bug-ancestors8-line-of-another-life.md) | 2027-01-06 | Fixed |
 | [Ancestors9: Good patches were refused for as long as any member was away](bug-ancestors9-repeats-without-bounds.md) | 2027-01-06 | Fixed |
+| [Answer1: The feed gave no sign when a role gained keys](bug-answer1-feed-of-a-role-that-gains-keys.md) | 2027-01-09 | Fixed |
 | [App1: Go's UpdateDoc did not save false, 0 or an empty string](bug-app1-a-zero-was-not-saved.md) | 2027-01-09 | Fixed |
 | [App10: A restored edge resumed a watch with no reset](bug-app10-edge-event-id-before-its-state.md) | 2027-01-09 | Fixed |
 | [App11: One bad row made import reject good rows with empty numbers](bug-app11-nulls-and-a-schema.md) | 2027-01-09 | Fixed |
