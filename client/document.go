@@ -49,7 +49,7 @@ var (
 )
 
 // Patch returns the patch that gives the field a value. Sent with the context
-// of the read that showed the conflict, it resolves that.
+// of the read that showed the conflict, it resolves that. As in any patch, an object is merged with one that is there.
 func (c Conflict) Patch(value any) any {
 	for path := c.Path; path != ""; {
 		last := max(strings.LastIndexByte(path, '/'), 0)

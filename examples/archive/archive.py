@@ -182,7 +182,7 @@ def who(db: sqlite3.Connection, part: str) -> Iterator[list[str]]:
             history.observe(wagon, isinstance(parts, dict) and part in parts)
         elif isinstance(parts, dict) and parts.get(part) is not None:
             history.fit(author, wagon, *rest)
-        elif part in parts if isinstance(parts, dict) else wagon in history.fitted:
+        elif wagon in history.fitted and (not isinstance(parts, dict) or part in parts):
             history.remove(author, wagon, *rest)
         if outcome:
             history.observe(wagon, has_part(loads(outcome), part))
