@@ -166,6 +166,15 @@ func TestConflictsAreResolvedAFieldAtATime(t *testing.T) {
 	b.want("nav .badge", "1")
 }
 
+func TestATypedObjectReplacesTheObjectInAConflict(t *testing.T) {
+	b, d, _ := start(t, 1)
+	d.patch("k", `{"defect":"flat"}`, `{"defect":{"stop":true,"where":{"axle":1,"side":"left"}}}`)
+	b.open(d.console("view=documents&key=k"))
+	b.replace(field("/defect"), "", `{"where":{"axle":2}}`)
+	b.press("Save 1 field")
+	d.holdsDocument("k", `{"defect":{"where":{"axle":2}}}`)
+}
+
 func TestNoValueIsOffTheSideOfAPhone(t *testing.T) {
 	b, d, _ := start(t, 1)
 	long := strings.Repeat("0123456789", 30)

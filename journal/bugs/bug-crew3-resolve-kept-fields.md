@@ -6,8 +6,8 @@
 
 **Cause.** The answer was sent as a merge patch.
 
-**Fix.** The patch has a null for each field, at any depth, that was shown and is not in the answer. The Go client's `Conflict.Patch` still merges, and says so: a program that passes it part of an object would otherwise lose the rest.
+**Fix.** The patch has a null for each field, at any depth, that was shown and is not in the answer. The console had the same fault. The Go client's `Conflict.Patch` still merges, and says so: a program that passes it part of an object would otherwise lose the rest.
 
-**Test.** This bug's scene.
+**Test.** This bug's scene, and `TestATypedObjectReplacesTheObjectInAConflict`.
 
 **Cost.** None.

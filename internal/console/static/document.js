@@ -2,7 +2,7 @@
 import { html, saveOnEnter, submitted, useLayoutEffect, useMemo, useRef } from "./ui.js";
 import { count, moment } from "./format.js";
 import { changeOf, editOfAdded, emptyForm, formOrNull, nameProblem } from "./edits.js";
-import { inside, isInteger, isPlain, label, patchOf, rowsOf } from "./fields.js";
+import { inside, isInteger, isPlain, label, patchOf, replacing, rowsOf } from "./fields.js";
 import { looksLikeJSON } from "./json.js";
 
 export function Document({ item, form = emptyForm, setForm, write, children }) {
@@ -18,7 +18,11 @@ export function Document({ item, form = emptyForm, setForm, write, children }) {
     ({ ...change, problem: change.problem ?? nameProblem(change, added[i].name, all, rows, item.conflicts, edits) }));
   const changes = [...form.edits.map(changeOf), ...additions];
   const faulty = changes.filter((change) => change.problem).map(({ path }) => label(path) || "the new field");
-  return html`<form class="editor" onSubmit=${submitted(() => write({ value: patchOf(changes), changes }))}>
+  const settled = (change) => {
+    const conflict = edits.get(change.path)?.as !== "choice" && item.conflicts.find(({ path }) => path === change.path);
+    return conflict ? { ...change, value: replacing(change.value, conflict.values.map((v) => v.value)) } : change;
+  };
+  return html`<form class="editor" onSubmit=${submitted(() => write({ value: patchOf(changes.map(settled)), changes }))}>
     ${item.doc === null && html`<p class="quiet">There is no such document. Add a field and save to make it.</p>`}
     ${item.partial && html`<p class="notice warning">This document is too large to read at once, and some changes are left out. Remove fields to see more.</p>`}
     <ul class="fields">

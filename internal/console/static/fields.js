@@ -50,3 +50,13 @@ export function patchOf(edits) {
   const write = (node) => (node instanceof Map ? `{${[...node].map(([name, inner]) => `${JSON.stringify(name)}:${write(inner)}`).join(",")}}` : node);
   return write(root);
 }
+
+// replacing returns the patch that leaves just a value in the place of those that were shown.
+// A patch merges objects, so it needs a null for each field that the value lacks.
+export function replacing(value, shown) {
+  const typed = fields(value), old = shown.map(fields).filter(Boolean);
+  if (!typed) return value;
+  const patch = new Map(old.flatMap((object) => [...object.keys()]).map((name) => [name, "null"]));
+  for (const [name, inner] of typed) patch.set(name, replacing(inner, old.map((object) => object.get(name))));
+  return `{${[...patch].map(([name, inner]) => `${JSON.stringify(name)}:${inner}`).join(",")}}`;
+}
