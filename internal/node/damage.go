@@ -22,7 +22,10 @@ type upkeep struct {
 
 func (n *Node) startUpkeep(current *incarnation) {
 	u, o := &current.upkeep, n.opts
-	u.scrubber = scrub.New(scrub.Options{Replica: current.replica, Interval: o.ScrubInterval, Budget: &n.budget, Logger: o.Logger})
+	u.scrubber = scrub.New(scrub.Options{
+		Replica: current.replica, Indexes: current.indexes, NodeState: n.folder.State(),
+		Interval: o.ScrubInterval, Budget: &n.budget, Logger: o.Logger,
+	})
 	volume := current.replica.Volume()
 	u.repairer.Options = repair.Options{
 		Replica: current.replica.Damage(), Peers: current.gossip.RangePeers(),
@@ -51,7 +54,7 @@ type DamageStatus struct {
 func (n *Node) damageStatus(current *incarnation) DamageStatus {
 	d := current.replica.Damage()
 	return DamageStatus{
-		Found: d.Found() + current.replica.Log().DamageFound(), Ranges: len(d.Ranges()),
+		Found: d.Found() + current.replica.Log().DamageFound() + current.upkeep.scrubber.Found(), Ranges: len(d.Ranges()),
 		RepairedParts: n.repairs.Parts.Load(), RepairBytes: n.repairs.Bytes.Load(),
 	}
 }

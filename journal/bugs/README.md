@@ -171,6 +171,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Counters1: A delete of a very large document left increments that it had seen](bug-counters1-idle-version.md) | 2027-01-05 | Fixed |
 | [Counters2: A busy document of 20,000 patches could never be set or deleted](bug-counters2-busy-document-never-set.md) | 2027-01-05 | Fixed |
 | [Counters3: An object left a value that its context had seen](bug-counters3-object-leaves-a-value.md) | 2027-01-05 | Fixed |
+| [Crew3: A merged object kept the fields that the operator had left out](bug-crew3-resolve-kept-fields.md) | 2027-01-09 | Fixed |
+| [Crew4: The archive named a remover of a part that was not there](bug-crew4-archive-null-for-an-absent-part.md) | 2027-01-09 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Fixed |
 | [D11: An increment inside an array was stored as text](bug-d11-counter-in-an-array.md) | 2027-01-05 | Fixed |
@@ -618,7 +620,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tool4: A forced removal found an earlier member of the same name](bug-tool4-forced-removal-of-a-namesake.md) | 2027-01-09 | Fixed |
 | [Tool4b: Away from the cluster's folder, a forced removal succeeds though it has missed a later namesake](bug-tool4b-namesake-without-the-folder.md) | 2027-01-09 | Fixed |
 | [Tool5: A salvage listed a total that no member had](bug-tool5-listed-total-never-held.md) | 2027-01-09 | Fixed |
-| [Tool6: A scrub finds no damage in a damaged index](bug-tool6-scrub-skips-indexes.md) | 2027-01-09 | Open |
+| [Tool6: A scrub finds no damage in a damaged index](bug-tool6-scrub-skips-indexes.md) | 2027-01-09 | Fixed |
 | [Tool7: A salvage that is repeated across a lost disk doubles values](bug-tool7-salvage-repeated-across-a-lost-disk.md) | 2027-01-09 | Open |
 | [Transfers1: An expired member was refused again by its own slow resync](bug-transfers1-refused-by-own-resync.md) | 2027-01-05 | Fixed |
 | [Transfers10: An old disk with many own edits got no link](bug-transfers10-long-meetings.md) | 2027-01-05 | Fixed |

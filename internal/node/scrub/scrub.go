@@ -7,13 +7,16 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/view/index"
 )
 
 // FileName is the file in the data folder that says how far the scrubber has come.
@@ -44,10 +47,12 @@ type saved struct {
 
 // Options is what a Scrubber works with.
 type Options struct {
-	Replica  *replica.Replica
-	Interval time.Duration // between the end of one pass and the start of the next
-	Budget   *budget.Budget
-	Logger   *slog.Logger
+	Replica   *replica.Replica
+	Indexes   *index.Set
+	NodeState *nodestate.File
+	Interval  time.Duration // between the end of one pass and the start of the next
+	Budget    *budget.Budget
+	Logger    *slog.Logger
 }
 
 // A Scrubber is safe for concurrent use.
@@ -55,6 +60,7 @@ type Scrubber struct {
 	opts  Options
 	asked signal.Nudge
 	state saved // Run's
+	found atomic.Uint64
 
 	mu        sync.Mutex
 	status    Status
@@ -138,7 +144,7 @@ func (s *Scrubber) pass(ctx context.Context) error {
 	tables, _ := r.StoreBytes()
 	rate := max(rateMin, float64(tables+r.Log().Size())/s.opts.Interval.Seconds())
 	task := budget.Task{Budget: s.opts.Budget, Priority: budget.Scrubbing}
-	rest := func(bytes int) {
+	rest := func(ctx context.Context, bytes int) {
 		s.mu.Lock()
 		s.status.BytesRead += uint64(bytes)
 		requested := s.requested || s.wanted
@@ -149,7 +155,7 @@ func (s *Scrubber) pass(ctx context.Context) error {
 	}
 	for savedAt := time.Now(); !s.state.Pass.Done(); {
 		read, err := r.Damage().Scrub(s.state.Pass)
-		if rest(int(read)); err == nil && (time.Since(savedAt) >= lookEvery || ctx.Err() != nil) {
+		if rest(ctx, int(read)); err == nil && (time.Since(savedAt) >= lookEvery || ctx.Err() != nil) {
 			savedAt, err = time.Now(), s.save()
 		}
 		if err == nil {
@@ -159,12 +165,36 @@ func (s *Scrubber) pass(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.Log().Scrub(ctx, rest); err != nil {
+	if err := r.Log().Scrub(ctx, func(bytes int) { rest(ctx, bytes) }); err != nil {
+		return err
+	}
+	if err := s.scrubTheRest(ctx, rest); err != nil {
 		return err
 	}
 	s.state = saved{Ended: time.Now()}
 	return s.save()
 }
+
+// scrubTheRest checks what is neither the store nor the log. Each of those checks may write.
+func (s *Scrubber) scrubTheRest(ctx context.Context, rest func(ctx context.Context, bytes int)) error {
+	if r := s.opts.Replica; r.Options().ReadOnly || r.Volume().Spent() {
+		return nil
+	}
+	if s.opts.Replica.Membership().ScrubFile() {
+		s.found.Add(1)
+	}
+	if damaged, err := s.opts.NodeState.Scrub(); err != nil {
+		return err
+	} else if damaged {
+		s.found.Add(1)
+	}
+	indexes, err := s.opts.Indexes.Scrub(ctx, rest)
+	s.found.Add(indexes)
+	return err
+}
+
+// Found counts the damaged indexes and state files that it has found. The store and the log count their own damage.
+func (s *Scrubber) Found() uint64 { return s.found.Load() }
 
 func (s *Scrubber) interrupted(ctx context.Context) error {
 	s.mu.Lock()

@@ -59,3 +59,27 @@ func TestAnIndexFollowsItsMemberThroughEveryKindOfRefill(t *testing.T) {
 		})
 	})
 }
+
+func TestAScrubFindsAndMendsADamagedIndexOrStateFile(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{index.Dir, "standing.json", "roster.json"} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				for n := range 300 {
+					a.Patch(key(n), `{"batch":0}`, causal.Context{})
+				}
+				c.Must(a.Node().DeclareIndex(c.T.Context(), replica.Session{}, index.Declaration{Name: "by-batch", Fields: []string{"/batch"}}))
+				c.Rounds(40)
+				largest := a.Disk.Files("/" + name)[0]
+				a.Disk.Flip(largest.Path, largest.Size/4)
+				for range 2 { // the second finds nothing more
+					scrub(c, a)
+					check(c, a.Status().Damage.Found == 1, "it has found damage %d times", a.Status().Damage.Found)
+					c.Rounds(2)
+				}
+				wantBatches(c, a, "map[0:300]")
+			})
+		})
+	}
+}

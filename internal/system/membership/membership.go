@@ -30,7 +30,7 @@ type Membership struct {
 	overwrite    Overwrite
 	roster       atomic.Pointer[rosterAt]
 	loading      atomic.Pointer[rosterLoad] // nil unless one is running
-	filed        *rosterAt                  // the last that rosterFile is known to hold; it is housekeeping's
+	filed        atomic.Pointer[rosterAt]   // the last that rosterFile is known to hold
 	storedDigest uint64                     // of the roster as the start found it in the store, before the log was replayed
 
 	// arrived has the facts that were applied since the roster's records were last read whole. A hole would hide their records.
@@ -315,14 +315,21 @@ func (m *Membership) readFile() (filed []byte, found bool, err error) {
 // KeepFile is part of each round of housekeeping, so a failure is only tried again.
 func (m *Membership) KeepFile() {
 	known := m.roster.Load()
-	if known == m.filed || known.lost {
+	if known == m.filed.Load() || known.lost {
 		return
 	}
 	values := rosterCopy(known.values)
 	filed, found, err := m.readFile()
 	if err == nil && (found && bytes.Equal(filed, values) || disk.Save(disk.Impatient(m.eng.Volume()), m.eng.Path(rosterFile), values) == nil) {
-		m.filed = known
+		m.filed.Store(known)
 	}
+}
+
+// ScrubFile reads rosterFile. If that is damaged, the next KeepFile writes it again.
+func (m *Membership) ScrubFile() (damaged bool) {
+	filed := m.filed.Load()
+	_, found, _ := m.readFile()
+	return filed != nil && !found && m.filed.CompareAndSwap(filed, nil)
 }
 
 // read returns the values that are left in the roster's records, and the copy. It notes a dot of each record.
