@@ -19,7 +19,7 @@ func (n *Node) Declared(ctx context.Context) (*declared.Snapshot, error) {
 		return n.LastDeclared(), err
 	}
 	snapshot, err := r.Declarations().Current(ctx)
-	if err == nil && n.incarnation.Load().gossip.PolicyBehind() {
+	if err == nil && (n.incarnation.Load().gossip.PolicyBehind() || r.Declarations().HasForgotten()) {
 		err = ErrPolicyBehind
 	}
 	return snapshot, syncingIfDamaged(err)

@@ -29,7 +29,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Access15: A token with only edit emptied a document through a member that lacked it](bug-access15-edit-empties-through-another-member.md) | 2027-01-09 | Fixed |
 | [Access2: An edge of a full parent accepted a revoked token](bug-access2-full-parent-hides-revocations.md) | 2027-01-09 | Fixed |
 | [Access3: A full member served a blocked person and a deleted role](bug-access3-full-member-keeps-old-policy.md) | 2027-01-09 | Fixed |
-| [Access3b: A full member that restarts while it is cut off forgets a block](bug-access3b-restart-with-no-room-forgets-a-block.md) | 2027-01-09 | Open |
+| [Access3b: A full member that restarts while it is cut off forgets a block](bug-access3b-restart-with-no-room-forgets-a-block.md) | 2027-01-09 | Fixed |
 | [Access4: One push or pull exhausted a member](bug-access4-requests-of-many-dots.md) | 2027-01-09 | Fixed |
 | [Access5: A deeply nested key cut off every edge](bug-access5-nested-provider-key.md) | 2027-01-09 | Fixed |
 | [Access6: One malformed push stopped every tablet](bug-access6-path-not-utf8.md) | 2027-01-09 | Fixed |

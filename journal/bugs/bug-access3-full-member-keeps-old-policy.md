@@ -10,6 +10,6 @@
 
 **Test.** `TestEachBanHoldsAtEachLinkedSiteInEachState`, `TestWhatIsHeardIsWhatTheEditsWouldHaveMade`, `TestADeclarationThatWasOnlyHeardOfOutlivesARestartAndEndsOnceItIsLost` and `TestAMemberThatCannotGetTheDeclarationsRefusesRolesOnlyWhileItIsLinked`.
 
-**Cost.** A small clock on each link at each change. Tokens with roles get 503 at a member whose link cannot bring a change within 60 rounds. A member that restarts with no room for `heard.json` goes by its records for the few rounds until it has asked again.
+**Cost.** A small clock on each link at each change. Tokens with roles get 503 at a member whose link cannot bring a change within 60 rounds.
 
-**What is left.** [Access3b](bug-access3b-restart-with-no-room-forgets-a-block.md) is open.
+**Fixed later.** [Access3b](bug-access3b-restart-with-no-room-forgets-a-block.md).

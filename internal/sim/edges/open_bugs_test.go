@@ -190,30 +190,6 @@ func TestAnEdgesDeleteOutlivesTheRestoreOfEveryMember(t *testing.T) {
 	})
 }
 
-func TestABlockOutlivesTheRestartOfAMemberThatHasNoRoom(t *testing.T) {
-	bugtest.ExpectFailure(t, "Access3b", `after the restart, the blocked person can read`, func(t *testing.T) {
-		story(t, func(y yard) {
-			y.declareIssuer()
-			y.grant(y.a, "")
-			y.settle()
-			y.fillDisk(y.a)
-			y.a.Disk.SetCapacity(1) // as if another program took all the room that the member frees
-			y.Must(y.Client(y.c).Block(y.T.Context(), "jo"))
-			y.Rounds(30)
-			jo := y.signedOn(y.a, "jo", "fitter")
-			jo.refused(client.ErrUnauthenticated)(jo.Get(jo.ctx, wagon))
-			y.Partition(y.a)
-			y.a.PowerCut()
-			y.a.Start()
-			y.Rounds(200)
-			y.at(y.a).want(wagon)
-			if _, err := jo.Get(jo.ctx, wagon); err == nil {
-				y.T.Fatal("after the restart, the blocked person can read")
-			}
-		})
-	})
-}
-
 // A simulated line has no server that times a request, so it ends those that the server would.
 func TestALargeWriteCrossesASlowLine(t *testing.T) {
 	bugtest.ExpectFailure(t, "Edge8b", `after ten minutes, 2 of the 2 writes are unsent`, func(t *testing.T) {

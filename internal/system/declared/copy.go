@@ -46,7 +46,7 @@ func (s *Store) keep() {
 // saveFiles needs the loading lock.
 func (s *Store) saveFiles() {
 	now := s.last.Load()
-	if now != s.saved && now.sound() && errors.Join(s.save(schemasFile, now.snapshot.All(Schemas)), s.save(heardFile, now.heard)) == nil {
+	if now != s.saved && now.sound() && errors.Join(s.save(schemasFile, now.snapshot.All(Schemas)), s.saveHeard(now)) == nil {
 		s.saved = now
 	}
 }

@@ -62,12 +62,19 @@ func (s *Store) Hear(text []byte) error {
 	})
 }
 
-// Unrecorded returns the edits that are in force here only because they were heard of.
+// Unrecorded returns the edits that are in force here only because they were heard of, or that were until a restart.
 func (s *Store) Unrecorded() causal.Clock {
 	if last := s.last.Load(); last.sound() {
-		return last.own.cover().Lacking(last.snapshot.Written())
+		return last.unrecorded()
 	}
 	return nil
+}
+
+func (l *loaded) unrecorded() causal.Clock {
+	edits := causal.Clock{}
+	edits.Join(l.own.cover().Lacking(l.snapshot.Written()))
+	edits.Join(l.stillForgotten())
+	return edits
 }
 
 // Forget ends the force of unrecorded edits that have been lost with their disks. Nothing could replace them.

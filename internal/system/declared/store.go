@@ -45,11 +45,12 @@ type Store struct {
 
 // loaded is what a load found, and what has been heard since.
 type loaded struct {
-	changes uint64 // the engine's PolicyChanges from before the load began
-	own     ledger
-	damage  error        // if the records could not be read; the rest is then from an earlier load
-	heard   *ledger      // nil unless own lacks some of it
-	lost    causal.Clock // edits that were heard of, and have been given up
+	changes   uint64 // the engine's PolicyChanges from before the load began
+	own       ledger
+	damage    error        // if the records could not be read; the rest is then from an earlier load
+	heard     *ledger      // nil unless own lacks some of it
+	lost      causal.Clock // edits that were heard of, and have been given up
+	forgotten causal.Clock // edits that an earlier run heard of, and had no room to keep
 
 	merged   ledger    // of own and heard
 	snapshot *Snapshot // of that
@@ -102,7 +103,8 @@ func (s *Store) refresh(ctx context.Context, wanted uint64) error {
 	}
 	return s.update(func(next *loaded) {
 		if last == nil {
-			next.heard, next.snapshot = s.savedHeard(), s.snapshotOfCopy()
+			next.heard, next.forgotten = s.recall()
+			next.snapshot = s.snapshotOfCopy()
 		}
 		if next.changes, next.damage = changes, err; err == nil {
 			next.own = own

@@ -1,0 +1,63 @@
+package edges_test
+
+import (
+	"fmt"
+	"testing"
+
+	"depotledger.example/depot/client"
+)
+
+func TestABlockOutlivesTheRestartOfAMemberThatHasNoRoom(t *testing.T) {
+	story(t, func(y yard) {
+		y.declareIssuer()
+		y.grant(y.a, "")
+		y.settle()
+		y.fillDisk(y.a)
+		y.a.Disk.SetCapacity(1) // as if another program took all the room that the member frees
+		y.Must(y.Client(y.c).Block(y.T.Context(), "jo"))
+		y.Rounds(30)
+		jo := y.signedOn(y.a, "jo", "fitter")
+		jo.refused(client.ErrUnauthenticated)(jo.Get(jo.ctx, wagon))
+		y.Partition(y.a)
+		y.a.PowerCut()
+		y.a.Start()
+		y.Rounds(200)
+		y.at(y.a).want(wagon)
+		if _, err := jo.Get(jo.ctx, wagon); err == nil {
+			y.T.Fatal("after the restart, the blocked person can read")
+		}
+		y.signedOn(y.a, "pat", "fitter").want(wagon)
+	})
+}
+
+func TestAMemberThatHadNoRoomForWhatItHeardGoesByNoRoleUntilItHearsAgain(t *testing.T) {
+	story(t, func(y yard) {
+		y.declareIssuer()
+		y.grant(y.a, "")
+		y.settle()
+		y.fillDisk(y.a)
+		y.a.Disk.SetCapacity(1)
+		admin := y.Client(y.c)
+		for i := range 400 {
+			y.Must(admin.Block(y.T.Context(), fmt.Sprintf("%060d", i)))
+		}
+		y.Must(admin.Block(y.T.Context(), "jo"))
+		y.Rounds(30)
+		y.Partition(y.a)
+		for range 2 {
+			y.a.PowerCut()
+			y.a.Start()
+			y.Rounds(30)
+			y.at(y.a).want(wagon)
+			jo := y.signedOn(y.a, "jo", "fitter")
+			if _, err := jo.Get(jo.ctx, wagon); err == nil {
+				y.T.Fatal("after the restart, the blocked person can read")
+			}
+		}
+		y.Heal()
+		y.Rounds(60)
+		jo := y.signedOn(y.a, "jo", "fitter")
+		jo.refused(client.ErrUnauthenticated)(jo.Get(jo.ctx, wagon))
+		y.signedOn(y.a, "pat", "fitter").want(wagon)
+	})
+}
