@@ -44,4 +44,21 @@ line = await connection();
 await line.send(": keep-alive\n\n");
 fourOthersAnswer(3);
 assert.equal(line.signal.aborted, true, "an idle watch kept its connection");
+line = await connection();
+await line.send(": keep-alive\n\n");
+
+// It resumes at position 5, and a batch brings it to 7.
+const id = (position, owed = "") => Buffer.from([...Array(16).fill(0), position, ...Array(10).fill(1)]).toString("base64url") + owed;
+const change = (id) => `event: change\nid: ${id}\ndata: {"key":"k","context":"c","siblings":[]}\n\n`;
+const resumed = new Client("http://depot", { token: "t", fetch }).watch({ after: id(5) });
+const [resuming, first] = [connection(), resumed.next()];
+line = await resuming;
+await line.send(change(id(7, "~2")));
+await first;
+fourOthersAnswer(4);
+assert.equal(line.signal.aborted, false, "it hung up in the middle of a batch");
+const last = resumed.next();
+await line.send(change(id(7)));
+await last;
+assert.equal(line.signal.aborted, true, "it kept its connection after the batch");
 process.exit();

@@ -173,6 +173,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Counters3: An object left a value that its context had seen](bug-counters3-object-leaves-a-value.md) | 2027-01-05 | Fixed |
 | [Crew3: A merged object kept the fields that the operator had left out](bug-crew3-resolve-kept-fields.md) | 2027-01-09 | Fixed |
 | [Crew4: The archive named a remover of a part that was not there](bug-crew4-archive-null-for-an-absent-part.md) | 2027-01-09 | Fixed |
+| [Crew5: Beside a long poll, a watch never got to the end of a batch](bug-crew5-watch-repeats-a-batch.md) | 2027-01-09 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Fixed |
 | [D11: An increment inside an array was stored as text](bug-d11-counter-in-an-array.md) | 2027-01-05 | Fixed |

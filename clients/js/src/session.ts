@@ -18,6 +18,12 @@ export function mergeSessions(held: string, sent: string, given: string): string
   return [...kept, latest].join(",");
 }
 
+/** Returns the position from which a watch resumes after an event. Its ID has a session, and may end with how many positions of that are still owed. */
+export function resumesAt(eventId: string): number {
+  const [session, owed = "0"] = eventId.split("~");
+  return [...moment(session).position].reduce((sum, byte) => sum * 256 + byte.charCodeAt(0), 0) - Number(owed);
+}
+
 /** Returns the big-endian numbers that order a session, as strings of bytes. They are empty if it is malformed. */
 function moment(session: string): { position: string; incarnation: string } {
   try {

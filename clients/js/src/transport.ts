@@ -2,7 +2,7 @@
 import { marked, problem, succeeded } from "./answers.js";
 import { askingForRoom, offerRoom } from "./connections.js";
 import { DepotError, OutcomeUnknown } from "./errors.js";
-import { mergeSessions } from "./session.js";
+import { mergeSessions, resumesAt } from "./session.js";
 import { currentToken, type Token } from "./token.js";
 
 export interface ClientOptions {
@@ -228,10 +228,12 @@ export class Transport {
     try {
       const response = await unlessSilent(this.#send(call, hangUp.signal));
       // It makes room only between events, or one that is slow to arrive might never be finished.
-      let [inEvent, asked] = [false, false];
+      // Nor does it after a change whose ID would resume no further on: it would be sent the same changes again.
+      const began = resumesAt(call.headers?.["Last-Event-ID"] ?? "");
+      let [inEvent, asked, isChange, hasMoved] = [false, false, false, true];
       const makeRoom = () => {
         asked = true;
-        if (!inEvent) hangUp.abort();
+        if (!inEvent && (hasMoved || !isChange)) hangUp.abort();
       };
       if (inBrowser()) offerRoom(this.#url, hangUp.signal, makeRoom);
       const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
@@ -243,6 +245,8 @@ export class Transport {
         rest = lines.pop()!;
         for (const line of lines) {
           inEvent = line !== "";
+          if (line.startsWith("id: ")) hasMoved = resumesAt(line.slice("id: ".length)) !== began;
+          else if (inEvent && !line.startsWith("data:")) isChange = line === "event: change";
           if (asked) makeRoom();
           yield line;
         }
