@@ -150,13 +150,7 @@ func (l layers) replacedHere(hearsay causal.Ancestors, seen causal.DotSet, outbo
 		s := outbox[r.Origin]
 		had = append(had, causal.Range{Origin: r.Origin, After: max(r.After, s.made), Through: min(r.Through, s.last)})
 	}
-	var spared []causal.Range // the unseen versions, and what those may have replaced
-	for v := range l.shown.All() {
-		if !seen.Has(v.Dot) {
-			spared = append(append(spared, causal.Only(v.Dot)), v.Ancestry().Hearsay...)
-		}
-	}
-	return causal.NewDotSet(had...).Without(causal.NewDotSet(spared...))
+	return causal.NewDotSet(had...).Without(namesOf(l.shown, func(v *causal.Version) bool { return !seen.Has(v.Dot) }))
 }
 
 func (o overlay) encode() []byte {

@@ -12,4 +12,4 @@
 
 **Tablets.** They had the same fault, and now have the same rule: `TestATabletAgreesWithGo`.
 
-**Still open.** [Lead16b](bug-lead16b-spared-hearsay-shows.md).
+**Since then** the fix of [Lead16b](bug-lead16b-spared-hearsay-shows.md) has replaced the sparing.

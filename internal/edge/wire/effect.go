@@ -117,8 +117,35 @@ func (w Write) Over(r causal.Record, by causal.Byline, time int64) (causal.Recor
 		}
 	}
 	if c.Sums, c.Offsets = e.Counts(&r.Header, by, time); !e.Tombstone() {
-		author := by.EncodeWith(causal.Ancestry{Hearsay: w.Lineage(live, true)})
+		author := by.EncodeWith(causal.Ancestry{Hearsay: e.hearsay(r, live)})
 		c.Adds = []causal.Version{{Dot: by.Label, Time: time, Author: author, Value: w.Value}}
 	}
 	return c.Apply(r), nil
+}
+
+// hearsay is Lineage for a pending write. Only a home knows which earlier names of an origin have gone for good. So here the
+// range for a name stops short of each version that the write has not seen, and of whatever that has replaced.
+func (e Effect) hearsay(r causal.Record, live map[causal.Dot]bool) causal.Ancestors {
+	names := slices.DeleteFunc(slices.Clone(e.write.Names()), func(name causal.Dot) bool { _, held := live[name]; return held })
+	others := map[causal.Origin][]causal.Range{}
+	for v := range r.All() {
+		if live[v.Name()] {
+			names = append(names, v.Name())
+		}
+		if seen, _ := e.Names(v.Name()); !seen {
+			for _, other := range append(v.Ancestry().Hearsay, causal.Only(v.Name())) {
+				others[other.Origin] = append(others[other.Origin], other)
+			}
+		}
+	}
+	direct := make([]causal.Range, len(names))
+	for i, name := range names {
+		direct[i] = causal.Through(name)
+		for _, other := range others[name.Origin] {
+			if other.After < name.Counter {
+				direct[i].After = max(direct[i].After, min(other.Through, name.Counter-1))
+			}
+		}
+	}
+	return causal.Ancestors{}.With(causal.NewDotSet(direct...)...).With(e.write.Ancestry.Hearsay...).With(e.write.Ancestry.Known...)
 }

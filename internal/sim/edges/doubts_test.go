@@ -2,6 +2,10 @@ package edges_test
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"depotledger.example/depot/client"
@@ -49,6 +53,71 @@ func TestAWriteLeavesAnUnseenValueWhoseSuccessorIsSetAside(t *testing.T) {
 		y.setAsideAfterGiveUp(document.Prefix + stock)
 		y.at(y.a).wantDoc(stock, `{} /note="cracked"|"fit"`)
 	})
+}
+
+func TestAWriteReplacesItsCrewsValueWhoseSuccessorIsSetAsideBesideAnotherCrews(t *testing.T) {
+	loneStory(t, func(y yard) {
+		sure := y.cutOffWithSureNotes("cracked", "empty", "fit", "mended")
+		none := y.atQuarry().doc(stock).Context
+		fitter, shunter := sure("cracked", none), sure("empty", none)
+		y.quarry.Restart()
+		inDoubt, err := y.quarry.Client().Patch(y.T.Context(), stock, map[string]string{"note": "set aside"}, fitter)
+		y.Must(err)
+		sure("fit", shunter)
+		sure("mended", inDoubt.Context)
+		y.setAsideAfterGiveUp(document.Prefix + stock)
+		y.at(y.a).wantDoc(stock, `{} /note="fit"|"mended"`)
+	})
+}
+
+// Crews replace notes with the contexts of answers and of reads. Some of those writes are set aside.
+func TestWhateverIsSetAsideTheNotesLeftAreThoseThatNoMadeWriteDescendsFrom(t *testing.T) {
+	for seed := range seeds(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			loneStory(t, func(y yard) {
+				dice, notes := rand.New(rand.NewPCG(seed, 16)), strings.Split("abcdefghijkl", "")
+				sure := y.cutOffWithSureNotes(notes...)
+				type knowledge struct {
+					context client.Context
+					notes   []string // that it has seen, or seen go
+				}
+				known, past := []knowledge{{context: y.atQuarry().doc(stock).Context}}, map[string][]string{}
+				for i, note := range notes {
+					basis := known[len(known)-1-dice.IntN(min(len(known), 3))]
+					next := knowledge{notes: append(slices.Clone(basis.notes), note)}
+					if past[note] = basis.notes; dice.IntN(3) == 0 || i == len(notes)/2 {
+						y.quarry.Restart() // for a stream that is still in doubt
+						next.context = y.atQuarry().patch(stock, fmt.Sprintf(`{"note":%q}`, note), basis.context)
+					} else {
+						next.context = sure(note, basis.context)
+					}
+					if known = append(known, next); dice.IntN(8) == 0 {
+						known = append(known, knowledge{y.atQuarry().doc(stock).Context, notes[:i+1]})
+					}
+				}
+				y.setAsideAfterGiveUp(document.Prefix + stock)
+				y.tellOutbox(func(o *edge.Outbox) error {
+					for entry, err := range o.Entries() {
+						if y.Must(err); entry.SetAside {
+							delete(past, appendFacts(nil, "", "", entry.Writes[0].Value)[0].name)
+						}
+					}
+					return nil
+				})
+				want := slices.Sorted(maps.Keys(past))
+				for _, replaced := range past {
+					want = slices.DeleteFunc(want, func(note string) bool { return slices.Contains(replaced, note) })
+				}
+				var got []string
+				for _, f := range factsIn(nil, []client.Document{y.at(y.a).doc(stock)}) {
+					got = append(got, f.name)
+				}
+				if slices.Sort(got); !slices.Equal(got, want) {
+					y.T.Errorf("the notes are %q, want %q: the made writes had seen %q", got, want, past)
+				}
+			})
+		})
+	}
 }
 
 // cutOffWithSureNotes cuts the quarry off, and returns a way to write each note so that a give-up leaves it in no doubt.

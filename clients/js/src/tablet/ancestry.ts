@@ -11,19 +11,27 @@ export function only({ origin, counter }: Dot): Range {
   return { origin, after: counter - 1, through: counter };
 }
 
-/** Returns the ranges that stand for some names. Origins and streams are delivered in order, but a salvage's copies are not. */
-export function through(names: Dot[]): Range[] {
-  const isCopy = (name: Dot) => originalOf(name) !== name;
-  return [...names].sort(compareDots).map((name) => (isCopy(name) ? only(name) : { ...only(name), after: 0 }));
+/**
+ * Returns the ranges that stand for some names, each of which stops short of some others.
+ * Origins and streams are delivered in order, but a salvage's copies are not.
+ */
+export function through(names: Dot[], others: Range[] = []): Range[] {
+  return [...names].sort(compareDots).map((name) => {
+    if (originalOf(name) !== name) return only(name);
+    const below = others.filter(({ origin, after }) => origin === name.origin && after < name.counter);
+    const highest = below.reduce((most, other) => Math.max(most, other.through), 0);
+    return { ...only(name), after: Math.min(highest, name.counter - 1) };
+  });
 }
 
-/** Joins ranges, the most recently replaced first, and keeps as many as there is room for. */
+/** Joins ranges, the most recently replaced first, and keeps as many as there is room for, and the oldest. */
 export function joined(ranges: Range[]): Range[] {
   const kept: Range[] = [];
   for (const r of ranges) {
     const s = kept.find((k) => k.origin === r.origin && k.after <= r.through && r.after <= k.through);
     if (s) [s.after, s.through] = [Math.min(s.after, r.after), Math.max(s.through, r.through)];
     else if (kept.length < ancestorsMax) kept.push({ ...r });
+    else kept[ancestorsMax - 1] = { ...r };
   }
   return kept;
 }

@@ -1,5 +1,5 @@
 // What an operation does to a record: the same while it is pending here as when its home makes it.
-import { joined, noAncestry, through } from "./ancestry.js";
+import { joined, noAncestry, only, through } from "./ancestry.js";
 import { byteLength } from "./codec.js";
 import { type Field, isPart, type Part, parsePatch, partsOf, Scope } from "./fields.js";
 import {
@@ -74,7 +74,9 @@ export function layOver(record: Stored, write: Write, { label, time, author, edg
   const change: Change = { ...nothing, key, whole: false, cuts: [] };
   const ownVersion = (): Version[] => {
     const taken = new Set(change.cuts.map(({ dot }) => dot));
-    const direct = through(record.versions.filter(({ dot }) => taken.has(dot)).map(nameOf));
+    const unseen = record.versions.filter((version) => !sees(version));
+    const others = unseen.flatMap((version) => [only(nameOf(version)), ...(version.ancestry?.hearsay ?? [])]);
+    const direct = through(record.versions.filter(({ dot }) => taken.has(dot)).map(nameOf), others);
     const hearsay = joined([...direct, ...ancestry.hearsay, ...ancestry.known]);
     if (value === undefined) return [];
     return [{ dot: label, label, time, author, edge, value, ancestry: { known: [], hearsay } }];

@@ -132,10 +132,8 @@ function ancestryToReplace(context: Context, shown: Stored, pending: Range[], vi
   const { known, hearsay } = ancestryAfter(context, shown, () => false);
   const [seen, live] = [context.names, shown.versions.map(nameOf)].map((names) => new Set(names.map(spell)));
   const hidden = view.versions.map(nameOf).filter((name) => !live.has(spell(name)));
-  // The versions that the context has not seen are spared, with whatever those may have replaced.
-  const spared = shown.versions
-    .filter((version) => !seen.has(spell(nameOf(version))))
-    .flatMap((version) => [only(nameOf(version)), ...(version.ancestry?.hearsay ?? [])]);
+  const unseen = shown.versions.map(nameOf).filter((name) => !seen.has(spell(name)));
+  const spared = unseen.map(only);
   return { known: joined([...known, ...common(hearsay, [...pending, ...hidden.map(only)], spared)]), hearsay };
 }
 
