@@ -29,6 +29,7 @@ func readSync[T any](c *call, copies int, parse func([]byte) (T, error)) (reques
 	if err := cmp.Or(c.checkEncoding(), c.node.CheckSession(engine.Session{})); err != nil {
 		return request, err
 	}
+	admission.AllowSlowLine(c.r)
 	body := bufio.NewReader(http.MaxBytesReader(c.w, c.r.Body, wire.RequestBytesMax+1<<20))
 	data, err := wire.Inflate(body, func(bytes int) error { return c.holdAnswer(copies * bytes) })
 	if err == nil {

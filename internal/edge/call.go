@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/timegap"
 )
 
@@ -20,8 +21,14 @@ const (
 	answerWait = 45 * time.Second
 	// silenceMax is how long an answer may pause. A pull's has a frame every 5 seconds.
 	silenceMax = 15 * time.Second
-	// uploadRateMin, in bytes a second, is the slowest line on which a request is given time to arrive.
+	// slowSilenceMax takes its place on a slow line, since TLS gives nothing until a record of 16 KiB is whole.
+	slowSilenceMax = 75 * time.Second
+	// uploadRateMin, in bytes a second, is the line on which a request is at first given time to arrive.
 	uploadRateMin = 4 << 10
+	// slownessMax is how many times longer a request is given once one has gone unanswered. It allows for 2 kbit/s.
+	slownessMax = 16
+	// quickBytes is the least that a push must have, for an answer in good time to show that the line is not slow.
+	quickBytes = 256 << 10
 	// probeWait is how long a member has to say that it is ready.
 	probeWait = 5 * time.Second
 )
@@ -50,19 +57,29 @@ type caller struct {
 	calendar       timegap.Calendar
 	transport      http.RoundTripper
 	sent, received atomic.Uint64
+	// slow says that a large push has run out of time, and that none has been quick since.
+	slow atomic.Bool
 }
 
 // post returns the body of a successful answer, which must be closed.
 func (c *caller) post(ctx context.Context, address, path, token, contentType string, body []byte) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	a := &answer{caller: c, ctx: ctx, cancel: cancel, body: http.NoBody}
-	a.timer = time.AfterFunc(answerWait+time.Duration(len(body)/uploadRateMin)*time.Second, func() { cancel(errSilent) })
+	upload, began := time.Duration(len(body)/uploadRateMin)*time.Second, time.Now()
+	large, usual := path == wire.PushPath && upload > 0, answerWait+upload
+	if large && c.slow.Load() {
+		upload *= slownessMax
+	}
+	a.timer = time.AfterFunc(answerWait+upload, func() { cancel(errSilent) })
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(address, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {contentType}}
 	response, err := c.transport.RoundTrip(request)
+	if late := time.Since(began) >= usual; large && (late || err == nil && len(body) >= quickBytes) {
+		c.slow.Store(late)
+	}
 	if err != nil {
 		return nil, errors.Join(a.why(err), a.Close())
 	}
@@ -98,6 +115,11 @@ func (c *caller) probe(ctx context.Context, address string) error {
 	return nil
 }
 
+// frozen reports whether a member lets a probe run out of time. A call to it would then take all of answerWait to fail.
+func (c *caller) frozen(ctx context.Context, address string) bool {
+	return errors.Is(c.probe(ctx, address), context.DeadlineExceeded)
+}
+
 // An answer is a body whose reads fail if it pauses for too long, as when a link has gone without a word.
 type answer struct {
 	caller *caller
@@ -108,7 +130,9 @@ type answer struct {
 }
 
 func (a *answer) Read(p []byte) (int, error) {
-	a.timer.Reset(silenceMax)
+	if a.timer.Reset(silenceMax); a.caller.slow.Load() {
+		a.timer.Reset(slowSilenceMax)
+	}
 	n, err := a.body.Read(p)
 	a.timer.Stop()
 	a.caller.received.Add(uint64(n))

@@ -77,13 +77,14 @@ func (l *link) note(change func(*linkState)) {
 }
 
 // addressFor returns where to push a stream. Any member forwards, so the two ways to a home stand in for each other.
-func (l *link) addressFor(home causal.MemberID, detour bool) string {
+func (l *link) addressFor(ctx context.Context, home causal.MemberID, detour bool) string {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if address, known := l.addresses[home]; known && detour {
+	address, known := l.addresses[home]
+	l.mu.Unlock()
+	if known && detour && address != l.state().address && !l.frozen(ctx, address) {
 		return address
 	}
-	return l.now.address
+	return l.state().address
 }
 
 // restart ends the pull in progress, whose token or whose view is no longer good.
@@ -107,8 +108,13 @@ func (l *link) move(to string) {
 // follow keeps one pull going, from whichever parent will have it.
 func (e *Edge) follow() {
 	parents := e.opts.Parents
+	var err error // why the last pull ended
 	for r := (route{at: slices.Index(parents, e.link.state().address)}); ; {
-		worked, err := e.pullOnce(parents[r.at])
+		// Only within movePatience, so that a line too slow for any probe still gets its pulls.
+		wary, worked := len(parents) > 1 && errors.Is(err, errSilent) && time.Since(r.failingSince) < movePatience, false
+		if !wary || !e.link.frozen(e.ctx, parents[r.at]) {
+			worked, err = e.pullOnce(parents[r.at])
+		}
 		if m, moving := errors.AsType[move](err); moving {
 			r = route{at: slices.Index(parents, m.to)}
 			continue

@@ -128,7 +128,7 @@ func (p *pusher) push(ctx context.Context, id causal.Origin, d delivery, size in
 	request, token, err := p.e.assemble(ctx, id, d, size)
 	began := time.Now()
 	if p.holdBack(&request); err == nil && len(request.Ops) > 0 {
-		pushed, err = p.send(ctx, p.e.link.addressFor(request.Home, d.detour), token, request)
+		pushed, err = p.send(ctx, p.e.link.addressFor(ctx, request.Home, d.detour), token, request)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

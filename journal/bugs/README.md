@@ -171,6 +171,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Counters1: A delete of a very large document left increments that it had seen](bug-counters1-idle-version.md) | 2027-01-05 | Fixed |
 | [Counters2: A busy document of 20,000 patches could never be set or deleted](bug-counters2-busy-document-never-set.md) | 2027-01-05 | Fixed |
 | [Counters3: An object left a value that its context had seen](bug-counters3-object-leaves-a-value.md) | 2027-01-05 | Fixed |
+| [Crew1: A write took minutes to leave a hung home, and a large one never left](bug-crew1-stand-in-for-a-hung-home.md) | 2027-01-09 | Fixed |
 | [Crew3: A merged object kept the fields that the operator had left out](bug-crew3-resolve-kept-fields.md) | 2027-01-09 | Fixed |
 | [Crew4: The archive named a remover of a part that was not there](bug-crew4-archive-null-for-an-absent-part.md) | 2027-01-09 | Fixed |
 | [Crew5: Beside a long poll, a watch never got to the end of a batch](bug-crew5-watch-repeats-a-batch.md) | 2027-01-09 | Fixed |
@@ -265,7 +266,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Edge6: An edge never left a parent whose disk was full](bug-edge6-stays-with-a-full-parent.md) | 2027-01-09 | Fixed |
 | [Edge7: An edge kept every replaced value of a document](bug-edge7-replaced-values.md) | 2027-01-09 | Fixed |
 | [Edge8: A backlog hardly crossed a slow line](bug-edge8-backlog-on-a-slow-line.md) | 2027-01-09 | Fixed |
-| [Edge8b: An edge's large write never crosses a line under 4 kB/s](bug-edge8b-large-write-on-a-slow-line.md) | 2027-01-09 | Open |
+| [Edge8b: An edge's large write never crossed a line under 4 kB/s](bug-edge8b-large-write-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Edge9: A member that caught up never collapsed a document](bug-edge9-never-collapsed.md) | 2027-01-09 | Fixed |
 | [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
 | [Extreme1: An edge's losing `$max` cuts the best value that survives](bug-extreme1-edge-cuts-for-a-lost-value.md) | 2027-01-09 | Fixed |
@@ -380,7 +381,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead14: An empty DEPOT_TOKEN had every right](bug-lead14-empty-token.md) | 2027-01-09 | Fixed |
 | [Lead15: After a give-up, a made write passed for unmade](bug-lead15-dead-version-taken-for-proof.md) | 2027-01-09 | Fixed |
 | [Lead16: After a set-aside, a write had removed a value that it never saw](bug-lead16-hearsay-of-an-unseen-version.md) | 2027-01-09 | Fixed |
-| [Lead16b: After a set-aside, a replaced value shows beside a later one](bug-lead16b-spared-hearsay-shows.md) | 2027-01-09 | Open |
+| [Lead16b: After a set-aside, a replaced value showed beside a later one](bug-lead16b-spared-hearsay-shows.md) | 2027-01-09 | Fixed |
 | [Lead17: Half a character in a report stopped a tablet's pulls](bug-lead17-split-surrogate.md) | 2027-01-09 | Fixed |
 | [Lead18: A label past 2^53 blocked a tablet's outbox](bug-lead18-counter-past-2-to-the-53.md) | 2027-01-09 | Fixed |
 | [Lead18b: A label past 2^53 that release 2.0 stored still blocks a tablet](bug-lead18b-a-stored-label-blocks-a-tablet.md) | 2027-01-09 | Open |

@@ -12,4 +12,4 @@
 
 **Cost.** About three more pushes at the start of a backlog.
 
-**What is left.** [Edge8b](bug-edge8b-large-write-on-a-slow-line.md) is open.
+**Since then** [Edge8b](bug-edge8b-large-write-on-a-slow-line.md) has been fixed too.

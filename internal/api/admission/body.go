@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A pacedBody is a request's body that gives the client Stall for each Piece.
+// A pacedBody is a request's body that gives the client some time for each Piece.
 type pacedBody struct {
 	io.ReadCloser
 	socket  *socket
@@ -17,7 +17,7 @@ type pacedBody struct {
 // paced returns r with a pacedBody. It is a copy, since net/http looks at the
 // original's body to decide whether the connection can be used again.
 func paced(r *http.Request, s *socket) *http.Request {
-	if r.Body == http.NoBody {
+	if s.slow.Store(false); r.Body == http.NoBody {
 		return r
 	}
 	b, copied := &pacedBody{ReadCloser: r.Body, socket: s}, *r
@@ -26,9 +26,17 @@ func paced(r *http.Request, s *socket) *http.Request {
 	return &copied
 }
 
+// AllowSlowLine gives SlowStall to each Piece of r's unread body, and of its answer. It is for a known caller that cannot split either.
+func AllowSlowLine(r *http.Request) {
+	if b, ours := r.Body.(*pacedBody); ours {
+		b.socket.slow.Store(true)
+		b.beginPiece()
+	}
+}
+
 func (b *pacedBody) beginPiece() {
 	b.inPiece = 0
-	b.socket.SetReadDeadline(time.Now().Add(Stall)) // if the socket is closed, its next use says so
+	b.socket.SetReadDeadline(time.Now().Add(b.socket.stall())) // if the socket is closed, its next use says so
 }
 
 func (b *pacedBody) Read(p []byte) (n int, _ error) {

@@ -17,6 +17,8 @@ const (
 	Stall = 15 * time.Second
 	// Piece sets, with Stall, the slowest client that is served: 4 kB/s.
 	Piece = 64 << 10
+	// SlowStall takes the place of Stall for an edge, whose pull and pushes may share 4 kbit/s.
+	SlowStall = 16 * Stall
 
 	// HeaderBytesMax fits a context of several thousand siblings with all their ancestors.
 	HeaderBytesMax = 1 << 20

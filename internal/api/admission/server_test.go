@@ -88,6 +88,10 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case <-r.Context().Done():
 			s.abandoned.Add(1)
 		}
+	case r.URL.Path == "/push":
+		AllowSlowLine(r)
+		r.URL.Path = "/upload"
+		s.ServeHTTP(w, r)
 	case r.URL.Path == "/late":
 		time.Sleep(Stall / 2)
 		fallthrough
@@ -212,10 +216,16 @@ func TestASlowClientThatKeepsMovingIsServed(t *testing.T) {
 	})
 }
 
-func TestAnUploadMustKeepMoving(t *testing.T) {
-	for pieceTakes, want := range map[time.Duration]int{Stall * 2 / 3: 200, Stall * 4 / 3: 400} {
+func TestAnUploadMustKeepMoving(t *testing.T) { wantUploadsPaced(t, "/upload", Stall) }
+
+func TestAnUploadThatMayBeSlowMustStillKeepMoving(t *testing.T) {
+	wantUploadsPaced(t, "/push", SlowStall)
+}
+
+func wantUploadsPaced(t *testing.T, path string, stall time.Duration) {
+	for pieceTakes, want := range map[time.Duration]int{stall * 2 / 3: 200, stall * 4 / 3: 400} {
 		withSite(t, func(t *testing.T, s *site) {
-			v := s.send(fmt.Sprintf("PUT /upload HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n", 4*Piece))
+			v := s.send(fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n", path, 4*Piece))
 			go func() {
 				for err := error(nil); err == nil; _, err = v.Write(make([]byte, Piece/8)) {
 					time.Sleep(pieceTakes / 8)
@@ -225,7 +235,7 @@ func TestAnUploadMustKeepMoving(t *testing.T) {
 				t.Errorf("at %s a piece, the upload got %d, want %d", pieceTakes, got, want)
 			}
 			v.Close()
-			time.Sleep(Stall)
+			time.Sleep(stall)
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,6 +27,7 @@ type socket struct {
 	net.Conn
 	open    context.Context // ends when the socket is closed, or its client has left
 	abandon context.CancelFunc
+	slow    atomic.Bool // its present request has had AllowSlowLine
 
 	// These belong to whoever reads the socket.
 	turns     chan struct{}
@@ -99,9 +101,17 @@ func (s *socket) endTurn() {
 	}
 }
 
+// stall returns how long one Piece of a body may take.
+func (s *socket) stall() time.Duration {
+	if s.slow.Load() {
+		return SlowStall
+	}
+	return Stall
+}
+
 func (s *socket) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
-		s.SetWriteDeadline(time.Now().Add(Stall)) // if the socket is closed, the write says so
+		s.SetWriteDeadline(time.Now().Add(s.stall())) // if the socket is closed, the write says so
 		var n int
 		n, err = s.Conn.Write(p[written:min(written+Piece, len(p))])
 		written += n

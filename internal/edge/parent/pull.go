@@ -70,7 +70,7 @@ type pull struct {
 // Pull serves an edge until ctx ends or something fails. If it has written nothing by then, the error is a refusal.
 // former has the edges that the request's former tokens name.
 func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, answer Answer, former ...string) error {
-	if err := cmp.Or(checkPull(edge, *req), p.host.CanRead()); err != nil {
+	if err := cmp.Or(checkPull(edge, *req), p.host.CanRead(), p.checkSyncing()); err != nil {
 		return err
 	}
 	ctx, done := p.bound(ctx)

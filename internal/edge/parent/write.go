@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/timegap"
@@ -43,6 +44,17 @@ func (p *Parent) checkSound() error {
 		return refuse(HomeUnreachable, "%s is recovering its own edits, or has been removed", members.Name(p.self))
 	case members.Leaving(p.self):
 		return refuse(HomeUnreachable, "%s is leaving", members.Name(p.self))
+	}
+	return p.checkSyncing()
+}
+
+// hungAfter is how long a sync may last before edges are sent elsewhere. It ends before they give up a silent pull.
+const hungAfter = 10 * time.Second
+
+// checkSyncing refuses at once a call that would only wait for a hung disk, and so keep its edge from another parent.
+func (p *Parent) checkSyncing() error {
+	if p.r.Log().HungFor(hungAfter) {
+		return refuse(HomeUnreachable, "%s's disk is not finishing its writes", p.r.Roster().Name(p.self))
 	}
 	return nil
 }

@@ -43,6 +43,13 @@ type Line struct {
 	cuts    map[string]int  // how often each has been cut
 	budget  map[string]int  // by path, the bytes after which its next answer is broken off
 	missing atomic.Value    // a host and a path
+	frozen  atomic.Value    // a host
+}
+
+// Freeze is SetCut for a host that still accepts connections, as a stopped process does.
+func (l *Line) Freeze(host string) {
+	l.frozen.Store(host)
+	l.SetCut(host, true)
 }
 
 // SetMissing makes a host answer 404 to a path, as an older release would.
@@ -118,6 +125,10 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		return &http.Response{StatusCode: limit.status, Body: http.NoBody}, nil
 	}
+	if l.frozen.Load() == r.URL.Host {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
 	cut, cuts := l.state(r.URL.Host)
 	to := l.find(r.URL.Host)
 	if cut || l.refused.Load() == r.URL.Path || to.handler == nil {
@@ -171,6 +182,10 @@ type countedBody struct {
 }
 
 func (b *countedBody) Read(p []byte) (int, error) {
+	const recordBytes = 16 << 10 // what TLS gives at once
+	if b.line.rate.Load() > 0 {
+		p = p[:min(len(p), recordBytes)]
+	}
 	n, err := b.Reader.Read(p)
 	time.Sleep(b.line.crossing(int64(n)))
 	b.line.Received.Add(int64(n))

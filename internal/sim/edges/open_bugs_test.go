@@ -9,11 +9,9 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/cli/bulk"
-	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/replica/replicatest"
 )
@@ -149,23 +147,6 @@ func TestAReaderOfTheFeedGetsAWriteOnceThoughItsFirstMakingHasLeftTheLog(t *test
 	})
 }
 
-func TestAWriteReplacesItsCrewsValueWhoseSuccessorIsSetAsideBesideAnotherCrews(t *testing.T) {
-	bugtest.ExpectFailure(t, "Lead16b", `is \{\} /note="cracked"\|"fit"\|"mended", want`, func(t *testing.T) {
-		loneStory(t, func(y yard) {
-			sure := y.cutOffWithSureNotes("cracked", "empty", "fit", "mended")
-			none := y.atQuarry().doc(stock).Context
-			fitter, shunter := sure("cracked", none), sure("empty", none)
-			y.quarry.Restart()
-			inDoubt, err := y.quarry.Client().Patch(y.T.Context(), stock, map[string]string{"note": "set aside"}, fitter)
-			y.Must(err)
-			sure("fit", shunter)
-			sure("mended", inDoubt.Context)
-			y.setAsideAfterGiveUp(document.Prefix + stock)
-			y.at(y.a).wantDoc(stock, `{} /note="fit"|"mended"`)
-		})
-	})
-}
-
 func TestAnEdgesDeleteOutlivesTheRestoreOfEveryMember(t *testing.T) {
 	bugtest.ExpectFailure(t, "Edge14c", `wagon/7 has \["deleted later"\], want \[\]`, func(t *testing.T) {
 		story(t, func(y yard) {
@@ -186,24 +167,6 @@ func TestAnEdgesDeleteOutlivesTheRestoreOfEveryMember(t *testing.T) {
 			y.relink(y.quarry)
 			y.settle()
 			y.atQuarry().want(wagon)
-		})
-	})
-}
-
-// A simulated line has no server that times a request, so it ends those that the server would.
-func TestALargeWriteCrossesASlowLine(t *testing.T) {
-	bugtest.ExpectFailure(t, "Edge8b", `after ten minutes, 2 of the 2 writes are unsent`, func(t *testing.T) {
-		story(t, func(y yard) {
-			const rate = 28_000 / 8
-			y.quarry.Line.SetRate(rate)
-			y.quarry.Line.SetBodyLimit(rate*int64(admission.Stall/time.Second), 0)
-			y.atQuarry().put("wagon/photo", string(replicatest.Noise(100<<10)), "")
-			y.atQuarry().put(wagon, "hot axle box", "")
-			y.Sleep(10 * time.Minute)
-			if unsent := y.quarry.Status().Edge.Pending; unsent > 0 {
-				y.T.Fatalf("after ten minutes, %d of the 2 writes are unsent", unsent)
-			}
-			y.at(y.c).want(wagon, "hot axle box")
 		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim"
 )
@@ -260,4 +261,30 @@ func TestAWriteWhoseLostRemakingWasReplacedAtAMemberIsNotInDoubt(t *testing.T) {
 		y.settle()
 		y.everywhere(func(c crew) { c.want(wagon, "axle box changed"); c.want("wagon/8", "pads replaced") })
 	})
+}
+
+func TestAnEdgeThatCanStillReachItsHungHomeLeavesItInGoodTime(t *testing.T) {
+	for name, hang := range map[string]func(yard){
+		"its syncs hang": func(y yard) { y.a.Disk.HangSyncs("") },
+		"it is frozen": func(y yard) {
+			y.Partition(y.a)
+			y.quarry.Line.Freeze(y.a.Name)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(y yard) {
+				defer y.a.Disk.Mend()
+				y.Rounds(20)
+				hang(y)
+				began := time.Now()
+				y.atQuarry().put(wagon, "stopped", "")
+				y.quarry.Await("move", func(s edge.SyncStatus) bool { return s.Linked && s.Parent == y.b.Name })
+				moved := time.Since(began)
+				y.awaitValue(y.c, wagon, "stopped")
+				if made := time.Since(began) - moved; moved > 45*time.Second || made > 80*time.Second {
+					y.T.Errorf("the edge moved after %s, and its write was made %s later", moved, made)
+				}
+			})
+		})
+	}
 }

@@ -35,10 +35,13 @@ func (l *Log) sync(ctx context.Context, position uint64, save bool) error {
 }
 
 // Hung reports whether a sync has gone on for over a second.
-func (l *Log) Hung() bool {
+func (l *Log) Hung() bool { return l.HungFor(time.Second) }
+
+// HungFor reports whether a sync has gone on for longer than d.
+func (l *Log) HungFor(d time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.syncing > l.synced && l.err == nil && time.Since(l.syncBegan) > time.Second
+	return l.syncing > l.synced && l.err == nil && time.Since(l.syncBegan) > d
 }
 
 // SyncSoon is Sync for a caller that no edit waits for. It begins no sync sooner than
