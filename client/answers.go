@@ -75,8 +75,8 @@ func succeeded(req call, resp *http.Response, mediaType string) bool {
 		return true
 	case sessionless[resource] == nil:
 		return mediaType != "" && mediaType == streamTypes[resource]
-	case resp.StatusCode == http.StatusNoContent:
-		return req.method == http.MethodDelete && named
+	case resp.StatusCode == http.StatusNoContent: // which DeleteIndex then checks
+		return req.method == http.MethodDelete && named && resource == "indexes"
 	}
 	body, err := io.ReadAll(resp.Body)
 	resp.Body.Close()

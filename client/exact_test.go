@@ -83,7 +83,7 @@ func TestUpdateDoesNotWriteBackWhatDecodingHasChanged(t *testing.T) {
 		Serial any    `json:"serial"`
 		Name   string `json:"name"`
 	}
-	for _, stored := range []string{`{"Serial":9007199254740993}`, "{\"name\":\"pad-\xe4\"}"} {
+	for _, stored := range []string{`{"Serial":9007199254740993}`, `{"serial":0.12345678901234567890123}`, "{\"name\":\"pad-\xe4\"}"} {
 		read := `{"siblings":[{"value_base64":"` + base64.StdEncoding.EncodeToString([]byte(stored)) + `"}]}`
 		got, err := sends(read, func(depot *client.Client) error {
 			_, err := client.Update(context.Background(), depot, "k", nil, func(*part) error { return nil })

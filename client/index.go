@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 )
 
 // An IndexSpec declares an index of the documents under a prefix.
@@ -66,7 +67,17 @@ func (c *Client) DeleteIndex(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return c.do(ctx, call{method: http.MethodDelete, path: path}, nil)
+	if err := c.do(ctx, call{method: http.MethodDelete, path: path}, nil); err != nil {
+		return err
+	}
+	indexes, err := c.Indexes(ctx) // that answer is a bare 204, which a proxy could have sent
+	if slices.ContainsFunc(indexes, func(i Index) bool { return i.Name == name }) {
+		err = fmt.Errorf("%w: the delete was answered, but the index %s is still listed", ErrUnreachable, name)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return nil
 }
 
 // indexName admits nothing that a proxy could turn into another path.

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -54,7 +56,7 @@ func Read[T any](ctx context.Context, c *Client, key string, merge func(a, b T) 
 // does, starting from T's zero value if there are none, lets change edit the
 // result, and stores and returns it. A sibling that is not a T is an error,
 // never dropped. Fields that T does not declare are dropped, as by encoding/json.
-// An integer that T has rounded, as any does from 2^53, or text that was not UTF-8, is not written back: that is refused with [ErrUnseenField].
+// A number that T has rounded, as any may past 15 digits, or text that was not UTF-8, is not written back: that is refused with [ErrUnseenField].
 func Update[T any](ctx context.Context, c *Client, key string, merge func(a, b T) T, change func(*T) error) (T, error) {
 	var value T
 	_, err := c.Modify(ctx, key, func(item Item) (encoded []byte, err error) {
@@ -80,10 +82,10 @@ func Update[T any](ctx context.Context, c *Client, key string, merge func(a, b T
 	return value, err
 }
 
-// keepsRounded reports whether a stored value has an integer that is shown as another, which is then in what would be written.
+// keepsRounded reports whether a stored value has a number that is shown as another, which is then in what would be written.
 func keepsRounded(stored, shown json.RawMessage, written []byte) bool {
 	if isNumber(stored) {
-		return !bytes.ContainsAny(stored, ".eE") && hides(stored, shown) && bytes.Contains(written, shown)
+		return hides(stored, shown) && hasNumber(written, shown)
 	}
 	storedMembers, shownMembers, shownElements := members(stored), members(shown), elements(shown)
 	for name, member := range storedMembers {
@@ -101,6 +103,14 @@ func keepsRounded(stored, shown json.RawMessage, written []byte) bool {
 	}
 	return false
 }
+
+// hasNumber reports whether some text has a number's digits, other than inside a longer number.
+func hasNumber(text, number []byte) bool {
+	digits := bytes.TrimPrefix(number, []byte("-"))
+	return slices.ContainsFunc(unsignedNumber.FindAll(text, -1), func(found []byte) bool { return bytes.Equal(found, digits) })
+}
+
+var unsignedNumber = regexp.MustCompile(`\d+(\.\d+)?([eE][-+]?\d+)?`)
 
 func fold[T any](item Item, merge func(a, b T) T) (T, error) {
 	var merged T

@@ -72,3 +72,11 @@ func TestUpdateDocCopiesNoRoundedInteger(t *testing.T) {
 	wantSent(t, stored, func(d *doc) { (*d)["history"] = []any{(*d)["sim"]} }, ``, client.ErrUnseenField)
 	wantSent(t, stored, func(d *doc) { (*d)["first"] = 7 }, `{"first":7}`, nil)
 }
+
+func TestUpdateDocCopiesNoRoundedFraction(t *testing.T) {
+	const stored = `{"rate":0.12345678901234567890123,"half":0.50000000000000000001,"mass":1.50}`
+	type doc = map[string]any
+	wantSent(t, stored, func(d *doc) { (*d)["first"] = (*d)["rate"] }, ``, client.ErrUnseenField)
+	wantSent(t, stored, func(d *doc) { (*d)["first"] = []any{(*d)["half"]} }, ``, client.ErrUnseenField)
+	wantSent(t, stored, func(d *doc) { (*d)["first"] = []any{(*d)["mass"], 10.5, 0.55} }, `{"first":[1.5,10.5,0.55]}`, nil)
+}

@@ -29,6 +29,7 @@ var passingPages = []foreignPage{
 	{200, "application/json", `{"status":"maintenance","id":"7","name":"gateway"}`},
 	{200, "application/json", `null`},
 	{202, "", ""},
+	{204, "", ""},
 	{404, "text/html", "<html>No such page</html>"},
 	{404, "application/json", `{"status":404,"code":"not_found"}`},
 	{502, "text/html", "<html>Bad gateway</html>"},
@@ -71,6 +72,14 @@ func foreignAnswers(u *user) {
 			}
 		}
 	}
+	u.proxy.onReads(nil)
+	u.proxy.unused()
+	u.do(request{Call: "create_index", Index: "kept", Fields: []string{"/kept"}})
+	u.proxy.next(func(_ http.Handler, w http.ResponseWriter, _ *http.Request) { foreignPage{status: 204}.send(w) })
+	if got := u.driver(request{Call: "delete_index", Index: "kept"}).Error; got != "outcome_unknown" {
+		u.t.Errorf("delete_index met a proxy's 204: got the error %q", got)
+	}
+	u.do(request{Call: "delete_index", Index: "kept"})
 }
 
 // The member carries out every call, and the first answer to each that it accepts is replaced.

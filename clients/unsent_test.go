@@ -57,3 +57,11 @@ func TestJavaScriptNamesTheCauseOfAFailedCall(t *testing.T) {
 	run(t, ".", "cp", "testdata/causes.mjs", project)
 	run(t, project, "node", "causes.mjs", untrusted.URL, rude.URL)
 }
+
+func TestANewClientWithItsOwnFetchCanWriteAfterARefill(t *testing.T) {
+	need(t, "Node and npm", "npm", "--version")
+	t.Parallel()
+	project := installPackage(t)
+	run(t, ".", "cp", "testdata/own_fetch.mjs", project)
+	run(t, project, "node", "own_fetch.mjs")
+}

@@ -10,7 +10,7 @@ See [Client18](bugs/bug-client18-a-proxys-200.md), [Public4](bugs/bug-public4-a-
 | an answer | is a member's if |
 | --- | --- |
 | a success, or a missing record | it has `Depot-Session` |
-| a success of a resource that has no session, such as roles | its JSON has one of that resource's fields, or it is the 204 of a delete |
+| a success of a resource that has no session, such as roles | its JSON has one of that resource's fields, or it is the 204 of an index's delete, and a listing then lacks that index |
 | a backup or a salvage | it has that stream's media type. Its reader checks that it is whole |
 | a refusal | it is a problem document, with the answer's status and one of the API's codes |
 
@@ -23,5 +23,4 @@ Anything else is `unreachable`, and leaves a write in doubt. It is tried again, 
 - Taking any problem document with a code needs no list of codes. But gateways send those. A test holds the four lists to the OpenAPI document.
 - Believing a proxy's 401, 403 or 413 would spare some doubt. But a proxy can give its error page any status.
 
-**What is left.** A proxy that answers the delete of a role, issuer, schema, index or block with a bare 204 is believed, since that is all that a member sends.
-A client reports a code that is newer than itself as `unreachable`.
+**What is left.** A client reports a code that is newer than itself as `unreachable`.

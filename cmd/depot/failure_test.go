@@ -167,3 +167,10 @@ func TestAReaderOfTheFeedIsGivenItsPositionThoughTheMemberGoesDown(t *testing.T)
 		t.Errorf("it exited with %d, and said %s", code, &said)
 	}
 }
+
+func TestAProxysBare204DoesNotPassForADelete(t *testing.T) {
+	url := fakeMember(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	for _, kind := range []string{"role", "issuer", "schema", "index"} {
+		wantExit(t.Context(), t, 7, nil, kind, "delete", "crew", "--url", url, "--retry-for", "0")
+	}
+}

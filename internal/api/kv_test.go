@@ -140,6 +140,7 @@ func TestOnlyAFirstAttemptIsTakenWhileKeysMayBeForgotten(t *testing.T) {
 	repeated := d.do("PUT", "/v1/kv/k", "v", idempotencyHeader, "once", firstAttemptHeader, before)
 	repeated.refused(500, outcomeUnknown)
 	d.put("i", "v", idempotencyHeader, "newer", firstAttemptHeader, repeated.session())
+	d.put("h", "v", idempotencyHeader, "newest", firstAttemptHeader, d.do("GET", "/v1/status?session=true", "").is(200).session())
 }
 
 // removing is a member that refuses writes, as one does that has been removed.

@@ -3,12 +3,22 @@ package api
 import (
 	_ "embed"
 	"net/http"
+
+	"depotledger.example/depot/internal/replica"
 )
 
 //go:embed openapi.json
 var openAPIDocument []byte
 
 func (c *call) status() error {
+	q := c.query()
+	if wantsSession := q.flag("session"); q.err != nil {
+		return q.err
+	} else if wantsSession { // by which a client that may not read can mark its first write
+		if _, at, err := c.backend.GetMany(c.deadlines.next(), replica.Session{}, nil); err == nil {
+			c.setSession(at)
+		}
+	}
 	c.sendJSON(http.StatusOK, jsonType, c.backend.StatusDocument())
 	return nil
 }

@@ -3,11 +3,9 @@
 package console_test
 
 import (
+	"fmt"
 	"net/url"
 	"testing"
-
-	"depotledger.example/depot/internal/bugtest"
-	"depotledger.example/depot/internal/console/browsertest"
 )
 
 // searchFor returns the route of a search by some conditions.
@@ -41,15 +39,22 @@ func TestTwoConditionsOfOneKindOnAFieldAreNamed(t *testing.T) {
 	b.see(".critical", "status has “is” twice")
 }
 
-func TestASetsItemIsFoundThoughItLooksLikeANumber(t *testing.T) {
-	browsertest.NewTab(t) // which skips the test where there is no browser
-	bugtest.ExpectFailure(t, "Console7", `the search says "0 documents"`, func(t *testing.T) {
-		b, d, _ := start(t, 1)
-		d.patch("wagon/1", `{"parts":{"4471":true}}`)
-		b.open(d.console(searchFor(`[["parts","$contains","4471"]]`)))
-		b.see(".found b", "document")
-		if found := evaluate[string](b, `document.querySelector(".found b").textContent`); found != "1 document" {
-			t.Errorf("the search says %q", found)
-		}
-	})
+func TestWhatLooksLikeANumberIsSearchedForAsTextToo(t *testing.T) {
+	b, d, _ := start(t, 1)
+	d.patch("wagon/a", `{"parts":{"4471":true},"due":"2027-03-01","axles":6}`)
+	d.patch("wagon/b", `{"parts":[4471],"due":2028,"axles":8}`)
+	d.patch("wagon/c", `{"parts":[4471,"4471"],"due":"2026-12-31","axles":4}`)
+	d.patch("wagon/d", `{"due":"2027-03-01","axles":2}`)
+	for i := range 120 { // more than a page, so they are counted
+		d.patch(fmt.Sprint("wagon/", i), fmt.Sprintf(`{"parts":[%s],"km":%d}`, []string{`7`, `"7"`, `7,"7"`}[i%3], i))
+	}
+	for conditions, want := range map[string]string{
+		`[["parts","$contains","4471"]]`:               "3 documents",
+		`[["due","$gte","2027"],["axles","$gt","05"]]`: "2 documents",
+		`[["parts","$contains","7"]]`:                  "120 documents",
+		`[["km","$gte","15"]]`:                         "105 documents",
+	} {
+		b.open(d.console(searchFor(conditions)))
+		b.see(".found", want+" whose")
+	}
 }

@@ -10,6 +10,6 @@
 
 **Test.** `TestUpdateDocCopiesNoRoundedInteger`.
 
-**Cost.** That refusal. A copied fraction is still stored as the type holds it.
+**Cost.** That refusal.
 
-**What is left.** [App3b](bug-app3b-a-copied-fraction-is-rounded.md) is open.
+**Fixed later.** [App3b](bug-app3b-a-copied-fraction-is-rounded.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** [Client17b](bug-client17b-first-write-with-own-fetch.md).
+**Fixed later.** [Client17b](bug-client17b-first-write-with-own-fetch.md).

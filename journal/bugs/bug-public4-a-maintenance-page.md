@@ -12,4 +12,4 @@
 
 **Cost.** Those small answers are parsed twice.
 
-**Still open.** [Public4b](bug-public4b-a-proxys-204.md).
+**Fixed later.** [Public4b](bug-public4b-a-proxys-204.md).

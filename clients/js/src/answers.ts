@@ -33,7 +33,7 @@ export async function succeeded(method: string, path: string, response: Response
   if (response.headers.get("Depot-Session")) return response.ok || absent;
   const fields = sessionless[path.split("/")[2]];
   if (!response.ok || !fields) return false;
-  if (response.status === 204) return method === "DELETE";
+  if (response.status === 204) return method === "DELETE" && fields === sessionless.indexes; // which deleteIndex then checks
   const body = await fieldsOf(response.clone());
   return fields.some((name) => name in body);
 }

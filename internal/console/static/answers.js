@@ -29,7 +29,7 @@ export async function succeeded(method, path, response) {
   if (response.headers.get("Depot-Session")) return response.ok || absent;
   const fields = sessionless[path.split("/")[1]];
   if (!response.ok || !fields) return false;
-  if (response.status === 204) return method === "DELETE";
+  if (response.status === 204) return method === "DELETE"; // which setIndex then checks
   const body = await fieldsOf(response.clone());
   return fields.some((name) => name in body);
 }

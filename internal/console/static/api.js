@@ -137,6 +137,10 @@ export class Client {
   // setIndex declares an index, or deletes it if there is no declaration.
   async setIndex(name, declaration) {
     await this.#text(`v1/indexes/${encodeURIComponent(name)}`, { method: declaration ? "PUT" : "DELETE", body: JSON.stringify(declaration) });
+    // A delete's answer is a bare 204, which a proxy could have sent.
+    if (!declaration && (await this.call("v1/indexes")).indexes.some((index) => index.name === name)) {
+      throw new Refusal("unreachable", `The index ${name} is still there. Something else may have answered in this depot's place.`);
+    }
   }
 
   // A key goes in the query, since a browser or a proxy may tidy a path: wagon//7 would become wagon/7.

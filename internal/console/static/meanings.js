@@ -43,8 +43,7 @@ function spellings(text) {
 // readings returns the conditions that a word may stand for in one field.
 function readings(field, text) {
   const exact = isNumber(text) || text === "true" || text === "false" ? [[field, "is", text]] : [];
-  const named = isNumber(text) ? [[field, "$contains", JSON.stringify(text)]] : [];
-  return [...exact, ...["$prefix", "$contains"].flatMap((op) => spellings(text).map((s) => [field, op, s])), ...named];
+  return [...exact, ...["$prefix", "$contains"].flatMap((op) => spellings(text).map((s) => [field, op, s]))];
 }
 
 // survey returns some documents of each kind, by the first part of their keys, and whether those are all the kinds.

@@ -2,6 +2,7 @@
 // and conditions, each [field, operator, text]. Numbers stay text throughout, so that none is rounded.
 import { pathOfLabel, readDocument } from "./fields.js";
 import { compact, elements, fields, isJSON } from "./json.js";
+import { askAny } from "./union.js";
 
 export const operators = {
   is: "is",
@@ -15,32 +16,50 @@ export const operators = {
 
 export const pageItems = 50;
 
+// Each field whose conditions may mean numbers or text doubles the queries of a search.
+const numericFieldsMax = 6;
+
 export const pathOf = (field) => (field.startsWith("/") ? field : pathOfLabel(field));
 const isQuoted = (text) => text.startsWith('"') && isJSON(text);
 export const isNumber = (text) => /^-?\d/.test(text) && isJSON(text);
 const asString = (text) => (isQuoted(text) ? text : JSON.stringify(text));
+const unpadded = (text) => text.replace(/^(-?)0+(?=\d)/, "$1");
 
-// conditionOf returns one operator's JSON. "is" takes 12 for the number and for the text, and quotes mean text alone.
-function conditionOf(operator, text) {
+// conditionOf returns one operator's JSON. "is" takes 12 for the number and for the text. The others take only one of those at a time.
+function conditionOf(operator, text, numeric) {
   if (operator === "is") {
     return `"$in":[${asString(text)}${isNumber(text) || text === "true" || text === "false" ? `,${text}` : ""}]`;
   }
-  const numeric = operator !== "$prefix" && isNumber(text);
-  return `${JSON.stringify(operator)}:${numeric ? text : asString(text)}`;
+  return `${JSON.stringify(operator)}:${numeric ? unpadded(text) : asString(text)}`;
+}
+
+// readingsOf returns the JSON of one field's conditions as text and, if they can all be taken so, as numbers. Quotes mean text alone.
+function readingsOf(path, all) {
+  const twice = all.find(([, operator], i) => all.findIndex(([, other]) => other === operator) < i);
+  if (twice) throw new Error(`${twice[0]} has “${operators[twice[1]]}” twice. Drop one of those conditions.`);
+  const typed = all.filter(([, operator]) => operator !== "is");
+  const numbers = typed.length > 0 && typed.every(([, op, text]) => op !== "$prefix" && isNumber(unpadded(text)));
+  return (numbers ? [true, false] : [false]).map(
+    (numeric) => `${JSON.stringify(path)}:{${all.map(([, operator, text]) => conditionOf(operator, text, numeric))}}`,
+  );
 }
 
 // ask returns one part of a query's answer.
 export async function ask(api, { under, where }, options, signal) {
-  const byPath = Map.groupBy(where, ([field]) => pathOf(field));
-  const conditions = Array.from(byPath, ([path, all]) => {
-    const twice = all.find(([, operator], i) => all.findIndex(([, other]) => other === operator) < i);
-    if (twice) throw new Error(`${twice[0]} has “${operators[twice[1]]}” twice. Drop one of those conditions.`);
-    return `${JSON.stringify(path)}:{${all.map(([, operator, text]) => conditionOf(operator, text))}}`;
-  });
-  const rest = JSON.stringify({ prefix: under, contexts: false, ...options });
-  const text = await api.query(`{"where":{${conditions}},${rest.slice(1)}`, signal);
-  const answer = JSON.parse(text);
-  return { ...answer, items: answer.items && elements(fields(compact(text)).get("items")).map(readDocument) };
+  let readings = [[]];
+  for (const [path, all] of Map.groupBy(where, ([field]) => pathOf(field))) {
+    readings = readings.flatMap((others) => readingsOf(path, all).map((reading) => [...others, reading]));
+    if (readings.length > 2 ** numericFieldsMax) {
+      throw new Error(`A search can compare at most ${numericFieldsMax} fields with numbers. Drop a condition.`);
+    }
+  }
+  const askBy = (conditions) => async (options) => {
+    const rest = JSON.stringify({ prefix: under, contexts: false, ...options });
+    const text = await api.query(`{"where":{${conditions}},${rest.slice(1)}`, signal);
+    const answer = JSON.parse(text);
+    return { ...answer, items: answer.items && elements(fields(compact(text)).get("items")).map(readDocument) };
+  };
+  return askAny(readings.map(askBy), options);
 }
 
 export function describe({ under, where }) {

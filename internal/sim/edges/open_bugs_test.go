@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/cli/bulk"
@@ -185,24 +184,6 @@ func TestAnImportJustAfterACutDoublesNoCounter(t *testing.T) {
 			y.Heal()
 			y.settle()
 			y.at(y.a).wantCount(10)
-		})
-	})
-}
-
-func TestUpdateDocCopiesNoRoundedFraction(t *testing.T) {
-	bugtest.ExpectFailure(t, "App3b", `stock/pads is \{"first":0\.12345678901234568,`, func(t *testing.T) {
-		loneStory(t, func(y yard) {
-			const long = "0.12345678901234567890123"
-			a := y.at(y.a)
-			a.patch(stock, `{"rate":`+long+`}`, "")
-			_, err := client.UpdateDoc(a.ctx, a.Client, stock, func(doc *map[string]any) error {
-				(*doc)["first"] = (*doc)["rate"]
-				return nil
-			})
-			if !errors.Is(err, client.ErrUnseenField) {
-				y.Must(err)
-				a.wantDoc(stock, `{"first":`+long+`,"rate":`+long+`}`)
-			}
 		})
 	})
 }

@@ -44,7 +44,8 @@ def read_answer(method: str, path: str, response: http.client.HTTPResponse) -> b
         check_session_answer(method, response)
         return _body(response)
     body = _body(response)
-    if fields & _object(body).keys() or (method == "DELETE" and response.status == 204):
+    index_deleted = method == "DELETE" and response.status == 204 and path.startswith("/v1/indexes/")  # which delete_index then checks
+    if fields & _object(body).keys() or index_deleted:
         return body
     raise _foreign(response)
 

@@ -169,6 +169,11 @@ class Client(AccessCalls):
     def delete_index(self, name: str) -> None:
         """Removes an index from every replica. It needs admin rights."""
         self._transport.call("DELETE", named_path("indexes", name), parse=bytes)
+        try:  # that answer is a bare 204, which a proxy could have sent
+            if any(index.name == name for index in self.indexes()):
+                raise DepotError("unreachable", f"the delete was answered, but the index {name} is still listed")
+        except DepotError as error:
+            raise OutcomeUnknown(f"the write may have been made: {error}", "") from error
 
     # Values
 
