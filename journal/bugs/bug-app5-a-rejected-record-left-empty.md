@@ -12,4 +12,4 @@
 
 **Cost.** One more read and one validation for each batch that changes existing documents.
 
-**Still open.** [App5b](bug-app5b-interrupted-import-leaves-empty.md).
+**Fixed later.** [App5b](bug-app5b-interrupted-import-leaves-empty.md).

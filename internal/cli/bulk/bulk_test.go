@@ -509,14 +509,14 @@ func TestACounterIsSparedThoughItIsMadeAfterItsDocumentWasLookedUp(t *testing.T)
 	const bay, pads = `{"key":"k","doc":{"bay":1}}`, `{"key":"k","doc":{"pads":800}}`
 	for name, c := range map[string]struct {
 		lines   []string
-		batches int // the empty patch, and one for each line that is lacking
+		batches int // the empty patch, and one for each line that is lacking; or the first line of a new document
 		opts    Options
 		want    string
 		tally   Tally
 	}{
 		"one line":      {[]string{pads}, 2, parallel, `{"bay":1,"pads":5}`, Tally{Skipped: 1, Counters: 1}},
 		"a later line":  {[]string{`{"key":"k","doc":{"a":1}}`, pads}, 3, parallel, `{"a":1,"bay":1,"pads":5}`, Tally{Imported: 1, Skipped: 1, Counters: 1}},
-		"skip existing": {[]string{bay, `{"key":"k","doc":{"a":1}}`}, 2, Options{Parallel: 1, SkipExisting: true}, `{"pads":5}`, Tally{Skipped: 2}},
+		"skip existing": {[]string{bay, `{"key":"k","doc":{"a":1}}`}, 1, Options{Parallel: 1, SkipExisting: true}, `{"pads":5}`, Tally{Skipped: 2}},
 	} {
 		for before := 1; before <= c.batches; before++ {
 			t.Run(fmt.Sprint(name, ", before batch ", before), func(t *testing.T) {

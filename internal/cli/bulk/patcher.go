@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -32,6 +33,7 @@ type expectation struct {
 	etag     string // from the last read
 	outdated bool   // it may have been written since
 	tried    []byte // the fields that a rehearsal would have written so far
+	seed     []byte // the patch that began it, until a line has been counted for that
 }
 
 func (im *importer) newPatcher(contested map[string]bool, earlier int) *patcher {
@@ -71,27 +73,45 @@ func (p *patcher) write(ctx context.Context, lacking, empty []line) error {
 	}
 	keys := keysOf(lacking)
 	rejected := func(l line) bool { _, kept := slices.BinarySearch(keys, l.key); return !kept }
-	for _, batch := range batches(slices.DeleteFunc(seeds, func(l line) bool { return rejected(l) || string(l.value) == "{}" })) {
+	for _, batch := range batches(slices.DeleteFunc(seeds, rejected)) {
 		if err := p.writeSeeds(ctx, batch); err != nil {
 			return err
 		}
 	}
-	if err := p.writeEmpty(ctx, slices.DeleteFunc(empty, rejected)); err != nil {
-		return err
+	lacking = slices.DeleteFunc(lacking, p.wasSeed)
+	for _, batch := range batches(slices.DeleteFunc(empty, rejected)) {
+		if err := p.writeEmpty(ctx, batch); err != nil {
+			return err
+		}
 	}
 	return p.writeLines(ctx, lacking)
 }
 
-func (p *patcher) writeEmpty(ctx context.Context, empty []line) error {
-	for _, batch := range batches(empty) {
-		results, err := p.im.depot.Batch(ctx, puts(batch))
-		if err != nil {
-			return err
-		}
-		for i, l := range batch {
-			p.contexts[l.key], p.of(l.key).outdated = results[i].Context, true
-			p.of(l.key).facts.merge(factsIn(l.value))
-		}
+// wasSeed reports whether a line has been written as its document's first patch, and if so counts it.
+func (p *patcher) wasSeed(l line) bool {
+	e := p.of(l.key)
+	if !bytes.Equal(e.seed, l.value) {
+		return false
+	}
+	e.seed = nil
+	p.im.add(Tally{Imported: 1})
+	return true
+}
+
+// writeEmpty makes no document, since the import may stop there. The lines of one that has been deleted meanwhile are planned again.
+func (p *patcher) writeEmpty(ctx context.Context, batch []line) error {
+	ops := puts(batch)
+	for i := range ops {
+		ops[i], p.of(ops[i].Key).outdated = ops[i].IfMatch("*"), true
+	}
+	results, err := p.im.depot.Batch(ctx, ops)
+	for i, result := range results {
+		p.contexts[batch[i].key] = result.Context
+	}
+	if half := len(batch) / 2; !unmet(err) {
+		return err
+	} else if half > 0 {
+		return cmp.Or(p.writeEmpty(ctx, batch[:half]), p.writeEmpty(ctx, batch[half:]))
 	}
 	return nil
 }
@@ -182,7 +202,7 @@ func (p *patcher) review(ctx context.Context, batch []line) (sound, upset []line
 // Only the line's own fields matter, unless any edit is a reason to skip it.
 func (p *patcher) holds(l line, doc client.Document) bool {
 	if p.contexts[l.key] == "" {
-		return !doc.Exists()
+		return !doc.Exists() && len(p.of(l.key).facts) == 0
 	} else if !doc.Exists() {
 		return false
 	}

@@ -143,27 +143,27 @@ func (p *patcher) chooseSeeds(ctx context.Context, lacking []line) (rest, seeds 
 		byKey[l.key] = append(byKey[l.key], l)
 	}
 	keys := slices.DeleteFunc(keysOf(lacking), func(key string) bool { return len(byKey[key]) == 1 || len(p.of(key).facts) > 0 })
-	var choices []client.Candidate // for each key: the empty document, all its lines together, and then each alone
+	var choices []client.Candidate // for each key: each line alone, and then all together
 	for _, key := range keys {
 		var together json.RawMessage
-		var alone []client.Candidate
 		for _, l := range byKey[key] {
-			together, alone = overlay(together, l.value), append(alone, client.Candidate{Key: key, Doc: json.RawMessage(l.value)})
+			together, choices = overlay(together, l.value), append(choices, client.Candidate{Key: key, Doc: json.RawMessage(l.value)})
 		}
-		choices = append(choices, client.Candidate{Key: key, Doc: json.RawMessage("{}")}, client.Candidate{Key: key, Doc: together})
-		choices = append(choices, alone...)
+		choices = append(choices, client.Candidate{Key: key, Doc: together})
 	}
 	refusals, err := p.im.validate(ctx, choices)
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, key := range keys {
-		n := 2 + len(byKey[key])
-		if i := slices.Index(refusals[:n], nil); i >= 0 {
+		n := 1 + len(byKey[key])
+		if i := slices.Index(refusals[:n], nil); i >= 0 && i < len(byKey[key]) {
+			seeds = append(seeds, byKey[key][i])
+		} else if i >= 0 {
 			seeds = append(seeds, line{key: key, value: choices[i].Doc.(json.RawMessage), isDoc: true})
 		} else {
 			for i, l := range byKey[key] {
-				err = cmp.Or(err, p.im.rejectRefused(l, refusals[2+i]))
+				err = cmp.Or(err, p.im.rejectRefused(l, refusals[i]))
 			}
 			delete(byKey, key)
 		}
@@ -173,6 +173,7 @@ func (p *patcher) chooseSeeds(ctx context.Context, lacking []line) (rest, seeds 
 }
 
 // writeSeeds leaves alone a document that a crew has made meanwhile. The review of its lines then plans them again.
+// A line that is too large is left to be refused as any other is.
 func (p *patcher) writeSeeds(ctx context.Context, seeds []line) error {
 	for i := range seeds {
 		seeds[i].ifAbsent = true
@@ -181,8 +182,9 @@ func (p *patcher) writeSeeds(ctx context.Context, seeds []line) error {
 	case err == nil:
 		for _, seed := range seeds {
 			p.of(seed.key).facts.merge(factsIn(seed.value))
+			p.of(seed.key).seed = seed.value
 		}
-	case !unmet(err):
+	case !unmet(err) && (!errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrOutcomeUnknown)):
 		return err
 	case len(seeds) > 1:
 		return cmp.Or(p.writeSeeds(ctx, seeds[:len(seeds)/2]), p.writeSeeds(ctx, seeds[len(seeds)/2:]))
