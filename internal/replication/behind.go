@@ -3,7 +3,10 @@ package replication
 import (
 	"time"
 
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/nodestate"
+	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/replication/wire"
 )
 
 // levelSavedEvery is how exactly the disk says when this member was last level.
@@ -47,4 +50,21 @@ func lastLevel(opts Options) time.Time {
 		since = opts.Retention
 	}
 	return time.Now().Add(-since)
+}
+
+// queueLateness tells the peer of any change to this member's lateness. It needs the writer's turn.
+func (w *writer) queueLateness() {
+	if late := w.g.lateness.Load(); late != nil && *late != w.toldLateness {
+		wire.QueueNotice(w.conn, wire.NoticeLateness, late.Append(nil))
+		w.toldLateness = *late
+	}
+}
+
+func (l *link) hearLateness(body []byte) error {
+	r := codec.NewReader(body)
+	late := protocol.ReadLateness(r)
+	if err := r.Done(); err != nil {
+		return err
+	}
+	return l.do(func() { l.g.core.HearLateness(l.conn.Peer, late) })
 }

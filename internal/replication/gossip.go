@@ -98,8 +98,9 @@ type Gossip struct {
 	custody    custody
 	lag        atomic.Int64 // the worst in this round, in milliseconds
 	ready      atomic.Bool
-	levelUntil atomic.Int64  // after began, by the last look: see Behind
-	adopted    atomic.Uint64 // the generation of its peers, while it is being refilled
+	levelUntil atomic.Int64                      // after began, by the last look: see Behind
+	lateness   atomic.Pointer[protocol.Lateness] // as of the last round
+	adopted    atomic.Uint64                     // the generation of its peers, while it is being refilled
 	canvassing signal.Mutex
 	acked      signal.Broadcast
 

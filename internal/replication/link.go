@@ -163,6 +163,8 @@ func (l *link) hearNotice(notice byte, body []byte) error {
 	switch notice {
 	case wire.NoticeFloor:
 		return l.hearFloor(body)
+	case wire.NoticeLateness:
+		return l.hearLateness(body)
 	case wire.NoticeTime:
 		return l.hearTime(body)
 	case wire.NoticePolicyOffer, wire.NoticePolicyQuestion, wire.NoticePolicyNews:

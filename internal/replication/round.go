@@ -146,6 +146,7 @@ func (g *Gossip) round(spare float64) error {
 		g.countDoubt()
 		g.judgeDisk(rostered)
 		g.judgeLevel()
+		g.lateness.Store(new(g.core.Lateness()))
 	})
 	return g.Replica.RaiseWatermark(g.ctx, g.rounds.raised) // which only this goroutine's Step sets
 }

@@ -30,6 +30,7 @@ type writer struct {
 	forks          fork.Watch
 	live           *stream.Live
 	toldSightings  map[causal.MemberID]stability.Sighting
+	toldLateness   protocol.Lateness
 	toldFloor      causal.Clock
 	toldTime       bool
 	toldPolicy     causal.Clock
@@ -117,6 +118,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		w.turn.Lock()
 		w.queueTime()
 		w.queueFloor()
+		w.queueLateness()
 		if m.Summary != nil { // first, so that no summary from another branch is heard
 			if heads := w.forks.Tell(w.g.Replica, m.Summary.Clock); heads != nil {
 				w.conn.Queue(wire.KindHeads, heads)

@@ -25,7 +25,7 @@ func (c *Core) CaughtUpAt(now time.Time, age time.Duration) (at time.Time, recen
 	if c.members <= 1 {
 		return now, true
 	}
-	if at = c.majorityHeardAt(); now.Sub(at) > age {
+	if at = c.majoritySentAt(latenessHops, func(l *link) time.Time { return l.heardAt }); now.Sub(at) > age {
 		c.absence = &absence{endedAt: now}
 		for _, l := range c.links {
 			l.missed = nil
@@ -41,22 +41,36 @@ func (c *Core) CaughtUpAt(now time.Time, age time.Duration) (at time.Time, recen
 	return at, c.absence == nil && c.Phase() == Live && !c.repair.running() && now.Sub(at) <= age
 }
 
-// majorityHeardAt returns the latest time since which the links that lead to a majority have all sent a message that has arrived.
-func (c *Core) majorityHeardAt() time.Time {
-	behind := map[causal.MemberID]int{}
+// majoritySentAt returns the latest time since which a majority have all sent a message that has arrived, given when each link
+// last brought one. The members beyond a neighbour are taken to be as late as it has said, over so many hops.
+func (c *Core) majoritySentAt(hops int, heardAt func(*link) time.Time) time.Time {
+	direct, beyond := map[causal.MemberID]int{}, map[causal.MemberID]int{}
 	for member := range c.routes.Reachable {
-		if route, _ := c.routes.To(member); member != c.Self {
-			behind[route.Via]++
+		if route, _ := c.routes.To(member); member != c.Self && member == route.Via {
+			direct[route.Via]++
+		} else if member != c.Self {
+			beyond[route.Via]++
 		}
 	}
-	sentAt := func(l *link) time.Time { return l.heardAt.Add(-l.delay.latest) }
-	inTouch := 1
-	for _, l := range slices.SortedFunc(slices.Values(c.links), func(a, b *link) int { return sentAt(b).Compare(sentAt(a)) }) {
-		if l.quiet {
-			continue
+	type group struct {
+		members int
+		sentAt  time.Time
+	}
+	var groups []group
+	for _, l := range c.links {
+		sentAt, late := heardAt(l).Add(-l.delay.latest), time.Duration(0)
+		if hops > 0 {
+			late = l.lateness[hops-1]
 		}
-		if inTouch += behind[l.peer]; 2*inTouch > c.members {
-			return sentAt(l)
+		if !l.quiet {
+			groups = append(groups, group{direct[l.peer], sentAt}, group{beyond[l.peer], sentAt.Add(-late)})
+		}
+	}
+	slices.SortFunc(groups, func(a, b group) int { return b.sentAt.Compare(a.sentAt) })
+	inTouch := 1
+	for _, g := range groups {
+		if inTouch += g.members; 2*inTouch > c.members {
+			return g.sentAt
 		}
 	}
 	return time.Time{}

@@ -21,6 +21,7 @@ type link struct {
 	level            causal.Clock // what a joining member must hold to be level with it
 	missed           causal.Clock // and what a returning one must, which may never have lost every link
 	lag              lag
+	lateness         Lateness
 	heardAt          time.Time // its last message
 	sparedAt         time.Time // when it asked that its line be spared
 

@@ -17,6 +17,9 @@ const (
 // NoticeTime has the sender's wall clock, in Unix milliseconds.
 const NoticeTime byte = 13
 
+// NoticeLateness has the sender's protocol.Lateness, whenever that changes. It is zero until then.
+const NoticeLateness byte = 30
+
 // QueueNotice queues a notice on a link.
 func QueueNotice(conn *transport.Conn, notice byte, body []byte) {
 	conn.Queue(KindPing, []byte{notice}, body)

@@ -108,3 +108,53 @@ func TestAnExpiredMemberIsToldByOneThatJoinedMeanwhile(t *testing.T) {
 		c.Await("its resync", sim.ConvergeRounds/2, func() bool { return away.Status().FullResyncs > 0 })
 	})
 }
+
+func TestMembersBeyondANeighboursSlowLinesSayHowFarTheyAreBehind(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 7}, func(c *sim.Cluster) {
+		const perRound = 100
+		rest, selby, hull, goole := c.Members[:4], c.Members[4], c.Members[5], c.Members[6]
+		settle(c)
+		c.Net.Cut(selby, goole)
+		for _, m := range rest {
+			c.Net.Cut(m, hull)
+			c.Net.Cut(m, goole)
+		}
+		anyBehind := func() bool {
+			return slices.ContainsFunc(c.Members, func(m *sim.Member) bool { _, behind := m.Node().Behind(); return behind })
+		}
+		c.Rounds(20)
+		check(c, !anyBehind(), "a member is behind while the lines are fast")
+		for _, m := range rest {
+			c.Net.Shape(m, selby, sim.Delay, perRound*valueBytes/8)
+		}
+		var writtenAt []time.Time
+		checked := 0
+		for round, lacked := 0, 0; round < 60; round++ {
+			for i, m := range rest {
+				fill(m, (round*len(rest)+i)*perRound, perRound)
+			}
+			writtenAt = append(writtenAt, time.Now())
+			for lacked < round && goole.Get(key(lacked*len(rest)*perRound)).Exists() {
+				lacked++
+			}
+			if round-lacked >= 20 {
+				for _, m := range []*sim.Member{hull, goole} {
+					saysBehindSince(c, m, writtenAt[lacked])
+				}
+				checked++
+			}
+			for _, m := range rest {
+				_, behind := m.Node().Behind()
+				check(c, !behind, "%s, of the majority, says that it is behind", m)
+			}
+			c.Rounds(1)
+		}
+		check(c, checked > 20, "they were behind for only %d rounds", checked)
+		for _, m := range rest {
+			c.Net.Shape(m, selby, sim.Delay, 0)
+		}
+		c.Net.Unclog()
+		c.Await("all to be caught up", 10*sim.ConvergeRounds, func() bool { return c.Level() && !anyBehind() })
+	})
+}
