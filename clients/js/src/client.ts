@@ -1,5 +1,5 @@
 import { AccessCalls } from "./access.js";
-import { DepotError, type OutcomeUnknown } from "./errors.js";
+import { DepotError, OutcomeUnknown } from "./errors.js";
 import { understood } from "./options.js";
 import { addGroups, checkWhere, type Group, type Index, type IndexSpec, namedPath, type QueryOptions, type Selection } from "./queries.js";
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
@@ -169,6 +169,14 @@ export class Client extends AccessCalls {
   /** Removes an index from every replica. It needs admin rights. */
   async deleteIndex(name: string, options?: ReadOptions): Promise<void> {
     await this.#transport.call({ method: "DELETE", path: namedPath("indexes", name), signal: options?.signal, noContent: true });
+    // That answer is a bare 204, which a proxy could have sent.
+    try {
+      if ((await this.indexes(options)).some((index) => index.name === name)) {
+        throw new DepotError("unreachable", `the delete was answered, but the index ${name} is still listed`);
+      }
+    } catch (error) {
+      throw new OutcomeUnknown(error, "");
+    }
   }
 
   /** Reads a key. One with no value is not an error: it has no siblings. */

@@ -108,6 +108,9 @@ function randomKey(): string {
   return Array.from(crypto.getRandomValues(new Uint32Array(4)), (n) => n.toString(36)).join("-");
 }
 
+/** How long a first write waits for a session. */
+const sessionWaitMs = 5_000;
+
 type SystemError = Error & { code?: string };
 
 /** Returns an error and its causes. Node's fetch says only "fetch failed", and keeps the reason in those. */
@@ -174,15 +177,16 @@ export class Transport {
   async call(call: Call): Promise<{ data: any; text: string; headers: Headers }> {
     const key = call.method === "GET" || [readPath, queryPath, validatePath].includes(call.path) ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
     const drawn = key && !call.headers?.["Idempotency-Key"];
-    // A browser may send a request again by itself, so this can say only that the key is newer than the session.
-    // Node's own fetch repeats nothing, so there a client that has no session yet can give its word.
-    const first = this.session || (inBrowser() || this.#options.fetch ? undefined : "true");
-    const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? first : undefined };
+    const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? this.#firstAttempt() : undefined };
     call = { ...call, headers };
     call.signal?.throwIfAborted();
     const heldMs = Math.max(call.heldMs ?? 0, 0);
     const left = countdown(heldMs + this.retryForMs);
     for (let failures = 0, inDoubt = false, hidden = false, renewed = false; ; failures++) {
+      if (drawn && !inDoubt && !hidden && !headers["Idempotency-First-Attempt"]) {
+        await this.#askForSession(call.signal);
+        headers["Idempotency-First-Attempt"] = this.#firstAttempt();
+      }
       try {
         return await this.#attempt(call, heldMs + Math.min(this.#options.timeoutMs ?? 30_000, key ? writeMaxMs(inDoubt || hidden) : Infinity));
       } catch (thrown) {
@@ -202,6 +206,21 @@ export class Transport {
         throw error;
       }
     }
+  }
+
+  /**
+   * Returns what can be said of a new key. A browser may send a request again by itself, so that is only that the key is
+   * newer than the session. Node's own fetch repeats nothing, so there a client that has no session yet can give its word.
+   */
+  #firstAttempt(): string | undefined {
+    return this.session || (inBrowser() || this.#options.fetch ? undefined : "true");
+  }
+
+  /** If this fails, the write goes unmarked. Its own answer then says what is wrong, if anything is. */
+  async #askForSession(signal?: AbortSignal): Promise<void> {
+    const timeoutMs = Math.min(this.#options.timeoutMs ?? Infinity, sessionWaitMs);
+    await this.#attempt({ method: "GET", path: "/v1/status?session=true", signal }, timeoutMs).catch(() => {});
+    signal?.throwIfAborted();
   }
 
   /** Makes one attempt. A timer stands still while a tablet sleeps, so it would let a connection that is made after that carry the write. */
