@@ -6,7 +6,8 @@ const now = Date.now;
 // The attempts before that one fail as given.
 async function sleepAfter(what, ...failures) {
   Date.now = now;
-  async function fetch(_, { signal }) {
+  async function fetch(_, { method, signal }) {
+    if (method === "GET") return Response.json({}, { headers: { "Depot-Session": "s" } });
     if (failures.length > 0) return failures.shift()();
     Date.now = () => now() + 1_200_000;
     await new Promise((wake) => setTimeout(wake, 500));

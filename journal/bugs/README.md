@@ -57,10 +57,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [App13: An edge's removal of its own value was undone by a lost disk](bug-app13-own-value-taken-for-hearsay.md) | 2027-01-09 | Fixed |
 | [App2: A Go update that changed nothing brought a deleted document back](bug-app2-an-empty-update-wrote.md) | 2027-01-09 | Fixed |
 | [App3: Go's UpdateDoc stored a copied integer rounded](bug-app3-a-copied-integer-was-rounded.md) | 2027-01-09 | Fixed |
-| [App3b: Go's UpdateDoc stores a copied fraction rounded](bug-app3b-a-copied-fraction-is-rounded.md) | 2027-01-09 | Open |
+| [App3b: Go's UpdateDoc stores a copied fraction rounded](bug-app3b-a-copied-fraction-is-rounded.md) | 2027-01-09 | Fixed |
 | [App4: import --skip-existing brought back values that crews had removed](bug-app4-skip-existing-reopened-conflicts.md) | 2027-01-09 | Fixed |
 | [App5: A rejected record was left as an empty document](bug-app5-a-rejected-record-left-empty.md) | 2027-01-09 | Fixed |
-| [App5b: An interrupted import leaves an empty document](bug-app5b-interrupted-import-leaves-empty.md) | 2027-01-09 | Open |
+| [App5b: An interrupted import leaves an empty document](bug-app5b-interrupted-import-leaves-empty.md) | 2027-01-09 | Fixed |
 | [App6: The archive did not find a part whose entry was in conflict](bug-app6-the-archive-and-conflicts.md) | 2027-01-09 | Fixed |
 | [App7: A JavaScript scan that was given a prefix as text listed everything](bug-app7-a-prefix-given-as-text.md) | 2027-01-09 | Fixed |
 | [App8: An export over a slow link never finished](bug-app8-an-export-over-a-slow-link.md) | 2027-01-09 | Fixed |
@@ -98,7 +98,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Client15: Go's UpdateDoc swapped a zero and a null in an array](bug-client15-a-zero-and-a-null-swapped.md) | 2027-01-09 | Fixed |
 | [Client16: One full document stopped every export](bug-client16-a-full-document-stopped-export.md) | 2027-01-09 | Fixed |
 | [Client17: A new Node client could not write for minutes after a refill](bug-client17-a-first-write-after-a-new-disk.md) | 2027-01-09 | Fixed |
-| [Client17b: A new client in a browser, or with its own fetch, cannot write first after a refill](bug-client17b-first-write-with-own-fetch.md) | 2027-01-09 | Open |
+| [Client17b: A new client in a browser, or with its own fetch, cannot write first after a refill](bug-client17b-first-write-with-own-fetch.md) | 2027-01-09 | Fixed |
 | [Client18: A proxy's 200 passed for the member's answer](bug-client18-a-proxys-200.md) | 2027-01-09 | Fixed |
 | [Client19: Setting a field in conflict to null was ignored](bug-client19-null-over-a-conflict.md) | 2027-01-09 | Fixed |
 | [Client2: An import replaced a $max reading](bug-client2-import-replaced-a-reading.md) | 2027-01-09 | Fixed |
@@ -156,7 +156,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Console4: A double click discarded two drafts](bug-console4-double-click-discards-two.md) | 2027-01-09 | Fixed |
 | [Console5: Find took every word for a prefix while watching](bug-console5-find-while-watching.md) | 2027-01-09 | Fixed |
 | [Console6: Apply did not search again](bug-console6-apply-again.md) | 2027-01-09 | Fixed |
-| [Console7: A search guesses between a number and text](bug-console7-number-or-text.md) | 2027-01-09 | Open |
+| [Console7: A search guesses between a number and text](bug-console7-number-or-text.md) | 2027-01-09 | Fixed |
 | [Console8: Two conditions of one kind gave a raw error](bug-console8-two-conditions-of-a-kind.md) | 2027-01-09 | Fixed |
 | [Console9: A save after another's delete said only that it was saved](bug-console9-save-after-a-delete.md) | 2027-01-09 | Fixed |
 | [Core1: A scan's context removed a write that it had not seen](bug-core1-scan-across-a-baseline.md) | 2027-01-09 | Fixed |
@@ -424,7 +424,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Member1: A forced removal also removed the replacement of the same name](bug-member1-forced-removal-of-a-replacement.md) | 2027-01-09 | Fixed |
 | [Member2: A removed member's calls tripled a restart's wait](bug-member2-refused-calls-prolong-a-start.md) | 2027-01-09 | Fixed |
 | [Member2b: A removed member's slow calls prolong a restart's wait](bug-member2b-slow-refused-calls-prolong-a-start.md) | 2027-01-09 | Open |
-| [Member3: No `Depot-Behind` beyond a neighbour's slow line](bug-member3-behind-a-neighbours-slow-line.md) | 2027-01-09 | Open |
+| [Member3: No `Depot-Behind` beyond a neighbour's slow line](bug-member3-behind-a-neighbours-slow-line.md) | 2027-01-09 | Fixed |
 | [Member4: A forced removal was noted in another cluster's folder](bug-member4-ban-in-another-cluster.md) | 2027-01-09 | Fixed |
 | [Member5: Forced removals that ran at once corrupted identities](bug-member5-removals-at-once.md) | 2027-01-09 | Fixed |
 | [Member6: Contexts were refused during a rolling upgrade](bug-member6-contexts-in-a-rolling-upgrade.md) | 2027-01-09 | Fixed |
@@ -513,7 +513,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Public2: A large edge behind nginx never compared again](bug-public2-hashes-over-a-proxys-limit.md) | 2027-01-09 | Fixed |
 | [Public3: A former parent's fast clock hid an edge's unsent writes](bug-public3-fast-clock-hides-an-edge.md) | 2027-01-09 | Fixed |
 | [Public4: A maintenance page passed for a revocation](bug-public4-a-maintenance-page.md) | 2027-01-09 | Fixed |
-| [Public4b: A proxy's bare 204 passes for an administrator's delete](bug-public4b-a-proxys-204.md) | 2027-01-09 | Open |
+| [Public4b: A proxy's bare 204 passes for an administrator's delete](bug-public4b-a-proxys-204.md) | 2027-01-09 | Fixed |
 | [Public5: A good key was left out for its unused certificate](bug-public5-key-with-odd-certificate.md) | 2027-01-09 | Fixed |
 | [Public6: The guide's nginx refused long tokens and contexts](bug-public6-long-headers-behind-nginx.md) | 2027-01-09 | Fixed |
 | [Public7: Behind two of the guide's nginx, streams were held back](bug-public7-two-nginx-held-streams-back.md) | 2027-01-09 | Fixed |

@@ -40,7 +40,7 @@ class InDoubt(DepotError):
 def read_answer(method: str, path: str, response: http.client.HTTPResponse) -> bytes:
     """Returns the body of a replica's success, or raises as :func:`check_session_answer` does."""
     fields = _SESSIONLESS.get(path.split("/")[2])
-    if not fields or response.status // 100 != 2:
+    if not fields or response.status // 100 != 2 or response.headers.get("Depot-Session"):
         check_session_answer(method, response)
         return _body(response)
     body = _body(response)
