@@ -622,7 +622,7 @@ func hidesWhatLostWritesHadReplaced(y *yard) {
 func TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp(t *testing.T) {
 	t.Parallel()
 	y, tab, exists := tabletInDoubt(t)
-	tab.run(`await tablet.unblock({ remake: true })`)
+	tab.run(`await tablet.unblock({ remake: true }); await tablet.flush().catch(({ code }) => same(code, "set_aside")); same(` + asideButHeard + `, [])`)
 	y.wantEverywhere(tab, "wagon/unheard", `{"fault":"doors"}`)
 	y.want("the document whose receipt the tablet had", exists("heard"), false)
 }
@@ -636,23 +636,17 @@ func TestATabletSetsAsideItsWriteInDoubtAndSendsTheNext(t *testing.T) {
 		await tablet.setAside();
 		await refused("set_aside", tablet.flush());
 		same(await stated("pending"), 0);
-		same(await tablet.savesSetAside(), [inDoubt]);
+		same(` + asideButHeard + `, [inDoubt]);
 		await refused("outcome_unknown", tablet.patch(P + "wagon/unheard", { fault: "doors" }, "", { idempotencyKey: "job 1" }));`)
 	y.wantEverywhere(tab, "wagon/unheard", `{"axle":2}`)
 }
 
+// asideButHeard leaves out a save that is rightly kept if the damaged range takes in its key.
+const asideButHeard = `(await tablet.savesSetAside()).filter(({ ops }) => ops[0].key !== P + "wagon/heard")`
+
 // tabletInDoubt leaves a tablet with one write in doubt, of wagon/unheard, which was made and then deleted.
 func tabletInDoubt(t *testing.T) (*yard, *tab, func(wagon string) bool) {
-	y := newYard(t, newTabletStage(t), "doubt")
-	leeds := y.Members()[1]
-	y.york.Flags = append(y.york.Flags, "--keep-changes", "0s")
-	must(t, y.york.Restart(t.Context()))
-	y.fill(2000, func(int) string { return fmt.Sprintf(`{"n":%q}`, rand.Text()) }) // these part the receipts from the story's keys
-	y.converge()
-	y.toLeeds.setUp(false)
-	tab := y.openTab()
-	tab.run(`await tablet.ready()`)
-
+	y, tab := tabletBeforeAGiveUp(t)
 	y.Network.Isolate(shaper.Reset, 0) // so that both writes stay in the outbox
 	tab.run(`await tablet.patch(P + "wagon/heard", { fault: "brakes" }); await tablet.flush()`)
 	y.toYork.loseAnswers(true)
@@ -672,6 +666,35 @@ func tabletInDoubt(t *testing.T) (*yard, *tab, func(wagon string) bool) {
 		_, err = y.atYork.DeleteDoc(t.Context(), doc.Key, doc.Context)
 		must(t, err)
 	}
+	y.giveUp(tab, `"made":`)
+
+	y.setOnline(true)
+	tab.run(`
+		await eventually(() => doc("wagon/heard"), null); // its view is now of the new generation
+		await eventually(async () => [await stated("pending"), /is in doubt/.test(await stated("waiting"))], [1, true]);
+		same([await stated("kept"), await doc("wagon/unheard")], [1, { fault: "doors" }]);
+		await tablet.patch(P + "wagon/later", { fault: "axle" });`)
+	y.await("a later write, which does not wait", func() bool { return exists("later") })
+	tab.run(`await tablet.unblock()`)
+	y.want("the deleted documents", []bool{exists("heard"), exists("unheard")}, []bool{false, false})
+	return y, tab, exists
+}
+
+func tabletBeforeAGiveUp(t *testing.T) (*yard, *tab) {
+	y := newYard(t, newTabletStage(t), "doubt")
+	y.york.Flags = append(y.york.Flags, "--keep-changes", "0s")
+	must(t, y.york.Restart(t.Context()))
+	y.fill(2000, func(int) string { return fmt.Sprintf(`{"n":%q}`, rand.Text()) }) // these part the receipts from the story's keys
+	y.converge()
+	y.toLeeds.setUp(false)
+	tab := y.openTab()
+	tab.run(`await tablet.ready()`)
+	return y, tab
+}
+
+// giveUp heals the members' link, and has them give up the blocks that hold some texts.
+func (y *yard) giveUp(tab *tab, texts ...string) {
+	t, leeds := y.t, y.Members()[1]
 	logHasReceipts := func() bool {
 		segments, err := filepath.Glob(filepath.Join(y.york.DataDir(), "log", "*", "*.log"))
 		must(t, err)
@@ -693,22 +716,14 @@ func tabletInDoubt(t *testing.T) (*yard, *tab, func(wagon string) bool) {
 	for _, path := range tables {
 		table, err := os.ReadFile(path)
 		must(t, err)
-		must(t, os.WriteFile(path, bytes.ReplaceAll(table, []byte(`"made":`), []byte(`"lost":`)), 0o600))
+		for _, text := range texts {
+			table = bytes.ReplaceAll(table, []byte(text), bytes.ToUpper([]byte(text)))
+		}
+		must(t, os.WriteFile(path, table, 0o600))
 	}
 	_, err = y.Depot(t.Context(), "damage", "give-up", "--dir", y.york.Dir, "--data-loss")
 	must(t, err)
 	must(t, y.Start(t.Context()))
 	y.atYork.SetSession("")
 	y.converge()
-
-	y.setOnline(true)
-	tab.run(`
-		await eventually(() => doc("wagon/heard"), null); // its view is now of the new generation
-		await eventually(async () => [await stated("pending"), /is in doubt/.test(await stated("waiting"))], [1, true]);
-		same([await stated("kept"), await doc("wagon/unheard")], [1, { fault: "doors" }]);
-		await tablet.patch(P + "wagon/later", { fault: "axle" });`)
-	y.await("a later write, which does not wait", func() bool { return exists("later") })
-	tab.run(`await tablet.unblock()`)
-	y.want("the deleted documents", []bool{exists("heard"), exists("unheard")}, []bool{false, false})
-	return y, tab, exists
 }

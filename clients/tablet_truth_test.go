@@ -3,10 +3,14 @@
 package clients_test
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
+	"io"
+	"net/http"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/lab/shaper"
 )
 
@@ -22,6 +26,7 @@ func TestATabletTellsTheTruth(t *testing.T) {
 		{"clock", keepsItsKeysWhenItsClockIsPutRight}, {"renamed", takesAnotherEdgesToken}, {"narrowed", sendsUnderItsOldToken},
 		{"lanes", keepsWaitingSavesApart}, {"etag", tagsWhatItShows}, {"watch", resetsWatchesWithItsPrefixes},
 		{"shed", shedsAFullOutbox(`"photo"`)}, {"shed-all", shedsAFullOutbox(`n`)}, {"authors", confirmsNoOtherAuthorsSave},
+		{"unproven", goesOnWithNoTokenOfItsFormerEdge},
 	} {
 		t.Run(story.name, func(t *testing.T) { story.tell(newYard(t, s, story.name)) })
 	}
@@ -128,6 +133,31 @@ func takesAnotherEdgesToken(y *yard) {
 	tab.run(`await eventually(() => stated("kept"), 0)`)
 }
 
+// The radio takes the former token out of each pull, as a member ignores one whose key has been rotated away.
+func goesOnWithNoTokenOfItsFormerEdge(y *yard) {
+	y.toLeeds.setUp(false)
+	tab := y.openTab()
+	y.Network.Isolate(shaper.Reset, 0) // so that the tablet keeps what it has sent
+	defer y.Network.Heal()
+	tab.run(`await tablet.patch(P + "stock", { n: inc(1) }); await tablet.flush()`)
+	y.toYork.faults.Store(wire.PullPath, fault(func(member http.Handler, w http.ResponseWriter, r *http.Request) {
+		data, _ := wire.Inflate(bufio.NewReader(r.Body), func(int) error { return nil })
+		pull, _ := wire.ParsePull(data)
+		pull.FormerTokens = nil
+		data = wire.Deflate(pull.Encode())
+		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(data)), int64(len(data))
+		member.ServeHTTP(w, r)
+	}))
+	other := *y
+	other.name = "successor"
+	tab.run(fmt.Sprintf(`
+		await tablet.configure({ token: %q, prefixes: [P, "wider/"] });
+		await tablet.ready(); // which takes a comparison
+		await tablet.patch(P + "stock", { n: inc(10) });
+		await tablet.flush();
+		same([await doc("stock"), await stated("kept")], [{ n: 11 }, 2]);`, other.addEdge(y.name+"/", "wider/").Token))
+}
+
 // narrowed leaves an offline tablet with saves behind one that its new token does not allow.
 func narrowed(y *yard) *tab {
 	tab := y.offlineTab()
@@ -211,22 +241,74 @@ func shedsAFullOutbox(key string) func(*yard) {
 	}
 }
 
+func TestARepeatedSaveIsMadeOnceThoughTheTabletIsFilledAgainAcrossACut(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "van")
+	y.toLeeds.setUp(false)
+	tab := y.openTab()
+	tab.run(`await tablet.ready()`)
+	y.Network.Isolate(shaper.Reset, 0)
+	tab.run(`await ` + drawPads + `; await tablet.flush()`)
+	y.setOnline(false)
+	y.evict()
+	tab.run(`await refused("evicted", tablet.flush())`)
+	y.toLeeds.setUp(true)
+	tab.run(`
+		await eventually(async () => await stated("ready") || /may have had/.test((await stated("error"))?.message));
+		same(await stated("ready"), false);`)
+	y.Network.Heal() // the tablet still reaches only Leeds
+	tab.run(`await tablet.ready(); await ` + drawPads + `; await tablet.flush()`)
+	y.converge()
+	stock, err := y.leeds.GetDoc(t.Context(), "van/a/stock")
+	must(t, err)
+	y.want("the stock", stock.Doc, raw(`{"pads":-4}`))
+}
+
 func TestAnEvictedTabletKnowsTheKeysOfItsFormerEdge(t *testing.T) {
 	t.Parallel()
-	need(t, "Node and npm", "npm", "--version")
-	bugtest.ExpectFailure(t, "User7", `Error: got -8, want -4`, func(t *testing.T) {
-		y := newYard(t, newTabletStage(t), "former")
-		tab := y.openTab()
-		tab.run(`await ` + drawPads + `; await tablet.flush()`)
-		y.converge()
-		other := *y
-		other.name = "another"
-		tab.run(fmt.Sprintf(`await tablet.configure({ token: %q })`, other.addEdge("former/").Token))
-		y.evict()
-		tab.run(`
-			await refused("evicted", tablet.flush());
-			await tablet.ready();
-			await ` + drawPads + `;
-			same((await doc("a/stock")).pads, -4);`)
-	})
+	y := newYard(t, newTabletStage(t), "former")
+	tab := y.openTab()
+	tab.run(`await ` + drawPads + `; await tablet.flush()`)
+	y.converge()
+	other := *y
+	other.name = "another"
+	tab.run(fmt.Sprintf(`await tablet.configure({ token: %q })`, other.addEdge("former/").Token))
+	y.evict()
+	tab.run(`
+		await refused("evicted", tablet.flush());
+		await tablet.ready();
+		await ` + drawPads + `;
+		same((await doc("a/stock")).pads, -4);`)
+
+	// Only the members are left to know them, and one save has never reached those.
+	y.toYork.faults.Store(wire.PushPath, answerWith(http.StatusServiceUnavailable, `{}`))
+	y.toLeeds.faults.Store(wire.PushPath, answerWith(http.StatusServiceUnavailable, `{}`))
+	const unsent = `tablet.patch(P + "a/stock", { pads: inc(-10) }, "", { idempotencyKey: "unsent" })`
+	other.name = "third"
+	y.grant = other.addEdge("former/")
+	tab.run(fmt.Sprintf(`
+		await `+unsent+`;
+		await tablet.configure({ token: %q });
+		await eventually(async () => {
+			const meta = JSON.stringify((await (await import("/tablet/dump.mjs")).dump("depot-ledger/default")).tables.meta);
+			return meta.includes('"third"') && !/"handOver":\{(\}|"after")/.test(meta);
+		});
+		await tablet.close();`, y.grant.Token))
+	y.evict()
+	y.toYork.faults.Clear()
+	y.toLeeds.faults.Clear()
+	tab = y.openTab()
+	tab.run(`await tablet.ready(); await ` + drawPads + `; await ` + unsent)
+	y.wantEverywhere(tab, "a/stock", `{"pads":-14}`)
+}
+
+func TestSevenTabletsInOneBrowserAllSend(t *testing.T) {
+	t.Parallel()
+	newYard(t, newTabletStage(t), "van").openTab().run(`
+		await tablet.close();
+		const open = (_, i) => Tablet.open({ ...options, name: "store " + i, parents: options.parents.slice(0, 1) });
+		const all = await Array.fromAsync({ length: 7 }, open);
+		for (const one of all) await one.ready();
+		for (const one of all) await one.patch(P + "stock", { n: inc(1) });
+		for (tablet of all) await eventually(() => doc("stock"), { n: 7 });`)
 }

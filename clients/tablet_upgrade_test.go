@@ -3,11 +3,16 @@
 package clients_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"net/http"
 	"os"
 	"testing"
+
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/lab/cluster"
 )
 
 var tabletRecord = flag.String("tablet.record", "", "the dist folder of release 2.0's client, with which to write its fixture again")
@@ -61,7 +66,10 @@ func TestATabletOpensTheStoreOfRelease2(t *testing.T) {
 	tab.run(load + everythingShown + `
 		Date.now = () => old.time + Math.round(performance.now()); // or its idempotency keys would expire
 		same([shown, await tablet.outbox(), await stated("pending")], [old.shown, old.outbox, 8]);
-		await tablet.put(P + "note", "two", old.context, { idempotencyKey: "job 3" });` + keyedSaves + `
+		await tablet.put(P + "note", "two", old.context, { idempotencyKey: "job 3" });
+		await refused("outcome_unknown", tablet.patch(P + "stock", { pads: inc(-4) }, "", { idempotencyKey: "job 1" }));
+		await tablet.configure(Object.assign(options, { author: "fitter" })); // who made those saves
+		` + keyedSaves + `
 		same([keyed, await stated("pending")], [old.keyed, 9]);`)
 	other := *y
 	other.name = "another"
@@ -82,4 +90,43 @@ func TestATabletOpensTheStoreOfRelease2(t *testing.T) {
 		}
 		y.want(key, got, want)
 	}
+}
+
+func TestALabelThatRelease20TookPast53BitsBlocksNoTablet(t *testing.T) {
+	const release20 = "55192c84"
+	need(t, "the repository's history", "git", "cat-file", "-e", release20)
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "van")
+	install := func(program string, err error) {
+		must(t, err)
+		must(t, y.york.Stop())
+		y.york.Install(program)
+		must(t, y.Start(t.Context()))
+	}
+	faulty := *y
+	faulty.name = "faulty"
+	push := wire.Push{Stream: wire.NewStream(faulty.name, 1), Home: 1, First: 1 << 53, Unblock: true, Oldest: true}
+	for n := range 4 {
+		push.Ops = append(push.Ops, wire.Op{Writes: []wire.Write{{Key: fmt.Sprint(document.Prefix, "van/", n), Value: []byte(`{"status":"fit"}`)}}})
+	}
+	request, err := http.NewRequestWithContext(t.Context(), "POST", y.york.URL+wire.PushPath, bytes.NewReader(wire.Deflate(push.Encode())))
+	must(t, err)
+	request.Header.Set("Authorization", "Bearer "+faulty.addEdge("van/").Token)
+	install(cluster.BuildRelease(t.Context(), t.TempDir(), release20))
+	answer, err := http.DefaultClient.Do(request)
+	must(t, err)
+	answer.Body.Close()
+	install(cluster.Build(t.Context(), t.TempDir()))
+	y.converge()
+
+	tab := y.openTab()
+	tab.run(`
+		same(await doc("3"), { status: "fit" });
+		await refused("bad_request", tablet.update(P + "3", (wagon) => Object.assign(wagon, { status: "stopped" })));
+		await tablet.update(P + "3", (wagon) => Object.assign(wagon, { km: 1 }));`)
+	y.wantEverywhere(tab, "3", `{"status":"fit","km":1}`)
+	y.patch(y.leeds, "3", `{"status":"checked"}`)
+	y.wantEverywhere(tab, "3", `{"status":"checked","km":1}`)
+	tab.run(`await tablet.update(P + "3", (wagon) => Object.assign(wagon, { status: "stopped" }))`)
+	y.wantEverywhere(tab, "3", `{"status":"stopped","km":1}`)
 }

@@ -166,6 +166,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Room to compact](room-to-compact.md) | 2027-01-09 | In force |
 | [An edge deletes nothing that may be a last copy](last-copies-at-edges.md) | 2027-01-09 | In force |
 | [An edge with an old disk catches up before it answers](restored-edges.md) | 2027-01-09 | In force |
+| [An empty edge waits for a parent that does not answer](where-an-empty-edge-fills.md) | 2027-01-09 | In force |
 | [An edge keeps its outbox and its state twice](two-copies-of-the-outbox.md) | 2027-01-09 | In force |
 | [A second copy of unlogged edits](unlogged-edits.md) | 2027-01-09 | In force |
 

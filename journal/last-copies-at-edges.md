@@ -9,7 +9,9 @@ An edge let a write go once it was stable, and an install removed whatever the p
 ## The design
 
 - A parent calls a receipt stable only when another member, which is staying, has reported it.
-- A cluster of one has no such member. Its edges keep sent operations as *spares*, for seven days, up to `--log-limit` and 1,000 streams, and not when the disk is nearly full. A spare is an ordinary operation that the status does not count, so a restore makes it pending again by the usual path.
+- Every member may be restored from one backup. So edges keep sent operations as *spares*, for seven days, up to `--log-limit` and 1,000 streams, and not when the disk is nearly full. A spare is an ordinary operation that the status does not count, so a restore makes it pending again by the usual path.
+- Spares are in no pull's request, listing or rebuilt overlay. After a give-up they count as made, though their receipts' origins may have left every clock.
+- A tablet keeps up to 16 MiB of them outside its outbox, since every transaction reads the outbox's streams. It sets aside the saves whose keys a hello lists as given up.
 - An install that tells of a loss first keeps what it removes as *orphans*, for the export.
 
 ## What was rejected
@@ -17,4 +19,3 @@ An edge let a write go once it was stable, and an install removed whatever the p
 - **Never releasing under a lone member.** The outbox would grow for ever.
 - **Writing orphans again automatically.** A lost delete may have followed, and the record would come back.
 - **Keeping only versions from the view.** Deletes and increments leave none, which is why spares are operations.
-- **Having the parent name the ranges that were given up.** That would make the list of orphans exact, but needs new bytes in a commit. The list errs towards keeping too much.

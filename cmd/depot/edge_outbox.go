@@ -99,6 +99,9 @@ func (c *edgeOutboxCmd) Run(t *terminal.Terminal) error {
 		return err
 	}
 	t.Notef("%s pending, and %d more sent but not yet known to be at every member", display.Count(tally.pending, "write"), tally.made)
+	if spares := outbox.Spares(); spares > 0 {
+		t.Notef("%s kept in case every member is restored", display.Count(spares, "earlier request"))
+	}
 	if tally.aside > 0 {
 		t.Notef("%s set aside", display.Count(tally.aside, "write"))
 	}

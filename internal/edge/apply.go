@@ -145,7 +145,7 @@ func (e *Edge) noteCommit(b *db.Batch, next *state, c wire.Commit) error {
 				return err
 			}
 		}
-		if made == s.made || made < s.released {
+		if made == s.made || made < s.released || s.made == s.last && s.last < made && made == next.OtherLives[id] {
 			continue
 		} else if made < s.made { // its home may not know that it has lost them
 			s.disk = 0
@@ -183,6 +183,9 @@ func (e *Edge) noteOtherLife(b *db.Batch, next *state, id causal.Origin, s strea
 		e.opts.Logger.Warn("the cluster has writes of this edge that its disk lacks: the disk is new, restored or a copy", "stream", id)
 	}
 	next.doubtRetries()
+	next.OtherLives = maps.Collect(maps.All(next.OtherLives))
+	next.OtherLives[id] = s.made
+	maps.DeleteFunc(next.OtherLives, func(id causal.Origin, _ uint64) bool { return next.outbox[id].last == 0 })
 	next.meta.save(b)
 	maps.DeleteFunc(e.open, func(_ lane, last causal.Dot) bool { return last.Origin == id })
 	if s.released < s.last { // it keeps what it has, until that is stable

@@ -70,7 +70,7 @@ func (o *Outbox) Close() { _ = o.db.Close() } // nothing was written
 // Entries yields the operations in the order in which they were written, then those that were set aside, and an error for each that cannot be read.
 func (o *Outbox) Entries() iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		outbox := o.state.outbox
+		outbox := o.state.unsettled()
 		for op, err := range operations(o.db.Tree, outbox) {
 			if aside, _ := o.db.Tree.Get(asideTable.label(op.label)); aside != nil { // damage there is reported below
 				continue
@@ -100,6 +100,14 @@ func (o *Outbox) Entries() iter.Seq2[Entry, error] {
 			yield(Entry{}, err)
 		}
 	}
+}
+
+// Spares counts the operations that Entries leaves out, since every member has had them.
+func (o *Outbox) Spares() (count int) {
+	for id, last := range o.state.sparesWith(nil) {
+		count += int(last - o.state.outbox[id].released)
+	}
+	return count
 }
 
 // EachOrphan visits the writes that the edge has kept since the members lost them.

@@ -50,6 +50,7 @@ func (p *pull) install(commit wire.Commit) error {
 	if err != nil {
 		return fmt.Errorf("install what was staged: %w", err)
 	}
+	e.link.search = search{}
 	e.pusher.wake.Send()
 	e.link.began.Send()
 	c.release()
@@ -61,10 +62,11 @@ func (p *pull) install(commit wire.Commit) error {
 // Those operations must leave the outbox before the install, which makes all earlier commits durable. A parent reports a give-up
 // only until the edge's clock covers it, so if a crash left them behind the install, the next one would take them for pending.
 func (e *Edge) givenUpReceipts(commit wire.Commit) causal.Clock {
-	made := causal.Clock{}
+	made, spare := causal.Clock{}, e.state.Load().sparesWith(nil)
 	for id := range e.state.Load().outbox {
 		if commit.GivenUp && commit.Receipts[id] == 0 {
 			made.Raise(e.survivingReceipt(id, commit.Clock))
+			made.Raise(causal.Dot{Origin: id, Counter: spare[id]}) // its receipt's origin may have left every clock by now
 		}
 	}
 	return made
@@ -104,7 +106,9 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 	next.Stale = false
 	next.keepSpares(b, nil)
 	next.Rebuilding, next.installs = backwards && len(next.outbox) > 0, st.installs+1
-	next.Purging = next.Purging || !slices.Equal(meet(st.Installed, next.Installed), st.Installed)
+	if !slices.Equal(meet(st.Installed, next.Installed), st.Installed) {
+		next.Purging, next.NarrowedAt = true, st.position+1
+	}
 	b.Reset = b.Reset || commit.Lost || !slices.Equal(st.Installed, next.Installed)
 	next.meta.save(b)
 	return next, nil

@@ -26,7 +26,8 @@ var errRestart = errors.New("the pull must begin again")
 // A link is the edge's connection to its parent.
 type link struct {
 	caller
-	began signal.Nudge // a pull has
+	began  signal.Nudge // a pull has
+	search search
 	// greeting ends when the first pull has had the edge's receipts or a commit, or has failed. briefGreeting lasts greetingWait at most.
 	greeting, briefGreeting context.Context
 	endGreeting             context.CancelFunc

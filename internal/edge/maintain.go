@@ -53,6 +53,8 @@ func (e *Edge) purge() error {
 	st := e.state.Load()
 	if !st.Purging {
 		return nil
+	} else if err := e.releaseSpares(); err != nil {
+		return err
 	} else if err := e.db.Purge(e.ctx, e.store); err != nil {
 		return err
 	}

@@ -174,7 +174,7 @@ func (e *Edge) rebuildOverlays() error {
 	} else if err := e.clearTable(overlayTable); err != nil {
 		return err
 	}
-	for op, err := range operations(e.db.Tree, e.state.Load().outbox) {
+	for op, err := range operations(e.db.Tree, e.state.Load().unsettled()) {
 		if err == nil {
 			err = e.layOver(op)
 		}

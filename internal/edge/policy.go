@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -13,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/system/declared"
@@ -142,34 +140,4 @@ func (e *Edge) askPolicy(ctx context.Context, address string, known wire.Known) 
 		_, err = e.adopt(said.Revoked, said.Declared, known.Declared.Digest)
 	}
 	return said, err
-}
-
-// checkSource passes a parent from which an edge whose view is missing or stale may fill:
-// no other in reach has been its parent since, or has writes of the edge that this one lacks. One that cannot be asked is not known to lack anything.
-func (p *pull) checkSource() error {
-	parents := p.e.opts.Parents
-	if p.refilling = p.e.state.Load().unready() != nil; !p.refilling || len(parents) == 1 {
-		return nil
-	}
-	answers, all := make([]*wire.Policy, len(parents)), causal.Clock{}
-	known := wire.Known{Empty: true}
-	p.e.peek(func() { known.Clock = p.e.clock.Clone() })
-	mute := p.e.askPolicies(p.ctx, parents, known, func(i int, said wire.Policy) { answers[i] = &said })
-	for _, said := range answers {
-		if said != nil {
-			all.Join(said.Receipts)
-		}
-	}
-	fit := make([]bool, len(parents))
-	for i, said := range answers {
-		said = cmp.Or(said, new(wire.Policy))
-		outranks := func(other *wire.Policy) bool { return other != nil && other.Outranks(said) }
-		fit[i] = mute[i] || said.Receipts.CoversAll(all) && !slices.ContainsFunc(answers, outranks)
-	}
-	if fit[slices.Index(parents, p.address)] {
-		return nil
-	} else if i := slices.Index(fit, true); i >= 0 {
-		return move{parents[i]}
-	}
-	return errors.New("its last parent lacks writes of this edge that another has")
 }

@@ -33,9 +33,8 @@ type pull struct {
 	comparison   *comparison  // until its install
 	changes      wire.Changes // since the last commit, outside a comparison
 	changesBytes int64
-	stable       causal.Clock // by stream, what the parent has said may leave the outbox
+	stable       causal.Clock // by stream, what the parent has said that every member has
 	replaced     causal.Clock // by stream, the last of the edge's labels that a ban or an offset has named since the last commit
-	alone        bool         // the parent is the only member
 	refilling    bool         // the edge had no records to show when the pull began
 	committed    bool
 	worked       bool // some frame of records, or a commit, has been taken
@@ -64,7 +63,7 @@ func (p *pull) request(request wire.Pull) error {
 		request.Prefixes, request.Clock = p.grant.prefixes, p.e.clock.Clone()
 		request.Declared = p.e.namedDeclarations()
 		p.declared = request.Declared.Digest
-		request.Streams = slices.Sorted(maps.Keys(p.e.state.Load().outbox))
+		request.Streams = slices.Sorted(maps.Keys(p.e.state.Load().unsettled()))
 		return nil
 	})
 	if err != nil {
@@ -91,7 +90,6 @@ func (p *pull) take(frame wire.Frame) error {
 		if err := p.greet(hello); err != nil {
 			return err
 		}
-		p.alone = hello.Alone
 		return p.takeReceipts(hello.Receipts)
 	} else if p.parent == 0 {
 		return errOutOfOrder
@@ -124,7 +122,7 @@ func (p *pull) take(frame wire.Frame) error {
 	if p.comparison != nil { // the view's receipts are not yet this parent's
 		return nil
 	}
-	return p.e.settle(p.ctx, p.stable, p.alone)
+	return p.e.settle(p.ctx, p.stable)
 }
 
 // greet keeps what a hello says. Names are permanent, so a parent that is behind takes none away.
@@ -227,7 +225,7 @@ func (p *pull) commit(c wire.Commit) (err error) {
 		err = disk.RemoveAll(p.e.opts.FS, p.e.path(remakeFile))
 	}
 	if len(c.Receipts) > 0 && err == nil {
-		err = p.e.update(p.ctx, func() error { return p.e.leaveForks(p.ctx, c) })
+		err = p.leaveForks(c)
 	}
 	switch {
 	case err != nil:

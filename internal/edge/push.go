@@ -129,6 +129,10 @@ func (p *pusher) push(ctx context.Context, id causal.Origin, d delivery, size in
 	began := time.Now()
 	if p.holdBack(&request); err == nil && len(request.Ops) > 0 {
 		pushed, err = p.send(ctx, p.e.link.addressFor(ctx, request.Home, d.detour), token, request)
+		if err == nil && pushed.Hash != 0 && p.e.contradicts(causal.Dot{Origin: id, Counter: pushed.Made}, pushed.Hash) {
+			// What follows these operations must wait too, until the pull has shown which of them need new labels.
+			pushed = wire.Pushed{Made: request.First - 1, Waiting: "a copy of this edge has written to stream " + id.String()}
+		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -9,20 +9,20 @@ import (
 	"depotledger.example/depot/internal/edge/db"
 )
 
-// In a cluster of one, an operation that every member has is on one other disk. So the edge keeps it for a while longer as
-// a spare, which the status does not count. If that member is restored from a backup, it is pending again like any other.
+// Every member may be restored from a backup. So once they all have an operation, the edge keeps it for a while longer as
+// a spare, which operators are not shown. If its receipt goes back, it is pending again like any other.
 
 const (
 	// spareLife outlasts the gap between any sensible backups.
 	spareLife = 7 * 24 * time.Hour
-	// spareStreamsMax bounds what spares add to each pull's request.
+	// spareStreamsMax bounds what spares add to the state, which each write copies.
 	spareStreamsMax = 1000
 )
 
-// settle takes a parent's word that some operations may leave the outbox.
-func (e *Edge) settle(ctx context.Context, stable causal.Clock, parentIsAlone bool) error {
-	if !parentIsAlone {
-		return e.release(ctx, stable)
+// settle takes a parent's word that every member has some operations.
+func (e *Edge) settle(ctx context.Context, stable causal.Clock) error {
+	if len(stable) == 0 {
+		return nil
 	} else if st := e.state.Load(); maps.Equal(st.spare, st.sparesWith(stable)) {
 		return nil
 	}
@@ -44,22 +44,36 @@ func (st *state) sparesWith(more causal.Clock) causal.Clock {
 	return spare
 }
 
+// unsettled returns the outbox without its spares.
+func (st *state) unsettled() streams {
+	rest := streams{}
+	for id, s := range st.outbox {
+		if s.released = max(s.released, min(st.spare[id], s.made)); s.released < s.last {
+			rest[id] = s
+		}
+	}
+	return rest
+}
+
 func (st *state) keepSpares(b *db.Batch, more causal.Clock) {
 	st.spare = st.sparesWith(more)
 	b.Put(spareKey, st.spare.Append(nil))
 }
 
 // releaseSpares drops the oldest spares, for as long as they are too old or too many, or the disk is nearly full.
+// None stays from before the prefixes were narrowed.
 func (e *Edge) releaseSpares() error {
 	st, excess, due := e.state.Load(), e.db.KeptBytes()-e.opts.LogLimit, causal.Clock{}
-	spares, all := streams{}, st.Purging || e.db.Volume.Room() < e.opts.LogLimit/2
+	spares, all := streams{}, e.cramped.Load() || e.db.Volume.Room() < e.opts.LogLimit/2
 	for id, last := range st.sparesWith(nil) {
 		spares[id] = stream{released: st.outbox[id].released, last: last}
 	}
 	for op, err := range operations(e.db.Tree, spares) {
 		if err != nil { // a pull has just released it, or the next update will mend it
 			continue
-		} else if !all && excess <= 0 && len(spares)-len(due) < spareStreamsMax && time.Since(time.UnixMilli(op.time)) < spareLife {
+		}
+		recent := op.position > st.NarrowedAt && e.opts.WallClock().Sub(time.UnixMilli(op.time)) < spareLife
+		if recent && !all && excess <= 0 && len(spares)-len(due) < spareStreamsMax {
 			break
 		}
 		due.Raise(op.label)

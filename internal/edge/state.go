@@ -27,6 +27,8 @@ type meta struct {
 	// Forks have yet to be moved. MovedAt is the position at which the last was found: earlier contexts have the old labels.
 	Forks   []fork `json:"forks,omitempty"`
 	MovedAt uint64 `json:"moved_at"`
+	// OtherLives has the last receipt of each stream in the outbox that another life has taken further.
+	OtherLives causal.Clock `json:"other_lives,omitempty"`
 	// DamagedAt is the position at which every copy of some change was last found damaged, until an operator accepts that.
 	DamagedAt uint64 `json:"damaged_at,omitempty"`
 	// OrphanedAt is likewise the position at which orphans were last kept.
@@ -53,6 +55,8 @@ type meta struct {
 	Rebuilding bool `json:"rebuilding"`
 	// Purging says that the prefixes have been narrowed, and that old files may still hold the other records for a thief to find.
 	Purging bool `json:"purging"`
+	// NarrowedAt is the position at which they last were.
+	NarrowedAt uint64 `json:"narrowed_at,omitempty"`
 
 	// Era is that of new idempotency records. Until DoubtUntil begins, some that are owed may be missing.
 	Era        uint64 `json:"era"`

@@ -65,7 +65,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [App7: A JavaScript scan that was given a prefix as text listed everything](bug-app7-a-prefix-given-as-text.md) | 2027-01-09 | Fixed |
 | [App8: An export over a slow link never finished](bug-app8-an-export-over-a-slow-link.md) | 2027-01-09 | Fixed |
 | [App9: After an eviction, a repeated save was made twice](bug-app9-keys-after-eviction.md) | 2027-01-09 | Fixed |
-| [App9b: A repeated save is made twice if an evicted tablet fills from a member that lacks it](bug-app9b-repeat-after-a-refill-across-a-cut.md) | 2027-01-09 | Open |
+| [App9b: A repeated save is made twice if an evicted tablet fills from a member that lacks it](bug-app9b-repeat-after-a-refill-across-a-cut.md) | 2027-01-09 | Fixed |
 | [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Fixed |
 | [Behind1: A member whose clock was reset said that it had just been level](bug-behind1-clock-reset.md) | 2027-01-05 | Fixed |
 | [Bound1: State deltas in turn outlast the bound on slow disks](bug-bound1-state-deltas-in-turn.md) | 2027-01-08 | Fixed |
@@ -172,9 +172,13 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Counters2: A busy document of 20,000 patches could never be set or deleted](bug-counters2-busy-document-never-set.md) | 2027-01-05 | Fixed |
 | [Counters3: An object left a value that its context had seen](bug-counters3-object-leaves-a-value.md) | 2027-01-05 | Fixed |
 | [Crew1: A write took minutes to leave a hung home, and a large one never left](bug-crew1-stand-in-for-a-hung-home.md) | 2027-01-09 | Fixed |
+| [Crew2: An evicted tablet took a member that it had only tried for its last parent](bug-crew2-a-report-counted-as-a-visit.md) | 2027-01-09 | Fixed |
 | [Crew3: A merged object kept the fields that the operator had left out](bug-crew3-resolve-kept-fields.md) | 2027-01-09 | Fixed |
 | [Crew4: The archive named a remover of a part that was not there](bug-crew4-archive-null-for-an-absent-part.md) | 2027-01-09 | Fixed |
 | [Crew5: Beside a long poll, a watch never got to the end of a batch](bug-crew5-watch-repeats-a-batch.md) | 2027-01-09 | Fixed |
+| [Crew6: Six tablets in one browser sent no save](bug-crew6-six-tablets-hold-every-connection.md) | 2027-01-09 | Fixed |
+| [Crew7: After a give-up, a tablet deleted the only copy of a save](bug-crew7-tablet-drops-a-given-up-save.md) | 2027-01-09 | Fixed |
+| [Crew8: After a rotation, a tablet that had been another edge never pulled again](bug-crew8-former-token-after-a-rotation.md) | 2027-01-09 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Fixed |
 | [D11: An increment inside an array was stored as text](bug-d11-counter-in-an-array.md) | 2027-01-05 | Fixed |
@@ -254,8 +258,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Edge12: An edge could not start on a full disk](bug-edge12-no-start-on-a-full-disk.md) | 2027-01-09 | Fixed |
 | [Edge13: An export dropped the writes after a damaged one, and exited with 0](bug-edge13-export-drops-later-writes.md) | 2027-01-09 | Fixed |
 | [Edge14: An edge deleted its own write when its only member was restored](bug-edge14-lone-member-restored.md) | 2027-01-09 | Fixed |
-| [Edge14b: A tablet drops its own save when its only member is restored](bug-edge14b-tablet-drops-a-save-after-a-restore.md) | 2027-01-09 | Open |
-| [Edge14c: An edge's delete is undone when every member is restored](bug-edge14c-delete-lost-with-every-member.md) | 2027-01-09 | Open |
+| [Edge14b: A tablet drops its own save when its only member is restored](bug-edge14b-tablet-drops-a-save-after-a-restore.md) | 2027-01-09 | Fixed |
+| [Edge14c: An edge's delete is undone when every member is restored](bug-edge14c-delete-lost-with-every-member.md) | 2027-01-09 | Fixed |
 | [Edge15: One bad bit in the state stopped an edge, and emptied its export](bug-edge15-state-table-strands-the-outbox.md) | 2027-01-09 | Fixed |
 | [Edge16: A batch with long keys could never be remade](bug-edge16-note-too-long.md) | 2027-01-09 | Fixed |
 | [Edge2: A scan left out the records that were yet to be copied](bug-edge2-scan-skips-unfilled-keys.md) | 2027-01-09 | Fixed |
@@ -338,6 +342,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [K7: A removed member served deleted records to revoked tokens](bug-k7-removed-member-serves.md) | 2027-01-05 | Fixed |
 | [K8: A revocation never reached a member whose disk was full](bug-k8-revocation-and-full-disk.md) | 2027-01-05 | Fixed |
 | [K9: Replicas differ when both branches of a fork are renamed](bug-k9-both-branches-renamed.md) | 2027-01-05 | Fixed |
+| [Keep1: A resumed edge made an unsent write twice, or lost a new one](bug-keep1-resumed-edge-doubles-or-loses.md) | 2027-01-09 | Fixed |
+| [Keep2: An empty site fills across a cut, if nobody in reach knows of its last visit](bug-keep2-a-visit-that-nobody-in-reach-knows-of.md) | 2027-01-09 | Open |
 | [Known1: One push erased another edge's later writes](bug-known1-forged-bans.md) | 2027-01-09 | Fixed |
 | [Known10: A salvage showed half a batch](bug-known10-salvaged-sum-has-half-a-batch.md) | 2027-01-09 | Fixed |
 | [Known11: One bad bit in an outbox stranded every later write](bug-known11-one-bit-strands-the-outbox.md) | 2027-01-09 | Fixed |
@@ -384,7 +390,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead16b: After a set-aside, a replaced value showed beside a later one](bug-lead16b-spared-hearsay-shows.md) | 2027-01-09 | Fixed |
 | [Lead17: Half a character in a report stopped a tablet's pulls](bug-lead17-split-surrogate.md) | 2027-01-09 | Fixed |
 | [Lead18: A label past 2^53 blocked a tablet's outbox](bug-lead18-counter-past-2-to-the-53.md) | 2027-01-09 | Fixed |
-| [Lead18b: A label past 2^53 that release 2.0 stored still blocks a tablet](bug-lead18b-a-stored-label-blocks-a-tablet.md) | 2027-01-09 | Open |
+| [Lead18b: A label past 2^53 that release 2.0 stored still blocks a tablet](bug-lead18b-a-stored-label-blocks-a-tablet.md) | 2027-01-09 | Fixed |
 | [Lead19: After 64 starts, an edge showed a replaced value beside its own](bug-lead19-oldest-ancestor-dropped.md) | 2027-01-09 | Open |
 | [Lead2: An old --remake brought back a deleted value](bug-lead2-old-remake.md) | 2027-01-09 | Fixed |
 | [Lead20: An edge that was restored with its link up doubled a retry](bug-lead20-restored-edge-doubles-a-retry.md) | 2027-01-09 | Fixed |
@@ -694,7 +700,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [User4: A tablet swallowed another author's save under the same key](bug-user4-anothers-key-on-a-tablet.md) | 2027-01-09 | Fixed |
 | [User5: Five watches kept a tablet's saves unsent](bug-user5-watches-keep-a-tablets-saves-unsent.md) | 2027-01-09 | Fixed |
 | [User6: A long poll kept a large event from five watches](bug-user6-long-poll-starves-watches.md) | 2027-01-09 | Fixed |
-| [User7: An evicted tablet repeats a save that it made as another edge](bug-user7-former-edges-keys-after-eviction.md) | 2027-01-09 | Open |
+| [User7: An evicted tablet repeats a save that it made as another edge](bug-user7-former-edges-keys-after-eviction.md) | 2027-01-09 | Fixed |
 | [View1: The feed's resume was the position that it had refused](bug-view1-resume-before-the-gap.md) | 2027-01-09 | Fixed |
 | [View10: A query missed a partial document](bug-view10-query-of-a-partial-document.md) | 2027-01-09 | Fixed |
 | [View10b: The list of conflicts misses one that a partial read leaves out](bug-view10b-conflict-of-a-partial-document.md) | 2027-01-09 | Fixed |
@@ -716,4 +722,4 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Yard3: An honest ban put a write in doubt](bug-yard3-honest-ban-taken-for-a-forgery.md) | 2027-01-09 | Fixed |
 | [Yard4: No parent stood in for a home whose disk hung](bug-yard4-nobody-stands-in-for-a-hung-home.md) | 2027-01-09 | Fixed |
 | [Yard5: An edge on a new disk showed a record that it had shown deleted](bug-yard5-refilled-edge-shows-a-deleted-record.md) | 2027-01-09 | Fixed |
-| [Yard5b: An empty edge that reaches only a cut-off parent shows a deleted record](bug-yard5b-last-parent-out-of-reach.md) | 2027-01-09 | Open |
+| [Yard5b: An empty edge that reaches only a cut-off parent shows a deleted record](bug-yard5b-last-parent-out-of-reach.md) | 2027-01-09 | Fixed |

@@ -12,4 +12,4 @@
 
 **Cost.** One reserved record at every member for each keyed save. Members must be upgraded before pages.
 
-**What is left.** [App9b](bug-app9b-repeat-after-a-refill-across-a-cut.md) is open.
+It left [App9b](bug-app9b-repeat-after-a-refill-across-a-cut.md).

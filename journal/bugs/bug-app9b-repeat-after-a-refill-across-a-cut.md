@@ -1,11 +1,15 @@
 # App9b: A repeated save is made twice if an evicted tablet fills from a member that lacks it
 
-2027-01-09. Open. Found by the model that fixed [App9](bug-app9-keys-after-eviction.md), as a case that its fix leaves.
+2027-01-09. Fixed. Found by the model that fixed [App9](bug-app9-keys-after-eviction.md), as a case that its fix left.
 
 **How it showed.** In a test. A keyed save drew four pads at York, which was cut off from Leeds. The tablet was evicted, filled again from Leeds, and repeated the save. Eight pads were drawn (G29).
 
-**Cause.** A new store learns only the keys that its parent has. [The design](../tablet-keys-at-members.md) names two more ways to lose a key, which have no test: a device that is restored from a backup, and a member's clock that is far ahead.
+**Cause.** A new store learns only the keys that its parent has, and it took any parent in reach.
 
-**To avoid it.** After `evicted`, repeat no earlier save until the tablet's parents are in touch with each other, and a read shows that it is missing.
+**Fix.** That of Yard5b: [it waits for its last parent](../where-an-empty-edge-fills.md), or for one that has caught up with every member.
 
-**Test.** `TestARepeatedSaveIsMadeOnceThoughTheTabletIsFilledAgainAcrossACut` is expected to fail.
+**Test.** `TestARepeatedSaveIsMadeOnceThoughTheTabletIsFilledAgainAcrossACut`.
+
+**Cost.** An evicted tablet does not fill while its last parent is down, unless its page lists only one parent.
+
+**What is left.** [Keep2](bug-keep2-a-visit-that-nobody-in-reach-knows-of.md).

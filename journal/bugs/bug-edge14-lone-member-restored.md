@@ -10,6 +10,6 @@
 
 **Test.** `TestAnEdgeSendsItsRecentWritesAgainToAnOnlyMemberThatIsRestored`.
 
-**Cost.** Up to `--log-limit` of spares, twice. A delete that is older than the spares, or lost with every member of a larger cluster, leaves nothing to keep. Tablets keep no spares.
+**Cost.** Up to `--log-limit` of spares, twice.
 
-**What is left.** [Edge14b](bug-edge14b-tablet-drops-a-save-after-a-restore.md) is open. [Edge14c](bug-edge14c-delete-lost-with-every-member.md) is open.
+[Edge14b](bug-edge14b-tablet-drops-a-save-after-a-restore.md) and [Edge14c](bug-edge14c-delete-lost-with-every-member.md) extend this to tablets, and to any cluster.

@@ -1,11 +1,13 @@
 # Edge14b: A tablet drops its own save when its only member is restored
 
-2027-01-09. Open. Found by the model that fixed [Edge14](bug-edge14-lone-member-restored.md), as a case that its fix leaves.
+2027-01-09. Fixed. Found by the model that fixed [Edge14](bug-edge14-lone-member-restored.md), as a case that its fix left.
 
 **How it showed.** In a test. The only member was restored from a copy of its folder that was older than a save. The tablet then removed that document, so the save was nowhere (D64, G28).
 
-**Cause.** A tablet lets an operation go once every member has it, and keeps no spares or orphans.
+**Cause.** A tablet let an operation go once every member had it.
 
-**To avoid it.** Give a cluster that has tablets at least two members.
+**Fix.** It keeps [spares](../last-copies-at-edges.md), as an edge does. An install whose receipts lack them puts them back in the outbox, under their old labels.
 
-**Test.** `TestATabletSendsItsSavesAgainToAnOnlyMemberThatIsRestored` is expected to fail.
+**Test.** `TestATabletSendsItsSavesAgainToAnOnlyMemberThatIsRestored`, `TestATabletsSavesOutliveTheRestoreOfEveryMember`.
+
+**Cost.** Up to 16 MiB of the browser's storage, for seven days, and one more put for each save. Full storage or narrower prefixes drop them.

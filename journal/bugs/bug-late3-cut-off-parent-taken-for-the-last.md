@@ -9,10 +9,7 @@
 **Fix.** The numbers are no longer used for this. Each parent says how long ago the edge last called it, at least and at most, since a restart leaves only the recorded status.
 A parent is ruled out only if the edge has surely called another since. News of a call to another member, whose clock may differ, can keep a parent in, but rules none out. Tablets have the same rule.
 
-Yard5's open case stays: the last parent may restart with no record of the edge's return. If it still had the edge as connected, an empty edge takes its first parent, as in 2.0, even if that is cut off.
-If it had the edge as gone, and stops within the five seconds before it records the return, the edge takes the parent before, even where 2.0 would not.
-The first form of the new test failed on this. It now waits for the record, and leaves out the restart where an empty edge's first parent is cut off.
-The times are also as of each answer, so a slow answer can misorder calls that were seconds apart.
+It left a restarted parent to [Yard5b](bug-yard5b-last-parent-out-of-reach.md). The times are as of each answer, so a slow answer can misorder calls that were seconds apart.
 
 **Test.** `TestARefilledEdgeKnowsItsLastParentAfterAVisitAcrossACut`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAMemberMakesNoPushThatATabletCouldNotRead` draws 600 odd pushes, and checks all that a pull then sends.
 
-**What is left.** [Lead18b](bug-lead18b-a-stored-label-blocks-a-tablet.md) is open.
+It left [Lead18b](bug-lead18b-a-stored-label-blocks-a-tablet.md).

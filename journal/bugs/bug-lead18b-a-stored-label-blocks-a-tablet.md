@@ -1,11 +1,13 @@
 # Lead18b: A label past 2^53 that release 2.0 stored still blocks a tablet
 
-2027-01-09. Open. Found by the model that fixed [Lead18](bug-lead18-counter-past-2-to-the-53.md), as a case that its fix leaves.
+2027-01-09. Fixed. Found by the model that fixed [Lead18](bug-lead18-counter-past-2-to-the-53.md), as a case that its fix left.
 
 **How it showed.** In a test. Release 2.0 took a faulty edge's push with such labels, and the member was upgraded. A tablet replaced one of those values, and its save waited for an operation that does not exist (D67).
 
-**Cause.** The fix refuses only new pushes. A parent sends a stored label as it is, and a tablet rounds it.
+**Cause.** An edge makes a member's checks before it acknowledges a write. A tablet lacked this one.
 
-**To avoid it.** If a faulty edge has made such a write, replace that value at a member before a tablet edits it.
+**Fix.** The tablet refuses that save with `bad_request`, as an edge does, and says to replace the value at a member. Its other saves go on.
 
-**Test.** `TestATabletReplacesAValueWhoseLabelRelease20TookPast53Bits` is expected to fail.
+**Test.** `TestALabelThatRelease20TookPast53BitsBlocksNoTablet`.
+
+**Cost.** Only a member can replace such a value.

@@ -12,6 +12,6 @@
 
 **Cost.** A CSV cannot change only a cell's line ends from LF to CR LF. Such a row is parsed once more.
 
-**What is left.** A row with CR LF inside a cell of its key gets another key than release 2.0 gave it.
+No key can differ in this way, since both releases refuse a key with a line break.
 
 **Rejected.** Dropping the CRs again would change users' text.

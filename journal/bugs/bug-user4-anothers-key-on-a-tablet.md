@@ -12,4 +12,4 @@
 
 **Cost.** A repeat gets the first answer only under the first author. The digest is no longer, so after an eviction the request and the author are each compared by 32 bits.
 
-**What is left.** A key that release 2.0 stored has no author, and answers anyone's repeat until it expires.
+A key that release 2.0 stored has no author. The tablet takes that from the save, its spare or its records, and throws `OutcomeUnknown` if none is left. `TestATabletOpensTheStoreOfRelease2` shows it.

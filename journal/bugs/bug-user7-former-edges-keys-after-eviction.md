@@ -1,17 +1,16 @@
 # User7: An evicted tablet repeats a save that it made as another edge
 
-2027-01-09. Open. Found by an independent tester, a model, that was trying to break this round's fixes.
+2027-01-09. Fixed. Found by an independent tester, a model, that was trying to break this round's fixes.
 
 **How it showed.** As `van-3`, a tablet took four of ten pads with an idempotency key. It was given `van-4`'s token, and was then evicted. The page repeated the save, and two pads were left. Release 2.0 does the same.
 
-**Cause.** [The members list digests](../tablet-keys-at-members.md) by edge, and a new store reads only those of its present token. The former token went with the store.
+**Cause.** [The members list digests](../tablet-keys-at-members.md) by edge, and a new store read only those of its present token.
 
-**Fix.** None has been built. These were rejected by argument:
+**Fix.** At its first link under a new name, a tablet adds its digests to that name's list. A member gives out such a digest only once its save has been made. Until then, an open tab keeps the former token in memory, and a new store reads that list too.
+A store that is evicted with no tab open, before that hand-over, leaves nothing that joins the two names.
 
-| option | why not |
-|---|---|
-| Keep former tokens in memory, and read each edge's list | It fails if no tab is open at the eviction, or the token is revoked. Another device may be `van-3` by then, and its keys could swallow this one's saves. |
-| List every edge's digests | It shows an edge what others have saved, and two tablets that choose one key lose a save. |
-| Have the members note, at the first pull with the new token, which edge the tablet was and until when | This looks right, but needs a new reserved record and a change to the pull. |
+**Rejected.** Listing every edge's digests shows an edge what others have saved. A note of the former name and a time misses the saves that are sent later, and needs chains.
 
-**Test.** `TestAnEvictedTabletKnowsTheKeysOfItsFormerEdge`, which is expected to fail.
+**Test.** `TestAnEvictedTabletKnowsTheKeysOfItsFormerEdge`.
+
+**Cost.** One request for each 11 keys, in the background, at a change of name.

@@ -9,7 +9,7 @@
 **Fix.** Each parent also says what it knows of the edge's latest visit. The edge fills from its last parent, which has all that it had shown, since no member takes on an edge that is ahead of it.
 Visits were first ranked by number, which [was wrong across a cut](bug-late3-cut-off-parent-taken-for-the-last.md), and now go by time. Restored edges and tablets have the same rule.
 
-One case is left. If the last parent is out of reach too, or has lost its note of the visit, the edge fills from another, which may be behind. To wait would stop every refill for one dead member.
+It left [Yard5b](bug-yard5b-last-parent-out-of-reach.md).
 
 **Test.** `TestARefilledEdgeShowsNoRecordThatItHadShownDeleted`, and `last` in `TestATabletKeepsSyncing`.
 

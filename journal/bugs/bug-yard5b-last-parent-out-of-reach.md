@@ -1,13 +1,17 @@
 # Yard5b: An empty edge that reaches only a cut-off parent shows a deleted record
 
-2027-01-09. Open. Left by the fix of Yard5, and reproduced by its developer, a model.
+2027-01-09. Fixed. Left by the fix of Yard5, and reproduced by its developer, a model.
 
-**How it showed.** An edge had shown a record as deleted, and lost its disk. Its last parent was out of reach, so it filled from a cut-off one, and showed the record again.
+**How it showed.** An edge had shown a record as deleted, and lost its disk. Its last parent was out of reach, so it filled from a cut-off one, and showed the record again (B17). So it did if its last parent had restarted within five seconds of its return.
 
-**Cause.** Nothing that the edge could reach knew what it had shown.
+**Cause.** A silent parent was taken to have nothing, and a visit was recorded late.
 
-**Fix.** None yet. Waiting for every parent would keep a new edge from filling while one is down.
+**Fix.** [An empty edge waits for a silent parent](../where-an-empty-edge-fills.md), unless the one in reach has caught up with every member. A parent records a visit durably before each install.
 
-**Test.** This bug's scene in `TestEachOpenBugStillShows`.
+**Test.** `TestAnEmptyEdgeWaitsForASilentParentThatMayHaveBeenItsLast`, `TestARefilledEdgeKnowsItsLastParentAfterAVisitAcrossACut`, and this bug's scene.
 
-The same happens if the last parent restarts before it has recorded the edge's return, which takes five seconds. By reading, release 2.0 would then have chosen rightly if that parent was first in the list. That variant has no test of its own.
+**What failed.** Recording the visit before the comparison's snapshots put that edit in the edge's clock. The edge could then not leave a cut-off parent.
+
+**Cost.** While one of its parents is down, an edge is refilled only with `--accept-stale-data`. Each comparison costs the cluster one edit.
+
+**What is left.** [Keep2](bug-keep2-a-visit-that-nobody-in-reach-knows-of.md).

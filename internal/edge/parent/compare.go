@@ -70,6 +70,9 @@ func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*t
 	}
 	accepted()
 	s.commit.Install, s.commit.Lost, s.commit.GivenUp = true, lost || gaveUp, gaveUp
+	if gaveUp {
+		s.givenUp = emptiedUnder(giveUps, slices.DeleteFunc(slices.Clone(s.prefixes), isReceipt))
+	}
 	s.greet(ctx)
 	s.ticket = ticketComparing + s.p.tickets.Add(1)
 	c := comparison{pull: s, held: newHashSet(req.Hashes), next: s.prefixes[0]}
@@ -93,6 +96,7 @@ func (s *pull) compare(ctx context.Context, req *wire.Pull, accepted func()) (*t
 			s.commit.Clock.Raise(causal.Dot{Origin: origin, Counter: c.cover.Last(origin)})
 		}
 	}
+	s.p.registry.recordArrival(ctx, s.edge) // after the last page, so that the edge's clock does not tie it to this member
 	return c.replay(ctx)
 }
 

@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"encoding/hex"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -40,6 +41,23 @@ func (p *Parent) giveUpsSince(clock causal.Clock) (since []*roster.Salvage, _ er
 		}
 	}
 	return since, nil
+}
+
+// emptiedUnder returns a hello's list of what some salvages have given up under some prefixes.
+func emptiedUnder(salvages []*roster.Salvage, prefixes []string) [][2]string {
+	listed := [][2]string{}
+	for _, s := range salvages {
+		var ranges store.Ranges
+		_ = ranges.UnmarshalText([]byte(s.Emptied)) // as in emptied
+		for _, keys := range ranges {
+			for _, prefix := range prefixes {
+				if r, some := keys.Within(store.Range{From: prefix, To: prefix + "\xff"}); some {
+					listed = append(listed, [2]string{hex.EncodeToString([]byte(r.From)), hex.EncodeToString([]byte(r.To))})
+				}
+			}
+		}
+	}
+	return listed
 }
 
 // An operation is in doubt if its stream's receipt has been given up since it was written. It may have been made, and

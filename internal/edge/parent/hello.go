@@ -39,12 +39,9 @@ func (p *Parent) receiptsFor(ctx context.Context, edge string, req *wire.Pull) [
 	return receipts
 }
 
-// alone reports whether this is the cluster's only member.
-func (p *Parent) alone() bool { return len(p.r.Roster().Members()) == 1 }
-
 // safe returns the test of whether an edge may let go of the operations under a receipt. The watermark
 // leaves out expired members, so it does not show that any other disk holds them: a member's own report must.
 func (p *Parent) safe() func(receipt causal.Dot) bool {
-	stable, alone := p.r.StableFrontier().Stable, p.alone()
+	stable, alone := p.r.StableFrontier().Stable, len(p.r.Roster().Members()) == 1
 	return func(receipt causal.Dot) bool { return stable(receipt) && (alone || p.host.HeldElsewhere(receipt)) }
 }

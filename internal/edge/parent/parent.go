@@ -63,6 +63,7 @@ type Parent struct {
 
 	hub      *fanout.Hub[*item, mark]
 	heir     heir
+	canvass  canvass
 	registry registry
 	outages  outages
 	turns    turns
@@ -76,6 +77,7 @@ func New(host Host, r *replica.Replica, signer *signed.Signer, b *budget.Budget)
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.hub, p.outages.homes = p.newHub(), map[causal.MemberID]outage{}
 	p.heir = heir{p: p, wanted: signal.NewNudge()}
+	p.canvass = canvass{p: p, wanted: signal.NewNudge()}
 	p.registry = registry{p: p, edges: map[string]*entry{}}
 	for i := range p.streams {
 		p.streams[i] = signal.NewMutex()
@@ -88,6 +90,7 @@ func (p *Parent) Start() {
 	close(p.started)
 	p.workers.Go(func() { p.hub.Run(p.ctx) })
 	p.workers.Go(p.heir.run)
+	p.workers.Go(p.canvass.run)
 	p.workers.Go(p.sweepRemakings)
 	p.workers.Go(p.registry.run)
 }

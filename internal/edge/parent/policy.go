@@ -21,11 +21,14 @@ func (p *Parent) Policy(ctx context.Context, edge string, known wire.Known) (_ w
 	if known.Declared != nil && len(p.lacking(p.r.Declarations().Lacking(known.Declared.Written))) == 0 { // otherwise this member's may be older
 		policy.Declared = p.newDeclarations(ctx, known.Declared)
 	}
-	if known.Empty {
+	if known.Trail != nil {
+		policy.Trail, err = p.trail(edge, *known.Trail)
+	} else if known.Empty {
 		if len(p.lacking(known.Clock)) == 0 { // or it would draw an edge that it then refuses
 			policy.AwayMS = p.registry.away(edge)
 		}
-		policy.Receipts = causal.Clock{}
+		policy.Receipts, policy.Last = causal.Clock{}, p.registry.lastParent(edge)
+		policy.Level = known.EmptyMS > 0 && p.canvass.levelWithin(known.EmptyMS)
 		err = p.eachRecord(receiptsOf(edge), func(key string, record causal.Record) {
 			if r := receiptIn(key, record.Versions); r.Edge == edge {
 				policy.Receipts[r.stream] = r.Made

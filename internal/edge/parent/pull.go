@@ -60,6 +60,7 @@ type pull struct {
 	heard    int            // likewise, how many revocations its roster lacked
 	declared *wire.Declared // what the edge has; nil if it wants no declarations
 	receipts []wire.Receipt // for the first hello
+	givenUp  [][2]string    // for every hello
 
 	commit   wire.Commit // so far
 	changed  bool        // there is something to commit
@@ -257,7 +258,8 @@ func (s *pull) greet(ctx context.Context) {
 	}
 	hello.Disk, s.disk, s.members, s.changed = disk, disk, members, true
 	hello.Declared, hello.Stalled, s.stalled, s.heard = declarations, stalled, stalled, len(heard)
-	hello.Alone, hello.Receipts, s.receipts = s.p.alone(), s.receipts, nil
+	hello.Receipts, s.receipts = s.receipts, nil
+	hello.GivenUp = s.givenUp
 	s.frames.Hello(hello)
 }
 

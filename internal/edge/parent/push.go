@@ -132,8 +132,11 @@ func (p *Parent) make(ctx context.Context, from sender, push wire.Push) (pushed 
 	if madeSome && len(push.Retries) > 0 {
 		_ = p.expireRetries(ctx, from, min(4*len(push.Ops), wire.WritesMax)) // the next push tries again
 	}
+	if madeSome {
+		p.expireTrails(ctx, from, push)
+	}
 	last, _, err := p.receipt(push.Stream)
-	if pushed.Made = last.Made; err == nil {
+	if pushed.Made, pushed.Hash = last.Made, last.Hash; err == nil {
 		_, err = p.r.View(ctx, func() (uint64, error) { return p.r.Log().Head(), nil }) // one sync for them all
 	}
 	if err != nil { // they are in the log, so this is no refusal
@@ -241,6 +244,7 @@ func (p *Parent) tryToMake(ctx context.Context, from sender, push wire.Push, i i
 	if err != nil {
 		return nil, err
 	}
+	batch.Edits = append(batch.Edits, p.extendTrail(last, &next)...)
 	batch.Edits = append(slices.Concat(batch.Edits, claims, retryEdits(from.edge, push, i)), replacing(remaking.ReceiptKey(push.Stream), record, next))
 	return nil, p.write(ctx, from.token, arrived, batch)
 }

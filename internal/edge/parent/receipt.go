@@ -19,6 +19,8 @@ type receipt struct {
 	Made uint64          `json:"made"`
 	Hash uint64          `json:"hash,omitempty"` // of the stream so far, as its edge gave it
 	Disk uint64          `json:"disk"`           // as in its last push; never left out, for remaking.MadeByRelease2
+	// Trail has the short hashes of the latest operations: see trail.go.
+	Trail []byte `json:"trail,omitempty"`
 	remaking.Makings
 	// InDoubt says that a receipt which was given up may have been later than this one.
 	InDoubt bool `json:"in_doubt,omitempty"`

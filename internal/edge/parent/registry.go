@@ -60,11 +60,59 @@ func (g *registry) hear(edge *token.Grant, change func(*entry)) {
 		}
 		visit = max(visit, s.Visit)
 	}
+	followed := g.latest(edge.Name, record).followed()
 	g.change(edge.Name, func(e *entry) {
 		e.Seen, e.Token, e.Expires, e.Visit = time.Now(), edge.ID, edge.Expires, max(e.Visit, visit)
-		e.Heard, e.called = e.Seen, true
-		change(e)
+		if change(e); e.pulls > 0 {
+			e.Heard, e.called, e.Followed = e.Seen, true, nil
+		} else {
+			e.Followed = &followed
+		}
 	})
+}
+
+// latest returns the last account of an edge, among this member's own and those in the edge's record.
+func (g *registry) latest(edge string, record causal.Record) (latest status) {
+	g.mu.Lock()
+	if e := g.edges[edge]; e != nil {
+		latest = e.status
+	}
+	g.mu.Unlock()
+	for _, v := range record.Siblings() {
+		if s := (status{}); json.Unmarshal(v.Value, &s) == nil && s.after(latest) {
+			latest = s
+		}
+	}
+	return latest
+}
+
+// lastParent returns this member's [wire.Policy.Last] for an edge.
+func (g *registry) lastParent(edge string) string {
+	record, _ := g.p.read(statusPrefix + edge) // one that is damaged says nothing
+	switch g.latest(edge, record).followed() {
+	case 0:
+		return ""
+	case g.p.self:
+		return wire.LastHere
+	}
+	return wire.LastElsewhere
+}
+
+// recordArrival makes an edge's visit durable before a comparison shows it anything, since every move begins with one.
+// A member that can write nothing serves the edge all the same.
+func (g *registry) recordArrival(ctx context.Context, edge string) {
+	ctx, cancel := context.WithTimeout(ctx, tendEvery)
+	defer cancel()
+	p, key, arrived := g.p, statusPrefix+edge, g.p.r.Gaps()
+	record, err := p.read(key)
+	if err != nil || p.stalled() {
+		return
+	}
+	var own status
+	g.change(edge, func(e *entry) { e.Connected = true; own = e.status })
+	if p.write(ctx, "", arrived, &causal.Batch{Edits: []causal.Edit{replacing(key, record, own)}}) == nil {
+		_ = p.awaitDurable(ctx, p.r.End())
+	}
 }
 
 func (g *registry) connect(edge *token.Grant, prefixes []string) (disconnect func()) {

@@ -1,9 +1,11 @@
 package parent
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,41 +48,73 @@ func (p *Parent) Retries(ctx context.Context, edge *token.Grant, req wire.Retrie
 	page, prefix := wire.Retries{Retries: []wire.Retry{}, After: req.After}, retriesOf(edge.Name)
 	if err := p.host.CanRead(); err != nil {
 		return page, err
+	} else if len(req.Keep) > 0 {
+		return page, p.keepRetries(ctx, edge, req.Keep)
 	}
-	err := p.eachRetry(prefix+req.After+"\x00", prefix+"\xff", func(key string, record causal.Record) bool {
+	var unread error
+	err := p.eachInRange(prefix+req.After+"\x00", prefix+"\xff", func(key string, record causal.Record) bool {
 		for _, v := range record.Siblings() {
 			page.After = key[len(prefix):]
 			_, label, _ := strings.Cut(page.After, "/")
+			if dot, _ := causal.ParseDot(label); uint32(dot.Origin.Member()) != wire.StreamTag(edge.Name) {
+				// It may have been unsent when it was listed, and have gone with the store.
+				r, _, err := p.receipt(dot.Origin)
+				if unread = cmp.Or(unread, err); r.Made < dot.Counter {
+					continue
+				}
+			}
 			page.Retries = append(page.Retries, wire.Retry{Digest: string(v.Value), Label: label})
 		}
 		return len(page.Retries) < retriesAtOnce
 	})
-	if err != nil {
+	if err = cmp.Or(err, unread); err != nil {
 		return page, err
 	}
 	return page, p.awaitDurable(ctx, p.r.End())
 }
 
-// expireRetries deletes up to limit of an edge's digests that are too old.
-func (p *Parent) expireRetries(ctx context.Context, from sender, limit int) error {
+func (p *Parent) keepRetries(ctx context.Context, edge *token.Grant, retries []wire.Retry) error {
 	var batch causal.Batch
-	arrived, until := p.r.Gaps(), retriesAt(from.edge, time.Now().Add(-retriesKeptFor))
-	err := p.eachRetry(retriesOf(from.edge), until, func(key string, record causal.Record) bool {
-		if len(record.Siblings()) > 0 {
-			deletion := replacing(key, record, nil)
-			deletion.Value, deletion.Tombstone = nil, true
-			batch.Edits = append(batch.Edits, deletion)
+	for _, retry := range retries {
+		key := fmt.Sprintf("%s/%s", retriesAt(edge.Name, time.Now()), retry.Label)
+		if !slices.ContainsFunc(batch.Edits, func(e causal.Edit) bool { return e.Key == key }) {
+			batch.Edits = append(batch.Edits, causal.Edit{Key: key, Value: []byte(retry.Digest)})
 		}
-		return len(batch.Edits) < limit
-	})
-	if err != nil || len(batch.Edits) == 0 {
+	}
+	if err := p.write(ctx, edge.ID, p.r.Gaps(), &batch); err != nil {
 		return err
 	}
-	return p.write(ctx, from.token, arrived, &batch)
+	return p.awaitDurable(ctx, p.r.End())
 }
 
-// eachRetry calls more with each record in a range of keys, until that returns false.
-func (p *Parent) eachRetry(from, until string, more func(key string, record causal.Record) bool) error {
+// expireRetries deletes up to limit of an edge's digests that are too old.
+func (p *Parent) expireRetries(ctx context.Context, from sender, limit int) error {
+	return p.expire(ctx, from, retriesOf(from.edge), retriesAt(from.edge, time.Now().Add(-retriesKeptFor)), limit)
+}
+
+// expire deletes up to limit of the records in a range that were written over retriesKeptFor ago.
+func (p *Parent) expire(ctx context.Context, by sender, from, until string, limit int) error {
+	var deletions []causal.Edit
+	recent := func(v causal.Version) bool { return time.Since(time.UnixMilli(v.Time)) < retriesKeptFor }
+	arrived := p.r.Gaps()
+	err := p.eachInRange(from, until, func(key string, record causal.Record) bool {
+		if live := record.Siblings(); len(live) > 0 && !slices.ContainsFunc(live, recent) {
+			deletion := replacing(key, record, nil)
+			deletion.Value, deletion.Tombstone = nil, true
+			deletions = append(deletions, deletion)
+		}
+		return len(deletions) < limit
+	})
+	for some := range slices.Chunk(deletions, wire.WritesMax) {
+		if err == nil {
+			err = p.write(ctx, by.token, arrived, &causal.Batch{Edits: some})
+		}
+	}
+	return err
+}
+
+// eachInRange calls more with each record in a range of keys, until that returns false.
+func (p *Parent) eachInRange(from, until string, more func(key string, record causal.Record) bool) error {
 	if err := p.r.Enter(); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,9 +37,13 @@ type status struct {
 	Pending   int             `json:"pending"`
 	Oldest    time.Time       `json:"oldest,omitzero"` // when the oldest pending write was made
 	Waiting   string          `json:"waiting,omitempty"`
-	// Heard is the time of its last call. Unlike Seen, neither the end of a pull nor a restart moves it.
+	// Heard is the time of its last call as this parent's follower. Unlike Seen, neither the end of a pull nor a restart moves it.
 	Heard time.Time `json:"heard,omitzero"`
+	// Followed is set if the edge has only reported here. It is the last member known to have served it a pull, or zero.
+	Followed *causal.MemberID `json:"followed,omitempty"`
 }
+
+func (s status) followed() causal.MemberID { return *cmp.Or(s.Followed, &s.Parent) }
 
 // outranks chooses between two parents' accounts of one edge.
 func (s status) outranks(other status) bool {

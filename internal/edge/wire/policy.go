@@ -18,7 +18,24 @@ type Known struct {
 	Declared *Declared    `json:"declared,omitempty"`
 	Clock    causal.Clock `json:"clock,omitempty"` // of its view, if it would like to move to this member
 	Empty    bool         `json:"empty,omitempty"` // its view is missing or stale, and it asks for its receipts
+	Trail    *Span        `json:"trail,omitempty"` // it asks which life of the edge wrote these
+	// EmptyMS is how long it has surely shown nothing. It is sent only if some parent has not answered.
+	EmptyMS int64 `json:"empty_ms,omitzero"`
 }
+
+// A Span is some operations of one stream.
+type Span struct {
+	Stream causal.Origin `json:"stream,string"`
+	First  uint64        `json:"first"`
+	Count  uint64        `json:"count"`
+}
+
+const (
+	// TrailLength is how many of a stream's latest operations the members keep a short hash of.
+	TrailLength = 1 << 16
+	// TrailAtOnce makes an answer of 11 kB.
+	TrailAtOnce = 1024
+)
 
 // A Policy has what an edge lacks of a member's revocations and declarations, as in a Hello.
 type Policy struct {
@@ -30,7 +47,16 @@ type Policy struct {
 	Receipts causal.Clock `json:"receipts,omitempty"`
 	// AwayMS is how long ago the edge last called this member, at least and at most. News of a call to another lowers only the first.
 	AwayMS *[2]int64 `json:"away_ms,omitempty"`
+	// Last says where the edge last pulled, as far as this member knows. It is empty if that is nowhere.
+	Last string `json:"last,omitempty"`
+	// Level says that this member has caught up with every other within the edge's EmptyMS.
+	Level bool `json:"level,omitzero"`
+	// Trail has the low half of the stream's hash after each operation of a Span, or 0 where that is unknown.
+	Trail []uint32 `json:"trail,omitempty"`
 }
+
+// The values of Policy.Last.
+const LastHere, LastElsewhere = "here", "elsewhere"
 
 // NeverMS is how long an edge has been away from a member that it has never called.
 const NeverMS = 1 << 42

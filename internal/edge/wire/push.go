@@ -109,6 +109,8 @@ type Pushed struct {
 	Waiting string `json:"waiting,omitempty"` // why the next operation was not made, if the push had it
 	// InDoubt is the number of the operation that waits, if that is because nothing shows whether it has been made.
 	InDoubt uint64 `json:"in_doubt,omitzero"`
+	// Hash is the stream's through Made, if it has one.
+	Hash uint64 `json:"hash,omitzero,string"`
 }
 
 // Label returns that of the i-th operation.

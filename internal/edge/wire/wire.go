@@ -72,10 +72,10 @@ type Hello struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// FormerTags are the stream tags of the pull's good former tokens. It has those edges' receipts too.
 	FormerTags []uint32 `json:"former_tags,omitempty"`
-	// Alone says that the parent is the cluster's only member.
-	Alone bool `json:"alone,omitempty"`
 	// Receipts, in the first hello, has those that the pull's clock lacks, and those of the streams that it named. Nil says nothing.
 	Receipts []Receipt `json:"receipts,omitzero"`
+	// GivenUp comes before a commit that says so. It has the ranges of the pull's keys that were, from and up to, in hexadecimal.
+	GivenUp [][2]string `json:"given_up,omitzero"`
 }
 
 // A Receipt says how far a stream has been made, ahead of the changes that bring that to the view.

@@ -86,8 +86,11 @@ func TestAnEdgesSpareWritesKeepToItsLogLimit(t *testing.T) {
 		}
 		y.settle()
 		y.Rounds(10)
-		if spares, err := y.export(); err != nil || len(spares) != 20 {
-			y.T.Errorf("%d are kept: %v", len(spares), err)
+		outbox, err := edge.ReadOutbox(y.quarry.Disk.FS(), sim.DataDir)
+		y.Must(err)
+		defer outbox.Close()
+		if outbox.Spares() != 20 {
+			y.T.Errorf("%d are kept", outbox.Spares())
 		}
 	})
 }
@@ -128,5 +131,27 @@ func TestAnEdgeKeepsItsWriteWhoseKeyIsGivenUp(t *testing.T) {
 		y.quarry.Reach(y.a)
 		y.Rounds(100)
 		y.wantOrphans(stock + ` {"fault":"brakes"}`)
+	})
+}
+
+func TestAnEdgesDeleteOutlivesTheRestoreOfEveryMember(t *testing.T) {
+	story(t, func(y yard) {
+		q := y.atQuarry()
+		seen := q.put(wagon, "deleted later", "")
+		y.settle()
+		backup := y.a.Backup()
+		_, err := q.Delete(q.ctx, wagon, seen)
+		y.Must(err)
+		y.settle()
+		for _, m := range y.Members {
+			m.Restore(backup)
+		}
+		for _, m := range y.Members {
+			m.Options.AcceptStaleData = true
+			m.Start()
+		}
+		y.relink(y.quarry)
+		y.settle()
+		y.atQuarry().want(wagon)
 	})
 }

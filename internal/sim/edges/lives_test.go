@@ -58,6 +58,62 @@ func (y yard) resumeUnawares(others, cutAt int) {
 	q.refused(client.ErrContextRequired)(y.atQuarry().Put(q.ctx, wagon, nil, first)) // its label is now the other life's
 }
 
+// A clone's disk has the snapshot's unsent writes, and sends them. The test then plays the rest of that life.
+func TestAResumedEdgeMakesEachWriteOnceWhateverWasUnsentInTheSnapshot(t *testing.T) {
+	for _, unsent := range []int{0, 2, 20} {
+		for _, others := range []int{0, 1, 40} {
+			for _, own := range []int{0, 3} {
+				for _, restarts := range []bool{false, true} {
+					t.Run(fmt.Sprint(unsent, others, own, restarts), func(t *testing.T) {
+						story(t, func(y yard) { y.resumeWithUnsent(unsent, others, own, restarts) })
+					})
+				}
+			}
+		}
+	}
+}
+
+func (y yard) resumeWithUnsent(unsent, others, own int, restarts bool) {
+	q := y.atQuarry()
+	first, err := q.Put(q.ctx, wagon, []byte("first"), "")
+	y.Must(err)
+	q.add(1)
+	y.settle()
+	y.quarry.Reach()
+	for range unsent {
+		q.add(1)
+	}
+	clone := y.quarry.Clone(y.a)
+	clone.Start()
+	clone.Settle()
+	clone.PowerCut(0)
+	label, _ := causal.ParseDot(first.Dot)
+	for n := range uint64(others) {
+		push := wire.Push{Stream: label.Origin, Home: y.a.ID, First: uint64(3+unsent) + n, Unblock: true, Oldest: true, Hashes: []uint64{1, 2*n + 3}}
+		push.Ops = []wire.Op{{Writes: []wire.Write{{Key: document.Prefix + stock, Value: []byte(`{"n":{"$inc":1000}}`)}}}}
+		_, err = y.a.Node().Parent().Push(q.ctx, &token.Grant{Name: "quarry", Prefixes: held}, push)
+		y.Must(err)
+	}
+	want := "first"
+	for range own {
+		q.add(100)
+		want = "resumed"
+		q.replace(wagon, want)
+	}
+	if restarts {
+		y.quarry.Restart()
+		want = "restarted"
+		y.atQuarry().replace(wagon, want)
+	}
+	y.quarry.Reach(y.a)
+	y.Rounds(20)
+	y.settle()
+	for _, reader := range []crew{y.at(y.c), y.atQuarry()} {
+		reader.want(wagon, want)
+		reader.wantCount(1 + unsent + 100*own + 1000*others)
+	}
+}
+
 func TestAnEdgeWithNoLinkDoubtsRetriesOnceAnythingShowsThatItsDiskIsOld(t *testing.T) {
 	for _, sign := range []string{"its files are copies", "a session is ahead"} {
 		t.Run(sign, func(t *testing.T) {

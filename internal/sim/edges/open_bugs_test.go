@@ -146,30 +146,6 @@ func TestAReaderOfTheFeedGetsAWriteOnceThoughItsFirstMakingHasLeftTheLog(t *test
 	})
 }
 
-func TestAnEdgesDeleteOutlivesTheRestoreOfEveryMember(t *testing.T) {
-	bugtest.ExpectFailure(t, "Edge14c", `wagon/7 has \["deleted later"\], want \[\]`, func(t *testing.T) {
-		story(t, func(y yard) {
-			q := y.atQuarry()
-			seen := q.put(wagon, "deleted later", "")
-			y.settle()
-			backup := y.a.Backup()
-			_, err := q.Delete(q.ctx, wagon, seen)
-			y.Must(err)
-			y.settle()
-			for _, m := range y.Members {
-				m.Restore(backup)
-			}
-			for _, m := range y.Members {
-				m.Options.AcceptStaleData = true
-				m.Start()
-			}
-			y.relink(y.quarry)
-			y.settle()
-			y.atQuarry().want(wagon)
-		})
-	})
-}
-
 func TestAnImportJustAfterACutDoublesNoCounter(t *testing.T) {
 	bugtest.ExpectFailure(t, "Lead5b", `stock/pads is \{"n":20\}, want \{"n":10\}`, func(t *testing.T) {
 		story(t, func(y yard) {

@@ -168,7 +168,7 @@ func TestAnEdgeGoesOnAfterTheWholeClusterIsRestored(t *testing.T) {
 		y.crew(idle.Client()).put(wagon, "free", "")
 		y.Rounds(5)
 		y.at(y.b).want("wagon/8", "free")
-		y.at(y.b).want(wagon, "free")
+		y.at(y.b).want(wagon, "after the backup", "free")
 		y.quarry.Await("send its writes", func(s edge.SyncStatus) bool { return s.Pending == 0 })
 		y.atQuarry().wantCount(600)
 		y.settle()

@@ -178,9 +178,6 @@ func TestARefilledEdgeShowsNoRecordThatItHadShownDeleted(t *testing.T) {
 func TestARefilledEdgeKnowsItsLastParentAfterAVisitAcrossACut(t *testing.T) {
 	for i := range 8 {
 		copied, restarted, firstIsCutOff := i&1 > 0, i&2 > 0, i&4 > 0
-		if !copied && restarted && firstIsCutOff {
-			continue // still wrong: the restart loses the only note of the edge's return, so it takes its first parent
-		}
 		t.Run(fmt.Sprint("copied=", copied, ",restarted=", restarted, ",firstIsCutOff=", firstIsCutOff), func(t *testing.T) {
 			story(t, func(y yard) {
 				last, cutOff := y.a, y.b
@@ -197,9 +194,6 @@ func TestARefilledEdgeKnowsItsLastParentAfterAVisitAcrossACut(t *testing.T) {
 				y.at(last).remove(wagon)
 				y.quarry.Settle()
 				y.atQuarry().want(wagon)
-				if restarted {
-					y.Rounds(20) // a restart before the return is recorded still loses it
-				}
 				if y.quarry.PowerCut(100); restarted {
 					last.PowerCut()
 					last.Start()
@@ -214,6 +208,60 @@ func TestARefilledEdgeKnowsItsLastParentAfterAVisitAcrossACut(t *testing.T) {
 	}
 }
 
+func TestAnEmptyEdgeWaitsForASilentParentThatMayHaveBeenItsLast(t *testing.T) {
+	for _, end := range []string{"it answers", "the cut heals", "an operator"} {
+		for _, movedUnseen := range []bool{false, true} {
+			t.Run(fmt.Sprint(end, ",movedUnseen=", movedUnseen), func(t *testing.T) {
+				story(t, func(y yard) {
+					last, cutOff := y.a, y.b
+					if movedUnseen {
+						last, cutOff = y.b, y.a
+					}
+					y.at(last).put(wagon, "fit", "")
+					y.settle()
+					y.Partition(cutOff)
+					y.quarry.MoveTo(last)
+					y.at(last).remove(wagon)
+					y.quarry.Settle()
+					y.quarry.Reach(cutOff)
+					y.quarry.Restore(sim.NewDisk().Image())
+					y.Rounds(60)
+					q := y.atQuarry()
+					q.refused(client.ErrSyncing)(q.Get(q.ctx, wagon))
+					var want []string
+					switch end {
+					case "it answers":
+						y.quarry.Reach(y.a, y.b)
+					case "the cut heals":
+						y.Heal()
+					default:
+						y.quarry.Options.AcceptStaleData, want = true, []string{"fit"}
+						y.quarry.Restart()
+					}
+					y.quarry.Settle()
+					y.atQuarry().want(wagon, want...)
+				})
+			})
+		}
+	}
+}
+
+func TestAReportIsNoVisit(t *testing.T) {
+	story(t, func(y yard) {
+		y.at(y.a).put(wagon, "fit", "")
+		y.settle()
+		y.Partition(y.b)
+		y.at(y.a).remove(wagon)
+		y.quarry.Settle()
+		y.quarry.PowerCut(0)
+		y.Rounds(3)
+		y.Must(y.b.Node().Parent().Report(&token.Grant{Name: "quarry"}, wire.Report{})) // as a tablet does to each parent that it tries
+		y.quarry.Restore(sim.NewDisk().Image())
+		y.quarry.Settle()
+		y.atQuarry().want(wagon)
+	})
+}
+
 func TestACopiedEdgeIsNotDrawnToAParentThatIsBehindIt(t *testing.T) {
 	story(t, func(y yard) {
 		y.Partition(y.b)
@@ -223,7 +271,9 @@ func TestACopiedEdgeIsNotDrawnToAParentThatIsBehindIt(t *testing.T) {
 		y.quarry.PowerCut(100)
 		image := y.quarry.Disk.Image().Copied()
 		y.quarry.Reach(y.b)
+		y.quarry.Options.AcceptStaleData = true
 		y.quarry.Restore(sim.NewDisk().Image())
+		y.quarry.Options.AcceptStaleData = false
 		y.quarry.Settle()
 		y.quarry.Reach(y.a, y.b)
 		y.quarry.Restore(image)

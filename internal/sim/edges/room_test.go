@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/bugtest"
@@ -81,6 +82,7 @@ func TestAWriteThatWaitsKeepsNoSentOneOnTheDisk(t *testing.T) {
 			q.putPhoto(wagon)
 			y.Rounds(1)
 		}
+		y.quarry.Suspend(7 * 24 * time.Hour) // after which it keeps no spares
 		y.Rounds(20)
 		if used, outbox := y.quarry.Disk.Used(), y.quarry.Status().Edge.Outbox; used > 2<<20 || outbox != 1 {
 			y.T.Errorf("the edge takes %d bytes, with %d writes in its outbox", used, outbox)

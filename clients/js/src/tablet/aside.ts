@@ -1,4 +1,5 @@
 // An operation that is set aside is kept for good in the table "meta", and is pushed without its writes.
+import { utf8 } from "./codec.js";
 import { result, type Transaction } from "./database.js";
 import { operationsOf, type Queued } from "./outbox.js";
 
@@ -26,9 +27,24 @@ export async function isAside(tx: Transaction, label: string): Promise<boolean> 
   return (await tx.get("meta", ["aside", stream, Number(number)])) !== undefined;
 }
 
+function keep(tx: Transaction, operation: Queued): void {
+  tx.table("meta").put(operation, ["aside", operation.label.origin, operation.label.counter]);
+  tx.head.lostAt = Date.now();
+}
+
 export async function keepAside(tx: Transaction, stream: string, number: number): Promise<void> {
-  for (const operation of await operationsOf(tx, stream, number - 1, number)) {
-    tx.table("meta").put(operation, ["aside", stream, number]);
-    tx.head.lostAt = Date.now();
+  for (const operation of await operationsOf(tx, stream, number - 1, number)) keep(tx, operation);
+}
+
+/** Sets aside each operation with a key that the coming install changes, and that the members may have lost. */
+export async function keepOrphans(
+  tx: Transaction,
+  operations: Queued[],
+  mayBeLost: (stream: string, key: string) => boolean,
+): Promise<void> {
+  for (const operation of operations) {
+    const keys = operation.keys.filter((key) => mayBeLost(operation.label.origin, key));
+    const rows = await Promise.all(keys.map((key) => tx.get<{ install?: number }>("view", utf8(key))));
+    if (rows.some((row) => (row?.install ?? 0) > tx.head.installs)) keep(tx, operation);
   }
 }

@@ -1,10 +1,21 @@
 // Makes what a pull has brought part of the view.
-import type { Transaction } from "./database.js";
-import type { Commit } from "./frames.js";
+import { keepOrphans } from "./aside.js";
+import { hex, utf8 } from "./codec.js";
+import { result, type Transaction } from "./database.js";
+import type { Commit, Hello } from "./frames.js";
 import { noteChange } from "./log.js";
-import { dropStable, keepClock, noteReceipts, rebase, survivingReceipt } from "./outbox.js";
+import {
+  deleteOperations,
+  dropStable,
+  keepClock,
+  noteReceipts,
+  operationsOf,
+  rebase,
+  survivingReceipt,
+} from "./outbox.js";
 import { type Change, type Clock, type Dot, raise } from "./record.js";
-import { closeStreams } from "./streams.js";
+import { readSpares, reviveSpares } from "./spares.js";
+import { closeStreams, heardTags } from "./streams.js";
 import { changeView } from "./view.js";
 
 /** How far the view has come. It is kept apart from the head, since the clock is large and no read needs it. */
@@ -34,24 +45,45 @@ function raised(dots: Dot[], clock: Clock = new Map()): Clock {
   return clock;
 }
 
+/** Keeps the saves that the members have lost, and completes `receipts` with those that the install cannot give. */
+async function reckonLosses(tx: Transaction, commit: Commit, receipts: Clock, before: Clock): Promise<void> {
+  const hello = await result<Hello>(tx.table("meta").get("hello"));
+  const [heard, clock] = [heardTags(hello), raised(commit.clock)];
+  const unheard = (id: string) => !heard.includes(id.slice(0, 6));
+  const listed = new Set(receipts.keys());
+  const unknown = (id: string) => unheard(id) || (commit.givenUp && !listed.has(id));
+  if (commit.lost) {
+    tx.head.lostAt = Date.now();
+    closeStreams(tx.head); // the view may have lost the sums that their next increments would have to continue
+    const emptied = (key: string) => hello.given_up?.some(([from, to]) => from <= key && key < to);
+    const mayBeLost = (id: string, key: string) => unheard(id) || (emptied(hex(utf8(key))) ?? commit.givenUp);
+    for (const [id, stream] of tx.head.streams)
+      await keepOrphans(tx, await operationsOf(tx, id, stream.dropped, stream.receipt), mayBeLost);
+    await keepOrphans(tx, await readSpares(tx), mayBeLost);
+    await reviveSpares(tx, receipts, before, unknown);
+  }
+  for (const [id, stream] of [...tx.head.streams].filter(([id]) => unknown(id))) {
+    const made = unheard(id) ? stream.receipt : (await survivingReceipt(tx, id, stream, clock)).counter;
+    receipts.set(id, made);
+    if (unheard(id)) continue;
+    // They leave no spares, or a later install would take the receipt that was given up for a loss.
+    await deleteOperations(tx, id, made);
+    stream.dropped = Math.max(stream.dropped, made);
+  }
+}
+
 /** Ends a comparison, and shows all that it has staged. */
 export async function install(tx: Transaction, commit: Commit, url: string): Promise<void> {
   const [before, clock] = [(await readProgress(tx)).clock, raised(commit.clock)];
   const receipts = raised(commit.receipts);
-  const missing = [...tx.head.streams].filter(([id]) => commit.givenUp && !receipts.has(id));
-  const givenUp = await Promise.all(missing.map(([id, stream]) => survivingReceipt(tx, id, stream, clock)));
-  raised(givenUp, receipts);
-  if (commit.lost) {
-    tx.head.lostAt = Date.now();
-    closeStreams(tx.head); // the view may have lost the sums that their next increments would have to continue
-  }
+  await reckonLosses(tx, commit, receipts, before);
   await keepClock(tx, before);
   tx.head.installs++;
   tx.head.currentAt = Date.now() - commit.lagMs;
   writeProgress(tx, { clock, position: commit.position, url });
   await noteReceipts(tx, commit.receipts);
   await rebase(tx, "all", receipts);
-  await dropStable(tx, raised(givenUp));
+  await dropStable(tx, new Map());
   noteChange(tx, "all");
 }
 

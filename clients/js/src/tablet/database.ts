@@ -44,6 +44,8 @@ export interface Head extends Moment {
   tokens?: Record<string, string>;
   /** How far a new store has read the members' list of its edge's idempotency keys. */
   recalled?: string;
+  /** Set until the keys of saves that it made as another edge are in the present one's list. It has the last that is. */
+  handOver?: { after?: IDBValidKey };
   /** When the view was last current, by this device's clock. */
   currentAt?: number;
   /** When edits that the tablet had shown were last found to be lost. */
@@ -86,6 +88,8 @@ export class Transaction {
 
 export class Database {
   readonly reserve: Reserve;
+  /** The tokens whose edges' lists have this store's idempotency keys. They outlast an eviction. */
+  formerTokens: string[] = [];
   #connection?: Promise<IDBDatabase>;
   #opened = false;
   #closed = false;

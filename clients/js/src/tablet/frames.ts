@@ -12,6 +12,8 @@ export interface Hello {
   members: Record<number, string>;
   /** The parent takes no edits, as when its disk is full. */
   stalled?: boolean;
+  /** The ranges of keys that the cluster has given up since the pull's clock, in hexadecimal. */
+  given_up?: [from: string, to: string][];
 }
 
 /** The label of the last operation made, with the dot of the edit that says so. */
@@ -53,6 +55,10 @@ export class FrameDecoder {
   readonly #origins: string[] = [];
   #key: Uint8Array = new Uint8Array();
   #time = 0;
+
+  get betweenFrames(): boolean {
+    return this.#unread.length === 0;
+  }
 
   /** Takes the next inflated bytes, and returns the frames that they complete. */
   take(chunk: Uint8Array): Frame[] {

@@ -24,6 +24,9 @@ export function moreTelling(first: DepotError | undefined, next: DepotError): De
   return first && first.code !== "unreachable" ? first : next;
 }
 
+/** Ends a pull that has given up its connection, and is to resume behind the call that was waiting. */
+export class MadeRoom extends Error {}
+
 export class Link {
   /** The parent that last served a pull. */
   preferred?: string;
@@ -63,13 +66,22 @@ export class Link {
     return (await this.#post(`${url}/v1/sync/policy`, body, limit)).json();
   }
 
-  async retries(url: string, after: string, signal: AbortSignal): Promise<Recalled> {
+  async retries(url: string, request: object, signal: AbortSignal): Promise<Recalled> {
     const limit = AbortSignal.any([signal, AbortSignal.timeout(answerMs)]);
-    return (await this.#post(`${url}/v1/sync/retries`, JSON.stringify({ after }), limit)).json();
+    return (await this.#post(`${url}/v1/sync/retries`, JSON.stringify(request), limit)).json();
   }
 
-  /** Yields the inflated answer. It ends only by throwing. */
-  async *pull(url: string, request: Uint8Array<ArrayBuffer>, signal: AbortSignal): AsyncGenerator<Uint8Array> {
+  /**
+   * Yields the inflated answer. It ends only by throwing. If a call waits for one of the browser's connections,
+   * it throws {@link MadeRoom} as soon as `canResume` says that no work would be lost.
+   */
+  async *pull(
+    url: string,
+    request: Uint8Array<ArrayBuffer>,
+    signal: AbortSignal,
+    canResume = () => false,
+  ): AsyncGenerator<Uint8Array> {
+    let [asked, reading] = [false, false];
     const hangUp = new AbortController();
     const within = <T>(ms: number, next: Promise<T>) => {
       const timer = setTimeout(() => hangUp.abort(new Error("it has gone silent")), ms);
@@ -81,13 +93,22 @@ export class Link {
         timeFor(body),
         this.#post(`${url}/v1/sync/pull`, body, AbortSignal.any([signal, hangUp.signal])),
       );
-      offerRoom(url, hangUp.signal); // it is counted, but stays, since a comparison would have to begin again
+      const makeRoom = () => asked && reading && canResume() && hangUp.abort(new MadeRoom());
+      offerRoom(url, hangUp.signal, () => {
+        asked = true;
+        makeRoom();
+      });
       const reader = response.body?.pipeThrough(new DecompressionStream("deflate")).getReader();
       for (let limit = answerMs; ; limit = silenceMs) {
+        reading = true;
+        makeRoom();
         const chunk = reader && (await within(limit, reader.read())).value;
+        reading = false;
         if (!chunk) throw new Error("the answer has ended");
         yield chunk;
       }
+    } catch (error) {
+      throw hangUp.signal.reason instanceof MadeRoom ? hangUp.signal.reason : error;
     } finally {
       hangUp.abort();
     }
@@ -116,6 +137,8 @@ export interface Policy {
   stalled?: boolean;
   receipts?: string;
   away_ms?: [least: number, most: number];
+  last?: "here" | "elsewhere";
+  level?: boolean;
 }
 
 /** A push's answer. `in_doubt` is the number of an operation that waits because nothing shows whether it was made. */

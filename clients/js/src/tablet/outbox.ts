@@ -2,14 +2,15 @@
 import type { Written } from "../records.js";
 import { encodeContext } from "./context.js";
 import { result, type Stream, type Transaction } from "./database.js";
-import { countedBytes, layOver, type Operation } from "./effect.js";
+import { countedBytes, layOver, type Operation, type Write } from "./effect.js";
 import type { Hello, Receipt } from "./frames.js";
 import type { Intent } from "./intent.js";
 import { checkCall, judge } from "./judge.js";
 import { noteChange } from "./log.js";
-import { type Clock, type Dot, raise, spell } from "./record.js";
+import { type Clock, clientKey, type Dot, raise, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodedBytes } from "./requests.js";
+import { keepSpares } from "./spares.js";
 import { countPending, isPending, madeThrough, nextLabel } from "./streams.js";
 import { readShown, readView, setOverlay } from "./view.js";
 
@@ -26,7 +27,7 @@ export interface Queued extends Operation {
 }
 
 /** An operation's key sorts in the order of writing, and says enough that most lookups need not load the operation. */
-type Place = [sequence: number, stream: string, number: number, bytes: number];
+export type Place = [sequence: number, stream: string, number: number, bytes: number];
 
 /** Judges some writes, and unless one is refused, adds them to the outbox as one operation. */
 export async function enqueue(tx: Transaction, intents: Intent[], author: string, retry?: string): Promise<Written[]> {
@@ -45,6 +46,7 @@ export async function enqueue(tx: Transaction, intents: Intent[], author: string
   const signature = { label, author, edge: hello.edge, time: Date.now() };
   const pending = [...head.streams].map(([origin, s]) => ({ origin, after: madeThrough(s), through: s.last }));
   const verdicts = intents.map((intent, i) => judge(intent, records[i], signature, head, pending, views[i]));
+  for (const { write } of verdicts) checkNames(write);
 
   const latest: Clock = new Map();
   for (const other of earlier) if (other.origin !== label.origin) raise(latest, other);
@@ -71,6 +73,14 @@ export async function enqueue(tx: Transaction, intents: Intent[], author: string
     const written = { dot: spell(label), context: encodeContext(answer, write.key, head), copies: 1 };
     return write.value instanceof Uint8Array ? { ...written, siblings: record.versions.length } : written;
   });
+}
+
+/** Release 2.0 stored labels that a number cannot hold. No member makes a write that names one, and it would block its stream. */
+function checkNames({ key, replaces, offsets, thins, ancestry }: Write): void {
+  const dots = [...replaces, ...[...offsets, ...thins].map(({ dot }) => dot)];
+  const ranges = [...(ancestry?.known ?? []), ...(ancestry?.hearsay ?? [])];
+  if (![...dots.map(({ counter }) => counter), ...ranges.map(({ through }) => through)].every(Number.isSafeInteger))
+    throw refusal("bad_request", `a faulty edge has written "${clientKey(key)}": replace that value at a member`);
 }
 
 async function latestOn(tx: Transaction, key: string): Promise<Place | undefined> {
@@ -193,11 +203,12 @@ async function layPending(tx: Transaction, keys: string[]): Promise<void> {
   await Promise.all(keys.map(lay));
 }
 
-/** Notes that every member has some operations, and drops all that are both stable and in the view. */
+/** Notes that every member has some operations, and makes spares of all that are both stable and in the view. */
 export async function dropStable(tx: Transaction, stable: Clock): Promise<void> {
   for (const [id, stream] of tx.head.streams) {
     stream.stable = Math.max(stream.stable, stable.get(id) ?? 0);
     const through = Math.min(stream.stable, madeThrough(stream));
+    await keepSpares(tx, stream, await placesOf(tx, id, stream.dropped, through));
     await deleteOperations(tx, id, through);
     stream.dropped = Math.max(stream.dropped, through);
     if (!stream.open && stream.dropped === stream.last) tx.head.streams.delete(id);

@@ -8,10 +8,11 @@ import { answerMs, type Link } from "./link.js";
 import { samePrefixes } from "./prefixes.js";
 import { type Change, isEmpty, nothing } from "./record.js";
 import { encodePull, hashRecord } from "./requests.js";
-import { rememberRecalled } from "./retries.js";
+import { nextToHandOver, rememberRecalled } from "./retries.js";
 import { noteShed } from "./shed.js";
 import { Sketch } from "./sketch.js";
-import { formerTokens, greetStreams } from "./streams.js";
+import { expireSpares, spareStreams } from "./spares.js";
+import { formerTokens, greetStreams, heardTags } from "./streams.js";
 import { changeView, scanStaged, takeOverShed } from "./view.js";
 
 /** How many records background work takes in one transaction. A save may have to wait for one of those. */
@@ -63,8 +64,8 @@ export class Pull {
     const resumes = level && !compare;
     const none = new Uint8Array();
     const hashes = resumes ? none : await this.#beginComparison();
-    await this.#recallRetries();
     this.#token = await currentToken(this.link.token, AbortSignal.any([this.signal, AbortSignal.timeout(answerMs)]));
+    await this.#recallRetries();
     const head = await this.db.read((tx) => tx.head);
     const guess = level && compare; // its answer forgets the position, so a guess that fails is followed by hashes
     this.#listed = Math.ceil((hashes.length / 8) * (guess ? 1 : share));
@@ -79,7 +80,8 @@ export class Pull {
       guess,
     });
     const decoder = new FrameDecoder();
-    for await (const chunk of this.link.as(this.#token).pull(this.url, request, this.signal)) {
+    const canResume = () => this.answered && !this.#comparison && this.#uncommitted.length === 0 && decoder.betweenFrames;
+    for await (const chunk of this.link.as(this.#token).pull(this.url, request, this.signal, canResume)) {
       // The commits that have come together share a transaction, so a slow disk does not fall behind.
       const run: Run = { changes: [], commits: [], stable: [] };
       for (const frame of decoder.take(chunk)) await this.#take(frame, run);
@@ -89,21 +91,48 @@ export class Pull {
 
   /** Learns the idempotency keys of any store that this one replaces, before its first install lets it take saves. */
   async #recallRetries(): Promise<void> {
-    for (;;) {
-      const { installs, recalled = "" } = await this.db.read(({ head }) => head);
-      if (installs > 0) return;
-      const page = await this.link.retries(this.url, recalled, this.signal);
+    const { installs, recalled = "" } = await this.db.read(({ head }) => head);
+    if (installs > 0) return;
+    await this.#recall(this.#token, recalled);
+    for (const token of this.db.formerTokens.filter((former) => former !== this.#token))
+      await this.#recall(token, "").catch((error) => (error?.status === 401 ? undefined : Promise.reject(error)));
+  }
+
+  async #recall(token: string, from: string): Promise<void> {
+    for (let after = from; ;) {
+      const page = await this.link.as(token).retries(this.url, { after }, this.signal);
       if (page.retries.length === 0) return;
-      await this.#write((tx) => rememberRecalled(tx, page));
+      after = page.after;
+      await this.#write((tx) => {
+        if (token === this.#token) tx.head.recalled = page.after;
+        else tx.head.handOver = {};
+        return rememberRecalled(tx, page);
+      });
     }
+  }
+
+  /** Adds the idempotency keys of the saves that the tablet made as other edges to the present one's list. */
+  async #handOver(tag: string): Promise<void> {
+    while (await this.db.read(({ head }) => head.handOver)) {
+      const { keep, after } = await this.db.read((tx) => nextToHandOver(tx, tag));
+      if (keep.length > 0) await this.link.as(this.#token).retries(this.url, { after: "", keep }, this.signal);
+      await this.#write(async ({ head }) => {
+        head.handOver = after === undefined ? undefined : { after };
+      });
+    }
+    this.db.formerTokens = [this.#token];
   }
 
   async #greet(hello: Hello): Promise<void> {
     await this.#write(async (tx) => {
+      if (((await tx.get<Hello>("meta", "hello")) ?? hello).edge !== hello.edge) tx.head.handOver = {};
       tx.table("meta").put(hello, "hello");
-      greetStreams(tx.head, hello, this.#token);
+      await expireSpares(tx);
+      const hasFormer = Object.values(tx.head.tokens ?? {}).some((token) => token !== this.#token);
+      greetStreams(tx.head, hello, this.#token, hasFormer ? await spareStreams(tx) : []);
       if (this.#comparison) await forgetPosition(tx);
     });
+    if (!this.answered) this.#handOver(heardTags(hello)[0]).catch(() => undefined); // the next pull goes on with it
     this.answered = true;
     this.stalledAt = hello.stalled ? (this.stalledAt ?? performance.now()) : undefined;
     this.onAnswer();

@@ -9,10 +9,12 @@ import { keyBytesMax } from "./intent.js";
 import type { Link } from "./link.js";
 import { deleteOperations, firstKept } from "./outbox.js";
 import { encodePull } from "./requests.js";
+import { dropSpares } from "./spares.js";
 import { formerTokens } from "./streams.js";
 
-/** Asks a parent which operations are stable, with a pull of next to no records, and deletes those. */
+/** Drops the spares. Then it asks a parent which operations are stable, with a pull of next to no records, and deletes those. */
 export async function shed(db: Database, link: Link, url: string, signal: AbortSignal): Promise<void> {
+  await db.write(dropSpares);
   const head = await db.read((tx) => tx.head);
   const { wanted, streams } = head;
   if ([...streams.values()].every(({ dropped, last }) => dropped === last)) return;

@@ -38,11 +38,18 @@ function keptTags(head: Head): string[] {
   return [...new Set([...head.streams].filter(([, s]) => s.dropped < s.last).map(([id]) => id.slice(0, 6)))];
 }
 
-/** Returns the tokens by which a pull with another one gets all the receipts that the outbox needs. */
+/** Returns the tags of the streams whose receipts a pull has. */
+export function heardTags(hello: Hello): string[] {
+  return [hello.stream_tag, ...(hello.former_tags ?? [])].map(spellTag);
+}
+
+/** Returns the tokens by which a pull with another one gets the receipts that the outbox and the spares need. */
 export function formerTokens(head: Head, present?: string): string[] {
-  return keptTags(head)
+  const formerTokensMax = 64;
+  return [...new Set([...keptTags(head), ...Object.keys(head.tokens ?? {})])]
     .flatMap((tag) => head.tokens?.[tag] ?? [])
-    .filter((token) => token !== present);
+    .filter((token) => token !== present)
+    .slice(0, formerTokensMax);
 }
 
 /**
@@ -67,14 +74,19 @@ function takes(hello: Hello, id: string, { open, home, disk }: Stream): boolean 
   return open && home === hello.parent && disk === hello.disk && id.startsWith(tagOf(hello));
 }
 
-/** Notes the token with which a parent has begun to serve the wanted prefixes, and closes the streams that its hello outdates. */
-export function greetStreams(head: Head, hello: Hello, token: string): void {
-  const [kept, heard] = [keptTags(head), [hello.stream_tag, ...(hello.former_tags ?? [])].map(spellTag)];
-  if (kept.some((tag) => !heard.includes(tag))) {
+/**
+ * Notes the token with which a parent has begun to serve the wanted prefixes, and closes the streams that its hello outdates.
+ * `spare` has the streams of other edges that have spares.
+ */
+export function greetStreams(head: Head, hello: Hello, token: string, spare: string[]): void {
+  const [kept, heard] = [keptTags(head), heardTags(hello)];
+  // The view may gain such a save, and with no receipt it would then show twice.
+  if ([...head.streams].some(([id, { last }]) => isPending(head, id, last) && !heard.includes(id.slice(0, 6)))) {
     const why = `the tablet keeps saves of another edge than ${hello.edge}, and has no good token of that one`;
     throw new DepotError("forbidden", `${why}: connect with one first`, 403);
   }
-  const former = Object.entries(head.tokens ?? {}).filter(([tag]) => kept.includes(tag));
+  const needed = (tag: string) => kept.includes(tag) || spare.some((id) => id.startsWith(tag));
+  const former = Object.entries(head.tokens ?? {}).filter(([tag]) => needed(tag));
   head.tokens = Object.fromEntries([...former, [tagOf(hello), token]]);
   for (const [id, stream] of head.streams) {
     const own = id.startsWith(tagOf(hello));

@@ -3,9 +3,9 @@ import type { DepotError } from "../errors.js";
 import { backoff, sleep } from "../transport.js";
 import { readProgress } from "./commit.js";
 import type { Database } from "./database.js";
-import { asDepotError, type Link, moreTelling } from "./link.js";
+import { asDepotError, type Link, MadeRoom, moreTelling } from "./link.js";
 import { oldestPendingMs } from "./outbox.js";
-import { soundParent, sources } from "./parents.js";
+import { type Search, soundParent, sources } from "./parents.js";
 import { Pull, recordsAtOnce, WrongGuess } from "./pull.js";
 import { Pusher } from "./push.js";
 import { shed } from "./shed.js";
@@ -14,6 +14,8 @@ import type { LinkState, Tabs } from "./tabs.js";
 import { tidyView } from "./view.js";
 
 const reportEveryMs = 10_000;
+/** How long a pull that has made room stays away, so that a call and its preflight both get through. */
+const roomMs = 250;
 /** The wait after a failure that trying again is unlikely to cure, such as a refused token or a full disk. */
 const refusedWaitMs = 3000;
 /** How long a parent may take no edits before the tablet looks for another. */
@@ -26,6 +28,7 @@ export class Sync {
   #pull?: Pull;
   #leave = new AbortController();
   #unanswered = 0;
+  #search?: Search & { store: string };
   /** Names the latest install, as of the last look for pushes, so that tidying needs no read of its own after each save. */
   #install = "";
 
@@ -80,8 +83,9 @@ export class Sync {
   /** Follows the first parent that answers, and returns why that ended, or why none did. */
   async #pullFromAny(): Promise<DepotError> {
     let failure: DepotError | undefined;
-    const isNew = await this.db.read(({ head }) => head.installs === 0);
-    for (const url of isNew ? await sources(this.link, this.signal) : this.link.parents()) {
+    const { installs, store } = await this.db.read(({ head }) => head);
+    if (this.#search?.store !== store) this.#search = { store, began: performance.now() };
+    for (const url of installs === 0 ? await sources(this.link, this.#search, this.signal) : this.link.parents()) {
       const error = asDepotError(await this.#pullFrom(url).catch((thrown) => thrown));
       const answered = this.#pull?.answered;
       if (answered) this.#unanswered = 0;
@@ -107,9 +111,12 @@ export class Sync {
       });
       return this.#pull.run(compare, 0.75 ** Math.max(0, this.#unanswered - unansweredMax));
     };
-    await run(false)
-      .catch((error) => (error?.code === "compare_required" ? run(true) : Promise.reject(error)))
-      .catch((error) => (error instanceof WrongGuess ? run(true) : Promise.reject(error)));
+    for (;;) {
+      await run(false)
+        .catch((error) => (error?.code === "compare_required" ? run(true) : Promise.reject(error)))
+        .catch((error) => (error instanceof WrongGuess ? run(true) : Promise.reject(error)))
+        .catch((error) => (error instanceof MadeRoom ? sleep(roomMs, this.signal) : Promise.reject(error)));
+    }
   }
 
   async #keepReporting(): Promise<void> {

@@ -14,12 +14,13 @@ import { Link } from "./link.js";
 import { noteChange } from "./log.js";
 import { Merged } from "./merge.js";
 import { enqueue, firstPending, oldestPendingMs, type Queued } from "./outbox.js";
-import { holds, minimal, samePrefixes } from "./prefixes.js";
+import { holds, includes, minimal, samePrefixes } from "./prefixes.js";
 import { prepare, push } from "./push.js";
 import { documents, Reads, values } from "./reads.js";
 import { clientKey, isDoc, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { digestOf, firstAnswer, keyed, rememberAnswer } from "./retries.js";
+import { dropSpares } from "./spares.js";
 import { closeStreams, countPending, isPending } from "./streams.js";
 import { Sync } from "./sync.js";
 import { type LinkState, Tabs } from "./tabs.js";
@@ -118,9 +119,11 @@ export class Tablet {
   /** Changes some settings. No pending write is lost, even if its key is no longer among the prefixes. */
   async configure(change: Partial<TabletSettings>): Promise<void> {
     const { prefixes } = checked({ ...this.#settings, ...change });
-    const { wanted } = await this.#db.read(({ head }) => head);
+    const { wanted, tokens } = await this.#db.read(({ head }) => head);
+    if (tokens) this.#db.formerTokens = Object.values(tokens);
     if (change.prefixes && !samePrefixes(wanted, prefixes)) {
-      await this.#db.write((tx) => {
+      await this.#db.write(async (tx) => {
+        if (!wanted.every((prefix) => includes(prefixes, prefix))) await dropSpares(tx);
         tx.head.wanted = prefixes;
         noteChange(tx, "all"); // a watch skips the changes of keys that are not wanted when it reads them
         closeStreams(tx.head); // a new token may be refused for the earlier writes, and later ones must not wait behind those
@@ -335,8 +338,11 @@ export class Tablet {
       if (retry) await rememberAnswer(tx, retry, answers);
       return answers;
     };
-    const attempt = () =>
-      this.#db.write(save).catch((error) => (error.code === "syncing" ? (false as const) : Promise.reject(error)));
+    const attempt = (): Promise<Written[] | false> =>
+      this.#db.write(save).catch(async (error) => {
+        if (error.code === "disk_full" && (await this.#db.write(dropSpares).catch(() => false))) return attempt();
+        return error.code === "syncing" ? false : Promise.reject(error);
+      });
     try {
       const answers = await this.#reads.onceFilled(attempt, signal);
       this.#hasOwnStreams ||= isNew;

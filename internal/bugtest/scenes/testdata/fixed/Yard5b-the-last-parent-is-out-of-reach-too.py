@@ -1,4 +1,4 @@
-"""What is left of Yard5: the last parent is out of the empty edge's reach too, so it fills from the cut-off one (B17)."""
+"""An empty edge whose last parent is out of reach must not fill from a cut-off one (B17)."""
 
 from edge_rig import *
 
@@ -18,6 +18,8 @@ def main():
             quarry.heal()
             quarry.lines[york].cut()
             quarry.start()
+            if not wait(lambda: values(quarry, "wagon/7") is not None, 30):
+                c.heal()
             wait(lambda: values(quarry, "wagon/7") is not None, 60, "the edge to answer")
             first = values(quarry, "wagon/7")
             wait(lambda: values(quarry, "wagon/7") == [], 20)

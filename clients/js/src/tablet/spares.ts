@@ -1,0 +1,96 @@
+// Every member may be restored from a backup. So an operation that leaves the outbox is kept for a while longer, in the
+// table "meta", as a spare. If its receipt goes back, it is pending again. internal/edge/spare.go is the same in Go.
+import { result, type Stream, type Transaction } from "./database.js";
+import type { Place, Queued } from "./outbox.js";
+import { includes } from "./prefixes.js";
+import { type Clock, clientKey } from "./record.js";
+
+/** It outlasts the gap between any sensible backups. */
+const spareLifeMs = 7 * 24 * 3600_000;
+const spareBytesMax = 16 << 20;
+/** About what storage adds to an operation. */
+const rowBytes = 1 << 10;
+
+/** `before` counts the bytes of all earlier spares, so one range of keys has all that no longer fit. */
+type Key = [kind: "spare", before: number, time: number, ...Place];
+
+interface Spare extends Pick<Stream, "home" | "token"> {
+  operation: Queued;
+}
+
+function sparesBelow(before = Infinity): IDBKeyRange {
+  return IDBKeyRange.bound(["spare"], ["spare", before]);
+}
+
+async function endKey(tx: Transaction, direction: IDBCursorDirection): Promise<Key | undefined> {
+  const cursor = await result<IDBCursor | null>(tx.table("meta").openKeyCursor(sparesBelow(), direction));
+  return cursor?.key as Key | undefined;
+}
+
+/** Copies some of a stream's operations, which are about to leave the outbox. */
+export async function keepSpares(tx: Transaction, { home, token }: Stream, places: Place[]): Promise<void> {
+  if (places.length === 0) return;
+  const [meta, newest] = [tx.table("meta"), await endKey(tx, "prev")];
+  let total = newest ? newest[1] + newest[6] + rowBytes : 0;
+  const keys = places.map((place): Key => {
+    const before = total;
+    total += place[3] + rowBytes;
+    return ["spare", before, Date.now(), ...place];
+  });
+  const keep = async (key: Key) => {
+    const operation = await result<Queued>(tx.table("outbox").get(key.slice(3)));
+    if (operation.keys.every((written) => includes(tx.head.wanted, clientKey(written))))
+      meta.put({ operation, home, token } satisfies Spare, key);
+  };
+  await Promise.all(keys.filter(([, before]) => before >= total - spareBytesMax).map(keep));
+  meta.delete(sparesBelow(total - spareBytesMax));
+}
+
+export async function expireSpares(tx: Transaction): Promise<void> {
+  const expired = (key?: Key) => key && Date.now() - key[2] >= spareLifeMs;
+  if (!expired(await endKey(tx, "next"))) return;
+  const keys = await result<Key[]>(tx.table("meta").getAllKeys(sparesBelow()));
+  tx.table("meta").delete(sparesBelow(keys.find((key) => !expired(key))?.[1]));
+}
+
+/** Reports whether there were any. It makes no put, and so works on full storage. */
+export async function dropSpares(tx: Transaction): Promise<boolean> {
+  if (!(await endKey(tx, "next"))) return false;
+  tx.table("meta").delete(sparesBelow());
+  return true;
+}
+
+export async function readSpares(tx: Transaction): Promise<Queued[]> {
+  return (await result<Spare[]>(tx.table("meta").getAll(sparesBelow()))).map(({ operation }) => operation);
+}
+
+/** Returns the streams that have spares. */
+export async function spareStreams(tx: Transaction): Promise<string[]> {
+  return [...new Set((await result<Key[]>(tx.table("meta").getAllKeys(sparesBelow()))).map((key) => key[4]))];
+}
+
+/**
+ * Returns to the outbox the spares that an install's receipts lack. `clock` is the view's before that install.
+ * Those of streams whose receipts are `unknown` are dropped.
+ */
+export async function reviveSpares(
+  tx: Transaction,
+  receipts: Clock,
+  clock: Clock,
+  unknown: (stream: string) => boolean,
+): Promise<void> {
+  const [{ streams }, meta] = [tx.head, tx.table("meta")];
+  for (const key of (await result<Key[]>(meta.getAllKeys(sparesBelow()))).reverse()) {
+    const [, , , ...place] = key;
+    const [, id, number] = place;
+    const adjoins = number === (streams.get(id)?.dropped ?? number); // a stream's operations in the outbox have no gap
+    if (!unknown(id) && (number <= (receipts.get(id) ?? 0) || !adjoins)) continue;
+    const { operation, home, token } = await result<Spare>(meta.get(key));
+    meta.delete(key);
+    if (unknown(id)) continue;
+    const stream = streams.get(id) ?? { home, token, disk: 0, open: false, last: number, receipt: number };
+    streams.set(id, { ...stream, stable: number - 1, dropped: number - 1 });
+    tx.table("outbox").put(operation, place);
+    if (!(await tx.get("clocks", operation.installs))) tx.table("clocks").put(clock, operation.installs);
+  }
+}

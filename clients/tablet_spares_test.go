@@ -1,0 +1,102 @@
+//go:build linux
+
+package clients_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+)
+
+func TestATabletSendsItsSavesAgainToAnOnlyMemberThatIsRestored(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "van")
+	_, err := y.atYork.RemoveMember(t.Context(), "leeds", true)
+	must(t, err)
+	y.Members()[1].Kill()
+	y.toLeeds.setUp(false)
+	backup := filepath.Join(t.TempDir(), "data")
+	must(t, y.york.Stop())
+	must(t, y.york.CopyData(backup))
+	must(t, y.york.Start(t.Context()))
+	tab := y.openTab()
+	tab.run(`await tablet.ready(); await ` + drawPads + `; await tablet.flush(); await eventually(() => stated("kept"), 0)`)
+
+	must(t, y.york.ReplaceData(backup))
+	must(t, y.york.Launch("--accept-stale-data"))
+	must(t, y.york.WaitReady(t.Context()))
+	york, err := y.Client(y.york)
+	must(t, err)
+	y.patch(york, "news", `{"n":1}`)
+	got := tab.run(`
+		await eventually(() => doc("news").catch(() => null), { n: 1 });
+		await tablet.flush();
+		return doc("a/stock");`)
+	y.want("the save at the tablet", got, raw(`{"pads":-4}`))
+}
+
+// The saves span two openings and two edges' names, and the backup has only the first.
+func TestATabletsSavesOutliveTheRestoreOfEveryMember(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "van")
+	const settle = `await tablet.flush(); await eventually(() => stated("kept"), 0);`
+	tab := y.openTab()
+	tab.run(`await tablet.put(P + "note", "deleted later"); await tablet.patch(P + "stock", { n: inc(1) });` + settle)
+	backups := t.TempDir()
+	for _, m := range y.Members() {
+		must(t, m.Stop())
+	}
+	for _, m := range y.Members() {
+		must(t, m.CopyData(filepath.Join(backups, m.Name)))
+	}
+	must(t, y.Start(t.Context()))
+	other := *y
+	other.name = "another"
+	tab.run(fmt.Sprintf(`
+		await tablet.delete(P + "note", (await tablet.get(P + "note")).context);
+		await tablet.patch(P + "stock", { n: inc(10), shelf: "A" });
+		await tablet.close();
+		tablet = await Tablet.open(options);
+		await tablet.update(P + "stock", (stock) => Object.assign(stock, { n: inc(100), shelf: "B" }));`+settle+`
+		await tablet.configure({ token: %q });
+		await tablet.patch(P + "stock", { n: inc(1000) });`+settle, other.addEdge("van/").Token))
+
+	for round := range 2 { // a save that has been sent again is a spare again
+		y.setOnline(false)
+		for _, m := range y.Members() {
+			must(t, m.ReplaceData(filepath.Join(backups, m.Name)))
+		}
+		for _, m := range y.Members() {
+			must(t, m.Launch("--accept-stale-data"))
+		}
+		for _, m := range y.Members() {
+			must(t, m.WaitReady(t.Context()))
+		}
+		var err error
+		y.atYork, err = y.Client(y.york)
+		must(t, err)
+		y.leeds, err = y.Client(y.Members()[1])
+		must(t, err)
+		y.patch(y.atYork, "news", fmt.Sprintf(`{"n":%d}`, round))
+		y.setOnline(true)
+		tab.run(fmt.Sprintf(`await eventually(() => doc("news"), { n: %d }); same(await texts("note"), []);`+settle, round))
+		y.wantEverywhere(tab, "stock", `{"n":1111,"shelf":"B"}`)
+	}
+}
+
+func TestATabletKeepsItsSaveWhoseKeyIsGivenUp(t *testing.T) {
+	t.Parallel()
+	y, tab := tabletBeforeAGiveUp(t)
+	tab.run(`
+		await tablet.patch(P + "a/kept", { n: inc(1) });
+		await tablet.put(P + "wagon", "qxzjv");
+		await eventually(() => stated("kept"), 0);`)
+	y.setOnline(false)
+	y.giveUp(tab, `"made":`, "qxzjv")
+	y.setOnline(true)
+	tab.run(`
+		await eventually(() => texts("wagon"), []);
+		await refused("set_aside", tablet.flush());
+		same((await tablet.savesSetAside()).some(({ ops }) => ops[0].key === P + "wagon"), true);
+		same(await stated("pending"), 0);`)
+}
