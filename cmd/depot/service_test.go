@@ -30,6 +30,13 @@ func readUnit(t *testing.T, dir string) map[string][]string {
 	return unit
 }
 
+func TestTheUnitLetsAMemberReadTheHypervisorsClock(t *testing.T) {
+	unit := readUnit(t, "")
+	if len(unit["PrivateDevices"]) > 0 || !slices.Equal(unit["DevicePolicy"], []string{"closed"}) || !slices.Equal(unit["DeviceAllow"], []string{"/dev/vmclock0", "r"}) {
+		t.Errorf("it has PrivateDevices=%v, DevicePolicy=%v and DeviceAllow=%v", unit["PrivateDevices"], unit["DevicePolicy"], unit["DeviceAllow"])
+	}
+}
+
 func TestTheUnitServesAndIsLeftStoppedOnlyByABadSetting(t *testing.T) {
 	dir := t.TempDir()
 	wantExit(t.Context(), t, 0, strings.NewReader("york 127.0.0.1:1"), "cluster", "init", dir, "--members", "-")

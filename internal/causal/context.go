@@ -31,6 +31,7 @@ type Context struct {
 	Tally
 	// Mark is the last batch of the origin that issued the context, which shows if that origin has forked.
 	Mark Head
+	Provenance
 	// Epoch shows whether a salvage has revoked it.
 	Epoch Epoch
 	// Ancestry is an encoded [Ancestry]. Only an edge's context has one, since Seen then names just the versions shown.
@@ -188,10 +189,11 @@ func (c *Context) labelsLacked(f *Frontier) DotSet {
 	return NewDotSet(labels...).Without(c.Except)
 }
 
-// With returns c and all that more has seen, with the latter's mark, epoch and witnesses. more must have no horizon, and leave nothing out.
+// With returns c and all that more has seen, with the latter's mark, provenance, epoch and witnesses. more must have no horizon, and leave nothing out.
 func (c Context) With(more Context) Context {
 	c.Seen, c.Bans, c.Mark = c.Seen.Union(more.Seen), c.Bans.Union(more.Bans), more.Mark
 	c.Except, c.Epoch, c.Witnesses = c.Except.Without(more.Seen), more.Epoch, more.Witnesses
+	c.Provenance = more.Provenance
 	c.Needs = mergeSorted(c.Needs, more.Needs, byOrigin, func(a, b Dot) Dot { return Dot{a.Origin, max(a.Counter, b.Counter)} })
 	c.Counts, c.Markers = c.Counts.Join(more.Counts), c.Markers.Join(more.Markers)
 	c.Mixed = c.Mixed.Join(more.Mixed).Keep(func(m Count) bool { return !c.Counts.Covers(m) })
@@ -224,7 +226,7 @@ const witnessesTag = "\x00\x00"
 
 // Append appends c's encoding to b. Its length does not depend on the amounts, which its holder may have no right to read.
 func (c Context) Append(b []byte) []byte {
-	if len(c.Witnesses) > 0 {
+	if c.Ancestry = c.prepend(c.Ancestry); len(c.Witnesses) > 0 {
 		c.Ancestry = string(codec.AppendList([]byte(witnessesTag), c.Witnesses, Dot.Append)) + c.Ancestry
 	}
 	tally := len(c.Counts)+len(c.Mixed)+len(c.Markers)+len(c.Summary) > 0
@@ -321,7 +323,9 @@ func ReadContext(r *codec.Reader) (c Context) {
 			r.Fail()
 		}
 	}
-	if flags >= contextFlagsEnd || !rising(c.Needs, byOrigin) || !slices.IsSortedFunc(c.Horizon.Exceptions, cmp.Compare) {
+	var sound bool
+	c.Provenance, c.Ancestry, sound = cutProvenance(c.Ancestry)
+	if !sound || flags >= contextFlagsEnd || !rising(c.Needs, byOrigin) || !slices.IsSortedFunc(c.Horizon.Exceptions, cmp.Compare) {
 		r.Fail()
 	}
 	return c

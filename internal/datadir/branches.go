@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +33,7 @@ type Peers interface {
 type branchCheck struct {
 	open        []causal.Head    // the log's heads that are not settled
 	read        bool             // open has been filled
+	tried       bool             // an attempt has ended
 	forked      bool             // one of them is of another branch, so the log stays
 	verdicts    <-chan []verdict // of the attempt that is under way, or nil
 	pause, wait int              // the rounds between attempts, and those that are left
@@ -74,10 +76,23 @@ func (s *Recovery) mayHoldBranch(ctx context.Context, log *wal.Quarantined, peer
 	return !check.settled()
 }
 
+// Unjudged names the logs that stay only until a keeper of hashes has judged them.
+func (s *Recovery) Unjudged() []string { return *s.unjudged.Load() }
+
+func (s *Recovery) noteUnjudged(kept []*wal.Quarantined) {
+	var names []string
+	for _, log := range kept {
+		if check := s.checks[log.Dir]; check != nil && check.tried && !check.forked && !check.settled() {
+			names = append(names, filepath.Base(log.Dir))
+		}
+	}
+	s.unjudged.Store(&names)
+}
+
 // settle reports each fork. It drops the heads that are confirmed, and those
 // that no keeper can judge, unless their origin is known to have forked.
 func (s *Recovery) settle(check *branchCheck, verdicts []verdict, peers Peers) {
-	check.open, check.verdicts = nil, nil
+	check.open, check.verdicts, check.tried = nil, nil, true
 	for _, v := range verdicts {
 		if v.finding == causal.Forked {
 			check.forked = true

@@ -38,6 +38,8 @@ type Recovery struct {
 	left atomic.Pointer[stability.Undelivered]
 	// putBack is the last edits that the passes have delivered. It has each before left ceases to.
 	putBack atomic.Pointer[causal.Clock]
+	// unjudged names the logs that stay only until a keeper of hashes has judged them.
+	unjudged atomic.Pointer[[]string]
 
 	// The rest belongs to the one caller of Step and Survey.
 	withoutStore bool // the replica is read-only, and its store is too damaged to use
@@ -54,6 +56,7 @@ func (f *Folder) newRecovery(r *replica.Replica, acceptStale bool) *Recovery {
 	logs := r.Quarantined().Logs
 	s.kept.Store(&logs)
 	s.putBack.Store(&causal.Clock{})
+	s.unjudged.Store(new([]string))
 	if s.urgent.Store(len(logs) > 0); len(logs) == 0 {
 		s.left.Store(&stability.Undelivered{})
 	}
@@ -215,4 +218,5 @@ func (s *Recovery) discard(ctx context.Context, peers Peers) {
 		return !disk.Exists(files, log.Dir) || !needed && !s.mayHoldBranch(ctx, log, peers) && disk.RemoveAll(files, log.Dir) == nil
 	})
 	s.kept.Store(&kept)
+	s.noteUnjudged(kept)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
@@ -88,7 +87,7 @@ func (f *Folder) complete(opts replica.Options) replica.Options {
 	opts.FS, opts.Dir = f.opts.FS, f.opts.Dir
 	opts.Used, opts.Began = state.Used, state.Began
 	opts.ReadOnly, opts.AwaitsRoom, opts.Without = f.readOnly, f.full, f.without()
-	opts.Explained = func(o causal.Origin) bool { return slices.Contains(f.nodeState.Get().Explained, o) }
+	opts.Explained = func(o causal.Origin, began uint64) bool { return f.nodeState.Get().Explains(o, began) }
 	return opts
 }
 

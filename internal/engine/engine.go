@@ -63,7 +63,8 @@ type Options struct {
 	// OnWrite, if set, is told of the edits that clients make. A retry makes none.
 	OnWrite func(edits int)
 	// Explained, unless it is nil, reports whether a replaced disk or a damaged log explains the lost edits of an own origin.
-	Explained func(causal.Origin) bool
+	// It is also given the number of the incarnation that had them, or zero.
+	Explained func(o causal.Origin, began uint64) bool
 	// Began numbers this incarnation in its sessions.
 	Began uint64
 	// WallClock, if set, gives the times of edits in place of the real one.
@@ -136,6 +137,7 @@ type Engine struct {
 	othersWrote   atomic.Bool
 	touched       touchedKeys
 	frontier      atomic.Pointer[sharedFrontier]
+	standing      atomic.Pointer[standing]
 	anyExpired    atomic.Bool
 	outdated      atomic.Uint64 // counts the calls of OutdateFrontiers
 	// earlierIncarnation is the end of the incarnation before, until the store durably knows of this one.

@@ -85,10 +85,14 @@ func (m *marks) isOnlyLost(c causal.Context) bool {
 		origins = append(origins, baseline.Open...)
 	}
 	has := eng.origins.With(eng.Clock())
-	return !slices.ContainsFunc(origins, func(o causal.Origin) bool {
-		explained := eng.opts.Explained != nil && eng.opts.Explained(o)
-		return o == eng.Origin() || o.Member() == eng.opts.Member && has.Last(o) > 0 && !explained
-	})
+	return !slices.ContainsFunc(origins, func(o causal.Origin) bool { return m.mayHaveReused(o, c.Began, has) })
+}
+
+// mayHaveReused reports whether this disk may have given to other edits some dots of an origin that an incarnation had.
+func (m *marks) mayHaveReused(o causal.Origin, began uint64, has causal.Cover) bool {
+	eng := m.eng
+	explained := eng.opts.Explained != nil && eng.opts.Explained(o, began)
+	return o == eng.Origin() || o.Member() == eng.opts.Member && has.Last(o) > 0 && !explained
 }
 
 // heedBans is heedDots for a peer's batch. A context of another life that was taken there bans what this life would write.
@@ -112,13 +116,17 @@ type MarkCheck struct {
 	passed causal.Head // the contexts of one page share their mark
 }
 
-// Check returns ErrOtherLife if a context was issued by a life of this member that has been reverted.
+// Check returns ErrOtherLife if a context was issued by a life of this member that has been reverted, or has seen another branch of any origin.
+// It returns causal.ErrLacksStable if the issuer had stopped waiting for this member.
 // It may read the store, so the caller must have entered the engine.
-func (c *MarkCheck) Check(eng *Engine, context causal.Context) error {
+func (c *MarkCheck) Check(eng *Engine, key string, context causal.Context) error {
 	if mark := context.Mark; mark == c.passed || !eng.marks.ofOtherLife(mark) {
 		c.passed = mark
 	} else if !eng.marks.isOnlyLost(context) {
 		return ErrOtherLife
 	}
-	return nil
+	if eng.isLeftBehind(context) {
+		return causal.ErrLacksStable
+	}
+	return eng.checkBranches(key, context)
 }

@@ -29,7 +29,7 @@ func checkRevoked(members *roster.Roster, ops []Op) error {
 func (db *DB) checkMarks(ops []Op) error {
 	var marks engine.MarkCheck
 	for _, op := range ops {
-		if err := marks.Check(db.eng, op.Context); err != nil {
+		if err := marks.Check(db.eng, op.Key, op.Context); err != nil {
 			return cmp.Or(checkRevoked(db.members.Roster(), ops), fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), err))
 		}
 	}

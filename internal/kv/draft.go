@@ -71,6 +71,11 @@ func (db *DB) draft(b *causal.Batch, req Request, held []shape, frontier *causal
 			answers[i].Answer = causal.Answer{Context: answers[i].To(op.Context), Whole: true}
 		}
 		answers[i].Epoch, answers[i].Witnesses = members.Epoch(), db.eng.Witnesses()
+		written := causal.Context{Seen: answers[i].Seen, Needs: answers[i].Needs, Mark: causal.Head{Dot: b.Last()}}
+		if !answers[i].Whole {
+			written.Seen = written.Seen.Union(op.Context.Seen)
+		}
+		answers[i].Provenance = db.eng.Provenance(&written, op.Context.Branches)
 	}
 	return answers, nil
 }

@@ -113,6 +113,7 @@ func (i Item) First(n int) Item {
 		issued := i.Context
 		i.Context = reading.Context(&i.shown.Header, i.frontier)
 		i.Context.Mark, i.Context.Epoch, i.Context.Witnesses = issued.Mark, issued.Epoch, issued.Witnesses
+		i.Context.Provenance = issued.Provenance
 	}
 	if i.frontier == detachedFrontier {
 		i.Context = exactContext(i.Context, i.shown)

@@ -80,5 +80,5 @@ func (db *DB) Merge(ctx context.Context, key string, record store.Record, use fu
 // Issue completes the context of an item that was read in a session.
 func (db *DB) Issue(item *Item, session engine.Session) {
 	item.Context.Mark, item.Context.Epoch = session.Mark, db.members.Roster().Epoch()
-	item.Context.Witnesses = db.eng.Witnesses()
+	item.Context.Witnesses, item.Context.Provenance = db.eng.Witnesses(), db.eng.Provenance(&item.Context, nil)
 }

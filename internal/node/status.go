@@ -238,6 +238,10 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		f.Failure = nil
 	}
 	f.Fork = forkOf(view, members, self)
+	f.UnjudgedLogs = current.recovery.Unjudged()
+	for _, id := range view.Keepers {
+		f.Keepers = append(f.Keepers, members.Name(id))
+	}
 	for _, d := range view.Doubts {
 		f.Doubts = append(f.Doubts, d.String())
 	}

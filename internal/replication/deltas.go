@@ -41,11 +41,12 @@ func (h deltaHost) Installed(full bool) {
 	g := h.g
 	g.change(func() {
 		g.core.Step(time.Now(), protocol.DeltaInstalled{Full: full, Wall: g.WallClock()})
-		if full {
+		if g.trust.excusedKeepers = nil; full {
 			g.NodeState.Change(func(disk *nodestate.State) {
 				disk.Resynced()
 				disk.Stability = g.tracker.Memory()
 			})
+			g.tellLeftBehind()
 		}
 	})
 	g.toTell.Send()

@@ -22,7 +22,7 @@ const keeperRounds = 3
 func (g *Gossip) newGuard() *fork.Guard {
 	return fork.NewGuard(fork.Options{
 		Replica: g.Replica, NodeState: g.NodeState, Memory: forkRounds * g.Round, NotResumed: g.NotResumed,
-		Keepers: g.keepers, AskKeepers: g.AskKeepers, Patience: keeperRounds * g.Round,
+		Keepers: g.keepers, AskKeepers: g.pollKeepers, Patience: keeperRounds * g.Round, Excused: g.excusedKeeper,
 		OnFork: func(f fork.Fork) {
 			g.Counters.Forks.Add(1)
 			g.Logger.Error("a member has used its dots twice, so a link is refused",
@@ -76,13 +76,24 @@ func (g *Gossip) keepers(of causal.MemberID) []causal.MemberID {
 // AskKeepers has the members that keep one origin's hashes judge some of its heads. It believes only those that
 // confirm this member's head of that origin, and so hold the same branch. A head that none can judge is Unknown.
 func (g *Gossip) AskKeepers(ctx context.Context, own causal.Head, heads []causal.Head) []causal.Finding {
-	findings, _ := g.PollKeepers(ctx, own, heads)
-	return findings
+	return g.pollKeepers(ctx, own, heads).Findings
 }
 
 // PollKeepers is AskKeepers, and also reports whether a later call may learn more: some
 // keeper that is still a member was out of reach, or does not yet hold this member's head.
 func (g *Gossip) PollKeepers(ctx context.Context, own causal.Head, heads []causal.Head) (findings []causal.Finding, pending bool) {
+	p := g.pollKeepers(ctx, own, heads)
+	return p.Findings, len(p.Unheard) > 0 || p.Behind || p.Disputed
+}
+
+// excusedKeeper reports whether the cluster, or the operator, has stopped waiting for a member.
+func (g *Gossip) excusedKeeper(id causal.MemberID) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.tracker.View(id).Expired || slices.Contains(g.trust.excusedKeepers, id)
+}
+
+func (g *Gossip) pollKeepers(ctx context.Context, own causal.Head, heads []causal.Head) (p fork.Poll) {
 	const patienceRounds = 10
 	ctx, cancel := context.WithTimeout(ctx, patienceRounds*g.Round)
 	defer cancel()
@@ -101,18 +112,20 @@ func (g *Gossip) PollKeepers(ctx context.Context, own causal.Head, heads []causa
 	}
 	calls.Wait()
 	for _, m := range g.Replica.Roster().Members() {
-		if i, asked := slices.BinarySearch(peers, m.ID); asked {
-			answer := answers[i]
-			pending = pending || len(answer) == 0 || answer[len(heads)] == causal.Lacked || answer[len(heads)] == causal.Forked
+		if i, asked := slices.BinarySearch(peers, m.ID); asked && len(answers[i]) == 0 {
+			p.Unheard = append(p.Unheard, m.ID)
+		} else if asked {
+			p.Behind = p.Behind || answers[i][len(heads)] == causal.Lacked
+			p.Disputed = p.Disputed || answers[i][len(heads)] == causal.Forked
 		}
 	}
-	findings = slices.Repeat([]causal.Finding{causal.Unknown}, len(heads))
+	p.Findings = slices.Repeat([]causal.Finding{causal.Unknown}, len(heads))
 	for _, answer := range answers {
 		if len(answer) > 0 && answer[len(heads)] == causal.Same {
-			for i := range findings {
-				findings[i] = max(findings[i], answer[i])
+			for i := range p.Findings {
+				p.Findings[i] = max(p.Findings[i], answer[i])
 			}
 		}
 	}
-	return findings, pending
+	return p
 }

@@ -152,7 +152,6 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		tuning.Rings, tuning.RingsOnly = g.Neighbours/2, true
 	}
 	g.tracker = stability.NewTracker(g.self, g.Round, g.Retention, g.NodeState.Get().Stability)
-	g.Replica.SetAnyExpired(g.NodeState.Get().Stability.AnyExpired())
 	g.core = protocol.New(protocol.Config{
 		Tuning: tuning, Self: g.self, Replica: g.Replica, Retired: g.Replica.Origins(), Tracker: g.tracker, Seed: rand.Uint64(), HasIncoming: g.Replica.Transfers().Incoming() != nil,
 	})

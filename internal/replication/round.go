@@ -133,7 +133,7 @@ func (g *Gossip) round(spare float64) error {
 		if memory := g.tracker.Memory(); !memory.Equal(g.NodeState.Get().Stability) {
 			g.logExpiries(g.NodeState.Get().Stability)
 			g.NodeState.Change(func(s *nodestate.State) { s.Stability = memory })
-			g.Replica.SetAnyExpired(memory.AnyExpired())
+			g.tellLeftBehind()
 		}
 		g.beat.review(time.Now(), g.core.Linger(), runtime.GOMAXPROCS(0))
 		g.tracker.Copies().NoteReach(reach(g.core))
@@ -192,6 +192,21 @@ func (g *Gossip) logExpiries(before stability.Memory) {
 	}
 }
 
+// tellLeftBehind has the replica's contexts show whom the watermark no longer waits for. It needs mu.
+func (g *Gossip) tellLeftBehind() {
+	var expired, removed []causal.LeftBehind
+	memory := g.NodeState.Get().Stability
+	for _, m := range g.roster.All() {
+		if state := memory.Members[m.ID]; g.roster.Forced(m.ID) { // one that has drained takes no write
+			removed = append(removed, causal.LeftBehind{Member: m.ID})
+		} else if state.Expired {
+			expired = append(expired, causal.LeftBehind{Member: m.ID, Until: state.Resynced + 1})
+		}
+	}
+	g.Replica.SetAnyExpired(memory.AnyExpired())
+	g.Replica.SetLeftBehind(expired, removed, memory.Resynced)
+}
+
 // setRoster tells the core of a new roster, and hangs up on those who have been removed. It needs mu.
 func (g *Gossip) setRoster(r *roster.Roster) {
 	if r == g.roster {
@@ -205,6 +220,7 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 		g.tracker.OpenPoll()
 	}
 	g.roster = r
+	g.tellLeftBehind()
 	g.core.Step(time.Now(), ids)
 	g.keepHashes(ids)
 	g.tracker.Copies().SetAdmissions(g.Replica.Membership().Admissions())

@@ -29,7 +29,9 @@ type trust struct {
 	caughtUp bool              // it has been stale in this incarnation, and no longer is
 	poll     stability.Poll    // as of the last round, while it waits
 	excused  []causal.MemberID // from this wait, by the operator
-	counted  time.Time         // when the present minute of the doubt about retries began
+	// excusedKeepers need not be heard before the next state delta is installed.
+	excusedKeepers []causal.MemberID
+	counted        time.Time // when the present minute of the doubt about retries began
 }
 
 // Ready reports whether this member may answer clients about keys.
@@ -82,10 +84,10 @@ func (g *Gossip) Distrust(seen replica.Session) {
 
 // markStale stops the node answering until it has caught up, unless the operator has accepted stale data.
 func (g *Gossip) markStale(why string) {
-	if disk := g.NodeState.Get(); g.AcceptStale && !g.trust.resumed || disk.Stale != "" && len(disk.LogHeld) == 0 {
+	if g.AcceptStale && !g.trust.resumed || !g.NodeState.Get().IsNews(why) {
 		return
 	}
-	g.NodeState.Change(func(disk *nodestate.State) { disk.Stale, disk.LogHeld = why, nil })
+	g.NodeState.Change(func(disk *nodestate.State) { disk.MarkStale(why) })
 	g.toTell.Send() // the round saves it
 	g.Logger.Warn("this disk is older than it should be, so the node is syncing", "because", why)
 }
@@ -135,10 +137,13 @@ func newNonce() uint64 {
 // ErrExcusesMajority refuses an excuse after which this member's next disk could pass for a new member's.
 var ErrExcusesMajority = errors.New("a member that may never have answered cannot do without a majority of the others, or of those added before it, since they must record its first answer: bring more of them within reach")
 
-// Excuse lets the wait of a stale disk end without word from some members.
+// Excuse lets the wait of a stale disk, or of a state delta, end without word from some members.
 func (g *Gossip) Excuse(members []causal.MemberID) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.NodeState.Get().Stale != "" || len(g.guard.Awaited()) > 0 {
+		g.trust.excusedKeepers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.trust.excusedKeepers, members))))
+	}
 	if g.NodeState.Get().Stale == "" {
 		return nil
 	}
@@ -208,10 +213,10 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 		own := slices.Sorted(maps.Keys(g.Replica.Origins().Expand(clock).OfMember(g.self)))
 		own = slices.DeleteFunc(own, func(o causal.Origin) bool { return o == g.Replica.Origin() }) // which may yet be resumed
 		g.NodeState.Change(func(disk *nodestate.State) {
-			if disk.Replaced() {
-				disk.Explained = own
+			replaced := disk.Replaced()
+			if disk.Review(e); replaced {
+				disk.Explained, disk.ExplainedAt = own, disk.Lineage()
 			}
-			disk.Review(e)
 		})
 		g.trust.caughtUp, g.trust.excused = g.trust.caughtUp || before.Stale != "" && before.Stale != nodestate.Founding, nil
 		g.toTell.Send() // others may be waiting for its word

@@ -25,6 +25,8 @@ type View struct {
 	// Forks have lately refused links, and Doubts are own heads that no peer has confirmed.
 	Forks  []fork.Fork
 	Doubts []causal.Dot
+	// Keepers are the members whose hashes a state delta waits for.
+	Keepers []causal.MemberID
 	// Retention is the one in force, which most members have been given.
 	Retention time.Duration
 	CatchUp   *CatchUp
@@ -79,7 +81,7 @@ func (g *Gossip) View() View {
 	v := View{
 		Links: len(g.links), Refused: g.nodeState.Refused, CatchUp: g.catchUp(), NoRoom: g.receiver.NoRoom(),
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
-		Forks: g.guard.Forks(), Doubts: g.guard.Doubts(), Unsent: g.unsent(), Poll: g.trust.poll,
+		Forks: g.guard.Forks(), Doubts: g.guard.Doubts(), Keepers: g.guard.Awaited(), Unsent: g.unsent(), Poll: g.trust.poll,
 	}
 	v.Arrears, v.Wary = g.core.Arrears(), g.tracker.Wary()
 	v.Lag = max(v.Lag, v.Arrears.Lag)

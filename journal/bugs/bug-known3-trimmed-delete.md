@@ -16,4 +16,4 @@
 
 **Not chosen.** Another key's dot in `Needs` must be in `Seen` too, where it could remove an unseen write. A reserved record for each expiry would make trimming wait for a write, which a full disk cannot make. The whole watermark is exact, but takes 7 kB among 600 members.
 
-**Still open.** [Known3b](bug-known3b-delete-before-eight-witnesses.md). The case of an issuer that has yet to expire the member could not be made to show. It was tried with an issuer that had a longer retention, was cut off, was down, was refilled or had just joined: each had adopted its peers' verdict by the time it trimmed.
+**Fixed since.** [Known3b](bug-known3b-delete-before-eight-witnesses.md). The case of an issuer that has yet to expire the member could not be made to show. It was tried with an issuer that had a longer retention, was cut off, was down, was refilled or had just joined: each had adopted its peers' verdict by the time it trimmed.

@@ -46,7 +46,7 @@ var drivers = []string{
 // patience bounds each wait. Software emulation is slow, and slower on a busy machine.
 const patience = 3 * time.Minute
 
-// Run plays both scenes, and returns the first thing that goes wrong.
+// Run plays every scene, and returns the first thing that goes wrong.
 func Run(ctx context.Context, opts Options) error {
 	work, err := os.MkdirTemp("", "depot-resume-")
 	if err != nil {
@@ -66,6 +66,7 @@ func Run(ctx context.Context, opts Options) error {
 	}{
 		{"QEMU's defaults", nil, (*stage).resumeWithClocks},
 		{"-rtc clock=vm", []string{"-rtc", "clock=vm"}, (*stage).resumeSilently},
+		{"-rtc clock=vm, with a context from leeds", []string{"-rtc", "clock=vm"}, (*stage).carryContext},
 	} {
 		fmt.Fprintln(opts.Progress, scene.name)
 		s := &stage{ctx: ctx, opts: opts, flags: scene.flags}
@@ -134,6 +135,38 @@ func (s *stage) resumeSilently() error {
 		return err
 	}
 	fmt.Fprintln(s.opts.Progress, "  ok: the fork is found, and both members have the writes of both lives")
+	return nil
+}
+
+// carryContext has two lives give one dot to one key. It wants york to refuse a context that has seen only the first.
+func (s *stage) carryContext() error {
+	const key = "wagon/7"
+	first, err := s.live(key, "going on", func() error { return nil })
+	if err == nil {
+		err = s.awaitAll()
+	}
+	if err != nil {
+		return err
+	}
+	seen, err := s.leeds.Get(s.ctx, key)
+	if err != nil {
+		return err
+	}
+	s.peer.Pause()
+	defer s.peer.Resume()
+	if err := s.restartQEMU(); err != nil {
+		return err
+	} else if second, err := s.write(key); err != nil {
+		return err
+	} else if second != first {
+		return errors.New("something has shown the guest that it was resumed, so no dot is used twice")
+	}
+	if _, err := s.york.Put(s.ctx, key, []byte("tablet"), seen.Context); err == nil {
+		return errors.New("a context of the first life has replaced the second's write, which it never saw")
+	} else if !errors.Is(err, client.ErrContextRequired) {
+		return err
+	}
+	fmt.Fprintln(s.opts.Progress, "  ok: york refuses the context")
 	return nil
 }
 

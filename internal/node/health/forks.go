@@ -36,3 +36,17 @@ func editsInDoubt(f Facts) *Condition {
 		"bring its neighbours within reach; failing that, if only its disk went back, start it with --not-resumed=" + strings.Join(f.Doubts, ",") +
 			"; if it was resumed from a snapshot of its memory, set its data folder aside, let it refill, and run depot salvage on the folder"}
 }
+
+func hashesAwaited(f Facts) *Condition {
+	switch {
+	case len(f.Keepers) > 0:
+		return &Condition{"hashes_awaited", Warning, "no member in reach can tell whether this member and a peer mean the same edits by their dots, and " + List(f.Keepers) + " may know",
+			"this member takes no state delta from that peer, which could lose writes if a machine was resumed from a snapshot of its memory",
+			"bring them within reach; if no machine was resumed, run depot member excuse against this member"}
+	case len(f.UnjudgedLogs) > 0:
+		return &Condition{"hashes_awaited", Info, "no member in reach can confirm that the edits in " + List(f.UnjudgedLogs) + " are those that the cluster holds",
+			"that log stays, and takes room on the disk",
+			"bring every member within reach; if they are, run depot salvage here, and remove that folder"}
+	}
+	return nil
+}

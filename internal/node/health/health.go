@@ -74,6 +74,8 @@ type Facts struct {
 	// Fork is zero unless a link has lately been refused for one. Doubts are own heads that no peer has confirmed.
 	Fork   Fork
 	Doubts []string
+	// Keepers names the members whose hashes a state delta waits for, and UnjudgedLogs the logs that were set aside and wait for some.
+	Keepers, UnjudgedLogs []string
 
 	// DamagedRanges of keys wait for a good copy, and NoGoodCopy says that no peer in reach has one.
 	DamagedRanges int
@@ -105,7 +107,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, hashesAwaited, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -174,6 +176,10 @@ func syncing(f Facts) *Condition {
 		return &Condition{"old_generation", Critical, "this data folder is from before the cluster gave up some damaged records",
 			"this member links with no member of the new generation, and answers 503 about keys; its edits stay on its disk",
 			"stop it, rename its data folder to data.old, start it, and run depot salvage data.old once it is ready"}
+	case f.Stale != "" && (f.Fork.Own || len(f.Doubts) > 0):
+		c := staleDisk(f.Stale, Wait{Since: f.Wait.Since})
+		c.Action = "do as this member's critical condition says, since it cannot catch up until then"
+		return c
 	case f.Stale != "":
 		return staleDisk(f.Stale, f.Wait)
 	case f.Refused:

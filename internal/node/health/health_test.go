@@ -47,6 +47,8 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"log_unreadable critical":       func(f *Facts) { f.StrandedLogs = []string{"salvage-0000"} },
 		"dots_used_twice critical":      func(f *Facts) { f.Fork = Fork{Author: "d204", Peers: []string{"d7"}} },
 		"edits_in_doubt critical":       func(f *Facts) { f.Doubts = []string{"1479db0a9bd-36"} },
+		"hashes_awaited warning":        func(f *Facts) { f.Keepers = []string{"d204"} },
+		"hashes_awaited info":           func(f *Facts) { f.UnjudgedLogs = []string{"salvage-0000"} },
 		"log_damaged warning":           func(f *Facts) { f.LogDamaged = true },
 		"retries_in_doubt warning":      func(f *Facts) { f.RetriesInDoubt = true },
 		"salvage_waits warning":         func(f *Facts) { f.RecoveringEdits = true },
@@ -81,6 +83,16 @@ func TestAShortAbsenceIsNoCauseToSuggestAForcedRemoval(t *testing.T) {
 	for _, held := range []time.Duration{0, time.Hour} {
 		if c := judge(func(f *Facts) { f.Holding, f.HeldFor = []string{"d204"}, held })[0]; strings.Contains(c.Action, "remove") {
 			t.Errorf("after %v: %s", held, c.Action)
+		}
+	}
+}
+
+func TestAMemberThatHasForkedIsNotToldToAcceptStaleData(t *testing.T) {
+	for _, c := range judge(func(f *Facts) {
+		f.Stale, f.Fork = "a peer is ahead", Fork{Author: "d204", Peers: []string{"d7"}, Own: true}
+	}) {
+		if strings.Contains(c.Action, "--accept-stale-data") {
+			t.Errorf("%s says: %s", c.Code, c.Action)
 		}
 	}
 }

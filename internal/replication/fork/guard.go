@@ -37,9 +37,11 @@ type Options struct {
 	// Keepers returns the other members that keep a member's hashes.
 	Keepers func(causal.MemberID) []causal.MemberID
 	// AskKeepers has those of them that hold the branch of one head judge earlier heads of its origin.
-	AskKeepers func(ctx context.Context, branch causal.Head, heads []causal.Head) []causal.Finding
-	// Patience is how long a state delta waits for that, since a keeper may be away.
+	AskKeepers func(ctx context.Context, branch causal.Head, heads []causal.Head) Poll
+	// Patience is how long a state delta first waits for that, since a keeper may be away.
 	Patience time.Duration
+	// Excused reports whether a state delta may go on without a keeper's word.
+	Excused func(causal.MemberID) bool
 	// OnFork is told of a fork that was not remembered.
 	OnFork func(Fork)
 	// OnWentBack is told each time that a link is refused for this member's own edits. It must end the other links.
@@ -62,6 +64,8 @@ type Guard struct {
 
 	mu    sync.Mutex
 	forks map[Fork]time.Time // when each last showed
+	// awaited has when each keeper's silence last refused a state delta.
+	awaited map[causal.MemberID]time.Time
 	// doubts are own heads that a peer has gone past, and could not judge. Such a head
 	// is either that of a disk image, which is harmless, or the end of a second branch.
 	doubts causal.Clock
@@ -77,6 +81,7 @@ func NewGuard(opts Options) *Guard {
 	return &Guard{
 		Options: opts, self: opts.Replica.Origin().Member(),
 		forks: map[Fork]time.Time{}, doubts: causal.Clock{}, confirmed: map[causal.Origin]bool{},
+		awaited: map[causal.MemberID]time.Time{},
 	}
 }
 

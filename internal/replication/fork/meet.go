@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
@@ -195,35 +193,6 @@ func (m *meeting) allowDelta() error {
 	}
 	m.noteUnchecked(unjudged)
 	return nil
-}
-
-// consultKeepers fails if a third member knows one of some heads not to lead to the other end's.
-//
-// It asks only where the end that is ahead should have had the hashes itself. In a large
-// cluster most heads go unjudged after a long absence, and each would cost several calls.
-func (m *meeting) consultKeepers(unjudged []causal.Head) error {
-	ctx, cancel := context.WithTimeout(m.ctx, m.Patience)
-	defer cancel()
-	var calls errgroup.Group
-	for end, heads := range map[causal.MemberID][]causal.Head{m.self: m.own.heads, m.conn.Peer: m.peer.heads} {
-		kept := m.Keepers(end)
-		for _, later := range heads {
-			if author := later.Origin.Member(); author != end && !slices.Contains(kept, author) {
-				continue
-			}
-			i := slices.IndexFunc(unjudged, func(h causal.Head) bool { return h.Origin == later.Origin && h.Counter < later.Counter })
-			if i < 0 {
-				continue
-			}
-			calls.Go(func() error {
-				if m.AskKeepers(ctx, later, unjudged[i:i+1])[0] == causal.Forked {
-					return m.Found(Fork{later.Origin, m.conn.Peer})
-				}
-				return nil
-			})
-		}
-	}
-	return calls.Wait()
 }
 
 func unjudgedAmong(heads []causal.Head, v verdict) (unjudged []causal.Head) {

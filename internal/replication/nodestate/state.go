@@ -44,6 +44,8 @@ type State struct {
 	Stale string `json:"stale,omitempty"`
 	// LogHeld is all that the disk had, if it is stale only by a damaged log that says so exactly.
 	LogHeld causal.Clock `json:"log_held,omitempty"`
+	// BeyondLog says that a peer has held an earlier disk's edits too, so getting LogHeld back does not end the wait.
+	BeyondLog bool `json:"beyond_log,omitempty"`
 	// NewLogFrom is the first position of the log that replaced one which was set aside.
 	NewLogFrom uint64 `json:"new_log_from,omitempty"`
 	// Unchecked are heads that the replica may go past with nobody having judged them: those that a state delta has passed,
@@ -54,6 +56,8 @@ type State struct {
 	// Explained are the own origins that had edits when the disk last caught up after it was replaced, in order.
 	// That loss explains any later edits of theirs that a context has seen, or a peer holds.
 	Explained []causal.Origin `json:"explained,omitempty"`
+	// ExplainedAt is the Lineage from that time.
+	ExplainedAt [2]uint64 `json:"explained_at,omitzero"`
 	// Overridden says that stale data was accepted on a replaced disk, which therefore noted nothing as Explained.
 	// Adopted are the own origins that it has since first heard of from a peer. It can hold no second life of those.
 	Overridden bool            `json:"overridden,omitempty"`

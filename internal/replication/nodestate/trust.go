@@ -21,6 +21,26 @@ func (s State) Replaced() bool {
 	return !slices.Contains([]string{"", PeerAhead, PeerHeard, ClientSeen}, s.Stale)
 }
 
+// IsNews reports whether MarkStale is due for a sign of an old disk. Only a damaged log that says what it held gives way to another reason.
+func (s State) IsNews(why string) bool {
+	return s.Stale == "" || len(s.LogHeld) > 0 && (why != DamagedLog || !s.BeyondLog)
+}
+
+// MarkStale makes the disk wait for every member. While a damaged log explains
+// its loss, it remembers what that held, since the next peer may show a resume.
+func (s *State) MarkStale(why string) {
+	if s.Stale, s.BeyondLog = why, why == DamagedLog; !s.BeyondLog {
+		s.LogHeld = nil
+	}
+}
+
+// Explains reports whether a replaced disk accounts for edits of an own origin that this one lacks. It does
+// for any origin if the incarnation that had them, whose number may be zero for unknown, ran on an earlier disk.
+func (s State) Explains(o causal.Origin, began uint64) bool {
+	then := State{Mended: s.ExplainedAt[0], MendedIn: s.ExplainedAt[1]}
+	return slices.Contains(s.Explained, o) || began > 0 && then.Forgiven(began)
+}
+
 // Unexplained returns those of some own edits, which this disk lacks, that no known loss accounts for.
 // Later edits of an Explained origin are an earlier disk's, and can turn up at any time, as from a backup.
 func (s State) Unexplained(lacked causal.Clock) causal.Clock {
@@ -82,7 +102,7 @@ func (s *State) Accept(retention time.Duration) {
 		s.Stability.Wary = retention
 	}
 	s.doubtRetries()
-	s.WaitingSince, s.Overridden = 0, s.Overridden || s.Replaced()
+	s.WaitingSince, s.BeyondLog, s.Overridden = 0, false, s.Overridden || s.Replaced()
 	s.Stale, s.LogHeld, s.Refill, s.Refused, s.Floor, s.Mended = "", nil, false, false, nil, s.Began
 }
 
@@ -141,7 +161,7 @@ func (s *State) Review(e Evidence) {
 	if p.Covered > len(p.Pending) || p.Waiting == p.Others || len(e.Cover.Lacking(s.Floor)) == 0 {
 		s.Floor = nil
 	}
-	restored := s.Stale == DamagedLog && len(s.LogHeld) > 0 && len(e.Cover.Lacking(s.LogHeld)) == 0
+	restored := s.Stale == DamagedLog && len(s.LogHeld) > 0 && !s.BeyondLog && len(e.Cover.Lacking(s.LogHeld)) == 0
 	isNew := s.Stale == Empty && e.Witnesses > 0 && 2*p.First > e.Witnesses && !p.Later
 	recorded := 2*p.Unrecorded <= p.Others // or the rest could take its next disk for a new one
 	vouched := p.Covered > 0 || s.Stale == Founding && e.Listened
@@ -152,7 +172,7 @@ func (s *State) Review(e Evidence) {
 		if debut := s.Stale == Empty && e.Witnesses > 0 && !p.Later; !debut {
 			s.doubtRetries()
 		}
-		s.Stale, s.LogHeld, s.WaitingSince = "", nil, 0
+		s.Stale, s.LogHeld, s.BeyondLog, s.WaitingSince = "", nil, false, 0
 	}
 }
 

@@ -87,3 +87,24 @@ func TestADamagedLogExplainsNoEditThatThisDiskMayHaveMade(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondPeersSignOfAResumeIsHeededAfterADamagedLog(t *testing.T) {
+	written, earlier := causal.NewOrigin(1, 1), causal.NewOrigin(1, 2)
+	s := State{Stale: DamagedLog, LogHeld: causal.Clock{written: 5}}
+	has := causal.Cover{Clock: s.LogHeld}
+	if !s.OnlyLogWasLost(causal.Clock{earlier: 1}, has) {
+		t.Fatal("an earlier disk's edit is taken for a resume")
+	}
+	if s.MarkStale(DamagedLog); s.IsNews(DamagedLog) || len(s.Unexplained(causal.Clock{written: 5})) > 0 {
+		t.Errorf("what it knows already is news to %+v", s)
+	}
+	if s.Review(Evidence{Cover: has, Poll: stability.Poll{Others: 2, Covered: 1, Unheard: []causal.MemberID{3}}}); s.Whole() {
+		t.Error("it has not waited for every member")
+	}
+	if s.OnlyLogWasLost(causal.Clock{written: 6}, has) || !s.IsNews(PeerAhead) {
+		t.Errorf("%+v ignores the sign", s)
+	}
+	if s.MarkStale(PeerAhead); s.Replaced() {
+		t.Error("the log still explains what it lacks")
+	}
+}

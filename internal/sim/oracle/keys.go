@@ -16,7 +16,7 @@ import (
 type sighting struct{ key, context string }
 
 func sightingOf(key string, ctx causal.Context) sighting {
-	ctx.Mark = causal.Head{}
+	ctx.Mark, ctx.Provenance = causal.Head{}, causal.Provenance{}
 	return sighting{key, string(ctx.Append(nil))}
 }
 

@@ -165,6 +165,7 @@ type making struct {
 	at       *depot
 	began    time.Time
 	sighting sighting
+	judged   bool // its member had a hash with which to compare what that read had seen of the machine
 }
 
 func (r *reverts) snapshot(d *depot) {
@@ -314,7 +315,13 @@ func (r *reverts) read(v visit, key string) (seen sighting, ok bool) {
 
 func (r *reverts) write(v visit, w *oracle.Write, op replica.Op, seen sighting) {
 	r.mu.Lock()
-	r.ledger.Writes, r.made[w] = append(r.ledger.Writes, w), making{v.depot, time.Now(), seen}
+	taken := r.taken
+	r.mu.Unlock()
+	judged := taken != nil && slices.ContainsFunc(append(slices.Clip(seen.context.Branches), seen.context.Mark), func(h causal.Head) bool {
+		return h.Origin == taken.Origin() && h.Counter >= seen.context.Seen.Last(h.Origin) && v.node.Replica().Heads().Judge(h) >= causal.Same
+	})
+	r.mu.Lock()
+	r.ledger.Writes, r.made[w] = append(r.ledger.Writes, w), making{v.depot, time.Now(), seen, judged}
 	r.mu.Unlock()
 	ctx, cancel := r.patience()
 	defer cancel()
@@ -358,9 +365,6 @@ func (r *reverts) salvage(members []*sim.Member) {
 		kept = unmixed
 	}
 	others := slices.DeleteFunc(slices.Clone(members), func(m *sim.Member) bool { return slices.Contains(kept, m) })
-	if joined || slices.ContainsFunc(members, r.passedUnjudged) {
-		r.excuseEarlierLives()
-	}
 	if joined || slices.ContainsFunc(members, saysForked) {
 		r.count(Fork)
 	} else if !slices.ContainsFunc(members, hasNoGoodCopy) {
@@ -396,13 +400,6 @@ func says(m *sim.Member, code string) bool {
 
 func saysForked(m *sim.Member) bool { return says(m, "dots_used_twice") || says(m, "edits_in_doubt") }
 
-// passedUnjudged reports whether a state delta has taken a holder past a head of the forked origin that nobody has confirmed.
-func (r *reverts) passedUnjudged(m *sim.Member) bool {
-	state, err := nodestate.Load(m.Disk.FS(), sim.DataDir)
-	r.Must(err)
-	return m != r.machine.Member && slices.ContainsFunc(state.Get().Unchecked, func(h causal.Head) bool { return h.Origin == r.taken.Origin() })
-}
-
 // leftBranch reports whether some peers refuse a member for a branch that it held before a state delta, though it may show what they do.
 func (r *reverts) leftBranch(m *sim.Member, peers []*sim.Member) bool {
 	state, err := nodestate.Load(m.Disk.FS(), sim.DataDir)
@@ -412,19 +409,9 @@ func (r *reverts) leftBranch(m *sim.Member, peers []*sim.Member) bool {
 	})
 }
 
-// excuseEarlierLives allows for a state delta that has joined two branches. It may have
-// dropped the last copy of a write of an earlier life, but the machine still has its own.
-func (r *reverts) excuseEarlierLives() {
-	for w, made := range r.made {
-		if made.began.After(r.takenAt) && made.began.Before(r.revertedAt) && w.Dot.Origin == r.taken.Origin() {
-			w.Sure = false
-		}
-	}
-}
-
-// excuseCarriedContexts allows for a loss that no mark can prevent. A context of one life names the dots of the other's
-// writes too. It is refused by the machine, if that issued it. Elsewhere it may remove a write that nobody has seen.
-func (r *reverts) excuseCarriedContexts() {
+// excuseUnjudgedContexts allows for a loss that no context of bounded size can prevent (Resumed2b). A context of one life names the dots of
+// the other's writes too. A member that has no hash to compare it with must take it, and may remove a write that nobody has seen.
+func (r *reverts) excuseUnjudgedContexts() {
 	for _, w := range r.ledger.Writes {
 		saw := func(later *oracle.Write) bool { return slices.Contains(later.Saw, w.Value) }
 		if !r.reverted || w.Dot.Origin != r.taken.Origin() || w.Value == "" || slices.ContainsFunc(r.ledger.Writes, saw) {
@@ -432,7 +419,7 @@ func (r *reverts) excuseCarriedContexts() {
 		}
 		for remover, made := range r.made {
 			context := made.sighting.context
-			covers := context.Seen.Has(w.Dot) || context.Bans.At(causal.Everything).Dots.Has(w.Dot)
+			covers := context.Seen.Has(w.Dot) && !made.judged || context.Bans.At(causal.Everything).Dots.Has(w.Dot)
 			refusable := made.at == r.machine && context.Mark.Origin.Member() == r.machine.ID
 			w.Sure = w.Sure && (remover.Key != w.Key || !covers || refusable)
 		}
@@ -451,7 +438,7 @@ func sameHeads(a, b *sim.Member) bool {
 // audit demands that the members show the same, and that the writes of both lives are in that or in the salvage's list.
 func (r *reverts) audit(members []*sim.Member) {
 	r.Converge(members...)
-	r.excuseCarriedContexts()
+	r.excuseUnjudgedContexts()
 	m := members[0]
 	for i := range r.schedule.Load.Keys {
 		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i)), r.salvaged.Values(keyName(i))); err != nil {

@@ -116,7 +116,8 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 		p.fail("%s has every stable edit that a write's contexts have seen, and answered: %v", v, err)
 	}
 	lostHere := func(op replica.Op) bool {
-		return v.mayMistakeLoss.Load() && op.Context.Mark.Origin.Member() == v.ID && !v.before.Covers(op.Context.Mark.Dot)
+		lacked := func(h causal.Head) bool { return h.Origin.Member() == v.ID && !v.before.Covers(h.Dot) }
+		return v.mayMistakeLoss.Load() && (lacked(op.Context.Mark) || slices.ContainsFunc(op.Context.Branches, lacked))
 	}
 	if errors.Is(err, replica.ErrOtherLife) && !slices.ContainsFunc(w.Ops, lostHere) {
 		p.fail("%s has no cause to take a context for one of another life, and answered: %v", v, err)

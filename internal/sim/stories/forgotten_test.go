@@ -68,3 +68,47 @@ func TestARetryIsNotMadeAgainOnADiskThatReplacedTheOneWhichMadeIt(t *testing.T) 
 		})
 	}
 }
+
+// The retention is so short that no tick or baseline comes during the stall. One of those would be a witness.
+func TestAnExpiredDepotShowsNoValueWhoseDeleteCameBeforeEightOthersWrites(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 10, Retention: 20 * time.Second}, func(c *sim.Cluster) {
+		a, away := c.Members[0], c.Members[9]
+		a.Put(wagon, "fit to run", causal.Context{})
+		settle(c)
+		c.Partition(a)
+		deleteWagon(a)
+		c.Rounds(1)
+		for _, m := range c.Members[1:9] {
+			m.Put(m.Name, "later", causal.Context{})
+		}
+		c.Converge(c.Members[1:]...)
+		c.Repartition(away)
+		c.Await("the delete to be trimmed", 200, func() bool { return len(a.Get(wagon).Context.Seen) == 0 })
+		seen := causaltest.Carried(a.Get(wagon).Context)
+		if err := tryOp(c, away, replica.Op{Key: wagon, Value: []byte("scrapped"), Context: seen}); err != nil {
+			wantError(c, "the write", err, causal.ErrLacksStable)
+		} else {
+			away.Want(wagon, "scrapped")
+		}
+		c.Heal()
+		c.Await("its resync", 2*sim.ConvergeRounds, func() bool { return away.Status().FullResyncs > 0 && away.Node().Ready() })
+		c.Must(tryOp(c, away, replica.Op{Key: wagon, Value: []byte("scrapped"), Context: seen}))
+	})
+}
+
+func TestADepotThatWasRemovedUnawaresRefusesAContextFromAfterTheRemoval(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		a.Put(wagon, "fit to run", causal.Context{})
+		settle(c)
+		isolate(c, away)
+		deleteWagon(a)
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, away, true))
+		c.Await("the delete to be trimmed", 200, func() bool { return len(a.Get(wagon).Context.Seen) == 0 })
+		op := replica.Op{Key: wagon, Value: []byte("scrapped"), Context: causaltest.Carried(a.Get(wagon).Context)}
+		wantError(c, "the write", tryOp(c, away, op), causal.ErrLacksStable)
+		c.Must(tryOp(c, b, op))
+	})
+}

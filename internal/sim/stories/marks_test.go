@@ -6,6 +6,7 @@ import (
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
@@ -91,7 +92,9 @@ func TestAContextOfALostLifeEndsTheOriginOfAMachineThatIsShorter(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a, b, away := abc(c)
-				snapshot := commonPast(c)
+				commonPast(c)
+				a.Backup() // which flushes, so that the image has the watermark as a snapshot of the memory would
+				snapshot := a.Snapshot()
 				isolate(c, away) // so that nothing is stable
 				life{"first", 0, 100}.play(a)
 				c.Converge(a, b)
@@ -292,30 +295,28 @@ func TestAMemberWithADamagedLogTakesItsContextsThoughAPeerIsRestoredFromItsOldBa
 
 func TestAMemberTakesItsLostDisksContextsThoughABackupBringsBackPartOfTheirOrigin(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Marks2", `write "wagon/7" at a: .*the context has seen writes that were lost`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			a, b, other := abc(c)
-			b.Put(wagon, "old", causal.Context{})
-			c.Converge()
-			isolate(c, a)
-			restart(c, a)
-			a.Put("unsent", "x", causal.Context{})
-			backup := a.Backup()
-			a.Put("lost", "x", causal.Context{})
-			seen := a.Get(wagon).Context
-			a.Wipe()
-			c.Heal()
-			a.Start()
-			c.Converge()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, other := abc(c)
+		b.Put(wagon, "old", causal.Context{})
+		c.Converge()
+		isolate(c, a)
+		restart(c, a)
+		a.Put("unsent", "x", causal.Context{})
+		backup := a.Backup()
+		a.Put("lost", "x", causal.Context{})
+		seen := a.Get(wagon).Context
+		a.Wipe()
+		c.Heal()
+		a.Start()
+		c.Converge()
 
-			b.Restore(backup)
-			b.Start()
-			c.Converge()
-			a.Want("unsent", "x")
-			a.Put(wagon, "new", seen)
-			c.Converge()
-			other.Want(wagon, "new")
-		})
+		b.Restore(backup)
+		b.Start()
+		c.Converge()
+		a.Want("unsent", "x")
+		a.Put(wagon, "new", seen)
+		c.Converge()
+		other.Want(wagon, "new")
 	})
 }
 
@@ -337,5 +338,61 @@ func TestAContextOfALostLifeThatHadRestartedRemovesNothingOfTheOther(t *testing.
 		wantError(c, "a write with the first life's context", err, replica.ErrOtherLife)
 		mend(c)
 		b.Want(wagon, "second")
+	})
+}
+
+// A peer issues the context, so its mark says nothing of the machine.
+func TestAPeersContextOfALostLifeRemovesNothingThatTheNextWrote(t *testing.T) {
+	t.Parallel()
+	for name, s := range map[string]struct{ first, second int }{"the second is shorter": {30, 0}, "the second is longer": {3, 30}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, other := abc(c)
+				snapshot := commonPast(c)
+				isolate(c, other)
+				fill(a, 0, s.first)
+				a.Put(wagon, "first", a.Get(wagon).Context)
+				c.Converge(a, b)
+				read := b.Get(wagon).Context
+				answer := b.Put(wagon, "at the peer", read)
+				c.Repartition(b)
+				a.Revert(snapshot)
+				life{"second", s.second, 20}.play(a)
+				c.Converge(a, other)
+				judges := []*sim.Member{a}
+				if s.second > s.first {
+					judges = append(judges, other)
+				}
+				for range 2 {
+					for _, m := range judges {
+						for _, seen := range []causal.Context{read, answer} {
+							op := replica.Op{Key: wagon, Value: []byte("tablet"), Context: causaltest.Carried(seen)}
+							wantError(c, fmt.Sprint("a write at ", m), tryOp(c, m, op), replica.ErrOtherLife)
+						}
+						m.Want(wagon, "second")
+						restart(c, m)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The peer has neither life's writes when it takes the context.
+func TestAContextOfALostLifeRemovesNothingThatArrivesLater(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Resumed2b", `"wagon/7" at b is \["tablet"\]`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			snapshot := commonPast(c)
+			isolate(c, a)
+			life{"first", 0, 100}.play(a)
+			b.Put(wagon, "tablet", a.Put(wagon, "again", a.Get(wagon).Context))
+			a.Revert(snapshot)
+			a.Put(wagon, "second", causal.Context{})
+			mend(c)
+			b.Want(wagon, "tablet", "second")
+		})
 	})
 }

@@ -2,14 +2,15 @@ package stories
 
 import (
 	"path"
+	"slices"
 	"testing"
 	"time"
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -34,33 +35,6 @@ func TestARestoredDiskPassesOnNothingOfAMemberThatWasRemovedByForce(t *testing.T
 			c.Heal()
 			c.Converge(a, b)
 			b.Want(wagon, "hot axle box")
-		})
-	})
-}
-
-// The retention is so short that no tick or baseline comes during the stall. One of those would be a witness.
-func TestAnExpiredDepotShowsNoValueWhoseDeleteCameBeforeEightOthersWrites(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Known3b", `is \["fit to run" "scrapped"\], want \["scrapped"\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 10, Retention: 20 * time.Second}, func(c *sim.Cluster) {
-			a, away := c.Members[0], c.Members[9]
-			a.Put(wagon, "fit to run", causal.Context{})
-			settle(c)
-			c.Partition(a)
-			deleteWagon(a)
-			c.Rounds(1)
-			for _, m := range c.Members[1:9] {
-				m.Put(m.Name, "later", causal.Context{})
-			}
-			c.Converge(c.Members[1:]...)
-			c.Repartition(away)
-			c.Await("the delete to be trimmed", 200, func() bool { return len(a.Get(wagon).Context.Seen) == 0 })
-			seen := causaltest.Carried(a.Get(wagon).Context)
-			if err := tryOp(c, away, replica.Op{Key: wagon, Value: []byte("scrapped"), Context: seen}); err != nil {
-				wantError(c, "the write", err, causal.ErrLacksStable)
-			} else {
-				away.Want(wagon, "scrapped")
-			}
 		})
 	})
 }
@@ -167,6 +141,26 @@ func TestARemovedMembersSlowCallsDoNotProlongARestartsWait(t *testing.T) {
 				longest = max(longest, restartBesideSilence(c, a, silent, down))
 			}
 			check(c, longest <= 7*c.Config.Round+4*sim.Delay, "the longest wait was %d rounds", longest/c.Config.Round)
+		})
+	})
+}
+
+func TestAStateDeltaBetweenMembersThatKeepNoHashesLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Resumed1b", `the first life's write has gone`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 9, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			a, ids := c.Members[0], protocol.Members{}
+			for _, m := range c.Members {
+				ids = append(ids, m.ID)
+			}
+			slices.Sort(ids)
+			keepers := protocol.RingNeighbours(a.ID, ids, 1)
+			others := slices.DeleteFunc(slices.Clone(c.Members[1:]), func(m *sim.Member) bool { return slices.Contains(keepers, m.ID) })
+			twoHalves(c, [2]life{{"first", 0, 100}, {"second", 600, 20}}, [2][]*sim.Member{others[:1], others[1:2]})
+			others[1].Put("first", "concurrent", causal.Context{})
+			c.Net.Mend(others[0], others[1])
+			c.Rounds(3 * sim.ConvergeRounds)
+			check(c, slices.Contains(others[0].Values("first"), "x"), "the first life's write has gone")
 		})
 	})
 }

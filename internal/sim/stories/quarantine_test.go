@@ -127,6 +127,7 @@ func TestALogThatWasSetAsideWaitsForAKeeperOfHashes(t *testing.T) {
 		holder.Want("first", "x")
 		check(c, !forked(holder), "the fork has been found without the keeper")
 		check(c, len(holder.Disk.Files("salvage-")) > 0, "the log has gone while the keeper was away")
+		check(c, has(holder, "hashes_awaited"), "it does not say why the log stays")
 
 		c.Heal()
 		c.Await("the fork to be found", 6*sim.ConvergeRounds, func() bool { return forked(holder) })

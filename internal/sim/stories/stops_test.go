@@ -33,7 +33,7 @@ func TestACallThatAStopOvertakesIsNotTakenForOneOfAnotherLife(t *testing.T) {
 			return err != nil
 		})
 		var marks engine.MarkCheck
-		c.Must(marks.Check(r.Engine, seen))
+		c.Must(marks.Check(r.Engine, wagon, seen))
 	})
 }
 

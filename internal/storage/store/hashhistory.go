@@ -166,6 +166,22 @@ func (t *HashHistory) Short(d causal.Dot) causal.Hash {
 	return causal.Hash(slot)
 }
 
+// HeadFrom returns the first head at or after a dot whose hash is in memory, or zero. It reads no file.
+func (t *HashHistory) HeadFrom(d causal.Dot) causal.Head {
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	t.s.heads.drain()
+	for run, end := t.cached[pageStart(d)], d; run.has(end); end.Counter++ {
+		if slot := run.slot(end); slot != 0 {
+			return causal.Head{Dot: end, Digest: causal.Hash(slot)}
+		}
+	}
+	if last := t.s.progress.Clock[d.Origin]; last >= d.Counter {
+		return causal.Head{Dot: causal.Dot{Origin: d.Origin, Counter: last}, Digest: t.s.progress.Hashes[d.Origin]}
+	}
+	return causal.Head{}
+}
+
 // After returns a slot for each edit that follows a dot, up to the first that the stored table lacks. The slot
 // is the short hash of the batch that ends with that edit, or zero if none does. The store must be read-only.
 func (t *HashHistory) After(d causal.Dot) (slots []uint32) {

@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A standing is whom the watermark has stopped waiting for, and this member's own count of full resyncs.
+type standing struct {
+	expired, removed []causal.LeftBehind
+	resyncs          uint64
+}
+
+// SetLeftBehind names the members that have expired or been removed by force. It must be told before the watermark passes them.
+func (eng *Engine) SetLeftBehind(expired, removed []causal.LeftBehind, ownResyncs uint64) {
+	eng.standing.Store(&standing{expired, removed, ownResyncs})
+}
+
+// leftBehind returns the members that a context must name. Its witnesses are exact for the expired, if they are the whole watermark.
+func (eng *Engine) leftBehind() []causal.LeftBehind {
+	s := eng.standing.Load()
+	if s == nil {
+		return nil
+	} else if len(s.expired) == 0 || len(eng.Witnesses()) >= len(eng.Watermark()) {
+		return s.removed
+	}
+	return slices.Concat(s.expired, s.removed)
+}
+
+// isLeftBehind reports whether a context's issuer had stopped waiting for this member, which has had no resync since.
+func (eng *Engine) isLeftBehind(c causal.Context) bool {
+	s := eng.standing.Load()
+	return s != nil && slices.ContainsFunc(c.LeftBehind, func(l causal.LeftBehind) bool {
+		return l.Member == eng.opts.Member && (l.Until == 0 || s.resyncs < l.Until)
+	})
+}
+
+// Provenance returns that of a context whose mark is set. carried are the branches of the
+// context that it was made from, which stand for the origins of which that had seen more than the replica has.
+func (eng *Engine) Provenance(c *causal.Context, carried []causal.Head) (p causal.Provenance) {
+	if p.LeftBehind = eng.leftBehind(); c.Mark.Counter > 0 {
+		p.Began = eng.opts.Began
+	}
+	for _, stable := range []bool{false, true} { // a fork is likeliest among the edits that are still spreading
+		for i, seen := range c.Seen {
+			if len(p.Branches) == causal.BranchesMax {
+				return p
+			} else if i+1 < len(c.Seen) && c.Seen[i+1].Origin == seen.Origin || slices.Contains(c.Needs, seen.Last()) != stable {
+				continue
+			}
+			if head := eng.branchOf(seen.Last(), carried); head.Digest != 0 && !vouchesNoMore(head, c.Mark) {
+				p.Branches = append(p.Branches, causal.Head{Dot: head.Dot, Digest: causal.Hash(head.Digest.Short())})
+			}
+		}
+	}
+	return p
+}
+
+// vouchesNoMore reports whether a head adds nothing to a mark. One that is past the mark may not even be durable.
+func vouchesNoMore(head, mark causal.Head) bool {
+	return head.Origin == mark.Origin && head.Counter >= mark.Counter
+}
+
+// branchOf returns a head whose hash covers a dot, or zero.
+func (eng *Engine) branchOf(d causal.Dot, carried []causal.Head) causal.Head {
+	if head := eng.store.HashHistory.HeadFrom(d); head.Counter > 0 {
+		return head
+	} else if end := eng.heads.Retired(d.Origin); end.Counter >= d.Counter {
+		return end
+	}
+	for _, head := range carried {
+		if head.Origin == d.Origin {
+			return head
+		}
+	}
+	return causal.Head{}
+}
+
+// checkBranches returns ErrOtherLife if a key's context has seen another branch of some origin than the replica holds.
+//
+// The origin's own member can tell even if its branch is the shorter, since it would otherwise have every edit of it.
+// It refuses only a context that would remove a version which the other life may not have had.
+func (eng *Engine) checkBranches(key string, c causal.Context) error {
+	for _, head := range c.Branches {
+		if !eng.marks.ofOtherLife(head) {
+			continue
+		} else if eng.heads.judge(head) == causal.Forked {
+			return ErrOtherLife
+		}
+		var began uint64
+		if c.Mark.Origin.Member() == eng.opts.Member {
+			began = c.Began
+		}
+		if eng.marks.mayHaveReused(head.Origin, began, eng.origins.With(eng.Clock())) {
+			if err := eng.checkUnstable(key, head.Origin, c.Seen); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkUnstable returns ErrOtherLife if a key has a value of an origin that is among some dots, and is not stable.
+func (eng *Engine) checkUnstable(key string, origin causal.Origin, dots causal.DotSet) error {
+	record, err := eng.store.Read(key)
+	if err != nil {
+		return eng.Explain(err)
+	}
+	defer record.Close()
+	versions, at := record.Cursor(), eng.StableFrontier()
+	for v := range versions.All() {
+		if v.Dot.Origin == origin && !v.Tombstone && dots.Has(v.Dot) && !at.Stable(v.Dot) {
+			return ErrOtherLife
+		}
+	}
+	if err := versions.Err(); err != nil {
+		return eng.Explain(err)
+	}
+	return nil
+}
