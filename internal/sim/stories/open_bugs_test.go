@@ -159,6 +159,7 @@ func TestAStateDeltaBetweenMembersThatKeepNoHashesLosesNoWrite(t *testing.T) {
 			twoHalves(c, [2]life{{"first", 0, 100}, {"second", 600, 20}}, [2][]*sim.Member{others[:1], others[1:2]})
 			others[1].Put("first", "concurrent", causal.Context{})
 			c.Net.Mend(others[0], others[1])
+			c.Await("a state delta", 10*sim.ConvergeRounds, func() bool { return others[0].Status().Repair.StateDeltas > 0 })
 			c.Rounds(3 * sim.ConvergeRounds)
 			check(c, slices.Contains(others[0].Values("first"), "x"), "the first life's write has gone")
 		})
