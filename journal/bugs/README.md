@@ -364,7 +364,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known21: With 1,024 open files, saves hang](bug-known21-tables-take-every-descriptor.md) | 2027-01-09 | Fixed |
 | [Known22: A home never made increments that edges had acknowledged](bug-known22-sums-of-two-edges.md) | 2027-01-09 | Fixed |
 | [Known3: An expired member showed a deleted value beside its successor](bug-known3-trimmed-delete.md) | 2027-01-09 | Fixed |
-| [Known3b: An expired member shows a deleted value if it has all of a context's witnesses](bug-known3b-delete-before-eight-witnesses.md) | 2027-01-09 | Open |
+| [Known3b: An expired member shows a deleted value if it has all of a context's witnesses](bug-known3b-delete-before-eight-witnesses.md) | 2027-01-09 | Fixed |
 | [Known4: An edge's write waited for its dead home](bug-known4-write-waits-for-a-dead-home.md) | 2027-01-09 | Fixed |
 | [Known5: An edge showed its pending write beside the one that replaced it](bug-known5-pending-beside-its-replacement.md) | 2027-01-09 | Fixed |
 | [Known6: A lost disk passed for a new member](bug-known6-excused-debut.md) | 2027-01-09 | Fixed |
@@ -426,7 +426,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [M5: An expired depot's slow resync stopped all trimming, unnamed](bug-m5-resync-holds-trimming.md) | 2027-01-05 | Fixed |
 | [Markers1: An empty object was removed by writes that never saw it](bug-markers1-empty-object-removed-unseen.md) | 2027-01-06 | Fixed |
 | [Marks1: A member with a damaged log refused its own contexts once a peer was restored](bug-marks1-damaged-log-taken-for-a-resume.md) | 2027-01-09 | Fixed |
-| [Marks2: A member refuses its lost disk's contexts once a backup brings back part of an origin](bug-marks2-origin-that-a-backup-brings-back.md) | 2027-01-09 | Open |
+| [Marks2: A member refuses its lost disk's contexts once a backup brings back part of an origin](bug-marks2-origin-that-a-backup-brings-back.md) | 2027-01-09 | Fixed |
 | [Member1: A forced removal also removed the replacement of the same name](bug-member1-forced-removal-of-a-replacement.md) | 2027-01-09 | Fixed |
 | [Member2: A removed member's calls tripled a restart's wait](bug-member2-refused-calls-prolong-a-start.md) | 2027-01-09 | Fixed |
 | [Member2b: A removed member's slow calls prolong a restart's wait](bug-member2b-slow-refused-calls-prolong-a-start.md) | 2027-01-09 | Open |
@@ -554,6 +554,13 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Removals5: A new member waited for one that nobody could remove](bug-removals5-unlisted-member.md) | 2027-01-06 | Fixed |
 | [Removals6: A removal by force of a name with a slash added the member](bug-removals6-name-with-a-slash.md) | 2027-01-06 | Fixed |
 | [Repairs1: A neighbour that could not be called held up repairs from the rest](bug-repairs1-uncallable-neighbour.md) | 2027-01-05 | Fixed |
+| [Resumed1: A state delta joined two branches while a keeper was out of reach](bug-resumed1-state-delta-joins-two-branches.md) | 2027-01-09 | Fixed |
+| [Resumed1b: A state delta joins two branches between members that keep no hashes of them](bug-resumed1b-state-delta-between-non-keepers.md) | 2027-01-09 | Open |
+| [Resumed2: A peer's context of one life removed a write of the other](bug-resumed2-context-of-another-life.md) | 2027-01-09 | Fixed |
+| [Resumed2b: A context of another life removes a write at a member that cannot judge it](bug-resumed2b-context-that-nobody-can-judge.md) | 2027-01-09 | Open |
+| [Resumed3: A second peer's sign of a resume was ignored after a damaged log](bug-resumed3-second-sign-after-a-damaged-log.md) | 2027-01-09 | Fixed |
+| [Resumed4: The systemd unit hid the hypervisor's sign of a resume](bug-resumed4-unit-hides-the-vmclock.md) | 2027-01-09 | Fixed |
+| [Resumed5: A forked member was told to accept stale data, and a waiting log had no condition](bug-resumed5-advice-beside-a-fork.md) | 2027-01-09 | Fixed |
 | [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |
 | [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
@@ -570,6 +577,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Salvage2: A value that was given up is not listed, though a folder can read it](bug-salvage2-given-up-value-is-not-listed.md) | 2027-01-08 | Fixed |
 | [Salvage3: A salvage copies all that is left in each folder's holes](bug-salvage3-remnants-are-copied.md) | 2027-01-09 | Fixed |
 | [Sets1: The offset of a recovered sum is renamed with the other life](bug-sets1-offset-of-a-copy.md) | 2027-01-05 | Fixed |
+| [Shed1: A member that was removed unawares showed a deleted value](bug-shed1-removed-member-shows-a-deleted-value.md) | 2027-01-09 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
 | [Stop1: A session that met a clean stop made the disk stale](bug-stop1-a-stop-spoils-a-session.md) | 2027-01-09 | Fixed |
 | [Store1: A bad inode of the log's newest window file stopped every start](bug-store1-bad-inode-of-the-last-window-file.md) | 2027-01-09 | Fixed |

@@ -145,9 +145,9 @@ func TestARemovedMembersSlowCallsDoNotProlongARestartsWait(t *testing.T) {
 	})
 }
 
-func TestAStateDeltaBetweenMembersThatKeepNoHashesLosesNoWrite(t *testing.T) {
+func TestAStateDeltaBetweenMembersThatKeepNoHashesJoinsNoBranches(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Resumed1b", `the first life's write has gone`, func(t *testing.T) {
+	bugtest.ExpectFailure(t, "Resumed1b", `their records differ`, func(t *testing.T) {
 		sim.Run(t, sim.Config{Members: 9, LogLimit: tinyLog}, func(c *sim.Cluster) {
 			a, ids := c.Members[0], protocol.Members{}
 			for _, m := range c.Members {
@@ -157,11 +157,9 @@ func TestAStateDeltaBetweenMembersThatKeepNoHashesLosesNoWrite(t *testing.T) {
 			keepers := protocol.RingNeighbours(a.ID, ids, 1)
 			others := slices.DeleteFunc(slices.Clone(c.Members[1:]), func(m *sim.Member) bool { return slices.Contains(keepers, m.ID) })
 			twoHalves(c, [2]life{{"first", 0, 100}, {"second", 600, 20}}, [2][]*sim.Member{others[:1], others[1:2]})
-			others[1].Put("first", "concurrent", causal.Context{})
 			c.Net.Mend(others[0], others[1])
-			c.Await("a state delta", 10*sim.ConvergeRounds, func() bool { return others[0].Status().Repair.StateDeltas > 0 })
 			c.Rounds(3 * sim.ConvergeRounds)
-			check(c, slices.Contains(others[0].Values("first"), "x"), "the first life's write has gone")
+			check(c, !c.Level(others[:2]...) || others[0].ShowsSame(others[1]), "their clocks are equal, and their records differ")
 		})
 	})
 }
