@@ -19,9 +19,6 @@ type Answer struct {
 	alone bool
 }
 
-// fragmentsMax is how many ranges a context may have beyond one for each origin, before an answer joins them.
-const fragmentsMax = 64
-
 // Answer returns the write's. sawCounters says that the context has seen every live running sum.
 //
 // A request that has seen all that lives gets the context of a read, so a client that
@@ -31,9 +28,9 @@ func (d *Draft) Answer(sawCounters bool) Answer {
 	switch {
 	case len(d.unseen.except) > 0 || !sawCounters:
 		a := Answer{after: d.ownTop.Dot.Counter, alone: d.header.Floor != 0 && d.ownTop.Stamp <= d.header.Floor}
-		if joined := d.joinFragments(); joined != nil {
+		if joined, replaced := d.joinFragments(); joined != nil {
 			a.Context, a.Whole = *request, true
-			a.Seen, a.Bans, a.Tally = joined, a.Bans.abridged(), Tally{}
+			a.Seen, a.Bans, a.Tally = joined, a.Bans.Union(replaced).abridged(), Tally{}
 		}
 		return a
 	case d.header.Floor != 0 && request.Horizon.Floor != 0: // a second horizon would only fill the retry's record
@@ -50,23 +47,6 @@ func (d *Draft) Answer(sawCounters bool) Answer {
 		read.Bans = read.Bans.Union(Bans{{Everything, Selection{Until: until}}})
 	}
 	return Answer{Context: read, Whole: true}
-}
-
-// joinFragments returns the context's ranges with the gaps between them closed, or nil if they are still few. Two clients that
-// patch one document by turns, and never read, gain a range with each patch. The gaps hold each other's patches,
-// and all but the live ones have been replaced, so covering those takes nothing from anyone.
-func (d *Draft) joinFragments() DotSet {
-	seen, gaps := d.context.Seen, []Range(nil)
-	for i := 1; i < len(seen); i++ {
-		gap := Range{seen[i].Origin, seen[i-1].Through, seen[i].After}
-		if gap.Origin == seen[i-1].Origin && d.at.Covers(gap.Last()) {
-			gaps = append(gaps, gap)
-		}
-	}
-	if len(gaps) <= fragmentsMax+len(d.unseen.except) {
-		return nil
-	}
-	return seen.Union(DotSet(gaps).Without(d.unseen.except))
 }
 
 // At returns the answer to an edit that was made as dot, with its own counts. Those have no dots yet.

@@ -31,6 +31,9 @@ type Draft struct {
 	// opaque says that the writer could not look inside some versions, and uncut has those that the context covers.
 	opaque bool
 	uncut  DotSet
+	// joined has the spans in which the context's gaps have been closed, and present the versions that a new span must spare.
+	joined, present DotSet
+	err             error
 }
 
 // NewDraft begins a write that an origin makes with a context, to a record with that header.
@@ -40,6 +43,9 @@ func NewDraft(c Context, h *Header, f *Frontier, origin Origin) (*Draft, error) 
 	lacks := func(need Dot) bool { return !f.Covers(need) }
 	if lacks(c.Horizon.Baseline.Dot) || slices.ContainsFunc(c.Needs, lacks) || slices.ContainsFunc(c.Witnesses, lacks) {
 		return nil, ErrLacksStable
+	}
+	if d.joined = c.Bans.At(joinedScope).Dots; d.lacksJoined() {
+		return nil, ErrLacksReplacements
 	}
 	if len(c.Firsts) > 0 {
 		d.context.Seen = c.Seen.Union(c.labelsLacked(f))
@@ -128,6 +134,7 @@ func (d *Draft) await(v *Version, a Awaited) {
 }
 
 func (d *Draft) note(v *Version) {
+	d.notePresent(v)
 	if d.reading.Show(v); v.Dot.Origin == d.origin && v.Dot.Counter > d.ownTop.Dot.Counter {
 		d.ownTop = Dropped{v.Dot, v.Time}
 	}
@@ -201,6 +208,9 @@ func (d *Draft) Awaits() []Awaited { return d.awaits }
 // Replace is Drop, Ban or Leave, as a put or a delete of a plain value needs. It reports whether v is left with no value.
 // Any write clears its record's tombstones, since they have nothing left to lose.
 func (d *Draft) Replace(v *Version) (replaced bool) {
+	if d.Doubts(v) {
+		d.err = ErrLacksReplacements
+	}
 	switch replaced = v.Tombstone || d.Sees(v); {
 	case v.Tombstone && d.tombstones < DropsMax:
 		d.tombstones++

@@ -296,9 +296,12 @@ func TestTwoClientsThatWriteByTurnsForEverKeepSmallContexts(t *testing.T) {
 				t.Fatalf("the context of write %d is %v", i, seen[i%2])
 			}
 		}
-		behind.write(wagon, "z", seen[0])
-		behind.want(t, "z")
+		_, _, err := causaltest.Values{}.Draft(behind.Depot, causaltest.Op{Key: wagon, Text: "z", Context: seen[0]})
+		if !errors.Is(err, causal.ErrLacksReplacements) { // it would ban the other client's values, which have yet to come
+			t.Fatalf("the depot that is far behind returned %v", err)
+		}
 		behind.Join(d.Depot)
+		behind.write(wagon, "z", seen[0])
 		behind.want(t, "2999", "unseen", "z")
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"depotledger.example/depot/internal/causal"
 )
 
 // spellOutBans finds the paths that the context's bans have only as hashes, among those of the document and the patch.
@@ -19,11 +21,14 @@ func (d *draft) checkUnknownBans() error {
 		return nil
 	}
 	for _, v := range d.doc.versions {
-		if !d.Context.Bans.MayTakeFrom(&v.Version) {
+		doubted := d.kernel.Doubts(&v.Version)
+		if !doubted && !d.Context.Bans.MayTakeFrom(&v.Version) {
 			continue
 		}
 		for i := range v.parts {
-			if p := &v.parts[i]; d.scope().covers(p.path) && !d.sees(p) {
+			if p := &v.parts[i]; doubted && d.scope().covers(p.path) {
+				return causal.ErrLacksReplacements
+			} else if d.scope().covers(p.path) && !d.sees(p) {
 				return fmt.Errorf("the context had no room to say whether it saw %q replaced: %w", p.path, ErrReadAgain)
 			}
 		}

@@ -209,3 +209,22 @@ func TestBansOfHundredsOfDepotsLeaveAContextThatFitsAHeader(t *testing.T) {
 		t.Errorf("%d bans are left", len(cutOff.Record(key).Bans))
 	}
 }
+
+func TestADeleteAfterPatchesByTurnsNeverTakesTheOthersField(t *testing.T) {
+	for _, lag := range []int{0, 2, 8, 17, 18, 19, 20, 21, 40} {
+		for turns := 64; turns < 72; turns++ {
+			york, leeds := newDepot(t, 1), newDepot(t, 2)
+			var seen [2]causal.Context
+			for i := range 2 * turns {
+				if seen[i%2] = york.write(fmt.Sprintf(`{"client%d":true}`, i%2), seen[i%2]); i == 2*turns-1-lag {
+					leeds.take(york)
+				}
+			}
+			if _, _, err := leeds.try(`{"client0":null,"client1":null}`, seen[1]); err == nil {
+				leeds.shows(`{"client0":true}`)
+			} else if lag <= 8 || !errors.Is(err, causal.ErrLacksReplacements) {
+				t.Fatalf("after %d turns, a depot that lacks %d patches refuses: %v", turns, lag, err)
+			}
+		}
+	}
+}

@@ -51,9 +51,8 @@ type Write struct {
 	Leaves []Leaf
 	Sight  Sight
 	// These are all that the oracle takes from its context, to tell which excuses it has.
-	Floor  int64
-	Ranges int
-	Mixed  bool // it has an increment that shares a sum
+	Floor int64
+	Mixed bool // it has an increment that shares a sum
 	// Partial says that its replica did not look inside every version, so that its extremes may have left some rivals.
 	Partial bool
 
@@ -66,7 +65,7 @@ type Write struct {
 
 // NewWrite returns a write that was sent with a context, which has that sight.
 func NewWrite(dot causal.Dot, leaves []Leaf, c causal.Context, sight Sight) *Write {
-	return &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Ranges: len(c.Seen), Mixed: len(c.Mixed) > 0}
+	return &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Mixed: len(c.Mixed) > 0}
 }
 
 // MayLackStable reports whether err refuses a context at a replica that lacks what the context needs.
@@ -208,9 +207,6 @@ func (h *History) Answer(w *Write, answer causal.Context, at Place) Sight {
 
 	s, read := w.Sight, h.read(least, most, w.stable, nil)
 	s.may, s.stable = s.may.or(h.replacedBy(w.stable).keep(h.isUncounted)).or(h.thinnedBy(w.stable)), s.stable.or(w.stable)
-	if w.Ranges > fragmentsMin {
-		s.may = s.may.or(h.replacedBy(most).keep(h.isUncounted))
-	}
 	if least.and(h.parts).without(h.goneAt(most)).without(h.thinnedBy(most)).without(w.Sight.may).empty() {
 		s.may, s.line = s.may.or(read.may.keep(h.isUncounted)), s.line.and(read.line)
 	}
@@ -225,9 +221,6 @@ func (h *History) Answer(w *Write, answer causal.Context, at Place) Sight {
 	s.must, s.may, s.line = s.must.or(owed), s.may.or(w.own), s.line.or(owed)
 	return s
 }
-
-// fragmentsMin is the most ranges that a context can have, and be sure that its answer does not join them.
-const fragmentsMin = 64
 
 func (h *History) isUncounted(i int) bool { return h.leaves[i].Kind != Increment }
 

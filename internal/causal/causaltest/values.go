@@ -52,7 +52,7 @@ func (Values) Draft(d *Depot, op Op) (causal.Edit, func(causal.Dot) causal.Answe
 		draft.Replace(v)
 	}
 	answer := draft.FinishValue(&e)
-	return e, func(dot causal.Dot) causal.Answer { return answer.At(dot, true, causal.Tally{}) }, nil
+	return e, func(dot causal.Dot) causal.Answer { return answer.At(dot, true, causal.Tally{}) }, draft.Err()
 }
 
 // MayRefuse is false: only a replica that lacks stable edits refuses a put.
