@@ -51,7 +51,7 @@ func claimFolder(opts Options) (io.Closer, error) {
 	switch err = disk.Load(files, path, &found); {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged):
 		if err = self.checkContents(files, opts.Dir); err == nil {
-			if err = disk.Save(files, path, self); disk.BadInode(err) { // it cannot be replaced, so each start checks the contents
+			if err = disk.Save(files, path, self); disk.BadInode(err) || disk.NoSpace(err) { // it cannot be replaced, so each start checks the contents
 				err = nil
 			}
 		}
