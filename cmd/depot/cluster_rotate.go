@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 
@@ -26,8 +27,8 @@ func (*clusterRotateCmd) Help() string {
 		"depot cluster rotate --cluster ./hollin --finish")
 }
 
-func (c *clusterRotateCmd) Run(t *terminal.Terminal) error {
-	authority, lock, err := c.LoadToChange()
+func (c *clusterRotateCmd) Run(ctx context.Context, t *terminal.Terminal) error {
+	authority, lock, err := c.LoadToChange(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"path/filepath"
 
 	"depotledger.example/depot/internal/auth/identity"
@@ -25,8 +26,8 @@ func (*edgeAddCmd) Help() string {
 		"depot edge add quarry --cluster ./hollin --prefix wagon/12 --prefix stock/quarry/ --host quarry.example")
 }
 
-func (c *edgeAddCmd) Run(t *terminal.Terminal) error {
-	authority, lock, err := c.LoadToChange()
+func (c *edgeAddCmd) Run(ctx context.Context, t *terminal.Terminal) error {
+	authority, lock, err := c.LoadToChange(ctx)
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func (c *memberAddCmd) Run(ctx context.Context, t *terminal.Terminal, depot *cli
 	if err != nil {
 		return err
 	}
-	authority, lock, err := c.LoadToChange()
+	authority, lock, err := c.LoadToChange(ctx)
 	if err != nil {
 		return err
 	}

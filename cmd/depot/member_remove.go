@@ -57,7 +57,7 @@ func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal.Terminal, depot *
 		t.Notef("%s had been removed before. If you mean a later member of that name, ask a member that lists it.", exactName(m))
 	}
 	if c.Force {
-		if told, err := c.tellFolders(t, m); err != nil {
+		if told, err := c.tellFolders(ctx, t, m); err != nil {
 			return fmt.Errorf("%s has been removed, but that is not noted in the other members' folders: %w", c.Name, err)
 		} else if !told && m.State == "removed" && c.Name != exactName(m) { // only the folder knows of a later member of that name
 			return exit.Fail(exit.Usage, "NAME@ID, or run this where the cluster's folder is",
@@ -76,10 +76,12 @@ func (c *memberRemoveCmd) Run(ctx context.Context, t *terminal.Terminal, depot *
 }
 
 // tellFolders notes a forced removal in the identities on this machine. A disk that is rebuilt from one could otherwise copy the removed member before it had heard.
-func (c *memberRemoveCmd) tellFolders(t *terminal.Terminal, m client.Member) (told bool, _ error) {
-	authority, lock, noFolder := c.LoadToChange()
+func (c *memberRemoveCmd) tellFolders(ctx context.Context, t *terminal.Terminal, m client.Member) (told bool, _ error) {
+	authority, lock, noFolder := c.LoadToChange(ctx)
 	if noFolder == nil {
 		defer lock.Close()
+	} else if ctx.Err() != nil {
+		return false, ctx.Err()
 	}
 	// The folder may be another cluster's, in which the same ID is a sound member's. With no token given, its authority signed these calls.
 	given := strings.TrimSpace(c.Token)

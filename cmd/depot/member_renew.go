@@ -42,7 +42,7 @@ func (c *memberRenewCmd) Validate() error {
 }
 
 func (c *memberRenewCmd) Run(ctx context.Context, t *terminal.Terminal) error {
-	authority, lock, err := c.LoadToChange()
+	authority, lock, err := c.LoadToChange(ctx)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
@@ -63,11 +64,11 @@ func (n *Node) AddMember(ctx context.Context, m roster.Member) error {
 	}
 	members := n.roster()
 	known, used := members.Member(m.ID)
-	namesake, named := members.Named(m.Name)
+	named := slices.ContainsFunc(members.Members(), func(other roster.Member) bool { return strings.EqualFold(other.Name, m.Name) })
 	switch {
 	case known == m && !members.Removed(m.ID):
 		return admitAll(ctx, r, members.Unrecorded()) // a retry, for which its identity may have been listed afresh
-	case used || named && !members.Removed(namesake.ID):
+	case used || named:
 		return fmt.Errorf("%s: %w", m.Name, ErrMemberExists)
 	case len(members.Members()) >= roster.MembersMax:
 		return ErrClusterFull

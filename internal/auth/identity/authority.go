@@ -199,12 +199,13 @@ func (a *Authority) issue(dir string, m roster.Member, list []byte) error {
 	}
 	keyPEM, keyErr := encodeKey(key)
 	cert, certErr := a.signMember(m, key.Public(), Lifetime, defaultHosts(m))
-	if err = errors.Join(keyErr, certErr); err == nil {
-		err = createFolder(dir,
+	bans, bansErr := bansFile(a.cluster.Banned)
+	if err = errors.Join(keyErr, certErr, bansErr); err == nil {
+		err = createFolder(dir, append(bans,
 			file{authorityCertFile, public, a.Roots()},
 			file{memberCertFile, public, cert},
 			file{memberKeyFile, secret, keyPEM},
-			file{clusterFile, secret, list})
+			file{clusterFile, secret, list})...)
 	}
 	if err != nil {
 		return fmt.Errorf("issue the identity of %s: %w", m.Name, err)

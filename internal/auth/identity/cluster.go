@@ -57,7 +57,9 @@ func readCluster(dir string) (cluster, error) {
 	case len(c.Secret) != secretBytes || len(c.TokenKeys) == 0 || slices.ContainsFunc(c.TokenKeys, wrongSize):
 		return cluster{}, fmt.Errorf("%s: the cluster's keys are damaged", path)
 	}
-	return c, nil
+	banned, err := readBans(dir)
+	c.Banned = withBans(c.Banned, banned...)
+	return c, err
 }
 
 func wrongSize(key ed25519.PublicKey) bool { return len(key) != ed25519.PublicKeySize }

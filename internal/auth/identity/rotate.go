@@ -112,6 +112,7 @@ func (a *Authority) successor() (*Authority, error) {
 		return nil, err
 	}
 	next.previous, next.cluster.TokenKeys = a, append(next.cluster.TokenKeys, a.cluster.TokenKeys...)
+	next.cluster.Banned = withBans(next.cluster.Banned, a.cluster.Banned...)
 	next.endorsement, err = os.ReadFile(filepath.Join(dir, endorsementFile))
 	return next, err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -31,14 +32,27 @@ func (a *Authority) Token(g token.Grant) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	list, err := os.OpenFile(filepath.Join(a.dir, grantsFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, secret)
+	list, err := os.OpenFile(filepath.Join(a.dir, grantsFile), os.O_RDWR|os.O_CREATE|os.O_APPEND, secret)
 	if err == nil {
-		err = errors.Join(json.NewEncoder(list).Encode(g), list.Sync(), list.Close())
+		err = errors.Join(appendGrant(list, g), list.Sync(), list.Close())
 	}
 	if err != nil {
 		return "", fmt.Errorf("record the token: %w", err)
 	}
 	return text, nil
+}
+
+// appendGrant first ends any line that a full disk has cut short.
+func appendGrant(list *os.File, g token.Grant) error {
+	before, readErr := io.ReadAll(list)
+	line, err := json.Marshal(g)
+	if err = errors.Join(readErr, err); err != nil {
+		return err
+	} else if len(before) > 0 && !bytes.HasSuffix(before, []byte("\n")) {
+		line = append([]byte("\n"), line...)
+	}
+	_, err = list.Write(append(line, '\n'))
+	return err
 }
 
 // BriefToken returns a token with every right that soon expires, and is not listed.
@@ -62,14 +76,21 @@ func (a *Authority) Grants() (current, old []token.Grant, err error) {
 	}
 	path := filepath.Join(a.dir, grantsFile)
 	text, err := os.ReadFile(path)
-	for line := range bytes.Lines(text) {
+	for n, line := range bytes.Split(text, []byte("\n")) {
 		var g token.Grant
-		if json.Unmarshal(line, &g) != nil {
-			return nil, nil, fmt.Errorf("line %d of %s is damaged", len(current)+1, path)
+		if json.Unmarshal(line, &g) == nil {
+			current = append(current, g)
+		} else if !cutShort(line) {
+			return nil, nil, fmt.Errorf("line %d of %s is damaged", n+1, path)
 		}
-		current = append(current, g)
 	}
 	return current, old, err
+}
+
+// cutShort reports whether a line is only the start of a grant, whose token was therefore never given out.
+func cutShort(line []byte) bool {
+	err := json.NewDecoder(bytes.NewReader(line)).Decode(new(token.Grant))
+	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
 }
 
 // HasSigned reports whether a token is one of this cluster's.

@@ -2,6 +2,7 @@ package target
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -48,8 +49,8 @@ func (a AuthorityDir) Load() (*identity.Authority, error) {
 }
 
 // LoadToChange is Load for a command that rewrites identities. Other such commands wait until the lock is closed.
-func (a AuthorityDir) LoadToChange() (*identity.Authority, io.Closer, error) {
-	lock, notLocked := identity.Lock(filepath.Join(a.Cluster, identity.AdminDir))
+func (a AuthorityDir) LoadToChange(ctx context.Context) (*identity.Authority, io.Closer, error) {
+	lock, notLocked := identity.Lock(ctx, filepath.Join(a.Cluster, identity.AdminDir))
 	authority, err := a.Load()
 	if notLocked != nil {
 		return nil, nil, cmp.Or(err, fmt.Errorf("lock %s: %w", a.Cluster, notLocked))
