@@ -3,13 +3,15 @@ import assert from "node:assert/strict";
 import { setImmediate as settle } from "node:timers/promises";
 import { Client } from "depot-ledger";
 
-let channel, connected;
+let channel, connected, posted;
 globalThis.document = {};
 globalThis.BroadcastChannel = class {
   set onmessage(hear) {
     channel = hear;
   }
-  postMessage() {}
+  postMessage(message) {
+    posted = message;
+  }
   close() {}
 };
 
@@ -61,4 +63,10 @@ const last = resumed.next();
 await line.send(change(id(7)));
 await last;
 assert.equal(line.signal.aborted, true, "it kept its connection after the batch");
+
+channel = undefined;
+void new Client("http://depot", { token: "t", fetch }).changes("now", { waitMs: 60_000 });
+await settle();
+channel({ data: { waiting: 5 } });
+assert.deepEqual(posted, { holding: 5 }, "a long poll did not say that it holds a connection");
 process.exit();

@@ -228,12 +228,14 @@ export class Transport {
     const limit = new AbortController();
     let left = countdown(timeoutMs);
     const clock = setInterval(() => left() > 0 || limit.abort(new Error("the attempt timed out")), clockCheckMs);
+    if (call.heldMs && inBrowser()) offerRoom(this.#url, limit.signal); // it holds a connection as a watch does
     try {
       const response = await this.#send(call, limit.signal);
       const text = await readText(response, () => (left = countdown(timeoutMs)));
       return { data: response.status === 204 && call.noContent ? {} : JSON.parse(text), text, headers: response.headers };
     } finally {
       clearInterval(clock);
+      limit.abort();
     }
   }
 
