@@ -118,6 +118,9 @@ func (db *DB) prepareValue(op Op, h *causal.Header, versions iter.Seq2[*causal.V
 			kept.add(v.Dot, length, db.self)
 		}
 	}
+	if p.refusal = draft.Err(); p.refusal != nil {
+		return p
+	}
 	written := draft.FinishValue(&p.edit)
 	p.answer = func(dot causal.Dot) causal.Answer { return written.At(dot, true, causal.Tally{}) }
 	p.edit.Contested = kept.all.siblings > 0 || replaced.all.siblings > 1
