@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"depotledger.example/depot/internal/auth/signed"
@@ -91,6 +92,9 @@ func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int
 		return nil, 0, err
 	}
 	request.FirstAttempt, request.DrawnAfter = c.firstAttempt()
+	if c.node == nil { // only an edge waits for news before it writes
+		request.Reauthorize = c.reauthorize
+	}
 	if len(request.IdempotencyKey) > idempotencyKeyBytesMax {
 		return nil, 0, badRequest.with("%s is over %d bytes", idempotencyHeader, idempotencyKeyBytesMax)
 	}
@@ -104,6 +108,17 @@ func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int
 		return results, http.StatusOK, err
 	}
 	return results, c.awaitCopies(results[len(results)-1].Dot, copies), nil
+}
+
+// reauthorize passes a call whose token is still good, for the same keys.
+func (c writeCall) reauthorize() error {
+	edit, write := c.access.Keys(token.Edit), c.access.Keys(token.Write)
+	if err := c.authenticate(); err != nil {
+		return err
+	} else if !slices.Equal(edit, c.access.Keys(token.Edit)) || !slices.Equal(write, c.access.Keys(token.Write)) {
+		return errRolesChanged
+	}
+	return nil
 }
 
 // firstAttempt reads what the client says of its key. Its bare word is not taken through a proxy, which may have sent the request before.

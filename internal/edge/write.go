@@ -30,6 +30,10 @@ func (e *Edge) Write(ctx context.Context, after engine.Session, req kv.Request) 
 	if retry := e.state.Load().mayBeRetry(req); retry || slices.ContainsFunc(req.Ops, func(op kv.Op) bool { return op.If != nil }) {
 		if err := e.awaitGreeting(ctx, retry); err != nil {
 			return nil, engine.Session{}, e.explain(err)
+		} else if req.Reauthorize != nil { // the greeting brings revocations, blocks and roles
+			if err := req.Reauthorize(); err != nil {
+				return nil, engine.Session{}, err
+			}
 		}
 	}
 	var st *state

@@ -64,6 +64,8 @@ type Request struct {
 	Behind bool
 	// InDoubt says that an earlier attempt may have been made on another disk of this member.
 	InDoubt bool
+	// Reauthorize, unless it is nil, refuses a request whose sender has lost rights while it waited.
+	Reauthorize func() error
 
 	begun bool
 	gaps  timegap.Gaps // in time, when it arrived
@@ -117,7 +119,7 @@ func (db *DB) Write(ctx context.Context, req Request) ([]Result, engine.Session,
 // refuse returns why a request was not made. If that tells of what a key holds, it first waits until no crash can take that back (R5).
 func (db *DB) refuse(ctx context.Context, req Request, why error) error {
 	telling := []error{
-		ErrPreconditionFailed, ErrTooManySiblings, causal.ErrLacksStable,
+		ErrPreconditionFailed, ErrTooManySiblings, causal.ErrLacksStable, causal.ErrLacksReplacements,
 		document.ErrContextRequired, document.ErrReadAgain, document.ErrNotACounter, document.ErrNotComparable,
 		document.ErrBadPatch, document.ErrTooLarge, document.ErrEmptied, schema.ErrInvalid, schema.ErrTooCostly,
 	}

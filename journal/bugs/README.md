@@ -172,6 +172,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Counters2: A busy document of 20,000 patches could never be set or deleted](bug-counters2-busy-document-never-set.md) | 2027-01-05 | Fixed |
 | [Counters3: An object left a value that its context had seen](bug-counters3-object-leaves-a-value.md) | 2027-01-05 | Fixed |
 | [Crew1: A write took minutes to leave a hung home, and a large one never left](bug-crew1-stand-in-for-a-hung-home.md) | 2027-01-09 | Fixed |
+| [Crew10: A full edge with a damaged edge.json could not start](bug-crew10-full-edge-with-a-damaged-owner-file.md) | 2027-01-09 | Fixed |
+| [Crew11: An edge made a waiting write after its token's revocation](bug-crew11-edge-wrote-under-a-revoked-token.md) | 2027-01-09 | Fixed |
+| [Crew15: Four watches and two long polls starved a save](bug-crew15-long-polls-starved-a-save.md) | 2027-01-09 | Fixed |
 | [Crew2: An evicted tablet took a member that it had only tried for its last parent](bug-crew2-a-report-counted-as-a-visit.md) | 2027-01-09 | Fixed |
 | [Crew3: A merged object kept the fields that the operator had left out](bug-crew3-resolve-kept-fields.md) | 2027-01-09 | Fixed |
 | [Crew4: The archive named a remover of a part that was not there](bug-crew4-archive-null-for-an-absent-part.md) | 2027-01-09 | Fixed |
@@ -578,6 +581,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Salvage3: A salvage copies all that is left in each folder's holes](bug-salvage3-remnants-are-copied.md) | 2027-01-09 | Fixed |
 | [Sets1: The offset of a recovered sum is renamed with the other life](bug-sets1-offset-of-a-copy.md) | 2027-01-05 | Fixed |
 | [Shed1: A member that was removed unawares showed a deleted value](bug-shed1-removed-member-shows-a-deleted-value.md) | 2027-01-09 | Fixed |
+| [Shed3: Release 2.0's commands erased forced removals from the identities](bug-shed3-an-old-program-erased-the-bans.md) | 2027-01-09 | Fixed |
+| [Shed4: A command that waited for the cluster's folder went on after Ctrl-C](bug-shed4-ctrl-c-while-waiting-for-the-folder.md) | 2027-01-09 | Fixed |
+| [Shed5: One full disk broke the list of tokens for good](bug-shed5-a-torn-line-hid-every-token.md) | 2027-01-09 | Fixed |
+| [Shed6: The API admitted YORK beside york](bug-shed6-names-that-differ-by-case.md) | 2027-01-09 | Fixed |
+| [Shed8: A context of many writes by turns removed the other client's value](bug-shed8-joined-gaps-removed-unseen-values.md) | 2027-01-09 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
 | [Stop1: A session that met a clean stop made the disk stale](bug-stop1-a-stop-spoils-a-session.md) | 2027-01-09 | Fixed |
 | [Store1: A bad inode of the log's newest window file stopped every start](bug-store1-bad-inode-of-the-last-window-file.md) | 2027-01-09 | Fixed |
