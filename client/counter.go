@@ -15,12 +15,15 @@ type Counter struct {
 	// field names the field that it was read from, and is empty if the caller made it. Its count cannot
 	// show that it has moved: that of a field in conflict reads as zero, like a new one's.
 	field string
-	// shownAsNew is set only in a copy that asRead or withoutZeroCounts has made.
-	shownAsNew bool
+	// These are set only in a copy that asRead or withoutZeroCounts has made.
+	shownAsNew, shownAsReplaced bool
 }
 
 // newCount is how asRead spells a Counter that counts from zero, and was not read from its field.
 const newCount = "-0"
+
+// replacedCount is how withoutZeroCounts spells a zero Counter that has replaced the one that was read.
+const replacedCount = "-0.0"
 
 // IsZero reports whether its count and what has been added are both zero, for omitzero.
 func (c Counter) IsZero() bool { return c.read == 0 && c.added == 0 && !c.shownAsNew }
@@ -41,6 +44,8 @@ func (c *Counter) UnmarshalJSON(data []byte) error {
 func (c Counter) MarshalJSON() ([]byte, error) {
 	if c.added != 0 {
 		return json.Marshal(Inc(c.added))
+	} else if c.shownAsReplaced {
+		return []byte(replacedCount), nil
 	} else if c.shownAsNew {
 		return []byte(newCount), nil
 	}
@@ -72,7 +77,9 @@ func asRead(v reflect.Value) reflect.Value {
 
 // withoutZeroCounts returns a copy of v in which no Counter outside an array is spelled 0.
 func withoutZeroCounts(v reflect.Value) reflect.Value {
-	return editedCopy(v, "/", func(c *Counter, _ string) { c.shownAsNew = true })
+	return editedCopy(v, "/", func(c *Counter, field string) {
+		c.shownAsNew, c.shownAsReplaced = true, c.field != field && c.read == 0
+	})
 }
 
 func editedCopy(v reflect.Value, field string, edit func(*Counter, string)) reflect.Value {

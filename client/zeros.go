@@ -18,7 +18,9 @@ func (d differ) checkZeros(f field) error {
 	if f.before == nil || bytes.Equal(f.stored, f.before) && len(d.conflicts) == 0 {
 		return nil
 	}
-	if is := allMembers(f.after); is != nil {
+	if isEmpty := string(f.after) == "[]" || string(f.after) == "{}"; isEmpty && bytes.Equal(f.before, f.after) && d.inConflict(f.path) {
+		return fmt.Errorf("%s: %w", f.path, ErrUnseenConflict)
+	} else if is := allMembers(f.after); is != nil {
 		return d.checkZeroMembers(f, is)
 	} else if is := elements(f.after); is != nil {
 		return d.checkZeroElements(f, is)
@@ -26,11 +28,16 @@ func (d differ) checkZeros(f field) error {
 	switch {
 	case f.stored != nil && string(f.stored) != "null", !bytes.Equal(f.before, f.after), meansNone(f.after):
 		return nil
-	case slices.ContainsFunc(d.conflicts, func(c Conflict) bool { return within(f.path, c.Path) }):
+	case d.inConflict(f.path):
 		return fmt.Errorf("%s: %w", f.path, ErrUnseenConflict)
 	}
 	return fmt.Errorf("%s has no stored value, and its type cannot say whether it was set to %s: make it a pointer, or tag it omitempty or omitzero if %[2]s means none: %w",
 		f.path, f.after, ErrUnseenField)
+}
+
+// inConflict reports whether a path is that of a conflict, or lies under one.
+func (d differ) inConflict(path string) bool {
+	return slices.ContainsFunc(d.conflicts, func(c Conflict) bool { return within(path, c.Path) })
 }
 
 // meansNone reports whether a value is null, or a zero time.Time.
@@ -42,7 +49,9 @@ func (d differ) checkZeroMembers(f field, is map[string]json.RawMessage) error {
 	stored, was := members(f.stored), allMembers(f.before)
 	for _, name := range slices.Sorted(maps.Keys(is)) {
 		member := field{path: f.path + "/" + pointerEscaper.Replace(name), stored: stored[name], before: was[name], after: is[name]}
-		if member.before == nil {
+		if string(member.after) == replacedCount && d.inConflict(member.path) {
+			return fmt.Errorf("%s: %w", member.path, ErrUnseenConflict)
+		} else if member.before == nil {
 			if string(member.after) == "null" && d.conflicted(member.path) { // a map's entry was set to nil
 				return fmt.Errorf("%s: %w", member.path, ErrUnseenConflict)
 			}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"testing"
@@ -79,4 +80,25 @@ func TestUpdateDocCopiesNoRoundedFraction(t *testing.T) {
 	wantSent(t, stored, func(d *doc) { (*d)["first"] = (*d)["rate"] }, ``, client.ErrUnseenField)
 	wantSent(t, stored, func(d *doc) { (*d)["first"] = []any{(*d)["half"]} }, ``, client.ErrUnseenField)
 	wantSent(t, stored, func(d *doc) { (*d)["first"] = []any{(*d)["mass"], 10.5, 0.55} }, `{"first":[1.5,10.5,0.55]}`, nil)
+}
+
+// A tagList spells its zero as an empty array.
+type tagList []string
+
+func (l tagList) MarshalJSON() ([]byte, error) { return json.Marshal(append([]string{}, l...)) }
+
+func TestUpdateDocDoesNotDropAZeroOverAConflict(t *testing.T) {
+	const contested = `{},"conflicts":[{"path":"/Count"},{"path":"/Tags"}]`
+	type stock struct {
+		Count client.Counter
+		Note  string `json:",omitempty"`
+	}
+	type sparse struct {
+		Count client.Counter `json:",omitzero"`
+	}
+	wantSent(t, contested, func(s *stock) { s.Count = client.Counter{} }, ``, client.ErrUnseenConflict)
+	wantSent(t, contested, func(s *sparse) { s.Count = client.Counter{} }, ``, client.ErrUnseenConflict)
+	wantSent(t, contested, func(s *struct{ Tags tagList }) { s.Tags = tagList{} }, ``, client.ErrUnseenConflict)
+	wantSent(t, contested, func(s *stock) { s.Note = "low" }, `{"Note":"low"}`, nil)
+	wantSent(t, `{}`, func(s *stock) { *s = stock{Note: "new"} }, `{"Note":"new"}`, nil)
 }

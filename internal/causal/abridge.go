@@ -83,3 +83,28 @@ func (bans Bans) SpellOut(paths []string) Bans {
 
 // MayTakeFrom reports whether a context had no room even for the hash of some ban that chooses v.
 func (bans Bans) MayTakeFrom(v *Version) bool { return bans.At(Scope{Path: unknownPath}).Has(v) }
+
+// Unplaced says which abridged bans of the draft's context its edit cannot repeat, though their versions may yet come and its
+// record lacks them: some hashed ones that are at none of the paths, or those that had no room even for a hash.
+func (d *Draft) Unplaced(paths []string) (hashed, unknown bool) {
+	placed, held, everyHeld := map[string]bool{}, map[Scope]Selection{}, Selection{}
+	for _, path := range paths {
+		placed[pathHash(path)] = true
+	}
+	for _, b := range d.header.Bans.spelled() {
+		if held[Scope{pathHash(b.Path), b.Inside}] = b.Selection; !everyHeld.includes(b.Selection) {
+			everyHeld = everyHeld.union(b.Selection)
+		}
+	}
+	bans, everywhere := d.context.Bans, d.header.Bans.At(Everything)
+	for _, b := range bans[len(bans.spelled()):].toCome(d.at, noOrigin) {
+		if everywhere.includes(b.Selection) {
+			continue
+		} else if len(b.Path) != hashedPathBytes {
+			unknown = unknown || !everyHeld.includes(b.Selection)
+		} else if hash := b.Path[hashedPathBytes-pathHashBytes:]; !placed[hash] && !held[Scope{hash, b.Inside}].includes(b.Selection) {
+			hashed = true
+		}
+	}
+	return hashed, unknown
+}

@@ -11,8 +11,23 @@ import (
 // spellOutBans finds the paths that the context's bans have only as hashes, among those of the document and the patch.
 func (d *draft) spellOutBans() {
 	if d.Context.Bans.Abridged() {
-		d.Context.Bans = d.Context.Bans.SpellOut(slices.AppendSeq(slices.Collect(maps.Keys(d.doc.nodes)), maps.Keys(d.scope())))
+		d.Context.Bans = d.Context.Bans.SpellOut(d.knownPaths())
 	}
+}
+
+func (d *draft) knownPaths() []string {
+	return slices.AppendSeq(slices.Collect(maps.Keys(d.doc.nodes)), maps.Keys(d.scope()))
+}
+
+// checkUnplacedBans refuses a write whose scope may hold bans that it cannot spell out. What those take would show when it arrived.
+// A patch leaves a ban at each object that it goes into, so there is none inside a path that has none of that kind.
+func (d *draft) checkUnplacedBans() error {
+	hashed, unknown := d.kernel.Unplaced(d.knownPaths())
+	removedObject := func(b causal.Ban) bool { return !b.Inside && d.scope()[b.Path] }
+	if unknown && d.scope().replaces() || hashed && slices.ContainsFunc(d.Context.Bans, removedObject) {
+		return fmt.Errorf("the context had no room to name all the fields that it saw replaced, and this replica lacks them: %w", ErrReadAgain)
+	}
+	return nil
 }
 
 // checkUnknownBans refuses a write over a part that its context may have seen replaced, and had no room to say so.
@@ -33,5 +48,5 @@ func (d *draft) checkUnknownBans() error {
 			}
 		}
 	}
-	return nil
+	return d.checkUnplacedBans()
 }

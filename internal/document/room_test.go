@@ -86,3 +86,36 @@ func TestTheHashedPathsOfAContextAreText(t *testing.T) {
 		t.Error("no path is hashed")
 	}
 }
+
+func TestARemovedObjectShowsNoFieldThatItsContextHadReplaced(t *testing.T) {
+	york, leeds, hull, crewe := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3), newDepot(t, 4)
+	exams := func(value string) string { return `{"exams":` + unlike(0, document.FieldsMax-3, value) + `}` }
+	york.write(exams("1"), causal.Context{})
+	leeds.write(exams("2"), york.read())
+	seen := leeds.read()
+	for _, patch := range []string{`{"exams":null}`, `{"exams":0}`, ""} {
+		hull.mustReadAgain(patch, seen)
+	}
+	hull.write(`{"status":"fit","exams":{"note":1}}`, seen)
+	hull.write(`{"exams":null}`, hull.read())
+
+	crewe.take(york)
+	for _, d := range []*depot{leeds, crewe} { // one has the bans, and the other what they take
+		d.write(`{"exams":null,"status":"fit"}`, seen)
+		d.take(york)
+		d.shows(`{"status":"fit"}`)
+	}
+}
+
+func TestAContextWithMoreBansThanHashesIsRefusedWhereTheirVersionsMayYetCome(t *testing.T) {
+	york, leeds, hull := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+	york.write(unlike(20_000, 4000, "1"), causal.Context{})
+	for first := 10_000; first <= 20_000; first += 5000 {
+		leeds.write(unlike(first, 4000, "null"), york.read())
+	}
+	hull.mustReadAgain(unlike(20_000, 4000, "3"), leeds.read())
+	hull.write(`{"n":{"$inc":1}}`, leeds.read())
+	leeds.write("", leeds.read())
+	leeds.take(york)
+	leeds.shows("")
+}

@@ -14,4 +14,4 @@
 
 **Not chosen.** Putting the banning edits in the context's needs makes a sound member refuse it, and for good if those edits are lost. Widening a ban's scope would remove fields that nobody had replaced.
 
-**Still open.** [Known7b](bug-known7b-hashed-bans-in-a-removed-object.md).
+**Fixed later.** [Known7b](bug-known7b-hashed-bans-in-a-removed-object.md).

@@ -103,10 +103,12 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 		defer im.waiting.close()
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(opts.Parallel)
+	inFlight := newWindow(opts.Parallel)
 	input := source{opts: opts, reject: im.rejectBad}
 	readErr := input.readChunks(r, func(chunk []line) bool {
+		leave := inFlight.enter()
 		group.Go(func() error {
+			defer leave()
 			if err := im.importChunk(groupCtx, chunk); err != nil {
 				return fmt.Errorf("lines %d to %d: %w", chunk[0].place.Line, chunk[len(chunk)-1].place.Line, err)
 			}

@@ -17,7 +17,7 @@ const (
 
 	// A chunk ends where the key changes, so that one worker sees all of a key's
 	// siblings. Only a key with more than maxChunkBytes of them is split.
-	// All the chunks in flight must cross the line within one attempt's timeout, which eight of these do at 1.3 Mbit/s.
+	// A chunk must cross the line within one attempt's timeout, which this does at about 200 kbit/s.
 	chunkBytes    = 512 << 10
 	maxChunkBytes = 32 << 20
 )

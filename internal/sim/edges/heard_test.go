@@ -1,6 +1,7 @@
 package edges_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -60,4 +61,42 @@ func TestAMemberThatHadNoRoomForWhatItHeardGoesByNoRoleUntilItHearsAgain(t *test
 		jo.refused(client.ErrUnauthenticated)(jo.Get(jo.ctx, wagon))
 		y.signedOn(y.a, "pat", "fitter").want(wagon)
 	})
+}
+
+func TestEachBanOutlivesTheRestartOfASiteThatHasNoRoom(t *testing.T) {
+	for _, edge := range []string{"", "quarry"} {
+		t.Run(edge, func(t *testing.T) {
+			story(t, func(y yard) {
+				y.declareIssuer()
+				bans := y.bans(edge)
+				y.settle()
+				y.Rounds(10)
+				if edge == "" {
+					y.fillDisk(y.a)
+					y.a.Disk.SetCapacity(1)
+				} else {
+					y.quarry.Disk.SetCapacity(1)
+				}
+				for _, b := range bans {
+					y.Must(b.impose())
+				}
+				y.Rounds(30)
+				if edge == "" {
+					y.Partition(y.a)
+					y.a.PowerCut()
+					y.a.Start()
+				} else {
+					y.quarry.Reach()
+					y.quarry.PowerCut(0)
+					y.quarry.Start()
+				}
+				y.Rounds(200)
+				for _, b := range bans {
+					if err := b.try(); !errors.Is(err, b.refusal) {
+						y.T.Errorf("after the restart, %s gives %v", b.name, err)
+					}
+				}
+			})
+		})
+	}
 }
