@@ -66,7 +66,8 @@ func (c *Client) checkAnswer(req call, resp *http.Response) error {
 
 // succeeded reports whether resp is a replica's success. Its body can still be read afterwards.
 func succeeded(req call, resp *http.Response, mediaType string) bool {
-	resource, _, named := strings.Cut(strings.TrimPrefix(req.path, "/v1/"), "/")
+	path, _, _ := strings.Cut(req.path, "?")
+	resource, _, named := strings.Cut(strings.TrimPrefix(path, "/v1/"), "/")
 	hasSession := resp.Header.Get("Depot-Session") != ""
 	switch {
 	case resp.StatusCode/100 != 2:

@@ -23,6 +23,8 @@ type Keys interface {
 	CheckSession(replica.Session) error
 
 	Behind() (time.Duration, bool)
+	// CaughtUpAt returns the latest time at which the site is known to have had all that most members had.
+	CaughtUpAt() time.Time
 	Ready() bool
 	Members() []node.MemberStatus
 	Revoked(tokenID string) bool

@@ -63,7 +63,7 @@ var routes = append([]route{
 	{method: "GET", path: indexPath, handle: (*call).getIndex},
 	{method: "PUT", path: indexPath, right: token.Admin, handle: admin(adminCall.declareIndex)},
 	{method: "DELETE", path: indexPath, right: token.Admin, handle: admin(adminCall.dropIndex)},
-	{method: "GET", path: "/v1/status", handle: (*call).status, query: terms{"session"}},
+	{method: "GET", path: "/v1/status", handle: (*call).status, query: terms{"session", "confirm"}},
 	{method: "GET", path: "/v1/members", handle: (*call).members},
 	{method: "GET", path: "/v1/edges", right: token.Read, handle: (*call).edges},
 	{method: "POST", path: "/v1/sync/pull", right: token.Sync, handle: (*call).pull},

@@ -6,7 +6,7 @@
 
 **Cause.** Eight chunks shared the line, so none crossed it within a call's 30 seconds.
 
-**Fix.** The chunks in flight begin at one. Each that takes under five seconds allows one more, up to `--parallel`, and each slower one allows one fewer.
+**Fix.** The bytes in flight begin at one full chunk's. Each chunk that takes under five seconds allows as many more, up to `--parallel` chunks, and each slower one as many fewer.
 
 **Not chosen.** Restarting the timeout while the request keeps leaving fails behind any buffer that takes a whole chunk. Smaller chunks would change the idempotency keys by which a second run knows a batch of the first.
 

@@ -10,6 +10,6 @@
 
 **Test.** `TestNothingIsImportedWhileTheMemberIsBehind`.
 
-**Cost.** A depot that is cut off needs `--allow-behind`, without which a member that had lost its only peer could never import. One that has not yet noticed its cut is not refused.
+**Cost.** A depot that is cut off needs `--allow-behind`, without which a member that had lost its only peer could never import.
 
-**What is left.** [Lead5b](bug-lead5b-import-just-after-a-cut.md) is open.
+**Fixed later.** [Lead5b](bug-lead5b-import-just-after-a-cut.md).

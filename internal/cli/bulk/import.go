@@ -83,6 +83,11 @@ type importer struct {
 // bad line, having written all those before it. It goes on past a line that the
 // replica has no room for, and names it at the end. The tally is good even then.
 func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options) (Tally, error) {
+	if !opts.DryRun && !opts.AllowBehind {
+		if err := depot.ConfirmBehind(ctx); err != nil {
+			return Tally{}, err
+		}
+	}
 	wasEmpty, err := isEmpty(ctx, depot, opts.Key)
 	if err != nil {
 		return Tally{}, err
@@ -103,12 +108,13 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 		defer im.waiting.close()
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
-	inFlight := newWindow(opts.Parallel)
+	group.SetLimit(opts.Parallel)
+	inFlight := newWindow()
 	input := source{opts: opts, reject: im.rejectBad}
 	readErr := input.readChunks(r, func(chunk []line) bool {
-		leave := inFlight.enter()
+		leave := inFlight.enter(bytesIn(chunk))
 		group.Go(func() error {
-			defer leave()
+			defer func(began time.Time) { leave(time.Since(began)) }(time.Now())
 			if err := im.importChunk(groupCtx, chunk); err != nil {
 				return fmt.Errorf("lines %d to %d: %w", chunk[0].place.Line, chunk[len(chunk)-1].place.Line, err)
 			}

@@ -79,7 +79,7 @@ func TestAFirstLoadOfRowsLooksNothingUpAndASecondWritesNothing(t *testing.T) {
 	api := m.API
 	var reads atomic.Int64
 	m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodGet || r.URL.Path == "/v1/read" {
+		if r.Method == http.MethodGet && r.URL.Path != "/v1/status" || r.URL.Path == "/v1/read" {
 			reads.Add(1)
 		}
 		api.ServeHTTP(w, r)

@@ -14,9 +14,9 @@ func TestTheChunksInFlightAreAsManyAsTheLineCarriesInTime(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var chunks sync.WaitGroup
 			var crossing atomic.Int32
-			w, most := newWindow(8), int32(0)
+			w, most := newWindow(), int32(0)
 			for range 40 {
-				leave, began := w.enter(), time.Now()
+				leave, began := w.enter(chunkBytes), time.Now()
 				most = max(most, crossing.Add(1))
 				chunks.Go(func() {
 					for range pieces { // the line is shared equally
@@ -25,10 +25,10 @@ func TestTheChunksInFlightAreAsManyAsTheLineCarriesInTime(t *testing.T) {
 					if crossing.Add(-1); time.Since(began) > 30*time.Second {
 						t.Errorf("a chunk that takes %v alone has taken %v", alone, time.Since(began))
 					}
-					leave()
+					leave(time.Since(began))
 				})
 			}
-			if chunks.Wait(); most < wantMost || most > 8 {
+			if chunks.Wait(); most < wantMost {
 				t.Errorf("with %v for a chunk, at most %d were in flight", alone, most)
 			}
 		})

@@ -72,6 +72,7 @@ func TestEachBanOutlivesTheRestartOfASiteThatHasNoRoom(t *testing.T) {
 				y.settle()
 				y.Rounds(10)
 				if edge == "" {
+					bans = bans[1:] // a member that could not save a revocation serves nobody after a restart
 					y.fillDisk(y.a)
 					y.a.Disk.SetCapacity(1)
 				} else {

@@ -146,10 +146,10 @@ func TestAReaderOfTheFeedGetsAWriteOnceThoughItsFirstMakingHasLeftTheLog(t *test
 	})
 }
 
-func TestAnImportJustAfterACutDoublesNoCounter(t *testing.T) {
-	bugtest.ExpectFailure(t, "Lead5b", `stock/pads is \{"n":20\}, want \{"n":10\}`, func(t *testing.T) {
+func TestAnImportOfACutOffDepotsExportDoublesNoCounter(t *testing.T) {
+	bugtest.ExpectFailure(t, "Lead5c", `stock/pads is \{"n":20\}, want \{"n":10\}`, func(t *testing.T) {
 		story(t, func(y yard) {
-			y.Partition(y.b)
+			y.Partition(y.a)
 			y.at(y.a).add(10)
 			var file bytes.Buffer
 			_, err := bulk.Export(y.T.Context(), y.Client(y.a), "", &file)

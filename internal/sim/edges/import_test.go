@@ -1,0 +1,47 @@
+package edges_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/cli/bulk"
+)
+
+func TestAnImportJustAfterACutDoublesNoCounter(t *testing.T) {
+	for name, cutOff := range map[string]func(yard) *client.Client{
+		"a member": func(y yard) *client.Client { y.Partition(y.b); return y.Client(y.b) },
+		"an edge":  func(y yard) *client.Client { y.quarry.Reach(); return y.atQuarry().Client },
+		"an edge's parent": func(y yard) *client.Client {
+			y.quarry.Reach(y.b)
+			y.Rounds(60)
+			y.Partition(y.b)
+			return y.atQuarry().Client
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(y yard) {
+				site := cutOff(y)
+				y.at(y.a).add(10)
+				var file bytes.Buffer
+				_, err := bulk.Export(y.T.Context(), y.Client(y.a), "", &file)
+				y.Must(err)
+				run := func(patience time.Duration) error {
+					_, err := bulk.Import(y.T.Context(), site, bytes.NewReader(file.Bytes()), bulk.Options{Parallel: 1, BehindFor: patience})
+					return err
+				}
+				if err := run(0); !errors.Is(err, bulk.ErrBehind) {
+					y.T.Errorf("just after the cut, the import gives %v", err)
+				}
+				y.Heal()
+				y.quarry.Reach(y.a)
+				y.settle()
+				y.Must(run(2 * time.Minute))
+				y.settle()
+				y.at(y.a).wantCount(10)
+			})
+		})
+	}
+}
