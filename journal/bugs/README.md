@@ -175,6 +175,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Crew10: A full edge with a damaged edge.json could not start](bug-crew10-full-edge-with-a-damaged-owner-file.md) | 2027-01-09 | Fixed |
 | [Crew11: An edge made a waiting write after its token's revocation](bug-crew11-edge-wrote-under-a-revoked-token.md) | 2027-01-09 | Fixed |
 | [Crew15: Four watches and two long polls starved a save](bug-crew15-long-polls-starved-a-save.md) | 2027-01-09 | Fixed |
+| [Crew16: Go's UpdateDoc dropped a zero over a conflict](bug-crew16-a-stocktake-of-zero.md) | 2027-01-09 | Fixed |
 | [Crew2: An evicted tablet took a member that it had only tried for its last parent](bug-crew2-a-report-counted-as-a-visit.md) | 2027-01-09 | Fixed |
 | [Crew3: A merged object kept the fields that the operator had left out](bug-crew3-resolve-kept-fields.md) | 2027-01-09 | Fixed |
 | [Crew4: The archive named a remover of a part that was not there](bug-crew4-archive-null-for-an-absent-part.md) | 2027-01-09 | Fixed |
@@ -182,6 +183,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Crew6: Six tablets in one browser sent no save](bug-crew6-six-tablets-hold-every-connection.md) | 2027-01-09 | Fixed |
 | [Crew7: After a give-up, a tablet deleted the only copy of a save](bug-crew7-tablet-drops-a-given-up-save.md) | 2027-01-09 | Fixed |
 | [Crew8: After a rotation, a tablet that had been another edge never pulled again](bug-crew8-former-token-after-a-rotation.md) | 2027-01-09 | Fixed |
+| [Crew9: An import over a slow line saved nothing](bug-crew9-import-over-a-slow-line.md) | 2027-01-09 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Fixed |
 | [D11: An increment inside an array was stored as text](bug-d11-counter-in-an-array.md) | 2027-01-05 | Fixed |
@@ -372,7 +374,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known5: An edge showed its pending write beside the one that replaced it](bug-known5-pending-beside-its-replacement.md) | 2027-01-09 | Fixed |
 | [Known6: A lost disk passed for a new member](bug-known6-excused-debut.md) | 2027-01-09 | Fixed |
 | [Known7: A context dropped its bans past 128 kB](bug-known7-dropped-bans.md) | 2027-01-09 | Fixed |
-| [Known7b: Replaced fields show for a while inside a removed object](bug-known7b-hashed-bans-in-a-removed-object.md) | 2027-01-09 | Open |
+| [Known7b: Replaced fields show for a while inside a removed object](bug-known7b-hashed-bans-in-a-removed-object.md) | 2027-01-09 | Fixed |
 | [Known8: Sessions and retries vouched for a write that was given up](bug-known8-give-up-keeps-sessions.md) | 2027-01-09 | Fixed |
 | [Known9: Whole tables were written off with their manifests](bug-known9-tables-without-a-manifest.md) | 2027-01-09 | Fixed |
 | [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
@@ -409,7 +411,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead3b: A migrated idempotency key answers another request that has an old context](bug-lead3b-old-context-under-a-migrated-key.md) | 2027-01-09 | Fixed |
 | [Lead4: An edge deleted the last copies of a member's lost writes](bug-lead4-edge-deletes-last-copies.md) | 2027-01-09 | Fixed |
 | [Lead5: An import at a member that was behind doubled a counter](bug-lead5-import-at-a-member-that-is-behind.md) | 2027-01-09 | Fixed |
-| [Lead5b: An import just after a cut doubles a counter](bug-lead5b-import-just-after-a-cut.md) | 2027-01-09 | Open |
+| [Lead5b: An import just after a cut doubles a counter](bug-lead5b-import-just-after-a-cut.md) | 2027-01-09 | Fixed |
+| [Lead5c: An import of a cut-off depot's export doubles a counter](bug-lead5c-export-of-a-cut-off-depot.md) | 2027-01-09 | Open |
 | [Lead6: An edge that had recovered its log remade writes in doubt](bug-lead6-recovery-forgets-doubt.md) | 2027-01-09 | Fixed |
 | [Lead7: An edge that restarted often kept its retries in doubt for ever](bug-lead7-doubt-outlasts-restarts.md) | 2027-01-09 | Fixed |
 | [Lead8: A removed member vouched that another's disk may go](bug-lead8-leavers-vouch-for-each-other.md) | 2027-01-09 | Fixed |

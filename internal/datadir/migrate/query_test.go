@@ -1,6 +1,7 @@
 package migrate_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +34,17 @@ func TestQueriesFindWhatTheOldProgramShowed(t *testing.T) {
 		for _, m := range members {
 			m.finds(m.old.Agreed, m.old.Own)
 		}
+		york := members[0]
+		york.call("GET", "/v1/backup", "") // which flushes
+		york.stop()
+		york.damageRecords()
+		york.start()
+		york.node.Scrub()
+		await(t, "york has repaired its store", func() bool {
+			status := york.node.Status()
+			return status.Damage.RepairedParts > 0 && !status.Scrub.Running && len(york.node.Damaged()) == 0 && york.node.Ready()
+		})
+		york.finds(york.old.Agreed, york.old.Own)
 		if _, conflicts := matchesIn(t, members[0].old.Agreed); conflicts == 0 {
 			t.Error("no queried field is in conflict")
 		}
@@ -47,6 +59,7 @@ func (m *member) finds(shown, other fixture.Answers) {
 		all = slices.DeleteFunc(all, func(s index.Status) bool { return s.Name == "by-status" }) // a fixture's own
 		return len(all) == len(queriedPaths) && !slices.ContainsFunc(all, func(s index.Status) bool { return s.State != index.Ready })
 	})
+	m.listsConflicts(shown)
 	matches, _ := matchesIn(m.t, shown)
 	others, _ := matchesIn(m.t, other)
 	for where := range others {
@@ -67,6 +80,27 @@ func (m *member) finds(shown, other fixture.Answers) {
 		slices.Sort(want)
 		if want = slices.Compact(want); !slices.Equal(got, want) || counted.Count != len(want) || page.Index == "" || counted.Index == "" {
 			m.t.Errorf("at %s, %s gives %q by the index %q, and counts %d; the old program showed %q", m.name, where, got, page.Index, counted.Count, want)
+		}
+	}
+}
+
+// listsConflicts checks that the lists of conflicts have just the records which had one in an old program's answers.
+func (m *member) listsConflicts(shown fixture.Answers) {
+	m.t.Helper()
+	await(m.t, m.name+" has an exact list of conflicts", func() bool { return m.node.Replica().Conflicts().Lag() == 0 })
+	for space, answers := range map[string]map[string]json.RawMessage{"kv": shown.Values, "docs": shown.Documents} {
+		var got, want []string
+		for key, answer := range answers {
+			if item := decode[struct{ Siblings, Conflicts []any }](m.t, answer); len(item.Siblings) > 1 || len(item.Conflicts) > 0 {
+				want = append(want, key)
+			}
+		}
+		page := m.call("GET", "/v1/"+space+"?conflicts=true&limit=1000", "").Body.Bytes()
+		for _, item := range decode[struct{ Items []struct{ Key string } }](m.t, page).Items {
+			got = append(got, item.Key)
+		}
+		if slices.Sort(want); !slices.Equal(got, want) {
+			m.t.Errorf("%s lists the conflicts %q; the old program showed %q", m.name, got, want)
 		}
 	}
 }
