@@ -192,6 +192,9 @@ func (c *Context) labelsLacked(f *Frontier) DotSet {
 // With returns c and all that more has seen, with the latter's mark, provenance, epoch and witnesses. more must have no horizon, and leave nothing out.
 func (c Context) With(more Context) Context {
 	c.Seen, c.Bans, c.Mark = c.Seen.Union(more.Seen), c.Bans.Union(more.Bans), more.Mark
+	if len(more.Seen) == 0 && len(c.Witnesses)+len(c.LeftBehind) > 0 { // an increment's answer, whose member has checked no witness
+		more.Witnesses, more.LeftBehind = c.Witnesses, c.LeftBehind
+	}
 	c.Except, c.Epoch, c.Witnesses = c.Except.Without(more.Seen), more.Epoch, more.Witnesses
 	c.Provenance = more.Provenance
 	c.Needs = mergeSorted(c.Needs, more.Needs, byOrigin, func(a, b Dot) Dot { return Dot{a.Origin, max(a.Counter, b.Counter)} })

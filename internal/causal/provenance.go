@@ -21,8 +21,9 @@ type Provenance struct {
 // LeftBehind is a member that the watermark has stopped waiting for.
 type LeftBehind struct {
 	Member MemberID
-	// Until is the count of its full resyncs that ends this, or zero if it has been removed.
-	Until uint64
+	// Others counts the stable edits of all other members, and Staying those of the members that are not left behind.
+	// With fewer of either, it lacks one. Both are zero if it has been removed, and so must refuse whatever it has.
+	Others, Staying uint64
 }
 
 func (p Provenance) empty() bool { return len(p.Branches)+len(p.LeftBehind) == 0 && p.Began == 0 }
@@ -43,7 +44,7 @@ func (p Provenance) prepend(rest string) string {
 		return binary.BigEndian.AppendUint32(h.Dot.Append(b), h.Digest.Short())
 	})
 	return string(codec.AppendList(b, p.LeftBehind, func(l LeftBehind, b []byte) []byte {
-		return codec.AppendUint(codec.AppendUint(b, l.Member), l.Until)
+		return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, l.Member), l.Others), l.Staying)
 	})) + rest
 }
 
@@ -63,6 +64,6 @@ func cutProvenance(encoded string) (p Provenance, rest string, ok bool) {
 		}
 		return h
 	})
-	p.LeftBehind = codec.ReadList(r, 2, func(r *codec.Reader) LeftBehind { return LeftBehind{ReadMember(r), r.Uint()} })
+	p.LeftBehind = codec.ReadList(r, 2, func(r *codec.Reader) LeftBehind { return LeftBehind{ReadMember(r), r.Uint(), r.Uint()} })
 	return p, string(r.Rest()), !r.Failed() && !p.empty()
 }

@@ -2,37 +2,72 @@ package engine
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 )
 
-// A standing is whom the watermark has stopped waiting for, and this member's own count of full resyncs.
+// A standing is whom the watermark has stopped waiting for.
 type standing struct {
 	expired, removed []causal.LeftBehind
-	resyncs          uint64
+	counted          atomic.Pointer[countedAt]
+}
+
+// countedAt is a standing as contexts have it, at one watermark.
+type countedAt struct {
+	watermark *causal.Clock
+	all       []causal.LeftBehind
 }
 
 // SetLeftBehind names the members that have expired or been removed by force. It must be told before the watermark passes them.
-func (eng *Engine) SetLeftBehind(expired, removed []causal.LeftBehind, ownResyncs uint64) {
-	eng.standing.Store(&standing{expired, removed, ownResyncs})
+func (eng *Engine) SetLeftBehind(expired, removed []causal.LeftBehind) {
+	eng.standing.Store(&standing{expired: expired, removed: removed})
 }
 
 // leftBehind returns the members that a context must name. Its witnesses are exact for the expired, if they are the whole watermark.
 func (eng *Engine) leftBehind() []causal.LeftBehind {
-	s := eng.standing.Load()
+	s, watermark := eng.standing.Load(), eng.watermark.Load()
 	if s == nil {
 		return nil
-	} else if len(s.expired) == 0 || len(eng.Witnesses()) >= len(eng.Watermark()) {
+	} else if len(s.expired) == 0 || len(eng.Witnesses()) >= len(*watermark) {
 		return s.removed
+	} else if known := s.counted.Load(); known != nil && known.watermark == watermark {
+		return known.all
 	}
-	return slices.Concat(s.expired, s.removed)
+	all := slices.Concat(s.expired, s.removed)
+	count := editCounter(eng.origins.Expand(*watermark), all)
+	for i, l := range s.expired {
+		all[i] = count(l.Member)
+	}
+	all = append(slices.DeleteFunc(all[:len(s.expired)], func(l causal.LeftBehind) bool { return l.Others == 0 }), s.removed...)
+	s.counted.Store(&countedAt{watermark, all})
+	return all
 }
 
-// isLeftBehind reports whether a context's issuer had stopped waiting for this member, which has had no resync since.
+// editCounter returns a function that counts a clock's edits for any of some members. Their own
+// writes are left out, since those go on rising while they are cut off, and would hide what they lack.
+func editCounter(clock causal.Clock, named []causal.LeftBehind) func(causal.MemberID) causal.LeftBehind {
+	byMember, total := map[causal.MemberID]uint64{}, clock.Total()
+	for origin, edits := range clock {
+		byMember[origin.Member()] += edits
+	}
+	staying := total
+	for _, l := range named {
+		staying -= byMember[l.Member]
+	}
+	return func(id causal.MemberID) causal.LeftBehind {
+		return causal.LeftBehind{Member: id, Others: total - byMember[id], Staying: staying}
+	}
+}
+
+// isLeftBehind reports whether a context's issuer had removed this member, or held edits as stable that it lacks.
 func (eng *Engine) isLeftBehind(c causal.Context) bool {
-	s := eng.standing.Load()
-	return s != nil && slices.ContainsFunc(c.LeftBehind, func(l causal.LeftBehind) bool {
-		return l.Member == eng.opts.Member && (l.Until == 0 || s.resyncs < l.Until)
+	return slices.ContainsFunc(c.LeftBehind, func(stable causal.LeftBehind) bool {
+		if stable.Member != eng.opts.Member {
+			return false
+		}
+		has := editCounter(eng.origins.Expand(eng.Clock()), c.LeftBehind)(stable.Member)
+		return stable.Others == 0 || has.Others < stable.Others || has.Staying < stable.Staying
 	})
 }
 

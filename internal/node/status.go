@@ -239,6 +239,10 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 	}
 	f.Fork = forkOf(view, members, self)
 	f.UnjudgedLogs = current.recovery.Unjudged()
+	f.Cloned = view.Cloned
+	for _, id := range view.Tainted {
+		f.Tainted = append(f.Tainted, members.Name(id))
+	}
 	for _, id := range view.Keepers {
 		f.Keepers = append(f.Keepers, members.Name(id))
 	}

@@ -70,7 +70,7 @@ func (g *Gossip) dial(to causal.MemberID) {
 		if err == nil {
 			g.custody.forget() // the peer knows nothing of a removal
 			g.workers.Go(func() { conn.AwaitStandstill(dialing); dialed() })
-			err = g.runLink(conn, true, "", dialed)
+			err = g.runLink(conn, true, "", detail, dialed)
 		} else if errors.Is(err, wire.RefusedRemoved) {
 			dialed()
 			removal{g}.hearRemoved(conn, detail)
@@ -121,6 +121,23 @@ func (c *linkCall) endGreeting() {
 	}
 }
 
+func (c *linkCall) answered() bool {
+	traffic := c.traffic.Load()
+	return traffic != nil && traffic.Received.Load() > 0
+}
+
+// queued reports whether its answer may be behind other handshakes.
+func (c *linkCall) queued() bool { return c.g.Endpoint.Traffic.Lasting() > c.g.dialer.receivedBefore }
+
+// watchQueue ends a start's wait for an overdue call, once the other handshakes have proved to be no sign of a slow line.
+func (c *linkCall) watchQueue() {
+	for c.greeted.Load() != nil && !c.g.Greeting.Over() && signal.Sleep(c.g.ctx, c.g.Round/8) && !c.answered() {
+		if !c.queued() {
+			c.endGreeting()
+		}
+	}
+}
+
 // overdue reports whether the call is to go on all the same. A start goes on waiting for it only if the answer may be arriving slowly.
 func (c *linkCall) overdue() bool {
 	g, to := c.g, c.to
@@ -128,9 +145,9 @@ func (c *linkCall) overdue() bool {
 	g.Greeting.Missed(to)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	answered := traffic != nil && traffic.Received.Load() > 0
-	queued := len(g.links) == 0 && g.Endpoint.Traffic.Lasting() > g.dialer.receivedBefore // behind other handshakes
-	if c.slow.Store(answered || queued); !c.slow.Load() {
+	if c.slow.Store(c.answered() || len(g.links) == 0 && c.queued()); c.slow.Load() {
+		g.workers.Go(c.watchQueue)
+	} else {
 		c.endGreeting()
 	}
 	if traffic == nil && g.hasOtherAddress(to) {
@@ -152,15 +169,16 @@ func (g *Gossip) acceptLink(conn *transport.Conn, address []byte) error {
 	}
 	g.Undeclared.note(g.Replica.Roster(), conn, string(address))
 	defer g.Greeting.Connected(conn.Peer, conn.Traffic().Received.Load)()
-	if err := conn.Send(wire.KindProceed, nil); err != nil {
+	if err := conn.Send(wire.KindProceed, g.introduction().encode()); err != nil {
 		return err
 	}
-	return g.runLink(conn, false, string(address), func() {})
+	return g.runLink(conn, false, string(address), nil, func() {})
 }
 
 // answer serves one call from a peer.
 func (g *Gossip) answer(conn *transport.Conn) {
 	if g.Replica.Roster().Removed(conn.Peer) {
+		conn.Discount()
 		removal{g}.turnAway(conn)
 		return
 	}
@@ -294,7 +312,7 @@ func (g *Gossip) track(ctx context.Context, conn *transport.Conn) (hangUp func()
 	hangUpIfBanned(g, conn)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.conns[conn] = true; g.roster.Removed(conn.Peer) { // since the call began
+	if g.conns[conn] = true; g.shunned(conn.Peer) { // since the call began
 		conn.Close()
 	}
 	closeConn := conn.CloseWith(ctx)

@@ -36,6 +36,12 @@ func (h deltaHost) HasLinkOtherThan(id causal.MemberID) bool {
 	return false
 }
 
+func (h deltaHost) Shunned(id causal.MemberID) bool {
+	h.g.mu.Lock()
+	defer h.g.mu.Unlock()
+	return h.g.Replica.Roster().Removed(id) || h.g.shunned(id)
+}
+
 // Installed tells the neighbours at once, since they may need the same.
 func (h deltaHost) Installed(full bool) {
 	g := h.g
@@ -46,7 +52,6 @@ func (h deltaHost) Installed(full bool) {
 				disk.Resynced()
 				disk.Stability = g.tracker.Memory()
 			})
-			g.tellLeftBehind()
 		}
 	})
 	g.toTell.Send()

@@ -117,6 +117,7 @@ type Gossip struct {
 	links     map[causal.MemberID]*link
 	dialer    dialer
 	trust     trust
+	hearsay   hearsay
 	rounds    lastRound
 }
 
@@ -129,9 +130,10 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		Options: opts, self: opts.Replica.Origin().Member(), began: time.Now(), canvassing: signal.NewMutex(), bulkQueue: signal.NewMutex(),
 		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate), turns: stream.NewTurns(opts.Round),
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
-		dialer: dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}, issued: map[causal.MemberID]bool{}},
-		trust:  trust{blank: len(opts.Replica.Clock()) == 0},
-		rounds: lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts), generation: opts.Replica.Roster().Epoch().Generation},
+		dialer:  dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}, issued: map[causal.MemberID]bool{}},
+		hearsay: hearsay{forced: lately{}, tainted: lately{}},
+		trust:   trust{blank: len(opts.Replica.Clock()) == 0},
+		rounds:  lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts), generation: opts.Replica.Roster().Epoch().Generation},
 	}
 	g.beat.began, g.beat.reviewed = g.began, g.began
 	g.calendar.Hear(time.Unix(g.NodeState.Get().RanAt, 0))

@@ -49,16 +49,30 @@ type link struct {
 }
 
 // runLink carries a link until it fails. It calls opened once the link is up.
-func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, opened func()) error {
+// A caller gives the peer's introduction.
+func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, introduced []byte, opened func()) error {
 	role := fork.Called
 	if dialed {
 		role = fork.Caller
 	}
+	peer, err := parseIntroduction(introduced)
+	if err != nil {
+		return err
+	}
+	var note []byte
+	if peer.stale {
+		note = g.introduction().encode()
+	}
 	var common causal.Clock
-	err := g.beginLink(conn, dialed, func() (err error) {
-		common, err = g.guard.Meet(g.ctx, conn, role)
+	err = g.beginLink(conn, dialed, func() (err error) {
+		if common, introduced, err = g.guard.MeetWith(g.ctx, conn, role, note); err == nil && !dialed {
+			peer, err = parseIntroduction(introduced)
+		}
 		return err
 	})
+	if err == nil {
+		err = g.hearIntroduction(conn.Peer, peer, common)
+	}
 	if err != nil {
 		return err
 	} else if m := g.Replica.Membership(); !g.AcceptStale && m.BansLost() && !m.KnownTo(common) { // it may lack its own removal

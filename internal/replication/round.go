@@ -197,14 +197,14 @@ func (g *Gossip) tellLeftBehind() {
 	var expired, removed []causal.LeftBehind
 	memory := g.NodeState.Get().Stability
 	for _, m := range g.roster.All() {
-		if state := memory.Members[m.ID]; g.roster.Forced(m.ID) { // one that has drained takes no write
+		if g.roster.Forced(m.ID) { // one that has drained takes no write
 			removed = append(removed, causal.LeftBehind{Member: m.ID})
-		} else if state.Expired {
-			expired = append(expired, causal.LeftBehind{Member: m.ID, Until: state.Resynced + 1})
+		} else if memory.Members[m.ID].Expired {
+			expired = append(expired, causal.LeftBehind{Member: m.ID})
 		}
 	}
 	g.Replica.SetAnyExpired(memory.AnyExpired())
-	g.Replica.SetLeftBehind(expired, removed, memory.Resynced)
+	g.Replica.SetLeftBehind(expired, removed)
 }
 
 // setRoster tells the core of a new roster, and hangs up on those who have been removed. It needs mu.

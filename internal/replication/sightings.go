@@ -15,7 +15,9 @@ func (w *writer) queueSightings() {
 	g := w.g
 	g.mu.Lock()
 	for _, m := range g.roster.Members() {
-		if _, routed := g.core.Route(m.ID); routed || m.ID == w.conn.Peer {
+		// A peer that has reported no edit is told once of itself. Nothing else would show a founder that it has run before.
+		ofItself := m.ID == w.conn.Peer && g.tracker.Reported(m.ID) == 0 && w.toldSightings[m.ID].Beat == 0
+		if _, routed := g.core.Route(m.ID); (routed || m.ID == w.conn.Peer) && !ofItself {
 			continue
 		}
 		s, told := g.tracker.Sighting(m.ID), w.toldSightings[m.ID]

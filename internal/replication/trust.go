@@ -29,6 +29,7 @@ type trust struct {
 	caughtUp bool              // it has been stale in this incarnation, and no longer is
 	poll     stability.Poll    // as of the last round, while it waits
 	excused  []causal.MemberID // from this wait, by the operator
+	foreign  []causal.Origin   // own ones that another process has written under
 	// excusedKeepers need not be heard before the next state delta is installed.
 	excusedKeepers []causal.MemberID
 	counted        time.Time // when the present minute of the doubt about retries began
@@ -42,6 +43,9 @@ func (g *Gossip) RosterUnknown() bool { return g.Replica.Membership().RosterLost
 
 // reviewNodeState follows every change. It reports whether the core must be told of one.
 func (g *Gossip) reviewNodeState() (changed bool) {
+	if g.tracker.TakeEarlierDisk() {
+		g.NodeState.Change((*nodestate.State).NoteEarlierDisk)
+	}
 	disk, before := g.NodeState.Get(), g.nodeState
 	g.ready.Store(disk.Whole())
 	g.Greeting.Review(disk)
@@ -97,6 +101,7 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 	if p.Ahead[g.Replica.Origin()] > 0 {
 		g.noteResumed(g.roster.Name(p.ID))
 	}
+	g.noteForeign(p.Ahead.OfMember(g.self))
 	disk := g.NodeState.Get()
 	if lacked := disk.Unexplained(p.Ahead.OfMember(g.self)); len(lacked) > 0 {
 		g.guard.NoteBehind()
@@ -110,7 +115,9 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 	}
 	had := g.Replica.Clock()
 	if had.Join(disk.LogHeld); reported > g.Replica.Origins().Total(had) {
-		g.markStale(nodestate.PeerHeard)
+		if g.markStale(nodestate.PeerHeard); g.trust.blank {
+			g.NodeState.Change((*nodestate.State).NoteEarlierDisk)
+		}
 	}
 	if g.trust.blank && !g.AcceptStale && !g.Greeting.Over() && len(p.Ahead) > 0 {
 		g.NodeState.Change(func(disk *nodestate.State) { disk.Await(p.Ahead) })

@@ -27,6 +27,10 @@ type View struct {
 	Doubts []causal.Dot
 	// Keepers are the members whose hashes a state delta waits for.
 	Keepers []causal.MemberID
+	// Tainted are the members, removed by force, whose edits keep this stale disk apart from a peer.
+	Tainted []causal.MemberID
+	// Cloned says that another process has lately written as this member.
+	Cloned bool
 	// Retention is the one in force, which most members have been given.
 	Retention time.Duration
 	CatchUp   *CatchUp
@@ -76,6 +80,7 @@ type Peer struct {
 // View returns the cluster as this member sees it now.
 func (g *Gossip) View() View {
 	askers := g.sender.Askers() // first, since the sender takes mu under its own lock
+	cloned := g.cloned()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	v := View{
@@ -83,6 +88,7 @@ func (g *Gossip) View() View {
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
 		Forks: g.guard.Forks(), Doubts: g.guard.Doubts(), Keepers: g.guard.Awaited(), Unsent: g.unsent(), Poll: g.trust.poll,
 	}
+	v.Tainted, v.Cloned = g.hearsay.tainted.within(hearsayRounds*g.Round), cloned
 	v.Arrears, v.Wary = g.core.Arrears(), g.tracker.Wary()
 	v.Lag = max(v.Lag, v.Arrears.Lag)
 	if outlet := g.core.Outlet(); outlet != 0 {

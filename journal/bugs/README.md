@@ -354,14 +354,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known11: One bad bit in an outbox stranded every later write](bug-known11-one-bit-strands-the-outbox.md) | 2027-01-09 | Fixed |
 | [Known12: A removal overtook the leaver's edits](bug-known12-removal-overtakes-the-leavers-edits.md) | 2027-01-09 | Fixed |
 | [Known13: A retry counted twice across a new disk](bug-known13-retry-across-a-new-disk.md) | 2027-01-09 | Fixed |
-| [Known13b: A retry is made twice on a founder's folder that is installed again](bug-known13b-retry-on-a-founding-folder.md) | 2027-01-09 | Open |
+| [Known13b: A retry is made twice on a founder's folder that is installed again](bug-known13b-retry-on-a-founding-folder.md) | 2027-01-09 | Fixed |
 | [Known14: One token's idempotency key swallowed another's write](bug-known14-anothers-idempotency-key.md) | 2027-01-09 | Fixed |
 | [Known15: A compaction that did not fit blocked repair](bug-known15-compaction-holds-the-reserve.md) | 2027-01-09 | Fixed |
 | [Known15b: A full member that is far behind cannot repair, and says that no copy is good](bug-known15b-full-and-far-behind.md) | 2027-01-09 | Fixed |
 | [Known16: Two salvages at once doubled every value](bug-known16-two-salvages-at-once.md) | 2027-01-09 | Fixed |
 | [Known16b: Forced salvages on both sides of a cut double the values](bug-known16b-forced-salvages-across-a-cut.md) | 2027-01-09 | Open |
 | [Known17: A new disk copied a member that was removed by force](bug-known17-a-new-disk-copies-a-thief.md) | 2027-01-09 | Fixed |
-| [Known17b: A restored disk passes on the edits of a member that was removed by force](bug-known17b-a-restored-disk-copies-a-thief.md) | 2027-01-09 | Open |
+| [Known17b: A restored disk passes on the edits of a member that was removed by force](bug-known17b-a-restored-disk-copies-a-thief.md) | 2027-01-09 | Fixed |
 | [Known19: An old image answered while its slow line was connecting](bug-known19-greeting-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Known1b: A forged push erases another edge's unsent writes once their home cannot vouch for them](bug-known1b-forged-bans-without-a-home.md) | 2027-01-09 | Open |
 | [Known2: An edge answered from a folder that it knew was a copy](bug-known2-copied-edge-answers.md) | 2027-01-09 | Fixed |
@@ -462,6 +462,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Net3: A removed member was `ready`](bug-net3-removed-member-is-ready.md) | 2027-01-09 | Fixed |
 | [Net4: A short cut of the asker's line threw a transfer away](bug-net4-own-cut-restarts-a-transfer.md) | 2027-01-09 | Fixed |
 | [Net4b: A cut that had not yet been noticed threw a transfer away](bug-net4b-cut-not-yet-noticed.md) | 2027-01-09 | Fixed |
+| [Net4c: A cut of two or three rounds threw a transfer away](bug-net4c-very-short-cut.md) | 2027-01-09 | Fixed |
 | [Net5: An expired member ignored the verdict of one that had joined meanwhile](bug-net5-verdict-of-a-stranger.md) | 2027-01-09 | Fixed |
 | [Net6: A restored member called its peer's old address for ever](bug-net6-backup-overrides-an-address.md) | 2027-01-09 | Fixed |
 | [Net7: An expired member ended its refusal by copying another](bug-net7-resync-from-an-expired-member.md) | 2027-01-09 | Fixed |
@@ -567,6 +568,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Resumed3: A second peer's sign of a resume was ignored after a damaged log](bug-resumed3-second-sign-after-a-damaged-log.md) | 2027-01-09 | Fixed |
 | [Resumed4: The systemd unit hid the hypervisor's sign of a resume](bug-resumed4-unit-hides-the-vmclock.md) | 2027-01-09 | Fixed |
 | [Resumed5: A forked member was told to accept stale data, and a waiting log had no condition](bug-resumed5-advice-beside-a-fork.md) | 2027-01-09 | Fixed |
+| [Resumed6: Nothing warned of two machines that ran as one member](bug-resumed6-nothing-warns-of-a-clone.md) | 2027-01-09 | Fixed |
+| [Resumed7: A restored member takes a revoked token while it waits](bug-resumed7-restored-member-takes-a-revoked-token.md) | 2027-01-09 | Open |
 | [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |
 | [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
@@ -588,6 +591,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Shed4: A command that waited for the cluster's folder went on after Ctrl-C](bug-shed4-ctrl-c-while-waiting-for-the-folder.md) | 2027-01-09 | Fixed |
 | [Shed5: One full disk broke the list of tokens for good](bug-shed5-a-torn-line-hid-every-token.md) | 2027-01-09 | Fixed |
 | [Shed6: The API admitted YORK beside york](bug-shed6-names-that-differ-by-case.md) | 2027-01-09 | Fixed |
+| [Shed7: An increment dropped a context's witnesses](bug-shed7-increment-drops-witnesses.md) | 2027-01-09 | Fixed |
 | [Shed8: A context of many writes by turns removed the other client's value](bug-shed8-joined-gaps-removed-unseen-values.md) | 2027-01-09 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
 | [Stop1: A session that met a clean stop made the disk stale](bug-stop1-a-stop-spoils-a-session.md) | 2027-01-09 | Fixed |

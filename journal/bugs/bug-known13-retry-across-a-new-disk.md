@@ -16,4 +16,4 @@
 
 **Not chosen.** The store's own note of doubt is durable only after a flush, so a crash could keep the end of the wait and lose the doubt.
 
-**Still open.** [Known13b](bug-known13b-retry-on-a-founding-folder.md).
+**Fixed since.** [Known13b](bug-known13b-retry-on-a-founding-folder.md).

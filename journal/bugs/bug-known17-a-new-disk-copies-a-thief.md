@@ -17,4 +17,4 @@
 **Tried, and dropped.** A rough patch let an empty or restored disk stage a copy, but take in nothing until a third member was in reach or excused. It failed 24 stories. Some would pass with an exchange of member lists, which the patch lacked.
 Others cannot, such as `TestAnEmptyDiskIsNotMadeReadyByAnExpiredPeer`, which demands that any connected pair converges (D40). An empty disk that reaches one of two members sees the same whether that one is the thief or the other is merely cut off.
 
-**Still open.** [Known17b](bug-known17b-a-restored-disk-copies-a-thief.md).
+**Fixed since.** [Known17b](bug-known17b-a-restored-disk-copies-a-thief.md).

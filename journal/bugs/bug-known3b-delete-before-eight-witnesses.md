@@ -6,8 +6,11 @@
 
 **Cause.** A context names only the eight origins that have written latest. It showed with a retention of 20 seconds. With one, five and ten minutes it did not, since the members' own ticks or baseline came during the stall, and were witnesses.
 
-**Fix.** If its witnesses are not the whole watermark, a context also names the expired members, each with its count of full resyncs. A member that is named answers 428 until it has had another.
+**Fix.** If its witnesses are not the whole watermark, a context also names the expired members, each with two counts of stable edits: those of all other members, and those of the unexpired. A named member that has fewer answers 428.
+What it writes while it is cut off cannot raise those. An edit that only it holds, of a member whose disk is lost, can.
 
-**Cost.** Up to ten bytes for each expired member. That member refuses such a context even if it happens to lack nothing.
+**First try.** A named member refused until its next full resync. Schedules of aging clusters then found members that lacked nothing, and refused.
+
+**Cost.** Up to about 15 bytes for each expired member.
 
 **Test.** `TestAnExpiredDepotShowsNoValueWhoseDeleteCameBeforeEightOthersWrites`.

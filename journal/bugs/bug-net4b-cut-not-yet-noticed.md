@@ -16,4 +16,4 @@ Real processes showed no restart in 54 cuts with the fix, but none in 324 withou
 
 **Cost.** Leaving a dead sender waits for the next byte from another peer, which a working link brings in every round.
 
-**Not tried.** The waits for a call back remain. A sender is still given up if it cannot be reached for over six rounds in which others answer. That may also follow a cut so short that it ends within two rounds of the failed call.
+**Not tried.** The waits for a call back remain. A sender is still given up if it cannot be reached for over six rounds in which others answer. A cut so short that it ends within two rounds of the failed call is [Net4c](bug-net4c-very-short-cut.md).

@@ -6,6 +6,8 @@
 
 **Cause.** No edit of that origin had left the lost disk, so the new one does not know it. That looks just like a rollback.
 
+**The likely cure.** A backup could record the incarnation that made it, as contexts now do for Marks2, and the restored member could tell York. That word must also reach York before the edits do by way of any third member, which is the part that is not designed.
+
 **To avoid it.** Restore a member from its own backup, or from one that was taken after its peer's new disk was filled.
 
 **Test.** `TestABackupThatHoldsAPeersUnknownOriginDoesNotStopThatPeer` is expected to fail.

@@ -50,3 +50,12 @@ func hashesAwaited(f Facts) *Condition {
 	}
 	return nil
 }
+
+func cloned(f Facts) *Condition {
+	if !f.Cloned {
+		return nil
+	}
+	return &Condition{"member_cloned", Critical, "another machine has written as this member since this one started",
+		"peers cannot tell the two apart, and each stops answering whenever it hears of the other's writes",
+		"move the clients off one, and stop it once its status has no unsent line"}
+}

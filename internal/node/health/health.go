@@ -76,6 +76,10 @@ type Facts struct {
 	Doubts []string
 	// Keepers names the members whose hashes a state delta waits for, and UnjudgedLogs the logs that were set aside and wait for some.
 	Keepers, UnjudgedLogs []string
+	// Tainted names the members, removed by force, from which a stale disk may have taken edits.
+	Tainted []string
+	// Cloned says that another process has lately written as this member.
+	Cloned bool
 
 	// DamagedRanges of keys wait for a good copy, and NoGoodCopy says that no peer in reach has one.
 	DamagedRanges int
@@ -107,7 +111,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, hashesAwaited, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -176,6 +180,10 @@ func syncing(f Facts) *Condition {
 		return &Condition{"old_generation", Critical, "this data folder is from before the cluster gave up some damaged records",
 			"this member links with no member of the new generation, and answers 503 about keys; its edits stay on its disk",
 			"stop it, rename its data folder to data.old, start it, and run depot salvage data.old once it is ready"}
+	case f.Stale != "" && len(f.Tainted) > 0:
+		return &Condition{"copied_removed_member", Critical, "this disk has taken edits of " + List(f.Tainted) + ", which was removed by force, and a member that knows so lacks them",
+			"it stays apart from such members, so that those edits do not spread, and answers 503 about keys",
+			"stop it, give it its present identity from the cluster's folder, and restore it again or start it empty"}
 	case f.Stale != "" && (f.Fork.Own || len(f.Doubts) > 0):
 		c := staleDisk(f.Stale, Wait{Since: f.Wait.Since})
 		c.Action = "do as this member's critical condition says, since it cannot catch up until then"

@@ -21,21 +21,24 @@ type line struct {
 }
 
 // isCut takes a look, and reports whether nothing has come for some time.
-func (l *line) isCut(o *Options) bool {
+func (l *line) isCut(o *Options) bool { return l.silence(o) >= cutRounds*o.Round }
+
+// silence takes a look, and returns for how long nothing has come.
+func (l *line) silence(o *Options) time.Duration {
 	if received := o.Traffic.Received.Load(); received != l.received {
 		l.received, l.heardAt = received, time.Now()
 	}
-	return time.Since(l.heardAt) >= cutRounds*o.Round
+	return time.Since(l.heardAt)
 }
 
 // timeOtherLinks returns a function that says for how long some other peer than the sender has been answering without a break.
-// It looks until ctx ends, since a cut may begin and end within one failed call.
+// It looks until ctx ends, since a cut may begin and end within one failed call. One that is shorter than cutRounds is enough for that.
 func (r *Receiver) timeOtherLinks(ctx context.Context, sender causal.MemberID) func() time.Duration {
 	var aloneAt atomic.Pointer[time.Time]
 	aloneAt.Store(new(time.Now()))
 	r.Go(func() {
-		for own := (line{}); signal.Sleep(ctx, r.Round/2); {
-			if own.isCut(&r.Options) || !r.host.HasLinkOtherThan(sender) {
+		for own := (line{}); signal.Sleep(ctx, r.Round/8); {
+			if own.silence(&r.Options) >= 3*r.Round/2 || !r.host.HasLinkOtherThan(sender) {
 				aloneAt.Store(new(time.Now()))
 			}
 		}

@@ -43,6 +43,8 @@ type Host interface {
 	// Call connects to a member, and sends it a request. hangUp must be called.
 	Call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (conn *transport.Conn, hangUp func(), err error)
 	HasLinkOtherThan(causal.MemberID) bool
+	// Shunned reports whether a member is removed, or is said to be.
+	Shunned(causal.MemberID) bool
 	Deliver(batches [][]byte) (replica.Tally, error)
 	Step(protocol.Event)
 	// Installed is told that the incoming delta has become part of the replica.
@@ -275,7 +277,7 @@ func (r *Receiver) fillIncoming(ctx context.Context, incoming *replica.IncomingD
 		if r.senderLeft() {
 			return nil, errTooSlow
 		}
-		if r.Replica.Roster().Removed(incoming.Sender) {
+		if r.host.Shunned(incoming.Sender) {
 			return nil, errors.New("its sender has been removed")
 		}
 		if err := incoming.Pause(); err != nil {
@@ -286,7 +288,7 @@ func (r *Receiver) fillIncoming(ctx context.Context, incoming *replica.IncomingD
 		}
 		rounds := min(stalledRoundsMin+incoming.Read/recordsPerRound, stalledRoundsMax)
 		stalled := min(time.Since(hopeful), othersAnswered()) > time.Duration(rounds)*r.Round
-		if stalled && othersAnswered() >= time.Since(began) && r.lineWorks(ctx) || !signal.Sleep(ctx, r.Round/2) {
+		if stalled && r.lineWorks(ctx) && othersAnswered() >= time.Since(began) || !signal.Sleep(ctx, r.Round/2) {
 			return nil, fmt.Errorf("no progress while other peers answer: %w", err)
 		}
 	}

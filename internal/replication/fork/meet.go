@@ -45,21 +45,27 @@ type meeting struct {
 
 // Meet compares heads with the peer on a new connection. If that may go on, it returns the clock that both ends have.
 // An asker must have stopped delivery, and a sender have taken its snapshot, so that neither can gain a branch afterwards.
-func (g *Guard) Meet(ctx context.Context, conn *transport.Conn, role Role) (common causal.Clock, _ error) {
+func (g *Guard) Meet(ctx context.Context, conn *transport.Conn, role Role) (common causal.Clock, err error) {
+	common, _, err = g.MeetWith(ctx, conn, role, nil)
+	return common, err
+}
+
+// MeetWith is Meet, and also exchanges notes. Release 2.0 refuses a note, so only a peer that has asked may be given one.
+func (g *Guard) MeetWith(ctx context.Context, conn *transport.Conn, role Role, note []byte) (common causal.Clock, peerNote []byte, _ error) {
 	m := &meeting{Guard: g, ctx: ctx, conn: conn, role: role}
-	m.own = hello{g.Replica.Heads().Of(g.Replica.Clock()), g.questions(conn.Peer)}
+	m.own = hello{g.Replica.Heads().Of(g.Replica.Clock()), g.questions(conn.Peer), note}
 	steps := []func() error{m.sendHello, m.hearHello, m.hearVerdict, m.sendVerdict, m.conclude}
 	if role == Caller || role == Asker {
 		steps = []func() error{m.hearHello, m.sendHello, m.sendVerdict, m.hearVerdict, m.conclude}
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	common = m.peerHas()
 	common.Meet(clockOf(m.own.heads))
-	return common, nil
+	return common, m.peer.note, nil
 }
 
 func (m *meeting) peerHas() causal.Clock {

@@ -14,6 +14,7 @@ const questionsMax = 64
 type hello struct {
 	heads     []causal.Head // one for each origin in the clock
 	questions []causal.Head // see Guard.questions
+	note      []byte        // see Guard.MeetWith
 }
 
 func (h hello) all() []causal.Head { return slices.Concat(h.heads, h.questions) }
@@ -22,11 +23,13 @@ func appendHeads(b []byte, heads []causal.Head) []byte {
 	return codec.AppendList(b, heads, causal.Head.Append)
 }
 
-func (h hello) append(b []byte) []byte { return appendHeads(appendHeads(b, h.heads), h.questions) }
+func (h hello) append(b []byte) []byte {
+	return append(appendHeads(appendHeads(b, h.heads), h.questions), h.note...)
+}
 
 func parseHello(payload []byte) (hello, error) {
 	r := codec.NewReader(payload)
-	h := hello{causal.ReadHeads(r), causal.ReadHeads(r)}
+	h := hello{causal.ReadHeads(r), causal.ReadHeads(r), slices.Clone(r.Take(uint64(len(r.Rest()))))}
 	if len(h.questions) > questionsMax {
 		r.Fail()
 	}

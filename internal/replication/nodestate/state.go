@@ -62,6 +62,9 @@ type State struct {
 	// Adopted are the own origins that it has since first heard of from a peer. It can hold no second life of those.
 	Overridden bool            `json:"overridden,omitempty"`
 	Adopted    []causal.Origin `json:"adopted,omitempty"`
+	// Met are the members that a stale disk has linked with during its wait, and BeforeMeeting is its clock before the first.
+	Met           []causal.MemberID `json:"met,omitempty"`
+	BeforeMeeting causal.Clock      `json:"before_meeting,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
 	Refill bool `json:"refill,omitempty"`
 	// Refused says that the others have stopped waiting for this member, so it needs one too (R11).

@@ -63,6 +63,24 @@ func (s State) OnlyLogWasLost(lacked causal.Clock, has causal.Cover) bool {
 	return s.Stale == DamagedLog
 }
 
+// Anybody stands for every member in Met.
+const Anybody causal.MemberID = 0
+
+// Meet notes that a stale disk with some clock is about to take edits from a member.
+func (s *State) Meet(peer causal.MemberID, clock causal.Clock) {
+	if s.Stale == "" {
+		return
+	} else if len(s.Met) == 0 {
+		s.BeforeMeeting = clock.Clone()
+	}
+	s.Met = append(slices.Clip(s.Met), peer)
+}
+
+// HasMet reports whether the disk may have taken edits from a member during its wait.
+func (s State) HasMet(peer causal.MemberID) bool {
+	return slices.Contains(s.Met, peer) || slices.Contains(s.Met, Anybody)
+}
+
 // uncheckedMax bounds the heads that wait to be shown to their authors. The oldest are forgotten.
 const uncheckedMax = 2048
 
@@ -104,6 +122,7 @@ func (s *State) Accept(retention time.Duration) {
 	s.doubtRetries()
 	s.WaitingSince, s.BeyondLog, s.Overridden = 0, false, s.Overridden || s.Replaced()
 	s.Stale, s.LogHeld, s.Refill, s.Refused, s.Floor, s.Mended = "", nil, false, false, nil, s.Began
+	s.Met, s.BeforeMeeting = nil, nil
 }
 
 // Begin numbers a new incarnation. The wall clock only keeps the numbers rising when the last was lost with a disk.
@@ -173,11 +192,19 @@ func (s *State) Review(e Evidence) {
 			s.doubtRetries()
 		}
 		s.Stale, s.LogHeld, s.BeyondLog, s.WaitingSince = "", nil, false, 0
+		s.Met, s.BeforeMeeting = nil, nil
 	}
 }
 
 // doubtMinutes outlasts the ten for which a retry is owed its first answer, though the first may be counted early.
 const doubtMinutes = 11
+
+// NoteEarlierDisk is for proof that a folder which has never been used is not this member's first. An empty one is judged as its wait ends.
+func (s *State) NoteEarlierDisk() {
+	if slices.Contains([]string{"", Founding, Overtaken, Outdated, Outgrown}, s.Stale) {
+		s.DoubtMinutes = doubtMinutes
+	}
+}
 
 // doubtRetries is part of the end of a wait. If another disk may have taken writes in this one's place, a salvage may yet
 // bring those, so their retries must not be made here. The engine judges a damaged disk, whose log says what it held.

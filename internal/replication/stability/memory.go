@@ -1,6 +1,7 @@
 package stability
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -13,7 +14,7 @@ type MemberState struct {
 	Held     time.Duration `json:"held,omitempty"`
 	Expired  bool          `json:"expired,omitempty"`
 	Resynced uint64        `json:"resynced,omitempty"`
-	// Sighted is the last beat that it is known to have made, once it has fallen silent.
+	// Sighted is the last beat that it is known to have made, once it has fallen silent, and until then an early one.
 	Sighted uint64 `json:"sighted,omitempty"`
 	// Reported counts the edits that it had at a recent report, which would show it that its disk was rolled back (R16).
 	Reported uint64 `json:"reported,omitempty"`
@@ -41,7 +42,7 @@ func (t *Tracker) Reported(id causal.MemberID) uint64 {
 func (t *Tracker) RememberReports() {
 	t.takeFullestReceipt()
 	for id, m := range t.members {
-		m.Reported = t.Reported(id)
+		m.Reported, m.Sighted = t.Reported(id), cmp.Or(m.Sighted, m.stamp.Beat)
 	}
 }
 

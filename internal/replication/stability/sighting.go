@@ -27,6 +27,9 @@ func (t *Tracker) Sighting(id causal.MemberID) Sighting {
 // HearSighting forgives a member what a peer has forgiven it, if that has heard it since this one did. A member that
 // was heard while it was stuck has earned nothing. A sighting is no report, and vouches for nothing.
 func (t *Tracker) HearSighting(s Sighting, now time.Time) {
+	if s.Member == t.self {
+		t.hearOwnBeat(s.Beat)
+	}
 	m := t.members[s.Member]
 	if m == nil {
 		return

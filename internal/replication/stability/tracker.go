@@ -36,6 +36,9 @@ type Tracker struct {
 	ownAt     time.Time // of the last report that was due
 	urgent    bool      // the next report must not wait for the interval
 	beats     beats
+	// unused says that this disk had made no report before this start, and earlierDisk that a peer holds one all the same.
+	unused, earlierDisk bool
+	firstBeat           uint64
 	// resynced is this member's claim; it is expired while declaredExpired is higher.
 	resynced, declaredExpired uint64
 
@@ -91,7 +94,7 @@ type member struct {
 // NewTracker returns the tracker of member self.
 func NewTracker(self causal.MemberID, round, retention time.Duration, memory Memory) *Tracker {
 	t := &Tracker{self: self, round: round, retention: retention, setting: retention, members: map[causal.MemberID]*member{}}
-	t.resynced, t.wary = memory.Resynced, memory.Wary
+	t.resynced, t.wary, t.unused = memory.Resynced, memory.Wary, memory.BeatLimit == 0
 	t.origins.numbers, t.strangers = map[causal.Origin]int{}, map[causal.MemberID]uint64{}
 	t.beats = beats{next: memory.BeatLimit, limit: memory.BeatLimit}
 	for id, state := range memory.Members {
@@ -235,9 +238,22 @@ func (t *Tracker) hearVerdicts(verdicts []verdict) {
 // HearOwn takes in the stamp that a peer holds for this member. After a lost
 // disk it may be ahead, and must then be overtaken.
 func (t *Tracker) HearOwn(s Stamp) {
+	t.hearOwnBeat(s.Beat)
 	if s.Beat >= t.own.stamp.Beat && s != t.own.stamp {
 		t.own, t.urgent = statement{stamp: Stamp{Beat: s.Beat}}, true
 	}
+}
+
+func (t *Tracker) hearOwnBeat(beat uint64) {
+	if t.unused && beat > 0 && (beat < t.firstBeat || beat > t.own.stamp.Beat) {
+		t.unused, t.earlierDisk = false, true
+	}
+}
+
+// TakeEarlierDisk reports, once, that a peer has had a report of this member from before its disk was first used.
+func (t *Tracker) TakeEarlierDisk() (heard bool) {
+	heard, t.earlierDisk = t.earlierDisk, false
+	return heard
 }
 
 // DeclaredExpired reports whether some member has expired this one.
@@ -377,7 +393,9 @@ func (t *Tracker) report(r Round) {
 		c.verdicts = append(c.verdicts, verdict{id, t.members[id].Resynced})
 	}
 	own := &t.own
-	own.stamp.Beat = t.beats.after(own.stamp.Beat, r.Wall)
+	if own.stamp.Beat = t.beats.after(own.stamp.Beat, r.Wall); t.firstBeat == 0 {
+		t.firstBeat = own.stamp.Beat
+	}
 	if own.stamp.Since == 0 || !c.equal(own.claims) || t.origins.difference(own.clock, clock).entries() > 0 {
 		own.claims, own.clock, own.stamp.Since = c, clock, own.stamp.Beat
 	}

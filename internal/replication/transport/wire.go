@@ -39,7 +39,7 @@ func (s *strain) felt() bool {
 // Traffic counts bytes on the wire, encryption included.
 type Traffic struct {
 	Sent, Received atomic.Uint64
-	// brief is the part of Received that came on connections which were closed within half a timeout.
+	// brief is the part of Received that came on connections which were closed within half a timeout, or were discounted.
 	brief atomic.Uint64
 }
 
@@ -70,6 +70,9 @@ type wire struct {
 	// silentSince is set if its last read has timed out, and no other has begun.
 	silentSince atomic.Pointer[time.Time]
 	closed      atomic.Bool
+	// brief is how many of its bytes have been added to total.brief.
+	brief      atomic.Uint64
+	discounted atomic.Bool
 	// answerTimeout takes the place of timeout during the handshake.
 	answerTimeout time.Duration
 	// overtaken is nil while this end cannot knock. See call.overtaken.
@@ -113,7 +116,9 @@ func (w *wire) Read(p []byte) (n int, err error) {
 	w.waitingSince.Store(0)
 	w.waited.Add(int64(waited))
 	w.own.Received.Add(uint64(n))
-	w.total.Received.Add(uint64(n))
+	if w.total.Received.Add(uint64(n)); w.discounted.Load() {
+		w.discount()
+	}
 	return n, err
 }
 
@@ -216,13 +221,27 @@ func (w *wire) write(p []byte) (int, error) {
 
 func (w *wire) wroteAt() time.Time { return w.opened.Add(time.Duration(w.wrote.Load())) }
 
+// Discount leaves all the connection's bytes out of Traffic.Lasting, since it will bring no link.
+func (c *Conn) Discount() { c.wire.discount() }
+
+func (w *wire) discount() {
+	w.discounted.Store(true)
+	for {
+		counted := w.brief.Load()
+		if received := w.own.Received.Load(); w.brief.CompareAndSwap(counted, received) {
+			w.total.brief.Add(received - counted)
+			return
+		}
+	}
+}
+
 // Close may leave the socket open until what is on the line has arrived.
 func (w *wire) Close() error {
 	if w.closed.Swap(true) {
 		return net.ErrClosed
 	}
 	if time.Since(w.opened) < w.timeout/2 {
-		w.total.brief.Add(w.own.Received.Load())
+		w.discount()
 	}
 	if w.uplink.remove(w); w.leaveRemains() {
 		return nil

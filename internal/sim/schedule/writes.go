@@ -150,6 +150,9 @@ func (p *play) lacksStable(v visit, w *write) bool {
 	}
 	return slices.ContainsFunc(w.Ops, func(op replica.Op) bool {
 		needs := append(slices.Concat(op.Context.Needs, op.Context.Witnesses), op.Context.Horizon.Baseline.Dot)
+		if slices.ContainsFunc(op.Context.LeftBehind, func(l causal.LeftBehind) bool { return l.Member == v.ID }) {
+			needs = stable.Dots() // its name stands for the whole watermark
+		}
 		return slices.ContainsFunc(needs, func(need causal.Dot) bool { return !v.before.Covers(need) && stable.Covers(need) })
 	})
 }

@@ -86,8 +86,9 @@ func TestAResyncBehindNATGoesOnThoughAnotherLinkReturnsBeforeItsSenders(t *testi
 // A cut takes some rounds to notice, and a call may fail sooner than that.
 func TestAResyncIsNotGivenUpAsItsOwnLineIsCutAgain(t *testing.T) {
 	t.Parallel()
-	for halfRounds := 12; halfRounds < 15; halfRounds++ {
-		t.Run(fmt.Sprint(halfRounds), func(t *testing.T) {
+	for _, s := range [][2]int{{12, 14}, {13, 14}, {14, 14}, {12, 4}, {13, 4}, {14, 4}, {12, 5}, {13, 5}, {14, 5}, {12, 6}, {13, 6}, {14, 6}} {
+		halfRounds, cutHalfRounds := s[0], s[1]
+		t.Run(fmt.Sprint(s), func(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a, b, hidden := abc(c)
@@ -108,7 +109,7 @@ func TestAResyncIsNotGivenUpAsItsOwnLineIsCutAgain(t *testing.T) {
 				c.Sleep(time.Duration(halfRounds) * c.Config.Round / 2)
 				c.Partition(hidden)
 				check(c, !c.Said("gave up a state delta"), "it gave up before the second cut")
-				c.Rounds(7)
+				c.Sleep(time.Duration(cutHalfRounds) * c.Config.Round / 2)
 				c.Heal()
 				c.Rounds(8)
 				check(c, !c.Said("gave up a state delta"), "it began again")

@@ -6,6 +6,8 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/causaltest"
+	"depotledger.example/depot/internal/datadir"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
@@ -111,4 +113,48 @@ func TestADepotThatWasRemovedUnawaresRefusesAContextFromAfterTheRemoval(t *testi
 		wantError(c, "the write", tryOp(c, away, op), causal.ErrLacksStable)
 		c.Must(tryOp(c, b, op))
 	})
+}
+
+func TestAnIncrementAtAnExpiredDepotDoesNotMakeItTakeAContext(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Retention: shortRetention}, func(c *sim.Cluster) {
+		a, _, away := abc(c)
+		a.Patch(wagon, `{"state":"fit to run"}`, causal.Context{})
+		settle(c)
+		isolate(c, away)
+		a.Write(replica.Op{Key: document.Prefix + wagon, Delete: true, Context: a.Doc(wagon).Context})
+		c.Await("the delete to be trimmed", 400, func() bool { return len(a.Doc(wagon).Context.Seen) == 0 })
+		seen := away.Patch(wagon, `{"km":{"$inc":1}}`, causaltest.Carried(a.Doc(wagon).Context))
+		op := replica.Op{Key: document.Prefix + wagon, Value: []byte(`{"state":"scrapped"}`), Context: causaltest.Carried(seen)}
+		wantError(c, "the patch", tryOp(c, away, op), causal.ErrLacksStable)
+	})
+}
+
+func TestARetryIsNotMadeAgainOnAFoundingFolderThatIsInstalledTwice(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []bool{false, true} {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			c.Rounds(10)
+			isolate(c, a)
+			_, err := keyedWrite(c, a, "17", []byte("booked"))
+			c.Must(err)
+			folder := a.SetAside()
+			a.Wipe()
+			c.Must(datadir.FoundLocal(a.Disk.FS(), sim.DataDir))
+			for _, peer := range c.Members[1:] {
+				if restarted {
+					restart(c, peer)
+				}
+			}
+			c.Heal()
+			a.Start()
+			c.Converge()
+			if _, err = keyedWrite(c, a, "17", []byte("booked")); err != nil {
+				wantError(c, "the retry", err, replica.ErrOutcomeUnknown)
+			}
+			a.Salvage(folder)
+			a.Want("job/17", "booked")
+		})
+	}
 }

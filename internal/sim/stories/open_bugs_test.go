@@ -8,60 +8,11 @@ import (
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/datadir"
-	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/sim"
 )
 
 // These stories are the cases that a fix has left open. Each is expected to fail.
-
-func TestARestoredDiskPassesOnNothingOfAMemberThatWasRemovedByForce(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Known17b", `"wagon/7" at b is \[\], want \["hot axle box"\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			a, b, thief := abc(c)
-			a.Put(wagon, "hot axle box", causal.Context{})
-			settle(c)
-			backup := a.Backup()
-			isolate(c, thief)
-			c.Await("the removal", sim.ConvergeRounds, remove(c, a, thief, true))
-			c.Converge(a, b)
-			thief.Delete(wagon, thief.Get(wagon).Context)
-			a.Restore(backup)
-			c.Repartition(b)
-			a.Start()
-			c.Rounds(sim.ConvergeRounds)
-			c.Heal()
-			c.Converge(a, b)
-			b.Want(wagon, "hot axle box")
-		})
-	})
-}
-
-func TestARetryIsNotMadeAgainOnAFoundingFolderThatIsInstalledTwice(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Known13b", `"job/17" at a is \["booked" "booked"\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			a := c.Members[0]
-			c.Rounds(10)
-			isolate(c, a)
-			_, err := keyedWrite(c, a, "17", []byte("booked"))
-			c.Must(err)
-			folder := a.SetAside()
-			a.Wipe()
-			c.Must(datadir.FoundLocal(a.Disk.FS(), sim.DataDir))
-			c.Heal()
-			a.Start()
-			c.Converge()
-			if _, err = keyedWrite(c, a, "17", []byte("booked")); err != nil {
-				wantError(c, "the retry", err, replica.ErrOutcomeUnknown)
-			}
-			a.Salvage(folder)
-			a.Want("job/17", "booked")
-		})
-	})
-}
 
 func TestAFolderThatIsSalvagedByForceOnBothSidesOfACutIsEnteredOnce(t *testing.T) {
 	t.Parallel()
@@ -128,7 +79,7 @@ func TestAMemberStartsThoughOneOfItsSmallFilesHasABadInode(t *testing.T) {
 
 func TestARemovedMembersSlowCallsDoNotProlongARestartsWait(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Member2b", `the longest wait was 1[0-7] rounds`, func(t *testing.T) {
+	bugtest.ExpectFailure(t, "Member2b", `the longest wait was (8|9|10) rounds`, func(t *testing.T) {
 		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 			a, silent, removed := abc(c)
 			settle(c)
@@ -160,6 +111,22 @@ func TestAStateDeltaBetweenMembersThatKeepNoHashesJoinsNoBranches(t *testing.T) 
 			c.Net.Mend(others[0], others[1])
 			c.Rounds(3 * sim.ConvergeRounds)
 			check(c, !c.Level(others[:2]...) || others[0].ShowsSame(others[1]), "their clocks are equal, and their records differ")
+		})
+	})
+}
+
+func TestARestoredMemberTakesNoTokenThatItHadRevoked(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Resumed7", `it takes the token`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			backup := a.Backup()
+			c.Must(a.Node().Revoke(c.T.Context(), "stolen"))
+			c.Converge()
+			c.Partition(a)
+			a.Restore(backup)
+			a.Start()
+			check(c, a.Node().Revoked("stolen"), "it takes the token")
 		})
 	})
 }

@@ -231,3 +231,50 @@ func TestAMemberIsAddedToAClusterInWhichAllAreLeaving(t *testing.T) {
 		heir.Want(wagon, "x")
 	})
 }
+
+func TestARestoredDiskPassesOnNothingOfAMemberThatWasRemovedByForce(t *testing.T) {
+	t.Parallel()
+	for name, s := range map[string]struct{ deletes, atOnce, restarts, hidden, peerHidden bool }{
+		"it calls": {deletes: true, hidden: true}, "it is called": {deletes: true, peerHidden: true},
+		"it restarts": {deletes: true, restarts: true}, "it meets both at once": {deletes: true, atOnce: true},
+		"the thief has written nothing": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+				a, b, thief := abc(c)
+				thief.Put(wagon, "hot axle box", causal.Context{})
+				settle(c)
+				backup := a.Backup()
+				isolate(c, thief)
+				c.Await("the removal", sim.ConvergeRounds, remove(c, a, thief, true))
+				if c.Converge(a, b); s.deletes {
+					thief.Delete(wagon, thief.Get(wagon).Context)
+				}
+				a.Restore(backup)
+				if c.Repartition(b); s.atOnce {
+					c.Net.Mend(a, b)
+				}
+				a.Start()
+				if c.Rounds(sim.ConvergeRounds); s.restarts {
+					a.PowerCut()
+					a.Start()
+				}
+				c.Heal()
+				c.Net.SetUncallable(a, s.hidden)
+				c.Net.SetUncallable(b, s.peerHidden)
+				c.Rounds(5 * sim.ConvergeRounds)
+				b.Want(wagon, "hot axle box")
+				tainted := has(a, "copied_removed_member")
+				if check(c, s.atOnce || tainted == s.deletes, "whether it says so is wrong"); tainted {
+					check(c, !a.Node().Ready(), "it answers")
+					thief.PowerCut()
+					a.Restore(backup)
+					a.Start()
+				}
+				c.Converge(a, b)
+				a.Want(wagon, "hot axle box")
+			})
+		})
+	}
+}

@@ -176,3 +176,28 @@ func suspendBeforeAWrite(t *testing.T, unseen bool) {
 		a.Want("job/unwritten", "x")
 	})
 }
+
+// The clone's edits are made up, since one address has only one node here.
+func TestAMemberSaysThatAnotherMachineIsWritingInItsName(t *testing.T) {
+	t.Parallel()
+	for name, age := range map[string]time.Duration{"a clone": 0, "an earlier disk": 5 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a, b := c.Members[0], c.Members[1]
+				c.Rounds(5)
+				batch := causal.Batch{
+					First: causal.Dot{Origin: replica.DrawOrigin(a.ID), Counter: 1},
+					Time:  time.Now().Add(-age).UnixMilli(), Edits: []causal.Edit{{Key: wagon, Value: []byte("x")}},
+				}
+				isolate(c, a)
+				_, err := b.Node().Replica().Deliver(c.T.Context(), [][]byte{batch.Append(nil)})
+				c.Must(err)
+				mend(c)
+				check(c, has(a, "member_cloned") == (age == 0), "whether it says so is wrong")
+				c.Sleep(10 * time.Minute)
+				check(c, !has(a, "member_cloned"), "it still says so")
+			})
+		})
+	}
+}

@@ -1,0 +1,121 @@
+package replication
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/replication/nodestate"
+)
+
+// A stale disk may have forgotten a forced removal, and may reach the removed member first. It would then pass that member's
+// later edits to peers that have shut it out. So a link begins with introductions, and the stale disk hears of such removals before any edit crosses.
+//
+// The called end's introduction is in its first frame, whose content release 2.0 ignores. The caller's is a note
+// on its heads, and is sent only to an end that has said that it is stale.
+
+// errTainted ends a link that would carry such edits.
+var errTainted = errors.New("this disk may have taken edits from a member that was removed by force, and the peer lacks them")
+
+// hearsayRounds is how long a peer's word of a removal holds, since the record of that may yet be lost with its disk.
+const hearsayRounds = 60
+
+// An introduction is what one end of a link says before the other trusts it.
+type introduction struct {
+	stale  bool
+	forced []causal.MemberID
+}
+
+// encode returns nothing if there is nothing to say.
+func (i introduction) encode() []byte {
+	if !i.stale && len(i.forced) == 0 {
+		return nil
+	}
+	return codec.AppendList(codec.AppendBool(nil, i.stale), i.forced, func(id causal.MemberID, b []byte) []byte { return codec.AppendUint(b, id) })
+}
+
+func parseIntroduction(encoded []byte) (introduction, error) {
+	if len(encoded) == 0 {
+		return introduction{}, nil
+	}
+	r := codec.NewReader(encoded)
+	return introduction{r.Bool(), codec.ReadList(r, 1, causal.ReadMember)}, r.Done()
+}
+
+func (g *Gossip) introduction() introduction {
+	i, members := introduction{stale: g.NodeState.Get().Stale != ""}, g.Replica.Roster()
+	for _, m := range members.All() {
+		if members.Forced(m.ID) {
+			i.forced = append(i.forced, m.ID)
+		}
+	}
+	return i
+}
+
+// hearsay is what a stale disk has been told of forced removals. Gossip.mu guards it.
+type hearsay struct {
+	// forced has when each was last told of, and tainted when that member's edits last ended a link.
+	forced, tainted lately
+}
+
+// lately is some members, each with the time at which something last held of it.
+type lately map[causal.MemberID]time.Time
+
+// within forgets those from before a span, and returns the rest in order.
+func (l lately) within(span time.Duration) []causal.MemberID {
+	maps.DeleteFunc(l, func(_ causal.MemberID, at time.Time) bool { return time.Since(at) > span })
+	return slices.Sorted(maps.Keys(l))
+}
+
+// shunned reports whether a member is removed, or is said to be. It needs mu.
+func (g *Gossip) shunned(id causal.MemberID) bool {
+	return g.roster.Removed(id) || slices.Contains(g.hearsay.forced.within(hearsayRounds*g.Round), id)
+}
+
+// hearIntroduction returns why a link may not open, or nil. common is the clock that both ends have.
+func (g *Gossip) hearIntroduction(peer causal.MemberID, i introduction, common causal.Clock) error {
+	if g.NodeState.Get().Stale == "" {
+		return nil
+	}
+	if err := g.checkTaint(i.forced, common); err != nil {
+		return err
+	}
+	if i.stale { // it may have met anybody
+		peer = nodestate.Anybody
+	}
+	if !g.NodeState.Get().HasMet(peer) {
+		g.NodeState.Change(func(s *nodestate.State) { s.Meet(peer, g.Replica.Clock()) })
+		g.saveNodeState()
+	}
+	return nil
+}
+
+// checkTaint hangs up on some members, and returns errTainted if a peer lacks edits that this disk may have had from them.
+func (g *Gossip) checkTaint(forced []causal.MemberID, common causal.Clock) (err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, id := range forced {
+		if id != g.self {
+			g.hearsay.forced[id] = time.Now()
+		}
+	}
+	for conn := range g.conns {
+		if g.shunned(conn.Peer) {
+			conn.Close()
+		}
+	}
+	incoming := g.receiver.Progress() // before the clock, which an install raises
+	disk, clock := g.NodeState.Get(), g.Replica.Clock()
+	for _, id := range g.hearsay.forced.within(hearsayRounds * g.Round) {
+		switch {
+		case disk.HasMet(id) && len(clock.OfMember(id).Beyond(disk.BeforeMeeting).Beyond(common)) > 0:
+			g.hearsay.tainted[id], err = time.Now(), errTainted
+		case g.links[id] != nil || incoming != nil && incoming.Sender == id: // more may yet be delivered, until that has ended
+			err = errTainted
+		}
+	}
+	return err
+}
