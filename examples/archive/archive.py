@@ -21,7 +21,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
-from depot_ledger import Client, DepotError, Document
+from depot_ledger import Client, DepotError, Document, SessionLost
 from depot_ledger.spelling import dumps, loads
 
 PREFIX = "wagon/"
@@ -109,6 +109,17 @@ def save_page(db: sqlite3.Connection, depot: Client, page: str, more: bool) -> N
 
 
 def update(db: sqlite3.Connection, depot: Client, wait: float = 0) -> None:
+    """Brings the archive up to date, even if its member's disk has gone back in time."""
+    while True:
+        try:
+            return take_pages(db, depot, wait)
+        except SessionLost:
+            depot.session = ""  # the feed then says whether there is a gap
+            with db:
+                db.execute("update position set stale = true")  # the wagons may show edits that were lost
+
+
+def take_pages(db: sqlite3.Connection, depot: Client, wait: float) -> None:
     """Takes pages until there are no more. The depot makes each while the one before it is being saved."""
     fetch = partial(depot.changes_json, prefix=PREFIX, limit=10_000, include_docs=True)
     position, stale = db.execute("select next, stale from position").fetchone() or (depot.changes("now").next, True)

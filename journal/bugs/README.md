@@ -176,6 +176,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Crew11: An edge made a waiting write after its token's revocation](bug-crew11-edge-wrote-under-a-revoked-token.md) | 2027-01-09 | Fixed |
 | [Crew15: Four watches and two long polls starved a save](bug-crew15-long-polls-starved-a-save.md) | 2027-01-09 | Fixed |
 | [Crew16: Go's UpdateDoc dropped a zero over a conflict](bug-crew16-a-stocktake-of-zero.md) | 2027-01-09 | Fixed |
+| [Crew17: The archive died when its member was refilled](bug-crew17-the-archive-dies-at-a-refill.md) | 2027-01-09 | Fixed |
 | [Crew2: An evicted tablet took a member that it had only tried for its last parent](bug-crew2-a-report-counted-as-a-visit.md) | 2027-01-09 | Fixed |
 | [Crew3: A merged object kept the fields that the operator had left out](bug-crew3-resolve-kept-fields.md) | 2027-01-09 | Fixed |
 | [Crew4: The archive named a remover of a part that was not there](bug-crew4-archive-null-for-an-absent-part.md) | 2027-01-09 | Fixed |
