@@ -77,7 +77,7 @@ func (f *Folder) setAsideFolder(ctx context.Context, name string, members *roste
 	}
 	source := salvage.Source{
 		Name: name, Store: old.path(replica.StoreDir), Log: old.path(replica.LogDir),
-		Dictionaries: old.path(replica.DictionariesDir), Vouched: f.vouchedBy(old.path(migrate.OldDir)),
+		Dictionaries: old.path(replica.DictionariesDir), OldLog: f.oldLog(old.path(migrate.OldDir)),
 	}
 	if source.Member = ownerIn(names, f.opts.Identity.Cluster()); source.Member == 0 {
 		return nil, nil, refuseSalvage("%s has no owner file that names this cluster", name)
@@ -91,9 +91,11 @@ func (f *Folder) setAsideFolder(ctx context.Context, name string, members *roste
 	return append([]salvage.Source{source}, old.setAsideParts(source)...), lock, nil
 }
 
-// vouchedBy returns a salvage.Source.Vouched that reads a folder of release 1.x, if there is one.
-func (f *Folder) vouchedBy(dir string) func([]causal.Head) ([]causal.Head, error) {
-	return func(heads []causal.Head) ([]causal.Head, error) { return migrate.Vouched(f.opts.FS, dir, heads) }
+// oldLog returns a salvage.Source.OldLog that reads a folder of release 1.x, if there is one.
+func (f *Folder) oldLog(dir string) func(causal.DotSet, func(*causal.Batch)) error {
+	return func(wanted causal.DotSet, visit func(*causal.Batch)) error {
+		return migrate.Batches(f.opts.FS, dir, wanted, visit)
+	}
 }
 
 // setAsideParts returns the logs and stores that a data folder has set aside. Each is a source of its own, since it may be of another life than the store.
@@ -140,7 +142,7 @@ func (f *Folder) oldFolder(ctx context.Context, name string, old *Folder, member
 	}
 	return []salvage.Source{{
 		Name: name, Member: cmp.Or(owner, converted.Member), Forked: converted.Forked, Unsure: converted.Suspect,
-		Beyond: converted.Beyond, Converted: true, Vouched: f.vouchedBy(old.path()),
+		Beyond: converted.Beyond, Converted: true, OldLog: f.oldLog(old.path()),
 		Store: files.PathJoin(scratch, replica.StoreDir), Log: files.PathJoin(scratch, replica.LogDir), Dictionaries: old.path(replica.DictionariesDir),
 	}}, lock, nil
 }

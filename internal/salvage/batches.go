@@ -28,7 +28,7 @@ func (r *run) findUnlogged() error {
 			r.unlogged = r.unlogged.Union(beyond(had, f.last))
 		}
 		runs := map[causal.Origin]int{} // where each origin's last range is in logged
-		for b, err := range r.batches(f, had) {
+		for b, err := range r.outlines(f, had) {
 			if err != nil {
 				return err
 			}
@@ -46,12 +46,17 @@ func (r *run) findUnlogged() error {
 
 // hasForgottenWrites reports whether an unlogged edit may have written the key, and have left no version.
 // Of the versions that have gone, and of increments, a record keeps only each origin's last dot, or just a floor.
-func (k *record) hasForgottenWrites() bool {
+// A floor says nothing of unlogged edits if the record has no trace of one: whatever removes a version leaves one of its own.
+func (k *record) hasForgottenWrites(mine *held) bool {
+	traced := func(c *copyOf) bool {
+		return slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return !mine.at.Covers(v.Dot) }) ||
+			slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return !mine.at.Covers(sum.Dot) })
+	}
 	upTo := func(last causal.Dot) bool {
 		return slices.ContainsFunc(k.unlogged, func(r causal.Range) bool { return r.Origin == last.Origin && r.After < last.Counter })
 	}
 	return len(k.unlogged) > 0 && slices.ContainsFunc(k.copies, func(c *copyOf) bool {
-		return c.folder.hasTrimmed || c.Floor != 0 || within(c.folder.unreadable, k.key) ||
+		return c.folder.hasTrimmed || c.Floor != 0 && traced(c) || within(c.folder.unreadable, k.key) ||
 			slices.ContainsFunc(c.Gone, func(gone causal.Dropped) bool { return upTo(gone.Dot) }) ||
 			slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return upTo(sum.Dot) })
 	})
@@ -104,7 +109,7 @@ func (g *batchGraph) link(from, to string) error {
 func (g *batchGraph) linkLogged() error {
 	had := g.Replica.Cover()
 	for _, f := range g.folders {
-		for b, err := range g.batches(f, causal.Cover{}) {
+		for b, err := range g.outlines(f, causal.Cover{}) {
 			if err == nil && len(b.Edits) > 1 && (!had.Covers(b.Last()) || g.suspects.Has(b.Last())) {
 				err = g.linkBatch(b)
 			}

@@ -94,7 +94,7 @@ func (r *run) compareKey(key string, readers readers, mine store.Record, at *cau
 	} else if err != nil || j.flags == 0 {
 		return err
 	}
-	if k.hasForgottenWrites() {
+	if k.hasForgottenWrites(held) {
 		j.flags |= forgetful
 	}
 	j.remnants, j.stamps = k.remnants, map[causal.Dot]int64{}

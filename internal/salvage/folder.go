@@ -31,8 +31,9 @@ type Source struct {
 	Beyond causal.DotSet
 	// Converted says that the store was converted for this salvage, so that Unsure allows for its generation.
 	Converted bool
-	// Vouched, if not nil, returns those of some heads that the folder's log of release 1.x has alike.
-	Vouched func([]causal.Head) ([]causal.Head, error)
+	// OldLog, if not nil, visits the batches in the folder's log of release 1.x, whose effects its store has.
+	// Only the wanted edits have their values and sums.
+	OldLog func(wanted causal.DotSet, visit func(*causal.Batch)) error
 }
 
 // storeMemory is for the indexes of one folder's store, which is read once, in order.
@@ -237,6 +238,32 @@ func (r *run) batches(f *folder, skip causal.Cover) iter.Seq2[*causal.Batch, err
 				return
 			} else if b.Parse(e.Batch) == nil && !yield(&b, nil) {
 				return
+			}
+		}
+	}
+}
+
+// oldBatches yields those of a folder's OldLog.
+func (r *run) oldBatches(f *folder, wanted causal.DotSet) iter.Seq2[*causal.Batch, error] {
+	return func(yield func(*causal.Batch, error) bool) {
+		if f.OldLog == nil {
+			return
+		}
+		more := true
+		if err := f.OldLog(wanted, func(b *causal.Batch) { more = more && yield(b, r.pause()) }); err != nil && more {
+			yield(nil, err)
+		}
+	}
+}
+
+// outlines is batches, and then those of the OldLog, of which only the dots and the keys may be used.
+func (r *run) outlines(f *folder, skip causal.Cover) iter.Seq2[*causal.Batch, error] {
+	return func(yield func(*causal.Batch, error) bool) {
+		for _, log := range []iter.Seq2[*causal.Batch, error]{r.batches(f, skip), r.oldBatches(f, nil)} {
+			for b, err := range log {
+				if !yield(b, err) {
+					return
+				}
 			}
 		}
 	}

@@ -123,13 +123,25 @@ func (k *record) unsureCounts(c *copyOf, mine *held, orLater bool) (paths []stri
 	for _, column := range [][2]causal.Counts{{c.Sums, mine.Sums}, {c.Offsets, mine.Offsets}} {
 		for _, count := range column[0] {
 			own := column[1].Find(count.Path, count.Dot.Origin)
-			if own != count && (emptied || k.suspects.Has(count.Dot) || orLater && own.Dot.Counter < count.Dot.Counter) {
+			later := own.Dot.Counter < count.Dot.Counter
+			if own != count && (emptied || k.suspects.Has(count.Dot) || later && (orLater || k.overSuspect(count, mine))) {
 				paths = append(paths, count.Path)
 			}
 		}
 	}
 	slices.Sort(paths)
 	return paths
+}
+
+// overSuspect reports whether a folder's count would take the place of one that may be another life's.
+// A conversion gives some sums an origin of their own, so this goes by the member.
+func (k *record) overSuspect(count causal.Count, mine *held) bool {
+	origin := count.Dot.Origin
+	last := max(mine.Sums.Find(count.Path, origin).Dot.Counter, mine.Offsets.Find(count.Path, origin).Dot.Counter)
+	return slices.ContainsFunc(k.suspects, func(dots causal.Range) bool {
+		return dots.After < last && last <= dots.Through &&
+			(dots.Origin == origin || dots.Origin.Member() == origin.Member() && mine.at.Last(origin) == 0)
+	})
 }
 
 // list gives the observer each folder's values that the replica may lack. It leaves out those that are known to have

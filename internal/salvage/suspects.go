@@ -35,6 +35,13 @@ func (r *run) findSuspects() error {
 		doubted := finding == causal.Unknown && verdict(own) == causal.Unknown && r.isFolders(origin) || len(parties) > 0 && r.foundForked(origin)
 		if !named && !doubted && finding != causal.Forked {
 			continue
+		} else if !named && finding != causal.Forked && !r.foundForked(origin) {
+			if unproved, judged, err := r.judgeByContents(origin); err != nil {
+				return err
+			} else if judged {
+				suspects = append(suspects, unproved...)
+				continue
+			}
 		}
 		common, err := r.findCommonPast(origin)
 		if err != nil {
@@ -206,13 +213,15 @@ func (r *run) judge(f *folder, heads []causal.Head) (map[causal.Head]causal.Find
 	}
 	if len(sought) == 0 {
 		return findings, nil
-	} else if f.Vouched != nil {
-		same, err := f.Vouched(slices.Concat(slices.Collect(maps.Values(sought))...))
+	}
+	for b, err := range r.oldBatches(f, nil) {
 		if err != nil {
 			return nil, err
 		}
-		for _, head := range same {
-			findings[head] = causal.Same
+		for _, head := range sought[b.First.Origin] {
+			if judgeByBatch(b, head) == causal.Same { // another may be of a life that release 1.x has since renamed
+				findings[head] = causal.Same
+			}
 		}
 	}
 	skip := f.last.Clone()
@@ -222,15 +231,23 @@ func (r *run) judge(f *folder, heads []causal.Head) (map[causal.Head]causal.Find
 			return nil, err
 		}
 		for _, head := range sought[b.First.Origin] {
-			switch {
-			case head.Counter == b.Last().Counter:
-				findings[head] = b.Hash.Judge(head.Digest)
-			case head.Counter == b.First.Counter-1:
-				findings[head] = b.Follows.Judge(head.Digest)
-			case head.Counter >= b.First.Counter && head.Counter < b.Last().Counter && head.Digest != 0:
-				findings[head] = causal.Forked // no batch of this life ends there
+			if finding := judgeByBatch(b, head); finding != causal.Unknown {
+				findings[head] = finding
 			}
 		}
 	}
 	return findings, nil
+}
+
+// judgeByBatch compares a head with one batch of its origin.
+func judgeByBatch(b *causal.Batch, head causal.Head) causal.Finding {
+	switch {
+	case head.Counter == b.Last().Counter:
+		return b.Hash.Judge(head.Digest)
+	case head.Counter == b.First.Counter-1:
+		return b.Follows.Judge(head.Digest)
+	case head.Counter >= b.First.Counter && head.Counter < b.Last().Counter && head.Digest != 0:
+		return causal.Forked // no batch of this life ends there
+	}
+	return causal.Unknown
 }

@@ -8,10 +8,10 @@
 
 **Fix.** The salvage looks for the hash in the old log, or in `before-2.0` if the folder has been converted.
 
-**Test.** `TestASalvageEntersTheUnsentEditsOfRelease11`.
+**Test.** `TestASalvageEntersTheUnsentEditsOfRelease1`.
 
-**Cost.** One more pass over the old log. Batches of format 1 have no hashes, and a restored backup has no log, so those may still be only listed.
+**Cost.** One more pass over the old log.
 
 **What else was tried or weighed.** Filling the store's table of hashes during the conversion would not help a folder that release 2.0 has converted already.
 
-**Still open.** [Ops2b](bug-ops2b-format-1-taken-for-a-fork.md).
+**What it left.** [Ops2b](bug-ops2b-format-1-taken-for-a-fork.md).

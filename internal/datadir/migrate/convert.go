@@ -48,10 +48,15 @@ type converter struct {
 // reportEvery is a few milliseconds' worth of records.
 const reportEvery = 4096
 
+func (s *source) newConverter(out sink, report func(records int64)) *converter {
+	c := &converter{source: s, out: out, report: report, record: oldRecord{}, dictionaries: map[envelope.ID]*envelope.Dictionary{}}
+	c.values = envelope.NewCodec(c.dictionary)
+	return c
+}
+
 // convert returns how many records it has given to out.
 func (s *source) convert(ctx context.Context, out sink, report func(records int64)) (int64, error) {
-	c := converter{source: s, out: out, report: report, record: oldRecord{}, dictionaries: map[envelope.ID]*envelope.Dictionary{}}
-	c.values = envelope.NewCodec(c.dictionary)
+	c := s.newConverter(out, report)
 	side, err := s.soundSide(oldPending)
 	if err != nil && !s.salvaging {
 		return 0, refusedIfDamaged(err)

@@ -16,9 +16,12 @@ func TestAMigratedKeyAnswersNoOtherRequestThatHasAnOldContext(t *testing.T) {
 			old := c.members[0]
 			type write struct{ method, path, body, context string }
 			var writes []write
-			// Each context is the last write's answer, so the later ones have more ancestors than they can list.
-			seen := map[string]string{}
-			for i := range 40 {
+			// Each context is the last write's answer, and the first has more parents than it can list.
+			for range 300 {
+				c.write(old, "PUT", valuePath("wagon/7"), "a sibling", "")
+			}
+			seen := map[string]string{valuePath("wagon/7"): decode[struct{ Context string }](t, c.call(old, "GET", valuePath("wagon/7"), "").body).Context}
+			for i := range 8 {
 				for _, w := range []write{
 					{method: "PUT", path: valuePath("wagon/7"), body: "fit"},
 					{method: "PATCH", path: documentPath("stock"), body: []string{`{"n":{"$inc":1}}`, `{"n":5}`}[i%2]},

@@ -155,15 +155,6 @@ func TestAFolderWithADamagedStoreIsSalvagedAndDeletesNothing(t *testing.T) {
 			})
 			converge(t, members...)
 			york.showsBut(listed)
-			// A converted store does not say which writes were one batch, so york's unsent ones are held back with the keys in doubt.
-			for key, unsent := range map[string]string{
-				"stock/pads": `{"count":501}`, "wagon/1": `{"status":"unsent at york"}`, "wagon/2": `{"parts":{"york-part":true}}`, "wagon/6": "unsent at york",
-			} {
-				if !slices.Equal(listed[key], []string{unsent}) {
-					t.Errorf("it lists %q for %s, want %s", listed[key], key, unsent)
-				}
-				delete(listed, key)
-			}
 			for key := range listed {
 				if !slices.Contains([]string{"carried", "carried/put", "stock/bolts", "wagon/4"}, key) {
 					t.Errorf("it lists %s, which the cluster has alike", key)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/datadir"
+	"depotledger.example/depot/internal/lab/cluster"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/storage/disk"
@@ -21,27 +22,61 @@ func (m *member) convert() {
 	m.stop()
 }
 
-// The cluster has some of the folder's own edits that are not stable, and only the old log has their hash.
-func TestASalvageEntersTheUnsentEditsOfRelease11(t *testing.T) {
-	for _, converted := range []bool{false, true} {
-		t.Run(fmt.Sprint("converted=", converted), func(t *testing.T) {
-			t.Parallel()
-			_, members := unpack(t, "1.1-killed")
-			york := members[0]
-			if converted {
-				york.convert()
-			}
-			members[1].start()
-			members[2].start()
-			york.refill()
-			converge(t, members...)
-			if listed := york.salvageOwn(); len(listed) > 0 {
-				t.Errorf("it only lists %q", listed)
-			}
-			converge(t, members...)
-			york.showsBut(nil)
-		})
+// The cluster has some of the folder's own edits that are not stable, and the converted store has no hash of those.
+func TestASalvageEntersTheUnsentEditsOfRelease1(t *testing.T) {
+	for _, name := range []string{"1.0-killed", "1.1-killed", "1.1-format-1"} {
+		for _, form := range []string{"old", "converted", "backup"} {
+			t.Run(name+"/"+form, func(t *testing.T) {
+				t.Parallel()
+				f, members := unpack(t, name)
+				york := members[0]
+				if form == "backup" {
+					york.disk = disktest.New()
+					must(t, datadir.Restore(york.disk, dataDir, york.id, bytes.NewReader(read(t, f.Backup(york.name))), nil))
+				}
+				if form != "old" {
+					york.convert()
+				}
+				members[1].start()
+				members[2].start()
+				york.refill()
+				converge(t, members...)
+				// The cluster has replaced all that it had from york's last runs. With no hashes, those may have been another life's writes.
+				undecidable := func(line salvage.Line) bool {
+					return (name != "1.1-killed" || form == "backup") && (line.Key == "wagon/4" && line.MayBeDeleted || line.Key == "stock/bolts" && line.Value == nil)
+				}
+				// An unsent edit wrote stock/bolts. A backup does not say what else was in that batch, so all of them are held back.
+				listed := york.salvageOwnBut(undecidable)
+				if heldBack := name == "1.1-format-1" && form == "backup"; (len(listed) > 0) != heldBack {
+					t.Errorf("it lists %q", listed)
+				}
+				converge(t, members...)
+				york.showsBut(listed)
+			})
+		}
 	}
+}
+
+// Only the old log can show that the cluster's running sum is an earlier one of the folder's.
+func TestASalvageGoesOnFromTheClustersLastEditOfFormat1(t *testing.T) {
+	c := foundOld(t, cluster.Release10, 3)
+	var seen string
+	for _, running := range [][]*cluster.Member{c.members[:2], c.members[:1]} {
+		c.run(running...)
+		seen = c.write(running[0], "PUT", valuePath("wagon/7"), fmt.Sprint("seen by ", len(running)), seen)
+		c.write(running[0], "PATCH", documentPath("stock"), `{"count":{"$inc":7}}`, "")
+		must(t, c.Converge(t.Context(), running))
+	}
+	members := c.kill()
+	york := members[0]
+	members[1].start()
+	members[2].start()
+	york.refill()
+	converge(t, members...)
+	if listed := york.salvageOwn(); len(listed) > 0 {
+		t.Errorf("it only lists %q", listed)
+	}
+	york.showsBut(nil)
 }
 
 // lines gathers all that a salvage lists.
