@@ -139,7 +139,7 @@ func (k *record) lacked(mine *held) iter.Seq2[*copyOf, causal.Version] {
 
 // isNew reports whether the replica surely lacks an edit.
 func (k *record) isNew(d causal.Dot, mine *held) bool {
-	return !mine.at.Covers(d) && !k.suspects.Has(d)
+	return !k.has(d, mine) && !k.suspects.Has(d)
 }
 
 // ahead returns the copies that may have a removal which the replica lacks.
@@ -211,14 +211,12 @@ func (k *record) tookFromOriginal(v causal.Version, mine *held) (causal.Cut, err
 		return !c.folder.last.Covers(v.Dot) && !slices.ContainsFunc(c.Versions, func(other causal.Version) bool { return other.Name() == label })
 	})
 	i := slices.IndexFunc(unaware.copies, func(c *copyOf) bool { return c.seen.Has(dot) })
-	if i < 0 {
+	if unaware.took(dot) == causal.CutAll {
+		return causal.CutAll, nil
+	} else if i < 0 {
 		return "", nil
 	}
-	original := find(&unaware.copies[i].Record, dot)
-	if original == nil {
-		return causal.CutAll, nil
-	}
-	return unaware.cutDownTo(unaware.copies[i], *original, v, mine)
+	return unaware.cutDownTo(unaware.copies[i], *find(&unaware.copies[i].Record, dot), v, mine)
 }
 
 // cutDownTo returns the cut that leaves of the replica's version v only what the folders have left of its original.
@@ -263,6 +261,10 @@ func (k *record) bans(mine *held) causal.Bans {
 		if !b.Empty() {
 			bans = append(bans, b)
 		}
+	}
+	if k.regains != nil {
+		receipt := causal.Selection{Dots: causal.DotSet{causal.Only(k.regains.receipt())}}
+		bans = bans.Union(causal.Bans{{Scope: causal.Everything, Selection: receipt}})
 	}
 	return bans
 }

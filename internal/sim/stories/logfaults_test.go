@@ -18,6 +18,7 @@ func flipIn(m *sim.Member, stream string, text []byte) bool {
 		data, _ := disk.ReadFile(m.Disk.FS(), f.Path)
 		if at := bytes.Index(data, text); at >= 0 {
 			m.Disk.Flip(f.Path, int64(at))
+			m.Disk.Flip(f.Path, int64(at+1)) // one bit would be mended
 			return true
 		}
 	}

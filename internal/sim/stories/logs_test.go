@@ -267,6 +267,7 @@ func damageTheLastWrite(c *sim.Cluster, stop func(*sim.Cluster, *sim.Member), fa
 	for _, stream := range streams {
 		if last := a.Disk.Files(stream)[0]; fault == "flipped" {
 			a.Disk.Flip(last.Path, last.Size-3)
+			a.Disk.Flip(last.Path, last.Size-4) // one bit would be mended
 		} else if fault == "unreadable" {
 			a.Disk.Unreadable(last.Path, last.Size-9)
 		}

@@ -31,6 +31,8 @@ func (r *reader) read(position uint64) ([]Entry, error) {
 		}
 		if entries, err = s.other.twinsOf(position, min(resumes, position+readEntriesMax)); err != nil {
 			return nil, err
+		} else if err := s.mendLost(&seg, entries); err != nil {
+			return nil, err
 		}
 		if _, err := s.containing(position); err != nil {
 			return nil, err // the file has just been dropped

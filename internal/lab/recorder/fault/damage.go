@@ -139,37 +139,59 @@ func manifests(h *hand, m *rig.Member) {
 	h.c.Start(m)
 }
 
-// logLoss damages both copies of one write that has reached nobody. Its member's other writes must outlive a salvage.
+// logLoss damages both copies of two writes that have reached nobody. The first has one bit flipped in each, which must cost nothing.
+// The second is beyond mending, and its member's other writes must outlive a salvage.
 func logLoss(h *hand, m *rig.Member) {
 	if !h.mayDestroy(m) || !h.first("log"+m.Name) {
 		return
 	}
 	defer h.note("logloss", m, "")()
 	defer h.isolate(m)()
+	key := h.writeAndKill(m)
+	had := h.c.Record.Add(&record.Entry{Kind: record.KindBackup, What: "logflip", Member: m.Name, Life: int(m.Life.Load())})
+	h.damaged("logflip", m, 0, fmt.Sprint("in logs: ", flipInLogs(m, key, 1)))
+	h.c.NewLife(m, "logflip", had)
+	h.c.Start(m)
+
+	key = h.writeAndKill(m)
+	had = h.c.Record.Add(&record.Entry{
+		Kind: record.KindBackup, What: "logloss", Member: m.Name, Life: int(m.Life.Load()),
+		Ranges: []record.Range{{From: key, To: key + "\x00"}},
+	})
+	h.damaged("logloss", m, 0, fmt.Sprint("in logs: ", flipInLogs(m, key, 2)))
+	h.c.NewLife(m, "logloss", 0)
+	h.lostLogs.Store(m.Life.Load(), had)
+	h.c.Start(m)
+}
+
+// writeAndKill puts a new key at a member, and kills that soon after.
+func (h *hand) writeAndKill(m *rig.Member) (key string) {
 	cl := h.scripted("probe")
 	w := cl.NewRequest()
-	key := fmt.Sprintf("z/lost/%d=", w.Number)
+	key = fmt.Sprintf("z/lost/%d=", w.Number)
 	w.Put(key)
 	cl.Write(m, w)
 	h.sleep(100, 800)
 	h.c.Kill(m)
-	had := h.c.Record.Add(&record.Entry{
-		Kind: record.KindBackup, What: "logloss", Member: m.Name, Life: int(m.Life.Load()),
-		Ranges: []record.Range{{From: key, To: key + "\x00"}},
-	})
-	flipped := 0
+	return key
+}
+
+// flipInLogs flips so many bits of a key in each log file that has it, and counts those files.
+func flipInLogs(m *rig.Member, key string, bits int) (flipped int) {
 	logs, _ := filepath.Glob(filepath.Join(m.Data(), "log", "*", "*.log"))
 	for _, file := range logs {
 		log, _ := os.ReadFile(file)
-		if filepath.Base(filepath.Dir(file)) == "own" && sharesBlock(log, key) {
-			continue // or other writes would lose both copies too, and nothing excuses that
+		if bits > 1 && filepath.Base(filepath.Dir(file)) == "own" && sharesBlock(log, key) {
+			continue // or other writes would lose both copies too, and the record cannot say which
 		}
-		if at := bytes.Index(log, []byte(key)); at >= 0 && flipAt(file, int64(at)) {
+		at := bytes.Index(log, []byte(key))
+		done := at >= 0
+		for i := range bits {
+			done = done && flipAt(file, int64(at+i))
+		}
+		if done {
 			flipped++
 		}
 	}
-	h.damaged("logloss", m, 0, fmt.Sprint("in logs: ", flipped))
-	h.c.NewLife(m, "logloss", 0)
-	h.lostLogs.Store(m.Life.Load(), had)
-	h.c.Start(m)
+	return flipped
 }

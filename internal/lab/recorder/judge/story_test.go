@@ -201,3 +201,13 @@ func misreported(doctor func(*record.Change)) func(*story) {
 		s.feed(c)
 	}
 }
+
+// unrecordedDelete tells of a salvage that deletes a key which trained a lost dictionary. It rightly lists that key as undecodable, or wrongly lists this.
+func unrecordedDelete(line, note string) func(*story) {
+	return func(s *story) {
+		s.event(record.KindDamage, "dictionary", "")
+		s.salvage([]*record.Entry{s.setAside("c")}, or(s, "b/1=", line))
+		s.entries[len(s.entries)-1].Listed[0].Note = or(s, "a value of it cannot be decoded", note)
+		s.feed(record.Change{Key: "b/1", Dot: "salvaged", Op: "delete", Writer: record.Writer{Member: "a"}})
+	}
+}
