@@ -169,6 +169,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [An empty edge waits for a parent that does not answer](where-an-empty-edge-fills.md) | 2027-01-09 | In force |
 | [An edge keeps its outbox and its state twice](two-copies-of-the-outbox.md) | 2027-01-09 | In force |
 | [A second copy of unlogged edits](unlogged-edits.md) | 2027-01-09 | In force |
+| [Whose retry a repeated key is](whose-retry.md) | 2027-01-09 | In force |
 
 ## Storage
 

@@ -92,7 +92,7 @@ func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Read
 	names, err := files.List(dataDir)
 	if err != nil {
 		return err
-	} else if slices.Contains(names, replica.StoreDir) || slices.Contains(names, replica.LogDir) {
+	} else if slices.Contains(names, replica.StoreDir) || slices.Contains(names, replica.LogDir) || migrate.Unfinished(names) {
 		return fmt.Errorf("%s already holds a replica, which may have edits that no other does; move it away first", dataDir)
 	} else if found != format.Current && slices.Contains(names, migrate.OldDir) {
 		return fmt.Errorf("%s is left from an earlier migration; move it away first", files.PathJoin(dataDir, migrate.OldDir))

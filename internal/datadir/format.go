@@ -64,7 +64,11 @@ func Migrate(ctx context.Context, dataDir string, id *identity.Identity, progres
 func migrateFolder(ctx context.Context, opts Options, progress migrate.Progress) (int64, error) {
 	checkOwner := func(last causal.Origin) error {
 		state, _ := nodestate.Load(opts.FS, opts.Dir) // without one, the folder's names and its store still say whose it is
-		return (&Folder{opts: opts, nodeState: state, lastOld: &last}).checkOwner()
+		f := &Folder{opts: opts, nodeState: state, lastOld: &last}
+		if err := f.checkOwner(); err != nil {
+			return err
+		}
+		return f.dropOutdatedNote()
 	}
 	records, err := migrate.Folder(ctx, migrate.Options{
 		FS: opts.FS, Dir: opts.Dir, Member: opts.Identity.Self().ID, CheckOwner: checkOwner, Progress: progress,

@@ -44,6 +44,11 @@ func (n *Node) open(acceptStale bool) error {
 		return err
 	}
 	r := opened.Replica
+	if n.folder.State().Get().Overridden && !opened.ReadOnly {
+		if err := r.StayUnattached(); err != nil {
+			n.opts.Logger.Warn("cannot note that this disk began empty", "error", err)
+		}
+	}
 	current := &incarnation{replica: r, recovery: opened.Recovery, readOnly: opened.ReadOnly}
 	ln, err := listen(n, r.Roster())
 	if err != nil {
@@ -110,6 +115,7 @@ func (in *incarnation) close() error {
 	in.parent.Close()
 	in.upkeep.close()
 	in.indexes.Close()
+	in.gossip.NoteLevel()
 	in.gossip.Close()
 	return in.replica.Close()
 }

@@ -38,6 +38,15 @@ func (g *Gossip) judgeLevel() bool {
 	return true
 }
 
+// NoteLevel has the node state say exactly when this member was last level. It is for a stop.
+func (g *Gossip) NoteLevel() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.levelUntil.Load() != 0 { // or it has not been since its start
+		g.NodeState.Change(func(s *nodestate.State) { s.LevelAt = g.WallClock().Add(-time.Since(g.rounds.levelAt)).Unix() })
+	}
+}
+
 // lastLevel returns when an earlier incarnation was last level, since the time that the member was down counts too.
 // A clock that has gone back to before then says nothing of that, so the member says that it has been a whole retention.
 func lastLevel(opts Options) time.Time {

@@ -53,23 +53,48 @@ func receiveRequest(conn *transport.Conn) (kind byte, request []byte, generation
 
 // refuseGeneration tells a caller of another generation this member's.
 func (g *Gossip) refuseGeneration(conn *transport.Conn, theirs uint64) error {
-	err := wire.RefusedGeneration.SendWith(conn, binary.BigEndian.AppendUint64(nil, g.generation()))
-	g.hearGeneration(conn.Peer, theirs)
+	own := g.generation()
+	detail := binary.BigEndian.AppendUint64(nil, own)
+	if tied(own, theirs) && !g.NodeState.Get().Whole() {
+		detail = nil
+	}
+	err := wire.RefusedGeneration.SendWith(conn, detail)
+	g.hearGeneration(conn.Peer, theirs, false)
 	return err
 }
 
 // hearRefusedGeneration takes in the detail of such a refusal.
 func (g *Gossip) hearRefusedGeneration(peer causal.MemberID, detail []byte) {
 	if len(detail) == 8 {
-		g.hearGeneration(peer, binary.BigEndian.Uint64(detail))
+		g.hearGeneration(peer, binary.BigEndian.Uint64(detail), true)
 	}
 }
 
-func (g *Gossip) hearGeneration(peer causal.MemberID, theirs uint64) {
-	if theirs <= g.generation() {
+// tied reports whether two generations differ only in the digest that a migration gives them, which does not say which is later.
+func tied(own, theirs uint64) bool {
+	const digestBits = 16
+	return own != theirs && own>>digestBits == theirs>>digestBits
+}
+
+// givesWay reports whether a peer's generation prevails. In a tie an old disk gives way. So a whole one
+// heeds only a refusal, in which no old disk names a tied generation.
+func givesWay(own, theirs uint64, whole, refusal bool) bool {
+	if tied(own, theirs) {
+		return !whole || refusal && theirs > own
+	}
+	return theirs > own
+}
+
+func (g *Gossip) hearGeneration(peer causal.MemberID, theirs uint64, refusal bool) {
+	if !givesWay(g.generation(), theirs, g.NodeState.Get().Whole(), refusal) {
 		return
 	}
+	unattached := !g.holdsNothing() && g.Replica.Unattached()
 	g.change(func() {
+		if unattached { // it will soon have other edits, and must go on adopting until it is filled
+			g.NodeState.Change(func(s *nodestate.State) { s.Refill = true })
+			g.toTell.Send()
+		}
 		if g.holdsNothing() {
 			g.adopted.Store(theirs)
 			g.reviewGeneration()

@@ -12,4 +12,4 @@
 
 **Cost.** If a nameless token is replaced between attempts, the retry ends in doubt.
 
-**What is left.** Tokens of one name are one sender, so that a renewed token's retry gets its first answer. Programs that share a name must not share a key.
+**What is left.** Tokens of one name are one sender, so that a renewed token's retry gets its first answer. Programs that share a name must not share a key: [no rule can tell them from a retry](../whose-retry.md).

@@ -8,4 +8,4 @@
 
 **Fix.** For a key with no recorded write, the judge demands that a salvage at that member listed it as undecodable. A second reader, a model, agreed on the cause, and had the rule narrowed to those keys and to a salvage of the same phase.
 
-**Test.** The kept record passes when it is judged again. The judge's own stories have no such case yet.
+**Test.** The kept record passes when it is judged again. Two of the judge's stories, under `feed-invented`, have the case.

@@ -49,6 +49,9 @@ func Needed(files vfs.FS, dir string) (bool, error) {
 	return found != 0 && found < format.Current || disk.Exists(files, files.PathJoin(dir, OldDir+unfinished)), err
 }
 
+// Unfinished reports whether a data folder with these names is part way through a migration, and so may have its replica under others.
+func Unfinished(names []string) bool { return slices.Contains(names, OldDir+unfinished) }
+
 // Folder brings a data folder to this release's format. The caller must hold its lock. It returns how many records it converted.
 func Folder(ctx context.Context, o Options) (records int64, err error) {
 	found, err := FormatOf(o.FS, o.Dir)

@@ -110,11 +110,14 @@ const (
 	spareBytes = 16 << 20
 )
 
-// Check reads all of a data folder, and says whether it would be migrated. It writes nothing and takes no lock,
+// Check reads all of a data folder, and says whether it would be migrated. It changes nothing and takes no lock,
 // so the old program may be serving the folder. With a Refusal for want of room it also returns the plan.
 func Check(ctx context.Context, files vfs.FS, dir string, progress Progress) (plan Plan, err error) {
 	if plan.Format, err = FormatOf(files, dir); err != nil || plan.Format == format.Current || !hasReplica(files, dir) {
 		return plan, err
+	}
+	if err := tryWrite(files, dir); disk.Unwritable(files, dir, err) && !errors.Is(err, fs.ErrPermission) { // another user may be asking
+		return plan, &Refusal{fmt.Errorf("its disk takes no writes: %w", err), "Repair the disk, and try again"}
 	}
 	began := time.Now()
 	s, err := openLive(files, dir)
@@ -133,6 +136,11 @@ func Check(ctx context.Context, files vfs.FS, dir string, progress Progress) (pl
 		return plan, &Refusal{fmt.Errorf("it needs %d MiB more on its disk", (plan.Bytes-plan.Free)>>20+1), stepMakeRoom}
 	}
 	return plan, nil
+}
+
+func tryWrite(files vfs.FS, dir string) error {
+	trial := files.PathJoin(dir, "check"+disk.TempSuffix)
+	return errors.Join(disk.WriteFile(files, trial, []byte{0}), disk.RemoveAll(files, trial))
 }
 
 // openLive opens a folder that may be in use. A file that the old program removes meanwhile looks like damage, and does so only once.

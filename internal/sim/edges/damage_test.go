@@ -52,6 +52,7 @@ func (y yard) flipText(folder string, text []byte) (files int) {
 		}
 		for at := bytes.LastIndex(data, text); at >= 0; at = bytes.LastIndex(data[:at], text) {
 			y.quarry.Disk.Flip(file.Path, int64(at))
+			y.quarry.Disk.Flip(file.Path, int64(at+1)) // one bit would be mended
 		}
 	}
 	return files

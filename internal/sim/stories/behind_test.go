@@ -158,3 +158,18 @@ func TestMembersBeyondANeighboursSlowLinesSayHowFarTheyAreBehind(t *testing.T) {
 		c.Await("all to be caught up", 10*sim.ConvergeRounds, func() bool { return c.Level() && !anyBehind() })
 	})
 }
+
+func TestAfterACleanStopAMemberIsBehindOnlySinceThen(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		c.Converge()
+		c.Rounds(int(3 * time.Minute / c.Config.Round))
+		c.Must(a.Stop())
+		c.Partition(a)
+		a.Start()
+		c.Rounds(10)
+		said, behind := a.Node().Behind()
+		check(c, behind && said < time.Minute, "it says %v, %v", behind, said)
+	})
+}

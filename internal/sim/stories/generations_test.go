@@ -615,3 +615,33 @@ func TestAFolderThatHasAGivenUpRangeWholeBringsItBackOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesAtEmptyDisksJoinALaterGeneration(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, third := abc(c)
+		stock(c)
+		loseEverywhere(c)
+		c.GiveUp(a)
+		records := len(a.Items())
+		c.Partition(a)
+		b.Wipe()
+		third.Wipe()
+		for _, m := range []*sim.Member{b, third} {
+			m.Start()
+			override(c, m)
+			addPads(m, 4)
+			restart(c, m)
+			c.Rounds(sim.ConvergeRounds)
+			addPads(m, 1)
+		}
+		c.Rounds(sim.ConvergeRounds)
+		c.Heal()
+		c.Await("the refills", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+		c.Converge()
+		for _, m := range c.Members {
+			m.WantDoc(padStock, `{"pads":10}`)
+			check(c, len(m.Items()) >= records, "%s has %d of %d records", m, len(m.Items()), records)
+		}
+	})
+}

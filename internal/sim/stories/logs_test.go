@@ -70,6 +70,7 @@ func TestLogDamageThatTheStoreMakesGoodStopsNothing(t *testing.T) {
 					segment := a.Disk.Files(stream)[0]
 					a.Disk.Unreadable(segment.Path, segment.Size/2)
 					a.Disk.Flip(segment.Path, segment.Size-9)
+					a.Disk.Flip(segment.Path, segment.Size-10) // one bit would be mended
 				}
 				if !restart {
 					c.Must(a.Node().Replica().Log().Scrub(c.T.Context(), func(int) {}))
