@@ -592,6 +592,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Salvage3: A salvage copies all that is left in each folder's holes](bug-salvage3-remnants-are-copied.md) | 2027-01-09 | Fixed |
 | [Sets1: The offset of a recovered sum is renamed with the other life](bug-sets1-offset-of-a-copy.md) | 2027-01-05 | Fixed |
 | [Shed1: A member that was removed unawares showed a deleted value](bug-shed1-removed-member-shows-a-deleted-value.md) | 2027-01-09 | Fixed |
+| [Shed12: A member that joined under release 1.0 has no name for a removed founder](bug-shed12-removed-founder-has-no-name.md) | 2027-01-09 | Open |
 | [Shed2: A restore overwrote a folder whose migration was cut short](bug-shed2-restore-over-a-cut-migration.md) | 2027-01-09 | Fixed |
 | [Shed3: Release 2.0's commands erased forced removals from the identities](bug-shed3-an-old-program-erased-the-bans.md) | 2027-01-09 | Fixed |
 | [Shed4: A command that waited for the cluster's folder went on after Ctrl-C](bug-shed4-ctrl-c-while-waiting-for-the-folder.md) | 2027-01-09 | Fixed |
