@@ -146,7 +146,7 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 	// A stream's earlier writes are all shown or replaced, unless the read is partial. Their labels then merge into one range.
 	partial := len(r.except) > 0
 	for _, label := range r.remade {
-		if !partial {
+		if !partial && !label.Last().IsCopyLabel() { // a later salvage may yet copy an earlier dot
 			label.After = 0
 		}
 		tops = append(tops, label)

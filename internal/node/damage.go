@@ -36,6 +36,7 @@ func (n *Node) startUpkeep(current *incarnation) {
 	u.ctx, u.stop = context.WithCancel(context.Background())
 	u.workers.Go(func() { u.scrubber.Run(u.ctx) })
 	u.workers.Go(func() { u.repairer.Run(u.ctx) })
+	u.workers.Go(func() { n.dropDoubles(u.ctx, current) })
 }
 
 func (u *upkeep) close() {

@@ -66,6 +66,17 @@ func (n *Node) Salvage(ctx context.Context, req SalvageRequest, observer salvage
 	return n.folder.Salvage(ctx, req.Folders, n.roster(), opts)
 }
 
+// dropDoubles runs salvage.DropDoubles in each round, until ctx ends.
+func (n *Node) dropDoubles(ctx context.Context, current *incarnation) {
+	for r := current.replica; signal.Sleep(ctx, n.opts.GossipInterval); {
+		if len(r.Roster().Salvages()) == 0 || n.incarnation.Load() != current || !n.Ready() || n.departing() || r.Damage().Any() || r.Volume().Full() {
+			continue
+		} else if err := salvage.DropDoubles(ctx, r.Salvager(), &n.budget); err != nil {
+			n.opts.Logger.Debug("cannot drop the values that two salvages have doubled", "error", err)
+		}
+	}
+}
+
 // GiveUp is datadir.GiveUp for the member that these options would start.
 func GiveUp(ctx context.Context, opts Options, dryRun bool) (datadir.GivenUp, error) {
 	opts = opts.withDefaults()

@@ -83,7 +83,7 @@ func (k *record) copyVersions(mine *held, emit func(causal.Edit) error) (lacks b
 			continue
 		}
 		// The copy of a copy keeps its label, since that is what edges call both.
-		by := causal.Byline{Name: causal.ParseByline(v.Author).Name, Edge: k.members.Name(k.Replica.Member()), Label: v.Name()}
+		by := causal.Byline{Name: causal.ParseByline(v.Author).Name, Edge: k.members.Name(k.Replica.Member()), Label: v.Name(), Remade: true}
 		if by.Label == v.Dot {
 			by.Label = causal.CopyLabel(v.Dot)
 		}
@@ -214,9 +214,22 @@ func (k *record) tookFromOriginal(v causal.Version, mine *held) (causal.Cut, err
 	if unaware.took(dot) == causal.CutAll {
 		return causal.CutAll, nil
 	} else if i < 0 {
-		return "", nil
+		return unaware.bannedAs(dot, v, mine)
 	}
 	return unaware.cutDownTo(unaware.copies[i], *find(&unaware.copies[i].Record, dot), v, mine)
+}
+
+// bannedAs returns the parts of the replica's version v that the folders' bans would take if it had another dot.
+func (k *record) bannedAs(dot causal.Dot, v causal.Version, mine *held) (cut causal.Cut, err error) {
+	original := causal.Version{Dot: dot, Time: v.Time}
+	if k.Bans.At(causal.Everything).Has(&original) {
+		return causal.CutAll, nil
+	} else if len(k.Bans) == 0 || !document.IsKey(k.key) {
+		return "", nil
+	} else if original.Value, err = k.load(v, mine.stored); err == nil {
+		_, cut, err = document.Remainder(original, k.Bans)
+	}
+	return cut, err
 }
 
 // cutDownTo returns the cut that leaves of the replica's version v only what the folders have left of its original.

@@ -6,7 +6,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
-	"depotledger.example/depot/internal/storage/store"
 )
 
 // Two members that salvaged the same edits at once would each write a copy of them. So a run first claims the members
@@ -32,23 +31,13 @@ func (r *run) claim() error {
 			if holder == r.Replica.Member() {
 				return nil
 			}
-			replaced := map[causal.Dot]causal.Cut{}
-			for _, v := range mine.Siblings() {
-				replaced[v.Dot] = causal.CutAll
-			}
-			return (&record{run: r, key: key}).finish(causal.Edit{Value: []byte("{}")}, replaced, mine, func(e causal.Edit) error {
-				edits = append(edits, e)
-				return nil
-			})
+			return r.replace(&edits, key, causal.Edit{Value: []byte("{}")}, mine, mine.Siblings())
 		})
 		if err != nil {
 			return err
 		}
 	}
-	if len(edits) == 0 {
-		return nil
-	}
-	return r.Replica.Amend(r.ctx, edits, func() error { return nil })
+	return r.amend(edits)
 }
 
 // checkClaims is called between two edits, just before the run's own.
@@ -66,15 +55,7 @@ func (r *run) checkClaims() (err error) {
 
 // readClaim calls use with a claim's record and its holder, which of concurrent ones is the last in dot order.
 func (r *run) readClaim(key string, use func(holder causal.MemberID, mine *held) error) error {
-	return r.Replica.Records(key, func(records *store.Records, at *causal.Frontier) error {
-		var stored store.Record
-		if records.Valid() && records.Key() == key {
-			stored = records.Peek()
-		}
-		mine, err := (&record{run: r, key: key}).read(nil, stored, at)
-		if err != nil {
-			return err
-		}
+	return r.readReserved(key, func(mine *held) error {
 		var holder causal.MemberID
 		for _, v := range mine.Siblings() {
 			holder = v.Dot.Origin.Member()

@@ -82,8 +82,11 @@ func (r *run) lackedEdits() causal.DotSet {
 
 // draft yields the edits of every job, in key order.
 func (r *run) draft(yield func(causal.Edit, error) bool) {
+	begun := false
 	emit := func(e causal.Edit) error {
-		if !yield(e, nil) {
+		if !begun && !yield(r.receipt(), nil) {
+			return errEnough
+		} else if begun = true; !yield(e, nil) {
 			return errEnough
 		}
 		return nil

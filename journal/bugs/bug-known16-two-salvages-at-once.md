@@ -14,4 +14,4 @@
 
 **What else was tried or weighed.** Giving the edits to the first member for good was built first. It refused to finish an interrupted salvage at another member, which the differential test does.
 
-**Still open.** [Known16b](bug-known16b-forced-salvages-across-a-cut.md).
+**What it left.** [Known16b](bug-known16b-forced-salvages-across-a-cut.md).

@@ -1,11 +1,15 @@
 # Known16b: Forced salvages on both sides of a cut double the values
 
-2027-01-09. Open. Found by the model that fixed [Known16](bug-known16-two-salvages-at-once.md), as a case that its fix leaves.
+2027-01-09. Fixed. Found by the model that fixed [Known16](bug-known16-two-salvages-at-once.md), as a case that its fix leaves.
 
 **How it showed.** In a test. One folder was salvaged with `--force` at two members that could not reach each other. After the cut its key had the same value twice (D36, D37).
 
 **Cause.** Neither run sees the other's claim, and each copy bans only the original.
 
-**To avoid it.** Salvage a folder at one member only, and repeat a forced salvage only at that member.
+**Fix.** A copy is marked as remade, so a write that has seen one bans their common label, and replaces them all. Each run leaves a receipt with its edits. A member that finds two receipts for the same edits goes through its records, and drops all but the first copy of each label.
 
-**Test.** `TestAFolderThatIsSalvagedByForceOnBothSidesOfACutIsEnteredOnce` is expected to fail.
+**Not chosen.** Refusing `--force` without a majority would not help across a lost disk. The notes of edges' remakings need one record for each copy.
+
+**Test.** `TestAFolderThatIsSalvagedByForceOnBothSidesOfACutIsEnteredOnce`.
+
+**Cost.** Two equal siblings show until that pass reaches their key. A replaced copy leaves one more ban for good. Copies that release 2.0 made are not marked.

@@ -1,8 +1,8 @@
 # Rescue3: An old backup could outrank its cluster by a digest
 
-2027-01-09. Fixed. Found by a model that read the migration. It has not been seen on real processes.
+2027-01-09. Fixed. Found by a model that read the migration. An independent tester, a model, then showed it on real processes, as Shed11.
 
-**How it would show.** A backup of release 1.0 is restored, and every other member says `old_generation`.
+**How it showed.** A backup of release 1.0 is restored, and every other member says `old_generation`.
 
 **Cause.** A migration's generation is a weight and a digest. `addFold` weighs at most 15 writes over a fold, and none that only moves an offset. So a backup and its cluster can have one weight, and the digest then decided.
 

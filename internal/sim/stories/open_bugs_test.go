@@ -14,24 +14,6 @@ import (
 
 // These stories are the cases that a fix has left open. Each is expected to fail.
 
-func TestAFolderThatIsSalvagedByForceOnBothSidesOfACutIsEnteredOnce(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Known16b", `"wagon/7" at a is \["x" "x"\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			folder := strand(c, func(a *sim.Member) { a.Put(wagon, "x", causal.Context{}) })
-			isolate(c, c.Members[0])
-			for _, m := range c.Members {
-				req := m.Bring(folder)
-				req.Force = true
-				m.SalvageAs(req)
-			}
-			c.Heal()
-			c.Converge()
-			c.Members[0].Want(wagon, "x")
-		})
-	})
-}
-
 func TestABackupThatHoldsAPeersUnknownOriginDoesNotStopThatPeer(t *testing.T) {
 	t.Parallel()
 	bugtest.ExpectFailure(t, "Ops7b", `the sound member has stopped`, func(t *testing.T) {

@@ -1,0 +1,159 @@
+package salvage
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/store"
+)
+
+// No claim keeps apart two runs on either side of a cut or of a lost disk, so each writes a copy under the same label.
+// Those behave as one version, as the remakings of an edge's write do:
+//
+//   - A copy is marked as remade, so whatever replaces one bans its label, and so replaces them all.
+//   - Each run leaves a receipt with its edits. A member that finds two for the same lost edits drops all but the first copy of each label.
+
+const (
+	// receiptsKey has a sibling for each run that has written, which lists the edits that it found lacking.
+	receiptsKey = roster.Prefix + "~salvaged"
+	// sweptKey has a hash of those siblings' dots, once their doubles have been dropped.
+	sweptKey = roster.Prefix + "~salvaged/swept"
+)
+
+type receipt struct {
+	Lost causal.DotSet `json:"lost"`
+}
+
+// receipt returns the run's first edit.
+func (r *run) receipt() causal.Edit {
+	lost := r.lackedEdits()
+	for _, g := range r.giveUps {
+		if slices.ContainsFunc(r.folders, func(f *folder) bool { return f.emptiedBy[g.generation] != nil }) {
+			lost = lost.Union(causal.DotSet{causal.Only(g.receipt())})
+		}
+	}
+	value, _ := json.Marshal(receipt{lost}) // it always has a JSON form
+	return causal.Edit{Key: receiptsKey, Value: value}
+}
+
+// DropDoubles goes through the records if two salvages have entered the same edits, and no member has done so since.
+func DropDoubles(ctx context.Context, replica Replica, work *budget.Budget) error {
+	r := &run{Options: Options{Replica: replica}, ctx: ctx, task: budget.Task{Budget: work}}
+	digest, err := r.rivalReceipts()
+	if err != nil || digest == nil {
+		return err
+	}
+	var swept []causal.Edit
+	err = r.readReserved(sweptKey, func(mine *held) error {
+		if slices.ContainsFunc(mine.Siblings(), func(v causal.Version) bool { return bytes.Equal(v.Value, digest) }) {
+			return nil
+		}
+		return r.replace(&swept, sweptKey, causal.Edit{Value: digest}, mine, mine.Siblings())
+	})
+	for from := firstKey; from != "" && len(swept) > 0 && err == nil; {
+		from, err = r.dropDoublesFrom(from)
+	}
+	if err != nil {
+		return err
+	}
+	return r.amend(swept)
+}
+
+// rivalReceipts returns the value for sweptKey, or nil if no two receipts have an edit in common.
+func (r *run) rivalReceipts() (digest []byte, err error) {
+	err = r.readReserved(receiptsKey, func(mine *held) error {
+		var lost causal.DotSet
+		var dots []byte
+		rivals := false
+		for _, v := range mine.Siblings() {
+			var one receipt
+			_ = json.Unmarshal(v.Value, &one) // run.receipt wrote it
+			rivals, lost, dots = rivals || lost.Meets(one.Lost), lost.Union(one.Lost), v.Dot.Append(dots)
+		}
+		if rivals {
+			digest = fmt.Appendf(nil, `{"receipts":"%016x"}`, xxhash.Sum64(dots))
+		}
+		return nil
+	})
+	return digest, err
+}
+
+// dropDoublesFrom does one page of keys, and returns the key at which the next begins, or "".
+func (r *run) dropDoublesFrom(from string) (next string, _ error) {
+	var edits []causal.Edit
+	err := r.Replica.Records(from, func(records *store.Records, at *causal.Frontier) error {
+		for read := 0; records.Valid() && r.ctx.Err() == nil; records.Next() {
+			if read++; read > pageKeys {
+				next = records.Key()
+				break
+			}
+			mine, err := (&record{run: r, key: records.Key()}).read(nil, records.Peek(), at)
+			if doubles := doublesIn(mine); err == nil && len(doubles) > 0 {
+				err = r.replace(&edits, records.Key(), causal.Edit{Tombstone: true, Making: causal.Unmaking}, mine, doubles)
+			}
+			if r.task.Yield(r.ctx); err != nil {
+				return err
+			}
+		}
+		return context.Cause(r.ctx)
+	})
+	if err != nil {
+		return "", err
+	}
+	return next, r.amend(edits)
+}
+
+// doublesIn returns the copies whose label an earlier one has too.
+func doublesIn(mine *held) (doubles []causal.Version) {
+	met := map[causal.Dot]bool{}
+	for _, v := range mine.Siblings() {
+		if label := v.Name(); v.Remade() && label.IsCopyLabel() {
+			if met[label] {
+				doubles = append(doubles, v)
+			}
+			met[label] = true
+		}
+	}
+	return doubles
+}
+
+// readReserved calls use with the replica's record of a reserved key, values and all.
+func (r *run) readReserved(key string, use func(mine *held) error) error {
+	return r.Replica.Records(key, func(records *store.Records, at *causal.Frontier) (err error) {
+		mine := &held{at: at}
+		if records.Valid() && records.Key() == key {
+			mine.stored = records.Peek()
+			if mine.Record, err = mine.stored.Whole(); err != nil {
+				return err
+			}
+		}
+		return use(mine)
+	})
+}
+
+// replace appends an edit of a key that drops some of its versions.
+func (r *run) replace(edits *[]causal.Edit, key string, e causal.Edit, mine *held, versions []causal.Version) error {
+	cuts := map[causal.Dot]causal.Cut{}
+	for _, v := range versions {
+		cuts[v.Dot] = causal.CutAll
+	}
+	return (&record{run: r, key: key}).finish(e, cuts, mine, func(e causal.Edit) error {
+		*edits = append(*edits, e)
+		return nil
+	})
+}
+
+func (r *run) amend(edits []causal.Edit) error {
+	if len(edits) == 0 {
+		return nil
+	}
+	return r.Replica.Amend(r.ctx, edits, func() error { return nil })
+}

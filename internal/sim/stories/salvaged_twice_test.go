@@ -1,0 +1,69 @@
+package stories
+
+import (
+	"fmt"
+	"testing"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/sim"
+)
+
+// Each side deletes one of its own copies, and replaces one field, before the two meet.
+func TestAFolderThatIsSalvagedByForceOnBothSidesOfACutIsEnteredOnce(t *testing.T) {
+	t.Parallel()
+	for _, batchBytes := range []int{0, 1} {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			folder := strand(c, func(a *sim.Member) {
+				for _, k := range []string{wagon, key(0), key(1)} {
+					a.Put(k, "x", causal.Context{})
+				}
+				a.Patch(padStock, `{"f0":"old","f1":"old","kept":true,"pads":{"$inc":4}}`, causal.Context{})
+			})
+			isolate(c, c.Members[0])
+			var seen []causal.Context
+			for i, m := range c.Members {
+				req := m.Bring(folder)
+				req.Force, req.BatchBytes = true, batchBytes
+				m.SalvageAs(req)
+				m.Delete(key(i), m.Get(key(i)).Context)
+				m.Patch(padStock, fmt.Sprintf(`{"f%d":"new"}`, i), m.Doc(padStock).Context)
+				seen = append(seen, m.Get(wagon).Context)
+			}
+			c.Heal()
+			c.Converge()
+			c.Rounds(2)
+			c.Converge()
+			for _, m := range c.Members {
+				m.Want(wagon, "x")
+				m.Want(key(0))
+				m.Want(key(1))
+				m.WantDoc(padStock, `{"f0":"new","f1":"new","kept":true,"pads":4}`)
+			}
+			c.Members[0].Put(wagon, "y", seen[batchBytes])
+			c.Members[0].Want(wagon, "y")
+		})
+	}
+}
+
+// The second folder has only bans of the first one's writes, which by then have new dots.
+func TestALaterSalvageRemovesWhatItsFolderHadBanned(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, third := abc(c)
+		third.Put("notice", "x", causal.Context{})
+		c.Converge()
+		c.Partition(a)
+		c.Partition(b)
+		b.Delete(wagon, a.Put(wagon, "old", causal.Context{}))
+		a.Patch(padStock, `{"shelf":"old","kept":true}`, causal.Context{})
+		b.Patch(padStock, `{"shelf":null}`, a.Doc(padStock).Context)
+		folders := []sim.Folder{a.SetAside(), b.SetAside()}
+		c.Heal()
+		c.Await("the refills", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+		for _, folder := range folders {
+			third.Salvage(folder)
+		}
+		third.Want(wagon)
+		third.WantDoc(padStock, `{"kept":true}`)
+	})
+}
