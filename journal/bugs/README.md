@@ -66,6 +66,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [App8: An export over a slow link never finished](bug-app8-an-export-over-a-slow-link.md) | 2027-01-09 | Fixed |
 | [App9: After an eviction, a repeated save was made twice](bug-app9-keys-after-eviction.md) | 2027-01-09 | Fixed |
 | [App9b: A repeated save is made twice if an evicted tablet fills from a member that lacks it](bug-app9b-repeat-after-a-refill-across-a-cut.md) | 2027-01-09 | Fixed |
+| [Audit5: A site that is booted from an old image answers while it is cut off](bug-audit5-an-old-image-answers-while-cut-off.md) | 2027-01-09 | Open |
+| [Audit6: A counter's context grows with each start that changes it](bug-audit6-a-counter-keeps-a-sum-for-each-start.md) | 2027-01-09 | Open |
+| [Audit7: Of two members, one that is away past the retention is not refused](bug-audit7-of-two-members-neither-expires.md) | 2027-01-09 | Open |
 | [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Fixed |
 | [Behind1: A member whose clock was reset said that it had just been level](bug-behind1-clock-reset.md) | 2027-01-05 | Fixed |
 | [Bound1: State deltas in turn outlast the bound on slow disks](bug-bound1-state-deltas-in-turn.md) | 2027-01-08 | Fixed |
