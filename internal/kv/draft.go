@@ -76,6 +76,9 @@ func (db *DB) draft(b *causal.Batch, req Request, held []shape, frontier *causal
 			written.Seen = written.Seen.Union(op.Context.Seen)
 		}
 		answers[i].Provenance = db.eng.Provenance(&written, op.Context.Branches)
+		if i > 0 { // the retry's record has it once, in the first answer
+			answers[i].Began = 0
+		}
 	}
 	return answers, nil
 }
