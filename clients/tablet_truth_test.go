@@ -64,6 +64,7 @@ func knowsItsKeysAfterAnEviction(y *yard) {
 		await refused("evicted", tablet.flush());
 		const hasty = await Tablet.open({ ...options, retryForMs: 0 });
 		await refused("outcome_unknown", hasty.patch(P + "stock", { n: inc(1) }, "", { idempotencyKey: "job 0" }));
+		await refused("outcome_unknown", hasty.update(P + "stock", () => {}, { idempotencyKey: "job 0" }));
 		await hasty.close();`)
 	y.setOnline(true)
 	tab.run(jobs + `same(dots, ` + string(first) + `); await refused("idempotency_mismatch", job(0, 2)); await job("unsent"); await job("new")`)
@@ -91,6 +92,9 @@ func repeatsBeforeItRefuses(y *yard) {
 		const first = await ` + drawPads + `;
 		await tablet.configure({ prefixes: [P + "b/"] });
 		same(await ` + drawPads + `, first);
+		const update = (idempotencyKey) => tablet.update(P + "a/stock", (stock) => Object.assign(stock, { pads: inc(-4) }), { idempotencyKey });
+		await refused("outcome_unknown", update("job"));
+		await refused("not_held", update("new"));
 		let n = 0;
 		const fill = async (size) => { for (;;) await tablet.put(P + "b/" + n++, crypto.getRandomValues(new Uint8Array(size))) };
 		for (const size of [20_000, 2000, 1]) await refused("disk_full", fill(size));

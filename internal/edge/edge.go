@@ -43,6 +43,7 @@ type Edge struct {
 	grant     atomic.Pointer[grant] // changes only with the write lock
 	reading   *semaphore.Weighted   // held to read records, each of which is whole in memory before its size is known
 	merging   signal.Mutex          // held while a large document is merged
+	garbage   atomic.Int64          // the bytes of large records that have been read since the last collection
 
 	clock causal.Clock // the view's; it changes with a commit, and is read as the tree is
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -127,9 +128,21 @@ func (e *Edge) readRows(st moment, keys []string, bytesMax int) (rows []row, pos
 			return nil, 0, err
 		}
 		rows, position = append(rows, r), max(position, e.touched.slot(key).Load())
-		bytes += rows[len(rows)-1].bytes()
+		size := r.bytes()
+		e.paceGarbage(size)
+		bytes += size
 	}
 	return rows, position, nil
+}
+
+// paceGarbage has a reader wait for a collection, once large records have been read to half of the memory.
+// Otherwise readers outrun a collector that is short of processor time, and all that they allocate meanwhile counts as live.
+func (e *Edge) paceGarbage(readBytes int) {
+	const pacedBytesMin, garbageBytesMin = 1 << 20, 32 << 20
+	if readBytes >= pacedBytesMin && e.garbage.Add(int64(readBytes)) >= max(e.opts.Memory/2, garbageBytesMin) {
+		runtime.GC()
+		e.garbage.Store(0)
+	}
 }
 
 // item returns a row as a client reads it. Documents are merged here, where they hold up no writer.

@@ -28,6 +28,7 @@ func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.P
 		}
 		if s.moment = st; err == nil {
 			err = s.gather(prefixes)
+			e.paceGarbage(s.bytes)
 		}
 		return st.changedAt, err
 	})

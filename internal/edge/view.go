@@ -2,6 +2,7 @@ package edge
 
 import (
 	"fmt"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -33,7 +34,7 @@ func foldChanges(b []byte, changes [][]byte, whole bool) (_ []byte, damage error
 	if folded.Empty() {
 		return b, damage
 	}
-	return folded.Append(b), damage
+	return folded.Append(slices.Grow(b, row{record: folded.Record()}.bytes())), damage
 }
 
 // shrink drops from a record's patches, in place, what has been cut from them. It returns the record.

@@ -110,6 +110,11 @@ export async function firstAnswer(tx: Transaction, write: Keyed): Promise<Writte
   return answers;
 }
 
+/** Reports whether some save may have been made under an idempotency key. */
+export async function mayBeUsed(tx: Transaction, key: string): Promise<boolean> {
+  return tx.head.installs === 0 || Boolean((await tx.get("retries", key)) ?? (await tx.get("retries", [hashOf(key)])));
+}
+
 export async function rememberAnswer(tx: Transaction, write: Keyed, answers: Written[]): Promise<void> {
   const { key, fingerprint, sender } = write;
   const retry: Retry = { fingerprint, sender, answers, ...(await now(tx)) };

@@ -19,7 +19,7 @@ import { prepare, push } from "./push.js";
 import { documents, Reads, values } from "./reads.js";
 import { clientKey, isDoc, spell } from "./record.js";
 import { refusal } from "./refusal.js";
-import { digestOf, firstAnswer, keyed, rememberAnswer } from "./retries.js";
+import { digestOf, firstAnswer, keyed, mayBeUsed, rememberAnswer } from "./retries.js";
 import { dropSpares } from "./spares.js";
 import { closeStreams, countPending, isPending } from "./streams.js";
 import { Sync } from "./sync.js";
@@ -236,7 +236,10 @@ export class Tablet {
     change: (doc: T) => unknown,
     options?: WriteOptions,
   ): Promise<Written | undefined> {
-    const { presenter, entries } = await this.#reads.at([recordKey(key, true)], options?.signal);
+    const { presenter, entries } = await this.#reads.at([recordKey(key, true)], options?.signal).catch(async (error) => {
+      const retried = ["not_held", "syncing", "undecodable"].includes(error?.code) && options?.idempotencyKey;
+      throw retried && (await this.#db.read((tx) => mayBeUsed(tx, retried))) ? new OutcomeUnknown(error, retried) : error;
+    });
     const merged = new Merged(entries[0].record);
     const read = presenter.document(entries[0].key, entries[0].record, merged);
     return update(read, `{"doc":${merged.root.json()}}`, change, options, (json, how) =>
