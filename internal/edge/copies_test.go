@@ -2,6 +2,7 @@ package edge
 
 import (
 	"runtime"
+	"runtime/debug"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -27,5 +28,19 @@ func TestALargeRecordIsReadWithFewCopies(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if copies := (after.TotalAlloc - before.TotalAlloc) / (siblings * valueBytes); err != nil || len(r.Versions) != siblings || copies >= copiesMax {
 		t.Errorf("reading %d siblings took %d times their size: %v", len(r.Versions), copies, err)
+	}
+}
+
+func TestReadersOfLargeRecordsWaitForTheCollector(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // as if it had no processor time
+	record := causal.Record{Versions: []causal.Version{{Dot: causal.Dot{Origin: 1, Counter: 1}, Value: make([]byte, 1<<20)}}}
+	e := &Edge{opts: Options{Memory: 64 << 20}}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range 100 {
+		e.paceGarbage(row{"photo", record}.bytes())
+	}
+	if runtime.ReadMemStats(&after); after.NumForcedGC-before.NumForcedGC != 3 {
+		t.Errorf("reading 100 MiB took %d collections", after.NumForcedGC-before.NumForcedGC)
 	}
 }

@@ -12,4 +12,6 @@
 
 **Cost.** Other reads queue behind those. A reader that waits for a sync still holds its record meanwhile.
 
-On a loaded machine the scene later failed in one run of two, with a peak of 267 MiB. That has not been traced, and no test shows it.
+**Under load** the peak was still 267 MiB. Sixteen threads on one core gave 212 to 259 MiB. The collector's trace showed readers allocating up to 106 MB during one collection. All of that counted as live, and so raised the heap's limit.
+Folding a record with fewer copies did not help by itself (237 to 259 MiB), and `TestALargeRecordIsReadWithFewCopies` holds that.
+A reader now waits for a collection once large records have been read to half of `--memory`. Four starved runs then peaked at 160 to 175 MiB. `TestReadersOfLargeRecordsWaitForTheCollector` shows it.
