@@ -3,9 +3,15 @@
 package clients_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"path/filepath"
 	"testing"
+
+	"depotledger.example/depot/internal/edge/wire"
 )
 
 func TestATabletSendsItsSavesAgainToAnOnlyMemberThatIsRestored(t *testing.T) {
@@ -99,4 +105,47 @@ func TestATabletKeepsItsSaveWhoseKeyIsGivenUp(t *testing.T) {
 		await refused("set_aside", tablet.flush());
 		same((await tablet.savesSetAside()).some(({ ops }) => ops[0].key === P + "wagon"), true);
 		same(await stated("pending"), 0);`)
+}
+
+// The radio plays a parent that has lost a dictionary.
+func TestATabletRefusesOnlyTheKeyWhoseDictionaryIsLost(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "van")
+	y.patch(y.atYork, "had", `{"n":1}`)
+	y.converge()
+	tab := y.offlineTab()
+	y.patch(y.atYork, "had", `{"m":2}`)
+	y.patch(y.atYork, "lost", `{"n":1}`)
+	y.toYork.faults.Store(wire.PullPath, fault(func(_ http.Handler, w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		request, _ := http.NewRequestWithContext(r.Context(), "POST", y.york.URL+wire.PullPath, bytes.NewReader(body))
+		request.Header.Set("Authorization", r.Header.Get("Authorization"))
+		answer, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return
+		}
+		defer answer.Body.Close()
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		out := wire.NewWriter(w)
+		for in, err := wire.NewReader(answer.Body); err == nil; {
+			var frame wire.Frame
+			switch frame, err = in.Next(); frame := frame.(type) {
+			case wire.Hello:
+				out.Hello(frame)
+			case wire.Stale:
+				out.Stale(frame)
+			case wire.Commit:
+				out.Commit(frame)
+			case wire.Changes:
+				for _, change := range frame {
+					change.Adds[0] = wire.Marker(change.Adds[0])
+					out.Change(&change)
+				}
+			}
+			err = errors.Join(err, out.Flush(), http.NewResponseController(w).Flush())
+		}
+	}))
+	tab.run(`await tablet.configure({ prefixes: [P + "h", P + "l"] })`) // which takes a comparison
+	y.toYork.setUp(true)
+	tab.run(`await eventually(() => doc("had"), { n: 1, m: 2 }); await refused("undecodable", doc("lost"))`)
 }

@@ -170,7 +170,23 @@ func (c *comparison) flush() (err error) {
 			return err
 		}
 	}
+	if wire.HasMarker(change.Adds) && !c.inHole(change.Key) {
+		if err := c.keepValues(change); err != nil {
+			return err
+		}
+	}
 	return c.put(change.Key, change.Apply(r))
+}
+
+// keepValues puts the view's versions, which may be the last readable copies, in the place of a change's markers.
+func (c *comparison) keepValues(change wire.Change) error {
+	view, err := readView(c.e.db.Tree, change.Key)
+	for i, v := range change.Adds {
+		if own := find(view, v.Dot); own != nil && wire.IsMarker(v) && own.Time == v.Time+1 {
+			change.Adds[i], change.Adds[i].Cut = *own, v.Cut
+		}
+	}
+	return err
 }
 
 func (c *comparison) read(key string) (causal.Record, error) {

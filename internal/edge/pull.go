@@ -63,7 +63,7 @@ func (p *pull) request(request wire.Pull) error {
 		request.Prefixes, request.Clock = p.grant.prefixes, p.e.clock.Clone()
 		request.Declared = p.e.namedDeclarations()
 		p.declared = request.Declared.Digest
-		request.Streams = slices.Sorted(maps.Keys(p.e.state.Load().unsettled()))
+		request.Streams = append(slices.Sorted(maps.Keys(p.e.state.Load().unsettled())), wire.TakesMarkers)
 		return nil
 	})
 	if err != nil {

@@ -6,14 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/system/declared"
 )
@@ -147,6 +151,9 @@ func (e *Edge) paceGarbage(readBytes int) {
 
 // item returns a row as a client reads it. Documents are merged here, where they hold up no writer.
 func (e *Edge) item(ctx context.Context, r row, at engine.Session) (kv.Item, error) {
+	if wire.HasMarker(r.record.Versions) {
+		return kv.Item{}, fmt.Errorf("%q: %w until the members have been salvaged", strings.TrimPrefix(r.key, document.Prefix), envelope.ErrUndecodable)
+	}
 	done, err := e.admitMerge(ctx, r)
 	if err != nil {
 		return kv.Item{}, err

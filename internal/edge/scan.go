@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/lsm"
@@ -36,9 +38,12 @@ func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.P
 		return kv.Page{}, at, err
 	}
 	page := kv.Page{Next: s.next}
-	for _, r := range s.rows {
+	for i, r := range s.rows {
 		item, err := e.item(ctx, r, at)
-		if err != nil {
+		if i > 0 && wire.HasMarker(r.record.Versions) {
+			page.Next = s.rows[i-1].key // the next page meets it
+			break
+		} else if err != nil {
 			return kv.Page{}, engine.Session{}, err
 		} else if !item.Exists() || q.ConflictsOnly && !item.Conflicted() { // only a merge shows that of a document
 			continue
@@ -108,6 +113,9 @@ func (s *scan) add(key string, stored, overlaid []byte) error {
 		return err
 	}
 	r := row{key, l.shown}
+	if wire.HasMarker(r.record.Versions) && s.q.ConflictsOnly { // a member lists no conflict for it either
+		r.record = causal.Record{}
+	}
 	if sources := len(r.record.Versions) + len(r.record.Sums); sources > 1 || sources == 1 && !s.q.ConflictsOnly {
 		s.rows = append(s.rows, r)
 	}

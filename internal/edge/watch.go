@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/view/watch"
@@ -125,7 +126,9 @@ func (w *watcher) Next(ctx context.Context) ([]watch.Change, error) {
 	}
 	changes := make([]watch.Change, len(rows))
 	for i, r := range rows {
-		if changes[i].Item, err = w.e.item(ctx, r, at); err != nil {
+		if wire.HasMarker(r.record.Versions) {
+			changes[i].Reset = true
+		} else if changes[i].Item, err = w.e.item(ctx, r, at); err != nil {
 			return nil, err
 		}
 		changes[i].At, changes[i].At.Position, changes[i].Shown = at, w.done, at.Position

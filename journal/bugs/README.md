@@ -177,6 +177,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Crew1: A write took minutes to leave a hung home, and a large one never left](bug-crew1-stand-in-for-a-hung-home.md) | 2027-01-09 | Fixed |
 | [Crew10: A full edge with a damaged edge.json could not start](bug-crew10-full-edge-with-a-damaged-owner-file.md) | 2027-01-09 | Fixed |
 | [Crew11: An edge made a waiting write after its token's revocation](bug-crew11-edge-wrote-under-a-revoked-token.md) | 2027-01-09 | Fixed |
+| [Crew12: The repeat of a tablet's update was said not to be made](bug-crew12-repeated-update-said-unmade.md) | 2027-01-09 | Fixed |
 | [Crew15: Four watches and two long polls starved a save](bug-crew15-long-polls-starved-a-save.md) | 2027-01-09 | Fixed |
 | [Crew16: Go's UpdateDoc dropped a zero over a conflict](bug-crew16-a-stocktake-of-zero.md) | 2027-01-09 | Fixed |
 | [Crew17: The archive died when its member was refilled](bug-crew17-the-archive-dies-at-a-refill.md) | 2027-01-09 | Fixed |
@@ -353,6 +354,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [K9: Replicas differ when both branches of a fork are renamed](bug-k9-both-branches-renamed.md) | 2027-01-05 | Fixed |
 | [Keep1: A resumed edge made an unsent write twice, or lost a new one](bug-keep1-resumed-edge-doubles-or-loses.md) | 2027-01-09 | Fixed |
 | [Keep2: An empty site fills across a cut, if nobody in reach knows of its last visit](bug-keep2-a-visit-that-nobody-in-reach-knows-of.md) | 2027-01-09 | Open |
+| [Keep3: One value whose dictionary was lost stopped an edge's whole view](bug-keep3-lost-dictionary-stops-an-edge.md) | 2027-01-09 | Fixed |
 | [Known1: One push erased another edge's later writes](bug-known1-forged-bans.md) | 2027-01-09 | Fixed |
 | [Known10: A salvage showed half a batch](bug-known10-salvaged-sum-has-half-a-batch.md) | 2027-01-09 | Fixed |
 | [Known11: One bad bit in an outbox stranded every later write](bug-known11-one-bit-strands-the-outbox.md) | 2027-01-09 | Fixed |

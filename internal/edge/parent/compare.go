@@ -173,7 +173,7 @@ func (c *comparison) readPage(records *engine.Snapshot) (wideKey string, wide st
 			if err != nil {
 				return "", wide, err
 			} else if change.Whole = true; !change.Empty() {
-				c.frames.Change(&change)
+				c.send(&change)
 				bytes += memoryOf(&change)
 			}
 		}
@@ -199,7 +199,7 @@ func (c *comparison) sendWide(ctx context.Context, key string, record store.Reco
 			}
 			change, err := c.p.forEdge(key, piece.Change())
 			change.Whole = first
-			c.frames.Change(&change)
+			c.send(&change)
 			return errors.Join(err, versions.Err())
 		})
 		if err == nil {

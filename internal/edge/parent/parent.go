@@ -66,6 +66,7 @@ type Parent struct {
 	canvass  canvass
 	registry registry
 	outages  outages
+	lost     lostDictionaries
 	turns    turns
 	tickets  atomic.Uint64
 	streams  [64]signal.Mutex // a stream's is held from reading its receipt until the next is written
@@ -78,6 +79,7 @@ func New(host Host, r *replica.Replica, signer *signed.Signer, b *budget.Budget)
 	p.hub, p.outages.homes = p.newHub(), map[causal.MemberID]outage{}
 	p.heir = heir{p: p, wanted: signal.NewNudge()}
 	p.canvass = canvass{p: p, wanted: signal.NewNudge()}
+	p.lost.samples = map[string][]byte{}
 	p.registry = registry{p: p, edges: map[string]*entry{}}
 	for i := range p.streams {
 		p.streams[i] = signal.NewMutex()

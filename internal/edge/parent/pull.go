@@ -62,6 +62,10 @@ type pull struct {
 	receipts []wire.Receipt // for the first hello
 	givenUp  [][2]string    // for every hello
 
+	takesMarkers bool
+	marked       bool // it has sent one, so its positions are no good to resume from
+	regained     int  // how many lost dictionaries had come back when it began
+
 	commit   wire.Commit // so far
 	changed  bool        // there is something to commit
 	unstable unstable
@@ -78,6 +82,8 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	defer done()
 	s := p.newPull(edge.Name, req.Prefixes.Minimal(), answer)
 	s.inherit(former)
+	s.takesMarkers, s.regained = slices.Contains(req.Streams, wire.TakesMarkers), p.regained()
+	req.Streams = slices.DeleteFunc(req.Streams, func(id causal.Origin) bool { return id == wire.TakesMarkers })
 	if req.Declared != nil { // a parent that is behind must not give a role back what it has lost
 		if _, err := p.awaitClock(ctx, p.r.Declarations().Lacking(req.Declared.Written)); err != nil {
 			return err
@@ -223,7 +229,7 @@ func (s *pull) add(it *item) {
 	if it.receipt != nil {
 		s.addReceipt(*it.receipt)
 	} else if !it.change.Empty() {
-		s.frames.Change(&it.change)
+		s.send(&it.change)
 	}
 	if len(it.change.Adds) == 0 || s.commit.Install {
 		s.commit.Clock.Raise(it.dot)
@@ -277,6 +283,9 @@ func (s *pull) finish(ctx context.Context, at mark) error {
 		lag = max(lag, since)
 	}
 	s.commit.Position, s.commit.LagMS = append(slices.Clip(s.digest), at.signed...), lag.Milliseconds()
+	if s.marked {
+		s.commit.Position = s.digest
+	}
 	if s.frames.Commit(s.commit); len(stable) > 0 {
 		s.frames.Stable(stable)
 	}
@@ -286,7 +295,7 @@ func (s *pull) finish(ctx context.Context, at mark) error {
 
 // flush sends the frames so far once they are durable, if the edge may still have them and this member may still show them.
 func (s *pull) flush(ctx context.Context) error {
-	if err := cmp.Or(s.frames.Flush(), s.p.awaitDurable(ctx, s.reveals), s.answer.Check(), s.p.host.CanRead()); err != nil {
+	if err := cmp.Or(s.checkMarkers(), s.frames.Flush(), s.p.awaitDurable(ctx, s.reveals), s.answer.Check(), s.p.host.CanRead()); err != nil {
 		return err
 	}
 	_, err := s.unsent.WriteTo(s.answer)

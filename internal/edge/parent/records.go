@@ -82,8 +82,8 @@ func (p *Parent) namesIn(op wire.Op) (causal.Clock, error) {
 	return held, nil
 }
 
-// decode returns the value in an envelope. One whose dictionary is lost counts as damaged, so that an edge, which may have
-// shown it, waits until a salvage has restored or removed it. ErrUndecodable is left for an envelope that never held a value.
+// decode returns the value in an envelope. One whose dictionary is lost counts as damaged, so that a patch which must
+// cut it waits until a salvage has restored or removed it. ErrUndecodable is left for an envelope that never held a value.
 func (p *Parent) decode(stored []byte) ([]byte, error) {
 	value, err := p.r.KV().Decode(stored)
 	if errors.Is(err, envelope.ErrNoDictionary) {
@@ -93,14 +93,18 @@ func (p *Parent) decode(stored []byte) ([]byte, error) {
 }
 
 // decoded returns copies of the live versions, with their values out of their envelopes, since an edge gets no dictionary.
-// It leaves out one that never held a value, so that one bad key does not stop all of an edge's.
+// It leaves out one that never held a value, and marks one whose dictionary is lost, so that one bad key does not stop all of an edge's.
 func (p *Parent) decoded(versions []causal.Version) (live []causal.Version, _ error) {
 	for _, v := range versions {
 		if v.Tombstone {
 			continue
 		}
-		value, err := p.decode(v.Value)
-		if errors.Is(err, envelope.ErrUndecodable) {
+		value, err := p.r.KV().Decode(v.Value)
+		if errors.Is(err, envelope.ErrNoDictionary) {
+			p.lost.note(v.Value, err)
+			live = append(live, wire.Marker(v))
+			continue
+		} else if errors.Is(err, envelope.ErrUndecodable) {
 			continue
 		} else if err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package edges_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"depotledger.example/depot/internal/replica"
@@ -53,6 +54,7 @@ func TestAnEdgeKeepsTheValuesThatItsParentHasLostTheDictionaryFor(t *testing.T) 
 		y.settle()
 		y.quarry.PowerCut(100)
 		y.at(y.a).put(wagon, "x", "") // which needs no dictionary, and makes the edge's record differ
+		y.at(y.a).put("wagon/8", worn(8), "")
 		y.damage(dictionary.Key(lost.ID))
 		for _, f := range y.a.Disk.Files(replica.DictionariesDir + "/") {
 			y.a.Disk.Flip(f.Path, 0)
@@ -63,7 +65,14 @@ func TestAnEdgeKeepsTheValuesThatItsParentHasLostTheDictionaryFor(t *testing.T) 
 		folder := y.a.GiveUp()
 		y.quarry.Start()
 		y.Rounds(60)
-		y.atQuarry().want(wagon, worn(7))
+		q := y.atQuarry()
+		q.want(wagon, worn(7), "x")
+		if _, err := q.Get(q.ctx, "wagon/8"); err == nil || !strings.Contains(err.Error(), "cannot be decoded") {
+			y.T.Fatalf("the value that the edge never had gives %v", err)
+		}
+		y.at(y.a).put("wagon/9", "y", "")
+		y.Rounds(5)
+		q.want("wagon/9", "y")
 
 		if !y.a.Salvage(folder).Lists(wagon) {
 			y.T.Fatal("the salvage does not list the value as lost")

@@ -5,6 +5,7 @@ import { advance, forgetPosition, install, type Run, readProgress } from "./comm
 import type { Database, Transaction } from "./database.js";
 import { type Commit, type Frame, FrameDecoder, type Hello } from "./frames.js";
 import { answerMs, type Link } from "./link.js";
+import { keepValues, takesMarkers } from "./markers.js";
 import { samePrefixes } from "./prefixes.js";
 import { type Change, isEmpty, nothing } from "./record.js";
 import { encodePull, hashRecord } from "./requests.js";
@@ -73,7 +74,7 @@ export class Pull {
     const request = encodePull({
       prefixes: this.#prefixes,
       clock,
-      streams: [...head.streams.keys()],
+      streams: [...head.streams.keys(), takesMarkers],
       formerTokens: formerTokens(head, this.#token),
       position: resumes ? position : none,
       hashes: hashes.subarray(0, 8 * this.#listed),
@@ -183,6 +184,7 @@ export class Pull {
     for (let i = 0; i < changes.length; i += recordsAtOnce) {
       const some = changes.slice(i, i + recordsAtOnce);
       await this.#write(async (tx) => {
+        await keepValues(tx, some);
         const shown = await takeOverShed(tx, some);
         const rest = some.filter((change) => !shown.has(change));
         await changeView(tx, rest, true);

@@ -7,6 +7,7 @@ import type { Database, Head, Transaction } from "./database.js";
 import type { Hello } from "./frames.js";
 import { checkPrefix } from "./intent.js";
 import { changesAfter } from "./log.js";
+import { hasMarker } from "./markers.js";
 import { holds, holdsUnder, includes } from "./prefixes.js";
 import { clientKey, docPrefix, isDoc } from "./record.js";
 import { refusal } from "./refusal.js";
@@ -129,7 +130,7 @@ export class Reads {
     };
     for (;;) {
       const { page, through } = await this.tabs.until(() => this.db.read(look), signal);
-      if (page) {
+      if (page && !page.entries.some(({ record }) => hasMarker(record))) {
         // Only the last event of a page may be resumed from without missing the others.
         const idOf = (entry: Entry) => eventId(entry === page.entries.at(-1) ? through : at);
         for (const entry of page.entries)

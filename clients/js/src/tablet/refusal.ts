@@ -12,6 +12,7 @@ const statuses = {
   not_held: 421,
   idempotency_mismatch: 422,
   context_required: 428,
+  undecodable: 500,
   disk_full: 503,
   syncing: 503,
 };

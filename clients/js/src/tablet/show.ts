@@ -3,6 +3,7 @@ import type { Accepted, Document, Item, Sibling } from "../records.js";
 import { parseDocument } from "../wire.js";
 import { fromUtf8, hex, Writer } from "./codec.js";
 import { contextOf, encodeContext, type Moment } from "./context.js";
+import { checkReadable } from "./markers.js";
 import { Merged, type Source } from "./merge.js";
 import { canonical } from "./order.js";
 import { clientKey, nameOf, type Stored, spell, type Version } from "./record.js";
@@ -29,11 +30,13 @@ export class Presenter {
   ) {}
 
   item(key: string, record: Stored): Item {
+    checkReadable(key, record);
     const siblings = record.versions.map((version) => this.#sibling(version));
     return { key, context: this.#context(key, record), etag: etagOf(record), partial: false, siblings };
   }
 
   document(key: string, record: Stored, merged = new Merged(record)): Document {
+    checkReadable(key, record);
     const conflicts = merged.root.conflicts().map(({ path, values }) => ({
       path,
       values: values.map(({ text, from }) => ({ value: JSON.parse(text), ...this.#accepted(from) })),
