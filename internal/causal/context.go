@@ -151,7 +151,8 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 		}
 		tops = append(tops, label)
 	}
-	c := Context{Seen: NewDotSet(tops...), Except: r.except, Bans: h.Bans.toCome(f, noOrigin).abridged()}
+	// Release 2.0 may have copied a context's abridged bans into the record, where they mean nothing.
+	c := Context{Seen: NewDotSet(tops...), Except: r.except, Bans: h.Bans.spelled().toCome(f, noOrigin).abridged()}
 	if partial {
 		c.Firsts = c.Bans.At(Everything).Firsts
 		c.Bans = c.Bans.WithoutFirsts(func(Dot) bool { return true })

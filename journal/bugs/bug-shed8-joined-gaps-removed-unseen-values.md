@@ -6,7 +6,7 @@
 
 **Cause.** An answer closed the gaps in a context of over 64 ranges. It then covered the other's replaced values, and not their replacements. The slow model had an excuse for just that.
 
-**Fix.** The context notes the span that it has joined, as an abridged ban, which release 2.0 ignores. A member at which a version of that span is live, or has yet to come, answers 428. The newest eight gaps stay open, so one that is a little behind takes the context. The model's excuse is gone.
+**Fix.** The context notes the span that it has joined, as an abridged ban. A member at which a version of that span is live, or has yet to come, answers 428. The newest eight gaps stay open, so one that is a little behind takes the context. The model's excuse is gone.
 
 Three promises cannot all hold here. Which of n writes were this client's takes n bits, so a bounded context (B20) is the same for two interleavings. A member that has stopped where those differ must remove a value in one, and keep it in the other (B4, B5), unless it may refuse (D3). The refusal is the only one of these that costs no data and has a bound.
 Leaving the span out of the context was rejected: the client's own old values would then show again after its delete, as they arrived.
