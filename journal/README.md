@@ -89,6 +89,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Keep the long waits of starved members, since shorter ones lost](keep-long-waits.md) | 2027-01-04 | Withdrawn |
 | [Change nothing more for 1,000 members on one machine](no-more-tuning-of-wide.md) | 2027-01-05 | Withdrawn |
 | [Let any parent make an edge's writes](any-parent-remakes.md) | 2027-01-09 | In force |
+| [Have a push prove what its edge has seen](vouchers.md) | 2027-01-09 | In force |
 
 ## Repair and catching up
 

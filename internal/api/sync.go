@@ -78,7 +78,7 @@ func (c *call) pull() error {
 	}
 	ctx, cancel := admission.UntilStop(c.r)
 	defer cancel()
-	c.endless = true
+	c.endless, request.Vouchers = true, c.r.Header.Get("Accept") == wire.AcceptVouchers
 	answer := pullAnswer{call: c}
 	if err := c.node.Parent().Pull(ctx, c.grant, &request, &answer, c.formerEdges(ctx, request.FormerTokens)...); !answer.begun {
 		return forEdge(err)

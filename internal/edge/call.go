@@ -76,6 +76,9 @@ func (c *caller) post(ctx context.Context, address, path, token, contentType str
 		return nil, errors.Join(err, a.Close())
 	}
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {contentType}}
+	if path == wire.PullPath {
+		request.Header.Set("Accept", wire.AcceptVouchers)
+	}
 	response, err := c.transport.RoundTrip(request)
 	if late := time.Since(began) >= usual; large && (late || err == nil && len(body) >= quickBytes) {
 		c.slow.Store(late)

@@ -80,6 +80,7 @@ type delivery struct {
 	waiting string // why the last push did not get through
 	// follows is an operation in another of the edge's streams, which the next one to push was last found to wait for.
 	follows causal.Dot
+	unshown *causal.Clock // the labels for whose vouchers the last answer asked
 }
 
 // observed is the step before each look at a stream. installed says that a comparison has ended since the last.
@@ -118,7 +119,7 @@ func (d delivery) size(last uint64, now time.Time) int {
 func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.Duration, now time.Time) delivery {
 	short := err == nil && pushed.Made < last
 	setAside := err == nil && d.doubted > 0 && pushed.Made >= d.doubted
-	if d.held = short; err != nil {
+	if d.held, d.unshown = short, pushed.Unshown; err != nil {
 		status := refusalOf(err).Status
 		if status != 0 || !d.detour { // the parent's reason says more than a home's silence
 			d.waiting = err.Error()

@@ -23,6 +23,8 @@ const (
 	lostTable   table = 'e' // label → a mark that every copy of the operation was damaged
 	orphanTable table = 'f' // name, kind, key → a write that the members no longer have
 
+	voucherTable table = 'g' // any edge's stream → the latest voucher for it
+
 	retryTable table = 'i' // era, idempotency key → the first answer
 
 	asideTable     table = 'j' // label → an operation that was set aside, with its home and its values

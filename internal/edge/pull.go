@@ -182,6 +182,8 @@ func (p *pull) takeReceipts(receipts []wire.Receipt) error {
 func (p *pull) stage(changes wire.Changes) error {
 	if p.noteReplaced(changes); len(changes) > 0 && !p.hasRoomFor(changes) {
 		return db.ErrFull
+	} else if err := p.keepVouchers(changes); err != nil {
+		return err
 	} else if p.comparison == nil {
 		p.changes = append(p.changes, changes...)
 		return nil

@@ -226,6 +226,9 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 		if request.Remake = remake; aside && request.First == d.doubted {
 			request.Ops[0].Writes, request.Unblock, request.Remake = nil, true, false
 		}
+		if request.Vouching = d.unshown != nil; request.Vouching {
+			request.Vouchers = vouchersOf(e.db.Tree, *d.unshown)
+		}
 		endBeforeLost(&request)
 		if token, request.Clock = g.token, e.pushClock(&request); !granted {
 			written, err := e.db.Tree.Get(tokenTable.origin(id))

@@ -11,7 +11,7 @@ A member that has no receipt of the stream, as across a cut, can ask nobody. So 
 
 One case is left. If a stream's home has lost its disk or been removed, nothing tells a forged ban of its unsent writes from a true one. The same holds if the ban was made across a cut and another member then stands in.
 
-**Test.** `TestNoPushRemovesWritesThatAnotherEdgeHasYetToSend`, `TestAnEdgeUsesNoLabelThatItSeesBanned` and `TestAWriteWhoseLabelWasBannedBeforeItsFirstMakingIsKept`.
+**Test.** `TestNoPushRemovesWritesThatAnotherEdgeHasYetToSend`, `TestAnEdgeUsesNoLabelThatItSeesBanned` and `TestAWriteWhoseLabelWasClaimedAcrossACutNeedsNoOperator`.
 
 **Cost.** About 25 bytes in each receipt. A write that replaces a remaking which was lost with a stand-in's disk cannot be unblocked, but only set aside.
 
@@ -19,4 +19,4 @@ One case is left. If a stream's home has lost its disk or been removed, nothing 
 
 **Tablets.** They had the same fault, and now have the same rule: `TestATabletAgreesWithGo`.
 
-**Still open.** [Known1b](bug-known1b-forged-bans-without-a-home.md).
+**Since then** the fix of [Known1b](bug-known1b-forged-bans-without-a-home.md) has replaced all of this but the new stream.

@@ -10,8 +10,10 @@
 
 A write still waits in doubt if the honest ban came in another edge's push, or if its key was marked earlier. A ban that was forged at a member of release 2.0 has no mark, and takes effect as it did in that release.
 
-**Test.** `TestAWriteWhoseLostRemakingWasReplacedAtAMemberIsNotInDoubt`. `TestAWriteWhoseLabelWasBannedBeforeItsFirstMakingIsKept` holds the other side.
+**Test.** `TestAWriteWhoseLostRemakingWasReplacedAtAMemberIsNotInDoubt`. `TestAWriteWhoseLabelWasClaimedAcrossACutNeedsNoOperator` holds the other side.
 
 **Cost.** A small permanent record for each marked key.
 
 **What failed.** These lost by argument. To drop the guard brings back a loss. A flag in the ban needs a new encoding. A mark for each stream is more exact, but one forged push could then leave any number of records.
+
+**Since then** [vouchers](../vouchers.md) have replaced the guard and its marks, so no ban puts a write in doubt.

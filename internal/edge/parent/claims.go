@@ -1,12 +1,7 @@
 package parent
 
 import (
-	"context"
-	"fmt"
 	"slices"
-	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
@@ -14,11 +9,8 @@ import (
 )
 
 // An operation may name a label that no receipt covers. Its edge may have seen a making that has since been lost, and the
-// operation then bans the label. But a forged push could ban labels that are yet to be used, and so erase later writes.
-// Hence a label is taken for lost only if its home may have lost edits. Otherwise the operation waits for it, even if it is unblocked.
-
-// vouchPatience bounds the wait for other homes' word on their disks.
-const vouchPatience = 10 * time.Second
+// operation then bans the label. But a forged push could ban labels that are yet to be made, and so erase other edges' writes.
+// Hence no push bans a label on its edge's word: it must have the [wire.Voucher] that came with the making.
 
 // labelsClaimed returns the last write of each other stream that an operation could ban.
 func labelsClaimed(op wire.Op, own causal.Origin, members *roster.Roster) causal.Clock {
@@ -37,66 +29,86 @@ func ofOtherStream(name causal.Dot, own causal.Origin, members *roster.Roster) b
 	return isLabel(members, name.Origin) && !name.IsCopyLabel() && name.Origin != own
 }
 
-// intactStreams returns those of which a push claims more than has been made, though their homes are not known to have lost anything.
-func (p *Parent) intactStreams(ctx context.Context, push wire.Push) map[causal.Origin]bool {
-	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
-	defer cancel()
-	members, claimed := p.r.Roster(), causal.Clock{}
-	for _, op := range push.Ops {
-		claimed.Join(labelsClaimed(op, push.Stream, members))
+// vouch signs a name that a record has, if that is the label of an edge's write.
+func (p *Parent) vouch(name causal.Dot) (_ wire.Voucher, isLabel bool) {
+	if !ofOtherStream(name, 0, p.r.Roster()) {
+		return wire.Voucher{}, false
 	}
-	intact, disks := map[causal.Origin]bool{}, map[causal.MemberID]uint64{}
-	for stream, last := range claimed {
+	return wire.Voucher{Label: name, MAC: p.signer.Vouch(name)}, true
+}
+
+// unshown returns the labels that an operation claims, and of which neither a receipt nor its records show a making.
+// shown has how far they do show each stream to have been made.
+func (p *Parent) unshown(op wire.Op, own causal.Origin) (unshown, shown causal.Clock, _ error) {
+	claimed := labelsClaimed(op, own, p.r.Roster())
+	shown = causal.Clock{}
+	for stream := range claimed {
 		r, _, _ := p.receipt(stream) // one that is damaged says nothing, like one that was given up
-		if r.Made >= last || r.Disk == 0 || isGone(members, r.Home) {
-			continue
-		} else if _, asked := disks[r.Home]; !asked {
-			a, _ := p.survivors(ctx, r.Home, nil) // no answer has no disk
-			disks[r.Home] = a.Disk
-		}
-		intact[stream] = disks[r.Home] == 0 || disks[r.Home] == r.Disk
+		shown.Raise(causal.Dot{Origin: stream, Counter: r.Made})
 	}
-	return intact
+	if shown.CoversAll(claimed) {
+		return nil, shown, nil
+	}
+	held, ancestors, err := p.namesAndAncestorsIn(op)
+	shown.Join(held)
+	shown.Join(ancestors)
+	return claimed.Beyond(shown), shown, err
 }
 
-// claimKey returns that of the record which says that some push has replaced, in a key, labels that its maker had no receipt for.
-// Any other ban comes from a making that a member has seen.
-func claimKey(key string) string {
-	return fmt.Sprintf("%sclaimed/%016x", roster.EdgePrefix, xxhash.Sum64String(key))
-}
-
-// claimEdits returns the edits that mark the keys in which an operation may ban a label on its edge's word alone.
-func (p *Parent) claimEdits(op wire.Op, own causal.Origin) (edits []causal.Edit, _ error) {
-	members, made := p.r.Roster(), causal.Clock{}
-	for stream := range labelsClaimed(op, own, members) {
-		r, _, _ := p.receipt(stream) // one that is damaged says nothing, like one that was given up
-		made.Raise(causal.Dot{Origin: stream, Counter: r.Made})
+// proven returns a push's i-th operation with no claim that may be forged, or else a label for which that must wait.
+//
+// It does without the claim only if the operator says so, or if the label may never come: its stream's receipt was given up,
+// or it is of the edge's own, from a disk that has since been restored. Even then the edge is first asked for its vouchers.
+func (p *Parent) proven(push wire.Push, i int) (_ wire.Op, awaited []causal.Dot, _ error) {
+	unshown, made, err := p.unshown(push.Ops[i], push.Stream)
+	if err != nil || len(unshown) == 0 {
+		return push.Ops[i], nil, err
 	}
-	var keys []string
-	for i, w := range op.Writes {
-		if !made.CoversAll(labelsClaimed(wire.Op{Writes: op.Writes[i : i+1]}, own, members)) {
-			keys = append(keys, claimKey(w.Key))
+	tried := map[causal.Origin]bool{} // so that a push has one guess at each
+	for _, v := range push.Vouchers {
+		if stream := v.Label.Origin; unshown[stream] > 0 && !tried[stream] {
+			if tried[stream] = true; v.MAC == p.signer.Vouch(v.Label) {
+				made.Raise(v.Label)
+			}
 		}
 	}
-	slices.Sort(keys)
-	for _, key := range slices.Compact(keys) { // two may have one hash
-		old, err := p.read(key)
-		if err != nil {
-			return nil, err
+	unproven, asked := unshown.Beyond(made), i == 0 && (push.Vouching || push.Unblock)
+	for _, label := range unproven.Dots() {
+		r, _, err := p.receipt(label.Origin)
+		mayNeverCome := r.givenUp || label.Origin.Member() == push.Stream.Member()
+		waived := unblocked(push, i) && push.Remake || mayNeverCome && asked
+		if err != nil && asked {
+			return wire.Op{}, nil, err
+		} else if !waived {
+			return wire.Op{}, []causal.Dot{label}, nil
 		}
-		edits = append(edits, replacing(key, old, struct{}{}))
+		unproven[label.Origin] = made[label.Origin]
 	}
-	return edits, nil
+	return upTo(push.Ops[i], unproven), nil, nil
 }
 
-// claimed reports whether a key may have such a ban.
-func (p *Parent) claimed(key string) bool {
-	record, err := p.read(claimKey(key))
-	return err != nil || len(record.Versions) > 0 || givenUp(p.r.Roster().Salvages(), claimKey(key))
-}
-
-// forestalled reports whether a record already bans a label, or has an offset that would hide its increments.
-func forestalled(h *causal.Header, label causal.Dot) bool {
-	return slices.ContainsFunc(h.Bans, func(b causal.Ban) bool { return b.Dots.Has(label) }) ||
-		slices.ContainsFunc(h.Offsets, func(c causal.Count) bool { return c.Dot.Origin == label.Origin && c.Dot.Counter >= label.Counter })
+// upTo returns an operation that names nothing of some streams past their limits.
+func upTo(op wire.Op, limits map[causal.Origin]uint64) wire.Op {
+	past := func(name causal.Dot) bool {
+		limit, limited := limits[name.Origin]
+		return limited && name.Counter > limit
+	}
+	op.Writes = slices.Clone(op.Writes)
+	for i := range op.Writes {
+		w := &op.Writes[i]
+		w.Replaces = slices.DeleteFunc(slices.Clone(w.Replaces), past)
+		w.Thins = slices.DeleteFunc(slices.Clone(w.Thins), func(thin causal.VersionCut) bool { return past(thin.Dot) })
+		w.Offsets = w.Offsets.Keep(func(c causal.Count) bool { return !past(c.Dot) })
+		var known causal.Ancestors
+		for _, r := range w.Ancestry.Known {
+			if past(r.Last()) {
+				r.Through = limits[r.Origin]
+			}
+			if r.After < r.Through {
+				known = append(known, r)
+			}
+		}
+		w.Ancestry.Known = known
+	}
+	return op
 }

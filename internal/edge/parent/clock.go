@@ -79,7 +79,7 @@ func (p *Parent) ownSurvivors(member causal.MemberID, edits causal.Clock) (answe
 	for origin, n := range edits {
 		has.Raise(causal.Dot{Origin: origin, Counter: min(n, cover.Last(origin))})
 	}
-	return answer{Survivors: has, Running: p.r.Origin(), Disk: p.disk()}, nil
+	return answer{Survivors: has, Running: p.r.Origin()}, nil
 }
 
 func (p *Parent) lacking(clock causal.Clock) causal.Clock {

@@ -21,15 +21,15 @@ const rangeBytes = 24
 
 // draft turns an operation into a batch that lacks only its dots. It needs no lock: an operation replaces only the
 // versions that it names, so an edit that is delivered meanwhile is simply concurrent with it.
-// lost has the origins and streams whose versions may come later, or again. fresh says that the operation's home has never made it.
-func (p *Parent) draft(op wire.Op, by causal.Byline, ended, lost map[causal.Origin]bool, fresh bool) (*causal.Batch, error) {
+// lost has the origins and streams whose versions may come later, or again.
+func (p *Parent) draft(op wire.Op, by causal.Byline, ended, lost map[causal.Origin]bool) (*causal.Batch, error) {
 	encoder := p.r.Dictionaries().Values().Encoder()
 	batch := &causal.Batch{Author: by.Encode(), Needs: encoder.Needs}
 	at := p.reachOf(op, by.Label)
 	for _, w := range op.Writes {
 		var e causal.Edit
 		err := p.withRecord(w.Key, func(record store.Record) (err error) {
-			e, err = p.draftEdit(w, by, record, at, ended, lost, fresh)
+			e, err = p.draftEdit(w, by, record, at, ended, lost)
 			return err
 		})
 		if err != nil {
@@ -46,11 +46,8 @@ func (p *Parent) draft(op wire.Op, by causal.Byline, ended, lost map[causal.Orig
 }
 
 // draftEdit returns a write's edit, without its value. Even one that only increments leaves a version, so that state deltas find the record.
-func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, at reach, ended, lost map[causal.Origin]bool, fresh bool) (causal.Edit, error) {
+func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, at reach, ended, lost map[causal.Origin]bool) (causal.Edit, error) {
 	versions := record.Cursor()
-	if fresh && forestalled(&versions.Header, by.Label) && p.claimed(w.Key) {
-		return causal.Edit{}, doubtful("%s was replaced before its home had made it: a member that is cut off has made it, or a push was forged", by.Label)
-	}
 	w.Offsets = withinSums(w.Offsets, versions.Header.Sums, by.Label, ended, p.r.Roster())
 	effect, err := w.Effect()
 	frontier := p.r.StableFrontier()

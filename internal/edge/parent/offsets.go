@@ -14,7 +14,7 @@ import (
 // edge's are only its word. So a home lets none run ahead of its sum, where it would hide increments that are yet to be made.
 // The exception is an origin that has ended: its lost increments may still be salvaged, and the edge may have seen them.
 // So are the lost increments that a stream has passed, which its next sum of the field will include.
-// An operation has waited for those of other streams, unless they may be lost: see claims.go.
+// An operation has waited for those of other streams, unless it has their vouchers: see claims.go.
 
 // endedOrigins returns those of the members' origins of which a push names lost edits, and that will make no more edits.
 func (p *Parent) endedOrigins(ctx context.Context, push wire.Push) (map[causal.Origin]bool, error) {

@@ -28,7 +28,6 @@ type answer struct {
 	Pushed    wire.Pushed   `json:"pushed"`
 	Survivors causal.Clock  `json:"survivors"`
 	Running   causal.Origin `json:"running"` // with Survivors: the origin of the answerer's next edit
-	Disk      uint64        `json:"disk"`    // likewise: its disk
 	Refusal   *Refusal      `json:"refusal"`
 }
 

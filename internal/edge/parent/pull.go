@@ -84,6 +84,9 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	s.inherit(former)
 	s.takesMarkers, s.regained = slices.Contains(req.Streams, wire.TakesMarkers), p.regained()
 	req.Streams = slices.DeleteFunc(req.Streams, func(id causal.Origin) bool { return id == wire.TakesMarkers })
+	if req.Vouchers {
+		s.frames.VouchWith(p.vouch)
+	}
 	if req.Declared != nil { // a parent that is behind must not give a role back what it has lost
 		if _, err := p.awaitClock(ctx, p.r.Declarations().Lacking(req.Declared.Written)); err != nil {
 			return err

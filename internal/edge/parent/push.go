@@ -56,12 +56,11 @@ func unblocked(push wire.Push, i int) bool { return push.Unblock && i == 0 }
 
 // awaited returns, by stream, the operations that must be made before a push's i-th: those that came before it in the outbox,
 // and those that it replaces. One of the latter may have been lost with its home's disk, and would come back if it were made again later.
-func awaited(push wire.Push, i int, members *roster.Roster, intact map[causal.Origin]bool) causal.Clock {
-	labels := labelsClaimed(push.Ops[i], push.Stream, members)
-	if maps.DeleteFunc(labels, func(stream causal.Origin, _ uint64) bool { return !intact[stream] }); unblocked(push, i) {
-		return labels
+func awaited(push wire.Push, i int, members *roster.Roster) causal.Clock {
+	if unblocked(push, i) {
+		return nil
 	}
-	labels.Join(labelsNamed(push.Ops[i], push.Stream, members))
+	labels := labelsNamed(push.Ops[i], push.Stream, members)
 	for _, label := range push.Ops[i].After {
 		labels.Raise(label)
 	}
@@ -116,6 +115,11 @@ func (p *Parent) make(ctx context.Context, from sender, push wire.Push) (pushed 
 		if errors.As(err, new(doubt)) {
 			pushed.InDoubt = push.Label(i).Counter
 		}
+		if err != nil {
+			if unshown, _, _ := p.unshown(push.Ops[i], push.Stream); len(unshown) > 0 { // after an error, the next push asks
+				pushed.Unshown = &unshown
+			}
+		}
 	}
 	if errors.Is(err, replica.ErrDiskFailed) && madeSome {
 		err = replica.ErrDiskFailed // the rest may name the member's files
@@ -148,7 +152,6 @@ func (p *Parent) make(ctx context.Context, from sender, push wire.Push) (pushed 
 // A past is what the cluster has lost since a push's operations were written.
 type past struct {
 	ended   map[causal.Origin]bool // as endedOrigins returns
-	intact  map[causal.Origin]bool // as intactStreams returns
 	giveUps []*roster.Salvage
 	// receiptGivenUp says that one of those took the stream's receipt, and shownMade how far that had surely come.
 	receiptGivenUp bool
@@ -159,7 +162,6 @@ func (p *Parent) pastOf(ctx context.Context, push wire.Push) (past past, err err
 	if past.ended, err = p.endedOrigins(ctx, push); err != nil {
 		return past, err
 	}
-	past.intact = p.intactStreams(ctx, push)
 	past.giveUps, err = p.giveUpsSince(push.Clock)
 	if past.receiptGivenUp = givenUp(past.giveUps, remaking.ReceiptKey(push.Stream)); past.receiptGivenUp {
 		past.shownMade, err = p.shownMade(push)
@@ -168,12 +170,12 @@ func (p *Parent) pastOf(ctx context.Context, push wire.Push) (past past, err err
 }
 
 func (p *Parent) makeOne(ctx context.Context, from sender, push wire.Push, i int, past past, until time.Time) error {
-	for labels := awaited(push, i, p.r.Roster(), past.intact).Dots(); ; {
+	for labels := awaited(push, i, p.r.Roster()).Dots(); ; {
 		var err error
 		if labels, err = p.tryToMake(ctx, from, push, i, past, labels); len(labels) == 0 || err != nil {
 			return err
 		} else if unblocked(push, i) {
-			return doubtful("%s replaces %s, which has not reached %s, and whose home has not said that it is lost", push.Label(i), labels[0], p.r.Roster().Name(p.self))
+			return doubtful("%s replaces %s, which has not reached %s, and the edge cannot prove that it was ever made", push.Label(i), labels[0], p.r.Roster().Name(p.self))
 		} else if time.Now().After(until) || !signal.Sleep(ctx, pollEvery) {
 			return wait(fmt.Sprintf("%s follows or replaces %s, which has not reached %s", push.Label(i), labels[0], p.r.Roster().Name(p.self)))
 		}
@@ -236,16 +238,17 @@ func (p *Parent) tryToMake(ctx context.Context, from sender, push wire.Push, i i
 	if labels, err = p.unmade(push.Ops[i], labels); len(labels) > 0 || err != nil {
 		return labels, err
 	}
-	claims, err := p.claimEdits(push.Ops[i], push.Stream) // before the draft, which may find later receipts
-	if err != nil {
-		return nil, err
+	op, unproven, err := p.proven(push, i)
+	if len(unproven) > 0 || err != nil {
+		return unproven, err
 	}
+	push.Ops[i] = op // withoutHeldOffsets has copied them
 	batch, next, err := p.making(from.edge, push, i, last, past)
 	if err != nil {
 		return nil, err
 	}
 	batch.Edits = append(batch.Edits, p.extendTrail(last, &next)...)
-	batch.Edits = append(slices.Concat(batch.Edits, claims, retryEdits(from.edge, push, i)), replacing(remaking.ReceiptKey(push.Stream), record, next))
+	batch.Edits = append(slices.Concat(batch.Edits, retryEdits(from.edge, push, i)), replacing(remaking.ReceiptKey(push.Stream), record, next))
 	return nil, p.write(ctx, from.token, arrived, batch)
 }
 
@@ -285,7 +288,7 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 	if err != nil {
 		return nil, next, err
 	}
-	batch, err := p.draft(op, causal.Byline{Name: op.Author, Edge: edge, Label: label, Remade: next.Remade}, past.ended, lost, push.Disk == p.disk() && !next.InDoubt)
+	batch, err := p.draft(op, causal.Byline{Name: op.Author, Edge: edge, Label: label, Remade: next.Remade}, past.ended, lost)
 	if err != nil {
 		return nil, next, err
 	}

@@ -63,7 +63,13 @@ func (p *Parent) beyondRecords(op wire.Op, names causal.Clock) (causal.Clock, er
 
 // namesIn returns each origin's and each stream's latest name, among the versions and sums of an operation's records.
 func (p *Parent) namesIn(op wire.Op) (causal.Clock, error) {
-	held := causal.Clock{}
+	held, _, err := p.namesAndAncestorsIn(op)
+	return held, err
+}
+
+// namesAndAncestorsIn is namesIn, and also returns the latest among those versions' ancestors.
+func (p *Parent) namesAndAncestorsIn(op wire.Op) (held, ancestors causal.Clock, _ error) {
+	held, ancestors = causal.Clock{}, causal.Clock{}
 	for _, w := range op.Writes {
 		err := p.withRecord(w.Key, func(record store.Record) error {
 			versions := record.Cursor()
@@ -72,14 +78,17 @@ func (p *Parent) namesIn(op wire.Op) (causal.Clock, error) {
 			}
 			for v := range versions.All() {
 				held.Raise(v.Name())
+				for _, r := range v.Ancestry().Known {
+					ancestors.Raise(r.Last())
+				}
 			}
 			return versions.Err()
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return held, nil
+	return held, ancestors, nil
 }
 
 // decode returns the value in an envelope. One whose dictionary is lost counts as damaged, so that a patch which must

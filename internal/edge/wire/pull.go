@@ -24,6 +24,8 @@ type Pull struct {
 	Declared *Declared       // nil for a tablet, which serves no tokens
 	// FormerTokens show that a tablet has been other edges, under whose names its outbox still has streams.
 	FormerTokens []string
+	// Vouchers says that the edge takes them. It travels as the header AcceptVouchers, which release 2.0 ignores.
+	Vouchers bool
 }
 
 // Declared names the roles, issuers and schemas that an edge has.
@@ -173,6 +175,7 @@ const (
 	changeCuts
 	changeCounts
 	changeBans
+	changeVouchers
 	changeFlagsEnd
 )
 

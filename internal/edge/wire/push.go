@@ -28,6 +28,9 @@ type Push struct {
 	Hashes []uint64
 	// Retries, if there are any, have each operation's digest, which is empty if it has no idempotency key. Only a tablet sends them.
 	Retries [][]byte
+	// Vouching says that the push answers a Pushed.Unshown, with such Vouchers as the edge has.
+	Vouching bool
+	Vouchers []Voucher
 }
 
 const (
@@ -36,6 +39,7 @@ const (
 	pushHashes
 	pushRemake
 	pushRetries
+	pushVouching
 	pushFlagsEnd
 )
 
@@ -111,6 +115,8 @@ type Pushed struct {
 	InDoubt uint64 `json:"in_doubt,omitzero"`
 	// Hash is the stream's through Made, if it has one.
 	Hash uint64 `json:"hash,omitzero,string"`
+	// Unshown has the labels that the waiting operation replaces, and of which the member knows no making. It asks for their vouchers.
+	Unshown *causal.Clock `json:"unshown,omitzero"`
 }
 
 // Label returns that of the i-th operation.
@@ -121,7 +127,7 @@ func (p Push) Label(i int) causal.Dot {
 // Encode returns the request, which is still to be deflated.
 func (p Push) Encode() []byte {
 	flags := flag(p.Unblock, pushUnblock) | flag(p.Oldest, pushOldest) | flag(len(p.Hashes) > 0, pushHashes) | flag(p.Remake, pushRemake) |
-		flag(len(p.Retries) > 0, pushRetries)
+		flag(len(p.Retries) > 0, pushRetries) | flag(p.Vouching, pushVouching)
 	b := codec.AppendFixed(codec.AppendUint(codec.AppendUint(nil, version), flags), uint64(p.Stream))
 	b = codec.AppendList(codec.AppendUint(p.Clock.Append(codec.AppendUint(codec.AppendUint(b, p.Home), p.Disk)), p.First), p.Ops, Op.Append)
 	for _, hash := range p.Hashes {
@@ -129,6 +135,9 @@ func (p Push) Encode() []byte {
 	}
 	for _, digest := range p.Retries {
 		b = codec.AppendBytes(b, digest)
+	}
+	if p.Vouching {
+		b = codec.AppendList(b, p.Vouchers, Voucher.Append)
 	}
 	return b
 }
@@ -161,6 +170,9 @@ func ParsePush(data []byte) (Push, error) {
 		if p.Retries = append(p.Retries, digest); len(digest) != 0 && len(digest) != RetryDigestBytes {
 			r.Fail()
 		}
+	}
+	if p.Vouching = flags&pushVouching != 0; p.Vouching {
+		p.Vouchers = codec.ReadList(r.list(1), dotBytes+8, ReadVoucher)
 	}
 	return p, r.Done()
 }

@@ -124,6 +124,9 @@ func (d *Reader) change(r *codec.Reader) (c Change) {
 	if flags&changeBans != 0 {
 		c.Bans = codec.ReadList(r, 4, d.ban)
 	}
+	if flags&changeVouchers != 0 {
+		c.Vouchers = codec.ReadList(r, 10, func(r *codec.Reader) Voucher { return Voucher{d.dot(r), r.Fixed()} })
+	}
 	return c
 }
 

@@ -12,6 +12,8 @@ type Change struct {
 	Key   string
 	Whole bool // the record is emptied first
 	causal.Change
+	// Vouchers are those that a Reader found with it. A Writer makes its own.
+	Vouchers []Voucher
 }
 
 // Apply returns an edge's record after c, and leaves r as it is. An empty result is to be deleted.

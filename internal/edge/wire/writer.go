@@ -29,6 +29,9 @@ type Writer struct {
 	origins map[causal.Origin]uint64
 	key     string
 	time    int64
+
+	vouch   func(causal.Dot) (Voucher, bool) // nil if the edge takes no vouchers
+	vouched causal.Clock
 }
 
 // NewWriter begins an answer.
@@ -122,6 +125,8 @@ func (w *Writer) Commit(c Commit) {
 func (w *Writer) Change(c *Change) {
 	flags := flag(c.Whole, changeWhole) | flag(len(c.Adds) > 0, changeAdds) | flag(len(c.Removes) > 0, changeRemoves) |
 		flag(len(c.Cuts) > 0, changeCuts) | flag(len(c.Sums)+len(c.Offsets) > 0, changeCounts) | flag(len(c.Bans) > 0, changeBans)
+	vouchers := w.vouchersFor(c)
+	flags |= flag(len(vouchers) > 0, changeVouchers)
 	shared := 0
 	for shared < min(len(w.key), len(c.Key)) && w.key[shared] == c.Key[shared] {
 		shared++
@@ -144,6 +149,9 @@ func (w *Writer) Change(c *Change) {
 	}
 	if flags&changeBans != 0 {
 		b = codec.AppendList(b, c.Bans, w.ban)
+	}
+	if flags&changeVouchers != 0 {
+		b = codec.AppendList(b, vouchers, func(v Voucher, b []byte) []byte { return codec.AppendFixed(w.dot(b, v.Label), v.MAC) })
 	}
 	if w.changes = b; len(b) >= changesBytes {
 		w.endChanges()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -29,6 +28,10 @@ func (y yard) pushAsVan(m *sim.Member, push wire.Push) (wire.Pushed, error) {
 
 const vanToken = "0123456789abcdef"
 
+func voucherOf(m *sim.Member, label causal.Dot) wire.Voucher {
+	return wire.Voucher{Label: label, MAC: m.Options.Identity.Signer().Vouch(label)}
+}
+
 // forgeries returns pushes that claim to have seen the next writes of a label's stream.
 func forgeries(home *sim.Member, label causal.Dot) (pushes []wire.Push) {
 	next, far := causal.Dot{Origin: label.Origin, Counter: label.Counter + 1}, causal.Dot{Origin: label.Origin, Counter: 1_000_000}
@@ -40,7 +43,10 @@ func forgeries(home *sim.Member, label causal.Dot) (pushes []wire.Push) {
 	} {
 		for _, unblock := range []bool{false, true} {
 			stream := wire.NewStream("van", uint64(len(pushes)))
-			pushes = append(pushes, wire.Push{Stream: stream, Home: home.ID, First: 1, Unblock: unblock, Ops: []wire.Op{{Writes: []wire.Write{w}}}})
+			push := wire.Push{Stream: stream, Home: home.ID, First: 1, Unblock: unblock, Ops: []wire.Op{{Writes: []wire.Write{w}}}}
+			seen := voucherOf(home, label)
+			push.Vouching, push.Vouchers = true, []wire.Voucher{{Label: far, MAC: seen.MAC}, seen}[len(pushes)/2%2:]
+			pushes = append(pushes, push)
 		}
 	}
 	return pushes
@@ -64,7 +70,7 @@ func TestNoPushRemovesWritesThatAnotherEdgeHasYetToSend(t *testing.T) {
 	})
 }
 
-// forgeAcrossACut bans the quarry's next labels at a member that has not heard of their stream, and so can ask nobody.
+// forgeAcrossACut claims the quarry's next labels at a member that has not heard of their stream.
 func (y yard) forgeAcrossACut() {
 	y.Partition(y.b)
 	y.atQuarry().put(wagon, "in service", "")
@@ -76,28 +82,101 @@ func (y yard) forgeAcrossACut() {
 	y.Converge()
 }
 
-func TestAnEdgeUsesNoLabelThatItSeesBanned(t *testing.T) {
+// forgeAfter claims a write that is waiting at the quarry, once something has befallen its home.
+func (y yard) forgeAfter(mishap func()) {
+	y.atQuarry().put(wagon, "in service", "")
+	y.settle()
+	y.quarry.Reach()
+	y.atQuarry().replace(wagon, "hot axle box")
+	mishap()
+	for _, push := range forgeries(y.b, y.b.Get(wagon).Siblings[0].Name()) {
+		_, err := y.pushAsVan(y.b, push)
+		y.Must(err)
+	}
+	y.Converge()
+}
+
+func TestNoPushRemovesTheUnsentWritesOfAHomeThatHasLostItsDisk(t *testing.T) {
+	story(t, func(y yard) {
+		y.forgeAfter(func() {
+			y.a.Wipe()
+			y.a.Start()
+			y.Converge()
+		})
+		y.wantKept("hot axle box")
+	})
+}
+
+func TestNoPushRemovesTheUnsentWritesOfARemovedHome(t *testing.T) {
+	story(t, func(y yard) {
+		y.forgeAfter(func() {
+			y.a.PowerCut()
+			_, err := y.b.Node().RemoveMember(y.T.Context(), "a", true)
+			y.Must(err)
+			y.Rounds(10)
+		})
+		y.wantKept("hot axle box")
+	})
+}
+
+func TestAStandInKeepsAWriteWhoseLabelWasClaimedAcrossACut(t *testing.T) {
 	story(t, func(y yard) {
 		y.forgeAcrossACut()
+		y.atQuarry().replace(wagon, "hot axle box")
+		y.a.PowerCut()
+		y.wantKept("hot axle box")
+	})
+}
+
+func (y yard) wantKept(value string) {
+	y.quarry.MoveTo(y.b)
+	y.awaitValue(y.b, wagon, value)
+}
+
+func TestAWriteWhoseLabelWasClaimedAcrossACutNeedsNoOperator(t *testing.T) {
+	story(t, func(y yard) {
+		y.forgeAcrossACut()
+		y.atQuarry().replace(wagon, "hot axle box")
 		y.relink(y.quarry)
+		y.settle()
+		y.everywhere(func(c crew) { c.want(wagon, "hot axle box") })
+	})
+}
+
+// A member of release 2.0 takes a forged push. Here the cluster's secret stands in for that.
+func TestAnEdgeUsesNoLabelThatItSeesBanned(t *testing.T) {
+	story(t, func(y yard) {
+		y.atQuarry().put(wagon, "in service", "")
+		y.settle()
+		push := forgeries(y.b, y.a.Get(wagon).Siblings[0].Name())[0]
+		push.Vouchers = []wire.Voucher{voucherOf(y.b, push.Ops[0].Writes[0].Ancestry.Known[0].Last())}
+		_, err := y.pushAsVan(y.b, push)
+		y.Must(err)
+		y.settle()
+		y.atQuarry().want(wagon)
 		y.atQuarry().replace(wagon, "hot axle box")
 		y.settle()
 		y.everywhere(func(c crew) { c.want(wagon, "hot axle box") })
 	})
 }
 
-func TestAWriteWhoseLabelWasBannedBeforeItsFirstMakingIsKept(t *testing.T) {
+// An edge of release 2.0 has no vouchers.
+func TestAnOperatorCanHaveAWriteMadeWithoutTheClaimThatItCannotProve(t *testing.T) {
 	story(t, func(y yard) {
-		y.forgeAcrossACut()
-		y.atQuarry().replace(wagon, "hot axle box")
-		y.atQuarry().put("wagon/8", "later", "")
-		y.relink(y.quarry)
-		if s := y.quarry.Status().Edge; s.Pending != 2 || !strings.Contains(s.Waiting[0].Reason, "--set-aside") {
-			y.T.Fatalf("the status is %+v", s)
-		}
-		y.tellOutbox((*edge.Outbox).SetAside)
+		y.atQuarry().put(wagon, "in service", "")
 		y.settle()
-		y.at(y.c).want("wagon/8", "later")
+		seen := y.a.Get(wagon).Siblings[0].Name()
+		write := wire.Write{Key: wagon, Value: []byte("fit"), Replaces: []causal.Dot{seen, {Origin: seen.Origin, Counter: seen.Counter + 1}}}
+		push := wire.Push{Stream: wire.NewStream("van", 1), Home: y.a.ID, First: 1, Unblock: true, Ops: []wire.Op{{Writes: []wire.Write{write}}}}
+		if pushed, err := y.pushAsVan(y.b, push); pushed.InDoubt != 1 {
+			y.T.Fatalf("unblocked, it got %+v, %v", pushed, err)
+		}
+		push.Remake = true
+		_, err := y.pushAsVan(y.b, push)
+		y.Must(err)
+		y.atQuarry().put(wagon, "unseen", "")
+		y.settle()
+		y.everywhere(func(c crew) { c.want(wagon, "fit", "unseen") })
 	})
 }
 

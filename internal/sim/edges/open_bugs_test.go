@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
-	"time"
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
@@ -16,69 +14,6 @@ import (
 )
 
 // These stories are the cases that a fix has left open. Each is expected to fail.
-
-const writeIsNowhere = `the acknowledged write is neither at b nor in the outbox`
-
-// wantKept lets the quarry reach b. Its write must arrive, or wait for an operator.
-func (y yard) wantKept(value string) {
-	y.quarry.MoveTo(y.b)
-	y.Sleep(3 * time.Minute)
-	if y.quarry.Status().Edge.Pending == 0 && !slices.Contains(y.b.Values(wagon), value) {
-		y.T.Fatalf("%s: b has %q", writeIsNowhere, y.b.Values(wagon))
-	}
-}
-
-// forgeAfter bans a write that is waiting at the quarry, once something has befallen its home.
-func (y yard) forgeAfter(mishap func()) {
-	y.atQuarry().put(wagon, "in service", "")
-	y.settle()
-	y.quarry.Reach()
-	y.atQuarry().replace(wagon, "hot axle box")
-	mishap()
-	for _, push := range forgeries(y.b, y.b.Get(wagon).Siblings[0].Name()) {
-		_, err := y.pushAsVan(y.b, push)
-		y.Must(err)
-	}
-	y.Converge()
-}
-
-func TestNoPushRemovesTheUnsentWritesOfAHomeThatHasLostItsDisk(t *testing.T) {
-	bugtest.ExpectFailure(t, "Known1b", writeIsNowhere, func(t *testing.T) {
-		story(t, func(y yard) {
-			y.forgeAfter(func() {
-				y.a.Wipe()
-				y.a.Start()
-				y.Converge()
-			})
-			y.wantKept("hot axle box")
-		})
-	})
-}
-
-func TestNoPushRemovesTheUnsentWritesOfARemovedHome(t *testing.T) {
-	bugtest.ExpectFailure(t, "Known1b", writeIsNowhere, func(t *testing.T) {
-		story(t, func(y yard) {
-			y.forgeAfter(func() {
-				y.a.PowerCut()
-				_, err := y.b.Node().RemoveMember(y.T.Context(), "a", true)
-				y.Must(err)
-				y.Rounds(10)
-			})
-			y.wantKept("hot axle box")
-		})
-	})
-}
-
-func TestAStandInKeepsAWriteWhoseLabelWasBannedAcrossACut(t *testing.T) {
-	bugtest.ExpectFailure(t, "Known1b", writeIsNowhere, func(t *testing.T) {
-		story(t, func(y yard) {
-			y.forgeAcrossACut()
-			y.atQuarry().replace(wagon, "hot axle box")
-			y.a.PowerCut()
-			y.wantKept("hot axle box")
-		})
-	})
-}
 
 func TestAnEdgeHidesASurvivorFromTheMiddleOfALongChain(t *testing.T) {
 	bugtest.ExpectFailure(t, "Lead19", `wagon/7 has \["middle" "scrapped"\]`, func(t *testing.T) {

@@ -44,7 +44,7 @@ const originsMax = 1 << 16;
 
 const kinds = { hello: 1, changes: 2, stale: 3, commit: 4, stable: 5, skipped: 6 };
 const commitFlags = { install: 1, lost: 2, givenUp: 8 };
-const changeFlags = { whole: 1, adds: 2, removes: 4, cuts: 8, counts: 16, bans: 32 };
+const changeFlags = { whole: 1, adds: 2, removes: 4, cuts: 8, counts: 16, bans: 32, vouchers: 64 };
 const versionFlags = { label: 1, cut: 2, remade: 4, ancestors: 8 };
 
 /** Decodes one answer. Origins, keys and times refer to earlier ones in it. */
@@ -129,6 +129,7 @@ export class FrameDecoder {
       sums: listIf(changeFlags.counts, () => this.#sum(r)),
       offsets: listIf(changeFlags.counts, () => this.#count(r)),
       bans: listIf(changeFlags.bans, () => this.#ban(r)),
+      vouchers: listIf(changeFlags.vouchers, () => ({ ...this.#dot(r), mac: r.u64() })),
     };
   }
 

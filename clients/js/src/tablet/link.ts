@@ -116,8 +116,9 @@ export class Link {
 
   async #post(url: string, body: ArrayBuffer | string, signal: AbortSignal): Promise<Response> {
     const type = typeof body === "string" ? "application/json" : "application/octet-stream";
+    const accept = url.endsWith("/pull") ? `${type}; vouchers=1` : "*/*";
     const token = await currentToken(this.token, signal);
-    const headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": type };
+    const headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": type, Accept: accept };
     const response = await askingForRoom(url, fetch(url, { method: "POST", body, headers, signal, redirect: "error" }));
     if (!response.ok) throw await problem(response);
     return response;
@@ -146,4 +147,6 @@ export interface Pushed {
   made: number;
   waiting?: string;
   in_doubt?: number;
+  /** The labels whose vouchers the waiting operation needs, as a clock in hexadecimal. */
+  unshown?: string;
 }

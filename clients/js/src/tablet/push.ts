@@ -10,6 +10,7 @@ import type { Dot } from "./record.js";
 import { encodedBytes, encodePush, type Push } from "./requests.js";
 import { isPending, madeThrough } from "./streams.js";
 import type { Tabs } from "./tabs.js";
+import { vouchersFor } from "./vouchers.js";
 
 const operationsMax = 1000;
 /** A stream's pushes begin at the least size, which is two seconds of the slowest line. One operation may be larger. */
@@ -45,6 +46,8 @@ interface Attempts {
   refused: boolean;
   /** The operation that the home's last answer said is in doubt. */
   doubted?: number;
+  /** As in that answer. */
+  unshown?: string;
   waiting?: string;
 }
 
@@ -58,6 +61,8 @@ interface Choice {
   remake?: boolean;
   /** The first goes without its writes. */
   aside?: boolean;
+  /** As in the last answer. */
+  unshown?: string;
 }
 
 interface Prepared extends Push {
@@ -85,7 +90,8 @@ export async function prepare(tx: Transaction, choice: Choice): Promise<Prepared
   const { home, disk, token, dropped } = stream;
   const progress = await readProgress(tx);
   const [oldest, clock] = [next[0].label.counter === dropped + 1, await clockOf(tx, next[0], progress.clock)];
-  return { home, disk, operations, unblock, remake, oldest, clock, token, parent: progress.url };
+  const vouchers = await vouchersFor(tx, choice.unshown);
+  return { home, disk, operations, unblock, remake, oldest, clock, vouchers, token, parent: progress.url };
 }
 
 /** Pushes with the present token, or if that is forbidden with the stream's own. */
@@ -98,6 +104,12 @@ export async function push(link: Link, request: Prepared, signal: AbortSignal, s
       throw error.status === 401 ? refused : error;
     });
   }
+}
+
+/** Pushes an unblocked operation, once a plain push has shown which vouchers that needs. */
+export async function pushUnblocked(db: Database, link: Link, request: Prepared, signal: AbortSignal): Promise<void> {
+  const { unshown } = await push(link, { ...request, unblock: false, remake: false }, signal);
+  await push(link, { ...request, vouchers: await db.read((tx) => vouchersFor(tx, unshown)) }, signal);
 }
 
 async function pushToAny(link: Link, request: Prepared, signal: AbortSignal, slowness: number): Promise<Pushed> {
@@ -191,13 +203,15 @@ export class Pusher {
     const { home, last, open, asideThrough = 0 } = stream;
     this.#busyHomes.add(home);
     const [after, began] = [attempts.made, performance.now()];
+    const { unshown } = attempts;
+    attempts.unshown = undefined; // after a failure, the next push may go to a member that knows no vouchers
     let [sent, failed] = [0, false];
     try {
       const aside = attempts.doubted === after + 1 && after < asideThrough;
       if (aside) await this.db.write((tx) => keepAside(tx, id, after + 1));
       // One more goes with an operation that is set aside, so that the answer says whether that is in doubt too.
       const count = attempts.refused ? 1 : aside ? 2 : operationsMax;
-      const choice = { stream: id, after, count, bytes: attempts.bytes, unblock: aside, aside };
+      const choice = { stream: id, after, count, bytes: attempts.bytes, unblock: aside, aside, unshown };
       const request = await this.db.read((tx) => prepare(tx, choice));
       const operations = request?.operations ?? [];
       // The home would only spend this turn waiting for an operation that is still here.
@@ -206,7 +220,9 @@ export class Pusher {
       attempts.follows = awaited[0];
       if (request && operations.length > 0) {
         sent = operations.reduce((sum, op) => sum + encodedBytes(op), 0);
-        const { made, waiting, in_doubt: doubted } = await push(this.link, request, this.signal, attempts.slowness);
+        const answer = await push(this.link, request, this.signal, attempts.slowness);
+        const { made, waiting, in_doubt: doubted } = answer;
+        attempts.unshown = answer.unshown;
         Object.assign(attempts, { made: doubted ? doubted - 1 : made, waiting, doubted, refused: false });
       }
     } catch (thrown) {

@@ -90,6 +90,12 @@ export interface Change extends Stored {
   whole: boolean;
   /** A removal is a cut that leaves nothing. */
   cuts: { dot: Dot; stay: bigint }[];
+  vouchers?: Voucher[];
+}
+
+/** A member's signed word that a stream's operations have been made up to a label. */
+export interface Voucher extends Dot {
+  mac: string;
 }
 
 export const nothing: Stored = { versions: [], sums: [], offsets: [], bans: [] };

@@ -2,7 +2,7 @@
 import { hasAncestors, noAncestry, writeAncestry } from "./ancestry.js";
 import { fromHex, Writer } from "./codec.js";
 import type { Operation } from "./effect.js";
-import type { Clock, Count, Dot, Stored } from "./record.js";
+import type { Clock, Count, Dot, Stored, Voucher } from "./record.js";
 
 const protocolVersion = 1;
 const versionFormer = 0x54;
@@ -32,6 +32,8 @@ export interface Push {
   remake?: boolean;
   /** No earlier operation of the stream is left in the outbox. */
   oldest?: boolean;
+  /** Only if the last answer asked for them. */
+  vouchers?: Voucher[];
 }
 
 class RequestWriter extends Writer {
@@ -87,14 +89,16 @@ export function encodePull({
   return w.written();
 }
 
-export function encodePush({ home, disk, clock, operations, unblock, remake, oldest }: Push): Uint8Array<ArrayBuffer> {
+export function encodePush(push: Push): Uint8Array<ArrayBuffer> {
+  const { home, disk, clock, operations, unblock, remake, oldest, vouchers } = push;
   const first = operations[0].label;
   const keyed = operations.some(({ retry }) => retry);
-  const flags = (unblock ? 1 : 0) | (oldest ? 2 : 0) | (remake ? 8 : 0) | (keyed ? 16 : 0);
+  const flags = (unblock ? 1 : 0) | (oldest ? 2 : 0) | (remake ? 8 : 0) | (keyed ? 16 : 0) | (vouchers ? 32 : 0);
   const w = new RequestWriter().uint(protocolVersion).uint(flags);
   w.u64(first.origin).uint(home).uint(disk).clock(clock).uint(first.counter);
   w.list(operations, (operation) => w.operation(operation));
   if (keyed) for (const { retry = "" } of operations) w.bytes(fromHex(retry));
+  if (vouchers) w.list(vouchers, (voucher) => w.dot(voucher).u64(voucher.mac));
   return w.written();
 }
 

@@ -15,7 +15,7 @@ import { noteChange } from "./log.js";
 import { Merged } from "./merge.js";
 import { enqueue, firstPending, oldestPendingMs, type Queued } from "./outbox.js";
 import { holds, includes, minimal, samePrefixes } from "./prefixes.js";
-import { prepare, push } from "./push.js";
+import { prepare, pushUnblocked } from "./push.js";
 import { documents, Reads, values } from "./reads.js";
 import { clientKey, isDoc, spell } from "./record.js";
 import { refusal } from "./refusal.js";
@@ -205,7 +205,7 @@ export class Tablet {
       const first = await firstPending(tx);
       return first && prepare(tx, { ...first, count: 1, unblock: true, remake });
     });
-    if (request) await push(this.#link(), request, signal);
+    if (request) await pushUnblocked(this.#db, this.#link(), request, signal);
   }
 
   /** Has each save that is pending now kept here and not made, if its home finds it in doubt. Later ones can then go. */

@@ -5,6 +5,7 @@ import { result, type Transaction } from "./database.js";
 import { shrink } from "./fields.js";
 import { apply, type Change, isEmpty, lookAlike, nothing, type Stored } from "./record.js";
 import { closeClaimed } from "./streams.js";
+import { keepVouchers } from "./vouchers.js";
 
 export interface Entry {
   key: string;
@@ -80,6 +81,7 @@ export async function changeView(tx: Transaction, changes: Change[], staged: boo
     closeClaimed(tx.head, change);
     if (!byKey.get(change.key)?.push(change)) byKey.set(change.key, [change]);
   }
+  await keepVouchers(tx, changes);
   const keepsPrior = staged && tx.head.installs > 0;
   const rows = await Promise.all(
     [...byKey].map(([key, [first]]) => (keepsPrior || !first.whole ? tx.get<Row>("view", utf8(key)) : undefined)),
@@ -109,6 +111,7 @@ export async function takeOverShed(tx: Transaction, changes: Change[]): Promise<
     store(tx, { key: change.key, record: apply(nothing, change) });
     taken.add(change);
   }
+  await keepVouchers(tx, [...taken]);
   return taken;
 }
 
