@@ -45,7 +45,7 @@ All are in W28, or are as they were. Each can only show a replaced value until t
 - A list has the 64 most recent ranges. A key that is never settled, because it is hot or a member is away, forgets the streams before those.
 - A home does not list an ancestor that was already lost when it made the write. It bans that, so it takes a second loss, of that write, for this to matter. A patch does not pass on a salvage's copy that has gone, since no clock says who has had that.
 - A context that has no room for all its running sums sends only the offsets that it names.
-- A member's version lists nothing. What a member's lost edit had replaced comes back, as it does at the members (W26). The masks hid that for a while, and then refused sessions a second time.
+- A member's version lists nothing at the members. It [gains a list as it is pulled](bugs/bug-audit1-what-a-lost-edit-had-replaced.md).
 
 ## Checks
 

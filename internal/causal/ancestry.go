@@ -10,6 +10,7 @@ import (
 // An edge's context names only the versions that its client was shown, and relies on those having removed the ones before.
 // If the members lose such a version, what it had replaced is back until it is made again. So a version that an edge wrote
 // lists its ancestors in its byline, and a write that has seen the version replaces them too.
+// A member's own version lists none, so its parent and the edge work those out as it is pulled.
 //
 // The list needs no scopes, because of one invariant: the home that made the version had had every version of the key that
 // the list covers, and so has whoever holds the version (R3). Each part of an ancestor is thus either shown or gone.
@@ -91,6 +92,14 @@ func AncestryOf(versions []Version, leftOut DotSet) (all Ancestry) {
 
 // Ancestry returns that in v's byline.
 func (v *Version) Ancestry() Ancestry { return ParseAncestry(ancestryIn(v.Author)) }
+
+// AddAncestors lists some more in v's byline, after those that it has. It changes no memory that v shares.
+func (v *Version) AddAncestors(older ...Range) {
+	if a := v.Ancestry(); len(older) > 0 {
+		a.Known = a.Known.With(older...)
+		v.Author = ParseByline(v.Author).EncodeWith(a)
+	}
+}
 
 // Append appends a's encoding to b.
 func (a Ancestry) Append(b []byte) []byte {

@@ -30,9 +30,11 @@ type Byline struct {
 // Encode returns b as an Author.
 func (b Byline) Encode() []byte { return b.EncodeWith(Ancestry{}) }
 
-// EncodeWith is Encode for one version of an edge's write, whose ancestry comes last.
+// EncodeWith is Encode for one version, whose ancestry comes last. A member's own version has one only in an edge's view.
 func (b Byline) EncodeWith(ancestry Ancestry) []byte {
-	if b.Edge == "" && b.Name == "" {
+	if b.Edge == "" && !ancestry.Empty() {
+		return ancestry.Append(append([]byte(b.Name), 0, 0))
+	} else if b.Edge == "" && b.Name == "" {
 		return nil
 	} else if b.Edge == "" {
 		return []byte(b.Name)
@@ -59,7 +61,9 @@ func ParseByline[S ~string | ~[]byte](author S) Byline {
 // parseLabelled reads what follows the name. It returns nothing if that is malformed.
 func parseLabelled(rest []byte) (edge []byte, label Dot, remade bool, ancestry []byte) {
 	r := codec.NewReader(rest)
-	if edge, label, remade = r.Bytes(), ReadDot(r), r.More() && r.Bool(); r.Failed() || len(edge) == 0 {
+	if edge = r.Bytes(); len(edge) == 0 && !r.Failed() {
+		return nil, Dot{}, false, r.Rest()
+	} else if label, remade = ReadDot(r), r.More() && r.Bool(); r.Failed() {
 		return nil, Dot{}, false, nil
 	}
 	return edge, label, remade, r.Rest()

@@ -73,6 +73,9 @@ func CopyLabel(lost Dot) Dot {
 	return label
 }
 
+// MayBeStream reports whether an origin has the form of an edge's stream. It may also be true of a member's.
+func (o Origin) MayBeStream() bool { return o>>kindShift > 1 }
+
 // IsCopyLabel reports whether a label is a CopyLabel. It may also be true of a member's dot.
 func (d Dot) IsCopyLabel() bool { return d.Origin>>kindShift == 1 }
 

@@ -71,6 +71,13 @@ func (e *Edge) revives(key string, changes wire.Changes) bool {
 
 // storeChanges adds one key's changes to a batch.
 func (e *Edge) storeChanges(b *db.Batch, key string, changes wire.Changes) {
+	if slices.ContainsFunc(changes, wire.Change.Inherits) {
+		view, _ := readView(e.db.Tree, key) // a record in a hole is sent again
+		for i := range changes {
+			changes[i] = changes[i].Inheriting(view)
+			view = changes[i].Apply(view)
+		}
+	}
 	if rand.N(foldEvery) < len(changes) {
 		// A record that cannot be read is in a hole, which the next comparison repairs.
 		if view, err := readView(e.db.Tree, key); err == nil && rand.N(row{key, view}.bytes()+1) < foldAllowance(changes) {

@@ -147,7 +147,7 @@ func (c *comparison) dropStale(stale wire.Stale) error {
 // or another key, so a large record that comes in pieces is written once.
 func (c *comparison) stage(changes wire.Changes) error {
 	for _, change := range changes {
-		if change.Key == c.gathered.Key && !change.Whole {
+		if change.Key == c.gathered.Key && !change.Whole && !takes(change) && !takes(c.gathered) {
 			c.gathered.Change = c.gathered.Then(change.Change)
 		} else if err := c.flush(); err != nil {
 			return err
@@ -159,13 +159,16 @@ func (c *comparison) stage(changes wire.Changes) error {
 	return nil
 }
 
+// takes reports whether a change replaces anything. That must stay apart from others, whose versions are not its heirs.
+func takes(change wire.Change) bool { return len(change.Removes)+len(change.Cuts) > 0 }
+
 // flush stages what has been gathered.
 func (c *comparison) flush() (err error) {
 	var r causal.Record
 	change := c.gathered
 	if c.gathered = (wire.Change{}); change.Key == "" {
 		return nil
-	} else if !change.Whole {
+	} else if !change.Whole || change.Inherits() {
 		if r, err = c.read(change.Key); err != nil {
 			return err
 		}
@@ -175,7 +178,7 @@ func (c *comparison) flush() (err error) {
 			return err
 		}
 	}
-	return c.put(change.Key, change.Apply(r))
+	return c.put(change.Key, change.Inheriting(r).Apply(r))
 }
 
 // keepValues puts the view's versions, which may be the last readable copies, in the place of a change's markers.

@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -74,4 +75,24 @@ func (at reach) listed(lineage causal.Ancestors, live map[causal.Dot]bool, whole
 		}
 	}
 	return listed
+}
+
+// listReplaced gives ancestors to the members' own versions in a change for an edge, if those may yet be lost. They are what has gone
+// from the record. An edit's version leaves out what is not stable, which tells the edge to add that with its ancestors.
+func (p *Parent) listReplaced(c causal.Change, gone []causal.Dropped) {
+	if len(gone) == 0 {
+		return
+	}
+	stable := p.r.StableFrontier().Stable
+	var replaced []causal.Range
+	for _, d := range slices.SortedFunc(slices.Values(gone), func(a, b causal.Dropped) int { return cmp.Compare(b.Stamp, a.Stamp) }) {
+		if len(c.Removes) == 0 || stable(d.Dot) {
+			replaced = append(replaced, causal.UpTo(d.Dot))
+		}
+	}
+	for i := range c.Adds {
+		if v := &c.Adds[i]; v.Name() == v.Dot && (len(c.Removes) > 0 || !stable(v.Dot)) {
+			v.AddAncestors(replaced...)
+		}
+	}
 }

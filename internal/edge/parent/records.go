@@ -129,9 +129,11 @@ func (p *Parent) decoded(versions []causal.Version) (live []causal.Version, _ er
 
 // forEdge returns what an edge needs of a change. It shares no memory that a parser or a walk uses again.
 func (p *Parent) forEdge(key string, c causal.Change) (_ wire.Change, err error) {
+	gone := c.Gone
 	c.Gone, c.Floor, c.Removes, c.Cuts = nil, 0, slices.Clone(c.Removes), slices.Clone(c.Cuts)
 	c.Offsets = c.Offsets.Keep(func(c causal.Count) bool { return utf8.ValidString(c.Path) }) // release 2.0 stored others, which hide nothing
 	c.Adds, err = p.decoded(c.Adds)
+	p.listReplaced(c, gone)
 	return wire.Change{Key: key, Change: c}, err
 }
 

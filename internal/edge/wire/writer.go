@@ -185,7 +185,7 @@ func (w *Writer) stamp(b []byte, time int64) []byte {
 }
 
 func (w *Writer) version(b []byte, v *causal.Version) []byte {
-	labelled := bytes.IndexByte(v.Author, 0) >= 0
+	labelled := bytes.IndexByte(v.Author, 0) >= 0 && causal.ParseByline(v.Author).Edge != ""
 	ancestors := v.Ancestry().Known
 	flags := flag(labelled, versionLabel) | flag(v.Cut != "", versionCut) | flag(labelled && v.Remade(), versionRemade) | flag(len(ancestors) > 0, versionAncestors)
 	b = w.stamp(w.dot(codec.AppendUint(b, flags), v.Dot), v.Time)
@@ -193,7 +193,8 @@ func (w *Writer) version(b []byte, v *causal.Version) []byte {
 		by := causal.ParseByline(v.Author)
 		b = codec.AppendBytes(w.dot(codec.AppendBytes(b, by.Name), by.Label), by.Edge)
 	} else {
-		b = codec.AppendBytes(b, v.Author)
+		name, _, _ := bytes.Cut(v.Author, []byte{0})
+		b = codec.AppendBytes(b, name)
 	}
 	if v.Cut != "" {
 		b = codec.AppendBytes(b, v.Cut)

@@ -15,6 +15,16 @@ import (
 
 // These stories are the cases that a fix has left open. Each is expected to fail.
 
+func TestAnEdgeThatHasOnlyComparedReplacesWhatAMembersLostEditsHadReplaced(t *testing.T) {
+	bugtest.ExpectFailure(t, "Audit1b", `wagon/7 has \["new" "old"\]`, func(t *testing.T) {
+		story(t, func(y yard) {
+			van := y.AddEdge("van", held, y.b)
+			y.quarry.Reach()
+			y.outliveLostEdits(y.crew(van.Client()), true)
+		})
+	})
+}
+
 func TestAnEdgeHidesASurvivorFromTheMiddleOfALongChain(t *testing.T) {
 	bugtest.ExpectFailure(t, "Lead19", `wagon/7 has \["middle" "scrapped"\]`, func(t *testing.T) {
 		story(t, func(y yard) {

@@ -25,7 +25,7 @@ type deed struct {
 	// scopes has the keys and paths at which it replaces, and basis counts the deeds that there were when its contexts were read.
 	scopes []fact
 	basis  int
-	// ancestors are what it replaces, and what the edges' writes that it had seen had replaced there, and so on back.
+	// ancestors are what it replaces, and what the writes that it had seen had replaced there, and so on back.
 	ancestors []fact
 	// sure says that it was acknowledged, and that no disk which may have had its only copy has been lost since.
 	sure bool
@@ -102,7 +102,7 @@ func (o *oracle) writerOf(f fact) *deed {
 func (o *oracle) inherit(d *deed, key, path string, seen []fact) {
 	d.scopes, d.ancestors = append(d.scopes, fact{key, path, ""}), append(d.ancestors, within(seen, key, path)...)
 	for _, f := range within(seen, key, "") {
-		if writer := o.writerOf(f); writer.site.edge != nil {
+		if writer := o.writerOf(f); writer.site.edge != nil || d.site.edge != nil {
 			for _, ancestor := range within(writer.ancestors, key, path) {
 				if !slices.Contains(d.ancestors, ancestor) {
 					d.ancestors = append(d.ancestors, ancestor)

@@ -1,9 +1,23 @@
 // A version that an edge wrote lists its ancestors, and a write that has seen it replaces those too. So they stay hidden
 // if the members lose the version, until it is made again. internal/causal/ancestry.go is the same in Go.
 import type { Reader, Writer } from "./codec.js";
-import { type Ancestry, compareDots, type Dot, originalOf, type Range, type Version } from "./record.js";
+import {
+  type Ancestry,
+  type Change,
+  compareDots,
+  type Dot,
+  nameOf,
+  originalOf,
+  type Range,
+  type Stored,
+  spell,
+  type Version,
+  within,
+} from "./record.js";
 
 const ancestorsMax = 64;
+/** A stream has its highest bit set. */
+const leastStream = "8000000000000000";
 
 export const noAncestry: Ancestry = { known: [], hearsay: [] };
 
@@ -43,6 +57,30 @@ export function ancestryOf(versions: Version[]): Ancestry {
     known: joined(heirs.flatMap(({ ancestry }) => ancestry?.known ?? [])),
     hearsay: joined(heirs.flatMap(({ ancestry }) => ancestry?.hearsay ?? [])),
   };
+}
+
+/**
+ * Returns a change with the full ancestors of its members' versions. A parent lists only dots. This adds the name of
+ * each version that the change takes from, and unless the parent has listed that as stable, its ancestors.
+ * It keeps edges' writes even then, since those are sent again if every member is restored.
+ */
+export function inheriting(change: Change, record: Stored): Change {
+  if (record.versions.length === 0) return change;
+  const [taken, kept] = [change.cuts, change.versions].map((list) => new Set(list.map(({ dot }) => spell(dot))));
+  const versions = change.versions.map((heir) => {
+    const listed = heir.ancestry?.known ?? [];
+    if (heir.label || taken.size + listed.length === 0) return heir;
+    const replaced = record.versions.filter(
+      ({ dot }) => taken.has(spell(dot)) || (change.whole && !kept.has(spell(dot)) && within(listed, dot)),
+    );
+    const older = replaced.flatMap(({ dot, ancestry = noAncestry }) =>
+      ancestry.known.filter(({ origin }) => change.whole || !within(listed, dot) || origin >= leastStream),
+    );
+    const names = replaced.flatMap((version) => through([nameOf(version)]));
+    const known = joined([...listed, ...names, ...older]);
+    return known.length > 0 ? { ...heir, ancestry: { known, hearsay: [] } } : heir;
+  });
+  return { ...change, versions };
 }
 
 /** Returns the names that are in both lists of ranges, less some. */

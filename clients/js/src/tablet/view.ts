@@ -1,5 +1,6 @@
 // The table "view" has the records as the parent had them. The table "overlay" has, for just the keys with pending
 // operations, those records with the operations laid over them. Both are keyed by UTF-8, which sorts as a scan must.
+import { inheriting } from "./ancestry.js";
 import { compareText, utf8 } from "./codec.js";
 import { result, type Transaction } from "./database.js";
 import { shrink } from "./fields.js";
@@ -87,13 +88,17 @@ export async function changeView(tx: Transaction, changes: Change[], staged: boo
     [...byKey].map(([key, [first]]) => (keepsPrior || !first.whole ? tx.get<Row>("view", utf8(key)) : undefined)),
   );
   [...byKey].forEach(([key, ofKey], i) => {
-    const row: Row = { key, record: ofKey.reduce<Stored>(apply, rows[i]?.record ?? nothing) };
+    const row: Row = { key, record: ofKey.reduce<Stored>(applyInheriting, rows[i]?.record ?? nothing) };
     const prior = installed(tx, rows[i]);
     if (staged) row.install = tx.head.installs + 1;
     if (staged && !isEmpty(prior)) [row.prior, row.untidy] = [prior, row.install];
     store(tx, row);
   });
   return [...byKey.keys()];
+}
+
+function applyInheriting(record: Stored, change: Change): Stored {
+  return apply(record, inheriting(change, record));
 }
 
 /**
