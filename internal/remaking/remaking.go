@@ -48,6 +48,8 @@ type Makings struct {
 	Remade bool   `json:"remade,omitempty"`
 	// Rivals says that some may have several remakings.
 	Rivals bool `json:"rivals,omitempty"`
+	// Void is the last number that some member has passed without making it: the operation was skipped, or set aside.
+	Void uint64 `json:"void,omitempty"`
 }
 
 // MakingsIn joins those of a receipt's siblings.
@@ -61,6 +63,7 @@ func MakingsIn(receipts []causal.Version) (all Makings) {
 			r.Firsts = r.Made
 		}
 		all.Rivals = all.Rivals || r.Rivals || all.Remade && r.Remade
+		all.Void = max(all.Void, r.Void)
 		all.Firsts, all.Remade = max(all.Firsts, r.Firsts), all.Remade || r.Remade
 	}
 	return all

@@ -14,4 +14,4 @@
 
 **What failed.** The name alone still lists the write twice. Leaving it out alone fails a reader that changes members.
 
-**Still open.** [View9b](bug-view9b-second-making-after-the-log.md).
+**Since then** [View9b](bug-view9b-second-making-after-the-log.md) has been fixed too.

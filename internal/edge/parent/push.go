@@ -248,6 +248,9 @@ func (p *Parent) tryToMake(ctx context.Context, from sender, push wire.Push, i i
 		return nil, err
 	}
 	batch.Edits = append(batch.Edits, p.extendTrail(last, &next)...)
+	if len(record.Versions) > 1 {
+		next.Joins = remaking.Steps(record.Versions)
+	}
 	batch.Edits = append(slices.Concat(batch.Edits, retryEdits(from.edge, push, i)), replacing(remaking.ReceiptKey(push.Stream), record, next))
 	return nil, p.write(ctx, from.token, arrived, batch)
 }
@@ -280,6 +283,11 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 	next.InDoubt = past.receiptGivenUp && (last.Made == 0 || last.InDoubt)
 	if next.Remade = p.remakes(push, i, last) || next.InDoubt; next.Remade {
 		next.Firsts, next.Rivals = last.Firsts, last.Rivals
+	}
+	if next.Void = last.Void; len(op.Writes) == 0 {
+		next.Void = label.Counter
+	} else if label.Counter > last.Made+1 {
+		next.Void = label.Counter - 1
 	}
 	if next.InDoubt && label.Counter <= past.shownMade || len(op.Writes) == 0 {
 		return new(causal.Batch), next, nil

@@ -19,6 +19,8 @@ type receipt struct {
 	Made uint64          `json:"made"`
 	Hash uint64          `json:"hash,omitempty"` // of the stream so far, as its edge gave it
 	Disk uint64          `json:"disk"`           // as in its last push; never left out, for remaking.MadeByRelease2
+	// Joins are the siblings that it replaced, if there were several. A feed learns from them what was made twice.
+	Joins []remaking.Step `json:"joins,omitempty"`
 	// Trail has the short hashes of the latest operations: see trail.go.
 	Trail []byte `json:"trail,omitempty"`
 	remaking.Makings

@@ -36,6 +36,9 @@ func (y yard) outliveLostEdits(oldAt crew, compared bool) {
 	q.remove(deleted)
 	q.patch(stock, `{"note":"new"}`, q.doc(stock).Context)
 	y.loseHome()
+	for _, e := range y.Edges {
+		e.Reach(y.Members...)
+	}
 	y.relink(y.quarry)
 	y.settle()
 	y.everywhere(func(c crew) { c.want(wagon, "new"); c.want(deleted); c.wantDoc(stock, `{"note":"new"}`) })

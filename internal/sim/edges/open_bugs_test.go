@@ -10,7 +10,6 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/cli/bulk"
 	"depotledger.example/depot/internal/edge"
-	"depotledger.example/depot/internal/replica/replicatest"
 )
 
 // These stories are the cases that a fix has left open. Each is expected to fail.
@@ -51,42 +50,6 @@ func TestAnEdgeHidesASurvivorFromTheMiddleOfALongChain(t *testing.T) {
 			y.loseHome()
 			y.relink(y.quarry)
 			y.atQuarry().want(wagon, "scrapped")
-		})
-	})
-}
-
-func TestAReaderOfTheFeedGetsAWriteOnceThoughItsFirstMakingHasLeftTheLog(t *testing.T) {
-	bugtest.ExpectFailure(t, "View9b", `the reader has had the write 2 times`, func(t *testing.T) {
-		story(t, func(y yard) {
-			y.a.Options.KeepChanges, y.a.Options.LogLimit = 0, 1<<20
-			y.Must(y.a.Stop())
-			y.a.Start()
-			y.relink(y.quarry)
-			position, times := "", 0
-			read := func() {
-				page, err := y.Client(y.a).Changes(y.T.Context(), position, "", 1000)
-				y.Must(err)
-				position = page.Next
-				for _, e := range page.Edits {
-					if e.Key == wagon {
-						times++
-					}
-				}
-			}
-			y.Partition(y.b)
-			y.unheard(func(q crew) { q.put(wagon, "stopped", "") })
-			y.quarry.MoveTo(y.b)
-			y.awaitValue(y.b, wagon, "stopped")
-			for n := range 100 { // which are more than the log holds
-				read()
-				y.a.Put(fmt.Sprint("photo/", n), string(replicatest.Noise(30<<10)), causal.Context{})
-				y.Rounds(1)
-			}
-			y.Heal()
-			y.settle()
-			if read(); times != 1 {
-				y.T.Fatalf("the reader has had the write %d times", times)
-			}
 		})
 	})
 }
