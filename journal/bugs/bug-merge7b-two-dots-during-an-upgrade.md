@@ -9,3 +9,5 @@
 **Fix.** None yet. It ends once the members whose feeds are read have been upgraded.
 
 **Test.** This bug's scene in `TestEachOpenBugStillShows`.
+
+**Not chosen.** A feed of 2.0 can only give the making's dot. To agree with it always would give a write that is made twice two names for good. To agree only meanwhile needs a gate that waits for every member's release.

@@ -247,6 +247,14 @@ func TestAPushThatIsWaitingWhenItsTokenIsRevokedMakesNothing(t *testing.T) {
 
 // The workers of the random faults judge every read, while a thief claims the next labels of each stream that a feed shows.
 func TestForgedPushesAndNeedlessUnblocksLoseNothingAndNoFeedListsAWriteTwice(t *testing.T) {
+	playWithAThief(t, func(seed uint64) uint64 { return 2 * seed }) // in which no member loses its disk
+}
+
+func TestForgedPushesLoseNothingThoughMembersLoseTheirDisks(t *testing.T) {
+	playWithAThief(t, func(seed uint64) uint64 { return 2*seed + 1 })
+}
+
+func playWithAThief(t *testing.T, faultsOf func(seed uint64) uint64) {
 	for seed := range seeds(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			story(t, func(y yard) {
@@ -255,7 +263,7 @@ func TestForgedPushesAndNeedlessUnblocksLoseNothingAndNoFeedListsAWriteTwice(t *
 				defer meddling.Wait()
 				defer end()
 				meddling.Go(func() { y.meddle(stop, rand.New(rand.NewPCG(seed, 98))) })
-				playRandomly(y, 2*seed) // in which no member loses its disk
+				playRandomly(y, faultsOf(seed))
 				for _, m := range y.Members {
 					if listed := y.feed(m); len(slices.Compact(slices.Clone(listed))) < len(listed) {
 						y.T.Errorf("%s's feed lists a write twice", m)
