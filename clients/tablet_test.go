@@ -600,7 +600,7 @@ func hidesWhatLostWritesHadReplaced(y *yard) {
 		const shown = (...keys) => Promise.all(keys.map((key) => tablet.getDoc(P + key).then((r) => [r.doc, r.conflicts.length])));
 		const [third, survivor] = [[{ status: "third", n: 200 }, 0], [{ axle: 2, status: "third", n: 200 }, 0]];
 		same(await shown("own", "remade", "survivor"), [third, third, survivor]);
-		same((await shown("revived"))[0][1], 1); // only a member's lost edit had replaced its first value
+		same((await shown("revived"))[0][1], 0); // though only a member's lost edit had replaced its first value
 		await tablet.patch(P + "stale", { status: "third", n: 200 }, staleContext);
 		same(await shown("stale"), [survivor]);
 
@@ -612,7 +612,7 @@ func hidesWhatLostWritesHadReplaced(y *yard) {
 		await siding.patch(P + "last", { n: 1 });
 		await eventually(() => doc("last"), { n: 1 });
 		same(await shown("own", "remade", "stale", "survivor"), [third, third, survivor, survivor]);
-		same([(await shown("revived"))[0][1], await stated("lostAt")], [1, lostAt]);
+		same([(await shown("revived"))[0][1], await stated("lostAt")], [0, lostAt]);
 		await Promise.all([siding.close(), van.close()]);`)
 	y.wantEverywhere(tab, "survivor", `{"axle":2,"n":200,"status":"third"}`)
 	y.wantEverywhere(tab, "stale", `{"axle":2,"n":200,"status":"third"}`)

@@ -66,9 +66,12 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [App8: An export over a slow link never finished](bug-app8-an-export-over-a-slow-link.md) | 2027-01-09 | Fixed |
 | [App9: After an eviction, a repeated save was made twice](bug-app9-keys-after-eviction.md) | 2027-01-09 | Fixed |
 | [App9b: A repeated save is made twice if an evicted tablet fills from a member that lacks it](bug-app9b-repeat-after-a-refill-across-a-cut.md) | 2027-01-09 | Fixed |
+| [Audit1: An edge's write left what a member's lost edit had replaced](bug-audit1-what-a-lost-edit-had-replaced.md) | 2027-01-09 | Fixed |
+| [Audit1b: After a comparison, an edge's write may leave what a member's lost edit had replaced](bug-audit1b-ancestors-after-a-comparison.md) | 2027-01-09 | Open |
 | [Audit5: A site that is booted from an old image answers while it is cut off](bug-audit5-an-old-image-answers-while-cut-off.md) | 2027-01-09 | Open |
 | [Audit6: A counter's context grows with each start that changes it](bug-audit6-a-counter-keeps-a-sum-for-each-start.md) | 2027-01-09 | Open |
 | [Audit7: Of two members, one that is away past the retention is not refused](bug-audit7-of-two-members-neither-expires.md) | 2027-01-09 | Open |
+| [Audit8: A write that a stand-in has made has two dots](bug-audit8-two-dots-after-a-stand-in.md) | 2027-01-09 | Open |
 | [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Fixed |
 | [Behind1: A member whose clock was reset said that it had just been level](bug-behind1-clock-reset.md) | 2027-01-05 | Fixed |
 | [Bound1: State deltas in turn outlast the bound on slow disks](bug-bound1-state-deltas-in-turn.md) | 2027-01-08 | Fixed |
@@ -753,7 +756,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View7: Pages of groups missed a document whose long value changed](bug-view7-groups-miss-long-values.md) | 2027-01-09 | Fixed |
 | [View8: An index kept the log of a full member for good](bug-view8-index-holds-a-full-log.md) | 2027-01-09 | Fixed |
 | [View9: The feed listed an edge's write twice](bug-view9-feed-lists-both-makings.md) | 2027-01-09 | Fixed |
-| [View9b: The feed lists an edge's write again once its first making has left the log](bug-view9b-second-making-after-the-log.md) | 2027-01-09 | Open |
+| [View9b: The feed listed an edge's write again once its first making had left the log](bug-view9b-second-making-after-the-log.md) | 2027-01-09 | Fixed |
 | [Yard1: A restored edge answered without its own confirmed write](bug-yard1-restored-edge-and-a-cut-off-parent.md) | 2027-01-09 | Fixed |
 | [Yard2: A write waited for as long as its home was full](bug-yard2-nobody-stands-in-for-a-full-home.md) | 2027-01-09 | Fixed |
 | [Yard3: An honest ban put a write in doubt](bug-yard3-honest-ban-taken-for-a-forgery.md) | 2027-01-09 | Fixed |

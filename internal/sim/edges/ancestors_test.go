@@ -149,7 +149,7 @@ func TestAnEdgeHidesJustTheFieldsAndIncrementsThatALostPatchHadReplaced(t *testi
 	})
 }
 
-func TestAValueWhoseRemovalIsLostForGoodComesBackWithTheLossAndNotLater(t *testing.T) {
+func TestAValueWhoseRemovalIsLostForGoodStaysReplacedByTheEdgesThatSawThat(t *testing.T) {
 	storyWithAnyIDs(t, func(y yard) {
 		siding := y.AddEdge("siding", held, y.a)
 		y.at(y.b).put(wagon, "old", "")
@@ -159,12 +159,12 @@ func TestAValueWhoseRemovalIsLostForGoodComesBackWithTheLossAndNotLater(t *testi
 		y.loseHome()
 		y.relink(y.quarry)
 		q := y.atQuarry()
-		q.want(wagon, "2", "old")
+		q.want(wagon, "2")
 
 		siding.Reach(y.a)
 		y.settle()
-		q.want(wagon, "2", "old") // in the same session
-		y.everywhere(func(c crew) { c.want(wagon, "2", "old") })
+		q.want(wagon, "2") // in the same session
+		y.everywhere(func(c crew) { c.want(wagon, "2") })
 	})
 }
 
@@ -295,10 +295,10 @@ func TestAnEdgeGoesBackOnlyOnceWhenTheMembersWriteThatItReplacedIsLost(t *testin
 		y.quarry.Line.Refuse(wire.PushPath)
 		y.relink(y.quarry)
 		q := y.atQuarry()
-		q.want(wagon, "1", "old")
+		q.want(wagon, "1")
 		y.quarry.Line.Refuse("")
 		y.settle()
-		q.want(wagon, "1", "old") // in the same session
+		q.want(wagon, "1") // in the same session
 	})
 }
 
