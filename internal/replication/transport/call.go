@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,10 @@ import (
 
 // knockBytes begin a hello of SSL 2, which every release refuses at once.
 const knockBytes = "\x80\x00\x00\x00\x00"
+
+// A knock that is answered late has met a queue or a long line. A queue's delay varies, and a line's does not. So steadyKnocks
+// in a row that differ by under one part in steadyShare count as a prompt one. None is awaited for over lateKnockTimeouts.
+const steadyKnocks, steadyShare, lateKnockTimeouts = 3, 20, 2
 
 // A Caller follows one call for a link. Such a call may outlast its timeouts, since only its end can show that its line is slow and not cut.
 type Caller struct {
@@ -146,14 +151,17 @@ func (c *call) overtime(ctx context.Context) {
 	}
 }
 
-// overtaken knocks until a knock is answered promptly, or ctx ends. A connection that is still silent then is not waiting in any queue.
+// overtaken knocks until the answers show that the line has no queue, or ctx ends. A connection that is still silent then is not waiting in any queue.
 func (c *call) overtaken(ctx context.Context) bool {
 	knocking, end := context.WithCancel(ctx)
 	defer end()
 	var knocks sync.WaitGroup
+	var late lateKnocks
 	for more := true; more; more = signal.Sleep(knocking, c.every(c.knockEvery())) {
 		knocks.Go(func() {
-			if _, answered := c.knock(knocking, c.to.Address); answered {
+			began := time.Now()
+			_, answered := c.knock(knocking, c.to.Address, lateKnockTimeouts*c.AnswerTimeout)
+			if took := time.Since(began); answered && took < c.AnswerTimeout || late.steady(took, answered) {
 				end()
 			}
 		})
@@ -162,11 +170,32 @@ func (c *call) overtaken(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
+// lateKnocks holds how long the last few knocks took, since one went unanswered.
+type lateKnocks struct {
+	mu   sync.Mutex
+	took []time.Duration
+}
+
+// steady notes how a knock has ended, and reports whether the last few were all answered after the same delay.
+func (k *lateKnocks) steady(took time.Duration, answered bool) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !answered {
+		k.took = nil
+		return false
+	}
+	if k.took = append(k.took, took); len(k.took) < steadyKnocks {
+		return false
+	}
+	k.took = k.took[len(k.took)-steadyKnocks:]
+	return slices.Max(k.took)-slices.Min(k.took) < took/steadyShare
+}
+
 // overtakenAt is call.overtaken for the end that answered. It knocks more rarely, since the other does too,
 // and goes only by knocks that are taken, since the NAT before a caller may refuse them all.
 func (e *Endpoint) overtakenAt(ctx context.Context, address func() string) bool {
 	for signal.Sleep(ctx, e.Timeout) {
-		if taken, answered := e.knock(ctx, address()); taken && answered {
+		if taken, answered := e.knock(ctx, address(), e.AnswerTimeout); taken && answered {
 			return true
 		}
 	}
@@ -176,9 +205,9 @@ func (e *Endpoint) overtakenAt(ctx context.Context, address func() string) bool 
 // knockEvery is such that a cut's end is found as soon as by calling afresh.
 func (e *Endpoint) knockEvery() time.Duration { return min(e.AnswerTimeout*3/5, e.ConnectEvery*3/2) }
 
-// knock reports whether it is taken, and whether anything comes back as soon as a prompt handshake would, if only a refusal. It goes through a proxy, and costs a tenth of a handshake.
-func (e *Endpoint) knock(ctx context.Context, address string) (taken, answered bool) {
-	ctx, cancel := context.WithTimeout(ctx, e.AnswerTimeout)
+// knock reports whether it is taken, and whether anything comes back within a limit, if only a refusal. It goes through a proxy, and costs a tenth of a handshake.
+func (e *Endpoint) knock(ctx context.Context, address string, limit time.Duration) (taken, answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	socket, err := e.Network.Dial(ctx, address)
 	if err != nil {

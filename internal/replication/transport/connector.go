@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
@@ -31,6 +33,8 @@ type Connector struct {
 	locate   func(causal.MemberID) (roster.Member, bool)
 	// callBacks are the peers that have asked to be called.
 	callBacks chan causal.MemberID
+	// redialing counts the calls back that have failed once, and go on.
+	redialing atomic.Int32
 
 	mu    sync.Mutex
 	links map[causal.MemberID]*line
@@ -44,6 +48,8 @@ type line struct {
 	waiting int
 	arrived chan *Conn
 	ended   chan struct{}
+	// asked counts the peer's requests to be called back.
+	asked atomic.Uint64
 }
 
 // NewConnector returns a connector that finds members' addresses with locate.
@@ -224,7 +230,7 @@ func (c *Connector) Serve(ctx context.Context, ln net.Listener, handle func(*Con
 		case peer := <-c.callBacks:
 			dialing <- struct{}{}
 			workers.Go(func() {
-				conn, err := c.dial(ctx, peer)
+				conn, err := c.callBack(ctx, peer)
 				if <-dialing; err == nil {
 					_ = conn.out.signal(ctx, signalCalledBack) // if that failed, so does the handler's read
 					handle(conn)
@@ -232,6 +238,32 @@ func (c *Connector) Serve(ctx context.Context, ln net.Listener, handle func(*Con
 			})
 		}
 	}
+}
+
+// callBack dials a peer that has asked for that. A peer that takes this member for slow asks only once, and then waits
+// for long. So a dial that fails is made again, until the link ends, the peer asks anew, or no peer would still be waiting.
+func (c *Connector) callBack(ctx context.Context, peer causal.MemberID) (*Conn, error) {
+	l, _ := c.line(peer)
+	if l == nil {
+		return nil, errLinkHasGone
+	}
+	request, began := l.asked.Add(1), time.Now()
+	awaited := func() bool {
+		current, _ := c.line(peer)
+		return current == l && l.asked.Load() == request && time.Since(began) < patienceMax*c.endpoint.Timeout
+	}
+	conn, err := c.dial(ctx, peer)
+	if err == nil {
+		return conn, nil
+	}
+	defer c.redialing.Add(-1)
+	if c.redialing.Add(1) > callBacksMax/2 { // peers that can never be called must leave places for the others
+		return nil, err
+	}
+	for err != nil && signal.Sleep(ctx, c.endpoint.AnswerTimeout) && awaited() {
+		conn, err = c.dial(ctx, peer)
+	}
+	return conn, err
 }
 
 // handOver reports whether a connection is a call back, and if so gives it to a call that waits.

@@ -10,8 +10,8 @@ import (
 
 // In these stories an ordinary line is taken for a slow one, which must not hold anything up.
 
-// These are the limits that docs/guarantees.md gives for a peer that has been slow, and for a very long line.
-const slowPeerRounds, deadCallRounds = 30, 300
+// longLineRounds is what docs/guarantees.md adds to the bound on a line whose round trip is up to five rounds.
+const longLineRounds = 40
 
 // stallTwice has one member call another, and holds up that opening twice. Each then takes the other for slow.
 func stallTwice(c *sim.Cluster, caller, called *sim.Member) {
@@ -183,7 +183,7 @@ func TestAStalledSenderThatDiesIsLeftForAnother(t *testing.T) {
 	}
 }
 
-// The sender has restarted, so only the asker remembers that their line was slow. The sender soon gives up calling back, and is not asked again.
+// The sender has restarted, so only the asker remembers that their line was slow. The asker therefore asks only once for a call back, which meets a cut.
 func TestACallBackThatIsLostIsAskedForAgainThoughItsPeerHasBeenSlow(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
@@ -210,7 +210,7 @@ func TestACallBackThatIsLostIsAskedForAgainThoughItsPeerHasBeenSlow(t *testing.T
 		c.Rounds(silenceRounds)
 		c.Net.SetUncallable(asker, false)
 		check(c, !c.Level(), "it has needed no call back")
-		c.Await("them to converge", slowPeerRounds+sim.ConvergeRounds, func() bool { return c.Level() })
+		c.Await("them to converge", sim.ConvergeRounds, func() bool { return c.Level() })
 	})
 }
 
@@ -222,7 +222,8 @@ func TestDeadCallsAreGivenUpOnALineWithALongRoundTrip(t *testing.T) {
 
 func TestDeadCallsAreGivenUpThoughAKnockTakesLongerThanAHandshakeMay(t *testing.T) {
 	t.Parallel()
-	cutALongLine(t, 1350*time.Millisecond, deadCallRounds)
+	cutALongLine(t, 1350*time.Millisecond, longLineRounds)
+	cutALongLine(t, 2400*time.Millisecond, longLineRounds)
 }
 
 func cutALongLine(t *testing.T, delay time.Duration, extraRounds int) {
@@ -239,6 +240,6 @@ func cutALongLine(t *testing.T, delay time.Duration, extraRounds int) {
 			}
 		}
 		a.Put(wagon, "x", causal.Context{})
-		c.Await("them to converge", extraRounds+sim.ConvergeRounds, func() bool { return c.Level() })
+		t.Logf("%.1f rounds", c.Await("them to converge", extraRounds+sim.ConvergeRounds, func() bool { return c.Level() }))
 	})
 }
