@@ -130,7 +130,10 @@ func (w *Watch) Judge(now Sample, others []causal.MemberID) (leave bool, probe *
 	w.last, w.fastest, w.speed = now, max(w.fastest, pace), float64(bytes)/waited.Seconds()
 
 	if records == 0 && bytes < pingBytes {
-		if w.idle += waited; w.idle < s.hung || len(others) == 0 {
+		// The first sender has one window in which to make its offer. Leaving it then throws away no record,
+		// and if every snapshot takes that long, the next sender has the full time.
+		unpromising := now.Total == 0 && now.Done == 0 && len(s.left) == 0
+		if w.idle += waited; w.idle < s.hung && !unpromising || len(others) == 0 {
 			return false, nil
 		}
 		if !slices.ContainsFunc(others, func(peer causal.MemberID) bool { return math.IsInf(s.Speed(peer), 1) }) {

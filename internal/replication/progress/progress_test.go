@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 )
 
@@ -153,6 +154,28 @@ func TestEachHungSenderCostsTheSameWhileAnotherIsUntried(t *testing.T) {
 	for sender := causal.MemberID(1); sender < 6; sender++ {
 		if left := play(s, sender, 0, steady(0), sender+1); left != hungRounds {
 			t.Errorf("sender %d was left after %d s", sender, left)
+		}
+	}
+}
+
+func TestASenderThatHangsAfterItsOfferIsLeftWithinTheBound(t *testing.T) {
+	bugtest.ExpectFailure(t, "Stall2b", `it was left after 30 s`, func(t *testing.T) {
+		if left := play(NewSenders(time.Second, rate), 1, 0, steady(0), 2); left > 20 {
+			t.Errorf("it was left after %d s", left)
+		}
+	})
+}
+
+func TestOnlyTheFirstSenderIsLeftEarlyForMakingNoOffer(t *testing.T) {
+	s := NewSenders(time.Second, rate)
+	for i, want := range []time.Duration{windowRounds * time.Second, hungRounds * time.Second} {
+		w, now := s.Watch(causal.MemberID(i+1), Sample{}), Sample{}
+		for left := false; !left && now.Waited < time.Hour; {
+			now.Waited += time.Second
+			left, _ = w.Judge(now, []causal.MemberID{9})
+		}
+		if now.Waited != want {
+			t.Errorf("sender %d was left after %v, want %v", i+1, now.Waited, want)
 		}
 	}
 }

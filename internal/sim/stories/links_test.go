@@ -131,7 +131,7 @@ func TestAHungSenderIsLeftForAnother(t *testing.T) {
 		c.Rounds(3)
 		defer hung.Disk.HangSyncs(".sst")()
 		rounds := returnByOneLink(c, away, hung, healthy)
-		check(c, rounds <= 40, "it was frozen for %v rounds", rounds)
+		check(c, rounds <= sim.ConvergeRounds, "it was frozen for %v rounds", rounds)
 	})
 }
 
