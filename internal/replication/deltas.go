@@ -65,8 +65,13 @@ func (h deltaHost) asker(id causal.MemberID) delta.Asker {
 	defer g.mu.Unlock()
 	view, p := g.tracker.View(id), g.core.Peer(id)
 	heard := p.Ahead != nil && !p.Quiet
+	has := func(edits causal.Clock) bool {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return g.tracker.Copies().HasReported(id, edits)
+	}
 	return delta.Asker{
-		Delivered: view.Delivered, Expired: view.Expired, Removed: g.roster.Removed(id),
+		Has: has, Expired: view.Expired, Removed: g.roster.Removed(id),
 		NoIncoming: heard && p.Phase <= protocol.CatchingUp, Elsewhere: heard && p.DeltaFrom != 0 && p.DeltaFrom != g.self,
 	}
 }

@@ -52,7 +52,8 @@ type Sender struct {
 
 // An Asker is what is known of a member that has a lease, or wants one.
 type Asker struct {
-	Delivered        uint64 // edits, by its last report
+	// Has reports whether its last report shows all of some edits. Their number would not, since it may have many others.
+	Has              func(causal.Clock) bool
 	Expired, Removed bool
 	NoIncoming       bool // a live link shows that it has no incoming delta
 	Elsewhere        bool // or that its incoming delta is another sender's
@@ -112,7 +113,7 @@ func (s *Sender) Review(describe func(causal.MemberID) Asker) (sending int) {
 	s.mu.Lock()
 	for asker, l := range s.leases {
 		a := describe(asker)
-		caughtUp := a.Delivered >= s.Replica.Origins().Total(l.clock) || a.Removed
+		caughtUp := a.Removed || a.Has(l.clock)
 		if l.stop != nil {
 			sending++
 		}

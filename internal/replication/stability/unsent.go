@@ -144,6 +144,12 @@ func (t Copies) Holders(edits causal.Clock) iter.Seq[causal.MemberID] {
 	}
 }
 
+// HasReported reports whether a member's own report shows all of some edits, whether or not it counts as a copy.
+func (t Copies) HasReported(id causal.MemberID, edits causal.Clock) bool {
+	m := t.members[id]
+	return m != nil && t.holdsAll(m, causal.Cover{Retired: t.origins.retired}.Lacking(edits).Dots())
+}
+
 func (t Copies) holdsAll(m *member, edits []causal.Dot) bool {
 	for _, d := range edits {
 		if own := d.Origin.Member() == t.self; own && !m.holds.own.Covers(d) || !own && !t.shows(m, d) {
