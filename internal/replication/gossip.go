@@ -148,7 +148,9 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	tuning := protocol.DefaultTuning(g.Round, g.Endpoint.Timeout)
 	tuning.FitLog(g.Replica.Options().LogLimit)
 	if g.Linger > 0 {
-		tuning.LingerMin, tuning.LingerMax = g.Linger, g.Linger
+		if tuning.FixLinger(g.Linger); tuning.LingerMax < g.Linger {
+			g.Logger.Warn("--linger is over a quarter of the gossip interval, and is shortened to that", "linger", tuning.LingerMax)
+		}
 	}
 	if g.Neighbours > 0 {
 		tuning.Rings, tuning.RingsOnly = g.Neighbours/2, true

@@ -137,6 +137,13 @@ func (t *Tuning) FitLog(limit int64) {
 	t.ReplayEditsMax = uint64(limit / editBytes * fills)
 }
 
+// FixLinger sets the linger whatever the load. A link sends nothing while it lingers, so the linger is held to a busy link's
+// heartbeat. A longer one would make a sound link seem quiet, and would add to the rounds of every hop.
+func (t *Tuning) FixLinger(linger time.Duration) {
+	linger = min(linger, t.heartbeat(Status{Busy: true}))
+	t.LingerMin, t.LingerMax = linger, linger
+}
+
 // heartbeat is the longest that a member leaves a link silent. An idle one's summary
 // comes every round, so it needs no pings.
 func (t Tuning) heartbeat(s Status) time.Duration {
