@@ -73,4 +73,4 @@ Nine of the 18 only set their scene by the patience that was switched off. The l
 So the mechanisms stay, and the slowest line that is supported is stated: 4 kbit/s for each neighbour.
 With 16 neighbours, in one run each, a write of 1 MiB crossed 64 kbit/s in 370 s, where one copy needs 131 and release 1.1 took 405. One of 5 MiB crossed 1 Mbit/s in 49 s, where one copy needs 42.
 [Transfers7](bugs/bug-transfers7-too-slow-for-a-handshake.md), [14](bugs/bug-transfers14-slow-line-behind-a-proxy.md), [21](bugs/bug-transfers21-knock-on-a-long-line.md) and [22](bugs/bug-transfers22-lost-call-back.md) are now [limits](../docs/guarantees.md#what-is-not-promised).
-The tests of the first two, at 128 bit/s and behind a proxy that holds 45 minutes of the line, now pass with the remedy that the limit gives, which is rounds of 16 s. Those of the other two hold the stated limits.
+The tests of the first two, at 128 bit/s and behind a proxy that holds 45 minutes of the line, now pass with the remedy that the limit gives, which is rounds of 16 s. Those of the other two held the stated limits. The last three were taken up as bugs again after release 2.0: see their entries.

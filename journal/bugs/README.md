@@ -611,6 +611,13 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Shed7: An increment dropped a context's witnesses](bug-shed7-increment-drops-witnesses.md) | 2027-01-09 | Fixed |
 | [Shed8: A context of many writes by turns removed the other client's value](bug-shed8-joined-gaps-removed-unseen-values.md) | 2027-01-09 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
+| [Stall1: A long linger ended links, and broke the bound](bug-stall1-long-linger.md) | 2027-01-09 | Fixed |
+| [Stall2: A sender with a hung disk held its asker for 30 rounds](bug-stall2-sender-with-a-hung-disk.md) | 2027-01-09 | Fixed |
+| [Stall2b: A sender that hangs after its offer, or a second one, breaks the bound](bug-stall2b-later-hung-senders.md) | 2027-01-09 | Open |
+| [Stall3: Groups that only strangers join are slow to find each other](bug-stall3-groups-that-strangers-join.md) | 2027-01-09 | Open |
+| [Stall4: A member expires while its state delta makes progress](bug-stall4-expiry-during-a-state-delta.md) | 2027-01-09 | Open |
+| [Stall5: A state delta began again if its asker had many edits of its own](bug-stall5-lease-of-a-busy-asker.md) | 2027-01-09 | Fixed |
+| [Stall7: A request with large headers is closed with no answer if it gets no turn](bug-stall7-large-header-with-no-turn.md) | 2027-01-09 | Open |
 | [Stop1: A session that met a clean stop made the disk stale](bug-stop1-a-stop-spoils-a-session.md) | 2027-01-09 | Fixed |
 | [Store1: A bad inode of the log's newest window file stopped every start](bug-store1-bad-inode-of-the-last-window-file.md) | 2027-01-09 | Fixed |
 | [Store2: A bad inode of an edge's marker stopped every start](bug-store2-bad-inode-of-a-marker.md) | 2027-01-09 | Fixed |
@@ -675,7 +682,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Transfers11: A stranger could hold every turn for a handshake](bug-transfers11-strangers-hold-the-turns.md) | 2027-01-05 | Fixed |
 | [Transfers12: A window halved the speed of a long line after an ordinary cut](bug-transfers12-windows-on-long-lines.md) | 2027-01-05 | Fixed |
 | [Transfers13: A member waited for a slow frame that its other neighbours had](bug-transfers13-slow-frame-of-a-replay.md) | 2027-01-05 | Fixed |
-| [Transfers14: A backlog does not leave on a very slow line behind a proxy](bug-transfers14-slow-line-behind-a-proxy.md) | 2027-01-06 | Replaced by [a stated limit](../one-outlet.md) |
+| [Transfers14: A backlog does not leave on a very slow line behind a proxy](bug-transfers14-slow-line-behind-a-proxy.md) | 2027-01-06 | Open |
 | [Transfers15: A call that was cut during its meeting was not made again for 60 rounds](bug-transfers15-cut-meeting.md) | 2027-01-05 | Fixed |
 | [Transfers16: A start beside a silent neighbour waits five rounds](bug-transfers16-start-beside-a-silent-neighbour.md) | 2027-01-06 | Withdrawn: a limit |
 | [Transfers17: A read outlived its connection, and held trimming for 300 rounds](bug-transfers17-read-outlives-its-close.md) | 2027-01-06 | Fixed |
@@ -683,8 +690,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Transfers19: An asker waits up to 60 rounds for a dead sender to acknowledge a ping](bug-transfers19-asker-waits-for-its-ping.md) | 2027-01-06 | Fixed |
 | [Transfers2: Peers' large batches took a member past its memory](bug-transfers2-memory-of-large-batches.md) | 2027-01-05 | Fixed |
 | [Transfers20: A peer that became slow during a call was not asked to call back](bug-transfers20-slow-during-a-call.md) | 2027-01-06 | Fixed |
-| [Transfers21: On a line with a long round trip a dead call was borne for 300 rounds](bug-transfers21-knock-on-a-long-line.md) | 2027-01-06 | Replaced by [a stated limit](../one-outlet.md) |
-| [Transfers22: A call back that is lost is awaited for 30 rounds, if its peer has been slow](bug-transfers22-lost-call-back.md) | 2027-01-06 | Replaced by [a stated limit](../one-outlet.md) |
+| [Transfers21: On a line with a long round trip a dead call was borne for 300 rounds](bug-transfers21-knock-on-a-long-line.md) | 2027-01-09 | Fixed |
+| [Transfers21b: A very long line misses the bound after a cut](bug-transfers21b-very-long-line.md) | 2027-01-09 | Open |
+| [Transfers22: A call back that is lost is awaited for 30 rounds, if its peer has been slow](bug-transfers22-lost-call-back.md) | 2027-01-09 | Fixed |
 | [Transfers23: A resync never ends on a disk whose every sync takes 150 rounds](bug-transfers23-syncs-of-minutes.md) | 2027-01-06 | Fixed |
 | [Transfers3: A state delta that outgrew its offer filled the disk over and over](bug-transfers3-outgrown-offer.md) | 2027-01-05 | Fixed |
 | [Transfers4: A transfer could resume from a store that had been trimmed meanwhile](bug-transfers4-resumed-from-a-trimmed-store.md) | 2027-01-05 | Fixed |

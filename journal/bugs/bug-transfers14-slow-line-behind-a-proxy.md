@@ -1,6 +1,6 @@
 # Transfers14: A backlog does not leave on a very slow line behind a proxy
 
-2027-01-06. Replaced by [a stated limit](../one-outlet.md). Most of it is fixed. Found in the work that followed [Transfers6](bug-transfers6-very-slow-line.md). Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
+2027-01-06. Open. Release 2.0 called it [a limit](../one-outlet.md). Most of it is fixed. Found in the work that followed [Transfers6](bug-transfers6-very-slow-line.md). Found during the work on release 1.1, by a developer, a reviewer or a check; which was not recorded.
 
 **How it showed.** As Transfers6 did, if a TCP proxy stands between a member and its slow line, or the member does not run on Linux.
 
@@ -18,7 +18,7 @@ A line may be quick for a handshake and too slow for what follows. So a young co
 
 **Cost.** That of Transfers7, and one more socket for each peer while its remains are read.
 
-**What is left.** A proxy that takes in more than its line carries in 300 rounds still silences the links. `TestABacklogLeavesThoughAProxyHoldsMoreOfItThanAnySilenceThatIsBorne` is expected to fail.
+**What is left.** A proxy that takes in more than its line carries in 300 rounds still silences the links. `TestABacklogLeavesPastADeepProxyWithRoundsOfASecond` is expected to fail. On 2027-01-09 its 256 KiB had not spread after 2,750 rounds.
 No rate is enough behind every proxy. Behind an independent tester's, which buffers deeply, 256 KiB had not reached eight neighbours after 520 rounds at 64 kbit/s. That was not traced: the simulator's proxy delivers it in under 200.
 Windows could go by acknowledgements from the peer itself. That was not built: it is a new frame, and a sender would have to read while it writes, which only a link does.
 
