@@ -104,11 +104,20 @@ func keepsRounded(stored, shown json.RawMessage, written []byte) bool {
 	return false
 }
 
-// hasNumber reports whether some text has a number's digits, other than inside a longer number.
+// hasNumber reports whether some JSON has a number's digits, other than inside a longer number.
+// A short one is common in text and as an increment, so there it is not taken for a copy.
 func hasNumber(text, number []byte) bool {
 	digits := bytes.TrimPrefix(number, []byte("-"))
+	if len(digits) <= shortNumberBytes {
+		text = textOrIncrement.ReplaceAll(text, nil)
+	}
 	return slices.ContainsFunc(unsignedNumber.FindAll(text, -1), func(found []byte) bool { return bytes.Equal(found, digits) })
 }
+
+// shortNumberBytes is less than the digits that a float32 holds.
+const shortNumberBytes = 6
+
+var textOrIncrement = regexp.MustCompile(`"\$inc":-?\d+|"(?:[^"\\]|\\.)*"`)
 
 var unsignedNumber = regexp.MustCompile(`\d+(\.\d+)?([eE][-+]?\d+)?`)
 

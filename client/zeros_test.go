@@ -82,6 +82,17 @@ func TestUpdateDocCopiesNoRoundedFraction(t *testing.T) {
 	wantSent(t, stored, func(d *doc) { (*d)["first"] = []any{(*d)["mass"], 10.5, 0.55} }, `{"first":[1.5,10.5,0.55]}`, nil)
 }
 
+func TestARoundedFieldStopsNoEditThatMerelyHasItsDigits(t *testing.T) {
+	const stored = `{"Load":0.9999999999999999,"Count":3,"Road":"none"}`
+	type wagon struct {
+		Load  float32
+		Count client.Counter
+		Road  string
+	}
+	wantSent(t, stored, func(w *wagon) { w.Count.Add(1) }, `{"Count":{"$inc":1}}`, nil)
+	wantSent(t, stored, func(w *wagon) { w.Road = "road 1" }, `{"Road":"road 1"}`, nil)
+}
+
 // A tagList spells its zero as an empty array.
 type tagList []string
 
