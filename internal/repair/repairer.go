@@ -130,7 +130,7 @@ func (r *Repairer) step(ctx context.Context, p *planner, holes []store.Range) er
 		signal.Sleep(ctx, r.Round)
 		return err
 	}
-	o := Observed{Now: time.Now(), Holes: holes, Clock: clock, CatchingUp: r.Replica.CatchingUp(), Full: disk.Full(r.FS)}
+	o := Observed{Now: time.Now(), Holes: holes, Clock: clock, CatchingUp: r.Replica.CatchingUp(), Full: r.FS.Full()}
 	o.Linked, o.Strangers = r.Peers.Members()
 	a := p.next(o)
 	r.drop(a.drop)

@@ -141,6 +141,7 @@ func TestAFullMemberTakesTheEditsThatItsRepairWaitsFor(t *testing.T) {
 		a.Disk.SetCapacity(a.Disk.Used() * 8 / 7)
 		c.Rounds(5)
 		a.Disk.SetCapacity(a.Disk.Used()*8/7 - 1<<10)
+		c.Await("it to notice", 1, func() bool { return has(a, "disk_full") }) // until then it takes small edits unchecked
 		fill(b, stocked, 10)
 		c.Rounds(5)
 		check(c, has(a, "disk_full") && !c.Level(), "it is not full and behind")

@@ -92,12 +92,6 @@ func (v *Volume) Full() bool {
 	return full
 }
 
-// Full reports whether files is a Volume that is Full.
-func Full(files vfs.FS) bool {
-	v, ok := files.(*Volume)
-	return ok && v.Full()
-}
-
 // Claim reports whether so many bytes can be added without touching the reserve. It is for data that will
 // be offered again, such as peers' edits: after a refusal the volume is Full until they fit.
 func (v *Volume) Claim(bytes int64) bool {
