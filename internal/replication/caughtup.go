@@ -7,5 +7,5 @@ func (g *Gossip) CaughtUpAt() time.Time {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.judgeLevel()
-	return g.rounds.levelAt
+	return g.core.SurelyInTouchAt(g.rounds.levelAt)
 }

@@ -522,6 +522,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Partial3: A document past 16 MiB refuses a patch that does not make it larger](bug-partial3-patch-of-the-same-size.md) | 2027-01-06 | Fixed |
 | [Preload1: The judge took a salvage's delete for an invented edit](bug-preload1-salvage-of-an-unrecorded-key.md) | 2027-01-09 | In force |
 | [Probe1: A key refused every write after release 2.0 had taken a joined context](bug-probe1-a-copied-span-refused-every-context.md) | 2027-01-09 | Fixed |
+| [Probe2: A cut-off member was confirmed by its one neighbour](bug-probe2-a-neighbour-confirmed-a-cut-off-member.md) | 2027-01-09 | Fixed |
+| [Probe3: A field that Go had rounded to 1 stopped every edit with a 1 in it](bug-probe3-a-rounded-field-stopped-other-edits.md) | 2027-01-09 | Fixed |
+| [Probe4: A partial read shows a counter's base, and its context does not cover that](bug-probe4-base-outside-a-partial-context.md) | 2027-01-09 | Open |
 | [Promise1: A damaged member ignored a schema that it had not yet used](bug-promise1-damaged-member-ignores-schema.md) | 2027-01-09 | Fixed |
 | [Promise2: After a resync, a conflict with an edge's increment was not listed](bug-promise2-sweep-passes-over-a-conflict.md) | 2027-01-09 | Fixed |
 | [Promise3: An edge dropped a write that only its parent held](bug-promise3-write-held-by-one-member.md) | 2027-01-09 | Fixed |
