@@ -22,7 +22,7 @@ type Provenance struct {
 type LeftBehind struct {
 	Member MemberID
 	// Others counts the stable edits of all other members, and Staying those of the members that are not left behind.
-	// With fewer of either, it lacks one. Both are zero if it has been removed, and so must refuse whatever it has.
+	// With fewer of either, it lacks one.
 	Others, Staying uint64
 }
 

@@ -9,8 +9,8 @@ import (
 
 // A standing is whom the watermark has stopped waiting for.
 type standing struct {
-	expired, removed []causal.LeftBehind
-	counted          atomic.Pointer[countedAt]
+	members []causal.LeftBehind
+	counted atomic.Pointer[countedAt]
 }
 
 // countedAt is a standing as contexts have it, at one watermark.
@@ -20,26 +20,25 @@ type countedAt struct {
 }
 
 // SetLeftBehind names the members that have expired or been removed by force. It must be told before the watermark passes them.
-func (eng *Engine) SetLeftBehind(expired, removed []causal.LeftBehind) {
-	eng.standing.Store(&standing{expired: expired, removed: removed})
+func (eng *Engine) SetLeftBehind(members []causal.LeftBehind) {
+	eng.anyExpired.Store(len(members) > 0)
+	eng.standing.Store(&standing{members: members})
 }
 
-// leftBehind returns the members that a context must name. Its witnesses are exact for the expired, if they are the whole watermark.
+// leftBehind returns the members that a context must name. Its witnesses are exact by themselves, if they are the whole watermark.
 func (eng *Engine) leftBehind() []causal.LeftBehind {
 	s, watermark := eng.standing.Load(), eng.watermark.Load()
-	if s == nil {
+	if s == nil || len(s.members) == 0 || len(eng.Witnesses()) >= len(*watermark) {
 		return nil
-	} else if len(s.expired) == 0 || len(eng.Witnesses()) >= len(*watermark) {
-		return s.removed
 	} else if known := s.counted.Load(); known != nil && known.watermark == watermark {
 		return known.all
 	}
-	all := slices.Concat(s.expired, s.removed)
+	all := slices.Clone(s.members)
 	count := editCounter(eng.origins.Expand(*watermark), all)
-	for i, l := range s.expired {
+	for i, l := range s.members {
 		all[i] = count(l.Member)
 	}
-	all = append(slices.DeleteFunc(all[:len(s.expired)], func(l causal.LeftBehind) bool { return l.Others == 0 }), s.removed...)
+	all = slices.DeleteFunc(all, func(l causal.LeftBehind) bool { return l.Others == 0 })
 	s.counted.Store(&countedAt{watermark, all})
 	return all
 }
@@ -60,14 +59,14 @@ func editCounter(clock causal.Clock, named []causal.LeftBehind) func(causal.Memb
 	}
 }
 
-// isLeftBehind reports whether a context's issuer had removed this member, or held edits as stable that it lacks.
+// isLeftBehind reports whether a context's issuer held edits as stable that this member lacks.
 func (eng *Engine) isLeftBehind(c causal.Context) bool {
 	return slices.ContainsFunc(c.LeftBehind, func(stable causal.LeftBehind) bool {
 		if stable.Member != eng.opts.Member {
 			return false
 		}
 		has := editCounter(eng.origins.Expand(eng.Clock()), c.LeftBehind)(stable.Member)
-		return stable.Others == 0 || has.Others < stable.Others || has.Staying < stable.Staying
+		return has.Others < stable.Others || has.Staying < stable.Staying
 	})
 }
 

@@ -49,9 +49,6 @@ func (eng *Engine) publishWatermark(raised causal.Clock) {
 	eng.garbage.due.Send()
 }
 
-// SetAnyExpired says whether some member has expired. It must be told so before the watermark passes that member.
-func (eng *Engine) SetAnyExpired(expired bool) { eng.anyExpired.Store(expired) }
-
 // Witnesses returns those of a context whose record has been read already. They must not be changed.
 func (eng *Engine) Witnesses() []causal.Dot {
 	if !eng.anyExpired.Load() {

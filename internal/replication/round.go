@@ -194,17 +194,14 @@ func (g *Gossip) logExpiries(before stability.Memory) {
 
 // tellLeftBehind has the replica's contexts show whom the watermark no longer waits for. It needs mu.
 func (g *Gossip) tellLeftBehind() {
-	var expired, removed []causal.LeftBehind
+	var left []causal.LeftBehind
 	memory := g.NodeState.Get().Stability
 	for _, m := range g.roster.All() {
-		if g.roster.Forced(m.ID) { // one that has drained takes no write
-			removed = append(removed, causal.LeftBehind{Member: m.ID})
-		} else if memory.Members[m.ID].Expired {
-			expired = append(expired, causal.LeftBehind{Member: m.ID})
+		if g.roster.Forced(m.ID) || memory.Members[m.ID].Expired { // one that has drained takes no write
+			left = append(left, causal.LeftBehind{Member: m.ID})
 		}
 	}
-	g.Replica.SetAnyExpired(memory.AnyExpired())
-	g.Replica.SetLeftBehind(expired, removed)
+	g.Replica.SetLeftBehind(left)
 }
 
 // setRoster tells the core of a new roster, and hangs up on those who have been removed. It needs mu.

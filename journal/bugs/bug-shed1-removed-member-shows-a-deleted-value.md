@@ -6,8 +6,10 @@
 
 **Cause.** Contexts have [witnesses](bug-known3-trimmed-delete.md) only while a member is expired, and a removed one is not.
 
-**Fix.** A context names the members that were removed by force, and those answer 428.
+**Fix.** A member that was removed by force counts as an expired one, so it answers 428 once it lacks a stable edit.
 
-**Cost.** Two to five bytes in every context for each forced removal, for good. Witnesses would take 100.
+**Tried.** At first a context only named such members, in two to five bytes, and they refused it whatever they had. Random schedules 159 and 172 showed one refusing though it lacked nothing (D3).
+
+**Cost.** After the first forced removal, up to 100 bytes of witnesses in every context, for good. With over eight origins, about ten more for each such removal.
 
 **Test.** `TestADepotThatWasRemovedUnawaresRefusesAContextFromAfterTheRemoval`.

@@ -57,16 +57,6 @@ type Memory struct {
 	Receipt Receipt       `json:"receipt,omitzero"`
 }
 
-// AnyExpired reports whether the watermark has stopped waiting for some member.
-func (m Memory) AnyExpired() bool {
-	for _, member := range m.Members {
-		if member.Expired {
-			return true
-		}
-	}
-	return false
-}
-
 // Memory returns what to keep. Held times are rounded down, so that it changes
 // rarely and never hastens an expiry.
 func (t *Tracker) Memory() Memory {
