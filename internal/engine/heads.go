@@ -195,9 +195,16 @@ func (h *Heads) tend() {
 		h.prunedAt = time.Now()
 	} else if time.Since(h.prunedAt) >= pruneEvery || eng.store.HashHistory.Overgrown() {
 		h.prunedAt = time.Now()
-		before := time.Now().Add(-max(eng.opts.Retention, hashLifeMin))
-		_ = eng.store.HashHistory.Prune(eng.ctx, before, h.commit) // the next pass tries again
+		_ = h.Prune(time.Now().Add(-max(eng.opts.Retention, hashLifeMin))) // the next pass tries again
 	}
+}
+
+// Pruned returns the last dot of each origin whose hash this incarnation has pruned. It must not be changed.
+func (h *Heads) Pruned() causal.Clock { return h.eng.store.HashHistory.Pruned() }
+
+// Prune drops the hashes from before some time, and any that there is no room for. The caller must keep the engine open.
+func (h *Heads) Prune(before time.Time) error {
+	return h.eng.store.HashHistory.Prune(h.eng.ctx, before, h.commit)
 }
 
 func (h *Heads) commit(b *store.Batch) error {

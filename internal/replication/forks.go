@@ -55,6 +55,18 @@ func (g *Gossip) keepHashes(members protocol.Members) {
 	g.Replica.Heads().KeepHistoryOf(keepersAmong(members, g.self))
 }
 
+// notePruned has the node state remember which hashes have been pruned, of the origins in a clock.
+func (g *Gossip) notePruned(clock causal.Clock) {
+	noted := g.NodeState.Get().Pruned
+	pruned := g.Replica.Heads().Pruned().Beyond(noted)
+	if pruned.Meet(clock); noted.CoversAll(pruned) {
+		return
+	}
+	pruned.Join(noted)
+	pruned.Meet(clock)
+	g.NodeState.Change(func(s *nodestate.State) { s.Pruned = pruned })
+}
+
 // keepersAmong returns the members that keep one member's hashes, which are also those whose hashes it keeps.
 func keepersAmong(members protocol.Members, of causal.MemberID) []causal.MemberID {
 	if len(members) > smallCluster {
@@ -100,13 +112,15 @@ func (g *Gossip) pollKeepers(ctx context.Context, own causal.Head, heads []causa
 	peers := append(slices.Clone(g.keepers(own.Origin.Member())), own.Origin.Member())
 	slices.Sort(peers)
 	peers = slices.DeleteFunc(slices.Compact(peers), func(id causal.MemberID) bool { return id == g.self })
-	request, answers := fork.AppendQuestions(nil, append(slices.Clip(heads), own)), make([][]causal.Finding, len(peers))
+	questions := append(slices.Clip(heads), own, causal.Head{Dot: own.Dot})
+	request, answers, afterwords := fork.AppendQuestions(nil, questions), make([][]causal.Finding, len(peers)), make([]fork.Afterword, len(peers))
 	var calls sync.WaitGroup
 	for i, peer := range peers {
 		calls.Go(func() {
 			if conn, hangUp, err := g.call(ctx, peer, wire.KindJudge, request); err == nil {
 				defer hangUp()
-				answers[i], _ = fork.HearFindings(conn, len(heads)+1) // a keeper that is out of reach judges nothing
+				answers[i], _ = fork.HearFindings(conn, len(questions)) // a keeper that is out of reach judges nothing
+				afterwords[i] = fork.HearAfterword(conn)
 			}
 		})
 	}
@@ -118,6 +132,11 @@ func (g *Gossip) pollKeepers(ctx context.Context, own causal.Head, heads []causa
 			p.Behind = p.Behind || answers[i][len(heads)] == causal.Lacked
 			p.Disputed = p.Disputed || answers[i][len(heads)] == causal.Forked
 		}
+	}
+	p.Pruned = g.NodeState.Get().Pruned[own.Origin]
+	for _, said := range afterwords {
+		p.Pruned = max(p.Pruned, said.Pruned)
+		p.Unheard = slices.DeleteFunc(p.Unheard, func(id causal.MemberID) bool { return slices.Contains(said.Removed, id) })
 	}
 	p.Findings = slices.Repeat([]causal.Finding{causal.Unknown}, len(heads))
 	for _, answer := range answers {

@@ -613,6 +613,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Shed6: The API admitted YORK beside york](bug-shed6-names-that-differ-by-case.md) | 2027-01-09 | Fixed |
 | [Shed7: An increment dropped a context's witnesses](bug-shed7-increment-drops-witnesses.md) | 2027-01-09 | Fixed |
 | [Shed8: A context of many writes by turns removed the other client's value](bug-shed8-joined-gaps-removed-unseen-values.md) | 2027-01-09 | Fixed |
+| [Siding2: An expired member waited for hashes that every keeper had pruned](bug-siding2-expired-member-awaits-pruned-hashes.md) | 2027-01-09 | Fixed |
+| [Siding3: A refilled member was told to wipe the only copy of its writes](bug-siding3-advice-wiped-the-only-copy.md) | 2027-01-09 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
 | [Stall1: A long linger ended links, and broke the bound](bug-stall1-long-linger.md) | 2027-01-09 | Fixed |
 | [Stall2: A sender with a hung disk held its asker for 30 rounds](bug-stall2-sender-with-a-hung-disk.md) | 2027-01-09 | Fixed |

@@ -15,4 +15,6 @@ The write that was missing after a state delta in [Branch1](bug-branch1-log-of-a
 
 **Tests.** `TestAForkIsFoundThoughItsMachineHasLostItsHashes`, and the other schedules of reverts, now have no such excuse. `TestAHeadThatAStateDeltaHasPassedIsShownToItsAuthor` has the wait.
 
+**Narrowed since** by [Siding2](bug-siding2-expired-member-awaits-pruned-hashes.md).
+
 **Still open.** [Resumed1b](bug-resumed1b-state-delta-between-non-keepers.md).

@@ -4,7 +4,7 @@
 
 **How it showed.** In a test of nine members. Two lives of a machine reached two members that are not its keepers. One took a state delta from the other while the rest were cut off. Their clocks were then equal, and each lacked writes of the other life (B8).
 
-**Cause.** Among over eight members, only three have an origin's hashes, and the asker consults them only if the end that is ahead is one.
+**Cause.** Among over eight members, only three have an origin's hashes, and the asker consults them only if the end that is ahead is one. In a cluster of any size, a head also goes unjudged once its hash is pruned, or if a member needs a full resync while the keepers are away.
 
 **Why it is not built.** After a long absence nearly every head is unjudged. By arithmetic, a cut through the middle of 600 members hides all three keepers of one origin in eight, so waiting for them would stop most state deltas (D40).
 The likely cure keeps a copy of the asker's store for a salvage, until its heads are confirmed.

@@ -183,7 +183,8 @@ func syncing(f Facts) *Condition {
 	case f.Stale != "" && len(f.Tainted) > 0:
 		return &Condition{"copied_removed_member", Critical, "this disk has taken edits of " + List(f.Tainted) + ", which was removed by force, and a member that knows so lacks them",
 			"it stays apart from such members, so that those edits do not spread, and answers 503 about keys",
-			"stop it, give it its present identity from the cluster's folder, and restore it again or start it empty"}
+			"stop it, give it its present identity from the cluster's folder, rename its data folder to data.old, start it, and run depot salvage data.old once it is ready, " +
+				"with --forked for each of those members that may be in other hands"}
 	case f.Stale != "" && (f.Fork.Own || len(f.Doubts) > 0):
 		c := staleDisk(f.Stale, Wait{Since: f.Wait.Since})
 		c.Action = "do as this member's critical condition says, since it cannot catch up until then"

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 )
@@ -12,6 +13,7 @@ import (
 //
 //	judge (a hello that has only questions) →
 //	                                        ← verdict
+//	                                        ← afterword, if the last question has no hash
 
 // AppendQuestions appends the request for a verdict on some heads. There must be no more than questionsMax.
 func AppendQuestions(b []byte, heads []causal.Head) []byte { return hello{questions: heads}.append(b) }
@@ -22,7 +24,43 @@ func (g *Guard) Answer(ctx context.Context, conn *transport.Conn, request []byte
 	if m.peer, err = parseHello(request); err != nil {
 		return err
 	}
-	return m.sendVerdict()
+	asked := m.peer.questions
+	if err := m.sendVerdict(); err != nil || len(asked) == 0 || asked[len(asked)-1].Digest != 0 {
+		return err
+	}
+	return conn.Send(wire.KindVerdict, g.afterword(asked[len(asked)-1].Origin).append(nil))
+}
+
+// An Afterword is what a keeper knows of whether other keepers are worth waiting for.
+type Afterword struct {
+	// Pruned is the last counter of the origin whose hash it has dropped for its age.
+	Pruned uint64
+	// Removed are the members that have left. The asker may be waiting for the state delta that says so.
+	Removed []causal.MemberID
+}
+
+func (g *Guard) afterword(origin causal.Origin) Afterword {
+	a, members := Afterword{Pruned: g.NodeState.Get().Pruned[origin]}, g.Replica.Roster()
+	for _, m := range members.All() {
+		if members.Removed(m.ID) {
+			a.Removed = append(a.Removed, m.ID)
+		}
+	}
+	return a
+}
+
+func (a Afterword) append(b []byte) []byte {
+	return codec.AppendList(codec.AppendUint(b, a.Pruned), a.Removed, func(id causal.MemberID, b []byte) []byte { return codec.AppendUint(b, id) })
+}
+
+// HearAfterword follows HearFindings. It returns zero if the keeper hangs up instead, as release 2.0 does.
+func HearAfterword(conn *transport.Conn) Afterword {
+	payload, err := wire.Expect(conn, wire.KindVerdict, wire.FrameBytesMax)
+	r := codec.NewReader(payload)
+	if a := (Afterword{r.Uint(), codec.ReadList(r, 1, causal.ReadMember)}); err == nil && r.Done() == nil {
+		return a
+	}
+	return Afterword{}
 }
 
 // HearFindings receives the verdict on so many heads.

@@ -24,6 +24,8 @@ type Poll struct {
 	Unheard []causal.MemberID
 	// Behind says that some keeper has yet to reach the branch's head, and Disputed that one has another edit there.
 	Behind, Disputed bool
+	// Pruned is the last counter whose hash this member or some keeper has dropped for its age.
+	Pruned uint64
 }
 
 // consultKeepers fails if one of some heads is known not to lead to the other end's, or if a member that may know that is unheard.
@@ -66,6 +68,10 @@ func (m *meeting) weighPoll(head causal.Head, p Poll) error {
 	case p.Disputed:
 		return fmt.Errorf("nobody can tell whether both ends hold the same branch of %s: %w", origin, ErrForked)
 	case m.Replica.Origins().With(m.Replica.Watermark()).Covers(head.Dot): // every member has had it, and none has shown a fork
+		return nil
+	case head.Counter <= p.Pruned: // so has any keeper that has come as far
+		return nil
+	case m.NodeState.Get().NeedsResync(): // it serves nobody until then, and an absent member must not stop it
 		return nil
 	}
 	unheard := slices.DeleteFunc(p.Unheard, m.Excused)

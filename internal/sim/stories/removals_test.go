@@ -3,6 +3,7 @@ package stories
 import (
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
@@ -275,6 +276,47 @@ func TestARestoredDiskPassesOnNothingOfAMemberThatWasRemovedByForce(t *testing.T
 				c.Converge(a, b)
 				a.Want(wagon, "hot axle box")
 			})
+		})
+	}
+}
+
+func TestTheAdviceForADiskThatCopiedARemovedMemberLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, stolen := range []bool{false, true} {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			a, b, gone := abc(c)
+			b.Put(wagon, "hot axle box", causal.Context{})
+			gone.Put("early", "x", causal.Context{})
+			settle(c)
+			isolate(c, b)
+			a.Put("own", "x", causal.Context{})
+			gone.Put("late", "x", causal.Context{})
+			gone.Delete(wagon, gone.Get(wagon).Context)
+			c.Converge(a, gone)
+			a.Wipe()
+			a.Start()
+			c.Rounds(2 * sim.ConvergeRounds)
+			gone.PowerCut()
+			c.Await("the removal", sim.ConvergeRounds, remove(c, b, gone, true))
+			c.Heal()
+			c.Await("the refusal", 5*sim.ConvergeRounds, func() bool { return has(a, "copied_removed_member") })
+			for _, said := range a.Status().Conditions {
+				check(c, said.Code != "copied_removed_member" || strings.Contains(said.Action, "depot salvage"), "it says: %s", said.Action)
+			}
+			req := a.Bring(a.SetAside())
+			if stolen {
+				req.Forked = []string{gone.Name}
+			}
+			a.SalvageAs(req)
+			c.Converge(a, b)
+			b.Want("own", "x")
+			if b.Want("early", "x"); stolen {
+				b.Want(wagon, "hot axle box")
+				b.Want("late")
+			} else {
+				b.Want(wagon)
+				b.Want("late", "x")
+			}
 		})
 	}
 }
