@@ -754,6 +754,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [User5: Five watches kept a tablet's saves unsent](bug-user5-watches-keep-a-tablets-saves-unsent.md) | 2027-01-09 | Fixed |
 | [User6: A long poll kept a large event from five watches](bug-user6-long-poll-starves-watches.md) | 2027-01-09 | Fixed |
 | [User7: An evicted tablet repeats a save that it made as another edge](bug-user7-former-edges-keys-after-eviction.md) | 2027-01-09 | Fixed |
+| [Van8: After a give-up, a concurrent write stopped an edge of 2.0](bug-van8-no-answer-about-vouchers.md) | 2027-01-09 | Fixed |
 | [View1: The feed's resume was the position that it had refused](bug-view1-resume-before-the-gap.md) | 2027-01-09 | Fixed |
 | [View10: A query missed a partial document](bug-view10-query-of-a-partial-document.md) | 2027-01-09 | Fixed |
 | [View10b: The list of conflicts misses one that a partial read leaves out](bug-view10b-conflict-of-a-partial-document.md) | 2027-01-09 | Fixed |

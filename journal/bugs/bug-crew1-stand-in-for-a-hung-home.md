@@ -11,3 +11,5 @@
 **Test.** `TestAnEdgeThatCanStillReachItsHungHomeLeavesItInGoodTime`: it now moves within 45 seconds, and the write leaves within 80 more. `TestAParentStandsInForAWriteThatTakesMinutesToReachIt`.
 
 **Cost.** A disk whose syncs take over 10 seconds sends its edges elsewhere.
+
+**The same cause** held up a tablet that was opened only briefly (Crew14).

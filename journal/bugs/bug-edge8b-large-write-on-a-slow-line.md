@@ -13,3 +13,5 @@
 **Cost.** An edge that stops in the middle of a call keeps its place at the member for four minutes. An edge that has found its line slow takes a minute longer to notice a silent parent, until it restarts or pushes 256 KiB in good time.
 
 **What failed.** A longer time for the push alone. At 4 kbit/s the write was then made, but the pull that brought it back passed for silent.
+
+**The same cause** kept four streams that shared 80 kbit/s from ever arriving, as a tester found (Crew13).

@@ -66,6 +66,7 @@ type Parent struct {
 	canvass  canvass
 	registry registry
 	outages  outages
+	asks     asks
 	lost     lostDictionaries
 	turns    turns
 	tickets  atomic.Uint64

@@ -118,6 +118,7 @@ func (p *Parent) make(ctx context.Context, from sender, push wire.Push) (pushed 
 		if err != nil {
 			if unshown, _, _ := p.unshown(push.Ops[i], push.Stream); len(unshown) > 0 { // after an error, the next push asks
 				pushed.Unshown = &unshown
+				p.asks.note(push.Label(i))
 			}
 		}
 	}

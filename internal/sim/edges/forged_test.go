@@ -160,6 +160,23 @@ func TestAnEdgeUsesNoLabelThatItSeesBanned(t *testing.T) {
 	})
 }
 
+func TestAnEdgeThatKnowsNoVouchersReplacesAWriteWhoseReceiptWasGivenUp(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.atQuarry().put(wagon, "old", "")
+		y.settle()
+		write := wire.Write{Key: wagon, Value: []byte("edge"), Replaces: []causal.Dot{y.a.Get(wagon).Siblings[0].Name()}}
+		y.quarry.PowerCut(0)
+		y.giveUpReceipts()
+		y.at(y.a).replace(wagon, "member")
+		for range 5 {
+			push := wire.Push{Stream: wire.NewStream("van", 1), Home: y.a.ID, Clock: y.a.Clock(), First: 1, Ops: []wire.Op{{Writes: []wire.Write{write}}}}
+			_, err := y.pushAsVan(y.a, push)
+			y.Must(err)
+		}
+		y.at(y.a).want(wagon, "edge", "member")
+	})
+}
+
 // An edge of release 2.0 has no vouchers.
 func TestAnOperatorCanHaveAWriteMadeWithoutTheClaimThatItCannotProve(t *testing.T) {
 	story(t, func(y yard) {
