@@ -44,8 +44,8 @@ func (n *Node) open(acceptStale bool) error {
 		return err
 	}
 	r := opened.Replica
-	if n.folder.State().Get().Overridden && !opened.ReadOnly {
-		if err := r.StayUnattached(); err != nil {
+	if disk := n.folder.State().Get(); disk.Overridden && !opened.ReadOnly {
+		if err := r.StayUnattached(disk.Inherited()); err != nil {
 			n.opts.Logger.Warn("cannot note that this disk began empty", "error", err)
 		}
 	}
@@ -69,6 +69,13 @@ func (n *Node) open(acceptStale bool) error {
 	n.incarnation.Store(current)
 	current.parent.Start()
 	return nil
+}
+
+// followUnattached lets a disk that was filled only from empty ones join a later generation with them.
+func followUnattached(n *Node, current *incarnation) {
+	if disk := n.folder.State().Get(); disk.ExplainedAt != [2]uint64{} {
+		_ = current.replica.FollowUnattached(disk.Inherited()) // each round tries again
+	}
 }
 
 // listen takes peers' calls: unless told where, at the member's latest declared address.

@@ -137,6 +137,7 @@ func (n *Node) keep(ctx context.Context) {
 			current.recoverEdits(ctx)
 			listUndeclared(ctx, n, current)
 			recordBans(ctx, n, current)
+			followUnattached(n, current)
 			drain(ctx, n, current)
 			n.train(ctx, current)
 			n.tendOrigins(ctx, current)

@@ -20,6 +20,9 @@ const keeperRounds = 3
 
 // newGuard returns the judge of whether this member and a peer mean the same edits by their dots.
 func (g *Gossip) newGuard() *fork.Guard {
+	if clock := g.Replica.Clock(); !g.NodeState.Get().PrunedKnown {
+		g.NodeState.Change(func(s *nodestate.State) { s.Pruned, s.PrunedKnown = clock, true })
+	}
 	return fork.NewGuard(fork.Options{
 		Replica: g.Replica, NodeState: g.NodeState, Memory: forkRounds * g.Round, NotResumed: g.NotResumed,
 		Keepers: g.keepers, AskKeepers: g.pollKeepers, Patience: keeperRounds * g.Round, Excused: g.excusedKeeper,

@@ -89,7 +89,7 @@ func (g *Gossip) hearGeneration(peer causal.MemberID, theirs uint64, refusal boo
 	if !givesWay(g.generation(), theirs, g.NodeState.Get().Whole(), refusal) {
 		return
 	}
-	unattached := !g.holdsNothing() && g.Replica.Unattached()
+	unattached := !g.holdsNothing() && g.Replica.Unattached(g.NodeState.Get().Inherited())
 	g.change(func() {
 		if unattached { // it will soon have other edits, and must go on adopting until it is filled
 			g.NodeState.Change(func(s *nodestate.State) { s.Refill = true })

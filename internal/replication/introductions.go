@@ -20,7 +20,7 @@ import (
 // errTainted ends a link that would carry such edits.
 var errTainted = errors.New("this disk may have taken edits from a member that was removed by force, and the peer lacks them")
 
-// hearsayRounds is how long a peer's word of a removal holds, since the record of that may yet be lost with its disk.
+// hearsayRounds is how long a peer's word of a removal may outlast its link, since the record of that may yet be lost with its disk.
 const hearsayRounds = 60
 
 // An introduction is what one end of a link says before the other trusts it.
@@ -72,7 +72,37 @@ func (l lately) within(span time.Duration) []causal.MemberID {
 
 // shunned reports whether a member is removed, or is said to be. It needs mu.
 func (g *Gossip) shunned(id causal.MemberID) bool {
-	return g.roster.Removed(id) || slices.Contains(g.hearsay.forced.within(hearsayRounds*g.Round), id)
+	return g.roster.Removed(id) || slices.Contains(g.saidForced(), id)
+}
+
+// saidForced returns the members that a stale disk's peers say are removed by force. It needs mu.
+func (g *Gossip) saidForced() []causal.MemberID {
+	if g.NodeState.Get().Stale != "" {
+		for _, l := range g.links {
+			g.hearForced(l.forced)
+		}
+	}
+	return g.hearsay.forced.within(hearsayRounds * g.Round)
+}
+
+func (g *Gossip) hearForced(forced []causal.MemberID) {
+	for _, id := range forced {
+		if id != g.self {
+			g.hearsay.forced[id] = time.Now()
+		}
+	}
+}
+
+// clearEdits is given a peer's edits that this disk lacks. Those of members that the peer has shut out are no thief's. It needs mu.
+func (g *Gossip) clearEdits(peer causal.MemberID, ahead causal.Clock) {
+	disk, l := g.NodeState.Get(), g.links[peer]
+	if len(disk.Met) == 0 || l == nil {
+		return
+	}
+	if cleared := ahead.Of(func(id causal.MemberID) bool { return slices.Contains(l.forced, id) }); !disk.BeforeMeeting.CoversAll(cleared) {
+		cleared.Join(disk.BeforeMeeting)
+		g.NodeState.Change(func(s *nodestate.State) { s.BeforeMeeting = cleared })
+	}
 }
 
 // hearIntroduction returns why a link may not open, or nil. common is the clock that both ends have.
@@ -97,11 +127,7 @@ func (g *Gossip) hearIntroduction(peer causal.MemberID, i introduction, common c
 func (g *Gossip) checkTaint(forced []causal.MemberID, common causal.Clock) (err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, id := range forced {
-		if id != g.self {
-			g.hearsay.forced[id] = time.Now()
-		}
-	}
+	g.hearForced(forced)
 	for conn := range g.conns {
 		if g.shunned(conn.Peer) {
 			conn.Close()
@@ -109,7 +135,7 @@ func (g *Gossip) checkTaint(forced []causal.MemberID, common causal.Clock) (err 
 	}
 	incoming := g.receiver.Progress() // before the clock, which an install raises
 	disk, clock := g.NodeState.Get(), g.Replica.Clock()
-	for _, id := range g.hearsay.forced.within(hearsayRounds * g.Round) {
+	for _, id := range g.saidForced() {
 		switch {
 		case disk.HasMet(id) && len(clock.OfMember(id).Beyond(disk.BeforeMeeting).Beyond(common)) > 0:
 			g.hearsay.tainted[id], err = time.Now(), errTainted

@@ -102,6 +102,7 @@ func (g *Gossip) hearClock(p protocol.Peer, first bool, reported uint64) {
 		g.noteResumed(g.roster.Name(p.ID))
 	}
 	g.noteForeign(p.Ahead.OfMember(g.self))
+	g.clearEdits(p.ID, p.Ahead)
 	disk := g.NodeState.Get()
 	if lacked := disk.Unexplained(p.Ahead.OfMember(g.self)); len(lacked) > 0 {
 		g.guard.NoteBehind()

@@ -615,6 +615,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Shed8: A context of many writes by turns removed the other client's value](bug-shed8-joined-gaps-removed-unseen-values.md) | 2027-01-09 | Fixed |
 | [Siding2: An expired member waited for hashes that every keeper had pruned](bug-siding2-expired-member-awaits-pruned-hashes.md) | 2027-01-09 | Fixed |
 | [Siding3: A refilled member was told to wipe the only copy of its writes](bug-siding3-advice-wiped-the-only-copy.md) | 2027-01-09 | Fixed |
+| [Siding4: A pause stranded the writes of an empty disk](bug-siding4-pause-strands-an-empty-disk.md) | 2027-01-09 | Fixed |
+| [Siding5: A slow catch-up forgot a forced removal](bug-siding5-slow-refill-forgets-a-removal.md) | 2027-01-09 | Fixed |
+| [Siding7: A sound refill was said to have copied a removed member](bug-siding7-sound-refill-is-accused.md) | 2027-01-09 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
 | [Stall1: A long linger ended links, and broke the bound](bug-stall1-long-linger.md) | 2027-01-09 | Fixed |
 | [Stall2: A sender with a hung disk held its asker for 30 rounds](bug-stall2-sender-with-a-hung-disk.md) | 2027-01-09 | Fixed |

@@ -53,6 +53,8 @@ type State struct {
 	Unchecked []causal.Head `json:"unchecked,omitempty"`
 	// Pruned has the last dot of each origin whose hash was dropped for its age. Other keepers drop theirs at about the same time.
 	Pruned causal.Clock `json:"pruned,omitempty"`
+	// PrunedKnown says that Pruned has been kept. Release 2.0 and a backup have no such record, and release 1.x had no hashes to prune.
+	PrunedKnown bool `json:"pruned_known,omitempty"`
 	// Forked are the origins that have been found forked here, and own ones that are in doubt, for a salvage of this folder.
 	Forked []causal.Origin `json:"forked,omitempty"`
 	// Explained are the own origins that had edits when the disk last caught up after it was replaced, in order.
@@ -65,6 +67,7 @@ type State struct {
 	Overridden bool            `json:"overridden,omitempty"`
 	Adopted    []causal.Origin `json:"adopted,omitempty"`
 	// Met are the members that a stale disk has linked with during its wait, and BeforeMeeting is its clock before the first.
+	// That also covers the edits of a member that was removed by force, once a peer that knows so is seen to hold them.
 	Met           []causal.MemberID `json:"met,omitempty"`
 	BeforeMeeting causal.Clock      `json:"before_meeting,omitempty"`
 	// Refill says that the records are gone, and need a full resync.
@@ -109,6 +112,9 @@ type State struct {
 	Forced    bool             `json:"forced,omitempty"`
 	Stability stability.Memory `json:"stability"`
 }
+
+// Inherited returns the own origins that this disk is known to have taken from an earlier one.
+func (s State) Inherited() []causal.Origin { return slices.Concat(s.Explained, s.Adopted) }
 
 // MarkerPrefix begins the name of every marker.
 const MarkerPrefix = "marker-"

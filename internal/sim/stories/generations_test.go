@@ -645,3 +645,32 @@ func TestWritesAtEmptyDisksJoinALaterGeneration(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEmptyDiskThatPausesAndOneThatFollowsItJoinALaterGeneration(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, first, follower := abc(c)
+		stock(c)
+		loseEverywhere(c)
+		c.GiveUp(a)
+		c.Partition(a)
+		first.Wipe()
+		follower.Wipe()
+		first.Start()
+		override(c, first)
+		first.Node().Replica().Renew() // as a pause does
+		addPads(first, 4)
+		follower.Start()
+		c.Rounds(sim.ConvergeRounds)
+		c.Must(follower.Node().Excuse([]string{a.Name}))
+		c.Await("the follower", sim.ConvergeRounds, follower.Node().Ready)
+		addPads(follower, 1)
+		c.Rounds(sim.ConvergeRounds)
+		c.Heal()
+		c.Await("the refills", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+		c.Converge()
+		for _, m := range c.Members {
+			m.WantDoc(padStock, `{"pads":5}`)
+		}
+	})
+}

@@ -22,14 +22,17 @@ func TestAStateDeltaDoesNotWaitForAKeeperInVain(t *testing.T) {
 			sim.Run(t, config, func(c *sim.Cluster) {
 				a, b, asker, keeper := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
 				c.Converge()
+				if !s.expired {
+					keeper.PowerCut() // so that the asker's head does not become stable
+				}
 				a.Put("first", "x", causal.Context{})
 				for len(asker.Clock()) == 0 {
 					time.Sleep(time.Millisecond)
 				}
-				isolate(c, asker) // before it reports its head, so that stays unstable
+				isolate(c, asker)
 				fill(a, 0, 600)
 				c.Rounds(int(4 * shortRetention / c.Config.Round))
-				c.Await("the rest to agree", 3*sim.ConvergeRounds, func() bool { return c.Level(a, b, keeper) })
+				c.Await("the rest to agree", 3*sim.ConvergeRounds, func() bool { return c.Level(a, b) })
 				if keeper.PowerCut(); s.removed {
 					c.Await("the removal", sim.ConvergeRounds, remove(c, a, keeper, true))
 				}
