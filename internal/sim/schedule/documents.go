@@ -51,12 +51,24 @@ func (p *play) offer(key string, ctx causal.Context) {
 }
 
 // hasTombstone reports whether a settled item's context still has a floor, or covers a version that it does not show.
+// A salvaged copy that is shown is covered by its label as well as its dot.
 // A patch that has lost all its fields to bans stays until it is collapsed, so of a document only a delete counts.
 func (p *play) hasTombstone(item replica.Item) bool {
 	return item.Context.Horizon.Floor != 0 || slices.ContainsFunc(item.Context.Seen, func(r causal.Range) bool {
 		if document.IsKey(item.Key) {
 			return p.oracle.IsDelete(r.Last())
+		} else if r.Last().IsCopyLabel() {
+			return !showsEachLabel(item, r)
 		}
 		return !slices.ContainsFunc(item.Siblings, func(v causal.Version) bool { return v.Dot == r.Last() })
 	})
+}
+
+func showsEachLabel(item replica.Item, labels causal.Range) bool {
+	for ; labels.Through > labels.After; labels.Through-- {
+		if !slices.ContainsFunc(item.Siblings, func(v causal.Version) bool { return v.Name() == labels.Last() }) {
+			return false
+		}
+	}
+	return true
 }
