@@ -230,7 +230,7 @@ const witnessesTag = "\x00\x00"
 
 // Append appends c's encoding to b. Its length does not depend on the amounts, which its holder may have no right to read.
 func (c Context) Append(b []byte) []byte {
-	if c.Ancestry = c.prepend(c.Ancestry); len(c.Witnesses) > 0 {
+	if c.Ancestry = c.prepend(c.Ancestry, c.Seen); len(c.Witnesses) > 0 {
 		c.Ancestry = string(codec.AppendList([]byte(witnessesTag), c.Witnesses, Dot.Append)) + c.Ancestry
 	}
 	tally := len(c.Counts)+len(c.Mixed)+len(c.Markers)+len(c.Summary) > 0
@@ -328,7 +328,7 @@ func ReadContext(r *codec.Reader) (c Context) {
 		}
 	}
 	var sound bool
-	c.Provenance, c.Ancestry, sound = cutProvenance(c.Ancestry)
+	c.Provenance, c.Ancestry, sound = cutProvenance(c.Ancestry, c.Seen)
 	if !sound || flags >= contextFlagsEnd || !rising(c.Needs, byOrigin) || !slices.IsSortedFunc(c.Horizon.Exceptions, cmp.Compare) {
 		r.Fail()
 	}

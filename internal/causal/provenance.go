@@ -2,6 +2,7 @@ package causal
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"depotledger.example/depot/internal/codec"
@@ -28,7 +29,7 @@ type LeftBehind struct {
 
 func (p Provenance) empty() bool { return len(p.Branches)+len(p.LeftBehind) == 0 && p.Began == 0 }
 
-// BranchesMax is about 110 bytes of a context. Few records have unsettled versions of more origins.
+// BranchesMax is about 70 bytes of a context. Few records have unsettled versions of more origins.
 const BranchesMax = 8
 
 // provenanceTag begins no encoded [Ancestry], since it counts more than AncestorsMax. A Provenance
@@ -36,20 +37,39 @@ const BranchesMax = 8
 const provenanceTag = "\x7f"
 
 // prepend returns p's encoding, if it says anything, and then rest.
-func (p Provenance) prepend(rest string) string {
+func (p Provenance) prepend(rest string, seen DotSet) string {
 	if p.empty() {
 		return rest
 	}
 	b := codec.AppendList(codec.AppendUint([]byte(provenanceTag), p.Began), p.Branches, func(h Head, b []byte) []byte {
-		return binary.BigEndian.AppendUint32(h.Dot.Append(b), h.Digest.Short())
+		if short := uint16(h.Origin); short != 0 && originEndingIn(short, seen) == h.Origin {
+			b = codec.AppendUint(binary.BigEndian.AppendUint16(b, short), h.Counter)
+		} else {
+			b = h.Dot.Append(append(b, 0, 0))
+		}
+		return binary.BigEndian.AppendUint32(b, h.Digest.Short())
 	})
 	return string(codec.AppendList(b, p.LeftBehind, func(l LeftBehind, b []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, l.Member), l.Others), l.Staying)
 	})) + rest
 }
 
+// originEndingIn returns the only origin of a context's ranges that ends in two bytes, or zero.
+// A place among the ranges would be shorter, but release 2.0 passes a Provenance on with other ranges.
+func originEndingIn(short uint16, seen DotSet) (found Origin) {
+	for _, r := range seen {
+		if uint16(r.Origin) != short {
+			continue
+		} else if found != 0 && found != r.Origin {
+			return 0
+		}
+		found = r.Origin
+	}
+	return found
+}
+
 // cutProvenance undoes prepend.
-func cutProvenance(encoded string) (p Provenance, rest string, ok bool) {
+func cutProvenance(encoded string, seen DotSet) (p Provenance, rest string, ok bool) {
 	rest, found := strings.CutPrefix(encoded, provenanceTag)
 	if !found {
 		return p, rest, true
@@ -57,13 +77,22 @@ func cutProvenance(encoded string) (p Provenance, rest string, ok bool) {
 	const shortBytes = 4
 	r := codec.NewReader([]byte(rest))
 	p.Began = r.Uint()
-	p.Branches = codec.ReadList(r, dotBytes+shortBytes, func(r *codec.Reader) Head {
-		h := Head{ReadDot(r), Hash(r.Narrow(shortBytes))}
-		if h.Digest == 0 {
+	p.Branches = codec.ReadList(r, 3+shortBytes, func(r *codec.Reader) Head {
+		var h Head
+		if short := uint16(r.Narrow(2)); short != 0 {
+			h.Dot = Dot{originEndingIn(short, seen), r.Uint()}
+		} else {
+			h.Dot = ReadDot(r)
+		}
+		if h.Digest = Hash(r.Narrow(shortBytes)); h.Digest == 0 || h.Counter == 0 {
 			r.Fail()
 		}
 		return h
 	})
 	p.LeftBehind = codec.ReadList(r, 2, func(r *codec.Reader) LeftBehind { return LeftBehind{ReadMember(r), r.Uint(), r.Uint()} })
-	return p, string(r.Rest()), !r.Failed() && !p.empty()
+	ok = !r.Failed() && !p.empty()
+	if p.Branches = slices.DeleteFunc(p.Branches, func(h Head) bool { return h.Origin == 0 }); len(p.Branches) == 0 {
+		p.Branches = nil
+	}
+	return p, string(r.Rest()), ok
 }

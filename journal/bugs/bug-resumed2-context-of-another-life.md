@@ -8,7 +8,7 @@
 
 **Fix.** It also has a head for up to eight of the origins in its ranges (`causal.Provenance`). A member that knows another hash there answers 428. So does the origin's own member if it lacks the head, and the context would remove one of its unstable values.
 
-**Cost.** About 14 bytes of a context for each such origin, and a look at the hashes in memory for each read. A member that was only rolled back, unnoticed, cannot tell, and refuses likewise (W24). A member of release 2.0 ignores the heads.
+**Cost.** About 8 bytes of a context for each such origin, and a look at the hashes in memory for each read. A member that was only rolled back, unnoticed, cannot tell, and refuses likewise (W24). A member of release 2.0 ignores the heads.
 
 **Tests.** `TestAPeersContextOfALostLifeRemovesNothingThatTheNextWrote`, and the third scene of `depot-lab resume`. The schedules no longer excuse a member that had the hash.
 
