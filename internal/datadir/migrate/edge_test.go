@@ -77,7 +77,8 @@ func TestAValueThatRelease2HadLostIsNotSentAsAnEmptyOne(t *testing.T) {
 		if err != nil || entry.IsDir() {
 			return err
 		}
-		return os.WriteFile(path, bytes.Replace(read(t, path), []byte("ballast ballast"), []byte("ballast bellast"), 1), 0o600)
+		// More than one bit changes, since the log would correct one.
+		return os.WriteFile(path, bytes.Replace(read(t, path), []byte("ballast ballast"), []byte("ballast sleeper"), 1), 0o600)
 	}))
 	nobody := httptest.NewServer(http.NotFoundHandler())
 	defer nobody.Close()
