@@ -16,6 +16,29 @@ import (
 
 func TestATabletSendsItsSavesAgainToAnOnlyMemberThatIsRestored(t *testing.T) {
 	t.Parallel()
+	restoreOnlyMember(t, drawPads, "", `doc("a/stock")`, `{"pads":-4}`)
+}
+
+func TestATabletsSaveDuringARestoreDoesNotOvertakeItsSpares(t *testing.T) {
+	t.Parallel()
+	restoreOnlyMember(t, `tablet.put(P + "first", "1")`, `await tablet.put(P + "second", "2")`,
+		`[await texts("first"), await texts("second")]`, `[["1"],["2"]]`)
+}
+
+func TestATabletThatDropsAPrefixKeepsTheSparesOfTheOthers(t *testing.T) {
+	t.Parallel()
+	restoreOnlyMember(t,
+		`tablet.put(P + "a/1", "1");
+		await tablet.put(P + "b/2", "2");
+		const { context } = await tablet.put(P + "a/2", "deleted by a batch");
+		await tablet.batch([{ op: "delete", key: P + "a/2", context }, { op: "put", key: P + "b/3", value: "3" }]);
+		await tablet.put(P + "a/3", "3")`,
+		`await tablet.configure({ prefixes: [P + "a/", P + "news"] })`,
+		`[await texts("a/1"), await texts("a/2"), await texts("a/3")]`, `[["1"],[],["3"]]`)
+}
+
+// restoreOnlyMember has a tablet save after a backup, and act while its member is down. It checks a read after the restore.
+func restoreOnlyMember(t *testing.T, save, whileDown, read, want string) {
 	y := newYard(t, newTabletStage(t), "van")
 	_, err := y.atYork.RemoveMember(t.Context(), "leeds", true)
 	must(t, err)
@@ -26,9 +49,10 @@ func TestATabletSendsItsSavesAgainToAnOnlyMemberThatIsRestored(t *testing.T) {
 	must(t, y.york.CopyData(backup))
 	must(t, y.york.Start(t.Context()))
 	tab := y.openTab()
-	tab.run(`await tablet.ready(); await ` + drawPads + `; await tablet.flush(); await eventually(() => stated("kept"), 0)`)
+	tab.run(`await tablet.ready(); await ` + save + `; await tablet.flush(); await eventually(() => stated("kept"), 0)`)
 
 	must(t, y.york.ReplaceData(backup))
+	tab.run(whileDown)
 	must(t, y.york.Launch("--accept-stale-data"))
 	must(t, y.york.WaitReady(t.Context()))
 	york, err := y.Client(y.york)
@@ -37,8 +61,8 @@ func TestATabletSendsItsSavesAgainToAnOnlyMemberThatIsRestored(t *testing.T) {
 	got := tab.run(`
 		await eventually(() => doc("news").catch(() => null), { n: 1 });
 		await tablet.flush();
-		return doc("a/stock");`)
-	y.want("the save at the tablet", got, raw(`{"pads":-4}`))
+		return ` + read)
+	y.want("the saves at the tablet", got, raw(want))
 }
 
 // The saves span two openings and two edges' names, and the backup has only the first.

@@ -54,6 +54,7 @@ type Edge struct {
 
 	link   link
 	pusher pusher
+	vetted vetted
 	census atomic.Pointer[census]
 
 	lastRunBegan uint64      // as the disk had it at the start

@@ -51,9 +51,7 @@ func (e *Edge) maintainOnce(ran time.Duration) (err error) {
 
 func (e *Edge) purge() error {
 	st := e.state.Load()
-	if !st.Purging {
-		return nil
-	} else if err := e.releaseSpares(); err != nil {
+	if err := e.narrowSpares(); err != nil || !st.Purging {
 		return err
 	} else if err := e.db.Purge(e.ctx, e.store); err != nil {
 		return err

@@ -81,7 +81,8 @@ func (p *pull) keepOrphans(commit wire.Commit, givenUp causal.Clock) error {
 		is, err := parseRecord(value[attemptBytes:])
 		err = errors.Join(viewErr, err)
 		for _, orphan := range orphansOf(string(key), was, is, commit) {
-			if err == nil && !outbox.holds(orphan.Name) {
+			sentAgain := outbox.holds(orphan.Name) && !commit.Receipts.Covers(orphan.Name)
+			if err == nil && !sentAgain {
 				err = kept.add(orphan)
 			}
 		}

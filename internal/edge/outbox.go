@@ -153,13 +153,20 @@ func (e *Edge) releaseSome(ctx context.Context, id causal.Origin, stable uint64)
 		b.Delete(tokenTable.origin(id))
 	}
 	for key := range keys {
-		if o, err := readOverlay(e.db.Tree, key); err != nil {
+		if err := e.dropIdleOverlay(b, key, next.outbox); err != nil {
 			return err
-		} else if !slices.ContainsFunc(o.last.Dots(), next.outbox.holds) {
-			b.Delete(overlayTable.key(key))
 		}
 	}
 	return e.commit(ctx, b, next)
+}
+
+// dropIdleOverlay has b delete a key's overlay, unless an outbox has one of its operations.
+func (e *Edge) dropIdleOverlay(b *db.Batch, key string, outbox streams) error {
+	o, err := readOverlay(e.db.Tree, key)
+	if err == nil && !slices.ContainsFunc(o.last.Dots(), outbox.holds) {
+		b.Delete(overlayTable.key(key))
+	}
+	return err
 }
 
 func isHole(err error) bool { return errors.As(err, new(*lsm.HoleError)) }

@@ -61,7 +61,6 @@ func (st *state) keepSpares(b *db.Batch, more causal.Clock) {
 }
 
 // releaseSpares drops the oldest spares, for as long as they are too old or too many, or the disk is nearly full.
-// None stays from before the prefixes were narrowed.
 func (e *Edge) releaseSpares() error {
 	st, excess, due := e.state.Load(), e.db.KeptBytes()-e.opts.LogLimit, causal.Clock{}
 	spares, all := streams{}, e.cramped.Load() || e.db.Volume.Room() < e.opts.LogLimit/2
@@ -72,7 +71,7 @@ func (e *Edge) releaseSpares() error {
 		if err != nil { // a pull has just released it, or the next update will mend it
 			continue
 		}
-		recent := op.position > st.NarrowedAt && e.opts.WallClock().Sub(time.UnixMilli(op.time)) < spareLife
+		recent := e.opts.WallClock().Sub(time.UnixMilli(op.time)) < spareLife
 		if recent && !all && excess <= 0 && len(spares)-len(due) < spareStreamsMax {
 			break
 		}

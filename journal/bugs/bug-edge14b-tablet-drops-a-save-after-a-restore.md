@@ -10,4 +10,4 @@
 
 **Test.** `TestATabletSendsItsSavesAgainToAnOnlyMemberThatIsRestored`, `TestATabletsSavesOutliveTheRestoreOfEveryMember`.
 
-**Cost.** Up to 16 MiB of the browser's storage, for seven days, and one more put for each save. Full storage or narrower prefixes drop them.
+**Cost.** Up to 16 MiB of the browser's storage, for seven days, and one more put for each save. Full storage drops them.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/sim"
@@ -143,15 +144,40 @@ func TestAnEdgesDeleteOutlivesTheRestoreOfEveryMember(t *testing.T) {
 		_, err := q.Delete(q.ctx, wagon, seen)
 		y.Must(err)
 		y.settle()
-		for _, m := range y.Members {
-			m.Restore(backup)
-		}
-		for _, m := range y.Members {
-			m.Options.AcceptStaleData = true
-			m.Start()
-		}
+		y.restoreAll(backup)
 		y.relink(y.quarry)
 		y.settle()
 		y.atQuarry().want(wagon)
+	})
+}
+
+func TestAnEdgeThatDropsAPrefixKeepsTheSparesOfTheOthers(t *testing.T) {
+	story(t, func(y yard) {
+		q := y.atQuarry()
+		seen := q.put(wagon, "deleted later", "")
+		y.settle()
+		backup := y.a.Backup()
+		q.add(1)
+		_, err := q.Delete(q.ctx, wagon, seen)
+		y.Must(err)
+		q.put("stock/note", "withdrawn", "")
+		q.add(1)
+		seen = q.put("wagon/9", "deleted by a batch", "")
+		_, err = q.Batch(q.ctx, []client.Op{{Key: "wagon/9", Delete: true, Context: seen}, {Key: "stock/9", Value: []byte("withdrawn")}})
+		y.Must(err)
+		q.put("wagon/8", "kept", "")
+		y.settle()
+		y.quarry.SetPrefixes("wagon/")
+		y.Rounds(60)
+		y.quarry.Restart()
+		y.restoreAll(backup)
+		y.relink(y.quarry)
+		y.settle()
+		for _, reader := range []crew{y.at(y.b), y.atQuarry()} {
+			reader.want(wagon)
+			reader.want("wagon/8", "kept")
+			reader.want("wagon/9")
+		}
+		y.at(y.b).want("stock/note")
 	})
 }

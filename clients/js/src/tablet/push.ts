@@ -8,6 +8,7 @@ import { answerMs, asDepotError, type Link, moreTelling, type Pushed } from "./l
 import { clockOf, nextOperations } from "./outbox.js";
 import type { Dot } from "./record.js";
 import { encodedBytes, encodePush, type Push } from "./requests.js";
+import { isSpare } from "./spares.js";
 import { isPending, madeThrough } from "./streams.js";
 import type { Tabs } from "./tabs.js";
 import { vouchersFor } from "./vouchers.js";
@@ -74,7 +75,7 @@ interface Prepared extends Push {
 
 /** Returns undefined if there is no such operation. */
 export async function prepare(tx: Transaction, choice: Choice): Promise<Prepared | undefined> {
-  const { stream: id, after, count, bytes = 0, unblock, remake, aside } = choice;
+  const { stream: id, after, count, bytes = 0, remake, aside } = choice;
   const [stream, next] = [tx.head.streams.get(id), await nextOperations(tx, id, after, count, bytes)];
   if (!stream || next.length === 0) return undefined;
   const isKept = ({ origin, counter }: Dot) => counter > (tx.head.streams.get(origin)?.dropped ?? counter);
@@ -87,9 +88,15 @@ export async function prepare(tx: Transaction, choice: Choice): Promise<Prepared
     for (const write of writes) write.thins = write.thins.filter(({ dot }) => !unsure.has(dot.origin));
   }
   if (aside && next[0].label.counter === after + 1) operations[0].writes = [];
+  // Only a push's first operation may have no write, as an emptied spare has, and only if it is unblocked.
+  const emptied = operations.findIndex(({ writes }, i) => i > 0 && writes.length === 0);
+  if (emptied > 0) operations.length = emptied;
+  const unblock = choice.unblock || operations[0].writes.length === 0;
   const { home, disk, token, dropped } = stream;
   const progress = await readProgress(tx);
-  const [oldest, clock] = [next[0].label.counter === dropped + 1, await clockOf(tx, next[0], progress.clock)];
+  // A home skips whatever it lacks before the oldest, so that must have no spare before it.
+  const oldest = next[0].label.counter === dropped + 1 && !(await isSpare(tx, id, dropped));
+  const clock = await clockOf(tx, next[0], progress.clock);
   const vouchers = await vouchersFor(tx, choice.unshown);
   return { home, disk, operations, unblock, remake, oldest, clock, vouchers, token, parent: progress.url };
 }

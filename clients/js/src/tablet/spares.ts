@@ -27,6 +27,33 @@ async function endKey(tx: Transaction, direction: IDBCursorDirection): Promise<K
   return cursor?.key as Key | undefined;
 }
 
+function isUnwanted(tx: Transaction, key: string): boolean {
+  return !includes(tx.head.wanted, clientKey(key));
+}
+
+/**
+ * Empties the spares with keys that are no longer wanted. Each keeps its place, so that its stream has no gap.
+ * A batch goes whole, and so do the earlier spares of its keys, since those could bring back what it deleted.
+ */
+export async function narrowSpares(tx: Transaction): Promise<void> {
+  const [meta, emptied] = [tx.table("meta"), new Set<string>()];
+  const keys = await result<Key[]>(meta.getAllKeys(sparesBelow()));
+  const spares = await result<Spare[]>(meta.getAll(sparesBelow()));
+  for (const [i, { operation, ...rest }] of [...spares.entries()].reverse()) {
+    if (!operation.keys.some((key) => isUnwanted(tx, key) || emptied.has(key))) continue;
+    for (const key of operation.keys) emptied.add(key);
+    meta.put({ ...rest, operation: { ...operation, keys: [], writes: [], after: [] } } satisfies Spare, keys[i]);
+  }
+}
+
+/** Reports whether an operation is kept as a spare. */
+export async function isSpare(tx: Transaction, stream: string, number: number): Promise<boolean> {
+  if (number === 0) return false;
+  const matches = (key?: Key) => key?.[4] === stream && key[5] === number;
+  if (matches(await endKey(tx, "prev"))) return true;
+  return (await result<Key[]>(tx.table("meta").getAllKeys(sparesBelow()))).some(matches);
+}
+
 /** Copies some of a stream's operations, which are about to leave the outbox. */
 export async function keepSpares(tx: Transaction, { home, token }: Stream, places: Place[]): Promise<void> {
   if (places.length === 0) return;
@@ -39,11 +66,12 @@ export async function keepSpares(tx: Transaction, { home, token }: Stream, place
   });
   const keep = async (key: Key) => {
     const operation = await result<Queued>(tx.table("outbox").get(key.slice(3)));
-    if (operation.keys.every((written) => includes(tx.head.wanted, clientKey(written))))
-      meta.put({ operation, home, token } satisfies Spare, key);
+    meta.put({ operation, home, token } satisfies Spare, key);
+    return operation.keys;
   };
-  await Promise.all(keys.filter(([, before]) => before >= total - spareBytesMax).map(keep));
+  const written = await Promise.all(keys.filter(([, before]) => before >= total - spareBytesMax).map(keep));
   meta.delete(sparesBelow(total - spareBytesMax));
+  if (written.flat().some((key) => isUnwanted(tx, key))) await narrowSpares(tx);
 }
 
 export async function expireSpares(tx: Transaction): Promise<void> {

@@ -20,7 +20,7 @@ import { documents, Reads, values } from "./reads.js";
 import { clientKey, isDoc, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { digestOf, firstAnswer, keyed, mayBeUsed, rememberAnswer } from "./retries.js";
-import { dropSpares } from "./spares.js";
+import { dropSpares, narrowSpares } from "./spares.js";
 import { closeStreams, countPending, isPending } from "./streams.js";
 import { Sync } from "./sync.js";
 import { type LinkState, Tabs } from "./tabs.js";
@@ -123,8 +123,8 @@ export class Tablet {
     if (tokens) this.#db.formerTokens = Object.values(tokens);
     if (change.prefixes && !samePrefixes(wanted, prefixes)) {
       await this.#db.write(async (tx) => {
-        if (!wanted.every((prefix) => includes(prefixes, prefix))) await dropSpares(tx);
         tx.head.wanted = prefixes;
+        if (!wanted.every((prefix) => includes(prefixes, prefix))) await narrowSpares(tx);
         noteChange(tx, "all"); // a watch skips the changes of keys that are not wanted when it reads them
         closeStreams(tx.head); // a new token may be refused for the earlier writes, and later ones must not wait behind those
       });
