@@ -20,6 +20,9 @@ import (
 // errTainted ends a link that would carry such edits.
 var errTainted = errors.New("this disk may have taken edits from a member that was removed by force, and the peer lacks them")
 
+// errUnwarned puts off a link that might bring them.
+var errUnwarned = errors.New("the peer's disk is stale, and does not know of a forced removal whose record is on its way here")
+
 // hearsayRounds is how long a peer's word of a removal may outlast its link, since the record of that may yet be lost with its disk.
 const hearsayRounds = 60
 
@@ -79,10 +82,18 @@ func (g *Gossip) shunned(id causal.MemberID) bool {
 func (g *Gossip) saidForced() []causal.MemberID {
 	if g.NodeState.Get().Stale != "" {
 		for _, l := range g.links {
-			g.hearForced(l.forced)
+			g.hearForced(l.introduced.forced)
 		}
 	}
 	return g.hearsay.forced.within(hearsayRounds * g.Round)
+}
+
+// unwarned reports whether a peer is a stale disk that is unaware of a removal which this one has only heard of.
+// It is told once the record is here, since hearsay that was passed on would never expire. It needs mu.
+func (g *Gossip) unwarned(peer introduction) bool {
+	return peer.stale && slices.ContainsFunc(g.saidForced(), func(id causal.MemberID) bool {
+		return !g.roster.Forced(id) && !slices.Contains(peer.forced, id)
+	})
 }
 
 func (g *Gossip) hearForced(forced []causal.MemberID) {
@@ -99,7 +110,7 @@ func (g *Gossip) clearEdits(peer causal.MemberID, ahead causal.Clock) {
 	if len(disk.Met) == 0 || l == nil {
 		return
 	}
-	if cleared := ahead.Of(func(id causal.MemberID) bool { return slices.Contains(l.forced, id) }); !disk.BeforeMeeting.CoversAll(cleared) {
+	if cleared := ahead.Of(func(id causal.MemberID) bool { return slices.Contains(l.introduced.forced, id) }); !disk.BeforeMeeting.CoversAll(cleared) {
 		cleared.Join(disk.BeforeMeeting)
 		g.NodeState.Change(func(s *nodestate.State) { s.BeforeMeeting = cleared })
 	}
@@ -110,7 +121,7 @@ func (g *Gossip) hearIntroduction(peer causal.MemberID, i introduction, common c
 	if g.NodeState.Get().Stale == "" {
 		return nil
 	}
-	if err := g.checkTaint(i.forced, common); err != nil {
+	if err := g.checkTaint(i, common); err != nil {
 		return err
 	}
 	if i.stale { // it may have met anybody
@@ -124,12 +135,15 @@ func (g *Gossip) hearIntroduction(peer causal.MemberID, i introduction, common c
 }
 
 // checkTaint hangs up on some members, and returns errTainted if a peer lacks edits that this disk may have had from them.
-func (g *Gossip) checkTaint(forced []causal.MemberID, common causal.Clock) (err error) {
+func (g *Gossip) checkTaint(i introduction, common causal.Clock) (err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.hearForced(forced)
+	if g.unwarned(i) {
+		return errUnwarned
+	}
+	g.hearForced(i.forced)
 	for conn := range g.conns {
-		if g.shunned(conn.Peer) {
+		if l := g.links[conn.Peer]; g.shunned(conn.Peer) || l != nil && g.unwarned(l.introduced) {
 			conn.Close()
 		}
 	}

@@ -34,10 +34,10 @@ type link struct {
 	toSend signal.Nudge
 	// address is where the peer said it can be called, if it made this call.
 	address string
-	// forced are the members that the peer introduced as removed by force.
-	forced []causal.MemberID
-	acks   acks
-	policy policyTalk
+	// introduced is what the peer said as the link began.
+	introduced introduction
+	acks       acks
+	policy     policyTalk
 	// floor is the peer's, as it last said. Gossip.mu guards it.
 	floor causal.Clock
 	// sent is the log position up to which the live lane has written to the connection.
@@ -81,7 +81,7 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, intr
 		return wire.RefusedStale.Send(conn)
 	}
 	clock := g.Replica.SyncedClock(g.ctx, false)
-	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), address: address, forced: peer.forced}
+	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), address: address, introduced: peer}
 	if !l.open(dialed, clock) {
 		return wire.RefusedBusy
 	}

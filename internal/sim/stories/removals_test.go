@@ -1,7 +1,9 @@
 package stories
 
 import (
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -317,6 +319,45 @@ func TestTheAdviceForADiskThatCopiedARemovedMemberLosesNothing(t *testing.T) {
 				b.Want(wagon)
 				b.Want("late", "x")
 			}
+		})
+	}
+}
+
+func TestADiskThatIsSlowToCatchUpPassesOnNothingOfAThief(t *testing.T) {
+	t.Parallel()
+	for _, relayed := range []bool{false, true} {
+		t.Run(fmt.Sprint("by way of another old disk: ", relayed), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+				a, sound, thief, other := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+				thief.Put(wagon, "hot axle box", causal.Context{})
+				settle(c)
+				backup, othersBackup := a.Backup(), other.Backup()
+				isolate(c, thief)
+				noise := rand.NewChaCha8([32]byte{})
+				for i := range 200 {
+					value := make([]byte, 2000)
+					_, _ = noise.Read(value)
+					sound.Put(fmt.Sprint("part/", i), string(value), causal.Context{})
+				}
+				c.Await("the removal", sim.ConvergeRounds, remove(c, sound, thief, true))
+				thief.Delete(wagon, thief.Get(wagon).Context)
+				a.Restore(backup)
+				other.Restore(othersBackup)
+				c.Partition(other)
+				c.Net.Shape(a, sound, sim.Delay, 2000)
+				a.Start()
+				c.Rounds(10)
+				if relayed {
+					c.Net.Mend(other, thief)
+					c.Net.Mend(other, a)
+					other.Start()
+				} else {
+					c.Net.Mend(a, thief)
+				}
+				c.Rounds(300)
+				sound.Want(wagon, "hot axle box")
+			})
 		})
 	}
 }
