@@ -24,6 +24,11 @@ func noteID(note []byte) []byte { return codec.NewReader(note).Bytes() }
 // would have expired, a write whose key is not known is made only if its client says that it is no retry.
 func (eng *Engine) RetriesInDoubt() bool { return eng.store.Idempotency.InDoubt() }
 
+// RemembersWritesAfter reports whether no write that came after a session can have lost its idempotency record.
+func (eng *Engine) RemembersWritesAfter(s Session) bool {
+	return s.Origin == eng.incarnation && s.Position >= eng.store.Idempotency.LostAt()
+}
+
 // forgot reports whether an edit that is arriving with no idempotency record was made by this member on a disk that has
 // since lost it. The logs that were set aside have been judged already. It needs the write lock.
 func (w *writer) forgot(d causal.Dot) bool {

@@ -195,7 +195,7 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 			idempotency = first
 			return true, err
 		}
-		fresh := req.FirstAttempt || req.DrawnAfter.Origin == db.eng.Incarnation()
+		fresh := req.FirstAttempt || db.eng.RemembersWritesAfter(req.DrawnAfter)
 		if len(idempotency.id) > 0 && !fresh && (req.InDoubt || db.eng.RetriesInDoubt()) { // before any refusal, which would say that it was never made
 			return false, errRecordLost
 		}

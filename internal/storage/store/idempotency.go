@@ -16,7 +16,11 @@ type Idempotency struct {
 	era       atomic.Uint64
 	doubtEnds atomic.Uint64 // as in tableDoubt
 	expiry    atomic.Uint64
+	lostAt    atomic.Uint64
 }
+
+// LostAt returns the store's position when damage last took records, or zero if none has since it was opened.
+func (i *Idempotency) LostAt() uint64 { return i.lostAt.Load() }
 
 // Era returns the era into which idempotency records are being written.
 func (i *Idempotency) Era() uint64 { return i.era.Load() }

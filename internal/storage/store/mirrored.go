@@ -140,6 +140,7 @@ func (m *mirrored) mendSide(side byte, from, to []byte) error {
 		}
 	}
 	if lostTwice(tableEra) || lostTwice(tableDoubt) || lostTwice(tableIdempotency) {
+		s.Idempotency.lostAt.Store(s.progress.Position)
 		s.Idempotency.doubtEnds.Store(untilEraAfterNext)
 		for _, side := range sides {
 			entries = append(entries, sstable.Entry{Key: []byte{side, tableDoubt}, Value: codec.AppendUint(nil, untilEraAfterNext), Whole: true})
