@@ -2,9 +2,7 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"iter"
 	"slices"
@@ -147,9 +145,6 @@ func (s Salvager) GiveUp(ctx context.Context, generation uint64) error {
 			edits = append(edits, causal.Edit{Key: key, Value: value})
 		}
 	}
-	if age := s.age(ranges, damaged); age != nil && !fact.Forgot {
-		edits = append(edits, causal.Edit{Key: roster.AgeKey(generation), Value: age})
-	}
 	suspensions, err := s.suspendIssuers()
 	if err != nil {
 		return err
@@ -201,44 +196,10 @@ func (s Salvager) suspendIssuers() (edits []causal.Edit, _ error) {
 	return edits, records.Close()
 }
 
-// ageOriginsMax keeps the record of an age to about 100 kB.
-const ageOriginsMax = 4096
-
-// age returns the value of roster.AgeKey for some damaged ranges, or nil if that cannot be told.
-func (s Salvager) age(ranges []store.Range, damaged func(key string) bool) []byte {
-	clock, err := s.r.Damage().Clock()
-	if err != nil {
-		return nil
-	}
-	age := s.r.Watermark().Clone()
-	elsewhere := slices.Clone(s.r.Damage().Elsewhere(ranges, age))
-	for b, err := range s.logged {
-		touches := func(e causal.Edit) bool { return !roster.Reserved(e.Key) && damaged(e.Key) }
-		if err == nil && len(b.Edits) > 0 && !slices.ContainsFunc(b.Edits, touches) {
-			elsewhere = append(elsewhere, causal.Range{Origin: b.First.Origin, After: b.First.Counter - 1, Through: b.Last().Counter})
-		}
-		if len(elsewhere) == cap(elsewhere) { // most of them join up
-			elsewhere = causal.NewDotSet(elsewhere...)
-			elsewhere = slices.Grow(elsewhere, len(elsewhere)+1)
-		}
-	}
-	var all []causal.Range
-	for _, last := range clock.Entries() {
-		all = append(all, causal.UpTo(last))
-	}
-	for _, dots := range causal.NewDotSet(all...).Without(causal.NewDotSet(elsewhere...)) {
-		age.Raise(dots.Last())
-	}
-	if len(age) > ageOriginsMax {
-		return nil
-	}
-	value, _ := json.Marshal(roster.Age{Edits: age}) // it always has a JSON form
-	return value
-}
-
-// logged yields each batch in the log, and an empty one for a hole. An error is the last.
-func (s Salvager) logged(yield func(causal.Batch, error) bool) {
-	log := s.r.Log()
+// loggedReceipts returns the last version that the log has of each chosen record about edges. Those are the receipts
+// that edges may not have seen yet, and without which they would have their writes made again.
+func (s Salvager) loggedReceipts(chosen func(key string) bool) map[string]causal.Version {
+	log, last := s.r.Log(), map[string]causal.Version{}
 	first := sort.Search(int(log.Head()), func(i int) bool {
 		_, err := log.From(uint64(i + 1)).Next()
 		return !errors.Is(err, wal.ErrDropped)
@@ -246,34 +207,19 @@ func (s Salvager) logged(yield func(causal.Batch, error) bool) {
 	for cursor := log.From(uint64(first + 1)); cursor.Position() <= log.Head(); {
 		entries, err := cursor.Next()
 		if err != nil || len(entries) == 0 {
-			yield(causal.Batch{}, cmp.Or(err, wal.ErrDropped))
-			return
+			return nil // an older receipt would be taken for the last
 		}
 		for _, entry := range entries {
-			var b causal.Batch
-			if !entry.Hole() {
-				b, _ = causal.ParseBatch(entry.Batch) // it was parsed on its way in
+			if entry.Hole() {
+				clear(last) // likewise
 			}
-			if !yield(b, nil) {
-				return
-			}
-		}
-	}
-}
-
-// loggedReceipts returns the last version that the log has of each chosen record about edges. Those are the receipts
-// that edges may not have seen yet, and without which they would have their writes made again.
-func (s Salvager) loggedReceipts(chosen func(key string) bool) map[string]causal.Version {
-	last := map[string]causal.Version{}
-	for b, err := range s.logged {
-		if err != nil || len(b.Edits) == 0 {
-			clear(last) // an older receipt would be taken for the last
-		}
-		for i, e := range b.Edits {
-			if e.Tombstone {
-				delete(last, e.Key)
-			} else if strings.HasPrefix(e.Key, roster.EdgePrefix) && chosen(e.Key) {
-				last[e.Key] = causal.Version{Dot: b.Dot(i), Time: b.Time, Author: bytes.Clone(b.Author), Value: bytes.Clone(e.Value)}
+			b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in
+			for i, e := range b.Edits {
+				if e.Tombstone {
+					delete(last, e.Key)
+				} else if strings.HasPrefix(e.Key, roster.EdgePrefix) && chosen(e.Key) {
+					last[e.Key] = causal.Version{Dot: b.Dot(i), Time: b.Time, Author: bytes.Clone(b.Author), Value: bytes.Clone(e.Value)}
+				}
 			}
 		}
 	}

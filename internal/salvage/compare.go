@@ -121,6 +121,5 @@ func (k *record) read(readers readers, mine store.Record, at *causal.Frontier) (
 		c.replay()
 		k.join(c)
 	}
-	k.weighGiveUp(own)
 	return own, err
 }

@@ -3,7 +3,6 @@ package salvage
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -19,35 +18,23 @@ import (
 // Those behave as one version, as the remakings of an edge's write do:
 //
 //   - A copy is marked as remade, so whatever replaces one bans its label, and so replaces them all.
-//   - Each run leaves a receipt with its edits. A member that finds two for the same lost edits drops all but the first copy of each label.
+//   - Each run leaves a receipt. A member that finds a new one drops all but the first copy of each label.
 
 const (
-	// receiptsKey has a sibling for each run that has written, which lists the edits that it found lacking.
+	// receiptsKey has a sibling for each run that has written.
 	receiptsKey = roster.Prefix + "~salvaged"
 	// sweptKey has a hash of those siblings' dots, once their doubles have been dropped.
 	sweptKey = roster.Prefix + "~salvaged/swept"
 )
 
-type receipt struct {
-	Lost causal.DotSet `json:"lost"`
-}
+// receipt returns a run's first edit.
+func receipt() causal.Edit { return causal.Edit{Key: receiptsKey, Value: []byte("{}")} }
 
-// receipt returns the run's first edit.
-func (r *run) receipt() causal.Edit {
-	lost := r.lackedEdits()
-	for _, g := range r.giveUps {
-		if slices.ContainsFunc(r.folders, func(f *folder) bool { return f.emptiedBy[g.generation] != nil }) {
-			lost = lost.Union(causal.DotSet{causal.Only(g.receipt())})
-		}
-	}
-	value, _ := json.Marshal(receipt{lost}) // it always has a JSON form
-	return causal.Edit{Key: receiptsKey, Value: value}
-}
-
-// DropDoubles goes through the records if two salvages have entered the same edits, and no member has done so since.
+// DropDoubles goes through the records if no member has done so since the last salvage.
+// Even a lone run can make doubles, since its folders may hold the copies of runs that were lost.
 func DropDoubles(ctx context.Context, replica Replica, work *budget.Budget) error {
 	r := &run{Options: Options{Replica: replica}, ctx: ctx, task: budget.Task{Budget: work}}
-	digest, err := r.rivalReceipts()
+	digest, err := r.hashReceipts()
 	if err != nil || digest == nil {
 		return err
 	}
@@ -67,18 +54,14 @@ func DropDoubles(ctx context.Context, replica Replica, work *budget.Budget) erro
 	return r.amend(swept)
 }
 
-// rivalReceipts returns the value for sweptKey, or nil if no two receipts have an edit in common.
-func (r *run) rivalReceipts() (digest []byte, err error) {
+// hashReceipts returns the value for sweptKey, or nil if no run has written.
+func (r *run) hashReceipts() (digest []byte, err error) {
 	err = r.readReserved(receiptsKey, func(mine *held) error {
-		var lost causal.DotSet
 		var dots []byte
-		rivals := false
 		for _, v := range mine.Siblings() {
-			var one receipt
-			_ = json.Unmarshal(v.Value, &one) // run.receipt wrote it
-			rivals, lost, dots = rivals || lost.Meets(one.Lost), lost.Union(one.Lost), v.Dot.Append(dots)
+			dots = v.Dot.Append(dots)
 		}
-		if rivals {
+		if len(dots) > 0 {
 			digest = fmt.Appendf(nil, `{"receipts":"%016x"}`, xxhash.Sum64(dots))
 		}
 		return nil

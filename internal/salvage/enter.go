@@ -139,7 +139,7 @@ func (k *record) lacked(mine *held) iter.Seq2[*copyOf, causal.Version] {
 
 // isNew reports whether the replica surely lacks an edit.
 func (k *record) isNew(d causal.Dot, mine *held) bool {
-	return !k.has(d, mine) && !k.suspects.Has(d)
+	return !mine.at.Covers(d) && !k.suspects.Has(d)
 }
 
 // ahead returns the copies that may have a removal which the replica lacks.
@@ -274,10 +274,6 @@ func (k *record) bans(mine *held) causal.Bans {
 		if !b.Empty() {
 			bans = append(bans, b)
 		}
-	}
-	if k.regains != nil {
-		receipt := causal.Selection{Dots: causal.DotSet{causal.Only(k.regains.receipt())}}
-		bans = bans.Union(causal.Bans{{Scope: causal.Everything, Selection: receipt}})
 	}
 	return bans
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -62,8 +61,6 @@ type folder struct {
 	unreadable []store.Range
 	// emptied are those that the cluster has given up and it has not.
 	emptied []store.Range
-	// emptiedBy has the same, by generation.
-	emptiedBy map[uint64][]store.Range
 	// emptiedIn has those that each other folder has given up and it has not.
 	emptiedIn map[*folder][]store.Range
 	// forgotten says that the cluster has since given up some retirements, and so has had stable edits that it does not cover.
@@ -96,7 +93,6 @@ func (r *run) openFolders() error {
 			f.Unsure = []store.Range{{}} // it may have any record that release 1.x has since lost or folded
 		}
 		f.emptied, f.forgotten = givenUp(members, r.rosterAround(f, members))
-		f.emptiedBy, _ = giveUpsOf(members, r.rosterAround(f, members))
 		r.report.Damaged = store.Union(append(r.report.Damaged, f.unreadable...))
 		if f.loose {
 			f.unreadable = []store.Range{{}}
@@ -276,22 +272,15 @@ func (r *run) outlines(f *folder, skip causal.Cover) iter.Seq2[*causal.Batch, er
 // givenUp returns the keys that one roster has emptied, in generations that another knows nothing of,
 // and whether it has given up retirements in those.
 func givenUp(by, unknownTo *roster.Roster) (keys []store.Range, retirements bool) {
-	each, retirements := giveUpsOf(by, unknownTo)
-	return store.Union(slices.Concat(slices.Collect(maps.Values(each))...)), retirements
-}
-
-// giveUpsOf is givenUp, with the keys by generation.
-func giveUpsOf(by, unknownTo *roster.Roster) (keys map[uint64][]store.Range, retirements bool) {
-	keys = map[uint64][]store.Range{}
 	for _, s := range by.Salvages() {
 		var emptied store.Ranges
 		same := func(other *roster.Salvage) bool { return other.Generation == s.Generation }
 		known := slices.ContainsFunc(unknownTo.Salvages(), same)
 		if !known && s.Emptied != "" && emptied.UnmarshalText([]byte(s.Emptied)) == nil {
-			keys[s.Generation], retirements = store.Union(emptied), retirements || s.Forgot
+			keys, retirements = append(keys, emptied...), retirements || s.Forgot
 		}
 	}
-	return keys, retirements
+	return store.Union(keys), retirements
 }
 
 // within reports whether a key is in any of some ranges, which are in order.

@@ -54,7 +54,7 @@ func (k *record) line(note string) Line {
 // doubt returns why the key can only be listed, or "" if the folders' edits of it can be entered.
 func (k *record) doubt(mine *held) (why string, _ error) {
 	for _, c := range k.copies {
-		emptied := k.emptied(c)
+		emptied := within(c.folder.emptied, k.key)
 		if lost, err := k.withoutDictionary(c.stored); len(lost) > 0 || err != nil {
 			return whyUndecodable, err
 		} else if len(k.unsureCounts(c, mine, false)) > 0 {
@@ -63,7 +63,7 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 			return whyEdge, nil
 		}
 		for _, v := range c.Versions {
-			if k.has(v.Dot, mine) && !emptied && !k.suspects.Has(v.Dot) {
+			if mine.at.Covers(v.Dot) && !emptied && !k.suspects.Has(v.Dot) {
 				continue
 			}
 			left, err := k.left(c, v, mine)
@@ -74,8 +74,7 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 				return "", err
 			case !emptied && !k.suspects.Has(v.Dot):
 				// It is a remnant, or is of an origin whose retirement the folder or the cluster has lost.
-				vouches := func(other *copyOf) bool { return (other == c || k.regains != nil) && other.seen.Has(v.Dot) }
-				if left.live() && (!slices.ContainsFunc(k.copies, vouches) || c.folder.forgotten && c.folder.watermark.Covers(v.Dot)) {
+				if left.live() && (!c.seen.Has(v.Dot) || c.folder.forgotten && c.folder.watermark.Covers(v.Dot)) {
 					return whyDamaged, nil
 				}
 			case left.live() || k.suspects.Has(v.Dot) && len(mine.Siblings())+len(mine.Sums) > 0: // a delete may have removed those
@@ -97,7 +96,7 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 func (k *record) doubtOf(c *copyOf) string {
 	if within(c.folder.Unsure, k.key) {
 		return whyConverted
-	} else if k.emptied(c) {
+	} else if within(c.folder.emptied, k.key) {
 		return whyEmptied
 	}
 	return whyForked
@@ -120,7 +119,7 @@ func (k *record) holdsAlike(mine *held, v causal.Version, left remainder) (bool,
 // be merged: its dot is suspect, or the rest of its table has been given up. With orLater, it adds those that are only
 // later than the replica's.
 func (k *record) unsureCounts(c *copyOf, mine *held, orLater bool) (paths []string) {
-	emptied := len(c.Sums)+len(c.Offsets) > 0 && k.emptied(c)
+	emptied := len(c.Sums)+len(c.Offsets) > 0 && within(c.folder.emptied, k.key)
 	for _, column := range [][2]causal.Counts{{c.Sums, mine.Sums}, {c.Offsets, mine.Offsets}} {
 		for _, count := range column[0] {
 			own := column[1].Find(count.Path, count.Dot.Origin)
@@ -148,7 +147,6 @@ func (k *record) overSuspect(count causal.Count, mine *held) bool {
 // list gives the observer each folder's values that the replica may lack. It leaves out those that are known to have
 // been replaced.
 func (k *record) list(mine *held, why string) error {
-	k.noteListed()
 	listed := false
 	line := k.line("")
 	unlisted, err := k.unlisted(mine)
@@ -197,8 +195,8 @@ func (k *record) unsure(c *copyOf, v causal.Version, mine *held) (left remainder
 		return remainder{taken: causal.CutAll}, false, nil
 	} else if err != nil || !left.live() {
 		return left, false, err
-	} else if !k.suspects.Has(v.Dot) && !k.emptied(c) {
-		return left, !k.has(v.Dot, mine), nil
+	} else if !k.suspects.Has(v.Dot) && !within(c.folder.emptied, k.key) {
+		return left, !mine.at.Covers(v.Dot), nil
 	}
 	alike, err := k.holdsAlike(mine, v, left)
 	return left, !alike, err

@@ -18,9 +18,6 @@ type record struct {
 	copies   []*copyOf
 	listed   bool   // the key is in doubt
 	remnants uint64 // the sum of its copies'
-	// regains is the give-up that this run makes good for the key, if any. regained says that an earlier run has.
-	regains  *giveUp
-	regained bool
 }
 
 // A copyOf a record is one folder's. The versions of a wide one come without their values.
@@ -166,7 +163,7 @@ func (k *record) load(v causal.Version, from store.Record) ([]byte, error) {
 func (k *record) left(c *copyOf, v causal.Version, mine *held) (remainder, error) {
 	if k.suspects.Has(v.Dot) {
 		return k.remainder(v, c.stored, "", c.Bans)
-	} else if k.emptied(c) {
+	} else if within(c.folder.emptied, k.key) {
 		before := k.of(func(other *copyOf) bool { return !within(c.folder.emptiedIn[other.folder], k.key) })
 		return k.remainder(v, c.stored, before.took(v.Dot), before.Bans)
 	}

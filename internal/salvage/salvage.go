@@ -126,7 +126,6 @@ type run struct {
 	// withheld are the lost edits that this run holds back, and withheldBefore those that earlier runs did.
 	withheld       []causal.Range
 	withheldBefore causal.DotSet
-	giveUps        []*giveUp
 	// unlogged are the lost edits that some folder's store has, and no log.
 	unlogged causal.DotSet
 	made     causal.Clock // the labels of the edges' writes that the replica has had in some making
@@ -156,8 +155,8 @@ func Run(ctx context.Context, opts Options) (_ Report, err error) {
 		}
 	}()
 	for _, step := range []func() error{
-		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.claim, r.fence, r.readReceipts, r.readGiveUps,
-		r.findUnlogged, r.findGaps, r.compare, r.holdBack, r.enterDeclarations, r.write, r.recordWithheld,
+		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.claim, r.fence, r.readReceipts, r.findUnlogged, r.findGaps, r.compare, r.holdBack,
+		r.enterDeclarations, r.write, r.recordWithheld,
 	} {
 		if err := step(); err != nil {
 			return r.report, err

@@ -84,7 +84,7 @@ func (r *run) lackedEdits() causal.DotSet {
 func (r *run) draft(yield func(causal.Edit, error) bool) {
 	begun := false
 	emit := func(e causal.Edit) error {
-		if !begun && !yield(r.receipt(), nil) {
+		if !begun && !yield(receipt(), nil) {
 			return errEnough
 		} else if begun = true; !yield(e, nil) {
 			return errEnough

@@ -574,7 +574,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Removals5: A new member waited for one that nobody could remove](bug-removals5-unlisted-member.md) | 2027-01-06 | Fixed |
 | [Removals6: A removal by force of a name with a slash added the member](bug-removals6-name-with-a-slash.md) | 2027-01-06 | Fixed |
 | [Repairs1: A neighbour that could not be called held up repairs from the rest](bug-repairs1-uncallable-neighbour.md) | 2027-01-05 | Fixed |
-| [Rescue1: A given-up range stayed gone though a folder had it whole](bug-rescue1-given-up-range-stays-gone.md) | 2027-01-09 | Fixed |
+| [Rescue1: A given-up range stayed gone though a folder had it whole](bug-rescue1-given-up-range-stays-gone.md) | 2027-01-09 | Open |
 | [Rescue2: One flipped bit in each copy of a log block lost all its writes](bug-rescue2-one-bit-in-each-copy.md) | 2027-01-09 | Fixed |
 | [Rescue3: An old backup could outrank its cluster by a digest](bug-rescue3-backup-outranks-by-digest.md) | 2027-01-09 | Fixed |
 | [Rescue4: The check of a migration passed a read-only disk, and a restart overstated the lag](bug-rescue4-check-and-lag.md) | 2027-01-09 | Fixed |
@@ -613,10 +613,13 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Shed6: The API admitted YORK beside york](bug-shed6-names-that-differ-by-case.md) | 2027-01-09 | Fixed |
 | [Shed7: An increment dropped a context's witnesses](bug-shed7-increment-drops-witnesses.md) | 2027-01-09 | Fixed |
 | [Shed8: A context of many writes by turns removed the other client's value](bug-shed8-joined-gaps-removed-unseen-values.md) | 2027-01-09 | Fixed |
+| [Shed9: A member counted a retry twice after damage](bug-shed9-retry-after-a-repaired-table.md) | 2027-01-09 | Fixed |
+| [Siding1: A late salvage brought back a record deleted since the give-up](bug-siding1-late-salvage-undoes-a-delete.md) | 2027-01-09 | Fixed |
 | [Siding2: An expired member waited for hashes that every keeper had pruned](bug-siding2-expired-member-awaits-pruned-hashes.md) | 2027-01-09 | Fixed |
 | [Siding3: A refilled member was told to wipe the only copy of its writes](bug-siding3-advice-wiped-the-only-copy.md) | 2027-01-09 | Fixed |
 | [Siding4: A pause stranded the writes of an empty disk](bug-siding4-pause-strands-an-empty-disk.md) | 2027-01-09 | Fixed |
 | [Siding5: A slow catch-up forgot a forced removal](bug-siding5-slow-refill-forgets-a-removal.md) | 2027-01-09 | Fixed |
+| [Siding6: A salvage of a lost salvage doubled values](bug-siding6-salvage-of-a-salvage.md) | 2027-01-09 | Fixed |
 | [Siding7: A sound refill was said to have copied a removed member](bug-siding7-sound-refill-is-accused.md) | 2027-01-09 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
 | [Stall1: A long linger ended links, and broke the bound](bug-stall1-long-linger.md) | 2027-01-09 | Fixed |

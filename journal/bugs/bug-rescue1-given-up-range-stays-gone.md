@@ -1,15 +1,13 @@
 # Rescue1: A given-up range stayed gone though a folder had it whole
 
-2027-01-09. Fixed. Found by a model that listed the known limits of release 2.0.
+2027-01-09. Open. Found by a model that listed the known limits of release 2.0.
 
 **How it showed.** A member that had been away had a whole copy of a range that was given up. Its salvage only listed those keys (B2, B19, D35).
 
 **Cause.** The cluster's clock covers those writes, so nothing said whether the folder had missed a delete.
 
-**Fix.** A give-up records its *age*: the edits that may have changed the range. Folders that together have had all of those enter its keys, with their counters. Each such record keeps a ban as a receipt, so a second run undoes no delete.
+**What failed.** Commit 2d1a8763 had a give-up record the edits that may have changed its range. Folders that had had them all entered each key whose record was empty. That [brought a deleted record back](bug-siding1-late-salvage-undoes-a-delete.md), so it was undone.
 
-A key is still listed if it has been listed or written since, as it may have been imported, or if it has an edge's write, which that edge may make again.
+Once tombstones are trimmed, two histories leave the same records and clocks. In one, the key was imported and deleted after the give-up. In the other, some other key was. A fix must therefore keep a lasting trace of each delete in such a range, which a member on release 2.0 would not write. Entering keys only while no later edit is stable would be safe, but a cluster in use is past that before its salvage.
 
-**Test.** `TestAFolderThatHasAGivenUpRangeWholeBringsItBackOnce`. The recorder's judge now owes each given-up version that a folder could read and its list does not name.
-
-**Cost.** A ban for good in each such record. A give-up by release 2.0, or of over 4,096 origins' edits, has no age.
+**Test.** `TestAFolderThatHasAGivenUpRangeWholeBringsItBack` is expected to fail.

@@ -216,13 +216,7 @@ func TestTheListOfAGivenUpRangeUndoesNoRemovalThatAnyFolderKnowsOf(t *testing.T)
 			c.Await("the refills", 3*sim.ConvergeRounds, func() bool { return c.Level() })
 			got := a.Salvage(folders...)
 			check(c, len(got.Values(deleted)) == 0, "the deleted record is listed as %q", got.Values(deleted))
-			check(c, len(got.Values(replaced)) == 0, "the replaced record is listed as %q", got.Values(replaced))
-			a.Want(prefix + deleted)
-			if prefix == "" {
-				a.Want(replaced, `{"n":3}`)
-			} else {
-				a.WantDoc(replaced, `{"n":3}`)
-			}
+			check(c, slices.Equal(got.Values(replaced), []string{`{"n":3}`}), "the replaced record is listed as %q", got.Values(replaced))
 		})
 	}
 }
@@ -246,7 +240,7 @@ func TestAFolderFromAfterAGiveUpTakesNothingOffTheListOfOneFromBefore(t *testing
 		b.Want(lost)
 		after := b.SetAside()
 		c.Await("the second refill", 3*sim.ConvergeRounds, func() bool { return c.Level() })
-		for _, folders := range [][]sim.Folder{{before, after}, {after, before}, {before}} {
+		for _, folders := range [][]sim.Folder{{before}, {before, after}, {after, before}} {
 			got := a.Salvage(folders...).Values(lost)
 			check(c, slices.Equal(got, want), "%d folders list %q, want %q", len(folders), got, want)
 		}
@@ -568,52 +562,31 @@ func TestAMemberSaysThatItsOwnOldContextWasRevokedAndNotThatItWentBackInTime(t *
 	})
 }
 
-// The member was away for some writes of other keys, and the cluster has given up a block of which it has a whole copy.
-func TestAFolderThatHasAGivenUpRangeWholeBringsItBackOnce(t *testing.T) {
+// giveUpWhileAway gives up a key's block at the first of two members, and returns the other's folder, which has it whole.
+func giveUpWhileAway(c *sim.Cluster, key string) sim.Folder {
+	a, away := c.Members[0], c.Members[1]
+	forgetLogs(c, a, away)
+	c.Partition(a)
+	rotRecord(c, a, key)
+	scrub(c, a)
+	a.GiveUp()
+	folder := away.SetAside()
+	c.Heal()
+	c.Await("the refill", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+	return folder
+}
+
+func TestALateSalvageUndoesNoDeleteSinceTheGiveUp(t *testing.T) {
 	t.Parallel()
-	for name, current := range map[string]bool{"it has every edit of the range": true, "it has missed a delete": false} {
-		t.Run(name, func(t *testing.T) {
-			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-				a, away := c.Members[0], c.Members[1]
-				stock(c)
-				addPads(a, 4, 10)
-				a.Patch(padStock, `{"shelf":3}`, causal.Context{})
-				kept, deleted := key(stocked/2), key(stocked/2)+"+"
-				a.Put(deleted, "x", causal.Context{})
-				want := a.Values(kept)
-				forgetLogs(c, a, away)
-				c.Partition(a)
-				if a.Put("z", "elsewhere", causal.Context{}); !current {
-					a.Delete(deleted, a.Get(deleted).Context)
-				}
-				rotRecord(c, a, kept)
-				rotRecord(c, a, document.Prefix+padStock)
-				scrub(c, a)
-				check(c, inRanges(a.Node().Damaged(), deleted), "the delete is in no damaged range")
-				a.GiveUp()
-				folder := away.SetAside()
-				c.Heal()
-				c.Await("the refill", 3*sim.ConvergeRounds, func() bool { return c.Level() })
-				got := away.Salvage(folder)
-				if c.Converge(); !current {
-					check(c, got.Written == 0 && slices.Equal(got.Values(kept), want), "it wrote %d keys, and lists %q", got.Written, got.Values(kept))
-					return
-				}
-				check(c, got.Listed == 0, "it lists %d keys", got.Listed)
-				a.Want(deleted, "x")
-				a.Delete(deleted, a.Get(deleted).Context)
-				addPads(away, 1)
-				settle(c)
-				got = a.Salvage(folder)
-				check(c, got.Written+got.Listed == 0, "a second run wrote %d keys, and lists %d", got.Written, got.Listed)
-				for _, m := range c.Members {
-					m.Want(kept, want...)
-					m.Want(deleted)
-					m.WantDoc(padStock, `{"pads":15,"shelf":3}`)
-				}
-			})
-		})
-	}
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, deleted := c.Members[0], key(stocked/2)
+		stock(c)
+		folder := giveUpWhileAway(c, deleted)
+		a.Delete(deleted, a.Put(deleted, "imported", causal.Context{}))
+		settle(c)
+		a.Salvage(folder)
+		a.Want(deleted)
+	})
 }
 
 func TestWritesAtEmptyDisksJoinALaterGeneration(t *testing.T) {

@@ -112,3 +112,19 @@ func TestARestoredMemberTakesNoTokenThatItHadRevoked(t *testing.T) {
 		})
 	})
 }
+
+func TestAFolderThatHasAGivenUpRangeWholeBringsItBack(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Rescue1", `the record is only listed`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, kept := c.Members[0], key(stocked/2)
+			stock(c)
+			want := a.Values(kept)
+			got := a.Salvage(giveUpWhileAway(c, kept))
+			if slices.Equal(got.Values(kept), want) {
+				c.T.Fatal("the record is only listed")
+			}
+			a.Want(kept, want...)
+		})
+	})
+}

@@ -67,3 +67,31 @@ func TestALaterSalvageRemovesWhatItsFolderHadBanned(t *testing.T) {
 		third.WantDoc(padStock, `{"kept":true}`)
 	})
 }
+
+func TestAFolderThatHoldsALostSalvageDoublesNothing(t *testing.T) {
+	t.Parallel()
+	for name, inOneRun := range map[string]bool{"after the first folder": false, "with another such folder": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a := c.Members[0]
+				first := strand(c, func(a *sim.Member) { a.Put(wagon, "x", causal.Context{}) })
+				loseSalvage := func() sim.Folder {
+					return strand(c, func(a *sim.Member) {
+						req := a.Bring(first)
+						req.Force = true
+						a.SalvageAs(req)
+					})
+				}
+				if second := loseSalvage(); inOneRun {
+					a.Salvage(second, loseSalvage())
+				} else {
+					a.Salvage(first)
+					a.Salvage(second)
+				}
+				c.Rounds(2)
+				c.Converge()
+				c.Members[1].Want(wagon, "x")
+			})
+		})
+	}
+}
