@@ -82,6 +82,8 @@ func (eng *Engine) Provenance(c *causal.Context, carried []causal.Head) (p causa
 				return p
 			} else if i+1 < len(c.Seen) && c.Seen[i+1].Origin == seen.Origin || slices.Contains(c.Needs, seen.Last()) != stable {
 				continue
+			} else if stable && seen.Origin == c.Mark.Origin { // only the issuer can have lost that edit, and it checks the mark
+				continue
 			}
 			if head := eng.branchOf(seen.Last(), carried); head.Digest != 0 && !vouchesNoMore(head, c.Mark) {
 				p.Branches = append(p.Branches, causal.Head{Dot: head.Dot, Digest: causal.Hash(head.Digest.Short())})

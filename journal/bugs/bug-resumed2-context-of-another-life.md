@@ -8,6 +8,8 @@
 
 **Fix.** It also has a head for up to eight of the origins in its ranges (`causal.Provenance`). A member that knows another hash there answers 428. So does the origin's own member if it lacks the head, and the context would remove one of its unstable values.
 
+**Tried.** Heads with whole origins took 14 bytes each, and broke the bounds on contexts during an absence (167 bytes for 150). Two bytes of the origin now name it. A stable edit of the mark's origin needs no head (B20).
+
 **Cost.** About 8 bytes of a context for each such origin, and a look at the hashes in memory for each read. A member that was only rolled back, unnoticed, cannot tell, and refuses likewise (W24). A member of release 2.0 ignores the heads.
 
 **Tests.** `TestAPeersContextOfALostLifeRemovesNothingThatTheNextWrote`, and the third scene of `depot-lab resume`. The schedules no longer excuse a member that had the hash.

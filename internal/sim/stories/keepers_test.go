@@ -15,15 +15,17 @@ func TestAStateDeltaDoesNotWaitForAKeeperInVain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			config := sim.Config{Members: 4, LogLimit: tinyLog}
+			config := sim.Config{Members: 5, LogLimit: tinyLog}
 			if s.expired {
 				config.Retention = 3 * shortRetention
 			}
 			sim.Run(t, config, func(c *sim.Cluster) {
 				a, b, asker, keeper := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+				away := c.Members[4]
 				c.Converge()
 				if !s.expired {
 					keeper.PowerCut() // so that the asker's head does not become stable
+					away.PowerCut()
 				}
 				a.Put("first", "x", causal.Context{})
 				for len(asker.Clock()) == 0 {
@@ -51,7 +53,11 @@ func TestAStateDeltaDoesNotWaitForAKeeperInVain(t *testing.T) {
 				if s.removed {
 					c.Await("the removal", 3*sim.ConvergeRounds, remove(c, a, b, true))
 				}
-				c.Heal()
+				away.PowerCut()
+				if c.Heal(); s.removed {
+					c.Await("the wait", 3*sim.ConvergeRounds, func() bool { return has(asker, "hashes_awaited") })
+					c.Must(asker.Node().Excuse([]string{away.Name}))
+				}
 				c.Await("the asker to catch up", 3*sim.ConvergeRounds, func() bool { return c.Level(a, asker) })
 				check(c, s.expired || asker.Status().Repair.StateDeltas > 0, "it needed no state delta")
 			})
