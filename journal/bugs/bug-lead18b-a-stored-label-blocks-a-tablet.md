@@ -11,3 +11,5 @@
 **Test.** `TestALabelThatRelease20TookPast53BitsBlocksNoTablet`.
 
 **Cost.** Only a member can replace such a value.
+
+**Ancestors.** A member's version does not inherit such a label at an edge or a tablet. Otherwise the key would stay refused after the value had been replaced (`TestAMembersVersionInheritsNoLabelThatAWriteMayNotName`).

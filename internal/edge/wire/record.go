@@ -66,7 +66,8 @@ func (c Change) Inheriting(r causal.Record) Change {
 				older = append(older, slices.DeleteFunc(v.Ancestry().Known, func(r causal.Range) bool { return stable && !r.Origin.MayBeStream() })...)
 			}
 		}
-		heir.AddAncestors(append(names, older...)...)
+		// Release 2.0 stored labels past CounterMax, and no write may name one.
+		heir.AddAncestors(slices.DeleteFunc(append(names, older...), func(r causal.Range) bool { return r.Through > CounterMax })...)
 	}
 	return c
 }

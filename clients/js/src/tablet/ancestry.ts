@@ -77,7 +77,8 @@ export function inheriting(change: Change, record: Stored): Change {
       ancestry.known.filter(({ origin }) => change.whole || !within(listed, dot) || origin >= leastStream),
     );
     const names = replaced.flatMap((version) => through([nameOf(version)]));
-    const known = joined([...listed, ...names, ...older]);
+    // Release 2.0 stored labels that a number cannot hold, and no write may name one.
+    const known = joined([...listed, ...names, ...older].filter((range) => Number.isSafeInteger(range.through)));
     return known.length > 0 ? { ...heir, ancestry: { known, hearsay: [] } } : heir;
   });
   return { ...change, versions };
