@@ -562,6 +562,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Record5: A watch resumed in mid-batch got no reset after a restore](bug-record5-event-id-before-its-state.md) | 2027-01-09 | Fixed |
 | [Record6: A replayed removal uncovered a conflict that was never listed](bug-record6-replayed-removal-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
 | [Refusals1: Two refusals told of an edit that a crash could take back](bug-refusals1-before-the-sync.md) | 2027-01-05 | Fixed |
+| [Regain1: The judge held a watch to a write that was set aside](bug-regain1-judge-owes-a-watch-a-write-set-aside.md) | 2027-01-09 | Fixed |
 | [Remade1: An edge's write that is made again outlives its delete](bug-remade1-second-making-outlives-a-delete.md) | 2027-01-08 | Fixed |
 | [Remade2: A give-up that also loses edits has an outbox made again](bug-remade2-given-up-receipts-and-lost-edits.md) | 2027-01-08 | Fixed |
 | [Remade3: An edge shows what a lost write had replaced, beside its own later write](bug-remade3-ancestor-of-a-lost-write.md) | 2027-01-08 | Fixed |

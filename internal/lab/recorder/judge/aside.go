@@ -30,11 +30,24 @@ func (j *Judge) forgetAside(e *record.Entry) {
 	}
 	j.Counts["excused writes in doubt that an edge set aside and exported"] = len(j.aside)
 	for _, facts := range j.lives[e.Life].facts.records {
-		maps.DeleteFunc(facts.present, func(v *version, _ fact) bool { return aside[v.write] })
-		maps.DeleteFunc(facts.dead, func(v *version, f fact) bool {
-			return aside[f.cause] || f.cause == nil && slices.ContainsFunc(v.removers, func(r remover) bool { return aside[r.write] })
-		})
+		facts.forget(aside)
 	}
+}
+
+// forgetAsideInWatch does the same for one key of a watch at that edge, which is sent the record without those writes.
+func (j *Judge) forgetAsideInWatch(e *record.Entry, stream *knowledge, key string) {
+	aside := map[*write]bool{}
+	for w := range j.aside {
+		aside[w] = w.any.Member == e.Member
+	}
+	stream.look(key).forget(aside)
+}
+
+func (facts *recordFacts) forget(aside map[*write]bool) {
+	maps.DeleteFunc(facts.present, func(v *version, _ fact) bool { return aside[v.write] })
+	maps.DeleteFunc(facts.dead, func(v *version, f fact) bool {
+		return aside[f.cause] || f.cause == nil && slices.ContainsFunc(v.removers, func(r remover) bool { return aside[r.write] })
+	})
 }
 
 // retriesAside says whether a call repeats a write that its edge had begun to set aside.

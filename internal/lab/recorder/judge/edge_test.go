@@ -56,6 +56,13 @@ var edgeStories = map[string]func(s *story){
 		s.listAside(or(s, x, y))
 		s.surveyWithEdge([]string{"k2=y"}, "k2=y")
 	},
+	"lost-shown-in-watch/not-set-aside": func(s *story) {
+		s.edge("found", 0)
+		x, y := s.write("e", put("k", "x", nil)), s.write("e", put("k2", "y", nil))
+		s.get("e", "k=x").Kind = record.KindEvent
+		s.listAside(or(s, x, y))
+		s.get("e", "k=").Kind = record.KindEvent
+	},
 	"lost-shown-at-survey/set-aside-after-it-was-made": func(s *story) {
 		s.edge("found", 0)
 		x := s.write("e", put("k", "x", nil))
