@@ -8,7 +8,7 @@ The control replaces the record in place of deleting it, so that its record is n
 """
 
 from known_rig import *
-from ops_rig import FAST, set_aside
+from ops_rig import FAST, await_stable, set_aside
 
 
 def main():
@@ -18,7 +18,7 @@ def main():
         stock(york, "a/", 200)
         stock(york, "z/", 200)
         york.put("wagon/7", value)
-        c.level(c.members)
+        await_stable(c, york)
         c.must(york.cli("export", saved, "--prefix", "wagon/"))  # as from a backup
         for m in c.members:
             c.must(m.cli("backup", os.path.join(c.root, m.name + ".tar")))  # which writes the tables

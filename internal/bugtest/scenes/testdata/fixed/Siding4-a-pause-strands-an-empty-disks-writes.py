@@ -7,7 +7,7 @@ The control leaves out the pause.
 """
 
 from known_rig import *
-from ops_rig import FAST
+from ops_rig import FAST, await_stable
 
 
 def main():
@@ -16,7 +16,7 @@ def main():
         value = os.urandom(3000)
         stock(york, "a/", 200)
         york.put("wagon/1", value)
-        c.level(c.members)
+        await_stable(c, york)
         c.must(leeds.cli("backup", os.path.join(c.root, "leeds.tar")))  # which writes the tables
         york.lose_disk()
         leeds.stop()

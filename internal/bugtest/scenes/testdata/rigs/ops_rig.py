@@ -77,3 +77,11 @@ def flip(m, value):
                 table.write(bytes([value[0] ^ 1]))
                 return
     raise Setup("no table has the value")
+
+
+def await_stable(c, author):
+    """Waits until every member knows a member's edits to be stable. Until then, its own log can repair their damage."""
+    author.put("probe", "x")
+    author.delete("probe")
+    c.level(c.members)
+    wait(lambda: all(m.status()["tombstones"] == 0 for m in c.members), 60, "the edits to be stable")
