@@ -11,10 +11,10 @@ from ops_rig import FAST, await_stable
 
 
 def main():
-    with Cluster(["york", "leeds"], FAST) as c:
+    with Cluster(["york", "leeds"], (*FAST, "--log-limit=65536")) as c:
         york, leeds = c.start()
         value = os.urandom(3000)
-        stock(york, "a/", 200)
+        stock(york, "a/", 500, 2000)  # more than the log keeps, or that would repair the damage
         york.put("wagon/1", value)
         await_stable(c, york)
         c.must(leeds.cli("backup", os.path.join(c.root, "leeds.tar")))  # which writes the tables
