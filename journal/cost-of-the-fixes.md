@@ -25,3 +25,15 @@ Only the first fill is worse in every run, by 5%. In the last run of documents t
 
 Not measured: the sweep of conflicts and the rebuilding of indexes at full size, `Depot-Behind` among 600 members, and an edge's start with a large outbox.
 Each bug's entry has its cost in disk and availability.
+
+## The next fixes
+
+These are ee8046af against 7d5422c6, in turn, with `bench depot --records 300000 --rate 25000 --duration 10s`.
+
+| | before | after |
+| --- | --- | --- |
+| a member's mean CPU, % of a core | 164, 165, 166 | 171, 174, 170 |
+| p99 until an edit shows everywhere, ms | 191, 113, 118 | 119, 107, 106 |
+| p99 of a save, ms | 90, 28, 36 | 36, 31, 32 |
+
+The processor's time is worse in every run, by about 4%. That was not traced to one fix.

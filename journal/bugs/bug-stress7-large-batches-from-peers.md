@@ -11,3 +11,5 @@
 **Test.** `TestALargeBatchHoldsItsValuesAboutOnce`. The other two parts were measured only on real processes.
 
 **Cost.** A member of 128 MiB reads one page of the feed at a time, and one of 1 GiB ten, where they read 4 and 32.
+
+**The margin is too small.** On a crowded machine a later run reached 274 MiB, and failed. Three more gave 198, 232 and 255, against 248 to 252 for ee8046af beside them. That has not been traced.
