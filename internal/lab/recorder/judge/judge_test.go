@@ -199,11 +199,6 @@ var stories = map[string]func(s *story){
 		s.salvage(s.giveUp("j", "z"), or(s, "k=x", "k="))
 		s.survey()
 	},
-	"lost-acked-after-salvage/given-up-and-not-listed": func(s *story) {
-		s.write("b", put("k", "x", nil))
-		s.salvage(s.giveUp("j", "z"))
-		s.get("a", or(s, "k=x", "k="))
-	},
 	"feed-invented/a-delete-of-a-key-that-is-not-listed":  unrecordedDelete("b/2=", "a value of it cannot be decoded"),
 	"feed-invented/a-delete-of-a-key-that-can-be-decoded": unrecordedDelete("b/1=", "a resumed machine may have written it"),
 	"loss-not-listed/surveyed": func(s *story) {

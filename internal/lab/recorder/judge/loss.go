@@ -84,8 +84,7 @@ const setAsideTime = 60e6
 // isGivenUp says whether a read may lack a version because its key has been given up, and no survey has yet shown that.
 func (j *Judge) isGivenUp(v *version, e *record.Entry) bool {
 	return slices.ContainsFunc(j.losses, func(l *loss) bool {
-		regained := l.at <= v.regained && v.regained < e.Start
-		return l.givenUp && !regained && l.at < e.End && e.Start <= l.until && v.write.any.Start < l.at && inRanges(l.ranges, v.key)
+		return l.givenUp && l.at < e.End && e.Start <= l.until && v.write.any.Start < l.at && inRanges(l.ranges, v.key)
 	})
 }
 
@@ -97,26 +96,19 @@ func (j *Judge) isHiddenByALoss(v *version, s showing, e *record.Entry) bool {
 	})
 }
 
-// wasOnlyInFolders says whether a write had been stranded by a time, or given up in part.
-func (j *Judge) wasOnlyInFolders(w *write, by int64) bool {
-	return j.wasStranded(w, by) || slices.ContainsFunc(w.ops, func(op record.Op) bool {
-		return j.lossBefore(w, record.StoreKey(op.Docs, op.Key), by, by) != nil
-	})
-}
-
 // mayBeSalvaged says whether a write may have been made again, under another dot, by the end of a call.
 func (j *Judge) mayBeSalvaged(w *write, e *record.Entry) bool {
-	return j.wasOnlyInFolders(w, e.End) && j.happened(e, "", w.any.Start, record.KindSalvage)
+	return j.wasStranded(w, e.End) && j.happened(e, "", w.any.Start, record.KindSalvage)
 }
 
 // mayBeSalvagedBy says whether a write may have been made again at a writer's member, under its own author's name.
 func (j *Judge) mayBeSalvagedBy(w *write, by record.Writer, e *record.Entry) bool {
-	return j.wasOnlyInFolders(w, e.End) && j.happened(e, by.Member, w.any.Start, record.KindSalvage) &&
+	return j.wasStranded(w, e.End) && j.happened(e, by.Member, w.any.Start, record.KindSalvage) &&
 		slices.ContainsFunc(w.makers, func(made *record.Entry) bool { return made.Author == by.Author })
 }
 
 // checkSalvage makes the disk that has salvaged some folders owe all that those had outside their own damaged ranges.
-// Of a key that was listed it owes what the list lacks. One that was given up must be entered, or listed whole.
+// Of a key that was listed it owes what the list lacks. Of one that was given up, the list must lack nothing.
 func (j *Judge) checkSalvage(e *record.Entry) {
 	listed := map[string]showing{}
 	for _, line := range e.Listed {
@@ -198,10 +190,6 @@ func (j *Judge) checkList(e, folder *record.Entry, listed map[string]showing) {
 				j.Counts["check versions owed by a list"]++
 			case givenUp && j.isReplacedByEdge(v, e.End):
 				j.Counts["excused versions that an edge replaced before their salvage"]++
-			case givenUp && !doubted && !v.write.relayed:
-				j.Counts["check versions regained by a salvage"]++
-				v.regained = e.End
-				j.lives[e.Life].facts.has(v, f)
 			case givenUp:
 				text := fmt.Sprintf("%s was given up and is not listed, though the folder of %s could read it", v, folder.Member)
 				j.fail("D36 B19", "loss-not-listed", "", key, text, f.evidence, folder, e)

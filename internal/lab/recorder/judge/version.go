@@ -33,10 +33,8 @@ type version struct {
 	write            *write
 	removers         []remover
 	dot              string
-	outlived         int64 // the last give-up of its key after which a survey showed it, since it had been waiting at an edge
-	// regained is the end of the last salvage that had to bring it back after a give-up.
-	regained int64
-	held     map[int]int64 // when each life was first seen to have it
+	outlived         int64         // the last give-up of its key after which a survey showed it, since it had been waiting at an edge
+	held             map[int]int64 // when each life was first seen to have it
 }
 
 // A remover is a write whose context saw a version, and what it left in that place, if anything.
