@@ -11,6 +11,8 @@ Otherwise only the dots between the last match and the cluster's head are suspec
 
 **What cannot be decided.** The folder has a value under a dot that the cluster covers, and the cluster has no trace of that edit or a later one. It may have replaced the value, or have had another life's write there and replaced that. Both leave the same disks, so the value is listed as one that may have been deleted. If an unsent edit wrote that key, its batch is listed too, and in a backup that may be any unsent edit.
 
+**What it left.** [Ops2c](bug-ops2c-format-1-lists-a-replaced-value.md).
+
 **Not chosen.** An equal offset is no proof: it has no time, and two lives may well add alike. Carrying format 1's short digests over would not help a cluster that is converted already.
 
 **Test.** `TestASalvageEntersTheUnsentEditsOfRelease1`, `TestASalvageGoesOnFromTheClustersLastEditOfFormat1` and `TestAnEditWithNoHashIsCommonOnlyIfAllOfItIsAlike`.

@@ -3,7 +3,9 @@ package migrate_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,8 +49,12 @@ func TestASalvageEntersTheUnsentEditsOfRelease1(t *testing.T) {
 				}
 				// An unsent edit wrote stock/bolts. A backup does not say what else was in that batch, so all of them are held back.
 				listed := york.salvageOwnBut(undecidable)
-				if heldBack := name == "1.1-format-1" && form == "backup"; (len(listed) > 0) != heldBack {
-					t.Errorf("it lists %q", listed)
+				var heldBack []string
+				if name == "1.1-format-1" && form == "backup" {
+					heldBack = []string{"carried", "stock/pads", "wagon/1", "wagon/2", "wagon/6"}
+				}
+				if !slices.Equal(slices.Sorted(maps.Keys(listed)), heldBack) {
+					t.Errorf("it lists %q, want the keys %q", listed, heldBack)
 				}
 				converge(t, members...)
 				york.showsBut(listed)
