@@ -82,6 +82,10 @@ func TestAWriteThatWaitsKeepsNoSentOneOnTheDisk(t *testing.T) {
 			q.putPhoto(wagon)
 			y.Rounds(1)
 		}
+		y.Rounds(20)
+		if used := y.quarry.Disk.Used(); used > 2<<20+2*y.quarry.Options.LogLimit {
+			y.T.Errorf("the edge takes %d bytes with its spares", used)
+		}
 		y.quarry.Suspend(7 * 24 * time.Hour) // after which it keeps no spares
 		y.Rounds(20)
 		if used, outbox := y.quarry.Disk.Used(), y.quarry.Status().Edge.Outbox; used > 2<<20 || outbox != 1 {

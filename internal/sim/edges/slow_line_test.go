@@ -5,15 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/replica/replicatest"
 )
 
-// A simulated line has no server that times a request. Package api has the test of that.
+// A simulated line has no server that times a request, so a limit on the body stands in for that.
 func TestALargeWriteCrossesASlowLine(t *testing.T) {
 	for _, bitsASecond := range []int64{28_000, 4000} {
 		t.Run(fmt.Sprint(bitsASecond), func(t *testing.T) {
 			story(t, func(y yard) {
 				y.quarry.Line.SetRate(bitsASecond / 8)
+				y.quarry.Line.SetBodyLimit(bitsASecond/8*int64(admission.SlowStall/time.Second), 0)
 				y.atQuarry().put("wagon/photo", string(replicatest.Noise(100<<10)), "")
 				y.atQuarry().put(wagon, "hot axle box", "")
 				y.Sleep(10 * time.Minute)
