@@ -87,13 +87,19 @@ func TestAContextOfALostLifeRemovesNothingThatTheNextWrote(t *testing.T) {
 // The machine has yet to use the context's dots again, and now never will.
 func TestAContextOfALostLifeEndsTheOriginOfAMachineThatIsShorter(t *testing.T) {
 	t.Parallel()
-	for name, carried := range map[string]bool{"it was issued there": false, "it was issued at a peer": true} {
+	for name, how := range map[string]struct{ carried, flushed bool }{
+		"it was issued there":     {},
+		"it was issued at a peer": {carried: true, flushed: true},
+		"it was issued at a peer, and the image lacks the watermark": {carried: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 				a, b, away := abc(c)
 				commonPast(c)
-				a.Backup() // which flushes, so that the image has the watermark as a snapshot of the memory would
+				if how.flushed {
+					a.Backup() // which flushes, so that the image has the watermark as a snapshot of the memory would
+				}
 				snapshot := a.Snapshot()
 				isolate(c, away) // so that nothing is stable
 				life{"first", 0, 100}.play(a)
@@ -102,10 +108,15 @@ func TestAContextOfALostLifeEndsTheOriginOfAMachineThatIsShorter(t *testing.T) {
 				c.Partition(a)
 				a.Revert(snapshot)
 				want := []string{"first", "second"}
-				if carried {
+				switch {
+				case how.flushed:
 					a.Put(wagon, "tablet", atPeer)
 					want = []string{"tablet", "second"}
-				} else {
+				case how.carried: // the common past now counts among its latest writes (W24)
+					put := replica.Op{Key: wagon, Value: []byte("tablet"), Context: atPeer}
+					_, _, err := a.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{put}})
+					wantError(c, "a write with the peer's context", err, replica.ErrOtherLife)
+				default:
 					wantContextsRefused(c, a, value, doc)
 				}
 				check(c, a.Put(wagon, "second", causal.Context{}).Mark.Origin != snapshot.Origin(), "it has kept its origin")
