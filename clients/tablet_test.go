@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/lab/shaper"
 )
 
@@ -622,7 +624,7 @@ func hidesWhatLostWritesHadReplaced(y *yard) {
 func TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp(t *testing.T) {
 	t.Parallel()
 	y, tab, exists := tabletInDoubt(t)
-	tab.run(`await tablet.unblock({ remake: true }); await tablet.flush().catch(({ code }) => same(code, "set_aside")); same(` + asideButHeard + `, [])`)
+	tab.run(`await tablet.unblock({ remake: true }); await tablet.flush().catch(({ code }) => same(code, "set_aside")); same(await asideButHeard(), [])`)
 	y.wantEverywhere(tab, "wagon/unheard", `{"fault":"doors"}`)
 	y.want("the document whose receipt the tablet had", exists("heard"), false)
 }
@@ -636,15 +638,13 @@ func TestATabletSetsAsideItsWriteInDoubtAndSendsTheNext(t *testing.T) {
 		await tablet.setAside();
 		await refused("set_aside", tablet.flush());
 		same(await stated("pending"), 0);
-		same(` + asideButHeard + `, [inDoubt]);
+		same(await asideButHeard(), [inDoubt]);
 		await refused("outcome_unknown", tablet.patch(P + "wagon/unheard", { fault: "doors" }, "", { idempotencyKey: "job 1" }));`)
 	y.wantEverywhere(tab, "wagon/unheard", `{"axle":2}`)
 }
 
-// asideButHeard leaves out a save that is rightly kept if the damaged range takes in its key.
-const asideButHeard = `(await tablet.savesSetAside()).filter(({ ops }) => ops[0].key !== P + "wagon/heard")`
-
 // tabletInDoubt leaves a tablet with one write in doubt, of wagon/unheard, which was made and then deleted.
+// The tab's asideButHeard lists the saves that are set aside. It leaves out wagon/heard only if that key was given up.
 func tabletInDoubt(t *testing.T) (*yard, *tab, func(wagon string) bool) {
 	y, tab := tabletBeforeAGiveUp(t)
 	y.Network.Isolate(shaper.Reset, 0) // so that both writes stay in the outbox
@@ -666,7 +666,10 @@ func tabletInDoubt(t *testing.T) (*yard, *tab, func(wagon string) bool) {
 		_, err = y.atYork.DeleteDoc(t.Context(), doc.Key, doc.Context)
 		must(t, err)
 	}
-	y.giveUp(tab, `"made":`)
+	heard := document.Prefix + "doubt/wagon/heard"
+	givenUp := slices.ContainsFunc(y.giveUp(tab, `"made":`), func(r client.KeyRange) bool { return r.From <= heard && (r.To == "" || heard < r.To) })
+	tab.run(fmt.Sprintf(`globalThis.asideButHeard = async () =>
+		(await tablet.savesSetAside()).filter(({ ops }) => !(%t && ops[0].key === P + "wagon/heard"))`, givenUp))
 
 	y.setOnline(true)
 	tab.run(`
@@ -692,8 +695,8 @@ func tabletBeforeAGiveUp(t *testing.T) (*yard, *tab) {
 	return y, tab
 }
 
-// giveUp heals the members' link, and has them give up the blocks that hold some texts.
-func (y *yard) giveUp(tab *tab, texts ...string) {
+// giveUp heals the members' link, and has them give up the blocks that hold some texts. It returns their ranges.
+func (y *yard) giveUp(tab *tab, texts ...string) (ranges []client.KeyRange) {
 	t, leeds := y.t, y.Members()[1]
 	logHasReceipts := func() bool {
 		segments, err := filepath.Glob(filepath.Join(y.york.DataDir(), "log", "*", "*.log"))
@@ -721,9 +724,16 @@ func (y *yard) giveUp(tab *tab, texts ...string) {
 		}
 		must(t, os.WriteFile(path, table, 0o600))
 	}
-	_, err = y.Depot(t.Context(), "damage", "give-up", "--dir", y.york.Dir, "--data-loss")
+	printed, err := y.Depot(t.Context(), "damage", "give-up", "--dir", y.york.Dir, "--data-loss")
 	must(t, err)
+	for line := range strings.Lines(string(printed)) {
+		var r client.KeyRange
+		if n, _ := fmt.Sscanf(line, "damaged: from %q up to %q", &r.From, &r.To); n > 0 { // "the end" leaves To empty
+			ranges = append(ranges, r)
+		}
+	}
 	must(t, y.Start(t.Context()))
 	y.atYork.SetSession("")
 	y.converge()
+	return ranges
 }

@@ -499,6 +499,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ops11: An edge's write kept a crew's removal out of a salvage](bug-ops11-edge-write-hides-a-crews-removal.md) | 2027-01-09 | Fixed |
 | [Ops2: A salvage took a sound folder of release 1.1 for a fork](bug-ops2-old-folder-taken-for-a-fork.md) | 2027-01-09 | Fixed |
 | [Ops2b: A salvage only lists the unsent edits of a sound folder of release 1.0](bug-ops2b-format-1-taken-for-a-fork.md) | 2027-01-09 | Fixed |
+| [Ops2c: A salvage of a folder with no hashes lists a replaced value, and may hold back unsent edits](bug-ops2c-format-1-lists-a-replaced-value.md) | 2027-01-09 | Open |
 | [Ops3: A salvage dropped index declarations in silence](bug-ops3-salvage-drops-indexes.md) | 2027-01-09 | Fixed |
 | [Ops4: The upgrade after going back to 1.0 left every member syncing](bug-ops4-second-upgrade-waits.md) | 2027-01-09 | Fixed |
 | [Ops5: A write at an empty disk never spreads in a generation other than 0](bug-ops5-empty-disk-in-a-later-generation.md) | 2027-01-09 | Fixed |
