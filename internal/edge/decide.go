@@ -119,6 +119,7 @@ func (d delivery) size(last uint64, now time.Time) int {
 func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.Duration, now time.Time) delivery {
 	short := err == nil && pushed.Made < last
 	setAside := err == nil && d.doubted > 0 && pushed.Made >= d.doubted
+	asksAnew := err == nil && (pushed.InDoubt > d.doubted || pushed.Unshown != nil && (d.unshown == nil || pushed.Made > d.sent))
 	if d.held, d.unshown = short, pushed.Unshown; err != nil {
 		status := refusalOf(err).Status
 		if status != 0 || !d.detour { // the parent's reason says more than a home's silence
@@ -134,7 +135,7 @@ func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.
 		// What is held is not sent over and over: one operation is enough to learn that the wait is over.
 		d.sent, d.singly, d.waiting = max(pushed.Made, d.receipt), short, pushed.Waiting
 	}
-	if setAside { // each operation in doubt takes a push of its own, so the next goes at once
+	if setAside || asksAnew { // each operation that is in doubt, or needs vouchers, takes a push of its own, so the next goes at once
 		gap = 0
 	} else if err != nil || short {
 		d.pause = nextRetry(d.pause)

@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -77,9 +78,11 @@ func (p *Parent) proven(push wire.Push, i int) (_ wire.Op, awaited []causal.Dot,
 	for _, label := range unproven.Dots() {
 		r, _, err := p.receipt(label.Origin)
 		mayNeverCome := r.givenUp || label.Origin.Member() == push.Stream.Member()
-		waived := unblocked(push, i) && push.Remake || mayNeverCome && asked
+		waived := unblocked(push, i) && push.Remake || mayNeverCome
 		if err != nil && asked {
 			return wire.Op{}, nil, err
+		} else if mayNeverCome && !asked { // only the answer to this push can ask, so it does not wait for the label
+			return wire.Op{}, nil, wait(fmt.Sprintf("%s replaces %s, for which %s needs the edge's voucher", push.Label(i), label, p.r.Roster().Name(p.self)))
 		} else if !waived {
 			return wire.Op{}, []causal.Dot{label}, nil
 		}

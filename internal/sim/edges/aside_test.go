@@ -107,6 +107,30 @@ func TestALongOutboxIsSetAsideWithoutAPauseForEachWrite(t *testing.T) {
 	})
 }
 
+// Every other write replaces one of an earlier stream, of which the give-up leaves no trace, so its home asks for a voucher.
+func TestALongOutboxIsSetAsideWithoutAPauseForEachVoucher(t *testing.T) {
+	loneStory(t, func(y yard) {
+		const writes = 300
+		for i := range writes {
+			y.atQuarry().put(fmt.Sprint("stock/", i), "made", "")
+		}
+		y.settle()
+		y.quarry.Restart()
+		y.atQuarry().put(wagon, "leaves a receipt", "")
+		y.settle()
+		y.quarry.Reach()
+		for i := range writes {
+			y.atQuarry().replace(fmt.Sprint("stock/", i), "in doubt")
+			y.atQuarry().put(fmt.Sprint("stock/new", i), "needs no voucher", "")
+		}
+		y.giveUp("stock/", roster.EdgePrefix+"receipt/")
+		y.quarry.Reach(y.a)
+		y.Await("the edge to say why it waits", 200, y.inDoubt)
+		y.tellOutbox((*edge.Outbox).SetAside)
+		y.Await("all to be set aside", 20, func() bool { return y.quarry.Status().Edge.Pending == 0 })
+	})
+}
+
 // Only the middle one of three patches is in doubt, since the others each remove a value of a key that was kept.
 func TestAWriteReplacesWhatTheOneBeforeItHadReplacedThoughThatIsSetAside(t *testing.T) {
 	for _, from := range []string{"a read", "an answer"} {
