@@ -692,6 +692,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tool5: A salvage listed a total that no member had](bug-tool5-listed-total-never-held.md) | 2027-01-09 | Fixed |
 | [Tool6: A scrub finds no damage in a damaged index](bug-tool6-scrub-skips-indexes.md) | 2027-01-09 | Fixed |
 | [Tool7: A salvage that is repeated across a lost disk doubles values](bug-tool7-salvage-repeated-across-a-lost-disk.md) | 2027-01-09 | Fixed |
+| [Traced1: After a give-up, an edge's writes each waited 2 s to be asked for a voucher](bug-traced1-a-wait-before-each-voucher.md) | 2027-01-09 | Fixed |
 | [Transfers1: An expired member was refused again by its own slow resync](bug-transfers1-refused-by-own-resync.md) | 2027-01-05 | Fixed |
 | [Transfers10: An old disk with many own edits got no link](bug-transfers10-long-meetings.md) | 2027-01-05 | Fixed |
 | [Transfers11: A stranger could hold every turn for a handshake](bug-transfers11-strangers-hold-the-turns.md) | 2027-01-05 | Fixed |

@@ -22,3 +22,5 @@ Go's collector had 28%, the search for conflicts 17% and the indexes 7%. Merging
 **What follows.** This is the overload that W15 excepts, and curing it is work on speed. The search for conflicts could give way while a state delta is under way.
 
 **Not traced.** The survey of 492 rounds, and the write that had no answer for 20 s, [were seen once](../last-check-of-release-2-0.md). Their command was run again, drew no `stock`, and showed neither.
+
+**Without `stock`.** `--faults plain,edges,index --seed 138281376` took 44 rounds at one survey of 20, while a compiler and a second recorder had the same cores. Its last member took five small state deltas in a row, of 2 to 5 rounds each, and none hung. Overload is the likely cause, but that run was not profiled.
