@@ -81,7 +81,7 @@ func (p *pull) keepOrphans(commit wire.Commit, givenUp causal.Clock) error {
 		is, err := parseRecord(value[attemptBytes:])
 		err = errors.Join(viewErr, err)
 		for _, orphan := range orphansOf(string(key), was, is, commit) {
-			sentAgain := outbox.holds(orphan.Name) && !commit.Receipts.Covers(orphan.Name)
+			sentAgain := outbox.holds(orphan.Name) && !commit.Receipts.Covers(orphan.Name) && p.e.hasWrites(orphan.Name)
 			if err == nil && !sentAgain {
 				err = kept.add(orphan)
 			}
@@ -102,6 +102,12 @@ func (p *pull) keepOrphans(commit wire.Commit, givenUp causal.Clock) error {
 		}
 	}
 	return errors.Join(err, kept.flush())
+}
+
+// hasWrites reports whether an operation of the outbox can be read, and has not been emptied.
+func (e *Edge) hasWrites(label causal.Dot) bool {
+	op, err := readOperation(e.db.Tree, label)
+	return err == nil && len(op.Writes) > 0
 }
 
 // orphansOf returns what an install takes from a record, unless the parent is known to have had that, and so to have replaced it.

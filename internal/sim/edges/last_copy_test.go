@@ -181,3 +181,21 @@ func TestAnEdgeThatDropsAPrefixKeepsTheSparesOfTheOthers(t *testing.T) {
 		y.at(y.b).want("stock/note")
 	})
 }
+
+func TestAnEdgeKeepsTheValuesOfAnEmptiedSpareAsOrphans(t *testing.T) {
+	story(t, func(y yard) {
+		y.settle()
+		q, backup := y.atQuarry(), y.a.Backup()
+		_, err := q.Batch(q.ctx, []client.Op{{Key: wagon, Value: []byte("fitted")}, {Key: "stock/9", Value: []byte("withdrawn")}})
+		y.Must(err)
+		q.put("wagon/8", "sent again", "")
+		y.settle()
+		y.quarry.SetPrefixes("wagon/")
+		y.Rounds(60)
+		y.restoreAll(backup)
+		y.relink(y.quarry)
+		y.settle()
+		y.at(y.b).want("wagon/8", "sent again")
+		y.wantOrphans(wagon + " fitted")
+	})
+}
