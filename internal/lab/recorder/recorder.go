@@ -98,7 +98,7 @@ func Make(opt Options) ([]*record.Entry, error) {
 	ok = ok && r.checkTrimming()
 	r.end(opt.Keep || !ok)
 	entries := r.c.Record.Entries()
-	return entries, record.Save(filepath.Join(opt.Out, RecordName), entries)
+	return entries, errors.Join(record.Save(filepath.Join(opt.Out, RecordName), entries), r.faults.CheckSetup())
 }
 
 // begin draws the settings, and founds and fills a cluster.

@@ -2,9 +2,11 @@ package fault
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
 	"depotledger.example/depot/internal/lab/recorder/rig"
@@ -158,19 +160,35 @@ func logLoss(h *hand, m *rig.Member) {
 		Kind: record.KindBackup, What: "logloss", Member: m.Name, Life: int(m.Life.Load()),
 		Ranges: []record.Range{{From: key, To: key + "\x00"}},
 	})
-	h.damaged("logloss", m, 0, fmt.Sprint("in logs: ", flipInLogs(m, key, 2)))
+	copies := flipInLogs(m, key, 2)
+	if h.triedLogLoss.Store(true); copies >= 2 {
+		h.madeLogLoss.Store(true)
+	}
+	h.damaged("logloss", m, 0, fmt.Sprint("in logs: ", copies))
 	h.c.NewLife(m, "logloss", 0)
 	h.lostLogs.Store(m.Life.Load(), had)
 	h.c.Start(m)
 }
 
-// writeAndKill puts a new key at a member, and kills that soon after.
+// CheckSetup fails a run in which every logloss missed. One alone may, since its write can share a block or leave a small log.
+func (in *Injector) CheckSetup() error {
+	if in.triedLogLoss.Load() && !in.madeLogLoss.Load() {
+		return errors.New("the setup failed: no logloss damaged both copies of a write, so try a longer run")
+	}
+	return nil
+}
+
+// writeAndKill puts new keys at a member until it takes one, and kills it soon after.
 func (h *hand) writeAndKill(m *rig.Member) (key string) {
 	cl := h.scripted("probe")
-	w := cl.NewRequest()
-	key = fmt.Sprintf("z/lost/%d=", w.Number)
-	w.Put(key)
-	cl.Write(m, w)
+	rig.Within(5*time.Second, func() bool { // it may only just have been started
+		w := cl.NewRequest()
+		key = fmt.Sprintf("z/lost/%d=", w.Number)
+		w.Put(key)
+		w.MarkFirst() // or a member that was damaged would not make it
+		e, _ := cl.Write(m, w)
+		return e != nil && e.Code == ""
+	})
 	h.sleep(100, 800)
 	h.c.Kill(m)
 	return key

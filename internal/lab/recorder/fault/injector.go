@@ -36,6 +36,7 @@ type Injector struct {
 
 	joins, stocks, absences     atomic.Int64
 	EverDamaged, dictionaryLost atomic.Bool
+	triedLogLoss, madeLogLoss   atomic.Bool
 	lostLogs                    sync.Map // by life, the entry of what its log had before it lost both copies of an edit
 
 	mu      sync.Mutex

@@ -173,3 +173,6 @@ func toEach(fields []string, amount int64) map[string]string {
 	}
 	return amounts
 }
+
+// MarkFirst has the next attempt say that it is the first.
+func (r *Request) MarkFirst() { r.marked = true }
