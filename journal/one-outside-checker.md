@@ -48,3 +48,9 @@ On the program of `884e4637` that one met 262 conditions, and judged 162 refusal
 
 `recorder/rig` repeats about 250 lines of `lab/cluster` and `lab/shaper`, and both stay. The recorder needs a new API port for each process, so that a call
 cannot reach the wrong disk, and cuts and slow lines that overlap and heal separately. The shaper has one state for each link, and one rate for all.
+
+## A failure that is not traced
+
+`--faults all --duration 3m --seed 792646371` failed on 5de8a0e5 with the fix of [Traced1](bugs/bug-traced1-a-wait-before-each-voucher.md). Every member lost the dictionary, m2 gave up its range, and five folders were salvaged.
+Documents then showed fields that acknowledged writes at m1 had removed before the give-up, and a second salvage would have written 14 keys. This wrong answer has no known cause, and no test yet.
+The run also missed the bound, with 36 and 205 rounds. It had `stock`, and its cores were overloaded.
