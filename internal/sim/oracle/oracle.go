@@ -119,6 +119,13 @@ func (o *Oracle) Edits(key string, clock causal.Clock) causal.Clock {
 	return seen
 }
 
+// NamesEdit reports whether an op's context names an edit of its key by an origin, among those of a clock.
+func (o *Oracle) NamesEdit(op replica.Op, origin causal.Origin, clock causal.Clock) bool {
+	return slices.ContainsFunc(o.byKey[op.Key], func(e *edit) bool {
+		return e.dot.Origin == origin && clock.Covers(e.dot) && op.Context.Seen.Has(e.dot)
+	})
+}
+
 // EditsOfKind is Edits for a scan of every document, or of every value.
 func (o *Oracle) EditsOfKind(documents bool, clock causal.Clock) causal.Clock {
 	seen := causal.Clock{}

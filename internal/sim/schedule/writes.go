@@ -117,7 +117,8 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	}
 	lostHere := func(op replica.Op) bool {
 		lacked := func(h causal.Head) bool { return h.Origin.Member() == v.ID && !v.before.Covers(h.Dot) }
-		return v.mayMistakeLoss.Load() && (lacked(op.Context.Mark) || slices.ContainsFunc(op.Context.Branches, lacked))
+		replaces := func(h causal.Head) bool { return lacked(h) && p.oracle.NamesEdit(op, h.Origin, v.before) }
+		return v.mayMistakeLoss.Load() && (lacked(op.Context.Mark) || slices.ContainsFunc(op.Context.Branches, replaces))
 	}
 	if errors.Is(err, replica.ErrOtherLife) && !slices.ContainsFunc(w.Ops, lostHere) {
 		p.fail("%s has no cause to take a context for one of another life, and answered: %v", v, err)
