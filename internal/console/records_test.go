@@ -4,6 +4,7 @@ package console_test
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -108,9 +109,16 @@ func TestASaveIsNotConfirmedIfTheReadThatFollowsItLosesTheSession(t *testing.T) 
 			refuse(w, http.StatusConflict, `"code":"session_lost"`)
 			return
 		}
-		if depot.ServeHTTP(w, r); !reads {
-			written.Store(true)
+		if reads {
+			depot.ServeHTTP(w, r)
+			return
 		}
+		answer := httptest.NewRecorder() // or the browser could read again before the flag is set
+		depot.ServeHTTP(answer, r)
+		written.Store(true)
+		maps.Copy(w.Header(), answer.Header())
+		w.WriteHeader(answer.Code)
+		answer.Body.WriteTo(w)
 	})
 	d.add("k", "first")
 	b.open(d.console("view=records&key=k"))
