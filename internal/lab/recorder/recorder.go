@@ -84,7 +84,9 @@ func Make(opt Options) ([]*record.Entry, error) {
 	rng := rand.New(rand.NewPCG(opt.Seed, 0))
 	r := begin(&opt, rng)
 	ok := r.survey(new(fault.Phase))
-	for began, n := time.Now(), 1; ok && time.Since(began) < opt.Duration; n++ {
+	// A slow survey must not leave a brief run with only its first phase's faults.
+	phasesMin := min(2, int(opt.Duration/max(opt.Phase, 1)))
+	for began, n := time.Now(), 1; ok && (n <= phasesMin || time.Since(began) < opt.Duration); n++ {
 		ph := &fault.Phase{Number: n}
 		ph.Spare.Store(int64(1 + rng.IntN(len(r.c.Staying())-2)))
 		r.phase(ph)
