@@ -28,12 +28,15 @@ Each bug's entry has its cost in disk and availability.
 
 ## The next fixes
 
-These are ee8046af against 7d5422c6, in turn, with `bench depot --records 300000 --rate 25000 --duration 10s`.
+These are ee8046af against 7d5422c6, in turn, with `bench depot --records 300000 --rate 25000 --duration 10s`. The edges' rows are of f3cea6b7, by the command above.
 
 | | before | after |
 | --- | --- | --- |
 | a member's mean CPU, % of a core | 164, 165, 166 | 171, 174, 170 |
 | p99 until an edit shows everywhere, ms | 191, 113, 118 | 119, 107, 106 |
 | p99 of a save, ms | 90, 28, 36 | 36, 31, 32 |
+| an edge's first fill, s | 4.24, 4.29, 4.21 | 4.23, 4.30, 4.29 |
+| an edge's bytes for a change | 96, 102, 100 | 103, 104, 103 |
+| an edge's memory, MiB | 85, 87, 83 | 89, 88, 89 |
 
 The processor's time is worse in every run, by about 4%. That was not traced to one fix.
