@@ -3,6 +3,7 @@
 package clients_test
 
 import (
+	"fmt"
 	"testing"
 
 	"depotledger.example/depot/internal/bugtest"
@@ -24,6 +25,27 @@ func TestATabletThatMovedAcrossACutAndWasEvictedWhileClosedShowsNothingOlder(t *
 			await eventually(async () => await stated("ready") || (await stated("error"))?.code === "syncing");
 			return await stated("ready") ? doc("a/stock") : { pads: -4 };`)
 		y.want("the stock at the tablet", got, raw(`{"pads":-4}`))
+	})
+}
+
+func TestATabletEvictedBeforeItsHandOverKnowsTheKeysOfItsFormerEdge(t *testing.T) {
+	needTablet(t)
+	bugtest.ExpectFailure(t, "User7b", `the pads after the repeat: got -8`, func(t *testing.T) {
+		y := newYard(t, newTabletStage(t), "former")
+		tab := y.openTab()
+		tab.run(`await ` + drawPads + `; await tablet.flush()`)
+		y.converge()
+		other := *y
+		other.name = "another"
+		y.grant = other.addEdge("former/")
+		y.toYork.setUp(false)
+		y.toLeeds.setUp(false)
+		tab.run(fmt.Sprintf(`await tablet.configure({ token: %q }); await tablet.close()`, y.grant.Token))
+		y.evict()
+		y.toYork.setUp(true)
+		y.toLeeds.setUp(true)
+		got := y.openTab().run(`await tablet.ready(); await ` + drawPads + `; return (await doc("a/stock")).pads`)
+		y.want("the pads after the repeat", got, raw(`-4`))
 	})
 }
 

@@ -19,6 +19,8 @@ While a listed parent is silent, a site fills only in these cases.
 
 An edge's new disk has an operator beside it. An eviction has none, so a tablet does not wait for a second parent that it is not known to have used. That and the second row leave [Keep2](bugs/bug-keep2-a-visit-that-nobody-in-reach-knows-of.md).
 
+Among the parents that answer, the latest recorded pull wins, and never the order of the list: [Van6](bugs/bug-van6-restart-passes-for-a-visit.md). A parent on release 2.0 cannot answer: [Van4](bugs/bug-van4-last-parent-cannot-be-asked.md).
+
 ## What was rejected, by argument
 
 - **Filling at once, and refusing only keyed saves.** Reads would still go backwards, and a page that keys every save could do nothing either.

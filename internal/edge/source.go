@@ -22,7 +22,7 @@ type search struct {
 }
 
 // checkSource passes a parent from which an edge whose view is missing or stale may fill: no other has been its parent since,
-// or has writes of the edge that this one lacks. One that has no such call is not known to lack anything.
+// or has writes of the edge that this one lacks. One that has no such call passes unless another claims the edge.
 func (p *pull) checkSource() error {
 	parents, st, s := p.e.opts.Parents, p.e.state.Load(), &p.e.link.search
 	if p.refilling = st.unready() != nil; !p.refilling || len(parents) == 1 {
@@ -36,26 +36,30 @@ func (p *pull) checkSource() error {
 	p.e.peek(func() { known.Clock = p.e.clock.Clone() })
 	answers, all := make([]*wire.Policy, len(parents)), causal.Clock{}
 	mute := p.e.askPolicies(p.ctx, parents, known, func(i int, said wire.Policy) { answers[i] = &said })
-	returning := st.Stale
+	returning, down := st.Stale, false
 	s.silent = ""
 	for i, said := range answers {
 		if said != nil {
 			all.Join(said.Receipts)
 			// If only the view is lost, the clock says what it had, and no parent that lacks that serves a pull.
 			returning = returning || said.Last != "" && len(known.Clock) == 0
-		} else if !mute[i] {
-			s.silent = parents[i]
+		} else if !mute[i] || s.silent == "" {
+			s.silent, down = parents[i], !mute[i]
 		}
 	}
 	unsure := returning && s.silent != "" && !p.e.opts.AcceptStaleData
-	fit := make([]bool, len(parents))
+	fit, claimed := make([]bool, len(parents)), false
 	for i, said := range answers {
-		if fit[i] = mute[i]; said == nil {
+		if said == nil {
 			continue
 		}
 		outranks := func(other *wire.Policy) bool { return other != nil && other.Outranks(said) }
-		vouched := !unsure || said.Level || parents[i] == s.passed
+		vouched := !unsure || said.Level || parents[i] == s.passed || !down && said.Last != wire.LastElsewhere
 		fit[i] = vouched && said.Receipts.CoversAll(all) && !slices.ContainsFunc(answers, outranks)
+		claimed = claimed || fit[i] && said.AwayMS != nil && (said.Level || said.Last == wire.LastHere)
+	}
+	for i := range fit {
+		fit[i] = fit[i] || mute[i] && !claimed
 	}
 	if fit[slices.Index(parents, p.address)] {
 		s.passed = p.address

@@ -6,7 +6,7 @@
 
 **Cause.** A tablet reports to each parent that it tries, and a report counted as a visit.
 
-**Fix.** Only a pull is a visit. A member that has had only a report passes on whom the edge last followed.
+**Fix.** Only a pull is a visit. A member that has had only a report passes on whom the edge last followed. That missed the ranking by time: [Van7](bug-van7-report-still-passes-for-a-visit.md).
 
 **Test.** `TestAReportIsNoVisit`.
 

@@ -11,6 +11,6 @@ A push's answer has the receipt's hash too, so a later stream does not go ahead 
 
 **Rejected by argument.** A record for each operation adds half to an edge's edits. The whole trail in the receipt grows with the square of the stream.
 
-**Test.** `TestAResumedEdgeMakesEachWriteOnceWhateverWasUnsentInTheSnapshot`.
+**Test.** `TestAResumedEdgeMakesEachWriteOnceWhateverWasUnsentInTheSnapshot`. It was first run without the fix after that had landed. With the trail withheld, 13 of its 36 cases fail: one counts 1,005 for 1,003, and one that restarts counts 40,001 for 40,301.
 
 **Cost.** A receipt has about 50 more bytes, and every 16th operation writes a reserved record. A trail has a stream's last 65,536 operations, for 30 days. Past that, or if release 2.0 made them, the edge guesses as before.

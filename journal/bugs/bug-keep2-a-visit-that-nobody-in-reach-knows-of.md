@@ -3,7 +3,7 @@
 2027-01-09. Open. Found by the model that fixed [Yard5b](bug-yard5b-last-parent-out-of-reach.md), as the case that its fix leaves.
 
 **How it showed.** In a test. During a cut, a tablet began to follow York and saved. It was closed and evicted, reached only Leeds, and showed the stock without its save (B17). A repeat would count twice (G29).
-An edge does so only if no member in its reach has ever heard of it.
+An edge does so only if no member in its reach has ever heard of it, or if it moved during the cut to a parent on release 2.0, which cannot be asked.
 
 **Cause.** Leeds and the empty tablet are in the same state in two histories. In one, the tablet has been at York since the cut began, and must wait. In the other it is new, or has followed only Leeds, and must be served, since a cut-off depot goes on working.
 No rule is right in both. Waiting in both would leave a cut-off depot unable to start any tablet or edge that lists a second parent.

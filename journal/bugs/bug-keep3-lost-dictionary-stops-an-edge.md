@@ -8,6 +8,8 @@
 
 **Fix.** It sends a marker. An edge or a tablet keeps its own copy of that version, or else answers `undecodable` for that key. A pull that has sent a marker cannot be resumed, and ends if the dictionary comes back, so a comparison brings the value.
 
-**Test.** `TestAnEdgeKeepsTheValuesThatItsParentHasLostTheDictionaryFor`, `TestATabletRefusesOnlyTheKeyWhoseDictionaryIsLost`. The dictionary's return has no test.
+**Test.** `TestAnEdgeKeepsTheValuesThatItsParentHasLostTheDictionaryFor`, `TestATabletRefusesOnlyTheKeyWhoseDictionaryIsLost`.
+The edge's test was first run without the fix after that had landed. With a parent that sends no markers, it fails: the edge never gets a later write.
+The dictionary's return has no test.
 
 **Cost.** Each reconnection compares until the salvage. An edge's error names the key only in its text. As before, release 2.0's edges wait, and so does a patch that must cut such a value, with its stream.

@@ -7,7 +7,7 @@
 **Cause.** [The members list digests](../tablet-keys-at-members.md) by edge, and a new store read only those of its present token.
 
 **Fix.** At its first link under a new name, a tablet adds its digests to that name's list. A member gives out such a digest only once its save has been made. Until then, an open tab keeps the former token in memory, and a new store reads that list too.
-A store that is evicted with no tab open, before that hand-over, leaves nothing that joins the two names.
+A store that is evicted with no tab open, before that hand-over, leaves nothing that joins the two names: [User7b](bug-user7b-evicted-before-the-hand-over.md).
 
 **Rejected.** Listing every edge's digests shows an edge what others have saved. A note of the former name and a time misses the saves that are sent later, and needs chains.
 

@@ -169,6 +169,7 @@ func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*ta
 	}
 	accepted()
 	s.answer.Compared()
+	s.p.registry.recordArrival(ctx, s.edge)
 	s.ticket = s.p.tickets.Add(1)
 	return t, s.finish(ctx, t.at)
 }

@@ -98,7 +98,7 @@ func (g *registry) lastParent(edge string) string {
 	return wire.LastElsewhere
 }
 
-// recordArrival makes an edge's visit durable before a comparison shows it anything, since every move begins with one.
+// recordArrival makes an edge's visit durable before a pull shows it anything. Even one that resumes may have tried another parent since.
 // A member that can write nothing serves the edge all the same.
 func (g *registry) recordArrival(ctx context.Context, edge string) {
 	ctx, cancel := context.WithTimeout(ctx, tendEvery)
@@ -139,6 +139,7 @@ func (p *Parent) Report(edge *token.Grant, r wire.Report) error {
 }
 
 // away returns this member's [wire.Policy.AwayMS] for an edge. Visits' numbers cannot serve, since each side of a cut counts its own.
+// Only pulls count. A report or a restart moves a status's Seen and keeps it Connected, though the edge was shown nothing.
 func (g *registry) away(edge string) *[2]int64 {
 	var surely, perhaps time.Time
 	raise := func(t *time.Time, to time.Time) {
@@ -146,26 +147,21 @@ func (g *registry) away(edge string) *[2]int64 {
 			*t = to
 		}
 	}
-	own := status{Seen: time.Now()}
 	g.mu.Lock()
 	e := g.edges[edge]
 	called := e != nil && e.called
 	if e != nil {
-		own = e.status
+		surely = e.Heard
 	}
 	g.mu.Unlock()
-	raise(&surely, own.Heard)
 	record, _ := g.p.read(statusPrefix + edge) // one that is damaged says nothing
 	for _, v := range record.Siblings() {
 		if s := (status{}); json.Unmarshal(v.Value, &s) != nil {
 			continue
 		} else if s.Parent != g.p.self {
-			raise(&perhaps, s.Seen.Add(-time.Second)) // that parent's own word comes first
+			raise(&perhaps, s.visited().Add(-time.Second)) // that parent's own word comes first
 		} else if !called {
-			raise(&surely, s.Heard)
-			if raise(&perhaps, s.Seen); s.Connected { // it may have stayed until this member's restart
-				raise(&perhaps, own.Seen)
-			}
+			raise(&surely, s.visited()) // it may have stayed longer, but a parent that it then moved to has a later arrival
 		}
 	}
 	if raise(&perhaps, surely); perhaps.IsZero() {

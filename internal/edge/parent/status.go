@@ -45,6 +45,14 @@ type status struct {
 
 func (s status) followed() causal.MemberID { return *cmp.Or(s.Followed, &s.Parent) }
 
+// visited returns when the edge is last known to have pulled from this parent, or zero.
+func (s status) visited() time.Time {
+	if s.Heard.IsZero() && s.Followed == nil { // release 2.0 recorded it
+		return s.Seen
+	}
+	return s.Heard
+}
+
 // outranks chooses between two parents' accounts of one edge.
 func (s status) outranks(other status) bool {
 	if s.Connected != other.Connected {

@@ -45,7 +45,7 @@ type Policy struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// Receipts has the last number made in each of the edge's streams.
 	Receipts causal.Clock `json:"receipts,omitempty"`
-	// AwayMS is how long ago the edge last called this member, at least and at most. News of a call to another lowers only the first.
+	// AwayMS is how long ago the edge is last known to have pulled from this member, at least and at most. News of a pull from another lowers only the first.
 	AwayMS *[2]int64 `json:"away_ms,omitempty"`
 	// Last says where the edge last pulled, as far as this member knows. It is empty if that is nowhere.
 	Last string `json:"last,omitempty"`
@@ -62,9 +62,11 @@ const LastHere, LastElsewhere = "here", "elsewhere"
 const NeverMS = 1 << 42
 
 // Outranks reports whether the edge has surely called a member since another. Only its last parent surely has all that it has shown.
+// Where the times do not say, a member that takes itself for the last outranks one that knows it was not.
 func (p *Policy) Outranks(other *Policy) bool {
 	never := &[2]int64{NeverMS, NeverMS}
-	return cmp.Or(p.AwayMS, never)[1] < cmp.Or(other.AwayMS, never)[0]
+	own, others := cmp.Or(p.AwayMS, never), cmp.Or(other.AwayMS, never)
+	return own[1] < others[0] || own[0] <= others[1] && p.Last == LastHere && other.Last == LastElsewhere && !p.Stalled
 }
 
 // RevokedDigest stands for some tokens' IDs, which are in order.

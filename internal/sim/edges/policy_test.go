@@ -2,6 +2,7 @@ package edges_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 
@@ -261,6 +262,84 @@ func TestAReportIsNoVisit(t *testing.T) {
 		y.atQuarry().want(wagon)
 	})
 }
+
+func TestAnEmptyEdgeFindsItsLastParentWhereverThatIsInItsList(t *testing.T) {
+	mute := func(y yard, m *sim.Member) { y.quarry.Line.SetMissing(m.Name, wire.PolicyPath) }
+	restart := func(m *sim.Member) { m.PowerCut(); m.Start() }
+	for name, mislead := range map[string]func(y yard, former, last *sim.Member){
+		"the former restarts":      func(_ yard, former, _ *sim.Member) { restart(former) },
+		"both restart":             func(_ yard, former, last *sim.Member) { restart(last); restart(former) },
+		"the former has no policy": func(y yard, former, _ *sim.Member) { mute(y, former) },
+		"the last has no policy":   func(y yard, _, last *sim.Member) { mute(y, last) },
+		"the former has a report": func(y yard, former, _ *sim.Member) {
+			y.Must(former.Node().Parent().Report(&token.Grant{Name: "quarry"}, wire.Report{}))
+		},
+	} {
+		for _, lastIsFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ",lastIsFirst=", lastIsFirst), func(t *testing.T) {
+				story(t, func(y yard) {
+					former, last := y.a, y.b
+					if lastIsFirst {
+						former, last = y.b, y.a
+					}
+					y.quarry.MoveTo(former)
+					y.at(former).put(wagon, "fit", "")
+					y.Rounds(20)
+					if y.Converge(); name == "the former restarts" || name == "both restart" {
+						y.Partition(former) // so that its own record still has the edge as connected
+					}
+					y.quarry.MoveTo(last)
+					y.Rounds(20)
+					y.Partition(former)
+					y.at(last).remove(wagon)
+					y.quarry.Settle()
+					y.atQuarry().want(wagon)
+					y.quarry.PowerCut(0)
+					y.Rounds(3)
+					mislead(y, former, last)
+					y.Rounds(15)
+					y.quarry.Reach(y.a, y.b)
+					y.quarry.Restore(sim.NewDisk().Image())
+					y.quarry.Settle()
+					y.atQuarry().want(wagon)
+				})
+			})
+		}
+	}
+}
+
+func TestARestartedParentRemembersThatItsEdgeCameBackFromABrokenMove(t *testing.T) {
+	story(t, func(y yard) {
+		y.at(y.a).put(wagon, "fit", "")
+		y.settle()
+		y.Partition(y.b)
+		y.quarry.Reach()
+		y.quarry.Restart()
+		y.Rounds(5)
+		grant := &token.Grant{Name: "quarry", Prefixes: held}
+		if y.b.Node().Parent().Pull(y.T.Context(), grant, &wire.Pull{Prefixes: held}, brokenAnswer{}) != io.ErrClosedPipe {
+			y.T.Fatal("the comparison did not begin")
+		}
+		y.Rounds(3)
+		y.quarry.MoveTo(y.a) // which resumes
+		y.at(y.a).remove(wagon)
+		y.quarry.Settle()
+		y.quarry.PowerCut(0)
+		y.a.PowerCut()
+		y.a.Start()
+		y.Rounds(15)
+		y.quarry.Reach(y.a, y.b)
+		y.quarry.Restore(sim.NewDisk().Image())
+		y.quarry.Settle()
+		y.atQuarry().want(wagon)
+	})
+}
+
+type brokenAnswer struct{}
+
+func (brokenAnswer) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
+func (brokenAnswer) Check() error              { return nil }
+func (brokenAnswer) Compared()                 {}
 
 func TestACopiedEdgeIsNotDrawnToAParentThatIsBehindIt(t *testing.T) {
 	story(t, func(y yard) {

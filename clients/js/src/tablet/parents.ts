@@ -8,7 +8,7 @@ import { encodeClock } from "./requests.js";
 
 const neverMs = 2 ** 42;
 
-/** A parent is `mute` if it has no such call, and so is not known to lack anything. */
+/** A parent is `mute` if it has no such call. It is a source unless another claims the tablet. */
 type Answer = { url: string; said?: Policy; mute?: boolean; failure?: DepotError };
 
 function askAll(link: Link, question: object, signal: AbortSignal): Promise<Answer[]> {
@@ -38,7 +38,7 @@ export async function sources(link: Link, search: Search, signal: AbortSignal): 
   const failures = answers.flatMap(({ failure, mute }) => (failure && !mute ? [failure] : []));
   search.silent = undefined;
   if (failures.length === answers.length) throw failures.reduce(moreTelling);
-  search.silent = answers.find(({ said, mute }) => !said && !mute)?.url;
+  search.silent = answers.find(({ said }) => !said)?.url;
   const all = answers.flatMap(({ said }) => receiptsIn(said));
   const whole = answers.filter(({ url, said, mute }) => {
     if (!said) return mute;
@@ -52,11 +52,13 @@ export async function sources(link: Link, search: Search, signal: AbortSignal): 
   if (whole.length === 0 && search.silent)
     throw refusal("syncing", `${search.silent} does not answer, and may have had what the other parents lack`);
   if (whole.length === 0) throw refusal("syncing", "its last parent lacks writes of this tablet that another has");
-  return whole.map(({ url }) => url);
+  const claimed = whole.some(({ said }) => said?.level || said?.last === "here");
+  return whole.filter(({ mute }) => !(mute && claimed)).map(({ url }) => url);
 }
 
 function outranks(one?: Policy, other?: Policy): boolean {
-  return (one?.away_ms?.[1] ?? neverMs) < (other?.away_ms?.[0] ?? neverMs);
+  const since = (a?: Policy, b?: Policy) => (a?.away_ms?.[1] ?? neverMs) < (b?.away_ms?.[0] ?? neverMs);
+  return since(one, other) || (!since(other, one) && one?.last === "here" && other?.last === "elsewhere");
 }
 
 function receiptsIn(said?: Policy): Dot[] {
