@@ -766,10 +766,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [User5: Five watches kept a tablet's saves unsent](bug-user5-watches-keep-a-tablets-saves-unsent.md) | 2027-01-09 | Fixed |
 | [User6: A long poll kept a large event from five watches](bug-user6-long-poll-starves-watches.md) | 2027-01-09 | Fixed |
 | [User7: An evicted tablet repeats a save that it made as another edge](bug-user7-former-edges-keys-after-eviction.md) | 2027-01-09 | Fixed |
+| [User7b: A tablet that is evicted before its hand-over repeats a save of its former edge](bug-user7b-evicted-before-the-hand-over.md) | 2027-01-09 | Open |
 | [Van1: A give-up hides the only copy of an edge's own write](bug-van1-give-up-hides-an-edges-own-write.md) | 2027-01-09 | Fixed |
 | [Van2: A spare brings back a record that its edge deleted](bug-van2-spare-brings-back-a-deleted-record.md) | 2027-01-09 | Fixed |
 | [Van3: Dropping a prefix drops the spares of the others](bug-van3-narrowing-drops-every-spare.md) | 2027-01-09 | Fixed |
+| [Van4: An empty edge passed over a last parent on release 2.0](bug-van4-last-parent-cannot-be-asked.md) | 2027-01-09 | Fixed |
 | [Van5: A tablet's unsent save jumps over its spares](bug-van5-unsent-save-jumps-over-spares.md) | 2027-01-09 | Fixed |
+| [Van6: An empty edge took a restarted former parent for its last](bug-van6-restart-passes-for-a-visit.md) | 2027-01-09 | Fixed |
+| [Van7: A tablet's report still passed for a visit, at the first parent in its list](bug-van7-report-still-passes-for-a-visit.md) | 2027-01-09 | Fixed |
 | [Van8: After a give-up, a concurrent write stopped an edge of 2.0](bug-van8-no-answer-about-vouchers.md) | 2027-01-09 | Fixed |
 | [View1: The feed's resume was the position that it had refused](bug-view1-resume-before-the-gap.md) | 2027-01-09 | Fixed |
 | [View10: A query missed a partial document](bug-view10-query-of-a-partial-document.md) | 2027-01-09 | Fixed |

@@ -9,3 +9,4 @@ An edge does so only if no member in its reach has ever heard of it, or if it mo
 No rule is right in both. Waiting in both would leave a cut-off depot unable to start any tablet or edge that lists a second parent.
 
 **Test.** `TestATabletThatMovedAcrossACutAndWasEvictedWhileClosedShowsNothingOlder` is expected to fail.
+So is this bug's scene, which was Yard5b's at first.

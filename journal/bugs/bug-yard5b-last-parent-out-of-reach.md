@@ -15,3 +15,4 @@
 **Cost.** While one of its parents is down, an edge is refilled only with `--accept-stale-data`. Each comparison costs the cluster one edit.
 
 **What is left.** [Keep2](bug-keep2-a-visit-that-nobody-in-reach-knows-of.md).
+This bug's first scene cut Leeds off before the edge had ever linked. It was wrongly filed as fixed: it still fails, and is now Keep2's. In the present scene, Leeds has heard of the edge.

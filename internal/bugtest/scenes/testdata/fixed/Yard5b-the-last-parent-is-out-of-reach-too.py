@@ -9,9 +9,10 @@ def main():
         york.put("wagon/7", "fit to run")
         c.level(c.members)
         with Edge(c, "quarry", ["wagon/"], [leeds, york]) as quarry:
-            c.cut([leeds])
             quarry.lines[leeds].cut()
             quarry.fill()
+            wait(lambda: "york" in str(leeds.call("GET", "/v1/edges")[1]), 30, "Leeds to hear of the edge")
+            c.cut([leeds])
             york.delete("wagon/7")
             wait(lambda: values(hull, "wagon/7") == values(quarry, "wagon/7") == [], 20, "the delete to spread")
             quarry.stop() if CONTROL else quarry.lose_disk()
