@@ -19,6 +19,7 @@ def main():
         stock(york, "z/", 200)
         york.put("wagon/7", value)
         await_stable(c, york)
+        wait(lambda: not any(m.status()["log_bytes"] for m in c.members), 60, "the logs, which would repair the damage, to go")
         c.must(york.cli("export", saved, "--prefix", "wagon/"))  # as from a backup
         for m in c.members:
             c.must(m.cli("backup", os.path.join(c.root, m.name + ".tar")))  # which writes the tables
@@ -26,7 +27,7 @@ def main():
         for m in (york, leeds):
             damage_value(m, value)
             wait(m.start().ready, 10, m.name)
-            m.cli("scrub")
+            m.cli("scrub", "--wait", "0s")
             m.stop()
         c.must(c.cli("damage", "give-up", "--dir", york.dir, "--data-loss"))
         york.start("--accept-stale-data")

@@ -14,15 +14,15 @@ def main():
     with Cluster(["york", "leeds"], (*FAST, "--log-limit=65536")) as c:
         york, leeds = c.start()
         value = os.urandom(3000)
-        stock(york, "a/", 500, 2000)  # more than the log keeps, or that would repair the damage
         york.put("wagon/1", value)
+        stock(york, "a/", 500, 2000)  # more than the log keeps, or that would repair the damage
         await_stable(c, york)
         c.must(leeds.cli("backup", os.path.join(c.root, "leeds.tar")))  # which writes the tables
         york.lose_disk()
         leeds.stop()
         damage_value(leeds, value)  # a give-up is the quickest way to a later generation
         wait(leeds.start().ready, 10, "Leeds")
-        leeds.cli("scrub")
+        leeds.cli("scrub", "--wait", "0s")
         leeds.stop()
         c.must(c.cli("damage", "give-up", "--dir", leeds.dir, "--data-loss"))
         leeds.start()
