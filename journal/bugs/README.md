@@ -390,6 +390,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Label1: A salvage loses the writes of a member that was added later](bug-label1-copy-bans-itself.md) | 2027-01-08 | Fixed |
 | [Last1: An emptied spare is neither sent nor kept](bug-last1-emptied-spare-is-no-orphan.md) | 2027-01-09 | Fixed |
 | [Last2: An import at an edge doubles a count just after its parent is cut off](bug-last2-import-at-an-edge-after-a-cut.md) | 2027-01-09 | Open |
+| [Last6: With long rounds, an import in a large cluster never begins](bug-last6-import-with-long-rounds.md) | 2027-01-09 | Open |
 | [Late1: A refilled edge left its parent of release 2.0 for a cut-off one](bug-late1-refilled-edge-leaves-an-older-parent.md) | 2027-01-09 | Fixed |
 | [Late2: An edge on a small disk fills with its own garbage](bug-late2-edge-full-of-garbage.md) | 2027-01-09 | Fixed |
 | [Late3: A refilled edge took a cut-off parent for its last](bug-late3-cut-off-parent-taken-for-the-last.md) | 2027-01-09 | Fixed |

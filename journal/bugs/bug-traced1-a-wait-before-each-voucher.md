@@ -10,6 +10,6 @@
 
 **Cost.** One earlier push for each such write.
 
-**Test.** `TestALongOutboxIsSetAsideWithoutAPauseForEachVoucher`, which fails without both halves, or the edge's half, of the fix.
+**Test.** `TestALongOutboxIsSetAsideWithoutAPauseForEachVoucher`, which fails without the fix, and without the edge's half of it.
 
 The same run failed `feed-invented`: a salvage wrote preloaded keys of the given-up range again. That was the fix of Rescue1, which [has been undone](bug-siding1-late-salvage-undoes-a-delete.md). The judge is unchanged.
