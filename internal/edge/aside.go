@@ -44,11 +44,28 @@ func (st *state) keepAside(b *db.Batch, op operation) {
 	st.meta.save(b)
 }
 
+// isAside reports whether an operation has been set aside.
+func (e *Edge) isAside(st *state, label causal.Dot) (bool, error) {
+	if !st.SetAside.Covers(label) {
+		return false, nil
+	}
+	kept, err := e.db.Tree.Get(asideTable.label(label))
+	return kept != nil, err
+}
+
+// readToSend returns an operation with its values. One that was set aside has no writes, even for a restored home that does not doubt it.
+func (e *Edge) readToSend(label causal.Dot) (operation, error) {
+	op, err := readOperation(e.db.Tree, label)
+	aside, asideErr := e.isAside(e.state.Load(), label)
+	if err = errors.Join(err, asideErr, op.loadValues(e.db.Tree)); aside {
+		op.Writes = nil
+	}
+	return op, err
+}
+
 // checkNotAside passes the retry of an operation, unless that was set aside. Its first answer would then promise a write that may be nowhere.
 func (e *Edge) checkNotAside(st *state, label causal.Dot) error {
-	if !st.SetAside.Covers(label) {
-		return nil
-	} else if kept, err := e.db.Tree.Get(asideTable.label(label)); kept == nil && err == nil {
+	if aside, err := e.isAside(st, label); !aside && err == nil {
 		return nil
 	}
 	return fmt.Errorf("%w: its first attempt was in doubt, and has been set aside", engine.ErrOutcomeUnknown)

@@ -104,9 +104,9 @@ func (p *pull) keepOrphans(commit wire.Commit, givenUp causal.Clock) error {
 	return errors.Join(err, kept.flush())
 }
 
-// hasWrites reports whether an operation of the outbox can be read, and has not been emptied.
+// hasWrites reports whether an operation of the outbox can be read, and has not been emptied or set aside.
 func (e *Edge) hasWrites(label causal.Dot) bool {
-	op, err := readOperation(e.db.Tree, label)
+	op, err := e.readToSend(label)
 	return err == nil && len(op.Writes) > 0
 }
 

@@ -197,8 +197,8 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 		request = wire.Push{Stream: id, Home: st.outbox[id].home, Disk: st.outbox[id].disk, First: max(d.sent, st.outbox[id].made) + 1}
 		granted := true
 		for bytes := 0; len(request.Ops) < size && bytes < d.bytesMax() && st.outbox.holds(request.Label(len(request.Ops))); {
-			op, err := readOperation(e.db.Tree, request.Label(len(request.Ops)))
-			if err = errors.Join(err, op.loadValues(e.db.Tree)); err != nil && len(request.Ops) == 0 {
+			op, err := e.readToSend(request.Label(len(request.Ops)))
+			if err != nil && len(request.Ops) == 0 {
 				return err
 			} else if err != nil || len(request.Ops) > 0 && op.position > e.db.Synced() {
 				break // those before it need not share its fate

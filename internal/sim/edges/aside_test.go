@@ -170,3 +170,28 @@ func TestAWriteReplacesWhatTheOneBeforeItHadReplacedThoughThatIsSetAside(t *test
 		})
 	}
 }
+
+func TestAWriteThatWasSetAsideIsNotMadeAfterARestore(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.atQuarry().put("wagon/6", "leaves a receipt", "")
+		y.settle()
+		y.quarry.Reach()
+		y.atQuarry().put(wagon, "in doubt", "")
+		backup := y.a.Backup()
+		y.giveUpReceipts()
+		y.quarry.Reach(y.a)
+		y.Await("the edge to say why it waits", 200, y.inDoubt)
+		y.tellOutbox((*edge.Outbox).SetAside)
+		y.settle()
+		y.atQuarry().want(wagon)
+		y.atQuarry().put("wagon/8", "later", "")
+		y.settle()
+		y.restoreAll(backup)
+		y.relink(y.quarry)
+		y.Rounds(100) // a restored member that is alone calls nothing stable yet, so the outbox does not empty
+		for _, c := range []crew{y.at(y.a), y.atQuarry()} {
+			c.want(wagon)
+			c.want("wagon/8", "later")
+		}
+	})
+}
