@@ -103,7 +103,7 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 		clear(e.open) // the view may have lost the sums that their next increments would have to continue
 	}
 	next.Parent, next.Disk, next.Address, next.Installed = p.parent, p.disk, p.address, p.grant.prefixes
-	next.Stale = false
+	next.Stale, next.FirstSource = false, ""
 	next.keepSpares(b, nil)
 	next.Rebuilding, next.installs = backwards && len(next.outbox) > 0, st.installs+1
 	if !slices.Equal(meet(st.Installed, next.Installed), st.Installed) {

@@ -42,7 +42,7 @@ func (p *pull) checkSource() error {
 		if said != nil {
 			all.Join(said.Receipts)
 			// If only the view is lost, the clock says what it had, and no parent that lacks that serves a pull.
-			returning = returning || said.Last != "" && len(known.Clock) == 0
+			returning = returning || said.Last != "" && len(known.Clock) == 0 && !st.keptClock()
 		} else if !mute[i] || s.silent == "" {
 			s.silent, down = parents[i], !mute[i]
 		}
@@ -55,6 +55,7 @@ func (p *pull) checkSource() error {
 		}
 		outranks := func(other *wire.Policy) bool { return other != nil && other.Outranks(said) }
 		vouched := !unsure || said.Level || parents[i] == s.passed || !down && said.Last != wire.LastElsewhere
+		vouched = vouched || st.resumesFirstFill(parents[i], said)
 		fit[i] = vouched && said.Receipts.CoversAll(all) && !slices.ContainsFunc(answers, outranks)
 		claimed = claimed || fit[i] && said.AwayMS != nil && (said.Level || said.Last == wire.LastHere)
 	}
@@ -62,7 +63,9 @@ func (p *pull) checkSource() error {
 		fit[i] = fit[i] || mute[i] && !claimed
 	}
 	if fit[slices.Index(parents, p.address)] {
-		s.passed = p.address
+		if s.passed = p.address; !returning && st.Address == "" && st.FirstSource != p.address {
+			return p.noteFirstSource()
+		}
 		return nil
 	} else if i := slices.Index(fit, true); i >= 0 {
 		return move{parents[i]}
@@ -75,4 +78,20 @@ func (p *pull) checkSource() error {
 			"to fill without it, start once with --accept-stale-data", s.silent)
 	}
 	return errors.New("its last parent lacks writes of this edge that another has")
+}
+
+// keptClock reports whether the edge has had a view, and has never gone backwards. Even an empty clock then says what it has shown.
+func (m *meta) keptClock() bool { return m.Address != "" && m.LostBefore == 0 }
+
+// resumesFirstFill reports whether all that a parent knows of the edge is the fill that this disk began there.
+func (m *meta) resumesFirstFill(address string, said *wire.Policy) bool {
+	return address == m.FirstSource && !m.Stale && m.LostBefore == 0 && said.Last == wire.LastHere && len(said.Receipts) == 0
+}
+
+// noteFirstSource is durable before the pull, whose record at the parent would make a restart look like a lost disk.
+func (p *pull) noteFirstSource() error {
+	if err := p.e.updateMeta(p.ctx, func(m *meta) { m.FirstSource = p.address }); err != nil {
+		return err
+	}
+	return p.e.db.Sync(p.ctx, p.e.state.Load().position)
 }

@@ -41,6 +41,8 @@ type meta struct {
 	// Parent is the member that the view was installed from, and Address where that was. Parent is zero while there is no view.
 	Parent  causal.MemberID `json:"parent"`
 	Address string          `json:"address"`
+	// FirstSource is where the edge began to fill when no parent had heard of it, until an install.
+	FirstSource string `json:"first_source,omitempty"`
 	// Stale says that the view lacks writes that the edge has acknowledged. No record may be read before the next install.
 	Stale bool `json:"stale,omitempty"`
 	// Disk is that of the parent's last hello.

@@ -390,6 +390,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Label1: A salvage loses the writes of a member that was added later](bug-label1-copy-bans-itself.md) | 2027-01-08 | Fixed |
 | [Last1: An emptied spare is neither sent nor kept](bug-last1-emptied-spare-is-no-orphan.md) | 2027-01-09 | Fixed |
 | [Last2: An import at an edge doubles a count just after its parent is cut off](bug-last2-import-at-an-edge-after-a-cut.md) | 2027-01-09 | Open |
+| [Last3: A restart during the first fill waits for a stranger](bug-last3-restart-during-the-first-fill.md) | 2027-01-09 | Fixed |
+| [Last4: A lost view stops the outbox while another parent is down](bug-last4-empty-clock-passes-for-a-new-disk.md) | 2027-01-09 | Fixed |
+| [Last5: A write that was set aside is made after a restore](bug-last5-set-aside-write-made-after-a-restore.md) | 2027-01-09 | Fixed |
 | [Last6: With long rounds, an import in a large cluster never begins](bug-last6-import-with-long-rounds.md) | 2027-01-09 | Open |
 | [Late1: A refilled edge left its parent of release 2.0 for a cut-off one](bug-late1-refilled-edge-leaves-an-older-parent.md) | 2027-01-09 | Fixed |
 | [Late2: An edge on a small disk fills with its own garbage](bug-late2-edge-full-of-garbage.md) | 2027-01-09 | Fixed |
