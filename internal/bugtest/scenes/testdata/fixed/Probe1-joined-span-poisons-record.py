@@ -4,7 +4,7 @@ Trigger: a rolling upgrade, in which Leeds is still on 2.0, and one cut. Two pro
 80 times, with their answers' contexts. One then deletes the document (or puts the value) at Leeds, which answers 200.
 From then on Hull, on this version, answers 428 "read here" to every client, even for the context that it has just given.
 That lasts as long as the cut. LOSE=1 has York lose its disk, and looks again after the healing and Leeds's upgrade.
-New with Shed8's fix: depot-s1 answers 200.
+New with Shed8's fix: the build before it answers 200.
 Cause: the joined span travels as the ban "~~". Release 2.0 does not ignore it: a delete or put copies it into the record.
 Each read's context repeats the record's bans, so NewDraft takes it for a joined span (lacksJoined).
 The control takes 40 turns.
