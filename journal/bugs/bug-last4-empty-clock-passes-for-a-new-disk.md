@@ -11,3 +11,5 @@
 **Test.** `TestAnEdgeThatLosesAnEmptyViewWaitsForNoOtherParent`.
 
 **Cost.** None.
+
+**What is left,** by reading. An edge with no view pushes nothing until it has refilled. With an empty clock and an earlier loss, it still waits for the silent parent.

@@ -11,3 +11,5 @@
 **Test.** `TestAWriteThatWasSetAsideIsNotMadeAfterARestore`.
 
 **Cost.** After the restore the operation is pending again, so the edge may show its value until the home has answered the push.
+
+`--remake` no longer makes an operation that has been set aside. Tablets have not been checked for this bug, nor for Last1.

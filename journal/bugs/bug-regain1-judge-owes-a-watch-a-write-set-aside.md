@@ -9,3 +9,5 @@
 **Fix.** That edge's watches no longer owe the writes that its export lists. Every other site's still do.
 
 **Test.** The judge's story `lost-shown-in-watch/not-set-aside`.
+
+**A second reader** found the new rule too wide. It forgets a write that was set aside at every later event, and should excuse one disappearance for each stream, key and write.

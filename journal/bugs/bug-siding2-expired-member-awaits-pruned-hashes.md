@@ -15,3 +15,5 @@ All that a folder held at its upgrade or restore counts as pruned. Two members t
 A keeper on release 2.0 says neither thing. A sound member may then still wait, and serves meanwhile.
 
 **Test.** `TestAStateDeltaDoesNotWaitForAKeeperInVain`.
+
+**A second reader** found `keepers_test.go` weaker since b51fde20: it no longer demands that four members catch up unaided after a keeper's removal.
