@@ -61,8 +61,12 @@ func (m *member) salvageOwn() list {
 func (m *member) salvageOwnBut(excused func(salvage.Line) bool) list {
 	m.t.Helper()
 	listed, before := list{}, contents(m.t, m.disk, "/"+setAside)
+	// Once the cluster has trimmed york's delete of wagon/5, it no longer has that key alike. The list may then name it, with no value.
+	excusedOrTrimmed := func(line salvage.Line) bool {
+		return line.Key == "wagon/5" && line.Value == nil && !m.holdsTombstone(line.Key) || excused(line)
+	}
 	for run := range 2 {
-		report, err := m.node.Salvage(m.t.Context(), node.SalvageRequest{Folders: []string{setAside}}, sifter{listed, excused})
+		report, err := m.node.Salvage(m.t.Context(), node.SalvageRequest{Folders: []string{setAside}}, sifter{listed, excusedOrTrimmed})
 		must(m.t, err)
 		if len(report.Warnings) > 0 || run == 1 && report.Written > 0 {
 			m.t.Errorf("run %d of %s's salvage: %+v", run, m.name, report)
@@ -149,10 +153,7 @@ func TestAFolderWithADamagedStoreIsSalvagedAndDeletesNothing(t *testing.T) {
 			members[2].start()
 			york.refill()
 			converge(t, members...)
-			// Once the cluster has trimmed york's delete of wagon/5, it no longer has that key alike. The list may then name it, with no value.
-			listed := york.salvageOwnBut(func(line salvage.Line) bool {
-				return line.Key == "wagon/5" && line.Value == nil && !york.holdsTombstone(line.Key)
-			})
+			listed := york.salvageOwn()
 			converge(t, members...)
 			york.showsBut(listed)
 			for key := range listed {
