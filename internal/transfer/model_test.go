@@ -587,7 +587,9 @@ func (w *transferWorld) wipe(i int) {
 		}
 	}
 	d.Stop()
-	w.depots[i] = NewDepot(w.t, d.Opts.Member, quick)
+	w.depots[i] = NewDepot(w.t, d.Opts.Member, quick, func(o *replica.Options) {
+		o.Explained = func(causal.Origin, uint64) bool { return true } // as a member's folder says of a disk that it has replaced
+	})
 	w.moments[i] = nil
 	w.log("%d is wiped", i)
 	w.reached["wipes"]++
