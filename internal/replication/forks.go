@@ -102,10 +102,12 @@ func (g *Gossip) PollKeepers(ctx context.Context, own causal.Head, heads []causa
 }
 
 // excusedKeeper reports whether the cluster, or the operator, has stopped waiting for a member.
+// One that is in reach only through others counts too: both ends may be behind NAT, and no call would ever succeed.
 func (g *Gossip) excusedKeeper(id causal.MemberID) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.tracker.View(id).Expired || slices.Contains(g.trust.excusedKeepers, id)
+	_, routed := g.core.Route(id)
+	return routed && g.links[id] == nil || g.tracker.View(id).Expired || slices.Contains(g.trust.excusedKeepers, id)
 }
 
 func (g *Gossip) pollKeepers(ctx context.Context, own causal.Head, heads []causal.Head) (p fork.Poll) {

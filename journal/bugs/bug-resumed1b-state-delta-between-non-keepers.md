@@ -10,3 +10,5 @@
 The likely cure keeps a copy of the asker's store for a salvage, until its heads are confirmed.
 
 **Test.** `TestAStateDeltaBetweenMembersThatKeepNoHashesJoinsNoBranches` is expected to fail.
+
+**Nor does it wait for a keeper that is in reach only through others.** A schedule with members behind NAT once waited for good, since neither could call the other. A keeper behind a partial cut looks the same. That rule has no story of its own.
