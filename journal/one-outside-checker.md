@@ -54,3 +54,5 @@ cannot reach the wrong disk, and cuts and slow lines that overlap and heal separ
 `--faults all --duration 3m --seed 792646371` failed on 5de8a0e5 with the fix of [Traced1](bugs/bug-traced1-a-wait-before-each-voucher.md). Every member lost the dictionary, m2 gave up its range, and five folders were salvaged.
 Documents then showed fields that acknowledged writes at m1 had removed before the give-up, and a second salvage would have written 14 keys. This wrong answer has no known cause, and no test yet.
 The run also missed the bound, with 36 and 205 rounds. It had `stock`, and its cores were overloaded.
+
+**That run was then traced.** The salvage had listed both documents, and the recorder's `DecodeLine` took those lines for plain keys. With that corrected by hand, the removed fields were no longer flagged. `salvaged-twice` is probably from edges' writes that arrived between the two salvages, which was not verified. The recorder has yet to be mended for either.
