@@ -23,6 +23,8 @@ type Document struct {
 	Partial bool `json:"partial,omitempty"`
 	// ETag is for [IfMatch] or [Op.IfMatch]. A missing or partial document has none.
 	ETag string `json:"etag,omitempty"`
+	// Increments names those that the document has had, if a scan asked for that. It is for [Keys.Increments].
+	Increments string `json:"increments,omitempty"`
 }
 
 // Exists reports whether there is such a document.

@@ -15,12 +15,16 @@ const MaxReadKeys = 1000
 type Keys struct {
 	Docs   []string `json:"docs,omitempty"`
 	Values []string `json:"values,omitempty"`
+	// Increments, unless it is empty, has a [Document.Increments] from any site for each of Docs.
+	Increments []string `json:"increments,omitempty"`
 }
 
 // Records are those of some [Keys], in the same order, missing ones included.
 type Records struct {
 	Docs   []Document `json:"docs"`
 	Values []Item     `json:"values"`
+	// Lacking has the keys of the documents of whose [Keys.Increments] the site has yet to get some.
+	Lacking []string `json:"lacking,omitempty"`
 }
 
 // Read reads up to [MaxReadKeys] keys at one moment, so it shows all of a batch or none.
@@ -32,8 +36,9 @@ func (c *Client) Read(ctx context.Context, keys Keys) (Records, error) {
 		}
 	}
 	var records struct {
-		Docs   []Document `json:"docs"`
-		Values []jsonItem `json:"values"`
+		Docs    []Document `json:"docs"`
+		Values  []jsonItem `json:"values"`
+		Lacking []string   `json:"lacking"`
 	}
 	req, err := jsonCall(http.MethodPost, readPath, keys)
 	if err == nil {
@@ -42,7 +47,7 @@ func (c *Client) Read(ctx context.Context, keys Keys) (Records, error) {
 	if err != nil {
 		return Records{}, err
 	}
-	return Records{records.Docs, convert(records.Values, jsonItem.item)}, nil
+	return Records{records.Docs, convert(records.Values, jsonItem.item), records.Lacking}, nil
 }
 
 const readPath = "/v1/read"

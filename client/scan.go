@@ -22,6 +22,8 @@ type Query struct {
 	NoContexts bool
 	// KeysOnly leaves each item nothing but its Key, so that it looks like a missing one.
 	KeysOnly bool
+	// Increments asks a scan of documents for [Document.Increments]. Release 2.0 refuses it.
+	Increments bool
 }
 
 // A Page is part of a scan of values.
@@ -60,6 +62,9 @@ func (q Query) path(space string) string {
 	}
 	if q.Reverse {
 		params.Set("reverse", "true")
+	}
+	if q.Increments {
+		params.Set("increments", "true")
 	}
 	if q.KeysOnly {
 		params.Set("keys_only", "true")

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"time"
 )
 
@@ -135,13 +134,4 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 type SiblingLimits struct {
 	Count int64 `json:"count"`
 	Bytes int64 `json:"bytes"`
-}
-
-// ConfirmBehind waits, for about a gossip round, until [Client.Behind] accounts for any cut from before the call.
-// A member of release 2.0 cannot, and may take five rounds to notice one.
-func (c *Client) ConfirmBehind(ctx context.Context) error {
-	if err := c.get(ctx, "/v1/status?confirm=true", nil); !errors.Is(err, ErrBadRequest) {
-		return err
-	}
-	return nil
 }

@@ -50,6 +50,8 @@ func (c *call) sendJSON(status int, contentType []string, v any) {
 // never holds a second copy of them. It keeps the first error, and stops there.
 type answer struct {
 	noContexts bool // its items are written without them
+	// incrementsOf is the cluster's tag, if its documents are written with their increments.
+	incrementsOf string
 
 	*call
 	out io.Writer
@@ -142,6 +144,7 @@ func (a *answer) item(it replica.Item, most int) {
 	a.etag(it)
 	if document.IsKey(it.Key) {
 		a.document(it.Document)
+		a.increments(it.Document.Increments)
 		a.raw("}")
 		return
 	}

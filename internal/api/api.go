@@ -50,6 +50,7 @@ type Node interface {
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 	Replica() *replica.Replica
+	Delivered() causal.Cover
 	Parent() *parent.Parent
 	Withdrawn() bool
 	Status() node.Status
@@ -117,6 +118,7 @@ type server struct {
 	awaiting  *admission.Budget // writes that wait for copies
 
 	batchBodyMax int
+	clusterTag   string
 }
 
 // A Handler is the API of a member or an edge.
@@ -154,6 +156,7 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 		awaiting:  admission.NewBudget(int64(l.writes)),
 
 		batchBodyMax: l.batchBody,
+		clusterTag:   clusterTag(id.Cluster()),
 
 		issuers: declared.NewView(declared.Issuers, issuer.NewVerifier),
 		blocks:  declared.NewView(declared.Blocks, issuer.ReadBlocks),

@@ -23,8 +23,6 @@ type Keys interface {
 	CheckSession(replica.Session) error
 
 	Behind() (time.Duration, bool)
-	// CaughtUpAt returns the latest time at which the site is known to have had all that most members had.
-	CaughtUpAt() time.Time
 	Ready() bool
 	Members() []node.MemberStatus
 	Revoked(tokenID string) bool
@@ -58,6 +56,7 @@ type Watcher = interface {
 
 // Credentials are what a server signs and checks with: a member's identity, or an edge's.
 type Credentials interface {
+	Cluster() string
 	Signer() *signed.Signer
 	Tokens() *token.Verifier
 	Expiry() time.Time

@@ -70,6 +70,7 @@ func (c *call) scan() error {
 		ConflictsOnly: q.flag("conflicts"),
 		NoContexts:    q.noContexts(),
 	}
+	increments := q.flag("increments")
 	after, err := c.session()
 	if err = cmp.Or(q.err, outside, err); err != nil {
 		return err
@@ -84,7 +85,9 @@ func (c *call) scan() error {
 	}
 	c.setSession(at)
 	a := c.begin(http.StatusOK, jsonType)
-	a.noContexts = want.NoContexts
+	if a.noContexts = want.NoContexts; increments {
+		a.incrementsOf = c.clusterTag
+	}
 	if a.raw(`{"items":`); want.KeysOnly {
 		a.list(len(page.Items), func(i int) { a.raw(`{"key":`).quote(clientKey(page.Items[i].Key)).raw("}") })
 	} else {

@@ -3,10 +3,8 @@ package api
 import (
 	_ "embed"
 	"net/http"
-	"time"
 
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/signal"
 )
 
 //go:embed openapi.json
@@ -14,11 +12,9 @@ var openAPIDocument []byte
 
 func (c *call) status() error {
 	q := c.query()
-	wantsSession, confirm := q.flag("session"), q.flag("confirm")
+	wantsSession := q.flag("session")
 	if q.err != nil {
 		return q.err
-	} else if confirm && !c.confirmBehind() {
-		return overloaded.with("this site cannot yet tell whether it is behind")
 	}
 	if wantsSession { // by which a client that may not read can mark its first write
 		if _, at, err := c.backend.GetMany(c.deadlines.next(), replica.Session{}, nil); err == nil {
@@ -27,21 +23,6 @@ func (c *call) status() error {
 	}
 	c.sendJSON(http.StatusOK, jsonType, c.backend.StatusDocument())
 	return nil
-}
-
-// confirmBehind waits until the site has heard that it was caught up when the call began, or has found that it is behind.
-// Without that, a site says nothing of a cut for the few rounds that it takes to notice.
-func (c *call) confirmBehind() (confirmed bool) {
-	const lookEvery = 20 * time.Millisecond
-	for ctx, began := c.deadlines.next(), time.Now(); ; {
-		caughtUp := !c.backend.CaughtUpAt().Before(began)
-		if c.setBehind(); caughtUp || c.w.Header().Get(behindHeader) != "" {
-			c.awaited = time.Since(began)
-			return true
-		} else if !signal.Sleep(ctx, lookEvery) {
-			return false
-		}
-	}
 }
 
 // memberBytes is about what one member takes in a list that is being sent.

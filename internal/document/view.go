@@ -17,6 +17,8 @@ type View struct {
 	Conflicts []Conflict // in the same order, an object's before those inside it
 	// Patches are those that still have a value or a marker, in dot order. No collapse changes them.
 	Patches []causal.Dot
+	// Increments has each origin's latest increment of any field, replaced or not, in dot order.
+	Increments []causal.Dot
 	// Sources is nil unless the reader asked for it.
 	Sources []Source
 	// Partial says that the document is too large to read at once, and that some patches are left out.
@@ -38,7 +40,7 @@ func detached(source causal.Version) causal.Version {
 // View returns what a reader sees. Replicas that have delivered the same edits return the same.
 func (d *Document) View() View {
 	d.findBases()
-	v := View{Partial: d.partial}
+	v := View{Partial: d.partial, Increments: latestIncrements(d.record.Sums)}
 	if root := d.nodes[""]; root.present() || d.partial {
 		v.JSON = root.appendObject(make([]byte, 0, 256))
 		v.Conflicts = root.appendConflicts(nil)
@@ -69,7 +71,7 @@ func (n *node) holdsConflict() bool {
 // Size returns about how much memory v holds.
 func (v View) Size() int {
 	const dotBytes = 16
-	size := len(v.JSON) + dotBytes*len(v.Patches)
+	size := len(v.JSON) + dotBytes*(len(v.Patches)+len(v.Increments))
 	for _, source := range v.Sources {
 		size += partBytes + len(source.Path)
 	}

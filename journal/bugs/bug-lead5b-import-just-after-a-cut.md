@@ -12,4 +12,4 @@
 
 **Cost.** About one round before each import. An edge waits five seconds more, in which its parent notices a cut of its own at the default round. A member of 2.0 cannot confirm, and is trusted as before.
 
-**Still open.** [Lead5c](bug-lead5c-export-of-a-cut-off-depot.md).
+**Replaced** by the cure of [Lead5c](bug-lead5c-export-of-a-cut-off-depot.md).

@@ -11,3 +11,5 @@
 **Test.** This bug's scene.
 
 **Cost.** An import in a large cluster waits about nine rounds. With rounds of over two seconds that is longer than a call may wait, so it needs `--allow-behind`.
+
+**Replaced** by the cure of [Lead5c](bug-lead5c-export-of-a-cut-off-depot.md).

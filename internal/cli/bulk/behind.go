@@ -9,7 +9,7 @@ import (
 )
 
 // ErrBehind refuses to import by a replica's word that it lacks something, when it knows that it lacks edits.
-var ErrBehind = errors.New("the member says that it is behind, so the file's values could conflict with edits that it lacks, and its counts be added to theirs")
+var ErrBehind = errors.New("the member is behind, so the file's values could conflict with edits that it lacks, and its counts be added to theirs")
 
 // behindPoll is how often a replica that is behind is asked again.
 const behindPoll = 250 * time.Millisecond

@@ -23,7 +23,7 @@ func exportDocument(encoder *json.Encoder, doc client.Document, lines *int64) er
 		return unfit{err}
 	}
 	for _, patch := range patches {
-		if err := encoder.Encode(documentLine{doc.Key, patch}); err != nil {
+		if err := encoder.Encode(documentLine{doc.Key, patch, doc.Increments}); err != nil {
 			return err
 		}
 		*lines++

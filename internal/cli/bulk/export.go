@@ -29,8 +29,9 @@ type (
 		client.JSONValue
 	}
 	documentLine struct {
-		Key string          `json:"key"`
-		Doc json.RawMessage `json:"doc"`
+		Key        string          `json:"key"`
+		Doc        json.RawMessage `json:"doc"`
+		Increments string          `json:"increments,omitempty"`
 	}
 )
 
@@ -52,7 +53,7 @@ func Export(ctx context.Context, depot *client.Client, prefix string, w io.Write
 		values++
 	}
 	var refused omissions
-	for doc, err := range depot.ScanDocs(ctx, client.Query{Prefix: prefix, PageSize: exportPage}) {
+	for doc, err := range scanWithIncrements(ctx, depot, client.Query{Prefix: prefix, PageSize: exportPage}) {
 		if err == nil {
 			err = cmp.Or(crowds.addDocument(doc), exportDocument(encoder, doc, &values))
 		}

@@ -83,11 +83,6 @@ type importer struct {
 // bad line, having written all those before it. It goes on past a line that the
 // replica has no room for, and names it at the end. The tally is good even then.
 func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options) (Tally, error) {
-	if !opts.DryRun && !opts.AllowBehind {
-		if err := depot.ConfirmBehind(ctx); err != nil {
-			return Tally{}, err
-		}
-	}
 	wasEmpty, err := isEmpty(ctx, depot, opts.Key)
 	if err != nil {
 		return Tally{}, err
@@ -171,6 +166,8 @@ func (im *importer) importWaiting(ctx context.Context) error {
 
 func (im *importer) importChunk(ctx context.Context, chunk []line) error {
 	if err := im.awaitCurrent(ctx); err != nil {
+		return err
+	} else if err := im.awaitIncrements(ctx, chunk); err != nil {
 		return err
 	}
 	var values, documents []line

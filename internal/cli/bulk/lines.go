@@ -29,6 +29,8 @@ type line struct {
 	// whole is the value as the file has it, if some fields have been taken out.
 	whole []byte
 	isDoc bool
+	// increments names those that went into the counts of an exported document.
+	increments string
 	// isRow says that it is of a CSV.
 	isRow bool
 	// contests says that a document's line would conflict with a value that the input lacks.
@@ -54,7 +56,7 @@ func (l *line) parseWhole(object []byte, template *KeyTemplate) error {
 var errOnlyANote = errors.New("it has only a note")
 
 // exportedNames are those that a line of an export may have.
-var exportedNames = []string{"key", "value", "value_base64", "doc", "note", "may_be_deleted"}
+var exportedNames = []string{"key", "value", "value_base64", "doc", "increments", "note", "may_be_deleted"}
 
 // parseExported reads an object of the form that Export writes. It takes
 // a string "value" as its text, and any other JSON as it is spelled.
@@ -71,6 +73,14 @@ func (l *line) parseExported(object []byte) error {
 	}
 	noted := fields["note"] != nil // which is for whoever reads the list that a salvage makes
 	delete(fields, "note")
+	if fields["increments"] != nil && fields["doc"] != nil {
+		increments, err := unquote(fields, "increments")
+		if err != nil {
+			return err
+		}
+		l.increments = string(increments)
+		delete(fields, "increments")
+	}
 	switch value := fields["value"]; {
 	case fields["may_be_deleted"] != nil:
 		return errors.New(`the cluster may have deleted or replaced this value: check it, and remove "may_be_deleted" to import it`)

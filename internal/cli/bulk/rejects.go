@@ -69,7 +69,7 @@ func (im *importer) rejectRefused(l line, why error) error {
 	if !l.isDoc {
 		text = spell(valueLine{l.key, client.NewJSONValue(l.value)})
 	} else if im.opts.Key == nil {
-		text = spell(documentLine{l.key, l.value})
+		text = spell(documentLine{l.key, l.value, l.increments})
 	}
 	return im.setAside(l.place, text, why)
 }

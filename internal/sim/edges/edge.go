@@ -52,17 +52,20 @@ type run struct {
 }
 
 type credentials struct {
-	signer *signed.Signer
-	tokens *token.Verifier
+	cluster string
+	signer  *signed.Signer
+	tokens  *token.Verifier
 }
 
+func (c credentials) Cluster() string         { return c.cluster }
 func (c credentials) Signer() *signed.Signer  { return c.signer }
 func (c credentials) Tokens() *token.Verifier { return c.tokens }
 func (c credentials) Expiry() time.Time       { return time.Time{} }
 
 // NewEdge returns an edge with an empty disk, which has not been started.
 func (w *World) NewEdge(name string, prefixes []string, parents ...*sim.Member) *Edge {
-	e := &Edge{Disk: sim.NewDisk(), world: w, credentials: credentials{signed.New([]byte(rand.Text())), token.NewEdgeVerifier(name, w.publicKey())}}
+	cluster := w.Members[0].Options.Identity.Cluster()
+	e := &Edge{Disk: sim.NewDisk(), world: w, credentials: credentials{cluster, signed.New([]byte(rand.Text())), token.NewEdgeVerifier(name, w.publicKey())}}
 	e.Line = &Line{world: w, find: func(host string) server { return w.server(w.Member(host)) }}
 	e.Options = edge.Options{
 		Dir: sim.DataDir, Name: name, Memory: 1 << 20, LogLimit: 1 << 20,

@@ -45,3 +45,45 @@ func TestAnImportJustAfterACutDoublesNoCounter(t *testing.T) {
 		})
 	}
 }
+
+func TestAnImportOfACutOffDepotsExportDoublesNoCounter(t *testing.T) {
+	for name, cut := range map[string]func(yard) (from, to *client.Client){
+		"of a member, at a member": func(y yard) (_, _ *client.Client) { y.Partition(y.a); return y.Client(y.a), y.Client(y.b) },
+		"of an edge, at a member":  func(y yard) (_, _ *client.Client) { y.quarry.Reach(); return y.atQuarry().Client, y.Client(y.b) },
+		"of a member, at an edge": func(y yard) (_, _ *client.Client) {
+			y.quarry.Reach(y.a)
+			y.Partition(y.b)
+			return y.Client(y.b), y.atQuarry().Client
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(y yard) {
+				from, to := cut(y)
+				_, err := from.Patch(y.T.Context(), "stock/pads", map[string]any{"n": client.Inc(10)}, "")
+				y.Must(err)
+				var file bytes.Buffer
+				_, err = bulk.Export(y.T.Context(), from, "stock/", &file)
+				y.Must(err)
+				run := func(patience time.Duration) error {
+					_, err := bulk.Import(y.T.Context(), to, bytes.NewReader(file.Bytes()), bulk.Options{Parallel: 1, BehindFor: patience})
+					return err
+				}
+				if err := run(0); !errors.Is(err, bulk.ErrBehind) {
+					y.T.Errorf("during the cut, the import gives %v", err)
+				}
+				y.Heal()
+				y.quarry.Reach(y.a)
+				for range 2 { // the second undoes a delete
+					y.settle()
+					y.Must(run(2 * time.Minute))
+					y.settle()
+					y.at(y.a).wantCount(10)
+					doc, err := y.Client(y.a).GetDoc(y.T.Context(), "stock/pads")
+					y.Must(err)
+					_, err = y.Client(y.a).DeleteDoc(y.T.Context(), doc.Key, doc.Context)
+					y.Must(err)
+				}
+			})
+		})
+	}
+}

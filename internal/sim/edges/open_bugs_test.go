@@ -1,14 +1,11 @@
 package edges_test
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"testing"
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/cli/bulk"
 	"depotledger.example/depot/internal/edge"
 )
 
@@ -50,24 +47,6 @@ func TestAnEdgeHidesASurvivorFromTheMiddleOfALongChain(t *testing.T) {
 			y.loseHome()
 			y.relink(y.quarry)
 			y.atQuarry().want(wagon, "scrapped")
-		})
-	})
-}
-
-func TestAnImportOfACutOffDepotsExportDoublesNoCounter(t *testing.T) {
-	bugtest.ExpectFailure(t, "Lead5c", `stock/pads is \{"n":20\}, want \{"n":10\}`, func(t *testing.T) {
-		story(t, func(y yard) {
-			y.Partition(y.a)
-			y.at(y.a).add(10)
-			var file bytes.Buffer
-			_, err := bulk.Export(y.T.Context(), y.Client(y.a), "", &file)
-			y.Must(err)
-			if _, err := bulk.Import(y.T.Context(), y.Client(y.b), &file, bulk.Options{Parallel: 1}); !errors.Is(err, bulk.ErrBehind) {
-				y.Must(err)
-			}
-			y.Heal()
-			y.settle()
-			y.at(y.a).wantCount(10)
 		})
 	})
 }
