@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,7 +44,8 @@ func wantExport(t *testing.T, depot *client.Client, want []string) {
 	var out bytes.Buffer
 	_, err := Export(t.Context(), depot, "", &out)
 	must(t, err)
-	got := strings.Split(strings.TrimSuffix(out.String(), "\n"), "\n")
+	text := regexp.MustCompile(`,"increments":"[^"]+"`).ReplaceAllString(out.String(), "") // whose dots are random
+	got := strings.Split(strings.TrimSuffix(text, "\n"), "\n")
 	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 		t.Fatalf("exported %d lines, want %d:\n%.500s", len(got), len(want), out.String())
 	}

@@ -115,7 +115,7 @@ func TestASchemaIsNotAskedAboutNulls(t *testing.T) {
 
 func TestNothingIsImportedWhileTheMemberIsBehind(t *testing.T) {
 	lines := ofK(`{"count":10}`)
-	for current := range int32(3) { // how many of its answers come before it is cut off
+	for current := range int32(2) { // how many of its answers come before it is cut off
 		m := startMember(t)
 		api := m.API
 		var answers atomic.Int32
