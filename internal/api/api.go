@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"io"
 	"log/slog"
 	"net"
@@ -173,6 +174,8 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 // It bounds the connections, and closes those of slow or stuck clients.
 func Serve(ctx context.Context, ln net.Listener, h Handler, opts Options) error {
 	l := limitsFor(opts.Memory)
+	problem, _ := problemOf(overloaded.with("too many requests with large headers are in progress"))
+	noTurn, _ := json.Marshal(problem)
 	return admission.Server{
 		Handler:         h,
 		Scheduler:       opts.Scheduler,
@@ -181,6 +184,7 @@ func Serve(ctx context.Context, ln net.Listener, h Handler, opts Options) error 
 		Connections:     l.connections,
 		Lobby:           l.lobby,
 		LargeHeaders:    l.largeHeaders,
+		NoTurn:          noTurn,
 		Logger:          opts.logger(),
 	}.Serve(ctx, ln)
 }

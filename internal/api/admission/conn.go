@@ -6,6 +6,7 @@ import (
 	"container/list"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"time"
@@ -189,7 +190,24 @@ func (c *conn) endCall() {
 	c.call = call{}
 }
 
+// refuseMissedTurn answers and closes a connection whose large headers got no turn. net/http would close it in silence.
+func (c *conn) refuseMissedTurn() {
+	if !c.socket.missedTurn {
+		return
+	}
+	problem := c.listener.server.NoTurn
+	_, err := fmt.Fprintf(c.stream, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\n"+
+		"Content-Type: application/problem+json\r\nContent-Length: %d\r\n\r\n%s", len(problem), problem)
+	if err == nil { // a close with unread bytes sends a reset, which can overtake the answer
+		c.socket.CloseWrite()
+		c.allow(quietEnough)
+		io.Copy(io.Discard, c.socket.Conn)
+	}
+	c.socket.Close()
+}
+
 func (c *conn) close() {
+	c.refuseMissedTurn()
 	c.endCall()
 	c.listener.remove(c)
 }

@@ -49,6 +49,7 @@ type Server struct {
 	Connections     int               // a quarter as many again are let in only to be refused; see OverLimit
 	Lobby           int               // more connections, which are known clients' and cost little
 	LargeHeaders    int               // requests at once whose headers are beyond the usual size
+	NoTurn          []byte            // the problem document for one more, once it has waited for Stall
 	Logger          *slog.Logger
 }
 

@@ -30,10 +30,11 @@ type socket struct {
 	slow    atomic.Bool // its present request has had AllowSlowLine
 
 	// These belong to whoever reads the socket.
-	turns     chan struct{}
-	hasTurn   bool
-	inHeaders bool
-	freeBytes int // of headers, before it needs a turn
+	turns      chan struct{}
+	hasTurn    bool
+	missedTurn bool // so it is read no further, and is owed a refusal
+	inHeaders  bool
+	freeBytes  int // of headers, before it needs a turn
 
 	requestBytes int
 	heavy        bool        // some request has been over lightBytes, or a worker has kept it
@@ -67,7 +68,6 @@ func (s *socket) becomeHeavy() bool {
 func (s *socket) Read(p []byte) (int, error) {
 	if s.inHeaders && s.freeBytes <= 0 && !s.hasTurn {
 		if err := s.takeTurn(); err != nil {
-			s.Close()
 			return 0, &net.OpError{Op: "read", Err: err}
 		}
 	}
@@ -83,6 +83,9 @@ func (s *socket) Read(p []byte) (int, error) {
 
 // takeTurn waits for one of the few places for large headers.
 func (s *socket) takeTurn() error {
+	if s.missedTurn {
+		return os.ErrDeadlineExceeded
+	}
 	select {
 	case s.turns <- struct{}{}:
 		s.hasTurn = true
@@ -90,6 +93,7 @@ func (s *socket) takeTurn() error {
 	case <-s.open.Done():
 		return net.ErrClosed
 	case <-time.After(Stall):
+		s.missedTurn = true
 		return os.ErrDeadlineExceeded
 	}
 }

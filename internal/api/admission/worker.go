@@ -105,6 +105,7 @@ func (w *worker) Read(p []byte) (n int, err error) {
 	}
 	if err != nil {
 		w.failed = true
+		c.refuseMissedTurn()
 	}
 	return n, err
 }
