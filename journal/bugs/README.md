@@ -389,11 +389,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
 | [Label1: A salvage loses the writes of a member that was added later](bug-label1-copy-bans-itself.md) | 2027-01-08 | Fixed |
 | [Last1: An emptied spare is neither sent nor kept](bug-last1-emptied-spare-is-no-orphan.md) | 2027-01-09 | Fixed |
-| [Last2: An import at an edge doubles a count just after its parent is cut off](bug-last2-import-at-an-edge-after-a-cut.md) | 2027-01-09 | Open |
+| [Last2: An import at an edge doubles a count just after its parent is cut off](bug-last2-import-at-an-edge-after-a-cut.md) | 2027-01-09 | Fixed |
 | [Last3: A restart during the first fill waits for a stranger](bug-last3-restart-during-the-first-fill.md) | 2027-01-09 | Fixed |
 | [Last4: A lost view stops the outbox while another parent is down](bug-last4-empty-clock-passes-for-a-new-disk.md) | 2027-01-09 | Fixed |
 | [Last5: A write that was set aside is made after a restore](bug-last5-set-aside-write-made-after-a-restore.md) | 2027-01-09 | Fixed |
-| [Last6: With long rounds, an import in a large cluster never begins](bug-last6-import-with-long-rounds.md) | 2027-01-09 | Open |
+| [Last6: With long rounds, an import in a large cluster never begins](bug-last6-import-with-long-rounds.md) | 2027-01-09 | Fixed |
 | [Late1: A refilled edge left its parent of release 2.0 for a cut-off one](bug-late1-refilled-edge-leaves-an-older-parent.md) | 2027-01-09 | Fixed |
 | [Late2: An edge on a small disk fills with its own garbage](bug-late2-edge-full-of-garbage.md) | 2027-01-09 | Fixed |
 | [Late3: A refilled edge took a cut-off parent for its last](bug-late3-cut-off-parent-taken-for-the-last.md) | 2027-01-09 | Fixed |
@@ -427,7 +427,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead4: An edge deleted the last copies of a member's lost writes](bug-lead4-edge-deletes-last-copies.md) | 2027-01-09 | Fixed |
 | [Lead5: An import at a member that was behind doubled a counter](bug-lead5-import-at-a-member-that-is-behind.md) | 2027-01-09 | Fixed |
 | [Lead5b: An import just after a cut doubles a counter](bug-lead5b-import-just-after-a-cut.md) | 2027-01-09 | Fixed |
-| [Lead5c: An import of a cut-off depot's export doubles a counter](bug-lead5c-export-of-a-cut-off-depot.md) | 2027-01-09 | Open |
+| [Lead5c: An import of a cut-off depot's export doubles a counter](bug-lead5c-export-of-a-cut-off-depot.md) | 2027-01-09 | Fixed |
 | [Lead6: An edge that had recovered its log remade writes in doubt](bug-lead6-recovery-forgets-doubt.md) | 2027-01-09 | Fixed |
 | [Lead7: An edge that restarted often kept its retries in doubt for ever](bug-lead7-doubt-outlasts-restarts.md) | 2027-01-09 | Fixed |
 | [Lead8: A removed member vouched that another's disk may go](bug-lead8-leavers-vouch-for-each-other.md) | 2027-01-09 | Fixed |
@@ -636,7 +636,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stall3: Groups that only strangers join are slow to find each other](bug-stall3-groups-that-strangers-join.md) | 2027-01-09 | Open |
 | [Stall4: A member expires while its state delta makes progress](bug-stall4-expiry-during-a-state-delta.md) | 2027-01-09 | Open |
 | [Stall5: A state delta began again if its asker had many edits of its own](bug-stall5-lease-of-a-busy-asker.md) | 2027-01-09 | Fixed |
-| [Stall7: A request with large headers is closed with no answer if it gets no turn](bug-stall7-large-header-with-no-turn.md) | 2027-01-09 | Open |
+| [Stall7: A request with large headers is closed with no answer if it gets no turn](bug-stall7-large-header-with-no-turn.md) | 2027-01-09 | Fixed |
 | [Stall8: The recorder's members miss the bound after `stock`](bug-stall8-slow-agreement-after-stock.md) | 2027-01-09 | In force |
 | [Stop1: A session that met a clean stop made the disk stale](bug-stop1-a-stop-spoils-a-session.md) | 2027-01-09 | Fixed |
 | [Store1: A bad inode of the log's newest window file stopped every start](bug-store1-bad-inode-of-the-last-window-file.md) | 2027-01-09 | Fixed |
