@@ -34,7 +34,7 @@ func (f *Folder) checkMarker() error {
 	copied := founding // release 1.0 gave a founding folder no marker
 	if was.Marker.Name != "" {
 		identity, err := Identify(f.opts.FS, f.path(was.Marker.Name))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !disk.BadInode(err) {
 			return err
 		}
 		mayHaveCopy := founding && was.Spread && !isUnread(f.opts.FS, f.path(was.Marker.Name))

@@ -10,6 +10,6 @@
 
 **Test.** `TestATableWhoseInodeIsBadIsLeftWhereItIs`.
 
-**Cost.** Its room is lost until the file system is checked, and nothing says so. A bad inode of a manifest or of `standing.json` still stops a start.
+**Cost.** Its room is lost until the file system is checked, and nothing says so.
 
-**Still open.** [Disk11b](bug-disk11b-bad-inode-of-a-small-file.md).
+**What it left.** [Disk11b](bug-disk11b-bad-inode-of-a-small-file.md).

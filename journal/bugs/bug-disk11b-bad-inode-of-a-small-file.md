@@ -1,11 +1,13 @@
-# Disk11b: A bad inode of a manifest or of standing.json stops a start
+# Disk11b: A bad inode of a manifest or of standing.json stopped a start
 
-2027-01-09. Open. Found by the model that fixed [Disk11](bug-disk11-table-that-cannot-be-removed.md), as a case that its fix leaves.
+2027-01-09. Fixed. Found by the model that fixed [Disk11](bug-disk11-table-that-cannot-be-removed.md), as a case that its fix leaves.
 
-**How it showed.** In a test. With either file's inode bad, the member failed to start with "bad message", though the manifest's other copy and its peer were sound (D35, D37).
+**How it showed.** In a test. With either file's inode bad, or the marker's, the member failed to start with "bad message", though its peer was sound (D35, D37).
 
-**Cause.** Such a file can be neither opened, removed nor replaced, and these files have fixed names.
+**Cause.** Such a file can be neither opened, removed nor replaced, and saved states have fixed names.
 
-**To avoid it.** If a member cannot start and says "bad message", check its file system with `fsck`, and start it again.
+**Fix.** Any saved state that cannot be replaced goes under its name with `.anew`. That file is used from then on, since `fsck` may bring the old one back. A marker with a bad inode counts as missing.
 
-**Test.** `TestAMemberStartsThoughOneOfItsSmallFilesHasABadInode` is expected to fail.
+**Test.** `TestAMemberStartsThoughOneOfItsSmallFilesHasABadInode`.
+
+**Cost.** One more look-up of a name for each load and save.

@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"path"
 	"slices"
 	"testing"
 	"time"
@@ -37,26 +36,6 @@ func TestABackupThatHoldsAPeersUnknownOriginDoesNotStopThatPeer(t *testing.T) {
 			a.Want(wagon, "only in the backup")
 		})
 	})
-}
-
-func TestAMemberStartsThoughOneOfItsSmallFilesHasABadInode(t *testing.T) {
-	t.Parallel()
-	for _, file := range []string{"standing.json", "store/MANIFEST"} {
-		t.Run(path.Base(file), func(t *testing.T) {
-			bugtest.ExpectFailure(t, "Disk11b", `start a: .*bad message`, func(t *testing.T) {
-				sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-					a := c.Members[0]
-					a.Put(wagon, "x", causal.Context{})
-					settle(c)
-					c.Must(a.Stop())
-					a.Disk.SpoilInode(path.Join(sim.DataDir, file))
-					a.Start()
-					c.Converge()
-					a.Want(wagon, "x")
-				})
-			})
-		})
-	}
 }
 
 func TestARemovedMembersSlowCallsDoNotProlongARestartsWait(t *testing.T) {

@@ -134,7 +134,7 @@ func SaveAs(files vfs.FS, path string, format int, state any) error {
 	if err != nil {
 		return err
 	}
-	return WriteFile(files, path, data)
+	return WriteFile(standIns{files}, path, data)
 }
 
 // Encode returns what SaveAs writes.
@@ -154,7 +154,7 @@ func Load(files vfs.FS, path string, state any) error {
 // LoadUpTo reads what SaveAs wrote, in that format or an earlier one.
 func LoadUpTo(files vfs.FS, path string, format int, state any) error {
 	var data []byte
-	err := Insist(files, path, func() (err error) { data, err = ReadFile(files, path); return err })
+	err := Insist(files, path, func() (err error) { data, err = ReadFile(standIns{files}, path); return err })
 	if Unreadable(err) {
 		return fmt.Errorf("%s: %w: %w", path, ErrDamaged, err)
 	} else if err != nil {

@@ -83,7 +83,7 @@ func (g *Group) Commit() error {
 	var dirs []string
 	for _, path := range g.replaced {
 		if g.err == nil {
-			g.err = g.Rename(path+TempSuffix, path)
+			g.err = standIns{g.FS}.Rename(path+TempSuffix, path)
 		}
 		dirs = append(dirs, g.PathDir(path))
 	}

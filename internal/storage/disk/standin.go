@@ -1,0 +1,31 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+// standInSuffix ends the name of a saved state whose own file has a bad inode, and so cannot be replaced.
+const standInSuffix = ".anew"
+
+// standIns is a file system on which such a stand-in takes its file's place. It does so for good,
+// since a check of the file system may bring the file back with what it once held.
+type standIns struct{ vfs.FS }
+
+func (s standIns) Open(path string) (vfs.File, error) {
+	if f, err := s.FS.Open(path + standInSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return f, err
+	}
+	return s.FS.Open(path)
+}
+
+func (s standIns) Rename(from, to string) error {
+	if _, err := s.Stat(to + standInSuffix); errors.Is(err, fs.ErrNotExist) {
+		if err := s.FS.Rename(from, to); !BadInode(err) {
+			return err
+		}
+	}
+	return s.FS.Rename(from, to+standInSuffix)
+}
