@@ -16,9 +16,12 @@ var jsonLinesType = []string{"application/jsonl"}
 // progressEvery spaces out the lines that show a salvage to be alive.
 const progressEvery = time.Second
 
+// salvageBytesMax lets a request name every member's folder, as the salvage after a give-up must.
+const salvageBytesMax = 1 << 20
+
 func (c adminCall) salvage() error {
 	var req node.SalvageRequest
-	if err := c.readJSON(adminBytesMax, &req); err != nil {
+	if err := c.readJSON(salvageBytesMax, &req); err != nil {
 		return err
 	}
 	ctx, cancel := admission.UntilStop(c.r)

@@ -62,6 +62,7 @@ type Ancestry struct {
 	// Known are those of versions that have been made. A write replaces them as it does the versions that it has seen.
 	Known Ancestors
 	// Hearsay are those of an edge's pending writes, which its view may lack. They only go on to a write's own list.
+	// In a salvage's copy they are the copies that it was made from, which no edge is sent.
 	Hearsay Ancestors
 }
 

@@ -142,6 +142,7 @@ type Roster struct {
 	joined     []causal.MemberID
 	ranks      map[causal.MemberID]int // of those that have joined
 	salvages   []*Salvage
+	knownFrom  map[*Salvage]uint64 // the lowest number of a context whose member surely knew of it
 	epoch      causal.Epoch
 }
 
@@ -175,6 +176,7 @@ func New(founders []Member, values [][]byte) *Roster {
 	}
 	r.anchor(founders)
 	r.applyMoves()
+	r.numberSalvages()
 	r.joined = slices.DeleteFunc(r.joined, r.Removed)
 	r.members = slices.DeleteFunc(r.All(), func(m Member) bool { return r.Removed(m.ID) })
 	return r

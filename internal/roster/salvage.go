@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
@@ -41,6 +42,23 @@ func (s *Salvage) revokes(c causal.Context) bool {
 	return c.Names(s.Void) || c.Horizon.Floor != 0 && (issuer == 0 || slices.Contains(s.Members, issuer))
 }
 
+// numberSalvages allows for salvages that took one number, since neither knew of the other. Each still raises the epoch,
+// so a member that knows of both has a later one than a member that knows of either.
+func (r *Roster) numberSalvages() {
+	numbered := slices.DeleteFunc(slices.Clone(r.salvages), func(s *Salvage) bool { return s.Salvage == 0 || len(s.Withheld) > 0 })
+	slices.SortFunc(numbered, func(a, b *Salvage) int { return cmp.Compare(a.Salvage, b.Salvage) })
+	for r.knownFrom = map[*Salvage]uint64{}; len(numbered) > 0; {
+		number, concurrent := numbered[0].Salvage, 1
+		for concurrent < len(numbered) && numbered[concurrent].Salvage <= number {
+			number, concurrent = number+1, concurrent+1
+		}
+		for _, s := range numbered[:concurrent] {
+			r.knownFrom[s] = number
+		}
+		r.epoch.Salvage, numbered = max(r.epoch.Salvage, number), numbered[concurrent:]
+	}
+}
+
 // Epoch returns the one that this replica's contexts have.
 func (r *Roster) Epoch() causal.Epoch { return r.epoch }
 
@@ -53,7 +71,7 @@ func (r *Roster) Revokes(c causal.Context) bool {
 		return false
 	}
 	return c.Epoch.Generation != r.epoch.Generation ||
-		slices.ContainsFunc(r.salvages, func(s *Salvage) bool { return s.Salvage > c.Epoch.Salvage && s.revokes(c) })
+		slices.ContainsFunc(r.salvages, func(s *Salvage) bool { return r.knownFrom[s] > c.Epoch.Salvage && s.revokes(c) })
 }
 
 // Lacking returns the facts of another roster that r lacks, and that hold whatever else was lost with them: admissions,

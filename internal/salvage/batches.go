@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -85,7 +86,12 @@ func (r *run) holdBack() error {
 			return err
 		}
 	}
-	return r.eachJob(heldBack, (*record).withhold)
+	return r.eachJob(heldBack, func(k *record, mine *held) error {
+		if g.forGood[k.key] {
+			return k.withhold(mine)
+		}
+		return k.list(mine, whyEdgeBatched)
+	})
 }
 
 // A batchGraph leads from each key in the queue to the lost batches that wrote it, and from each batch to the
@@ -93,8 +99,8 @@ func (r *run) holdBack() error {
 type batchGraph struct {
 	*run
 	links *scratchTree // each entry's key is its two nodes, and its value the second
-	// reached are the nodes that some listed key leads to.
-	reached map[string]bool
+	// reached are the nodes that some listed key leads to. forGood are those that would be though no key awaited an edge.
+	reached, forGood map[string]bool
 }
 
 // Three more nodes lead to the open batches, to the keys that have forgotten writes, and to the dots of the unlogged versions.
@@ -187,8 +193,14 @@ func (g *batchGraph) search() error {
 			return err
 		}
 	}
+	err := g.searchFromListed(awaitsEdge)
+	g.forGood = maps.Clone(g.reached)
+	return errors.Join(err, g.searchFromListed(0))
+}
+
+func (g *batchGraph) searchFromListed(except flags) error {
 	return g.walkQueue(func(key string, j job) error {
-		if !j.is(inDoubt|spared) || g.reached[key] {
+		if !j.is(inDoubt|spared) || j.is(except) || g.reached[key] {
 			return nil
 		}
 		return g.searchFrom(key)

@@ -80,7 +80,9 @@ func (r *run) compareKey(key string, readers readers, mine store.Record, at *cau
 	why, err := k.doubt(held)
 	if k.listed = why != ""; err == nil && k.listed {
 		r.report.Listed++
-		j.flags, err = inDoubt, k.list(held, why)
+		if j.flags, err = inDoubt, k.list(held, why); why == whyEdge {
+			j.flags |= awaitsEdge
+		}
 	} else if err == nil && k.sparesSuspect(held) {
 		r.report.Listed++
 		j.flags, err = spared, k.Observer.List(k.line(noteSpared))

@@ -18,7 +18,9 @@ import (
 // Those behave as one version, as the remakings of an edge's write do:
 //
 //   - A copy is marked as remade, so whatever replaces one bans its label, and so replaces them all.
-//   - Each run leaves a receipt. A member that finds a new one drops all but the first copy of each label.
+//   - Each run leaves a receipt. A member that finds a new one drops all but one copy of each label.
+//   - A copy of a copy bans its source, so it must be the one that stays. Each copy therefore lists its sources, and the one
+//     with most stays, or the first of those. A copy then only ever gives way to one that outranks it, and the highest to none.
 
 const (
 	// receiptsKey has a sibling for each run that has written.
@@ -94,10 +96,20 @@ func (r *run) dropDoublesFrom(from string) (next string, _ error) {
 	return next, r.amend(edits)
 }
 
-// doublesIn returns the copies whose label an earlier one has too.
+// sourcesAfter returns the sources of a copy of v: the earlier copies that it is made from.
+func sourcesAfter(v causal.Version) causal.Ancestry {
+	if v.Name() == v.Dot {
+		return causal.Ancestry{}
+	}
+	sources := append(causal.Ancestors{causal.Only(v.Dot)}, v.Ancestry().Hearsay...)
+	return causal.Ancestry{Hearsay: sources[:min(len(sources), causal.AncestorsMax)]}
+}
+
+// doublesIn returns the copies that another with their label outranks.
 func doublesIn(mine *held) (doubles []causal.Version) {
-	met := map[causal.Dot]bool{}
-	for _, v := range mine.Siblings() {
+	met, ranked := map[causal.Dot]bool{}, slices.Clone(mine.Siblings())
+	slices.SortStableFunc(ranked, func(a, b causal.Version) int { return len(b.Ancestry().Hearsay) - len(a.Ancestry().Hearsay) })
+	for _, v := range ranked {
 		if label := v.Name(); v.Remade() && label.IsCopyLabel() {
 			if met[label] {
 				doubles = append(doubles, v)

@@ -87,7 +87,7 @@ func (k *record) copyVersions(mine *held, emit func(causal.Edit) error) (lacks b
 		if by.Label == v.Dot {
 			by.Label = causal.CopyLabel(v.Dot)
 		}
-		if err := emit(causal.Edit{Value: left.value, Author: string(by.Encode())}); err != nil {
+		if err := emit(causal.Edit{Value: left.value, Author: string(by.EncodeWith(sourcesAfter(v)))}); err != nil {
 			return lacks, err
 		}
 	}

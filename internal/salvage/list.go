@@ -31,6 +31,7 @@ const (
 	whyBatched     = "it may have been written in one batch with a key that is listed or damaged"
 	whyWithheld    = whyBatched + "; an earlier salvage listed it too, so do not import it twice"
 	whyEdge        = "an edge has yet to send its write of this key again: salvage once more when it has, and import only if its disk is lost"
+	whyEdgeBatched = "it may share a batch with a key whose write an edge has yet to send again: salvage once more when it has, and import only if its disk is lost"
 	whyGap         = "a counter of it includes an increment whose batch cannot be read"
 	whyConverted   = "release 1.x may have folded or lost some of it since this folder was in use"
 )

@@ -208,7 +208,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disk1: One bad bit in a sealed segment stopped every start of an edge](bug-disk1-sealed-segment-stops-an-edge.md) | 2027-01-09 | Fixed |
 | [Disk10: A bad inode in one copy of the log stopped every start](bug-disk10-bad-inode-stops-a-start.md) | 2027-01-09 | Fixed |
 | [Disk11: A table with a bad inode stopped its member for good](bug-disk11-table-that-cannot-be-removed.md) | 2027-01-09 | Fixed |
-| [Disk11b: A bad inode of a manifest or of standing.json stops a start](bug-disk11b-bad-inode-of-a-small-file.md) | 2027-01-09 | Open |
+| [Disk11b: A bad inode of a manifest or of standing.json stopped a start](bug-disk11b-bad-inode-of-a-small-file.md) | 2027-01-09 | Fixed |
 | [Disk12: Large batches took the log past its limit](bug-disk12-large-batches-pass-the-log-limit.md) | 2027-01-09 | Fixed |
 | [Disk13: A restart undid an edge's repair](bug-disk13-restart-undoes-a-repair.md) | 2027-01-09 | Fixed |
 | [Disk14: A scrub read the log from the cache](bug-disk14-scrub-reads-the-cache.md) | 2027-01-09 | Fixed |
@@ -795,6 +795,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View8: An index kept the log of a full member for good](bug-view8-index-holds-a-full-log.md) | 2027-01-09 | Fixed |
 | [View9: The feed listed an edge's write twice](bug-view9-feed-lists-both-makings.md) | 2027-01-09 | Fixed |
 | [View9b: The feed listed an edge's write again once its first making had left the log](bug-view9b-second-making-after-the-log.md) | 2027-01-09 | Fixed |
+| [Wreck1: Salvages of each other's copies dropped them all](bug-wreck1-salvages-drop-every-copy.md) | 2027-01-09 | Fixed |
+| [Wreck2: Two salvages with one number let a revoked context through](bug-wreck2-salvages-with-one-number.md) | 2027-01-09 | Fixed |
+| [Wreck3: A batch that waited for an edge was never entered](bug-wreck3-batch-waits-for-an-edge-for-good.md) | 2027-01-09 | Fixed |
 | [Yard1: A restored edge answered without its own confirmed write](bug-yard1-restored-edge-and-a-cut-off-parent.md) | 2027-01-09 | Fixed |
 | [Yard2: A write waited for as long as its home was full](bug-yard2-nobody-stands-in-for-a-full-home.md) | 2027-01-09 | Fixed |
 | [Yard3: An honest ban put a write in doubt](bug-yard3-honest-ban-taken-for-a-forgery.md) | 2027-01-09 | Fixed |

@@ -6,7 +6,7 @@
 
 **Cause.** Neither run sees the other's claim, and each copy bans only the original.
 
-**Fix.** A copy is marked as remade, so a write that has seen one bans their common label, and replaces them all. Each run leaves a receipt. A member that finds a new one goes through its records, and drops all but the first copy of each label.
+**Fix.** A copy is marked as remade, so a write that has seen one bans their common label, and replaces them all. Each run leaves a receipt. A member that finds a new one goes through its records, and drops all but [one copy](bug-wreck1-salvages-drop-every-copy.md) of each label.
 
 **Not chosen.** Refusing `--force` without a majority would not help across a lost disk. The notes of edges' remakings need one record for each copy.
 

@@ -111,3 +111,20 @@ func TestASalvageListsWhatMayShareADroppedBatchWithAKeyInDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestABatchThatWaitedForAnEdgeIsEnteredByTheNextSalvage(t *testing.T) {
+	story(t, func(y yard) {
+		folder := y.loseFolder(func() {
+			y.atQuarry().put(wagon, "stopped", "")
+			y.Rounds(3)
+			y.a.Write(replica.Op{Key: wagon, Value: []byte("coupled")}, replica.Op{Key: "wagon/8", Value: []byte("coupled")})
+		})
+		y.b.Salvage(folder)
+		y.at(y.b).want("wagon/8")
+		y.quarry.Reach(y.a)
+		y.settle()
+		y.b.Salvage(folder)
+		y.settle()
+		y.everywhere(func(c crew) { c.want(wagon, "coupled", "stopped"); c.want("wagon/8", "coupled") })
+	})
+}

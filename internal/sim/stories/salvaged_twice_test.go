@@ -2,9 +2,12 @@ package stories
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -94,4 +97,84 @@ func TestAFolderThatHoldsALostSalvageDoublesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each lost run copies the copies of the runs before it, and drops some as doubles, before its own folder is salvaged.
+func TestChainedSalvagesLeaveOneCopy(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				folders := []sim.Folder{strand(c, func(a *sim.Member) { a.Put(wagon, "x", causal.Context{}) })}
+				salvage := func(m *sim.Member, folder int) { salvageByForce(c, m, folders[folder]) }
+				for step := range 4 {
+					folders = append(folders, strand(c, func(a *sim.Member) { salvage(a, random.IntN(len(folders))) }))
+					salvage(c.Members[random.IntN(2)], random.IntN(step+1))
+				}
+				for _, folder := range random.Perm(len(folders)) {
+					salvage(c.Members[1], folder)
+				}
+			})
+		})
+	}
+}
+
+// Each side copies the other's copy, and bans it. Neither may then drop its new copy for the sake of its old one.
+func TestSalvagesOfEachOthersCopiesLeaveOne(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		first := strand(c, func(a *sim.Member) { a.Put(wagon, "x", causal.Context{}) })
+		c.Partition(c.Members[:2]...)
+		var folders []sim.Folder
+		for side := range 2 {
+			salvageByForce(c, c.Members[2*side], first)
+			folders = append(folders, c.Members[2*side+1].SetAside())
+		}
+		for side := range 2 {
+			salvageByForce(c, c.Members[2*side], folders[1-side])
+		}
+		c.Heal()
+		c.Await("the refills", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+		c.Rounds(2)
+		c.Converge()
+		c.Members[1].Want(wagon, "x")
+	})
+}
+
+// salvageByForce also gives the member time to drop its doubles.
+func salvageByForce(c *sim.Cluster, m *sim.Member, folder sim.Folder) {
+	req := m.Bring(folder)
+	req.Force = true
+	m.SalvageAs(req)
+	c.Rounds(3)
+	m.Want(wagon, "x")
+}
+
+// The crew's context gets the number of the one salvage, and must not pass for having heard of the other.
+func TestSalvagesThatTookOneNumberEachRevokeTheOthersContexts(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		var crews causal.Context
+		folders := []sim.Folder{
+			strand(c, func(*sim.Member) { crews = a.Patch(padStock, `{"shelf":"old"}`, causal.Context{}) }),
+			strand(c, func(*sim.Member) { a.Put(wagon, "x", causal.Context{}) }),
+		}
+		isolate(c, a)
+		for i, m := range c.Members {
+			req := m.Bring(folders[i])
+			req.Force = true
+			m.SalvageAs(req)
+		}
+		crews = b.Patch(padStock, `{"checked":true}`, crews)
+		c.Heal()
+		c.Converge()
+		op := replica.Op{Key: document.Prefix + padStock, Value: []byte(`{"shelf":null}`), Context: crews}
+		if _, _, err := b.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: []replica.Op{op}}); err != nil {
+			b.Patch(padStock, string(op.Value), b.Doc(padStock).Context)
+		}
+		b.WantDoc(padStock, `{"checked":true}`)
+	})
 }

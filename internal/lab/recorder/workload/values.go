@@ -131,6 +131,6 @@ func DecodeLine(text []byte) (record.Line, error) {
 		it.Fields[""] = []string{nameOf(*line.Value)}
 	}
 	// A document's line has no "doc" if there is nothing to import, and its note then speaks of fields.
-	it.Docs = line.Doc != nil || strings.HasSuffix(line.Note, "fields")
+	it.Docs = line.Doc != nil || strings.Contains(line.Note, "or some of its fields")
 	return record.Line{Item: it, Note: line.Note}, err
 }
