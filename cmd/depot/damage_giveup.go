@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/display"
@@ -38,6 +40,10 @@ func (c *damageGiveUpCmd) Run(ctx context.Context, t *terminal.Terminal) error {
 	opts := node.Options{Dir: c.Dir.Data(), Identity: id, Memory: giveUpMemory, LogLimit: giveUpLogLimit}
 	given, err := node.GiveUp(ctx, opts, !c.DataLoss)
 	if errors.Is(err, datadir.ErrNothingToGiveUp) {
+		if _, missing := os.Stat(c.Dir.Data() + ".damaged"); missing == nil {
+			t.Printf("an earlier give-up has kept a copy. If that has not been salvaged, these steps are still due:\n")
+			c.printSteps(t, id.Self().Name, filepath.Base(c.Dir.Data())+".damaged")
+		}
 		return exit.Fail(exit.Failed, "depot scrub and depot damage list, while the member runs", "%w", err)
 	} else if err != nil {
 		return err
@@ -58,12 +64,16 @@ func (c *damageGiveUpCmd) Run(ctx context.Context, t *terminal.Terminal) error {
 	if given.BlocksLost {
 		t.Notef("the list of people who are shut out was damaged too, so nobody can sign on: afterwards, check depot issuer list, and set each issuer again")
 	}
-	t.Printf(`gave up %s, and began a new generation. Next:
+	t.Printf("gave up %s, and began a new generation. Next:\n", display.Count(int64(len(ranges)), "range"))
+	c.printSteps(t, id.Self().Name, given.Kept)
+	return nil
+}
 
+func (c *damageGiveUpCmd) printSteps(t *terminal.Terminal, member, kept string) {
+	t.Printf(`
   1. Start %s.
   2. At every other member: stop it, rename its data to data.old, and start it.
   3. Copy each of those folders to %s, under a name of its own.
   4. Salvage them all at once: depot salvage %s FOLDER...
-`, display.Count(int64(len(ranges)), "range"), id.Self().Name, c.Dir, display.ShellWord(given.Kept))
-	return nil
+`, member, c.Dir, display.ShellWord(kept))
 }

@@ -24,3 +24,8 @@ func TestTheOperatorsCallsRefuseMalformedInput(t *testing.T) {
 		t.Errorf("the members are now %v", after)
 	}
 }
+
+func TestASalvageMayNameEveryMembersFolder(t *testing.T) {
+	folders := strings.Repeat(`"some-depot.old",`, 1023)
+	running(t).do("POST", "/v1/salvage", `{"folders":[`+folders+`7]}`).refused(400, badRequest) // for its last name, and not its size
+}

@@ -92,7 +92,7 @@ func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Read
 	names, err := files.List(dataDir)
 	if err != nil {
 		return err
-	} else if slices.Contains(names, replica.StoreDir) || slices.Contains(names, replica.LogDir) || migrate.Unfinished(names) {
+	} else if slices.Contains(names, replica.StoreDir) && !restoreWasCutShort(files, dataDir) || slices.Contains(names, replica.LogDir) || migrate.Unfinished(names) {
 		return fmt.Errorf("%s already holds a replica, which may have edits that no other does; move it away first", dataDir)
 	} else if found != format.Current && slices.Contains(names, migrate.OldDir) {
 		return fmt.Errorf("%s is left from an earlier migration; move it away first", files.PathJoin(dataDir, migrate.OldDir))
@@ -110,7 +110,7 @@ func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Read
 	if err := file.Save(); err != nil {
 		return err
 	}
-	for _, name := range []string{replica.IncomingDir, replica.SnapshotsDir, restoredDir} { // of the store that was moved away
+	for _, name := range replicaFolders(true) { // of the store that was moved away, or of a restore that was cut short
 		if err := disk.RemoveAll(files, files.PathJoin(dataDir, name)); err != nil {
 			return err
 		}
@@ -126,6 +126,12 @@ func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Read
 	}
 	file.Change(func(s *nodestate.State) { *s = nodestate.State{Stale: nodestate.Restored} })
 	return file.Save()
+}
+
+// restoreWasCutShort reports whether a folder's store is only part of a backup, which a start would clear away.
+func restoreWasCutShort(files vfs.FS, dataDir string) bool {
+	file, err := nodestate.Load(files, dataDir)
+	return err == nil && file.Get().Stale == nodestate.Empty && slices.Contains(file.Get().Clear, replica.StoreDir)
 }
 
 func checkCluster(archive *tar.Reader, ours string) error {

@@ -19,7 +19,7 @@ func takeLock(files vfs.FS, dir string) (io.Closer, error) {
 	if err := disk.MakeDir(files, dir); err != nil && !(disk.Exists(files, dir) && disk.Unwritable(files, dir, err)) {
 		return nil, err
 	}
-	lock, err := files.Lock(files.PathJoin(dir, lockName))
+	lock, err := disk.Lock(files, files.PathJoin(dir, lockName))
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock %s; is it in use by another process? %w", dir, err)
 	}

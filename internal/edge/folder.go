@@ -42,7 +42,7 @@ func claimFolder(opts Options) (io.Closer, error) {
 	if err := disk.MakeDir(files, opts.Dir); err != nil {
 		return nil, err
 	}
-	lock, err := files.Lock(files.PathJoin(opts.Dir, lockFile))
+	lock, err := disk.Lock(files, files.PathJoin(opts.Dir, lockFile))
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", opts.Dir, err)
 	}

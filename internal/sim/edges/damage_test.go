@@ -362,7 +362,13 @@ func TestAnExportIsWholeThoughFilesAreReplacedUnderIt(t *testing.T) {
 	})
 }
 
-func TestNoDamageToOneFileOfAMemberCostsItsUnsentEdits(t *testing.T) {
+func TestNoDamageToOneFileOfAMemberCostsItsUnsentEdits(t *testing.T) { harmAMember(t, false) }
+
+func TestNoDamageToOneFileOfAMemberCostsAnEditThoughItsRecoveryIsCutAgainAndAgain(t *testing.T) {
+	harmAMember(t, true)
+}
+
+func harmAMember(t *testing.T, cuts bool) {
 	eachHarm(t, func(y yard, harm func(*sim.Disk) string) {
 		y.quarry.PowerCut(0)
 		y.Partition(y.a)
@@ -375,7 +381,18 @@ func TestNoDamageToOneFileOfAMemberCostsItsUnsentEdits(t *testing.T) {
 		y.a.PowerCut()
 		y.Net.Reset(y.a, y.b) // or the edits that the cut has held up could still arrive
 		y.Net.Reset(y.a, y.c)
-		y.T.Log(harm(y.a.Disk))
+		what := harm(y.a.Disk)
+		y.T.Log(what)
+		// Each cut falls on what the one before has left. One flip of each file is enough for the cuts.
+		for step, ended := 1, !cuts || strings.Contains(what, "byte"); !ended; step++ {
+			y.T.Log("a cut at step", step)
+			y.a.Disk.CutPowerAt(sim.Nth(step, sim.On("", "")), step%3*50)
+			_ = y.a.TryStart() // which the cut may end
+			y.Sleep(500 * time.Millisecond)
+			ended = y.a.Up()
+			y.a.Disk.Mend()
+			y.a.PowerCut()
+		}
 		y.Heal()
 		y.a.Start()
 		y.Converge()

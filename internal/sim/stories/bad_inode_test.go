@@ -13,7 +13,7 @@ import (
 // At the end, a check of the file system brings the file back as it was.
 func TestAMemberStartsThoughOneOfItsSmallFilesHasABadInode(t *testing.T) {
 	t.Parallel()
-	for _, file := range []string{"standing.json", "roster.json", "marker-", "owner-", "format-", "ballast", "feed-idle", "store/MANIFEST", "store/MANIFEST.copy"} {
+	for _, file := range []string{"standing.json", "roster.json", "marker-", "owner-", "format-", "lock", "ballast", "feed-idle", "store/MANIFEST", "store/MANIFEST.copy"} {
 		t.Run(path.Base(file), func(t *testing.T) {
 			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
 				a := c.Members[0]

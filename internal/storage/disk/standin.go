@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 
 	"depotledger.example/depot/internal/storage/vfs"
@@ -28,4 +29,13 @@ func (s standIns) Rename(from, to string) error {
 		}
 	}
 	return s.FS.Rename(from, to+standInSuffix)
+}
+
+// Lock takes a lock file, or its stand-in if it has a bad inode. Every process finds the same until the file system is checked.
+func Lock(files vfs.FS, path string) (io.Closer, error) {
+	lock, err := files.Lock(path)
+	if BadInode(err) {
+		return files.Lock(path + standInSuffix)
+	}
+	return lock, err
 }

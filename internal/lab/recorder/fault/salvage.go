@@ -141,7 +141,7 @@ func (in *Injector) Salvage(m *rig.Member) bool {
 		defer os.Remove(link)
 		names, entries = append(names, filepath.Base(link)), append(entries, f.entry)
 	}
-	if !in.salvage(m, names, entries) {
+	if !in.salvage(m, names, entries, 1) {
 		return false
 	}
 	for _, f := range folders {
@@ -159,7 +159,7 @@ func (in *Injector) SalvageLog(m *rig.Member) {
 	if entry, lost := in.lostLogs.Load(m.Life.Load()); lost {
 		entries = append(entries, entry.(int))
 	}
-	if in.salvage(m, nil, entries) {
+	if in.salvage(m, nil, entries, 1) {
 		in.lostLogs.Delete(m.Life.Load())
 		logs, _ := filepath.Glob(filepath.Join(m.Data(), "salvage-*"))
 		for _, log := range logs {
@@ -168,8 +168,11 @@ func (in *Injector) SalvageLog(m *rig.Member) {
 	}
 }
 
-// salvage runs the command, and records its list. A second run must then find nothing to write.
-func (in *Injector) salvage(m *rig.Member, folders []string, entries []int) bool {
+// salvagesMax bounds the runs that wait for an edge, whose disk may be lost.
+const salvagesMax = 5
+
+// salvage runs the command, and records its list. It runs it again while that says so. One more run must then find nothing to write.
+func (in *Injector) salvage(m *rig.Member, folders []string, entries []int, run int) bool {
 	p := m.Process.Load()
 	if p == nil {
 		return false
@@ -190,7 +193,14 @@ func (in *Injector) salvage(m *rig.Member, folders []string, entries []int) bool
 		return false
 	}
 	var again struct{ Written int }
-	if said, err := in.c.CLI(p, append(args, "--dry-run")...); err == nil && json.Unmarshal([]byte(said), &again) == nil && again.Written > 0 {
+	said, err = in.c.CLI(p, append(args, "--dry-run")...)
+	wouldWrite := err == nil && json.Unmarshal([]byte(said), &again) == nil && again.Written > 0
+	awaitsEdge := slices.ContainsFunc(e.Listed, func(line record.Line) bool { return strings.Contains(line.Note, "salvage once more") })
+	if awaitsEdge && (run < salvagesMax || wouldWrite && run < 2*salvagesMax) {
+		os.Remove(list)
+		time.Sleep(rig.Round)
+		return in.salvage(m, folders, entries, run+1)
+	} else if wouldWrite {
 		in.c.Problem("D36 B14", "", "salvaged-twice", m, fmt.Sprintf("a second salvage would write %d keys", again.Written), e.ID)
 	}
 	return true
