@@ -1,6 +1,10 @@
 package replication
 
-import "testing"
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/bugtest"
+)
 
 func TestAnOldBackupNeverOutranksItsClusterByItsDigest(t *testing.T) {
 	const low, high, later = 31<<16 | 1, 31<<16 | 9, 32 << 16
@@ -20,4 +24,13 @@ func TestAnOldBackupNeverOutranksItsClusterByItsDigest(t *testing.T) {
 			t.Errorf("%s: it gives way: %t", name, got)
 		}
 	}
+}
+
+func TestAClusterDoesNotGiveWayToAnOldDiskThatPassesForCurrent(t *testing.T) {
+	const cluster, oldDisk = 31<<16 | 1, 31<<16 | 9
+	bugtest.ExpectFailure(t, "Rescue3b", `the cluster gives way`, func(t *testing.T) {
+		if givesWay(cluster, oldDisk, true, true) {
+			t.Error("the cluster gives way")
+		}
+	})
 }

@@ -369,6 +369,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known15b: A full member that is far behind cannot repair, and says that no copy is good](bug-known15b-full-and-far-behind.md) | 2027-01-09 | Fixed |
 | [Known16: Two salvages at once doubled every value](bug-known16-two-salvages-at-once.md) | 2027-01-09 | Fixed |
 | [Known16b: Forced salvages on both sides of a cut double the values](bug-known16b-forced-salvages-across-a-cut.md) | 2027-01-09 | Fixed |
+| [Known16c: A value that was salvaged twice shows twice until it is swept](bug-known16c-doubles-show-until-swept.md) | 2027-01-09 | Open |
 | [Known17: A new disk copied a member that was removed by force](bug-known17-a-new-disk-copies-a-thief.md) | 2027-01-09 | Fixed |
 | [Known17b: A restored disk passes on the edits of a member that was removed by force](bug-known17b-a-restored-disk-copies-a-thief.md) | 2027-01-09 | Fixed |
 | [Known19: An old image answered while its slow line was connecting](bug-known19-greeting-on-a-slow-line.md) | 2027-01-09 | Fixed |
@@ -507,9 +508,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ops2c: A salvage of a folder with no hashes lists a replaced value, and may hold back unsent edits](bug-ops2c-format-1-lists-a-replaced-value.md) | 2027-01-09 | Open |
 | [Ops3: A salvage dropped index declarations in silence](bug-ops3-salvage-drops-indexes.md) | 2027-01-09 | Fixed |
 | [Ops4: The upgrade after going back to 1.0 left every member syncing](bug-ops4-second-upgrade-waits.md) | 2027-01-09 | Fixed |
+| [Ops4b: A clock that was set back leaves a second upgrade waiting](bug-ops4b-second-upgrade-after-a-clock-step.md) | 2027-01-09 | Open |
 | [Ops5: A write at an empty disk never spreads in a generation other than 0](bug-ops5-empty-disk-in-a-later-generation.md) | 2027-01-09 | Fixed |
 | [Ops6: A migration left unsent edits with one copy](bug-ops6-migrated-edit-has-one-copy.md) | 2027-01-09 | Fixed |
 | [Ops6b: A member that is restored from a backup of 1.x spreads its damage](bug-ops6b-restored-old-backup-cannot-repair.md) | 2027-01-09 | Fixed |
+| [Ops6c: A restore on a full disk leaves unsent edits with one copy](bug-ops6c-full-restore-keeps-one-copy.md) | 2027-01-09 | Open |
 | [Ops7: Restoring a backup stopped a sound peer](bug-ops7-backup-stops-a-sound-peer.md) | 2027-01-09 | Fixed |
 | [Ops7b: A backup that holds a peer's unknown origin stops that peer](bug-ops7b-backup-with-an-unknown-origin.md) | 2027-01-09 | Open |
 | [Ops8: One unsent edit stopped every repair at an upgraded member](bug-ops8-migrated-member-cannot-repair.md) | 2027-01-09 | Fixed |
@@ -585,6 +588,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Rescue1: A given-up range stayed gone though a folder had it whole](bug-rescue1-given-up-range-stays-gone.md) | 2027-01-09 | Open |
 | [Rescue2: One flipped bit in each copy of a log block lost all its writes](bug-rescue2-one-bit-in-each-copy.md) | 2027-01-09 | Fixed |
 | [Rescue3: An old backup could outrank its cluster by a digest](bug-rescue3-backup-outranks-by-digest.md) | 2027-01-09 | Fixed |
+| [Rescue3b: An old disk that passes for current can outrank its cluster](bug-rescue3b-accepted-old-disk-outranks.md) | 2027-01-09 | Open |
 | [Rescue4: The check of a migration passed a read-only disk, and a restart overstated the lag](bug-rescue4-check-and-lag.md) | 2027-01-09 | Fixed |
 | [Resumed1: A state delta joined two branches while a keeper was out of reach](bug-resumed1-state-delta-joins-two-branches.md) | 2027-01-09 | Fixed |
 | [Resumed1b: A state delta joins two branches between members that keep no hashes of them](bug-resumed1b-state-delta-between-non-keepers.md) | 2027-01-09 | Open |
@@ -798,6 +802,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Wreck1: Salvages of each other's copies dropped them all](bug-wreck1-salvages-drop-every-copy.md) | 2027-01-09 | Fixed |
 | [Wreck2: Two salvages with one number let a revoked context through](bug-wreck2-salvages-with-one-number.md) | 2027-01-09 | Fixed |
 | [Wreck3: A batch that waited for an edge was never entered](bug-wreck3-batch-waits-for-an-edge-for-good.md) | 2027-01-09 | Fixed |
+| [Wreck4: The feed lists twice what two salvages have entered](bug-wreck4-feed-lists-a-double-salvage-twice.md) | 2027-01-09 | Open |
+| [Wreck5: A restore that was killed refused to run again](bug-wreck5-killed-restore-cannot-be-repeated.md) | 2027-01-09 | Fixed |
+| [Wreck6: A give-up that was killed late did not say what was still due](bug-wreck6-repeated-give-up-names-no-steps.md) | 2027-01-09 | Fixed |
+| [Wreck7: A salvage could not name every member's folder](bug-wreck7-salvage-names-few-folders.md) | 2027-01-09 | Fixed |
+| [Wreck8: The edits that follow a lost one wait for an operator](bug-wreck8-edits-after-a-lost-one-wait.md) | 2027-01-09 | Open |
 | [Yard1: A restored edge answered without its own confirmed write](bug-yard1-restored-edge-and-a-cut-off-parent.md) | 2027-01-09 | Fixed |
 | [Yard2: A write waited for as long as its home was full](bug-yard2-nobody-stands-in-for-a-full-home.md) | 2027-01-09 | Fixed |
 | [Yard3: An honest ban put a write in doubt](bug-yard3-honest-ban-taken-for-a-forgery.md) | 2027-01-09 | Fixed |

@@ -11,3 +11,5 @@
 **Test.** This bug's scene, among the fixed ones.
 
 **Cost.** It compares two files' times, so a clock that was set back in between can mislead it.
+
+**Still open.** [Ops4b](bug-ops4b-second-upgrade-after-a-clock-step.md).

@@ -11,3 +11,5 @@
 **Test.** `TestARestoredMemberRepairsTheUnsentEditsOfItsBackup`.
 
 **Cost.** Room for a second store meanwhile. A full disk does without `restored/`, and the backup is then the second copy.
+
+**Still open.** [Ops6c](bug-ops6c-full-restore-keeps-one-copy.md).

@@ -1,0 +1,11 @@
+# Ops4b: A clock that was set back leaves a second upgrade waiting
+
+2027-01-09. Open. Left by the model that fixed [Ops4](bug-ops4-second-upgrade-waits.md).
+
+**How it showed.** On real processes, with each marker dated an hour back. Every member said `stale_disk` (D32).
+
+**Cause.** Only two files' times tell a folder that release 1.0 has served since from one that was put back. No other cure has been tried.
+
+**To avoid it.** Start one member with `--accept-stale-data`.
+
+**Test.** This bug's scene, among the open ones.
