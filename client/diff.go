@@ -90,7 +90,7 @@ func (d differ) diffObject(f field, is map[string]json.RawMessage) (any, error) 
 			is[name] = nil
 		}
 	}
-	patch := map[string]any{}
+	patch, twins := map[string]any{}, d.twinsAt(f.path, stored, was)
 	for name := range is {
 		path := f.path + "/" + pointerEscaper.Replace(name)
 		changed, err := d.diff(field{path, stored[name], was[name], is[name], read[name]})
@@ -99,7 +99,7 @@ func (d differ) diffObject(f field, is map[string]json.RawMessage) (any, error) 
 		} else if changed == nil {
 			continue
 		}
-		if other := twin(name, stored, was); other != "" {
+		if other := twins.of(name); other != "" {
 			return nil, fmt.Errorf("%s is stored as %q: %w", path, other, ErrUnseenField)
 		}
 		patch[name] = changed
@@ -110,17 +110,6 @@ func (d differ) diffObject(f field, is map[string]json.RawMessage) (any, error) 
 	return patch, nil
 }
 
-// twin returns a stored name that the type reads as name, since decoding ignores case, or "".
-// A patch of name would leave that field, and the next read could show it in place of the change.
-func twin(name string, stored, shown map[string]json.RawMessage) string {
-	for other := range stored {
-		if strings.EqualFold(other, name) && other != name && shown[other] == nil {
-			return other
-		}
-	}
-	return ""
-}
-
 // array returns an array that has changed, with the stored text of each element that has not.
 // Elements have no names, so one that was edited cannot be told from a new one in its place.
 func (d differ) array(f field) (any, error) {
@@ -129,6 +118,7 @@ func (d differ) array(f field) (any, error) {
 	if len(stored) > len(was) {
 		return nil, unseen
 	}
+	was = d.inStoredOrder(f.path, stored, was)
 	alike := map[string][]json.RawMessage{} // the stored elements, by how the type encodes them
 	for i, element := range stored {
 		alike[string(was[i])] = append(alike[string(was[i])], element)
@@ -260,14 +250,7 @@ func appendChanges(changes []change, f field) []change {
 
 // omitsEmpty reports whether the type leaves out an object at path once it has no declared fields, as omitzero does.
 // If it does not, the caller has removed the object: from a map, or by a nil pointer.
-func (d differ) omitsEmpty(path string) bool {
-	doc, _ := marshal(Conflict{Path: path}.Patch(struct{}{})) // it is only maps
-	doc = d.recode(doc)
-	for _, name := range strings.Split(path, "/")[1:] {
-		doc = members(doc)[pointerUnescaper.Replace(name)]
-	}
-	return doc == nil
-}
+func (d differ) omitsEmpty(path string) bool { return d.recodeAt(path, struct{}{}) == nil }
 
 // hides reports whether a stored value has a field, an element or a digit that its encoding by the type has not.
 func hides(stored, shown json.RawMessage) bool {

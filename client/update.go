@@ -90,7 +90,7 @@ func keepsRounded(stored, shown json.RawMessage, written []byte) bool {
 	storedMembers, shownMembers, shownElements := members(stored), members(shown), elements(shown)
 	for name, member := range storedMembers {
 		if shownMembers[name] == nil {
-			name = twin(name, shownMembers, storedMembers)
+			name = otherCase(name, shownMembers, storedMembers)
 		}
 		if keepsRounded(member, shownMembers[name], written) {
 			return true

@@ -47,6 +47,7 @@ func meansNone(value json.RawMessage) bool {
 
 func (d differ) checkZeroMembers(f field, is map[string]json.RawMessage) error {
 	stored, was := members(f.stored), allMembers(f.before)
+	twins := d.twinsAt(f.path, stored, was)
 	for _, name := range slices.Sorted(maps.Keys(is)) {
 		member := field{path: f.path + "/" + pointerEscaper.Replace(name), stored: stored[name], before: was[name], after: is[name]}
 		if string(member.after) == replacedCount && d.inConflict(member.path) {
@@ -58,7 +59,7 @@ func (d differ) checkZeroMembers(f field, is map[string]json.RawMessage) error {
 			continue
 		}
 		if member.stored == nil {
-			if other := twin(name, stored, was); other != "" {
+			if other := twins.of(name); other != "" {
 				member.stored = stored[other]
 			}
 		}
