@@ -102,8 +102,8 @@ func (is *Issuer) siteIn(audiences jwt.Audience) (edge string, _ error) {
 
 // CheckName passes a name that a person may have.
 func CheckName(name string) error {
-	if name == "" || len(name) > NameBytesMax || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
-		return fmt.Errorf("a person's name must be 1 to %d bytes of UTF-8, with no control characters", NameBytesMax)
+	if strings.Trim(name, ".") == "" || len(name) > NameBytesMax || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("a person's name must be 1 to %d bytes of UTF-8, with no control characters, and not only dots", NameBytesMax)
 	}
 	return nil
 }

@@ -15,12 +15,12 @@ type Block struct {
 	Person string `json:"person"`
 }
 
-// fold ignores case, as most providers do in names and addresses.
-func fold(person string) string { return strings.ToLower(person) }
+// fold ignores case, as most providers do in names and addresses. Some capitals have two small letters, as Σ has.
+func fold(person string) string { return strings.ToLower(strings.ToUpper(person)) }
 
 // Name returns that of the block's declaration, which cannot have every character that a person's name can.
 func (b Block) Name() string {
-	sum := sha256.Sum256([]byte(fold(b.Person)))
+	sum := sha256.Sum256([]byte(strings.ToLower(b.Person))) // and not fold, or stored blocks could not be lifted
 	return hex.EncodeToString(sum[:16])
 }
 

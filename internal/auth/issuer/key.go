@@ -22,7 +22,8 @@ const rsaBitsMin, rsaBitsMax = 2048, 4096
 type Key struct {
 	jwk jose.JSONWebKey
 	// expires is the JWK's exp, or zero. No token of the key is accepted after it.
-	expires time.Time
+	expires    time.Time
+	operations []string // its key_ops, if it has any
 }
 
 // TrimKey leaves out of a JWK what nothing here uses, and some reader might refuse: its certificate, and any unknown member that is nested.
@@ -49,6 +50,10 @@ func ParseKey(text []byte) (Key, error) {
 	var extra struct {
 		Expires *jwt.NumericDate `json:"exp"`
 	}
+	var use struct {
+		Operations []string `json:"key_ops"`
+	}
+	_ = json.Unmarshal(text, &use) // a stored key may have anything there
 	if err := errors.Join(jwk.UnmarshalJSON(text), json.Unmarshal(text, &extra)); err != nil {
 		return Key{}, err
 	} else if !jwk.IsPublic() || !jwk.Valid() {
@@ -57,11 +62,13 @@ func ParseKey(text []byte) (Key, error) {
 	if k, ok := jwk.Key.(*rsa.PublicKey); ok && (k.N.BitLen() < rsaBitsMin || k.N.BitLen() > rsaBitsMax) {
 		return Key{}, fmt.Errorf("an RSA key must have %d to %d bits, and this has %d", rsaBitsMin, rsaBitsMax, k.N.BitLen())
 	}
-	return Key{jwk, extra.Expires.Time()}, nil
+	return Key{jwk, extra.Expires.Time(), use.Operations}, nil
 }
 
 // Signs reports whether a key is for signatures. Providers publish their encryption keys in the same set.
-func (k Key) Signs() bool { return agree(k.jwk.Use, "sig") }
+func (k Key) Signs() bool {
+	return agree(k.jwk.Use, "sig") && (len(k.operations) == 0 || slices.Contains(k.operations, "verify") || slices.Contains(k.operations, "sign"))
+}
 
 // Same reports whether two JWKs have the same kid and the same key.
 func (k Key) Same(other Key) bool {

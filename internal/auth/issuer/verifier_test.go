@@ -230,3 +230,31 @@ func TestTheCacheIsBoundedInBytes(t *testing.T) {
 		t.Errorf("it holds %d bytes, and counts %d", held, v.bytes)
 	}
 }
+
+func TestAKeyThatIsOnlyForEncryptionChecksNoToken(t *testing.T) {
+	for operation, good := range map[string]bool{"verify": true, "sign": true, "encrypt": false} {
+		key := append([]byte(`{"key_ops":["`+operation+`"],`), public("r", rsaKey)[1:]...)
+		_, err := verifierOf(hollin(key, public("d", edKey))).Verify(sign("RS256", "r", rsaKey, nil), "", now)
+		if (err == nil) != good {
+			t.Errorf("a key that is to %s gives %v", operation, err)
+		}
+	}
+}
+
+func TestNobodySignsOnUnderANameThatCannotBeBlocked(t *testing.T) {
+	for _, name := range []string{".", ".."} {
+		if _, err := verifierOf(hollin(public("d", edKey))).Verify(sign("EdDSA", "d", edKey, claims{"email": name}), "", now); err == nil {
+			t.Errorf("%q has signed on", name)
+		}
+	}
+}
+
+func TestABlockIgnoresCaseInAnyAlphabet(t *testing.T) {
+	for _, person := range []string{"José", "Yılmaz", "Νίκος"} {
+		entry := declared.Entry{}
+		entry.Values = append(entry.Values, must(json.Marshal(Block{strings.ToUpper(person)})))
+		if _, blocked := ReadBlocks([]declared.Entry{entry}).Find(person); !blocked {
+			t.Errorf("%s is not blocked", person)
+		}
+	}
+}
