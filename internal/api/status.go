@@ -4,6 +4,8 @@ import (
 	_ "embed"
 	"net/http"
 
+	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -21,7 +23,12 @@ func (c *call) status() error {
 			c.setSession(at)
 		}
 	}
-	c.sendJSON(http.StatusOK, jsonType, c.backend.StatusDocument())
+	document := c.backend.StatusDocument()
+	if status, isEdge := document.(edge.Status); isEdge { // its prefixes can name keys
+		status.Edge.Prefixes = append([]string{}, c.access.Keys(token.Read).Meet(status.Edge.Prefixes)...)
+		document = status
+	}
+	c.sendJSON(http.StatusOK, jsonType, document)
 	return nil
 }
 

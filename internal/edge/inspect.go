@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"os"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -139,7 +140,12 @@ func (o *Outbox) allow(file string) error {
 	for id, s := range o.state.outbox {
 		through[id] = s.last
 	}
-	return disk.Save(o.files, o.files.PathJoin(o.dir, file), through)
+	path := o.files.PathJoin(o.dir, file)
+	if err := disk.Save(o.files, path, through); err != nil {
+		return err
+	}
+	_ = os.Chmod(path, 0o644) // the edge may run as another user. Not every file system has modes
+	return nil
 }
 
 // allowed returns the last of a stream's operations that the operator has allowed in a file, or zero.

@@ -1,0 +1,23 @@
+//go:build unix
+
+package edge
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"depotledger.example/depot/internal/storage/vfs"
+)
+
+func TestTheServiceCanReadWhatAnOperatorWithAStrictUmaskAllows(t *testing.T) {
+	o := &Outbox{files: vfs.Default, dir: t.TempDir(), state: &state{}}
+	defer syscall.Umask(syscall.Umask(0o077))
+	if err := o.allow("allowed"); err != nil {
+		t.Fatal(err)
+	}
+	if info, err := os.Stat(filepath.Join(o.dir, "allowed")); err != nil || info.Mode()&0o004 == 0 {
+		t.Errorf("only its owner can read it: %v", err)
+	}
+}

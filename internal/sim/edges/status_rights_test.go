@@ -1,0 +1,21 @@
+package edges_test
+
+import (
+	"strings"
+	"testing"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/auth/token"
+)
+
+func TestAnEdgesStatusNamesOnlyThePrefixesThatItsTokenMayRead(t *testing.T) {
+	story(t, func(y yard) {
+		text, err := y.Token(token.Grant{Name: "clerk", Rights: []token.Right{token.Read}, Prefix: "stock/", Edge: "quarry"})
+		y.Must(err)
+		status, err := y.quarry.ClientWith(client.Options{Token: text}).Status(y.T.Context())
+		y.Must(err)
+		if shown := string(status.Document); strings.Contains(shown, "wagon/") || !strings.Contains(shown, `"prefixes":["stock/"]`) {
+			y.T.Errorf("its status ends %s", shown[strings.Index(shown, `"edge":`):])
+		}
+	})
+}
