@@ -58,13 +58,24 @@ func (c *Client) Excuse(ctx context.Context, names ...string) error {
 // true. The member first hands over its edits, unless force is set, which
 // strands those that it alone holds. It needs admin rights.
 func (c *Client) RemoveMember(ctx context.Context, name string, force bool) (removed bool, err error) {
+	if force {
+		return c.removeMember(ctx, name, "?force=true")
+	}
+	return c.removeMember(ctx, name, "")
+}
+
+// ReopenRemoval is a first [Client.RemoveMember] for a removed member that says it holds more edits.
+// It lets whoever has that member's key in again, to hand them over.
+func (c *Client) ReopenRemoval(ctx context.Context, name string) (removed bool, err error) {
+	return c.removeMember(ctx, name, "?reopen=true")
+}
+
+func (c *Client) removeMember(ctx context.Context, name, query string) (removed bool, err error) {
 	path, err := memberPath(name)
 	if err != nil {
 		return false, err
 	}
-	if force {
-		path += "?force=true"
-	}
+	path += query
 	var answer struct {
 		State string `json:"state"`
 	}

@@ -22,8 +22,9 @@ type memberRemoveCmd struct {
 	Name string `arg:"" help:"The member."`
 	// Force ends a removal without the member; the time gained was not measured. It is off since edits that only that member holds are given up.
 	// Turn it on if it is gone for good, or its key is stolen. See journal/edits-of-the-removed.md.
-	Force bool          `help:"Do not wait for it. Edits that only it holds will never reach the others."`
-	Wait  time.Duration `default:"2m" help:"How long to wait for it to hand over its edits."`
+	Force  bool          `help:"Do not wait for it. Edits that only it holds will never reach the others."`
+	Reopen bool          `help:"Let a removed member in again, to hand over the edits that it says it still holds."`
+	Wait   time.Duration `default:"2m" help:"How long to wait for it to hand over its edits."`
 	target.Remote
 }
 
@@ -93,6 +94,11 @@ func (c *memberRemoveCmd) tellFolders(ctx context.Context, t *terminal.Terminal,
 }
 
 func (c *memberRemoveCmd) remove(ctx context.Context, t *terminal.Terminal, depot *client.Client, m client.Member) error {
+	if c.Reopen && !c.Force {
+		if removed, err := depot.ReopenRemoval(ctx, exactName(m)); removed || err != nil {
+			return err
+		}
+	}
 	giveUp := time.After(c.Wait)
 	for first := true; ; first = false {
 		if removed, err := depot.RemoveMember(ctx, exactName(m), c.Force); removed || err != nil {

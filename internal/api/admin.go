@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
+	"strings"
 
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/auth/identity"
@@ -53,9 +55,12 @@ func (c adminCall) setAddress() error {
 
 func (c adminCall) removeMember() error {
 	q := c.query()
-	force := q.flag("force")
-	if q.err != nil {
-		return q.err
+	force, reopen := q.flag("force"), q.flag("reopen")
+	if err := cmp.Or(q.err, c.refuseBody()); err != nil {
+		return err
+	} else if !force && !reopen && c.node.Owes(c.subject) {
+		return badRequest.with("%s has been removed, and whoever has its key says that it holds more edits; "+
+			"if that is your own depot, reopen the removal, and otherwise force it", c.subject)
 	}
 	wasLeaving := c.node.Leaving(c.subject)
 	removed, err := c.node.RemoveMember(c.deadlines.next(), c.subject, force)
@@ -123,7 +128,9 @@ func (c adminCall) revoke() error {
 }
 
 func (c adminCall) backup() error {
-	if !c.backups.Take(1) {
+	if err := c.refuseBody(); err != nil {
+		return err
+	} else if !c.backups.Take(1) {
 		return overloaded.with("another backup is in progress")
 	}
 	defer c.backups.Give(1)
@@ -163,4 +170,13 @@ func (b *backupWriter) Write(p []byte) (int, error) {
 // audit records who used the admin right, and for what.
 func (c adminCall) audit(what string, attrs ...any) {
 	c.log.Info(what, append(attrs, "token", c.grant.ID, "client", c.r.RemoteAddr)...)
+}
+
+// refuseBody passes a call that has none, or an empty object. To ignore {"force":true} would do other than was asked.
+func (c adminCall) refuseBody() error {
+	body, err := c.readBody(adminBytesMax)
+	if text := strings.Join(strings.Fields(string(body)), ""); err == nil && text != "" && text != "{}" {
+		return badRequest.with("this call takes no body")
+	}
+	return err
 }

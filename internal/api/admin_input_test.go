@@ -20,6 +20,12 @@ func TestTheOperatorsCallsRefuseMalformedInput(t *testing.T) {
 		t.Log(call)
 		d.do(method, path, "").refused(400, badRequest)
 	}
+	for _, body := range []string{"[]", "{", `{"force":true}`, "\xff"} {
+		d.do("POST", "/v1/scrub", body).refused(400, badRequest)
+		d.do("DELETE", "/v1/members/b", body).refused(400, badRequest)
+		d.do("GET", "/v1/backup", body).refused(400, badRequest)
+	}
+	d.do("POST", "/v1/scrub", "{}").is(202)
 	if after := d.server.node.Replica().Roster().Members(); len(after) != len(before) {
 		t.Errorf("the members are now %v", after)
 	}

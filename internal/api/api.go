@@ -56,8 +56,10 @@ type Node interface {
 	Withdrawn() bool
 	Status() node.Status
 	Leaving(name string) bool
+	Owes(name string) bool
 	MemberName(causal.MemberID) string
 	RosterLost() bool
+	MayLackRevocations() bool
 	Revocations() []string
 
 	AddMember(context.Context, roster.Member) error

@@ -9,6 +9,9 @@ import (
 )
 
 func (c adminCall) scrub() error {
+	if err := c.refuseBody(); err != nil {
+		return err
+	}
 	c.node.Scrub()
 	c.audit("began a scrub")
 	c.sendJSON(http.StatusAccepted, jsonType, c.node.Status().Scrub)

@@ -73,7 +73,7 @@ var routes = append([]route{
 	{method: "POST", path: "/v1/sync/retries", right: token.Sync, handle: (*call).retries},
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: admin(adminCall.addMember)},
 	{method: "PATCH", path: memberPath, right: token.Admin, handle: admin(adminCall.setAddress)},
-	{method: "DELETE", path: memberPath, right: token.Admin, handle: admin(adminCall.removeMember), query: terms{"force"}},
+	{method: "DELETE", path: memberPath, right: token.Admin, handle: admin(adminCall.removeMember), query: terms{"force", "reopen"}},
 	{method: "POST", path: "/v1/excuse", right: token.Admin, handle: admin(adminCall.excuse)},
 	{method: "GET", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revocations)},
 	{method: "POST", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revoke)},
@@ -166,6 +166,8 @@ func (c *call) dispatch() error {
 			return err
 		} else if rt.right != token.Sync && c.access.Allows(token.Sync) { // a thief must learn nothing beyond the edge's own records
 			return forbidden.with("an edge's token is only for syncing")
+		} else if rt.right == token.Admin && !c.grant.LetsFinish && c.node.MayLackRevocations() { // only a command's own token is surely new
+			return errMayBeRevoked
 		}
 	}
 	if err := c.checkTerms(rt); err != nil {

@@ -44,6 +44,12 @@ func (n *Node) Revoked(tokenID string) bool {
 // RosterLost reports whether damage may have made this member forget a revocation. That ends with its repair.
 func (n *Node) RosterLost() bool { return n.incarnation.Load().replica.Membership().RosterLost() }
 
+// MayLackRevocations reports whether this member knows that its disk has gone back, and has had no link since.
+func (n *Node) MayLackRevocations() bool {
+	disk := n.folder.State().Get()
+	return disk.Replaced() && len(disk.Met) == 0 && n.Status().Neighbours == 0
+}
+
 // Revocations returns the IDs of the revoked tokens.
 func (n *Node) Revocations() []string { return n.roster().Revocations() }
 
@@ -102,6 +108,15 @@ func listUndeclared(ctx context.Context, n *Node, current *incarnation) {
 	}
 	if admitAll(ctx, current.replica, append(n.roster().Unrecorded(), callers...)) == nil { // each round tries again
 		n.opts.Logger.Warn("members that nobody had added have called, and are now listed", "members", callers, "action", "remove any that you do not know, with --force")
+	}
+}
+
+// nameRemovedFounders tells the members that joined under release 1.x of the founders that it had removed.
+// One founder does so for all.
+func nameRemovedFounders(ctx context.Context, n *Node, current *incarnation) {
+	members := current.replica.Roster()
+	if staying := members.Members(); len(staying) > 0 && staying[0].ID == n.Self().ID && !n.RosterLost() && !n.departing() {
+		_ = admitAll(ctx, current.replica, members.Nameless()) // each round tries again
 	}
 }
 
@@ -174,6 +189,13 @@ func (n *Node) Leaving(name string) bool {
 	members := n.roster()
 	m, ok := members.Named(name)
 	return ok && members.Leaving(m.ID) && !members.Removed(m.ID)
+}
+
+// Owes reports whether the member of that name has been removed, and says that it holds edits which this one lacks.
+func (n *Node) Owes(name string) bool {
+	members := n.roster()
+	m, ok := members.Named(name)
+	return ok && members.Removed(m.ID) && !members.Forced(m.ID) && members.Owes(m.ID, n.Delivered())
 }
 
 // admitFact returns the replica, if this member may change the roster.

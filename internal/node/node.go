@@ -136,6 +136,7 @@ func (n *Node) keep(ctx context.Context) {
 		case lifecycle.Serve:
 			current.recoverEdits(ctx)
 			listUndeclared(ctx, n, current)
+			nameRemovedFounders(ctx, n, current)
 			recordBans(ctx, n, current)
 			followUnattached(n, current)
 			drain(ctx, n, current)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -43,8 +42,9 @@ var ErrAddressTaken = errors.New("each member needs an address of its own")
 
 // CheckAddress returns an ErrAddressTaken if one of the others has m's address.
 func CheckAddress(m Member, others []Member) error {
+	address := canonicalAddress(m.Address)
 	for _, other := range others {
-		if other.ID != m.ID && strings.EqualFold(other.Address, m.Address) {
+		if other.ID != m.ID && canonicalAddress(other.Address) == address {
 			return fmt.Errorf("%s is already at %s: %w", other.Name, other.Address, ErrAddressTaken)
 		}
 	}

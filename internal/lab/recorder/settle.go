@@ -103,7 +103,11 @@ func (r *run) finishMembership(ph *fault.Phase, all map[*rig.Member]*rig.Status)
 		}
 		// A finished removal is repeated only if every member asks for that.
 		if !known || !slices.ContainsFunc(ready, func(at *rig.Member) bool { return !all[at].Says("removal_incomplete") }) {
-			r.c.Call(ready[0].Process.Load(), "DELETE", "/v1/members/"+m.Name, nil, nil)
+			query := ""
+			if all[ready[0]].Says("removal_incomplete") {
+				query = "?reopen=true"
+			}
+			r.c.Call(ready[0].Process.Load(), "DELETE", "/v1/members/"+m.Name+query, nil, nil)
 		}
 		done = false
 	}

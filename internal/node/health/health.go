@@ -253,7 +253,7 @@ func departing(f Facts) *Condition {
 	case f.Removed && f.Owes:
 		return &Condition{"member_removed", Critical, "this member has been removed from the cluster, and may hold edits that it has not handed over",
 			"it serves no records, and those edits may be nowhere else",
-			"keep it running and in reach of the others; if they say removal_incomplete, remove it again"}
+			"keep it running and in reach of the others; if they say removal_incomplete, remove it again with --reopen"}
 	case f.Removed:
 		return &Condition{"member_removed", Critical, "this member has been removed from the cluster",
 			"it serves no records, since they are no longer kept up to date",
@@ -274,7 +274,7 @@ func owing(f Facts) *Condition {
 	}
 	return &Condition{"removal_incomplete", Warning, "whoever has the key of " + List(f.Owing) + ", which was removed, says that it holds edits that this member lacks",
 		"it stays shut out, and those edits stay there, until it is removed again, which lets it in to drain",
-		"if that is your own depot, depot member remove " + f.Owing[0] + "; if its disk may be in other hands, add --force"}
+		"if that is your own depot, depot member remove " + f.Owing[0] + " --reopen; if its disk may be in other hands, --force instead"}
 }
 
 func reopened(f Facts) *Condition {
