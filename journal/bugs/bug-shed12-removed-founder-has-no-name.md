@@ -6,6 +6,8 @@
 
 **Cause.** Only an addition records the removed founders, and nothing does after a migration.
 
-**Fix.** The member with the lowest ID records each removed founder whom no record names, once anybody has been admitted.
+**Fix.** The member with the lowest ID records each removed founder who has no record of admission, once anybody has been admitted.
 
 **Test.** This bug's scene.
+
+**Cost.** One more record for a founder's removal.
