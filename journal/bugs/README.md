@@ -205,6 +205,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [D9: Increments left whole paths in the trails](bug-d9-paths-in-trails.md) | 2027-01-05 | Fixed |
 | [Decode1: An edge dropped the values whose dictionary every member had lost](bug-decode1-edge-drops-undecodable-values.md) | 2027-01-09 | Fixed |
 | [Design1: On a slow line a tablet delivered one save in twenty seconds](bug-design1-tablet-on-a-slow-line.md) | 2027-01-09 | Fixed |
+| [Desk1: Go's UpdateDoc removed the wrong element of a set](bug-desk1-reordered-array.md) | 2027-01-09 | Fixed |
+| [Desk2: Go's UpdateDoc missed a name that its type respells](bug-desk2-respelled-name.md) | 2027-01-09 | Fixed |
 | [Disk1: One bad bit in a sealed segment stopped every start of an edge](bug-disk1-sealed-segment-stops-an-edge.md) | 2027-01-09 | Fixed |
 | [Disk10: A bad inode in one copy of the log stopped every start](bug-disk10-bad-inode-stops-a-start.md) | 2027-01-09 | Fixed |
 | [Disk11: A table with a bad inode stopped its member for good](bug-disk11-table-that-cannot-be-removed.md) | 2027-01-09 | Fixed |
@@ -317,6 +319,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks7: A branch that was renamed twice got its old name back](bug-forks7-renamed-back.md) | 2027-01-05 | Fixed |
 | [Forks8: Ordinary faults were taken for a resumed machine](bug-forks8-doubt-after-ordinary-faults.md) | 2027-01-05 | Fixed |
 | [Forks9: A resumed machine that loses its log, and then its store, drops its writes](bug-forks9-log-and-then-store.md) | 2027-01-05 | Fixed |
+| [Gate1: Repeating a finished removal let a retired disk back in](bug-gate1-repeated-removal.md) | 2027-01-09 | Fixed |
+| [Gate2: A revoked token could end an old disk's wait](bug-gate2-revoked-token-ends-a-wait.md) | 2027-01-09 | Fixed |
+| [Gate3: A removal, a scrub and a backup ignored their bodies](bug-gate3-ignored-bodies.md) | 2027-01-09 | Fixed |
+| [Gate4: Two members could have one address](bug-gate4-one-address-spelled-twice.md) | 2027-01-09 | Fixed |
+| [Gate5: A provider's encryption key checked signatures](bug-gate5-key-ops.md) | 2027-01-09 | Fixed |
+| [Gate6: A person named with dots could not be blocked](bug-gate6-a-name-of-dots.md) | 2027-01-09 | Fixed |
+| [Gate7: An edge's status showed any token its prefixes](bug-gate7-an-edges-prefixes.md) | 2027-01-09 | Fixed |
+| [Gate8: An edge could not read what root had allowed](bug-gate8-a-strict-umask.md) | 2027-01-09 | Fixed |
 | [Guide1: Deleted documents that had counters are never trimmed](bug-guide1-deleted-counters.md) | 2027-01-09 | Open |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes10: A disk that takes no writes made no link once its trails were damaged](bug-holes10-trails-that-are-never-mended.md) | 2027-01-05 | Fixed |
@@ -617,7 +627,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Sets1: The offset of a recovered sum is renamed with the other life](bug-sets1-offset-of-a-copy.md) | 2027-01-05 | Fixed |
 | [Shed1: A member that was removed unawares showed a deleted value](bug-shed1-removed-member-shows-a-deleted-value.md) | 2027-01-09 | Fixed |
 | [Shed10: A second salvage ignored its folder's bans](bug-shed10-second-salvage-ignores-bans.md) | 2027-01-09 | Fixed |
-| [Shed12: A member that joined under release 1.0 has no name for a removed founder](bug-shed12-removed-founder-has-no-name.md) | 2027-01-09 | Open |
+| [Shed12: A member that joined under release 1.0 has no name for a removed founder](bug-shed12-removed-founder-has-no-name.md) | 2027-01-09 | Fixed |
 | [Shed2: A restore overwrote a folder whose migration was cut short](bug-shed2-restore-over-a-cut-migration.md) | 2027-01-09 | Fixed |
 | [Shed3: Release 2.0's commands erased forced removals from the identities](bug-shed3-an-old-program-erased-the-bans.md) | 2027-01-09 | Fixed |
 | [Shed4: A command that waited for the cluster's folder went on after Ctrl-C](bug-shed4-ctrl-c-while-waiting-for-the-folder.md) | 2027-01-09 | Fixed |
@@ -799,6 +809,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View8: An index kept the log of a full member for good](bug-view8-index-holds-a-full-log.md) | 2027-01-09 | Fixed |
 | [View9: The feed listed an edge's write twice](bug-view9-feed-lists-both-makings.md) | 2027-01-09 | Fixed |
 | [View9b: The feed listed an edge's write again once its first making had left the log](bug-view9b-second-making-after-the-log.md) | 2027-01-09 | Fixed |
+| [Vow2: A block in capitals missed some names](bug-vow2-block-and-case.md) | 2027-01-09 | Fixed |
 | [Wreck1: Salvages of each other's copies dropped them all](bug-wreck1-salvages-drop-every-copy.md) | 2027-01-09 | Fixed |
 | [Wreck2: Two salvages with one number let a revoked context through](bug-wreck2-salvages-with-one-number.md) | 2027-01-09 | Fixed |
 | [Wreck3: A batch that waited for an edge was never entered](bug-wreck3-batch-waits-for-an-edge-for-good.md) | 2027-01-09 | Fixed |
