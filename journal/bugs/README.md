@@ -207,6 +207,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Design1: On a slow line a tablet delivered one save in twenty seconds](bug-design1-tablet-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Desk1: Go's UpdateDoc removed the wrong element of a set](bug-desk1-reordered-array.md) | 2027-01-09 | Fixed |
 | [Desk2: Go's UpdateDoc missed a name that its type respells](bug-desk2-respelled-name.md) | 2027-01-09 | Fixed |
+| [Desk3: A salvaged removal of an object is fed as a change](bug-desk3-salvaged-removal-of-an-object.md) | 2027-01-09 | Open |
+| [Desk4: The feed names the wrong author of a salvaged removal](bug-desk4-salvaged-removal-has-the-wrong-author.md) | 2027-01-09 | Open |
 | [Disk1: One bad bit in a sealed segment stopped every start of an edge](bug-disk1-sealed-segment-stops-an-edge.md) | 2027-01-09 | Fixed |
 | [Disk10: A bad inode in one copy of the log stopped every start](bug-disk10-bad-inode-stops-a-start.md) | 2027-01-09 | Fixed |
 | [Disk11: A table with a bad inode stopped its member for good](bug-disk11-table-that-cannot-be-removed.md) | 2027-01-09 | Fixed |
@@ -809,6 +811,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View8: An index kept the log of a full member for good](bug-view8-index-holds-a-full-log.md) | 2027-01-09 | Fixed |
 | [View9: The feed listed an edge's write twice](bug-view9-feed-lists-both-makings.md) | 2027-01-09 | Fixed |
 | [View9b: The feed listed an edge's write again once its first making had left the log](bug-view9b-second-making-after-the-log.md) | 2027-01-09 | Fixed |
+| [Vow1: An edge on an old image repeats a retry while one parent is down](bug-vow1-greeting-ends-with-one-parent.md) | 2027-01-09 | Open |
 | [Vow2: A block in capitals missed some names](bug-vow2-block-and-case.md) | 2027-01-09 | Fixed |
 | [Wreck1: Salvages of each other's copies dropped them all](bug-wreck1-salvages-drop-every-copy.md) | 2027-01-09 | Fixed |
 | [Wreck2: Two salvages with one number let a revoked context through](bug-wreck2-salvages-with-one-number.md) | 2027-01-09 | Fixed |
