@@ -43,6 +43,7 @@ type Edge struct {
 	grant     atomic.Pointer[grant] // changes only with the write lock
 	reading   *semaphore.Weighted   // held to read records, each of which is whole in memory before its size is known
 	merging   signal.Mutex          // held while a large document is merged
+	sparing   signal.Mutex          // held to drop spares, and by an install, which keeps no orphan of one that it will send again
 	garbage   atomic.Int64          // the bytes of large records that have been read since the last collection
 
 	clock causal.Clock // the view's; it changes with a commit, and is read as the tree is
@@ -73,7 +74,8 @@ type Edge struct {
 // Open opens or makes the edge's data folder, and begins to call its parents. It needs no link.
 func Open(opts Options) (_ *Edge, err error) {
 	opts.setDefaults()
-	e := &Edge{opts: opts, started: time.Now(), reading: semaphore.NewWeighted(opts.readersMax()), merging: signal.NewMutex(), open: map[lane]causal.Dot{}}
+	e := &Edge{opts: opts, started: time.Now(), reading: semaphore.NewWeighted(opts.readersMax()), open: map[lane]causal.Dot{}}
+	e.merging, e.sparing = signal.NewMutex(), signal.NewMutex()
 	g, err := opts.readGrant()
 	if err = cmp.Or(opts.Check(), err); err != nil {
 		return nil, err
@@ -86,6 +88,7 @@ func Open(opts Options) (_ *Edge, err error) {
 	}
 	e.db, err = db.Open(db.Options{
 		FS: opts.FS, Dir: opts.Dir, LogLimit: opts.LogLimit, KeptBelow: overlayTable.all().From, Refilled: outboxRefilled,
+		Counted: lsm.Range{From: receiptTable.all().From, To: pushClockTable.all().To}, // the outbox
 		Tree: lsm.Options{
 			MemtableBytes: opts.memtableBytes(), Fences: fences, MergeOperator: foldChanges, Expired: e.retryExpired, OnDamage: e.noteDamage,
 		},

@@ -23,6 +23,8 @@ func (p *pull) install(commit wire.Commit) error {
 	if err := c.export(load, b); err != nil { // the slow part, for which no client waits
 		return fmt.Errorf("write out what was staged: %w", err)
 	}
+	e.sparing.Lock()
+	defer e.sparing.Unlock()
 	givenUp := e.givenUpReceipts(commit)
 	if commit.Lost {
 		if err := p.keepOrphans(commit, givenUp); err != nil {
@@ -104,7 +106,7 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 	}
 	next.Parent, next.Disk, next.Address, next.Installed = p.parent, p.disk, p.address, p.grant.prefixes
 	next.Stale, next.FirstSource = false, ""
-	next.keepSpares(b, nil)
+	next.keepSpares(b, nil, e.opts.WallClock())
 	next.Rebuilding, next.installs = backwards && len(next.outbox) > 0, st.installs+1
 	if !slices.Equal(meet(st.Installed, next.Installed), st.Installed) {
 		next.Purging, next.NarrowedAt = true, st.position+1

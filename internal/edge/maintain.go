@@ -50,8 +50,11 @@ func (e *Edge) maintainOnce(ran time.Duration) (err error) {
 }
 
 func (e *Edge) purge() error {
-	st := e.state.Load()
-	if err := e.narrowSpares(); err != nil || !st.Purging {
+	if !e.sparing.TryLock() {
+		return nil
+	}
+	st, err := e.state.Load(), e.narrowSpares()
+	if e.sparing.Unlock(); err != nil || !st.Purging {
 		return err
 	} else if err := e.db.Purge(e.ctx, e.store); err != nil {
 		return err

@@ -18,7 +18,7 @@ type vetted struct {
 	through    causal.Clock
 }
 
-// narrowSpares takes the keys that the edge no longer holds out of its spares.
+// narrowSpares takes the keys that the edge no longer holds out of its spares. It needs sparing.
 func (e *Edge) narrowSpares() error {
 	st := e.state.Load()
 	if st.NarrowedAt == 0 {

@@ -28,7 +28,7 @@ func (e *Edge) settle(ctx context.Context, stable causal.Clock) error {
 	}
 	return e.update(ctx, func() error {
 		b, next := new(db.Batch), *e.state.Load()
-		next.keepSpares(b, stable)
+		next.keepSpares(b, stable, e.opts.WallClock())
 		return e.commit(ctx, b, next)
 	})
 }
@@ -55,14 +55,24 @@ func (st *state) unsettled() streams {
 	return rest
 }
 
-func (st *state) keepSpares(b *db.Batch, more causal.Clock) {
-	st.spare = st.sparesWith(more)
-	b.Put(spareKey, st.spare.Append(nil))
+func (st *state) keepSpares(b *db.Batch, more causal.Clock, now time.Time) {
+	spare, at := st.sparesWith(more), causal.Clock{}
+	for id, last := range spare {
+		if at[id] = st.sparedAt[id]; last > st.spare[id] || at[id] == 0 {
+			at[id] = uint64(max(now.UnixMilli(), 1))
+		}
+	}
+	st.spare, st.sparedAt = spare, at
+	b.Put(spareKey, at.Append(spare.Append(nil)))
 }
 
 // releaseSpares drops the oldest spares, for as long as they are too old or too many, or the disk is nearly full.
 func (e *Edge) releaseSpares() error {
-	st, excess, due := e.state.Load(), e.db.KeptBytes()-e.opts.LogLimit, causal.Clock{}
+	if !e.sparing.TryLock() { // the install may be waiting for the room that a later task frees
+		return nil
+	}
+	defer e.sparing.Unlock()
+	st, excess, due := e.state.Load(), e.db.CountedBytes()-e.opts.LogLimit, causal.Clock{}
 	spares, all := streams{}, e.cramped.Load() || e.db.Volume.Room() < e.opts.LogLimit/2
 	for id, last := range st.sparesWith(nil) {
 		spares[id] = stream{released: st.outbox[id].released, last: last}
@@ -71,7 +81,7 @@ func (e *Edge) releaseSpares() error {
 		if err != nil { // a pull has just released it, or the next update will mend it
 			continue
 		}
-		recent := e.opts.WallClock().Sub(time.UnixMilli(op.time)) < spareLife
+		recent := e.opts.WallClock().Sub(time.UnixMilli(max(op.time, int64(st.sparedAt[op.label.Origin])))) < spareLife
 		if recent && !all && excess <= 0 && len(spares)-len(due) < spareStreamsMax {
 			break
 		}

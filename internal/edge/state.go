@@ -86,6 +86,8 @@ type state struct {
 	cursor cursor
 	outbox streams
 	spare  causal.Clock // each stream's last operation that is kept only as a spare
+	// sparedAt has when each stream last gained a spare, in Unix milliseconds.
+	sparedAt causal.Clock
 
 	position uint64
 	// floor is the last position that changed what any key shows, or how sessions are spelled. Every read waits for it to be durable.
@@ -120,7 +122,10 @@ func loadState(d *db.DB) (*state, causal.Clock, error) {
 		return err
 	})
 	spare, spareErr := d.Tree.Get(spareKey)
-	st.spare = causal.ReadClock(codec.NewReader(spare))
+	spares := codec.NewReader(spare)
+	if st.spare = causal.ReadClock(spares); spares.More() {
+		st.sparedAt = causal.ReadClock(spares)
+	}
 	return st, clock, errors.Join(spareErr, metaErr, cursorErr, clockErr, streamErr)
 }
 

@@ -24,3 +24,13 @@ func (m Mutex) LockContext(ctx context.Context) error {
 
 // Unlock releases the lock. Any goroutine may call it.
 func (m Mutex) Unlock() { <-m }
+
+// TryLock locks m unless it is held, and reports whether it did.
+func (m Mutex) TryLock() bool {
+	select {
+	case m <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}

@@ -46,6 +46,17 @@ func (d *DB) trimLog(window uint64) {
 // KeptBytes returns about what one copy of the kept keys takes.
 func (d *DB) KeptBytes() int64 { return d.keptBytes.Load() }
 
+// CountedBytes is KeptBytes for the keys in Options.Counted.
+func (d *DB) CountedBytes() int64 { return d.countedBytes.Load() }
+
+// count notes that a kept key has grown by some bytes.
+func (d *DB) count(key string, grown int64) {
+	d.keptBytes.Store(max(0, d.keptBytes.Load()+grown))
+	if string(d.opts.Counted.From) <= key && key < string(d.opts.Counted.To) {
+		d.countedBytes.Add(grown)
+	}
+}
+
 // bytesOf returns what a key adds to a checkpoint.
 func (d *DB) bytesOf(key, value []byte) int64 {
 	if len(value) == 0 || d.opts.Tree.Expired != nil && d.opts.Tree.Expired(key) {
@@ -57,14 +68,15 @@ func (d *DB) bytesOf(key, value []byte) int64 {
 // measureKept reads and counts the kept keys, at a start.
 func (d *DB) measureKept() error {
 	d.keptBytes.Store(0)
+	d.countedBytes.Store(0)
 	return d.eachLeft(lsm.Range{To: d.opts.KeptBelow}, func(key, value []byte) error {
-		d.keptBytes.Add(d.bytesOf(key, value))
+		d.count(string(key), d.bytesOf(key, value))
 		return nil
 	})
 }
 
-// growth returns what some entries, which have yet to be applied, add to keptBytes.
-func (d *DB) growth(entries []sstable.Entry) (grown int64) {
+// countGrowth counts some entries, which have yet to be applied.
+func (d *DB) countGrowth(entries []sstable.Entry) {
 	values := map[string][]byte{}
 	for _, e := range entries {
 		if d.kept(e.Key) {
@@ -73,9 +85,8 @@ func (d *DB) growth(entries []sstable.Entry) (grown int64) {
 	}
 	for key, value := range values {
 		old, _ := d.Tree.Get([]byte(key)) // after damage the count is too high, until the next checkpoint
-		grown += d.bytesOf([]byte(key), value) - d.bytesOf([]byte(key), old)
+		d.count(key, d.bytesOf([]byte(key), value)-d.bytesOf([]byte(key), old))
 	}
-	return grown
 }
 
 // Scrub reads both copies of the kept keys. The next Lock mends the tree's, and the next Reclaim replaces the log's.

@@ -62,6 +62,7 @@ type DB struct {
 
 	checkpoint    atomic.Uint64 // as checkpointKey says, once that is durable
 	keptBytes     atomic.Int64  // about what the next would take
+	countedBytes  atomic.Int64  // the part of that in Options.Counted
 	checkpointDue bool          // the log has lost part of the last, or of the batches since
 	windowDropped uint64        // watches need no batch up to this position
 
@@ -194,7 +195,7 @@ func (d *DB) append(b *Batch, note []byte) (position uint64) {
 	if b.unchanged {
 		d.apply(nil, position)
 	} else {
-		d.keptBytes.Store(max(0, d.keptBytes.Load()+d.growth(b.entries)))
+		d.countGrowth(b.entries)
 		d.apply(b.entries, position)
 	}
 	return position

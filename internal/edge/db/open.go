@@ -37,6 +37,8 @@ type Options struct {
 	Tree lsm.Options
 	// KeptBelow is the fence that ends the kept keys, which are always on the disk twice. No key may begin with a zero byte.
 	KeptBelow []byte
+	// Counted has the kept keys that CountedBytes measures. None of them may expire.
+	Counted lsm.Range
 	// Refilled reports whether Left has every value that is needed in some holes. It is asked only of a mend from part of a log.
 	Refilled func(d *DB, holes []lsm.Hole) bool
 }
