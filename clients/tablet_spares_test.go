@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"depotledger.example/depot/internal/edge/wire"
@@ -172,4 +173,54 @@ func TestATabletRefusesOnlyTheKeyWhoseDictionaryIsLost(t *testing.T) {
 	tab.run(`await tablet.configure({ prefixes: [P + "h", P + "l"] })`) // which takes a comparison
 	y.toYork.setUp(true)
 	tab.run(`await eventually(() => doc("had"), { n: 1, m: 2 }); await refused("undecodable", doc("lost"))`)
+}
+
+func TestATabletSetsAsideWhatIsLeftOfAnEmptiedSpareThatTheMembersLose(t *testing.T) {
+	t.Parallel()
+	restoreOnlyMember(t,
+		`tablet.batch([{ op: "put", key: P + "a/1", value: "1" }, { op: "put", key: P + "b/2", value: "2" }])`,
+		`await tablet.configure({ prefixes: [P + "a/", P + "news"] });
+		const flush = tablet.flush.bind(tablet);
+		tablet.flush = () => refused("set_aside", flush())`,
+		`(await tablet.savesSetAside()).flatMap(({ ops }) => ops.map(({ key }) => key))`, `["van/a/1"]`)
+}
+
+// The radio plays a home that doubts the save once, loses the push that sets it aside, and is then restored.
+func TestATabletNeverSendsTheWritesOfASaveThatItHasSetAside(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "van")
+	tab := y.offlineTab()
+	tab.run(`await tablet.put(P + "wagon", "in doubt"); await tablet.setAside()`)
+	var restored atomic.Bool
+	var again atomic.Pointer[wire.Op]
+	y.toYork.faults.Store(wire.PushPath, answerPushes(func(push wire.Push) string {
+		if restored.Load() {
+			again.Store(&push.Ops[0])
+		} else if restored.Store(push.Unblock); !push.Unblock {
+			return `{"made":0,"in_doubt":1}`
+		}
+		return `{"made":0}`
+	}))
+	y.toYork.setUp(true)
+	y.await("another push", func() bool { return again.Load() != nil })
+	y.want("the writes that are sent again", len(again.Load().Writes), 0)
+}
+
+func TestANewTabletSaysThatItsParentMustBeUpgraded(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "van")
+	for _, r := range []*radio{y.toYork, y.toLeeds} {
+		r.faults.Store("/v1/sync/retries", answerWith(http.StatusNotFound, `{}`))
+	}
+	got := y.openTab().run(`
+		await eventually(async () => Boolean(await stated("error")));
+		return (await stated("error")).message.includes("upgrade")`)
+	y.want("whether the error says so", got, raw(`true`))
+}
+
+func TestATabletRefusesAnUnknownOption(t *testing.T) {
+	t.Parallel()
+	newYard(t, newTabletStage(t), "van").openTab().run(`
+		await refused("TypeError", Tablet.open({ ...options, store: "another" }));
+		await refused("TypeError", tablet.configure({ prefix: [P] }));`)
 }

@@ -94,6 +94,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [C7: Edit recovery discards a resumed machine's writes](bug-c7-recovery-of-another-life.md) | 2027-01-05 | Fixed |
 | [C8: Copies hide a fork, and each side drops the other's write](bug-c8-copies-hide-a-fork.md) | 2027-01-05 | Fixed |
 | [C9: A rename drops the only good copy of unsent writes](bug-c9-rename-drops-the-log.md) | 2027-01-05 | Fixed |
+| [Cab1: A backlog over a week old left no spares](bug-cab1-an-old-backlog-leaves-no-spares.md) | 2027-01-09 | Fixed |
 | [Check1: a member exits if its disk turns read-only while it starts](bug-check1-read-only-during-a-start.md) | 2027-01-05 | Fixed |
 | [Client1: A proxy's error page made a saved write look unmade](bug-client1-a-proxys-error-page.md) | 2027-01-09 | Fixed |
 | [Client10: Import refused three sound CSVs with false causes](bug-client10-sound-csvs-refused.md) | 2027-01-09 | Fixed |
@@ -646,6 +647,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Siding6: A salvage of a lost salvage doubled values](bug-siding6-salvage-of-a-salvage.md) | 2027-01-09 | Fixed |
 | [Siding7: A sound refill was said to have copied a removed member](bug-siding7-sound-refill-is-accused.md) | 2027-01-09 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
+| [Spur1: An edge's orphans pushed out its spares, and a write was lost](bug-spur1-orphans-push-out-spares.md) | 2027-01-09 | Fixed |
+| [Spur2: A tablet sent a save that it had set aside](bug-spur2-tablet-sends-a-save-set-aside.md) | 2027-01-09 | Fixed |
+| [Spur3: A tablet neither sent nor kept an emptied spare](bug-spur3-tablet-erases-an-emptied-spare.md) | 2027-01-09 | Fixed |
+| [Spur4: A new tablet did not say why it could not fill from release 2.0](bug-spur4-new-tablet-at-an-old-parent.md) | 2027-01-09 | Fixed |
+| [Spur5: A tablet ignored unknown options](bug-spur5-tablet-ignores-unknown-options.md) | 2027-01-09 | Fixed |
 | [Stall1: A long linger ended links, and broke the bound](bug-stall1-long-linger.md) | 2027-01-09 | Fixed |
 | [Stall2: A sender with a hung disk held its asker for 30 rounds](bug-stall2-sender-with-a-hung-disk.md) | 2027-01-09 | Fixed |
 | [Stall2b: A sender that hangs after its offer, or a second one, breaks the bound](bug-stall2b-later-hung-senders.md) | 2027-01-09 | Open |

@@ -12,6 +12,7 @@ const known = {
   changes: [...read, "prefix", "limit", "waitMs", "includeDocs"],
   keys: ["docs", "values"],
   op: ["op", "key", "value", "patch", "context", "ifMatch", "ifAbsent"],
+  tablet: ["parents", "token", "prefixes", "author", "name", "retryForMs"],
   client: ["token", "retryForMs", "timeoutMs", "fetch"],
 };
 

@@ -60,7 +60,7 @@ async function reckonLosses(tx: Transaction, commit: Commit, receipts: Clock, be
     for (const [id, stream] of tx.head.streams)
       await keepOrphans(tx, await operationsOf(tx, id, stream.dropped, stream.receipt), mayBeLost);
     await keepOrphans(tx, await readSpares(tx), mayBeLost);
-    await reviveSpares(tx, receipts, before, unknown);
+    await keepOrphans(tx, await reviveSpares(tx, receipts, before, unknown), () => true);
   }
   for (const [id, stream] of [...tx.head.streams].filter(([id]) => unknown(id))) {
     const made = unheard(id) ? stream.receipt : (await survivingReceipt(tx, id, stream, clock)).counter;

@@ -8,6 +8,7 @@ import { answerMs, type Link } from "./link.js";
 import { keepValues, takesMarkers } from "./markers.js";
 import { samePrefixes } from "./prefixes.js";
 import { type Change, isEmpty, nothing } from "./record.js";
+import { refusal } from "./refusal.js";
 import { encodePull, hashRecord } from "./requests.js";
 import { nextToHandOver, rememberRecalled } from "./retries.js";
 import { noteShed } from "./shed.js";
@@ -94,7 +95,10 @@ export class Pull {
   async #recallRetries(): Promise<void> {
     const { installs, recalled = "" } = await this.db.read(({ head }) => head);
     if (installs > 0) return;
-    await this.#recall(this.#token, recalled);
+    await this.#recall(this.#token, recalled).catch((error) => {
+      if (error?.status !== 404) throw error;
+      throw refusal("syncing", `${this.url} cannot list idempotency keys: upgrade it from release 2.0 to fill a tablet`);
+    });
     for (const token of this.db.formerTokens.filter((former) => former !== this.#token))
       await this.#recall(token, "").catch((error) => (error?.status === 401 ? undefined : Promise.reject(error)));
   }

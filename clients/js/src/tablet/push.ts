@@ -1,12 +1,12 @@
 // Hands pending operations to their homes. A home makes each number once, so any push may be repeated.
 import type { DepotError } from "../errors.js";
 import { sleep } from "../transport.js";
-import { keepAside, streamsAside } from "./aside.js";
+import { isAside, keepAside, streamsAside } from "./aside.js";
 import { readProgress } from "./commit.js";
 import type { Database, Head, Stream, Transaction } from "./database.js";
 import { answerMs, asDepotError, type Link, moreTelling, type Pushed } from "./link.js";
 import { clockOf, nextOperations } from "./outbox.js";
-import type { Dot } from "./record.js";
+import { type Dot, spell } from "./record.js";
 import { encodedBytes, encodePush, type Push } from "./requests.js";
 import { isSpare } from "./spares.js";
 import { isPending, madeThrough } from "./streams.js";
@@ -60,8 +60,6 @@ interface Choice {
   bytes?: number;
   unblock: boolean;
   remake?: boolean;
-  /** The first goes without its writes. */
-  aside?: boolean;
   /** As in the last answer. */
   unshown?: string;
 }
@@ -75,7 +73,7 @@ interface Prepared extends Push {
 
 /** Returns undefined if there is no such operation. */
 export async function prepare(tx: Transaction, choice: Choice): Promise<Prepared | undefined> {
-  const { stream: id, after, count, bytes = 0, remake, aside } = choice;
+  const { stream: id, after, count, bytes = 0, remake } = choice;
   const [stream, next] = [tx.head.streams.get(id), await nextOperations(tx, id, after, count, bytes)];
   if (!stream || next.length === 0) return undefined;
   const isKept = ({ origin, counter }: Dot) => counter > (tx.head.streams.get(origin)?.dropped ?? counter);
@@ -83,11 +81,12 @@ export async function prepare(tx: Transaction, choice: Choice): Promise<Prepared
     .filter(({ installs }) => installs === next[0].installs)
     .map((op) => ({ ...op, after: op.after.filter(isKept) }));
   // A write may have thinned a value for better ones of a stream, which will now never be made.
-  const unsure = stream.asideThrough ? await streamsAside(tx) : new Set();
+  const unsure = await streamsAside(tx);
   for (const { writes } of operations.filter(({ label }) => label.counter <= (stream.asideThrough ?? 0))) {
     for (const write of writes) write.thins = write.thins.filter(({ dot }) => !unsure.has(dot.origin));
   }
-  if (aside && next[0].label.counter === after + 1) operations[0].writes = [];
+  // One that has been set aside goes without its writes, even to a restored home that does not doubt it.
+  for (const op of unsure.has(id) ? operations : []) if (await isAside(tx, spell(op.label))) op.writes = [];
   // Only a push's first operation may have no write, as an emptied spare has, and only if it is unblocked.
   const emptied = operations.findIndex(({ writes }, i) => i > 0 && writes.length === 0);
   if (emptied > 0) operations.length = emptied;
@@ -218,7 +217,7 @@ export class Pusher {
       if (aside) await this.db.write((tx) => keepAside(tx, id, after + 1));
       // One more goes with an operation that is set aside, so that the answer says whether that is in doubt too.
       const count = attempts.refused ? 1 : aside ? 2 : operationsMax;
-      const choice = { stream: id, after, count, bytes: attempts.bytes, unblock: aside, aside, unshown };
+      const choice = { stream: id, after, count, bytes: attempts.bytes, unblock: aside, unshown };
       const request = await this.db.read((tx) => prepare(tx, choice));
       const operations = request?.operations ?? [];
       // The home would only spend this turn waiting for an operation that is still here.

@@ -16,6 +16,8 @@ type Key = [kind: "spare", before: number, time: number, ...Place];
 
 interface Spare extends Pick<Stream, "home" | "token"> {
   operation: Queued;
+  /** Once it is emptied, its writes of the keys that are still wanted. They are set aside if the members lose them. */
+  remains?: Queued;
 }
 
 function sparesBelow(before = Infinity): IDBKeyRange {
@@ -39,10 +41,14 @@ export async function narrowSpares(tx: Transaction): Promise<void> {
   const [meta, emptied] = [tx.table("meta"), new Set<string>()];
   const keys = await result<Key[]>(meta.getAllKeys(sparesBelow()));
   const spares = await result<Spare[]>(meta.getAll(sparesBelow()));
-  for (const [i, { operation, ...rest }] of [...spares.entries()].reverse()) {
+  for (const [i, spare] of [...spares.entries()].reverse()) {
+    const operation = spare.remains ?? spare.operation;
     if (!operation.keys.some((key) => isUnwanted(tx, key) || emptied.has(key))) continue;
     for (const key of operation.keys) emptied.add(key);
-    meta.put({ ...rest, operation: { ...operation, keys: [], writes: [], after: [] } } satisfies Spare, keys[i]);
+    const writes = operation.writes.filter(({ key }) => !isUnwanted(tx, key));
+    spare.remains = { ...operation, keys: writes.map(({ key }) => key), writes };
+    spare.operation = { ...operation, keys: [], writes: [], after: [] };
+    meta.put(spare, keys[i]);
   }
 }
 
@@ -89,7 +95,8 @@ export async function dropSpares(tx: Transaction): Promise<boolean> {
 }
 
 export async function readSpares(tx: Transaction): Promise<Queued[]> {
-  return (await result<Spare[]>(tx.table("meta").getAll(sparesBelow()))).map(({ operation }) => operation);
+  const spares = await result<Spare[]>(tx.table("meta").getAll(sparesBelow()));
+  return spares.map(({ operation, remains }) => remains ?? operation);
 }
 
 /** Returns the streams that have spares. */
@@ -99,26 +106,29 @@ export async function spareStreams(tx: Transaction): Promise<string[]> {
 
 /**
  * Returns to the outbox the spares that an install's receipts lack. `clock` is the view's before that install.
- * Those of streams whose receipts are `unknown` are dropped.
+ * Those of streams whose receipts are `unknown` are dropped. It returns the remains of the emptied ones.
  */
 export async function reviveSpares(
   tx: Transaction,
   receipts: Clock,
   clock: Clock,
   unknown: (stream: string) => boolean,
-): Promise<void> {
+): Promise<Queued[]> {
   const [{ streams }, meta] = [tx.head, tx.table("meta")];
+  const unsent: Queued[] = [];
   for (const key of (await result<Key[]>(meta.getAllKeys(sparesBelow()))).reverse()) {
     const [, , , ...place] = key;
     const [, id, number] = place;
     const adjoins = number === (streams.get(id)?.dropped ?? number); // a stream's operations in the outbox have no gap
     if (!unknown(id) && (number <= (receipts.get(id) ?? 0) || !adjoins)) continue;
-    const { operation, home, token } = await result<Spare>(meta.get(key));
+    const { operation, remains, home, token } = await result<Spare>(meta.get(key));
     meta.delete(key);
     if (unknown(id)) continue;
     const stream = streams.get(id) ?? { home, token, disk: 0, open: false, last: number, receipt: number };
     streams.set(id, { ...stream, stable: number - 1, dropped: number - 1 });
     tx.table("outbox").put(operation, place);
     if (!(await tx.get("clocks", operation.installs))) tx.table("clocks").put(clock, operation.installs);
+    if (remains) unsent.push(remains);
   }
+  return unsent;
 }

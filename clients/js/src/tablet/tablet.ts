@@ -102,7 +102,7 @@ export class Tablet {
     if (!globalThis.indexedDB || !globalThis.navigator?.locks) {
       throw new TypeError("a tablet needs a browser, and a page that is served over HTTPS or from localhost");
     }
-    const tablet = new Tablet(options);
+    const tablet = new Tablet(understood("tablet", options));
     try {
       tablet.#told = await tablet.#db.read(async (tx) => ({ store: tx.head.store, aside: await countAside(tx) }));
       await tablet.#db.reserve.keep(); // so that a save begins its transaction before any later call does
@@ -118,7 +118,7 @@ export class Tablet {
 
   /** Changes some settings. No pending write is lost, even if its key is no longer among the prefixes. */
   async configure(change: Partial<TabletSettings>): Promise<void> {
-    const { prefixes } = checked({ ...this.#settings, ...change });
+    const { prefixes } = checked({ ...this.#settings, ...understood("tablet", change) });
     const { wanted, tokens } = await this.#db.read(({ head }) => head);
     if (tokens) this.#db.formerTokens = Object.values(tokens);
     if (change.prefixes && !samePrefixes(wanted, prefixes)) {
