@@ -330,6 +330,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Gate6: A person named with dots could not be blocked](bug-gate6-a-name-of-dots.md) | 2027-01-09 | Fixed |
 | [Gate7: An edge's status showed any token its prefixes](bug-gate7-an-edges-prefixes.md) | 2027-01-09 | Fixed |
 | [Gate8: An edge could not read what root had allowed](bug-gate8-a-strict-umask.md) | 2027-01-09 | Fixed |
+| [Gate9: One page of the feed could read the whole log](bug-gate9-unbounded-page.md) | 2027-01-09 | Fixed |
 | [Guide1: Deleted documents that had counters are never trimmed](bug-guide1-deleted-counters.md) | 2027-01-09 | Open |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes10: A disk that takes no writes made no link once its trails were damaged](bug-holes10-trails-that-are-never-mended.md) | 2027-01-05 | Fixed |

@@ -27,6 +27,9 @@ var ErrPositionGone = errors.New("this replica no longer has every edit after th
 // These bound the time and the memory of one page of the feed.
 const feedEntriesMax, feedBytesMax = 64 << 10, 4 << 20
 
+// passedBytesMax bounds the time of a page whose reader wants few of the log's large entries.
+const passedBytesMax = 32 << 20
+
 // A Feed gives every edit that a replica has delivered, in the order of its log.
 type Feed struct {
 	eng     *engine.Engine
@@ -154,6 +157,7 @@ type pager struct {
 	eng       *engine.Engine
 	db        *kv.DB
 	repeats   *repeats
+	passed    int  // bytes of the log
 	closed    bool // the next batch would take it past its limit
 	documents map[string]*document.View
 	shown     uint64 // how far the log must be synced to show the documents
@@ -177,6 +181,7 @@ func (p *pager) fill(ctx context.Context) error {
 		for i := 0; i < len(entries) && entries[i].Position <= end && !p.full(); i++ {
 			switch e := &entries[i]; {
 			case !e.Hole():
+				p.passed += len(e.Batch)
 				if err := p.add(ctx, e); err != nil && len(p.Edits) > 0 {
 					return nil // and the next call meets it
 				} else if err != nil {
@@ -194,7 +199,9 @@ func (p *pager) fill(ctx context.Context) error {
 	return nil
 }
 
-func (p *pager) full() bool { return p.closed || len(p.Edits) >= p.Limit || p.Memory >= feedBytesMax }
+func (p *pager) full() bool {
+	return p.closed || len(p.Edits) >= p.Limit || p.Memory >= feedBytesMax || p.passed >= passedBytesMax
+}
 
 // add adds all the wanted edits of an entry, or none.
 func (p *pager) add(ctx context.Context, e *wal.Entry) error {
