@@ -77,6 +77,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Bound1: State deltas in turn outlast the bound on slow disks](bug-bound1-state-deltas-in-turn.md) | 2027-01-08 | Fixed |
 | [Bound2: The recorder counts an edge's outbox against the bound](bug-bound2-outbox-counted-against-the-bound.md) | 2027-01-09 | In force |
 | [Branch1: A quarantined log with another branch is removed](bug-branch1-log-of-another-branch-is-removed.md) | 2027-01-08 | Fixed |
+| [Buffer1: An export of 2.0 that is imported just after a cut doubles a counter](bug-buffer1-old-export-after-a-cut.md) | 2027-01-09 | Open |
 | [Buffer1: An export of 2.0 that is imported just after a cut doubles a counter](bug-buffer1-older-export-just-after-a-cut.md) | 2027-01-09 | Open |
 | [C1: A resumed full resync brought a deleted record back](bug-c1-resumed-resync.md) | 2027-01-05 | Fixed |
 | [C10: A fork of a retired origin restarts its holders for ever](bug-c10-retired-fork.md) | 2027-01-05 | Fixed |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/cli/bulk"
 )
 
@@ -86,4 +87,20 @@ func TestAnImportOfACutOffDepotsExportDoublesNoCounter(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnOldExportThatIsImportedJustAfterACutDoublesNoCounter(t *testing.T) {
+	bugtest.ExpectFailure(t, "Buffer1", `stock/pads is \{"n":20\}, want \{"n":10\}`, func(t *testing.T) {
+		story(t, func(y yard) {
+			y.Partition(y.b)
+			y.at(y.a).add(10)
+			file := bytes.NewBufferString(`{"key":"stock/pads","doc":{"n":10}}`)
+			if _, err := bulk.Import(y.T.Context(), y.Client(y.b), file, bulk.Options{Parallel: 1}); !errors.Is(err, bulk.ErrBehind) {
+				y.Must(err)
+			}
+			y.Heal()
+			y.settle()
+			y.at(y.a).wantCount(10)
+		})
+	})
 }
