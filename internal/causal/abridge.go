@@ -61,6 +61,14 @@ func (bans Bans) abridged() Bans {
 	return append(spelled, hashed...)
 }
 
+// WithParts returns a context that has also seen the parts which some bans take.
+func (c Context) WithParts(parts Bans) Context {
+	if len(parts) > 0 {
+		c.Bans = c.Bans.Union(parts).abridged()
+	}
+	return c
+}
+
 // Abridged reports whether a context's bans lack some of their paths.
 func (bans Bans) Abridged() bool { return len(bans.spelled()) < len(bans) }
 

@@ -50,3 +50,20 @@ func (d *draft) checkUnknownBans() error {
 	}
 	return d.checkUnplacedBans()
 }
+
+// thinPartsShown names by their numbers the [Document.PartsShown] that the write replaces, since an edge's write carries no bans.
+func (d *draft) thinPartsShown() {
+	replaced := func(p *part) bool { return d.scope().covers(p.path) && p.bannedBy(d.Context.Bans) }
+	var last *version
+	for p := range d.doc.allParts {
+		if p.of == last || !replaced(p) {
+			continue
+		}
+		last = p.of
+		i, found := slices.BinarySearchFunc(d.thinnedCuts, last.Dot, func(c causal.VersionCut, dot causal.Dot) int { return c.Dot.Compare(dot) })
+		if !found {
+			d.thinnedCuts = slices.Insert(d.thinnedCuts, i, causal.VersionCut{Dot: last.Dot})
+		}
+		d.thinnedCuts[i].Cut = d.thinnedCuts[i].Cut.With(last.cutOf(false, replaced))
+	}
+}

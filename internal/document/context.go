@@ -19,7 +19,22 @@ func (d *Document) Context(f *causal.Frontier) causal.Context {
 	ctx := reading.Context(&d.record.Header, f)
 	named, summary := summarize(d.counts())
 	ctx.Counts, ctx.Summary = bare(named), summary
-	return ctx
+	return ctx.WithParts(d.PartsShown(f))
+}
+
+// PartsShown returns the parts that a partial read shows without the rest of their patches. A context has them
+// as bans, which a write repeats only within its own scope.
+func (d *Document) PartsShown(f *causal.Frontier) (parts causal.Bans) {
+	d.findBases()
+	for _, p := range d.bases {
+		names := []causal.Range{causal.Only(p.of.Dot)}
+		if p.of.Remade() || !f.Stable(p.of.Dot) { // an edge's write may then have another making
+			names = append(names, causal.Only(p.of.Name()))
+		}
+		parts = append(parts, causal.Ban{Scope: causal.Scope{Path: p.path}, Selection: causal.Selection{Dots: causal.NewDotSet(names...)}})
+	}
+	slices.SortFunc(parts, func(a, b causal.Ban) int { return a.Compare(b.Scope) })
+	return parts
 }
 
 // NeedsFrontier reports whether its context depends on the replica's clock.

@@ -43,9 +43,10 @@ func (d *Document) count(sums, offsets causal.Counts) {
 // findBases gives each counter of a partial document the number that it was set to, if the merge has left that out.
 // The increments alone would be a count that the field never had. Of several such numbers it takes the first.
 func (d *Document) findBases() {
-	if !d.partial {
+	if !d.partial || d.bases != nil {
 		return
 	}
+	d.bases = []*part{}
 	baseless := map[string]*node{}
 	for path, n := range d.nodes {
 		if n.counter != nil && !slices.ContainsFunc(n.parts, (*part).isBase) {
@@ -57,7 +58,9 @@ func (d *Document) findBases() {
 	}
 	for p := range d.allParts {
 		if n := baseless[p.path]; n != nil && p.isBase() {
-			n.parts = append(n.parts, p.alone(string(p.text)))
+			base := p.alone(string(p.text))
+			base.path = n.path
+			n.parts, d.bases = append(n.parts, base), append(d.bases, base)
 			if delete(baseless, p.path); len(baseless) == 0 {
 				break
 			}

@@ -38,6 +38,7 @@ type Drafted struct {
 	// Work is about how much memory drafting it went through.
 	Work int
 	// Thinned has, in dot order, the extremes and markers that the edit cuts whether or not its context has seen them.
+	// At an edge it also has the parts that the context has seen without the rest of their patches.
 	Thinned []causal.VersionCut
 
 	answer causal.Answer
@@ -308,6 +309,9 @@ func (d *draft) replace() {
 			d.kernel.Ban(head)
 		}
 	})
+	if d.AtEdge && len(d.Context.Bans) > 0 {
+		d.thinPartsShown()
+	}
 	d.edit.Offsets = d.offsets()
 	d.kernel.AwaitIncrements(d.edit.Offsets)
 	d.edit.Awaits = d.kernel.Awaits()

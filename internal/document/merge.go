@@ -33,6 +33,7 @@ type Document struct {
 	parsed   int // as in a Scratch
 	partial  bool
 	patches  Patches // all the record's, if it is partial
+	bases    []*part // that findBases has taken from the patches which were left out
 	err      error   // as in Err
 	unsure   bool
 	rest     iter.Seq[*causal.Version] // the record's other versions, if Merge was not given all

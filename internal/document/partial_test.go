@@ -104,3 +104,23 @@ func TestADocumentThatOthersHaveOverfilledTakesAPatchOfTheSameSize(t *testing.T)
 	d.overfill()
 	d.write(`{"status":"stopped"}`, d.read())
 }
+
+func TestAPartialReadHasSeenTheNumbersThatItsCountersWereSetTo(t *testing.T) {
+	for _, where := range []string{"at the reader", "where the document is whole", "where the numbers have yet to come"} {
+		t.Run(where, func(t *testing.T) {
+			york, leeds := newDepot(t, 1), newDepot(t, 99)
+			leeds.write(`{"pads":100,"discs":100,"axles":100,"unseen":1}`, causal.Context{})
+			york.write(`{"pads":{"$inc":1},"discs":{"$inc":1},"axles":{"$inc":1}}`, causal.Context{})
+			york.take(leeds)
+			york.overfill()
+			writer := map[string]*depot{"at the reader": york, "where the document is whole": leeds}[where]
+			if writer == nil {
+				writer = newDepot(t, 100)
+			}
+			writer.write(`{"pads":50}`, writer.write(`{"photo":null,"discs":null,"axles":{"$inc":1}}`, york.read()))
+			york.take(writer)
+			york.write(`{"photo":null}`, york.read())
+			york.shows(`{"axles":102,"pads":50,"unseen":1}`)
+		})
+	}
+}

@@ -264,7 +264,7 @@ func (l layers) answerTo(request causal.Context, shown causal.Record, label caus
 		}
 		ancestry.Hearsay = hearsay.With(ancestry.Hearsay...)
 	}
-	return causal.Context{Seen: seen.Union(causal.DotSet{causal.Only(label)}), Ancestry: ancestry.Encode()}
+	return causal.Context{Seen: seen.Union(causal.DotSet{causal.Only(label)}), Bans: request.Bans, Ancestry: ancestry.Encode()}
 }
 
 // dotsOf lists a set that the edge has made of some versions' names.

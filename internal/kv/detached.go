@@ -54,6 +54,7 @@ func DetachedItem(ctx context.Context, key string, record causal.Record) (Item, 
 		return Item{}, err
 	}
 	item := Item{Key: key, Document: doc.View(), Context: exactContext(doc.Context(detachedFrontier), record)}
+	item.Context = item.Context.WithParts(doc.PartsShown(detachedFrontier))
 	if document.WantsSources(ctx) {
 		item.Document.Sources = doc.Sources()
 	}
