@@ -12,4 +12,6 @@
 
 **Cost.** A pass over the documents when the status is asked for, which in a large store takes about a thousandth of the time.
 
-**Why the sums are not simply dropped.** An expired member may return with a sum whose offset has gone, and the deleted count is back. Or a backup brings a later sum, and replicas differ by when they compacted. A cure must drop only the sums of origins that their own disk has retired, and have a resync ignore a covered sum that the table lacks. That changes the merge, and has not been modelled yet.
+**Why the sums are not simply dropped.** An expired member may return with a sum whose offset has gone, and the deleted count is back. Or a backup brings a later sum, and replicas differ by when they compacted. [A model](../keep-spent-sums.md) and an argument show that no rule is exact for an origin that crashed. One is for an origin that stopped cleanly, but it needs a new format, and is not built.
+
+**A twin, also not cured.** An edge's `foldChanges` trims no ban, so one stays until the edge next compares its records.
