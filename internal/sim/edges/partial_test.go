@@ -7,13 +7,19 @@ import (
 
 func TestAnEdgeReplacesTheNumberThatAPartialReadShowedInACounter(t *testing.T) {
 	story(t, func(y yard) {
-		q, b := y.atQuarry(), y.at(y.b)
-		old := b.patch(wagon, `{"id":7}`, "")
-		for range 36 {
-			b.patch(wagon, `{"photo":"`+strings.Repeat("x", 1_000_000)+`"}`, old)
+		q, last := y.atQuarry(), y.at(y.c)
+		old := last.patch(wagon, `{"id":7}`, "")
+		y.settle()
+		y.Partition(y.a)
+		y.Partition(y.b)
+		for _, member := range y.Members {
+			for range 13 {
+				y.at(member).patch(wagon, `{"photo":"`+strings.Repeat("x", 1_000_000)+`"}`, old)
+			}
 		}
-		b.patch(wagon, `{"pads":100,"discs":100,"unseen":1}`, old)
-		b.patch(wagon, `{"pads":{"$inc":1},"discs":{"$inc":1}}`, "")
+		last.patch(wagon, `{"pads":100,"discs":100,"unseen":1}`, old)
+		last.patch(wagon, `{"pads":{"$inc":1},"discs":{"$inc":1}}`, "")
+		y.Heal()
 		y.settle()
 		read := q.doc(wagon)
 		if !read.Partial {
