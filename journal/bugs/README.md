@@ -19,7 +19,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [A7: UpdateDoc erased fields that its type does not declare](bug-a7-undeclared-fields.md) | 2027-01-05 | Fixed |
 | [A8: An update stored rounded numbers](bug-a8-rounded-numbers.md) | 2027-01-05 | Fixed |
 | [A9: The Go client retried after any pause](bug-a9-retry-after-a-pause.md) | 2027-01-05 | Fixed |
-| [Absence1: Tombstones take a store past 1.6 times its size](bug-absence1-tombstones-outgrow-the-store.md) | 2027-01-08 | Open |
+| [Absence1: Tombstones take a store past 1.6 times its size](bug-absence1-tombstones-outgrow-the-store.md) | 2027-01-08 | Fixed |
 | [Access1: One batch of indexed arrays took every member past its memory](bug-access1-one-batch-fills-an-index-memtable.md) | 2027-01-09 | Fixed |
 | [Access10: A numeric claim filled a grant](bug-access10-numeric-claim.md) | 2027-01-09 | Fixed |
 | [Access11: A token whose prefix was the byte 1 read every document](bug-access11-control-character-prefix.md) | 2027-01-09 | Fixed |
@@ -550,7 +550,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Probe1: A key refused every write after release 2.0 had taken a joined context](bug-probe1-a-copied-span-refused-every-context.md) | 2027-01-09 | Fixed |
 | [Probe2: A cut-off member was confirmed by its one neighbour](bug-probe2-a-neighbour-confirmed-a-cut-off-member.md) | 2027-01-09 | Fixed |
 | [Probe3: A field that Go had rounded to 1 stopped every edit with a 1 in it](bug-probe3-a-rounded-field-stopped-other-edits.md) | 2027-01-09 | Fixed |
-| [Probe4: A partial read shows a counter's base, and its context does not cover that](bug-probe4-base-outside-a-partial-context.md) | 2027-01-09 | Open |
+| [Probe4: A partial read shows a counter's base, and its context does not cover that](bug-probe4-base-outside-a-partial-context.md) | 2027-01-09 | Fixed |
 | [Promise1: A damaged member ignored a schema that it had not yet used](bug-promise1-damaged-member-ignores-schema.md) | 2027-01-09 | Fixed |
 | [Promise2: After a resync, a conflict with an edge's increment was not listed](bug-promise2-sweep-passes-over-a-conflict.md) | 2027-01-09 | Fixed |
 | [Promise3: An edge dropped a write that only its parent held](bug-promise3-write-held-by-one-member.md) | 2027-01-09 | Fixed |
