@@ -15,3 +15,5 @@ the note of that. To a peer, a disk that is then put back to before the edit loo
 The note of [pending entries](bug-disks52-sent-from-memory-alone.md) nearly does, but it can be out of date, which there costs only time, and here would cost a right answer.
 
 **Test.** `TestADiskThatLosesOnlyAnUnprovenEditIsNotTakenForAnOldOne` is expected to fail. `TestADiskThatLosesAnUnprovenEditWhichItHasShownIsTakenForAnOldOne` passes, and fails with either attempt, each of which is a mutation.
+
+**Seen again** on 2027-01-09, now and then at seed 5854. In four failed plays of four, the read-only start had a peer's edits up to 35, the last unproven, and the start after the power cut had them up to 33. The schedules' judge does not know this limit.
