@@ -20,6 +20,11 @@ func TestATabletSendsItsSavesAgainToAnOnlyMemberThatIsRestored(t *testing.T) {
 	restoreOnlyMember(t, drawPads, "", `doc("a/stock")`, `{"pads":-4}`)
 }
 
+func TestATabletThatIsAwayForAWeekAfterARestoreStillSendsItsSpares(t *testing.T) {
+	t.Parallel()
+	restoreOnlyMember(t, drawPads, `const now = Date.now; Date.now = () => now() + 8 * 24 * 3600_000`, `doc("a/stock")`, `{"pads":-4}`)
+}
+
 func TestATabletsSaveDuringARestoreDoesNotOvertakeItsSpares(t *testing.T) {
 	t.Parallel()
 	restoreOnlyMember(t, `tablet.put(P + "first", "1")`, `await tablet.put(P + "second", "2")`,

@@ -104,7 +104,7 @@ func Open(opts Options) (_ *Edge, err error) {
 	}
 	e.link.init(e)
 	e.pusher.init(e)
-	for _, work := range []func(){e.follow, e.pusher.run, e.report, e.keepPolicy, e.maintain, e.takeCensuses} {
+	for _, work := range []func(){e.follow, e.hearParents, e.pusher.run, e.report, e.keepPolicy, e.maintain, e.takeCensuses} {
 		e.workers.Go(work)
 	}
 	return e, nil

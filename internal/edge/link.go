@@ -28,9 +28,12 @@ type link struct {
 	caller
 	began  signal.Nudge // a pull has
 	search search
-	// greeting ends when the first pull has had the edge's receipts or a commit, or has failed. briefGreeting lasts greetingWait at most.
-	greeting, briefGreeting context.Context
-	endGreeting             context.CancelFunc
+	// greeting ends when the first pull has had the edge's receipts or a commit, or has failed.
+	greeting    context.Context
+	endGreeting context.CancelFunc
+	// hearing ends after that, once the other parents have been asked too. briefHearing lasts greetingWait at most.
+	hearing, briefHearing context.Context
+	endHearing            context.CancelFunc
 
 	mu        sync.Mutex
 	now       linkState
@@ -41,23 +44,25 @@ type link struct {
 
 // A linkState is what the status shows of the link.
 type linkState struct {
-	address   string          // that is being pulled from, or tried
-	parent    causal.MemberID // that is answering; zero if none is
-	following bool            // the pull has had a commit
-	lag       time.Duration   // as the last of those said
-	comparing bool
-	staged    uint64    // changes, by the comparison in progress
-	failure   string    // why the last pull ended
-	stalledAt time.Time // when the parent began to say that it takes no edits, if it still does
+	address     string          // that is being pulled from, or tried
+	parent      causal.MemberID // that is answering; zero if none is
+	following   bool            // the pull has had a commit
+	lag         time.Duration   // as the last of those said
+	committedAt time.Time       // when that came, by the wall clock
+	comparing   bool
+	staged      uint64    // changes, by the comparison in progress
+	failure     string    // why the last pull ended
+	stalledAt   time.Time // when the parent began to say that it takes no edits, if it still does
 }
 
 func (l *link) init(e *Edge) {
 	st := e.state.Load()
 	l.transport, l.began, l.addresses, l.endPull = e.opts.Transport, signal.NewNudge(), map[causal.MemberID]string{}, func(error) {}
 	l.policy.Store(&policy{st.Revoked, st.Declared})
-	greeting, end := context.WithCancel(e.ctx)
-	brief, endBrief := context.WithTimeout(greeting, greetingWait)
-	l.greeting, l.briefGreeting, l.endGreeting = greeting, brief, func() { end(); endBrief() }
+	l.greeting, l.endGreeting = context.WithCancel(e.ctx)
+	heard, end := context.WithCancel(e.ctx)
+	brief, endBrief := context.WithTimeout(heard, greetingWait)
+	l.hearing, l.briefHearing, l.endHearing = heard, brief, func() { end(); endBrief() }
 	if l.now.address = e.opts.Parents[0]; slices.Contains(e.opts.Parents, st.Address) {
 		l.now.address, l.addresses[st.Parent] = st.Address, st.Address
 	}

@@ -168,7 +168,7 @@ func (p *pull) greet(hello wire.Hello) error {
 func (p *pull) takeReceipts(receipts []wire.Receipt) error {
 	if receipts == nil {
 		return nil
-	} else if err := p.e.heedReceipts(p.ctx, receipts); err != nil {
+	} else if err := p.e.heedReceipts(p.ctx, receipts, (*meta).distrustDisk); err != nil {
 		return err
 	}
 	p.e.link.endGreeting()
@@ -247,6 +247,7 @@ func (p *pull) commit(c wire.Commit) (err error) {
 		p.changes, p.comparison, p.worked = nil, nil, true
 		p.e.link.note(func(s *linkState) {
 			*s = linkState{address: s.address, parent: s.parent, stalledAt: s.stalledAt, following: true, lag: time.Duration(c.LagMS) * time.Millisecond}
+			s.committedAt = p.e.opts.WallClock()
 		})
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -103,16 +104,43 @@ func (e *Edge) heed(ctx context.Context, session engine.Session, err error) {
 	e.heeded.Store(e.updateMeta(ctx, change) == nil)
 }
 
-// heedReceipts distrusts the disk if a hello has a receipt for operations that it never wrote.
-func (e *Edge) heedReceipts(ctx context.Context, receipts []wire.Receipt) error {
+// hearParents runs once after a start. The disk's other life may have moved to another parent, whose
+// receipts the pull cannot bring while its own parent is down or cut off.
+func (e *Edge) hearParents() {
+	defer e.link.endHearing()
+	if e.state.Load().unready() == nil { // or else checkSource asks them
+		known, change, own := wire.Known{Started: true}, (*meta).distrustDisk, e.link.state().address
+		if e.opts.AcceptStaleData {
+			change = (*meta).doubtRetries
+		}
+		e.peek(func() { known.Clock = e.clock.Clone() })
+		others := slices.DeleteFunc(slices.Clone(e.opts.Parents), func(address string) bool { return address == own })
+		limited, cancel := context.WithTimeout(e.ctx, silenceMax)
+		defer cancel()
+		e.askPolicies(limited, others, known, func(_ int, said wire.Policy) {
+			var receipts []wire.Receipt
+			for stream, made := range said.Receipts {
+				receipts = append(receipts, wire.Receipt{Stream: stream, Made: made})
+			}
+			wasStale := e.state.Load().Stale
+			if len(receipts) > 0 && e.heedReceipts(e.ctx, receipts, change) == nil && !wasStale && e.state.Load().Stale {
+				e.link.restart()
+			}
+		})
+	}
+	<-e.link.greeting.Done()
+}
+
+// heedReceipts makes a change if a parent has a receipt for operations that the disk never wrote.
+func (e *Edge) heedReceipts(ctx context.Context, receipts []wire.Receipt, change func(*meta)) error {
 	return e.update(ctx, func() error {
 		for _, r := range receipts {
 			if s, err := readStream(e.db.Tree, r.Stream); err != nil {
 				return err
 			} else if r.Made > s.last {
-				e.opts.Logger.Warn("the cluster has writes of this edge that its disk lacks, so records are refused until it has caught up", "stream", r.Stream)
 				b, next := new(db.Batch), *e.state.Load()
-				next.distrustDisk()
+				change(&next.meta)
+				e.opts.Logger.Warn("the cluster has writes of this edge that its disk lacks", "stream", r.Stream, "answering", !next.Stale)
 				next.meta.save(b)
 				return e.commit(ctx, b, next)
 			}
@@ -121,10 +149,10 @@ func (e *Edge) heedReceipts(ctx context.Context, receipts []wire.Receipt) error 
 	})
 }
 
-// awaitGreeting holds up a call just after a start, until a parent has had the time to say whether the disk is old.
+// awaitGreeting holds up a call just after a start, until the parents have had the time to say whether the disk is old.
 // If patient is set, it waits for as long as a parent is answering.
 func (e *Edge) awaitGreeting(ctx context.Context, patient bool) error {
-	for _, wait := range []context.Context{e.link.briefGreeting, e.link.greeting} {
+	for _, wait := range []context.Context{e.link.briefHearing, e.link.hearing} {
 		if wait.Err() == nil {
 			select {
 			case <-wait.Done():

@@ -77,11 +77,12 @@ func (e *Edge) releaseSpares() error {
 	for id, last := range st.sparesWith(nil) {
 		spares[id] = stream{released: st.outbox[id].released, last: last}
 	}
+	heard := e.link.state().committedAt // they age only by that, since the members may have been restored meanwhile
 	for op, err := range operations(e.db.Tree, spares) {
 		if err != nil { // a pull has just released it, or the next update will mend it
 			continue
 		}
-		recent := e.opts.WallClock().Sub(time.UnixMilli(max(op.time, int64(st.sparedAt[op.label.Origin])))) < spareLife
+		recent := heard.Sub(time.UnixMilli(max(op.time, int64(st.sparedAt[op.label.Origin])))) < spareLife
 		if recent && !all && excess <= 0 && len(spares)-len(due) < spareStreamsMax {
 			break
 		}

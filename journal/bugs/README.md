@@ -334,6 +334,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Gate8: An edge could not read what root had allowed](bug-gate8-a-strict-umask.md) | 2027-01-09 | Fixed |
 | [Gate9: One page of the feed could read the whole log](bug-gate9-unbounded-page.md) | 2027-01-09 | Fixed |
 | [Guide1: Deleted documents that had counters are never trimmed](bug-guide1-deleted-counters.md) | 2027-01-09 | Open |
+| [Halt1: Spares expired before their site could learn of a restore](bug-halt1-spares-expire-before-the-news.md) | 2027-01-09 | Fixed |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes10: A disk that takes no writes made no link once its trails were damaged](bug-holes10-trails-that-are-never-mended.md) | 2027-01-05 | Fixed |
 | [Holes11: A full or read-only disk with damaged trails hid a fork](bug-holes11-head-taken-on-trust.md) | 2027-01-05 | Fixed |
@@ -822,7 +823,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View8: An index kept the log of a full member for good](bug-view8-index-holds-a-full-log.md) | 2027-01-09 | Fixed |
 | [View9: The feed listed an edge's write twice](bug-view9-feed-lists-both-makings.md) | 2027-01-09 | Fixed |
 | [View9b: The feed listed an edge's write again once its first making had left the log](bug-view9b-second-making-after-the-log.md) | 2027-01-09 | Fixed |
-| [Vow1: An edge on an old image repeats a retry while one parent is down](bug-vow1-greeting-ends-with-one-parent.md) | 2027-01-09 | Open |
+| [Vow1: An edge on an old image repeats a retry while one parent is down](bug-vow1-greeting-ends-with-one-parent.md) | 2027-01-09 | Fixed |
 | [Vow2: A block in capitals missed some names](bug-vow2-block-and-case.md) | 2027-01-09 | Fixed |
 | [Wreck1: Salvages of each other's copies dropped them all](bug-wreck1-salvages-drop-every-copy.md) | 2027-01-09 | Fixed |
 | [Wreck2: Two salvages with one number let a revoked context through](bug-wreck2-salvages-with-one-number.md) | 2027-01-09 | Fixed |

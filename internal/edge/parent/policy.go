@@ -23,6 +23,11 @@ func (p *Parent) Policy(ctx context.Context, edge string, known wire.Known) (_ w
 	}
 	if known.Trail != nil {
 		policy.Trail, err = p.trail(edge, *known.Trail)
+	} else if known.Started {
+		policy.Receipts = causal.Clock{}
+		for _, r := range p.receiptsFor(ctx, edge, &wire.Pull{Clock: known.Clock, Streams: []causal.Origin{wire.TakesMarkers}}) {
+			policy.Receipts[r.Stream] = r.Made
+		}
 	} else if known.Empty {
 		if len(p.lacking(known.Clock)) == 0 { // or it would draw an edge that it then refuses
 			policy.AwayMS = p.registry.away(edge)

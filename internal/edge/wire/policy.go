@@ -16,9 +16,11 @@ import (
 type Known struct {
 	Revoked  string       `json:"revoked,omitempty"` // a RevokedDigest
 	Declared *Declared    `json:"declared,omitempty"`
-	Clock    causal.Clock `json:"clock,omitempty"` // of its view, if it would like to move to this member
+	Clock    causal.Clock `json:"clock,omitempty"` // of its view, if it would like to move to this member, or is Empty or Started
 	Empty    bool         `json:"empty,omitempty"` // its view is missing or stale, and it asks for its receipts
 	Trail    *Span        `json:"trail,omitempty"` // it asks which life of the edge wrote these
+	// Started asks for its receipts that Clock does not cover.
+	Started bool `json:"started,omitzero"`
 	// EmptyMS is how long it has surely shown nothing. It is sent only if some parent has not answered.
 	EmptyMS int64 `json:"empty_ms,omitzero"`
 }

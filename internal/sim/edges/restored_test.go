@@ -82,3 +82,42 @@ func TestRetriesLeaveDoubtThoughAnEdgeNeverRunsForAnEra(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEdgeOnAnOldImageLearnsSoFromAnyParentInReach(t *testing.T) {
+	for name, fault := range map[string]func(yard){
+		"the image's parent is down":    func(y yard) {},
+		"the image's parent is frozen":  func(y yard) { y.quarry.Line.Freeze(y.a.Name) },
+		"the image's parent is cut off": func(y yard) { y.quarry.Reach(y.a, y.b) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(y yard) {
+				y.settle()
+				y.atQuarry().want(wagon)
+				image := y.quarry.Disk.Image()
+				y.Partition(y.a)
+				y.quarry.MoveTo(y.b)
+				y.Rounds(3)
+				_, err := y.atQuarry().addOnce("job")
+				y.Must(err)
+				y.Rounds(3)
+				y.at(y.b).wantCount(1)
+				y.quarry.PowerCut(0)
+				fault(y)
+				y.quarry.Restore(image)
+				if _, err := y.atQuarry().addOnce("job"); err == nil {
+					y.T.Error("the retry was made again")
+				}
+				y.quarry.Line.Freeze("")
+				y.quarry.Reach(y.a, y.b)
+				y.Heal()
+				y.settle()
+				y.everywhere(func(c crew) { c.wantCount(1) })
+
+				y.quarry.Restart() // which is no restore
+				y.quarry.Line.Refuse(wire.PullPath)
+				y.Rounds(3)
+				y.atQuarry().wantCount(1)
+			})
+		})
+	}
+}

@@ -68,3 +68,21 @@ func TestABacklogThatWaitedAWeekIsStillKeptAsSpares(t *testing.T) {
 		y.at(y.b).want(wagon)
 	})
 }
+
+func TestAnEdgeThatIsAwayForAWeekAfterARestoreStillSendsItsSpares(t *testing.T) {
+	story(t, func(y yard) {
+		y.at(y.a).put(wagon, "deleted", "")
+		y.settle()
+		backup := y.a.Backup()
+		y.atQuarry().remove(wagon)
+		y.settle()
+		y.quarry.Reach()
+		y.restoreAll(backup)
+		y.quarry.Restart()
+		y.quarry.Suspend(8 * 24 * time.Hour)
+		y.Rounds(5)
+		y.relink(y.quarry)
+		y.settle()
+		y.at(y.b).want(wagon)
+	})
+}

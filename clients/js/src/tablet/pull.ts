@@ -132,7 +132,7 @@ export class Pull {
     await this.#write(async (tx) => {
       if (((await tx.get<Hello>("meta", "hello")) ?? hello).edge !== hello.edge) tx.head.handOver = {};
       tx.table("meta").put(hello, "hello");
-      await expireSpares(tx);
+      if (!this.#comparison) await expireSpares(tx); // or its install may yet tell of a restore
       const hasFormer = Object.values(tx.head.tokens ?? {}).some((token) => token !== this.#token);
       greetStreams(tx.head, hello, this.#token, hasFormer ? await spareStreams(tx) : []);
       if (this.#comparison) await forgetPosition(tx);
@@ -220,9 +220,10 @@ export class Pull {
   }
 
   async #install(commit: Commit): Promise<void> {
-    await this.#write((tx) => {
+    await this.#write(async (tx) => {
       tx.head.held = this.#prefixes;
-      return install(tx, commit, this.url);
+      await install(tx, commit, this.url);
+      await expireSpares(tx);
     });
     this.#comparison = undefined;
   }
