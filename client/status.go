@@ -21,6 +21,10 @@ type Status struct {
 	ClockDigest  string `json:"clock_digest"`
 	GossipRounds int64  `json:"gossip_rounds"`
 
+	// InTouchSeconds is how long ago the site surely had all that most members had. A later cut may not yet
+	// show in [Client.Behind]. It is nil from release 2.0.
+	InTouchSeconds *float64 `json:"in_touch_seconds"`
+
 	// Awaits names the members that a member with a new or old disk must yet hear from, and AwaitsSince says when that wait began.
 	Awaits      []string  `json:"awaits"`
 	AwaitsSince time.Time `json:"awaits_since,omitzero"`

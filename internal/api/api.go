@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -52,6 +53,7 @@ type Node interface {
 
 	Replica() *replica.Replica
 	Delivered() causal.Cover
+	InTouchAt() time.Time
 	Parent() *parent.Parent
 	Withdrawn() bool
 	Status() node.Status

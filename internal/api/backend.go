@@ -76,4 +76,8 @@ func (m member) Follow(ctx context.Context, after replica.Session, prefix string
 
 func (m member) WrittenAt(v *causal.Version) string { return m.MemberName(v.Dot.Origin.Member()) }
 
-func (m member) StatusDocument() any { return m.Status() }
+func (m member) StatusDocument() any {
+	status := m.Status()
+	status.InTouchSeconds = time.Since(m.InTouchAt()).Truncate(time.Millisecond).Seconds()
+	return status
+}

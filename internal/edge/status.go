@@ -18,6 +18,8 @@ const (
 	statusWait = time.Second
 	// behindAfter is the lag from which answers say that the edge is behind, though it is linked.
 	behindAfter = 10 * time.Second
+	// usualCutNotice is how long a parent may vouch for its records after a cut of its own, at the default round.
+	usualCutNotice = 13 * time.Second
 )
 
 // Status is an edge's account of itself. It has a member's fields, so that the same tools read both. Those that do not apply are zero.
@@ -161,7 +163,14 @@ func (e *Edge) Status() Status {
 }
 
 // StatusDocument returns the answer to /v1/status.
-func (e *Edge) StatusDocument() any { return e.Status() }
+func (e *Edge) StatusDocument() any {
+	status, age := e.Status(), time.Since(e.started)
+	if current := e.state.Load().cursor.current; !current.IsZero() {
+		age = max(time.Since(current), 0)
+	}
+	status.InTouchSeconds = (age + usualCutNotice).Seconds()
+	return status
+}
 
 // Members returns the edge and its parent, which are the only sites whose state it knows.
 func (e *Edge) Members() []node.MemberStatus {

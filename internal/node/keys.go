@@ -123,6 +123,9 @@ func (n *Node) AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 // Behind reports whether this member is cut off or catching up, and for how long it has been.
 func (n *Node) Behind() (time.Duration, bool) { return n.incarnation.Load().gossip.Behind() }
 
+// InTouchAt returns the latest time at which this member is known to have had all that most of the cluster had.
+func (n *Node) InTouchAt() time.Time { return n.incarnation.Load().gossip.InTouchAt() }
+
 // Delivered returns the edits that this member has had.
 func (n *Node) Delivered() causal.Cover { return delivered(n.Replica()) }
 

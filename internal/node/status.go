@@ -50,6 +50,7 @@ type Status struct {
 	UnsentSeconds         float64 `json:"unsent_seconds"`
 	UnsharedEdits         uint64  `json:"unshared_edits"`
 	PropagationLagSeconds float64 `json:"propagation_lag_seconds"`
+	InTouchSeconds        float64 `json:"in_touch_seconds"` // since InTouchAt. Only the API's answer has it
 	StreamBytesPerSecond  float64 `json:"stream_bytes_per_second"`
 	PeerBytesSent         uint64  `json:"peer_bytes_sent"`
 	PeerBytesReceived     uint64  `json:"peer_bytes_received"`

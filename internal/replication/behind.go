@@ -23,6 +23,19 @@ func (g *Gossip) Behind() (since time.Duration, behind bool) {
 	return time.Since(g.rounds.levelAt), behind
 }
 
+// InTouchAt returns the latest time at which this member is known to have had all that most of the cluster had.
+func (g *Gossip) InTouchAt() time.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.judgeLevel()
+	return g.core.SurelyInTouchAt(g.rounds.levelAt)
+}
+
+// CutNotice returns how long Behind may say nothing of a cut.
+func (g *Gossip) CutNotice() time.Duration {
+	return g.Endpoint.Timeout + protocol.Hearsay(g.Round, g.Endpoint.Timeout)
+}
+
 // judgeLevel asks the core whether this member is level, and notes when it last was. It needs mu.
 func (g *Gossip) judgeLevel() bool {
 	at, level := g.core.CaughtUpAt(time.Now(), g.Endpoint.Timeout)

@@ -77,8 +77,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Bound1: State deltas in turn outlast the bound on slow disks](bug-bound1-state-deltas-in-turn.md) | 2027-01-08 | Fixed |
 | [Bound2: The recorder counts an edge's outbox against the bound](bug-bound2-outbox-counted-against-the-bound.md) | 2027-01-09 | In force |
 | [Branch1: A quarantined log with another branch is removed](bug-branch1-log-of-another-branch-is-removed.md) | 2027-01-08 | Fixed |
-| [Buffer1: An export of 2.0 that is imported just after a cut doubles a counter](bug-buffer1-old-export-after-a-cut.md) | 2027-01-09 | Open |
-| [Buffer1: An export of 2.0 that is imported just after a cut doubles a counter](bug-buffer1-older-export-just-after-a-cut.md) | 2027-01-09 | Open |
+| [Buffer1: A CSV or an export of 2.0 that was imported just after a cut doubled a counter](bug-buffer1-old-export-after-a-cut.md) | 2027-01-09 | Fixed |
+| [Buffer1b: A cut-off depot's count, in a file that names no increments, is doubled](bug-buffer1b-old-export-of-a-cut-off-depot.md) | 2027-01-09 | Open |
 | [C1: A resumed full resync brought a deleted record back](bug-c1-resumed-resync.md) | 2027-01-05 | Fixed |
 | [C10: A fork of a retired origin restarts its holders for ever](bug-c10-retired-fork.md) | 2027-01-05 | Fixed |
 | [C11: Deletes with carried contexts are dropped after a fork](bug-c11-removals-across-a-fork.md) | 2027-01-05 | Fixed |
@@ -98,6 +98,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [C9: A rename drops the only good copy of unsent writes](bug-c9-rename-drops-the-log.md) | 2027-01-05 | Fixed |
 | [Cab1: A backlog over a week old left no spares](bug-cab1-an-old-backlog-leaves-no-spares.md) | 2027-01-09 | Fixed |
 | [Check1: a member exits if its disk turns read-only while it starts](bug-check1-read-only-during-a-start.md) | 2027-01-05 | Fixed |
+| [Clerk1: A dry run passed a file that the import then refused](bug-clerk1-dry-run-ignored-lacking-increments.md) | 2027-01-09 | Fixed |
+| [Clerk2: Any bad request dropped the check of a file's increments](bug-clerk2-any-bad-request-dropped-the-check.md) | 2027-01-09 | Fixed |
 | [Client1: A proxy's error page made a saved write look unmade](bug-client1-a-proxys-error-page.md) | 2027-01-09 | Fixed |
 | [Client10: Import refused three sound CSVs with false causes](bug-client10-sound-csvs-refused.md) | 2027-01-09 | Fixed |
 | [Client11: A proxy's 502, or a cut answer, exited with 1](bug-client11-exit-code-behind-a-proxy.md) | 2027-01-09 | Fixed |

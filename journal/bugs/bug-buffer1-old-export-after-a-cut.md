@@ -1,11 +1,17 @@
-# Buffer1: An export of 2.0 that is imported just after a cut doubles a counter
+# Buffer1: A CSV or an export of 2.0 that was imported just after a cut doubled a counter
 
-2027-01-09. Open. Found by an independent tester, a model, that was trying to break the fix of [Lead5c](bug-lead5c-export-of-a-cut-off-depot.md).
+2027-01-09. Fixed. Found by an independent tester, a model, that was trying to break the fix of [Lead5c](bug-lead5c-export-of-a-cut-off-depot.md), which had caused it.
 
-**How it showed.** Seconds after a silent cut, the import exited with 0, and a count of 10 became 20 (D54, D26). Release 2.0 does the same.
+**How it showed.** A member's lines fell silent. Another added 10 to a counter, and was exported by the program of 2.0. The file was imported at the first before it had noticed the cut, and the count became 20 (D54, D26).
 
-**Cause.** Such a file names no increments, and that fix removed the confirmation which had cured Lead5b for any file. Lead5c itself also remains for these files.
+**Cause.** Such a file names no increments, and that fix removed the confirmation which had cured Lead5b for any file.
 
-**Why the fix is kept.** The confirmation missed other cuts (Last2), and kept some sound clusters from importing at all (Last6). It could return for these files alone, if an export said which version had made it.
+**Fix.** A site's status has `in_touch_seconds`: how long ago it surely had all that most members had. At the first number that names no increments, import asks until that time is later than its first question, or the site says that it is behind.
 
-**Test.** `TestAnOldExportThatIsImportedJustAfterACutDoublesNoCounter` is expected to fail.
+The old confirmation had two faults. It waited inside one call, which long rounds outlasted (Last6), so the wait is now the client's. And an edge allowed its parent five seconds to notice a cut (Last2), where it may take 13 rounds.
+
+**Tests.** `TestAnImportJustAfterACutDoublesNoCounter`, for three sites and three kinds of file, and this bug's scene.
+
+**Cost.** An import of such numbers waits once: for about a round, for nine where most members are not neighbours, and for some 15 at an edge. A site of 2.0 cannot confirm, and is trusted as it was by 2.0's import.
+
+**What remains** is [Buffer1b](bug-buffer1b-old-export-of-a-cut-off-depot.md).

@@ -14,4 +14,4 @@ This needs no clock, so `GET /v1/status?confirm=true` and its waits are gone, an
 
 **Tests.** `TestAnImportOfACutOffDepotsExportDoublesNoCounter` and `TestAnImportJustAfterACutDoublesNoCounter`.
 
-**Cost.** One more field in such a line, which 2.0's import refuses, and one more read for each chunk that has any. A file that names no increments, such as a CSV or an export of 2.0, is a stocktake: like any number that is set, it adds to concurrent increments. Only `Depot-Behind` guards that, or an import at a member of 2.0.
+**Cost.** One more field in such a line, which 2.0's import refuses, and one more read for each chunk that has any. A file that names no increments, such as a CSV or an export of 2.0, is a stocktake: like any number that is set, it adds to concurrent increments. For those, see [Buffer1](bug-buffer1-old-export-after-a-cut.md).

@@ -9,7 +9,7 @@ import (
 )
 
 // ErrBehind refuses to import by a replica's word that it lacks something, when it knows that it lacks edits.
-var ErrBehind = errors.New("the member is behind, so the file's values could conflict with edits that it lacks, and its counts be added to theirs")
+var ErrBehind = errors.New("the site says that it is behind, so the file's values could conflict with edits that it lacks, and its counts be added to theirs")
 
 // behindPoll is how often a replica that is behind is asked again.
 const behindPoll = 250 * time.Millisecond
@@ -28,9 +28,33 @@ func (im *importer) awaitCurrent(ctx context.Context) error {
 	return nil
 }
 
+// awaitInTouch returns once the site is known to have been in touch with the cluster since this was first called.
+// A site says nothing of a cut for the rounds that it takes to notice one.
+func (im *importer) awaitInTouch(ctx context.Context) error {
+	im.confirming.Lock()
+	defer im.confirming.Unlock()
+	for began := time.Now(); !im.confirmed.Load(); {
+		waited := time.Since(began)
+		status, err := im.depot.Status(ctx)
+		switch {
+		case err != nil:
+			return err
+		case im.behind():
+			if err := im.awaitCurrent(ctx); err != nil {
+				return err
+			}
+		case status.InTouchSeconds == nil || *status.InTouchSeconds <= waited.Seconds(): // release 2.0 says only whether it is behind
+			im.confirmed.Store(true)
+		default:
+			time.Sleep(behindPoll)
+		}
+	}
+	return nil
+}
+
 func (im *importer) behind() bool {
 	_, behind := im.depot.Behind()
-	return behind && !im.opts.DryRun && !im.opts.AllowBehind
+	return behind && !im.opts.AllowBehind
 }
 
 // read looks up keys while the replica is current.

@@ -115,13 +115,14 @@ func TestASchemaIsNotAskedAboutNulls(t *testing.T) {
 
 func TestNothingIsImportedWhileTheMemberIsBehind(t *testing.T) {
 	lines := ofK(`{"count":10}`)
-	for current := range int32(2) { // how many of its answers come before it is cut off
+	for current := range int32(3) { // how many of its answers come before it is cut off
 		m := startMember(t)
 		api := m.API
 		var answers atomic.Int32
-		var caughtUp atomic.Bool
+		var saidBehind, caughtUp atomic.Bool
 		m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if caughtUp.CompareAndSwap(false, r.URL.RequestURI() == "/v1/status"); answers.Add(1) > current && !caughtUp.Load() {
+			if caughtUp.CompareAndSwap(false, saidBehind.Load() && r.URL.RequestURI() == "/v1/status"); answers.Add(1) > current && !caughtUp.Load() {
+				saidBehind.Store(true)
 				w = saysBehind{w}
 			}
 			api.ServeHTTP(w, r)

@@ -25,7 +25,7 @@ type Options struct {
 	// Without it, the input's value joins any other as a sibling.
 	// The flag in cli/records/import.go says why it is off, and when to use it; see journal/import.md.
 	SkipExisting bool
-	// BehindFor is how long to wait for a replica that says it is behind. The import then stops with [ErrBehind].
+	// BehindFor is how long to wait for a replica that is behind, or lacks increments. The import then stops with [ErrBehind] or [ErrLacksIncrements].
 	BehindFor time.Duration
 	// AllowBehind imports there all the same.
 	AllowBehind bool
@@ -74,6 +74,9 @@ type importer struct {
 	// What the lookups of documents have shown so far.
 	docsMissing atomic.Int64
 	docFound    atomic.Bool
+
+	confirming sync.Mutex
+	confirmed  atomic.Bool // awaitInTouch has returned
 
 	mu    sync.Mutex
 	tally Tally

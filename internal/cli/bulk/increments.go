@@ -1,15 +1,23 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/client"
 )
+
+// unknownToRelease2 is how a site of release 2.0 refuses a scan that asks for increments.
+const unknownToRelease2 = `does not understand the parameter "increments"`
 
 // scanWithIncrements does without them at a site of release 2.0, which cannot name them.
 func scanWithIncrements(ctx context.Context, depot *client.Client, q client.Query) iter.Seq2[client.Document, error] {
@@ -17,7 +25,7 @@ func scanWithIncrements(ctx context.Context, depot *client.Client, q client.Quer
 		named, first := q, true
 		named.Increments = true
 		for doc, err := range depot.ScanDocs(ctx, named) {
-			if first && errors.Is(err, client.ErrBadRequest) {
+			if first && errors.Is(err, client.ErrBadRequest) && strings.Contains(err.Error(), unknownToRelease2) {
 				depot.ScanDocs(ctx, q)(yield)
 				return
 			} else if first = false; !yield(doc, err) {
@@ -27,11 +35,19 @@ func scanWithIncrements(ctx context.Context, depot *client.Client, q client.Quer
 	}
 }
 
+// ErrLacksIncrements refuses to import a count at a site that has yet to get an increment which went into it.
+var ErrLacksIncrements = errors.New("the site lacks increments that the file's count includes, and would count them again if they came")
+
 // awaitIncrements returns once the site has every increment that went into the chunk's counts.
 // Any that came after the import would be added to a total that has it already.
+// For a number that names none, as in a CSV, the site must have what most members have.
 func (im *importer) awaitIncrements(ctx context.Context, chunk []line) error {
-	if im.opts.DryRun || im.opts.AllowBehind {
+	if im.opts.AllowBehind {
 		return nil
+	} else if !im.confirmed.Load() && slices.ContainsFunc(chunk, line.hasBareNumber) {
+		if err := im.awaitInTouch(ctx); err != nil {
+			return err
+		}
 	}
 	counted := slices.DeleteFunc(slices.Clone(chunk), func(l line) bool { return l.increments == "" })
 	for giveUp := time.Now().Add(im.opts.BehindFor); len(counted) > 0; time.Sleep(behindPoll) {
@@ -39,10 +55,22 @@ func (im *importer) awaitIncrements(ctx context.Context, chunk []line) error {
 		if err != nil || len(lacking) == 0 {
 			return err
 		} else if !time.Now().Before(giveUp) {
-			return fmt.Errorf("the counts of %s have increments that have not come here: %w", lacking[0], ErrBehind)
+			return fmt.Errorf("%s: %w", lacking[0], ErrLacksIncrements)
 		}
 	}
 	return nil
+}
+
+// hasBareNumber reports whether a document has a number, which may be a count, and names no increments.
+func (l line) hasBareNumber() bool {
+	if !l.isDoc || l.increments != "" {
+		return false
+	}
+	for decoder := jsontext.NewDecoder(bytes.NewBuffer(l.value)); ; {
+		if token, err := decoder.ReadToken(); err != nil || token.Kind() == '0' {
+			return err != io.EOF
+		}
+	}
 }
 
 // lackingIncrements halves a read that is too large.
@@ -57,8 +85,8 @@ func (im *importer) lackingIncrements(ctx context.Context, lines []line) (keys [
 			return keys, err
 		}
 		return im.lackingIncrements(ctx, lines[half:])
-	} else if errors.Is(err, client.ErrBadRequest) { // release 2.0 says only whether it is behind
-		return nil, nil
+	} else if errors.Is(err, client.ErrBadRequest) {
+		return nil, fmt.Errorf("check the file's increments, which a site of release 2.0 cannot (use another, or --allow-behind): %w", err)
 	}
 	return records.Lacking, err
 }

@@ -36,7 +36,7 @@ type ImportCmd struct {
 	SkipExisting bool `help:"Leave alone any key that has a value already."`
 	// AllowBehind lets a depot that is cut off load new records. It is off since counts that exist elsewhere would be doubled.
 	// See journal/bugs/bug-lead5-import-at-a-member-that-is-behind.md.
-	AllowBehind bool `help:"Import at a member that is cut off or catching up. Give it only for records that no other depot has."`
+	AllowBehind bool `help:"Import at a site that is cut off, is catching up, or lacks the file's increments. Give it only for records that no other depot has."`
 	Parallel    int  `default:"8" help:"How many batches to send at once."`
 	target.Remote
 }
@@ -112,17 +112,24 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 		return err
 	})
 	c.noteOmissions(t, tally)
+	stopped := "import stopped after saving " + display.Count(tally.Imported, "value")
+	if c.DryRun {
+		stopped = "nothing was written. The trial stopped, as an import would"
+	}
 	switch {
 	case errors.Is(err, bulk.ErrNumbersInJSON):
 		return &exit.Failure{Err: err, Code: exit.Usage}
 	case errors.Is(err, bulk.ErrBehind) && !errors.Is(err, client.ErrOutcomeUnknown):
 		const try = "again once depot status shows that it has caught up; or --allow-behind, if no other depot has these records"
-		return exit.Fail(exit.Unavailable, try, "import stopped after saving %s: %w", display.Count(tally.Imported, "value"), err)
+		return exit.Fail(exit.Unavailable, try, "%s: %w", stopped, err)
+	case errors.Is(err, bulk.ErrLacksIncrements) && !errors.Is(err, client.ErrOutcomeUnknown):
+		const try = "again once the edits of the site that made the export have come here; or --allow-behind, if they never will"
+		return exit.Fail(exit.Unavailable, try, "%s: %w", stopped, err)
 	case err != nil && c.DryRun:
 		return fmt.Errorf("nothing was written. The trial passed %s, and found faults: %w", display.Count(tally.Imported, "value"), err)
 	case err != nil:
 		const try = "running it again once that is put right: what is already in will be skipped"
-		return exit.Fail(exit.Explain(err).Code, try, "import stopped after saving %s: %w", display.Count(tally.Imported, "value"), err)
+		return exit.Fail(exit.Explain(err).Code, try, "%s: %w", stopped, err)
 	case tally.Rejected > 0 && tally.Imported+tally.Skipped == 0:
 		return exit.Fail(exit.Failed, "the causes in "+c.Rejects, "every record was rejected")
 	case tally == bulk.Tally{}:

@@ -41,6 +41,23 @@ func (c *Core) CaughtUpAt(now time.Time, age time.Duration) (at time.Time, recen
 	return at, c.absence == nil && c.Phase() == Live && !c.repair.running() && now.Sub(at) <= age
 }
 
+// SurelyInTouchAt returns a time, no later than one that CaughtUpAt gave, before which no cut from the majority can have begun.
+func (c *Core) SurelyInTouchAt(caughtUpAt time.Time) time.Time {
+	direct := 1
+	for _, l := range c.links {
+		if !l.heardAt.Add(-l.delay.latest).Before(caughtUpAt) {
+			direct++
+		}
+	}
+	if 2*direct > c.members {
+		return caughtUpAt
+	}
+	return caughtUpAt.Add(-Hearsay(c.Round, c.Timeout))
+}
+
+// Hearsay is how long a neighbour goes on speaking for the members beyond it: until it has noticed their silence, and that news has spread.
+func Hearsay(round, timeout time.Duration) time.Duration { return timeout + reportRounds*round }
+
 // majoritySentAt returns the latest time since which a majority have all sent a message that has arrived, given when each link
 // last brought one. The members beyond a neighbour are taken to be as late as it has said, over so many hops.
 func (c *Core) majoritySentAt(hops int, heardAt func(*link) time.Time) time.Time {

@@ -22,28 +22,45 @@ func TestAnImportJustAfterACutDoublesNoCounter(t *testing.T) {
 			return y.atQuarry().Client
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			story(t, func(y yard) {
-				site := cutOff(y)
-				y.at(y.a).add(10)
-				var file bytes.Buffer
-				_, err := bulk.Export(y.T.Context(), y.Client(y.a), "", &file)
-				y.Must(err)
-				run := func(patience time.Duration) error {
-					_, err := bulk.Import(y.T.Context(), site, bytes.NewReader(file.Bytes()), bulk.Options{Parallel: 1, BehindFor: patience})
-					return err
-				}
-				if err := run(0); !errors.Is(err, bulk.ErrBehind) {
-					y.T.Errorf("just after the cut, the import gives %v", err)
-				}
-				y.Heal()
-				y.quarry.Reach(y.a)
-				y.settle()
-				y.Must(run(2 * time.Minute))
-				y.settle()
-				y.at(y.a).wantCount(10)
+		for _, form := range []string{"an export", "an export of 2.0", "a CSV"} {
+			t.Run(name+"/"+form, func(t *testing.T) {
+				story(t, func(y yard) {
+					site := cutOff(y)
+					y.at(y.a).add(10)
+					file, opts, want := new(bytes.Buffer), bulk.Options{Parallel: 1}, bulk.ErrBehind
+					switch form {
+					case "an export":
+						_, err := bulk.Export(y.T.Context(), y.Client(y.a), "", file)
+						y.Must(err)
+						want = bulk.ErrLacksIncrements
+					case "an export of 2.0":
+						file.WriteString(`{"key":"stock/pads","doc":{"n":10}}`)
+					case "a CSV":
+						file.WriteString("id,n\npads,10\n")
+						opts.Key, opts.Numbers = new(bulk.KeyTemplate), []string{"n"}
+						y.Must(opts.Key.UnmarshalText([]byte("stock/{id}")))
+					}
+					run := func() error {
+						_, err := bulk.Import(y.T.Context(), site, bytes.NewReader(file.Bytes()), opts)
+						return err
+					}
+					if err := run(); !errors.Is(err, want) {
+						y.T.Errorf("just after the cut, the import gives %v", err)
+					}
+					y.Heal()
+					y.quarry.Reach(y.a)
+					y.settle()
+					opts.BehindFor = 2 * time.Minute
+					y.Must(run())
+					y.settle()
+					doc, err := y.Client(y.a).GetDoc(y.T.Context(), "stock/pads")
+					y.Must(err)
+					if got := string(bytes.Replace(doc.Doc, []byte(`"id":"pads",`), nil, 1)); got != `{"n":10}` {
+						y.T.Errorf("stock/pads is %s", doc.Doc)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -69,7 +86,10 @@ func TestAnImportOfACutOffDepotsExportDoublesNoCounter(t *testing.T) {
 					_, err := bulk.Import(y.T.Context(), to, bytes.NewReader(file.Bytes()), bulk.Options{Parallel: 1, BehindFor: patience})
 					return err
 				}
-				if err := run(0); !errors.Is(err, bulk.ErrBehind) {
+				if _, err := bulk.Import(y.T.Context(), to, bytes.NewReader(file.Bytes()), bulk.Options{Parallel: 1, DryRun: true}); !errors.Is(err, bulk.ErrLacksIncrements) {
+					y.T.Errorf("during the cut, a dry run gives %v", err)
+				}
+				if err := run(0); !errors.Is(err, bulk.ErrLacksIncrements) {
 					y.T.Errorf("during the cut, the import gives %v", err)
 				}
 				y.Heal()
@@ -89,10 +109,10 @@ func TestAnImportOfACutOffDepotsExportDoublesNoCounter(t *testing.T) {
 	}
 }
 
-func TestAnOldExportThatIsImportedJustAfterACutDoublesNoCounter(t *testing.T) {
-	bugtest.ExpectFailure(t, "Buffer1", `stock/pads is \{"n":20\}, want \{"n":10\}`, func(t *testing.T) {
+func TestAnOldExportOfACutOffDepotDoublesNoCounter(t *testing.T) {
+	bugtest.ExpectFailure(t, "Buffer1b", `stock/pads is \{"n":20\}, want \{"n":10\}`, func(t *testing.T) {
 		story(t, func(y yard) {
-			y.Partition(y.b)
+			y.Partition(y.a)
 			y.at(y.a).add(10)
 			file := bytes.NewBufferString(`{"key":"stock/pads","doc":{"n":10}}`)
 			if _, err := bulk.Import(y.T.Context(), y.Client(y.b), file, bulk.Options{Parallel: 1}); !errors.Is(err, bulk.ErrBehind) {

@@ -1,0 +1,12 @@
+# Buffer1b: A cut-off depot's count, in a file that names no increments, is doubled
+
+2027-01-09. Open. Found by the model that fixed [Buffer1](bug-buffer1-old-export-after-a-cut.md). It is what [Lead5c](bug-lead5c-export-of-a-cut-off-depot.md) leaves, and release 2.0 does the same.
+
+**How it showed.** In a test. A cut-off depot added 10 to a counter. A file with that total, as 2.0 exports it, was imported at a member of the majority. The count became 20 once the link healed (D54, D26).
+
+**Cause.** A number that is set adds to the increments that it had not seen, and the file does not say that it includes them.
+
+**Why it has no fix.** Take a second history: the file is a stocktake of 10, and the cut-off depot adds another 10 meanwhile. Every site gets the same calls and the same file, and the right count is 20. So no rule of merging is right for both.
+An import could only refuse all numbers until it had heard from every member and edge. Among hundreds of sites one is always away, so that refusal would not end.
+
+**Test.** `TestAnOldExportOfACutOffDepotDoublesNoCounter` is expected to fail.
