@@ -102,12 +102,43 @@ func (g *Gossip) PollKeepers(ctx context.Context, own causal.Head, heads []causa
 }
 
 // excusedKeeper reports whether the cluster, or the operator, has stopped waiting for a member.
-// One that is in reach only through others counts too: both ends may be behind NAT, and no call would ever succeed.
 func (g *Gossip) excusedKeeper(id causal.MemberID) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	_, routed := g.core.Route(id)
-	return routed && g.links[id] == nil || g.tracker.View(id).Expired || slices.Contains(g.trust.excusedKeepers, id)
+	return g.tracker.View(id).Expired || slices.Contains(g.trust.excusedKeepers, id)
+}
+
+// askKeeper returns one keeper's findings on a request, or none if it is out of reach.
+// One that has a route and no link may be impossible to call, so it is asked along the route too.
+func (g *Gossip) askKeeper(ctx context.Context, keeper causal.MemberID, request []byte, asked int) ([]causal.Finding, fork.Afterword) {
+	var relay sync.WaitGroup
+	defer relay.Wait()
+	ctx, answered := context.WithCancel(ctx)
+	defer answered()
+	g.mu.Lock()
+	_, routed := g.core.Route(keeper)
+	linked := g.links[keeper] != nil
+	g.mu.Unlock()
+	var relayed []causal.Finding
+	var afterword fork.Afterword
+	if routed && !linked {
+		relay.Go(func() {
+			if answer, err := g.Ask(ctx, keeper, fork.Relayed(request)); err == nil {
+				var understood bool
+				if relayed, afterword, understood = fork.ParseRelayed(answer, asked); understood {
+					answered()
+				}
+			}
+		})
+	}
+	if conn, hangUp, err := g.call(ctx, keeper, wire.KindJudge, request); err == nil {
+		defer hangUp()
+		if findings, err := fork.HearFindings(conn, asked); err == nil {
+			return findings, fork.HearAfterword(conn)
+		}
+	}
+	relay.Wait()
+	return relayed, afterword
 }
 
 func (g *Gossip) pollKeepers(ctx context.Context, own causal.Head, heads []causal.Head) (p fork.Poll) {
@@ -121,13 +152,7 @@ func (g *Gossip) pollKeepers(ctx context.Context, own causal.Head, heads []causa
 	request, answers, afterwords := fork.AppendQuestions(nil, questions), make([][]causal.Finding, len(peers)), make([]fork.Afterword, len(peers))
 	var calls sync.WaitGroup
 	for i, peer := range peers {
-		calls.Go(func() {
-			if conn, hangUp, err := g.call(ctx, peer, wire.KindJudge, request); err == nil {
-				defer hangUp()
-				answers[i], _ = fork.HearFindings(conn, len(questions)) // a keeper that is out of reach judges nothing
-				afterwords[i] = fork.HearAfterword(conn)
-			}
-		})
+		calls.Go(func() { answers[i], afterwords[i] = g.askKeeper(ctx, peer, request, len(questions)) })
 	}
 	calls.Wait()
 	for _, m := range g.Replica.Roster().Members() {

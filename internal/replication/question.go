@@ -55,9 +55,12 @@ func (g *Gossip) answerQuestion(conn *transport.Conn, request []byte) (err error
 	}
 	defer wire.KeepOpen(g.ctx, conn, g.Round)()
 	var answer []byte
-	if to == g.self {
+	if to != g.self {
+		answer, err = g.ask(g.ctx, to, hops-1, r.Rest())
+	} else if answer, err = g.guard.AnswerRelayed(g.ctx, r.Rest()); answer == nil && err == nil {
 		answer = g.Answer(g.ctx, r.Rest())
-	} else if answer, err = g.ask(g.ctx, to, hops-1, r.Rest()); err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	return conn.Send(wire.KindDone, answer)

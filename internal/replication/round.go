@@ -118,7 +118,7 @@ func (g *Gossip) round(spare float64) error {
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(), Undelivered: undelivered,
 		Waiting: !g.Ready(), Stopped: g.Replica.FullForEdits() || g.Replica.AwaitsRoom() || g.Replica.Failure() != nil,
 		Damaged:   g.Replica.Damage().Any(), // after the clock, whose edits it may have lost
-		Departing: g.departing(),
+		Departing: g.departing(), Transferred: g.receiver.Transferred(),
 	}
 	round.Echoes = g.NodeState.Durable().Debuts.Testify(echoes, round.Stopped)
 	if g.Replica.Log().HoldsBack() {
@@ -218,6 +218,7 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 		g.tracker.OpenPoll()
 	}
 	g.roster = r
+	g.Endpoint.SetUnwelcome(r.Removed)
 	g.tellLeftBehind()
 	g.core.Step(time.Now(), ids)
 	g.keepHashes(ids)

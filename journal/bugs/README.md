@@ -452,6 +452,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lead7: An edge that restarted often kept its retries in doubt for ever](bug-lead7-doubt-outlasts-restarts.md) | 2027-01-09 | Fixed |
 | [Lead8: A removed member vouched that another's disk may go](bug-lead8-leavers-vouch-for-each-other.md) | 2027-01-09 | Fixed |
 | [Lead9: One bit after a large salvage damaged every member](bug-lead9-large-salvage-has-one-copy.md) | 2027-01-09 | Fixed |
+| [Line1: A state delta went on without a keeper that was in reach through others](bug-line1-keeper-that-cannot-be-called.md) | 2027-01-09 | Fixed |
 | [Logs1: A retry wrote again after its first attempt had come back from a peer](bug-logs1-retry-after-a-lost-disk.md) | 2027-01-05 | Fixed |
 | [Logs2: A browser repeated a write that called itself a first attempt](bug-logs2-browser-repeats-a-first-attempt.md) | 2027-01-05 | Fixed |
 | [Logs3: A full disk lost the idempotency records of a log that was set aside](bug-logs3-records-lost-on-a-full-disk.md) | 2027-01-05 | Fixed |
@@ -470,7 +471,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Marks2: A member refuses its lost disk's contexts once a backup brings back part of an origin](bug-marks2-origin-that-a-backup-brings-back.md) | 2027-01-09 | Fixed |
 | [Member1: A forced removal also removed the replacement of the same name](bug-member1-forced-removal-of-a-replacement.md) | 2027-01-09 | Fixed |
 | [Member2: A removed member's calls tripled a restart's wait](bug-member2-refused-calls-prolong-a-start.md) | 2027-01-09 | Fixed |
-| [Member2b: A removed member's slow calls prolong a restart's wait](bug-member2b-slow-refused-calls-prolong-a-start.md) | 2027-01-09 | Open |
+| [Member2b: A removed member's slow calls prolong a restart's wait](bug-member2b-slow-refused-calls-prolong-a-start.md) | 2027-01-09 | Fixed |
 | [Member3: No `Depot-Behind` beyond a neighbour's slow line](bug-member3-behind-a-neighbours-slow-line.md) | 2027-01-09 | Fixed |
 | [Member4: A forced removal was noted in another cluster's folder](bug-member4-ban-in-another-cluster.md) | 2027-01-09 | Fixed |
 | [Member5: Forced removals that ran at once corrupted identities](bug-member5-removals-at-once.md) | 2027-01-09 | Fixed |
@@ -664,7 +665,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stall2: A sender with a hung disk held its asker for 30 rounds](bug-stall2-sender-with-a-hung-disk.md) | 2027-01-09 | Fixed |
 | [Stall2b: A sender that hangs after its offer, or a second one, breaks the bound](bug-stall2b-later-hung-senders.md) | 2027-01-09 | Open |
 | [Stall3: Groups that only strangers join are slow to find each other](bug-stall3-groups-that-strangers-join.md) | 2027-01-09 | Open |
-| [Stall4: A member expires while its state delta makes progress](bug-stall4-expiry-during-a-state-delta.md) | 2027-01-09 | Open |
+| [Stall4: A member expires while its state delta makes progress](bug-stall4-expiry-during-a-state-delta.md) | 2027-01-09 | Fixed |
 | [Stall5: A state delta began again if its asker had many edits of its own](bug-stall5-lease-of-a-busy-asker.md) | 2027-01-09 | Fixed |
 | [Stall7: A request with large headers is closed with no answer if it gets no turn](bug-stall7-large-header-with-no-turn.md) | 2027-01-09 | Fixed |
 | [Stall8: The recorder's members miss the bound after `stock`](bug-stall8-slow-agreement-after-stock.md) | 2027-01-09 | In force |

@@ -16,4 +16,4 @@ A keeper on release 2.0 says neither thing. A sound member may then still wait, 
 
 **Test.** `TestAStateDeltaDoesNotWaitForAKeeperInVain`.
 
-**A second reader** found `keepers_test.go` weaker since b51fde20: it no longer demands that four members catch up unaided after a keeper's removal.
+**A second reader** found `keepers_test.go` weaker since b51fde20: it no longer demanded that four members catch up unaided after a keeper's removal. That case is back, beside those of five members.

@@ -68,6 +68,16 @@ func (r *Receiver) Review(ctx context.Context, peers []causal.MemberID) {
 	}
 }
 
+// Transferred returns the bytes that the incoming state delta has brought, or zero unless it is making progress.
+func (r *Receiver) Transferred() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if w := r.watchdog; w != nil && w.Advancing(w.sample) {
+		return w.sample.Bytes
+	}
+	return 0
+}
+
 // compare runs a probe, and its control beside it, and tells the watchdog the outcome.
 func (r *Receiver) compare(ctx context.Context, w *watchdog, sender causal.MemberID, p progress.Probe) {
 	var control sync.WaitGroup

@@ -37,13 +37,9 @@ func (m *meeting) consultKeepers(unjudged []causal.Head) error {
 	defer cancel()
 	var calls errgroup.Group
 	for end, heads := range map[causal.MemberID][]causal.Head{m.self: m.own.heads, m.conn.Peer: m.peer.heads} {
-		kept := m.Keepers(end)
 		for _, later := range heads {
-			if author := later.Origin.Member(); author != end && !slices.Contains(kept, author) {
-				continue
-			}
 			i := slices.IndexFunc(unjudged, func(h causal.Head) bool { return h.Origin == later.Origin && h.Counter < later.Counter })
-			if i >= 0 {
+			if author := later.Origin.Member(); i >= 0 && (author == end || slices.Contains(m.Keepers(author), end)) {
 				calls.Go(func() error { return m.weighPoll(unjudged[i], m.AskKeepers(ctx, later, unjudged[i:i+1])) })
 			}
 		}

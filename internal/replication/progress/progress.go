@@ -86,6 +86,7 @@ func (s *Senders) Forget() {
 type Watch struct {
 	senders *Senders
 	sender  causal.MemberID
+	resumed uint64        // records that were done when it began
 	last    Sample        // at the end of the last window
 	fastest float64       // records a second
 	speed   float64       // bytes a second, in the last window
@@ -100,7 +101,7 @@ type Watch struct {
 
 // Watch begins to follow a transfer, of which some records may be done already.
 func (s *Senders) Watch(sender causal.MemberID, first Sample) *Watch {
-	return &Watch{senders: s, sender: sender, last: first, probed: map[causal.MemberID]float64{}}
+	return &Watch{senders: s, sender: sender, resumed: first.Done, last: first, probed: map[causal.MemberID]float64{}}
 }
 
 // A Probe asks another peer for some bytes of padding. If they come in time, the asker's own line has room for a faster sender.
@@ -163,6 +164,9 @@ func (w *Watch) Judge(now Sample, others []causal.MemberID) (leave bool, probe *
 	}
 	return false, probe
 }
+
+// Advancing reports whether the transfer has brought records, and its last window had more than pings.
+func (w *Watch) Advancing(now Sample) bool { return now.Done > w.resumed && w.idle == 0 }
 
 // Skip begins a new window, since the sender is not to blame for the last.
 func (w *Watch) Skip(now Sample) { w.last = now }

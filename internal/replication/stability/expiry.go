@@ -51,6 +51,24 @@ func (t *Tracker) keepsUp(m *member, before statement, now time.Time) bool {
 	return level || advanced || settled && m.claims.delivered >= t.median
 }
 
+// A headway lets a member earn back its time during a state delta, in which it delivers no edit (R8).
+// An attempt counts only once it has come further than the earlier ones, so a member whose transfers keep failing still expires.
+type headway struct {
+	foreign  uint64 // other members' edits, as of the last report
+	furthest uint64 // the most that a transfer has brought since that changed
+	earlier  uint64 // what transfers had counted for until then; it stays in the sum, so that an install shows as a rise
+}
+
+// count returns what a report is to claim as foreign.
+func (h *headway) count(foreign, transferred uint64) uint64 {
+	if foreign != h.foreign {
+		*h = headway{foreign: foreign, earlier: h.earlier + h.furthest}
+	} else {
+		h.furthest = max(h.furthest, transferred)
+	}
+	return foreign + h.earlier + h.furthest
+}
+
 // agreeRetention puts in force the shortest retention that satisfies over half of the
 // members heard from. Every member adopts any other's verdict, so one wrong setting would rule all.
 func (t *Tracker) agreeRetention() {

@@ -104,7 +104,7 @@ type Series struct {
 // A summary is all that a report claims, apart from the clock.
 type summary struct {
 	delivered uint64 // edits in the author's clock
-	foreign   uint64 // those of them that other members made
+	foreign   uint64 // those of them that other members made, and the progress of a state delta; only a rise means anything
 	resynced  uint64 // rises with each full resync
 	waiting   bool   // the author does not answer clients, and vouches for nobody (R16)
 	stranded  bool   // its own edits have stopped leaving

@@ -48,6 +48,7 @@ type Tracker struct {
 	sending      sending
 	admissions   map[causal.MemberID]causal.Dot // of the members that the identity does not list
 	arrivals     arrivals
+	headway      headway
 
 	// These are as in the last Round.
 	untaken     causal.Clock
@@ -290,6 +291,8 @@ type Round struct {
 	Held causal.Clock
 	// Undelivered was read before Clock, so that no edit is in neither.
 	Undelivered Undelivered
+	// Transferred is the bytes that an incoming state delta has brought, or zero unless it is making progress.
+	Transferred uint64
 	// Waiting says that this member may be wrong, and does not answer clients (R16).
 	// Stopped says that its disk takes no edits.
 	Waiting, Stopped bool
@@ -370,7 +373,7 @@ func (t *Tracker) report(r Round) {
 	}
 	clock, c := t.origins.unstable(r), summary{
 		delivered: r.Clock.Total() + r.RetiredEdits,
-		foreign:   r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(),
+		foreign:   t.headway.count(r.Clock.Of(func(m causal.MemberID) bool { return m != t.self }).Total(), r.Transferred),
 		resynced:  t.resynced,
 		waiting:   t.waiting,
 		nonce:     t.nonce,

@@ -56,7 +56,9 @@ func (e *Endpoint) Dial(ctx context.Context, to roster.Member, caller *Caller) (
 	}
 	e.calling.begin(socket, callingMax)
 	defer e.calling.end(socket)
-	conn, err := e.secure(ctx, w, tls.Client, e.Identity.PeerClientTLS(to.ID), e.AnswerTimeout, c.overtime)
+	config := e.Identity.PeerClientTLS(to.ID)
+	config.NextProtos = []string{callerName(e.Identity.Self().ID)}
+	conn, err := e.secure(ctx, w, tls.Client, config, e.AnswerTimeout, c.overtime)
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil { // the handshake was overdue
 		c.note(os.ErrDeadlineExceeded)
 	} else {

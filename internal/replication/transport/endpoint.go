@@ -52,7 +52,12 @@ type Endpoint struct {
 	strain          strain
 	uplink          uplink
 	room            room
+
+	unwelcome atomic.Pointer[func(causal.MemberID) bool]
 }
+
+// SetUnwelcome says whose calls will bring no link. They are left out of Traffic.Lasting as soon as the caller has named itself.
+func (e *Endpoint) SetUnwelcome(unwelcome func(causal.MemberID) bool) { e.unwelcome.Store(&unwelcome) }
 
 // Serve calls handle, in a goroutine of its own, with each member that
 // connects. When ctx ends it closes ln, and waits for the handlers.
@@ -75,6 +80,7 @@ func (e *Endpoint) Serve(ctx context.Context, ln net.Listener, handle func(*Conn
 		handlers.Go(func() {
 			defer cancel()
 			w := e.newWire(socket)
+			w.unwelcome = e.unwelcome.Load()
 			conn, err := e.secure(ctx, w, tls.Server, e.Identity.PeerServerTLS(), e.Timeout, func(ctx context.Context) { e.awaitCaller(ctx, w) })
 			if e.answering.end(dropped); err == nil {
 				handle(conn)
@@ -117,7 +123,7 @@ func (e *Endpoint) secure(ctx context.Context, w *wire, side func(net.Conn, *tls
 		}
 	})
 	config = config.Clone()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{Protocol(format.Current)}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = append([]string{Protocol(format.Current)}, config.NextProtos...), true
 	secured := side(w, config)
 	var peer causal.MemberID
 	err := secured.HandshakeContext(ctx)

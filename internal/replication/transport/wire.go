@@ -73,6 +73,9 @@ type wire struct {
 	// brief is how many of its bytes have been added to total.brief.
 	brief      atomic.Uint64
 	discounted atomic.Bool
+	// unwelcome is set while a caller may yet name itself, and hello has its bytes so far.
+	unwelcome *func(causal.MemberID) bool
+	hello     []byte
 	// answerTimeout takes the place of timeout during the handshake.
 	answerTimeout time.Duration
 	// overtaken is nil while this end cannot knock. See call.overtaken.
@@ -116,7 +119,7 @@ func (w *wire) Read(p []byte) (n int, err error) {
 	w.waitingSince.Store(0)
 	w.waited.Add(int64(waited))
 	w.own.Received.Add(uint64(n))
-	if w.total.Received.Add(uint64(n)); w.discounted.Load() {
+	if w.total.Received.Add(uint64(n)); w.discounted.Load() || w.showsUnwelcome(p[:n]) {
 		w.discount()
 	}
 	return n, err
@@ -223,6 +226,19 @@ func (w *wire) wroteAt() time.Time { return w.opened.Add(time.Duration(w.wrote.L
 
 // Discount leaves all the connection's bytes out of Traffic.Lasting, since it will bring no link.
 func (c *Conn) Discount() { c.wire.discount() }
+
+// showsUnwelcome takes in the next bytes of a call, and reports whether they name a caller that will get no link.
+func (w *wire) showsUnwelcome(p []byte) bool {
+	if w.unwelcome == nil {
+		return false
+	}
+	w.hello = append(w.hello, p[:min(len(p), namedWithin-len(w.hello))]...)
+	caller, unwelcome := namedCaller(w.hello), *w.unwelcome
+	if caller != 0 || len(w.hello) == namedWithin {
+		w.unwelcome, w.hello = nil, nil
+	}
+	return caller != 0 && unwelcome(caller)
+}
 
 func (w *wire) discount() {
 	w.discounted.Store(true)

@@ -55,17 +55,15 @@ func TestMembersAgreeWithinTheBoundAfterACutOfAVeryLongLine(t *testing.T) {
 
 func TestAMemberDoesNotExpireWhileItsStateDeltaMakesProgress(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Stall4", `it has needed a full resync too`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, Retention: 20 * time.Second, RepairRate: 4 << 10}, func(c *sim.Cluster) {
-			a, b, away := abc(c)
-			settle(c)
-			c.Partition(away)
-			fill(a, 0, 2000)
-			c.Heal()
-			c.Await("the state deltas to end", 1000, func() bool { return c.Level() })
-			c.Rounds(200)
-			check(c, b.Status().FullResyncs+away.Status().FullResyncs == 0, "it has needed a full resync too")
-		})
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory, Retention: 20 * time.Second, RepairRate: 4 << 10}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		settle(c)
+		c.Partition(away)
+		fill(a, 0, 2000)
+		c.Heal()
+		c.Await("the state deltas to end", 1000, func() bool { return c.Level() })
+		c.Rounds(200)
+		check(c, b.Status().FullResyncs+away.Status().FullResyncs == 0, "it has needed a full resync too")
 	})
 }
 

@@ -10,18 +10,24 @@ import (
 
 func TestAStateDeltaDoesNotWaitForAKeeperInVain(t *testing.T) {
 	t.Parallel()
-	for name, s := range map[string]struct{ pruned, removed, expired bool }{
+	for name, s := range map[string]struct{ pruned, removed, expired, fifth bool }{
 		"the hashes were pruned": {pruned: true}, "the keeper was removed": {removed: true}, "the asker has expired": {expired: true},
+		"the hashes were pruned, and a fifth member is away":    {pruned: true, fifth: true},
+		"the keeper was removed, and a fifth member is excused": {removed: true, fifth: true},
+		"the asker has expired, and a fifth member is away":     {expired: true, fifth: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			config := sim.Config{Members: 5, LogLimit: tinyLog}
+			config := sim.Config{Members: 4, LogLimit: tinyLog}
+			if s.fifth {
+				config.Members++
+			}
 			if s.expired {
 				config.Retention = 3 * shortRetention
 			}
 			sim.Run(t, config, func(c *sim.Cluster) {
 				a, b, asker, keeper := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
-				away := c.Members[4]
+				away := c.Members[config.Members-1] // among four, that is the keeper
 				c.Converge()
 				if !s.expired {
 					keeper.PowerCut() // so that the asker's head does not become stable
@@ -54,12 +60,56 @@ func TestAStateDeltaDoesNotWaitForAKeeperInVain(t *testing.T) {
 					c.Await("the removal", 3*sim.ConvergeRounds, remove(c, a, b, true))
 				}
 				away.PowerCut()
-				if c.Heal(); s.removed {
+				if c.Heal(); s.removed && s.fifth {
 					c.Await("the wait", 3*sim.ConvergeRounds, func() bool { return has(asker, "hashes_awaited") })
 					c.Must(asker.Node().Excuse([]string{away.Name}))
 				}
 				c.Await("the asker to catch up", 3*sim.ConvergeRounds, func() bool { return c.Level(a, asker) })
 				check(c, s.expired || asker.Status().Repair.StateDeltas > 0, "it needed no state delta")
+			})
+		})
+	}
+}
+
+// The asker and the one member with the hashes are both behind NAT, so neither can call the other.
+func TestAKeeperThatCannotBeCalledIsAskedThroughOthers(t *testing.T) {
+	t.Parallel()
+	for name, forked := range map[string]bool{"one branch": false, "two branches": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 5, LogLimit: tinyLog}, func(c *sim.Cluster) {
+				a, sender, asker, keeper := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+				away := c.Members[4] // so that the asker's head does not become stable
+				if forked {
+					twoHalves(c, [2]life{{"first", 0, 100}, {"second", 600, 20}}, [2][]*sim.Member{{asker}, {sender, keeper}})
+					away.PowerCut()
+				} else {
+					c.Converge()
+					away.PowerCut()
+					a.Put("first", "x", causal.Context{})
+					c.Converge(a, asker)
+					isolate(c, asker)
+					c.Converge(a, sender, keeper)
+					fill(a, 0, 600)
+					c.Converge(a, sender, keeper)
+					a.PowerCut()
+				}
+				c.Net.Mend(sender, keeper)
+				c.Await("the removal", 3*sim.ConvergeRounds, remove(c, sender, a, true))
+				c.Await("the keeper to know", sim.ConvergeRounds, func() bool { return c.Level(sender, keeper) })
+				loseHashes(c, sender)
+				c.Rounds(sim.ConvergeRounds)
+				c.Net.SetUncallable(asker, true)
+				c.Net.SetUncallable(keeper, true)
+				c.Heal()
+				c.Await("the keeper's verdict", 3*sim.ConvergeRounds, func() bool {
+					if has(asker, "hashes_awaited") {
+						_ = asker.Node().Excuse([]string{away.Name}) // which may have been done already
+					}
+					return c.Level(sender, asker) || has(asker, "dots_used_twice")
+				})
+				check(c, c.Level(sender, asker) != forked, "the asker has taken %d state deltas", asker.Status().Repair.StateDeltas)
+				check(c, len(asker.Values("first")) == 1, "it has lost its write")
 			})
 		})
 	}

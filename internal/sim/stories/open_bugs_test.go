@@ -3,7 +3,6 @@ package stories
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
@@ -34,25 +33,6 @@ func TestABackupThatHoldsAPeersUnknownOriginDoesNotStopThatPeer(t *testing.T) {
 			check(c, a.Node().Ready(), "the sound member has stopped")
 			c.Converge()
 			a.Want(wagon, "only in the backup")
-		})
-	})
-}
-
-func TestARemovedMembersSlowCallsDoNotProlongARestartsWait(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Member2b", `the longest wait was (8|9|10) rounds`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			a, silent, removed := abc(c)
-			settle(c)
-			c.Await("the removal", sim.ConvergeRounds, remove(c, a, removed, false))
-			c.Converge(a, silent)
-			c.Net.SetMute(silent, true)
-			c.Net.Shape(a, removed, sim.Delay, 500)
-			var longest time.Duration
-			for down := range 10 {
-				longest = max(longest, restartBesideSilence(c, a, silent, down))
-			}
-			check(c, longest <= 7*c.Config.Round+4*sim.Delay, "the longest wait was %d rounds", longest/c.Config.Round)
 		})
 	})
 }

@@ -131,3 +131,20 @@ func restartBesideSilence(c *sim.Cluster, a, silent *sim.Member, down int) time.
 	a.Node().AwaitGreeting()
 	return time.Since(began)
 }
+
+func TestARemovedMembersSlowCallsDoNotProlongARestartsWait(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, silent, removed := abc(c)
+		settle(c)
+		c.Await("the removal", sim.ConvergeRounds, remove(c, a, removed, false))
+		c.Converge(a, silent)
+		c.Net.SetMute(silent, true)
+		c.Net.Shape(a, removed, sim.Delay, 500)
+		var longest time.Duration
+		for down := range 10 {
+			longest = max(longest, restartBesideSilence(c, a, silent, down))
+		}
+		check(c, longest <= 7*c.Config.Round+4*sim.Delay, "the longest wait was %d rounds", longest/c.Config.Round)
+	})
+}
