@@ -40,6 +40,7 @@ type link struct {
 	addresses map[causal.MemberID]string // of the parents that have said hello
 	endPull   context.CancelCauseFunc
 	policy    atomic.Pointer[policy] // which is read without mu
+	cutNotice atomic.Int64           // the last hello's CutNoticeMS
 }
 
 // A linkState is what the status shows of the link.

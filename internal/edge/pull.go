@@ -145,6 +145,7 @@ func (p *pull) greet(hello wire.Hello) error {
 			return err
 		}
 	}
+	e.link.cutNotice.Store(hello.CutNoticeMS)
 	e.link.note(func(s *linkState) {
 		if !hello.Stalled {
 			s.stalledAt = time.Time{}

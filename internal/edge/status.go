@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -18,7 +19,7 @@ const (
 	statusWait = time.Second
 	// behindAfter is the lag from which answers say that the edge is behind, though it is linked.
 	behindAfter = 10 * time.Second
-	// usualCutNotice is how long a parent may vouch for its records after a cut of its own, at the default round.
+	// usualCutNotice is taken for a parent that does not say how long it may fail to notice a cut. It is that of the default round.
 	usualCutNotice = 13 * time.Second
 )
 
@@ -168,7 +169,7 @@ func (e *Edge) StatusDocument() any {
 	if current := e.state.Load().cursor.current; !current.IsZero() {
 		age = max(time.Since(current), 0)
 	}
-	status.InTouchSeconds = (age + usualCutNotice).Seconds()
+	status.InTouchSeconds = (age + cmp.Or(time.Duration(e.link.cutNotice.Load())*time.Millisecond, usualCutNotice)).Seconds()
 	return status
 }
 

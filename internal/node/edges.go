@@ -28,6 +28,8 @@ func (h edgeHost) HeardRevoked() []string { return h.n.folder.State().Get().Revo
 
 func (h edgeHost) Behind() (time.Duration, bool) { return h.in.gossip.Behind() }
 
+func (h edgeHost) CutNotice() time.Duration { return h.in.gossip.CutNotice() }
+
 func (h edgeHost) HeldElsewhere(edit causal.Dot) bool {
 	_, held := h.in.gossip.Holder(causal.Clock{edit.Origin: edit.Counter})
 	return held

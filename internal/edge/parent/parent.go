@@ -36,6 +36,8 @@ type Host interface {
 	Lineage() [2]uint64
 	// Behind reports whether it is cut off or catching up, and for how long it has been.
 	Behind() (time.Duration, bool)
+	// CutNotice returns how long Behind may say nothing of a cut.
+	CutNotice() time.Duration
 	// HeardRevoked returns the IDs of the revoked tokens that its roster lacks. Each stays until that has it.
 	HeardRevoked() []string
 	// HeldElsewhere reports whether another member, which is staying, has said that an edit is on its disk.

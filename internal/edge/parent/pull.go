@@ -269,7 +269,7 @@ func (s *pull) greet(ctx context.Context) {
 	hello.Disk, s.disk, s.members, s.changed = disk, disk, members, true
 	hello.Declared, hello.Stalled, s.stalled, s.heard = declarations, stalled, stalled, len(heard)
 	hello.Receipts, s.receipts = s.receipts, nil
-	hello.GivenUp = s.givenUp
+	hello.GivenUp, hello.CutNoticeMS = s.givenUp, s.p.host.CutNotice().Milliseconds()
 	s.frames.Hello(hello)
 }
 

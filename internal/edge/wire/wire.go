@@ -70,6 +70,8 @@ type Hello struct {
 	Declared json.RawMessage `json:"declared,omitempty"`
 	// Stalled says that the parent takes no edits, as when its disk is full.
 	Stalled bool `json:"stalled,omitempty"`
+	// CutNoticeMS is how long after a cut of its own the parent may still give commits no lag. Release 2.0 does not say.
+	CutNoticeMS int64 `json:"cut_notice_ms,omitempty"`
 	// FormerTags are the stream tags of the pull's good former tokens. It has those edges' receipts too.
 	FormerTags []uint32 `json:"former_tags,omitempty"`
 	// Receipts, in the first hello, has those that the pull's clock lacks, and those of the streams that it named. Nil says nothing.

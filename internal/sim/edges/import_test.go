@@ -9,6 +9,8 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/cli/bulk"
+	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/sim/edges"
 )
 
 func TestAnImportJustAfterACutDoublesNoCounter(t *testing.T) {
@@ -62,6 +64,24 @@ func TestAnImportJustAfterACutDoublesNoCounter(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnImportAtAnEdgeAllowsForItsParentsLongRounds(t *testing.T) {
+	t.Parallel()
+	edges.Run(t, sim.Config{Members: 3, Round: 6 * time.Second}, func(w *edges.World) {
+		w.Converge()
+		y := yard{World: w, quarry: w.AddEdge("quarry", held, w.Members[0])}
+		run := func(doc string) error {
+			_, err := bulk.Import(y.T.Context(), y.atQuarry().Client, bytes.NewBufferString(doc), bulk.Options{Parallel: 1})
+			return err
+		}
+		y.settle()
+		y.Must(run(`{"key":"stock/hoses","doc":{"n":10}}`))
+		y.Partition(w.Members[0])
+		if err := run(`{"key":"stock/pads","doc":{"n":10}}`); !errors.Is(err, bulk.ErrBehind) {
+			y.T.Errorf("just after the cut, the import gives %v", err)
+		}
+	})
 }
 
 func TestAnImportOfACutOffDepotsExportDoublesNoCounter(t *testing.T) {
