@@ -42,11 +42,12 @@ keys one at a time, and a call that read many keys would cure it.
 **What was wrong at first.** The JSON decoder took gzip's "unexpected EOF" for its own, and blamed the last record.
 A file typed as `id, kind` gave cells that began with a space, in silence.
 
-**What cannot be told apart.** Three things were at first taken in silence.
+**What cannot be told apart.** Four things were at first taken in silence.
 
 | what | looks the same as | chosen |
 | --- | --- | --- |
 | a row of totals | a supplier called Total, whose other cells are numbers | a bad record, and `--keep-totals` |
+| a joined file's header with other columns | the row `ID,Indonesia` under `id,name` | the import stops, and `--keep-headers`: see [Clerk3](bugs/bug-clerk3-a-second-header-with-other-columns.md) |
 | half of a surrogate pair, which the library reads as U+FFFD | a U+FFFD that the file had. Telling them apart needs a second decoder | with `--key`, both are bad records, since a character is lost either way. An export must come back whole, so there it is a note |
 | a CSV that was cut in its last cell | one that was saved with no last line break, as RFC 4180 allows | a note. Refusing it would refuse whole files |
 

@@ -31,10 +31,11 @@ type Options struct {
 	AllowBehind bool
 
 	// Key makes a document of each row of a CSV, or of each JSON object. If it is nil, the input has the form of an export.
-	Key        *KeyTemplate
-	Delimiter  rune     // between a CSV's cells. If it is set, the input is a CSV however it begins
-	Numbers    []string // the CSV's columns that hold numbers
-	KeepTotals bool     // a row of the CSV that looks like its totals is a record
+	Key         *KeyTemplate
+	Delimiter   rune     // between a CSV's cells. If it is set, the input is a CSV however it begins
+	Numbers     []string // the CSV's columns that hold numbers
+	KeepTotals  bool     // a row of the CSV that looks like its totals is a record
+	KeepHeaders bool     // and so is one that looks like another file's header
 
 	// Rejects, unless nil, receives each record that cannot be imported, and that is then no error.
 	Rejects io.Writer

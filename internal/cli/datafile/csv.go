@@ -18,17 +18,18 @@ import (
 
 // CSVOptions say how to read a CSV.
 type CSVOptions struct {
-	Delimiter  rune     // a comma, if zero
-	Required   []string // columns that the header must have
-	Numbers    []string // columns whose cells are numbers, or lists of them with commas between. An empty cell is null
-	KeepTotals bool     // takes a row that looks like a spreadsheet's totals for a record
+	Delimiter   rune     // a comma, if zero
+	Required    []string // columns that the header must have
+	Numbers     []string // columns whose cells are numbers, or lists of them with commas between. An empty cell is null
+	KeepTotals  bool     // takes a row that looks like a spreadsheet's totals for a record
+	KeepHeaders bool     // likewise, one that looks like another file's header
 }
 
 // CSV yields each row as an object, whose names are in the first row. Cells are strings, as they are written.
 // Rows with nothing in them are skipped, and none may be longer than bytesMax.
 func CSV(text io.Reader, bytesMax int, opts CSVOptions) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		r := csvReader{tape: newTape(text, bytesMax), keepTotals: opts.KeepTotals}
+		r := csvReader{tape: newTape(text, bytesMax), names: map[string]bool{}, keepTotals: opts.KeepTotals, keepHeaders: opts.KeepHeaders}
 		r.rows = csv.NewReader(r.tape)
 		r.rows.Comma, r.rows.FieldsPerRecord, r.rows.ReuseRecord = cmp.Or(opts.Delimiter, ','), -1, true
 		err := r.readHeader(opts)
@@ -45,17 +46,20 @@ func CSV(text io.Reader, bytesMax int, opts CSVOptions) iter.Seq2[Record, error]
 }
 
 type csvReader struct {
-	tape       *tape
-	rows       *csv.Reader
-	columns    []column
-	object     []byte
-	keepTotals bool
+	tape        *tape
+	rows        *csv.Reader
+	columns     []column
+	names       map[string]bool // of the columns, in lower case
+	object      []byte
+	keepTotals  bool
+	keepHeaders bool
 }
 
 type column struct {
 	name     string // empty for one that a spreadsheet has added, which must stay empty
 	quoted   []byte // the name in JSON
 	isNumber bool
+	required bool
 }
 
 // row returns the next row that is not blank.
@@ -184,8 +188,8 @@ func (r *csvReader) nameColumns(names []string, opts CSVOptions) error {
 			return fmt.Errorf("the header has a duplicate: columns %d and %d are both called %.100q", numbered[name], i+1, name)
 		}
 		quoted, _ := jsontext.AppendQuote(nil, name) // it is UTF-8
-		r.columns = append(r.columns, column{name, quoted, slices.Contains(opts.Numbers, name)})
-		numbered[name] = i + 1
+		r.columns = append(r.columns, column{name, quoted, slices.Contains(opts.Numbers, name), slices.Contains(opts.Required, name)})
+		numbered[name], r.names[strings.ToLower(name)] = i+1, true
 	}
 	for _, name := range slices.Concat(opts.Required, opts.Numbers) {
 		if numbered[name] == 0 {
@@ -218,7 +222,7 @@ func (r *csvReader) next() (Record, error) {
 	if err == nil && record.Err == nil {
 		record.Object, record.Err = r.objectOf(cells)
 	}
-	if record.Err == errReordered {
+	if errors.Is(record.Err, errJoined) {
 		return Record{}, atLine(record.Line, record.Err)
 	}
 	return record, err
@@ -230,7 +234,9 @@ func (r *csvReader) objectOf(cells []string) (_ []byte, err error) {
 	} else if slices.EqualFunc(cells, r.columns, isNameOf) {
 		return nil, errors.New("the row repeats the header, as when files are joined")
 	} else if r.hasEveryName(cells) {
-		return nil, errReordered
+		return nil, fmt.Errorf("the row repeats the header in another order, %w", errJoined)
+	} else if !r.keepHeaders && r.isAnotherHeader(cells) {
+		return nil, fmt.Errorf("the row %.100q looks like another header, %w, or give --keep-headers if it is a record", strings.Join(cells, string(r.rows.Comma)), errJoined)
 	} else if label, ok := totalsLabel(cells); ok && !r.keepTotals {
 		return nil, fmt.Errorf("%q and numbers look like a row of totals: remove it, or give --keep-totals if it is a record", label)
 	}
@@ -255,12 +261,13 @@ func (r *csvReader) objectOf(cells []string) (_ []byte, err error) {
 	return r.object, nil
 }
 
-// errReordered ends a file, since every later row would have its cells under the wrong names.
-var errReordered = errors.New("the row repeats the header in another order, as when files are joined: import each by itself")
+// errJoined ends a file, since every later row would have its cells under the wrong names.
+var errJoined = errors.New("as when files are joined: import each by itself")
 
-func isNameOf(cell string, c column) bool {
-	return strings.EqualFold(nameOf(strings.Trim(cell, "\ufeff \t")), c.name)
-}
+// headingIn returns the name that a cell would give, if it were in the header of a file that had been joined on.
+func headingIn(cell string) string { return nameOf(strings.Trim(cell, "\ufeff \t")) }
+
+func isNameOf(cell string, c column) bool { return strings.EqualFold(headingIn(cell), c.name) }
 
 func (r *csvReader) hasEveryName(cells []string) bool {
 	for _, c := range r.columns {
@@ -269,6 +276,26 @@ func (r *csvReader) hasEveryName(cells []string) bool {
 		}
 	}
 	return true
+}
+
+// isAnotherHeader reports whether a row has a required column's name in that column, or has two of the names and no number.
+// One name anywhere else is often data, as "wagon" is in a column of kinds.
+func (r *csvReader) isAnotherHeader(cells []string) bool {
+	for i, c := range r.columns {
+		if c.required && isNameOf(cells[i], c) {
+			return true
+		}
+	}
+	if slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && '0' <= cell[0] && cell[0] <= '9' }) {
+		return false
+	}
+	named := map[string]bool{}
+	for _, cell := range cells {
+		if name := strings.ToLower(headingIn(cell)); name != "" && r.names[name] {
+			named[name] = true
+		}
+	}
+	return len(named) >= 2
 }
 
 var (

@@ -148,6 +148,10 @@ func TestCSVIsReadExactlyOrItsFaultIsNamed(t *testing.T) {
 
 		{"id,n\nn,id\n1,2\n", 0, []string{"stop at line 2: the row repeats the header in another order"}},
 		{"id,n\n\ufeff\"n\",\"id\"\n1,2\n", 0, []string{"stop at line 2: the row repeats the header in another order"}},
+		{"id,n,kind\nid,n,depot\na,1,york\n", 0, []string{`stop at line 2: the row "id,n,depot" looks like another header`}},
+		{"id,kind,n\n\ufeffID,depot,2027\na,york,1\n", 0, []string{"stop at line 2: the row"}},
+		{"n,id,kind\n1,a,axle\nid,depot,n\n2,york,3\n", 0, []string{`line 2: {"n":1,"id":"a","kind":"axle"}`, "stop at line 3: the row"}},
+		{"id,n,kind,site\na,,id,york\nb,7,site,kind\n", 0, []string{`line 2: {"id":"a","n":null,"kind":"id"`, `line 3: {"id":"b","n":7,"kind":"site"`}},
 		{"id;n\na;1", 0, []string{"stop at line 1: the header's cells are separated by semicolons"}},
 		{"\"id\";\"n\"\n", 0, []string{"stop at line 1: the header's cells are separated by semicolons"}},
 		{"id\tn\n", 0, []string{"stop at line 1: the header's cells are separated by tabs"}},

@@ -24,13 +24,14 @@ const importPatience = 2 * time.Minute
 
 // ImportCmd is depot import.
 type ImportCmd struct {
-	File       string            `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
-	Key        *bulk.KeyTemplate `placeholder:"TEMPLATE" help:"Make a document of each row or object, under a key such as 'part/{serial}'."`
-	Number     []string          `sep:"none" placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
-	Delimiter  delimiter         `placeholder:"CHAR" help:"What separates a CSV's cells, if not a comma: ';', '|' or tab."`
-	KeepTotals bool              `help:"Import a CSV's row of 'Total' and numbers, which is otherwise a bad record."`
-	Rejects    string            `placeholder:"FILE" predictor:"file" help:"Go on past bad records, and write each here, with its line and the cause."`
-	DryRun     bool              `help:"Check the whole file, and say what would be imported. Write nothing."`
+	File        string            `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
+	Key         *bulk.KeyTemplate `placeholder:"TEMPLATE" help:"Make a document of each row or object, under a key such as 'part/{serial}'."`
+	Number      []string          `sep:"none" placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
+	Delimiter   delimiter         `placeholder:"CHAR" help:"What separates a CSV's cells, if not a comma: ';', '|' or tab."`
+	KeepTotals  bool              `help:"Import a CSV's row of 'Total' and numbers, which is otherwise a bad record."`
+	KeepHeaders bool              `help:"Import a CSV's row that has only some of its header's names, which otherwise stops the import."`
+	Rejects     string            `placeholder:"FILE" predictor:"file" help:"Go on past bad records, and write each here, with its line and the cause."`
+	DryRun      bool              `help:"Check the whole file, and say what would be imported. Write nothing."`
 	// SkipExisting keeps an old file from bringing back, as siblings, values that crews have since replaced; that gain was not measured. It is off
 	// since it leaves lines out. Turn it on to repeat an import into a cluster that is in use. See journal/import.md.
 	SkipExisting bool `help:"Leave alone any key that has a value already."`
@@ -69,8 +70,8 @@ func (*ImportCmd) Help() string {
 func (c *ImportCmd) Validate() error {
 	if c.Parallel < 1 || c.Parallel > 64 {
 		return errors.New("--parallel must be from 1 to 64")
-	} else if c.Key == nil && (len(c.Number) > 0 || c.Delimiter != 0 || c.KeepTotals) {
-		return errors.New("--number, --delimiter and --keep-totals are for a CSV, which needs --key")
+	} else if c.Key == nil && (len(c.Number) > 0 || c.Delimiter != 0 || c.KeepTotals || c.KeepHeaders) {
+		return errors.New("--number, --delimiter, --keep-totals and --keep-headers are for a CSV, which needs --key")
 	}
 	return nil
 }
@@ -107,7 +108,7 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 		tally, err = bulk.Import(ctx, depot, io.TeeReader(in, bar), bulk.Options{
 			Parallel: c.Parallel, BehindFor: behindFor, AllowBehind: c.AllowBehind,
 			SkipExisting: c.SkipExisting, DryRun: c.DryRun, Rejects: rejects, Refused: refused,
-			Key: c.Key, Delimiter: rune(c.Delimiter), Numbers: c.Number, KeepTotals: c.KeepTotals,
+			Key: c.Key, Delimiter: rune(c.Delimiter), Numbers: c.Number, KeepTotals: c.KeepTotals, KeepHeaders: c.KeepHeaders,
 		})
 		return err
 	})
