@@ -90,15 +90,21 @@ func Rotate(stored, published []json.RawMessage, now time.Time, keep time.Durati
 		if err != nil || !key.Signs() || slices.ContainsFunc(current, key.Same) {
 			continue
 		}
-		if until := now.Add(keep); key.expires.IsZero() || until.Before(key.expires) {
-			var members map[string]any
-			_ = json.Unmarshal(text, &members) // it has been parsed
-			members["exp"], key.expires = until.Unix(), until
-			text, _ = json.Marshal(members)
-		}
-		if key.expires.After(now) && len(keys) < KeysMax {
+		if text = key.endBy(now.Add(keep), text); key.expires.After(now) && len(keys) < KeysMax {
 			keys = append(keys, text)
 		}
 	}
 	return keys
+}
+
+// endBy brings the key's expiry forward to t, unless that is zero. It returns the key's JWK, changed to match.
+func (k *Key) endBy(t time.Time, text json.RawMessage) json.RawMessage {
+	if t.IsZero() || !k.expires.IsZero() && !t.Before(k.expires) {
+		return text
+	}
+	var members map[string]any
+	_ = json.Unmarshal(text, &members) // it has been parsed
+	members["exp"], k.expires = t.Unix(), t
+	text, _ = json.Marshal(members)
+	return text
 }

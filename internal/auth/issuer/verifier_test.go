@@ -175,6 +175,11 @@ func TestConcurrentVersionsAcceptNoMoreThanEachDid(t *testing.T) {
 			for j, b := range versions {
 				byB, _ := verifierOf(b).Verify(text, "", now)
 				got, err := verifierOf(a, b).Verify(text, "", now)
+				synced := Settle(entryOf(a, b))
+				synced.JWKS.Keys = Rotate(synced.JWKS.Keys, nil, now, time.Hour)
+				if after, _ := verifierOf(synced).Verify(text, "", now); err == nil && (after == nil || after.Expires.After(got.Expires)) {
+					t.Errorf("versions %d and %d, token %d: it ended at %v, and after a sync is %+v", i, j, k, got.Expires, after)
+				}
 				if agreed := byA != nil && byB != nil && byA.Name == byB.Name; agreed != (err == nil) {
 					t.Errorf("versions %d and %d, token %d: %v", i, j, k, err)
 				} else if agreed {

@@ -59,7 +59,7 @@ func inBoth(a, b []string) []string {
 }
 
 // Settle returns an entry as clients see it: its latest version, with only the keys whose tokens every version may accept,
-// and the admin roles that all have.
+// each until the earliest exp that any gives it, and the admin roles that all have.
 func Settle(e declared.Entry) Declaration {
 	vs := readVersions(e)
 	settled := vs.latest
@@ -72,5 +72,11 @@ func Settle(e declared.Entry) Declaration {
 			return is.Issuer != settled.Issuer || !slices.ContainsFunc(is.keys, key.Same)
 		})
 	})
+	for i, text := range settled.JWKS.Keys {
+		key, _ := ParseKey(text)
+		for _, is := range vs.all {
+			settled.JWKS.Keys[i] = key.endBy(is.keys[slices.IndexFunc(is.keys, key.Same)].expires, settled.JWKS.Keys[i])
+		}
+	}
 	return settled
 }
