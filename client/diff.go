@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A field is one value of a document: as the replica holds it, as the caller's type
@@ -138,7 +139,7 @@ func (d differ) array(f field) (any, error) {
 		}
 		// Of several that look alike, nothing says which has gone. One that has gone may have been edited, or moved.
 		unsure := kept[string(was[i])] && !bytes.Equal(element, gone[0]) && (hides(element, was[i]) || hides(gone[0], was[i]))
-		if unsure || added && !isNumber(element) && hides(element, was[i]) || d.moved(f.path, element, was[i]) {
+		if unsure || added && !isScalar(element) && hides(element, was[i]) || d.moved(f.path, element, was[i]) {
 			return nil, unseen
 		}
 	}
@@ -153,7 +154,7 @@ func (d differ) moved(path string, stored, before json.RawMessage) bool {
 		return true
 	}
 	had := members(before)
-	return !isNumber(stored) && slices.ContainsFunc(d.changes, func(c change) bool {
+	return !isScalar(stored) && slices.ContainsFunc(d.changes, func(c change) bool {
 		held := strings.HasPrefix(path, c.path+"/")
 		for name, value := range c.is {
 			quoted, _ := marshal(name) // it is a string
@@ -252,7 +253,7 @@ func appendChanges(changes []change, f field) []change {
 // If it does not, the caller has removed the object: from a map, or by a nil pointer.
 func (d differ) omitsEmpty(path string) bool { return d.recodeAt(path, struct{}{}) == nil }
 
-// hides reports whether a stored value has a field, an element or a digit that its encoding by the type has not.
+// hides reports whether a stored value has a field, an element, a digit or a text that its encoding by the type has not.
 func hides(stored, shown json.RawMessage) bool {
 	if stored == nil || string(stored) == "null" || bytes.Equal(stored, shown) {
 		return false
@@ -266,13 +267,28 @@ func hides(stored, shown json.RawMessage) bool {
 	if all := elements(stored); all != nil {
 		return !slices.EqualFunc(all, elements(shown), func(a, b json.RawMessage) bool { return !hides(a, b) })
 	}
-	if !isNumber(stored) || !isNumber(shown) {
+	if opens(stored, '"') {
+		return !sameText(stored, shown)
+	} else if !isNumber(stored) || !isNumber(shown) {
 		return false
 	}
 	exact, _ := new(big.Rat).SetString(string(stored)) // nil if its exponent is vast
 	rounded, _ := new(big.Rat).SetString(string(shown))
 	return exact == nil || rounded == nil || exact.Cmp(rounded) != 0
 }
+
+// sameText reports whether two values are one string, or spell one time in one zone, as JavaScript and Go do differently.
+func sameText(a, b json.RawMessage) bool {
+	var textA, textB string
+	if !opens(b, '"') || json.Unmarshal(a, &textA) != nil || json.Unmarshal(b, &textB) != nil {
+		return false
+	}
+	timeA, errA := time.Parse(time.RFC3339, textA)
+	timeB, errB := time.Parse(time.RFC3339, textB)
+	return textA == textB || errA == nil && errB == nil && timeA.Format(time.RFC3339Nano) == timeB.Format(time.RFC3339Nano)
+}
+
+func isScalar(value json.RawMessage) bool { return isNumber(value) || opens(value, '"') }
 
 func isNumber(value json.RawMessage) bool {
 	return len(value) > 0 && (value[0] == '-' || '0' <= value[0] && value[0] <= '9')

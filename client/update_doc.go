@@ -14,7 +14,7 @@ var (
 	// ErrUnseenConflict says that it would have overwritten a field whose
 	// conflicting values the caller was not shown. [Conflict.Patch] resolves one.
 	ErrUnseenConflict = errors.New("the field has conflicting values")
-	// ErrUnseenField says that it would have lost a field that the type does not declare, or a number that it rounds.
+	// ErrUnseenField says that it would have lost a field that the type does not declare, a number that it rounds, or a string that it changes.
 	// It also says that the type cannot tell a missing value from a zero.
 	// A field whose stored name differs only in case from the type's is not declared either.
 	ErrUnseenField = errors.New("the change would lose a part of the value that its type does not hold")
