@@ -14,7 +14,7 @@ Testers, who are models, left these suspicions. A model judged each by reading t
 | After `rotate --finish`, `token list` lacks the old tokens | No bug. The next step refuses them all, and the backup of step 1 has the list. |
 | 2.0's `issuer sync` erases `admin_roles` | True, and it only takes rights away. A member cannot tell it from an operator who means that. The changelog has the step. |
 | An upgrade undoes an edited `ExecStart` | The guide's fault. It now uses `systemctl edit`. |
-| The secret of contexts and vouchers does not rotate | True. Whoever has copied it can forge either, but needs a current token to use one. A new secret would void every carried context and stored voucher. Not built. |
+| The secret of contexts and vouchers does not rotate | True. Whoever has copied it can forge either, but needs a current token to use one. With an edge's token too, that is [Known1](bugs/bug-known1-forged-bans.md) again. A new secret would void every carried context, which D51 forbids, and every stored voucher, so that honest writes would wait. It is a stated limit, under [threats](../docs/deploy.md#threats). |
 
 These had been fixed already: `PrivateDevices` (Resumed4), the Go client's 30 seconds for a page (App8), zeros and rounding in `UpdateDoc` (App1, App3), `--skip-existing` (App4), empty documents (App5), the archive's conflicts (App6), `scanDocs` (App7), and a query's `fields` (Record2).
 

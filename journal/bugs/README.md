@@ -100,6 +100,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Check1: a member exits if its disk turns read-only while it starts](bug-check1-read-only-during-a-start.md) | 2027-01-05 | Fixed |
 | [Clerk1: A dry run passed a file that the import then refused](bug-clerk1-dry-run-ignored-lacking-increments.md) | 2027-01-09 | Fixed |
 | [Clerk2: Any bad request dropped the check of a file's increments](bug-clerk2-any-bad-request-dropped-the-check.md) | 2027-01-09 | Fixed |
+| [Clerk3: A joined CSV whose second header had other columns was misread](bug-clerk3-a-second-header-with-other-columns.md) | 2027-01-09 | Fixed |
+| [Clerk4: A sync after concurrent changes prolonged a withdrawn key](bug-clerk4-a-sync-prolonged-a-withdrawn-key.md) | 2027-01-09 | Fixed |
+| [Clerk5: Go's UpdateDoc wrote back a string that its type had changed](bug-clerk5-a-changed-string-was-written-back.md) | 2027-01-09 | Fixed |
+| [Clerk6: The runbook's line revoked nothing if two tokens had the name](bug-clerk6-two-tokens-of-one-name.md) | 2027-01-09 | Fixed |
 | [Client1: A proxy's error page made a saved write look unmade](bug-client1-a-proxys-error-page.md) | 2027-01-09 | Fixed |
 | [Client10: Import refused three sound CSVs with false causes](bug-client10-sound-csvs-refused.md) | 2027-01-09 | Fixed |
 | [Client11: A proxy's 502, or a cut answer, exited with 1](bug-client11-exit-code-behind-a-proxy.md) | 2027-01-09 | Fixed |
