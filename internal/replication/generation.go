@@ -55,19 +55,43 @@ func receiveRequest(conn *transport.Conn) (kind byte, request []byte, generation
 func (g *Gossip) refuseGeneration(conn *transport.Conn, theirs uint64) error {
 	own := g.generation()
 	detail := binary.BigEndian.AppendUint64(nil, own)
-	if tied(own, theirs) && !g.NodeState.Get().Whole() {
+	if credit := g.credit(); tied(own, theirs) && credit == waiting {
 		detail = nil
+	} else if tied(own, theirs) && credit == overridden {
+		detail = append(detail, 0) // which release 2.0 then ignores
 	}
 	err := wire.RefusedGeneration.SendWith(conn, detail)
-	g.hearGeneration(conn.Peer, theirs, false)
+	g.hearGeneration(conn.Peer, theirs, waiting) // a caller does not say
 	return err
 }
 
 // hearRefusedGeneration takes in the detail of such a refusal.
 func (g *Gossip) hearRefusedGeneration(peer causal.MemberID, detail []byte) {
-	if len(detail) == 8 {
-		g.hearGeneration(peer, binary.BigEndian.Uint64(detail), true)
+	switch len(detail) {
+	case 8:
+		g.hearGeneration(peer, binary.BigEndian.Uint64(detail), current)
+	case 9:
+		g.hearGeneration(peer, binary.BigEndian.Uint64(detail), overridden)
 	}
+}
+
+// A credit is how far a disk can be believed to hold its cluster's generation.
+type credit int
+
+const (
+	waiting    credit = iota
+	overridden        // it answers only because stale data was once accepted
+	current
+)
+
+func (g *Gossip) credit() credit {
+	switch disk := g.NodeState.Get(); {
+	case !disk.Whole():
+		return waiting
+	case disk.Overridden:
+		return overridden
+	}
+	return current
 }
 
 // tied reports whether two generations differ only in the digest that a migration gives them, which does not say which is later.
@@ -76,17 +100,17 @@ func tied(own, theirs uint64) bool {
 	return own != theirs && own>>digestBits == theirs>>digestBits
 }
 
-// givesWay reports whether a peer's generation prevails. In a tie an old disk gives way. So a whole one
-// heeds only a refusal, in which no old disk names a tied generation.
-func givesWay(own, theirs uint64, whole, refusal bool) bool {
-	if tied(own, theirs) {
-		return !whole || refusal && theirs > own
+// givesWay reports whether a peer's generation prevails. In a tie a waiting disk always gives way,
+// and any other to a disk with more credit. The digest decides only between equals.
+func givesWay(own, theirs uint64, ownCredit, theirCredit credit) bool {
+	if tied(own, theirs) && (ownCredit == waiting || ownCredit != theirCredit) {
+		return ownCredit <= theirCredit
 	}
 	return theirs > own
 }
 
-func (g *Gossip) hearGeneration(peer causal.MemberID, theirs uint64, refusal bool) {
-	if !givesWay(g.generation(), theirs, g.NodeState.Get().Whole(), refusal) {
+func (g *Gossip) hearGeneration(peer causal.MemberID, theirs uint64, theirCredit credit) {
+	if !givesWay(g.generation(), theirs, g.credit(), theirCredit) {
 		return
 	}
 	unattached := !g.holdsNothing() && g.Replica.Unattached(g.NodeState.Get().Inherited())

@@ -1,36 +1,30 @@
 package replication
 
-import (
-	"testing"
-
-	"depotledger.example/depot/internal/bugtest"
-)
+import "testing"
 
 func TestAnOldBackupNeverOutranksItsClusterByItsDigest(t *testing.T) {
 	const low, high, later = 31<<16 | 1, 31<<16 | 9, 32 << 16
+	const caller = waiting
 	for name, c := range map[string]struct {
-		own, theirs          uint64
-		whole, refusal, want bool
+		own, theirs            uint64
+		ownCredit, theirCredit credit
+		want                   bool
 	}{
-		"a member is called by a backup":     {low, high, true, false, false},
-		"a backup is refused by a member":    {high, low, false, true, true},
-		"a backup is called by a member":     {high, low, false, false, true},
-		"the lower of two whole disks":       {low, high, true, true, true},
-		"the higher of two whole disks":      {high, low, true, true, false},
-		"a later generation calls":           {high, later, true, false, true},
-		"an earlier one refuses an old disk": {later, high, false, true, false},
+		"a member is called by a backup":            {low, high, current, caller, false},
+		"a backup is refused by a member":           {high, low, waiting, current, true},
+		"a backup is called by a member":            {high, low, waiting, caller, true},
+		"the lower of two whole disks":              {low, high, current, current, true},
+		"the higher of two whole disks":             {high, low, current, current, false},
+		"a later generation calls":                  {high, later, current, caller, true},
+		"an earlier one refuses an old disk":        {later, high, waiting, current, false},
+		"a member is refused by an accepted backup": {low, high, current, overridden, false},
+		"an accepted backup is refused by a member": {high, low, overridden, current, true},
+		"an accepted backup is called by another":   {low, high, overridden, caller, false},
+		"the lower of two accepted backups":         {low, high, overridden, overridden, true},
+		"the higher of two accepted backups":        {high, low, overridden, overridden, false},
 	} {
-		if got := givesWay(c.own, c.theirs, c.whole, c.refusal); got != c.want {
+		if got := givesWay(c.own, c.theirs, c.ownCredit, c.theirCredit); got != c.want {
 			t.Errorf("%s: it gives way: %t", name, got)
 		}
 	}
-}
-
-func TestAClusterDoesNotGiveWayToAnOldDiskThatPassesForCurrent(t *testing.T) {
-	const cluster, oldDisk = 31<<16 | 1, 31<<16 | 9
-	bugtest.ExpectFailure(t, "Rescue3b", `the cluster gives way`, func(t *testing.T) {
-		if givesWay(cluster, oldDisk, true, true) {
-			t.Error("the cluster gives way")
-		}
-	})
 }

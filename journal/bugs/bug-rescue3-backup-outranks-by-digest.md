@@ -14,4 +14,4 @@
 
 **Cost.** None. An old disk that passes for current, as under `--accept-stale-data`, cannot be told from its cluster, and the digest decides.
 
-**Still open.** [Rescue3b](bug-rescue3b-accepted-old-disk-outranks.md).
+**Fixed since.** [Rescue3b](bug-rescue3b-accepted-old-disk-outranks.md).
