@@ -270,7 +270,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks49: a folder of an unreleased build was misread](bug-disks49-folder-of-an-unreleased-build.md) | 2027-01-06 | Fixed |
 | [Disks5: a member that has lost its roster accepts a loss without asking the others](bug-disks5-loss-accepted-without-a-roster.md) | 2027-01-05 | Fixed |
 | [Disks50: A failed read made a sound disk count as an old one](bug-disks50-edits-that-cannot-be-counted.md) | 2027-01-06 | Fixed |
-| [Disks51: A disk that lost only unproven edits counted as an old one](bug-disks51-unproven-edits-remembered.md) | 2027-01-06 | Withdrawn: a stated limit |
+| [Disks51: A disk that lost only unproven edits counted as an old one](bug-disks51-unproven-edits-remembered.md) | 2027-01-06 | Open |
 | [Disks52: A read-only start sends a write that a power cut can still take, and its retry is made again](bug-disks52-sent-from-memory-alone.md) | 2027-01-06 | Fixed |
 | [Disks53: a refilled member answered without a write that a read-only start held back](bug-disks53-poll-misses-what-is-held-back.md) | 2027-01-06 | Fixed |
 | [Disks6: a block that recovers after a rename brings back old dots](bug-disks6-block-that-comes-back-after-a-rename.md) | 2027-01-05 | Fixed |
@@ -612,7 +612,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Rescue1: A given-up range stayed gone though a folder had it whole](bug-rescue1-given-up-range-stays-gone.md) | 2027-01-09 | Open |
 | [Rescue2: One flipped bit in each copy of a log block lost all its writes](bug-rescue2-one-bit-in-each-copy.md) | 2027-01-09 | Fixed |
 | [Rescue3: An old backup could outrank its cluster by a digest](bug-rescue3-backup-outranks-by-digest.md) | 2027-01-09 | Fixed |
-| [Rescue3b: An old disk that passes for current can outrank its cluster](bug-rescue3b-accepted-old-disk-outranks.md) | 2027-01-09 | Open |
+| [Rescue3b: An old disk that passes for current can outrank its cluster](bug-rescue3b-accepted-old-disk-outranks.md) | 2027-01-09 | Fixed |
 | [Rescue4: The check of a migration passed a read-only disk, and a restart overstated the lag](bug-rescue4-check-and-lag.md) | 2027-01-09 | Fixed |
 | [Resumed1: A state delta joined two branches while a keeper was out of reach](bug-resumed1-state-delta-joins-two-branches.md) | 2027-01-09 | Fixed |
 | [Resumed1b: A state delta joins two branches between members that keep no hashes of them](bug-resumed1b-state-delta-between-non-keepers.md) | 2027-01-09 | Open |

@@ -1,6 +1,6 @@
 # Disks51: A disk that lost only unproven edits counted as an old one
 
-2027-01-06. Withdrawn: it [cannot be cured](../two-copies-of-own-edits.md#what-cannot-be-cured-disks51), and is a stated limit. Found by the random schedules.
+2027-01-06. Open. Release 2.0 called it [a limit](../two-copies-of-own-edits.md#what-cannot-be-cured-disks51). Found by the random schedules.
 
 **How it showed.** In `TestSchedulesOfFalteringDisks` at seed 722042, a member was syncing though it had lost nothing that it had acknowledged or shown. It refused clients until it had heard from all the others.
 
@@ -16,4 +16,6 @@ The note of [pending entries](bug-disks52-sent-from-memory-alone.md) nearly does
 
 **Test.** `TestADiskThatLosesOnlyAnUnprovenEditIsNotTakenForAnOldOne` is expected to fail. `TestADiskThatLosesAnUnprovenEditWhichItHasShownIsTakenForAnOldOne` passes, and fails with either attempt, each of which is a mutation.
 
-**Seen again** on 2027-01-09, now and then at seed 5854. In four failed plays of four, the read-only start had a peer's edits up to 35, the last unproven, and the start after the power cut had them up to 33. The schedules' judge does not know this limit.
+**Seen again** on 2027-01-09, now and then at seed 5854. In four failed plays of four, the read-only start had a peer's edits up to 35, the last unproven, and the start after the power cut had them up to 33. The schedules' judge rightly forbids the wait, so that seed fails about 2 plays in 60.
+
+**The likely cure** syncs the note of a sync before a received edit is shown, so that an unproven edit has never been shown. Peers could then go by a count of the proven edits. That is a second sync for such reads, and a second count in reports, which release 2.0 relays. It has not been built.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -255,9 +256,9 @@ func TestAReadOnlyDiskVouchesForNoEditThatItMayNotHaveSynced(t *testing.T) {
 }
 
 // It has shown that edit to no client. But nothing tells its disk from that of the next story but one, which has.
-func TestADiskThatLosesOnlyAnUnprovenEditWaitsAsAnOldOneAndThenAnswers(t *testing.T) {
+func TestADiskThatLosesOnlyAnUnprovenEditIsNotTakenForAnOldOne(t *testing.T) {
 	t.Parallel()
-	loseAnUnprovenEdit(t, false)
+	bugtest.ExpectFailure(t, "Disks51", `whether it waits: true`, func(t *testing.T) { loseAnUnprovenEdit(t, false) })
 }
 
 func TestADiskThatLosesASyncedEditBesideAnUnprovenOneIsTakenForAnOldOne(t *testing.T) {
@@ -332,8 +333,8 @@ func loseAnUnprovenEdit(t *testing.T, rolledBack bool) {
 			c.Sleep(sim.Delay)
 			stale = stale || has(a, "stale_disk")
 		}
-		check(c, stale, "it does not wait")
 		c.Converge()
+		check(c, stale == rolledBack, "whether it waits: %t", stale)
 	})
 }
 
