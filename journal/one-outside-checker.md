@@ -55,4 +55,4 @@ cannot reach the wrong disk, and cuts and slow lines that overlap and heal separ
 Documents then showed fields that acknowledged writes at m1 had removed before the give-up, and a second salvage would have written 14 keys. This wrong answer has no known cause, and no test yet.
 The run also missed the bound, with 36 and 205 rounds. It had `stock`, and its cores were overloaded.
 
-**That run was then traced.** The salvage had listed both documents, and the recorder's `DecodeLine` took those lines for plain keys. With that corrected by hand, the removed fields were no longer flagged. `salvaged-twice` is probably from edges' writes that arrived between the two salvages, which was not verified. The recorder now reads such lines as documents, and salvages again while its list says so.
+**That run was then traced.** The salvage had listed both documents, and the recorder's `DecodeLine` took those lines for plain keys. With that corrected by hand, the removed fields were no longer flagged. `salvaged-twice` is probably from edges' writes that arrived between the two salvages, which was not verified. The recorder now reads such lines as documents, and salvages again while its list says so. After every run, a dry run may write no more keys than have ceased to wait for an edge.

@@ -171,7 +171,8 @@ func (in *Injector) SalvageLog(m *rig.Member) {
 // salvagesMax bounds the runs that wait for an edge, whose disk may be lost.
 const salvagesMax = 5
 
-// salvage runs the command, and records its list. It runs it again while that says so. One more run must then find nothing to write.
+// salvage runs the command, and records its list. It runs it again while that says so.
+// After each run, another must find nothing to write but the keys that have ceased to wait.
 func (in *Injector) salvage(m *rig.Member, folders []string, entries []int, run int) bool {
 	p := m.Process.Load()
 	if p == nil {
@@ -192,18 +193,43 @@ func (in *Injector) salvage(m *rig.Member, folders []string, entries []int, run 
 	if err != nil {
 		return false
 	}
+	os.Remove(list)
 	var again struct{ Written int }
-	said, err = in.c.CLI(p, append(args, "--dry-run")...)
-	wouldWrite := err == nil && json.Unmarshal([]byte(said), &again) == nil && again.Written > 0
-	awaitsEdge := slices.ContainsFunc(e.Listed, func(line record.Line) bool { return strings.Contains(line.Note, "salvage once more") })
-	if awaitsEdge && (run < salvagesMax || wouldWrite && run < 2*salvagesMax) {
+	if said, err = in.c.CLI(p, append(args, "--dry-run")...); err == nil && json.Unmarshal([]byte(said), &again) != nil {
+		in.c.Problem("D36", "", "salvaged-twice", m, fmt.Sprintf("a dry run says %.200q", said), e.ID)
+	}
+	waiting := waitingIn(e.Listed)
+	if released := countReleased(waiting, readList(list)); again.Written > released || again.Written > 0 && run == 2*salvagesMax {
+		text := fmt.Sprintf("after run %d another would write %d keys, and only %d have ceased to wait for an edge", run, again.Written, released)
+		in.c.Problem("D36 B14", "", "salvaged-twice", m, text, e.ID)
+	} else if len(waiting) > 0 && (run < salvagesMax || again.Written > 0) {
 		os.Remove(list)
 		time.Sleep(rig.Round)
 		return in.salvage(m, folders, entries, run+1)
-	} else if wouldWrite {
-		in.c.Problem("D36 B14", "", "salvaged-twice", m, fmt.Sprintf("a second salvage would write %d keys", again.Written), e.ID)
 	}
 	return true
+}
+
+// waitingIn returns the keys that a list holds back only until an edge has sent a write again.
+func waitingIn(list []record.Line) map[string]bool {
+	keys := map[string]bool{}
+	for _, line := range list {
+		if strings.Contains(line.Note, "salvage once more") {
+			keys[record.StoreKey(line.Docs, line.Key)] = true
+		}
+	}
+	return keys
+}
+
+// countReleased counts the keys that were waiting, and by a later list are not.
+func countReleased(waiting map[string]bool, later []record.Line) (released int) {
+	still := waitingIn(later)
+	for key := range waiting {
+		if !still[key] {
+			released++
+		}
+	}
+	return released
 }
 
 // readList gives the lines of a salvage's list. There is no file if nothing was listed.
