@@ -55,7 +55,13 @@ func (m *mount) Link(from, to string) error {
 }
 
 func (m *mount) Rename(from, to string) error {
-	return m.do(Op{"rename", to}, 0, func() error { return m.MemFS.Rename(from, to) })
+	return m.do(Op{"rename", to}, 0, func() error {
+		err := m.MemFS.Rename(from, to)
+		if bad, _ := m.disk.badInode.Load().(string); err == nil && strings.HasPrefix(bad, from+"/") {
+			m.disk.badInode.Store(to + bad[len(from):]) // it moves with its folder
+		}
+		return err
+	})
 }
 
 func (m *mount) Remove(name string) error {
@@ -63,6 +69,9 @@ func (m *mount) Remove(name string) error {
 }
 
 func (m *mount) RemoveAll(name string) error {
+	if bad, _ := m.disk.badInode.Load().(string); strings.HasPrefix(bad, name+"/") {
+		return syscall.EBADMSG
+	}
 	return m.do(Op{"remove", name}, 0, func() error { return m.MemFS.RemoveAll(name) })
 }
 

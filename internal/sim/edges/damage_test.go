@@ -419,3 +419,21 @@ func TestAnEdgeStartsThoughItsMarkerOrItsOwnerFileHasABadInode(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEdgeStartsThoughItsLogsWitnessHasABadInodeOrIsEmpty(t *testing.T) {
+	const witness = sim.DataDir + "/log/synced"
+	for name, lose := range map[string]func(*sim.Disk) error{
+		"a bad inode": func(d *sim.Disk) error { d.SpoilInode(witness); return nil },
+		"empty":       func(d *sim.Disk) error { return disk.WriteFile(d.FS(), witness, nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(y yard) {
+				s := y.stopOffline()
+				y.Must(lose(y.quarry.Disk))
+				y.quarry.Start()
+				y.quarry.Restart()
+				s.wantDelivery(name)
+			})
+		})
+	}
+}

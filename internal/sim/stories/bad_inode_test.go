@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // At the end, a check of the file system brings the file back as it was.
@@ -35,6 +36,37 @@ func TestAMemberStartsThoughOneOfItsSmallFilesHasABadInode(t *testing.T) {
 					settle(c)
 					a.Want(key(0), "y")
 					c.Must(a.Stop())
+				}
+			})
+		})
+	}
+}
+
+func TestAMemberThatHasLostItsLogsWitnessStartsAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	const witness = sim.DataDir + "/log/synced"
+	for name, lose := range map[string]func(*sim.Disk) error{
+		"a bad inode": func(d *sim.Disk) error { d.SpoilInode(witness); return nil },
+		"empty":       func(d *sim.Disk) error { return disk.WriteFile(d.FS(), witness, nil) },
+		"missing":     func(d *sim.Disk) error { return disk.RemoveAll(d.FS(), witness) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2, Memory: unflushed}, func(c *sim.Cluster) {
+				a, b := c.Members[0], c.Members[1]
+				settle(c)
+				isolate(c, a)
+				a.Put(wagon, "unsent", causal.Context{})
+				a.PowerCut()
+				c.Must(lose(a.Disk))
+				c.Heal()
+				a.Start()
+				for step := range 2 {
+					c.Converge()
+					a.Put(key(step), "y", causal.Context{})
+					c.Converge()
+					b.Want(wagon, "unsent")
+					b.Want(key(step), "y")
+					restart(c, a)
 				}
 			})
 		})
