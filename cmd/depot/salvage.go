@@ -44,7 +44,7 @@ func (c *salvageCmd) Run(ctx context.Context, t *terminal.Terminal, depot *clien
 	request := client.SalvageRequest{Folders: c.Folders, Forked: c.Forked, DryRun: c.DryRun, Force: c.Force}
 	var report client.SalvageReport
 	errNoList := errors.New("nothing is listed") // which leaves an earlier list as it is
-	err := t.Save(c.List, func(w io.Writer) (err error) {
+	kept, err := t.SaveBeside(c.List, func(w io.Writer) (err error) {
 		bar, list := t.Progress("salvaging", -1, terminal.InKeys), bufio.NewWriter(w)
 		defer bar.Finish()
 		waits := waitNotes{t: t}
@@ -58,6 +58,9 @@ func (c *salvageCmd) Run(ctx context.Context, t *terminal.Terminal, depot *clien
 		}
 		return errors.Join(err, list.Flush())
 	})
+	if kept != "" {
+		t.Notef("an earlier list is now %s: it may have the only copy of some values, unless it is of these same folders", kept)
+	}
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return exit.Fail(exit.Unavailable, "again once the member is ready: nothing is entered twice",
 			"the salvage was cut short: %w", err)

@@ -1,6 +1,8 @@
 package terminal
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -25,6 +27,46 @@ const linksMax = 40
 // A regular file is private, and appears or is replaced only once it is whole. Standard output,
 // a pipe, a device and a descriptor such as /dev/fd/3 cannot be replaced, so they are written in place.
 func (t *Terminal) Save(path string, write func(io.Writer) error) error {
+	return t.save(path, write, replaceFile)
+}
+
+// SaveBeside is Save, but destroys nothing. A file that had other contents is kept under its name and a number, which it returns.
+func (t *Terminal) SaveBeside(path string, write func(io.Writer) error) (kept string, _ error) {
+	err := t.save(path, write, func(target string, write func(io.Writer) error) error {
+		return replaceFile(target, func(w io.Writer) (err error) {
+			written := sha256.New()
+			if err = write(io.MultiWriter(w, written)); err == nil {
+				kept, err = keepUnless(target, written.Sum(nil))
+			}
+			return err
+		})
+	})
+	return kept, err
+}
+
+// keepUnless moves a file to the first free numbered name, unless it is missing, is empty or has some hash.
+func keepUnless(path string, sum []byte) (kept string, _ error) {
+	f, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err == nil { // one that cannot be read is kept too
+		held := sha256.New()
+		size, err := io.Copy(held, f)
+		if err = errors.Join(err, f.Close()); err == nil && (size == 0 || bytes.Equal(held.Sum(nil), sum)) {
+			return "", nil
+		}
+	}
+	for n := 1; ; n++ {
+		kept = fmt.Sprintf("%s.%d", path, n)
+		if _, err := os.Lstat(kept); errors.Is(err, fs.ErrNotExist) {
+			return kept, os.Rename(path, kept)
+		} else if err != nil {
+			return "", err
+		}
+	}
+}
+
+func (t *Terminal) save(path string, write func(io.Writer) error, replace func(string, func(io.Writer) error) error) error {
 	if t.IsOutput(path) {
 		if err := write(t.Out); err != nil {
 			return err
@@ -43,7 +85,7 @@ func (t *Terminal) Save(path string, write func(io.Writer) error) error {
 	case isDescriptor(target):
 		return writeInPlace(path, os.O_APPEND, write) // whoever opened it has emptied it, if that was wanted
 	}
-	return replaceFile(target, write)
+	return replace(target, write)
 }
 
 // IsOutput reports whether path is standard output, by any name. A summary must not be printed into it.
