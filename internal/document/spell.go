@@ -28,10 +28,10 @@ func Removals(paths []string) (settings []Setting) {
 	return settings
 }
 
-// IncrementBetween returns the setting that takes a running sum from one count, which may be zero, to a later.
-func IncrementBetween(from, to causal.Count) Setting {
-	amount := bigOf(to.Amount, new(big.Int))
-	return Setting{to.Path, fmt.Appendf(nil, `{"$inc":%s}`, amount.Sub(amount, bigOf(from.Amount, new(big.Int))))}
+// IncrementBetween returns the setting that takes the running sum at a path from one amount to another.
+func IncrementBetween(path string, from, to causal.Amount) Setting {
+	amount := bigOf(to, new(big.Int))
+	return Setting{path, fmt.Appendf(nil, `{"$inc":%s}`, amount.Sub(amount, bigOf(from, new(big.Int))))}
 }
 
 // Spell returns patches that make some settings, in order. It begins another where one is long, or has that path already.
@@ -95,4 +95,80 @@ func Increments(patch []byte) (map[string]int64, error) {
 		}
 	}
 	return added, nil
+}
+
+// Removers says who has removed what, by one document's patches.
+type Removers map[causal.Scope]remover
+
+type remover struct {
+	author string
+	// stands says that nothing has been written there since, so that a later null finds nothing to remove.
+	stands bool
+}
+
+// Add notes the next patch, which is nil for a delete.
+func (r Removers) Add(author string, patch []byte) error {
+	if patch == nil {
+		patch = []byte("null")
+	}
+	fields, _, err := parsePatch(patch)
+	if err != nil {
+		return fmt.Errorf("%w: %v", ErrUnparsable, err)
+	}
+	for _, f := range fields { // which include each object on the way to a value
+		at, inside := causal.Scope{Path: f.path}, causal.Scope{Path: f.path, Inside: true}
+		if was, has := r[at]; f.kind == kindNull && !was.stands {
+			r[at] = remover{author, true}
+		} else if f.kind != kindNull && has {
+			r[at] = remover{author: was.author}
+		}
+		if was, has := r[inside]; (f.kind == kindNull || f.kind == kindValue) && !was.stands {
+			r[inside] = remover{author, true}
+		} else if f.kind != kindNull && f.kind != kindValue && has {
+			r[inside] = remover{author: was.author}
+		}
+	}
+	return nil
+}
+
+// Of returns the author of the null at a path, or else of the nearest null or value above it.
+func (r Removers) Of(path string) (author string, known bool) {
+	found, known := r[causal.Scope{Path: path}]
+	for !known && path != "" {
+		path = parent(path)
+		found, known = r[causal.Scope{Path: path, Inside: true}]
+	}
+	return found.author, known
+}
+
+// An Outline has the paths of some fields, as true if another lies inside, and of the objects around them.
+type Outline map[string]bool
+
+// Add notes a field.
+func (o Outline) Add(path string) {
+	if _, has := o[path]; !has {
+		o[path] = false
+	}
+	for path != "" {
+		path = parent(path)
+		o[path] = true
+	}
+}
+
+// Nulls returns where a patch that leaves these fields has its nulls, if it removes the values at some paths.
+// An object of which nothing stays is removed whole, and one of which something does is not removed.
+func (o Outline) Nulls(removed []string) (paths []string) {
+	for _, path := range removed {
+		for parent(path) != "" {
+			if _, stays := o[parent(path)]; stays {
+				break
+			}
+			path = parent(path)
+		}
+		if !o[path] {
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
 }

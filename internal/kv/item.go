@@ -72,6 +72,8 @@ type Rest struct {
 	cursor store.Cursor
 	stored bool // as in a Query
 	db     *DB
+	// doubles are the copies that it passes over, since two salvages have made them of one write.
+	doubles []causal.Version
 }
 
 // All yields the siblings, and then an error if it could not read them all. It holds
@@ -168,10 +170,14 @@ func (i Item) held() int {
 
 // more reports whether next has a sibling or an error to give.
 func (s *Rest) more() bool {
-	for s.cursor.Valid() && s.cursor.Head().Tombstone {
+	for s.cursor.Valid() && (s.cursor.Head().Tombstone || s.atDouble()) {
 		s.cursor.Next()
 	}
 	return s.cursor.Valid() || s.cursor.Err() != nil
+}
+
+func (s *Rest) atDouble() bool {
+	return slices.ContainsFunc(s.doubles, func(v causal.Version) bool { return v.Dot == s.cursor.Head().Dot })
 }
 
 func (s *Rest) next() (v causal.Version, err error) {
@@ -245,6 +251,10 @@ func (db *DB) item(ctx context.Context, key string, record store.Record, how rea
 	if err := item.readHeads(record); err != nil {
 		return Item{}, err
 	}
+	doubles := causal.Doubles(item.shown.Versions)
+	if len(doubles) > 0 {
+		item.shown = item.shown.WithoutDoubles()
+	}
 	if !item.Partial && how.frontier != nil {
 		item.shown = item.shown.Settle(how.frontier.Stable) // the store leaves a wide record's tombstones to its compaction
 	}
@@ -253,7 +263,7 @@ func (db *DB) item(ctx context.Context, key string, record store.Record, how rea
 	if siblings < how.siblingsMin && !item.Partial {
 		return item, nil
 	}
-	rest, size := Rest{key, record, record.Cursor(), how.stored, db}, 0
+	rest, size := Rest{key, record, record.Cursor(), how.stored, db, doubles}, 0
 	for item.Siblings = make([]causal.Version, 0, min(siblings, ItemBytesMax/SiblingBytes)); size < ItemBytesMax && rest.more(); {
 		v, err := rest.next()
 		if err != nil {

@@ -330,7 +330,7 @@ type storedItems struct {
 
 func (s *storedItems) item(key string, record causal.Record) (Item, error) {
 	const versionsAtOnce, bytesAtOnce = 256, 32 << 10
-	siblings := record.Siblings()
+	siblings := record.WithoutDoubles().Siblings()
 	if len(siblings) > cap(s.versions)-len(s.versions) {
 		s.versions = make([]causal.Version, 0, max(len(siblings), versionsAtOnce))
 	}

@@ -48,10 +48,11 @@ func (r *run) findUnlogged() error {
 // hasForgottenWrites reports whether an unlogged edit may have written the key, and have left no version.
 // Of the versions that have gone, and of increments, a record keeps only each origin's last dot, or just a floor.
 // A floor says nothing of unlogged edits if the record has no trace of one: whatever removes a version leaves one of its own.
+// A sum that the replica has is no such trace, even if its dot is a conversion's or an edge's, which no clock covers.
 func (k *record) hasForgottenWrites(mine *held) bool {
 	traced := func(c *copyOf) bool {
 		return slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return !mine.at.Covers(v.Dot) }) ||
-			slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return !mine.at.Covers(sum.Dot) })
+			slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return !mine.at.Covers(sum.Dot) && !mine.Sums.Covers(sum) })
 	}
 	upTo := func(last causal.Dot) bool {
 		return slices.ContainsFunc(k.unlogged, func(r causal.Range) bool { return r.Origin == last.Origin && r.After < last.Counter })

@@ -93,6 +93,7 @@ func (r *run) compareKey(key string, readers readers, mine store.Record, at *cau
 	if err = k.edits(held, func(causal.Edit) error { return errEnough }); errors.Is(err, errEnough) {
 		j.flags |= differs
 		r.report.Written++
+		k.noteEntered(held)
 	} else if err != nil || j.flags == 0 {
 		return err
 	}

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -18,19 +19,39 @@ import (
 // Those behave as one version, as the remakings of an edge's write do:
 //
 //   - A copy is marked as remade, so whatever replaces one bans its label, and so replaces them all.
-//   - Each run leaves a receipt. A member that finds a new one drops all but one copy of each label.
+//   - Each run leaves a receipt. A member that finds a new one drops all but one copy of each label. Until then reads hide them.
 //   - A copy of a copy bans its source, so it must be the one that stays. Each copy therefore lists its sources, and the one
 //     with most stays, or the first of those. A copy then only ever gives way to one that outranks it, and the highest to none.
 
-const (
-	// receiptsKey has a sibling for each run that has written.
-	receiptsKey = roster.Prefix + "~salvaged"
-	// sweptKey has a hash of those siblings' dots, once their doubles have been dropped.
-	sweptKey = roster.Prefix + "~salvaged/swept"
-)
+// sweptKey has a hash of the receipts' dots, once their doubles have been dropped.
+const sweptKey = remaking.SalvagesKey + "/swept"
 
 // receipt returns a run's first edit.
-func receipt() causal.Edit { return causal.Edit{Key: receiptsKey, Value: []byte("{}")} }
+func (r *run) receipt() (causal.Edit, error) {
+	run := remaking.Salvage{Entered: slices.Sorted(maps.Keys(r.entered)), After: causal.Clock{}}
+	err := r.readReserved(remaking.SalvagesKey, func(mine *held) error {
+		for _, v := range mine.Siblings() {
+			run.After.Raise(v.Dot)
+		}
+		return nil
+	})
+	return causal.Edit{Key: remaking.SalvagesKey, Value: run.Encode()}, err
+}
+
+// noteEntered adds to r.entered the origins at which the key's lost writes were first made.
+func (k *record) noteEntered(mine *held) {
+	for _, v := range k.lacked(mine) {
+		if label := v.Name(); label.IsCopyLabel() {
+			v.Dot = label.Original()
+		}
+		k.entered[v.Dot.Origin] = true
+	}
+	for _, sum := range k.Sums {
+		if !mine.Sums.Covers(sum) {
+			k.entered[sum.Dot.Origin] = true
+		}
+	}
+}
 
 // DropDoubles goes through the records if no member has done so since the last salvage.
 // Even a lone run can make doubles, since its folders may hold the copies of runs that were lost.
@@ -58,7 +79,7 @@ func DropDoubles(ctx context.Context, replica Replica, work *budget.Budget) erro
 
 // hashReceipts returns the value for sweptKey, or nil if no run has written.
 func (r *run) hashReceipts() (digest []byte, err error) {
-	err = r.readReserved(receiptsKey, func(mine *held) error {
+	err = r.readReserved(remaking.SalvagesKey, func(mine *held) error {
 		var dots []byte
 		for _, v := range mine.Siblings() {
 			dots = v.Dot.Append(dots)
@@ -81,7 +102,7 @@ func (r *run) dropDoublesFrom(from string) (next string, _ error) {
 				break
 			}
 			mine, err := (&record{run: r, key: records.Key()}).read(nil, records.Peek(), at)
-			if doubles := doublesIn(mine); err == nil && len(doubles) > 0 {
+			if doubles := causal.Doubles(mine.Versions); err == nil && len(doubles) > 0 {
 				err = r.replace(&edits, records.Key(), causal.Edit{Tombstone: true, Making: causal.Unmaking}, mine, doubles)
 			}
 			if r.task.Yield(r.ctx); err != nil {
@@ -103,21 +124,6 @@ func sourcesAfter(v causal.Version) causal.Ancestry {
 	}
 	sources := append(causal.Ancestors{causal.Only(v.Dot)}, v.Ancestry().Hearsay...)
 	return causal.Ancestry{Hearsay: sources[:min(len(sources), causal.AncestorsMax)]}
-}
-
-// doublesIn returns the copies that another with their label outranks.
-func doublesIn(mine *held) (doubles []causal.Version) {
-	met, ranked := map[causal.Dot]bool{}, slices.Clone(mine.Siblings())
-	slices.SortStableFunc(ranked, func(a, b causal.Version) int { return len(b.Ancestry().Hearsay) - len(a.Ancestry().Hearsay) })
-	for _, v := range ranked {
-		if label := v.Name(); v.Remade() && label.IsCopyLabel() {
-			if met[label] {
-				doubles = append(doubles, v)
-			}
-			met[label] = true
-		}
-	}
-	return doubles
 }
 
 // readReserved calls use with the replica's record of a reserved key, values and all.

@@ -2,7 +2,6 @@ package salvage
 
 import (
 	"iter"
-	"maps"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -34,9 +33,10 @@ func (k *record) edits(mine *held, emit func(causal.Edit) error) error {
 		begun, e.Carried, e.Offsets, e.Bans = true, carried, offsets, k.bans(mine)
 		return k.finish(e, cuts, mine, emit)
 	}
-	removed, err := k.removedPaths(mine, cuts, offsets)
-	if err == nil {
-		removed, err = k.withoutRewritten(removed, mine)
+	nulls, err := k.nulls(mine, cuts, offsets)
+	var by authors
+	if err == nil && document.IsKey(k.key) && len(cuts)+len(carried)+len(offsets) > 0 {
+		by, err = k.readAuthors(mine)
 	}
 	if err != nil {
 		return err
@@ -44,26 +44,26 @@ func (k *record) edits(mine *held, emit func(causal.Edit) error) error {
 	// The removals are spelled once something is known to stay. If nothing does, the key's one edit is a delete.
 	afterRemovals := func(e causal.Edit) error {
 		if !begun {
-			if err := k.spell(k.remover(mine), document.Removals(removed), next); err != nil {
+			if err := k.spellEach(by.removals(nulls), next); err != nil {
 				return err
 			}
 		}
 		return next(e)
 	}
 	lacks, err := k.copyVersions(mine, afterRemovals)
-	added := k.increments(mine, carried)
-	for _, author := range slices.Sorted(maps.Keys(added)) {
-		if err == nil {
-			err = k.spell(author, added[author], afterRemovals)
-		}
+	if err == nil {
+		err = k.spellEach(by.increments(k.additions(mine, carried)), afterRemovals)
 	}
-	switch last := (causal.Edit{Tombstone: true, Author: k.remover(mine)}); {
+	switch last := (causal.Edit{Tombstone: true, Author: k.lastWriter(mine)}); {
 	case err != nil || begun || !lacks && len(cuts)+len(carried)+len(offsets) == 0:
 		return err
 	case !document.IsKey(k.key) || !k.stays(mine, cuts):
+		if deleter, known := by.removers.Of(""); known {
+			last.Author = deleter
+		}
 		return next(last)
-	case len(removed) > 0:
-		return k.spell(last.Author, document.Removals(removed), next)
+	case len(nulls) > 0:
+		return k.spellEach(by.removals(nulls), next)
 	default:
 		last.Value = emptyPatch
 		return next(last)

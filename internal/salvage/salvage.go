@@ -128,35 +128,39 @@ type run struct {
 	withheldBefore causal.DotSet
 	// unlogged are the lost edits that some folder's store has, and no log.
 	unlogged causal.DotSet
-	made     causal.Clock // the labels of the edges' writes that the replica has had in some making
-	queue    *scratchTree // of jobs
-	claims   []string     // their keys
+	made     causal.Clock           // the labels of the edges' writes that the replica has had in some making
+	queue    *scratchTree           // of jobs
+	claims   []string               // their keys
+	entered  map[causal.Origin]bool // as in its receipt
 	// gaps are the lost edits that nothing can give. If there are any, pastGaps has the logs' increments.
 	gaps         causal.DotSet
 	pastGaps     *scratchTree
-	scratchTrees int // that have been made
+	patches      *scratchTree // the lost ones in the logs, by key
+	scratchTrees int          // that have been made
 	report       Report
 }
 
 // Run salvages the sources. It may be ended at any point, and run again.
 func Run(ctx context.Context, opts Options) (_ Report, err error) {
-	r := &run{Options: opts, ctx: ctx, task: budget.Task{Budget: opts.Budget}, step: StepReading}
+	r := &run{Options: opts, ctx: ctx, task: budget.Task{Budget: opts.Budget}, step: StepReading, entered: map[causal.Origin]bool{}}
 	r.dictionaries, r.codec = map[envelope.ID]*envelope.Dictionary{}, envelope.NewCodec(r.findDictionary)
 	r.BatchBytes = cmp.Or(r.BatchBytes, defaultBatchBytes)
 	if r.queue, err = r.newScratchTree(); err != nil {
 		return r.report, err
 	}
 	defer func() {
-		if r.queue.tree.Close(); r.pastGaps != nil {
-			r.pastGaps.tree.Close()
+		for _, scratch := range []*scratchTree{r.queue, r.pastGaps, r.patches} {
+			if scratch != nil {
+				scratch.tree.Close()
+			}
 		}
 		for _, f := range r.folders {
 			f.close()
 		}
 	}()
 	for _, step := range []func() error{
-		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.claim, r.fence, r.readReceipts, r.findUnlogged, r.findGaps, r.compare, r.holdBack,
-		r.enterDeclarations, r.write, r.recordWithheld,
+		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.claim, r.fence, r.readReceipts, r.findUnlogged, r.findGaps, r.sortPatches,
+		r.compare, r.holdBack, r.enterDeclarations, r.write, r.recordWithheld,
 	} {
 		if err := step(); err != nil {
 			return r.report, err

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -19,13 +18,8 @@ func (k *record) removedPaths(mine *held, cuts map[causal.Dot]causal.Cut, offset
 		return nil, nil
 	}
 	for dot, cut := range cuts {
-		v := *find(&mine.Record, dot)
-		value, err := k.load(v, mine.stored)
-		var taken []string
-		if v.Value = value; err == nil {
-			taken, err = document.PathsTaken(v, mine.Bans, cut)
-		}
-		if err != nil && !undecodable(err) {
+		taken, err := k.pathsTaken(*find(&mine.Record, dot), mine, cut)
+		if err != nil {
 			return nil, err
 		}
 		paths = append(paths, taken...)
@@ -39,12 +33,20 @@ func (k *record) removedPaths(mine *held, cuts map[causal.Dot]causal.Cut, offset
 	return slices.Compact(paths), nil
 }
 
-// withoutRewritten leaves out the paths at which, or inside which, a copy will write. Its own patch says that.
-func (k *record) withoutRewritten(paths []string, mine *held) ([]string, error) {
-	if len(paths) == 0 {
+// pathsTaken returns the fields that a cut takes from one of the replica's versions. One that cannot be decoded has none.
+func (k *record) pathsTaken(v causal.Version, mine *held, cut causal.Cut) (paths []string, err error) {
+	if v.Value, err = k.load(v, mine.stored); err == nil {
+		paths, err = document.PathsTaken(v, mine.Bans, cut)
+	}
+	if undecodable(err) {
 		return nil, nil
 	}
-	rewritten := map[string]bool{}
+	return paths, err
+}
+
+// rewritten returns the fields that the copies will write.
+func (k *record) rewritten(mine *held) (document.Outline, error) {
+	fields := document.Outline{}
 	for c, v := range k.lacked(mine) {
 		left, err := k.left(c, v, mine)
 		var written []string
@@ -55,43 +57,73 @@ func (k *record) withoutRewritten(paths []string, mine *held) ([]string, error) 
 			return nil, err
 		}
 		for _, path := range written {
-			for ; path != ""; path = path[:strings.LastIndexByte(path, '/')] {
-				if _, removed := slices.BinarySearch(paths, path); removed {
-					rewritten[path] = true
-				}
-			}
+			fields.Add(path)
 		}
 	}
-	return slices.DeleteFunc(paths, func(path string) bool { return rewritten[path] }), nil
+	return fields, nil
 }
 
-// increments returns, by author, what some carried sums add to the replica's counters.
-func (k *record) increments(mine *held, carried causal.Counts) map[string][]document.Setting {
-	byAuthor, counted := map[string][]document.Setting{}, mine.Sums.Join(mine.Offsets).Join(k.Offsets)
+// withoutRewritten leaves out the paths at which, or inside which, a copy will write. Its own patch says that.
+func (k *record) withoutRewritten(paths []string, mine *held) (_ []string, rewritten document.Outline, err error) {
+	if len(paths) > 0 {
+		rewritten, err = k.rewritten(mine)
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { _, has := rewritten[path]; return has }), rewritten, err
+}
+
+// nulls returns the paths at which a patch would have nulls, if it made some cuts and offsets.
+func (k *record) nulls(mine *held, cuts map[causal.Dot]causal.Cut, offsets causal.Counts) ([]string, error) {
+	removed, err := k.removedPaths(mine, cuts, offsets)
+	var staying document.Outline
+	if err == nil {
+		removed, staying, err = k.withoutRewritten(removed, mine)
+	}
+	if err != nil || len(removed) == 0 {
+		return nil, err
+	}
+	for _, v := range mine.Siblings() {
+		var kept []string
+		if v.Apply(cuts[v.Dot]); !v.Tombstone {
+			kept, err = k.pathsTaken(v, mine, causal.CutAll)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, path := range kept {
+			staying.Add(path)
+		}
+	}
+	replaced := mine.Offsets.Join(k.Offsets)
+	for _, sum := range mine.Sums.Join(k.Sums) {
+		if !replaced.Covers(sum) {
+			staying.Add(sum.Path)
+		}
+	}
+	return staying.Nulls(removed), nil
+}
+
+// An addition is how far some sum of the folders' is past the replica's.
+type addition struct{ from, to causal.Count }
+
+// additions returns what some carried sums add to the replica's counters.
+func (k *record) additions(mine *held, carried causal.Counts) (added []addition) {
+	counted := mine.Sums.Join(mine.Offsets).Join(k.Offsets)
 	for _, sum := range carried {
 		if !counted.Covers(sum) {
-			author := causal.ParseByline(sum.Author).Name
-			byAuthor[author] = append(byAuthor[author], document.IncrementBetween(counted.Find(sum.Path, sum.Dot.Origin), sum))
+			added = append(added, addition{counted.Find(sum.Path, sum.Dot.Origin), sum})
 		}
 	}
-	return byAuthor
+	return added
 }
 
-// remover returns the author of the key's lost removals. Whatever removes leaves a version, but a record does not say
-// which version removed what. So it is the latest one's for a value, and nobody's for a document that several have written.
-func (k *record) remover(mine *held) (author string) {
-	var latest int64
-	authors := map[string]bool{}
-	for _, v := range k.lacked(mine) {
-		name := causal.ParseByline(v.Author).Name
-		if authors[name] = true; v.Time >= latest {
-			author, latest = name, v.Time
+// spellEach is spell for the settings of each of several authors.
+func (k *record) spellEach(byAuthor map[string][]document.Setting, emit func(causal.Edit) error) error {
+	for _, author := range slices.Sorted(maps.Keys(byAuthor)) {
+		if err := k.spell(author, byAuthor[author], emit); err != nil {
+			return err
 		}
 	}
-	if len(authors) > 1 && document.IsKey(k.key) {
-		return ""
-	}
-	return author
+	return nil
 }
 
 // spell emits edits whose patches say what some settings do.
@@ -114,16 +146,14 @@ func (k *record) unlisted(mine *held) (note string, _ error) {
 		paths, err = k.removedPaths(mine, cuts, k.Offsets.Keep(func(c causal.Count) bool { return !mine.Offsets.Covers(c) && !k.suspects.Has(c.Dot) }))
 	}
 	if err == nil {
-		paths, err = k.withoutRewritten(paths, mine)
+		paths, _, err = k.withoutRewritten(paths, mine)
 	}
 	if len(paths) > 0 {
 		note = fmt.Sprintf("; the folders have removed the fields %q, which the cluster still shows", paths)
 	}
-	added := k.increments(mine, k.Sums.Keep(func(c causal.Count) bool { return k.isLost(c.Dot, mine) }))
-	for _, author := range slices.Sorted(maps.Keys(added)) {
-		for _, s := range added[author] {
-			note += fmt.Sprintf("; the cluster lacks %s at %q", s.JSON, s.Path)
-		}
+	for _, a := range k.additions(mine, k.Sums.Keep(func(c causal.Count) bool { return k.isLost(c.Dot, mine) })) {
+		s := document.IncrementBetween(a.to.Path, a.from.Amount, a.to.Amount)
+		note += fmt.Sprintf("; the cluster lacks %s at %q", s.JSON, s.Path)
 	}
 	return note, err
 }

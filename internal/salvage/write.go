@@ -82,16 +82,21 @@ func (r *run) lackedEdits() causal.DotSet {
 
 // draft yields the edits of every job, in key order.
 func (r *run) draft(yield func(causal.Edit, error) bool) {
+	receipt, err := r.receipt()
+	if err != nil {
+		yield(causal.Edit{}, err)
+		return
+	}
 	begun := false
 	emit := func(e causal.Edit) error {
-		if !begun && !yield(receipt(), nil) {
+		if !begun && !yield(receipt, nil) {
 			return errEnough
 		} else if begun = true; !yield(e, nil) {
 			return errEnough
 		}
 		return nil
 	}
-	err := r.eachJob(differs, func(k *record, mine *held) error { return k.edits(mine, emit) })
+	err = r.eachJob(differs, func(k *record, mine *held) error { return k.edits(mine, emit) })
 	if err != nil && !errors.Is(err, errEnough) {
 		yield(causal.Edit{}, err)
 	}

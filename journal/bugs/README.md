@@ -216,8 +216,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Design1: On a slow line a tablet delivered one save in twenty seconds](bug-design1-tablet-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Desk1: Go's UpdateDoc removed the wrong element of a set](bug-desk1-reordered-array.md) | 2027-01-09 | Fixed |
 | [Desk2: Go's UpdateDoc missed a name that its type respells](bug-desk2-respelled-name.md) | 2027-01-09 | Fixed |
-| [Desk3: A salvaged removal of an object is fed as a change](bug-desk3-salvaged-removal-of-an-object.md) | 2027-01-09 | Open |
-| [Desk4: The feed names the wrong author of a salvaged removal](bug-desk4-salvaged-removal-has-the-wrong-author.md) | 2027-01-09 | Open |
+| [Desk3: A salvaged removal of an object is fed as a change](bug-desk3-salvaged-removal-of-an-object.md) | 2027-01-09 | Fixed |
+| [Desk4: The feed names the wrong author of a salvaged removal](bug-desk4-salvaged-removal-has-the-wrong-author.md) | 2027-01-09 | Fixed |
 | [Disk1: One bad bit in a sealed segment stopped every start of an edge](bug-disk1-sealed-segment-stops-an-edge.md) | 2027-01-09 | Fixed |
 | [Disk10: A bad inode in one copy of the log stopped every start](bug-disk10-bad-inode-stops-a-start.md) | 2027-01-09 | Fixed |
 | [Disk11: A table with a bad inode stopped its member for good](bug-disk11-table-that-cannot-be-removed.md) | 2027-01-09 | Fixed |
@@ -365,6 +365,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes7: A pieced copy undid the removals of a state delta that was staged before the damage](bug-holes7-delta-staged-before-the-damage.md) | 2027-01-05 | Fixed |
 | [Holes8: A survey outlived a run of release 1.0, which keeps no removals](bug-holes8-survey-outlives-release-1-0.md) | 2027-01-05 | Fixed |
 | [Holes9: A read-only disk did not start if both copies of a small table were damaged](bug-holes9-read-only-disk-with-a-table-lost-twice.md) | 2027-01-05 | Fixed |
+| [Hulk1: A second salvage overwrote the first one's list](bug-hulk1-second-salvage-overwrites-the-list.md) | 2027-01-09 | Fixed |
+| [Hulk2: The feed names no author for the removals and increments of a salvaged folder of 1.x](bug-hulk2-old-log-gives-no-authors.md) | 2027-01-09 | Open |
+| [Hulk3: A counter that no unsent edit had touched held back a backup's unsent edits](bug-hulk3-converted-sum-holds-back-a-backup.md) | 2027-01-09 | Fixed |
+| [Hulk4: A lost `log/synced` stops no start, and a salvage bars no import](bug-hulk4-witness-and-export-leads.md) | 2027-01-09 | In force |
 | [Joiner1: A member whose addition failed halfway has no name for a removed founder](bug-joiner1-removed-founder-has-no-name.md) | 2027-01-09 | Fixed |
 | [K1: One bad bit at a hub stopped sound depots, and spread to them](bug-k1-damaged-hub.md) | 2027-01-05 | Fixed |
 | [K11: reads hang if the disk fills during an install](bug-k11-reads-hang-in-an-install.md) | 2027-01-05 | Fixed |
@@ -392,7 +396,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Known15b: A full member that is far behind cannot repair, and says that no copy is good](bug-known15b-full-and-far-behind.md) | 2027-01-09 | Fixed |
 | [Known16: Two salvages at once doubled every value](bug-known16-two-salvages-at-once.md) | 2027-01-09 | Fixed |
 | [Known16b: Forced salvages on both sides of a cut double the values](bug-known16b-forced-salvages-across-a-cut.md) | 2027-01-09 | Fixed |
-| [Known16c: A value that was salvaged twice shows twice until it is swept](bug-known16c-doubles-show-until-swept.md) | 2027-01-09 | Open |
+| [Known16c: A value that was salvaged twice shows twice until it is swept](bug-known16c-doubles-show-until-swept.md) | 2027-01-09 | Fixed |
 | [Known17: A new disk copied a member that was removed by force](bug-known17-a-new-disk-copies-a-thief.md) | 2027-01-09 | Fixed |
 | [Known17b: A restored disk passes on the edits of a member that was removed by force](bug-known17b-a-restored-disk-copies-a-thief.md) | 2027-01-09 | Fixed |
 | [Known19: An old image answered while its slow line was connecting](bug-known19-greeting-on-a-slow-line.md) | 2027-01-09 | Fixed |
@@ -835,7 +839,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Wreck1: Salvages of each other's copies dropped them all](bug-wreck1-salvages-drop-every-copy.md) | 2027-01-09 | Fixed |
 | [Wreck2: Two salvages with one number let a revoked context through](bug-wreck2-salvages-with-one-number.md) | 2027-01-09 | Fixed |
 | [Wreck3: A batch that waited for an edge was never entered](bug-wreck3-batch-waits-for-an-edge-for-good.md) | 2027-01-09 | Fixed |
-| [Wreck4: The feed lists twice what two salvages have entered](bug-wreck4-feed-lists-a-double-salvage-twice.md) | 2027-01-09 | Open |
+| [Wreck4: The feed lists twice what two salvages have entered](bug-wreck4-feed-lists-a-double-salvage-twice.md) | 2027-01-09 | Fixed |
 | [Wreck5: A restore that was killed refused to run again](bug-wreck5-killed-restore-cannot-be-repeated.md) | 2027-01-09 | Fixed |
 | [Wreck6: A give-up that was killed late did not say what was still due](bug-wreck6-repeated-give-up-names-no-steps.md) | 2027-01-09 | Fixed |
 | [Wreck7: A salvage could not name every member's folder](bug-wreck7-salvage-names-few-folders.md) | 2027-01-09 | Fixed |

@@ -12,4 +12,4 @@
 
 **Test.** `TestAFolderThatIsSalvagedByForceOnBothSidesOfACutIsEnteredOnce`.
 
-**Cost.** Two equal siblings show until that pass reaches their key: [Known16c](bug-known16c-doubles-show-until-swept.md). A replaced copy leaves one more ban for good. Copies that release 2.0 made are not marked.
+**Cost.** Two equal siblings are stored until that pass reaches their key, and [reads hide one](bug-known16c-doubles-show-until-swept.md). A replaced copy leaves one more ban for good. Copies that release 2.0 made are not marked.

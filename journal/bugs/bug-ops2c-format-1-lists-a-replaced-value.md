@@ -2,10 +2,21 @@
 
 2027-01-09. Open. Found by a model that read the tests of [Ops2b](bug-ops2b-format-1-taken-for-a-fork.md), as a case that its fix leaves.
 
-**How it showed.** Ops2b's first test still fails. The salvage of a sound folder of release 1.0 lists `wagon/4`, which the cluster had replaced, as a value that may have been deleted. From a backup of format 1, it also lists the unsent edits and enters none. An import does not make their removals and increments (D25, D26).
+**How it showed.** The salvage of a sound folder of release 1.0 lists `wagon/4`, which the cluster had replaced, as a value that may have been deleted. If an unsent edit wrote such a key, its batch is listed too, and an import does not make its removals and increments (D25, D26).
 
-**Cause.** With no hashes, nothing shows whether the cluster replaced that value or another life's. Ops2b has the two histories. A backup does not say which edits were one batch, so one key in doubt holds back all that are unsent.
+**Cause.** With no hashes, nothing shows whether the cluster replaced that value or another life's.
+
+**What was cured.** The test's backup listed all its unsent edits, though none had written a key in doubt. That was [Hulk3](bug-hulk3-converted-sum-holds-back-a-backup.md).
+
+**What failed.** The cluster still had a tombstone with the replaced value's dot, key and millisecond. Counting such a match as common passed this bug's test, 3 runs of 3. It failed 3 of 3 once the salvage waited until the tombstones were trimmed, which takes under a second there. An operator is always later than that, so it was not kept.
+
+**Why no cure is possible.** Take a folder whose dots 1 to 5 the cluster covers, and has since replaced and trimmed.
+
+1. In one history those were the folder's own edits. To enter `wagon/4` brings a replaced value back (B10).
+2. In the other the machine was resumed, and the cluster had dots 1 to 5 of its first life. The folder has the only copy of `wagon/4`, and to pass it over loses a write (B19).
+
+Release 1.0 stored no hash, so both leave the same bytes on every disk. Only a list is safe in both. A batch that wrote a listed key must then be listed whole (D8).
 
 **To avoid it.** Let all edits leave before the upgrade, and check the list.
 
-**Test.** `TestASalvageOfFormat1ListsNoReplacedValue` is expected to fail. `TestASalvageEntersTheUnsentEditsOfRelease1` names the keys that a backup holds back.
+**Test.** `TestASalvageOfFormat1ListsNoReplacedValue` is expected to fail.

@@ -3,9 +3,7 @@ package migrate_test
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 
@@ -47,17 +45,11 @@ func TestASalvageEntersTheUnsentEditsOfRelease1(t *testing.T) {
 				undecidable := func(line salvage.Line) bool {
 					return (name != "1.1-killed" || form == "backup") && (line.Key == "wagon/4" && line.MayBeDeleted || line.Key == "stock/bolts" && line.Value == nil)
 				}
-				// An unsent edit wrote stock/bolts. A backup does not say what else was in that batch, so all of them are held back.
-				listed := york.salvageOwnBut(undecidable)
-				var heldBack []string
-				if name == "1.1-format-1" && form == "backup" {
-					heldBack = []string{"carried", "stock/pads", "wagon/1", "wagon/2", "wagon/6"}
-				}
-				if !slices.Equal(slices.Sorted(maps.Keys(listed)), heldBack) {
-					t.Errorf("it lists %q, want the keys %q", listed, heldBack)
+				if listed := york.salvageOwnBut(undecidable); len(listed) > 0 {
+					t.Errorf("it only lists %q", listed)
 				}
 				converge(t, members...)
-				york.showsBut(listed)
+				york.showsBut(nil)
 			})
 		}
 	}

@@ -23,14 +23,7 @@ func TestTheFeedSaysWhatASalvageHasRemovedAddedAndDeleted(t *testing.T) {
 		for _, key := range []string{"counted", "mixed", "removed", "scrapped"} {
 			b.Patch(key, `{"x":1,"y":{"a/b":2},"n":{"$inc":1}}`, causal.Context{})
 		}
-		write := func(author, key, patch string) {
-			op := replica.Op{Key: document.Prefix + key, Context: a.Doc(key).Context, Delete: patch == ""}
-			if !op.Delete {
-				op.Value = []byte(patch)
-			}
-			_, _, err := a.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Author: author, Ops: []replica.Op{op}})
-			c.Must(err)
-		}
+		write := func(author, key, patch string) { patchAs(c, a, author, key, patch) }
 		write("jo", "counted", `{"n":{"$inc":100}}`)
 		folder := strand(c, func(*sim.Member) {
 			write("jo", "counted", `{"n":{"$inc":5}}`)
@@ -38,20 +31,14 @@ func TestTheFeedSaysWhatASalvageHasRemovedAddedAndDeleted(t *testing.T) {
 			write("ali", "removed", `{"n":null,"x":null}`)
 			write("kim", "scrapped", "")
 		})
-		before, err := changes(b, replica.FeedQuery{Now: true})
-		c.Must(err)
+		before := feedEnd(c, b)
 		b.Salvage(folder)
-		page, err := changes(b, replica.FeedQuery{After: before.Next})
-		c.Must(err)
-		var got []string
-		for _, e := range page.Edits {
-			got = append(got, fmt.Sprintf("%s %s %s", causal.ParseByline(e.Author).Name, strings.TrimPrefix(e.Key, document.Prefix), e.Value))
-		}
+		got, gaps := fedSince(c, b, before)
 		want := []string{
-			`jo counted {"n":{"$inc":5}}`, `sam mixed {"y":{"a/b":null}}`, `sam mixed {"x":3}`, `sam mixed {"n":{"$inc":-2}}`,
+			`jo counted {"n":{"$inc":5}}`, `sam mixed {"y":null}`, `sam mixed {"x":3}`, `sam mixed {"n":{"$inc":-2}}`,
 			`ali removed {"n":null,"x":null}`, `ali removed {}`, `kim scrapped `, // the empty patch is the copy that keeps the document
 		}
-		check(c, slices.Equal(got, want), "the feed has %q", got)
+		check(c, gaps == 0 && slices.Equal(got, want), "the feed has %q, with %d gaps", got, gaps)
 	})
 }
 
@@ -96,4 +83,164 @@ func TestAFolderThatIsSalvagedAtTwoMembersAtOnceIsEnteredOnce(t *testing.T) {
 			wantError(c, "the run that gave way", errors.Join(first, second), salvage.ErrRefused)
 		})
 	}
+}
+
+// salvageOnBothSides has two members salvage one folder while they are apart, and then ends the cut.
+func salvageOnBothSides(c *sim.Cluster, write func(*sim.Member)) {
+	folder := strand(c, write)
+	isolate(c, c.Members[0])
+	for _, m := range c.Members {
+		req := m.Bring(folder)
+		req.Force = true
+		m.SalvageAs(req)
+	}
+	c.Heal()
+}
+
+// fedSince follows a member's feed to its end, and counts the gaps on the way.
+func fedSince(c *sim.Cluster, m *sim.Member, after replica.FeedPage) (edits []string, gaps int) {
+	for page, more := after, true; more; {
+		var err error
+		page, err = changes(m, replica.FeedQuery{After: page.Next})
+		if gap, refused := errors.AsType[replica.FeedGap](err); refused {
+			page.Next, gaps = gap.Resume, gaps+1
+			check(c, gaps < 10, "the feed of %s does not get past a gap", m)
+			continue
+		}
+		c.Must(err)
+		for _, e := range page.Edits {
+			edits = append(edits, fmt.Sprintf("%s %s %s", causal.ParseByline(e.Author).Name, strings.TrimPrefix(e.Key, document.Prefix), e.Value))
+		}
+		more = page.More
+	}
+	return edits, gaps
+}
+
+func feedEnd(c *sim.Cluster, m *sim.Member) replica.FeedPage {
+	page, err := changes(m, replica.FeedQuery{Now: true})
+	c.Must(err)
+	return page
+}
+
+func patchAs(c *sim.Cluster, m *sim.Member, author, key, patch string) {
+	op := replica.Op{Key: document.Prefix + key, Context: m.Doc(key).Context, Delete: patch == ""}
+	if !op.Delete {
+		op.Value = []byte(patch)
+	}
+	_, _, err := m.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Author: author, Ops: []replica.Op{op}})
+	c.Must(err)
+}
+
+func TestTheFeedListsAnIncrementOnceThoughItWasSalvagedTwice(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, KeepChanges: time.Hour}, func(c *sim.Cluster) {
+		b := c.Members[1]
+		before := feedEnd(c, b)
+		salvageOnBothSides(c, func(a *sim.Member) { patchAs(c, a, "jo", "stock", `{"pads":{"$inc":4}}`) })
+		c.Converge()
+		patchAs(c, b, "sam", "later", `{"x":1}`)
+		got, gaps := fedSince(c, b, before)
+		check(c, gaps == 1 && slices.Equal(got, []string{`jo stock {"pads":{"$inc":4}}`, `sam later {"x":1}`}), "the feed has %q, with %d gaps", got, gaps)
+	})
+}
+
+func TestSalvagesThatCannotHaveEnteredOneEditTwiceLeaveNoGap(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, KeepChanges: time.Hour}, func(c *sim.Cluster) {
+		b := c.Members[1]
+		before := feedEnd(c, b)
+		var folders []sim.Folder
+		for i := range c.Members {
+			folders = append(folders, strand(c, func(a *sim.Member) { a.Put(key(i), "x", causal.Context{}) }))
+		}
+		isolate(c, b)
+		for i, m := range c.Members {
+			req := m.Bring(folders[i])
+			req.Force = true
+			m.SalvageAs(req)
+		}
+		c.Heal()
+		c.Converge()
+		got, gaps := fedSince(c, b, before)
+		check(c, gaps == 0 && len(got) == 2, "the feed has %q, with %d gaps", got, gaps)
+	})
+}
+
+func TestAValueThatWasSalvagedTwiceNeverShowsTwice(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		for i := range 4 { // since a sweep may happen to come at once
+			salvageOnBothSides(c, func(a *sim.Member) {
+				a.Put(key(i), "x", causal.Context{})
+				a.Patch(key(i), `{"x":1}`, causal.Context{})
+			})
+			always(c, sim.ConvergeRounds, func(m *sim.Member) {
+				check(c, len(m.Values(key(i))) == 1 && !m.Doc(key(i)).Conflicted(), "%s shows the value twice", m)
+			})
+		}
+	})
+}
+
+func TestTheFeedGivesEachSalvagedRemovalAndIncrementItsOwnAuthor(t *testing.T) {
+	t.Parallel()
+	const first = `{"parts":{"A":{"kind":"pad","size":1},"B":{"kind":"hose"}},"n":{"$inc":1}}`
+	for name, story := range map[string]struct{ patches, want []string }{
+		"two increments": {
+			[]string{`bob {"n":{"$inc":1}}`, `cat {"n":{"$inc":10}}`, `bob {"n":{"$inc":2}}`},
+			[]string{`bob w {"n":{"$inc":3}}`, `cat w {"n":{"$inc":10}}`},
+		},
+		"a removal and an addition": {
+			[]string{`bob {"parts":{"A":null}}`, `cat {"parts":{"C":true}}`},
+			[]string{`bob w {"parts":{"A":null}}`, `cat w {"parts":{"C":true}}`},
+		},
+		"two removals, and one that finds nothing": {
+			[]string{`bob {"parts":{"A":null}}`, `cat {"parts":{"A":null,"B":null}}`},
+			[]string{`bob w {"parts":{"A":null}}`, `cat w {"parts":{"B":null}}`, `cat w {"parts":{}}`},
+		},
+		"a change and then a removal": {
+			[]string{`bob {"parts":{"A":{"size":2}}}`, `cat {"parts":{"A":{"size":null}}}`},
+			[]string{`cat w {"parts":{"A":{"size":null}}}`, `cat w {"parts":{"A":{}}}`},
+		},
+		"a delete and a new document": {
+			[]string{`bob `, `cat {"x":1}`},
+			[]string{`bob w {"n":null,"parts":null}`, `cat w {"x":1}`},
+		},
+		"a removal and a delete": {[]string{`bob {"n":null}`, `cat `}, []string{`cat w `}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2, KeepChanges: time.Hour}, func(c *sim.Cluster) {
+				b := c.Members[1]
+				patchAs(c, b, "ann", "w", first)
+				folder := strand(c, func(a *sim.Member) {
+					for _, written := range story.patches {
+						author, patch, _ := strings.Cut(written, " ")
+						patchAs(c, a, author, "w", patch)
+					}
+				})
+				before := feedEnd(c, b)
+				b.Salvage(folder)
+				got, _ := fedSince(c, b, before)
+				check(c, slices.Equal(got, story.want), "the feed has %q, want %q", got, story.want)
+			})
+		})
+	}
+}
+
+func TestTheFeedGuessesNoAuthorForAFolderWithNoLog(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2, KeepChanges: time.Hour}, func(c *sim.Cluster) {
+		b := c.Members[1]
+		patchAs(c, b, "ann", "w", `{"parts":{"A":{"kind":"pad"}}}`)
+		folder := strand(c, func(a *sim.Member) {
+			patchAs(c, a, "bob", "w", `{"parts":{"A":null},"n":{"$inc":1}}`)
+			patchAs(c, a, "cat", "w", `{"parts":{"B":true},"n":{"$inc":10}}`)
+			a.Restore(a.Backup())
+			a.Start()
+		})
+		before := feedEnd(c, b)
+		b.Salvage(folder)
+		got, _ := fedSince(c, b, before)
+		want := []string{` w {"parts":{"A":null}}`, `cat w {"parts":{"B":true}}`, ` w {"n":{"$inc":11}}`}
+		check(c, slices.Equal(got, want), "the feed has %q, want %q", got, want)
+	})
 }

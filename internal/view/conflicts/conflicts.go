@@ -347,9 +347,9 @@ func (c *Conflicts) list(changed map[string]bool) error {
 func (c *Conflicts) conflicted(key string, record store.Record) (has bool, err error) {
 	versions := record.Cursor()
 	values := len(versions.Header.Sums) // an increment may conflict with a value, or with another inside its field
-	for ; versions.Valid() && values < 2; versions.Next() {
-		if !versions.Head().Tombstone {
-			values++
+	for copied := (causal.Dot{}); versions.Valid() && values < 2; versions.Next() {
+		if v := versions.Head(); !v.Tombstone && (copied == causal.Dot{} || v.CopyOf() != copied || document.IsKey(key)) {
+			values, copied = values+1, v.CopyOf()
 		}
 	}
 	if err, has = versions.Err(), values > 1 && !roster.Reserved(key); has && document.IsKey(key) {

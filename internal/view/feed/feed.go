@@ -184,6 +184,10 @@ func (p *pager) fill(ctx context.Context) error {
 				p.passed += len(e.Batch)
 				if err := p.add(ctx, e); err != nil && len(p.Edits) > 0 {
 					return nil // and the next call meets it
+				} else if errors.Is(err, errRivalSalvage) { // it is like a hole
+					if p.Next.Position = e.Position; p.After != (Position{}) {
+						return wal.ErrDropped
+					}
 				} else if err != nil {
 					return err
 				}
@@ -214,7 +218,9 @@ func (p *pager) add(ctx context.Context, e *wal.Entry) error {
 		}
 	}
 	if len(wanted) > 0 {
-		if repeat, err := p.isRepeat(ctx, &b, e.Position); err != nil {
+		if err := p.checkSalvage(ctx, &b, e.Position); err != nil {
+			return err
+		} else if repeat, err := p.isRepeat(ctx, &b, e.Position); err != nil {
 			return err
 		} else if repeat {
 			wanted = nil

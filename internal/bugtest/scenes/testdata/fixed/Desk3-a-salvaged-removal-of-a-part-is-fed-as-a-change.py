@@ -1,12 +1,11 @@
-"""After a salvage the feed and the archive name the wrong person as having taken a part off a wagon.
+"""After a salvage the feed never says that a part was removed, and the archive says that its remover "changed" it.
 
-Promise: D5 (the author is the name in the token; a salvaged write keeps its author).
+Promise: the feed lists every edit (api.md Changes); what the fix of Ops9 claims: "the feed has the net change".
 
-Trigger: at cut-off Leeds, Bob removes BP-1 from a set, and then Cat adds BP-2. The folder is salvaged as the runbook says.
-The feed gives the removal of BP-1 with the author cat, and the archive prints "cat removed it".
+Trigger: Bob takes a part off at cut-off Leeds with {"parts": {"BP-1": null}}, and the folder is salvaged as the runbook says.
+The feed has {"parts": {"BP-1": {"kind": null}}}, which by RFC 7396 leaves BP-1 on the wagon. The store has removed it.
 
-Cause: internal/salvage/spell.go guesses a removal's author from the versions that the folder still has. Cat's patch has
-replaced all that was left of Bob's, so she seems to be the only writer.
+Cause: the salvage spelled a null for each leaf that was cut, and none for an object of which nothing stays.
 
 BUG_CONTROL=1 heals the link in place of the salvage. Run it in a checkout.
 """
@@ -34,12 +33,11 @@ def main():
             m.patch("wagon/7", patch, {"Authorization": "Bearer " + token, "Depot-Context": m.get("wagon/7", "docs")[1]["context"]})
 
         archive("update")
-        edit(york, "ann", {"status": "fit", "parts": {"BP-1": True}})
+        edit(york, "ann", {"status": "fit", "parts": {"BP-1": {"kind": "brake pad"}}})
         c.level([york, leeds])
         archive("update")
         c.cut([leeds])
         edit(leeds, "bob", {"parts": {"BP-1": None}})
-        edit(leeds, "cat", {"parts": {"BP-2": True}})
         if not CONTROL:
             leeds.stop()
             os.rename(leeds.data, leeds.data + ".old")
@@ -52,7 +50,7 @@ def main():
         archive("update")
         who = [line.split(" it on")[0] for line in archive("who", "BP-1").splitlines()]
         feed = [(e["author"], e["value"]) for e in york.call("GET", "/v1/changes?prefix=wagon/")[1]["changes"]]
-        return "cat removed" not in who, f"the wagon is {york.get('wagon/7', 'docs')[1]['doc']}; the archive says {who}; the feed {feed[1:]}"
+        return who[-1] == "bob removed", f"the wagon is {york.get('wagon/7', 'docs')[1]['doc']}; the archive says {who}; the feed {feed[1:]}"
 
 
 run(main)
