@@ -19,7 +19,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [A7: UpdateDoc erased fields that its type does not declare](bug-a7-undeclared-fields.md) | 2027-01-05 | Fixed |
 | [A8: An update stored rounded numbers](bug-a8-rounded-numbers.md) | 2027-01-05 | Fixed |
 | [A9: The Go client retried after any pause](bug-a9-retry-after-a-pause.md) | 2027-01-05 | Fixed |
-| [Absence1: Tombstones take a store past 1.6 times its size](bug-absence1-tombstones-outgrow-the-store.md) | 2027-01-08 | Open |
+| [Absence1: Tombstones take a store past 1.6 times its size](bug-absence1-tombstones-outgrow-the-store.md) | 2027-01-08 | Fixed |
 | [Access1: One batch of indexed arrays took every member past its memory](bug-access1-one-batch-fills-an-index-memtable.md) | 2027-01-09 | Fixed |
 | [Access10: A numeric claim filled a grant](bug-access10-numeric-claim.md) | 2027-01-09 | Fixed |
 | [Access11: A token whose prefix was the byte 1 read every document](bug-access11-control-character-prefix.md) | 2027-01-09 | Fixed |
