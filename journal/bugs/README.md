@@ -627,6 +627,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Resumed5: A forked member was told to accept stale data, and a waiting log had no condition](bug-resumed5-advice-beside-a-fork.md) | 2027-01-09 | Fixed |
 | [Resumed6: Nothing warned of two machines that ran as one member](bug-resumed6-nothing-warns-of-a-clone.md) | 2027-01-09 | Fixed |
 | [Resumed7: A restored member takes a revoked token while it waits](bug-resumed7-restored-member-takes-a-revoked-token.md) | 2027-01-09 | Open |
+| [Rollout2: A member that goes back to 2.0 refuses the retry of a write that it made](bug-rollout2-a-retry-after-going-back-to-2-0.md) | 2027-01-09 | Open |
 | [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |
 | [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
@@ -722,6 +723,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tablet7: A frozen tab kept the lead](bug-tablet7-frozen-leader.md) | 2027-01-09 | Fixed |
 | [Tablet8: JavaScript stored {} for max(undefined) or inc(null)](bug-tablet8-an-operator-with-no-operand.md) | 2027-01-09 | Fixed |
 | [Tablet9: A save waited for a lost write that it did not replace](bug-tablet9-needless-wait.md) | 2027-01-09 | Fixed |
+| [Tally1: An edge shows a write in doubt beside its replacement](bug-tally1-a-write-in-doubt-shows-beside-its-replacement.md) | 2027-01-09 | Open |
 | [Tests1: Tests failed now and then](bug-tests1-unsteady-tests.md) | 2027-01-05 | Fixed |
 | [Tests2: A story let the news of a drain through, now and then](bug-tests2-news-that-a-cut-held-up.md) | 2027-01-06 | Fixed |
 | [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |
