@@ -8,6 +8,13 @@
 
 **What failed.** Commit 2d1a8763 had a give-up record the edits that may have changed its range. Folders that had had them all entered each key whose record was empty. That [brought a deleted record back](bug-siding1-late-salvage-undoes-a-delete.md), so it was undone.
 
-Once tombstones are trimmed, two histories leave the same records and clocks. In one, the key was imported and deleted after the give-up. In the other, some other key was. A fix must therefore keep a lasting trace of each delete in such a range, which a member on release 2.0 would not write. Entering keys only while no later edit is stable would be safe, but a cluster in use is past that before its salvage.
+A second attempt put that back, and entered a key only if the member's log had every edit since the give-up and none was of that key. It passed this bug's test and Siding1's, at the member that gave up and at a refilled one.
+But a stable log is dropped. With the default settings it still entered the key after 200 simulated writes to other keys, and only listed it after 600. With `--keep-changes 1h` it entered it after 3,000.
+A refill makes the log stable, and comes before the salvage. So a cluster in use would seldom gain, and the attempt's 290 lines were not kept. They had yet to allow for retired origins, and for writes during the salvage.
+
+**Why no whole cure is possible.** Once tombstones and history are dropped, as B15 demands, two histories leave the same records and clocks. In one, the key was imported and deleted after the give-up, and to enter it breaks B10. In the other, some other key was, and not to enter it breaks B2.
+Only a lasting trace of each delete in the range tells them apart, which is a tombstone that is never dropped. A list is safe in both.
+
+**What is left to try.** Holding the log after a give-up, for the retention and within its limit, would make the second attempt serve most salvages.
 
 **Test.** `TestAFolderThatHasAGivenUpRangeWholeBringsItBack` is expected to fail.
