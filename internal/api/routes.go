@@ -35,6 +35,7 @@ const (
 	queryPath       = "/v1/query"
 	validatePath    = "/v1/validate"
 	revocationsPath = "/v1/revocations"
+	edgesPath       = "/v1/edges"
 
 	// keyParameter names a key in place of the path, which a proxy may tidy: /v1/kv/?key=a%2F%2Fb.
 	keyParameter = "key"
@@ -65,7 +66,7 @@ var routes = append([]route{
 	{method: "DELETE", path: indexPath, right: token.Admin, handle: admin(adminCall.dropIndex)},
 	{method: "GET", path: "/v1/status", handle: (*call).status, query: terms{"session"}},
 	{method: "GET", path: "/v1/members", handle: (*call).members},
-	{method: "GET", path: "/v1/edges", right: token.Read, handle: (*call).edges},
+	{method: "GET", path: edgesPath, right: token.Read, handle: (*call).edges},
 	{method: "POST", path: "/v1/sync/pull", right: token.Sync, handle: (*call).pull},
 	{method: "POST", path: "/v1/sync/push", right: token.Sync, handle: (*call).push},
 	{method: "POST", path: "/v1/sync/report", right: token.Sync, handle: (*call).report},
@@ -166,7 +167,7 @@ func (c *call) dispatch() error {
 			return err
 		} else if rt.right != token.Sync && c.access.Allows(token.Sync) { // a thief must learn nothing beyond the edge's own records
 			return forbidden.with("an edge's token is only for syncing")
-		} else if rt.right == token.Admin && !c.grant.LetsFinish && c.node.MayLackRevocations() { // only a command's own token is surely new
+		} else if (rt.right == token.Admin || rt.path == edgesPath) && !c.grant.LetsFinish && c.node.MayLackRevocations() { // only a command's own token is surely new
 			return errMayBeRevoked
 		}
 	}

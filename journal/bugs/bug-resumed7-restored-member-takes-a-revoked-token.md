@@ -2,10 +2,17 @@
 
 2027-01-09. Open. Found by models that reviewed release 2.0, which stated it as a limit (W21).
 
-**How it shows.** A member is restored from a backup that predates a revocation, and is cut off. That token can read its status and members. Keys, roles and, since [Gate2](bug-gate2-revoked-token-ends-a-wait.md), every admin call get 503 (D49).
+**How it shows.** A member is restored from a backup that predates a revocation, and is cut off. That token can read its status and members. Keys, roles and, since [Gate2](bug-gate2-revoked-token-ends-a-wait.md), every admin call and [the list of edges](bug-thaw2-revoked-token-lists-edges.md) get 503 (D49).
 
 **Cause.** Nothing on the disk tells of the revocation, so the member cannot tell that token from a good one. Its first link brings the list.
 
-**Why it is not built.** The safe refusal takes only tokens that were signed since the wait began. No token says when it was signed, so that would shut out the operator's own, and the monitoring, just when they are needed.
+**Why every cure shuts out good tokens.** Take a backup, and then revoke a token in one history and not in another. The restored member is the same in both, bit for bit, until its first link.
+So it gives its status to the revoked token, or refuses the good one. Only a token that was signed since the wait began is sure, as a command's own five-minute token is.
+
+**Tried.** Gate2's rule was extended to every call, which is one line. `depot status` with a token then got 503 at any new, emptied or restored member with no link.
+That status is how an operator learns whom the member waits for (D52). `TestAnEmptyDiskNeverAnswersAboutKeys`, `TestAMemberWhoseDiskMayBeOldGoesByNoRole` and the script `rebuilt_founder` failed for it.
+Every operator of such a member would pay, to hide the members' names and addresses from a token that could read them when the backup was taken. Most of the other figures are in `/metrics`, which needs no token.
+
+**Not built.** A status with no names, for a listed token, leaves out just what the operator needs.
 
 **Test.** `TestARestoredMemberTakesNoTokenThatItHadRevoked` is expected to fail.
