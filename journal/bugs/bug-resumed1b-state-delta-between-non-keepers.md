@@ -6,9 +6,22 @@
 
 **Cause.** Among over eight members, only three have an origin's hashes, and the asker consults them only if the end that is ahead is one. In a cluster of any size, a head also goes unjudged once its hash is pruned, or if a member needs a full resync while the keepers are away.
 
-**Why it is not built.** After a long absence nearly every head is unjudged. By arithmetic, a cut through the middle of 600 members hides all three keepers of one origin in eight, so waiting for them would stop most state deltas (D40).
-The likely cure keeps a copy of the asker's store for a salvage, until its heads are confirmed.
+It goes on, too, if the head is stable, and reports compare only counters, so holders of the other branch can make it so. [Line1](bug-line1-keeper-that-cannot-be-called.md) has that case, and a keeper on release 2.0.
+
+**Why every cure costs sound members.** York's dot 5 is the asker's head. The sender is at York's dot 600, by a log that has since turned over, and nobody else is in reach.
+If York was never resumed, the state delta must go on (D40), and drop what those 595 edits replaced. If York was resumed at dot 4, it must not.
+The asker's disk is the same in both histories. The sender's can differ only in the hash at 600, which says nothing of 5 without the edits between.
+So the sender must have kept the hash at 5, or the asker must wait, or it must keep what it drops. Each is paid in the first history too.
+
+**Tried.** The first three were built, and played on nine members with and without a resume.
+
+| candidate | the history that defeats it |
+| --- | --- |
+| Ask the keepers of every unjudged head, and go on if they are silent | The test itself: the branches are joined as before. After an absence it also makes up to three calls for each of 600 origins |
+| Ask them, and wait | It cures the test. With no resume, the same two sound members had not converged after 120 rounds. By arithmetic, a cut through the middle of 600 members hides all three keepers of one origin in eight |
+| Every member keeps every hash | It cures the test. A sender that has lost its hashes, or had those edits by a state delta, must still wait or guess. It takes [60 GB a week](../forks.md) at each member, at full load |
+| Keep every hash only until it is stable | Nothing is stable during the absence that leads to a state delta, so it is the same |
+| Look in the records for a dot with two values | The sender leaves out what the asker's clock covers, and a write that has been replaced leaves nothing to compare |
+| Keep the asker's old store for a salvage, until its heads are confirmed | None is known against the loss, but the replicas still differ until a keeper is back. It pins up to a second store after any long absence, and is a new mechanism in the store, the salvage and the disk's budget. It was not built |
 
 **Test.** `TestAStateDeltaBetweenMembersThatKeepNoHashesJoinsNoBranches` is expected to fail.
-
-**Nor does it wait for a keeper that is in reach only through others.** A schedule with members behind NAT once waited for good, since neither could call the other. A keeper behind a partial cut looks the same. That rule has no story of its own.

@@ -6,7 +6,21 @@
 
 **Cause.** Leeds had yet to reach the context's head. The same holds for a member that has passed the head and keeps no hashes of its origin.
 
-**Why no short context cures it.** Let the context end at dot 50, let edits 41 to 50 be lost, and let an edit 40 of the key arrive. If only a disk was lost, 50 had replaced 40, which must go (B5). After a resume, 40 may be new, and must stay (B4).
-Leeds must take the context before it knows (D3), and the hash at 50 says nothing of 40 without the edits between. Only a hash of every unstable version that was replaced would tell, and a key that is rewritten through an outage has any number.
+**Why no short context cures it.** York is cut off, and writes a key at dot 40 and again at 50. Leeds takes a delete with the context of 50, and York is then resumed.
+If the snapshot was taken after 40, the client had seen 40 replaced, and it must stay gone (B5, B10). If it was taken before, and the second life wrote the key at 40, that must stay (B4).
+Every disk that is left can be the same in both histories. Only the context's hash at 50 differs, and that says nothing of 40 without the edits between, which are gone.
+A hash of every unstable version that was replaced would tell, but a key that is rewritten through an outage has any number (B20).
+So Leeds must refuse, or keep 40, or leave it to an operator. It cannot tell either history from an ordinary cut, or from a disk that was rolled back.
 
-**Test.** `TestAContextOfALostLifeRemovesNothingThatArrivesLater` is expected to fail. The schedules excuse this case in `excuseUnjudgedContexts`.
+**Tried.** The first three were built. Each was played with a sound York, a rolled-back disk, and four kinds of resume.
+
+| candidate | the history that defeats it |
+| --- | --- |
+| Refuse a context whose head the member has yet to reach | It loses nothing. With no resume, a sound Leeds answers 428 to a context that is carried across a cut (D3), and nine stories of carried contexts failed |
+| Ban only the last dot that was seen of each origin, and keep the rest as siblings | It keeps the write at 40, but would not keep one at 50. After a plain rollback the replaced value is back for good, and six stories of deletes that have no resume failed |
+| York refuses an edit that bans dots which it has yet to make, if that would remove an unstable value, and stops for a salvage | A second life that is longer than the first shows no such ban, and loses its write. One that is shorter stopped, but its salvage listed the write only if it had restarted. A disk that was only rolled back stopped too |
+| York makes such a value again | The longer second life, as above. With the snapshot taken after 40, it brings back a deleted record |
+| Bound the ban by the stamp of the version that was seen | A frozen clock runs through the same milliseconds again |
+| Put the context's head in the ban, and have York judge it | None is known for a York that keeps its disk. Every such edit of a sound member would grow, a state delta would have to judge each ban, and a salvage undo it for a branch that no folder holds. It was not built |
+
+**Test.** `TestAContextOfALostLifeRemovesNothingThatArrivesLater` is expected to fail. The schedules excuse this case in `metUnjudgedContext`.
