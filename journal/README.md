@@ -328,6 +328,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Review salvage in one step, repair by ages, pushes and the last speed work](review-of-salvage-ages-and-pushes.md) | 2027-01-08 | In force |
 | [Settle what the reviews of release 1.0 only suspected](suspicions-of-release-1-0.md) | 2027-01-06 | In force, as a record of that release |
 | [A second reading of the arguments that no cure is possible](second-reading-of-no-cure.md) | 2027-01-09 | In force |
+| [Narrow five excuses of the judges](narrow-excuses.md) | 2027-01-09 | In force |
 | [Leads in the API and the tools that led to no fix](leads-of-the-api-and-tools.md) | 2027-01-09 | In force |
 
 ## Measuring

@@ -587,8 +587,13 @@ func (w *transferWorld) wipe(i int) {
 		}
 	}
 	d.Stop()
+	// A member's folder lists the origins of its earlier disks, so that it takes their contexts (D3). It explains no later one.
+	earlier := map[causal.Origin]bool{}
+	for _, b := range w.model {
+		earlier[b.First.Origin] = b.First.Origin.Member() == d.Opts.Member
+	}
 	w.depots[i] = NewDepot(w.t, d.Opts.Member, quick, func(o *replica.Options) {
-		o.Explained = func(causal.Origin, uint64) bool { return true } // as a member's folder says of a disk that it has replaced
+		o.Explained = func(origin causal.Origin, _ uint64) bool { return earlier[origin] }
 	})
 	w.moments[i] = nil
 	w.log("%d is wiped", i)

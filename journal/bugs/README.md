@@ -727,6 +727,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tests1: Tests failed now and then](bug-tests1-unsteady-tests.md) | 2027-01-05 | Fixed |
 | [Tests2: A story let the news of a drain through, now and then](bug-tests2-news-that-a-cut-held-up.md) | 2027-01-06 | Fixed |
 | [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |
+| [Thaw1: An edit that replaced a write of one life removes the other life's](bug-thaw1-removal-meets-the-other-life.md) | 2027-01-09 | Open |
+| [Thaw2: A member with an old disk listed its edges for a revoked token](bug-thaw2-revoked-token-lists-edges.md) | 2027-01-09 | Fixed |
 | [Tokens1: A restart forgot a revocation that had come without its record](bug-tokens1-restart-forgets-revocation.md) | 2027-01-05 | Fixed |
 | [Tokens2: A second rotation said that it had made new keys, and made none](bug-tokens2-rotation-under-way.md) | 2027-01-06 | Fixed |
 | [Tokens3: A token that may only write worked out other clients' values from its own contexts](bug-tokens3-hashes-in-contexts.md) | 2027-01-06 | Fixed |

@@ -10,4 +10,4 @@
 
 **Test.** The judge's story `lost-shown-in-watch/not-set-aside`.
 
-**A second reader** found the new rule too wide. It forgets a write that was set aside at every later event, and should excuse one disappearance for each stream, key and write.
+**A second reader** found the new rule too wide. It forgot a write that was set aside at every later event. It now excuses one disappearance for each stream, key and write: `lost-shown-in-watch/set-aside-and-shown-again`.

@@ -119,10 +119,10 @@ func (o *Oracle) Edits(key string, clock causal.Clock) causal.Clock {
 	return seen
 }
 
-// NamesEdit reports whether an op's context names an edit of its key by an origin, among those of a clock.
-func (o *Oracle) NamesEdit(op replica.Op, origin causal.Origin, clock causal.Clock) bool {
+// NamesEdit reports whether an op's context names an edit of its key by an origin, among those of a clock that follow a counter.
+func (o *Oracle) NamesEdit(op replica.Op, origin causal.Origin, after uint64, clock causal.Clock) bool {
 	return slices.ContainsFunc(o.byKey[op.Key], func(e *edit) bool {
-		return e.dot.Origin == origin && clock.Covers(e.dot) && op.Context.Seen.Has(e.dot)
+		return e.dot.Origin == origin && e.dot.Counter > after && clock.Covers(e.dot) && op.Context.Seen.Has(e.dot)
 	})
 }
 

@@ -36,7 +36,7 @@ type depot struct {
 
 	// faltersUntil is when its reads stop failing and it has descriptors again, or nil if neither has ever been amiss.
 	faltersUntil   atomic.Pointer[time.Time]
-	mayMistakeLoss atomic.Bool // it has had an older disk, or been told to answer before it had caught up
+	mayMistakeLoss atomic.Bool // its disk was rolled back in place, or it was told to answer before it had caught up (W24)
 
 	disks   int             // how many times its disk has been replaced
 	origins []causal.Origin // of its runs on this disk
@@ -213,6 +213,7 @@ const (
 type saved struct {
 	restore func()
 	kept    causal.Clock
+	inPlace bool // the disk may have no trace of being put back
 }
 
 func (d *depot) save(name time.Duration, how string) {
@@ -228,25 +229,25 @@ func (d *depot) save(name time.Duration, how string) {
 		defer cancel()
 		var backup bytes.Buffer
 		if n, up := d.Running(); up && n.Backup(ctx, &backup) == nil && d.Up() {
-			d.saved[name] = saved{func() { d.Restore(backup.Bytes()) }, kept}
+			d.saved[name] = saved{func() { d.Restore(backup.Bytes()) }, kept, false}
 		}
 		return
 	}
-	d.saved[name] = saved{func() { d.RollBack(image) }, kept}
+	d.saved[name] = saved{func() { d.RollBack(image) }, kept, how == byBlocks}
 }
 
 func (d *depot) rollBack(name time.Duration) {
 	if s, ok := d.saved[name]; ok {
-		d.mayMistakeLoss.Store(true)
 		d.replaceDisk(s)
 	}
 }
 
-func (d *depot) wipe() { d.replaceDisk(saved{d.Wipe, causal.Clock{}}) }
+func (d *depot) wipe() { d.replaceDisk(saved{d.Wipe, causal.Clock{}, false}) }
 
 func (d *depot) replaceDisk(s saved) {
 	d.checkFailure()
 	s.restore()
+	d.mayMistakeLoss.Store(s.inPlace)
 	d.play.mu.Lock()
 	defer d.play.mu.Unlock()
 	d.disks, d.kept, d.origins, d.retries = d.disks+1, s.kept.Clone(), d.origins[:0], nil

@@ -151,6 +151,8 @@ type reverts struct {
 	reverted bool          // at least once
 	spoiled  bool          // some bit has been flipped
 	counted  *replica.Item // a read of the counter
+	// branched has the writes that the machine has acknowledged since the snapshot, in any life.
+	branched []*oracle.Write
 }
 
 // A sighting is a context, and the values that came with it.
@@ -335,6 +337,7 @@ func (r *reverts) write(v visit, w *oracle.Write, op replica.Op, seen sighting) 
 	default:
 		if w.Sure, w.Dot = true, results[0].Dot; v.depot == r.machine {
 			r.since[w] = v.node.Replica().Heads().Of(causal.Clock{w.Dot.Origin: 1})
+			r.branched = append(r.branched, w)
 		}
 	}
 }
@@ -409,21 +412,24 @@ func (r *reverts) leftBranch(m *sim.Member, peers []*sim.Member) bool {
 	})
 }
 
-// excuseUnjudgedContexts allows for a loss that no context of bounded size can prevent (Resumed2b). A context of one life names the dots of
-// the other's writes too. A member that has no hash to compare it with must take it, and may remove a write that nobody has seen.
-func (r *reverts) excuseUnjudgedContexts() {
-	for _, w := range r.ledger.Writes {
-		saw := func(later *oracle.Write) bool { return slices.Contains(later.Saw, w.Value) }
-		if !r.reverted || w.Dot.Origin != r.taken.Origin() || w.Value == "" || slices.ContainsFunc(r.ledger.Writes, saw) {
-			continue
-		}
-		for remover, made := range r.made {
-			context := made.sighting.context
-			covers := context.Seen.Has(w.Dot) && !made.judged || context.Bans.At(causal.Everything).Dots.Has(w.Dot)
-			refusable := made.at == r.machine && context.Mark.Origin.Member() == r.machine.ID
-			w.Sure = w.Sure && (remover.Key != w.Key || !covers || refusable)
-		}
+// excuseOpenBugs lets a write that the machine made after its snapshot be lost in two ways, each of which is an open bug.
+func (r *reverts) excuseOpenBugs() {
+	for _, w := range r.branched {
+		w.Exposed = r.reverted && w.Dot.Origin == r.taken.Origin() && (r.metUnjudgedContext(w) || r.hasTwin(w))
 	}
+}
+
+// metUnjudgedContext is Resumed2b: another member than the machine took a context that names a write's dot, and had no hash to compare it with.
+func (r *reverts) metUnjudgedContext(w *oracle.Write) bool {
+	return slices.ContainsFunc(r.ledger.Writes, func(remover *oracle.Write) bool {
+		made := r.made[remover]
+		return remover.Key == w.Key && made.at != r.machine && !made.judged && made.sighting.context.Seen.Has(w.Dot)
+	})
+}
+
+// hasTwin is Thaw1: another life gave the same dot to the same key, so an edit that removes that write may remove this one.
+func (r *reverts) hasTwin(w *oracle.Write) bool {
+	return slices.ContainsFunc(r.branched, func(twin *oracle.Write) bool { return twin != w && twin.Dot == w.Dot && twin.Key == w.Key })
 }
 
 func sameHeads(a, b *sim.Member) bool {
@@ -438,7 +444,7 @@ func sameHeads(a, b *sim.Member) bool {
 // audit demands that the members show the same, and that the writes of both lives are in that or in the salvage's list.
 func (r *reverts) audit(members []*sim.Member) {
 	r.Converge(members...)
-	r.excuseUnjudgedContexts()
+	r.excuseOpenBugs()
 	m := members[0]
 	for i := range r.schedule.Load.Keys {
 		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i)), r.salvaged.Values(keyName(i))); err != nil {

@@ -102,6 +102,8 @@ func (p *play) anOp(key string) replica.Op {
 func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	ctx, cancel := p.patience()
 	defer cancel()
+	mayMistakeLoss, stable := v.mayMistakeLoss.Load(), v.node.Replica().Watermark()
+	lostHere := func(op replica.Op) bool { return p.lostHere(v, op, stable) }
 	results, session, err := v.node.Write(ctx, v.client.session, w.Request)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -115,12 +117,7 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	if errors.Is(err, causal.ErrLacksStable) && !p.lacksStable(v, w) {
 		p.fail("%s has every stable edit that a write's contexts have seen, and answered: %v", v, err)
 	}
-	lostHere := func(op replica.Op) bool {
-		lacked := func(h causal.Head) bool { return h.Origin.Member() == v.ID && !v.before.Covers(h.Dot) }
-		replaces := func(h causal.Head) bool { return lacked(h) && p.oracle.NamesEdit(op, h.Origin, v.before) }
-		return v.mayMistakeLoss.Load() && (lacked(op.Context.Mark) || slices.ContainsFunc(op.Context.Branches, replaces))
-	}
-	if errors.Is(err, replica.ErrOtherLife) && !slices.ContainsFunc(w.Ops, lostHere) {
+	if errors.Is(err, replica.ErrOtherLife) && !(mayMistakeLoss && slices.ContainsFunc(w.Ops, lostHere)) {
 		p.fail("%s has no cause to take a context for one of another life, and answered: %v", v, err)
 	}
 	inexact := func(op replica.Op) bool { return len(op.Context.Mixed)+len(op.Context.Markers) > 0 }
@@ -139,6 +136,15 @@ func (p *play) write(v visit, w *write, batch *oracle.Batch) {
 	}
 	v.acked.Raise(w.made.Last)
 	p.shown(v, causal.Clock{w.made.Last.Origin: w.made.Last.Counter}, session)
+}
+
+// lostHere reports whether a context is one that W24 lets a member refuse. Either the member gave it after a write that
+// it has lost, or it has seen such a write, and names an unstable edit of the same origin that the member still has.
+func (p *play) lostHere(v visit, op replica.Op, stable causal.Clock) bool {
+	lacked := func(h causal.Head) bool { return h.Origin.Member() == v.ID && !v.before.Covers(h.Dot) }
+	return lacked(op.Context.Mark) || slices.ContainsFunc(op.Context.Branches, func(h causal.Head) bool {
+		return lacked(h) && p.oracle.NamesEdit(op, h.Origin, stable[h.Origin], v.before)
+	})
 }
 
 // lacksStable reports whether a member lacked an edit that a write's contexts need, and that some watermark covers.

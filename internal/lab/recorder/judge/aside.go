@@ -34,20 +34,37 @@ func (j *Judge) forgetAside(e *record.Entry) {
 	}
 }
 
-// forgetAsideInWatch does the same for one key of a watch at that edge, which is sent the record without those writes.
-func (j *Judge) forgetAsideInWatch(e *record.Entry, stream *knowledge, key string) {
-	aside := map[*write]bool{}
-	for w := range j.aside {
-		aside[w] = w.any.Member == e.Member
-	}
-	stream.look(key).forget(aside)
+// A watchedWrite is a write as one watch reports it for one key.
+type watchedWrite struct {
+	stream int
+	key    string
+	write  *write
 }
 
-func (facts *recordFacts) forget(aside map[*write]bool) {
+// forgetAsideInWatch lets a write that an edge has set aside (W27) leave each key of each watch there, once.
+// An event may lag, so that is at the first which lacks the write. If the write is shown again, it is owed.
+func (j *Judge) forgetAsideInWatch(e *record.Entry, key string, shown showing) {
+	stillShown := map[*write]bool{}
+	for v := range shown.versions {
+		stillShown[v.write] = true
+	}
+	for w := range j.aside {
+		if watched := (watchedWrite{e.Stream, key, w}); w.any.Member == e.Member && !stillShown[w] && !j.leftWatch[watched] {
+			if j.streams[e.Stream].look(key).forget(map[*write]bool{w: true}) {
+				j.leftWatch[watched] = true
+			}
+		}
+	}
+}
+
+// forget reports whether any fact was about those writes.
+func (facts *recordFacts) forget(aside map[*write]bool) bool {
+	known := len(facts.present) + len(facts.dead)
 	maps.DeleteFunc(facts.present, func(v *version, _ fact) bool { return aside[v.write] })
 	maps.DeleteFunc(facts.dead, func(v *version, f fact) bool {
 		return aside[f.cause] || f.cause == nil && slices.ContainsFunc(v.removers, func(r remover) bool { return aside[r.write] })
 	})
+	return len(facts.present)+len(facts.dead) < known
 }
 
 // retriesAside says whether a call repeats a write that its edge had begun to set aside.

@@ -63,6 +63,15 @@ var edgeStories = map[string]func(s *story){
 		s.listAside(or(s, x, y))
 		s.get("e", "k=").Kind = record.KindEvent
 	},
+	"lost-shown-in-watch/set-aside-and-shown-again": func(s *story) {
+		s.edge("found", 0)
+		x := s.write("e", put("k", "x", nil))
+		s.get("e", "k=x").Kind = record.KindEvent
+		s.listAside(x)
+		for _, shown := range []string{"k=x", "k=", "k=x", or(s, "k=x", "k=")} { // the first lags
+			s.get("e", shown).Kind = record.KindEvent
+		}
+	},
 	"lost-shown-at-survey/set-aside-after-it-was-made": func(s *story) {
 		s.edge("found", 0)
 		x := s.write("e", put("k", "x", nil))

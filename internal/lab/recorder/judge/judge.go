@@ -41,6 +41,8 @@ type Judge struct {
 	aside    map[*write]int64          // when an edge first began to set each aside
 	events   []*record.Entry           // faults, damage, new disks and salvages
 
+	leftWatch map[watchedWrite]bool // see forgetAsideInWatch
+
 	Failures []Failure
 	Counts   map[string]int
 	reported map[string]bool
@@ -51,7 +53,8 @@ func Check(entries []*record.Entry) *Judge {
 	j := &Judge{entries: entries, writes: map[int]*write{}, versions: map[string]*version{}, fields: map[string][]*version{},
 		lives: map[int]*diskLife{}, cluster: newScope(), sessions: map[int]*knowledge{}, backups: map[int]*knowledge{}, dots: map[string]string{},
 		streams: map[int]*knowledge{}, touching: map[string][]*write{}, edges: map[string]bool{},
-		aside: map[*write]int64{}, claims: map[string][]*copiesClaim{}, Counts: map[string]int{}, reported: map[string]bool{}}
+		aside: map[*write]int64{}, claims: map[string][]*copiesClaim{}, Counts: map[string]int{}, reported: map[string]bool{},
+		leftWatch: map[watchedWrite]bool{}}
 	j.index()
 	j.link()
 	j.replay()

@@ -13,7 +13,7 @@ func (j *Judge) checkEvent(e *record.Entry) {
 	}
 	stream, key := j.streams[e.Stream], record.StoreKey(e.Docs, e.Key)
 	shown := j.decode(key, e.Items[0], e)
-	j.forgetAsideInWatch(e, stream, key)
+	j.forgetAsideInWatch(e, key, shown)
 	for _, v := range j.checkRecord(key, shown, e, []*knowledge{stream, nil}, nil) {
 		stream.lacks(v, fact{why: "gone", evidence: e})
 	}
