@@ -24,7 +24,7 @@ type Opened struct {
 }
 
 // OpenReplica opens the folder's replica, and sets aside whatever it finds damaged. If the disk refuses a write
-// that this takes, it opens the replica read-only. On a full disk, acceptStale is kept for the first opening that has room.
+// that this takes, or a folder with a bad inode cannot be set aside, it opens the replica read-only. On a full disk, acceptStale is kept for the first opening that has room.
 // Any replica that it has opened before must have been closed.
 func (f *Folder) OpenReplica(opts replica.Options, acceptStale bool) (Opened, error) {
 	acceptStale, f.acceptLater = acceptStale || f.acceptLater, false
@@ -32,7 +32,7 @@ func (f *Folder) OpenReplica(opts replica.Options, acceptStale bool) (Opened, er
 		f.readOnly, f.full = false, false
 	}
 	opened, err := f.tryOpen(opts, acceptStale)
-	if f.readOnly || !f.refusesWrites(err) || !f.hasServed() {
+	if f.readOnly || !f.refusesWrites(err) && !disk.BadInode(err) || !f.hasServed() {
 		return opened, err
 	}
 	if f.readOnly, f.full = true, disk.NoSpace(err); f.full {

@@ -38,7 +38,7 @@ func (f *Folder) servedNotes() (found, current servedNote, err error) {
 	files, owner := f.opts.FS, ownerName(f.opts.Identity)
 	parent, prefix := files.PathDir(f.path()), servedPrefix+strings.TrimPrefix(owner, ownerPrefix)+"-"
 	identity, err := Identify(files, f.path(owner))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !disk.BadInode(err) {
 		return found, current, err
 	}
 	hash := fnv.New64a()

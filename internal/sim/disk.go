@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"io"
 	mathrand "math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -212,8 +213,23 @@ func (d *Disk) Look() (done func()) {
 // EveryRead chooses all reads, as a disk fails them while its link is reset.
 func EveryRead(string, int64) bool { return true }
 
-// SpoilInode makes it fail to open, replace or remove one file, as ext4 does when an inode's checksum is wrong.
+// SpoilInode makes it fail every call that names one file or folder, or anything inside it, as ext4 does when an inode's checksum is wrong.
 func (d *Disk) SpoilInode(path string) { d.badInode.Store(path) }
+
+func (d *Disk) spoiled(path string) bool {
+	bad, _ := d.badInode.Load().(string)
+	return bad != "" && strings.HasPrefix(path+"/", bad+"/")
+}
+
+// Paths returns those of all the files and folders in a folder, however deep.
+func (d *Disk) Paths(dir string) (paths []string) {
+	names, _ := d.FS().List(dir)
+	slices.Sort(names)
+	for _, name := range names {
+		paths = append(append(paths, dir+"/"+name), d.Paths(dir+"/"+name)...)
+	}
+	return paths
+}
 
 // UseUpDescriptors makes it fail to open any file or folder, until end or Mend.
 func (d *Disk) UseUpDescriptors() (end func()) {
@@ -304,7 +320,7 @@ func (m *mount) cutPower(keepPercent int) {
 
 // do makes a change that needs some more bytes, unless a fault gets in its way.
 func (m *mount) do(op Op, bytes int, change func() error) error {
-	if m.disk.badInode.Load() == op.Path {
+	if m.disk.spoiled(op.Path) {
 		return syscall.EBADMSG
 	}
 	d := m.disk
@@ -351,6 +367,9 @@ func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // Identify implements datadir.Identifier.
 func (m *mount) Identify(path string) (string, error) {
+	if m.disk.spoiled(path) {
+		return "", syscall.EBADMSG
+	}
 	m.disk.mu.Lock()
 	defer m.disk.mu.Unlock()
 	return bare{m.MemFS, m.disk.serial}.Identify(path)

@@ -40,7 +40,7 @@ func (m *mount) OpenDir(name string) (vfs.File, error) { return m.openToRead(nam
 func (m *mount) openToRead(name string, open func(string) (vfs.File, error)) (vfs.File, error) {
 	if m.disk.noDescriptors.Load() {
 		return nil, syscall.EMFILE
-	} else if m.disk.badInode.Load() == name {
+	} else if m.disk.spoiled(name) {
 		return nil, syscall.EBADMSG
 	}
 	f, err := open(name)
@@ -50,11 +50,31 @@ func (m *mount) openToRead(name string, open func(string) (vfs.File, error)) (vf
 	return &file{File: f, mount: m, path: name}, nil
 }
 
+func (m *mount) Stat(name string) (fs.FileInfo, error) {
+	if m.disk.spoiled(name) {
+		return nil, syscall.EBADMSG
+	}
+	return m.MemFS.Stat(name)
+}
+
+func (m *mount) List(dir string) ([]string, error) {
+	if m.disk.spoiled(dir) {
+		return nil, syscall.EBADMSG
+	}
+	return m.MemFS.List(dir)
+}
+
 func (m *mount) Link(from, to string) error {
+	if m.disk.spoiled(from) {
+		return syscall.EBADMSG
+	}
 	return m.do(Op{"link", to}, 0, func() error { return m.MemFS.Link(from, to) })
 }
 
 func (m *mount) Rename(from, to string) error {
+	if m.disk.spoiled(from) {
+		return syscall.EBADMSG
+	}
 	return m.do(Op{"rename", to}, 0, func() error {
 		err := m.MemFS.Rename(from, to)
 		if bad, _ := m.disk.badInode.Load().(string); err == nil && strings.HasPrefix(bad, from+"/") {

@@ -369,6 +369,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Hulk2: The feed names no author for the removals and increments of a salvaged folder of 1.x](bug-hulk2-old-log-gives-no-authors.md) | 2027-01-09 | Open |
 | [Hulk3: A counter that no unsent edit had touched held back a backup's unsent edits](bug-hulk3-converted-sum-holds-back-a-backup.md) | 2027-01-09 | Fixed |
 | [Hulk4: A lost `log/synced` stops no start, and a salvage bars no import](bug-hulk4-witness-and-export-leads.md) | 2027-01-09 | In force |
+| [Hulk5: A bad inode of the folder `store` or `log` stops a site](bug-hulk5-bad-inode-of-the-store-or-the-log.md) | 2027-01-09 | Open |
 | [Joiner1: A member whose addition failed halfway has no name for a removed founder](bug-joiner1-removed-founder-has-no-name.md) | 2027-01-09 | Fixed |
 | [K1: One bad bit at a hub stopped sound depots, and spread to them](bug-k1-damaged-hub.md) | 2027-01-05 | Fixed |
 | [K11: reads hang if the disk fills during an install](bug-k11-reads-hang-in-an-install.md) | 2027-01-05 | Fixed |
@@ -628,6 +629,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Resumed6: Nothing warned of two machines that ran as one member](bug-resumed6-nothing-warns-of-a-clone.md) | 2027-01-09 | Fixed |
 | [Resumed7: A restored member takes a revoked token while it waits](bug-resumed7-restored-member-takes-a-revoked-token.md) | 2027-01-09 | Open |
 | [Rollout2: A member that goes back to 2.0 refuses the retry of a write that it made](bug-rollout2-a-retry-after-going-back-to-2-0.md) | 2027-01-09 | Open |
+| [Rollout3: A bad inode of the owner file stopped every start](bug-rollout3-bad-inode-of-the-owner-file.md) | 2027-01-09 | Fixed |
+| [Rollout4: A bad inode of one log copy's folder stranded the other copy](bug-rollout4-bad-inode-of-a-logs-folder.md) | 2027-01-09 | Fixed |
 | [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |
 | [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |

@@ -70,7 +70,7 @@ func (d *DB) openTree() (err error) {
 		return err
 	}
 	if d.opts.ReadOnly {
-		tree.Dir += "/none"
+		tree.Dir += "-none"
 	} else if err := d.moveAside(StoreDir, damagedStoreDir); err != nil {
 		return err
 	}

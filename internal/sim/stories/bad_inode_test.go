@@ -1,14 +1,18 @@
 package stories
 
 import (
+	"fmt"
 	"path"
 	"slices"
 	"strings"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/view/index"
 )
 
 // At the end, a check of the file system brings the file back as it was.
@@ -71,4 +75,63 @@ func TestAMemberThatHasLostItsLogsWitnessStartsAndLosesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoBadInodeKeepsAMembersUnsentWriteFromItsPeer(t *testing.T) {
+	t.Parallel()
+	const pathsMax = 40
+	for i := range pathsMax {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+				a, b := c.Members[0], c.Members[1]
+				a.Put(key(0), "x", causal.Context{})
+				a.Patch("part/1", `{"batch":0}`, causal.Context{})
+				c.Must(a.Node().DeclareIndex(c.T.Context(), replica.Session{}, index.Declaration{Name: "by-batch", Fields: []string{"/batch"}}))
+				settle(c)
+				restart(c, a)
+				c.Converge()
+				isolate(c, a)
+				a.Put(wagon, "unsent", causal.Context{})
+				c.Must(a.Stop())
+				paths := a.Disk.Paths(sim.DataDir)
+				if check(c, len(paths) <= pathsMax, "the folder has %q", paths); i >= len(paths) {
+					c.T.Skip("the folder has no more")
+				}
+				c.T.Log("the bad inode is that of", paths[i])
+				a.Disk.SpoilInode(paths[i])
+				c.Heal()
+				a.Start()
+				onlyThere := paths[i] == sim.DataDir+"/log" // it has both copies of the write
+				c.Await("the write to leave", sim.ConvergeRounds, func() bool { return onlyThere || len(b.Values(wagon)) > 0 })
+				if onlyThere || paths[i] == sim.DataDir+"/store" { // no start can free their names: Hulk5
+					c.Await("it to say that its disk has failed", sim.ConvergeRounds, func() bool { return has(a, "disk_failed") })
+					return
+				}
+				for step := range 2 {
+					c.Converge()
+					a.Put(key(1+step), "y", causal.Context{})
+					c.Converge()
+					b.Want(wagon, "unsent")
+					b.Want(key(1+step), "y")
+					a.Want(key(0), "x")
+					restart(c, a)
+				}
+			})
+		})
+	}
+}
+
+func TestAMemberServesAgainThoughTheFolderOfItsStoreHasABadInode(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Hulk5", `it only sends its edits`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			settle(c)
+			c.Must(a.Stop())
+			a.Disk.SpoilInode(sim.DataDir + "/store")
+			a.Start()
+			c.Rounds(3 * sim.ConvergeRounds)
+			check(c, a.Node().Ready(), "it only sends its edits")
+		})
+	})
 }

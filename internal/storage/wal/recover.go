@@ -79,13 +79,17 @@ func (s *segment) survey(file *scanner, follows uint64, w witness) (v survey) {
 type streamEnd struct {
 	survey          // of its last file
 	last   *segment // that file, or nil if there is none
+	// badFolder says that its folder has a bad inode. It is then as if missing, but cannot be made again.
+	badFolder bool
 }
 
 // load reads what a stream's files hold, and changes none of them.
 // A stream that has no file begins at first. Segments that lack entries are marked as repairable.
 func (s *stream) load(first uint64, w witness) (end streamEnd, err error) {
 	found, err := listSegments(s.files, s.dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if end.badFolder = disk.BadInode(err); end.badFolder {
+		found = nil
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return end, err
 	}
 	for i, seg := range found {
@@ -232,7 +236,9 @@ func (l *Log) checkStoreMakesGood(found foundLog) error {
 
 // resume makes a loaded log ready for writing. Both ends are made durable first, since each new file vouches for them.
 func (l *Log) resume(found foundLog) error {
-	if err := errors.Join(markUnwitnessed(l.opts), l.window.finish(found.window), l.own.finish(found.own)); err != nil {
+	if found.window.badFolder || found.own.badFolder { // only setting the whole log aside frees its name
+		return fmt.Errorf("a folder in %s has a bad inode: %w", l.opts.Dir, disk.ErrDamaged)
+	} else if err := errors.Join(markUnwitnessed(l.opts), l.window.finish(found.window), l.own.finish(found.own)); err != nil {
 		return err
 	}
 	if err := l.window.resume(found.window); err != nil {
