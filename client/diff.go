@@ -26,6 +26,8 @@ type differ struct {
 	conflicts []Conflict
 	// recode passes a document through the caller's type.
 	recode func(doc json.RawMessage) json.RawMessage
+	// inArray says that paths lead through an array, so that nothing can be put at one.
+	inArray bool
 }
 
 // diff returns the merge patch for a field, or nil if it has not changed.
@@ -143,6 +145,9 @@ func (d differ) array(f field) (any, error) {
 			return nil, unseen
 		}
 	}
+	if !d.readsAlike(f.path, is, elements(f.after)) { // some element was taken for another
+		return nil, unseen
+	}
 	return is, nil
 }
 
@@ -251,7 +256,10 @@ func appendChanges(changes []change, f field) []change {
 
 // omitsEmpty reports whether the type leaves out an object at path once it has no declared fields, as omitzero does.
 // If it does not, the caller has removed the object: from a map, or by a nil pointer.
-func (d differ) omitsEmpty(path string) bool { return d.recodeAt(path, struct{}{}) == nil }
+func (d differ) omitsEmpty(path string) bool {
+	shown, read := d.recodeAt(path, struct{}{})
+	return read && shown == nil
+}
 
 // hides reports whether a stored value has a field, an element, a digit or a text that its encoding by the type has not.
 func hides(stored, shown json.RawMessage) bool {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -12,14 +13,35 @@ import (
 // A type need not write a document as it was stored: it may respell names, and reorder arrays.
 // This file finds which stored value each written one stands for, by passing values through the type one at a time.
 
-// recodeAt returns what the type shows of a value that is alone in a document, at a path. That is nil if it shows nothing.
-func (d differ) recodeAt(path string, value any) json.RawMessage {
-	doc, _ := marshal(Conflict{Path: path}.Patch(value)) // it is only JSON that has been parsed
-	doc = d.recode(doc)
-	for _, name := range strings.Split(path, "/")[1:] {
+// recodeIn returns what the type shows at a path, if a document has a value there.
+// That is nil if it shows nothing, or cannot read the document.
+func (d differ) recodeIn(doc json.RawMessage, path string, value any) (_ json.RawMessage, read bool) {
+	names := strings.Split(path, "/")[1:]
+	doc = d.recode(replaced(doc, names, value))
+	read = doc != nil
+	for _, name := range names {
 		doc = members(doc)[pointerUnescaper.Replace(name)]
 	}
+	return doc, read
+}
+
+// replaced returns a document with a value under some escaped names.
+func replaced(doc json.RawMessage, names []string, value any) json.RawMessage {
+	if len(names) > 0 {
+		object, name := map[string]json.RawMessage{}, pointerUnescaper.Replace(names[0])
+		maps.Copy(object, allMembers(doc))
+		object[name], value = replaced(object[name], names[1:], value), object
+	}
+	doc, _ = marshal(value) // it is only JSON that has been parsed
 	return doc
+}
+
+// recodeAt tries a value alone, which is quick. A type may need its other fields to show it, and is then given those too.
+func (d differ) recodeAt(path string, value any) (_ json.RawMessage, read bool) {
+	if shown, read := d.recodeIn(nil, path, value); shown != nil || d.inArray {
+		return shown, read
+	}
+	return d.recodeIn(d.whole.stored, path, value)
 }
 
 // twins are the stored names of an object that its type reads as other names, as "Fit" for "fit" or "9" for "09".
@@ -31,16 +53,27 @@ type twins struct {
 
 func (d differ) twinsAt(path string, stored, shown map[string]json.RawMessage) twins {
 	return twins{stored, shown, sync.OnceValue(func() map[string]string {
-		respelled, always := map[string]string{}, allMembers(d.recodeAt(path, struct{}{}))
-		for other := range stored {
-			if shown[other] != nil {
-				continue
-			}
-			for name := range members(d.recodeAt(path, map[string]json.RawMessage{other: stored[other]})) {
+		others := slices.DeleteFunc(slices.Collect(maps.Keys(stored)), func(name string) bool { return shown[name] != nil })
+		if len(others) == 0 {
+			return nil
+		}
+		respelled, base := map[string]string{}, map[string]json.RawMessage{}
+		without, read := d.recodeAt(path, base)
+		if !read { // it needs some of its fields
+			maps.Copy(base, stored)
+			maps.DeleteFunc(base, func(name string, _ json.RawMessage) bool { return shown[name] == nil })
+			without, _ = d.recodeAt(path, base)
+		}
+		always := allMembers(without)
+		for _, other := range others {
+			base[other] = stored[other]
+			with, _ := d.recodeAt(path, base)
+			for name := range members(with) {
 				if always[name] == nil && name != other {
 					respelled[name] = other
 				}
 			}
+			delete(base, other)
 		}
 		return respelled
 	})}
@@ -62,7 +95,7 @@ func otherCase(name string, has, lacks map[string]json.RawMessage) string {
 }
 
 // inStoredOrder returns the elements that the type shows of an array, each in the place of the stored one that it stands for.
-// There are no fewer of them. Those that cannot be told by themselves, as in a tuple, keep their order.
+// There are no fewer of them. Those that cannot be told by themselves, as in a tuple, keep their order: see readsAlike.
 func (d differ) inStoredOrder(path string, stored, shown []json.RawMessage) []json.RawMessage {
 	unplaced := map[string]int{}
 	for _, element := range shown {
@@ -71,7 +104,8 @@ func (d differ) inStoredOrder(path string, stored, shown []json.RawMessage) []js
 	ordered := make([]json.RawMessage, len(shown))
 	for i, element := range stored {
 		if !bytes.Equal(element, shown[i]) {
-			if alone := elements(d.recodeAt(path, stored[i:i+1])); len(alone) == 1 {
+			array, _ := d.recodeIn(nil, path, stored[i:i+1])
+			if alone := elements(array); len(alone) == 1 {
 				element = alone[0]
 			}
 		}
@@ -89,4 +123,21 @@ func (d differ) inStoredOrder(path string, stored, shown []json.RawMessage) []js
 		}
 	}
 	return ordered
+}
+
+// readsAlike reports whether the type, given the caller's document, reads the same elements from two arrays at a path.
+// They may come in any order, as from a map.
+func (d differ) readsAlike(path string, a, b []json.RawMessage) bool {
+	doc := d.whole.read
+	if doc == nil {
+		doc = d.whole.after
+	}
+	read := func(array []json.RawMessage) []json.RawMessage {
+		text, _ := d.recodeIn(doc, path, array)
+		shown := elements(text)
+		slices.SortFunc(shown, func(x, y json.RawMessage) int { return bytes.Compare(x, y) })
+		return shown
+	}
+	same := func(x, y json.RawMessage) bool { return bytes.Equal(x, y) }
+	return slices.EqualFunc(a, b, same) || slices.EqualFunc(read(a), read(b), same)
 }

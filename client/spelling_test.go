@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"depotledger.example/depot/client"
@@ -45,5 +47,139 @@ func TestUpdateDocRefusesToChangeANameThatItsTypeRespells(t *testing.T) {
 	wantSent(t, stored, func(y *yard) { delete(y.Bays, 9) }, ``, client.ErrUnseenField)
 	wantSent(t, stored, func(y *yard) { y.Bays[9] = "c" }, ``, client.ErrUnseenField)
 	wantSent(t, stored, func(y *yard) { y.Bays[10] = "c" }, `{"Bays":{"10":"c"}}`, nil)
+	type bareYard struct {
+		Bays map[int]string `json:",omitempty"`
+	}
+	wantSent(t, `{"Bays":{"09":"a","9":"b"}}`, func(y *bareYard) { delete(y.Bays, 9) }, ``, client.ErrUnseenField)
 	wantSent(t, `{"Bays":{"09":"a","9":"b"}}`, func(y *yard) { delete(y.Bays, 9) }, ``, client.ErrUnseenField)
+}
+
+type fitting struct{ ID string }
+
+// A pair reads its two elements by index.
+type pair [2]float64
+
+func (p *pair) UnmarshalJSON(text []byte) error {
+	var both []float64
+	err := json.Unmarshal(text, &both)
+	*p = pair{both[0], both[1]}
+	return err
+}
+
+type sortedNumbers []int
+
+func (s sortedNumbers) MarshalJSON() ([]byte, error) {
+	return json.Marshal(slices.Sorted(slices.Values(s)))
+}
+
+// A fussyWagon has a field of each kind that is not written as it was stored.
+type fussyWagon struct {
+	Name   string
+	Rack   rack
+	Fitted map[string]fitting
+	Axles  map[int]float64
+	At     pair
+	Roads  sortedNumbers
+}
+
+// A checkedWagon reads only a document with a name, and a brittleWagon panics at any other.
+type (
+	checkedWagon fussyWagon
+	brittleWagon fussyWagon
+)
+
+func (w *checkedWagon) UnmarshalJSON(text []byte) error {
+	if err := json.Unmarshal(text, (*fussyWagon)(w)); err != nil || w.Name != "" {
+		return err
+	}
+	return errors.New("no name")
+}
+
+func (w *brittleWagon) UnmarshalJSON(text []byte) error {
+	err := json.Unmarshal(text, (*fussyWagon)(w))
+	_ = w.Name[0]
+	return err
+}
+
+// merged applies a merge patch.
+func merged(doc, patch any) any {
+	fields, isObject := patch.(map[string]any)
+	if !isObject {
+		return patch
+	}
+	result, _ := doc.(map[string]any)
+	if result == nil {
+		result = map[string]any{}
+	}
+	for name, value := range fields {
+		if result[name] = merged(result[name], value); value == nil {
+			delete(result, name)
+		}
+	}
+	return result
+}
+
+func TestUpdateDocMakesEachPairOfChangesOrRefusesForEveryKindOfType(t *testing.T) {
+	const stored = `{"Name":"7","old":1,"Rack":[{"ID":"a","km":1},{"ID":"b","km":2}],"Fitted":{"left":{"ID":"w","by":"jo"}},
+		"Axles":{"09":4,"10":5},"At":[53.90,-1.10],"Roads":[3,1,2]}`
+	changes := []struct {
+		change    func(*fussyWagon)
+		mayRefuse bool
+	}{
+		{change: func(w *fussyWagon) { w.Name = "8" }},
+		{change: func(w *fussyWagon) { delete(w.Fitted, "left") }},
+		{change: func(w *fussyWagon) { w.Axles[10] = 2 }},
+		{change: func(w *fussyWagon) { w.At[0] = 54 }},
+		{change: func(w *fussyWagon) { w.Roads = w.Roads[1:] }},
+		{func(w *fussyWagon) { w.Rack = w.Rack[1:] }, true},
+		{func(w *fussyWagon) { delete(w.Axles, 9) }, true},
+		{func(w *fussyWagon) { w.Axles[9] = 7 }, true},
+	}
+	shown := func(doc []byte, change func(*fussyWagon)) string {
+		var w fussyWagon
+		if err := json.Unmarshal(doc, &w); err != nil {
+			t.Fatal(err)
+		}
+		change(&w)
+		slices.SortFunc(w.Rack, func(a, b struct{ ID string }) int { return strings.Compare(a.ID, b.ID) })
+		text, _ := json.Marshal(w)
+		return string(text)
+	}
+	for kind, update := range map[string]func(func(*fussyWagon)) (string, error){
+		"plain": func(f func(*fussyWagon)) (string, error) { return patchSent(stored, f) },
+		"checked": func(f func(*fussyWagon)) (string, error) {
+			return patchSent(stored, func(w *checkedWagon) { f((*fussyWagon)(w)) })
+		},
+		"brittle": func(f func(*fussyWagon)) (string, error) {
+			return patchSent(stored, func(w *brittleWagon) { f((*fussyWagon)(w)) })
+		},
+	} {
+		for i, a := range changes {
+			for j, b := range changes[:i+1] {
+				both := func(w *fussyWagon) {
+					if a.change(w); j != i {
+						b.change(w)
+					}
+				}
+				sent, err := update(both)
+				if errors.Is(err, client.ErrUnseenField) && sent == "" && (a.mayRefuse || b.mayRefuse) {
+					continue
+				}
+				var doc, patch any
+				if err := errors.Join(err, json.Unmarshal([]byte(stored), &doc), json.Unmarshal([]byte(sent), &patch)); err != nil {
+					t.Errorf("%s, changes %d and %d: %v", kind, i, j, err)
+					continue
+				}
+				result, _ := json.Marshal(merged(doc, patch))
+				if shown(result, func(*fussyWagon) {}) != shown([]byte(stored), both) || !strings.Contains(string(result), `{"ID":"b","km":2}`) {
+					t.Errorf("%s, changes %d and %d: it sent %s", kind, i, j, sent)
+				}
+			}
+		}
+	}
+}
+
+func TestUpdateDocCopiesNoRoundedNumberFromARespelledName(t *testing.T) {
+	type yard struct{ Bays map[int]float64 }
+	wantSent(t, `{"Bays":{"09":9007199254740993}}`, func(y *yard) { y.Bays[10] = y.Bays[9] }, ``, client.ErrUnseenField)
 }

@@ -98,7 +98,7 @@ func patchFor[T any](doc Document, change func(*T) error) (_ json.RawMessage, er
 			return nil, fmt.Errorf("the type %T cannot read what it writes of %s", value, doc.Key)
 		}
 	}
-	d := differ{whole, appendChanges(nil, whole), doc.Conflicts, recode[T]}
+	d := differ{whole: whole, changes: appendChanges(nil, whole), conflicts: doc.Conflicts, recode: recode[T]}
 	changed, err := d.diff(whole)
 	if err != nil {
 		return nil, err
@@ -135,6 +135,7 @@ func matchNothing(req *call) {
 
 // recode returns what a T shows of a document, or nil if it cannot hold it.
 func recode[T any](doc json.RawMessage) json.RawMessage {
+	defer func() { _ = recover() }() // the document may be one of spelling.go's trials, which the type need not expect
 	var value T
 	if json.Unmarshal(doc, &value) != nil {
 		return nil

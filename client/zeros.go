@@ -58,7 +58,7 @@ func (d differ) checkZeroMembers(f field, is map[string]json.RawMessage) error {
 			}
 			continue
 		}
-		if member.stored == nil {
+		if member.stored == nil && !meansNone(member.after) {
 			if other := twins.of(name); other != "" {
 				member.stored = stored[other]
 			}
@@ -76,6 +76,7 @@ func (d differ) checkZeroElements(f field, is []json.RawMessage) error {
 	for _, element := range is {
 		remains[string(element)] = true
 	}
+	d.inArray = true
 	was := elements(f.before)
 	stored := append(elements(f.stored), make([]json.RawMessage, len(was))...)
 	for i, element := range was {
