@@ -47,15 +47,16 @@ func (e *Edge) refreshGrant() error {
 // checkHeld passes a key that the edge serves.
 func (g *grant) checkHeld(st *state, key string) error {
 	if !g.prefixes.Hold(key) {
-		return g.notHeld(key)
+		return notHeld(key)
 	} else if !st.Installed.Hold(key) {
 		return ErrFilling
 	}
 	return nil
 }
 
-func (g *grant) notHeld(key string) error {
-	return fmt.Errorf("%q: %w, but only those that start with one of %q; ask a member", strings.TrimPrefix(key, document.Prefix), ErrNotHeld, []string(g.prefixes))
+// notHeld names none of the edge's prefixes, since they can name keys that the caller may not read.
+func notHeld(key string) error {
+	return fmt.Errorf("%q: %w; its status lists its prefixes. Ask a member", strings.TrimPrefix(key, document.Prefix), ErrNotHeld)
 }
 
 // narrow returns the parts of a scan's or a watch's prefix that the edge is to hold, in order. It refuses a prefix that has none.
@@ -65,7 +66,7 @@ func (g *grant) narrow(prefix string) (parts []string, err error) {
 		parts = append(parts, prefix[:len(prefix)-len(bare)]+part)
 	}
 	if len(parts) == 0 {
-		return nil, g.notHeld(prefix)
+		return nil, notHeld(prefix)
 	}
 	return parts, nil
 }

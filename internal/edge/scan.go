@@ -26,7 +26,7 @@ func (e *Edge) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv.P
 			prefixes = q.Within.Meet(prefixes)
 		}
 		if err == nil && len(prefixes) == 0 {
-			err = e.grant.Load().notHeld(q.Within[0])
+			err = notHeld(q.Within[0])
 		}
 		if s.moment = st; err == nil {
 			err = s.gather(prefixes)
