@@ -78,7 +78,7 @@ var (
 	errNoToken      = unauthenticated.with("send the header Authorization: Bearer TOKEN")
 	errRevoked      = unauthenticated.with("the token has been revoked")
 	errMayBeRevoked = syncing.with("this member has an old or empty disk, and has yet to hear which tokens are revoked; " +
-		"until it has a link, run the command where the cluster's folder is, with no token")
+		"until it has caught up with a ready member, run the command where the cluster's folder is, with no token")
 	errRosterLost = damaged.with("this member has lost its list of members and revoked tokens, and takes no token until a peer has repaired that; " +
 		"ask another member, or see \"Records are damaged\" in the runbook")
 )

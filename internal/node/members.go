@@ -44,11 +44,8 @@ func (n *Node) Revoked(tokenID string) bool {
 // RosterLost reports whether damage may have made this member forget a revocation. That ends with its repair.
 func (n *Node) RosterLost() bool { return n.incarnation.Load().replica.Membership().RosterLost() }
 
-// MayLackRevocations reports whether this member knows that its disk has gone back, and has had no link since.
-func (n *Node) MayLackRevocations() bool {
-	disk := n.folder.State().Get()
-	return disk.Replaced() && len(disk.Met) == 0 && n.Status().Neighbours == 0
-}
+// MayLackRevocations reports whether this member knows that its disk has gone back, and has yet to catch up with any whole one.
+func (n *Node) MayLackRevocations() bool { return n.incarnation.Load().gossip.Unvouched() }
 
 // Revocations returns the IDs of the revoked tokens.
 func (n *Node) Revocations() []string { return n.roster().Revocations() }

@@ -27,6 +27,7 @@ type trust struct {
 	blank    bool              // it started with no edits at all
 	resumed  bool              // from a snapshot of its memory, which no override has excused
 	caughtUp bool              // it has been stale in this incarnation, and no longer is
+	vouched  bool              // in this wait, it has had all that some whole member reported
 	poll     stability.Poll    // as of the last round, while it waits
 	excused  []causal.MemberID // from this wait, by the operator
 	foreign  []causal.Origin   // own ones that another process has written under
@@ -37,6 +38,16 @@ type trust struct {
 
 // Ready reports whether this member may answer clients about keys.
 func (g *Gossip) Ready() bool { return g.ready.Load() }
+
+// Unvouched reports whether this member knows that its disk has gone back, and has yet to catch up with any whole one.
+func (g *Gossip) Unvouched() bool {
+	if !g.NodeState.Get().Replaced() {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !g.trust.vouched
+}
 
 // RosterUnknown reports whether damage may have made this member forget who belongs to the cluster, and the operator has not said to go by what is left.
 func (g *Gossip) RosterUnknown() bool { return g.Replica.Membership().RosterLost() && !g.AcceptStale }
@@ -199,7 +210,7 @@ func (g *Gossip) countDoubt() {
 func (g *Gossip) judgeDisk(clock causal.Clock) {
 	before := g.NodeState.Get()
 	if before.Stale == "" {
-		g.trust.excused = nil
+		g.trust.excused, g.trust.vouched = nil, false
 		clear(g.hearsay.later)
 	} else if before.WaitingSince == 0 {
 		g.NodeState.Change(func(disk *nodestate.State) { disk.WaitingSince = g.WallClock().Unix() })
@@ -216,7 +227,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 	}
 	e.Witnesses = g.witnesses(clock)
 	e.Poll, _ = e.Poll.Excusing(g.trust.excused, e.Witnesses, g.roster.JoinedSince(g.self)) // an excuse may have come before the records that show a debut
-	g.trust.poll = e.Poll
+	g.trust.poll, g.trust.vouched = e.Poll, g.trust.vouched || before.Stale != "" && e.Poll.Covered > 0
 	after := before
 	if after.Review(e); after.Whole() {
 		own := slices.Sorted(maps.Keys(g.Replica.Origins().Expand(clock).OfMember(g.self)))

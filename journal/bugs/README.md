@@ -667,6 +667,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Siding5: A slow catch-up forgot a forced removal](bug-siding5-slow-refill-forgets-a-removal.md) | 2027-01-09 | Fixed |
 | [Siding6: A salvage of a lost salvage doubled values](bug-siding6-salvage-of-a-salvage.md) | 2027-01-09 | Fixed |
 | [Siding7: A sound refill was said to have copied a removed member](bug-siding7-sound-refill-is-accused.md) | 2027-01-09 | Fixed |
+| [Signal10: An edge's 421 listed its prefixes to any token](bug-signal10-a-421-listed-an-edges-prefixes.md) | 2027-01-09 | Fixed |
+| [Signal5: Go's UpdateDoc changed the wrong value if its type needed a field](bug-signal5-updatedoc-and-a-type-that-validates.md) | 2027-01-09 | Fixed |
+| [Signal6: Go's UpdateDoc took a sorted array's numbers for rounded ones](bug-signal6-numbers-paired-by-place.md) | 2027-01-09 | Fixed |
+| [Signal7: Go's UpdateDoc panicked on a sound tuple](bug-signal7-a-trial-panicked-the-type.md) | 2027-01-09 | Fixed |
+| [Signal8: A revoked token could end an old disk's wait once that had any link](bug-signal8-a-link-ended-the-doubt-of-tokens.md) | 2027-01-09 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
 | [Spur1: An edge's orphans pushed out its spares, and a write was lost](bug-spur1-orphans-push-out-spares.md) | 2027-01-09 | Fixed |
 | [Spur2: A tablet sent a save that it had set aside](bug-spur2-tablet-sends-a-save-set-aside.md) | 2027-01-09 | Fixed |

@@ -7,6 +7,7 @@
 **Cause.** A waiting member checked tokens against a list that it knew might be old.
 
 **Fix.** Until its first link, it takes admin calls only with the five-minute token that a command signs from the cluster's folder.
+[Signal8](bug-signal8-a-link-ended-the-doubt-of-tokens.md) has since made that last longer.
 
 **Test.** `TestARevokedTokenCannotEndTheWaitOfADiskThatHasForgottenIt`.
 
