@@ -2,8 +2,10 @@ package salvage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 
@@ -21,12 +23,14 @@ func (r *run) sortPatches() (err error) {
 		return err
 	}
 	for _, f := range r.folders {
-		for b, err := range r.batches(f, r.Replica.Cover()) {
-			for i := 0; err == nil && i < len(b.Edits); i++ {
-				err = r.notePatch(b, i)
-			}
-			if err != nil {
-				return err
+		for _, log := range []iter.Seq2[*causal.Batch, error]{r.oldBatches(f, r.lackedEdits()), r.batches(f, r.Replica.Cover())} {
+			for b, err := range log {
+				for i := 0; err == nil && i < len(b.Edits); i++ {
+					err = r.notePatch(b, i)
+				}
+				if err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -35,12 +39,15 @@ func (r *run) sortPatches() (err error) {
 
 func (r *run) notePatch(b *causal.Batch, i int) error {
 	e := &b.Edits[i]
-	if !document.IsKey(e.Key) || e.Making == causal.Unmaking {
+	if !document.IsKey(e.Key) || e.Making == causal.Unmaking || len(e.Value) == 0 && !e.Tombstone {
 		return nil
 	}
 	value := codec.AppendBytes(b.Dot(i).Append(nil), causal.ParseByline(b.AuthorOf(i)).Name)
-	value = append(codec.AppendBool(value, len(e.Sums) > 0), e.Value...)
-	return r.patches.put(r.ctx, binary.BigEndian.AppendUint64(append([]byte(e.Key), 0), r.patches.entries), value)
+	value = codec.AppendUint(value, len(e.Sums))
+	for _, sum := range e.Sums { // only an old log's have dots
+		value = codec.AppendUint(codec.AppendBytes(value, sum.Path), uint64(cmp.Or(sum.Dot.Origin, b.First.Origin)))
+	}
+	return r.patches.put(r.ctx, binary.BigEndian.AppendUint64(append([]byte(e.Key), 0), r.patches.entries), append(value, e.Value...))
 }
 
 // authors are those of one document's lost patches.
@@ -77,18 +84,23 @@ func (k *record) readAuthors(mine *held) (a authors, err error) {
 }
 
 func (k *record) notePatchIn(a authors, dot causal.Dot, r *codec.Reader) (err error) {
-	author, adds, patch := string(r.Bytes()), r.Bool(), r.Rest()
+	author, sums := string(r.Bytes()), make([]runningSum, r.Uint())
+	for i := range sums {
+		sums[i] = runningSum{string(r.Bytes()), causal.Origin(r.Uint())}
+	}
+	patch := r.Rest()
 	if len(patch) == 0 {
 		return a.removers.Add(author, nil)
 	} else if patch, err = k.codec.Decode(patch); err != nil {
 		return err
-	} else if err := a.removers.Add(author, patch); err != nil || !adds {
+	} else if err := a.removers.Add(author, patch); err != nil || len(sums) == 0 {
 		return err
 	}
 	added, err := document.Increments(patch)
-	for path, amount := range added {
-		sum := runningSum{path, dot.Origin}
-		a.shares[sum] = append(a.shares[sum], share{dot.Counter, author, amount})
+	for _, sum := range sums {
+		if amount, adds := added[sum.path]; adds {
+			a.shares[sum] = append(a.shares[sum], share{dot.Counter, author, amount})
+		}
 	}
 	return err
 }

@@ -366,7 +366,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Holes8: A survey outlived a run of release 1.0, which keeps no removals](bug-holes8-survey-outlives-release-1-0.md) | 2027-01-05 | Fixed |
 | [Holes9: A read-only disk did not start if both copies of a small table were damaged](bug-holes9-read-only-disk-with-a-table-lost-twice.md) | 2027-01-05 | Fixed |
 | [Hulk1: A second salvage overwrote the first one's list](bug-hulk1-second-salvage-overwrites-the-list.md) | 2027-01-09 | Fixed |
-| [Hulk2: The feed names no author for the removals and increments of a salvaged folder of 1.x](bug-hulk2-old-log-gives-no-authors.md) | 2027-01-09 | Open |
+| [Hulk2: The feed named no author for the removals and increments of a salvaged folder of 1.x](bug-hulk2-old-log-gives-no-authors.md) | 2027-01-09 | Fixed |
 | [Hulk3: A counter that no unsent edit had touched held back a backup's unsent edits](bug-hulk3-converted-sum-holds-back-a-backup.md) | 2027-01-09 | Fixed |
 | [Hulk4: A lost `log/synced` stops no start, and a salvage bars no import](bug-hulk4-witness-and-export-leads.md) | 2027-01-09 | In force |
 | [Hulk5: A bad inode of the folder `store` or `log` stops a site](bug-hulk5-bad-inode-of-the-store-or-the-log.md) | 2027-01-09 | Open |

@@ -1,9 +1,13 @@
-# Hulk2: The feed names no author for the removals and increments of a salvaged folder of 1.x
+# Hulk2: The feed named no author for the removals and increments of a salvaged folder of 1.x
 
-2027-01-09. Open. Left by the model that fixed [Desk4](bug-desk4-salvaged-removal-has-the-wrong-author.md).
+2027-01-09. Fixed. Left by the model that fixed [Desk4](bug-desk4-salvaged-removal-has-the-wrong-author.md).
 
 **How it showed.** In a test. The feed had the folder's unsent increment, with an empty author (D5, D18). Before that fix it had a guess, which was right if only one person had written the document.
 
-**Cause.** Authors come from the patches in a folder's log. A patch of release 1.x loses its counters when it is converted, so the old log is not read for this.
+**Cause.** Authors came only from a log of this format.
 
-**Test.** `TestASalvageOfRelease1FeedsAnIncrementWithItsAuthor` is expected to fail.
+**Fix.** The old log is read too. A conversion may name a running sum by its origin or by its first dot, so an increment is noted under both.
+
+**Test.** `TestASalvageOfRelease1FeedsRemovalsAndIncrementsWithTheirAuthor`.
+
+**Cost.** One more pass over the old log.

@@ -101,7 +101,7 @@ func (t *counterTable) add(c oldCounter, stable func(causal.Dot) bool) error {
 			named = first.first.Origin
 			t.addSeries(s, named)
 		} else {
-			t.addSeries(s, causal.NewOrigin(first.first.Origin.Member(), xxhash.Sum64(first.first.Append(nil))))
+			t.addSeries(s, first.ownOrigin())
 		}
 	}
 	if len(c.folds)+len(c.foldOffsets) == 0 {
@@ -110,6 +110,11 @@ func (t *counterTable) add(c oldCounter, stable func(causal.Dot) bool) error {
 		return errUnstableFold
 	}
 	return cmp.Or(t.addFold(c, fold, folded), checkFoldStable(c, fold, folded, stable))
+}
+
+// ownOrigin returns the origin that names a series by its first dot.
+func (s oldSum) ownOrigin() causal.Origin {
+	return causal.NewOrigin(s.first.Origin.Member(), xxhash.Sum64(s.first.Append(nil)))
 }
 
 func (t *counterTable) addSeries(s series, o causal.Origin) {

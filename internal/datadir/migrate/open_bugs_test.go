@@ -1,7 +1,6 @@
 package migrate_test
 
 import (
-	"encoding/json"
 	"strings"
 	"syscall"
 	"testing"
@@ -44,32 +43,6 @@ func TestARestoreOnAFullDiskLeavesTwoCopiesOfUnsentEditsOrFails(t *testing.T) {
 		err := datadir.Restore(files, dataDir, york.id, york.call("GET", "/v1/backup", "").Body, nil)
 		if err == nil && !disk.Exists(files, dataDir+"/restored") {
 			t.Error("the unsent edits have one copy")
-		}
-	})
-}
-
-func TestASalvageOfRelease1FeedsAnIncrementWithItsAuthor(t *testing.T) {
-	bugtest.ExpectFailure(t, "Hulk2", `the increment has the author ""`, func(t *testing.T) {
-		_, members := unpack(t, "1.1-killed")
-		york := members[0]
-		members[1].start()
-		members[2].start()
-		york.refill()
-		converge(t, members...)
-		var page struct {
-			Next    string
-			Changes []struct {
-				Author string
-				Value  json.RawMessage
-			}
-		}
-		must(t, json.Unmarshal(york.call("GET", "/v1/changes?after=now", "").Body.Bytes(), &page))
-		york.salvageOwn()
-		must(t, json.Unmarshal(york.call("GET", "/v1/changes?prefix=stock/pads&after="+page.Next, "").Body.Bytes(), &page))
-		for _, c := range page.Changes {
-			if strings.Contains(string(c.Value), "$inc") && c.Author != "admin" {
-				t.Fatalf("the increment has the author %q", c.Author)
-			}
 		}
 	})
 }

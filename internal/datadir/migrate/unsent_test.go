@@ -2,6 +2,7 @@ package migrate_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -75,6 +76,43 @@ func TestASalvageGoesOnFromTheClustersLastEditOfFormat1(t *testing.T) {
 		t.Errorf("it only lists %q", listed)
 	}
 	york.showsBut(nil)
+}
+
+// The counter is set and then goes on, so that its origin has a second series.
+func TestASalvageOfRelease1FeedsRemovalsAndIncrementsWithTheirAuthor(t *testing.T) {
+	c := foundOld(t, cluster.Release10, 3)
+	c.run(c.members...)
+	seen := c.write(c.members[1], "PATCH", documentPath("stock"), `{"shelf":1,"kept":2}`, "")
+	must(t, c.Converge(t.Context(), c.members))
+	c.run(c.members[0])
+	for _, patch := range []string{`{"shelf":null}`, `{"a":{"$inc":7},"b":{"$inc":1}}`, `{"b":null}`, `{"b":{"$inc":2}}`} {
+		seen = c.write(c.members[0], "PATCH", documentPath("stock"), patch, seen)
+	}
+	members := c.kill()
+	york := members[0]
+	members[1].start()
+	members[2].start()
+	york.refill()
+	converge(t, members...)
+	var page struct {
+		Next    string
+		Changes []struct {
+			Author string
+			Value  json.RawMessage
+		}
+	}
+	must(t, json.Unmarshal(york.call("GET", "/v1/changes?after=now", "").Body.Bytes(), &page))
+	york.salvageOwn()
+	must(t, json.Unmarshal(york.call("GET", "/v1/changes?after="+page.Next, "").Body.Bytes(), &page))
+	fed := ""
+	for _, change := range page.Changes {
+		if fed += string(change.Value); change.Author == "" {
+			t.Errorf("%s has no author", change.Value)
+		}
+	}
+	if !strings.Contains(fed, `"shelf":null`) || !strings.Contains(fed, `{"a":{"$inc":7},"b":{"$inc":2}}`) {
+		t.Errorf("the feed has %s", fed)
+	}
 }
 
 // lines gathers all that a salvage lists.
