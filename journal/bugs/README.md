@@ -717,6 +717,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stress5: Readers of one large record exhausted an edge's memory](bug-stress5-readers-exhaust-an-edge.md) | 2027-01-09 | Fixed |
 | [Stress6: An edge wrote the square of a large record's size to fetch it](bug-stress6-quadratic-fill.md) | 2027-01-09 | Fixed |
 | [Stress7: Peers' large batches took a small member past twice its memory](bug-stress7-large-batches-from-peers.md) | 2027-01-09 | Fixed |
+| [Stress7b: Large batches can still take a small member past twice its memory](bug-stress7b-links-read-large-blocks.md) | 2027-01-09 | Open |
 | [Stress8: A flood of batches got few of them made](bug-stress8-flood-of-batches.md) | 2027-01-09 | Fixed |
 | [T1: A patch after a read spun on a core](bug-t1-patch-spins.md) | 2027-01-05 | Fixed |
 | [T2: One document with large cuts made every state delta fail](bug-t2-large-cuts.md) | 2027-01-05 | Fixed |

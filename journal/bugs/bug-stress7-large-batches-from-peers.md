@@ -15,3 +15,5 @@
 **The margin is too small.** On a crowded machine a later run reached 274 MiB, and failed. Three more gave 198, 232 and 255, against 248 to 252 for ee8046af beside them.
 
 **What is unclaimed.** In a run that peaked at 228 MiB, a profile showed 122 MiB live, which the collector's limit multiplies by 1.5. Of that, 38 MiB were five batches that links had read for themselves (`wal.scanner.bytes`, under `stream.Live.Next`). Every link reads every entry. One that has left the log's memory is read from its file into a new buffer, which no budget counts, so this grows with the neighbours. Cursors should share a large block, or take turns at reading one. That has not been built.
+
+**Still open.** [Stress7b](bug-stress7b-links-read-large-blocks.md).
