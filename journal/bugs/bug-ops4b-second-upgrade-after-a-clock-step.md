@@ -4,7 +4,9 @@
 
 **How it showed.** On real processes, with each marker dated an hour back. Every member said `stale_disk` (D32).
 
-**Cause.** Only two files' times tell a folder that release 1.0 has served since from one that was put back. No other cure has been tried.
+**Cause.** Only two files' times tell a folder that release 1.0 has served since from one that was put back. No other cure has been built.
+
+**Ruled out by reasoning.** A migration could note the old folder's marker, since another name would show that release 1.0 has served it. That does not show that it was served last: an operator may have gone on with the migrated folder in between, and the old one would then answer with old records.
 
 **To avoid it.** Start one member with `--accept-stale-data`.
 

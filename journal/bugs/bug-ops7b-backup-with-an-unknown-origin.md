@@ -8,6 +8,10 @@
 
 **The likely cure.** A backup could record the incarnation that made it, as contexts now do for Marks2, and the restored member could tell York. That word must also reach York before the edits do by way of any third member, which is the part that is not designed.
 
+It would also help no backup that has already been made.
+
+**Ruled out by reasoning.** An origin's stamps could show that it is older than York's disk, but a clock that was set back would then let a rolled-back disk answer. A tag of the disk in each origin fails if York is put back to an image of its earlier disk.
+
 **To avoid it.** Restore a member from its own backup, or from one that was taken after its peer's new disk was filled.
 
 **Test.** `TestABackupThatHoldsAPeersUnknownOriginDoesNotStopThatPeer` is expected to fail.

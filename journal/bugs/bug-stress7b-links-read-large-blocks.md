@@ -12,7 +12,7 @@
 | --- | --- | --- | --- |
 | none | 16 | 228 | 260 |
 | cursors take turns at a large block, and share it by a weak pointer | 7 | 224 | 260 |
-| that, and a page of the feed borrows a large batch's values | 18 | 211 | 331 |
+| that, and a page of the feed borrows a large batch's values | 18 | 212 | 331 |
 | sharing, and a live lane passes over other members' large blocks unread | 9 | 230 | 257 |
 | all three | 9 | 211 | 262 |
 
