@@ -7,16 +7,39 @@ import (
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/sim/edges"
+	"depotledger.example/depot/internal/storage/store"
 )
 
 // These stories are the cases that a fix has left open. Each is expected to fail.
 
-func TestAnEdgeThatHasOnlyComparedReplacesWhatAMembersLostEditsHadReplaced(t *testing.T) {
+func TestAnEdgeThatHasOnlyComparedReplacesWhatThreeOriginsLostEditsHadReplaced(t *testing.T) {
 	bugtest.ExpectFailure(t, "Audit1b", `wagon/7 has \["new" "old"\]`, func(t *testing.T) {
-		story(t, func(y yard) {
-			van := y.AddEdge("van", held, y.b)
+		edges.Run(t, sim.Config{Members: 3, GoneMax: store.GoneStoredMax}, func(w *edges.World) {
+			y := yard{World: w, a: w.Members[0], b: w.Members[1], c: w.Members[2]}
+			w.Converge()
+			y.quarry = w.AddEdge("quarry", held, y.a)
 			y.quarry.Reach()
-			y.outliveLostEdits(y.crew(van.Client()), true)
+			y.at(y.b).put(wagon, "old", "")
+			y.Converge()
+			y.Partition(y.a)
+			for _, value := range []string{"first", "second", "late"} {
+				y.a.PowerCut()
+				y.a.Start()
+				y.Rounds(30)
+				y.at(y.a).replace(wagon, value)
+			}
+			y.quarry.SetPrefixes(append([]string{"yard/"}, held...)...)
+			y.quarry.Restart()
+			y.relink(y.quarry)
+			y.quarry.Reach()
+			y.atQuarry().want(wagon, "late")
+			y.atQuarry().replace(wagon, "new")
+			y.loseHome()
+			y.relink(y.quarry)
+			y.settle()
+			y.at(y.b).want(wagon, "new")
 		})
 	})
 }
