@@ -53,7 +53,7 @@ func (e Effect) Cut(v causal.Version, bans causal.Bans, value func() ([]byte, er
 	seen, thinned := e.Names(v.Name())
 	if !seen && thinned == "" {
 		return "", nil
-	} else if e.write.Delete || !document.IsKey(e.write.Key) {
+	} else if e.write.Delete && seen || !document.IsKey(e.write.Key) {
 		return causal.CutAll, nil
 	} else if v.Value, err = value(); err != nil {
 		return "", err
