@@ -53,16 +53,19 @@ type Edge struct {
 	gapsAtRun timegap.Gaps
 	runBegun  bool // by this process
 
-	link   link
-	pusher pusher
-	vetted vetted
-	census atomic.Pointer[census]
+	link    link
+	pusher  pusher
+	vetted  vetted
+	weighed weighed
+	census  atomic.Pointer[census]
 
 	lastRunBegan uint64      // as the disk had it at the start
 	heeded       atomic.Bool // a session has shown that the disk was restored
 	caughtUp     atomic.Bool // some pull has had a commit
 	cramped      atomic.Bool // a pull has lacked room since the last round of maintenance
 	skipReplay   atomic.Bool // the next pull is to compare, though it could resume
+
+	pendingBytes atomic.Int64 // written since nothing was last pending
 
 	written, delivered, damageFound atomic.Uint64
 
@@ -129,6 +132,7 @@ func (e *Edge) start() error {
 	}
 	st.Stale, st.Owner = st.Stale && !e.opts.AcceptStaleData, owner{e.opts.Name, e.opts.Cluster}
 	e.lastRunBegan = st.Began
+	e.pendingBytes.Store(e.db.CountedBytes())
 	e.link.calendar.Hear(time.UnixMicro(max(int64(st.Began), st.cursor.current.UnixMicro())))
 	e.state.Store(st)
 	roomy, cancel := e.db.Volume.UnlessFull(e.ctx)

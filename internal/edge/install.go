@@ -106,7 +106,7 @@ func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 	}
 	next.Parent, next.Disk, next.Address, next.Installed = p.parent, p.disk, p.address, p.grant.prefixes
 	next.Stale, next.FirstSource = false, ""
-	next.keepSpares(b, nil, e.opts.WallClock())
+	next.keepSpares(b, nil, e.sparedNow())
 	next.Rebuilding, next.installs = backwards && len(next.outbox) > 0, st.installs+1
 	if !slices.Equal(meet(st.Installed, next.Installed), st.Installed) {
 		next.Purging, next.NarrowedAt = true, st.position+1

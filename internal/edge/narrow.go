@@ -10,7 +10,8 @@ import (
 
 // An edge that gives up a prefix must not keep its records in spares. Such a spare is emptied, and keeps its place so that
 // its stream has no gap. A batch that also wrote under a remaining prefix cannot be sent in part. It is emptied too, as are
-// the earlier spares of its keys, since those could bring back what it deleted.
+// the earlier spares of its keys, since those could bring back what it deleted, and the later ones that continue its running sums,
+// since those would count its increments.
 
 // vetted says which spares have been checked against the prefixes. Only maintain uses it.
 type vetted struct {
@@ -49,6 +50,7 @@ func (e *Edge) narrowSpares() error {
 		return e.narrowSpares()
 	}
 	for _, label := range slices.Backward(due) { // a crash then leaves the batches that show which are due
+		e.weighed = weighed{}
 		if err := e.store(e.ctx, func(b *db.Batch) error { return e.emptySpare(b, label) }); err != nil {
 			return err
 		}
@@ -60,22 +62,50 @@ func (e *Edge) narrowSpares() error {
 // sparesToEmpty chooses among some, which are in the order of writing, and returns the latest first.
 // spreads says that some of them have keys that are still held.
 func (e *Edge) sparesToEmpty(labels []causal.Dot, held wire.Prefixes) (due []causal.Dot, spreads bool, _ error) {
-	shared := map[string]bool{}
-	for _, label := range slices.Backward(labels) {
-		op, err := readOperation(e.db.Tree, label)
-		if err != nil {
-			return nil, false, err
-		} else if !slices.ContainsFunc(op.Writes, func(w wire.Write) bool { return !held.Hold(w.Key) || shared[w.Key] }) {
-			continue
+	for continuing, known := map[causal.Dot]bool{}, -1; len(continuing) > known; {
+		shared, chosen := map[string]bool{}, map[causal.Dot]bool{}
+		due, known = nil, len(continuing)
+		for _, label := range slices.Backward(labels) {
+			op, err := readOperation(e.db.Tree, label)
+			if err != nil {
+				return nil, false, err
+			} else if !continuing[label] && !slices.ContainsFunc(op.Writes, func(w wire.Write) bool { return !held.Hold(w.Key) || shared[w.Key] }) {
+				continue
+			}
+			due, chosen[label] = append(due, label), true
+			for _, w := range op.Writes {
+				if held.Hold(w.Key) {
+					shared[w.Key], spreads = true, true
+				}
+			}
 		}
-		due = append(due, label)
-		for _, w := range op.Writes {
-			if held.Hold(w.Key) {
-				shared[w.Key] = true
+		for _, label := range labels {
+			if !chosen[label] && e.continuesEmptied(label, chosen) {
+				continuing[label], chosen[label] = true, true
 			}
 		}
 	}
-	return due, len(shared) > 0, nil
+	return due, spreads, nil
+}
+
+// continuesEmptied reports whether an operation adds to the running sum of one that has no writes, or is chosen to lose them.
+func (e *Edge) continuesEmptied(label causal.Dot, chosen map[causal.Dot]bool) bool {
+	return slices.ContainsFunc(e.continuedBy(label, ""), func(c causal.Count) bool {
+		earlier, err := readOperation(e.db.Tree, c.Dot)
+		return chosen[c.Dot] || err == nil && len(earlier.Writes) == 0
+	})
+}
+
+// continuedBy returns the running sums that an operation adds to, of one key or if that is empty of all. One that cannot be read has none.
+func (e *Edge) continuedBy(label causal.Dot, key string) (sums []causal.Count) {
+	op, _ := readOperation(e.db.Tree, label)
+	for _, w := range op.Writes {
+		if len(w.Offsets) > 0 && (key == "" || w.Key == key) {
+			w.Value, _ = e.db.Tree.Get(valueKey(label, w.Key))
+			sums = append(sums, w.Continued(label)...)
+		}
+	}
+	return sums
 }
 
 // emptySpare has b remove an operation's writes, if it is still a spare. It needs the write lock.

@@ -73,6 +73,9 @@ func (o *orphanage) flush() error {
 // keepOrphans comes before the install of a commit that says Lost. givenUp has the operations that are about to be released for it.
 func (p *pull) keepOrphans(commit wire.Commit, givenUp causal.Clock) error {
 	kept, outbox, staged := orphanage{pull: p}, p.e.state.Load().outbox, p.comparison.staged
+	sentAgain := func(label causal.Dot) bool {
+		return outbox.holds(label) && !commit.Receipts.Covers(label) && p.e.hasWrites(label)
+	}
 	err := each(staged, viewTable.all(), func(key, value []byte) error {
 		if !p.grant.prefixes.Hold(string(key)) || p.comparison.inHole(string(key)) {
 			return nil
@@ -80,9 +83,9 @@ func (p *pull) keepOrphans(commit wire.Commit, givenUp causal.Clock) error {
 		was, viewErr := readView(p.e.db.Tree, string(key))
 		is, err := parseRecord(value[attemptBytes:])
 		err = errors.Join(viewErr, err)
+		was.Sums = p.e.unsentSums(string(key), was.Sums, is.Sums, sentAgain)
 		for _, orphan := range orphansOf(string(key), was, is, commit) {
-			sentAgain := outbox.holds(orphan.Name) && !commit.Receipts.Covers(orphan.Name) && p.e.hasWrites(orphan.Name)
-			if err == nil && !sentAgain {
+			if err == nil && !sentAgain(orphan.Name) {
 				err = kept.add(orphan)
 			}
 		}
@@ -102,6 +105,20 @@ func (p *pull) keepOrphans(commit wire.Commit, givenUp causal.Clock) error {
 		}
 	}
 	return errors.Join(err, kept.flush())
+}
+
+// unsentSums takes each of a key's running sums back to before the increments that are sent again.
+// It leaves a sum of which the members have the beginning, since those increments then carry in all of it.
+func (e *Edge) unsentSums(key string, sums, surviving causal.Counts, sentAgain func(causal.Dot) bool) (unsent causal.Counts) {
+	for _, sum := range sums {
+		for surviving.Find(sum.Path, sum.Dot.Origin).Dot.Counter == 0 && sentAgain(sum.Dot) {
+			sum = causal.Counts(e.continuedBy(sum.Dot, key)).Find(sum.Path, sum.Dot.Origin)
+		}
+		if sum.Dot.Counter > 0 {
+			unsent = append(unsent, sum)
+		}
+	}
+	return unsent
 }
 
 // hasWrites reports whether an operation of the outbox can be read, and has not been emptied or set aside.

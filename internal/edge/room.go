@@ -18,6 +18,14 @@ const (
 	largeBytes = 64 << 10
 )
 
+// roomForWrites returns what clients may add. It keeps back twice the pending writes, which is what a comparison needs to fetch their records.
+func (e *Edge) roomForWrites() int64 {
+	return max(0, e.db.Volume.Room()-2*min(e.pendingBytes.Load(), e.db.CountedBytes()))
+}
+
+// full reports whether writes are refused.
+func (e *Edge) full() bool { return e.db.Volume.Full() || e.roomForWrites() == 0 }
+
 // roomForRecords returns what a pull may take. It has half of the reserve, and leaves the rest for giving room back.
 func (e *Edge) roomForRecords() int64 {
 	return disk.RoomFor(e.db.Volume, disk.Adds)/2 + disk.RoomFor(e.db.Volume, disk.Frees)/2
@@ -25,7 +33,7 @@ func (e *Edge) roomForRecords() int64 {
 
 // outboxIsInTheWay reports whether the two copies of the outbox take more of the disk than is free.
 func (e *Edge) outboxIsInTheWay() bool {
-	return len(e.state.Load().outbox) > 0 && 2*e.db.KeptBytes() > max(disk.RoomFor(e.db.Volume, disk.Frees), e.opts.LogLimit/8)
+	return len(e.state.Load().outbox) > 0 && 2*e.db.KeptBytes() > disk.RoomFor(e.db.Volume, disk.Frees)
 }
 
 // hasRoomFor reports whether some more changes would leave the room that is needed to drop the log and the outbox.

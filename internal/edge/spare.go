@@ -3,10 +3,12 @@ package edge
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/wire"
 )
 
 // Every member may be restored from a backup. So once they all have an operation, the edge keeps it for a while longer as
@@ -28,7 +30,7 @@ func (e *Edge) settle(ctx context.Context, stable causal.Clock) error {
 	}
 	return e.update(ctx, func() error {
 		b, next := new(db.Batch), *e.state.Load()
-		next.keepSpares(b, stable, e.opts.WallClock())
+		next.keepSpares(b, stable, e.sparedNow())
 		return e.commit(ctx, b, next)
 	})
 }
@@ -72,8 +74,9 @@ func (e *Edge) releaseSpares() error {
 		return nil
 	}
 	defer e.sparing.Unlock()
-	st, excess, due := e.state.Load(), e.db.CountedBytes()-e.opts.LogLimit, causal.Clock{}
-	spares, all := streams{}, e.cramped.Load() || e.db.Volume.Room() < e.opts.LogLimit/2
+	st, due := e.state.Load(), causal.Clock{}
+	excess := e.excessOfSpares(st)
+	spares, all := streams{}, e.cramped.Load() || e.roomForWrites() < e.opts.LogLimit/2
 	for id, last := range st.sparesWith(nil) {
 		spares[id] = stream{released: st.outbox[id].released, last: last}
 	}
@@ -87,9 +90,53 @@ func (e *Edge) releaseSpares() error {
 			break
 		}
 		due.Raise(op.label)
-		for _, w := range op.Writes {
-			excess -= int64(writeBytes(w))
+		if excess -= op.bytes(); e.weighed.through.Covers(op.label) {
+			e.weighed.bytes -= op.bytes()
 		}
 	}
-	return e.release(e.ctx, due)
+	err := e.release(e.ctx, due)
+	if err != nil {
+		e.weighed = weighed{}
+	}
+	return err
+}
+
+// weighed is the size of each stream's spares up to some operation. It lasts until an install, and needs sparing.
+type weighed struct {
+	installs int
+	through  causal.Clock
+	bytes    int64
+}
+
+// excessOfSpares returns by how much they are over their limit. It reads each once, and only if the whole outbox is over that.
+func (e *Edge) excessOfSpares(st *state) int64 {
+	w, unweighed := &e.weighed, streams{}
+	if e.db.CountedBytes() <= e.opts.LogLimit {
+		return 0
+	} else if w.through == nil || w.installs != st.installs {
+		*w = weighed{installs: st.installs, through: causal.Clock{}}
+	}
+	spares := st.sparesWith(nil)
+	for id, last := range spares {
+		unweighed[id] = stream{released: max(st.outbox[id].released, w.through[id]), last: last}
+	}
+	for op, err := range operations(e.db.Tree, unweighed) {
+		if err == nil {
+			w.bytes += op.bytes()
+		}
+	}
+	w.through = spares
+	return w.bytes - e.opts.LogLimit
+}
+
+// bytes returns about what an operation adds to the outbox, once it has its values.
+func (op operation) bytes() int64 {
+	const headBytes = 128 // with its receipt
+	return int64(headBytes + bytesOf(wire.Push{Ops: []wire.Op{op.Op}}))
+}
+
+// sparedNow returns the time of a new spare. That is no earlier than a parent's, or a slow clock that was put right would age it.
+func (e *Edge) sparedNow() time.Time {
+	parents, _ := e.link.calendar.Correct(time.Time{})
+	return slices.MaxFunc([]time.Time{parents, e.opts.WallClock()}, time.Time.Compare)
 }

@@ -172,6 +172,9 @@ func (e *Edge) publish(b *db.Batch, next state, position uint64) {
 	if next.position = position; b.Reset || len(b.Changed) > 0 {
 		next.changedAt = position
 	}
+	if !next.outbox.anyPending() {
+		e.pendingBytes.Store(0)
+	}
 	e.state.Store(&next)
 	e.committed.Send()
 }

@@ -135,7 +135,7 @@ func (e *Edge) Status() Status {
 		Conflicts: census.conflicts, SiblingLimits: node.SiblingLimits{Count: e.opts.MaxSiblings, Bytes: kv.SiblingBytesMax(e.opts.Memory)},
 
 		Conditions: judge(facts{
-			sync: sync, failure: e.db.Failure(), diskFull: e.db.Volume.Full(), retriesInDoubt: st.retriesInDoubt(),
+			sync: sync, failure: e.db.Failure(), diskFull: e.full(), retriesInDoubt: st.retriesInDoubt(),
 			stale: st.Stale, orphans: st.OrphanedAt > 0,
 			filling:       st.unready() != nil || !slices.Equal(meet(sync.Prefixes, st.Installed), sync.Prefixes),
 			outboxDamaged: st.DamagedAt > 0, viewHoles: len(viewTable.holes(e.db.Tree)),

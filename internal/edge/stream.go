@@ -61,6 +61,15 @@ func (all streams) with(b *db.Batch, id causal.Origin, s stream) streams {
 	return next
 }
 
+func (all streams) anyPending() bool {
+	for _, s := range all {
+		if s.made < s.last {
+			return true
+		}
+	}
+	return false
+}
+
 // holds reports whether an operation is in the outbox.
 func (all streams) holds(label causal.Dot) bool {
 	s := all[label.Origin]

@@ -68,7 +68,7 @@ func (e *Edge) accept(ctx context.Context, req kv.Request, arrived timegap.Gaps)
 		return results, err
 	} else if arrived != e.gapsAtRun {
 		return nil, errGapInFlight
-	} else if e.db.Volume.Full() {
+	} else if e.full() {
 		return nil, engine.ErrDiskFull
 	}
 	d, err := e.beginDraft(st, req)
@@ -88,7 +88,7 @@ func (e *Edge) accept(ctx context.Context, req kv.Request, arrived timegap.Gaps)
 	if err := parent.CheckOp(e.grant.Load().prefixes, d.op.Op); err != nil {
 		return nil, err
 	}
-	if d.bytes >= largeBytes && copiesOnDisk*int64(d.bytes) > e.db.Volume.Room() {
+	if d.bytes >= largeBytes && copiesOnDisk*int64(d.bytes) > e.roomForWrites() {
 		return nil, engine.ErrDiskFull
 	}
 	s := d.next.outbox[d.op.label.Origin]
@@ -101,6 +101,7 @@ func (e *Edge) accept(ctx context.Context, req kv.Request, arrived timegap.Gaps)
 		return nil, e.explain(err)
 	}
 	e.open[d.lane] = d.op.label
+	e.pendingBytes.Add(int64(d.bytes))
 	e.written.Add(uint64(len(req.Ops)))
 	return results, nil
 }

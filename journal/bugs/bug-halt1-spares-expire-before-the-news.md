@@ -6,8 +6,8 @@
 
 **Cause.** An edge dropped old spares with no link. A tablet dropped them at the hello of the very comparison that was to tell it of the restore.
 
-**Fix.** An edge counts a spare's age up to its pull's last commit. A tablet drops spares only when it resumes, or after an install.
+**Fix.** An edge counts a spare's age up to its pull's last commit, and from no earlier than its parent's date, so a slow clock that is put right expires none. A tablet drops spares only when it resumes, or after an install.
 
-**Test.** `TestAnEdgeThatIsAwayForAWeekAfterARestoreStillSendsItsSpares`, `TestATabletThatIsAwayForAWeekAfterARestoreStillSendsItsSpares`.
+**Test.** `TestAnEdgeThatIsAwayForAWeekAfterARestoreStillSendsItsSpares`, `TestAnEdgeWhoseSlowClockIsPutRightKeepsItsSpares`, `TestATabletThatIsAwayForAWeekAfterARestoreStillSendsItsSpares`.
 
 **Cost.** A site with no link keeps its spares for as long as it has room for them.

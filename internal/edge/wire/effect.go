@@ -88,6 +88,12 @@ func (w Write) Continuing(sums causal.Counts, label causal.Dot) Write {
 	return w
 }
 
+// Continued returns those running sums again.
+func (w Write) Continued(label causal.Dot) causal.Counts {
+	e, _ := w.Effect() // what is no patch continues nothing
+	return e.patch.Continued(w.Offsets, label)
+}
+
 // Counts returns what the write adds to the counter table in h.
 //
 // A label must name the same amount for good, since any edge may hold that as an offset. So a sum goes on from where its edge had it,

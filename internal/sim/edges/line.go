@@ -44,7 +44,11 @@ type Line struct {
 	budget  map[string]int  // by path, the bytes after which its next answer is broken off
 	missing atomic.Value    // a host and a path
 	frozen  atomic.Value    // a host
+	date    atomic.Pointer[time.Time]
 }
+
+// SetDate has every answer give a date.
+func (l *Line) SetDate(date time.Time) { l.date.Store(&date) }
 
 // Freeze is SetCut for a host that still accepts connections, as a stopped process does.
 func (l *Line) Freeze(host string) {
@@ -143,6 +147,9 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	body, pipe := io.Pipe()
 	a := &answer{header: http.Header{}, pipe: pipe, began: make(chan *http.Response, 1), budget: unlimited, takeBudget: func() int { return l.takeBudget(r.URL.Path) }, alive: to.alive, end: cancel}
+	if date := l.date.Load(); date != nil {
+		a.header.Set("Date", date.UTC().Format(http.TimeFormat))
+	}
 	a.silenced = func() bool {
 		_, now := l.state(r.URL.Host)
 		return now != cuts

@@ -2,6 +2,9 @@ package edges_test
 
 import (
 	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -52,9 +55,19 @@ func TestAnEdgeThatItsOutboxHasFilledEmptiesItAndTakesWritesAgain(t *testing.T) 
 }
 
 func TestAFullEdgeShowsItsOwnWritesUntilItHasRoomForTheirRecords(t *testing.T) {
+	wantFullEdgeToShowItsWrites(t, func(yard) {})
+}
+
+// Another program takes the room that the edge has kept for those records.
+func TestAnEdgeWhoseDiskHasShrunkShowsItsOwnWritesUntilItHasRoom(t *testing.T) {
+	wantFullEdgeToShowItsWrites(t, func(y yard) { y.quarry.Disk.SetCapacity(y.quarry.Disk.Used() * 8 / 7) })
+}
+
+func wantFullEdgeToShowItsWrites(t *testing.T, whenFull func(yard)) {
 	eachReturn(t, func(y yard, relink func()) {
 		q := y.atQuarry()
 		y.fillOutbox(q, 1000)
+		whenFull(y)
 		shown := q.contents(held...)
 		for step, next := range []func(){relink, func() { y.quarry.Reach() }, func() { y.quarry.Restart() }, relink} {
 			next()
@@ -151,7 +164,66 @@ func TestAnEdgeGivesBackTheRoomOfRecordsThatOthersHaveDeleted(t *testing.T) {
 }
 
 func TestAFullEdgeEmptiesItsOutboxThoughItsRecordsExceedTheReserve(t *testing.T) {
-	bugtest.ExpectFailure(t, "Edge4b", `disk_full|no room|disk is full`, func(t *testing.T) {
-		wantFullOutboxToEmpty(t, 90) // twice the reserve
+	wantFullOutboxToEmpty(t, 90) // twice the reserve
+}
+
+// The photos replace and delete each other, under few keys or many. Nothing is freed for the edge.
+func TestAnEdgeThatItsOwnGarbageHasFilledWritesAgain(t *testing.T) {
+	for seed := range seeds(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			story(t, func(y yard) {
+				draw, q := mathrand.New(mathrand.NewPCG(seed, 54)), y.atQuarry()
+				y.quarry.Options.LogLimit, y.quarry.Options.Memory = 1<<20<<draw.IntN(7), 1<<20<<draw.IntN(9)
+				y.quarry.Disk.SetCapacity(int64(8+draw.IntN(12)) << 20)
+				y.quarry.Restart()
+				keys := 1 + draw.IntN(4)<<(seed%2*5)
+				for range 2 {
+					y.quarry.Reach()
+					for n, err := 0, error(nil); !errors.Is(err, client.ErrDiskFull); n++ {
+						key, photo := numbered(draw.IntN(keys)), make([]byte, 1000+draw.IntN(60_000))
+						rand.Read(photo)
+						if seen := q.get(key); draw.IntN(5) == 0 && len(seen.Siblings) > 0 {
+							_, err = q.Delete(q.ctx, key, seen.Context)
+						} else {
+							_, err = q.Put(q.ctx, key, photo, seen.Context)
+						}
+						if err != nil && !errors.Is(err, client.ErrDiskFull) {
+							y.T.Fatalf("write %d: %v", n, err)
+						} else if draw.IntN(100) == 0 {
+							y.quarry.Restart()
+						} else if draw.IntN(20) == 0 {
+							y.Rounds(1)
+						}
+					}
+					shown := q.contents(held...)
+					if draw.IntN(2) == 0 {
+						y.quarry.Restart()
+					}
+					y.quarry.Reach(y.Members[draw.IntN(2)])
+					y.settle()
+					if y.Rounds(5); !slices.Equal(q.contents(held...), shown) {
+						y.T.Fatal("the edge shows other records than when it was full")
+					}
+					q.add(1)
+					y.settle()
+					q.wantSameAs(y.at(y.c), held...)
+				}
+			})
+		})
+	}
+}
+
+func TestAFullEdgeEmptiesItsOutboxThoughOthersHaveWrittenAsMuchMeanwhile(t *testing.T) {
+	bugtest.ExpectFailure(t, "Edge4b", `waited in vain for quarry to settle`, func(t *testing.T) {
+		story(t, func(y yard) {
+			q := y.atQuarry()
+			y.fillOutbox(q, 1000)
+			for i := range 60 {
+				y.at(y.c).putPhoto(numbered(1000 + i))
+			}
+			y.quarry.Reach(y.b)
+			y.settle()
+			q.add(1)
+		})
 	})
 }

@@ -1,10 +1,13 @@
 package edges_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"depotledger.example/depot/client"
 )
 
 func TestOrphansTakeNoRoomFromAnEdgesSpares(t *testing.T) {
@@ -85,4 +88,88 @@ func TestAnEdgeThatIsAwayForAWeekAfterARestoreStillSendsItsSpares(t *testing.T) 
 		y.settle()
 		y.at(y.b).want(wagon)
 	})
+}
+
+func TestAnUnsentBacklogTakesNoRoomFromAnEdgesSpares(t *testing.T) {
+	outliveRestore(t, func(y yard) {
+		y.atQuarry().remove(wagon)
+		y.settle()
+		y.quarry.Reach()
+		for i := range 30 { // more than the edge's log limit
+			y.atQuarry().putPhoto(numbered(i))
+		}
+		y.Rounds(3)
+	})
+}
+
+func TestAnEdgeWhoseSlowClockIsPutRightKeepsItsSpares(t *testing.T) {
+	outliveRestore(t, func(y yard) {
+		const year = 365 * 24 * time.Hour
+		y.quarry.Line.SetDate(time.Now().Add(30 * year)) // since a simulation begins in 2000, which no edge believes
+		y.quarry.Suspend(29 * year)
+		y.atQuarry().remove(wagon)
+		y.settle()
+		y.quarry.Suspend(year)
+		y.Rounds(20)
+	})
+}
+
+// outliveRestore has the quarry delete the wagon after a backup, and checks that a restore does not undo that.
+func outliveRestore(t *testing.T, remove func(yard)) {
+	story(t, func(y yard) {
+		y.at(y.a).put(wagon, "deleted", "")
+		y.settle()
+		backup := y.a.Backup()
+		remove(y)
+		y.restoreAll(backup)
+		y.relink(y.quarry)
+		y.settle()
+		y.at(y.b).want(wagon)
+	})
+}
+
+func TestAnIncrementThatAnEdgeDoesNotSendAgainIsExportedAndNotCounted(t *testing.T) {
+	batch := func(y yard, q crew) {
+		_, err := q.Batch(q.ctx, []client.Op{{Key: stock, Doc: true, Value: []byte(`{"n":{"$inc":4}}`)}, {Key: wagon, Value: []byte("withdrawn")}})
+		y.Must(err)
+		q.add(1)
+		y.settle()
+		y.quarry.SetPrefixes("stock/")
+		y.Rounds(60)
+	}
+	for name, c := range map[string]struct {
+		before, counted int
+		lose            func(yard, crew)
+		exported        int
+	}{
+		"its batch is emptied":               {0, 0, batch, 5},
+		"the backup has the sum's beginning": {10, 10, batch, 15},
+		"its spare is over the limit": {0, 1, func(y yard, q crew) {
+			q.add(4)
+			for range 30 {
+				q.putPhoto(wagon)
+			}
+			q.remove(wagon)
+			q.add(1)
+		}, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(y yard) {
+				q := y.atQuarry()
+				if y.at(y.a).add(100); c.before > 0 {
+					q.add(c.before)
+				}
+				y.settle()
+				backup := y.a.Backup()
+				c.lose(y, q)
+				y.settle()
+				y.Rounds(3)
+				y.restoreAll(backup)
+				y.relink(y.quarry)
+				y.settle()
+				y.at(y.b).wantCount(100 + c.counted)
+				y.wantOrphans(fmt.Sprintf(`%s {"/n":%d}`, stock, c.exported))
+			})
+		})
+	}
 }
