@@ -142,7 +142,7 @@ func takesTheLeadFromASilentTab(y *yard) {
 	tab := y.openTab()
 	tab.run(`
 		await tablet.ready();
-		await new Promise((held) => navigator.locks.request("depot-ledger/default", { steal: true }, () => new Promise(() => held())).catch(() => {}));
+		await new Promise((held) => navigator.locks.request("depot-ledger/default 2", { steal: true }, () => new Promise(() => held())).catch(() => {}));
 		await tablet.patch(P + "wagon", { n: 1 });`)
 	y.wantEverywhere(tab, "wagon", `{"n":1}`)
 

@@ -55,3 +55,13 @@ func needTablet(t *testing.T) {
 	browsertest.NewTab(t) // which starts nothing until it is used
 	t.Parallel()
 }
+
+func TestATabletThatSavesToManyKeysHaveFilledPullsAgain(t *testing.T) {
+	needTablet(t)
+	bugtest.ExpectFailure(t, "Halt4", `the news at the tablet: got <nil>`, func(t *testing.T) {
+		y, tab := sendFromAFullTablet(t)
+		y.patch(y.atYork, "news", `{"n":1}`)
+		got := tab.run(`for (let n = 0; n < 100 && !(await doc("news"))?.n; n++) await sleep(200); return (await doc("news"))?.n ?? null`)
+		y.want("the news at the tablet", got, raw(`1`))
+	})
+}

@@ -78,14 +78,7 @@ func TestATabletsSavesOutliveTheRestoreOfEveryMember(t *testing.T) {
 	const settle = `await tablet.flush(); await eventually(() => stated("kept"), 0);`
 	tab := y.openTab()
 	tab.run(`await tablet.put(P + "note", "deleted later"); await tablet.patch(P + "stock", { n: inc(1) });` + settle)
-	backups := t.TempDir()
-	for _, m := range y.Members() {
-		must(t, m.Stop())
-	}
-	for _, m := range y.Members() {
-		must(t, m.CopyData(filepath.Join(backups, m.Name)))
-	}
-	must(t, y.Start(t.Context()))
+	backups := y.backUpAll()
 	other := *y
 	other.name = "another"
 	tab.run(fmt.Sprintf(`
@@ -98,21 +91,7 @@ func TestATabletsSavesOutliveTheRestoreOfEveryMember(t *testing.T) {
 		await tablet.patch(P + "stock", { n: inc(1000) });`+settle, other.addEdge("van/").Token))
 
 	for round := range 2 { // a save that has been sent again is a spare again
-		y.setOnline(false)
-		for _, m := range y.Members() {
-			must(t, m.ReplaceData(filepath.Join(backups, m.Name)))
-		}
-		for _, m := range y.Members() {
-			must(t, m.Launch("--accept-stale-data"))
-		}
-		for _, m := range y.Members() {
-			must(t, m.WaitReady(t.Context()))
-		}
-		var err error
-		y.atYork, err = y.Client(y.york)
-		must(t, err)
-		y.leeds, err = y.Client(y.Members()[1])
-		must(t, err)
+		y.restoreAll(backups)
 		y.patch(y.atYork, "news", fmt.Sprintf(`{"n":%d}`, round))
 		y.setOnline(true)
 		tab.run(fmt.Sprintf(`await eventually(() => doc("news"), { n: %d }); same(await texts("note"), []);`+settle, round))
@@ -228,4 +207,84 @@ func TestATabletRefusesAnUnknownOption(t *testing.T) {
 	newYard(t, newTabletStage(t), "van").openTab().run(`
 		await refused("TypeError", Tablet.open({ ...options, store: "another" }));
 		await refused("TypeError", tablet.configure({ prefix: [P] }));`)
+}
+
+func TestATabletCountsNoIncrementOfASaveThatItHasSetAside(t *testing.T) {
+	t.Parallel()
+	restoreOnlyMember(t,
+		`tablet.patch(P + "a/stock", { n: inc(10) });
+		await tablet.batch([{ op: "patch", key: P + "a/stock", patch: { n: inc(4) } }, { op: "put", key: P + "b/2", value: "2" }]);
+		await tablet.patch(P + "a/stock", { n: inc(1) })`,
+		`await tablet.configure({ prefixes: [P + "a/", P + "news"] });
+		const flush = tablet.flush.bind(tablet);
+		tablet.flush = () => refused("set_aside", flush())`,
+		`(await tablet.savesSetAside()).map(({ ops }) => ops[0].patch.n.$inc)`, `[10,4,1]`)
+}
+
+// The put is in the lane of saves that follow, and so becomes a spare after the batch that deletes it.
+func TestATabletEmptiesItsSparesInTheOrderOfWriting(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "van")
+	backups := y.backUpAll()
+	tab := y.offlineTab()
+	must(t, y.Members()[1].Stop())
+	const put = `await tablet.put(P + "a/7", "fit", (await tablet.get(P + "a/7")).context);`
+	tab.run(put + `await tablet.close(); tablet = await Tablet.open(options); await tablet.put(P + "a/8", "8");` + put)
+	y.toYork.setUp(true)
+	tab.run(`
+		await tablet.flush();
+		const { context } = await tablet.get(P + "a/7");
+		await tablet.batch([{ op: "delete", key: P + "a/7", context }, { op: "put", key: P + "b/1", value: "x" }]);
+		await tablet.flush()`)
+	must(t, y.Start(t.Context()))
+	tab.run(`await eventually(() => stated("kept"), 0); await tablet.configure({ prefixes: [P + "a/"] })`)
+	y.restoreAll(backups)
+	y.patch(y.atYork, "a/news", `{"n":1}`)
+	y.setOnline(true)
+	got := tab.run(`await eventually(() => doc("a/news"), { n: 1 }); await tablet.flush(); return [await texts("a/7"), await texts("a/8")]`)
+	y.want("the saves at the tablet", got, raw(`[[],["8"]]`))
+}
+
+func (y *yard) backUpAll() string {
+	t := y.t
+	backups := t.TempDir()
+	for _, m := range y.Members() {
+		must(t, m.Stop())
+	}
+	for _, m := range y.Members() {
+		must(t, m.CopyData(filepath.Join(backups, m.Name)))
+	}
+	must(t, y.Start(t.Context()))
+	return backups
+}
+
+// restoreAll leaves the tablet offline.
+func (y *yard) restoreAll(backups string) {
+	t := y.t
+	y.setOnline(false)
+	for _, m := range y.Members() {
+		must(t, m.ReplaceData(filepath.Join(backups, m.Name)))
+	}
+	for _, m := range y.Members() {
+		must(t, m.Launch("--accept-stale-data"))
+	}
+	for _, m := range y.Members() {
+		must(t, m.WaitReady(t.Context()))
+	}
+	var err error
+	y.atYork, err = y.Client(y.york)
+	must(t, err)
+	y.leeds, err = y.Client(y.Members()[1])
+	must(t, err)
+}
+
+func TestATabletWhoseSlowClockIsPutRightKeepsItsSpares(t *testing.T) {
+	t.Parallel()
+	restoreOnlyMember(t, drawPads+`;
+		await eventually(() => stated("kept"), 0);
+		await tablet.close();
+		const now = Date.now;
+		Date.now = () => now() + 365 * 24 * 3600_000;
+		tablet = await Tablet.open(options);
+		await eventually(() => stated("connected"))`, "", `doc("a/stock")`, `{"pads":-4}`)
 }

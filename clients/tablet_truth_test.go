@@ -316,3 +316,22 @@ func TestSevenTabletsInOneBrowserAllSend(t *testing.T) {
 		for (const one of all) await one.patch(P + "stock", { n: inc(1) });
 		for (tablet of all) await eventually(() => doc("stock"), { n: 7 });`)
 }
+
+// sendFromAFullTablet returns one that has filled its storage offline with saves to many keys, once flush() says that they are made.
+func sendFromAFullTablet(t *testing.T) (*yard, *tab) {
+	y := newYard(t, newTabletStage(t), "van")
+	y.setQuota(4_000_000)
+	tab := y.offlineTab()
+	tab.run(`
+		const fill = async () => { for (let n = 0; ; n++) await tablet.put(P + n, crypto.getRandomValues(new Uint8Array(60_000))) };
+		await refused("disk_full", fill())`)
+	y.setOnline(true)
+	tab.run(`await tablet.flush({ signal: AbortSignal.timeout(40_000) })`)
+	return y, tab
+}
+
+func TestAFullTabletSaysThatItsSavesAreMade(t *testing.T) {
+	t.Parallel()
+	y, tab := sendFromAFullTablet(t)
+	y.want("the pending saves", tab.run(`return stated("pending")`), raw(`0`))
+}

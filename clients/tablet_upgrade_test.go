@@ -130,3 +130,28 @@ func TestALabelThatRelease20TookPast53BitsBlocksNoTablet(t *testing.T) {
 	tab.run(`await tablet.update(P + "3", (wagon) => Object.assign(wagon, { status: "stopped" }))`)
 	y.wantEverywhere(tab, "3", `{"status":"stopped","km":1}`)
 }
+
+// Such a tab keeps no spares, and would install a restore without sending the others' again.
+func TestATabOfRelease2IsShutOutOfAStoreThatThisOneHasOpened(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "old")
+	old := &tab{t: t, ctx: y.browser}
+	old.run(`
+		await (await import("/tablet/dump.mjs")).restore((await (await fetch("/tablet/store-2.0.json")).json()).store);
+		globalThis.connect = () => new Promise((done) => Object.assign(indexedDB.open("depot-ledger/default", 1), { onsuccess: done, onerror: done }));
+		const db = (await connect()).target.result;
+		db.onversionchange = () => db.close();`)
+	y.setOnline(false)
+	tab := y.openTab()
+	y.want("how the old tab's next opening ends", old.run(`return (await connect()).type`), raw(`"error"`))
+	y.want("the pending saves", tab.run(`return stated("pending")`), raw(`8`))
+}
+
+func TestATabletOpensAStoreOfRelease2ThatIsOverItsQuota(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "old")
+	(&tab{t: t, ctx: y.browser}).run(`await (await import("/tablet/dump.mjs")).restore((await (await fetch("/tablet/store-2.0.json")).json()).store)`)
+	y.setQuota(1)
+	y.setOnline(false)
+	y.want("the pending saves", y.openTab().run(`return stated("pending")`), raw(`8`))
+}

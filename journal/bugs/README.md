@@ -291,7 +291,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Edge2: A scan left out the records that were yet to be copied](bug-edge2-scan-skips-unfilled-keys.md) | 2027-01-09 | Fixed |
 | [Edge3: An emptied outbox gave no room back](bug-edge3-emptied-outbox-keeps-its-room.md) | 2027-01-09 | Fixed |
 | [Edge4: An edge that its outbox had filled could not compare](bug-edge4-full-edge-cannot-compare.md) | 2027-01-09 | Fixed |
-| [Edge4b: An edge that writes to many keys have filled stays full](bug-edge4b-full-edge-with-many-keys.md) | 2027-01-09 | Open |
+| [Edge4b: A full edge stays full if others have written much meanwhile](bug-edge4b-full-edge-with-many-keys.md) | 2027-01-09 | Open |
 | [Edge5: After its parent's removal, an edge's writes waited for any absent member](bug-edge5-heir-waits-for-everyone.md) | 2027-01-09 | Fixed |
 | [Edge6: An edge never left a parent whose disk was full](bug-edge6-stays-with-a-full-parent.md) | 2027-01-09 | Fixed |
 | [Edge7: An edge kept every replaced value of a document](bug-edge7-replaced-values.md) | 2027-01-09 | Fixed |
@@ -341,6 +341,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Gate9: One page of the feed could read the whole log](bug-gate9-unbounded-page.md) | 2027-01-09 | Fixed |
 | [Guide1: Deleted documents that had counters are never trimmed](bug-guide1-deleted-counters.md) | 2027-01-09 | Open |
 | [Halt1: Spares expired before their site could learn of a restore](bug-halt1-spares-expire-before-the-news.md) | 2027-01-09 | Fixed |
+| [Halt2: After a comparison, an edge's write left another edge's that a lost edit had replaced](bug-halt2-an-edges-write-after-a-comparison.md) | 2027-01-09 | Fixed |
+| [Halt3: An edge that its own writes had filled stayed full](bug-halt3-an-edges-own-writes-keep-it-full.md) | 2027-01-09 | Fixed |
+| [Halt4: A tablet that saves to many keys have filled may pull nothing more](bug-halt4-a-full-tablet-pulls-nothing.md) | 2027-01-09 | Open |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes10: A disk that takes no writes made no link once its trails were damaged](bug-holes10-trails-that-are-never-mended.md) | 2027-01-05 | Fixed |
 | [Holes11: A full or read-only disk with damaged trails hid a fork](bug-holes11-head-taken-on-trust.md) | 2027-01-05 | Fixed |
@@ -529,6 +532,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [O7: A restored disk answered without a peer that was waiting too](bug-o7-waiting-member-left-out.md) | 2027-01-05 | Fixed |
 | [O8: A folder that was moved aside and back was trusted](bug-o8-folder-moved-aside-and-back.md) | 2027-01-05 | Fixed |
 | [O9: Import added a count to a counter that is in conflict](bug-o9-import-adds-to-a-conflict.md) | 2027-01-05 | Fixed |
+| [Oath1: A full tablet called its saves pending, though every member had them](bug-oath1-a-full-tablets-flush-never-returns.md) | 2027-01-09 | Fixed |
 | [Oath2: A limited read's context covers what the siblings that it left out had replaced](bug-oath2-a-limited-read-covers-what-others-replaced.md) | 2027-01-09 | Open |
 | [Ops1: A converted backup's increments were counted twice](bug-ops1-converted-backup-counted-twice.md) | 2027-01-09 | Fixed |
 | [Ops10: A migration asked for room by the square of the counters](bug-ops10-check-asks-too-much-room.md) | 2027-01-09 | Fixed |
@@ -629,6 +633,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Resumed5: A forked member was told to accept stale data, and a waiting log had no condition](bug-resumed5-advice-beside-a-fork.md) | 2027-01-09 | Fixed |
 | [Resumed6: Nothing warned of two machines that ran as one member](bug-resumed6-nothing-warns-of-a-clone.md) | 2027-01-09 | Fixed |
 | [Resumed7: A restored member takes a revoked token while it waits](bug-resumed7-restored-member-takes-a-revoked-token.md) | 2027-01-09 | Open |
+| [Rollout1: A tablet's repeat of a save that 2.0 made may throw `OutcomeUnknown`](bug-rollout1-a-repeat-across-the-upgrade.md) | 2027-01-09 | Fixed |
 | [Rollout2: A member that goes back to 2.0 refuses the retry of a write that it made](bug-rollout2-a-retry-after-going-back-to-2-0.md) | 2027-01-09 | Open |
 | [Rollout3: A bad inode of the owner file stopped every start](bug-rollout3-bad-inode-of-the-owner-file.md) | 2027-01-09 | Fixed |
 | [Rollout4: A bad inode of one log copy's folder stranded the other copy](bug-rollout4-bad-inode-of-a-logs-folder.md) | 2027-01-09 | Fixed |
@@ -668,11 +673,19 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Siding5: A slow catch-up forgot a forced removal](bug-siding5-slow-refill-forgets-a-removal.md) | 2027-01-09 | Fixed |
 | [Siding6: A salvage of a lost salvage doubled values](bug-siding6-salvage-of-a-salvage.md) | 2027-01-09 | Fixed |
 | [Siding7: A sound refill was said to have copied a removed member](bug-siding7-sound-refill-is-accused.md) | 2027-01-09 | Fixed |
+| [Signal1: An increment that was not sent again was not kept either](bug-signal1-an-unsent-increment-is-not-kept.md) | 2027-01-09 | Fixed |
 | [Signal10: An edge's 421 listed its prefixes to any token](bug-signal10-a-421-listed-an-edges-prefixes.md) | 2027-01-09 | Fixed |
+| [Signal11: A tab of release 2.0 left a spare without its delete](bug-signal11-a-spare-without-its-delete.md) | 2027-01-09 | Fixed |
+| [Signal12: A tablet emptied a batch, and sent again the put that it had deleted](bug-signal12-a-tablets-spares-out-of-order.md) | 2027-01-09 | Fixed |
+| [Signal13: A batch that was not sent again still had its increment counted](bug-signal13-a-save-set-aside-still-counts.md) | 2027-01-09 | Fixed |
+| [Signal2: An unsent backlog pushed out an edge's spares](bug-signal2-a-backlog-pushes-out-the-spares.md) | 2027-01-09 | Fixed |
+| [Signal3: A tablet dropped its spares as it met a restored member](bug-signal3-a-tablet-expires-its-spares-by-its-clock.md) | 2027-01-09 | Fixed |
+| [Signal4: A tab of release 2.0 made a shared store's spares useless or wrong](bug-signal4-a-tab-of-2-0-shares-the-store.md) | 2027-01-09 | Fixed |
 | [Signal5: Go's UpdateDoc changed the wrong value if its type needed a field](bug-signal5-updatedoc-and-a-type-that-validates.md) | 2027-01-09 | Fixed |
 | [Signal6: Go's UpdateDoc took a sorted array's numbers for rounded ones](bug-signal6-numbers-paired-by-place.md) | 2027-01-09 | Fixed |
 | [Signal7: Go's UpdateDoc panicked on a sound tuple](bug-signal7-a-trial-panicked-the-type.md) | 2027-01-09 | Fixed |
 | [Signal8: A revoked token could end an old disk's wait once that had any link](bug-signal8-a-link-ended-the-doubt-of-tokens.md) | 2027-01-09 | Fixed |
+| [Signal9: An edge's delete removed fields that a partial read never showed](bug-signal9-a-delete-takes-a-thinned-patch-whole.md) | 2027-01-09 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
 | [Spur1: An edge's orphans pushed out its spares, and a write was lost](bug-spur1-orphans-push-out-spares.md) | 2027-01-09 | Fixed |
 | [Spur2: A tablet sent a save that it had set aside](bug-spur2-tablet-sends-a-save-set-aside.md) | 2027-01-09 | Fixed |

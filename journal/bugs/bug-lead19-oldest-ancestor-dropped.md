@@ -13,3 +13,7 @@
 **Test.** `TestAnEdgeHidesASurvivorFromTheMiddleOfALongChain` is expected to fail. `TestAnEdgeHidesTheSurvivorOfAChainThatWasLostWholeHoweverLong` shows the part that is fixed.
 
 **What failed.** To keep every ancestor until its removal is stable would let a key's metadata grow without bound (B20).
+Keeping the oldest 32 and the latest 32 was built. It passed that test, and failed once 40 values had spread before the cut.
+
+**Why no bounded list will do.** When the van returns, its writes are made again one by one under new dots, and it may lose its link after any of them. So any of the chain may be the survivor, and only its label says that it is an ancestor. Each start draws its stream at random, so the list must grow with the starts.
+What is left to try is a name for a stream that says which it follows, which is a new format.

@@ -147,9 +147,6 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	body, pipe := io.Pipe()
 	a := &answer{header: http.Header{}, pipe: pipe, began: make(chan *http.Response, 1), budget: unlimited, takeBudget: func() int { return l.takeBudget(r.URL.Path) }, alive: to.alive, end: cancel}
-	if date := l.date.Load(); date != nil {
-		a.header.Set("Date", date.UTC().Format(http.TimeFormat))
-	}
 	a.silenced = func() bool {
 		_, now := l.state(r.URL.Host)
 		return now != cuts
@@ -167,6 +164,8 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 	case response := <-a.began:
 		if response == nil {
 			return nil, syscall.ECONNRESET
+		} else if date := l.date.Load(); date != nil {
+			response.Header.Set("Date", date.UTC().Format(http.TimeFormat))
 		}
 		response.Request, response.Body = r, &countedBody{body, l, func() { stop(); hangUp() }}
 		return response, nil

@@ -50,10 +50,17 @@ export interface Head extends Moment {
   currentAt?: number;
   /** When edits that the tablet had shown were last found to be lost. */
   lostAt?: number;
+  /** The sequence at which a prefix was last dropped. Spares up to that may have to be emptied. */
+  narrowedAt?: number;
+  /** The clock by which spares age, and the device's when that last moved. */
+  spareClock?: { time: number; wallTime: number };
 }
 
 /** Each table is described by the file that owns it: view.ts, outbox.ts, log.ts and retries.ts. */
 const tables = ["meta", "view", "overlay", "outbox", "clocks", "log", "retries"] as const;
+
+/** Release 2.0 opens version 1. A tab of it must be shut out, since it keeps no spares and sends none again. */
+export const storeVersion = 2;
 
 const readAttempts = 4;
 const reconnectMs = 100;
@@ -170,8 +177,8 @@ export class Database {
   }
 
   async #connect(): Promise<IDBDatabase> {
-    const request = indexedDB.open(this.name, 1);
-    request.onupgradeneeded = () => this.#create(request.result);
+    const request = indexedDB.open(this.name, storeVersion);
+    request.onupgradeneeded = ({ oldVersion }) => oldVersion === 0 && this.#create(request.result);
     const db = await result<IDBDatabase>(request);
     this.#opened = true;
     // The browser has evicted the store, or a page is deleting it. The next transaction creates another.

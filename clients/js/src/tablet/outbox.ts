@@ -10,7 +10,7 @@ import { noteChange } from "./log.js";
 import { type Clock, clientKey, type Dot, raise, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodedBytes } from "./requests.js";
-import { keepSpares } from "./spares.js";
+import { keepSpares, narrowSpares } from "./spares.js";
 import { countPending, isPending, madeThrough, nextLabel } from "./streams.js";
 import { readShown, readView, setOverlay } from "./view.js";
 
@@ -205,14 +205,16 @@ async function layPending(tx: Transaction, keys: string[]): Promise<void> {
 
 /** Notes that every member has some operations, and makes spares of all that are both stable and in the view. */
 export async function dropStable(tx: Transaction, stable: Clock): Promise<void> {
+  let narrow = false;
   for (const [id, stream] of tx.head.streams) {
     stream.stable = Math.max(stream.stable, stable.get(id) ?? 0);
     const through = Math.min(stream.stable, madeThrough(stream));
-    await keepSpares(tx, stream, await placesOf(tx, id, stream.dropped, through));
+    if (await keepSpares(tx, stream, await placesOf(tx, id, stream.dropped, through))) narrow = true;
     await deleteOperations(tx, id, through);
     stream.dropped = Math.max(stream.dropped, through);
     if (!stream.open && stream.dropped === stream.last) tx.head.streams.delete(id);
   }
+  if (narrow) await narrowSpares(tx);
 }
 
 /**

@@ -3,7 +3,7 @@
 // The head then overstates the outbox until the next pull begins, and the overlay goes on showing those operations.
 import { byteLength } from "./codec.js";
 import { forgetPosition } from "./commit.js";
-import type { Database, Transaction } from "./database.js";
+import type { Database, Stream, Transaction } from "./database.js";
 import { FrameDecoder } from "./frames.js";
 import { keyBytesMax } from "./intent.js";
 import type { Link } from "./link.js";
@@ -40,14 +40,21 @@ export async function shed(db: Database, link: Link, url: string, signal: AbortS
   }
 }
 
-/** Brings the head up to date with the operations that have been shed, and reports whether there were any. */
-export async function noteShed(tx: Transaction): Promise<boolean> {
+/** Has a transaction's head leave out the operations that have been shed, and returns their streams. */
+export async function passOverShed(tx: Transaction): Promise<Stream[]> {
   const found = [...tx.head.streams].map(async ([id, stream]) => {
     const gone = (await firstKept(tx, id, stream)) - 1;
-    if (gone === stream.dropped) return false;
+    if (gone === stream.dropped) return [];
     [stream.dropped, stream.stable] = [gone, Math.max(stream.stable, gone)];
-    if (gone > stream.receipt) await forgetPosition(tx); // the view must gain them all at once, as the overlay loses them
-    return true;
+    return [stream];
   });
-  return (await Promise.all(found)).includes(true);
+  return (await Promise.all(found)).flat();
+}
+
+/** Brings the stored head up to date with the operations that have been shed, and reports whether there were any. */
+export async function noteShed(tx: Transaction): Promise<boolean> {
+  const streams = await passOverShed(tx);
+  // The view must gain them all at once, as the overlay loses them.
+  if (streams.some(({ dropped, receipt }) => dropped > receipt)) await forgetPosition(tx);
+  return streams.length > 0;
 }

@@ -1,12 +1,16 @@
 // Every member may be restored from a backup. So an operation that leaves the outbox is kept for a while longer, in the
 // table "meta", as a spare. If its receipt goes back, it is pending again. internal/edge/spare.go is the same in Go.
 import { result, type Stream, type Transaction } from "./database.js";
+import { continuedBy } from "./effect.js";
+import { parsePatch } from "./fields.js";
 import type { Place, Queued } from "./outbox.js";
 import { includes } from "./prefixes.js";
-import { type Clock, clientKey } from "./record.js";
+import { type Clock, clientKey, spell } from "./record.js";
 
+/** The most by which a clock that is put right ages a spare. */
+const stepMaxMs = 24 * 3600_000;
 /** It outlasts the gap between any sensible backups. */
-const spareLifeMs = 7 * 24 * 3600_000;
+const spareLifeMs = 7 * 24 * 3600_000 + stepMaxMs;
 const spareBytesMax = 16 << 20;
 /** About what storage adds to an operation. */
 const rowBytes = 1 << 10;
@@ -33,23 +37,53 @@ function isUnwanted(tx: Transaction, key: string): boolean {
   return !includes(tx.head.wanted, clientKey(key));
 }
 
+/** Returns the labels of the operations whose running sums one adds to. */
+function continuedLabels({ label, writes }: Queued): string[] {
+  return writes
+    .flatMap(({ value, offsets }) =>
+      typeof value === "string" && offsets.length > 0 ? continuedBy(parsePatch(value), offsets, label) : [],
+    )
+    .map(({ dot }) => spell(dot));
+}
+
 /**
  * Empties the spares with keys that are no longer wanted. Each keeps its place, so that its stream has no gap.
- * A batch goes whole, and so do the earlier spares of its keys, since those could bring back what it deleted.
+ * A batch goes whole. So do the earlier spares of its keys, since those could bring back what it deleted,
+ * and the later ones that continue its running sums, since those would count its increments.
  */
 export async function narrowSpares(tx: Transaction): Promise<void> {
-  const [meta, emptied] = [tx.table("meta"), new Set<string>()];
+  const meta = tx.table("meta");
   const keys = await result<Key[]>(meta.getAllKeys(sparesBelow()));
-  const spares = await result<Spare[]>(meta.getAll(sparesBelow()));
-  for (const [i, spare] of [...spares.entries()].reverse()) {
-    const operation = spare.remains ?? spare.operation;
-    if (!operation.keys.some((key) => isUnwanted(tx, key) || emptied.has(key))) continue;
-    for (const key of operation.keys) emptied.add(key);
-    const writes = operation.writes.filter(({ key }) => !isUnwanted(tx, key));
-    spare.remains = { ...operation, keys: writes.map(({ key }) => key), writes };
-    spare.operation = { ...operation, keys: [], writes: [], after: [] };
-    meta.put(spare, keys[i]);
+  const spares = (await result<Spare[]>(meta.getAll(sparesBelow())))
+    .map((spare, i) => ({ spare, key: keys[i], whole: spare.remains ?? spare.operation, label: spell(spare.operation.label) }))
+    .sort((a, b) => a.key[3] - b.key[3]); // as they were written
+  const due = new Set(spares.filter(({ spare }) => spare.remains).map(({ label }) => label));
+  for (let known = -1; due.size > known;) {
+    known = due.size;
+    const emptied = new Set<string>();
+    for (const { whole, label } of [...spares].reverse()) {
+      if (whole.keys.some((key) => isUnwanted(tx, key) || emptied.has(key))) due.add(label);
+      if (due.has(label)) for (const key of whole.keys) emptied.add(key);
+    }
+    for (const { whole, label } of due.size > 0 ? spares : []) {
+      if (!due.has(label) && continuedLabels(whole).some((earlier) => due.has(earlier))) due.add(label);
+    }
   }
+  for (const { spare, key, whole } of spares.filter(({ label }) => due.has(label))) {
+    const writes = whole.writes.filter(({ key }) => !isUnwanted(tx, key));
+    if (spare.remains && writes.length === whole.writes.length) continue;
+    spare.remains = { ...whole, keys: writes.map(({ key }) => key), writes };
+    spare.operation = { ...whole, keys: [], writes: [], after: [] };
+    meta.put(spare, key);
+  }
+}
+
+/** Returns the time by which spares age. It follows the device's clock in bounded steps. */
+function spareTime({ head }: Transaction): number {
+  const wallTime = Date.now();
+  const last = head.spareClock ?? { time: wallTime, wallTime };
+  head.spareClock = { time: last.time + Math.min(Math.max(wallTime - last.wallTime, 0), stepMaxMs), wallTime };
+  return head.spareClock.time;
 }
 
 /** Reports whether an operation is kept as a spare. */
@@ -60,15 +94,15 @@ export async function isSpare(tx: Transaction, stream: string, number: number): 
   return (await result<Key[]>(tx.table("meta").getAllKeys(sparesBelow()))).some(matches);
 }
 
-/** Copies some of a stream's operations, which are about to leave the outbox. */
-export async function keepSpares(tx: Transaction, { home, token }: Stream, places: Place[]): Promise<void> {
-  if (places.length === 0) return;
+/** Copies some of a stream's operations, which are about to leave the outbox. It reports whether {@link narrowSpares} is due. */
+export async function keepSpares(tx: Transaction, { home, token }: Stream, places: Place[]): Promise<boolean> {
+  if (places.length === 0) return false;
   const [meta, newest] = [tx.table("meta"), await endKey(tx, "prev")];
   let total = newest ? newest[1] + newest[6] + rowBytes : 0;
   const keys = places.map((place): Key => {
     const before = total;
     total += place[3] + rowBytes;
-    return ["spare", before, Date.now(), ...place];
+    return ["spare", before, spareTime(tx), ...place];
   });
   const keep = async (key: Key) => {
     const operation = await result<Queued>(tx.table("outbox").get(key.slice(3)));
@@ -77,11 +111,11 @@ export async function keepSpares(tx: Transaction, { home, token }: Stream, place
   };
   const written = await Promise.all(keys.filter(([, before]) => before >= total - spareBytesMax).map(keep));
   meta.delete(sparesBelow(total - spareBytesMax));
-  if (written.flat().some((key) => isUnwanted(tx, key))) await narrowSpares(tx);
+  return places[0][0] <= (tx.head.narrowedAt ?? 0) || written.flat().some((key) => isUnwanted(tx, key));
 }
 
 export async function expireSpares(tx: Transaction): Promise<void> {
-  const expired = (key?: Key) => key && Date.now() - key[2] >= spareLifeMs;
+  const expired = (key?: Key) => key && spareTime(tx) - key[2] >= spareLifeMs;
   if (!expired(await endKey(tx, "next"))) return;
   const keys = await result<Key[]>(tx.table("meta").getAllKeys(sparesBelow()));
   tx.table("meta").delete(sparesBelow(keys.find((key) => !expired(key))?.[1]));

@@ -7,7 +7,7 @@ import { baseUrl } from "../transport.js";
 import { update } from "../update.js";
 import { checkCondition } from "../wire.js";
 import { countAside, readAside } from "./aside.js";
-import { Database, isStorageFailure, result, type Transaction } from "./database.js";
+import { Database, isStorageFailure, result, storeVersion, type Transaction } from "./database.js";
 import type { Hello } from "./frames.js";
 import { type Call, checkAuthor, intentsOf, keysMax, recordKey } from "./intent.js";
 import { Link } from "./link.js";
@@ -20,6 +20,7 @@ import { documents, Reads, values } from "./reads.js";
 import { clientKey, isDoc, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { digestOf, firstAnswer, keyed, mayBeUsed, rememberAnswer } from "./retries.js";
+import { passOverShed } from "./shed.js";
 import { dropSpares, narrowSpares } from "./spares.js";
 import { closeStreams, countPending, isPending } from "./streams.js";
 import { Sync } from "./sync.js";
@@ -88,7 +89,7 @@ export class Tablet {
   private constructor(options: TabletOptions) {
     const name = `depot-ledger/${options.name ?? "default"}`;
     this.#settings = checked(options);
-    this.#tabs = new Tabs(name);
+    this.#tabs = new Tabs(`${name} ${storeVersion}`); // a tab that is shut out of the store must not lead
     this.#db = new Database(
       name,
       () => this.#settings.prefixes,
@@ -124,7 +125,10 @@ export class Tablet {
     if (change.prefixes && !samePrefixes(wanted, prefixes)) {
       await this.#db.write(async (tx) => {
         tx.head.wanted = prefixes;
-        if (!wanted.every((prefix) => includes(prefixes, prefix))) await narrowSpares(tx);
+        if (!wanted.every((prefix) => includes(prefixes, prefix))) {
+          tx.head.narrowedAt = tx.head.sequence;
+          await narrowSpares(tx);
+        }
         noteChange(tx, "all"); // a watch skips the changes of keys that are not wanted when it reads them
         closeStreams(tx.head); // a new token may be refused for the earlier writes, and later ones must not wait behind those
       });
@@ -159,6 +163,7 @@ export class Tablet {
         this.#told = { store, aside: 0 };
         throw new DepotError("evicted", "the browser has deleted the tablet's store, with any saves that were unsent");
       }
+      await passOverShed(tx);
       if ([...began.streams].some(([id, { last }]) => isPending(tx.head, id, last))) return false;
       const aside = await countAside(tx);
       if (aside === told.aside) return true;
@@ -173,6 +178,7 @@ export class Tablet {
     return this.#db.read(async (tx) => {
       const { head } = tx;
       const hello = await tx.get<Hello>("meta", "hello");
+      await passOverShed(tx);
       return {
         ...this.#tabs.state,
         ready: holds(head, head.wanted),
