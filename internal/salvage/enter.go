@@ -203,6 +203,8 @@ func (k *record) tookFromOriginal(v causal.Version, mine *held) (causal.Cut, err
 			return "", nil
 		}
 		return unaware.cutDownTo(c, *lost, v, mine)
+	} else if slices.ContainsFunc(k.copies, func(c *copyOf) bool { _, surely := k.hasOutlived(c, v); return surely }) {
+		return causal.CutAll, nil
 	} else if !label.IsCopyLabel() || k.suspects.Has(label.Original()) {
 		return "", nil
 	}

@@ -73,6 +73,7 @@ type folder struct {
 	replayed, had causal.DotSet
 	// hasTrimmed says that it may have trimmed the tombstone of an edit that the cluster lacks.
 	hasTrimmed bool
+	receipts   receipts
 }
 
 func (r *run) openFolders() error {

@@ -32,6 +32,7 @@ const (
 	whyWithheld    = whyBatched + "; an earlier salvage listed it too, so do not import it twice"
 	whyEdge        = "an edge has yet to send its write of this key again: salvage once more when it has, and import only if its disk is lost"
 	whyEdgeBatched = "it may share a batch with a key whose write an edge has yet to send again: salvage once more when it has, and import only if its disk is lost"
+	whyPassedOver  = "an edge has not sent all its writes again, and the cluster may lack one of this key: check it, and the totals of its counters"
 	whyGap         = "a counter of it includes an increment whose batch cannot be read"
 	whyConverted   = "release 1.x may have folded or lost some of it since this folder was in use"
 )
@@ -60,6 +61,8 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 			return whyUndecodable, err
 		} else if len(k.unsureCounts(c, mine, false)) > 0 {
 			return k.doubtOf(c), nil
+		} else if k.isPassedOver(c, mine) {
+			return whyPassedOver, nil
 		} else if k.lacksEdgeWrite(c, mine) {
 			return whyEdge, nil
 		}
@@ -156,7 +159,7 @@ func (k *record) list(mine *held, why string) error {
 	}
 	for _, c := range k.copies {
 		line.Note = c.folder.Name + ": " + why + unlisted
-		line.MayBeDeleted = slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return k.mayBeCommon(c, v, mine) }) ||
+		line.MayBeDeleted = slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return k.mayBeCommon(c, v, mine) || k.mayBePassedOver(v, mine) }) ||
 			within(c.folder.Unsure, k.key) && slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return !k.isLost(sum.Dot, mine) })
 		emit := func(value []byte) error {
 			line.Value, listed = append([]byte{}, value...), true
@@ -227,7 +230,7 @@ func (k *record) listFields(c *copyOf, mine *held, emit func([]byte) error) erro
 	whole, unsureVersions := causal.Record{}, map[causal.Dot]bool{}
 	whole.Sums, whole.Offsets = c.Sums, c.Offsets
 	copies := []*copyOf{c}
-	counters := k.unsureCounts(c, mine, true)
+	counters := slices.Sorted(slices.Values(append(k.unsureCounts(c, mine, true), k.shortCounts(c, mine)...)))
 	if !slices.ContainsFunc(slices.Concat(k.Sums, k.Offsets), func(count causal.Count) bool { return k.suspects.Has(count.Dot) }) {
 		whole.Sums, whole.Offsets = k.Sums, k.Offsets
 		for _, other := range k.copies { // an offset means nothing without the value that its write set

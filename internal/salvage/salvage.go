@@ -128,7 +128,7 @@ type run struct {
 	withheldBefore causal.DotSet
 	// unlogged are the lost edits that some folder's store has, and no log.
 	unlogged causal.DotSet
-	made     causal.Clock           // the labels of the edges' writes that the replica has had in some making
+	receipts receipts               // the replica's
 	queue    *scratchTree           // of jobs
 	claims   []string               // their keys
 	entered  map[causal.Origin]bool // as in its receipt

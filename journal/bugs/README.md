@@ -637,6 +637,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Rollout2: A member that goes back to 2.0 refuses the retry of a write that it made](bug-rollout2-a-retry-after-going-back-to-2-0.md) | 2027-01-09 | Open |
 | [Rollout3: A bad inode of the owner file stopped every start](bug-rollout3-bad-inode-of-the-owner-file.md) | 2027-01-09 | Fixed |
 | [Rollout4: A bad inode of one log copy's folder stranded the other copy](bug-rollout4-bad-inode-of-a-logs-folder.md) | 2027-01-09 | Fixed |
+| [Rollout5: A salvage missed a delete of a write that an edge had sent again](bug-rollout5-salvage-misses-a-removal-of-an-edges-write.md) | 2027-01-09 | Fixed |
+| [Rollout6: A salvage dropped the writes that an edge had not sent again](bug-rollout6-salvage-trusts-a-receipt-that-jumped.md) | 2027-01-09 | Fixed |
 | [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |
 | [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
