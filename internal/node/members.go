@@ -227,7 +227,7 @@ func (n *Node) removed() bool {
 
 // Withdrawn reports whether this member serves no records, since it knows that it is removed and gets no more deletes or
 // revocations (R16). The operator can accept that, to export what it holds.
-func (n *Node) Withdrawn() bool { return n.removed() && !n.exporting }
+func (n *Node) Withdrawn() bool { return n.removed() && !n.exporting.Load() }
 
 // drain is the leaving member's part in its removal.
 func drain(ctx context.Context, n *Node, current *incarnation) {

@@ -51,7 +51,7 @@ type Node struct {
 	written   atomic.Uint64
 	repairs   repair.Counters
 	// exporting says that it was removed before its start, and the operator has accepted that.
-	exporting bool
+	exporting atomic.Bool
 
 	// incarnation is replaced if the replica is found damaged. A closed one stays until
 	// then, and answers only with errors.
@@ -104,7 +104,7 @@ func (n *Node) start(ctx context.Context) (err error) {
 	} else if err := n.open(n.opts.AcceptStaleData); err != nil {
 		return errors.Join(err, n.folder.Unlock())
 	}
-	n.exporting = n.opts.AcceptStaleData && n.removed()
+	n.exporting.Store(n.opts.AcceptStaleData && n.removed()) // the incarnation's workers are running already
 	return nil
 }
 

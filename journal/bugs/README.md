@@ -564,6 +564,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Partial1: The context of a partial read removed a field that it had not shown](bug-partial1-context-of-a-partial-read.md) | 2027-01-06 | Fixed |
 | [Partial2: An increment of a very large document lost the earlier ones](bug-partial2-increment-of-a-partial-read.md) | 2027-01-06 | Fixed |
 | [Partial3: A document past 16 MiB refuses a patch that does not make it larger](bug-partial3-patch-of-the-same-size.md) | 2027-01-06 | Fixed |
+| [Points1: A data race at the start of a removed member](bug-points1-race-at-a-removed-members-start.md) | 2027-01-09 | Fixed |
 | [Preload1: The judge took a salvage's delete for an invented edit](bug-preload1-salvage-of-an-unrecorded-key.md) | 2027-01-09 | In force |
 | [Probe1: A key refused every write after release 2.0 had taken a joined context](bug-probe1-a-copied-span-refused-every-context.md) | 2027-01-09 | Fixed |
 | [Probe2: A cut-off member was confirmed by its one neighbour](bug-probe2-a-neighbour-confirmed-a-cut-off-member.md) | 2027-01-09 | Fixed |
