@@ -102,7 +102,9 @@ func (d differ) diffObject(f field, is map[string]json.RawMessage) (any, error) 
 		} else if changed == nil {
 			continue
 		}
-		if other := twins.of(name); other != "" {
+		if other := twins.of(name); other != "" && stored[other] == nil {
+			return nil, fmt.Errorf("%s is stored as %q: %w", path, other, ErrUnseenConflict)
+		} else if other != "" {
 			return nil, fmt.Errorf("%s is stored as %q: %w", path, other, ErrUnseenField)
 		}
 		patch[name] = changed

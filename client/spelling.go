@@ -52,6 +52,7 @@ type twins struct {
 }
 
 func (d differ) twinsAt(path string, stored, shown map[string]json.RawMessage) twins {
+	stored = d.withConflicts(path, stored)
 	return twins{stored, shown, sync.OnceValue(func() map[string]string {
 		others := slices.DeleteFunc(slices.Collect(maps.Keys(stored)), func(name string) bool { return shown[name] != nil })
 		if len(others) == 0 {
@@ -77,6 +78,19 @@ func (d differ) twinsAt(path string, stored, shown map[string]json.RawMessage) t
 		}
 		return respelled
 	})}
+}
+
+// withConflicts adds to an object's stored fields those that are left out for being in conflict, each with one of its values.
+func (d differ) withConflicts(path string, stored map[string]json.RawMessage) map[string]json.RawMessage {
+	all := map[string]json.RawMessage{}
+	for _, c := range d.conflicts {
+		if rest, inside := strings.CutPrefix(c.Path, path+"/"); inside && len(c.Values) > 0 {
+			names := strings.Split(rest, "/")
+			all[pointerUnescaper.Replace(names[0])] = replaced(nil, names[1:], c.Values[0].Value)
+		}
+	}
+	maps.Copy(all, stored)
+	return all
 }
 
 // of returns the stored name that the type reads as name, or "".

@@ -183,3 +183,25 @@ func TestUpdateDocCopiesNoRoundedNumberFromARespelledName(t *testing.T) {
 	type yard struct{ Bays map[int]float64 }
 	wantSent(t, `{"Bays":{"09":9007199254740993}}`, func(y *yard) { y.Bays[10] = y.Bays[9] }, ``, client.ErrUnseenField)
 }
+
+func TestUpdateDocRefusesToWriteBesideAConflictThatItsTypeRespells(t *testing.T) {
+	type defect struct {
+		Note string `json:"note,omitempty"`
+	}
+	type wagon struct {
+		Status string         `json:"status,omitempty"`
+		Bays   map[int]string `json:"bays,omitempty"`
+		Defect *defect        `json:"defect,omitempty"`
+		Road   int            `json:"road,omitempty"`
+	}
+	for path, change := range map[string]func(*wagon){
+		"/Status":      func(w *wagon) { w.Status = "fit" },
+		"/bays/09":     func(w *wagon) { w.Bays = map[int]string{9: "fit"} },
+		"/Defect/note": func(w *wagon) { w.Defect = &defect{"fit"} },
+		"/defect/Note": func(w *wagon) { w.Defect = &defect{"fit"} },
+	} {
+		stored := `{"road":1},"conflicts":[{"path":"` + path + `","values":[{"value":"a"},{"value":"b"}]}]`
+		wantSent(t, stored, change, ``, client.ErrUnseenConflict)
+		wantSent(t, stored, func(w *wagon) { w.Road = 2 }, `{"road":2}`, nil)
+	}
+}
