@@ -14,10 +14,12 @@ import (
 func TestTheServiceCanReadWhatAnOperatorWithAStrictUmaskAllows(t *testing.T) {
 	o := &Outbox{files: vfs.Default, dir: t.TempDir(), state: &state{}}
 	defer syscall.Umask(syscall.Umask(0o077))
-	if err := o.allow("allowed"); err != nil {
+	if err := o.SetAside(); err != nil {
 		t.Fatal(err)
 	}
-	if info, err := os.Stat(filepath.Join(o.dir, "allowed")); err != nil || info.Mode()&0o004 == 0 {
-		t.Errorf("only its owner can read it: %v", err)
+	for _, file := range []string{asideFile, acceptedFile} {
+		if info, err := os.Stat(filepath.Join(o.dir, file)); err != nil || info.Mode()&0o004 == 0 {
+			t.Errorf("only its owner can read %s: %v", file, err)
+		}
 	}
 }

@@ -131,7 +131,7 @@ func (o *Outbox) Remake() error { return o.allow(remakeFile) }
 // SetAside has the edge keep, and not make, each operation that is in the outbox now and that its home finds in doubt.
 // It also accepts the loss of those that the edge has found damaged, and ends its report of orphans.
 func (o *Outbox) SetAside() error {
-	return errors.Join(o.allow(asideFile), disk.Save(o.files, o.files.PathJoin(o.dir, acceptedFile), o.state.lastLoss()))
+	return errors.Join(o.allow(asideFile), o.leave(acceptedFile, o.state.lastLoss()))
 }
 
 // allow leaves a file, which the edge reads when a home next says that an operation is waiting.
@@ -140,8 +140,13 @@ func (o *Outbox) allow(file string) error {
 	for id, s := range o.state.outbox {
 		through[id] = s.last
 	}
+	return o.leave(file, through)
+}
+
+// leave saves a file for the edge to read.
+func (o *Outbox) leave(file string, contents any) error {
 	path := o.files.PathJoin(o.dir, file)
-	if err := disk.Save(o.files, path, through); err != nil {
+	if err := disk.Save(o.files, path, contents); err != nil {
 		return err
 	}
 	_ = os.Chmod(path, 0o644) // the edge may run as another user. Not every file system has modes
