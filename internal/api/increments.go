@@ -33,13 +33,16 @@ func (a *answer) increments(dots []causal.Dot) {
 // lackingIncrements returns the keys of the documents of which this site has yet to get a named increment.
 // Another cluster's never come.
 func (c *call) lackingIncrements(docs []replica.Item, named []string, delivered causal.Cover) (keys []string) {
+	hasHad := func(dot causal.Dot) bool { // its record may have been given up since
+		return delivered.Covers(dot) || c.node != nil && c.node.Parent().HasMade(dot)
+	}
 	for i, text := range named {
 		tag, dots, _ := strings.Cut(text, " ")
 		if tag != c.clusterTag {
 			continue
 		}
 		for spelled := range strings.FieldsSeq(dots) {
-			if dot, err := causal.ParseDot(spelled); err != nil || !docs[i].Document.HasIncrement(dot) && !delivered.Covers(dot) {
+			if dot, err := causal.ParseDot(spelled); err != nil || !docs[i].Document.HasIncrement(dot) && !hasHad(dot) {
 				keys = append(keys, clientKey(docs[i].Key))
 				break
 			}

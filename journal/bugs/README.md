@@ -640,6 +640,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Rollout4: A bad inode of one log copy's folder stranded the other copy](bug-rollout4-bad-inode-of-a-logs-folder.md) | 2027-01-09 | Fixed |
 | [Rollout5: A salvage missed a delete of a write that an edge had sent again](bug-rollout5-salvage-misses-a-removal-of-an-edges-write.md) | 2027-01-09 | Fixed |
 | [Rollout6: A salvage dropped the writes that an edge had not sent again](bug-rollout6-salvage-trusts-a-receipt-that-jumped.md) | 2027-01-09 | Fixed |
+| [Rollout8: After a give-up, an import waited for an edge's increment that would never come](bug-rollout8-import-waited-for-a-given-up-sum.md) | 2027-01-09 | Fixed |
+| [Rollout8b: An import waits for an edge's increment whose receipt was given up too](bug-rollout8b-the-receipt-was-given-up-too.md) | 2027-01-09 | Open |
 | [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |
 | [S10: a repair that a crash undoes drops a value](bug-s10-repair-undone-by-a-crash.md) | 2027-01-05 | Fixed |
 | [S11, R4: acknowledged writes never leave a disk that takes no more](bug-s11-disk-that-takes-no-writes.md) | 2027-01-05 | Fixed |
@@ -681,6 +683,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Signal11: A tab of release 2.0 left a spare without its delete](bug-signal11-a-spare-without-its-delete.md) | 2027-01-09 | Fixed |
 | [Signal12: A tablet emptied a batch, and sent again the put that it had deleted](bug-signal12-a-tablets-spares-out-of-order.md) | 2027-01-09 | Fixed |
 | [Signal13: A batch that was not sent again still had its increment counted](bug-signal13-a-save-set-aside-still-counts.md) | 2027-01-09 | Fixed |
+| [Signal15: An edge could not read that root had accepted its loss](bug-signal15-set-aside-under-a-strict-umask.md) | 2027-01-09 | Fixed |
+| [Signal16: Go's UpdateDoc wrote beside a conflict whose name its type respells](bug-signal16-a-respelled-name-in-conflict.md) | 2027-01-09 | Fixed |
 | [Signal2: An unsent backlog pushed out an edge's spares](bug-signal2-a-backlog-pushes-out-the-spares.md) | 2027-01-09 | Fixed |
 | [Signal3: A tablet dropped its spares as it met a restored member](bug-signal3-a-tablet-expires-its-spares-by-its-clock.md) | 2027-01-09 | Fixed |
 | [Signal4: A tab of release 2.0 made a shared store's spares useless or wrong](bug-signal4-a-tab-of-2-0-shares-the-store.md) | 2027-01-09 | Fixed |

@@ -75,6 +75,12 @@ func (p *Parent) receipt(stream causal.Origin) (receipt, causal.Record, error) {
 	return r, record, err
 }
 
+// HasMade reports whether a receipt here shows that an edge's operation has been made, whatever has become of its records since.
+func (p *Parent) HasMade(label causal.Dot) bool {
+	r, _, err := p.receipt(label.Origin)
+	return err == nil && r.Made >= label.Counter
+}
+
 // replacing returns the edit that gives a reserved key one value, in place of all that it has.
 func replacing(key string, old causal.Record, value any) causal.Edit {
 	e := causal.Edit{Key: key}

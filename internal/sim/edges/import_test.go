@@ -9,6 +9,8 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/cli/bulk"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/sim/edges"
 )
@@ -143,4 +145,38 @@ func TestAnOldExportOfACutOffDepotDoublesNoCounter(t *testing.T) {
 			y.at(y.a).wantCount(10)
 		})
 	})
+}
+
+func TestAnExportBringsBackAnEdgesCountThatWasGivenUp(t *testing.T) {
+	loneStory(t, func(y yard) {
+		y.importAfterGiveUp(document.Prefix + stock)
+		y.quarry.Reach(y.a)
+		y.Rounds(60)
+		y.settle()
+		y.atQuarry().add(1)
+		y.settle()
+		y.at(y.a).wantCount(5)
+		y.atQuarry().wantCount(5)
+	})
+}
+
+func TestAnExportBringsBackAnEdgesCountWhoseReceiptWasGivenUp(t *testing.T) {
+	bugtest.ExpectFailure(t, "Rollout8b", `the site lacks increments`, func(t *testing.T) {
+		loneStory(t, func(y yard) {
+			y.importAfterGiveUp(document.Prefix+stock, roster.EdgePrefix+"receipt/")
+			y.at(y.a).wantCount(4)
+		})
+	})
+}
+
+// importAfterGiveUp has the quarry count 4, and imports an export of that once some keys have been given up.
+func (y yard) importAfterGiveUp(keys ...string) {
+	y.atQuarry().add(4)
+	y.settle()
+	var file bytes.Buffer
+	_, err := bulk.Export(y.T.Context(), y.Client(y.a), "stock/", &file)
+	y.Must(err)
+	y.giveUp(keys...)
+	_, err = bulk.Import(y.T.Context(), y.Client(y.a), &file, bulk.Options{Parallel: 1})
+	y.Must(err)
 }
