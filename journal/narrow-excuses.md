@@ -13,3 +13,6 @@
 | `excusedKeeper`, for a keeper with a route and no link | Two members behind NAT wait for good | Gone, with [Line1](bugs/bug-line1-keeper-that-cannot-be-called.md) |
 
 **What they hid.** The first hid [Thaw1](bugs/bug-thaw1-removal-meets-the-other-life.md), which now has an excuse of its own, `hasTwin`. The last hid Line1.
+
+**Checks.** With the narrow excuses and without Line1's fix, 3,000 schedules of reverts had one loss. That was troubled seed 1014, in which a state delta passed a keeper that was in reach only through others. It passes with the fix.
+Then 2,000 fresh schedules of reverts passed, as did five plays of the suite's own, about 1,400 of six other families, 700 histories of transfers, and three recorded runs with `loss,logloss`.
