@@ -155,3 +155,17 @@ func TestATabletOpensAStoreOfRelease2ThatIsOverItsQuota(t *testing.T) {
 	y.setOnline(false)
 	y.want("the pending saves", y.openTab().run(`return stated("pending")`), raw(`8`))
 }
+
+// The store is evicted after a keyed save, and a tab of release 2.0 fills another, without the members' list of keys.
+func TestATabletRecallsItsKeysIntoAStoreThatRelease2Filled(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "old")
+	const save = `await tablet.patch(P + "drawn", { n: inc(-4) }, "", { idempotencyKey: "job 9" });`
+	first := y.openTab()
+	first.run(`await tablet.ready();` + save + `await tablet.flush(); await tablet.close()`)
+	y.converge()
+	y.evict()
+	first.run(`await (await import("/tablet/dump.mjs")).restore((await (await fetch("/tablet/store-2.0.json")).json()).store)`)
+	got := y.openTab().run(`await tablet.flush();` + save + `await tablet.flush(); return doc("drawn")`)
+	y.want("the count", got, raw(`{"n":-4}`))
+}

@@ -683,6 +683,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Signal11: A tab of release 2.0 left a spare without its delete](bug-signal11-a-spare-without-its-delete.md) | 2027-01-09 | Fixed |
 | [Signal12: A tablet emptied a batch, and sent again the put that it had deleted](bug-signal12-a-tablets-spares-out-of-order.md) | 2027-01-09 | Fixed |
 | [Signal13: A batch that was not sent again still had its increment counted](bug-signal13-a-save-set-aside-still-counts.md) | 2027-01-09 | Fixed |
+| [Signal14: A store that a tab of release 2.0 filled again never learned its keys](bug-signal14-a-store-that-2-0-filled-again.md) | 2027-01-09 | Fixed |
 | [Signal15: An edge could not read that root had accepted its loss](bug-signal15-set-aside-under-a-strict-umask.md) | 2027-01-09 | Fixed |
 | [Signal16: Go's UpdateDoc wrote beside a conflict whose name its type respells](bug-signal16-a-respelled-name-in-conflict.md) | 2027-01-09 | Fixed |
 | [Signal2: An unsent backlog pushed out an edge's spares](bug-signal2-a-backlog-pushes-out-the-spares.md) | 2027-01-09 | Fixed |

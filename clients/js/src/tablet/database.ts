@@ -44,6 +44,8 @@ export interface Head extends Moment {
   tokens?: Record<string, string>;
   /** How far a new store has read the members' list of its edge's idempotency keys. */
   recalled?: string;
+  /** It has read all of that list. */
+  hasRecalled?: boolean;
   /** Set until the keys of saves that it made as another edge are in the present one's list. It has the last that is. */
   handOver?: { after?: IDBValidKey };
   /** When the view was last current, by this device's clock. */

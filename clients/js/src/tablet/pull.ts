@@ -93,8 +93,9 @@ export class Pull {
 
   /** Learns the idempotency keys of any store that this one replaces, before its first install lets it take saves. */
   async #recallRetries(): Promise<void> {
-    const { installs, recalled = "" } = await this.db.read(({ head }) => head);
-    if (installs > 0) return;
+    const { installs, recalled = "", hasRecalled } = await this.db.read(({ head }) => head);
+    // Release 2.0 filled stores without them. If this fails, the next pull tries again.
+    if (installs > 0) return hasRecalled ? undefined : this.#recall(this.#token, recalled).catch(() => undefined);
     await this.#recall(this.#token, recalled).catch((error) => {
       if (error?.status !== 404) throw error;
       throw refusal("syncing", `${this.url} cannot list idempotency keys: upgrade it from release 2.0 to fill a tablet`);
@@ -106,7 +107,11 @@ export class Pull {
   async #recall(token: string, from: string): Promise<void> {
     for (let after = from; ;) {
       const page = await this.link.as(token).retries(this.url, { after }, this.signal);
-      if (page.retries.length === 0) return;
+      if (page.retries.length === 0) {
+        return this.#write(async ({ head }) => {
+          head.hasRecalled ||= token === this.#token;
+        });
+      }
       after = page.after;
       await this.#write((tx) => {
         if (token === this.#token) tx.head.recalled = page.after;
