@@ -22,7 +22,7 @@ func isSalvaged(key string) bool {
 	return !roster.Reserved(key) || strings.HasPrefix(key, declared.Prefix) || strings.HasPrefix(key, index.DeclarationPrefix)
 }
 
-// enterDeclarations goes through those that any folder has.
+// enterDeclarations goes through those that the replica or any folder has. One that only the replica has may have been deleted in a folder.
 func (r *run) enterDeclarations() error {
 	if err := r.enterUnder(declared.Prefix, (*record).declarationEdits); err != nil {
 		return err
@@ -39,8 +39,17 @@ func (r *run) enterUnder(prefix string, draft drafter) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, readers.close()) }()
-	for {
+	for from := prefix; ; {
 		var next []string
+		err := r.Replica.Records(from, func(records *store.Records, _ *causal.Frontier) error {
+			if records.Valid() {
+				next = append(next, strings.Clone(records.Key()))
+			}
+			return records.Err()
+		})
+		if err != nil {
+			return err
+		}
 		for _, rd := range readers {
 			next = rd.appendKeys(next)
 		}
@@ -48,6 +57,7 @@ func (r *run) enterUnder(prefix string, draft drafter) (err error) {
 			return nil
 		}
 		key := slices.Min(next)
+		from = key + "\x00"
 		if err := errors.Join(r.enterDeclaration(key, readers, draft), r.pause()); err != nil {
 			return fmt.Errorf("salvage %s: %w", key[len(prefix):], err)
 		}

@@ -640,6 +640,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Rollout4: A bad inode of one log copy's folder stranded the other copy](bug-rollout4-bad-inode-of-a-logs-folder.md) | 2027-01-09 | Fixed |
 | [Rollout5: A salvage missed a delete of a write that an edge had sent again](bug-rollout5-salvage-misses-a-removal-of-an-edges-write.md) | 2027-01-09 | Fixed |
 | [Rollout6: A salvage dropped the writes that an edge had not sent again](bug-rollout6-salvage-trusts-a-receipt-that-jumped.md) | 2027-01-09 | Fixed |
+| [Rollout7: A salvage kept an index that its folder had deleted](bug-rollout7-salvage-misses-a-deleted-index.md) | 2027-01-09 | Fixed |
 | [Rollout8: After a give-up, an import waited for an edge's increment that would never come](bug-rollout8-import-waited-for-a-given-up-sum.md) | 2027-01-09 | Fixed |
 | [Rollout8b: An import waits for an edge's increment whose receipt was given up too](bug-rollout8b-the-receipt-was-given-up-too.md) | 2027-01-09 | Open |
 | [S1: a read error that passes loses a block for good](bug-s1-read-error-that-passes.md) | 2027-01-05 | Fixed |

@@ -72,6 +72,10 @@ func TestAMemberThatHasLostItsLogsWitnessStartsAndLosesNothing(t *testing.T) {
 					b.Want(key(step), "y")
 					restart(c, a)
 				}
+				c.Converge()
+				check(c, has(a, "log_unreadable"), "it does not say that the log may have lost its end")
+				c.Must(a.Disk.Faulty().Rename(sim.DataDir+"/salvage-0000", "/salvage-0000"))
+				c.Await("the condition to end", 5*sim.ConvergeRounds, func() bool { return !has(a, "log_unreadable") })
 			})
 		})
 	}

@@ -244,3 +244,34 @@ func TestTheFeedGuessesNoAuthorForAFolderWithNoLog(t *testing.T) {
 		check(c, slices.Equal(got, want), "the feed has %q, want %q", got, want)
 	})
 }
+
+func TestASalvageDeletesAnIndexWhoseTombstoneItsFolderHasTrimmed(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a, ctx := c.Members[0], c.T.Context()
+		declare := func(name string) {
+			c.Must(a.Node().DeclareIndex(ctx, replica.Session{}, index.Declaration{Name: name, Fields: []string{"/" + name}}))
+		}
+		declare("deleted")
+		declare("kept")
+		backup := a.Backup()
+		c.Must(a.Node().DropIndex(ctx, replica.Session{}, "deleted"))
+		fill(a, 0, 300)
+		c.Rounds(3 * sim.ConvergeRounds)
+		restart(c, a)
+		c.Rounds(3 * sim.ConvergeRounds)
+		left, err := a.Node().Replica().Store().Get(index.DeclarationPrefix + "deleted")
+		check(c, err == nil && left.Empty(), "the tombstone has not been trimmed: %v", err)
+		folder := a.SetAside()
+		a.PowerCut()
+		a.Restore(backup)
+		a.Options.AcceptStaleData = true
+		a.Start()
+		c.Converge()
+		declare("later")
+		a.Salvage(folder)
+		wantError(c, "deleting the deleted index", a.Node().DropIndex(ctx, replica.Session{}, "deleted"), index.ErrNoSuchIndex)
+		c.Must(a.Node().DropIndex(ctx, replica.Session{}, "kept"))
+		c.Must(a.Node().DropIndex(ctx, replica.Session{}, "later"))
+	})
+}
