@@ -97,6 +97,7 @@ func (f *Folder) noteOpened(r *replica.Replica, acceptStale bool) error {
 		return fmt.Errorf("read the log that was set aside: %w", err)
 	}
 	if acceptStale {
+		f.adoptOwnOrigins(r)
 		f.acceptStaleData()
 	}
 	if !f.nodeState.Get().Used {
@@ -128,6 +129,19 @@ func (f *Folder) without() []string {
 		return nil
 	}
 	return f.nodeState.Get().Clear
+}
+
+// adoptOwnOrigins notes those that a replaced disk came with, before the override makes it forget that it was replaced.
+// They have ended, and a peer may have gone on with them. An unattached disk took none from its cluster.
+func (f *Folder) adoptOwnOrigins(r *replica.Replica) {
+	if was := f.nodeState.Get(); !was.Replaced() || r.Unattached(was.Inherited()) {
+		return
+	}
+	for origin := range r.Clock().OfMember(r.Origin().Member()) {
+		if origin != r.Origin() {
+			f.nodeState.Change(func(s *nodestate.State) { s.Adopt(origin) })
+		}
+	}
 }
 
 // acceptStaleData ends a wait for a peer before it has begun.

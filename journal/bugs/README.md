@@ -687,6 +687,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Signal14: A store that a tab of release 2.0 filled again never learned its keys](bug-signal14-a-store-that-2-0-filled-again.md) | 2027-01-09 | Fixed |
 | [Signal15: An edge could not read that root had accepted its loss](bug-signal15-set-aside-under-a-strict-umask.md) | 2027-01-09 | Fixed |
 | [Signal16: Go's UpdateDoc wrote beside a conflict whose name its type respells](bug-signal16-a-respelled-name-in-conflict.md) | 2027-01-09 | Fixed |
+| [Signal17: A disk that is restored under an override ends in doubt](bug-signal17-restore-under-an-override-ends-in-doubt.md) | 2027-01-09 | Fixed |
 | [Signal2: An unsent backlog pushed out an edge's spares](bug-signal2-a-backlog-pushes-out-the-spares.md) | 2027-01-09 | Fixed |
 | [Signal3: A tablet dropped its spares as it met a restored member](bug-signal3-a-tablet-expires-its-spares-by-its-clock.md) | 2027-01-09 | Fixed |
 | [Signal4: A tab of release 2.0 made a shared store's spares useless or wrong](bug-signal4-a-tab-of-2-0-shares-the-store.md) | 2027-01-09 | Fixed |

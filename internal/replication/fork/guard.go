@@ -201,11 +201,7 @@ func (g *Guard) adopt(heads []causal.Head) {
 		if h.Origin.Member() != g.self || h.Origin == present || clock.Last(h.Origin) > 0 {
 			continue
 		}
-		g.NodeState.Change(func(s *nodestate.State) {
-			if !slices.Contains(s.Adopted, h.Origin) {
-				s.Adopted = append(slices.Clip(s.Adopted), h.Origin)
-			}
-		})
+		g.NodeState.Change(func(s *nodestate.State) { s.Adopt(h.Origin) })
 	}
 }
 

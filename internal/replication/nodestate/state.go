@@ -63,7 +63,7 @@ type State struct {
 	// ExplainedAt is the Lineage from that time.
 	ExplainedAt [2]uint64 `json:"explained_at,omitzero"`
 	// Overridden says that stale data was accepted on a replaced disk, which therefore noted nothing as Explained.
-	// Adopted are the own origins that it has since first heard of from a peer. It can hold no second life of those.
+	// Adopted are the own origins that it came with, or has since first heard of from a peer. It can hold no second life of those.
 	Overridden bool            `json:"overridden,omitempty"`
 	Adopted    []causal.Origin `json:"adopted,omitempty"`
 	// Met are the members that a stale disk has linked with during its wait, and BeforeMeeting is its clock before the first.
@@ -115,6 +115,13 @@ type State struct {
 
 // Inherited returns the own origins that this disk is known to have taken from an earlier one.
 func (s State) Inherited() []causal.Origin { return slices.Concat(s.Explained, s.Adopted) }
+
+// Adopt adds an origin to Adopted.
+func (s *State) Adopt(origin causal.Origin) {
+	if !slices.Contains(s.Adopted, origin) {
+		s.Adopted = append(slices.Clip(s.Adopted), origin)
+	}
+}
 
 // MarkerPrefix begins the name of every marker.
 const MarkerPrefix = "marker-"

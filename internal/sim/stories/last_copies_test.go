@@ -445,3 +445,38 @@ func TestARemovedMemberThatAnEmptyDiskTurnsAwayMayNotGo(t *testing.T) {
 		c.Await("it to say that it has the last copy", sim.ConvergeRounds, func() bool { return !handedOver(gone) && !mayGo(gone) })
 	})
 }
+
+// The refilled peer has no hash by which to judge the backup's last edit.
+func TestADiskThatIsRestoredUnderAnOverrideLinksWithARefilledPeer(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+			a, b := c.Members[0], c.Members[1]
+			settle(c)
+			c.Partition(a)
+			a.Put("in the backup", "x", causal.Context{})
+			backup := a.Backup()
+			c.Heal()
+			a.Put("after it", "x", causal.Context{})
+			settle(c)
+			b.Wipe()
+			b.Start()
+			c.Converge()
+			c.Partition(a)
+			a.Restore(backup)
+			a.Options.AcceptStaleData = true
+			a.Start()
+			a.Options.AcceptStaleData = false
+			if a.Put(wagon, "x", causal.Context{}); restarts {
+				a.PowerCut()
+				a.Start()
+			}
+			c.Heal()
+			c.Rounds(sim.ConvergeRounds)
+			check(c, !has(a, "edits_in_doubt"), "it takes itself for a resumed machine")
+			c.Converge()
+			a.Want("after it", "x")
+			b.Want(wagon, "x")
+		})
+	}
+}
