@@ -19,3 +19,21 @@ A model that wrote none of them read each argument. It ran nothing.
 | Member2b | Not sound, since a caller could name itself in its first bytes. Its point about slow lines holds. |
 
 So the last five still have a fix to try.
+
+## Nine more
+
+Another model, which wrote none of them, tried to refute these. It built none of the cures. Resumed2b has been rewritten since the first reading.
+
+| argument | verdict |
+| --- | --- |
+| [Rescue1](bugs/bug-rescue1-given-up-range-stays-gone.md) | Sound for a folder of any age, which is all that it claims. Its entry has a cure to try for one that comes within the retention. |
+| [Resumed1b](bugs/bug-resumed1b-state-delta-between-non-keepers.md) | Sound only while no keeper is in reach, and then as a cost: a wait cures it, against D40. Among over eight members a keeper in reach may go unasked, and asking needs no wait. |
+| [Resumed2b](bugs/bug-resumed2b-context-that-nobody-can-judge.md) | Sound in that Leeds can give no exact answer, and D3 forbids a refusal. It does not show that the write must be lost. With the context's head in the ban, York could keep it for a salvage. |
+| [Ops2c](bugs/bug-ops2c-format-1-lists-a-replaced-value.md) | Sound for the replaced value. Not for an unsent batch, which the cluster lacks in both histories, and which could be entered whole from the folder's log. |
+| [Buffer1b](bugs/bug-buffer1b-old-export-of-a-cut-off-depot.md) | Sound for rules of merging. Not for a refusal, which a flag can end, since the operator knows where the file came from. |
+| [Oath2](bugs/bug-oath2-a-limited-read-covers-what-others-replaced.md) | Sound only at a member that lacks a shown version. One that has them all needs nothing of the header, and that is the case in the bug's own scene. |
+| [Tally1](bugs/bug-tally1-a-write-in-doubt-shows-beside-its-replacement.md) | Sound only if no later write proves the one in doubt, and the recorded run had such a write. For the rest, a refusal of those keys would end with the operator's decision. |
+| [Resumed7](bugs/bug-resumed7-restored-member-takes-a-revoked-token.md) | The two histories are alike, but there is a cure: refuse older tokens until the first link. A command's own token still gets the status. Leaving it out is a choice. |
+| [Seed2b](bugs/bug-seed2b-refill-after-a-forced-removal.md) | Sound in that the disk must not link as it is. Its entry names a cure that has not been built. |
+
+So each of the nine still has a fix to try, for all of it or a part.

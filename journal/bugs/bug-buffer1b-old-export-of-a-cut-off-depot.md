@@ -6,7 +6,9 @@
 
 **Cause.** A number that is set adds to the increments that it had not seen, and the file does not say that it includes them.
 
-**Why it has no fix.** Take a second history: the file is a stocktake of 10, and the cut-off depot adds another 10 meanwhile. Every site gets the same calls and the same file, and the right count is 20. So no rule of merging is right for both.
-An import could only refuse all numbers until it had heard from every member and edge. Among hundreds of sites one is always away, so that refusal would not end.
+**Why no rule of merging cures it.** Take a second history: the file is a stocktake of 10, and the cut-off depot adds another 10 meanwhile. Every site gets the same calls and the same file, and the right count is 20. So no rule of merging is right for both.
+An import could refuse all numbers until it had heard from every member and edge. Among hundreds of sites one is always away, so that refusal would not end by itself.
+
+**What is left to try.** The operator knows where the file came from. An import could refuse a number that names no increments until a flag says that it includes no site's unsent ones. Every CSV with a number would then need that flag.
 
 **Test.** `TestAnOldExportOfACutOffDepotDoublesNoCounter` is expected to fail.

@@ -8,10 +8,11 @@
 
 It goes on, too, if the head is stable, and reports compare only counters, so holders of the other branch can make it so. [Line1](bug-line1-keeper-that-cannot-be-called.md) has that case, and a keeper on release 2.0.
 
-**Why every cure costs sound members.** York's dot 5 is the asker's head. The sender is at York's dot 600, by a log that has since turned over, and nobody else is in reach.
+**Why every cure costs sound members when no keeper is in reach.** York's dot 5 is the asker's head. The sender is at York's dot 600, by a log that has since turned over, and nobody else is in reach.
 If York was never resumed, the state delta must go on (D40), and drop what those 595 edits replaced. If York was resumed at dot 4, it must not.
 The asker's disk is the same in both histories. The sender's can differ only in the hash at 600, which says nothing of 5 without the edits between.
 So the sender must have kept the hash at 5, or the asker must wait, or it must keep what it drops. Each is paid in the first history too.
+This does not cover a keeper that is in reach and is not asked. The first candidate below would cure that, with calls and no wait.
 
 **Tried.** The first three were built, and played on nine members with and without a resume.
 

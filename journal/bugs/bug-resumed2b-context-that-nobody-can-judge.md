@@ -11,6 +11,7 @@ If the snapshot was taken after 40, the client had seen 40 replaced, and it must
 Every disk that is left can be the same in both histories. Only the context's hash at 50 differs, and that says nothing of 40 without the edits between, which are gone.
 A hash of every unstable version that was replaced would tell, but a key that is rewritten through an outage has any number (B20).
 So Leeds must refuse, or keep 40, or leave it to an operator. It cannot tell either history from an ordinary cut, or from a disk that was rolled back.
+That rules out an exact answer at Leeds. It does not show that the write must be lost: the last candidate below would leave it to a salvage.
 
 **Tried.** The first three were built. Each was played with a sound York, a rolled-back disk, and four kinds of resume.
 

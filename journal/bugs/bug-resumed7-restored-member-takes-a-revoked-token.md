@@ -6,12 +6,12 @@
 
 **Cause.** Nothing on the disk tells of the revocation, so the member cannot tell that token from a good one. Its first link brings the list.
 
-**Why every cure shuts out good tokens.** Take a backup, and then revoke a token in one history and not in another. The restored member is the same in both, bit for bit, until its first link.
+**Why every cure shuts out older good tokens.** Take a backup, and then revoke a token in one history and not in another. The restored member is the same in both, bit for bit, until its first link.
 So it gives its status to the revoked token, or refuses the good one. Only a token that was signed since the wait began is sure, as a command's own five-minute token is.
 
 **Tried.** Gate2's rule was extended to every call, which is one line. `depot status` with a token then got 503 at any new, emptied or restored member with no link.
 That status is how an operator learns whom the member waits for (D52). `TestAnEmptyDiskNeverAnswersAboutKeys`, `TestAMemberWhoseDiskMayBeOldGoesByNoRole` and the script `rebuilt_founder` failed for it.
-Every operator of such a member would pay, to hide the members' names and addresses from a token that could read them when the backup was taken. Most of the other figures are in `/metrics`, which needs no token.
+So a cure exists, and it was left out for its cost. Until the first link, an operator who cannot sign a new token would have no status, in order to hide the members' names and addresses from a token that could read them when the backup was taken. Most of the other figures are in `/metrics`, which needs no token.
 
 **Not built.** A status with no names, for a listed token, leaves out just what the operator needs.
 

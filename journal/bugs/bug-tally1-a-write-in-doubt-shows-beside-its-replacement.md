@@ -1,13 +1,13 @@
 # Tally1: An edge shows a write in doubt beside its replacement
 
-2027-01-09. Open, and no exact cure is possible. Found by the recorder, with `--faults all --seed 16059`, at 808161ee.
+2027-01-09. Open. Found by the recorder, with `--faults all --seed 16059`, at 808161ee.
 
 **How it showed.** An edge's home made its write, and damage stopped the edge's pull before the receipt came. A member's client replaced the write. Then every member lost the range with the edge's receipt, and that was given up. For 18 s the edge showed its write beside the replacement (B5), until the operator set aside the writes in doubt. Every member was right throughout.
 
 **Cause.** An edge shows a write until a receipt says that it was made. After the give-up there is none.
 
-**Why no cure is exact.** Take two histories. In one the write was made, replaced and trimmed. In the other its push never arrived, and the member's value was written with no context. Once the receipt is gone, the edge and every member have the same bytes in both. The first must hide the write (B5), and the second must show it (B3, B6). So the home has it wait for an operator (W27).
-The edge could refuse those keys meanwhile. But the operator needs to read them in order to decide, and one give-up would stop a crew's work on every key that it had touched.
+**Why no cure is exact once nothing proves the write.** Take two histories. In one the write was made, replaced and trimmed. In the other its push never arrived, and the member's value was written with no context. Once the receipt is gone, the edge and every member have the same bytes in both. The first must hide the write (B5), and the second must show it (B3, B6). So the home has it wait for an operator (W27).
+The edge could refuse those keys meanwhile, and would then give no wrong answer. The operator could still decide, from a member's values and the outbox's export. But one give-up would stop a crew's work on every key that it had touched.
 
 **What would narrow it, and is not built.** The recorded write was not in doubt by itself: a later write of its stream was still in a record, which proves that all before it were made. A home looks for that only within one push, and the edge's first push ended before the proof.
 The edge could look for its own labels in the comparison that tells it of the give-up. But `release` stops at the last receipt, and lists each released write as an orphan, so both would need a new rule, and so would the tablet.
